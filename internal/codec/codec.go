@@ -1,0 +1,165 @@
+// Package codec is the binary encoding of Onetrip's wire and log formats. One function that takes a
+// *Coder describes a structure for both directions, so an encoder and its decoder cannot diverge.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+// ErrMalformed is wrapped by every decoding error.
+var ErrMalformed = errors.New("malformed encoding")
+
+// Coder appends values to a buffer, or consumes them from one. After a decoding error it yields
+// zero values, so callers check once, with Finish.
+type Coder struct {
+	buffer     []byte
+	isDecoding bool
+	err        error
+}
+
+// NewEncoder returns a Coder that appends to buffer.
+func NewEncoder(buffer []byte) *Coder { return &Coder{buffer: buffer} }
+
+// NewDecoder returns a Coder that consumes input. Decoded byte slices alias input.
+func NewDecoder(input []byte) *Coder { return &Coder{buffer: input, isDecoding: true} }
+
+// IsDecoding reports whether the Coder assigns to the values passed to it.
+func (c *Coder) IsDecoding() bool { return c.isDecoding }
+
+// GetBytes returns an encoder's output.
+func (c *Coder) GetBytes() []byte { return c.buffer }
+
+// Fail records a decoding error, unless one is recorded already.
+func (c *Coder) Fail(format string, arguments ...any) {
+	if c.err == nil {
+		c.err = fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, arguments...))
+	}
+	c.buffer = nil
+}
+
+// Finish returns a decoder's first error. Unconsumed input is an error.
+func (c *Coder) Finish() error {
+	if len(c.buffer) > 0 {
+		c.Fail("%d trailing bytes", len(c.buffer))
+	}
+	return c.err
+}
+
+// Unsigned codes value as a varint.
+func Unsigned[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, value *T) {
+	if !c.isDecoding {
+		c.buffer = binary.AppendUvarint(c.buffer, uint64(*value))
+		return
+	}
+	decoded, size := binary.Uvarint(c.buffer)
+	if size <= 0 || uint64(T(decoded)) != decoded {
+		c.Fail("truncated or oversized varint")
+		*value = 0
+		return
+	}
+	*value, c.buffer = T(decoded), c.buffer[size:]
+}
+
+// Signed codes value as a zigzag varint of its difference from base.
+func Signed[T ~int64](c *Coder, value *T, base T) {
+	difference := int64(*value - base)
+	zigzag := uint64(difference<<1) ^ uint64(difference>>63)
+	Unsigned(c, &zigzag)
+	if c.isDecoding {
+		*value = base + T(int64(zigzag>>1)^-int64(zigzag&1))
+	}
+}
+
+// Fixed codes value in eight bytes, which is shorter than a varint for hashes and random identifiers.
+func Fixed[T ~uint64](c *Coder, value *T) {
+	if !c.isDecoding {
+		c.buffer = binary.LittleEndian.AppendUint64(c.buffer, uint64(*value))
+		return
+	}
+	if len(c.buffer) < 8 {
+		c.Fail("truncated 8-byte integer")
+		*value = 0
+		return
+	}
+	*value, c.buffer = T(binary.LittleEndian.Uint64(c.buffer)), c.buffer[8:]
+}
+
+// Bool codes value in one byte.
+func Bool(c *Coder, value *bool) {
+	var encoded uint8
+	if *value {
+		encoded = 1
+	}
+	Unsigned(c, &encoded)
+	if c.isDecoding {
+		*value = encoded != 0
+	}
+}
+
+// Length codes the element count of a sequence whose elements each take at least one byte.
+func Length(c *Coder, length int) int {
+	count := uint64(length)
+	Unsigned(c, &count)
+	if c.isDecoding && count > uint64(len(c.buffer)) {
+		c.Fail("length %d exceeds the %d remaining bytes", count, len(c.buffer))
+		return 0
+	}
+	return int(count)
+}
+
+// Bytes codes value with a length prefix.
+func Bytes(c *Coder, value *[]byte) {
+	length := Length(c, len(*value))
+	if c.isDecoding {
+		*value, c.buffer = c.buffer[:length:length], c.buffer[length:]
+	} else {
+		c.buffer = append(c.buffer, *value...)
+	}
+}
+
+// String codes value with a length prefix.
+func String(c *Coder, value *string) {
+	encoded := []byte(*value)
+	Bytes(c, &encoded)
+	if c.isDecoding {
+		*value = string(encoded)
+	}
+}
+
+// Slice codes the length of values, then each element with codeElement.
+func Slice[T any](c *Coder, values *[]T, codeElement func(*Coder, *T)) {
+	length := Length(c, len(*values))
+	if c.isDecoding {
+		*values = nil
+		if length > 0 {
+			*values = make([]T, length)
+		}
+	}
+	for index := 0; index < length && c.err == nil; index++ {
+		codeElement(c, &(*values)[index])
+	}
+}
+
+// Optional codes whether *value is nil and, if it is not, the element with codeElement.
+func Optional[T any](c *Coder, value **T, codeElement func(*Coder, *T)) {
+	isPresent := *value != nil
+	Bool(c, &isPresent)
+	if !isPresent {
+		return
+	}
+	if c.isDecoding {
+		*value = new(T)
+	}
+	codeElement(c, *value)
+}
+
+// Version codes a format version, and fails a decoder that finds any other than expected.
+func Version(c *Coder, formatName string, expected uint8) {
+	version := expected
+	Unsigned(c, &version)
+	if version != expected {
+		c.Fail("%s has format version %d; this binary reads version %d", formatName, version, expected)
+	}
+}
