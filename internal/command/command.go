@@ -1,0 +1,87 @@
+// Package command holds the command table and the deterministic executor of the data commands.
+//
+// Compile turns a client's arguments into an Operation, whose payload is all that a replica needs.
+// Execute applies a payload to a State at a position. The package does no I/O and reads no clock.
+//
+// Replicas execute proposals that share no KeyHash in different orders. Execute therefore accesses
+// only storage keys that belong to a declared KeyHash (see storagekey.go), and never scans.
+package command
+
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// Limits on requests and replies. Exceeding one is an error that names it.
+const (
+	// MaxKeyBytes bounds a key or a token.
+	MaxKeyBytes = 4 << 10
+	// MaxValueBytes bounds a value.
+	MaxValueBytes = 1 << 20
+	// MaxWriteKeys bounds the keys of a write or a transaction.
+	MaxWriteKeys = 1024
+	// MaxReadKeys bounds the keys of a read.
+	MaxReadKeys = 16384
+	// MaxRequestBytes bounds the arguments of a command, or of all commands of a transaction.
+	MaxRequestBytes = 4 << 20
+	// MaxReplyBytes bounds the values in the reply to a command or a transaction.
+	MaxReplyBytes = 16 << 20
+)
+
+// DefaultTokenRetention applies when Options.TokenRetention is zero.
+const DefaultTokenRetention = time.Hour
+
+// Kind selects how the engine runs an Operation.
+type Kind uint8
+
+const (
+	// KindWrite is a proposal.
+	KindWrite Kind = iota
+	// KindRead is a linearizable read: Read after a barrier, or Execute as a proposal.
+	KindRead
+	// KindStaleRead is passed to Read at once, at the local replica.
+	KindStaleRead
+	// KindPartitionRead has no keys and reads the partition's last checkpoint.
+	KindPartitionRead
+)
+
+// Operation is a compiled command or transaction.
+type Operation struct {
+	Kind Kind
+	// Slot is the hash slot of the first key, or the slot that a SCAN cursor names.
+	Slot uint16
+	// Keys are distinct, and include tokens and watched and checked keys.
+	Keys []order.KeyHash
+	// Payload is self-contained and owned by the Operation.
+	Payload []byte
+}
+
+// Options holds the configuration that Compile copies into payloads, so that replicas with
+// different configurations still execute alike.
+type Options struct {
+	// TokenRetention is how long a token's record is kept.
+	TokenRetention time.Duration
+}
+
+// Watch is a watched key, with the opaque reply to the Operation from CompileWatch.
+type Watch struct{ Key, Reply []byte }
+
+// State is the key space of one partition. The executor never modifies a value that it got or set.
+type State interface {
+	// Get returns a value that stays valid until the function that was given the State returns.
+	Get(storageKey []byte) ([]byte, bool)
+	// Set takes ownership of value, but not of storageKey.
+	Set(storageKey, value []byte)
+	Delete(storageKey []byte)
+	// AddKeyCount adjusts the number of client keys.
+	AddKeyCount(delta int64)
+
+	// Scan visits the rows of the last checkpoint in [from, to) in order, until visit returns
+	// false. The arguments of visit are valid only during that call.
+	Scan(from, to []byte, visit func(storageKey, value []byte) bool)
+	// GetKeyCount returns the number of client keys at the last checkpoint.
+	GetKeyCount() int64
+	// GetSlotRange returns the partition's hash slots, both ends included.
+	GetSlotRange() (first, last uint16)
+}

@@ -1,0 +1,68 @@
+// Package commandtest provides an in-memory command.State for tests and simulations.
+package commandtest
+
+import (
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/command"
+)
+
+// State is a command.State in a map. Its checkpoint is always its current content.
+type State struct {
+	// Rows maps storage keys to values.
+	Rows                map[string][]byte
+	KeyCount            int64
+	FirstSlot, LastSlot uint16
+}
+
+// NewState returns an empty State that covers every hash slot.
+func NewState() *State {
+	return &State{Rows: map[string][]byte{}, LastSlot: command.SlotCount - 1}
+}
+
+// Clone returns an independent copy.
+func (s *State) Clone() *State {
+	clone := *s
+	clone.Rows = make(map[string][]byte, len(s.Rows))
+	for storageKey, value := range s.Rows {
+		clone.Rows[storageKey] = slices.Clone(value)
+	}
+	return &clone
+}
+
+// Get implements command.State.
+func (s *State) Get(storageKey []byte) ([]byte, bool) {
+	value, isPresent := s.Rows[string(storageKey)]
+	return value, isPresent
+}
+
+// Set implements command.State.
+func (s *State) Set(storageKey, value []byte) { s.Rows[string(storageKey)] = value }
+
+// Delete implements command.State.
+func (s *State) Delete(storageKey []byte) { delete(s.Rows, string(storageKey)) }
+
+// AddKeyCount implements command.State.
+func (s *State) AddKeyCount(delta int64) { s.KeyCount += delta }
+
+// GetKeyCount implements command.State.
+func (s *State) GetKeyCount() int64 { return s.KeyCount }
+
+// GetSlotRange implements command.State.
+func (s *State) GetSlotRange() (first, last uint16) { return s.FirstSlot, s.LastSlot }
+
+// Scan implements command.State.
+func (s *State) Scan(from, to []byte, visit func(storageKey, value []byte) bool) {
+	var storageKeys []string
+	for storageKey := range s.Rows {
+		if storageKey >= string(from) && storageKey < string(to) {
+			storageKeys = append(storageKeys, storageKey)
+		}
+	}
+	slices.Sort(storageKeys)
+	for _, storageKey := range storageKeys {
+		if !visit([]byte(storageKey), s.Rows[storageKey]) {
+			return
+		}
+	}
+}

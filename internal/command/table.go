@@ -1,0 +1,202 @@
+package command
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Class says which layer implements a command.
+type Class uint8
+
+const (
+	// ClassConnection commands are answered by the server.
+	ClassConnection Class = iota
+	// ClassTransaction commands change the server's MULTI and WATCH state.
+	ClassTransaction
+	// ClassWrite commands compile to KindWrite.
+	ClassWrite
+	// ClassRead commands compile to KindRead.
+	ClassRead
+	// ClassStaleRead commands compile to KindStaleRead.
+	ClassStaleRead
+	// ClassPartitionRead commands compile to KindPartitionRead.
+	ClassPartitionRead
+	// ClassQueuedOnly commands are valid only inside MULTI; Compile returns an error for them.
+	ClassQueuedOnly
+	// ClassUnsupported commands get an error from Compile that names the alternative.
+	ClassUnsupported
+)
+
+// Spec describes a command, in the terms of the reply to COMMAND.
+type Spec struct {
+	// Name is in lower case.
+	Name  string
+	Class Class
+	// Arity counts the arguments with the name. A negative Arity is a minimum.
+	Arity int
+	Flags []string
+	// FirstKey, LastKey and KeyStep locate the keys. A negative LastKey counts from the end.
+	FirstKey, LastKey, KeyStep int
+}
+
+func newSpec(name string, class Class, arity int, flags string, firstKey, lastKey, keyStep int) *Spec {
+	return &Spec{
+		Name: name, Class: class, Arity: arity, Flags: strings.Fields(flags),
+		FirstKey: firstKey, LastKey: lastKey, KeyStep: keyStep,
+	}
+}
+
+var specs = []*Spec{
+	newSpec("get", ClassRead, 2, "readonly fast", 1, 1, 1),
+	newSpec("mget", ClassRead, -2, "readonly fast", 1, -1, 1),
+	newSpec("strlen", ClassRead, 2, "readonly fast", 1, 1, 1),
+	newSpec("exists", ClassRead, -2, "readonly fast", 1, -1, 1),
+	newSpec("type", ClassRead, 2, "readonly fast", 1, 1, 1),
+	newSpec("ttl", ClassRead, 2, "readonly fast", 1, 1, 1),
+	newSpec("pttl", ClassRead, 2, "readonly fast", 1, 1, 1),
+	newSpec("expiretime", ClassRead, 2, "readonly fast", 1, 1, 1),
+	newSpec("pexpiretime", ClassRead, 2, "readonly fast", 1, 1, 1),
+	newSpec("staleget", ClassStaleRead, -2, "readonly fast", 1, -1, 1),
+	newSpec("scan", ClassPartitionRead, -2, "readonly", 0, 0, 0),
+	newSpec("dbsize", ClassPartitionRead, 1, "readonly fast", 0, 0, 0),
+
+	newSpec("set", ClassWrite, -3, "write denyoom", 1, 1, 1),
+	newSpec("setnx", ClassWrite, 3, "write denyoom fast", 1, 1, 1),
+	newSpec("setex", ClassWrite, 4, "write denyoom", 1, 1, 1),
+	newSpec("psetex", ClassWrite, 4, "write denyoom", 1, 1, 1),
+	newSpec("getset", ClassWrite, 3, "write denyoom fast", 1, 1, 1),
+	newSpec("getdel", ClassWrite, 2, "write fast", 1, 1, 1),
+	newSpec("getex", ClassWrite, -2, "write fast", 1, 1, 1),
+	newSpec("mset", ClassWrite, -3, "write denyoom", 1, -1, 2),
+	newSpec("msetnx", ClassWrite, -3, "write denyoom", 1, -1, 2),
+	newSpec("msetex", ClassWrite, -4, "write denyoom movablekeys", 0, 0, 0),
+	newSpec("append", ClassWrite, 3, "write denyoom fast", 1, 1, 1),
+	newSpec("incr", ClassWrite, 2, "write denyoom fast", 1, 1, 1),
+	newSpec("decr", ClassWrite, 2, "write denyoom fast", 1, 1, 1),
+	newSpec("incrby", ClassWrite, 3, "write denyoom fast", 1, 1, 1),
+	newSpec("decrby", ClassWrite, 3, "write denyoom fast", 1, 1, 1),
+	newSpec("increx", ClassWrite, -2, "write denyoom fast", 1, 1, 1),
+	newSpec("del", ClassWrite, -2, "write", 1, -1, 1),
+	newSpec("unlink", ClassWrite, -2, "write fast", 1, -1, 1),
+	newSpec("delex", ClassWrite, -2, "write fast", 1, 1, 1),
+	newSpec("delifeq", ClassWrite, 3, "write fast", 1, 1, 1),
+	newSpec("expire", ClassWrite, -3, "write fast", 1, 1, 1),
+	newSpec("pexpire", ClassWrite, -3, "write fast", 1, 1, 1),
+	newSpec("expireat", ClassWrite, -3, "write fast", 1, 1, 1),
+	newSpec("pexpireat", ClassWrite, -3, "write fast", 1, 1, 1),
+	newSpec("persist", ClassWrite, 2, "write fast", 1, 1, 1),
+
+	newSpec("once", ClassWrite, -4, "write denyoom movablekeys", 3, 3, 1),
+	newSpec("resolve", ClassWrite, 4, "write denyoom fast", 1, 1, 1),
+	newSpec("onexpire", ClassWrite, 4, "write denyoom fast", 1, 2, 1),
+	newSpec("token", ClassQueuedOnly, -3, "write denyoom fast", 1, 1, 1),
+	newSpec("check", ClassQueuedOnly, -3, "readonly fast", 1, 1, 1),
+
+	newSpec("multi", ClassTransaction, 1, "noscript loading stale fast allow_busy", 0, 0, 0),
+	newSpec("exec", ClassTransaction, 1, "noscript loading stale skip_slowlog", 0, 0, 0),
+	newSpec("discard", ClassTransaction, 1, "noscript loading stale fast allow_busy", 0, 0, 0),
+	newSpec("watch", ClassTransaction, -2, "noscript loading stale fast allow_busy", 1, -1, 1),
+	newSpec("unwatch", ClassTransaction, 1, "noscript loading stale fast allow_busy", 0, 0, 0),
+
+	newSpec("hello", ClassConnection, -1, "noscript loading stale fast no_auth allow_busy", 0, 0, 0),
+	newSpec("auth", ClassConnection, -2, "noscript loading stale fast no_auth allow_busy", 0, 0, 0),
+	newSpec("quit", ClassConnection, -1, "noscript loading stale fast no_auth allow_busy", 0, 0, 0),
+	newSpec("reset", ClassConnection, 1, "noscript loading stale fast no_auth allow_busy", 0, 0, 0),
+	newSpec("ping", ClassConnection, -1, "fast", 0, 0, 0),
+	newSpec("echo", ClassConnection, 2, "loading stale fast", 0, 0, 0),
+	newSpec("select", ClassConnection, 2, "loading stale fast", 0, 0, 0),
+	newSpec("client", ClassConnection, -2, "", 0, 0, 0),
+	newSpec("command", ClassConnection, -1, "loading stale", 0, 0, 0),
+	newSpec("info", ClassConnection, -1, "loading stale", 0, 0, 0),
+	newSpec("config", ClassConnection, -2, "", 0, 0, 0),
+	newSpec("cluster", ClassConnection, -2, "", 0, 0, 0),
+	newSpec("readonly", ClassConnection, 1, "loading stale fast", 0, 0, 0),
+	newSpec("readwrite", ClassConnection, 1, "loading stale fast", 0, 0, 0),
+
+	newSpec("eval", ClassUnsupported, -3, "noscript", 0, 0, 0),
+	newSpec("eval_ro", ClassUnsupported, -3, "noscript", 0, 0, 0),
+	newSpec("evalsha", ClassUnsupported, -3, "noscript", 0, 0, 0),
+	newSpec("evalsha_ro", ClassUnsupported, -3, "noscript", 0, 0, 0),
+	newSpec("script", ClassUnsupported, -2, "noscript", 0, 0, 0),
+}
+
+var specsByName = func() map[string]*Spec {
+	byName := make(map[string]*Spec, len(specs))
+	for _, spec := range specs {
+		byName[spec.Name] = spec
+	}
+	return byName
+}()
+
+// maxKeywordBytes is above the length of every command name and option.
+const maxKeywordBytes = 16
+
+// lowerKeyword returns word in ASCII lower case, stored in buffer, or nil if word does not fit.
+func lowerKeyword(buffer *[maxKeywordBytes]byte, word []byte) []byte {
+	if len(word) > len(buffer) {
+		return nil
+	}
+	for index, character := range word {
+		if 'A' <= character && character <= 'Z' {
+			character += 'a' - 'A'
+		}
+		buffer[index] = character
+	}
+	return buffer[:len(word)]
+}
+
+// Lookup returns the Spec of the command with this name in any letter case, or nil.
+func Lookup(name []byte) *Spec {
+	var buffer [maxKeywordBytes]byte
+	return specsByName[string(lowerKeyword(&buffer, name))]
+}
+
+// ListSpecs returns every command. The caller must not modify a Spec.
+func ListSpecs() []*Spec { return slices.Clone(specs) }
+
+// FindSpec returns the Spec of arguments[0], or Redis's error for an unknown command or a wrong
+// argument count.
+func FindSpec(arguments [][]byte) (*Spec, error) {
+	if len(arguments) == 0 {
+		return nil, errors.New("ERR empty command")
+	}
+	spec := Lookup(arguments[0])
+	if spec == nil {
+		return nil, newUnknownCommandError(arguments)
+	}
+	if count := len(arguments); count != spec.Arity && (spec.Arity > 0 || count < -spec.Arity) {
+		return nil, newArityError(spec.Name)
+	}
+	return spec, nil
+}
+
+func newArityError(name string) error {
+	return fmt.Errorf("ERR wrong number of arguments for '%s' command", name)
+}
+
+func newUnknownCommandError(arguments [][]byte) error {
+	message := fmt.Sprintf("ERR unknown command '%s'", quoteText(arguments[0], maxQuotedBytes))
+	listed := ""
+	for _, argument := range arguments[1:] {
+		if len(listed) >= maxQuotedBytes {
+			break
+		}
+		listed += fmt.Sprintf("'%s' ", quoteText(argument, maxQuotedBytes-len(listed)))
+	}
+	if listed != "" {
+		message += ", with args beginning with: " + listed
+	}
+	return errors.New(message)
+}
+
+// maxQuotedBytes bounds the client's text that an error message repeats.
+const maxQuotedBytes = 128
+
+var lineBreakReplacer = strings.NewReplacer("\r", " ", "\n", " ")
+
+// quoteText returns the first maxBytes of text without line breaks, which would end a RESP error.
+func quoteText(text []byte, maxBytes int) string {
+	return lineBreakReplacer.Replace(string(text[:min(len(text), maxBytes)]))
+}
