@@ -1,0 +1,115 @@
+// Package config reads, validates and writes the TOML file that describes a whole cluster.
+package config
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+)
+
+// Defaults of the optional settings.
+const (
+	DefaultScheme         = "auto"
+	DefaultStatusInterval = 2 * time.Millisecond
+	DefaultTokenRetention = time.Hour
+	DefaultStaleReadLimit = 5 * time.Second
+	DefaultCacheBytes     = 512 << 20
+)
+
+// SlotCount is the number of hash slots, and so the largest partition count.
+const SlotCount = 16384
+
+// SchemeNames lists the valid values of Cluster.Scheme.
+var SchemeNames = []string{"auto", "leader", "fast-quorum", "fixed-quorum", "leaderless", "witness", "advance-close"}
+
+// NodeID is the index of a node in Cluster.Nodes.
+type NodeID uint16
+
+// Site is a failure domain that holds one replica of every partition.
+type Site struct {
+	Name string
+	// Weight is the site's relative share of client traffic.
+	Weight float64
+}
+
+// Node is one server process. Addresses have the form host:port.
+type Node struct {
+	Name          string
+	Site          string
+	ClientAddress string
+	PeerAddress   string
+	AdminAddress  string
+	DataDirectory string
+}
+
+// Cluster is the configuration that all nodes share.
+type Cluster struct {
+	Name   string
+	Scheme string
+	// PartitionCount defaults to the node count of the largest site.
+	PartitionCount int
+	Sites          []Site
+	Nodes          []Node
+	// StatusInterval is the time between a replica's flushes under load.
+	StatusInterval time.Duration
+	// TokenRetention is how long the result of a write with a token is kept.
+	TokenRetention time.Duration
+	// StaleReadLimit is how long a disconnected site keeps answering STALEGET.
+	StaleReadLimit time.Duration
+	// CacheBytes is the size of each node's block cache.
+	CacheBytes int64
+	// FaultFile is the path of the injected link state. Injection is off when it is empty.
+	FaultFile string
+}
+
+// FindNode returns the ID of the node with the given name.
+func (c *Cluster) FindNode(name string) (NodeID, error) {
+	index := slices.IndexFunc(c.Nodes, func(node Node) bool { return node.Name == name })
+	if index < 0 {
+		return 0, fmt.Errorf("cluster %q has no node named %q", c.Name, name)
+	}
+	return NodeID(index), nil
+}
+
+// FindSite returns the index of the site with the given name.
+func (c *Cluster) FindSite(name string) (knowledge.Site, error) {
+	index := slices.IndexFunc(c.Sites, func(site Site) bool { return site.Name == name })
+	if index < 0 {
+		return 0, fmt.Errorf("cluster %q has no site named %q", c.Name, name)
+	}
+	return knowledge.Site(index), nil
+}
+
+// GetSite returns the site of a node. It panics if the node names no site, which Validate rejects.
+func (c *Cluster) GetSite(id NodeID) knowledge.Site {
+	site, err := c.FindSite(c.Nodes[id].Site)
+	if err != nil {
+		panic(err)
+	}
+	return site
+}
+
+// GetSiteNodes returns the nodes of a site in ascending order.
+func (c *Cluster) GetSiteNodes(site knowledge.Site) []NodeID {
+	var ids []NodeID
+	for index := range c.Nodes {
+		if c.Nodes[index].Site == c.Sites[site].Name {
+			ids = append(ids, NodeID(index))
+		}
+	}
+	return ids
+}
+
+// GetPartitionCount returns PartitionCount or, if that is 0, the node count of the largest site.
+func (c *Cluster) GetPartitionCount() int {
+	if c.PartitionCount != 0 {
+		return c.PartitionCount
+	}
+	partitionCount := 0
+	for site := range c.Sites {
+		partitionCount = max(partitionCount, len(c.GetSiteNodes(knowledge.Site(site))))
+	}
+	return partitionCount
+}

@@ -1,0 +1,63 @@
+package config
+
+import (
+	"fmt"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// document is the schema of the file. Encode writes the comment tags above their keys.
+type document struct {
+	Name           string      `toml:"name" comment:"Name of the cluster. Every node reads an identical copy of this file."`
+	Scheme         string      `toml:"scheme" comment:"Initial commit scheme: auto, leader, fast-quorum, fixed-quorum, leaderless, witness or advance-close."`
+	PartitionCount *int        `toml:"partition_count" comment:"Number of independently replicated slot ranges. Do not change it after 'onetrip init'."`
+	StatusInterval string      `toml:"status_interval" comment:"Time between a replica's log flushes under load. A longer interval saves CPU and adds latency."`
+	TokenRetention string      `toml:"token_retention" comment:"How long the result of a write with a ONCE or TOKEN token is kept."`
+	StaleReadLimit string      `toml:"stale_read_limit" comment:"How long a site without a quorum keeps answering STALEGET."`
+	CacheBytes     int64       `toml:"cache_bytes" comment:"Size of each node's block cache."`
+	FaultFile      string      `toml:"fault_file,omitempty" comment:"Turns on delay and fault injection from this file. For tests only."`
+	Sites          []siteTable `toml:"site" comment:"An odd number of sites, from 3 to 9, in a fixed order. weight is the relative share of client traffic."`
+	Nodes          []nodeTable `toml:"node" comment:"At least one node for each site, in a fixed order. An address without a host is on 127.0.0.1.\nA relative path is relative to this file."`
+}
+
+type siteTable struct {
+	Name   string   `toml:"name"`
+	Weight *float64 `toml:"weight"`
+}
+
+type nodeTable struct {
+	Name          string `toml:"name"`
+	Site          string `toml:"site"`
+	ClientAddress string `toml:"client_address"`
+	PeerAddress   string `toml:"peer_address"`
+	AdminAddress  string `toml:"admin_address"`
+	DataDirectory string `toml:"data_directory"`
+}
+
+// Encode validates the cluster and returns it as a commented file that Load accepts.
+func (c *Cluster) Encode() ([]byte, error) {
+	if err := c.Validate(); err != nil {
+		return nil, err
+	}
+	file := document{
+		Name:           c.Name,
+		Scheme:         c.Scheme,
+		PartitionCount: &c.PartitionCount,
+		StatusInterval: c.StatusInterval.String(),
+		TokenRetention: c.TokenRetention.String(),
+		StaleReadLimit: c.StaleReadLimit.String(),
+		CacheBytes:     c.CacheBytes,
+		FaultFile:      c.FaultFile,
+	}
+	for _, site := range c.Sites {
+		file.Sites = append(file.Sites, siteTable{Name: site.Name, Weight: &site.Weight})
+	}
+	for _, node := range c.Nodes {
+		file.Nodes = append(file.Nodes, nodeTable(node))
+	}
+	content, err := toml.Marshal(file)
+	if err != nil {
+		return nil, fmt.Errorf("encode configuration: %w", err)
+	}
+	return content, nil
+}
