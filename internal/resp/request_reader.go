@@ -1,0 +1,189 @@
+package resp
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+)
+
+// Limits of one request. The limits on keys and values belong to the commands.
+const (
+	// MaxRequestSize is the largest encoded request, in bytes.
+	MaxRequestSize = 4 << 20
+	// MaxArgumentCount is the most arguments of one request, the command name included.
+	MaxArgumentCount = 32768
+	// MaxLineSize is the longest inline request or length line, in bytes.
+	MaxLineSize = 64 << 10
+)
+
+// maxRetainedArgumentCount bounds the argument slices that an idle connection keeps.
+const maxRetainedArgumentCount = 64
+
+// ProtocolError reports input after which the next request cannot be found, so the connection must
+// be closed. Its text is the error reply.
+type ProtocolError string
+
+func (e ProtocolError) Error() string { return "ERR Protocol error: " + string(e) }
+
+// LimitError reports a request above a limit. The reader stays usable: the next ReadRequest
+// discards the rest of that request. Its text is the error reply.
+type LimitError string
+
+func (e LimitError) Error() string { return "ERR " + string(e) }
+
+var (
+	errRequestSize   = LimitError(fmt.Sprintf("request exceeds the limit of 4 MiB (%d bytes)", MaxRequestSize))
+	errArgumentCount = LimitError(fmt.Sprintf(
+		"request exceeds the limit of %d arguments (1024 keys per write, 16384 keys per read)", MaxArgumentCount))
+	errLineSize = ProtocolError(fmt.Sprintf("too big inline request or length line: the limit is %d bytes", MaxLineSize))
+)
+
+// span locates an argument relative to the start of its request, which survives buffer moves.
+type span struct{ start, end int32 }
+
+// RequestReader reads multibulk and inline requests from a stream. Its memory follows the bytes
+// received, never a declared length.
+type RequestReader struct {
+	input     input
+	offset    int // parsed bytes of the current request
+	spans     []span
+	arguments [][]byte
+
+	// The remainder of a request that was refused with a LimitError.
+	skipByteCount, skipArgumentCount int
+}
+
+// NewRequestReader returns a buffered reader of the requests in source.
+func NewRequestReader(source io.Reader) *RequestReader {
+	return &RequestReader{input: input{source: source}}
+}
+
+// ReadRequest returns the arguments of the next non-empty request. They are valid until the next
+// call. The error is a LimitError, a ProtocolError, or the source's.
+func (r *RequestReader) ReadRequest() ([][]byte, error) {
+	clear(r.arguments)
+	r.arguments, r.spans = r.arguments[:0], r.spans[:0]
+	if cap(r.arguments) > maxRetainedArgumentCount || cap(r.spans) > maxRetainedArgumentCount {
+		r.arguments, r.spans = nil, nil
+	}
+	if err := r.skipRefusedRequest(); err != nil {
+		return nil, err
+	}
+	for len(r.arguments) == 0 {
+		line, err := r.readLine()
+		if err != nil {
+			return nil, err
+		}
+		if len(line) > 0 && Type(line[0]) == TypeArray {
+			err = r.readMultibulk(line[1:])
+		} else {
+			r.arguments, err = splitInline(r.arguments, line)
+		}
+		r.consumeParsed()
+		if err != nil {
+			return nil, err
+		}
+	}
+	return r.arguments, nil
+}
+
+func (r *RequestReader) consumeParsed() {
+	r.input.start += r.offset
+	r.offset = 0
+}
+
+func (r *RequestReader) readMultibulk(countDigits []byte) error {
+	argumentCount, ok := parseLength(countDigits)
+	if !ok {
+		return ProtocolError("invalid multibulk length")
+	}
+	if argumentCount > MaxArgumentCount {
+		r.skipArgumentCount = argumentCount
+		return errArgumentCount
+	}
+	for index := range argumentCount {
+		length, err := r.readBulkLength()
+		if err != nil {
+			return err
+		}
+		end := r.offset + length
+		if end+len(lineEnd) > MaxRequestSize {
+			r.skipByteCount, r.skipArgumentCount = length+len(lineEnd), argumentCount-index-1
+			return errRequestSize
+		}
+		for len(r.input.getUnconsumed()) < end+len(lineEnd) {
+			if err := r.input.readMore(); err != nil {
+				return err
+			}
+		}
+		if string(r.input.getUnconsumed()[end:end+len(lineEnd)]) != lineEnd {
+			return ProtocolError(fmt.Sprintf("expected CRLF after a bulk string of %d bytes", length))
+		}
+		r.spans = append(r.spans, span{int32(r.offset), int32(end)})
+		r.offset = end + len(lineEnd)
+	}
+	request := r.input.getUnconsumed()
+	for _, argument := range r.spans {
+		r.arguments = append(r.arguments, request[argument.start:argument.end:argument.end])
+	}
+	return nil
+}
+
+func (r *RequestReader) readBulkLength() (int, error) {
+	line, err := r.readLine()
+	if err != nil {
+		return 0, err
+	}
+	if len(line) == 0 || Type(line[0]) != TypeBulk {
+		return 0, ProtocolError(fmt.Sprintf("expected '$', got '%.1s'", line))
+	}
+	length, ok := parseLength(line[1:])
+	if !ok || length < 0 {
+		return 0, ProtocolError("invalid bulk length")
+	}
+	return length, nil
+}
+
+// readLine returns the line at r.offset without its terminator, and advances r.offset past it.
+func (r *RequestReader) readLine() ([]byte, error) {
+	for searchedLength := 0; ; {
+		data := r.input.getUnconsumed()[r.offset:]
+		data = data[:min(len(data), MaxLineSize)]
+		if index := bytes.IndexByte(data[searchedLength:], '\n'); index >= 0 {
+			line := data[:searchedLength+index]
+			r.offset += len(line) + 1
+			if len(line) > 0 && line[len(line)-1] == '\r' {
+				line = line[:len(line)-1]
+			}
+			return line, nil
+		}
+		if searchedLength = len(data); searchedLength == MaxLineSize {
+			return nil, errLineSize
+		}
+		if err := r.input.readMore(); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (r *RequestReader) skipRefusedRequest() error {
+	for r.skipByteCount > 0 || r.skipArgumentCount > 0 {
+		var err error
+		switch {
+		case r.skipByteCount == 0:
+			r.skipByteCount, err = r.readBulkLength()
+			r.skipByteCount += len(lineEnd)
+			r.skipArgumentCount--
+		case len(r.input.getUnconsumed()) == 0:
+			err = r.input.readMore()
+		default:
+			r.offset = min(r.skipByteCount, len(r.input.getUnconsumed()))
+			r.skipByteCount -= r.offset
+		}
+		if err != nil {
+			return err
+		}
+		r.consumeParsed()
+	}
+	return nil
+}
