@@ -1,0 +1,108 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/diskfile"
+)
+
+const (
+	manifestName  = "MANIFEST"
+	segmentSuffix = ".segment"
+	// zeroingChunkSize limits the dirty data that a commit's fdatasync can queue behind.
+	zeroingChunkSize = 256 << 10
+)
+
+// segmentNumber is a segment's index in the log. Numbers are consecutive, from 1.
+type segmentNumber uint64
+
+// segmentFile names a file by the number of the first segment that it held.
+type segmentFile struct {
+	id   segmentNumber
+	size int64
+}
+
+func (f segmentFile) getName() string { return fmt.Sprintf("%012d%s", f.id, segmentSuffix) }
+
+// segment is one use of a file. Recycling gives the file a new number and leaves its content.
+type segment struct {
+	segmentFile
+	number segmentNumber
+	file   vfs.File
+
+	// The writer modifies these fields, under Log.mutex.
+	usedSize    int64
+	lastOffsets map[uint16]Offset // by partition
+}
+
+func newSegment(number segmentNumber, identity segmentFile, file vfs.File) *segment {
+	return &segment{segmentFile: identity, number: number, file: file, lastOffsets: map[uint16]Offset{}}
+}
+
+func (s *segment) writeAndSync(data []byte, position int64) error {
+	if _, err := s.file.WriteAt(data, position); err != nil {
+		return fmt.Errorf("write %s: %w", s.getName(), err)
+	}
+	if err := s.file.SyncData(); err != nil {
+		return fmt.Errorf("fdatasync %s: %w", s.getName(), err)
+	}
+	return nil
+}
+
+func (l *Log) getPath(name string) string { return l.options.FileSystem.PathJoin(l.directory, name) }
+
+func (l *Log) openSegment(number segmentNumber, identity segmentFile) (*segment, error) {
+	file, err := l.options.FileSystem.OpenReadWrite(l.getPath(identity.getName()), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	return newSegment(number, identity, file), nil
+}
+
+// createSegment writes zeros over a new file. fallocate alone would leave unwritten extents, whose
+// conversion costs every fdatasync a file system journal commit.
+func (l *Log) createSegment(number segmentNumber, size int64) (*segment, error) {
+	created, err := l.openSegment(number, segmentFile{number, size})
+	if err != nil {
+		return nil, err
+	}
+	zeros := make([]byte, min(size, zeroingChunkSize))
+	for position := int64(0); position < size && err == nil; position += int64(len(zeros)) {
+		err = created.writeAndSync(zeros, position)
+	}
+	if err == nil {
+		err = diskfile.SyncDirectory(l.options.FileSystem, l.directory)
+	}
+	if err != nil {
+		return nil, errors.Join(err, created.file.Close())
+	}
+	return created, nil
+}
+
+// manifest lists the files of consecutive segments. It lists a segment before the writer uses it,
+// so a missing segment is detected at either end of the log.
+type manifest struct {
+	firstNumber segmentNumber
+	nextOffset  Offset // above the offsets of the reclaimed segments
+	files       []segmentFile
+}
+
+func (m *manifest) codeFields(c *codec.Coder) {
+	codec.Unsigned(c, &m.firstNumber)
+	codec.Unsigned(c, &m.nextOffset)
+	codec.Slice(c, &m.files, func(c *codec.Coder, file *segmentFile) {
+		codec.Unsigned(c, &file.id)
+		codec.Signed(c, &file.size, 0)
+		if file.size <= 0 || file.size > maxSegmentSize || file.size%blockSize != 0 {
+			c.Fail("invalid segment size %d", file.size)
+		}
+	})
+}
+
+func (l *Log) writeManifest(m manifest) error {
+	return diskfile.Write(l.options.FileSystem, l.getPath(manifestName), formatVersion, m.codeFields)
+}
