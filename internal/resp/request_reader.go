@@ -59,7 +59,8 @@ func NewRequestReader(source io.Reader) *RequestReader {
 }
 
 // ReadRequest returns the arguments of the next non-empty request. They are valid until the next
-// call. The error is a LimitError, a ProtocolError, or the source's.
+// call. The error is a LimitError, a ProtocolError, or the source's. A LimitError comes with the
+// arguments that precede the excess, so the caller can identify the refused command.
 func (r *RequestReader) ReadRequest() ([][]byte, error) {
 	clear(r.arguments)
 	r.arguments, r.spans = r.arguments[:0], r.spans[:0]
@@ -81,7 +82,7 @@ func (r *RequestReader) ReadRequest() ([][]byte, error) {
 		}
 		r.consumeParsed()
 		if err != nil {
-			return nil, err
+			return r.arguments, err
 		}
 	}
 	return r.arguments, nil
@@ -97,35 +98,41 @@ func (r *RequestReader) readMultibulk(countDigits []byte) error {
 	if !ok {
 		return ProtocolError("invalid multibulk length")
 	}
-	if argumentCount > MaxArgumentCount {
-		r.skipArgumentCount = argumentCount
-		return errArgumentCount
-	}
-	for index := range argumentCount {
-		length, err := r.readBulkLength()
-		if err != nil {
-			return err
+	var err error
+	for index := 0; index < argumentCount && err == nil; index++ {
+		r.skipArgumentCount = argumentCount - index - 1
+		if err = r.readBulk(); err == nil && argumentCount > MaxArgumentCount {
+			err = errArgumentCount
 		}
-		end := r.offset + length
-		if end+len(lineEnd) > MaxRequestSize {
-			r.skipByteCount, r.skipArgumentCount = length+len(lineEnd), argumentCount-index-1
-			return errRequestSize
-		}
-		for len(r.input.getUnconsumed()) < end+len(lineEnd) {
-			if err := r.input.readMore(); err != nil {
-				return err
-			}
-		}
-		if string(r.input.getUnconsumed()[end:end+len(lineEnd)]) != lineEnd {
-			return ProtocolError(fmt.Sprintf("expected CRLF after a bulk string of %d bytes", length))
-		}
-		r.spans = append(r.spans, span{int32(r.offset), int32(end)})
-		r.offset = end + len(lineEnd)
 	}
 	request := r.input.getUnconsumed()
 	for _, argument := range r.spans {
 		r.arguments = append(r.arguments, request[argument.start:argument.end:argument.end])
 	}
+	return err
+}
+
+// readBulk adds the bulk string at r.offset to r.spans.
+func (r *RequestReader) readBulk() error {
+	length, err := r.readBulkLength()
+	if err != nil {
+		return err
+	}
+	end := r.offset + length
+	if end+len(lineEnd) > MaxRequestSize {
+		r.skipByteCount = length + len(lineEnd)
+		return errRequestSize
+	}
+	for len(r.input.getUnconsumed()) < end+len(lineEnd) {
+		if err := r.input.readMore(); err != nil {
+			return err
+		}
+	}
+	if string(r.input.getUnconsumed()[end:end+len(lineEnd)]) != lineEnd {
+		return ProtocolError(fmt.Sprintf("expected CRLF after a bulk string of %d bytes", length))
+	}
+	r.spans = append(r.spans, span{int32(r.offset), int32(end)})
+	r.offset = end + len(lineEnd)
 	return nil
 }
 

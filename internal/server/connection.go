@@ -1,0 +1,173 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/resp"
+)
+
+const (
+	// maxBatchBytes bounds the replies of one write system call, unless one reply is larger.
+	maxBatchBytes = 128 << 10
+	// lingerTimeout bounds the wait for a client to close its side after the last reply.
+	lingerTimeout = time.Second
+)
+
+var (
+	replyOK         = []byte(resp.OK)
+	writeBufferPool = sync.Pool{New: func() any { return new([maxBatchBytes]byte) }}
+)
+
+// connection is one client's session.
+type connection struct {
+	server    *Server
+	session   uint64
+	socket    net.Conn
+	pipeline  *pipeline
+	startTime time.Time
+
+	// identityMutex guards the writes to identity, and its reads by other connections.
+	identityMutex sync.Mutex
+	identity      identity
+
+	// Owned by the reader goroutine.
+	transaction transaction
+	isQuitting  bool
+}
+
+func newConnection(server *Server, session uint64, socket net.Conn) *connection {
+	return &connection{
+		server: server, session: session, socket: socket, startTime: time.Now(),
+		pipeline: newPipeline(&server.bufferedMebibytes), identity: identity{protocol: resp.RESP2},
+	}
+}
+
+// serve runs the connection until it is closed. A client that only closes its sending side still
+// gets every reply.
+func (c *connection) serve() {
+	var writer sync.WaitGroup
+	writer.Go(c.writeReplies)
+	c.readRequests()
+	c.pipeline.closeInput()
+	writer.Wait()
+	c.discardInput()
+	c.abort()
+}
+
+func (c *connection) abort() {
+	c.pipeline.abort()
+	_ = c.socket.Close()
+}
+
+// discardInput reads until the client closes. Closing a socket with unread input resets the
+// connection, which could destroy the last replies.
+func (c *connection) discardInput() {
+	if socket, ok := c.socket.(interface{ CloseWrite() error }); ok && socket.CloseWrite() == nil {
+		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
+		_, _ = io.Copy(io.Discard, c.socket)
+	}
+}
+
+func (c *connection) readRequests() {
+	reader := resp.NewRequestReader(c.socket)
+	for !c.isQuitting && c.pipeline.waitForCapacity() {
+		arguments, err := reader.ReadRequest()
+		switch {
+		case err == nil:
+			c.dispatchCommand(arguments)
+		case errors.As(err, new(resp.LimitError)):
+			c.rejectCommand(arguments, err)
+		case errors.As(err, new(resp.ProtocolError)):
+			c.queueError(err)
+			return
+		default:
+			return
+		}
+	}
+}
+
+func (c *connection) dispatchCommand(arguments [][]byte) {
+	spec, err := command.FindSpec(arguments)
+	switch {
+	case err != nil && isHTTPRequest(arguments[0]):
+		c.isQuitting = true
+	case err != nil:
+		c.rejectCommand(arguments, err)
+	case c.transaction.isOpen && !isImmediateInTransaction(spec):
+		c.queueInTransaction(arguments)
+	case spec.Class == command.ClassTransaction:
+		c.runTransactionCommand(spec, arguments)
+	case spec.Class == command.ClassConnection:
+		c.queueResult(connectionHandlers[spec.Name](c, arguments))
+	default:
+		c.queueError(c.submitCommand(spec, arguments))
+	}
+}
+
+// isHTTPRequest detects the lines of an HTTP request, whose body must not run as inline commands:
+// any web page can make a browser post to a loopback port.
+func isHTTPRequest(name []byte) bool {
+	return bytes.EqualFold(name, []byte("post")) || bytes.EqualFold(name, []byte("host:"))
+}
+
+func (c *connection) queueReply(reply []byte) {
+	c.pipeline.appendComplete(newRequest(c.pipeline, c.identity.protocol), reply)
+}
+
+// queueError queues err as a reply, unless it is nil.
+func (c *connection) queueError(err error) {
+	if err != nil {
+		c.queueReply(resp.AppendError(nil, err.Error()))
+	}
+}
+
+func (c *connection) queueResult(reply []byte, err error) {
+	if c.queueError(err); err == nil {
+		c.queueReply(reply)
+	}
+}
+
+func (c *connection) writeReplies() {
+	for batchBytes := 0; ; {
+		var batch *request
+		if batch, batchBytes = c.pipeline.takeBatch(batchBytes, maxBatchBytes); batch == nil {
+			return
+		}
+		if err := c.writeBatch(batch); err != nil {
+			if errors.Is(err, os.ErrDeadlineExceeded) {
+				c.server.options.Logger.Warn("closing a client connection that does not read its replies",
+					"client", c.socket.RemoteAddr(), "timeout", c.server.options.WriteTimeout)
+			}
+			c.abort()
+			return
+		}
+	}
+}
+
+func (c *connection) writeBatch(batch *request) error {
+	storage := writeBufferPool.Get().(*[maxBatchBytes]byte)
+	defer writeBufferPool.Put(storage)
+	buffer := storage[:0]
+	for batch != nil {
+		current := batch
+		batch = batch.next
+		reply := current.getReply()
+		if current.isRead {
+			c.server.replySizes.recordSize(current.firstKey, len(reply))
+		}
+		buffer = current.protocol.AppendReply(buffer, reply)
+		current.release()
+	}
+	if err := c.socket.SetWriteDeadline(time.Now().Add(c.server.options.WriteTimeout)); err != nil {
+		return err
+	}
+	_, err := c.socket.Write(buffer)
+	return err
+}

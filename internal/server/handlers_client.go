@@ -1,0 +1,109 @@
+package server
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/resp"
+)
+
+// maxAttributeBytes bounds a connection's name, library name and library version.
+const maxAttributeBytes = 1024
+
+// identity is what a client has declared about its connection.
+type identity struct {
+	protocol                          resp.Protocol
+	name, libraryName, libraryVersion string
+}
+
+var clientSubcommands = map[string]subcommand{
+	"getname":  {2, (*connection).handleClientGetName},
+	"id":       {2, (*connection).handleClientID},
+	"info":     {2, (*connection).handleClientInfo},
+	"list":     {2, (*connection).handleClientList},
+	"no-evict": {3, (*connection).handleNoOperation},
+	"no-touch": {3, (*connection).handleNoOperation},
+	"setinfo":  {4, (*connection).handleClientSetInfo},
+	"setname":  {3, (*connection).handleClientSetName},
+}
+
+func (c *connection) setIdentity(updated identity) {
+	c.identityMutex.Lock()
+	defer c.identityMutex.Unlock()
+	c.identity = updated
+}
+
+// parseAttribute accepts only text that keeps the format of CLIENT LIST unambiguous.
+func parseAttribute(description string, value []byte) (string, error) {
+	if len(value) > maxAttributeBytes {
+		return "", fmt.Errorf("ERR %s cannot exceed the limit of %d bytes", description, maxAttributeBytes)
+	}
+	if slices.ContainsFunc(value, func(character byte) bool { return character < '!' || character > '~' }) {
+		return "", fmt.Errorf("ERR %s cannot contain spaces, newlines or special characters.", description) //nolint:revive,staticcheck // the text of Redis
+	}
+	return string(value), nil
+}
+
+func (c *connection) handleClientID([][]byte) ([]byte, error) {
+	return resp.AppendInteger(nil, int64(c.session)), nil
+}
+
+func (c *connection) handleClientGetName([][]byte) ([]byte, error) {
+	if c.identity.name == "" {
+		return resp.AppendNull(nil), nil
+	}
+	return resp.AppendBulk(nil, c.identity.name), nil
+}
+
+func (c *connection) handleClientSetName(arguments [][]byte) (reply []byte, err error) {
+	updated := c.identity
+	if updated.name, err = parseAttribute("Client names", arguments[2]); err == nil {
+		c.setIdentity(updated)
+	}
+	return replyOK, err
+}
+
+func (c *connection) handleClientSetInfo(arguments [][]byte) (reply []byte, err error) {
+	updated := c.identity
+	switch option := arguments[2]; {
+	case isKeyword(option, "lib-name"):
+		updated.libraryName, err = parseAttribute(string(option), arguments[3])
+	case isKeyword(option, "lib-ver"):
+		updated.libraryVersion, err = parseAttribute(string(option), arguments[3])
+	default:
+		err = fmt.Errorf("ERR Unrecognized option '%.128s'", option)
+	}
+	if err == nil {
+		c.setIdentity(updated)
+	}
+	return replyOK, err
+}
+
+func (c *connection) handleClientInfo([][]byte) ([]byte, error) {
+	return c.identity.protocol.AppendVerbatim(nil, c.formatDescription()), nil
+}
+
+func (c *connection) handleClientList([][]byte) ([]byte, error) {
+	c.server.mutex.Lock()
+	clients := slices.Collect(maps.Values(c.server.connections))
+	c.server.mutex.Unlock()
+	slices.SortFunc(clients, func(left, right *connection) int { return cmp.Compare(left.session, right.session) })
+	var text strings.Builder
+	for _, client := range clients {
+		text.WriteString(client.formatDescription())
+	}
+	return c.identity.protocol.AppendVerbatim(nil, text.String()), nil
+}
+
+// formatDescription returns the connection's line in CLIENT LIST. Any goroutine may call it.
+func (c *connection) formatDescription() string {
+	c.identityMutex.Lock()
+	defer c.identityMutex.Unlock()
+	return fmt.Sprintf("id=%d addr=%s laddr=%s name=%s age=%d db=0 user=default resp=%d lib-name=%s lib-ver=%s\n",
+		c.session, c.socket.RemoteAddr(), c.socket.LocalAddr(), c.identity.name, time.Since(c.startTime)/time.Second,
+		c.identity.protocol, c.identity.libraryName, c.identity.libraryVersion)
+}

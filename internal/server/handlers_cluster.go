@@ -1,0 +1,132 @@
+package server
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/resp"
+)
+
+var clusterSubcommands = map[string]subcommand{
+	"info":    {2, (*connection).handleClusterInfo},
+	"keyslot": {3, (*connection).handleClusterKeySlot},
+	"myid":    {2, (*connection).handleClusterMyID},
+	"nodes":   {2, (*connection).handleClusterNodes},
+	"shards":  {2, (*connection).handleClusterShards},
+	"slots":   {2, (*connection).handleClusterSlots},
+}
+
+// shard is a node of this site as cluster clients see it: a master without replicas.
+type shard struct {
+	id, host   string
+	port       int64
+	isSelf     bool
+	slotRanges []slotRange
+}
+
+// slotRange includes both ends.
+type slotRange struct{ first, last int64 }
+
+// listShards describes the site of options.Self.
+func listShards(options *Options) []shard {
+	site := options.Cluster.GetSite(options.Self)
+	nodeIDs := options.Cluster.GetSiteNodes(site)
+	shards := make([]shard, len(nodeIDs))
+	for index, nodeID := range nodeIDs {
+		// Cluster.Validate has checked the address.
+		host, portText, _ := net.SplitHostPort(options.Cluster.Nodes[nodeID].ClientAddress)
+		port, _ := strconv.ParseInt(portText, 10, 64)
+		shards[index] = shard{id: computeShardID(options.Cluster, nodeID), host: host, port: port, isSelf: nodeID == options.Self}
+	}
+	for partition := range placement.PartitionID(options.Placement.GetPartitionCount()) {
+		owner := &shards[slices.Index(nodeIDs, options.Placement.GetNode(partition, site))]
+		first, last := options.Placement.GetSlotRange(partition)
+		owner.slotRanges = append(owner.slotRanges, slotRange{int64(first), int64(last)})
+	}
+	return shards
+}
+
+// computeShardID returns a stable identifier in the format of Redis: 40 hexadecimal digits.
+func computeShardID(cluster *config.Cluster, node config.NodeID) string {
+	digest := sha256.Sum256([]byte(cluster.Name + "\n" + cluster.Nodes[node].Name))
+	return hex.EncodeToString(digest[:20])
+}
+
+func (c *connection) handleClusterKeySlot(arguments [][]byte) ([]byte, error) {
+	return resp.AppendInteger(nil, int64(command.GetSlot(arguments[2]))), nil
+}
+
+func (c *connection) handleClusterMyID([][]byte) ([]byte, error) {
+	return resp.AppendBulk(nil, computeShardID(c.server.options.Cluster, c.server.options.Self)), nil
+}
+
+// handleClusterInfo always reports the state "ok": clients that see another state queue and resend
+// commands, whereas each command's own error says whether it took effect.
+func (c *connection) handleClusterInfo([][]byte) ([]byte, error) {
+	text := fmt.Sprintf("cluster_state:ok\r\ncluster_slots_assigned:%[1]d\r\ncluster_slots_ok:%[1]d\r\n"+
+		"cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:%[2]d\r\ncluster_size:%[2]d\r\n"+
+		"cluster_current_epoch:1\r\ncluster_my_epoch:1\r\n", command.SlotCount, len(c.server.shards))
+	return c.identity.protocol.AppendVerbatim(nil, text), nil
+}
+
+func (c *connection) handleClusterNodes([][]byte) ([]byte, error) {
+	var text strings.Builder
+	for _, node := range c.server.shards {
+		flags := "master"
+		if node.isSelf {
+			flags = "myself,master"
+		}
+		fmt.Fprintf(&text, "%s %s:%d@0 %s - 0 0 1 connected", node.id, node.host, node.port, flags)
+		for _, slots := range node.slotRanges {
+			fmt.Fprintf(&text, " %d-%d", slots.first, slots.last)
+		}
+		text.WriteByte('\n')
+	}
+	return c.identity.protocol.AppendVerbatim(nil, text.String()), nil
+}
+
+func (c *connection) handleClusterSlots([][]byte) ([]byte, error) {
+	reply := resp.AppendArrayHeader(nil, c.server.options.Placement.GetPartitionCount())
+	for _, node := range c.server.shards {
+		for _, slots := range node.slotRanges {
+			reply = slots.appendTo(resp.AppendArrayHeader(reply, 3))
+			reply = resp.AppendBulk(resp.AppendArrayHeader(reply, 4), node.host)
+			reply = resp.AppendBulk(resp.AppendInteger(reply, node.port), node.id)
+			reply = c.identity.protocol.AppendMapHeader(reply, 0)
+		}
+	}
+	return reply, nil
+}
+
+func (c *connection) handleClusterShards([][]byte) ([]byte, error) {
+	protocol := c.identity.protocol
+	reply := resp.AppendArrayHeader(nil, len(c.server.shards))
+	for _, node := range c.server.shards {
+		reply = resp.AppendBulk(protocol.AppendMapHeader(reply, 2), "slots")
+		reply = resp.AppendArrayHeader(reply, 2*len(node.slotRanges))
+		for _, slots := range node.slotRanges {
+			reply = slots.appendTo(reply)
+		}
+		reply = resp.AppendArrayHeader(resp.AppendBulk(reply, "nodes"), 1)
+		reply = appendField(protocol.AppendMapHeader(reply, 7), "id", node.id)
+		reply = resp.AppendInteger(resp.AppendBulk(reply, "port"), node.port)
+		reply = appendField(reply, "ip", node.host)
+		reply = appendField(reply, "endpoint", node.host)
+		reply = appendField(reply, "role", "master")
+		reply = resp.AppendInteger(resp.AppendBulk(reply, "replication-offset"), 0)
+		reply = appendField(reply, "health", "online")
+	}
+	return reply, nil
+}
+
+func (s slotRange) appendTo(reply []byte) []byte {
+	return resp.AppendInteger(resp.AppendInteger(reply, s.first), s.last)
+}

@@ -1,0 +1,69 @@
+package server
+
+import (
+	"fmt"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+)
+
+var configSubcommands = map[string]subcommand{"get": {-3, (*connection).handleConfigGet}}
+
+func (c *connection) handleInfo(arguments [][]byte) ([]byte, error) {
+	options := &c.server.options
+	node := options.Cluster.Nodes[options.Self]
+	sections := []struct{ name, body string }{
+		{"Server", fmt.Sprintf("redis_version:%s\nredis_mode:cluster\nserver_name:onetrip\nprocess_id:%d\n"+
+			"uptime_in_seconds:%d\nonetrip_cluster:%s\nonetrip_site:%s\nonetrip_node:%s\n",
+			redisVersion, os.Getpid(), time.Since(c.server.startTime)/time.Second, options.Cluster.Name, node.Site, node.Name)},
+		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d\n", c.server.GetConnectionCount(), options.MaxConnectionCount)},
+		{"Memory", "maxmemory:0\nmaxmemory_policy:noeviction\n"},
+		{"Persistence", "loading:0\n"},
+		{"Replication", "role:master\nconnected_slaves:0\n"},
+		{"Cluster", "cluster_enabled:1\n"},
+	}
+	isListed := func(name string) bool {
+		return slices.ContainsFunc(arguments[1:], func(argument []byte) bool { return isKeyword(argument, name) })
+	}
+	includesAll := len(arguments) == 1 || isListed("all") || isListed("default") || isListed("everything")
+	var selected []string
+	for _, section := range sections {
+		if includesAll || isListed(section.name) {
+			selected = append(selected, "# "+section.name+"\n"+section.body)
+		}
+	}
+	return c.identity.protocol.AppendVerbatim(nil, strings.ReplaceAll(strings.Join(selected, "\n"), "\n", "\r\n")), nil
+}
+
+// handleConfigGet reports the Redis parameters that describe Onetrip's behavior too.
+func (c *connection) handleConfigGet(arguments [][]byte) ([]byte, error) {
+	parameters := []struct{ name, value string }{
+		{"appendfsync", "always"},
+		{"appendonly", "yes"},
+		{"cluster-enabled", "yes"},
+		{"databases", "1"},
+		{"maxclients", strconv.Itoa(c.server.options.MaxConnectionCount)},
+		{"maxmemory", "0"},
+		{"maxmemory-policy", "noeviction"},
+		{"proto-max-bulk-len", strconv.Itoa(command.MaxValueBytes)},
+		{"save", ""},
+		{"timeout", "0"},
+	}
+	var fields []byte
+	fieldCount := 0
+	for _, parameter := range parameters {
+		if slices.ContainsFunc(arguments[2:], func(pattern []byte) bool {
+			isMatch, _ := path.Match(strings.ToLower(string(pattern)), parameter.name) // a malformed pattern matches nothing
+			return isMatch
+		}) {
+			fields = appendField(fields, parameter.name, parameter.value)
+			fieldCount++
+		}
+	}
+	return append(c.identity.protocol.AppendMapHeader(nil, fieldCount), fields...), nil
+}

@@ -1,0 +1,192 @@
+package server
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+// pipeline is the queue of one connection's unanswered requests, in arrival order. The reader
+// appends to it, the Backend completes its entries in any order, and the writer takes the complete
+// prefix. The mutex is never held across I/O, because the Backend's callers are latency-critical.
+type pipeline struct {
+	nodeBufferedMebibytes *atomic.Int64
+
+	mutex                  sync.Mutex
+	readerWake, writerWake sync.Cond
+	head, tail             *request
+	inFlightCount          int
+	inFlightBytes          int
+	bufferedBytes          int
+	replyEstimate          int  // a decaying maximum of the sizes of replies to reads
+	isInputClosed          bool // no request will be appended
+	isAborted              bool // no reply will be sent
+}
+
+func newPipeline(nodeBufferedMebibytes *atomic.Int64) *pipeline {
+	p := &pipeline{nodeBufferedMebibytes: nodeBufferedMebibytes, replyEstimate: initialReplyEstimate}
+	p.readerWake.L, p.writerWake.L = &p.mutex, &p.mutex
+	return p
+}
+
+// waitForCapacity blocks until another request is within the limits. It returns false after abort.
+func (p *pipeline) waitForCapacity() bool {
+	return p.waitUntil(p.hasCapacityLocked)
+}
+
+// waitForFanOut blocks until operations has all its replies. It returns false after abort.
+func (p *pipeline) waitForFanOut(operations *fanOut) bool {
+	return p.waitUntil(func() bool { return operations.pendingCount == 0 })
+}
+
+func (p *pipeline) waitUntil(isSatisfiedLocked func() bool) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for !p.isAborted && !isSatisfiedLocked() {
+		p.readerWake.Wait()
+	}
+	return !p.isAborted
+}
+
+func (p *pipeline) hasCapacityLocked() bool {
+	return p.inFlightCount < maxInFlightCount && p.inFlightBytes < maxInFlightBytes &&
+		p.bufferedBytes < p.scaleBufferLimit(maxBufferedBytes)
+}
+
+func (p *pipeline) scaleBufferLimit(limit int) int {
+	if p.nodeBufferedMebibytes.Load() > maxNodeBufferedMebibytes {
+		return limit / memoryPressureDivisor
+	}
+	return limit
+}
+
+// appendPending queues a request whose operationCount operations are about to be submitted.
+// recordedReplyBytes is the size of its key's value, if that is known.
+func (p *pipeline) appendPending(r *request, operationCount, recordedReplyBytes int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if r.isRead {
+		r.inFlightBytes += max(recordedReplyBytes, p.replyEstimate)
+	} else {
+		r.inFlightBytes += recordedReplyBytes
+	}
+	p.inFlightCount += operationCount
+	p.inFlightBytes += r.inFlightBytes
+	p.linkLocked(r)
+}
+
+// appendComplete queues a request that the server answered itself.
+func (p *pipeline) appendComplete(r *request, reply []byte) {
+	p.mutex.Lock()
+	r.reply, r.isComplete = reply, true
+	p.linkLocked(r)
+	p.bufferReplyLocked(r, len(reply))
+	isHead := p.head == r
+	p.mutex.Unlock()
+	if isHead {
+		p.writerWake.Signal()
+	}
+}
+
+func (p *pipeline) linkLocked(r *request) {
+	if p.head == nil {
+		p.head = r
+	} else {
+		p.tail.next = r
+	}
+	p.tail = r
+}
+
+// completeOperation stores the reply to the operation of r with this index.
+func (p *pipeline) completeOperation(r *request, index int, reply []byte) {
+	p.mutex.Lock()
+	if r.isRead {
+		p.replyEstimate = max(len(reply), p.replyEstimate-p.replyEstimate/replyEstimateDecay)
+	}
+	if len(reply) >= minDiscardedBytes && (p.isAborted || p.bufferedBytes > p.scaleBufferLimit(discardThresholdBytes)) {
+		if reply = replyWriteDiscarded; r.isRead {
+			reply = replyReadDiscarded
+		}
+	}
+	p.bufferReplyLocked(r, len(reply))
+	p.inFlightCount--
+	if r.fanOut == nil {
+		r.reply, r.isComplete = reply, true
+	} else {
+		r.fanOut.replies[index] = reply
+		r.fanOut.pendingCount--
+		r.isComplete = r.fanOut.pendingCount == 0
+	}
+	if r.isComplete {
+		p.inFlightBytes -= r.inFlightBytes
+	}
+	shouldWakeWriter := r.isComplete && p.head == r
+	shouldWakeReader := r.fanOut != nil || p.hasCapacityLocked()
+	p.mutex.Unlock()
+	if shouldWakeWriter {
+		p.writerWake.Signal()
+	}
+	if shouldWakeReader {
+		p.readerWake.Signal()
+	}
+}
+
+func (p *pipeline) bufferReplyLocked(r *request, replyBytes int) {
+	r.bufferedBytes += replyBytes + requestOverheadBytes
+	p.setBufferedBytesLocked(p.bufferedBytes + replyBytes + requestOverheadBytes)
+}
+
+// setBufferedBytesLocked touches the node's shared counter only at multiples of 1 MiB.
+func (p *pipeline) setBufferedBytesLocked(byteCount int) {
+	if p.isAborted {
+		return
+	}
+	if delta := byteCount>>20 - p.bufferedBytes>>20; delta != 0 {
+		p.nodeBufferedMebibytes.Add(int64(delta))
+	}
+	p.bufferedBytes = byteCount
+}
+
+// takeBatch releases sentBytes, the size of the previous batch, and blocks until the oldest request
+// is complete. It returns a list of complete requests of about maxBytes at most, with its size, or
+// nil when nothing more will be sent.
+func (p *pipeline) takeBatch(sentBytes, maxBytes int) (first *request, batchBytes int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.setBufferedBytesLocked(p.bufferedBytes - sentBytes)
+	if p.hasCapacityLocked() {
+		p.readerWake.Signal()
+	}
+	for p.isAborted || p.head == nil || !p.head.isComplete {
+		if p.isAborted || p.head == nil && p.isInputClosed {
+			return nil, 0
+		}
+		p.writerWake.Wait()
+	}
+	first = p.head
+	last := first
+	batchBytes = first.bufferedBytes
+	for last.next != nil && last.next.isComplete && batchBytes+last.next.bufferedBytes <= maxBytes {
+		last = last.next
+		batchBytes += last.bufferedBytes
+	}
+	p.head, last.next = last.next, nil
+	return first, batchBytes
+}
+
+// closeInput lets the writer finish after the requests that are queued.
+func (p *pipeline) closeInput() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isInputClosed = true
+	p.writerWake.Signal()
+}
+
+// abort stops the reader and the writer. Operations that are in flight still complete.
+func (p *pipeline) abort() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.setBufferedBytesLocked(0)
+	p.isAborted = true
+	p.readerWake.Signal()
+	p.writerWake.Signal()
+}

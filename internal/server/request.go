@@ -1,0 +1,76 @@
+package server
+
+import (
+	"sync"
+
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/resp"
+)
+
+// request is a command between its arrival and the sending of its reply.
+type request struct {
+	// Set by the reader before the request enters the pipeline.
+	pipeline      *pipeline
+	protocol      resp.Protocol
+	isRead        bool
+	firstKey      order.KeyHash
+	inFlightBytes int
+	fanOut        *fanOut // nil for at most one operation
+
+	// Guarded by pipeline.mutex.
+	next          *request
+	isComplete    bool
+	reply         []byte
+	bufferedBytes int
+
+	// done is the Backend's callback. It survives reuse, so that a request allocates no closure.
+	done func(reply []byte)
+}
+
+// fanOut collects the replies of a request that consists of several operations.
+type fanOut struct {
+	// merge runs on the writer goroutine, and only if no reply is an error.
+	merge func(replies [][]byte) []byte
+
+	// Guarded by pipeline.mutex until pendingCount is 0.
+	replies      [][]byte
+	pendingCount int
+}
+
+// findError returns the first error among the replies of a complete fanOut, or nil.
+func (f *fanOut) findError() []byte {
+	for _, reply := range f.replies {
+		if resp.Type(reply[0]) == resp.TypeError {
+			return reply
+		}
+	}
+	return nil
+}
+
+var requestPool sync.Pool
+
+func newRequest(owner *pipeline, protocol resp.Protocol) *request {
+	r, isReused := requestPool.Get().(*request)
+	if !isReused {
+		r = new(request)
+		r.done = func(reply []byte) { r.pipeline.completeOperation(r, 0, reply) }
+	}
+	r.pipeline, r.protocol = owner, protocol
+	return r
+}
+
+func (r *request) release() {
+	*r = request{done: r.done}
+	requestPool.Put(r)
+}
+
+// getReply returns the RESP2 reply of a complete request.
+func (r *request) getReply() []byte {
+	if r.fanOut == nil {
+		return r.reply
+	}
+	if failure := r.fanOut.findError(); failure != nil {
+		return failure
+	}
+	return r.fanOut.merge(r.fanOut.replies)
+}

@@ -1,0 +1,178 @@
+// Package server speaks the Redis protocol to clients and passes their data commands to a Backend.
+//
+// A connection has two goroutines. The reader parses requests, answers connection commands and
+// submits the rest without waiting for them. The writer sends the replies in request order, as many
+// in one system call as are complete. They meet in a pipeline, which also applies the limits.
+package server
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/placement"
+)
+
+const (
+	// maxConnectionCount applies when the descriptor limit would allow more.
+	maxConnectionCount = 65536
+	// reservedDescriptorCount keeps clients from taking the descriptors of the log, the store and
+	// the peer links.
+	reservedDescriptorCount = 1024
+	acceptRetryInterval     = 50 * time.Millisecond
+	defaultWriteTimeout     = time.Minute
+)
+
+// Backend runs compiled commands.
+type Backend interface {
+	// Submit never blocks. It calls done exactly once within 4 s, from any goroutine, with a RESP2
+	// reply that nobody modifies afterwards. session is unique per connection on this node. Calls
+	// of one session are made in order, and the backend orders those that share a key.
+	Submit(session uint64, operation command.Operation, done func(reply []byte))
+}
+
+// Options configures a Server.
+type Options struct {
+	Backend   Backend
+	Cluster   *config.Cluster
+	Placement *placement.Map
+	Self      config.NodeID
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+	// MaxConnectionCount bounds the open connections; a further one gets an error and is closed.
+	// It defaults to what the process's descriptor limit allows.
+	MaxConnectionCount int
+	// WriteTimeout is how long a client may leave a batch of replies unread, with the socket
+	// buffers full, before it is disconnected. It defaults to one minute.
+	WriteTimeout time.Duration
+}
+
+// Server accepts client connections. It is safe for concurrent use.
+type Server struct {
+	options        Options
+	compileOptions command.Options
+	startTime      time.Time
+	shards         []shard
+	replySizes     replySizeTable
+	// bufferedMebibytes sums the unsent replies of all connections, each rounded down.
+	bufferedMebibytes atomic.Int64
+	goroutines        sync.WaitGroup
+
+	mutex       sync.Mutex
+	isClosed    bool
+	listeners   []net.Listener
+	connections map[uint64]*connection
+	lastSession uint64
+}
+
+// New returns a Server that is not yet listening.
+func New(options Options) *Server {
+	if options.Logger == nil {
+		options.Logger = slog.Default()
+	}
+	if options.MaxConnectionCount == 0 {
+		options.MaxConnectionCount = computeConnectionLimit()
+	}
+	if options.WriteTimeout == 0 {
+		options.WriteTimeout = defaultWriteTimeout
+	}
+	return &Server{
+		options:        options,
+		compileOptions: command.Options{TokenRetention: options.Cluster.TokenRetention},
+		startTime:      time.Now(),
+		shards:         listShards(&options),
+		connections:    map[uint64]*connection{},
+	}
+}
+
+func computeConnectionLimit() int {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		panic(fmt.Sprintf("getrlimit(RLIMIT_NOFILE): %v", err))
+	}
+	return int(min(limit.Cur-min(limit.Cur/2, reservedDescriptorCount), maxConnectionCount))
+}
+
+// Serve accepts connections from listener. It returns nil after Close, which closes listener.
+func (s *Server) Serve(listener net.Listener) error {
+	s.mutex.Lock()
+	isClosed := s.isClosed
+	s.listeners = append(s.listeners, listener)
+	s.mutex.Unlock()
+	if isClosed {
+		return listener.Close()
+	}
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.startConnection(socket)
+		case errors.Is(err, net.ErrClosed):
+			return nil
+		default:
+			s.options.Logger.Warn("accepting a client connection failed", "error", err)
+			time.Sleep(acceptRetryInterval)
+		}
+	}
+}
+
+func (s *Server) startConnection(socket net.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		_ = socket.Close()
+		return
+	}
+	if len(s.connections) >= s.options.MaxConnectionCount {
+		s.goroutines.Go(func() { s.refuseConnection(socket) })
+		return
+	}
+	s.lastSession++
+	client := newConnection(s, s.lastSession, socket)
+	s.connections[client.session] = client
+	s.goroutines.Go(func() {
+		client.serve()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.connections, client.session)
+	})
+}
+
+func (s *Server) refuseConnection(socket net.Conn) {
+	_ = socket.SetDeadline(time.Now().Add(lingerTimeout))
+	fmt.Fprintf(socket, "-ERR max number of clients reached: the limit is %d\r\n", s.options.MaxConnectionCount)
+	_ = socket.Close()
+}
+
+// GetConnectionCount returns the number of open client connections.
+func (s *Server) GetConnectionCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.connections)
+}
+
+// Close closes the listeners and connections, and waits until nothing more is submitted to the
+// Backend. Replies that are still pending are discarded.
+func (s *Server) Close() error {
+	s.mutex.Lock()
+	s.isClosed = true
+	var errs []error
+	for _, listener := range s.listeners {
+		if err := listener.Close(); !errors.Is(err, net.ErrClosed) {
+			errs = append(errs, err)
+		}
+	}
+	for _, client := range s.connections {
+		client.abort()
+	}
+	s.mutex.Unlock()
+	s.goroutines.Wait()
+	return errors.Join(errs...)
+}

@@ -1,0 +1,200 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/resp"
+)
+
+// maxWatchWait is how long a pipelined EXEC may have waited for its WATCH and still be submitted.
+// After a longer wait, its own reply could come later than the timeout at which clients resend.
+const maxWatchWait = time.Second
+
+// argumentOverheadBytes is the size of an empty argument on the wire. Counting it bounds the number
+// of queued arguments too.
+const argumentOverheadBytes = 6
+
+var (
+	replyQueued = []byte("+QUEUED\r\n")
+
+	errQueueingFailed  = errors.New("EXECABORT Transaction discarded because of previous errors.") //nolint:revive,staticcheck // the text of Redis
+	errTransactionSize = fmt.Errorf("ERR transaction exceeds the limit of 4 MiB (%d bytes)", command.MaxRequestBytes)
+	errWatchCount      = fmt.Errorf("ERR WATCH exceeds the limit of %d keys", command.MaxWriteKeys)
+	errWatchKeySize    = fmt.Errorf("ERR key exceeds the limit of %d bytes", command.MaxKeyBytes)
+	errWatchTimeout    = fmt.Errorf("OVERLOADED the transaction did not run: its WATCH took longer than %v", maxWatchWait)
+)
+
+// transaction is a connection's MULTI and WATCH state. Nothing but WATCH reaches the Backend before
+// EXEC. The zero value is the state outside a transaction.
+type transaction struct {
+	isOpen      bool
+	commands    [][][]byte
+	queuedBytes int
+	// failure is the reply to the next EXEC, if a WATCH or a queued command was refused.
+	failure error
+
+	watchedKeys map[string]struct{}
+	watches     []watchRequest
+}
+
+// watchRequest is one WATCH command. results has one reply for each key.
+type watchRequest struct {
+	keys    [][]byte
+	results *fanOut
+}
+
+// isImmediateInTransaction reports whether a command runs at once, not at EXEC.
+func isImmediateInTransaction(spec *command.Spec) bool {
+	return spec.Class == command.ClassTransaction && spec.Name != "unwatch" || spec.Name == "quit" || spec.Name == "reset"
+}
+
+func newExecAbortError(cause string) error {
+	return errors.New("EXECABORT Transaction discarded because of: " + cause)
+}
+
+// rejectCommand answers an invalid command, and fails the transaction that it belongs to.
+// arguments may be incomplete.
+func (c *connection) rejectCommand(arguments [][]byte, err error) {
+	var name string
+	if len(arguments) > 0 {
+		if spec := command.Lookup(arguments[0]); spec != nil {
+			name = spec.Name
+		}
+	}
+	switch {
+	case name == "exec":
+		c.transaction = transaction{}
+		err = newExecAbortError(strings.TrimPrefix(err.Error(), "ERR "))
+	case c.transaction.isOpen:
+		c.transaction.failure, c.transaction.commands = errQueueingFailed, nil
+	case name == "watch" && (len(arguments) > 1 || errors.As(err, new(resp.LimitError))):
+		c.transaction.failure = newExecAbortError("WATCH failed: " + err.Error())
+	}
+	c.queueError(err)
+}
+
+func (c *connection) queueInTransaction(arguments [][]byte) {
+	err := command.CheckQueued(arguments)
+	if err == nil && c.transaction.failure == nil {
+		err = c.transaction.appendCommand(arguments)
+	}
+	if err != nil {
+		c.rejectCommand(arguments, err)
+		return
+	}
+	c.queueReply(replyQueued)
+}
+
+func (t *transaction) appendCommand(arguments [][]byte) error {
+	copied := make([][]byte, len(arguments))
+	for index, argument := range arguments {
+		copied[index] = slices.Clone(argument)
+		t.queuedBytes += len(argument) + argumentOverheadBytes
+	}
+	if t.queuedBytes > command.MaxRequestBytes {
+		return errTransactionSize
+	}
+	t.commands = append(t.commands, copied)
+	return nil
+}
+
+func (c *connection) runTransactionCommand(spec *command.Spec, arguments [][]byte) {
+	isOpen := c.transaction.isOpen
+	switch {
+	case spec.Name == "multi" && isOpen:
+		c.queueError(errors.New("ERR MULTI calls can not be nested"))
+	case spec.Name == "multi":
+		c.transaction.isOpen = true
+		c.queueReply(replyOK)
+	case spec.Name == "watch" && isOpen:
+		c.queueError(errors.New("ERR WATCH inside MULTI is not allowed"))
+	case spec.Name == "watch":
+		if err := c.submitWatch(arguments[1:]); err != nil {
+			c.rejectCommand(arguments, err)
+		}
+	case spec.Name == "exec" && !isOpen:
+		c.queueError(errors.New("ERR EXEC without MULTI"))
+	case spec.Name == "exec":
+		c.queueError(c.submitTransaction())
+		c.transaction = transaction{}
+	case spec.Name == "discard" && !isOpen:
+		c.queueError(errors.New("ERR DISCARD without MULTI"))
+	default: // DISCARD inside MULTI, or UNWATCH outside
+		c.transaction = transaction{}
+		c.queueReply(replyOK)
+	}
+}
+
+// submitWatch submits an operation for each key that is not watched yet.
+func (c *connection) submitWatch(keys [][]byte) error {
+	state := &c.transaction
+	if state.watchedKeys == nil {
+		state.watchedKeys = map[string]struct{}{}
+	}
+	var addedKeys [][]byte
+	var operations []command.Operation
+	for _, key := range keys {
+		if _, isWatched := state.watchedKeys[string(key)]; isWatched {
+			continue
+		}
+		if len(key) > command.MaxKeyBytes {
+			return errWatchKeySize
+		}
+		if len(state.watchedKeys) == command.MaxWriteKeys {
+			return errWatchCount
+		}
+		state.watchedKeys[string(key)] = struct{}{}
+		addedKeys = append(addedKeys, slices.Clone(key))
+		operations = append(operations, command.CompileWatch(key))
+	}
+	if len(operations) == 0 {
+		c.queueReply(replyOK)
+		return nil
+	}
+	results := c.submitFanOut(operations, func([][]byte) []byte { return replyOK })
+	state.watches = append(state.watches, watchRequest{keys: addedKeys, results: results})
+	return nil
+}
+
+func (c *connection) submitTransaction() error {
+	if c.transaction.failure != nil {
+		return c.transaction.failure
+	}
+	watches, err := c.waitForWatches()
+	if err != nil {
+		return err
+	}
+	operation, err := command.CompileTransaction(watches, c.transaction.commands, c.server.compileOptions)
+	if err == nil {
+		c.submitOperation(operation)
+	}
+	return err
+}
+
+// waitForWatches blocks the reader until every WATCH has its replies, which also keeps the commands
+// after a pipelined EXEC behind it.
+func (c *connection) waitForWatches() ([]command.Watch, error) {
+	var watches []command.Watch
+	startTime := time.Now()
+	for _, watch := range c.transaction.watches {
+		if !c.pipeline.waitForFanOut(watch.results) {
+			return nil, newExecAbortError("the connection is closed")
+		}
+		if failure := watch.results.findError(); failure != nil {
+			return nil, newExecAbortError("WATCH failed: " + string(bytes.TrimSpace(failure[1:])))
+		}
+		for index, key := range watch.keys {
+			watches = append(watches, command.Watch{Key: key, Reply: watch.results.replies[index]})
+		}
+	}
+	if len(watches) > 0 && time.Since(startTime) > maxWatchWait {
+		return nil, errWatchTimeout
+	}
+	return watches, nil
+}
