@@ -28,6 +28,9 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand()
+	root.AddCommand(
+		newLocalCommand(),
+		newFaultCommand(),
+	)
 	return root
 }

@@ -7,13 +7,14 @@ import (
 )
 
 // document is the schema of the file. Encode writes the comment tags above their keys.
+// Durations have type any so that a number without a unit gets the error of an invalid duration.
 type document struct {
 	Name           string      `toml:"name" comment:"Name of the cluster. Every node reads an identical copy of this file."`
 	Scheme         string      `toml:"scheme" comment:"Initial commit scheme: auto, leader, fast-quorum, fixed-quorum, leaderless, witness or advance-close."`
 	PartitionCount *int        `toml:"partition_count" comment:"Number of independently replicated slot ranges. Do not change it after 'onetrip init'."`
-	StatusInterval string      `toml:"status_interval" comment:"Time between a replica's log flushes under load. A longer interval saves CPU and adds latency."`
-	TokenRetention string      `toml:"token_retention" comment:"How long the result of a write with a ONCE or TOKEN token is kept."`
-	StaleReadLimit string      `toml:"stale_read_limit" comment:"How long a site without a quorum keeps answering STALEGET."`
+	StatusInterval any         `toml:"status_interval" comment:"Time between a replica's log flushes under load. A longer interval saves CPU and adds latency."`
+	TokenRetention any         `toml:"token_retention" comment:"How long the result of a write with a ONCE or TOKEN token is kept."`
+	StaleReadLimit any         `toml:"stale_read_limit" comment:"How long a site without a quorum keeps answering STALEGET."`
 	CacheBytes     int64       `toml:"cache_bytes" comment:"Size of each node's block cache."`
 	FaultFile      string      `toml:"fault_file,omitempty" comment:"Turns on delay and fault injection from this file. For tests only."`
 	Sites          []siteTable `toml:"site" comment:"An odd number of sites, from 3 to 9, in a fixed order. weight is the relative share of client traffic."`

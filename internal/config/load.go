@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -47,10 +48,16 @@ func parseCluster(content []byte, directory string) (*Cluster, error) {
 	if err := toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(&file); err != nil {
 		return nil, describeDecodeError(err)
 	}
+	lines, err := indexLines(content)
+	if err != nil {
+		return nil, err
+	}
 	cluster, err := file.buildCluster(directory)
 	var invalid *settingError
 	if errors.As(err, &invalid) {
-		if line := findLine(content, invalid.path); line > 0 {
+		// A missing key is reported at the header of its table.
+		table, _, _ := strings.Cut(invalid.path, ".")
+		if line := cmp.Or(lines[invalid.path], lines[table+"."]); line > 0 {
 			return nil, fmt.Errorf("line %d: %w", line, err)
 		}
 	}
@@ -72,29 +79,32 @@ func describeDecodeError(err error) error {
 	return err
 }
 
-// findLine returns the line of the setting at path, the line of its table if the key is absent, or 0.
-func findLine(content []byte, path string) int {
+// indexLines maps the path of each key and table header in content to its line. It rejects keys with
+// upper-case letters: the decoder ignores case, so they could silently override another key.
+func indexLines(content []byte) (map[string]int, error) {
 	var parser unstable.Parser
 	parser.Reset(content)
-	tableCounts := make(map[string]int)
-	prefix, tableLine := "", 0
+	lines, tableCounts := make(map[string]int), make(map[string]int)
+	prefix, line, offset := "", 1, uint32(0)
 	for parser.NextExpression() {
 		expression := parser.Expression()
 		keys := expression.Key()
 		keys.Next()
 		key := keys.Node()
+		line += bytes.Count(content[offset:key.Raw.Offset], []byte("\n"))
+		offset = key.Raw.Offset
 		name := string(key.Data)
+		if name != strings.ToLower(name) {
+			return nil, fmt.Errorf("line %d: unknown key %q; keys are lower case", line, name)
+		}
 		if expression.Kind == unstable.ArrayTable {
 			prefix = formatPath(name, tableCounts[name], "")
 			tableCounts[name]++
-			if strings.HasPrefix(path, prefix) {
-				tableLine = parser.Shape(key.Raw).Start.Line
-			}
-		} else if prefix+name == path {
-			return parser.Shape(key.Raw).Start.Line
+			name = ""
 		}
+		lines[prefix+name] = line
 	}
-	return tableLine
+	return lines, parser.Error()
 }
 
 func (d *document) buildCluster(directory string) (*Cluster, error) {
@@ -106,16 +116,18 @@ func (d *document) buildCluster(directory string) (*Cluster, error) {
 	}
 	cluster := &Cluster{Name: d.Name, Scheme: d.Scheme, CacheBytes: d.CacheBytes, FaultFile: resolvePath(d.FaultFile)}
 	for _, setting := range []struct {
-		key, text string
-		target    *time.Duration
+		key    string
+		value  any
+		target *time.Duration
 	}{
 		{"status_interval", d.StatusInterval, &cluster.StatusInterval},
 		{"token_retention", d.TokenRetention, &cluster.TokenRetention},
 		{"stale_read_limit", d.StaleReadLimit, &cluster.StaleReadLimit},
 	} {
-		duration, err := time.ParseDuration(setting.text)
+		text := fmt.Sprint(setting.value)
+		duration, err := time.ParseDuration(text)
 		if err != nil {
-			return nil, newSettingError(setting.key, "%q is not a duration such as \"2ms\", \"5s\" or \"1h\"", setting.text)
+			return nil, newSettingError(setting.key, "%q is not a duration such as \"2ms\", \"5s\" or \"1h\"", text)
 		}
 		*setting.target = duration
 	}

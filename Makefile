@@ -1,0 +1,28 @@
+GOLANGCI_LINT_VERSION := v2.15.0
+GOLANGCI_LINT ?= bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
+
+.PHONY: build test lint demo clean
+
+# Builds bin/onetrip.
+build:
+	go build -o bin/onetrip ./cmd/onetrip
+
+# Runs every test, one package at a time, since several of them start clusters.
+# Pass options in TEST_FLAGS, for example TEST_FLAGS=-race.
+test:
+	go test -p 1 $(TEST_FLAGS) ./...
+
+# Runs go vet and golangci-lint, which it installs under bin/ on first use.
+lint: $(GOLANGCI_LINT)
+	go vet ./...
+	$(GOLANGCI_LINT) run ./...
+
+bin/tools/%/golangci-lint:
+	GOBIN="$(abspath $(@D))" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$*
+
+# Starts seven sites, runs a small on-sale, and prints its latencies and the verdict of the checks.
+demo: build
+	@sh scripts/demo.sh
+
+clean:
+	rm -rf bin

@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vurelia/onetrip/internal/clusterfile"
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/localcluster"
+	"github.com/vurelia/onetrip/internal/topology"
+)
+
+const defaultLocalDirectory = "data"
+
+func newLocalCommand() *cobra.Command {
+	var options localcluster.Options
+	var topologyPath string
+	command := &cobra.Command{
+		Use:   "local",
+		Short: "Run a cluster on this machine, with wide-area delays injected",
+		Long: `Run a cluster of 'onetrip serve' processes on loopback, with a topology's delays injected,
+until SIGINT or SIGTERM. The same --data-dir resumes the same data, and omitted flags keep
+their previous values.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			// Options treats a zero value as omitted.
+			for _, name := range []string{"topology", "nodes-per-site", "partitions", "base-port", "scheme", "status-interval", "cache-bytes"} {
+				if flag := command.Flag(name); flag.Changed && flag.Value.String() == flag.DefValue {
+					return fmt.Errorf("%q is not a valid value of --%s", flag.Value, name)
+				}
+			}
+			if topologyPath != "" {
+				if options.Topology, err = topology.Load(topologyPath); err != nil {
+					return err
+				}
+			}
+			options.Progress = command.ErrOrStderr()
+			return runLocalCluster(command.Context(), options, command.OutOrStdout())
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.DataDirectory, "data-dir", defaultLocalDirectory, "`directory` of the configuration, logs and data")
+	flags.StringVar(&topologyPath, "topology", "", "topology `file` (default: the embedded ring7)")
+	flags.IntVar(&options.NodesPerSite, "nodes-per-site", 0, "nodes at each site (default 1)")
+	flags.IntVar(&options.PartitionCount, "partitions", 0, "number of partitions (default: nodes per site)")
+	flags.IntVar(&options.BasePort, "base-port", 0, fmt.Sprintf("first of 3 x nodes + 1 consecutive ports (default %d)", localcluster.DefaultBasePort))
+	flags.StringVar(&options.Scheme, "scheme", "", fmt.Sprintf("commit scheme: %s (default %s)", strings.Join(config.SchemeNames, ", "), config.DefaultScheme))
+	flags.DurationVar(&options.StatusInterval, "status-interval", 0, fmt.Sprintf("time between log flushes under load (default %s)", config.DefaultStatusInterval))
+	flags.Int64Var(&options.CacheBytes, "cache-bytes", 0, "block cache of each node (default: by node count, at most 256 MiB)")
+	return command
+}
+
+// runLocalCluster runs a cluster until ctx is canceled.
+func runLocalCluster(ctx context.Context, options localcluster.Options, output io.Writer) error {
+	cluster, err := localcluster.Start(ctx, options)
+	if errors.Is(err, context.Canceled) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	file := cluster.GetFile()
+	for _, site := range file.Sites {
+		node := file.GetSiteNodes(site)[0]
+		fmt.Fprintf(output, "  %-14s client %s  admin %s\n", node.Name, node.ClientAddress, node.AdminAddress)
+	}
+	fmt.Fprintf(output, "ready: %d nodes at %d sites, listed in %s\n", len(file.Nodes), len(file.Sites), filepath.Join(cluster.GetDataDirectory(), clusterfile.Name))
+	<-ctx.Done()
+	return cluster.Stop()
+}

@@ -1,0 +1,155 @@
+package config
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+)
+
+const examplePath = "testdata/cluster.toml"
+
+func readExample(t testing.TB) string {
+	t.Helper()
+	content, err := os.ReadFile(examplePath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(content)
+}
+
+func parseText(t *testing.T, text string) *Cluster {
+	t.Helper()
+	cluster, err := parseCluster([]byte(text), "/etc/onetrip")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return cluster
+}
+
+func TestLoadAppliesDefaults(t *testing.T) {
+	cluster, err := Load(examplePath)
+	if err != nil {
+		t.Fatal(err)
+	}
+	directory, err := filepath.Abs("testdata")
+	if err != nil {
+		t.Fatal(err)
+	}
+	expected := &Cluster{
+		Name: "example", Scheme: "auto", PartitionCount: 1, CacheBytes: 512 << 20,
+		StatusInterval: 2 * time.Millisecond, TokenRetention: time.Hour, StaleReadLimit: 5 * time.Second,
+		Sites: []Site{{"tokyo", 2}, {"milan", 1}, {"oregon", 1}},
+		Nodes: []Node{
+			{"tokyo-0", "tokyo", "127.0.0.1:7000", "127.0.0.1:7100", "127.0.0.1:7200", directory + "/data/tokyo-0"},
+			{"milan-0", "milan", "127.0.0.1:7001", "127.0.0.1:7101", "127.0.0.1:7201", directory + "/data/milan-0"},
+			{"oregon-0", "oregon", "[::1]:7002", "localhost:7102", "127.0.0.1:7202", "/var/lib/onetrip"},
+		},
+	}
+	if !reflect.DeepEqual(cluster, expected) {
+		t.Fatalf("loaded %+v, expected %+v", cluster, expected)
+	}
+	if id, err := cluster.FindNode("oregon-0"); err != nil || cluster.GetSite(id) != 2 {
+		t.Errorf("FindNode(oregon-0) = %d, %v; expected a node of site 2", id, err)
+	}
+	if _, err := cluster.FindNode("paris-0"); err == nil {
+		t.Error("FindNode(paris-0) returned no error")
+	}
+}
+
+func TestParseIgnoresFileEncoding(t *testing.T) {
+	text := readExample(t)
+	for name, variant := range map[string]string{
+		"byte-order mark":  "\uFEFF" + text,
+		"CRLF":             strings.ReplaceAll(text, "\n", "\r\n"),
+		"UTF-16":           "\xFF\xFE" + strings.Join(strings.Split(text, ""), "\x00") + "\x00",
+		"no final newline": strings.TrimSpace(text),
+	} {
+		if actual, expected := parseText(t, variant), parseText(t, text); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%s: parsed %+v, expected %+v", name, actual, expected)
+		}
+	}
+}
+
+func TestParseRejectsInvalidSettings(t *testing.T) {
+	const name = `name = "example"`
+	for _, test := range []struct{ original, replacement, expected string }{
+		{name, "", "name: a value is required"},
+		{name, `name = "example`, "line 2: "},
+		{name, name + "\n" + name, "line 3: "},
+		{name, name + "\nshceme = 'auto'", `line 3: unknown key "shceme"`},
+		{name, name + "\nNAME = 'other'", `line 3: unknown key "NAME"`},
+		{name, name + "\nscheme = 'raft'", `line 3: scheme: "raft" is not one of auto,`},
+		{name, name + "\npartition_count = 0", "line 3: partition_count: 0 is outside"},
+		{name, name + "\npartition_count = 16385", "line 3: partition_count: 16385 is outside"},
+		{name, name + "\nstatus_interval = 2", "line 3: status_interval: "},
+		{name, name + "\nstatus_interval = '2'", `line 3: status_interval: "2" is not a duration`},
+		{name, name + "\nstatus_interval = '2s'", "line 3: status_interval: 2s is outside"},
+		{name, name + "\ntoken_retention = '0s'", "line 3: token_retention: "},
+		{name, name + "\nstale_read_limit = '-1s'", "line 3: stale_read_limit: "},
+		{name, name + "\ncache_bytes = 512", "line 3: cache_bytes: 512 is below"},
+		{"weight = 2", "weight = nan", "line 6: site[0].weight: NaN"},
+		{"weight = 2", "scheme = 'auto'", `line 6: unknown key "site.scheme"`},
+		{"weight = 2", "[[site]]\nname = 'paris'", "the site count is 4"},
+		{`name = "milan"`, `name = "tokyo"`, `line 9: site[1].name: duplicate site name "tokyo"`},
+		{`name = "milan"`, `name = "eu/milan"`, "line 9: site[1].name: "},
+		{`site = "milan"`, `site = "tokyo"`, `line 9: site[1].name: site "milan" has no nodes`},
+		{`site = "milan"`, `site = "paris"`, `line 24: node[1].site: "paris" is not`},
+		{`"milan-0"`, `"tokyo-0"`, "line 23: node[1].name: duplicate node name"},
+		{`"milan-0"`, `"milan 0"`, "line 23: node[1].name: "},
+		{`":7001"`, `"7001"`, `line 25: node[1].client_address: "7001" is not an address`},
+		{`":7001"`, `":70001"`, "line 25: node[1].client_address: the port of"},
+		{`":7001"`, `"a b:7001"`, "line 25: node[1].client_address: the host of"},
+		{`":7001"`, `":7200"`, `line 25: node[1].client_address: duplicate address "127.0.0.1:7200", also used by node[0].admin_address`},
+		{`"data/milan-0"`, `"./data/tokyo-0/"`, "line 28: node[1].data_directory: duplicate directory"},
+		{`data_directory = "data/milan-0"`, "", "line 22: node[1].data_directory: a value is required"},
+	} {
+		_, err := parseCluster([]byte(strings.Replace(readExample(t), test.original, test.replacement, 1)), "/")
+		if err == nil || !strings.Contains(err.Error(), test.expected) {
+			t.Errorf("with %q: error %v, expected %q", test.replacement, err, test.expected)
+		}
+	}
+}
+
+func TestValidateAllowsSameLocalResourcesOnDifferentHosts(t *testing.T) {
+	cluster := parseText(t, readExample(t))
+	for index := range cluster.Nodes {
+		node := &cluster.Nodes[index]
+		node.PeerAddress = node.Name + ".example:7100"
+		node.ClientAddress, node.AdminAddress, node.DataDirectory = "0.0.0.0:6379", "127.0.0.1:7200", "/var/lib/onetrip"
+	}
+	if err := cluster.Validate(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestEncodeRoundTrips(t *testing.T) {
+	cluster := parseText(t, readExample(t))
+	cluster.Scheme, cluster.PartitionCount, cluster.StatusInterval = "witness", 12, 500*time.Microsecond
+	cluster.FaultFile, cluster.Sites[1].Weight = "/tmp/it's \"quoted\"\n.json", 0
+	content, err := cluster.Encode()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !strings.HasPrefix(string(content), "# ") {
+		t.Errorf("the file starts without a comment:\n%s", content)
+	}
+	if decoded := parseText(t, string(content)); !reflect.DeepEqual(decoded, cluster) {
+		t.Errorf("decoded %+v, expected %+v", decoded, cluster)
+	}
+}
+
+func FuzzParseCluster(f *testing.F) {
+	f.Add([]byte(readExample(f)))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		cluster, err := parseCluster(content, "/")
+		if err != nil {
+			return
+		}
+		if _, err := cluster.Encode(); err != nil {
+			t.Fatalf("a parsed cluster does not encode: %v", err)
+		}
+	})
+}

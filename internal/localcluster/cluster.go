@@ -1,0 +1,158 @@
+// Package localcluster runs a cluster of 'onetrip serve' processes on the loopback interface of one
+// Linux machine, with a topology's delays injected, and injects faults into it.
+package localcluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/clusterfile"
+)
+
+// stopTimeout is the time between SIGTERM and SIGKILL.
+const stopTimeout = 5 * time.Second
+
+// Cluster is the supervisor of a running local cluster.
+type Cluster struct {
+	directory  string
+	executable string
+	progress   *log.Logger
+	manifest   *manifest
+	file       *clusterfile.File
+	lock       *os.File
+	control    *http.Server
+
+	// lifetime is canceled by Stop, which ends a fault in progress.
+	lifetime       context.Context
+	cancelLifetime context.CancelFunc
+	stopOnce       func() error
+
+	// mutex serializes start-up, faults and shutdown, and guards the nodes.
+	mutex sync.Mutex
+	nodes []*node
+}
+
+// Start starts a new cluster in options.DataDirectory, or resumes the one there, and returns once every
+// node serves. ctx limits only the start-up; the cluster runs until Stop or the end of the process.
+func Start(ctx context.Context, options Options) (*Cluster, error) {
+	if options.DataDirectory == "" {
+		return nil, errors.New("--data-dir is empty")
+	}
+	directory, err := filepath.Abs(options.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if options.Executable == "" {
+		if options.Executable, err = os.Executable(); err != nil {
+			return nil, err
+		}
+	}
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return nil, err
+	}
+	lock, err := lockDirectory(ctx, directory)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{directory: directory, executable: options.Executable, lock: lock, progress: log.New(cmp.Or(options.Progress, io.Discard), "", 0)}
+	c.lifetime, c.cancelLifetime = context.WithCancel(context.Background())
+	c.stopOnce = sync.OnceValue(c.releaseResources)
+	if err := c.startCluster(ctx, options); err != nil {
+		return nil, errors.Join(err, c.Stop())
+	}
+	return c, nil
+}
+
+// GetFile returns the content of the cluster's cluster.json.
+func (c *Cluster) GetFile() *clusterfile.File { return c.file }
+
+// GetDataDirectory returns the absolute path of the data directory.
+func (c *Cluster) GetDataDirectory() string { return c.directory }
+
+// Stop stops the nodes and unlocks the data directory. Further calls return the first call's result.
+func (c *Cluster) Stop() error { return c.stopOnce() }
+
+func (c *Cluster) startCluster(ctx context.Context, options Options) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	saved, err := loadManifest(c.directory)
+	if err != nil {
+		return err
+	}
+	if c.manifest, err = buildManifest(saved, options); err != nil {
+		return err
+	}
+	if err := checkPorts(ctx, c.manifest); err != nil {
+		return err
+	}
+	if err := c.manifest.writeFiles(c.directory); err != nil {
+		return err
+	}
+	if err := c.startControlServer(); err != nil {
+		return err
+	}
+	c.file = c.manifest.buildClusterFile(c.directory)
+	c.progress.Printf("starting %d nodes at %d sites; logs are in %s", len(c.file.Nodes), len(c.file.Sites), filepath.Join(c.directory, logsDirectoryName))
+	for _, description := range c.file.Nodes {
+		n := &node{Node: description, logPath: GetLogPath(c.directory, description.Name)}
+		if err := c.startNode(n); err != nil {
+			return err
+		}
+		c.nodes = append(c.nodes, n)
+	}
+	if err := c.waitUntilReady(ctx); err != nil {
+		return err
+	}
+	if saved != nil && options.Scheme != "" {
+		if err := c.retryRequest(ctx, c.nodes, c.nodes[0], http.MethodPost, "/scheme", map[string]string{"name": options.Scheme}); err != nil {
+			return fmt.Errorf("switch to the scheme %s: %w", options.Scheme, err)
+		}
+	}
+	return checkRunning(c.nodes)
+}
+
+// waitUntilReady founds the cluster unless it was ready before, and waits until every node serves.
+func (c *Cluster) waitUntilReady(ctx context.Context) error {
+	if err := c.waitForNodes(ctx, c.nodes, "/healthz"); err != nil {
+		return err
+	}
+	if !c.manifest.IsFounded {
+		// Status 409 means that an interrupted start has founded the cluster already.
+		err := c.retryRequest(ctx, c.nodes, c.nodes[0], http.MethodPost, "/init", nil)
+		if err != nil && getStatusCode(err) != http.StatusConflict {
+			return fmt.Errorf("found the cluster: %w", err)
+		}
+	}
+	if err := c.waitForNodes(ctx, c.nodes, "/readyz"); err != nil {
+		return err
+	}
+	c.manifest.IsFounded = true
+	return c.manifest.save(c.directory)
+}
+
+func (c *Cluster) releaseResources() error {
+	c.cancelLifetime()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var err error
+	if c.control != nil {
+		err = errors.Join(c.control.Close(), os.RemoveAll(filepath.Join(c.directory, controlFileName)))
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), stopTimeout)
+	defer cancel()
+	if terminateErr := terminateNodes(ctx, c.nodes, syscall.SIGTERM); terminateErr != nil {
+		c.progress.Printf("sending SIGKILL: %v", terminateErr)
+		err = errors.Join(err, terminateNodes(context.Background(), c.nodes, syscall.SIGKILL))
+	}
+	return errors.Join(err, c.lock.Close())
+}

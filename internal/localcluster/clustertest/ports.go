@@ -1,0 +1,59 @@
+package clustertest
+
+import (
+	"errors"
+	"math/rand/v2"
+	"net"
+	"strconv"
+	"testing"
+)
+
+// Blocks of ports lie below the ephemeral range, so outgoing connections never take one of their ports.
+const (
+	firstPort     = 12000
+	blockCount    = 100
+	portsPerBlock = 200
+)
+
+// ReservePorts returns the first of portCount consecutive free loopback ports. No other call, in this
+// or another process, returns them before the test ends: a listener on the block's first port is the lock.
+func ReservePorts(t testing.TB, portCount int) int {
+	t.Helper()
+	if portCount >= portsPerBlock {
+		t.Fatalf("portCount is %d; the limit is %d", portCount, portsPerBlock-1)
+	}
+	var lastErr error
+	for _, block := range rand.Perm(blockCount) {
+		lockPort := firstPort + block*portsPerBlock
+		lock, err := lockBlock(lockPort, portCount)
+		if err == nil {
+			t.Cleanup(func() { _ = lock.Close() })
+			return lockPort + 1
+		}
+		lastErr = err
+	}
+	t.Fatalf("none of %d port blocks is free: %v", blockCount, lastErr)
+	return 0
+}
+
+// lockBlock listens on lockPort and checks that the portCount ports after it are free.
+func lockBlock(lockPort, portCount int) (net.Listener, error) {
+	lock, err := listenOnPort(lockPort)
+	if err != nil {
+		return nil, err
+	}
+	for offset := range portCount {
+		listener, err := listenOnPort(lockPort + 1 + offset)
+		if err == nil {
+			err = listener.Close()
+		}
+		if err != nil {
+			return nil, errors.Join(err, lock.Close())
+		}
+	}
+	return lock, nil
+}
+
+func listenOnPort(port int) (net.Listener, error) {
+	return net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
+}

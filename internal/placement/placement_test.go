@@ -1,0 +1,75 @@
+package placement
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/knowledge"
+)
+
+func buildCluster(partitionCount int, nodeCounts ...int) *config.Cluster {
+	cluster := &config.Cluster{PartitionCount: partitionCount}
+	for site, nodeCount := range nodeCounts {
+		name := strconv.Itoa(site)
+		cluster.Sites = append(cluster.Sites, config.Site{Name: name})
+		for range nodeCount {
+			cluster.Nodes = append(cluster.Nodes, config.Node{Site: name})
+		}
+	}
+	return cluster
+}
+
+func TestSlotRangesCoverEverySlotOnce(t *testing.T) {
+	for _, partitionCount := range []int{1, 3, 5, 142, 10000, config.SlotCount} {
+		m := New(buildCluster(partitionCount, 1, 1, 1))
+		nextSlot := uint16(0)
+		for partition := range PartitionID(partitionCount) {
+			first, last := m.GetSlotRange(partition)
+			if excess := int(last-first) + 1 - config.SlotCount/partitionCount; first != nextSlot || excess < 0 || excess > 1 {
+				t.Fatalf("partition %d of %d has slots %d to %d, expected an equal share from %d", partition, partitionCount, first, last, nextSlot)
+			}
+			for ; nextSlot <= last; nextSlot++ {
+				if actual := m.GetPartition(nextSlot); actual != partition {
+					t.Fatalf("GetPartition(%d) = %d, expected %d", nextSlot, actual, partition)
+				}
+			}
+		}
+		if nextSlot != config.SlotCount {
+			t.Fatalf("%d partitions cover %d slots", partitionCount, nextSlot)
+		}
+	}
+}
+
+func TestReplicasAndPeersAreConsistent(t *testing.T) {
+	for _, partitionCount := range []int{0, 1, 7} {
+		cluster := buildCluster(partitionCount, 3, 1, 2)
+		m := New(cluster)
+		replicaCount := 0
+		for node := range config.NodeID(len(cluster.Nodes)) {
+			for _, partition := range m.GetPartitions(node) {
+				replicaCount++
+				if actual := m.GetNode(partition, cluster.GetSite(node)); actual != node {
+					t.Errorf("partition %d is on node %d, expected %d", partition, actual, node)
+				}
+			}
+			for _, peer := range m.GetPeers(node) {
+				if peer == node || !slices.Contains(m.GetPeers(peer), node) {
+					t.Errorf("peer %d of node %d is the node itself or not mutual", peer, node)
+				}
+			}
+		}
+		if expected := m.GetPartitionCount() * len(cluster.Sites); replicaCount != expected {
+			t.Errorf("%d replicas, expected %d", replicaCount, expected)
+		}
+	}
+}
+
+func TestPeersAreOwnSiteAndReplicas(t *testing.T) {
+	m := New(buildCluster(0, 3, 3, 3))
+	node := m.GetNode(1, knowledge.Site(1))
+	if actual, expected := m.GetPeers(node), []config.NodeID{1, 3, 5, 7}; !slices.Equal(actual, expected) {
+		t.Errorf("GetPeers(%d) = %v, expected %v", node, actual, expected)
+	}
+}
