@@ -1,0 +1,176 @@
+// Package machine is the state machine of one partition: the command executor over an in-memory
+// overlay and a store.
+//
+// Keys execute in different orders at different replicas, so results first go to the overlay and its
+// journal. A checkpoint moves exactly the results at or below a position to the store, which is
+// therefore always a snapshot at a position, the same at every replica. Background goroutines write,
+// flush and prefetch; the partition loop waits for the store only on a cache miss, in a scan, or
+// under back-pressure.
+package machine
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/store"
+)
+
+// DefaultRowCacheBytes is the default of Options.RowCacheBytes.
+const DefaultRowCacheBytes = 32 << 20
+
+// Checkpoint is a position through which the store is complete, with the caller's state at it.
+type Checkpoint struct {
+	Position order.Position
+	Metadata []byte
+}
+
+// Options configures a Machine.
+type Options struct {
+	// FirstSlot and LastSlot are the partition's hash slots, both ends included.
+	FirstSlot, LastSlot uint16
+	// Cache is the node's block cache.
+	Cache *store.Cache
+	// OnFailure is called at most once, on any goroutine, and should end the process. The operation
+	// that failed never returns. The error wraps store.ErrDamaged if data is corrupted.
+	OnFailure func(error)
+	// RowCacheBytes bounds the prefetched and checkpointed rows that the overlay retains.
+	RowCacheBytes int
+	// FileSystem defaults to the operating system's.
+	FileSystem vfs.FS
+}
+
+// Machine is the state machine of a partition. One goroutine, the partition loop, calls its
+// methods, except where noted.
+type Machine struct {
+	options Options
+	store   store.Store
+	overlay *overlay
+	sweep   sweepState
+
+	checkpoint       header // the last one
+	batch            *batch // checkpointed, but not yet passed to the writer
+	submitted        []*batch
+	unappliedBytes   int // of batch and submitted
+	snapshotRequests []snapshotRequest
+
+	jobs          chan func()
+	flushRequests chan flushRequest
+	prefetchKey   func(storageKey []byte)
+	workers       sync.WaitGroup
+	isClosed      bool
+}
+
+// Open opens or creates the machine in directory, and returns its last durable checkpoint. That may
+// be later than the last one that Flush reported. The error wraps store.ErrDamaged if data is corrupted.
+func Open(directory string, options Options) (*Machine, Checkpoint, error) {
+	if options.RowCacheBytes == 0 {
+		options.RowCacheBytes = DefaultRowCacheBytes
+	}
+	rows, encodedHeader, err := store.Open(directory, store.Options{Cache: options.Cache, OnFailure: options.OnFailure, FileSystem: options.FileSystem})
+	if err != nil {
+		return nil, Checkpoint{}, err
+	}
+	checkpoint := header{firstSlot: options.FirstSlot, lastSlot: options.LastSlot}
+	if len(encodedHeader) > 0 {
+		if checkpoint, err = decodeHeader(encodedHeader, options); err != nil {
+			_ = rows.Close() // nothing was written
+			return nil, Checkpoint{}, fmt.Errorf("open store %s: %w", directory, err)
+		}
+	}
+	return newMachine(rows, checkpoint, options), checkpoint.Checkpoint, nil
+}
+
+func newMachine(rows store.Store, checkpoint header, options Options) *Machine {
+	m := &Machine{
+		options:       options,
+		store:         rows,
+		overlay:       newOverlay(rows, options.RowCacheBytes),
+		checkpoint:    checkpoint,
+		jobs:          make(chan func(), maxQueuedJobs),
+		flushRequests: make(chan flushRequest, maxQueuedJobs),
+	}
+	m.sweep.state = state{m}
+	m.prefetchKey = m.overlay.prefetch
+	m.workers.Go(m.runWriter)
+	m.workers.Go(m.overlay.prefetcher.runWorker)
+	go m.runFlusher()
+	return m
+}
+
+// Execute runs a committed proposal. Proposals that share a key must execute in position order, and
+// position must be above the last checkpoint. If undeclared is not nil, nothing was changed.
+func (m *Machine) Execute(position order.Position, keys []order.KeyHash, payload []byte, needsReply bool) (reply []byte, undeclared []order.KeyHash) {
+	return command.Execute(m.beginExecution(position), position, keys, payload, needsReply)
+}
+
+// beginExecution returns the State whose changes are journaled at position.
+func (m *Machine) beginExecution(position order.Position) command.State {
+	if !m.checkpoint.Position.IsBefore(position) {
+		panic(fmt.Sprintf("machine: execution at %v is not above the checkpoint at %v", position, m.checkpoint.Position))
+	}
+	m.overlay.position = position
+	return state{m}
+}
+
+// Read runs a read against everything executed so far; a scan or a key count sees the last
+// checkpoint. If ok is false, a key is past its deadline and the read must run as a proposal.
+func (m *Machine) Read(now order.Timestamp, payload []byte) (reply []byte, ok bool) {
+	return command.Read(state{m}, now, payload)
+}
+
+// FindHiddenKeys returns the refund counters that a proposal of payload should declare.
+func (m *Machine) FindHiddenKeys(now order.Timestamp, payload []byte) []order.KeyHash {
+	return command.FindHiddenKeys(state{m}, now, payload)
+}
+
+// Prefetch starts to load the rows that payload will read. It affects only latency.
+func (m *Machine) Prefetch(payload []byte) { command.VisitStorageKeys(payload, m.prefetchKey) }
+
+// GetKeyCount returns the number of client keys at the last checkpoint.
+func (m *Machine) GetKeyCount() int64 { return m.checkpoint.keyCount }
+
+// Close makes the last checkpoint durable and closes the machine. Open snapshots stay valid, and the
+// directory stays locked until they are closed. A pending callback of Flush may never run. After a
+// failure, Close returns that error.
+func (m *Machine) Close() error {
+	if m.isClosed {
+		return nil
+	}
+	m.isClosed = true
+	m.failSnapshotRequests(order.Position{Epoch: ^order.Epoch(0)}, errClosed)
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		m.submitBatch()
+		close(m.jobs)
+		m.overlay.prefetcher.stopWorker()
+		m.workers.Wait()
+	}()
+	select {
+	case <-stopped:
+	case <-m.store.GetFailureSignal():
+	}
+	return m.store.Close()
+}
+
+// state implements command.State.
+type state struct{ machine *Machine }
+
+func (s state) Get(storageKey []byte) ([]byte, bool) { return s.machine.overlay.get(storageKey) }
+func (s state) Set(storageKey, value []byte)         { s.machine.overlay.put(storageKey, value, true) }
+func (s state) Delete(storageKey []byte)             { s.machine.overlay.put(storageKey, nil, false) }
+func (s state) AddKeyCount(delta int64)              { s.machine.overlay.addKeyCount(delta) }
+func (s state) GetKeyCount() int64                   { return s.machine.GetKeyCount() }
+
+func (s state) GetSlotRange() (first, last uint16) {
+	return s.machine.options.FirstSlot, s.machine.options.LastSlot
+}
+
+func (s state) Scan(from, to []byte, visit func(storageKey, value []byte) bool) {
+	s.machine.waitUntilApplied()
+	s.machine.store.Scan(from, to, visit)
+}

@@ -1,0 +1,180 @@
+package machine
+
+import (
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/store"
+)
+
+// rowOverhead approximates the bytes of a row and of its entries in the map and the eviction queue.
+const rowOverhead = 144
+
+// row is the latest executed state of a storage key. Only the partition loop touches it, except
+// that the prefetcher reads key.
+type row struct {
+	key   string
+	value []byte
+	// nextCached links the eviction queue.
+	nextCached *row
+	// pinCount counts the journal entries and batches with a write to the row that the store lacks.
+	pinCount int32
+	// batchIndex is 1 + the row's index in the open batch, or 0.
+	batchIndex int32
+	exists     bool
+	// isPending marks a placeholder for a prefetch. Any other access to the row clears it, and so
+	// does eviction, so a prefetched value never replaces a newer one.
+	isPending bool
+	isCached  bool // in the eviction queue
+	wasUsed   bool // since it entered the eviction queue
+}
+
+func (r *row) getSize() int { return rowOverhead + len(r.key) + len(r.value) }
+
+// change is a journal entry: a write to row or, if row is nil, a change of the key count.
+type change struct {
+	position      order.Position
+	row           *row
+	value         []byte
+	exists        bool
+	keyCountDelta int64
+}
+
+// overlay holds the rows that are newer than the store's, and caches others.
+//
+// Invariants:
+//  1. A key without a pinned row has its latest value in the store.
+//  2. Every unpinned row is in the eviction queue, and cachedBytes is the size of that queue.
+//  3. The journal holds the changes above the last checkpoint in execution order, which for one row
+//     is position order.
+type overlay struct {
+	store      store.Store
+	prefetcher *prefetcher
+	rows       map[string]*row
+	journal    []change
+	position   order.Position // of the executing proposal
+
+	oldestCached, newestCached  *row
+	cachedBytes, maxCachedBytes int
+}
+
+func newOverlay(rows store.Store, maxCachedBytes int) *overlay {
+	return &overlay{store: rows, prefetcher: newPrefetcher(rows), rows: map[string]*row{}, maxCachedBytes: maxCachedBytes}
+}
+
+func (o *overlay) addRow(key []byte) *row {
+	r := &row{key: string(key)}
+	o.rows[r.key] = r
+	return r
+}
+
+func (o *overlay) get(key []byte) ([]byte, bool) {
+	r := o.rows[string(key)]
+	switch {
+	case r == nil:
+		r = o.addRow(key)
+		r.value, r.exists = o.store.Get(r.key)
+		o.cacheRow(r)
+		o.evictRows()
+	case r.isPending:
+		if o.collectPrefetched(); r.isPending {
+			value, exists := o.store.Get(r.key)
+			o.setValue(r, value, exists)
+		}
+		o.evictRows()
+	default:
+		r.wasUsed = true
+	}
+	return r.value, r.exists
+}
+
+func (o *overlay) put(key, value []byte, exists bool) {
+	r := o.rows[string(key)]
+	if r == nil {
+		r = o.addRow(key)
+	}
+	o.setValue(r, value, exists)
+	r.pinCount++
+	o.journal = append(o.journal, change{position: o.position, row: r, value: value, exists: exists})
+}
+
+func (o *overlay) addKeyCount(delta int64) {
+	o.journal = append(o.journal, change{position: o.position, keyCountDelta: delta})
+}
+
+func (o *overlay) setValue(r *row, value []byte, exists bool) {
+	if r.isCached {
+		o.cachedBytes += len(value) - len(r.value)
+	}
+	r.value, r.exists, r.isPending = value, exists, false
+}
+
+// prefetch requests key's row, unless the overlay has it or the prefetcher's queue is full.
+func (o *overlay) prefetch(key []byte) {
+	if r := o.rows[string(key)]; r != nil {
+		r.wasUsed = true
+		return
+	}
+	r := &row{key: string(key), isPending: true}
+	if o.prefetcher.requestRow(r) {
+		o.rows[r.key] = r
+		o.cacheRow(r)
+		o.evictRows()
+	}
+}
+
+// collectPrefetched fills the placeholders whose values have arrived. The caller then calls evictRows.
+func (o *overlay) collectPrefetched() {
+	for range len(o.prefetcher.results) {
+		for _, result := range <-o.prefetcher.results {
+			if result.row.isPending {
+				o.setValue(result.row, result.value, result.exists)
+			}
+		}
+	}
+}
+
+// unpinRow records that the store has one of the row's writes. The caller then calls evictRows.
+func (o *overlay) unpinRow(r *row) {
+	if r.pinCount--; r.pinCount == 0 && !r.isCached {
+		o.cacheRow(r)
+	}
+}
+
+func (o *overlay) cacheRow(r *row) {
+	if o.newestCached == nil {
+		o.oldestCached = r
+	} else {
+		o.newestCached.nextCached = r
+	}
+	o.newestCached, r.isCached, r.wasUsed = r, true, false
+	o.cachedBytes += r.getSize()
+}
+
+// evictRows enforces maxCachedBytes with the second-chance algorithm. A pinned row leaves the queue
+// but stays in the overlay.
+func (o *overlay) evictRows() {
+	for o.cachedBytes > o.maxCachedBytes {
+		r := o.oldestCached
+		if o.oldestCached = r.nextCached; o.oldestCached == nil {
+			o.newestCached = nil
+		}
+		r.nextCached, r.isCached = nil, false
+		o.cachedBytes -= r.getSize()
+		switch {
+		case r.pinCount > 0:
+		case r.wasUsed:
+			o.cacheRow(r)
+		default:
+			r.isPending = false
+			delete(o.rows, r.key)
+		}
+	}
+}
+
+// dropRows empties the overlay and the journal, and cancels the prefetches in progress.
+func (o *overlay) dropRows() {
+	for r := o.oldestCached; r != nil; r = r.nextCached {
+		r.isPending = false
+	}
+	o.rows, o.journal = map[string]*row{}, nil
+	o.oldestCached, o.newestCached, o.cachedBytes = nil, nil, 0
+}

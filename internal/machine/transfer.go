@@ -1,0 +1,152 @@
+package machine
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/diskfile"
+	"github.com/vurelia/onetrip/internal/store"
+)
+
+// A snapshot stream is the magic, a version byte, a frame with the header, frames of rows and an
+// empty frame. A frame is its length, a CRC-32C of every payload so far, and its payload.
+const (
+	streamMagic     = "onetrip-snapshot"
+	streamVersion   = 1
+	frameHeaderSize = 8
+	targetFrameSize = 256 << 10
+	maxFrameSize    = 256 << 20
+)
+
+// ErrInvalidSnapshot reports a corrupted snapshot stream. It says nothing about the local disk.
+var ErrInvalidSnapshot = errors.New("invalid snapshot stream")
+
+func appendRow(buffer, key, value []byte) []byte {
+	encoder := codec.NewEncoder(buffer)
+	codec.Bytes(encoder, &key)
+	codec.Bytes(encoder, &value)
+	return encoder.GetBytes()
+}
+
+// frameWriter writes frames until its first error.
+type frameWriter struct {
+	output    io.Writer
+	checksum  uint32
+	byteCount int64
+	err       error
+}
+
+func (w *frameWriter) writeBytes(data []byte) {
+	if w.err == nil {
+		var size int
+		size, w.err = w.output.Write(data)
+		w.byteCount += int64(size)
+	}
+}
+
+// writeFrame fills the first frameHeaderSize bytes of frame, writes it and returns it without a payload.
+func (w *frameWriter) writeFrame(frame []byte) []byte {
+	w.checksum = crc32.Update(w.checksum, diskfile.ChecksumTable, frame[frameHeaderSize:])
+	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderSize))
+	binary.LittleEndian.PutUint32(frame[4:], w.checksum)
+	w.writeBytes(frame)
+	return frame[:frameHeaderSize]
+}
+
+// WriteTo writes the snapshot in the format that ReceiveSnapshot reads.
+func (s *Snapshot) WriteTo(output io.Writer) (int64, error) {
+	writer := frameWriter{output: output}
+	writer.writeBytes(append([]byte(streamMagic), streamVersion))
+	frame := writer.writeFrame(append(make([]byte, frameHeaderSize), s.header.encodeFields()...))
+	s.Scan(nil, nil, func(key, value []byte) bool {
+		if frame = appendRow(frame, key, value); len(frame) >= targetFrameSize {
+			frame = writer.writeFrame(frame)
+		}
+		return writer.err == nil
+	})
+	if len(frame) > frameHeaderSize {
+		frame = writer.writeFrame(frame)
+	}
+	writer.writeFrame(frame)
+	return writer.byteCount, writer.err
+}
+
+type frameReader struct {
+	input    io.Reader
+	checksum uint32
+	buffer   bytes.Buffer
+}
+
+// readBytes returns a slice that is valid until the next call. The buffer grows only as data arrives.
+func (r *frameReader) readBytes(size int64) ([]byte, error) {
+	r.buffer.Reset()
+	_, err := io.CopyN(&r.buffer, r.input, size)
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return r.buffer.Bytes(), err
+}
+
+func (r *frameReader) readFrame() ([]byte, error) {
+	frameHeader, err := r.readBytes(frameHeaderSize)
+	if err != nil {
+		return nil, err
+	}
+	size, expected := binary.LittleEndian.Uint32(frameHeader), binary.LittleEndian.Uint32(frameHeader[4:])
+	if size > maxFrameSize {
+		return nil, fmt.Errorf("%w: frame of %d bytes exceeds the limit of %d", ErrInvalidSnapshot, size, maxFrameSize)
+	}
+	payload, err := r.readBytes(int64(size))
+	if err != nil {
+		return nil, err
+	}
+	if r.checksum = crc32.Update(r.checksum, diskfile.ChecksumTable, payload); r.checksum != expected {
+		return nil, fmt.Errorf("%w: checksum mismatch", ErrInvalidSnapshot)
+	}
+	return payload, nil
+}
+
+func (r *frameReader) readHeader(options Options) (header, error) {
+	prefix, err := r.readBytes(int64(len(streamMagic)) + 1)
+	if err != nil {
+		return header{}, err
+	}
+	if !bytes.HasPrefix(prefix, []byte(streamMagic)) {
+		return header{}, fmt.Errorf("%w: it does not start with %q", ErrInvalidSnapshot, streamMagic)
+	}
+	if version := prefix[len(streamMagic)]; version != streamVersion {
+		return header{}, fmt.Errorf("%w: stream has version %d; this binary reads version %d", store.ErrVersion, version, streamVersion)
+	}
+	payload, err := r.readFrame()
+	if err != nil {
+		return header{}, err
+	}
+	return decodeHeader(bytes.Clone(payload), options)
+}
+
+func (r *frameReader) readRows(visit func(key, value []byte) error) error {
+	for {
+		payload, err := r.readFrame()
+		if err != nil || len(payload) == 0 {
+			return err
+		}
+		for decoder := codec.NewDecoder(payload); len(decoder.GetBytes()) > 0; {
+			var key, value []byte
+			codec.Bytes(decoder, &key)
+			codec.Bytes(decoder, &value)
+			if len(decoder.GetBytes()) == 0 {
+				if err := decoder.Finish(); err != nil {
+					return fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
+				}
+			}
+			if err := visit(key, value); err != nil {
+				return err
+			}
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/diskfile"
+)
+
+// damageFileName records damage that a read or a compaction found, and that Open would not.
+const damageFileName = "DAMAGED"
+
+// failure holds a store's first error, which is set before signal is closed.
+type failure struct {
+	once   sync.Once
+	err    error
+	signal chan struct{}
+}
+
+func (f *failure) getError() error {
+	select {
+	case <-f.signal:
+		return f.err
+	default:
+		return nil
+	}
+}
+
+func (s *pebbleStore) GetFailureSignal() <-chan struct{} { return s.failure.signal }
+
+// stopOnError never returns if err is not nil. Blocking also stops Pebble's goroutines, which
+// would otherwise retry a failed flush or compaction without backoff.
+func (s *pebbleStore) stopOnError(err error) {
+	if err == nil {
+		return
+	}
+	s.failure.once.Do(func() {
+		if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			cause := err.Error()
+			writeErr := diskfile.Write(s.options.FileSystem, s.getPath(damageFileName), formatVersion, func(c *codec.Coder) { codec.String(c, &cause) })
+			err = errors.Join(fmt.Errorf("%w: %w", ErrDamaged, err), writeErr)
+		}
+		s.failure.err = fmt.Errorf("store %s: %w", s.directory, err)
+		close(s.failure.signal)
+		if s.options.OnFailure == nil {
+			panic(s.failure.err)
+		}
+		s.options.OnFailure(s.failure.err)
+	})
+	select {}
+}
+
+func (s *pebbleStore) checkDamageFile() error {
+	var cause string
+	exists, err := diskfile.Read(s.options.FileSystem, s.getPath(damageFileName), formatVersion, func(c *codec.Coder) { codec.String(c, &cause) })
+	if exists && err == nil {
+		return fmt.Errorf("%w: %s", ErrDamaged, cause)
+	}
+	return err
+}
+
+// fatalLogger is Pebble's logger. Pebble continues after Fatalf if it returns, and reports the
+// errors that it logs to the event listener as well.
+type fatalLogger struct{ store *pebbleStore }
+
+func (fatalLogger) Infof(string, ...any)  {}
+func (fatalLogger) Errorf(string, ...any) {}
+
+func (l fatalLogger) Fatalf(format string, arguments ...any) {
+	for _, argument := range arguments {
+		if err, isError := argument.(error); isError {
+			l.store.stopOnError(fmt.Errorf("fatal Pebble error: %w", err))
+		}
+	}
+	l.store.stopOnError(fmt.Errorf("fatal Pebble error: %s", fmt.Sprintf(format, arguments...)))
+}

@@ -1,0 +1,140 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+const (
+	minMemTableSize = 1 << 20
+	maxMemTableSize = 64 << 20
+	bloomBitsPerKey = 10
+)
+
+// generationNumber numbers the Pebble databases of a store, from 1.
+type generationNumber uint64
+
+func (n generationNumber) getName() string { return fmt.Sprintf("%s%06d", generationPrefix, n) }
+
+// generation is one Pebble database. It stays open while it is current, being loaded or being read.
+type generation struct {
+	store          *pebbleStore
+	number         generationNumber
+	database       *pebble.DB
+	batchCount     atomic.Uint64
+	referenceCount atomic.Int64
+	isObsolete     atomic.Bool // its files are deleted when it closes
+}
+
+func (s *pebbleStore) buildPebbleOptions() *pebble.Options {
+	options := &pebble.Options{
+		FS:                 s.options.FileSystem,
+		DisableWAL:         true,
+		FormatMajorVersion: pebble.FormatTableFormatV6, // the first with a checksum on the table footer
+		MemTableSize:       minMemTableSize,
+		Logger:             fatalLogger{s},
+		EventListener: &pebble.EventListener{
+			BackgroundError: s.stopOnError,
+			// The operation that found the corruption fails too.
+			DataCorruption: func(pebble.DataCorruptionInfo) {},
+		},
+		MemTableStopWritesThreshold: 3,
+		L0StopWritesThreshold:       24,
+		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 2 },
+	}
+	if cache := s.options.Cache; cache != nil {
+		options.Cache = cache.blocks
+		options.MemTableSize = uint64(min(max(cache.blocks.MaxSize()/16, minMemTableSize), maxMemTableSize))
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // lower levels inherit it
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.Experimental.ReadSamplingMultiplier = -1 // reads trigger no compaction
+	return options
+}
+
+func (s *pebbleStore) openGeneration(number generationNumber) (*generation, error) {
+	database, err := pebble.Open(s.getPath(number.getName()), s.buildPebbleOptions())
+	if err != nil {
+		return nil, err
+	}
+	g := &generation{store: s, number: number, database: database}
+	g.referenceCount.Store(1)
+	return g, nil
+}
+
+func (g *generation) release() {
+	if g.referenceCount.Add(-1) > 0 {
+		return
+	}
+	s := g.store
+	s.stopOnError(g.database.Close())
+	if g.isObsolete.Load() {
+		s.stopOnError(s.options.FileSystem.RemoveAll(s.getPath(g.number.getName())))
+	}
+	s.stopOnError(s.uncountGeneration())
+}
+
+// verifyGeneration reads the header of the current generation. It opens the database read-only,
+// because a writable Pebble deletes the tables that a damaged MANIFEST no longer lists. Every error
+// is damage, except one from the operating system about a file that exists.
+func (s *pebbleStore) verifyGeneration() (batchCount uint64, header []byte, err error) {
+	path := s.getPath(s.state.generation.getName())
+	options := s.buildPebbleOptions()
+	options.ReadOnly, options.DisableTableStats = true, true
+	database, err := pebble.Open(path, options)
+	if err == nil {
+		if err = s.verifyTableSizes(database, path); err == nil {
+			batchCount, header, err = readHeader(database)
+		}
+		err = errors.Join(err, database.Close())
+	}
+	if err == nil && batchCount < s.state.flushedBatchCount {
+		err = fmt.Errorf("%s holds %d batches, but %d were flushed", path, batchCount, s.state.flushedBatchCount)
+	}
+	var errno syscall.Errno
+	if err != nil && (!errors.As(err, &errno) || errors.Is(errno, fs.ErrNotExist)) {
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return batchCount, header, err
+}
+
+// verifyTableSizes detects missing and truncated tables, which Pebble checks only in the background.
+func (s *pebbleStore) verifyTableSizes(database *pebble.DB, path string) error {
+	levels, err := database.SSTables()
+	if err != nil {
+		return err
+	}
+	for _, tables := range levels {
+		for _, table := range tables {
+			tablePath := s.options.FileSystem.PathJoin(path, table.BackingSSTNum.String()+".sst")
+			information, err := s.options.FileSystem.Stat(tablePath)
+			if err != nil {
+				return err
+			}
+			if uint64(information.Size()) != table.Size {
+				return fmt.Errorf("%s has %d bytes, expected %d", tablePath, information.Size(), table.Size)
+			}
+		}
+	}
+	return nil
+}
+
+func readHeader(database *pebble.DB) (batchCount uint64, header []byte, err error) {
+	value, closer, err := database.Get(headerKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return 0, nil, nil
+	}
+	if err != nil {
+		return 0, nil, err
+	}
+	batchCount, size := binary.Uvarint(value)
+	return batchCount, bytes.Clone(value[max(size, 0):]), closer.Close()
+}

@@ -1,0 +1,95 @@
+// Package store keeps the checkpointed rows of one partition: an ordered map whose batches become
+// durable atomically and in order, but only some time after they are applied.
+//
+// Reads and writes return no error. When one fails, the store calls Options.OnFailure and blocks
+// the calling goroutine forever, so that no reply can be derived from a failed operation.
+package store
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vurelia/onetrip/internal/diskfile"
+)
+
+var (
+	// ErrDamaged reports that durable data is corrupted or missing.
+	ErrDamaged = diskfile.ErrDamaged
+	// ErrVersion reports an intact store in a format version that this binary does not read.
+	ErrVersion = diskfile.ErrVersion
+)
+
+// Write sets or deletes one row.
+type Write struct {
+	Key       string
+	Value     []byte
+	IsDeleted bool
+}
+
+// Scanner visits rows in key order.
+type Scanner interface {
+	// Scan visits the rows in [from, to) until visit returns false. A nil to is unbounded.
+	// The arguments of visit are valid only during that call.
+	Scan(from, to []byte, visit func(key, value []byte) bool)
+}
+
+// Store is the storage engine of a partition. Its methods are safe for concurrent use, except that
+// calls to Apply and Loader.Install must be serialized.
+type Store interface {
+	Scanner
+	// Get returns a copy of the value of key.
+	Get(key string) (value []byte, exists bool)
+	// GetMany passes a copy of the value of each key to visit, in order, until visit returns false.
+	// Sorted keys are read faster.
+	GetMany(keys []string, visit func(index int, value []byte, exists bool) bool)
+	// Apply atomically applies writes and replaces the header. It retains neither.
+	Apply(writes []Write, header []byte)
+	// Flush makes every applied batch durable. It reports false if the store is closed.
+	Flush() bool
+	// NewSnapshot returns the current rows. The snapshot outlives Loader.Install and Close.
+	NewSnapshot() Snapshot
+	// NewLoader starts a replacement for the store's whole content.
+	NewLoader() (Loader, error)
+	// Close flushes and closes the store. After a failure it returns that error at once.
+	Close() error
+	// GetFailureSignal returns a channel that is closed once the store has failed.
+	GetFailureSignal() <-chan struct{}
+}
+
+// Snapshot is an immutable view of a Store.
+type Snapshot interface {
+	Scanner
+	Close()
+}
+
+// Loader builds a replacement for a Store's content. It must end with Install or Discard.
+type Loader interface {
+	// Add appends a row. Keys must be strictly ascending.
+	Add(key, value []byte) error
+	// Finish makes the rows and header durable.
+	Finish(header []byte) error
+	// Install replaces the store's content, atomically under crashes. It follows Finish.
+	Install() error
+	// Discard deletes the rows. It does nothing after Install or Discard.
+	Discard()
+}
+
+// Cache is the block cache that a node's stores share. Memtables are charged to it as well.
+type Cache struct{ blocks *pebble.Cache }
+
+// NewCache returns a Cache that holds up to sizeBytes.
+func NewCache(sizeBytes int64) *Cache { return &Cache{pebble.NewCache(sizeBytes)} }
+
+// Close frees the cache once the stores that use it are closed.
+func (c *Cache) Close() { c.blocks.Unref() }
+
+// Options configures a Store.
+type Options struct {
+	// Cache defaults to a private cache of 8 MiB.
+	Cache *Cache
+	// OnFailure is called at most once, on any goroutine, and should end the process. The error wraps
+	// ErrDamaged if data is corrupted, and then so does that of the next Open. The default panics.
+	OnFailure func(error)
+	// FileSystem defaults to the operating system's.
+	FileSystem vfs.FS
+}
