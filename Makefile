@@ -7,10 +7,10 @@ GOLANGCI_LINT ?= bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 build:
 	go build -o bin/onetrip ./cmd/onetrip
 
-# Runs every test, one package at a time, since several of them start clusters.
+# Runs every test, one package at a time and uncached, since several packages build the binary and start clusters.
 # Pass options in TEST_FLAGS, for example TEST_FLAGS=-race.
 test:
-	go test -p 1 $(TEST_FLAGS) ./...
+	go test -count=1 -p 1 $(TEST_FLAGS) ./...
 
 # Runs go vet and golangci-lint, which it installs under bin/ on first use.
 lint: $(GOLANGCI_LINT)
