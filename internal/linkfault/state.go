@@ -8,10 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/atomicfile"
 	"github.com/vurelia/onetrip/internal/knowledge"
 )
 
@@ -154,7 +154,8 @@ func (s *State) Validate() error {
 	return errors.Join(problems...)
 }
 
-// Save validates state and replaces the file at path with it, atomically.
+// Save validates state and replaces the file at path with it, atomically. Calls for one path must
+// not overlap.
 func Save(path string, state State) error {
 	if err := state.Validate(); err != nil {
 		return err
@@ -163,18 +164,7 @@ func Save(path string, state State) error {
 	if err != nil {
 		return fmt.Errorf("encode fault state: %w", err)
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
-	if err != nil {
-		return fmt.Errorf("save fault state: %w", err)
-	}
-	_, err = file.Write(encoded)
-	if err = errors.Join(err, file.Close()); err == nil {
-		err = os.Rename(file.Name(), path)
-	}
-	if err != nil {
-		return fmt.Errorf("save fault state: %w", errors.Join(err, os.Remove(file.Name())))
-	}
-	return nil
+	return atomicfile.Write(path, encoded)
 }
 
 // Load reads the State that Save wrote to path.

@@ -1,0 +1,78 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+)
+
+// MaxPayloadSize is the size of the largest payload of a frame.
+const MaxPayloadSize = 32 << 20
+
+// The header of a frame, with little-endian integers. The checksum is the CRC-32C of the rest of
+// the header and the payload.
+const (
+	checksumOffset = 0
+	lengthOffset   = 4
+	channelOffset  = 8
+	sendTimeOffset = 9
+	headerSize     = 17
+)
+
+var (
+	errMalformedFrame = errors.New("malformed frame")
+	castagnoliTable   = crc32.MakeTable(crc32.Castagnoli)
+)
+
+type frame struct {
+	channel Channel
+	// sendTime is the machine's clock in Unix nanoseconds if injection is on, and otherwise 0.
+	sendTime int64
+	payload  []byte
+}
+
+func (f frame) getSize() int { return headerSize + len(f.payload) }
+
+func appendFrame(buffer []byte, f frame) []byte {
+	start := len(buffer)
+	buffer = binary.LittleEndian.AppendUint32(buffer, 0)
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(f.payload)))
+	buffer = append(buffer, byte(f.channel))
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(f.sendTime))
+	buffer = append(buffer, f.payload...)
+	checksum := crc32.Checksum(buffer[start+lengthOffset:], castagnoliTable)
+	binary.LittleEndian.PutUint32(buffer[start+checksumOffset:], checksum)
+	return buffer
+}
+
+// frameDecoder reads frames, and no byte past them, from input.
+type frameDecoder struct {
+	input          io.Reader
+	maxPayloadSize uint32
+	header         [headerSize]byte
+}
+
+func (d *frameDecoder) readFrame() (frame, error) {
+	header := d.header[:]
+	if _, err := io.ReadFull(d.input, header); err != nil {
+		return frame{}, err
+	}
+	length, channel := binary.LittleEndian.Uint32(header[lengthOffset:]), Channel(header[channelOffset])
+	if length > d.maxPayloadSize {
+		return frame{}, fmt.Errorf("%w: payload of %d bytes exceeds the limit of %d", errMalformedFrame, length, d.maxPayloadSize)
+	}
+	if channel >= channelCount {
+		return frame{}, fmt.Errorf("%w: unknown channel %d", errMalformedFrame, channel)
+	}
+	payload := make([]byte, length)
+	if _, err := io.ReadFull(d.input, payload); err != nil {
+		return frame{}, err
+	}
+	checksum := crc32.Update(crc32.Checksum(header[lengthOffset:], castagnoliTable), castagnoliTable, payload)
+	if expected := binary.LittleEndian.Uint32(header[checksumOffset:]); checksum != expected {
+		return frame{}, fmt.Errorf("%w: checksum is %08x; expected %08x", errMalformedFrame, checksum, expected)
+	}
+	return frame{channel: channel, sendTime: int64(binary.LittleEndian.Uint64(header[sendTimeOffset:])), payload: payload}, nil
+}

@@ -1,0 +1,81 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/linkfault"
+)
+
+const (
+	// StreamIdleTimeout fails a Read or Write of a stream that makes no progress.
+	StreamIdleTimeout = 15 * time.Second
+	// streamChunkSize is the amount of a Write that counts as progress.
+	streamChunkSize = 256 << 10
+)
+
+// HandleStream registers the handler of the streams that other nodes open. Each call runs on a
+// goroutine of its own, and must close connection.
+func (t *Transport) HandleStream(handler func(from config.NodeID, connection net.Conn)) {
+	t.streamHandler = handler
+}
+
+// OpenStream opens a separate connection to any node of the cluster; ctx limits only the opening.
+// The stream sets its own deadlines from StreamIdleTimeout, and adds no checksum. An injected cut
+// fails it, and injected delay does not apply to it.
+func (t *Transport) OpenStream(ctx context.Context, to config.NodeID) (net.Conn, error) {
+	connection, err := t.dialNode(ctx, to, true)
+	if err != nil {
+		return nil, fmt.Errorf("open stream to node %s: %w", t.getNodeName(to), err)
+	}
+	return t.newStream(connection, to), nil
+}
+
+type stream struct {
+	net.Conn
+	injector *linkfault.Injector
+	peer     config.NodeID
+	// detach cancels the closing of the stream by Transport.Close.
+	detach func() bool
+}
+
+func (t *Transport) newStream(connection net.Conn, peer config.NodeID) *stream {
+	detach := context.AfterFunc(t.ctx, func() { _ = connection.Close() })
+	return &stream{Conn: connection, injector: t.options.Injector, peer: peer, detach: detach}
+}
+
+func (s *stream) Read(buffer []byte) (int, error) {
+	if err := s.SetReadDeadline(time.Now().Add(StreamIdleTimeout)); err != nil {
+		return 0, err
+	}
+	size, err := s.Conn.Read(buffer)
+	if s.injector.GetInboundLink(s.peer).IsCut {
+		_ = s.Close() // the stream cannot continue after the dropped bytes
+		return 0, fmt.Errorf("stream from the node with index %d: the link has an injected cut", s.peer)
+	}
+	return size, err
+}
+
+func (s *stream) Write(buffer []byte) (int, error) {
+	writtenSize := 0
+	for chunk := range slices.Chunk(buffer, streamChunkSize) {
+		if err := s.SetWriteDeadline(time.Now().Add(StreamIdleTimeout)); err != nil {
+			return writtenSize, err
+		}
+		size, err := s.Conn.Write(chunk)
+		writtenSize += size
+		if err != nil {
+			return writtenSize, err
+		}
+	}
+	return writtenSize, nil
+}
+
+func (s *stream) Close() error {
+	s.detach()
+	return s.Conn.Close()
+}

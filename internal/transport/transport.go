@@ -1,0 +1,218 @@
+// Package transport carries checksummed frames between the nodes of a cluster.
+//
+// Each pair of peers shares one TCP connection, which the node with the lower ID dials and redials.
+// Frames from one peer are delivered in order and at most once, across reconnections too; any frame
+// may be lost. Bulk transfers use streams, which are connections of their own.
+package transport
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/linkfault"
+)
+
+// Channel selects the handler of a frame.
+type Channel uint8
+
+// The channels of a connection. They share its order and its send queue.
+const (
+	ChannelReplica Channel = iota
+	ChannelRouter
+	ChannelProbe
+	channelControl // handshakes and keepalives
+	channelCount
+)
+
+const (
+	// maxPendingHandshakes bounds the accepted connections that have not identified themselves.
+	// Further connections are closed.
+	maxPendingHandshakes = 1024
+	acceptRetryInterval  = 50 * time.Millisecond
+	// keepaliveInterval is the period of the check for idle connections. An idle connection carries
+	// a keepalive every second period.
+	keepaliveInterval = 500 * time.Millisecond
+)
+
+// Options configures a Transport.
+type Options struct {
+	Cluster *config.Cluster
+	Self    config.NodeID
+	// Peers are the nodes to stay connected to. The relation must be symmetric.
+	Peers []config.NodeID
+	// Injector applies injected delay and faults to received frames. Nil turns injection off.
+	Injector *linkfault.Injector
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+	// Dial connects to a node; the default is TCP to its PeerAddress. It may return a wrapped
+	// connection, such as a *tls.Conn, if the listener passed to Serve does the same.
+	Dial func(ctx context.Context, node config.NodeID) (net.Conn, error)
+}
+
+// Transport is one node's end of its connections. Register all handlers before Serve; the other
+// methods are safe for concurrent use.
+type Transport struct {
+	options Options
+	peers   []*peer // by NodeID; nil for a node that is not a peer
+
+	frameHandlers      [channelCount]func(from config.NodeID, payload []byte)
+	connectionHandlers []func(peer config.NodeID, isConnected bool)
+	streamHandler      func(from config.NodeID, connection net.Conn)
+
+	ctx           context.Context // ends at Close
+	cancel        context.CancelFunc
+	servingMutex  sync.Mutex // held while Serve runs
+	goroutines    sync.WaitGroup
+	redialerCount atomic.Int64
+}
+
+// New returns a Transport that connects to its peers once Serve runs.
+func New(options Options) *Transport {
+	if options.Logger == nil {
+		options.Logger = slog.Default()
+	}
+	if options.Dial == nil {
+		options.Dial = func(ctx context.Context, node config.NodeID) (net.Conn, error) {
+			var dialer net.Dialer
+			return dialer.DialContext(ctx, "tcp", options.Cluster.Nodes[node].PeerAddress)
+		}
+	}
+	t := &Transport{options: options, peers: make([]*peer, len(options.Cluster.Nodes))}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	for _, id := range options.Peers {
+		t.peers[id] = &peer{transport: t, id: id, accepted: make(chan net.Conn)}
+	}
+	return t
+}
+
+// Handle registers the handler of a channel. The handler owns payload. Calls for one peer are
+// sequential, so a handler that blocks applies back-pressure to all channels of that peer.
+func (t *Transport) Handle(channel Channel, handler func(from config.NodeID, payload []byte)) {
+	t.frameHandlers[channel] = handler
+}
+
+// HandleConnectionChange adds a handler that is called before the first frame of each connection
+// to a peer, and after its last.
+func (t *Transport) HandleConnectionChange(handler func(peer config.NodeID, isConnected bool)) {
+	t.connectionHandlers = append(t.connectionHandlers, handler)
+}
+
+// Send queues a copy of payload for a peer, and never blocks. It returns false, and the frame is
+// certain not to arrive, if the peer is disconnected, its queue would exceed MaxQueueSize, or
+// payload exceeds MaxPayloadSize.
+func (t *Transport) Send(to config.NodeID, channel Channel, payload []byte) bool {
+	if t.peers[to] == nil || len(payload) > MaxPayloadSize {
+		return false
+	}
+	sender := t.peers[to].sender.Load()
+	if sender == nil {
+		return false
+	}
+	outgoing := frame{channel: channel, payload: payload}
+	if t.options.Injector != nil {
+		outgoing.sendTime = time.Now().UnixNano()
+	}
+	return sender.sendFrame(outgoing)
+}
+
+// IsConnected reports whether a connection to the peer is established.
+func (t *Transport) IsConnected(peer config.NodeID) bool {
+	return t.peers[peer] != nil && t.peers[peer].sender.Load() != nil
+}
+
+// Serve connects to the peers and accepts their connections until Close, after which it returns
+// nil. It closes listener.
+func (t *Transport) Serve(listener net.Listener) error {
+	t.servingMutex.Lock()
+	defer t.servingMutex.Unlock()
+	if t.ctx.Err() != nil {
+		return listener.Close()
+	}
+	defer t.goroutines.Wait()
+	defer t.cancel()
+	t.goroutines.Go(func() {
+		<-t.ctx.Done()
+		_ = listener.Close()
+	})
+	t.goroutines.Go(t.sendKeepalives)
+	for _, id := range t.options.Peers {
+		t.goroutines.Go(t.peers[id].maintainConnection)
+	}
+	return t.acceptConnections(listener)
+}
+
+// Close ends all connections and streams, and waits for running frame handlers.
+func (t *Transport) Close() error {
+	t.cancel()
+	t.servingMutex.Lock()
+	defer t.servingMutex.Unlock()
+	return nil
+}
+
+func (t *Transport) acceptConnections(listener net.Listener) error {
+	pendingHandshakes := make(chan struct{}, maxPendingHandshakes)
+	for {
+		connection, err := listener.Accept()
+		if err != nil {
+			if t.ctx.Err() != nil {
+				return nil
+			}
+			if errors.Is(err, net.ErrClosed) {
+				return err
+			}
+			t.options.Logger.Warn("accepting a peer connection failed", "error", err)
+			t.sleepFor(acceptRetryInterval)
+			continue
+		}
+		select {
+		case pendingHandshakes <- struct{}{}:
+			t.goroutines.Go(func() {
+				t.admitConnection(connection)
+				<-pendingHandshakes
+			})
+		default:
+			_ = connection.Close()
+		}
+	}
+}
+
+func (t *Transport) admitConnection(connection net.Conn) {
+	request, err := t.answerHandshake(connection)
+	switch {
+	case err != nil:
+		t.options.Logger.Debug("peer handshake failed", "address", connection.RemoteAddr(), "error", err)
+		_ = connection.Close()
+	case request.isStream:
+		go t.streamHandler(request.from, t.newStream(connection, request.from))
+	default:
+		t.peers[request.from].replaceConnection(connection)
+	}
+}
+
+func (t *Transport) sendKeepalives() {
+	for t.sleepFor(keepaliveInterval) {
+		for _, id := range t.options.Peers {
+			if sender := t.peers[id].sender.Load(); sender != nil && !sender.wasUsed.Swap(false) {
+				t.Send(id, channelControl, nil)
+			}
+		}
+	}
+}
+
+// sleepFor returns false if Close interrupts it.
+func (t *Transport) sleepFor(duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-t.ctx.Done():
+		return false
+	}
+}
+
+func (t *Transport) getNodeName(node config.NodeID) string { return t.options.Cluster.Nodes[node].Name }
