@@ -1,0 +1,59 @@
+package clock
+
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+const probeVersion = 1
+
+// bootID identifies one run of a process, and with it the origin of its monotonic clock.
+type bootID uint64
+
+// reading is a simultaneous reading of a node's two clocks.
+type reading struct {
+	monotonic time.Duration
+	wall      order.Timestamp
+}
+
+type probe struct {
+	boot     bootID
+	sendTime reading
+	// protocolTime is valid if isSynchronized.
+	protocolTime   order.Timestamp
+	isSynchronized bool
+	// needsReply asks for a probe in return at once, since the sender has too few samples.
+	needsReply bool
+
+	// The last probe from the receiver had echoedBoot and echoedTime, and arrived holdDuration ago.
+	echoedBoot   bootID
+	echoedTime   time.Duration
+	holdDuration time.Duration
+
+	// delays is the sender's row of the delay matrix.
+	delays delayRow
+}
+
+func codeProbe(c *codec.Coder, p *probe) {
+	codec.Version(c, "probe", probeVersion)
+	codec.Fixed(c, &p.boot)
+	codec.Signed(c, &p.sendTime.monotonic, 0)
+	codec.Signed(c, &p.sendTime.wall, 0)
+	codec.Signed(c, &p.protocolTime, p.sendTime.wall)
+	codec.Bool(c, &p.isSynchronized)
+	codec.Bool(c, &p.needsReply)
+	codec.Fixed(c, &p.echoedBoot)
+	codec.Signed(c, &p.echoedTime, 0)
+	codec.Signed(c, &p.holdDuration, 0)
+	for site := range knowledge.MaxSites {
+		delay := &p.delays[site]
+		codec.Signed(c, &delay.roundTrip, 0)
+		codec.Signed(c, &delay.jitter, 0)
+		if delay.roundTrip < 0 || delay.jitter < 0 {
+			c.Fail("negative round trip %v or jitter %v", delay.roundTrip, delay.jitter)
+		}
+	}
+}

@@ -1,0 +1,268 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/placement"
+)
+
+// The timeouts count from submission, and are checked every tickInterval.
+const (
+	// noRouteTimeout refuses a request for which no replica is reachable.
+	noRouteTimeout = time.Second
+	// handOverTimeout refuses a request that still waits for its flow's old route to drain.
+	handOverTimeout = 3 * time.Second
+	replyTimeout    = 3600 * time.Millisecond
+)
+
+const (
+	// maxRequestBytes bounds the memory of requests. Further ones get ReplyOverloaded.
+	maxRequestBytes = 256 << 20
+	// requestOverheadBytes is what a request is charged in addition to its payload and keys.
+	requestOverheadBytes = 512
+)
+
+type flowKey struct {
+	session   Session
+	partition placement.PartitionID
+}
+
+// flow holds the requests of one session and partition in submission order, from the oldest that is
+// unanswered. It exists only while it has one. Waiting requests are a suffix of the list.
+type flow struct {
+	key flowKey
+	// isForwarded is set if the requests came from another node. They stay inside this site.
+	isForwarded bool
+
+	first, last, firstWaiting *request
+	// route is where the outstanding requests are.
+	route            route
+	outstandingCount int
+}
+
+type requestState uint8
+
+const (
+	stateWaiting requestState = iota
+	stateOutstanding
+	stateAnswered
+)
+
+// requester is where a reply goes: to done, or else over link.
+type requester struct {
+	done      func(reply []byte)
+	link      *link
+	peerToken token
+	number    requestNumber
+}
+
+type request struct {
+	operation  command.Operation
+	requester  requester
+	submitTime time.Duration
+	state      requestState
+	// number identifies the request while it is outstanding on a link.
+	number requestNumber
+
+	flow *flow // nil once the request has left its flow
+	next *request
+	// isHeldByLocal keeps a request from being reused until its replica has called localCallback.
+	isHeldByLocal bool
+	localCallback func(reply []byte)
+}
+
+func (r *request) isWrite() bool { return r.operation.Kind == command.KindWrite }
+
+// getLostReply returns the reply to a request that was handed over and will get no answer.
+func (r *request) getLostReply() []byte {
+	if r.isWrite() {
+		return ReplyUnknown
+	}
+	return ReplyNoQuorum
+}
+
+func getChargedBytes(operation *command.Operation) int {
+	return requestOverheadBytes + len(operation.Payload) + 8*len(operation.Keys)
+}
+
+func (c *core) submitOperation(session Session, operation command.Operation, from requester) {
+	chargedBytes := getChargedBytes(&operation)
+	if c.requestBytes+chargedBytes > maxRequestBytes {
+		c.sendReply(from, ReplyOverloaded)
+		return
+	}
+	c.requestBytes += chargedBytes
+	key := flowKey{session: session, partition: c.placement.GetPartition(operation.Slot)}
+	f := c.flows[key]
+	if f == nil {
+		f = c.freeFlows.takeItem()
+		f.key, f.isForwarded = key, from.link != nil
+		c.flows[key] = f
+	}
+	created := c.freeRequests.takeItem()
+	created.operation, created.requester, created.submitTime = operation, from, c.now
+	f.appendRequest(created)
+	c.advanceFlow(f)
+}
+
+func (f *flow) appendRequest(r *request) {
+	r.flow, r.next = f, nil
+	if f.first == nil {
+		f.first = r
+	} else {
+		f.last.next = r
+	}
+	f.last = r
+	if f.firstWaiting == nil && r.state == stateWaiting {
+		f.firstWaiting = r
+	}
+}
+
+// advanceFlow hands over a flow's waiting requests if it can, and releases its answered ones. It
+// deletes a flow that becomes empty.
+func (c *core) advanceFlow(f *flow) {
+	if f.firstWaiting != nil {
+		if selected := c.selectRoute(f); selected.isReachable() && (f.outstandingCount == 0 || selected.link == f.route.link) {
+			f.route = selected
+			for ; f.firstWaiting != nil; f.firstWaiting = f.firstWaiting.next {
+				c.handOverRequest(f.firstWaiting)
+			}
+		}
+	}
+	for f.first != nil && f.first.state == stateAnswered {
+		answered := f.first
+		f.first, answered.flow = answered.next, nil
+		c.releaseRequest(answered)
+	}
+	if f.first == nil {
+		delete(c.flows, f.key)
+		*f = flow{}
+		c.freeFlows.returnItem(f)
+	}
+}
+
+func (c *core) handOverRequest(r *request) {
+	f := r.flow
+	r.state = stateOutstanding
+	f.outstandingCount++
+	if f.route.link != nil {
+		c.forwardRequest(f.route.link, r)
+		return
+	}
+	if r.localCallback == nil {
+		r.localCallback = c.newLocalCallback(r)
+	}
+	r.isHeldByLocal = true
+	c.submissions = append(c.submissions,
+		submission{local: f.route.local, session: f.key.session, operation: r.operation, done: r.localCallback})
+}
+
+// answerRequest sends the only reply to a request. A waiting request must be its flow's first
+// waiting one. The caller must advance the flow afterwards.
+func (c *core) answerRequest(r *request, reply []byte) {
+	f := r.flow
+	if r.state == stateWaiting {
+		f.firstWaiting = r.next
+	} else {
+		f.outstandingCount--
+		if f.route.link != nil {
+			delete(f.route.link.outstanding, r.number)
+		}
+	}
+	r.state = stateAnswered
+	c.sendReply(r.requester, reply)
+}
+
+func (c *core) sendReply(to requester, reply []byte) {
+	if to.link != nil {
+		c.forwardReply(to, reply)
+	} else {
+		c.completions = append(c.completions, completion{done: to.done, reply: reply})
+	}
+}
+
+func (c *core) receiveLocalReply(r *request, reply []byte) {
+	r.isHeldByLocal = false
+	switch {
+	case r.state == stateOutstanding:
+		c.receiveReply(r, reply)
+	case r.flow == nil:
+		c.releaseRequest(r)
+	}
+}
+
+func (c *core) receiveReply(r *request, reply []byte) {
+	if r.requester.link != nil && c.outboxBytes+len(reply) > maxOutboxBytes && !r.isWrite() {
+		reply = ReplyOverloaded
+	}
+	c.answerRequest(r, reply)
+	c.advanceFlow(r.flow)
+}
+
+// releaseRequest reuses a request that has left its flow, once its replica has finished with it too.
+func (c *core) releaseRequest(r *request) {
+	if !r.isHeldByLocal {
+		c.requestBytes -= getChargedBytes(&r.operation)
+		*r = request{localCallback: r.localCallback}
+		c.freeRequests.returnItem(r)
+	}
+}
+
+func (c *core) expireRequests(f *flow) {
+	for r := f.first; r != f.firstWaiting && c.now-r.submitTime >= replyTimeout; r = r.next {
+		if r.state == stateOutstanding {
+			c.answerRequest(r, r.getLostReply())
+		}
+	}
+	if f.firstWaiting != nil {
+		timeout := handOverTimeout
+		if !c.selectRoute(f).isReachable() {
+			timeout = noRouteTimeout
+		}
+		for f.firstWaiting != nil && c.now-f.firstWaiting.submitTime >= timeout {
+			c.answerRequest(f.firstWaiting, ReplyNoQuorum)
+		}
+	}
+	c.advanceFlow(f)
+}
+
+// recoverFlow settles a flow whose link has failed. Requests from firstUnsentNumber on never left
+// this node, and wait for a new route. So does a read that was sent, unless a later operation on
+// one of its keys was answered or may take effect: the repeated read would then run after it.
+func (c *core) recoverFlow(f *flow, firstUnsentNumber requestNumber) {
+	var requests []*request
+	for r := f.first; r != nil; r = r.next {
+		requests = append(requests, r)
+	}
+	laterKeys := map[order.KeyHash]bool{}
+	for _, r := range slices.Backward(requests) {
+		if r.state == stateOutstanding {
+			isOvertaken := slices.ContainsFunc(r.operation.Keys, func(key order.KeyHash) bool { return laterKeys[key] })
+			if r.number < firstUnsentNumber && (r.isWrite() || isOvertaken) {
+				c.answerRequest(r, r.getLostReply())
+			} else {
+				delete(f.route.link.outstanding, r.number)
+				f.outstandingCount--
+				r.state = stateWaiting
+			}
+		}
+		if r.state == stateAnswered {
+			for _, key := range r.operation.Keys {
+				laterKeys[key] = true
+			}
+		}
+	}
+	// Answered requests move to the front, where advanceFlow releases them.
+	f.first, f.last, f.firstWaiting = nil, nil, nil
+	for _, state := range []requestState{stateAnswered, stateWaiting} {
+		for _, r := range requests {
+			if r.state == state {
+				f.appendRequest(r)
+			}
+		}
+	}
+	c.advanceFlow(f)
+}

@@ -1,0 +1,169 @@
+package router
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/config"
+)
+
+const (
+	// suspicionMargin is how late a heartbeat may be before new requests avoid its sender.
+	suspicionMargin = 150 * time.Millisecond
+	// leaseMargin is how late it may be before outstanding requests are given up. It is longer,
+	// because a false suspicion costs a detour, and a false expiry costs unknown outcomes.
+	leaseMargin = 700 * time.Millisecond
+	// unmeasuredRoundTrip is assumed until the monitor has measured a link.
+	unmeasuredRoundTrip = 500 * time.Millisecond
+)
+
+// link is the state of the exchange with one peer, over a transport that is ordered but may lose
+// messages.
+//
+// Each end has a token, and entries count only if they name the receiver's current token. After a
+// gap in the sequence, a disconnection or an expired lease, an end draws a new token. That voids
+// all entries in flight to it, and both ends give up their outstanding requests. So no request is
+// accepted after an earlier one was lost.
+//
+// Each end also grants a lease, by its own clock, and refuses requests that arrive after it. The
+// other end gives up on a silent peer only once that lease is over. So a paused node does not, on
+// resuming, run requests that their sender has already given up.
+type link struct {
+	peer      config.NodeID
+	isRemote  bool // the peer is at another site
+	roundTrip time.Duration
+
+	ownToken, peerToken           token
+	sendSequence, receiveSequence uint64
+
+	isConnected bool
+	// isHearing is set while the peer's heartbeats arrive, and isReachable while it also gets ours.
+	isHearing, isReachable bool
+	served                 partitionSet
+	suspicionTime          time.Duration
+	// activeUntil ends the period of frequent heartbeats that follows a request from the peer.
+	activeUntil time.Duration
+
+	grantedLeaseExpiry time.Duration
+	// peerLeaseExpiry is by the peer's clock. By this node's, that lease is over at abandonTime.
+	peerLeaseExpiry time.Duration
+	abandonTime     time.Duration
+
+	outstanding                   map[requestNumber]*request
+	nextNumber, firstUnsentNumber requestNumber
+
+	outbox         []batch
+	spareBuffer    []byte
+	isDirty        bool
+	needsHeartbeat bool
+}
+
+func newLink(peer config.NodeID, isRemote bool) *link {
+	return &link{
+		peer:        peer,
+		isRemote:    isRemote,
+		roundTrip:   unmeasuredRoundTrip,
+		ownToken:    token(rand.Uint64()),
+		outstanding: map[requestNumber]*request{},
+	}
+}
+
+func (c *core) isActive(l *link) bool { return c.now < l.activeUntil }
+
+func (c *core) changeConnection(peer config.NodeID, isConnected bool) {
+	l := c.linksByPeer[peer]
+	l.isConnected = isConnected
+	if isConnected {
+		c.scheduleHeartbeat(l)
+	} else {
+		l.isHearing = false
+		c.resetLink(l)
+	}
+}
+
+func (c *core) checkSilence(l *link) {
+	if c.now >= l.suspicionTime {
+		l.isHearing, l.isReachable = false, false
+	}
+	if c.now >= l.abandonTime && len(l.outstanding) > 0 {
+		c.resetLink(l)
+	}
+}
+
+// resetLink starts a new incarnation of this end of a link.
+func (c *core) resetLink(l *link) {
+	l.ownToken, l.sendSequence = token(rand.Uint64()), 0
+	c.abandonEntries(l)
+}
+
+// abandonEntries drops what is queued for the peer, and settles the requests that are outstanding there.
+func (c *core) abandonEntries(l *link) {
+	l.isReachable = false
+	c.clearOutbox(l)
+	for _, outstanding := range l.outstanding {
+		c.recoverFlow(outstanding.flow, l.firstUnsentNumber) // deletes all of the flow's requests from the map
+	}
+	c.scheduleHeartbeat(l)
+}
+
+// receiveMessage treats a malformed message as a lost one.
+func (c *core) receiveMessage(from config.NodeID, payload []byte) {
+	l := c.linksByPeer[from]
+	received, entries, err := decodeMessage(payload, c.entryBuffer[:0])
+	c.entryBuffer = entries
+	defer clear(entries)
+	if err != nil {
+		c.resetLink(l)
+		return
+	}
+	wasReachable := l.isReachable
+	c.observeHeader(l, &received)
+	if received.receiverToken != l.ownToken {
+		return
+	}
+	if c.now > received.echoedLeaseExpiry && slices.ContainsFunc(entries, func(e entry) bool { return !e.isReply }) {
+		c.resetLink(l)
+		return
+	}
+	l.isReachable = received.isHearing
+	for index := range entries {
+		c.receiveEntry(l, &entries[index])
+	}
+	if l.isReachable && !wasReachable {
+		for _, f := range c.flows {
+			c.advanceFlow(f)
+		}
+	}
+}
+
+func (c *core) observeHeader(l *link, received *header) {
+	if received.senderToken != l.peerToken {
+		l.peerToken, l.receiveSequence = received.senderToken, 0
+		c.abandonEntries(l)
+	}
+	if received.sequence != l.receiveSequence {
+		c.resetLink(l)
+	}
+	l.receiveSequence = received.sequence + 1
+	if !l.isHearing {
+		l.isHearing = true
+		c.scheduleHeartbeat(l)
+	}
+	l.suspicionTime = c.now + received.heartbeatInterval + suspicionMargin
+	l.peerLeaseExpiry, l.abandonTime = received.leaseExpiry, c.now+received.leaseDuration
+	if len(received.served) > 0 {
+		l.served = append(l.served[:0], received.served...)
+	}
+}
+
+func (c *core) receiveEntry(l *link, received *entry) {
+	if received.isReply {
+		if outstanding := l.outstanding[received.number]; outstanding != nil {
+			c.receiveReply(outstanding, received.reply)
+		}
+		return
+	}
+	l.activeUntil = c.now + replyTimeout
+	c.submitOperation(received.session, received.operation, requester{link: l, peerToken: l.peerToken, number: received.number})
+}

@@ -1,0 +1,123 @@
+package router
+
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/placement"
+)
+
+const messageVersion = 1
+
+// token identifies one incarnation of one end of a link. It is drawn at random.
+type token uint64
+
+// requestNumber counts the requests of a link. With the sender's token it forms a request ID that
+// is never reused.
+type requestNumber uint64
+
+// partitionSet has one bit for each partition.
+type partitionSet []byte
+
+func newPartitionSet(partitionCount int) partitionSet {
+	return make(partitionSet, (partitionCount+7)/8)
+}
+
+func (s partitionSet) addPartition(partition placement.PartitionID) {
+	s[partition/8] |= 1 << (partition % 8)
+}
+
+func (s partitionSet) hasPartition(partition placement.PartitionID) bool {
+	return int(partition/8) < len(s) && s[partition/8]&(1<<(partition%8)) != 0
+}
+
+// header starts each message, and entryCount entries follow it. A message without entries is a heartbeat.
+type header struct {
+	senderToken token
+	// receiverToken is the receiver's token as the sender last saw it.
+	receiverToken token
+	// sequence counts the messages sent under senderToken, from 0.
+	sequence uint64
+
+	// isHearing is set if the sender is getting the receiver's heartbeats.
+	isHearing bool
+	// heartbeatInterval is the time within which the next message follows.
+	heartbeatInterval time.Duration
+	// The sender accepts requests that echo leaseExpiry until its own clock reaches that value,
+	// which is in leaseDuration.
+	leaseExpiry       time.Duration
+	leaseDuration     time.Duration
+	echoedLeaseExpiry time.Duration
+
+	// served holds the partitions that the receiver may send to the sender. It is empty if unchanged.
+	served     partitionSet
+	entryCount uint32
+}
+
+func codeHeader(c *codec.Coder, h *header) {
+	codec.Version(c, "router message", messageVersion)
+	codec.Fixed(c, &h.senderToken)
+	codec.Fixed(c, &h.receiverToken)
+	codec.Unsigned(c, &h.sequence)
+	codec.Bool(c, &h.isHearing)
+	codec.Signed(c, &h.heartbeatInterval, 0)
+	codec.Signed(c, &h.leaseExpiry, 0)
+	codec.Signed(c, &h.leaseDuration, 0)
+	codec.Signed(c, &h.echoedLeaseExpiry, 0)
+	codec.Bytes(c, (*[]byte)(&h.served))
+	codec.Unsigned(c, &h.entryCount)
+}
+
+// entry is a reply if isReply is set, and otherwise a request.
+type entry struct {
+	isReply bool
+	number  requestNumber
+	reply   []byte
+
+	session   Session
+	operation command.Operation
+}
+
+func codeEntry(c *codec.Coder, e *entry) {
+	codec.Bool(c, &e.isReply)
+	codec.Unsigned(c, &e.number)
+	if e.isReply {
+		codec.Bytes(c, &e.reply)
+		return
+	}
+	codec.Fixed(c, &e.session.Origin)
+	codec.Unsigned(c, &e.session.Number)
+	operation := &e.operation
+	codec.Unsigned(c, &operation.Kind)
+	codec.Unsigned(c, &operation.Slot)
+	if operation.Kind > command.KindPartitionRead || operation.Slot >= config.SlotCount {
+		c.Fail("operation has kind %d and slot %d, one of which is out of range", operation.Kind, operation.Slot)
+	}
+	// codec.Slice would move the Coder to the heap, once for each operation.
+	if keyCount := codec.Length(c, len(operation.Keys)); c.IsDecoding() {
+		operation.Keys = make([]order.KeyHash, keyCount)
+	}
+	for index := range operation.Keys {
+		codec.Fixed(c, &operation.Keys[index])
+	}
+	codec.Bytes(c, &operation.Payload)
+}
+
+// decodeMessage appends the entries of payload, which they alias, to entries.
+func decodeMessage(payload []byte, entries []entry) (header, []entry, error) {
+	var decoded header
+	decoder := codec.NewDecoder(payload)
+	codeHeader(decoder, &decoded)
+	for range decoded.entryCount {
+		if len(decoder.GetBytes()) == 0 {
+			decoder.Fail("message ends before its %d entries", decoded.entryCount)
+			break
+		}
+		entries = append(entries, entry{})
+		codeEntry(decoder, &entries[len(entries)-1])
+	}
+	return decoded, entries, decoder.Finish()
+}

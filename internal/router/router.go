@@ -1,0 +1,208 @@
+// Package router sends each operation to a replica of its partition, and returns the reply.
+//
+// The preferred replica is the one at this site: a local call, or one hop to another node. If that
+// replica is unreachable or not serving, the operation goes to a peer at the nearest site whose
+// replica serves, and that peer passes it on inside its own site only. Three invariants hold:
+//
+//  1. A write that was handed over is never sent again. If its reply does not come, the reply is
+//     ReplyUnknown; a refusal by the router proves that no replica received the write.
+//  2. The operations of one session and partition, a flow, reach a replica in order and without
+//     gaps. A flow changes its route only when nothing is outstanding on the old one.
+//  3. A reply is delivered only to the request that caused it, across restarts too.
+package router
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/clock"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/timer"
+	"github.com/vurelia/onetrip/internal/transport"
+)
+
+// The error replies of the router and the replicas, in RESP. They must not be modified.
+var (
+	ReplyNoQuorum   = []byte("-NOQUORUM no majority of sites is reachable; the command did not take effect\r\n")
+	ReplyUnknown    = []byte("-UNKNOWN the write may or may not take effect\r\n")
+	ReplyOverloaded = []byte("-OVERLOADED the server is shedding load; the command did not take effect\r\n")
+)
+
+// Session identifies a client connection in the whole cluster, across restarts too.
+type Session struct {
+	// Origin is drawn at random by the process that accepted the connection.
+	Origin uint64
+	// Number is the session number that was passed to Router.Submit.
+	Number uint64
+}
+
+// Local is the replica of a partition on this node. Neither method may block.
+type Local interface {
+	// Submit runs an operation and calls done exactly once, from any goroutine, within 3 s. Calls
+	// of one session are made in order.
+	Submit(session Session, operation command.Operation, done func(reply []byte))
+	// IsServing reports whether the replica expects to complete operations. It is called for every
+	// operation, with the router's lock held, so it should be an atomic load.
+	IsServing() bool
+}
+
+// Options configures a Router.
+type Options struct {
+	Cluster   *config.Cluster
+	Placement *placement.Map
+	Self      config.NodeID
+	// Transport must not be serving yet, and must have the peers that Placement gives Self.
+	Transport *transport.Transport
+	Monitor   *clock.Monitor
+	Locals    map[placement.PartitionID]Local
+}
+
+// Router implements server.Backend. It drives a core, which has no I/O, and performs the core's
+// effects outside the lock.
+type Router struct {
+	transport     *transport.Transport
+	origin        uint64
+	startTime     time.Time
+	flushInterval time.Duration
+	flushSignal   chan struct{}
+
+	mutex sync.Mutex
+	core  *core
+	// isSubmitting is set while one goroutine passes the core's submissions to local replicas.
+	isSubmitting     bool
+	spareSubmissions []submission
+}
+
+// New returns a Router whose handlers are registered with options.Transport.
+func New(options Options) *Router {
+	r := &Router{
+		transport:     options.Transport,
+		origin:        rand.Uint64(),
+		startTime:     time.Now(),
+		flushInterval: min(options.Cluster.StatusInterval/2, maxFlushInterval),
+		flushSignal:   make(chan struct{}, 1),
+	}
+	r.core = newCore(options, options.Monitor.GetPeerRoundTrip, r.newLocalCallback)
+	r.transport.Handle(transport.ChannelRouter, func(from config.NodeID, payload []byte) {
+		r.lockCore().receiveMessage(from, payload)
+		r.unlockCore()
+	})
+	r.transport.HandleConnectionChange(func(peer config.NodeID, isConnected bool) {
+		r.lockCore().changeConnection(peer, isConnected)
+		r.unlockCore()
+	})
+	return r
+}
+
+// Submit routes an operation, and never blocks. While Run runs, done is called exactly once within
+// 3.8 s, from any goroutine, possibly before Submit returns.
+func (r *Router) Submit(session uint64, operation command.Operation, done func(reply []byte)) {
+	r.lockCore().submitOperation(Session{Origin: r.origin, Number: session}, operation, requester{done: done})
+	r.unlockCore()
+}
+
+// Run sends forwarded operations, replies and heartbeats, and enforces timeouts, until ctx ends.
+func (r *Router) Run(ctx context.Context) {
+	var flusher sync.WaitGroup
+	flusher.Go(func() { r.flushMessages(ctx) })
+	defer flusher.Wait()
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		r.lockCore().runTick()
+		r.unlockCore()
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// flushMessages sends what the links have queued: at once when the node is idle, and once each
+// flushInterval under load, so that one system call carries many operations.
+func (r *Router) flushMessages(ctx context.Context) {
+	sleeper := timer.NewSleeper()
+	defer sleeper.Close()
+	var links []*link
+	var message outgoingMessage
+	var nextFlushTime time.Time
+	for {
+		select {
+		case <-r.flushSignal:
+		case <-ctx.Done():
+			return
+		}
+		sleeper.SleepUntil(nextFlushTime)
+		nextFlushTime = time.Now().Add(r.flushInterval)
+		links = r.lockCore().takeDirtyLinks(links[:0])
+		for _, link := range links {
+			for hasMore := true; hasMore; {
+				r.core.buildMessage(link, &message)
+				r.unlockCore()
+				wasSent := r.transport.Send(link.peer, transport.ChannelRouter, message.payload)
+				hasMore = r.lockCore().finishMessage(link, &message, wasSent)
+			}
+		}
+		r.unlockCore()
+	}
+}
+
+func (r *Router) newLocalCallback(pending *request) func(reply []byte) {
+	return func(reply []byte) {
+		r.lockCore().receiveLocalReply(pending, reply)
+		r.unlockCore()
+	}
+}
+
+func (r *Router) lockCore() *core {
+	r.mutex.Lock()
+	r.core.now = time.Since(r.startTime)
+	return r.core
+}
+
+// unlockCore releases the lock and performs the effects that the core has queued. Callbacks run
+// without the lock, so they may call the router.
+func (r *Router) unlockCore() {
+	c := r.core
+	if c.needsFlush {
+		c.needsFlush = false
+		select {
+		case r.flushSignal <- struct{}{}:
+		default:
+		}
+	}
+	var buffer [8]completion
+	completions := append(buffer[:0], c.completions...)
+	clear(c.completions)
+	c.completions = c.completions[:0]
+	if !r.isSubmitting {
+		r.submitToLocalsLocked()
+	}
+	r.mutex.Unlock()
+	for _, completed := range completions {
+		completed.done(completed.reply)
+	}
+}
+
+// submitToLocalsLocked releases the lock during the calls. One goroutine at a time runs it, which
+// preserves the order of submissions.
+func (r *Router) submitToLocalsLocked() {
+	r.isSubmitting = true
+	for len(r.core.submissions) > 0 {
+		submissions := r.core.submissions
+		r.core.submissions = r.spareSubmissions
+		r.mutex.Unlock()
+		for _, next := range submissions {
+			next.local.Submit(next.session, next.operation, next.done)
+		}
+		clear(submissions)
+		r.mutex.Lock()
+		r.spareSubmissions = submissions[:0]
+	}
+	r.isSubmitting = false
+}
