@@ -1,0 +1,67 @@
+package server
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/placement"
+)
+
+// backendFunc adapts a function to Backend.
+type backendFunc func(operation command.Operation, done func(reply []byte))
+
+func (f backendFunc) Submit(_ uint64, operation command.Operation, done func(reply []byte)) {
+	f(operation, done)
+}
+
+// memoryBackend executes operations at once, on one in-memory state for each partition.
+type memoryBackend struct {
+	partitions *placement.Map
+	mutex      sync.Mutex
+	states     []*commandtest.State
+	now        order.Timestamp
+}
+
+func newMemoryBackend(partitions *placement.Map) *memoryBackend {
+	backend := &memoryBackend{partitions: partitions}
+	for partition := range placement.PartitionID(partitions.GetPartitionCount()) {
+		state := commandtest.NewState()
+		state.FirstSlot, state.LastSlot = partitions.GetSlotRange(partition)
+		backend.states = append(backend.states, state)
+	}
+	return backend
+}
+
+func (b *memoryBackend) Submit(_ uint64, operation command.Operation, done func(reply []byte)) {
+	done(b.executeOperation(operation))
+}
+
+func (b *memoryBackend) executeOperation(operation command.Operation) []byte {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.now = max(b.now+1, order.Timestamp(time.Now().UnixNano()))
+	state := b.states[b.partitions.GetPartition(operation.Slot)]
+	if operation.Kind != command.KindWrite {
+		if reply, ok := command.Read(state, b.now, operation.Payload); ok {
+			return reply
+		}
+	}
+	keys := slices.Concat(operation.Keys, command.FindHiddenKeys(state, b.now, operation.Payload))
+	reply, undeclared := command.Execute(state, order.Position{Epoch: 1, Timestamp: b.now}, keys, operation.Payload, true)
+	if undeclared != nil {
+		panic(fmt.Sprintf("FindHiddenKeys missed the keys %v", undeclared))
+	}
+	return reply
+}
+
+// manualBackend passes each operation's done function to the test.
+type manualBackend chan func(reply []byte)
+
+func newManualBackend() manualBackend { return make(manualBackend, 2*maxInFlightCount) }
+
+func (b manualBackend) Submit(_ uint64, _ command.Operation, done func(reply []byte)) { b <- done }

@@ -1,0 +1,85 @@
+package server
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+)
+
+func TestTransactionState(t *testing.T) {
+	largeSet := "SET a " + strings.Repeat("v", command.MaxValueBytes)
+	for name, script := range map[string][]string{
+		"commit":  {"MULTI => OK", "SET a 1 => QUEUED", "INCR a => QUEUED", "PING => QUEUED", "EXEC => [OK 2 PONG]", "GET a => 2"},
+		"empty":   {"MULTI => OK", "EXEC => []"},
+		"discard": {"MULTI => OK", "SET a 1 => QUEUED", "DISCARD => OK", "GET a => nil", "DISCARD => ERR DISCARD without MULTI"},
+		"reset":   {"MULTI => OK", "SET a 1 => QUEUED", "RESET => RESET", "EXEC => ERR EXEC without MULTI"},
+		"nested": {
+			"MULTI => OK", "MULTI => ERR MULTI calls can not be nested", "WATCH a => ERR WATCH inside MULTI is not allowed",
+			"INCR a => QUEUED", "EXEC => [1]",
+		},
+		"invalid command": {"MULTI => OK", "INCR a => QUEUED", "GET => ERR wrong ...", "EXEC => EXECABORT ...", "GET a => nil"},
+		"invalid EXEC":    {"MULTI => OK", "EXEC a => EXECABORT Transaction discarded because of: wrong ...", "GET a => nil"},
+		"two slots":       {"MULTI => OK", "INCR a => QUEUED", "INCR b => QUEUED", "EXEC => CROSSSLOT ...", "GET a => nil"},
+		"size limit": {
+			"MULTI => OK", largeSet + " => QUEUED", largeSet + " => QUEUED", largeSet + " => QUEUED",
+			largeSet + " => ERR transaction exceeds the limit of 4 MiB...", "EXEC => EXECABORT ...", "GET a => nil",
+		},
+		"unchanged watch": {"WATCH a a {a}b => OK", "MULTI => OK", "INCR a => QUEUED", "EXEC => [1]", "GET a => 1"},
+		"changed watch": {
+			"WATCH a => OK", "SET a 5 => OK", "WATCH a => OK", "MULTI => OK", "INCR a => QUEUED", "EXEC => nil",
+			"MULTI => OK", "INCR a => QUEUED", "EXEC => [6]",
+		},
+		"unwatch":        {"WATCH a => OK", "SET a 5 => OK", "UNWATCH => OK", "MULTI => OK", "INCR a => QUEUED", "EXEC => [6]"},
+		"queued unwatch": {"WATCH a => OK", "SET a 5 => OK", "MULTI => OK", "UNWATCH => QUEUED", "EXEC => nil"},
+	} {
+		t.Run(name, func(t *testing.T) { startServer(t, newTestOptions()).connectClient().runScript(script...) })
+	}
+}
+
+func TestRefusedWatchFailsExec(t *testing.T) {
+	var manyKeys strings.Builder
+	for index := range command.MaxWriteKeys + 1 {
+		fmt.Fprintf(&manyKeys, " {a}%d", index)
+	}
+	client := startServer(t, newTestOptions()).connectClient()
+	for _, keys := range []string{manyKeys.String(), " " + strings.Repeat("k", command.MaxKeyBytes+1), " " + strings.Repeat("k", 5<<20)} {
+		client.runScript("WATCH"+keys+" => ERR ...limit...", "MULTI => OK", "INCR a => QUEUED", "EXEC => EXECABORT ...", "GET a => nil")
+	}
+}
+
+func TestFailedPipelinedWatchFailsExec(t *testing.T) {
+	backend := newManualBackend()
+	client := startServerWithBackend(t, backend).connectClient()
+	client.sendCommands("WATCH a", "MULTI", "INCR a", "EXEC")
+	(<-backend)([]byte("-UNKNOWN timeout\r\n"))
+	client.expectReplies("UNKNOWN timeout", "OK", "QUEUED", "EXECABORT ...WATCH failed: UNKNOWN timeout")
+	if len(backend) != 0 {
+		t.Error("the transaction was submitted")
+	}
+}
+
+func TestSlowPipelinedWatchRefusesExec(t *testing.T) {
+	options := newTestOptions()
+	memory := newMemoryBackend(options.Placement)
+	isReleased := make(chan struct{})
+	options.Backend = backendFunc(func(operation command.Operation, done func([]byte)) {
+		go func() {
+			<-isReleased
+			memory.Submit(0, operation, done)
+		}()
+	})
+	client := startServer(t, options).connectClient()
+	time.AfterFunc(2*maxWatchWait, func() { close(isReleased) })
+	client.runScript("WATCH a => OK", "MULTI => OK", "INCR a => QUEUED", "EXEC => OVERLOADED ...", "GET a => nil")
+}
+
+func TestWatchSeesAnotherConnection(t *testing.T) {
+	server := startServer(t, newTestOptions())
+	client := server.connectClient()
+	client.runScript("WATCH a => OK")
+	server.connectClient().runScript("SET a 1 => OK")
+	client.runScript("MULTI => OK", "INCR a => QUEUED", "EXEC => nil", "GET a => 1")
+}
