@@ -198,6 +198,9 @@ func (s *pebbleStore) Flush() bool {
 }
 
 func (s *pebbleStore) Close() error {
+	if err := s.failure.getError(); err != nil {
+		return err
+	}
 	closed := make(chan struct{})
 	go func() {
 		defer close(closed)

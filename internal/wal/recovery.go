@@ -64,6 +64,9 @@ func (l *Log) recoverState(replay func(partition uint16, offset Offset, record [
 			}
 		}
 	}
+	for _, s := range l.segments {
+		enableDirectIO(s.file)
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.activeIndex == len(l.segments) {

@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -43,6 +44,13 @@ func newSegment(number segmentNumber, identity segmentFile, file vfs.File) *segm
 	return &segment{segmentFile: identity, number: number, file: file, lastOffsets: map[uint16]Offset{}}
 }
 
+// allocateBlocks returns size zero bytes at an address that is aligned for direct I/O.
+func allocateBlocks(size int) []byte {
+	buffer := make([]byte, size+blockSize)
+	padding := int(-uintptr(unsafe.Pointer(&buffer[0])) % blockSize)
+	return buffer[padding : padding+size : padding+size]
+}
+
 func (s *segment) writeAndSync(data []byte, position int64) error {
 	if _, err := s.file.WriteAt(data, position); err != nil {
 		return fmt.Errorf("write %s: %w", s.getName(), err)
@@ -70,7 +78,8 @@ func (l *Log) createSegment(number segmentNumber, size int64) (*segment, error) 
 	if err != nil {
 		return nil, err
 	}
-	zeros := make([]byte, min(size, zeroingChunkSize))
+	enableDirectIO(created.file)
+	zeros := allocateBlocks(int(min(size, zeroingChunkSize)))
 	for position := int64(0); position < size && err == nil; position += int64(len(zeros)) {
 		err = created.writeAndSync(zeros, position)
 	}

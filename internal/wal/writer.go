@@ -2,7 +2,6 @@ package wal
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/vurelia/onetrip/internal/codec"
 )
@@ -117,7 +116,10 @@ func (b *groupBuilder) buildGroup(active *segment, records []pendingRecord) (com
 	binary.LittleEndian.PutUint32(b.payload, uint32(len(b.payload)-groupHeaderSize))
 
 	blockCount := (len(b.payload) + blockPayloadSize - 1) / blockPayloadSize
-	b.output = slices.Grow(b.output[:0], blockCount*blockSize)[:blockCount*blockSize]
+	if cap(b.output) < blockCount*blockSize {
+		b.output = allocateBlocks(min(2*blockCount*blockSize, maxGroupSize))
+	}
+	b.output = b.output[:blockCount*blockSize]
 	encodeGroup(b.output, groupID{active.number, uint16(active.usedSize / blockSize), uint16(blockCount)}, b.payload)
 	return completedCount
 }

@@ -1,0 +1,123 @@
+// Package disktest is an in-memory disk for tests, with power loss, I/O errors and corruption.
+package disktest
+
+import (
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// Disk is a file system that calls a hook before every operation that modifies it.
+type Disk struct {
+	vfs.FS
+	memory *vfs.MemFS
+
+	mutex  sync.Mutex
+	hook   func(errorfs.Op) error
+	random *rand.Rand
+}
+
+// New returns an empty Disk whose power losses depend on seed.
+func New(seed uint64) *Disk { return wrapMemory(vfs.NewCrashableMem(), seed) }
+
+func wrapMemory(memory *vfs.MemFS, seed uint64) *Disk {
+	d := &Disk{memory: memory, random: rand.New(rand.NewPCG(seed, 0))}
+	d.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		d.mutex.Lock()
+		hook := d.hook
+		d.mutex.Unlock()
+		if hook == nil || operation.Kind.ReadOrWrite() == errorfs.OpIsRead {
+			return nil
+		}
+		return hook(operation)
+	}))
+	return d
+}
+
+// SetHook replaces the hook, which may be nil. An error from it fails the operation.
+func (d *Disk) SetHook(hook func(errorfs.Op) error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.hook = hook
+}
+
+// Clone returns the disk after a power loss that keeps about unsyncedPercent of the unsynced pages
+// and directory entries.
+func (d *Disk) Clone(unsyncedPercent int) *Disk {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return wrapMemory(d.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: d.random}), d.random.Uint64())
+}
+
+// ListFiles returns the sorted paths in directory whose names contain substring.
+func (d *Disk) ListFiles(t testing.TB, directory, substring string) []string {
+	t.Helper()
+	names, err := d.List(directory)
+	RequireNoError(t, err)
+	var paths []string
+	for _, name := range names {
+		if strings.Contains(name, substring) {
+			paths = append(paths, d.PathJoin(directory, name))
+		}
+	}
+	slices.Sort(paths)
+	return paths
+}
+
+// ReadFile returns the content of the file at path.
+func (d *Disk) ReadFile(t testing.TB, path string) []byte {
+	t.Helper()
+	file, err := d.Open(path)
+	RequireNoError(t, err)
+	content, err := io.ReadAll(file)
+	RequireNoError(t, err)
+	RequireNoError(t, file.Close())
+	return content
+}
+
+// EditFile replaces the content of the file at path with the result of edit.
+func (d *Disk) EditFile(t testing.TB, path string, edit func(content []byte) []byte) {
+	t.Helper()
+	content := edit(d.ReadFile(t, path))
+	file, err := d.Create(path, vfs.WriteCategoryUnspecified)
+	RequireNoError(t, err)
+	_, err = file.Write(content)
+	RequireNoError(t, err)
+	RequireNoError(t, file.Close())
+}
+
+// FlipBit inverts one bit of the byte at index in the file at path.
+func (d *Disk) FlipBit(t testing.TB, path string, index int) {
+	t.Helper()
+	d.EditFile(t, path, func(content []byte) []byte {
+		content[index] ^= 1 << (index % 8)
+		return content
+	})
+}
+
+// RequireNoError ends the test if err is not nil.
+func RequireNoError(t interface {
+	Helper()
+	Fatal(arguments ...any)
+}, err error,
+) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// GetCPUTime returns the user and system time of the process, background goroutines included.
+func GetCPUTime(t testing.TB) time.Duration {
+	var usage syscall.Rusage
+	RequireNoError(t, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
