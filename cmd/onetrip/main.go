@@ -31,6 +31,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newLocalCommand(),
 		newFaultCommand(),
+		newBenchCommand(),
 	)
 	return root
 }

@@ -1,0 +1,122 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vurelia/onetrip/internal/bench"
+	"github.com/vurelia/onetrip/internal/clusterfile"
+	"github.com/vurelia/onetrip/internal/history"
+	"github.com/vurelia/onetrip/internal/localcluster"
+	"github.com/vurelia/onetrip/internal/topology"
+	"github.com/vurelia/onetrip/internal/workload"
+)
+
+// inconclusiveExitStatus tells scripts that the checks neither passed nor found a wrong answer.
+const inconclusiveExitStatus = 2
+
+// benchFlags holds the flags that are not fields of bench.Options.
+type benchFlags struct {
+	clusterPath, workloadPath, topologyPath string
+	scale                                   float64
+	duration                                time.Duration
+	printsJSON, printsTimeline              bool
+}
+
+func newBenchCommand() *cobra.Command {
+	var flags benchFlags
+	var options bench.Options
+	command := &cobra.Command{
+		Use:   "bench --cluster FILE --workload FILE",
+		Short: "Measure a cluster under open-loop load and check its answers",
+		Long: "Measure a cluster under open-loop load and check its answers.\n\n" +
+			"Exits with status 1 on a wrong answer, and 2 if a check was inconclusive.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if !command.Flags().Changed("seed") {
+				options.Seed = uint64(rand.Uint32())
+			}
+			return runBench(command, flags, options)
+		},
+	}
+	set := command.Flags()
+	set.StringVar(&flags.clusterPath, "cluster", "", "cluster.json of the cluster")
+	set.StringVar(&flags.workloadPath, "workload", "", "workload file")
+	set.StringVar(&flags.topologyPath, "topology", "", "topology file that replaces the workload's site names and round trips")
+	set.Float64Var(&flags.scale, "scale", 1, "factor for the rates, the key counts and the total stock")
+	set.DurationVar(&flags.duration, "duration", 0, "length of the load, such as 30s (default: the workload's duration_s)")
+	set.BoolVar(&flags.printsJSON, "json", false, "print the report as JSON")
+	set.BoolVar(&flags.printsTimeline, "timeline", false, "print the timeline even without faults")
+	set.DurationVar(&options.Warmup, "warmup", 0, "initial part of the load that the latency and CPU figures exclude")
+	set.BoolVar(&options.ShouldPreload, "preload", false, "store key_count keys before the load")
+	set.StringVar(&options.ReusedPrefix, "reuse", "", "use the keys of an earlier run, given its key prefix")
+	set.BoolVar(&options.ShouldSpreadRandomly, "spread-randomly", false, "send each command to any node of its site, not to the owner of its slot")
+	set.IntVar(&options.MaxConnections, "connections", bench.DefaultMaxConnections, "most connections for each node and class of operation")
+	set.DurationVar(&options.BatchInterval, "batch-interval", 0, "least time between two sends of a site (default: 100us to 1ms, by rate)")
+	set.IntVar(&options.HistoryLimit, "history-limit", bench.DefaultHistoryLimit, "operations on ordinary keys to record and check")
+	set.DurationVar(&options.ReplyTimeout, "reply-timeout", bench.DefaultReplyTimeout, "time after which a connection without a reply is closed")
+	set.DurationVar(&options.RecoveryTimeout, "recovery-timeout", bench.DefaultRecoveryTimeout, "time for which the preload and the final reads retry")
+	set.Uint64Var(&options.Seed, "seed", 0, "seed of the arrival times and keys (default: random)")
+	cobra.CheckErr(command.MarkFlagRequired("cluster"))
+	cobra.CheckErr(command.MarkFlagRequired("workload"))
+	return command
+}
+
+func runBench(command *cobra.Command, flags benchFlags, options bench.Options) (err error) {
+	if options.Workload, err = loadBenchWorkload(flags); err != nil {
+		return err
+	}
+	if options.Cluster, err = clusterfile.Load(flags.clusterPath); err != nil {
+		return err
+	}
+	options.Progress = command.ErrOrStderr()
+	options.ApplyFault = func(ctx context.Context, action string, arguments []string) error {
+		return localcluster.ApplyFault(ctx, filepath.Dir(flags.clusterPath), action, arguments)
+	}
+	report, err := bench.Run(command.Context(), options)
+	if err != nil {
+		return err
+	}
+	if flags.printsJSON {
+		encoder := json.NewEncoder(command.OutOrStdout())
+		encoder.SetIndent("", "  ")
+		err = encoder.Encode(report)
+	} else {
+		_, err = fmt.Fprint(command.OutOrStdout(), report.FormatText(flags.printsTimeline))
+	}
+	switch report.Checks.Verdict {
+	case history.VerdictFailed:
+		return fmt.Errorf("the cluster gave wrong answers: %d violations", report.Checks.ViolationCount)
+	case history.VerdictInconclusive:
+		fmt.Fprintln(command.ErrOrStderr(), "onetrip: the checks were inconclusive:", report.Checks.Inconclusive[0])
+		os.Exit(inconclusiveExitStatus)
+	}
+	return err
+}
+
+func loadBenchWorkload(flags benchFlags) (*workload.Workload, error) {
+	load, err := workload.Load(flags.workloadPath)
+	if err != nil {
+		return nil, err
+	}
+	if flags.topologyPath != "" {
+		replacement, err := topology.Load(flags.topologyPath)
+		if err != nil {
+			return nil, err
+		}
+		if err := load.ReplaceDelays(replacement); err != nil {
+			return nil, err
+		}
+	}
+	if flags.duration != 0 {
+		load.DurationSeconds = flags.duration.Seconds()
+	}
+	return load, load.Scale(flags.scale)
+}

@@ -1,0 +1,149 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vurelia/onetrip/internal/history"
+	"github.com/vurelia/onetrip/internal/resp"
+	"github.com/vurelia/onetrip/internal/workload"
+)
+
+const (
+	maxListedFindings = 10
+	maxCheckerCount   = 8
+	// finalReadSiteCount is how many sites read an ordinary key after the load. Every site reads the stock keys.
+	finalReadSiteCount = 3
+)
+
+// findings collects the violations and the inconclusive checks of a run.
+type findings struct {
+	mutex   sync.Mutex
+	counts  [history.VerdictFailed + 1]int
+	reasons [history.VerdictFailed + 1][]string // the first maxListedFindings
+}
+
+func (f *findings) addFinding(verdict history.Verdict, reason string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.counts[verdict]++; f.counts[verdict] <= maxListedFindings {
+		f.reasons[verdict] = append(f.reasons[verdict], reason)
+	}
+}
+
+func (r *run) addWrongReply(record history.Record, reply []byte, cause error) {
+	r.findings.addFinding(history.VerdictFailed, fmt.Sprintf("%s: %v at site %s replied %.80q: %v",
+		r.dataset.appendKey(nil, record.GetKey()), record.Kind, r.sites[record.Site].name, reply, cause))
+}
+
+// checkHistory reads the final state, checks every recorded key and returns the verdict.
+func (r *run) checkHistory(ctx context.Context) (*CheckReport, error) {
+	if err := r.readFinalState(ctx); ctx.Err() != nil {
+		return nil, ctx.Err()
+	} else if err != nil {
+		r.findings.addFinding(history.VerdictInconclusive, err.Error())
+	}
+	r.printProgress("checking the history")
+	report := &CheckReport{SampledKeyShare: r.sample.share}
+	var mutex sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(min(runtime.GOMAXPROCS(0), maxCheckerCount))
+	for shardIndex := range history.ShardCount {
+		group.Go(func() error {
+			for key, records := range r.log.DrainShard(shardIndex) {
+				if err := ctx.Err(); err != nil {
+					return err
+				}
+				finding, overlapCount := r.checkKey(key, records), history.CountOverlaps(records)
+				if finding.Verdict != history.VerdictPassed {
+					r.findings.addFinding(finding.Verdict, fmt.Sprintf("%s: %s", r.dataset.appendKey(nil, key), finding.Reason))
+				}
+				mutex.Lock()
+				coverage := [...]*Coverage{&report.Registers, &report.Counters, &report.Stock}[key.Space]
+				coverage.KeyCount++
+				coverage.OperationCount += len(records)
+				coverage.ConcurrentCount += overlapCount
+				coverage.Verdict = max(coverage.Verdict, finding.Verdict)
+				mutex.Unlock()
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	if total := r.sumTotals(); total.writeCount+total.readCount == 0 {
+		r.findings.addFinding(history.VerdictInconclusive, "no operation of the load was answered")
+	}
+	report.ViolationCount, report.InconclusiveCount = r.findings.counts[history.VerdictFailed], r.findings.counts[history.VerdictInconclusive]
+	report.Violations = append([]string{}, r.findings.reasons[history.VerdictFailed]...)
+	report.Inconclusive = append([]string{}, r.findings.reasons[history.VerdictInconclusive]...)
+	for verdict, count := range r.findings.counts {
+		if count > 0 {
+			report.Verdict = history.Verdict(verdict)
+		}
+	}
+	return report, nil
+}
+
+func (r *run) checkKey(key history.Key, records []history.Record) history.Finding {
+	switch {
+	case key.Space == workload.SpaceStock:
+		return history.CheckStock(records, r.Workload.Hot.InitialStock)
+	case key.Space == workload.SpaceCounter:
+		return history.CheckCounter(records)
+	case r.ReusedPrefix != "":
+		return history.CheckRegister(records, []history.ValueID{history.ValuePreloaded, history.ValueEarlierRun, history.ValueAbsent})
+	case r.ShouldPreload:
+		return history.CheckRegister(records, []history.ValueID{history.ValuePreloaded})
+	}
+	return history.CheckRegister(records, []history.ValueID{history.ValueAbsent})
+}
+
+// readFinalState adds reads from several sites to the history of every stock key and of every sampled
+// key that was written. They expose a lost write that no read of the load happened to see.
+func (r *run) readFinalState(ctx context.Context) error {
+	keys := slices.DeleteFunc(r.log.ListWrittenKeys(), func(key history.Key) bool { return key.Space == workload.SpaceStock })
+	batches := slices.AppendSeq(slices.Collect(r.batchKeySpace(workload.SpaceStock, r.Workload.Hot.KeyCount)), r.batchKeys(keys))
+	return r.processBatches(ctx, "final read", len(keys)+r.Workload.Hot.KeyCount, slices.Values(batches), readBatch)
+}
+
+func readBatch(ctx context.Context, worker *bulkWorker, batch []slottedKey) error {
+	r := worker.run
+	worker.commands = resp.AppendBulk(resp.AppendArrayHeader(worker.commands[:0], 1+len(batch)), "MGET")
+	for _, key := range batch {
+		worker.appendKeyArgument(key.Key)
+	}
+	targetCount := finalReadSiteCount
+	if batch[0].Space == workload.SpaceStock {
+		targetCount = len(r.sites)
+	}
+	return worker.executeAtSites(ctx, batch[0].slot, min(2, len(r.sites)), targetCount, func(origin *site, connection *client) error {
+		callTime := r.getElapsed()
+		return connection.exchangeCommands(worker.commands, 1, func(reply []byte) error {
+			returnTime := r.getElapsed()
+			elementCount, rest, err := resp.ParseArrayHeader(reply)
+			if err != nil || elementCount != len(batch) {
+				return fmt.Errorf("%s replied to MGET with %.120q", connection.address, reply)
+			}
+			for _, key := range batch {
+				var element []byte
+				if element, rest, err = resp.SplitReply(rest); err != nil {
+					return err
+				}
+				record := history.Record{Call: callTime, Return: returnTime, Key: key.Index, Kind: key.Space.GetReadKind(), Site: origin.index}
+				if err := r.dataset.decodeReply(&record, element); err != nil {
+					r.addWrongReply(record, element, err)
+					continue
+				}
+				r.log.AppendRecord(record)
+			}
+			return nil
+		})
+	})
+}

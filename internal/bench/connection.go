@@ -1,0 +1,174 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/history"
+)
+
+const (
+	// A request beyond either bound of a connection goes to another node or fails as failureNotSent.
+	maxPendingCount = 8192
+	maxOutputSize   = 8 << 20
+
+	redialInterval = 100 * time.Millisecond
+)
+
+// connection is a pipelined connection that reconnects after a failure.
+type connection struct {
+	run         *run
+	site        *site
+	node        *node
+	pool        *pool
+	wakeups     chan struct{}
+	isConnected atomic.Bool // changes under mutex
+
+	mutex       sync.Mutex
+	client      *client
+	hasTimedOut bool
+	output      []byte
+	// requests[head:unsent] await their replies, and the commands of requests[unsent:] are in output.
+	requests     []request
+	head, unsent int
+}
+
+func (c *connection) queueRequest(next *request, command []byte) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isConnected.Load() || len(c.requests)-c.head >= maxPendingCount || len(c.output) >= maxOutputSize {
+		return false
+	}
+	if c.head > 0 && c.head >= len(c.requests)/2 {
+		c.requests = c.requests[:copy(c.requests, c.requests[c.head:])]
+		c.head, c.unsent = 0, c.unsent-c.head
+	}
+	c.requests = append(c.requests, *next)
+	c.output = append(c.output, command...)
+	return true
+}
+
+func (c *connection) wakeWriter() {
+	select {
+	case c.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+func (c *connection) hasPendingRequests() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.head < len(c.requests)
+}
+
+// enforceTimeout closes the socket if the oldest request has waited longer than ReplyTimeout.
+func (c *connection) enforceTimeout() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.head < c.unsent && c.run.getElapsed()-c.requests[c.head].Call > c.run.ReplyTimeout {
+		c.hasTimedOut = true
+		c.client.closeSocket()
+	}
+}
+
+// maintainSocket serves one socket after another until ctx ends.
+func (c *connection) maintainSocket(ctx context.Context) {
+	for {
+		dialed := c.dialNode(ctx)
+		if dialed == nil {
+			return
+		}
+		c.serveSocket(dialed)
+		if ctx.Err() == nil {
+			c.site.statistics.addDisconnect()
+		}
+	}
+}
+
+// dialNode retries until the node answers, or returns nil once ctx ends.
+func (c *connection) dialNode(ctx context.Context) *client {
+	c.node.dialMutex.Lock()
+	defer c.node.dialMutex.Unlock()
+	for {
+		dialed, err := dialClient(ctx, c.node.address, c.run.ReplyTimeout)
+		c.node.isDown.Store(err != nil)
+		if err == nil || sleepFor(ctx, redialInterval) != nil {
+			return dialed
+		}
+	}
+}
+
+// serveSocket returns after the socket has failed and every request on it has been recorded.
+func (c *connection) serveSocket(dialed *client) {
+	c.mutex.Lock()
+	c.client, c.hasTimedOut = dialed, false
+	c.isConnected.Store(true)
+	c.mutex.Unlock()
+	c.pool.connectedCount.Add(1)
+
+	var writer sync.WaitGroup
+	writer.Go(func() { c.writeCommands(dialed) })
+	err := c.readReplies(dialed)
+	if _, isNetworkError := errors.AsType[net.Error](err); !isNetworkError && !errors.Is(err, io.EOF) {
+		c.run.findings.addFinding(history.VerdictFailed, c.node.address+": "+err.Error())
+	}
+
+	c.pool.connectedCount.Add(-1)
+	c.mutex.Lock()
+	c.isConnected.Store(false)
+	abandoned, cause := c.requests[c.head:], failureDisconnect
+	if c.hasTimedOut {
+		cause = failureTimeout
+	}
+	c.requests, c.output, c.head, c.unsent = nil, nil, 0, 0
+	c.mutex.Unlock()
+	dialed.closeSocket()
+	c.wakeWriter()
+	writer.Wait()
+	for index := range abandoned {
+		c.run.failRequest(&abandoned[index], cause)
+	}
+}
+
+func (c *connection) writeCommands(dialed *client) {
+	var buffer []byte
+	for range c.wakeups {
+		c.mutex.Lock()
+		isConnected := c.isConnected.Load()
+		buffer, c.output = c.output, buffer[:0]
+		for now := c.run.getElapsed(); c.unsent < len(c.requests); c.unsent++ {
+			c.requests[c.unsent].Call = now
+		}
+		c.mutex.Unlock()
+		if !isConnected {
+			return
+		}
+		if _, err := dialed.socket.Write(buffer); err != nil {
+			dialed.closeSocket()
+			return
+		}
+	}
+}
+
+func (c *connection) readReplies(dialed *client) error {
+	for {
+		reply, err := dialed.replies.ReadEncoded()
+		if err != nil {
+			return err
+		}
+		c.mutex.Lock()
+		if c.head == c.unsent {
+			c.mutex.Unlock()
+			return errors.New("received a reply without a request")
+		}
+		completed := c.requests[c.head]
+		c.head++
+		c.mutex.Unlock()
+		c.run.completeRequest(&completed, reply)
+	}
+}

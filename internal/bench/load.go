@@ -1,0 +1,101 @@
+package bench
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/history"
+	"github.com/vurelia/onetrip/internal/timer"
+	"github.com/vurelia/onetrip/internal/workload"
+)
+
+// maxBatchSize bounds the operations that a site queues before it sends them, if it is behind schedule.
+const maxBatchSize = 1024
+
+// getBatchInterval trades lateness for system calls: 0.1 ms under light load, 1 ms at 600,000 operations/s.
+func (r *run) getBatchInterval() time.Duration {
+	if r.BatchInterval > 0 {
+		return r.BatchInterval
+	}
+	rate := r.Workload.WritesPerSecond + r.Workload.ReadsPerSecond
+	return min(100*time.Microsecond+time.Duration(1.5*rate), time.Millisecond)
+}
+
+// generateLoad sends the operations of one site when they are due, whatever replies are outstanding.
+func (r *run) generateLoad(ctx context.Context, origin *site) error {
+	sleeper := timer.NewSleeper()
+	defer sleeper.Close()
+	defer context.AfterFunc(ctx, sleeper.Close)()
+	generator := workload.NewGenerator(r.Workload, origin.index, r.Seed)
+	random := rand.New(rand.NewPCG(^r.Seed, uint64(origin.index)))
+	encoder := commandEncoder{dataset: r.dataset}
+	start, batchInterval := r.epoch.Add(r.loadStart), r.getBatchInterval()
+	var earliestSend time.Duration
+	for operation, hasNext := generator.GenerateOperation(); hasNext && ctx.Err() == nil; {
+		if !sleeper.SleepUntil(start.Add(max(operation.Due, earliestSend))) {
+			break
+		}
+		now := time.Since(start)
+		batchSize := 0
+		for ; hasNext && operation.Due <= now && batchSize < maxBatchSize; batchSize++ {
+			next := request{Record: r.dataset.newRecord(operation, random), due: operation.Due}
+			next.Site = origin.index
+			key, command := encoder.encodeCommand(&next.Record)
+			if !origin.queueRequest(r.chooseNode(origin, key, random), &next, command) {
+				r.failRequest(&next, failureNotSent)
+			}
+			operation, hasNext = generator.GenerateOperation()
+		}
+		origin.flushConnections()
+		if batchSize < maxBatchSize {
+			earliestSend = now + batchInterval
+		}
+	}
+	return ctx.Err()
+}
+
+// completeRequest validates and records the reply to completed.
+func (r *run) completeRequest(completed *request, reply []byte) {
+	completed.Return = r.getElapsed()
+	cause, err := classifyError(reply), errUnexpectedReply
+	if cause == failureNone {
+		if err = r.dataset.decodeReply(&completed.Record, reply); err != nil {
+			cause = failureWrongReply
+		}
+	}
+	if cause == failureWrongReply {
+		r.addWrongReply(completed.Record, reply, err)
+	}
+	r.recordRequest(completed, cause)
+}
+
+// failRequest records a request that will get no reply. It is never sent again.
+func (r *run) failRequest(failed *request, cause failure) {
+	failed.Return = r.getElapsed()
+	if failed.Call == 0 {
+		failed.Call, cause = failed.Return, failureNotSent
+	}
+	r.recordRequest(failed, cause)
+}
+
+func (r *run) recordRequest(completed *request, cause failure) {
+	if cause == failureNone {
+		r.dataset.rememberValue(&completed.Record)
+	} else {
+		completed.Outcome = cause.getOutcome()
+	}
+	if (cause == failureNone || completed.Kind.IsWrite()) && r.sample.hasKey(completed.GetKey()) {
+		r.log.AppendRecord(completed.Record)
+	}
+	r.sites[completed.Site].statistics.addMeasurement(measurement{
+		kind:         completed.Kind,
+		cause:        cause,
+		due:          completed.due,
+		lateness:     completed.Call - r.loadStart - completed.due,
+		latency:      completed.Return - r.loadStart - completed.due,
+		isApplied:    completed.Outcome == history.OutcomeApplied,
+		isHottestKey: completed.Key == r.hottestKey,
+		isWarmup:     completed.due < r.Warmup,
+	})
+}

@@ -1,0 +1,119 @@
+package bench
+
+import (
+	"context"
+	"iter"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/workload"
+)
+
+const (
+	minPoolSize = 4
+	// connectionBudget bounds the connections of a run, to stay below common file descriptor limits.
+	connectionBudget = 12000
+)
+
+// pool holds the connections of one node and class. Replies on a connection come in order, so a slow
+// reply delays those behind it; the pool rotates over enough connections that few are behind it.
+type pool struct {
+	connections    []*connection
+	connectedCount atomic.Int32
+
+	// Used by the site's generator only.
+	nextIndex int
+	current   *connection // of the batch being built
+}
+
+// chooseConnection returns the connected connection that was used least recently, or nil.
+func (p *pool) chooseConnection() *connection {
+	for attempt := 0; attempt < len(p.connections) && p.connectedCount.Load() > 0; attempt++ {
+		p.nextIndex = (p.nextIndex + 1) % len(p.connections)
+		if candidate := p.connections[p.nextIndex]; candidate.isConnected.Load() {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// computePoolSize returns twice the number of requests that a pool has in flight, within the limits.
+func (r *run) computePoolSize(origin *site, class workload.Class) int {
+	rate := max(r.Workload.GetRates(origin.index, 0)[class], r.Workload.GetRates(origin.index, 1)[class])
+	if rate == 0 {
+		return 0
+	}
+	if class == workload.ClassColdRead || class == workload.ClassColdWrite {
+		rate /= float64(len(origin.nodes)) // whereas one node may own all of the hot load
+	}
+	size := max(minPoolSize, int(math.Ceil(2*rate*origin.statistics.floor.Seconds())))
+	return min(size, r.MaxConnections, max(1, connectionBudget/len(r.Cluster.Nodes)/int(workload.ClassCount)))
+}
+
+// openConnections returns once every connection is established or its node is known to be down.
+// The result closes them all and waits for their goroutines.
+func (r *run) openConnections(ctx context.Context) (closeConnections func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	connectionCount := 0
+	for _, origin := range r.sites {
+		for _, member := range origin.nodes {
+			for class := range workload.ClassCount {
+				owner := &member.pools[class]
+				for range r.computePoolSize(origin, class) {
+					created := &connection{run: r, site: origin, node: member, pool: owner, wakeups: make(chan struct{}, 1)}
+					owner.connections = append(owner.connections, created)
+					group.Go(func() { created.maintainSocket(ctx) })
+					connectionCount++
+				}
+			}
+		}
+	}
+	group.Go(func() {
+		for sleepFor(ctx, r.ReplyTimeout/20) == nil {
+			for current := range r.listConnections() {
+				current.enforceTimeout()
+			}
+		}
+	})
+	for current := range r.listConnections() {
+		for !current.isConnected.Load() && !current.node.isDown.Load() {
+			if sleepFor(ctx, 5*time.Millisecond) != nil {
+				break
+			}
+		}
+	}
+	r.printProgress("sending %.0f writes/s and %.0f reads/s for %v on %d connections, key prefix %s",
+		r.Workload.WritesPerSecond, r.Workload.ReadsPerSecond, r.Workload.GetDuration(), connectionCount, r.dataset.registerPrefix)
+	return func() {
+		cancel()
+		group.Wait()
+	}
+}
+
+func (r *run) listConnections() iter.Seq[*connection] {
+	return func(yield func(*connection) bool) {
+		for _, origin := range r.sites {
+			for _, member := range origin.nodes {
+				for class := range member.pools {
+					for _, current := range member.pools[class].connections {
+						if !yield(current) {
+							return
+						}
+					}
+				}
+			}
+		}
+	}
+}
+
+func (r *run) hasPendingRequests() bool {
+	for current := range r.listConnections() {
+		if current.hasPendingRequests() {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,232 @@
+package bench
+
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/history"
+)
+
+// Report is the result of a run. docs/benchmark.md describes its fields.
+type Report struct {
+	Workload        string            `json:"workload"`
+	KeyPrefix       string            `json:"key_prefix"`
+	Seed            uint64            `json:"seed"`
+	DurationSeconds float64           `json:"duration_s"`
+	WarmupSeconds   float64           `json:"warmup_s"`
+	Overall         GroupReport       `json:"overall"`
+	Sites           []GroupReport     `json:"sites"`
+	OneRoundTrip    OneRoundTripShare `json:"one_round_trip"`
+	Cluster         *ClusterReport    `json:"cluster"` // nil if no node served its metrics
+	// SlowestSurvivingWriteMilliseconds is nil if faults affect every site.
+	SlowestSurvivingWriteMilliseconds *float64        `json:"slowest_surviving_write_ms"`
+	Faults                            []FaultReport   `json:"faults"`
+	Timeline                          []TimelineEntry `json:"timeline"`
+	Checks                            *CheckReport    `json:"checks"`
+}
+
+// GroupReport holds the figures of one site's clients, or of all clients.
+type GroupReport struct {
+	Name                     string             `json:"name"`
+	FloorMilliseconds        float64            `json:"floor_ms"` // overall: the mean, weighted by operations
+	WritesPerSecond          float64            `json:"writes_per_second"`
+	ReadsPerSecond           float64            `json:"reads_per_second"`
+	AppliedWriteShare        float64            `json:"applied_write_share"`
+	FastWriteShare           float64            `json:"fast_write_share"`
+	SlowestWriteMilliseconds float64            `json:"slowest_write_ms"`
+	Latency                  map[string]Latency `json:"latency"`
+	LatenessMilliseconds     Summary            `json:"lateness_ms"`
+	Errors                   ErrorCounts        `json:"errors"`
+}
+
+// Latency describes the answered operations of one category.
+type Latency struct {
+	Count        int64   `json:"count"`
+	Milliseconds Summary `json:"ms"`
+	Floors       Summary `json:"floors"`
+}
+
+// Summary describes a distribution.
+type Summary struct {
+	Mean    float64 `json:"mean"`
+	P50     float64 `json:"p50"`
+	P99     float64 `json:"p99"`
+	Maximum float64 `json:"max"`
+}
+
+// ErrorCounts counts the operations without an answer, and the connections that ended.
+type ErrorCounts struct {
+	NoQuorum          int64 `json:"noquorum"`
+	Overloaded        int64 `json:"overloaded"`
+	Unknown           int64 `json:"unknown"`
+	Disconnected      int64 `json:"disconnected"`
+	TimedOut          int64 `json:"timed_out"`
+	NotSent           int64 `json:"not_sent"`
+	WrongReply        int64 `json:"wrong_reply"`
+	ClosedConnections int64 `json:"closed_connections"`
+}
+
+// OneRoundTripShare bounds the share of writes that were both fast and committed on their first
+// proposal. Clients see the first condition and nodes count the second.
+type OneRoundTripShare struct {
+	// Share is the smaller of the two shares, which is exact if every retried write is slow or the reverse.
+	Share              float64  `json:"share"`
+	LowerBound         float64  `json:"lower_bound"`
+	FirstProposalShare *float64 `json:"first_proposal_share"` // nil if the nodes counted no write
+}
+
+// ClusterReport holds the figures that come from the nodes' metrics.
+type ClusterReport struct {
+	MeasuredNodeCount           int     `json:"measured_nodes"`
+	NodeCount                   int     `json:"nodes"`
+	CPUSeconds                  float64 `json:"cpu_s"`
+	CPUSecondsPerThousandWrites float64 `json:"cpu_s_per_1000_writes"`
+	MaxResidentBytes            float64 `json:"max_resident_bytes"`
+}
+
+// FaultReport says when a fault action was in force.
+type FaultReport struct {
+	AtSeconds float64 `json:"at_s"`
+	Action    string  `json:"action"`
+}
+
+// TimelineEntry describes the operations that were due in one second.
+type TimelineEntry struct {
+	Second                   int       `json:"second"`
+	WriteCount               int64     `json:"writes"`
+	ReadCount                int64     `json:"reads"`
+	FailureCount             int64     `json:"failed"`
+	MeanWriteMilliseconds    float64   `json:"mean_write_ms"`
+	SlowestWriteMilliseconds []float64 `json:"slowest_write_ms"` // by site
+}
+
+// CheckReport is the verdict on the answers.
+type CheckReport struct {
+	Verdict           history.Verdict `json:"verdict"`
+	SampledKeyShare   float64         `json:"sampled_key_share"`
+	Registers         Coverage        `json:"registers"`
+	Counters          Coverage        `json:"counters"`
+	Stock             Coverage        `json:"stock"`
+	ViolationCount    int             `json:"violation_count"`
+	InconclusiveCount int             `json:"inconclusive_count"`
+	Violations        []string        `json:"violations"`
+	Inconclusive      []string        `json:"inconclusive"`
+}
+
+// Coverage says how much of one key space was checked.
+type Coverage struct {
+	Verdict         history.Verdict `json:"verdict"`
+	KeyCount        int             `json:"keys"`
+	OperationCount  int             `json:"operations"`
+	ConcurrentCount int             `json:"concurrent_operations"`
+}
+
+// buildReport runs after every goroutine of the load has ended.
+func (r *run) buildReport(checks *CheckReport) *Report {
+	report := &Report{
+		Workload:        r.Workload.Name,
+		KeyPrefix:       r.dataset.registerPrefix,
+		Seed:            r.Seed,
+		DurationSeconds: r.Workload.DurationSeconds,
+		WarmupSeconds:   r.Warmup.Seconds(),
+		Overall:         r.summarizeSites("all", r.sites...),
+		Faults:          r.faults,
+		Timeline:        r.buildTimeline(),
+		Checks:          checks,
+	}
+	var writeCount int64
+	for _, origin := range r.sites {
+		group := r.summarizeSites(origin.name, origin)
+		report.Sites = append(report.Sites, group)
+		writeCount += origin.statistics.measured.writeCount
+		slowest := report.SlowestSurvivingWriteMilliseconds
+		if r.Workload.IsSurvivingSite(origin.name) && (slowest == nil || *slowest < group.SlowestWriteMilliseconds) {
+			report.SlowestSurvivingWriteMilliseconds = &group.SlowestWriteMilliseconds
+		}
+	}
+	fastShare, counters := report.Overall.FastWriteShare, r.metrics.increase
+	report.OneRoundTrip.Share = fastShare
+	if proposedCount := counters.firstWriteCount + counters.retriedWriteCount; proposedCount > 0 {
+		firstShare := counters.firstWriteCount / proposedCount
+		report.OneRoundTrip = OneRoundTripShare{min(fastShare, firstShare), max(fastShare+firstShare-1, 0), &firstShare}
+	}
+	if len(r.metrics.isNodeMeasured) > 0 {
+		report.Cluster = &ClusterReport{
+			MeasuredNodeCount:           len(r.metrics.isNodeMeasured),
+			NodeCount:                   len(r.Cluster.Nodes),
+			CPUSeconds:                  counters.cpuSeconds,
+			CPUSecondsPerThousandWrites: computeRatio(1000*counters.cpuSeconds, float64(writeCount)),
+			MaxResidentBytes:            r.metrics.residentBytes,
+		}
+	}
+	return report
+}
+
+func (r *run) summarizeSites(name string, sites ...*site) GroupReport {
+	var measured totals
+	var counts ErrorCounts
+	var dueWriteCount, fastWriteCount, appliedWriteCount, floorSum, floorWeight float64
+	lateness := newDistribution()
+	for _, origin := range sites {
+		statistics := origin.statistics
+		measured.addTotals(statistics.measured)
+		lateness.addDistribution(&statistics.lateness, 1)
+		dueWriteCount += float64(statistics.dueWriteCount)
+		fastWriteCount += float64(statistics.fastWriteCount)
+		appliedWriteCount += float64(statistics.appliedWriteCount)
+		weight := float64(max(statistics.measured.writeCount+statistics.measured.readCount, 1))
+		floorSum, floorWeight = floorSum+weight*convertToMilliseconds(statistics.floor), floorWeight+weight
+		counts.NoQuorum += statistics.failureCounts[failureNoQuorum]
+		counts.Overloaded += statistics.failureCounts[failureOverloaded]
+		counts.Unknown += statistics.failureCounts[failureUnknown]
+		counts.Disconnected += statistics.failureCounts[failureDisconnect]
+		counts.TimedOut += statistics.failureCounts[failureTimeout]
+		counts.NotSent += statistics.failureCounts[failureNotSent]
+		counts.WrongReply += statistics.failureCounts[failureWrongReply]
+		counts.ClosedConnections += statistics.disconnectCount
+	}
+	seconds := (r.Workload.GetDuration() - r.Warmup).Seconds()
+	group := GroupReport{
+		Name:                     name,
+		FloorMilliseconds:        floorSum / floorWeight,
+		WritesPerSecond:          float64(measured.writeCount) / seconds,
+		ReadsPerSecond:           float64(measured.readCount) / seconds,
+		AppliedWriteShare:        computeRatio(appliedWriteCount, float64(measured.writeCount)),
+		FastWriteShare:           computeRatio(fastWriteCount, dueWriteCount),
+		SlowestWriteMilliseconds: convertToMilliseconds(measured.slowestWrite),
+		Latency:                  map[string]Latency{},
+		LatenessMilliseconds:     lateness.summarizeValues(microsecondsPerMillisecond),
+		Errors:                   counts,
+	}
+	for current := range categoryCount {
+		group.Latency[categoryNames[current]] = summarizeCategory(current, sites)
+	}
+	return group
+}
+
+const microsecondsPerMillisecond = float64(time.Millisecond / time.Microsecond)
+
+// summarizeCategory divides each operation's latency by the floor of its own site.
+func summarizeCategory(current category, sites []*site) Latency {
+	microseconds, floors := newDistribution(), newDistribution()
+	for _, origin := range sites {
+		latencies := &origin.statistics.latencies[current]
+		microseconds.addDistribution(latencies, 1)
+		floors.addDistribution(latencies, computeRatio(floorUnits, float64(origin.statistics.floor.Microseconds())))
+	}
+	return Latency{microseconds.histogram.TotalCount(), microseconds.summarizeValues(microsecondsPerMillisecond), floors.summarizeValues(floorUnits)}
+}
+
+func (r *run) buildTimeline() []TimelineEntry {
+	timeline := make([]TimelineEntry, len(r.sites[0].statistics.timeline))
+	for second := range timeline {
+		var sum totals
+		var slowest []float64
+		for _, origin := range r.sites {
+			sum.addTotals(origin.statistics.timeline[second])
+			slowest = append(slowest, convertToMilliseconds(origin.statistics.timeline[second].slowestWrite))
+		}
+		mean := computeRatio(convertToMilliseconds(sum.writeLatencySum), float64(sum.writeCount))
+		timeline[second] = TimelineEntry{second, sum.writeCount, sum.readCount, sum.failureCount, mean, slowest}
+	}
+	return timeline
+}

@@ -1,0 +1,140 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/resp"
+	"github.com/vurelia/onetrip/internal/workload"
+)
+
+const slotCount = 16384
+
+// site is the clients of one site and the nodes that they use.
+type site struct {
+	index      knowledge.Site
+	name       string
+	nodes      []*node
+	slotOwners [slotCount]uint16 // indexes in nodes
+	statistics *siteStatistics
+	batch      []*pool // pools with unsent requests; used by the site's generator only
+}
+
+// node is one server, with a pool of connections for each class of operation.
+type node struct {
+	address string
+	pools   [workload.ClassCount]pool
+	// dialMutex makes the connections of a node that is down wait behind one that retries.
+	dialMutex sync.Mutex
+	isDown    atomic.Bool
+}
+
+// discoverSites finds the reachable nodes and the owner of each slot.
+func (r *run) discoverSites(ctx context.Context) error {
+	var group errgroup.Group
+	var reachableCount atomic.Int32
+	for index, name := range r.Workload.Topology.Sites {
+		current := &site{index: knowledge.Site(index), name: name}
+		current.statistics = newSiteStatistics(r.Workload.Topology.GetFloor(current.index), r.Workload.GetDuration())
+		for _, member := range r.Cluster.GetSiteNodes(name) {
+			current.nodes = append(current.nodes, &node{address: member.ClientAddress})
+		}
+		r.sites = append(r.sites, current)
+		group.Go(func() error {
+			needsSlots := len(current.nodes) > 1 && !r.ShouldSpreadRandomly
+			for _, member := range current.nodes {
+				connection, err := dialClient(ctx, member.address, r.ReplyTimeout)
+				if err != nil {
+					member.isDown.Store(true)
+					r.printProgress("warning: a node of site %s is unreachable: %v", name, err)
+					continue
+				}
+				reachableCount.Add(1)
+				if needsSlots {
+					needsSlots, err = false, current.loadSlotOwners(connection)
+				}
+				connection.closeSocket()
+				if err != nil {
+					return fmt.Errorf("CLUSTER SLOTS at %s: %w; --spread-randomly does not need it", member.address, err)
+				}
+			}
+			return nil
+		})
+	}
+	if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
+		return err
+	}
+	if reachableCount.Load() == 0 {
+		return errors.New("no node of the cluster is reachable")
+	}
+	return nil
+}
+
+func (s *site) loadSlotOwners(connection *client) error {
+	return connection.exchangeCommands(resp.AppendRequest(nil, "CLUSTER", "SLOTS"), 1, func(encoded []byte) error {
+		reply, err := resp.ParseReply(encoded)
+		if err != nil || len(reply.Elements) == 0 {
+			return fmt.Errorf("unexpected reply %.80q", encoded)
+		}
+		for _, entry := range reply.Elements {
+			if len(entry.Elements) < 3 || len(entry.Elements[2].Elements) < 2 {
+				return fmt.Errorf("unexpected reply %.80q", encoded)
+			}
+			owner := entry.Elements[2].Elements
+			address := net.JoinHostPort(string(owner[0].Text), strconv.FormatInt(owner[1].Integer, 10))
+			nodeIndex := slices.IndexFunc(s.nodes, func(member *node) bool { return member.address == address })
+			if nodeIndex < 0 {
+				return fmt.Errorf("%s is not a client_address of site %s", address, s.name)
+			}
+			for slot := max(entry.Elements[0].Integer, 0); slot <= min(entry.Elements[1].Integer, slotCount-1); slot++ {
+				s.slotOwners[slot] = uint16(nodeIndex)
+			}
+		}
+		return nil
+	})
+}
+
+// chooseNode returns the index of the node that a command on key goes to if that node is connected.
+func (r *run) chooseNode(origin *site, key []byte, random *rand.Rand) int {
+	if r.ShouldSpreadRandomly {
+		return random.IntN(len(origin.nodes))
+	}
+	return int(origin.slotOwners[command.GetSlot(key)])
+}
+
+// queueRequest queues a request at nodeIndex, or else at the next connected node of the site. The
+// requests of one batch, node and class share a connection, and so one system call.
+func (s *site) queueRequest(nodeIndex int, next *request, command []byte) bool {
+	for offset := range s.nodes {
+		target := &s.nodes[(nodeIndex+offset)%len(s.nodes)].pools[next.Kind.GetClass()]
+		if target.current == nil {
+			if target.current = target.chooseConnection(); target.current == nil {
+				continue
+			}
+			s.batch = append(s.batch, target)
+		}
+		if target.current.queueRequest(next, command) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *site) flushConnections() {
+	for _, target := range s.batch {
+		target.current.wakeWriter()
+		target.current = nil
+	}
+	s.batch = s.batch[:0]
+}
