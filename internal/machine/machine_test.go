@@ -1,0 +1,250 @@
+package machine
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/store"
+)
+
+func compileLine(t testing.TB, line string) command.Operation {
+	operation, err := command.Compile(commandtest.SplitArguments(line), command.Options{TokenRetention: time.Hour})
+	requireNoError(t, err)
+	return operation
+}
+
+// driver executes commands at positions that are 1 ms apart.
+type driver struct {
+	*Machine
+	t        testing.TB
+	position order.Position
+}
+
+func newDriver(t testing.TB, m *Machine) *driver {
+	t.Cleanup(func() { requireNoError(t, m.Close()) })
+	return &driver{m, t, order.Position{Epoch: 1, Timestamp: 1e18}}
+}
+
+func (d *driver) executeOperation(operation command.Operation) string {
+	d.position.Timestamp = d.position.Timestamp.Add(time.Millisecond)
+	reply, _ := d.Execute(d.position, operation.Keys, operation.Payload, true)
+	return string(reply)
+}
+
+func (d *driver) requireReply(line, expected string) {
+	d.t.Helper()
+	var actual string
+	if operation := compileLine(d.t, line); operation.Kind == command.KindWrite {
+		actual = d.executeOperation(operation)
+	} else {
+		reply, _ := d.Read(d.position.Timestamp, operation.Payload)
+		actual = string(reply)
+	}
+	if !strings.Contains(actual, expected) {
+		d.t.Fatalf("%.40s replied %.80q, expected %.80q", line, actual, expected)
+	}
+}
+
+// hookedStore calls a hook before Get and before Apply.
+type hookedStore struct {
+	store.Store
+	beforeGet, beforeApply func()
+}
+
+func (s *hookedStore) Get(key string) ([]byte, bool) { s.beforeGet(); return s.Store.Get(key) }
+
+func (s *hookedStore) Apply(writes []store.Write, header []byte) {
+	s.beforeApply()
+	s.Store.Apply(writes, header)
+}
+
+func newHookedDriver(t *testing.T, rowCacheBytes int) (*driver, *hookedStore) {
+	rows, _, err := store.Open(t.TempDir(), store.Options{})
+	requireNoError(t, err)
+	hooked := &hookedStore{rows, func() {}, func() {}}
+	return newDriver(t, newMachine(hooked, header{lastSlot: 16383}, Options{LastSlot: 16383, RowCacheBytes: rowCacheBytes})), hooked
+}
+
+func TestPartitionReadsSeeExactlyTheLastCheckpoint(t *testing.T) {
+	d, _ := newHookedDriver(t, 1)
+	d.requireReply("SET first 1", "OK")
+	checkpointed := d.position
+	d.requireReply("SET second 2", "OK")
+	d.Checkpoint(checkpointed, nil)
+	d.requireReply("GET second", "2")
+	d.requireReply("DBSIZE", ":1")
+	d.requireReply("SCAN 0 COUNT 100", "*1\r\n$5\r\nfirst")
+}
+
+func TestSweepDeletesExpiredKeysIncludingThoseBelowItsLastScan(t *testing.T) {
+	d, _ := newHookedDriver(t, 1)
+	for range 3 {
+		d.requireReply("SET hold x PX 5", "OK")
+		d.Checkpoint(d.position, nil)
+		d.waitUntilApplied()
+		now := d.position.Timestamp.Add(time.Hour)
+		operations := d.CollectExpired(now, 100)
+		if len(operations) != 1 {
+			t.Fatalf("the sweep returned %d operations, expected 1", len(operations))
+		}
+		d.position.Timestamp = d.position.Timestamp.Add(time.Second)
+		d.executeOperation(operations[0])
+		if len(d.CollectExpired(now, 100)) != 0 {
+			t.Fatal("the sweep returned a key that the overlay has deleted")
+		}
+		d.Checkpoint(d.position, nil)
+		d.waitUntilApplied()
+		if len(d.CollectExpired(now, 100)) != 0 || d.GetKeyCount() != 0 {
+			t.Fatalf("%d keys remain after the sweep", d.GetKeyCount())
+		}
+	}
+}
+
+func TestPrefetchedRowsAreNotReadOnThePartitionLoop(t *testing.T) {
+	d, hooked := newHookedDriver(t, 1<<20)
+	d.requireReply("SET stock 41", "OK")
+	d.Checkpoint(d.position, nil)
+	d.waitUntilApplied()
+	d.overlay.dropRows()
+	hooked.beforeGet = func() { t.Error("the partition loop read the store") }
+	for line, expected := range map[string]string{"INCR stock": ":42", "ONCE token SET seat x NX": "OK", "GET missing": "$-1"} {
+		d.Prefetch(compileLine(t, line).Payload)
+		for d.overlay.newestCached.isPending {
+			time.Sleep(time.Millisecond)
+			d.Checkpoint(d.position, nil)
+		}
+		d.requireReply(line, expected)
+	}
+}
+
+func TestSlowStoreSignalsBacklogThenBlocksCheckpoints(t *testing.T) {
+	d, hooked := newHookedDriver(t, 1<<20)
+	permits := make(chan struct{})
+	hooked.beforeApply = func() { <-permits }
+	value := make([]byte, 1<<20)
+	for index := range maxUnappliedBytes/len(value) + 8 {
+		if index == maxUnappliedBytes/len(value)-1 {
+			if !d.IsBacklogged() {
+				t.Error("IsBacklogged is false with the store stalled")
+			}
+			go close(permits)
+		}
+		d.position.Timestamp++
+		d.beginExecution(d.position).Set(fmt.Append(nil, index), value)
+		d.Checkpoint(d.position, nil)
+		if d.unappliedBytes > maxUnappliedBytes {
+			t.Fatalf("Checkpoint returned with %d unapplied bytes", d.unappliedBytes)
+		}
+	}
+	if d.waitUntilApplied(); d.IsBacklogged() || len(d.overlay.rows) > 1 {
+		t.Fatalf("the overlay retains %d rows after the store caught up", len(d.overlay.rows))
+	}
+}
+
+func TestHotKeyIsWrittenOncePerBatchAndIdleCheckpointsWriteNothing(t *testing.T) {
+	d, hooked := newHookedDriver(t, 1<<20)
+	applyCount := 0
+	hooked.beforeApply = func() { applyCount++ }
+	for index := range 100 {
+		d.requireReply("INCR hot", fmt.Sprint(index+1))
+		d.Checkpoint(d.position, nil)
+	}
+	writeCount := len(d.batch.writes)
+	for range 100 {
+		d.position.Timestamp++
+		d.Checkpoint(d.position, nil)
+		d.CollectExpired(d.position.Timestamp, 1)
+	}
+	if d.waitUntilApplied(); writeCount != 1 || applyCount != 1 {
+		t.Fatalf("the store got %d batches and %d writes, expected 1 and 1", applyCount, writeCount)
+	}
+}
+
+func TestCorruptedOrTruncatedStreamIsRefusedAndLeavesNoFiles(t *testing.T) {
+	stream, _ := history{{key: "a"}, {key: "b"}}.exportState(t, 2)
+	disk := disktest.New(1)
+	m, _ := openMachine(t, disk, 0)
+	defer func() { requireNoError(t, m.Close()) }()
+	for index := range stream {
+		if _, err := m.ReceiveSnapshot(bytes.NewReader(stream[:index])); !errors.Is(err, io.ErrUnexpectedEOF) {
+			t.Fatalf("stream truncated to %d bytes: error is %v", index, err)
+		}
+		corrupted := bytes.Clone(stream)
+		corrupted[index] ^= 4
+		_, err := m.ReceiveSnapshot(bytes.NewReader(corrupted))
+		if err == nil || errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrVersion) != (index == len(streamMagic)) {
+			t.Fatalf("bit flip at byte %d: error is %v", index, err)
+		}
+	}
+	input := bytes.NewReader(append(stream, "trailer"...))
+	staged, err := m.ReceiveSnapshot(input)
+	requireNoError(t, err)
+	m.Checkpoint(getPosition(3), nil)
+	if _, err := m.Install(staged); !errors.Is(err, ErrPositionPassed) || input.Len() != len("trailer") {
+		t.Fatalf("Install below the checkpoint returned %v; %d bytes of input remain", err, input.Len())
+	}
+	staged.Discard()
+	if paths := disk.ListFiles(t, testDirectory, "generation"); len(paths) != 1 {
+		t.Fatalf("generations are %v, expected one", paths)
+	}
+}
+
+func TestDataOfAnotherPartitionIsRefused(t *testing.T) {
+	disk := disktest.New(1)
+	m, _ := openMachine(t, disk, 0)
+	m.Checkpoint(getPosition(1), nil)
+	requireNoError(t, m.Close())
+	_, _, err := Open(testDirectory, Options{LastSlot: 100, FileSystem: disk})
+	if err == nil || errors.Is(err, store.ErrDamaged) || !strings.Contains(err.Error(), "slots 0 to 100") {
+		t.Fatalf("Open returned %v", err)
+	}
+}
+
+func TestFault04ReadOfCorruptedRowNeverReplies(t *testing.T) {
+	disk := disktest.New(1)
+	m, _ := openMachine(t, disk, 0)
+	d, value := newDriver(t, m), strings.Repeat("v", 8000)
+	d.requireReply("SET seat "+value, "OK")
+	d.requireReply("SET other 1", "OK")
+	d.Checkpoint(d.position, nil)
+	requireNoError(t, m.Close())
+	table := disk.ListFiles(t, disk.ListFiles(t, testDirectory, "generation")[0], ".sst")[0]
+	disk.FlipBit(t, table, bytes.Index(disk.ReadFile(t, table), []byte(value)))
+
+	outcomes := make(chan error, 2)
+	m, _, err := Open(testDirectory, Options{LastSlot: 16383, FileSystem: disk, OnFailure: func(err error) { outcomes <- err }})
+	requireNoError(t, err)
+	payload := compileLine(t, "GET seat").Payload
+	go func() {
+		reply, _ := m.Read(d.position.Timestamp, payload)
+		outcomes <- fmt.Errorf("reply %.20q", reply)
+	}()
+	if err := <-outcomes; !errors.Is(err, store.ErrDamaged) {
+		t.Fatalf("outcome is %v, expected ErrDamaged", err)
+	}
+}
+
+// FuzzReadSnapshot checks that a stream is accepted only if its rows are those of a valid stream.
+func FuzzReadSnapshot(f *testing.F) {
+	stream, _ := history{{key: "a"}, {key: "b"}}.exportState(f, 2)
+	f.Add(stream)
+	f.Fuzz(func(t *testing.T, input []byte) {
+		reader := frameReader{input: bytes.NewReader(input)}
+		_, err := reader.readHeader(Options{LastSlot: 16383})
+		if err == nil {
+			err = reader.readRows(func(_, _ []byte) error { return nil })
+		}
+		if err == nil && !bytes.HasPrefix(input, stream) {
+			t.Fatalf("a modified stream was accepted: %q", input)
+		}
+	})
+}
