@@ -132,6 +132,10 @@ func (c *core) advanceFlow(f *flow) {
 			}
 		}
 	}
+	// A forwarded request does not wait for a route, since its sender may give it up meanwhile.
+	for f.isForwarded && f.firstWaiting != nil {
+		c.answerRequest(f.firstWaiting, ReplyNoQuorum)
+	}
 	for f.first != nil && f.first.state == stateAnswered {
 		answered := f.first
 		f.first, answered.flow = answered.next, nil

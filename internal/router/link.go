@@ -139,7 +139,7 @@ func (c *core) receiveMessage(from config.NodeID, payload []byte) {
 
 func (c *core) observeHeader(l *link, received *header) {
 	if received.senderToken != l.peerToken {
-		l.peerToken, l.receiveSequence = received.senderToken, 0
+		l.peerToken, l.receiveSequence, l.served = received.senderToken, 0, nil
 		c.abandonEntries(l)
 	}
 	if received.sequence != l.receiveSequence {
@@ -151,7 +151,9 @@ func (c *core) observeHeader(l *link, received *header) {
 		c.scheduleHeartbeat(l)
 	}
 	l.suspicionTime = c.now + received.heartbeatInterval + suspicionMargin
-	l.peerLeaseExpiry, l.abandonTime = received.leaseExpiry, c.now+received.leaseDuration
+	if received.isHearing { // otherwise the lease runs out, as it should when only this end's messages are lost
+		l.peerLeaseExpiry, l.abandonTime = received.leaseExpiry, c.now+received.leaseDuration
+	}
 	if len(received.served) > 0 {
 		l.served = append(l.served[:0], received.served...)
 	}

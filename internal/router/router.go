@@ -40,7 +40,8 @@ type Session struct {
 	Number uint64
 }
 
-// Local is the replica of a partition on this node. Neither method may block.
+// Local is the replica of a partition on this node. Neither method may block, and either may be
+// called from inside a done callback.
 type Local interface {
 	// Submit runs an operation and calls done exactly once, from any goroutine, within 3 s. Calls
 	// of one session are made in order.

@@ -1,0 +1,292 @@
+package clock
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/transport/transporttest"
+)
+
+const (
+	siteCount     = 7
+	simulatedStep = time.Millisecond
+	initialWall   = order.Timestamp(1_800_000_000 * time.Second)
+)
+
+type simulatedNode struct {
+	*estimator // nil while the node is down
+	startTime  time.Duration
+	wallSkew   time.Duration
+	isPaused   bool
+	inbox      [siteCount][]probeInFlight
+	lastTime   order.Timestamp
+}
+
+type probeInFlight struct {
+	encoded []byte
+	dueTime time.Duration
+}
+
+// simulation runs one estimator a site in virtual time, and checks that no clock steps back.
+type simulation struct {
+	t        *testing.T
+	random   *rand.Rand
+	now      time.Duration
+	nodes    [siteCount]simulatedNode
+	getExtra func(from, to config.NodeID) time.Duration
+}
+
+func getBaseRoundTrip(from, to config.NodeID) time.Duration {
+	return time.Duration(max(from, to)-min(from, to)) * 40 * time.Millisecond
+}
+
+func newSimulation(t *testing.T) *simulation {
+	return &simulation{t: t, random: rand.New(rand.NewPCG(1, 2)), getExtra: func(_, _ config.NodeID) time.Duration { return 0 }}
+}
+
+func (s *simulation) startNodes(ids ...config.NodeID) {
+	for _, id := range ids {
+		var peers []config.NodeID
+		for peer := range config.NodeID(siteCount) {
+			if peer != id {
+				peers = append(peers, peer)
+			}
+		}
+		node := &s.nodes[id]
+		node.estimator = newEstimator(transporttest.NewConfig(siteCount, 1), id, peers, bootID(s.random.Uint64()))
+		node.startTime, node.lastTime = s.now, 0
+		s.runFor(simulatedStep)
+		for _, peer := range peers { // both ends probe a new connection
+			s.sendProbe(id, peer)
+			s.sendProbe(peer, id)
+		}
+	}
+}
+
+func (s *simulation) startAllNodes() { s.startNodes(0, 1, 2, 3, 4, 5, 6) }
+
+func (s *simulation) readClocks(id config.NodeID) reading {
+	return reading{monotonic: s.now - s.nodes[id].startTime, wall: initialWall.Add(s.now + s.nodes[id].wallSkew)}
+}
+
+func (s *simulation) sendProbe(from, to config.NodeID) {
+	if s.nodes[from].estimator == nil || s.nodes[to].estimator == nil {
+		return
+	}
+	outgoing, encoder := s.nodes[from].buildProbe(to, s.readClocks(from)), codec.NewEncoder(nil)
+	codeProbe(encoder, &outgoing)
+	dueTime := s.now + getBaseRoundTrip(from, to)/2 + s.getExtra(from, to)
+	s.nodes[to].inbox[from] = append(s.nodes[to].inbox[from], probeInFlight{encoded: encoder.GetBytes(), dueTime: dueTime})
+}
+
+func (s *simulation) runFor(duration time.Duration) {
+	for end := s.now + duration; s.now < end; {
+		s.now += simulatedStep
+		for id := range config.NodeID(siteCount) {
+			if node := &s.nodes[id]; node.estimator != nil && !node.isPaused {
+				s.stepNode(id, node)
+			}
+		}
+	}
+}
+
+func (s *simulation) stepNode(id config.NodeID, node *simulatedNode) {
+	now := s.readClocks(id)
+	for from := range config.NodeID(siteCount) {
+		for inbox := &node.inbox[from]; len(*inbox) > 0 && (*inbox)[0].dueTime <= s.now; *inbox = (*inbox)[1:] {
+			var received probe
+			decoder := codec.NewDecoder((*inbox)[0].encoded)
+			codeProbe(decoder, &received)
+			transporttest.RequireNoError(s.t, decoder.Finish())
+			node.observeProbe(from, &received, now)
+			if received.needsReply {
+				s.sendProbe(id, from)
+			}
+		}
+	}
+	if now.monotonic%probeInterval == simulatedStep {
+		for _, peer := range node.runTick(now) {
+			s.sendProbe(id, peer)
+		}
+	}
+	if node.clock.isSynchronized {
+		current := node.clock.readTime(now.monotonic)
+		if current <= node.lastTime {
+			s.t.Fatalf("clock of node %d went from %d to %d", id, node.lastTime, current)
+		}
+		node.lastTime = current
+	}
+}
+
+// expectClocks checks every running node's protocol clock against the true time plus expectedOffset.
+func (s *simulation) expectClocks(expectedOffset, tolerance time.Duration) {
+	s.t.Helper()
+	for id, node := range s.nodes {
+		if offset := node.lastTime.Sub(initialWall) - s.now; node.estimator != nil && (offset-expectedOffset).Abs() > tolerance {
+			s.t.Errorf("at %v node %d has offset %v (synchronized: %v); expected %v within %v",
+				s.now, id, offset, node.clock.isSynchronized, expectedOffset, tolerance)
+		}
+	}
+}
+
+// expectDelays checks every running node's matrix; isScaled selects the links with a doubled round trip.
+func (s *simulation) expectDelays(expectedSites knowledge.SiteSet, isScaled func(from, to config.NodeID) bool) {
+	s.t.Helper()
+	for id := range expectedSites.All() {
+		roundTrips, jitter, measured := s.nodes[id].matrix.getRoundTrips()
+		if measured != expectedSites {
+			s.t.Fatalf("node %d measured sites %b; expected %b", id, measured, expectedSites)
+		}
+		for from := range measured.All() {
+			for to := range measured.All() {
+				expected := getBaseRoundTrip(config.NodeID(from), config.NodeID(to))
+				if isScaled != nil && isScaled(config.NodeID(from), config.NodeID(to)) {
+					expected *= 2
+				}
+				if roundTrips[from][to] != expected || jitter[from][to] != 0 {
+					s.t.Fatalf("node %d has %v with jitter %v from %d to %d; expected %v", id, roundTrips[from][to], jitter[from][to], from, to, expected)
+				}
+			}
+		}
+	}
+}
+
+var allSites = knowledge.NewFullSiteSet(siteCount)
+
+func TestClocksStartWithinOneRoundTripAndDelaysWithinOneSecond(t *testing.T) {
+	s := newSimulation(t)
+	s.startAllNodes()
+	s.runFor(getBaseRoundTrip(0, 3) + 5*simulatedStep)
+	s.expectClocks(0, 0)
+	s.runFor(850 * time.Millisecond)
+	s.expectDelays(allSites, nil)
+}
+
+func TestMinorityDoesNotSynchronize(t *testing.T) {
+	s := newSimulation(t)
+	s.startNodes(0, 2, 4)
+	s.runFor(10 * time.Second)
+	if s.nodes[0].clock.isSynchronized {
+		t.Error("three of seven sites synchronized")
+	}
+	s.expectDelays(knowledge.NewSiteSet(0, 2, 4), nil)
+}
+
+func TestChangedDelayIsFollowedWithoutDisturbingClocks(t *testing.T) {
+	s := newSimulation(t)
+	s.startAllNodes()
+	s.runFor(5 * time.Second)
+	isScaled := func(from, to config.NodeID) bool { return from == 0 || to == 0 }
+	s.getExtra = func(from, to config.NodeID) time.Duration {
+		if isScaled(from, to) {
+			return getBaseRoundTrip(from, to) / 2
+		}
+		return 0
+	}
+	for range 20 {
+		s.runFor(100 * time.Millisecond)
+		s.expectClocks(0, 0)
+	}
+	s.expectDelays(allSites, isScaled)
+}
+
+func TestOutliersPausesAndRestartsLeaveEstimatesUnchanged(t *testing.T) {
+	s := newSimulation(t)
+	s.startAllNodes()
+	s.runFor(3 * time.Second)
+	s.getExtra = func(_, _ config.NodeID) time.Duration {
+		if s.random.IntN(50) == 0 {
+			return 30 * time.Millisecond
+		}
+		return 0
+	}
+	s.nodes[3].isPaused = true
+	s.runFor(5 * time.Second)
+	s.nodes[3].isPaused = false
+	s.runFor(300 * time.Millisecond)
+	s.expectDelays(allSites, nil)
+	s.startNodes(5) // probes that echo its previous boot are still in flight
+	s.runFor(3 * time.Second)
+	s.expectDelays(allSites, nil)
+	s.expectClocks(0, time.Millisecond)
+}
+
+func TestJitterIsMeasuredOnItsLinksOnly(t *testing.T) {
+	s := newSimulation(t)
+	s.getExtra = func(from, to config.NodeID) time.Duration {
+		if from == 2 || to == 2 {
+			return time.Duration(s.random.IntN(11)) * time.Millisecond
+		}
+		return 0
+	}
+	s.startAllNodes()
+	s.runFor(10 * time.Second)
+	_, jitter, _ := s.nodes[0].matrix.getRoundTrips()
+	if noisy := jitter[2][5]; noisy < 5*time.Millisecond || noisy > 14*time.Millisecond || jitter[1][5] != 0 {
+		t.Errorf("jitter is %v on a noisy link and %v on a quiet one; expected about 10ms and 0", noisy, jitter[1][5])
+	}
+	s.expectClocks(0, 2*time.Millisecond)
+}
+
+func TestFaultRow14MinorityOfSteppedWallClocksChangesNothing(t *testing.T) {
+	const hours = 3 * time.Hour
+	for name, test := range map[string]struct {
+		skews   [siteCount]time.Duration
+		running []config.NodeID
+	}{
+		"nearest three ahead":      {[siteCount]time.Duration{hours, hours, hours}, []config.NodeID{0, 1, 2, 3, 4, 5, 6}},
+		"nearest three behind":     {[siteCount]time.Duration{-hours, -hours, -hours}, []config.NodeID{0, 1, 2, 3, 4, 5, 6}},
+		"bare majority, one ahead": {[siteCount]time.Duration{hours}, []config.NodeID{0, 1, 2, 3}},
+		"bare majority, one late":  {[siteCount]time.Duration{-hours}, []config.NodeID{0, 1, 2, 3}},
+		"bare majority, two ahead": {[siteCount]time.Duration{hours, hours}, []config.NodeID{0, 1, 2, 3}},
+		"bare majority, both ways": {[siteCount]time.Duration{hours, -hours}, []config.NodeID{0, 1, 2, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulation(t)
+			for id, skew := range test.skews {
+				s.nodes[id].wallSkew = skew
+			}
+			s.startNodes(test.running...)
+			s.runFor(2 * time.Second)
+			s.expectClocks(0, 0)
+			// The stepped clocks become three of the four that remain, and one of them restarts.
+			s.nodes[0].wallSkew, s.nodes[1].wallSkew, s.nodes[2].wallSkew = hours, hours, hours
+			s.nodes[4].estimator, s.nodes[5].estimator, s.nodes[6].estimator = nil, nil, nil
+			s.runFor(10 * time.Second)
+			s.startNodes(1)
+			s.runFor(10 * time.Second)
+			s.expectClocks(0, 0)
+		})
+	}
+}
+
+func TestClocksSlewTogetherTowardMedianWallClock(t *testing.T) {
+	for _, skew := range []time.Duration{20 * time.Millisecond, -20 * time.Millisecond} {
+		s := newSimulation(t)
+		s.startAllNodes()
+		s.runFor(time.Second)
+		for id := range 4 {
+			s.nodes[id].wallSkew = skew
+		}
+		s.runFor(20 * time.Second)
+		s.expectClocks(skew/2, time.Millisecond)
+		s.runFor(25 * time.Second)
+		s.expectClocks(skew, 0)
+	}
+}
+
+func TestStrayClockRejoinsTheOthers(t *testing.T) {
+	s := newSimulation(t)
+	s.startAllNodes()
+	s.runFor(time.Second)
+	s.nodes[1].clock.baseOffset += 50 * time.Millisecond
+	s.nodes[2].clock.baseOffset -= time.Hour
+	s.nodes[2].lastTime = 0
+	s.runFor(1200 * time.Millisecond)
+	s.expectClocks(0, time.Millisecond)
+}

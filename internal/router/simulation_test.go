@@ -1,0 +1,198 @@
+package router
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/transport/transporttest"
+)
+
+// The simulated cluster has three sites of two nodes, and two partitions. Partition 1, which the
+// tests use, is on the odd nodes.
+const (
+	nodeCount      = 6
+	testSlot       = config.SlotCount - 1
+	simulatedStep  = 5 * time.Millisecond
+	replicaLatency = 100 * time.Millisecond
+	replyLimit     = 3800 * time.Millisecond
+)
+
+// call records what happened to one operation.
+type call struct {
+	operation  command.Operation
+	submitTime time.Duration
+	reply      []byte
+	replyTime  time.Duration
+	// replicas are the nodes whose replica received the operation, last at arrivalTime.
+	replicas     []config.NodeID
+	arrivalTime  time.Duration
+	arrivalIndex int
+}
+
+func (c *call) isSuccessful() bool { return bytes.Equal(c.reply, c.operation.Payload) }
+
+type messageInFlight struct {
+	payload []byte
+	dueTime time.Duration
+}
+
+// channel is one direction of a simulated connection.
+type channel struct {
+	messages []messageInFlight
+	// A cut channel loses messages, a stalled one holds them, and a full one refuses them.
+	isCut, isStalled, isFull bool
+}
+
+type pendingReply struct {
+	completion
+	dueTime time.Duration
+}
+
+// simulatedNode is a core and a Local that echoes each payload after replicaLatency.
+type simulatedNode struct {
+	simulation                    *simulation
+	id                            config.NodeID
+	core                          *core // nil while the node is down
+	startTime                     time.Duration
+	isPaused, isServing, isSilent bool
+	pendingReplies                []pendingReply
+	inbound                       [nodeCount]channel
+}
+
+func (n *simulatedNode) IsServing() bool { return n.isServing }
+
+func (n *simulatedNode) Submit(_ Session, operation command.Operation, done func([]byte)) {
+	s := n.simulation
+	received := s.calls[string(operation.Payload)]
+	s.arrivalCount++
+	received.replicas, received.arrivalTime, received.arrivalIndex = append(received.replicas, n.id), s.now, s.arrivalCount
+	n.pendingReplies = append(n.pendingReplies, pendingReply{completion{done, operation.Payload}, s.now + replicaLatency})
+}
+
+type simulation struct {
+	t            testing.TB
+	cluster      *config.Cluster
+	now          time.Duration
+	nodes        [nodeCount]*simulatedNode
+	calls        map[string]*call
+	arrivalCount int
+}
+
+// getDelay makes site 2 nearer to site 0 than site 1 is.
+func getDelay(from, to config.NodeID) time.Duration {
+	if from/2 == to/2 {
+		return 0
+	}
+	return time.Duration(80-20*int(from/2+to/2)) * time.Millisecond
+}
+
+func newSimulation(t testing.TB) *simulation {
+	s := &simulation{t: t, cluster: transporttest.NewConfig(3, 2), calls: map[string]*call{}}
+	for id := range config.NodeID(nodeCount) {
+		s.nodes[id] = &simulatedNode{simulation: s, id: id}
+	}
+	for _, node := range s.nodes {
+		s.startNode(node)
+	}
+	s.runFor(time.Second)
+	return s
+}
+
+func (s *simulation) startNode(node *simulatedNode) {
+	options := Options{
+		Cluster: s.cluster, Placement: placement.New(s.cluster), Self: node.id,
+		Locals: map[placement.PartitionID]Local{placement.PartitionID(node.id % 2): node},
+	}
+	node.core = newCore(options,
+		func(peer config.NodeID) (time.Duration, bool) { return 2 * getDelay(node.id, peer), true },
+		func(pending *request) func([]byte) {
+			return func(reply []byte) { node.core.receiveLocalReply(pending, reply) }
+		})
+	node.startTime, node.isServing, node.isPaused, node.pendingReplies = s.now, true, false, nil
+	s.changeConnections(node, true)
+}
+
+func (s *simulation) killNode(node *simulatedNode) {
+	s.changeConnections(node, false)
+	node.core = nil
+}
+
+func (s *simulation) changeConnections(node *simulatedNode, isConnected bool) {
+	for _, l := range node.core.links {
+		if peer := s.nodes[l.peer]; peer.core != nil {
+			node.core.changeConnection(peer.id, isConnected)
+			peer.core.changeConnection(node.id, isConnected)
+		}
+	}
+}
+
+// submitOperation submits at node 0 or 1, whose Session.Origin changes with each restart.
+func (s *simulation) submitOperation(node *simulatedNode, session uint64, kind command.Kind, key order.KeyHash) *call {
+	payload := fmt.Sprintf("+%d\r\n", len(s.calls))
+	submitted := &call{
+		operation:  command.Operation{Kind: kind, Slot: testSlot, Keys: []order.KeyHash{key}, Payload: []byte(payload)},
+		submitTime: s.now,
+	}
+	s.calls[payload] = submitted
+	origin := uint64(node.startTime) + uint64(node.id)
+	node.core.submitOperation(Session{Origin: origin, Number: session}, submitted.operation, requester{done: func(reply []byte) {
+		if submitted.reply != nil {
+			s.t.Fatalf("operation %q was answered twice", payload)
+		}
+		submitted.reply, submitted.replyTime = reply, s.now
+	}})
+	return submitted
+}
+
+func (s *simulation) runFor(duration time.Duration) {
+	for end := s.now + duration; s.now < end; {
+		s.now += simulatedStep
+		for _, node := range s.nodes {
+			if node.core != nil && !node.isPaused {
+				s.stepNode(node)
+			}
+		}
+	}
+}
+
+func (s *simulation) stepNode(node *simulatedNode) {
+	c := node.core
+	c.now = s.now - node.startTime
+	for from := range config.NodeID(nodeCount) {
+		inbound := &node.inbound[from]
+		for ; len(inbound.messages) > 0 && inbound.messages[0].dueTime <= s.now && !inbound.isStalled; inbound.messages = inbound.messages[1:] {
+			c.receiveMessage(from, inbound.messages[0].payload)
+		}
+	}
+	for ; len(node.pendingReplies) > 0 && node.pendingReplies[0].dueTime <= s.now && !node.isSilent; node.pendingReplies = node.pendingReplies[1:] {
+		node.pendingReplies[0].done(node.pendingReplies[0].reply)
+	}
+	if c.now%tickInterval == simulatedStep {
+		c.runTick()
+	}
+	for _, next := range c.submissions {
+		next.local.Submit(next.session, next.operation, next.done)
+	}
+	for _, completed := range c.completions {
+		completed.done(completed.reply)
+	}
+	c.submissions, c.completions = nil, nil
+	for _, l := range c.takeDirtyLinks(nil) {
+		outbound := &s.nodes[l.peer].inbound[node.id]
+		for hasMore := true; hasMore; {
+			var message outgoingMessage
+			c.buildMessage(l, &message)
+			wasSent := s.nodes[l.peer].core != nil && !outbound.isFull
+			if wasSent && !outbound.isCut {
+				outbound.messages = append(outbound.messages, messageInFlight{message.payload, s.now + getDelay(node.id, l.peer)})
+			}
+			hasMore = c.finishMessage(l, &message, wasSent)
+		}
+	}
+}
