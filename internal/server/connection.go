@@ -40,6 +40,9 @@ type connection struct {
 	// Owned by the reader goroutine.
 	transaction transaction
 	isQuitting  bool
+
+	// Owned by the writer goroutine.
+	writeDeadline time.Time
 }
 
 func newConnection(server *Server, session uint64, socket net.Conn) *connection {
@@ -165,8 +168,12 @@ func (c *connection) writeBatch(batch *request) error {
 		buffer = current.protocol.AppendReply(buffer, reply)
 		current.release()
 	}
-	if err := c.socket.SetWriteDeadline(time.Now().Add(c.server.options.WriteTimeout)); err != nil {
-		return err
+	// The deadline is set 1/8 late, so that most writes need not update its timer.
+	if timeout := c.server.options.WriteTimeout; time.Until(c.writeDeadline) < timeout {
+		c.writeDeadline = time.Now().Add(timeout + timeout/8)
+		if err := c.socket.SetWriteDeadline(c.writeDeadline); err != nil {
+			return err
+		}
 	}
 	_, err := c.socket.Write(buffer)
 	return err

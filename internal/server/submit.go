@@ -147,7 +147,8 @@ func interleaveArrays(replies [][]byte, groupIndexes []uint16) []byte {
 		if totalBytes > command.MaxReplyBytes {
 			value, _ := resp.ParseReply(element) // SplitReply has validated element
 			if valueBytes += len(value.Text); valueBytes > command.MaxReplyBytes {
-				return resp.AppendError(nil, fmt.Sprintf("ERR reply exceeds the limit of %d bytes", command.MaxReplyBytes))
+				return resp.AppendError(nil, fmt.Sprintf("ERR reply exceeds the limit of %d bytes (%d MiB)",
+					command.MaxReplyBytes, command.MaxReplyBytes>>20))
 			}
 		}
 		merged = append(merged, element...)
