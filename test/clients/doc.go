@@ -1,0 +1,6 @@
+// Package clients tests stock Redis clients, with their default settings, against a cluster of real
+// onetrip processes.
+//
+// The tests of redis-cli and redis-benchmark need those programs on PATH. The tests of ioredis and
+// node-redis need node on PATH and 'npm ci' in test/clients. Without them they are skipped.
+package clients

@@ -1,0 +1,58 @@
+package clients
+
+import (
+	"net"
+	"os"
+	"strings"
+	"testing"
+)
+
+// runNodeScript runs a script of the directory node with the arguments library, host and port.
+func runNodeScript(t *testing.T, script, library, address string, arguments ...string) {
+	t.Helper()
+	if _, err := os.Stat("node_modules"); err != nil {
+		t.Skip("ioredis and node-redis are not installed: run 'npm ci' in test/clients")
+	}
+	host, port, _ := net.SplitHostPort(address)
+	runProgram(t, "", "node", append([]string{"node/" + script, library, host, port}, arguments...)...)
+}
+
+func testNodeClients(t *testing.T, address string) {
+	for _, library := range []string{"ioredis", "ioredis-cluster", "node-redis", "node-redis-cluster"} {
+		t.Run(library, func(t *testing.T) { runNodeScript(t, "commands.js", library, address) })
+	}
+}
+
+func runRedisProgram(t *testing.T, input, name, address string, arguments ...string) string {
+	t.Helper()
+	host, port, _ := net.SplitHostPort(address)
+	return runProgram(t, input, name, append([]string{"-h", host, "-p", port}, arguments...)...)
+}
+
+func testRedisCLI(t *testing.T, address string) {
+	for _, test := range []struct{ arguments, input, expected string }{
+		{"SET cli 1", "", "OK\n"},
+		{"-c INCR cli", "", "2\n"},
+		{"-3 --no-raw MGET cli cli-missing", "", "1) \"2\"\n2) (nil)\n"},
+		{"--raw", "WATCH cli\nMULTI\nINCR cli\nEXEC\n", "OK\nOK\nQUEUED\n3\n"},
+		{"--pipe", strings.Repeat("INCR cli\r\n", 1000), "errors: 0, replies: 1000\n"},
+		{"GET cli", "", "1003\n"},
+		{"--scan --pattern cli", "", "cli\n"},
+	} {
+		if output := runRedisProgram(t, test.input, "redis-cli", address, strings.Fields(test.arguments)...); !strings.HasSuffix(output, test.expected) {
+			t.Errorf("redis-cli %s printed %q, expected the suffix %q", test.arguments, output, test.expected)
+		}
+	}
+}
+
+func testRedisBenchmark(t *testing.T, address string) {
+	output := runRedisProgram(t, "", "redis-benchmark", address, "-t", "set,get,incr", "-n", "1000", "--csv")
+	for _, name := range []string{`"SET"`, `"GET"`, `"INCR"`} {
+		if !strings.Contains(output, name) || strings.Contains(output, "WARNING") {
+			t.Errorf("redis-benchmark printed %q, expected a row %s and no warning", output, name)
+		}
+	}
+	if count := runRedisProgram(t, "", "redis-cli", address, "GET", "counter:__rand_int__"); count != "1000\n" {
+		t.Errorf("the benchmark's counter is %q, expected 1000", count)
+	}
+}
