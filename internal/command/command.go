@@ -26,7 +26,7 @@ const (
 	// MaxRequestBytes bounds the arguments of a command, or of all commands of a transaction.
 	MaxRequestBytes = 4 << 20
 	// MaxReplyBytes bounds the values in the reply to a command or a transaction.
-	MaxReplyBytes = 16 << 20
+	MaxReplyBytes = 4 << 20
 )
 
 // DefaultTokenRetention applies when Options.TokenRetention is zero.

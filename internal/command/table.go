@@ -39,87 +39,90 @@ type Spec struct {
 	Flags []string
 	// FirstKey, LastKey and KeyStep locate the keys. A negative LastKey counts from the end.
 	FirstKey, LastKey, KeyStep int
+
+	// parse is nil for a command that does not compile to one instruction.
+	parse parser
 }
 
-func newSpec(name string, class Class, arity int, flags string, firstKey, lastKey, keyStep int) *Spec {
+func newSpec(name string, class Class, arity int, flags string, firstKey, lastKey, keyStep int, parse parser) *Spec {
 	return &Spec{
 		Name: name, Class: class, Arity: arity, Flags: strings.Fields(flags),
-		FirstKey: firstKey, LastKey: lastKey, KeyStep: keyStep,
+		FirstKey: firstKey, LastKey: lastKey, KeyStep: keyStep, parse: parse,
 	}
 }
 
 var specs = []*Spec{
-	newSpec("get", ClassRead, 2, "readonly fast", 1, 1, 1),
-	newSpec("mget", ClassRead, -2, "readonly fast", 1, -1, 1),
-	newSpec("strlen", ClassRead, 2, "readonly fast", 1, 1, 1),
-	newSpec("exists", ClassRead, -2, "readonly fast", 1, -1, 1),
-	newSpec("type", ClassRead, 2, "readonly fast", 1, 1, 1),
-	newSpec("ttl", ClassRead, 2, "readonly fast", 1, 1, 1),
-	newSpec("pttl", ClassRead, 2, "readonly fast", 1, 1, 1),
-	newSpec("expiretime", ClassRead, 2, "readonly fast", 1, 1, 1),
-	newSpec("pexpiretime", ClassRead, 2, "readonly fast", 1, 1, 1),
-	newSpec("staleget", ClassStaleRead, -2, "readonly fast", 1, -1, 1),
-	newSpec("scan", ClassPartitionRead, -2, "readonly", 0, 0, 0),
-	newSpec("dbsize", ClassPartitionRead, 1, "readonly fast", 0, 0, 0),
+	newSpec("get", ClassRead, 2, "readonly fast", 1, 1, 1, parseKeys(opcodeGet)),
+	newSpec("mget", ClassRead, -2, "readonly fast", 1, -1, 1, parseKeys(opcodeGetMany)),
+	newSpec("strlen", ClassRead, 2, "readonly fast", 1, 1, 1, parseKeys(opcodeLength)),
+	newSpec("exists", ClassRead, -2, "readonly fast", 1, -1, 1, parseKeys(opcodeExists)),
+	newSpec("type", ClassRead, 2, "readonly fast", 1, 1, 1, parseKeys(opcodeType)),
+	newSpec("ttl", ClassRead, 2, "readonly fast", 1, 1, 1, parseDeadlineQuery(optionSeconds)),
+	newSpec("pttl", ClassRead, 2, "readonly fast", 1, 1, 1, parseDeadlineQuery(0)),
+	newSpec("expiretime", ClassRead, 2, "readonly fast", 1, 1, 1, parseDeadlineQuery(optionSeconds|optionAbsolute)),
+	newSpec("pexpiretime", ClassRead, 2, "readonly fast", 1, 1, 1, parseDeadlineQuery(optionAbsolute)),
+	newSpec("staleget", ClassStaleRead, -2, "readonly fast", 1, -1, 1, parseKeys(opcodeStaleGet)),
+	newSpec("scan", ClassPartitionRead, -2, "readonly", 0, 0, 0, parseScan),
+	newSpec("dbsize", ClassPartitionRead, 1, "readonly fast", 0, 0, 0, parseKeys(opcodeCountKeys)),
 
-	newSpec("set", ClassWrite, -3, "write denyoom", 1, 1, 1),
-	newSpec("setnx", ClassWrite, 3, "write denyoom fast", 1, 1, 1),
-	newSpec("setex", ClassWrite, 4, "write denyoom", 1, 1, 1),
-	newSpec("psetex", ClassWrite, 4, "write denyoom", 1, 1, 1),
-	newSpec("getset", ClassWrite, 3, "write denyoom fast", 1, 1, 1),
-	newSpec("getdel", ClassWrite, 2, "write fast", 1, 1, 1),
-	newSpec("getex", ClassWrite, -2, "write fast", 1, 1, 1),
-	newSpec("mset", ClassWrite, -3, "write denyoom", 1, -1, 2),
-	newSpec("msetnx", ClassWrite, -3, "write denyoom", 1, -1, 2),
-	newSpec("msetex", ClassWrite, -4, "write denyoom movablekeys", 0, 0, 0),
-	newSpec("append", ClassWrite, 3, "write denyoom fast", 1, 1, 1),
-	newSpec("incr", ClassWrite, 2, "write denyoom fast", 1, 1, 1),
-	newSpec("decr", ClassWrite, 2, "write denyoom fast", 1, 1, 1),
-	newSpec("incrby", ClassWrite, 3, "write denyoom fast", 1, 1, 1),
-	newSpec("decrby", ClassWrite, 3, "write denyoom fast", 1, 1, 1),
-	newSpec("increx", ClassWrite, -2, "write denyoom fast", 1, 1, 1),
-	newSpec("del", ClassWrite, -2, "write", 1, -1, 1),
-	newSpec("unlink", ClassWrite, -2, "write fast", 1, -1, 1),
-	newSpec("delex", ClassWrite, -2, "write fast", 1, 1, 1),
-	newSpec("delifeq", ClassWrite, 3, "write fast", 1, 1, 1),
-	newSpec("expire", ClassWrite, -3, "write fast", 1, 1, 1),
-	newSpec("pexpire", ClassWrite, -3, "write fast", 1, 1, 1),
-	newSpec("expireat", ClassWrite, -3, "write fast", 1, 1, 1),
-	newSpec("pexpireat", ClassWrite, -3, "write fast", 1, 1, 1),
-	newSpec("persist", ClassWrite, 2, "write fast", 1, 1, 1),
+	newSpec("set", ClassWrite, -3, "write denyoom", 1, 1, 1, parseSet),
+	newSpec("setnx", ClassWrite, 3, "write denyoom fast", 1, 1, 1, parsePairs(optionIfAbsent|optionIntegerReply)),
+	newSpec("setex", ClassWrite, 4, "write denyoom", 1, 1, 1, parseSetWithExpiry(unitSeconds)),
+	newSpec("psetex", ClassWrite, 4, "write denyoom", 1, 1, 1, parseSetWithExpiry(unitMilliseconds)),
+	newSpec("getset", ClassWrite, 3, "write denyoom fast", 1, 1, 1, parseGetSet),
+	newSpec("getdel", ClassWrite, 2, "write fast", 1, 1, 1, parseKeys(opcodeGetDelete)),
+	newSpec("getex", ClassWrite, -2, "write fast", 1, 1, 1, parseGetEx),
+	newSpec("mset", ClassWrite, -3, "write denyoom", 1, -1, 2, parsePairs(0)),
+	newSpec("msetnx", ClassWrite, -3, "write denyoom", 1, -1, 2, parsePairs(optionIfAbsent|optionIntegerReply)),
+	newSpec("msetex", ClassWrite, -4, "write denyoom movablekeys", 0, 0, 0, parseMSetEx),
+	newSpec("append", ClassWrite, 3, "write denyoom fast", 1, 1, 1, parseAppend),
+	newSpec("incr", ClassWrite, 2, "write denyoom fast", 1, 1, 1, parseIncrement(1)),
+	newSpec("decr", ClassWrite, 2, "write denyoom fast", 1, 1, 1, parseIncrement(-1)),
+	newSpec("incrby", ClassWrite, 3, "write denyoom fast", 1, 1, 1, parseIncrement(1)),
+	newSpec("decrby", ClassWrite, 3, "write denyoom fast", 1, 1, 1, parseIncrement(-1)),
+	newSpec("increx", ClassWrite, -2, "write denyoom fast", 1, 1, 1, parseIncrEx),
+	newSpec("del", ClassWrite, -2, "write", 1, -1, 1, parseKeys(opcodeDelete)),
+	newSpec("unlink", ClassWrite, -2, "write fast", 1, -1, 1, parseKeys(opcodeDelete)),
+	newSpec("delex", ClassWrite, -2, "write fast", 1, 1, 1, parseDelEx),
+	newSpec("delifeq", ClassWrite, 3, "write fast", 1, 1, 1, parseDelIfEq),
+	newSpec("expire", ClassWrite, -3, "write fast", 1, 1, 1, parseExpire(unitSeconds)),
+	newSpec("pexpire", ClassWrite, -3, "write fast", 1, 1, 1, parseExpire(unitMilliseconds)),
+	newSpec("expireat", ClassWrite, -3, "write fast", 1, 1, 1, parseExpire(unitUnixSeconds)),
+	newSpec("pexpireat", ClassWrite, -3, "write fast", 1, 1, 1, parseExpire(unitUnixMilliseconds)),
+	newSpec("persist", ClassWrite, 2, "write fast", 1, 1, 1, parseKeys(opcodePersist)),
 
-	newSpec("once", ClassWrite, -4, "write denyoom movablekeys", 3, 3, 1),
-	newSpec("resolve", ClassWrite, 4, "write denyoom fast", 1, 1, 1),
-	newSpec("onexpire", ClassWrite, 4, "write denyoom fast", 1, 2, 1),
-	newSpec("token", ClassQueuedOnly, -3, "write denyoom fast", 1, 1, 1),
-	newSpec("check", ClassQueuedOnly, -3, "readonly fast", 1, 1, 1),
+	newSpec("once", ClassWrite, -4, "write denyoom movablekeys", 3, 3, 1, nil),
+	newSpec("resolve", ClassWrite, 4, "write denyoom fast", 1, 1, 1, nil),
+	newSpec("onexpire", ClassWrite, 4, "write denyoom fast", 1, 2, 1, parseOnExpire),
+	newSpec("token", ClassQueuedOnly, -3, "write denyoom fast", 1, 1, 1, nil),
+	newSpec("check", ClassQueuedOnly, -3, "readonly fast", 1, 1, 1, parseCheck),
 
-	newSpec("multi", ClassTransaction, 1, "noscript loading stale fast allow_busy", 0, 0, 0),
-	newSpec("exec", ClassTransaction, 1, "noscript loading stale skip_slowlog", 0, 0, 0),
-	newSpec("discard", ClassTransaction, 1, "noscript loading stale fast allow_busy", 0, 0, 0),
-	newSpec("watch", ClassTransaction, -2, "noscript loading stale fast allow_busy", 1, -1, 1),
-	newSpec("unwatch", ClassTransaction, 1, "noscript loading stale fast allow_busy", 0, 0, 0),
+	newSpec("multi", ClassTransaction, 1, "noscript loading stale fast allow_busy", 0, 0, 0, nil),
+	newSpec("exec", ClassTransaction, 1, "noscript loading stale skip_slowlog", 0, 0, 0, nil),
+	newSpec("discard", ClassTransaction, 1, "noscript loading stale fast allow_busy", 0, 0, 0, nil),
+	newSpec("watch", ClassTransaction, -2, "noscript loading stale fast allow_busy", 1, -1, 1, nil),
+	newSpec("unwatch", ClassTransaction, 1, "noscript loading stale fast allow_busy", 0, 0, 0, parseUnwatch),
 
-	newSpec("hello", ClassConnection, -1, "noscript loading stale fast no_auth allow_busy", 0, 0, 0),
-	newSpec("auth", ClassConnection, -2, "noscript loading stale fast no_auth allow_busy", 0, 0, 0),
-	newSpec("quit", ClassConnection, -1, "noscript loading stale fast no_auth allow_busy", 0, 0, 0),
-	newSpec("reset", ClassConnection, 1, "noscript loading stale fast no_auth allow_busy", 0, 0, 0),
-	newSpec("ping", ClassConnection, -1, "fast", 0, 0, 0),
-	newSpec("echo", ClassConnection, 2, "loading stale fast", 0, 0, 0),
-	newSpec("select", ClassConnection, 2, "loading stale fast", 0, 0, 0),
-	newSpec("client", ClassConnection, -2, "", 0, 0, 0),
-	newSpec("command", ClassConnection, -1, "loading stale", 0, 0, 0),
-	newSpec("info", ClassConnection, -1, "loading stale", 0, 0, 0),
-	newSpec("config", ClassConnection, -2, "", 0, 0, 0),
-	newSpec("cluster", ClassConnection, -2, "", 0, 0, 0),
-	newSpec("readonly", ClassConnection, 1, "loading stale fast", 0, 0, 0),
-	newSpec("readwrite", ClassConnection, 1, "loading stale fast", 0, 0, 0),
+	newSpec("hello", ClassConnection, -1, "noscript loading stale fast no_auth allow_busy", 0, 0, 0, nil),
+	newSpec("auth", ClassConnection, -2, "noscript loading stale fast no_auth allow_busy", 0, 0, 0, nil),
+	newSpec("quit", ClassConnection, -1, "noscript loading stale fast no_auth allow_busy", 0, 0, 0, nil),
+	newSpec("reset", ClassConnection, 1, "noscript loading stale fast no_auth allow_busy", 0, 0, 0, nil),
+	newSpec("ping", ClassConnection, -1, "fast", 0, 0, 0, parseEcho),
+	newSpec("echo", ClassConnection, 2, "loading stale fast", 0, 0, 0, parseEcho),
+	newSpec("select", ClassConnection, 2, "loading stale fast", 0, 0, 0, parseSelect),
+	newSpec("client", ClassConnection, -2, "", 0, 0, 0, nil),
+	newSpec("command", ClassConnection, -1, "loading stale", 0, 0, 0, nil),
+	newSpec("info", ClassConnection, -1, "loading stale", 0, 0, 0, nil),
+	newSpec("config", ClassConnection, -2, "", 0, 0, 0, nil),
+	newSpec("cluster", ClassConnection, -2, "", 0, 0, 0, nil),
+	newSpec("readonly", ClassConnection, 1, "loading stale fast", 0, 0, 0, nil),
+	newSpec("readwrite", ClassConnection, 1, "loading stale fast", 0, 0, 0, nil),
 
-	newSpec("eval", ClassUnsupported, -3, "noscript", 0, 0, 0),
-	newSpec("eval_ro", ClassUnsupported, -3, "noscript", 0, 0, 0),
-	newSpec("evalsha", ClassUnsupported, -3, "noscript", 0, 0, 0),
-	newSpec("evalsha_ro", ClassUnsupported, -3, "noscript", 0, 0, 0),
-	newSpec("script", ClassUnsupported, -2, "noscript", 0, 0, 0),
+	newSpec("eval", ClassUnsupported, -3, "noscript", 0, 0, 0, nil),
+	newSpec("eval_ro", ClassUnsupported, -3, "noscript", 0, 0, 0, nil),
+	newSpec("evalsha", ClassUnsupported, -3, "noscript", 0, 0, 0, nil),
+	newSpec("evalsha_ro", ClassUnsupported, -3, "noscript", 0, 0, 0, nil),
+	newSpec("script", ClassUnsupported, -2, "noscript", 0, 0, 0, nil),
 }
 
 var specsByName = func() map[string]*Spec {
@@ -199,4 +202,34 @@ var lineBreakReplacer = strings.NewReplacer("\r", " ", "\n", " ")
 // quoteText returns the first maxBytes of text without line breaks, which would end a RESP error.
 func quoteText(text []byte, maxBytes int) string {
 	return lineBreakReplacer.Replace(string(text[:min(len(text), maxBytes)]))
+}
+
+// GetKeys returns the keys among arguments, for COMMAND GETKEYS.
+func GetKeys(arguments [][]byte) ([][]byte, error) {
+	spec, err := FindSpec(arguments)
+	if err != nil {
+		return nil, err
+	}
+	first, last, step := spec.FirstKey, spec.LastKey, spec.KeyStep
+	switch spec.Name {
+	case "once":
+		if _, err := findOnceTarget(arguments); err != nil {
+			return nil, err
+		}
+		return GetKeys(arguments[2:])
+	case "msetex":
+		pairCount, err := parsePairCount(arguments)
+		if err != nil {
+			return nil, err
+		}
+		first, last, step = 2, 2*pairCount, 2
+	}
+	if last < 0 {
+		last += len(arguments)
+	}
+	var keys [][]byte
+	for index := first; step > 0 && index <= last; index += step {
+		keys = append(keys, arguments[index])
+	}
+	return keys, nil
 }

@@ -1,0 +1,167 @@
+package command
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+)
+
+func (o Options) getRetention() milliseconds {
+	return convertDuration(cmp.Or(o.TokenRetention, DefaultTokenRetention))
+}
+
+// Compile validates a data command outside a transaction. It copies what it keeps of arguments.
+// The text of an error is the RESP error to send.
+//
+// Reads compile for keys of any slots; the caller splits them by partition first.
+func Compile(arguments [][]byte, options Options) (Operation, error) {
+	spec, err := FindSpec(arguments)
+	if err != nil {
+		return Operation{}, err
+	}
+	if countBytes(arguments) > MaxRequestBytes {
+		return Operation{}, errRequestSize
+	}
+	switch spec.Class {
+	case ClassWrite:
+		return compileWrite(spec, arguments, options)
+	case ClassRead:
+		return compileRead(spec, arguments, KindRead)
+	case ClassStaleRead:
+		return compileRead(spec, arguments, KindStaleRead)
+	case ClassPartitionRead:
+		return compileRead(spec, arguments, KindPartitionRead)
+	case ClassQueuedOnly:
+		return Operation{}, fmt.Errorf("ERR %s without MULTI", strings.ToUpper(spec.Name))
+	case ClassUnsupported:
+		return Operation{}, errNoScripts
+	default:
+		return Operation{}, fmt.Errorf("ERR '%s' is not a data command", spec.Name)
+	}
+}
+
+func countBytes(arguments [][]byte) (byteCount int) {
+	for _, argument := range arguments {
+		byteCount += len(argument)
+	}
+	return byteCount
+}
+
+// parseCommand runs the spec's parser and checks the sizes of keys and values.
+func parseCommand(spec *Spec, arguments [][]byte) (instruction, error) {
+	for _, argument := range arguments {
+		if len(argument) > MaxValueBytes {
+			return instruction{}, errValueTooLarge
+		}
+	}
+	parsed, err := spec.parse(spec, arguments)
+	if err != nil {
+		return parsed, err
+	}
+	for key := range parsed.iterateKeys() {
+		if len(key) > MaxKeyBytes {
+			return parsed, errKeyTooLarge
+		}
+	}
+	return parsed, nil
+}
+
+func compileRead(spec *Spec, arguments [][]byte, kind Kind) (Operation, error) {
+	parsed, err := parseCommand(spec, arguments)
+	if err != nil {
+		return Operation{}, err
+	}
+	if len(parsed.words) > MaxReadKeys {
+		return Operation{}, errReadKeyCount
+	}
+	var slot uint16
+	if kind == KindPartitionRead {
+		slot = cursor(parsed.amount).getSlot()
+	} else {
+		slot = GetSlot(parsed.words[0])
+	}
+	compiled := program{instructions: []instruction{parsed}}
+	return compiled.buildOperation(kind, slot, compiled.hashClientKeys()), nil
+}
+
+func compileWrite(spec *Spec, arguments [][]byte, options Options) (Operation, error) {
+	if spec.Name == "resolve" {
+		return compileResolve(arguments, options)
+	}
+	var token []byte
+	hasToken := spec.Name == "once"
+	if hasToken {
+		var err error
+		if spec, err = findOnceTarget(arguments); err != nil {
+			return Operation{}, err
+		}
+		token, arguments = arguments[1], arguments[2:]
+	}
+	parsed, err := parseCommand(spec, arguments)
+	if err != nil {
+		return Operation{}, err
+	}
+	compiled := program{instructions: []instruction{parsed}}
+	slot := GetSlot(parsed.words[0])
+	if hasToken {
+		if err := compiled.setToken(slot, token, options.getRetention()); err != nil {
+			return Operation{}, err
+		}
+	}
+	if len(parsed.words) == shapes[parsed.opcode].wordCount {
+		return compiled.buildOperation(KindWrite, slot, compiled.hashClientKeys()), nil
+	}
+	return compiled.buildMultiKeyWrite(slot)
+}
+
+// buildMultiKeyWrite checks that the program's keys are in slot and within MaxWriteKeys.
+func (p *program) buildMultiKeyWrite(slot uint16) (Operation, error) {
+	keys := p.hashClientKeys()
+	if len(keys) > MaxWriteKeys {
+		return Operation{}, errWriteKeyCount
+	}
+	for key := range p.iterateKeys() {
+		if GetSlot(key) != slot {
+			return Operation{}, errCrossSlot
+		}
+	}
+	return p.buildOperation(KindWrite, slot, keys), nil
+}
+
+func (p *program) setToken(slot uint16, token []byte, retention milliseconds) error {
+	if len(token) > MaxKeyBytes {
+		return errTokenTooLarge
+	}
+	if len(token) == 0 {
+		return errors.New("ERR token is empty")
+	}
+	p.tokenKey, p.retention = buildTokenKey(slot, token), retention
+	return nil
+}
+
+// findOnceTarget returns the Spec of the write that follows ONCE and its token.
+func findOnceTarget(arguments [][]byte) (*Spec, error) {
+	spec, err := FindSpec(arguments[2:])
+	if err == nil && (spec.Class != ClassWrite || spec.parse == nil) {
+		err = fmt.Errorf("ERR ONCE needs a write command, not '%s'", spec.Name)
+	}
+	return spec, err
+}
+
+// compileResolve does not declare the key, which only names the slot and may be hot.
+func compileResolve(arguments [][]byte, options Options) (Operation, error) {
+	if len(arguments[1]) > MaxKeyBytes {
+		return Operation{}, errKeyTooLarge
+	}
+	ageSeconds, isInteger := parseInteger(arguments[3])
+	if !isInteger || ageSeconds < 0 {
+		return Operation{}, errors.New("ERR age_seconds is not a non-negative integer")
+	}
+	slot := GetSlot(arguments[1])
+	compiled := program{instructions: []instruction{{opcode: opcodeResolve, options: optionAmount, amount: ageSeconds}}}
+	if err := compiled.setToken(slot, arguments[2], options.getRetention()); err != nil {
+		return Operation{}, err
+	}
+	return compiled.buildOperation(KindWrite, slot, nil), nil
+}

@@ -1,0 +1,191 @@
+package command
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// entry is the working copy of a key's record.
+type entry struct {
+	record
+	key  []byte
+	hash order.KeyHash
+	// storageKey has the entry's own capacity, which survives reset.
+	storageKey []byte
+
+	// hadValue and storedDeadline describe the record in the State.
+	hadValue       bool
+	storedDeadline milliseconds
+	isDirty        bool
+	// next chains the entries of an entrySet's index that share a hash.
+	next *entry
+}
+
+// markModified schedules the record for commit and invalidates every WATCH of the key.
+func (e *entry) markModified() { e.isDirty, e.watchMarker = true, nil }
+
+// overwrite replaces the value, and drops the deadline and the refunds.
+func (e *entry) overwrite(value []byte) {
+	e.record = record{hasValue: true, value: value}
+	e.markModified()
+}
+
+// update replaces the value, and keeps the deadline and the refunds of an existing key.
+func (e *entry) update(value []byte) {
+	if !e.hasValue {
+		e.overwrite(value)
+		return
+	}
+	e.value = value
+	e.markModified()
+}
+
+// remove deletes the key, if it exists, and drops its refunds.
+func (e *entry) remove() {
+	if e.hasValue {
+		e.record = record{}
+		e.markModified()
+	}
+}
+
+// persist drops the deadline and the refunds, and reports whether there were any.
+func (e *entry) persist() bool {
+	if !e.hasValue || e.deadline == 0 && len(e.refunds) == 0 {
+		return false
+	}
+	e.overwrite(e.value)
+	return true
+}
+
+// maxLinearEntries is the size up to which an entrySet is searched without an index.
+const maxLinearEntries = 16
+
+// entrySet holds the entries of one execution, in the order of their first access.
+type entrySet struct {
+	// list has reusable entries beyond its length.
+	list  []*entry
+	index map[order.KeyHash]*entry
+}
+
+func (s *entrySet) find(key []byte, hash order.KeyHash) *entry {
+	if s.index != nil {
+		e := s.index[hash]
+		for e != nil && !bytes.Equal(e.key, key) {
+			e = e.next
+		}
+		return e
+	}
+	for _, e := range s.list {
+		if e.hash == hash && bytes.Equal(e.key, key) {
+			return e
+		}
+	}
+	return nil
+}
+
+func (s *entrySet) add(key []byte, hash order.KeyHash) *entry {
+	last := len(s.list)
+	s.list = slices.Grow(s.list, 1)[:last+1]
+	if s.list[last] == nil {
+		s.list[last] = new(entry)
+	}
+	added := s.list[last]
+	added.key, added.hash, added.storageKey = key, hash, appendRecordKey(added.storageKey, key, hash)
+	if last < maxLinearEntries {
+		return added
+	}
+	unindexed := s.list[last:]
+	if s.index == nil {
+		s.index, unindexed = map[order.KeyHash]*entry{}, s.list
+	}
+	for _, e := range unindexed {
+		e.next, s.index[e.hash] = s.index[e.hash], e
+	}
+	return added
+}
+
+func (s *entrySet) reset() {
+	for _, e := range s.list {
+		*e = entry{storageKey: e.storageKey[:0]}
+	}
+	s.list, s.index = s.list[:0], nil
+}
+
+func (x *executor) buildRecordKey(key []byte, hash order.KeyHash) []byte {
+	x.storageKey = appendRecordKey(x.storageKey[:0], key, hash)
+	return x.storageKey
+}
+
+// fetch returns the entry of key, expired or not, with one Get at its first access.
+func (x *executor) fetch(key []byte) *entry {
+	hash := order.HashKey(key)
+	if e := x.entries.find(key, hash); e != nil {
+		return e
+	}
+	e := x.entries.add(key, hash)
+	if encoded, isStored := x.state.Get(e.storageKey); isStored {
+		if err := e.decode(encoded); err != nil {
+			x.failure, e.record = cmp.Or(x.failure, err), record{}
+		}
+		e.hadValue, e.storedDeadline = e.hasValue, e.deadline
+	}
+	return e
+}
+
+// load returns the entry of key, as absent if it is past its deadline.
+func (x *executor) load(key []byte) *entry {
+	if x.isReading {
+		x.entries.reset()
+	}
+	e := x.fetch(key)
+	if e.isExpired(x.now) {
+		if x.isReading {
+			x.hasSeenExpired = x.hasSeenExpired || e.hasValue
+			e.record = record{}
+		} else {
+			x.expire(e)
+		}
+	}
+	return e
+}
+
+// commit writes the modified entries and their rows of the expiry index.
+func (x *executor) commit() {
+	var keyCountDelta int64
+	for _, e := range x.entries.list {
+		if !e.isDirty {
+			continue
+		}
+		if e.isEmpty() {
+			x.state.Delete(e.storageKey)
+		} else {
+			x.encoded = e.appendTo(x.encoded[:0])
+			x.state.Set(e.storageKey, bytes.Clone(x.encoded))
+		}
+		x.moveExpiryRow(e.storageKey, e.storedDeadline, e.deadline)
+		if e.hasValue != e.hadValue {
+			keyCountDelta += selectByPresence[int64](e, 1, -1)
+		}
+	}
+	if keyCountDelta != 0 {
+		x.state.AddKeyCount(keyCountDelta)
+	}
+}
+
+// moveExpiryRow updates the expiry index for a row whose deadline changes. Zero means no deadline.
+func (x *executor) moveExpiryRow(storageKey []byte, oldDeadline, newDeadline milliseconds) {
+	if oldDeadline == newDeadline {
+		return
+	}
+	if oldDeadline != 0 {
+		x.expiryKey = appendExpiryKey(x.expiryKey[:0], oldDeadline, storageKey)
+		x.state.Delete(x.expiryKey)
+	}
+	if newDeadline != 0 {
+		x.expiryKey = appendExpiryKey(x.expiryKey[:0], newDeadline, storageKey)
+		x.state.Set(x.expiryKey, bytes.Clone(expiryRowValue))
+	}
+}

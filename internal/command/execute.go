@@ -1,0 +1,268 @@
+package command
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// executor holds the state of one call of Execute or Read. Modifications stay in entries until
+// commit, so a proposal that fails or finds an undeclared key changes nothing.
+type executor struct {
+	state    State
+	position order.Position
+	now      milliseconds
+	declared []order.KeyHash
+	program  program
+	reply    replyWriter
+
+	// isReading is set by Read, which loads every key into one entry and modifies nothing.
+	isReading bool
+	// hasSeenExpired is set when isReading and a key is past its deadline.
+	hasSeenExpired bool
+	undeclared     []order.KeyHash
+	// failure is the error of the first row that could not be decoded.
+	failure error
+
+	entries entrySet
+	// Reusable buffers. digits holds the values of modified counters until commit.
+	storageKey, expiryKey, encoded, digits []byte
+}
+
+var executorPool = sync.Pool{New: func() any { return new(executor) }}
+
+// acquireExecutor returns an executor with payload decoded. The caller releases it, on error too.
+func acquireExecutor(state State, now order.Timestamp, payload []byte) (*executor, error) {
+	x := executorPool.Get().(*executor)
+	x.state, x.now = state, convertTimestamp(now)
+	return x, x.program.decode(payload)
+}
+
+func (x *executor) release() {
+	x.program.reset()
+	x.entries.reset()
+	x.reply = replyWriter{buffer: x.reply.buffer[:0]}
+	x.state, x.declared, x.undeclared, x.failure = nil, nil, nil, nil
+	x.isReading, x.hasSeenExpired, x.digits = false, false, x.digits[:0]
+	executorPool.Put(x)
+}
+
+// Execute applies payload, of any Kind but KindPartitionRead, at position. Expiry is judged against
+// position.Timestamp. declared holds the Operation's Keys, and any counters added to them since.
+//
+// If undeclared is not nil, a refund needs those keys: nothing was changed, and the payload must be
+// proposed again with them. Otherwise reply is the RESP2 reply, or nil if needsReply is false.
+func Execute(state State, position order.Position, declared []order.KeyHash, payload []byte, needsReply bool) (reply []byte, undeclared []order.KeyHash) {
+	x, err := acquireExecutor(state, position.Timestamp, payload)
+	defer x.release()
+	x.position, x.declared, x.failure = position, declared, err
+	x.reply.isDiscarding = !needsReply
+	switch {
+	case err != nil:
+	case x.program.isSingle(opcodeSweepTokens):
+		x.sweepTokens(x.program.instructions[0].words)
+	case x.program.tokenKey != nil:
+		x.executeWithToken()
+	default:
+		x.executeProgram()
+	}
+	if x.undeclared != nil {
+		return nil, sortDistinct(x.undeclared)
+	}
+	if !needsReply {
+		return nil, nil
+	}
+	return x.copyReply(), nil
+}
+
+// Read evaluates payload at now without changing state. If ok is false, a key is past its deadline
+// or payload is a write, and it must run as a proposal. A stale or partition read is always ok.
+func Read(state State, now order.Timestamp, payload []byte) (reply []byte, ok bool) {
+	x, err := acquireExecutor(state, now, payload)
+	defer x.release()
+	x.isReading, x.failure = true, err
+	if err == nil {
+		if !x.program.isReadOnly() {
+			return nil, false
+		}
+		x.runInstructions()
+		if x.hasSeenExpired && !x.program.isSingle(opcodeStaleGet) {
+			return nil, false
+		}
+	}
+	return x.copyReply(), true
+}
+
+func (x *executor) copyReply() []byte {
+	if x.failure != nil {
+		return encodeError(fmt.Errorf("ERR %w", x.failure))
+	}
+	return bytes.Clone(x.reply.buffer)
+}
+
+// executeProgram runs the program and commits it. It reports whether the instructions took effect.
+// Even if they did not, it commits the removal of expired keys, which the reply may reveal.
+func (x *executor) executeProgram() (isApplied bool) {
+	x.loadKeys()
+	if isApplied = x.evaluateWatches() && x.evaluateChecks(); isApplied {
+		if isApplied = x.runInstructions(); !isApplied {
+			x.entries.reset()
+			x.loadKeys()
+		}
+	}
+	if x.undeclared != nil || x.failure != nil {
+		return false
+	}
+	x.commit()
+	return isApplied
+}
+
+// loadKeys removes the program's expired keys first, so that every check and instruction sees their refunds.
+func (x *executor) loadKeys() {
+	if !x.program.isTransaction && !shapes[x.program.instructions[0].opcode].isVariadic {
+		return // one key, which the instruction loads before anything else
+	}
+	for key := range x.program.iterateKeys() {
+		x.load(key)
+	}
+}
+
+// evaluateWatches reports whether no watched key was modified, and replies if one was.
+func (x *executor) evaluateWatches() bool {
+	for index := 0; index < len(x.program.watches); index += 2 {
+		marker := x.load(x.program.watches[index]).watchMarker
+		if marker == nil || !bytes.Equal(marker, x.program.watches[index+1]) {
+			x.reply.writeConstant(replyNullArray)
+			return false
+		}
+	}
+	return true
+}
+
+// evaluateChecks reports whether every CHECK holds, and replies if one does not.
+func (x *executor) evaluateChecks() bool {
+	for index := range x.program.instructions {
+		check := &x.program.instructions[index]
+		if check.opcode == opcodeCheck && !check.isSatisfiedBy(&x.load(check.words[0]).record) {
+			x.reply.writeError(fmt.Errorf("CHECKFAILED %d %s", index, quoteText(check.words[0], MaxKeyBytes)))
+			return false
+		}
+	}
+	return true
+}
+
+// runInstructions writes the reply. If it returns false, the caller must discard the modifications.
+func (x *executor) runInstructions() bool {
+	if x.program.isTransaction {
+		x.reply.writeArrayHeader(len(x.program.instructions))
+	}
+	hasCheck, failedIndex := false, -1
+	for index := range x.program.instructions {
+		instruction := &x.program.instructions[index]
+		x.runInstruction(instruction)
+		hasCheck = hasCheck || instruction.opcode == opcodeCheck
+		if failedIndex < 0 && x.reply.firstError != nil {
+			failedIndex = index
+		}
+	}
+	var err error
+	switch {
+	case x.reply.isOversized():
+		err = errReplySize
+	case hasCheck && failedIndex >= 0:
+		cause := bytes.TrimSuffix(x.reply.firstError[1:], []byte(lineEnd))
+		err = fmt.Errorf("EXECABORT Transaction discarded because command %d failed: %s", failedIndex, cause)
+	default:
+		return true
+	}
+	x.reply.reset()
+	x.reply.writeError(err)
+	return false
+}
+
+func (x *executor) runInstruction(i *instruction) {
+	switch i.opcode {
+	case opcodeLiteral:
+		x.reply.writeEncoded(i.words[0])
+	case opcodeCheck, opcodeSweepKeys: // evaluateChecks and loadKeys have done the work
+		x.reply.writeConstant(replyOK)
+	case opcodeGetMany, opcodeStaleGet:
+		x.runGetMany(i)
+	case opcodeExists:
+		x.runExists(i)
+	case opcodeSetMany:
+		x.runSetMany(i)
+	case opcodeDelete:
+		x.runDelete(i)
+	case opcodeScan, opcodeCountKeys:
+		x.runPartitionRead(i)
+	case opcodeResolve, opcodeSweepTokens:
+		x.reply.writeError(errors.New("ERR malformed payload: token instruction without its token"))
+	default:
+		x.runKeyInstruction(i, x.load(i.words[0]))
+	}
+}
+
+// runKeyInstruction runs an instruction that has exactly one key.
+func (x *executor) runKeyInstruction(i *instruction, e *entry) {
+	switch i.opcode {
+	case opcodeGet:
+		x.reply.writeValue(&e.record)
+	case opcodeLength:
+		x.reply.writeInteger(int64(len(e.value)))
+	case opcodeType:
+		x.reply.writeConstant(selectByPresence(e, "+string\r\n", "+none\r\n"))
+	case opcodeLiteralByPresence:
+		x.reply.writeEncoded(selectByPresence(e, i.words[1], i.words[2]))
+	case opcodeGetDeadline:
+		x.runGetDeadline(i, e)
+	case opcodeSet:
+		x.runSet(i, e)
+	case opcodeGetDelete:
+		x.reply.writeValue(&e.record)
+		e.remove()
+	case opcodeGetExpire:
+		x.reply.writeValue(&e.record)
+		x.applyDeadlineOptions(i, e)
+	case opcodeAppend:
+		x.runAppend(i, e)
+	case opcodeIncrement:
+		x.runIncrement(i, e)
+	case opcodeBoundedIncrement:
+		x.runBoundedIncrement(i, e)
+	case opcodeExpire:
+		x.runExpire(i, e)
+	case opcodePersist:
+		x.reply.writeBoolean(e.persist())
+	case opcodeOnExpire:
+		x.runOnExpire(i, e)
+	case opcodeWatch:
+		x.runWatch(e)
+	default:
+		panic(fmt.Sprintf("command: opcode %d has no implementation", i.opcode))
+	}
+}
+
+func selectByPresence[T any](e *entry, ifPresent, ifAbsent T) T {
+	if e.hasValue {
+		return ifPresent
+	}
+	return ifAbsent
+}
+
+// VisitStorageKeys visits the storage keys that Execute or Read will Get for payload, except
+// refund counters. storageKey is valid only during the call of visit.
+func VisitStorageKeys(payload []byte, visit func(storageKey []byte)) {
+	x, err := acquireExecutor(nil, 0, payload)
+	defer x.release()
+	if err != nil {
+		return
+	}
+	for key := range x.program.iterateKeys() {
+		visit(x.buildRecordKey(key, order.HashKey(key)))
+	}
+	x.program.visitTokenRows(visit)
+}

@@ -1,0 +1,127 @@
+package command
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+const (
+	// refundLookahead bounds the expected distance from FindHiddenKeys' now to the proposal's
+	// timestamp. A longer distance costs a second proposal, never a wrong result.
+	refundLookahead = time.Second
+	// maxSweepRows bounds the keys or tokens of one sweep proposal, and so its conflicts and its size.
+	maxSweepRows = 128
+)
+
+// expire removes a record that has reached its deadline, and applies each refund as of that deadline:
+// a counter with an earlier deadline expires first, with its own refunds, and restarts from 0.
+// Deadlines strictly decrease along such a chain, so it has no cycle.
+func (x *executor) expire(e *entry) {
+	refunds, deadline := e.refunds, e.deadline
+	e.record = record{}
+	e.markModified()
+	for _, refund := range refunds {
+		if hash := order.HashKey(refund.counter); !slices.Contains(x.declared, hash) {
+			x.undeclared = append(x.undeclared, hash)
+			continue
+		}
+		counter := x.fetch(refund.counter)
+		if counter.isExpired(deadline) {
+			x.expire(counter)
+		}
+		if current, isInteger := counter.getInteger(); isInteger {
+			sum, _ := addSaturating(current, refund.amount)
+			x.storeInteger(counter, sum)
+		}
+	}
+}
+
+// FindHiddenKeys returns the counters that payload may refund if it executes soon after now, other
+// than the Keys of its Operation. The result is a hint: Execute reports any that it misses.
+func FindHiddenKeys(state State, now order.Timestamp, payload []byte) []order.KeyHash {
+	x, err := acquireExecutor(state, now.Add(refundLookahead), payload)
+	defer x.release()
+	if err != nil || x.program.isSingle(opcodeSweepKeys) {
+		return nil
+	}
+	counters := x.findCounters()
+	if len(counters) == 0 {
+		return nil
+	}
+	declared := x.program.hashClientKeys()
+	return slices.DeleteFunc(sortDistinct(counters), func(hash order.KeyHash) bool {
+		_, isDeclared := slices.BinarySearch(declared, hash)
+		return isDeclared
+	})
+}
+
+// findCounters returns the counters of the program's keys that are past their deadline at x.now, or
+// that an instruction would expire at once.
+func (x *executor) findCounters() (counters []order.KeyHash) {
+	for key := range x.program.iterateKeys() {
+		if e := x.fetch(key); e.isExpired(x.now) {
+			counters = x.appendCounters(counters, e, e.deadline)
+		}
+	}
+	for index := range x.program.instructions {
+		i := &x.program.instructions[index]
+		if i.opcode != opcodeSet && i.opcode != opcodeSetMany && i.expiresBy(x.now) {
+			for key := range i.iterateKeys() {
+				counters = x.appendCounters(counters, x.fetch(key), x.now)
+			}
+		}
+	}
+	return counters
+}
+
+// appendCounters appends the counters that expire would access if e expired at deadline.
+func (x *executor) appendCounters(counters []order.KeyHash, e *entry, deadline milliseconds) []order.KeyHash {
+	refunds := e.refunds
+	e.refunds = nil // each entry is visited once
+	for _, refund := range refunds {
+		counter := x.fetch(refund.counter)
+		counters = append(counters, counter.hash)
+		if counter.isExpired(deadline) {
+			counters = x.appendCounters(counters, counter, counter.deadline)
+		}
+	}
+	return counters
+}
+
+// CollectExpired returns proposals that remove up to limit keys and tokens that are past their
+// deadline at now, the earliest first. A proposal covers several rows, from any slots of the
+// partition, and declares their counters. It has no effect on a row that was removed or extended
+// meanwhile, so proposing it twice, or from two sites, is safe.
+func CollectExpired(state State, now order.Timestamp, limit int) []Operation {
+	if limit <= 0 || now <= 0 {
+		return nil
+	}
+	var keys, tokenKeys [][]byte
+	state.Scan([]byte{rowExpiry}, appendExpiryKey(nil, convertTimestamp(now), nil), func(expiryKey, _ []byte) bool {
+		switch storageKey := expiryKey[min(expiryPrefixBytes, len(expiryKey)):]; {
+		case len(storageKey) >= recordPrefixBytes && storageKey[0] == rowRecord:
+			keys = append(keys, bytes.Clone(storageKey[recordPrefixBytes:]))
+		case len(storageKey) >= slotPrefixBytes && storageKey[0] == rowToken:
+			tokenKeys = append(tokenKeys, bytes.Clone(storageKey))
+		}
+		return len(keys)+len(tokenKeys) < limit
+	})
+	var operations []Operation
+	for batch := range slices.Chunk(keys, maxSweepRows) {
+		operations = append(operations, buildKeySweep(state, now, batch))
+	}
+	for batch := range slices.Chunk(tokenKeys, maxSweepRows) {
+		sweep := program{instructions: []instruction{{opcode: opcodeSweepTokens, words: batch}}}
+		operations = append(operations, sweep.buildOperation(KindWrite, decodeSlot(batch[0]), nil))
+	}
+	return operations
+}
+
+func buildKeySweep(state State, now order.Timestamp, keys [][]byte) Operation {
+	x := executor{state: state, now: convertTimestamp(now)}
+	x.program.instructions = []instruction{{opcode: opcodeSweepKeys, words: keys}}
+	return x.program.buildOperation(KindWrite, GetSlot(keys[0]), append(x.program.hashClientKeys(), x.findCounters()...))
+}

@@ -1,0 +1,196 @@
+package command
+
+import (
+	"iter"
+
+	"github.com/vurelia/onetrip/internal/codec"
+)
+
+// opcode selects what an instruction does. The numbers are part of the wire and log formats.
+type opcode uint8
+
+const (
+	opcodeLiteral opcode = iota // words: the reply
+	opcodeGet
+	opcodeGetMany
+	opcodeStaleGet
+	opcodeLength
+	opcodeExists
+	opcodeType
+	opcodeGetDeadline
+	opcodeScan // amount: cursor; upperBound: count; operand: pattern
+	opcodeCountKeys
+	opcodeSet     // words: key, value
+	opcodeSetMany // words: key, value, key, value...
+	opcodeGetDelete
+	opcodeGetExpire
+	opcodeAppend // words: key, suffix
+	opcodeIncrement
+	opcodeBoundedIncrement
+	opcodeDelete
+	opcodeExpire
+	opcodePersist
+	opcodeLiteralByPresence // words: key, the reply if it exists, the reply if it does not
+	opcodeOnExpire          // words: key, counter
+	opcodeCheck
+	opcodeWatch
+	opcodeResolve // amount: age in seconds; the token is the program's
+	opcodeSweepKeys
+	opcodeSweepTokens // words: storage keys of tokens
+	opcodeCount
+)
+
+// shape describes the words of an opcode.
+type shape struct {
+	// wordCount is exact, or a multiplier if isVariadic.
+	wordCount  int
+	isVariadic bool
+	// hasKeys means that the first of every wordCount words is a key that the instruction accesses.
+	hasKeys    bool
+	isReadOnly bool
+}
+
+var shapes = [opcodeCount]shape{
+	opcodeLiteral:           {wordCount: 1, isReadOnly: true},
+	opcodeGet:               {wordCount: 1, hasKeys: true, isReadOnly: true},
+	opcodeGetMany:           {wordCount: 1, hasKeys: true, isReadOnly: true, isVariadic: true},
+	opcodeStaleGet:          {wordCount: 1, hasKeys: true, isReadOnly: true, isVariadic: true},
+	opcodeLength:            {wordCount: 1, hasKeys: true, isReadOnly: true},
+	opcodeExists:            {wordCount: 1, hasKeys: true, isReadOnly: true, isVariadic: true},
+	opcodeType:              {wordCount: 1, hasKeys: true, isReadOnly: true},
+	opcodeGetDeadline:       {wordCount: 1, hasKeys: true, isReadOnly: true},
+	opcodeScan:              {isReadOnly: true},
+	opcodeCountKeys:         {isReadOnly: true},
+	opcodeSet:               {wordCount: 2, hasKeys: true},
+	opcodeSetMany:           {wordCount: 2, hasKeys: true, isVariadic: true},
+	opcodeGetDelete:         {wordCount: 1, hasKeys: true},
+	opcodeGetExpire:         {wordCount: 1, hasKeys: true},
+	opcodeAppend:            {wordCount: 2, hasKeys: true},
+	opcodeIncrement:         {wordCount: 1, hasKeys: true},
+	opcodeBoundedIncrement:  {wordCount: 1, hasKeys: true},
+	opcodeDelete:            {wordCount: 1, hasKeys: true, isVariadic: true},
+	opcodeExpire:            {wordCount: 1, hasKeys: true},
+	opcodePersist:           {wordCount: 1, hasKeys: true},
+	opcodeLiteralByPresence: {wordCount: 3, hasKeys: true},
+	opcodeOnExpire:          {wordCount: 2, hasKeys: true},
+	opcodeCheck:             {wordCount: 1, hasKeys: true},
+	opcodeWatch:             {wordCount: 1, hasKeys: true},
+	opcodeResolve:           {},
+	opcodeSweepKeys:         {wordCount: 1, hasKeys: true, isVariadic: true},
+	opcodeSweepTokens:       {wordCount: 1, isVariadic: true},
+}
+
+// option is a set of flags of an instruction. The seven most frequent fit in one varint byte.
+type option uint32
+
+const (
+	optionAmount     option = 1 << iota // amount is present
+	optionLowerBound                    // lowerBound is present
+	optionUpperBound                    // upperBound is present
+	optionExpiry                        // expiry is present
+	optionIfAbsent
+	optionIfEqual // compares the value with operand
+	optionIntegerReply
+	optionIfPresent
+	optionIfNotEqual // compares the value with operand
+	optionReturnOld
+	optionAbsolute // times count from the Unix epoch instead of from now
+	optionKeepDeadline
+	optionPersist
+	optionSaturate
+	optionIfNoDeadline
+	optionIfDeadline
+	optionIfLater
+	optionIfEarlier
+	optionSeconds
+	optionPattern   // operand is a glob pattern
+	optionOtherType // SCAN's TYPE names a type that no key has
+)
+
+// instruction is a validated command in canonical form.
+type instruction struct {
+	opcode  opcode
+	options option
+	words   [][]byte
+	operand []byte
+
+	amount, lowerBound, upperBound int64
+	expiry                         milliseconds
+}
+
+// hasOption reports whether any of options is set.
+func (i *instruction) hasOption(options option) bool { return i.options&options != 0 }
+
+// getDeadline returns the instant that the expiry option names.
+func (i *instruction) getDeadline(now milliseconds) milliseconds {
+	if i.hasOption(optionAbsolute) {
+		return i.expiry
+	}
+	return now + i.expiry
+}
+
+// iterateKeys yields the keys that the instruction accesses, duplicates included.
+func (i *instruction) iterateKeys() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		shape := &shapes[i.opcode]
+		for index := 0; shape.hasKeys && index < len(i.words); index += shape.wordCount {
+			if !yield(i.words[index]) {
+				return
+			}
+		}
+	}
+}
+
+// codeInstruction codes the opcode with a bit that says whether options follow, the options, the
+// words, and the fields that the options name. A decoder needs a zeroed instruction.
+func codeInstruction(c *codec.Coder, i *instruction) {
+	header := uint8(i.opcode)<<1 | selectFlag[uint8](i.options != 0, 1)
+	codec.Unsigned(c, &header)
+	if opcode(header>>1) >= opcodeCount {
+		c.Fail("unknown opcode %d", header>>1)
+		header = 0
+	}
+	i.opcode = opcode(header >> 1)
+	if header&1 != 0 {
+		codec.Unsigned(c, &i.options)
+	}
+	shape := &shapes[i.opcode]
+	wordCount := shape.wordCount
+	if shape.isVariadic {
+		wordCount *= codec.Length(c, len(i.words)/wordCount)
+	}
+	codeWords(c, &i.words, wordCount)
+	if i.hasOption(optionIfEqual | optionIfNotEqual | optionPattern) {
+		codec.Bytes(c, &i.operand)
+	}
+	if i.hasOption(optionAmount) {
+		codec.Signed(c, &i.amount, 0)
+	}
+	if i.hasOption(optionLowerBound) {
+		codec.Signed(c, &i.lowerBound, 0)
+	}
+	if i.hasOption(optionUpperBound) {
+		codec.Signed(c, &i.upperBound, 0)
+	}
+	if i.hasOption(optionExpiry) {
+		codec.Signed(c, &i.expiry, 0)
+	}
+}
+
+// codeWords codes wordCount byte strings. A decoder appends to words, to reuse its capacity.
+func codeWords(c *codec.Coder, words *[][]byte, wordCount int) {
+	for index := range wordCount {
+		if c.IsDecoding() {
+			*words = append(*words, nil)
+		}
+		codec.Bytes(c, &(*words)[index])
+	}
+}
+
+// selectFlag returns flag if isSet, and zero otherwise.
+func selectFlag[T ~uint8 | ~uint32](isSet bool, flag T) T {
+	if isSet {
+		return flag
+	}
+	return 0
+}

@@ -1,0 +1,196 @@
+package command
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// formatVersion is the version of payloads and of stored rows.
+const formatVersion = 1
+
+// The flags in the first byte of a payload.
+const (
+	payloadIsTransaction uint8 = 1 << iota
+	payloadHasToken
+	payloadHasWatches
+)
+
+// program is a decoded payload: one command, or a transaction.
+type program struct {
+	isTransaction bool
+	// tokenKey is the storage key of the token, or nil.
+	tokenKey  []byte
+	retention milliseconds
+	// watches alternates keys and the markers that their records must still have.
+	watches      [][]byte
+	instructions []instruction
+	// body is the encoding of instructions, set by a decoder. It identifies a repeated write.
+	body []byte
+}
+
+// codeHeader codes the byte that starts every payload and row: the format version above four flags.
+func codeHeader(c *codec.Coder, formatName string, flags uint8) uint8 {
+	header := formatVersion<<4 | flags
+	codec.Unsigned(c, &header)
+	if header>>4 != formatVersion {
+		c.Fail("%s has format version %d; this binary reads version %d", formatName, header>>4, formatVersion)
+	}
+	return header & 0xf
+}
+
+// codeProgram codes a payload. A decoder needs a program that is zero or was reset.
+func codeProgram(c *codec.Coder, p *program) {
+	flags := codeHeader(c, "payload", selectFlag(p.isTransaction, payloadIsTransaction)|
+		selectFlag(p.tokenKey != nil, payloadHasToken)|selectFlag(len(p.watches) > 0, payloadHasWatches))
+	p.isTransaction = flags&payloadIsTransaction != 0
+	if flags&payloadHasToken != 0 {
+		codec.Bytes(c, &p.tokenKey)
+		codec.Signed(c, &p.retention, convertDuration(DefaultTokenRetention))
+	}
+	if flags&payloadHasWatches != 0 {
+		codeWords(c, &p.watches, 2*codec.Length(c, len(p.watches)/2))
+	}
+	if c.IsDecoding() {
+		p.body = c.GetBytes()
+	}
+	instructionCount := 1
+	if p.isTransaction {
+		instructionCount = codec.Length(c, len(p.instructions))
+	}
+	if c.IsDecoding() {
+		p.instructions = slices.Grow(p.instructions, instructionCount)[:instructionCount]
+	}
+	for index := range p.instructions {
+		codeInstruction(c, &p.instructions[index])
+	}
+}
+
+// decode fills p, whose byte slices then alias payload.
+func (p *program) decode(payload []byte) error {
+	decoder := codec.NewDecoder(payload)
+	codeProgram(decoder, p)
+	for tokenKey := range p.iterateTokenKeys() {
+		if len(tokenKey) < slotPrefixBytes || tokenKey[0] != rowToken {
+			decoder.Fail("payload names a token by the storage key %.8q", tokenKey)
+		}
+	}
+	return decoder.Finish()
+}
+
+// encode returns the payload in one allocation.
+func (p *program) encode() []byte {
+	const maxLengthBytes, maxNumberBytes = 3, 10
+	size := 1 + maxLengthBytes
+	if p.tokenKey != nil {
+		size += len(p.tokenKey) + maxLengthBytes + maxNumberBytes
+	}
+	for _, word := range p.watches {
+		size += len(word) + maxLengthBytes
+	}
+	for index := range p.instructions {
+		instruction := &p.instructions[index]
+		if instruction.options != 0 {
+			size += len(instruction.operand) + 2*maxNumberBytes // rarely exceeded; append then grows the buffer
+		}
+		for _, word := range instruction.words {
+			size += len(word) + maxLengthBytes
+		}
+	}
+	encoder := codec.NewEncoder(make([]byte, 0, size))
+	codeProgram(encoder, p)
+	return encoder.GetBytes()
+}
+
+// reset zeroes p, and keeps the capacity of its slices.
+func (p *program) reset() {
+	for index := range p.instructions {
+		words := p.instructions[index].words
+		clear(words)
+		p.instructions[index] = instruction{words: words[:0]}
+	}
+	clear(p.watches)
+	*p = program{watches: p.watches[:0], instructions: p.instructions[:0]}
+}
+
+// isSingle reports whether the program is one instruction with this opcode, outside a transaction.
+func (p *program) isSingle(opcode opcode) bool {
+	return !p.isTransaction && p.instructions[0].opcode == opcode
+}
+
+func (p *program) isReadOnly() bool {
+	for index := range p.instructions {
+		if !shapes[p.instructions[index].opcode].isReadOnly {
+			return false
+		}
+	}
+	return p.tokenKey == nil && len(p.watches) == 0
+}
+
+// iterateKeys yields the client keys that the program watches or accesses, duplicates included.
+func (p *program) iterateKeys() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for index := 0; index < len(p.watches); index += 2 {
+			if !yield(p.watches[index]) {
+				return
+			}
+		}
+		for index := range p.instructions {
+			for key := range p.instructions[index].iterateKeys() {
+				if !yield(key) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// iterateTokenKeys yields the storage keys of the tokens that the program accesses.
+func (p *program) iterateTokenKeys() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		if p.tokenKey != nil && !yield(p.tokenKey) || !p.isSingle(opcodeSweepTokens) {
+			return
+		}
+		for _, tokenKey := range p.instructions[0].words {
+			if !yield(tokenKey) {
+				return
+			}
+		}
+	}
+}
+
+// visitTokenRows visits the storage keys of the tokens and horizons that the program accesses.
+func (p *program) visitTokenRows(visit func(storageKey []byte)) {
+	needsHorizon := p.isSingle(opcodeResolve) || p.isSingle(opcodeSweepTokens)
+	for tokenKey := range p.iterateTokenKeys() {
+		visit(tokenKey)
+		if needsHorizon {
+			visit(buildHorizonKey(tokenKey))
+		}
+	}
+}
+
+// hashClientKeys returns the distinct hashes of the keys from iterateKeys, in ascending order.
+func (p *program) hashClientKeys() []order.KeyHash {
+	var hashes []order.KeyHash
+	for key := range p.iterateKeys() {
+		hashes = append(hashes, order.HashKey(key))
+	}
+	return sortDistinct(hashes)
+}
+
+// buildOperation returns the program as an Operation that declares keys and the program's tokens.
+func (p *program) buildOperation(kind Kind, slot uint16, keys []order.KeyHash) Operation {
+	p.visitTokenRows(func(storageKey []byte) { keys = append(keys, order.HashKey(storageKey)) })
+	return Operation{Kind: kind, Slot: slot, Keys: sortDistinct(keys), Payload: p.encode()}
+}
+
+func sortDistinct(hashes []order.KeyHash) []order.KeyHash {
+	if len(hashes) < 2 {
+		return hashes
+	}
+	slices.Sort(hashes)
+	return slices.Compact(hashes)
+}

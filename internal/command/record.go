@@ -1,0 +1,100 @@
+package command
+
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// milliseconds is a duration, or an instant counted from the Unix epoch.
+type milliseconds int64
+
+func convertDuration(duration time.Duration) milliseconds {
+	return milliseconds(duration.Milliseconds())
+}
+
+func convertTimestamp(timestamp order.Timestamp) milliseconds {
+	return convertDuration(time.Duration(timestamp))
+}
+
+// maxRefunds bounds the counters that ONEXPIRE attaches to one key.
+const maxRefunds = 16
+
+// refund is an amount to add to a counter when a key expires.
+type refund struct {
+	counter []byte
+	amount  int64
+}
+
+// record is the stored state of a client key. A record without a value exists only to hold the
+// watch marker of an absent key, until its deadline.
+type record struct {
+	hasValue bool
+	value    []byte
+	// deadline is zero if there is none.
+	deadline milliseconds
+	refunds  []refund
+	// watchMarker encodes the position of the first WATCH since the last modification, if any.
+	watchMarker []byte
+}
+
+// The flags in the first byte of a record.
+const (
+	recordHasValue uint8 = 1 << iota
+	recordHasDeadline
+	recordHasRefunds
+	recordHasWatchMarker
+)
+
+// isExpired reports whether now is past the deadline. As in Redis, a key is alive at its deadline.
+func (r *record) isExpired(now milliseconds) bool { return r.deadline != 0 && r.deadline < now }
+
+func (r *record) isEmpty() bool { return !r.hasValue && r.watchMarker == nil }
+
+// getInteger returns the value as an integer, or 0 for an absent key.
+func (r *record) getInteger() (value int64, isInteger bool) {
+	if !r.hasValue {
+		return 0, true
+	}
+	return parseInteger(r.value)
+}
+
+// codeRecord codes a record. A decoder needs a zeroed record.
+func codeRecord(c *codec.Coder, r *record) {
+	flags := codeHeader(c, "record", selectFlag(r.hasValue, recordHasValue)|
+		selectFlag(r.deadline != 0, recordHasDeadline)|selectFlag(len(r.refunds) > 0, recordHasRefunds)|
+		selectFlag(r.watchMarker != nil, recordHasWatchMarker))
+	if flags&recordHasDeadline != 0 {
+		codec.Signed(c, &r.deadline, 0)
+	}
+	if flags&recordHasRefunds != 0 {
+		refundCount := codec.Length(c, len(r.refunds))
+		if c.IsDecoding() {
+			r.refunds = make([]refund, refundCount)
+		}
+		for index := range r.refunds {
+			codec.Bytes(c, &r.refunds[index].counter)
+			codec.Signed(c, &r.refunds[index].amount, 0)
+		}
+	}
+	if flags&recordHasWatchMarker != 0 {
+		codec.Bytes(c, &r.watchMarker)
+	}
+	if r.hasValue = flags&recordHasValue != 0; r.hasValue {
+		codec.Bytes(c, &r.value)
+	}
+}
+
+// decode fills a zeroed record, whose byte slices then alias encoded.
+func (r *record) decode(encoded []byte) error {
+	decoder := codec.NewDecoder(encoded)
+	codeRecord(decoder, r)
+	return decoder.Finish()
+}
+
+func (r *record) appendTo(buffer []byte) []byte {
+	encoder := codec.NewEncoder(buffer)
+	codeRecord(encoder, r)
+	return encoder.GetBytes()
+}

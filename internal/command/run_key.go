@@ -1,0 +1,118 @@
+package command
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/codec"
+)
+
+// watchLifetime is how long the marker of an absent key outlives its last WATCH. After that, EXEC
+// fails as if the key had been modified.
+const watchLifetime = time.Hour
+
+func (x *executor) runExists(i *instruction) {
+	var count int64
+	for _, key := range i.words {
+		if x.load(key).hasValue {
+			count++
+		}
+	}
+	x.reply.writeInteger(count)
+}
+
+func (x *executor) runDelete(i *instruction) {
+	var count int64
+	for _, key := range i.words {
+		if e := x.load(key); e.hasValue && i.isSatisfiedBy(&e.record) {
+			e.remove()
+			count++
+		}
+	}
+	x.reply.writeInteger(count)
+}
+
+func (x *executor) runGetDeadline(i *instruction, e *entry) {
+	if !e.hasValue || e.deadline == 0 {
+		x.reply.writeInteger(selectByPresence[int64](e, -1, -2))
+		return
+	}
+	result := uint64(e.deadline)
+	if !i.hasOption(optionAbsolute) {
+		result -= uint64(x.now)
+	}
+	if i.hasOption(optionSeconds) {
+		result = (result + 500) / 1000
+	}
+	x.reply.writeInteger(int64(result))
+}
+
+// expiresBy reports whether the instruction sets a deadline at or before now.
+func (i *instruction) expiresBy(now milliseconds) bool {
+	return i.hasOption(optionExpiry) && i.getDeadline(now) <= now
+}
+
+// applyDeadlineOptions applies an expiry or PERSIST option to an existing key. A deadline that is
+// not in the future expires the key at once, with its refunds.
+func (x *executor) applyDeadlineOptions(i *instruction, e *entry) {
+	switch {
+	case !e.hasValue:
+	case i.hasOption(optionPersist):
+		e.persist()
+	case i.expiresBy(x.now):
+		e.deadline = x.now
+		x.expire(e)
+	case i.hasOption(optionExpiry):
+		e.deadline = i.getDeadline(x.now)
+		e.markModified()
+	}
+}
+
+func (x *executor) runExpire(i *instruction, e *entry) {
+	deadline, hasDeadline := i.getDeadline(x.now), e.deadline != 0
+	isRefused := !e.hasValue ||
+		i.hasOption(optionIfNoDeadline) && hasDeadline ||
+		i.hasOption(optionIfDeadline) && !hasDeadline ||
+		i.hasOption(optionIfLater) && (!hasDeadline || deadline <= e.deadline) ||
+		i.hasOption(optionIfEarlier) && hasDeadline && deadline >= e.deadline
+	if !isRefused {
+		x.applyDeadlineOptions(i, e)
+	}
+	x.reply.writeBoolean(!isRefused)
+}
+
+// runOnExpire does not access the counter, so it does not conflict with the counter's writes.
+func (x *executor) runOnExpire(i *instruction, e *entry) {
+	counter := i.words[1]
+	index := slices.IndexFunc(e.refunds, func(r refund) bool { return string(r.counter) == string(counter) })
+	switch {
+	case !e.hasValue:
+		x.reply.writeError(errors.New("ERR no such key"))
+		return
+	case index >= 0:
+		e.refunds[index].amount = i.amount
+	case len(e.refunds) >= maxRefunds:
+		x.reply.writeError(errRefundCount)
+		return
+	default:
+		e.refunds = append(e.refunds, refund{counter: counter, amount: i.amount})
+	}
+	e.markModified()
+	x.reply.writeConstant(replyOK)
+}
+
+// runWatch replies with the key's marker. No two proposals share a position, so a marker that a
+// modification has dropped never returns.
+func (x *executor) runWatch(e *entry) {
+	if e.watchMarker == nil {
+		encoder := codec.NewEncoder(nil)
+		codec.Unsigned(encoder, &x.position.Epoch)
+		codec.Signed(encoder, &x.position.Timestamp, 0)
+		e.watchMarker, e.isDirty = encoder.GetBytes(), true
+	}
+	if !e.hasValue {
+		e.deadline, e.isDirty = max(e.deadline, x.now+convertDuration(watchLifetime)), true
+	}
+	x.reply.writeBulk(e.watchMarker)
+}

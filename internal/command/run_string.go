@@ -1,0 +1,135 @@
+package command
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strconv"
+)
+
+// isSatisfiedBy reports whether the record meets the instruction's conditions and bounds.
+func (i *instruction) isSatisfiedBy(r *record) bool {
+	if i.hasOption(optionLowerBound | optionUpperBound) {
+		value, isInteger := r.getInteger()
+		lowerBound, upperBound := i.getBounds()
+		return isInteger && lowerBound <= value && value <= upperBound
+	}
+	if i.hasOption(optionIfAbsent) && r.hasValue || i.hasOption(optionIfPresent) && !r.hasValue {
+		return false
+	}
+	if i.hasOption(optionIfEqual | optionIfNotEqual) {
+		return i.hasOption(optionIfEqual) == (r.hasValue && bytes.Equal(r.value, i.operand))
+	}
+	return true
+}
+
+func (x *executor) runGetMany(i *instruction) {
+	x.reply.writeArrayHeader(len(i.words))
+	for _, key := range i.words {
+		if x.reply.isOversized() {
+			return
+		}
+		x.reply.writeValue(&x.load(key).record)
+	}
+}
+
+// assignValue overwrites the key, with the deadline that the instruction's options give it.
+func (x *executor) assignValue(i *instruction, e *entry, value []byte) {
+	if i.hasOption(optionKeepDeadline) {
+		e.update(value)
+		e.refunds = nil
+		return
+	}
+	e.overwrite(value)
+	x.applyDeadlineOptions(i, e)
+}
+
+func (x *executor) runSet(i *instruction, e *entry) {
+	isSatisfied := i.isSatisfiedBy(&e.record)
+	switch {
+	case i.hasOption(optionReturnOld):
+		x.reply.writeValue(&e.record)
+	case isSatisfied:
+		x.reply.writeConstant(replyOK)
+	default:
+		x.reply.writeConstant(replyNull)
+	}
+	if isSatisfied && (e.hasValue || !i.expiresBy(x.now)) {
+		x.assignValue(i, e, i.words[1])
+	}
+}
+
+func (x *executor) runSetMany(i *instruction) {
+	for key := range i.iterateKeys() {
+		if i.hasOption(conditionOptions) && !i.isSatisfiedBy(&x.load(key).record) {
+			x.reply.writeInteger(0)
+			return
+		}
+	}
+	for index := 0; index < len(i.words); index += 2 {
+		x.assignValue(i, x.load(i.words[index]), i.words[index+1])
+	}
+	if i.hasOption(optionIntegerReply) {
+		x.reply.writeInteger(1)
+	} else {
+		x.reply.writeConstant(replyOK)
+	}
+}
+
+// runAppend relies on values that alias a payload or a row having no spare capacity, so that the
+// first append copies, and later ones of the same transaction take amortized constant time.
+func (x *executor) runAppend(i *instruction, e *entry) {
+	if len(e.value)+len(i.words[1]) > MaxValueBytes {
+		x.reply.writeError(errValueTooLarge)
+		return
+	}
+	e.update(append(e.value, i.words[1]...))
+	x.reply.writeInteger(int64(len(e.value)))
+}
+
+func (x *executor) storeInteger(e *entry, value int64) {
+	start := len(x.digits)
+	x.digits = strconv.AppendInt(x.digits, value, 10)
+	e.update(slices.Clip(x.digits[start:]))
+}
+
+func (x *executor) runIncrement(i *instruction, e *entry) {
+	current, isInteger := e.getInteger()
+	sum, isExact := addSaturating(current, i.amount)
+	switch {
+	case !isInteger:
+		x.reply.writeError(errNotInteger)
+	case !isExact:
+		x.reply.writeError(errOverflow)
+	default:
+		x.storeInteger(e, sum)
+		x.reply.writeInteger(sum)
+	}
+}
+
+// runBoundedIncrement replies with the resulting value and the amount that was applied.
+func (x *executor) runBoundedIncrement(i *instruction, e *entry) {
+	current, isInteger := e.getInteger()
+	if !isInteger {
+		x.reply.writeError(errNotInteger)
+		return
+	}
+	sum, isExact := addSaturating(current, i.amount)
+	lowerBound, upperBound := i.getBounds()
+	result := min(max(sum, lowerBound), upperBound)
+	switch {
+	case (!isExact || result != sum) && !i.hasOption(optionSaturate):
+		result = current
+	case (result > current) != (result-current > 0):
+		x.reply.writeError(errors.New("ERR applied increment would overflow"))
+		return
+	case e.hasValue || !i.expiresBy(x.now):
+		x.storeInteger(e, result)
+		if e.deadline == 0 || !i.hasOption(optionIfNoDeadline) {
+			x.applyDeadlineOptions(i, e)
+		}
+	}
+	x.reply.writeArrayHeader(2)
+	x.reply.writeInteger(result)
+	x.reply.writeInteger(result - current)
+}

@@ -1,0 +1,109 @@
+package command
+
+import (
+	"encoding/binary"
+	"errors"
+	"strconv"
+)
+
+const (
+	defaultScanCount = 10
+	// maxScanCount caps COUNT, because a page is read on the goroutine that also executes writes.
+	maxScanCount = 1024
+	// maxScanCost ends a page early. A key costs its length, times that of the pattern if there is one.
+	maxScanCost = MaxReplyBytes / 2
+)
+
+// cursor is a SCAN position: a slot above the 32-bit hash prefix of a record's storage key. It stays
+// below 2^53, which JavaScript clients represent exactly.
+type cursor uint64
+
+const cursorLimit cursor = SlotCount << 32
+
+func (c cursor) getSlot() uint16 { return uint16(c >> 32) }
+
+func (c cursor) buildStorageKey() []byte {
+	return binary.BigEndian.AppendUint32(appendSlotPrefix(nil, rowRecord, c.getSlot()), uint32(c))
+}
+
+func decodeCursor(storageKey []byte) cursor {
+	return cursor(decodeSlot(storageKey))<<32 | cursor(binary.BigEndian.Uint32(storageKey[slotPrefixBytes:]))
+}
+
+func parseScan(_ *Spec, arguments [][]byte) (instruction, error) {
+	start, err := strconv.ParseUint(string(arguments[1]), 10, 64)
+	if err != nil || cursor(start) >= cursorLimit {
+		return instruction{}, errors.New("ERR invalid cursor")
+	}
+	parsed := instruction{opcode: opcodeScan, options: optionAmount | optionUpperBound, amount: int64(start), upperBound: defaultScanCount}
+	for rest := arguments[2:]; len(rest) > 0; rest = rest[2:] {
+		switch {
+		case len(rest) == 1:
+			return parsed, errSyntax
+		case isKeyword(rest[0], "count"):
+			var isInteger bool
+			if parsed.upperBound, isInteger = parseInteger(rest[1]); !isInteger {
+				return parsed, errNotInteger
+			} else if parsed.upperBound < 1 {
+				return parsed, errSyntax
+			}
+		case isKeyword(rest[0], "match"):
+			if len(rest[1]) > MaxKeyBytes {
+				return parsed, newLimitError("pattern", MaxKeyBytes, "bytes (4 KiB)")
+			}
+			parsed.options, parsed.operand = parsed.options|optionPattern, rest[1]
+		case isKeyword(rest[0], "type"):
+			parsed.options = parsed.options&^optionOtherType | selectFlag(!isKeyword(rest[1], "string"), optionOtherType)
+		default:
+			return parsed, errSyntax
+		}
+	}
+	return parsed, nil
+}
+
+func (x *executor) runPartitionRead(i *instruction) {
+	switch {
+	case !x.isReading:
+		x.reply.writeError(errors.New("ERR SCAN and DBSIZE cannot run as a proposal"))
+	case i.opcode == opcodeCountKeys:
+		x.reply.writeInteger(x.state.GetKeyCount())
+	default:
+		x.runScan(i)
+	}
+}
+
+// runScan replies with one page. A page ends only between hash prefixes, so that a full iteration
+// returns exactly once each key that exists throughout it.
+func (x *executor) runScan(i *instruction) {
+	_, lastSlot := x.state.GetSlotRange()
+	next := (cursor(lastSlot) + 1) << 32
+	var page replyWriter
+	var previous cursor
+	var keyCount, rowCount, cost int
+	x.state.Scan(cursor(i.amount).buildStorageKey(), next.buildStorageKey(), func(storageKey, encoded []byte) bool {
+		if len(storageKey) < recordPrefixBytes {
+			return true
+		}
+		current, key := decodeCursor(storageKey), storageKey[recordPrefixBytes:]
+		if current != previous && (int64(rowCount) >= min(i.upperBound, maxScanCount) || cost >= maxScanCost) {
+			next = current
+			return false
+		}
+		previous, rowCount, cost = current, rowCount+1, cost+len(key)*max(1, len(i.operand))
+		var stored record
+		if x.failure = stored.decode(encoded); x.failure != nil {
+			return false
+		}
+		if stored.hasValue && !stored.isExpired(x.now) && !i.hasOption(optionOtherType) &&
+			(!i.hasOption(optionPattern) || matchPattern(i.operand, key)) {
+			page.writeBulk(key)
+			keyCount++
+		}
+		return true
+	})
+	x.reply.writeArrayHeader(2)
+	x.reply.writeBulk(strconv.AppendUint(nil, uint64(next%cursorLimit), 10))
+	x.reply.writeArrayHeader(keyCount)
+	x.reply.writeEncoded(page.buffer)
+	x.reply.bulkBytes += page.bulkBytes
+}

@@ -1,0 +1,54 @@
+package command
+
+import (
+	"encoding/binary"
+
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// The first byte of a storage key is its kind. Integers are big-endian.
+//
+//	kind  rest                        value         belongs to the KeyHash of
+//	'k'   slot, hash prefix, key      record        the client key
+//	't'   slot, token                 tokenRecord   this storage key
+//	'h'   slot                        horizon       this storage key
+//	'x'   deadline, 'k' or 't' key    one header    the row that it names
+//
+// The hash prefix makes a position inside a slot fit in a SCAN cursor. The expiry index is ordered
+// by deadline, not by slot, so that one range scan finds everything that is due in a partition.
+const (
+	rowRecord  = 'k'
+	rowToken   = 't'
+	rowHorizon = 'h'
+	rowExpiry  = 'x'
+
+	slotPrefixBytes   = 1 + 2
+	recordPrefixBytes = slotPrefixBytes + 4
+	expiryPrefixBytes = 1 + 8
+)
+
+// expiryRowValue is the value of every row of the expiry index.
+var expiryRowValue = []byte{formatVersion << 4}
+
+func appendSlotPrefix(buffer []byte, kind byte, slot uint16) []byte {
+	return binary.BigEndian.AppendUint16(append(buffer, kind), slot)
+}
+
+func decodeSlot(storageKey []byte) uint16 { return binary.BigEndian.Uint16(storageKey[1:]) }
+
+func appendRecordKey(buffer, key []byte, hash order.KeyHash) []byte {
+	buffer = appendSlotPrefix(buffer, rowRecord, GetSlot(key))
+	return append(binary.BigEndian.AppendUint32(buffer, uint32(hash>>32)), key...)
+}
+
+func buildTokenKey(slot uint16, token []byte) []byte {
+	return append(appendSlotPrefix(make([]byte, 0, slotPrefixBytes+len(token)), rowToken, slot), token...)
+}
+
+func buildHorizonKey(tokenKey []byte) []byte {
+	return appendSlotPrefix(nil, rowHorizon, decodeSlot(tokenKey))
+}
+
+func appendExpiryKey(buffer []byte, deadline milliseconds, storageKey []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(append(buffer, rowExpiry), uint64(deadline)), storageKey...)
+}

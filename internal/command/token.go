@@ -1,0 +1,149 @@
+package command
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/vurelia/onetrip/internal/codec"
+)
+
+// ageMargin is added to the age that a client gives RESOLVE. It covers the age's rounding, the time
+// until RESOLVE executes, a client library's resends, and the clock differences between sites.
+const ageMargin = 30 * time.Second
+
+var (
+	errAborted       = errors.New("ABORTED RESOLVE has settled this token as aborted; the write did not run")
+	errTokenMismatch = errors.New("ERR this token was already used for a different command")
+)
+
+// The flags in the first byte of a tokenRecord.
+const tokenIsCommitted uint8 = 1
+
+// tokenRecord is the outcome of a token. It is valid until the sweep removes it.
+type tokenRecord struct {
+	createdAt, deadline milliseconds
+	isCommitted         bool
+	// fingerprint and reply describe the write, if isCommitted.
+	fingerprint uint64
+	reply       []byte
+}
+
+func codeTokenRecord(c *codec.Coder, r *tokenRecord) {
+	r.isCommitted = codeHeader(c, "token", selectFlag(r.isCommitted, tokenIsCommitted))&tokenIsCommitted != 0
+	codec.Signed(c, &r.createdAt, 0)
+	codec.Signed(c, &r.deadline, r.createdAt)
+	if r.isCommitted {
+		codec.Fixed(c, &r.fingerprint)
+		codec.Bytes(c, &r.reply)
+	}
+}
+
+// codeHorizon codes a slot's horizon: the latest creation time of a token that was removed from it.
+func codeHorizon(c *codec.Coder, horizon *milliseconds) {
+	codeHeader(c, "token horizon", 0)
+	codec.Signed(c, horizon, 0)
+}
+
+func (x *executor) getToken(tokenKey []byte) (token tokenRecord, isStored bool) {
+	encoded, isStored := x.state.Get(tokenKey)
+	if isStored {
+		decoder := codec.NewDecoder(encoded)
+		codeTokenRecord(decoder, &token)
+		x.failure = cmp.Or(x.failure, decoder.Finish())
+	}
+	return token, isStored
+}
+
+func (x *executor) getHorizon(horizonKey []byte) (horizon milliseconds, isStored bool) {
+	encoded, isStored := x.state.Get(horizonKey)
+	if isStored {
+		decoder := codec.NewDecoder(encoded)
+		codeHorizon(decoder, &horizon)
+		x.failure = cmp.Or(x.failure, decoder.Finish())
+	}
+	return horizon, isStored
+}
+
+// storeToken records the outcome of the program's token.
+func (x *executor) storeToken(token tokenRecord) {
+	const maxOverheadBytes = 32
+	token.createdAt, token.deadline = x.now, x.now+x.program.retention
+	encoder := codec.NewEncoder(make([]byte, 0, maxOverheadBytes+len(token.reply)))
+	codeTokenRecord(encoder, &token)
+	x.state.Set(x.program.tokenKey, encoder.GetBytes())
+	x.moveExpiryRow(x.program.tokenKey, 0, token.deadline)
+}
+
+// executeWithToken runs ONCE, RESOLVE, or a transaction with TOKEN. The token takes precedence over
+// watches and checks, which the first execution has usually made false.
+func (x *executor) executeWithToken() {
+	token, isStored := x.getToken(x.program.tokenKey)
+	fingerprint := xxhash.Sum64(x.program.body) ^ uint64(selectFlag[uint8](x.program.isTransaction, 1))
+	switch {
+	case x.failure != nil:
+	case x.program.isSingle(opcodeResolve):
+		x.resolveToken(token, isStored, x.program.instructions[0].amount)
+	case !isStored:
+		x.reply.isDiscarding = false
+		if x.executeProgram() {
+			x.storeToken(tokenRecord{isCommitted: true, fingerprint: fingerprint, reply: x.reply.buffer})
+		}
+	case !token.isCommitted:
+		x.reply.writeError(errAborted)
+	case token.fingerprint != fingerprint:
+		x.reply.writeError(errTokenMismatch)
+	default:
+		x.reply.writeEncoded(token.reply)
+	}
+}
+
+func (x *executor) resolveToken(token tokenRecord, isStored bool, ageSeconds int64) {
+	switch {
+	case token.isCommitted:
+		x.reply.writeConstant("*2\r\n$9\r\ncommitted\r\n")
+		x.reply.writeEncoded(token.reply)
+	case !isStored && x.mayBeForgotten(ageSeconds):
+		x.reply.writeConstant("*1\r\n$9\r\nforgotten\r\n")
+	default:
+		if !isStored {
+			x.storeToken(tokenRecord{})
+		}
+		x.reply.writeConstant("*1\r\n$7\r\naborted\r\n")
+	}
+}
+
+// mayBeForgotten reports whether a write sent ageSeconds ago may have had a record that is gone.
+// The horizon decides this even if the write ran under a shorter retention than the present one.
+func (x *executor) mayBeForgotten(ageSeconds int64) bool {
+	if ageSeconds > int64(x.program.retention-1)/1000 {
+		return true
+	}
+	horizon, isStored := x.getHorizon(buildHorizonKey(x.program.tokenKey))
+	return x.failure != nil || isStored && horizon >= x.now-milliseconds(ageSeconds*1000)-convertDuration(ageMargin)
+}
+
+// sweepTokens removes the tokens that are past their deadline, and advances their slots' horizons.
+func (x *executor) sweepTokens(tokenKeys [][]byte) {
+	for _, tokenKey := range tokenKeys {
+		token, isStored := x.getToken(tokenKey)
+		if !isStored || token.deadline >= x.now {
+			continue
+		}
+		horizonKey := buildHorizonKey(tokenKey)
+		horizon, hasHorizon := x.getHorizon(horizonKey)
+		if x.failure != nil {
+			return
+		}
+		if !hasHorizon || horizon < token.createdAt {
+			encoder := codec.NewEncoder(nil)
+			codeHorizon(encoder, &token.createdAt)
+			x.state.Set(horizonKey, encoder.GetBytes())
+		}
+		x.state.Delete(tokenKey)
+		x.moveExpiryRow(tokenKey, token.deadline, 0)
+	}
+	x.reply.writeConstant(replyOK)
+}
