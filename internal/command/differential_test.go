@@ -1,0 +1,220 @@
+package command_test
+
+import (
+	"bufio"
+	"flag"
+	"fmt"
+	"io"
+	"net"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+var differentialSeeds = flag.Uint64("differential-seeds", 40, "number of random sequences to compare with Redis")
+
+// redisClient exchanges raw RESP2 with a Redis server.
+type redisClient struct {
+	t          *testing.T
+	connection net.Conn
+	reader     *bufio.Reader
+}
+
+// startRedis starts the redis-server on PATH on a free loopback port, or skips the test.
+func startRedis(t *testing.T) *redisClient {
+	output, err := exec.CommandContext(t.Context(), "redis-server", "--version").Output()
+	if err != nil {
+		t.Skipf("the differential test needs redis-server 8.8 or later on PATH: %v", err)
+	}
+	var major, minor int
+	if _, err := fmt.Sscanf(string(output), "Redis server v=%d.%d", &major, &minor); err != nil || major*100+minor < 808 {
+		t.Skipf("the differential test needs redis-server 8.8 or later, not %s", output)
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	address := listener.Addr().(*net.TCPAddr)
+	requireNoError(t, listener.Close())
+	server := exec.CommandContext(t.Context(), "redis-server", "--bind", "127.0.0.1", "--port", strconv.Itoa(address.Port), "--save", "")
+	server.Dir = t.TempDir()
+	log, err := server.StdoutPipe()
+	requireNoError(t, err)
+	requireNoError(t, server.Start())
+	t.Cleanup(func() { _ = server.Wait() }) // the end of t.Context kills it
+	for lines := bufio.NewScanner(log); !strings.Contains(lines.Text(), "Ready to accept connections"); {
+		if previous := lines.Text(); !lines.Scan() {
+			t.Fatalf("redis-server exited after: %s", previous)
+		}
+	}
+	connection, err := net.DialTCP("tcp", nil, address)
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	return &redisClient{t: t, connection: connection, reader: bufio.NewReader(connection)}
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (c *redisClient) runCommand(arguments [][]byte) string {
+	request := fmt.Appendf(nil, "*%d\r\n", len(arguments))
+	for _, argument := range arguments {
+		request = fmt.Appendf(request, "$%d\r\n%s\r\n", len(argument), argument)
+	}
+	_, err := c.connection.Write(request)
+	requireNoError(c.t, err)
+	return c.readReply()
+}
+
+func (c *redisClient) runLine(line string) string {
+	return c.runCommand(commandtest.SplitArguments(line))
+}
+
+func (c *redisClient) readReply() string {
+	reply, err := c.reader.ReadString('\n')
+	requireNoError(c.t, err)
+	length, _ := strconv.Atoi(strings.TrimSpace(reply[1:]))
+	if reply[0] == '$' && length >= 0 {
+		content := make([]byte, length+2)
+		_, err = io.ReadFull(c.reader, content)
+		requireNoError(c.t, err)
+		return reply + string(content)
+	}
+	for index := 0; reply[0] == '*' && index < length; index++ {
+		reply += c.readReply()
+	}
+	return reply
+}
+
+// getTolerance returns how far an integer in the reply may differ because the clocks were read at
+// different instants.
+func getTolerance(commands ...[][]byte) (tolerance int64) {
+	for _, arguments := range commands {
+		switch strings.ToUpper(string(arguments[0])) {
+		case "TTL", "EXPIRETIME":
+			tolerance = max(tolerance, 60)
+		case "PTTL", "PEXPIRETIME":
+			tolerance = 60_000
+		}
+	}
+	return tolerance
+}
+
+func areRepliesEqual(actual, expected string, tolerance int64) bool {
+	return slices.EqualFunc(strings.Split(actual, "\r\n"), strings.Split(expected, "\r\n"), func(left, right string) bool {
+		var leftValue, rightValue int64
+		_, err := fmt.Sscanf(left+" "+right, ":%d :%d", &leftValue, &rightValue)
+		isRelativeTime := err == nil && min(leftValue, rightValue) > 1000 && rightValue < 9_000_000_000_000
+		return left == right || isRelativeTime && max(leftValue-rightValue, rightValue-leftValue) <= tolerance
+	})
+}
+
+// comparison sends the same commands to Redis and to a database.
+type comparison struct {
+	redis    *redisClient
+	database *database
+	log      []string
+}
+
+func (c *comparison) requireEqual(request any, actual, expected string, tolerance int64) {
+	c.log = append(c.log, fmt.Sprintf("%q => %q", request, expected))
+	if !areRepliesEqual(actual, expected, tolerance) {
+		c.database.t.Fatalf("%s\nbut Onetrip replied %q", strings.Join(c.log[max(0, len(c.log)-15):], "\n"), actual)
+	}
+}
+
+func (c *comparison) compareCommand(arguments [][]byte) {
+	c.requireEqual(arguments, c.database.runCommand(arguments), c.redis.runCommand(arguments), getTolerance(arguments))
+}
+
+func (c *comparison) compareTransaction(commands [][][]byte) {
+	c.redis.runLine("MULTI")
+	isDiscarded := false
+	for _, arguments := range commands {
+		actual := "+QUEUED\r\n"
+		if err := command.CheckQueued(arguments); err != nil {
+			actual, isDiscarded = "-"+err.Error()+"\r\n", true
+		}
+		c.requireEqual(arguments, actual, c.redis.runCommand(arguments), 0)
+	}
+	if expected := c.redis.runLine("EXEC"); isDiscarded {
+		c.database.watches = nil
+	} else {
+		c.requireEqual("EXEC", c.database.runTransaction(commands), expected, getTolerance(commands...))
+	}
+}
+
+func TestRepliesMatchRedis(t *testing.T) {
+	redis := startRedis(t)
+	queuedTemplates := append([]string{"PING", "ECHO value", "UNWATCH", "NOSUCHCOMMAND value"}, sharedTemplates...)
+	for seed := range *differentialSeeds {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			redis.t = t
+			redis.runLine("UNWATCH")
+			redis.runLine("FLUSHALL")
+			random, both := newGenerator(seed, 4), comparison{redis: redis, database: newDatabase(t)}
+			for range 1000 {
+				both.database.now = order.Timestamp(time.Now().UnixNano())
+				switch random.IntN(10) {
+				case 0:
+					key := random.pickKey()
+					both.log = append(both.log, "WATCH "+key+" => "+formatReply(redis.runLine("WATCH "+key)))
+					both.database.watchKey([]byte(key))
+				case 1, 2:
+					both.compareTransaction(random.generateTransaction(queuedTemplates))
+				default:
+					both.compareCommand(random.generateCommand(sharedTemplates))
+				}
+			}
+			both.compareCommand(commandtest.SplitArguments("MGET {t}0 {t}1 {t}2 {t}3"))
+			both.compareCommand(commandtest.SplitArguments("DBSIZE"))
+		})
+	}
+}
+
+func TestTableMatchesRedis(t *testing.T) {
+	redis := startRedis(t)
+	for _, spec := range command.ListSpecs() {
+		reply := formatReply(redis.runLine("COMMAND INFO " + spec.Name))
+		if reply == "*1 nil" || spec.Class == command.ClassUnsupported {
+			continue
+		}
+		flags := strings.Join(append([]string{""}, spec.Flags...), " +")
+		prefix := fmt.Sprintf("*1 *10 %s :%d *%d%s :%d :%d :%d ", spec.Name, spec.Arity, len(spec.Flags), flags, spec.FirstKey, spec.LastKey, spec.KeyStep)
+		if !strings.HasPrefix(reply, prefix) {
+			t.Errorf("the table has %q, Redis has %.120q", prefix, reply)
+		}
+	}
+}
+
+func TestScanPatternsMatchRedis(t *testing.T) {
+	redis, database, random := startRedis(t), newDatabase(t), newGenerator(1, 1)
+	generateText := func(alphabet string) string {
+		text := make([]byte, 1+random.IntN(5))
+		for index := range text {
+			text[index] = alphabet[random.IntN(len(alphabet))]
+		}
+		return string(text)
+	}
+	for range 100 {
+		line := "SET " + generateText(`abc-]^\*`) + " 1"
+		redis.runLine(line)
+		database.runLine(line)
+	}
+	sortWords := func(reply string) []string { return slices.Sorted(strings.FieldsSeq(reply)) }
+	for range 3000 {
+		line := "SCAN 0 COUNT 1000 MATCH " + generateText(`abc**?[[]^-\`)
+		if actual, expected := database.runLine(line), formatReply(redis.runLine(line)); !slices.Equal(sortWords(actual), sortWords(expected)) {
+			t.Fatalf("%s: reply %s, expected %s", line, actual, expected)
+		}
+	}
+}

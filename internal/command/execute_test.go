@@ -1,0 +1,128 @@
+package command_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+var onetripTemplates = slices.Concat(sharedTemplates, slices.Repeat([]string{
+	"SET key 1 PX 300", "PEXPIRE key 700", "ONEXPIRE key key 2", "ONEXPIRE key key number", "DELIFEQ key value", "STALEGET key key",
+	"ONCE value INCR key", "RESOLVE key value 0", "TOKEN key value", "CHECK key GE 0", "CHECK key ABSENT",
+}, 5))
+
+// generateHistory runs random commands, with sweeps and with a time that sometimes steps back.
+// guardedState checks each execution.
+func generateHistory(t *testing.T, seed uint64) *database {
+	random, database := newGenerator(seed, 8), newDatabase(t)
+	database.options.TokenRetention = 2 * time.Second
+	for range 1000 {
+		database.now = database.now.Add(time.Duration(random.IntN(40)-5) * time.Millisecond)
+		switch random.IntN(20) {
+		case 0:
+			database.sweepExpired()
+		case 1:
+			database.watchKey([]byte(random.pickKey()))
+		case 2, 3, 4, 5:
+			database.runTransaction(random.generateTransaction(onetripTemplates))
+		default:
+			database.runCommand(random.generateCommand(onetripTemplates))
+		}
+	}
+	return database
+}
+
+func TestDisjointProposalsCommute(t *testing.T) {
+	retryCount, swapCount := 0, 0
+	for seed := range uint64(50) {
+		origin, random := generateHistory(t, seed), newGenerator(seed, 1)
+		history := slices.Clone(origin.history)
+		for range 20 * len(history) {
+			pair := history[random.IntN(len(history)-1):][:2]
+			if !slices.ContainsFunc(pair[0].keys, func(key order.KeyHash) bool { return slices.Contains(pair[1].keys, key) }) {
+				slices.Reverse(pair)
+				swapCount++
+			}
+		}
+		replica := commandtest.NewState()
+		for _, proposal := range history {
+			needsReply := random.IntN(2) == 0
+			reply, undeclared := command.Execute(replica, proposal.position, proposal.keys, proposal.payload, needsReply)
+			if undeclared != nil || needsReply && string(reply) != proposal.reply {
+				t.Fatalf("seed %d: reply %q and undeclared keys %v, expected %q", seed, reply, undeclared, proposal.reply)
+			}
+		}
+		requireEqualStates(t, replica, origin.state)
+		retryCount += origin.retryCount
+	}
+	if retryCount == 0 || swapCount == 0 {
+		t.Fatalf("%d retries and %d swaps, expected some of each", retryCount, swapCount)
+	}
+}
+
+func TestNoRowOutlivesItsKey(t *testing.T) {
+	for seed := range uint64(20) {
+		database := generateHistory(t, seed)
+		database.watches = nil
+		// A refund can recreate a deleted counter, so the transaction deletes the keys twice.
+		database.runScript(strings.Repeat("DEL"+repeatFormat(" {t}%d", 8)+"\n", 2) + "advance 2h\nsweep\nDBSIZE => :0")
+		for storageKey := range database.state.Rows {
+			if storageKey[0] != 'h' {
+				t.Fatalf("seed %d: row %q remains", seed, storageKey)
+			}
+		}
+	}
+}
+
+func TestReadMatchesExecute(t *testing.T) {
+	for seed := range uint64(20) {
+		database, random := generateHistory(t, seed), newGenerator(seed, 8)
+		for _, template := range sharedTemplates[:9] {
+			operation, err := command.Compile(random.expandTemplate(template), command.Options{})
+			requireNoError(t, err)
+			before := database.state.Clone()
+			reply, ok := command.Read(database.state, database.now, operation.Payload)
+			requireEqualStates(t, database.state, before)
+			if executed := database.propose(operation); operation.Kind != command.KindRead || ok && executed != string(reply) {
+				t.Fatalf("seed %d, %s: kind %d, Read gave %q, Execute gave %q", seed, template, operation.Kind, reply, executed)
+			}
+		}
+	}
+}
+
+func TestVisitStorageKeysNamesEachGet(t *testing.T) {
+	for _, line := range []string{
+		"SET a 1", "INCREX a BYINT -1 LBOUND 0", "MGET a b", "ONCE t INCR a", "RESOLVE a t 1", "MULTI TOKEN a t; CHECK a ABSENT; SET {a}b 1",
+	} {
+		operation := compileLine(t, line)
+		var visited []string
+		command.VisitStorageKeys(operation.Payload, func(storageKey []byte) { visited = append(visited, string(storageKey)) })
+		state := &guardedState{State: commandtest.NewState(), t: t, declared: operation.Keys}
+		command.Execute(state, order.Position{Epoch: 1, Timestamp: startTime}, operation.Keys, operation.Payload, false)
+		slices.Sort(visited)
+		if slices.Sort(state.fetched); !slices.Equal(visited, state.fetched) {
+			t.Errorf("%s: visited %q, but Execute got %q", line, visited, state.fetched)
+		}
+	}
+}
+
+func TestUnknownFormatVersionIsRefused(t *testing.T) {
+	database := newDatabase(t)
+	database.runScript("SET a 1")
+	for _, value := range database.state.Rows {
+		value[0] += 1 << 4
+	}
+	before := database.state.Clone()
+	database.runScript("SET a 2 => -ERR malformed encoding: record has format version 2; this binary reads version 1")
+	operation := compileLine(t, "SET b 1")
+	operation.Payload[0] += 1 << 4
+	if reply := database.propose(operation); !strings.Contains(reply, "payload has format version 2") {
+		t.Errorf("reply %q, expected an error that names the version", reply)
+	}
+	requireEqualStates(t, database.state, before)
+}

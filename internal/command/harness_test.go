@@ -1,0 +1,226 @@
+package command_test
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// startTime is 2,000,000,000 seconds after the Unix epoch.
+const startTime = order.Timestamp(2_000_000_000 * time.Second)
+
+// guardedState fails the test on a Scan, or on an access to a row of an undeclared key.
+type guardedState struct {
+	*commandtest.State
+	t        testing.TB
+	declared []order.KeyHash
+	fetched  []string
+}
+
+// hashOwner restates the storage key layout independently of the package.
+func hashOwner(storageKey []byte) order.KeyHash {
+	switch storageKey[0] {
+	case 'x':
+		return hashOwner(storageKey[9:])
+	case 'k':
+		return order.HashKey(storageKey[7:])
+	}
+	return order.HashKey(storageKey)
+}
+
+func (s *guardedState) checkDeclared(storageKey []byte) {
+	if !slices.Contains(s.declared, hashOwner(storageKey)) {
+		s.t.Fatalf("Execute accessed the undeclared row %q", storageKey)
+	}
+}
+
+func (s *guardedState) Get(storageKey []byte) ([]byte, bool) {
+	s.checkDeclared(storageKey)
+	s.fetched = append(s.fetched, string(storageKey))
+	return s.State.Get(storageKey)
+}
+
+func (s *guardedState) Set(storageKey, value []byte) {
+	s.checkDeclared(storageKey)
+	s.State.Set(storageKey, value)
+}
+
+func (s *guardedState) Delete(storageKey []byte) {
+	s.checkDeclared(storageKey)
+	s.State.Delete(storageKey)
+}
+
+func (s *guardedState) Scan(_, _ []byte, _ func(_, _ []byte) bool) { s.t.Fatal("Execute called Scan") }
+
+// proposal is an executed Operation, with the keys that it finally declared.
+type proposal struct {
+	position order.Position
+	keys     []order.KeyHash
+	payload  []byte
+	reply    string
+}
+
+// database runs commands on one State the way the server and the engine do.
+type database struct {
+	t       testing.TB
+	state   *commandtest.State
+	now     order.Timestamp
+	options command.Options
+	watches []command.Watch
+	// history lists the proposals that took effect; retryCount counts those with undeclared keys.
+	history    []proposal
+	retryCount int
+}
+
+func newDatabase(t testing.TB) *database {
+	return &database{t: t, state: commandtest.NewState(), now: startTime}
+}
+
+func (d *database) propose(operation command.Operation) string {
+	keys := slices.Clone(operation.Keys)
+	for {
+		// The epoch keeps positions unique when a test steps the time back.
+		position := order.Position{Epoch: order.Epoch(len(d.history) + 1), Timestamp: d.now}
+		state := &guardedState{State: d.state, t: d.t, declared: keys}
+		reply, undeclared := command.Execute(state, position, keys, operation.Payload, true)
+		if undeclared == nil {
+			d.history = append(d.history, proposal{position, keys, operation.Payload, string(reply)})
+			return string(reply)
+		}
+		keys = append(keys, undeclared...)
+		d.retryCount++
+	}
+}
+
+func (d *database) submit(operation command.Operation, err error) string {
+	if err != nil {
+		return "-" + err.Error() + "\r\n"
+	}
+	if operation.Kind != command.KindWrite {
+		if reply, ok := command.Read(d.state, d.now, operation.Payload); ok {
+			return string(reply)
+		}
+	}
+	return d.propose(operation)
+}
+
+func (d *database) runCommand(arguments [][]byte) string {
+	return d.submit(command.Compile(arguments, d.options))
+}
+
+func (d *database) watchKey(key []byte) {
+	d.watches = append(d.watches, command.Watch{Key: key, Reply: []byte(d.submit(command.CompileWatch(key), nil))})
+}
+
+func (d *database) runTransaction(commands [][][]byte) string {
+	watches := d.watches
+	d.watches = nil
+	return d.submit(command.CompileTransaction(watches, commands, d.options))
+}
+
+func (d *database) sweepExpired() {
+	for _, operation := range command.CollectExpired(d.state, d.now, 1000) {
+		d.propose(operation)
+	}
+}
+
+func splitTransaction(text string) (commands [][][]byte) {
+	for line := range strings.SplitSeq(text, ";") {
+		if arguments := commandtest.SplitArguments(line); len(arguments) > 0 {
+			commands = append(commands, arguments)
+		}
+	}
+	return commands
+}
+
+// runLine runs a command, "MULTI command; command", "WATCH key", or one of the directives
+// "advance DURATION", "retention DURATION" and "sweep". It returns the reply on one line, without
+// the lengths of bulk strings.
+func (d *database) runLine(line string) string {
+	d.t.Helper()
+	name, rest, _ := strings.Cut(line, " ")
+	switch name {
+	case "advance":
+		d.now = d.now.Add(d.parseDuration(rest))
+	case "retention":
+		d.options.TokenRetention = d.parseDuration(rest)
+	case "sweep":
+		d.sweepExpired()
+	case "WATCH":
+		d.watchKey([]byte(rest))
+	case "MULTI":
+		return formatReply(d.runTransaction(splitTransaction(rest)))
+	default:
+		return formatReply(d.runCommand(commandtest.SplitArguments(line)))
+	}
+	return ""
+}
+
+func (d *database) parseDuration(text string) time.Duration {
+	duration, err := time.ParseDuration(text)
+	if err != nil {
+		d.t.Fatal(err)
+	}
+	return duration
+}
+
+func formatReply(reply string) string {
+	var words []string
+	for line := range strings.SplitSeq(strings.TrimSuffix(reply, "\r\n"), "\r\n") {
+		if line == "$-1" {
+			words = append(words, "nil")
+		} else if !strings.HasPrefix(line, "$") {
+			words = append(words, line)
+		}
+	}
+	return strings.Join(words, " ")
+}
+
+// runScript runs each line of script. A line "command => reply" also checks the reply; any other
+// line must not give an error.
+func (d *database) runScript(script string) {
+	d.t.Helper()
+	for line := range strings.Lines(strings.TrimSpace(script)) {
+		request, expected, hasExpected := strings.Cut(strings.TrimSpace(line), " => ")
+		actual := d.runLine(request)
+		if hasExpected && actual != expected || !hasExpected && strings.HasPrefix(actual, "-") {
+			d.t.Fatalf("%.200s: reply %.200q, expected %q", request, actual, expected)
+		}
+	}
+}
+
+func runScripts(t *testing.T, scripts map[string]string) {
+	for name, script := range scripts {
+		t.Run(name, func(t *testing.T) { newDatabase(t).runScript(script) })
+	}
+}
+
+func compileLine(t testing.TB, line string) command.Operation {
+	t.Helper()
+	operation, err := command.Compile(commandtest.SplitArguments(line), command.Options{})
+	if rest, isTransaction := strings.CutPrefix(line, "MULTI "); isTransaction {
+		operation, err = command.CompileTransaction(nil, splitTransaction(rest), command.Options{})
+	}
+	if err != nil {
+		t.Fatalf("%s: %v", line, err)
+	}
+	return operation
+}
+
+func requireEqualStates(t testing.TB, actual, expected *commandtest.State) {
+	t.Helper()
+	if len(actual.Rows) != len(expected.Rows) || actual.KeyCount != expected.KeyCount {
+		t.Fatalf("%d rows and %d keys, expected %d and %d", len(actual.Rows), actual.KeyCount, len(expected.Rows), expected.KeyCount)
+	}
+	for storageKey, value := range expected.Rows {
+		if !bytes.Equal(actual.Rows[storageKey], value) {
+			t.Fatalf("row %q is %q, expected %q", storageKey, actual.Rows[storageKey], value)
+		}
+	}
+}
