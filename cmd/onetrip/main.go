@@ -31,6 +31,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newLocalCommand(),
 		newFaultCommand(),
+		newPlanCommand(),
 		newBenchCommand(),
 	)
 	return root

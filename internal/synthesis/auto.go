@@ -100,20 +100,21 @@ func (m *model) findBestRole(current candidate, site knowledge.Site) candidate {
 	return best
 }
 
-// getRoleOptions returns the roles that the search tries for site: any majority at the site or at a
-// near delegate, and with early votes a requirement for every fact within the round trip to each
-// peer from the floor on, which the other sites exclude without hearing from this one.
+// getRoleOptions returns the roles that the search tries for site, besides any majority. Without
+// early votes they are its nearest peers as delegates. With early votes they require every fact
+// within the round trip to a peer, so that other sites exclude the stream without hearing from site.
 func (m *model) getRoleOptions(site knowledge.Site, hasEarlyVotes bool) []scheme.Role {
 	nearest := m.getNearestSites(site)
-	var roles []scheme.Role
-	for _, origin := range nearest[:min(len(nearest), 1+delegateCandidateCount)] {
-		roles = append(roles, m.newMajorityRole(origin))
-	}
-	if hasEarlyVotes {
-		for _, peer := range nearest[knowledge.GetMajority(m.siteCount)-1:] {
-			heavy := level{acceptances: m.getKnownFacts(&m.delays[site], site, 2*m.delays[site][peer])}
-			roles = append(roles, scheme.Role{Origin: site, Requirement: heavy.getRequirement()})
+	roles := []scheme.Role{m.newMajorityRole(site)}
+	if !hasEarlyVotes {
+		for _, delegate := range nearest[1:min(len(nearest), 1+delegateCandidateCount)] {
+			roles = append(roles, m.newMajorityRole(delegate))
 		}
+		return roles
+	}
+	for _, peer := range nearest[knowledge.GetMajority(m.siteCount)-1:] {
+		heavy := level{acceptances: m.getKnownFacts(&m.delays[site], site, 2*m.delays[site][peer])}
+		roles = append(roles, scheme.Role{Origin: site, Requirement: heavy.getRequirement()})
 	}
 	return roles
 }

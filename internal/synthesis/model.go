@@ -61,6 +61,19 @@ func (n *network) getFloors() siteTimes {
 	return floors
 }
 
+// getShortestPaths returns the network in which each delay is that of the shortest path over live sites.
+func (n *network) getShortestPaths() *network {
+	shortest := *n
+	for relay := range n.live.All() {
+		for from := range n.live.All() {
+			for to := range n.live.All() {
+				shortest.delays[from][to] = min(shortest.delays[from][to], shortest.delays[from][relay]+shortest.delays[relay][to])
+			}
+		}
+	}
+	return &shortest
+}
+
 // model is a validated Input in the form that predictions and searches use.
 type model struct {
 	// network has the typical delays, and tail has the same delays with jitter added.

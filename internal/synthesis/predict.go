@@ -60,15 +60,18 @@ type costWeights struct {
 	cold, contended, tailCold, tailContended, collision float64
 }
 
-// getCostWeights returns the coefficients for the model's conflict rate. A case enters the tail in
-// proportion to its share up to tailShare, which keeps the cost continuous in the conflict rate.
+// getTailWeight returns how far a slow case with the given share of the writes determines the tail.
+// It approximates the step of a percentile at tailShare, but is continuous, as hysteresis requires.
+func getTailWeight(share float64) float64 { return min(1, (share/tailShare)*(share/tailShare)) }
+
+// getCostWeights returns the coefficients for the model's conflict rate.
 func (m *model) getCostWeights(hasEarlyVotes bool) costWeights {
 	conflictRate := max(m.conflictRate, minConflictRate)
 	var collisionRate float64
 	if hasEarlyVotes {
 		collisionRate = collisionShare * conflictRate
 	}
-	conflictTail, collisionTail := min(1, conflictRate/tailShare), min(1, collisionRate/tailShare)
+	conflictTail, collisionTail := getTailWeight(conflictRate), getTailWeight(collisionRate)
 	return costWeights{
 		cold:          (1 - tailWeight) * (1 - conflictRate),
 		contended:     (1 - tailWeight) * (conflictRate - collisionRate),
@@ -90,9 +93,9 @@ func (m *model) getCost(hasEarlyVotes bool, cold, contended, tailCold, tailConte
 	return m.searchWeights.getMean(&costs)
 }
 
-// getFloorCost returns the cost of a scheme in which every write that does not collide takes one
-// floor. No scheme costs less, unless the delays violate the triangle inequality.
+// getFloorCost returns a lower bound on the cost of any scheme: every write that does not collide
+// takes one floor over the shortest paths, which a delegate can follow.
 func (m *model) getFloorCost(hasEarlyVotes bool) time.Duration {
-	tailFloors := m.tail.getFloors()
-	return m.getCost(hasEarlyVotes, &m.floors, &m.floors, &tailFloors, &tailFloors)
+	floors, tailFloors := m.getShortestPaths().getFloors(), m.tail.getShortestPaths().getFloors()
+	return m.getCost(hasEarlyVotes, &floors, &floors, &tailFloors, &tailFloors)
 }

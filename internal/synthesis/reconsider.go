@@ -91,5 +91,5 @@ func isClearGain(currentCost, nextCost time.Duration, minGain float64) bool {
 }
 
 func formatDuration(duration time.Duration) string {
-	return fmt.Sprintf("%.1f ms", float64(duration)/float64(time.Millisecond))
+	return fmt.Sprintf("%.1f ms", convertToMilliseconds(duration))
 }

@@ -1,0 +1,100 @@
+package synthesis
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/scheme"
+	"github.com/vurelia/onetrip/topologies"
+)
+
+// addNoise returns input with 0 to 2 ms added to each round trip.
+func addNoise(random *rand.Rand, input Input) Input {
+	original := input.RoundTrips
+	input.RoundTrips = newMatrix(len(original), func(from, to int) time.Duration {
+		return original[from][to] + time.Duration(random.Int64N(int64(2*time.Millisecond)))
+	})
+	return input
+}
+
+func TestMeasurementNoiseCausesNoSwitch(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	inputs := []Input{parseInput(t, topologies.Ring7), parseInput(t, topologies.Atlantic7), parseInput(t, topologies.Uniform7)}
+	for seed := range uint64(9) {
+		inputs = append(inputs, generateInput(seed, 7))
+	}
+	for index, input := range inputs {
+		input.ConflictRate = 0.05 * float64(index%2)
+		for _, policy := range Names {
+			current := mustBuild(t, policy, addNoise(random, input))
+			for range 4 {
+				if next, reason, shouldSwitch := Reconsider(policy, current, addNoise(random, input)); shouldSwitch || !reflect.DeepEqual(&next, current) {
+					t.Errorf("input %d, policy %s: %s", index, policy, reason)
+				}
+			}
+		}
+	}
+}
+
+func TestAutoConvergesAfterChange(t *testing.T) {
+	for seed := range uint64(12) {
+		input := generateInput(seed, 7)
+		current := mustBuild(t, Auto, input)
+		input = scaleSiteDelays(input, int(seed%7), 2)
+		input.ConflictRate = 0.05 * float64(seed/6)
+		next, reason, _ := Reconsider(Auto, current, input)
+		if ratio := getRatio(Predict(&next, input).Cost, Predict(mustBuild(t, Auto, input), input).Cost); ratio > 1.03 {
+			t.Errorf("seed %d: %.3f of the best cost: %s", seed, ratio, reason)
+		}
+		if _, reason, shouldSwitch := Reconsider(Auto, &next, input); shouldSwitch {
+			t.Errorf("seed %d: second switch: %s", seed, reason)
+		}
+	}
+}
+
+func TestReconsiderReportsCause(t *testing.T) {
+	ring := parseInput(t, topologies.Ring7)
+	degraded, noisy, contended, invalid := ring, ring, ring, ring
+	degraded.Live, noisy.Jitter, contended.ConflictRate, invalid.Live = 0b0111111, newSiteJitter(7, 0, 80*time.Millisecond), 0.05, 1
+	deriveFallback := func(name string) *scheme.Scheme {
+		fallback := mustBuild(t, name, degraded).DeriveFallback(ring.Live)
+		return &fallback
+	}
+	for _, test := range []struct {
+		policy         string
+		current        *scheme.Scheme
+		input          Input
+		expectedReason string
+	}{
+		{Auto, mustBuild(t, Auto, ring), ring, "kept advance-close: predicted cost 124.3 ms"},
+		{Auto, mustBuild(t, Auto, ring), degraded, "chose advance-close: the set of live sites changed (6 live, previously 7)"},
+		{Auto, mustBuild(t, Witness, ring), contended, "chose advance-close: predicted cost at 5.0% conflicts"},
+		{Auto, mustBuild(t, Auto, ring), invalid, "kept advance-close: live sites 1 must be a majority"},
+		{Witness, mustBuild(t, Witness, ring), noisy, "chose witness: jitter of 80.0 ms needs a close slack of 130.0 ms"},
+		{Witness, mustBuild(t, Witness, noisy), ring, "chose witness: jitter of 0.0 ms needs a close slack of 50.0 ms"},
+		{Witness, mustBuild(t, Witness, ring), contended, "kept witness"},
+		{Witness, deriveFallback(Witness), ring, "chose witness: the scheme is pinned"},
+		{Leader, deriveFallback(Leader), ring, "chose leader: the scheme is pinned"},
+		{Leader, mustBuild(t, Auto, ring), ring, "chose leader: the scheme is pinned"},
+		{Leader, mustBuild(t, Leader, ring), scaleSiteDelays(ring, 5, 2), "chose leader: predicted mean"},
+	} {
+		next, reason, shouldSwitch := Reconsider(test.policy, test.current, test.input)
+		if !strings.HasPrefix(reason, test.expectedReason) || shouldSwitch != strings.HasPrefix(reason, "chose") {
+			t.Errorf("reason = %q with switch %v, expected the prefix %q", reason, shouldSwitch, test.expectedReason)
+		}
+		if err := next.Validate(); err != nil {
+			t.Errorf("%s: %v", reason, err)
+		}
+	}
+}
+
+func BenchmarkReconsiderWithoutConflicts(b *testing.B) {
+	input := parseInput(b, topologies.Ring7)
+	current := mustBuild(b, Auto, input)
+	for b.Loop() {
+		Reconsider(Auto, current, input)
+	}
+}
