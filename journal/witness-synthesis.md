@@ -23,7 +23,7 @@ early votes, so the search has no second copy of it.
 | --- | --- | --- |
 | Everything known by the optimal latency | 58, 56, 84 | 128.1, 125.2 |
 | **Remove what no other origin needs for exclusion by early votes, latest first** | 21, 9, 0 | 128.1, 125.2 |
-| Also remove what an advance close with 50 ms to spare makes unnecessary | 18, 7, 0 | 125.2, 125.2 |
+| Also remove what an advance close with 50 ms to spare makes unnecessary | 16, 6, not run | 125.2, 125.2 |
 
 The third option is faster on ring7 (Canada falls from 122.5 to 102 ms), but it is no longer the KCensus
 protocol: it depends on hearing from the other origin, as `advance-close` does. `witness` exists to be

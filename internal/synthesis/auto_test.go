@@ -14,6 +14,7 @@ func getExpectedMean(prediction Prediction, conflictRate float64) time.Duration 
 }
 
 func TestAutoIsWithinTwoPercentOfEveryPreset(t *testing.T) {
+	t.Parallel()
 	var worstMeanRatio, worstCostRatio float64
 	for seed := range uint64(30) {
 		input := generateInput(seed, []int{7, 7, 7, 5, 3}[seed/6])
@@ -41,6 +42,7 @@ func TestAutoIsWithinTwoPercentOfEveryPreset(t *testing.T) {
 }
 
 func TestAutoAvoidsEarlyVotesUnderConflict(t *testing.T) {
+	t.Parallel()
 	for _, content := range [][]byte{topologies.Ring7, topologies.Atlantic7} {
 		input := parseInput(t, content)
 		optimum := Predict(mustBuild(t, AdvanceClose, input), input).ContendedMean
@@ -55,6 +57,7 @@ func TestAutoAvoidsEarlyVotesUnderConflict(t *testing.T) {
 }
 
 func TestAutoIsolatesNoisySite(t *testing.T) {
+	t.Parallel()
 	const noisySite = 1
 	input := parseInput(t, topologies.Ring7)
 	input.Jitter = newSiteJitter(7, noisySite, 400*time.Millisecond)
@@ -74,6 +77,7 @@ func TestAutoIsolatesNoisySite(t *testing.T) {
 }
 
 func TestAutoDelegatesDistantSite(t *testing.T) {
+	t.Parallel()
 	const distantSite = 6
 	input := scaleSiteDelays(parseInput(t, topologies.Atlantic7), distantSite, 3)
 	input.ConflictRate = 0.5

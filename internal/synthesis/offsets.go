@@ -95,6 +95,10 @@ func (m *model) newOffsetObjective(s *scheme.Scheme, weights costWeights, hasMar
 	return objective
 }
 
+// evaluateOffsets is the inner loop of every search. It reads only data of the calling goroutine,
+// and race instrumentation would slow it by an order of magnitude.
+//
+//go:norace
 func (o *offsetObjective) evaluateOffsets(offsets *siteTimes) float64 {
 	var sum float64
 	for index := range o.terms {

@@ -21,6 +21,7 @@ func addNoise(random *rand.Rand, input Input) Input {
 }
 
 func TestMeasurementNoiseCausesNoSwitch(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 2))
 	inputs := []Input{parseInput(t, topologies.Ring7), parseInput(t, topologies.Atlantic7), parseInput(t, topologies.Uniform7)}
 	for seed := range uint64(9) {
@@ -40,6 +41,7 @@ func TestMeasurementNoiseCausesNoSwitch(t *testing.T) {
 }
 
 func TestAutoConvergesAfterChange(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		input := generateInput(seed, 7)
 		current := mustBuild(t, Auto, input)
@@ -56,6 +58,7 @@ func TestAutoConvergesAfterChange(t *testing.T) {
 }
 
 func TestReconsiderReportsCause(t *testing.T) {
+	t.Parallel()
 	ring := parseInput(t, topologies.Ring7)
 	degraded, noisy, contended, invalid := ring, ring, ring, ring
 	degraded.Live, noisy.Jitter, contended.ConflictRate, invalid.Live = 0b0111111, newSiteJitter(7, 0, 80*time.Millisecond), 0.05, 1

@@ -51,6 +51,7 @@ func TestQuorumSizes(t *testing.T) {
 }
 
 func TestBuildSupportsEveryLiveMajority(t *testing.T) {
+	t.Parallel()
 	for _, siteCount := range []int{1, 3, 5, 7, 9} {
 		complete := generateInput(1, siteCount)
 		for live := complete.Live; live != 0; live-- {

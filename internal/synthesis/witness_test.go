@@ -59,6 +59,7 @@ func enumerateLowestSum(input Input, latencies []time.Duration) float64 {
 }
 
 func TestWitnessOptimumMatchesEnumeration(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(18) {
 		for _, siteCount := range []int{3, 5} {
 			input := generateInput(seed, siteCount)
