@@ -9,9 +9,9 @@ import (
 
 const (
 	// probeInterval applies to peers at other sites.
-	probeInterval = 100 * time.Millisecond
+	probeInterval = 250 * time.Millisecond
 	// ticksPerOwnSiteProbe spaces the probes inside a site, which only serve GetPeerRoundTrip.
-	ticksPerOwnSiteProbe = 100
+	ticksPerOwnSiteProbe = 40
 	// observationLifetime is how long after its last probe a peer's clocks are still counted.
 	observationLifetime = 3 * time.Second
 )

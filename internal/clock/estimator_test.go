@@ -287,6 +287,6 @@ func TestStrayClockRejoinsTheOthers(t *testing.T) {
 	s.nodes[1].clock.baseOffset += 50 * time.Millisecond
 	s.nodes[2].clock.baseOffset -= time.Hour
 	s.nodes[2].lastTime = 0
-	s.runFor(1200 * time.Millisecond)
+	s.runFor(siteSlewDivisor*50*time.Millisecond + 2*probeInterval)
 	s.expectClocks(0, time.Millisecond)
 }

@@ -11,8 +11,8 @@ import (
 const (
 	// medianWindowSize samples give the round trip and the clock offset, which therefore follow a
 	// change after about half as many probe intervals.
-	medianWindowSize = 19
-	jitterWindowSize = 40
+	medianWindowSize = 9
+	jitterWindowSize = 24
 	// minSampleCount samples make a round trip reliable enough for the delay matrix.
 	minSampleCount = 5
 	// jitterFactor converts the median difference between successive round trips to about two

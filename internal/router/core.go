@@ -14,8 +14,12 @@ const (
 	tickInterval = 100 * time.Millisecond
 	// maxFlushInterval caps the batching delay, which is otherwise half the status interval.
 	maxFlushInterval = 5 * time.Millisecond
-	// maxIdleHeartbeatsPerTick keeps the idle cost of a node independent of its number of peers.
-	maxIdleHeartbeatsPerTick = 12
+
+	// A peer that has sent requests lately gets a heartbeat every tick. Others get one at these
+	// periods, stretched once for each further idlePeerGroupSize peers to keep an idle node cheap.
+	ticksPerOwnSiteHeartbeat = 2
+	ticksPerRemoteHeartbeat  = 5
+	idlePeerGroupSize        = 16
 )
 
 // core is the state machine of a Router. Its driver sets now before each call, and afterwards
@@ -38,7 +42,6 @@ type core struct {
 	// servedByNode is advertised inside the site, and servedBySite to other sites.
 	servedByNode, servedBySite partitionSet
 	tickCount                  int
-	ticksPerIdleHeartbeat      int
 
 	entryBuffer  []entry
 	flows        map[flowKey]*flow
@@ -91,15 +94,17 @@ func newCore(options Options, getRoundTrip func(config.NodeID) (time.Duration, b
 		flows:            map[flowKey]*flow{},
 	}
 	ownSite := options.Cluster.GetSite(options.Self)
-	for _, peer := range options.Placement.GetPeers(options.Self) {
+	peers := options.Placement.GetPeers(options.Self)
+	for _, peer := range peers {
 		created := newLink(peer, options.Cluster.GetSite(peer) != ownSite)
+		created.ticksPerIdleHeartbeat = ticksPerOwnSiteHeartbeat * (1 + len(peers)/idlePeerGroupSize)
 		c.links = append(c.links, created)
 		c.linksByPeer[peer] = created
 		if created.isRemote {
+			created.ticksPerIdleHeartbeat = max(created.ticksPerIdleHeartbeat, ticksPerRemoteHeartbeat)
 			c.remoteLinks = append(c.remoteLinks, created)
 		}
 	}
-	c.ticksPerIdleHeartbeat = 1 + (len(c.links)-1)/maxIdleHeartbeatsPerTick
 	for index := range c.homeRoutes {
 		partition := placement.PartitionID(index)
 		c.homeRoutes[partition] = route{
@@ -140,9 +145,9 @@ func (c *core) runTick() {
 		}
 	}
 	slices.SortStableFunc(c.remoteLinks, func(a, b *link) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
-	for index, l := range c.links {
+	for _, l := range c.links {
 		c.checkSilence(l)
-		if c.isActive(l) || (c.tickCount+index)%c.ticksPerIdleHeartbeat == 0 {
+		if c.isActive(l) || c.tickCount%l.ticksPerIdleHeartbeat == 0 {
 			c.scheduleHeartbeat(l)
 		}
 	}

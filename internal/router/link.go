@@ -33,6 +33,8 @@ type link struct {
 	peer      config.NodeID
 	isRemote  bool // the peer is at another site
 	roundTrip time.Duration
+	// ticksPerIdleHeartbeat is the heartbeat period while the peer sends no requests.
+	ticksPerIdleHeartbeat int
 
 	ownToken, peerToken           token
 	sendSequence, receiveSequence uint64

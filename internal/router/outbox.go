@@ -113,7 +113,7 @@ func (c *core) buildMessage(l *link, message *outgoingMessage) {
 }
 
 func (c *core) buildHeader(l *link) header {
-	heartbeatInterval := tickInterval * time.Duration(c.ticksPerIdleHeartbeat)
+	heartbeatInterval := tickInterval * time.Duration(l.ticksPerIdleHeartbeat)
 	if l.activeUntil-c.now > 2*tickInterval {
 		heartbeatInterval = tickInterval
 	}

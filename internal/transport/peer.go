@@ -135,7 +135,7 @@ func (p *peer) serveConnection(connection net.Conn, delayer *delayer) error {
 		}
 	}
 	if delayer != nil {
-		return delayer.delayFrames(input, readFrames, p.deliverFrame)
+		return delayer.delayFrames(input, sender.socket, readFrames, p.deliverFrame)
 	}
 	return readFrames(p.deliverFrame)
 }

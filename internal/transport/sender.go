@@ -20,8 +20,8 @@ const (
 type sender struct {
 	connection net.Conn
 	socket     syscall.RawConn // nil if connection is wrapped, in which case every frame is queued
-	// writeWithoutBlocking is the method value of writeToSocket, allocated once.
-	writeWithoutBlocking func(descriptor uintptr) bool
+	// socketCallback is the method value of writeToSocket, allocated once.
+	socketCallback func(descriptor uintptr) bool
 	wasUsed              atomic.Bool
 
 	mutex       sync.Mutex
@@ -34,7 +34,7 @@ type sender struct {
 func newSender(connection net.Conn) *sender {
 	s := &sender{connection: connection}
 	s.hasWork.L = &s.mutex
-	s.writeWithoutBlocking = s.writeToSocket
+	s.socketCallback = s.writeToSocket
 	if tcpConnection, isTCP := connection.(*net.TCPConn); isTCP {
 		s.socket, _ = tcpConnection.SyscallConn() // fails only for a nil connection
 	}
@@ -51,7 +51,7 @@ func (s *sender) sendFrame(outgoing frame) bool {
 	s.wasUsed.Store(true)
 	s.queue = appendFrame(s.queue, outgoing)
 	if backlogSize == 0 && s.socket != nil {
-		_ = s.socket.Write(s.writeWithoutBlocking) // after an error the frame stays queued, and the writer fails
+		_ = s.socket.Write(s.socketCallback) // after an error the frame stays queued, and the writer fails
 	}
 	if len(s.queue) > 0 {
 		s.hasWork.Signal()
@@ -61,10 +61,9 @@ func (s *sender) sendFrame(outgoing frame) bool {
 
 // writeToSocket removes from the queue what the non-blocking socket accepts.
 func (s *sender) writeToSocket(descriptor uintptr) bool {
-	writtenSize, _ := syscall.Write(int(descriptor), s.queue)
-	if writtenSize == len(s.queue) {
+	if writtenSize := writeNonBlocking(descriptor, s.queue); writtenSize == len(s.queue) {
 		s.queue = resetBuffer(s.queue)
-	} else if writtenSize > 0 {
+	} else {
 		s.queue = s.queue[writtenSize:]
 	}
 	return true

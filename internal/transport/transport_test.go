@@ -233,14 +233,19 @@ func TestHandshakeNamesTheMismatch(t *testing.T) {
 }
 
 func TestFrameInFlightIsDelayedAndSurvivesItsSender(t *testing.T) {
-	const roundTrip = 200 * time.Millisecond
+	const roundTrip, frameCount = 200 * time.Millisecond, 8
 	_, sender, receiver := startPair(t, roundTrip)
 	start := time.Now()
-	sender.sendText(t, "in flight")
+	for range frameCount {
+		sender.sendText(t, "in flight")
+		time.Sleep(time.Millisecond)
+	}
+	// The connection ends with a reset, as that of a killed process with unread input does.
+	transporttest.RequireNoError(t, sender.peers[1].sender.Load().connection.(*net.TCPConn).SetLinger(0))
 	transporttest.RequireNoError(t, sender.Close())
 	receiver.expectChanges(t, false)
-	if elapsed := time.Since(start); elapsed < roundTrip/2 || len(receiver.payloads) != 1 {
-		t.Errorf("disconnected after %v and %d frames; expected at least %v and 1 frame", elapsed, len(receiver.payloads), roundTrip/2)
+	if elapsed := time.Since(start); elapsed < roundTrip/2 || len(receiver.payloads) != frameCount {
+		t.Errorf("disconnected after %v and %d frames; expected at least %v and %d frames", elapsed, len(receiver.payloads), roundTrip/2, frameCount)
 	}
 }
 
