@@ -1,0 +1,158 @@
+// Package replica is the protocol core: one replica of one partition, as a deterministic state machine
+// with no I/O, goroutine or clock of its own. docs/safety.md proves it, and its numbered rules are
+// cited here as "rule N".
+//
+// A driver passes inputs to Submit, Receive, NotifySynced and NotifyDurable, and calls Step after each
+// batch of inputs and at GetDeadline. When Step returns an Output, the driver appends its record to
+// the log, syncs it, sends its messages and calls NotifySynced, in that order (rule 3). No method may
+// be called concurrently with another, or from a callback.
+package replica
+
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// StateMachine is the deterministic executor that a replica orders commands for.
+type StateMachine interface {
+	// Execute applies a committed proposal. Proposals that share a key arrive in position order. If the
+	// payload needs keys that are not among keys, Execute changes nothing and returns them (rule 9).
+	Execute(position order.Position, keys []order.KeyHash, payload []byte, needsReply bool) (reply []byte, undeclared []order.KeyHash)
+	// Read evaluates a read-only payload. It returns false if the payload must run as a proposal.
+	Read(now order.Timestamp, payload []byte) (reply []byte, ok bool)
+	// Prefetch announces a payload that is likely to be passed to Execute or Read soon.
+	Prefetch(payload []byte)
+	// Checkpoint states that every proposal at or below position is executed or aborted. The state
+	// machine stores exactly those results, atomically with position and metadata.
+	Checkpoint(position order.Position, metadata []byte)
+}
+
+// Clock is one reading of the driver's two clocks.
+type Clock struct {
+	// Monotonic measures timeouts, from any fixed starting point.
+	Monotonic time.Duration
+	// Timestamp is the protocol clock, or zero until that is synchronized. Safety does not depend on it.
+	Timestamp order.Timestamp
+}
+
+// Limits are a replica's timeouts and bounds. None of them affects safety.
+type Limits struct {
+	// StatusInterval is the least time between two flushes. ActiveInterval is the most while the
+	// partition has recent traffic, and IdleInterval the most otherwise.
+	StatusInterval, ActiveInterval, IdleInterval time.Duration
+	// SilenceTimeout is how long a peer may be silent before it counts as disconnected.
+	SilenceTimeout time.Duration
+	// StallTimeout is how long the stable position may stand still before its epoch is sealed.
+	StallTimeout time.Duration
+	// SwitchLead is how far ahead a planned switch is scheduled, so that all sites learn of it in time.
+	SwitchLead time.Duration
+	// RequestTimeout is the longest that a request waits for its answer.
+	RequestTimeout time.Duration
+	// StoreFlushInterval is the time between requests to make the store durable.
+	StoreFlushInterval time.Duration
+	// MaxRequests and MaxRequestBytes bound unfinished requests. Further ones are OutcomeOverloaded.
+	MaxRequests, MaxRequestBytes int
+	// WindowBytes bounds the unacknowledged data for one peer. The rest waits in the retained log.
+	WindowBytes int
+	// RetainedBytes bounds the log kept for a disconnected site, which then needs a snapshot. A
+	// connected site that lags is allowed eight times as much.
+	RetainedBytes int
+}
+
+// NewLimits returns the limits for wide-area round trips of up to about 300 ms.
+func NewLimits(statusInterval time.Duration) Limits {
+	return Limits{
+		StatusInterval:     statusInterval,
+		ActiveInterval:     max(statusInterval, 5*time.Millisecond),
+		IdleInterval:       max(statusInterval, 25*time.Millisecond),
+		SilenceTimeout:     200 * time.Millisecond,
+		StallTimeout:       400 * time.Millisecond,
+		SwitchLead:         500 * time.Millisecond,
+		RequestTimeout:     3 * time.Second,
+		StoreFlushInterval: 4 * time.Second,
+		MaxRequests:        1 << 16,
+		MaxRequestBytes:    64 << 20,
+		WindowBytes:        6 << 20,
+		RetainedBytes:      96 << 20,
+	}
+}
+
+// Options configure a replica.
+type Options struct {
+	Site      knowledge.Site
+	SiteCount int
+	Machine   StateMachine
+	Limits    Limits
+	// Random returns identifiers that no replica has used before. It must not return zero.
+	Random func() uint64
+}
+
+// LogOffset is the driver's address of a log record. Offsets rise with each record.
+type LogOffset uint64
+
+// Record is a log record that an earlier run of the replica wrote.
+type Record struct {
+	Offset LogOffset
+	Data   []byte
+}
+
+// Checkpoint is what StateMachine.Checkpoint stored. The zero value stands for an empty store.
+type Checkpoint struct {
+	Position order.Position
+	Metadata []byte
+}
+
+// Output is the work of one flush. Its buffers belong to the driver until NotifySynced.
+type Output struct {
+	// Record is appended to the log and synced first.
+	Record []byte
+	// Messages[site] is sent to that site's replica afterwards. The replica's own element is empty.
+	Messages [knowledge.MaxSites][]byte
+	// ReleaseBelow, unless zero, allows earlier records to be deleted once Record is synced.
+	ReleaseBelow LogOffset
+	// ShouldFlushStore asks the driver to make the last checkpoint durable and call NotifyDurable.
+	ShouldFlushStore bool
+}
+
+// SessionID identifies a client connection. Requests of one session that share a key take effect in
+// the order submitted. The zero SessionID orders nothing.
+type SessionID struct {
+	Source, Connection uint64
+}
+
+// Request is one client operation on one partition.
+type Request struct {
+	Session SessionID
+	// IsRead marks a payload that StateMachine.Read can evaluate. A read with no keys sees a checkpoint
+	// that includes every write acknowledged before it.
+	IsRead  bool
+	Keys    []order.KeyHash
+	Payload []byte
+	// Done is called exactly once, within Limits.RequestTimeout and one interval.
+	Done func(Result)
+}
+
+// Outcome classifies the answer to a request.
+type Outcome uint8
+
+// The outcomes of a request.
+const (
+	// OutcomeExecuted comes with the state machine's reply.
+	OutcomeExecuted Outcome = iota
+	// OutcomeNoQuorum is a refusal: the request never takes effect.
+	OutcomeNoQuorum
+	// OutcomeOverloaded is a refusal at a bound in Limits: the request never takes effect.
+	OutcomeOverloaded
+	// OutcomeUnknown is for a write that takes effect at most once.
+	OutcomeUnknown
+)
+
+// Result is the answer to a request.
+type Result struct {
+	Outcome Outcome
+	Reply   []byte
+	// AttemptCount is the number of times that the request was proposed.
+	AttemptCount int
+}

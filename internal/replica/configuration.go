@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/scheme"
+)
+
+// ClusterID identifies one founding of a partition. It is zero at a replica that knows no epoch.
+type ClusterID uint64
+
+// IncarnationID identifies one unbroken history of a replica's disk.
+type IncarnationID uint64
+
+// BootID identifies one run of a replica.
+type BootID uint64
+
+// Member names a replica. Its incarnation makes it a Paxos acceptor, and its boot a voter.
+type Member struct {
+	Incarnation IncarnationID
+	Boot        BootID
+}
+
+// Plan is a scheme and the grounds for it. The replica only reads Scheme.
+type Plan struct {
+	// Policy is the scheme name that the operator selected.
+	Policy string
+	// Reason tells operators why Scheme was chosen.
+	Reason string
+	// IsFallback marks a scheme that the replica derived when the live sites changed.
+	IsFallback bool
+	Scheme     scheme.Scheme
+}
+
+// Configuration defines an epoch. It is immutable, and is the value that next(e) chooses.
+type Configuration struct {
+	Plan
+	Cluster ClusterID
+	Epoch   order.Epoch
+	Members []Member
+	// SwitchTime is when sites start to propose in this epoch, unless its predecessor freezes first.
+	SwitchTime order.Timestamp
+}
+
+// hasVoter reports whether member votes for site in the epoch.
+func (c *Configuration) hasVoter(site knowledge.Site, member Member) bool {
+	return c.Scheme.Live.Has(site) && c.Members[site] == member
+}
+
+func codeMember(c *codec.Coder, member *Member) {
+	codec.Fixed(c, &member.Incarnation)
+	codec.Fixed(c, &member.Boot)
+}
+
+func (f format) codeConfiguration(c *codec.Coder, configuration *Configuration) {
+	codec.Fixed(c, &configuration.Cluster)
+	codec.Unsigned(c, &configuration.Epoch)
+	codec.Slice(c, &configuration.Members, codeMember)
+	codec.Signed(c, &configuration.SwitchTime, 0)
+	codec.String(c, &configuration.Policy)
+	codec.String(c, &configuration.Reason)
+	codec.Bool(c, &configuration.IsFallback)
+	f.codeScheme(c, &configuration.Scheme)
+	if !c.IsDecoding() {
+		return
+	}
+	if len(configuration.Members) != f.siteCount || len(configuration.Scheme.Roles) != f.siteCount {
+		c.Fail("epoch %d has %d sites; this cluster has %d", configuration.Epoch, len(configuration.Members), f.siteCount)
+	} else if err := configuration.Scheme.Validate(); err != nil {
+		c.Fail("epoch %d: %v", configuration.Epoch, err)
+	}
+}
+
+func (f format) codeScheme(c *codec.Coder, s *scheme.Scheme) {
+	codec.String(c, &s.Name)
+	codec.Unsigned(c, &s.Live)
+	codec.Bool(c, &s.EarlyVotes)
+	codec.Signed(c, &s.CloseSlack, 0)
+	codec.Signed(c, &s.RetryLead, 0)
+	codec.Slice(c, &s.Roles, func(c *codec.Coder, role *scheme.Role) {
+		f.codeSite(c, &role.Origin)
+		codec.Signed(c, &role.Offset, 0)
+		codec.Slice(c, (*[]knowledge.Alternative)(&role.Requirement), f.codeAlternative)
+	})
+}
+
+func (f format) codeAlternative(c *codec.Coder, alternative *knowledge.Alternative) {
+	codec.Unsigned(c, &alternative.Acceptors)
+	hasWitnesses := alternative.Witnesses.GetSubjects() != 0
+	codec.Bool(c, &hasWitnesses)
+	for witness := 0; hasWitnesses && witness < f.siteCount; witness++ {
+		codec.Unsigned(c, &alternative.Witnesses[witness])
+	}
+}

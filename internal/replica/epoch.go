@@ -1,0 +1,152 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// epoch is what a replica holds of one epoch.
+type epoch struct {
+	number        order.Epoch
+	configuration *Configuration
+	streams       []stream
+	logs          []voteLog
+	seal          *seal
+	instances     [topicCount]instance
+	// cursors[site] is what this replica has sent to that site. Its own element tracks its disk.
+	cursors []cursor
+	// syncingEntry is this replica's entry in the last flush, or nil.
+	syncingEntry *entry
+
+	// views[w][b] is the last entry of b that w has logged, as far as this replica can tell.
+	views        [knowledge.MaxSites][knowledge.MaxSites]*entry
+	areViewsSet  bool
+	hasNewEntry  bool // an entry was integrated since proposals were last decided
+	hasNewFacts  bool // a vote or close was integrated since this replica's last entry
+	usesEvidence bool // the fast path needs know facts, so they are sent without delay
+}
+
+func newEpoch(configuration *Configuration) *epoch {
+	roles := configuration.Scheme.Roles
+	e := &epoch{
+		number:        configuration.Epoch,
+		configuration: configuration,
+		streams:       make([]stream, laneCount*len(roles)),
+		logs:          make([]voteLog, len(roles)),
+		cursors:       make([]cursor, len(roles)),
+		usesEvidence:  configuration.Scheme.EarlyVotes,
+	}
+	for index := range e.streams {
+		id := streamID(index)
+		s := &e.streams[index]
+		*s = stream{id: id, epoch: e, origin: id.getSite(), role: &roles[id.getSite()], horizon: order.MaxTimestamp}
+		if configuration.Scheme.Live.Has(id.getSite()) {
+			s.origin, s.horizon = s.role.Origin, 0
+			s.hasWitnesses = slices.ContainsFunc(s.role.Requirement, func(a knowledge.Alternative) bool {
+				return a.Witnesses.GetSubjects() != 0
+			})
+			e.usesEvidence = e.usesEvidence || s.hasWitnesses
+		}
+	}
+	for site := range e.logs {
+		e.logs[site].baseEntry = emptyEntry
+	}
+	return e
+}
+
+func (e *epoch) getStream(site knowledge.Site, lane lane) *stream {
+	return &e.streams[laneCount*int(site)+int(lane)]
+}
+
+// getEnd returns the position above all of the epoch's proposals.
+func (e *epoch) getEnd() order.Position {
+	return order.Position{Epoch: e.number, Timestamp: order.MaxTimestamp}
+}
+
+// getDefaultVote returns the vote that an entry gives a proposal of s unless it lists an exception.
+func (e *epoch) getDefaultVote(s *stream) voteKind {
+	if e.configuration.Scheme.EarlyVotes && s.id.getLane() == mainLane {
+		return voteEarly
+	}
+	return voteAccept
+}
+
+// isFrozen reports whether this replica has promised to add no fact to the epoch.
+func (e *epoch) isFrozen() bool {
+	return e.seal != nil || e.instances[topicSeal].acceptor.Promised.Round > 0
+}
+
+// getEpoch returns a retained epoch, or nil.
+func (r *Replica) getEpoch(number order.Epoch) *epoch {
+	if len(r.epochs) == 0 || number < r.epochs[0].number || number > r.getLatestEpochNumber() {
+		return nil
+	}
+	return r.epochs[number-r.epochs[0].number]
+}
+
+// getLatestEpoch returns the highest known epoch, or nil before the replica knows any.
+func (r *Replica) getLatestEpoch() *epoch {
+	if len(r.epochs) == 0 {
+		return nil
+	}
+	return r.epochs[len(r.epochs)-1]
+}
+
+func (r *Replica) getLatestEpochNumber() order.Epoch {
+	if latest := r.getLatestEpoch(); latest != nil {
+		return latest.number
+	}
+	return 0
+}
+
+// getIssuingEpoch returns the epoch that this site's new proposals belong to, or nil.
+func (r *Replica) getIssuingEpoch() *epoch { return r.getEpoch(r.issuingEpoch) }
+
+// updateIssuingEpoch moves on to the highest epoch whose switch time has come or whose predecessor
+// this replica can no longer propose in.
+func (r *Replica) updateIssuingEpoch() {
+	for _, e := range r.epochs {
+		previous := r.getEpoch(e.number - 1)
+		if e.number > r.issuingEpoch &&
+			(e.configuration.SwitchTime <= r.now.Timestamp || previous == nil || previous.isFrozen()) {
+			r.issuingEpoch = e.number
+			r.isUrgent = true
+		}
+	}
+}
+
+// isFinished reports whether every proposal of e is executed or aborted here.
+func (r *Replica) isFinished(e *epoch) bool { return !r.stable.IsBefore(e.getEnd()) }
+
+// isVoter reports whether e names this run of the replica as a voter (rule 6).
+func (r *Replica) isVoter(e *epoch) bool { return e.configuration.hasVoter(r.site, r.member) }
+
+// canVote reports whether this replica may add facts to e now.
+func (r *Replica) canVote(e *epoch) bool {
+	return r.isVoter(e) && !e.isFrozen() && r.isChecked() && r.now.Timestamp != 0
+}
+
+// addConfiguration appends the epoch that follows the latest one, and ignores any other.
+func (r *Replica) addConfiguration(configuration *Configuration) {
+	if configuration.Epoch != r.getLatestEpochNumber()+1 {
+		return
+	}
+	if previous := r.getLatestEpoch(); previous != nil {
+		previous.instances[topicNext] = instance{}
+		r.recordFailures(previous.configuration, configuration)
+	}
+	r.appendEpoch(configuration)
+}
+
+func (r *Replica) appendEpoch(configuration *Configuration) *epoch {
+	e := newEpoch(configuration)
+	r.epochs = append(r.epochs, e)
+	r.cluster = configuration.Cluster
+	r.requestedPlan, r.hasTimedOutRequest = nil, false
+	r.progressAt, r.epochAt = r.now.Monotonic, r.now.Monotonic
+	r.counters.Epochs++
+	r.markMetadataChanged()
+	return e
+}

@@ -1,0 +1,136 @@
+package replica
+
+import (
+	"math"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// This file turns vote logs into the matrices that package knowledge evaluates.
+
+// integrateEntries counts each entry whose proposals are all held (rule 1), and that is on disk if it
+// is this replica's own.
+func (r *Replica) integrateEntries(e *epoch) {
+	for index := range e.logs {
+		site, log := knowledge.Site(index), &e.logs[index]
+		for log.integrated < log.getCount() && e.seal == nil {
+			next := log.getEntry(log.integrated + 1)
+			if r.isSyncing && next == e.syncingEntry || !e.holdsProposals(&next.voted) {
+				break
+			}
+			r.integrateEntry(e, site, log.getLatest(), next)
+			log.integrated++
+		}
+	}
+}
+
+func (e *epoch) holdsProposals(counts *[maxStreams]sequence) bool {
+	for index := range e.streams {
+		if e.streams[index].getCount() < counts[index] {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *Replica) integrateEntry(e *epoch, site knowledge.Site, previous, next *entry) {
+	for index := range e.streams {
+		s := &e.streams[index]
+		s.setVotes(site, sequenceRange{previous.voted[index] + 1, next.voted[index]}, e.getDefaultVote(s))
+		if s.origin == site {
+			s.horizon = max(s.horizon, next.closed[index])
+		}
+	}
+	hasRejection := false
+	for _, exception := range next.exceptions {
+		e.streams[exception.stream].setVotes(site, exception.sequenceRange, exception.kind)
+		hasRejection = hasRejection || exception.kind == voteReject
+	}
+	e.hasNewEntry, e.areViewsSet = true, false
+	if site != r.site {
+		hasVotes := next.voted != previous.voted
+		e.hasNewFacts = e.hasNewFacts || hasVotes || next.closed != previous.closed
+		r.isUrgent = r.isUrgent || hasRejection || hasVotes && e.usesEvidence
+	}
+}
+
+func (s *stream) setVotes(site knowledge.Site, votes sequenceRange, kind voteKind) {
+	for number := max(votes.first, s.base+1); number <= min(votes.last, s.getCount()); number++ {
+		p := s.getProposal(number)
+		p.accepted, p.early = p.accepted.Without(site), p.early.Without(site)
+		switch kind {
+		case voteReject:
+			p.rejected = p.rejected.With(site)
+		case voteEarly:
+			p.accepted, p.early = p.accepted.With(site), p.early.With(site)
+		case voteAccept:
+			p.accepted = p.accepted.With(site)
+		}
+	}
+}
+
+// buildMatrix returns, for each witness, the subjects whose vote log satisfies hasFact as far as that
+// witness has logged it.
+func (e *epoch) buildMatrix(subjects knowledge.SiteSet, hasFact func(subject knowledge.Site, view *entry) bool) knowledge.Matrix {
+	if !e.areViewsSet {
+		for witness := range e.logs {
+			known := &e.logs[witness].getLatest().known
+			for subject := range e.logs {
+				log := &e.logs[subject]
+				e.views[witness][subject] = log.getEntry(min(known[subject], log.integrated))
+			}
+			e.views[witness][witness] = e.logs[witness].getLatest()
+		}
+		e.areViewsSet = true
+	}
+	var matrix knowledge.Matrix
+	for witness := range e.logs {
+		for subject := range subjects.All() {
+			if hasFact(subject, e.views[witness][subject]) {
+				matrix[witness] = matrix[witness].With(subject)
+			}
+		}
+	}
+	return matrix
+}
+
+// getAcceptances returns who has logged whose acceptance of p, as far as p's requirement asks.
+func (p *proposal) getAcceptances() knowledge.Matrix {
+	s := p.stream
+	if s.hasWitnesses {
+		return s.epoch.buildMatrix(p.accepted, func(_ knowledge.Site, view *entry) bool { return view.voted[s.id] >= p.sequence })
+	}
+	var matrix knowledge.Matrix
+	for site := range p.accepted.All() {
+		matrix[site] = knowledge.NewSiteSet(site)
+	}
+	return matrix
+}
+
+// unknownSequence stands for the sequence of a proposal that this replica does not hold, and on which
+// no integrated entry has therefore voted.
+const unknownSequence sequence = math.MaxUint64
+
+// getBlocks returns who has logged whose rejection of, or stream close over, a proposal of s.
+func (s *stream) getBlocks(number sequence, timestamp order.Timestamp, accepted knowledge.SiteSet) knowledge.Matrix {
+	others := knowledge.NewFullSiteSet(len(s.epoch.logs)) &^ accepted
+	return s.epoch.buildMatrix(others, func(_ knowledge.Site, view *entry) bool {
+		return view.voted[s.id] >= number || view.closed[s.id] >= timestamp
+	})
+}
+
+// getHighestDeadlineClose returns the highest close of s by a replica other than its origin.
+func (s *stream) getHighestDeadlineClose() order.Timestamp {
+	var highest order.Timestamp
+	for site := range s.epoch.logs {
+		if knowledge.Site(site) != s.origin {
+			highest = max(highest, s.epoch.logs[site].getLatest().closed[s.id])
+		}
+	}
+	return highest
+}
+
+func (s *stream) isExcluded(blocks knowledge.Matrix) bool {
+	return s.role.Requirement.IsExcluded(&blocks, len(s.epoch.logs))
+}

@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// advanceFrontier raises the position up to which every proposal is held or aborted, and offers the
+// committed proposals that it passes for execution.
+func (r *Replica) advanceFrontier() {
+	for e := r.getEpoch(r.frontier.Epoch); e != nil; e = r.getEpoch(e.number + 1) {
+		horizon := order.MaxTimestamp
+		for index := range e.streams {
+			horizon = min(horizon, e.streams[index].horizon)
+		}
+		if position := (order.Position{Epoch: e.number, Timestamp: horizon}); r.frontier.IsBefore(position) {
+			r.frontier = position
+		}
+		for index := range e.streams {
+			s := &e.streams[index]
+			for _, p := range s.getProposalsAfter(s.cleared) {
+				if p.timestamp > r.frontier.Timestamp {
+					break
+				}
+				s.cleared = p.sequence
+				if p.state == stateCommitted {
+					r.runnable = append(r.runnable, p)
+				}
+			}
+		}
+		if r.frontier != e.getEnd() {
+			break
+		}
+	}
+	r.uncleared = slices.DeleteFunc(r.uncleared, func(p *proposal) bool {
+		if p.state != stateCommitted || !r.frontier.IsBefore(p.getPosition()) {
+			return true
+		}
+		if p.stream.epoch.number == r.frontier.Epoch && p.isClearedByEarlyVotes() {
+			p.isCleared = true
+			r.runnable = append(r.runnable, p)
+			r.counters.EarlyClearances++
+		}
+		return p.isCleared
+	})
+}
+
+// executeProposals executes each committed proposal that no conflicting proposal, known or possible,
+// can still precede.
+func (r *Replica) executeProposals() {
+	for index := 0; index < len(r.runnable); index++ {
+		p := r.runnable[index]
+		if p.state == stateCommitted && (p.isCleared || !r.frontier.IsBefore(p.getPosition())) && p.leadsAllQueues() {
+			r.executeProposal(p)
+		}
+	}
+	clear(r.runnable)
+	r.runnable = r.runnable[:0]
+}
+
+func (r *Replica) executeProposal(p *proposal) {
+	for _, predecessor := range p.predecessors {
+		if !r.hasTakenEffect(predecessor) {
+			r.counters.VoidedSuccessors++
+			r.resolveProposal(p, stateNoEffect)
+			return
+		}
+	}
+	request := p.request
+	reply, undeclared := r.machine.Execute(p.getPosition(), p.keys, p.payload, request != nil && !request.isAnswered)
+	if len(undeclared) > 0 {
+		if request != nil {
+			request.Keys = normalizeKeys(slices.Concat(request.Keys, undeclared))
+		}
+		r.counters.UndeclaredKeys++
+		r.resolveProposal(p, stateNoEffect)
+		return
+	}
+	if !p.isRead {
+		r.counters.Executions++
+		if p.hasConflict {
+			r.counters.ConflictExecutions++
+		}
+	}
+	if request != nil {
+		request.answer(OutcomeExecuted, reply)
+	}
+	r.resolveProposal(p, stateExecuted)
+}
+
+// resolveProposal gives p its final state, and unblocks the proposals and the request that wait for it.
+func (r *Replica) resolveProposal(p *proposal, state proposalState) {
+	p.state = state
+	r.runnable = r.keys.dequeue(p, r.runnable)
+	if p.request != nil {
+		r.resolveAttempt(p.request, state)
+	}
+}
+
+// advanceStable raises the position up to which every proposal is executed or aborted.
+func (r *Replica) advanceStable() {
+	previous := r.stable
+	for e := r.getEpoch(r.stable.Epoch); e != nil; e = r.getEpoch(e.number + 1) {
+		position := e.getEnd()
+		if r.frontier.Epoch == e.number {
+			position = r.frontier
+		}
+		for index := range e.streams {
+			if p := e.streams[index].findFirstPending(); p != nil {
+				position.Timestamp = min(position.Timestamp, p.timestamp-1)
+			}
+		}
+		if r.stable.Epoch < e.number {
+			r.outcomes = outcomeTables{previous: r.outcomes.current}
+		}
+		if r.stable.IsBefore(position) {
+			r.stable = position
+			r.outcomes.current.extend(e, position.Timestamp)
+		}
+		if r.stable != e.getEnd() {
+			break
+		}
+	}
+	if r.stable != previous {
+		r.progressAt, r.advancedAt = r.now.Monotonic, r.now.Monotonic
+		if r.stable.Epoch == r.getLatestEpochNumber() && r.hasQuorum() && !r.hasPeerWithBacklog() {
+			r.currentAt = r.now.Monotonic
+		}
+	}
+}
+
+func (s *stream) findFirstPending() *proposal {
+	for _, p := range s.getProposalsAfter(s.resolved) {
+		if p.isPending() {
+			return p
+		}
+		s.resolved = p.sequence
+	}
+	return nil
+}

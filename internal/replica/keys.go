@@ -1,0 +1,181 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// contentionWindow is how long after a conflict a replica gives no early vote on the key.
+const contentionWindow = 5 * time.Second
+
+// keyState orders the pending proposals on one key.
+type keyState struct {
+	hash order.KeyHash
+	// queue is sorted by position. Its first element is pending; later ones may have been aborted.
+	queue      []*proposal
+	writeCount int // pending proposals that are not reads
+	// closed is the position of this replica's highest early vote on the key.
+	closed         order.Position
+	contendedUntil time.Duration
+	isLingering    bool
+}
+
+// keyTable holds a keyState for each key with a pending proposal, an unstable close or recent contention.
+type keyTable struct {
+	states    map[order.KeyHash]*keyState
+	lingering []*keyState // had an empty queue, but could not be dropped yet
+	free      []*keyState
+}
+
+// maxFreeKeyStates bounds the states kept for reuse. Further ones are left to the garbage collector.
+const maxFreeKeyStates = 1 << 14
+
+func (t *keyTable) getOrCreateState(hash order.KeyHash) *keyState {
+	state := t.states[hash]
+	if state != nil {
+		return state
+	}
+	if count := len(t.free); count > 0 {
+		state, t.free = t.free[count-1], t.free[:count-1]
+	} else {
+		state = &keyState{}
+	}
+	*state = keyState{hash: hash, queue: state.queue}
+	t.states[hash] = state
+	return state
+}
+
+// enqueue inserts p in the queue of each of its keys.
+func (t *keyTable) enqueue(p *proposal, now time.Duration) {
+	position := p.getPosition()
+	p.keyStates = p.inlineKeyState[:0]
+	for _, hash := range p.keys {
+		state := t.getOrCreateState(hash)
+		p.keyStates = append(p.keyStates, state)
+		index := len(state.queue)
+		if index > 0 {
+			p.hasConflict = p.hasConflict || state.writeCount > 0
+			if p.stream.epoch.configuration.Scheme.EarlyVotes {
+				state.contendedUntil = now + contentionWindow
+			}
+			index, _ = slices.BinarySearchFunc(state.queue, position, func(queued *proposal, position order.Position) int {
+				return queued.getPosition().Compare(position)
+			})
+		}
+		state.queue = slices.Insert(state.queue, index, p)
+		if !p.isRead {
+			state.writeCount++
+		}
+	}
+}
+
+// dequeue removes p, which is no longer pending, and appends to heads each proposal that now leads a queue.
+func (t *keyTable) dequeue(p *proposal, heads []*proposal) []*proposal {
+	for index, state := range p.keyStates {
+		p.keyStates[index] = nil
+		if !p.isRead {
+			state.writeCount--
+		}
+		if len(state.queue) == 0 || state.queue[0] != p {
+			continue
+		}
+		for len(state.queue) > 0 && !state.queue[0].isPending() {
+			state.queue[0] = nil
+			if len(state.queue) == 1 {
+				state.queue = state.queue[:0]
+			} else {
+				state.queue = state.queue[1:]
+			}
+		}
+		switch {
+		case len(state.queue) > 0:
+			heads = append(heads, state.queue[0])
+		case state.isLingering:
+		case state.closed.Epoch == 0 && state.contendedUntil == 0:
+			t.dropState(state)
+		default:
+			state.isLingering = true
+			t.lingering = append(t.lingering, state)
+		}
+	}
+	p.keyStates = nil
+	return heads
+}
+
+func (t *keyTable) dropState(state *keyState) {
+	delete(t.states, state.hash)
+	if len(t.free) < maxFreeKeyStates {
+		t.free = append(t.free, state)
+	}
+}
+
+// dropLingeringStates forgets the keys whose close is stable and whose contention has ended.
+func (t *keyTable) dropLingeringStates(stable order.Position, now time.Duration) {
+	t.lingering = slices.DeleteFunc(t.lingering, func(state *keyState) bool {
+		if len(state.queue) == 0 {
+			if stable.IsBefore(state.closed) || now < state.contendedUntil {
+				return false
+			}
+			t.dropState(state)
+		}
+		state.isLingering = false
+		return true
+	})
+}
+
+// leadsAllQueues reports whether no pending proposal precedes p on any of its keys.
+func (p *proposal) leadsAllQueues() bool {
+	for _, state := range p.keyStates {
+		if state.queue[0] != p {
+			return false
+		}
+	}
+	return true
+}
+
+// getClose returns this replica's highest close among the keys of p.
+func (t *keyTable) getClose(p *proposal) order.Position {
+	var highest order.Position
+	for index, hash := range p.keys {
+		var state *keyState
+		if p.keyStates != nil {
+			state = p.keyStates[index]
+		} else {
+			state = t.states[hash]
+		}
+		if state != nil && highest.IsBefore(state.closed) {
+			highest = state.closed
+		}
+	}
+	return highest
+}
+
+// closeKeys records an early vote on the pending proposal p.
+func (t *keyTable) closeKeys(p *proposal) {
+	for _, state := range p.keyStates {
+		state.closed = p.getPosition()
+	}
+}
+
+// isContended reports whether a key of the pending proposal p had a conflict recently.
+func (t *keyTable) isContended(p *proposal, now time.Duration) bool {
+	return slices.ContainsFunc(p.keyStates, func(state *keyState) bool { return now < state.contendedUntil })
+}
+
+// getWriteCount returns the number of pending writes on a key.
+func (t *keyTable) getWriteCount(hash order.KeyHash) int {
+	if state := t.states[hash]; state != nil {
+		return state.writeCount
+	}
+	return 0
+}
+
+// getQueue returns the queue of a key, which is empty for most keys.
+func (t *keyTable) getQueue(hash order.KeyHash) []*proposal {
+	if state := t.states[hash]; state != nil {
+		return state.queue
+	}
+	return nil
+}

@@ -1,0 +1,210 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+const (
+	// A site that failed before within flapWindow must stay connected for holdDown before it votes
+	// again. The time doubles with each further failure, up to maxHoldDownDoublings times.
+	flapWindow           = time.Minute
+	holdDown             = time.Second
+	maxHoldDownDoublings = 4
+)
+
+// Errors of Found and RequestSwitch.
+var (
+	// ErrFounded means that this replica or a peer belongs to an existing cluster.
+	ErrFounded = errors.New("the cluster is already initialized")
+	// ErrNotReady means that the call may succeed later.
+	ErrNotReady = errors.New("not ready")
+)
+
+// Found creates the first epoch. It succeeds only if every replica of the partition is connected and
+// empty, and must be called at one site only.
+func (r *Replica) Found(plan Plan) error {
+	configuration := &Configuration{Plan: plan, Cluster: ClusterID(r.random()), Epoch: 1, Members: make([]Member, r.siteCount)}
+	for index := range configuration.Members {
+		h := r.getHeader(knowledge.Site(index))
+		if h.latestEpoch != 0 || genesis.IsBefore(h.stable) {
+			return ErrFounded
+		}
+		configuration.Members[index] = h.member
+	}
+	if r.connected.Count() != r.siteCount {
+		return fmt.Errorf("%w: %d of %d sites are connected", ErrNotReady, r.connected.Count(), r.siteCount)
+	}
+	if err := r.validatePlan(&plan); err != nil {
+		return err
+	}
+	r.addConfiguration(configuration)
+	return nil
+}
+
+// RequestSwitch asks for a planned switch to plan in the epoch that follows current. The request is
+// dropped when any successor is learned, so the caller checks the new Configuration and may ask again.
+func (r *Replica) RequestSwitch(current order.Epoch, plan Plan) error {
+	if err := r.validatePlan(&plan); err != nil {
+		return err
+	}
+	latest := r.getLatestEpoch()
+	if latest == nil || latest.number != current || latest.configuration.Scheme.Live != plan.Scheme.Live {
+		return fmt.Errorf("%w: epoch %d with live sites %b is not the latest", ErrNotReady, current, plan.Scheme.Live)
+	}
+	r.requestedPlan, r.isUrgent = &plan, true
+	return nil
+}
+
+func (r *Replica) validatePlan(plan *Plan) error {
+	if len(plan.Scheme.Roles) != r.siteCount {
+		return fmt.Errorf("scheme has %d roles; the cluster has %d sites", len(plan.Scheme.Roles), r.siteCount)
+	}
+	return plan.Scheme.Validate()
+}
+
+// getHeader returns the latest description of a site's replica, this one included.
+func (r *Replica) getHeader(site knowledge.Site) *header {
+	if site == r.site {
+		own := r.buildHeader()
+		return &own
+	}
+	return &r.peers[site].header
+}
+
+// getAdmission returns the position that the durable store must reach before this incarnation may
+// vote: the start of the first epoch that names it. It returns false if none does.
+func (r *Replica) getAdmission() (order.Position, bool) {
+	for _, e := range r.epochs {
+		if e.configuration.Members[r.site].Incarnation == r.member.Incarnation {
+			return order.Position{Epoch: e.number}, true
+		}
+	}
+	return order.Position{}, false
+}
+
+// isReady reports whether this replica has caught up, so that it can be made a voter.
+func (r *Replica) isReady() bool {
+	admission, isMember := r.getAdmission()
+	return isMember && !r.durable.IsBefore(admission) && r.isChecked() && r.hasQuorum() &&
+		r.now.Timestamp != 0 && !r.isBelowFloor() && !r.hasPeerWithBacklog()
+}
+
+func (r *Replica) hasPeerWithBacklog() bool {
+	for site := range r.getConnectedPeers().All() {
+		if r.peers[site].header.hasBacklog {
+			return true
+		}
+	}
+	return false
+}
+
+// membership is what the next epoch's members and live sites would be now.
+type membership struct {
+	members   [knowledge.MaxSites]Member
+	live      knowledge.SiteSet
+	failed    knowledge.SiteSet // voters of the latest epoch that can no longer vote in it
+	isViable  bool              // live is a majority
+	isChanged bool
+}
+
+func (r *Replica) planMembership() membership {
+	configuration := r.getLatestEpoch().configuration
+	var planned membership
+	var ready, rested knowledge.SiteSet
+	for index, member := range configuration.Members {
+		site := knowledge.Site(index)
+		isUsable := r.isReachable(site)
+		planned.members[site] = member
+		if r.connected.Has(site) {
+			h := r.getHeader(site)
+			planned.members[site] = h.member
+			isUsable = isUsable && !h.isBelowFloor
+			if h.member.Incarnation != member.Incarnation {
+				planned.isChanged = true
+			} else if isUsable && h.isReady {
+				ready = ready.With(site)
+			}
+		}
+		switch {
+		case isUsable && configuration.hasVoter(site, planned.members[site]):
+			planned.live = planned.live.With(site)
+		case configuration.Scheme.Live.Has(site):
+			planned.failed = planned.failed.With(site)
+		}
+		if r.now.Monotonic-r.peers[site].connectedAt >= r.peers[site].getHoldDown() {
+			rested = rested.With(site)
+		}
+	}
+	// A replica outside the live set may have restarted and forgotten its own failures, so it admits
+	// sites only when the majority needs them.
+	if planned.live.Count() < r.getMajority() {
+		planned.live |= ready
+	} else if planned.live.Has(r.site) {
+		planned.live |= ready & rested
+	}
+	planned.isViable = planned.live.Count() >= r.getMajority()
+	planned.isChanged = planned.isChanged || planned.failed != 0 || planned.live != configuration.Scheme.Live
+	return planned
+}
+
+// isReachable reports whether site is connected to enough others to form a majority with them.
+func (r *Replica) isReachable(site knowledge.Site) bool {
+	if r.connected.Has(site) {
+		return site == r.site || r.peers[site].header.connected.Count() >= r.getMajority()
+	}
+	neighbourCount := 0
+	for neighbour := range r.getConnectedPeers().All() {
+		if r.peers[neighbour].header.connected.Has(site) {
+			neighbourCount++
+		}
+	}
+	return neighbourCount+1 >= r.getMajority()
+}
+
+func (p *peer) getHoldDown() time.Duration {
+	if p.failureCount < 2 {
+		return 0
+	}
+	return holdDown << min(p.failureCount-2, maxHoldDownDoublings)
+}
+
+// recordFailures counts a failure for each voter of previous that next drops.
+func (r *Replica) recordFailures(previous, next *Configuration) {
+	for site := range (previous.Scheme.Live &^ next.Scheme.Live).All() {
+		p := &r.peers[site]
+		if r.now.Monotonic-p.failedAt > flapWindow {
+			p.failureCount = 0
+		}
+		p.failureCount++
+		p.failedAt = r.now.Monotonic
+	}
+}
+
+// buildNextConfiguration returns the successor that this replica proposes, or nil if too few sites can vote.
+func (r *Replica) buildNextConfiguration() *Configuration {
+	latest, planned := r.getLatestEpoch(), r.planMembership()
+	if !planned.isViable {
+		return nil
+	}
+	next := *latest.configuration
+	next.Epoch++
+	next.Members = slices.Clone(planned.members[:r.siteCount])
+	if r.requestedPlan != nil {
+		next.Plan = *r.requestedPlan
+	}
+	if planned.live != next.Scheme.Live {
+		next.Scheme = next.Scheme.DeriveFallback(planned.live)
+		next.Reason, next.IsFallback = "the live sites changed", true
+	}
+	next.SwitchTime = 0
+	if planned.failed == 0 && !latest.isFrozen() {
+		next.SwitchTime = r.now.Timestamp.Add(r.limits.SwitchLead)
+	}
+	return &next
+}

@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/paxos"
+)
+
+// messageFormatVersion versions the messages between replicas.
+const messageFormatVersion = 1
+
+// Message is what one replica sends to another in one flush. It can be received only once.
+type Message struct {
+	header         header
+	base           *base
+	configurations []Configuration
+	seals          []seal
+	data
+	forwards []proposalRun
+	paxos    []paxosMessage
+}
+
+// DecodeMessage decodes an element of Output.Messages. The result aliases encoded. It is safe to call
+// from any goroutine.
+func DecodeMessage(encoded []byte, siteCount int) (*Message, error) {
+	message := &Message{}
+	if err := decode(encoded, message, format{siteCount}.codeMessage); err != nil {
+		return nil, err
+	}
+	return message, nil
+}
+
+func (f format) codeMessage(c *codec.Coder, message *Message) {
+	codec.Version(c, "replica message", messageFormatVersion)
+	f.codeHeader(c, &message.header)
+	codec.Optional(c, &message.base, f.codeBase)
+	codec.Slice(c, &message.configurations, f.codeConfiguration)
+	codec.Slice(c, &message.seals, f.codeSeal)
+	f.codeData(c, &message.data)
+	codec.Slice(c, &message.forwards, f.codeProposalRun)
+	codec.Slice(c, &message.paxos, f.codePaxosMessage)
+}
+
+func (f format) codeHeader(c *codec.Coder, h *header) {
+	codec.Fixed(c, &h.cluster)
+	codeMember(c, &h.member)
+	codec.Unsigned(c, &h.version)
+	codec.Unsigned(c, &h.bootVersion)
+	codec.Unsigned(c, &h.number)
+	codeCoarseTimestamp(c, &h.time, 0)
+	codec.Unsigned(c, &h.heard)
+	codec.Unsigned(c, &h.connected)
+	codec.Unsigned(c, &h.latestEpoch)
+	codec.Unsigned(c, &h.issuingEpoch)
+	codePosition(c, &h.stable, h.time)
+	codePosition(c, &h.durable, h.time)
+	codePosition(c, &h.floor, h.time)
+	codec.Bool(c, &h.isReady)
+	codec.Bool(c, &h.isBelowFloor)
+	codec.Slice(c, &h.holdings, f.codeHolding)
+	codec.Unsigned(c, &h.resendRequest)
+	codec.Unsigned(c, &h.barrierRequest)
+	codec.Unsigned(c, &h.rejectedBoot)
+	codec.Fixed(c, &h.echoedBoot)
+	codec.Unsigned(c, &h.echoedNumber)
+	codec.Unsigned(c, &h.echoedResend)
+	codec.Unsigned(c, &h.echoedBarrier)
+	codec.Unsigned(c, &h.barrierEpoch)
+	codec.Bool(c, &h.hasBacklog)
+}
+
+func (f format) codeHolding(c *codec.Coder, held *holding) {
+	codec.Unsigned(c, &held.epoch)
+	codeCounters(c, held.proposals[:f.getStreamCount()])
+	codeCounters(c, held.entries[:f.siteCount])
+	codec.Bool(c, &held.isSealed)
+	codec.Unsigned(c, &held.sources)
+}
+
+func (f format) codePaxosMessage(c *codec.Coder, message *paxosMessage) {
+	codec.Unsigned(c, &message.epoch)
+	codeBounded(c, &message.topic, int(topicCount), "Paxos topic")
+	codeBounded(c, &message.kind, int(kindRefusal)+1, "Paxos message kind")
+	paxos.CodeBallot(c, &message.ballot)
+	paxos.CodeVote(c, &message.vote)
+	codec.Unsigned(c, &message.logLength)
+	codec.Bool(c, &message.isConfirmed)
+	if !c.IsDecoding() || message.kind != kindAccept && len(message.vote.Value) == 0 {
+		return
+	}
+	var err error
+	if message.topic == topicSeal {
+		err = decode(message.vote.Value, &seal{}, f.codeSeal)
+	} else {
+		err = decode(message.vote.Value, &Configuration{}, f.codeConfiguration)
+	}
+	if err != nil {
+		c.Fail("Paxos value of epoch %d: %v", message.epoch, err)
+	}
+}

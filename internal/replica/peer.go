@@ -1,0 +1,228 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// messageNumber counts the messages on one link in one boot, so that the receiver notices a loss.
+type messageNumber uint64
+
+// diskVersion counts the flushes of an incarnation. A boot that starts below a version which a peer
+// has seen runs on a rolled-back disk.
+type diskVersion uint64
+
+// header is the part of a message that describes its sender. Each one supersedes the last.
+type header struct {
+	cluster              ClusterID
+	member               Member
+	version, bootVersion diskVersion
+	number               messageNumber
+	time                 order.Timestamp
+
+	heard, connected          knowledge.SiteSet
+	latestEpoch, issuingEpoch order.Epoch
+	stable, durable, floor    order.Position
+	isReady                   bool // the sender may be made a voter
+	isBelowFloor              bool // the sender needs a snapshot
+	// holdings describe the epochs of which the sender still takes data.
+	holdings []holding
+
+	// resendRequest rises when the sender has missed data. The receiver then continues from holdings.
+	resendRequest  uint64
+	barrierRequest barrierNumber
+	// rejectedBoot is a boot of the receiver's site that started below a version which the sender saw.
+	rejectedBoot BootID
+
+	// The remaining fields answer the receiver, and are valid only for its boot echoedBoot.
+	echoedBoot   BootID
+	echoedNumber messageNumber
+	echoedResend uint64
+	// echoedBarrier is answered by holdings. The reader must finish all epochs below barrierEpoch, which
+	// is zero if the sender cannot answer barriers.
+	echoedBarrier barrierNumber
+	barrierEpoch  order.Epoch
+	hasBacklog    bool // the sender holds data for the receiver that it has not sent yet
+}
+
+// sighting is the highest version seen from an incarnation, and the boot that showed it.
+type sighting struct {
+	member  Member
+	version diskVersion
+}
+
+// maxSightings bounds the incarnations remembered for one site. The oldest is forgotten.
+const maxSightings = 4
+
+// peer is a replica's state for the link to one other site.
+type peer struct {
+	header       header // the last one received; its member is zero if there was none
+	receivedAt   time.Duration
+	connectedAt  time.Duration
+	sightings    []sighting // most recent last
+	rejectedBoot BootID
+	lateness     latenessEstimator
+
+	resendRequest uint64
+	sentNumber    messageNumber
+	sentEpoch     order.Epoch
+	inFlight      []sentMessage
+	inFlightBytes int
+	outbox        []paxosMessage
+
+	failureCount int
+	failedAt     time.Duration
+}
+
+// recordSighting returns false if it proves that the boot which showed seen, and which started at
+// bootVersion, is superseded or runs on a rolled-back disk.
+func (p *peer) recordSighting(seen sighting, bootVersion diskVersion) bool {
+	index := slices.IndexFunc(p.sightings, func(s sighting) bool { return s.member.Incarnation == seen.member.Incarnation })
+	if index >= 0 {
+		previous := p.sightings[index]
+		if previous.member.Boot != seen.member.Boot && bootVersion < previous.version {
+			return false
+		}
+		seen.version = max(seen.version, previous.version)
+		p.sightings = slices.Delete(p.sightings, index, index+1)
+	} else if len(p.sightings) == maxSightings {
+		p.sightings = slices.Delete(p.sightings, 0, 1)
+	}
+	p.sightings = append(p.sightings, seen)
+	return true
+}
+
+// Receive takes a message from another site's replica. The replica keeps references into it.
+func (r *Replica) Receive(now Clock, from knowledge.Site, message *Message) {
+	p, h := &r.peers[from], &message.header
+	if h.cluster != 0 && r.cluster != 0 && h.cluster != r.cluster {
+		return
+	}
+	if h.rejectedBoot == r.member.Boot {
+		r.startIncarnation()
+	}
+	if !p.recordSighting(sighting{h.member, h.version}, h.bootVersion) {
+		p.rejectedBoot = h.member.Boot
+		return
+	}
+	isNewBoot := h.member != p.header.member
+	if !isNewBoot && h.number <= p.header.number {
+		return // A duplicate, or overtaken by a message whose gap has already caused a resend.
+	}
+	hasGap := isNewBoot || h.number != p.header.number+1
+	shouldRewind := isNewBoot || h.resendRequest != p.header.resendRequest
+	if shouldRewind || h.barrierRequest != p.header.barrierRequest {
+		r.isUrgent = true
+	}
+	p.header, p.receivedAt = *h, now.Monotonic
+	p.lateness.addSample(now, h.time)
+
+	isComplete := r.ingestData(now, from, message)
+	r.updateCursors(from, shouldRewind)
+	isAnswer := h.echoedBoot == r.member.Boot
+	if isNewBoot || isAnswer && h.echoedResend == p.resendRequest && (hasGap || !isComplete) {
+		p.resendRequest++
+		r.counters.Resends++
+	}
+	if isAnswer {
+		r.confirmed = r.confirmed.With(from)
+		p.acknowledge(h.echoedNumber)
+		r.addBarrierReply(from, h.echoedBarrier, h.barrierEpoch, h.holdings)
+	}
+	for index := range message.paxos {
+		r.handlePaxosMessage(from, &message.paxos[index])
+	}
+}
+
+// startIncarnation gives up this replica's place in every known epoch, because its disk has lost
+// state (rule 6). What the disk still holds is true, so the replica keeps it as a learner.
+func (r *Replica) startIncarnation() {
+	r.member = Member{Incarnation: IncarnationID(r.random()), Boot: BootID(r.random())}
+	r.confirmed = knowledge.NewSiteSet(r.site)
+	for site := range r.peers {
+		r.peers[site].outbox = nil
+	}
+	r.counters.Rollbacks++
+	r.markMetadataChanged()
+}
+
+// isChecked reports whether a majority has compared this boot with what it saw of the disk before.
+func (r *Replica) isChecked() bool { return r.confirmed.Count() >= r.getMajority() }
+
+// updateConnectivity recomputes the sites that this replica hears, and those that also hear it.
+func (r *Replica) updateConnectivity() {
+	self := knowledge.NewSiteSet(r.site)
+	heard, connected := self, self
+	for site := range r.getOtherSites().All() {
+		p := &r.peers[site]
+		if p.header.member.Boot == 0 || r.now.Monotonic-p.receivedAt > r.limits.SilenceTimeout {
+			continue
+		}
+		heard = heard.With(site)
+		if p.header.echoedBoot == r.member.Boot && p.header.heard.Has(r.site) {
+			connected = connected.With(site)
+			if !r.connected.Has(site) {
+				p.connectedAt = r.now.Monotonic
+			}
+		}
+	}
+	r.isUrgent = r.isUrgent || heard != r.heard || connected != r.connected
+	r.heard, r.connected = heard, connected
+	if r.hasQuorum() {
+		r.quorumAt = r.now.Monotonic
+	} else {
+		r.progressAt, r.quorumLostAt = r.now.Monotonic, r.now.Monotonic
+	}
+}
+
+func (r *Replica) hasQuorum() bool { return r.connected.Count() >= r.getMajority() }
+
+func (r *Replica) getConnectedPeers() knowledge.SiteSet { return r.connected.Without(r.site) }
+
+// buildHeader returns the fields of a header that are the same for every peer.
+func (r *Replica) buildHeader() header {
+	return header{
+		cluster:        r.cluster,
+		member:         r.member,
+		version:        r.version,
+		bootVersion:    r.bootVersion,
+		time:           truncateTimestamp(r.now.Timestamp),
+		heard:          r.heard,
+		connected:      r.connected,
+		latestEpoch:    r.getLatestEpochNumber(),
+		issuingEpoch:   r.issuingEpoch,
+		stable:         r.stable,
+		durable:        r.durable,
+		floor:          r.floor,
+		isReady:        r.isReady(),
+		isBelowFloor:   r.isBelowFloor(),
+		barrierRequest: r.lastBarrier,
+		barrierEpoch:   r.getBarrierEpoch(),
+	}
+}
+
+// encodeMessages builds this flush's message for each peer.
+func (r *Replica) encodeMessages() {
+	common := r.buildHeader()
+	common.holdings = r.collectHoldings()
+	for site := range r.getOtherSites().All() {
+		p := &r.peers[site]
+		p.sentNumber++
+		message := Message{header: common, paxos: p.outbox}
+		h := &message.header
+		h.number, h.resendRequest, h.rejectedBoot = p.sentNumber, p.resendRequest, p.rejectedBoot
+		h.echoedBoot, h.echoedNumber = p.header.member.Boot, p.header.number
+		h.echoedResend, h.echoedBarrier = p.header.resendRequest, p.header.barrierRequest
+		for index := range h.holdings {
+			h.holdings[index].sources = r.selectSources(r.getEpoch(h.holdings[index].epoch), site)
+		}
+		h.hasBacklog = !r.collectMessageData(site, &message)
+		r.output.Messages[site] = encode(r.output.Messages[site][:0], &message, r.format.codeMessage)
+		p.outbox, p.rejectedBoot = nil, 0
+	}
+	own := &r.peers[r.site]
+	r.syncingPaxosMessages, own.outbox = own.outbox, nil
+}

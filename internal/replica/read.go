@@ -1,0 +1,192 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// barrierNumber counts the barriers of one boot. A reply to one also answers all before it.
+type barrierNumber uint64
+
+// barrier serves the reads that arrived before it was sent.
+type barrier struct {
+	number   barrierNumber
+	deadline time.Duration
+	reads    []*request
+	repliers knowledge.SiteSet
+	// The replies name every proposal of the epochs below firstEpoch, and those that named covers.
+	firstEpoch order.Epoch
+	named      []holding
+}
+
+// readState is the part of a Replica that tracks barrier reads.
+type readState struct {
+	unsentReads  []*request
+	barriers     []*barrier
+	waitingReads []*request // past their barrier, and waiting for a proposal or a predecessor
+	lastBarrier  barrierNumber
+}
+
+// getBarrierEpoch returns the epoch from which this replica's holdings are evidence for a barrier, or
+// zero if there is none. An earlier run of the replica may have held more of the epochs before it.
+func (r *Replica) getBarrierEpoch() order.Epoch {
+	for _, e := range r.epochs {
+		if e.configuration.Members[r.site] != r.member {
+			continue
+		}
+		if r.stable.Timestamp == order.MaxTimestamp {
+			return max(e.number, r.stable.Epoch+1)
+		}
+		return max(e.number, r.stable.Epoch)
+	}
+	return 0
+}
+
+// startBarrier starts one barrier for all reads that arrived since the last flush.
+func (r *Replica) startBarrier() {
+	if len(r.unsentReads) == 0 {
+		return
+	}
+	r.lastBarrier++
+	r.barriers = append(r.barriers, &barrier{
+		number: r.lastBarrier, deadline: r.now.Monotonic + r.limits.RequestTimeout, reads: r.unsentReads,
+	})
+	r.unsentReads = make([]*request, 0, len(r.unsentReads))
+	r.addBarrierReply(r.site, r.lastBarrier, r.getBarrierEpoch(), r.collectHoldings())
+}
+
+// addBarrierReply counts the reply of site for each barrier through number that still needs one.
+func (r *Replica) addBarrierReply(site knowledge.Site, number barrierNumber, firstEpoch order.Epoch, holdings []holding) {
+	for _, b := range r.barriers {
+		if b.number > number || firstEpoch == 0 {
+			return
+		}
+		if b.repliers.Has(site) || b.repliers.Count() >= r.getMajority() {
+			continue
+		}
+		b.repliers = b.repliers.With(site)
+		b.firstEpoch = max(b.firstEpoch, firstEpoch)
+		for index := range holdings {
+			if named := findHolding(b.named, holdings[index].epoch); named != nil {
+				named.merge(&holdings[index])
+			} else {
+				b.named = append(b.named, holdings[index])
+			}
+		}
+	}
+}
+
+// completeReads answers the reads for which every proposal that their barrier names on their keys is
+// executed or aborted.
+func (r *Replica) completeReads() {
+	for len(r.barriers) > 0 {
+		b := r.barriers[0]
+		if b.repliers.Count() >= r.getMajority() && r.holdsNamedProposals(b) {
+			for _, q := range b.reads {
+				if !q.isProposal {
+					q.readLimit = r.findReadLimit(b, q.Keys)
+					r.waitingReads = append(r.waitingReads, q)
+				}
+			}
+		} else if r.now.Monotonic <= b.deadline {
+			break
+		}
+		r.barriers[0], r.barriers = nil, r.barriers[1:]
+	}
+	r.waitingReads = slices.DeleteFunc(r.waitingReads, r.tryRead)
+}
+
+// holdsNamedProposals reports whether this replica knows the keys of every proposal that b names and
+// that may commit.
+func (r *Replica) holdsNamedProposals(b *barrier) bool {
+	if r.frontier.IsBefore(order.Position{Epoch: b.firstEpoch - 1, Timestamp: order.MaxTimestamp}) {
+		return false
+	}
+	for index := range b.named {
+		named := &b.named[index]
+		if named.epoch < r.frontier.Epoch {
+			continue
+		}
+		e := r.getEpoch(named.epoch)
+		if e == nil {
+			return false
+		}
+		for id := range e.streams {
+			if s := &e.streams[id]; s.getCount() < named.proposals[id] && s.horizon != order.MaxTimestamp {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (b *barrier) namesProposal(p *proposal) bool {
+	id := p.getID()
+	if id.epoch < b.firstEpoch {
+		return true
+	}
+	named := findHolding(b.named, id.epoch)
+	return named != nil && id.sequence <= named.proposals[id.stream]
+}
+
+// findReadLimit returns the position of the last pending proposal on keys that b names. With no keys,
+// it returns the position of the last proposal that b names on any key.
+func (r *Replica) findReadLimit(b *barrier, keys []order.KeyHash) order.Position {
+	var limit order.Position
+	raiseLimit := func(proposals []*proposal) {
+		for _, p := range slices.Backward(proposals) {
+			if (p.isPending() || len(keys) == 0) && b.namesProposal(p) {
+				if limit.IsBefore(p.getPosition()) {
+					limit = p.getPosition()
+				}
+				return
+			}
+		}
+	}
+	for _, key := range keys {
+		raiseLimit(r.keys.getQueue(key))
+	}
+	if len(keys) == 0 {
+		for _, e := range r.epochs {
+			for index := range e.streams {
+				raiseLimit(e.streams[index].proposals)
+			}
+		}
+	}
+	return limit
+}
+
+// tryRead evaluates q unless it must wait, and reports whether it has stopped being a waiting read.
+func (r *Replica) tryRead(q *request) bool {
+	if q.isProposal {
+		return true
+	}
+	if q.hasUnfinishedPredecessor() || !r.hasReachedReadLimit(q) {
+		return false
+	}
+	if len(q.Keys) == 0 {
+		r.writeCheckpoint()
+	}
+	reply, ok := r.machine.Read(r.now.Timestamp, q.Payload)
+	if !ok {
+		r.convertToProposal(q)
+		return true
+	}
+	r.counters.BarrierReads++
+	q.answer(OutcomeExecuted, reply)
+	r.finishRequest(q)
+	return true
+}
+
+func (r *Replica) hasReachedReadLimit(q *request) bool {
+	if !r.stable.IsBefore(q.readLimit) {
+		return true
+	}
+	return len(q.Keys) > 0 && !slices.ContainsFunc(q.Keys, func(key order.KeyHash) bool {
+		queue := r.keys.getQueue(key)
+		return len(queue) > 0 && !q.readLimit.IsBefore(queue[0].getPosition())
+	})
+}

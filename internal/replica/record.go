@@ -1,0 +1,174 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/paxos"
+)
+
+// recordFormatVersion versions log records.
+const recordFormatVersion = 1
+
+// ErrIncompleteLog means that the log lacks a record that the replica had not released.
+var ErrIncompleteLog = errors.New("the log is incomplete")
+
+// record is what one flush makes durable.
+type record struct {
+	version   diskVersion
+	sightings [][]sighting // by site
+	// metadata is present if it changed. The last one in the log supersedes all others.
+	metadata *metadata
+	data
+}
+
+// metadata is all durable state other than proposals and entries.
+type metadata struct {
+	incarnation IncarnationID
+	base        *base // nil before the first epoch
+	epochs      []epochMetadata
+}
+
+type epochMetadata struct {
+	configuration Configuration
+	seal          *seal
+	acceptors     [topicCount]paxos.Acceptor
+}
+
+// encodeRecord builds this flush's log record.
+func (r *Replica) encodeRecord() {
+	built := record{version: r.version, sightings: make([][]sighting, r.siteCount), data: r.collectUnstoredData()}
+	for site := range r.peers {
+		built.sightings[site] = r.peers[site].sightings
+	}
+	r.output.ReleaseBelow = 0
+	if r.isMetadataChanged {
+		built.metadata, r.isMetadataChanged = r.buildMetadata(), false
+		r.output.ReleaseBelow = r.findOldestNeededOffset()
+	}
+	r.output.Record = encode(r.output.Record[:0], &built, r.format.codeRecord)
+}
+
+func (r *Replica) buildMetadata() *metadata {
+	built := &metadata{incarnation: r.member.Incarnation}
+	if len(r.epochs) > 0 {
+		built.base = r.buildBase()
+	}
+	for _, e := range r.epochs {
+		built.epochs = append(built.epochs, epochMetadata{
+			configuration: *e.configuration,
+			seal:          e.seal,
+			acceptors:     [topicCount]paxos.Acceptor{e.instances[topicNext].acceptor, e.instances[topicSeal].acceptor},
+		})
+	}
+	return built
+}
+
+// findOldestNeededOffset returns an offset no later than any record that holds retained data.
+func (r *Replica) findOldestNeededOffset() LogOffset {
+	oldest := r.syncedOffset
+	for _, e := range r.epochs {
+		for index := range e.streams {
+			if proposals := e.streams[index].proposals; len(proposals) > 0 {
+				oldest = min(oldest, proposals[0].offset)
+			}
+		}
+		for site := range e.logs {
+			if entries := e.logs[site].entries; len(entries) > 0 {
+				oldest = min(oldest, entries[0].offset)
+			}
+		}
+	}
+	return oldest
+}
+
+// replayRecords restores the last metadata, then the data above its base.
+func (r *Replica) replayRecords(records []Record) error {
+	if len(records) == 0 {
+		return nil
+	}
+	decoded := make([]record, len(records))
+	var latest *metadata
+	for index := range records {
+		if err := decode(records[index].Data, &decoded[index], r.format.codeRecord); err != nil {
+			return fmt.Errorf("record at offset %d: %w", records[index].Offset, err)
+		}
+		if decoded[index].metadata != nil {
+			latest = decoded[index].metadata
+		}
+	}
+	if latest == nil {
+		return fmt.Errorf("%w: no record has metadata", ErrIncompleteLog)
+	}
+	r.restoreMetadata(latest)
+	for index := range decoded {
+		r.syncedOffset = records[index].Offset
+		if !r.ingestRuns(&decoded[index].data) {
+			return fmt.Errorf("%w: the record at offset %d follows a gap", ErrIncompleteLog, r.syncedOffset)
+		}
+	}
+	for _, e := range r.epochs {
+		e.cursors[r.site].holding = e.getHolding()
+	}
+	last := &decoded[len(decoded)-1]
+	r.version, r.bootVersion = last.version, last.version
+	for site := range r.peers {
+		r.peers[site].sightings = slices.Clone(last.sightings[site])
+	}
+	return nil
+}
+
+func (r *Replica) restoreMetadata(restored *metadata) {
+	r.member.Incarnation = restored.incarnation
+	if restored.base == nil {
+		return
+	}
+	r.applyBase(restored.base)
+	for index := range restored.epochs {
+		saved := &restored.epochs[index]
+		r.addConfiguration(&saved.configuration)
+		e := r.getEpoch(saved.configuration.Epoch)
+		for topic := range topicCount {
+			e.instances[topic].acceptor = saved.acceptors[topic]
+		}
+		if saved.seal != nil {
+			r.addSeal(e, saved.seal)
+		}
+	}
+}
+
+func (f format) codeRecord(c *codec.Coder, coded *record) {
+	codec.Version(c, "replica log record", recordFormatVersion)
+	codec.Unsigned(c, &coded.version)
+	codec.Slice(c, &coded.sightings, func(c *codec.Coder, sightings *[]sighting) {
+		codec.Slice(c, sightings, func(c *codec.Coder, seen *sighting) {
+			codeMember(c, &seen.member)
+			codec.Unsigned(c, &seen.version)
+		})
+	})
+	if len(coded.sightings) != f.siteCount {
+		c.Fail("the log was written for %d sites; this cluster has %d", len(coded.sightings), f.siteCount)
+	}
+	codec.Optional(c, &coded.metadata, f.codeMetadata)
+	f.codeData(c, &coded.data)
+}
+
+func (f format) codeMetadata(c *codec.Coder, coded *metadata) {
+	codec.Fixed(c, &coded.incarnation)
+	codec.Optional(c, &coded.base, f.codeBase)
+	codec.Slice(c, &coded.epochs, func(c *codec.Coder, saved *epochMetadata) {
+		f.codeConfiguration(c, &saved.configuration)
+		codec.Optional(c, &saved.seal, f.codeSeal)
+		for topic := range saved.acceptors {
+			paxos.CodeAcceptor(c, &saved.acceptors[topic])
+		}
+	})
+	for index := range coded.epochs {
+		if number := coded.epochs[index].configuration.Epoch; coded.base == nil || number != coded.base.floor.Epoch+order.Epoch(index) {
+			c.Fail("epoch %d does not follow the base", number)
+		}
+	}
+}

@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"time"
+)
+
+const (
+	// rankDelay separates the turns of successive coordinators.
+	rankDelay = 250 * time.Millisecond
+	// ballotTimeout is how long a silent ballot is left alone. It doubles with each own ballot.
+	ballotTimeout = 500 * time.Millisecond
+	// stallBackoffWindow is how long a seal for a stall with no failure doubles the stall timeout, so
+	// that an overloaded cluster does not spend its time on recovery.
+	stallBackoffWindow = 10 * time.Second
+	maxDoublings       = 3
+)
+
+// recoveryState is the part of a Replica that decides when to change or seal an epoch. None of it
+// affects safety.
+type recoveryState struct {
+	advancedAt time.Duration // when the stable position last moved
+	progressAt time.Duration // the same, or a later event that excuses its standing still
+	epochAt    time.Duration // when the latest epoch was learned
+	// isWaiting is set while an instance is needed, since waitingAt.
+	isWaiting bool
+	waitingAt time.Duration
+	// disruptedAt is the last time that the replica had a majority and needed no instance.
+	disruptedAt time.Duration
+
+	stallCount         int
+	stalledAt          time.Duration
+	hasTimedOutRequest bool
+	requestedPlan      *Plan
+
+	syncingPaxosMessages []paxosMessage // to this replica itself
+}
+
+// coordinate starts the Paxos instances that are needed, when it is this replica's turn. It acts only
+// while a majority answers, so a replica that is cut off freezes nothing.
+func (r *Replica) coordinate() {
+	latest := r.getLatestEpoch()
+	if latest == nil || !r.hasQuorum() || !r.isChecked() || r.now.Timestamp == 0 {
+		r.isWaiting = false
+		return
+	}
+	membership := r.planMembership()
+	unsealed := r.findEpochToSeal(membership.failed != 0)
+	needsNext := membership.isViable &&
+		(membership.isChanged || r.requestedPlan != nil || latest.isFrozen() || unsealed == latest)
+	if unsealed == nil && !needsNext {
+		r.isWaiting, r.disruptedAt = false, r.now.Monotonic
+		return
+	}
+	if !r.isWaiting {
+		r.isWaiting, r.waitingAt = true, r.now.Monotonic
+	}
+	delay := time.Duration(r.getRank()) * rankDelay
+	if r.now.Monotonic-r.waitingAt < delay && r.requestedPlan == nil {
+		return
+	}
+	if unsealed != nil && r.mayStartBallot(&unsealed.instances[topicSeal], delay) {
+		if membership.failed == 0 && !unsealed.isFrozen() {
+			r.stallCount, r.stalledAt = r.getStallDoublings()+1, r.now.Monotonic
+		}
+		r.startBallot(unsealed, topicSeal)
+	}
+	if needsNext && r.mayStartBallot(&latest.instances[topicNext], delay) {
+		r.startBallot(latest, topicNext)
+	}
+}
+
+func (r *Replica) mayStartBallot(in *instance, delay time.Duration) bool {
+	return !in.isActive || r.now.Monotonic-in.activeAt >= ballotTimeout<<min(in.ballotCount, maxDoublings)+delay
+}
+
+func (r *Replica) getStallDoublings() int {
+	if r.now.Monotonic-r.stalledAt > stallBackoffWindow {
+		return 0
+	}
+	return min(r.stallCount, maxDoublings)
+}
+
+// findEpochToSeal returns the first epoch that cannot finish without a seal, or nil. A failed origin
+// alone needs none: the others' closes exclude its stream, and the next epoch ends it.
+func (r *Replica) findEpochToSeal(hasFailure bool) *epoch {
+	if r.isBelowFloor() {
+		return nil
+	}
+	timeout := r.limits.StallTimeout << r.getStallDoublings()
+	if hasFailure {
+		timeout = r.limits.StallTimeout / 3
+	}
+	isStalled := r.now.Monotonic-r.progressAt > timeout
+	latest := r.getLatestEpoch()
+	for _, e := range r.epochs {
+		if e.seal != nil || r.isFinished(e) {
+			continue
+		}
+		isBlocking := isStalled && e.number == r.stable.Epoch && (e != latest || hasFailure || r.isVoter(e))
+		if isBlocking || e.isFrozen() || e == latest && r.hasTimedOutRequest && r.isVoter(e) {
+			return e
+		}
+	}
+	return nil
+}
+
+// getRank returns the number of connected sites whose turn to coordinate comes before this replica's:
+// voters of the latest epoch first, then by site index.
+func (r *Replica) getRank() int {
+	configuration := r.getLatestEpoch().configuration
+	isVoter, rank := configuration.hasVoter(r.site, r.member), 0
+	for site := range r.getConnectedPeers().All() {
+		h := &r.peers[site].header
+		isPeerVoter := configuration.hasVoter(site, h.member)
+		if h.connected.Count() >= r.getMajority() && (isPeerVoter && !isVoter || isPeerVoter == isVoter && site < r.site) {
+			rank++
+		}
+	}
+	return rank
+}

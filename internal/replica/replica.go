@@ -1,0 +1,182 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// activityWindow is how long after its last proposal a partition keeps to Limits.ActiveInterval.
+const activityWindow = 3 * time.Second
+
+// genesis is the stable position of an empty store.
+var genesis = order.Position{Epoch: 1}
+
+// Replica is one site's replica of one partition.
+//
+// Invariants:
+//  1. epochs are consecutive, and the first is floor's.
+//  2. durable <= checkpointed <= stable <= frontier.
+//  3. floor <= stable, or else nothing executes until a snapshot is installed.
+type Replica struct {
+	site      knowledge.Site
+	siteCount int
+	machine   StateMachine
+	limits    Limits
+	random    func() uint64
+	format    format
+	now       Clock
+	counters  Counters
+
+	// Identity. version counts this incarnation's flushes, and was bootVersion when this run began.
+	cluster              ClusterID
+	member               Member
+	version, bootVersion diskVersion
+
+	// Peers. The sets include this site.
+	peers                       []peer
+	heard, connected, confirmed knowledge.SiteSet
+	quorumAt, quorumLostAt      time.Duration // when connected last was, and last was not, a majority
+
+	epochs        []*epoch
+	issuingEpoch  order.Epoch
+	retainedBytes int
+
+	// Execution. Every proposal at or below frontier is held or aborted.
+	frontier, stable, checkpointed, durable, floor, restored order.Position
+	keys                                                     keyTable
+	runnable                                                 []*proposal // candidates for execution
+	uncleared                                                []*proposal // own, committed and above the frontier
+	outcomes                                                 outcomeTables
+	checkpointAt, storeFlushAt, currentAt                    time.Duration
+	isFlushingStore                                          bool
+
+	requestState
+	readState
+	recoveryState
+
+	// Flushing.
+	output            Output
+	isSyncing         bool
+	isUrgent          bool // there is something that a peer or client waits for
+	isMetadataChanged bool
+	syncedOffset      LogOffset
+	lastFlush         Clock
+	activeUntil       time.Duration
+}
+
+// New returns a replica that continues from its store's checkpoint and its log's records, in the order
+// written. With no records it is a new incarnation. An error that wraps ErrIncompleteLog means that the
+// log is damaged; any other, that it has a format which this binary cannot read.
+func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*Replica, error) {
+	self := knowledge.NewSiteSet(options.Site)
+	r := &Replica{
+		site:      options.Site,
+		siteCount: options.SiteCount,
+		machine:   options.Machine,
+		limits:    options.Limits,
+		random:    options.Random,
+		format:    format{siteCount: options.SiteCount},
+		now:       now,
+		member:    Member{Incarnation: IncarnationID(options.Random()), Boot: BootID(options.Random())},
+		peers:     make([]peer, options.SiteCount),
+		heard:     self, connected: self, confirmed: self,
+		quorumAt:          now.Monotonic,
+		floor:             genesis,
+		keys:              keyTable{states: map[order.KeyHash]*keyState{}},
+		storeFlushAt:      now.Monotonic,
+		currentAt:         now.Monotonic - time.Hour,
+		requestState:      requestState{sessions: map[sessionKey]*request{}},
+		recoveryState:     recoveryState{disruptedAt: now.Monotonic},
+		isMetadataChanged: true,
+	}
+	if err := r.restoreCheckpoint(checkpoint); err != nil {
+		return nil, fmt.Errorf("restore checkpoint %v: %w", checkpoint.Position, err)
+	}
+	if err := r.replayRecords(records); err != nil {
+		return nil, fmt.Errorf("replay %d log records: %w", len(records), err)
+	}
+	return r, nil
+}
+
+// Step draws the consequences of the inputs so far: it decides, executes and answers what it can. If a
+// flush is due it returns that flush's work, and otherwise nil.
+func (r *Replica) Step(now Clock) *Output {
+	if now.Monotonic-r.now.Monotonic > r.limits.SilenceTimeout {
+		r.progressAt = now.Monotonic // This process was paused, which is no stall of the cluster.
+	}
+	r.now = now
+	r.updateConnectivity()
+	r.updateIssuingEpoch()
+	for _, e := range r.epochs {
+		r.integrateEntries(e)
+		r.decideProposals(e)
+	}
+	if !r.stable.IsBefore(r.floor) {
+		r.advanceFrontier()
+		r.executeProposals()
+		r.advanceStable()
+		r.completeReads()
+	}
+	r.expireRequests()
+	r.advanceInstances()
+	if r.isSyncing || now.Monotonic < r.GetDeadline() {
+		return nil
+	}
+	return r.flush()
+}
+
+// GetDeadline returns the monotonic time at which Step must be called if no input arrives first.
+func (r *Replica) GetDeadline() time.Duration {
+	switch {
+	case r.isSyncing:
+		return r.now.Monotonic + r.limits.IdleInterval
+	case r.isUrgent:
+		return r.lastFlush.Monotonic + r.limits.StatusInterval
+	case r.now.Monotonic < r.activeUntil:
+		return r.lastFlush.Monotonic + r.limits.ActiveInterval
+	default:
+		return r.lastFlush.Monotonic + r.limits.IdleInterval
+	}
+}
+
+// flush adds this replica's new facts, and builds one log record and one message for each peer.
+func (r *Replica) flush() *Output {
+	r.isUrgent = false
+	r.coordinate()
+	r.startBarrier()
+	r.assignRequests()
+	for _, e := range r.epochs {
+		e.syncingEntry = nil
+		if r.canVote(e) {
+			r.appendEntry(e)
+		}
+	}
+	if r.isChecked() {
+		r.version++
+	}
+	r.encodeMessages()
+	r.output.ShouldFlushStore = r.checkpointStore()
+	r.compact()
+	r.encodeRecord()
+	r.isSyncing, r.lastFlush = true, r.now
+	return &r.output
+}
+
+// NotifySynced reports that the last Output's record is durable at offset and its messages are sent.
+func (r *Replica) NotifySynced(offset LogOffset) {
+	r.isSyncing, r.syncedOffset = false, offset
+	r.deliverOwnPaxosMessages()
+}
+
+func (r *Replica) markMetadataChanged() {
+	r.isMetadataChanged, r.isUrgent = true, true
+}
+
+func (r *Replica) getMajority() int { return knowledge.GetMajority(r.siteCount) }
+
+func (r *Replica) getOtherSites() knowledge.SiteSet {
+	return knowledge.NewFullSiteSet(r.siteCount).Without(r.site)
+}

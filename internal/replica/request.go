@@ -1,0 +1,283 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+const (
+	// refusalDelay is how long a replica has had no majority before it refuses requests at once.
+	refusalDelay = time.Second
+	// maxLeadDoublings caps the timestamp lead of a retry.
+	maxLeadDoublings = 3
+	// hotWriteCount is the number of pending writes on a key from which its reads run as proposals. A
+	// barrier would make them wait for writes issued up to half a round trip after they arrived.
+	hotWriteCount = 2
+)
+
+// request is a submitted Request until it is finished: answered, and unable to take effect later.
+type request struct {
+	Request
+	number   uint64 // order of submission
+	deadline time.Duration
+	// predecessors are the session's latest earlier requests on the same keys that were unfinished at
+	// submission. successors is the inverse relation.
+	predecessors, successors []*request
+
+	isProposal     bool      // false for a read that uses a barrier
+	attempt        *proposal // nil unless a proposal for this request may still take effect
+	attemptCount   int
+	exclusionCount int // consecutive aborts in excludedEpoch
+	excludedEpoch  order.Epoch
+	// readLimit is the last proposal that a barrier read must wait for.
+	readLimit              order.Position
+	isAnswered, isFinished bool
+}
+
+type sessionKey struct {
+	session SessionID
+	key     order.KeyHash
+}
+
+// requestState is the part of a Replica that tracks requests.
+type requestState struct {
+	sessions           map[sessionKey]*request // each session's latest unfinished request on each key
+	timeouts           []*request              // in deadline order
+	unassigned         []*request              // need a proposal
+	isUnassignedSorted bool
+	lastRequestNumber  uint64
+	requestCount       int
+	requestBytes       int
+}
+
+// Submit starts a request. The replica keeps its Keys and Payload.
+func (r *Replica) Submit(now Clock, submitted Request) {
+	switch {
+	case now.Monotonic-r.quorumAt > refusalDelay && !r.hasQuorum():
+		submitted.Done(Result{Outcome: OutcomeNoQuorum})
+		return
+	case r.requestCount >= r.limits.MaxRequests || r.requestBytes >= r.limits.MaxRequestBytes:
+		submitted.Done(Result{Outcome: OutcomeOverloaded})
+		return
+	}
+	r.lastRequestNumber++
+	q := &request{Request: submitted, number: r.lastRequestNumber, deadline: now.Monotonic + r.limits.RequestTimeout}
+	q.Keys = normalizeKeys(q.Keys)
+	r.requestCount++
+	r.requestBytes += len(q.Payload)
+	r.timeouts = append(r.timeouts, q)
+	r.isUrgent = true
+	r.linkPredecessors(q)
+	if !q.IsRead || slices.ContainsFunc(q.predecessors, func(p *request) bool { return p.isProposal }) ||
+		len(q.Keys) == 1 && r.keys.getWriteCount(q.Keys[0]) >= hotWriteCount && r.IsServing() {
+		r.convertToProposal(q)
+		return
+	}
+	r.unsentReads = append(r.unsentReads, q)
+	r.machine.Prefetch(q.Payload)
+}
+
+// normalizeKeys returns keys without duplicates. It may reorder its argument.
+func normalizeKeys(keys []order.KeyHash) []order.KeyHash {
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
+func (r *Replica) linkPredecessors(q *request) {
+	if q.Session == (SessionID{}) {
+		return
+	}
+	for _, key := range q.Keys {
+		predecessor := r.sessions[sessionKey{q.Session, key}]
+		r.sessions[sessionKey{q.Session, key}] = q
+		if predecessor != nil && !slices.Contains(q.predecessors, predecessor) {
+			q.predecessors = append(q.predecessors, predecessor)
+			predecessor.successors = append(predecessor.successors, q)
+		}
+	}
+}
+
+// convertToProposal queues q for a proposal, with the barrier reads that must precede it (rule 8).
+func (r *Replica) convertToProposal(q *request) {
+	for pending := []*request{q}; len(pending) > 0; {
+		q, pending = pending[len(pending)-1], pending[:len(pending)-1]
+		if !q.isProposal && !q.isFinished {
+			q.isProposal = true
+			r.queueForAssignment(q)
+			pending = append(pending, q.predecessors...)
+		}
+	}
+}
+
+func (r *Replica) queueForAssignment(q *request) {
+	if count := len(r.unassigned); count > 0 && r.unassigned[count-1].number > q.number {
+		r.isUnassignedSorted = false
+	}
+	r.unassigned = append(r.unassigned, q)
+	r.isUrgent = true
+}
+
+// assignRequests gives each request that is ready a place in one of this site's streams.
+func (r *Replica) assignRequests() {
+	if !r.isUnassignedSorted {
+		slices.SortFunc(r.unassigned, func(a, b *request) int { return cmp.Compare(a.number, b.number) })
+		r.isUnassignedSorted = true
+	}
+	e := r.getIssuingEpoch()
+	canAssign := r.IsServing() && r.canVote(e) && !r.isFinished(e)
+	budget := r.limits.WindowBytes / 8
+	r.unassigned = slices.DeleteFunc(r.unassigned, func(q *request) bool {
+		if q.isAnswered { // It is never proposed again (rule 7), but still separates its neighbours.
+			if q.hasUnfinishedPredecessor() {
+				return false
+			}
+			r.finishRequest(q)
+			return true
+		}
+		if !canAssign || budget <= 0 || !r.assignRequest(q, e) {
+			return false
+		}
+		budget -= len(q.Payload)
+		return true
+	})
+	r.isUrgent = r.isUrgent || budget <= 0
+}
+
+// assignRequest appends a proposal for q to the backlog of a stream of e, unless q has a predecessor
+// that the proposal could not name and be certain to follow.
+func (r *Replica) assignRequest(q *request, e *epoch) bool {
+	s, lead := e.getStream(r.site, mainLane), time.Duration(0)
+	if q.excludedEpoch == e.number {
+		s, lead = e.getStream(r.site, retryLane), e.configuration.Scheme.RetryLead<<min(q.exclusionCount-1, maxLeadDoublings)
+	}
+	if s.horizon == order.MaxTimestamp {
+		return false
+	}
+	var names []proposalID
+	for _, predecessor := range q.predecessors {
+		if predecessor.isFinished {
+			continue
+		}
+		named := predecessor.attempt
+		if named == nil || named.stream != s && named.stream.epoch.number+1 != e.number ||
+			named.stream.assigned-named.sequence >= namingWindow-1 {
+			return false
+		}
+		names = append(names, named.getID())
+	}
+	s.assigned++
+	q.attempt = &proposal{
+		timestamp: order.Timestamp(lead), isRead: q.IsRead, predecessors: names, keys: q.Keys, payload: q.Payload,
+		stream: s, sequence: s.assigned, request: q,
+	}
+	q.attemptCount++
+	s.backlog = append(s.backlog, q.attempt)
+	if s.origin != r.site {
+		r.counters.Forwards++
+	}
+	if q.IsRead {
+		r.counters.ProposedReads++
+	}
+	return true
+}
+
+// moveRequestTo makes issued, the delegate's version of the forwarded p, the attempt of p's request.
+func (p *proposal) moveRequestTo(issued *proposal) {
+	if p.request != nil {
+		issued.request, p.request.attempt = p.request, issued
+	}
+}
+
+// abandonBacklog ends the proposals of s that this replica has not seen issued. With stateAborted they
+// are known to have no effect; with stateRestored their outcome is unknown.
+func (r *Replica) abandonBacklog(s *stream, state proposalState) {
+	r.resolveBacklogAttempts(s, state)
+	s.backlog = nil
+}
+
+func (r *Replica) resolveBacklogAttempts(s *stream, state proposalState) {
+	for _, p := range s.backlog {
+		if p.request != nil {
+			r.resolveAttempt(p.request, state)
+		}
+	}
+}
+
+// resolveAttempt finishes q, or has it proposed again, now that its attempt has reached state.
+func (r *Replica) resolveAttempt(q *request, state proposalState) {
+	if state == stateExecuted || state == stateRestored {
+		q.answer(q.getTimeoutOutcome(), nil)
+		q.attempt.request, q.attempt = nil, nil
+		r.finishRequest(q)
+		return
+	}
+	if number := q.attempt.stream.epoch.number; state == stateAborted {
+		if q.excludedEpoch != number {
+			q.excludedEpoch, q.exclusionCount = number, 0
+		}
+		q.exclusionCount++
+	}
+	// The attempts of its successors name this one, so they cannot take effect either (rule 8).
+	for pending := []*request{q}; len(pending) > 0; pending = pending[1:] {
+		if voided := pending[0]; voided.attempt != nil {
+			voided.attempt.request, voided.attempt = nil, nil
+			voided.excludedEpoch, voided.exclusionCount = q.excludedEpoch, q.exclusionCount
+			r.queueForAssignment(voided)
+			pending = append(pending, voided.successors...)
+		}
+	}
+}
+
+func (q *request) hasUnfinishedPredecessor() bool {
+	return slices.ContainsFunc(q.predecessors, func(p *request) bool { return !p.isFinished })
+}
+
+// answer calls Done, unless the request was answered before.
+func (q *request) answer(outcome Outcome, reply []byte) {
+	if !q.isAnswered {
+		q.isAnswered = true
+		q.Done(Result{Outcome: outcome, Reply: reply, AttemptCount: q.attemptCount})
+	}
+}
+
+// getTimeoutOutcome returns the honest answer for q without a result (rule 7).
+func (q *request) getTimeoutOutcome() Outcome {
+	if q.attempt != nil && !q.IsRead {
+		return OutcomeUnknown
+	}
+	return OutcomeNoQuorum
+}
+
+func (r *Replica) finishRequest(q *request) {
+	if q.Session != (SessionID{}) {
+		for _, key := range q.Keys {
+			if r.sessions[sessionKey{q.Session, key}] == q {
+				delete(r.sessions, sessionKey{q.Session, key})
+			}
+		}
+	}
+	r.requestCount--
+	r.requestBytes -= len(q.Payload)
+	r.isUrgent = r.isUrgent || len(r.unassigned) > 0
+	q.isFinished, q.Request, q.predecessors, q.successors = true, Request{}, nil, nil
+}
+
+// expireRequests answers the requests whose deadline has passed.
+func (r *Replica) expireRequests() {
+	for len(r.timeouts) > 0 && (r.timeouts[0].isAnswered || r.timeouts[0].deadline <= r.now.Monotonic) {
+		q := r.timeouts[0]
+		r.timeouts[0], r.timeouts = nil, r.timeouts[1:]
+		if q.isAnswered {
+			continue
+		}
+		q.answer(q.getTimeoutOutcome(), nil)
+		r.convertToProposal(q) // assignRequests finishes it.
+		// Closes never move back, so after a clock error only a new epoch lets this site commit again.
+		if q.attemptCount > 0 && r.now.Monotonic-r.epochAt > r.limits.RequestTimeout {
+			r.hasTimedOutRequest = true
+		}
+	}
+}

@@ -1,0 +1,265 @@
+package replica
+
+import (
+	"math"
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// holding states how much of an epoch a replica holds, without gaps.
+type holding struct {
+	epoch     order.Epoch
+	proposals [maxStreams]sequence
+	entries   [knowledge.MaxSites]logIndex
+	isSealed  bool
+	// sources are the sites whose streams and vote logs the addressee should relay, besides its own.
+	sources knowledge.SiteSet
+}
+
+// cursor is what a peer will hold of an epoch once the messages in flight arrive.
+type cursor struct {
+	holding
+	forwarded  [laneCount]sequence
+	isComplete bool // the peer takes no more data of this epoch
+}
+
+// sentMessage is a message with data that its receiver has not acknowledged.
+type sentMessage struct {
+	number messageNumber
+	size   int
+}
+
+func (p *peer) acknowledge(number messageNumber) {
+	for len(p.inFlight) > 0 && p.inFlight[0].number <= number {
+		p.inFlightBytes -= p.inFlight[0].size
+		p.inFlight = p.inFlight[1:]
+	}
+}
+
+func (e *epoch) getHolding() holding {
+	held := holding{epoch: e.number, isSealed: e.seal != nil}
+	for index := range e.streams {
+		held.proposals[index] = e.streams[index].getCount()
+	}
+	for site := range e.logs {
+		held.entries[site] = e.logs[site].getCount()
+	}
+	return held
+}
+
+// merge raises h to cover other.
+func (h *holding) merge(other *holding) {
+	for index := range h.proposals {
+		h.proposals[index] = max(h.proposals[index], other.proposals[index])
+	}
+	for site := range h.entries {
+		h.entries[site] = max(h.entries[site], other.entries[site])
+	}
+	h.isSealed = h.isSealed || other.isSealed
+}
+
+func findHolding(holdings []holding, number order.Epoch) *holding {
+	for index := range holdings {
+		if holdings[index].epoch == number {
+			return &holdings[index]
+		}
+	}
+	return nil
+}
+
+// collectHoldings returns a holding for each epoch that is not both sealed and finished. An epoch
+// that finished without a seal may still need one, for a replica that saw less of it.
+func (r *Replica) collectHoldings() []holding {
+	holdings := make([]holding, 0, len(r.epochs))
+	for _, e := range r.epochs {
+		if e.seal == nil || !r.isFinished(e) {
+			holdings = append(holdings, e.getHolding())
+		}
+	}
+	return holdings
+}
+
+// selectSources returns the sites whose data in e this replica asks relay to send on: those that
+// cannot send it themselves, because they are disconnected or have restarted since. One relay is
+// enough for a source that is running. Otherwise each peer may hold a different amount, so all are asked.
+func (r *Replica) selectSources(e *epoch, relay knowledge.Site) knowledge.SiteSet {
+	var sources knowledge.SiteSet
+	for source := range e.configuration.Scheme.Live.All() {
+		member := e.configuration.Members[source]
+		if source == r.site && member == r.member || r.connected.Has(source) && r.peers[source].header.member == member {
+			continue
+		}
+		if r.connected.Has(source) || r.findRelay(source, relay) == relay {
+			sources = sources.With(source)
+		}
+	}
+	return sources
+}
+
+// findRelay returns the nearest peer that is connected to source, or fallback if there is none.
+func (r *Replica) findRelay(source, fallback knowledge.Site) knowledge.Site {
+	nearest, isFound := fallback, false
+	for site := range r.getConnectedPeers().All() {
+		p := &r.peers[site]
+		if p.header.connected.Has(source) && (!isFound || p.lateness.getEstimate() < r.peers[nearest].lateness.getEstimate()) {
+			nearest, isFound = site, true
+		}
+	}
+	return nearest
+}
+
+// updateCursors applies the last header of site. With shouldRewind, all that was sent beyond it is
+// sent again.
+func (r *Replica) updateCursors(site knowledge.Site, shouldRewind bool) {
+	p := &r.peers[site]
+	if shouldRewind {
+		p.sentEpoch = 0
+	}
+	p.sentEpoch = max(p.sentEpoch, p.header.latestEpoch)
+	for _, e := range r.epochs {
+		c := &e.cursors[site]
+		if shouldRewind {
+			*c = cursor{}
+		}
+		held := findHolding(p.header.holdings, e.number)
+		c.isComplete = held == nil && e.number <= p.header.latestEpoch
+		if held != nil {
+			c.merge(held)
+			c.sources = held.sources
+		}
+	}
+}
+
+// collectMessageData adds to message what site lacks, and reports whether that was all of it.
+func (r *Replica) collectMessageData(site knowledge.Site, message *Message) bool {
+	p := &r.peers[site]
+	if !r.connected.Has(site) || p.header.stable.IsBefore(r.floor) {
+		return false
+	}
+	if len(r.epochs) == 0 {
+		return true
+	}
+	// A flush takes a fraction of the window, so that a catch-up does not delay the other peers.
+	initialBudget := min(r.limits.WindowBytes-p.inFlightBytes, r.limits.WindowBytes/8)
+	collector := collector{data: &message.data, budget: initialBudget, author: r.site}
+	collector.needsBase = p.sentEpoch+1 < r.epochs[0].number
+	for _, e := range r.epochs {
+		if e.number > p.sentEpoch {
+			message.configurations = append(message.configurations, *e.configuration)
+			p.sentEpoch = e.number
+		}
+		c := &e.cursors[site]
+		if c.isComplete {
+			continue
+		}
+		if e.seal != nil && !c.isSealed {
+			message.seals = append(message.seals, *e.seal)
+			c.isSealed = true
+		}
+		collector.collectRuns(e, c, c.sources.With(r.site))
+		if own := e.getStream(r.site, mainLane); own.origin == site {
+			message.forwards = collector.appendForwards(message.forwards, e, c, r.site)
+		}
+	}
+	if collector.needsBase {
+		message.base = r.buildBase()
+	}
+	if size := initialBudget - collector.budget; size > 0 {
+		p.inFlight = append(p.inFlight, sentMessage{p.sentNumber, size})
+		p.inFlightBytes += size
+	}
+	r.counters.RelayedRuns += collector.relayedCount
+	r.isUrgent = r.isUrgent || collector.isTruncated && initialBudget > 0
+	return !collector.isTruncated
+}
+
+// collectUnstoredData returns the proposals and entries that are not in a log record yet.
+func (r *Replica) collectUnstoredData() data {
+	var unstored data
+	collector := collector{data: &unstored, budget: math.MaxInt}
+	for _, e := range r.epochs {
+		collector.collectRuns(e, &e.cursors[r.site], knowledge.NewFullSiteSet(r.siteCount))
+	}
+	return unstored
+}
+
+// collector gathers the data that lies beyond cursors, within a budget of bytes, and advances them.
+type collector struct {
+	data         *data
+	budget       int
+	author       knowledge.Site
+	relayedCount uint64
+	isTruncated  bool
+	needsBase    bool // a cursor was below what is retained
+}
+
+func (k *collector) collectRuns(e *epoch, c *cursor, sources knowledge.SiteSet) {
+	for index := range e.streams {
+		s := &e.streams[index]
+		if !sources.Has(s.origin) || c.proposals[index] >= s.getCount() {
+			continue
+		}
+		k.needsBase = k.needsBase || c.proposals[index] < s.base
+		first := max(c.proposals[index], s.base) + 1
+		proposals := k.takeProposals(s.getProposalsAfter(first - 1))
+		c.proposals[index] = first - 1 + sequence(len(proposals))
+		if len(proposals) > 0 {
+			k.data.proposalRuns = append(k.data.proposalRuns, proposalRun{proposalID{e.number, s.id, first}, proposals})
+		}
+	}
+	if c.isSealed {
+		return // A seal replaces the vote logs.
+	}
+	for site := range sources.All() {
+		if int(site) >= len(e.logs) || c.entries[site] >= e.logs[site].getCount() {
+			continue
+		}
+		log := &e.logs[site]
+		k.needsBase = k.needsBase || c.entries[site] < log.base
+		first := max(c.entries[site], log.base) + 1
+		entries := log.entries[first-1-log.base:]
+		// Entries are small and unblock decisions, so a few are sent even with the budget spent.
+		if limit := max(k.budget/entryWireBytes, 2); len(entries) > limit {
+			entries, k.isTruncated = entries[:limit], true
+		}
+		k.budget -= len(entries) * entryWireBytes
+		c.entries[site] = first - 1 + logIndex(len(entries))
+		k.data.entryRuns = append(k.data.entryRuns, entryRun{e.number, site, first, entries})
+		if site != k.author {
+			k.relayedCount++
+		}
+	}
+}
+
+// entryWireBytes approximates the encoded size of an entry.
+const entryWireBytes = 96
+
+// takeProposals returns the prefix of proposals that the budget allows. The last one may exceed it.
+func (k *collector) takeProposals(proposals []*proposal) []*proposal {
+	for index, p := range proposals {
+		if k.budget <= 0 {
+			k.isTruncated = true
+			return proposals[:index]
+		}
+		k.budget -= len(p.payload) + 16*len(p.keys)
+	}
+	return proposals
+}
+
+// appendForwards appends the unissued proposals of site's streams that its delegate has not been sent.
+func (k *collector) appendForwards(runs []proposalRun, e *epoch, c *cursor, site knowledge.Site) []proposalRun {
+	for lane := range lane(laneCount) {
+		s := e.getStream(site, lane)
+		index := slices.IndexFunc(s.backlog, func(p *proposal) bool { return p.sequence > c.forwarded[lane] })
+		if index < 0 {
+			continue
+		}
+		if proposals := k.takeProposals(s.backlog[index:]); len(proposals) > 0 {
+			runs = append(runs, proposalRun{proposals[0].getID(), proposals})
+			c.forwarded[lane] = proposals[len(proposals)-1].sequence
+		}
+	}
+	return runs
+}

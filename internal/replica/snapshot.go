@@ -1,0 +1,103 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// snapshotDelay is how long a replica that is stuck behind its peers tries the log and a seal before
+// it takes a snapshot instead.
+const snapshotDelay = 8 * time.Second
+
+// getHighestFloor returns the position that this replica must reach to continue from the log.
+func (r *Replica) getHighestFloor() order.Position {
+	highest := r.floor
+	raiseHighest := func(floor order.Position) {
+		if highest.IsBefore(floor) {
+			highest = floor
+		}
+	}
+	for site := range r.getConnectedPeers().All() {
+		raiseHighest(r.peers[site].header.floor)
+	}
+	for _, e := range r.epochs {
+		if e.seal != nil && e.seal.floor != 0 {
+			raiseHighest(order.Position{Epoch: e.number, Timestamp: e.seal.floor})
+		}
+	}
+	return highest
+}
+
+func (r *Replica) isBelowFloor() bool { return r.stable.IsBefore(r.getHighestFloor()) }
+
+// GetSnapshotSources returns the sites from which the driver should fetch a snapshot of the store, for
+// InstallSnapshot. It is empty unless the replica needs one.
+func (r *Replica) GetSnapshotSources() knowledge.SiteSet {
+	floor := r.getHighestFloor()
+	if !r.stable.IsBefore(floor) && r.now.Monotonic-max(r.advancedAt, r.quorumLostAt) < snapshotDelay {
+		return 0
+	}
+	var sources knowledge.SiteSet
+	for site := range r.getConnectedPeers().All() {
+		if durable := r.peers[site].header.durable; r.stable.IsBefore(durable) && !durable.IsBefore(floor) {
+			sources = sources.With(site)
+		}
+	}
+	return sources
+}
+
+// InstallSnapshot continues from a peer's checkpoint, which must be after Status.Stable. The driver has
+// replaced the state machine's whole state with it, durably, since the last call to Step.
+func (r *Replica) InstallSnapshot(checkpoint Checkpoint) error {
+	if !r.stable.IsBefore(checkpoint.Position) {
+		return fmt.Errorf("snapshot at %v is not after the stable position %v", checkpoint.Position, r.stable)
+	}
+	if err := r.restoreCheckpoint(checkpoint); err != nil {
+		return err
+	}
+	for _, e := range r.epochs {
+		for index := range e.streams {
+			s := &e.streams[index]
+			for _, p := range s.proposals {
+				r.restoreProposal(p)
+			}
+			if e.number <= r.stable.Epoch && s.origin != r.site {
+				r.resolveBacklogAttempts(s, stateRestored) // The snapshot may include them.
+			}
+			s.cleared, s.resolved = 0, 0
+		}
+	}
+	// Results above the checkpoint are gone until they are executed again, so reads start over.
+	r.unsentReads, r.waitingReads = append(r.unsentReads, r.waitingReads...), nil
+	r.isUrgent = true
+	r.counters.Snapshots++
+	return nil
+}
+
+// restoreProposal adjusts a held proposal to a state machine that is exactly at the stable position.
+func (r *Replica) restoreProposal(p *proposal) {
+	switch isAbove := r.stable.IsBefore(p.getPosition()); {
+	case !isAbove && p.isPending():
+		r.resolveProposal(p, stateRestored)
+	case isAbove && (p.state == stateExecuted || p.state == stateNoEffect):
+		p.state = stateCommitted
+		r.keys.enqueue(p, r.now.Monotonic)
+	}
+}
+
+func (r *Replica) restoreCheckpoint(checkpoint Checkpoint) error {
+	position := checkpoint.Position
+	var outcomes outcomeTables
+	if position.IsBefore(genesis) {
+		position = genesis
+	} else if err := decode(checkpoint.Metadata, &outcomes, r.format.codeOutcomeTables); err != nil {
+		return err
+	}
+	r.outcomes = outcomes
+	r.frontier, r.stable, r.checkpointed, r.durable, r.restored = position, position, position, position, position
+	r.progressAt, r.advancedAt = r.now.Monotonic, r.now.Monotonic
+	return nil
+}

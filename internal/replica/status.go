@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// Counters count events since the replica started.
+type Counters struct {
+	Proposals          uint64 // issued by this replica
+	Forwards           uint64 // sent to a delegate
+	Executions         uint64
+	ConflictExecutions uint64 // of writes that met another pending write on one of their keys
+	Rejections         uint64 // votes of this replica
+	Exclusions         uint64 // of known proposals
+	HorizonExclusions  uint64 // of a late stream's possible proposals, by deadline closes
+	EarlyClearances    uint64 // proposals that early votes allowed to execute ahead of the frontier
+	VoidedSuccessors   uint64 // proposals with no effect under rule 8
+	UndeclaredKeys     uint64 // proposals with no effect under rule 9
+	BarrierReads       uint64
+	ProposedReads      uint64
+	RelayedRuns        uint64 // runs of another site's data that this replica sent on
+	Resends            uint64
+	Ballots            uint64 // Paxos ballots started
+	AdoptedVotes       uint64 // ballots that had to propose an earlier ballot's value
+	DeferredAccepts    uint64 // seals that waited for their proposals under rule 4
+	Censuses           uint64
+	SealCommits        uint64 // proposals that only a seal decided
+	SealAborts         uint64
+	Epochs             uint64
+	Compactions        uint64
+	AdoptedBases       uint64
+	Snapshots          uint64
+	Rollbacks          uint64 // times that a peer proved this replica's disk was rolled back
+}
+
+// Status describes a replica to operators and to the driver.
+type Status struct {
+	// Configuration is that of the latest known epoch, or nil. It must not be modified.
+	Configuration *Configuration
+	Member        Member
+	// IsServing is the value of Replica.IsServing.
+	IsServing bool
+	// IsCoordinator is set at the live replica that is first in line to change the epoch.
+	IsCoordinator bool
+	Connected     knowledge.SiteSet
+	// Everything at or below Stable is executed or aborted, at or below Durable is in the durable store,
+	// and at or below Floor is discarded from the log.
+	Stable, Durable, Floor order.Position
+	RetainedBytes          int
+	RetainedEpochCount     int
+	RequestCount           int
+	Counters               Counters
+}
+
+// GetStatus returns the replica's current status.
+func (r *Replica) GetStatus() Status {
+	status := Status{
+		Member:             r.member,
+		IsServing:          r.IsServing(),
+		Connected:          r.connected,
+		Stable:             r.stable,
+		Durable:            r.durable,
+		Floor:              r.floor,
+		RetainedBytes:      r.retainedBytes,
+		RetainedEpochCount: len(r.epochs),
+		RequestCount:       r.requestCount,
+		Counters:           r.counters,
+	}
+	if latest := r.getLatestEpoch(); latest != nil {
+		status.Configuration = latest.configuration
+		status.IsCoordinator = r.isVoter(latest) && r.hasQuorum() && r.getRank() == 0
+	}
+	return status
+}
+
+// IsServing reports whether the replica takes writes: it is live in the current epoch and reaches
+// both a majority and its origin. A replica that is not serving holds requests until they time out.
+func (r *Replica) IsServing() bool {
+	current := r.getIssuingEpoch()
+	return current != nil && r.isVoter(current) && r.hasQuorum() && !r.isBelowFloor() &&
+		r.connected.Has(current.getStream(r.site, mainLane).origin)
+}
+
+// GetStaleness returns how long the replica's state has not been following the cluster's.
+func (r *Replica) GetStaleness(now Clock) time.Duration { return now.Monotonic - r.currentAt }

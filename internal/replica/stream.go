@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"sort"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/scheme"
+)
+
+// sequence numbers the proposals of a stream, from 1.
+type sequence uint64
+
+// lane distinguishes a site's two streams. Retries carry a timestamp lead, and have a lane of their
+// own so that the lead does not delay the site's other writes.
+type lane uint8
+
+const (
+	mainLane lane = iota
+	retryLane
+	laneCount = 2
+)
+
+// streamID is the index of a stream in its epoch. It is also the low bits of the stream's timestamps.
+type streamID uint8
+
+const (
+	maxStreams   = laneCount * knowledge.MaxSites
+	streamIDMask = 1<<5 - 1
+)
+
+func (s streamID) getSite() knowledge.Site { return knowledge.Site(s / laneCount) }
+func (s streamID) getLane() lane           { return lane(s % laneCount) }
+
+// proposalID names a proposal in a partition.
+type proposalID struct {
+	epoch    order.Epoch
+	stream   streamID
+	sequence sequence
+}
+
+// proposalState only moves forward, except that a snapshot returns executed proposals to committed.
+type proposalState uint8
+
+const (
+	stateUndecided proposalState = iota
+	stateCommitted
+	stateExecuted
+	stateNoEffect // committed, but skipped under rule 8 or 9
+	stateAborted
+	stateRestored // at or below the checkpoint that the state machine was restored from
+)
+
+// proposalOverheadBytes approximates the memory of a proposal apart from its payload.
+const proposalOverheadBytes = 256
+
+// proposal is one attempt to order a request.
+type proposal struct {
+	// Encoded fields. Until the origin issues the proposal, timestamp holds its retry lead.
+	timestamp    order.Timestamp
+	isRead       bool
+	predecessors []proposalID
+	keys         []order.KeyHash
+	payload      []byte
+
+	stream   *stream
+	sequence sequence
+	offset   LogOffset // no later than the record that stores the proposal
+	// The sites whose integrated vote logs accept it, reject it, and accept it with an early vote.
+	accepted, rejected, early knowledge.SiteSet
+	state                     proposalState
+	isCleared                 bool // early votes exclude every unknown conflicting proposal before it
+	hasConflict               bool
+	keyStates                 []*keyState // the queues that hold it while it is pending
+	request                   *request    // set at the client's site while this is the request's attempt
+
+	// Backing arrays that save two allocations for a proposal with one key.
+	inlineKey      [1]order.KeyHash
+	inlineKeyState [1]*keyState
+}
+
+func (p *proposal) getPosition() order.Position {
+	return order.Position{Epoch: p.stream.epoch.number, Timestamp: p.timestamp}
+}
+
+func (p *proposal) getID() proposalID {
+	return proposalID{epoch: p.stream.epoch.number, stream: p.stream.id, sequence: p.sequence}
+}
+
+func (p *proposal) isPending() bool { return p.state <= stateCommitted }
+
+func (p *proposal) getSize() int { return len(p.payload) + 8*len(p.keys) + proposalOverheadBytes }
+
+// stream is what a replica holds of one stream. A site outside the scheme's live set has empty streams.
+type stream struct {
+	id           streamID
+	epoch        *epoch
+	origin       knowledge.Site
+	role         *scheme.Role
+	hasWitnesses bool
+
+	// proposals holds sequences base+1 onwards, without gaps. Those up to base are below the floor.
+	base      sequence
+	proposals []*proposal
+	// Every proposal at or below horizon is held, or excluded, or was never issued.
+	horizon order.Timestamp
+	// Through these sequences, proposals are decided, are at or below the frontier, and are not pending.
+	decided, cleared, resolved sequence
+
+	// backlog holds the proposals that follow the held ones and are not issued yet. The clients' site
+	// numbers them, up to assigned, and the origin gives them timestamps.
+	backlog  []*proposal
+	assigned sequence
+}
+
+// getCount returns the sequence of the last held proposal.
+func (s *stream) getCount() sequence { return s.base + sequence(len(s.proposals)) }
+
+// getProposal returns a held proposal above base.
+func (s *stream) getProposal(number sequence) *proposal { return s.proposals[number-s.base-1] }
+
+// getProposalsAfter returns the retained proposals above the given sequence.
+func (s *stream) getProposalsAfter(number sequence) []*proposal {
+	return s.proposals[min(max(number, s.base), s.getCount())-s.base:]
+}
+
+// sequenceRange is the sequences from first to last, inclusive.
+type sequenceRange struct {
+	first, last sequence
+}
+
+// sequenceSet is a sorted list of disjoint ranges.
+type sequenceSet []sequenceRange
+
+// add adds a range that follows every sequence in the set.
+func (s *sequenceSet) add(first, last sequence) {
+	if count := len(*s); count > 0 && (*s)[count-1].last+1 == first {
+		(*s)[count-1].last = last
+		return
+	}
+	*s = append(*s, sequenceRange{first, last})
+}
+
+func (s sequenceSet) has(number sequence) bool {
+	index := sort.Search(len(s), func(index int) bool { return s[index].last >= number })
+	return index < len(s) && s[index].first <= number
+}
