@@ -19,6 +19,9 @@ const (
 	maxCheckerCount   = 8
 	// finalReadSiteCount is how many sites read an ordinary key after the load. Every site reads the stock keys.
 	finalReadSiteCount = 3
+	// maxSearchedConcurrency is the mean number of concurrent writes on one register up to which
+	// Porcupine's exponential search finishes. See journal/benchmark-checks.md.
+	maxSearchedConcurrency = 7
 )
 
 // findings collects the violations and the inconclusive checks of a run.
@@ -59,13 +62,17 @@ func (r *run) checkHistory(ctx context.Context) (*CheckReport, error) {
 				if err := ctx.Err(); err != nil {
 					return err
 				}
-				finding, overlapCount := r.checkKey(key, records), history.CountOverlaps(records)
+				finding, isPartial := r.checkKey(key, records)
+				overlapCount := history.CountOverlaps(records)
 				if finding.Verdict != history.VerdictPassed {
 					r.findings.addFinding(finding.Verdict, fmt.Sprintf("%s: %s", r.dataset.appendKey(nil, key), finding.Reason))
 				}
 				mutex.Lock()
 				coverage := [...]*Coverage{&report.Registers, &report.Counters, &report.Stock}[key.Space]
 				coverage.KeyCount++
+				if isPartial {
+					coverage.PartialKeyCount++
+				}
 				coverage.OperationCount += len(records)
 				coverage.ConcurrentCount += overlapCount
 				coverage.Verdict = max(coverage.Verdict, finding.Verdict)
@@ -91,18 +98,31 @@ func (r *run) checkHistory(ctx context.Context) (*CheckReport, error) {
 	return report, nil
 }
 
-func (r *run) checkKey(key history.Key, records []history.Record) history.Finding {
-	switch {
-	case key.Space == workload.SpaceStock:
-		return history.CheckStock(records, r.Workload.Hot.InitialStock)
-	case key.Space == workload.SpaceCounter:
-		return history.CheckCounter(records)
-	case r.ReusedPrefix != "":
-		return history.CheckRegister(records, []history.ValueID{history.ValuePreloaded, history.ValueEarlierRun, history.ValueAbsent})
-	case r.ShouldPreload:
-		return history.CheckRegister(records, []history.ValueID{history.ValuePreloaded})
+// checkKey returns isPartial for a register that is too busy to be in Porcupine's sample.
+func (r *run) checkKey(key history.Key, records []history.Record) (finding history.Finding, isPartial bool) {
+	switch key.Space {
+	case workload.SpaceStock:
+		return history.CheckStock(records, r.Workload.Hot.InitialStock), false
+	case workload.SpaceCounter:
+		return history.CheckCounter(records), false
 	}
-	return history.CheckRegister(records, []history.ValueID{history.ValueAbsent})
+	initialValues := []history.ValueID{history.ValueAbsent}
+	if r.ReusedPrefix != "" {
+		initialValues = append(initialValues, history.ValuePreloaded, history.ValueEarlierRun)
+	} else if r.ShouldPreload {
+		initialValues[0] = history.ValuePreloaded
+	}
+	// The criterion uses floors, not measured latencies, so that an outage never exempts a key.
+	var writeSeconds float64
+	for _, record := range records {
+		if record.Kind.IsWrite() {
+			writeSeconds += r.sites[record.Site].statistics.floor.Seconds()
+		}
+	}
+	if writeSeconds/r.Workload.DurationSeconds > maxSearchedConcurrency {
+		return history.FindRegisterAnomaly(records, initialValues), true
+	}
+	return history.CheckRegister(records, initialValues), false
 }
 
 // readFinalState adds reads from several sites to the history of every stock key and of every sampled

@@ -116,6 +116,7 @@ type CheckReport struct {
 type Coverage struct {
 	Verdict         history.Verdict `json:"verdict"`
 	KeyCount        int             `json:"keys"`
+	PartialKeyCount int             `json:"partially_checked_keys"` // too busy for a search
 	OperationCount  int             `json:"operations"`
 	ConcurrentCount int             `json:"concurrent_operations"`
 }

@@ -103,6 +103,9 @@ func (c *CheckReport) writeVerdict(text *strings.Builder) {
 				[...]string{"registers", "counters", "stock"}[index], coverage.Verdict, coverage.KeyCount, coverage.OperationCount, coverage.ConcurrentCount)
 		}
 	}
+	if count := c.Registers.PartialKeyCount; count > 0 {
+		fmt.Fprintf(text, "%d registers were too busy for Porcupine's sample, and were checked only for stale, lost and refused values\n", count)
+	}
 	for _, reason := range c.Inconclusive {
 		fmt.Fprintf(text, "inconclusive: %s\n", reason)
 	}

@@ -2,7 +2,6 @@ package history
 
 import (
 	"fmt"
-	"slices"
 	"sort"
 	"strings"
 	"time"
@@ -23,22 +22,16 @@ const (
 // CheckRegister checks the history of one register, which starts with one of initialValues.
 // The records must be sorted by call time.
 func CheckRegister(records []Record, initialValues []ValueID) Finding {
-	transitions := make([]transition, 0, len(records))
-	for index := range records {
-		if records[index].Outcome != OutcomeRefused {
-			transitions = append(transitions, newTransition(&records[index]))
-		}
-	}
+	transitions := listTransitions(records)
 	for _, initialValue := range initialValues {
 		if replayTransitions(transitions, initialValue) {
 			return Finding{}
 		}
 	}
-	if finding := checkProvenance(records, initialValues); finding.Verdict != VerdictPassed {
+	if finding := FindRegisterAnomaly(records, initialValues); finding.Verdict != VerdictPassed {
 		return finding
 	}
 	transitions = reduceTransitions(transitions)
-	var worst Finding
 	for start := 0; ; start += windowSize * 3 / 4 {
 		end := min(start+windowSize, len(transitions))
 		window, candidates := cutWindow(transitions, start, end), initialValues
@@ -49,10 +42,10 @@ func CheckRegister(records []Record, initialValues []ValueID) Finding {
 		case VerdictFailed:
 			return newViolation("not linearizable near:%s", formatExcerpt(records, progress))
 		case VerdictInconclusive:
-			worst = Finding{verdict, fmt.Sprintf("the search reached its limit of %d steps at %.3f s", maxSearchSteps, progress.Seconds())}
+			return Finding{verdict, fmt.Sprintf("the search reached its limit of %d steps at %.3f s", maxSearchSteps, progress.Seconds())}
 		}
 		if end == len(transitions) {
-			return worst
+			return Finding{}
 		}
 	}
 }
@@ -73,27 +66,6 @@ func replayTransitions(transitions []transition, value ValueID) bool {
 		}
 	}
 	return true
-}
-
-// checkProvenance requires every observed value to come from a write that may have taken effect.
-func checkProvenance(records []Record, initialValues []ValueID) Finding {
-	writers := make(map[ValueID]*Record)
-	for index := range records {
-		writers[records[index].Written] = &records[index]
-	}
-	for _, record := range records {
-		current := newTransition(&record)
-		if record.Outcome == OutcomeRefused || !current.requiresValue() || slices.Contains(initialValues, current.operand) {
-			continue
-		}
-		switch writer := writers[current.operand]; {
-		case writer == nil:
-			return newViolation("value was never written: %v", record)
-		case writer.Outcome == OutcomeRefused || writer.Outcome == OutcomeObserved:
-			return newViolation("a refused write took effect: %v saw %v", record, writer)
-		}
-	}
-	return Finding{}
 }
 
 // cutWindow returns what the history implies about the time from the call of transitions[start] to
@@ -138,13 +110,10 @@ func listInheritedValues(window []transition, startTime time.Duration) []ValueID
 
 // searchWindow returns the best verdict over initialValues, and the latest call that was linearized.
 func searchWindow(window []transition, initialValues []ValueID) (verdict Verdict, progress time.Duration) {
-	observerCounts := make(map[ValueID]int32)
+	specification := newRegisterModel(window)
 	operations := make([]porcupine.Operation, 0, len(window)+1)
 	for index := range window {
 		current := &window[index]
-		if current.requiresValue() {
-			observerCounts[current.operand]++
-		}
 		operations = append(operations, porcupine.Operation{Input: current, Call: int64(current.callTime), Return: int64(current.returnTime)})
 	}
 	operations = append(operations, porcupine.Operation{Input: &transition{isEnd: true}, Call: int64(never - 1), Return: int64(never - 1)})
@@ -152,10 +121,12 @@ func searchWindow(window []transition, initialValues []ValueID) (verdict Verdict
 	for _, initialValue := range initialValues {
 		stepCount := 0
 		model := porcupine.Model{
-			Init: func() any { return registerState{value: initialValue, observerCount: observerCounts[initialValue]} },
+			Init: func() any {
+				return registerState{value: initialValue, observerCount: specification.observerCounts[initialValue]}
+			},
 			Hash: func(state any) uint64 { return uint64(state.(registerState).value) },
 			Step: func(state, input, _ any) (bool, any) {
-				next, isLegal := applyTransition(state.(registerState), input.(*transition), observerCounts)
+				next, isLegal := specification.applyTransition(state.(registerState), input.(*transition))
 				if !isLegal || stepCount == maxSearchSteps {
 					return false, state
 				}

@@ -3,7 +3,6 @@ package history
 import (
 	"cmp"
 	"slices"
-	"sort"
 	"time"
 )
 
@@ -15,15 +14,10 @@ func reduceTransitions(transitions []transition) []transition {
 	for _, current := range transitions {
 		isMentioned[current.operand] = true
 	}
-	var groupSizes [len(interchangeableEffects)]int32
 	for index := range transitions {
 		current := &transitions[index]
 		if !isMentioned[current.written] {
 			current.written = valueAnonymous
-		}
-		if current.group = slices.Index(interchangeableEffects[:], current.effect); current.group >= 0 {
-			current.sequence = groupSizes[current.group]
-			groupSizes[current.group]++
 		}
 	}
 	return transitions
@@ -58,29 +52,16 @@ func removeImpliedObservations(transitions []transition) []transition {
 // removeImpliedMismatches drops a failed IFEQ if its operand was certainly overwritten before the
 // IFEQ returned: some acknowledged write lies entirely between the operand's write and that return.
 func removeImpliedMismatches(transitions []transition) []transition {
-	writeReturns := make(map[ValueID]time.Duration)
-	earliestWriteReturns := make([]time.Duration, len(transitions)+1) // among the writes from each index on
-	earliestWriteReturns[len(transitions)] = never
-	for index, current := range slices.Backward(transitions) {
-		earliestWriteReturns[index] = earliestWriteReturns[index+1]
-		if current.isWrite {
-			writeReturns[current.written] = current.returnTime
-			earliestWriteReturns[index] = min(earliestWriteReturns[index], current.returnTime)
-		}
-	}
-	kept := make([]transition, 0, len(transitions))
+	overwrites := newOverwriteIndex(transitions)
+	writeReturns := make(map[ValueID]time.Duration) // 0 for an initial value
 	for _, current := range transitions {
-		if current.condition == conditionNotEqual && current.operand != ValueAbsent {
-			// An operand that no transition writes can only be the initial value, which precedes them all.
-			index := 0
-			if writeReturn, isWritten := writeReturns[current.operand]; isWritten {
-				index = sort.Search(len(transitions), func(index int) bool { return transitions[index].callTime > writeReturn })
-			}
-			if earliestWriteReturns[index] < current.returnTime {
-				continue
-			}
-		}
-		kept = append(kept, current)
+		writeReturns[current.written] = current.returnTime
 	}
-	return kept
+	return slices.DeleteFunc(slices.Clone(transitions), func(current transition) bool {
+		if current.condition != conditionNotEqual || current.operand == ValueAbsent {
+			return false
+		}
+		overwrite := overwrites.findFirstAfter(writeReturns[current.operand])
+		return overwrite != nil && overwrite.returnTime < current.returnTime
+	})
 }
