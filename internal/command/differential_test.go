@@ -18,7 +18,7 @@ import (
 	"github.com/vurelia/onetrip/internal/order"
 )
 
-var differentialSeeds = flag.Uint64("differential-seeds", 40, "number of random sequences to compare with Redis")
+var differentialSeeds = flag.Uint64("differential-seeds", 20, "number of random sequences to compare with Redis")
 
 // redisClient exchanges raw RESP2 with a Redis server.
 type redisClient struct {

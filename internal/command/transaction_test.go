@@ -55,6 +55,12 @@ func TestWatch(t *testing.T) {
 			WATCH a
 			SET a 1
 			MULTI GET a => *-1`,
+		"an increment that is undone": `
+			SET a 1
+			WATCH a
+			INCR a
+			DECR a
+			MULTI GET a => *-1`,
 		"a later WATCH does not restore an earlier one": `
 			WATCH a
 			SET a 1
