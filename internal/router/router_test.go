@@ -155,14 +155,3 @@ func BenchmarkSite(b *testing.B) {
 		})
 	}
 }
-
-// BenchmarkIdleCluster reports the CPU of probes, heartbeats and keepalives at 7 sites of 5 nodes.
-func BenchmarkIdleCluster(b *testing.B) {
-	routers := startRouters(b, transporttest.NewNetwork(b, 7, 5, 120*time.Millisecond), echoLocal{})
-	time.Sleep(time.Second)
-	startCPU := transporttest.GetCPUTime(b)
-	for b.Loop() {
-		time.Sleep(time.Second)
-	}
-	b.ReportMetric(100*float64(transporttest.GetCPUTime(b)-startCPU)/float64(b.Elapsed())/float64(len(routers)), "percent-core/node")
-}

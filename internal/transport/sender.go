@@ -22,7 +22,7 @@ type sender struct {
 	socket     syscall.RawConn // nil if connection is wrapped, in which case every frame is queued
 	// socketCallback is the method value of writeToSocket, allocated once.
 	socketCallback func(descriptor uintptr) bool
-	wasUsed              atomic.Bool
+	wasUsed        atomic.Bool
 
 	mutex       sync.Mutex
 	hasWork     sync.Cond

@@ -1,0 +1,61 @@
+# Probes and the protocol clock
+
+## Problem
+
+The synthesizer needs round trips within about a second of start, and must see a changed delay within about
+two. Closes need clocks that agree to well under a millisecond, and expiry needs a clock that a minority of
+wrong wall clocks cannot move. An idle node may use 3% of a core in total.
+
+## Probes
+
+There is no request and reply. Each periodic probe echoes the last one received and says how long it was
+held, so one frame in each direction gives both ends a sample. Until a link has five samples, each probe is
+answered at once.
+
+CPU of an idle node with only the transport, the monitor and the router, for 35 processes on ring7 on a
+shared 32-core virtual machine:
+
+| Probes | Idle router heartbeats | Percent of a core | All delays known after |
+| --- | --- | --- | --- |
+| 100 ms, median of 19 | 100 ms | 5.72, 5.63 | 0.58 s |
+| 250 ms, median of 9 | 200 ms in the site, 500 ms between sites | 2.11, 2.20, 2.30 | 0.83 s |
+
+The second row also drops the reader's pause on quiet links. It is the choice.
+
+Wrong guess: the first row measured 0.89% a node with all 35 nodes in one process, which looked fine. One
+process shares its wake-ups among the nodes, and wake-ups are nearly the whole cost. That benchmark was
+removed as misleading. By the same figures each further frame a second, sent and received, costs an idle
+node about 0.03% of a core, so idle replicas can afford only a few status messages a second.
+
+In the same runs every clock was synchronized within 0.2 s of start and within 16 us of the machine's
+clock, and an injected round trip of 128 ms measured 128.1 to 128.3 ms.
+
+## Estimates
+
+- The round trip is a median. A node that resumes from a pause reads a backlog of probes that all echo the
+  same time. Sampling each of them fills the window with outliers, and
+  `TestOutliersPausesAndRestartsLeaveEstimatesUnchanged` fails; so each echoed time is sampled once.
+- Jitter is twice the median difference between successive samples. A high percentile minus the median
+  would report a step in the delay as jitter of the same size. This was reasoned, not measured.
+- The clock offset is the median of the samples, not that of the fastest sample as in NTP. When a delay
+  changes, a sample with one old and one new leg is off by half the change, and it becomes the fastest in
+  the window just as the old samples leave. Also reasoned; a test checks that doubling a site's delays
+  moves no clock.
+
+## Starting the clock
+
+The median of the first majority heard is not enough: if the three nearest of seven sites are hours ahead,
+they are three of the first four. With that rule `TestFaultRow14MinorityOfSteppedWallClocksChangesNothing`
+fails. The rule in use, once a majority is heard:
+
+1. If any of them runs a protocol clock, take the median of those.
+2. If a majority of all sites agree within 100 ms, or all sites are heard, take that median.
+3. Otherwise wait 1.5 s for more sites, then take the largest agreeing group, and the earliest of equal ones.
+
+One case cannot be told: a cold start of a bare majority in which the wrong clocks agree with each other
+and outnumber the right ones (or equal them, and are behind). The clock then starts wrong, and since it
+only slews toward the wall clocks, it stays wrong until all sites restart.
+
+A running clock follows the median wall clock by at most 500 ppm, and only while rule 2 holds and it is
+within 1 ms of the median protocol clock. Further off, it approaches that median at 5%. It steps, forward
+only, when a majority of the sites are more than 250 ms ahead.
