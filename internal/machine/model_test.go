@@ -321,7 +321,7 @@ func TestMachineMatchesModel(t *testing.T) {
 		frequentActions := []func(*rapid.T){
 			r.executeKey, r.readKey, r.advanceCheckpoint, r.runPrefetcher,
 			func(t *rapid.T) { r.machine.prefetchKey([]byte(drawKey(t))) },
-			func(t *rapid.T) { r.machine.submitRows() },
+			func(*rapid.T) { r.machine.submitRows() },
 		}
 		runThen := func(action func(*rapid.T)) func(*rapid.T) {
 			return func(t *rapid.T) {

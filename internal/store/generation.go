@@ -54,7 +54,11 @@ func (s *pebbleStore) buildPebbleOptions() *pebble.Options {
 		options.Cache = cache.blocks
 		options.MemTableSize = uint64(min(max(cache.blocks.MaxSize()/16, minMemTableSize), maxMemTableSize))
 	}
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // lower levels inherit it
+	// Few large tables, each with a single index block, make a lookup touch fewer blocks.
+	options.TargetFileSizes[0], options.LBaseMaxBytes = int64(options.MemTableSize/2), int64(8*options.MemTableSize)
+	// The lower levels inherit these.
+	options.Levels[0].IndexBlockSize = int(options.MemTableSize / 128)
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.Experimental.ReadSamplingMultiplier = -1 // reads trigger no compaction
 	return options

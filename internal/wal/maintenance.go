@@ -78,7 +78,8 @@ func (l *Log) addSpareLocked() error {
 }
 
 // reclaimSegmentsLocked removes the count oldest segments. It recycles those of a suitable size while
-// the spare bytes are fewer than the bytes in use, and deletes the rest. It unlocks the mutex during I/O.
+// the spare ones, beyond minSpareCount, cover fewer bytes than were in use, so that a steady load creates
+// no files. It deletes the rest, and unlocks the mutex during I/O.
 func (l *Log) reclaimSegmentsLocked(count int) error {
 	var usedBytes, spareBytes int64
 	for index, s := range l.segments {
@@ -90,7 +91,7 @@ func (l *Log) reclaimSegmentsLocked(count int) error {
 	}
 	var recycled, deleted []*segment
 	for _, s := range l.segments[:count] {
-		if spareBytes < min(usedBytes, maxSpareBytes) && s.size >= l.targetSize/4 && s.size <= 2*l.targetSize {
+		if spareBytes < min(usedBytes+minSpareCount*l.targetSize, maxSpareBytes) && s.size >= l.targetSize/4 && s.size <= 2*l.targetSize {
 			spareBytes += s.size
 			recycled = append(recycled, newSegment(l.nextNumber+segmentNumber(len(recycled)), s.segmentFile, s.file))
 		} else {
