@@ -29,6 +29,11 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
+		newServeCommand(),
+		newInitCommand(),
+		newStatusCommand(),
+		newSchemeCommand(),
+		newVerifyCommand(),
 		newLocalCommand(),
 		newFaultCommand(),
 		newPlanCommand(),

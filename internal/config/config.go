@@ -113,3 +113,12 @@ func (c *Cluster) GetPartitionCount() int {
 	}
 	return partitionCount
 }
+
+// GetSiteNames returns the names of sites in ascending order of index.
+func (c *Cluster) GetSiteNames(sites knowledge.SiteSet) []string {
+	names := make([]string, 0, sites.Count())
+	for site := range sites.All() {
+		names = append(names, c.Sites[site].Name)
+	}
+	return names
+}

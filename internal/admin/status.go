@@ -1,0 +1,86 @@
+package admin
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// Status describes a cluster as one node sees it.
+type Status struct {
+	Cluster string   `json:"cluster"`
+	Node    string   `json:"node"`
+	Site    string   `json:"site"`
+	IsReady bool     `json:"ready"`
+	Sites   []string `json:"sites"`
+	// RoundTrips are measured, in milliseconds, with 0 for unknown.
+	RoundTrips [][]float64       `json:"rtt_ms"`
+	Partitions []PartitionStatus `json:"partitions"`
+}
+
+// PartitionStatus describes a partition as the replica on Node sees it.
+type PartitionStatus struct {
+	ID        int         `json:"id"`
+	Epoch     order.Epoch `json:"epoch"`
+	Scheme    string      `json:"scheme"`
+	LiveSites []string    `json:"live_sites"`
+	Policy    string      `json:"policy"`
+	Reason    string      `json:"reason"`
+	// IsFallback is set while an any-majority scheme stands in after a change of the live sites.
+	IsFallback   bool    `json:"fallback"`
+	Node         string  `json:"node"`
+	IsServing    bool    `json:"serving"`
+	ConflictRate float64 `json:"conflict_rate"`
+	// The mean write latencies at Node's site, in milliseconds. MeasuredLatency is 0 without recent writes.
+	PredictedLatency float64 `json:"predicted_ms"`
+	MeasuredLatency  float64 `json:"measured_ms"`
+	Error            string  `json:"error,omitempty"`
+}
+
+// WriteTable writes the status for people.
+func (s *Status) WriteTable(output io.Writer) error {
+	var text strings.Builder
+	health := "ready"
+	if !s.IsReady {
+		health = "not ready"
+	}
+	fmt.Fprintf(&text, "Cluster %s, node %s: %s\n\nRound trip (ms)\t%s\n", s.Cluster, s.Node, health, strings.Join(s.Sites, "\t"))
+	for index, row := range s.RoundTrips {
+		text.WriteString(s.Sites[index])
+		for _, roundTrip := range row {
+			text.WriteString("\t" + formatMilliseconds(roundTrip))
+		}
+		text.WriteString("\n")
+	}
+	text.WriteString("\nPartition\tNode\tEpoch\tPolicy\tScheme\tLive sites\tPredicted (ms)\tMeasured (ms)\tReason\n")
+	for _, p := range s.Partitions {
+		reason := p.Reason
+		switch {
+		case p.Error != "":
+			reason = p.Error
+		case !p.IsServing:
+			reason = "no replica is serving"
+		}
+		fmt.Fprintf(&text, "%d\t%s\t%d\t%s\t%s\t%d of %d\t%s\t%s\t%s\n", p.ID, p.Node, p.Epoch, p.Policy, p.Scheme,
+			len(p.LiveSites), len(s.Sites), formatMilliseconds(p.PredictedLatency), formatMilliseconds(p.MeasuredLatency), reason)
+	}
+	return writeAligned(output, text.String())
+}
+
+func formatMilliseconds(milliseconds float64) string {
+	if milliseconds == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.1f", milliseconds)
+}
+
+func writeAligned(output io.Writer, text string) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	if _, err := io.WriteString(table, text); err != nil {
+		return err
+	}
+	return table.Flush()
+}

@@ -1,0 +1,166 @@
+package node
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/machine"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/transport"
+)
+
+// A call is a request to one replica over a stream of its own: a JSON request, then a JSON response
+// or, for methodSnapshot, the bytes of a snapshot.
+
+const (
+	callFormatVersion = 1
+	maxCallBytes      = 1 << 20
+	// dialTimeout bounds the opening of a stream, and so the wait for a paused or cut-off node.
+	dialTimeout = time.Second
+	// callTimeout bounds a call's wait for the replica, within the stream's idle timeout.
+	callTimeout = transport.StreamIdleTimeout - 3*time.Second
+)
+
+type method string
+
+const (
+	methodStatus    method = "status"
+	methodFound     method = "found"
+	methodSetPolicy method = "set-policy"
+	methodDigest    method = "digest"
+	methodSnapshot  method = "snapshot"
+)
+
+type callRequest struct {
+	Version   int                   `json:"version"`
+	Method    method                `json:"method"`
+	Partition placement.PartitionID `json:"partition"`
+	Policy    string                `json:"policy,omitempty"`
+	Position  order.Position        `json:"position,omitzero"`
+}
+
+type callResponse struct {
+	Error string `json:"error,omitempty"`
+	// IsFounded answers methodFound for a partition that exists.
+	IsFounded bool `json:"is_founded,omitempty"`
+	// IsPassed answers methodDigest for a position that the replica has passed.
+	IsPassed bool                  `json:"is_passed,omitempty"`
+	Status   admin.PartitionStatus `json:"status,omitzero"`
+	Digest   string                `json:"digest,omitempty"`
+	KeyCount int64                 `json:"key_count,omitempty"`
+}
+
+// openCall sends request to the partition's replica at site. The connection closes when ctx ends.
+func (n *node) openCall(ctx context.Context, site knowledge.Site, request callRequest) (net.Conn, error) {
+	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	connection, err := n.transport.OpenStream(dialContext, n.placement.GetNode(request.Partition, site))
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = connection.Close() })
+	request.Version = callFormatVersion
+	return connection, json.NewEncoder(connection).Encode(request)
+}
+
+// callReplica runs request at the partition's replica at site, which may be on this node.
+func (n *node) callReplica(ctx context.Context, site knowledge.Site, request callRequest) (callResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var response callResponse
+	var err error
+	target := n.placement.GetNode(request.Partition, site)
+	if target == n.self {
+		response = n.handleCall(ctx, request)
+	} else if connection, openErr := n.openCall(ctx, site, request); openErr != nil {
+		err = openErr
+	} else {
+		err = json.NewDecoder(io.LimitReader(connection, maxCallBytes)).Decode(&response)
+	}
+	if response.Error != "" {
+		err = errors.New(response.Error)
+	}
+	if err != nil {
+		err = fmt.Errorf("partition %d at %s: %w", request.Partition, n.cluster.Nodes[target].Name, err)
+	}
+	return response, err
+}
+
+// callAnyReplica runs request at this site's replica, or else at the first other one that succeeds.
+func (n *node) callAnyReplica(ctx context.Context, request callRequest, isAcceptable func(callResponse) bool) (callResponse, error) {
+	var first callResponse
+	var firstErr error
+	siteCount := len(n.cluster.Sites)
+	for distance := range siteCount {
+		response, err := n.callReplica(ctx, knowledge.Site((int(n.cluster.GetSite(n.self))+distance)%siteCount), request)
+		if err == nil && isAcceptable(response) {
+			return response, nil
+		}
+		if distance == 0 || firstErr != nil && err == nil {
+			first, firstErr = response, err
+		}
+	}
+	return first, firstErr
+}
+
+// serveCall answers one stream that another node has opened.
+func (n *node) serveCall(ctx context.Context, connection net.Conn) {
+	defer func() { _ = connection.Close() }()
+	line, err := bufio.NewReader(io.LimitReader(connection, maxCallBytes)).ReadBytes('\n')
+	var request callRequest
+	if err == nil {
+		err = json.Unmarshal(line, &request)
+	}
+	switch {
+	case err != nil:
+	case request.Version != callFormatVersion:
+		err = fmt.Errorf("call has format version %d; this binary reads version %d", request.Version, callFormatVersion)
+	case request.Method == methodSnapshot:
+		err = n.sendSnapshot(ctx, request.Partition, connection)
+	default:
+		err = json.NewEncoder(connection).Encode(n.handleCall(ctx, request))
+	}
+	if err != nil {
+		n.logger.Warn("call from a peer failed", "method", request.Method, "partition", request.Partition, "error", err)
+	}
+}
+
+func (n *node) handleCall(ctx context.Context, request callRequest) callResponse {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var response callResponse
+	var err error
+	switch target := n.partitions[request.Partition]; {
+	case target == nil:
+		err = errors.New("the partition is not placed on this node")
+	case request.Method == methodStatus:
+		response.Status = n.describePartition(request.Partition)
+	case request.Method == methodFound:
+		err = target.Found(ctx)
+		response.IsFounded = errors.Is(err, replica.ErrFounded)
+	case request.Method == methodSetPolicy:
+		err = target.SetPolicy(ctx, request.Policy)
+	case request.Method == methodDigest:
+		err = target.UseSnapshot(ctx, request.Position, func(snapshot *machine.Snapshot) error {
+			response.Digest, response.KeyCount = fmt.Sprintf("%016x", snapshot.ComputeDigest()), snapshot.GetKeyCount()
+			return nil
+		})
+		response.IsPassed = errors.Is(err, machine.ErrPositionPassed)
+	default:
+		err = fmt.Errorf("unknown method %q", request.Method)
+	}
+	if err != nil {
+		response.Error = err.Error()
+	}
+	return response
+}

@@ -1,0 +1,126 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/synthesis"
+)
+
+// This file implements the admin operations that span all partitions.
+
+const (
+	maxConcurrentPartitions = 64
+	// digestLead is how far ahead the position of a comparison lies, so that every replica hears of it in
+	// time. It exceeds dialTimeout.
+	digestLead = 1200 * time.Millisecond
+	// maxDigestAttempts bounds the comparisons of a partition whose epoch ends before that position.
+	maxDigestAttempts = 5
+)
+
+// forEachPartition runs operation on every partition of the cluster, and returns the first error.
+func (n *node) forEachPartition(operation func(placement.PartitionID) error) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentPartitions)
+	for id := range placement.PartitionID(n.placement.GetPartitionCount()) {
+		group.Go(func() error { return operation(id) })
+	}
+	return group.Wait()
+}
+
+// Initialize founds each partition that does not exist yet, at the first site.
+func (n *node) Initialize(ctx context.Context) error {
+	var hasFoundedAny atomic.Bool
+	err := n.forEachPartition(func(id placement.PartitionID) error {
+		response, err := n.callReplica(ctx, 0, callRequest{Method: methodFound, Partition: id})
+		if response.IsFounded {
+			return nil
+		}
+		hasFoundedAny.Store(true)
+		return err
+	})
+	switch {
+	case err != nil:
+		return fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
+	case !hasFoundedAny.Load():
+		return admin.ErrInitialized
+	}
+	return nil
+}
+
+// SetScheme switches every partition to the named policy.
+func (n *node) SetScheme(ctx context.Context, name string) error {
+	if err := synthesis.ValidateName(name); err != nil {
+		return fmt.Errorf("%w: %w", admin.ErrInvalid, err)
+	}
+	err := n.forEachPartition(func(id placement.PartitionID) error {
+		request := callRequest{Method: methodSetPolicy, Partition: id, Policy: name}
+		_, err := n.callAnyReplica(ctx, request, func(callResponse) bool { return true })
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
+	}
+	return nil
+}
+
+// getPartitionStatus returns the status of a partition at the first replica that serves, or else at
+// the first that answers.
+func (n *node) getPartitionStatus(ctx context.Context, id placement.PartitionID) admin.PartitionStatus {
+	response, err := n.callAnyReplica(ctx, callRequest{Method: methodStatus, Partition: id},
+		func(response callResponse) bool { return response.Status.IsServing })
+	if err != nil {
+		return admin.PartitionStatus{ID: int(id), LiveSites: []string{}, Error: err.Error()}
+	}
+	return response.Status
+}
+
+// Verify compares the digests of each partition's replicas at one position.
+func (n *node) Verify(ctx context.Context) admin.Verification {
+	verification := admin.Verification{Partitions: make([]admin.PartitionDigests, n.placement.GetPartitionCount())}
+	_ = n.forEachPartition(func(id placement.PartitionID) error {
+		for range maxDigestAttempts {
+			var isPassed bool
+			if verification.Partitions[id], isPassed = n.collectDigests(ctx, id); !isPassed {
+				break
+			}
+		}
+		return nil
+	})
+	return verification
+}
+
+// collectDigests also reports whether some replica had already passed the position.
+func (n *node) collectDigests(ctx context.Context, id placement.PartitionID) (admin.PartitionDigests, bool) {
+	epoch := n.getPartitionStatus(ctx, id).Epoch
+	digests := admin.PartitionDigests{
+		ID:       int(id),
+		Position: order.Position{Epoch: epoch, Timestamp: n.monitor.Now().Add(digestLead)},
+		Replicas: make([]admin.ReplicaDigest, len(n.cluster.Sites)),
+	}
+	var isPassed atomic.Bool
+	var calls sync.WaitGroup
+	for index, site := range n.cluster.Sites {
+		calls.Go(func() {
+			response, err := n.callReplica(ctx, knowledge.Site(index), callRequest{Method: methodDigest, Partition: id, Position: digests.Position})
+			digests.Replicas[index] = admin.ReplicaDigest{Site: site.Name, Digest: response.Digest, KeyCount: response.KeyCount}
+			if err != nil {
+				digests.Replicas[index].Error = err.Error()
+			}
+			if response.IsPassed {
+				isPassed.Store(true)
+			}
+		})
+	}
+	calls.Wait()
+	return digests, isPassed.Load()
+}

@@ -1,0 +1,57 @@
+package node
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/machine"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/placement"
+)
+
+// snapshotBytesPerSecond throttles one snapshot transfer, to leave the sender's disk, processor and
+// link to commits.
+const snapshotBytesPerSecond = 48 << 20
+
+// fetchSnapshot stages a snapshot from one of sources. The choice is random, so that one faulty
+// source cannot block every attempt, and several recovering replicas spread their load.
+func (n *node) fetchSnapshot(ctx context.Context, id placement.PartitionID, sources knowledge.SiteSet) (*machine.Staged, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	source := slices.Collect(sources.All())[rand.IntN(sources.Count())]
+	connection, err := n.openCall(ctx, source, callRequest{Method: methodSnapshot, Partition: id})
+	if err != nil {
+		return nil, fmt.Errorf("request a snapshot from %s: %w", n.cluster.Sites[source].Name, err)
+	}
+	return n.storage.partitions[id].machine.ReceiveSnapshot(bufio.NewReader(connection))
+}
+
+func (n *node) sendSnapshot(ctx context.Context, id placement.PartitionID, output io.Writer) error {
+	source := n.partitions[id]
+	if source == nil {
+		return fmt.Errorf("partition %d is not placed on this node", id)
+	}
+	return source.UseSnapshot(ctx, order.Position{}, func(snapshot *machine.Snapshot) error {
+		_, err := snapshot.WriteTo(&throttledWriter{output: output, start: time.Now()})
+		return err
+	})
+}
+
+// throttledWriter keeps the mean rate since start within snapshotBytesPerSecond.
+type throttledWriter struct {
+	output    io.Writer
+	start     time.Time
+	byteCount int64
+}
+
+func (w *throttledWriter) Write(data []byte) (int, error) {
+	time.Sleep(time.Until(w.start.Add(time.Duration(float64(w.byteCount) / snapshotBytesPerSecond * float64(time.Second)))))
+	w.byteCount += int64(len(data))
+	return w.output.Write(data)
+}

@@ -1,0 +1,98 @@
+package partition
+
+import (
+	"sync"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/replica"
+)
+
+const (
+	// maxQueuedSubmissions bounds the operations that wait for the loop. Further ones get -OVERLOADED.
+	maxQueuedSubmissions = 1 << 16
+	// maxQueuedMessages bounds the messages that wait for the loop. Further ones are dropped, and the
+	// replica asks for their data again.
+	maxQueuedMessages = 1 << 14
+)
+
+type receivedMessage struct {
+	from    knowledge.Site
+	message *replica.Message
+}
+
+// inputs is one batch of work for the loop.
+type inputs struct {
+	messages    []receivedMessage
+	submissions []submission
+	calls       []func() // few: one for each store flush, snapshot and administrative request
+}
+
+// inbox passes inputs from other goroutines to the loop.
+type inbox struct {
+	wakeup chan struct{}
+
+	mutex  sync.Mutex
+	queued inputs
+	// isDeferring is set while the loop is certain to run again before its next flush. An operation
+	// can go nowhere until that flush, so it need not wake the loop.
+	isDeferring bool
+}
+
+func (i *inbox) wakeLoop() {
+	select {
+	case i.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+func (i *inbox) addMessage(received receivedMessage) {
+	i.mutex.Lock()
+	if len(i.queued.messages) < maxQueuedMessages {
+		i.queued.messages = append(i.queued.messages, received)
+	}
+	i.mutex.Unlock()
+	i.wakeLoop()
+}
+
+func (i *inbox) addCall(call func()) {
+	i.mutex.Lock()
+	i.queued.calls = append(i.queued.calls, call)
+	i.mutex.Unlock()
+	i.wakeLoop()
+}
+
+// addSubmission queues submitted, and returns false if the inbox is full.
+func (i *inbox) addSubmission(submitted submission) bool {
+	i.mutex.Lock()
+	hasRoom := len(i.queued.submissions) < maxQueuedSubmissions
+	if hasRoom {
+		i.queued.submissions = append(i.queued.submissions, submitted)
+	}
+	shouldWake := !i.isDeferring || submitted.operation.Kind == command.KindStaleRead
+	i.mutex.Unlock()
+	if shouldWake {
+		i.wakeLoop()
+	}
+	return hasRoom
+}
+
+func (i *inbox) setDeferring(isDeferring bool) {
+	i.mutex.Lock()
+	i.isDeferring = isDeferring
+	shouldWake := !isDeferring && len(i.queued.submissions) > 0
+	i.mutex.Unlock()
+	if shouldWake {
+		i.wakeLoop()
+	}
+}
+
+// swapInputs replaces batch, which the loop has processed, with the queued inputs.
+func (i *inbox) swapInputs(batch *inputs) {
+	clear(batch.messages)
+	clear(batch.submissions)
+	emptied := inputs{messages: batch.messages[:0], submissions: batch.submissions[:0]}
+	i.mutex.Lock()
+	*batch, i.queued, i.isDeferring = i.queued, emptied, true
+	i.mutex.Unlock()
+}

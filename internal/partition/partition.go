@@ -1,0 +1,229 @@
+// Package partition drives one replica of one partition: it owns the goroutine, "the loop", that calls
+// the protocol core and the state machine, and connects them to the log, the network and the clocks.
+package partition
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vurelia/onetrip/internal/clock"
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/machine"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/timer"
+	"github.com/vurelia/onetrip/internal/wal"
+)
+
+// maintenanceInterval is the period of the loop's housekeeping, and the age of GetStatus at most.
+const maintenanceInterval = 100 * time.Millisecond
+
+// Options connect a partition to its node.
+type Options struct {
+	ID      placement.PartitionID
+	Site    knowledge.Site
+	Cluster *config.Cluster
+	Machine *machine.Machine
+	Log     *wal.Log
+	Monitor *clock.Monitor
+	Logger  *slog.Logger
+	Metrics Metrics
+	// Send passes a message to the partition's replica at a site. It neither blocks nor retains message.
+	Send func(to knowledge.Site, message []byte)
+	// FetchSnapshot stages in Machine a snapshot from one of the replicas at sources.
+	FetchSnapshot func(ctx context.Context, sources knowledge.SiteSet) (*machine.Staged, error)
+	// OnFailure stops the node.
+	OnFailure func(error)
+}
+
+// Metrics count the answers of a node's partitions.
+type Metrics struct {
+	FirstWrites, RetriedWrites    prometheus.Counter
+	NoQuorum, Overloaded, Unknown prometheus.Counter
+}
+
+// Partition is a running replica. Its methods are safe for concurrent use.
+type Partition struct {
+	options Options
+	start   time.Time
+	inbox   inbox
+
+	// Published by the loop.
+	isServing atomic.Bool
+	status    atomic.Pointer[replica.Status]
+	// The writes answered since the planner's last sample, and the sum of their latencies.
+	answeredWrites, totalWriteLatency atomic.Int64
+	// isSynced is set by the log's writer once the flush in flight is durable and sent.
+	isSynced atomic.Bool
+
+	// Owned by the loop.
+	replica       *replica.Replica
+	now           replica.Clock // of the current step
+	syncingOffset wal.Offset
+	releaseBelow  wal.Offset
+	isSyncing     bool
+	isFetching    bool
+	sweep         sweepState
+
+	planner plannerState
+}
+
+// New restores a partition from its machine's checkpoint and its log records. The errors are those of replica.New.
+func New(options Options, checkpoint machine.Checkpoint, records []replica.Record) (*Partition, error) {
+	p := &Partition{options: options, start: time.Now()}
+	p.inbox.wakeup = make(chan struct{}, 1)
+	var err error
+	p.replica, err = replica.New(replica.Options{
+		Site:      options.Site,
+		SiteCount: len(options.Cluster.Sites),
+		Machine:   options.Machine,
+		Limits:    replica.NewLimits(options.Cluster.StatusInterval),
+		Random:    func() uint64 { return rand.Uint64() | 1 },
+	}, p.readClock(), replica.Checkpoint(checkpoint), records)
+	if err != nil {
+		return nil, fmt.Errorf("partition %d: %w", options.ID, err)
+	}
+	p.publishStatus()
+	return p, nil
+}
+
+// Run runs the loop until ctx ends.
+func (p *Partition) Run(ctx context.Context) {
+	go p.runPlanner(ctx)
+	flushTimer := timer.New()
+	defer flushTimer.Close()
+	maintenance := time.NewTicker(maintenanceInterval)
+	defer maintenance.Stop()
+	var batch inputs
+	var timerDeadline time.Duration
+	for {
+		now := p.step(&batch)
+		deadline := p.replica.GetDeadline()
+		isFlushImminent := deadline-now.Monotonic <= p.options.Cluster.StatusInterval
+		p.inbox.setDeferring(p.isSyncing || isFlushImminent)
+		if !p.isSyncing && deadline != timerDeadline {
+			flushTimer.Reset(deadline - time.Since(p.start))
+			timerDeadline = deadline
+		}
+		select {
+		case <-p.inbox.wakeup:
+		case <-flushTimer.C:
+			timerDeadline = 0
+		case <-maintenance.C:
+			if ctx.Err() != nil {
+				return
+			}
+			p.publishStatus()
+			p.sweepExpiredKeys()
+			p.fetchSnapshotIfNeeded(ctx)
+		}
+	}
+}
+
+// step passes the queued inputs to the replica, and starts a flush if one is due.
+func (p *Partition) step(batch *inputs) replica.Clock {
+	p.inbox.swapInputs(batch)
+	now := p.readClock()
+	p.now = now
+	if p.isSynced.Swap(false) {
+		p.isSyncing = false
+		p.replica.NotifySynced(replica.LogOffset(p.syncingOffset))
+		if p.releaseBelow != 0 {
+			p.options.Log.Release(uint16(p.options.ID), p.releaseBelow)
+		}
+	}
+	for _, call := range batch.calls {
+		call()
+	}
+	for _, received := range batch.messages {
+		p.replica.Receive(now, received.from, received.message)
+	}
+	for index := range batch.submissions {
+		p.startOperation(now, &batch.submissions[index])
+	}
+	if output := p.replica.Step(now); output != nil {
+		p.startFlush(output)
+	}
+	p.isServing.Store(p.replica.IsServing())
+	return now
+}
+
+func (p *Partition) startFlush(output *replica.Output) {
+	p.isSyncing, p.releaseBelow = true, wal.Offset(output.ReleaseBelow)
+	p.syncingOffset = p.options.Log.Append(uint16(p.options.ID), output.Record, func() {
+		for site, message := range output.Messages {
+			if len(message) > 0 {
+				p.options.Send(knowledge.Site(site), message)
+			}
+		}
+		p.isSynced.Store(true)
+		p.inbox.wakeLoop()
+	})
+	if output.ShouldFlushStore {
+		p.options.Machine.Flush(func(position order.Position) {
+			p.inbox.addCall(func() { p.replica.NotifyDurable(position) })
+		})
+	}
+}
+
+func (p *Partition) readClock() replica.Clock {
+	now := replica.Clock{Monotonic: time.Since(p.start)}
+	if p.options.Monitor.IsSynchronized() {
+		now.Timestamp = p.options.Monitor.Now()
+	}
+	return now
+}
+
+// Receive decodes a message from the replica at a site and queues it. It keeps encoded.
+func (p *Partition) Receive(from knowledge.Site, encoded []byte) error {
+	message, err := replica.DecodeMessage(encoded, len(p.options.Cluster.Sites))
+	if err != nil {
+		return err
+	}
+	p.inbox.addMessage(receivedMessage{from, message})
+	return nil
+}
+
+// callOnLoop runs call on the loop and returns its error. If ctx ends first, call may still run.
+func (p *Partition) callOnLoop(ctx context.Context, call func() error) error {
+	result := make(chan error, 1)
+	p.inbox.addCall(func() { result <- call() })
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// IsServing reports whether the replica takes writes.
+func (p *Partition) IsServing() bool { return p.isServing.Load() }
+
+// GetStatus returns a recent status of the replica.
+func (p *Partition) GetStatus() *replica.Status { return p.status.Load() }
+
+func (p *Partition) publishStatus() {
+	status := p.replica.GetStatus()
+	previous := p.status.Swap(&status)
+	if previous == nil {
+		return
+	}
+	if c := status.Configuration; c != previous.Configuration {
+		p.options.Logger.Info("new epoch", "epoch", c.Epoch, "scheme", c.Scheme.Name,
+			"live_sites", p.options.Cluster.GetSiteNames(c.Scheme.Live), "reason", c.Reason)
+	}
+	if status.Counters.Censuses != previous.Counters.Censuses {
+		p.options.Logger.Info("took a census", "stable", status.Stable)
+	}
+	if status.Counters.Rollbacks != previous.Counters.Rollbacks {
+		p.options.Logger.Warn("a peer has seen a later state of this disk; rejoining as a new incarnation")
+	}
+}

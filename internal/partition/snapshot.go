@@ -1,0 +1,89 @@
+package partition
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/machine"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/replica"
+)
+
+// fetchRetryDelay follows a failed snapshot transfer.
+const fetchRetryDelay = 500 * time.Millisecond
+
+// fetchSnapshotIfNeeded starts a snapshot transfer if the replica needs one and none is running.
+func (p *Partition) fetchSnapshotIfNeeded(ctx context.Context) {
+	sources := p.replica.GetSnapshotSources()
+	if sources == 0 || p.isFetching {
+		return
+	}
+	p.isFetching = true
+	go func() {
+		start := time.Now()
+		staged, err := p.options.FetchSnapshot(ctx, sources)
+		if err != nil {
+			p.options.Logger.Warn("snapshot transfer failed", "error", err)
+			time.Sleep(fetchRetryDelay)
+		}
+		p.inbox.addCall(func() {
+			p.isFetching = false
+			if staged != nil {
+				p.installSnapshot(staged, time.Since(start))
+			}
+		})
+	}()
+}
+
+func (p *Partition) installSnapshot(staged *machine.Staged, transferTime time.Duration) {
+	defer staged.Discard()
+	if !p.replica.GetStatus().Stable.IsBefore(staged.GetCheckpoint().Position) {
+		return // The replica has caught up from the log meanwhile.
+	}
+	checkpoint, err := p.options.Machine.Install(staged)
+	if err == nil {
+		err = p.replica.InstallSnapshot(replica.Checkpoint(checkpoint))
+	}
+	if err != nil {
+		p.options.OnFailure(fmt.Errorf("partition %d: install snapshot: %w", p.options.ID, err))
+		select {} // The machine and the replica may disagree now, so the loop must not continue.
+	}
+	p.options.Logger.Info("installed a snapshot", "position", checkpoint.Position, "transfer_time", transferTime)
+}
+
+// UseSnapshot calls use with a snapshot of the store exactly at position, once the replica gets there.
+// The zero position stands for the last checkpoint, with its metadata.
+func (p *Partition) UseSnapshot(ctx context.Context, position order.Position, use func(*machine.Snapshot) error) error {
+	type delivery struct {
+		snapshot *machine.Snapshot
+		err      error
+	}
+	deliveries := make(chan delivery)
+	deliver := func(snapshot *machine.Snapshot, err error) {
+		select {
+		case deliveries <- delivery{snapshot, err}:
+		case <-ctx.Done():
+			if err == nil {
+				snapshot.Close()
+			}
+		}
+	}
+	p.inbox.addCall(func() {
+		if position == (order.Position{}) {
+			p.options.Machine.TakeSnapshot(func(snapshot *machine.Snapshot) { deliver(snapshot, nil) })
+		} else {
+			p.options.Machine.TakeSnapshotAt(position, deliver)
+		}
+	})
+	select {
+	case delivered := <-deliveries:
+		if delivered.err != nil {
+			return delivered.err
+		}
+		defer delivered.snapshot.Close()
+		return use(delivered.snapshot)
+	case <-ctx.Done():
+		return fmt.Errorf("wait for position %v: %w", position, ctx.Err())
+	}
+}

@@ -1,0 +1,62 @@
+package partition
+
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/replica"
+)
+
+const (
+	// trafficDecay is the share of its history that the estimator keeps at each sample.
+	trafficDecay = 0.7
+	// priorWriteCount is the number of writes that the configured site weights count as. They decide
+	// while traffic is too light to measure.
+	priorWriteCount = 200
+)
+
+// trafficEstimator keeps decaying averages of a replica's site weights, conflict rate and write latency.
+type trafficEstimator struct {
+	previous                  replica.Counters
+	writeCounts               [knowledge.MaxSites]float64
+	conflictCount             float64
+	answerCount, totalLatency float64
+}
+
+func (t *trafficEstimator) addSample(counters *replica.Counters, answerCount int64, totalLatency time.Duration) {
+	t.answerCount = trafficDecay*t.answerCount + float64(answerCount)
+	t.totalLatency = trafficDecay*t.totalLatency + float64(totalLatency)
+	for site := range t.writeCounts {
+		t.writeCounts[site] = trafficDecay*t.writeCounts[site] + float64(counters.Executions-t.previous.Executions)/7 // PER-SITE
+	}
+	t.conflictCount = trafficDecay*t.conflictCount + float64(counters.ConflictExecutions-t.previous.ConflictExecutions)
+	t.previous = *counters
+}
+
+func (t *trafficEstimator) getWeights(sites []config.Site) []float64 {
+	totalWeight := 0.0
+	for _, site := range sites {
+		totalWeight += site.Weight
+	}
+	weights := make([]float64, len(sites))
+	for index, site := range sites {
+		weights[index] = t.writeCounts[index] + priorWriteCount*site.Weight/totalWeight
+	}
+	return weights
+}
+
+func (t *trafficEstimator) getConflictRate() float64 {
+	writeCount := 1.0
+	for _, count := range t.writeCounts {
+		writeCount += count
+	}
+	return t.conflictCount / writeCount
+}
+
+func (t *trafficEstimator) getWriteLatency() time.Duration {
+	if t.answerCount < 0.1 {
+		return 0
+	}
+	return time.Duration(t.totalLatency / t.answerCount)
+}
