@@ -222,6 +222,7 @@ func TestReplayErrorIsReturnedAndUnlocksTheLog(t *testing.T) {
 
 // BenchmarkCommit reports the latency from Append to its callback for logs that share a disk, each
 // with a record of 0.2 to 30 KiB every 2 ms and a release every second.
+// Latencies cover the second half of the run, when segments are recycled. Use -benchtime=8000x.
 func BenchmarkCommit(b *testing.B) {
 	for _, logCount := range []int{1, 35} {
 		b.Run(fmt.Sprintf("logs=%d", logCount), func(b *testing.B) {
@@ -237,7 +238,9 @@ func BenchmarkCommit(b *testing.B) {
 						start := time.Now()
 						offset := l.Append(0, data[:200+rand.IntN(len(data)-200)], func() { synced <- struct{}{} })
 						<-synced
-						latencies[index] = append(latencies[index], time.Since(start))
+						if iteration >= b.N/2 {
+							latencies[index] = append(latencies[index], time.Since(start))
+						}
 						if iteration%500 == 0 {
 							l.Release(0, offset)
 						}
@@ -250,7 +253,7 @@ func BenchmarkCommit(b *testing.B) {
 			start := disktest.GetCPUTime(b)
 			writers.Wait()
 			sorted := slices.Sorted(slices.Values(slices.Concat(latencies...)))
-			b.ReportMetric(float64((disktest.GetCPUTime(b)-start).Microseconds())/float64(len(sorted)), "cpu-µs/commit")
+			b.ReportMetric(float64((disktest.GetCPUTime(b)-start).Microseconds())/float64(b.N*logCount), "cpu-µs/commit")
 			b.ReportMetric(float64(sorted[len(sorted)/2].Microseconds()), "p50-µs")
 			b.ReportMetric(float64(sorted[len(sorted)*99/100].Microseconds()), "p99-µs")
 		})
