@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/replica"
+)
+
+// Key is the index of a key of the model state machine.
+type Key = order.KeyHash
+
+// checkpoint is the content of a store. It is immutable, and the zero value is an empty store.
+type checkpoint struct {
+	replica.Checkpoint
+	lengths []int
+}
+
+// machine is the model state machine. A write appends its operation to a list for each of its keys.
+// Every replica's list must be a prefix of the one in history, so a machine stores only the lengths.
+type machine struct {
+	node       *Node
+	history    *history
+	lengths    []int
+	checkpoint checkpoint
+}
+
+func newMachine(n *Node, restored checkpoint) *machine {
+	m := &machine{node: n, history: &n.cluster.history, lengths: make([]int, n.cluster.options.KeyCount), checkpoint: restored}
+	copy(m.lengths, restored.lengths)
+	return m
+}
+
+func (m *machine) Execute(position order.Position, keys []Key, payload []byte, needsReply bool) (reply []byte, undeclared []Key) {
+	operation := m.history.getOperation(payload)
+	if !m.checkpoint.Position.IsBefore(position) {
+		m.node.cluster.failf("site %d executes %v at %s, which is not after its checkpoint", m.node.site, operation, formatPosition(position))
+	}
+	if !operation.IsRead {
+		written := operation.Keys
+		if len(operation.HiddenKeys) > 0 && m.lengths[written[0]]%2 == 0 {
+			if slices.ContainsFunc(operation.HiddenKeys, func(key Key) bool { return !slices.Contains(keys, key) }) {
+				return nil, slices.Clone(operation.HiddenKeys)
+			}
+			written = slices.Concat(written, operation.HiddenKeys)
+		}
+		m.history.checkWrite(m, operation, position, written)
+		for _, key := range written {
+			m.lengths[key]++
+		}
+	}
+	if !needsReply {
+		return nil, nil
+	}
+	return m.encodeReply(operation), nil
+}
+
+func (m *machine) Read(_ order.Timestamp, payload []byte) (reply []byte, ok bool) {
+	operation := m.history.getOperation(payload)
+	return m.encodeReply(operation), !operation.NeedsProposal
+}
+
+// encodeReply encodes the length of each key that operation observes.
+func (m *machine) encodeReply(operation *Operation) []byte {
+	lengths := m.lengths
+	if len(operation.Keys) == 0 {
+		lengths = newMachine(m.node, m.checkpoint).lengths
+	}
+	var reply []byte
+	for _, key := range operation.observedKeys {
+		reply = binary.AppendUvarint(reply, uint64(lengths[key]))
+	}
+	return reply
+}
+
+func (m *machine) Prefetch([]byte) {}
+
+func (m *machine) Checkpoint(position order.Position, metadata []byte) {
+	if position.IsBefore(m.checkpoint.Position) {
+		m.node.cluster.failf("site %d moves its checkpoint back to %s", m.node.site, formatPosition(position))
+	}
+	m.checkpoint = checkpoint{replica.Checkpoint{Position: position, Metadata: metadata}, m.history.checkCheckpoint(m, position)}
+}

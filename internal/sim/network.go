@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/replica"
+)
+
+// maxReorderDelay bounds the extra delay of a reordered or duplicated message.
+const maxReorderDelay = 300 * time.Millisecond
+
+// Link is one direction between two sites. Its fields may be changed at any time, and apply to the
+// messages sent from then on. It delivers in order, apart from ReorderRate and DuplicationRate.
+type Link struct {
+	// A message takes Delay and a uniform extra of up to Jitter.
+	Delay, Jitter time.Duration
+	// The probabilities that a message is lost, is delivered twice, and is overtaken by later ones.
+	LossRate, DuplicationRate, ReorderRate float64
+	// IsCut drops every message.
+	IsCut bool
+
+	stalledUntil time.Duration
+	lastArrival  time.Duration
+}
+
+// GetLink returns the link from one site to another.
+func (c *Cluster) GetLink(from, to knowledge.Site) *Link { return &c.links[from][to] }
+
+// SetCut cuts or restores each link from one of senders to one of receivers.
+func (c *Cluster) SetCut(senders, receivers knowledge.SiteSet, isCut bool) {
+	c.tracef("cut from %09b to %09b: %t", senders, receivers, isCut)
+	for from := range senders.All() {
+		for to := range receivers.All() {
+			c.links[from][to].IsCut = isCut
+		}
+	}
+}
+
+// SetPartition cuts or restores both directions between side and all other sites.
+func (c *Cluster) SetPartition(side knowledge.SiteSet, isCut bool) {
+	c.SetCut(side, c.GetSites()&^side, isCut)
+	c.SetCut(c.GetSites()&^side, side, isCut)
+}
+
+// StallLink holds the messages of the next duration until it ends. They arrive even if their sender
+// has restarted by then, and after the messages of its new run.
+func (c *Cluster) StallLink(from, to knowledge.Site, duration time.Duration) {
+	c.recordEvent("StalledLinks", from, to)
+	c.links[from][to].stalledUntil = c.now + duration
+}
+
+// resetConnections lets the new run of site bypass the queues of its earlier one.
+func (c *Cluster) resetConnections(site knowledge.Site) {
+	for to := range c.nodes {
+		c.links[site][to].stalledUntil, c.links[site][to].lastArrival = 0, 0
+	}
+}
+
+// sendMessage transmits a copy of encoded. image is the sender's disk image that the message
+// postdates, or nil.
+func (c *Cluster) sendMessage(from, to knowledge.Site, encoded []byte, image *diskImage) {
+	link := &c.links[from][to]
+	if link.IsCut {
+		return
+	}
+	if c.drawBool(link.LossRate) {
+		c.counts["LostMessages"]++
+		return
+	}
+	encoded = slices.Clone(encoded)
+	deliver := func() { c.nodes[to].receiveMessage(from, encoded, image) }
+	arrival := max(max(c.now, link.stalledUntil)+link.Delay+c.drawDuration(link.Jitter), link.lastArrival)
+	if c.drawBool(link.DuplicationRate) {
+		c.counts["DuplicatedMessages"]++
+		c.events.push(arrival+c.drawDuration(maxReorderDelay), deliver)
+	}
+	if c.drawBool(link.ReorderRate) {
+		c.counts["ReorderedMessages"]++
+		arrival += c.drawDuration(maxReorderDelay)
+	} else {
+		link.lastArrival = arrival
+	}
+	c.events.push(arrival, deliver)
+}
+
+func (n *Node) receiveMessage(from knowledge.Site, encoded []byte, image *diskImage) {
+	n.deliverInput(func() {
+		message, err := replica.DecodeMessage(encoded, len(n.cluster.nodes))
+		if err != nil {
+			n.cluster.failf("site %d cannot decode a message of site %d: %w", n.site, from, err)
+			return
+		}
+		n.replica.Receive(n.getClock(), from, message)
+		if image != nil {
+			n.outdatedImages[from] = image
+		}
+	})
+}

@@ -1,0 +1,289 @@
+package sim
+
+import (
+	"fmt"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/replica"
+)
+
+// startTimestamp is the protocol clock of a site without skew at simulated time zero.
+const startTimestamp = order.Timestamp(1_800_000_000 * time.Second)
+
+// Node is the driver, disk and clock of one site's replica. Its fields may be changed at any time.
+type Node struct {
+	// A log sync takes SyncLatency and a uniform extra of up to SyncJitter.
+	SyncLatency, SyncJitter time.Duration
+	// TransferLatency is the time of a store flush, and of a snapshot transfer apart from its links.
+	TransferLatency time.Duration
+	// ClockSkew is added to the protocol clock, which is unsynchronized for ClockDelay after Start.
+	ClockSkew, ClockDelay time.Duration
+
+	cluster   *Cluster
+	site      knowledge.Site
+	disk      disk
+	image     *diskImage
+	diskLoss  *diskLoss
+	runNumber int
+	process
+}
+
+// process is the state of a Node that a crash discards.
+type process struct {
+	replica            *replica.Replica
+	machine            *machine
+	startedAt          time.Duration
+	deadline           time.Duration // of the replica's timer
+	syncing            *flush
+	isFetchingSnapshot bool
+	operations         []*Operation // submitted, from the first unanswered one
+	// outdatedImages[site] is an image of that site's disk which a received message postdates.
+	outdatedImages [knowledge.MaxSites]*diskImage
+
+	isPaused     bool
+	queuedInputs []func()
+	tracedStatus string
+}
+
+// flush is an Output whose record is being synced.
+type flush struct {
+	output         *replica.Output
+	outdatedImages [knowledge.MaxSites]*diskImage
+	// image is this node's disk image if the output shows a higher disk version than that image has.
+	image *diskImage
+}
+
+// IsRunning reports whether the node has started and not crashed since. It may be paused.
+func (n *Node) IsRunning() bool { return n.replica != nil }
+
+// GetStatus returns the replica's status, or the zero Status if the node is not running.
+func (n *Node) GetStatus() replica.Status {
+	if !n.IsRunning() {
+		return replica.Status{}
+	}
+	return n.replica.GetStatus()
+}
+
+// Start starts a replica from the node's disk, unless one is running.
+func (n *Node) Start() {
+	if n.IsRunning() {
+		return
+	}
+	defer n.recoverPanic()
+	c := n.cluster
+	c.recordEvent("Starts", n.site)
+	c.resetConnections(n.site)
+	n.runNumber++
+	n.process = process{machine: newMachine(n, n.disk.store), startedAt: c.now, deadline: c.now}
+	options := replica.Options{
+		Site: n.site, SiteCount: len(c.nodes), Machine: n.machine, Limits: c.options.Limits,
+		Random: func() uint64 { return c.random.Uint64() | 1 },
+	}
+	var err error
+	if n.replica, err = replica.New(options, n.getClock(), n.disk.store.Checkpoint, n.disk.records); err != nil {
+		c.failf("site %d cannot start: %w", n.site, err)
+	}
+}
+
+// Crash stops the replica and discards its unanswered requests. With keepsUnsynced, the record that
+// is being synced and the last checkpoint reach the disk all the same.
+func (n *Node) Crash(keepsUnsynced bool) {
+	n.crashPartially(keepsUnsynced, keepsUnsynced)
+}
+
+func (n *Node) crashPartially(keepsRecord, keepsCheckpoint bool) {
+	if !n.IsRunning() {
+		return
+	}
+	c := n.cluster
+	c.recordEvent("Crashes", n.site)
+	switch {
+	case n.syncing != nil && keepsRecord:
+		c.recordEvent("KeptUnsyncedRecords", n.site)
+		n.disk.appendRecord(n.syncing)
+	case n.syncing != nil:
+		c.recordEvent("LostUnsyncedRecords", n.site)
+	}
+	if keepsCheckpoint {
+		n.disk.store = n.machine.checkpoint
+	}
+	c.counts.addReplicaCounters(n.replica.GetStatus().Counters)
+	n.process = process{}
+}
+
+// Pause stops the replica from taking inputs, which are queued until Resume.
+func (n *Node) Pause() {
+	if n.IsRunning() {
+		n.cluster.recordEvent("Pauses", n.site)
+		n.isPaused = true
+	}
+}
+
+// Resume ends a Pause. The replica may run its timer before it sees the queued inputs.
+func (n *Node) Resume() {
+	if !n.isPaused {
+		return
+	}
+	n.cluster.recordEvent("Resumes", n.site)
+	inputs := n.queuedInputs
+	n.isPaused, n.queuedInputs = false, nil
+	if n.cluster.drawBool(0.5) {
+		n.deliverInput(nil)
+	}
+	n.deliverInput(func() {
+		for _, input := range inputs {
+			input()
+		}
+	})
+}
+
+// RequestSwitch asks the replica for a planned switch from its latest epoch to plan, whose scheme must
+// have the same live sites.
+func (n *Node) RequestSwitch(plan replica.Plan) {
+	n.deliverInput(func() {
+		if current := n.GetStatus().Configuration; current != nil && n.replica.RequestSwitch(current.Epoch, plan) == nil {
+			n.cluster.recordEvent("RequestedSwitches", n.site)
+		}
+	})
+}
+
+func (n *Node) getClock() replica.Clock {
+	now := n.cluster.now
+	if now < n.startedAt+n.ClockDelay {
+		return replica.Clock{Monotonic: now - n.startedAt}
+	}
+	return replica.Clock{Monotonic: now - n.startedAt, Timestamp: startTimestamp.Add(now + n.ClockSkew)}
+}
+
+// scheduleInRun calls action after delay, unless the node has crashed by then.
+func (n *Node) scheduleInRun(delay time.Duration, action func()) {
+	runNumber := n.runNumber
+	n.cluster.Schedule(delay, func() {
+		if n.IsRunning() && n.runNumber == runNumber {
+			action()
+		}
+	})
+}
+
+func (n *Node) recoverPanic() {
+	if value := recover(); value != nil {
+		n.cluster.failf("site %d panicked: %v\n%s", n.site, value, debug.Stack())
+	}
+}
+
+// deliverInput calls input, unless it is nil, and then steps the replica.
+func (n *Node) deliverInput(input func()) {
+	switch {
+	case !n.IsRunning():
+		return
+	case n.isPaused:
+		n.queuedInputs = append(n.queuedInputs, input)
+		return
+	}
+	defer n.recoverPanic()
+	if input != nil {
+		input()
+	}
+	if output := n.replica.Step(n.getClock()); output != nil {
+		n.startFlush(output)
+	}
+	n.deadline = n.startedAt + n.replica.GetDeadline()
+	if n.deadline <= n.cluster.now {
+		n.cluster.failf("site %d has the expired deadline %v after Step", n.site, n.deadline)
+	}
+	n.checkTimeouts()
+	if n.cluster.isTracing() {
+		n.traceStatus()
+	}
+}
+
+func (n *Node) startFlush(output *replica.Output) {
+	c := n.cluster
+	c.digest = (c.digest+uint64(c.now))*31 + xxhash.Sum64(output.Record)
+	n.syncing = &flush{output: output, outdatedImages: n.outdatedImages}
+	if n.image != nil && n.replica.IsServing() {
+		n.syncing.image = n.image
+	}
+	n.scheduleInRun(n.SyncLatency+c.drawDuration(n.SyncJitter), n.finishFlush)
+	if output.ShouldFlushStore {
+		n.flushStore()
+	}
+	n.fetchSnapshot()
+}
+
+func (n *Node) finishFlush() {
+	n.deliverInput(func() {
+		synced := n.syncing
+		n.syncing = nil
+		offset := n.disk.appendRecord(synced)
+		for to := range n.cluster.GetSites().Without(n.site).All() {
+			n.cluster.sendMessage(n.site, to, synced.output.Messages[to], synced.image)
+		}
+		n.replica.NotifySynced(offset)
+	})
+}
+
+func (n *Node) flushStore() {
+	flushed := n.machine.checkpoint
+	n.scheduleInRun(n.TransferLatency, func() {
+		if n.disk.store.Position.IsBefore(flushed.Position) {
+			n.disk.store = flushed
+		}
+		n.deliverInput(func() { n.replica.NotifyDurable(flushed.Position) })
+	})
+}
+
+// fetchSnapshot starts a transfer from a random source, if the replica needs one. The transfer fails if
+// a link is cut or the source is not running.
+func (n *Node) fetchSnapshot() {
+	c, sources := n.cluster, n.replica.GetSnapshotSources()
+	if n.isFetchingSnapshot || sources == 0 {
+		return
+	}
+	source := c.nodes[drawElement(c.random, slices.Collect(sources.All())...)]
+	request, response := c.GetLink(n.site, source.site), c.GetLink(source.site, n.site)
+	var snapshot checkpoint
+	if source.IsRunning() && !source.isPaused && !request.IsCut {
+		snapshot = source.machine.checkpoint
+	}
+	n.isFetchingSnapshot = true
+	n.scheduleInRun(request.Delay+response.Delay+n.TransferLatency, func() {
+		n.deliverInput(func() {
+			n.isFetchingSnapshot = false
+			if !response.IsCut && n.GetStatus().Stable.IsBefore(snapshot.Position) {
+				c.tracef("site %d installs the snapshot of site %d at %s", n.site, source.site, formatPosition(snapshot.Position))
+				n.disk.store = snapshot
+				*n.machine = *newMachine(n, snapshot)
+				c.failOnError(n.replica.InstallSnapshot(snapshot.Checkpoint))
+			}
+		})
+	})
+}
+
+// traceStatus traces the replica's status if it changed in more than the timestamps of its positions.
+func (n *Node) traceStatus() {
+	s := n.GetStatus()
+	text := fmt.Sprintf("site %d serving=%t connected=%09b stableEpoch=%d floorEpoch=%d ballots=%d censuses=%d rollbacks=%d",
+		n.site, s.IsServing, s.Connected, s.Stable.Epoch, s.Floor.Epoch, s.Counters.Ballots, s.Counters.Censuses, s.Counters.Rollbacks)
+	if latest := s.Configuration; latest != nil {
+		text += fmt.Sprintf(" epoch=%d live=%09b scheme=%s", latest.Epoch, latest.Scheme.Live, latest.Scheme.Name)
+	}
+	if text != n.tracedStatus {
+		n.tracedStatus = text
+		n.cluster.tracef("%s stable=%s", text, formatPosition(s.Stable))
+	}
+}
+
+// formatPosition formats position with its timestamp in seconds of simulated time.
+func formatPosition(position order.Position) string {
+	if position.Timestamp <= 0 || position.Timestamp == order.MaxTimestamp {
+		return position.String()
+	}
+	return fmt.Sprintf("%d@%.9f", position.Epoch, position.Timestamp.Sub(startTimestamp).Seconds())
+}

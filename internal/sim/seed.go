@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+)
+
+// Report is the result of one or more seeds.
+type Report struct {
+	Counts Counts
+	// Digest combines Cluster.GetDigest of the seeds. Equal seeds give equal digests.
+	Digest uint64
+	// Failures is sorted by seed.
+	Failures []Failure
+}
+
+// Failure is the first violation in the run of a seed.
+type Failure struct {
+	Seed uint64
+	Err  error
+}
+
+// scenario is a cluster under a random workload and random faults.
+type scenario struct {
+	*Cluster
+	isHealed bool
+}
+
+// RunSeed runs the random scenario of seed: a random cluster under load and faults, then the
+// convergence check on all sites or on a majority. trace may be nil.
+func RunSeed(seed uint64, trace io.Writer) Report {
+	options := drawOptions(rand.New(rand.NewPCG(seed, 0)))
+	options.Seed, options.Trace = seed, trace
+	s := &scenario{Cluster: NewCluster(options)}
+	s.tracef("round trips %v, limits %+v", options.RoundTrips, options.Limits)
+	err := s.runPhases()
+	report := Report{Counts: s.GetCounts(), Digest: s.GetDigest()}
+	if err != nil {
+		report.Failures = []Failure{{seed, err}}
+	}
+	return report
+}
+
+// RunSeeds runs the seeds from first up to but excluding end, on workerCount goroutines.
+func RunSeeds(first, end uint64, workerCount int) Report {
+	total := Report{Counts: Counts{}}
+	var startedCount atomic.Uint64
+	var mutex sync.Mutex
+	var workers sync.WaitGroup
+	for range workerCount {
+		workers.Go(func() {
+			for seed := first + startedCount.Add(1) - 1; seed < end; seed = first + startedCount.Add(1) - 1 {
+				report := RunSeed(seed, nil)
+				mutex.Lock()
+				total.Counts.Add(report.Counts)
+				total.Digest += report.Digest
+				total.Failures = append(total.Failures, report.Failures...)
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	slices.SortFunc(total.Failures, func(a, b Failure) int { return cmp.Compare(a.Seed, b.Seed) })
+	return total
+}
+
+func (s *scenario) runPhases() error {
+	s.counts[fmt.Sprintf("ClustersOf%d", len(s.nodes))]++
+	plan := drawPlan(s.random, len(s.nodes), s.GetSites())
+	s.tracef("scheme %+v", plan.Scheme)
+	if err := s.Found(plan); err != nil {
+		return err
+	}
+	s.degradeEnvironment()
+	s.repeatAction(drawMilliseconds(s.random, 15, 40, 100, 200), s.submitCommands)
+	s.startFaults()
+	if interval := drawMilliseconds(s.random, 0, 0, 0, 1500, 500, 50); interval > 0 {
+		s.repeatAction(interval, s.requestRandomSwitch)
+	}
+	if err := s.RunFor(drawMilliseconds(s.random, 1000, 2000, 2000, 3000, 3000, 4000, 8000)); err != nil {
+		return err
+	}
+	s.isHealed = true
+	healed := s.drawHealedSites()
+	s.Heal(healed)
+	quietDuration := 700 * time.Millisecond
+	if s.drawBool(0.03) {
+		quietDuration = 10 * time.Second // Longer than every timeout of the core.
+	}
+	return s.CheckConvergence(healed, quietDuration)
+}
+
+// drawHealedSites returns all sites, or a majority of sites whose disks are intact or recovered.
+func (s *scenario) drawHealedSites() knowledge.SiteSet {
+	if s.drawBool(0.7) {
+		return s.GetSites()
+	}
+	s.counts["MajorityHeals"]++
+	healed := drawSuperset(s.random, 0, s.GetSites()&^s.GetDamagedSites(), knowledge.GetMajority(len(s.nodes)))
+	for site := range (s.GetSites() &^ healed).All() {
+		if s.drawBool(0.8) {
+			s.nodes[site].Crash(false)
+		}
+	}
+	return healed
+}
+
+// scheduleUnlessHealed calls action after delay, unless the scenario has been healed by then.
+func (s *scenario) scheduleUnlessHealed(delay time.Duration, action func()) {
+	s.Schedule(delay, func() {
+		if !s.isHealed {
+			action()
+		}
+	})
+}
+
+// repeatAction calls action at random times, meanInterval apart on average, until the scenario is healed.
+func (s *scenario) repeatAction(meanInterval time.Duration, action func()) {
+	s.scheduleUnlessHealed(s.drawDuration(2*meanInterval), func() {
+		action()
+		s.repeatAction(meanInterval, action)
+	})
+}
+
+func (s *scenario) drawNode() *Node { return drawElement(s.random, s.nodes...) }
+
+// submitCommands submits a pipeline of random commands on one session.
+func (s *scenario) submitCommands() {
+	n, session := s.drawNode(), s.random.Uint64N(3)
+	for range drawElement(s.random, 1, 1, 1, 2, 5) {
+		var keys []Key
+		for range drawElement(s.random, 1, 1, 1, 2, 3) {
+			if key := Key(s.random.IntN(s.options.KeyCount)); !slices.Contains(keys, key) {
+				keys = append(keys, key)
+			}
+		}
+		command := Command{Session: session, Keys: keys, IsRead: s.drawBool(0.4), PaddingBytes: drawElement(s.random, 0, 0, 0, 200)}
+		switch {
+		case command.IsRead && s.drawBool(0.1):
+			command.Keys = nil
+		case command.IsRead:
+			command.NeedsProposal = s.drawBool(0.1)
+		case len(keys) > 1 && s.drawBool(0.3):
+			command.Keys, command.HiddenKeys = keys[:1], keys[1:]
+		}
+		n.Submit(command)
+	}
+}
+
+func (s *scenario) requestRandomSwitch() {
+	n := s.drawNode()
+	if current := n.GetStatus().Configuration; current != nil {
+		plan := drawPlan(s.random, len(s.nodes), current.Scheme.Live)
+		s.tracef("site %d requests scheme %+v", n.site, plan.Scheme)
+		n.RequestSwitch(plan)
+	}
+}
