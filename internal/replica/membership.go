@@ -26,8 +26,8 @@ var (
 	ErrNotReady = errors.New("not ready")
 )
 
-// Found creates the first epoch. It succeeds only if every replica of the partition is connected and
-// empty, and must be called at one site only.
+// Found creates the first epoch. It succeeds only if every replica of the partition is empty and
+// connected to all others, and must be called at one site only.
 func (r *Replica) Found(plan Plan) error {
 	configuration := &Configuration{Plan: plan, Cluster: ClusterID(r.random()), Epoch: 1, Members: make([]Member, r.siteCount)}
 	for index := range configuration.Members {
@@ -37,8 +37,10 @@ func (r *Replica) Found(plan Plan) error {
 		}
 		configuration.Members[index] = h.member
 	}
-	if r.connected.Count() != r.siteCount {
-		return fmt.Errorf("%w: %d of %d sites are connected", ErrNotReady, r.connected.Count(), r.siteCount)
+	for site := range knowledge.NewFullSiteSet(r.siteCount).All() {
+		if count := (r.getHeader(site).connected & r.connected).Count(); count != r.siteCount {
+			return fmt.Errorf("%w: site %d is connected to %d of %d sites", ErrNotReady, site, count, r.siteCount)
+		}
 	}
 	if err := r.validatePlan(&plan); err != nil {
 		return err
