@@ -145,7 +145,10 @@ func (r *Replica) discardProposals(s *stream, count sequence) {
 		return
 	}
 	if count > s.getCount() {
-		r.abandonBacklog(s, stateRestored)
+		// The rest of the backlog keeps its sequences, and the delegate may still issue it.
+		skippedCount := min(int(count-s.getCount()), len(s.backlog))
+		r.resolveAttempts(s.backlog[:skippedCount], stateRestored)
+		s.backlog = s.backlog[skippedCount:]
 	}
 	discarded := s.proposals[:min(count, s.getCount())-s.base]
 	for _, p := range discarded {

@@ -194,12 +194,12 @@ func (p *proposal) moveRequestTo(issued *proposal) {
 // abandonBacklog ends the proposals of s that this replica has not seen issued. With stateAborted they
 // are known to have no effect; with stateRestored their outcome is unknown.
 func (r *Replica) abandonBacklog(s *stream, state proposalState) {
-	r.resolveBacklogAttempts(s, state)
+	r.resolveAttempts(s.backlog, state)
 	s.backlog = nil
 }
 
-func (r *Replica) resolveBacklogAttempts(s *stream, state proposalState) {
-	for _, p := range s.backlog {
+func (r *Replica) resolveAttempts(proposals []*proposal, state proposalState) {
+	for _, p := range proposals {
 		if p.request != nil {
 			r.resolveAttempt(p.request, state)
 		}

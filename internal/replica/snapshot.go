@@ -65,7 +65,7 @@ func (r *Replica) InstallSnapshot(checkpoint Checkpoint) error {
 				r.restoreProposal(p)
 			}
 			if e.number <= r.stable.Epoch && s.origin != r.site {
-				r.resolveBacklogAttempts(s, stateRestored) // The snapshot may include them.
+				r.resolveAttempts(s.backlog, stateRestored) // The snapshot may include them.
 			}
 			s.cleared, s.resolved = 0, 0
 		}
