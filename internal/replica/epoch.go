@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/order"
@@ -11,6 +12,7 @@ import (
 type epoch struct {
 	number        order.Epoch
 	configuration *Configuration
+	learnedAt     time.Duration
 	streams       []stream
 	logs          []voteLog
 	seal          *seal
@@ -105,16 +107,22 @@ func (r *Replica) getLatestEpochNumber() order.Epoch {
 func (r *Replica) getIssuingEpoch() *epoch { return r.getEpoch(r.issuingEpoch) }
 
 // updateIssuingEpoch moves on to the highest epoch whose switch time has come or whose predecessor
-// this replica can no longer propose in.
+// this replica can no longer propose in. A clock error delays that by at most Limits.SwitchLead.
 func (r *Replica) updateIssuingEpoch() {
 	for _, e := range r.epochs {
 		previous := r.getEpoch(e.number - 1)
-		if e.number > r.issuingEpoch &&
-			(e.configuration.SwitchTime <= r.now.Timestamp || previous == nil || previous.isFrozen()) {
+		isDue := e.configuration.SwitchTime <= r.now.Timestamp || r.now.Monotonic-e.learnedAt >= r.limits.SwitchLead
+		if e.number > r.issuingEpoch && (isDue || previous == nil || previous.isFrozen()) {
 			r.issuingEpoch = e.number
 			r.isUrgent = true
 		}
 	}
+}
+
+// isOverdue reports whether every site has had ample time to switch from e to its successor.
+func (r *Replica) isOverdue(e *epoch) bool {
+	next := r.getEpoch(e.number + 1)
+	return next != nil && r.now.Monotonic-next.learnedAt > r.limits.SwitchLead+r.limits.StallTimeout
 }
 
 // isFinished reports whether every proposal of e is executed or aborted here.
@@ -142,6 +150,7 @@ func (r *Replica) addConfiguration(configuration *Configuration) {
 
 func (r *Replica) appendEpoch(configuration *Configuration) *epoch {
 	e := newEpoch(configuration)
+	e.learnedAt = r.now.Monotonic
 	r.epochs = append(r.epochs, e)
 	r.cluster = configuration.Cluster
 	r.requestedPlan, r.hasTimedOutRequest = nil, false
