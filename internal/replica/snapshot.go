@@ -64,8 +64,10 @@ func (r *Replica) InstallSnapshot(checkpoint Checkpoint) error {
 			for _, p := range s.proposals {
 				r.restoreProposal(p)
 			}
-			if e.number <= r.stable.Epoch && s.origin != r.site {
-				r.resolveAttempts(s.backlog, stateRestored) // The snapshot may include them.
+			// The snapshot may include forwarded proposals. In an unfinished epoch they may also be issued
+			// later, so they stay attempts until they arrive or a base skips them.
+			if r.isFinished(e) && s.origin != r.site {
+				r.abandonBacklog(s, stateRestored)
 			}
 			s.cleared, s.resolved = 0, 0
 		}
