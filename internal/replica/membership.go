@@ -16,6 +16,9 @@ const (
 	flapWindow           = time.Minute
 	holdDown             = time.Second
 	maxHoldDownDoublings = 4
+	// RequestSwitch is refused while more than maxUnfinishedEpochs epochs are unfinished. Each new epoch
+	// restarts the stall timeout, so continuous switches would otherwise prevent a seal.
+	maxUnfinishedEpochs = 2
 )
 
 // Errors of Found and RequestSwitch.
@@ -58,6 +61,9 @@ func (r *Replica) RequestSwitch(current order.Epoch, plan Plan) error {
 	latest := r.getLatestEpoch()
 	if latest == nil || latest.number != current || latest.configuration.Scheme.Live != plan.Scheme.Live {
 		return fmt.Errorf("%w: epoch %d with live sites %b is not the latest", ErrNotReady, current, plan.Scheme.Live)
+	}
+	if current >= r.stable.Epoch+maxUnfinishedEpochs {
+		return fmt.Errorf("%w: epochs %d to %d are unfinished", ErrNotReady, r.stable.Epoch, current)
 	}
 	r.requestedPlan, r.isUrgent = &plan, true
 	return nil

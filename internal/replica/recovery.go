@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 )
 
@@ -44,10 +45,10 @@ func (r *Replica) coordinate() {
 		return
 	}
 	membership := r.planMembership()
-	unsealed := r.findEpochToSeal(membership.failed != 0)
+	unsealed := r.selectEpochsToSeal(membership.failed != 0)
 	needsNext := membership.isViable &&
-		(membership.isChanged || r.requestedPlan != nil || latest.isFrozen() || unsealed == latest)
-	if unsealed == nil && !needsNext {
+		(membership.isChanged || r.requestedPlan != nil || latest.isFrozen() || slices.Contains(unsealed, latest))
+	if len(unsealed) == 0 && !needsNext {
 		r.isWaiting, r.disruptedAt = false, r.now.Monotonic
 		return
 	}
@@ -58,11 +59,14 @@ func (r *Replica) coordinate() {
 	if r.now.Monotonic-r.waitingAt < delay && r.requestedPlan == nil {
 		return
 	}
-	if unsealed != nil && r.mayStartBallot(&unsealed.instances[topicSeal], delay) {
-		if membership.failed == 0 && !unsealed.isFrozen() {
+	for index, e := range unsealed {
+		if !r.mayStartBallot(&e.instances[topicSeal], delay) {
+			continue
+		}
+		if index == 0 && membership.failed == 0 && !e.isFrozen() {
 			r.stallCount, r.stalledAt = r.getStallDoublings()+1, r.now.Monotonic
 		}
-		r.startBallot(unsealed, topicSeal)
+		r.startBallot(e, topicSeal)
 	}
 	if needsNext && r.mayStartBallot(&latest.instances[topicNext], delay) {
 		r.startBallot(latest, topicNext)
@@ -80,9 +84,10 @@ func (r *Replica) getStallDoublings() int {
 	return min(r.stallCount, maxDoublings)
 }
 
-// findEpochToSeal returns the first epoch that cannot finish without a seal, or nil. A failed origin
-// alone needs none: the others' closes exclude its stream, and the next epoch ends it.
-func (r *Replica) findEpochToSeal(hasFailure bool) *epoch {
+// selectEpochsToSeal returns the epochs that cannot finish without a seal. A failed origin alone needs
+// none: the others' closes exclude its stream, and the next epoch ends it. A stall seals every epoch
+// before the issuing one at once, since its cause is likely to block each of them in turn.
+func (r *Replica) selectEpochsToSeal(hasFailure bool) []*epoch {
 	if r.isBelowFloor() {
 		return nil
 	}
@@ -92,16 +97,18 @@ func (r *Replica) findEpochToSeal(hasFailure bool) *epoch {
 	}
 	isStalled := r.now.Monotonic-r.progressAt > timeout
 	latest := r.getLatestEpoch()
+	var selected []*epoch
 	for _, e := range r.epochs {
 		if e.seal != nil || r.isFinished(e) {
 			continue
 		}
-		isBlocking := isStalled && e.number == r.stable.Epoch && (e != latest || hasFailure || r.isVoter(e))
-		if isBlocking || e.isFrozen() || e == latest && r.hasTimedOutRequest && r.isVoter(e) {
-			return e
+		isOldest := e.number == r.stable.Epoch
+		isBlocking := isStalled && (e.number < r.issuingEpoch || isOldest && (e != latest || hasFailure || r.isVoter(e)))
+		if isBlocking || e.isFrozen() || isOldest && e == latest && r.hasTimedOutRequest && r.isVoter(e) {
+			selected = append(selected, e)
 		}
 	}
-	return nil
+	return selected
 }
 
 // getRank returns the number of connected sites whose turn to coordinate comes before this replica's:
