@@ -2,8 +2,8 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -27,7 +27,19 @@ type benchFlags struct {
 	clusterPath, workloadPath, topologyPath string
 	scale                                   float64
 	duration                                time.Duration
-	printsJSON, printsTimeline              bool
+	printsTimeline                          bool
+	printReport                             func(report) error
+}
+
+// benchReport has the JSON form of bench.Report.
+type benchReport struct {
+	*bench.Report
+	hasTimeline bool
+}
+
+func (r benchReport) WriteTable(output io.Writer) error {
+	_, err := io.WriteString(output, r.FormatText(r.hasTimeline))
+	return err
 }
 
 func newBenchCommand() *cobra.Command {
@@ -47,12 +59,12 @@ func newBenchCommand() *cobra.Command {
 		},
 	}
 	set := command.Flags()
-	set.StringVar(&flags.clusterPath, "cluster", "", "cluster.json of the cluster")
-	set.StringVar(&flags.workloadPath, "workload", "", "workload file")
+	addRequiredFlag(command, &flags.clusterPath, "cluster", "cluster.json of the cluster")
+	addRequiredFlag(command, &flags.workloadPath, "workload", "workload file")
 	set.StringVar(&flags.topologyPath, "topology", "", "topology file that replaces the workload's site names and round trips")
 	set.Float64Var(&flags.scale, "scale", 1, "factor for the rates, the key counts and the total stock")
 	set.DurationVar(&flags.duration, "duration", 0, "length of the load, such as 30s (default: the workload's duration_s)")
-	set.BoolVar(&flags.printsJSON, "json", false, "print the report as JSON")
+	flags.printReport = addJSONFlag(command)
 	set.BoolVar(&flags.printsTimeline, "timeline", false, "print the timeline even without faults")
 	set.DurationVar(&options.Warmup, "warmup", 0, "initial part of the load that the latency and CPU figures exclude")
 	set.BoolVar(&options.ShouldPreload, "preload", false, "store key_count keys before the load")
@@ -64,8 +76,6 @@ func newBenchCommand() *cobra.Command {
 	set.DurationVar(&options.ReplyTimeout, "reply-timeout", bench.DefaultReplyTimeout, "time after which a connection without a reply is closed")
 	set.DurationVar(&options.RecoveryTimeout, "recovery-timeout", bench.DefaultRecoveryTimeout, "time for which the preload and the final reads retry")
 	set.Uint64Var(&options.Seed, "seed", 0, "seed of the arrival times and keys (default: random)")
-	cobra.CheckErr(command.MarkFlagRequired("cluster"))
-	cobra.CheckErr(command.MarkFlagRequired("workload"))
 	return command
 }
 
@@ -84,13 +94,7 @@ func runBench(command *cobra.Command, flags benchFlags, options bench.Options) (
 	if err != nil {
 		return err
 	}
-	if flags.printsJSON {
-		encoder := json.NewEncoder(command.OutOrStdout())
-		encoder.SetIndent("", "  ")
-		err = encoder.Encode(report)
-	} else {
-		_, err = fmt.Fprint(command.OutOrStdout(), report.FormatText(flags.printsTimeline))
-	}
+	err = flags.printReport(benchReport{report, flags.printsTimeline})
 	switch report.Checks.Verdict {
 	case history.VerdictFailed:
 		return fmt.Errorf("the cluster gave wrong answers: %d violations", report.Checks.ViolationCount)

@@ -24,7 +24,13 @@ func newSchemeCommand() *cobra.Command {
 		_, err := fmt.Fprintf(command.OutOrStdout(), "every partition runs %s\n", arguments[0])
 		return err
 	}
-	command := &cobra.Command{Use: "scheme", Short: "Select the replication scheme"}
+	command := &cobra.Command{
+		Use:   "scheme",
+		Short: "Select the replication scheme",
+		// Without these, a mistyped subcommand would print the help and exit with status 0.
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
 	command.AddCommand(set)
 	return command
 }

@@ -16,12 +16,14 @@ import (
 // The errors that cross the API, each with an HTTP status of its own.
 var (
 	ErrInvalid     = errors.New("invalid request")
+	ErrForbidden   = errors.New("forbidden")
 	ErrInitialized = errors.New("the cluster is already initialized")
 	ErrUnavailable = errors.New("unavailable")
 )
 
 var errorStatuses = map[error]int{
 	ErrInvalid:     http.StatusBadRequest,
+	ErrForbidden:   http.StatusForbidden,
 	ErrInitialized: http.StatusConflict,
 	ErrUnavailable: http.StatusServiceUnavailable,
 }

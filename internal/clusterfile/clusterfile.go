@@ -9,10 +9,11 @@ import (
 	"os"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"github.com/vurelia/onetrip/internal/atomicfile"
+	"github.com/vurelia/onetrip/internal/diskfile"
 )
 
 // Name is the name of the file in a local cluster's directory.
@@ -83,7 +84,7 @@ func Save(path string, file *File) error {
 	if err != nil {
 		return fmt.Errorf("encode cluster file: %w", err)
 	}
-	return atomicfile.Write(path, append(content, '\n'))
+	return diskfile.Replace(vfs.Default, path, append(content, '\n'))
 }
 
 // GetSiteNodes returns the nodes of a site in file order.

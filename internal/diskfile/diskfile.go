@@ -1,5 +1,5 @@
-// Package diskfile provides the crash-safe file operations that the log and the store share:
-// durable directories, and small checksummed files that are replaced atomically.
+// Package diskfile provides the crash-safe file operations that other packages share:
+// durable directories, and small files, plain or checksummed, that are replaced atomically.
 package diskfile
 
 import (
@@ -35,7 +35,12 @@ func Write(fileSystem vfs.FS, path string, version uint8, code func(*codec.Coder
 	code(encoder)
 	content := encoder.GetBytes()
 	binary.LittleEndian.PutUint32(content, crc32.Checksum(content[4:], ChecksumTable))
+	return Replace(fileSystem, path, content)
+}
 
+// Replace replaces the file at path with content. A concurrent reader, or a reader after a crash, sees
+// either the old or the new content. Calls for the same path must not overlap.
+func Replace(fileSystem vfs.FS, path string, content []byte) error {
 	temporaryPath := path + ".tmp"
 	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {

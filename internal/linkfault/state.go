@@ -11,7 +11,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/atomicfile"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vurelia/onetrip/internal/diskfile"
 	"github.com/vurelia/onetrip/internal/knowledge"
 )
 
@@ -164,7 +166,7 @@ func Save(path string, state State) error {
 	if err != nil {
 		return fmt.Errorf("encode fault state: %w", err)
 	}
-	return atomicfile.Write(path, encoded)
+	return diskfile.Replace(vfs.Default, path, encoded)
 }
 
 // Load reads the State that Save wrote to path.

@@ -2,11 +2,13 @@ package localcluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/vurelia/onetrip/internal/admin"
 )
 
 const (
@@ -15,26 +17,43 @@ const (
 	maxConcurrentRequests = 64
 )
 
-func (n *node) callAdmin(ctx context.Context, method, path string, body any) error {
+// adminRequest is a method of admin.Client and its name in messages.
+type adminRequest struct {
+	name string
+	send func(admin.Client, context.Context) error
+}
+
+var (
+	healthRequest    = adminRequest{"GET /healthz", admin.Client.CheckHealth}
+	readinessRequest = adminRequest{"GET /readyz", admin.Client.CheckReadiness}
+	initRequest      = adminRequest{"POST /init", admin.Client.Initialize}
+	reloadRequest    = adminRequest{"POST /faults/reload", admin.Client.ReloadFaults}
+)
+
+func newSchemeRequest(name string) adminRequest {
+	return adminRequest{"POST /scheme", func(client admin.Client, ctx context.Context) error { return client.SetScheme(ctx, name) }}
+}
+
+func (n *node) callAdmin(ctx context.Context, request adminRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, adminRequestTimeout)
 	defer cancel()
-	if err := sendRequest(ctx, method, n.AdminAddress, path, body); err != nil {
-		return fmt.Errorf("%s %s on node %s: %w", method, path, n.Name, err)
+	if err := request.send(admin.Client{Address: n.AdminAddress}, ctx); err != nil {
+		return fmt.Errorf("%s on node %s: %w", request.name, n.Name, err)
 	}
 	return nil
 }
 
 // retryRequest repeats a request while target is unreachable or answers with status 503.
 // It fails as soon as one of the starting nodes has exited.
-func (c *Cluster) retryRequest(ctx context.Context, starting []*node, target *node, method, path string, body any) error {
+func (c *Cluster) retryRequest(ctx context.Context, starting []*node, target *node, request adminRequest) error {
 	var lastErr error
 	lastReport := time.Now()
 	err := waitUntil(ctx, func() (bool, error) {
 		if err := checkRunning(starting); err != nil {
 			return false, err
 		}
-		err := target.callAdmin(ctx, method, path, body)
-		if code := getStatusCode(err); err == nil || code != 0 && code != http.StatusServiceUnavailable {
+		err := target.callAdmin(ctx, request)
+		if !errors.Is(err, admin.ErrUnavailable) {
 			return true, err
 		}
 		if ctx.Err() == nil {
@@ -52,10 +71,10 @@ func (c *Cluster) retryRequest(ctx context.Context, starting []*node, target *no
 	return err
 }
 
-// waitForNodes waits until each of the starting nodes has answered a GET of path with status 200.
-func (c *Cluster) waitForNodes(ctx context.Context, starting []*node, path string) error {
+// waitForNodes waits until each of the starting nodes has answered request without an error.
+func (c *Cluster) waitForNodes(ctx context.Context, starting []*node, request adminRequest) error {
 	for _, n := range starting {
-		if err := c.retryRequest(ctx, starting, n, http.MethodGet, path, nil); err != nil {
+		if err := c.retryRequest(ctx, starting, n, request); err != nil {
 			return err
 		}
 	}
@@ -72,8 +91,8 @@ func reloadFaultFile(ctx context.Context, nodes []*node) error {
 			continue
 		}
 		group.Go(func() error {
-			err := n.callAdmin(ctx, http.MethodPost, "/faults/reload", nil)
-			if err == nil || getStatusCode(err) != 0 {
+			err := n.callAdmin(ctx, reloadRequest)
+			if !errors.Is(err, admin.ErrUnavailable) {
 				return err
 			}
 			// A crashing node closes its sockets before it is reaped.

@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/clusterfile"
 )
 
@@ -79,6 +80,14 @@ func (c *Cluster) GetFile() *clusterfile.File { return c.file }
 // GetDataDirectory returns the absolute path of the data directory.
 func (c *Cluster) GetDataDirectory() string { return c.directory }
 
+// GetProcessID returns the process of the node at index in GetFile().Nodes, and whether it is running.
+func (c *Cluster) GetProcessID(index int) (processID int, isRunning bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	current := c.nodes[index].process
+	return current.command.Process.Pid, !current.hasExited()
+}
+
 // Stop stops the nodes and unlocks the data directory. Further calls return the first call's result.
 func (c *Cluster) Stop() error { return c.stopOnce() }
 
@@ -114,7 +123,7 @@ func (c *Cluster) startCluster(ctx context.Context, options Options) error {
 		return err
 	}
 	if saved != nil && options.Scheme != "" {
-		if err := c.retryRequest(ctx, c.nodes, c.nodes[0], http.MethodPost, "/scheme", map[string]string{"name": options.Scheme}); err != nil {
+		if err := c.retryRequest(ctx, c.nodes, c.nodes[0], newSchemeRequest(options.Scheme)); err != nil {
 			return fmt.Errorf("switch to the scheme %s: %w", options.Scheme, err)
 		}
 	}
@@ -123,17 +132,17 @@ func (c *Cluster) startCluster(ctx context.Context, options Options) error {
 
 // waitUntilReady founds the cluster unless it was ready before, and waits until every node serves.
 func (c *Cluster) waitUntilReady(ctx context.Context) error {
-	if err := c.waitForNodes(ctx, c.nodes, "/healthz"); err != nil {
+	if err := c.waitForNodes(ctx, c.nodes, healthRequest); err != nil {
 		return err
 	}
 	if !c.manifest.IsFounded {
-		// Status 409 means that an interrupted start has founded the cluster already.
-		err := c.retryRequest(ctx, c.nodes, c.nodes[0], http.MethodPost, "/init", nil)
-		if err != nil && getStatusCode(err) != http.StatusConflict {
+		// ErrInitialized means that an interrupted start has founded the cluster already.
+		err := c.retryRequest(ctx, c.nodes, c.nodes[0], initRequest)
+		if err != nil && !errors.Is(err, admin.ErrInitialized) {
 			return fmt.Errorf("found the cluster: %w", err)
 		}
 	}
-	if err := c.waitForNodes(ctx, c.nodes, "/readyz"); err != nil {
+	if err := c.waitForNodes(ctx, c.nodes, readinessRequest); err != nil {
 		return err
 	}
 	c.manifest.IsFounded = true

@@ -14,6 +14,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"github.com/vurelia/onetrip/internal/admin"
 )
 
 const (
@@ -44,14 +46,13 @@ func ApplyFault(ctx context.Context, dataDirectory, action string, arguments []s
 		return err
 	}
 	err := callSupervisor(ctx, dataDirectory, http.MethodPost, faultPath, controlRequest{Action: action, Arguments: arguments})
-	var status *statusError
 	switch {
-	case errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.ECONNREFUSED), getStatusCode(err) == http.StatusForbidden:
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.ECONNREFUSED), errors.Is(err, admin.ErrForbidden):
 		return fmt.Errorf("no local cluster is running in %s; start one with 'onetrip local'", dataDirectory)
-	case errors.As(err, &status):
-		return fmt.Errorf("%s: %s", action, status.body)
+	case err != nil:
+		return fmt.Errorf("%s: %w", action, err)
 	}
-	return err
+	return nil
 }
 
 func callSupervisor(ctx context.Context, directory, method, path string, request controlRequest) error {
@@ -67,7 +68,7 @@ func callSupervisor(ctx context.Context, directory, method, path string, request
 	request.Token = file.Token
 	ctx, cancel := context.WithTimeout(ctx, 2*faultTimeout)
 	defer cancel()
-	return sendRequest(ctx, method, file.Address, path, request)
+	return admin.Client{Address: file.Address}.Call(ctx, method, path, request, nil)
 }
 
 // startControlServer listens for ApplyFault and writes the control file.

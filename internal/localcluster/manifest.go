@@ -13,9 +13,11 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/atomicfile"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/vurelia/onetrip/internal/clusterfile"
 	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/diskfile"
 	"github.com/vurelia/onetrip/internal/linkfault"
 	"github.com/vurelia/onetrip/internal/topology"
 	"github.com/vurelia/onetrip/topologies"
@@ -194,7 +196,7 @@ func (m *manifest) save(directory string) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(filepath.Join(directory, manifestName), content)
+	return diskfile.Replace(vfs.Default, filepath.Join(directory, manifestName), content)
 }
 
 // writeFiles writes the manifest and the files derived from it. The fault file is reset to no faults.
@@ -208,7 +210,7 @@ func (m *manifest) writeFiles(directory string) error {
 	}
 	const header = "# 'onetrip local' overwrites this file at every start. Copy it to describe a cluster of your own.\n\n"
 	return errors.Join(
-		atomicfile.Write(filepath.Join(directory, configName), append([]byte(header), content...)),
+		diskfile.Replace(vfs.Default, filepath.Join(directory, configName), append([]byte(header), content...)),
 		linkfault.Save(filepath.Join(directory, faultFileName), linkfault.NewState(m.RoundTrips)),
 		clusterfile.Save(filepath.Join(directory, clusterfile.Name), m.buildClusterFile(directory)),
 		os.MkdirAll(filepath.Join(directory, logsDirectoryName), 0o755),

@@ -32,7 +32,7 @@ func (c *Cluster) restartNodes(ctx context.Context, nodes []*node) error {
 			return err
 		}
 	}
-	return c.waitForNodes(ctx, exited, "/healthz")
+	return c.waitForNodes(ctx, exited, healthRequest)
 }
 
 func (*Cluster) pauseNodes(ctx context.Context, nodes []*node) error {

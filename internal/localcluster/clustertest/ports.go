@@ -1,18 +1,22 @@
 package clustertest
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 	"testing"
 )
 
 // Blocks of ports lie below the ephemeral range, so outgoing connections never take one of their ports.
 const (
-	firstPort     = 12000
-	blockCount    = 100
-	portsPerBlock = 200
+	defaultPortRange = "12000-31999"
+	portsPerBlock    = 200
+	// portRangeVariable names the environment variable that replaces defaultPortRange.
+	portRangeVariable = "ONETRIP_TEST_PORTS"
 )
 
 // ReservePorts returns the first of portCount consecutive free loopback ports. No other call, in this
@@ -22,6 +26,12 @@ func ReservePorts(t testing.TB, portCount int) int {
 	if portCount >= portsPerBlock {
 		t.Fatalf("portCount is %d; the limit is %d", portCount, portsPerBlock-1)
 	}
+	var firstPort, lastPort int
+	portRange := cmp.Or(os.Getenv(portRangeVariable), defaultPortRange)
+	if _, err := fmt.Sscanf(portRange, "%d-%d", &firstPort, &lastPort); err != nil || lastPort-firstPort+1 < portsPerBlock {
+		t.Fatalf("%s is %q, expected FIRST-LAST with at least %d ports", portRangeVariable, portRange, portsPerBlock)
+	}
+	blockCount := (lastPort - firstPort + 1) / portsPerBlock
 	var lastErr error
 	for _, block := range rand.Perm(blockCount) {
 		lockPort := firstPort + block*portsPerBlock
