@@ -1,0 +1,91 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/diskfile"
+	"github.com/vurelia/onetrip/internal/placement"
+)
+
+func newCluster(t *testing.T) *config.Cluster {
+	cluster := &config.Cluster{Name: "shop", PartitionCount: 1, CacheBytes: 8 << 20}
+	for _, site := range []string{"tokyo", "milan", "oregon"} {
+		cluster.Sites = append(cluster.Sites, config.Site{Name: site, Weight: 1})
+		cluster.Nodes = append(cluster.Nodes, config.Node{Name: site + "-0", Site: site, DataDirectory: t.TempDir()})
+	}
+	return cluster
+}
+
+func openNodeStorage(t *testing.T, cluster *config.Cluster, self config.NodeID) (*storage, error) {
+	return openStorage(cluster, placement.New(cluster), self, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+}
+
+// appendRecord opens the first node's storage, appends a record and returns the number of earlier ones.
+func appendRecord(t *testing.T, cluster *config.Cluster) int {
+	t.Helper()
+	opened, err := openNodeStorage(t, cluster, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	synced := make(chan struct{})
+	opened.log.Append(0, []byte("record"), func() { close(synced) })
+	<-synced
+	if err := opened.close(); err != nil {
+		t.Fatal(err)
+	}
+	return len(opened.partitions[0].records)
+}
+
+func TestOpenStorageSetsOnlyDamagedPartAside(t *testing.T) {
+	for _, test := range []struct {
+		pattern, expectedSetAside string
+		expectedRecordCount       int
+	}{
+		{"layout", "", 1},
+		{"partition-0/STATE", "partition-0.damaged", 1},
+		{"wal/*.segment", "wal.damaged", 0},
+	} {
+		cluster := newCluster(t)
+		directory := cluster.Nodes[0].DataDirectory
+		// The second round replaces what the first set aside.
+		for range 2 {
+			earlierCount := appendRecord(t, cluster)
+			paths, _ := fs.Glob(os.DirFS(directory), test.pattern)
+			if err := os.Truncate(filepath.Join(directory, paths[0]), 3); err != nil {
+				t.Fatal(err)
+			}
+			if actual, expected := appendRecord(t, cluster), test.expectedRecordCount*(earlierCount+1); actual != expected {
+				t.Errorf("%s: replayed %d records, expected %d", test.pattern, actual, expected)
+			}
+			if setAside, _ := fs.Glob(os.DirFS(directory), "*"+damagedSuffix); strings.Join(setAside, " ") != test.expectedSetAside {
+				t.Errorf("%s: set aside %q, expected %q", test.pattern, setAside, test.expectedSetAside)
+			}
+		}
+	}
+}
+
+func TestOpenStorageRefusesDirectoryOfAnotherSite(t *testing.T) {
+	cluster := newCluster(t)
+	appendRecord(t, cluster)
+	cluster.Nodes[1].DataDirectory = cluster.Nodes[0].DataDirectory
+	if _, err := openNodeStorage(t, cluster, 1); err == nil || !strings.Contains(err.Error(), `describes [cluster "shop", site "milan"`) {
+		t.Errorf("the error is %v, expected a layout mismatch", err)
+	}
+}
+
+func TestOnlyDamageIsRepairable(t *testing.T) {
+	for cause, expected := range map[error]bool{diskfile.ErrDamaged: true, diskfile.ErrVersion: false, syscall.ENOSPC: false} {
+		if err := classifyFailure(fmt.Errorf("log: %w", cause)); errors.Is(err, ErrRepairable) != expected || !errors.Is(err, cause) {
+			t.Errorf("%v is classified as %v", cause, err)
+		}
+	}
+}

@@ -1,0 +1,53 @@
+package partition
+
+import (
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/command"
+)
+
+func newInbox() *inbox { return &inbox{wakeup: make(chan struct{}, 1)} }
+
+func TestInboxBoundsItsQueues(t *testing.T) {
+	queue := newInbox()
+	for index := range maxQueuedSubmissions + 1 {
+		queue.addMessage(receivedMessage{})
+		if isQueued := queue.addSubmission(submission{}); isQueued != (index < maxQueuedSubmissions) {
+			t.Fatalf("addSubmission returned %v for submission %d", isQueued, index)
+		}
+	}
+	var batch inputs
+	queue.swapInputs(&batch)
+	if len(batch.messages) != maxQueuedMessages || len(batch.submissions) != maxQueuedSubmissions {
+		t.Errorf("the batch has %d messages and %d submissions", len(batch.messages), len(batch.submissions))
+	}
+	queue.addSubmission(submission{})
+	if queue.swapInputs(&batch); len(batch.messages) != 0 || len(batch.submissions) != 1 {
+		t.Errorf("the next batch has %d messages and %d submissions, expected 0 and 1", len(batch.messages), len(batch.submissions))
+	}
+}
+
+func TestInboxDefersOnlyWakeupsThatAwaitFlush(t *testing.T) {
+	submit := func(queue *inbox, kind command.Kind) {
+		queue.addSubmission(submission{operation: command.Operation{Kind: kind}})
+	}
+	for name, test := range map[string]struct {
+		addInput   func(*inbox)
+		shouldWake bool
+	}{
+		"write":                     {func(queue *inbox) { submit(queue, command.KindWrite) }, false},
+		"end of deferral":           {func(queue *inbox) { queue.setDeferring(false) }, false},
+		"stale read":                {func(queue *inbox) { submit(queue, command.KindStaleRead) }, true},
+		"message":                   {func(queue *inbox) { queue.addMessage(receivedMessage{}) }, true},
+		"call":                      {func(queue *inbox) { queue.addCall(func() {}) }, true},
+		"write before deferral end": {func(queue *inbox) { submit(queue, command.KindWrite); queue.setDeferring(false) }, true},
+		"write after deferral end":  {func(queue *inbox) { queue.setDeferring(false); submit(queue, command.KindWrite) }, true},
+	} {
+		queue := newInbox()
+		queue.swapInputs(&inputs{})
+		test.addInput(queue)
+		if isWoken := len(queue.wakeup) > 0; isWoken != test.shouldWake {
+			t.Errorf("%s: wakeup is %v, expected %v", name, isWoken, test.shouldWake)
+		}
+	}
+}

@@ -1,0 +1,141 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/vurelia/onetrip/internal/store"
+)
+
+func TestInitFoundsOnceAndOnlyWithEveryNode(t *testing.T) {
+	d := newDeployment(t)
+	d.startNodes(0, 1)
+	d.expectOutput(1, "not every node was running within 1s", "init", "--config", "cluster.toml", "--timeout", "1s")
+	d.startNodes(2)
+	if err := d.connect(0).Set(t.Context(), "early", "value", 0).Err(); !redis.HasErrorPrefix(err, "NOQUORUM") {
+		t.Fatalf("SET before init returned %v, expected NOQUORUM", err)
+	}
+	d.expectOutput(0, "not initialized", "status", "--address", d.getAdminAddress(0))
+
+	d.expectOutput(0, "initialized cluster shop", "init", "--config", "cluster.toml", "--node", "oregon-0")
+	d.setKey(0, "seat", "alice")
+	d.expectValue(2, "seat", "alice")
+	if count, err := d.connect(0).Exists(t.Context(), "early").Result(); count != 0 || err != nil {
+		t.Errorf("EXISTS of the refused key returned %d, %v", count, err)
+	}
+	d.expectOutput(1, "already initialized", "init", "--config", "cluster.toml")
+}
+
+func TestInitNeverFoundsOverExistingData(t *testing.T) {
+	d := startDeployment(t)
+	d.setKey(1, "seat", "alice")
+	d.stopNodes(0, 1, 2)
+	d.checkError(os.RemoveAll(filepath.Join(d.directory, "tokyo")))
+	d.startNodes(0)
+	d.expectOutput(1, "not every node was running", "init", "--config", "cluster.toml", "--timeout", "1s")
+	d.startNodes(1, 2)
+	d.expectOutput(1, "already initialized", "init", "--config", "cluster.toml")
+	d.waitUntilReady(0)
+	d.expectValue(0, "seat", "alice")
+}
+
+func TestServeRefusesChangedLayoutAndKeepsData(t *testing.T) {
+	d := startDeployment(t)
+	d.setKey(0, "seat", "alice")
+	d.expectOutput(1, "address already in use", getServeArguments(0)...)
+	d.stopNodes(0)
+	for settings, expected := range map[string]string{
+		`name = "other"`:                       `but the configuration describes [cluster "other"`,
+		"name = \"shop\"\npartition_count = 2": "partitions [0 1] of 2]",
+	} {
+		d.writeConfiguration(settings)
+		d.expectOutput(1, expected, getServeArguments(0)...)
+	}
+	d.writeConfiguration(`name = "shop"`)
+	d.startNodes(0)
+	d.expectValue(0, "seat", "alice")
+}
+
+func TestSchemeSetShowsInStatusAndSurvivesRestart(t *testing.T) {
+	d := startDeployment(t)
+	address := d.getAdminAddress(1)
+	d.expectOutput(0, "Cluster shop, node milan-0: ready", "status", "--address", address)
+	d.expectOutput(1, `"paxos"`, "scheme", "set", "paxos", "--address", address)
+	d.expectOutput(0, "every partition runs leader", "scheme", "set", "leader", "--address", address)
+	var status struct {
+		Partitions []struct {
+			Epoch     int      `json:"epoch"`
+			Scheme    string   `json:"scheme"`
+			LiveSites []string `json:"live_sites"`
+		} `json:"partitions"`
+	}
+	d.checkError(json.Unmarshal([]byte(d.expectOutput(0, "partitions", "status", "--json", "--address", address)), &status))
+	if p := status.Partitions; len(p) != 1 || p[0].Epoch < 2 || p[0].Scheme != "leader" || !slices.Equal(p[0].LiveSites, siteNames) {
+		t.Errorf("the partitions are %+v, expected one that runs leader at every site after the first epoch", p)
+	}
+	d.stopNodes(0, 1, 2)
+	d.startNodes(0, 1, 2)
+	d.waitUntilReady(1)
+	d.expectOutput(0, `"policy": "leader"`, "status", "--json", "--address", address)
+}
+
+func TestVerifyReportsAgreementAbsenceAndDifference(t *testing.T) {
+	d := startDeployment(t)
+	verify := []string{"verify", "--address", d.getAdminAddress(0)}
+	d.setKey(0, "seat", "alice")
+	d.expectOutput(0, "tokyo, milan, oregon", verify...)
+	d.stopNodes(2)
+	d.expectOutput(0, "not compared", verify...)
+	d.stopNodes(1)
+	d.expectOutput(1, "of 3 replicas answered", verify...)
+
+	d.replaceStoredValue("oregon", "alice", "carol")
+	d.startNodes(1, 2)
+	d.waitUntilReady(0, 1, 2)
+	d.expectOutput(1, "partition 0: replicas differ", verify...)
+}
+
+// replaceStoredValue edits the store of a stopped node through its API, so that every checksum is valid.
+func (d *deployment) replaceStoredValue(site, old, replacement string) {
+	rows, header, err := store.Open(filepath.Join(d.directory, site, "partition-0"), store.Options{})
+	d.checkError(err)
+	var writes []store.Write
+	rows.Scan(nil, nil, func(key, value []byte) bool {
+		if bytes.Contains(value, []byte(old)) {
+			writes = append(writes, store.Write{Key: string(key), Value: bytes.ReplaceAll(value, []byte(old), []byte(replacement))})
+		}
+		return true
+	})
+	if len(writes) != 1 {
+		d.t.Fatalf("%d rows at %s contain %q, expected 1", len(writes), site, old)
+	}
+	rows.Apply(writes, header)
+	d.checkError(rows.Close())
+}
+
+func TestErrorsNameTheirCause(t *testing.T) {
+	d := newDeployment(t)
+	unused := d.getAdminAddress(0)
+	for expected, arguments := range map[string][]string{
+		"missing.toml":         {"serve", "--config", "missing.toml", "--node", "tokyo-0"},
+		`"paris-0"`:            {"serve", "--config", "cluster.toml", "--node", "paris-0"},
+		`"node" not set`:       {"serve", "--config", "cluster.toml"},
+		`"rome-0"`:             {"init", "--config", "cluster.toml", "--node", "rome-0"},
+		`"address" not set`:    {"status"},
+		unused + "/status":     {"status", "--address", unused},
+		"connection refused":   {"verify", "--address", unused},
+		"accepts 1 arg":        {"scheme", "set", "--address", unused},
+		`unknown command "st"`: {"st"},
+		`unknown command "se"`: {"scheme", "se"},
+		`"topology" not set`:   {"plan"},
+		`"workload" not set`:   {"bench", "--cluster", "cluster.json"},
+	} {
+		d.expectOutput(1, expected, arguments...)
+	}
+}
