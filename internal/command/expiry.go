@@ -91,37 +91,58 @@ func (x *executor) appendCounters(counters []order.KeyHash, e *entry, deadline m
 	return counters
 }
 
-// CollectExpired returns proposals that remove up to limit keys and tokens that are past their
-// deadline at now, the earliest first. A proposal covers several rows, from any slots of the
+// RowReader is the part of a State that CollectExpired uses. Its rows may be out of date.
+type RowReader interface {
+	Get(storageKey []byte) ([]byte, bool)
+	Scan(from, to []byte, visit func(storageKey, value []byte) bool)
+}
+
+// CollectExpired returns proposals that remove up to limit keys, and as many tokens, that are past
+// their deadline at now, the earliest first. A proposal covers several rows, from any slots of the
 // partition, and declares their counters. It has no effect on a row that was removed or extended
 // meanwhile, so proposing it twice, or from two sites, is safe.
-func CollectExpired(state State, now order.Timestamp, limit int) []Operation {
+func CollectExpired(rows RowReader, now order.Timestamp, limit int) []Operation {
 	if limit <= 0 || now <= 0 {
 		return nil
 	}
-	var keys, tokenKeys [][]byte
-	state.Scan([]byte{rowExpiry}, appendExpiryKey(nil, convertTimestamp(now), nil), func(expiryKey, _ []byte) bool {
-		switch storageKey := expiryKey[min(expiryPrefixBytes, len(expiryKey)):]; {
-		case len(storageKey) >= recordPrefixBytes && storageKey[0] == rowRecord:
-			keys = append(keys, bytes.Clone(storageKey[recordPrefixBytes:]))
-		case len(storageKey) >= slotPrefixBytes && storageKey[0] == rowToken:
-			tokenKeys = append(tokenKeys, bytes.Clone(storageKey))
-		}
-		return len(keys)+len(tokenKeys) < limit
-	})
 	var operations []Operation
-	for batch := range slices.Chunk(keys, maxSweepRows) {
-		operations = append(operations, buildKeySweep(state, now, batch))
+	for batch := range slices.Chunk(scanExpiryIndex(rows, rowRecord, now, limit), maxSweepRows) {
+		operations = append(operations, buildKeySweep(rows, batch))
 	}
-	for batch := range slices.Chunk(tokenKeys, maxSweepRows) {
+	for batch := range slices.Chunk(scanExpiryIndex(rows, rowToken, now, limit), maxSweepRows) {
 		sweep := program{instructions: []instruction{{opcode: opcodeSweepTokens, words: batch}}}
 		operations = append(operations, sweep.buildOperation(KindWrite, decodeSlot(batch[0]), nil))
 	}
 	return operations
 }
 
-func buildKeySweep(state State, now order.Timestamp, keys [][]byte) Operation {
-	x := executor{state: state, now: convertTimestamp(now)}
-	x.program.instructions = []instruction{{opcode: opcodeSweepKeys, words: keys}}
-	return x.program.buildOperation(KindWrite, GetSlot(keys[0]), append(x.program.hashClientKeys(), x.findCounters()...))
+// scanExpiryIndex returns up to limit storage keys of a kind whose deadline is before now.
+func scanExpiryIndex(rows RowReader, kind byte, now order.Timestamp, limit int) (storageKeys [][]byte) {
+	from, to := appendExpiryKey(nil, 0, []byte{kind}), appendExpiryKey(nil, convertTimestamp(now), []byte{kind})
+	rows.Scan(from, to, func(expiryKey, _ []byte) bool {
+		if len(expiryKey) >= expiryPrefixBytes+slotPrefixBytes {
+			storageKeys = append(storageKeys, bytes.Clone(expiryKey[expiryPrefixBytes:]))
+		}
+		return len(storageKeys) < limit
+	})
+	return storageKeys
+}
+
+// buildKeySweep lists the counters among the proposal's keys, which declares them and makes every
+// replica prefetch them.
+func buildKeySweep(rows RowReader, recordKeys [][]byte) Operation {
+	var keys, counters [][]byte
+	for _, recordKey := range recordKeys {
+		keys = append(keys, recordKey[min(recordPrefixBytes, len(recordKey)):])
+		var stored record
+		if encoded, isStored := rows.Get(recordKey); isStored && stored.decode(encoded) == nil {
+			for _, refund := range stored.refunds {
+				counters = append(counters, refund.counter)
+			}
+		}
+	}
+	slices.SortFunc(counters, bytes.Compare)
+	keys = append(keys, slices.CompactFunc(counters, bytes.Equal)...)
+	sweep := program{instructions: []instruction{{opcode: opcodeSweepKeys, words: keys}}}
+	return sweep.buildOperation(KindWrite, GetSlot(keys[0]), sweep.hashClientKeys())
 }

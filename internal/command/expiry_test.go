@@ -135,8 +135,8 @@ func TestSweepRefundsOnceAndFreesEveryRow(t *testing.T) {
 		database.watches = nil
 	}
 	database.runScript("advance 2h")
-	if operations := command.CollectExpired(database.state, database.now, 10); len(operations) != 1 || len(operations[0].Keys) != 11 {
-		t.Fatalf("limit 10 gave %v, expected one operation with 10 holds and their counter", operations)
+	if operations := command.CollectExpired(database.state, database.now, 10); len(operations) != 2 || len(operations[0].Keys) != 11 || len(operations[1].Keys) != 11 {
+		t.Fatalf("limit 10 gave %v, expected 10 keys with their counter, and 10 tokens with their horizon", operations)
 	}
 	operations := command.CollectExpired(database.state, database.now, 3*holdCount)
 	database.runScript("SET {e}0 again")

@@ -27,6 +27,10 @@ const (
 	expiryPrefixBytes = 1 + 8
 )
 
+// tokenDeadlineFlag is set in the deadline of a token's index row. Tokens thus have their own range
+// of the index, and a backlog of them does not delay refunds.
+const tokenDeadlineFlag = 1 << 63
+
 // expiryRowValue is the value of every row of the expiry index.
 var expiryRowValue = []byte{formatVersion << 4}
 
@@ -50,5 +54,9 @@ func buildHorizonKey(tokenKey []byte) []byte {
 }
 
 func appendExpiryKey(buffer []byte, deadline milliseconds, storageKey []byte) []byte {
-	return append(binary.BigEndian.AppendUint64(append(buffer, rowExpiry), uint64(deadline)), storageKey...)
+	sortKey := uint64(deadline)
+	if storageKey[0] == rowToken {
+		sortKey |= tokenDeadlineFlag
+	}
+	return append(binary.BigEndian.AppendUint64(append(buffer, rowExpiry), sortKey), storageKey...)
 }

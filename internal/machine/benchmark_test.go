@@ -97,7 +97,7 @@ func (d *driver) runTick(tick int, operations []command.Operation) {
 		d.Checkpoint(d.position, nil)
 	}
 	if tick%50 == 0 {
-		d.CollectExpired(d.position.Timestamp, 1000)
+		d.SubmitRows()
 	}
 	if tick%2500 == 0 {
 		d.Flush(func(order.Position) {})

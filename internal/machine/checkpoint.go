@@ -106,6 +106,7 @@ func (m *Machine) submitBatch() {
 	m.jobs <- func() {
 		sortWrites(b.writes) // the memtable inserts ascending keys faster
 		m.store.Apply(b.writes, checkpoint.encodeFields())
+		m.sweep.observeWrites(b.writes)
 		close(b.applied)
 	}
 }
@@ -120,7 +121,6 @@ func (m *Machine) collectApplied(maxBytes int) {
 	for len(m.submitted) > 0 && (m.unappliedBytes > maxBytes || m.submitted[0].isApplied()) {
 		b := m.submitted[0]
 		<-b.applied
-		m.sweep.observeWrites(b.writes)
 		for _, r := range b.rows {
 			m.overlay.unpinRow(r)
 		}
@@ -139,16 +139,9 @@ func (b *batch) isApplied() bool {
 	}
 }
 
-// submitRows submits the open batch if it has rows. An idle partition thus writes only when flushed.
-func (m *Machine) submitRows() {
-	if m.batch != nil && len(m.batch.rows) > 0 {
-		m.submitBatch()
-	}
-}
-
 // waitUntilApplied returns once the store has the rows of the last checkpoint.
 func (m *Machine) waitUntilApplied() {
-	m.submitRows()
+	m.SubmitRows()
 	m.collectApplied(0)
 }
 

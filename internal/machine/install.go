@@ -57,7 +57,7 @@ func (m *Machine) Install(staged *Staged) (Checkpoint, error) {
 	}
 	m.overlay.dropRows()
 	m.checkpoint, m.submitted, m.unappliedBytes = staged.header, nil, 0
-	m.sweep.emptyTo = m.sweep.emptyFrom
+	m.sweep.clearEmptyRanges()
 	m.settleSnapshotRequests()
 	return m.checkpoint.Checkpoint, nil
 }

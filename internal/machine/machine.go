@@ -93,7 +93,7 @@ func newMachine(rows store.Store, checkpoint header, options Options) *Machine {
 		jobs:          make(chan func(), maxQueuedJobs),
 		flushRequests: make(chan flushRequest, maxQueuedJobs),
 	}
-	m.sweep.state = state{m}
+	m.sweep = sweepState{store: rows, collectedAt: map[string]order.Timestamp{}, emptyRanges: map[string]string{}}
 	m.prefetchKey = m.overlay.prefetch
 	m.workers.Go(m.runWriter)
 	m.workers.Go(m.overlay.prefetcher.runWorker)

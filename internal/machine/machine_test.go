@@ -96,14 +96,17 @@ func TestSweepDeletesExpiredKeysIncludingThoseBelowItsLastScan(t *testing.T) {
 		if len(operations) != 1 {
 			t.Fatalf("the sweep returned %d operations, expected 1", len(operations))
 		}
+		if len(d.CollectExpired(now, 100)) != 0 {
+			t.Fatal("the sweep returned a key twice within sweepRetryDelay")
+		}
+		if now = now.Add(sweepRetryDelay); len(d.CollectExpired(now, 100)) != 1 {
+			t.Fatal("the sweep did not return a remaining key after sweepRetryDelay")
+		}
 		d.position.Timestamp = d.position.Timestamp.Add(time.Second)
 		d.executeOperation(operations[0])
-		if len(d.CollectExpired(now, 100)) != 0 {
-			t.Fatal("the sweep returned a key that the overlay has deleted")
-		}
 		d.Checkpoint(d.position, nil)
 		d.waitUntilApplied()
-		if len(d.CollectExpired(now, 100)) != 0 || d.GetKeyCount() != 0 {
+		if len(d.CollectExpired(now.Add(sweepRetryDelay), 100)) != 0 || d.GetKeyCount() != 0 {
 			t.Fatalf("%d keys remain after the sweep", d.GetKeyCount())
 		}
 	}
@@ -162,7 +165,7 @@ func TestHotKeyIsWrittenOncePerBatchAndIdleCheckpointsWriteNothing(t *testing.T)
 	for range 100 {
 		d.position.Timestamp++
 		d.Checkpoint(d.position, nil)
-		d.CollectExpired(d.position.Timestamp, 1)
+		d.SubmitRows()
 	}
 	if d.waitUntilApplied(); writeCount != 1 || applyCount != 1 {
 		t.Fatalf("the store got %d batches and %d writes, expected 1 and 1", applyCount, writeCount)

@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"pgregory.net/rapid"
 
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/order"
 )
@@ -274,16 +273,16 @@ func (r *replica) restartAfterPowerLoss(t *rapid.T) {
 	r.durableIndex, r.isExecuted, r.snapshots = r.checkpointIndex, map[int]bool{}, map[int]chan snapshotResult{}
 }
 
-// checkSweep requires the sweep's scan to find every checkpointed row that is not deleted since.
+// checkSweep requires the sweep's scan to find every checkpointed row.
 func (r *replica) checkSweep(t *rapid.T) {
 	limit := drawKey(t)
 	r.machine.waitUntilApplied()
 	var actual []string
-	var sweep command.State = &r.machine.sweep
+	sweep := &r.machine.sweep
+	clear(sweep.collectedAt)
 	sweep.Scan([]byte("a"), []byte(limit), func(key, _ []byte) bool { actual = append(actual, string(key)); return true })
-	latest := r.history.computeRows(r.hasExecuted)
 	checkpointed := r.history.computeRows(func(index int) bool { return index <= r.checkpointIndex })
-	expected := slices.DeleteFunc(slices.Sorted(maps.Keys(checkpointed)), func(key string) bool { return key >= limit || latest[key] == "" })
+	expected := slices.DeleteFunc(slices.Sorted(maps.Keys(checkpointed)), func(key string) bool { return key >= limit })
 	if !slices.Equal(actual, expected) {
 		t.Fatalf("sweep below %s found %q, expected %q", limit, actual, expected)
 	}
@@ -321,7 +320,7 @@ func TestMachineMatchesModel(t *testing.T) {
 		frequentActions := []func(*rapid.T){
 			r.executeKey, r.readKey, r.advanceCheckpoint, r.runPrefetcher,
 			func(t *rapid.T) { r.machine.prefetchKey([]byte(drawKey(t))) },
-			func(*rapid.T) { r.machine.submitRows() },
+			func(*rapid.T) { r.machine.SubmitRows() },
 		}
 		runThen := func(action func(*rapid.T)) func(*rapid.T) {
 			return func(t *rapid.T) {

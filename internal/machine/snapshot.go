@@ -97,7 +97,7 @@ func (m *Machine) serveSnapshotRequests(executed order.Position) {
 }
 
 func (m *Machine) submitSnapshot(snapshot *Snapshot, deliver func(*Snapshot)) {
-	m.submitRows()
+	m.SubmitRows()
 	m.jobs <- func() {
 		sortWrites(snapshot.newerWrites)
 		snapshot.rows = m.store.NewSnapshot()

@@ -2,58 +2,100 @@ package machine
 
 import (
 	"bytes"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/store"
 )
 
-// CollectExpired returns proposals that delete up to limit expired keys and tokens. It does not wait
-// for the writer, so the latest checkpoints may show only in the next call.
-func (m *Machine) CollectExpired(now order.Timestamp, limit int) []command.Operation {
-	m.submitRows()
-	m.collectApplied(maxUnappliedBytes)
-	return command.CollectExpired(&m.sweep, now, limit)
+// sweepRetryDelay is how long a collected row is omitted from later sweeps. It exceeds the time that
+// its removal normally needs to commit and reach the store.
+const sweepRetryDelay = 2 * time.Second
+
+// SubmitRows passes the checkpointed rows to the store, where CollectExpired sees them, without
+// waiting for a full batch. An idle partition writes nothing.
+func (m *Machine) SubmitRows() {
+	if m.batch != nil && len(m.batch.rows) > 0 {
+		m.submitBatch()
+	}
 }
 
-// sweepState is the command.State of the sweep, which scans an index from its start and deletes
-// what it finds. It remembers the range at the start that has no row, so each tombstone is skipped
+// CollectExpired returns proposals that delete up to limit expired keys and as many tokens, other
+// than those that it returned within sweepRetryDelay. It reads only the store, so it need not run on
+// the partition loop, but its calls must not overlap each other or Close.
+func (m *Machine) CollectExpired(now order.Timestamp, limit int) []command.Operation {
+	s := &m.sweep
+	s.now = now
+	maps.DeleteFunc(s.collectedAt, func(_ string, collectedAt order.Timestamp) bool {
+		return now < collectedAt || now >= collectedAt.Add(sweepRetryDelay)
+	})
+	return command.CollectExpired(s, now, limit)
+}
+
+// sweepState is the command.RowReader of the sweep, which scans indexes from their start and deletes
+// what it finds. It remembers the range at each start that has no row, so each tombstone is skipped
 // once rather than in every sweep until a compaction drops it.
 type sweepState struct {
-	state
-	// The store has no row in [emptyFrom, emptyTo), apart from batches that are not yet collected.
-	emptyFrom, emptyTo []byte
+	store       store.Store
+	now         order.Timestamp
+	collectedAt map[string]order.Timestamp // by index row
+
+	mutex sync.Mutex // shared with the writer
+	// emptyRanges maps from to to. The store has no row in [from, to), apart from a batch that the
+	// writer is about to pass to observeWrites.
+	emptyRanges map[string]string
 }
 
-// Scan omits the rows that the overlay has deleted already.
+func (s *sweepState) Get(storageKey []byte) ([]byte, bool) { return s.store.Get(string(storageKey)) }
+
+// Scan omits the rows in collectedAt, and adds those that it visits.
 func (s *sweepState) Scan(from, to []byte, visit func(storageKey, value []byte) bool) {
-	if !bytes.Equal(from, s.emptyFrom) {
-		s.emptyFrom, s.emptyTo = bytes.Clone(from), bytes.Clone(from)
-	}
-	isEmpty := true
-	s.machine.store.Scan(s.emptyTo, to, func(key, value []byte) bool {
-		if isEmpty {
-			isEmpty, s.emptyTo = false, bytes.Clone(key)
-		}
-		if r := s.machine.overlay.rows[string(key)]; r != nil && r.pinCount > 0 && !r.exists {
+	s.store.Scan(s.skipEmptyRange(from, to), to, func(key, value []byte) bool {
+		if _, isCollected := s.collectedAt[string(key)]; isCollected {
 			return true
 		}
+		s.collectedAt[string(key)] = s.now
 		return visit(key, value)
 	})
-	if isEmpty && bytes.Compare(to, s.emptyTo) > 0 {
-		s.emptyTo = bytes.Clone(to)
+}
+
+// skipEmptyRange returns the key of the first row in [from, to), or else a key that is at least to.
+func (s *sweepState) skipEmptyRange(from, to []byte) []byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	start := max(string(from), s.emptyRanges[string(from)])
+	first := []byte(max(start, string(to)))
+	s.store.Scan([]byte(start), to, func(key, _ []byte) bool {
+		first = bytes.Clone(key)
+		return false
+	})
+	s.emptyRanges[string(from)] = string(first)
+	return first
+}
+
+// observeWrites shrinks the empty ranges to exclude the rows of an applied batch. writes is sorted.
+func (s *sweepState) observeWrites(writes []store.Write) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for from, to := range s.emptyRanges {
+		index, _ := slices.BinarySearchFunc(writes, from, func(write store.Write, key string) int { return strings.Compare(write.Key, key) })
+		for ; index < len(writes) && writes[index].Key < to; index++ {
+			if !writes[index].IsDeleted {
+				s.emptyRanges[from] = writes[index].Key
+				break
+			}
+		}
 	}
 }
 
-// observeWrites shrinks the empty range to exclude the rows of an applied batch. writes is sorted.
-func (s *sweepState) observeWrites(writes []store.Write) {
-	for index := range writes {
-		write := &writes[index]
-		if write.Key >= string(s.emptyTo) {
-			return
-		}
-		if !write.IsDeleted && write.Key >= string(s.emptyFrom) {
-			s.emptyTo = []byte(write.Key)
-		}
-	}
+// clearEmptyRanges must follow a replacement of the store's content.
+func (s *sweepState) clearEmptyRanges() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	clear(s.emptyRanges)
 }

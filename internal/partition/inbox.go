@@ -25,7 +25,7 @@ type receivedMessage struct {
 type inputs struct {
 	messages    []receivedMessage
 	submissions []submission
-	calls       []func() // few: one for each store flush, snapshot and administrative request
+	calls       []func() // few: one for each store flush, snapshot, sweep proposal and administrative request
 }
 
 // inbox passes inputs from other goroutines to the loop.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -71,7 +72,6 @@ type Partition struct {
 	releaseBelow  wal.Offset
 	isSyncing     bool
 	isFetching    bool
-	sweep         sweepState
 
 	planner plannerState
 }
@@ -98,6 +98,9 @@ func New(options Options, checkpoint machine.Checkpoint, records []replica.Recor
 // Run runs the loop until ctx ends.
 func (p *Partition) Run(ctx context.Context) {
 	go p.runPlanner(ctx)
+	var sweeper sync.WaitGroup
+	sweeper.Go(func() { p.runSweeper(ctx) })
+	defer sweeper.Wait() // It reads the machine, which the caller closes.
 	flushTimer := timer.New()
 	defer flushTimer.Close()
 	maintenance := time.NewTicker(maintenanceInterval)
@@ -122,7 +125,6 @@ func (p *Partition) Run(ctx context.Context) {
 				return
 			}
 			p.publishStatus()
-			p.sweepExpiredKeys()
 			p.fetchSnapshotIfNeeded(ctx)
 		}
 	}

@@ -1,29 +1,58 @@
 package partition
 
 import (
+	"context"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/replica"
 )
 
-// sweepRowLimit bounds the expired rows that one round of the sweep removes.
-const sweepRowLimit = 2048
+const (
+	// sweepInterval is the period of the scan for expired rows.
+	sweepInterval = 100 * time.Millisecond
+	// sweepRowLimit bounds the keys, and the tokens, of one scan. The rest wait for the next.
+	sweepRowLimit = 8192
+	// maxPendingSweeps bounds the unanswered sweep proposals. At the bound the sweeper waits.
+	maxPendingSweeps = 512
+)
 
-// sweepState tracks the proposals that remove expired keys and tokens.
-type sweepState struct {
-	pendingCount int
+// runSweeper proposes the removal of expired keys and tokens until ctx ends, at the coordinator only.
+// It reads the store on its own goroutine, and spreads the proposals of each scan over half of the
+// interval, so that no replica's loop executes them in one burst. A row whose proposal fails is
+// collected again by a later scan.
+func (p *Partition) runSweeper(ctx context.Context) {
+	ticker := time.NewTicker(sweepInterval)
+	defer ticker.Stop()
+	pending := make(chan struct{}, maxPendingSweeps)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if status := p.GetStatus(); !status.IsCoordinator || !status.IsServing {
+			continue
+		}
+		if p.callOnLoop(ctx, func() error { p.options.Machine.SubmitRows(); return nil }) != nil {
+			return
+		}
+		operations := p.options.Machine.CollectExpired(p.readClock().Timestamp, sweepRowLimit)
+		start := time.Now()
+		for index, operation := range operations {
+			time.Sleep(sweepInterval/2*time.Duration(index)/time.Duration(len(operations)) - time.Since(start))
+			select {
+			case <-ctx.Done():
+				return
+			case pending <- struct{}{}:
+				p.proposeSweep(operation, func(replica.Result) { <-pending })
+			}
+		}
+	}
 }
 
-// sweepExpiredKeys proposes the removal of expired rows, at the coordinator only.
-func (p *Partition) sweepExpiredKeys() {
-	if status := p.GetStatus(); p.sweep.pendingCount > 0 || !status.IsCoordinator || !status.IsServing {
-		return
-	}
-	now := p.readClock()
-	for _, operation := range p.options.Machine.CollectExpired(now.Timestamp, sweepRowLimit) {
-		p.sweep.pendingCount++
-		p.replica.Submit(now, replica.Request{
-			Keys:    operation.Keys,
-			Payload: operation.Payload,
-			Done:    func(replica.Result) { p.sweep.pendingCount-- },
-		})
-	}
+func (p *Partition) proposeSweep(operation command.Operation, done func(replica.Result)) {
+	p.inbox.addCall(func() {
+		p.replica.Submit(p.now, replica.Request{Keys: operation.Keys, Payload: operation.Payload, Done: done})
+	})
 }
