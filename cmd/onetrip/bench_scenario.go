@@ -1,0 +1,95 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/vurelia/onetrip/internal/bench/scenario"
+	"github.com/vurelia/onetrip/internal/clusterfile"
+)
+
+func newBenchBookingCommand() *cobra.Command {
+	var options scenario.BookingOptions
+	command := newScenarioCommand("booking", "Time and check the booking recipes from every site",
+		func(ctx context.Context, cluster *clusterfile.File) (*scenario.Report, error) {
+			options.Cluster = cluster
+			return scenario.RunBooking(ctx, options)
+		})
+	set := command.Flags()
+	set.DurationVar(&options.Duration, "duration", 30*time.Second, "length of the load")
+	set.Float64Var(&options.SessionsPerSecond, "rate", 200, "sessions per second, each of which places one hold")
+	set.IntVar(&options.SeatCount, "seats", 5000, "seats of a show; its quota is a quarter of them")
+	set.IntVar(&options.SessionsPerShow, "sessions-per-show", 1000, "sessions after which the next show goes on sale")
+	set.DurationVar(&options.HoldDuration, "hold-duration", 2*time.Second, "time after which an abandoned hold expires")
+	set.DurationVar(&options.RefundTimeout, "refund-timeout", time.Second, "time after its deadline within which a hold must be refunded")
+	set.IntVar(&options.PoolSize, "connections", 1024, "most connections for each site")
+	return command
+}
+
+func newBenchExpiryCommand() *cobra.Command {
+	var options scenario.ExpiryOptions
+	command := newScenarioCommand("expiry", "Time and check the refunds of many abandoned holds",
+		func(ctx context.Context, cluster *clusterfile.File) (*scenario.Report, error) {
+			options.Cluster = cluster
+			return scenario.RunExpiry(ctx, options)
+		})
+	set := command.Flags()
+	set.IntVar(&options.HoldCount, "holds", 1_000_000, "number of holds")
+	set.IntVar(&options.CounterCount, "counters", 3000, "number of counters that the holds refund")
+	set.DurationVar(&options.Window, "window", time.Minute, "time over which the holds are placed, and over which they expire")
+	return command
+}
+
+func newBenchCommandsCommand() *cobra.Command {
+	var options scenario.CommandOptions
+	var filter string
+	command := newScenarioCommand("commands", "Time every command with small and large inputs",
+		func(ctx context.Context, cluster *clusterfile.File) (_ *scenario.Report, err error) {
+			if options.Filter, err = regexp.Compile(filter); err != nil {
+				return nil, fmt.Errorf("filter: %w", err)
+			}
+			options.Cluster = cluster
+			return scenario.RunCommands(ctx, options)
+		})
+	command.Flags().IntVar(&options.RepeatCount, "repeats", 3, "runs of each case")
+	command.Flags().StringVar(&filter, "filter", "", "regular expression that selects cases by name")
+	return command
+}
+
+func newScenarioCommand(name, summary string, run func(context.Context, *clusterfile.File) (*scenario.Report, error)) *cobra.Command {
+	var clusterPath string
+	var printsJSON bool
+	command := &cobra.Command{
+		Use:   name + " --cluster FILE",
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			cluster, err := clusterfile.Load(clusterPath)
+			if err != nil {
+				return err
+			}
+			report, err := run(command.Context(), cluster)
+			if err != nil {
+				return err
+			}
+			if printsJSON {
+				err = json.NewEncoder(command.OutOrStdout()).Encode(report)
+			} else {
+				_, err = fmt.Fprint(command.OutOrStdout(), report.FormatText())
+			}
+			if report.ViolationCount > 0 {
+				return fmt.Errorf("the cluster gave wrong answers: %d violations", report.ViolationCount)
+			}
+			return err
+		},
+	}
+	command.Flags().StringVar(&clusterPath, "cluster", "", "cluster.json of the cluster")
+	command.Flags().BoolVar(&printsJSON, "json", false, "print the report as JSON")
+	cobra.CheckErr(command.MarkFlagRequired("cluster"))
+	return command
+}

@@ -1,0 +1,203 @@
+// Package booking sells the seats of a show on Onetrip, through a stock go-redis client, plain or
+// cluster. Each write is one transaction and takes one wide-area round trip. docs/booking.md explains
+// the recipes.
+package booking
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+// MaxHoldSeats keeps a hold well within the limit on the keys of a transaction.
+const MaxHoldSeats = 100
+
+// The refusals of the recipes. The write had no effect.
+var (
+	ErrNotOpen       = errors.New("booking: the sale is not open")
+	ErrSoldOut       = errors.New("booking: the quota has too few unsold seats")
+	ErrSeatTaken     = errors.New("booking: a seat is held or sold")
+	ErrCustomerLimit = errors.New("booking: the customer's held and sold seats would exceed the limit")
+	ErrQuotaHeld     = errors.New("booking: the rest of the quota is held, and may be returned")
+	ErrHoldEnded     = errors.New("booking: the hold has expired or was released")
+	ErrConfirmed     = errors.New("booking: the hold is confirmed")
+)
+
+// Show is the sale of one show. Its methods are safe for concurrent use.
+type Show struct {
+	// Client is connected to the nearest site.
+	Client redis.UniversalClient
+	// Name is the hash tag of every key of the show.
+	Name string
+	// SeatCount is the number of seats, which are numbered from 0.
+	SeatCount int
+	// CustomerLimit bounds the seats that one customer holds or has bought.
+	CustomerLimit int
+}
+
+// Hold identifies one attempt to hold seats. Any site can extend, confirm, release or resolve it.
+type Hold struct {
+	// ID is the hold's idempotency token.
+	ID        string
+	Customer  string
+	Seats     []int
+	CreatedAt time.Time
+}
+
+// NewHold returns a hold with a new ID, for PlaceHold.
+func NewHold(customer string, seats ...int) Hold {
+	return Hold{ID: rand.Text(), Customer: customer, Seats: seats, CreatedAt: time.Now()}
+}
+
+// The value of a seat's key is one of these prefixes and the hold's owner.
+const heldPrefix, soldPrefix = "held:", "sold:"
+
+func (h Hold) formatOwner() string { return h.ID + ":" + h.Customer }
+
+func (s Show) formatKey(suffix string) string { return "{" + s.Name + "}:" + suffix }
+
+// GetUnsoldKey returns the key of the quota less the sold seats.
+func (s Show) GetUnsoldKey() string { return s.formatKey("unsold") }
+
+// GetAvailableKey returns the key of the quota less the sold and the held seats.
+func (s Show) GetAvailableKey() string { return s.formatKey("available") }
+
+// GetCustomerKey returns the key of the number of seats that a customer holds or has bought.
+func (s Show) GetCustomerKey(customer string) string { return s.formatKey("customer:" + customer) }
+
+// GetSeatKey returns the key that exists while a seat is held or sold.
+func (s Show) GetSeatKey(seat int) string { return s.formatKey("seat:" + strconv.Itoa(seat)) }
+
+// OpenSale offers quota of the show's seats. It has no effect on a sale that is open.
+func (s Show) OpenSale(ctx context.Context, quota int) error {
+	if s.Name == "" || strings.ContainsAny(s.Name, "{}") {
+		return fmt.Errorf("booking: show name %q is empty or contains a brace", s.Name)
+	}
+	_, err := sendUntilAnswered(ctx, func() error {
+		return s.Client.MSetNX(ctx, s.GetUnsoldKey(), quota, s.GetAvailableKey(), quota).Err()
+	})
+	return err
+}
+
+// PlaceHold holds all of the hold's seats for duration, or none. If it returns ErrUnknown, call
+// ResolveHold. After any other error the hold never takes effect; try again with a new one.
+func (s Show) PlaceHold(ctx context.Context, hold Hold, duration time.Duration) error {
+	if err := errors.Join(s.validateHold(hold), validateDuration(duration)); err != nil {
+		return err
+	}
+	count, available, customer := len(hold.Seats), s.GetAvailableKey(), s.GetCustomerKey(hold.Customer)
+	var t transaction
+	t.addCheck(ErrNotOpen, s.GetUnsoldKey(), "EXISTS")
+	t.addCheck(ErrSoldOut, s.GetUnsoldKey(), "GE", count)
+	for _, seat := range hold.Seats {
+		t.addCheck(ErrSeatTaken, s.GetSeatKey(seat), "ABSENT")
+	}
+	t.addCheck(ErrCustomerLimit, customer, "LE", s.CustomerLimit-count)
+	t.addCheck(ErrQuotaHeld, available, "GE", count)
+	t.addCommand("TOKEN", available, hold.ID)
+	t.addCommand("DECRBY", available, count)
+	t.addCommand("INCRBY", customer, count)
+	for _, seat := range hold.Seats {
+		// Each seat carries its own refunds, so a seat that is seen free has been refunded.
+		key := s.GetSeatKey(seat)
+		t.addCommand("SET", key, heldPrefix+hold.formatOwner(), "PX", duration.Milliseconds())
+		t.addCommand("ONEXPIRE", key, available, 1)
+		t.addCommand("ONEXPIRE", key, customer, -1)
+	}
+	hasUnknownAttempt, err := t.execute(ctx, s.Client)
+	if err == nil || !hasUnknownAttempt || errors.Is(err, ErrUnknown) {
+		return err
+	}
+	// A refusal leaves no record of the token, so the earlier attempt could still commit.
+	if resolveErr := s.ResolveHold(ctx, hold); !errors.Is(resolveErr, ErrAborted) {
+		return resolveErr
+	}
+	return err
+}
+
+// ExtendHold makes the hold last for at least duration from now. It never revives an expired hold.
+func (s Show) ExtendHold(ctx context.Context, hold Hold, duration time.Duration) error {
+	if err := validateDuration(duration); err != nil {
+		return err
+	}
+	return s.updateHold(ctx, hold, func(t *transaction) {
+		for _, seat := range hold.Seats {
+			t.addCommand("PEXPIRE", s.GetSeatKey(seat), duration.Milliseconds(), "GT")
+		}
+	})
+}
+
+// ConfirmHold sells the hold's seats, or returns ErrHoldEnded. A repeat gives the same result.
+func (s Show) ConfirmHold(ctx context.Context, hold Hold) error {
+	err := s.updateHold(ctx, hold, func(t *transaction) {
+		t.addCommand("DECRBY", s.GetUnsoldKey(), len(hold.Seats))
+		for _, seat := range hold.Seats {
+			t.addCommand("SET", s.GetSeatKey(seat), soldPrefix+hold.formatOwner()) // cancels the deadline and refunds
+		}
+	})
+	if errors.Is(err, ErrConfirmed) {
+		return nil
+	}
+	return err
+}
+
+// ReleaseHold ends the hold, if it has not ended, or returns ErrConfirmed. A repeat gives the same result.
+func (s Show) ReleaseHold(ctx context.Context, hold Hold) error {
+	err := s.updateHold(ctx, hold, func(t *transaction) {
+		t.addCommand("INCRBY", s.GetAvailableKey(), len(hold.Seats))
+		t.addCommand("DECRBY", s.GetCustomerKey(hold.Customer), len(hold.Seats))
+		for _, seat := range hold.Seats {
+			t.addCommand("DEL", s.GetSeatKey(seat)) // cancels the refunds
+		}
+	})
+	if errors.Is(err, ErrHoldEnded) {
+		return nil
+	}
+	return err
+}
+
+// updateHold runs the commands of addCommands if the hold still has all its seats. It needs no token:
+// a hold that was confirmed or has ended stays so, and the checks then refuse every duplicate.
+func (s Show) updateHold(ctx context.Context, hold Hold, addCommands func(*transaction)) error {
+	if err := s.validateHold(hold); err != nil {
+		return err
+	}
+	var t transaction
+	t.addCheck(ErrConfirmed, s.GetSeatKey(hold.Seats[0]), "NE", soldPrefix+hold.formatOwner())
+	for _, seat := range hold.Seats {
+		t.addCheck(ErrHoldEnded, s.GetSeatKey(seat), "EQ", heldPrefix+hold.formatOwner())
+	}
+	addCommands(&t)
+	_, err := t.execute(ctx, s.Client)
+	return err
+}
+
+func (s Show) validateHold(hold Hold) error {
+	if len(hold.Seats) == 0 || len(hold.Seats) > MaxHoldSeats {
+		return fmt.Errorf("booking: the hold has %d seats, expected 1 to %d", len(hold.Seats), MaxHoldSeats)
+	}
+	for index, seat := range hold.Seats {
+		if seat < 0 || seat >= s.SeatCount {
+			return fmt.Errorf("booking: seat is %d, expected 0 to %d", seat, s.SeatCount-1)
+		}
+		if slices.Contains(hold.Seats[:index], seat) {
+			return fmt.Errorf("booking: the hold lists seat %d twice", seat)
+		}
+	}
+	return nil
+}
+
+// validateDuration matters because a deadline that is not in the future expires a key at once.
+func validateDuration(duration time.Duration) error {
+	if duration < time.Millisecond {
+		return fmt.Errorf("booking: duration is %v, expected at least 1ms", duration)
+	}
+	return nil
+}

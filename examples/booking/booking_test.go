@@ -1,0 +1,221 @@
+package booking_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/vurelia/onetrip/examples/booking"
+	"github.com/vurelia/onetrip/internal/localcluster"
+	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
+)
+
+// testShow is an open sale of 5,000 seats, with a quota of 8 and a customer limit of 6.
+type testShow struct {
+	booking.Show
+	t       *testing.T
+	address string
+}
+
+func (s testShow) requireResult(actual, expected error) {
+	s.t.Helper()
+	if !errors.Is(actual, expected) {
+		s.t.Fatalf("the result is %v, expected %v", actual, expected)
+	}
+}
+
+func (s testShow) placeHold(duration time.Duration, expected error, customer string, seats ...int) booking.Hold {
+	s.t.Helper()
+	hold := booking.NewHold(customer, seats...)
+	s.requireResult(s.PlaceHold(s.t.Context(), hold, duration), expected)
+	return hold
+}
+
+func (s testShow) readCounters() string {
+	s.t.Helper()
+	values, err := s.Client.MGet(s.t.Context(), s.GetUnsoldKey(), s.GetAvailableKey(), s.GetCustomerKey("ann")).Result()
+	s.requireResult(err, nil)
+	return fmt.Sprint(values)
+}
+
+// requireCounters compares the unsold seats, the available seats and the seats of the customer "ann".
+func (s testShow) requireCounters(expected string) {
+	s.t.Helper()
+	if actual := s.readCounters(); actual != expected {
+		s.t.Fatalf("the counters are %s, expected %s", actual, expected)
+	}
+}
+
+// interceptedConnection passes each transaction to intercept instead of sending it.
+type interceptedConnection struct {
+	net.Conn
+	intercept func(connection net.Conn, request []byte)
+}
+
+func (c interceptedConnection) Write(request []byte) (int, error) {
+	if !bytes.Contains(request, []byte("\r\nmulti\r\n")) {
+		return c.Conn.Write(request)
+	}
+	c.intercept(c.Conn, bytes.Clone(request))
+	return len(request), nil
+}
+
+// interceptFirstTransaction returns the show with a client whose first transaction goes to intercept,
+// after which its connection is lost.
+func (s testShow) interceptFirstTransaction(intercept func(request []byte)) booking.Show {
+	isFirst := true
+	client := redis.NewClient(&redis.Options{Addr: s.address, Dialer: func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, network, address)
+		return interceptedConnection{connection, func(connection net.Conn, request []byte) {
+			if isFirst {
+				isFirst = false
+				intercept(request)
+				_ = connection.Close()
+			} else {
+				_, _ = connection.Write(request) // A failure shows in the next read.
+			}
+		}}, err
+	}})
+	s.t.Cleanup(func() { _ = client.Close() })
+	show := s.Show
+	show.Client = client
+	return show
+}
+
+// deliverRequest sends an encoded request on a new connection, and returns once it has been answered.
+func (s testShow) deliverRequest(request []byte) (replies string) {
+	connection, err := new(net.Dialer).DialContext(s.t.Context(), "tcp", s.address)
+	s.requireResult(err, nil)
+	defer func() { _ = connection.Close() }()
+	_, err = connection.Write(append(request, "QUIT\r\n"...))
+	s.requireResult(err, nil)
+	var buffer bytes.Buffer
+	_, err = buffer.ReadFrom(connection)
+	s.requireResult(err, nil)
+	return buffer.String()
+}
+
+var recipeTests = map[string]func(ctx context.Context, s testShow){
+	"a refused hold takes nothing": func(ctx context.Context, s testShow) {
+		first := s.placeHold(time.Hour, nil, "ann", 0, 1, 2, 3)
+		s.placeHold(time.Hour, booking.ErrSeatTaken, "bob", 6, 5, 4, 3)
+		s.placeHold(time.Hour, booking.ErrCustomerLimit, "ann", 4, 5, 6)
+		s.placeHold(time.Hour, booking.ErrQuotaHeld, "bob", 4, 5, 6, 7, 8)
+		s.requireResult(s.ConfirmHold(ctx, first), nil)
+		s.placeHold(time.Hour, booking.ErrSoldOut, "bob", 4, 5, 6, 7, 8)
+		s.requireResult(s.OpenSale(ctx, 8), nil)
+		s.requireCounters("[4 4 4]")
+		s.placeHold(time.Hour, nil, "bob", 4, 5, 6, 4999)
+		seats, err := s.GetSeatMap(ctx)
+		s.requireResult(err, nil)
+		expected := make([]booking.SeatState, 5000)
+		copy(expected, []booking.SeatState{booking.SeatSold, booking.SeatSold, booking.SeatSold, booking.SeatSold, booking.SeatHeld, booking.SeatHeld, booking.SeatHeld})
+		if expected[4999] = booking.SeatHeld; !slices.Equal(seats, expected) {
+			s.t.Fatalf("the seat map starts with %v, expected %v", seats[:10], expected[:10])
+		}
+	},
+	"a sale that is not open is not sold out": func(_ context.Context, s testShow) {
+		s.Name += " (not open)"
+		s.placeHold(time.Hour, booking.ErrNotOpen, "ann", 0)
+	},
+	"invalid holds are not sent": func(ctx context.Context, s testShow) {
+		for _, seats := range [][]int{nil, {1, 1}, {-1}, {5000}} {
+			if s.PlaceHold(ctx, booking.NewHold("ann", seats...), time.Hour) == nil {
+				s.t.Errorf("the seats %v were accepted", seats)
+			}
+		}
+		s.requireCounters("[8 8 <nil>]")
+	},
+	"a late duplicate does not affect the next holder": func(ctx context.Context, s testShow) {
+		first := s.placeHold(time.Hour, nil, "ann", 0, 1)
+		s.requireResult(s.ReleaseHold(ctx, first), nil)
+		second := s.placeHold(time.Hour, nil, "ann", 0, 1)
+		s.requireResult(s.ReleaseHold(ctx, first), nil)
+		s.requireResult(s.PlaceHold(ctx, first, time.Hour), nil)
+		s.requireResult(s.ConfirmHold(ctx, first), booking.ErrHoldEnded)
+		s.requireCounters("[8 6 2]")
+		s.requireResult(s.ConfirmHold(ctx, second), nil)
+		s.requireResult(s.ConfirmHold(ctx, second), nil)
+		s.requireResult(s.ReleaseHold(ctx, second), booking.ErrConfirmed)
+		s.requireCounters("[6 6 2]")
+	},
+	"an unread hold is refunded, and an extended one is not": func(ctx context.Context, s testShow) {
+		extended := s.placeHold(3*time.Second, nil, "ann", 0)
+		s.requireResult(s.ExtendHold(ctx, extended, time.Hour), nil)
+		abandoned := s.placeHold(3*time.Second, nil, "ann", 1, 2, 3, 4)
+		for s.readCounters() == "[8 3 5]" && ctx.Err() == nil {
+			time.Sleep(50 * time.Millisecond)
+		}
+		s.requireResult(s.ExtendHold(ctx, abandoned, time.Hour), booking.ErrHoldEnded)
+		s.requireResult(s.ConfirmHold(ctx, abandoned), booking.ErrHoldEnded)
+		s.requireResult(s.ReleaseHold(ctx, abandoned), nil)
+		s.requireCounters("[8 7 1]")
+	},
+	"expired seats are refunded by the hold that takes them": func(_ context.Context, s testShow) {
+		for range 10 {
+			s.placeHold(time.Millisecond, nil, "ann", 0, 1, 2, 3, 4, 5)
+			time.Sleep(20 * time.Millisecond)
+		}
+	},
+	"a resend after the commit takes stock once": func(ctx context.Context, s testShow) {
+		show := s.interceptFirstTransaction(func(request []byte) { s.deliverRequest(request) })
+		s.requireResult(show.PlaceHold(ctx, booking.NewHold("ann", 0, 1), time.Hour), nil)
+		s.requireCounters("[8 6 2]")
+	},
+	"an attempt that arrives after a refusal is aborted": func(ctx context.Context, s testShow) {
+		blocking := s.placeHold(time.Hour, nil, "ann", 0)
+		var delayed []byte
+		show := s.interceptFirstTransaction(func(request []byte) { delayed = request })
+		s.requireResult(show.PlaceHold(ctx, booking.NewHold("ann", 0, 1), time.Hour), booking.ErrSeatTaken)
+		s.requireResult(s.ReleaseHold(ctx, blocking), nil)
+		if replies := s.deliverRequest(delayed); !strings.Contains(replies, "-ABORTED") {
+			s.t.Errorf("the delayed attempt got %q, expected -ABORTED", replies)
+		}
+		s.requireCounters("[8 8 0]")
+	},
+	"an unknown outcome is resolved": func(ctx context.Context, s testShow) {
+		callContext, cancel := context.WithCancel(ctx)
+		show := s.interceptFirstTransaction(func(request []byte) { s.deliverRequest(request); cancel() })
+		placed, unsent := booking.NewHold("ann", 0), booking.NewHold("ann", 1)
+		s.requireResult(show.PlaceHold(callContext, placed, time.Hour), booking.ErrUnknown)
+		s.requireResult(s.ResolveHold(ctx, placed), nil)
+		unsent.CreatedAt = time.Now().Add(-2 * time.Hour)
+		s.requireResult(s.ResolveHold(ctx, unsent), booking.ErrForgotten)
+		unsent.CreatedAt = time.Now()
+		s.requireResult(s.ResolveHold(ctx, unsent), booking.ErrAborted)
+		s.requireResult(s.PlaceHold(ctx, unsent, time.Hour), booking.ErrAborted)
+		s.requireCounters("[8 7 1]")
+	},
+}
+
+func TestRecipes(t *testing.T) {
+	address := clustertest.Start(t, localcluster.Options{}).GetFile().Nodes[0].ClientAddress
+	var running sync.WaitGroup
+	defer running.Wait()
+	for kind, client := range map[string]redis.UniversalClient{
+		"plain":   redis.NewClient(&redis.Options{Addr: address}),
+		"cluster": redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{address}}),
+	} {
+		t.Cleanup(func() { _ = client.Close() })
+		for name, test := range recipeTests {
+			running.Go(func() {
+				t.Run(kind+"/"+name, func(t *testing.T) {
+					ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+					defer cancel()
+					show := testShow{booking.Show{Client: client, Name: t.Name(), SeatCount: 5000, CustomerLimit: 6}, t, address}
+					show.requireResult(show.OpenSale(ctx, 8), nil)
+					test(ctx, show)
+				})
+			})
+		}
+	}
+}

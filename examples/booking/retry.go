@@ -1,0 +1,72 @@
+package booking
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+// The outcomes of a write that got no answer before its context ended.
+var (
+	// ErrUnavailable means that every attempt was refused: the write never takes effect.
+	ErrUnavailable = errors.New("booking: the cluster refused the write")
+	// ErrUnknown means that the write may or may not take effect. Call ResolveHold after PlaceHold,
+	// and repeat any other call, at any site.
+	ErrUnknown = errors.New("booking: the outcome is unknown")
+)
+
+// The results of ResolveHold for a hold that is not known to have been placed.
+var (
+	ErrAborted   = errors.New("booking: the hold was not placed, and never will be")
+	ErrForgotten = errors.New("booking: the hold is older than the token retention")
+)
+
+const initialBackoff, maxBackoff = 20 * time.Millisecond, time.Second
+
+// sendUntilAnswered repeats an idempotent write until the cluster executes it or ctx ends.
+// hasUnknownAttempt reports that an attempt without an answer may have taken effect, or still may.
+func sendUntilAnswered(ctx context.Context, send func() error) (hasUnknownAttempt bool, err error) {
+	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		var reply redis.Error
+		switch err = send(); {
+		case redis.HasErrorPrefix(err, "NOQUORUM"), redis.HasErrorPrefix(err, "OVERLOADED"):
+		case err == nil, errors.As(err, &reply) && !redis.HasErrorPrefix(err, "UNKNOWN"):
+			return hasUnknownAttempt, err
+		default: // -UNKNOWN, a timeout or a lost connection
+			hasUnknownAttempt = true
+		}
+		select {
+		case <-time.After(backoff/2 + rand.N(backoff/2)):
+		case <-ctx.Done():
+			if hasUnknownAttempt {
+				return true, fmt.Errorf("%w: %w", ErrUnknown, err)
+			}
+			return false, fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+	}
+}
+
+// ResolveHold settles a PlaceHold that returned ErrUnknown, or whose caller crashed. It returns nil if
+// the hold was placed, ErrAborted, ErrForgotten, or ErrUnknown if ctx ends first.
+func (s Show) ResolveHold(ctx context.Context, hold Hold) error {
+	var reply []any
+	_, err := sendUntilAnswered(ctx, func() (err error) {
+		ageSeconds := int(max(time.Since(hold.CreatedAt), 0)/time.Second) + 1
+		reply, err = s.Client.Do(ctx, "RESOLVE", s.GetAvailableKey(), hold.ID, ageSeconds).Slice()
+		return err
+	})
+	switch {
+	case err != nil:
+		return fmt.Errorf("%w: RESOLVE failed: %s", ErrUnknown, err.Error()) // A refused RESOLVE is not a refused hold.
+	case reply[0] == "committed":
+		return nil
+	case reply[0] == "aborted":
+		return ErrAborted
+	default:
+		return ErrForgotten
+	}
+}

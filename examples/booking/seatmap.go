@@ -1,0 +1,40 @@
+package booking
+
+import (
+	"context"
+	"fmt"
+	"strings"
+)
+
+// SeatState is the state of a seat in a seat map.
+type SeatState uint8
+
+// The states of a seat.
+const (
+	SeatFree SeatState = iota
+	SeatHeld
+	SeatSold
+)
+
+// GetSeatMap returns the state of every seat from the client's own site, without a wide-area round
+// trip. It may be stale, so it is for display: PlaceHold decides who gets a seat.
+func (s Show) GetSeatMap(ctx context.Context) ([]SeatState, error) {
+	arguments := append(make([]any, 0, 1+s.SeatCount), "STALEGET")
+	for seat := range s.SeatCount {
+		arguments = append(arguments, s.GetSeatKey(seat))
+	}
+	values, err := s.Client.Do(ctx, arguments...).Slice()
+	if err != nil {
+		return nil, fmt.Errorf("booking: read the seat map: %w", err)
+	}
+	states := make([]SeatState, len(values))
+	for seat, value := range values {
+		switch text, _ := value.(string); {
+		case strings.HasPrefix(text, soldPrefix):
+			states[seat] = SeatSold
+		case value != nil:
+			states[seat] = SeatHeld
+		}
+	}
+	return states, nil
+}
