@@ -83,11 +83,17 @@ func NewCluster(options Options) *Cluster {
 // Found creates the first epoch with plan, and runs until every live site of its scheme serves.
 func (c *Cluster) Found(plan replica.Plan) error {
 	founder := c.nodes[0]
-	isConnected := func() bool { return founder.GetStatus().Connected == c.GetSites() }
-	if err := c.RunUntil("all sites are connected", 10*time.Second, isConnected); err != nil {
+	err := c.pollUntil("site 0 founds the cluster", c.GetSites(), func() bool {
+		var err error
+		founder.deliverInput(func() { err = founder.replica.Found(plan) })
+		if !errors.Is(err, replica.ErrNotReady) {
+			c.failOnError(err)
+		}
+		return err == nil
+	})
+	if err != nil {
 		return err
 	}
-	founder.deliverInput(func() { c.failOnError(founder.replica.Found(plan)) })
 	return c.RunUntil("all live sites serve", 10*time.Second, func() bool { return c.GetServingSites().HasAll(plan.Scheme.Live) })
 }
 
@@ -133,7 +139,8 @@ func (c *Cluster) Schedule(delay time.Duration, action func()) { c.events.push(c
 
 // RunFor advances the simulated time by duration.
 func (c *Cluster) RunFor(duration time.Duration) error {
-	for end := c.now + duration; c.runNextEvent(end); {
+	for end, isRunning := c.now+duration, true; isRunning; {
+		isRunning = c.runNextEvent(end)
 	}
 	return c.err
 }

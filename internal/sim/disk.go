@@ -82,17 +82,14 @@ func (n *Node) DamageDisk(fault DiskFault) {
 }
 
 // IsDiskFaultTolerated reports whether fault at this node is within the assumptions of docs/safety.md:
-// at most f disks are not recovered, and every peer can prove a rollback until it is recovered.
+// at most f disks are not recovered, and every majority has a peer that can prove a rollback.
 func (n *Node) IsDiskFaultTolerated(fault DiskFault) bool {
 	c := n.cluster
-	damaged := c.GetDamagedSites()
-	isObstacle := func(other *Node) bool {
-		if other.diskLoss != nil && other.diskLoss.fault == Rollback {
-			return true
-		}
-		return fault == Rollback && other != n && (n.image == nil || other.disk.outdatedImages[n.site] != n.image)
-	}
-	return damaged.With(n.site).Count() <= len(c.nodes)/2 && !slices.ContainsFunc(c.nodes, isObstacle)
+	damaged, toleratedCount := c.GetDamagedSites().With(n.site), len(c.nodes)/2
+	// A further loss could destroy the proof of an earlier rollback.
+	rolledBack := c.selectSites(func(other *Node) bool { return other.diskLoss != nil && other.diskLoss.fault == Rollback })
+	provers := c.selectSites(func(other *Node) bool { return n.image != nil && other.disk.outdatedImages[n.site] == n.image })
+	return damaged.Count() <= toleratedCount && rolledBack == 0 && (fault != Rollback || provers.Count() > toleratedCount)
 }
 
 // GetDamagedSites returns the sites that have not recovered from a DiskFault. A site has recovered

@@ -131,7 +131,7 @@ func drawRequirement(random *rand.Rand, origin knowledge.Site, live knowledge.Si
 }
 
 // drawLimits returns limits with coarse intervals, which make a run cheap, and often tiny bounds.
-func drawLimits(random *rand.Rand) replica.Limits {
+func drawLimits(random *rand.Rand, siteCount int) replica.Limits {
 	limits := replica.NewLimits(drawMilliseconds(random, 5, 20, 30, 40, 40))
 	limits.ActiveInterval = limits.StatusInterval + drawMilliseconds(random, 20, 40)
 	limits.IdleInterval = limits.ActiveInterval + drawMilliseconds(random, 10, 30)
@@ -142,7 +142,8 @@ func drawLimits(random *rand.Rand) replica.Limits {
 	limits.StoreFlushInterval = drawMilliseconds(random, 20, 100, 400, 1500)
 	limits.MaxRequests = drawElement(random, 8, limits.MaxRequests, limits.MaxRequests)
 	limits.WindowBytes = drawElement(random, 4<<10, 32<<10, limits.WindowBytes)
-	limits.RetainedBytes = drawElement(random, 1, 16<<10, limits.RetainedBytes)
+	// The smallest value is the least with which an idle cluster's log outlasts a snapshot transfer.
+	limits.RetainedBytes = drawElement(random, siteCount*2<<10, siteCount*2<<10, siteCount*8<<10, limits.RetainedBytes)
 	return limits
 }
 
@@ -158,7 +159,7 @@ func drawOptions(random *rand.Rand) Options {
 	case percentile < 35:
 		siteCount = 5
 	}
-	options := Options{RoundTrips: GetRingRoundTrips(siteCount), Limits: drawLimits(random), KeyCount: drawElement(random, 1, 2, 4, 8, 24)}
+	options := Options{RoundTrips: GetRingRoundTrips(siteCount), Limits: drawLimits(random, siteCount), KeyCount: drawElement(random, 1, 2, 4, 8, 24)}
 	if limit := drawMilliseconds(random, 0, 2, 60, 240); limit > 0 {
 		options.RoundTrips = buildRoundTrips(siteCount, func(int, int) time.Duration { return time.Duration(random.Int64N(int64(limit))) })
 	}
