@@ -61,6 +61,7 @@ func newBenchCommand() *cobra.Command {
 	set := command.Flags()
 	addRequiredFlag(command, &flags.clusterPath, "cluster", "cluster.json of the cluster")
 	addRequiredFlag(command, &flags.workloadPath, "workload", "workload file")
+	command.AddCommand(newBenchBookingCommand(), newBenchExpiryCommand(), newBenchCommandsCommand())
 	set.StringVar(&flags.topologyPath, "topology", "", "topology file that replaces the workload's site names and round trips")
 	set.Float64Var(&flags.scale, "scale", 1, "factor for the rates, the key counts and the total stock")
 	set.DurationVar(&flags.duration, "duration", 0, "length of the load, such as 30s (default: the workload's duration_s)")

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"regexp"
 	"time"
@@ -62,34 +61,23 @@ func newBenchCommandsCommand() *cobra.Command {
 }
 
 func newScenarioCommand(name, summary string, run func(context.Context, *clusterfile.File) (*scenario.Report, error)) *cobra.Command {
+	command := &cobra.Command{Use: name + " --cluster FILE", Short: summary, Args: cobra.NoArgs}
 	var clusterPath string
-	var printsJSON bool
-	command := &cobra.Command{
-		Use:   name + " --cluster FILE",
-		Short: summary,
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			cluster, err := clusterfile.Load(clusterPath)
-			if err != nil {
-				return err
-			}
-			report, err := run(command.Context(), cluster)
-			if err != nil {
-				return err
-			}
-			if printsJSON {
-				err = json.NewEncoder(command.OutOrStdout()).Encode(report)
-			} else {
-				_, err = fmt.Fprint(command.OutOrStdout(), report.FormatText())
-			}
-			if report.ViolationCount > 0 {
-				return fmt.Errorf("the cluster gave wrong answers: %d violations", report.ViolationCount)
-			}
+	addRequiredFlag(command, &clusterPath, "cluster", "cluster.json of the cluster")
+	printReport := addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		cluster, err := clusterfile.Load(clusterPath)
+		if err != nil {
 			return err
-		},
+		}
+		report, err := run(command.Context(), cluster)
+		if err != nil {
+			return err
+		}
+		if err = printReport(report); report.ViolationCount > 0 {
+			return fmt.Errorf("the cluster gave wrong answers: %d violations", report.ViolationCount)
+		}
+		return err
 	}
-	command.Flags().StringVar(&clusterPath, "cluster", "", "cluster.json of the cluster")
-	command.Flags().BoolVar(&printsJSON, "json", false, "print the report as JSON")
-	cobra.CheckErr(command.MarkFlagRequired("cluster"))
 	return command
 }

@@ -46,7 +46,9 @@ func TestSevenSitesUnderFaults(t *testing.T) {
 	if <-done; err != nil {
 		t.Fatal(err)
 	}
-	t.Log("\n" + report.FormatText())
+	if err := report.WriteTable(t.Output()); err != nil {
+		t.Fatal(err)
+	}
 	if report.ViolationCount > 0 {
 		t.Errorf("%d answers were wrong", report.ViolationCount)
 	}

@@ -74,7 +74,9 @@ func RunBooking(ctx context.Context, options BookingOptions) (*Report, error) {
 	r := &bookingRun{BookingOptions: options, recorder: newRecorder(), clients: clients, prefix: rand.Text()[:8], cancel: cancel}
 	r.sessions = make([][]*session, int(math.Ceil(options.SessionsPerSecond*options.Duration.Seconds()))/options.SessionsPerShow+1)
 	r.visitShows(func(show int) {
-		r.requireResult(r.callAnySite(ctx, show, 0, func(ctx context.Context, s booking.Show) error { return s.OpenSale(ctx, r.getQuota()) }))
+		if err := r.callAnySite(ctx, show, 0, func(ctx context.Context, s booking.Show) error { return s.OpenSale(ctx, r.getQuota()) }); err != nil {
+			cancel(err)
+		}
 	})
 	runOpenLoop(ctx, options.SessionsPerSecond, time.Now().Add(options.Duration), func(index int) { r.runSession(ctx, index) })
 	sleepUntil(ctx, time.Now().Add(options.HoldDuration+options.RefundTimeout))

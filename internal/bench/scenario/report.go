@@ -5,9 +5,9 @@ package scenario
 import (
 	"context"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"text/tabwriter"
 	"time"
@@ -40,23 +40,21 @@ type Row struct {
 	Maximum float64 `json:"max_ms"`
 }
 
-// FormatText returns the report as a table for a terminal.
-func (r *Report) FormatText() string {
-	var text strings.Builder
-	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+// WriteTable writes the report for a terminal.
+func (r *Report) WriteTable(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "operation\tcount\tmean ms\tp50\tp99\tmax")
 	for _, row := range r.Rows {
 		fmt.Fprintf(table, "%s\t%d\t%.1f\t%.1f\t%.1f\t%.1f\n", row.Name, row.Count, row.Mean, row.P50, row.P99, row.Maximum)
 	}
-	_ = table.Flush() // a strings.Builder does not fail
 	for _, name := range sortKeys(r.Counts) {
-		fmt.Fprintf(&text, "%s: %d\n", name, r.Counts[name])
+		fmt.Fprintf(table, "%s: %d\n", name, r.Counts[name])
 	}
 	for _, violation := range r.Violations {
-		fmt.Fprintln(&text, "WRONG ANSWER:", violation)
+		fmt.Fprintln(table, "WRONG ANSWER:", violation)
 	}
-	fmt.Fprintf(&text, "violations: %d\n", r.ViolationCount)
-	return text.String()
+	fmt.Fprintf(table, "violations: %d\n", r.ViolationCount)
+	return table.Flush()
 }
 
 // recorder collects a Report from several goroutines.
