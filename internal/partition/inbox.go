@@ -30,20 +30,13 @@ type inputs struct {
 
 // inbox passes inputs from other goroutines to the loop.
 type inbox struct {
-	wakeup chan struct{}
+	wakeLoop func()
 
 	mutex  sync.Mutex
 	queued inputs
 	// isDeferring is set while the loop is certain to run again before its next flush. An operation
 	// can go nowhere until that flush, so it need not wake the loop.
 	isDeferring bool
-}
-
-func (i *inbox) wakeLoop() {
-	select {
-	case i.wakeup <- struct{}{}:
-	default:
-	}
 }
 
 func (i *inbox) addMessage(received receivedMessage) {

@@ -6,10 +6,8 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 )
 
-func newInbox() *inbox { return &inbox{wakeup: make(chan struct{}, 1)} }
-
 func TestInboxBoundsItsQueues(t *testing.T) {
-	queue := newInbox()
+	queue := &inbox{wakeLoop: func() {}}
 	for index := range maxQueuedSubmissions + 1 {
 		queue.addMessage(receivedMessage{})
 		if isQueued := queue.addSubmission(submission{}); isQueued != (index < maxQueuedSubmissions) {
@@ -43,10 +41,11 @@ func TestInboxDefersOnlyWakeupsThatAwaitFlush(t *testing.T) {
 		"write before deferral end": {func(queue *inbox) { submit(queue, command.KindWrite); queue.setDeferring(false) }, true},
 		"write after deferral end":  {func(queue *inbox) { queue.setDeferring(false); submit(queue, command.KindWrite) }, true},
 	} {
-		queue := newInbox()
+		isWoken := false
+		queue := &inbox{wakeLoop: func() { isWoken = true }}
 		queue.swapInputs(&inputs{})
 		test.addInput(queue)
-		if isWoken := len(queue.wakeup) > 0; isWoken != test.shouldWake {
+		if isWoken != test.shouldWake {
 			t.Errorf("%s: wakeup is %v, expected %v", name, isWoken, test.shouldWake)
 		}
 	}

@@ -1,4 +1,4 @@
-// Package partition drives one replica of one partition: it owns the goroutine, "the loop", that calls
+// Package partition drives one replica of one partition: it owns the fiber, "the loop", that calls
 // the protocol core and the state machine, and connects them to the log, the network and the clocks.
 package partition
 
@@ -15,16 +15,16 @@ import (
 
 	"github.com/vurelia/onetrip/internal/clock"
 	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/fiber"
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/machine"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/replica"
-	"github.com/vurelia/onetrip/internal/timer"
 	"github.com/vurelia/onetrip/internal/wal"
 )
 
-// maintenanceInterval is the period of the loop's housekeeping, and the age of GetStatus at most.
+// maintenanceInterval is the period of the loop's housekeeping, and about the age of GetStatus at most.
 const maintenanceInterval = 100 * time.Millisecond
 
 // Options connect a partition to its node.
@@ -56,6 +56,7 @@ type Partition struct {
 	options Options
 	start   time.Time
 	inbox   inbox
+	loop    *fiber.Fiber
 
 	// Published by the loop.
 	isServing atomic.Bool
@@ -79,7 +80,8 @@ type Partition struct {
 // New restores a partition from its machine's checkpoint and its log records. The errors are those of replica.New.
 func New(options Options, checkpoint machine.Checkpoint, records []replica.Record) (*Partition, error) {
 	p := &Partition{options: options, start: time.Now()}
-	p.inbox.wakeup = make(chan struct{}, 1)
+	p.loop = fiber.New()
+	p.inbox.wakeLoop = p.loop.Resume
 	var err error
 	p.replica, err = replica.New(replica.Options{
 		Site:      options.Site,
@@ -101,32 +103,26 @@ func (p *Partition) Run(ctx context.Context) {
 	var sweeper sync.WaitGroup
 	sweeper.Go(func() { p.runSweeper(ctx) })
 	defer sweeper.Wait() // It reads the machine, which the caller closes.
-	flushTimer := timer.New()
-	defer flushTimer.Close()
-	maintenance := time.NewTicker(maintenanceInterval)
-	defer maintenance.Stop()
+	p.loop.Run(func() { p.runLoop(ctx) })
+}
+
+func (p *Partition) runLoop(ctx context.Context) {
 	var batch inputs
-	var timerDeadline time.Duration
-	for {
+	for maintenanceTime := maintenanceInterval; ; {
 		now := p.step(&batch)
-		deadline := p.replica.GetDeadline()
-		isFlushImminent := deadline-now.Monotonic <= p.options.Cluster.StatusInterval
-		p.inbox.setDeferring(p.isSyncing || isFlushImminent)
-		if !p.isSyncing && deadline != timerDeadline {
-			flushTimer.Reset(deadline - time.Since(p.start))
-			timerDeadline = deadline
-		}
-		select {
-		case <-p.inbox.wakeup:
-		case <-flushTimer.C:
-			timerDeadline = 0
-		case <-maintenance.C:
+		if now.Monotonic >= maintenanceTime {
 			if ctx.Err() != nil {
 				return
 			}
+			maintenanceTime = now.Monotonic + maintenanceInterval
 			p.publishStatus()
 			p.fetchSnapshotIfNeeded(ctx)
 		}
+		deadline := p.replica.GetDeadline()
+		isFlushImminent := deadline-now.Monotonic <= p.options.Cluster.StatusInterval
+		p.inbox.setDeferring(p.isSyncing || isFlushImminent)
+		p.loop.SuspendUntil(p.start.Add(min(deadline, now.Monotonic+maintenanceInterval)))
+		p.loop.Yield() // The fibers that the same poll resumed add their inputs first.
 	}
 }
 

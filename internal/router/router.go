@@ -20,8 +20,8 @@ import (
 	"github.com/vurelia/onetrip/internal/clock"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/fiber"
 	"github.com/vurelia/onetrip/internal/placement"
-	"github.com/vurelia/onetrip/internal/timer"
 	"github.com/vurelia/onetrip/internal/transport"
 )
 
@@ -69,7 +69,7 @@ type Router struct {
 	origin        uint64
 	startTime     time.Time
 	flushInterval time.Duration
-	flushSignal   chan struct{}
+	flusher       *fiber.Fiber
 
 	mutex sync.Mutex
 	core  *core
@@ -85,7 +85,7 @@ func New(options Options) *Router {
 		origin:        rand.Uint64(),
 		startTime:     time.Now(),
 		flushInterval: min(options.Cluster.StatusInterval/2, maxFlushInterval),
-		flushSignal:   make(chan struct{}, 1),
+		flusher:       fiber.New(),
 	}
 	r.core = newCore(options, options.Monitor.GetPeerRoundTrip, r.newLocalCallback)
 	r.transport.Handle(transport.ChannelRouter, func(from config.NodeID, payload []byte) {
@@ -108,9 +108,9 @@ func (r *Router) Submit(session uint64, operation command.Operation, done func(r
 
 // Run sends forwarded operations, replies and heartbeats, and enforces timeouts, until ctx ends.
 func (r *Router) Run(ctx context.Context) {
-	var flusher sync.WaitGroup
-	flusher.Go(func() { r.flushMessages(ctx) })
-	defer flusher.Wait()
+	r.flusher.Start(func() { r.flushMessages(ctx) })
+	defer r.flusher.Wait()
+	defer r.flusher.Resume()
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	for {
@@ -127,20 +127,20 @@ func (r *Router) Run(ctx context.Context) {
 // flushMessages sends what the links have queued: at once when the node is idle, and once each
 // flushInterval under load, so that one system call carries many operations.
 func (r *Router) flushMessages(ctx context.Context) {
-	sleeper := timer.NewSleeper()
-	defer sleeper.Close()
 	var links []*link
 	var message outgoingMessage
 	var nextFlushTime time.Time
-	for {
-		select {
-		case <-r.flushSignal:
-		case <-ctx.Done():
+	for ; ; r.flusher.Suspend() {
+		for time.Until(nextFlushTime) > 0 {
+			r.flusher.SuspendUntilCoalesced(nextFlushTime)
+		}
+		if ctx.Err() != nil {
 			return
 		}
-		sleeper.SleepUntil(nextFlushTime)
-		nextFlushTime = time.Now().Add(r.flushInterval)
-		links = r.lockCore().takeDirtyLinks(links[:0])
+		if links = r.lockCore().takeDirtyLinks(links[:0]); len(links) > 0 {
+			// Coalescing lengthens the interval by half a poll interval on average.
+			nextFlushTime = time.Now().Add(r.flushInterval - fiber.PollInterval/2)
+		}
 		for _, link := range links {
 			for hasMore := true; hasMore; {
 				r.core.buildMessage(link, &message)
@@ -172,10 +172,7 @@ func (r *Router) unlockCore() {
 	c := r.core
 	if c.needsFlush {
 		c.needsFlush = false
-		select {
-		case r.flushSignal <- struct{}{}:
-		default:
-		}
+		r.flusher.Resume()
 	}
 	var buffer [8]completion
 	completions := append(buffer[:0], c.completions...)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/fiber"
 	"github.com/vurelia/onetrip/internal/resp"
 )
 
@@ -29,37 +30,41 @@ var (
 type connection struct {
 	server    *Server
 	session   uint64
-	socket    net.Conn
+	socket    fiber.Socket
 	pipeline  *pipeline
 	startTime time.Time
+
+	localAddress, remoteAddress net.Addr
 
 	// identityMutex guards the writes to identity, and its reads by other connections.
 	identityMutex sync.Mutex
 	identity      identity
 
-	// Owned by the reader goroutine.
+	// Owned by the reader fiber.
 	transaction transaction
 	isQuitting  bool
-
-	// Owned by the writer goroutine.
-	writeDeadline time.Time
 }
 
-func newConnection(server *Server, session uint64, socket net.Conn) *connection {
+// newConnection takes ownership of accepted, and closes it after an error.
+func newConnection(server *Server, session uint64, accepted net.Conn) (*connection, error) {
+	socket, err := fiber.NewSocket(accepted)
+	if err != nil {
+		return nil, err
+	}
 	return &connection{
 		server: server, session: session, socket: socket, startTime: time.Now(),
+		localAddress: accepted.LocalAddr(), remoteAddress: accepted.RemoteAddr(),
 		pipeline: newPipeline(&server.bufferedMebibytes), identity: identity{protocol: resp.RESP2},
-	}
+	}, nil
 }
 
 // serve runs the connection until it is closed. A client that only closes its sending side still
 // gets every reply.
 func (c *connection) serve() {
-	var writer sync.WaitGroup
-	writer.Go(c.writeReplies)
-	c.readRequests()
+	c.pipeline.writer.Start(c.writeReplies)
+	c.pipeline.reader.Run(c.readRequests)
 	c.pipeline.closeInput()
-	writer.Wait()
+	c.pipeline.writer.Wait()
 	c.discardInput()
 	c.abort()
 }
@@ -72,14 +77,16 @@ func (c *connection) abort() {
 // discardInput reads until the client closes. Closing a socket with unread input resets the
 // connection, which could destroy the last replies.
 func (c *connection) discardInput() {
-	if socket, ok := c.socket.(interface{ CloseWrite() error }); ok && socket.CloseWrite() == nil {
-		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
-		_, _ = io.Copy(io.Discard, c.socket)
+	if c.socket.CloseWrite() != nil {
+		return
 	}
+	deadline := time.Now().Add(lingerTimeout)
+	input := fiber.Reader{Socket: c.socket, Fiber: fiber.New(), GetDeadline: func() time.Time { return deadline }}
+	input.Fiber.Run(func() { _, _ = io.Copy(io.Discard, input) })
 }
 
 func (c *connection) readRequests() {
-	reader := resp.NewRequestReader(c.socket)
+	reader := resp.NewRequestReader(fiber.Reader{Socket: c.socket, Fiber: c.pipeline.reader})
 	for !c.isQuitting && c.pipeline.waitForCapacity() {
 		arguments, err := reader.ReadRequest()
 		switch {
@@ -146,7 +153,7 @@ func (c *connection) writeReplies() {
 		if err := c.writeBatch(batch); err != nil {
 			if errors.Is(err, os.ErrDeadlineExceeded) {
 				c.server.options.Logger.Warn("closing a client connection that does not read its replies",
-					"client", c.socket.RemoteAddr(), "timeout", c.server.options.WriteTimeout)
+					"client", c.remoteAddress, "timeout", c.server.options.WriteTimeout)
 			}
 			c.abort()
 			return
@@ -168,13 +175,5 @@ func (c *connection) writeBatch(batch *request) error {
 		buffer = current.protocol.AppendReply(buffer, reply)
 		current.release()
 	}
-	// The deadline is set 1/8 late, so that most writes need not update its timer.
-	if timeout := c.server.options.WriteTimeout; time.Until(c.writeDeadline) < timeout {
-		c.writeDeadline = time.Now().Add(timeout + timeout/8)
-		if err := c.socket.SetWriteDeadline(c.writeDeadline); err != nil {
-			return err
-		}
-	}
-	_, err := c.socket.Write(buffer)
-	return err
+	return c.socket.Write(c.pipeline.writer, buffer, time.Now().Add(c.server.options.WriteTimeout))
 }

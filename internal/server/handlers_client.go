@@ -104,6 +104,6 @@ func (c *connection) formatDescription() string {
 	c.identityMutex.Lock()
 	defer c.identityMutex.Unlock()
 	return fmt.Sprintf("id=%d addr=%s laddr=%s name=%s age=%d db=0 user=default resp=%d lib-name=%s lib-ver=%s\n",
-		c.session, c.socket.RemoteAddr(), c.socket.LocalAddr(), c.identity.name, time.Since(c.startTime)/time.Second,
+		c.session, c.remoteAddress, c.localAddress, c.identity.name, time.Since(c.startTime)/time.Second,
 		c.identity.protocol, c.identity.libraryName, c.identity.libraryVersion)
 }

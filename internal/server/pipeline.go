@@ -3,6 +3,8 @@ package server
 import (
 	"sync"
 	"sync/atomic"
+
+	"github.com/vurelia/onetrip/internal/fiber"
 )
 
 // pipeline is the queue of one connection's unanswered requests, in arrival order. The reader
@@ -10,9 +12,10 @@ import (
 // prefix. The mutex is never held across I/O, because the Backend's callers are latency-critical.
 type pipeline struct {
 	nodeBufferedMebibytes *atomic.Int64
+	reader, writer        *fiber.Fiber
 
 	mutex                  sync.Mutex
-	readerWake, writerWake sync.Cond
+	readerWake, writerWake fiber.Cond
 	head, tail             *request
 	inFlightCount          int
 	inFlightBytes          int
@@ -23,9 +26,9 @@ type pipeline struct {
 }
 
 func newPipeline(nodeBufferedMebibytes *atomic.Int64) *pipeline {
-	p := &pipeline{nodeBufferedMebibytes: nodeBufferedMebibytes, replyEstimate: initialReplyEstimate}
-	p.readerWake.L, p.writerWake.L = &p.mutex, &p.mutex
-	return p
+	return &pipeline{
+		nodeBufferedMebibytes: nodeBufferedMebibytes, reader: fiber.New(), writer: fiber.New(), replyEstimate: initialReplyEstimate,
+	}
 }
 
 // waitForCapacity blocks until another request is within the limits. It returns false after abort.
@@ -42,7 +45,7 @@ func (p *pipeline) waitUntil(isSatisfiedLocked func() bool) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for !p.isAborted && !isSatisfiedLocked() {
-		p.readerWake.Wait()
+		p.readerWake.Wait(p.reader, &p.mutex)
 	}
 	return !p.isAborted
 }
@@ -160,7 +163,7 @@ func (p *pipeline) takeBatch(sentBytes, maxBytes int) (first *request, batchByte
 		if p.isAborted || p.head == nil && p.isInputClosed {
 			return nil, 0
 		}
-		p.writerWake.Wait()
+		p.writerWake.Wait(p.writer, &p.mutex)
 	}
 	first = p.head
 	last := first

@@ -29,7 +29,7 @@ type request struct {
 
 // fanOut collects the replies of a request that consists of several operations.
 type fanOut struct {
-	// merge runs on the writer goroutine, and only if no reply is an error.
+	// merge runs on the writer fiber, and only if no reply is an error.
 	merge func(replies [][]byte) []byte
 
 	// Guarded by pipeline.mutex until pendingCount is 0.

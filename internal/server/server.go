@@ -1,6 +1,6 @@
 // Package server speaks the Redis protocol to clients and passes their data commands to a Backend.
 //
-// A connection has two goroutines. The reader parses requests, answers connection commands and
+// A connection has two fibers. The reader parses requests, answers connection commands and
 // submits the rest without waiting for them. The writer sends the replies in request order, as many
 // in one system call as are complete. They meet in a pipeline, which also applies the limits.
 package server
@@ -135,7 +135,11 @@ func (s *Server) startConnection(socket net.Conn) {
 		return
 	}
 	s.lastSession++
-	client := newConnection(s, s.lastSession, socket)
+	client, err := newConnection(s, s.lastSession, socket)
+	if err != nil {
+		s.options.Logger.Warn("setting up a client connection failed", "error", err)
+		return
+	}
 	s.connections[client.session] = client
 	s.goroutines.Go(func() {
 		client.serve()

@@ -5,11 +5,11 @@ import (
 	"context"
 	"errors"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/fiber"
 )
 
 const (
@@ -21,12 +21,10 @@ const (
 
 	// silenceTimeout ends a connection on which nothing arrives, not even a keepalive.
 	silenceTimeout = 2500 * time.Millisecond
-	// deadlineResolution is the least time between two updates of a read deadline.
-	deadlineResolution = 250 * time.Millisecond
-	readBufferSize     = 32 << 10
+	readBufferSize = 32 << 10
 )
 
-// peer maintains the connection to one node. One goroutine serves its connections one after
+// peer maintains the connection to one node. It serves its connections one after
 // another, which keeps frames in order across reconnections.
 type peer struct {
 	transport *Transport
@@ -38,17 +36,13 @@ type peer struct {
 func (p *peer) maintainConnection() {
 	t := p.transport
 	logger := t.options.Logger.With("peer", t.getNodeName(p.id))
-	var delayer *delayer
-	if cluster := t.options.Cluster; t.options.Injector != nil && cluster.GetSite(p.id) != cluster.GetSite(t.options.Self) {
-		delayer = newDelayer(t.ctx, t.options.Injector, p.id)
-	}
 	for {
 		connection := p.waitForConnection()
 		if connection == nil {
 			return
 		}
 		logger.Debug("peer connected")
-		err := p.serveConnection(connection, delayer)
+		err := p.serveConnection(connection)
 		if t.ctx.Err() != nil {
 			return
 		}
@@ -108,41 +102,43 @@ func (p *peer) replaceConnection(connection net.Conn) {
 	_ = connection.Close()
 }
 
-// serveConnection delivers the frames of a connection, through delayer unless that is nil, and
-// returns the error that ended it.
-func (p *peer) serveConnection(connection net.Conn, delayer *delayer) error {
-	sender := newSender(connection)
-	defer context.AfterFunc(p.transport.ctx, sender.closeConnection)()
-	var writer sync.WaitGroup
-	writer.Go(sender.writeQueuedFrames)
+// serveConnection delivers the frames of a connection, and returns the error that ended it.
+func (p *peer) serveConnection(connection net.Conn) error {
+	socket, err := fiber.NewSocket(connection)
+	if err != nil {
+		return err
+	}
+	sender, reader, writer := newSender(socket), fiber.New(), fiber.New()
+	defer context.AfterFunc(p.transport.ctx, func() {
+		sender.closeConnection()
+		reader.Resume()
+	})()
+	writer.Start(func() { sender.writeQueuedFrames(writer) })
 	defer writer.Wait()
 
 	p.sender.Store(sender)
 	p.notifyConnectionChange(true)
-	defer p.notifyConnectionChange(false)
-
-	input := bufio.NewReaderSize(&timeoutReader{connection: connection}, readBufferSize)
-	decoder := frameDecoder{input: input, maxPayloadSize: MaxPayloadSize}
-	readFrames := func(consume func(frame)) error {
-		defer sender.closeConnection()
-		defer p.sender.Store(nil)
-		for {
-			received, err := decoder.readFrame()
-			if err != nil {
-				return err
-			}
-			consume(received)
-		}
-	}
-	if delayer != nil {
-		return delayer.delayFrames(input, sender.socket, readFrames, p.deliverFrame)
-	}
-	return readFrames(p.deliverFrame)
+	reader.Run(func() { err = p.deliverFrames(reader, socket) })
+	p.sender.Store(nil)
+	sender.closeConnection()
+	p.notifyConnectionChange(false)
+	return err
 }
 
-func (p *peer) deliverFrame(received frame) {
-	if handler := p.transport.frameHandlers[received.channel]; handler != nil {
-		handler(p.id, received.payload)
+// deliverFrames passes frames to their handlers until a read fails.
+func (p *peer) deliverFrames(reader *fiber.Fiber, socket fiber.Socket) error {
+	t := p.transport
+	isDelayed := t.options.Injector != nil && t.options.Cluster.GetSite(p.id) != t.options.Cluster.GetSite(t.options.Self)
+	input := fiber.Reader{Socket: socket, Fiber: reader, GetDeadline: func() time.Time { return time.Now().Add(silenceTimeout) }}
+	decoder := frameDecoder{input: bufio.NewReaderSize(input, readBufferSize), maxPayloadSize: MaxPayloadSize}
+	for {
+		received, err := decoder.readFrame()
+		if err != nil {
+			return err
+		}
+		if handler := t.frameHandlers[received.channel]; handler != nil && (!isDelayed || p.delayFrame(reader, received)) {
+			handler(p.id, received.payload)
+		}
 	}
 }
 
@@ -150,20 +146,4 @@ func (p *peer) notifyConnectionChange(isConnected bool) {
 	for _, handler := range p.transport.connectionHandlers {
 		handler(p.id, isConnected)
 	}
-}
-
-// timeoutReader fails a Read that receives nothing for about silenceTimeout.
-type timeoutReader struct {
-	connection net.Conn
-	updateTime time.Time
-}
-
-func (r *timeoutReader) Read(buffer []byte) (int, error) {
-	if time.Since(r.updateTime) > deadlineResolution {
-		r.updateTime = time.Now()
-		if err := r.connection.SetReadDeadline(r.updateTime.Add(silenceTimeout)); err != nil {
-			return 0, err
-		}
-	}
-	return r.connection.Read(buffer)
 }

@@ -1,10 +1,11 @@
 package transport
 
 import (
-	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/fiber"
 )
 
 const (
@@ -15,31 +16,20 @@ const (
 )
 
 // sender is the sending half of a connection. While the socket has room, sendFrame writes to it
-// directly, which saves a goroutine hand-off; otherwise writeQueuedFrames takes over until the
+// directly, which saves a hand-off; otherwise writeQueuedFrames takes over until the
 // queue is empty.
 type sender struct {
-	connection net.Conn
-	socket     syscall.RawConn // nil if connection is wrapped, in which case every frame is queued
-	// socketCallback is the method value of writeToSocket, allocated once.
-	socketCallback func(descriptor uintptr) bool
-	wasUsed        atomic.Bool
+	socket  fiber.Socket
+	wasUsed atomic.Bool
 
 	mutex       sync.Mutex
-	hasWork     sync.Cond
+	hasWork     fiber.Cond
 	queue       []byte
 	writingSize int // bytes that writeQueuedFrames has taken from queue and not yet written
 	isClosed    bool
 }
 
-func newSender(connection net.Conn) *sender {
-	s := &sender{connection: connection}
-	s.hasWork.L = &s.mutex
-	s.socketCallback = s.writeToSocket
-	if tcpConnection, isTCP := connection.(*net.TCPConn); isTCP {
-		s.socket, _ = tcpConnection.SyscallConn() // fails only for a nil connection
-	}
-	return s
-}
+func newSender(socket fiber.Socket) *sender { return &sender{socket: socket} }
 
 func (s *sender) sendFrame(outgoing frame) bool {
 	s.mutex.Lock()
@@ -50,8 +40,8 @@ func (s *sender) sendFrame(outgoing frame) bool {
 	}
 	s.wasUsed.Store(true)
 	s.queue = appendFrame(s.queue, outgoing)
-	if backlogSize == 0 && s.socket != nil {
-		_ = s.socket.Write(s.socketCallback) // after an error the frame stays queued, and the writer fails
+	if backlogSize == 0 {
+		s.writeToSocket()
 	}
 	if len(s.queue) > 0 {
 		s.hasWork.Signal()
@@ -59,31 +49,31 @@ func (s *sender) sendFrame(outgoing frame) bool {
 	return true
 }
 
-// writeToSocket removes from the queue what the non-blocking socket accepts.
-func (s *sender) writeToSocket(descriptor uintptr) bool {
-	if writtenSize := writeNonBlocking(descriptor, s.queue); writtenSize == len(s.queue) {
+// writeToSocket removes from the queue what the socket accepts without waiting. After an error the
+// frame stays queued, and the writer fails.
+func (s *sender) writeToSocket() {
+	if writtenSize := s.socket.TryWrite(s.queue); writtenSize == len(s.queue) {
 		s.queue = resetBuffer(s.queue)
 	} else {
 		s.queue = s.queue[writtenSize:]
 	}
-	return true
 }
 
 // writeQueuedFrames returns when the connection is closed or a write fails. It leaves a failed
 // connection open, so that the reader still gets the frames that arrived before the failure.
-func (s *sender) writeQueuedFrames() {
+func (s *sender) writeQueuedFrames(writer *fiber.Fiber) {
 	var batch []byte
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for !s.isClosed {
 		if len(s.queue) == 0 {
-			s.hasWork.Wait()
+			s.hasWork.Wait(writer, &s.mutex)
 			continue
 		}
 		batch, s.queue = s.queue, batch
 		s.writingSize = len(batch)
 		s.mutex.Unlock()
-		_, err := s.connection.Write(batch)
+		err := s.socket.Write(writer, batch, time.Time{})
 		batch = resetBuffer(batch)
 		s.mutex.Lock()
 		s.writingSize = 0
@@ -96,7 +86,7 @@ func (s *sender) closeConnection() {
 	s.isClosed = true
 	s.mutex.Unlock()
 	s.hasWork.Signal()
-	_ = s.connection.Close()
+	_ = s.socket.Close()
 }
 
 func resetBuffer(buffer []byte) []byte {

@@ -92,7 +92,7 @@ func New(options Options) *Transport {
 }
 
 // Handle registers the handler of a channel. The handler owns payload. Calls for one peer are
-// sequential, so a handler that blocks applies back-pressure to all channels of that peer.
+// sequential. They run on a fiber, so a handler should not block.
 func (t *Transport) Handle(channel Channel, handler func(from config.NodeID, payload []byte)) {
 	t.frameHandlers[channel] = handler
 }

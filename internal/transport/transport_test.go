@@ -92,6 +92,18 @@ func wrapConnections(node *testNode) {
 	}
 }
 
+// resetOnClose makes connections end with a reset, as those of a killed process with unread input do.
+func resetOnClose(node *testNode) {
+	dial := node.options.Dial
+	node.options.Dial = func(ctx context.Context, to config.NodeID) (net.Conn, error) {
+		connection, err := dial(ctx, to)
+		if err != nil {
+			return nil, err
+		}
+		return connection, connection.(*net.TCPConn).SetLinger(0)
+	}
+}
+
 // startPair returns two connected nodes. A roundTrip of 0 turns injection off.
 func startPair(t testing.TB, roundTrip time.Duration, configure ...func(dialer *testNode)) (network *transporttest.Network, dialer, acceptor *testNode) {
 	network = transporttest.NewNetwork(t, 2, 1, roundTrip)
@@ -234,14 +246,12 @@ func TestHandshakeNamesTheMismatch(t *testing.T) {
 
 func TestFrameInFlightIsDelayedAndSurvivesItsSender(t *testing.T) {
 	const roundTrip, frameCount = 200 * time.Millisecond, 8
-	_, sender, receiver := startPair(t, roundTrip)
+	_, sender, receiver := startPair(t, roundTrip, resetOnClose)
 	start := time.Now()
 	for range frameCount {
 		sender.sendText(t, "in flight")
 		time.Sleep(time.Millisecond)
 	}
-	// The connection ends with a reset, as that of a killed process with unread input does.
-	transporttest.RequireNoError(t, sender.peers[1].sender.Load().connection.(*net.TCPConn).SetLinger(0))
 	transporttest.RequireNoError(t, sender.Close())
 	receiver.expectChanges(t, false)
 	if elapsed := time.Since(start); elapsed < roundTrip/2 || len(receiver.payloads) != frameCount {

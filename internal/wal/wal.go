@@ -1,7 +1,7 @@
 // Package wal is a node's write-ahead log, shared by its partitions.
 //
-// The log is a sequence of preallocated segments, which a manifest lists. A writer goroutine packs
-// the queued records into a group, writes it and calls fdatasync. A maintenance goroutine creates,
+// The log is a sequence of preallocated segments, which a manifest lists. A writer fiber packs
+// the queued records into a group, and writes and syncs it. A maintenance goroutine creates,
 // recycles and deletes segments, so a commit only overwrites blocks that are already allocated.
 // docs/storage.md specifies the format.
 package wal
@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vurelia/onetrip/internal/diskfile"
+	"github.com/vurelia/onetrip/internal/fiber"
 )
 
 // Offset identifies a record. Offsets start at 1 and rise in append order, across restarts too.
@@ -56,10 +57,13 @@ type Log struct {
 	directory string
 	options   Options
 	lock      io.Closer
-	workers   sync.WaitGroup
+	writer    *fiber.Fiber
+	// asyncWriter is nil unless the kernel can write the files asynchronously.
+	asyncWriter *asyncWriter
+	maintenance sync.WaitGroup
 
 	mutex           sync.Mutex
-	writerWake      sync.Cond
+	writerWake      fiber.Cond
 	maintenanceWake sync.Cond
 	queue           []pendingRecord
 	queuedBytes     int
@@ -82,7 +86,8 @@ type Log struct {
 // and every replayed record is durable when Open returns. If Open fails, the caller must discard
 // what it replayed.
 func Open(directory string, options Options, replay func(partition uint16, offset Offset, record []byte) error) (*Log, error) {
-	if options.FileSystem == nil {
+	isOperatingSystem := options.FileSystem == nil
+	if isOperatingSystem {
 		options.FileSystem = vfs.Default
 	}
 	if options.minSegmentSize == 0 {
@@ -93,18 +98,21 @@ func Open(directory string, options Options, replay func(partition uint16, offse
 		return nil, fmt.Errorf("open write-ahead log: %w", err)
 	}
 	l := &Log{directory: directory, options: options, lock: lock, released: map[uint16]Offset{}, targetSize: options.minSegmentSize, rotationTime: time.Now()}
-	l.writerWake.L, l.maintenanceWake.L = &l.mutex, &l.mutex
+	l.writer, l.maintenanceWake.L = fiber.NewUrgent(), &l.mutex
 	if err := l.recoverState(replay); err != nil {
 		return nil, fmt.Errorf("open write-ahead log %s: %w", directory, errors.Join(err, l.closeFiles()))
 	}
-	l.workers.Go(l.runWriter)
-	l.workers.Go(l.runMaintenance)
+	if isOperatingSystem {
+		l.asyncWriter = newAsyncWriter(l.writer)
+	}
+	l.writer.Start(l.runWriter)
+	l.maintenance.Go(l.runMaintenance)
 	return l, nil
 }
 
 // Append queues record and returns without waiting for I/O. Once the record is durable, onSynced,
-// which may be nil, runs on the writer goroutine; callbacks run in append order. The caller must not
-// modify record until then. After a failure or Close, the record is dropped.
+// which may be nil, runs on the writer fiber, in append order, and should not block.
+// The caller must not modify record until then. After a failure or Close, the record is dropped.
 func (l *Log) Append(partition uint16, record []byte, onSynced func()) Offset {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -155,7 +163,8 @@ func (l *Log) Close() error {
 	if wasClosing {
 		return nil
 	}
-	l.workers.Wait()
+	l.writer.Wait()
+	l.maintenance.Wait()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return errors.Join(l.err, l.closeFiles())
@@ -163,6 +172,9 @@ func (l *Log) Close() error {
 
 func (l *Log) closeFiles() error {
 	var err error
+	if l.asyncWriter != nil {
+		err = l.asyncWriter.close()
+	}
 	for _, s := range l.segments {
 		err = errors.Join(err, s.file.Close())
 	}

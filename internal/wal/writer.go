@@ -6,7 +6,7 @@ import (
 	"github.com/vurelia/onetrip/internal/codec"
 )
 
-// groupBuilder holds the writer goroutine's reusable buffers.
+// groupBuilder holds the writer's reusable buffers.
 type groupBuilder struct {
 	payload, output []byte
 }
@@ -44,7 +44,7 @@ func (l *Log) takeQueue(empty []pendingRecord) []pendingRecord {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for len(l.queue) == 0 && l.err == nil && !l.isClosing {
-		l.writerWake.Wait()
+		l.writerWake.Wait(l.writer, &l.mutex)
 	}
 	records := l.queue
 	l.queue = empty
@@ -57,7 +57,7 @@ func (l *Log) waitForSegment() *segment {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for l.err == nil && l.activeIndex == len(l.segments) {
-		l.writerWake.Wait()
+		l.writerWake.Wait(l.writer, &l.mutex)
 	}
 	if l.err != nil {
 		return nil
@@ -72,7 +72,7 @@ func (l *Log) commitGroup(builder *groupBuilder, records []pendingRecord) (compl
 		return 0, false
 	}
 	completedCount = builder.buildGroup(active, records)
-	err := active.writeAndSync(builder.output, active.usedSize)
+	err := l.writeGroup(active, builder.output)
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -90,6 +90,16 @@ func (l *Log) commitGroup(builder *groupBuilder, records []pendingRecord) (compl
 		l.rotateLocked()
 	}
 	return completedCount, l.err == nil
+}
+
+// writeGroup appends group to active, and suspends the writer until it is durable.
+func (l *Log) writeGroup(active *segment, group []byte) error {
+	if l.asyncWriter != nil {
+		return l.asyncWriter.writeAndSync(active, group, active.usedSize)
+	}
+	var err error
+	l.writer.RunBlocking(func() { err = active.writeAndSync(group, active.usedSize) })
+	return err
 }
 
 // buildGroup encodes the next group of active into b.output. It advances the first record that

@@ -1,0 +1,82 @@
+// Package fiber runs a node's latency-critical goroutines on one thread, to avoid thread wake-ups.
+//
+// Waking a thread costs 20 to 30 microseconds in a virtual machine, and the Go scheduler wakes one for
+// most hand-offs between goroutines and most system calls. A fiber is a coroutine of a process-wide
+// scheduler with its own epoll instance and timer, so a hand-off is a stack switch, and one wake-up
+// serves every socket and deadline that is ready. journal/wakeups.md has the measurements.
+//
+// Fibers need the same synchronization as goroutines: if one blocks, or one thread is not enough, the
+// scheduler runs the others in parallel. That takes up to 80 ms, so a fiber should wait only through
+// this package, apart from short critical sections. On systems other than Linux a fiber is a goroutine.
+package fiber
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// PollInterval is the period at which a busy scheduler reads its sockets and expires coalesced
+// deadlines. It bounds the latency that the batching adds to one input.
+const PollInterval = 500 * time.Microsecond
+
+// Fiber runs one function. Any goroutine may call Start, Run, Wait and Resume; only the fiber itself
+// may call the other methods. A suspension can end early, so callers check their condition in a loop.
+type Fiber struct {
+	schedulingState
+	isUrgent bool
+	finished chan struct{}
+}
+
+// New returns a fiber that is not started.
+func New() *Fiber {
+	return &Fiber{schedulingState: newSchedulingState(), finished: make(chan struct{})}
+}
+
+// NewUrgent returns a fiber that, when resumed, runs before the others that are runnable.
+func NewUrgent() *Fiber {
+	f := New()
+	f.isUrgent = true
+	return f
+}
+
+// Run starts body on the fiber and waits until it returns. It must not be called from a fiber.
+func (f *Fiber) Run(body func()) {
+	f.Start(body)
+	f.Wait()
+}
+
+// Wait blocks until the fiber's function returns. It must not be called from a fiber.
+func (f *Fiber) Wait() { <-f.finished }
+
+// Suspend waits for Resume.
+func (f *Fiber) Suspend() { f.suspend(time.Time{}, false) }
+
+// SuspendUntil waits for Resume or for deadline, with sub-millisecond precision. A zero deadline never expires.
+func (f *Fiber) SuspendUntil(deadline time.Time) { f.suspend(deadline, false) }
+
+// SuspendUntilCoalesced is like SuspendUntil, but may be up to PollInterval late, to share a wake-up.
+func (f *Fiber) SuspendUntilCoalesced(deadline time.Time) { f.suspend(deadline, true) }
+
+// Cond is a condition variable for one waiting fiber. Its zero value is ready for use.
+type Cond struct {
+	waiter atomic.Pointer[Fiber]
+}
+
+// Wait unlocks mutex, suspends f until Signal, and locks mutex again.
+func (c *Cond) Wait(f *Fiber, mutex *sync.Mutex) {
+	c.waiter.Store(f)
+	mutex.Unlock()
+	f.Suspend()
+	mutex.Lock()
+}
+
+// Signal resumes the waiting fiber, if there is one.
+func (c *Cond) Signal() {
+	if c.waiter.Load() == nil {
+		return
+	}
+	if waiter := c.waiter.Swap(nil); waiter != nil {
+		waiter.Resume()
+	}
+}

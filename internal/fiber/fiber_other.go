@@ -1,0 +1,51 @@
+//go:build !linux
+
+package fiber
+
+import (
+	"net"
+	"runtime"
+	"time"
+)
+
+type schedulingState struct {
+	resumed chan struct{}
+}
+
+func newSchedulingState() schedulingState { return schedulingState{resumed: make(chan struct{}, 1)} }
+
+// Start runs body on the fiber. It may be called once.
+func (f *Fiber) Start(body func()) {
+	go func() {
+		defer close(f.finished)
+		body()
+	}()
+}
+
+// Resume ends the fiber's current suspension, or else its next one. It never blocks.
+func (f *Fiber) Resume() {
+	select {
+	case f.resumed <- struct{}{}:
+	default:
+	}
+}
+
+// Yield lets the other runnable fibers run.
+func (f *Fiber) Yield() { runtime.Gosched() }
+
+// RunBlocking calls operation, which may block, without delaying other fibers.
+func (f *Fiber) RunBlocking(operation func()) { operation() }
+
+func (f *Fiber) suspend(deadline time.Time, _ bool) {
+	var expired <-chan time.Time
+	if !deadline.IsZero() {
+		expired = time.After(time.Until(deadline))
+	}
+	select {
+	case <-f.resumed:
+	case <-expired:
+	}
+}
+
+// NewSocket takes ownership of connection, and closes it after an error.
+func NewSocket(connection net.Conn) (Socket, error) { return blockingSocket{connection}, nil }

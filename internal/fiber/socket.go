@@ -1,0 +1,70 @@
+package fiber
+
+import (
+	"errors"
+	"net"
+	"time"
+)
+
+// Socket is a connection whose operations suspend the calling fiber f. One fiber at a time may read,
+// and one may write. A zero deadline never expires; another one yields os.ErrDeadlineExceeded.
+type Socket interface {
+	// Read reads at least one byte, or returns an error.
+	Read(f *Fiber, buffer []byte, deadline time.Time) (int, error)
+	// Write writes all of buffer, or returns an error.
+	Write(f *Fiber, buffer []byte, deadline time.Time) error
+	// TryWrite writes as much of buffer as is possible without waiting, and returns that size; 0 after
+	// an error. Any goroutine may call it.
+	TryWrite(buffer []byte) int
+	// CloseWrite shuts down the sending side. Any goroutine may call it.
+	CloseWrite() error
+	// Close fails pending and later operations. Any goroutine may call it, more than once.
+	Close() error
+}
+
+// blockingSocket is the Socket for any net.Conn. Each operation costs a goroutine hand-off on Linux.
+type blockingSocket struct {
+	connection net.Conn
+}
+
+func (s blockingSocket) Read(f *Fiber, buffer []byte, deadline time.Time) (size int, err error) {
+	if err = s.connection.SetReadDeadline(deadline); err == nil {
+		f.RunBlocking(func() { size, err = s.connection.Read(buffer) })
+	}
+	return size, err
+}
+
+func (s blockingSocket) Write(f *Fiber, buffer []byte, deadline time.Time) (err error) {
+	if err = s.connection.SetWriteDeadline(deadline); err == nil {
+		f.RunBlocking(func() { _, err = s.connection.Write(buffer) })
+	}
+	return err
+}
+
+func (s blockingSocket) TryWrite([]byte) int { return 0 }
+
+func (s blockingSocket) CloseWrite() error {
+	if connection, canHalfClose := s.connection.(interface{ CloseWrite() error }); canHalfClose {
+		return connection.CloseWrite()
+	}
+	return errors.ErrUnsupported
+}
+
+func (s blockingSocket) Close() error { return s.connection.Close() }
+
+// Reader adapts a Socket to io.Reader, for use on one fiber.
+type Reader struct {
+	Socket Socket
+	Fiber  *Fiber
+	// GetDeadline returns the deadline of a Read that starts now. Nil means no deadline.
+	GetDeadline func() time.Time
+}
+
+// Read implements io.Reader.
+func (r Reader) Read(buffer []byte) (int, error) {
+	var deadline time.Time
+	if r.GetDeadline != nil {
+		deadline = r.GetDeadline()
+	}
+	return r.Socket.Read(r.Fiber, buffer, deadline)
+}
