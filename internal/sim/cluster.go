@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/replica"
 )
 
@@ -62,12 +63,14 @@ type Cluster struct {
 	counts  Counts // excludes the counters of running replicas
 	digest  uint64
 	err     error
+
+	configurations map[order.Epoch]*replica.Configuration
 }
 
 // NewCluster returns a cluster of running, empty replicas. Found initializes it.
 func NewCluster(options Options) *Cluster {
 	c := &Cluster{options: options, random: rand.New(rand.NewPCG(options.Seed, 1)), counts: Counts{}}
-	c.history = newHistory(c, options.KeyCount)
+	c.history, c.configurations = newHistory(c, options.KeyCount), map[order.Epoch]*replica.Configuration{}
 	for from, roundTrips := range options.RoundTrips {
 		for to, roundTrip := range roundTrips {
 			c.links[from][to].Delay = roundTrip / 2

@@ -49,8 +49,9 @@ const (
 
 // diskLoss is a DiskFault from which a node has not recovered yet.
 type diskLoss struct {
-	fault   DiskFault
-	durable order.Position // of the store before the fault
+	fault              DiskFault
+	durable            order.Position        // of the store before the fault
+	retiredIncarnation replica.IncarnationID // zero if the log is intact
 }
 
 // SaveDiskImage saves the disk's current content for a later Rollback.
@@ -64,7 +65,7 @@ func (n *Node) SaveDiskImage() {
 func (n *Node) DamageDisk(fault DiskFault) {
 	n.Crash(false)
 	n.cluster.recordEvent(string(fault), n.site)
-	loss := &diskLoss{fault: fault, durable: n.disk.store.Position}
+	loss := &diskLoss{fault: fault, durable: n.disk.store.Position, retiredIncarnation: n.incarnation}
 	if n.diskLoss != nil && loss.durable.IsBefore(n.diskLoss.durable) {
 		loss.durable = n.diskLoss.durable
 	}
@@ -74,7 +75,7 @@ func (n *Node) DamageDisk(fault DiskFault) {
 	case LostLog:
 		n.disk = disk{store: n.disk.store}
 	case LostStore:
-		n.disk.store = checkpoint{}
+		n.disk.store, loss.retiredIncarnation = checkpoint{}, 0
 	case Rollback:
 		n.disk = n.image.disk
 	}

@@ -72,6 +72,9 @@ func (s *scenario) applyDiskFault(n *Node, fault DiskFault) {
 	if n.IsDiskFaultTolerated(fault) {
 		n.DamageDisk(fault)
 		s.scheduleStart(n)
+		if s.drawBool(0.3) { // Leave the others a majority only together with the damaged replica.
+			s.isolateSites(drawSuperset(s.random, 0, s.GetSites().Without(n.site), len(s.nodes)/2))
+		}
 	}
 }
 
@@ -172,11 +175,16 @@ func (s *scenario) waitForBallot(ballotCounts *[knowledge.MaxSites]uint64, remai
 
 func (s *scenario) disturbCoordinator(n *Node) {
 	s.recordEvent("InterruptedRecoveries", n.site)
-	switch s.random.IntN(3) {
+	switch s.random.IntN(4) {
 	case 0:
 		s.restartNode(n)
 	case 1:
 		s.isolateSites(knowledge.NewSiteSet(n.site))
+	case 2: // Only the coordinator and a few others learn what its ballot chose.
+		side := drawSuperset(s.random, knowledge.NewSiteSet(n.site), s.GetSites(), len(s.nodes)/2)
+		s.scheduleUnlessHealed(s.drawDuration(200*time.Millisecond), func() { s.isolateSites(side) })
+		s.SetCut(s.GetSites()&^side, s.GetSites()&^side, true)
+		s.scheduleRepair(func() { s.SetCut(s.GetSites()&^side, s.GetSites()&^side, false) })
 	default:
 		for to := range s.GetSites().Without(n.site).All() {
 			s.StallLink(n.site, to, s.drawFaultDuration())

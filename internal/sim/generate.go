@@ -159,7 +159,7 @@ func drawOptions(random *rand.Rand) Options {
 	case percentile < 35:
 		siteCount = 5
 	}
-	options := Options{RoundTrips: GetRingRoundTrips(siteCount), Limits: drawLimits(random, siteCount), KeyCount: drawElement(random, 1, 2, 4, 8, 24)}
+	options := Options{RoundTrips: GetRingRoundTrips(siteCount), Limits: drawLimits(random, siteCount), KeyCount: drawElement(random, 1, 2, 4, 8, manyKeyCount, manyKeyCount, manyKeyCount)}
 	if limit := drawMilliseconds(random, 0, 2, 60, 240); limit > 0 {
 		options.RoundTrips = buildRoundTrips(siteCount, func(int, int) time.Duration { return time.Duration(random.Int64N(int64(limit))) })
 	}

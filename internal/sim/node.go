@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"reflect"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -25,12 +26,13 @@ type Node struct {
 	// ClockSkew is added to the protocol clock, which is unsynchronized for ClockDelay after Start.
 	ClockSkew, ClockDelay time.Duration
 
-	cluster   *Cluster
-	site      knowledge.Site
-	disk      disk
-	image     *diskImage
-	diskLoss  *diskLoss
-	runNumber int
+	cluster     *Cluster
+	site        knowledge.Site
+	disk        disk
+	image       *diskImage
+	diskLoss    *diskLoss
+	runNumber   int
+	incarnation replica.IncarnationID // at the last flush
 	process
 }
 
@@ -48,7 +50,9 @@ type process struct {
 
 	isPaused     bool
 	queuedInputs []func()
-	tracedStatus string
+
+	tracedStatus         string
+	checkedConfiguration *replica.Configuration
 }
 
 // flush is an Output whose record is being synced.
@@ -206,8 +210,10 @@ func (n *Node) deliverInput(input func()) {
 func (n *Node) startFlush(output *replica.Output) {
 	c := n.cluster
 	c.digest = (c.digest+uint64(c.now))*31 + xxhash.Sum64(output.Record)
+	status := n.GetStatus()
+	n.checkMembership(&status)
 	n.syncing = &flush{output: output, outdatedImages: n.outdatedImages}
-	if n.image != nil && n.replica.IsServing() {
+	if status.IsServing {
 		n.syncing.image = n.image
 	}
 	n.scheduleInRun(n.SyncLatency+c.drawDuration(n.SyncJitter), n.finishFlush)
@@ -215,6 +221,22 @@ func (n *Node) startFlush(output *replica.Output) {
 		n.flushStore()
 	}
 	n.fetchSnapshot()
+}
+
+// checkMembership checks that all replicas agree on each epoch's configuration, and that the node does
+// not serve as an incarnation whose log has lost records (rule 6).
+func (n *Node) checkMembership(status *replica.Status) {
+	c, latest := n.cluster, status.Configuration
+	if latest != n.checkedConfiguration && latest != nil {
+		if other := c.configurations[latest.Epoch]; other != nil && !reflect.DeepEqual(other, latest) {
+			c.failf("site %d has the configuration %+v; another replica had %+v", n.site, *latest, *other)
+		}
+		c.configurations[latest.Epoch], n.checkedConfiguration = latest, latest
+	}
+	n.incarnation = status.Member.Incarnation
+	if status.IsServing && n.diskLoss != nil && n.diskLoss.retiredIncarnation == n.incarnation {
+		c.failf("site %d serves as the incarnation %x, whose log lost records", n.site, n.incarnation)
+	}
 }
 
 func (n *Node) finishFlush() {

@@ -32,7 +32,12 @@ type Failure struct {
 type scenario struct {
 	*Cluster
 	isHealed bool
+	firstKey int // of the window that commands draw their keys from
 }
+
+// manyKeyCount is the key count of a workload whose small window of keys moves. Conflicts then occur on
+// keys that no replica sees as contended yet, which is where early votes decide.
+const manyKeyCount = 64
 
 // RunSeed runs the random scenario of seed: a random cluster under load and faults, then the
 // convergence check on all sites or on a majority. trace may be nil.
@@ -135,10 +140,15 @@ func (s *scenario) drawNode() *Node { return drawElement(s.random, s.nodes...) }
 // submitCommands submits a pipeline of random commands on one session.
 func (s *scenario) submitCommands() {
 	n, session := s.drawNode(), s.random.Uint64N(3)
-	for range drawElement(s.random, 1, 1, 1, 2, 5) {
+	windowSize, commandCount := s.options.KeyCount, drawElement(s.random, 1, 1, 1, 2, 5)
+	if s.options.KeyCount == manyKeyCount {
+		windowSize, commandCount = 2, drawElement(s.random, 1, 1, commandCount)
+		s.firstKey += s.random.IntN(3)
+	}
+	for range commandCount {
 		var keys []Key
 		for range drawElement(s.random, 1, 1, 1, 2, 3) {
-			if key := Key(s.random.IntN(s.options.KeyCount)); !slices.Contains(keys, key) {
+			if key := Key((s.firstKey + s.random.IntN(windowSize)) % s.options.KeyCount); !slices.Contains(keys, key) {
 				keys = append(keys, key)
 			}
 		}

@@ -87,6 +87,28 @@ func TestPresetsMatchPredictions(t *testing.T) {
 	}
 }
 
+func TestPlannedSwitchAddsLittleLatency(t *testing.T) {
+	const tolerance = 40 * time.Millisecond
+	for _, preset := range []string{synthesis.Leader, synthesis.Witness, synthesis.AdvanceClose} {
+		t.Run(preset, func(t *testing.T) {
+			t.Parallel()
+			c := startRing(t, preset)
+			before := submitWrites(t, c, c.GetSites(), 500*time.Millisecond)
+			c.GetNode(0).RequestSwitch(BuildPreset(synthesis.AdvanceClose, ringSiteCount, c.GetSites()))
+			during := submitWrites(t, c, c.GetSites(), 1500*time.Millisecond)
+			for site := range c.GetSites().All() {
+				_, highestBefore := getLatencies(t, c, before[site])
+				if _, highest := getLatencies(t, c, during[site]); highest > highestBefore+tolerance {
+					t.Errorf("site %d has the highest latency %v; expected at most %v + %v", site, highest, highestBefore, tolerance)
+				}
+			}
+			if epoch, censusCount := c.GetNode(0).GetStatus().Stable.Epoch, c.GetCounts()["Censuses"]; epoch != 2 || censusCount != 0 {
+				t.Errorf("the stable epoch is %d after %d censuses; expected 2 after none", epoch, censusCount)
+			}
+		})
+	}
+}
+
 // measureCrash returns the highest latency of the survivors' writes around a crash of the given sites.
 func measureCrash(t testing.TB, preset string, crashed knowledge.SiteSet) time.Duration {
 	t.Helper()
