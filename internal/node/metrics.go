@@ -47,6 +47,7 @@ var partitionMetrics = []partitionMetric{
 	{"onetrip_epoch", "Epoch of the stable position.", false, func(s *replica.Status) uint64 { return uint64(s.Stable.Epoch) }},
 	{"onetrip_retained_bytes", "Memory of the retained proposals and vote logs.", false, func(s *replica.Status) uint64 { return uint64(s.RetainedBytes) }},
 	{"onetrip_pending_requests", "Requests that are not finished.", false, func(s *replica.Status) uint64 { return uint64(s.RequestCount) }},
+	{"onetrip_proposals_total", "Proposals that this replica issued.", true, func(s *replica.Status) uint64 { return s.Counters.Proposals }},
 	{"onetrip_rejections_total", "Proposals that this replica rejected.", true, func(s *replica.Status) uint64 { return s.Counters.Rejections }},
 	{"onetrip_exclusions_total", "Known proposals that were excluded.", true, func(s *replica.Status) uint64 { return s.Counters.Exclusions }},
 	{"onetrip_censuses_total", "Censuses that this replica took.", true, func(s *replica.Status) uint64 { return s.Counters.Censuses }},
