@@ -152,3 +152,27 @@ func BenchmarkSweepOverTombstones(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkSeatMap reads 5,000 keys, half of which exist, from the overlay and from the store.
+func BenchmarkSeatMap(b *testing.B) {
+	d := openBenchmarkMachine(b)
+	line := []string{"STALEGET"}
+	for seat := range 5000 {
+		if line = append(line, fmt.Sprintf("{show}:seat:%d", seat)); seat%2 == 0 {
+			d.executeOperation(compileLine(b, fmt.Sprintf("SET {show}:seat:%d sold:%032d", seat, seat)))
+		}
+	}
+	d.preloadKeys(formatSet)
+	d.waitUntilApplied()
+	payload := compileLine(b, strings.Join(line, " ")).Payload
+	for _, source := range []string{"overlay", "store"} {
+		b.Run(source, func(b *testing.B) {
+			for b.Loop() {
+				if source == "store" {
+					d.overlay.dropRows()
+				}
+				d.Read(d.position.Timestamp, payload)
+			}
+		})
+	}
+}

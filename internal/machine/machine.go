@@ -119,7 +119,10 @@ func (m *Machine) beginExecution(position order.Position) command.State {
 // Read runs a read against everything executed so far; a scan or a key count sees the last
 // checkpoint. If ok is false, a key is past its deadline and the read must run as a proposal.
 func (m *Machine) Read(now order.Timestamp, payload []byte) (reply []byte, ok bool) {
-	return command.Read(state{m}, now, payload)
+	m.overlay.readPayload, m.overlay.missCount = payload, 0
+	reply, ok = command.Read(state{m}, now, payload)
+	m.overlay.readPayload = nil
+	return reply, ok
 }
 
 // FindHiddenKeys returns the refund counters that a proposal of payload should declare.

@@ -129,6 +129,24 @@ func TestPrefetchedRowsAreNotReadOnThePartitionLoop(t *testing.T) {
 	}
 }
 
+func TestLargeReadLoadsItsRowsInOneBatch(t *testing.T) {
+	d, hooked := newHookedDriver(t, 1<<20)
+	line := "EXISTS"
+	for index := range 100 {
+		line += fmt.Sprintf(" stored%[1]d absent%[1]d", index)
+		d.requireReply(fmt.Sprintf("SET stored%d x", index), "OK")
+	}
+	d.Checkpoint(d.position, nil)
+	d.waitUntilApplied()
+	d.overlay.dropRows()
+	d.requireReply("DEL stored99", ":1")
+	getCount := 0
+	hooked.beforeGet = func() { getCount++ }
+	if reply, _ := d.Read(d.position.Timestamp, compileLine(t, line).Payload); string(reply) != ":99\r\n" || getCount != maxSingleMisses {
+		t.Fatalf("the read gave %q with %d calls of Get, expected 99 with %d", reply, getCount, maxSingleMisses)
+	}
+}
+
 func TestSlowStoreSignalsBacklogThenBlocksCheckpoints(t *testing.T) {
 	d, hooked := newHookedDriver(t, 1<<20)
 	permits := make(chan struct{})

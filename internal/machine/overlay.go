@@ -1,12 +1,17 @@
 package machine
 
 import (
+	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/store"
 )
 
 // rowOverhead approximates the bytes of a row and of its entries in the map and the eviction queue.
 const rowOverhead = 144
+
+// maxSingleMisses is the number of rows that a read gets from the store one at a time. It then gets
+// the rest in one batch.
+const maxSingleMisses = 8
 
 // row is the latest executed state of a storage key. Only the partition loop touches it, except
 // that the prefetcher reads key.
@@ -51,6 +56,9 @@ type overlay struct {
 	rows       map[string]*row
 	journal    []change
 	position   order.Position // of the executing proposal
+	// readPayload is the read in progress, or nil, and missCount the rows that it got from the store.
+	readPayload []byte
+	missCount   int
 
 	oldestCached, newestCached  *row
 	cachedBytes, maxCachedBytes int
@@ -69,7 +77,11 @@ func (o *overlay) addRow(key []byte) *row {
 func (o *overlay) get(key []byte) ([]byte, bool) {
 	r := o.rows[string(key)]
 	switch {
+	case r == nil && o.readPayload != nil && o.missCount == maxSingleMisses:
+		o.loadReadRows()
+		return o.get(key)
 	case r == nil:
+		o.missCount++
 		r = o.addRow(key)
 		r.value, r.exists = o.store.Get(r.key)
 		o.cacheRow(r)
@@ -84,6 +96,24 @@ func (o *overlay) get(key []byte) ([]byte, bool) {
 		r.wasUsed = true
 	}
 	return r.value, r.exists
+}
+
+// loadReadRows caches the missing rows of readPayload with one sorted pass over the store.
+func (o *overlay) loadReadRows() {
+	var missing []*row
+	command.VisitStorageKeys(o.readPayload, func(key []byte) {
+		if o.rows[string(key)] == nil {
+			r := o.addRow(key)
+			r.isPending = true // It stays so if it is past the batch's size limit.
+			o.cacheRow(r)
+			missing = append(missing, r)
+		}
+	})
+	for _, result := range o.prefetcher.readRows(missing) {
+		o.setValue(result.row, result.value, result.exists)
+	}
+	o.readPayload = nil
+	o.evictRows()
 }
 
 func (o *overlay) put(key, value []byte, exists bool) {
