@@ -21,6 +21,14 @@ The starting design predicted 124.7 / 142.4 and 120.9 / 129.7. On ring7 the two 
 all. The preset uses 0.25, which keeps the contended optimum on both. `auto` assumes at least 0.2% of
 conflicts, which keeps it out of the last row when it has measured none.
 
+### The dual is not unique, and the choice shows in p99
+
+On a running ring7 cluster with every write on one key, the mean was as predicted (1.164 floors) but p99 was
+1.45. Tokyo averaged 182 ms, 1.42 floors, and Mumbai 148 ms: the two can trade latency one for one, and the
+margin for late closes had picked an end of that range. A fairness term, latency times its cube in floors,
+now breaks the tie first. It predicts 1.28 for both with the same mean. With a weight of 0.01 it was more than
+a tie-break, and made `auto` 4.8% worse than `witness` on one generated topology; the weight is 0.001.
+
 ## The search, and two wrong guesses
 
 I compared `auto` with every preset on generated topologies: spread over a plane, clustered, and with

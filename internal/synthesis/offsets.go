@@ -16,6 +16,9 @@ const (
 	searchPrecision = time.Millisecond
 	// marginWeight is small enough that a margin for late closes only breaks ties.
 	marginWeight = 1e-4
+	// fairnessWeight breaks the ties between offsets with one contended mean, which can leave a site
+	// far above its floor. It outweighs the margins.
+	fairnessWeight = 1e-3
 	// minImprovement, in nanoseconds, keeps rounding errors from moving the offsets.
 	minImprovement = 1e-3
 )
@@ -32,6 +35,8 @@ type latencyTerm struct {
 	waits   [knowledge.MaxSites]siteTimes
 	// limits holds when early votes alone rule a stream out.
 	limits [knowledge.MaxSites]siteTimes
+	// floors, unless nil, makes the term the latency times its cube in floors, which penalizes the tail.
+	floors *siteTimes
 }
 
 // newLatencyTerms returns the cold and contended latencies of s, as getLatencies computes them but
@@ -88,6 +93,9 @@ func (m *model) newOffsetObjective(s *scheme.Scheme, weights costWeights, hasMar
 		objective.terms = append(objective.terms, tailCold, tailContended)
 	}
 	if hasMargins {
+		fairness := contended
+		fairness.weight, fairness.floors = fairnessWeight, &cold.commits
+		objective.terms = append(objective.terms, fairness)
 		for _, lateness := range closeLatenesses {
 			objective.terms = append(objective.terms, newMarginTerm(cold, lateness))
 		}
@@ -111,7 +119,12 @@ func (o *offsetObjective) evaluateOffsets(offsets *siteTimes) float64 {
 			for _, stream := range o.sites {
 				latency = max(latency, min(offset-offsets[stream]+waits[stream], limits[stream]))
 			}
-			sum += term.weight * o.weights[site] * float64(latency)
+			value := float64(latency)
+			if term.floors != nil {
+				ratio := value / float64(term.floors[site]+time.Millisecond)
+				value *= ratio * ratio * ratio
+			}
+			sum += term.weight * o.weights[site] * value
 		}
 	}
 	return sum

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/topology"
 	"github.com/vurelia/onetrip/topologies"
 )
 
@@ -58,6 +59,25 @@ func TestOffsetsLeaveMarginForLateCloses(t *testing.T) {
 	for site, role := range built.Roles {
 		if role.Offset != 0 {
 			t.Errorf("site %d has offset %v, expected 0", site, role.Offset)
+		}
+	}
+}
+
+func TestContendedLatencyIsSpreadOverSites(t *testing.T) {
+	ring, err := topology.Load("../../topologies/ring7.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, conflictRate := range []float64{0, 0.05, 1} {
+		input := Input{RoundTrips: ring.RoundTrips, Live: knowledge.NewFullSiteSet(len(ring.Sites)), ConflictRate: conflictRate}
+		built, err := Build(Auto, input)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for site, latency := range Predict(&built, input).ContendedSiteLatencies {
+			if floors := float64(latency) / float64(ring.GetFloor(knowledge.Site(site))); floors > 1.3 {
+				t.Errorf("conflict rate %v: site %d has a contended latency of %.2f floors, expected at most 1.3", conflictRate, site, floors)
+			}
 		}
 	}
 }
