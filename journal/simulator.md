@@ -82,3 +82,9 @@ choices of crashed sites (`go test ./internal/sim -bench CrashLatency -benchtime
 `auto` meets the goals of 600 and 900 ms, and a test enforces that. A pinned scheme whose only alternative
 needs the crashed site misses 600 ms. Its writes wait for the 200 ms silence timeout, the peers' reports of
 that silence, and the two round trips of a seal. That policy was left unchanged.
+
+## Result
+
+After the fixes, seeds `0:12000`, `200000:245000` and `300000:370000` all pass: 127,000 seeds. The second
+range took 22.6 ms of CPU a seed on a shared machine, which projects to 19 minutes for a million seeds on
+20 cores. A million seeds have not been run.
