@@ -13,7 +13,7 @@ const (
 	// timestamp. A longer distance costs a second proposal, never a wrong result.
 	refundLookahead = time.Second
 	// maxSweepRows bounds the keys or tokens of one sweep proposal, and so its conflicts and its size.
-	maxSweepRows = 128
+	maxSweepRows = 32
 )
 
 // expire removes a record that has reached its deadline, and applies each refund as of that deadline:

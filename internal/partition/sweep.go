@@ -14,11 +14,11 @@ const (
 	// sweepRowLimit bounds the keys, and the tokens, of one scan. The rest wait for the next.
 	sweepRowLimit = 8192
 	// maxPendingSweeps bounds the unanswered sweep proposals. At the bound the sweeper waits.
-	maxPendingSweeps = 512
+	maxPendingSweeps = 2048
 )
 
 // runSweeper proposes the removal of expired keys and tokens until ctx ends, at the coordinator only.
-// It reads the store on its own goroutine, and spreads the proposals of each scan over half of the
+// It reads the store on its own goroutine, and spreads the proposals of each scan over the
 // interval, so that no replica's loop executes them in one burst. A row whose proposal fails is
 // collected again by a later scan.
 func (p *Partition) runSweeper(ctx context.Context) {
@@ -40,7 +40,7 @@ func (p *Partition) runSweeper(ctx context.Context) {
 		operations := p.options.Machine.CollectExpired(p.readClock().Timestamp, sweepRowLimit)
 		start := time.Now()
 		for index, operation := range operations {
-			time.Sleep(sweepInterval/2*time.Duration(index)/time.Duration(len(operations)) - time.Since(start))
+			time.Sleep(sweepInterval*time.Duration(index)/time.Duration(len(operations)) - time.Since(start))
 			select {
 			case <-ctx.Done():
 				return

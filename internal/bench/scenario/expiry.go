@@ -57,18 +57,20 @@ func RunExpiry(ctx context.Context, options ExpiryOptions) (*Report, error) {
 	defer clients.closeAll()
 	r := &expiryRun{ExpiryOptions: options, recorder: newRecorder(), clients: clients, prefix: rand.Text()[:8]}
 	r.firstDeadline = time.Now().Add(options.Window + idleDuration)
+	var background sync.WaitGroup
+	defer background.Wait()
+	background.Go(func() { r.probeWrites(ctx, "plain write while holds are placed", r.firstDeadline.Add(-idleDuration)) })
 	if err := r.placeHolds(ctx); err != nil {
 		return nil, err
 	}
 	sleepUntil(ctx, r.firstDeadline.Add(-idleDuration/2))
-	r.probeWrites(ctx, "plain write before the expiry", r.firstDeadline)
-	var polling sync.WaitGroup
+	r.probeWrites(ctx, "plain write when idle", r.firstDeadline)
 	end := r.firstDeadline.Add(options.Window)
-	polling.Go(func() {
+	background.Go(func() {
 		runOpenLoop(ctx, probesPerSecond, end.Add(refundTimeout), func(index int) { r.pollCounters(ctx, index) })
 	})
 	r.probeWrites(ctx, "plain write during the expiry", end)
-	polling.Wait()
+	background.Wait()
 	if err := r.checkCounters(ctx); err != nil {
 		return nil, err
 	}
