@@ -82,18 +82,15 @@ func (e *epoch) collectKeyCloses() keyCloses {
 
 // findBlockers returns the sites that, by the integrated vote logs, will never accept p.
 func (p *proposal) findBlockers(closes keyCloses) knowledge.SiteSet {
-	e := p.stream.epoch
-	blockers := p.rejected
-	for site := range (knowledge.NewFullSiteSet(len(e.logs)) &^ p.accepted).All() {
-		isBlocker := e.logs[site].getLatest().closed[p.stream.id] >= p.timestamp
-		for _, key := range p.keys {
-			isBlocker = isBlocker || closes[key] != nil && closes[key][site] >= p.timestamp
-		}
-		if isBlocker {
-			blockers = blockers.With(site)
+	closers := p.stream.findClosers(p.timestamp)
+	for _, key := range p.keys {
+		for site := 0; closes[key] != nil && site < knowledge.MaxSites; site++ {
+			if closes[key][site] >= p.timestamp {
+				closers = closers.With(knowledge.Site(site))
+			}
 		}
 	}
-	return blockers
+	return p.rejected | closers&^p.accepted
 }
 
 // holdsSealedProposals reports whether this replica holds every proposal that sealed commits (rule 4).

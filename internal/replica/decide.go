@@ -19,9 +19,8 @@ func (r *Replica) decideProposals(e *epoch) {
 		if e.seal != nil {
 			r.applySeal(s)
 		} else if !r.isFinished(e) {
-			deadlineClose := s.getHighestDeadlineClose()
-			r.decideStream(s, deadlineClose)
-			if deadlineClose > s.horizon {
+			r.decideStream(s)
+			if s.horizon != order.MaxTimestamp && s.findClosers(s.horizon+1) != 0 {
 				r.excludeUnknownProposals(s)
 			}
 		}
@@ -33,13 +32,13 @@ func (r *Replica) decideProposals(e *epoch) {
 
 // decideStream evaluates the undecided proposals of s. Votes arrive in sequence order, so it stops at
 // the first that is undecided for want of votes alone.
-func (r *Replica) decideStream(s *stream, deadlineClose order.Timestamp) {
+func (r *Replica) decideStream(s *stream) {
 	for _, p := range s.getProposalsAfter(s.decided) {
 		if p.state == stateUndecided {
 			switch {
 			case r.isCommitted(p):
 				r.commitProposal(p)
-			case (p.rejected != 0 || deadlineClose >= p.timestamp) && s.isExcluded(s.getBlocks(p.sequence, p.timestamp, p.accepted)):
+			case p.rejected|s.findClosers(p.timestamp)&^p.accepted != 0 && s.isExcluded(s.getBlocks(p.sequence, p.timestamp, p.accepted)):
 				r.resolveProposal(p, stateAborted)
 				r.counters.Exclusions++
 			case p.rejected == 0:

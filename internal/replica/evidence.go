@@ -120,15 +120,15 @@ func (s *stream) getBlocks(number sequence, timestamp order.Timestamp, accepted 
 	})
 }
 
-// getHighestDeadlineClose returns the highest close of s by a replica other than its origin.
-func (s *stream) getHighestDeadlineClose() order.Timestamp {
-	var highest order.Timestamp
+// findClosers returns the sites whose integrated vote logs close s at or above timestamp.
+func (s *stream) findClosers(timestamp order.Timestamp) knowledge.SiteSet {
+	var closers knowledge.SiteSet
 	for site := range s.epoch.logs {
-		if knowledge.Site(site) != s.origin {
-			highest = max(highest, s.epoch.logs[site].getLatest().closed[s.id])
+		if s.epoch.logs[site].getLatest().closed[s.id] >= timestamp {
+			closers = closers.With(knowledge.Site(site))
 		}
 	}
-	return highest
+	return closers
 }
 
 func (s *stream) isExcluded(blocks knowledge.Matrix) bool {
