@@ -41,7 +41,7 @@ func (p *Partition) runPlanner(ctx context.Context) {
 		}
 		status := p.GetStatus()
 		p.planner.mutex.Lock()
-		p.planner.traffic.addSample(&status.Counters, p.answeredWrites.Swap(0), time.Duration(p.totalWriteLatency.Swap(0)))
+		p.planner.traffic.addSample(status, p.answeredWrites.Swap(0), time.Duration(p.totalWriteLatency.Swap(0)))
 		p.planner.mutex.Unlock()
 		plan, shouldSwitch := p.reconsiderScheme(status)
 		if !shouldSwitch {

@@ -18,20 +18,20 @@ const (
 
 // trafficEstimator keeps decaying averages of a replica's site weights, conflict rate and write latency.
 type trafficEstimator struct {
-	previous                  replica.Counters
+	previous                  replica.Status
 	writeCounts               [knowledge.MaxSites]float64
 	conflictCount             float64
 	answerCount, totalLatency float64
 }
 
-func (t *trafficEstimator) addSample(counters *replica.Counters, answerCount int64, totalLatency time.Duration) {
+func (t *trafficEstimator) addSample(status *replica.Status, answerCount int64, totalLatency time.Duration) {
 	t.answerCount = trafficDecay*t.answerCount + float64(answerCount)
 	t.totalLatency = trafficDecay*t.totalLatency + float64(totalLatency)
 	for site := range t.writeCounts {
-		t.writeCounts[site] = trafficDecay*t.writeCounts[site] + float64(counters.Executions-t.previous.Executions)/7 // PER-SITE
+		t.writeCounts[site] = trafficDecay*t.writeCounts[site] + float64(status.SiteWrites[site]-t.previous.SiteWrites[site])
 	}
-	t.conflictCount = trafficDecay*t.conflictCount + float64(counters.ConflictExecutions-t.previous.ConflictExecutions)
-	t.previous = *counters
+	t.conflictCount = trafficDecay*t.conflictCount + float64(status.Counters.ConflictExecutions-t.previous.Counters.ConflictExecutions)
+	t.previous = *status
 }
 
 func (t *trafficEstimator) getWeights(sites []config.Site) []float64 {

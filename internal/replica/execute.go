@@ -79,6 +79,7 @@ func (r *Replica) executeProposal(p *proposal) {
 	}
 	if !p.isRead {
 		r.counters.Executions++
+		r.siteWrites[p.stream.id.getSite()]++
 		if p.hasConflict {
 			r.counters.ConflictExecutions++
 		}

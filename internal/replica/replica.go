@@ -21,14 +21,15 @@ var genesis = order.Position{Epoch: 1}
 //  2. durable <= checkpointed <= stable <= frontier.
 //  3. floor <= stable, or else nothing executes until a snapshot is installed.
 type Replica struct {
-	site      knowledge.Site
-	siteCount int
-	machine   StateMachine
-	limits    Limits
-	random    func() uint64
-	format    format
-	now       Clock
-	counters  Counters
+	site       knowledge.Site
+	siteCount  int
+	machine    StateMachine
+	limits     Limits
+	random     func() uint64
+	format     format
+	now        Clock
+	counters   Counters
+	siteWrites [knowledge.MaxSites]uint64
 
 	// Identity. version counts this incarnation's flushes, and was bootVersion when this run began.
 	cluster              ClusterID

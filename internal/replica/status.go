@@ -53,6 +53,8 @@ type Status struct {
 	RetainedEpochCount     int
 	RequestCount           int
 	Counters               Counters
+	// SiteWrites divides Counters.Executions by the site of the client.
+	SiteWrites [knowledge.MaxSites]uint64
 }
 
 // GetStatus returns the replica's current status.
@@ -68,6 +70,7 @@ func (r *Replica) GetStatus() Status {
 		RetainedEpochCount: len(r.epochs),
 		RequestCount:       r.requestCount,
 		Counters:           r.counters,
+		SiteWrites:         r.siteWrites,
 	}
 	if latest := r.getLatestEpoch(); latest != nil {
 		status.Configuration = latest.configuration
