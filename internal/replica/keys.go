@@ -164,14 +164,6 @@ func (t *keyTable) isContended(p *proposal, now time.Duration) bool {
 	return slices.ContainsFunc(p.keyStates, func(state *keyState) bool { return now < state.contendedUntil })
 }
 
-// getWriteCount returns the number of pending writes on a key.
-func (t *keyTable) getWriteCount(hash order.KeyHash) int {
-	if state := t.states[hash]; state != nil {
-		return state.writeCount
-	}
-	return 0
-}
-
 // getQueue returns the queue of a key, which is empty for most keys.
 func (t *keyTable) getQueue(hash order.KeyHash) []*proposal {
 	if state := t.states[hash]; state != nil {

@@ -72,6 +72,7 @@ func (f format) codeHolding(c *codec.Coder, held *holding) {
 	codec.Unsigned(c, &held.epoch)
 	codeCounters(c, held.proposals[:f.getStreamCount()])
 	codeCounters(c, held.entries[:f.siteCount])
+	codec.Bool(c, &held.isFrozen)
 	codec.Bool(c, &held.isSealed)
 	codec.Unsigned(c, &held.sources)
 }

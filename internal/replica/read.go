@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
@@ -20,6 +22,12 @@ type barrier struct {
 	// The replies name every proposal of the epochs below firstEpoch, and those that named covers.
 	firstEpoch order.Epoch
 	named      []holding
+
+	// While stream, this site's main stream, is open above ceiling, no replica can execute a proposal
+	// above ceiling. openers are the repliers that had not closed it further. See getCeiling.
+	stream  *stream
+	ceiling order.Timestamp
+	openers knowledge.SiteSet
 }
 
 // readState is the part of a Replica that tracks barrier reads.
@@ -51,9 +59,13 @@ func (r *Replica) startBarrier() {
 		return
 	}
 	r.lastBarrier++
-	r.barriers = append(r.barriers, &barrier{
-		number: r.lastBarrier, deadline: r.now.Monotonic + r.limits.RequestTimeout, reads: r.unsentReads,
-	})
+	b := &barrier{number: r.lastBarrier, deadline: r.now.Monotonic + r.limits.RequestTimeout, reads: r.unsentReads}
+	if e := r.getIssuingEpoch(); e != nil && r.canVote(e) && !e.configuration.Scheme.EarlyVotes {
+		if s := e.getStream(r.site, mainLane); s.origin == r.site && s.horizon != order.MaxTimestamp {
+			b.stream, b.ceiling = s, max(s.horizon, e.logs[r.site].getLast().closed[s.id])
+		}
+	}
+	r.barriers = append(r.barriers, b)
 	r.unsentReads = make([]*request, 0, len(r.unsentReads))
 	r.addBarrierReply(r.site, r.lastBarrier, r.getBarrierEpoch(), r.collectHoldings())
 }
@@ -69,6 +81,9 @@ func (r *Replica) addBarrierReply(site knowledge.Site, number barrierNumber, fir
 		}
 		b.repliers = b.repliers.With(site)
 		b.firstEpoch = max(b.firstEpoch, firstEpoch)
+		if b.isOpenAt(site, firstEpoch, holdings) {
+			b.openers = b.openers.With(site)
+		}
 		for index := range holdings {
 			if named := findHolding(b.named, holdings[index].epoch); named != nil {
 				named.merge(&holdings[index])
@@ -79,15 +94,37 @@ func (r *Replica) addBarrierReply(site knowledge.Site, number barrierNumber, fir
 	}
 }
 
+// isOpenAt reports whether a reply proves that site had neither frozen the epoch of the barrier's stream
+// nor closed that stream above the ceiling.
+func (b *barrier) isOpenAt(site knowledge.Site, firstEpoch order.Epoch, holdings []holding) bool {
+	if b.stream == nil || firstEpoch > b.stream.epoch.number {
+		return false
+	}
+	held, log := findHolding(holdings, b.stream.epoch.number), &b.stream.epoch.logs[site]
+	return held != nil && !held.isFrozen && log.getCount() >= held.entries[site] && log.getLast().closed[b.stream.id] <= b.ceiling
+}
+
+// getCeiling returns a position above which nothing had been executed anywhere when b was sent. That
+// is known if the acceptors of one alternative of this site's stream were all still open: a proposal
+// just above the ceiling was then possible, on any key. It keeps a read of a hot key from waiting for
+// writes that were issued after it.
+func (b *barrier) getCeiling() order.Position {
+	if b.stream != nil && slices.ContainsFunc(b.stream.role.Requirement, func(a knowledge.Alternative) bool { return b.openers.HasAll(a.Acceptors) }) {
+		return order.Position{Epoch: b.stream.epoch.number, Timestamp: b.ceiling}
+	}
+	return order.Position{Epoch: math.MaxUint64}
+}
+
 // completeReads answers the reads for which every proposal that their barrier names on their keys is
 // executed or aborted.
 func (r *Replica) completeReads() {
 	for len(r.barriers) > 0 {
 		b := r.barriers[0]
 		if b.repliers.Count() >= r.getMajority() && r.holdsNamedProposals(b) {
+			ceiling := b.getCeiling()
 			for _, q := range b.reads {
 				if !q.isProposal {
-					q.readLimit = r.findReadLimit(b, q.Keys)
+					q.readLimit = r.findReadLimit(b, ceiling, q.Keys)
 					r.waitingReads = append(r.waitingReads, q)
 				}
 			}
@@ -132,12 +169,13 @@ func (b *barrier) namesProposal(p *proposal) bool {
 	return named != nil && id.sequence <= named.proposals[id.stream]
 }
 
-// findReadLimit returns the position of the last pending proposal on keys that b names. With no keys,
-// it returns the position of the last proposal that b names on any key.
-func (r *Replica) findReadLimit(b *barrier, keys []order.KeyHash) order.Position {
+// findReadLimit returns the position of the last pending proposal on keys that b names, up to ceiling.
+// With no keys, it returns the position of the last such proposal on any key, pending or not.
+func (r *Replica) findReadLimit(b *barrier, ceiling order.Position, keys []order.KeyHash) order.Position {
 	var limit order.Position
 	raiseLimit := func(proposals []*proposal) {
-		for _, p := range slices.Backward(proposals) {
+		count := sort.Search(len(proposals), func(index int) bool { return ceiling.IsBefore(proposals[index].getPosition()) })
+		for _, p := range slices.Backward(proposals[:count]) {
 			if (p.isPending() || len(keys) == 0) && b.namesProposal(p) {
 				if limit.IsBefore(p.getPosition()) {
 					limit = p.getPosition()

@@ -13,9 +13,6 @@ const (
 	refusalDelay = time.Second
 	// maxLeadDoublings caps the timestamp lead of a retry.
 	maxLeadDoublings = 3
-	// hotWriteCount is the number of pending writes on a key from which its reads run as proposals. A
-	// barrier would make them wait for writes issued up to half a round trip after they arrived.
-	hotWriteCount = 2
 )
 
 // request is a submitted Request until it is finished: answered, and unable to take effect later.
@@ -71,8 +68,7 @@ func (r *Replica) Submit(now Clock, submitted Request) {
 	r.timeouts = append(r.timeouts, q)
 	r.isUrgent = true
 	r.linkPredecessors(q)
-	if !q.IsRead || slices.ContainsFunc(q.predecessors, func(p *request) bool { return p.isProposal }) ||
-		len(q.Keys) == 1 && r.keys.getWriteCount(q.Keys[0]) >= hotWriteCount && r.IsServing() {
+	if !q.IsRead || slices.ContainsFunc(q.predecessors, func(p *request) bool { return p.isProposal }) {
 		r.convertToProposal(q)
 		return
 	}

@@ -10,10 +10,10 @@ import (
 
 // holding states how much of an epoch a replica holds, without gaps.
 type holding struct {
-	epoch     order.Epoch
-	proposals [maxStreams]sequence
-	entries   [knowledge.MaxSites]logIndex
-	isSealed  bool
+	epoch              order.Epoch
+	proposals          [maxStreams]sequence
+	entries            [knowledge.MaxSites]logIndex
+	isFrozen, isSealed bool
 	// sources are the sites whose streams and vote logs the addressee should relay, besides its own.
 	sources knowledge.SiteSet
 }
@@ -39,7 +39,7 @@ func (p *peer) acknowledge(number messageNumber) {
 }
 
 func (e *epoch) getHolding() holding {
-	held := holding{epoch: e.number, isSealed: e.seal != nil}
+	held := holding{epoch: e.number, isFrozen: e.isFrozen(), isSealed: e.seal != nil}
 	for index := range e.streams {
 		held.proposals[index] = e.streams[index].getCount()
 	}

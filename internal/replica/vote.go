@@ -14,7 +14,7 @@ const maxEarlyVoteLead = 200 * time.Millisecond
 // its own proposals, then closes and knowledge.
 func (r *Replica) appendEntry(e *epoch) {
 	log := &e.logs[r.site]
-	previous := log.getEntry(log.getCount())
+	previous := log.getLast()
 	next := &entry{time: truncateTimestamp(r.now.Timestamp), voted: previous.voted, closed: previous.closed}
 	mayVoteEarly := r.mayVoteEarly(e)
 	for index := range e.streams {

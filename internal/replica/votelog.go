@@ -76,5 +76,8 @@ func (l *voteLog) getEntry(index logIndex) *entry {
 	}
 }
 
+// getLast returns the last held entry.
+func (l *voteLog) getLast() *entry { return l.getEntry(l.getCount()) }
+
 // getLatest returns the last integrated entry.
 func (l *voteLog) getLatest() *entry { return l.getEntry(l.integrated) }
