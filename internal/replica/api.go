@@ -109,7 +109,7 @@ type Checkpoint struct {
 type Output struct {
 	// Record is appended to the log and synced first.
 	Record []byte
-	// Messages[site] is sent to that site's replica afterwards. The replica's own element is empty.
+	// Messages[site] is sent to that site's replica afterwards. An empty element is no message.
 	Messages [knowledge.MaxSites][]byte
 	// ReleaseBelow, unless zero, allows earlier records to be deleted once Record is synced.
 	ReleaseBelow LogOffset

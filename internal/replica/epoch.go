@@ -27,6 +27,7 @@ type epoch struct {
 	areViewsSet  bool
 	hasNewEntry  bool // an entry was integrated since proposals were last decided
 	hasNewFacts  bool // a vote or close was integrated since this replica's last entry
+	hasDelegates bool
 	usesEvidence bool // the fast path needs know facts, so they are sent without delay
 }
 
@@ -50,6 +51,7 @@ func newEpoch(configuration *Configuration) *epoch {
 				return a.Witnesses.GetSubjects() != 0
 			})
 			e.usesEvidence = e.usesEvidence || s.hasWitnesses
+			e.hasDelegates = e.hasDelegates || s.origin != id.getSite()
 		}
 	}
 	for site := range e.logs {

@@ -27,6 +27,8 @@ type keyTable struct {
 	states    map[order.KeyHash]*keyState
 	lingering []*keyState // had an empty queue, but could not be dropped yet
 	free      []*keyState
+	// denseUntil is shortly after the last time that a queue had denseQueueLength proposals.
+	denseUntil time.Duration
 }
 
 // maxFreeKeyStates bounds the states kept for reuse. Further ones are left to the garbage collector.
@@ -55,6 +57,9 @@ func (t *keyTable) enqueue(p *proposal, now time.Duration) {
 		state := t.getOrCreateState(hash)
 		p.keyStates = append(p.keyStates, state)
 		index := len(state.queue)
+		if index >= denseQueueLength {
+			t.denseUntil = now + time.Second
+		}
 		if index > 0 {
 			p.hasConflict = p.hasConflict || state.writeCount > 0
 			if p.stream.epoch.configuration.Scheme.EarlyVotes {

@@ -13,12 +13,16 @@ const (
 	maxLateness = 500 * time.Millisecond
 )
 
-// latenessEstimator tracks the recent maximum of this replica's clock at a message's arrival minus the
+// latenessEstimator tracks the recent range of this replica's clock at a message's arrival minus the
 // sender's clock at its flush. That includes the sender's sync, the link and any clock error.
 type latenessEstimator struct {
 	hasSample         bool
-	current, previous time.Duration
+	current, previous latenessRange
 	windowStart       time.Duration
+}
+
+type latenessRange struct {
+	lowest, highest time.Duration
 }
 
 func (l *latenessEstimator) addSample(now Clock, sent order.Timestamp) {
@@ -26,19 +30,20 @@ func (l *latenessEstimator) addSample(now Clock, sent order.Timestamp) {
 		return
 	}
 	sample := min(now.Timestamp.Sub(sent), maxLateness)
+	only := latenessRange{sample, sample}
 	switch {
 	case !l.hasSample:
-		*l = latenessEstimator{hasSample: true, current: sample, previous: sample, windowStart: now.Monotonic}
+		*l = latenessEstimator{hasSample: true, current: only, previous: only, windowStart: now.Monotonic}
 	case now.Monotonic-l.windowStart > latenessWindow:
-		l.previous, l.current, l.windowStart = l.current, sample, now.Monotonic
+		l.previous, l.current, l.windowStart = l.current, only, now.Monotonic
 	default:
-		l.current = max(l.current, sample)
+		l.current = latenessRange{min(l.current.lowest, sample), max(l.current.highest, sample)}
 	}
 }
 
-func (l *latenessEstimator) getEstimate() time.Duration {
+func (l *latenessEstimator) getRange() latenessRange {
 	if !l.hasSample {
-		return maxLateness
+		return latenessRange{maxLateness, maxLateness}
 	}
-	return max(l.current, l.previous)
+	return latenessRange{min(l.current.lowest, l.previous.lowest), max(l.current.highest, l.previous.highest)}
 }

@@ -49,6 +49,7 @@ func (f format) codeHeader(c *codec.Coder, h *header) {
 	codeCoarseTimestamp(c, &h.time, 0)
 	codec.Unsigned(c, &h.heard)
 	codec.Unsigned(c, &h.connected)
+	codec.Unsigned(c, &h.critical)
 	codec.Unsigned(c, &h.latestEpoch)
 	codec.Unsigned(c, &h.issuingEpoch)
 	codePosition(c, &h.stable, h.time)

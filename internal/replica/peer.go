@@ -24,6 +24,7 @@ type header struct {
 	time                 order.Timestamp
 
 	heard, connected          knowledge.SiteSet
+	critical                  knowledge.SiteSet // the peers that should send to the sender at every flush
 	latestEpoch, issuingEpoch order.Epoch
 	stable, durable, floor    order.Position
 	isReady                   bool // the sender may be made a voter
@@ -67,6 +68,8 @@ type peer struct {
 	lateness     latenessEstimator
 
 	resendRequest uint64
+	sentAt        time.Duration
+	hasBacklog    bool // the last message left data unsent
 	sentNumber    messageNumber
 	sentEpoch     order.Epoch
 	inFlight      []sentMessage
@@ -207,9 +210,14 @@ func (r *Replica) buildHeader() header {
 // encodeMessages builds this flush's message for each peer.
 func (r *Replica) encodeMessages() {
 	common := r.buildHeader()
-	common.holdings = r.collectHoldings()
+	common.holdings, common.critical = r.collectHoldings(), r.findCriticalPeers()
+	r.hasDeferredMessage = false
 	for site := range r.getOtherSites().All() {
 		p := &r.peers[site]
+		if !r.isMessageDue(site, common.critical) {
+			r.output.Messages[site], r.hasDeferredMessage = r.output.Messages[site][:0], true
+			continue
+		}
 		p.sentNumber++
 		message := Message{header: common, paxos: p.outbox}
 		h := &message.header
@@ -222,6 +230,7 @@ func (r *Replica) encodeMessages() {
 		h.hasBacklog = !r.collectMessageData(site, &message)
 		r.output.Messages[site] = encode(r.output.Messages[site][:0], &message, r.format.codeMessage)
 		p.outbox, p.rejectedBoot = nil, 0
+		p.sentAt, p.hasBacklog = r.now.Monotonic, h.hasBacklog && r.connected.Has(site)
 	}
 	own := &r.peers[r.site]
 	r.syncingPaxosMessages, own.outbox = own.outbox, nil

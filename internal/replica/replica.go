@@ -59,13 +59,14 @@ type Replica struct {
 	recoveryState
 
 	// Flushing.
-	output            Output
-	isSyncing         bool
-	isUrgent          bool // there is something that a peer or client waits for
-	isMetadataChanged bool
-	syncedOffset      LogOffset
-	lastFlush         Clock
-	activeUntil       time.Duration
+	output             Output
+	isSyncing          bool
+	isUrgent           bool // there is something that a peer or client waits for
+	isMetadataChanged  bool
+	hasDeferredMessage bool // the last flush sent nothing to some peer
+	syncedOffset       LogOffset
+	lastFlush          Clock
+	activeUntil        time.Duration
 }
 
 // New returns a replica that continues from its store's checkpoint and its log's records, in the order
@@ -136,7 +137,7 @@ func (r *Replica) GetDeadline() time.Duration {
 		return r.now.Monotonic + r.limits.IdleInterval
 	case r.isUrgent:
 		return r.lastFlush.Monotonic + r.limits.StatusInterval
-	case r.now.Monotonic < r.activeUntil:
+	case r.now.Monotonic < r.activeUntil || r.hasDeferredMessage:
 		return r.lastFlush.Monotonic + r.limits.ActiveInterval
 	default:
 		return r.lastFlush.Monotonic + r.limits.IdleInterval

@@ -103,7 +103,7 @@ func (r *Replica) findRelay(source, fallback knowledge.Site) knowledge.Site {
 	nearest, isFound := fallback, false
 	for site := range r.getConnectedPeers().All() {
 		p := &r.peers[site]
-		if p.header.connected.Has(source) && (!isFound || p.lateness.getEstimate() < r.peers[nearest].lateness.getEstimate()) {
+		if p.header.connected.Has(source) && (!isFound || p.lateness.getRange().lowest < r.peers[nearest].lateness.getRange().lowest) {
 			nearest, isFound = site, true
 		}
 	}

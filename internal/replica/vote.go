@@ -136,7 +136,7 @@ func (r *Replica) chooseClose(s *stream) order.Timestamp {
 	default:
 		// The previous flush's time is used, because after a pause of this process the proposals that
 		// arrived in time are still in its input queues.
-		lag := r.peers[s.origin].lateness.getEstimate() + configuration.Scheme.CloseSlack
+		lag := r.peers[s.origin].lateness.getRange().highest + configuration.Scheme.CloseSlack
 		return truncateTimestamp(min(r.lastFlush.Timestamp, r.now.Timestamp).Add(s.role.Offset - lag))
 	}
 }

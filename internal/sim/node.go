@@ -245,7 +245,9 @@ func (n *Node) finishFlush() {
 		n.syncing = nil
 		offset := n.disk.appendRecord(synced)
 		for to := range n.cluster.GetSites().Without(n.site).All() {
-			n.cluster.sendMessage(n.site, to, synced.output.Messages[to], synced.image)
+			if message := synced.output.Messages[to]; len(message) > 0 {
+				n.cluster.sendMessage(n.site, to, message, synced.image)
+			}
 		}
 		n.replica.NotifySynced(offset)
 	})

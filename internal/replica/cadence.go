@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+)
+
+// A site that commits on any majority waits for one peer: the farthest of its nearest majority. Nearer
+// peers have time to spare and farther ones are not waited for, so those links carry a message every
+// Limits.ActiveInterval instead of every flush. See journal/message-cadence.md.
+
+// denseQueueLength is the number of pending proposals on one key from which each of them waits for the
+// news of another site's, so that every link is on the critical path.
+const denseQueueLength = 64
+
+// findCriticalPeers returns the peers whose messages this replica's clients wait for.
+func (r *Replica) findCriticalPeers() knowledge.SiteSet {
+	e := r.getIssuingEpoch()
+	if e == nil || e.usesEvidence || e.hasDelegates || r.stable.Epoch != r.getLatestEpochNumber() || r.now.Monotonic < r.keys.denseUntil {
+		return r.getOtherSites()
+	}
+	voters := r.getConnectedPeers() & e.configuration.Scheme.Live
+	var storage [knowledge.MaxSites]time.Duration
+	delays := storage[:0]
+	for site := range voters.All() {
+		delays = append(delays, r.peers[site].lateness.getRange().lowest)
+	}
+	neededCount := r.getMajority() - 1
+	if neededCount == 0 || len(delays) < neededCount {
+		return r.getOtherSites()
+	}
+	slices.Sort(delays)
+	var critical knowledge.SiteSet
+	for site := range voters.All() {
+		if (r.peers[site].lateness.getRange().lowest - delays[neededCount-1]).Abs() < r.limits.ActiveInterval {
+			critical = critical.With(site)
+		}
+	}
+	return critical
+}
+
+// isMessageDue reports whether this flush sends a message to site.
+func (r *Replica) isMessageDue(site knowledge.Site, critical knowledge.SiteSet) bool {
+	p := &r.peers[site]
+	return critical.Has(site) || p.header.critical.Has(r.site) || len(p.outbox) > 0 || p.hasBacklog ||
+		r.now.Monotonic-p.sentAt >= r.limits.ActiveInterval
+}
