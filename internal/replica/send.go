@@ -81,17 +81,18 @@ func (r *Replica) collectHoldings() []holding {
 	return holdings
 }
 
-// selectSources returns the sites whose data in e this replica asks relay to send on: those that
-// cannot send it themselves, because they are disconnected or have restarted since. One relay is
-// enough for a source that is running. Otherwise each peer may hold a different amount, so all are asked.
+// selectSources returns the sites whose data in e this replica asks relay to send on. One relay, as a
+// second path, is enough for a source that is running. Otherwise each peer may hold a different amount,
+// so all are asked.
 func (r *Replica) selectSources(e *epoch, relay knowledge.Site) knowledge.SiteSet {
 	var sources knowledge.SiteSet
 	for source := range e.configuration.Scheme.Live.All() {
 		member := e.configuration.Members[source]
-		if source == r.site && member == r.member || r.connected.Has(source) && r.peers[source].header.member == member {
+		if source == r.site && member == r.member {
 			continue
 		}
-		if r.connected.Has(source) || r.findRelay(source, relay) == relay {
+		hasRestarted := r.connected.Has(source) && r.peers[source].header.member != member
+		if hasRestarted || r.findRelay(source, relay) == relay {
 			sources = sources.With(source)
 		}
 	}
@@ -103,7 +104,7 @@ func (r *Replica) findRelay(source, fallback knowledge.Site) knowledge.Site {
 	nearest, isFound := fallback, false
 	for site := range r.getConnectedPeers().All() {
 		p := &r.peers[site]
-		if p.header.connected.Has(source) && (!isFound || p.lateness.getRange().lowest < r.peers[nearest].lateness.getRange().lowest) {
+		if site != source && p.header.connected.Has(source) && (!isFound || p.lateness.getRange().lowest < r.peers[nearest].lateness.getRange().lowest) {
 			nearest, isFound = site, true
 		}
 	}
