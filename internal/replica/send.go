@@ -81,9 +81,9 @@ func (r *Replica) collectHoldings() []holding {
 	return holdings
 }
 
-// selectSources returns the sites whose data in e this replica asks relay to send on. One relay, as a
-// second path, is enough for a source that is running. Otherwise each peer may hold a different amount,
-// so all are asked.
+// selectSources returns the sites whose data in e this replica asks relay to send on: those that are
+// late or have restarted since. One relay is enough for a source that is running. Otherwise each peer
+// may hold a different amount, so all are asked.
 func (r *Replica) selectSources(e *epoch, relay knowledge.Site) knowledge.SiteSet {
 	var sources knowledge.SiteSet
 	for source := range e.configuration.Scheme.Live.All() {
@@ -92,11 +92,18 @@ func (r *Replica) selectSources(e *epoch, relay knowledge.Site) knowledge.SiteSe
 			continue
 		}
 		hasRestarted := r.connected.Has(source) && r.peers[source].header.member != member
-		if hasRestarted || r.findRelay(source, relay) == relay {
+		if hasRestarted || r.isLate(source) && r.findRelay(source, relay) == relay {
 			sources = sources.With(source)
 		}
 	}
 	return sources
+}
+
+// isLate reports whether source is disconnected or has missed several messages under load. After a lost
+// packet its connection stalls for a round trip, which is longer than one to the nearest relay.
+func (r *Replica) isLate(source knowledge.Site) bool {
+	return !r.connected.Has(source) ||
+		r.now.Monotonic < r.activeUntil && r.now.Monotonic-r.peers[source].receivedAt > 3*r.limits.ActiveInterval
 }
 
 // findRelay returns the nearest peer that is connected to source, or fallback if there is none.
