@@ -13,8 +13,9 @@ import (
 
 // metrics is a node's Prometheus registry.
 type metrics struct {
-	registry *prometheus.Registry
-	answers  partition.Metrics
+	registry  *prometheus.Registry
+	answers   partition.Metrics
+	sentBytes prometheus.Counter
 }
 
 func newMetrics() *metrics {
@@ -27,7 +28,10 @@ func newMetrics() *metrics {
 	failures := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "onetrip_errors_total", Help: "Commands that this node's replicas answered with an availability error.",
 	}, []string{"error"})
-	return &metrics{registry: registry, answers: partition.Metrics{
+	sentBytes := factory.NewCounter(prometheus.CounterOpts{
+		Name: "onetrip_replication_sent_bytes_total", Help: "Bytes of the messages that this node's replicas sent to other sites.",
+	})
+	return &metrics{registry: registry, sentBytes: sentBytes, answers: partition.Metrics{
 		FirstWrites:   writes.WithLabelValues("first"),
 		RetriedWrites: writes.WithLabelValues("retried"),
 		NoQuorum:      failures.WithLabelValues("noquorum"),

@@ -104,6 +104,7 @@ func (n *node) buildPartitionOptions(id placement.PartitionID) partition.Options
 		OnFailure: n.reportFailure,
 		Send: func(to knowledge.Site, message []byte) {
 			frame = append(binary.LittleEndian.AppendUint16(frame[:0], uint16(id)), message...)
+			n.metrics.sentBytes.Add(float64(len(frame)))
 			n.transport.Send(n.placement.GetNode(id, to), transport.ChannelReplica, frame)
 		},
 		FetchSnapshot: func(ctx context.Context, sources knowledge.SiteSet) (*machine.Staged, error) {
