@@ -1,0 +1,52 @@
+package replica
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+const internalPrefix = "github.com/vurelia/onetrip/internal/"
+
+// The simulator can replay a seed only if the core and everything that it imports is deterministic.
+func TestCoreHasNoInputOutputClockOrGoroutine(t *testing.T) {
+	corePackages := []string{"replica", "paxos", "knowledge", "scheme", "order", "codec"}
+	allowedImports := []string{
+		"cmp", "encoding/binary", "errors", "fmt", "iter", "math", "math/bits", "slices", "sort", "time",
+		"github.com/cespare/xxhash/v2",
+	}
+	allowedTimeNames := []string{"Duration", "Microsecond", "Millisecond", "Second", "Minute", "Hour"}
+	for _, name := range corePackages {
+		paths, err := filepath.Glob(filepath.Join("..", name, "*.go"))
+		if err != nil || len(paths) == 0 {
+			t.Fatalf("list the files of package %s: found %d, error %v", name, len(paths), err)
+		}
+		for _, path := range slices.DeleteFunc(paths, func(path string) bool { return strings.HasSuffix(path, "_test.go") }) {
+			file, err := parser.ParseFile(token.NewFileSet(), path, nil, 0)
+			if err != nil {
+				t.Fatal(err)
+			}
+			ast.Inspect(file, func(node ast.Node) bool {
+				switch node := node.(type) {
+				case *ast.ImportSpec:
+					imported, _ := strconv.Unquote(node.Path.Value)
+					if !slices.Contains(allowedImports, imported) && !slices.Contains(corePackages, strings.TrimPrefix(imported, internalPrefix)) {
+						t.Errorf("%s imports %s", path, imported)
+					}
+				case *ast.GoStmt:
+					t.Errorf("%s starts a goroutine", path)
+				case *ast.SelectorExpr:
+					if owner, ok := node.X.(*ast.Ident); ok && owner.Name == "time" && !slices.Contains(allowedTimeNames, node.Sel.Name) {
+						t.Errorf("%s uses time.%s", path, node.Sel.Name)
+					}
+				}
+				return true
+			})
+		}
+	}
+}
