@@ -7,7 +7,8 @@
 //
 // Fibers need the same synchronization as goroutines: if one blocks, or one thread is not enough, the
 // scheduler runs the others in parallel. That takes up to 80 ms, so a fiber should wait only through
-// this package, apart from short critical sections. On systems other than Linux a fiber is a goroutine.
+// this package, apart from short critical sections. The first use raises GOMAXPROCS by one.
+// On systems other than Linux a fiber is a goroutine.
 package fiber
 
 import (

@@ -10,22 +10,25 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// poller waits for the scheduler's descriptors. None of its system calls blocks, so all are raw, which
-// leaves the runtime's monitor thread asleep. The wait itself is that of the runtime's network poller.
+// maxWaitMilliseconds bounds one wait, and so a garbage collection's delay if preemption signals are off.
+const maxWaitMilliseconds = 20
+
+// poller waits for the scheduler's descriptors, in a raw system call. The waiting worker therefore keeps
+// its processor: it never queues behind background goroutines, and the runtime's monitor thread stays at
+// its longest period, where each ordinary system call would otherwise wake it. The runtime can still
+// preempt the worker, since its signal interrupts the wait.
 //
 // The outer epoll instance holds the timer, the events and the inner instance, which holds the sockets.
 // The inner one is registered as one-shot, so that sockets cause a wake-up only when that is requested.
 // The timer and the events are edge-triggered and never read.
 type poller struct {
 	outer, inner, timer, interrupt int
-	outerFile                      syscall.RawConn
 
 	// Owned by the polling worker.
 	timerDeadline time.Duration
 	isInnerArmed  bool
 	events        []unix.EpollEvent
 	socketEvents  []unix.EpollEvent
-	hasEvents     func(descriptor uintptr) bool
 }
 
 // newPoller panics if the process has no file descriptor left.
@@ -41,37 +44,29 @@ func newPoller() *poller {
 		controlEpoll(p.outer, unix.EPOLL_CTL_ADD, p.inner, unix.EPOLLONESHOT),
 		controlEpoll(p.outer, unix.EPOLL_CTL_ADD, p.timer, unix.EPOLLIN|unix.EPOLLET),
 		controlEpoll(p.outer, unix.EPOLL_CTL_ADD, p.interrupt, unix.EPOLLIN|unix.EPOLLET),
-		unix.SetNonblock(p.outer, true), // makes os.NewFile register it with the runtime
 	)
-	var err error
-	p.outerFile, err = os.NewFile(uintptr(p.outer), "epoll").SyscallConn()
-	requireSuccess(err)
-	p.hasEvents = func(uintptr) bool {
-		p.events = readEpoll(p.outer, p.events)
-		return len(p.events) > 0
-	}
 	return p
 }
 
 // pollEvents returns what is ready; the slices are valid until the next call. If shouldSleep, it first
 // waits for wakeTime, an event, interruptWait or, if shouldWakeOnSockets, a socket.
 func (p *poller) pollEvents(shouldSleep bool, now, wakeTime time.Duration, shouldWakeOnSockets bool) (events, socketEvents []unix.EpollEvent) {
+	timeoutMilliseconds := 0
 	if shouldSleep {
+		timeoutMilliseconds = maxWaitMilliseconds
 		p.setTimer(now, wakeTime)
 		if shouldWakeOnSockets && !p.isInnerArmed {
 			p.isInnerArmed = true
 			requireSuccess(controlEpoll(p.outer, unix.EPOLL_CTL_MOD, p.inner, unix.EPOLLIN|unix.EPOLLONESHOT))
 		}
-		requireSuccess(p.outerFile.Read(p.hasEvents))
-	} else {
-		p.events = readEpoll(p.outer, p.events)
 	}
+	p.events = readEpoll(p.outer, p.events, timeoutMilliseconds)
 	for _, event := range p.events {
 		if int(event.Fd) == p.inner {
 			p.isInnerArmed = false
 		}
 	}
-	p.socketEvents = readEpoll(p.inner, p.socketEvents)
+	p.socketEvents = readEpoll(p.inner, p.socketEvents, 0)
 	return p.events, p.socketEvents
 }
 
@@ -100,9 +95,13 @@ func controlEpoll(epoll, operation, descriptor int, events uint32) error {
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(epoll, operation, descriptor, &event))
 }
 
-// readEpoll fills buffer, up to its capacity, with the events that are ready. It does not wait.
-func readEpoll(epoll int, buffer []unix.EpollEvent) []unix.EpollEvent {
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(cap(buffer)), 0, 0, 0)
+// readEpoll fills buffer, up to its capacity, with the events that are ready. A signal ends the wait.
+func readEpoll(epoll int, buffer []unix.EpollEvent, timeoutMilliseconds int) []unix.EpollEvent {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(cap(buffer)),
+		uintptr(timeoutMilliseconds), 0, 0)
+	if errno == unix.EINTR {
+		return buffer[:0]
+	}
 	requireSuccess(convertErrno("epoll_pwait", errno))
 	return buffer[:count]
 }

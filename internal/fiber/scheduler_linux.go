@@ -21,6 +21,8 @@ const (
 type scheduler struct {
 	poller    *poller
 	startTime time.Time
+	// maxBusyWorkerCount does not limit the workers that replace blocked ones.
+	maxBusyWorkerCount int
 
 	mutex                        sync.Mutex
 	runnable                     runQueue
@@ -44,10 +46,11 @@ type scheduler struct {
 
 var getScheduler = sync.OnceValue(func() *scheduler {
 	s := &scheduler{
-		poller: newPoller(), startTime: time.Now(), workerCount: 1,
+		poller: newPoller(), startTime: time.Now(), workerCount: 1, maxBusyWorkerCount: runtime.GOMAXPROCS(0),
 		sockets: map[int32]*polledSocket{}, eventFibers: map[int32]*Fiber{},
 	}
 	s.hasWork.L = &s.mutex
+	runtime.GOMAXPROCS(s.maxBusyWorkerCount + 1) // The polling worker keeps a processor while it sleeps.
 	go s.runWorker()
 	go s.runWatchdog()
 	return s
@@ -185,7 +188,7 @@ func (s *scheduler) runWatchdog() {
 		s.mutex.Lock()
 		if !s.hasSlept && !s.isPolling {
 			s.parallelEnd = s.readClock() + parallelDuration
-			if s.idleWorkerCount == 0 && (!s.hasPolled || s.workerCount < runtime.GOMAXPROCS(0)) {
+			if s.idleWorkerCount == 0 && (!s.hasPolled || s.workerCount < s.maxBusyWorkerCount) {
 				s.workerCount++
 				go s.runWorker()
 			}

@@ -1,8 +1,11 @@
+// Package timer provides sleeps with sub-millisecond precision. The Go runtime sleeps in epoll_wait,
+// whose timeout is in whole milliseconds, so its own timers fire up to a millisecond late in an
+// otherwise idle process. On Linux this package uses a timerfd instead.
 package timer
 
 import "time"
 
-// Sleeper suspends one goroutine until a deadline, without the goroutine hand-off of a Timer.
+// Sleeper suspends one goroutine until a deadline.
 type Sleeper struct {
 	alarm    *alarm
 	deadline time.Time

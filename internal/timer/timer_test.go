@@ -6,37 +6,6 @@ import (
 	"time"
 )
 
-func TestTimerNeverExpiresEarly(t *testing.T) {
-	timer := New()
-	defer timer.Close()
-	for index := range 300 {
-		duration := time.Duration(index-10) * 3 * time.Microsecond
-		start := time.Now()
-		timer.Reset(duration)
-		<-timer.C
-		if elapsed := time.Since(start); elapsed < duration {
-			t.Fatalf("timer of %v expired after %v", duration, elapsed)
-		}
-	}
-}
-
-func TestResetDiscardsEarlierExpiration(t *testing.T) {
-	timer := New()
-	defer timer.Close()
-	timer.Reset(0)
-	for len(timer.C) == 0 {
-		time.Sleep(time.Millisecond)
-	}
-	timer.Reset(time.Hour)
-	select {
-	case <-timer.C:
-		t.Fatal("received the expiration from before Reset")
-	case <-time.After(10 * time.Millisecond):
-	}
-	timer.Reset(time.Millisecond)
-	<-timer.C
-}
-
 func TestSleeperReachesDeadlineUnlessClosed(t *testing.T) {
 	sleeper := NewSleeper()
 	deadline := time.Now().Add(2 * time.Millisecond)
@@ -50,12 +19,10 @@ func TestSleeperReachesDeadlineUnlessClosed(t *testing.T) {
 }
 
 func BenchmarkLateness(b *testing.B) {
-	timer, sleeper := New(), NewSleeper()
-	defer timer.Close()
+	sleeper := NewSleeper()
 	defer sleeper.Close()
 	for name, sleep := range map[string]func(time.Duration){
 		"runtime": time.Sleep,
-		"timer":   func(duration time.Duration) { timer.Reset(duration); <-timer.C },
 		"sleeper": func(duration time.Duration) { sleeper.SleepUntil(time.Now().Add(duration)) },
 	} {
 		b.Run(name, func(b *testing.B) {

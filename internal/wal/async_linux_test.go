@@ -1,0 +1,49 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestAsyncWritesAreReplayedAndTheirFailureStopsTheLog(t *testing.T) {
+	directory, failures := t.TempDir(), make(chan error, 1)
+	options := buildOptions(nil)
+	options.OnFailure = func(err error) { failures <- err }
+	l, _, err := openLog(directory, options)
+	requireNoError(t, err)
+	if l.asyncWriter == nil {
+		requireNoError(t, l.Close())
+		t.Skip("the kernel refused an asynchronous I/O context")
+	}
+	var expected []testRecord
+	for _, size := range []int{1, blockSize, 3 * testSegmentSize, 100} {
+		expected = append(expected, appendAndWait(l, 0, size))
+	}
+
+	l.mutex.Lock()
+	active := l.segments[l.activeIndex]
+	closeError := active.file.Close()
+	active.file, err = vfs.Default.Open(l.getPath(active.getName()))
+	l.mutex.Unlock()
+	requireNoError(t, errors.Join(closeError, err))
+	l.Append(0, []byte("read-only"), func() { t.Error("the callback of a failed write ran") })
+	if err := <-failures; !errors.Is(err, syscall.EBADF) || !errors.Is(l.Close(), syscall.EBADF) {
+		t.Fatalf("failure is %v, expected EBADF", err)
+	}
+
+	l, actual, err := openLog(directory, buildOptions(nil))
+	requireNoError(t, err)
+	requireNoError(t, l.Close())
+	if len(actual) != len(expected) {
+		t.Fatalf("replayed %d records, expected %d", len(actual), len(expected))
+	}
+	for index, record := range actual {
+		if record.offset != expected[index].offset || !bytes.Equal(record.data, expected[index].data) {
+			t.Errorf("record %d differs", index)
+		}
+	}
+}
