@@ -41,6 +41,7 @@ func (m *Machine) Checkpoint(position order.Position, metadata []byte) {
 	if position.IsBefore(m.checkpoint.Position) {
 		panic(fmt.Sprintf("machine: checkpoint at %v is before the last one at %v", position, m.checkpoint.Position))
 	}
+	m.overlay.releaseValues()
 	m.serveSnapshotRequests(position)
 	if m.batch == nil {
 		m.batch = &batch{applied: make(chan struct{})}
@@ -112,7 +113,7 @@ func (m *Machine) submitBatch() {
 }
 
 func sortWrites(writes []store.Write) {
-	slices.SortStableFunc(writes, func(a, b store.Write) int { return strings.Compare(a.Key, b.Key) })
+	slices.SortFunc(writes, func(a, b store.Write) int { return strings.Compare(a.Key, b.Key) })
 }
 
 // collectApplied unpins the rows of applied batches. It waits for the writer while the store lacks

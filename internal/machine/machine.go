@@ -32,12 +32,13 @@ type Checkpoint struct {
 type Options struct {
 	// FirstSlot and LastSlot are the partition's hash slots, both ends included.
 	FirstSlot, LastSlot uint16
-	// Cache is the node's block cache.
+	// Cache is the node's memory budget for rows and blocks.
 	Cache *store.Cache
 	// OnFailure is called at most once, on any goroutine, and should end the process. The operation
 	// that failed never returns. The error wraps store.ErrDamaged if data is corrupted.
 	OnFailure func(error)
-	// RowCacheBytes bounds the prefetched and checkpointed rows that the overlay retains.
+	// RowCacheBytes bounds the prefetched and checkpointed rows that the overlay retains while the
+	// store's rows are not all in memory.
 	RowCacheBytes int
 	// FileSystem defaults to the operating system's.
 	FileSystem vfs.FS
@@ -113,6 +114,12 @@ func (m *Machine) beginExecution(position order.Position) command.State {
 		panic(fmt.Sprintf("machine: execution at %v is not above the checkpoint at %v", position, m.checkpoint.Position))
 	}
 	m.overlay.position = position
+	return m.beginCommand()
+}
+
+// beginCommand returns the State for one command. It invalidates the values of the previous one.
+func (m *Machine) beginCommand() command.State {
+	m.overlay.releaseValues()
 	return state{m}
 }
 
@@ -120,18 +127,22 @@ func (m *Machine) beginExecution(position order.Position) command.State {
 // checkpoint. If ok is false, a key is past its deadline and the read must run as a proposal.
 func (m *Machine) Read(now order.Timestamp, payload []byte) (reply []byte, ok bool) {
 	m.overlay.readPayload, m.overlay.missCount = payload, 0
-	reply, ok = command.Read(state{m}, now, payload)
+	reply, ok = command.Read(m.beginCommand(), now, payload)
 	m.overlay.readPayload = nil
 	return reply, ok
 }
 
 // FindHiddenKeys returns the refund counters that a proposal of payload should declare.
 func (m *Machine) FindHiddenKeys(now order.Timestamp, payload []byte) []order.KeyHash {
-	return command.FindHiddenKeys(state{m}, now, payload)
+	return command.FindHiddenKeys(m.beginCommand(), now, payload)
 }
 
 // Prefetch starts to load the rows that payload will read. It affects only latency.
-func (m *Machine) Prefetch(payload []byte) { command.VisitStorageKeys(payload, m.prefetchKey) }
+func (m *Machine) Prefetch(payload []byte) {
+	if !m.store.IsResident() {
+		command.VisitStorageKeys(payload, m.prefetchKey)
+	}
+}
 
 // GetKeyCount returns the number of client keys at the last checkpoint.
 func (m *Machine) GetKeyCount() int64 { return m.checkpoint.keyCount }

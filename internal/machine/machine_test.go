@@ -67,15 +67,17 @@ func (s *hookedStore) Apply(writes []store.Write, header []byte) {
 	s.Store.Apply(writes, header)
 }
 
-func newHookedDriver(t *testing.T, rowCacheBytes int) (*driver, *hookedStore) {
-	rows, _, err := store.Open(t.TempDir(), store.Options{})
+func newHookedDriver(t *testing.T, limits memoryLimits) (*driver, *hookedStore) {
+	cache := store.NewCache(limits.cacheBytes)
+	defer cache.Close()
+	rows, _, err := store.Open(t.TempDir(), store.Options{Cache: cache})
 	requireNoError(t, err)
 	hooked := &hookedStore{rows, func() {}, func() {}}
-	return newDriver(t, newMachine(hooked, header{lastSlot: 16383}, Options{LastSlot: 16383, RowCacheBytes: rowCacheBytes})), hooked
+	return newDriver(t, newMachine(hooked, header{lastSlot: 16383}, Options{LastSlot: 16383, RowCacheBytes: limits.rowCacheBytes})), hooked
 }
 
 func TestPartitionReadsSeeExactlyTheLastCheckpoint(t *testing.T) {
-	d, _ := newHookedDriver(t, 1)
+	d, _ := newHookedDriver(t, smallLimits)
 	d.requireReply("SET first 1", "OK")
 	checkpointed := d.position
 	d.requireReply("SET second 2", "OK")
@@ -86,7 +88,7 @@ func TestPartitionReadsSeeExactlyTheLastCheckpoint(t *testing.T) {
 }
 
 func TestSweepDeletesExpiredKeysIncludingThoseBelowItsLastScan(t *testing.T) {
-	d, _ := newHookedDriver(t, 1)
+	d, _ := newHookedDriver(t, smallLimits)
 	for range 3 {
 		d.requireReply("SET hold x PX 5", "OK")
 		d.Checkpoint(d.position, nil)
@@ -112,9 +114,31 @@ func TestSweepDeletesExpiredKeysIncludingThoseBelowItsLastScan(t *testing.T) {
 	}
 }
 
+func TestResidentRowsNeedNoPrefetchAndLeaveTheOverlay(t *testing.T) {
+	d, hooked := newHookedDriver(t, largeLimits)
+	hooked.beforeGet = func() { t.Error("the partition loop read Pebble") }
+	for index := range 3 {
+		for _, line := range []string{"INCR stock", fmt.Sprintf("ONCE token%d INCR sold", index)} {
+			d.Prefetch(compileLine(t, line).Payload)
+			d.requireReply(line, fmt.Sprint(":", index+1))
+		}
+		d.Checkpoint(d.position, nil)
+		d.waitUntilApplied()
+		d.requireReply("MGET {stock}missing stock", fmt.Sprintf("$-1\r\n$1\r\n%d", index+1))
+		if len(d.overlay.rows) > 0 {
+			t.Fatalf("the overlay has %d rows, expected none", len(d.overlay.rows))
+		}
+	}
+}
+
 func TestPrefetchedRowsAreNotReadOnThePartitionLoop(t *testing.T) {
-	d, hooked := newHookedDriver(t, 1<<20)
+	d, hooked := newHookedDriver(t, memoryLimits{cacheBytes: 1, rowCacheBytes: 1 << 20})
 	d.requireReply("SET stock 41", "OK")
+	for index := range 8 { // evicts stock
+		d.Checkpoint(d.position, nil)
+		d.waitUntilApplied()
+		d.requireReply(fmt.Sprintf("SET other%d 1", index), "OK")
+	}
 	d.Checkpoint(d.position, nil)
 	d.waitUntilApplied()
 	d.overlay.dropRows()
@@ -130,11 +154,11 @@ func TestPrefetchedRowsAreNotReadOnThePartitionLoop(t *testing.T) {
 }
 
 func TestLargeReadLoadsItsRowsInOneBatch(t *testing.T) {
-	d, hooked := newHookedDriver(t, 1<<20)
+	d, hooked := newHookedDriver(t, memoryLimits{cacheBytes: 1, rowCacheBytes: 1 << 20})
 	line := "EXISTS"
 	for index := range 100 {
 		line += fmt.Sprintf(" stored%[1]d absent%[1]d", index)
-		d.requireReply(fmt.Sprintf("SET stored%d x", index), "OK")
+		d.requireReply(fmt.Sprintf("SET stored%d %0100d", index, 0), "OK")
 	}
 	d.Checkpoint(d.position, nil)
 	d.waitUntilApplied()
@@ -148,7 +172,7 @@ func TestLargeReadLoadsItsRowsInOneBatch(t *testing.T) {
 }
 
 func TestSlowStoreSignalsBacklogThenBlocksCheckpoints(t *testing.T) {
-	d, hooked := newHookedDriver(t, 1<<20)
+	d, hooked := newHookedDriver(t, largeLimits)
 	permits := make(chan struct{})
 	hooked.beforeApply = func() { <-permits }
 	value := make([]byte, 1<<20)
@@ -172,7 +196,7 @@ func TestSlowStoreSignalsBacklogThenBlocksCheckpoints(t *testing.T) {
 }
 
 func TestHotKeyIsWrittenOncePerBatchAndIdleCheckpointsWriteNothing(t *testing.T) {
-	d, hooked := newHookedDriver(t, 1<<20)
+	d, hooked := newHookedDriver(t, largeLimits)
 	applyCount := 0
 	hooked.beforeApply = func() { applyCount++ }
 	for index := range 100 {
@@ -193,7 +217,7 @@ func TestHotKeyIsWrittenOncePerBatchAndIdleCheckpointsWriteNothing(t *testing.T)
 func TestCorruptedOrTruncatedStreamIsRefusedAndLeavesNoFiles(t *testing.T) {
 	stream, _ := history{{key: "a"}, {key: "b"}}.exportState(t, 2)
 	disk := disktest.New(1)
-	m, _ := openMachine(t, disk, 0)
+	m, _ := openMachine(t, disk, largeLimits)
 	defer func() { requireNoError(t, m.Close()) }()
 	for index := range stream {
 		if _, err := m.ReceiveSnapshot(bytes.NewReader(stream[:index])); !errors.Is(err, io.ErrUnexpectedEOF) {
@@ -221,7 +245,7 @@ func TestCorruptedOrTruncatedStreamIsRefusedAndLeavesNoFiles(t *testing.T) {
 
 func TestDataOfAnotherPartitionIsRefused(t *testing.T) {
 	disk := disktest.New(1)
-	m, _ := openMachine(t, disk, 0)
+	m, _ := openMachine(t, disk, largeLimits)
 	m.Checkpoint(getPosition(1), nil)
 	requireNoError(t, m.Close())
 	_, _, err := Open(testDirectory, Options{LastSlot: 100, FileSystem: disk})
@@ -232,8 +256,8 @@ func TestDataOfAnotherPartitionIsRefused(t *testing.T) {
 
 func TestFault04ReadOfCorruptedRowNeverReplies(t *testing.T) {
 	disk := disktest.New(1)
-	m, _ := openMachine(t, disk, 0)
-	d, value := newDriver(t, m), strings.Repeat("v", 8000)
+	m, _ := openMachine(t, disk, largeLimits)
+	d, value := newDriver(t, m), strings.Repeat("v", 40_000) // fills a block
 	d.requireReply("SET seat "+value, "OK")
 	d.requireReply("SET other 1", "OK")
 	d.Checkpoint(d.position, nil)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/store"
 )
 
 const (
@@ -99,9 +100,23 @@ func (h history) checkRows(t rapid.TB, description string, scan func(from, to []
 	}
 }
 
-func openMachine(t rapid.TB, disk *disktest.Disk, rowCacheBytes int) (*Machine, Checkpoint) {
+// memoryLimits has the sizes of the store's cache and of the overlay's.
+type memoryLimits struct {
+	cacheBytes    int64
+	rowCacheBytes int
+}
+
+var (
+	// With smallLimits, nearly every row is evicted at once; with largeLimits, none is.
+	smallLimits = memoryLimits{1, 1}
+	largeLimits = memoryLimits{8 << 20, 1 << 20}
+)
+
+func openMachine(t rapid.TB, disk *disktest.Disk, limits memoryLimits) (*Machine, Checkpoint) {
 	t.Helper()
-	m, checkpoint, err := Open(testDirectory, Options{LastSlot: 16383, FileSystem: disk, RowCacheBytes: rowCacheBytes})
+	cache := store.NewCache(limits.cacheBytes)
+	defer cache.Close()
+	m, checkpoint, err := Open(testDirectory, Options{LastSlot: 16383, FileSystem: disk, Cache: cache, RowCacheBytes: limits.rowCacheBytes})
 	requireNoError(t, err)
 	return m, checkpoint
 }
@@ -120,7 +135,7 @@ func flushAndWait(m *Machine) order.Position {
 
 // exportState returns the snapshot stream and the digest of a replica that executed in position order.
 func (h history) exportState(t rapid.TB, index int) ([]byte, uint64) {
-	m, _ := openMachine(t, disktest.New(0), 0)
+	m, _ := openMachine(t, disktest.New(0), largeLimits)
 	for executed := 1; executed <= index; executed++ {
 		h.executeProposal(m, executed)
 	}
@@ -135,9 +150,9 @@ func (h history) exportState(t rapid.TB, index int) ([]byte, uint64) {
 }
 
 // checkRecovery opens disk, and requires an exact checkpoint at or above durableIndex.
-func (h history) checkRecovery(t rapid.TB, disk *disktest.Disk, rowCacheBytes, durableIndex int) (*Machine, int) {
+func (h history) checkRecovery(t rapid.TB, disk *disktest.Disk, limits memoryLimits, durableIndex int) (*Machine, int) {
 	t.Helper()
-	m, checkpoint := openMachine(t, disk, rowCacheBytes)
+	m, checkpoint := openMachine(t, disk, limits)
 	index := int(checkpoint.Position.Timestamp)
 	if index < durableIndex || !bytes.Equal(checkpoint.Metadata, formatMetadata(index)) {
 		t.Fatalf("recovered position %d with metadata %q, but %d was durable", index, checkpoint.Metadata, durableIndex)
@@ -156,7 +171,7 @@ type replica struct {
 	history         history
 	disk            *disktest.Disk
 	machine         *Machine
-	rowCacheBytes   int
+	limits          memoryLimits
 	checkpointIndex int
 	durableIndex    int
 	isExecuted      map[int]bool // above checkpointIndex
@@ -269,7 +284,7 @@ func (r *replica) installSnapshot(t *rapid.T) {
 func (r *replica) restartAfterPowerLoss(t *rapid.T) {
 	r.disk = r.disk.Clone(rapid.SampledFrom([]int{0, 50, 100}).Draw(t, "unsyncedPercent"))
 	requireNoError(t, r.machine.Close())
-	r.machine, r.checkpointIndex = r.history.checkRecovery(t, r.disk, r.rowCacheBytes, r.durableIndex)
+	r.machine, r.checkpointIndex = r.history.checkRecovery(t, r.disk, r.limits, r.durableIndex)
 	r.durableIndex, r.isExecuted, r.snapshots = r.checkpointIndex, map[int]bool{}, map[int]chan snapshotResult{}
 }
 
@@ -309,13 +324,16 @@ var proposalGenerator = rapid.Custom(func(t *rapid.T) proposal {
 func TestMachineMatchesModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		r := &replica{
-			history:       rapid.SliceOfN(proposalGenerator, 150, 150).Draw(t, "history"),
-			disk:          disktest.New(rapid.Uint64().Draw(t, "seed")),
-			rowCacheBytes: rapid.SampledFrom([]int{1, 3 * rowOverhead, 1 << 20}).Draw(t, "rowCacheBytes"),
-			isExecuted:    map[int]bool{},
-			snapshots:     map[int]chan snapshotResult{},
+			history: rapid.SliceOfN(proposalGenerator, 150, 150).Draw(t, "history"),
+			disk:    disktest.New(rapid.Uint64().Draw(t, "seed")),
+			limits: memoryLimits{
+				rapid.SampledFrom([]int64{1, 4 << 10, 8 << 20}).Draw(t, "cacheBytes"),
+				rapid.SampledFrom([]int{1, 3 * rowOverhead, 1 << 20}).Draw(t, "rowCacheBytes"),
+			},
+			isExecuted: map[int]bool{},
+			snapshots:  map[int]chan snapshotResult{},
 		}
-		r.machine, _ = openMachine(t, r.disk, r.rowCacheBytes)
+		r.machine, _ = openMachine(t, r.disk, r.limits)
 		defer func() { requireNoError(t, r.machine.Close()) }()
 		frequentActions := []func(*rapid.T){
 			r.executeKey, r.readKey, r.advanceCheckpoint, r.runPrefetcher,
@@ -360,7 +378,7 @@ func TestFault01PowerLossAtEveryStepOfCheckpointAndInstall(t *testing.T) {
 		images = append(images, crashImage{disk.Clone(0), index}, crashImage{disk.Clone(50), index}, crashImage{disk.Clone(100), index})
 		return nil
 	})
-	m, _ := openMachine(t, disk, 1)
+	m, _ := openMachine(t, disk, smallLimits)
 	for index := 1; index <= len(h); index++ {
 		h.executeProposal(m, index)
 		if index%7 == 0 { // three proposals stay above the checkpoint
@@ -381,7 +399,7 @@ func TestFault01PowerLossAtEveryStepOfCheckpointAndInstall(t *testing.T) {
 
 	_, expectedDigest := h.exportState(t, len(h))
 	for _, image := range images {
-		m, index := h.checkRecovery(t, image.disk, 1, image.durableIndex)
+		m, index := h.checkRecovery(t, image.disk, largeLimits, image.durableIndex)
 		for index++; index <= len(h); index++ {
 			h.executeProposal(m, index)
 		}

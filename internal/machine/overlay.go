@@ -1,10 +1,15 @@
 package machine
 
 import (
+	"slices"
+
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/store"
 )
+
+// maxRetainedBufferSize bounds the capacity of residentValues between commands.
+const maxRetainedBufferSize = 1 << 20
 
 // rowOverhead approximates the bytes of a row and of its entries in the map and the eviction queue.
 const rowOverhead = 144
@@ -43,7 +48,8 @@ type change struct {
 	keyCountDelta int64
 }
 
-// overlay holds the rows that are newer than the store's, and caches others.
+// overlay holds the rows that are newer than the store's, and caches those that it had to
+// read from Pebble.
 //
 // Invariants:
 //  1. A key without a pinned row has its latest value in the store.
@@ -56,6 +62,8 @@ type overlay struct {
 	rows       map[string]*row
 	journal    []change
 	position   order.Position // of the executing proposal
+	// residentValues holds the values that the current command got from the store's row table.
+	residentValues []byte
 	// readPayload is the read in progress, or nil, and missCount the rows that it got from the store.
 	readPayload []byte
 	missCount   int
@@ -74,13 +82,27 @@ func (o *overlay) addRow(key []byte) *row {
 	return r
 }
 
+// releaseValues invalidates the results of get.
+func (o *overlay) releaseValues() {
+	if o.residentValues = o.residentValues[:0]; cap(o.residentValues) > maxRetainedBufferSize {
+		o.residentValues = nil
+	}
+}
+
+// get returns a value that is valid until releaseValues.
 func (o *overlay) get(key []byte) ([]byte, bool) {
 	r := o.rows[string(key)]
 	switch {
-	case r == nil && o.readPayload != nil && o.missCount == maxSingleMisses:
-		o.loadReadRows()
-		return o.get(key)
 	case r == nil:
+		start := len(o.residentValues)
+		if values, exists, isKnown := o.store.GetResident(o.residentValues, key); isKnown {
+			o.residentValues = values
+			return slices.Clip(values[start:]), exists
+		}
+		if o.readPayload != nil && o.missCount == maxSingleMisses {
+			o.loadReadRows()
+			return o.get(key)
+		}
 		o.missCount++
 		r = o.addRow(key)
 		r.value, r.exists = o.store.Get(r.key)
@@ -102,7 +124,7 @@ func (o *overlay) get(key []byte) ([]byte, bool) {
 func (o *overlay) loadReadRows() {
 	var missing []*row
 	command.VisitStorageKeys(o.readPayload, func(key []byte) {
-		if o.rows[string(key)] == nil {
+		if o.rows[string(key)] == nil && !o.isResident(key) {
 			r := o.addRow(key)
 			r.isPending = true // It stays so if it is past the batch's size limit.
 			o.cacheRow(r)
@@ -137,10 +159,18 @@ func (o *overlay) setValue(r *row, value []byte, exists bool) {
 	r.value, r.exists, r.isPending = value, exists, false
 }
 
-// prefetch requests key's row, unless the overlay has it or the prefetcher's queue is full.
+func (o *overlay) isResident(key []byte) bool {
+	_, _, isKnown := o.store.GetResident(o.residentValues, key)
+	return isKnown
+}
+
+// prefetch requests key's row, unless it is in memory or the prefetcher's queue is full.
 func (o *overlay) prefetch(key []byte) {
 	if r := o.rows[string(key)]; r != nil {
 		r.wasUsed = true
+		return
+	}
+	if o.isResident(key) {
 		return
 	}
 	r := &row{key: string(key), isPending: true}
@@ -164,7 +194,11 @@ func (o *overlay) collectPrefetched() {
 
 // unpinRow records that the store has one of the row's writes. The caller then calls evictRows.
 func (o *overlay) unpinRow(r *row) {
-	if r.pinCount--; r.pinCount == 0 && !r.isCached {
+	switch r.pinCount--; {
+	case r.pinCount > 0 || r.isCached:
+	case o.store.IsResident():
+		delete(o.rows, r.key)
+	default:
 		o.cacheRow(r)
 	}
 }

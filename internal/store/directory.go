@@ -11,6 +11,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/diskfile"
+	"github.com/vurelia/onetrip/internal/rowtable"
 )
 
 const (
@@ -42,6 +43,7 @@ type pebbleStore struct {
 	options   Options
 	failure   failure
 	cleanups  sync.WaitGroup // of replaced generations
+	residentRows
 
 	// stateMutex serializes writes of the state file. It is locked before mutex.
 	stateMutex sync.Mutex
@@ -58,20 +60,28 @@ type pebbleStore struct {
 
 // Open opens or creates the store in directory, and returns it with the header of its last durable
 // batch, which is empty for a new store. It verifies metadata and table sizes; a table block is
-// verified when it is read.
+// verified when it is read. It waits until the row table is loaded, but not beyond 15 s after NewCache.
 func Open(directory string, options Options) (Store, []byte, error) {
 	if options.FileSystem == nil {
 		options.FileSystem = vfs.Default
+	}
+	if options.Cache == nil {
+		options.Cache = NewCache(defaultCacheBytes)
+		defer options.Cache.Close()
 	}
 	lock, err := diskfile.LockDirectory(options.FileSystem, directory)
 	if err != nil {
 		return nil, nil, fmt.Errorf("open store: %w", err)
 	}
 	s := &pebbleStore{directory: directory, options: options, lock: lock, failure: failure{signal: make(chan struct{})}}
+	s.table = rowtable.New(0)
 	header, err := s.openCurrentGeneration()
 	if err != nil {
 		return nil, nil, fmt.Errorf("open store %s: %w", directory, errors.Join(err, lock.Close()))
 	}
+	options.Cache.addStore(s)
+	s.updateTableLimit()
+	s.waitForWarmUp()
 	return s, header, nil
 }
 
@@ -204,6 +214,10 @@ func (s *pebbleStore) Close() error {
 	closed := make(chan struct{})
 	go func() {
 		defer close(closed)
+		s.options.Cache.removeStore(s)
+		s.writeMutex.Lock()
+		s.clearTable()
+		s.writeMutex.Unlock()
 		s.cleanups.Wait()
 		s.Flush() // Pebble's Close drops the memtables
 		s.flushMutex.Lock()

@@ -15,8 +15,9 @@ import (
 
 const (
 	minMemTableSize = 1 << 20
-	maxMemTableSize = 64 << 20
+	maxMemTableSize = 32 << 20
 	bloomBitsPerKey = 10
+	blockSize       = 16 << 10
 )
 
 // generationNumber numbers the Pebble databases of a store, from 1.
@@ -35,11 +36,13 @@ type generation struct {
 }
 
 func (s *pebbleStore) buildPebbleOptions() *pebble.Options {
+	blocks := s.options.Cache.blocks
 	options := &pebble.Options{
 		FS:                 s.options.FileSystem,
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatTableFormatV6, // the first with a checksum on the table footer
-		MemTableSize:       minMemTableSize,
+		Cache:              blocks,
+		MemTableSize:       uint64(min(max(blocks.MaxSize()/8, minMemTableSize), maxMemTableSize)),
 		Logger:             fatalLogger{s},
 		EventListener: &pebble.EventListener{
 			BackgroundError: s.stopOnError,
@@ -47,16 +50,15 @@ func (s *pebbleStore) buildPebbleOptions() *pebble.Options {
 			DataCorruption: func(pebble.DataCorruptionInfo) {},
 		},
 		MemTableStopWritesThreshold: 3,
-		L0StopWritesThreshold:       24,
-		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, 2 },
-	}
-	if cache := s.options.Cache; cache != nil {
-		options.Cache = cache.blocks
-		options.MemTableSize = uint64(min(max(cache.blocks.MaxSize()/16, minMemTableSize), maxMemTableSize))
+		L0CompactionThreshold:       2 * eagerSublevels,
+		L0StopWritesThreshold:       4 * maxDeferredSublevels,
 	}
 	// Few large tables, each with a single index block, make a lookup touch fewer blocks.
-	options.TargetFileSizes[0], options.LBaseMaxBytes = int64(options.MemTableSize/2), int64(8*options.MemTableSize)
+	options.TargetFileSizes[0] = int64(options.MemTableSize / 2)
+	// Rows that fit the cache, and their deferred level 0, need no level between that and the last.
+	options.LBaseMaxBytes = max(s.options.Cache.tableBytes*3/2, 2*deferrableBytes)
 	// The lower levels inherit these.
+	options.Levels[0].BlockSize = blockSize
 	options.Levels[0].IndexBlockSize = int(options.MemTableSize / 128)
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
@@ -65,10 +67,13 @@ func (s *pebbleStore) buildPebbleOptions() *pebble.Options {
 }
 
 func (s *pebbleStore) openGeneration(number generationNumber) (*generation, error) {
-	database, err := pebble.Open(s.getPath(number.getName()), s.buildPebbleOptions())
+	options, scheduler := s.buildPebbleOptions(), newCompactionScheduler(s)
+	options.Experimental.CompactionScheduler, options.Experimental.SpanPolicyFunc = scheduler, scheduler.spans.getPolicy
+	database, err := pebble.Open(s.getPath(number.getName()), options)
 	if err != nil {
 		return nil, err
 	}
+	scheduler.startWorker(database)
 	g := &generation{store: s, number: number, database: database}
 	g.referenceCount.Store(1)
 	return g, nil

@@ -109,11 +109,15 @@ func (l *pebbleLoader) Install() error {
 		return errors.New("loader is unfinished, installed or discarded")
 	}
 	s := g.store
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	// After an error the state file may name either generation, so the store cannot continue.
 	s.stopOnError(s.writeState(directoryState{g.number, g.batchCount.Load()}))
 	previous := s.replaceCurrent(g)
+	s.clearTable()
+	s.startWarmUp()
 	previous.isObsolete.Store(true)
 	s.cleanups.Go(previous.release)
 	l.generation = nil

@@ -18,6 +18,9 @@ func appendRowKey[Key string | []byte](buffer []byte, key Key) []byte {
 }
 
 func (s *pebbleStore) Get(key string) (value []byte, exists bool) {
+	if value, exists, isKnown := s.table.Get(nil, []byte(key)); isKnown {
+		return value, exists
+	}
 	g := s.acquireCurrent()
 	defer g.release()
 	value, closer, err := g.database.Get(appendRowKey(make([]byte, 0, 1+len(key)), key))
@@ -32,6 +35,7 @@ func (s *pebbleStore) Get(key string) (value []byte, exists bool) {
 
 // GetMany uses one iterator, which unlike DB.Get can use the bloom filters of the last level.
 func (s *pebbleStore) GetMany(keys []string, visit func(index int, value []byte, exists bool) bool) {
+	changeCount, found := s.changeCount.Load(), make([]Write, 0, len(keys))
 	g := s.acquireCurrent()
 	defer g.release()
 	iterator, err := g.database.NewIter(&pebble.IterOptions{UseL6Filters: true})
@@ -45,12 +49,15 @@ func (s *pebbleStore) GetMany(keys []string, visit func(index int, value []byte,
 		if exists {
 			value, err = iterator.ValueAndErr()
 			s.stopOnError(err)
+			value = bytes.Clone(value)
+			found = append(found, Write{Key: key, Value: value})
 		}
-		if !visit(index, bytes.Clone(value), exists) {
+		if !visit(index, value, exists) {
 			break
 		}
 	}
 	s.stopOnError(iterator.Close())
+	s.fillTable(found, changeCount)
 }
 
 func (s *pebbleStore) Scan(from, to []byte, visit func(key, value []byte) bool) {
@@ -80,9 +87,13 @@ func (s *pebbleStore) scanRows(reader pebble.Reader, from, to []byte, visit func
 }
 
 func (s *pebbleStore) Apply(writes []Write, header []byte) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
 	g := s.acquireCurrent()
 	defer g.release()
 	s.stopOnError(g.applyBatch(writes, header))
+	s.table.Apply(writes)
+	s.changeCount.Add(1)
 }
 
 // applyBatch commits one Pebble batch. Pebble never splits a batch between memtables, and flushes

@@ -1,15 +1,16 @@
 // Package store keeps the checkpointed rows of one partition: an ordered map whose batches become
-// durable atomically and in order, but only some time after they are applied.
+// durable atomically and in order, but only some time after they are applied. Pebble holds the rows on disk
+// and in order, and a memory-resident table answers point reads.
 //
 // Reads and writes return no error. When one fails, the store calls Options.OnFailure and blocks
 // the calling goroutine forever, so that no reply can be derived from a failed operation.
 package store
 
 import (
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vurelia/onetrip/internal/diskfile"
+	"github.com/vurelia/onetrip/internal/rowtable"
 )
 
 var (
@@ -20,11 +21,7 @@ var (
 )
 
 // Write sets or deletes one row.
-type Write struct {
-	Key       string
-	Value     []byte
-	IsDeleted bool
-}
+type Write = rowtable.Write
 
 // Scanner visits rows in key order.
 type Scanner interface {
@@ -34,13 +31,19 @@ type Scanner interface {
 }
 
 // Store is the storage engine of a partition. Its methods are safe for concurrent use, except that
-// calls to Apply and Loader.Install must be serialized.
+// calls to Apply and Loader.Install must be serialized, and a point read during Apply may see either
+// version of each row.
 type Store interface {
 	Scanner
-	// Get returns a copy of the value of key.
+	// GetResident appends the value of key to buffer, without I/O or waiting for Apply. If isKnown is
+	// false, the answer is not in memory and the caller must use Get or GetMany.
+	GetResident(buffer, key []byte) (extended []byte, exists, isKnown bool)
+	// IsResident reports whether GetResident knows every key at present, absent ones included.
+	IsResident() bool
+	// Get returns a copy of the value of key. It reads Pebble if the answer is not in memory.
 	Get(key string) (value []byte, exists bool)
 	// GetMany passes a copy of the value of each key to visit, in order, until visit returns false.
-	// Sorted keys are read faster.
+	// It reads Pebble, faster for sorted keys, and caches the rows, so visit must not modify them.
 	GetMany(keys []string, visit func(index int, value []byte, exists bool) bool)
 	// Apply atomically applies writes and replaces the header. It retains neither.
 	Apply(writes []Write, header []byte)
@@ -73,15 +76,6 @@ type Loader interface {
 	// Discard deletes the rows. It does nothing after Install or Discard.
 	Discard()
 }
-
-// Cache is the block cache that a node's stores share. Memtables are charged to it as well.
-type Cache struct{ blocks *pebble.Cache }
-
-// NewCache returns a Cache that holds up to sizeBytes.
-func NewCache(sizeBytes int64) *Cache { return &Cache{pebble.NewCache(sizeBytes)} }
-
-// Close frees the cache once the stores that use it are closed.
-func (c *Cache) Close() { c.blocks.Unref() }
 
 // Options configures a Store.
 type Options struct {

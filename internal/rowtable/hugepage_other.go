@@ -1,0 +1,5 @@
+//go:build !linux
+
+package rowtable
+
+func adviseHugePages([]byte) {}

@@ -1,0 +1,105 @@
+package rowtable
+
+// Segments are compacted while the live bytes are less than this many times the dead ones. At the
+// size limit, the table spends more copying to avoid an eviction.
+const (
+	liveToDeadRatio        = 4
+	liveToDeadRatioAtLimit = 10
+)
+
+// retention selects the live rows of a segment that are moved. The others are evicted.
+type retention uint8
+
+const (
+	retainAll  retention = iota
+	retainUsed           // and clear their usedBit: the second-chance algorithm
+	retainNone
+)
+
+// reclaimSegments bounds the dead bytes by compaction, and the table's size by eviction.
+func (t *Table) reclaimSegments() {
+	// Get may set usedBit again at any time, so the segments opened from here on get no second chance.
+	lastSequence := t.arena.openedCount
+	for {
+		isAtLimit, ratio := t.GetSize() > t.limitBytes, int64(liveToDeadRatio)
+		if isAtLimit {
+			ratio = liveToDeadRatioAtLimit
+		}
+		hasExcessDeadBytes := t.arena.deadBytes*ratio > t.arena.liveBytes
+		if !isAtLimit && !hasExcessDeadBytes {
+			return
+		}
+		switch oldest, sparsest := t.findCandidates(); {
+		case hasExcessDeadBytes && sparsest != nil && sparsest.deadBytes > 0:
+			t.drainSegment(sparsest, retainAll)
+		case isAtLimit && oldest != nil:
+			if oldest.sequence <= lastSequence {
+				t.drainSegment(oldest, retainUsed)
+			} else {
+				t.drainSegment(oldest, retainNone)
+			}
+		default:
+			return
+		}
+	}
+}
+
+// findCandidates returns the oldest segment and the one with the most dead bytes, apart from the
+// active one. Both are nil if there is no other.
+func (t *Table) findCandidates() (oldest, sparsest *segment) {
+	for _, s := range t.segments {
+		if s == nil || s == t.arena.active {
+			continue
+		}
+		if oldest == nil || s.sequence < oldest.sequence {
+			oldest = s
+		}
+		if sparsest == nil || s.deadBytes > sparsest.deadBytes {
+			sparsest = s
+		}
+	}
+	return oldest, sparsest
+}
+
+// drainSegment moves or evicts each live row of drained, and releases it.
+func (t *Table) drainSegment(drained *segment, policy retention) {
+	var tags [prefetchCount]tag
+	var addresses [prefetchCount]address
+	for offset := 0; offset < drained.writtenBytes; {
+		rowCount := 0
+		for offset < drained.writtenBytes && rowCount < prefetchCount {
+			r := row(drained.memory[offset:])
+			if !r.isDead() {
+				tags[rowCount], addresses[rowCount] = t.computeTag(r.getKey()), drained.getAddress(offset)
+				rowCount++
+			}
+			offset += r.getSize()
+		}
+		t.index.prefetchSlots(tags[:rowCount])
+		for index := range rowCount {
+			t.drainRow(tags[index], addresses[index], policy)
+		}
+	}
+	t.releaseSegment(drained)
+}
+
+func (t *Table) drainRow(tag tag, source address, policy retention) {
+	p := t.index.getPage(tag)
+	slotIndex := p.findAddress(tag, source)
+	s := p.getSlot(slotIndex)
+	if r := t.getRow(source); policy == retainAll || policy == retainUsed && s.wasUsed() {
+		if target, isStored := t.appendRow(r.getKey(), r.getValue()); isStored {
+			moved := newSlot(tag, target)
+			if policy == retainAll {
+				moved |= s & usedBit
+			}
+			t.mutex.Lock()
+			p.setSlot(slotIndex, moved)
+			t.mutex.Unlock()
+			t.markDead(source)
+			return
+		}
+	}
+	t.markEvicted()
+	t.removeRow(p, slotIndex)
+}

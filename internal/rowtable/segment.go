@@ -1,0 +1,146 @@
+package rowtable
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+const (
+	rowAlignment  = 8
+	rowHeaderSize = 8
+	// deadBit, in the key size of a row's header, marks a row that was replaced or removed.
+	deadBit = 1 << 31
+
+	// A segment takes 1/segmentsPerLimit of the table's limit, within these bounds.
+	segmentsPerLimit = 32
+	minSegmentSize   = 64
+	maxSegmentSize   = hugePageSize
+
+	addressesPerSegment = maxSegmentSize / rowAlignment
+	maxSegmentCount     = 1 << 32 / addressesPerSegment
+	// maxLimitBytes leaves addresses for the segments that a compaction opens above the limit.
+	maxLimitBytes = (maxSegmentCount - 64) * maxSegmentSize
+)
+
+// address locates a row: a segment number, from 1, and an offset in units of rowAlignment.
+type address uint32
+
+// row starts with a key size and a value size of 4 bytes each, followed by the key and the value.
+type row []byte
+
+func computeRowSize(keySize, valueSize int) int {
+	return (rowHeaderSize + keySize + valueSize + rowAlignment - 1) &^ (rowAlignment - 1)
+}
+
+func (r row) getKeySize() int   { return int(binary.LittleEndian.Uint32(r) &^ deadBit) }
+func (r row) getValueSize() int { return int(binary.LittleEndian.Uint32(r[4:])) }
+func (r row) getSize() int      { return computeRowSize(r.getKeySize(), r.getValueSize()) }
+func (r row) isDead() bool      { return binary.LittleEndian.Uint32(r)&deadBit != 0 }
+func (r row) getKey() []byte    { return r[rowHeaderSize:][:r.getKeySize()] }
+func (r row) getValue() []byte  { return r[rowHeaderSize+r.getKeySize():][:r.getValueSize()] }
+
+// segment is a mapping to which rows are appended. Get reads only memory.
+type segment struct {
+	mapping
+	number       int
+	sequence     uint64 // rises in the order of opening
+	writtenBytes int
+	deadBytes    int
+}
+
+func (s *segment) getAddress(offset int) address {
+	return address(s.number*addressesPerSegment + offset/rowAlignment)
+}
+
+// arena is the writer's account of the segments.
+type arena struct {
+	active *segment // receives new rows
+	// spare is a released segment, whose reuse avoids page faults.
+	spare       *segment
+	openedCount uint64
+	// mappedBytes includes spare.
+	mappedBytes, liveBytes, deadBytes int64
+}
+
+func (t *Table) getSegmentSize() int {
+	return int(min(max(t.limitBytes/segmentsPerLimit, minSegmentSize), maxSegmentSize))
+}
+
+func (t *Table) getRow(a address) row {
+	return t.segments[a/addressesPerSegment].memory[a%addressesPerSegment*rowAlignment:]
+}
+
+// appendRow writes a row that no slot names yet.
+func (t *Table) appendRow(key, value []byte) (a address, isStored bool) {
+	size, s := computeRowSize(len(key), len(value)), t.arena.active
+	if s == nil || s.writtenBytes+size > len(s.memory) {
+		if size > t.getSegmentSize() || !t.openSegment() {
+			return 0, false
+		}
+		s = t.arena.active
+	}
+	r := s.memory[s.writtenBytes:]
+	binary.LittleEndian.PutUint32(r, uint32(len(key)))
+	binary.LittleEndian.PutUint32(r[4:], uint32(len(value)))
+	copy(r[rowHeaderSize:], key)
+	copy(r[rowHeaderSize+len(key):], value)
+	a = s.getAddress(s.writtenBytes)
+	s.writtenBytes += size
+	t.arena.liveBytes += int64(size)
+	return a, true
+}
+
+// markDead accounts for a row that no slot names any more.
+func (t *Table) markDead(a address) {
+	r := t.getRow(a)
+	size := r.getSize()
+	binary.LittleEndian.PutUint32(r, uint32(r.getKeySize())|deadBit)
+	t.segments[a/addressesPerSegment].deadBytes += size
+	t.arena.liveBytes -= int64(size)
+	t.arena.deadBytes += int64(size)
+}
+
+// openSegment replaces the active segment. It reports false if no segment number is free.
+func (t *Table) openSegment() bool {
+	segments := t.segments
+	if segments == nil {
+		segments = []*segment{nil}
+	}
+	number := 1 + slices.Index(segments[1:], nil)
+	if number == 0 {
+		number, segments = len(segments), append(segments, nil)
+	}
+	if number == maxSegmentCount {
+		return false
+	}
+	t.arena.openedCount++
+	t.arena.active = &segment{mapping: t.acquireMapping(), number: number, sequence: t.arena.openedCount}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	segments[number] = t.arena.active
+	t.segments = segments
+	return true
+}
+
+func (t *Table) acquireMapping() mapping {
+	size := t.getSegmentSize()
+	if spare := t.arena.spare; spare != nil && len(spare.memory) == size {
+		t.arena.spare = nil
+		return spare.mapping
+	}
+	t.arena.mappedBytes += int64(size)
+	return mapMemory(size, t.arena.mappedBytes > minHugeTableSize)
+}
+
+// releaseSegment makes s, which has no live row, the spare segment.
+func (t *Table) releaseSegment(s *segment) {
+	t.mutex.Lock()
+	t.segments[s.number] = nil
+	t.mutex.Unlock()
+	t.arena.deadBytes -= int64(s.deadBytes)
+	if previous := t.arena.spare; previous != nil {
+		t.arena.mappedBytes -= int64(len(previous.memory))
+		previous.unmapMemory()
+	}
+	t.arena.spare = s
+}

@@ -1,0 +1,58 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/vurelia/onetrip/internal/diskfile/disktest"
+)
+
+func countSublevels(s Store) int {
+	g := s.(*pebbleStore).acquireCurrent()
+	defer g.release()
+	return int(g.database.Metrics().Levels[0].Sublevels)
+}
+
+func TestCompactionIsDeferredUntilLevel0IsDeepOrRowsAreEvicted(t *testing.T) {
+	s := openCachedStore(t, disktest.New(1), testDirectory, nil)
+	flushVersions := func(count int) {
+		for version := range byte(count) {
+			applyVersion(s, version, 40)
+			s.Flush()
+		}
+	}
+	flushVersions(maxDeferredSublevels - 1)
+	if count := countSublevels(s); count != maxDeferredSublevels-1 {
+		t.Fatalf("level 0 has %d sublevels after %d flushes", count, maxDeferredSublevels-1)
+	}
+	flushVersions(1)
+	waitUntil(func() bool { return countSublevels(s) == 0 })
+	s.Apply([]Write{{Key: "oversized", Value: make([]byte, 1<<20)}}, nil)
+	flushVersions(2 * eagerSublevels)
+	waitUntil(func() bool { return countSublevels(s) < eagerSublevels })
+	if !hasVersion(readers["Scan"](s)[:rowCount], 2*eagerSublevels-1) {
+		t.Fatal("the rows do not have the last version")
+	}
+}
+
+func TestSpansAreHalvedAsTheyGrowAndKeepTheirBoundaries(t *testing.T) {
+	var spans spanSet
+	for _, step := range []struct{ tableKeys, expectedEnds string }{{"ac", "--"}, {"abcd", "cc--"}, {"bcdefg", "cee---"}} {
+		tables := make([]pebble.SSTableInfo, len(step.tableKeys))
+		for index := range tables {
+			tables[index].Smallest.UserKey, tables[index].Size = []byte{step.tableKeys[index]}, maxSpanBytes/3
+		}
+		spans.splitSpans(tables)
+		var ends []byte
+		for _, table := range tables {
+			_, endKey, err := spans.getPolicy(table.Smallest.UserKey)
+			requireNoError(t, err)
+			ends = append(ends, append(slices.Clone(endKey), '-')[0])
+		}
+		if string(ends) != step.expectedEnds {
+			t.Fatalf("the spans of tables %s end at %s, expected %s", step.tableKeys, ends, step.expectedEnds)
+		}
+	}
+}

@@ -1,0 +1,137 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+	"unsafe"
+)
+
+const (
+	// warmUpReaderCount goroutines read key ranges, and one writes the table.
+	warmUpReaderCount = 3
+	// warmUpStepBytes is the amount of rows that each reader loads before the warm-up lets Apply run.
+	warmUpStepBytes = 8 << 20
+	// warmUpChunkBytes is the amount of rows that a reader passes to the writer at a time.
+	warmUpChunkBytes = 256 << 10
+	warmUpChunkCount = 4 * warmUpReaderCount
+)
+
+// keyRange is [from, to). A nil to is unbounded.
+type keyRange struct {
+	from, to []byte
+	isLoaded bool
+}
+
+// warmUp loads the rows of a store into its table. Apply keeps the loaded ones up to date.
+type warmUp struct {
+	store       *pebbleStore
+	clearCount  uint64
+	remaining   []keyRange
+	emptyChunks chan *rowChunk
+}
+
+// rowChunk is a reusable copy of consecutive rows. writes aliases buffer.
+type rowChunk struct {
+	writes []Write
+	buffer []byte
+}
+
+func (c *rowChunk) appendRow(key, value []byte) {
+	start := len(c.buffer)
+	c.buffer = append(append(c.buffer, key...), value...)
+	row := c.buffer[start:]
+	c.writes = append(c.writes, Write{Key: unsafe.String(unsafe.SliceData(row), len(key)), Value: row[len(key):]})
+}
+
+// startWarmUp loads the rows into the table in the background, and closes the returned channel when
+// the table is complete, full or cleared. The caller holds writeMutex or is Open.
+func (s *pebbleStore) startWarmUp() <-chan struct{} {
+	finished := make(chan struct{})
+	w := &warmUp{store: s, clearCount: s.clearCount, remaining: s.splitKeySpace(), emptyChunks: make(chan *rowChunk, warmUpChunkCount)}
+	for range warmUpChunkCount {
+		w.emptyChunks <- &rowChunk{}
+	}
+	go func() {
+		defer close(finished)
+		for hasMore := true; hasMore; {
+			hasMore = w.runStep()
+		}
+	}()
+	return finished
+}
+
+// splitKeySpace returns up to warmUpReaderCount ranges with equally many tables of the last level.
+func (s *pebbleStore) splitKeySpace() []keyRange {
+	g := s.acquireCurrent()
+	defer g.release()
+	levels, err := g.database.SSTables()
+	s.stopOnError(err)
+	tables, ranges := levels[lastLevel], []keyRange{{}}
+	for index := 1; index < warmUpReaderCount && len(tables) >= warmUpReaderCount; index++ {
+		// A table that starts with the header yields an empty key, and then ranges overlap harmlessly.
+		boundary := bytes.Clone(tables[index*len(tables)/warmUpReaderCount].Smallest.UserKey[1:])
+		ranges[index-1].to = boundary
+		ranges = append(ranges, keyRange{from: boundary})
+	}
+	return ranges
+}
+
+func (w *warmUp) runStep() (hasMore bool) {
+	s := w.store
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.clearCount != w.clearCount || s.table.HasEvicted() {
+		return false
+	}
+	fullChunks := make(chan *rowChunk, warmUpChunkCount)
+	var readers sync.WaitGroup
+	for index := range w.remaining {
+		readers.Go(func() { w.readChunks(&w.remaining[index], fullChunks) })
+	}
+	go func() {
+		readers.Wait()
+		close(fullChunks)
+	}()
+	for chunk := range fullChunks {
+		s.table.Apply(chunk.writes)
+		chunk.writes, chunk.buffer = chunk.writes[:0], chunk.buffer[:0]
+		w.emptyChunks <- chunk
+	}
+	if w.remaining = slices.DeleteFunc(w.remaining, func(r keyRange) bool { return r.isLoaded }); len(w.remaining) == 0 {
+		s.table.MarkComplete()
+	}
+	return len(w.remaining) > 0
+}
+
+// readChunks reads about warmUpStepBytes of rows, and removes them from r.
+func (w *warmUp) readChunks(r *keyRange, fullChunks chan<- *rowChunk) {
+	chunk, byteCount := <-w.emptyChunks, 0
+	r.isLoaded = true
+	w.store.Scan(r.from, r.to, func(key, value []byte) bool {
+		if byteCount >= warmUpStepBytes {
+			r.from, r.isLoaded = bytes.Clone(key), false
+			return false
+		}
+		if len(chunk.buffer) >= warmUpChunkBytes {
+			fullChunks <- chunk
+			chunk = <-w.emptyChunks
+		}
+		chunk.appendRow(key, value)
+		byteCount += len(key) + len(value)
+		return true
+	})
+	fullChunks <- chunk
+}
+
+// waitForWarmUp delays the node's start, because a replica that serves from Pebble alone is slow.
+func (s *pebbleStore) waitForWarmUp() {
+	timeout := time.NewTimer(time.Until(s.options.Cache.warmUpDeadline))
+	defer timeout.Stop()
+	select {
+	case <-s.startWarmUp():
+	case <-timeout.C:
+	case <-s.failure.signal:
+	}
+}
