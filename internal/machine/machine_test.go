@@ -266,7 +266,9 @@ func TestFault04ReadOfCorruptedRowNeverReplies(t *testing.T) {
 	disk.FlipBit(t, table, bytes.Index(disk.ReadFile(t, table), []byte(value)))
 
 	outcomes := make(chan error, 2)
-	m, _, err := Open(testDirectory, Options{LastSlot: 16383, FileSystem: disk, OnFailure: func(err error) { outcomes <- err }})
+	cache := store.NewCache(1) // no warm-up
+	defer cache.Close()
+	m, _, err := Open(testDirectory, Options{LastSlot: 16383, FileSystem: disk, Cache: cache, OnFailure: func(err error) { outcomes <- err }})
 	requireNoError(t, err)
 	payload := compileLine(t, "GET seat").Payload
 	go func() {

@@ -327,7 +327,7 @@ func TestMachineMatchesModel(t *testing.T) {
 			history: rapid.SliceOfN(proposalGenerator, 150, 150).Draw(t, "history"),
 			disk:    disktest.New(rapid.Uint64().Draw(t, "seed")),
 			limits: memoryLimits{
-				rapid.SampledFrom([]int64{1, 4 << 10, 8 << 20}).Draw(t, "cacheBytes"),
+				rapid.SampledFrom([]int64{1, 44 << 10 /* evicts midway */, 8 << 20}).Draw(t, "cacheBytes"),
 				rapid.SampledFrom([]int{1, 3 * rowOverhead, 1 << 20}).Draw(t, "rowCacheBytes"),
 			},
 			isExecuted: map[int]bool{},

@@ -87,10 +87,13 @@ func (t *Table) markEvicted() {
 // GetSize returns the bytes of the segments and the index.
 func (t *Table) GetSize() int64 { return t.arena.mappedBytes + t.index.getSize() }
 
-// SetLimit changes the size limit, and evicts the rows above it.
+// SetLimit changes the size limit, and evicts the rows above it. A limit that the table cannot meet
+// counts as an eviction.
 func (t *Table) SetLimit(limitBytes int64) {
 	t.limitBytes = min(limitBytes, maxLimitBytes)
-	t.reclaimSegments()
+	if t.reclaimSegments(); t.GetSize() > t.limitBytes {
+		t.markEvicted()
+	}
 }
 
 // Apply applies writes in order, and retains none of their memory. A row that is larger than a

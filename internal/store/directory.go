@@ -81,7 +81,9 @@ func Open(directory string, options Options) (Store, []byte, error) {
 	}
 	options.Cache.addStore(s)
 	s.updateTableLimit()
-	s.waitForWarmUp()
+	if err := s.waitForWarmUp(); err != nil {
+		return nil, nil, fmt.Errorf("open store %s: %w", directory, errors.Join(s.recordDamage(err), s.Close()))
+	}
 	return s, header, nil
 }
 

@@ -41,12 +41,7 @@ func (s *pebbleStore) stopOnError(err error) {
 		return
 	}
 	s.failure.once.Do(func() {
-		if pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			cause := err.Error()
-			writeErr := diskfile.Write(s.options.FileSystem, s.getPath(damageFileName), formatVersion, func(c *codec.Coder) { codec.String(c, &cause) })
-			err = errors.Join(fmt.Errorf("%w: %w", ErrDamaged, err), writeErr)
-		}
-		s.failure.err = fmt.Errorf("store %s: %w", s.directory, err)
+		s.failure.err = fmt.Errorf("store %s: %w", s.directory, s.recordDamage(err))
 		close(s.failure.signal)
 		if s.options.OnFailure == nil {
 			panic(s.failure.err)
@@ -54,6 +49,16 @@ func (s *pebbleStore) stopOnError(err error) {
 		s.options.OnFailure(s.failure.err)
 	})
 	select {}
+}
+
+// recordDamage wraps an error that shows damage in ErrDamaged, and writes it to the damage file.
+func (s *pebbleStore) recordDamage(err error) error {
+	if !pebble.IsCorruptionError(err) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+		return err
+	}
+	cause := err.Error()
+	writeErr := diskfile.Write(s.options.FileSystem, s.getPath(damageFileName), formatVersion, func(c *codec.Coder) { codec.String(c, &cause) })
+	return errors.Join(fmt.Errorf("%w: %w", ErrDamaged, err), writeErr)
 }
 
 func (s *pebbleStore) checkDamageFile() error {

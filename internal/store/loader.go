@@ -117,7 +117,7 @@ func (l *pebbleLoader) Install() error {
 	s.stopOnError(s.writeState(directoryState{g.number, g.batchCount.Load()}))
 	previous := s.replaceCurrent(g)
 	s.clearTable()
-	s.startWarmUp()
+	s.startWarmUp(s.stopOnError)
 	previous.isObsolete.Store(true)
 	s.cleanups.Go(previous.release)
 	l.generation = nil

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -68,6 +69,26 @@ func TestOpenLoadsEveryRowThatFits(t *testing.T) {
 		if knownCount := countKnownRows(t, s); knownCount == 0 || knownCount == rowCount != expectsResident {
 			t.Fatalf("%d rows are known with a cache of %d bytes", knownCount, sizeBytes)
 		}
+	}
+}
+
+func TestFault04WarmUpReportsCorruptedRow(t *testing.T) {
+	disk := buildLargeStore(t)
+	table := disk.ListFiles(t, generationPath, ".sst")[0]
+	disk.FlipBit(t, table, largeValueSize/2)
+	late := disk.Clone(100)
+	for range 2 { // the failed Open unlocks the directory
+		if _, _, err := Open(testDirectory, Options{FileSystem: disk}); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("Open returned %v, expected ErrDamaged", err)
+		}
+	}
+	cache, failures := newTestCache(t, 64<<20), make(chan error, 2)
+	cache.warmUpDeadline = time.Now()
+	if _, _, err := Open(testDirectory, Options{FileSystem: late, Cache: cache, OnFailure: func(err error) { failures <- err }}); err != nil {
+		failures <- err
+	}
+	if err := <-failures; !errors.Is(err, ErrDamaged) {
+		t.Fatalf("the warm-up past its deadline failed with %v, expected ErrDamaged", err)
 	}
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 
@@ -61,29 +62,34 @@ func (s *pebbleStore) GetMany(keys []string, visit func(index int, value []byte,
 }
 
 func (s *pebbleStore) Scan(from, to []byte, visit func(key, value []byte) bool) {
-	g := s.acquireCurrent()
-	defer g.release()
-	s.scanRows(g.database, from, to, visit)
+	s.stopOnError(s.scanCurrent(from, to, visit))
 }
 
-func (s *pebbleStore) scanRows(reader pebble.Reader, from, to []byte, visit func(key, value []byte) bool) {
+func (s *pebbleStore) scanCurrent(from, to []byte, visit func(key, value []byte) bool) error {
+	g := s.acquireCurrent()
+	defer g.release()
+	return scanRows(g.database, from, to, visit)
+}
+
+func scanRows(reader pebble.Reader, from, to []byte, visit func(key, value []byte) bool) error {
 	bounds := pebble.IterOptions{LowerBound: appendRowKey(nil, from), UpperBound: headerKey}
 	if to != nil {
 		if bytes.Compare(from, to) >= 0 {
-			return
+			return nil
 		}
 		bounds.UpperBound = appendRowKey(nil, to)
 	}
 	iterator, err := reader.NewIter(&bounds)
-	s.stopOnError(err)
+	if err != nil {
+		return err
+	}
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		value, err := iterator.ValueAndErr()
-		s.stopOnError(err)
-		if !visit(iterator.Key()[1:], value) {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err != nil || !visit(iterator.Key()[1:], value) {
 			break
 		}
 	}
-	s.stopOnError(iterator.Close())
+	return cmp.Or(err, iterator.Close())
 }
 
 func (s *pebbleStore) Apply(writes []Write, header []byte) {
@@ -134,7 +140,7 @@ func (s *pebbleStore) NewSnapshot() Snapshot {
 }
 
 func (s *pebbleSnapshot) Scan(from, to []byte, visit func(key, value []byte) bool) {
-	s.generation.store.scanRows(s.snapshot, from, to, visit)
+	s.generation.store.stopOnError(scanRows(s.snapshot, from, to, visit))
 }
 
 func (s *pebbleSnapshot) Close() {

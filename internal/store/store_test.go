@@ -74,9 +74,15 @@ func hasVersion(values [][]byte, version byte) bool {
 
 // runUntilFailure opens the store, runs use and closes it. It returns the first error from those or from OnFailure.
 func runUntilFailure(disk *disktest.Disk, use func(s Store, header []byte)) error {
+	return runWithCache(disk, defaultCacheBytes, use)
+}
+
+func runWithCache(disk *disktest.Disk, cacheBytes int64, use func(s Store, header []byte)) error {
+	cache := NewCache(cacheBytes)
 	results := make(chan error, 2)
 	go func() {
-		s, header, err := Open(testDirectory, Options{FileSystem: disk, OnFailure: func(err error) { results <- err }})
+		s, header, err := Open(testDirectory, Options{FileSystem: disk, Cache: cache, OnFailure: func(err error) { results <- err }})
+		cache.Close()
 		if err == nil {
 			use(s, header)
 			err = s.Close()
@@ -165,9 +171,9 @@ func TestFault01PowerLossDuringAutomaticFlushesLeavesWholeBatches(t *testing.T) 
 
 // checkDamagedStore requires either the right rows, or ErrDamaged now and from the next Open. It
 // reports whether the damage was detected.
-func checkDamagedStore(t *testing.T, disk *disktest.Disk, description string, read func(Store) [][]byte) bool {
+func checkDamagedStore(t *testing.T, disk *disktest.Disk, description string, cacheBytes int64, read func(Store) [][]byte) bool {
 	t.Helper()
-	err := runUntilFailure(disk, func(s Store, header []byte) {
+	err := runWithCache(disk, cacheBytes, func(s Store, header []byte) {
 		if !bytes.Equal(header, []byte{2}) || !hasVersion(read(s), 2) {
 			t.Errorf("%s: the store returned wrong data", description)
 		}
@@ -183,13 +189,18 @@ func checkDamagedStore(t *testing.T, disk *disktest.Disk, description string, re
 
 func TestFault04BitFlipNeverYieldsWrongRows(t *testing.T) {
 	disk := buildFlushedStore(t)
-	for name, read := range readers {
+	// Without room for a row table there is no warm-up, so the reader itself meets the damage.
+	for _, testCase := range []struct {
+		name       string
+		cacheBytes int64
+	}{{"Get", 1}, {"GetMany", 1}, {"Scan", 1}, {"Get", defaultCacheBytes}} {
+		name, read := testCase.name, readers[testCase.name]
 		for _, path := range append(disk.ListFiles(t, generationPath, ""), testDirectory+"/"+stateFileName) {
 			size, detectedCount := len(disk.ReadFile(t, path)), 0
 			for index := size - 1; index >= 0; index -= 1 + (size-index)/8 {
 				damaged := disk.Clone(100)
 				damaged.FlipBit(t, path, index)
-				if checkDamagedStore(t, damaged, fmt.Sprintf("%s, %s, byte %d", name, path, index), read) {
+				if checkDamagedStore(t, damaged, fmt.Sprintf("%s, %s, byte %d", name, path, index), testCase.cacheBytes, read) {
 					detectedCount++
 				}
 			}

@@ -3,9 +3,10 @@ package store
 import (
 	"bytes"
 	"slices"
-	"sync"
 	"time"
 	"unsafe"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -45,21 +46,20 @@ func (c *rowChunk) appendRow(key, value []byte) {
 	c.writes = append(c.writes, Write{Key: unsafe.String(unsafe.SliceData(row), len(key)), Value: row[len(key):]})
 }
 
-// startWarmUp loads the rows into the table in the background, and closes the returned channel when
-// the table is complete, full or cleared. The caller holds writeMutex or is Open.
-func (s *pebbleStore) startWarmUp() <-chan struct{} {
-	finished := make(chan struct{})
+// startWarmUp loads the rows into the table in the background, and calls onFinished when the table is
+// complete, full or cleared, or a read fails. The caller holds writeMutex or is Open.
+func (s *pebbleStore) startWarmUp(onFinished func(error)) {
 	w := &warmUp{store: s, clearCount: s.clearCount, remaining: s.splitKeySpace(), emptyChunks: make(chan *rowChunk, warmUpChunkCount)}
 	for range warmUpChunkCount {
 		w.emptyChunks <- &rowChunk{}
 	}
 	go func() {
-		defer close(finished)
-		for hasMore := true; hasMore; {
-			hasMore = w.runStep()
+		var err error
+		for len(w.remaining) > 0 && err == nil {
+			err = w.runStep()
 		}
+		onFinished(err)
 	}()
-	return finished
 }
 
 // splitKeySpace returns up to warmUpReaderCount ranges with equally many tables of the last level.
@@ -78,20 +78,22 @@ func (s *pebbleStore) splitKeySpace() []keyRange {
 	return ranges
 }
 
-func (w *warmUp) runStep() (hasMore bool) {
+func (w *warmUp) runStep() error {
 	s := w.store
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.clearCount != w.clearCount || s.table.HasEvicted() {
-		return false
+		w.remaining = nil
+		return nil
 	}
 	fullChunks := make(chan *rowChunk, warmUpChunkCount)
-	var readers sync.WaitGroup
+	var readers errgroup.Group
 	for index := range w.remaining {
-		readers.Go(func() { w.readChunks(&w.remaining[index], fullChunks) })
+		readers.Go(func() error { return w.readChunks(&w.remaining[index], fullChunks) })
 	}
+	var err error
 	go func() {
-		readers.Wait()
+		err = readers.Wait()
 		close(fullChunks)
 	}()
 	for chunk := range fullChunks {
@@ -99,17 +101,20 @@ func (w *warmUp) runStep() (hasMore bool) {
 		chunk.writes, chunk.buffer = chunk.writes[:0], chunk.buffer[:0]
 		w.emptyChunks <- chunk
 	}
+	if err != nil {
+		return err
+	}
 	if w.remaining = slices.DeleteFunc(w.remaining, func(r keyRange) bool { return r.isLoaded }); len(w.remaining) == 0 {
 		s.table.MarkComplete()
 	}
-	return len(w.remaining) > 0
+	return nil
 }
 
 // readChunks reads about warmUpStepBytes of rows, and removes them from r.
-func (w *warmUp) readChunks(r *keyRange, fullChunks chan<- *rowChunk) {
+func (w *warmUp) readChunks(r *keyRange, fullChunks chan<- *rowChunk) error {
 	chunk, byteCount := <-w.emptyChunks, 0
 	r.isLoaded = true
-	w.store.Scan(r.from, r.to, func(key, value []byte) bool {
+	err := w.store.scanCurrent(r.from, r.to, func(key, value []byte) bool {
 		if byteCount >= warmUpStepBytes {
 			r.from, r.isLoaded = bytes.Clone(key), false
 			return false
@@ -123,15 +128,25 @@ func (w *warmUp) readChunks(r *keyRange, fullChunks chan<- *rowChunk) {
 		return true
 	})
 	fullChunks <- chunk
+	return err
 }
 
 // waitForWarmUp delays the node's start, because a replica that serves from Pebble alone is slow.
-func (s *pebbleStore) waitForWarmUp() {
-	timeout := time.NewTimer(time.Until(s.options.Cache.warmUpDeadline))
-	defer timeout.Stop()
+// It returns the error of a read before the deadline. A later one stops the store.
+func (s *pebbleStore) waitForWarmUp() error {
+	result, isAbandoned := make(chan error), make(chan struct{})
+	defer close(isAbandoned)
+	s.startWarmUp(func(err error) {
+		select {
+		case result <- err:
+		case <-isAbandoned:
+			s.stopOnError(err)
+		}
+	})
 	select {
-	case <-s.startWarmUp():
-	case <-timeout.C:
-	case <-s.failure.signal:
+	case err := <-result:
+		return err
+	case <-time.After(time.Until(s.options.Cache.warmUpDeadline)):
+		return nil
 	}
 }
