@@ -24,8 +24,8 @@ func TestInitFoundsOnceAndOnlyWithEveryNode(t *testing.T) {
 	d.expectOutput(0, "not initialized", "status", "--address", d.getAdminAddress(0))
 
 	d.expectOutput(0, "initialized cluster shop", "init", "--config", "cluster.toml", "--node", "oregon-0")
-	d.setKey(0, "seat", "alice")
-	d.expectValue(2, "seat", "alice")
+	d.storeSeat(0)
+	d.expectSeat(2)
 	if count, err := d.connect(0).Exists(t.Context(), "early").Result(); count != 0 || err != nil {
 		t.Errorf("EXISTS of the refused key returned %d, %v", count, err)
 	}
@@ -34,7 +34,7 @@ func TestInitFoundsOnceAndOnlyWithEveryNode(t *testing.T) {
 
 func TestInitNeverFoundsOverExistingData(t *testing.T) {
 	d := startDeployment(t)
-	d.setKey(1, "seat", "alice")
+	d.storeSeat(1)
 	d.stopNodes(0, 1, 2)
 	d.checkError(os.RemoveAll(filepath.Join(d.directory, "tokyo")))
 	d.startNodes(0)
@@ -42,12 +42,12 @@ func TestInitNeverFoundsOverExistingData(t *testing.T) {
 	d.startNodes(1, 2)
 	d.expectOutput(1, "already initialized", "init", "--config", "cluster.toml")
 	d.waitUntilReady(0)
-	d.expectValue(0, "seat", "alice")
+	d.expectSeat(0)
 }
 
 func TestServeRefusesChangedLayoutAndKeepsData(t *testing.T) {
 	d := startDeployment(t)
-	d.setKey(0, "seat", "alice")
+	d.storeSeat(0)
 	d.expectOutput(1, "address already in use", getServeArguments(0)...)
 	d.stopNodes(0)
 	for settings, expected := range map[string]string{
@@ -59,7 +59,7 @@ func TestServeRefusesChangedLayoutAndKeepsData(t *testing.T) {
 	}
 	d.writeConfiguration(`name = "shop"`)
 	d.startNodes(0)
-	d.expectValue(0, "seat", "alice")
+	d.expectSeat(0)
 }
 
 func TestSchemeSetShowsInStatusAndSurvivesRestart(t *testing.T) {
@@ -88,14 +88,14 @@ func TestSchemeSetShowsInStatusAndSurvivesRestart(t *testing.T) {
 func TestVerifyReportsAgreementAbsenceAndDifference(t *testing.T) {
 	d := startDeployment(t)
 	verify := []string{"verify", "--address", d.getAdminAddress(0)}
-	d.setKey(0, "seat", "alice")
+	d.storeSeat(0)
 	d.expectOutput(0, "tokyo, milan, oregon", verify...)
 	d.stopNodes(2)
 	d.expectOutput(0, "not compared", verify...)
 	d.stopNodes(1)
 	d.expectOutput(1, "of 3 replicas answered", verify...)
 
-	d.replaceStoredValue("oregon", "alice", "carol")
+	d.replaceStoredValue("oregon", seatValue, "carol")
 	d.startNodes(1, 2)
 	d.waitUntilReady(0, 1, 2)
 	d.expectOutput(1, "partition 0: replicas differ", verify...)

@@ -18,7 +18,11 @@ import (
 	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
 )
 
-const commandTimeout = time.Minute
+const (
+	commandTimeout = time.Minute
+	seatKey        = "seat"
+	seatValue      = "alice"
+)
 
 var siteNames = []string{"tokyo", "milan", "oregon"}
 
@@ -150,19 +154,19 @@ func (d *deployment) connect(index int) *redis.Client {
 	return client
 }
 
-func (d *deployment) setKey(index int, key, value string) {
+func (d *deployment) storeSeat(index int) {
 	d.t.Helper()
 	client := d.connect(index)
-	d.waitUntil(func(ctx context.Context) error { return client.Set(ctx, key, value, 0).Err() })
+	d.waitUntil(func(ctx context.Context) error { return client.Set(ctx, seatKey, seatValue, 0).Err() })
 }
 
-func (d *deployment) expectValue(index int, key, expected string) {
+func (d *deployment) expectSeat(index int) {
 	d.t.Helper()
 	client := d.connect(index)
 	d.waitUntil(func(ctx context.Context) error {
-		values, err := client.MGet(ctx, key).Result()
-		if err == nil && values[0] != expected {
-			d.t.Fatalf("%s is %v at %s, expected %q", key, values[0], siteNames[index], expected)
+		values, err := client.MGet(ctx, seatKey).Result()
+		if err == nil && values[0] != seatValue {
+			d.t.Fatalf("%s is %v at %s, expected %q", seatKey, values[0], siteNames[index], seatValue)
 		}
 		return err
 	})

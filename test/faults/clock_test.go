@@ -12,7 +12,7 @@ import (
 	"github.com/vurelia/onetrip/internal/localcluster"
 )
 
-func TestClockStepsExpireNoHoldEarly(t *testing.T) {
+func TestFault14ClockStepsExpireNoHoldEarly(t *testing.T) {
 	const (
 		holdDuration = 8 * time.Second
 		// clockTolerance covers the error of the protocol clock, which comes from the link delays.

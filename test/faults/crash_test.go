@@ -9,7 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/localcluster"
 )
 
-func TestKillAndRestartOfEveryProcess(t *testing.T) {
+func TestFault03KillAndRestartOfEveryProcess(t *testing.T) {
 	c := startCluster(t, 7, localcluster.Options{})
 	c.runUnderLoad(8*time.Second, func() {
 		// The longest interval spans a store flush, so that recovery starts from a checkpoint.
@@ -22,7 +22,7 @@ func TestKillAndRestartOfEveryProcess(t *testing.T) {
 	})
 }
 
-func TestRepeatedKillsWhileApplyingAndCheckpointing(t *testing.T) {
+func TestFault01RepeatedKillsWhileApplyingAndCheckpointing(t *testing.T) {
 	c := startCluster(t, 3, localcluster.Options{})
 	c.runUnderLoad(6*time.Second, func() {
 		for round := range 12 {
@@ -48,7 +48,7 @@ func TestTwoThenThreeSitesDownKeepCommitting(t *testing.T) {
 	})
 }
 
-func TestFourSitesDownRefuseWritesThenResume(t *testing.T) {
+func TestFault11FourSitesDownRefuseWritesThenResume(t *testing.T) {
 	c := startCluster(t, 7, localcluster.Options{})
 	c.runUnderLoad(9*time.Second, func() {
 		c.ApplyFault("kill", c.sites[:4]...)
@@ -59,7 +59,7 @@ func TestFourSitesDownRefuseWritesThenResume(t *testing.T) {
 	})
 }
 
-func TestCrashOfOneSiteWhileAnotherIsPaused(t *testing.T) {
+func TestFault03CrashOfOneSiteWhileAnotherIsPaused(t *testing.T) {
 	c := startCluster(t, 3, localcluster.Options{})
 	c.runUnderLoad(4*time.Second, func() {
 		c.ApplyFault("pause", "tokyo")
@@ -72,12 +72,12 @@ func TestCrashOfOneSiteWhileAnotherIsPaused(t *testing.T) {
 	})
 }
 
-func TestOriginCrashWithProposalsSpreadUnevenly(t *testing.T) {
+func TestFault16OriginCrashWithProposalsSpreadUnevenly(t *testing.T) {
 	c := startCluster(t, 7, localcluster.Options{Scheme: "witness"})
 	c.runUnderLoad(5*time.Second, func() {
 		// Its links now take 140 to 430 ms each way, so the kill finds another prefix at each site.
 		c.ApplyFault("scale-rtt", "20", "tokyo")
-		_, unansweredCount := c.killWithWritesInFlight("tokyo", 12_000, 350*time.Millisecond)
+		_, unansweredCount := c.killWithWritesInFlight("tokyo", 12_000, func() { time.Sleep(350 * time.Millisecond) })
 		if unansweredCount == 0 {
 			t.Error("no write was in flight at the crash")
 		}
@@ -89,7 +89,7 @@ func TestOriginCrashWithProposalsSpreadUnevenly(t *testing.T) {
 }
 
 // The writes are pipelined, and the workload checks that each reply belongs to its own request.
-func TestSlotsOfDeadNodeAreServedFromAnotherSite(t *testing.T) {
+func TestFault12SlotsOfDeadNodeAreServedFromAnotherSite(t *testing.T) {
 	c := startCluster(t, 3, localcluster.Options{NodesPerSite: 2})
 	c.runUnderLoad(4*time.Second, func() {
 		c.waitForCommits("tokyo/0")
@@ -100,7 +100,7 @@ func TestSlotsOfDeadNodeAreServedFromAnotherSite(t *testing.T) {
 	})
 }
 
-func TestPausedNodeReturnsNoStaleRead(t *testing.T) {
+func TestFault02PausedNodeReturnsNoStaleRead(t *testing.T) {
 	c := startCluster(t, 5, localcluster.Options{})
 	c.runUnderLoad(5*time.Second, func() {
 		paused, writer := c.connect("tokyo"), c.connect("mumbai")

@@ -40,6 +40,29 @@ func (c *testCluster) waitForFiles(site, pattern string) (paths []string) {
 	return paths
 }
 
+// waitForStoreFlush waits until each of sites has completed a flush, which rewrites its state file.
+// A table exists earlier, but is not part of the store until then.
+func (c *testCluster) waitForStoreFlush(sites ...string) {
+	c.t.Helper()
+	readState := func(site string) string {
+		content, err := os.ReadFile(filepath.Join(c.getNode(site).DataDirectory, "partition-0", "STATE"))
+		c.checkError(err)
+		return string(content)
+	}
+	initialStates := map[string]string{}
+	for _, site := range sites {
+		initialStates[site] = readState(site)
+	}
+	for _, site := range sites {
+		c.waitUntil("a store flush at "+site, func(context.Context) error {
+			if readState(site) == initialStates[site] {
+				return errors.New("the state file is unchanged")
+			}
+			return nil
+		})
+	}
+}
+
 func (c *testCluster) damageFiles(site, pattern string, damage func(content []byte) []byte) {
 	c.t.Helper()
 	for _, path := range c.waitForFiles(site, pattern) {
@@ -82,7 +105,7 @@ func (c *testCluster) forceQuorumOf(repaired ...string) {
 	c.ApplyFault("start", stopped...)
 }
 
-func TestTwoWipedSitesLoseNothing(t *testing.T) {
+func TestFault06TwoWipedSitesLoseNothing(t *testing.T) {
 	c := startCluster(t, 7, localcluster.Options{})
 	c.runUnderLoad(8*time.Second, func() {
 		c.waitForCommits(c.sites...)
@@ -93,7 +116,7 @@ func TestTwoWipedSitesLoseNothing(t *testing.T) {
 	})
 }
 
-func TestDamagedLogAndStoreAtTwoSitesAreRepaired(t *testing.T) {
+func TestFault04DamagedLogAndStoreAtTwoSitesAreRepaired(t *testing.T) {
 	t.Parallel()
 	type fileDamage struct{ site, pattern, setAside string }
 	logAndStore := []fileDamage{{"tokyo", logSegments, "wal.damaged"}, {"mumbai", storeTables, "partition-0.damaged"}}
@@ -111,8 +134,7 @@ func TestDamagedLogAndStoreAtTwoSitesAreRepaired(t *testing.T) {
 			c := startCluster(t, 5, localcluster.Options{})
 			c.runUnderLoad(9*time.Second, func() {
 				c.waitForCommits(c.sites...)
-				c.waitForFiles("tokyo", storeTables)
-				c.waitForFiles("mumbai", storeTables)
+				c.waitForStoreFlush("tokyo", "mumbai")
 				c.ApplyFault("kill", "tokyo", "mumbai")
 				for _, file := range test.files {
 					c.damageFiles(file.site, file.pattern, test.damage)
@@ -128,7 +150,7 @@ func TestDamagedLogAndStoreAtTwoSitesAreRepaired(t *testing.T) {
 	}
 }
 
-func TestWipedOrRolledBackVoterDoesNotVoteUntilCaughtUp(t *testing.T) {
+func TestFault06WipedOrRolledBackVoterDoesNotVoteUntilCaughtUp(t *testing.T) {
 	t.Parallel()
 	for name, prepareLoss := range map[string]func(*testCluster) func(){
 		"Wiped":      func(c *testCluster) func() { return func() { c.ApplyFault("wipe", "mumbai") } },
@@ -156,7 +178,7 @@ func TestWipedOrRolledBackVoterDoesNotVoteUntilCaughtUp(t *testing.T) {
 	}
 }
 
-func TestFailedWriteStopsNodeWithoutAcknowledgement(t *testing.T) {
+func TestFault05FailedWriteStopsNodeWithoutAcknowledgement(t *testing.T) {
 	// A write past this file size fails with EFBIG. It is less than one group of the log.
 	const fileSizeLimit = 3584
 	c := startCluster(t, 3, localcluster.Options{})
@@ -190,7 +212,7 @@ func TestFailedWriteStopsNodeWithoutAcknowledgement(t *testing.T) {
 	})
 }
 
-func TestDeleteWithSiteDownSurvivesCompaction(t *testing.T) {
+func TestFault15DeleteWithSiteDownSurvivesCompaction(t *testing.T) {
 	c := startCluster(t, 3, localcluster.Options{})
 	c.runUnderLoad(12*time.Second, func() {
 		client := c.connect("mumbai")
@@ -202,11 +224,11 @@ func TestDeleteWithSiteDownSurvivesCompaction(t *testing.T) {
 		}
 		c.waitUntil("the keys", func(ctx context.Context) error { return client.MSet(ctx, pairs...).Err() })
 		c.readKeys("tokyo", keys...)
-		c.waitForFiles("tokyo", storeTables)
+		c.waitForStoreFlush("tokyo")
 		// A paused node keeps its state and the messages in its sockets, and handles them when it resumes.
 		c.ApplyFault("pause", "tokyo")
 		c.waitUntil("the deletion", func(ctx context.Context) error { return client.Del(ctx, keys...).Err() })
-		c.waitUntil("the compaction of the log", func(ctx context.Context) error { return c.fillLogUntilCompacted(ctx, client, "mumbai", "singapore") })
+		c.fillLogUntilCompacted(client, "mumbai", "singapore")
 		c.ApplyFault("resume", "tokyo")
 		c.forceQuorumOf("tokyo")
 		for index, value := range c.readKeys("tokyo", keys...) {
@@ -220,27 +242,23 @@ func TestDeleteWithSiteDownSurvivesCompaction(t *testing.T) {
 	})
 }
 
-// fillLogUntilCompacted writes more than a replica retains for a disconnected site, and waits until sites have discarded most of it.
-func (c *testCluster) fillLogUntilCompacted(ctx context.Context, client *redis.Client, sites ...string) error {
-	const valueSize, valueCount, batchSize = 1 << 20, 120, 8
+// fillLogUntilCompacted writes more than a replica retains for a disconnected site, and waits until
+// sites have discarded most of it.
+func (c *testCluster) fillLogUntilCompacted(client *redis.Client, sites ...string) {
+	c.t.Helper()
+	const valueSize, valueCount = 1 << 20, 120
 	value := strings.Repeat("x", valueSize)
-	for range valueCount / batchSize {
-		_, err := client.Pipelined(ctx, func(pipeline redis.Pipeliner) error {
-			for index := range batchSize {
-				pipeline.Set(ctx, fmt.Sprint("filler:", index), value, 0)
+	for index := range valueCount {
+		c.waitUntil("a large write", func(ctx context.Context) error {
+			return client.Set(ctx, fmt.Sprint("filler:", index%8), value, 0).Err()
+		})
+	}
+	for _, site := range sites {
+		c.waitUntil("compaction at "+site, func(context.Context) error {
+			if retained := c.getMetric(site, "onetrip_retained_bytes"); retained >= valueSize*valueCount/4 {
+				return fmt.Errorf("the replica retains %.0f bytes", retained)
 			}
 			return nil
 		})
-		if err != nil {
-			return err
-		}
 	}
-	return pollUntil(c.t.Context(), func(context.Context) error {
-		for _, site := range sites {
-			if retained := c.getMetric(site, "onetrip_retained_bytes"); retained >= valueSize*valueCount/4 {
-				return fmt.Errorf("%s retains %.0f bytes", site, retained)
-			}
-		}
-		return nil
-	})
 }

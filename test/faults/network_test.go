@@ -7,7 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/localcluster"
 )
 
-func TestWritesRefusedInPartitionNeverAppear(t *testing.T) {
+func TestFault11WritesRefusedInPartitionNeverAppear(t *testing.T) {
 	c := startCluster(t, 7, localcluster.Options{})
 	c.runUnderLoad(9*time.Second, func() {
 		c.ApplyFault("partition", c.sites[:3]...)
@@ -17,7 +17,7 @@ func TestWritesRefusedInPartitionNeverAppear(t *testing.T) {
 	})
 }
 
-func TestOneWayCutsKeepMajorityCommitting(t *testing.T) {
+func TestFault18OneWayCutsKeepMajorityCommitting(t *testing.T) {
 	c := startCluster(t, 5, localcluster.Options{})
 	c.runUnderLoad(6*time.Second, func() {
 		// The first site is not heard by anyone, and the second hears nobody.
@@ -34,7 +34,7 @@ func TestOneWayCutsKeepMajorityCommitting(t *testing.T) {
 	})
 }
 
-func TestCutBetweenTwoSitesKeepsAllCommitting(t *testing.T) {
+func TestFault18CutBetweenTwoSitesKeepsAllCommitting(t *testing.T) {
 	c := startCluster(t, 5, localcluster.Options{})
 	c.runUnderLoad(5*time.Second, func() {
 		for _, link := range [][]string{{"tokyo", "singapore"}, {"singapore", "tokyo"}} {
@@ -46,7 +46,7 @@ func TestCutBetweenTwoSitesKeepsAllCommitting(t *testing.T) {
 	})
 }
 
-func TestFlappingSiteCausesFewEpochs(t *testing.T) {
+func TestFault18FlappingSiteCausesFewEpochs(t *testing.T) {
 	const flapCount = 10
 	c := startCluster(t, 5, localcluster.Options{Scheme: "witness"})
 	c.runUnderLoad(12*time.Second, func() {

@@ -151,12 +151,29 @@ func (c *testCluster) waitForSeal(victim string) error {
 func BenchmarkOriginCrashWithProposalsInFlight(b *testing.B) {
 	c := startOnSaleCluster(b)
 	c.runBenchmark(bench.Options{}, peakOffset, peakOffset+4*time.Second, func() {
-		// The kill precedes the site's floor of 128 ms, so no write of the burst is decided at its origin.
-		killTime, unansweredCount := c.killWithWritesInFlight("tokyo", 16_000, 120*time.Millisecond)
+		// The count of proposals is up to 100 ms old and that of answers is current, so this is an underestimate.
+		countUnansweredProposals := func() float64 {
+			metrics, err := c.getAdmin("tokyo").GetMetrics(b.Context())
+			c.checkError(err)
+			return metrics["onetrip_proposals_total"] - metrics["onetrip_writes_total"]
+		}
+		var baseline, inFlightCount float64
+		for range 10 {
+			baseline = max(baseline, countUnansweredProposals())
+			time.Sleep(pollInterval)
+		}
+		killTime, unansweredCount := c.killWithWritesInFlight("tokyo", 40_000, func() {
+			c.waitUntil("10,000 proposals in flight", func(context.Context) error {
+				if inFlightCount = countUnansweredProposals() - baseline; inFlightCount < 10_000 {
+					return fmt.Errorf("%v are in flight", inFlightCount)
+				}
+				return nil
+			})
+		})
+		b.ReportMetric(inFlightCount, "proposals-in-flight")
 		c.checkError(c.waitForSeal("tokyo"))
 		reportDuration(b, time.Since(killTime), "seal")
 		b.ReportMetric(float64(unansweredCount), "unanswered-writes")
-		// A write that took effect was proposed before the crash, so this is a lower bound of the proposals in flight.
 		var committedCount float64
 		for _, value := range c.readKeys("oregon", c.writes.listKeys()...) {
 			if value != nil {

@@ -29,7 +29,7 @@ func TestEverySchemeOnHotKeys(t *testing.T) {
 	}
 }
 
-func TestContinuousSchemeSwitchesWithCrashes(t *testing.T) {
+func TestFault17ContinuousSchemeSwitchesWithCrashes(t *testing.T) {
 	c := startCluster(t, 7, localcluster.Options{})
 	c.runUnderLoad(12*time.Second, func() {
 		for index, name := range synthesis.Names {

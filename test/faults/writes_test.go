@@ -170,16 +170,16 @@ func (c *testCluster) checkWrites(targets ...string) {
 	}
 }
 
-// killWithWritesInFlight sends writeCount writes to site, kills it after delay, and returns the
+// killWithWritesInFlight sends writeCount writes to site, kills it once waitForCrash returns, and returns the
 // time of the kill and the number of writes without an answer.
-func (c *testCluster) killWithWritesInFlight(site string, writeCount int, delay time.Duration) (killTime time.Time, unansweredCount int) {
+func (c *testCluster) killWithWritesInFlight(site string, writeCount int, waitForCrash func()) (killTime time.Time, unansweredCount int) {
 	c.t.Helper()
 	const connectionCount = 40
 	counted := make(chan map[outcome]int)
 	go func() {
 		counted <- c.writeAtTargets(writeCount/connectionCount, slices.Repeat([]string{site}, connectionCount)...)
 	}()
-	time.Sleep(delay)
+	waitForCrash()
 	killTime = time.Now()
 	c.ApplyFault("kill", site)
 	return killTime, (<-counted)[outcomeUnanswered]

@@ -1,0 +1,83 @@
+# Fault tests on real processes
+
+## Problem
+
+The simulator drives the protocol core, but not the log, the store, the sockets, the router or the
+restart after damage. No fault had been applied to the assembled system.
+
+## Design
+
+Every scenario in `test/faults` runs one second into the benchmark's load, and ends with three checks:
+
+| Check | Finds |
+| --- | --- |
+| The benchmark's history, with its final reads | A stale read, a lost or doubled write, a misdelivered reply |
+| The test's own writes, one key each, read at every site | An acknowledged write that is missing, a refused one that appears, an unknown one that sites disagree on |
+| Digests of all replicas | A divergence that no read reached |
+
+The scenario is the workload's only "fault", so the final reads wait for it however slow the machine is.
+Fixed fault times in a workload file were not used: they cannot wait for an outcome. The soak and the
+recovery benchmarks use the same harness, so every figure below comes from a run whose history passed.
+
+The number in a test's name is its fault class:
+
+| Class | Scenario | Class | Scenario |
+| --- | --- | --- | --- |
+| 1 | Kills while applying and checkpointing | 11 | Writes refused without a majority |
+| 2 | Reads at a resumed node | 12 | Pipelines through a forwarding node |
+| 3 | All sites crash; some crash while one is paused | 14 | Clock steps with holds |
+| 4 | Bit flips and truncation | 15 | Deletes across compaction |
+| 5 | A failed disk write | 16 | An origin crashes with many proposals |
+| 6 | A wiped or rolled-back voter | 17, 18 | Switches with crashes; cuts and flapping |
+
+SIGKILL keeps the page cache, so these tests do not lose unsynced writes. Class 5 uses `RLIMIT_FSIZE`
+on the running node, which fails `write`, not `fdatasync`. There is no slow-disk case. Classes 7 to 10
+(interleavings of recoveries and membership changes) need control of single messages, and are not here.
+
+## Recovery times
+
+`go test ./test/faults -run '^$' -bench . -benchtime 1x`: ring7, one node a site, `auto`, the on-sale at
+scale 0.05, faults at its peak. A shared 32-core virtual machine with a load average of 30 to 100.
+One run each unless several are listed.
+
+| Case | Target | Measured |
+| --- | --- | --- |
+| Slowest surviving write, tokyo or ireland killed | 1 s | 299 ms, 312 ms; no failed operation |
+| Two sites killed; three killed | Keep committing | Slowest write 346 ms; 680 ms; no failed operation |
+| Two sites wiped | Nothing lost | Ready after 1.6 s; slowest surviving write 426 ms |
+| Four killed, one started: all four sites commit | 2 s | 1,598 ms, of which 202 ms is the process's start |
+| Four paused, one resumed | 2 s | 1,003 ms |
+| Origin killed with 24,885, 22,248 and 32,465 proposals in flight | Sealed in 1 s | 972, 596 and 408 ms; digests agree |
+| Wiped node with 1,000,350 keys | 30 s | 6.0 s; slowest surviving write 235 ms |
+
+The seal time runs until all six survivors report a stable position in a later epoch. It includes up to
+100 ms of status age. It rose with the proposals that had left the origin and were committed: 21,663,
+2,369 and 0. Ten flaps of one site, a second apart, caused 4 and 5 epochs in two runs.
+
+## Wrong guesses
+
+- The first in-flight benchmark killed the origin 120 ms into a burst of 16,000 writes (sealed in
+  935 ms). All were unanswered, but only 1,200 were provably proposed. It now kills when the origin's
+  counters show 10,000 unanswered proposals.
+- The delete test took a retained size just below the filler's for compaction, but that sample predated
+  the last writes. Its own assertion, that a snapshot was installed, failed. It now waits until three
+  quarters are discarded.
+- The damage test killed a node as soon as a table file existed. Once, on two cores, the flipped bit
+  was never reported, while all digests agreed. The likely cause is a table of an unfinished flush,
+  which is not part of the store; the files were gone, so this is not confirmed. The test now waits for
+  a completed flush, and its assertions are unchanged.
+
+## Soak
+
+`scripts/soak.sh MINUTES SEED` applies rounds of two overlapping faults, on up to three sites each, at
+scale 0.01 over 50,000 keys with a 32 MiB cache. The first node is never a victim, so that a leak shows.
+
+| Run | Checked operations | Peak resident MiB of the first node, by sixth | Peak log MiB of any node |
+| --- | --- | --- | --- |
+| 3 minutes, seed 1 | 1,142,401, no violation | 94, 111, 129, 138, 149, 162 | 17, 17, 18, 17, 21, 20 |
+| 4 minutes, seed 2 | 1,475,619, no violation | 97, 103, 125, 139, 135, 135 | 19, 16, 20, 24, 18, 21 |
+
+Memory still rose at the end of the first run. In the second, the live Go heap after a collection was 26,
+36, 21 and 19 MB at four times, and resident memory levelled off after 160 s. That fits the store's cache
+filling, but only a longer run can show that memory is flat. The soak fails if the peak of its last third
+exceeds that of the first two thirds by half, so read the series for a slower leak.
