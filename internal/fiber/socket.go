@@ -7,7 +7,8 @@ import (
 )
 
 // Socket is a connection whose operations suspend the calling fiber f. One fiber at a time may read,
-// and one may write. A zero deadline never expires; another one yields os.ErrDeadlineExceeded.
+// and one may write. An operation that still has to wait at its deadline returns
+// os.ErrDeadlineExceeded. A zero deadline never expires.
 type Socket interface {
 	// Read reads at least one byte, or returns an error.
 	Read(f *Fiber, buffer []byte, deadline time.Time) (int, error)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
@@ -19,6 +20,8 @@ const (
 	maxBatchBytes = 128 << 10
 	// lingerTimeout bounds the wait for a client to close its side after the last reply.
 	lingerTimeout = time.Second
+	// discardChunkBytes is the input between two checks of lingerTimeout, for a client that never pauses.
+	discardChunkBytes = 32 << 10
 )
 
 var (
@@ -58,13 +61,21 @@ func newConnection(server *Server, session uint64, accepted net.Conn) (*connecti
 	}, nil
 }
 
-// serve runs the connection until it is closed. A client that only closes its sending side still
-// gets every reply.
+// serve runs the connection, on its reader fiber, until it is closed. A client that only closes its
+// sending side still gets every reply.
 func (c *connection) serve() {
-	c.pipeline.writer.Start(c.writeReplies)
-	c.pipeline.reader.Run(c.readRequests)
+	reader := c.pipeline.reader
+	var isWriterFinished atomic.Bool
+	c.pipeline.writer.Start(func() {
+		c.writeReplies()
+		isWriterFinished.Store(true)
+		reader.Resume()
+	})
+	c.readRequests()
 	c.pipeline.closeInput()
-	c.pipeline.writer.Wait()
+	for !isWriterFinished.Load() {
+		reader.Suspend()
+	}
 	c.discardInput()
 	c.abort()
 }
@@ -81,8 +92,10 @@ func (c *connection) discardInput() {
 		return
 	}
 	deadline := time.Now().Add(lingerTimeout)
-	input := fiber.Reader{Socket: c.socket, Fiber: fiber.New(), GetDeadline: func() time.Time { return deadline }}
-	input.Fiber.Run(func() { _, _ = io.Copy(io.Discard, input) })
+	input := fiber.Reader{Socket: c.socket, Fiber: c.pipeline.reader, GetDeadline: func() time.Time { return deadline }}
+	for err := error(nil); err == nil && time.Until(deadline) > 0; {
+		_, err = io.CopyN(io.Discard, input, discardChunkBytes)
+	}
 }
 
 func (c *connection) readRequests() {

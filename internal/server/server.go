@@ -141,7 +141,9 @@ func (s *Server) startConnection(socket net.Conn) {
 		return
 	}
 	s.connections[client.session] = client
-	s.goroutines.Go(func() {
+	s.goroutines.Add(1)
+	client.pipeline.reader.Start(func() {
+		defer s.goroutines.Done()
 		client.serve()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
