@@ -16,6 +16,8 @@ const (
 	deferrableBytes = 64 << 20
 	// eagerSublevels is the depth of level 0 at which it is compacted after an eviction.
 	eagerSublevels = 4
+	// maxSublevels is the depth at which writes wait for a compaction.
+	maxSublevels = 4 * maxDeferredSublevels
 )
 
 // compactionScheduler grants one compaction at a time to one database. It is its own grant handle.
@@ -83,12 +85,14 @@ func (c *compactionScheduler) Unregister() {
 
 // TrySchedule leaves the decision to the worker, because the caller holds the mutex that Metrics needs.
 func (c *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
-	c.UpdateGetAllowedWithoutPermission()
+	c.requestCheck()
 	return false, nil
 }
 
 // UpdateGetAllowedWithoutPermission is called after each flush.
-func (c *compactionScheduler) UpdateGetAllowedWithoutPermission() {
+func (c *compactionScheduler) UpdateGetAllowedWithoutPermission() { c.requestCheck() }
+
+func (c *compactionScheduler) requestCheck() {
 	select {
 	case c.requests <- struct{}{}:
 	default:

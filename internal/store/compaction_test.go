@@ -23,9 +23,9 @@ func TestCompactionIsDeferredUntilLevel0IsDeepOrRowsAreEvicted(t *testing.T) {
 			s.Flush()
 		}
 	}
-	flushVersions(maxDeferredSublevels - 1)
+	flushVersions(maxDeferredSublevels) // the first goes to the last level
 	if count := countSublevels(s); count != maxDeferredSublevels-1 {
-		t.Fatalf("level 0 has %d sublevels after %d flushes", count, maxDeferredSublevels-1)
+		t.Fatalf("level 0 has %d sublevels, expected %d", count, maxDeferredSublevels-1)
 	}
 	flushVersions(1)
 	waitUntil(func() bool { return countSublevels(s) == 0 })

@@ -200,7 +200,10 @@ func (s *pebbleStore) Flush() bool {
 	if isDurable {
 		return true
 	}
-	s.stopOnError(g.database.Flush())
+	s.stopOnError(g.ingestRuns())
+	if g.hasUsedMemTable.Load() {
+		s.stopOnError(g.database.Flush())
+	}
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	if s.state.generation == g.number {
@@ -221,7 +224,7 @@ func (s *pebbleStore) Close() error {
 		s.clearTable()
 		s.writeMutex.Unlock()
 		s.cleanups.Wait()
-		s.Flush() // Pebble's Close drops the memtables
+		s.Flush() // closing drops the runs and the memtables
 		s.flushMutex.Lock()
 		defer s.flushMutex.Unlock()
 		if previous := s.replaceCurrent(nil); previous != nil {

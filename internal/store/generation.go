@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -33,16 +34,28 @@ type generation struct {
 	batchCount     atomic.Uint64
 	referenceCount atomic.Int64
 	isObsolete     atomic.Bool // its files are deleted when it closes
+	scheduler      *compactionScheduler
+
+	// Batches become runs until the row table evicts. From then on, point reads reach the database,
+	// and batches go to its memtable.
+	hasUsedMemTable atomic.Bool
+	ingestMutex     sync.Mutex // is locked before runMutex
+	runMutex        sync.Mutex
+	runs            []*run // oldest first; its elements never change
+	runBytes        int
+}
+
+func (s *pebbleStore) getMemTableSize() int {
+	return int(min(max(s.options.Cache.blocks.MaxSize()/8, minMemTableSize), maxMemTableSize))
 }
 
 func (s *pebbleStore) buildPebbleOptions() *pebble.Options {
-	blocks := s.options.Cache.blocks
 	options := &pebble.Options{
 		FS:                 s.options.FileSystem,
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatTableFormatV6, // the first with a checksum on the table footer
-		Cache:              blocks,
-		MemTableSize:       uint64(min(max(blocks.MaxSize()/8, minMemTableSize), maxMemTableSize)),
+		Cache:              s.options.Cache.blocks,
+		MemTableSize:       uint64(s.getMemTableSize()),
 		Logger:             fatalLogger{s},
 		EventListener: &pebble.EventListener{
 			BackgroundError: s.stopOnError,
@@ -51,7 +64,7 @@ func (s *pebbleStore) buildPebbleOptions() *pebble.Options {
 		},
 		MemTableStopWritesThreshold: 3,
 		L0CompactionThreshold:       2 * eagerSublevels,
-		L0StopWritesThreshold:       4 * maxDeferredSublevels,
+		L0StopWritesThreshold:       maxSublevels,
 	}
 	// Few large tables, each with a single index block, make a lookup touch fewer blocks.
 	options.TargetFileSizes[0] = int64(options.MemTableSize / 2)
@@ -74,7 +87,7 @@ func (s *pebbleStore) openGeneration(number generationNumber) (*generation, erro
 		return nil, err
 	}
 	scheduler.startWorker(database)
-	g := &generation{store: s, number: number, database: database}
+	g := &generation{store: s, number: number, database: database, scheduler: scheduler}
 	g.referenceCount.Store(1)
 	return g, nil
 }
@@ -134,6 +147,10 @@ func (s *pebbleStore) verifyTableSizes(database *pebble.DB, path string) error {
 		}
 	}
 	return nil
+}
+
+func encodeHeaderValue(batchCount uint64, header []byte) []byte {
+	return append(binary.AppendUvarint(nil, batchCount), header...)
 }
 
 func readHeader(database *pebble.DB) (batchCount uint64, header []byte, err error) {

@@ -7,7 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/rowtable"
 )
 
-// residentRows is the store's row table. Outside Apply, each row in it equals that in Pebble.
+// residentRows is the store's row table. Outside Apply, each row in it equals that in the current generation.
 type residentRows struct {
 	table *rowtable.Table
 	// writeMutex is held to change the rows in Pebble or the table. It is locked before stateMutex.

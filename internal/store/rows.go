@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -24,7 +23,11 @@ func (s *pebbleStore) Get(key string) (value []byte, exists bool) {
 	}
 	g := s.acquireCurrent()
 	defer g.release()
-	value, closer, err := g.database.Get(appendRowKey(make([]byte, 0, 1+len(key)), key))
+	rowKey := appendRowKey(make([]byte, 0, 1+len(key)), key)
+	if value, exists, isFound := findInRuns(g.getRuns(nil), rowKey); isFound {
+		return value, exists
+	}
+	value, closer, err := g.database.Get(rowKey)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, false
 	}
@@ -39,20 +42,19 @@ func (s *pebbleStore) GetMany(keys []string, visit func(index int, value []byte,
 	changeCount, found := s.changeCount.Load(), make([]Write, 0, len(keys))
 	g := s.acquireCurrent()
 	defer g.release()
-	iterator, err := g.database.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	iterator, runs, err := g.openIterator(&pebble.IterOptions{UseL6Filters: true})
 	s.stopOnError(err)
 	var rowKey []byte
 	for index, key := range keys {
 		rowKey = appendRowKey(rowKey[:0], key)
-		var value []byte
-		exists := iterator.SeekPrefixGE(rowKey) // the default comparer's prefix is the whole key
-		s.stopOnError(iterator.Error())
-		if exists {
+		value, exists, isInRuns := findInRuns(runs, rowKey)
+		if !isInRuns && iterator.SeekPrefixGE(rowKey) { // the default comparer's prefix is the whole key
 			value, err = iterator.ValueAndErr()
 			s.stopOnError(err)
-			value = bytes.Clone(value)
+			value, exists = bytes.Clone(value), true
 			found = append(found, Write{Key: key, Value: value})
 		}
+		s.stopOnError(iterator.Error())
 		if !visit(index, value, exists) {
 			break
 		}
@@ -68,10 +70,16 @@ func (s *pebbleStore) Scan(from, to []byte, visit func(key, value []byte) bool) 
 func (s *pebbleStore) scanCurrent(from, to []byte, visit func(key, value []byte) bool) error {
 	g := s.acquireCurrent()
 	defer g.release()
-	return scanRows(g.database, from, to, visit)
+	return scanRows(g.openIterator, from, to, visit)
 }
 
-func scanRows(reader pebble.Reader, from, to []byte, visit func(key, value []byte) bool) error {
+func (g *generation) openIterator(options *pebble.IterOptions) (iterator *pebble.Iterator, runs []*run, err error) {
+	runs = g.getRuns(func() { iterator, err = g.database.NewIter(options) })
+	return iterator, runs, err
+}
+
+// scanRows merges the rows of an iterator with the runs that override them.
+func scanRows(openIterator func(*pebble.IterOptions) (*pebble.Iterator, []*run, error), from, to []byte, visit func(key, value []byte) bool) error {
 	bounds := pebble.IterOptions{LowerBound: appendRowKey(nil, from), UpperBound: headerKey}
 	if to != nil {
 		if bytes.Compare(from, to) >= 0 {
@@ -79,14 +87,26 @@ func scanRows(reader pebble.Reader, from, to []byte, visit func(key, value []byt
 		}
 		bounds.UpperBound = appendRowKey(nil, to)
 	}
-	iterator, err := reader.NewIter(&bounds)
+	iterator, runs, err := openIterator(&bounds)
 	if err != nil {
 		return err
 	}
-	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		var value []byte
-		if value, err = iterator.ValueAndErr(); err != nil || !visit(iterator.Key()[1:], value) {
+	merger := newRunMerger(runs, bounds.LowerBound)
+	for isValid, shouldContinue := iterator.First(), true; shouldContinue && iterator.Error() == nil; {
+		if isValid && (len(merger) == 0 || bytes.Compare(iterator.Key(), merger[0].key) < 0) {
+			var value []byte
+			if value, err = iterator.ValueAndErr(); err != nil || !visit(iterator.Key()[1:], value) {
+				break
+			}
+			isValid = iterator.Next()
+			continue
+		}
+		if !merger.hasKeyBelow(bounds.UpperBound) {
 			break
+		}
+		key, value, exists := merger.popRow()
+		if shouldContinue = !exists || visit(key[1:], value); isValid && bytes.Equal(iterator.Key(), key) {
+			isValid = iterator.Next()
 		}
 	}
 	return cmp.Or(err, iterator.Close())
@@ -97,14 +117,25 @@ func (s *pebbleStore) Apply(writes []Write, header []byte) {
 	defer s.writeMutex.Unlock()
 	g := s.acquireCurrent()
 	defer g.release()
-	s.stopOnError(g.applyBatch(writes, header))
+	batchCount := g.batchCount.Load() + 1
+	if headerValue := encodeHeaderValue(batchCount, header); s.table.HasEvicted() {
+		s.stopOnError(g.commitBatch(writes, headerValue))
+	} else {
+		s.stopOnError(g.appendRun(newRun(writes, headerValue)))
+	}
+	g.batchCount.Store(batchCount)
 	s.table.Apply(writes)
 	s.changeCount.Add(1)
 }
 
-// applyBatch commits one Pebble batch. Pebble never splits a batch between memtables, and flushes
+// commitBatch commits one Pebble batch. Pebble never splits a batch between memtables, and flushes
 // memtables oldest first with one MANIFEST edit, so a crash leaves a prefix of the batches.
-func (g *generation) applyBatch(writes []Write, header []byte) error {
+func (g *generation) commitBatch(writes []Write, headerValue []byte) error {
+	if !g.hasUsedMemTable.Swap(true) {
+		if err := g.ingestRuns(); err != nil {
+			return err
+		}
+	}
 	batch := g.database.NewBatch()
 	var rowKey []byte
 	var err error
@@ -116,15 +147,11 @@ func (g *generation) applyBatch(writes []Write, header []byte) error {
 			err = batch.Set(rowKey, write.Value, nil)
 		}
 	}
-	batchCount := g.batchCount.Load() + 1
 	if err == nil {
-		err = batch.Set(headerKey, append(binary.AppendUvarint(nil, batchCount), header...), nil)
+		err = batch.Set(headerKey, headerValue, nil)
 	}
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)
-	}
-	if err == nil {
-		g.batchCount.Store(batchCount)
 	}
 	return errors.Join(err, batch.Close())
 }
@@ -132,15 +159,23 @@ func (g *generation) applyBatch(writes []Write, header []byte) error {
 type pebbleSnapshot struct {
 	generation *generation
 	snapshot   *pebble.Snapshot
+	runs       []*run
 }
 
 func (s *pebbleStore) NewSnapshot() Snapshot {
 	g := s.acquireCurrent()
-	return &pebbleSnapshot{g, g.database.NewSnapshot()}
+	snapshot := &pebbleSnapshot{generation: g}
+	snapshot.runs = g.getRuns(func() { snapshot.snapshot = g.database.NewSnapshot() })
+	return snapshot
+}
+
+func (s *pebbleSnapshot) openIterator(options *pebble.IterOptions) (*pebble.Iterator, []*run, error) {
+	iterator, err := s.snapshot.NewIter(options)
+	return iterator, s.runs, err
 }
 
 func (s *pebbleSnapshot) Scan(from, to []byte, visit func(key, value []byte) bool) {
-	s.generation.store.stopOnError(scanRows(s.snapshot, from, to, visit))
+	s.generation.store.stopOnError(scanRows(s.openIterator, from, to, visit))
 }
 
 func (s *pebbleSnapshot) Close() {

@@ -37,13 +37,18 @@ func findSpan(boundaries [][]byte, key []byte) int {
 	return index
 }
 
+// getSpanEnd returns the first key after the span of key, or nil for the last span.
+func (s *spanSet) getSpanEnd(key []byte) []byte {
+	boundaries := s.getBoundaries()
+	if index := findSpan(boundaries, key); index < len(boundaries) {
+		return boundaries[index]
+	}
+	return nil
+}
+
 // getPolicy is Pebble's SpanPolicyFunc.
 func (s *spanSet) getPolicy(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
-	boundaries := s.getBoundaries()
-	if index := findSpan(boundaries, startKey); index < len(boundaries) {
-		endKey = boundaries[index]
-	}
-	return policy, endKey, nil
+	return policy, s.getSpanEnd(startKey), nil
 }
 
 // splitSpans halves the large spans, given the tables of the last level in key order.

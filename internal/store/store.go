@@ -45,7 +45,8 @@ type Store interface {
 	// GetMany passes a copy of the value of each key to visit, in order, until visit returns false.
 	// It reads Pebble, faster for sorted keys, and caches the rows, so visit must not modify them.
 	GetMany(keys []string, visit func(index int, value []byte, exists bool) bool)
-	// Apply atomically applies writes and replaces the header. It retains neither.
+	// Apply atomically applies writes and replaces the header. It retains neither. The keys must be
+	// distinct, and sorted ones are applied faster.
 	Apply(writes []Write, header []byte)
 	// Flush makes every applied batch durable. It reports false if the store is closed.
 	Flush() bool

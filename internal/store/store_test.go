@@ -140,9 +140,18 @@ func TestSecondOpenAndUnknownVersionAreNotDamage(t *testing.T) {
 	}
 }
 
-// Batches of up to 1.2 MiB overflow the 1 MiB memtable, so Pebble flushes by itself, and takes its
-// separate path for large batches.
+// Batches of up to 1.2 MiB overflow the runs or the 1 MiB memtable, so the store ingests or Pebble
+// flushes by itself. Pebble also takes its separate path for large batches.
 func TestFault01PowerLossDuringAutomaticFlushesLeavesWholeBatches(t *testing.T) {
+	runForEachWritePath(t, checkPowerLossDuringAutomaticFlushes)
+}
+
+func runForEachWritePath(t *testing.T, check func(t *testing.T, cacheBytes int64)) {
+	t.Run("runs", func(t *testing.T) { check(t, defaultCacheBytes) })
+	t.Run("memtable", func(t *testing.T) { check(t, 1) })
+}
+
+func checkPowerLossDuringAutomaticFlushes(t *testing.T, cacheBytes int64) {
 	disk, images := disktest.New(1), make(chan *disktest.Disk, 4096)
 	disk.SetHook(func(operation errorfs.Op) error {
 		if operation.Kind != errorfs.OpFileWrite || strings.Contains(operation.Path, "MANIFEST") {
@@ -150,7 +159,7 @@ func TestFault01PowerLossDuringAutomaticFlushesLeavesWholeBatches(t *testing.T) 
 		}
 		return nil
 	})
-	requireNoError(t, runUntilFailure(disk, func(s Store, _ []byte) {
+	requireNoError(t, runWithCache(disk, cacheBytes, func(s Store, _ []byte) {
 		for version := range byte(16) {
 			applyVersion(s, version, []int{1000, 2000, 2000, 10000}[version%4])
 		}
@@ -235,12 +244,16 @@ func TestFault04MissingOrTruncatedFileIsDamage(t *testing.T) {
 }
 
 func TestFault05IOErrorAtEveryStepOfFlushStopsTheStore(t *testing.T) {
+	runForEachWritePath(t, checkIOErrorAtEveryStepOfFlush)
+}
+
+func checkIOErrorAtEveryStepOfFlush(t *testing.T, cacheBytes int64) {
 	for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EIO} {
 		for failingStep, isFlushed := int64(1), false; !isFlushed; failingStep++ {
 			disk := buildFlushedStore(t)
 			var step atomic.Int64
 			flushed := make(chan struct{}, 1)
-			err := runUntilFailure(disk, func(s Store, _ []byte) {
+			err := runWithCache(disk, cacheBytes, func(s Store, _ []byte) {
 				disk.SetHook(func(operation errorfs.Op) error {
 					isEssential := slices.Contains([]errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileSync, errorfs.OpFileSyncData}, operation.Kind)
 					if isEssential && step.Add(1) == failingStep {

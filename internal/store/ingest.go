@@ -1,0 +1,140 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	ingestedTableSize = 32 << 20
+	// ingestedBytesPerSync limits the dirty data that the log's fdatasync can queue behind.
+	ingestedBytesPerSync = 512 << 10
+	lastLevel            = 6
+	// maxRunCount bounds the runs of a generation, as does the size of two memtables. At either bound,
+	// Apply ingests them.
+	maxRunCount = 512
+	// stallPollInterval is how often an ingestion checks whether level 0 is below maxSublevels again.
+	stallPollInterval = 10 * time.Millisecond
+)
+
+// tableWriter writes ascending Pebble keys to sorted tables, and ingests them atomically. The tables
+// that a crash leaves behind are replaced by the next ones.
+type tableWriter struct {
+	generation *generation
+	paths      []string
+	table      *sstable.Writer
+	tableSize  int
+	spanEnd    []byte // nil in the last span
+}
+
+func (w *tableWriter) addRow(key, value []byte, exists bool) error {
+	if w.table == nil || w.tableSize >= ingestedTableSize || w.spanEnd != nil && bytes.Compare(key, w.spanEnd) >= 0 {
+		if err := w.startTable(key); err != nil {
+			return err
+		}
+	}
+	w.tableSize += len(key) + len(value)
+	if !exists {
+		return w.table.Delete(key)
+	}
+	return w.table.Set(key, value)
+}
+
+func (w *tableWriter) startTable(firstKey []byte) error {
+	if err := w.closeTable(); err != nil {
+		return err
+	}
+	g := w.generation
+	fileSystem := g.store.options.FileSystem
+	path := fileSystem.PathJoin(g.store.getPath(g.number.getName()), fmt.Sprintf("loaded-%d", len(w.paths)))
+	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: ingestedBytesPerSync})
+	options := g.store.buildPebbleOptions()
+	options.EnsureDefaults()
+	// The options of the last level would mark tombstones as obsolete, and iterators would skip them.
+	w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options.MakeWriterOptions(0, g.database.TableFormat()))
+	w.paths, w.tableSize, w.spanEnd = append(w.paths, path), 0, g.scheduler.spans.getSpanEnd(firstKey)
+	return nil
+}
+
+// closeTable syncs and closes the table being written, if there is one.
+func (w *tableWriter) closeTable() error {
+	table := w.table
+	if table == nil {
+		return nil
+	}
+	w.table = nil
+	return table.Close()
+}
+
+// ingestTables makes the rows, of which there must be one, visible and durable.
+func (w *tableWriter) ingestTables() error {
+	if err := w.closeTable(); err != nil {
+		return err
+	}
+	defer w.generation.scheduler.requestCheck()
+	return w.generation.database.Ingest(context.Background(), w.paths)
+}
+
+// getRuns returns the runs, oldest first. If openView is not nil, it is called while they cannot change,
+// so that they are a correct overlay for the view of the database that it opens.
+func (g *generation) getRuns(openView func()) []*run {
+	g.runMutex.Lock()
+	defer g.runMutex.Unlock()
+	if openView != nil {
+		openView()
+	}
+	return g.runs
+}
+
+// appendRun applies a batch without Pebble's memtable, whose skip list costs more than a merge.
+func (g *generation) appendRun(r *run) error {
+	g.runMutex.Lock()
+	g.runs = append(g.runs, r)
+	g.runBytes += len(r.data)
+	isFull := len(g.runs) >= maxRunCount || g.runBytes >= 2*g.store.getMemTableSize()
+	g.runMutex.Unlock()
+	if isFull {
+		return g.ingestRuns()
+	}
+	return nil
+}
+
+// ingestRuns moves the runs to Pebble, durably. Their last header is in the same ingestion.
+func (g *generation) ingestRuns() error {
+	g.ingestMutex.Lock()
+	defer g.ingestMutex.Unlock()
+	runs := g.getRuns(nil)
+	if len(runs) == 0 {
+		return nil
+	}
+	for g.database.Metrics().Levels[0].Sublevels >= maxSublevels {
+		time.Sleep(stallPollInterval)
+	}
+	writer := tableWriter{generation: g}
+	for merger := newRunMerger(runs, nil); len(merger) > 0; {
+		if err := writer.addRow(merger.popRow()); err != nil {
+			return err
+		}
+	}
+	if err := writer.ingestTables(); err != nil {
+		return err
+	}
+	g.runMutex.Lock()
+	defer g.runMutex.Unlock()
+	g.runs = slices.Clone(g.runs[len(runs):])
+	for _, r := range runs {
+		g.runBytes -= len(r.data)
+	}
+	return nil
+}
