@@ -44,6 +44,7 @@ func newRootCommand() *cobra.Command {
 	}
 	command.Flags().Uint64Var(&seed, "seed", 0, "run one seed and print its trace")
 	command.Flags().StringVar(&seedRange, "seeds", "", "run the seeds from A up to but excluding B, on GOMAXPROCS cores")
+	command.AddCommand(newExploreCommand())
 	command.MarkFlagsOneRequired("seed", "seeds")
 	command.MarkFlagsMutuallyExclusive("seed", "seeds")
 	return command
@@ -65,11 +66,15 @@ func runSeedRange(output io.Writer, seedRange string) error {
 	}
 	start, workerCount := time.Now(), runtime.GOMAXPROCS(0)
 	report := sim.RunSeeds(first, end, workerCount)
-	for _, name := range slices.Sorted(maps.Keys(report.Counts)) {
-		fmt.Fprintf(output, "%-24s %d\n", name, report.Counts[name])
-	}
+	printCounts(output, report.Counts)
 	fmt.Fprintf(output, "%d seeds in %v on %d cores, digest %016x\n", end-first, time.Since(start).Round(time.Millisecond), workerCount, report.Digest)
 	return printFailures(output, report)
+}
+
+func printCounts(output io.Writer, counts sim.Counts) {
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Fprintf(output, "%-24s %d\n", name, counts[name])
+	}
 }
 
 func printFailures(output io.Writer, report sim.Report) error {

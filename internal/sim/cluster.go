@@ -3,7 +3,8 @@
 // against the promises of docs/safety.md.
 //
 // A Cluster is scripted with Submit, the fault methods and RunUntil. RunSeed generates such a script
-// from a seed. The first violation stops a Cluster, and every later Run method returns it.
+// from a seed, and Explore enumerates schedules up to a bound. The first violation stops a Cluster,
+// and every later Run method returns it.
 package sim
 
 import (
@@ -65,6 +66,11 @@ type Cluster struct {
 	err     error
 
 	configurations map[order.Epoch]*replica.Configuration
+
+	// schedule, unless nil, chooses a deviation for each message and flush.
+	schedule *schedule
+	// onFirstExecution, unless nil, is called after each event in which a write first takes effect.
+	onFirstExecution func()
 }
 
 // NewCluster returns a cluster of running, empty replicas. Found initializes it.

@@ -84,6 +84,9 @@ func (h *history) appendWrite(write *Operation, position order.Position, keys []
 	if write.IsAnswered {
 		c.counts["UnknownWritesExecuted"]++
 	}
+	if c.onFirstExecution != nil {
+		c.Schedule(0, c.onFirstExecution)
+	}
 	write.position, write.indexes = position, make(map[Key]int, len(keys))
 	for _, key := range keys {
 		list := h.lists[key]

@@ -62,7 +62,7 @@ func (c *Cluster) resetConnections(site knowledge.Site) {
 // postdates, or nil.
 func (c *Cluster) sendMessage(from, to knowledge.Site, encoded []byte, image *diskImage) {
 	link := &c.links[from][to]
-	if link.IsCut {
+	if link.IsCut || c.schedule.applyToMessage(from, to) {
 		return
 	}
 	if c.drawBool(link.LossRate) {

@@ -216,7 +216,7 @@ func (n *Node) startFlush(output *replica.Output) {
 	if status.IsServing {
 		n.syncing.image = n.image
 	}
-	n.scheduleInRun(n.SyncLatency+c.drawDuration(n.SyncJitter), n.finishFlush)
+	n.scheduleInRun(n.SyncLatency+c.drawDuration(n.SyncJitter)+c.schedule.applyToFlush(n), n.finishFlush)
 	if output.ShouldFlushStore {
 		n.flushStore()
 	}

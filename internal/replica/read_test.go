@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"testing"
+	"time"
+)
+
+// In each case b and c execute x above the ceiling of a. Site a then reads, with the reply of b alone,
+// while it holds x but cannot execute it. A read that applied the ceiling would miss x.
+func TestReadCeilingAppliesOnlyWhileStreamIsOpen(t *testing.T) {
+	for _, test := range []struct {
+		name          string
+		hasEarlyVotes bool
+		executeWrite  func(a, b, c *testNode)
+	}{
+		{"closed by the replier", false, func(_, b, c *testNode) { passCloseDeadline(b, c) }},
+		{"closed in entries that are lost", false, func(a, b, c *testNode) {
+			passCloseDeadline(b, c)
+			b.dropMessagesTo(a)
+		}},
+		{"frozen at the replier", false, func(_, b, c *testNode) {
+			startSecondPhase(c, b, topicSeal)
+			b.sendTo(c)
+			c.sendTo()
+		}},
+		{"excluded by early votes", true, func(_, b, c *testNode) { exchangeMessages(b, c) }},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			a, b, c := startNodes(t, buildTestPlan(test.hasEarlyVotes))
+			b.submit("x")
+			b.sendTo(a, c)
+			test.executeWrite(a, b, c)
+			requireCondition(t, b.state.value == "x" || c.state.value == "x", "x is executed")
+
+			read := a.submit("")
+			a.sendTo(b)
+			b.sendTo(a)
+			requireCondition(t, len(a.barriers) == 0, "the barrier is complete")
+			exchangeMessages(a, b, c)
+			if string(read.Reply) != "x" {
+				t.Errorf("the read returns %q; expected x", read.Reply)
+			}
+		})
+	}
+}
+
+func TestReadIgnoresWriteAboveCeiling(t *testing.T) {
+	a, b, _ := startNodes(t, buildTestPlan(false))
+	b.skew = time.Second
+	b.submit("x")
+	read := a.submit("")
+	a.sendTo(b)
+	b.sendTo(a)
+	requireCondition(t, len(a.keys.getQueue(1)) == 1 && read.Reply != nil, "the read is answered while x is pending")
+}
+
+// A replier that has finished the epoch, or has restarted since, does not report all of its closes.
+func TestReplyWithoutEvidenceOfEpochIsNotOpen(t *testing.T) {
+	a, b, _ := startNodes(t, buildTestPlan(false))
+	a.submit("")
+	a.sendTo()
+	sent, holdings := a.barriers[0], b.collectHoldings()
+	requireCondition(t, sent.isOpenAt(b.site, 1, holdings), "a reply with evidence of epoch 1 is open")
+	requireCondition(t, !sent.isOpenAt(b.site, 2, holdings), "a reply with evidence from epoch 2 is not open")
+	requireCondition(t, !sent.isOpenAt(b.site, 1, nil), "a reply without a holding is not open")
+}
+
+// Sites b and c seal epoch 1 with x and finish it, so the reply of b has no holding that names x.
+func TestReadWaitsForEpochThatReplierFinished(t *testing.T) {
+	for name, holdsWrite := range map[string]bool{"held": true, "not held": false} {
+		t.Run(name, func(t *testing.T) {
+			a, b, c := startNodes(t, buildTestPlan(false))
+			b.submit("x")
+			if holdsWrite {
+				b.sendTo(a)
+			}
+			b.startBallot(b.getEpoch(1), topicSeal)
+			b.startBallot(b.getEpoch(1), topicNext)
+			exchangeMessages(b, c)
+			b.requireValue("x")
+
+			read := a.submit("")
+			a.sendTo(b)
+			b.dropMessagesTo(a)
+			b.sendTo(a)
+			exchangeMessages(a, b, c)
+			if string(read.Reply) != "x" {
+				t.Errorf("the read returns %q; expected x", read.Reply)
+			}
+		})
+	}
+}
