@@ -127,20 +127,23 @@ func (r *Replica) planMembership() membership {
 	var ready, rested knowledge.SiteSet
 	for index, member := range configuration.Members {
 		site := knowledge.Site(index)
-		isUsable := r.isReachable(site)
+		isUsable, isSameBoot := r.isReachable(site), true
 		planned.members[site] = member
 		if r.connected.Has(site) {
 			h := r.getHeader(site)
-			planned.members[site] = h.member
-			isUsable = isUsable && !h.isBelowFloor
-			if h.member.Incarnation != member.Incarnation {
-				planned.isChanged = true
-			} else if isUsable && h.isReady {
-				ready = ready.With(site)
+			isUsable, isSameBoot = isUsable && !h.isBelowFloor, h.member == member
+			// A delayed header of a replaced incarnation cannot know the latest epoch, so it replaces nobody.
+			if h.latestEpoch == configuration.Epoch {
+				planned.members[site] = h.member
+				if h.member.Incarnation != member.Incarnation {
+					planned.isChanged = true
+				} else if isUsable && h.isReady {
+					ready = ready.With(site)
+				}
 			}
 		}
 		switch {
-		case isUsable && configuration.hasVoter(site, planned.members[site]):
+		case isUsable && isSameBoot && configuration.Scheme.Live.Has(site):
 			planned.live = planned.live.With(site)
 		case configuration.Scheme.Live.Has(site):
 			planned.failed = planned.failed.With(site)
