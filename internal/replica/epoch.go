@@ -121,10 +121,10 @@ func (r *Replica) updateIssuingEpoch() {
 	}
 }
 
-// isOverdue reports whether every site has had ample time to switch from e to its successor.
-func (r *Replica) isOverdue(e *epoch) bool {
+// isOverdue reports whether every site should have switched from e to its successor more than grace ago.
+func (r *Replica) isOverdue(e *epoch, grace time.Duration) bool {
 	next := r.getEpoch(e.number + 1)
-	return next != nil && r.now.Monotonic-next.learnedAt > r.limits.SwitchLead+r.limits.StallTimeout
+	return next != nil && r.now.Monotonic-next.learnedAt > r.limits.SwitchLead+grace
 }
 
 // isFinished reports whether every proposal of e is executed or aborted here.
@@ -156,7 +156,7 @@ func (r *Replica) appendEpoch(configuration *Configuration) *epoch {
 	r.epochs = append(r.epochs, e)
 	r.cluster = configuration.Cluster
 	r.requestedPlan, r.hasTimedOutRequest = nil, false
-	r.progressAt, r.epochAt = r.now.Monotonic, r.now.Monotonic
+	r.progressAt = r.now.Monotonic
 	r.counters.Epochs++
 	r.markMetadataChanged()
 	return e

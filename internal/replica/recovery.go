@@ -21,7 +21,6 @@ const (
 type recoveryState struct {
 	advancedAt time.Duration // when the stable position last moved
 	progressAt time.Duration // the same, or a later event that excuses its standing still
-	epochAt    time.Duration // when the latest epoch was learned
 	// isWaiting is set while an instance is needed, since waitingAt.
 	isWaiting bool
 	waitingAt time.Duration
@@ -104,6 +103,8 @@ func (r *Replica) selectEpochsToSeal(hasFailure bool) []*epoch {
 		}
 		isOldest := e.number == r.stable.Epoch
 		isBlocking := isStalled && (e.number < r.issuingEpoch || isOldest && (e != latest || hasFailure || r.isVoter(e)))
+		// An origin that never learns of the successor keeps the stable position moving within e.
+		isBlocking = isBlocking || r.isOverdue(e, 3*r.limits.StallTimeout)
 		if isBlocking || e.isFrozen() || isOldest && e == latest && r.hasTimedOutRequest && r.isVoter(e) {
 			selected = append(selected, e)
 		}

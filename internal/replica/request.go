@@ -272,7 +272,8 @@ func (r *Replica) expireRequests() {
 		q.answer(q.getTimeoutOutcome(), nil)
 		r.convertToProposal(q) // assignRequests finishes it.
 		// Closes never move back, so after a clock error only a new epoch lets this site commit again.
-		if q.attemptCount > 0 && r.now.Monotonic-r.epochAt > r.limits.RequestTimeout {
+		latest := r.getLatestEpoch()
+		if q.attempt != nil && q.attempt.stream.epoch == latest || q.exclusionCount > 0 && q.excludedEpoch == latest.number {
 			r.hasTimedOutRequest = true
 		}
 	}

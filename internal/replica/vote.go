@@ -121,7 +121,7 @@ func (r *Replica) issueProposal(s *stream, p *proposal, closed order.Timestamp) 
 func (r *Replica) chooseClose(s *stream) order.Timestamp {
 	configuration := s.epoch.configuration
 	switch {
-	case s.horizon == order.MaxTimestamp || r.isOverdue(s.epoch):
+	case s.horizon == order.MaxTimestamp || r.isOverdue(s.epoch, r.limits.StallTimeout):
 		return order.MaxTimestamp
 	case s.origin == r.site:
 		// A delegate waits for the clients' site to switch too, so that it drops no forwarded proposal.
