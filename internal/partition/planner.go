@@ -33,6 +33,7 @@ func (p *Partition) runPlanner(ctx context.Context) {
 	ticker := time.NewTicker(plannerInterval)
 	defer ticker.Stop()
 	favourableCount := 0
+	var kept keptScheme
 	for {
 		select {
 		case <-ctx.Done():
@@ -43,7 +44,7 @@ func (p *Partition) runPlanner(ctx context.Context) {
 		p.planner.mutex.Lock()
 		p.planner.traffic.addSample(status, p.answeredWrites.Swap(0), time.Duration(p.totalWriteLatency.Swap(0)))
 		p.planner.mutex.Unlock()
-		plan, shouldSwitch := p.reconsiderScheme(status)
+		plan, shouldSwitch := p.reconsiderScheme(status, &kept)
 		if !shouldSwitch {
 			favourableCount = 0
 			continue
@@ -58,17 +59,27 @@ func (p *Partition) runPlanner(ctx context.Context) {
 	}
 }
 
-func (p *Partition) reconsiderScheme(status *replica.Status) (plan replica.Plan, shouldSwitch bool) {
+// keptScheme is the last configuration that the planner decided to keep, and the input of that decision.
+type keptScheme struct {
+	configuration *replica.Configuration
+	input         synthesis.Input
+}
+
+// reconsiderScheme skips the search, which can take 50 ms, while kept still applies.
+func (p *Partition) reconsiderScheme(status *replica.Status, kept *keptScheme) (plan replica.Plan, shouldSwitch bool) {
 	if !status.IsCoordinator {
 		return plan, false
 	}
 	current := status.Configuration
 	input, err := p.GetSynthesisInput(current.Scheme.Live)
-	if err != nil {
+	if err != nil || kept.configuration == current && input.IsCloseTo(&kept.input) {
 		return plan, false
 	}
 	plan.Policy = current.Policy
 	plan.Scheme, plan.Reason, shouldSwitch = synthesis.Reconsider(current.Policy, &current.Scheme, input)
+	if !shouldSwitch {
+		*kept = keptScheme{current, input}
+	}
 	return plan, shouldSwitch
 }
 

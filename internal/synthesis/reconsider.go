@@ -3,6 +3,8 @@ package synthesis
 import (
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/scheme"
@@ -92,4 +94,27 @@ func isClearGain(currentCost, nextCost time.Duration, minGain float64) bool {
 
 func formatDuration(duration time.Duration) string {
 	return fmt.Sprintf("%.1f ms", convertToMilliseconds(duration))
+}
+
+// IsCloseTo reports whether i differs so little from other, an input for the same sites, that a decision
+// of Reconsider to keep a scheme for one also holds for the other, to within its hysteresis.
+func (i *Input) IsCloseTo(other *Input) bool {
+	const roundTripTolerance, jitterTolerance, shareTolerance = 2 * time.Millisecond, 8 * time.Millisecond, 0.03
+	areMatricesClose := func(a, b [][]time.Duration, tolerance time.Duration) bool {
+		return slices.EqualFunc(a, b, func(a, b []time.Duration) bool {
+			return slices.EqualFunc(a, b, func(a, b time.Duration) bool { return (a - b).Abs() <= tolerance })
+		})
+	}
+	var total, otherTotal float64
+	for site := range min(len(i.Weights), len(other.Weights)) {
+		total, otherTotal = total+i.Weights[site], otherTotal+other.Weights[site]
+	}
+	// Early votes stop paying at a conflict rate well below shareTolerance, so that tolerance is relative.
+	conflictTolerance := 0.002 + 0.25*other.ConflictRate
+	return i.Live == other.Live && math.Abs(i.ConflictRate-other.ConflictRate) <= conflictTolerance &&
+		areMatricesClose(i.RoundTrips, other.RoundTrips, roundTripTolerance) &&
+		areMatricesClose(i.Jitter, other.Jitter, jitterTolerance) &&
+		slices.EqualFunc(i.Weights, other.Weights, func(a, b float64) bool {
+			return math.Abs(a*otherTotal-b*total) <= shareTolerance*total*otherTotal
+		})
 }

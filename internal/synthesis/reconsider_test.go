@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/scheme"
 	"github.com/vurelia/onetrip/topologies"
 )
@@ -99,5 +100,35 @@ func BenchmarkReconsiderWithoutConflicts(b *testing.B) {
 	current := mustBuild(b, Auto, input)
 	for b.Loop() {
 		Reconsider(Auto, current, input)
+	}
+}
+
+func TestIsCloseTo(t *testing.T) {
+	buildInput := func() Input {
+		const far = 100 * time.Millisecond
+		return Input{
+			RoundTrips: [][]time.Duration{{0, far, far}, {far, 0, far}, {far, far, 0}},
+			Jitter:     [][]time.Duration{{0, 0, 0}, {0, 0, 0}, {0, 0, 0}},
+			Weights:    []float64{1, 1, 1},
+			Live:       knowledge.NewFullSiteSet(3),
+		}
+	}
+	for name, test := range map[string]struct {
+		change   func(*Input)
+		expected bool
+	}{
+		"measurement noise":   {func(i *Input) { i.RoundTrips[0][1] += time.Millisecond }, true},
+		"proportional growth": {func(i *Input) { i.Weights = []float64{500, 510, 490} }, true},
+		"slower link":         {func(i *Input) { i.RoundTrips[0][1] += 5 * time.Millisecond }, false},
+		"jitter":              {func(i *Input) { i.Jitter[0][1] = 20 * time.Millisecond }, false},
+		"shifted traffic":     {func(i *Input) { i.Weights[0] = 2 }, false},
+		"conflicts":           {func(i *Input) { i.ConflictRate = 0.01 }, false},
+		"failed site":         {func(i *Input) { i.Live = i.Live.Without(0) }, false},
+	} {
+		original, changed := buildInput(), buildInput()
+		test.change(&changed)
+		if actual := changed.IsCloseTo(&original); actual != test.expected {
+			t.Errorf("%s: IsCloseTo = %t, expected %t", name, actual, test.expected)
+		}
 	}
 }
