@@ -18,6 +18,9 @@ const (
 
 // buildOnce returns the content of the binary, so that no file outlives the test that uses it.
 var buildOnce = sync.OnceValues(func() (content []byte, err error) {
+	if path := os.Getenv("ONETRIP"); path != "" {
+		return os.ReadFile(path)
+	}
 	directory, err := os.MkdirTemp("", "onetrip-build-")
 	if err != nil {
 		return nil, err
@@ -32,6 +35,7 @@ var buildOnce = sync.OnceValues(func() (content []byte, err error) {
 
 // BuildExecutable returns the path of a temporary copy of the onetrip binary, which is built once for
 // each test process. The build honors GOFLAGS, so GOFLAGS=-race runs the nodes under the race detector.
+// If the environment variable ONETRIP is set, the binary at that path is used instead.
 func BuildExecutable(t testing.TB) string {
 	t.Helper()
 	content, err := buildOnce()
