@@ -71,7 +71,7 @@ func NewLimits(statusInterval time.Duration) Limits {
 		SilenceTimeout:     200 * time.Millisecond,
 		StallTimeout:       400 * time.Millisecond,
 		SwitchLead:         500 * time.Millisecond,
-		RequestTimeout:     3 * time.Second,
+		RequestTimeout:     2500 * time.Millisecond,
 		StoreFlushInterval: 4 * time.Second,
 		MaxRequests:        1 << 16,
 		MaxRequestBytes:    64 << 20,

@@ -14,8 +14,8 @@ const (
 	// noRouteTimeout refuses a request for which no replica is reachable.
 	noRouteTimeout = time.Second
 	// handOverTimeout refuses a request that still waits for its flow's old route to drain.
-	handOverTimeout = 3 * time.Second
-	replyTimeout    = 3600 * time.Millisecond
+	handOverTimeout = 2500 * time.Millisecond
+	replyTimeout    = 3100 * time.Millisecond
 )
 
 const (

@@ -43,7 +43,7 @@ type Session struct {
 // Local is the replica of a partition on this node. Neither method may block, and either may be
 // called from inside a done callback.
 type Local interface {
-	// Submit runs an operation and calls done exactly once, from any goroutine, within 3 s. Calls
+	// Submit runs an operation and calls done exactly once, from any goroutine, within 2.6 s. Calls
 	// of one session are made in order.
 	Submit(session Session, operation command.Operation, done func(reply []byte))
 	// IsServing reports whether the replica expects to complete operations. It is called for every
@@ -100,7 +100,7 @@ func New(options Options) *Router {
 }
 
 // Submit routes an operation, and never blocks. While Run runs, done is called exactly once within
-// 3.8 s, from any goroutine, possibly before Submit returns.
+// 3.3 s, from any goroutine, possibly before Submit returns.
 func (r *Router) Submit(session uint64, operation command.Operation, done func(reply []byte)) {
 	r.lockCore().submitOperation(Session{Origin: r.origin, Number: session}, operation, requester{done: done})
 	r.unlockCore()

@@ -14,7 +14,7 @@ import (
 
 // maxWatchWait is how long a pipelined EXEC may have waited for its WATCH and still be submitted.
 // After a longer wait, its own reply could come later than the timeout at which clients resend.
-const maxWatchWait = time.Second
+const maxWatchWait = 650 * time.Millisecond
 
 // argumentOverheadBytes is the size of an empty argument on the wire. Counting it bounds the number
 // of queued arguments too.
