@@ -1,7 +1,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 
-.PHONY: build test lint demo clean
+.PHONY: build test mutations lint demo clean
 
 # Builds bin/onetrip.
 build:
@@ -11,6 +11,10 @@ build:
 # Pass options in TEST_FLAGS, for example TEST_FLAGS=-race.
 test:
 	go test -count=1 -p 1 $(TEST_FLAGS) ./...
+
+# Breaks each safety rule in a build overlay, and checks that a named test fails.
+mutations:
+	go run ./cmd/onetrip-mutate
 
 # Runs go vet and golangci-lint, which it installs under bin/ on first use.
 lint: $(GOLANGCI_LINT)

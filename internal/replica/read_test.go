@@ -65,28 +65,37 @@ func TestReplyWithoutEvidenceOfEpochIsNotOpen(t *testing.T) {
 	requireCondition(t, !sent.isOpenAt(b.site, 1, nil), "a reply without a holding is not open")
 }
 
-// Sites b and c seal epoch 1 with x and finish it, so the reply of b has no holding that names x.
+// Sites b and c seal epoch 1 with x and finish it, so the reply of b has no holding that names x. Site a
+// knows epoch 2, and either lacks x or has seen every stream of epoch 1 end with x undecided.
 func TestReadWaitsForEpochThatReplierFinished(t *testing.T) {
 	for name, holdsWrite := range map[string]bool{"held": true, "not held": false} {
 		t.Run(name, func(t *testing.T) {
-			a, b, c := startNodes(t, buildTestPlan(false))
+			a, b, c := startNodes(t, buildTestPlan(false, 0b011, 0b110))
 			b.submit("x")
-			if holdsWrite {
-				b.sendTo(a)
+			b.sendTo()
+			next := a.buildNextConfiguration()
+			next.SwitchTime = 0
+			for _, n := range []*testNode{a, b, c} {
+				n.addConfiguration(next)
 			}
+			c.sendTo(a)
+			b.sendTo()
+			delayed := b.outboxes[a.site] // x and the end of its stream, which arrive after the barrier is sent
+			exchangeMessages(b, c)
 			b.startBallot(b.getEpoch(1), topicSeal)
-			b.startBallot(b.getEpoch(1), topicNext)
 			exchangeMessages(b, c)
 			b.requireValue("x")
 
 			read := a.submit("")
 			a.sendTo(b)
 			b.dropMessagesTo(a)
-			b.sendTo(a)
-			exchangeMessages(a, b, c)
-			if string(read.Reply) != "x" {
-				t.Errorf("the read returns %q; expected x", read.Reply)
+			if holdsWrite {
+				b.outboxes[a.site] = delayed
 			}
+			b.sendTo(a)
+			requireCondition(t, a.state.value == "" && read.Reply == nil, "the read waits for x")
+			exchangeMessages(a, b, c)
+			requireCondition(t, string(read.Reply) == "x", "the read returns x")
 		})
 	}
 }

@@ -197,6 +197,15 @@ func TestRule6RestartedReplicaWaitsForCheckAndNewEpoch(t *testing.T) {
 	requireCondition(t, b.getEpoch(1).logs[b.site].getCount() == entryCount, "site b adds no fact to epoch 1")
 }
 
+func TestPaxosBallotNeedsMajorityOfPromises(t *testing.T) {
+	a, b, _ := startNodes(t, buildTestPlan(false))
+	a.startBallot(a.getEpoch(1), topicNext)
+	exchangeMessages(a)
+	requireCondition(t, a.getEpoch(1).instances[topicNext].acceptor.Accepted.Value == nil, "one promise starts no second phase")
+	exchangeMessages(a, b)
+	requireCondition(t, a.getEpoch(2) != nil, "two promises lead to a successor")
+}
+
 // Sites b and c choose a successor, which only c learns. The higher ballot of a must adopt it.
 func TestPaxosBallotAdoptsChosenValue(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
@@ -235,4 +244,22 @@ func TestCloseBindsItsAuthor(t *testing.T) {
 			requireCondition(t, b.counters.Rejections == 1, "site b rejects y")
 		})
 	}
+}
+
+// Only b knows that it closed over y. That one refuter excludes nothing, since the census of a and c commits y.
+func TestExclusionNeedsMajorityOfRefuters(t *testing.T) {
+	a, b, c := startNodes(t, buildTestPlan(false, 0b011))
+	a.submit("y")
+	a.sendTo()
+	b.submit("x")
+	exchangeMessages(b, c)
+	b.skew = 2 * testCloseSlack
+	for range 3 {
+		b.sendTo()
+	}
+	a.startBallot(a.getEpoch(1), topicSeal)
+	exchangeMessages(a, c)
+	c.requireValue("yx")
+	exchangeMessages(a, b, c)
+	b.requireValue("yx")
 }

@@ -222,7 +222,7 @@ func (x *explorer) visitSchedule(deviations []deviation) {
 	if err != nil && x.err == nil {
 		var trace strings.Builder
 		_, _, err = runSchedule(x.plan, x.bound.RoundCount, deviations, &trace)
-		x.err = fmt.Errorf("%sschedule %v: %w", &trace, deviations, err)
+		x.err = fmt.Errorf("schedule %v: %w\n%s", deviations, err, &trace)
 	}
 	x.mutex.Unlock()
 	for index := 0; index < len(extensions) && len(deviations) < x.bound.DeviationCount && !x.hasFailed(); index++ {

@@ -13,7 +13,6 @@ func TestExploration(t *testing.T) {
 			for _, bound := range []Bound{{RoundCount: 6, DeviationCount: 1}, {RoundCount: 1, DeviationCount: 2}} {
 				counts, err := Explore(name, bound, runtime.GOMAXPROCS(0))
 				requireNoError(t, err)
-				t.Logf("%+v: %d schedules", bound, counts["Schedules"])
 				total.Add(counts)
 			}
 			requireCounts(t, total, "Rejections", "Resends", "RelayedRuns", "Ballots", "BarrierReads", "ConflictExecutions")

@@ -149,8 +149,11 @@ func TestFault02OldBarrierRepliesGiveNoStaleRead(t *testing.T) {
 
 func TestFault03PowerLossKeepsAcknowledgedWrites(t *testing.T) {
 	// Power fails at the moment of an acknowledgement, with syncs in progress. One site is paused, so
-	// the write has no spare copy.
-	for name, crashed := range map[string]knowledge.SiteSet{"all sites": 0b111, "the origin": 0b001} {
+	// the write has no spare copy. The first majority to return has only one of the two copies.
+	for name, test := range map[string]struct{ crashed, recovered knowledge.SiteSet }{
+		"all sites":  {0b111, 0b101},
+		"the origin": {0b001, 0b110},
+	} {
 		t.Run(name, func(t *testing.T) {
 			s := startScript(t, buildMajorityPlan(3), nil)
 			for _, n := range s.nodes {
@@ -160,9 +163,11 @@ func TestFault03PowerLossKeepsAcknowledgedWrites(t *testing.T) {
 			s.runLoad(0b011, 100*time.Millisecond)
 			write := s.submitWrite(0)
 			s.requireExecuted(write)
-			for site := range crashed.All() {
+			for site := range test.crashed.All() {
 				s.nodes[site].Crash(false)
 			}
+			s.Heal(test.recovered)
+			requireNoError(t, s.CheckConvergence(test.recovered, 0))
 			s.requireConvergence("LostUnsyncedRecords", "Pauses", "Censuses", "RelayedRuns")
 			s.requireWriteCount(0, len(s.history.lists[0]))
 		})
@@ -194,8 +199,9 @@ func TestFault06DamagedVoterWaitsUntilItHasCaughtUp(t *testing.T) {
 
 			s.Heal(s.GetSites())
 			s.runUntil("site 1 serves", func() bool { return s.GetServingSites().Has(1) })
-			if stored := damaged.disk.store.lengths; len(stored) == 0 || stored[0] != 1 {
-				t.Errorf("site 1 votes with the durable write counts %v; expected 1 on key 0", stored)
+			stored := damaged.disk.store.Position
+			if covered := s.configurations[stored.Epoch]; covered == nil || covered.Members[1].Incarnation != damaged.incarnation {
+				t.Errorf("site 1 votes with its store at %v, before the first epoch that names its incarnation", stored)
 			}
 			s.requireConvergence(string(fault), "Censuses")
 		})

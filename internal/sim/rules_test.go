@@ -14,35 +14,47 @@ import (
 // has those that need control of each message.
 
 func TestRule5CheckpointKeepsOutcomesOfPredecessors(t *testing.T) {
-	// Under a pipelined load, each checkpoint and each epoch ends between a write and its successor.
-	s := startScript(t, buildMajorityPlan(3), nil)
-	for step := range 60 {
-		s.nodes[0].Submit(Command{Session: 1, Keys: []Key{0}})
-		s.runFor(linkDelay)
-		switch step {
-		case 10:
-			s.nodes[1].RequestSwitch(buildMajorityPlan(3))
-		case 20, 50:
-			s.nodes[2].Crash(true)
-			s.nodes[2].Start()
+	// Under a pipelined load, each checkpoint lies between a write and its successor. Site 2 restarts from
+	// each checkpoint around a switch in turn, so that one of them has the predecessor in the earlier epoch.
+	for crashStep := 5; crashStep < 25; crashStep++ {
+		s := startScript(t, buildMajorityPlan(3), func(limits *replica.Limits) { limits.SwitchLead = 5 * linkDelay })
+		s.nodes[1].RequestSwitch(buildMajorityPlan(3))
+		for step := range 30 {
+			s.nodes[0].Submit(Command{Session: 1, Keys: []Key{0}})
+			s.runFor(linkDelay)
+			if step == crashStep {
+				s.nodes[2].Crash(true)
+				s.nodes[2].Start()
+			}
 		}
+		s.requireConvergence("RequestedSwitches", "Crashes")
 	}
-	s.requireConvergence("RequestedSwitches", "Crashes")
 }
 
 func TestRule7WriteInsideSnapshotIsNotProposedAgain(t *testing.T) {
 	// A write of a site that hears nobody commits and is compacted, so the site never learns its outcome.
-	for _, preset := range []string{synthesis.AdvanceClose, synthesis.Leader} {
-		t.Run(preset, func(t *testing.T) {
-			plan := buildFullPreset(preset, 3)
+	// With long timeouts the epoch continues, and a base skips the forwarded write instead.
+	for name, test := range map[string]struct {
+		preset          string
+		hasLongTimeouts bool
+	}{
+		"issued":                      {synthesis.AdvanceClose, false},
+		"forwarded in a past epoch":   {synthesis.Leader, false},
+		"forwarded in the same epoch": {synthesis.Leader, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			plan := buildFullPreset(test.preset, 3)
 			s := startScript(t, plan, func(limits *replica.Limits) {
 				limitRetention(limits)
 				limits.RequestTimeout = scriptTimeout
+				if test.hasLongTimeouts {
+					limits.SilenceTimeout, limits.StallTimeout = scriptTimeout, scriptTimeout
+				}
 			})
 			site := (plan.Scheme.Roles[0].Origin + 1) % 3
 			s.SetCut(s.GetSites(), knowledge.NewSiteSet(site), true)
 			write := s.submitWrite(site)
-			s.runFor(4 * time.Second)
+			s.runFor(12 * time.Second)
 			s.requireConvergence("Snapshots")
 			if s.requireOutcome(write, replica.OutcomeUnknown); !write.HasTakenEffect() {
 				t.Error("the write did not commit")
