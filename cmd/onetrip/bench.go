@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -25,6 +26,10 @@ const inconclusiveExitStatus = 2
 // benchFlags holds the flags that are not fields of bench.Options.
 type benchFlags struct {
 	clusterPath, workloadPath, topologyPath string
+	recordPath                              string
+	overloadFactor                          float64
+	overloadOffset, overloadDuration        time.Duration
+	preloadsOnly                            bool
 	scale                                   float64
 	duration                                time.Duration
 	printsTimeline                          bool
@@ -53,6 +58,9 @@ func newBenchCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if !command.Flags().Changed("seed") {
+				if options.Site != "" {
+					return errors.New("--site needs --seed, the same for every generator")
+				}
 				options.Seed = uint64(rand.Uint32())
 			}
 			return runBench(command, flags, options)
@@ -61,7 +69,7 @@ func newBenchCommand() *cobra.Command {
 	set := command.Flags()
 	addRequiredFlag(command, &flags.clusterPath, "cluster", "cluster.json of the cluster")
 	addRequiredFlag(command, &flags.workloadPath, "workload", "workload file")
-	command.AddCommand(newBenchBookingCommand(), newBenchExpiryCommand(), newBenchCommandsCommand())
+	command.AddCommand(newBenchMergeCommand(), newBenchBookingCommand(), newBenchExpiryCommand(), newBenchCommandsCommand())
 	set.StringVar(&flags.topologyPath, "topology", "", "topology file that replaces the workload's site names and round trips")
 	set.Float64Var(&flags.scale, "scale", 1, "factor for the rates, the key counts and the total stock")
 	set.DurationVar(&flags.duration, "duration", 0, "length of the load, such as 30s (default: the workload's duration_s)")
@@ -77,6 +85,34 @@ func newBenchCommand() *cobra.Command {
 	set.DurationVar(&options.ReplyTimeout, "reply-timeout", bench.DefaultReplyTimeout, "time after which a connection without a reply is closed")
 	set.DurationVar(&options.RecoveryTimeout, "recovery-timeout", bench.DefaultRecoveryTimeout, "time for which the preload and the final reads retry")
 	set.Uint64Var(&options.Seed, "seed", 0, "seed of the arrival times and keys (default: random)")
+	set.Float64Var(&flags.overloadFactor, "overload", 1, "factor for the rates during --overload-for")
+	set.DurationVar(&flags.overloadOffset, "overload-at", 20*time.Second, "offset of --overload from the start of the load")
+	set.DurationVar(&flags.overloadDuration, "overload-for", 30*time.Second, "length of --overload")
+	set.BoolVar(&flags.preloadsOnly, "preload-only", false, "store key_count keys, or the share of --site, print their prefix for --reuse and exit")
+	set.StringVar(&options.Site, "site", "", "generate the load of this site only, for 'bench merge'")
+	set.TimeVar(&options.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "with --site: when every generator starts, such as 2030-01-02T15:04:05Z")
+	set.StringVar(&flags.recordPath, "record", "", "with --site: file for the measurements and the history")
+	command.MarkFlagsRequiredTogether("start-at", "record")
+	command.MarkFlagsMutuallyExclusive("preload-only", "record")
+	return command
+}
+
+func newBenchMergeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "merge RECORD...",
+		Short: "Report on and check a run of one generator a site",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	flags := benchFlags{printReport: addJSONFlag(command)}
+	command.Flags().BoolVar(&flags.printsTimeline, "timeline", false, "print the timeline even without faults")
+	clockUncertainty := command.Flags().Duration("clock-uncertainty", bench.DefaultClockUncertainty, "largest difference between the clocks of two generators")
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		report, err := bench.Merge(command.Context(), paths, *clockUncertainty, command.ErrOrStderr())
+		if err != nil {
+			return err
+		}
+		return printVerdict(command, flags, report)
+	}
 	return command
 }
 
@@ -91,11 +127,39 @@ func runBench(command *cobra.Command, flags benchFlags, options bench.Options) (
 	options.ApplyFault = func(ctx context.Context, action string, arguments []string) error {
 		return localcluster.ApplyFault(ctx, filepath.Dir(flags.clusterPath), action, arguments)
 	}
+	if flags.preloadsOnly {
+		keyPrefix, err := bench.Preload(command.Context(), options)
+		if err == nil {
+			fmt.Fprintln(command.OutOrStdout(), keyPrefix)
+		}
+		return err
+	}
+	if flags.recordPath != "" {
+		return recordSite(command.Context(), options, flags.recordPath)
+	}
 	report, err := bench.Run(command.Context(), options)
 	if err != nil {
 		return err
 	}
-	err = flags.printReport(benchReport{report, flags.printsTimeline})
+	return printVerdict(command, flags, report)
+}
+
+// recordSite creates its file before the load, so that a bad path does not waste a run. A failed
+// run leaves an earlier record at path unchanged.
+func recordSite(ctx context.Context, options bench.Options, path string) error {
+	file, err := os.Create(path + ".tmp")
+	if err != nil {
+		return fmt.Errorf("create the record: %w", err)
+	}
+	if err := errors.Join(bench.RunSite(ctx, options, file), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return os.Rename(file.Name(), path)
+}
+
+// printVerdict prints report and turns its verdict into the exit status.
+func printVerdict(command *cobra.Command, flags benchFlags, report *bench.Report) error {
+	err := flags.printReport(benchReport{report, flags.printsTimeline})
 	switch report.Checks.Verdict {
 	case history.VerdictFailed:
 		return fmt.Errorf("the cluster gave wrong answers: %d violations", report.Checks.ViolationCount)
@@ -122,6 +186,14 @@ func loadBenchWorkload(flags benchFlags) (*workload.Workload, error) {
 	}
 	if flags.duration != 0 {
 		load.DurationSeconds = flags.duration.Seconds()
+	}
+	if flags.overloadFactor != 1 {
+		if flags.overloadOffset >= load.GetDuration() {
+			return nil, fmt.Errorf("overload-at is %v, expected less than the duration of %v", flags.overloadOffset, load.GetDuration())
+		}
+		load.Faults = append(load.Faults, workload.Fault{
+			Kind: workload.KindChangeLoad, Factor: flags.overloadFactor, AtSeconds: flags.overloadOffset.Seconds(), ForSeconds: new(flags.overloadDuration.Seconds()),
+		})
 	}
 	return load, load.Scale(flags.scale)
 }

@@ -62,7 +62,7 @@ func (r *run) processBatches(ctx context.Context, label string, keyCount int, ba
 	group, ctx := errgroup.WithContext(ctx)
 	queue := make(chan []slottedKey)
 	var doneCount atomic.Int64
-	for index := range min(bulkWorkersPerNode*len(r.Cluster.Nodes), maxBulkWorkerCount) {
+	for index := range min(bulkWorkersPerNode*len(r.loadNodes), maxBulkWorkerCount) {
 		// The clients close when the group's context ends.
 		worker := &bulkWorker{run: r, index: index, clients: map[*site]*client{}, failedAt: map[*node]time.Time{}, encoder: commandEncoder{dataset: r.dataset}}
 		group.Go(func() error {
@@ -101,15 +101,16 @@ func (r *run) processBatches(ctx context.Context, label string, keyCount int, ba
 	return cmp.Or(group.Wait(), parentContext.Err())
 }
 
-// executeAtSites calls attempt with a client at each site in turn until it has succeeded at
+// executeAtSites calls attempt with a client at each site in turn, first at one that gets load, until it has succeeded at
 // targetCount sites, or a whole round has ended with successes at requiredCount sites. Rounds repeat
 // until RecoveryTimeout.
 func (w *bulkWorker) executeAtSites(ctx context.Context, slot uint16, requiredCount, targetCount int, attempt func(*site, *client) error) error {
 	var succeeded []*site
 	start := time.Now()
+	firstIndex := int(w.run.loadSites[w.index%len(w.run.loadSites)].index)
 	for isFirstRound := true; ; isFirstRound = false {
 		for offset := range w.run.sites {
-			origin := w.run.sites[(w.index+offset)%len(w.run.sites)]
+			origin := w.run.sites[(firstIndex+offset)%len(w.run.sites)]
 			if !slices.Contains(succeeded, origin) && w.executeAtSite(ctx, origin, slot, isFirstRound, attempt) {
 				if succeeded = append(succeeded, origin); len(succeeded) == targetCount {
 					return nil

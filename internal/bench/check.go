@@ -26,7 +26,12 @@ const (
 
 // findings collects the violations and the inconclusive checks of a run.
 type findings struct {
-	mutex   sync.Mutex
+	mutex sync.Mutex
+	findingLists
+}
+
+// findingLists is indexed by verdict.
+type findingLists struct {
 	counts  [history.VerdictFailed + 1]int
 	reasons [history.VerdictFailed + 1][]string // the first maxListedFindings
 }
@@ -34,7 +39,7 @@ type findings struct {
 func (f *findings) addFinding(verdict history.Verdict, reason string) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.counts[verdict]++; f.counts[verdict] <= maxListedFindings {
+	if f.counts[verdict]++; len(f.reasons[verdict]) < maxListedFindings {
 		f.reasons[verdict] = append(f.reasons[verdict], reason)
 	}
 }
@@ -44,15 +49,14 @@ func (r *run) addWrongReply(record history.Record, reply []byte, cause error) {
 		r.dataset.appendKey(nil, record.GetKey()), record.Kind, r.sites[record.Site].name, reply, cause))
 }
 
-// checkHistory reads the final state, checks every recorded key and returns the verdict.
+// checkHistory checks every recorded key and returns the verdict.
 func (r *run) checkHistory(ctx context.Context) (*CheckReport, error) {
-	if err := r.readFinalState(ctx); ctx.Err() != nil {
-		return nil, ctx.Err()
-	} else if err != nil {
-		r.findings.addFinding(history.VerdictInconclusive, err.Error())
-	}
 	r.printProgress("checking the history")
-	report := &CheckReport{SampledKeyShare: r.sample.share}
+	report := &CheckReport{SampledKeyShare: r.sample.share, SampledHotKeyShare: r.sample.hotShare, ClockUncertaintyMilliseconds: convertToMilliseconds(r.clockUncertainty)}
+	if r.isHistoryIncomplete {
+		r.log, report.SampledKeyShare, report.SampledHotKeyShare = history.Log{}, 0, 0
+	}
+	meanFactor, peakFactor := r.Workload.GetLoadFactors()
 	var mutex sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(min(runtime.GOMAXPROCS(0), maxCheckerCount))
@@ -62,8 +66,9 @@ func (r *run) checkHistory(ctx context.Context) (*CheckReport, error) {
 				if err := ctx.Err(); err != nil {
 					return err
 				}
-				finding, isPartial := r.checkKey(key, records)
 				overlapCount := history.CountOverlaps(records)
+				history.WidenIntervals(records, r.clockUncertainty)
+				finding, isPartial := r.checkKey(key, records, peakFactor/meanFactor)
 				if finding.Verdict != history.VerdictPassed {
 					r.findings.addFinding(finding.Verdict, fmt.Sprintf("%s: %s", r.dataset.appendKey(nil, key), finding.Reason))
 				}
@@ -99,7 +104,8 @@ func (r *run) checkHistory(ctx context.Context) (*CheckReport, error) {
 }
 
 // checkKey returns isPartial for a register that is too busy to be in Porcupine's sample.
-func (r *run) checkKey(key history.Key, records []history.Record) (finding history.Finding, isPartial bool) {
+// peakToMean is the ratio of the load's highest rate to its mean rate.
+func (r *run) checkKey(key history.Key, records []history.Record, peakToMean float64) (finding history.Finding, isPartial bool) {
 	switch key.Space {
 	case workload.SpaceStock:
 		return history.CheckStock(records, r.Workload.Hot.InitialStock), false
@@ -116,21 +122,27 @@ func (r *run) checkKey(key history.Key, records []history.Record) (finding histo
 	var writeSeconds float64
 	for _, record := range records {
 		if record.Kind.IsWrite() {
-			writeSeconds += r.sites[record.Site].statistics.floor.Seconds()
+			writeSeconds += (r.sites[record.Site].statistics.floor + r.clockUncertainty).Seconds()
 		}
 	}
-	if writeSeconds/r.Workload.DurationSeconds > maxSearchedConcurrency {
+	if peakToMean*writeSeconds/r.Workload.DurationSeconds > maxSearchedConcurrency {
 		return history.FindRegisterAnomaly(records, initialValues), true
 	}
 	return history.CheckRegister(records, initialValues), false
 }
 
-// readFinalState adds reads from several sites to the history of every stock key and of every sampled
-// key that was written. They expose a lost write that no read of the load happened to see.
+// readFinalState adds reads from several sites to the history of every sampled stock key and of every
+// other sampled key that was written. They expose a lost write that no read of the load happened to see.
 func (r *run) readFinalState(ctx context.Context) error {
 	keys := slices.DeleteFunc(r.log.ListWrittenKeys(), func(key history.Key) bool { return key.Space == workload.SpaceStock })
-	batches := slices.AppendSeq(slices.Collect(r.batchKeySpace(workload.SpaceStock, r.Workload.Hot.KeyCount)), r.batchKeys(keys))
-	return r.processBatches(ctx, "final read", len(keys)+r.Workload.Hot.KeyCount, slices.Values(batches), readBatch)
+	var stockKeys []history.Key
+	for index, isSampled := range r.sample.isHotKeySampled {
+		if isSampled {
+			stockKeys = append(stockKeys, history.Key{Space: workload.SpaceStock, Index: workload.KeyIndex(index)})
+		}
+	}
+	batches := slices.AppendSeq(slices.Collect(r.batchKeys(stockKeys)), r.batchKeys(keys))
+	return r.processBatches(ctx, "final read", len(keys)+len(stockKeys), slices.Values(batches), readBatch)
 }
 
 func readBatch(ctx context.Context, worker *bulkWorker, batch []slottedKey) error {
@@ -139,11 +151,14 @@ func readBatch(ctx context.Context, worker *bulkWorker, batch []slottedKey) erro
 	for _, key := range batch {
 		worker.appendKeyArgument(key.Key)
 	}
-	targetCount := finalReadSiteCount
-	if batch[0].Space == workload.SpaceStock {
+	requiredCount, targetCount := min(2, len(r.sites)), finalReadSiteCount
+	if r.Site != "" {
+		// A generator may reach no other site than its own, and the other generators read too.
+		requiredCount, targetCount = 1, 2
+	} else if batch[0].Space == workload.SpaceStock {
 		targetCount = len(r.sites)
 	}
-	return worker.executeAtSites(ctx, batch[0].slot, min(2, len(r.sites)), targetCount, func(origin *site, connection *client) error {
+	return worker.executeAtSites(ctx, batch[0].slot, requiredCount, targetCount, func(origin *site, connection *client) error {
 		callTime := r.getElapsed()
 		return connection.exchangeCommands(worker.commands, 1, func(reply []byte) error {
 			returnTime := r.getElapsed()

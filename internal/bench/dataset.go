@@ -31,31 +31,41 @@ type dataset struct {
 	runTag, preloadTag        uint32
 	minimumSize, maximumSize  int
 	filler                    []byte
-	lastValueID               atomic.Uint32
+	// Of generatorCount generators, this one writes the values FirstWrittenValue + generatorIndex + n * generatorCount.
+	generatorIndex, generatorCount uint32
+	writtenValueCount              atomic.Uint32
 	// knownValues holds the ValueID of each register's latest reply, the operand of the next IFEQ.
 	knownValues []atomic.Uint32
 }
 
-func newDataset(load *workload.Workload, reusedPrefix string) *dataset {
+func newDataset(load *workload.Workload, reusedPrefix string, runID uint64) *dataset {
 	d := &dataset{
-		runPrefix:   fmt.Sprintf("%010x", rand.Uint64()>>24),
-		runTag:      rand.Uint32(),
-		minimumSize: max(load.ValueBytes[0], valueHeaderSize),
-		maximumSize: max(load.ValueBytes[1], valueHeaderSize),
-		filler:      make([]byte, fillerOffsets+workload.MaxValueSize),
-		knownValues: make([]atomic.Uint32, load.KeyCount),
+		runPrefix:      fmt.Sprintf("%010x", runID>>24),
+		runTag:         uint32(runID),
+		generatorCount: 1,
+		minimumSize:    max(load.ValueBytes[0], valueHeaderSize),
+		maximumSize:    max(load.ValueBytes[1], valueHeaderSize),
+		filler:         make([]byte, fillerOffsets+workload.MaxValueSize),
+		knownValues:    make([]atomic.Uint32, load.KeyCount),
 	}
 	if d.registerPrefix = reusedPrefix; reusedPrefix == "" {
 		d.registerPrefix = d.runPrefix
 	}
 	// A preload with other value sizes has another tag, so its values count as those of an earlier run.
 	d.preloadTag = uint32(xxhash.Sum64String(fmt.Sprint(d.registerPrefix, load.ValueBytes)))
-	d.lastValueID.Store(uint32(history.FirstWrittenValue - 1))
 	_, _ = rand.NewChaCha8([32]byte{}).Read(d.filler) // never fails
 	return d
 }
 
-func (d *dataset) allocateValueID() history.ValueID { return history.ValueID(d.lastValueID.Add(1)) }
+func (d *dataset) allocateValueID() history.ValueID {
+	return history.FirstWrittenValue + history.ValueID(d.generatorIndex+(d.writtenValueCount.Add(1)-1)*d.generatorCount)
+}
+
+// isUnwritten reports whether id is one of this generator's that it has not allocated.
+func (d *dataset) isUnwritten(id history.ValueID) bool {
+	offset := uint32(id - history.FirstWrittenValue)
+	return id >= history.FirstWrittenValue && offset%d.generatorCount == d.generatorIndex && offset/d.generatorCount >= d.writtenValueCount.Load()
+}
 
 func (d *dataset) appendKey(buffer []byte, key history.Key) []byte {
 	prefix := d.runPrefix
@@ -107,7 +117,7 @@ func (d *dataset) identifyValue(key workload.KeyIndex, value []byte) (history.Va
 		return history.ValueEarlierRun, nil
 	case len(value) != d.getValueSize(hash):
 		return 0, errors.New("the value is truncated")
-	case uint32(id) > d.lastValueID.Load():
+	case d.isUnwritten(id):
 		return 0, errors.New("the value was never written")
 	}
 	return id, nil

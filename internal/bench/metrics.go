@@ -1,8 +1,8 @@
 package bench
 
 import (
+	"bytes"
 	"context"
-	"fmt"
 	"net/http"
 	"sync"
 	"time"
@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
+	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/clusterfile"
 )
 
@@ -29,19 +30,34 @@ type nodeScrape struct {
 	startTime, residentBytes float64 // of the process
 }
 
+// metricsSummary describes a set of nodes over the measured part of the load.
+type metricsSummary struct {
+	increase                     nodeCounters
+	residentBytes                float64 // the most of any node
+	nodeCount, measuredNodeCount int
+}
+
+func (s *metricsSummary) addSummary(other metricsSummary) {
+	s.increase.cpuSeconds += other.increase.cpuSeconds
+	s.increase.firstWriteCount += other.increase.firstWriteCount
+	s.increase.retriedWriteCount += other.increase.retriedWriteCount
+	s.residentBytes = max(s.residentBytes, other.residentBytes)
+	s.nodeCount += other.nodeCount
+	s.measuredNodeCount += other.measuredNodeCount
+}
+
 // metricsCollector sums the increase of every node's counters from its first scrape, across restarts.
 type metricsCollector struct {
-	cluster *clusterfile.File
+	nodes []clusterfile.Node
 
 	mutex          sync.Mutex
 	previous       map[string]nodeScrape // by admin address
-	increase       nodeCounters
-	residentBytes  float64 // the most of any node
 	isNodeMeasured map[string]bool
+	metricsSummary
 }
 
-func newMetricsCollector(cluster *clusterfile.File) *metricsCollector {
-	return &metricsCollector{cluster: cluster, previous: map[string]nodeScrape{}, isNodeMeasured: map[string]bool{}}
+func newMetricsCollector(nodes []clusterfile.Node) *metricsCollector {
+	return &metricsCollector{nodes: nodes, metricsSummary: metricsSummary{nodeCount: len(nodes)}, previous: map[string]nodeScrape{}, isNodeMeasured: map[string]bool{}}
 }
 
 // scrapeNodes reads every node's metrics. A node that does not answer keeps its previous reading.
@@ -50,9 +66,9 @@ func (c *metricsCollector) scrapeNodes(ctx context.Context) {
 	defer c.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
-	scrapes := make([]*nodeScrape, len(c.cluster.Nodes))
+	scrapes := make([]*nodeScrape, len(c.nodes))
 	var group sync.WaitGroup
-	for index, member := range c.cluster.Nodes {
+	for index, member := range c.nodes {
 		if member.AdminAddress != "" {
 			group.Go(func() { scrapes[index], _ = scrapeNode(ctx, member.AdminAddress) })
 		}
@@ -60,7 +76,7 @@ func (c *metricsCollector) scrapeNodes(ctx context.Context) {
 	group.Wait()
 	for index, current := range scrapes {
 		if current != nil {
-			c.addScrapeLocked(c.cluster.Nodes[index].AdminAddress, *current)
+			c.addScrapeLocked(c.nodes[index].AdminAddress, *current)
 		}
 	}
 }
@@ -77,27 +93,20 @@ func (c *metricsCollector) addScrapeLocked(address string, current nodeScrape) {
 		previous = nodeScrape{}
 	}
 	c.isNodeMeasured[address] = true
+	c.measuredNodeCount = len(c.isNodeMeasured)
 	c.increase.cpuSeconds += current.cpuSeconds - previous.cpuSeconds
 	c.increase.firstWriteCount += current.firstWriteCount - previous.firstWriteCount
 	c.increase.retriedWriteCount += current.retriedWriteCount - previous.retriedWriteCount
 }
 
+// scrapeNode keeps the "attempts" label apart, which admin.Client.GetMetrics sums over.
 func scrapeNode(ctx context.Context, address string) (*nodeScrape, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/metrics", nil)
-	if err != nil {
+	var text bytes.Buffer
+	if err := (admin.Client{Address: address}).Call(ctx, http.MethodGet, "/metrics", nil, &text); err != nil {
 		return nil, err
-	}
-	request.Close = true
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("GET %s: %s", request.URL, response.Status)
 	}
 	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
+	families, err := parser.TextToMetricFamilies(&text)
 	if err != nil {
 		return nil, err
 	}

@@ -48,8 +48,9 @@ func (r *run) computePoolSize(origin *site, class workload.Class) int {
 	if class == workload.ClassColdRead || class == workload.ClassColdWrite {
 		rate /= float64(len(origin.nodes)) // whereas one node may own all of the hot load
 	}
-	size := max(minPoolSize, int(math.Ceil(2*rate*origin.statistics.floor.Seconds())))
-	return min(size, r.MaxConnections, max(1, connectionBudget/len(r.Cluster.Nodes)/int(workload.ClassCount)))
+	_, peakFactor := r.Workload.GetLoadFactors()
+	size := max(minPoolSize, int(math.Ceil(2*peakFactor*rate*origin.statistics.floor.Seconds())))
+	return min(size, r.MaxConnections, max(1, connectionBudget/len(r.loadNodes)/int(workload.ClassCount)))
 }
 
 // openConnections returns once every connection is established or its node is known to be down.
@@ -58,7 +59,7 @@ func (r *run) openConnections(ctx context.Context) (closeConnections func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	connectionCount := 0
-	for _, origin := range r.sites {
+	for _, origin := range r.loadSites {
 		for _, member := range origin.nodes {
 			for class := range workload.ClassCount {
 				owner := &member.pools[class]
@@ -85,7 +86,7 @@ func (r *run) openConnections(ctx context.Context) (closeConnections func()) {
 			}
 		}
 	}
-	r.printProgress("sending %.0f writes/s and %.0f reads/s for %v on %d connections, key prefix %s",
+	r.printProgress("%.0f writes/s and %.0f reads/s from all sites for %v, %d connections, key prefix %s",
 		r.Workload.WritesPerSecond, r.Workload.ReadsPerSecond, r.Workload.GetDuration(), connectionCount, r.dataset.registerPrefix)
 	return func() {
 		cancel()

@@ -15,23 +15,43 @@ import (
 // preloadChunkSize is how many keys are sorted by slot at once: 64 for each slot, and so for each MSET.
 const preloadChunkSize = 64 * slotCount
 
-// storeInitialKeys stocks the hot keys and, if asked, preloads the registers.
-func (r *run) storeInitialKeys(ctx context.Context) error {
-	if r.ShouldPreload {
-		keyCount := r.Workload.KeyCount
-		if err := r.processBatches(ctx, "preload", keyCount, r.batchKeySpace(workload.SpaceRegister, keyCount), storeRegisters); err != nil {
-			return err
-		}
-		r.printProgress("later runs can use this preload with --reuse %s", r.dataset.registerPrefix)
+// Preload stores the registers, or the share of options.Site, and returns their prefix for
+// Options.ReusedPrefix. Generators with the same seed have the same prefix.
+func Preload(ctx context.Context, options Options) (keyPrefix string, err error) {
+	options.ShouldPreload = true
+	r, err := connectRun(ctx, options)
+	if err != nil {
+		return "", err
 	}
-	keyCount := r.Workload.Hot.KeyCount
-	return r.processBatches(ctx, "stock", keyCount, r.batchKeySpace(workload.SpaceStock, keyCount), storeStock)
+	return r.dataset.registerPrefix, r.preloadRegisters(ctx)
 }
 
-func (r *run) batchKeySpace(space workload.KeySpace, keyCount int) iter.Seq[[]slottedKey] {
+func (r *run) preloadRegisters(ctx context.Context) error {
+	index, count := int(r.dataset.generatorIndex), int(r.dataset.generatorCount)
+	start, end := r.Workload.KeyCount*index/count, r.Workload.KeyCount*(index+1)/count
+	if err := r.processBatches(ctx, "preload", end-start, r.batchKeyRange(workload.SpaceRegister, start, end), storeRegisters); err != nil {
+		return err
+	}
+	r.printProgress("later runs can use this preload with --reuse %s", r.dataset.registerPrefix)
+	return nil
+}
+
+// storeInitialKeys stocks the hot keys and, if asked, preloads the registers. Every generator stocks
+// every hot key, so that none depends on another's progress.
+func (r *run) storeInitialKeys(ctx context.Context) error {
+	if r.ShouldPreload {
+		if err := r.preloadRegisters(ctx); err != nil {
+			return err
+		}
+	}
+	keyCount := r.Workload.Hot.KeyCount
+	return r.processBatches(ctx, "stock", keyCount, r.batchKeyRange(workload.SpaceStock, 0, keyCount), storeStock)
+}
+
+func (r *run) batchKeyRange(space workload.KeySpace, start, end int) iter.Seq[[]slottedKey] {
 	return func(yield func([]slottedKey) bool) {
-		for first := 0; first < keyCount; first += preloadChunkSize {
-			keys := make([]history.Key, min(preloadChunkSize, keyCount-first))
+		for first := start; first < end; first += preloadChunkSize {
+			keys := make([]history.Key, min(preloadChunkSize, end-first))
 			for index := range keys {
 				keys[index] = history.Key{Space: space, Index: workload.KeyIndex(first + index)}
 			}

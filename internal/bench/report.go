@@ -1,6 +1,9 @@
 package bench
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/history"
@@ -89,27 +92,19 @@ type FaultReport struct {
 	Action    string  `json:"action"`
 }
 
-// TimelineEntry describes the operations that were due in one second.
-type TimelineEntry struct {
-	Second                   int       `json:"second"`
-	WriteCount               int64     `json:"writes"`
-	ReadCount                int64     `json:"reads"`
-	FailureCount             int64     `json:"failed"`
-	MeanWriteMilliseconds    float64   `json:"mean_write_ms"`
-	SlowestWriteMilliseconds []float64 `json:"slowest_write_ms"` // by site
-}
-
 // CheckReport is the verdict on the answers.
 type CheckReport struct {
-	Verdict           history.Verdict `json:"verdict"`
-	SampledKeyShare   float64         `json:"sampled_key_share"`
-	Registers         Coverage        `json:"registers"`
-	Counters          Coverage        `json:"counters"`
-	Stock             Coverage        `json:"stock"`
-	ViolationCount    int             `json:"violation_count"`
-	InconclusiveCount int             `json:"inconclusive_count"`
-	Violations        []string        `json:"violations"`
-	Inconclusive      []string        `json:"inconclusive"`
+	Verdict                      history.Verdict `json:"verdict"`
+	SampledKeyShare              float64         `json:"sampled_key_share"`
+	SampledHotKeyShare           float64         `json:"sampled_hot_key_share"`
+	ClockUncertaintyMilliseconds float64         `json:"clock_uncertainty_ms"`
+	Registers                    Coverage        `json:"registers"`
+	Counters                     Coverage        `json:"counters"`
+	Stock                        Coverage        `json:"stock"`
+	ViolationCount               int             `json:"violation_count"`
+	InconclusiveCount            int             `json:"inconclusive_count"`
+	Violations                   []string        `json:"violations"`
+	Inconclusive                 []string        `json:"inconclusive"`
 }
 
 // Coverage says how much of one key space was checked.
@@ -134,6 +129,10 @@ func (r *run) buildReport(checks *CheckReport) *Report {
 		Timeline:        r.buildTimeline(),
 		Checks:          checks,
 	}
+	for _, step := range r.Workload.ListLoadChanges() {
+		report.Faults = append(report.Faults, FaultReport{step.Offset.Seconds(), fmt.Sprintf("load x%v", step.Factor)})
+	}
+	slices.SortStableFunc(report.Faults, func(a, b FaultReport) int { return cmp.Compare(a.AtSeconds, b.AtSeconds) })
 	var writeCount int64
 	for _, origin := range r.sites {
 		group := r.summarizeSites(origin.name, origin)
@@ -150,10 +149,10 @@ func (r *run) buildReport(checks *CheckReport) *Report {
 		firstShare := counters.firstWriteCount / proposedCount
 		report.OneRoundTrip = OneRoundTripShare{min(fastShare, firstShare), max(fastShare+firstShare-1, 0), &firstShare}
 	}
-	if len(r.metrics.isNodeMeasured) > 0 {
+	if r.metrics.measuredNodeCount > 0 {
 		report.Cluster = &ClusterReport{
-			MeasuredNodeCount:           len(r.metrics.isNodeMeasured),
-			NodeCount:                   len(r.Cluster.Nodes),
+			MeasuredNodeCount:           r.metrics.measuredNodeCount,
+			NodeCount:                   r.metrics.nodeCount,
 			CPUSeconds:                  counters.cpuSeconds,
 			CPUSecondsPerThousandWrites: computeRatio(1000*counters.cpuSeconds, float64(writeCount)),
 			MaxResidentBytes:            r.metrics.residentBytes,
@@ -215,19 +214,4 @@ func summarizeCategory(current category, sites []*site) Latency {
 		floors.addDistribution(latencies, computeRatio(floorUnits, float64(origin.statistics.floor.Microseconds())))
 	}
 	return Latency{microseconds.histogram.TotalCount(), microseconds.summarizeValues(microsecondsPerMillisecond), floors.summarizeValues(floorUnits)}
-}
-
-func (r *run) buildTimeline() []TimelineEntry {
-	timeline := make([]TimelineEntry, len(r.sites[0].statistics.timeline))
-	for second := range timeline {
-		var sum totals
-		var slowest []float64
-		for _, origin := range r.sites {
-			sum.addTotals(origin.statistics.timeline[second])
-			slowest = append(slowest, convertToMilliseconds(origin.statistics.timeline[second].slowestWrite))
-		}
-		mean := computeRatio(convertToMilliseconds(sum.writeLatencySum), float64(sum.writeCount))
-		timeline[second] = TimelineEntry{second, sum.writeCount, sum.readCount, sum.failureCount, mean, slowest}
-	}
-	return timeline
 }

@@ -56,12 +56,13 @@ func (r *Report) writeSites(table *tabwriter.Writer) {
 }
 
 func (r *Report) writeTimeline(table *tabwriter.Writer) {
-	fmt.Fprint(table, "\ntimeline, with each site's slowest write in ms\nsecond\twrites\treads\tfailed\tmean write ms\t")
+	fmt.Fprint(table, "\ntimeline, with each site's slowest write in ms\nsecond\twrites\treads\tfailed\trefused\tgoodput\tmean write ms\tp99\tmax lateness\t")
 	for _, group := range r.Sites {
 		fmt.Fprintf(table, "%s\t", group.Name)
 	}
 	for _, entry := range r.Timeline {
-		fmt.Fprintf(table, "\n%d\t%d\t%d\t%d\t%.1f\t", entry.Second, entry.WriteCount, entry.ReadCount, entry.FailureCount, entry.MeanWriteMilliseconds)
+		fmt.Fprintf(table, "\n%d\t%d\t%d\t%d\t%d\t%d\t%.1f\t%.0f\t%.0f\t", entry.Second, entry.WriteCount, entry.ReadCount, entry.FailureCount,
+			entry.RefusalCount, entry.Goodput, entry.MeanWriteMilliseconds, entry.P99WriteMilliseconds, entry.MaxLatenessMilliseconds)
 		for _, slowest := range entry.SlowestWriteMilliseconds {
 			fmt.Fprintf(table, "%.0f\t", slowest)
 		}
@@ -96,7 +97,14 @@ func (r *Report) writeSummary(text *strings.Builder) {
 }
 
 func (c *CheckReport) writeVerdict(text *strings.Builder) {
-	fmt.Fprintf(text, "\nchecked every reply, every hot key and %.3g%% of the ordinary keys, the busiest included\n", 100*c.SampledKeyShare)
+	hotKeys := "every hot key"
+	if c.SampledHotKeyShare < 1 {
+		hotKeys = fmt.Sprintf("%.3g%% of the hot keys", 100*c.SampledHotKeyShare)
+	}
+	fmt.Fprintf(text, "\nchecked every reply, %s and %.3g%% of the ordinary keys, the busiest included\n", hotKeys, 100*c.SampledKeyShare)
+	if c.ClockUncertaintyMilliseconds > 0 {
+		fmt.Fprintf(text, "the checks allow the generators' clocks to differ by %v ms\n", c.ClockUncertaintyMilliseconds)
+	}
 	for index, coverage := range [...]Coverage{c.Registers, c.Counters, c.Stock} {
 		if coverage.KeyCount > 0 {
 			fmt.Fprintf(text, "%-15s %v: %d keys, %d operations, %d concurrent with another site's\n",

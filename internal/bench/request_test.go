@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/history"
@@ -9,7 +10,7 @@ import (
 )
 
 func newTestDataset() *dataset {
-	return newDataset(&workload.Workload{KeyCount: 10, ValueBytes: []int{32, 256}}, "")
+	return newDataset(&workload.Workload{KeyCount: 10, ValueBytes: []int{32, 256}}, "", rand.Uint64())
 }
 
 func TestIdentifyValueRejectsEveryAlteration(t *testing.T) {

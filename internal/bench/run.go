@@ -8,97 +8,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"math"
-	"slices"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vurelia/onetrip/internal/clusterfile"
 	"github.com/vurelia/onetrip/internal/history"
+	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/workload"
 )
-
-// Defaults of Options.
-const (
-	DefaultMaxConnections  = 64
-	DefaultHistoryLimit    = 4_000_000
-	DefaultReplyTimeout    = 5 * time.Second
-	DefaultRecoveryTimeout = time.Minute
-)
-
-// Options configures a run.
-type Options struct {
-	Cluster  *clusterfile.File
-	Workload *workload.Workload // already scaled
-	// ApplyFault executes one action of `onetrip fault`.
-	ApplyFault func(ctx context.Context, action string, arguments []string) error
-	Progress   io.Writer
-	Seed       uint64
-	// Warmup is the initial part of the load that the latency and CPU figures exclude.
-	Warmup time.Duration
-	// ShouldPreload stores every register before the load starts.
-	ShouldPreload bool
-	// ReusedPrefix is the key prefix of an earlier run, or empty for new keys.
-	ReusedPrefix string
-	// ShouldSpreadRandomly sends each command to any node of its site, not to the owner of its slot.
-	ShouldSpreadRandomly bool
-	// MaxConnections bounds the connections for each node and class of operation.
-	MaxConnections int
-	// BatchInterval is the least time between two sends of a site. Zero derives it from the rate.
-	BatchInterval time.Duration
-	// HistoryLimit is the expected number of operations on ordinary keys that are recorded and checked.
-	HistoryLimit int
-	// ReplyTimeout is how long a reply may take before its connection is closed.
-	ReplyTimeout time.Duration
-	// RecoveryTimeout is how long the preload and the final reads retry without success.
-	RecoveryTimeout time.Duration
-}
-
-func (o *Options) validate() error {
-	load := o.Workload
-	clusterSites, workloadSites := slices.Sorted(slices.Values(o.Cluster.Sites)), slices.Sorted(slices.Values(load.Topology.Sites))
-	switch {
-	case !slices.Equal(clusterSites, workloadSites):
-		return fmt.Errorf("the cluster has the sites %v, but the workload has %v; pass the cluster's topology file with --topology", clusterSites, workloadSites)
-	case o.Warmup < 0 || o.Warmup >= load.GetDuration():
-		return fmt.Errorf("warmup is %v, expected at least 0 and less than the duration of %v", o.Warmup, load.GetDuration())
-	case o.MaxConnections < 1:
-		return fmt.Errorf("connections is %d, expected at least 1", o.MaxConnections)
-	case o.HistoryLimit < 1:
-		return fmt.Errorf("history-limit is %d, expected at least 1", o.HistoryLimit)
-	case o.BatchInterval < 0:
-		return fmt.Errorf("batch-interval is %v, expected at least 0", o.BatchInterval)
-	case o.ReplyTimeout <= 0 || o.RecoveryTimeout <= 0:
-		return fmt.Errorf("reply-timeout is %v and recovery-timeout is %v, expected more than 0", o.ReplyTimeout, o.RecoveryTimeout)
-	case o.ShouldPreload && o.ReusedPrefix != "":
-		return errors.New("preload and reuse exclude each other")
-	case len(o.ReusedPrefix) > maxPrefixSize:
-		return fmt.Errorf("the reused prefix has %d bytes, expected at most %d", len(o.ReusedPrefix), maxPrefixSize)
-	case load.WritesPerSecond*load.DurationSeconds > 0.9*math.MaxUint32:
-		return fmt.Errorf("%v writes per second for %v s exceed the %d writes of one run", load.WritesPerSecond, load.DurationSeconds, math.MaxUint32/10*9)
-	}
-	for _, fault := range load.Faults {
-		for _, target := range fault.Targets {
-			if site, _, isNode := strings.Cut(target, "/"); isNode && !hasNode(o.Cluster, site, target) {
-				return fmt.Errorf("fault target %q is not a node: site %s has %d", target, site, len(o.Cluster.GetSiteNodes(site)))
-			}
-		}
-	}
-	return nil
-}
-
-func hasNode(cluster *clusterfile.File, site, target string) bool {
-	for index := range cluster.GetSiteNodes(site) {
-		if target == fmt.Sprintf("%s/%d", site, index) {
-			return true
-		}
-	}
-	return false
-}
 
 // run is the state that the phases of a benchmark share.
 type run struct {
@@ -109,35 +31,28 @@ type run struct {
 	sample     *keySample
 	hottestKey workload.KeyIndex
 	sites      []*site
+	loadSites  []*site            // those whose load this process generates
+	loadNodes  []clusterfile.Node // of loadSites
 	log        history.Log
 	findings   findings
 	metrics    *metricsCollector
 	faults     []FaultReport
 
+	setupMargin time.Duration // from the end of the setup to StartAt
+	// Set by Merge only.
+	clockUncertainty    time.Duration
+	isHistoryIncomplete bool
+
 	progressMutex sync.Mutex
 }
 
-// Run executes the benchmark. A wrong answer is not an error: it is part of the report.
+// Run executes the benchmark for all sites. A wrong answer is not an error: it is part of the report.
 func Run(ctx context.Context, options Options) (*Report, error) {
-	if err := options.validate(); err != nil {
-		return nil, err
+	if options.Site != "" || !options.StartAt.IsZero() {
+		return nil, errors.New("site and start-at need record")
 	}
-	r := &run{
-		Options:    options,
-		epoch:      time.Now(),
-		dataset:    newDataset(options.Workload, options.ReusedPrefix),
-		sample:     newKeySample(options.Workload, options.HistoryLimit),
-		hottestKey: options.Workload.GetHottestKey(),
-		metrics:    newMetricsCollector(options.Cluster),
-		faults:     []FaultReport{},
-	}
-	if err := r.discoverSites(ctx); err != nil {
-		return nil, err
-	}
-	if err := r.storeInitialKeys(ctx); err != nil {
-		return nil, err
-	}
-	if err := r.runLoad(ctx); err != nil {
+	r, err := executeLoad(ctx, options)
+	if err != nil {
 		return nil, err
 	}
 	checks, err := r.checkHistory(ctx)
@@ -147,21 +62,91 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	return r.buildReport(checks), nil
 }
 
+// newRun returns a run whose sites have no nodes.
+func newRun(options Options) *run {
+	isDistributed := options.Site != "" || !options.StartAt.IsZero()
+	runID := rand.Uint64()
+	if isDistributed {
+		runID = xxhash.Sum64String(fmt.Sprint(options.Seed, options.StartAt.UnixMicro()))
+	}
+	load := options.Workload
+	r := &run{
+		Options:    options,
+		epoch:      time.Now(),
+		dataset:    newDataset(load, options.ReusedPrefix, runID),
+		sample:     newKeySample(load, options.HistoryLimit, isDistributed),
+		hottestKey: load.GetHottestKey(),
+		metrics:    newMetricsCollector(nil),
+		faults:     []FaultReport{},
+	}
+	for index, name := range load.Topology.Sites {
+		statistics := newSiteStatistics(load.Topology.GetFloor(knowledge.Site(index)), load.GetDuration())
+		r.sites = append(r.sites, &site{index: knowledge.Site(index), name: name, statistics: statistics})
+	}
+	return r
+}
+
+// connectRun returns a run that has reached its cluster.
+func connectRun(ctx context.Context, options Options) (*run, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	r := newRun(options)
+	for index, current := range r.sites {
+		members := r.Cluster.GetSiteNodes(current.name)
+		current.addNodes(members)
+		if r.Site == current.name {
+			r.dataset.generatorIndex, r.dataset.generatorCount = uint32(index), uint32(len(r.sites))
+		}
+		if r.Site == current.name || r.Site == "" {
+			r.loadSites, r.loadNodes = append(r.loadSites, current), append(r.loadNodes, members...)
+		}
+	}
+	r.metrics = newMetricsCollector(r.loadNodes)
+	return r, r.discoverSites(ctx)
+}
+
+// executeLoad returns a run that has stored its keys, sent its load and read the final state.
+func executeLoad(ctx context.Context, options Options) (*run, error) {
+	r, err := connectRun(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.storeInitialKeys(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.runLoad(ctx); err != nil {
+		return nil, err
+	}
+	if r.Site != "" {
+		if err := r.sleepUntilOffset(ctx, r.Workload.GetDuration()+finalReadDelay); err != nil {
+			return nil, err
+		}
+	}
+	if err := r.readFinalState(ctx); err != nil {
+		r.findings.addFinding(history.VerdictInconclusive, err.Error())
+	}
+	return r, ctx.Err()
+}
+
 // runLoad connects, generates the load while it injects the faults, and waits for the last reply.
 func (r *run) runLoad(ctx context.Context) error {
 	closeConnections := r.openConnections(ctx)
 	defer closeConnections()
-	if r.Warmup == 0 {
+	scrapesAtStart := r.Warmup == 0 && r.Site == ""
+	if scrapesAtStart {
 		r.metrics.scrapeNodes(ctx)
 	}
-	r.loadStart = r.getElapsed()
+	if err := r.scheduleLoad(); err != nil {
+		return err
+	}
 	group, groupContext := errgroup.WithContext(ctx)
-	for _, current := range r.sites {
+	for _, current := range r.loadSites {
 		group.Go(func() error { return r.generateLoad(groupContext, current) })
 	}
 	group.Go(func() error { return r.injectFaults(groupContext) })
 	group.Go(func() error { return r.showLoadProgress(groupContext) })
-	if r.Warmup > 0 {
+	if !scrapesAtStart {
 		group.Go(func() error {
 			defer r.metrics.scrapeNodes(groupContext)
 			return r.sleepUntilOffset(groupContext, r.Warmup)
@@ -192,6 +177,9 @@ func (r *run) injectFaults(ctx context.Context) error {
 		}
 		if err := r.sleepUntilOffset(ctx, step.Offset); err != nil {
 			return err
+		}
+		if r.dataset.generatorIndex > 0 {
+			continue // The generator of the first site injects the faults.
 		}
 		description := strings.Join(append([]string{step.Action}, step.Arguments...), " ")
 		if err := r.ApplyFault(ctx, step.Action, step.Arguments); err != nil {

@@ -141,64 +141,73 @@ func TestHonestErrorsPass(t *testing.T) {
 	}
 }
 
+// wrongAnswerCase is a defect of a fake cluster, and the text that its report must contain.
+type wrongAnswerCase struct {
+	name, command, space, expected string
+	// misbehave answers every tenth command of that name on that key space.
+	misbehave func(cluster *fakeCluster, arguments []string, firstReply string) string
+}
+
+var wrongAnswerCases = []wrongAnswerCase{
+	{"stale read", "GET", ":r:", "stale value", func(_ *fakeCluster, _ []string, firstReply string) string { return firstReply }},
+	{"stale stock", "GET", ":s:", "stale value", func(_ *fakeCluster, _ []string, firstReply string) string { return firstReply }},
+	{"lost write", "SET", ":r:", "lost write", func(*fakeCluster, []string, string) string { return resp.OK }},
+	{"refused write appears", "SET", ":r:", "a refused write took effect", func(cluster *fakeCluster, arguments []string, _ string) string {
+		cluster.executeLocked(arguments)
+		return "-NOQUORUM refused\r\n"
+	}},
+	{"refused decrement appears", "INCREX", ":s:", "not conserved", func(cluster *fakeCluster, arguments []string, _ string) string {
+		cluster.executeLocked(arguments)
+		return "-OVERLOADED refused\r\n"
+	}},
+	{"double decrement", "INCREX", ":s:", "not conserved", func(cluster *fakeCluster, arguments []string, _ string) string {
+		defer cluster.executeLocked(arguments)
+		return cluster.executeLocked(arguments)
+	}},
+	{"oversold stock", "INCREX", ":s:", "applied twice", func(cluster *fakeCluster, arguments []string, _ string) string {
+		defer maps.Copy(cluster.values, map[string]string{arguments[1]: cluster.values[arguments[1]]})
+		return cluster.executeLocked(arguments)
+	}},
+	{"false sold out", "INCREX", ":s:", "false sold out", func(cluster *fakeCluster, arguments []string, _ string) string {
+		return fmt.Sprintf("*2\r\n:%s\r\n:0\r\n", cluster.values[arguments[1]])
+	}},
+	{"false sold out with a false value", "INCREX", ":s:", "stale value", func(*fakeCluster, []string, string) string { return "*2\r\n:0\r\n:0\r\n" }},
+	{"double increment", "INCR", ":c:", "not conserved", func(cluster *fakeCluster, arguments []string, _ string) string {
+		cluster.executeLocked(arguments)
+		return cluster.executeLocked(arguments)
+	}},
+	{"value of another key", "GET", ":r:", "belongs to key", func(cluster *fakeCluster, arguments []string, _ string) string {
+		return cluster.executeLocked([]string{"GET", arguments[1][:len(arguments[1])-1]})
+	}},
+	{"corrupt value", "GET", ":r:", "corrupt", func(*fakeCluster, []string, string) string {
+		return string(resp.AppendBulk(nil, strings.Repeat("x", 40)))
+	}},
+	{"unexpected error", "DEL", ":r:", "cannot have this reply", func(*fakeCluster, []string, string) string { return "-ERR broken\r\n" }},
+}
+
+func (w wrongAnswerCase) installMisbehavior(cluster *fakeCluster) {
+	matchCount, firstReplies := 0, map[string]string{}
+	cluster.intercept = func(arguments []string) string {
+		if arguments[0] != w.command || !strings.Contains(arguments[1], w.space) {
+			return cluster.executeLocked(arguments)
+		}
+		if firstReplies[arguments[1]] == "" {
+			firstReplies[arguments[1]] = cluster.executeLocked([]string{"GET", arguments[1]})
+		}
+		if matchCount++; matchCount%10 == 0 {
+			return w.misbehave(cluster, arguments, firstReplies[arguments[1]])
+		}
+		return cluster.executeLocked(arguments)
+	}
+}
+
 func TestWrongAnswersFail(t *testing.T) {
 	t.Parallel()
-	for _, testCase := range []struct {
-		name, command, space, expected string
-		// misbehave answers every tenth command of that name on that key space.
-		misbehave func(cluster *fakeCluster, arguments []string, firstReply string) string
-	}{
-		{"stale read", "GET", ":r:", "stale value", func(_ *fakeCluster, _ []string, firstReply string) string { return firstReply }},
-		{"stale stock", "GET", ":s:", "stale value", func(_ *fakeCluster, _ []string, firstReply string) string { return firstReply }},
-		{"lost write", "SET", ":r:", "lost write", func(*fakeCluster, []string, string) string { return resp.OK }},
-		{"refused write appears", "SET", ":r:", "a refused write took effect", func(cluster *fakeCluster, arguments []string, _ string) string {
-			cluster.executeLocked(arguments)
-			return "-NOQUORUM refused\r\n"
-		}},
-		{"refused decrement appears", "INCREX", ":s:", "not conserved", func(cluster *fakeCluster, arguments []string, _ string) string {
-			cluster.executeLocked(arguments)
-			return "-OVERLOADED refused\r\n"
-		}},
-		{"double decrement", "INCREX", ":s:", "not conserved", func(cluster *fakeCluster, arguments []string, _ string) string {
-			defer cluster.executeLocked(arguments)
-			return cluster.executeLocked(arguments)
-		}},
-		{"oversold stock", "INCREX", ":s:", "applied twice", func(cluster *fakeCluster, arguments []string, _ string) string {
-			defer maps.Copy(cluster.values, map[string]string{arguments[1]: cluster.values[arguments[1]]})
-			return cluster.executeLocked(arguments)
-		}},
-		{"false sold out", "INCREX", ":s:", "false sold out", func(cluster *fakeCluster, arguments []string, _ string) string {
-			return fmt.Sprintf("*2\r\n:%s\r\n:0\r\n", cluster.values[arguments[1]])
-		}},
-		{"false sold out with a false value", "INCREX", ":s:", "stale value", func(*fakeCluster, []string, string) string { return "*2\r\n:0\r\n:0\r\n" }},
-		{"double increment", "INCR", ":c:", "not conserved", func(cluster *fakeCluster, arguments []string, _ string) string {
-			cluster.executeLocked(arguments)
-			return cluster.executeLocked(arguments)
-		}},
-		{"value of another key", "GET", ":r:", "belongs to key", func(cluster *fakeCluster, arguments []string, _ string) string {
-			return cluster.executeLocked([]string{"GET", arguments[1][:len(arguments[1])-1]})
-		}},
-		{"corrupt value", "GET", ":r:", "corrupt", func(*fakeCluster, []string, string) string {
-			return string(resp.AppendBulk(nil, strings.Repeat("x", 40)))
-		}},
-		{"unexpected error", "DEL", ":r:", "cannot have this reply", func(*fakeCluster, []string, string) string { return "-ERR broken\r\n" }},
-	} {
+	for _, testCase := range wrongAnswerCases {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()
 			options, cluster := newTestOptions(t, "")
-			matchCount, firstReplies := 0, map[string]string{}
-			cluster.intercept = func(arguments []string) string {
-				if arguments[0] != testCase.command || !strings.Contains(arguments[1], testCase.space) {
-					return cluster.executeLocked(arguments)
-				}
-				if firstReplies[arguments[1]] == "" {
-					firstReplies[arguments[1]] = cluster.executeLocked([]string{"GET", arguments[1]})
-				}
-				if matchCount++; matchCount%10 == 0 {
-					return testCase.misbehave(cluster, arguments, firstReplies[arguments[1]])
-				}
-				return cluster.executeLocked(arguments)
-			}
+			testCase.installMisbehavior(cluster)
 			if text := runWithVerdict(t, options, history.VerdictFailed).FormatText(false); !strings.Contains(text, testCase.expected) {
 				t.Errorf("the report does not mention %q:\n%s", testCase.expected, text)
 			}
@@ -276,7 +285,7 @@ func TestInvalidOptionsAreRefused(t *testing.T) {
 
 func TestSampleHasBusiestKeysAndItsShare(t *testing.T) {
 	options, _ := newTestOptions(t, `, "key_count": 100000`)
-	sample := newKeySample(options.Workload, 150)
+	sample := newKeySample(options.Workload, 150, false)
 	sampledCount := 0
 	for index := range workload.KeyIndex(100000) {
 		if sample.hasKey(history.Key{Index: index}) {

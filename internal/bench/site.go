@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vurelia/onetrip/internal/clusterfile"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/resp"
@@ -40,24 +41,29 @@ type node struct {
 	isDown    atomic.Bool
 }
 
-// discoverSites finds the reachable nodes and the owner of each slot.
+// addNodes assumes that the nodes own equal ranges of slots. Any node serves any slot, and
+// discoverSites corrects the owners for the sites that get load.
+func (s *site) addNodes(members []clusterfile.Node) {
+	for _, member := range members {
+		s.nodes = append(s.nodes, &node{address: member.ClientAddress})
+	}
+	for slot := range s.slotOwners {
+		s.slotOwners[slot] = uint16(slot * len(members) / slotCount)
+	}
+}
+
+// discoverSites finds the reachable nodes and the owner of each slot at the sites that get load.
 func (r *run) discoverSites(ctx context.Context) error {
 	var group errgroup.Group
 	var reachableCount atomic.Int32
-	for index, name := range r.Workload.Topology.Sites {
-		current := &site{index: knowledge.Site(index), name: name}
-		current.statistics = newSiteStatistics(r.Workload.Topology.GetFloor(current.index), r.Workload.GetDuration())
-		for _, member := range r.Cluster.GetSiteNodes(name) {
-			current.nodes = append(current.nodes, &node{address: member.ClientAddress})
-		}
-		r.sites = append(r.sites, current)
+	for _, current := range r.loadSites {
 		group.Go(func() error {
 			needsSlots := len(current.nodes) > 1 && !r.ShouldSpreadRandomly
 			for _, member := range current.nodes {
 				connection, err := dialClient(ctx, member.address, r.ReplyTimeout)
 				if err != nil {
 					member.isDown.Store(true)
-					r.printProgress("warning: a node of site %s is unreachable: %v", name, err)
+					r.printProgress("warning: a node of site %s is unreachable: %v", current.name, err)
 					continue
 				}
 				reachableCount.Add(1)
@@ -81,7 +87,19 @@ func (r *run) discoverSites(ctx context.Context) error {
 	return nil
 }
 
+// resolveAddress makes a host name and its IP address compare equal. It keeps a name that does not resolve.
+func resolveAddress(address string) string {
+	if resolved, err := net.ResolveTCPAddr("tcp", address); err == nil {
+		return resolved.String()
+	}
+	return address
+}
+
 func (s *site) loadSlotOwners(connection *client) error {
+	var addresses []string
+	for _, member := range s.nodes {
+		addresses = append(addresses, resolveAddress(member.address))
+	}
 	return connection.exchangeCommands(resp.AppendRequest(nil, "CLUSTER", "SLOTS"), 1, func(encoded []byte) error {
 		reply, err := resp.ParseReply(encoded)
 		if err != nil || len(reply.Elements) == 0 {
@@ -93,7 +111,7 @@ func (s *site) loadSlotOwners(connection *client) error {
 			}
 			owner := entry.Elements[2].Elements
 			address := net.JoinHostPort(string(owner[0].Text), strconv.FormatInt(owner[1].Integer, 10))
-			nodeIndex := slices.IndexFunc(s.nodes, func(member *node) bool { return member.address == address })
+			nodeIndex := slices.Index(addresses, resolveAddress(address))
 			if nodeIndex < 0 {
 				return fmt.Errorf("%s is not a client_address of site %s", address, s.name)
 			}

@@ -83,7 +83,8 @@ type measurement struct {
 // totals counts the operations of an interval. writeCount and readCount are those that were answered.
 type totals struct {
 	writeCount, readCount, failureCount int64
-	writeLatencySum                     time.Duration
+	refusalCount                        int64 // the failures with -OVERLOADED or -NOQUORUM
+	writeLatencySum, maxLateness        time.Duration
 	slowestWrite                        time.Duration // failed writes included
 }
 
@@ -91,6 +92,8 @@ func (t *totals) addTotals(other totals) {
 	t.writeCount += other.writeCount
 	t.readCount += other.readCount
 	t.failureCount += other.failureCount
+	t.refusalCount += other.refusalCount
+	t.maxLateness = max(t.maxLateness, other.maxLateness)
 	t.writeLatencySum += other.writeLatencySum
 	t.slowestWrite = max(t.slowestWrite, other.slowestWrite)
 }
@@ -100,7 +103,7 @@ type siteStatistics struct {
 	floor time.Duration
 
 	mutex           sync.Mutex
-	timeline        []totals // by the second in which an operation was due
+	timeline        []secondStatistics
 	whole           totals
 	failureCounts   [failureCount]int64
 	disconnectCount int64
@@ -114,7 +117,10 @@ type siteStatistics struct {
 }
 
 func newSiteStatistics(floor, duration time.Duration) *siteStatistics {
-	s := &siteStatistics{floor: floor, timeline: make([]totals, (duration+time.Second-1)/time.Second), lateness: newDistribution()}
+	s := &siteStatistics{floor: floor, timeline: make([]secondStatistics, (duration+time.Second-1)/time.Second), lateness: newDistribution()}
+	for index := range s.timeline {
+		s.timeline[index].writeLatencies = sparseHistogram{}
+	}
 	for index := range s.latencies {
 		s.latencies[index] = newDistribution()
 	}
@@ -128,8 +134,10 @@ func (s *siteStatistics) addDisconnect() {
 }
 
 func (s *siteStatistics) addMeasurement(m measurement) {
-	var increment totals
+	increment := totals{maxLateness: m.lateness}
 	switch {
+	case m.cause == failureOverloaded || m.cause == failureNoQuorum:
+		increment.failureCount, increment.refusalCount = 1, 1
 	case m.cause != failureNone:
 		increment.failureCount = 1
 	case m.kind.IsWrite():
@@ -144,7 +152,14 @@ func (s *siteStatistics) addMeasurement(m measurement) {
 	defer s.mutex.Unlock()
 	s.failureCounts[m.cause]++
 	s.whole.addTotals(increment)
-	s.timeline[min(int(m.due/time.Second), len(s.timeline)-1)].addTotals(increment)
+	dueSecond := &s.timeline[min(int(m.due/time.Second), len(s.timeline)-1)]
+	dueSecond.addTotals(increment)
+	if increment.writeCount > 0 {
+		dueSecond.writeLatencies.addDuration(m.latency)
+	}
+	if second := int((m.due + m.latency) / time.Second); m.cause == failureNone && second < len(s.timeline) {
+		s.timeline[second].completionCount++
+	}
 	if m.isWarmup {
 		return
 	}

@@ -36,16 +36,19 @@ type faultKind struct {
 const (
 	kindPartition = "partition_sites"
 	kindChangeRTT = "change_rtt"
+	// KindChangeLoad multiplies every rate by the fault's factor. It has no targets and no action.
+	KindChangeLoad = "change_load"
 )
 
 var faultKinds = map[string]faultKind{
-	"kill_node":   {"kill", "start", true},
-	"kill_site":   {"kill", "start", false},
-	"pause_node":  {"pause", "resume", true},
-	"pause_site":  {"pause", "resume", false},
-	"wipe_node":   {"wipe", "start", true},
-	kindPartition: {"partition", "heal", false},
-	kindChangeRTT: {"scale-rtt", "scale-rtt", false},
+	"kill_node":    {"kill", "start", true},
+	"kill_site":    {"kill", "start", false},
+	"pause_node":   {"pause", "resume", true},
+	"pause_site":   {"pause", "resume", false},
+	"wipe_node":    {"wipe", "start", true},
+	kindPartition:  {"partition", "heal", false},
+	kindChangeRTT:  {"scale-rtt", "scale-rtt", false},
+	KindChangeLoad: {},
 }
 
 func (f Fault) validate(sites []string) error {
@@ -53,7 +56,10 @@ func (f Fault) validate(sites []string) error {
 	if !isKnown {
 		return fmt.Errorf("kind is %q, expected one of %s", f.Kind, listNames(faultKinds))
 	}
-	if len(f.Targets) == 0 {
+	if f.Kind == KindChangeLoad && len(f.Targets) > 0 {
+		return fmt.Errorf("targets is %v, but %s applies to every site", f.Targets, f.Kind)
+	}
+	if f.Kind != KindChangeLoad && len(f.Targets) == 0 {
 		return errors.New("targets is missing or empty")
 	}
 	for _, target := range f.Targets {
@@ -69,7 +75,7 @@ func (f Fault) validate(sites []string) error {
 	if f.ForSeconds != nil {
 		problems = append(problems, checkRange("for_s", *f.ForSeconds, 0, maxSeconds))
 	}
-	if f.Kind == kindChangeRTT {
+	if f.Kind == kindChangeRTT || f.Kind == KindChangeLoad {
 		problems = append(problems, checkRange("factor", f.Factor, 0.001, 1000))
 	}
 	return errors.Join(problems...)
@@ -92,7 +98,7 @@ func (w *Workload) getActiveFaults() []Fault {
 // PlanFaults returns the steps that apply and undo the faults, in time order.
 func (w *Workload) PlanFaults() []FaultStep {
 	var steps []FaultStep
-	faults := w.getActiveFaults()
+	faults := slices.DeleteFunc(w.getActiveFaults(), func(fault Fault) bool { return fault.Kind == KindChangeLoad })
 	slices.SortStableFunc(faults, func(a, b Fault) int { return cmp.Compare(a.AtSeconds, b.AtSeconds) })
 	for _, fault := range faults {
 		kind := faultKinds[fault.Kind]

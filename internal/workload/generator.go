@@ -51,6 +51,16 @@ func (w *Workload) GetHottestKey() KeyIndex {
 	return distribution.getKey(0)
 }
 
+// ListHotKeys returns the stock keys whose rank is a multiple of stride, the most popular first.
+func (w *Workload) ListHotKeys(stride int) []KeyIndex {
+	distribution := w.newHotDistribution()
+	var keys []KeyIndex
+	for rank := 0; rank < w.Hot.KeyCount; rank += stride {
+		keys = append(keys, distribution.getKey(uint64(rank)))
+	}
+	return keys
+}
+
 // ListBusiestKeys returns the rankCount most popular ordinary keys of the global distribution and of
 // each site's home range. A key may occur twice.
 func (w *Workload) ListBusiestKeys(rankCount int) []KeyIndex {
@@ -84,7 +94,8 @@ type Generator struct {
 	global, home, hot        zipf
 	initialRates, finalRates Rates
 	peakRate                 float64
-	writeMix                 [kindCount]float64 // sums to 1
+	phases                   []phase            // the current one and those after it
+	writeMix                 [KindCount]float64 // sums to 1
 	seconds                  float64            // arrival time of the last operation
 }
 
@@ -98,6 +109,7 @@ func NewGenerator(workload *Workload, site knowledge.Site, seed uint64) *Generat
 		hot:          workload.newHotDistribution(),
 		initialRates: workload.GetRates(site, 0),
 		finalRates:   workload.GetRates(site, 1),
+		phases:       workload.listPhases(),
 	}
 	generator.peakRate = max(sumWeights(generator.initialRates[:]), sumWeights(generator.finalRates[:]))
 	for name, share := range workload.WriteMix {
@@ -112,10 +124,12 @@ func NewGenerator(workload *Workload, site knowledge.Site, seed uint64) *Generat
 
 // GenerateOperation returns the next operation, or false once the workload's duration has passed.
 func (g *Generator) GenerateOperation() (Operation, bool) {
-	for g.peakRate > 0 {
-		g.seconds += g.random.ExpFloat64() / g.peakRate
-		if g.seconds >= g.workload.DurationSeconds {
-			break
+	for g.peakRate > 0 && len(g.phases) > 0 {
+		g.seconds += g.random.ExpFloat64() / (g.peakRate * g.phases[0].factor)
+		if g.seconds >= g.phases[0].endSeconds {
+			// A Poisson process has no memory, so it restarts at the boundary.
+			g.seconds, g.phases = g.phases[0].endSeconds, g.phases[1:]
+			continue
 		}
 		// Thinning: arrivals come at the peak rate, and those above the current rate are discarded.
 		ramp, draw := g.getRamp(), g.random.Float64()*g.peakRate
@@ -163,7 +177,7 @@ func (g *Generator) drawOperation(class Class) Operation {
 
 func (g *Generator) drawWriteKind() Kind {
 	draw, lastKind := g.random.Float64(), KindSet
-	for kind := range kindCount {
+	for kind := range KindCount {
 		if g.writeMix[kind] > 0 {
 			lastKind = kind
 			if draw -= g.writeMix[kind]; draw < 0 {

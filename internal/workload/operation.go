@@ -30,13 +30,13 @@ const (
 	KindIncrement
 	KindGetStock
 	KindTakeStock
-	kindCount
+	KindCount
 )
 
 // MaxAmount is the most stock that one operation takes.
 const MaxAmount = 4
 
-var kindProperties = [kindCount]struct {
+var kindProperties = [KindCount]struct {
 	name    string
 	space   KeySpace
 	isWrite bool
