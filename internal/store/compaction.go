@@ -8,9 +8,9 @@ import (
 )
 
 // While no row has been evicted from the table, point reads do not depend on the depth of level 0.
-// Compactions are then deferred until it has this many sublevels, or holds half as many bytes as
-// the other levels, so that each rewrite of a row below it absorbs many flushes.
+// Compactions are then deferred, so that each rewrite of a row below it absorbs many flushes.
 const (
+	// maxDeferredSublevels bounds the tables that a scan merges.
 	maxDeferredSublevels = 64
 	// deferrableBytes is the size of level 0 that is deferred however small the other levels are.
 	deferrableBytes = 64 << 20
@@ -73,7 +73,9 @@ func (c *compactionScheduler) isCompactionDue(database *pebble.DB) bool {
 	for level := 1; level < len(levels); level++ {
 		lowerBytes += levels[level].TablesSize
 	}
-	return int(levels[0].Sublevels) >= maxDeferredSublevels || levels[0].TablesSize >= max(lowerBytes/2, deferrableBytes)
+	// A warm-up reads every level, so the size is bounded in proportion to the table.
+	maxDeferredBytes := max(lowerBytes/2, c.store.options.Cache.getTableLimit()-lowerBytes, deferrableBytes)
+	return int(levels[0].Sublevels) >= maxDeferredSublevels || levels[0].TablesSize >= maxDeferredBytes
 }
 
 func (c *compactionScheduler) Register(int, pebble.DBForCompaction) {}
