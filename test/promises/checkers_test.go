@@ -1,0 +1,93 @@
+package promises
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+)
+
+// TestCheckersReportEachViolation gives the checkers one minimal counterexample for each promise.
+func TestCheckersReportEachViolation(t *testing.T) {
+	const a, b, list, register = "0000001,", "0000002,", "list", "register"
+	unknown, refused := errorReply("UNKNOWN"), errorReply("NOQUORUM")
+	build := func(o *operation, sentSeconds int, reply any) *operation {
+		o.sent, o.reply = time.Duration(sentSeconds)*time.Second, reply
+		o.received, o.batch = o.sent+100*time.Millisecond, sentSeconds+1
+		return o
+	}
+	change := func(o *operation, apply func(*operation)) *operation { apply(o); return o }
+	appendID := func(sent int, id string, reply any) *operation {
+		return build(&operation{kind: kindAppend, keys: []string{list}, id: id}, sent, reply)
+	}
+	readList := func(sent int, value string) *operation {
+		return build(newRead(kindListRead, []string{list}), sent, value)
+	}
+	readStale := func(sent int, value string) *operation {
+		return build(newOperation(kindStaleRead, "STALEGET", list), sent, []any{value})
+	}
+	resolve := func(sent int, reply ...any) *operation {
+		return build(&operation{kind: kindResolve, id: a}, sent, reply)
+	}
+	set := func(sent int, id string, reply any) *operation {
+		return build(&operation{kind: kindRegisterWrite, keys: []string{register}, id: id, commands: [][]string{{"SET"}}}, sent, reply)
+	}
+	get := func(sent int, reply any) *operation {
+		return build(newRead(kindRegisterRead, []string{register}), sent, reply)
+	}
+	hold := func(reply any) *operation {
+		return build(&operation{kind: kindHold, keys: []string{"seat"}, id: a, lifetime: 5 * time.Second}, 0, reply)
+	}
+	readShow := func(sent, takenCount int, seat any) *operation {
+		return build(newOperation(kindShowRead, "MGET", "stock", "seat"), sent, []any{fmt.Sprint(initialStock - takenCount), seat})
+	}
+	expectEmpty := func(o *operation) { o.condition = new("") }
+	const isolationStart = 100
+	for index, test := range []struct {
+		promise    string
+		operations []*operation
+	}{
+		{"", []*operation{appendID(0, a, unknown), readList(1, ""), appendID(2, a, int64(8)), resolve(3, "committed", int64(8)), readList(4, a), readStale(5, "")}},
+		{"", []*operation{set(0, a, unknown), get(1, nil), get(2, a), hold("OK"), readShow(4, 1, a), readShow(5, 0, nil)}},
+		{"durability", []*operation{appendID(0, a, int64(8)), readList(1, "")}},
+		{"durability", []*operation{appendID(0, a, unknown), resolve(1, "committed", int64(8)), readList(2, "")}},
+		{"linearizability", []*operation{appendID(0, a, int64(8)), readList(1, ""), readList(2, a)}},
+		{"linearizability", []*operation{appendID(0, a, unknown), readList(1, a), readList(2, "")}},
+		{"linearizability", []*operation{appendID(0, a, int64(16)), appendID(1, b, int64(8)), readList(2, b+a)}},
+		{"linearizability", []*operation{readList(0, a), appendID(1, a, int64(8))}},
+		{"linearizability", []*operation{set(0, a, nil), set(1, b, a), get(2, a)}},
+		{"linearizability", []*operation{set(0, a, refused), get(1, a)}},
+		{"one order for all observers", []*operation{appendID(0, a, unknown), appendID(1, b, unknown), readStale(2, b), readList(3, a+b)}},
+		{"refusals have no effect", []*operation{appendID(0, a, refused), readList(1, a)}},
+		{"refusals have no effect", []*operation{hold(errorReply("CHECKFAILED 0 seat")), readShow(1, 1, a)}},
+		{"at most once", []*operation{appendID(0, a, unknown), appendID(1, a, unknown), readList(2, a+a)}},
+		{"the reply of the first execution", []*operation{appendID(0, a, int64(8)), appendID(1, a, int64(16)), readList(2, a)}},
+		{"RESOLVE is final", []*operation{appendID(0, a, unknown), resolve(1, "aborted"), readList(2, a)}},
+		{"RESOLVE is final", []*operation{appendID(0, a, unknown), resolve(1, "forgotten")}},
+		{"RESOLVE is final", []*operation{appendID(0, a, errorReply("ABORTED"))}},
+		{"WATCH and CHECK", []*operation{appendID(0, a, int64(8)), change(appendID(1, b, int64(16)), expectEmpty), readList(2, a+b)}},
+		{"WATCH and CHECK", []*operation{change(appendID(0, a, errorReply("CHECKFAILED 0 list")), expectEmpty)}},
+		{"pipeline order", []*operation{appendID(0, a, int64(16)), change(appendID(0, b, int64(8)), func(o *operation) { o.batchIndex = 1 }), readList(1, b+a)}},
+		{"atomicity", []*operation{appendID(0, a, unknown), build(newRead(kindListRead, []string{list, "second"}), 1, []any{a, nil})}},
+		{"ONEXPIRE exactly once", []*operation{hold("OK"), readShow(6, -1, nil)}},
+		{"ONEXPIRE exactly once", []*operation{hold("OK"), readShow(6, 1, nil)}},
+		{"expiry is final", []*operation{hold(unknown), readShow(5, 1, a), readShow(6, 0, nil), readShow(7, 1, a)}},
+		{"no early expiry", []*operation{hold("OK"), readShow(4, 0, nil)}},
+		{"no late expiry", []*operation{hold("OK"), readShow(6, 1, a)}},
+		{"catch-up before answering", []*operation{build(newOperation(kindStaticRead, "STALEGET", "static"), 0, []any{nil})}},
+		{"documented errors", []*operation{get(0, errorReply("LOADING"))}},
+		{"open connection", []*operation{change(get(0, nil), func(o *operation) { o.connectionError = io.EOF })}},
+		{"reply within 4 s", []*operation{change(get(0, nil), func(o *operation) { o.received = 5 * time.Second })}},
+		{"no commit without a majority", []*operation{set(isolationStart, a, nil)}},
+		{"refusal without a majority", []*operation{set(isolationStart+2, a, unknown)}},
+		{"STALEGET limit", []*operation{readStale(isolationStart+7, "")}},
+	} {
+		h := &history{operations: test.operations, isolations: []interval{{0, isolationStart * time.Second, infiniteTime}}}
+		actual := slices.Collect(maps.Keys(checkHistory(h, true)))
+		if test.promise == "" && len(actual) > 0 || test.promise != "" && !slices.Contains(actual, test.promise) {
+			t.Errorf("history %d violates %q, expected %q", index, actual, test.promise)
+		}
+	}
+}
