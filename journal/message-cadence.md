@@ -7,7 +7,7 @@ messages out and six in. Queueing for a core raised cold writes from 1.03 floors
 
 ## Options
 
-A site that commits on any majority waits for exactly one peer. On ring7 that makes 10 of the 42 directed links
+A site that commits on any majority waits for exactly one peer. On ring7 that makes about a quarter of the 42 directed links
 critical. The rest can carry a message every 5 ms without delaying a cold write. Each replica finds its critical
 peers from the lowest recent lateness, and tells them in its header, so the set follows failures and new delays.
 I used the lowest because one scheduling delay would reorder the peers by the highest for a whole second.

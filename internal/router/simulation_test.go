@@ -20,7 +20,7 @@ const (
 	testSlot       = config.SlotCount - 1
 	simulatedStep  = 5 * time.Millisecond
 	replicaLatency = 100 * time.Millisecond
-	replyLimit     = 3800 * time.Millisecond
+	replyLimit     = 3300 * time.Millisecond
 )
 
 // call records what happened to one operation.
