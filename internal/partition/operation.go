@@ -29,7 +29,7 @@ func (p *Partition) startOperation(now replica.Clock, submitted *submission) {
 	case operation.Kind == command.KindStaleRead:
 		done(p.readStale(now, operation.Payload))
 		return
-	case isWrite && p.options.Machine.IsBacklogged():
+	case isWrite && p.options.Machine.IsBacklogged(), !p.admission.admitRequest(submitted.session):
 		done(p.getRefusal(replica.OutcomeOverloaded))
 		return
 	case isWrite:
@@ -42,6 +42,7 @@ func (p *Partition) startOperation(now replica.Clock, submitted *submission) {
 		Keys:    operation.Keys,
 		Payload: operation.Payload,
 		Done: func(result replica.Result) {
+			p.admission.finishRequest()
 			if result.Outcome != replica.OutcomeExecuted {
 				result.Reply = p.getRefusal(result.Outcome)
 			} else if isWrite {

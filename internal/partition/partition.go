@@ -73,6 +73,7 @@ type Partition struct {
 	releaseBelow  wal.Offset
 	isSyncing     bool
 	isFetching    bool
+	admission     admission
 
 	planner plannerState
 }
@@ -131,6 +132,7 @@ func (p *Partition) step(batch *inputs) replica.Clock {
 	p.inbox.swapInputs(batch)
 	now := p.readClock()
 	p.now = now
+	p.admission.recordStep(now.Monotonic)
 	if p.isSynced.Swap(false) {
 		p.isSyncing = false
 		p.replica.NotifySynced(replica.LogOffset(p.syncingOffset))
