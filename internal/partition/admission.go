@@ -1,78 +1,94 @@
 package partition
 
-import (
-	"slices"
-	"time"
-
-	"github.com/vurelia/onetrip/internal/router"
-)
+import "time"
 
 const (
 	admissionWindow = 50 * time.Millisecond
 	// maxStepGap is the mean time between steps above which the loop is saturated. A loop that keeps up
-	// with a thousand requests in flight steps at least once a millisecond.
+	// with a thousand requests in flight steps about once a millisecond.
 	maxStepGap = 8 * time.Millisecond
-	// saturationDelay is how long the loop must stay saturated before it sheds, so that a burst or a
-	// scheduling delay refuses nothing.
+	// saturationDelay is how long the loop must stay saturated before it limits anything, so that a burst
+	// or a scheduling delay has no effect.
 	saturationDelay = 250 * time.Millisecond
-	// The limit on requests in flight stays between these.
-	minRequestLimit, maxRequestLimit = 1024, 1 << 16
-	// maxExemptSessions is the number of connections that are never shed if they are the only ones. Their
-	// own limits slow them down, so a bulk load needs no retries.
-	maxExemptSessions = 2
+	// saturatedLatency is the time in flight that the limit aims at while the loop is saturated.
+	saturatedLatency = 350 * time.Millisecond
+	minRequestLimit  = 1024
+	// An operation above the limit waits, which slows a bulk load down without errors. After
+	// maxAdmissionWait, or behind maxWaitingCount others, it gets -OVERLOADED.
+	maxAdmissionWait = time.Second
+	maxWaitingCount  = 1 << 15
 )
 
 // admission limits a partition's requests in flight to what its processor can serve. It reacts to the
 // loop falling behind, not to latency, which also rises when a site fails. See journal/admission.md.
 type admission struct {
 	requestCount int
-	// limit is zero while nothing is shed.
-	limit int
+	limit        int          // zero for none
+	waiting      []submission // in order of arrival
 
-	windowStart   time.Duration
-	stepCount     int
-	sessions      []router.Session // the first distinct ones in this window, one more than are exempt
-	saturatedTime time.Duration
+	windowStart              time.Duration
+	stepCount, finishedCount int
+	throughput               float64 // recent mean, in requests a second
+	saturatedTime            time.Duration
 }
 
-// recordStep adjusts the limit at the end of each window: down by a fraction while the loop is saturated,
-// and up again while it is not.
+// recordStep adjusts the limit at the end of each window. While the loop is saturated, the limit is what
+// it finishes in saturatedLatency. Otherwise the limit rises until it is not needed.
 func (a *admission) recordStep(now time.Duration) {
 	a.stepCount++
 	elapsed := now - a.windowStart
 	if elapsed < admissionWindow {
 		return
 	}
-	isSaturated := elapsed > time.Duration(a.stepCount)*maxStepGap && a.requestCount > minRequestLimit/2 &&
-		len(a.sessions) > maxExemptSessions
+	weight := min(elapsed.Seconds()/saturatedLatency.Seconds(), 1)
+	a.throughput += weight * (float64(a.finishedCount)/elapsed.Seconds() - a.throughput)
+	isSaturated := elapsed > time.Duration(a.stepCount)*maxStepGap && a.requestCount > minRequestLimit/2
 	if isSaturated {
 		a.saturatedTime += min(elapsed, saturationDelay/2)
 	} else {
 		a.saturatedTime = 0
 	}
 	switch {
-	case isSaturated && a.limit != 0:
-		a.limit = max(min(a.limit, a.requestCount)*7/8, minRequestLimit)
-	case a.saturatedTime >= saturationDelay:
-		a.limit = max(a.requestCount/2, minRequestLimit)
-	case a.limit > 2*a.requestCount || a.limit >= maxRequestLimit:
+	case isSaturated && a.limit != 0 || a.saturatedTime >= saturationDelay:
+		a.limit = max(int(a.throughput*saturatedLatency.Seconds()), minRequestLimit)
+	case a.limit > 2*a.requestCount && len(a.waiting) == 0:
 		a.limit = 0
 	default:
 		a.limit += a.limit / 32
 	}
-	a.windowStart, a.stepCount, a.sessions = now, 0, a.sessions[:0]
+	a.windowStart, a.stepCount, a.finishedCount = now, 0, 0
 }
 
-// admitRequest counts a request of session and returns true, unless it must be shed.
-func (a *admission) admitRequest(session router.Session) bool {
-	if len(a.sessions) <= maxExemptSessions && !slices.Contains(a.sessions, session) {
-		a.sessions = append(a.sessions, session)
+// admitOperations passes each waiting or arrived operation to start, in order, as far as the limit allows,
+// and to shed if it cannot wait. finishRequest must follow each start.
+func (a *admission) admitOperations(now time.Duration, arrived []submission, start, shed func(*submission)) {
+	for index := range arrived {
+		arrived[index].arrivalTime = now
 	}
-	if a.limit != 0 && a.requestCount >= a.limit {
-		return false
+	pending := arrived
+	if len(a.waiting) > 0 {
+		pending = append(a.waiting, arrived...)
 	}
-	a.requestCount++
-	return true
+	for ; len(pending) > 0; pending = pending[1:] {
+		if now-pending[0].arrivalTime > maxAdmissionWait || len(pending) > maxWaitingCount && a.isFull() {
+			shed(&pending[0])
+		} else if a.isFull() {
+			break
+		} else {
+			a.requestCount++
+			start(&pending[0])
+		}
+		pending[0] = submission{}
+	}
+	if len(a.waiting) == 0 {
+		pending = append([]submission(nil), pending...) // The caller reuses arrived.
+	}
+	a.waiting = pending
 }
 
-func (a *admission) finishRequest() { a.requestCount-- }
+func (a *admission) isFull() bool { return a.limit != 0 && a.requestCount >= a.limit }
+
+func (a *admission) finishRequest() {
+	a.requestCount--
+	a.finishedCount++
+}

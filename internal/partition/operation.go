@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
@@ -10,33 +11,48 @@ import (
 
 // submission is a client's operation on its way to the loop.
 type submission struct {
-	session   router.Session
-	operation command.Operation
-	done      func(reply []byte)
+	session     router.Session
+	operation   command.Operation
+	done        func(reply []byte)
+	arrivalTime time.Duration // at the loop
 }
 
 // Submit runs an operation, and calls done once with its RESP reply. It never blocks.
 func (p *Partition) Submit(session router.Session, operation command.Operation, done func(reply []byte)) {
-	if !p.inbox.addSubmission(submission{session, operation, done}) {
+	if !p.inbox.addSubmission(submission{session: session, operation: operation, done: done}) {
 		done(p.getRefusal(replica.OutcomeOverloaded))
 	}
 }
 
-func (p *Partition) startOperation(now replica.Clock, submitted *submission) {
-	operation, done := &submitted.operation, submitted.done
+// startOperations answers the stale reads among arrived, and passes the rest through admission.
+func (p *Partition) startOperations(arrived []submission) {
+	arrived = slices.DeleteFunc(arrived, func(submitted submission) bool {
+		isStaleRead := submitted.operation.Kind == command.KindStaleRead
+		if isStaleRead {
+			submitted.done(p.readStale(submitted.operation.Payload))
+		}
+		return isStaleRead
+	})
+	p.admission.admitOperations(p.now.Monotonic, arrived, p.startOperation, p.shedOperation)
+}
+
+func (p *Partition) shedOperation(submitted *submission) {
+	submitted.done(p.getRefusal(replica.OutcomeOverloaded))
+}
+
+func (p *Partition) startOperation(submitted *submission) {
+	operation, done, start := &submitted.operation, submitted.done, submitted.arrivalTime
 	isWrite := operation.Kind == command.KindWrite
-	switch {
-	case operation.Kind == command.KindStaleRead:
-		done(p.readStale(now, operation.Payload))
+	if isWrite && p.options.Machine.IsBacklogged() {
+		p.admission.finishRequest()
+		p.shedOperation(submitted)
 		return
-	case isWrite && p.options.Machine.IsBacklogged(), !p.admission.admitRequest(submitted.session):
-		done(p.getRefusal(replica.OutcomeOverloaded))
-		return
-	case isWrite:
-		operation.Keys = append(operation.Keys, p.options.Machine.FindHiddenKeys(now.Timestamp, operation.Payload)...)
 	}
-	start := now.Monotonic
-	p.replica.Submit(now, replica.Request{
+	if isWrite {
+		operation.Keys = append(operation.Keys, p.options.Machine.FindHiddenKeys(p.now.Timestamp, operation.Payload)...)
+	}
+	// The request's timeout counts from its arrival.
+	p.replica.Submit(replica.Clock{Monotonic: start, Timestamp: p.now.Timestamp}, replica.Request{
 		Session: replica.SessionID{Source: submitted.session.Origin, Connection: submitted.session.Number},
 		IsRead:  !isWrite,
 		Keys:    operation.Keys,
@@ -63,11 +79,11 @@ func (p *Partition) recordWrite(attemptCount int, latency time.Duration) {
 	p.totalWriteLatency.Add(int64(latency))
 }
 
-func (p *Partition) readStale(now replica.Clock, payload []byte) []byte {
-	if p.replica.GetStaleness(now) > p.options.Cluster.StaleReadLimit {
+func (p *Partition) readStale(payload []byte) []byte {
+	if p.replica.GetStaleness(p.now) > p.options.Cluster.StaleReadLimit {
 		return p.getRefusal(replica.OutcomeNoQuorum)
 	}
-	reply, _ := p.options.Machine.Read(now.Timestamp, payload)
+	reply, _ := p.options.Machine.Read(p.now.Timestamp, payload)
 	return reply
 }
 

@@ -146,9 +146,7 @@ func (p *Partition) step(batch *inputs) replica.Clock {
 	for _, received := range batch.messages {
 		p.replica.Receive(now, received.from, received.message)
 	}
-	for index := range batch.submissions {
-		p.startOperation(now, &batch.submissions[index])
-	}
+	p.startOperations(batch.submissions)
 	if output := p.replica.Step(now); output != nil {
 		p.startFlush(output)
 	}
