@@ -10,9 +10,7 @@ const (
 	// saturationDelay is how long the loop must stay saturated before it limits anything, so that a burst
 	// or a scheduling delay has no effect.
 	saturationDelay = 250 * time.Millisecond
-	// saturatedLatency is the time in flight that the limit aims at while the loop is saturated.
-	saturatedLatency = 350 * time.Millisecond
-	minRequestLimit  = 1024
+	minRequestLimit = 1024
 	// An operation above the limit waits, which slows a bulk load down without errors. After
 	// maxAdmissionWait, or behind maxWaitingCount others, it gets -OVERLOADED.
 	maxAdmissionWait = time.Second
@@ -26,22 +24,19 @@ type admission struct {
 	limit        int          // zero for none
 	waiting      []submission // in order of arrival
 
-	windowStart              time.Duration
-	stepCount, finishedCount int
-	throughput               float64 // recent mean, in requests a second
-	saturatedTime            time.Duration
+	windowStart   time.Duration
+	stepCount     int
+	saturatedTime time.Duration
 }
 
-// recordStep adjusts the limit at the end of each window. While the loop is saturated, the limit is what
-// it finishes in saturatedLatency. Otherwise the limit rises until it is not needed.
+// recordStep adjusts the limit at the end of each window: down while the loop is saturated, and up
+// again while it is not.
 func (a *admission) recordStep(now time.Duration) {
 	a.stepCount++
 	elapsed := now - a.windowStart
 	if elapsed < admissionWindow {
 		return
 	}
-	weight := min(elapsed.Seconds()/saturatedLatency.Seconds(), 1)
-	a.throughput += weight * (float64(a.finishedCount)/elapsed.Seconds() - a.throughput)
 	isSaturated := elapsed > time.Duration(a.stepCount)*maxStepGap && a.requestCount > minRequestLimit/2
 	if isSaturated {
 		a.saturatedTime += min(elapsed, saturationDelay/2)
@@ -49,14 +44,16 @@ func (a *admission) recordStep(now time.Duration) {
 		a.saturatedTime = 0
 	}
 	switch {
-	case isSaturated && a.limit != 0 || a.saturatedTime >= saturationDelay:
-		a.limit = max(int(a.throughput*saturatedLatency.Seconds()), minRequestLimit)
+	case isSaturated && a.limit != 0:
+		a.limit = max(min(a.limit, a.requestCount)*7/8, minRequestLimit)
+	case a.saturatedTime >= saturationDelay:
+		a.limit = max(a.requestCount/2, minRequestLimit)
 	case a.limit > 2*a.requestCount && len(a.waiting) == 0:
 		a.limit = 0
 	default:
 		a.limit += a.limit / 32
 	}
-	a.windowStart, a.stepCount, a.finishedCount = now, 0, 0
+	a.windowStart, a.stepCount = now, 0
 }
 
 // admitOperations passes each waiting or arrived operation to start, in order, as far as the limit allows,
@@ -88,7 +85,4 @@ func (a *admission) admitOperations(now time.Duration, arrived []submission, sta
 
 func (a *admission) isFull() bool { return a.limit != 0 && a.requestCount >= a.limit }
 
-func (a *admission) finishRequest() {
-	a.requestCount--
-	a.finishedCount++
-}
+func (a *admission) finishRequest() { a.requestCount-- }
