@@ -52,7 +52,7 @@ their previous values.`,
 	flags.IntVar(&options.BasePort, "base-port", 0, fmt.Sprintf("first of 3 x nodes + 1 consecutive ports (default %d)", localcluster.DefaultBasePort))
 	flags.StringVar(&options.Scheme, "scheme", "", fmt.Sprintf("commit scheme: %s (default %s)", strings.Join(config.SchemeNames, ", "), config.DefaultScheme))
 	flags.DurationVar(&options.StatusInterval, "status-interval", 0, fmt.Sprintf("time between log flushes under load (default %s)", config.DefaultStatusInterval))
-	flags.Int64Var(&options.CacheBytes, "cache-bytes", 0, "block cache of each node (default: by node count, at most 256 MiB)")
+	flags.Int64Var(&options.CacheBytes, "cache-bytes", 0, "memory for each node's cached data (default: a share of this machine's, at most 3 GiB)")
 	return command
 }
 

@@ -15,7 +15,7 @@ const (
 	DefaultStatusInterval = 2 * time.Millisecond
 	DefaultTokenRetention = time.Hour
 	DefaultStaleReadLimit = 5 * time.Second
-	DefaultCacheBytes     = 512 << 20
+	DefaultCacheBytes     = 3 << 30
 )
 
 // SlotCount is the number of hash slots, and so the largest partition count.
@@ -58,7 +58,7 @@ type Cluster struct {
 	TokenRetention time.Duration
 	// StaleReadLimit is how long a disconnected site keeps answering STALEGET.
 	StaleReadLimit time.Duration
-	// CacheBytes is the size of each node's block cache.
+	// CacheBytes bounds each node's row tables and block cache.
 	CacheBytes int64
 	// FaultFile is the path of the injected link state. Injection is off when it is empty.
 	FaultFile string

@@ -39,7 +39,7 @@ func TestLoadAppliesDefaults(t *testing.T) {
 		t.Fatal(err)
 	}
 	expected := &Cluster{
-		Name: "example", Scheme: "auto", PartitionCount: 1, CacheBytes: 512 << 20,
+		Name: "example", Scheme: "auto", PartitionCount: 1, CacheBytes: 3 << 30,
 		StatusInterval: 2 * time.Millisecond, TokenRetention: time.Hour, StaleReadLimit: 5 * time.Second,
 		Sites: []Site{{"tokyo", 2}, {"milan", 1}, {"oregon", 1}},
 		Nodes: []Node{

@@ -15,7 +15,7 @@ type document struct {
 	StatusInterval any         `toml:"status_interval" comment:"Time between a replica's log flushes under load. A longer interval saves CPU and adds latency."`
 	TokenRetention any         `toml:"token_retention" comment:"How long the result of a write with a ONCE or TOKEN token is kept."`
 	StaleReadLimit any         `toml:"stale_read_limit" comment:"How long a site without a quorum keeps answering STALEGET."`
-	CacheBytes     int64       `toml:"cache_bytes" comment:"Size of each node's block cache."`
+	CacheBytes     int64       `toml:"cache_bytes" comment:"Memory for each node's cached data, used as data arrives."`
 	FaultFile      string      `toml:"fault_file,omitempty" comment:"Turns on delay and fault injection from this file. For tests only."`
 	Sites          []siteTable `toml:"site" comment:"An odd number of sites, from 3 to 9, in a fixed order. weight is the relative share of client traffic."`
 	Nodes          []nodeTable `toml:"node" comment:"At least one node for each site, in a fixed order. An address without a host is on 127.0.0.1.\nA relative path is relative to this file."`

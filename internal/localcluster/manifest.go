@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,10 +38,9 @@ const (
 const (
 	manifestVersion = 1
 
-	// By default the nodes divide totalCacheBytes, within the limits for one node.
-	totalCacheBytes   = 4 << 30
+	// By default the nodes divide a third of the machine's memory, within these limits for one node.
 	minNodeCacheBytes = 8 << 20
-	maxNodeCacheBytes = 256 << 20
+	maxNodeCacheBytes = config.DefaultCacheBytes
 )
 
 // manifest holds the settings of a local cluster between runs. Every other file is derived from it.
@@ -118,7 +118,9 @@ func buildManifest(saved *manifest, options Options) (*manifest, error) {
 	if portCount := GetPortCount(m.getNodeCount()); m.BasePort < 1 || m.BasePort > math.MaxUint16+1-portCount {
 		return nil, fmt.Errorf("--base-port is %d, but %d nodes need %d consecutive ports from 1 to %d", m.BasePort, m.getNodeCount(), portCount, math.MaxUint16)
 	}
-	cacheShare := totalCacheBytes / int64(max(m.getNodeCount(), 1))
+	var system syscall.Sysinfo_t
+	_ = syscall.Sysinfo(&system) // It fails only for an invalid pointer.
+	cacheShare := int64(system.Totalram) * int64(system.Unit) / 3 / int64(max(m.getNodeCount(), 1))
 	m.CacheBytes = cmp.Or(options.CacheBytes, m.CacheBytes, min(max(cacheShare, minNodeCacheBytes), maxNodeCacheBytes))
 	return &m, m.buildConfig().Validate()
 }

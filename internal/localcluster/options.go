@@ -30,7 +30,7 @@ type Options struct {
 	Scheme string
 	// StatusInterval defaults to config.DefaultStatusInterval.
 	StatusInterval time.Duration
-	// CacheBytes is each node's block cache size. The default depends on the node count.
+	// CacheBytes is the memory for each node's cached data. The default depends on the node count.
 	CacheBytes int64
 	// Progress receives start-up progress and reports of nodes that exit. The default discards them.
 	Progress io.Writer
