@@ -63,6 +63,8 @@ Each row breaks one line of the core, through `go build -overlay`, and counts th
 | A census ignores key closes (rule 2) | 0 | 1 of 3,000, with the moving key window |
 | Accept a seal without its proposals (rule 4) | 0 | **0 of 3,000**; it needs a scripted scenario |
 
+Each of these now has a deterministic test; see [mutation checks](mutation-checks.md).
+
 ## Latency on ring7
 
 Simulated milliseconds, with the product's limits, a 0.2 ms sync and no conflicts. No preset has an
