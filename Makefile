@@ -1,7 +1,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 
-.PHONY: build test mutations lint demo clean
+.PHONY: build test mutations lint etcd-bench demo clean
 
 # Builds bin/onetrip.
 build:
@@ -11,6 +11,7 @@ build:
 # Pass options in TEST_FLAGS, for example TEST_FLAGS=-race.
 test:
 	go test -count=1 -p 1 $(TEST_FLAGS) ./...
+	go -C tools/etcd-bench test -count=1 $(TEST_FLAGS) ./...
 
 # Breaks each safety rule in a build overlay, and checks that a named test fails.
 mutations:
@@ -20,9 +21,16 @@ mutations:
 lint: $(GOLANGCI_LINT)
 	go vet ./...
 	$(GOLANGCI_LINT) run ./...
+	go -C tools/etcd-bench vet ./...
+	cd tools/etcd-bench && "$(abspath $(GOLANGCI_LINT))" run ./...
 
 bin/tools/%/golangci-lint:
 	GOBIN="$(abspath $(@D))" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$*
+
+# Measures etcd, which must be on PATH, and Onetrip on the same delays. Pass options in ETCD_BENCH_FLAGS.
+etcd-bench: build
+	go -C tools/etcd-bench build -o ../../bin/etcd-bench .
+	bin/etcd-bench $(ETCD_BENCH_FLAGS)
 
 # Starts seven sites, runs a small on-sale, and prints its latencies and the verdict of the checks.
 demo: build

@@ -48,14 +48,8 @@ func RunSite(ctx context.Context, options Options, record io.Writer) error {
 	if err != nil {
 		return err
 	}
-	parameters, err := json.Marshal(runParameters{
-		r.Workload, r.Workload.Topology, r.Seed, r.StartAt.UTC(), r.Warmup, r.ShouldPreload, r.ReusedPrefix, r.HistoryLimit,
-	})
-	if err != nil {
-		return err
-	}
 	r.printProgress("writing the record, with %d wrong replies; the other checks need the records of all sites", r.findings.counts[history.VerdictFailed])
-	return r.writeRecord(record, parameters)
+	return r.writeRecord(record)
 }
 
 // scheduleLoad sets the start of the load: now, or StartAt for the generator of one site.

@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"compress/gzip"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -32,7 +33,13 @@ type siteRecord struct {
 }
 
 // writeRecord drains the log. It runs after every goroutine of the load has ended.
-func (r *run) writeRecord(output io.Writer, parameters []byte) error {
+func (r *run) writeRecord(output io.Writer) error {
+	parameters, err := json.Marshal(runParameters{
+		r.Workload, r.Workload.Topology, r.Seed, r.StartAt.UTC(), r.Warmup, r.ShouldPreload, r.ReusedPrefix, r.HistoryLimit,
+	})
+	if err != nil {
+		return err
+	}
 	record := siteRecord{parameters, r.Site, r.setupMargin, r.loadSites[0].statistics, r.metrics.metricsSummary, r.faults, r.findings.findingLists, nil}
 	for shardIndex := range history.ShardCount {
 		for _, operations := range r.log.DrainShard(shardIndex) {
