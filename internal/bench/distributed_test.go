@@ -17,7 +17,7 @@ import (
 // recordSites runs one generator a site and returns the paths of their records.
 func recordSites(t *testing.T, options Options) (paths []string) {
 	t.Helper()
-	options.StartAt = time.Now().Add(2 * time.Second)
+	options.StartAt = time.Now().Add(3 * time.Second)
 	var group errgroup.Group
 	for _, options.Site = range options.Cluster.Sites {
 		path, siteOptions := filepath.Join(t.TempDir(), options.Site), options
@@ -134,16 +134,22 @@ func TestMergeOfCorrectCluster(t *testing.T) {
 
 func TestMergeFindsWrongAnswers(t *testing.T) {
 	t.Parallel()
+	// The cases mostly sleep, so more of them run at once than t.Parallel allows on a small machine.
+	var group errgroup.Group
+	group.SetLimit(5)
 	for _, testCase := range wrongAnswerCases {
-		t.Run(testCase.name, func(t *testing.T) {
-			t.Parallel()
-			options, cluster := newTestOptions(t, "")
-			testCase.installMisbehavior(cluster)
-			if text := mergeWithVerdict(t, recordSites(t, options), 30*time.Millisecond, history.VerdictFailed).FormatText(false); !strings.Contains(text, testCase.expected) {
-				t.Errorf("the report does not mention %q:\n%s", testCase.expected, text)
-			}
+		group.Go(func() error {
+			t.Run(testCase.name, func(t *testing.T) {
+				options, cluster := newTestOptions(t, "")
+				testCase.installMisbehavior(cluster)
+				if text := mergeWithVerdict(t, recordSites(t, options), 30*time.Millisecond, history.VerdictFailed).FormatText(false); !strings.Contains(text, testCase.expected) {
+					t.Errorf("the report does not mention %q:\n%s", testCase.expected, text)
+				}
+			})
+			return nil
 		})
 	}
+	_ = group.Wait() // Failures are reported through t.
 }
 
 func TestMergeReportsSampledHotKeysAndFaults(t *testing.T) {

@@ -101,7 +101,11 @@ func (c *CheckReport) writeVerdict(text *strings.Builder) {
 	if c.SampledHotKeyShare < 1 {
 		hotKeys = fmt.Sprintf("%.3g%% of the hot keys", 100*c.SampledHotKeyShare)
 	}
-	fmt.Fprintf(text, "\nchecked every reply, %s and %.3g%% of the ordinary keys, the busiest included\n", hotKeys, 100*c.SampledKeyShare)
+	fmt.Fprint(text, "\nchecked every reply")
+	if c.SampledKeyShare > 0 {
+		fmt.Fprintf(text, ", %s and %.3g%% of the ordinary keys, the busiest included", hotKeys, 100*c.SampledKeyShare)
+	}
+	fmt.Fprintln(text)
 	if c.ClockUncertaintyMilliseconds > 0 {
 		fmt.Fprintf(text, "the checks allow the generators' clocks to differ by %v ms\n", c.ClockUncertaintyMilliseconds)
 	}

@@ -87,6 +87,6 @@ func copyDelayed(destination, source net.Conn, getDelay func(chunk []byte) time.
 			break
 		}
 	}
-	for range queue { //nolint:revive // Draining the queue unblocks the reader.
+	for range queue { // unblocks the reader
 	}
 }
