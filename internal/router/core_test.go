@@ -51,13 +51,15 @@ func TestKilledNodeMakesWritesUnknownAndReadsMove(t *testing.T) {
 	s := newSimulation(t)
 	overtakenRead, write, readAfterWrite, otherRead := s.submitRead(1), s.submitWrite(1), s.submitRead(1), s.submitRead(2)
 	s.runFor(2 * simulatedStep)
-	unsentWrite := s.submitWrite(2)
+	unsentWrite, unsentWriteAfterWrite := s.submitWrite(2), s.submitWrite(1)
 	s.killNode(s.nodes[1])
 	s.expectOutcome(write, ReplyUnknown, 3*simulatedStep, 1)
 	s.expectOutcome(overtakenRead, ReplyNoQuorum, 3*simulatedStep, 1)
-	s.expectOutcome(readAfterWrite, nil, time.Second, 1, 5)
+	s.expectOutcome(readAfterWrite, ReplyNoQuorum, time.Second, 1)
+	s.expectOutcome(unsentWriteAfterWrite, ReplyNoQuorum, time.Second)
 	s.expectOutcome(otherRead, nil, time.Second, 1, 5)
 	s.expectOutcome(unsentWrite, nil, time.Second, 5)
+	s.expectOutcome(s.submitWrite(1), nil, time.Second, 5)
 }
 
 func TestPausedNodeIsAvoidedAndDropsAbandonedRequests(t *testing.T) {
@@ -65,10 +67,11 @@ func TestPausedNodeIsAvoidedAndDropsAbandonedRequests(t *testing.T) {
 	s.nodes[1].isPaused = true
 	abandoned := s.submitWrite(1)
 	s.runFor(350 * time.Millisecond)
-	sameSession := s.submitWrite(1)
+	sameKey, otherKey := s.submitWrite(1), s.submitWrite(2)
 	s.expectOutcome(s.submitOperation(s.nodes[0], 2, command.KindWrite, 1), nil, 300*time.Millisecond, 5)
 	s.expectOutcome(abandoned, ReplyUnknown, time.Second)
-	s.expectOutcome(sameSession, nil, time.Second, 5)
+	s.expectOutcome(sameKey, ReplyNoQuorum, time.Second)
+	s.expectOutcome(otherKey, nil, time.Second, 5)
 	s.nodes[1].isPaused = false
 	s.runFor(time.Second)
 	s.expectOutcome(abandoned, ReplyUnknown, 0)
@@ -81,7 +84,9 @@ func TestOneWayCutInEitherDirectionMovesTheRoute(t *testing.T) {
 		s.nodes[direction[1]].inbound[direction[0]].isCut = true
 		lost := s.submitWrite(1)
 		s.runFor(400 * time.Millisecond)
-		s.expectOutcome(s.submitWrite(1), nil, 1200*time.Millisecond, 5)
+		sameKey := s.submitWrite(1)
+		s.expectOutcome(s.submitWrite(2), nil, 1200*time.Millisecond, 5)
+		s.expectOutcome(sameKey, ReplyNoQuorum, 0)
 		if !bytes.Equal(lost.reply, ReplyUnknown) {
 			t.Errorf("cut %v: reply is %q; expected %q", direction, lost.reply, ReplyUnknown)
 		}

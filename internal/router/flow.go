@@ -1,6 +1,8 @@
 package router
 
 import (
+	"bytes"
+	"maps"
 	"slices"
 	"time"
 
@@ -41,6 +43,16 @@ type flow struct {
 	// route is where the outstanding requests are.
 	route            route
 	outstandingCount int
+	// unknownTimes holds when a write on a key was last answered with ReplyUnknown. That write may still
+	// run on its route, so a request that was submitted behind it is refused instead of being handed over.
+	unknownTimes map[order.KeyHash]time.Duration
+}
+
+func (f *flow) isBehindUnknownWrite(r *request) bool {
+	return len(f.unknownTimes) > 0 && slices.ContainsFunc(r.operation.Keys, func(key order.KeyHash) bool {
+		unknownTime, isUnknown := f.unknownTimes[key]
+		return isUnknown && r.submitTime <= unknownTime
+	})
 }
 
 type requestState uint8
@@ -127,8 +139,13 @@ func (c *core) advanceFlow(f *flow) {
 	if f.firstWaiting != nil {
 		if selected := c.selectRoute(f); selected.isReachable() && (f.outstandingCount == 0 || selected.link == f.route.link) {
 			f.route = selected
-			for ; f.firstWaiting != nil; f.firstWaiting = f.firstWaiting.next {
-				c.handOverRequest(f.firstWaiting)
+			for r := f.firstWaiting; r != nil; r = r.next {
+				if f.isBehindUnknownWrite(r) {
+					c.answerRequest(r, ReplyNoQuorum)
+				} else {
+					c.handOverRequest(r)
+					f.firstWaiting = r.next
+				}
 			}
 		}
 	}
@@ -176,6 +193,14 @@ func (c *core) answerRequest(r *request, reply []byte) {
 			delete(f.route.link.outstanding, r.number)
 		}
 	}
+	if r.isWrite() && bytes.Equal(reply, ReplyUnknown) {
+		if f.unknownTimes == nil {
+			f.unknownTimes = map[order.KeyHash]time.Duration{}
+		}
+		for _, key := range r.operation.Keys {
+			f.unknownTimes[key] = c.now
+		}
+	}
 	r.state = stateAnswered
 	c.sendReply(r.requester, reply)
 }
@@ -216,6 +241,7 @@ func (c *core) releaseRequest(r *request) {
 }
 
 func (c *core) expireRequests(f *flow) {
+	maps.DeleteFunc(f.unknownTimes, func(_ order.KeyHash, unknownTime time.Duration) bool { return c.now-unknownTime > replyTimeout })
 	for r := f.first; r != f.firstWaiting && c.now-r.submitTime >= replyTimeout; r = r.next {
 		if r.state == stateOutstanding {
 			c.answerRequest(r, r.getLostReply())
