@@ -194,3 +194,6 @@ func (r *RequestReader) skipRefusedRequest() error {
 	}
 	return nil
 }
+
+// HasBufferedInput reports whether input that follows the last request has been read from the source.
+func (r *RequestReader) HasBufferedInput() bool { return len(r.input.getUnconsumed()) > 0 }

@@ -45,7 +45,9 @@ type connection struct {
 
 	// Owned by the reader fiber.
 	transaction transaction
-	isQuitting  bool
+	// watchWait is how long the reader has waited for WATCH replies since it last ran out of input.
+	watchWait  time.Duration
+	isQuitting bool
 }
 
 // newConnection takes ownership of accepted, and closes it after an error.
@@ -105,6 +107,9 @@ func (c *connection) readRequests() {
 		switch {
 		case err == nil:
 			c.dispatchCommand(arguments)
+			if !reader.HasBufferedInput() {
+				c.watchWait = 0
+			}
 		case errors.As(err, new(resp.LimitError)):
 			c.rejectCommand(arguments, err)
 		case errors.As(err, new(resp.ProtocolError)):

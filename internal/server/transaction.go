@@ -12,8 +12,8 @@ import (
 	"github.com/vurelia/onetrip/internal/resp"
 )
 
-// maxWatchWait is how long a pipelined EXEC may have waited for its WATCH and still be submitted.
-// After a longer wait, its own reply could come later than the timeout at which clients resend.
+// maxWatchWait is how long the EXECs of one pipeline may wait for their WATCHes in all. After a
+// longer wait, a reply could come later than the timeout at which clients resend.
 const maxWatchWait = 650 * time.Millisecond
 
 // argumentOverheadBytes is the size of an empty argument on the wire. Counting it bounds the number
@@ -27,7 +27,7 @@ var (
 	errTransactionSize = fmt.Errorf("ERR transaction exceeds the limit of 4 MiB (%d bytes)", command.MaxRequestBytes)
 	errWatchCount      = fmt.Errorf("ERR WATCH exceeds the limit of %d keys", command.MaxWriteKeys)
 	errWatchKeySize    = fmt.Errorf("ERR key exceeds the limit of %d bytes", command.MaxKeyBytes)
-	errWatchTimeout    = fmt.Errorf("OVERLOADED the transaction did not run: its WATCH took longer than %v", maxWatchWait)
+	errWatchTimeout    = fmt.Errorf("OVERLOADED the transaction did not run: its pipeline waited for WATCH for longer than %v", maxWatchWait)
 )
 
 // transaction is a connection's MULTI and WATCH state. Nothing but WATCH reaches the Backend before
@@ -181,10 +181,13 @@ func (c *connection) submitTransaction() error {
 // after a pipelined EXEC behind it.
 func (c *connection) waitForWatches() ([]command.Watch, error) {
 	var watches []command.Watch
-	startTime := time.Now()
 	for _, watch := range c.transaction.watches {
-		if !c.pipeline.waitForFanOut(watch.results) {
+		startTime := time.Now()
+		if c.watchWait <= maxWatchWait && !c.pipeline.waitForFanOut(watch.results) {
 			return nil, newExecAbortError("the connection is closed")
+		}
+		if c.watchWait += time.Since(startTime); c.watchWait > maxWatchWait {
+			return nil, errWatchTimeout
 		}
 		if failure := watch.results.findError(); failure != nil {
 			return nil, newExecAbortError("WATCH failed: " + string(bytes.TrimSpace(failure[1:])))
@@ -192,9 +195,6 @@ func (c *connection) waitForWatches() ([]command.Watch, error) {
 		for index, key := range watch.keys {
 			watches = append(watches, command.Watch{Key: key, Reply: watch.results.replies[index]})
 		}
-	}
-	if len(watches) > 0 && time.Since(startTime) > maxWatchWait {
-		return nil, errWatchTimeout
 	}
 	return watches, nil
 }

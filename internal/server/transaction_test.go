@@ -83,3 +83,16 @@ func TestWatchSeesAnotherConnection(t *testing.T) {
 	server.connectClient().runScript("SET a 1 => OK")
 	client.runScript("MULTI => OK", "INCR a => QUEUED", "EXEC => nil", "GET a => 1")
 }
+
+func TestPipelineSharesOneWatchTimeout(t *testing.T) {
+	options := newTestOptions()
+	memory := newMemoryBackend(options.Placement)
+	options.Backend = backendFunc(func(operation command.Operation, done func([]byte)) {
+		time.AfterFunc(maxWatchWait*2/3, func() { memory.Submit(0, operation, done) })
+	})
+	client := startServer(t, options).connectClient()
+	client.sendCommands("WATCH a", "MULTI", "INCR a", "EXEC", "WATCH b", "MULTI", "INCR b", "EXEC")
+	client.expectReplies("OK", "OK", "QUEUED", "...", "OK", "OK", "QUEUED", "OVERLOADED ...")
+	client.runScript("WATCH b => OK")
+	client.runScript("MULTI => OK", "INCR b => QUEUED", "EXEC => [1]")
+}
