@@ -152,7 +152,7 @@ var mutations = []mutation{
 		"r.encodeRecord()", "r.encodeRecord()\nr.deliverOwnPaxosMessages()",
 		"replica.TestRule3OwnPaxosAcceptanceCountsOnlyAfterSync"},
 	{"rule 3: a promise is not logged", "replica/agreement.go",
-		"== r.siteCount\n\t\t\tr.markMetadataChanged()", "== r.siteCount",
+		"r.isConfirmed(e)\n\t\t\tr.markMetadataChanged()", "r.isConfirmed(e)",
 		"replica.TestRule3PaxosRepliesSurviveRestart"},
 	{"rule 3: a Paxos acceptance is not logged", "replica/agreement.go",
 		"Accept(vote) {\n\t\tr.markMetadataChanged()", "Accept(vote) {",

@@ -72,6 +72,11 @@ func (r *Replica) isAcceptor(e *epoch) bool {
 	return e.configuration.Members[r.site].Incarnation == r.member.Incarnation && r.isChecked()
 }
 
+// isConfirmed reports whether a rollback of what this replica did in e is ruled out.
+func (r *Replica) isConfirmed(e *epoch) bool {
+	return e.configuration.Members[r.site] == r.member || r.confirmed.Count() == r.siteCount
+}
+
 func (r *Replica) sendPaxosMessage(sites knowledge.SiteSet, message paxosMessage) {
 	for site := range sites.All() {
 		r.peers[site].outbox = append(r.peers[site].outbox, message)
@@ -120,7 +125,7 @@ func (r *Replica) handlePaxosMessage(from knowledge.Site, message *paxosMessage)
 		if in.acceptor.Promise(message.ballot) {
 			reply.kind, reply.ballot, reply.vote = kindPromise, message.ballot, in.acceptor.Accepted
 			reply.logLength = e.logs[r.site].getCount()
-			reply.isConfirmed = e.configuration.Members[r.site] == r.member || r.confirmed.Count() == r.siteCount
+			reply.isConfirmed = r.isConfirmed(e)
 			r.markMetadataChanged()
 		}
 		r.sendPaxosMessage(knowledge.NewSiteSet(from), reply)

@@ -24,7 +24,7 @@ type recoveryState struct {
 	// isWaiting is set while an instance is needed, since waitingAt.
 	isWaiting bool
 	waitingAt time.Duration
-	// disruptedAt is the last time that the replica had a majority and needed no instance.
+	// disruptedAt is the last time that the replica had a majority and saw nothing to change.
 	disruptedAt time.Duration
 
 	stallCount         int
@@ -48,7 +48,10 @@ func (r *Replica) coordinate() {
 	needsNext := membership.isViable &&
 		(membership.isChanged || r.requestedPlan != nil || latest.isFrozen() || slices.Contains(unsealed, latest))
 	if len(unsealed) == 0 && !needsNext {
-		r.isWaiting, r.disruptedAt = false, r.now.Monotonic
+		r.isWaiting = false
+		if !membership.isChanged {
+			r.disruptedAt = r.now.Monotonic
+		}
 		return
 	}
 	if !r.isWaiting {
@@ -59,7 +62,7 @@ func (r *Replica) coordinate() {
 		return
 	}
 	for index, e := range unsealed {
-		if !r.mayStartBallot(&e.instances[topicSeal], delay) {
+		if !r.mayStartBallot(e, topicSeal, delay) {
 			continue
 		}
 		if index == 0 && membership.failed == 0 && !e.isFrozen() {
@@ -67,13 +70,19 @@ func (r *Replica) coordinate() {
 		}
 		r.startBallot(e, topicSeal)
 	}
-	if needsNext && r.mayStartBallot(&latest.instances[topicNext], delay) {
+	if needsNext && r.mayStartBallot(latest, topicNext, delay) {
 		r.startBallot(latest, topicNext)
 	}
 }
 
-func (r *Replica) mayStartBallot(in *instance, delay time.Duration) bool {
-	return !in.isActive || r.now.Monotonic-in.activeAt >= ballotTimeout<<min(in.ballotCount, maxDoublings)+delay
+// mayStartBallot leaves a running ballot alone, also while that is likely to be waiting for confirmed members.
+func (r *Replica) mayStartBallot(e *epoch, topic topic, delay time.Duration) bool {
+	in := &e.instances[topic]
+	activeAt := in.activeAt
+	if !r.isConfirmed(e) {
+		activeAt = max(activeAt, r.disruptedAt+unconfirmedDelay)
+	}
+	return !in.isActive || r.now.Monotonic-activeAt >= ballotTimeout<<min(in.ballotCount, maxDoublings)+delay
 }
 
 func (r *Replica) getStallDoublings() int {
