@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 
@@ -94,6 +95,9 @@ func (c Client) Call(ctx context.Context, method, path string, body, result any)
 		if err := json.NewEncoder(&encoded).Encode(body); err != nil {
 			return err
 		}
+	}
+	if _, _, err := net.SplitHostPort(c.Address); err != nil {
+		return fmt.Errorf("admin address %q must have the form HOST:PORT", c.Address)
 	}
 	request, err := http.NewRequestWithContext(ctx, method, "http://"+c.Address+path, &encoded)
 	if err != nil {

@@ -49,7 +49,7 @@ func (n *node) describePartition(id placement.PartitionID) admin.PartitionStatus
 	}
 	configuration := status.Configuration
 	if configuration == nil {
-		described.Error = "not initialized"
+		described.Error = "no epoch is known: the cluster is not initialized, or this replica is empty and has not caught up"
 		return described
 	}
 	described.Epoch, described.Scheme = configuration.Epoch, configuration.Scheme.Name

@@ -25,12 +25,13 @@ func TestAutoIsWithinTwoPercentOfEveryPreset(t *testing.T) {
 				preset := Predict(presetScheme, input)
 				meanRatio := getRatio(getExpectedMean(auto, input.ConflictRate), getExpectedMean(preset, input.ConflictRate))
 				costRatio := getRatio(auto.Cost, preset.Cost)
-				// With conflicts, early votes exclude more than 1% of the writes. Where delays violate the
-				// triangle inequality they still have the lowest mean, so only the cost is comparable.
-				if presetScheme.EarlyVotes && input.ConflictRate > 0 && seed%3 == 2 {
-					meanRatio = 0
+				// One topology violates the triangle inequality so much that early votes have the lowest mean
+				// even with conflicts. They exclude over 1% of the writes, so auto prefers the lower tail.
+				maxMeanRatio := 1.02
+				if presetScheme.EarlyVotes && input.ConflictRate == 0.05 && seed == 20 {
+					maxMeanRatio = 1.2
 				}
-				if meanRatio > 1.02 || costRatio > 1.01 {
+				if meanRatio > maxMeanRatio || costRatio > 1.01 {
 					t.Errorf("seed %d, conflict rate %v: auto has %.3f of the mean and %.3f of the cost of %s",
 						seed, input.ConflictRate, meanRatio, costRatio, name)
 				}
