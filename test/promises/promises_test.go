@@ -23,6 +23,7 @@ import (
 var (
 	seed         = flag.Uint64("seed", 1, "seed of the fault schedule and of the clients")
 	duration     = flag.Duration("duration", 0, "minimum duration of the fault schedule, which always runs every kind of round once")
+	roundList    = flag.String("rounds", "kill,kill-all,pause,wipe,partition,cut,no-majority,flap", "kinds of rounds, separated by commas")
 	isLongMode   = flag.Bool("long", false, "use ring7's delays and a higher load, and enforce the time limits")
 	nodesPerSite = flag.Int("nodes-per-site", 2, "nodes at each of the seven sites, from 1 to 4")
 	outputPath   = flag.String("output", "", "new directory that keeps the nodes' data and logs, and history.txt")

@@ -5,14 +5,12 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
 
-var (
-	schemeNames = []string{"auto", "leader", "fast-quorum", "fixed-quorum", "leaderless", "witness", "advance-close"}
-	roundKinds  = []string{"kill", "kill-all", "pause", "wipe", "partition", "cut", "no-majority", "flap"}
-)
+var schemeNames = []string{"auto", "leader", "fast-quorum", "fixed-quorum", "leaderless", "witness", "advance-close"}
 
 func shuffleElements[T any](random *rand.Rand, elements []T) []T {
 	elements = slices.Clone(elements)
@@ -90,6 +88,7 @@ func (r *run) checkProgress(sites []string) {
 // runSchedule runs rounds until duration has passed and every kind of round has run.
 func (r *run) runSchedule(duration time.Duration) {
 	random := rand.New(rand.NewPCG(*seed, 0))
+	roundKinds := strings.Split(*roundList, ",")
 	var kinds, schemes []string
 	for index := 0; (index < len(roundKinds) || r.getTime() < duration) && !r.t.Failed(); index++ {
 		if index%len(roundKinds) == 0 {
@@ -191,6 +190,8 @@ func (r *run) runRound(random *rand.Rand, kind, scheme string) {
 			sleepUpTo(r.faultDuration / 4)
 		}
 		survivors = sites
+	default:
+		r.t.Fatalf("-rounds names the unknown kind %q", kind)
 	}
 	r.checkProgress(survivors)
 	sleepUpTo(r.faultDuration)
