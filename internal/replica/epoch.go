@@ -113,7 +113,9 @@ func (r *Replica) getIssuingEpoch() *epoch { return r.getEpoch(r.issuingEpoch) }
 func (r *Replica) updateIssuingEpoch() {
 	for _, e := range r.epochs {
 		previous := r.getEpoch(e.number - 1)
-		isDue := e.configuration.SwitchTime <= r.now.Timestamp || r.now.Monotonic-e.learnedAt >= r.limits.SwitchLead
+		// With the offset, the end of a stream reaches each site as early as a close in e would.
+		timestamp := r.now.Timestamp.Add(e.configuration.Scheme.Roles[r.site].Offset)
+		isDue := e.configuration.SwitchTime <= timestamp || r.now.Monotonic-e.learnedAt >= r.limits.SwitchLead
 		if e.number > r.issuingEpoch && (isDue || previous == nil || previous.isFrozen()) {
 			r.issuingEpoch = e.number
 			r.isUrgent = true
