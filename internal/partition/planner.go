@@ -18,8 +18,8 @@ const (
 	// confirmationCount is how many evaluations in a row must favour a switch, so that a transient
 	// delay causes none.
 	confirmationCount = 2
-	// switchPollInterval is how often SetPolicy checks for its switch.
-	switchPollInterval = 50 * time.Millisecond
+	// pollInterval is how often an administrative request checks for its effect.
+	pollInterval = 50 * time.Millisecond
 )
 
 // plannerState is shared by the planner's goroutine and administrative requests.
@@ -122,7 +122,8 @@ func (p *Partition) buildPlan(policy, reason string, live knowledge.SiteSet) (re
 	return replica.Plan{Policy: policy, Reason: reason, Scheme: built}, err
 }
 
-// Found creates the partition's first epoch with the configured policy. Its errors are those of replica.Found.
+// Found creates the partition's first epoch with the configured policy, and returns once every site
+// has it on disk. It can return the errors of replica.Found.
 func (p *Partition) Found(ctx context.Context) error {
 	if p.GetStatus().Configuration != nil {
 		return replica.ErrFounded
@@ -132,7 +133,15 @@ func (p *Partition) Found(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return p.callOnLoop(ctx, func() error { return p.replica.Found(plan) })
+	if err := p.callOnLoop(ctx, func() error { return p.replica.Found(plan) }); err != nil {
+		return err
+	}
+	for !p.GetStatus().IsFounded {
+		if err := waitForPoll(ctx); err != nil {
+			return fmt.Errorf("partition %d was founded, but not every site has confirmed that: %w", p.options.ID, err)
+		}
+	}
+	return nil
 }
 
 // SetPolicy switches the partition to the named policy, and returns once that is in force.
@@ -159,10 +168,17 @@ func (p *Partition) SetPolicy(ctx context.Context, policy string) error {
 				return err
 			}
 		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("partition %d has not switched to %s: %w", p.options.ID, policy, ctx.Err())
-		case <-time.After(switchPollInterval):
+		if err := waitForPoll(ctx); err != nil {
+			return fmt.Errorf("partition %d has not switched to %s: %w", p.options.ID, policy, err)
 		}
+	}
+}
+
+func waitForPoll(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(pollInterval):
+		return nil
 	}
 }

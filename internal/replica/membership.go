@@ -30,7 +30,8 @@ var (
 )
 
 // Found creates the first epoch. It succeeds only if every replica of the partition is empty and
-// connected to all others, and must be called at one site only.
+// connected to all others, and must be called at one site only. The founding survives a failure of
+// this replica only once Status.IsFounded is set.
 func (r *Replica) Found(plan Plan) error {
 	configuration := &Configuration{Plan: plan, Cluster: ClusterID(r.random()), Epoch: 1, Members: make([]Member, r.siteCount)}
 	for index := range configuration.Members {

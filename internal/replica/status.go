@@ -45,7 +45,9 @@ type Status struct {
 	IsServing bool
 	// IsCoordinator is set at the live replica that is first in line to change the epoch.
 	IsCoordinator bool
-	Connected     knowledge.SiteSet
+	// IsFounded is set once every peer has been heard to know an epoch, which it has then synced.
+	IsFounded bool
+	Connected knowledge.SiteSet
 	// Everything at or below Stable is executed or aborted, at or below Durable is in the durable store,
 	// and at or below Floor is discarded from the log.
 	Stable, Durable, Floor order.Position
@@ -75,6 +77,10 @@ func (r *Replica) GetStatus() Status {
 	if latest := r.getLatestEpoch(); latest != nil {
 		status.Configuration = latest.configuration
 		status.IsCoordinator = r.isVoter(latest) && r.hasQuorum() && r.getRank() == 0
+		status.IsFounded = true
+		for site := range r.getOtherSites().All() {
+			status.IsFounded = status.IsFounded && r.peers[site].header.latestEpoch != 0
+		}
 	}
 	return status
 }

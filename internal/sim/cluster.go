@@ -103,7 +103,9 @@ func (c *Cluster) Found(plan replica.Plan) error {
 	if err != nil {
 		return err
 	}
-	return c.RunUntil("all live sites serve", 10*time.Second, func() bool { return c.GetServingSites().HasAll(plan.Scheme.Live) })
+	return c.RunUntil("all live sites serve", 10*time.Second, func() bool {
+		return founder.GetStatus().IsFounded && c.GetServingSites().HasAll(plan.Scheme.Live)
+	})
 }
 
 // GetTime returns the simulated time since NewCluster.
