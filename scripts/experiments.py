@@ -2,8 +2,9 @@
 """Runs the latency experiments of docs/performance.md, each on a fresh local cluster.
 
     scripts/experiments.py list [PATTERN]
-    scripts/experiments.py run [PATTERN] [--shard I/N] [--nodes-per-site N] > results.jsonl
-    scripts/experiments.py table < results.jsonl
+    scripts/experiments.py run [PATTERN] [--shard I/N] [--repeats N] [--nodes-per-site N] > results.jsonl
+    scripts/experiments.py table [PATTERN] < results.jsonl
+    scripts/experiments.py chart < results.jsonl > docs/conflict.svg
 
 PATTERN is a regular expression that is searched for in the experiment names. The binary is bin/onetrip,
 or the one that ONETRIP names.
@@ -22,6 +23,8 @@ import sys
 import tempfile
 import time
 from typing import Any, Iterator
+
+from conflict_chart import draw_conflict_chart
 
 ROOT = pathlib.Path(__file__).resolve().parent.parent
 ONETRIP = os.environ.get("ONETRIP", str(ROOT / "bin" / "onetrip"))
@@ -46,6 +49,10 @@ class Experiment:
     next_scheme: str = ""
     # Whether the workload's rates are multiplied by the number of nodes a site.
     is_per_node: bool = True
+
+    def get_group(self) -> str:
+        """Returns the name without its scheme. Experiments that are compared share a group, and so a shard."""
+        return "/".join(part for part in self.name.split("/") if part not in [*SCHEMES, "changed", "fresh"])
 
 
 def load_document(relative_path: str) -> Document:
@@ -196,7 +203,7 @@ def format_result(result: Document) -> str:
     partition = result["partitions"][0] if result["partitions"] else {"scheme": "-", "epoch": "-"}
     cells += [
         f"{100 * result['one_round_trip']['share']:6.2f}", f"{result['slowest_surviving_write_ms']:7.0f}", f"{failure_count:6}",
-        f"{result['cluster']['cpu_s_per_1000_writes']:5.2f}", f"{result['wide_area_bytes_per_second'] / 1e6:5.1f}",
+        f"{result['cluster']['cpu_s_per_1000_writes']:5.2f}", f"{math.nan if result['name'].startswith('crash') else result['wide_area_bytes_per_second'] / 1e6:5.1f}",
         result["checks"]["verdict"], f"{partition['scheme']}@{partition['epoch']}",
     ]
     if result["name"].startswith("switch/"):
@@ -206,12 +213,16 @@ def format_result(result: Document) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("action", choices=["list", "run", "table"])
+    parser.add_argument("action", choices=["list", "run", "table", "chart"])
     parser.add_argument("pattern", nargs="?", default="")
-    parser.add_argument("--shard", default="0/1", help="run every Nth experiment, starting with the Ith")
+    parser.add_argument("--shard", default="0/1", help="run every Nth group of experiments, starting with the Ith")
+    parser.add_argument("--repeats", type=int, default=1, help="run the selected experiments this many times, in turn")
     parser.add_argument("--nodes-per-site", type=int, default=1)
     parser.add_argument("--base-port", type=int, default=7500)
     arguments = parser.parse_args()
+    if arguments.action == "chart":
+        print(draw_conflict_chart([json.loads(line) for line in sys.stdin], SCHEMES, CONFLICT_PERCENTS))
+        return
     if arguments.action == "table":
         print(f"{'experiment':<36} cold ms cold write  hot write  cold read  hot read  1 trip slowest failed   cpu  MB/s")
         results = [json.loads(line) for line in sys.stdin]
@@ -219,7 +230,8 @@ def main() -> None:
         return
     shard_index, shard_count = map(int, arguments.shard.split("/"))
     selected = [experiment for experiment in list_experiments() if re.search(arguments.pattern, experiment.name)]
-    for experiment in selected[shard_index::shard_count]:
+    groups = list(dict.fromkeys(experiment.get_group() for experiment in selected))[shard_index::shard_count]
+    for experiment in [experiment for experiment in selected if experiment.get_group() in groups] * arguments.repeats:
         if arguments.action == "list":
             print(experiment.name)
         else:
