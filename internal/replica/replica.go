@@ -88,12 +88,13 @@ func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*
 		quorumAt:          now.Monotonic,
 		floor:             genesis,
 		keys:              keyTable{states: map[order.KeyHash]*keyState{}},
-		storeFlushAt:      now.Monotonic,
 		currentAt:         now.Monotonic - time.Hour,
 		requestState:      requestState{sessions: map[sessionKey]*request{}},
 		recoveryState:     recoveryState{disruptedAt: now.Monotonic},
 		isMetadataChanged: true,
 	}
+	// Replicas that start together would otherwise flush their stores together.
+	r.storeFlushAt = now.Monotonic - time.Duration(uint64(r.member.Boot)%uint64(r.limits.StoreFlushInterval))
 	if err := r.restoreCheckpoint(checkpoint); err != nil {
 		return nil, fmt.Errorf("restore checkpoint %v: %w", checkpoint.Position, err)
 	}
