@@ -3,6 +3,8 @@ package replica
 import (
 	"slices"
 	"time"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
 )
 
 const (
@@ -44,7 +46,7 @@ func (r *Replica) coordinate() {
 		return
 	}
 	membership := r.planMembership()
-	unsealed := r.selectEpochsToSeal(membership.failed != 0)
+	unsealed := r.selectEpochsToSeal(membership.failed)
 	needsNext := membership.isViable &&
 		(membership.isChanged || r.requestedPlan != nil || latest.isFrozen() || slices.Contains(unsealed, latest))
 	if len(unsealed) == 0 && !needsNext {
@@ -95,16 +97,17 @@ func (r *Replica) getStallDoublings() int {
 // selectEpochsToSeal returns the epochs that cannot finish without a seal. A failed origin alone needs
 // none: the others' closes exclude its stream, and the next epoch ends it. A stall seals every epoch
 // before the issuing one at once, since its cause is likely to block each of them in turn.
-func (r *Replica) selectEpochsToSeal(hasFailure bool) []*epoch {
+func (r *Replica) selectEpochsToSeal(failed knowledge.SiteSet) []*epoch {
 	if r.isBelowFloor() {
 		return nil
 	}
+	latest, hasFailure := r.getLatestEpoch(), failed != 0
 	timeout := r.limits.StallTimeout << r.getStallDoublings()
-	if hasFailure {
+	// While only the frontier stands still, the failed origin is about to be excluded.
+	if hasFailure && (r.stable.IsBefore(r.frontier) || !latest.canCommitWithout(failed)) {
 		timeout = r.limits.StallTimeout / 3
 	}
 	isStalled := r.now.Monotonic-r.progressAt > timeout
-	latest := r.getLatestEpoch()
 	var selected []*epoch
 	for _, e := range r.epochs {
 		if e.seal != nil || r.isFinished(e) {
@@ -119,6 +122,20 @@ func (r *Replica) selectEpochsToSeal(hasFailure bool) []*epoch {
 		}
 	}
 	return selected
+}
+
+// canCommitWithout reports whether a majority of the voters of e remains without failed, each with an
+// alternative that needs no failed site.
+func (e *epoch) canCommitWithout(failed knowledge.SiteSet) bool {
+	survivors := e.configuration.Scheme.Live &^ failed
+	for site := range survivors.All() {
+		if !slices.ContainsFunc(e.configuration.Scheme.Roles[site].Requirement, func(a knowledge.Alternative) bool {
+			return survivors.HasAll(knowledge.Requirement{a}.GetParticipants())
+		}) {
+			return false
+		}
+	}
+	return survivors != 0
 }
 
 // getRank returns the number of connected sites whose turn to coordinate comes before this replica's:

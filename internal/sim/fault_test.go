@@ -147,6 +147,9 @@ func TestFault02OldBarrierRepliesGiveNoStaleRead(t *testing.T) {
 	}
 }
 
+// sealEagerly makes a census start before the next epoch can end a failed origin's streams without one.
+func sealEagerly(limits *replica.Limits) { limits.StallTimeout /= 3 }
+
 func TestFault03PowerLossKeepsAcknowledgedWrites(t *testing.T) {
 	// Power fails at the moment of an acknowledgement, with syncs in progress. One site is paused, so
 	// the write has no spare copy. The first majority to return has only one of the two copies.
@@ -155,7 +158,7 @@ func TestFault03PowerLossKeepsAcknowledgedWrites(t *testing.T) {
 		"the origin": {0b001, 0b110},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := startScript(t, buildMajorityPlan(3), nil)
+			s := startScript(t, buildMajorityPlan(3), sealEagerly)
 			for _, n := range s.nodes {
 				n.SyncLatency = 15 * time.Millisecond
 			}
@@ -262,7 +265,7 @@ func TestFault08LateFactsDoNotCountForFrozenEpoch(t *testing.T) {
 	total := Counts{}
 	for _, shouldSwitch := range []bool{false, true} {
 		for stall := 200 * time.Millisecond; stall < 700*time.Millisecond; stall += linkDelay {
-			s := startScript(t, buildScheme(3, time.Minute), nil)
+			s := startScript(t, buildScheme(3, time.Minute), sealEagerly)
 			if shouldSwitch {
 				s.nodes[1].RequestSwitch(buildFullPreset(synthesis.Leader, 3))
 				s.runFor(4 * linkDelay)
@@ -374,7 +377,10 @@ func TestFault16OriginCrashWithTenThousandProposalsSpreadUnevenly(t *testing.T) 
 	// Site 0 hears nobody and issues 10,000 proposals in ten batches. Site 1 receives two batches, site 2
 	// five, site 3 eight and site 4 all. Those that three sites store are committed; the rest may be.
 	const batchCount, batchSize = 10, 1000
-	s := startScript(t, buildScheme(5, time.Minute), func(limits *replica.Limits) { limits.WindowBytes = 1 << 20 })
+	s := startScript(t, buildScheme(5, time.Minute), func(limits *replica.Limits) {
+		sealEagerly(limits)
+		limits.WindowBytes = 1 << 20
+	})
 	s.SetCut(0b11110, 0b00001, true)
 	var writes []*Operation
 	for batch := range batchCount {
