@@ -31,6 +31,7 @@ var (
 
 const (
 	recoveryTimeout = 60 * time.Second
+	refundTimeout   = 15 * time.Second
 	// maxPrintedViolations is the number of counterexamples printed for each promise.
 	maxPrintedViolations = 5
 )
@@ -100,9 +101,10 @@ func (r *run) newClient(node int) *client {
 }
 
 // waitUntil polls isMet, and fails the test unless it returns true within timeout.
+// After a failure it polls once, so that the history is still checked without a series of timeouts.
 func (r *run) waitUntil(description string, timeout time.Duration, isMet func() bool) {
 	start := r.getTime()
-	for !isMet() && r.getTime()-start <= timeout {
+	for !isMet() && r.getTime()-start <= timeout && !r.t.Failed() {
 		time.Sleep(50 * time.Millisecond)
 	}
 	if r.getTime()-start > timeout {
@@ -172,7 +174,7 @@ func (r *run) checkFinalState() {
 		for show := range showCount {
 			// No command names a seat until the sweep has refunded all of them.
 			stock := getShowKeys(show)[0]
-			r.waitUntil("the refunds of "+stock, recoveryTimeout, func() bool {
+			r.waitUntil("the refunds of "+stock, refundTimeout, func() bool {
 				read := newCommand("STALEGET", stock)
 				return c.sendBatch(read) && read.getValue(0) == fmt.Sprint(initialStock)
 			})

@@ -1,0 +1,98 @@
+# The independent check of the promises
+
+## Problem
+
+The benchmark, the simulator and the fault tests come from the product's authors, and share their assumptions.
+`test/promises` was written from the documents alone by someone who wrote no product code. It has its own RESP
+client, recorder and checkers, and uses only the binary and the local cluster's supervisor.
+
+## Promises
+
+| Promise | Check |
+| --- | --- |
+| An acknowledged write survives crashes and two lost sites | Each acknowledged id is in its list, which every node reads at the end |
+| Each key is linearizable | Append-only lists, exactly; `SET`, `IFEQ`, `GETDEL` and `MSET` with Porcupine |
+| An unknown outcome resolves one way | Every read at every node is a prefix of one final value |
+| A refusal never takes effect | Each visible id has an attempt that was not refused |
+| A majority keeps committing | In each round, each node of four sites commits in every partition within 10 s |
+| A minority refuses | No commit; from 1 s after the cut, no `-UNKNOWN` either |
+| A write of several keys is atomic, and `MGET` of one slot sees it so | Pairs written by `EXEC` or `MSET` are always equal |
+| A reply within 4 s, on an open connection, without a forbidden error | Every operation, unless its node was killed; a pause restarts the 4 s |
+| One pipeline's commands on a key keep their order | List positions, unknown writes included |
+| `ONCE`, `TOKEN`, `RESOLVE` | Other nodes repeat and resolve writes, also concurrently: one effect, the first reply, a final verdict |
+| `WATCH`, `CHECK` | A conditional append directly follows the value that it read; a failed `CHECK` needs a change |
+| Expiry is the same for all | A hold is visible for one period, which ends within 250 ms of its deadline |
+| `ONEXPIRE` exactly once, without a reader | Stock plus holds is constant in every snapshot, and the sweep restores all stock |
+| `STALEGET` | Committed prefixes only; `-NOQUORUM` 6 s into a cut; no null for an old key, even after a wipe |
+| `SCAN`, `DBSIZE`, `verify` | Permanent keys exactly once during faults; the exact key set at every node at the end |
+| Limits, error texts, the command line, a byte-order mark | By hand, once |
+
+Not checked here: power loss and failed syncs (SIGKILL keeps the page cache), rolled-back disks, shedding under
+overload, the end of the token retention, the one-second bound of the sweep under faults, RESP3, the client libraries,
+equality with Redis, and every latency and cost figure. Backup, restore, export and import do not exist.
+
+## Design
+
+A search alone was not used, because each unknown write stays concurrent with everything after it. Most writes append
+a unique id, so the final value is the order and the checks are exact. The registers change every 2 s, and unknown
+writes that nobody saw are omitted, which keeps the search short.
+
+Each round overlaps a scheme switch, jitter, loss, scaled delays and wrong clocks with one of: kills, a kill of every
+node, pauses, wipes, a long partition, one-way cuts, a lost majority, or four short partitions. The seed fixes the
+schedule, but not the timing.
+
+`TestCheckersReportEachViolation` has a counterexample for each checker of the history. A binary with three
+deliberate faults (reads without a barrier, some tokens ignored, some refunds doubled) failed in an 11 s schedule, with 1, 2
+and 35 violations of the matching promises. The first attempt at that exposed a fault of the test, which waited out one
+timeout for each node and key before it checked the history. It now stops waiting after the first failure.
+
+## Runs
+
+On a shared 32-core virtual machine. No run was repeated on the same code.
+
+| Code | Flags | Operations | Result |
+| --- | --- | --- | --- |
+| Working tree at 956e667 | None, on 2 cores | 20,132 | Passed in 57 s |
+| Working tree near 956e667 | `-long -seed 1 -duration 150s` | 146,570 | **6 violations of pipeline order** |
+| a4b16be | `-long -seed 2 -duration 180s` | 187,286 | Passed |
+| a4b16be | `-long -seed 3 -duration 180s -nodes-per-site 3` | 328,991 | **5 violations of pipeline order** |
+| 6c24a9f, after the fixes | `-long -seed 3 -duration 165s -nodes-per-site 3` | 318,870 | Passed |
+| 6c24a9f | `-long -seed 4 -duration 60s -rounds flap` | 47,720 | Passed |
+| 6c24a9f | None, on 2 cores | 20,888 | Passed in 60 s |
+
+The shorter repeat of seed 3 still includes every round that had failed. One of three long runs missed the fault
+before its fix, so two passes are evidence and not proof.
+
+## Findings
+
+1. **Pipelined commands overtook an unknown write.** After a link failed, the router answered a forwarded write with
+   `-UNKNOWN`, and sent the read behind it to another replica. The read missed the write, which then committed.
+   `safety.md` admitted this, but the interface and `clients.md` did not. 4bdf22c refuses such commands.
+2. **Pipelined `WATCH`es broke the 4 s bound** on a healthy cluster: 40 transactions took 5.4 s. 39437ab bounds the wait; this check has not repeated the case.
+3. **Resuming can take longer than the target of 2 s.** With every node killed and four sites started, all their nodes
+   committed after 3.3 to 3.7 s in the first run. The longest wait with a majority, with jitter and loss, was 6.3 s.
+4. **False or missing statements**, corrected in 2adaf85: `SCAN` and `DBSIZE` take a round trip; nothing recovers
+   a majority of lost disks; `PERSIST` differs from Redis on a key with only a refund.
+
+## Review of changed tests
+
+**Fault class 4, waiting for a flush: as strict as before.** To see whether damage can go unnoticed, a real store
+of 11 tables was copied, and one bit flipped at about 250 evenly spaced offsets of each file, one at a time. Each file was also
+removed. Every case gave `ErrDamaged` or exactly the original rows and header. The unnoticed flips in tables were about
+4%, towards their ends, presumably in blocks that a full scan does not read. Byte 100, which the test flips, was detected
+in all 11 tables. A garbage table that the manifest does not list is ignored, which fits the explanation
+of an unfinished flush; the original incident remains unconfirmed. Nothing scrubs a running store, so damage stays latent
+until a compaction, a restart or `verify` reads it.
+
+**Fault class 15, waiting until three quarters are discarded: stricter than before.** The test still asserts that a
+snapshot was installed. Its only replayed messages are those in the paused node's sockets.
+
+**The exception in `auto_test.go`: too weak, and since narrowed.** It removed the bound on the mean from 80 comparisons,
+of which 2 needed it, both on seed 20 at 5% conflicts: 112.0 ms against 95.3 for `witness` and 99.3 for `leaderless`.
+Omitted collisions do not explain that: with half the conflicts at three times the cold mean, `witness` has 97.8 ms.
+`auto` trades the mean for the tail, and the remaining assertion compared its own objective. The exception is now
+limited to that case and bounded at 1.2, which is strict enough. The 2% criterion is still missed on that topology.
+
+**The simulator's minimum `RetainedBytes`: acceptable.** Only 11 of the 36 failures had been examined, so the value 1
+was restored for seeds `0:2000`. All 62 failures were timeouts of progress or convergence, and none was a wrong answer.
+The change therefore hides no safety violation in those seeds, and the limit on catching up is documented.
