@@ -1,5 +1,8 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
+DEMO_PORT ?= 7300
+DEMO_SCALE ?= 0.002
+DEMO_DURATION ?= 15s
 
 .PHONY: build test mutations lint etcd-bench demo clean
 
@@ -34,7 +37,7 @@ etcd-bench: build
 
 # Starts seven sites, runs a small on-sale, and prints its latencies and the verdict of the checks.
 demo: build
-	@sh scripts/demo.sh
+	@sh scripts/bench-local.sh '--base-port $(DEMO_PORT)' --workload workloads/onsale.json --scale $(DEMO_SCALE) --duration $(DEMO_DURATION)
 
 clean:
 	rm -rf bin

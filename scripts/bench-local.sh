@@ -1,7 +1,7 @@
 #!/bin/sh
 # Starts a local cluster in a temporary directory, runs one benchmark against it, and removes it.
 # Usage: scripts/bench-local.sh 'FLAGS OF onetrip local' [FLAGS OF onetrip bench]
-# SETUP may hold one 'onetrip fault' action to apply first. The exit status is that of the benchmark.
+# The exit status is that of the benchmark.
 set -eu
 
 onetrip=${ONETRIP:-bin/onetrip}
@@ -36,8 +36,4 @@ until grep -qs '^ready' "$directory/output"; do
 	sleep 0.1
 done
 
-if [ -n "${SETUP:-}" ]; then
-	# shellcheck disable=SC2086
-	"$onetrip" fault --data-dir "$directory/cluster" $SETUP
-fi
 "$onetrip" bench --cluster "$directory/cluster/cluster.json" "$@"
