@@ -3,7 +3,7 @@
 ## Problem
 
 The benchmark, the simulator and the fault tests come from the product's authors, and share their assumptions.
-`test/promises` was written from the documents alone by someone who wrote no product code. It has its own RESP
+`test/promises` was written from the documents alone, by a model that wrote no product code. It has its own RESP
 client, recorder and checkers, and uses only the binary and the local cluster's supervisor.
 
 ## Promises
@@ -25,7 +25,7 @@ client, recorder and checkers, and uses only the binary and the local cluster's 
 | `ONEXPIRE` exactly once, without a reader | Stock plus holds is constant in every snapshot, and the sweep restores all stock |
 | `STALEGET` | Committed prefixes only; `-NOQUORUM` 6 s into a cut; no null for an old key, even after a wipe |
 | `SCAN`, `DBSIZE`, `verify` | Permanent keys exactly once during faults; the exact key set at every node at the end |
-| Limits, error texts, the command line, a byte-order mark | By hand, once |
+| Limits, error texts, the command line, a byte-order mark | At the command line, once |
 
 Not checked here: power loss and failed syncs (SIGKILL keeps the page cache), rolled-back disks, shedding under
 overload, the end of the token retention, the one-second bound of the sweep under faults, RESP3, the client libraries,
