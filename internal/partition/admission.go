@@ -64,13 +64,16 @@ func (a *admission) admitOperations(now time.Duration, arrived []submission, sta
 	}
 	pending := arrived
 	if len(a.waiting) > 0 {
-		pending = append(a.waiting, arrived...)
+		a.waiting = append(a.waiting, arrived...)
+		pending = a.waiting
 	}
 	for ; len(pending) > 0; pending = pending[1:] {
-		if now-pending[0].arrivalTime > maxAdmissionWait || len(pending) > maxWaitingCount && a.isFull() {
-			shed(&pending[0])
-		} else if a.isFull() {
+		mustShed := now-pending[0].arrivalTime > maxAdmissionWait || len(pending) > maxWaitingCount && a.isFull()
+		if a.isFull() && !mustShed {
 			break
+		}
+		if mustShed {
+			shed(&pending[0])
 		} else {
 			a.requestCount++
 			start(&pending[0])
