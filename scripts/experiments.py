@@ -166,13 +166,13 @@ def run_load(experiment: Experiment, directory: pathlib.Path, scale: int) -> Doc
     return {"name": experiment.name, "wide_area_bytes_per_second": bytes_per_second, "partitions": partitions, **report}
 
 
-def run_experiment(experiment: Experiment, nodes_per_site: int, base_port: int) -> Document:
+def run_experiment(experiment: Experiment, nodes_per_site: int, local_flags: list[str]) -> Document:
     with tempfile.TemporaryDirectory() as name:
         directory = pathlib.Path(name)
         (directory / "workload.json").write_text(json.dumps(experiment.workload))
         with subprocess.Popen(
             [ONETRIP, "local", "--topology", directory / "workload.json", "--data-dir", directory / "cluster", "--scheme", experiment.scheme,
-             "--nodes-per-site", str(nodes_per_site), "--base-port", str(base_port)],
+             "--nodes-per-site", str(nodes_per_site), *local_flags],
             stdout=subprocess.PIPE, text=True,
         ) as supervisor:
             try:
@@ -218,7 +218,7 @@ def main() -> None:
     parser.add_argument("--shard", default="0/1", help="run every Nth group of experiments, starting with the Ith")
     parser.add_argument("--repeats", type=int, default=1, help="run the selected experiments this many times, in turn")
     parser.add_argument("--nodes-per-site", type=int, default=1)
-    parser.add_argument("--base-port", type=int, default=7500)
+    parser.add_argument("--local-flags", default="--base-port 7500", help="further flags of 'onetrip local'")
     arguments = parser.parse_args()
     if arguments.action == "chart":
         print(draw_conflict_chart([json.loads(line) for line in sys.stdin], SCHEMES, CONFLICT_PERCENTS))
@@ -235,7 +235,7 @@ def main() -> None:
         if arguments.action == "list":
             print(experiment.name)
         else:
-            print(json.dumps(run_experiment(experiment, arguments.nodes_per_site, arguments.base_port)), flush=True)
+            print(json.dumps(run_experiment(experiment, arguments.nodes_per_site, arguments.local_flags.split())), flush=True)
 
 
 if __name__ == "__main__":
