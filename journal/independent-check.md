@@ -59,18 +59,26 @@ On a shared 32-core virtual machine. No run was repeated on the same code.
 | 6c24a9f, after the fixes | `-long -seed 3 -duration 165s -nodes-per-site 3` | 318,870 | Passed |
 | 6c24a9f | `-long -seed 4 -duration 60s -rounds flap` | 47,720 | Passed |
 | 6c24a9f | None, on 2 cores | 20,888 | Passed in 60 s |
+| a116575, clean clone | `-long -seed 3 -duration 165s -nodes-per-site 3`, with `GOMAXPROCS=8` | 310,522 | Passed |
+| a116575, clean clone | `-long -seed 5 -duration 120s` | 167,167 | Passed |
+| a116575, clean clone | Finding 2, once at each site of `onetrip local` | 280 transactions | Passed |
 
 The shorter repeat of seed 3 still includes every round that had failed. One of three long runs missed the fault
-before its fix, so two passes are evidence and not proof.
+before its fix, so the passes are evidence and not proof. The runs at a116575 and the last three reviews below are by a
+second model, which wrote neither the product nor this test.
 
 ## Findings
 
 1. **Pipelined commands overtook an unknown write.** After a link failed, the router answered a forwarded write with
    `-UNKNOWN`, and sent the read behind it to another replica. The read missed the write, which then committed.
    `safety.md` admitted this, but the interface and `clients.md` did not. 4bdf22c refuses such commands.
-2. **Pipelined `WATCH`es broke the 4 s bound** on a healthy cluster: 40 transactions took 5.4 s. 39437ab bounds the wait; this check has not repeated the case.
+2. **Pipelined `WATCH`es broke the 4 s bound** on a healthy cluster: 40 transactions took 5.4 s. 39437ab bounds the wait.
+   At a116575 all 160 replies took 0.78 to 0.93 s, and each counter, read at two sites, equalled the successful `EXEC`s.
+   Those were only 4 to 6 of 40; the others got `-OVERLOADED` on an idle cluster.
 3. **Resuming can take longer than the target of 2 s.** With every node killed and four sites started, all their nodes
    committed after 3.3 to 3.7 s in the first run. The longest wait with a majority, with jitter and loss, was 6.3 s.
+   At a116575 the target is still missed beside the rounds' other faults: 2.8, 3.8 and 3.7 s after the kills of every node
+   in seed 3, and 2.8 and 1.4 s in seed 5. No wait with a majority was longer than 3.8 s.
 4. **False or missing statements**, corrected in 2adaf85: `SCAN` and `DBSIZE` take a round trip; nothing recovers
    a majority of lost disks; `PERSIST` differs from Redis on a key with only a refund.
 
@@ -96,3 +104,21 @@ limited to that case and bounded at 1.2, which is strict enough. The 2% criterio
 **The simulator's minimum `RetainedBytes`: acceptable.** Only 11 of the 36 failures had been examined, so the value 1
 was restored for seeds `0:2000`. All 62 failures were timeouts of progress or convergence, and none was a wrong answer.
 The change therefore hides no safety violation in those seeds, and the limit on catching up is documented.
+
+**`sealEagerly` in fault classes 3, 8 and 16: as strict on the census, with a gap.** No assertion changed, and the
+mutations that name these three tests are still caught, as are all 83 at a116575. With `sealEagerly` made empty in a build
+overlay, only the counts of `Censuses`, `SealAborts` and `SealCommits` fail; every check of an answer passes. So it hides
+no wrong answer. The gap is that no committed test runs these three scripts with the default timeout, where they end
+without a census. The timing is also not exactly the old one: a failure that blocks a proposal now seals after 44 ms in them, and a
+stall with no failure after 133 ms instead of 400.
+
+**The router's expectations in 4bdf22c: stricter than before.** The old ones required the overtaking of finding 1. The new
+ones require the exact refusal and the exact replicas reached, which are none for a refused write. Each test still
+requires a write on another key to move within the same timeout, and one adds that the key accepts a later write. All three
+fail on the previous `flow.go`. The refusal's text says that no majority is reachable, which need not be true in this case.
+
+**`IsFounded` in the simulator's `Found`: acceptable, but it narrows the schedules.** Faults now start later, so no seed
+interrupts a founding. That matches the product, whose `init` waits for the same flag, and no checker changed. Without the
+condition, seeds 2358292 and 2724682 still fail at a116575, with sites that have no epoch and never serve; neither
+reports a wrong answer. The change therefore moves the promise to the return of `init`, and does not repair an interrupted
+founding. From the code, not from a run: a repeated `init` answers that the cluster exists without waiting for the flag.
