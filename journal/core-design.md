@@ -66,3 +66,9 @@ violation and 11 failures of liveness, with three causes. `simulator.md` has the
 | 1593482, 1812609 | An origin below the floor never learned of the next epoch, and kept closing its stream by the clock. The stable position moved, so nothing looked stalled. | An epoch is sealed when it is overdue, whatever its progress. |
 
 The first cause was traced in one seed; the six others share its clock jump and final state.
+
+| Later runs | Commit | Result |
+| --- | --- | --- |
+| 1,000,008 seeds from 2,000,000 | b68b173 | Two failures of liveness: a power loss just after `init` left the first epoch at the founder only. `init` now waits for every site. |
+| 1,000,038 seeds from 3,000,000 | 6bf22af | No failure |
+| 1,000,008 seeds from 4,000,000 | e17d7bb | No failure |

@@ -81,3 +81,14 @@ Memory still rose at the end of the first run. In the second, the live Go heap a
 36, 21 and 19 MB at four times, and resident memory levelled off after 160 s. That fits the store's cache
 filling, but only a longer run can show that memory is flat. The soak fails if the peak of its last third
 exceeds that of the first two thirds by half, so read the series for a slower leak.
+
+## The 30-minute soaks
+
+Four runs on 8-core machines, of about 4.2 million checked operations each for the three that finished.
+
+| Commit, seed | Result | Peak memory of any node in each five minutes, MiB | Log, MiB |
+| --- | --- | --- | --- |
+| f70fe67, 11 | Ended after 6 minutes: a node could not bind its port again. The test's ports lay in that machine's ephemeral range. | | |
+| f70fe67, 12 | Passed | 154, 154, 161, 157, 156, 162 | 22 to 33 |
+| 6bf22af, 11, with other ports | Passed | 171, 151, 173, 170, 182, 167 | 25 to 37 |
+| e17d7bb, 13 | Passed | 153, 156, 153, 165, 169, 169 | 22 to 29 |
