@@ -97,14 +97,20 @@ func TestMergeOfCorrectCluster(t *testing.T) {
 	})
 	t.Run("clock offset", func(t *testing.T) {
 		const offset = 80 * time.Millisecond
-		skewed := []string{paths[0], paths[1], alterRecord(t, paths[2], func(record *siteRecord) {
-			for index := range record.operations {
-				record.operations[index].Call += offset
-				record.operations[index].Return += offset
-			}
-		})}
-		mergeWithVerdict(t, skewed, 0, history.VerdictFailed)
-		mergeWithVerdict(t, skewed, offset+time.Millisecond, history.VerdictPassed)
+		shiftLastSite := func(shift time.Duration) []string {
+			return []string{paths[0], paths[1], alterRecord(t, paths[2], func(record *siteRecord) {
+				for index := range record.operations {
+					record.operations[index].Call += shift
+					record.operations[index].Return += shift
+				}
+			})}
+		}
+		report := mergeWithVerdict(t, shiftLastSite(offset), offset+time.Millisecond, history.VerdictPassed)
+		mergeWithVerdict(t, shiftLastSite(time.Minute), 0, history.VerdictFailed)
+		// An offset contradicts only operations that are shorter than it, which a stalled machine may not produce.
+		if median := report.Overall.Latency["cold_writes"].Milliseconds.P50; median < float64(offset.Milliseconds()) {
+			mergeWithVerdict(t, shiftLastSite(offset), 0, history.VerdictFailed)
+		}
 	})
 	t.Run("incomplete history", func(t *testing.T) {
 		if report := mergeWithVerdict(t, paths[:2], 0, history.VerdictInconclusive); report.Sites[0].WritesPerSecond == 0 {
