@@ -124,7 +124,7 @@ func (r *Replica) selectEpochsToSeal(failed knowledge.SiteSet) []*epoch {
 	return selected
 }
 
-// canCommitWithout reports whether a majority of the voters of e remains without failed, each with an
+// canCommitWithout reports whether some voters of e are not in failed, and each of those has an
 // alternative that needs no failed site.
 func (e *epoch) canCommitWithout(failed knowledge.SiteSet) bool {
 	survivors := e.configuration.Scheme.Live &^ failed
