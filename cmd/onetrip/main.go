@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -39,5 +40,6 @@ func newRootCommand() *cobra.Command {
 		newPlanCommand(),
 		newBenchCommand(),
 	)
+	root.AddCommand(slices.Concat(newSecurityCommands(), newMembershipCommands(), newSlotCommands(), newLifecycleCommands(), newBackupCommands())...)
 	return root
 }

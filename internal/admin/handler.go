@@ -46,8 +46,11 @@ type schemeRequest struct {
 
 // NewHandler returns the API of node. It refuses state-changing requests that a browser sends on
 // behalf of another site.
-func NewHandler(node Node, metrics prometheus.Gatherer) http.Handler {
+func NewHandler(node Node, metrics prometheus.Gatherer, routes ...Route) http.Handler {
 	mux := http.NewServeMux()
+	for _, route := range routes {
+		mux.Handle(route.Pattern, route.Handler)
+	}
 	handle := func(pattern string, serve func(*http.Request) (any, error)) {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			document, err := serve(request)

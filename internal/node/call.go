@@ -24,7 +24,7 @@ import (
 
 const (
 	callFormatVersion = 1
-	maxCallBytes      = 1 << 20
+	maxCallBytes      = 1 << 18
 	// dialTimeout bounds the opening of a stream, and so the wait for a paused or cut-off node.
 	dialTimeout = time.Second
 	// callTimeout bounds a call's wait for the replica, within the stream's idle timeout.
@@ -47,6 +47,8 @@ type callRequest struct {
 	Partition placement.PartitionID `json:"partition"`
 	Policy    string                `json:"policy,omitempty"`
 	Position  order.Position        `json:"position,omitzero"`
+	// Arguments belong to a registered method.
+	Arguments json.RawMessage `json:"arguments,omitempty"`
 }
 
 type callResponse struct {
@@ -58,6 +60,9 @@ type callResponse struct {
 	Status   admin.PartitionStatus `json:"status,omitzero"`
 	Digest   string                `json:"digest,omitempty"`
 	KeyCount int64                 `json:"key_count,omitempty"`
+	// Result and Sentinel answer a registered method. Sentinel is the text of the admin error that Error wraps.
+	Result   json.RawMessage `json:"result,omitempty"`
+	Sentinel string          `json:"sentinel,omitempty"`
 }
 
 // openCall sends request to the partition's replica at site. The connection closes when ctx ends.
@@ -116,7 +121,8 @@ func (n *node) callAnyReplica(ctx context.Context, request callRequest, isAccept
 // serveCall answers one stream that another node has opened.
 func (n *node) serveCall(ctx context.Context, connection net.Conn) {
 	defer func() { _ = connection.Close() }()
-	line, err := bufio.NewReader(io.LimitReader(connection, maxCallBytes)).ReadBytes('\n')
+	reader := bufio.NewReaderSize(connection, maxCallBytes)
+	line, err := reader.ReadSlice('\n')
 	var request callRequest
 	if err == nil {
 		err = json.Unmarshal(line, &request)
@@ -125,6 +131,8 @@ func (n *node) serveCall(ctx context.Context, connection net.Conn) {
 	case err != nil:
 	case request.Version != callFormatVersion:
 		err = fmt.Errorf("call has format version %d; this binary reads version %d", request.Version, callFormatVersion)
+	case n.methods[request.Method] != nil:
+		err = n.methods[request.Method](ctx, request.Arguments, bufferedConnection{connection, reader})
 	case request.Method == methodSnapshot:
 		err = n.sendSnapshot(ctx, request.Partition, connection)
 	default:

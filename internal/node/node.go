@@ -33,6 +33,7 @@ var ErrRepairable = errors.New("the node must restart to repair its data")
 
 // node is a running server.
 type node struct {
+	registry
 	cluster    *config.Cluster
 	self       config.NodeID
 	placement  *placement.Map
@@ -69,6 +70,9 @@ func Run(ctx context.Context, cluster *config.Cluster, self config.NodeID, logge
 		return err
 	}
 	n.metrics.register(n)
+	if err := n.setUpFeatures(); err != nil {
+		return err
+	}
 	return n.serve(ctx, listeners[0], listeners[1], listeners[2])
 }
 
@@ -147,11 +151,14 @@ func (n *node) serve(ctx context.Context, peerListener, clientListener, adminLis
 	clientServer := server.New(server.Options{
 		Backend: commandRouter, Cluster: n.cluster, Placement: n.placement, Self: n.self, Logger: n.logger,
 	})
-	adminServer := &http.Server{Handler: admin.NewHandler(n, n.metrics.registry), ReadHeaderTimeout: 10 * time.Second}
+	adminServer := &http.Server{Handler: admin.NewHandler(n, n.metrics.registry, n.routes...), ReadHeaderTimeout: 10 * time.Second}
 
 	var running sync.WaitGroup
 	running.Go(func() { n.monitor.Run(ctx) })
 	running.Go(func() { commandRouter.Run(ctx) })
+	for _, task := range n.tasks {
+		running.Go(func() { task(ctx) })
+	}
 	for _, local := range n.partitions {
 		running.Go(func() { local.Run(ctx) })
 	}

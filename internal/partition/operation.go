@@ -51,6 +51,7 @@ func (p *Partition) startOperation(submitted *submission) {
 	if isWrite {
 		operation.Keys = append(operation.Keys, p.options.Machine.FindHiddenKeys(p.now.Timestamp, operation.Payload)...)
 	}
+	p.recordStart(operation)
 	// The request's timeout counts from its arrival.
 	p.replica.Submit(replica.Clock{Monotonic: start, Timestamp: p.now.Timestamp}, replica.Request{
 		Session: replica.SessionID{Source: submitted.session.Origin, Connection: submitted.session.Number},
@@ -61,22 +62,12 @@ func (p *Partition) startOperation(submitted *submission) {
 			p.admission.finishRequest()
 			if result.Outcome != replica.OutcomeExecuted {
 				result.Reply = p.getRefusal(result.Outcome)
-			} else if isWrite {
-				p.recordWrite(result.AttemptCount, p.now.Monotonic-start)
+			} else {
+				p.recordAnswer(isWrite, result.AttemptCount, p.now.Monotonic-start)
 			}
 			done(result.Reply)
 		},
 	})
-}
-
-func (p *Partition) recordWrite(attemptCount int, latency time.Duration) {
-	if attemptCount == 1 {
-		p.options.Metrics.FirstWrites.Inc()
-	} else {
-		p.options.Metrics.RetriedWrites.Inc()
-	}
-	p.answeredWrites.Add(1)
-	p.totalWriteLatency.Add(int64(latency))
 }
 
 func (p *Partition) readStale(payload []byte) []byte {

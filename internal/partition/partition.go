@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/vurelia/onetrip/internal/clock"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/fiber"
@@ -45,12 +43,6 @@ type Options struct {
 	OnFailure func(error)
 }
 
-// Metrics count the answers of a node's partitions.
-type Metrics struct {
-	FirstWrites, RetriedWrites    prometheus.Counter
-	NoQuorum, Overloaded, Unknown prometheus.Counter
-}
-
 // Partition is a running replica. Its methods are safe for concurrent use.
 type Partition struct {
 	options Options
@@ -75,7 +67,8 @@ type Partition struct {
 	isFetching    bool
 	admission     admission
 
-	planner plannerState
+	planner  plannerState
+	observer observer
 }
 
 // New restores a partition from its machine's checkpoint and its log records. The errors are those of replica.New.
@@ -117,6 +110,7 @@ func (p *Partition) runLoop(ctx context.Context) {
 			}
 			maintenanceTime = now.Monotonic + maintenanceInterval
 			p.publishStatus()
+			p.publishMetrics()
 			p.fetchSnapshotIfNeeded(ctx)
 		}
 		deadline := p.replica.GetDeadline()

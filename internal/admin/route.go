@@ -1,0 +1,41 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+)
+
+// Access is the least right that a route needs.
+type Access uint8
+
+// The access levels. The zero value is the strictest.
+const (
+	AccessAdmin Access = iota
+	AccessReadOnly
+	AccessPublic
+)
+
+// Route is one endpoint of the API.
+type Route struct {
+	// Pattern has the syntax of http.ServeMux.
+	Pattern string
+	Access  Access
+	Handler http.Handler
+}
+
+// NewJSONRoute returns a route that decodes the body, if there is one, and encodes the result of serve.
+func NewJSONRoute[Request, Response any](pattern string, access Access, serve func(context.Context, Request) (Response, error)) Route {
+	return Route{pattern, access, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var body Request
+		if err := json.NewDecoder(request.Body).Decode(&body); err != nil && !errors.Is(err, io.EOF) {
+			writeResponse(writer, nil, fmt.Errorf("%w: %w", ErrInvalid, err))
+			return
+		}
+		document, err := serve(request.Context(), body)
+		writeResponse(writer, document, err)
+	})}
+}

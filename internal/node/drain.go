@@ -1,0 +1,4 @@
+package node
+
+// setUpDrain registers the routes, call methods and tasks of this file.
+func (n *node) setUpDrain() error { return nil }

@@ -1,0 +1,25 @@
+package node
+
+import (
+	"context"
+	"errors"
+
+	"github.com/vurelia/onetrip/internal/admin"
+)
+
+// registry is what the node's features add to it before it serves.
+type registry struct {
+	routes  []admin.Route
+	methods map[method]callHandler
+	// tasks run in goroutines of their own, and return when their context ends.
+	tasks []func(context.Context)
+}
+
+func (r *registry) addRoutes(routes ...admin.Route)    { r.routes = append(r.routes, routes...) }
+func (r *registry) addTask(task func(context.Context)) { r.tasks = append(r.tasks, task) }
+
+// setUpFeatures runs once the partitions are open, before any listener accepts a connection.
+func (n *node) setUpFeatures() error {
+	n.methods = map[method]callHandler{}
+	return errors.Join(n.setUpSecurity(), n.setUpSlots(), n.setUpMembership(), n.setUpBackup(), n.setUpMonitoring(), n.setUpDrain())
+}
