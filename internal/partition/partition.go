@@ -56,7 +56,8 @@ type Partition struct {
 	// The writes answered since the planner's last sample, and the sum of their latencies.
 	answeredWrites, totalWriteLatency atomic.Int64
 	// isSynced is set by the log's writer once the flush in flight is durable and sent.
-	isSynced atomic.Bool
+	isSynced   atomic.Bool
+	isDraining atomic.Bool
 
 	// Owned by the loop.
 	replica       *replica.Replica
@@ -197,7 +198,7 @@ func (p *Partition) callOnLoop(ctx context.Context, call func() error) error {
 }
 
 // IsServing reports whether the replica takes writes.
-func (p *Partition) IsServing() bool { return p.isServing.Load() }
+func (p *Partition) IsServing() bool { return p.isServing.Load() && !p.isDraining.Load() }
 
 // GetStatus returns a recent status of the replica.
 func (p *Partition) GetStatus() *replica.Status { return p.status.Load() }

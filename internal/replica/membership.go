@@ -160,6 +160,9 @@ func (r *Replica) planMembership() membership {
 	} else if planned.live.Has(r.site) {
 		planned.live |= ready & rested
 	}
+	if staying := planned.live &^ r.getDrainingSites(); staying.Count() >= r.getMajority() {
+		planned.live = staying
+	}
 	planned.isViable = planned.live.Count() >= r.getMajority()
 	planned.isChanged = planned.isChanged || planned.failed != 0 || planned.live != configuration.Scheme.Live
 	return planned
@@ -188,7 +191,7 @@ func (p *peer) getHoldDown() time.Duration {
 
 // recordFailures counts a failure for each voter of previous that next drops.
 func (r *Replica) recordFailures(previous, next *Configuration) {
-	for site := range (previous.Scheme.Live &^ next.Scheme.Live).All() {
+	for site := range (previous.Scheme.Live &^ next.Scheme.Live &^ r.getDrainingSites()).All() {
 		p := &r.peers[site]
 		if r.now.Monotonic-p.failedAt > flapWindow {
 			p.failureCount = 0

@@ -6,7 +6,7 @@ import (
 )
 
 // messageFormatVersion versions the messages between replicas.
-const messageFormatVersion = 1
+const messageFormatVersion = 2
 
 // Message is what one replica sends to another in one flush. It can be received only once.
 type Message struct {
@@ -57,6 +57,7 @@ func (f format) codeHeader(c *codec.Coder, h *header) {
 	codePosition(c, &h.floor, h.time)
 	codec.Bool(c, &h.isReady)
 	codec.Bool(c, &h.isBelowFloor)
+	codec.Bool(c, &h.isDraining)
 	codec.Slice(c, &h.holdings, f.codeHolding)
 	codec.Unsigned(c, &h.resendRequest)
 	codec.Unsigned(c, &h.barrierRequest)

@@ -29,6 +29,7 @@ type header struct {
 	stable, durable, floor    order.Position
 	isReady                   bool // the sender may be made a voter
 	isBelowFloor              bool // the sender needs a snapshot
+	isDraining                bool // the sender asks to leave the live sites
 	// holdings describe the epochs of which the sender still takes data.
 	holdings []holding
 
@@ -202,6 +203,7 @@ func (r *Replica) buildHeader() header {
 		floor:          r.floor,
 		isReady:        r.isReady(),
 		isBelowFloor:   r.isBelowFloor(),
+		isDraining:     r.isDraining,
 		barrierRequest: r.lastBarrier,
 		barrierEpoch:   r.getBarrierEpoch(),
 	}

@@ -33,6 +33,7 @@ type recoveryState struct {
 	stalledAt          time.Duration
 	hasTimedOutRequest bool
 	requestedPlan      *Plan
+	isDraining         bool
 
 	syncingPaxosMessages []paxosMessage // to this replica itself
 }

@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+)
+
+// ErrNeeded means that the live sites would not be a majority without the draining ones.
+var ErrNeeded = errors.New("the other live sites are no majority")
+
+// Drain asks the partition to drop this replica from the live sites by a planned switch, and reports
+// whether that is complete: no request is unfinished, and no connected voter needs its facts. The
+// driver calls it until then.
+func (r *Replica) Drain() (bool, error) {
+	r.isUrgent, r.isDraining = r.isUrgent || !r.isDraining, true
+	var lastVoted *epoch
+	for _, e := range r.epochs {
+		if r.isVoter(e) {
+			lastVoted = e
+		}
+	}
+	if lastVoted == nil {
+		return true, nil
+	}
+	voters := r.getLatestEpoch().configuration.Scheme.Live & r.getConnectedPeers()
+	if lastVoted == r.getLatestEpoch() {
+		if (voters &^ r.getDrainingSites()).Count() < r.getMajority() {
+			return false, ErrNeeded
+		}
+		return false, nil
+	}
+	for site := range voters.All() {
+		if r.peers[site].header.stable.IsBefore(lastVoted.getEnd()) {
+			return false, nil
+		}
+	}
+	return r.requestCount == 0, nil
+}
+
+func (r *Replica) getDrainingSites() knowledge.SiteSet {
+	var draining knowledge.SiteSet
+	for site := range r.connected.All() {
+		if site == r.site && r.isDraining || r.peers[site].header.isDraining {
+			draining = draining.With(site)
+		}
+	}
+	return draining
+}
