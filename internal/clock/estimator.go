@@ -8,10 +8,7 @@ import (
 )
 
 const (
-	// probeInterval applies to peers at other sites.
 	probeInterval = 250 * time.Millisecond
-	// ticksPerOwnSiteProbe spaces the probes inside a site, which only serve GetPeerRoundTrip.
-	ticksPerOwnSiteProbe = 40
 	// observationLifetime is how long after its last probe a peer's clocks are still counted.
 	observationLifetime = 3 * time.Second
 )
@@ -20,37 +17,48 @@ const (
 type estimator struct {
 	boot      bootID
 	ownSite   knowledge.Site
-	peers     []*peerState
-	peersByID []*peerState // nil for a node that is not a peer
+	peers     []*peerState // at other sites
+	peersByID map[config.NodeID]*peerState
 	matrix    delayMatrix
 	clock     protocolClock
-	tickCount int
 }
 
 func newEstimator(cluster *config.Cluster, self config.NodeID, peers []config.NodeID, boot bootID) *estimator {
 	ownSite := cluster.GetSite(self)
 	e := &estimator{
-		boot:      boot,
-		ownSite:   ownSite,
-		peersByID: make([]*peerState, len(cluster.Nodes)),
-		matrix:    delayMatrix{siteCount: len(cluster.Sites), ownSite: ownSite},
-		clock:     protocolClock{siteCount: len(cluster.Sites)},
+		boot:    boot,
+		ownSite: ownSite,
+		matrix:  delayMatrix{siteCount: len(cluster.Sites), ownSite: ownSite},
+		clock:   protocolClock{siteCount: len(cluster.Sites)},
 	}
-	for _, id := range peers {
-		e.peersByID[id] = &peerState{id: id, site: cluster.GetSite(id)}
-		e.peers = append(e.peers, e.peersByID[id])
-	}
+	e.setPeers(cluster, peers)
 	return e
 }
+
+// setPeers keeps the measurements of the peers that remain, and returns the new ones.
+func (e *estimator) setPeers(cluster *config.Cluster, peers []config.NodeID) (addedPeers []config.NodeID) {
+	previous := e.peersByID
+	e.peers, e.peersByID = nil, map[config.NodeID]*peerState{}
+	for _, id := range peers {
+		site, peer := cluster.GetSite(id), previous[id]
+		if site == e.ownSite {
+			continue
+		}
+		if peer == nil || peer.site != site {
+			peer, addedPeers = &peerState{id: id, site: site}, append(addedPeers, id)
+		}
+		e.peers, e.peersByID[id] = append(e.peers, peer), peer
+	}
+	return addedPeers
+}
+
+func (e *estimator) hasPeer(id config.NodeID) bool { return e.peersByID[id] != nil }
 
 // runTick is called every probeInterval. It returns the peers to probe.
 func (e *estimator) runTick(now reading) (duePeers []config.NodeID) {
 	e.adjustClock(now)
-	e.tickCount++
 	for _, peer := range e.peers {
-		if peer.site != e.ownSite || e.tickCount%ticksPerOwnSiteProbe == 0 {
-			duePeers = append(duePeers, peer.id)
-		}
+		duePeers = append(duePeers, peer.id)
 	}
 	return duePeers
 }
@@ -77,9 +85,6 @@ func (e *estimator) buildProbe(to config.NodeID, now reading) probe {
 func (e *estimator) observeProbe(from config.NodeID, received *probe, now reading) {
 	peer := e.peersByID[from]
 	peer.observeProbe(received, e.boot, now.monotonic)
-	if peer.site == e.ownSite {
-		return
-	}
 	e.matrix.mergeRow(peer.site, &received.delays, now.monotonic)
 	if peer.hasEnoughSamples() {
 		var ownRow delayRow

@@ -1,7 +1,7 @@
 // Package clock measures the delays between sites and maintains the protocol clock.
 //
-// A node exchanges periodic probes with its peers. Each probe echoes the last one received, so one
-// frame in each direction gives both ends a round trip and the offset between their monotonic
+// A node exchanges periodic probes with its peers at other sites. Each probe echoes the last one received,
+// so one frame in each direction gives both ends a round trip and the offset between their monotonic
 // clocks. Probes also carry the sender's clocks and its row of the delay matrix. Monitor does the
 // I/O; the estimator and the protocol clock are pure.
 package clock
@@ -48,6 +48,16 @@ func NewMonitor(peerTransport *transport.Transport, cluster *config.Cluster, sel
 		}
 	})
 	return m
+}
+
+// Reconfigure replaces the peers. The protocol clock and the delays between sites are kept.
+func (m *Monitor) Reconfigure(cluster *config.Cluster, peers []config.NodeID) {
+	m.mutex.Lock()
+	addedPeers := m.estimator.setPeers(cluster, peers)
+	m.mutex.Unlock()
+	for _, peer := range addedPeers {
+		m.sendProbe(peer)
+	}
 }
 
 // Run sends probes and adjusts the protocol clock until ctx ends.
@@ -97,7 +107,7 @@ func (m *Monitor) GetRoundTrips() (matrix, jitter [][]time.Duration, measured kn
 	return m.estimator.matrix.getRoundTrips()
 }
 
-// GetPeerRoundTrip returns the median round trip to a peer, if one has been measured.
+// GetPeerRoundTrip returns the median round trip to a peer at another site, if one has been measured.
 func (m *Monitor) GetPeerRoundTrip(peer config.NodeID) (time.Duration, bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -118,6 +128,10 @@ func (m *Monitor) readClocks() reading {
 
 func (m *Monitor) sendProbe(peer config.NodeID) {
 	m.mutex.Lock()
+	if !m.estimator.hasPeer(peer) {
+		m.mutex.Unlock()
+		return
+	}
 	outgoing := m.estimator.buildProbe(peer, m.readClocks())
 	m.mutex.Unlock()
 	encoder := codec.NewEncoder(make([]byte, 0, 128))
@@ -134,7 +148,9 @@ func (m *Monitor) handleProbe(from config.NodeID, payload []byte) {
 		return
 	}
 	m.mutex.Lock()
-	m.estimator.observeProbe(from, &received, m.readClocks())
+	if m.estimator.hasPeer(from) {
+		m.estimator.observeProbe(from, &received, m.readClocks())
+	}
 	m.mutex.Unlock()
 	if received.needsReply {
 		m.sendProbe(from)

@@ -37,8 +37,8 @@ func TestMonitorsMeasureInjectedDelayAndIgnoreSkewedSite(t *testing.T) {
 	for index, monitor := range monitors {
 		transporttest.WaitUntil(t, "all delays are measured", func() bool {
 			_, _, measured := monitor.GetRoundTrips()
-			_, isSiblingMeasured := monitor.GetPeerRoundTrip(config.NodeID(index ^ 1))
-			return measured.Count() == 3 && isSiblingMeasured && monitor.IsSynchronized()
+			_, isPeerMeasured := monitor.GetPeerRoundTrip(config.NodeID((index + 2) % len(monitors)))
+			return measured.Count() == 3 && isPeerMeasured && monitor.IsSynchronized()
 		})
 		if matrix, _, _ := monitor.GetRoundTrips(); matrix[1][2] < roundTrip {
 			t.Errorf("node %d measured %v; expected at least %v", index, matrix[1][2], roundTrip)

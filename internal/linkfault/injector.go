@@ -14,16 +14,17 @@ import (
 // Injector is one node's view of the fault file. It is safe for concurrent use, and a nil
 // *Injector injects nothing.
 type Injector struct {
-	cluster *config.Cluster
-	self    config.NodeID
-	sites   []knowledge.Site // by node
+	self config.NodeID
 
-	reloadMutex sync.Mutex // keeps an older file from replacing a newer one
-	conditions  atomic.Pointer[conditions]
+	mutex      sync.Mutex // guards cluster and state, and keeps an older file from replacing a newer one
+	cluster    *config.Cluster
+	state      State
+	conditions atomic.Pointer[conditions]
 }
 
 type conditions struct {
 	inbound   [knowledge.MaxSites]Link
+	sites     []knowledge.Site // by node
 	clockSkew time.Duration
 }
 
@@ -33,9 +34,6 @@ func NewInjector(cluster *config.Cluster, self config.NodeID) (*Injector, error)
 		return nil, nil
 	}
 	injector := &Injector{cluster: cluster, self: self}
-	for node := range cluster.Nodes {
-		injector.sites = append(injector.sites, cluster.GetSite(config.NodeID(node)))
-	}
 	if err := injector.Reload(); err != nil {
 		return nil, err
 	}
@@ -48,8 +46,8 @@ func (i *Injector) Reload() error {
 	if i == nil {
 		return errors.New("fault injection is off: the configuration names no fault file")
 	}
-	i.reloadMutex.Lock()
-	defer i.reloadMutex.Unlock()
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
 	state, err := Load(i.cluster.FaultFile)
 	if err != nil {
 		return err
@@ -59,12 +57,36 @@ func (i *Injector) Reload() error {
 		return fmt.Errorf("fault file %s describes %d sites; the cluster has %d",
 			i.cluster.FaultFile, len(state.RoundTripMilliseconds), siteCount)
 	}
-	loaded := &conditions{clockSkew: convertMilliseconds(state.ClockSkewMilliseconds[i.cluster.Nodes[i.self].Name])}
-	for site := range knowledge.NewFullSiteSet(siteCount).All() {
-		loaded.inbound[site] = state.GetLink(site, i.sites[i.self])
-	}
-	i.conditions.Store(loaded)
+	i.state = state
+	i.publishConditionsLocked()
 	return nil
+}
+
+// Reconfigure replaces the cluster, which must have as many sites as the previous one and keep the
+// index of each node.
+func (i *Injector) Reconfigure(cluster *config.Cluster) {
+	if i == nil {
+		return
+	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.cluster = cluster
+	i.publishConditionsLocked()
+}
+
+func (i *Injector) publishConditionsLocked() {
+	next := &conditions{clockSkew: convertMilliseconds(i.state.ClockSkewMilliseconds[i.cluster.Nodes[i.self].Name])}
+	for id, node := range i.cluster.Nodes {
+		site, err := i.cluster.FindSite(node.Site)
+		if previous := i.conditions.Load(); err != nil && previous != nil && id < len(previous.sites) {
+			site = previous.sites[id] // A removed node may name a site that has been renamed since.
+		}
+		next.sites = append(next.sites, site)
+	}
+	for site := range knowledge.NewFullSiteSet(len(i.cluster.Sites)).All() {
+		next.inbound[site] = i.state.GetLink(site, next.sites[i.self])
+	}
+	i.conditions.Store(next)
 }
 
 // GetInboundLink returns the condition of the traffic that this node receives from a peer.
@@ -72,7 +94,11 @@ func (i *Injector) GetInboundLink(from config.NodeID) Link {
 	if i == nil {
 		return Link{}
 	}
-	return i.conditions.Load().inbound[i.sites[from]]
+	current := i.conditions.Load()
+	if int(from) >= len(current.sites) {
+		return Link{} // The transport was reconfigured first.
+	}
+	return current.inbound[current.sites[from]]
 }
 
 // GetClockSkew returns the offset of this node's wall clock.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"sync/atomic"
 	"time"
@@ -14,10 +15,9 @@ import (
 
 const (
 	redialInterval = 50 * time.Millisecond
-	// redialSpacing limits the dial rate of the whole node while many peers are down.
-	redialSpacing = 5 * time.Millisecond
-	// incompatibleRedialInterval applies after a refusal, which only an operator can resolve.
-	incompatibleRedialInterval = time.Second
+	// maxRefusedRedialInterval is reached by doubling while the peer refuses the handshake. A refusal is
+	// logged from then on, since a shorter one is normal while a new configuration spreads.
+	maxRefusedRedialInterval = 16 * redialInterval
 
 	// silenceTimeout ends a connection on which nothing arrives, not even a keepalive.
 	silenceTimeout = 2500 * time.Millisecond
@@ -31,68 +31,96 @@ type peer struct {
 	id        config.NodeID
 	sender    atomic.Pointer[sender] // nil while disconnected
 	accepted  chan net.Conn
+	// dialRequests holds at most one request, which stands for all that were made.
+	dialRequests chan struct{}
+	isStarted    bool
+}
+
+func newPeer(t *Transport, id config.NodeID) *peer {
+	return &peer{transport: t, id: id, accepted: make(chan net.Conn), dialRequests: make(chan struct{}, 1)}
+}
+
+func (p *peer) getMode() peerMode { return p.transport.membership.Load().modes[p.id] }
+
+// isDialed reports whether this node dials the pair's connection. The other node can only ask for that,
+// by a connection that ends after the handshake, so that no two connections compete.
+func (p *peer) isDialed() bool {
+	return p.id > p.transport.options.Self
+}
+
+func (p *peer) requestDial() {
+	select {
+	case p.dialRequests <- struct{}{}:
+	default:
+	}
 }
 
 func (p *peer) maintainConnection() {
 	t := p.transport
-	logger := t.options.Logger.With("peer", t.getNodeName(p.id))
 	for {
 		connection := p.waitForConnection()
 		if connection == nil {
 			return
 		}
-		logger.Debug("peer connected")
+		t.options.Logger.Debug("peer connected", "peer", t.getNodeName(p.id))
 		err := p.serveConnection(connection)
 		if t.ctx.Err() != nil {
 			return
 		}
-		logger.Info("peer disconnected", "error", err)
+		level := slog.LevelDebug
+		if p.getMode() == modePermanent {
+			level = slog.LevelInfo
+		}
+		t.options.Logger.Log(t.ctx, level, "peer disconnected", "peer", t.getNodeName(p.id), "error", err)
 	}
 }
 
 // waitForConnection returns nil after Close.
 func (p *peer) waitForConnection() net.Conn {
-	if p.id > p.transport.options.Self {
-		return p.dialUntilConnected()
-	}
-	select {
-	case connection := <-p.accepted:
-		return connection
-	case <-p.transport.ctx.Done():
-		return nil
-	}
-}
-
-func (p *peer) dialUntilConnected() net.Conn {
 	t := p.transport
-	t.redialerCount.Add(1)
-	defer t.redialerCount.Add(-1)
-	loggedError := ""
-	for {
-		connection, err := t.dialNode(t.ctx, p.id, false)
-		if err == nil {
+	var delay time.Duration
+	for loggedError := ""; ; {
+		var redial <-chan time.Time
+		if p.getMode() == modePermanent && p.isDialed() {
+			redial = time.After(delay)
+		}
+		select {
+		case connection := <-p.accepted:
 			return connection
-		}
-		interval := max(redialInterval, time.Duration(t.redialerCount.Load())*redialSpacing)
-		if errors.Is(err, ErrIncompatible) {
-			interval = incompatibleRedialInterval
-			if err.Error() != loggedError {
-				loggedError = err.Error()
-				t.options.Logger.Error("cannot connect to peer", "peer", t.getNodeName(p.id), "error", err)
-			}
-		}
-		if !t.sleepFor(interval) {
+		case <-t.ctx.Done():
 			return nil
+		case <-redial:
+		case <-p.dialRequests:
+		}
+		if p.getMode() == modeNone {
+			continue
+		}
+		connection, err := t.dialNode(t.ctx, p.id, false)
+		switch {
+		case err == nil && p.isDialed():
+			return connection
+		case err == nil:
+			_ = connection.Close()
+		case !errors.Is(err, ErrIncompatible):
+			delay = redialInterval
+		case delay < maxRefusedRedialInterval:
+			delay = max(redialInterval, 2*delay)
+		case err.Error() != loggedError:
+			loggedError = err.Error()
+			t.options.Logger.Error("cannot connect to peer", "peer", t.getNodeName(p.id), "error", err)
 		}
 	}
 }
 
-// replaceConnection ends the current connection, which the peer has abandoned, in favor of an
-// accepted one.
-func (p *peer) replaceConnection(connection net.Conn) {
-	if current := p.sender.Load(); current != nil {
-		current.closeConnection()
+// admitConnection takes an accepted connection. If the peer is the one that dials, it has abandoned the
+// current connection.
+func (p *peer) admitConnection(connection net.Conn) {
+	if p.isDialed() {
+		p.requestDial()
+		_ = connection.Close()
+		return
 	}
+	p.closeConnection()
 	select {
 	case p.accepted <- connection:
 		return
@@ -100,6 +128,18 @@ func (p *peer) replaceConnection(connection net.Conn) {
 	case <-p.transport.ctx.Done():
 	}
 	_ = connection.Close()
+}
+
+func (p *peer) closeConnection() {
+	if current := p.sender.Load(); current != nil {
+		current.closeConnection()
+	}
+}
+
+func (p *peer) disconnectIfRemoved() {
+	if p.getMode() == modeNone {
+		p.closeConnection()
+	}
 }
 
 // serveConnection delivers the frames of a connection, and returns the error that ended it.
@@ -117,10 +157,15 @@ func (p *peer) serveConnection(connection net.Conn) error {
 	defer writer.Wait()
 
 	p.sender.Store(sender)
+	p.disconnectIfRemoved() // The handshake may have preceded the removal.
 	p.notifyConnectionChange(true)
 	reader.Run(func() { err = p.deliverFrames(reader, socket) })
 	p.sender.Store(nil)
 	sender.closeConnection()
+	select {
+	case <-p.dialRequests: // This connection has satisfied it.
+	default:
+	}
 	p.notifyConnectionChange(false)
 	return err
 }
@@ -128,7 +173,8 @@ func (p *peer) serveConnection(connection net.Conn) error {
 // deliverFrames passes frames to their handlers until a read fails.
 func (p *peer) deliverFrames(reader *fiber.Fiber, socket fiber.Socket) error {
 	t := p.transport
-	isDelayed := t.options.Injector != nil && t.options.Cluster.GetSite(p.id) != t.options.Cluster.GetSite(t.options.Self)
+	nodes := t.getCluster().Nodes
+	isDelayed := t.options.Injector != nil && nodes[p.id].Site != nodes[t.options.Self].Site
 	input := fiber.Reader{Socket: socket, Fiber: reader, GetDeadline: func() time.Time { return time.Now().Add(silenceTimeout) }}
 	decoder := frameDecoder{input: bufio.NewReaderSize(input, readBufferSize), maxPayloadSize: MaxPayloadSize}
 	for {

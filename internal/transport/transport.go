@@ -1,6 +1,7 @@
 // Package transport carries checksummed frames between the nodes of a cluster.
 //
-// Each pair of peers shares one TCP connection, which the node with the lower ID dials and redials.
+// Each pair of peers shares one TCP connection, which the node with the lower name dials and redials.
+// Inside a large site it exists only while it is used; see SelectOnDemandPeers and Transport.Connect.
 // Frames from one peer are delivered in order and at most once, across reconnections too; any frame
 // may be lost. Bulk transfers use streams, which are connections of their own.
 package transport
@@ -42,6 +43,7 @@ const (
 
 // Options configures a Transport.
 type Options struct {
+	// Cluster and Peers apply until Reconfigure.
 	Cluster *config.Cluster
 	Self    config.NodeID
 	// Peers are the nodes to stay connected to. The relation must be symmetric.
@@ -59,17 +61,20 @@ type Options struct {
 // methods are safe for concurrent use.
 type Transport struct {
 	options Options
-	peers   []*peer // by NodeID; nil for a node that is not a peer
+	peers   []*peer // of the first membership
+
+	membership      atomic.Pointer[membership]
+	membershipMutex sync.Mutex // serializes changes, and guards isServing and peer.isStarted
+	isServing       bool
 
 	frameHandlers      [channelCount]func(from config.NodeID, payload []byte)
 	connectionHandlers []func(peer config.NodeID, isConnected bool)
 	streamHandler      func(from config.NodeID, connection net.Conn)
 
-	ctx           context.Context // ends at Close
-	cancel        context.CancelFunc
-	servingMutex  sync.Mutex // held while Serve runs
-	goroutines    sync.WaitGroup
-	redialerCount atomic.Int64
+	ctx          context.Context // ends at Close
+	cancel       context.CancelFunc
+	servingMutex sync.Mutex // held while Serve runs
+	goroutines   sync.WaitGroup
 }
 
 // New returns a Transport that connects to its peers once Serve runs.
@@ -77,17 +82,17 @@ func New(options Options) *Transport {
 	if options.Logger == nil {
 		options.Logger = slog.Default()
 	}
+	t := &Transport{options: options}
 	if options.Dial == nil {
-		options.Dial = func(ctx context.Context, node config.NodeID) (net.Conn, error) {
+		t.options.Dial = func(ctx context.Context, node config.NodeID) (net.Conn, error) {
 			var dialer net.Dialer
-			return dialer.DialContext(ctx, "tcp", options.Cluster.Nodes[node].PeerAddress)
+			return dialer.DialContext(ctx, "tcp", t.getCluster().Nodes[node].PeerAddress)
 		}
 	}
-	t := &Transport{options: options, peers: make([]*peer, len(options.Cluster.Nodes))}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
-	for _, id := range options.Peers {
-		t.peers[id] = &peer{transport: t, id: id, accepted: make(chan net.Conn)}
-	}
+	t.membership.Store(&membership{})
+	t.Reconfigure(options.Cluster, options.Peers)
+	t.peers = t.membership.Load().peers
 	return t
 }
 
@@ -107,11 +112,8 @@ func (t *Transport) HandleConnectionChange(handler func(peer config.NodeID, isCo
 // certain not to arrive, if the peer is disconnected, its queue would exceed MaxQueueSize, or
 // payload exceeds MaxPayloadSize.
 func (t *Transport) Send(to config.NodeID, channel Channel, payload []byte) bool {
-	if t.peers[to] == nil || len(payload) > MaxPayloadSize {
-		return false
-	}
-	sender := t.peers[to].sender.Load()
-	if sender == nil {
+	sender := t.getSender(to)
+	if sender == nil || len(payload) > MaxPayloadSize {
 		return false
 	}
 	outgoing := frame{channel: channel, payload: payload}
@@ -122,8 +124,21 @@ func (t *Transport) Send(to config.NodeID, channel Channel, payload []byte) bool
 }
 
 // IsConnected reports whether a connection to the peer is established.
-func (t *Transport) IsConnected(peer config.NodeID) bool {
-	return t.peers[peer] != nil && t.peers[peer].sender.Load() != nil
+func (t *Transport) IsConnected(peer config.NodeID) bool { return t.getSender(peer) != nil }
+
+// Connect starts one attempt to connect to an on-demand peer, and never blocks. The connection carries
+// no keepalives, so it ends once either end has sent nothing for silenceTimeout.
+func (t *Transport) Connect(peer config.NodeID) {
+	if p := t.membership.Load().getPeer(peer); p != nil {
+		p.requestDial()
+	}
+}
+
+func (t *Transport) getSender(peer config.NodeID) *sender {
+	if p := t.membership.Load().getPeer(peer); p != nil {
+		return p.sender.Load()
+	}
+	return nil
 }
 
 // Serve connects to the peers and accepts their connections until Close, after which it returns
@@ -141,9 +156,8 @@ func (t *Transport) Serve(listener net.Listener) error {
 		_ = listener.Close()
 	})
 	t.goroutines.Go(t.sendKeepalives)
-	for _, id := range t.options.Peers {
-		t.goroutines.Go(t.peers[id].maintainConnection)
-	}
+	t.setServing(true)
+	defer t.setServing(false)
 	return t.acceptConnections(listener)
 }
 
@@ -191,15 +205,19 @@ func (t *Transport) admitConnection(connection net.Conn) {
 	case request.isStream:
 		go t.streamHandler(request.from, t.newStream(connection, request.from))
 	default:
-		t.peers[request.from].replaceConnection(connection)
+		t.membership.Load().peers[request.from].admitConnection(connection)
 	}
 }
 
 func (t *Transport) sendKeepalives() {
 	for t.sleepFor(keepaliveInterval) {
-		for _, id := range t.options.Peers {
-			if sender := t.peers[id].sender.Load(); sender != nil && !sender.wasUsed.Swap(false) {
-				t.Send(id, channelControl, nil)
+		current := t.membership.Load()
+		for id, p := range current.peers {
+			if p == nil || current.modes[id] == modeOnDemand {
+				continue
+			}
+			if sender := p.sender.Load(); sender != nil && !sender.wasUsed.Swap(false) {
+				t.Send(p.id, channelControl, nil)
 			}
 		}
 	}
@@ -214,5 +232,3 @@ func (t *Transport) sleepFor(duration time.Duration) bool {
 		return false
 	}
 }
-
-func (t *Transport) getNodeName(node config.NodeID) string { return t.options.Cluster.Nodes[node].Name }

@@ -265,7 +265,7 @@ func TestCutDropsOneDirectionUntilHealed(t *testing.T) {
 	first.sendText(t, "dropped")
 	second.sendText(t, "reverse direction")
 	first.expectText(t, "reverse direction")
-	first.peers[1].sender.Load().closeConnection()
+	first.getSender(1).closeConnection()
 	second.expectChanges(t, false, true) // the first connection has been read to its end
 	first.expectChanges(t, false, true)
 	network.ApplyFault(t, (*linkfault.State).HealCuts)
