@@ -106,6 +106,9 @@ func (x *executor) copyReply() []byte {
 // executeProgram runs the program and commits it. It reports whether the instructions took effect.
 // Even if they did not, it commits the removal of expired keys, which the reply may reveal.
 func (x *executor) executeProgram() (isApplied bool) {
+	if x.program.isSingle(opcodeWriteRows) {
+		return x.executeWriteRows(&x.program.instructions[0])
+	}
 	x.loadKeys()
 	if isApplied = x.evaluateWatches() && x.evaluateChecks(); isApplied {
 		if isApplied = x.runInstructions(); !isApplied {
@@ -201,6 +204,8 @@ func (x *executor) runInstruction(i *instruction) {
 		x.runPartitionRead(i)
 	case opcodeResolve, opcodeSweepTokens:
 		x.reply.writeError(errors.New("ERR malformed payload: token instruction without its token"))
+	case opcodeWriteRows:
+		x.reply.writeError(errors.New("ERR malformed payload: row write inside a transaction"))
 	default:
 		x.runKeyInstruction(i, x.load(i.words[0]))
 	}

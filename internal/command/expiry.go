@@ -44,7 +44,7 @@ func (x *executor) expire(e *entry) {
 func FindHiddenKeys(state State, now order.Timestamp, payload []byte) []order.KeyHash {
 	x, err := acquireExecutor(state, now.Add(refundLookahead), payload)
 	defer x.release()
-	if err != nil || x.program.isSingle(opcodeSweepKeys) {
+	if err != nil || x.program.isSingle(opcodeSweepKeys) || x.program.isSingle(opcodeWriteRows) {
 		return nil
 	}
 	counters := x.findCounters()
@@ -94,7 +94,7 @@ func (x *executor) appendCounters(counters []order.KeyHash, e *entry, deadline m
 // RowReader is the part of a State that CollectExpired uses. Its rows may be out of date.
 type RowReader interface {
 	Get(storageKey []byte) ([]byte, bool)
-	Scan(from, to []byte, visit func(storageKey, value []byte) bool)
+	RowScanner
 }
 
 // CollectExpired returns proposals that remove up to limit keys, and as many tokens, that are past

@@ -37,6 +37,7 @@ const (
 	opcodeResolve // amount: age in seconds; the token is the program's
 	opcodeSweepKeys
 	opcodeSweepTokens // words: storage keys of tokens
+	opcodeWriteRows   // words: storage key, value, storage key, value...; amount: the RowMode
 	opcodeCount
 )
 
@@ -78,6 +79,7 @@ var shapes = [opcodeCount]shape{
 	opcodeResolve:           {},
 	opcodeSweepKeys:         {wordCount: 1, hasKeys: true, isVariadic: true},
 	opcodeSweepTokens:       {wordCount: 1, isVariadic: true},
+	opcodeWriteRows:         {wordCount: 2, isVariadic: true},
 }
 
 // option is a set of flags of an instruction. The seven most frequent fit in one varint byte.
@@ -138,6 +140,11 @@ func (i *instruction) iterateKeys() iter.Seq[[]byte] {
 				return
 			}
 		}
+		for index := 0; i.opcode == opcodeWriteRows && index < len(i.words); index += 2 {
+			if storageKey := i.words[index]; storageKey[0] == rowRecord && !yield(storageKey[recordPrefixBytes:]) {
+				return
+			}
+		}
 	}
 }
 
@@ -160,6 +167,11 @@ func codeInstruction(c *codec.Coder, i *instruction) {
 		wordCount *= codec.Length(c, len(i.words)/wordCount)
 	}
 	codeWords(c, &i.words, wordCount)
+	for index := 0; i.opcode == opcodeWriteRows && index < len(i.words); index += 2 {
+		if err := validateStorageKey(i.words[index]); err != nil {
+			c.Fail("%v", err)
+		}
+	}
 	if i.hasOption(optionIfEqual | optionIfNotEqual | optionPattern) {
 		codec.Bytes(c, &i.operand)
 	}

@@ -170,6 +170,11 @@ func (p *program) visitTokenRows(visit func(storageKey []byte)) {
 			visit(buildHorizonKey(tokenKey))
 		}
 	}
+	if p.isSingle(opcodeWriteRows) {
+		for row := range p.instructions[0].iterateRows(false) {
+			visit(row.StorageKey)
+		}
+	}
 }
 
 // hashClientKeys returns the distinct hashes of the keys from iterateKeys, in ascending order.

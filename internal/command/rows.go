@@ -1,0 +1,143 @@
+package command
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// Row is a record, a token or a token horizon in its stored form. The rows of a slot are its whole
+// state: the expiry index and the key count are derived from them when they are written.
+type Row struct {
+	StorageKey []byte
+	// Value is empty in a row that CompileRows is to delete.
+	Value []byte
+}
+
+// GetSlot returns the hash slot of a row that was scanned or has passed Validate.
+func (r Row) GetSlot() uint16 { return decodeSlot(r.StorageKey) }
+
+// GetSize returns the bytes of the row's storage key and value.
+func (r Row) GetSize() int { return len(r.StorageKey) + len(r.Value) }
+
+// Clone returns a copy of the row in one allocation.
+func (r Row) Clone() Row {
+	buffer := append(append(make([]byte, 0, r.GetSize()), r.StorageKey...), r.Value...)
+	return Row{StorageKey: buffer[:len(r.StorageKey):len(r.StorageKey)], Value: buffer[len(r.StorageKey):]}
+}
+
+// Validate returns an error unless the storage key is well formed and this binary reads the value.
+func (r Row) Validate() error {
+	if err := validateStorageKey(r.StorageKey); err != nil || len(r.Value) == 0 {
+		return err
+	}
+	decoder := codec.NewDecoder(r.Value)
+	switch r.StorageKey[0] {
+	case rowRecord:
+		var buffer [128]byte
+		if key := r.StorageKey[recordPrefixBytes:]; !bytes.Equal(appendRecordKey(buffer[:0], key, order.HashKey(key)), r.StorageKey) {
+			return fmt.Errorf("storage key %.64q has the slot or hash prefix of another key", r.StorageKey)
+		}
+		codeRecord(decoder, new(record))
+	case rowToken:
+		codeTokenRecord(decoder, new(tokenRecord))
+	default:
+		codeHorizon(decoder, new(milliseconds))
+	}
+	return decoder.Finish()
+}
+
+func validateStorageKey(storageKey []byte) error {
+	if size := len(storageKey); size >= slotPrefixBytes && decodeSlot(storageKey) < SlotCount {
+		if kind := storageKey[0]; kind == rowRecord && size >= recordPrefixBytes || kind == rowToken || kind == rowHorizon {
+			return nil
+		}
+	}
+	return fmt.Errorf("storage key %.64q names no record, token or horizon", storageKey)
+}
+
+// RowScanner is an ordered view of a partition's rows, such as a machine.Snapshot.
+type RowScanner interface {
+	Scan(from, to []byte, visit func(storageKey, value []byte) bool)
+}
+
+// ScanRows visits the rows of the slots from firstSlot through lastSlot until visit returns false:
+// the horizons, the records and then the tokens, each by slot. A row is valid only during its visit.
+func ScanRows(scanner RowScanner, firstSlot, lastSlot uint16, visit func(Row) bool) {
+	shouldContinue := true
+	for _, kind := range [...]byte{rowHorizon, rowRecord, rowToken} {
+		scanner.Scan(appendSlotPrefix(nil, kind, firstSlot), appendSlotPrefix(nil, kind, lastSlot+1), func(storageKey, value []byte) bool {
+			shouldContinue = visit(Row{StorageKey: storageKey, Value: value})
+			return shouldContinue
+		})
+		if !shouldContinue {
+			return
+		}
+	}
+}
+
+// The size at which a RowBatch is full. It bounds the time that one proposal occupies a partition's loop.
+const (
+	maxBatchRows  = 256
+	maxBatchBytes = 128 << 10
+)
+
+// RowBatch collects the rows of one proposal. The zero value is empty.
+type RowBatch struct {
+	Rows      []Row
+	ByteCount int
+}
+
+// AddRow appends row, without copying its bytes, and reports whether the batch is now full.
+func (b *RowBatch) AddRow(row Row) (isFull bool) {
+	b.Rows, b.ByteCount = append(b.Rows, row), b.ByteCount+row.GetSize()
+	return len(b.Rows) >= maxBatchRows || b.ByteCount >= maxBatchBytes
+}
+
+// RowMode selects what a written record does to an existing one. Tokens and horizons are always replaced.
+type RowMode uint8
+
+const (
+	// RowModeCopy stores or deletes each row as it is, with its watch marker, and expires nothing.
+	RowModeCopy RowMode = iota
+	// RowModeOverwrite replaces a key as SET does: an expired one is refunded first, and a WATCH fails.
+	RowModeOverwrite
+	// RowModeInsert is RowModeOverwrite for absent keys, and keeps the others.
+	RowModeInsert
+)
+
+// RowOptions configures CompileRows.
+type RowOptions struct {
+	Mode RowMode
+	// Token, unless empty, makes the Operation take effect at most once, as ONCE does. It belongs to the
+	// slot of the first row, and is kept for the retention in Options.
+	Token []byte
+	Options
+}
+
+// CompileRows returns an internal write that stores rows atomically, with their expiry index and key
+// count. The rows may be of any slots of one partition, and need distinct storage keys. Repeating the
+// write changes nothing unless another write came between. The reply is an integer: the number of
+// existing keys that RowModeInsert kept.
+func CompileRows(rows []Row, options RowOptions) (Operation, error) {
+	if len(rows) == 0 || len(rows) > MaxWriteKeys || options.Mode > RowModeInsert {
+		return Operation{}, fmt.Errorf("ERR a row write has %d rows and mode %d; it needs 1 to %d rows and a mode up to %d",
+			len(rows), options.Mode, MaxWriteKeys, RowModeInsert)
+	}
+	write := instruction{opcode: opcodeWriteRows, options: optionAmount, amount: int64(options.Mode), words: make([][]byte, 0, 2*len(rows))}
+	for _, row := range rows {
+		if err := row.Validate(); err != nil {
+			return Operation{}, fmt.Errorf("ERR invalid row: %w", err)
+		}
+		write.words = append(write.words, row.StorageKey, row.Value)
+	}
+	compiled, slot := program{instructions: []instruction{write}}, rows[0].GetSlot()
+	if len(options.Token) > 0 {
+		if err := compiled.setToken(slot, options.Token, options.getRetention()); err != nil {
+			return Operation{}, err
+		}
+	}
+	return compiled.buildOperation(KindWrite, slot, compiled.hashClientKeys()), nil
+}

@@ -1,0 +1,91 @@
+package command_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/commandtest"
+)
+
+// newPopulatedDatabase has every kind of row: records with deadlines, refunds and watch markers, tokens and a horizon.
+func newPopulatedDatabase(t *testing.T) *database {
+	d := newDatabase(t)
+	d.runScript(`
+		ONCE old SET plain 1
+		advance 2h
+		sweep
+		SET {e}stock 10
+		ONCE recent SET {e}hold 3 EX 60
+		ONEXPIRE {e}hold {e}stock 3
+		WATCH absent`)
+	return d
+}
+
+func (d *database) collectRows() (rows []command.Row) {
+	command.ScanRows(d.state, 0, command.SlotCount-1, func(row command.Row) bool {
+		rows = append(rows, row.Clone())
+		return true
+	})
+	return rows
+}
+
+func (d *database) writeRows(rows []command.Row, options command.RowOptions, expected string) {
+	d.t.Helper()
+	if reply := formatReply(d.submit(command.CompileRows(rows, options))); reply != expected {
+		d.t.Fatalf("row write replied %q, expected %q", reply, expected)
+	}
+}
+
+func TestCopiedRowsReproduceTheState(t *testing.T) {
+	source, target := newPopulatedDatabase(t), newDatabase(t)
+	target.now = source.now.Add(target.parseDuration("10m")) // The hold is past its deadline.
+	rows := source.collectRows()
+	for range 2 {
+		target.writeRows(rows, command.RowOptions{}, ":0")
+		requireEqualStates(t, target.state, source.state)
+	}
+	for index := range rows {
+		rows[index].Value = nil
+	}
+	target.writeRows(rows, command.RowOptions{}, ":0")
+	requireEqualStates(t, target.state, commandtest.NewState())
+}
+
+func TestRowWriteWithTokenRefundsOnce(t *testing.T) {
+	source, target := newPopulatedDatabase(t), newDatabase(t)
+	target.now = source.now.Add(target.parseDuration("10m"))
+	target.runScript("SET plain newer")
+	for range 2 {
+		target.writeRows(source.collectRows(), command.RowOptions{Mode: command.RowModeInsert, Token: []byte("batch")}, ":1")
+		target.runScript(`
+			sweep
+			MGET {e}stock {e}hold plain => *3 13 nil newer
+			DBSIZE => :2
+			ONCE recent SET {e}hold 3 EX 60 => +OK
+			EXISTS {e}hold => :0`)
+	}
+}
+
+func TestOverwrittenRowIsRefundedAndFailsWatch(t *testing.T) {
+	source, target := newDatabase(t), newPopulatedDatabase(t)
+	source.runScript("SET {e}hold other\nSET absent present")
+	target.runScript("advance 2m")
+	target.writeRows(source.collectRows(), command.RowOptions{Mode: command.RowModeOverwrite}, ":0")
+	target.runScript("MGET {e}stock {e}hold => *2 13 other\nMULTI GET absent => *-1")
+}
+
+func TestInvalidRowsAreRefused(t *testing.T) {
+	source := newDatabase(t)
+	source.runScript("SET a 1")
+	valid := source.collectRows()[0]
+	for expected, row := range map[string]command.Row{
+		"names no record": {StorageKey: []byte("x12345678"), Value: valid.Value},
+		"another key":     {StorageKey: append(valid.Clone().StorageKey, 'b'), Value: valid.Value},
+		"format version":  {StorageKey: valid.StorageKey, Value: []byte{0x70}},
+	} {
+		if _, err := command.CompileRows([]command.Row{row}, command.RowOptions{}); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("row %q: error %v, expected %q", row, err, expected)
+		}
+	}
+}

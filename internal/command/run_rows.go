@@ -1,0 +1,70 @@
+package command
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+
+	"github.com/vurelia/onetrip/internal/codec"
+)
+
+// iterateRows yields the rows of an opcodeWriteRows instruction that are records, or else all others.
+func (i *instruction) iterateRows(isRecord bool) iter.Seq[Row] {
+	return func(yield func(Row) bool) {
+		for index := 0; index < len(i.words); index += 2 {
+			if (i.words[index][0] == rowRecord) == isRecord && !yield(Row{StorageKey: i.words[index], Value: i.words[index+1]}) {
+				return
+			}
+		}
+	}
+}
+
+// executeWriteRows runs and commits the Operation of CompileRows, and reports whether it took effect.
+func (x *executor) executeWriteRows(i *instruction) (isApplied bool) {
+	mode := RowMode(i.amount)
+	if mode != RowModeCopy { // Every refund is applied first, so that none changes a written counter.
+		for key := range x.program.iterateKeys() {
+			x.load(key)
+		}
+	}
+	var keptCount int64
+	for row := range i.iterateRows(true) {
+		e := x.fetch(row.StorageKey[recordPrefixBytes:])
+		if mode == RowModeInsert && e.hasValue {
+			keptCount++
+			continue
+		}
+		if e.record, e.isDirty = (record{}), true; len(row.Value) > 0 {
+			x.failure = cmp.Or(x.failure, e.decode(row.Value))
+		}
+		if mode != RowModeCopy {
+			e.markModified()
+		}
+	}
+	if x.undeclared != nil || x.failure != nil {
+		return false
+	}
+	x.commit()
+	for row := range i.iterateRows(false) {
+		x.writeTokenRow(row)
+	}
+	x.reply.writeInteger(keptCount)
+	return true
+}
+
+// writeTokenRow stores or deletes a token, with its row of the expiry index, or a horizon.
+func (x *executor) writeTokenRow(row Row) {
+	if row.StorageKey[0] == rowToken {
+		var written tokenRecord
+		if len(row.Value) > 0 {
+			codeTokenRecord(codec.NewDecoder(row.Value), &written) // CompileRows has validated it.
+		}
+		stored, _ := x.getToken(row.StorageKey)
+		x.moveExpiryRow(row.StorageKey, stored.deadline, written.deadline)
+	}
+	if len(row.Value) == 0 {
+		x.state.Delete(row.StorageKey)
+	} else {
+		x.state.Set(row.StorageKey, bytes.Clone(row.Value))
+	}
+}
