@@ -38,6 +38,7 @@ type connection struct {
 	startTime time.Time
 
 	localAddress, remoteAddress net.Addr
+	inputState                  atomic.Int32 // see stoppableInput
 
 	// identityMutex guards the writes to identity, and its reads by other connections.
 	identityMutex sync.Mutex
@@ -70,6 +71,7 @@ func (c *connection) serve() {
 	var isWriterFinished atomic.Bool
 	c.pipeline.writer.Start(func() {
 		c.writeReplies()
+		_ = c.socket.CloseWrite() // After a failure, discardInput ends at the error or its deadline.
 		isWriterFinished.Store(true)
 		reader.Resume()
 	})
@@ -90,9 +92,6 @@ func (c *connection) abort() {
 // discardInput reads until the client closes. Closing a socket with unread input resets the
 // connection, which could destroy the last replies.
 func (c *connection) discardInput() {
-	if c.socket.CloseWrite() != nil {
-		return
-	}
 	deadline := time.Now().Add(lingerTimeout)
 	input := fiber.Reader{Socket: c.socket, Fiber: c.pipeline.reader, GetDeadline: func() time.Time { return deadline }}
 	for err := error(nil); err == nil && time.Until(deadline) > 0; {
@@ -101,7 +100,7 @@ func (c *connection) discardInput() {
 }
 
 func (c *connection) readRequests() {
-	reader := resp.NewRequestReader(fiber.Reader{Socket: c.socket, Fiber: c.pipeline.reader})
+	reader := resp.NewRequestReader(stoppableInput{fiber.Reader{Socket: c.socket, Fiber: c.pipeline.reader}, &c.inputState})
 	for !c.isQuitting && c.pipeline.waitForCapacity() {
 		arguments, err := reader.ReadRequest()
 		switch {
