@@ -1,4 +1,4 @@
-// Package placement maps hash slots to partitions, and partitions to one node at each site.
+// Package placement maps each partition to one node at each site.
 package placement
 
 import (
@@ -8,31 +8,82 @@ import (
 	"github.com/vurelia/onetrip/internal/knowledge"
 )
 
-// PartitionID is the index of a partition, a contiguous range of hash slots.
+// PartitionID identifies a partition. A new cluster counts from 0. The ID of a retired partition is
+// never used again, so the IDs in use may have gaps.
 type PartitionID uint16
 
+// Assignment places the replicas of one partition.
+type Assignment struct {
+	ID PartitionID
+	// Nodes holds the node of each site's replica.
+	Nodes []config.NodeID
+	// IsFounding marks a partition that is being added to a running cluster, and owns no slot yet.
+	IsFounding bool
+}
+
 // Map is the placement of a cluster. It is immutable, and safe for concurrent use.
-// At a site with n nodes, partition p is on the node with index p mod n.
 type Map struct {
+	partitionIDs   []PartitionID
 	partitionCount int
+	replicaNodes   [][]config.NodeID // by partition and site; nil for an ID that is not in use
+	nodePartitions [][]PartitionID   // by node
 	siteNodes      [][]config.NodeID // by site
 	nodeSites      []knowledge.Site  // by node
 }
 
-// New returns the placement of a cluster in which every site has a node.
+// New returns the placement of a new cluster in which every site has a node. At a site with n nodes,
+// partition p is on the node with index p mod n.
 func New(cluster *config.Cluster) *Map {
-	m := &Map{
-		partitionCount: cluster.GetPartitionCount(),
-		siteNodes:      make([][]config.NodeID, len(cluster.Sites)),
-		nodeSites:      make([]knowledge.Site, len(cluster.Nodes)),
+	var members []config.NodeID
+	assignments := make([]Assignment, cluster.GetPartitionCount())
+	for site := range knowledge.NewFullSiteSet(len(cluster.Sites)).All() {
+		nodes := cluster.GetSiteNodes(site)
+		members = append(members, nodes...)
+		for index := range assignments {
+			assignments[index].ID = PartitionID(index)
+			assignments[index].Nodes = append(assignments[index].Nodes, nodes[index%len(nodes)])
+		}
 	}
-	for index := range cluster.Nodes {
-		node := config.NodeID(index)
-		site := cluster.GetSite(node)
-		m.nodeSites[node] = site
-		m.siteNodes[site] = append(m.siteNodes[site], node)
+	return Build(cluster, members, assignments)
+}
+
+// Build returns the placement of assignments, which are in ascending order of ID, on members, which
+// are some of cluster.Nodes.
+func Build(cluster *config.Cluster, members []config.NodeID, assignments []Assignment) *Map {
+	m := &Map{
+		partitionCount: len(assignments),
+		replicaNodes:   make([][]config.NodeID, int(assignments[len(assignments)-1].ID)+1),
+		nodePartitions: make([][]PartitionID, len(cluster.Nodes)),
+		siteNodes:      make([][]config.NodeID, len(cluster.Sites)),
+	}
+	for node := range config.NodeID(len(cluster.Nodes)) {
+		m.nodeSites = append(m.nodeSites, cluster.GetSite(node))
+	}
+	for _, node := range slices.Sorted(slices.Values(members)) {
+		m.siteNodes[m.nodeSites[node]] = append(m.siteNodes[m.nodeSites[node]], node)
+	}
+	for _, assignment := range assignments {
+		m.replicaNodes[assignment.ID] = assignment.Nodes
+		for _, node := range assignment.Nodes {
+			m.nodePartitions[node] = append(m.nodePartitions[node], assignment.ID)
+		}
+		if !assignment.IsFounding {
+			m.partitionIDs = append(m.partitionIDs, assignment.ID)
+		}
 	}
 	return m
+}
+
+// GetPartitionIDs returns, in ascending order, the partitions that may own slots: all but those that
+// are being founded. The result must not be modified.
+func (m *Map) GetPartitionIDs() []PartitionID { return m.partitionIDs }
+
+// GetPartitionLimit returns the highest ID in use plus 1: the length of a slice that is indexed by ID.
+func (m *Map) GetPartitionLimit() int { return len(m.replicaNodes) }
+
+// HasPartition reports whether the partition has replicas, so that GetNode may be called for it.
+func (m *Map) HasPartition(partition PartitionID) bool {
+	return int(partition) < len(m.replicaNodes) && m.replicaNodes[partition] != nil
 }
 
 // GetPartitionCount returns the number of partitions.
@@ -52,30 +103,31 @@ func (m *Map) getFirstSlot(partition PartitionID) uint16 {
 	return uint16((int(partition)*config.SlotCount + m.partitionCount - 1) / m.partitionCount)
 }
 
-// GetNode returns the node that holds a partition's replica at a site.
+// GetNode returns the node that holds the replica at a site of a partition that the map has.
 func (m *Map) GetNode(partition PartitionID, site knowledge.Site) config.NodeID {
-	nodes := m.siteNodes[site]
-	return nodes[int(partition)%len(nodes)]
+	return m.replicaNodes[partition][site]
 }
 
-// GetPartitions returns the partitions that have a replica on node, in ascending order.
-func (m *Map) GetPartitions(node config.NodeID) []PartitionID {
-	nodes := m.siteNodes[m.nodeSites[node]]
-	var partitions []PartitionID
-	for partition := slices.Index(nodes, node); partition < m.partitionCount; partition += len(nodes) {
-		partitions = append(partitions, PartitionID(partition))
-	}
-	return partitions
-}
+// GetPartitions returns the partitions that have a replica on node, in ascending order. The result
+// must not be modified.
+func (m *Map) GetPartitions(node config.NodeID) []PartitionID { return m.nodePartitions[node] }
 
-// GetPeers returns the other nodes of node's site and the nodes that share a partition with it,
-// in ascending order. The relation is symmetric.
+// GetSiteNodes returns the members at a site in ascending order. Unlike the cluster's list, it omits
+// nodes that were removed or are not yet added. The result must not be modified.
+func (m *Map) GetSiteNodes(site knowledge.Site) []config.NodeID { return m.siteNodes[site] }
+
+// GetNodes returns the members of all sites, site by site.
+func (m *Map) GetNodes() []config.NodeID { return slices.Concat(m.siteNodes...) }
+
+// GetPeers returns the other members at node's site and the nodes that share a partition with it,
+// in ascending order. The relation is symmetric: a node that is not a member has no peers.
 func (m *Map) GetPeers(node config.NodeID) []config.NodeID {
 	peers := slices.Clone(m.siteNodes[m.nodeSites[node]])
+	if !slices.Contains(peers, node) {
+		return nil
+	}
 	for _, partition := range m.GetPartitions(node) {
-		for site := range m.siteNodes {
-			peers = append(peers, m.GetNode(partition, knowledge.Site(site)))
-		}
+		peers = append(peers, m.replicaNodes[partition]...)
 	}
 	slices.Sort(peers)
 	return slices.DeleteFunc(slices.Compact(peers), func(peer config.NodeID) bool { return peer == node })

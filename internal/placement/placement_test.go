@@ -73,3 +73,22 @@ func TestPeersAreOwnSiteAndReplicas(t *testing.T) {
 		t.Errorf("GetPeers(%d) = %v, expected %v", node, actual, expected)
 	}
 }
+
+func TestBuildOmitsRetiredPartitionsAndRemovedNodes(t *testing.T) {
+	m := Build(buildCluster(0, 3, 1, 1), []config.NodeID{0, 2, 3, 4}, []Assignment{
+		{ID: 0, Nodes: []config.NodeID{0, 3, 4}},
+		{ID: 2, Nodes: []config.NodeID{2, 3, 4}},
+		{ID: 3, Nodes: []config.NodeID{2, 3, 4}, IsFounding: true},
+	})
+	if actual := m.GetPartitionIDs(); !slices.Equal(actual, []PartitionID{0, 2}) || m.GetPartitionLimit() != 4 {
+		t.Errorf("GetPartitionIDs() = %v with limit %d, expected [0 2] with limit 4", actual, m.GetPartitionLimit())
+	}
+	for partition, expected := range []bool{true, false, true, true, false} {
+		if actual := m.HasPartition(PartitionID(partition)); actual != expected {
+			t.Errorf("HasPartition(%d) = %t, expected %t", partition, actual, expected)
+		}
+	}
+	if removed, member := m.GetPeers(1), m.GetPeers(0); removed != nil || !slices.Equal(member, []config.NodeID{2, 3, 4}) {
+		t.Errorf("the removed node has peers %v and node 0 has %v, expected none and [2 3 4]", removed, member)
+	}
+}
