@@ -24,6 +24,7 @@ type action struct {
 
 var actions = []action{
 	{"kill", "TARGET...", "Send SIGKILL", newNodeFault((*Cluster).killNodes)},
+	{"stop", "TARGET...", "Send SIGTERM, which drains, and wait for the exit", newNodeFault((*Cluster).stopNodes)},
 	{"start", "TARGET...", "Start on the same directory, without waiting for catch-up", newNodeFault((*Cluster).restartNodes)},
 	{"pause", "TARGET...", "Send SIGSTOP", newNodeFault((*Cluster).pauseNodes)},
 	{"resume", "TARGET...", "Send SIGCONT", newNodeFault((*Cluster).resumeNodes)},

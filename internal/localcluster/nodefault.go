@@ -24,6 +24,10 @@ func (*Cluster) killNodes(ctx context.Context, nodes []*node) error {
 	return terminateNodes(ctx, nodes, syscall.SIGKILL)
 }
 
+func (*Cluster) stopNodes(ctx context.Context, nodes []*node) error {
+	return terminateNodes(ctx, nodes, syscall.SIGTERM)
+}
+
 // restartNodes starts those of nodes that have exited, and waits until their admin servers answer.
 func (c *Cluster) restartNodes(ctx context.Context, nodes []*node) error {
 	exited := slices.DeleteFunc(nodes, func(n *node) bool { return !n.process.hasExited() })
