@@ -1,6 +1,7 @@
 package command
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -135,6 +136,9 @@ func (p *program) setToken(slot uint16, token []byte, retention milliseconds) er
 	}
 	if len(token) == 0 {
 		return errors.New("ERR token is empty")
+	}
+	if bytes.HasPrefix(token, []byte(internalTokenPrefix)) {
+		return fmt.Errorf("ERR tokens that start with %q are reserved", internalTokenPrefix)
 	}
 	p.tokenKey, p.retention = buildTokenKey(slot, token), retention
 	return nil

@@ -106,7 +106,7 @@ func CollectExpired(rows RowReader, now order.Timestamp, limit int) []Operation 
 		return nil
 	}
 	var operations []Operation
-	for batch := range slices.Chunk(scanExpiryIndex(rows, rowRecord, now, limit), maxSweepRows) {
+	for batch := range slices.Chunk(omitPausedSlots(rows, scanExpiryIndex(rows, rowRecord, now, limit)), maxSweepRows) {
 		operations = append(operations, buildKeySweep(rows, batch))
 	}
 	for batch := range slices.Chunk(scanExpiryIndex(rows, rowToken, now, limit), maxSweepRows) {

@@ -96,7 +96,7 @@ func (b *RowBatch) AddRow(row Row) (isFull bool) {
 	return len(b.Rows) >= maxBatchRows || b.ByteCount >= maxBatchBytes
 }
 
-// RowMode selects what a written record does to an existing one. Tokens and horizons are always replaced.
+// RowMode selects what a written record does to an existing one. Tokens are always replaced.
 type RowMode uint8
 
 const (
@@ -135,9 +135,7 @@ func CompileRows(rows []Row, options RowOptions) (Operation, error) {
 	}
 	compiled, slot := program{instructions: []instruction{write}}, rows[0].GetSlot()
 	if len(options.Token) > 0 {
-		if err := compiled.setToken(slot, options.Token, options.getRetention()); err != nil {
-			return Operation{}, err
-		}
+		compiled.tokenKey, compiled.retention = buildInternalTokenKey(slot, internalBatch+string(options.Token)), options.getRetention()
 	}
 	return compiled.buildOperation(KindWrite, slot, compiled.hashClientKeys()), nil
 }

@@ -40,16 +40,32 @@ func (x *executor) executeWriteRows(i *instruction) (isApplied bool) {
 		if mode != RowModeCopy {
 			e.markModified()
 		}
+		if e.isEmpty() {
+			e.record = record{}
+		}
 	}
 	if x.undeclared != nil || x.failure != nil {
 		return false
 	}
 	x.commit()
 	for row := range i.iterateRows(false) {
-		x.writeTokenRow(row)
+		if mode == RowModeCopy || !x.isBehindHorizon(row) {
+			x.writeTokenRow(row)
+		}
 	}
 	x.reply.writeInteger(keptCount)
 	return true
+}
+
+// isBehindHorizon reports whether row is a horizon that a sweep has already advanced further.
+func (x *executor) isBehindHorizon(row Row) bool {
+	if row.StorageKey[0] != rowHorizon {
+		return false
+	}
+	var written milliseconds
+	codeHorizon(codec.NewDecoder(row.Value), &written)
+	stored, isStored := x.getHorizon(row.StorageKey)
+	return isStored && stored > written
 }
 
 // writeTokenRow stores or deletes a token, with its row of the expiry index, or a horizon.

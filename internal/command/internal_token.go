@@ -1,0 +1,74 @@
+package command
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/codec"
+)
+
+// A restore or an import keeps its state in tokens with reserved names. They are replicated, move with
+// their slots and expire like any other token, and are neither client keys nor part of a backup.
+const (
+	internalTokenPrefix = "\x00onetrip:"
+
+	internalBatch = "batch:" // makes a row write take effect at most once
+	internalJob   = "job:"   // holds the progress of a restore or an import
+	internalPause = "pause"  // excludes the keys of its slot from the sweep
+)
+
+// JobSlot is the hash slot of every job row.
+const JobSlot = 0
+
+func buildInternalTokenKey(slot uint16, name string) []byte {
+	return buildTokenKey(slot, []byte(internalTokenPrefix+name))
+}
+
+// newInternalRow returns a token without a creation time, whose removal does not advance the horizon.
+func newInternalRow(slot uint16, name string, content []byte, deadlineMilliseconds int64) Row {
+	encoder := codec.NewEncoder(nil)
+	codeTokenRecord(encoder, &tokenRecord{deadline: milliseconds(deadlineMilliseconds), isCommitted: true, reply: content})
+	return Row{StorageKey: buildInternalTokenKey(slot, name), Value: encoder.GetBytes()}
+}
+
+// NewJobRow returns the row that holds the state of the named job until a deadline.
+func NewJobRow(name string, state []byte, deadlineMilliseconds int64) Row {
+	return newInternalRow(JobSlot, internalJob+name, state, deadlineMilliseconds)
+}
+
+// FindJobState returns a copy of the state in the named job's row, or nil if there is no such row.
+func FindJobState(scanner RowScanner, name string) (state []byte, err error) {
+	storageKey := buildInternalTokenKey(JobSlot, internalJob+name)
+	scanner.Scan(storageKey, append(slices.Clip(storageKey), 0), func(_, value []byte) bool {
+		var token tokenRecord
+		decoder := codec.NewDecoder(value)
+		codeTokenRecord(decoder, &token)
+		state, err = bytes.Clone(token.reply), decoder.Finish()
+		return false
+	})
+	return state, err
+}
+
+// NewSweepPauseRow returns a row that keeps CollectExpired from removing the keys of slot, until the
+// row is deleted or reaches its deadline. A command that accesses an expired key still removes it.
+func NewSweepPauseRow(slot uint16, deadlineMilliseconds int64) Row {
+	return newInternalRow(slot, internalPause, nil, deadlineMilliseconds)
+}
+
+func omitPausedSlots(rows RowReader, recordKeys [][]byte) [][]byte {
+	pauseKey := buildInternalTokenKey(0, internalPause)
+	return slices.DeleteFunc(recordKeys, func(recordKey []byte) bool {
+		appendSlotPrefix(pauseKey[:0], rowToken, decodeSlot(recordKey))
+		_, isPaused := rows.Get(pauseKey)
+		return isPaused
+	})
+}
+
+// IsTransient reports whether the row has meaning only in its own cluster: an internal token, or the
+// watch marker of an absent key.
+func (r Row) IsTransient() bool {
+	if r.StorageKey[0] == rowRecord {
+		return !r.hasRecordFlag(recordHasValue)
+	}
+	return bytes.HasPrefix(r.StorageKey[slotPrefixBytes:], []byte(internalTokenPrefix))
+}
