@@ -1,38 +1,157 @@
 package partition
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/synthesis"
+	"github.com/vurelia/onetrip/internal/telemetry"
 )
 
-// Metrics count the answers of a node's partitions.
+// floorInterval is the period at which the floor is derived from the measured delays.
+const floorInterval = time.Second
+
+// eventMetrics are the Prometheus counters that follow a replica's own.
+var eventMetrics = [...]struct {
+	name, help string
+	getCount   func(*replica.Counters) uint64
+}{
+	{"onetrip_proposals_total", "Proposals that this node's replicas issued.", func(c *replica.Counters) uint64 { return c.Proposals }},
+	{"onetrip_executions_total", "Writes of all sites that this node's replicas executed.", func(c *replica.Counters) uint64 { return c.Executions }},
+	{"onetrip_conflicts_total", "Executed writes that met another pending write on one of their keys.", func(c *replica.Counters) uint64 { return c.ConflictExecutions }},
+	{"onetrip_rejections_total", "Proposals that this node's replicas rejected.", func(c *replica.Counters) uint64 { return c.Rejections }},
+	{"onetrip_exclusions_total", "Known proposals of any site that were excluded.", func(c *replica.Counters) uint64 { return c.Exclusions }},
+	{"onetrip_epochs_total", "Epochs that this node's replicas learned of.", func(c *replica.Counters) uint64 { return c.Epochs }},
+	{"onetrip_censuses_total", "Censuses that this node's replicas took.", func(c *replica.Counters) uint64 { return c.Censuses }},
+	{"onetrip_sealed_proposals_total", "Proposals that only a seal decided.", func(c *replica.Counters) uint64 { return c.SealCommits + c.SealAborts }},
+	{"onetrip_relays_total", "Runs of another site's data that were relayed to a third site.", func(c *replica.Counters) uint64 { return c.RelayedRuns }},
+	{"onetrip_resends_total", "Times that data was sent again after a loss.", func(c *replica.Counters) uint64 { return c.Resends }},
+	{"onetrip_snapshots_total", "Snapshots installed from peers.", func(c *replica.Counters) uint64 { return c.Snapshots }},
+	{"onetrip_rollbacks_total", "Times that a peer proved this disk was rolled back.", func(c *replica.Counters) uint64 { return c.Rollbacks }},
+}
+
+// Metrics is shared by a node's partitions, so no series depends on their number. A partition with the
+// zero value publishes nothing, and must get no operations.
 type Metrics struct {
-	FirstWrites, RetriedWrites    prometheus.Counter
+	Totals                        *telemetry.Totals
 	NoQuorum, Overloaded, Unknown prometheus.Counter
+	events                        []prometheus.Counter // by index in eventMetrics
+}
+
+// NewMetrics registers the counters of a node's partitions.
+func NewMetrics(registerer prometheus.Registerer) Metrics {
+	factory := promauto.With(registerer)
+	refusals := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "onetrip_replica_errors_total", Help: "Operations that this node's replicas answered with an availability error.",
+	}, []string{"error"})
+	metrics := Metrics{
+		Totals:     new(telemetry.Totals),
+		NoQuorum:   refusals.WithLabelValues("noquorum"),
+		Overloaded: refusals.WithLabelValues("overloaded"),
+		Unknown:    refusals.WithLabelValues("unknown"),
+	}
+	for _, event := range eventMetrics {
+		metrics.events = append(metrics.events, factory.NewCounter(prometheus.CounterOpts{Name: event.name, Help: event.help}))
+	}
+	return metrics
+}
+
+// Gauges are the figures of a partition that its status lacks.
+type Gauges struct {
+	// Floor is the round trip to the nearest live majority, or 0 until that is measured.
+	Floor time.Duration
+	// Lag and DurableLag are the ages of the stable and the durable position.
+	Lag, DurableLag time.Duration
+	KeyCount        int64
 }
 
 // observer is the loop's state for metrics.
-type observer struct{}
+type observer struct {
+	recorder      telemetry.Recorder
+	counters      replica.Counters // as last published
+	floor         time.Duration
+	nextFloorTime time.Duration
+	gauges        atomic.Pointer[Gauges]
+}
+
+// GetGauges returns the figures of the last maintenanceInterval.
+func (p *Partition) GetGauges() Gauges {
+	if gauges := p.observer.gauges.Load(); gauges != nil {
+		return *gauges
+	}
+	return Gauges{}
+}
 
 // recordStart runs on the loop for each admitted operation.
-func (p *Partition) recordStart(*command.Operation) {}
+func (p *Partition) recordStart(operation *command.Operation) {
+	if operation.Kind == command.KindStaleRead {
+		p.observer.recorder.RecordStaleRead()
+	}
+	if weight := p.observer.recorder.DrawSampleWeight(); weight != 0 {
+		command.VisitKeys(operation.Payload, func(key []byte) {
+			p.options.Metrics.Totals.HotKeys.AddSample(key, operation.Kind == command.KindWrite, weight)
+		})
+	}
+}
 
-// publishMetrics runs on the loop once each maintenanceInterval.
-func (p *Partition) publishMetrics() {}
-
-// recordAnswer runs on the loop for each executed operation.
+// recordAnswer is recordExecution without a conflict.
 func (p *Partition) recordAnswer(isWrite bool, attemptCount int, latency time.Duration) {
-	if !isWrite {
+	p.recordExecution(isWrite, false, attemptCount, latency)
+}
+
+// recordExecution runs on the loop for each executed operation.
+func (p *Partition) recordExecution(isWrite, hasConflict bool, attemptCount int, latency time.Duration) {
+	class := telemetry.ClassRead
+	if isWrite && hasConflict {
+		class = telemetry.ClassContendedWrite
+	} else if isWrite {
+		class = telemetry.ClassWrite
+	}
+	p.observer.recorder.RecordAnswer(class, attemptCount, latency)
+}
+
+// publishMetrics runs on the loop once each maintenanceInterval, after publishStatus.
+func (p *Partition) publishMetrics() {
+	metrics, o, status := &p.options.Metrics, &p.observer, p.GetStatus()
+	if metrics.Totals == nil {
 		return
 	}
-	if attemptCount == 1 {
-		p.options.Metrics.FirstWrites.Inc()
-	} else {
-		p.options.Metrics.RetriedWrites.Inc()
+	writeCount, writeLatency := o.recorder.Publish(metrics.Totals)
+	p.answeredWrites.Add(int64(writeCount))
+	p.totalWriteLatency.Add(int64(writeLatency))
+	for index, event := range eventMetrics {
+		metrics.events[index].Add(float64(event.getCount(&status.Counters) - event.getCount(&o.counters)))
 	}
-	p.answeredWrites.Add(1)
-	p.totalWriteLatency.Add(int64(latency))
+	o.counters = status.Counters
+	p.updateFloor(status.Configuration)
+	// A position at the start or end of an epoch has no meaningful timestamp.
+	getAge := func(timestamp order.Timestamp) time.Duration {
+		if timestamp <= 0 {
+			return 0
+		}
+		return max(0, p.now.Timestamp.Sub(timestamp))
+	}
+	o.gauges.Store(&Gauges{
+		Floor:      o.floor,
+		Lag:        max(getAge(status.Stable.Timestamp), p.replica.GetStaleness(p.now)),
+		DurableLag: getAge(status.Durable.Timestamp),
+		KeyCount:   p.options.Machine.GetKeyCount(),
+	})
+}
+
+func (p *Partition) updateFloor(configuration *replica.Configuration) {
+	o := &p.observer
+	if configuration == nil || p.now.Monotonic < o.nextFloorTime {
+		return
+	}
+	if input, err := p.GetSynthesisInput(configuration.Scheme.Live.With(p.options.Site)); err == nil {
+		o.floor, o.nextFloorTime = synthesis.GetFloor(input, p.options.Site), p.now.Monotonic+floorInterval
+		o.recorder.SetFloor(o.floor)
+	}
 }

@@ -1,0 +1,149 @@
+package node
+
+import (
+	"io/fs"
+	"path/filepath"
+	"runtime/debug"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/telemetry"
+)
+
+// The upper bounds of the histograms' buckets. Each has at most six significant bits, so it is a
+// bound of a telemetry.Histogram too.
+var (
+	latencyBoundsInMilliseconds = []float64{1, 2, 5, 10, 20, 40, 60, 80, 100, 120, 140, 160, 200, 240, 320, 400, 640, 960, 1600, 2560}
+	syncBoundsInMilliseconds    = []float64{0.125, 0.25, 0.5, 1, 2, 5, 10, 20, 50, 100, 200, 400, 960}
+	floorBounds                 = []float64{0.5, 1, 1.03125, 1.0625, 1.125, 1.25, 1.5, 2, 3, 4, 8}
+)
+
+// collector reads a node's state at each scrape. It describes no metrics in advance, because some
+// exist only once they are measured.
+type collector struct{ node *node }
+
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(output chan<- prometheus.Metric) {
+	n := c.node
+	s := scrape{output, n.cluster.Nodes[n.self].Site}
+	version := "unknown"
+	if build, isKnown := debug.ReadBuildInfo(); isKnown {
+		version = build.Main.Version
+	}
+	s.addGauge("onetrip_info", "The identity of this node.", 1, "cluster", n.cluster.Name, "node", n.cluster.Nodes[n.self].Name, "version", version)
+	s.addGauge("onetrip_ready", "1 while /readyz succeeds.", convertBool(n.IsReady()))
+	s.addGauge("onetrip_sites", "Sites of the cluster.", float64(len(n.cluster.Sites)))
+	n.collectOperations(s)
+	n.collectReplicas(s)
+	n.collectNetwork(s)
+	n.collectStorage(s)
+}
+
+func (n *node) collectOperations(s scrape) {
+	counts := n.metrics.answers.Totals.GetCounts()
+	for class := range telemetry.ClassCount {
+		s.addHistogram("onetrip_latency_seconds", "Time from the arrival of an operation at a replica of this node to its answer.",
+			&counts.Milliseconds[class], latencyBoundsInMilliseconds, millisecondsPerSecond, "class", class.String())
+		s.addHistogram("onetrip_latency_floors", "Each latency divided by the floor at that time.",
+			&counts.Floors[class], floorBounds, 1, "class", class.String())
+	}
+	const writesHelp = "Writes answered by this node's replicas, by whether the first proposal took effect."
+	s.addCounter("onetrip_writes_total", writesHelp, counts.FirstWrites, "attempts", "first")
+	s.addCounter("onetrip_writes_total", writesHelp, counts.RetriedWrites, "attempts", "retried")
+	s.addCounter("onetrip_one_trip_writes_total", "Writes that took effect as their first proposal, in under 1.5 floors.", counts.OneTripWrites)
+	s.addCounter("onetrip_stale_reads_total", "STALEGET operations at this node's replicas.", counts.StaleReads)
+}
+
+// collectReplicas reports sums over the node's replicas, or the worst value of any.
+func (n *node) collectReplicas(s scrape) {
+	var epoch order.Epoch
+	var servingCount, requestCount, retainedBytes int
+	var keyCount int64
+	var floor, lag, durableLag time.Duration
+	siteCount := len(n.cluster.Sites)
+	liveCount, connected := siteCount, knowledge.NewFullSiteSet(siteCount)
+	schemeCounts := map[string]int{}
+	for _, local := range n.partitions {
+		status, gauges := local.GetStatus(), local.GetGauges()
+		if status.IsServing {
+			servingCount++
+		}
+		if configuration := status.Configuration; configuration != nil {
+			liveCount = min(liveCount, configuration.Scheme.Live.Count())
+			schemeCounts[configuration.Scheme.Name]++
+		}
+		connected &= status.Connected
+		epoch, floor = max(epoch, status.Stable.Epoch), max(floor, gauges.Floor)
+		lag, durableLag = max(lag, gauges.Lag), max(durableLag, gauges.DurableLag)
+		requestCount += status.RequestCount
+		retainedBytes += status.RetainedBytes
+		keyCount += gauges.KeyCount
+	}
+	s.addGauge("onetrip_partitions", "Replicas on this node.", float64(len(n.partitions)))
+	s.addGauge("onetrip_serving_partitions", "Replicas on this node that take writes.", float64(servingCount))
+	s.addGauge("onetrip_epoch", "Highest epoch of a replica's stable position.", float64(epoch))
+	s.addGauge("onetrip_lag_seconds", "Greatest age of a replica's stable position.", lag.Seconds())
+	s.addGauge("onetrip_durable_lag_seconds", "Greatest age of the position up to which a replica's store is durable.", durableLag.Seconds())
+	s.addGauge("onetrip_pending_requests", "Requests that are not finished.", float64(requestCount))
+	s.addGauge("onetrip_retained_bytes", "Memory of the retained proposals and vote logs.", float64(retainedBytes))
+	s.addGauge("onetrip_keys", "Keys in this node's replicas.", float64(keyCount))
+	if floor > 0 {
+		s.addGauge("onetrip_floor_seconds", "Round trip to the farthest member of the nearest live majority.", floor.Seconds())
+	}
+	if len(schemeCounts) > 0 {
+		s.addGauge("onetrip_live_sites", "Fewest voting sites in the latest epoch of a replica.", float64(liveCount))
+	}
+	for name, count := range schemeCounts {
+		s.addGauge("onetrip_scheme_partitions", "Replicas on this node, by the scheme of their latest epoch.", float64(count), "scheme", name)
+	}
+	for site := range knowledge.NewFullSiteSet(siteCount).Without(n.cluster.GetSite(n.self)).All() {
+		s.addGauge("onetrip_link_up", "1 while every replica of this node hears from its peer at a site.",
+			convertBool(connected.Has(site)), "peer_site", n.cluster.Sites[site].Name)
+	}
+}
+
+func (n *node) collectNetwork(s scrape) {
+	roundTrips, jitter, _ := n.monitor.GetRoundTrips()
+	own := n.cluster.GetSite(n.self)
+	for site, roundTrip := range roundTrips[own] {
+		if name := n.cluster.Sites[site].Name; roundTrip > 0 {
+			s.addGauge("onetrip_link_round_trip_seconds", "Median round trip to a site.", roundTrip.Seconds(), "peer_site", name)
+			s.addGauge("onetrip_link_jitter_seconds", "How much longer a slow round trip to a site takes.", jitter[own][site].Seconds(), "peer_site", name)
+		}
+	}
+	if n.monitor.IsSynchronized() {
+		wall := order.Timestamp(time.Now().UnixNano()).Add(n.injector.GetClockSkew())
+		s.addGauge("onetrip_clock_offset_seconds", "This node's wall clock minus the protocol clock.", wall.Sub(n.monitor.Now()).Seconds())
+	}
+}
+
+func (n *node) collectStorage(s scrape) {
+	s.addGauge("onetrip_wal_bytes", "Size of the write-ahead log.", float64(n.storage.log.GetSize()))
+	s.addGauge("onetrip_data_bytes", "Size of the files in the data directory.", float64(sumFileSizes(n.storage.directory)))
+	usage, err := vfs.Default.GetDiskUsage(n.storage.directory)
+	if err != nil {
+		n.logger.Warn("reading the disk usage failed", "error", err)
+		return
+	}
+	s.addGauge("onetrip_disk_size_bytes", "Size of the data directory's file system.", float64(usage.TotalBytes))
+	s.addGauge("onetrip_disk_available_bytes", "Space that the node can still use on that file system.", float64(usage.AvailBytes))
+}
+
+// sumFileSizes skips the files that it cannot read, since compactions delete files at any time.
+func sumFileSizes(directory string) (totalBytes int64) {
+	// The trailing separator makes the walk follow a directory that is a symbolic link.
+	_ = filepath.WalkDir(directory+string(filepath.Separator), func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			if info, err := entry.Info(); err == nil {
+				totalBytes += info.Size()
+			}
+		}
+		return nil
+	})
+	return totalBytes
+}

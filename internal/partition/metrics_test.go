@@ -1,0 +1,89 @@
+package partition
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/telemetry"
+)
+
+func newObservedPartition() *Partition {
+	p := &Partition{options: Options{Metrics: NewMetrics(prometheus.NewRegistry())}}
+	p.observer.recorder.SetFloor(100 * time.Millisecond)
+	return p
+}
+
+func compileOperation(t testing.TB, words ...string) command.Operation {
+	t.Helper()
+	var arguments [][]byte
+	for _, word := range words {
+		arguments = append(arguments, []byte(word))
+	}
+	operation, err := command.Compile(arguments, command.Options{})
+	disktest.RequireNoError(t, err)
+	return operation
+}
+
+func TestHooksCountClassesAndKeys(t *testing.T) {
+	p := newObservedPartition()
+	for range 3 {
+		for _, words := range [][]string{{"SET", "written", "value"}, {"STALEGET", "read"}} {
+			operation := compileOperation(t, words...)
+			p.recordStart(&operation)
+		}
+	}
+	p.recordExecution(false, true, 1, time.Millisecond)
+	p.recordExecution(true, false, 1, 2*time.Millisecond)
+	p.recordExecution(true, true, 1, 4*time.Millisecond)
+	totals := p.options.Metrics.Totals
+	p.observer.recorder.Publish(totals)
+	counts := totals.GetCounts()
+	for class, expected := range [telemetry.ClassCount]float64{1, 2, 4} {
+		if sum := counts.Milliseconds[class].GetSum(); sum != expected {
+			t.Errorf("class %v has %v ms; expected %v", telemetry.Class(class), sum, expected)
+		}
+	}
+	if counts.StaleReads != 3 {
+		t.Errorf("counted %d stale reads; expected 3", counts.StaleReads)
+	}
+	keys := totals.HotKeys.GetHottest(10)
+	if len(keys) != 2 || keys[0].Name != "read" || keys[0].WriteRate != 0 || keys[1].Name != "written" || keys[1].ReadRate != 0 {
+		t.Errorf("the hottest keys are %+v; expected the reads of \"read\" and the writes of \"written\"", keys)
+	}
+}
+
+// BenchmarkHooks measures both hooks of an operation, with its share of key sampling and of Publish,
+// at the rates of one partition in a cluster of 35 nodes and of a saturated one.
+func BenchmarkHooks(b *testing.B) {
+	const variantCount = 4096
+	var operations [variantCount]command.Operation
+	var latencies [variantCount]time.Duration
+	for index := range operations {
+		operations[index] = compileOperation(b, "GET", fmt.Sprint("seat:", rand.Uint64()))
+		if index%4 == 0 {
+			operations[index] = compileOperation(b, "SET", fmt.Sprint("seat:", rand.Uint64()), "value")
+		}
+		latencies[index] = 100*time.Millisecond + rand.N(30*time.Millisecond)
+	}
+	for _, operationsPerSecond := range []int{16_000, 200_000} {
+		b.Run(fmt.Sprintf("rate=%d", operationsPerSecond), func(b *testing.B) {
+			p, remainingCount := newObservedPartition(), 0
+			b.ReportAllocs()
+			for index := uint(0); b.Loop(); index++ {
+				operation := &operations[index%variantCount]
+				p.recordStart(operation)
+				p.recordExecution(operation.Kind == command.KindWrite, false, 1, latencies[index%variantCount])
+				if remainingCount--; remainingCount < 0 {
+					remainingCount = operationsPerSecond / int(time.Second/maintenanceInterval)
+					p.observer.recorder.Publish(p.options.Metrics.Totals)
+				}
+			}
+		})
+	}
+}
