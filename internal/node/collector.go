@@ -30,14 +30,14 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(output chan<- prometheus.Metric) {
 	n := c.node
-	s := scrape{output, n.cluster.Nodes[n.self].Site}
+	s := scrape{output, n.getCluster().Nodes[n.self].Site}
 	version := "unknown"
 	if build, isKnown := debug.ReadBuildInfo(); isKnown {
 		version = build.Main.Version
 	}
-	s.addGauge("onetrip_info", "The identity of this node.", 1, "cluster", n.cluster.Name, "node", n.cluster.Nodes[n.self].Name, "version", version)
+	s.addGauge("onetrip_info", "The identity of this node.", 1, "cluster", n.getCluster().Name, "node", n.getCluster().Nodes[n.self].Name, "version", version)
 	s.addGauge("onetrip_ready", "1 while /readyz succeeds.", convertBool(n.IsReady()))
-	s.addGauge("onetrip_sites", "Sites of the cluster.", float64(len(n.cluster.Sites)))
+	s.addGauge("onetrip_sites", "Sites of the cluster.", float64(len(n.getCluster().Sites)))
 	n.collectOperations(s)
 	n.collectReplicas(s)
 	n.collectNetwork(s)
@@ -65,10 +65,10 @@ func (n *node) collectReplicas(s scrape) {
 	var servingCount, requestCount, retainedBytes int
 	var keyCount int64
 	var floor, lag, durableLag time.Duration
-	siteCount := len(n.cluster.Sites)
+	siteCount := len(n.getCluster().Sites)
 	liveCount, connected := siteCount, knowledge.NewFullSiteSet(siteCount)
 	schemeCounts := map[string]int{}
-	for _, local := range n.partitions {
+	for _, local := range n.getPartitions() {
 		status, gauges := local.GetStatus(), local.GetGauges()
 		if status.IsServing {
 			servingCount++
@@ -84,7 +84,7 @@ func (n *node) collectReplicas(s scrape) {
 		retainedBytes += status.RetainedBytes
 		keyCount += gauges.KeyCount
 	}
-	s.addGauge("onetrip_partitions", "Replicas on this node.", float64(len(n.partitions)))
+	s.addGauge("onetrip_partitions", "Replicas on this node.", float64(len(n.getPartitions())))
 	s.addGauge("onetrip_serving_partitions", "Replicas on this node that take writes.", float64(servingCount))
 	s.addGauge("onetrip_epoch", "Highest epoch of a replica's stable position.", float64(epoch))
 	s.addGauge("onetrip_lag_seconds", "Greatest age of a replica's stable position.", lag.Seconds())
@@ -101,17 +101,17 @@ func (n *node) collectReplicas(s scrape) {
 	for name, count := range schemeCounts {
 		s.addGauge("onetrip_scheme_partitions", "Replicas on this node, by the scheme of their latest epoch.", float64(count), "scheme", name)
 	}
-	for site := range knowledge.NewFullSiteSet(siteCount).Without(n.cluster.GetSite(n.self)).All() {
+	for site := range knowledge.NewFullSiteSet(siteCount).Without(n.getCluster().GetSite(n.self)).All() {
 		s.addGauge("onetrip_link_up", "1 while every replica of this node hears from its peer at a site.",
-			convertBool(connected.Has(site)), "peer_site", n.cluster.Sites[site].Name)
+			convertBool(connected.Has(site)), "peer_site", n.getCluster().Sites[site].Name)
 	}
 }
 
 func (n *node) collectNetwork(s scrape) {
 	roundTrips, jitter, _ := n.monitor.GetRoundTrips()
-	own := n.cluster.GetSite(n.self)
+	own := n.getCluster().GetSite(n.self)
 	for site, roundTrip := range roundTrips[own] {
-		if name := n.cluster.Sites[site].Name; roundTrip > 0 {
+		if name := n.getCluster().Sites[site].Name; roundTrip > 0 {
 			s.addGauge("onetrip_link_round_trip_seconds", "Median round trip to a site.", roundTrip.Seconds(), "peer_site", name)
 			s.addGauge("onetrip_link_jitter_seconds", "How much longer a slow round trip to a site takes.", jitter[own][site].Seconds(), "peer_site", name)
 		}

@@ -12,14 +12,14 @@ import (
 
 // GetStatus describes this node, the measured delays and every partition of the cluster.
 func (n *node) GetStatus(ctx context.Context) admin.Status {
-	own := n.cluster.Nodes[n.self]
+	own := n.getCluster().Nodes[n.self]
 	status := admin.Status{
-		Cluster:    n.cluster.Name,
+		Cluster:    n.getCluster().Name,
 		Node:       own.Name,
 		Site:       own.Site,
 		IsReady:    n.IsReady(),
-		Sites:      n.cluster.GetSiteNames(knowledge.NewFullSiteSet(len(n.cluster.Sites))),
-		Partitions: make([]admin.PartitionStatus, n.placement.GetPartitionCount()),
+		Sites:      n.getCluster().GetSiteNames(knowledge.NewFullSiteSet(len(n.getCluster().Sites))),
+		Partitions: make([]admin.PartitionStatus, n.getPlacement().GetPartitionCount()),
 	}
 	roundTrips, _, _ := n.monitor.GetRoundTrips()
 	for _, row := range roundTrips {
@@ -38,11 +38,11 @@ func (n *node) GetStatus(ctx context.Context) admin.Status {
 
 // describePartition describes a partition as this node's replica sees it.
 func (n *node) describePartition(id placement.PartitionID) admin.PartitionStatus {
-	local := n.partitions[id]
+	local := n.getPartitions()[id]
 	status := local.GetStatus()
 	described := admin.PartitionStatus{
 		ID:              int(id),
-		Node:            n.cluster.Nodes[n.self].Name,
+		Node:            n.getCluster().Nodes[n.self].Name,
 		IsServing:       status.IsServing,
 		LiveSites:       []string{},
 		MeasuredLatency: convertToMilliseconds(local.GetWriteLatency()),
@@ -55,9 +55,9 @@ func (n *node) describePartition(id placement.PartitionID) admin.PartitionStatus
 	described.Epoch, described.Scheme = configuration.Epoch, configuration.Scheme.Name
 	described.Policy, described.Reason = configuration.Policy, configuration.Reason
 	described.IsFallback = configuration.IsFallback
-	described.LiveSites = n.cluster.GetSiteNames(configuration.Scheme.Live)
+	described.LiveSites = n.getCluster().GetSiteNames(configuration.Scheme.Live)
 	if input, err := local.GetSynthesisInput(configuration.Scheme.Live); err == nil {
-		prediction, site := synthesis.Predict(&configuration.Scheme, input), n.cluster.GetSite(n.self)
+		prediction, site := synthesis.Predict(&configuration.Scheme, input), n.getCluster().GetSite(n.self)
 		cold, contended := prediction.SiteLatencies[site], prediction.ContendedSiteLatencies[site]
 		described.ConflictRate = input.ConflictRate
 		described.PredictedLatency = convertToMilliseconds(cold + time.Duration(input.ConflictRate*float64(contended-cold)))
