@@ -36,12 +36,47 @@ type Site struct {
 
 // Node is one server process. Addresses have the form host:port.
 type Node struct {
-	Name          string
-	Site          string
+	Name string
+	Site string
+	// The advertised addresses, at which others reach the node.
 	ClientAddress string
 	PeerAddress   string
 	AdminAddress  string
 	DataDirectory string
+	// The addresses that the node binds. An empty one is the advertised address.
+	ClientListenAddress string
+	PeerListenAddress   string
+	AdminListenAddress  string
+}
+
+// GetListenAddresses returns the addresses that the node binds: peer, client and admin.
+func (n *Node) GetListenAddresses() (addresses [3]string) {
+	for index, current := range n.listEndpoints() {
+		_, addresses[index] = current.getListenSetting()
+	}
+	return addresses
+}
+
+// endpoint is one of a node's three ports.
+type endpoint struct {
+	kind                   string
+	address, listenAddress string
+}
+
+func (n *Node) listEndpoints() [3]endpoint {
+	return [...]endpoint{
+		{"peer", n.PeerAddress, n.PeerListenAddress},
+		{"client", n.ClientAddress, n.ClientListenAddress},
+		{"admin", n.AdminAddress, n.AdminListenAddress},
+	}
+}
+
+// getListenSetting returns the address that is bound, and the key that sets it.
+func (e endpoint) getListenSetting() (key, address string) {
+	if e.listenAddress == "" {
+		return e.kind + "_address", e.address
+	}
+	return e.kind + "_listen_address", e.listenAddress
 }
 
 // Cluster is the configuration that all nodes share.
@@ -62,6 +97,17 @@ type Cluster struct {
 	CacheBytes int64
 	// FaultFile is the path of the injected link state. Injection is off when it is empty.
 	FaultFile string
+
+	// CertificateDirectory holds the files of 'onetrip certificates'. TLS is off when it is empty.
+	CertificateDirectory string
+	// CertificateHosts are further names and IP addresses at which clients reach nodes, such as a load balancer's.
+	CertificateHosts []string
+	// Users may log in at the client and admin addresses. Without users, no login is required.
+	Users []User
+	// IsInsecure permits listening beyond loopback without TLS or without users.
+	IsInsecure bool
+	// Path is the absolute path of the file that Load read, or empty.
+	Path string
 }
 
 // FindNode returns the ID of the node with the given name.

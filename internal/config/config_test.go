@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -41,11 +42,12 @@ func TestLoadAppliesDefaults(t *testing.T) {
 	expected := &Cluster{
 		Name: "example", Scheme: "auto", PartitionCount: 1, CacheBytes: 3 << 30,
 		StatusInterval: 2 * time.Millisecond, TokenRetention: time.Hour, StaleReadLimit: 5 * time.Second,
+		Path:  directory + "/cluster.toml",
 		Sites: []Site{{"tokyo", 2}, {"milan", 1}, {"oregon", 1}},
 		Nodes: []Node{
-			{"tokyo-0", "tokyo", "127.0.0.1:7000", "127.0.0.1:7100", "127.0.0.1:7200", directory + "/data/tokyo-0"},
-			{"milan-0", "milan", "127.0.0.1:7001", "127.0.0.1:7101", "127.0.0.1:7201", directory + "/data/milan-0"},
-			{"oregon-0", "oregon", "[::1]:7002", "localhost:7102", "127.0.0.1:7202", "/var/lib/onetrip"},
+			{"tokyo-0", "tokyo", "127.0.0.1:7000", "127.0.0.1:7100", "127.0.0.1:7200", directory + "/data/tokyo-0", "", "", ""},
+			{"milan-0", "milan", "127.0.0.1:7001", "127.0.0.1:7101", "127.0.0.1:7201", directory + "/data/milan-0", "", "", ""},
+			{"oregon-0", "oregon", "[::1]:7002", "localhost:7102", "127.0.0.1:7202", "/var/lib/onetrip", "", "", ""},
 		},
 	}
 	if !reflect.DeepEqual(cluster, expected) {
@@ -79,8 +81,8 @@ func TestParseRejectsInvalidSettings(t *testing.T) {
 		{name, "", "name: a value is required"},
 		{name, `name = "example`, "line 2: "},
 		{name, name + "\n" + name, "line 3: "},
-		{name, name + "\nshceme = 'auto'", `line 3: unknown key "shceme"`},
-		{name, name + "\nNAME = 'other'", `line 3: unknown key "NAME"`},
+		{name, name + "\nshceme = 'auto'", `line 3: shceme: unknown key; expected one of name, scheme,`},
+		{name, name + "\nNAME = 'other'", `line 3: NAME: unknown key`},
 		{name, name + "\nscheme = 'raft'", `line 3: scheme: "raft" is not one of auto,`},
 		{name, name + "\npartition_count = 0", "line 3: partition_count: 0 is outside"},
 		{name, name + "\npartition_count = 16385", "line 3: partition_count: 16385 is outside"},
@@ -91,7 +93,7 @@ func TestParseRejectsInvalidSettings(t *testing.T) {
 		{name, name + "\nstale_read_limit = '-1s'", "line 3: stale_read_limit: "},
 		{name, name + "\ncache_bytes = 512", "line 3: cache_bytes: 512 is below"},
 		{"weight = 2", "weight = nan", "line 6: site[0].weight: NaN"},
-		{"weight = 2", "scheme = 'auto'", `line 6: unknown key "site.scheme"`},
+		{"weight = 2", "scheme = 'auto'", `line 6: site[0].scheme: unknown key; a cluster setting must come before`},
 		{"weight = 2", "[[site]]\nname = 'paris'", "the site count is 4"},
 		{`name = "milan"`, `name = "tokyo"`, `line 9: site[1].name: duplicate site name "tokyo"`},
 		{`name = "milan"`, `name = "eu/milan"`, "line 9: site[1].name: "},
@@ -105,10 +107,56 @@ func TestParseRejectsInvalidSettings(t *testing.T) {
 		{`":7001"`, `":7200"`, `line 25: node[1].client_address: duplicate address "127.0.0.1:7200", also used by node[0].admin_address`},
 		{`"data/milan-0"`, `"./data/tokyo-0/"`, "line 28: node[1].data_directory: duplicate directory"},
 		{`data_directory = "data/milan-0"`, "", "line 22: node[1].data_directory: a value is required"},
+		{name, name + "\ninsecure = 'false'", "line 3: insecure: expected true or false"},
+		{name, name + "\nuser = [{name = 'app'}]", "line 3: user[0].role: "},
+		{name, name + "\n[user]\nname = 'app'", "line 3: user: expected an array of tables"},
+		{`":7001"`, `"0.0.0.0:7001"`, "line 25: node[1].client_address: others cannot connect"},
+		{`":7001"`, `"10.0.0.1:7001"`, `line 25: node[1].client_address: listening beyond loopback on "10.0.0.1:7001" requires certificate_directory`},
+		{`":7001"`, "':7001'\npeer_listen_address = '[::]:7101'", "line 26: node[1].peer_listen_address: listening beyond loopback"},
+		{`":7001"`, "':7001'\npeer_listen_address = ':7101'", `line 26: node[1].peer_listen_address: ":7101" has no host`},
+		{`":7001"`, "':7001'\npeer_listen_address = '127.0.0.1:7000'", "line 26: node[1].peer_listen_address: duplicate listen address"},
 	} {
 		_, err := parseCluster([]byte(strings.Replace(readExample(t), test.original, test.replacement, 1)), "/")
 		if err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("with %q: error %v, expected %q", test.replacement, err, test.expected)
+		}
+	}
+}
+
+func TestParseReportsEveryErrorWithoutSecrets(t *testing.T) {
+	text := strings.NewReplacer(`weight = 2`, `weight = "2"`, `":7201"`, `7201`, `site = "oregon"`, "site = 'oregon'\nport = 1").Replace(readExample(t))
+	text += "\n[[user]]\nname = 'app'\nrole = 'root'\npassword = 'hunter2'\npassword_hash = 'hunter2'\n"
+	_, err := parseCluster([]byte(text), "/")
+	if err == nil || strings.Contains(err.Error(), "hunter2") {
+		t.Fatalf("error %v, expected one without the password", err)
+	}
+	expected := []string{
+		"line 6: site[0].weight: expected a number", "line 27: node[1].admin_address: expected a string", "line 33: node[2].port: unknown key",
+		`line 41: user[0].role: "root" is not one of`, "line 42: user[0].password: unknown key", "line 43: user[0].password_hash: expected a bcrypt hash",
+	}
+	if !slices.EqualFunc(strings.Split(err.Error(), "\n"), expected, strings.HasPrefix) {
+		t.Errorf("errors:\n%v\nexpected:\n%s", err, strings.Join(expected, "\n"))
+	}
+}
+
+var exampleUser = User{Name: "app", Role: RoleReadWrite, PasswordHash: PasswordHash("$2a$10$" + strings.Repeat("a", 53))}
+
+func TestListeningBeyondLoopbackRequiresTLSAndUsersOrInsecure(t *testing.T) {
+	for _, test := range []struct {
+		settings Cluster
+		isValid  bool
+	}{
+		{Cluster{}, false},
+		{Cluster{CertificateDirectory: "/tls"}, false},
+		{Cluster{Users: []User{exampleUser}}, false},
+		{Cluster{CertificateDirectory: "/tls", Users: []User{exampleUser}}, true},
+		{Cluster{IsInsecure: true}, true},
+	} {
+		cluster := parseText(t, readExample(t))
+		cluster.Nodes[2].AdminAddress = "oregon.example:7202"
+		cluster.CertificateDirectory, cluster.Users, cluster.IsInsecure = test.settings.CertificateDirectory, test.settings.Users, test.settings.IsInsecure
+		if err := cluster.Validate(); (err == nil) != test.isValid {
+			t.Errorf("with %+v: error %v, expected valid = %t", test.settings, err, test.isValid)
 		}
 	}
 }
@@ -118,8 +166,10 @@ func TestValidateAllowsSameLocalResourcesOnDifferentHosts(t *testing.T) {
 	for index := range cluster.Nodes {
 		node := &cluster.Nodes[index]
 		node.PeerAddress = node.Name + ".example:7100"
-		node.ClientAddress, node.AdminAddress, node.DataDirectory = "0.0.0.0:6379", "127.0.0.1:7200", "/var/lib/onetrip"
+		node.ClientAddress, node.ClientListenAddress = node.Name+".example:6379", "0.0.0.0:6379"
+		node.AdminAddress, node.DataDirectory = "127.0.0.1:7200", "/var/lib/onetrip"
 	}
+	cluster.IsInsecure = true
 	if err := cluster.Validate(); err != nil {
 		t.Fatal(err)
 	}
@@ -129,6 +179,8 @@ func TestEncodeRoundTrips(t *testing.T) {
 	cluster := parseText(t, readExample(t))
 	cluster.Scheme, cluster.PartitionCount, cluster.StatusInterval = "witness", 12, 500*time.Microsecond
 	cluster.FaultFile, cluster.Sites[1].Weight = "/tmp/it's \"quoted\"\n.json", 0
+	cluster.CertificateDirectory, cluster.Users, cluster.IsInsecure = "/tls", []User{exampleUser}, true
+	cluster.Nodes[1].PeerListenAddress = "0.0.0.0:7101"
 	content, err := cluster.Encode()
 	if err != nil {
 		t.Fatal(err)

@@ -9,16 +9,26 @@ import (
 // document is the schema of the file. Encode writes the comment tags above their keys.
 // Durations have type any so that a number without a unit gets the error of an invalid duration.
 type document struct {
-	Name           string      `toml:"name" comment:"Name of the cluster. Every node reads an identical copy of this file."`
-	Scheme         string      `toml:"scheme" comment:"Initial commit scheme: auto, leader, fast-quorum, fixed-quorum, leaderless, witness or advance-close."`
-	PartitionCount *int        `toml:"partition_count" comment:"Number of independently replicated slot ranges. Do not change it after 'onetrip init'."`
-	StatusInterval any         `toml:"status_interval" comment:"Time between a replica's log flushes under load. A longer interval saves CPU and adds latency."`
-	TokenRetention any         `toml:"token_retention" comment:"How long the result of a write with a ONCE or TOKEN token is kept."`
-	StaleReadLimit any         `toml:"stale_read_limit" comment:"How long a site without a quorum keeps answering STALEGET."`
-	CacheBytes     int64       `toml:"cache_bytes" comment:"Memory for each node's cached data, used as data arrives."`
-	FaultFile      string      `toml:"fault_file,omitempty" comment:"Turns on delay and fault injection from this file. For tests only."`
-	Sites          []siteTable `toml:"site" comment:"An odd number of sites, from 3 to 9, in a fixed order. weight is the relative share of client traffic."`
-	Nodes          []nodeTable `toml:"node" comment:"At least one node for each site, in a fixed order. An address without a host is on 127.0.0.1.\nA relative path is relative to this file."`
+	Name                 string      `toml:"name" comment:"Name of the cluster. Every node reads an identical copy of this file."`
+	Scheme               string      `toml:"scheme" comment:"Initial commit scheme: auto, leader, fast-quorum, fixed-quorum, leaderless, witness or advance-close."`
+	PartitionCount       *int        `toml:"partition_count" comment:"Number of independently replicated slot ranges. Do not change it after 'onetrip init'."`
+	StatusInterval       any         `toml:"status_interval" comment:"Time between a replica's log flushes under load. A longer interval saves CPU and adds latency."`
+	TokenRetention       any         `toml:"token_retention" comment:"How long the result of a write with a ONCE or TOKEN token is kept."`
+	StaleReadLimit       any         `toml:"stale_read_limit" comment:"How long a site without a quorum keeps answering STALEGET."`
+	CacheBytes           int64       `toml:"cache_bytes" comment:"Memory for each node's cached data, used as data arrives."`
+	FaultFile            string      `toml:"fault_file,omitempty" comment:"Turns on delay and fault injection from this file. For tests only."`
+	CertificateDirectory string      `toml:"certificate_directory,omitempty" comment:"Turns on TLS for every address. 'onetrip certificates' writes the files."`
+	CertificateHosts     []string    `toml:"certificate_hosts,omitempty" comment:"Further host names and IP addresses for every node's certificate."`
+	IsInsecure           bool        `toml:"insecure,omitempty" comment:"Permits listening beyond loopback without TLS or users."`
+	Users                []userTable `toml:"user,omitempty" comment:"Logins for clients and the admin API. role is read-only, read-write or admin. 'onetrip user' prints a table."`
+	Sites                []siteTable `toml:"site" comment:"An odd number of sites, from 3 to 9, in a fixed order. weight is the relative share of client traffic."`
+	Nodes                []nodeTable `toml:"node" comment:"At least one node for each site, in a fixed order. An address without a host is on 127.0.0.1.\nA relative path is relative to this file."`
+}
+
+type userTable struct {
+	Name         string `toml:"name"`
+	Role         string `toml:"role"`
+	PasswordHash string `toml:"password_hash"`
 }
 
 type siteTable struct {
@@ -33,6 +43,10 @@ type nodeTable struct {
 	PeerAddress   string `toml:"peer_address"`
 	AdminAddress  string `toml:"admin_address"`
 	DataDirectory string `toml:"data_directory"`
+
+	ClientListenAddress string `toml:"client_listen_address,omitempty"`
+	PeerListenAddress   string `toml:"peer_listen_address,omitempty"`
+	AdminListenAddress  string `toml:"admin_listen_address,omitempty"`
 }
 
 // Encode validates the cluster and returns it as a commented file that Load accepts.
@@ -49,6 +63,13 @@ func (c *Cluster) Encode() ([]byte, error) {
 		StaleReadLimit: c.StaleReadLimit.String(),
 		CacheBytes:     c.CacheBytes,
 		FaultFile:      c.FaultFile,
+
+		CertificateDirectory: c.CertificateDirectory,
+		CertificateHosts:     c.CertificateHosts,
+		IsInsecure:           c.IsInsecure,
+	}
+	for _, user := range c.Users {
+		file.Users = append(file.Users, user.buildTable())
 	}
 	for _, site := range c.Sites {
 		file.Sites = append(file.Sites, siteTable{Name: site.Name, Weight: &site.Weight})
