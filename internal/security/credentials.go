@@ -1,0 +1,50 @@
+package security
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+
+	"github.com/vurelia/onetrip/internal/config"
+)
+
+// ErrClearTextPassword is wrapped by the error of a dial that would expose the password.
+var ErrClearTextPassword = errors.New("refusing to send a password without TLS")
+
+// Credentials are what a program needs to reach a client or admin address. The zero value uses neither
+// TLS nor a login.
+type Credentials struct {
+	// TLS is nil for clear text.
+	TLS *tls.Config
+	// User defaults to DefaultUserName. No login is sent if Password is empty.
+	User     string
+	Password Password
+	// IsInsecure permits sending Password in clear text beyond loopback.
+	IsInsecure bool
+}
+
+// NewClientConfig returns a TLS configuration that trusts only the CAs in a PEM file.
+func NewClientConfig(authorityPath string) (*tls.Config, error) {
+	authorities, err := loadAuthorities(authorityPath)
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Config{RootCAs: authorities, MinVersion: tls.VersionTLS12, DynamicRecordSizingDisabled: true}, nil
+}
+
+// GetUser returns the name for the login.
+func (c Credentials) GetUser() string { return cmp.Or(c.User, DefaultUserName) }
+
+// DialContext connects to address, and completes the TLS handshake if there is one.
+func (c Credentials) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	if c.TLS != nil {
+		return (&tls.Dialer{Config: c.TLS}).DialContext(ctx, network, address)
+	}
+	if host, _, _ := net.SplitHostPort(address); c.Password != "" && !c.IsInsecure && !config.IsLoopbackHost(cmp.Or(host, "localhost")) {
+		return nil, fmt.Errorf("%w to %s; pass --ca-file, or --insecure", ErrClearTextPassword, address)
+	}
+	return new(net.Dialer).DialContext(ctx, network, address)
+}
