@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -12,11 +13,12 @@ import (
 	"github.com/vurelia/onetrip/internal/config"
 )
 
-// In a handshake each side sends protocolMagic, one byte of protocolVersion, and one frame. The
+// In a handshake, which follows that of TLS if TLS is on, each side
+// sends protocolMagic, one byte of protocolVersion, and one frame. The
 // dialer's frame is a hello. The acceptor's is empty, or the text of its reason to refuse.
 const (
 	protocolMagic   = "ONETRIP"
-	protocolVersion = 1
+	protocolVersion = 2
 
 	maxHandshakeSize = 4096
 	connectTimeout   = time.Second
@@ -27,23 +29,26 @@ const (
 // node of this cluster, or that uses another protocol version.
 var ErrIncompatible = errors.New("incompatible peer")
 
-// hello states who the dialer is, and whom it expects.
+// hello states who the dialer is, and whom it expects. It names nodes by name and says nothing else about
+// the configuration, which differs between nodes while it changes.
 type hello struct {
 	clusterName      string
-	partitionCount   uint32
-	from, to         config.NodeID
 	fromName, toName string
 	isStream         bool
 }
 
 func codeHello(c *codec.Coder, h *hello) {
 	codec.String(c, &h.clusterName)
-	codec.Unsigned(c, &h.partitionCount)
-	codec.Unsigned(c, &h.from)
-	codec.Unsigned(c, &h.to)
 	codec.String(c, &h.fromName)
 	codec.String(c, &h.toName)
 	codec.Bool(c, &h.isStream)
+}
+
+// caller is an accepted connection whose dialer has been identified.
+type caller struct {
+	connection net.Conn
+	id         config.NodeID
+	isStream   bool
 }
 
 func writeHandshake(connection net.Conn, payload []byte) error {
@@ -88,66 +93,76 @@ func (t *Transport) dialNode(ctx context.Context, to config.NodeID, isStream boo
 	if err != nil {
 		return nil, err
 	}
-	cluster, self := t.options.Cluster, t.options.Self
-	encoder := codec.NewEncoder(nil)
-	codeHello(encoder, &hello{
-		clusterName: cluster.Name, partitionCount: uint32(cluster.GetPartitionCount()),
-		from: self, fromName: t.getNodeName(self), to: to, toName: t.getNodeName(to), isStream: isStream,
-	})
-	err = runHandshake(ctx, connection, func() error {
-		if err := writeHandshake(connection, encoder.GetBytes()); err != nil {
+	request := hello{clusterName: t.getCluster().Name, fromName: t.getNodeName(t.options.Self), toName: t.getNodeName(to), isStream: isStream}
+	var secured net.Conn
+	err = runHandshake(ctx, connection, func() (err error) {
+		if secured, err = t.startTLS(tls.Client, connection); err != nil {
 			return err
 		}
-		refusal, err := readHandshake(connection)
-		if len(refusal) > 0 {
-			return fmt.Errorf("%w: it refused the handshake: %s", ErrIncompatible, refusal)
-		}
-		return err
+		return sendHello(secured, request)
 	})
+	if isCertificateError(err) {
+		err = fmt.Errorf("%w: %w", ErrIncompatible, err)
+	}
 	if err != nil {
 		_ = connection.Close()
 		return nil, err
 	}
-	return connection, nil
+	return secured, nil
 }
 
-// answerHandshake returns the hello of an accepted connection, if it is valid.
-func (t *Transport) answerHandshake(connection net.Conn) (hello, error) {
-	var request hello
-	err := runHandshake(t.ctx, connection, func() error {
-		payload, err := readHandshake(connection)
-		if err == nil {
-			decoder := codec.NewDecoder(payload)
-			codeHello(decoder, &request)
-			err = decoder.Finish()
-		}
-		if err == nil {
-			err = t.validateHello(request)
-		}
-		if err != nil {
-			return errors.Join(err, writeHandshake(connection, []byte(err.Error())))
-		}
-		return writeHandshake(connection, nil)
-	})
-	return request, err
-}
-
-func (t *Transport) validateHello(request hello) error {
-	cluster, self := t.options.Cluster, t.options.Self
-	switch {
-	case request.clusterName != cluster.Name:
-		return fmt.Errorf("the dialer is in cluster %q, the acceptor in cluster %q", request.clusterName, cluster.Name)
-	case int(request.partitionCount) != cluster.GetPartitionCount():
-		return fmt.Errorf("the dialer has %d partitions, the acceptor %d", request.partitionCount, cluster.GetPartitionCount())
-	case request.to != self || request.toName != t.getNodeName(self):
-		return fmt.Errorf("the dialer expects node %q with index %d; the acceptor is node %q with index %d",
-			request.toName, request.to, t.getNodeName(self), self)
-	case int(request.from) >= len(cluster.Nodes) || request.fromName != t.getNodeName(request.from):
-		return fmt.Errorf("the acceptor's configuration has no node %q with index %d", request.fromName, request.from)
-	case request.isStream && t.streamHandler == nil:
-		return errors.New("the acceptor has no stream handler")
-	case !request.isStream && (t.peers[request.from] == nil || request.from > self):
-		return fmt.Errorf("the acceptor expects no peer connection from node %q", request.fromName)
+// sendHello returns nil if the acceptor is the expected node and accepts request.
+func sendHello(connection net.Conn, request hello) error {
+	if err := verifyNodeName(connection, request.toName); err != nil {
+		return err
 	}
-	return nil
+	encoder := codec.NewEncoder(nil)
+	codeHello(encoder, &request)
+	if err := writeHandshake(connection, encoder.GetBytes()); err != nil {
+		return err
+	}
+	refusal, err := readHandshake(connection)
+	if len(refusal) > 0 {
+		return fmt.Errorf("%w: it refused the handshake: %s", ErrIncompatible, refusal)
+	}
+	return err
+}
+
+// answerHandshake identifies the dialer of an accepted connection, or sends it the reason for a refusal.
+func (t *Transport) answerHandshake(connection net.Conn) (accepted caller, err error) {
+	err = runHandshake(t.ctx, connection, func() error {
+		secured, err := t.startTLS(tls.Server, connection)
+		if err != nil {
+			return err
+		}
+		if accepted, err = t.receiveHello(secured); err != nil {
+			return errors.Join(err, writeHandshake(secured, []byte(err.Error())))
+		}
+		return writeHandshake(secured, nil)
+	})
+	return accepted, err
+}
+
+func (t *Transport) receiveHello(connection net.Conn) (caller, error) {
+	payload, err := readHandshake(connection)
+	if err != nil {
+		return caller{}, err
+	}
+	var request hello
+	decoder := codec.NewDecoder(payload)
+	codeHello(decoder, &request)
+	if err := decoder.Finish(); err != nil {
+		return caller{}, err
+	}
+	switch clusterName, ownName := t.getCluster().Name, t.getNodeName(t.options.Self); {
+	case request.clusterName != clusterName:
+		return caller{}, fmt.Errorf("the dialer is in cluster %q, the acceptor in cluster %q", request.clusterName, clusterName)
+	case request.toName != ownName:
+		return caller{}, fmt.Errorf("the dialer expects node %q; the acceptor is node %q", request.toName, ownName)
+	}
+	if err := verifyNodeName(connection, request.fromName); err != nil {
+		return caller{}, err
+	}
+	id, err := t.findCaller(request.fromName, request.isStream)
+	return caller{connection: connection, id: id, isStream: request.isStream}, err
 }

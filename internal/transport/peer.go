@@ -45,7 +45,7 @@ func (p *peer) getMode() peerMode { return p.transport.membership.Load().modes[p
 // isDialed reports whether this node dials the pair's connection. The other node can only ask for that,
 // by a connection that ends after the handshake, so that no two connections compete.
 func (p *peer) isDialed() bool {
-	return p.id > p.transport.options.Self
+	return p.transport.getNodeName(p.transport.options.Self) < p.transport.getNodeName(p.id)
 }
 
 func (p *peer) requestDial() {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/linkfault"
+	"github.com/vurelia/onetrip/internal/security"
 )
 
 // Channel selects the handler of a frame.
@@ -52,8 +53,9 @@ type Options struct {
 	Injector *linkfault.Injector
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
-	// Dial connects to a node; the default is TCP to its PeerAddress. It may return a wrapped
-	// connection, such as a *tls.Conn, if the listener passed to Serve does the same.
+	// Identity turns on mutual TLS. Nil means clear text.
+	Identity *security.Identity
+	// Dial connects to a node; the default is TCP to its PeerAddress.
 	Dial func(ctx context.Context, node config.NodeID) (net.Conn, error)
 }
 
@@ -61,7 +63,6 @@ type Options struct {
 // methods are safe for concurrent use.
 type Transport struct {
 	options Options
-	peers   []*peer // of the first membership
 
 	membership      atomic.Pointer[membership]
 	membershipMutex sync.Mutex // serializes changes, and guards isServing and peer.isStarted
@@ -92,7 +93,6 @@ func New(options Options) *Transport {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.membership.Store(&membership{})
 	t.Reconfigure(options.Cluster, options.Peers)
-	t.peers = t.membership.Load().peers
 	return t
 }
 
@@ -197,15 +197,15 @@ func (t *Transport) acceptConnections(listener net.Listener) error {
 }
 
 func (t *Transport) admitConnection(connection net.Conn) {
-	request, err := t.answerHandshake(connection)
+	accepted, err := t.answerHandshake(connection)
 	switch {
 	case err != nil:
 		t.options.Logger.Debug("peer handshake failed", "address", connection.RemoteAddr(), "error", err)
 		_ = connection.Close()
-	case request.isStream:
-		go t.streamHandler(request.from, t.newStream(connection, request.from))
+	case accepted.isStream:
+		go t.streamHandler(accepted.id, t.newStream(accepted.connection, accepted.id))
 	default:
-		t.membership.Load().peers[request.from].admitConnection(connection)
+		t.membership.Load().peers[accepted.id].admitConnection(accepted.connection)
 	}
 }
 

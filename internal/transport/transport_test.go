@@ -218,7 +218,6 @@ func TestHandshakeNamesTheMismatch(t *testing.T) {
 	network, dialer, acceptor := startPair(t, 0)
 	for expected, changeConfig := range map[string]func(*config.Cluster){
 		`cluster "other"`:        func(c *config.Cluster) { c.Name = "other" },
-		"has 9 partitions":       func(c *config.Cluster) { c.PartitionCount = 9 },
 		`expects node "renamed"`: func(c *config.Cluster) { c.Nodes[1].Name = "renamed" },
 		`has no node "renamed"`:  func(c *config.Cluster) { c.Nodes[0].Name = "renamed" },
 	} {
@@ -230,7 +229,7 @@ func TestHandshakeNamesTheMismatch(t *testing.T) {
 			t.Errorf("error is %v; expected it to contain %q", err, expected)
 		}
 	}
-	for input, expected := range map[string]string{"ONETRIP\x02": "protocol version 2", "GET / HT": `expected "ONETRIP"`} {
+	for input, expected := range map[string]string{"ONETRIP\x63": "protocol version 99", "GET / HT": `expected "ONETRIP"`} {
 		connection, err := net.Dial("tcp", network.Cluster.Nodes[1].PeerAddress)
 		transporttest.RequireNoError(t, err)
 		_, err = io.WriteString(connection, input)
