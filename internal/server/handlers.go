@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/vurelia/onetrip/internal/resp"
+	"github.com/vurelia/onetrip/internal/security"
 )
 
 // redisVersion is the release whose behavior the commands follow. Clients select features by it.
@@ -34,13 +35,7 @@ var connectionHandlers = map[string]handler{
 	"select":    (*connection).handleSelect,
 }
 
-//nolint:revive,staticcheck // the texts of Redis
-var (
-	errSyntax        = errors.New("ERR syntax error")
-	errWrongPassword = errors.New("WRONGPASS invalid username-password pair or user is disabled.")
-	errNoPassword    = errors.New("ERR AUTH <password> called without any password configured for the default user. " +
-		"Are you sure your configuration is correct?")
-)
+var errSyntax = errors.New("ERR syntax error")
 
 var replyPong = []byte("+PONG\r\n")
 
@@ -114,36 +109,20 @@ func (c *connection) handleQuit([][]byte) ([]byte, error) {
 func (c *connection) handleReset([][]byte) ([]byte, error) {
 	c.transaction = transaction{}
 	updated := c.identity
-	updated.protocol, updated.name = resp.RESP2, ""
+	updated.protocol, updated.name, updated.account = resp.RESP2, "", nil
 	c.setIdentity(updated)
 	return resp.AppendSimpleString(nil, "RESET"), nil
-}
-
-func (c *connection) handleAuth(arguments [][]byte) ([]byte, error) {
-	switch len(arguments) {
-	case 2:
-		return nil, errNoPassword
-	case 3:
-		return replyOK, authenticateUser(arguments[1])
-	default:
-		return nil, errSyntax
-	}
-}
-
-// authenticateUser accepts the only user, "default", which has no password.
-func authenticateUser(name []byte) error {
-	if string(name) != "default" {
-		return errWrongPassword
-	}
-	return nil
 }
 
 func (c *connection) handleHello(arguments [][]byte) ([]byte, error) {
 	updated := c.identity
 	if len(arguments) > 1 {
-		if err := updated.applyHelloArguments(arguments[1], arguments[2:]); err != nil {
+		if err := c.applyHelloArguments(&updated, arguments[1], arguments[2:]); err != nil {
 			return nil, err
 		}
+	}
+	if c.server.options.Users != nil && updated.account == nil {
+		return nil, errHelloLogin
 	}
 	c.setIdentity(updated)
 	reply := updated.protocol.AppendMapHeader(nil, 7)
@@ -156,7 +135,7 @@ func (c *connection) handleHello(arguments [][]byte) ([]byte, error) {
 	return resp.AppendArrayHeader(resp.AppendBulk(reply, "modules"), 0), nil
 }
 
-func (i *identity) applyHelloArguments(versionText []byte, options [][]byte) error {
+func (c *connection) applyHelloArguments(updated *identity, versionText []byte, options [][]byte) error {
 	version, err := strconv.ParseInt(string(versionText), 10, 64)
 	if err != nil {
 		return errors.New("ERR Protocol version is not an integer or out of range")
@@ -164,13 +143,14 @@ func (i *identity) applyHelloArguments(versionText []byte, options [][]byte) err
 	if version != int64(resp.RESP2) && version != int64(resp.RESP3) {
 		return errors.New("NOPROTO unsupported protocol version")
 	}
-	i.protocol = resp.Protocol(version)
+	updated.protocol = resp.Protocol(version)
 	for len(options) > 0 && err == nil {
 		switch {
 		case isKeyword(options[0], "auth") && len(options) >= 3:
-			err, options = authenticateUser(options[1]), options[3:]
+			updated.account, err = c.authenticateUser(string(options[1]), security.Password(options[2]))
+			options = options[3:]
 		case isKeyword(options[0], "setname") && len(options) >= 2:
-			i.name, err = parseAttribute("Client names", options[1])
+			updated.name, err = parseAttribute("Client names", options[1])
 			options = options[2:]
 		default:
 			err = fmt.Errorf("ERR Syntax error in HELLO option '%.128s'", options[0])

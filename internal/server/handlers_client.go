@@ -8,7 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/resp"
+	"github.com/vurelia/onetrip/internal/security"
 )
 
 // maxAttributeBytes bounds a connection's name, library name and library version.
@@ -18,6 +20,8 @@ const maxAttributeBytes = 1024
 type identity struct {
 	protocol                          resp.Protocol
 	name, libraryName, libraryVersion string
+	// account is nil before the login, and on a server without users.
+	account *security.Account
 }
 
 var clientSubcommands = map[string]subcommand{
@@ -88,6 +92,9 @@ func (c *connection) handleClientInfo([][]byte) ([]byte, error) {
 }
 
 func (c *connection) handleClientList([][]byte) ([]byte, error) {
+	if c.getRole() < config.RoleAdmin {
+		return nil, c.newPermissionError("client|list")
+	}
 	c.server.mutex.Lock()
 	clients := slices.Collect(maps.Values(c.server.connections))
 	c.server.mutex.Unlock()
@@ -103,7 +110,7 @@ func (c *connection) handleClientList([][]byte) ([]byte, error) {
 func (c *connection) formatDescription() string {
 	c.identityMutex.Lock()
 	defer c.identityMutex.Unlock()
-	return fmt.Sprintf("id=%d addr=%s laddr=%s name=%s age=%d db=0 user=default resp=%d lib-name=%s lib-ver=%s\n",
+	return fmt.Sprintf("id=%d addr=%s laddr=%s name=%s age=%d db=0 user=%s resp=%d lib-name=%s lib-ver=%s\n",
 		c.session, c.remoteAddress, c.localAddress, c.identity.name, time.Since(c.startTime)/time.Second,
-		c.identity.protocol, c.identity.libraryName, c.identity.libraryVersion)
+		c.identity.getUserName(), c.identity.protocol, c.identity.libraryName, c.identity.libraryVersion)
 }

@@ -6,6 +6,8 @@
 package server
 
 import (
+	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,6 +20,8 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/resp"
+	"github.com/vurelia/onetrip/internal/security"
 )
 
 const (
@@ -28,6 +32,9 @@ const (
 	reservedDescriptorCount = 1024
 	acceptRetryInterval     = 50 * time.Millisecond
 	defaultWriteTimeout     = time.Minute
+	defaultLoginTimeout     = 30 * time.Second
+	// maxHandshakeCount bounds the TLS handshakes in progress. Further connections are closed.
+	maxHandshakeCount = 4096
 )
 
 // Backend runs compiled commands.
@@ -52,10 +59,19 @@ type Options struct {
 	// WriteTimeout is how long a client may leave a batch of replies unread, with the socket
 	// buffers full, before it is disconnected. It defaults to one minute.
 	WriteTimeout time.Duration
+	// TLS is nil for clear text.
+	TLS *tls.Config
+	// Users is nil if no login is required.
+	Users *security.Users
+	// LoginTimeout bounds the TLS handshake, and then the time until the login. It defaults to 30 s.
+	LoginTimeout time.Duration
 }
 
 // Server accepts client connections. It is safe for concurrent use.
 type Server struct {
+	// Refusals counts the replies that were sent with an availability error.
+	Refusals RefusalCounts
+
 	options        Options
 	compileOptions command.Options
 	startTime      time.Time
@@ -64,12 +80,15 @@ type Server struct {
 	// bufferedMebibytes sums the unsent replies of all connections, each rounded down.
 	bufferedMebibytes atomic.Int64
 	goroutines        sync.WaitGroup
+	handshakeContext  context.Context // ends at Close
+	cancelHandshakes  context.CancelFunc
 
-	mutex       sync.Mutex
-	isClosed    bool
-	listeners   []net.Listener
-	connections map[uint64]*connection
-	lastSession uint64
+	mutex          sync.Mutex
+	isClosed       bool
+	listeners      []net.Listener
+	connections    map[uint64]*connection
+	lastSession    uint64
+	handshakeCount int
 }
 
 // New returns a Server that is not yet listening.
@@ -83,13 +102,18 @@ func New(options Options) *Server {
 	if options.WriteTimeout == 0 {
 		options.WriteTimeout = defaultWriteTimeout
 	}
-	return &Server{
+	if options.LoginTimeout == 0 {
+		options.LoginTimeout = defaultLoginTimeout
+	}
+	s := &Server{
 		options:        options,
 		compileOptions: command.Options{TokenRetention: options.Cluster.TokenRetention},
 		startTime:      time.Now(),
 		shards:         listShards(&options),
 		connections:    map[uint64]*connection{},
 	}
+	s.handshakeContext, s.cancelHandshakes = context.WithCancel(context.Background())
+	return s
 }
 
 func computeConnectionLimit() int {
@@ -112,6 +136,8 @@ func (s *Server) Serve(listener net.Listener) error {
 	for {
 		socket, err := listener.Accept()
 		switch {
+		case err == nil && s.options.TLS != nil:
+			s.startTLS(socket)
 		case err == nil:
 			s.startConnection(socket)
 		case errors.Is(err, net.ErrClosed):
@@ -131,7 +157,9 @@ func (s *Server) startConnection(socket net.Conn) {
 		return
 	}
 	if len(s.connections) >= s.options.MaxConnectionCount {
-		s.goroutines.Go(func() { s.refuseConnection(socket) })
+		s.goroutines.Go(func() {
+			refuseConnection(socket, fmt.Sprintf("ERR max number of clients reached: the limit is %d", s.options.MaxConnectionCount))
+		})
 		return
 	}
 	s.lastSession++
@@ -151,9 +179,9 @@ func (s *Server) startConnection(socket net.Conn) {
 	})
 }
 
-func (s *Server) refuseConnection(socket net.Conn) {
+func refuseConnection(socket net.Conn, message string) {
 	_ = socket.SetDeadline(time.Now().Add(lingerTimeout))
-	fmt.Fprintf(socket, "-ERR max number of clients reached: the limit is %d\r\n", s.options.MaxConnectionCount)
+	_, _ = socket.Write(resp.AppendError(nil, message))
 	_ = socket.Close()
 }
 
@@ -167,6 +195,7 @@ func (s *Server) GetConnectionCount() int {
 // Close closes the listeners and connections, and waits until nothing more is submitted to the
 // Backend. Replies that are still pending are discarded.
 func (s *Server) Close() error {
+	s.cancelHandshakes()
 	s.mutex.Lock()
 	s.isClosed = true
 	var errs []error

@@ -1,0 +1,141 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/resp"
+	"github.com/vurelia/onetrip/internal/security"
+)
+
+// maxLoginBytes bounds the input of a connection before its login, and so its memory.
+const maxLoginBytes = 4096
+
+//nolint:revive,staticcheck // the texts of Redis
+var (
+	errLoginRequired = errors.New("NOAUTH Authentication required.")
+	errHelloLogin    = errors.New("NOAUTH HELLO must be called with the client already authenticated, otherwise the HELLO <proto> " +
+		"AUTH <user> <pass> option can be used to authenticate the client and select the RESP protocol version at the same time")
+	errWrongPassword = errors.New("WRONGPASS invalid username-password pair or user is disabled.")
+	errNoPassword    = errors.New("ERR AUTH <password> called without any password configured for the default user. " +
+		"Are you sure your configuration is correct?")
+	errLoginSize = resp.ProtocolError(fmt.Sprintf("unauthenticated input exceeds the limit of %d bytes; send AUTH first", maxLoginBytes))
+)
+
+func (c *connection) getRole() config.Role {
+	switch {
+	case c.server.options.Users == nil:
+		return config.RoleAdmin
+	case c.identity.account == nil:
+		return config.RoleNone
+	default:
+		return c.identity.account.GetRole()
+	}
+}
+
+func (i *identity) getUserName() string {
+	if i.account == nil {
+		return security.DefaultUserName
+	}
+	return i.account.Name
+}
+
+// authorizeCommand returns an error unless the connection's user may run or queue the command. ONCE and
+// TOKEN are writes themselves, so no wrapper hides one.
+func (c *connection) authorizeCommand(spec *command.Spec) error {
+	role := c.getRole()
+	switch {
+	case role >= config.RoleReadWrite:
+		return nil
+	case role == config.RoleNone && !slices.Contains(spec.Flags, "no_auth"):
+		// A client whose user or password is gone must reconnect, since libraries log in only then.
+		c.isQuitting = c.identity.account != nil
+		return errLoginRequired
+	case isWriteCommand(spec):
+		return c.newPermissionError(spec.Name)
+	case spec.Name == "exec":
+		// A reload may have lowered the role since the commands were queued.
+		for _, arguments := range c.transaction.commands {
+			if queued := command.Lookup(arguments[0]); isWriteCommand(queued) {
+				return c.newPermissionError(queued.Name)
+			}
+		}
+	}
+	return nil
+}
+
+func isWriteCommand(spec *command.Spec) bool {
+	return spec.Class == command.ClassWrite || slices.Contains(spec.Flags, "write")
+}
+
+func (c *connection) newPermissionError(commandName string) error {
+	return fmt.Errorf("NOPERM User %s has no permissions to run the '%s' command", c.identity.getUserName(), commandName)
+}
+
+func (c *connection) handleAuth(arguments [][]byte) (reply []byte, err error) {
+	name := security.DefaultUserName
+	switch {
+	case len(arguments) > 3:
+		return nil, errSyntax
+	case len(arguments) == 3:
+		name = string(arguments[1])
+	case c.server.options.Users == nil:
+		return nil, errNoPassword
+	}
+	updated := c.identity
+	if updated.account, err = c.authenticateUser(name, security.Password(arguments[len(arguments)-1])); err == nil {
+		c.setIdentity(updated)
+	}
+	return replyOK, err
+}
+
+// authenticateUser suspends only this connection. Without users it accepts "default" with any password,
+// as Redis does, and returns no account.
+func (c *connection) authenticateUser(name string, password security.Password) (account *security.Account, err error) {
+	users := c.server.options.Users
+	if users == nil {
+		if name != security.DefaultUserName {
+			return nil, errWrongPassword
+		}
+		return nil, nil
+	}
+	if account = users.FindVerified(name, password); account == nil {
+		c.pipeline.reader.RunBlocking(func() { account, err = users.Authenticate(name, password) })
+	}
+	switch {
+	case errors.Is(err, security.ErrWrongPassword):
+		return nil, errWrongPassword
+	case err != nil:
+		return nil, fmt.Errorf("OVERLOADED %w", err)
+	}
+	return account, nil
+}
+
+// clientInput reads a connection's requests. Until the login it applies maxLoginBytes and LoginTimeout.
+type clientInput struct {
+	connection *connection
+	loginBytes int
+	// loginDeadline is zero after the login.
+	loginDeadline time.Time
+}
+
+func (i *clientInput) Read(buffer []byte) (int, error) {
+	c := i.connection
+	if c.server.options.Users == nil || c.identity.account != nil {
+		i.loginBytes, i.loginDeadline = 0, time.Time{}
+		return c.socket.Read(c.pipeline.reader, buffer, time.Time{})
+	}
+	if i.loginBytes == maxLoginBytes {
+		return 0, errLoginSize
+	}
+	if i.loginDeadline.IsZero() {
+		i.loginDeadline = time.Now().Add(c.server.options.LoginTimeout)
+	}
+	size, err := c.socket.Read(c.pipeline.reader, buffer[:min(len(buffer), maxLoginBytes-i.loginBytes)], i.loginDeadline)
+	i.loginBytes += size
+	return size, err
+}
