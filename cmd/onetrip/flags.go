@@ -14,10 +14,12 @@ func addRequiredFlag(command *cobra.Command, value *string, name, usage string) 
 	cobra.CheckErr(command.MarkFlagRequired(name))
 }
 
-// addAddressFlag returns a client for the node that the command's --address flag names.
+// addAddressFlag returns a client for the node that the command's --address flag names, with the
+// credentials of addCredentialFlags.
 func addAddressFlag(command *cobra.Command) *admin.Client {
 	client := &admin.Client{}
 	addRequiredFlag(command, &client.Address, "address", "admin address of any node, as `host:port`")
+	addCredentialFlags(command, &client.Credentials)
 	return client
 }
 

@@ -1,5 +1,135 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
 
-func newSecurityCommands() []*cobra.Command { return nil }
+	"github.com/spf13/cobra"
+
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/security"
+)
+
+func newSecurityCommands() []*cobra.Command {
+	return []*cobra.Command{newCheckCommand(), newCertificatesCommand(), newUserCommand()}
+}
+
+func newCheckCommand() *cobra.Command {
+	var configPath, nodeName string
+	command := &cobra.Command{
+		Use:   "check --config FILE [--node NAME]",
+		Short: "Report every error of a configuration, with its line",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			cluster, err := config.Load(configPath)
+			if err != nil {
+				return err
+			}
+			certificate := ""
+			if nodeName != "" {
+				if certificate, err = describeCertificate(cluster, nodeName); err != nil {
+					return err
+				}
+			}
+			_, err = fmt.Fprintf(command.OutOrStdout(), "valid: cluster %s, sites %d, nodes %d, users %d, TLS %t, insecure %t\n%s",
+				cluster.Name, len(cluster.Sites), len(cluster.Nodes), len(cluster.Users), cluster.CertificateDirectory != "", cluster.IsInsecure, certificate)
+			return err
+		},
+	}
+	addRequiredFlag(command, &configPath, "config", "configuration `file` of the cluster")
+	command.Flags().StringVar(&nodeName, "node", "", "also check the certificate of the node with this `name`")
+	return command
+}
+
+// describeCertificate returns a line about a node's valid certificate, or nothing if TLS is off.
+func describeCertificate(cluster *config.Cluster, nodeName string) (string, error) {
+	id, err := cluster.FindNode(nodeName)
+	if err != nil || cluster.CertificateDirectory == "" {
+		return "", err
+	}
+	certificate, err := security.VerifyCertificate(cluster, cluster.Nodes[id])
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("the certificate of %s is valid until %s\n", nodeName, certificate.NotAfter.Format(time.RFC3339)), nil
+}
+
+func newCertificatesCommand() *cobra.Command {
+	const maxValidDays = 3650
+	var configPath string
+	var validDays int
+	var options security.IssueOptions
+	command := &cobra.Command{
+		Use:     "certificates --config FILE",
+		Aliases: []string{"certs"},
+		Short:   "Create the cluster's CA, and issue or renew the nodes' certificates",
+		Long: `Create the cluster's CA in certificate_directory, unless it exists. Then issue a certificate
+for each node that is new, has a new host, or has less than a third of its validity left.
+Running nodes load a replaced file within 3 seconds.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			cluster, err := config.Load(configPath)
+			switch {
+			case err != nil:
+				return err
+			case cluster.CertificateDirectory == "":
+				return fmt.Errorf(`%s has no certificate_directory; add certificate_directory = "certificates" before its first table`, configPath)
+			case validDays < 1 || validDays > maxValidDays:
+				return fmt.Errorf("--days is %d, expected 1 to %d", validDays, maxValidDays)
+			}
+			options.Validity = time.Duration(validDays) * 24 * time.Hour
+			paths, err := security.IssueCertificates(cluster, options)
+			for _, path := range paths {
+				fmt.Fprintln(command.OutOrStdout(), "wrote", path)
+			}
+			if err == nil {
+				fmt.Fprintln(command.OutOrStdout(), "every certificate is current; a node needs only ca.crt and its own node-NAME.pem, never the CA's key")
+			}
+			return err
+		},
+	}
+	addRequiredFlag(command, &configPath, "config", "configuration `file` of the cluster")
+	command.Flags().StringVar(&options.KeyPath, "ca-key", "", "`file` of the CA's private key (default: ca.key in certificate_directory)")
+	command.Flags().IntVar(&validDays, "days", int(security.DefaultValidity/(24*time.Hour)), "validity of the nodes' certificates")
+	command.Flags().BoolVar(&options.ShouldRenew, "renew", false, "replace every node's certificate and key")
+	return command
+}
+
+func newUserCommand() *cobra.Command {
+	var roleName, passwordPath string
+	command := &cobra.Command{
+		Use:   "user NAME --role ROLE --password-file FILE",
+		Short: "Print a [[user]] table to append to the configuration",
+		Long: `Print a [[user]] table, with the hash of the password in FILE, to append to the configuration.
+If FILE does not exist, it is created with a random password.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			user := config.User{Name: arguments[0]}
+			if user.Role, err = config.ParseRole(roleName); err != nil {
+				return fmt.Errorf("--role: %w", err)
+			}
+			password, err := security.ReadPassword(passwordPath)
+			if errors.Is(err, fs.ErrNotExist) {
+				if password, err = security.CreatePassword(passwordPath); err == nil {
+					fmt.Fprintln(command.ErrOrStderr(), "wrote a random password to", passwordPath)
+				}
+			}
+			if err != nil {
+				return err
+			}
+			if user.PasswordHash, err = password.ComputeHash(); err != nil {
+				return err
+			}
+			table, err := user.Encode()
+			if err == nil {
+				_, err = fmt.Fprintf(command.OutOrStdout(), "\n%s", table)
+			}
+			return err
+		},
+	}
+	addRequiredFlag(command, &roleName, "role", "read-only, read-write or admin")
+	addRequiredFlag(command, &passwordPath, "password-file", "`file` with the password")
+	return command
+}

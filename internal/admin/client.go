@@ -13,15 +13,21 @@ import (
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
+
+	"github.com/vurelia/onetrip/internal/security"
 )
 
 // maxErrorBytes bounds the text of an error response. The rest is dropped.
 const maxErrorBytes = 128 << 10
 
+// clearTextRefusal is the answer of net/http to a request without TLS at an address with it.
+const clearTextRefusal = "Client sent an HTTP request to an HTTPS server"
+
 // Client calls the API at one admin address.
 type Client struct {
 	// Address has the form host:port.
 	Address string
+	security.Credentials
 }
 
 // responseError is an error that a node returned. It matches the sentinel of its HTTP status.
@@ -87,32 +93,22 @@ func (c Client) GetMetrics(ctx context.Context) (map[string]float64, error) {
 	return sums, err
 }
 
-// Call sends body as JSON, and decodes the response into result or copies it there if result is an
-// io.Writer. Either may be nil. A failure to reach the address wraps ErrUnavailable.
+// Call sends body as JSON, or unchanged if it is an io.Reader. It decodes the response into result, or
+// copies it there if result is an io.Writer. Either may be nil.
 func (c Client) Call(ctx context.Context, method, path string, body, result any) error {
-	var encoded bytes.Buffer
-	if body != nil {
-		if err := json.NewEncoder(&encoded).Encode(body); err != nil {
+	input, isReader := body.(io.Reader)
+	if body != nil && !isReader {
+		encoded, err := json.Marshal(body)
+		if err != nil {
 			return err
 		}
+		input = bytes.NewReader(encoded)
 	}
-	if _, _, err := net.SplitHostPort(c.Address); err != nil {
-		return fmt.Errorf("admin address %q must have the form HOST:PORT", c.Address)
-	}
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+c.Address+path, &encoded)
+	response, err := c.SendRequest(ctx, method, path, input)
 	if err != nil {
-		return fmt.Errorf("admin address %q: %w", c.Address, err)
-	}
-	request.Close = true
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+		return err
 	}
 	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode != http.StatusOK {
-		message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
-		return &responseError{response.StatusCode, cmp.Or(strings.TrimSpace(string(message)), response.Status)}
-	}
 	switch result := result.(type) {
 	case nil:
 	case io.Writer:
@@ -121,4 +117,40 @@ func (c Client) Call(ctx context.Context, method, path string, body, result any)
 		err = json.NewDecoder(response.Body).Decode(result)
 	}
 	return err
+}
+
+// SendRequest returns a response with status 200, whose body the caller must close. A failure to reach
+// the address wraps ErrUnavailable; one that a retry cannot resolve, such as a wrong CA, does not.
+func (c Client) SendRequest(ctx context.Context, method, path string, body io.Reader) (*http.Response, error) {
+	if _, _, err := net.SplitHostPort(c.Address); err != nil {
+		return nil, fmt.Errorf("admin address %q must have the form HOST:PORT", c.Address)
+	}
+	scheme := "http://"
+	if c.TLS != nil {
+		scheme = "https://"
+	}
+	request, err := http.NewRequestWithContext(ctx, method, scheme+c.Address+path, body)
+	if err != nil {
+		return nil, fmt.Errorf("admin address %q: %w", c.Address, err)
+	}
+	if c.Password != "" {
+		request.SetBasicAuth(c.GetUser(), string(c.Password))
+	}
+	// RoundTrip follows no redirect and uses no proxy, so the login goes only to Address.
+	transport := &http.Transport{DialContext: c.DialContext, DialTLSContext: c.DialContext, DisableKeepAlives: true}
+	response, err := transport.RoundTrip(request)
+	switch {
+	case security.IsPermanentError(err):
+		return nil, fmt.Errorf("admin address %s: %w", c.Address, err)
+	case err != nil:
+		return nil, fmt.Errorf("%w: %s %s%s: %w", ErrUnavailable, method, c.Address, path, err)
+	case response.StatusCode == http.StatusOK:
+		return response, nil
+	}
+	defer func() { _ = response.Body.Close() }()
+	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
+	if bytes.HasPrefix(message, []byte(clearTextRefusal)) {
+		return nil, fmt.Errorf("admin address %s requires TLS; pass --ca-file", c.Address)
+	}
+	return nil, &responseError{response.StatusCode, cmp.Or(strings.TrimSpace(string(message)), response.Status)}
 }

@@ -2,30 +2,36 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/vurelia/onetrip/internal/security"
 )
 
 // The errors that cross the API, each with an HTTP status of its own.
 var (
-	ErrInvalid     = errors.New("invalid request")
-	ErrForbidden   = errors.New("forbidden")
-	ErrInitialized = errors.New("the cluster is already initialized")
-	ErrUnavailable = errors.New("unavailable")
+	ErrInvalid         = errors.New("invalid request")
+	ErrUnauthenticated = errors.New("a login is required")
+	ErrForbidden       = errors.New("forbidden")
+	ErrInitialized     = errors.New("the cluster is already initialized")
+	ErrUnavailable     = errors.New("unavailable")
 )
 
 var errorStatuses = map[error]int{
-	ErrInvalid:     http.StatusBadRequest,
-	ErrForbidden:   http.StatusForbidden,
-	ErrInitialized: http.StatusConflict,
-	ErrUnavailable: http.StatusServiceUnavailable,
+	ErrInvalid:         http.StatusBadRequest,
+	ErrUnauthenticated: http.StatusUnauthorized,
+	ErrForbidden:       http.StatusForbidden,
+	ErrInitialized:     http.StatusConflict,
+	ErrUnavailable:     http.StatusServiceUnavailable,
 }
 
 const maxRequestBytes = 1 << 16
@@ -44,47 +50,78 @@ type schemeRequest struct {
 	Name string `json:"name"`
 }
 
-// NewHandler returns the API of node. It refuses state-changing requests that a browser sends on
-// behalf of another site.
-func NewHandler(node Node, metrics prometheus.Gatherer, routes ...Route) http.Handler {
-	mux := http.NewServeMux()
-	for _, route := range routes {
-		mux.Handle(route.Pattern, route.Handler)
-	}
-	handle := func(pattern string, serve func(*http.Request) (any, error)) {
-		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
-			document, err := serve(request)
-			writeResponse(writer, document, err)
+// Handler serves the API, and enforces the access level of each route. Set its fields before the first request.
+type Handler struct {
+	// Users is nil if no login is required.
+	Users *security.Users
+	// RefusesHostNames keeps a web page from reaching a loopback address by pointing its own host name at
+	// it, which would make its requests same-origin. TLS prevents that too.
+	RefusesHostNames bool
+
+	mux http.ServeMux
+}
+
+// NewHandler returns the API of node with further routes. A route replaces a built-in one with the same pattern.
+func NewHandler(node Node, metrics prometheus.Gatherer, routes ...Route) *Handler {
+	h := &Handler{}
+	builtIn := slices.DeleteFunc(listBuiltInRoutes(node, metrics), func(route Route) bool {
+		return slices.ContainsFunc(routes, func(added Route) bool { return added.Pattern == route.Pattern })
+	})
+	for _, route := range append(builtIn, routes...) {
+		limited := http.MaxBytesHandler(route.Handler, cmp.Or(route.MaxBodyBytes, maxRequestBytes))
+		h.mux.HandleFunc(route.Pattern, func(writer http.ResponseWriter, request *http.Request) {
+			if err := h.authorizeRequest(request, route.Access); err != nil {
+				refuseRequest(writer, err)
+				return
+			}
+			limited.ServeHTTP(writer, request)
 		})
 	}
-	handle("GET /healthz", func(*http.Request) (any, error) { return nil, nil })
-	handle("GET /readyz", func(*http.Request) (any, error) {
-		if !node.IsReady() {
-			return nil, fmt.Errorf("%w: a partition of this node is not serving", ErrUnavailable)
-		}
-		return nil, nil
-	})
-	handle("GET /status", func(request *http.Request) (any, error) { return node.GetStatus(request.Context()), nil })
-	handle("POST /verify", func(request *http.Request) (any, error) { return node.Verify(request.Context()), nil })
-	handle("POST /init", func(request *http.Request) (any, error) { return nil, node.Initialize(request.Context()) })
-	handle("POST /faults/reload", func(*http.Request) (any, error) { return nil, node.ReloadFaults() })
-	handle("POST /scheme", func(request *http.Request) (any, error) {
-		var body schemeRequest
-		if err := json.NewDecoder(request.Body).Decode(&body); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
-		}
-		return nil, node.SetScheme(request.Context(), body.Name)
-	})
-	mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, request *http.Request) {
-		status := node.GetStatus(request.Context())
-		writer.Header().Set("Content-Type", "text/plain; charset=utf-8")
-		_ = status.WriteTable(writer)
-	})
-	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	return http.NewCrossOriginProtection().Handler(http.MaxBytesHandler(mux, maxRequestBytes))
+	return h
+}
+
+func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	writer.Header().Set("X-Frame-Options", "DENY")
+	h.mux.ServeHTTP(writer, request)
+}
+
+func refuseRequest(writer http.ResponseWriter, err error) {
+	if errors.Is(err, ErrUnauthenticated) {
+		writer.Header().Set("WWW-Authenticate", `Basic realm="onetrip", charset="UTF-8"`)
+	}
+	writeResponse(writer, nil, err)
+}
+
+func listBuiltInRoutes(node Node, metrics prometheus.Gatherer) []Route {
+	newRoute := func(pattern string, access Access, serve func(context.Context) (any, error)) Route {
+		return NewJSONRoute(pattern, access, func(ctx context.Context, _ struct{}) (any, error) { return serve(ctx) })
+	}
+	return []Route{
+		newRoute("GET /healthz", AccessPublic, func(context.Context) (any, error) { return nil, nil }),
+		newRoute("GET /readyz", AccessPublic, func(context.Context) (any, error) {
+			if !node.IsReady() {
+				return nil, fmt.Errorf("%w: a partition of this node is not serving", ErrUnavailable)
+			}
+			return nil, nil
+		}),
+		newRoute("GET /status", AccessReadOnly, func(ctx context.Context) (any, error) { return node.GetStatus(ctx), nil }),
+		newRoute("POST /verify", AccessAdmin, func(ctx context.Context) (any, error) { return node.Verify(ctx), nil }),
+		newRoute("POST /init", AccessAdmin, func(ctx context.Context) (any, error) { return nil, node.Initialize(ctx) }),
+		newRoute("POST /faults/reload", AccessAdmin, func(context.Context) (any, error) { return nil, node.ReloadFaults() }),
+		NewJSONRoute("POST /scheme", AccessAdmin, func(ctx context.Context, body schemeRequest) (any, error) {
+			return nil, node.SetScheme(ctx, body.Name)
+		}),
+		{Pattern: "GET /{$}", Access: AccessReadOnly, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			status := node.GetStatus(request.Context())
+			writer.Header().Set("Content-Type", "text/plain; charset=utf-8")
+			_ = status.WriteTable(writer)
+		})},
+		{Pattern: "GET /metrics", Access: AccessReadOnly, Handler: promhttp.HandlerFor(metrics, promhttp.HandlerOpts{})},
+		{Pattern: "GET /debug/pprof/", Access: AccessAdmin, Handler: http.HandlerFunc(pprof.Index)},
+		{Pattern: "GET /debug/pprof/profile", Access: AccessAdmin, Handler: http.HandlerFunc(pprof.Profile)},
+		{Pattern: "GET /debug/pprof/trace", Access: AccessAdmin, Handler: http.HandlerFunc(pprof.Trace)},
+	}
 }
 
 // writeResponse writes err as text, a nil document as "ok", and any other as JSON.

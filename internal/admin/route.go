@@ -25,11 +25,13 @@ type Route struct {
 	Pattern string
 	Access  Access
 	Handler http.Handler
+	// MaxBodyBytes bounds the body of a request. It defaults to 64 KiB.
+	MaxBodyBytes int64
 }
 
 // NewJSONRoute returns a route that decodes the body, if there is one, and encodes the result of serve.
 func NewJSONRoute[Request, Response any](pattern string, access Access, serve func(context.Context, Request) (Response, error)) Route {
-	return Route{pattern, access, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	return Route{Pattern: pattern, Access: access, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var body Request
 		if err := json.NewDecoder(request.Body).Decode(&body); err != nil && !errors.Is(err, io.EOF) {
 			writeResponse(writer, nil, fmt.Errorf("%w: %w", ErrInvalid, err))

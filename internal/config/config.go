@@ -93,6 +93,8 @@ type Cluster struct {
 	TokenRetention time.Duration
 	// StaleReadLimit is how long a disconnected site keeps answering STALEGET.
 	StaleReadLimit time.Duration
+	// DrainDelay is how long a stopping node keeps serving after /readyz fails.
+	DrainDelay time.Duration
 	// CacheBytes bounds each node's row tables and block cache.
 	CacheBytes int64
 	// FaultFile is the path of the injected link state. Injection is off when it is empty.
@@ -153,11 +155,15 @@ func (c *Cluster) GetPartitionCount() int {
 	if c.PartitionCount != 0 {
 		return c.PartitionCount
 	}
-	partitionCount := 0
+	return c.getLargestSiteSize()
+}
+
+func (c *Cluster) getLargestSiteSize() int {
+	nodeCount := 0
 	for site := range c.Sites {
-		partitionCount = max(partitionCount, len(c.GetSiteNodes(knowledge.Site(site))))
+		nodeCount = max(nodeCount, len(c.GetSiteNodes(knowledge.Site(site))))
 	}
-	return partitionCount
+	return nodeCount
 }
 
 // GetSiteNames returns the names of sites in ascending order of index.

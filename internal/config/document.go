@@ -11,10 +11,11 @@ import (
 type document struct {
 	Name                 string      `toml:"name" comment:"Name of the cluster. Every node reads an identical copy of this file."`
 	Scheme               string      `toml:"scheme" comment:"Initial commit scheme: auto, leader, fast-quorum, fixed-quorum, leaderless, witness or advance-close."`
-	PartitionCount       *int        `toml:"partition_count" comment:"Number of independently replicated slot ranges. Do not change it after 'onetrip init'."`
+	PartitionCount       *int        `toml:"partition_count,omitempty" comment:"Number of independently replicated slot ranges. Default: the node count of the largest site. 'onetrip reconfigure' applies a change."`
 	StatusInterval       any         `toml:"status_interval" comment:"Time between a replica's log flushes under load. A longer interval saves CPU and adds latency."`
 	TokenRetention       any         `toml:"token_retention" comment:"How long the result of a write with a ONCE or TOKEN token is kept."`
 	StaleReadLimit       any         `toml:"stale_read_limit" comment:"How long a site without a quorum keeps answering STALEGET."`
+	DrainDelay           any         `toml:"drain_delay" comment:"How long a stopping node keeps serving after /readyz fails, so that a load balancer can notice."`
 	CacheBytes           int64       `toml:"cache_bytes" comment:"Memory for each node's cached data, used as data arrives."`
 	FaultFile            string      `toml:"fault_file,omitempty" comment:"Turns on delay and fault injection from this file. For tests only."`
 	CertificateDirectory string      `toml:"certificate_directory,omitempty" comment:"Turns on TLS for every address. 'onetrip certificates' writes the files."`
@@ -57,16 +58,19 @@ func (c *Cluster) Encode() ([]byte, error) {
 	file := document{
 		Name:           c.Name,
 		Scheme:         c.Scheme,
-		PartitionCount: &c.PartitionCount,
 		StatusInterval: c.StatusInterval.String(),
 		TokenRetention: c.TokenRetention.String(),
 		StaleReadLimit: c.StaleReadLimit.String(),
+		DrainDelay:     c.DrainDelay.String(),
 		CacheBytes:     c.CacheBytes,
 		FaultFile:      c.FaultFile,
 
 		CertificateDirectory: c.CertificateDirectory,
 		CertificateHosts:     c.CertificateHosts,
 		IsInsecure:           c.IsInsecure,
+	}
+	if c.PartitionCount != c.getLargestSiteSize() {
+		file.PartitionCount = &c.PartitionCount
 	}
 	for _, user := range c.Users {
 		file.Users = append(file.Users, user.buildTable())

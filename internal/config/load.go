@@ -45,6 +45,7 @@ func parseCluster(content []byte, directory string) (*Cluster, error) {
 		StatusInterval: DefaultStatusInterval.String(),
 		TokenRetention: DefaultTokenRetention.String(),
 		StaleReadLimit: DefaultStaleReadLimit.String(),
+		DrainDelay:     "0s",
 		CacheBytes:     DefaultCacheBytes,
 	}
 	var errs errorList
@@ -77,6 +78,7 @@ func (d *document) buildCluster(errs *errorList, directory string) *Cluster {
 		{"status_interval", d.StatusInterval, &cluster.StatusInterval},
 		{"token_retention", d.TokenRetention, &cluster.TokenRetention},
 		{"stale_read_limit", d.StaleReadLimit, &cluster.StaleReadLimit},
+		{"drain_delay", d.DrainDelay, &cluster.DrainDelay},
 	} {
 		text := fmt.Sprint(setting.value)
 		duration, err := time.ParseDuration(text)

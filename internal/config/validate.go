@@ -18,6 +18,7 @@ import (
 const (
 	minStatusInterval = 100 * time.Microsecond
 	maxStatusInterval = 100 * time.Millisecond
+	maxDrainDelay     = time.Minute
 	minCacheBytes     = 1 << 20
 )
 
@@ -57,6 +58,9 @@ func (c *Cluster) validateSettings(errs *errorList) {
 	}
 	if c.StaleReadLimit <= 0 {
 		errs.addError("stale_read_limit", "%s is not positive", c.StaleReadLimit)
+	}
+	if c.DrainDelay < 0 || c.DrainDelay > maxDrainDelay {
+		errs.addError("drain_delay", "%s is outside the range 0s to %s", c.DrainDelay, maxDrainDelay)
 	}
 	for index, host := range c.CertificateHosts {
 		if !isValidHost(host) {

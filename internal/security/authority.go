@@ -70,7 +70,7 @@ func IssueCertificates(cluster *config.Cluster, options IssueOptions) (paths []s
 		template := buildNodeTemplate(cluster.Name, node.Name, hosts)
 		certificate, key, err := createCertificate(template, cmp.Or(options.Validity, DefaultValidity), &authority)
 		if err == nil {
-			err = WriteFile(nodePaths[index], append(certificate, key...), 0o600)
+			err = writeFile(nodePaths[index], append(certificate, key...), 0o600)
 		}
 		if err != nil {
 			return paths, fmt.Errorf("issue the certificate of node %s: %w", node.Name, err)
@@ -92,12 +92,12 @@ func createAuthority(clusterName, certificatePath, keyPath string) error {
 		KeyUsage: x509.KeyUsageCertSign, IsCA: true, MaxPathLenZero: true,
 	}, authorityValidity, nil)
 	if err == nil {
-		err = WriteFile(keyPath, key, 0o600)
+		err = writeFile(keyPath, key, 0o600)
 	}
 	if err != nil {
 		return fmt.Errorf("create the CA: %w", err)
 	}
-	return WriteFile(certificatePath, certificate, 0o644)
+	return writeFile(certificatePath, certificate, 0o644)
 }
 
 // listHosts returns the names and IP addresses at which clients may reach a node.

@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/config"
 )
 
-// ErrClearTextPassword is wrapped by the error of a dial that would expose the password.
-var ErrClearTextPassword = errors.New("refusing to send a password without TLS")
+const connectTimeout = 30 * time.Second
+
+var errClearTextPassword = errors.New("refusing to send a password without TLS")
 
 // Credentials are what a program needs to reach a client or admin address. The zero value uses neither
 // TLS nor a login.
@@ -40,11 +42,17 @@ func (c Credentials) GetUser() string { return cmp.Or(c.User, DefaultUserName) }
 
 // DialContext connects to address, and completes the TLS handshake if there is one.
 func (c Credentials) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	dialer := &net.Dialer{Timeout: connectTimeout}
 	if c.TLS != nil {
-		return (&tls.Dialer{Config: c.TLS}).DialContext(ctx, network, address)
+		return (&tls.Dialer{NetDialer: dialer, Config: c.TLS}).DialContext(ctx, network, address)
 	}
 	if host, _, _ := net.SplitHostPort(address); c.Password != "" && !c.IsInsecure && !config.IsLoopbackHost(cmp.Or(host, "localhost")) {
-		return nil, fmt.Errorf("%w to %s; pass --ca-file, or --insecure", ErrClearTextPassword, address)
+		return nil, fmt.Errorf("%w to %s; pass --ca-file, or --insecure", errClearTextPassword, address)
 	}
-	return new(net.Dialer).DialContext(ctx, network, address)
+	return dialer.DialContext(ctx, network, address)
+}
+
+// IsPermanentError reports whether an error of DialContext means that the credentials do not fit the server.
+func IsPermanentError(err error) bool {
+	return errors.Is(err, errClearTextPassword) || errors.As(err, new(*tls.CertificateVerificationError)) || errors.As(err, new(tls.RecordHeaderError))
 }

@@ -34,8 +34,8 @@ func loadAuthorities(path string) (*x509.CertPool, error) {
 	return pool, nil
 }
 
-// WriteFile replaces a file atomically and durably. Its content is never accessible beyond mode.
-func WriteFile(path string, content []byte, mode os.FileMode) error {
+// writeFile replaces a file atomically and durably. Its content is never accessible beyond mode.
+func writeFile(path string, content []byte, mode os.FileMode) error {
 	file, err := os.CreateTemp(filepath.Dir(path), ".tmp-*")
 	if err != nil {
 		return err

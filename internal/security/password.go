@@ -2,6 +2,7 @@ package security
 
 import (
 	"bytes"
+	"crypto/rand"
 	"fmt"
 	"os"
 	"strings"
@@ -50,4 +51,10 @@ func ReadPassword(path string) (Password, error) {
 		return "", fmt.Errorf("the password file %s must contain one line of 1 to %d bytes", path, maxPasswordBytes)
 	}
 	return password, nil
+}
+
+// CreatePassword writes a random password to a file that only its owner can read.
+func CreatePassword(path string) (Password, error) {
+	password := rand.Text()
+	return Password(password), writeFile(path, []byte(password+"\n"), 0o600)
 }

@@ -1,0 +1,59 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/security"
+)
+
+var (
+	requiredRoles = map[Access]config.Role{AccessAdmin: config.RoleAdmin, AccessReadOnly: config.RoleReadOnly, AccessPublic: config.RoleNone}
+
+	crossOriginProtection = http.NewCrossOriginProtection()
+)
+
+// authorizeRequest returns an error unless request may use a route with the given access level.
+func (h *Handler) authorizeRequest(request *http.Request, access Access) error {
+	if err := checkOrigin(request, access); err != nil {
+		return fmt.Errorf("%w: %w", ErrForbidden, err)
+	}
+	if access == AccessPublic {
+		return nil
+	}
+	if host := (&url.URL{Host: request.Host}).Hostname(); h.RefusesHostNames && net.ParseIP(host) == nil && !strings.EqualFold(host, "localhost") {
+		return fmt.Errorf("%w: the host of the request is %q; without TLS it must be localhost or an IP address", ErrForbidden, host)
+	}
+	if h.Users == nil {
+		return nil
+	}
+	name, password, hasLogin := request.BasicAuth()
+	if !hasLogin {
+		return fmt.Errorf("%w: pass --user and --password-file, or use HTTP basic authentication", ErrUnauthenticated)
+	}
+	account, err := h.Users.Authenticate(name, security.Password(password))
+	switch {
+	case errors.Is(err, security.ErrWrongPassword):
+		return fmt.Errorf("%w: %w", ErrUnauthenticated, err)
+	case err != nil:
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	case account.GetRole() < requiredRoles[access]:
+		return fmt.Errorf("%w: user %s has the role %s; %s requires %s", ErrForbidden, name, account.GetRole(), request.Pattern, requiredRoles[access])
+	}
+	return nil
+}
+
+// checkOrigin refuses a request that a browser sends for another origin, with the login that it has
+// stored. Only a GET below the admin level is allowed, so that other pages can link to the status.
+func checkOrigin(request *http.Request, access Access) error {
+	checked := *request
+	if access == AccessAdmin {
+		checked.Method = http.MethodPost
+	}
+	return crossOriginProtection.Check(&checked)
+}
