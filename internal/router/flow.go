@@ -137,7 +137,7 @@ func (f *flow) appendRequest(r *request) {
 // deletes a flow that becomes empty.
 func (c *core) advanceFlow(f *flow) {
 	if f.firstWaiting != nil {
-		if selected := c.selectRoute(f); selected.isReachable() && (f.outstandingCount == 0 || selected.link == f.route.link) {
+		if selected := c.selectRoute(f); selected.isReachable() && (f.outstandingCount == 0 || selected == f.route) {
 			f.route = selected
 			for r := f.firstWaiting; r != nil; r = r.next {
 				if f.isBehindUnknownWrite(r) {

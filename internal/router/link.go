@@ -30,11 +30,18 @@ const (
 // other end gives up on a silent peer only once that lease is over. So a paused node does not, on
 // resuming, run requests that their sender has already given up.
 type link struct {
-	peer      config.NodeID
-	isRemote  bool // the peer is at another site
-	roundTrip time.Duration
-	// ticksPerIdleHeartbeat is the heartbeat period while the peer sends no requests.
-	ticksPerIdleHeartbeat int
+	peer config.NodeID
+	// isPeer is not set for a node that only the transport, or an earlier placement, has as a peer. Such a
+	// link gets no new flows, and advertises no partitions.
+	isPeer     bool
+	isRemote   bool // the peer is at another site
+	isOnDemand bool
+	roundTrip  time.Duration
+
+	demand       demand
+	isUsedByPeer bool
+	// heartbeatDueTime is when the last message promised the next.
+	heartbeatDueTime time.Duration
 
 	ownToken, peerToken           token
 	sendSequence, receiveSequence uint64
@@ -61,20 +68,18 @@ type link struct {
 	needsHeartbeat bool
 }
 
-func newLink(peer config.NodeID, isRemote bool) *link {
+func newLink(peer config.NodeID) *link {
 	return &link{
 		peer:        peer,
-		isRemote:    isRemote,
+		isRemote:    true,
 		roundTrip:   unmeasuredRoundTrip,
 		ownToken:    token(rand.Uint64()),
 		outstanding: map[requestNumber]*request{},
 	}
 }
 
-func (c *core) isActive(l *link) bool { return c.now < l.activeUntil }
-
 func (c *core) changeConnection(peer config.NodeID, isConnected bool) {
-	l := c.linksByPeer[peer]
+	l := c.getLink(peer)
 	l.isConnected = isConnected
 	if isConnected {
 		c.scheduleHeartbeat(l)
@@ -119,7 +124,7 @@ func (c *core) receiveMessage(from config.NodeID, payload []byte) {
 		c.resetLink(l)
 		return
 	}
-	wasReachable := l.isReachable
+	hasNewRoutes := len(received.served) > 0 && !slices.Equal(received.served, l.served) || received.isHearing && !l.isReachable
 	c.observeHeader(l, &received)
 	if received.receiverToken != l.ownToken {
 		return
@@ -132,10 +137,10 @@ func (c *core) receiveMessage(from config.NodeID, payload []byte) {
 	for index := range entries {
 		c.receiveEntry(l, &entries[index])
 	}
-	if l.isReachable && !wasReachable {
-		for _, f := range c.flows {
-			c.advanceFlow(f)
-		}
+	c.openRequestedLinks(received.requested)
+	if hasNewRoutes {
+		c.updateAdvertisements()
+		c.advanceFlows()
 	}
 }
 
@@ -152,6 +157,7 @@ func (c *core) observeHeader(l *link, received *header) {
 		l.isHearing = true
 		c.scheduleHeartbeat(l)
 	}
+	l.isUsedByPeer = received.isInUse
 	l.suspicionTime = c.now + received.heartbeatInterval + suspicionMargin
 	if received.isHearing { // otherwise the lease runs out, as it should when only this end's messages are lost
 		l.peerLeaseExpiry, l.abandonTime = received.leaseExpiry, c.now+received.leaseDuration
@@ -167,6 +173,9 @@ func (c *core) receiveEntry(l *link, received *entry) {
 			c.receiveReply(outstanding, received.reply)
 		}
 		return
+	}
+	if c.now >= l.activeUntil {
+		l.heartbeatDueTime = c.now // The next tick announces the shorter interval.
 	}
 	l.activeUntil = c.now + replyTimeout
 	c.submitOperation(received.session, received.operation, requester{link: l, peerToken: l.peerToken, number: received.number})

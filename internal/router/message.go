@@ -10,7 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/placement"
 )
 
-const messageVersion = 1
+const messageVersion = 2
 
 // token identifies one incarnation of one end of a link. It is drawn at random.
 type token uint64
@@ -22,12 +22,16 @@ type requestNumber uint64
 // partitionSet has one bit for each partition.
 type partitionSet []byte
 
+// newPartitionSet returns a set of at least one byte, which a header can tell from an absent one.
 func newPartitionSet(partitionCount int) partitionSet {
-	return make(partitionSet, (partitionCount+7)/8)
+	return make(partitionSet, partitionCount/8+1)
 }
 
-func (s partitionSet) addPartition(partition placement.PartitionID) {
-	s[partition/8] |= 1 << (partition % 8)
+func (s *partitionSet) addPartition(partition placement.PartitionID) {
+	for int(partition/8) >= len(*s) {
+		*s = append(*s, 0)
+	}
+	(*s)[partition/8] |= 1 << (partition % 8)
 }
 
 func (s partitionSet) hasPartition(partition placement.PartitionID) bool {
@@ -44,6 +48,8 @@ type header struct {
 
 	// isHearing is set if the sender is getting the receiver's heartbeats.
 	isHearing bool
+	// isInUse is set if the sender needs the receiver's heartbeats.
+	isInUse bool
 	// heartbeatInterval is the time within which the next message follows.
 	heartbeatInterval time.Duration
 	// The sender accepts requests that echo leaseExpiry until its own clock reaches that value,
@@ -53,7 +59,9 @@ type header struct {
 	echoedLeaseExpiry time.Duration
 
 	// served holds the partitions that the receiver may send to the sender. It is empty if unchanged.
-	served     partitionSet
+	served partitionSet
+	// requested holds the partitions for which the sender needs a route through the receiver's site.
+	requested  partitionSet
 	entryCount uint32
 }
 
@@ -63,11 +71,13 @@ func codeHeader(c *codec.Coder, h *header) {
 	codec.Fixed(c, &h.receiverToken)
 	codec.Unsigned(c, &h.sequence)
 	codec.Bool(c, &h.isHearing)
+	codec.Bool(c, &h.isInUse)
 	codec.Signed(c, &h.heartbeatInterval, 0)
 	codec.Signed(c, &h.leaseExpiry, 0)
 	codec.Signed(c, &h.leaseDuration, 0)
 	codec.Signed(c, &h.echoedLeaseExpiry, 0)
 	codec.Bytes(c, (*[]byte)(&h.served))
+	codec.Bytes(c, (*[]byte)(&h.requested))
 	codec.Unsigned(c, &h.entryCount)
 }
 

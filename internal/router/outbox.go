@@ -2,7 +2,6 @@ package router
 
 import (
 	"slices"
-	"time"
 
 	"github.com/vurelia/onetrip/internal/codec"
 )
@@ -113,23 +112,21 @@ func (c *core) buildMessage(l *link, message *outgoingMessage) {
 }
 
 func (c *core) buildHeader(l *link) header {
-	heartbeatInterval := tickInterval * time.Duration(l.ticksPerIdleHeartbeat)
-	if l.activeUntil-c.now > 2*tickInterval {
-		heartbeatInterval = tickInterval
-	}
+	heartbeatInterval := c.getHeartbeatInterval(l)
+	l.heartbeatDueTime = c.now + heartbeatInterval
 	l.grantedLeaseExpiry = max(l.grantedLeaseExpiry, c.now+heartbeatInterval+leaseMargin+l.roundTrip)
 	built := header{
 		senderToken: l.ownToken, receiverToken: l.peerToken, sequence: l.sendSequence,
-		isHearing: l.isHearing, heartbeatInterval: heartbeatInterval,
+		isHearing: l.isHearing, isInUse: c.isInUse(l), heartbeatInterval: heartbeatInterval,
 		leaseExpiry: l.grantedLeaseExpiry, leaseDuration: l.grantedLeaseExpiry - c.now, echoedLeaseExpiry: l.peerLeaseExpiry,
 	}
 	l.sendSequence++
 	if l.needsHeartbeat {
 		l.needsHeartbeat = false
-		built.served = c.servedByNode
-		if l.isRemote {
-			built.served = c.servedBySite
-		}
+		built.served = c.getAdvertisement(l)
+	}
+	if l.isRemote {
+		built.requested = c.requestedPartitions
 	}
 	return built
 }
@@ -143,6 +140,7 @@ func (c *core) finishMessage(l *link, message *outgoingMessage, wasSent bool) (h
 		}
 		return len(l.outbox) > 0
 	}
+	l.needsHeartbeat, l.heartbeatDueTime = true, c.now // The message may have held an advertisement.
 	if l.ownToken != message.ownToken {
 		return false
 	}

@@ -41,7 +41,7 @@ type Session struct {
 }
 
 // Local is the replica of a partition on this node. Neither method may block, and either may be
-// called from inside a done callback.
+// called from inside a done callback. Its dynamic type must be comparable.
 type Local interface {
 	// Submit runs an operation and calls done exactly once, from any goroutine, within 2.6 s. Calls
 	// of one session are made in order.
@@ -87,7 +87,7 @@ func New(options Options) *Router {
 		flushInterval: min(options.Cluster.StatusInterval/2, maxFlushInterval),
 		flusher:       fiber.New(),
 	}
-	r.core = newCore(options, options.Monitor.GetPeerRoundTrip, r.newLocalCallback)
+	r.core = newCore(options, options.Monitor.GetPeerRoundTrip, options.Transport.Connect, r.newLocalCallback)
 	r.transport.Handle(transport.ChannelRouter, func(from config.NodeID, payload []byte) {
 		r.lockCore().receiveMessage(from, payload)
 		r.unlockCore()

@@ -26,9 +26,9 @@ type echoLocal struct {
 	observe func(session Session, operation command.Operation)
 }
 
-func (echoLocal) IsServing() bool { return true }
+func (*echoLocal) IsServing() bool { return true }
 
-func (l echoLocal) Submit(session Session, operation command.Operation, done func([]byte)) {
+func (l *echoLocal) Submit(session Session, operation command.Operation, done func([]byte)) {
 	if l.observe != nil {
 		l.observe(session, operation)
 	}
@@ -78,7 +78,7 @@ func TestConcurrentSessionsKeepOrderOverSockets(t *testing.T) {
 	const sessionCount, operationCount = 4, 3000
 	var mutex sync.Mutex
 	lastIndices := map[flowKey]uint64{}
-	routers := startRouters(t, transporttest.NewNetwork(t, 3, 2, 10*time.Millisecond), echoLocal{func(session Session, operation command.Operation) {
+	routers := startRouters(t, transporttest.NewNetwork(t, 3, 2, 10*time.Millisecond), &echoLocal{func(session Session, operation command.Operation) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		key, index := flowKey{session, placement.PartitionID(operation.Slot / testSlot)}, binary.LittleEndian.Uint64(operation.Payload)
@@ -116,7 +116,7 @@ func TestConcurrentSessionsKeepOrderOverSockets(t *testing.T) {
 }
 
 func BenchmarkLocalSubmit(b *testing.B) {
-	router := startRouters(b, transporttest.NewNetwork(b, 1, 1, 0), echoLocal{})[0]
+	router := startRouters(b, transporttest.NewNetwork(b, 1, 1, 0), &echoLocal{})[0]
 	b.ReportAllocs()
 	for b.Loop() {
 		router.Submit(1, command.Operation{}, func([]byte) {})
@@ -131,7 +131,7 @@ func BenchmarkSite(b *testing.B) {
 		b.Run(fmt.Sprintf("flush=%v", flushInterval), func(b *testing.B) {
 			network := transporttest.NewNetwork(b, 1, nodesPerSite, 0)
 			network.Cluster.StatusInterval = 2 * flushInterval
-			routers := startRouters(b, network, echoLocal{})
+			routers := startRouters(b, network, &echoLocal{})
 			sleeper := timer.NewSleeper()
 			defer sleeper.Close()
 			var replyCount, totalLatency atomic.Int64

@@ -111,6 +111,7 @@ func (s *simulation) startNode(node *simulatedNode) {
 	}
 	node.core = newCore(options,
 		func(peer config.NodeID) (time.Duration, bool) { return 2 * getDelay(node.id, peer), true },
+		func(config.NodeID) {},
 		func(pending *request) func([]byte) {
 			return func(reply []byte) { node.core.receiveLocalReply(pending, reply) }
 		})

@@ -1,0 +1,126 @@
+package router
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/placement"
+)
+
+// route leads to a replica. One field is set, or neither if there is no route.
+type route struct {
+	local Local
+	link  *link
+}
+
+func (r route) isReachable() bool { return r.local != nil || r.link != nil && r.link.isReachable }
+
+func (r route) isServing(partition placement.PartitionID) bool {
+	if r.local != nil {
+		return r.local.IsServing()
+	}
+	return r.isReachable() && r.link.served.hasPartition(partition)
+}
+
+func (r route) isRemote() bool { return r.link != nil && r.link.isRemote }
+
+// getHomeRoute returns the zero route for a partition that this node does not know yet, or any more.
+func (c *core) getHomeRoute(partition placement.PartitionID) route {
+	if int(partition) >= len(c.homeRoutes) {
+		return route{}
+	}
+	return c.homeRoutes[partition]
+}
+
+// selectRoute returns the best route for a flow's first waiting request, or the zero route.
+func (c *core) selectRoute(f *flow) route {
+	partition := f.key.partition
+	home := c.getHomeRoute(partition)
+	if from := f.firstWaiting.requester.link; from != nil && !from.isRemote {
+		// The sender has another placement. Passing the request on could return it there.
+		return route{local: home.local}
+	}
+	c.useLink(home.link)
+	if !f.isForwarded && !home.isServing(partition) {
+		if c.isOpening(home.link) {
+			return route{}
+		}
+		isRequestPending := c.requestPartition(partition)
+		// Two sites at nearly the same distance must not make a flow drain again and again.
+		if f.outstandingCount > 0 && f.route.isRemote() && f.route.isServing(partition) {
+			return f.route
+		}
+		for _, remoteLink := range c.remoteLinks {
+			if remote := (route{link: remoteLink}); remote.isServing(partition) {
+				return remote
+			}
+		}
+		if isRequestPending {
+			return route{}
+		}
+	}
+	if home.isReachable() {
+		return home
+	}
+	return route{}
+}
+
+func (c *core) advanceFlows() {
+	for _, f := range c.flows {
+		c.advanceFlow(f)
+	}
+}
+
+// runTick is called every tickInterval.
+func (c *core) runTick() {
+	c.sortRemoteLinks()
+	for _, l := range c.links {
+		c.checkSilence(l)
+		c.maintainLink(l)
+	}
+	c.expirePartitionRequests()
+	c.updateAdvertisements()
+	for _, f := range c.flows {
+		c.expireRequests(f)
+	}
+}
+
+func (c *core) sortRemoteLinks() {
+	for _, l := range c.remoteLinks {
+		if roundTrip, isMeasured := c.getRoundTrip(l.peer); isMeasured {
+			l.roundTrip = roundTrip
+		}
+	}
+	slices.SortStableFunc(c.remoteLinks, func(a, b *link) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
+}
+
+// updateAdvertisements schedules a heartbeat to each peer whose view of the serving partitions is outdated.
+func (c *core) updateAdvertisements() {
+	byNode, bySite := newPartitionSet(len(c.homeRoutes)), newPartitionSet(len(c.homeRoutes))
+	for index, home := range c.homeRoutes {
+		if partition := placement.PartitionID(index); home.isServing(partition) {
+			bySite.addPartition(partition)
+			if home.local != nil {
+				byNode.addPartition(partition)
+			}
+		}
+	}
+	hasNodeChanged, hasSiteChanged := !slices.Equal(byNode, c.servedByNode), !slices.Equal(bySite, c.servedBySite)
+	c.servedByNode, c.servedBySite = byNode, bySite
+	for _, l := range c.links {
+		if hasNodeChanged || l.isRemote && hasSiteChanged {
+			c.scheduleHeartbeat(l)
+		}
+	}
+}
+
+// getAdvertisement returns the partitions that a link's peer may send here.
+func (c *core) getAdvertisement(l *link) partitionSet {
+	switch {
+	case !l.isPeer:
+		return newPartitionSet(0)
+	case l.isRemote:
+		return c.servedBySite
+	}
+	return c.servedByNode
+}
