@@ -243,13 +243,17 @@ func checkCall(t *testing.T, seed uint64, checked *call) {
 }
 
 func TestFaultRow12EachReplyReachesItsOwnRequestDuringFaults(t *testing.T) {
+	checkRandomFaults(t, false, (*simulation).injectRandomFault)
+}
+
+func checkRandomFaults(t *testing.T, isOnDemand bool, injectFault func(*simulation, *rand.Rand)) {
 	outcomeCounts := map[string]int{}
 	for seed := range uint64(60) {
-		s, random := newSimulation(t), rand.New(rand.NewPCG(seed, 0))
+		s, random := startSimulation(t, isOnDemand), rand.New(rand.NewPCG(seed, 0))
 		var histories [3][2][]*call // by session and key
 		for range 3000 {
 			if random.IntN(8) == 0 {
-				s.injectRandomFault(random)
+				injectFault(s, random)
 			}
 			session, key := random.IntN(3), random.IntN(2)
 			submitted := s.submitOperation(s.nodes[0], uint64(session), command.Kind(random.IntN(2)), order.KeyHash(key))
@@ -286,7 +290,7 @@ func TestFaultRow12EachReplyReachesItsOwnRequestDuringFaults(t *testing.T) {
 		}
 		for _, node := range s.nodes {
 			c := node.core
-			if slices.ContainsFunc(c.links, func(l *link) bool { return !l.isReachable }) {
+			if slices.ContainsFunc(c.links, func(l *link) bool { return c.isInUse(l) && !l.isReachable }) {
 				t.Fatalf("seed %d: node %d has an unreachable link after all faults ended", seed, node.id)
 			}
 			if len(c.flows) > 0 || c.requestBytes != 0 || c.outboxBytes != 0 {

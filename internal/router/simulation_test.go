@@ -63,6 +63,7 @@ type simulatedNode struct {
 	isPaused, isServing, isSilent bool
 	pendingReplies                []pendingReply
 	inbound                       [nodeCount]channel
+	dialRequests []config.NodeID
 }
 
 func (n *simulatedNode) IsServing() bool { return n.isServing }
@@ -82,6 +83,9 @@ type simulation struct {
 	nodes        [nodeCount]*simulatedNode
 	calls        map[string]*call
 	arrivalCount int
+	// If isOnDemand, the links inside a site behave as those of a large one.
+	isOnDemand bool
+	messageCounts [nodeCount][nodeCount]int // by sender and receiver
 }
 
 // getDelay makes site 2 nearer to site 0 than site 1 is.
@@ -92,8 +96,10 @@ func getDelay(from, to config.NodeID) time.Duration {
 	return time.Duration(80-20*int(from/2+to/2)) * time.Millisecond
 }
 
-func newSimulation(t testing.TB) *simulation {
-	s := &simulation{t: t, cluster: transporttest.NewConfig(3, 2), calls: map[string]*call{}}
+func newSimulation(t testing.TB) *simulation { return startSimulation(t, false) }
+
+func startSimulation(t testing.TB, isOnDemand bool) *simulation {
+	s := &simulation{t: t, isOnDemand: isOnDemand, cluster: transporttest.NewConfig(3, 2), calls: map[string]*call{}}
 	for id := range config.NodeID(nodeCount) {
 		s.nodes[id] = &simulatedNode{simulation: s, id: id}
 	}
@@ -111,12 +117,20 @@ func (s *simulation) startNode(node *simulatedNode) {
 	}
 	node.core = newCore(options,
 		func(peer config.NodeID) (time.Duration, bool) { return 2 * getDelay(node.id, peer), true },
-		func(config.NodeID) {},
+		func(peer config.NodeID) { node.dialRequests = append(node.dialRequests, peer) },
 		func(pending *request) func([]byte) {
 			return func(reply []byte) { node.core.receiveLocalReply(pending, reply) }
 		})
+	s.applyOnDemand(node.core)
 	node.startTime, node.isServing, node.isPaused, node.pendingReplies = s.now, true, false, nil
 	s.changeConnections(node, true)
+}
+
+func (s *simulation) applyOnDemand(c *core) {
+	c.hasOnDemandLinks = s.isOnDemand
+	for _, l := range c.links {
+		l.isOnDemand = s.isOnDemand && !l.isRemote
+	}
 }
 
 func (s *simulation) killNode(node *simulatedNode) {
@@ -126,7 +140,7 @@ func (s *simulation) killNode(node *simulatedNode) {
 
 func (s *simulation) changeConnections(node *simulatedNode, isConnected bool) {
 	for _, l := range node.core.links {
-		if peer := s.nodes[l.peer]; peer.core != nil {
+		if peer := s.nodes[l.peer]; peer.core != nil && (!l.isOnDemand || !isConnected) {
 			node.core.changeConnection(peer.id, isConnected)
 			peer.core.changeConnection(node.id, isConnected)
 		}
@@ -165,6 +179,13 @@ func (s *simulation) runFor(duration time.Duration) {
 func (s *simulation) stepNode(node *simulatedNode) {
 	c := node.core
 	c.now = s.now - node.startTime
+	for _, id := range node.dialRequests {
+		if peer := s.nodes[id]; peer.core != nil && !peer.isPaused && !c.getLink(id).isConnected {
+			c.changeConnection(id, true)
+			peer.core.changeConnection(node.id, true)
+		}
+	}
+	node.dialRequests = nil
 	for from := range config.NodeID(nodeCount) {
 		inbound := &node.inbound[from]
 		for ; len(inbound.messages) > 0 && inbound.messages[0].dueTime <= s.now && !inbound.isStalled; inbound.messages = inbound.messages[1:] {
@@ -191,6 +212,7 @@ func (s *simulation) stepNode(node *simulatedNode) {
 			c.buildMessage(l, &message)
 			wasSent := s.nodes[l.peer].core != nil && !outbound.isFull
 			if wasSent && !outbound.isCut {
+				s.messageCounts[node.id][l.peer]++
 				outbound.messages = append(outbound.messages, messageInFlight{message.payload, s.now + getDelay(node.id, l.peer)})
 			}
 			hasMore = c.finishMessage(l, &message, wasSent)

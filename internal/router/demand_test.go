@@ -1,0 +1,56 @@
+package router
+
+import (
+	"testing"
+	"time"
+)
+
+func (s *simulation) expectSilenceInsideSites() {
+	s.t.Helper()
+	clear(s.messageCounts[:])
+	s.runFor(3 * time.Second)
+	for id := range nodeCount {
+		if count := s.messageCounts[id][id^1]; count > 0 {
+			s.t.Fatalf("node %d sent %d messages on an unused link", id, count)
+		}
+	}
+}
+
+func TestOnDemandLinkIsSilentUnlessUsed(t *testing.T) {
+	s := startSimulation(t, true)
+	for range 2 {
+		s.expectSilenceInsideSites()
+		s.expectOutcome(s.submitWrite(1), nil, replicaLatency+tickInterval, 1)
+		s.runFor(linkIdleTimeout + time.Second)
+	}
+}
+
+func TestRequestReachesOwnSiteAtAnyTimeAroundIdleTimeout(t *testing.T) {
+	s := startSimulation(t, true)
+	for gap := linkIdleTimeout - tickInterval; gap < linkIdleTimeout+time.Second; gap += 3 * simulatedStep {
+		write := s.submitWrite(1)
+		s.expectOutcome(write, nil, replicaLatency+tickInterval, 1)
+		s.runFor(write.submitTime + gap - s.now)
+	}
+}
+
+func TestDetourOpensLinksAtOtherSitesAndSkipsFailedReplica(t *testing.T) {
+	for name, stopReplica := range map[string]func(*simulation, *simulatedNode){
+		"killed":      (*simulation).killNode,
+		"paused":      func(_ *simulation, node *simulatedNode) { node.isPaused = true },
+		"not serving": func(_ *simulation, node *simulatedNode) { node.isServing = false },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startSimulation(t, true)
+			stopReplica(s, s.nodes[1])
+			stopReplica(s, s.nodes[5])
+			s.runFor(tickInterval)
+			s.expectOutcome(s.submitWrite(1), nil, time.Second, 3)
+			s.expectOutcome(s.submitWrite(1), nil, 300*time.Millisecond, 3)
+		})
+	}
+}
+
+func TestOnDemandLinksKeepInvariantsDuringFaults(t *testing.T) {
+	checkRandomFaults(t, true, (*simulation).injectRandomFault)
+}
