@@ -243,10 +243,10 @@ func checkCall(t *testing.T, seed uint64, checked *call) {
 }
 
 func TestFaultRow12EachReplyReachesItsOwnRequestDuringFaults(t *testing.T) {
-	checkRandomFaults(t, false, (*simulation).injectRandomFault)
+	checkRandomFaults(t, false, 3, (*simulation).injectRandomFault)
 }
 
-func checkRandomFaults(t *testing.T, isOnDemand bool, injectFault func(*simulation, *rand.Rand)) {
+func checkRandomFaults(t *testing.T, isOnDemand bool, expectedReplicaCount int, injectFault func(*simulation, *rand.Rand)) {
 	outcomeCounts := map[string]int{}
 	for seed := range uint64(60) {
 		s, random := startSimulation(t, isOnDemand), rand.New(rand.NewPCG(seed, 0))
@@ -268,6 +268,9 @@ func checkRandomFaults(t *testing.T, isOnDemand bool, injectFault func(*simulati
 			for index := range node.inbound {
 				node.inbound[index] = channel{messages: node.inbound[index].messages}
 			}
+		}
+		for _, node := range s.nodes {
+			s.placePartition(node, 1, 3, 5)
 		}
 		s.runFor(2 * replyLimit)
 		for _, history := range slices.Concat(histories[0][:], histories[1][:], histories[2][:]) {
@@ -300,8 +303,8 @@ func checkRandomFaults(t *testing.T, isOnDemand bool, injectFault func(*simulati
 		}
 	}
 	t.Log(outcomeCounts)
-	if len(outcomeCounts) != 6 {
-		t.Error("expected successes at all three sites, retried reads, refusals and unknown outcomes")
+	if len(outcomeCounts) != expectedReplicaCount+3 {
+		t.Errorf("expected successes at %d replicas, retried reads, refusals and unknown outcomes", expectedReplicaCount)
 	}
 }
 

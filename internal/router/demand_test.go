@@ -52,5 +52,5 @@ func TestDetourOpensLinksAtOtherSitesAndSkipsFailedReplica(t *testing.T) {
 }
 
 func TestOnDemandLinksKeepInvariantsDuringFaults(t *testing.T) {
-	checkRandomFaults(t, true, (*simulation).injectRandomFault)
+	checkRandomFaults(t, true, 3, (*simulation).injectRandomFault)
 }

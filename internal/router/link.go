@@ -116,7 +116,7 @@ func (c *core) abandonEntries(l *link) {
 
 // receiveMessage treats a malformed message as a lost one.
 func (c *core) receiveMessage(from config.NodeID, payload []byte) {
-	l := c.linksByPeer[from]
+	l := c.getLink(from)
 	received, entries, err := decodeMessage(payload, c.entryBuffer[:0])
 	c.entryBuffer = entries
 	defer clear(entries)

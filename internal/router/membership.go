@@ -57,8 +57,11 @@ func (c *core) reconfigure(cluster *config.Cluster, nodeMap *placement.Map, loca
 		}
 	}
 	c.sortRemoteLinks()
-	c.homeRoutes = make([]route, nodeMap.GetPartitionCount())
+	c.homeRoutes = make([]route, nodeMap.GetPartitionLimit())
 	for partition := range placement.PartitionID(len(c.homeRoutes)) {
+		if !nodeMap.HasPartition(partition) {
+			continue
+		}
 		if node := nodeMap.GetNode(partition, ownSite); node == c.self {
 			c.homeRoutes[partition].local = locals[partition]
 		} else {
