@@ -17,6 +17,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/diskfile"
 	"github.com/vurelia/onetrip/internal/fiber"
+	"github.com/vurelia/onetrip/internal/telemetry"
 )
 
 // Offset identifies a record. Offsets start at 1 and rise in append order, across restarts too.
@@ -76,6 +77,7 @@ type Log struct {
 	nextNumber      segmentNumber
 	targetSize      int64
 	rotationTime    time.Time
+	syncTimes       telemetry.Histogram
 	isClosing       bool
 	isWriterStopped bool
 	err             error
@@ -150,6 +152,13 @@ func (l *Log) GetSize() int64 {
 		size += s.usedSize
 	}
 	return size
+}
+
+// GetSyncTimes returns the distribution of the time to write and sync a group, in milliseconds.
+func (l *Log) GetSyncTimes() telemetry.Histogram {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.syncTimes
 }
 
 // Close syncs the queued records, runs their callbacks and closes the log. It returns the log's

@@ -2,8 +2,10 @@ package wal
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/telemetry"
 )
 
 // groupBuilder holds the writer's reusable buffers.
@@ -72,10 +74,12 @@ func (l *Log) commitGroup(builder *groupBuilder, records []pendingRecord) (compl
 		return 0, false
 	}
 	completedCount = builder.buildGroup(active, records)
+	startTime := time.Now()
 	err := l.writeGroup(active, builder.output)
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.syncTimes.AddValue(telemetry.ConvertToMilliseconds(time.Since(startTime)))
 	if err != nil {
 		l.failLocked(err)
 		return 0, false
