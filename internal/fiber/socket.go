@@ -15,7 +15,7 @@ type Socket interface {
 	// Write writes all of buffer, or returns an error.
 	Write(f *Fiber, buffer []byte, deadline time.Time) error
 	// TryWrite writes as much of buffer as is possible without waiting, and returns that size; 0 after
-	// an error. Any goroutine may call it.
+	// an error. Any goroutine may call it. The next write must start with the rest of buffer.
 	TryWrite(buffer []byte) int
 	// CloseWrite shuts down the sending side. Any goroutine may call it.
 	CloseWrite() error

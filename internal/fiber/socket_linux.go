@@ -36,9 +36,12 @@ type direction struct {
 	waiter  *Fiber
 }
 
-// NewSocket takes ownership of connection, and closes it after an error. A wrapped connection, such as
-// a *tls.Conn, works but saves no wake-ups.
+// NewSocket takes ownership of connection, and closes it after an error. A wrapped connection other
+// than a *TLSConn works, but saves no wake-ups.
 func NewSocket(connection net.Conn) (Socket, error) {
+	if secured, isSecured := connection.(*TLSConn); isSecured {
+		return secured.newSocket()
+	}
 	tcpConnection, isTCP := connection.(*net.TCPConn)
 	if !isTCP {
 		return blockingSocket{connection}, nil

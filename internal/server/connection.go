@@ -100,7 +100,7 @@ func (c *connection) discardInput() {
 }
 
 func (c *connection) readRequests() {
-	reader := resp.NewRequestReader(stoppableInput{fiber.Reader{Socket: c.socket, Fiber: c.pipeline.reader}, &c.inputState})
+	reader := resp.NewRequestReader(stoppableInput{&clientInput{connection: c}, &c.inputState})
 	for !c.isQuitting && c.pipeline.waitForCapacity() {
 		arguments, err := reader.ReadRequest()
 		switch {
@@ -122,6 +122,9 @@ func (c *connection) readRequests() {
 
 func (c *connection) dispatchCommand(arguments [][]byte) {
 	spec, err := command.FindSpec(arguments)
+	if err == nil {
+		err = c.authorizeCommand(spec)
+	}
 	switch {
 	case err != nil && isHTTPRequest(arguments[0]):
 		c.isQuitting = true
