@@ -69,6 +69,7 @@ func newBenchCommand() *cobra.Command {
 	set := command.Flags()
 	addRequiredFlag(command, &flags.clusterPath, "cluster", "cluster.json of the cluster")
 	addRequiredFlag(command, &flags.workloadPath, "workload", "workload file")
+	addCredentialFlags(command, &options.Credentials)
 	command.AddCommand(newBenchMergeCommand(), newBenchBookingCommand(), newBenchExpiryCommand(), newBenchCommandsCommand())
 	set.StringVar(&flags.topologyPath, "topology", "", "topology file that replaces the workload's site names and round trips")
 	set.Float64Var(&flags.scale, "scale", 1, "factor for the rates, the key counts and the total stock")

@@ -10,12 +10,13 @@ import (
 
 	"github.com/vurelia/onetrip/internal/bench/scenario"
 	"github.com/vurelia/onetrip/internal/clusterfile"
+	"github.com/vurelia/onetrip/internal/security"
 )
 
 func newBenchBookingCommand() *cobra.Command {
 	var options scenario.BookingOptions
 	command := newScenarioCommand("booking", "Time and check the booking recipes from every site",
-		func(ctx context.Context, cluster *clusterfile.File) (*scenario.Report, error) {
+		func(ctx context.Context, cluster scenario.Cluster) (*scenario.Report, error) {
 			options.Cluster = cluster
 			return scenario.RunBooking(ctx, options)
 		})
@@ -33,7 +34,7 @@ func newBenchBookingCommand() *cobra.Command {
 func newBenchExpiryCommand() *cobra.Command {
 	var options scenario.ExpiryOptions
 	command := newScenarioCommand("expiry", "Time and check the refunds of many abandoned holds",
-		func(ctx context.Context, cluster *clusterfile.File) (*scenario.Report, error) {
+		func(ctx context.Context, cluster scenario.Cluster) (*scenario.Report, error) {
 			options.Cluster = cluster
 			return scenario.RunExpiry(ctx, options)
 		})
@@ -48,7 +49,7 @@ func newBenchCommandsCommand() *cobra.Command {
 	var options scenario.CommandOptions
 	var filter string
 	command := newScenarioCommand("commands", "Time every command with small and large inputs",
-		func(ctx context.Context, cluster *clusterfile.File) (_ *scenario.Report, err error) {
+		func(ctx context.Context, cluster scenario.Cluster) (_ *scenario.Report, err error) {
 			if options.Filter, err = regexp.Compile(filter); err != nil {
 				return nil, fmt.Errorf("filter: %w", err)
 			}
@@ -60,17 +61,19 @@ func newBenchCommandsCommand() *cobra.Command {
 	return command
 }
 
-func newScenarioCommand(name, summary string, run func(context.Context, *clusterfile.File) (*scenario.Report, error)) *cobra.Command {
+func newScenarioCommand(name, summary string, run func(context.Context, scenario.Cluster) (*scenario.Report, error)) *cobra.Command {
 	command := &cobra.Command{Use: name + " --cluster FILE", Short: summary, Args: cobra.NoArgs}
 	var clusterPath string
 	addRequiredFlag(command, &clusterPath, "cluster", "cluster.json of the cluster")
+	var credentials security.Credentials
+	addCredentialFlags(command, &credentials)
 	printReport := addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		cluster, err := clusterfile.Load(clusterPath)
 		if err != nil {
 			return err
 		}
-		report, err := run(command.Context(), cluster)
+		report, err := run(command.Context(), scenario.Cluster{File: cluster, Credentials: credentials})
 		if err != nil {
 			return err
 		}

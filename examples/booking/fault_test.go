@@ -33,7 +33,7 @@ func TestSevenSitesUnderFaults(t *testing.T) {
 	go func() {
 		defer close(done)
 		report, err = scenario.RunBooking(ctx, scenario.BookingOptions{
-			Cluster: cluster.GetFile(), Duration: time.Duration(len(faults)+2) * faultInterval,
+			Cluster: scenario.Cluster{File: cluster.GetFile()}, Duration: time.Duration(len(faults)+2) * faultInterval,
 			SessionsPerSecond: 60, SeatCount: 160, SessionsPerShow: 200, HoldDuration: time.Second,
 			RefundTimeout: 6 * time.Second, // No hold is refunded while a majority is paused.
 		})

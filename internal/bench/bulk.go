@@ -167,7 +167,7 @@ func (w *bulkWorker) getClient(ctx context.Context, origin *site, target *node) 
 		return existing, nil
 	}
 	w.closeClient(origin)
-	dialed, err := dialClient(ctx, target.address, w.run.ReplyTimeout)
+	dialed, err := w.run.dialClient(ctx, target.address)
 	w.clients[origin] = dialed
 	return dialed, err
 }

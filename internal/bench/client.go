@@ -18,27 +18,37 @@ type client struct {
 	stopWatcher func() bool
 }
 
-// dialClient connects to address. The socket closes when ctx ends. A paused process accepts
+// dialClient connects to address and logs in. The socket closes when ctx ends. A paused process accepts
 // connections but does not answer the PING.
-func dialClient(ctx context.Context, address string, timeout time.Duration) (*client, error) {
-	dialer := net.Dialer{Timeout: timeout}
-	socket, err := dialer.DialContext(ctx, "tcp", address)
+func (r *run) dialClient(ctx context.Context, address string) (*client, error) {
+	dialContext, cancel := context.WithTimeout(ctx, r.ReplyTimeout)
+	defer cancel()
+	socket, err := r.Credentials.DialContext(dialContext, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	c := &client{address: address, socket: socket, replies: resp.NewReplyReader(socket), timeout: timeout}
+	c := &client{address: address, socket: socket, replies: resp.NewReplyReader(socket), timeout: r.ReplyTimeout}
 	c.stopWatcher = context.AfterFunc(ctx, func() { _ = socket.Close() })
-	err = c.exchangeCommands(resp.AppendRequest(nil, "PING"), 1, func(reply []byte) error {
-		if string(reply) != "+PONG\r\n" {
-			return fmt.Errorf("%s answered PING with %.80q", address, reply)
-		}
-		return nil
-	})
+	if r.Credentials.Password != "" {
+		err = c.expectReply("+OK\r\n", "AUTH", r.Credentials.GetUser(), string(r.Credentials.Password))
+	}
+	if err == nil {
+		err = c.expectReply("+PONG\r\n", "PING")
+	}
 	if err != nil {
 		c.closeSocket()
 		return nil, err
 	}
 	return c, nil
+}
+
+func (c *client) expectReply(expected string, arguments ...string) error {
+	return c.exchangeCommands(resp.AppendRequest(nil, arguments...), 1, func(reply []byte) error {
+		if string(reply) != expected {
+			return fmt.Errorf("%s answered %s with %.80q", c.address, arguments[0], reply)
+		}
+		return nil
+	})
 }
 
 // exchangeCommands sends pipelined commands and visits their replies. After an error the client

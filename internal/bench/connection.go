@@ -95,7 +95,7 @@ func (c *connection) dialNode(ctx context.Context) *client {
 	c.node.dialMutex.Lock()
 	defer c.node.dialMutex.Unlock()
 	for {
-		dialed, err := dialClient(ctx, c.node.address, c.run.ReplyTimeout)
+		dialed, err := c.run.dialClient(ctx, c.node.address)
 		c.node.isDown.Store(err != nil)
 		if err == nil || sleepFor(ctx, redialInterval) != nil {
 			return dialed
@@ -114,7 +114,7 @@ func (c *connection) serveSocket(dialed *client) {
 	var writer sync.WaitGroup
 	writer.Go(func() { c.writeCommands(dialed) })
 	err := c.readReplies(dialed)
-	if _, isNetworkError := errors.AsType[net.Error](err); !isNetworkError && !errors.Is(err, io.EOF) {
+	if _, isNetworkError := errors.AsType[net.Error](err); !isNetworkError && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
 		c.run.findings.addFinding(history.VerdictFailed, c.node.address+": "+err.Error())
 	}
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/clusterfile"
+	"github.com/vurelia/onetrip/internal/security"
 )
 
 const (
@@ -48,7 +49,8 @@ func (s *metricsSummary) addSummary(other metricsSummary) {
 
 // metricsCollector sums the increase of every node's counters from its first scrape, across restarts.
 type metricsCollector struct {
-	nodes []clusterfile.Node
+	nodes       []clusterfile.Node
+	credentials security.Credentials
 
 	mutex          sync.Mutex
 	previous       map[string]nodeScrape // by admin address
@@ -56,8 +58,11 @@ type metricsCollector struct {
 	metricsSummary
 }
 
-func newMetricsCollector(nodes []clusterfile.Node) *metricsCollector {
-	return &metricsCollector{nodes: nodes, metricsSummary: metricsSummary{nodeCount: len(nodes)}, previous: map[string]nodeScrape{}, isNodeMeasured: map[string]bool{}}
+func newMetricsCollector(nodes []clusterfile.Node, credentials security.Credentials) *metricsCollector {
+	return &metricsCollector{
+		nodes: nodes, credentials: credentials, metricsSummary: metricsSummary{nodeCount: len(nodes)},
+		previous: map[string]nodeScrape{}, isNodeMeasured: map[string]bool{},
+	}
 }
 
 // scrapeNodes reads every node's metrics. A node that does not answer keeps its previous reading.
@@ -70,7 +75,9 @@ func (c *metricsCollector) scrapeNodes(ctx context.Context) {
 	var group sync.WaitGroup
 	for index, member := range c.nodes {
 		if member.AdminAddress != "" {
-			group.Go(func() { scrapes[index], _ = scrapeNode(ctx, member.AdminAddress) })
+			group.Go(func() {
+				scrapes[index], _ = scrapeNode(ctx, admin.Client{Address: member.AdminAddress, Credentials: c.credentials})
+			})
 		}
 	}
 	group.Wait()
@@ -100,9 +107,9 @@ func (c *metricsCollector) addScrapeLocked(address string, current nodeScrape) {
 }
 
 // scrapeNode keeps the "attempts" label apart, which admin.Client.GetMetrics sums over.
-func scrapeNode(ctx context.Context, address string) (*nodeScrape, error) {
+func scrapeNode(ctx context.Context, client admin.Client) (*nodeScrape, error) {
 	var text bytes.Buffer
-	if err := (admin.Client{Address: address}).Call(ctx, http.MethodGet, "/metrics", nil, &text); err != nil {
+	if err := client.Call(ctx, http.MethodGet, "/metrics", nil, &text); err != nil {
 		return nil, err
 	}
 	parser := expfmt.NewTextParser(model.UTF8Validation)

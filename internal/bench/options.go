@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/clusterfile"
+	"github.com/vurelia/onetrip/internal/security"
 	"github.com/vurelia/onetrip/internal/workload"
 )
 
@@ -26,6 +27,8 @@ const (
 type Options struct {
 	Cluster  *clusterfile.File
 	Workload *workload.Workload // already scaled
+	// Credentials apply to the client and admin addresses.
+	Credentials security.Credentials
 	// ApplyFault executes one action of `onetrip fault`.
 	ApplyFault func(ctx context.Context, action string, arguments []string) error
 	Progress   io.Writer

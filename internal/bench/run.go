@@ -76,7 +76,7 @@ func newRun(options Options) *run {
 		dataset:    newDataset(load, options.ReusedPrefix, runID),
 		sample:     newKeySample(load, options.HistoryLimit, isDistributed),
 		hottestKey: load.GetHottestKey(),
-		metrics:    newMetricsCollector(nil),
+		metrics:    newMetricsCollector(nil, options.Credentials),
 		faults:     []FaultReport{},
 	}
 	for index, name := range load.Topology.Sites {
@@ -102,7 +102,7 @@ func connectRun(ctx context.Context, options Options) (*run, error) {
 			r.loadSites, r.loadNodes = append(r.loadSites, current), append(r.loadNodes, members...)
 		}
 	}
-	r.metrics = newMetricsCollector(r.loadNodes)
+	r.metrics = newMetricsCollector(r.loadNodes, r.Credentials)
 	return r, r.discoverSites(ctx)
 }
 

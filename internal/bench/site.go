@@ -60,7 +60,7 @@ func (r *run) discoverSites(ctx context.Context) error {
 		group.Go(func() error {
 			needsSlots := len(current.nodes) > 1 && !r.ShouldSpreadRandomly
 			for _, member := range current.nodes {
-				connection, err := dialClient(ctx, member.address, r.ReplyTimeout)
+				connection, err := r.dialClient(ctx, member.address)
 				if err != nil {
 					member.isDown.Store(true)
 					r.printProgress("warning: a node of site %s is unreachable: %v", current.name, err)

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vurelia/onetrip/examples/booking"
-	"github.com/vurelia/onetrip/internal/clusterfile"
 )
 
 const (
@@ -30,7 +29,7 @@ const (
 
 // BookingOptions configures RunBooking.
 type BookingOptions struct {
-	Cluster           *clusterfile.File
+	Cluster           Cluster
 	Duration          time.Duration
 	SessionsPerSecond float64
 	// Each show has SeatCount seats, a quota of a quarter of them, and SessionsPerShow sessions.

@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
-
-	"github.com/vurelia/onetrip/internal/clusterfile"
 )
 
 // The sizes of the large inputs, which are the limits of a command.
@@ -49,7 +47,7 @@ var commandCases = []string{
 
 // CommandOptions configures RunCommands.
 type CommandOptions struct {
-	Cluster     *clusterfile.File
+	Cluster     Cluster
 	RepeatCount int
 	// Filter selects the cases, by their name in the report.
 	Filter *regexp.Regexp

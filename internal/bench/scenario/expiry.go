@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
-
-	"github.com/vurelia/onetrip/internal/clusterfile"
 )
 
 const (
@@ -27,7 +25,7 @@ const (
 
 // ExpiryOptions configures RunExpiry.
 type ExpiryOptions struct {
-	Cluster *clusterfile.File
+	Cluster Cluster
 	// HoldCount holds are placed during Window and later expire during as long. They refund
 	// CounterCount counters in turn, each in its own hash tag.
 	HoldCount, CounterCount int

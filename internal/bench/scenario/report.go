@@ -15,6 +15,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/vurelia/onetrip/internal/clusterfile"
+	"github.com/vurelia/onetrip/internal/security"
 )
 
 // maxListedViolations bounds Report.Violations. Further ones are only counted.
@@ -121,14 +122,23 @@ func (r *recorder) buildReport() *Report {
 
 func sortKeys[Value any](values map[string]Value) []string { return slices.Sorted(maps.Keys(values)) }
 
+// Cluster is the cluster that a scenario runs on.
+type Cluster struct {
+	*clusterfile.File
+	Credentials security.Credentials
+}
+
 // siteClients holds a client for the first node of each site.
 type siteClients []*redis.Client
 
 // connectSites returns clients with go-redis's defaults, except for poolSize if it is not zero.
-func connectSites(ctx context.Context, cluster *clusterfile.File, poolSize int) (siteClients, error) {
+func connectSites(ctx context.Context, cluster Cluster, poolSize int) (siteClients, error) {
 	var clients siteClients
 	for _, site := range cluster.Sites {
-		client := redis.NewClient(&redis.Options{Addr: cluster.GetSiteNodes(site)[0].ClientAddress, PoolSize: poolSize})
+		client := redis.NewClient(&redis.Options{
+			Addr: cluster.GetSiteNodes(site)[0].ClientAddress, PoolSize: poolSize,
+			Dialer: cluster.Credentials.DialContext, Username: cluster.Credentials.User, Password: string(cluster.Credentials.Password),
+		})
 		clients = append(clients, client)
 		if err := client.Ping(ctx).Err(); err != nil {
 			clients.closeAll()

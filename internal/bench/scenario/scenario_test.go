@@ -23,7 +23,7 @@ func TestEveryCommandHasACase(t *testing.T) {
 }
 
 func TestScenariosPassOnACluster(t *testing.T) {
-	cluster := clustertest.Start(t, localcluster.Options{PartitionCount: 2}).GetFile()
+	cluster := Cluster{File: clustertest.Start(t, localcluster.Options{PartitionCount: 2}).GetFile()}
 	for name, run := range map[string]func() (*Report, error){
 		"commands": func() (*Report, error) {
 			return RunCommands(t.Context(), CommandOptions{Cluster: cluster, RepeatCount: 1, Filter: regexp.MustCompile("")})
