@@ -69,7 +69,7 @@ type callResponse struct {
 func (n *node) openCall(ctx context.Context, site knowledge.Site, request callRequest) (net.Conn, error) {
 	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	connection, err := n.transport.OpenStream(dialContext, n.placement.GetNode(request.Partition, site))
+	connection, err := n.transport.OpenStream(dialContext, n.getPlacement().GetNode(request.Partition, site))
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +84,7 @@ func (n *node) callReplica(ctx context.Context, site knowledge.Site, request cal
 	defer cancel()
 	var response callResponse
 	var err error
-	target := n.placement.GetNode(request.Partition, site)
+	target := n.getPlacement().GetNode(request.Partition, site)
 	if target == n.self {
 		response = n.handleCall(ctx, request)
 	} else if connection, openErr := n.openCall(ctx, site, request); openErr != nil {
@@ -96,7 +96,7 @@ func (n *node) callReplica(ctx context.Context, site knowledge.Site, request cal
 		err = errors.New(response.Error)
 	}
 	if err != nil {
-		err = fmt.Errorf("partition %d at %s: %w", request.Partition, n.cluster.Nodes[target].Name, err)
+		err = fmt.Errorf("partition %d at %s: %w", request.Partition, n.getCluster().Nodes[target].Name, err)
 	}
 	return response, err
 }
@@ -105,9 +105,9 @@ func (n *node) callReplica(ctx context.Context, site knowledge.Site, request cal
 func (n *node) callAnyReplica(ctx context.Context, request callRequest, isAcceptable func(callResponse) bool) (callResponse, error) {
 	var first callResponse
 	var firstErr error
-	siteCount := len(n.cluster.Sites)
+	siteCount := len(n.getCluster().Sites)
 	for distance := range siteCount {
-		response, err := n.callReplica(ctx, knowledge.Site((int(n.cluster.GetSite(n.self))+distance)%siteCount), request)
+		response, err := n.callReplica(ctx, knowledge.Site((int(n.getCluster().GetSite(n.self))+distance)%siteCount), request)
 		if err == nil && isAcceptable(response) {
 			return response, nil
 		}
@@ -148,7 +148,7 @@ func (n *node) handleCall(ctx context.Context, request callRequest) callResponse
 	defer cancel()
 	var response callResponse
 	var err error
-	switch target := n.partitions[request.Partition]; {
+	switch target := n.getPartitions()[request.Partition]; {
 	case target == nil:
 		err = errors.New("the partition is not placed on this node")
 	case request.Method == methodStatus:
