@@ -25,6 +25,8 @@ type routing struct {
 
 	// servedByNode is advertised inside the site, and servedBySite to other sites.
 	servedByNode, servedBySite partitionSet
+	// isWithdrawn is set once the node is about to stop. It then advertises nothing.
+	isWithdrawn bool
 	// requestedPartitions holds the keys of partitionDemands, the partitions that need a detour.
 	requestedPartitions partitionSet
 	partitionDemands    map[placement.PartitionID]demand

@@ -98,7 +98,7 @@ func (c *core) sortRemoteLinks() {
 func (c *core) updateAdvertisements() {
 	byNode, bySite := newPartitionSet(len(c.homeRoutes)), newPartitionSet(len(c.homeRoutes))
 	for index, home := range c.homeRoutes {
-		if partition := placement.PartitionID(index); home.isServing(partition) {
+		if partition := placement.PartitionID(index); !c.isWithdrawn && home.isServing(partition) {
 			bySite.addPartition(partition)
 			if home.local != nil {
 				byNode.addPartition(partition)

@@ -63,7 +63,7 @@ type simulatedNode struct {
 	isPaused, isServing, isSilent bool
 	pendingReplies                []pendingReply
 	inbound                       [nodeCount]channel
-	dialRequests []config.NodeID
+	dialRequests                  []config.NodeID
 }
 
 func (n *simulatedNode) IsServing() bool { return n.isServing }
@@ -84,7 +84,7 @@ type simulation struct {
 	calls        map[string]*call
 	arrivalCount int
 	// If isOnDemand, the links inside a site behave as those of a large one.
-	isOnDemand bool
+	isOnDemand    bool
 	messageCounts [nodeCount][nodeCount]int // by sender and receiver
 }
 
