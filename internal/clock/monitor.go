@@ -139,12 +139,13 @@ func (m *Monitor) sendProbe(peer config.NodeID) {
 	m.transport.Send(peer, transport.ChannelProbe, encoder.GetBytes())
 }
 
-// handleProbe ignores a malformed probe, as if it were lost.
+// handleProbe drops a malformed probe, as if it were lost.
 func (m *Monitor) handleProbe(from config.NodeID, payload []byte) {
 	var received probe
 	decoder := codec.NewDecoder(payload)
 	codeProbe(decoder, &received)
-	if decoder.Finish() != nil {
+	if err := decoder.Finish(); err != nil {
+		m.transport.ReportInvalidFrame(from, err)
 		return
 	}
 	m.mutex.Lock()

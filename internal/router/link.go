@@ -114,24 +114,33 @@ func (c *core) abandonEntries(l *link) {
 	c.scheduleHeartbeat(l)
 }
 
-// receiveMessage treats a malformed message as a lost one.
-func (c *core) receiveMessage(from config.NodeID, payload []byte) {
+// handleFrame is the handler of transport.ChannelRouter.
+func (r *Router) handleFrame(from config.NodeID, payload []byte) {
+	err := r.lockCore().receiveMessage(from, payload)
+	r.unlockCore()
+	if err != nil {
+		r.transport.ReportInvalidFrame(from, err)
+	}
+}
+
+// receiveMessage treats a malformed message as a lost one, and returns its error.
+func (c *core) receiveMessage(from config.NodeID, payload []byte) error {
 	l := c.getLink(from)
 	received, entries, err := decodeMessage(payload, c.entryBuffer[:0])
 	c.entryBuffer = entries
 	defer clear(entries)
 	if err != nil {
 		c.resetLink(l)
-		return
+		return err
 	}
 	hasNewRoutes := len(received.served) > 0 && !slices.Equal(received.served, l.served) || received.isHearing && !l.isReachable
 	c.observeHeader(l, &received)
 	if received.receiverToken != l.ownToken {
-		return
+		return nil
 	}
 	if c.now > received.echoedLeaseExpiry && slices.ContainsFunc(entries, func(e entry) bool { return !e.isReply }) {
 		c.resetLink(l)
-		return
+		return nil
 	}
 	l.isReachable = received.isHearing
 	for index := range entries {
@@ -142,6 +151,7 @@ func (c *core) receiveMessage(from config.NodeID, payload []byte) {
 		c.updateAdvertisements()
 		c.advanceFlows()
 	}
+	return nil
 }
 
 func (c *core) observeHeader(l *link, received *header) {

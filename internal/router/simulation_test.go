@@ -189,7 +189,7 @@ func (s *simulation) stepNode(node *simulatedNode) {
 	for from := range config.NodeID(nodeCount) {
 		inbound := &node.inbound[from]
 		for ; len(inbound.messages) > 0 && inbound.messages[0].dueTime <= s.now && !inbound.isStalled; inbound.messages = inbound.messages[1:] {
-			c.receiveMessage(from, inbound.messages[0].payload)
+			transporttest.RequireNoError(s.t, c.receiveMessage(from, inbound.messages[0].payload))
 		}
 	}
 	for ; len(node.pendingReplies) > 0 && node.pendingReplies[0].dueTime <= s.now && !node.isSilent; node.pendingReplies = node.pendingReplies[1:] {

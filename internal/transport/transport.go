@@ -40,6 +40,8 @@ const (
 	// keepaliveInterval is the period of the check for idle connections. An idle connection carries
 	// a keepalive every second period.
 	keepaliveInterval = 500 * time.Millisecond
+	// incompatibilityLogInterval is the least time between two log lines about input that cannot be read.
+	incompatibilityLogInterval = 10 * time.Second
 )
 
 // Options configures a Transport.
@@ -76,6 +78,8 @@ type Transport struct {
 	cancel       context.CancelFunc
 	servingMutex sync.Mutex // held while Serve runs
 	goroutines   sync.WaitGroup
+	// incompatibilityLogTime is that of the last such log line, or nil.
+	incompatibilityLogTime atomic.Pointer[time.Time]
 }
 
 // New returns a Transport that connects to its peers once Serve runs.
@@ -200,12 +204,28 @@ func (t *Transport) admitConnection(connection net.Conn) {
 	accepted, err := t.answerHandshake(connection)
 	switch {
 	case err != nil:
-		t.options.Logger.Debug("peer handshake failed", "address", connection.RemoteAddr(), "error", err)
+		if errors.Is(err, ErrIncompatible) || isCertificateError(err) {
+			t.logIncompatibility("refused a peer connection", "address", connection.RemoteAddr(), "error", err)
+		} else {
+			t.options.Logger.Debug("peer handshake failed", "address", connection.RemoteAddr(), "error", err)
+		}
 		_ = connection.Close()
 	case accepted.isStream:
 		go t.streamHandler(accepted.id, t.newStream(accepted.connection, accepted.id))
 	default:
 		t.membership.Load().peers[accepted.id].admitConnection(accepted.connection)
+	}
+}
+
+// ReportInvalidFrame logs, at a bounded rate, that a handler could not decode a peer's payload.
+func (t *Transport) ReportInvalidFrame(from config.NodeID, err error) {
+	t.logIncompatibility("dropped a message", "peer", t.getNodeName(from), "error", err)
+}
+
+func (t *Transport) logIncompatibility(message string, attributes ...any) {
+	now, last := time.Now(), t.incompatibilityLogTime.Load()
+	if (last == nil || now.Sub(*last) >= incompatibilityLogInterval) && t.incompatibilityLogTime.CompareAndSwap(last, &now) {
+		t.options.Logger.Error(message, attributes...)
 	}
 }
 

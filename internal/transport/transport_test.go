@@ -341,3 +341,15 @@ func BenchmarkDelayedThroughput(b *testing.B) {
 		transporttest.ReceiveValue(b, receiver.payloads)
 	}
 }
+
+func TestInvalidFramesAreLoggedAtBoundedRate(t *testing.T) {
+	var output strings.Builder
+	logging := New(Options{Cluster: transporttest.NewConfig(2, 1), Logger: slog.New(slog.NewTextHandler(&output, nil))})
+	for range 100 {
+		logging.ReportInvalidFrame(1, errors.New("unknown version"))
+	}
+	const expected = `level=ERROR msg="dropped a message" peer=site1/0 error="unknown version"`
+	if count := strings.Count(output.String(), expected); count == 0 || count > 10 {
+		t.Errorf("log is %q; expected a few lines with %q", output.String(), expected)
+	}
+}
