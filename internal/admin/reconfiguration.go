@@ -1,0 +1,113 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/membership"
+)
+
+const (
+	reconfigurationRetryInterval = 200 * time.Millisecond
+	obstaclePrintInterval        = 2 * time.Second
+	// reconfigurationRequestTimeout exceeds the time of any step at a node that is not paused.
+	reconfigurationRequestTimeout = time.Minute
+)
+
+// ReconfigurationRequest asks a node for one step towards Target.
+type ReconfigurationRequest struct {
+	Target membership.Target `json:"target"`
+	// IsDryRun asks for the plan only.
+	IsDryRun bool `json:"dry_run"`
+}
+
+// ReconfigurationProgress answers a ReconfigurationRequest.
+type ReconfigurationProgress struct {
+	// Steps describes the steps that remained when the request arrived. The node attempted the first.
+	Steps []string `json:"steps"`
+	// Obstacle says why that step is not complete, or is empty if it is.
+	Obstacle string `json:"obstacle,omitempty"`
+	// LeavingNodes are removed and may be stopped.
+	LeavingNodes []string `json:"leaving_nodes,omitempty"`
+}
+
+// Reconfiguration changes a running cluster's nodes.
+type Reconfiguration struct {
+	ReconfigurationRequest
+	// Client has the credentials. Its address, if any, is the only one used; otherwise those of Target are.
+	Client Client
+	// Timeout bounds the time in which nothing changes.
+	Timeout time.Duration
+	// OnProgress is called with each answer that has a step.
+	OnProgress func(ReconfigurationProgress)
+}
+
+// Run repeats the request until no step remains, or once for a dry run, and returns the last answer. It
+// changes to the next node when one is unavailable.
+func (r *Reconfiguration) Run(ctx context.Context) (ReconfigurationProgress, error) {
+	nodeIndex, lastObstacle, deadline := 0, "", time.Now().Add(r.Timeout)
+	for {
+		progress, err := r.requestStep(ctx, r.Target.Nodes[nodeIndex%len(r.Target.Nodes)])
+		switch {
+		case ctx.Err() != nil:
+			return progress, ctx.Err()
+		case errors.Is(err, ErrUnavailable):
+			if nodeIndex++; nodeIndex == len(r.Target.Nodes) && lastObstacle == "" {
+				return progress, fmt.Errorf("no node of the file can run the change; the last one: %w", err)
+			}
+		case err != nil || r.IsDryRun || len(progress.Steps) == 0:
+			return progress, err
+		default:
+			r.OnProgress(progress)
+			if obstacle := progress.Steps[0] + ": " + progress.Obstacle; obstacle != lastObstacle {
+				lastObstacle, deadline = obstacle, time.Now().Add(r.Timeout)
+			}
+			if progress.Obstacle == "" {
+				continue
+			}
+			err = errors.New(lastObstacle)
+		}
+		if time.Now().After(deadline) {
+			return progress, fmt.Errorf("no progress for %v; run the command again to resume: %w", r.Timeout, err)
+		}
+		time.Sleep(reconfigurationRetryInterval)
+	}
+}
+
+func (r *Reconfiguration) requestStep(ctx context.Context, node membership.Node) (progress ReconfigurationProgress, err error) {
+	ctx, cancel := context.WithTimeout(ctx, reconfigurationRequestTimeout)
+	defer cancel()
+	client := r.Client
+	if client.Address == "" {
+		client.Address = node.Addresses.Admin
+	}
+	err = client.Call(ctx, http.MethodPost, "/reconfigure", r.ReconfigurationRequest, &progress)
+	return progress, err
+}
+
+// GetMembership returns the newest membership that the node knows.
+func (c Client) GetMembership(ctx context.Context) (current membership.Membership, err error) {
+	err = c.Call(ctx, http.MethodGet, "/membership", nil, &current)
+	return current, err
+}
+
+// NewProgressPrinter returns an OnProgress that prints each step once, and its obstacle periodically.
+func NewProgressPrinter(output io.Writer) func(ReconfigurationProgress) {
+	var lastStep string
+	var stepNumber int
+	var printTime time.Time
+	return func(progress ReconfigurationProgress) {
+		if step := progress.Steps[0]; step != lastStep {
+			stepNumber++
+			lastStep, printTime = step, time.Now()
+			_, _ = fmt.Fprintf(output, "[%d/%d] %s\n", stepNumber, stepNumber+len(progress.Steps)-1, step)
+		} else if progress.Obstacle != "" && time.Since(printTime) >= obstaclePrintInterval {
+			printTime = time.Now()
+			_, _ = fmt.Fprintf(output, "      %s\n", progress.Obstacle)
+		}
+	}
+}

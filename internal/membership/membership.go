@@ -1,0 +1,185 @@
+// Package membership describes which nodes a cluster has and where its replicas are, and plans the
+// steps from one such description to a desired one. It has no I/O.
+package membership
+
+import (
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/placement"
+)
+
+// Version counts the memberships of a cluster. The nodes agree on one membership for each version.
+// Version 0 is provisional: a node derives it from its configuration file until it learns another.
+type Version uint64
+
+// State is the phase of a partition's life cycle.
+type State string
+
+// A partition is founding, active, and finally retiring. While one site's replica moves to another
+// node, it passes from active through stopped, fenced and joining back to active.
+const (
+	StateFounding State = "founding"
+	StateActive   State = "active"
+	StateRetiring State = "retiring"
+	// StateStopped means that the old replica must not run, and that the others ignore it.
+	StateStopped State = "stopped"
+	// StateFenced also ignores the replicas that do not know of StateStopped.
+	StateFenced State = "fenced"
+	// StateJoining means that the new replica runs, and the old node keeps its store.
+	StateJoining State = "joining"
+)
+
+// Addresses are those at which others reach a node.
+type Addresses struct {
+	Client string `json:"client"`
+	Peer   string `json:"peer"`
+	Admin  string `json:"admin"`
+}
+
+// Node is a member of the cluster.
+type Node struct {
+	Name string         `json:"name"`
+	Site knowledge.Site `json:"site"`
+	// SiteName differs from the cluster's name for Site while that site is being replaced.
+	SiteName  string    `json:"site_name"`
+	Addresses Addresses `json:"addresses"`
+	// IsLeaving marks a removed node. It holds no replica, and forwards its clients' commands until it stops.
+	IsLeaving bool `json:"leaving,omitempty"`
+}
+
+// Partition places the replicas of one partition.
+type Partition struct {
+	ID placement.PartitionID `json:"id"`
+	// Nodes holds the name of the node of each site's replica.
+	Nodes []string `json:"nodes"`
+	State State    `json:"state"`
+	// MovingSite is the site whose replica moves, in the states of a move.
+	MovingSite knowledge.Site `json:"moving_site,omitempty"`
+	// MinimumVersion is the oldest membership that the sender of a replica message may have.
+	MinimumVersion Version `json:"minimum_version,omitempty"`
+}
+
+// IsStopped reports whether the partition has no running replica at site.
+func (p *Partition) IsStopped(site knowledge.Site) bool {
+	return p.MovingSite == site && (p.State == StateStopped || p.State == StateFenced)
+}
+
+// IsMoving reports whether the replica at site is in any state of a move.
+func (p *Partition) IsMoving(site knowledge.Site) bool {
+	return p.IsStopped(site) || p.MovingSite == site && p.State == StateJoining
+}
+
+// Roster is a cluster's name, sites and nodes.
+type Roster struct {
+	Cluster string   `json:"cluster"`
+	Sites   []string `json:"sites"`
+	Nodes   []Node   `json:"nodes"`
+}
+
+// FindNode returns the named node, or nil.
+func (r *Roster) FindNode(name string) *Node {
+	if index := slices.IndexFunc(r.Nodes, func(node Node) bool { return node.Name == name }); index >= 0 {
+		return &r.Nodes[index]
+	}
+	return nil
+}
+
+// Membership is one version of a cluster's nodes and partitions. It is immutable.
+type Membership struct {
+	Version Version `json:"version"`
+	Roster
+	// Partitions are in ascending order of ID. The first is never founding.
+	Partitions    []Partition           `json:"partitions"`
+	NextPartition placement.PartitionID `json:"next_partition"`
+	// IsBalanced is set once the active partitions own equal shares of the slots.
+	IsBalanced bool `json:"balanced"`
+}
+
+// New returns the membership with which cluster is founded, under the given version.
+func New(cluster *config.Cluster, version Version) *Membership {
+	m := &Membership{Version: version, Roster: NewTarget(cluster).Roster, IsBalanced: true}
+	layout := placement.New(cluster)
+	for _, id := range layout.GetPartitionIDs() {
+		partition := Partition{ID: id, State: StateActive}
+		for site := range knowledge.NewFullSiteSet(len(cluster.Sites)).All() {
+			partition.Nodes = append(partition.Nodes, cluster.Nodes[layout.GetNode(id, site)].Name)
+		}
+		m.Partitions, m.NextPartition = append(m.Partitions, partition), id+1
+	}
+	return m
+}
+
+// FindPartition returns the partition with the given ID, or nil.
+func (m *Membership) FindPartition(id placement.PartitionID) *Partition {
+	if index := slices.IndexFunc(m.Partitions, func(p Partition) bool { return p.ID == id }); index >= 0 {
+		return &m.Partitions[index]
+	}
+	return nil
+}
+
+// GetPartitionIDs returns the partitions in any of states, in ascending order.
+func (m *Membership) GetPartitionIDs(states ...State) []placement.PartitionID {
+	var ids []placement.PartitionID
+	for _, partition := range m.Partitions {
+		if slices.Contains(states, partition.State) {
+			ids = append(ids, partition.ID)
+		}
+	}
+	return ids
+}
+
+// Resolve returns a copy of known with the site names and nodes of m, and the placement over it. Every
+// node of known keeps its index. It also keeps its addresses, which may come from a newer configuration
+// file, unless m changes them from previous, the membership that known was resolved for.
+func (m *Membership) Resolve(known *config.Cluster, previous *Membership) (*config.Cluster, *placement.Map) {
+	cluster := *known
+	cluster.Sites, cluster.Nodes, cluster.PartitionCount = slices.Clone(known.Sites), slices.Clone(known.Nodes), len(m.Partitions)
+	for site, name := range m.Sites {
+		cluster.Sites[site].Name = name
+	}
+	ids := map[string]config.NodeID{}
+	for id := range config.NodeID(len(known.Nodes)) {
+		ids[known.Nodes[id].Name], cluster.Nodes[id].Site = id, m.Sites[known.GetSite(id)]
+	}
+	var members []config.NodeID
+	for _, member := range m.Nodes {
+		id, isKnown := ids[member.Name]
+		if !isKnown {
+			id = config.NodeID(len(cluster.Nodes))
+			ids[member.Name], cluster.Nodes = id, append(cluster.Nodes, config.Node{Name: member.Name})
+		}
+		node, earlier := &cluster.Nodes[id], previous.FindNode(member.Name)
+		if !isKnown || previous.Version > 0 && (earlier == nil || earlier.Addresses != member.Addresses) {
+			node.ClientAddress, node.PeerAddress, node.AdminAddress = member.Addresses.Client, member.Addresses.Peer, member.Addresses.Admin
+		}
+		node.Site, members = m.Sites[member.Site], append(members, id)
+	}
+	assignments := make([]placement.Assignment, len(m.Partitions))
+	for index, partition := range m.Partitions {
+		assignments[index] = placement.Assignment{ID: partition.ID, IsFounding: partition.State == StateFounding}
+		for _, name := range partition.Nodes {
+			assignments[index].Nodes = append(assignments[index].Nodes, ids[name])
+		}
+	}
+	return &cluster, placement.Build(&cluster, members, assignments)
+}
+
+// WithoutNodes returns the successor of m that lacks the named nodes, which must be leaving.
+func (m *Membership) WithoutNodes(names []string) *Membership {
+	next := m.newSuccessor()
+	next.Nodes = slices.DeleteFunc(next.Nodes, func(node Node) bool { return slices.Contains(names, node.Name) })
+	return next
+}
+
+// newSuccessor returns a deep copy of m with the next version.
+func (m *Membership) newSuccessor() *Membership {
+	next := *m
+	next.Version++
+	next.Sites, next.Nodes, next.Partitions = slices.Clone(m.Sites), slices.Clone(m.Nodes), slices.Clone(m.Partitions)
+	for index := range next.Partitions {
+		next.Partitions[index].Nodes = slices.Clone(m.Partitions[index].Nodes)
+	}
+	return &next
+}
