@@ -17,6 +17,7 @@ const initRetryInterval = 200 * time.Millisecond
 func newInitCommand() *cobra.Command {
 	var configPath, nodeName string
 	var timeout time.Duration
+	var client admin.Client
 	command := &cobra.Command{
 		Use:   "init --config FILE",
 		Short: "Found a new cluster on running, empty nodes",
@@ -32,7 +33,8 @@ func newInitCommand() *cobra.Command {
 					return err
 				}
 			}
-			if err := initializeCluster(command.Context(), admin.Client{Address: cluster.Nodes[contact].AdminAddress}, timeout); err != nil {
+			client.Address = cluster.Nodes[contact].AdminAddress
+			if err := initializeCluster(command.Context(), client, timeout); err != nil {
 				return err
 			}
 			_, err = fmt.Fprintf(command.OutOrStdout(), "initialized cluster %s\n", cluster.Name)
@@ -42,6 +44,7 @@ func newInitCommand() *cobra.Command {
 	addRequiredFlag(command, &configPath, "config", "configuration `file` of the cluster")
 	command.Flags().StringVar(&nodeName, "node", "", "`name` of the node whose admin address is used (default: the first)")
 	command.Flags().DurationVar(&timeout, "timeout", 30*time.Second, "how long to wait for all nodes to connect")
+	addCredentialFlags(command, &client.Credentials)
 	return command
 }
 

@@ -53,6 +53,7 @@ their previous values.`,
 	flags.StringVar(&options.Scheme, "scheme", "", fmt.Sprintf("commit scheme: %s (default %s)", strings.Join(config.SchemeNames, ", "), config.DefaultScheme))
 	flags.DurationVar(&options.StatusInterval, "status-interval", 0, fmt.Sprintf("time between log flushes under load (default %s)", config.DefaultStatusInterval))
 	flags.Int64Var(&options.CacheBytes, "cache-bytes", 0, "memory for each node's cached data (default: a share of this machine's, at most 3 GiB)")
+	flags.BoolVar(&options.IsSecure, "secure", false, "use TLS and the user admin, with the files certificates/ca.crt and admin.password in the data directory")
 	return command
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,7 +38,11 @@ func newSchemeRequest(name string) adminRequest {
 func (n *node) callAdmin(ctx context.Context, request adminRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, adminRequestTimeout)
 	defer cancel()
-	if err := request.send(admin.Client{Address: n.AdminAddress}, ctx); err != nil {
+	credentials, err := LoadCredentials(filepath.Dir(filepath.Dir(n.logPath)))
+	if err != nil {
+		return err
+	}
+	if err := request.send(admin.Client{Address: n.AdminAddress, Credentials: credentials}, ctx); err != nil {
 		return fmt.Errorf("%s on node %s: %w", request.name, n.Name, err)
 	}
 	return nil

@@ -58,6 +58,7 @@ type manifest struct {
 	Scheme         string            `json:"scheme"`
 	StatusInterval time.Duration     `json:"status_interval_ns"`
 	CacheBytes     int64             `json:"cache_bytes"`
+	IsSecure       bool              `json:"secure"`
 }
 
 // loadManifest returns the manifest in directory, or nil if directory holds no cluster.
@@ -106,7 +107,7 @@ func buildManifest(saved *manifest, options Options) (*manifest, error) {
 	if t := options.Topology; t != nil {
 		m.Sites, m.SiteWeights, m.RoundTrips = t.Sites, t.Weights, t.RoundTrips
 	}
-	m.Version = manifestVersion
+	m.Version, m.IsSecure = manifestVersion, m.IsSecure || options.IsSecure
 	m.NodesPerSite = cmp.Or(options.NodesPerSite, m.NodesPerSite, 1)
 	m.PartitionCount = cmp.Or(options.PartitionCount, m.PartitionCount, m.NodesPerSite)
 	m.BasePort = cmp.Or(options.BasePort, m.BasePort, DefaultBasePort)
@@ -203,7 +204,7 @@ func (m *manifest) save(directory string) error {
 
 // writeFiles writes the manifest and the files derived from it. The fault file is reset to no faults.
 func (m *manifest) writeFiles(directory string) error {
-	content, err := m.buildConfig().Encode()
+	content, err := m.encodeConfig(directory)
 	if err != nil {
 		return err
 	}

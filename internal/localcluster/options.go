@@ -32,6 +32,8 @@ type Options struct {
 	StatusInterval time.Duration
 	// CacheBytes is the memory for each node's cached data. The default depends on the node count.
 	CacheBytes int64
+	// IsSecure turns on TLS and the user AdminUserName; see LoadCredentials. The cluster then stays secure.
+	IsSecure bool
 	// Progress receives start-up progress and reports of nodes that exit. The default discards them.
 	Progress io.Writer
 }

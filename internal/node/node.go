@@ -9,9 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"sync"
-	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/clock"
@@ -37,6 +35,7 @@ type node struct {
 	cluster    *config.Cluster
 	self       config.NodeID
 	placement  *placement.Map
+	access     accessControl
 	logger     *slog.Logger
 	injector   *linkfault.Injector
 	transport  *transport.Transport
@@ -56,14 +55,19 @@ func Run(ctx context.Context, cluster *config.Cluster, self config.NodeID, logge
 		return err
 	}
 	own := cluster.Nodes[self]
+	if n.access, err = loadAccessControl(cluster, own.Name); err != nil {
+		return err
+	}
 	var listeners [3]net.Listener
-	for index, address := range [...]string{own.PeerAddress, own.ClientAddress, own.AdminAddress} {
+	for index, address := range own.GetListenAddresses() {
 		if listeners[index], err = new(net.ListenConfig).Listen(ctx, "tcp", address); err != nil {
 			return err
 		}
 	}
 	peers := n.placement.GetPeers(self)
-	n.transport = transport.New(transport.Options{Cluster: cluster, Self: self, Peers: peers, Injector: n.injector, Logger: logger})
+	n.transport = transport.New(transport.Options{
+		Cluster: cluster, Self: self, Peers: peers, Injector: n.injector, Logger: logger, Identity: n.access.identity,
+	})
 	n.monitor = clock.NewMonitor(n.transport, cluster, self, peers, n.injector)
 	n.metrics = newMetrics()
 	if err := n.openPartitions(); err != nil {
@@ -73,7 +77,7 @@ func Run(ctx context.Context, cluster *config.Cluster, self config.NodeID, logge
 	if err := n.setUpFeatures(); err != nil {
 		return err
 	}
-	return n.serve(ctx, listeners[0], listeners[1], listeners[2])
+	return n.serve(ctx, listeners[0], listeners[1], n.access.wrapListener(listeners[2]))
 }
 
 func (n *node) openPartitions() error {
@@ -150,8 +154,9 @@ func (n *node) serve(ctx context.Context, peerListener, clientListener, adminLis
 	n.transport.HandleStream(func(_ config.NodeID, connection net.Conn) { n.serveCall(ctx, connection) })
 	clientServer := server.New(server.Options{
 		Backend: commandRouter, Cluster: n.cluster, Placement: n.placement, Self: n.self, Logger: n.logger,
+		TLS: n.access.serverTLS, Users: n.access.users,
 	})
-	adminServer := &http.Server{Handler: admin.NewHandler(n, n.metrics.registry, n.routes...), ReadHeaderTimeout: 10 * time.Second}
+	adminServer := n.newAdminServer()
 
 	var running sync.WaitGroup
 	running.Go(func() { n.monitor.Run(ctx) })
