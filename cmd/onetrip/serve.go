@@ -1,11 +1,14 @@
 package main
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"runtime"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,11 +16,15 @@ import (
 	"github.com/vurelia/onetrip/internal/node"
 )
 
+// stopTimeout bounds the drain, apart from its configured delay, and the flush of the stores.
+const stopTimeout = 45 * time.Second
+
 // A parent-death signal belongs to the main thread, and survives exec only if that thread calls it.
 func init() { runtime.LockOSThread() }
 
 func newServeCommand() *cobra.Command {
 	var configPath, nodeName string
+	var buildLogger func(nodeName string) (*slog.Logger, error)
 	command := &cobra.Command{
 		Use:   "serve --config FILE --node NAME",
 		Short: "Run one node",
@@ -31,18 +38,41 @@ func newServeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)).With("node", nodeName)
-			err = node.Run(command.Context(), cluster, self, logger)
-			if errors.Is(err, node.ErrRepairable) {
+			logger, err := buildLogger(nodeName)
+			if err != nil {
+				return err
+			}
+			err = runNode(command.Context(), cluster, self, logger)
+			if errors.Is(err, node.ErrRepairable) && command.Context().Err() == nil {
 				logger.Error("restarting", "error", err)
 				return restartProcess()
+			} else if err != nil {
+				logger.Error("stopped", "error", err)
 			}
 			return err
 		},
 	}
 	addRequiredFlag(command, &configPath, "config", "configuration `file` of the cluster")
 	addRequiredFlag(command, &nodeName, "node", "`name` of this node in the configuration")
+	buildLogger = addLogFlags(command)
 	return command
+}
+
+// runNode gives up on a node that has not stopped stopTimeout after ctx ends, as on a disk that hangs.
+func runNode(ctx context.Context, cluster *config.Cluster, self config.NodeID, logger *slog.Logger) error {
+	result := make(chan error, 1)
+	go func() { result <- node.Run(ctx, cluster, self, logger) }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(cluster.DrainDelay + stopTimeout):
+		return fmt.Errorf("the node did not stop within %v; the next start recovers from its log", cluster.DrainDelay+stopTimeout)
+	}
 }
 
 // restartProcess replaces the process with a new run of the same command.

@@ -1,4 +1,64 @@
 package node
 
-// setUpDrain registers the routes, call methods and tasks of this file.
-func (n *node) setUpDrain() error { return nil }
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/router"
+	"github.com/vurelia/onetrip/internal/server"
+)
+
+// drainStepTimeout bounds each step of a drain. It exceeds the 4 s within which a command is answered.
+const drainStepTimeout = 5 * time.Second
+
+// setUpDrain registers the routes and call methods that prepare a planned stop.
+func (n *node) setUpDrain() error {
+	addMethod(n, methodDescribeVoters, n.describeVoters)
+	n.addRoutes(admin.NewJSONRoute(http.MethodPost+" "+admin.StopCheckPath, admin.AccessReadOnly, n.checkStop))
+	return nil
+}
+
+// drain takes the running node out of service without failing a request. A step that fails is skipped,
+// which costs at most what a crash costs.
+func (n *node) drain(ctx context.Context, commandRouter *router.Router, clientServer *server.Server) {
+	start := time.Now()
+	n.isDraining.Store(true)
+	n.logger.Info("draining; a second signal stops the node at once")
+	time.Sleep(n.getCluster().DrainDelay)
+	n.runDrainStep(ctx, "withdraw the routes", commandRouter.Withdraw)
+	n.runDrainStep(ctx, "answer the clients", clientServer.Drain)
+	n.runDrainStep(ctx, "leave the partitions", func(ctx context.Context) error {
+		// Requests that are still forwarded here need the replicas, and so does a request that waits for its route.
+		return errors.Join(commandRouter.WaitUntilIdle(ctx), n.drainPartitions(ctx), commandRouter.WaitUntilIdle(ctx))
+	})
+	n.logger.Info("drained", "duration", time.Since(start).Round(time.Millisecond))
+}
+
+func (n *node) runDrainStep(ctx context.Context, name string, step func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(ctx, drainStepTimeout)
+	defer cancel()
+	if err := step(ctx); err != nil {
+		n.logger.Warn("a step of the drain did not finish", "step", name, "timeout", drainStepTimeout, "error", err)
+	}
+}
+
+func (n *node) drainPartitions(ctx context.Context) error {
+	var group errgroup.Group
+	for id, local := range n.getPartitions() {
+		group.Go(func() error {
+			err := local.Drain(ctx)
+			if errors.Is(err, replica.ErrNeeded) {
+				n.logger.Warn("stopping without a planned switch", "partition", id, "cause", err)
+				return nil
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}

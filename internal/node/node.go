@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/clock"
@@ -44,6 +45,7 @@ type node struct {
 	partitions map[placement.PartitionID]*partition.Partition
 	metrics    *metrics
 	failures   chan error // holds the first failure; later ones are dropped
+	isDraining atomic.Bool
 }
 
 // Run serves as the given node of cluster until ctx ends or the node fails. After a failure the
@@ -142,7 +144,9 @@ func (n *node) reportFailure(err error) {
 	}
 }
 
-func (n *node) serve(ctx context.Context, peerListener, clientListener, adminListener net.Listener) error {
+func (n *node) serve(stopRequest context.Context, peerListener, clientListener, adminListener net.Listener) error {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(stopRequest))
+	defer cancel()
 	locals := map[placement.PartitionID]router.Local{}
 	for id, local := range n.partitions {
 		locals[id] = local
@@ -175,8 +179,10 @@ func (n *node) serve(ctx context.Context, peerListener, clientListener, adminLis
 	select {
 	case err := <-n.failures:
 		return classifyFailure(err)
-	case <-ctx.Done():
+	case <-stopRequest.Done():
 	}
+	n.drain(ctx, commandRouter, clientServer)
+	cancel()
 	err := errors.Join(clientServer.Close(), adminServer.Close())
 	running.Wait()
 	return errors.Join(err, n.transport.Close(), n.storage.close())
@@ -189,7 +195,7 @@ func (n *node) IsReady() bool {
 			return false
 		}
 	}
-	return true
+	return !n.isDraining.Load()
 }
 
 // ReloadFaults reads the fault file again.

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -34,7 +35,9 @@ type deployment struct {
 	processes             [3]*exec.Cmd
 }
 
+// newDeployment makes the test parallel.
 func newDeployment(t *testing.T) *deployment {
+	t.Parallel()
 	d := &deployment{t: t, executable: clustertest.BuildExecutable(t), directory: t.TempDir(), basePort: clustertest.ReservePorts(t, 9)}
 	d.writeConfiguration(`name = "shop"`)
 	t.Cleanup(func() { d.stopNodes(0, 1, 2) })
@@ -44,16 +47,24 @@ func newDeployment(t *testing.T) *deployment {
 // startDeployment returns an initialized deployment whose nodes serve.
 func startDeployment(t *testing.T) *deployment {
 	d := newDeployment(t)
+	d.foundCluster()
+	return d
+}
+
+func (d *deployment) foundCluster() {
 	d.startNodes(0, 1, 2)
 	d.expectOutput(0, "initialized cluster shop", "init", "--config", "cluster.toml")
 	d.waitUntilReady(0, 1, 2)
-	return d
 }
 
 func (d *deployment) getAddress(offset int) string {
 	return fmt.Sprint("127.0.0.1:", d.basePort+offset)
 }
 func (d *deployment) getAdminAddress(index int) string { return d.getAddress(6 + index) }
+
+func (d *deployment) getAdmin(index int) admin.Client {
+	return admin.Client{Address: d.getAdminAddress(index)}
+}
 
 func (d *deployment) checkError(err error) {
 	d.t.Helper()
@@ -98,21 +109,24 @@ func (d *deployment) startNodes(indexes ...int) {
 		command.Stderr = d.t.Output()
 		d.checkError(command.Start())
 		d.processes[index] = command
-		d.waitUntil(admin.Client{Address: d.getAdminAddress(index)}.CheckHealth)
+		d.waitUntil(d.getAdmin(index).CheckHealth)
 	}
 }
 
 // stopNodes sends SIGTERM, and expects each running node to exit with status 0.
 func (d *deployment) stopNodes(indexes ...int) {
 	d.t.Helper()
+	var stops sync.WaitGroup
+	defer stops.Wait()
 	for _, index := range indexes {
 		if command := d.processes[index]; command != nil {
-			timeout := time.AfterFunc(commandTimeout, func() { _ = command.Process.Kill() })
-			if err := errors.Join(command.Process.Signal(syscall.SIGTERM), command.Wait()); err != nil {
-				d.t.Errorf("stop the node at %s: %v", siteNames[index], err)
-			}
-			timeout.Stop()
 			d.processes[index] = nil
+			stops.Go(func() {
+				defer time.AfterFunc(commandTimeout, func() { _ = command.Process.Kill() }).Stop()
+				if err := errors.Join(command.Process.Signal(syscall.SIGTERM), command.Wait()); err != nil {
+					d.t.Errorf("stop the node at %s: %v", siteNames[index], err)
+				}
+			})
 		}
 	}
 }
@@ -131,7 +145,7 @@ func (d *deployment) waitUntil(attempt func(context.Context) error) {
 func (d *deployment) waitUntilReady(indexes ...int) {
 	d.t.Helper()
 	for _, index := range indexes {
-		d.waitUntil(admin.Client{Address: d.getAdminAddress(index)}.CheckReadiness)
+		d.waitUntil(d.getAdmin(index).CheckReadiness)
 	}
 }
 

@@ -1,0 +1,73 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+)
+
+// StopCheckPath is the path of the route that takes a StopCheckRequest and returns a StopCheck.
+const StopCheckPath = "/safe-to-stop"
+
+// StopCheckRequest names the nodes that would stop together. No name stands for the answering node.
+type StopCheckRequest struct {
+	Nodes []string `json:"nodes"`
+}
+
+// StopCheck describes what would remain of each partition that has a replica on Nodes.
+type StopCheck struct {
+	Nodes      []string          `json:"nodes"`
+	Partitions []PartitionMargin `json:"partitions"`
+}
+
+// PartitionMargin lists a partition's replicas on other nodes than those that would stop.
+type PartitionMargin struct {
+	ID int `json:"id"`
+	// Voters are the nodes whose replicas vote, have caught up and reach a majority of such sites.
+	Voters []string `json:"voters"`
+	// Unusable holds the reason for each other node.
+	Unusable []UnusableReplica `json:"unusable"`
+	// Margin is the number of Voters beyond a majority. It is negative if they are no majority.
+	Margin int `json:"margin"`
+}
+
+// UnusableReplica is a replica that does not count towards a majority.
+type UnusableReplica struct {
+	Node   string `json:"node"`
+	Reason string `json:"reason"`
+}
+
+// CheckStop asks what would remain if nodes stopped.
+func (c Client) CheckStop(ctx context.Context, nodes ...string) (*StopCheck, error) {
+	var check StopCheck
+	return &check, c.Call(ctx, http.MethodPost, StopCheckPath, StopCheckRequest{nodes}, &check)
+}
+
+// Check returns an error for each partition whose margin is below minMargin.
+func (s *StopCheck) Check(minMargin int) error {
+	var errs []error
+	for _, p := range s.Partitions {
+		if p.Margin < minMargin {
+			errs = append(errs, fmt.Errorf("not safe to stop %s: partition %d would have %d caught-up voters, and needs %d",
+				strings.Join(s.Nodes, ", "), p.ID, len(p.Voters), len(p.Voters)-p.Margin+minMargin))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// WriteTable writes the check for people.
+func (s *StopCheck) WriteTable(output io.Writer) error {
+	var text strings.Builder
+	fmt.Fprintf(&text, "Without %s:\n\nPartition\tCaught-up voters\tMargin\tNot counted\n", strings.Join(s.Nodes, ", "))
+	for _, p := range s.Partitions {
+		var reasons []string
+		for _, replica := range p.Unusable {
+			reasons = append(reasons, replica.Node+" "+replica.Reason)
+		}
+		fmt.Fprintf(&text, "%d\t%d\t%d\t%s\n", p.ID, len(p.Voters), p.Margin, strings.Join(reasons, "; "))
+	}
+	return writeAligned(output, text.String())
+}

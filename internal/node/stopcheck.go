@@ -1,0 +1,140 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/placement"
+)
+
+const (
+	methodDescribeVoters method = "describe-voters"
+	// maxVoterLag is how far behind the protocol clock a caught-up replica's stable position may be.
+	maxVoterLag = 2 * time.Second
+)
+
+// voterState is what a stop check needs to know about one replica.
+type voterState struct {
+	// Defect says why the replica cannot be relied on. It is empty for a caught-up voter.
+	Defect    string            `json:"defect,omitempty"`
+	Connected knowledge.SiteSet `json:"connected"`
+}
+
+// nodeVoters describes the replicas of one node.
+type nodeVoters map[placement.PartitionID]voterState
+
+func (n *node) describeVoters(context.Context, struct{}) (nodeVoters, error) {
+	voters := nodeVoters{}
+	for id, local := range n.getPartitions() {
+		status := local.GetStatus()
+		state := voterState{Connected: status.Connected}
+		switch lag := n.monitor.Now().Sub(status.Stable.Timestamp); {
+		case n.isDraining.Load():
+			state.Defect = "is stopping"
+		case !local.IsServing():
+			state.Defect = "does not vote, or reaches no majority"
+		case lag > maxVoterLag:
+			state.Defect = fmt.Sprintf("is more than %v behind", maxVoterLag)
+		}
+		voters[id] = state
+	}
+	return voters, nil
+}
+
+// checkStop asks each node that shares a partition with the requested ones for its replicas' state.
+func (n *node) checkStop(ctx context.Context, request admin.StopCheckRequest) (admin.StopCheck, error) {
+	cluster, layout := n.getCluster(), n.getPlacement()
+	check := admin.StopCheck{Nodes: request.Nodes, Partitions: []admin.PartitionMargin{}}
+	if len(check.Nodes) == 0 {
+		check.Nodes = []string{cluster.Nodes[n.self].Name}
+	}
+	var partitions []placement.PartitionID
+	for _, name := range check.Nodes {
+		id, err := cluster.FindNode(name)
+		if err != nil {
+			return check, fmt.Errorf("%w: %w", admin.ErrInvalid, err)
+		}
+		partitions = append(partitions, layout.GetPartitions(id)...)
+	}
+	slices.Sort(partitions)
+	partitions = slices.Compact(partitions)
+
+	var holders []config.NodeID
+	for _, id := range partitions {
+		for site := range knowledge.NewFullSiteSet(len(cluster.Sites)).All() {
+			holders = append(holders, layout.GetNode(id, site))
+		}
+	}
+	states, errs := n.collectVoters(ctx, holders)
+	for _, id := range partitions {
+		var replicas []remainingReplica
+		for site := range knowledge.NewFullSiteSet(len(cluster.Sites)).All() {
+			holder := layout.GetNode(id, site)
+			state, exists := states[holder][id]
+			if errs[holder] != nil {
+				state.Defect = fmt.Sprintf("did not answer (%v)", errs[holder])
+			} else if !exists {
+				state.Defect = "has no replica yet"
+			}
+			if name := cluster.Nodes[holder].Name; !slices.Contains(check.Nodes, name) {
+				replicas = append(replicas, remainingReplica{state, name, site})
+			}
+		}
+		check.Partitions = append(check.Partitions, computeMargin(id, replicas, len(cluster.Sites)/2+1))
+	}
+	return check, nil
+}
+
+// collectVoters calls each of targets once.
+func (n *node) collectVoters(ctx context.Context, targets []config.NodeID) (map[config.NodeID]nodeVoters, map[config.NodeID]error) {
+	states, errs := map[config.NodeID]nodeVoters{}, map[config.NodeID]error{}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, target := range slices.Compact(slices.Sorted(slices.Values(targets))) {
+		calls.Go(func() {
+			voters, err := callNode[nodeVoters](ctx, n, target, methodDescribeVoters, struct{}{})
+			mutex.Lock()
+			defer mutex.Unlock()
+			states[target], errs[target] = voters, err
+		})
+	}
+	calls.Wait()
+	return states, errs
+}
+
+// remainingReplica is a replica on a node that would keep running.
+type remainingReplica struct {
+	voterState
+	node string
+	site knowledge.Site
+}
+
+// computeMargin counts the caught-up voters. If those are a majority, it leaves out any that reaches a
+// majority only through the stopping nodes or through replicas that do not count.
+func computeMargin(id placement.PartitionID, replicas []remainingReplica, majority int) admin.PartitionMargin {
+	var sound knowledge.SiteSet
+	for _, remaining := range replicas {
+		if remaining.Defect == "" {
+			sound = sound.With(remaining.site)
+		}
+	}
+	margin := admin.PartitionMargin{ID: int(id), Voters: []string{}, Unusable: []admin.UnusableReplica{}}
+	for _, remaining := range replicas {
+		if remaining.Defect == "" && sound.Count() >= majority && (remaining.Connected&sound).Count() < majority {
+			remaining.Defect = "would reach no majority"
+		}
+		if remaining.Defect == "" {
+			margin.Voters = append(margin.Voters, remaining.node)
+		} else {
+			margin.Unusable = append(margin.Unusable, admin.UnusableReplica{Node: remaining.node, Reason: remaining.Defect})
+		}
+	}
+	margin.Margin = len(margin.Voters) - majority
+	return margin
+}

@@ -1,0 +1,29 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+)
+
+func TestMarginCountsOnlyVotersThatReachAMajority(t *testing.T) {
+	// Site 4 of 5 would stop.
+	for name, testCase := range map[string]struct {
+		states         [4]voterState
+		expectedMargin int
+	}{
+		"healthy":              {[4]voterState{{"", 0b11111}, {"", 0b11111}, {"", 0b11111}, {"", 0b11111}}, 1},
+		"one behind":           {[4]voterState{{"is behind", 0b11111}, {"", 0b11111}, {"", 0b11111}, {"", 0b11111}}, 0},
+		"two down":             {[4]voterState{{"is down", 0}, {"is down", 0}, {"", 0b11100}, {"", 0b11100}}, -1},
+		"one cut link":         {[4]voterState{{"", 0b11101}, {"", 0b11110}, {"", 0b11111}, {"", 0b11111}}, 1},
+		"only it joins halves": {[4]voterState{{"", 0b10011}, {"", 0b10011}, {"", 0b11100}, {"", 0b11100}}, -3},
+	} {
+		var replicas []remainingReplica
+		for site, state := range testCase.states {
+			replicas = append(replicas, remainingReplica{voterState: state, site: knowledge.Site(site)})
+		}
+		if margin := computeMargin(0, replicas, 3); margin.Margin != testCase.expectedMargin || len(margin.Voters)+len(margin.Unusable) != 4 {
+			t.Errorf("%s: got %+v, expected a margin of %d", name, margin, testCase.expectedMargin)
+		}
+	}
+}
