@@ -61,6 +61,14 @@ func (c *core) isOpening(l *link) bool {
 	return l != nil && l.isOnDemand && !l.isReachable && l.demand.isRecent(c.now)
 }
 
+// abandonOpening ends the wait for a link whose peer is down.
+func (c *core) abandonOpening(l *link) {
+	if c.isOpening(l) {
+		l.demand.startTime -= openTimeout
+		c.advanceFlows()
+	}
+}
+
 // maintainLink connects a link that is in use, and keeps the heartbeats of one that either end uses.
 func (c *core) maintainLink(l *link) {
 	switch isInUse := c.isInUse(l); {

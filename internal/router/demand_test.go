@@ -54,3 +54,9 @@ func TestDetourOpensLinksAtOtherSitesAndSkipsFailedReplica(t *testing.T) {
 func TestOnDemandLinksKeepInvariantsDuringFaults(t *testing.T) {
 	checkRandomFaults(t, true, 3, (*simulation).injectRandomFault)
 }
+
+func TestRefusedConnectionEndsWaitForOnDemandLink(t *testing.T) {
+	s := startSimulation(t, true)
+	s.killNode(s.nodes[1])
+	s.expectOutcome(s.submitWrite(1), nil, openTimeout, 5)
+}

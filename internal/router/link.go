@@ -86,6 +86,7 @@ func (c *core) changeConnection(peer config.NodeID, isConnected bool) {
 	} else {
 		l.isHearing = false
 		c.resetLink(l)
+		c.abandonOpening(l)
 	}
 }
 

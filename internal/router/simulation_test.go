@@ -180,7 +180,9 @@ func (s *simulation) stepNode(node *simulatedNode) {
 	c := node.core
 	c.now = s.now - node.startTime
 	for _, id := range node.dialRequests {
-		if peer := s.nodes[id]; peer.core != nil && !peer.isPaused && !c.getLink(id).isConnected {
+		if peer := s.nodes[id]; peer.core == nil {
+			c.changeConnection(id, false)
+		} else if !peer.isPaused && !c.getLink(id).isConnected {
 			c.changeConnection(id, true)
 			peer.core.changeConnection(node.id, true)
 		}

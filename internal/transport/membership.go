@@ -75,7 +75,7 @@ func (t *Transport) Reconfigure(cluster *config.Cluster, peers []config.NodeID) 
 		switch before, after := previous.cluster.Nodes[id], cluster.Nodes[id]; {
 		case next.modes[id] == modeNone:
 			if previous.modes[id] != modeNone {
-				time.AfterFunc(removalDelay, p.disconnectIfRemoved)
+				p.scheduleDisconnection()
 			}
 		case before.Name != after.Name || before.PeerAddress != after.PeerAddress:
 			p.closeConnection()
@@ -85,6 +85,14 @@ func (t *Transport) Reconfigure(cluster *config.Cluster, peers []config.NodeID) 
 		}
 	}
 	t.startPeersLocked()
+}
+
+// scheduleDisconnection replaces the timer of an earlier removal. The caller holds membershipMutex.
+func (p *peer) scheduleDisconnection() {
+	if p.removalTimer != nil {
+		p.removalTimer.Stop()
+	}
+	p.removalTimer = time.AfterFunc(removalDelay, p.disconnectIfRemoved)
 }
 
 // startPeersLocked starts the goroutine of each new peer while Serve runs.

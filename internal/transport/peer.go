@@ -33,7 +33,10 @@ type peer struct {
 	accepted  chan net.Conn
 	// dialRequests holds at most one request, which stands for all that were made.
 	dialRequests chan struct{}
+
+	// Guarded by Transport.membershipMutex.
 	isStarted    bool
+	removalTimer *time.Timer
 }
 
 func newPeer(t *Transport, id config.NodeID) *peer {
@@ -96,6 +99,9 @@ func (p *peer) waitForConnection() net.Conn {
 			continue
 		}
 		connection, err := t.dialNode(t.ctx, p.id, false)
+		if err != nil && p.getMode() == modeOnDemand {
+			p.notifyConnectionChange(false)
+		}
 		switch {
 		case err == nil && p.isDialed():
 			return connection

@@ -67,7 +67,7 @@ type Transport struct {
 	options Options
 
 	membership      atomic.Pointer[membership]
-	membershipMutex sync.Mutex // serializes changes, and guards isServing and peer.isStarted
+	membershipMutex sync.Mutex // serializes changes, and guards isServing
 	isServing       bool
 
 	frameHandlers      [channelCount]func(from config.NodeID, payload []byte)
@@ -107,7 +107,7 @@ func (t *Transport) Handle(channel Channel, handler func(from config.NodeID, pay
 }
 
 // HandleConnectionChange adds a handler that is called before the first frame of each connection
-// to a peer, and after its last.
+// to a peer, and after its last. A failed Connect is reported as a disconnection too.
 func (t *Transport) HandleConnectionChange(handler func(peer config.NodeID, isConnected bool)) {
 	t.connectionHandlers = append(t.connectionHandlers, handler)
 }
