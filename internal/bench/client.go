@@ -23,7 +23,7 @@ type client struct {
 func (r *run) dialClient(ctx context.Context, address string) (*client, error) {
 	dialContext, cancel := context.WithTimeout(ctx, r.ReplyTimeout)
 	defer cancel()
-	socket, err := r.Credentials.DialContext(dialContext, "tcp", address)
+	socket, err := r.system.dialAddress(dialContext, address)
 	if err != nil {
 		return nil, err
 	}

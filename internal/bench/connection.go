@@ -92,8 +92,8 @@ func (c *connection) maintainSocket(ctx context.Context) {
 
 // dialNode retries until the node answers, or returns nil once ctx ends.
 func (c *connection) dialNode(ctx context.Context) *client {
-	c.node.dialMutex.Lock()
-	defer c.node.dialMutex.Unlock()
+	c.node.dialSemaphore <- struct{}{}
+	defer func() { <-c.node.dialSemaphore }()
 	for {
 		dialed, err := c.run.dialClient(ctx, c.node.address)
 		c.node.isDown.Store(err != nil)

@@ -54,11 +54,12 @@ func RunSite(ctx context.Context, options Options, record io.Writer) error {
 
 // scheduleLoad sets the start of the load: now, or StartAt for the generator of one site.
 func (r *run) scheduleLoad() error {
-	r.loadStart = r.getElapsed()
+	now := time.Now() // A delay between two readings would offset this generator's whole record.
+	r.loadStart = now.Sub(r.epoch)
 	if r.Site == "" {
 		return nil
 	}
-	if r.setupMargin = time.Until(r.StartAt); r.setupMargin < 0 {
+	if r.setupMargin = r.StartAt.Sub(now); r.setupMargin < 0 {
 		return fmt.Errorf("the setup ended %v after start-at; choose a later time, or preload separately with --preload-only", -r.setupMargin.Round(time.Millisecond))
 	}
 	r.loadStart += r.setupMargin

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"os"
 	"path/filepath"
@@ -17,20 +18,25 @@ import (
 // recordSites runs one generator a site and returns the paths of their records.
 func recordSites(t *testing.T, options Options) (paths []string) {
 	t.Helper()
-	options.StartAt = time.Now().Add(3 * time.Second)
-	var group errgroup.Group
-	for _, options.Site = range options.Cluster.Sites {
-		path, siteOptions := filepath.Join(t.TempDir(), options.Site), options
-		paths = append(paths, path)
-		group.Go(func() error {
-			var record bytes.Buffer
-			if err := RunSite(t.Context(), siteOptions, &record); err != nil {
-				return err
-			}
-			return os.WriteFile(path, record.Bytes(), 0o600)
-		})
-	}
-	if err := group.Wait(); err != nil {
+	directory := t.TempDir()
+	var err error
+	runSimulated(t, func(ctx context.Context) {
+		options.StartAt = time.Now().Add(3 * time.Second)
+		var group errgroup.Group
+		for _, options.Site = range options.Cluster.Sites {
+			path, siteOptions := filepath.Join(directory, options.Site), options
+			paths = append(paths, path)
+			group.Go(func() error {
+				var record bytes.Buffer
+				if err := RunSite(ctx, siteOptions, &record); err != nil {
+					return err
+				}
+				return os.WriteFile(path, record.Bytes(), 0o600)
+			})
+		}
+		err = group.Wait()
+	})
+	if err != nil {
 		t.Fatal(err)
 	}
 	return paths
@@ -97,20 +103,14 @@ func TestMergeOfCorrectCluster(t *testing.T) {
 	})
 	t.Run("clock offset", func(t *testing.T) {
 		const offset = 80 * time.Millisecond
-		shiftLastSite := func(shift time.Duration) []string {
-			return []string{paths[0], paths[1], alterRecord(t, paths[2], func(record *siteRecord) {
-				for index := range record.operations {
-					record.operations[index].Call += shift
-					record.operations[index].Return += shift
-				}
-			})}
-		}
-		report := mergeWithVerdict(t, shiftLastSite(offset), offset+time.Millisecond, history.VerdictPassed)
-		mergeWithVerdict(t, shiftLastSite(time.Minute), 0, history.VerdictFailed)
-		// An offset contradicts only operations that are shorter than it, which a stalled machine may not produce.
-		if median := report.Overall.Latency["cold_writes"].Milliseconds.P50; median < float64(offset.Milliseconds()) {
-			mergeWithVerdict(t, shiftLastSite(offset), 0, history.VerdictFailed)
-		}
+		skewed := []string{paths[0], paths[1], alterRecord(t, paths[2], func(record *siteRecord) {
+			for index := range record.operations {
+				record.operations[index].Call += offset
+				record.operations[index].Return += offset
+			}
+		})}
+		mergeWithVerdict(t, skewed, 0, history.VerdictFailed)
+		mergeWithVerdict(t, skewed, offset+time.Millisecond, history.VerdictPassed)
 	})
 	t.Run("incomplete history", func(t *testing.T) {
 		if report := mergeWithVerdict(t, paths[:2], 0, history.VerdictInconclusive); report.Sites[0].WritesPerSecond == 0 {
@@ -140,22 +140,16 @@ func TestMergeOfCorrectCluster(t *testing.T) {
 
 func TestMergeFindsWrongAnswers(t *testing.T) {
 	t.Parallel()
-	// The cases mostly sleep, so more of them run at once than t.Parallel allows on a small machine.
-	var group errgroup.Group
-	group.SetLimit(5)
 	for _, testCase := range wrongAnswerCases {
-		group.Go(func() error {
-			t.Run(testCase.name, func(t *testing.T) {
-				options, cluster := newTestOptions(t, "")
-				testCase.installMisbehavior(cluster)
-				if text := mergeWithVerdict(t, recordSites(t, options), 30*time.Millisecond, history.VerdictFailed).FormatText(false); !strings.Contains(text, testCase.expected) {
-					t.Errorf("the report does not mention %q:\n%s", testCase.expected, text)
-				}
-			})
-			return nil
+		t.Run(testCase.name, func(t *testing.T) {
+			t.Parallel()
+			options, cluster := newTestOptions(t, "")
+			testCase.installMisbehavior(cluster)
+			if text := mergeWithVerdict(t, recordSites(t, options), 30*time.Millisecond, history.VerdictFailed).FormatText(false); !strings.Contains(text, testCase.expected) {
+				t.Errorf("the report does not mention %q:\n%s", testCase.expected, text)
+			}
 		})
 	}
-	_ = group.Wait() // Failures are reported through t.
 }
 
 func TestMergeReportsSampledHotKeysAndFaults(t *testing.T) {
@@ -174,7 +168,9 @@ func TestSitesPreloadDisjointShares(t *testing.T) {
 	prefixes := map[string]bool{}
 	for index, site := range options.Cluster.Sites {
 		options.Site = site
-		prefix, err := Preload(t.Context(), options)
+		var prefix string
+		var err error
+		runSimulated(t, func(ctx context.Context) { prefix, err = Preload(ctx, options) })
 		if prefixes[prefix] = true; err != nil || len(prefixes) != 1 || len(cluster.values) != 100*(index+1) {
 			t.Fatalf("after site %s: error %v, prefixes %v and %d keys", site, err, prefixes, len(cluster.values))
 		}
@@ -187,8 +183,12 @@ func TestGeneratorRefusesMissedStart(t *testing.T) {
 	cluster.delay = time.Second
 	options.Site = "a"
 	for expected, offset := range map[string]time.Duration{"in the past": -time.Second, "after start-at": cluster.delay} {
-		options.StartAt = time.Now().Add(offset)
-		if err := RunSite(t.Context(), options, io.Discard); err == nil || !strings.Contains(err.Error(), expected) {
+		var err error
+		runSimulated(t, func(ctx context.Context) {
+			options.StartAt = time.Now().Add(offset)
+			err = RunSite(ctx, options, io.Discard)
+		})
+		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("got error %v, expected one with %q", err, expected)
 		}
 	}

@@ -18,7 +18,7 @@ import (
 	"github.com/vurelia/onetrip/internal/resp"
 )
 
-// fakeCluster serves one map from several listeners. It is linearizable unless intercept says otherwise.
+// fakeCluster serves one map at several addresses, inside runSimulated. It is linearizable unless intercept says otherwise.
 type fakeCluster struct {
 	file  *clusterfile.File
 	delay time.Duration // of every reply
@@ -37,7 +37,7 @@ type fakeNode struct {
 	clusterfile.Node
 	index            int // in its site
 	isDown, isPaused bool
-	sockets          []net.Conn
+	sockets          map[net.Conn]bool
 }
 
 // fakeNodesPerSite nodes own equal ranges of slots.
@@ -45,27 +45,17 @@ const fakeNodesPerSite = 2
 
 func startFakeCluster(t testing.TB, sites []string, delay time.Duration) *fakeCluster {
 	cluster := &fakeCluster{file: &clusterfile.File{Sites: sites}, delay: delay, values: map[string]string{}}
-	cluster.mutex.Lock()
-	defer cluster.mutex.Unlock()
 	for _, site := range sites {
 		for index := range fakeNodesPerSite {
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
-			if err != nil {
-				t.Fatal(err)
-			}
-			t.Cleanup(func() { _ = listener.Close() })
-			member := &fakeNode{Node: clusterfile.Node{Site: site, ClientAddress: listener.Addr().String()}, index: index}
+			// No socket has this address: dialAddress returns a pipe.
+			address := fmt.Sprintf("127.0.0.1:%d", 1+len(cluster.nodes))
+			member := &fakeNode{Node: clusterfile.Node{Site: site, ClientAddress: address}, index: index, sockets: map[net.Conn]bool{}}
 			if len(cluster.nodes) == 0 {
 				admin := httptest.NewServer(http.HandlerFunc(cluster.serveMetrics))
 				t.Cleanup(admin.Close)
 				member.AdminAddress = admin.Listener.Addr().String()
 			}
 			cluster.nodes, cluster.file.Nodes = append(cluster.nodes, member), append(cluster.file.Nodes, member.Node)
-			go func() {
-				for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
-					go cluster.serveSocket(member, socket)
-				}
-			}()
 		}
 	}
 	return cluster
@@ -85,7 +75,7 @@ func (c *fakeCluster) applyFault(_ context.Context, action string, targets []str
 	for _, member := range c.nodes {
 		if slices.Contains(targets, member.Site) || slices.Contains(targets, fmt.Sprintf("%s/%d", member.Site, member.index)) {
 			if member.isDown, member.isPaused = action == "kill", action == "pause"; member.isDown {
-				for _, socket := range member.sockets {
+				for socket := range member.sockets {
 					_ = socket.Close()
 				}
 			}
@@ -112,8 +102,13 @@ func (c *fakeCluster) serveSocket(member *fakeNode, socket net.Conn) {
 		_ = socket.Close()
 	}()
 	c.mutex.Lock()
-	member.sockets = append(member.sockets, socket)
+	member.sockets[socket] = true
 	c.mutex.Unlock()
+	defer func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		delete(member.sockets, socket)
+	}()
 	reader := resp.NewRequestReader(socket)
 	for request, err := reader.ReadRequest(); err == nil; request, err = reader.ReadRequest() {
 		var arguments []string

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/history"
-	"github.com/vurelia/onetrip/internal/timer"
 	"github.com/vurelia/onetrip/internal/workload"
 )
 
@@ -24,7 +23,7 @@ func (r *run) getBatchInterval() time.Duration {
 
 // generateLoad sends the operations of one site when they are due, whatever replies are outstanding.
 func (r *run) generateLoad(ctx context.Context, origin *site) error {
-	sleeper := timer.NewSleeper()
+	sleeper := r.system.newSleeper()
 	defer sleeper.Close()
 	defer context.AfterFunc(ctx, sleeper.Close)()
 	generator := workload.NewGenerator(r.Workload, origin.index, r.Seed)

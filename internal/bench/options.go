@@ -55,6 +55,8 @@ type Options struct {
 	ReplyTimeout time.Duration
 	// RecoveryTimeout is how long the preload and the final reads retry without success.
 	RecoveryTimeout time.Duration
+
+	system system // nil outside tests
 }
 
 func (o *Options) validate() error {

@@ -69,6 +69,9 @@ func newRun(options Options) *run {
 	if isDistributed {
 		runID = xxhash.Sum64String(fmt.Sprint(options.Seed, options.StartAt.UnixMicro()))
 	}
+	if options.system == nil {
+		options.system = operatingSystem{options.Credentials}
+	}
 	load := options.Workload
 	r := &run{
 		Options:    options,

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -37,12 +38,15 @@ func newTestOptions(t testing.TB, overrides string) (Options, *fakeCluster) {
 	return Options{
 		Cluster: cluster.file, Workload: load, ApplyFault: cluster.applyFault, Progress: io.Discard, Seed: 1,
 		MaxConnections: 4, HistoryLimit: DefaultHistoryLimit, ReplyTimeout: DefaultReplyTimeout, RecoveryTimeout: DefaultRecoveryTimeout,
+		system: cluster,
 	}, cluster
 }
 
 func runWithVerdict(t *testing.T, options Options, expected history.Verdict) *Report {
 	t.Helper()
-	report, err := Run(t.Context(), options)
+	var report *Report
+	var err error
+	runSimulated(t, func(ctx context.Context) { report, err = Run(ctx, options) })
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -8,7 +8,6 @@ import (
 	"net"
 	"slices"
 	"strconv"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -36,16 +35,16 @@ type site struct {
 type node struct {
 	address string
 	pools   [workload.ClassCount]pool
-	// dialMutex makes the connections of a node that is down wait behind one that retries.
-	dialMutex sync.Mutex
-	isDown    atomic.Bool
+	// dialSemaphore makes the connections of a node that is down wait behind one that retries.
+	dialSemaphore chan struct{}
+	isDown        atomic.Bool
 }
 
 // addNodes assumes that the nodes own equal ranges of slots. Any node serves any slot, and
 // discoverSites corrects the owners for the sites that get load.
 func (s *site) addNodes(members []clusterfile.Node) {
 	for _, member := range members {
-		s.nodes = append(s.nodes, &node{address: member.ClientAddress})
+		s.nodes = append(s.nodes, &node{address: member.ClientAddress, dialSemaphore: make(chan struct{}, 1)})
 	}
 	for slot := range s.slotOwners {
 		s.slotOwners[slot] = uint16(slot * len(members) / slotCount)
