@@ -36,4 +36,7 @@ until grep -qs '^ready' "$directory/output"; do
 	sleep 0.1
 done
 
+if [ -f "$directory/cluster/admin.password" ]; then
+	export ONETRIP_CA_FILE="$directory/cluster/certificates/ca.crt" ONETRIP_USER=admin ONETRIP_PASSWORD_FILE="$directory/cluster/admin.password"
+fi
 "$onetrip" bench --cluster "$directory/cluster/cluster.json" "$@"
