@@ -189,6 +189,7 @@ func (c *connection) writeBatch(batch *request) error {
 		current := batch
 		batch = batch.next
 		reply := current.getReply()
+		c.server.Refusals.countReply(reply)
 		if current.isRead {
 			c.server.replySizes.recordSize(current.firstKey, len(reply))
 		}
