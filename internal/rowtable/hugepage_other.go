@@ -2,4 +2,4 @@
 
 package rowtable
 
-func adviseHugePages([]byte) {}
+func populateHugePage([]byte) {}

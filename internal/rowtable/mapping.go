@@ -32,7 +32,7 @@ func mapMemory(size int, useHugePages bool) mapping {
 	}
 	memory := region[-uintptr(unsafe.Pointer(&region[0]))%uintptr(alignment):][:size:size]
 	if alignment == hugePageSize {
-		adviseHugePages(region)
+		populateHugePage(memory)
 	}
 	return mapping{memory, region}
 }

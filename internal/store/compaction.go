@@ -20,7 +20,7 @@ const (
 	maxSublevels = 4 * maxDeferredSublevels
 )
 
-// compactionScheduler grants one compaction at a time to one database. It is its own grant handle.
+// compactionScheduler grants one compaction at a time to one database, and paces it. It is its own grant handle.
 type compactionScheduler struct {
 	store    *pebbleStore
 	spans    spanSet
@@ -28,54 +28,62 @@ type compactionScheduler struct {
 	finished chan struct{}
 	stop     chan struct{}
 	worker   sync.WaitGroup
+
+	writePacer, deletionPacer pacer
+	writtenBytes              uint64 // by the running compaction
 }
 
 func newCompactionScheduler(s *pebbleStore) *compactionScheduler {
-	return &compactionScheduler{store: s, requests: make(chan struct{}, 1), finished: make(chan struct{}, 1), stop: make(chan struct{})}
+	c := &compactionScheduler{store: s, requests: make(chan struct{}, 1), finished: make(chan struct{}, 1), stop: make(chan struct{})}
+	c.writePacer.stop, c.deletionPacer.stop = c.stop, c.stop
+	return c
 }
 
-// startWorker follows pebble.Open.
+// startWorker follows pebble.Open, and precedes the first write.
 func (c *compactionScheduler) startWorker(database *pebble.DB) {
-	c.worker.Go(func() {
-		c.splitSpans(database)
-		for c.waitForSignal(c.requests) {
-			for c.splitSpans(database); c.isCompactionDue(database) && database.Schedule(c); c.splitSpans(database) {
-				if !c.waitForSignal(c.finished) {
-					return
-				}
-			}
-		}
-	})
+	c.spans.restoreSpans(c.listTables(database))
+	c.worker.Go(func() { c.runWorker(database) })
 }
 
-func (c *compactionScheduler) splitSpans(database *pebble.DB) {
+func (c *compactionScheduler) runWorker(database *pebble.DB) {
+	for isCompacting := false; ; {
+		debt := c.computeDebt(database)
+		c.writePacer.bytesPerSecond.Store(debt.computeRate())
+		c.deletionPacer.bytesPerSecond.Store(deletionSpeedup * debt.computeRate())
+		if !isCompacting {
+			c.spans.splitSpans(c.listTables(database)[lastLevel])
+			// After an eviction the levels below level 0 matter too, and Pebble decides what is due.
+			isCompacting = (debt >= 1 || c.store.table.HasEvicted()) && database.Schedule(c)
+		}
+		select {
+		case <-c.requests:
+		case <-c.finished:
+			isCompacting = false
+		case <-c.stop:
+			return
+		}
+	}
+}
+
+func (c *compactionScheduler) listTables(database *pebble.DB) (levels [][]pebble.SSTableInfo) {
 	levels, err := database.SSTables()
 	c.store.stopOnError(err)
-	c.spans.splitSpans(levels[lastLevel])
+	return levels
 }
 
-// waitForSignal reports false once the database is closing.
-func (c *compactionScheduler) waitForSignal(signal <-chan struct{}) bool {
-	select {
-	case <-signal:
-		return true
-	case <-c.stop:
-		return false
-	}
-}
-
-func (c *compactionScheduler) isCompactionDue(database *pebble.DB) bool {
-	if c.store.table.HasEvicted() {
-		return true
-	}
+func (c *compactionScheduler) computeDebt(database *pebble.DB) compactionDebt {
 	levels := &database.Metrics().Levels
 	var lowerBytes int64
 	for level := 1; level < len(levels); level++ {
 		lowerBytes += levels[level].TablesSize
 	}
-	// A warm-up reads every level, so the size is bounded in proportion to the table.
-	maxDeferredBytes := max(lowerBytes/2, c.store.options.Cache.getTableLimit()-lowerBytes, deferrableBytes)
-	return int(levels[0].Sublevels) >= maxDeferredSublevels || levels[0].TablesSize >= maxDeferredBytes
+	dueSublevels := maxDeferredSublevels
+	if c.store.table.HasEvicted() {
+		dueSublevels = eagerSublevels
+	}
+	// Spans come from the last level, so a level 0 that outgrew it would consist of tables that cross them.
+	dueBytes := max(lowerBytes/2, deferrableBytes)
+	return max(compactionDebt(levels[0].Sublevels)/compactionDebt(dueSublevels), compactionDebt(levels[0].TablesSize)/compactionDebt(dueBytes))
 }
 
 func (c *compactionScheduler) Register(int, pebble.DBForCompaction) {}
@@ -101,9 +109,16 @@ func (c *compactionScheduler) requestCheck() {
 	}
 }
 
-func (c *compactionScheduler) Started()                                          {}
-func (c *compactionScheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}
-func (c *compactionScheduler) Done()                                             { c.finished <- struct{}{} }
+func (c *compactionScheduler) Started() { c.writtenBytes = 0 }
+func (c *compactionScheduler) Done()    { c.finished <- struct{}{} }
+
+// CumulativeStats is called by a compaction every 128 rows and after each table.
+func (c *compactionScheduler) CumulativeStats(statistics pebble.CompactionGrantHandleStats) {
+	if statistics.CumWriteBytes > c.writtenBytes { // an estimate, which may decrease
+		c.writePacer.waitForBytes(int64(statistics.CumWriteBytes - c.writtenBytes))
+		c.writtenBytes = statistics.CumWriteBytes
+	}
+}
 
 // MeasureCPU is called throughout a compaction. Yielding lets a partition loop that shares the
 // processor run before Go's preemption at 10 ms.

@@ -19,6 +19,7 @@ const (
 	maxMemTableSize = 32 << 20
 	bloomBitsPerKey = 10
 	blockSize       = 16 << 10
+	tableSuffix     = ".sst"
 )
 
 // generationNumber numbers the Pebble databases of a store, from 1.
@@ -82,6 +83,7 @@ func (s *pebbleStore) buildPebbleOptions() *pebble.Options {
 func (s *pebbleStore) openGeneration(number generationNumber) (*generation, error) {
 	options, scheduler := s.buildPebbleOptions(), newCompactionScheduler(s)
 	options.Experimental.CompactionScheduler, options.Experimental.SpanPolicyFunc = scheduler, scheduler.spans.getPolicy
+	options.FS = pacedFileSystem{options.FS, &scheduler.deletionPacer}
 	database, err := pebble.Open(s.getPath(number.getName()), options)
 	if err != nil {
 		return nil, err
@@ -136,7 +138,7 @@ func (s *pebbleStore) verifyTableSizes(database *pebble.DB, path string) error {
 	}
 	for _, tables := range levels {
 		for _, table := range tables {
-			tablePath := s.options.FileSystem.PathJoin(path, table.BackingSSTNum.String()+".sst")
+			tablePath := s.options.FileSystem.PathJoin(path, table.BackingSSTNum.String()+tableSuffix)
 			information, err := s.options.FileSystem.Stat(tablePath)
 			if err != nil {
 				return err

@@ -51,9 +51,34 @@ func (s *spanSet) getPolicy(startKey []byte) (policy pebble.SpanPolicy, endKey [
 	return policy, s.getSpanEnd(startKey), nil
 }
 
+// restoreSpans sets boundaries that no existing table crosses, given the tables of every level. Other
+// boundaries would misalign the tables written before a restart with those written after it.
+func (s *spanSet) restoreSpans(levels [][]pebble.SSTableInfo) {
+	tables := slices.Concat(levels...)
+	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey) })
+	var boundaries [][]byte
+	var largestKey []byte
+	var spanBytes uint64
+	minBytes := computeSpanLimit(levels[lastLevel]) / 2
+	for index := range tables {
+		table := &tables[index]
+		if spanBytes >= minBytes && bytes.Compare(table.Smallest.UserKey, largestKey) > 0 {
+			boundaries, spanBytes = append(boundaries, bytes.Clone(table.Smallest.UserKey)), 0
+		}
+		if spanBytes += table.Size; bytes.Compare(table.Largest.UserKey, largestKey) > 0 {
+			largestKey = table.Largest.UserKey
+		}
+	}
+	s.boundaries.Store(&boundaries)
+}
+
+func computeSpanLimit(lastLevelTables []pebble.SSTableInfo) (byteCount uint64) {
+	return max(maxSpanBytes, sumTableBytes(lastLevelTables)/minSpanCount)
+}
+
 // splitSpans halves the large spans, given the tables of the last level in key order.
 func (s *spanSet) splitSpans(tables []pebble.SSTableInfo) {
-	previous, limitBytes := s.getBoundaries(), max(maxSpanBytes, sumTableBytes(tables)/minSpanCount)
+	previous, limitBytes := s.getBoundaries(), computeSpanLimit(tables)
 	boundaries := slices.Clone(previous)
 	for len(tables) > 0 {
 		span, tableCount := findSpan(previous, tables[0].Smallest.UserKey), 1
