@@ -59,6 +59,7 @@ type change struct {
 type overlay struct {
 	store      store.Store
 	prefetcher *prefetcher
+	lookahead  *lookahead
 	rows       map[string]*row
 	journal    []change
 	position   order.Position // of the executing proposal
@@ -73,7 +74,7 @@ type overlay struct {
 }
 
 func newOverlay(rows store.Store, maxCachedBytes int) *overlay {
-	return &overlay{store: rows, prefetcher: newPrefetcher(rows), rows: map[string]*row{}, maxCachedBytes: maxCachedBytes}
+	return &overlay{store: rows, prefetcher: newPrefetcher(rows), lookahead: newLookahead(rows), rows: map[string]*row{}, maxCachedBytes: maxCachedBytes}
 }
 
 func (o *overlay) addRow(key []byte) *row {
@@ -91,6 +92,7 @@ func (o *overlay) releaseValues() {
 
 // get returns a value that is valid until releaseValues.
 func (o *overlay) get(key []byte) ([]byte, bool) {
+	o.lookahead.loadRows()
 	r := o.rows[string(key)]
 	switch {
 	case r == nil:

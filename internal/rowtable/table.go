@@ -14,9 +14,6 @@ import (
 	"unsafe"
 )
 
-// prefetchCount is the number of rows whose index slots the writer loads together.
-const prefetchCount = 32
-
 // Write sets or deletes one row.
 type Write struct {
 	Key       string
@@ -24,8 +21,8 @@ type Write struct {
 	IsDeleted bool
 }
 
-// Table has one writer at a time. Get, IsComplete and HasEvicted may run concurrently with it; every other
-// method is the writer's.
+// Table has one writer at a time. Get, PrefetchKeys, IsComplete and HasEvicted may run concurrently with
+// it; every other method is the writer's.
 //
 // The writer copies rows, splits index pages and maps memory without the mutex, and locks it only to
 // publish the result. Get therefore never waits for growth, compaction or eviction.
@@ -104,7 +101,7 @@ func (t *Table) Apply(writes []Write) {
 		for offset := range group {
 			tags[offset] = t.computeTag(group[offset].getKey())
 		}
-		t.prefetchRows(tags[:len(group)])
+		t.prefetchRows(tags[:len(group)], 1)
 		for offset := range group {
 			if write := &group[offset]; write.IsDeleted {
 				t.deleteRow(tags[offset], write.getKey())
@@ -112,26 +109,6 @@ func (t *Table) Apply(writes []Write) {
 				t.setRow(tags[offset], write.getKey(), write.Value)
 			}
 		}
-	}
-}
-
-// prefetchRows loads the slots of tags, and then the headers of the rows that they name.
-func (t *Table) prefetchRows(tags []tag) {
-	t.index.prefetchSlots(tags)
-	var headers [prefetchCount]*uint32
-	headerCount := 0
-	for _, tag := range tags {
-		p := t.index.getPage(tag)
-		for slotIndex := tag.getHomeIndex(); p.getSlot(slotIndex) != emptySlot; slotIndex = getNextIndex(slotIndex) {
-			if s := p.getSlot(slotIndex); s.getTag() == tag {
-				headers[headerCount] = (*uint32)(unsafe.Pointer(&t.getRow(s.getAddress())[0]))
-				headerCount++
-				break
-			}
-		}
-	}
-	for _, header := range headers[:headerCount] {
-		atomic.LoadUint32(header) // the compiler would drop a plain load
 	}
 }
 
