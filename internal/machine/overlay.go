@@ -244,3 +244,22 @@ func (o *overlay) dropRows() {
 	o.rows, o.journal = map[string]*row{}, nil
 	o.oldestCached, o.newestCached, o.cachedBytes = nil, nil, 0
 }
+
+// memoryState is a command.State in which a row that only the disk has is absent. It serves
+// FindHiddenKeys, which precedes the prefetch: a key that it misses costs a second proposal, but a
+// read from disk would delay every command of the partition.
+type memoryState struct{ state }
+
+func (s memoryState) Get(storageKey []byte) ([]byte, bool) {
+	o := s.machine.overlay
+	if r := o.rows[string(storageKey)]; r != nil && r.isPending || r == nil && !o.store.IsResident() && !o.isResident(storageKey) {
+		return nil, false
+	}
+	return o.get(storageKey)
+}
+
+// beginMemoryCommand is like beginCommand, but its State avoids the disk.
+func (m *Machine) beginMemoryCommand() command.State {
+	m.overlay.releaseValues()
+	return memoryState{state{m}}
+}

@@ -56,3 +56,19 @@ func TestSpansAreHalvedAsTheyGrowAndKeepTheirBoundaries(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoredSpansCrossNoTable(t *testing.T) {
+	levels := make([][]pebble.SSTableInfo, lastLevel+1)
+	for level, keyRanges := range map[int][]string{0: {"ad", "ce", "hk"}, lastLevel: {"ab", "cd", "ef", "gh", "ij", "kl", "mn"}} {
+		for _, keyRange := range keyRanges {
+			var table pebble.SSTableInfo
+			table.Smallest.UserKey, table.Largest.UserKey, table.Size = []byte(keyRange[:1]), []byte(keyRange[1:]), maxSpanBytes/2
+			levels[level] = append(levels[level], table)
+		}
+	}
+	var spans spanSet
+	spans.restoreSpans(levels)
+	if boundaries := string(slices.Concat(spans.getBoundaries()...)); boundaries != "gm" {
+		t.Fatalf("the boundaries are %q, expected g and m", boundaries)
+	}
+}
