@@ -27,13 +27,17 @@ func (n *node) fetchSnapshot(ctx context.Context, id placement.PartitionID, sour
 	source := slices.Collect(sources.All())[rand.IntN(sources.Count())]
 	connection, err := n.openCall(ctx, source, callRequest{Method: methodSnapshot, Partition: id})
 	if err != nil {
-		return nil, fmt.Errorf("request a snapshot from %s: %w", n.cluster.Sites[source].Name, err)
+		return nil, fmt.Errorf("request a snapshot from %s: %w", n.getCluster().Sites[source].Name, err)
 	}
-	return n.storage.partitions[id].machine.ReceiveSnapshot(bufio.NewReader(connection))
+	receiver := n.getMachine(id)
+	if receiver == nil {
+		return nil, fmt.Errorf("partition %d has left this node", id)
+	}
+	return receiver.ReceiveSnapshot(bufio.NewReader(connection))
 }
 
 func (n *node) sendSnapshot(ctx context.Context, id placement.PartitionID, output io.Writer) error {
-	source := n.partitions[id]
+	source := n.getPartitions()[id]
 	if source == nil {
 		return fmt.Errorf("partition %d is not placed on this node", id)
 	}
