@@ -111,6 +111,9 @@ func (g *generation) release() {
 // is damage, except one from the operating system about a file that exists.
 func (s *pebbleStore) verifyGeneration() (batchCount uint64, header []byte, err error) {
 	path := s.getPath(s.state.generation.getName())
+	if err := checkPebbleVersion(s.options.FileSystem, path); err != nil {
+		return 0, nil, err
+	}
 	options := s.buildPebbleOptions()
 	options.ReadOnly, options.DisableTableStats = true, true
 	database, err := pebble.Open(path, options)
