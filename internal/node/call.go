@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/machine"
 	"github.com/vurelia/onetrip/internal/order"
@@ -24,7 +26,7 @@ import (
 
 const (
 	callFormatVersion = 1
-	maxCallBytes      = 1 << 18
+	maxCallBytes      = 16 << 20
 	// dialTimeout bounds the opening of a stream, and so the wait for a paused or cut-off node.
 	dialTimeout = time.Second
 	// callTimeout bounds a call's wait for the replica, within the stream's idle timeout.
@@ -65,11 +67,24 @@ type callResponse struct {
 	Sentinel string          `json:"sentinel,omitempty"`
 }
 
+// findReplicaNode returns the node of a partition's replica at site.
+func (n *node) findReplicaNode(id placement.PartitionID, site knowledge.Site) (config.NodeID, error) {
+	layout := n.getPlacement()
+	if !layout.HasPartition(id) {
+		return 0, fmt.Errorf("the cluster has no partition %d", id)
+	}
+	return layout.GetNode(id, site), nil
+}
+
 // openCall sends request to the partition's replica at site. The connection closes when ctx ends.
 func (n *node) openCall(ctx context.Context, site knowledge.Site, request callRequest) (net.Conn, error) {
+	target, err := n.findReplicaNode(request.Partition, site)
+	if err != nil {
+		return nil, err
+	}
 	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	connection, err := n.transport.OpenStream(dialContext, n.getPlacement().GetNode(request.Partition, site))
+	connection, err := n.transport.OpenStream(dialContext, target)
 	if err != nil {
 		return nil, err
 	}
@@ -83,8 +98,10 @@ func (n *node) callReplica(ctx context.Context, site knowledge.Site, request cal
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var response callResponse
-	var err error
-	target := n.getPlacement().GetNode(request.Partition, site)
+	target, err := n.findReplicaNode(request.Partition, site)
+	if err != nil {
+		return response, err
+	}
 	if target == n.self {
 		response = n.handleCall(ctx, request)
 	} else if connection, openErr := n.openCall(ctx, site, request); openErr != nil {
@@ -121,8 +138,10 @@ func (n *node) callAnyReplica(ctx context.Context, request callRequest, isAccept
 // serveCall answers one stream that another node has opened.
 func (n *node) serveCall(ctx context.Context, connection net.Conn) {
 	defer func() { _ = connection.Close() }()
-	reader := bufio.NewReaderSize(connection, maxCallBytes)
-	line, err := reader.ReadSlice('\n')
+	limited := &io.LimitedReader{R: connection, N: maxCallBytes}
+	reader := bufio.NewReader(limited)
+	line, err := reader.ReadBytes('\n')
+	limited.N = math.MaxInt64 // The limit applies to the request only.
 	var request callRequest
 	if err == nil {
 		err = json.Unmarshal(line, &request)

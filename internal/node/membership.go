@@ -1,4 +1,245 @@
 package node
 
-// setUpMembership registers the routes, call methods and tasks of this file.
-func (n *node) setUpMembership() error { return nil }
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/membership"
+	"github.com/vurelia/onetrip/internal/paxos"
+)
+
+// This file keeps the node's membership current. Only agreed memberships are ever passed between
+// nodes, so the one with the highest version is always right.
+
+const (
+	methodExchangeMembership method = "exchange-membership"
+
+	// exchangeInterval is the period at which a node compares its membership with a random member's.
+	exchangeInterval = 5 * time.Second
+	// provisionalExchangeInterval applies until the node has an agreed membership.
+	provisionalExchangeInterval = 500 * time.Millisecond
+	maxConcurrentExchanges      = 64
+)
+
+var errStopping = fmt.Errorf("%w: the node is stopping", admin.ErrUnavailable)
+
+// membershipState is the part of a node that changes its view.
+type membershipState struct {
+	// viewMutex serializes changes of the view, and guards the fields below and the storage's partitions.
+	viewMutex sync.Mutex
+	// acceptor votes on the successor of the current membership.
+	acceptor  paxos.Acceptor
+	isStopped bool
+	// newerPeers holds one node that has shown a newer membership. Further ones are dropped.
+	newerPeers chan config.NodeID
+}
+
+// membershipExchange carries the sender's version, and its membership if the receiver's is older.
+type membershipExchange struct {
+	Version    membership.Version     `json:"version"`
+	Membership *membership.Membership `json:"membership,omitempty"`
+}
+
+// setUpMembership registers the routes, call methods and tasks that change the cluster's nodes.
+func (n *node) setUpMembership() error {
+	addMethod(n, methodExchangeMembership, n.serveExchange)
+	addMethod(n, methodVoteOnMembership, n.serveMembershipVote)
+	n.addRoutes(admin.NewJSONRoute("GET /membership", admin.AccessReadOnly, func(context.Context, struct{}) (*membership.Membership, error) {
+		return n.getMembership(), nil
+	}))
+	n.setUpReconfiguration()
+	n.addTask(n.followMembership)
+	return nil
+}
+
+// checkMembership refuses a membership that contradicts what the configuration file says about this node.
+func checkMembership(checked *membership.Membership, cluster *config.Cluster, self config.NodeID) error {
+	own := checked.FindNode(cluster.Nodes[self].Name)
+	switch {
+	case checked.Cluster != cluster.Name || len(checked.Sites) != len(cluster.Sites):
+		return fmt.Errorf("the configuration describes cluster %q with %d sites, but the nodes form cluster %q with %d",
+			cluster.Name, len(cluster.Sites), checked.Cluster, len(checked.Sites))
+	case own != nil && own.Site != cluster.GetSite(self):
+		return fmt.Errorf("the configuration of node %q gives its site the index %d, but the cluster's sites are %q", own.Name, cluster.GetSite(self), checked.Sites)
+	}
+	return nil
+}
+
+// adoptMembership stores an agreed membership and acts on it, unless the node has it or a newer one.
+func (n *node) adoptMembership(next *membership.Membership) error {
+	n.viewMutex.Lock()
+	defer n.viewMutex.Unlock()
+	previous := n.view.Load()
+	if n.isStopped {
+		return errStopping
+	} else if next.Version <= previous.membership.Version {
+		return nil
+	} else if err := checkMembership(next, previous.cluster, n.self); err != nil {
+		return err
+	}
+	err := n.replaceView(previous, next)
+	if err != nil {
+		n.isStopped = true
+		n.reportFailure(fmt.Errorf("adopt membership %d: %w", next.Version, err))
+	}
+	return err
+}
+
+func (n *node) replaceView(previous *view, next *membership.Membership) error {
+	n.acceptor = paxos.Acceptor{}
+	if err := n.storage.saveMembership(next, n.acceptor); err != nil {
+		return err
+	}
+	v, err := n.buildView(previous, next)
+	if err != nil {
+		return err
+	}
+	n.view.Store(v)
+	startReplicas(v)
+	peers := v.placement.GetPeers(n.self)
+	n.injector.Reconfigure(v.cluster)
+	n.monitor.Reconfigure(v.cluster, peers)
+	n.router.Reconfigure(v.cluster, v.placement, v.getLocals())
+	n.transport.Reconfigure(v.cluster, peers)
+	n.logger.Info("new membership", "version", next.Version, "node_count", len(next.Nodes), "partitions", v.placement.GetPartitions(n.self))
+	return n.removeReplicas(previous, v)
+}
+
+// stopMembership ends all changes of the view, and closes the replicas.
+func (n *node) stopMembership() error {
+	n.viewMutex.Lock()
+	defer n.viewMutex.Unlock()
+	n.isStopped = true
+	return closeReplicas(n.view.Load().replicas)
+}
+
+func (n *node) serveExchange(_ context.Context, request membershipExchange) (membershipExchange, error) {
+	if request.Membership != nil {
+		if err := n.adoptMembership(request.Membership); err != nil {
+			return membershipExchange{}, err
+		}
+	}
+	current := n.getMembership()
+	response := membershipExchange{Version: current.Version}
+	if current.Version > request.Version {
+		response.Membership = current
+	}
+	return response, nil
+}
+
+// exchangeMembership gives this node and peer the newer of their memberships.
+func (n *node) exchangeMembership(ctx context.Context, peer config.NodeID) error {
+	current := n.getMembership()
+	response, err := callNode[membershipExchange](ctx, n, peer, methodExchangeMembership, membershipExchange{Version: current.Version})
+	if err == nil && response.Version < current.Version {
+		response, err = callNode[membershipExchange](ctx, n, peer, methodExchangeMembership, membershipExchange{current.Version, current})
+	}
+	if err != nil || response.Membership == nil {
+		return err
+	}
+	return n.adoptMembership(response.Membership)
+}
+
+// exchangeWithMembers returns, by name, the errors of the members that may lack the node's membership.
+func (n *node) exchangeWithMembers(ctx context.Context, v *view) map[string]error {
+	var mutex sync.Mutex
+	failures := map[string]error{}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentExchanges)
+	for _, id := range v.placement.GetNodes() {
+		group.Go(func() error {
+			if err := n.exchangeMembership(ctx, id); err != nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				failures[v.cluster.Nodes[id].Name] = fmt.Errorf("node %s: %w", v.cluster.Nodes[id].Name, err)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // The errors are in failures.
+	return failures
+}
+
+// requestMembership has the node fetch the newer membership of peer. It never blocks.
+func (n *node) requestMembership(peer config.NodeID) {
+	select {
+	case n.newerPeers <- peer:
+	default:
+	}
+}
+
+// followMembership catches up on the changes that the node has missed.
+func (n *node) followMembership(ctx context.Context) {
+	for delay := time.Duration(0); ; {
+		known := n.getCluster().Nodes
+		peer := config.NodeID(rand.IntN(len(known)))
+		select {
+		case <-ctx.Done():
+			return
+		case peer = <-n.newerPeers:
+		case <-time.After(delay):
+			if delay == exchangeInterval {
+				n.forgetStoppedNodes(ctx)
+			}
+		}
+		if err := n.exchangeMembership(ctx, peer); err != nil && !errors.Is(err, admin.ErrUnavailable) {
+			n.logger.Error("the exchange of memberships failed", "peer", n.getCluster().Nodes[peer].Name, "error", err)
+			time.Sleep(provisionalExchangeInterval)
+		}
+		if delay = exchangeInterval; n.getMembership().Version == 0 {
+			delay = provisionalExchangeInterval
+		}
+	}
+}
+
+// forgetStoppedNodes drops the leaving nodes of this site that no longer answer, if this node is the
+// site's first that stays.
+func (n *node) forgetStoppedNodes(ctx context.Context) {
+	v := n.view.Load()
+	var first string
+	var stopped []string
+	for _, member := range v.membership.Nodes {
+		if member.Site == v.cluster.GetSite(n.self) && !member.IsLeaving && first == "" {
+			first = member.Name
+		}
+	}
+	if first != v.cluster.Nodes[n.self].Name {
+		return
+	}
+	for _, id := range v.placement.GetSiteNodes(v.cluster.GetSite(n.self)) {
+		if name := v.cluster.Nodes[id].Name; v.membership.FindNode(name).IsLeaving && n.exchangeMembership(ctx, id) != nil {
+			stopped = append(stopped, name)
+		}
+	}
+	if len(stopped) > 0 && n.proposeMembership(ctx, v, v.membership.WithoutNodes(stopped)) == nil {
+		n.exchangeWithMembers(ctx, n.view.Load())
+	}
+}
+
+// foundMembership gives all nodes the first membership, unless they have one. It requires all of them
+// to answer, since one that does not may belong to an existing cluster.
+func (n *node) foundMembership(ctx context.Context) error {
+	if v := n.view.Load(); v.membership.Version == 0 {
+		for _, err := range n.exchangeWithMembers(ctx, v) {
+			if n.getMembership().Version == 0 {
+				return fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
+			}
+		}
+		if err := n.adoptMembership(membership.New(v.cluster, 1)); err != nil {
+			return err
+		}
+		n.exchangeWithMembers(ctx, n.view.Load())
+	}
+	if n.getMembership().Version > 1 {
+		return admin.ErrInitialized
+	}
+	return nil
+}

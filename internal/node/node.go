@@ -4,7 +4,6 @@ package node
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,12 +14,8 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/clock"
 	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/linkfault"
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/partition"
-	"github.com/vurelia/onetrip/internal/placement"
-	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/router"
 	"github.com/vurelia/onetrip/internal/server"
 	"github.com/vurelia/onetrip/internal/transport"
@@ -33,16 +28,17 @@ var ErrRepairable = errors.New("the node must restart to repair its data")
 // node is a running server.
 type node struct {
 	registry
-	cluster    *config.Cluster
+	membershipState
+	view       atomic.Pointer[view]
 	self       config.NodeID
-	placement  *placement.Map
 	access     accessControl
 	logger     *slog.Logger
 	injector   *linkfault.Injector
 	transport  *transport.Transport
 	monitor    *clock.Monitor
+	router     *router.Router
+	server     *server.Server
 	storage    *storage
-	partitions map[placement.PartitionID]*partition.Partition
 	metrics    *metrics
 	failures   chan error // holds the first failure; later ones are dropped
 	isDraining atomic.Bool
@@ -51,11 +47,9 @@ type node struct {
 // Run serves as the given node of cluster until ctx ends or the node fails. After a failure the
 // process must exit, because goroutines of the node may still be running.
 func Run(ctx context.Context, cluster *config.Cluster, self config.NodeID, logger *slog.Logger) error {
-	n := &node{cluster: cluster, self: self, placement: placement.New(cluster), logger: logger, failures: make(chan error, 1)}
+	n := &node{self: self, logger: logger, metrics: newMetrics(), failures: make(chan error, 1)}
+	n.newerPeers = make(chan config.NodeID, 1)
 	var err error
-	if n.injector, err = linkfault.NewInjector(cluster, self); err != nil {
-		return err
-	}
 	own := cluster.Nodes[self]
 	if n.access, err = loadAccessControl(cluster, own.Name); err != nil {
 		return err
@@ -66,13 +60,10 @@ func Run(ctx context.Context, cluster *config.Cluster, self config.NodeID, logge
 			return err
 		}
 	}
-	peers := n.placement.GetPeers(self)
-	n.transport = transport.New(transport.Options{
-		Cluster: cluster, Self: self, Peers: peers, Injector: n.injector, Logger: logger, Identity: n.access.identity,
-	})
-	n.monitor = clock.NewMonitor(n.transport, cluster, self, peers, n.injector)
-	n.metrics = newMetrics()
-	if err := n.openPartitions(); err != nil {
+	if n.storage, err = openStorage(cluster, self, logger, n.reportFailure); err != nil {
+		return err
+	}
+	if err := n.assembleParts(cluster); err != nil {
 		return err
 	}
 	n.metrics.register(n)
@@ -82,59 +73,40 @@ func Run(ctx context.Context, cluster *config.Cluster, self config.NodeID, logge
 	return n.serve(ctx, listeners[0], listeners[1], n.access.wrapListener(listeners[2]))
 }
 
-func (n *node) openPartitions() error {
-	var err error
-	if n.storage, err = openStorage(n.cluster, n.placement, n.self, n.logger, n.reportFailure); err != nil {
+// assembleParts creates the node's parts for the stored membership, or else for the one that file describes.
+func (n *node) assembleParts(file *config.Cluster) error {
+	current, acceptor, err := n.storage.loadMembership()
+	if err != nil {
 		return err
 	}
-	n.partitions = map[placement.PartitionID]*partition.Partition{}
-	for id, opened := range n.storage.partitions {
-		n.partitions[id], err = partition.New(n.buildPartitionOptions(id), opened.checkpoint, opened.records)
-		if errors.Is(err, replica.ErrIncompleteLog) {
-			return errors.Join(ErrRepairable, n.storage.discardLog(err))
-		} else if err != nil {
-			return err
-		}
-		opened.records = nil
+	if n.acceptor = acceptor; current == nil {
+		current = membership.New(file, 0)
 	}
-	return nil
-}
-
-func (n *node) buildPartitionOptions(id placement.PartitionID) partition.Options {
-	var frame []byte // Only the log's writer sends.
-	return partition.Options{
-		ID:        id,
-		Site:      n.cluster.GetSite(n.self),
-		Cluster:   n.cluster,
-		Machine:   n.storage.partitions[id].machine,
-		Log:       n.storage.log,
-		Monitor:   n.monitor,
-		Logger:    n.logger.With("partition", id),
-		Metrics:   n.metrics.answers,
-		OnFailure: n.reportFailure,
-		Send: func(to knowledge.Site, message []byte) {
-			frame = append(binary.LittleEndian.AppendUint16(frame[:0], uint16(id)), message...)
-			n.metrics.sentBytes.Add(float64(len(frame)))
-			n.transport.Send(n.placement.GetNode(id, to), transport.ChannelReplica, frame)
-		},
-		FetchSnapshot: func(ctx context.Context, sources knowledge.SiteSet) (*machine.Staged, error) {
-			return n.fetchSnapshot(ctx, id, sources)
-		},
+	if err := checkMembership(current, file, n.self); err != nil {
+		return err
 	}
-}
-
-// receiveReplicaFrame passes a frame, a partition number and a message, to that partition.
-func (n *node) receiveReplicaFrame(from config.NodeID, frame []byte) {
-	err := errors.New("the sender has a different placement of partitions")
-	if len(frame) >= 2 {
-		id, site := placement.PartitionID(binary.LittleEndian.Uint16(frame)), n.cluster.GetSite(from)
-		if target := n.partitions[id]; target != nil && n.placement.GetNode(id, site) == from {
-			err = target.Receive(site, frame[2:])
-		}
+	cluster, layout := current.Resolve(file, current)
+	peers := layout.GetPeers(n.self)
+	if n.injector, err = linkfault.NewInjector(cluster, n.self); err != nil {
+		return err
 	}
+	n.transport = transport.New(transport.Options{
+		Cluster: cluster, Self: n.self, Peers: peers, Injector: n.injector, Logger: n.logger, Identity: n.access.identity,
+	})
+	n.monitor = clock.NewMonitor(n.transport, cluster, n.self, peers, n.injector)
+	v, err := n.buildView(&view{membership: current, cluster: cluster}, current)
 	if err != nil {
-		n.logger.Error("dropped a replica message", "from", n.cluster.Nodes[from].Name, "error", err)
+		return err
 	}
+	n.view.Store(v)
+	n.router = router.New(router.Options{
+		Cluster: cluster, Placement: layout, Self: n.self, Transport: n.transport, Monitor: n.monitor, Locals: v.getLocals(),
+	})
+	n.server = server.New(server.Options{
+		Backend: n.router, Cluster: cluster, Placement: layout, Self: n.self, Logger: n.logger,
+		TLS: n.access.serverTLS, Users: n.access.users,
+	})
+	return n.removeUnusedData(v)
 }
 
 func (n *node) reportFailure(err error) {
@@ -147,51 +119,43 @@ func (n *node) reportFailure(err error) {
 func (n *node) serve(stopRequest context.Context, peerListener, clientListener, adminListener net.Listener) error {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stopRequest))
 	defer cancel()
-	locals := map[placement.PartitionID]router.Local{}
-	for id, local := range n.partitions {
-		locals[id] = local
-	}
-	commandRouter := router.New(router.Options{
-		Cluster: n.cluster, Placement: n.placement, Self: n.self, Transport: n.transport, Monitor: n.monitor, Locals: locals,
-	})
 	n.transport.Handle(transport.ChannelReplica, n.receiveReplicaFrame)
 	n.transport.HandleStream(func(_ config.NodeID, connection net.Conn) { n.serveCall(ctx, connection) })
-	clientServer := server.New(server.Options{
-		Backend: commandRouter, Cluster: n.cluster, Placement: n.placement, Self: n.self, Logger: n.logger,
-		TLS: n.access.serverTLS, Users: n.access.users,
-	})
 	adminServer := n.newAdminServer()
 
+	startReplicas(n.view.Load())
 	var running sync.WaitGroup
 	running.Go(func() { n.monitor.Run(ctx) })
-	running.Go(func() { commandRouter.Run(ctx) })
+	running.Go(func() { n.router.Run(ctx) })
 	for _, task := range n.tasks {
 		running.Go(func() { task(ctx) })
 	}
-	for _, local := range n.partitions {
-		running.Go(func() { local.Run(ctx) })
-	}
 	go func() { n.reportFailure(fmt.Errorf("peer listener: %w", n.transport.Serve(peerListener))) }()
-	go func() { n.reportFailure(fmt.Errorf("client listener: %w", clientServer.Serve(clientListener))) }()
+	go func() { n.reportFailure(fmt.Errorf("client listener: %w", n.server.Serve(clientListener))) }()
 	go func() { n.reportFailure(fmt.Errorf("admin listener: %w", adminServer.Serve(adminListener))) }()
-	n.logger.Info("listening", "client_address", clientListener.Addr(), "admin_address", adminListener.Addr(), "partition_count", len(n.partitions))
+	n.logger.Info("listening", "client_address", clientListener.Addr(), "admin_address", adminListener.Addr(), "partition_count", len(n.getPartitions()))
 
 	select {
 	case err := <-n.failures:
 		return classifyFailure(err)
 	case <-stopRequest.Done():
 	}
-	n.drain(ctx, commandRouter, clientServer)
+	n.drain(ctx, n.router, n.server)
 	cancel()
-	err := errors.Join(clientServer.Close(), adminServer.Close())
+	err := errors.Join(n.server.Close(), adminServer.Close())
 	running.Wait()
-	return errors.Join(err, n.transport.Close(), n.storage.close())
+	return errors.Join(err, n.stopMembership(), n.transport.Close(), n.storage.close())
 }
 
-// IsReady reports whether every partition of the node serves.
+// IsReady reports whether the node is a member that stays, and each of its active partitions serves.
 func (n *node) IsReady() bool {
-	for _, local := range n.partitions {
-		if !local.IsServing() {
+	v := n.view.Load()
+	if own := v.membership.FindNode(v.cluster.Nodes[n.self].Name); own == nil || own.IsLeaving || v.membership.Version == 0 {
+		return false
+	}
+	for _, hosted := range v.replicas {
+		isNew := hosted.assignment.State == membership.StateFounding || hosted.assignment.IsMoving(v.cluster.GetSite(n.self))
+		if !isNew && !hosted.partition.IsServing() {
 			return false
 		}
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -29,16 +30,29 @@ const (
 
 // forEachPartition runs operation on every partition of the cluster, and returns the first error.
 func (n *node) forEachPartition(operation func(placement.PartitionID) error) error {
+	return runForPartitions(n.getPlacement().GetPartitionIDs(), func(_ int, id placement.PartitionID) error { return operation(id) })
+}
+
+// runForPartitions runs operation concurrently on each of ids, and returns the first error in their order.
+func runForPartitions(ids []placement.PartitionID, operation func(index int, id placement.PartitionID) error) error {
+	errs := make([]error, len(ids))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentPartitions)
-	for id := range placement.PartitionID(n.placement.GetPartitionCount()) {
-		group.Go(func() error { return operation(id) })
+	for index, id := range ids {
+		group.Go(func() error {
+			errs[index] = operation(index, id)
+			return nil
+		})
 	}
-	return group.Wait()
+	_ = group.Wait() // The errors are in errs.
+	return cmp.Or(errs...)
 }
 
 // Initialize founds each partition that does not exist yet, at the first site.
 func (n *node) Initialize(ctx context.Context) error {
+	if err := n.foundMembership(ctx); err != nil {
+		return err
+	}
 	var hasFoundedAny atomic.Bool
 	err := n.forEachPartition(func(id placement.PartitionID) error {
 		response, err := n.callReplica(ctx, 0, callRequest{Method: methodFound, Partition: id})
@@ -86,11 +100,12 @@ func (n *node) getPartitionStatus(ctx context.Context, id placement.PartitionID)
 
 // Verify compares the digests of each partition's replicas at one position.
 func (n *node) Verify(ctx context.Context) admin.Verification {
-	verification := admin.Verification{Partitions: make([]admin.PartitionDigests, n.placement.GetPartitionCount())}
-	_ = n.forEachPartition(func(id placement.PartitionID) error {
+	ids := n.getPlacement().GetPartitionIDs()
+	verification := admin.Verification{Partitions: make([]admin.PartitionDigests, len(ids))}
+	_ = runForPartitions(ids, func(index int, id placement.PartitionID) error {
 		for range maxDigestAttempts {
 			var isPassed bool
-			if verification.Partitions[id], isPassed = n.collectDigests(ctx, id); !isPassed {
+			if verification.Partitions[index], isPassed = n.collectDigests(ctx, id); !isPassed {
 				break
 			}
 		}
@@ -105,11 +120,11 @@ func (n *node) collectDigests(ctx context.Context, id placement.PartitionID) (ad
 	digests := admin.PartitionDigests{
 		ID:       int(id),
 		Position: order.Position{Epoch: epoch, Timestamp: n.monitor.Now().Add(digestLead)},
-		Replicas: make([]admin.ReplicaDigest, len(n.cluster.Sites)),
+		Replicas: make([]admin.ReplicaDigest, len(n.getCluster().Sites)),
 	}
 	var isPassed atomic.Bool
 	var calls sync.WaitGroup
-	for index, site := range n.cluster.Sites {
+	for index, site := range n.getCluster().Sites {
 		calls.Go(func() {
 			response, err := n.callReplica(ctx, knowledge.Site(index), callRequest{Method: methodDigest, Partition: id, Position: digests.Position})
 			digests.Replicas[index] = admin.ReplicaDigest{Site: site.Name, Digest: response.Digest, KeyCount: response.KeyCount}

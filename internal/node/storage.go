@@ -1,20 +1,26 @@
 package node
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/diskfile"
-	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/machine"
+	"github.com/vurelia/onetrip/internal/membership"
+	"github.com/vurelia/onetrip/internal/paxos"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/store"
@@ -22,80 +28,175 @@ import (
 )
 
 const (
-	layoutFormatVersion = 1
+	layoutFormatVersion     = 2
+	membershipFormatVersion = 1
 	// damagedSuffix marks a directory that was set aside. It is kept until the next damage of its kind.
 	damagedSuffix = ".damaged"
+	// deletedName is the name of a store while it is deleted, so that no partial store is ever opened.
+	deletedName = "deleted"
+	storeFormat = "partition-%d"
 )
+
+// dropRecord voids a partition's earlier log records. No replica's record has the format version 0.
+var dropRecord = []byte{0}
 
 // storage is a node's data directory.
 type storage struct {
-	directory  string
-	logger     *slog.Logger
-	lock       io.Closer
-	cache      *store.Cache
-	log        *wal.Log
-	partitions map[placement.PartitionID]*partitionStorage
+	directory string
+	logger    *slog.Logger
+	onFailure func(error)
+	lock      io.Closer
+	cache     *store.Cache
+	log       *wal.Log
+	logFailed chan struct{} // closed when the log fails
+	layout    *placement.Map
+	// records has an entry for each partition with records in the log. It holds those that were replayed
+	// until a replica takes them.
+	records map[placement.PartitionID][]replica.Record
 }
 
-type partitionStorage struct {
-	machine    *machine.Machine
-	checkpoint machine.Checkpoint
-	records    []replica.Record
-}
-
-// openStorage opens the log and the stores. It replaces a damaged one with an empty one, which the
-// replica then fills from its peers.
-func openStorage(cluster *config.Cluster, layout *placement.Map, self config.NodeID, logger *slog.Logger, onFailure func(error)) (*storage, error) {
-	s := &storage{
-		directory:  cluster.Nodes[self].DataDirectory,
-		logger:     logger,
-		cache:      store.NewCache(cluster.CacheBytes),
-		partitions: map[placement.PartitionID]*partitionStorage{},
-	}
+// openStorage opens the log. Like openMachine, it replaces damaged files with empty ones, which the
+// replicas then fill from their peers.
+func openStorage(cluster *config.Cluster, self config.NodeID, logger *slog.Logger, onFailure func(error)) (*storage, error) {
+	s := &storage{directory: cluster.Nodes[self].DataDirectory, logger: logger, onFailure: onFailure, cache: store.NewCache(cluster.CacheBytes)}
 	var err error
 	if s.lock, err = diskfile.LockDirectory(vfs.Default, s.directory); err != nil {
 		return nil, err
 	}
-	if err := s.checkLayout(describeLayout(cluster, layout, self)); err != nil {
+	if err := errors.Join(s.checkLayout(describeLayout(cluster, self)), os.RemoveAll(filepath.Join(s.directory, deletedName))); err != nil {
 		return nil, err
 	}
-	for _, id := range layout.GetPartitions(self) {
-		opened := &partitionStorage{}
-		s.partitions[id] = opened
-		options := machine.Options{Cache: s.cache, OnFailure: onFailure}
-		options.FirstSlot, options.LastSlot = layout.GetSlotRange(id)
-		err := s.openOrReplace(filepath.Join(s.directory, fmt.Sprintf("partition-%d", id)), func(directory string) (err error) {
-			opened.machine, opened.checkpoint, err = machine.Open(directory, options)
-			return err
+	s.logFailed, s.layout = make(chan struct{}), placement.New(cluster)
+	options := wal.Options{OnFailure: func(err error) {
+		onFailure(err)
+		close(s.logFailed)
+	}}
+	var dropOffsets map[uint16]wal.Offset
+	err = s.openOrReplace(s.getLogDirectory(), func(directory string) (err error) {
+		s.records, dropOffsets = map[placement.PartitionID][]replica.Record{}, map[uint16]wal.Offset{}
+		s.log, err = wal.Open(directory, options, func(partition uint16, offset wal.Offset, record []byte) error {
+			if id := placement.PartitionID(partition); bytes.Equal(record, dropRecord) {
+				delete(s.records, id)
+				dropOffsets[partition] = offset
+			} else {
+				s.records[id] = append(s.records[id], replica.Record{Offset: replica.LogOffset(offset), Data: record})
+			}
+			return nil
 		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return s, s.openOrReplace(s.getLogDirectory(), func(directory string) (err error) {
-		for _, opened := range s.partitions {
-			opened.records = nil
-		}
-		s.log, err = wal.Open(directory, wal.Options{OnFailure: onFailure}, s.addRecord)
 		return err
 	})
+	if err != nil {
+		return nil, err
+	}
+	for partition, offset := range dropOffsets {
+		s.log.Release(partition, offset+1)
+	}
+	return s, nil
 }
 
 func (s *storage) getLogDirectory() string { return filepath.Join(s.directory, "wal") }
 
-func (s *storage) addRecord(id uint16, offset wal.Offset, record []byte) error {
-	opened := s.partitions[placement.PartitionID(id)]
-	if opened == nil {
-		return fmt.Errorf("the log has records of partition %d, which the configuration does not place on this node", id)
+func (s *storage) getStoreDirectory(id placement.PartitionID) string {
+	return filepath.Join(s.directory, fmt.Sprintf(storeFormat, id))
+}
+
+func (s *storage) openMachine(id placement.PartitionID) (opened *machine.Machine, checkpoint machine.Checkpoint, err error) {
+	options := machine.Options{Cache: s.cache, OnFailure: s.onFailure}
+	options.FirstSlot, options.LastSlot = s.layout.GetSlotRange(id)
+	err = s.openOrReplace(s.getStoreDirectory(id), func(directory string) (err error) {
+		opened, checkpoint, err = machine.Open(directory, options)
+		return err
+	})
+	return opened, checkpoint, err
+}
+
+// takeRecords returns the replayed records of a partition whose replica starts, and will add more.
+func (s *storage) takeRecords(id placement.PartitionID) []replica.Record {
+	records := s.records[id]
+	s.records[id] = nil
+	return records
+}
+
+// listPartitions returns the partitions that have a store or log records. One may appear twice.
+func (s *storage) listPartitions() ([]placement.PartitionID, error) {
+	ids := slices.Collect(maps.Keys(s.records))
+	entries, err := os.ReadDir(s.directory)
+	for _, entry := range entries {
+		var id placement.PartitionID
+		if _, err := fmt.Sscanf(entry.Name(), storeFormat, &id); err == nil {
+			ids = append(ids, id)
+		}
 	}
-	opened.records = append(opened.records, replica.Record{Offset: replica.LogOffset(offset), Data: record})
+	return ids, err
+}
+
+// dropRecords voids the log records of a partition whose replica does not run.
+func (s *storage) dropRecords(id placement.PartitionID) error {
+	if _, hasRecords := s.records[id]; !hasRecords {
+		return nil
+	}
+	synced := make(chan struct{})
+	offset := s.log.Append(uint16(id), dropRecord, func() { close(synced) })
+	select {
+	case <-synced:
+	case <-s.logFailed:
+		return errors.New("the write-ahead log has failed")
+	}
+	s.log.Release(uint16(id), offset+1)
+	delete(s.records, id)
 	return nil
 }
 
-// describeLayout returns everything in the configuration that determines what a node's data means.
-func describeLayout(cluster *config.Cluster, layout *placement.Map, self config.NodeID) string {
-	return fmt.Sprintf("cluster %q, site %q of %q, partitions %v of %d", cluster.Name, cluster.Nodes[self].Site,
-		cluster.GetSiteNames(knowledge.NewFullSiteSet(len(cluster.Sites))), layout.GetPartitions(self), layout.GetPartitionCount())
+// deleteStore also deletes a damaged copy that was set aside.
+func (s *storage) deleteStore(id placement.PartitionID) error {
+	directory, deleted := s.getStoreDirectory(id), filepath.Join(s.directory, deletedName)
+	if err := os.Rename(directory, deleted); err == nil {
+		s.logger.Info("deleting the store of a replica that has left this node", "partition", id)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := diskfile.SyncDirectory(vfs.Default, s.directory); err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(deleted), os.RemoveAll(directory+damagedSuffix))
+}
+
+func (s *storage) getMembershipPath() string { return filepath.Join(s.directory, "membership") }
+
+// saveMembership stores a membership, and the node's vote on its successor.
+func (s *storage) saveMembership(saved *membership.Membership, acceptor paxos.Acceptor) error {
+	encoded, err := json.Marshal(saved)
+	if err != nil {
+		return err
+	}
+	return diskfile.Write(vfs.Default, s.getMembershipPath(), membershipFormatVersion, codeMembership(&encoded, &acceptor))
+}
+
+// loadMembership returns nil if the file is missing or damaged. The node then learns it from its peers.
+func (s *storage) loadMembership() (loaded *membership.Membership, acceptor paxos.Acceptor, err error) {
+	var encoded []byte
+	exists, err := diskfile.Read(vfs.Default, s.getMembershipPath(), membershipFormatVersion, codeMembership(&encoded, &acceptor))
+	if errors.Is(err, diskfile.ErrDamaged) {
+		s.logger.Warn("ignoring a damaged membership file", "error", err)
+		return nil, paxos.Acceptor{}, nil
+	}
+	if exists && err == nil {
+		err = json.Unmarshal(encoded, &loaded)
+	}
+	return loaded, acceptor, err
+}
+
+func codeMembership(encoded *[]byte, acceptor *paxos.Acceptor) func(*codec.Coder) {
+	return func(c *codec.Coder) {
+		codec.Bytes(c, encoded)
+		paxos.CodeAcceptor(c, acceptor)
+	}
+}
+
+// describeLayout returns the part of the configuration that cannot change for a data directory.
+func describeLayout(cluster *config.Cluster, self config.NodeID) string {
+	own := cluster.Nodes[self]
+	return fmt.Sprintf("cluster %q, site %q with index %d of %d, node %q", cluster.Name, own.Site, cluster.GetSite(self), len(cluster.Sites), own.Name)
 }
 
 // checkLayout refuses a directory that was written for another layout, and records the layout otherwise.
@@ -151,11 +252,9 @@ func classifyFailure(err error) error {
 	return fmt.Errorf("the node has stopped: %w", err)
 }
 
+// close follows the closing of all machines.
 func (s *storage) close() error {
 	err := s.log.Close()
-	for _, opened := range s.partitions {
-		err = errors.Join(err, opened.machine.Close())
-	}
 	s.cache.Close()
 	return errors.Join(err, s.lock.Close())
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/diskfile"
-	"github.com/vurelia/onetrip/internal/placement"
 )
 
 func newCluster(t *testing.T) *config.Cluster {
@@ -26,7 +25,7 @@ func newCluster(t *testing.T) *config.Cluster {
 }
 
 func openNodeStorage(t *testing.T, cluster *config.Cluster, self config.NodeID) (*storage, error) {
-	return openStorage(cluster, placement.New(cluster), self, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	return openStorage(cluster, self, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
 }
 
 // appendRecord opens the first node's storage, appends a record and returns the number of earlier ones.
@@ -36,13 +35,18 @@ func appendRecord(t *testing.T, cluster *config.Cluster) int {
 	if err != nil {
 		t.Fatal(err)
 	}
+	records := opened.takeRecords(0)
+	store, _, err := opened.openMachine(0)
+	if err != nil {
+		t.Fatal(err)
+	}
 	synced := make(chan struct{})
 	opened.log.Append(0, []byte("record"), func() { close(synced) })
 	<-synced
-	if err := opened.close(); err != nil {
+	if err := errors.Join(store.Close(), opened.close()); err != nil {
 		t.Fatal(err)
 	}
-	return len(opened.partitions[0].records)
+	return len(records)
 }
 
 func TestOpenStorageSetsOnlyDamagedPartAside(t *testing.T) {
@@ -87,5 +91,21 @@ func TestOnlyDamageIsRepairable(t *testing.T) {
 		if err := classifyFailure(fmt.Errorf("log: %w", cause)); errors.Is(err, ErrRepairable) != expected || !errors.Is(err, cause) {
 			t.Errorf("%v is classified as %v", cause, err)
 		}
+	}
+}
+
+func TestDroppedRecordsAreNotReplayed(t *testing.T) {
+	cluster := newCluster(t)
+	appendRecord(t, cluster)
+	appendRecord(t, cluster)
+	opened, err := openNodeStorage(t, cluster, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(opened.dropRecords(0), opened.close()); err != nil {
+		t.Fatal(err)
+	}
+	if first, second := appendRecord(t, cluster), appendRecord(t, cluster); first != 0 || second != 1 {
+		t.Errorf("replayed %d records after the drop and %d after one more, expected 0 and 1", first, second)
 	}
 }

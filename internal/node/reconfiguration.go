@@ -1,0 +1,202 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/membership"
+	"github.com/vurelia/onetrip/internal/placement"
+)
+
+// This file runs the steps of 'onetrip reconfigure', one for each request.
+
+const (
+	methodIsServing    method = "is-serving"
+	methodDrainReplica method = "drain-replica"
+
+	maxTargetBytes = 16 << 20
+	// maxAbsentSites bounds the sites that do not serve a partition after a planned drain.
+	maxAbsentSites = 2
+)
+
+// coordinator runs steps at this node.
+type coordinator struct {
+	*node
+	mutex sync.Mutex // held during a step
+}
+
+// stepRun is one attempt at a step.
+type stepRun struct {
+	*coordinator
+	*membership.Step
+	view *view
+	// failures has the members that are not known to have the membership of view.
+	failures map[string]error
+}
+
+func (n *node) setUpReconfiguration() {
+	addMethod(n, methodIsServing, func(_ context.Context, id placement.PartitionID) (bool, error) {
+		local := n.getPartitions()[id]
+		return local != nil && local.IsServing(), nil
+	})
+	addMethod(n, methodDrainReplica, func(ctx context.Context, id placement.PartitionID) (struct{}, error) {
+		if local := n.getPartitions()[id]; local != nil {
+			return struct{}{}, local.Drain(ctx)
+		}
+		return struct{}{}, nil
+	})
+	route := admin.NewJSONRoute("POST /reconfigure", admin.AccessAdmin, (&coordinator{node: n}).serveStep)
+	route.MaxBodyBytes = maxTargetBytes
+	n.addRoutes(route)
+}
+
+func (c *coordinator) serveStep(ctx context.Context, request admin.ReconfigurationRequest) (progress admin.ReconfigurationProgress, err error) {
+	// A client that disconnects must not leave a replica drained and still placed.
+	ctx = context.WithoutCancel(ctx)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	run := stepRun{coordinator: c}
+	for run.view != c.view.Load() {
+		run.view = c.view.Load()
+		run.failures = c.exchangeWithMembers(ctx, run.view)
+	}
+	current, target := run.view.membership, &request.Target
+	if err := checkCoordinator(current, target, run.view.cluster.Nodes[c.self].Name); err != nil {
+		return progress, err
+	}
+	steps := current.PlanSteps(target, func(name string) bool { return run.failures[name] == nil })
+	for _, step := range steps {
+		progress.Steps = append(progress.Steps, step.Description)
+	}
+	for _, member := range current.Nodes {
+		if member.IsLeaving {
+			progress.LeavingNodes = append(progress.LeavingNodes, member.Name)
+		}
+	}
+	if len(steps) == 0 || request.IsDryRun {
+		return progress, nil
+	}
+	run.Step = steps[0]
+	if err := run.runStep(ctx); err != nil {
+		progress.Obstacle = err.Error()
+	}
+	return progress, nil
+}
+
+func checkCoordinator(current *membership.Membership, target *membership.Target, name string) error {
+	if current.Version == 0 || current.FindNode(name) == nil {
+		return fmt.Errorf("%w: node %q is not a member of an initialized cluster", admin.ErrUnavailable, name)
+	}
+	err := current.CheckTarget(target)
+	if err == nil && target.FindNode(name) == nil {
+		err = fmt.Errorf("the file does not list node %q, which was asked to run the change", name)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", admin.ErrInvalid, err)
+	}
+	return nil
+}
+
+func (r *stepRun) runStep(ctx context.Context) error {
+	for _, name := range r.RequiredNodes {
+		if err := r.failures[name]; err != nil {
+			return fmt.Errorf("waiting for %w", err)
+		}
+	}
+	if err := r.runAction(ctx); err != nil {
+		return err
+	}
+	if err := r.proposeMembership(ctx, r.view, r.Next); err != nil {
+		return err
+	}
+	r.logger.Info("completed a step of a reconfiguration", "step", r.Description, "version", r.Next.Version)
+	return nil
+}
+
+func (r *stepRun) runAction(ctx context.Context) error {
+	switch r.Action {
+	case membership.ActionNone:
+		return nil
+	case membership.ActionDrain:
+		if err := r.forEachStepPartition(ctx, r.checkRedundancy); err != nil {
+			return err
+		}
+		return r.forEachStepPartition(ctx, r.drainReplica)
+	case membership.ActionConfirmFence:
+		return r.forEachStepPartition(ctx, r.confirmFence)
+	case membership.ActionAwaitReplicas:
+		return r.forEachStepPartition(ctx, r.checkReplicaServes)
+	default:
+		return fmt.Errorf("unknown action %d", r.Action)
+	}
+}
+
+func (r *stepRun) forEachStepPartition(ctx context.Context, operation func(context.Context, *membership.Partition) error) error {
+	return runForPartitions(r.Partitions, func(_ int, id placement.PartitionID) error {
+		if err := operation(ctx, r.view.membership.FindPartition(id)); err != nil {
+			return fmt.Errorf("partition %d: %w", id, err)
+		}
+		return nil
+	})
+}
+
+func (r *stepRun) getServingSites(ctx context.Context, p *membership.Partition) (serving knowledge.SiteSet) {
+	for site := range knowledge.Site(len(p.Nodes)) {
+		if r.failures[p.Nodes[site]] != nil {
+			continue
+		}
+		if isServing, _ := callNode[bool](ctx, r.node, r.view.placement.GetNode(p.ID, site), methodIsServing, p.ID); isServing {
+			serving = serving.With(site)
+		}
+	}
+	return serving
+}
+
+// checkRedundancy lets a replica that is out already move whenever the others are a majority.
+func (r *stepRun) checkRedundancy(ctx context.Context, p *membership.Partition) error {
+	serving, requiredCount := r.getServingSites(ctx, p), knowledge.GetMajority(len(p.Nodes))
+	if serving.Has(r.Site) {
+		requiredCount = max(requiredCount, len(p.Nodes)-maxAbsentSites)
+	}
+	if others := serving.Without(r.Site); others.Count() < requiredCount {
+		return fmt.Errorf("%d other sites must serve it, but only %q do", requiredCount, r.view.cluster.GetSiteNames(others))
+	}
+	return nil
+}
+
+func (r *stepRun) drainReplica(ctx context.Context, p *membership.Partition) error {
+	if r.failures[p.Nodes[r.Site]] != nil {
+		return nil
+	}
+	_, err := callNode[struct{}](ctx, r.node, r.view.placement.GetNode(p.ID, r.Site), methodDrainReplica, p.ID)
+	return err
+}
+
+// confirmFence ensures that the old replica, and those that may still listen to it, are no majority.
+func (r *stepRun) confirmFence(_ context.Context, p *membership.Partition) error {
+	var errs []error
+	for site, name := range p.Nodes {
+		if err := r.failures[name]; err != nil && knowledge.Site(site) != r.Site {
+			errs = append(errs, err)
+		}
+	}
+	if len(p.Nodes)-1-len(errs) < knowledge.GetMajority(len(p.Nodes)) {
+		return fmt.Errorf("no majority of its replicas has confirmed the fence: %w", errors.Join(errs...))
+	}
+	return nil
+}
+
+// checkReplicaServes succeeds once the new replica votes, which it does only with a durable store.
+func (r *stepRun) checkReplicaServes(ctx context.Context, p *membership.Partition) error {
+	if err := r.failures[p.Nodes[r.Site]]; err != nil {
+		return fmt.Errorf("waiting for %w", err)
+	}
+	if !r.getServingSites(ctx, p).Has(r.Site) {
+		return fmt.Errorf("the replica on %s is catching up", p.Nodes[r.Site])
+	}
+	return nil
+}
