@@ -12,12 +12,15 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/clusterfile"
+	"github.com/vurelia/onetrip/internal/linkfault"
 )
 
 // stopTimeout is the time between SIGTERM and SIGKILL.
@@ -28,8 +31,7 @@ type Cluster struct {
 	directory  string
 	executable string
 	progress   *log.Logger
-	manifest   *manifest
-	file       *clusterfile.File
+	file       atomic.Pointer[clusterfile.File]
 	lock       *os.File
 	control    *http.Server
 
@@ -38,9 +40,12 @@ type Cluster struct {
 	cancelLifetime context.CancelFunc
 	stopOnce       func() error
 
-	// mutex serializes start-up, faults and shutdown, and guards the nodes.
-	mutex sync.Mutex
-	nodes []*node
+	// changeMutex is held during a change of the nodes.
+	changeMutex sync.Mutex
+	// mutex serializes start-up, faults and shutdown, and guards the manifest and the nodes.
+	mutex    sync.Mutex
+	manifest *manifest
+	nodes    []*node
 }
 
 // Start starts a new cluster in options.DataDirectory, or resumes the one there, and returns once every
@@ -75,7 +80,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 }
 
 // GetFile returns the content of the cluster's cluster.json.
-func (c *Cluster) GetFile() *clusterfile.File { return c.file }
+func (c *Cluster) GetFile() *clusterfile.File { return c.file.Load() }
 
 // GetDataDirectory returns the absolute path of the data directory.
 func (c *Cluster) GetDataDirectory() string { return c.directory }
@@ -84,7 +89,7 @@ func (c *Cluster) GetDataDirectory() string { return c.directory }
 func (c *Cluster) GetProcessID(index int) (processID int, isRunning bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	current := c.nodes[index].process
+	current := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.Name == c.GetFile().Nodes[index].Name })].process
 	return current.command.Process.Pid, !current.hasExited()
 }
 
@@ -101,23 +106,18 @@ func (c *Cluster) startCluster(ctx context.Context, options Options) error {
 	if c.manifest, err = buildManifest(saved, options); err != nil {
 		return err
 	}
-	if err := checkPorts(ctx, c.manifest); err != nil {
+	if err := checkPorts(ctx, c.manifest, c.manifest.listAllPortOffsets()); err != nil {
 		return err
 	}
-	if err := c.manifest.writeFiles(c.directory); err != nil {
+	if err := c.writeFiles(); err != nil {
 		return err
 	}
 	if err := c.startControlServer(); err != nil {
 		return err
 	}
-	c.file = c.manifest.buildClusterFile(c.directory)
-	c.progress.Printf("starting %d nodes at %d sites; logs are in %s", len(c.file.Nodes), len(c.file.Sites), filepath.Join(c.directory, logsDirectoryName))
-	for _, description := range c.file.Nodes {
-		n := &node{Node: description, logPath: GetLogPath(c.directory, description.Name)}
-		if err := c.startNode(n); err != nil {
-			return err
-		}
-		c.nodes = append(c.nodes, n)
+	c.progress.Printf("starting %d nodes at %d sites; logs are in %s", len(c.manifest.Nodes), len(c.manifest.Sites), filepath.Join(c.directory, logsDirectoryName))
+	if _, err := c.startMissingNodes(); err != nil {
+		return err
 	}
 	if err := c.waitUntilReady(ctx); err != nil {
 		return err
@@ -130,7 +130,25 @@ func (c *Cluster) startCluster(ctx context.Context, options Options) error {
 	return checkRunning(c.nodes)
 }
 
-// waitUntilReady founds the cluster unless it was ready before, and waits until every node serves.
+// writeFiles writes the manifest and the files derived from it. The fault file is reset to no faults.
+func (c *Cluster) writeFiles() error {
+	if err := c.manifest.writeConfigs(c.directory); err != nil {
+		return err
+	}
+	return errors.Join(
+		linkfault.Save(filepath.Join(c.directory, faultFileName), linkfault.NewState(c.manifest.RoundTrips)),
+		c.publishClusterFile(),
+		os.MkdirAll(filepath.Join(c.directory, logsDirectoryName), 0o755),
+	)
+}
+
+func (c *Cluster) publishClusterFile() error {
+	c.file.Store(c.manifest.buildClusterFile(&c.manifest.roster, c.directory))
+	return clusterfile.Save(filepath.Join(c.directory, clusterfile.Name), c.GetFile())
+}
+
+// waitUntilReady founds the cluster unless it was ready before, finishes a change of its nodes, and
+// waits until every node serves.
 func (c *Cluster) waitUntilReady(ctx context.Context) error {
 	if err := c.waitForNodes(ctx, c.nodes, healthRequest); err != nil {
 		return err
@@ -140,6 +158,18 @@ func (c *Cluster) waitUntilReady(ctx context.Context) error {
 		err := c.retryRequest(ctx, c.nodes, c.nodes[0], initRequest)
 		if err != nil && !errors.Is(err, admin.ErrInitialized) {
 			return fmt.Errorf("found the cluster: %w", err)
+		}
+	}
+	if c.manifest.Previous != nil {
+		change, err := c.buildReconfiguration()
+		if err == nil {
+			_, err = change.Run(ctx)
+		}
+		if err == nil {
+			err = c.finishChange(ctx)
+		}
+		if err != nil {
+			return fmt.Errorf("resume the change of the nodes: %w", err)
 		}
 	}
 	if err := c.waitForNodes(ctx, c.nodes, readinessRequest); err != nil {

@@ -66,14 +66,12 @@ func callSupervisor(ctx context.Context, directory, method, path string, request
 		return fmt.Errorf("%s: %w", controlPath, err)
 	}
 	request.Token = file.Token
-	ctx, cancel := context.WithTimeout(ctx, 2*faultTimeout)
-	defer cancel()
 	return admin.Client{Address: file.Address}.Call(ctx, method, path, request, nil)
 }
 
 // startControlServer listens for ApplyFault and writes the control file.
 func (c *Cluster) startControlServer() error {
-	file := controlFile{Address: c.manifest.getControlAddress(), Token: rand.Text()}
+	file := controlFile{Address: c.manifest.getAddress(c.manifest.getControlOffset()), Token: rand.Text()}
 	content, err := json.Marshal(file)
 	if err != nil {
 		return err

@@ -30,8 +30,8 @@ func partitionSites(ctx context.Context, c *Cluster, arguments []string) error {
 	if err != nil {
 		return err
 	}
-	if knowledge.NewSiteSet(sites...) == knowledge.NewFullSiteSet(len(c.file.Sites)) {
-		return fmt.Errorf("all %d sites are on one side; list the sites to separate from the rest", len(c.file.Sites))
+	if knowledge.NewSiteSet(sites...) == knowledge.NewFullSiteSet(len(c.manifest.Sites)) {
+		return fmt.Errorf("all %d sites are on one side; list the sites to separate from the rest", len(c.manifest.Sites))
 	}
 	return c.updateLinkState(ctx, func(state *linkfault.State) { state.PartitionSites(sites...) })
 }

@@ -46,12 +46,11 @@ func lockDirectory(ctx context.Context, directory string) (*os.File, error) {
 	return file, nil
 }
 
-// checkPorts returns an error that names the first of the cluster's ports that cannot be bound.
-func checkPorts(ctx context.Context, m *manifest) error {
-	portCount := GetPortCount(m.getNodeCount())
-	for offset := range portCount {
+// checkPorts returns an error that names the first of the ports at offsets that cannot be bound.
+func checkPorts(ctx context.Context, m *manifest, offsets []int) error {
+	for _, offset := range offsets {
 		if err := waitForPort(ctx, m.getAddress(offset)); err != nil {
-			return fmt.Errorf("the cluster needs ports %d to %d; choose another --base-port: %w", m.BasePort, m.BasePort+portCount-1, err)
+			return fmt.Errorf("the cluster needs ports %d to %d; choose another --base-port: %w", m.BasePort, m.BasePort+m.getPortCount()-1, err)
 		}
 	}
 	return nil

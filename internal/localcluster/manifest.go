@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"syscall"
 	"time"
 
@@ -19,7 +18,7 @@ import (
 	"github.com/vurelia/onetrip/internal/clusterfile"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/diskfile"
-	"github.com/vurelia/onetrip/internal/linkfault"
+	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/topology"
 	"github.com/vurelia/onetrip/topologies"
 )
@@ -28,6 +27,7 @@ import (
 const (
 	manifestName       = "local.json"
 	configName         = "cluster.toml"
+	previousConfigName = "previous.toml"
 	faultFileName      = "faults.json"
 	controlFileName    = "control.json"
 	lockFileName       = "local.lock"
@@ -36,7 +36,8 @@ const (
 )
 
 const (
-	manifestVersion = 1
+	manifestVersion = 2
+	maxNodesPerSite = 4096
 
 	// By default the nodes divide a third of the machine's memory, within these limits for one node.
 	minNodeCacheBytes = 8 << 20
@@ -48,12 +49,16 @@ type manifest struct {
 	Version int `json:"version"`
 	// IsFounded is set when the cluster is first ready. From then on it is never founded again,
 	// since founding nodes that lost their data would silently discard acknowledged writes.
-	IsFounded      bool              `json:"founded"`
-	Sites          []string          `json:"sites"`
+	IsFounded bool `json:"founded"`
+	roster
+	// Previous is the roster before an unfinished change of the nodes, or nil.
+	Previous *roster `json:"previous,omitempty"`
+	// FirstNodeCount is the node count of the first start, which determines the ports.
+	FirstNodeCount int `json:"first_node_count"`
+	// PartitionCount is 0 for the node count of the largest site.
+	PartitionCount int               `json:"partition_count"`
 	SiteWeights    []float64         `json:"site_weights"`
 	RoundTrips     [][]time.Duration `json:"rtt_ns"`
-	NodesPerSite   int               `json:"nodes_per_site"`
-	PartitionCount int               `json:"partition_count"`
 	BasePort       int               `json:"base_port"`
 	Scheme         string            `json:"scheme"`
 	StatusInterval time.Duration     `json:"status_interval_ns"`
@@ -86,6 +91,12 @@ func loadManifest(directory string) (*manifest, error) {
 	if len(saved.SiteWeights) != len(saved.Sites) || len(saved.RoundTrips) != len(saved.Sites) {
 		return nil, fmt.Errorf("%s: site_weights and rtt_ns must have one entry for each site", path)
 	}
+	for _, listed := range saved.listRosters() {
+		isSiteUnknown := func(node rosterNode) bool { return int(node.Site) >= len(listed.Sites) }
+		if len(listed.Sites) != len(saved.Sites) || listed.CreatedCounts == nil || slices.ContainsFunc(listed.Nodes, isSiteUnknown) {
+			return nil, fmt.Errorf("%s: the sites, nodes and created_counts do not match", path)
+		}
+	}
 	return &saved, nil
 }
 
@@ -108,22 +119,31 @@ func buildManifest(saved *manifest, options Options) (*manifest, error) {
 		m.Sites, m.SiteWeights, m.RoundTrips = t.Sites, t.Weights, t.RoundTrips
 	}
 	m.Version, m.IsSecure = manifestVersion, m.IsSecure || options.IsSecure
-	m.NodesPerSite = cmp.Or(options.NodesPerSite, m.NodesPerSite, 1)
-	m.PartitionCount = cmp.Or(options.PartitionCount, m.PartitionCount, m.NodesPerSite)
 	m.BasePort = cmp.Or(options.BasePort, m.BasePort, DefaultBasePort)
 	m.Scheme = cmp.Or(options.Scheme, m.Scheme, config.DefaultScheme)
 	m.StatusInterval = cmp.Or(options.StatusInterval, m.StatusInterval, config.DefaultStatusInterval)
-	if m.NodesPerSite < 1 || m.NodesPerSite > math.MaxUint16 {
-		return nil, fmt.Errorf("--nodes-per-site is %d; expected 1 to %d", m.NodesPerSite, math.MaxUint16)
-	}
-	if portCount := GetPortCount(m.getNodeCount()); m.BasePort < 1 || m.BasePort > math.MaxUint16+1-portCount {
-		return nil, fmt.Errorf("--base-port is %d, but %d nodes need %d consecutive ports from 1 to %d", m.BasePort, m.getNodeCount(), portCount, math.MaxUint16)
+	if saved == nil {
+		nodesPerSite := cmp.Or(options.NodesPerSite, 1)
+		if nodesPerSite < 1 || nodesPerSite > maxNodesPerSite {
+			return nil, fmt.Errorf("--nodes-per-site is %d; expected 1 to %d", nodesPerSite, maxNodesPerSite)
+		}
+		m.FirstNodeCount, m.PartitionCount, m.CreatedCounts = len(m.Sites)*nodesPerSite, options.PartitionCount, map[string]int{}
+		for index := range m.FirstNodeCount {
+			m.addNode(knowledge.Site(index / nodesPerSite))
+		}
 	}
 	var system syscall.Sysinfo_t
 	_ = syscall.Sysinfo(&system) // It fails only for an invalid pointer.
-	cacheShare := int64(system.Totalram) * int64(system.Unit) / 3 / int64(max(m.getNodeCount(), 1))
+	cacheShare := int64(system.Totalram) * int64(system.Unit) / 3 / int64(max(len(m.Nodes), 1))
 	m.CacheBytes = cmp.Or(options.CacheBytes, m.CacheBytes, min(max(cacheShare, minNodeCacheBytes), maxNodeCacheBytes))
-	return &m, m.buildConfig().Validate()
+	return &m, m.validate()
+}
+
+func (m *manifest) validate() error {
+	if portCount := m.getPortCount(); m.BasePort < 1 || m.BasePort > math.MaxUint16+1-portCount {
+		return fmt.Errorf("--base-port is %d, but %d nodes need %d consecutive ports from 1 to %d", m.BasePort, len(m.Nodes), portCount, math.MaxUint16)
+	}
+	return m.buildConfig(&m.roster).Validate()
 }
 
 // checkLayout returns an error if options contradict a setting on which the stored data depends.
@@ -131,58 +151,59 @@ func (m *manifest) checkLayout(options Options) error {
 	switch {
 	case options.Topology != nil && !slices.Equal(options.Topology.Sites, m.Sites):
 		return fmt.Errorf("--topology has the sites %v, but the existing cluster has %v", options.Topology.Sites, m.Sites)
-	case options.NodesPerSite != 0 && options.NodesPerSite != m.NodesPerSite:
-		return fmt.Errorf("--nodes-per-site is %d, but the existing cluster has %d", options.NodesPerSite, m.NodesPerSite)
-	case options.PartitionCount != 0 && options.PartitionCount != m.PartitionCount:
-		return fmt.Errorf("--partitions is %d, but the existing cluster has %d", options.PartitionCount, m.PartitionCount)
+	case options.NodesPerSite != 0 && options.NodesPerSite != m.getNodesPerSite():
+		return fmt.Errorf("--nodes-per-site is %d, but the existing cluster has %d", options.NodesPerSite, m.getNodesPerSite())
+	case options.PartitionCount != 0 && options.PartitionCount != m.getPartitionCount(&m.roster):
+		return fmt.Errorf("--partitions is %d, but the existing cluster has %d", options.PartitionCount, m.getPartitionCount(&m.roster))
 	}
 	return nil
 }
 
-func (m *manifest) getNodeCount() int { return len(m.Sites) * m.NodesPerSite }
-
-// getAddress returns the loopback address of the port at offset from BasePort.
-func (m *manifest) getAddress(offset int) string {
-	return "127.0.0.1:" + strconv.Itoa(m.BasePort+offset)
+func (m *manifest) getPartitionCount(listed *roster) int {
+	return cmp.Or(m.PartitionCount, listed.getNodesPerSite())
 }
 
-func (m *manifest) getControlAddress() string {
-	return m.getAddress(GetPortCount(m.getNodeCount()) - 1)
+// listRosters returns the current roster, after the previous one if there is one.
+func (m *manifest) listRosters() []*roster {
+	if m.Previous == nil {
+		return []*roster{&m.roster}
+	}
+	return []*roster{m.Previous, &m.roster}
 }
 
 // buildConfig returns the nodes' configuration, with paths relative to the data directory.
-func (m *manifest) buildConfig() *config.Cluster {
+func (m *manifest) buildConfig(listed *roster) *config.Cluster {
 	cluster := &config.Cluster{
 		Name:           "local",
 		Scheme:         m.Scheme,
-		PartitionCount: m.PartitionCount,
+		PartitionCount: m.getPartitionCount(listed),
 		StatusInterval: m.StatusInterval,
 		TokenRetention: config.DefaultTokenRetention,
 		StaleReadLimit: config.DefaultStaleReadLimit,
 		CacheBytes:     m.CacheBytes,
 		FaultFile:      faultFileName,
 	}
-	for siteIndex, site := range m.Sites {
-		cluster.Sites = append(cluster.Sites, config.Site{Name: site, Weight: m.SiteWeights[siteIndex]})
-		for index := range m.NodesPerSite {
-			name, offset := fmt.Sprintf("%s-%d", site, index), len(cluster.Nodes)
-			cluster.Nodes = append(cluster.Nodes, config.Node{
-				Name:          name,
-				Site:          site,
-				ClientAddress: m.getAddress(offset),
-				PeerAddress:   m.getAddress(m.getNodeCount() + offset),
-				AdminAddress:  m.getAddress(2*m.getNodeCount() + offset),
-				DataDirectory: filepath.Join(nodesDirectoryName, name),
-			})
-		}
+	for index, site := range listed.Sites {
+		cluster.Sites = append(cluster.Sites, config.Site{Name: site, Weight: m.SiteWeights[index]})
+	}
+	for _, node := range listed.Nodes {
+		offsets := m.listPortOffsets([]rosterNode{node})
+		cluster.Nodes = append(cluster.Nodes, config.Node{
+			Name:          node.Name,
+			Site:          listed.Sites[node.Site],
+			ClientAddress: m.getAddress(offsets[0]),
+			PeerAddress:   m.getAddress(offsets[1]),
+			AdminAddress:  m.getAddress(offsets[2]),
+			DataDirectory: filepath.Join(nodesDirectoryName, node.Name),
+		})
 	}
 	return cluster
 }
 
 // buildClusterFile returns the content of cluster.json for the given absolute data directory.
-func (m *manifest) buildClusterFile(directory string) *clusterfile.File {
-	file := &clusterfile.File{Sites: m.Sites}
-	for _, node := range m.buildConfig().Nodes {
+func (m *manifest) buildClusterFile(listed *roster, directory string) *clusterfile.File {
+	file := &clusterfile.File{Sites: listed.Sites}
+	for _, node := range m.buildConfig(listed).Nodes {
 		file.Nodes = append(file.Nodes, clusterfile.Node{
 			Name:          node.Name,
 			Site:          node.Site,
@@ -202,20 +223,24 @@ func (m *manifest) save(directory string) error {
 	return diskfile.Replace(vfs.Default, filepath.Join(directory, manifestName), content)
 }
 
-// writeFiles writes the manifest and the files derived from it. The fault file is reset to no faults.
-func (m *manifest) writeFiles(directory string) error {
-	content, err := m.encodeConfig(directory)
-	if err != nil {
-		return err
-	}
+// writeConfigs writes the manifest and the nodes' configuration. Removed nodes keep the previous one.
+func (m *manifest) writeConfigs(directory string) error {
 	if err := m.save(directory); err != nil {
 		return err
 	}
 	const header = "# 'onetrip local' overwrites this file at every start. Copy it to describe a cluster of your own.\n\n"
-	return errors.Join(
-		diskfile.Replace(vfs.Default, filepath.Join(directory, configName), append([]byte(header), content...)),
-		linkfault.Save(filepath.Join(directory, faultFileName), linkfault.NewState(m.RoundTrips)),
-		clusterfile.Save(filepath.Join(directory, clusterfile.Name), m.buildClusterFile(directory)),
-		os.MkdirAll(filepath.Join(directory, logsDirectoryName), 0o755),
-	)
+	for _, listed := range m.listRosters() {
+		name := configName
+		if listed == m.Previous {
+			name = previousConfigName
+		}
+		content, err := m.encodeConfig(listed, directory)
+		if err == nil {
+			err = diskfile.Replace(vfs.Default, filepath.Join(directory, name), append([]byte(header), content...))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"syscall"
 
 	"github.com/vurelia/onetrip/internal/clusterfile"
+	"github.com/vurelia/onetrip/internal/knowledge"
 )
 
 const (
@@ -24,6 +25,7 @@ const (
 // node is one member of the cluster and its most recent process.
 type node struct {
 	clusterfile.Node
+	site    knowledge.Site
 	logPath string
 	// logOffset is where the output of process begins in the log.
 	logOffset int64
@@ -52,10 +54,14 @@ func (c *Cluster) startNode(n *node) error {
 	if err != nil {
 		return err
 	}
-	command := exec.Command(c.executable, "serve", "--config", filepath.Join(c.directory, configName), "--node", n.Name)
+	configPath := filepath.Join(c.directory, configName)
+	if !c.manifest.hasNode(n.Name) {
+		configPath = filepath.Join(c.directory, previousConfigName)
+	}
+	command := exec.Command(c.executable, "serve", "--config", configPath, "--node", n.Name)
 	command.Stdout, command.Stderr = log, log
 	// The last value of a variable wins, so the user's GOMAXPROCS overrides this one.
-	threadLimit := getThreadLimit(runtime.GOMAXPROCS(0), c.manifest.getNodeCount())
+	threadLimit := getThreadLimit(runtime.GOMAXPROCS(0), len(c.manifest.Nodes))
 	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threadLimit)}, os.Environ()...)
 	command.ExtraFiles = []*os.File{c.lock}
 	started, err := startProcess(command, func(state *os.ProcessState) {

@@ -20,9 +20,9 @@ type Options struct {
 	// Topology gives the sites and the injected delays. The default is ring7.
 	// The sites of an existing cluster cannot change.
 	Topology *topology.Topology
-	// NodesPerSite defaults to 1. It cannot change for an existing cluster.
+	// NodesPerSite defaults to 1. The action resize changes it for an existing cluster.
 	NodesPerSite int
-	// PartitionCount defaults to NodesPerSite. It cannot change for an existing cluster.
+	// PartitionCount defaults to the node count of the largest site, and then follows it.
 	PartitionCount int
 	// BasePort is the first of GetPortCount consecutive ports. The default is DefaultBasePort.
 	BasePort int
@@ -37,7 +37,3 @@ type Options struct {
 	// Progress receives start-up progress and reports of nodes that exit. The default discards them.
 	Progress io.Writer
 }
-
-// GetPortCount returns the number of ports that a cluster uses: the client ports of all nodes,
-// then their peer ports, then their admin ports, then the supervisor's control port.
-func GetPortCount(nodeCount int) int { return 3*nodeCount + 1 }

@@ -76,7 +76,8 @@ func Start(t testing.TB, options localcluster.Options) *Cluster {
 func (c *Cluster) Restart() {
 	c.t.Helper()
 	c.stopCluster()
-	c.options.Scheme = "" // Keep the scheme in force.
+	// Keep the scheme and the nodes in force.
+	c.options.Scheme, c.options.Topology, c.options.NodesPerSite = "", nil, 0
 	c.startCluster()
 }
 

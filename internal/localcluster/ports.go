@@ -1,0 +1,43 @@
+package localcluster
+
+import (
+	"slices"
+	"strconv"
+)
+
+// GetPortCount returns the number of ports of a cluster that has at most nodeCount nodes at a time.
+// They are the client ports of its first nodes, then their peer ports, then their admin ports, then the
+// supervisor's control port, then three for each further node.
+func GetPortCount(nodeCount int) int { return 3*nodeCount + 1 }
+
+// listPortOffsets returns the offsets from BasePort of the client, peer and admin port of each of nodes.
+func (m *manifest) listPortOffsets(nodes []rosterNode) []int {
+	var offsets []int
+	for _, node := range nodes {
+		first, stride := node.PortIndex, m.FirstNodeCount
+		if node.PortIndex >= m.FirstNodeCount {
+			first, stride = GetPortCount(node.PortIndex), 1
+		}
+		offsets = append(offsets, first, first+stride, first+2*stride)
+	}
+	return offsets
+}
+
+// listAllPortOffsets returns the offsets of all ports in use, in ascending order.
+func (m *manifest) listAllPortOffsets() []int {
+	offsets := []int{m.getControlOffset()}
+	for _, listed := range m.listRosters() {
+		offsets = append(offsets, m.listPortOffsets(listed.Nodes)...)
+	}
+	slices.Sort(offsets)
+	return slices.Compact(offsets)
+}
+
+func (m *manifest) getPortCount() int { return slices.Max(m.listAllPortOffsets()) + 1 }
+
+func (m *manifest) getControlOffset() int { return GetPortCount(m.FirstNodeCount) - 1 }
+
+// getAddress returns the loopback address of the port at offset from BasePort.
+func (m *manifest) getAddress(offset int) string {
+	return "127.0.0.1:" + strconv.Itoa(m.BasePort+offset)
+}
