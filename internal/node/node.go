@@ -42,6 +42,8 @@ type node struct {
 	metrics    *metrics
 	failures   chan error // holds the first failure; later ones are dropped
 	isDraining atomic.Bool
+	// comparisons maps a partition to its last comparison of digests.
+	comparisons sync.Map
 }
 
 // Run serves as the given node of cluster until ctx ends or the node fails. After a failure the

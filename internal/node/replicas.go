@@ -47,7 +47,7 @@ func (n *node) buildView(previous *view, next *membership.Membership) (*view, er
 		}
 		if hosted.replicaProcess == nil {
 			var err error
-			if hosted.replicaProcess, err = n.openReplica(v.cluster, id); err != nil {
+			if hosted.replicaProcess, err = n.openReplica(v, id); err != nil {
 				return nil, err
 			}
 		}
@@ -56,12 +56,12 @@ func (n *node) buildView(previous *view, next *membership.Membership) (*view, er
 	return v, nil
 }
 
-func (n *node) openReplica(cluster *config.Cluster, id placement.PartitionID) (*replicaProcess, error) {
-	opened, checkpoint, err := n.storage.openMachine(id)
+func (n *node) openReplica(v *view, id placement.PartitionID) (*replicaProcess, error) {
+	opened, checkpoint, err := n.storage.openMachine(v.placement, id)
 	if err != nil {
 		return nil, err
 	}
-	driver, err := partition.New(n.buildPartitionOptions(cluster, id, opened), checkpoint, n.storage.takeRecords(id))
+	driver, err := partition.New(n.buildPartitionOptions(v.cluster, id, opened), checkpoint, n.storage.takeRecords(id))
 	if errors.Is(err, replica.ErrIncompleteLog) {
 		return nil, errors.Join(ErrRepairable, n.storage.discardLog(err))
 	}

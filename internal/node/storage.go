@@ -49,7 +49,6 @@ type storage struct {
 	cache     *store.Cache
 	log       *wal.Log
 	logFailed chan struct{} // closed when the log fails
-	layout    *placement.Map
 	// records has an entry for each partition with records in the log. It holds those that were replayed
 	// until a replica takes them.
 	records map[placement.PartitionID][]replica.Record
@@ -66,7 +65,7 @@ func openStorage(cluster *config.Cluster, self config.NodeID, logger *slog.Logge
 	if err := errors.Join(s.checkLayout(describeLayout(cluster, self)), os.RemoveAll(filepath.Join(s.directory, deletedName))); err != nil {
 		return nil, err
 	}
-	s.logFailed, s.layout = make(chan struct{}), placement.New(cluster)
+	s.logFailed = make(chan struct{})
 	options := wal.Options{OnFailure: func(err error) {
 		onFailure(err)
 		close(s.logFailed)
@@ -100,9 +99,9 @@ func (s *storage) getStoreDirectory(id placement.PartitionID) string {
 	return filepath.Join(s.directory, fmt.Sprintf(storeFormat, id))
 }
 
-func (s *storage) openMachine(id placement.PartitionID) (opened *machine.Machine, checkpoint machine.Checkpoint, err error) {
+func (s *storage) openMachine(layout *placement.Map, id placement.PartitionID) (opened *machine.Machine, checkpoint machine.Checkpoint, err error) {
 	options := machine.Options{Cache: s.cache, OnFailure: s.onFailure}
-	options.FirstSlot, options.LastSlot = s.layout.GetSlotRange(id)
+	options.FirstSlot, options.LastSlot = layout.GetSlotRange(id)
 	err = s.openOrReplace(s.getStoreDirectory(id), func(directory string) (err error) {
 		opened, checkpoint, err = machine.Open(directory, options)
 		return err
