@@ -139,15 +139,24 @@ groups:
         annotations:
           summary: "A certificate of {{ $labels.instance }} expires within 30 days."
 
-      - alert: OnetripDigestMismatch
-        expr: sum by (job, partition) (increase(onetrip_digest_mismatches_total[1h])) > 0
-        labels: {severity: critical}
-        annotations:
-          summary: "The replicas of partition {{ $labels.partition }} hold different data."
-
-      - alert: OnetripDigestComparisonStalled
-        expr: time() - max by (job, partition) (onetrip_digest_last_comparison_timestamp_seconds) > 600
+      - alert: OnetripReloadFailed
+        expr: onetrip_reload_failed == 1
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The replicas of partition {{ $labels.partition }} have not been compared for over 10 minutes."
+          summary: "{{ $labels.instance }} could not reload its {{ $labels.subject }}, and keeps the previous state."
+
+      - alert: OnetripDigestMismatch
+        expr: increase(onetrip_digest_mismatches_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} found replicas of a partition that hold different data."
+
+      - alert: OnetripDigestComparisonStalled
+        expr: |
+          time() - onetrip_digest_last_comparison_timestamp_seconds > 600
+            and on (job, instance) onetrip_serving_partitions > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The replicas on {{ $labels.instance }} have not been compared for over 10 minutes."

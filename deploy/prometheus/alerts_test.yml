@@ -62,7 +62,7 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'onetrip_errors_total{site="tokyo",error="noquorum"}', values: 0+5x40}
-      - {series: 'onetrip_errors_total{site="milan",error="noquorum"}', values: 0x19 900x20}
+      - {series: 'onetrip_errors_total{site="milan",error="noquorum"}', values: 0x15 900x20}
     alert_rule_test:
       - alertname: OnetripNoQuorum
         eval_time: 20m
@@ -73,7 +73,7 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'onetrip_errors_total{site="tokyo",error="overloaded"}', values: 0+5x40}
-      - {series: 'onetrip_errors_total{site="milan",error="overloaded"}', values: 0x19 900x20}
+      - {series: 'onetrip_errors_total{site="milan",error="overloaded"}', values: 0x15 900x20}
     alert_rule_test:
       - alertname: OnetripOverloaded
         eval_time: 20m
@@ -84,7 +84,7 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'onetrip_errors_total{site="tokyo",error="unknown"}', values: 0+5x40}
-      - {series: 'onetrip_errors_total{site="milan",error="unknown"}', values: 0x19 900x20}
+      - {series: 'onetrip_errors_total{site="milan",error="unknown"}', values: 0x15 900x20}
     alert_rule_test:
       - alertname: OnetripUnknownOutcomes
         eval_time: 20m
@@ -250,23 +250,37 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'onetrip_digest_mismatches_total{partition="3"}', values: 0x10 1x30}
-      - {series: 'onetrip_digest_mismatches_total{partition="4"}', values: 0x40}
+      - {series: 'onetrip_reload_failed{instance="a",subject="users"}', values: 1x40}
+      - {series: 'onetrip_reload_failed{instance="a",subject="certificate"}', values: 0x40}
+    alert_rule_test:
+      - alertname: OnetripReloadFailed
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, subject: users}
+            exp_annotations: {summary: "a could not reload its users, and keeps the previous state."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'onetrip_digest_mismatches_total{instance="a"}', values: 0x10 1x30}
+      - {series: 'onetrip_digest_mismatches_total{instance="b"}', values: 0x40}
     alert_rule_test:
       - alertname: OnetripDigestMismatch
         eval_time: 20m
         exp_alerts:
-          - exp_labels: {severity: critical, partition: "3"}
-            exp_annotations: {summary: "The replicas of partition 3 hold different data."}
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: "a found replicas of a partition that hold different data."}
 
   - interval: 1m
     input_series:
-      - {series: 'onetrip_digest_last_comparison_timestamp_seconds{partition="3"}', values: 60x40}
-      - {series: 'onetrip_digest_last_comparison_timestamp_seconds{partition="4",instance="a"}', values: 60x40}
-      - {series: 'onetrip_digest_last_comparison_timestamp_seconds{partition="4",instance="b"}', values: 0+60x40}
+      - {series: 'onetrip_digest_last_comparison_timestamp_seconds{instance="a"}', values: 60x40}
+      - {series: 'onetrip_serving_partitions{instance="a",site="tokyo"}', values: 1x40}
+      - {series: 'onetrip_digest_last_comparison_timestamp_seconds{instance="b"}', values: 0+60x40}
+      - {series: 'onetrip_serving_partitions{instance="b"}', values: 1x40}
+      - {series: 'onetrip_digest_last_comparison_timestamp_seconds{instance="empty"}', values: 0x40}
+      - {series: 'onetrip_serving_partitions{instance="empty"}', values: 0x40}
     alert_rule_test:
       - alertname: OnetripDigestComparisonStalled
         eval_time: 20m
         exp_alerts:
-          - exp_labels: {severity: warning, partition: "3"}
-            exp_annotations: {summary: "The replicas of partition 3 have not been compared for over 10 minutes."}
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "The replicas on a have not been compared for over 10 minutes."}

@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/server"
 	"github.com/vurelia/onetrip/internal/telemetry"
 )
 
@@ -57,6 +59,12 @@ func (n *node) collectOperations(s scrape) {
 	s.addCounter("onetrip_writes_total", writesHelp, counts.RetriedWrites, "attempts", "retried")
 	s.addCounter("onetrip_one_trip_writes_total", "Writes that took effect as their first proposal, in under 1.5 floors.", counts.OneTripWrites)
 	s.addCounter("onetrip_stale_reads_total", "STALEGET operations at this node's replicas.", counts.StaleReads)
+	for index, code := range server.RefusalCodes {
+		s.addCounter("onetrip_errors_total", "Availability errors that this node sent to its clients.",
+			n.server.Refusals[index].Load(), "error", strings.ToLower(code))
+	}
+	s.addGauge("onetrip_client_connections", "Open client connections.", float64(n.server.GetConnectionCount()))
+	s.addGauge("onetrip_client_connection_limit", "Client connections from which further ones are refused.", float64(n.server.GetConnectionLimit()))
 }
 
 // collectReplicas reports sums over the node's replicas, or the worst value of any.
@@ -68,7 +76,8 @@ func (n *node) collectReplicas(s scrape) {
 	siteCount := len(n.getCluster().Sites)
 	liveCount, connected := siteCount, knowledge.NewFullSiteSet(siteCount)
 	schemeCounts := map[string]int{}
-	for _, local := range n.getPartitions() {
+	partitions := n.getPartitions()
+	for _, local := range partitions {
 		status, gauges := local.GetStatus(), local.GetGauges()
 		if status.IsServing {
 			servingCount++
@@ -84,7 +93,7 @@ func (n *node) collectReplicas(s scrape) {
 		retainedBytes += status.RetainedBytes
 		keyCount += gauges.KeyCount
 	}
-	s.addGauge("onetrip_partitions", "Replicas on this node.", float64(len(n.getPartitions())))
+	s.addGauge("onetrip_partitions", "Replicas on this node.", float64(len(partitions)))
 	s.addGauge("onetrip_serving_partitions", "Replicas on this node that take writes.", float64(servingCount))
 	s.addGauge("onetrip_epoch", "Highest epoch of a replica's stable position.", float64(epoch))
 	s.addGauge("onetrip_lag_seconds", "Greatest age of a replica's stable position.", lag.Seconds())
@@ -123,6 +132,8 @@ func (n *node) collectNetwork(s scrape) {
 }
 
 func (n *node) collectStorage(s scrape) {
+	syncTimes := n.storage.log.GetSyncTimes()
+	s.addHistogram("onetrip_fsync_seconds", "Time to write and sync one group of log records.", &syncTimes, syncBoundsInMilliseconds, millisecondsPerSecond)
 	s.addGauge("onetrip_wal_bytes", "Size of the write-ahead log.", float64(n.storage.log.GetSize()))
 	s.addGauge("onetrip_data_bytes", "Size of the files in the data directory.", float64(sumFileSizes(n.storage.directory)))
 	usage, err := vfs.Default.GetDiskUsage(n.storage.directory)

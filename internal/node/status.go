@@ -12,33 +12,42 @@ import (
 
 // GetStatus describes this node, the measured delays and every partition of the cluster.
 func (n *node) GetStatus(ctx context.Context) admin.Status {
-	own := n.getCluster().Nodes[n.self]
+	cluster, ids := n.getCluster(), n.getPlacement().GetPartitionIDs()
+	own := cluster.Nodes[n.self]
 	status := admin.Status{
-		Cluster:    n.getCluster().Name,
+		Cluster:    cluster.Name,
 		Node:       own.Name,
 		Site:       own.Site,
 		IsReady:    n.IsReady(),
-		Sites:      n.getCluster().GetSiteNames(knowledge.NewFullSiteSet(len(n.getCluster().Sites))),
-		Partitions: make([]admin.PartitionStatus, n.getPlacement().GetPartitionCount()),
+		Sites:      cluster.GetSiteNames(knowledge.NewFullSiteSet(len(cluster.Sites))),
+		RoundTrips: n.getRoundTrips(),
+		Partitions: make([]admin.PartitionStatus, len(ids)),
 	}
-	roundTrips, _, _ := n.monitor.GetRoundTrips()
-	for _, row := range roundTrips {
-		milliseconds := make([]float64, len(row))
-		for index, roundTrip := range row {
-			milliseconds[index] = convertToMilliseconds(roundTrip)
-		}
-		status.RoundTrips = append(status.RoundTrips, milliseconds)
-	}
-	_ = n.forEachPartition(func(id placement.PartitionID) error {
-		status.Partitions[id] = n.getPartitionStatus(ctx, id)
+	_ = runForPartitions(ids, func(index int, id placement.PartitionID) error {
+		status.Partitions[index] = n.getPartitionStatus(ctx, id)
 		return nil
 	})
 	return status
 }
 
+// getRoundTrips returns the measured round trips between the sites in milliseconds, with 0 for unknown.
+func (n *node) getRoundTrips() [][]float64 {
+	roundTrips, _, _ := n.monitor.GetRoundTrips()
+	matrix := make([][]float64, len(roundTrips))
+	for site, row := range roundTrips {
+		for _, roundTrip := range row {
+			matrix[site] = append(matrix[site], convertToMilliseconds(roundTrip))
+		}
+	}
+	return matrix
+}
+
 // describePartition describes a partition as this node's replica sees it.
 func (n *node) describePartition(id placement.PartitionID) admin.PartitionStatus {
 	local := n.getPartitions()[id]
+	if local == nil {
+		return admin.PartitionStatus{ID: int(id), LiveSites: []string{}, Error: "the replica has left this node"}
+	}
 	status := local.GetStatus()
 	described := admin.PartitionStatus{
 		ID:              int(id),

@@ -85,6 +85,22 @@ func (n *network) getArrivalTimes(s *scheme.Scheme, site knowledge.Site) siteTim
 	return arrivals
 }
 
+// getCloseTimes returns when each site closes the stream of other over a write of role, which reaches
+// the sites at arrivals. lastIssue is when the stream's clock passes the write's timestamp.
+func (n *network) getCloseTimes(s *scheme.Scheme, role, other *scheme.Role, arrivals *siteTimes) (closeTimes siteTimes, lastIssue time.Duration) {
+	lastIssue = arrivals[role.Origin] + role.Offset - other.Offset
+	for closer := range n.live.All() {
+		closeTimes[closer] = lastIssue
+		if closer != other.Origin {
+			closeTimes[closer] += n.delays[other.Origin][closer] + s.CloseSlack
+		}
+		if s.EarlyVotes {
+			closeTimes[closer] = min(closeTimes[closer], arrivals[closer])
+		}
+	}
+	return closeTimes, lastIssue
+}
+
 // getLatencies returns each live site's write latency without conflicts (cold), and on a key that
 // every site writes continuously (contended), where no replica votes early.
 func (n *network) getLatencies(s *scheme.Scheme) (cold, contended siteTimes) {
@@ -94,19 +110,8 @@ func (n *network) getLatencies(s *scheme.Scheme) (cold, contended siteTimes) {
 		cold[site] = arrivals[role.Origin] + n.getCommitDelay(role, site)
 		for stream := range n.live.All() {
 			other := &s.Roles[stream]
-			// lastIssue is when the stream's clock passes the write's timestamp.
-			lastIssue := arrivals[role.Origin] + role.Offset - other.Offset
+			closeTimes, lastIssue := n.getCloseTimes(s, role, other, &arrivals)
 			contended[site] = max(contended[site], lastIssue+n.getCommitDelay(other, site))
-			var closeTimes siteTimes
-			for closer := range n.live.All() {
-				closeTimes[closer] = lastIssue
-				if closer != other.Origin {
-					closeTimes[closer] += n.delays[other.Origin][closer] + s.CloseSlack
-				}
-				if s.EarlyVotes {
-					closeTimes[closer] = min(closeTimes[closer], arrivals[closer])
-				}
-			}
 			cold[site] = n.getRuleOutTime(other, &closeTimes, site, cold[site])
 		}
 	}

@@ -28,3 +28,6 @@ func (r *RefusalCounts) countError(message []byte) {
 		}
 	}
 }
+
+// GetConnectionLimit returns the number of client connections from which further ones are refused.
+func (s *Server) GetConnectionLimit() int { return s.options.MaxConnectionCount }

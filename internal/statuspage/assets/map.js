@@ -1,0 +1,131 @@
+// The sites on an ellipse, with the messages of one write between them.
+
+import { createLabel, createLine, createSvg, formatNumber, getElement, sumValues, truncateName } from "./dom.js";
+
+/** @typedef {{x: number, y: number}} Point */
+
+const centre = { x: 280, y: 190 };
+const radius = { x: 205, y: 145 };
+/** The animation shows one write in this time, and then pauses until loopSeconds. */
+const writeSeconds = 2.4;
+const loopSeconds = 3;
+
+/**
+ * Returns the sites in the order of the shortest round tour, so that near sites become neighbours.
+ * @param {number[][]} roundTrips
+ * @returns {number[]}
+ */
+function findShortestTour(roundTrips) {
+  let best = { tour: [0], length: Infinity };
+  /** @type {(tour: number[], length: number) => void} */
+  const extendTour = (tour, length) => {
+    const last = tour[tour.length - 1];
+    if (length >= best.length) return;
+    if (tour.length === roundTrips.length) {
+      // Of a tour and its reverse, only one counts, so that rounding errors cannot flip the map.
+      if (tour[1] < last && length + roundTrips[last][0] < best.length) best = { tour, length: length + roundTrips[last][0] };
+      return;
+    }
+    roundTrips[last].forEach((roundTrip, next) => tour.includes(next) || extendTour([...tour, next], length + roundTrip));
+  };
+  extendTour([0], 0);
+  return best.tour;
+}
+
+/** The layout is kept while the same links are measured, so that noise does not reorder the sites. */
+let layout = { key: "", points: /** @type {Point[]} */ ([]) };
+
+/**
+ * Spaces the sites half evenly, and half by their round trips.
+ * @param {number[][]} roundTrips
+ * @returns {Point[]}
+ */
+function getSitePoints(roundTrips) {
+  const key = roundTrips.map((row) => row.map((roundTrip) => roundTrip > 0)).join(";");
+  if (key === layout.key) return layout.points;
+  const tour = findShortestTour(roundTrips);
+  const gaps = tour.map((site, index) => 1 + roundTrips[site][tour[(index + 1) % tour.length]]);
+  const totalGap = sumValues(gaps, (gap) => gap);
+  layout = { key, points: [] };
+  let angle = -Math.PI / 2;
+  tour.forEach((site, index) => {
+    layout.points[site] = { x: centre.x + radius.x * Math.cos(angle), y: centre.y + radius.y * Math.sin(angle) };
+    angle += Math.PI * (gaps[index] / totalGap + 1 / tour.length);
+  });
+  return layout.points;
+}
+
+/**
+ * Returns a dot that travels from one point to another between two times of the write.
+ * @type {(from: Point, to: Point, startMs: number, endMs: number, totalMs: number, colour: string) => SVGElement}
+ */
+function createMessage(from, to, startMs, endMs, totalMs, colour) {
+  const [start, end] = [startMs, endMs].map((time) => Math.min(1, ((time / totalMs) * writeSeconds) / loopSeconds));
+  const timing = { dur: `${loopSeconds}s`, repeatCount: "indefinite", keyTimes: `0;${start};${end};1` };
+  return createSvg("circle", { r: 5, class: `message filled ${colour}` },
+    createSvg("animateMotion", { ...timing, calcMode: "linear", path: `M${from.x},${from.y}L${to.x},${to.y}`, keyPoints: "0;0;1;1" }),
+    createSvg("animate", { ...timing, calcMode: "discrete", attributeName: "opacity", values: "0;1;0;0" }));
+}
+
+/**
+ * Returns the lines that a write needs, and its moving messages.
+ * @param {Spread} spread
+ * @param {Point[]} points
+ * @returns {SVGElement[]}
+ */
+function createWritePaths(spread, points) {
+  /** @type {SVGElement[]} */ const lines = [];
+  /** @type {SVGElement[]} */ const messages = [];
+  /** @type {(from: number, to: number, startMs: number, endMs: number, colour: string, style?: string) => void} */
+  const addPath = (from, to, startMs, endMs, colour, style = "") => {
+    if (from === to) return;
+    lines.push(createLine(points[from].x, points[from].y, points[to].x, points[to].y, `stroked ${colour} ${style}`));
+    messages.push(createMessage(points[from], points[to], startMs, endMs, Math.max(spread.answer_ms, 0.001), colour));
+  };
+  /** @type {(site: number) => number} */
+  const getArrival = (site) => spread.steps.find((step) => step.site === site)?.arrival_ms ?? 0;
+  for (const step of spread.steps) {
+    for (const acceptor of step.witnessed) {
+      const startMs = getArrival(acceptor);
+      addPath(acceptor, step.site, startMs, Math.max(startMs, step.testimony_ms - (step.vote_ms - step.arrival_ms)), "witness", "thin dashed");
+    }
+    if (step.is_acceptor) addPath(step.site, spread.site, step.arrival_ms, step.vote_ms, "vote", "thin");
+  }
+  addPath(spread.site, spread.origin, 0, getArrival(spread.origin), "acceptor", "dashed");
+  for (const step of spread.steps) {
+    addPath(spread.origin, step.site, getArrival(spread.origin), step.arrival_ms, step.is_acceptor ? "acceptor" : "spare", step.is_acceptor ? "" : "thin");
+  }
+  return [...lines, ...messages];
+}
+
+/**
+ * @param {Overview} overview
+ * @param {number} client the chosen site
+ * @param {SchemeTrace | undefined} trace
+ * @param {(site: number) => void} onSelect
+ */
+export function renderMap(overview, client, trace, onSelect) {
+  const points = getSitePoints(overview.rtt_ms);
+  const spread = trace?.spreads.find(({ site }) => site === client);
+  const origin = spread?.origin ?? client;
+  const links = points.flatMap((from, index) => points.slice(0, index).map((to) => createLine(from.x, from.y, to.x, to.y, "grid")));
+  const sites = points.map((point, site) => {
+    const step = spread?.steps.find((candidate) => candidate.site === site);
+    const isOut = trace !== undefined && !trace.spreads.some((candidate) => candidate.site === site);
+    const colour = isOut ? "bad" : step?.is_acceptor || site === client ? "acceptor" : step?.witnessed.length ? "witness" : "spare";
+    const roles = [site === client && "client", site !== client && site === origin && "delegate", isOut && "not voting"].filter(Boolean);
+    const side = point.y < centre.y ? -1 : 1;
+    const circle = createSvg("circle", { cx: point.x, cy: point.y, r: 11, class: `site ${colour} ${site === client ? "client" : ""}` });
+    circle.addEventListener("click", () => onSelect(site));
+    const labelX = point.x + (point.x - centre.x) / 8;
+    const name = truncateName(overview.sites[site].name);
+    return createSvg("g", {}, circle, createLabel(labelX, point.y + side * 24, "middle strong outlined", roles.length ? `${name} (${roles.join(", ")})` : name));
+  });
+  const delays = points.flatMap((point, site) => {
+    const [roundTrip, from] = [overview.rtt_ms[origin][site], points[origin]];
+    const [x, y] = [0.42 * from.x + 0.58 * point.x, 0.42 * from.y + 0.58 * point.y];
+    const background = createSvg("rect", { x: x - 27, y: y - 10, width: 54, height: 20, rx: 10, class: "badge" });
+    return roundTrip > 0 ? [background, createLabel(x, y, "middle", `${formatNumber(roundTrip)} ms`)] : [];
+  });
+  getElement("map").replaceChildren(...links, ...(spread ? createWritePaths(spread, points) : []), ...sites, ...delays);
+}
