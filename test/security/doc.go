@@ -1,0 +1,2 @@
+// Package security tests TLS, logins and their reloading on clusters of real processes.
+package security
