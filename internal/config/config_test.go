@@ -80,6 +80,7 @@ func TestParseRejectsInvalidSettings(t *testing.T) {
 	for _, test := range []struct{ original, replacement, expected string }{
 		{name, "", "name: a value is required"},
 		{name, `name = "example`, "line 2: "},
+		{name, "name =\u00a0'example'", `line 2: the character '\u00a0' in column 7`},
 		{name, name + "\n" + name, "line 3: "},
 		{name, name + "\nshceme = 'auto'", `line 3: shceme: unknown key; expected one of name, scheme,`},
 		{name, name + "\nNAME = 'other'", `line 3: NAME: unknown key`},

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
@@ -19,7 +20,12 @@ import (
 func parseValues(content []byte) (values map[string]any, err error) {
 	err = toml.Unmarshal(content, &values)
 	if decodeError, hasPosition := errors.AsType[*toml.DecodeError](err); hasPosition {
-		line, _ := decodeError.Position()
+		line, column := decodeError.Position()
+		// The library names only the first byte of a character such as a no-break space or a curly quote.
+		text := bytes.Split(content, []byte("\n"))[line-1]
+		if character, size := utf8.DecodeRune(text[min(column-1, len(text)):]); size > 1 {
+			return nil, fmt.Errorf("line %d: the character %+q in column %d is not valid there; use ASCII spaces and quotes", line, character, column)
+		}
 		return nil, fmt.Errorf("line %d: %w", line, err)
 	}
 	return values, err
