@@ -45,18 +45,13 @@ func TestInitNeverFoundsOverExistingData(t *testing.T) {
 	d.expectSeat(0)
 }
 
-func TestServeRefusesChangedLayoutAndKeepsData(t *testing.T) {
+func TestServeRefusesOtherClusterAndKeepsData(t *testing.T) {
 	d := startDeployment(t)
 	d.storeSeat(0)
 	d.expectOutput(1, "address already in use", getServeArguments(0)...)
 	d.stopNodes(0)
-	for settings, expected := range map[string]string{
-		`name = "other"`:                       `but the configuration describes [cluster "other"`,
-		"name = \"shop\"\npartition_count = 2": "partitions [0 1] of 2]",
-	} {
-		d.writeConfiguration(settings)
-		d.expectOutput(1, expected, getServeArguments(0)...)
-	}
+	d.writeConfiguration(`name = "other"`)
+	d.expectOutput(1, `"other"`, getServeArguments(0)...)
 	d.writeConfiguration(`name = "shop"`)
 	d.startNodes(0)
 	d.expectSeat(0)

@@ -27,6 +27,9 @@ const (
 
 var siteNames = []string{"tokyo", "milan", "oregon"}
 
+// deploymentSlots bounds the deployments that run at the same time.
+var deploymentSlots = make(chan struct{}, 4)
+
 // deployment is a configuration file for three sites of one node, and the processes that run it.
 type deployment struct {
 	t                     *testing.T
@@ -38,9 +41,18 @@ type deployment struct {
 // newDeployment makes the test parallel.
 func newDeployment(t *testing.T) *deployment {
 	t.Parallel()
+	deploymentSlots <- struct{}{}
+	t.Cleanup(func() { <-deploymentSlots })
 	d := &deployment{t: t, executable: clustertest.BuildExecutable(t), directory: t.TempDir(), basePort: clustertest.ReservePorts(t, 9)}
 	d.writeConfiguration(`name = "shop"`)
-	t.Cleanup(func() { d.stopNodes(0, 1, 2) })
+	t.Cleanup(func() {
+		d.stopNodes(0, 1, 2)
+		for index, site := range siteNames {
+			if content, err := os.ReadFile(d.getLogPath(index)); err == nil && t.Failed() {
+				t.Logf("log of %s:\n%s", site, content)
+			}
+		}
+	})
 	return d
 }
 
@@ -64,6 +76,11 @@ func (d *deployment) getAdminAddress(index int) string { return d.getAddress(6 +
 
 func (d *deployment) getAdmin(index int) admin.Client {
 	return admin.Client{Address: d.getAdminAddress(index)}
+}
+
+// getLogPath returns the file with the output of a node's processes.
+func (d *deployment) getLogPath(index int) string {
+	return filepath.Join(d.directory, siteNames[index]+".log")
 }
 
 func (d *deployment) checkError(err error) {
@@ -106,8 +123,10 @@ func (d *deployment) startNodes(indexes ...int) {
 	d.t.Helper()
 	for _, index := range indexes {
 		command := d.buildCommand(context.Background(), getServeArguments(index)...)
-		command.Stderr = d.t.Output()
-		d.checkError(command.Start())
+		log, err := os.OpenFile(d.getLogPath(index), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+		d.checkError(err)
+		command.Stderr = log
+		d.checkError(errors.Join(command.Start(), log.Close()))
 		d.processes[index] = command
 		d.waitUntil(d.getAdmin(index).CheckHealth)
 	}
