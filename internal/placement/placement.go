@@ -27,6 +27,7 @@ type Map struct {
 	partitionCount int
 	replicaNodes   [][]config.NodeID // by partition and site; nil for an ID that is not in use
 	nodePartitions [][]PartitionID   // by node
+	guestPeers     [][]config.NodeID // by node: the links that addGuests adds
 	siteNodes      [][]config.NodeID // by site
 	nodeSites      []knowledge.Site  // by node
 }
@@ -71,7 +72,25 @@ func Build(cluster *config.Cluster, members []config.NodeID, assignments []Assig
 			m.partitionIDs = append(m.partitionIDs, assignment.ID)
 		}
 	}
+	m.addGuests(assignments)
 	return m
+}
+
+// addGuests links each member without a replica to the other sites' replicas of some partition. It needs
+// them for its clock, and to reach a partition that does not serve at its own site.
+func (m *Map) addGuests(assignments []Assignment) {
+	m.guestPeers = make([][]config.NodeID, len(m.nodeSites))
+	for site, nodes := range m.siteNodes {
+		// Node indexes differ between processes, so every guest of a site uses the same partition.
+		hosts := assignments[site%len(assignments)].Nodes
+		for _, guest := range nodes {
+			for hostSite, host := range hosts {
+				if len(m.nodePartitions[guest]) == 0 && hostSite != site {
+					m.guestPeers[guest], m.guestPeers[host] = append(m.guestPeers[guest], host), append(m.guestPeers[host], guest)
+				}
+			}
+		}
+	}
 }
 
 // GetPartitionIDs returns, in ascending order, the partitions that may own slots: all but those that
@@ -119,13 +138,14 @@ func (m *Map) GetSiteNodes(site knowledge.Site) []config.NodeID { return m.siteN
 // GetNodes returns the members of all sites, site by site.
 func (m *Map) GetNodes() []config.NodeID { return slices.Concat(m.siteNodes...) }
 
-// GetPeers returns the other members at node's site and the nodes that share a partition with it,
-// in ascending order. The relation is symmetric: a node that is not a member has no peers.
+// GetPeers returns the other members at node's site, the nodes that share a partition with it and those
+// of addGuests, in ascending order. The relation is symmetric: a node that is not a member has no peers.
 func (m *Map) GetPeers(node config.NodeID) []config.NodeID {
 	peers := slices.Clone(m.siteNodes[m.nodeSites[node]])
 	if !slices.Contains(peers, node) {
 		return nil
 	}
+	peers = append(peers, m.guestPeers[node]...)
 	for _, partition := range m.GetPartitions(node) {
 		peers = append(peers, m.replicaNodes[partition]...)
 	}

@@ -92,3 +92,9 @@ func TestBuildOmitsRetiredPartitionsAndRemovedNodes(t *testing.T) {
 		t.Errorf("the removed node has peers %v and node 0 has %v, expected none and [2 3 4]", removed, member)
 	}
 }
+
+func TestMemberWithoutReplicaHasPeerAtEachSite(t *testing.T) {
+	if actual, expected := New(buildCluster(1, 2, 1, 1)).GetPeers(1), []config.NodeID{0, 2, 3}; !slices.Equal(actual, expected) {
+		t.Errorf("GetPeers(1) = %v, expected %v", actual, expected)
+	}
+}
