@@ -3,8 +3,8 @@ package rowtable
 // Segments are compacted while the live bytes are less than this many times the dead ones. At the
 // size limit, the table spends more copying to avoid an eviction.
 const (
-	liveToDeadRatio        = 4
-	liveToDeadRatioAtLimit = 10
+	liveToDeadRatio        = 8
+	liveToDeadRatioAtLimit = 16
 )
 
 // retention selects the live rows of a segment that are moved. The others are evicted.

@@ -21,8 +21,8 @@ type Write struct {
 	IsDeleted bool
 }
 
-// Table has one writer at a time. Get, PrefetchKeys, IsComplete and HasEvicted may run concurrently with
-// it; every other method is the writer's.
+// Table has one writer at a time. Get, PrefetchKeys, IsComplete, HasEvicted and GetLiveSize may run
+// concurrently with it; every other method is the writer's.
 //
 // The writer copies rows, splits index pages and maps memory without the mutex, and locks it only to
 // publish the result. Get therefore never waits for growth, compaction or eviction.
@@ -36,6 +36,7 @@ type Table struct {
 
 	limitBytes int64
 	hasEvicted atomic.Bool
+	liveSize   atomic.Int64
 	arena      arena
 }
 
@@ -84,6 +85,11 @@ func (t *Table) markEvicted() {
 // GetSize returns the bytes of the segments and the index.
 func (t *Table) GetSize() int64 { return t.arena.mappedBytes + t.index.getSize() }
 
+// GetLiveSize returns the bytes of the live rows and the index, as of the last change.
+func (t *Table) GetLiveSize() int64 { return t.liveSize.Load() }
+
+func (t *Table) publishLiveSize() { t.liveSize.Store(t.arena.liveBytes + t.index.getSize()) }
+
 // SetLimit changes the size limit, and evicts the rows above it. A limit that the table cannot meet
 // counts as an eviction.
 func (t *Table) SetLimit(limitBytes int64) {
@@ -91,11 +97,13 @@ func (t *Table) SetLimit(limitBytes int64) {
 	if t.reclaimSegments(); t.GetSize() > t.limitBytes {
 		t.markEvicted()
 	}
+	t.publishLiveSize()
 }
 
 // Apply applies writes in order, and retains none of their memory. A row that is larger than a
 // segment is evicted at once.
 func (t *Table) Apply(writes []Write) {
+	defer t.publishLiveSize()
 	var tags [prefetchCount]tag
 	for group := range slices.Chunk(writes, prefetchCount) {
 		for offset := range group {
@@ -169,6 +177,7 @@ func (t *Table) Clear() {
 	t.mutex.Unlock()
 	t.arena = arena{}
 	t.hasEvicted.Store(false)
+	t.publishLiveSize()
 	go func() {
 		for _, m := range mappings {
 			m.unmapMemory()

@@ -11,8 +11,10 @@ const (
 	defaultCacheBytes = 8 << 20
 	// The block cache takes a quarter of a Cache up to this size, and at least a sixteenth.
 	preferredBlockCacheBytes = 256 << 20
+	// residentBlockCacheBytes bounds the block cache until a row is evicted. It then serves only scans.
+	residentBlockCacheBytes = 32 << 20
 	// warmUpTimeout bounds the time for which the Open calls of a node wait for their row tables, in all.
-	warmUpTimeout = 15 * time.Second
+	warmUpTimeout = 20 * time.Second
 )
 
 // Cache is the memory budget of a node's stores. Pebble's block cache, to which memtables are
@@ -20,35 +22,52 @@ const (
 // allocated only as data arrives.
 type Cache struct {
 	blocks         *pebble.Cache
-	tableBytes     int64
+	sizeBytes      int64
 	warmUpDeadline time.Time
+	// growBlockCache gives the block cache its full size, at the expense of the row tables. It is idempotent.
+	growBlockCache func()
 
-	mutex  sync.Mutex
-	stores map[*pebbleStore]struct{}
+	mutex      sync.Mutex
+	tableBytes int64
+	stores     map[*pebbleStore]struct{}
 }
 
 // NewCache returns a Cache that holds up to sizeBytes.
 func NewCache(sizeBytes int64) *Cache {
 	blockBytes := max(min(sizeBytes/4, preferredBlockCacheBytes), sizeBytes/16)
-	return &Cache{
+	reservedBytes := max(blockBytes-residentBlockCacheBytes, 0)
+	c := &Cache{
 		blocks:         pebble.NewCache(blockBytes),
-		tableBytes:     sizeBytes - blockBytes,
+		sizeBytes:      sizeBytes,
 		warmUpDeadline: time.Now().Add(warmUpTimeout),
+		tableBytes:     sizeBytes - blockBytes + reservedBytes,
 		stores:         map[*pebbleStore]struct{}{},
 	}
+	releaseReservation := c.blocks.Reserve(int(reservedBytes))
+	c.growBlockCache = sync.OnceFunc(func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.tableBytes -= reservedBytes
+		c.updateTableLimitsLocked()
+		releaseReservation()
+	})
+	return c
 }
 
 // Close frees the cache once the stores that use it are closed.
 func (c *Cache) Close() { c.blocks.Unref() }
 
-// addStore reduces the shares of the other stores in the background, since a failed store never
-// unlocks its table.
+// updateTableLimitsLocked works in the background, since a failed store never unlocks its table.
+func (c *Cache) updateTableLimitsLocked() {
+	for s := range c.stores {
+		go s.updateTableLimit()
+	}
+}
+
 func (c *Cache) addStore(s *pebbleStore) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for other := range c.stores {
-		go other.updateTableLimit()
-	}
+	c.updateTableLimitsLocked()
 	c.stores[s] = struct{}{}
 }
 
@@ -62,4 +81,5 @@ func (c *Cache) removeStore(s *pebbleStore) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	delete(c.stores, s)
+	c.updateTableLimitsLocked()
 }

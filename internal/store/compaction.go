@@ -15,7 +15,9 @@ const (
 	// deferrableBytes is the size of level 0 that is deferred however small the other levels are.
 	deferrableBytes = 64 << 20
 	// eagerSublevels is the depth of level 0 at which it is compacted after an eviction.
-	eagerSublevels = 4
+	eagerSublevels = 16
+	// minSublevels is the depth below which Pebble compacts no level 0, whatever its size.
+	minSublevels = 4
 	// maxSublevels is the depth at which writes wait for a compaction.
 	maxSublevels = 4 * maxDeferredSublevels
 )
@@ -52,8 +54,7 @@ func (c *compactionScheduler) runWorker(database *pebble.DB) {
 		c.deletionPacer.bytesPerSecond.Store(deletionSpeedup * debt.computeRate())
 		if !isCompacting {
 			c.spans.splitSpans(c.listTables(database)[lastLevel])
-			// After an eviction the levels below level 0 matter too, and Pebble decides what is due.
-			isCompacting = (debt >= 1 || c.store.table.HasEvicted()) && database.Schedule(c)
+			isCompacting = debt >= 1 && database.Schedule(c)
 		}
 		select {
 		case <-c.requests:
@@ -74,8 +75,11 @@ func (c *compactionScheduler) listTables(database *pebble.DB) (levels [][]pebble
 func (c *compactionScheduler) computeDebt(database *pebble.DB) compactionDebt {
 	levels := &database.Metrics().Levels
 	var lowerBytes int64
-	for level := 1; level < len(levels); level++ {
-		lowerBytes += levels[level].TablesSize
+	var debt compactionDebt
+	for level := 1; level <= lastLevel; level++ {
+		if lowerBytes += levels[level].TablesSize; level < lastLevel {
+			debt = max(debt, compactionDebt(levels[level].FillFactor))
+		}
 	}
 	dueSublevels := maxDeferredSublevels
 	if c.store.table.HasEvicted() {
@@ -83,7 +87,7 @@ func (c *compactionScheduler) computeDebt(database *pebble.DB) compactionDebt {
 	}
 	// Spans come from the last level, so a level 0 that outgrew it would consist of tables that cross them.
 	dueBytes := max(lowerBytes/2, deferrableBytes)
-	return max(compactionDebt(levels[0].Sublevels)/compactionDebt(dueSublevels), compactionDebt(levels[0].TablesSize)/compactionDebt(dueBytes))
+	return max(debt, compactionDebt(levels[0].Sublevels)/compactionDebt(dueSublevels), compactionDebt(levels[0].TablesSize)/compactionDebt(dueBytes))
 }
 
 func (c *compactionScheduler) Register(int, pebble.DBForCompaction) {}

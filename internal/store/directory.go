@@ -60,7 +60,7 @@ type pebbleStore struct {
 
 // Open opens or creates the store in directory, and returns it with the header of its last durable
 // batch, which is empty for a new store. It verifies metadata and table sizes; a table block is
-// verified when it is read. It waits until the row table is loaded, but not beyond 15 s after NewCache.
+// verified when it is read. It waits until the row table is loaded, but not beyond 20 s after NewCache.
 func Open(directory string, options Options) (Store, []byte, error) {
 	if options.FileSystem == nil {
 		options.FileSystem = vfs.Default

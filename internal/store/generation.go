@@ -64,13 +64,13 @@ func (s *pebbleStore) buildPebbleOptions() *pebble.Options {
 			DataCorruption: func(pebble.DataCorruptionInfo) {},
 		},
 		MemTableStopWritesThreshold: 3,
-		L0CompactionThreshold:       2 * eagerSublevels,
+		L0CompactionThreshold:       2 * minSublevels,
 		L0StopWritesThreshold:       maxSublevels,
 	}
 	// Few large tables, each with a single index block, make a lookup touch fewer blocks.
 	options.TargetFileSizes[0] = int64(options.MemTableSize / 2)
 	// Rows that fit the cache, and their deferred level 0, need no level between that and the last.
-	options.LBaseMaxBytes = max(s.options.Cache.tableBytes*3/2, 2*deferrableBytes)
+	options.LBaseMaxBytes = max(s.options.Cache.sizeBytes*3/2, 2*deferrableBytes)
 	// The lower levels inherit these.
 	options.Levels[0].BlockSize = blockSize
 	options.Levels[0].IndexBlockSize = int(options.MemTableSize / 128)

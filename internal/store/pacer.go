@@ -23,7 +23,7 @@ const (
 	minPause = 20 * time.Millisecond
 )
 
-// compactionDebt is the size or the depth of level 0, relative to that at which a compaction is due.
+// compactionDebt is the size of the fullest level, or the depth of level 0, relative to that at which a compaction is due.
 type compactionDebt float64
 
 // computeRate returns the bytes a second of a compaction. The rate grows exponentially with the debt,

@@ -149,3 +149,19 @@ func TestStoresDivideTheCache(t *testing.T) {
 		t.Fatal("the store is resident after an eviction")
 	}
 }
+
+func TestTableHasTheBlockCachesMemoryUntilAnEviction(t *testing.T) {
+	const sizeBytes = 1 << 30
+	disk, cache := disktest.New(1), newTestCache(t, sizeBytes)
+	s := openCachedStore(t, disk, testDirectory, cache)
+	applyVersion(s, 1, 1000)
+	statistics := s.GetStatistics()
+	if !statistics.IsResident || statistics.MemoryBytes < rowCount*1000 || statistics.MemoryLimitBytes != sizeBytes-residentBlockCacheBytes {
+		t.Fatalf("before the eviction, the statistics are %+v", statistics)
+	}
+	s.Apply([]Write{{Key: "oversized", Value: make([]byte, 4<<20)}}, nil)
+	applyVersion(s, 2, 1000)
+	if statistics = s.GetStatistics(); statistics.IsResident || statistics.MemoryLimitBytes != sizeBytes-preferredBlockCacheBytes {
+		t.Fatalf("after the eviction, the statistics are %+v", statistics)
+	}
+}

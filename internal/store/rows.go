@@ -119,6 +119,7 @@ func (s *pebbleStore) Apply(writes []Write, header []byte) {
 	defer g.release()
 	batchCount := g.batchCount.Load() + 1
 	if headerValue := encodeHeaderValue(batchCount, header); s.table.HasEvicted() {
+		s.options.Cache.growBlockCache()
 		s.stopOnError(g.commitBatch(writes, headerValue))
 	} else {
 		s.stopOnError(g.appendRun(newRun(writes, headerValue)))

@@ -42,6 +42,8 @@ type Store interface {
 	PrefetchResident(keys [][]byte)
 	// IsResident reports whether GetResident knows every key at present, absent ones included.
 	IsResident() bool
+	// GetStatistics does no I/O and does not wait for Apply.
+	GetStatistics() Statistics
 	// Get returns a copy of the value of key. It reads Pebble if the answer is not in memory.
 	Get(key string) (value []byte, exists bool)
 	// GetMany passes a copy of the value of each key to visit, in order, until visit returns false.

@@ -82,6 +82,9 @@ func (w *warmUp) runStep() error {
 	s := w.store
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	if s.table.HasEvicted() {
+		s.options.Cache.growBlockCache()
+	}
 	if s.clearCount != w.clearCount || s.table.HasEvicted() {
 		w.remaining = nil
 		return nil

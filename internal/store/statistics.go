@@ -1,0 +1,14 @@
+package store
+
+// Statistics describes the memory of a store at a recent time.
+type Statistics struct {
+	// IsResident is true while point reads never reach the disk.
+	IsResident bool
+	// MemoryBytes is the size of the row table without replaced versions. Rows are evicted from about
+	// 95% of MemoryLimitBytes.
+	MemoryBytes, MemoryLimitBytes int64
+}
+
+func (s *pebbleStore) GetStatistics() Statistics {
+	return Statistics{s.IsResident(), s.table.GetLiveSize(), s.options.Cache.getTableLimit()}
+}
