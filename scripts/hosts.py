@@ -8,7 +8,7 @@
     scripts/hosts.py report DIRECTORY HOST             # prints CPU, memory and connections of a node, as JSON
     scripts/hosts.py stop DIRECTORY HOST [--kill]
 
-Each line of HOSTS_FILE is 'HOST SITE NODE_COUNT'; a host may have several. The cluster has neither TLS nor
+Each line of HOSTS_FILE is 'HOST SITE NODES'; a host may have several. The cluster has neither TLS nor
 users, so the hosts must be on a private network. The binary is bin/onetrip, or the one that ONETRIP names.
 """
 
@@ -43,7 +43,7 @@ def read_nodes(hosts_path: pathlib.Path, directory: pathlib.Path, base_port: int
         if not fields:
             continue
         if len(fields) != 3 or not fields[2].isdecimal():
-            sys.exit(f"{hosts_path}:{line_number}: the line is {line!r}; expected 'HOST SITE NODE_COUNT'")
+            sys.exit(f"{hosts_path}:{line_number}: the line is {line!r}; expected 'HOST SITE NODES'")
         host, site, node_count = fields
         for _ in range(int(node_count)):
             first_port = base_port + len(ADDRESS_KEYS) * host_sizes[host]
