@@ -1,5 +1,153 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
 
-func newBackupCommands() []*cobra.Command { return nil }
+	"github.com/spf13/cobra"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/transfer"
+)
+
+func newBackupCommands() []*cobra.Command {
+	return []*cobra.Command{newBackupCommand(), newRestoreCommand(), newCheckBackupCommand(), newExportCommand(), newImportCommand()}
+}
+
+// addTransferFlags returns a function that returns the options in the command's flags.
+func addTransferFlags(command *cobra.Command) func() transfer.Options {
+	client := addAddressFlag(command)
+	speed := command.Flags().Float64("speed", 1, "multiply the rate limit that protects the latency of clients by this `factor`")
+	return func() transfer.Options {
+		return transfer.Options{Client: *client, Speed: *speed, Progress: command.ErrOrStderr()}
+	}
+}
+
+func newBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backup --address ADMIN --output DIR",
+		Short: "Write a backup of a running cluster",
+		Long: "Write a backup while traffic flows. It holds every write that was acknowledged before it began,\n" +
+			"with expiry times, refunds and tokens, and each hash slot is as of one instant.",
+		Args: cobra.NoArgs,
+	}
+	var directory string
+	var read admin.ReadOptions
+	getOptions := addTransferFlags(command)
+	addRequiredFlag(command, &directory, "output", "new or empty `directory` for the backup")
+	command.Flags().BoolVar(&read.IsSalvage, "salvage", false, "read the most advanced surviving replicas without a quorum; the last acknowledged writes may be missing")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		manifest, err := transfer.CreateBackup(command.Context(), getOptions(), directory, read)
+		if err == nil {
+			fmt.Fprintf(command.OutOrStdout(), "wrote %s to %s\n", describeBackup(manifest), directory)
+		}
+		return err
+	}
+	return command
+}
+
+func describeBackup(manifest *transfer.Manifest) string {
+	kind := "backup"
+	if manifest.IsSalvage {
+		kind = "salvage backup"
+	}
+	return fmt.Sprintf("the %s of cluster %q at %s (%d keys, %.1f MiB)", kind, manifest.Cluster,
+		manifest.StartTime.Format(time.RFC3339), manifest.KeyCount, float64(manifest.ByteCount)/(1<<20))
+}
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore --input DIR --address ADMIN",
+		Short: "Restore a backup into an empty cluster",
+		Long: "Check a whole backup, then write it into an empty cluster of any size.\n" +
+			"The same command resumes an interrupted restore within 24 hours of its start.",
+		Args: cobra.NoArgs,
+	}
+	var directory string
+	getOptions := addTransferFlags(command)
+	addRequiredFlag(command, &directory, "input", "`directory` of the backup")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		manifest, err := transfer.RestoreBackup(command.Context(), getOptions(), directory)
+		if err == nil {
+			fmt.Fprintf(command.OutOrStdout(), "restored %s\n", describeBackup(manifest))
+		}
+		return err
+	}
+	return command
+}
+
+func newCheckBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "check-backup --input DIR",
+		Short: "Check that a backup is complete and intact, without a cluster",
+		Args:  cobra.NoArgs,
+	}
+	var directory string
+	addRequiredFlag(command, &directory, "input", "`directory` of the backup")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		manifest, err := transfer.CheckBackup(command.Context(), directory, command.ErrOrStderr())
+		if err == nil {
+			fmt.Fprintf(command.OutOrStdout(), "%s is intact\n", describeBackup(manifest))
+		}
+		return err
+	}
+	return command
+}
+
+func newExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export --address ADMIN [--prefix P]",
+		Short: "Print the keys as JSON Lines",
+		Long:  "Print the keys as JSON Lines, with expiry times and refunds. Each hash slot is as of one instant.",
+		Args:  cobra.NoArgs,
+	}
+	getOptions := addTransferFlags(command)
+	prefix := command.Flags().String("prefix", "", "export only the keys that start with this `text`")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		keyCount, err := transfer.Export(command.Context(), getOptions(), []byte(*prefix), command.OutOrStdout())
+		if err == nil {
+			fmt.Fprintf(command.ErrOrStderr(), "exported %d keys\n", keyCount)
+		}
+		return err
+	}
+	return command
+}
+
+func newImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import --address ADMIN (--input FILE | --from-redis ADDRESS)",
+		Short: "Store the keys of a JSON Lines file or of a Redis server or cluster",
+		Long: "Store keys with their expiry times, replacing existing ones. Entries that cannot be stored are listed\n" +
+			"on standard output, the others are imported, and the exit status is then 1.\n" +
+			"The same command resumes an interrupted import within 24 hours of its start.",
+		Args: cobra.NoArgs,
+	}
+	getOptions := addTransferFlags(command)
+	path := command.Flags().String("input", "", "JSON Lines `file`, or - for standard input")
+	redisSource := addRedisFlags(command)
+	command.MarkFlagsOneRequired("input", "from-redis")
+	command.MarkFlagsMutuallyExclusive("input", "from-redis")
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		var source transfer.Source
+		if command.Flags().Changed("input") {
+			source, err = transfer.OpenFileSource(*path)
+		} else {
+			source, err = redisSource.openSource(command.Context())
+		}
+		if err != nil {
+			return err
+		}
+		defer func() { _ = source.Close() }()
+		counts, err := transfer.Import(command.Context(), getOptions(), source, command.OutOrStdout())
+		if err == nil {
+			fmt.Fprintf(command.OutOrStdout(), "imported %d keys; %d had expired; %d entries were rejected\n", counts.ImportedCount, counts.ExpiredCount, counts.RejectedCount)
+		}
+		if counts.RejectedCount > 0 {
+			err = cmp.Or(err, errors.New("the listed entries were not imported; all others were"))
+		}
+		return err
+	}
+	return command
+}

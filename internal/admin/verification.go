@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/order"
@@ -30,24 +31,54 @@ type ReplicaDigest struct {
 	Error    string `json:"error,omitempty"`
 }
 
+// ComparisonStatus is the state of the background comparison of a partition's replicas.
+type ComparisonStatus struct {
+	// LastComparisonTime is the end of the last range of rows, and LastPassTime that of the last pass over all.
+	LastComparisonTime time.Time `json:"last_comparison_time,omitzero"`
+	LastPassTime       time.Time `json:"last_pass_time,omitzero"`
+	// DifferingSites disagreed with the most common digest. A whole pass without a difference clears it.
+	DifferingSites []string `json:"differing_sites,omitempty"`
+}
+
+// CompareReplicas returns the index of a replica with the most common digest, the sites that have
+// another digest, and whether a majority of the replicas answered.
+func (p *PartitionDigests) CompareReplicas() (commonIndex int, differingSites []string, hasMajority bool) {
+	counts, commonCount := map[string]int{}, 0
+	for index, replica := range p.Replicas {
+		if replica.Error == "" {
+			if counts[replica.Digest]++; counts[replica.Digest] > commonCount {
+				commonIndex, commonCount = index, counts[replica.Digest]
+			}
+		}
+	}
+	for _, replica := range p.Replicas {
+		if replica.Error == "" && replica.Digest != p.Replicas[commonIndex].Digest {
+			differingSites = append(differingSites, replica.Site)
+		}
+	}
+	return commonIndex, differingSites, p.countAnswers() >= knowledge.GetMajority(len(p.Replicas))
+}
+
 // Check returns an error if two replicas of a partition differ, or fewer than a majority answered.
 func (v *Verification) Check() error {
 	var err error
 	for _, p := range v.Partitions {
-		digests, answerCount := map[string]bool{}, 0
-		for _, replica := range p.Replicas {
-			if replica.Error == "" {
-				digests[replica.Digest] = true
-				answerCount++
-			}
-		}
-		if len(digests) > 1 {
-			err = errors.Join(err, fmt.Errorf("partition %d: replicas differ at position %v", p.ID, p.Position))
-		} else if answerCount < knowledge.GetMajority(len(p.Replicas)) {
-			err = errors.Join(err, fmt.Errorf("partition %d: only %d of %d replicas answered", p.ID, answerCount, len(p.Replicas)))
+		if _, differingSites, hasMajority := p.CompareReplicas(); len(differingSites) > 0 {
+			err = errors.Join(err, fmt.Errorf("partition %d: replicas differ at position %v: %s against the others", p.ID, p.Position, strings.Join(differingSites, ", ")))
+		} else if !hasMajority {
+			err = errors.Join(err, fmt.Errorf("partition %d: only %d of %d replicas answered", p.ID, p.countAnswers(), len(p.Replicas)))
 		}
 	}
 	return err
+}
+
+func (p *PartitionDigests) countAnswers() (answerCount int) {
+	for _, replica := range p.Replicas {
+		if replica.Error == "" {
+			answerCount++
+		}
+	}
+	return answerCount
 }
 
 // WriteTable writes one row for each group of equal replicas, and one for each that did not answer.

@@ -135,15 +135,26 @@ func (s *Snapshot) Scan(from, to []byte, visit func(storageKey, value []byte) bo
 // ComputeDigest returns a hash of the key count and the rows, but not of the position or metadata.
 // It detects accidental divergence and is not cryptographic.
 func (s *Snapshot) ComputeDigest() uint64 {
+	digest, _ := s.ComputeRangeDigest(nil, func(int) bool { return true })
+	return digest
+}
+
+// ComputeRangeDigest is ComputeDigest for the rows that start at the storage key from. It ends before
+// the first row whose size includeRow refuses, and returns that row's key, or nil after the last row.
+func (s *Snapshot) ComputeRangeDigest(from []byte, includeRow func(size int) bool) (sum uint64, nextKey []byte) {
 	digest := xxhash.New()
 	buffer := binary.AppendVarint(nil, s.header.keyCount)
 	_, _ = digest.Write(buffer) // never fails
-	s.Scan(nil, nil, func(key, value []byte) bool {
+	s.Scan(from, nil, func(key, value []byte) bool {
+		if !includeRow(len(key) + len(value)) {
+			nextKey = bytes.Clone(key)
+			return false
+		}
 		buffer = appendRow(buffer[:0], key, value)
 		_, _ = digest.Write(buffer)
 		return true
 	})
-	return digest.Sum64()
+	return digest.Sum64(), nextKey
 }
 
 // Close releases the snapshot. Until then, compactions retain the versions that it reads.

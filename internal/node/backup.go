@@ -1,4 +1,101 @@
 package node
 
-// setUpBackup registers the routes, call methods and tasks of this file.
-func (n *node) setUpBackup() error { return nil }
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/machine"
+	"github.com/vurelia/onetrip/internal/placement"
+)
+
+// dataServer implements admin.DataServer: the node's side of backup, restore, export and import.
+type dataServer struct {
+	node *node
+	// scanLimiter paces all scans of this node's replicas together.
+	scanLimiter *rate.Limiter
+	// writeLimiters maps each placement.PartitionID to the *rate.Limiter of this node's row writes to it.
+	writeLimiters sync.Map
+}
+
+// setUpBackup registers the routes, call methods and tasks of data transfers and digest comparisons.
+func (n *node) setUpBackup() error {
+	server := &dataServer{node: n, scanLimiter: rate.NewLimiter(scanCostPerSecond, scanSliceCost)}
+	n.addRoutes(admin.NewDataRoutes(server)...)
+	addMethod(n, methodInspectSnapshot, server.inspectSnapshot)
+	addStreamMethod(n, methodReadRows, func(ctx context.Context, read replicaRowRead, stream io.ReadWriter) error {
+		return server.sendRows(ctx, read, stream)
+	})
+	n.setUpComparison(server.scanLimiter)
+	return nil
+}
+
+// GetTarget implements admin.DataServer.
+func (s *dataServer) GetTarget(context.Context, struct{}) (admin.DataTarget, error) {
+	current, cluster := s.node.getPlacement(), s.node.getCluster()
+	target := admin.DataTarget{Name: cluster.Name, Time: time.Now(), PartitionCount: len(current.GetPartitionIDs())}
+	if s.node.monitor.IsSynchronized() {
+		target.Time = time.Unix(0, int64(s.node.monitor.Now()))
+	}
+	for _, site := range s.listSites() {
+		for _, member := range current.GetSiteNodes(site) {
+			target.AdminAddresses = append(target.AdminAddresses, cluster.Nodes[member].AdminAddress)
+		}
+	}
+	return target, nil
+}
+
+// listSites returns every site, starting at this node's.
+func (s *dataServer) listSites() []knowledge.Site {
+	cluster := s.node.getCluster()
+	sites := make([]knowledge.Site, len(cluster.Sites))
+	for index := range sites {
+		sites[index] = knowledge.Site((int(cluster.GetSite(s.node.self)) + index) % len(sites))
+	}
+	return sites
+}
+
+// listReplicaNodes returns the nodes of a partition's replicas, starting at this site.
+func (s *dataServer) listReplicaNodes(id placement.PartitionID) (nodes []config.NodeID) {
+	if current := s.node.getPlacement(); current.HasPartition(id) {
+		for _, site := range s.listSites() {
+			nodes = append(nodes, current.GetNode(id, site))
+		}
+	}
+	return nodes
+}
+
+// findSlotOwner returns the partition that owns slot as far as this node knows.
+func (s *dataServer) findSlotOwner(slot uint16) placement.PartitionID {
+	return s.node.getPlacement().GetPartition(slot)
+}
+
+// ownsSlot reports whether a snapshot of a partition holds every write to slot up to its position.
+func (s *dataServer) ownsSlot(id placement.PartitionID, _ *machine.Snapshot, slot uint16) bool {
+	return s.findSlotOwner(slot) == id
+}
+
+// validateSpeed checks a multiplier of the rate limits.
+func validateSpeed(speed float64) error {
+	if !(speed >= admin.MinSpeed && speed <= admin.MaxSpeed) {
+		return fmt.Errorf("%w: speed %v is outside the range from %v to %v", admin.ErrInvalid, speed, admin.MinSpeed, admin.MaxSpeed)
+	}
+	return nil
+}
+
+// waitForCost waits until limiter admits cost, which may exceed its burst.
+func waitForCost(ctx context.Context, limiter *rate.Limiter, cost int) error {
+	for ; cost > 0; cost -= limiter.Burst() {
+		if err := limiter.WaitN(ctx, min(cost, limiter.Burst())); err != nil {
+			return err
+		}
+	}
+	return nil
+}

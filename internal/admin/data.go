@@ -1,0 +1,156 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/rowstream"
+)
+
+// maxRowWriteBytes bounds the body of a row write. It exceeds a full chunk plus the largest row.
+const maxRowWriteBytes = 12 << 20
+
+// The range of the multiplier of a transfer's rate limits.
+const MinSpeed, MaxSpeed = 0.1, 100.0
+
+// JobLifetime is how long a restore or an import can be resumed, and how long the tokens of its writes are kept.
+const JobLifetime = 24 * time.Hour
+
+// DataTarget is what a transfer needs to know about a cluster.
+type DataTarget struct {
+	Name           string    `json:"name"`
+	Time           time.Time `json:"time"`
+	PartitionCount int       `json:"partition_count"`
+	// AdminAddresses lists every member, those of the answering node's site first.
+	AdminAddresses []string `json:"admin_addresses"`
+}
+
+// ReadOptions selects the replica that answers a read of rows.
+type ReadOptions struct {
+	// IsSalvage reads the most advanced reachable replica, without a quorum. Otherwise the result has
+	// every write that was acknowledged before the request.
+	IsSalvage bool `json:"is_salvage,omitempty"`
+}
+
+// RowRead asks for the rows of some slots. The answer is a row stream of one snapshot. It starts at
+// FirstSlot, and ends before LastSlot if the next slot belongs to another partition.
+type RowRead struct {
+	rowstream.SlotRange
+	ReadOptions
+	// IsKeysOnly omits tokens, horizons, and keys that do not start with Prefix.
+	IsKeysOnly bool   `json:"is_keys_only,omitempty"`
+	Prefix     []byte `json:"prefix,omitempty"`
+	// Speed multiplies the node's rate limit.
+	Speed float64 `json:"speed"`
+}
+
+// RowWrite describes a chunk of rows. Repeating it with the same rows has no further effect.
+type RowWrite struct {
+	// ID is unique to the chunk.
+	ID   string          `json:"id"`
+	Mode command.RowMode `json:"mode"`
+	// Speed multiplies each partition's rate limit.
+	Speed float64 `json:"speed"`
+}
+
+// DataServer is the part of a node that backup, restore, export and import call.
+type DataServer interface {
+	GetTarget(ctx context.Context, _ struct{}) (DataTarget, error)
+	CountKeys(ctx context.Context, options ReadOptions) (int64, error)
+	// GetJobState returns nil for an unknown job.
+	GetJobState(ctx context.Context, name string) ([]byte, error)
+	OpenRows(ctx context.Context, read RowRead) (io.Reader, error)
+	// WriteRows returns the number of existing keys that command.RowModeInsert kept.
+	WriteRows(ctx context.Context, write RowWrite, stream io.Reader) (keptCount int64, err error)
+}
+
+// NewDataRoutes returns the routes of server. All need the admin right, because they expose every value and token.
+func NewDataRoutes(server DataServer) []Route {
+	readRows := func(writer http.ResponseWriter, request *http.Request) {
+		var read RowRead
+		var stream io.Reader
+		err := json.NewDecoder(request.Body).Decode(&read)
+		if err != nil {
+			err = fmt.Errorf("%w: %w", ErrInvalid, err)
+		} else if stream, err = server.OpenRows(request.Context(), read); err == nil {
+			writer.Header().Set("Content-Type", "application/octet-stream")
+			_, _ = io.Copy(flushingWriter{writer}, stream) // The client finds a failed stream truncated.
+			return
+		}
+		writeResponse(writer, nil, err)
+	}
+	writeRows := func(writer http.ResponseWriter, request *http.Request) {
+		var write RowWrite
+		decoder := json.NewDecoder(request.Body)
+		if err := decoder.Decode(&write); err != nil {
+			writeResponse(writer, nil, fmt.Errorf("%w: %w", ErrInvalid, err))
+			return
+		}
+		keptCount, err := server.WriteRows(request.Context(), write, io.MultiReader(decoder.Buffered(), request.Body))
+		writeResponse(writer, keptCount, err)
+	}
+	return []Route{
+		NewJSONRoute("GET /data/target", AccessAdmin, server.GetTarget),
+		NewJSONRoute("POST /data/key-count", AccessAdmin, server.CountKeys),
+		NewJSONRoute("POST /data/job", AccessAdmin, server.GetJobState),
+		{Pattern: "POST /data/read", Handler: http.HandlerFunc(readRows)},
+		{Pattern: "POST /data/write", Handler: http.HandlerFunc(writeRows), MaxBodyBytes: maxRowWriteBytes},
+	}
+}
+
+// flushingWriter sends each write at once, so that the keep-alive markers of a row stream arrive.
+type flushingWriter struct{ response http.ResponseWriter }
+
+func (w flushingWriter) Write(data []byte) (int, error) {
+	size, err := w.response.Write(data)
+	if err == nil {
+		err = http.NewResponseController(w.response).Flush()
+	}
+	return size, err
+}
+
+// GetDataTarget describes the cluster. It needs no quorum.
+func (c Client) GetDataTarget(ctx context.Context) (target DataTarget, err error) {
+	err = c.Call(ctx, http.MethodGet, "/data/target", nil, &target)
+	return target, err
+}
+
+// CountKeys returns the number of client keys.
+func (c Client) CountKeys(ctx context.Context, options ReadOptions) (keyCount int64, err error) {
+	err = c.Call(ctx, http.MethodPost, "/data/key-count", options, &keyCount)
+	return keyCount, err
+}
+
+// GetJobState returns the state in the named job's row, or nil.
+func (c Client) GetJobState(ctx context.Context, name string) (state []byte, err error) {
+	err = c.Call(ctx, http.MethodPost, "/data/job", name, &state)
+	return state, err
+}
+
+// ReadRows returns a row stream, which the caller must check for completeness and close.
+func (c Client) ReadRows(ctx context.Context, read RowRead) (io.ReadCloser, error) {
+	body, err := json.Marshal(read)
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.SendRequest(ctx, http.MethodPost, "/data/read", bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	return response.Body, nil
+}
+
+// WriteRows stores the rows of stream, and returns the number of existing keys that were kept.
+func (c Client) WriteRows(ctx context.Context, write RowWrite, stream []byte) (keptCount int64, err error) {
+	header, err := json.Marshal(write)
+	if err == nil {
+		err = c.Call(ctx, http.MethodPost, "/data/write", io.MultiReader(bytes.NewReader(header), bytes.NewReader(stream)), &keptCount)
+	}
+	return keptCount, err
+}

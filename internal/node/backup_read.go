@@ -1,0 +1,248 @@
+package node
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/machine"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/router"
+	"github.com/vurelia/onetrip/internal/rowstream"
+)
+
+const (
+	methodInspectSnapshot method = "inspect-snapshot"
+	methodReadRows        method = "read-rows"
+)
+
+// A scanned row costs its size plus scanRowCost. See journal/data-transfers.md for the rate.
+const (
+	scanRowCost       = 128
+	scanCostPerSecond = 256 << 20
+	// scanSliceCost is the work between two waits for the limiter, well under a millisecond.
+	scanSliceCost = 256 << 10
+)
+
+// scanPacer charges the rows of one scan to a node's limiter.
+type scanPacer struct {
+	limiter *rate.Limiter
+	speed   float64
+	// sendKeepAlive tells the requester that the scan continues.
+	sendKeepAlive func() error
+	unpaidCost    int
+}
+
+func (p *scanPacer) chargeRow(ctx context.Context, size int) error {
+	if p.unpaidCost += size + scanRowCost; p.unpaidCost < scanSliceCost {
+		return nil
+	}
+	cost := int(float64(p.unpaidCost) / p.speed)
+	p.unpaidCost = 0
+	if err := p.sendKeepAlive(); err != nil {
+		return err
+	}
+	return waitForCost(ctx, p.limiter, cost)
+}
+
+type snapshotQuery struct {
+	admin.ReadOptions
+	Partition placement.PartitionID `json:"partition"`
+	JobName   string                `json:"job_name,omitempty"`
+}
+
+type snapshotSummary struct {
+	Position order.Position `json:"position"`
+	KeyCount int64          `json:"key_count"`
+	JobState []byte         `json:"job_state,omitempty"`
+}
+
+type replicaRowRead struct {
+	admin.RowRead
+	Partition placement.PartitionID `json:"partition"`
+}
+
+// useCurrentSnapshot calls use with a snapshot of a local replica. Unless options.IsSalvage is set, it has
+// every write that was acknowledged before this call, because a read without keys checkpoints them.
+func (s *dataServer) useCurrentSnapshot(ctx context.Context, id placement.PartitionID, options admin.ReadOptions, use func(*machine.Snapshot) error) error {
+	local := s.node.getPartitions()[id]
+	if local == nil || !options.IsSalvage && !local.IsServing() {
+		return errors.New("the replica is not serving")
+	}
+	if !options.IsSalvage {
+		barrier, err := command.Compile([][]byte{[]byte("DBSIZE")}, command.Options{})
+		if err == nil {
+			_, err = awaitInteger(ctx, func(done func([]byte)) { local.Submit(router.Session{}, barrier, done) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return local.UseSnapshot(ctx, order.Position{}, func(snapshot *machine.Snapshot) error {
+		if snapshot.GetCheckpoint().Position == (order.Position{}) {
+			return errors.New("the replica has no data")
+		}
+		return use(snapshot)
+	})
+}
+
+func (s *dataServer) checkOwnership(id placement.PartitionID, snapshot *machine.Snapshot, slot uint16) error {
+	if !s.ownsSlot(id, snapshot, slot) {
+		return fmt.Errorf("slot %d is moving to another partition", slot)
+	}
+	return nil
+}
+
+func (s *dataServer) inspectSnapshot(ctx context.Context, query snapshotQuery) (summary snapshotSummary, err error) {
+	err = s.useCurrentSnapshot(ctx, query.Partition, query.ReadOptions, func(snapshot *machine.Snapshot) (err error) {
+		summary = snapshotSummary{Position: snapshot.GetCheckpoint().Position, KeyCount: snapshot.GetKeyCount()}
+		if query.JobName == "" {
+			return nil
+		}
+		summary.JobState, err = command.FindJobState(snapshot, query.JobName)
+		return cmp.Or(s.checkOwnership(query.Partition, snapshot, command.JobSlot), err)
+	})
+	return summary, err
+}
+
+// tryReplicas calls attempt for the nodes of a partition's replicas until it succeeds, starting at this
+// site. For a salvage it tries only the most advanced replica.
+func (s *dataServer) tryReplicas(ctx context.Context, id placement.PartitionID, options admin.ReadOptions, attempt func(config.NodeID) error) error {
+	nodes := s.listReplicaNodes(id)
+	if options.IsSalvage {
+		nodes = s.findMostAdvanced(ctx, id, nodes)
+	}
+	var causes []string
+	for _, target := range nodes {
+		err := attempt(target)
+		if err == nil {
+			return nil
+		}
+		causes = append(causes, fmt.Sprintf("%s: %v", s.node.getCluster().Nodes[target].Name, err))
+	}
+	return fmt.Errorf("%w: no replica of partition %d can be read (%s)", admin.ErrUnavailable, id, strings.Join(causes, "; "))
+}
+
+// findMostAdvanced returns the one of nodes whose replica has the highest checkpoint, or all if none has data.
+func (s *dataServer) findMostAdvanced(ctx context.Context, id placement.PartitionID, nodes []config.NodeID) []config.NodeID {
+	positions := make([]order.Position, len(nodes)+1)
+	var calls sync.WaitGroup
+	for index, target := range nodes {
+		calls.Go(func() {
+			query := snapshotQuery{ReadOptions: admin.ReadOptions{IsSalvage: true}, Partition: id}
+			summary, _ := callNode[snapshotSummary](ctx, s.node, target, methodInspectSnapshot, query) // A failure is the zero position.
+			positions[index] = summary.Position
+		})
+	}
+	calls.Wait()
+	highest := slices.MaxFunc(positions, order.Position.Compare)
+	if highest == (order.Position{}) {
+		return nodes
+	}
+	return []config.NodeID{nodes[slices.Index(positions, highest)]}
+}
+
+func (s *dataServer) queryPartition(ctx context.Context, query snapshotQuery) (summary snapshotSummary, err error) {
+	err = s.tryReplicas(ctx, query.Partition, query.ReadOptions, func(target config.NodeID) (err error) {
+		summary, err = callNode[snapshotSummary](ctx, s.node, target, methodInspectSnapshot, query)
+		return err
+	})
+	return summary, err
+}
+
+// CountKeys implements admin.DataServer.
+func (s *dataServer) CountKeys(ctx context.Context, options admin.ReadOptions) (int64, error) {
+	var keyCount atomic.Int64
+	err := s.node.forEachPartition(func(id placement.PartitionID) error {
+		summary, err := s.queryPartition(ctx, snapshotQuery{ReadOptions: options, Partition: id})
+		keyCount.Add(summary.KeyCount)
+		return err
+	})
+	return keyCount.Load(), err
+}
+
+// GetJobState implements admin.DataServer.
+func (s *dataServer) GetJobState(ctx context.Context, name string) ([]byte, error) {
+	summary, err := s.queryPartition(ctx, snapshotQuery{Partition: s.findSlotOwner(command.JobSlot), JobName: name})
+	return summary.JobState, err
+}
+
+// OpenRows implements admin.DataServer. The result can be read until ctx ends.
+func (s *dataServer) OpenRows(ctx context.Context, read admin.RowRead) (io.Reader, error) {
+	if read.FirstSlot > read.LastSlot || read.LastSlot >= command.SlotCount {
+		return nil, fmt.Errorf("%w: slots %d to %d are not a range below %d", admin.ErrInvalid, read.FirstSlot, read.LastSlot, command.SlotCount)
+	}
+	if err := validateSpeed(read.Speed); err != nil {
+		return nil, err
+	}
+	var stream *bufio.Reader
+	id := s.findSlotOwner(read.FirstSlot)
+	err := s.tryReplicas(ctx, id, read.ReadOptions, func(target config.NodeID) error {
+		connection, err := s.node.openStream(ctx, target, methodReadRows, replicaRowRead{read, id})
+		if err != nil {
+			return err
+		}
+		stream = bufio.NewReader(connection)
+		refusal, err := stream.ReadSlice('\n')
+		if err == nil && len(refusal) > 1 {
+			return errors.New(string(bytes.TrimSpace(refusal)))
+		}
+		return err
+	})
+	return stream, err
+}
+
+// sendRows writes one line with the reason for a refusal, or else an empty line and a row stream.
+func (s *dataServer) sendRows(ctx context.Context, read replicaRowRead, output io.Writer) error {
+	var streamErr error
+	refusal := s.useCurrentSnapshot(ctx, read.Partition, read.ReadOptions, func(snapshot *machine.Snapshot) error {
+		if err := s.checkOwnership(read.Partition, snapshot, read.FirstSlot); err != nil {
+			return err
+		}
+		owned := rowstream.SlotRange{FirstSlot: read.FirstSlot, LastSlot: read.FirstSlot}
+		for owned.LastSlot < read.LastSlot && s.ownsSlot(read.Partition, snapshot, owned.LastSlot+1) {
+			owned.LastSlot++
+		}
+		read.SlotRange = owned
+		if _, streamErr = fmt.Fprintln(output); streamErr == nil {
+			streamErr = s.streamRows(ctx, snapshot, read.RowRead, output)
+		}
+		return nil
+	})
+	if refusal != nil {
+		_, streamErr = fmt.Fprintln(output, refusal)
+	}
+	return streamErr
+}
+
+func (s *dataServer) streamRows(ctx context.Context, snapshot *machine.Snapshot, read admin.RowRead, output io.Writer) (err error) {
+	writer := rowstream.NewWriter(output, read.SlotRange)
+	pacer := scanPacer{limiter: s.scanLimiter, speed: read.Speed, sendKeepAlive: writer.SendKeepAlive}
+	command.ScanRows(snapshot, read.FirstSlot, read.LastSlot, func(row command.Row) bool {
+		if !row.IsTransient() && (!read.IsKeysOnly || row.IsKey() && bytes.HasPrefix(row.GetKeyName(), read.Prefix)) {
+			err = writer.WriteRow(row)
+		}
+		if err == nil {
+			err = pacer.chargeRow(ctx, row.GetSize())
+		}
+		return err == nil
+	})
+	if err != nil {
+		return err
+	}
+	return writer.Close()
+}

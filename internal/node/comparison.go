@@ -1,0 +1,232 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/machine"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/placement"
+)
+
+const (
+	methodComputeDigest    method = "compute-digest"
+	methodRecordComparison method = "record-comparison"
+
+	// A partition's coordinator compares rows of comparisonCost, as a scanPacer counts it, once each
+	// comparisonInterval. That is about 250,000 small rows.
+	comparisonInterval = 10 * time.Second
+	comparisonCost     = 64 << 20
+	// comparisonSpeed spreads the scan over about a second.
+	comparisonSpeed = 0.25
+	// positionLead is how far ahead the position of a comparison lies, so that every replica hears of it in
+	// time. It exceeds dialTimeout.
+	positionLead = 1200 * time.Millisecond
+	// maxVerifyAttempts bounds the comparisons of a partition whose epoch ends before that position.
+	maxVerifyAttempts = 5
+)
+
+// comparator compares the digests of replicas, on request and in the background.
+type comparator struct {
+	node                    *node
+	scanLimiter             *rate.Limiter
+	comparisons, mismatches prometheus.Counter
+	lastComparisonTime      prometheus.Gauge
+}
+
+// comparisonRecord goes to every replica, so that any can report the status or continue as coordinator.
+type comparisonRecord struct {
+	Partition placement.PartitionID  `json:"partition"`
+	Status    admin.ComparisonStatus `json:"status"`
+	NextKey   []byte                 `json:"next_key,omitempty"`
+	// HasPassMismatch is set once the pass that reached NextKey has found a difference.
+	HasPassMismatch bool `json:"has_pass_mismatch,omitempty"`
+}
+
+// digestQuery asks for the digest of the rows that start at From, up to MaxCost unless that is zero.
+type digestQuery struct {
+	Partition placement.PartitionID `json:"partition"`
+	Position  order.Position        `json:"position"`
+	From      []byte                `json:"from,omitempty"`
+	MaxCost   int                   `json:"max_cost,omitempty"`
+	Speed     float64               `json:"speed"`
+}
+
+type digestAnswer struct {
+	admin.ReplicaDigest
+	NextKey  []byte `json:"next_key,omitempty"`
+	IsPassed bool   `json:"is_passed,omitempty"`
+}
+
+func (n *node) setUpComparison(scanLimiter *rate.Limiter) {
+	factory := promauto.With(n.metrics.registry)
+	c := &comparator{
+		node:        n,
+		scanLimiter: scanLimiter,
+		comparisons: factory.NewCounter(prometheus.CounterOpts{Name: "onetrip_digest_comparisons_total",
+			Help: "Background comparisons that this node coordinated and a majority of replicas answered."}),
+		mismatches: factory.NewCounter(prometheus.CounterOpts{Name: "onetrip_digest_mismatches_total",
+			Help: "Background comparisons that this node coordinated and in which replicas differed."}),
+		lastComparisonTime: factory.NewGauge(prometheus.GaugeOpts{Name: "onetrip_digest_last_comparison_timestamp_seconds",
+			Help: "Time of the last background comparison of a partition on this node, or 0."}),
+	}
+	addStreamMethod(n, methodComputeDigest, c.sendDigest)
+	addMethod(n, methodRecordComparison, func(_ context.Context, record comparisonRecord) (struct{}, error) {
+		n.comparisons.Store(record.Partition, record)
+		c.lastComparisonTime.Set(float64(record.Status.LastComparisonTime.Unix()))
+		return struct{}{}, nil
+	})
+	n.addTask(c.runComparisons)
+}
+
+// getComparisonStatus returns the state of the background comparison of a partition on this node.
+func (n *node) getComparisonStatus(id placement.PartitionID) admin.ComparisonStatus {
+	return n.getComparisonRecord(id).Status
+}
+
+func (n *node) getComparisonRecord(id placement.PartitionID) comparisonRecord {
+	stored, _ := n.comparisons.LoadOrStore(id, comparisonRecord{Partition: id})
+	return stored.(comparisonRecord)
+}
+
+// sendDigest answers with JSON. During a long scan it sends white space, which keeps the stream open.
+func (c *comparator) sendDigest(ctx context.Context, query digestQuery, stream io.ReadWriter) error {
+	var answer digestAnswer
+	err := errors.New("the partition is not placed on this node")
+	if local := c.node.getPartitions()[query.Partition]; local != nil {
+		pacer := scanPacer{limiter: c.scanLimiter, speed: query.Speed, sendKeepAlive: func() error { _, err := fmt.Fprintln(stream); return err }}
+		waitContext, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		err = local.UseSnapshot(waitContext, query.Position, func(snapshot *machine.Snapshot) (err error) {
+			cost := 0
+			digest, nextKey := snapshot.ComputeRangeDigest(query.From, func(size int) bool {
+				cost, err = cost+size+scanRowCost, pacer.chargeRow(ctx, size)
+				return err == nil && (query.MaxCost == 0 || cost <= query.MaxCost)
+			})
+			answer.Digest, answer.KeyCount, answer.NextKey = fmt.Sprintf("%016x", digest), snapshot.GetKeyCount(), nextKey
+			return err
+		})
+	}
+	if err != nil {
+		answer = digestAnswer{ReplicaDigest: admin.ReplicaDigest{Error: err.Error()}, IsPassed: errors.Is(err, machine.ErrPositionPassed)}
+	}
+	return json.NewEncoder(stream).Encode(answer)
+}
+
+// forEachReplicaNode runs call concurrently for the node of each of a partition's replicas.
+func (n *node) forEachReplicaNode(id placement.PartitionID, call func(knowledge.Site, config.NodeID)) {
+	var calls sync.WaitGroup
+	if current := n.getPlacement(); current.HasPartition(id) {
+		for site := range knowledge.Site(len(n.getCluster().Sites)) {
+			calls.Go(func() { call(site, current.GetNode(id, site)) })
+		}
+	}
+	calls.Wait()
+}
+
+// queryDigests sends query to every replica, for a position shortly ahead in epoch. The answers are by site.
+func (n *node) queryDigests(ctx context.Context, query digestQuery, epoch order.Epoch) (admin.PartitionDigests, []digestAnswer) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sites := n.getCluster().Sites
+	query.Position = order.Position{Epoch: epoch, Timestamp: n.monitor.Now().Add(positionLead)}
+	answers := make([]digestAnswer, len(sites))
+	n.forEachReplicaNode(query.Partition, func(site knowledge.Site, target config.NodeID) {
+		connection, err := n.openStream(ctx, target, methodComputeDigest, query)
+		if err == nil {
+			err = json.NewDecoder(connection).Decode(&answers[site])
+		}
+		if err != nil {
+			answers[site].Error = err.Error()
+		}
+	})
+	digests := admin.PartitionDigests{ID: int(query.Partition), Position: query.Position}
+	for site, answer := range answers {
+		if answer.Site = sites[site].Name; answer.Digest == "" && answer.Error == "" {
+			answer.Error = "the partition was retired"
+		}
+		digests.Replicas = append(digests.Replicas, answer.ReplicaDigest)
+	}
+	return digests, answers
+}
+
+// verifyReplicas compares all rows of each partition's replicas at one position.
+func (n *node) verifyReplicas(ctx context.Context) (verification admin.Verification) {
+	var mutex sync.Mutex
+	_ = n.forEachPartition(func(id placement.PartitionID) error {
+		digests := n.verifyPartition(ctx, id)
+		mutex.Lock()
+		defer mutex.Unlock()
+		verification.Partitions = append(verification.Partitions, digests)
+		return nil
+	})
+	slices.SortFunc(verification.Partitions, func(a, b admin.PartitionDigests) int { return a.ID - b.ID })
+	return verification
+}
+
+func (n *node) verifyPartition(ctx context.Context, id placement.PartitionID) admin.PartitionDigests {
+	for attempt := 1; ; attempt++ {
+		digests, answers := n.queryDigests(ctx, digestQuery{Partition: id, Speed: 1}, n.getPartitionStatus(ctx, id).Epoch)
+		if attempt == maxVerifyAttempts || !slices.ContainsFunc(answers, func(answer digestAnswer) bool { return answer.IsPassed }) {
+			return digests
+		}
+	}
+}
+
+// runComparisons compares the next rows of each partition that this node coordinates, until ctx ends.
+func (c *comparator) runComparisons(ctx context.Context) {
+	ticker := time.NewTicker(comparisonInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		var comparisons sync.WaitGroup
+		for id, local := range c.node.getPartitions() {
+			if status := local.GetStatus(); status.IsCoordinator && status.IsServing {
+				comparisons.Go(func() { c.compareNextRows(ctx, c.node.getComparisonRecord(id), status.Configuration.Epoch) })
+			}
+		}
+		comparisons.Wait()
+	}
+}
+
+func (c *comparator) compareNextRows(ctx context.Context, record comparisonRecord, epoch order.Epoch) {
+	query := digestQuery{Partition: record.Partition, From: record.NextKey, MaxCost: comparisonCost, Speed: comparisonSpeed}
+	digests, answers := c.node.queryDigests(ctx, query, epoch)
+	commonIndex, differingSites, hasMajority := digests.CompareReplicas()
+	if len(differingSites) == 0 && !hasMajority {
+		return // The same rows are compared next time.
+	}
+	c.comparisons.Inc()
+	if len(differingSites) > 0 {
+		c.mismatches.Inc()
+		c.node.logger.Error("replica digests differ", "partition", record.Partition, "differing_sites", differingSites, "position", digests.Position)
+		record.HasPassMismatch, record.Status.DifferingSites = true, differingSites
+	}
+	record.NextKey, record.Status.LastComparisonTime = answers[commonIndex].NextKey, time.Now()
+	if record.NextKey == nil {
+		if !record.HasPassMismatch {
+			record.Status.DifferingSites = nil
+		}
+		record.HasPassMismatch, record.Status.LastPassTime = false, record.Status.LastComparisonTime
+	}
+	c.node.forEachReplicaNode(record.Partition, func(_ knowledge.Site, target config.NodeID) {
+		_, _ = callNode[struct{}](ctx, c.node, target, methodRecordComparison, record) // The next record replaces a lost one.
+	})
+}

@@ -1,0 +1,109 @@
+// Package transfer moves data into and out of a running cluster through its admin API: backup, restore,
+// export and import. Its memory does not grow with the data, and it continues at another node when one fails.
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/admin"
+)
+
+const (
+	// retryTimeout is how long one request is repeated after its first failure.
+	retryTimeout = time.Minute
+	retryDelay   = 250 * time.Millisecond
+	// idleTimeout ends an attempt at a node that sends nothing, such as a paused one.
+	idleTimeout = 15 * time.Second
+)
+
+// Options are common to all transfers.
+type Options struct {
+	Client admin.Client
+	// Speed multiplies the rate limits that protect the latency of clients.
+	Speed float64
+	// Progress receives progress bars and notices. It must be safe for concurrent use.
+	Progress io.Writer
+}
+
+// cluster sends requests to one node at a time.
+type cluster struct {
+	Options
+	target admin.DataTarget
+	// failoverCount selects the current node among target.AdminAddresses.
+	failoverCount atomic.Int64
+}
+
+func connectCluster(ctx context.Context, options Options) (*cluster, error) {
+	if !(options.Speed >= admin.MinSpeed && options.Speed <= admin.MaxSpeed) {
+		return nil, fmt.Errorf("speed %v is outside the range from %v to %v", options.Speed, admin.MinSpeed, admin.MaxSpeed)
+	}
+	ctx, cancel := context.WithTimeout(ctx, idleTimeout)
+	defer cancel()
+	target, err := options.Client.GetDataTarget(ctx)
+	if err != nil {
+		return nil, err
+	}
+	others := slices.DeleteFunc(target.AdminAddresses, func(address string) bool { return address == options.Client.Address })
+	target.AdminAddresses = append([]string{options.Client.Address}, others...)
+	return &cluster{Options: options, target: target}, nil
+}
+
+// attemptFunc makes a request. It calls resetIdleTimeout whenever the node shows progress.
+type attemptFunc func(ctx context.Context, client admin.Client, resetIdleTimeout func()) error
+
+// localError marks a failure on this machine, which another attempt would not repair.
+type localError struct{ error }
+
+func (e localError) Unwrap() error { return e.error }
+
+// retryRequest calls attempt until it succeeds, and changes the node after each failure.
+func (c *cluster) retryRequest(ctx context.Context, timeout time.Duration, attempt attemptFunc) error {
+	var firstErr error
+	var deadline time.Time
+	for {
+		client, failoverCount := c.Client, c.failoverCount.Load()
+		client.Address = c.target.AdminAddresses[int(failoverCount)%len(c.target.AdminAddresses)]
+		err := runAttempt(ctx, client, timeout, attempt)
+		_, isLocal := errors.AsType[localError](err)
+		switch {
+		case err == nil || isLocal || errors.Is(err, admin.ErrInvalid) || errors.Is(err, admin.ErrForbidden) || errors.Is(err, admin.ErrUnauthenticated):
+			return err
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case firstErr == nil:
+			firstErr, deadline = err, time.Now().Add(retryTimeout)
+			if c.failoverCount.Load() == failoverCount && failoverCount < maxFailoverNotices {
+				fmt.Fprintf(c.Progress, "%s failed, so the transfer continues at another node: %v\n", client.Address, err)
+			}
+		case time.Now().After(deadline):
+			return fmt.Errorf("a request failed for %v, first with: %w", retryTimeout, firstErr)
+		}
+		c.failoverCount.CompareAndSwap(failoverCount, failoverCount+1)
+		time.Sleep(retryDelay)
+	}
+}
+
+// maxFailoverNotices bounds the notices of one transfer. Later failovers are silent.
+const maxFailoverNotices = 8
+
+func runAttempt(ctx context.Context, client admin.Client, timeout time.Duration, attempt attemptFunc) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no response for %v", timeout)) })
+	defer timer.Stop()
+	return attempt(ctx, client, func() { timer.Reset(timeout) })
+}
+
+func (c *cluster) countKeys(ctx context.Context, options admin.ReadOptions) (keyCount int64, err error) {
+	err = c.retryRequest(ctx, idleTimeout, func(ctx context.Context, client admin.Client, _ func()) (err error) {
+		keyCount, err = client.CountKeys(ctx, options)
+		return err
+	})
+	return keyCount, err
+}

@@ -1,0 +1,154 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"os"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/progress"
+	"github.com/vurelia/onetrip/internal/rowstream"
+)
+
+const (
+	// A download reads the slots in segments. A failure repeats at most one, and a replica holds a
+	// snapshot only for the time of one.
+	segmentCount = 64
+	segmentSlots = command.SlotCount / segmentCount
+	// maxConcurrentSegments hides the wide-area round trip that precedes each read.
+	maxConcurrentSegments = 16
+	compressionWindow     = 1 << 20
+)
+
+// part is a compressed row stream of one snapshot: a segment, or the share of one partition in it.
+type part struct {
+	rowstream.SlotRange
+	KeyCount int64 `json:"key_count"`
+	// RefundCount is the number of keys that have refunds.
+	RefundCount int64 `json:"refund_count"`
+}
+
+func (p *part) countRow(row command.Row) {
+	if row.IsKey() {
+		p.KeyCount++
+	}
+	if row.HasRefunds() {
+		p.RefundCount++
+	}
+}
+
+// download reads every slot into parts, each as of one instant after the download began.
+type download struct {
+	cluster *cluster
+	read    admin.RowRead
+	bar     *progress.Bar
+	// createFile returns an empty file for the part that starts at firstSlot.
+	createFile func(firstSlot uint16) (*os.File, error)
+	// usePart is called concurrently, with the file of a complete and checked part. The file is closed afterwards.
+	usePart func(part, *os.File) error
+}
+
+func (d *download) readSegments(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentSegments)
+	for _, index := range getInterleavedOrder(segmentCount) {
+		group.Go(func() error {
+			read := d.read
+			read.FirstSlot, read.LastSlot = uint16(index*segmentSlots), uint16((index+1)*segmentSlots-1)
+			for read.FirstSlot <= read.LastSlot && ctx.Err() == nil {
+				lastSlot, err := d.readPart(ctx, read)
+				if err != nil {
+					return fmt.Errorf("read slots %d to %d: %w", read.FirstSlot, read.LastSlot, err)
+				}
+				read.FirstSlot = lastSlot + 1
+			}
+			return context.Cause(ctx)
+		})
+	}
+	return group.Wait()
+}
+
+func (d *download) readPart(ctx context.Context, read admin.RowRead) (lastSlot uint16, err error) {
+	file, err := d.createFile(read.FirstSlot)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = cmp.Or(err, file.Close()) }()
+	var received part
+	err = d.cluster.retryRequest(ctx, idleTimeout, func(ctx context.Context, client admin.Client, resetIdleTimeout func()) error {
+		d.bar.AddDone(-received.KeyCount)
+		received = part{}
+		stream, err := client.ReadRows(ctx, read)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = stream.Close() }()
+		return d.receivePart(stream, &partWriter{file: file, onWrite: resetIdleTimeout}, &received)
+	})
+	if err == nil && (received.FirstSlot != read.FirstSlot || received.LastSlot < read.FirstSlot || received.LastSlot > read.LastSlot) {
+		err = fmt.Errorf("the node sent slots %d to %d", received.FirstSlot, received.LastSlot)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return received.LastSlot, d.usePart(received, file)
+}
+
+func (d *download) receivePart(stream io.Reader, output *partWriter, received *part) (err error) {
+	if err := output.resetFile(); err != nil {
+		return localError{err}
+	}
+	received.SlotRange, err = rowstream.Read(io.TeeReader(stream, output), func(row command.Row) error {
+		if received.countRow(row); row.IsKey() {
+			d.bar.AddDone(1)
+		}
+		return nil
+	})
+	if closeErr := output.compressor.Close(); closeErr != nil {
+		return localError{closeErr}
+	}
+	return err
+}
+
+// partWriter compresses a row stream into a file.
+type partWriter struct {
+	file       *os.File
+	onWrite    func()
+	compressor *zstd.Encoder
+}
+
+func (w *partWriter) resetFile() (err error) {
+	if err = w.file.Truncate(0); err == nil {
+		w.compressor, err = zstd.NewWriter(io.NewOffsetWriter(w.file, 0),
+			zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(compressionWindow))
+	}
+	return err
+}
+
+func (w *partWriter) Write(data []byte) (int, error) {
+	defer w.onWrite()
+	size, err := w.compressor.Write(data)
+	if err != nil {
+		err = localError{err}
+	}
+	return size, err
+}
+
+// scanPart visits the rows of a part's file, as rowstream.Read does.
+func scanPart(file io.ReaderAt, visit func(command.Row) error) (rowstream.SlotRange, error) {
+	decompressor, err := zstd.NewReader(readFromStart(file), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(compressionWindow))
+	if err != nil {
+		return rowstream.SlotRange{}, err
+	}
+	defer decompressor.Close()
+	return rowstream.Read(decompressor, visit)
+}
+
+func readFromStart(file io.ReaderAt) io.Reader { return io.NewSectionReader(file, 0, math.MaxInt64) }

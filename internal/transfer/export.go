@@ -1,0 +1,101 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/progress"
+)
+
+// exportBufferSize is the amount of whole lines that a part writes at once.
+const exportBufferSize = 256 << 10
+
+// export turns parts into lines. A part goes to a temporary file first, so that a failed read can be
+// repeated before any of its lines is out, and a slow consumer holds no snapshot open.
+type export struct {
+	now       int64 // milliseconds
+	lineCount atomic.Int64
+	mutex     sync.Mutex // guards output
+	output    io.Writer
+}
+
+// Export writes the keys that start with prefix to output as JSON Lines, each hash slot as of one
+// instant, and returns their number.
+func Export(ctx context.Context, options Options, prefix []byte, output io.Writer) (int64, error) {
+	c, keyCount, err := prepareDownload(ctx, options, admin.ReadOptions{})
+	if err != nil {
+		return 0, err
+	}
+	if len(prefix) > 0 {
+		keyCount = 0
+	}
+	e := &export{now: c.target.Time.UnixMilli(), output: output}
+	d := download{
+		cluster: c, read: admin.RowRead{IsKeysOnly: true, Prefix: prefix, Speed: c.Speed}, createFile: createTemporaryFile, usePart: e.writePart,
+		bar: progress.StartBar(c.Progress, "export", keyCount, "keys"),
+	}
+	err = d.readSegments(ctx)
+	d.bar.Finish(err)
+	return e.lineCount.Load(), err
+}
+
+// createTemporaryFile returns a file without a name, which disappears however the process ends.
+func createTemporaryFile(uint16) (*os.File, error) {
+	file, err := os.CreateTemp("", "onetrip-export-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// writePart writes the keys with refunds last, so that an import has their counters first.
+func (e *export) writePart(received part, file *os.File) error {
+	if err := e.writeKeys(file, false); err != nil || received.RefundCount == 0 {
+		return err
+	}
+	return e.writeKeys(file, true)
+}
+
+func (e *export) writeKeys(file *os.File, hasRefunds bool) error {
+	var buffer []byte
+	var lineCount int64
+	flushBuffer := func() error {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		_, err := e.output.Write(buffer)
+		buffer = buffer[:0]
+		return err
+	}
+	_, err := scanPart(file, func(row command.Row) error {
+		if row.HasRefunds() != hasRefunds {
+			return nil
+		}
+		key, err := row.DecodeKey()
+		if err != nil || isObsolete(key, e.now) {
+			return err
+		}
+		lineCount++
+		if buffer = appendLine(buffer, key); len(buffer) >= exportBufferSize {
+			return flushBuffer()
+		}
+		return nil
+	})
+	if e.lineCount.Add(lineCount); err != nil {
+		return err
+	}
+	return flushBuffer()
+}
+
+// isObsolete reports whether key is past its deadline and owes no refund.
+func isObsolete(key command.Key, nowMilliseconds int64) bool {
+	return key.DeadlineMilliseconds != 0 && key.DeadlineMilliseconds < nowMilliseconds && len(key.Refunds) == 0
+}

@@ -1,0 +1,226 @@
+package transfer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/progress"
+)
+
+// windowCost bounds the rows that an import sorts by slot and writes together, as chunkCost does for a
+// chunk. It is about 250,000 small keys, and so 16 for each proposal.
+const windowCost = 96 << 20
+
+// ImportCounts is the result of an import, earlier runs of it included.
+type ImportCounts struct {
+	ImportedCount int64 `json:"imported_count"`
+	// ExpiredCount is the number of keys that were past their deadline, and were not written.
+	ExpiredCount int64 `json:"expired_count"`
+	// RejectedCount is the number of entries that the import listed.
+	RejectedCount int64 `json:"rejected_count"`
+}
+
+// sourcePosition is the point from which a Source continues. The zero value is its start.
+type sourcePosition struct {
+	Shard  int    `json:"shard"`
+	Offset uint64 `json:"offset"`
+}
+
+type importProgress struct {
+	ImportCounts
+	Position    sourcePosition `json:"position"`
+	WindowCount int            `json:"window_count"`
+	// DoneAmount is the work before Position, in the unit of the source's sourceDescription.
+	DoneAmount int64 `json:"done_amount"`
+}
+
+type sourceDescription struct {
+	// identity changes whenever earlier positions lose their meaning.
+	identity string
+	// isRepeatable is set if the entries after a position are the same in every run.
+	isRepeatable bool
+	totalAmount  int64
+	unit         string
+}
+
+// Source is the input of an import.
+type Source interface {
+	io.Closer
+	describeSource() sourceDescription
+	// readEntries passes each entry after start to sink, and calls sink.markPosition between entries.
+	readEntries(ctx context.Context, start sourcePosition, sink *importSink) error
+}
+
+// window is a run of entries, with the progress after it.
+type window struct {
+	rows     []command.Row
+	cost     int
+	progress importProgress
+}
+
+// importSink collects entries into windows.
+type importSink struct {
+	window
+	now        int64 // milliseconds; the same in every run, so that the windows are
+	rejections io.Writer
+	windows    chan<- window
+}
+
+// addKey appends key to the window, unless it returns the reason why it cannot be stored.
+func (s *importSink) addKey(key command.Key) error {
+	row, err := command.EncodeKey(key)
+	switch {
+	case err != nil:
+		return err
+	case isObsolete(key, s.now):
+		s.progress.ExpiredCount++
+	default:
+		s.progress.ImportedCount++
+		s.rows, s.cost = append(s.rows, row), s.cost+row.GetSize()+chunkRowCost
+	}
+	return nil
+}
+
+// listEntry prints an entry that cannot be imported.
+func (s *importSink) listEntry(location string, reason error) error {
+	_, err := fmt.Fprintf(s.rejections, "%s: %v\n", location, reason)
+	return err
+}
+
+// rejectEntry lists and counts an entry that cannot be imported.
+func (s *importSink) rejectEntry(location string, reason error) error {
+	s.progress.RejectedCount++
+	return s.listEntry(location, reason)
+}
+
+// markPosition records that every entry before position was passed, and ends the window if it is full.
+// An entry after position that was passed too is passed again by a resumed import.
+func (s *importSink) markPosition(ctx context.Context, position sourcePosition, doneAmount int64) error {
+	if s.progress.Position, s.progress.DoneAmount = position, doneAmount; s.cost < windowCost {
+		return nil
+	}
+	return s.endWindow(ctx)
+}
+
+func (s *importSink) endWindow(ctx context.Context) error {
+	s.progress.WindowCount++
+	select {
+	case s.windows <- s.window:
+		s.window = window{progress: s.progress}
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// Import stores the keys of source as SET would, and lists on rejections the entries that it cannot
+// take. If an import of the same source was interrupted, it continues that one.
+func Import(ctx context.Context, options Options, source Source, rejections io.Writer) (ImportCounts, error) {
+	c, err := connectCluster(ctx, options)
+	if err != nil {
+		return ImportCounts{}, err
+	}
+	description := source.describeSource()
+	j, isResumed, err := loadJob[importProgress](ctx, c, fmt.Sprintf("import:%.16x", sha256.Sum256([]byte(description.identity))))
+	if err == nil && !isResumed {
+		err = j.saveState(ctx, c)
+	}
+	if err != nil {
+		return ImportCounts{}, err
+	}
+	if isResumed {
+		fmt.Fprintf(c.Progress, "resuming the import that began at %s, after %d keys\n", j.StartTime.Format(time.RFC3339), j.Progress.ImportedCount)
+	}
+	w := &windowWriter{cluster: c, job: j, id: j.getID(), bar: progress.StartBar(c.Progress, "import", description.totalAmount, description.unit)}
+	if !description.isRepeatable {
+		w.id = rand.Text()[:16]
+	}
+	w.bar.AddSkipped(j.Progress.DoneAmount)
+	windows := make(chan window)
+	sink := &importSink{window: window{progress: j.Progress}, now: j.StartTime.UnixMilli(), rejections: rejections, windows: windows}
+	// The source is not waited for after a failure, because a read of a pipe cannot be cancelled.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		err := source.readEntries(ctx, sink.progress.Position, sink)
+		if err == nil {
+			err = sink.endWindow(ctx)
+		}
+		if err != nil {
+			cancel(err)
+		} else {
+			close(windows)
+		}
+	}()
+	err = w.writeWindows(ctx, windows)
+	if w.bar.Finish(err); err != nil {
+		err = fmt.Errorf("the import is unfinished; run the same command again to resume it: %w", err)
+	}
+	return j.Progress.ImportCounts, err
+}
+
+// windowWriter writes one window at a time, so the last entry of a key wins.
+type windowWriter struct {
+	cluster *cluster
+	job     *job[importProgress]
+	id      string
+	bar     *progress.Bar
+}
+
+func (w *windowWriter) writeWindows(ctx context.Context, windows <-chan window) error {
+	var saver errgroup.Group // stores the progress during the next window
+	saver.SetLimit(1)
+	defer func() { _ = saver.Wait() }()
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case next, isOpen := <-windows:
+			if !isOpen {
+				w.job.IsFinished = true
+				_ = saver.Wait() // The last save replaces any that failed.
+				return w.job.saveState(ctx, w.cluster)
+			}
+			if err := w.writeWindow(ctx, next); err != nil {
+				return err
+			}
+			w.job.Progress = next.progress
+			saved := *w.job
+			if next.cost >= windowCost {
+				saver.Go(func() error { return saved.saveState(ctx, w.cluster) })
+			}
+		}
+	}
+}
+
+// writeWindow writes the keys with refunds after the others, which may be their counters.
+func (w *windowWriter) writeWindow(ctx context.Context, written window) error {
+	slices.Reverse(written.rows) // The stable sort and the compaction keep the first of equal keys.
+	slices.SortStableFunc(written.rows, func(a, b command.Row) int { return bytes.Compare(a.StorageKey, b.StorageKey) })
+	rows := slices.CompactFunc(written.rows, func(a, b command.Row) bool { return bytes.Equal(a.StorageKey, b.StorageKey) })
+	var passes [2][]command.Row
+	for _, row := range rows {
+		pass := passWithoutRefunds
+		if row.HasRefunds() {
+			pass = passWithRefunds
+		}
+		passes[pass] = append(passes[pass], row)
+	}
+	for pass, passRows := range passes {
+		if err := w.cluster.writeRows(ctx, fmt.Sprintf("%s/%d/%d", w.id, written.progress.WindowCount, pass), passRows, func(int) {}); err != nil {
+			return cmp.Or(context.Cause(ctx), err)
+		}
+	}
+	w.bar.AddDone(written.progress.DoneAmount - w.job.Progress.DoneAmount)
+	return nil
+}

@@ -1,0 +1,122 @@
+package transfer
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/diskfile"
+)
+
+const (
+	// manifestName is written last, so a directory without it is an incomplete backup.
+	manifestName  = "manifest.json"
+	backupVersion = 1
+)
+
+// Manifest describes a backup.
+type Manifest struct {
+	Version int    `json:"version"`
+	Cluster string `json:"cluster"`
+	// StartTime precedes every snapshot of the backup.
+	StartTime time.Time `json:"start_time"`
+	// IsSalvage is set if the rows were read without a quorum.
+	IsSalvage bool  `json:"is_salvage,omitempty"`
+	KeyCount  int64 `json:"key_count"`
+	ByteCount int64 `json:"byte_count"`
+	// Files cover every slot, in ascending order.
+	Files []backupFile `json:"files"`
+	// Checksum is the SHA-256 of the compact JSON of the other fields. It identifies the backup.
+	Checksum string `json:"sha256,omitempty"`
+}
+
+type backupFile struct {
+	part
+	ByteCount int64  `json:"byte_count"`
+	Checksum  string `json:"sha256"`
+}
+
+func getPartPath(directory string, firstSlot uint16) string {
+	return filepath.Join(directory, fmt.Sprintf("slots-%05d.rows.zst", firstSlot))
+}
+
+func computeChecksum(input io.Reader) (checksum string, byteCount int64, err error) {
+	digest := sha256.New()
+	byteCount, err = io.Copy(digest, input)
+	return hex.EncodeToString(digest.Sum(nil)), byteCount, err
+}
+
+func (m Manifest) computeChecksum() (string, error) {
+	m.Checksum = ""
+	encoded, err := json.Marshal(m)
+	if err != nil {
+		return "", err
+	}
+	checksum, _, err := computeChecksum(bytes.NewReader(encoded))
+	return checksum, err
+}
+
+func (m *Manifest) writeFile(directory string) (err error) {
+	if m.Checksum, err = m.computeChecksum(); err != nil {
+		return err
+	}
+	encoded, err := json.MarshalIndent(m, "", "  ")
+	if err != nil {
+		return err
+	}
+	return diskfile.Replace(vfs.Default, filepath.Join(directory, manifestName), append(encoded, '\n'))
+}
+
+func readManifest(directory string) (*Manifest, error) {
+	if _, err := os.Stat(directory); err != nil {
+		return nil, err
+	}
+	path := filepath.Join(directory, manifestName)
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s has no %s, so it is not a backup or the backup did not finish", directory, manifestName)
+	} else if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	var m Manifest
+	err = json.NewDecoder(decodeText(file)).Decode(&m)
+	if m.Version != 0 && m.Version != backupVersion {
+		return nil, fmt.Errorf("%w: %s has version %d; this binary reads version %d", diskfile.ErrVersion, path, m.Version, backupVersion)
+	}
+	if err == nil {
+		err = m.validateFields()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	return &m, nil
+}
+
+func (m *Manifest) validateFields() error {
+	if checksum, err := m.computeChecksum(); err != nil || checksum != m.Checksum {
+		return errors.New("its checksum does not match its content")
+	}
+	nextSlot := uint16(0)
+	for _, file := range m.Files {
+		if file.FirstSlot != nextSlot {
+			break
+		}
+		nextSlot = file.LastSlot + 1
+	}
+	if nextSlot != command.SlotCount {
+		return fmt.Errorf("no file has slot %d", nextSlot)
+	}
+	return nil
+}

@@ -1,0 +1,146 @@
+package transfer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/rowstream"
+)
+
+const (
+	// A chunk is the rows of one request. It is full once their sizes, plus chunkRowCost for each, reach
+	// chunkCost. The cuts are part of the job format, because a resumed job must repeat them.
+	chunkRowCost = 256
+	chunkCost    = 1 << 20
+	// The chunks in flight cost at most costPerPartition for each partition, which covers a wide-area
+	// round trip at the nodes' rate limit, and are at most maxChunksInFlight. Further ones wait.
+	costPerPartition  = 12 * chunkCost
+	maxChunksInFlight = 128
+)
+
+// chunk is an encoded row stream.
+type chunk struct {
+	stream         []byte
+	cost, keyCount int
+}
+
+// chunkBuilder encodes rows into chunks. The zero value is empty.
+type chunkBuilder struct {
+	chunk
+	buffer *bytes.Buffer
+	writer *rowstream.Writer
+}
+
+// addRow copies row into the chunk, and reports whether that is full.
+func (b *chunkBuilder) addRow(row command.Row) (isFull bool) {
+	if b.writer == nil {
+		b.buffer = new(bytes.Buffer)
+		b.writer = rowstream.NewWriter(b.buffer, rowstream.AllSlots)
+	}
+	_ = b.writer.WriteRow(row) // A bytes.Buffer never fails.
+	if row.IsKey() {
+		b.keyCount++
+	}
+	b.cost += row.GetSize() + chunkRowCost
+	return b.cost >= chunkCost
+}
+
+func (b *chunkBuilder) isEmpty() bool { return b.writer == nil }
+
+// takeChunk returns the chunk, which must not be empty, and empties the builder.
+func (b *chunkBuilder) takeChunk() chunk {
+	_ = b.writer.Close()
+	taken := b.chunk
+	taken.stream, *b = b.buffer.Bytes(), chunkBuilder{}
+	return taken
+}
+
+// cutChunks returns rows in chunks.
+func cutChunks(rows []command.Row) (chunks []chunk) {
+	var builder chunkBuilder
+	for index, row := range rows {
+		if builder.addRow(row) || index == len(rows)-1 {
+			chunks = append(chunks, builder.takeChunk())
+		}
+	}
+	return chunks
+}
+
+// writeChunk stores a chunk at most once for its id, and returns the number of existing keys that were kept.
+func (c *cluster) writeChunk(ctx context.Context, id string, mode command.RowMode, written chunk) (keptCount int64, err error) {
+	// At a low speed a chunk waits longer for the node's rate limit.
+	timeout := time.Duration(float64(idleTimeout) / min(c.Speed, 1))
+	err = c.retryRequest(ctx, timeout, func(ctx context.Context, client admin.Client, _ func()) (err error) {
+		keptCount, err = client.WriteRows(ctx, admin.RowWrite{ID: id, Mode: mode, Speed: c.Speed}, written.stream)
+		return err
+	})
+	return keptCount, err
+}
+
+// uploader writes chunks concurrently. The first failure cancels its context.
+type uploader struct {
+	*errgroup.Group
+	ctx      context.Context
+	cluster  *cluster
+	mode     command.RowMode
+	capacity int64
+	inFlight *semaphore.Weighted
+}
+
+func (c *cluster) newUploader(ctx context.Context, mode command.RowMode) *uploader {
+	// The capacity follows the speed only in part, so that an excessive speed does not overload the cluster.
+	capacity := min(int64(float64(c.target.PartitionCount*costPerPartition)*min(max(c.Speed, 1), 2)), maxChunksInFlight*chunkCost)
+	u := &uploader{cluster: c, mode: mode, capacity: capacity, inFlight: semaphore.NewWeighted(capacity)}
+	u.Group, u.ctx = errgroup.WithContext(ctx)
+	return u
+}
+
+// startChunk waits for capacity and starts to write a chunk. It calls onWritten after a success.
+func (u *uploader) startChunk(id string, written chunk, onWritten func(keptCount int64)) error {
+	weight := min(max(int64(written.cost), u.capacity/maxChunksInFlight), u.capacity)
+	if err := u.inFlight.Acquire(u.ctx, weight); err != nil {
+		return err
+	}
+	u.Go(func() error {
+		defer u.inFlight.Release(weight)
+		keptCount, err := u.cluster.writeChunk(u.ctx, id, u.mode, written)
+		if err == nil {
+			onWritten(keptCount)
+		}
+		return err
+	})
+	return nil
+}
+
+// writeRows stores rows, which have distinct storage keys, in chunks whose IDs start with id.
+func (c *cluster) writeRows(ctx context.Context, id string, rows []command.Row, onWritten func(keyCount int)) error {
+	u, chunks := c.newUploader(ctx, command.RowModeOverwrite), cutChunks(rows)
+	var err error
+	for _, index := range getInterleavedOrder(len(chunks)) {
+		if err = u.startChunk(fmt.Sprintf("%s/%d", id, index), chunks[index], func(int64) { onWritten(chunks[index].keyCount) }); err != nil {
+			break
+		}
+	}
+	return cmp.Or(u.Wait(), err)
+}
+
+// getInterleavedOrder returns the indexes below count in bit-reversed order. Any few consecutive ones lie
+// far apart, so work that is sorted by slot reaches all partitions at once.
+func getInterleavedOrder(count int) []int {
+	indexes := make([]int, count)
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(bits.Reverse(uint(a)), bits.Reverse(uint(b))) })
+	return indexes
+}
