@@ -89,3 +89,38 @@ func TestInvalidRowsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestPausedSlotIsSweptOnlyAfterThePause(t *testing.T) {
+	d := newDatabase(t)
+	d.runScript("SET {e}hold 1 EX 1\nONEXPIRE {e}hold {e}stock 3\nSET other 1 EX 1\nadvance 2s")
+	pause := []command.Row{command.NewSweepPauseRow(command.GetSlot([]byte("e")), 3_000_000_000_000)}
+	d.writeRows(pause, command.RowOptions{Mode: command.RowModeOverwrite}, ":0")
+	d.runScript("sweep\nDBSIZE => :1\nGET {e}stock => nil")
+	pause[0].Value = nil
+	d.writeRows(pause, command.RowOptions{Mode: command.RowModeOverwrite}, ":0")
+	d.runScript("sweep\nGET {e}stock => 3")
+}
+
+func TestJobRowIsTransientAndReserved(t *testing.T) {
+	d := newDatabase(t)
+	d.writeRows([]command.Row{command.NewJobRow("copy", []byte("state"), 1)}, command.RowOptions{Token: []byte("batch")}, ":0")
+	for name, expected := range map[string]string{"copy": "state", "cop": "", "copy2": ""} {
+		if state, err := command.FindJobState(d.state, name); string(state) != expected || err != nil {
+			t.Errorf("job %q has state %q, %v; expected %q", name, state, err, expected)
+		}
+	}
+	for _, row := range d.collectRows() {
+		if !row.IsTransient() {
+			t.Errorf("row %q is not transient", row.StorageKey)
+		}
+	}
+	d.runScript(`ONCE ` + "\x00" + `onetrip:pause SET a 1 => -ERR tokens that start with "\x00onetrip:" are reserved`)
+}
+
+func TestRestoredHorizonNeverMovesBack(t *testing.T) {
+	source, target := newPopulatedDatabase(t), newPopulatedDatabase(t)
+	target.runScript("ONCE later SET plain 2\nadvance 2h\nsweep")
+	expected := target.state.Clone()
+	target.writeRows(source.collectRows()[:1], command.RowOptions{Mode: command.RowModeInsert}, ":0")
+	requireEqualStates(t, target.state, expected)
+}

@@ -29,6 +29,8 @@ type Options struct {
 	Speed float64
 	// Progress receives progress bars and notices. It must be safe for concurrent use.
 	Progress io.Writer
+	// windowCost defaults to defaultWindowCost.
+	windowCost int
 }
 
 // cluster sends requests to one node at a time.

@@ -17,9 +17,9 @@ import (
 	"github.com/vurelia/onetrip/internal/progress"
 )
 
-// windowCost bounds the rows that an import sorts by slot and writes together, as chunkCost does for a
+// defaultWindowCost bounds the rows that an import sorts by slot and writes together, as chunkCost does for a
 // chunk. It is about 250,000 small keys, and so 16 for each proposal.
-const windowCost = 96 << 20
+const defaultWindowCost = 96 << 20
 
 // ImportCounts is the result of an import, earlier runs of it included.
 type ImportCounts struct {
@@ -66,12 +66,14 @@ type window struct {
 	rows     []command.Row
 	cost     int
 	progress importProgress
+	isLast   bool
 }
 
 // importSink collects entries into windows.
 type importSink struct {
 	window
 	now        int64 // milliseconds; the same in every run, so that the windows are
+	maxCost    int
 	rejections io.Writer
 	windows    chan<- window
 }
@@ -106,7 +108,7 @@ func (s *importSink) rejectEntry(location string, reason error) error {
 // markPosition records that every entry before position was passed, and ends the window if it is full.
 // An entry after position that was passed too is passed again by a resumed import.
 func (s *importSink) markPosition(ctx context.Context, position sourcePosition, doneAmount int64) error {
-	if s.progress.Position, s.progress.DoneAmount = position, doneAmount; s.cost < windowCost {
+	if s.progress.Position, s.progress.DoneAmount = position, doneAmount; s.cost < s.maxCost {
 		return nil
 	}
 	return s.endWindow(ctx)
@@ -148,18 +150,18 @@ func Import(ctx context.Context, options Options, source Source, rejections io.W
 	w.bar.AddSkipped(j.Progress.DoneAmount)
 	windows := make(chan window)
 	sink := &importSink{window: window{progress: j.Progress}, now: j.StartTime.UnixMilli(), rejections: rejections, windows: windows}
+	sink.maxCost = cmp.Or(options.windowCost, defaultWindowCost)
 	// The source is not waited for after a failure, because a read of a pipe cannot be cancelled.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
 		err := source.readEntries(ctx, sink.progress.Position, sink)
 		if err == nil {
+			sink.isLast = true
 			err = sink.endWindow(ctx)
 		}
 		if err != nil {
 			cancel(err)
-		} else {
-			close(windows)
 		}
 	}()
 	err = w.writeWindows(ctx, windows)
@@ -179,26 +181,21 @@ type windowWriter struct {
 
 func (w *windowWriter) writeWindows(ctx context.Context, windows <-chan window) error {
 	var saver errgroup.Group // stores the progress during the next window
-	saver.SetLimit(1)
 	defer func() { _ = saver.Wait() }()
 	for {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case next, isOpen := <-windows:
-			if !isOpen {
-				w.job.IsFinished = true
-				_ = saver.Wait() // The last save replaces any that failed.
-				return w.job.saveState(ctx, w.cluster)
-			}
+		case next := <-windows:
 			if err := w.writeWindow(ctx, next); err != nil {
 				return err
 			}
-			w.job.Progress = next.progress
-			saved := *w.job
-			if next.cost >= windowCost {
-				saver.Go(func() error { return saved.saveState(ctx, w.cluster) })
+			_ = saver.Wait() // The next save replaces one that failed.
+			if w.job.Progress, w.job.IsFinished = next.progress, next.isLast; next.isLast {
+				return w.job.saveState(ctx, w.cluster)
 			}
+			saved := *w.job
+			saver.Go(func() error { return saved.saveState(ctx, w.cluster) })
 		}
 	}
 }
