@@ -17,7 +17,10 @@ import (
 const maxRowWriteBytes = 12 << 20
 
 // The range of the multiplier of a transfer's rate limits.
-const MinSpeed, MaxSpeed = 0.1, 100.0
+const (
+	MinSpeed = 0.1
+	MaxSpeed = 100.0
+)
 
 // JobLifetime is how long a restore or an import can be resumed, and how long the tokens of its writes are kept.
 const JobLifetime = 24 * time.Hour

@@ -164,16 +164,13 @@ func (n *node) queryDigests(ctx context.Context, query digestQuery, epoch order.
 }
 
 // verifyReplicas compares all rows of each partition's replicas at one position.
-func (n *node) verifyReplicas(ctx context.Context) (verification admin.Verification) {
-	var mutex sync.Mutex
-	_ = n.forEachPartition(func(id placement.PartitionID) error {
-		digests := n.verifyPartition(ctx, id)
-		mutex.Lock()
-		defer mutex.Unlock()
-		verification.Partitions = append(verification.Partitions, digests)
+func (n *node) verifyReplicas(ctx context.Context) admin.Verification {
+	ids := n.getPlacement().GetPartitionIDs()
+	verification := admin.Verification{Partitions: make([]admin.PartitionDigests, len(ids))}
+	_ = runForPartitions(ids, func(index int, id placement.PartitionID) error {
+		verification.Partitions[index] = n.verifyPartition(ctx, id)
 		return nil
 	})
-	slices.SortFunc(verification.Partitions, func(a, b admin.PartitionDigests) int { return a.ID - b.ID })
 	return verification
 }
 

@@ -153,20 +153,25 @@ func TestHoldsThatExpiredAfterTheBackupAreRefundedOnce(t *testing.T) {
 	requireNoError(t, source.Stop())
 
 	target := startCluster(t, 1)
+	target.ApplyFault("kill", "site0", "site1", "site2") // A running node does not follow a step of its clock.
 	target.ApplyFault("skew-clock", "600000", "site0", "site1", "site2")
+	target.ApplyFault("start", "site0", "site1", "site2")
 	target.runCommands([]any{"SET", "clock", 1, "PXAT", time.Now().Add(5 * time.Minute).UnixMilli()})
 	target.expectReply("0", "DBSIZE")
 	client := target.connect()
-	holds := make([]string, holdCount)
-	for index := range holds {
-		holds[index] = fmt.Sprint("{e}hold", index)
-	}
 	target.interruptTransfer(func() bool { return client.DBSize(t.Context()).Val() > 100 }, func(ctx context.Context, options Options) error {
 		_, err := RestoreBackup(ctx, options, directory)
 		return err
 	})
 	// A read refunds the holds that are written so far. The resumed restore must not write them again.
-	target.expectReply("0", "EXISTS", holds[0], holds[1], holds[2], holds[3], holds[4], holds[5], holds[6], holds[7], holds[8], holds[9])
+	readHolds := []any{"EXISTS"}
+	for index := range 500 {
+		readHolds = append(readHolds, fmt.Sprint("{e}hold", index))
+	}
+	target.expectReply("0", readHolds...)
+	if stock, err := client.Get(t.Context(), "{e}stock").Int(); stock <= 100 || stock > 100+2*500 {
+		t.Fatalf("the stock is %d, %v; expected the refunds of only the holds that were read", stock, err)
+	}
 	_, err = CreateBackup(t.Context(), target.getOptions(0), t.TempDir(), admin.ReadOptions{})
 	requireError(t, err, "a restore into this cluster has not finished")
 

@@ -96,7 +96,7 @@ func (c *testCluster) expectReply(expected string, arguments ...any) {
 	client := c.connect()
 	waitUntil(c.t, func() error {
 		if reply, err := client.Do(c.t.Context(), arguments...).Result(); err != nil || fmt.Sprint(reply) != expected {
-			return fmt.Errorf("%.80v replied %.80v, %w; expected %.80s", arguments, reply, err, expected)
+			return fmt.Errorf("%.80v replied %.80v, %w; expected %.80s", arguments, fmt.Sprint(reply), err, expected)
 		}
 		return nil
 	})

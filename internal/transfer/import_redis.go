@@ -83,7 +83,7 @@ func (s *redisSource) connectShards(ctx context.Context, options *redis.Options)
 
 // findPrimaries returns the sorted addresses of a cluster's primaries, and a description of their slots.
 func (s *redisSource) findPrimaries(ctx context.Context) (addresses []string, slotOwners string, err error) {
-	ranges, err := s.seed.ClusterSlots(ctx).Result()
+	ranges, err := s.seed.ClusterSlots(ctx).Result() //nolint:staticcheck // Servers before version 7 lack CLUSTER SHARDS.
 	if err != nil {
 		return nil, "", err
 	}
