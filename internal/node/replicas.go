@@ -19,8 +19,13 @@ import (
 
 // This file opens, runs and removes the replicas that a membership places on this node.
 
-// requestPollInterval exceeds the age of a replica's status.
-const requestPollInterval = 150 * time.Millisecond
+const (
+	// requestPollInterval exceeds the age of a replica's status.
+	requestPollInterval = 150 * time.Millisecond
+	// answerTimeout exceeds the time in which a replica answers a request. A write that it answered with
+	// -UNKNOWN may stay unfinished for good.
+	answerTimeout = 3 * time.Second
+)
 
 // replicaProcess is an open replica.
 type replicaProcess struct {
@@ -162,7 +167,8 @@ func (n *node) removeReplicas(previous, current *view) error {
 			removed[id] = hosted
 		}
 	}
-	for isPending := len(removed) > 0; isPending; {
+	deadline := time.Now().Add(answerTimeout)
+	for isPending := len(removed) > 0; isPending && time.Now().Before(deadline); {
 		time.Sleep(requestPollInterval)
 		isPending = false
 		for _, hosted := range removed {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -78,12 +79,19 @@ func TestOpenStorageSetsOnlyDamagedPartAside(t *testing.T) {
 	}
 }
 
-func TestOpenStorageRefusesDirectoryOfAnotherSite(t *testing.T) {
-	cluster := newCluster(t)
-	appendRecord(t, cluster)
-	cluster.Nodes[1].DataDirectory = cluster.Nodes[0].DataDirectory
-	if _, err := openNodeStorage(t, cluster, 1); err == nil || !strings.Contains(err.Error(), `describes [cluster "shop", site "milan"`) {
-		t.Errorf("the error is %v, expected a layout mismatch", err)
+func TestOpenStorageRefusesDirectoryOfAnotherNode(t *testing.T) {
+	for expected, modify := range map[string]func(*config.Cluster){
+		`[cluster "other"`:                func(c *config.Cluster) { c.Name = "other" },
+		`site "milan" with index 1`:       func(c *config.Cluster) { c.Nodes[0].Site = "milan" },
+		`site "tokyo" with index 2 of 3`:  func(c *config.Cluster) { slices.Reverse(c.Sites) },
+		`with index 0 of 3, node "other"`: func(c *config.Cluster) { c.Nodes[0].Name = "other" },
+	} {
+		cluster := newCluster(t)
+		appendRecord(t, cluster)
+		modify(cluster)
+		if _, err := openNodeStorage(t, cluster, 0); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("the error is %v, expected a layout mismatch with %s", err, expected)
+		}
 	}
 }
 

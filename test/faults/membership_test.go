@@ -1,0 +1,137 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/bench"
+	"github.com/vurelia/onetrip/internal/localcluster"
+	"github.com/vurelia/onetrip/internal/membership"
+)
+
+// startChange starts an action that changes the nodes. The result waits for its end.
+func (c *testCluster) startChange(action string, arguments ...string) (wait func()) {
+	result := make(chan error, 1)
+	go func() { result <- localcluster.ApplyFault(c.t.Context(), c.GetDataDirectory(), action, arguments) }()
+	return func() {
+		c.t.Helper()
+		if err := <-result; err != nil {
+			c.t.Fatal(err)
+		}
+	}
+}
+
+func (c *testCluster) getMembership(target string) (current membership.Membership) {
+	c.t.Helper()
+	c.waitUntil("the membership of "+target, func(ctx context.Context) (err error) {
+		current, err = c.getAdmin(target).GetMembership(ctx)
+		return err
+	})
+	return current
+}
+
+func (c *testCluster) waitForMembershipVersion(target string, version membership.Version) {
+	c.t.Helper()
+	c.waitUntil(fmt.Sprintf("membership %d at %s", version, target), func(context.Context) error {
+		if current := c.getMembership(target).Version; current < version {
+			return fmt.Errorf("it has %d", current)
+		}
+		return nil
+	})
+}
+
+// checkStores waits until every node's data directory holds exactly the stores that are placed on it.
+func (c *testCluster) checkStores() {
+	c.t.Helper()
+	current := c.getMembership(c.sites[0])
+	for _, node := range c.GetFile().Nodes {
+		var expected []string
+		for _, partition := range current.Partitions {
+			if slices.Contains(partition.Nodes, node.Name) {
+				expected = append(expected, filepath.Join(node.DataDirectory, fmt.Sprint("partition-", partition.ID)))
+			}
+		}
+		c.waitUntil("the stores of "+node.Name, func(context.Context) error {
+			actual, err := filepath.Glob(filepath.Join(node.DataDirectory, "partition-*"))
+			if !slices.Equal(actual, expected) {
+				return fmt.Errorf("they are %q, expected %q", actual, expected)
+			}
+			return err
+		})
+	}
+}
+
+func (c *testCluster) checkNoErrorReplies(report *bench.Report) {
+	c.t.Helper()
+	if counts := report.Overall.Errors; counts.Unknown+counts.NoQuorum+counts.Overloaded+counts.TimedOut > 0 {
+		c.t.Errorf("the load got error replies or timeouts: %+v", counts)
+	}
+}
+
+func TestReplacingRunningNodeFailsNoWrite(t *testing.T) {
+	c := startCluster(t, 3, localcluster.Options{NodesPerSite: 2})
+	c.checkNoErrorReplies(c.runUnderLoad(8*time.Second, func() { c.ApplyFault("replace-node", "mumbai/1") }))
+	if actual := c.getMembership("tokyo").Partitions[1].Nodes; !slices.Equal(actual, []string{"tokyo-1", "mumbai-2", "singapore-1"}) {
+		t.Errorf("partition 1 is on %q, expected mumbai-2 in place of mumbai-1", actual)
+	}
+	c.checkStores()
+}
+
+// The old node is paused, and resumes as a voter of its own membership while its successor joins.
+func TestReplacingPausedNodeSurvivesKillsAndItsReturn(t *testing.T) {
+	c := startCluster(t, 5, localcluster.Options{NodesPerSite: 2})
+	c.runUnderLoad(12*time.Second, func() {
+		c.ApplyFault("pause", "mumbai/1")
+		wait := c.startChange("replace-node", "mumbai/1")
+		c.waitForMembershipVersion("tokyo", 3)
+		c.ApplyFault("kill", "tokyo/0", "mumbai/2")
+		c.ApplyFault("start", "mumbai/2")
+		c.waitForMembershipVersion("singapore", 5)
+		c.ApplyFault("resume", "mumbai")
+		wait()
+		c.ApplyFault("start", "tokyo/0")
+		c.waitForMembershipVersion("tokyo", 7)
+	})
+	c.checkStores()
+}
+
+func TestReplacingDestroyedSiteSurvivesKillOfCoordinator(t *testing.T) {
+	c := startCluster(t, 5, localcluster.Options{NodesPerSite: 2})
+	c.runUnderLoad(10*time.Second, func() {
+		c.ApplyFault("wipe", "milan")
+		wait := c.startChange("replace-site", "milan", "paris")
+		c.waitForMembershipVersion("mumbai", 3)
+		c.ApplyFault("kill", "tokyo/0")
+		wait()
+		c.ApplyFault("start", "tokyo/0")
+		c.sites = []string{"tokyo", "mumbai", "singapore", "canada", "paris"}
+	})
+	c.Restart()
+	c.checkWrites(c.sites...)
+	if live := c.getStatus("tokyo").LiveSites; !slices.Equal(live, c.sites) {
+		t.Errorf("the live sites are %q, expected %q", live, c.sites)
+	}
+	c.checkStores()
+}
+
+// A replica leaves a node that keeps running, and later returns to it.
+func TestReplicaMovesAwayAndBack(t *testing.T) {
+	c := startCluster(t, 3, localcluster.Options{PartitionCount: 2})
+	c.checkNoErrorReplies(c.runUnderLoad(10*time.Second, func() {
+		c.ApplyFault("add-node", "mumbai")
+		c.checkStores()
+		c.ApplyFault("remove-node", "mumbai/1")
+	}))
+	if _, err := os.Stat(filepath.Join(c.GetDataDirectory(), "nodes", "mumbai-1")); !os.IsNotExist(err) {
+		t.Errorf("the removed node's directory gives %v, expected it to be deleted", err)
+	}
+	c.ApplyFault("kill", c.sites...)
+	c.Restart()
+	c.checkWrites(c.sites...)
+	c.checkStores()
+}
