@@ -126,6 +126,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its client connections in use."
 
+      - alert: OnetripCacheNearlyFull
+        expr: onetrip_cached_rows_bytes / onetrip_cached_rows_limit_bytes > 0.85
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The rows of {{ $labels.instance }} fill {{ $value | humanizePercentage }} of their memory. From 95%, reads reach the disk."
+
       - alert: OnetripClockSkew
         expr: abs(onetrip_clock_offset_seconds) > 0.1
         for: 10m

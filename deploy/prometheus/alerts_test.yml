@@ -228,6 +228,21 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'onetrip_cached_rows_bytes{instance="a"}', values: 90x40}
+      - {series: 'onetrip_cached_rows_limit_bytes{instance="a"}', values: 100x40}
+      - {series: 'onetrip_cached_rows_bytes{instance="b"}', values: 80x40}
+      - {series: 'onetrip_cached_rows_limit_bytes{instance="b"}', values: 100x40}
+      - {series: 'onetrip_cached_rows_bytes{instance="empty"}', values: 0x40}
+      - {series: 'onetrip_cached_rows_limit_bytes{instance="empty"}', values: 0x40}
+    alert_rule_test:
+      - alertname: OnetripCacheNearlyFull
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "The rows of a fill 90% of their memory. From 95%, reads reach the disk."}
+
+  - interval: 1m
+    input_series:
       - {series: 'onetrip_clock_offset_seconds{instance="a"}', values: -2x40}
       - {series: 'onetrip_clock_offset_seconds{instance="b"}', values: 0.01x40}
     alert_rule_test:

@@ -136,6 +136,16 @@ func (n *node) collectStorage(s scrape) {
 	s.addHistogram("onetrip_fsync_seconds", "Time to write and sync one group of log records.", &syncTimes, syncBoundsInMilliseconds, millisecondsPerSecond)
 	s.addGauge("onetrip_wal_bytes", "Size of the write-ahead log.", float64(n.storage.log.GetSize()))
 	s.addGauge("onetrip_data_bytes", "Size of the files in the data directory.", float64(sumFileSizes(n.storage.directory)))
+	var tableBytes, tableLimitBytes int64
+	for id := range n.getPartitions() {
+		if hosted := n.getMachine(id); hosted != nil {
+			statistics := hosted.GetStoreStatistics()
+			tableBytes += statistics.MemoryBytes
+			tableLimitBytes += statistics.MemoryLimitBytes
+		}
+	}
+	s.addGauge("onetrip_cached_rows_bytes", "Memory of the rows that are read without the disk.", float64(tableBytes))
+	s.addGauge("onetrip_cached_rows_limit_bytes", "The share of cache_bytes for those rows. Eviction starts at about 95% of it.", float64(tableLimitBytes))
 	usage, err := vfs.Default.GetDiskUsage(n.storage.directory)
 	if err != nil {
 		n.logger.Warn("reading the disk usage failed", "error", err)
