@@ -14,8 +14,6 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/knowledge"
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/transport"
@@ -39,7 +37,6 @@ const (
 	methodStatus    method = "status"
 	methodFound     method = "found"
 	methodSetPolicy method = "set-policy"
-	methodDigest    method = "digest"
 	methodSnapshot  method = "snapshot"
 )
 
@@ -48,7 +45,6 @@ type callRequest struct {
 	Method    method                `json:"method"`
 	Partition placement.PartitionID `json:"partition"`
 	Policy    string                `json:"policy,omitempty"`
-	Position  order.Position        `json:"position,omitzero"`
 	// Arguments belong to a registered method.
 	Arguments json.RawMessage `json:"arguments,omitempty"`
 }
@@ -56,12 +52,8 @@ type callRequest struct {
 type callResponse struct {
 	Error string `json:"error,omitempty"`
 	// IsFounded answers methodFound for a partition that exists.
-	IsFounded bool `json:"is_founded,omitempty"`
-	// IsPassed answers methodDigest for a position that the replica has passed.
-	IsPassed bool                  `json:"is_passed,omitempty"`
-	Status   admin.PartitionStatus `json:"status,omitzero"`
-	Digest   string                `json:"digest,omitempty"`
-	KeyCount int64                 `json:"key_count,omitempty"`
+	IsFounded bool                  `json:"is_founded,omitempty"`
+	Status    admin.PartitionStatus `json:"status,omitzero"`
 	// Result and Sentinel answer a registered method. Sentinel is the text of the admin error that Error wraps.
 	Result   json.RawMessage `json:"result,omitempty"`
 	Sentinel string          `json:"sentinel,omitempty"`
@@ -177,12 +169,6 @@ func (n *node) handleCall(ctx context.Context, request callRequest) callResponse
 		response.IsFounded = errors.Is(err, replica.ErrFounded)
 	case request.Method == methodSetPolicy:
 		err = target.SetPolicy(ctx, request.Policy)
-	case request.Method == methodDigest:
-		err = target.UseSnapshot(ctx, request.Position, func(snapshot *machine.Snapshot) error {
-			response.Digest, response.KeyCount = fmt.Sprintf("%016x", snapshot.ComputeDigest()), snapshot.GetKeyCount()
-			return nil
-		})
-		response.IsPassed = errors.Is(err, machine.ErrPositionPassed)
 	default:
 		err = fmt.Errorf("unknown method %q", request.Method)
 	}

@@ -4,29 +4,18 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vurelia/onetrip/internal/admin"
-	"github.com/vurelia/onetrip/internal/knowledge"
-	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/synthesis"
 )
 
 // This file implements the admin operations that span all partitions.
 
-const (
-	maxConcurrentPartitions = 64
-	// digestLead is how far ahead the position of a comparison lies, so that every replica hears of it in
-	// time. It exceeds dialTimeout.
-	digestLead = 1200 * time.Millisecond
-	// maxDigestAttempts bounds the comparisons of a partition whose epoch ends before that position.
-	maxDigestAttempts = 5
-)
+const maxConcurrentPartitions = 64
 
 // forEachPartition runs operation on every partition of the cluster, and returns the first error.
 func (n *node) forEachPartition(operation func(placement.PartitionID) error) error {
@@ -99,43 +88,4 @@ func (n *node) getPartitionStatus(ctx context.Context, id placement.PartitionID)
 }
 
 // Verify compares the digests of each partition's replicas at one position.
-func (n *node) Verify(ctx context.Context) admin.Verification {
-	ids := n.getPlacement().GetPartitionIDs()
-	verification := admin.Verification{Partitions: make([]admin.PartitionDigests, len(ids))}
-	_ = runForPartitions(ids, func(index int, id placement.PartitionID) error {
-		for range maxDigestAttempts {
-			var isPassed bool
-			if verification.Partitions[index], isPassed = n.collectDigests(ctx, id); !isPassed {
-				break
-			}
-		}
-		return nil
-	})
-	return verification
-}
-
-// collectDigests also reports whether some replica had already passed the position.
-func (n *node) collectDigests(ctx context.Context, id placement.PartitionID) (admin.PartitionDigests, bool) {
-	epoch := n.getPartitionStatus(ctx, id).Epoch
-	digests := admin.PartitionDigests{
-		ID:       int(id),
-		Position: order.Position{Epoch: epoch, Timestamp: n.monitor.Now().Add(digestLead)},
-		Replicas: make([]admin.ReplicaDigest, len(n.getCluster().Sites)),
-	}
-	var isPassed atomic.Bool
-	var calls sync.WaitGroup
-	for index, site := range n.getCluster().Sites {
-		calls.Go(func() {
-			response, err := n.callReplica(ctx, knowledge.Site(index), callRequest{Method: methodDigest, Partition: id, Position: digests.Position})
-			digests.Replicas[index] = admin.ReplicaDigest{Site: site.Name, Digest: response.Digest, KeyCount: response.KeyCount}
-			if err != nil {
-				digests.Replicas[index].Error = err.Error()
-			}
-			if response.IsPassed {
-				isPassed.Store(true)
-			}
-		})
-	}
-	calls.Wait()
-	return digests, isPassed.Load()
-}
+func (n *node) Verify(ctx context.Context) admin.Verification { return n.verifyReplicas(ctx) }
