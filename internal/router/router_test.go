@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -67,7 +68,7 @@ func startRouters(t testing.TB, network *transporttest.Network, local Local) []*
 			transporttest.WaitUntil(t, "the link is reachable", func() bool {
 				defer router.unlockCore()
 				router.lockCore()
-				return l.isReachable
+				return l.isReachable || l.isOnDemand
 			})
 		}
 	}
@@ -126,32 +127,41 @@ func BenchmarkLocalSubmit(b *testing.B) {
 // BenchmarkSite offers 16,000 operations a second to each of five nodes, over all partitions.
 // The flush interval is half the status interval.
 func BenchmarkSite(b *testing.B) {
-	const nodesPerSite, operationsPerStep, stepInterval = 5, 4, 250 * time.Microsecond
 	for _, flushInterval := range []time.Duration{0, 500 * time.Microsecond, time.Millisecond, 2 * time.Millisecond} {
-		b.Run(fmt.Sprintf("flush=%v", flushInterval), func(b *testing.B) {
-			network := transporttest.NewNetwork(b, 1, nodesPerSite, 0)
-			network.Cluster.StatusInterval = 2 * flushInterval
-			routers := startRouters(b, network, &echoLocal{})
-			sleeper := timer.NewSleeper()
-			defer sleeper.Close()
-			var replyCount, totalLatency atomic.Int64
-			start, startCPU := time.Now(), transporttest.GetCPUTime(b)
-			done := func(reply []byte) {
-				totalLatency.Add(int64(time.Since(start)) - int64(binary.LittleEndian.Uint64(reply)))
-				replyCount.Add(1)
-			}
-			keys := []order.KeyHash{1}
-			b.ReportAllocs()
-			b.ResetTimer()
-			for index := range b.N {
-				sleeper.SleepUntil(start.Add(time.Duration(index/(operationsPerStep*nodesPerSite)) * stepInterval))
-				payload := make([]byte, 100)
-				binary.LittleEndian.PutUint64(payload, uint64(time.Since(start)))
-				routers[index%nodesPerSite].Submit(uint64(index%997), command.Operation{Slot: uint16(index * 7919 % config.SlotCount), Keys: keys, Payload: payload}, done)
-			}
-			transporttest.WaitUntil(b, "all operations are answered", func() bool { return replyCount.Load() == int64(b.N) })
-			b.ReportMetric(float64((transporttest.GetCPUTime(b)-startCPU).Microseconds())/float64(b.N), "cpu-us/op")
-			b.ReportMetric(float64(totalLatency.Load())/float64(b.N)/1000, "latency-us")
-		})
+		b.Run(fmt.Sprintf("flush=%v", flushInterval), func(b *testing.B) { runSiteBenchmark(b, 5, 20, flushInterval) })
 	}
+}
+
+// BenchmarkSiteSize offers 20,000 operations a second to a whole site, so a larger one has smaller batches.
+func BenchmarkSiteSize(b *testing.B) {
+	for _, nodesPerSite := range []int{2, 5, 36} {
+		b.Run(fmt.Sprintf("nodes=%d", nodesPerSite), func(b *testing.B) { runSiteBenchmark(b, nodesPerSite, 5, time.Millisecond) })
+	}
+}
+
+func runSiteBenchmark(b *testing.B, nodesPerSite, operationsPerStep int, flushInterval time.Duration) {
+	const stepInterval = 250 * time.Microsecond
+	network := transporttest.NewNetwork(b, 1, nodesPerSite, 0)
+	network.Cluster.StatusInterval = 2 * flushInterval
+	routers := startRouters(b, network, &echoLocal{})
+	sleeper := timer.NewSleeper()
+	defer sleeper.Close()
+	var replyCount, totalLatency atomic.Int64
+	start, startCPU := time.Now(), transporttest.GetCPUTime(b)
+	done := func(reply []byte) {
+		totalLatency.Add(int64(time.Since(start)) - int64(binary.LittleEndian.Uint64(reply)))
+		replyCount.Add(1)
+	}
+	keys := []order.KeyHash{1}
+	b.ReportAllocs()
+	b.ResetTimer()
+	for index := range b.N {
+		sleeper.SleepUntil(start.Add(time.Duration(index/operationsPerStep) * stepInterval))
+		payload := make([]byte, 100)
+		binary.LittleEndian.PutUint64(payload, uint64(time.Since(start)))
+		routers[index%nodesPerSite].Submit(uint64(index%997), command.Operation{Slot: uint16(rand.IntN(config.SlotCount)), Keys: keys, Payload: payload}, done)
+	}
+	transporttest.WaitUntil(b, "all operations are answered", func() bool { return replyCount.Load() == int64(b.N) })
+	b.ReportMetric(float64((transporttest.GetCPUTime(b)-startCPU).Microseconds())/float64(b.N), "cpu-us/op")
+	b.ReportMetric(float64(totalLatency.Load())/float64(b.N)/1000, "latency-us")
 }
