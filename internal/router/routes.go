@@ -3,9 +3,13 @@ package router
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/placement"
 )
+
+// startupGrace is the time that a new router allows its links to open.
+const startupGrace = 700 * time.Millisecond
 
 // route leads to a replica. One field is set, or neither if there is no route.
 type route struct {
@@ -55,7 +59,8 @@ func (c *core) selectRoute(f *flow) route {
 				return remote
 			}
 		}
-		if isRequestPending {
+		// A replica holds requests until it serves, which takes longer than opening the links for a detour.
+		if isRequestPending || c.now < startupGrace {
 			return route{}
 		}
 	}
