@@ -3,6 +3,10 @@ package router
 import (
 	"testing"
 	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/transport/transporttest"
 )
 
 func (s *simulation) expectSilenceInsideSites() {
@@ -59,4 +63,22 @@ func TestRefusedConnectionEndsWaitForOnDemandLink(t *testing.T) {
 	s := startSimulation(t, true)
 	s.killNode(s.nodes[1])
 	s.expectOutcome(s.submitWrite(1), nil, openTimeout, 5)
+}
+
+func TestLargeSiteConnectsOnlyTheNodesThatForward(t *testing.T) {
+	const nodesPerSite = 17
+	routers := startRouters(t, transporttest.NewNetwork(t, 1, nodesPerSite, 0), &echoLocal{})
+	for origin, slot := range map[int]uint16{0: testSlot, nodesPerSite - 2: 0} {
+		// A refusal is possible only on a stalled machine, and is safe to retry.
+		transporttest.WaitUntil(t, "the forwarded operation succeeds", func() bool {
+			replies := make(chan []byte, 1)
+			routers[origin].Submit(1, command.Operation{Kind: command.KindRead, Slot: slot, Payload: []byte("echo")}, func(reply []byte) { replies <- reply })
+			return string(transporttest.ReceiveValue(t, replies)) == "echo"
+		})
+	}
+	for peer := range config.NodeID(nodesPerSite) {
+		if routers[1].transport.IsConnected(peer) {
+			t.Errorf("node 1 is connected to node %d, though neither forwarded to the other", peer)
+		}
+	}
 }
