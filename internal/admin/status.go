@@ -35,9 +35,10 @@ type PartitionStatus struct {
 	IsServing    bool    `json:"serving"`
 	ConflictRate float64 `json:"conflict_rate"`
 	// The mean write latencies at Node's site, in milliseconds. MeasuredLatency is 0 without recent writes.
-	PredictedLatency float64 `json:"predicted_ms"`
-	MeasuredLatency  float64 `json:"measured_ms"`
-	Error            string  `json:"error,omitempty"`
+	PredictedLatency float64          `json:"predicted_ms"`
+	MeasuredLatency  float64          `json:"measured_ms"`
+	Comparison       ComparisonStatus `json:"comparison,omitzero"`
+	Error            string           `json:"error,omitempty"`
 }
 
 // WriteTable writes the status for people.
@@ -59,6 +60,8 @@ func (s *Status) WriteTable(output io.Writer) error {
 	for _, p := range s.Partitions {
 		reason := p.Reason
 		switch {
+		case len(p.Comparison.DifferingSites) > 0:
+			reason = "THE DATA DIFFERS at " + strings.Join(p.Comparison.DifferingSites, ", ")
 		case p.Error != "":
 			reason = p.Error
 		case !p.IsServing:

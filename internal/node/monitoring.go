@@ -77,6 +77,7 @@ func (s *pageSource) buildReport(context.Context, struct{}) (statuspage.Report, 
 	for id, local := range s.getPartitions() {
 		status := local.GetStatus()
 		replica := statuspage.Partition{ID: id, Node: cluster.Nodes[s.self].Name, IsServing: status.IsServing}
+		replica.DifferingSites = s.getComparisonStatus(id).DifferingSites
 		if configuration := status.Configuration; configuration != nil {
 			replica.Epoch, replica.Scheme = configuration.Epoch, configuration.Scheme.Name
 			replica.LiveSites = cluster.GetSiteNames(configuration.Scheme.Live)

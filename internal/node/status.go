@@ -55,6 +55,7 @@ func (n *node) describePartition(id placement.PartitionID) admin.PartitionStatus
 		IsServing:       status.IsServing,
 		LiveSites:       []string{},
 		MeasuredLatency: convertToMilliseconds(local.GetWriteLatency()),
+		Comparison:      n.getComparisonStatus(id),
 	}
 	configuration := status.Configuration
 	if configuration == nil {
