@@ -1,5 +1,66 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"fmt"
+	"net/http"
+	"time"
 
-func newSlotCommands() []*cobra.Command { return nil }
+	"github.com/spf13/cobra"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/slotmap"
+)
+
+const rebalancePollInterval = time.Second
+
+func newSlotCommands() []*cobra.Command {
+	command := &cobra.Command{
+		Use:   "slots --address ADMIN",
+		Short: "Show the hash slots of each partition",
+		Args:  cobra.NoArgs,
+	}
+	client, printReport := addAddressFlag(command), addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		var slots admin.Slots
+		if err := client.Call(command.Context(), http.MethodGet, admin.SlotsPath, nil, &slots); err != nil {
+			return err
+		}
+		return printReport(&slots)
+	}
+	command.AddCommand(newRebalanceCommand())
+	return []*cobra.Command{command}
+}
+
+func newRebalanceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "rebalance --address ADMIN [--partitions ID,...]",
+		Short: "Give the partitions equal shares of the hash slots",
+		Long: "Give the partitions equal shares of the hash slots, while traffic flows.\n" +
+			"Handovers that have been planned continue if the command is interrupted. It can be repeated at any node.",
+		Args: cobra.NoArgs,
+	}
+	client := addAddressFlag(command)
+	partitions := command.Flags().UintSlice("partitions", nil, "give slots only to these partitions, and empty the others (default all)")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		var request admin.RebalanceRequest
+		for _, id := range *partitions {
+			if uint(slotmap.PartitionID(id)) != id {
+				return fmt.Errorf("--partitions: the cluster has no partition %d", id)
+			}
+			request.Partitions = append(request.Partitions, slotmap.PartitionID(id))
+		}
+		for previous := -1; ; time.Sleep(rebalancePollInterval) {
+			var progress admin.RebalanceProgress
+			if err := client.Call(command.Context(), http.MethodPost, admin.RebalancePath, request, &progress); err != nil {
+				return err
+			}
+			if progress.RemainingSlots != previous {
+				fmt.Fprintf(command.OutOrStdout(), "%d slots left to move\n", progress.RemainingSlots)
+			}
+			if previous = progress.RemainingSlots; previous == 0 {
+				return nil
+			}
+		}
+	}
+	return command
+}

@@ -10,7 +10,9 @@ package command
 import (
 	"time"
 
+	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 // Limits on requests and replies. Exceeding one is an error that names it.
@@ -55,6 +57,29 @@ type Operation struct {
 	Keys []order.KeyHash
 	// Payload is self-contained and owned by the Operation.
 	Payload []byte
+	// Partition and Claims are set by the router. Claims has the slots that the operation accesses, at the
+	// versions at which Partition owns them. It is empty in a step of a handover.
+	Partition slotmap.PartitionID
+	Claims    slotmap.Table
+}
+
+// CodeOperation codes an Operation. A decoded Payload aliases the input.
+func CodeOperation(c *codec.Coder, operation *Operation) {
+	codec.Unsigned(c, &operation.Kind)
+	codec.Unsigned(c, &operation.Slot)
+	if operation.Kind > KindPartitionRead || operation.Slot >= SlotCount {
+		c.Fail("operation has kind %d and slot %d, one of which is out of range", operation.Kind, operation.Slot)
+	}
+	codec.Unsigned(c, &operation.Partition)
+	slotmap.CodeTable(c, &operation.Claims)
+	// codec.Slice would move the Coder to the heap, once for each operation.
+	if keyCount := codec.Length(c, len(operation.Keys)); c.IsDecoding() {
+		operation.Keys = make([]order.KeyHash, keyCount)
+	}
+	for index := range operation.Keys {
+		codec.Fixed(c, &operation.Keys[index])
+	}
+	codec.Bytes(c, &operation.Payload)
 }
 
 // Options holds the configuration that Compile copies into payloads, so that replicas with
@@ -82,6 +107,4 @@ type State interface {
 	Scan(from, to []byte, visit func(storageKey, value []byte) bool)
 	// GetKeyCount returns the number of client keys at the last checkpoint.
 	GetKeyCount() int64
-	// GetSlotRange returns the partition's hash slots, both ends included.
-	GetSlotRange() (first, last uint16)
 }

@@ -62,6 +62,8 @@ func Execute(state State, position order.Position, declared []order.KeyHash, pay
 	x.reply.isDiscarding = !needsReply
 	switch {
 	case err != nil:
+	case x.program.step != nil:
+		x.executeHandoverStep(x.program.step)
 	case x.program.isSingle(opcodeSweepTokens):
 		x.sweepTokens(x.program.instructions[0].words)
 	case x.program.tokenKey != nil:

@@ -18,10 +18,10 @@ const (
 	opcodeExists
 	opcodeType
 	opcodeGetDeadline
-	opcodeScan // amount: cursor; upperBound: count; operand: pattern
-	opcodeCountKeys
-	opcodeSet     // words: key, value
-	opcodeSetMany // words: key, value, key, value...
+	opcodeScan      // amount: cursor; lowerBound: the cursor at which to stop; upperBound: count; operand: pattern
+	opcodeCountKeys // operand: the slots to count, if not all
+	opcodeSet       // words: key, value
+	opcodeSetMany   // words: key, value, key, value...
 	opcodeGetDelete
 	opcodeGetExpire
 	opcodeAppend // words: key, suffix
@@ -105,7 +105,7 @@ const (
 	optionIfLater
 	optionIfEarlier
 	optionSeconds
-	optionPattern   // operand is a glob pattern
+	optionPattern   // operand is a glob pattern, or a slot table
 	optionOtherType // SCAN's TYPE names a type that no key has
 )
 

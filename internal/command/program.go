@@ -16,6 +16,7 @@ const (
 	payloadIsTransaction uint8 = 1 << iota
 	payloadHasToken
 	payloadHasWatches
+	payloadHasStep
 )
 
 // program is a decoded payload: one command, or a transaction.
@@ -27,6 +28,8 @@ type program struct {
 	// watches alternates keys and the markers that their records must still have.
 	watches      [][]byte
 	instructions []instruction
+	// step is nil unless the program is part of a handover.
+	step *HandoverStep
 	// body is the encoding of instructions, set by a decoder. It identifies a repeated write.
 	body []byte
 }
@@ -44,7 +47,8 @@ func codeHeader(c *codec.Coder, formatName string, flags uint8) uint8 {
 // codeProgram codes a payload. A decoder needs a program that is zero or was reset.
 func codeProgram(c *codec.Coder, p *program) {
 	flags := codeHeader(c, "payload", selectFlag(p.isTransaction, payloadIsTransaction)|
-		selectFlag(p.tokenKey != nil, payloadHasToken)|selectFlag(len(p.watches) > 0, payloadHasWatches))
+		selectFlag(p.tokenKey != nil, payloadHasToken)|selectFlag(len(p.watches) > 0, payloadHasWatches)|
+		selectFlag(p.step != nil, payloadHasStep))
 	p.isTransaction = flags&payloadIsTransaction != 0
 	if flags&payloadHasToken != 0 {
 		codec.Bytes(c, &p.tokenKey)
@@ -52,6 +56,9 @@ func codeProgram(c *codec.Coder, p *program) {
 	}
 	if flags&payloadHasWatches != 0 {
 		codeWords(c, &p.watches, 2*codec.Length(c, len(p.watches)/2))
+	}
+	if flags&payloadHasStep != 0 {
+		codeHandoverStep(c, &p.step)
 	}
 	if c.IsDecoding() {
 		p.body = c.GetBytes()
@@ -126,7 +133,7 @@ func (p *program) isReadOnly() bool {
 			return false
 		}
 	}
-	return p.tokenKey == nil && len(p.watches) == 0
+	return p.tokenKey == nil && p.step == nil && len(p.watches) == 0
 }
 
 // iterateKeys yields the client keys that the program watches or accesses, duplicates included.
@@ -161,7 +168,7 @@ func (p *program) iterateTokenKeys() iter.Seq[[]byte] {
 	}
 }
 
-// visitTokenRows visits the storage keys of the tokens and horizons that the program accesses.
+// visitTokenRows visits the storage keys of the tokens, horizons and slot markers that the program accesses.
 func (p *program) visitTokenRows(visit func(storageKey []byte)) {
 	needsHorizon := p.isSingle(opcodeResolve) || p.isSingle(opcodeSweepTokens)
 	for tokenKey := range p.iterateTokenKeys() {
@@ -169,6 +176,9 @@ func (p *program) visitTokenRows(visit func(storageKey []byte)) {
 		if needsHorizon {
 			visit(buildHorizonKey(tokenKey))
 		}
+	}
+	if p.step != nil {
+		p.step.visitMarkerRows(visit)
 	}
 	if p.isSingle(opcodeWriteRows) {
 		for row := range p.instructions[0].iterateRows(false) {

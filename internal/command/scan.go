@@ -1,9 +1,12 @@
 package command
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"strconv"
+
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 const (
@@ -66,17 +69,43 @@ func (x *executor) runPartitionRead(i *instruction) {
 	case !x.isReading:
 		x.reply.writeError(errors.New("ERR SCAN and DBSIZE cannot run as a proposal"))
 	case i.opcode == opcodeCountKeys:
-		x.reply.writeInteger(x.state.GetKeyCount())
+		x.reply.writeInteger(x.state.GetKeyCount() - x.countForeignKeys(i))
 	default:
 		x.runScan(i)
 	}
 }
 
+// countForeignKeys returns the number of keys outside the slots that a DBSIZE names. Only an unfinished
+// handover leaves any. It skips purged slots, where a scan would step over tombstones.
+func (x *executor) countForeignKeys(i *instruction) (keyCount int64) {
+	if !i.hasOption(optionPattern) {
+		return 0
+	}
+	counted, err := slotmap.DecodeTable(i.operand)
+	markers, markerErr := scanSlotMarkers(x.state)
+	x.failure = cmp.Or(err, markerErr)
+	isForeign := func(slot slotmap.Run) bool {
+		return counted.FindRun(slot.First).Version == 0 && markers[slot.First].state != SlotPurged
+	}
+	for _, run := range allSlots.SelectSlots(isForeign) {
+		x.state.Scan(appendSlotPrefix(nil, rowRecord, run.First), appendSlotPrefix(nil, rowRecord, run.Last+1), func(_, encoded []byte) bool {
+			var stored record
+			if x.failure = cmp.Or(x.failure, stored.decode(encoded)); stored.hasValue {
+				keyCount++
+			}
+			return true
+		})
+	}
+	return keyCount
+}
+
 // runScan replies with one page. A page ends only between hash prefixes, so that a full iteration
 // returns exactly once each key that exists throughout it.
 func (x *executor) runScan(i *instruction) {
-	_, lastSlot := x.state.GetSlotRange()
-	next := (cursor(lastSlot) + 1) << 32
+	next := cursorLimit
+	if i.hasOption(optionLowerBound) {
+		next = cursor(i.lowerBound)
+	}
 	var page replyWriter
 	var previous cursor
 	var keyCount, rowCount, cost int

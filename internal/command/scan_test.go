@@ -6,19 +6,27 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 func TestScanVisitsEachKeyOnceAcrossPartitions(t *testing.T) {
 	const partitionCount, keyCount = 4, 400
-	const slotsPerPartition = command.SlotCount / partitionCount
+	table := slotmap.DivideEvenly([]slotmap.PartitionID{0, 1, 2, 3})
 	var partitions [partitionCount]*database
-	for index := range uint16(partitionCount) {
+	for index := range partitions {
 		partitions[index] = newDatabase(t)
-		partitions[index].state.FirstSlot = index * slotsPerPartition
-		partitions[index].state.LastSlot = (index+1)*slotsPerPartition - 1
 	}
 	runRouted := func(line string) string {
-		return partitions[compileLine(t, line).Slot/slotsPerPartition].runLine(line)
+		operation := compileLine(t, line)
+		owner := partitions[table.FindRun(operation.Slot).Owner]
+		if !operation.MaySpanSlots() {
+			return owner.runLine(line)
+		}
+		parts, _, err := command.SplitRead(operation, table)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return formatReply(owner.submit(parts[0], nil))
 	}
 	for index := range keyCount / 2 {
 		runRouted(fmt.Sprintf("SET stable%d 1", index))

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 // The first byte of a storage key is its kind. Integers are big-endian.
@@ -12,6 +13,7 @@ import (
 //	'k'   slot, hash prefix, key      record        the client key
 //	't'   slot, token                 tokenRecord   this storage key
 //	'h'   slot                        horizon       this storage key
+//	'o'   slot                        slotMarker    this storage key
 //	'x'   deadline, 'k' or 't' key    one header    the row that it names
 //
 // The hash prefix makes a position inside a slot fit in a SCAN cursor. The expiry index is ordered
@@ -20,6 +22,7 @@ const (
 	rowRecord  = 'k'
 	rowToken   = 't'
 	rowHorizon = 'h'
+	rowMarker  = 'o'
 	rowExpiry  = 'x'
 
 	slotPrefixBytes   = 1 + 2
@@ -39,6 +42,12 @@ func appendSlotPrefix(buffer []byte, kind byte, slot uint16) []byte {
 }
 
 func decodeSlot(storageKey []byte) uint16 { return binary.BigEndian.Uint16(storageKey[1:]) }
+
+// IsForeignExpiryRow reports whether storageKey is in the expiry index, and names a row outside slots.
+func IsForeignExpiryRow(storageKey []byte, slots slotmap.Table) bool {
+	return len(storageKey) >= expiryPrefixBytes+slotPrefixBytes && storageKey[0] == rowExpiry &&
+		slots.FindRun(decodeSlot(storageKey[expiryPrefixBytes:])).Version == 0
+}
 
 func appendRecordKey(buffer, key []byte, hash order.KeyHash) []byte {
 	buffer = appendSlotPrefix(buffer, rowRecord, GetSlot(key))

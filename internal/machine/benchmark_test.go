@@ -50,11 +50,11 @@ func BenchmarkSweepOverTombstones(b *testing.B) {
 	defer snapshot.Close()
 	d.preloadKeys(benchmarkKeyCount, func(key int) command.Operation { return compileLine(b, fmt.Sprintf("DEL hold:%d", key)) })
 	now := d.position.Timestamp.Add(24 * time.Hour)
-	d.CollectExpired(now, 1000)
+	d.CollectExpired(now, allSlots, 1000)
 	b.Run("remembered", func(b *testing.B) {
 		for b.Loop() {
 			now = now.Add(100 * time.Millisecond)
-			d.CollectExpired(now, 1000)
+			d.CollectExpired(now, allSlots, 1000)
 		}
 	})
 	b.Run("from-start", func(b *testing.B) {

@@ -4,15 +4,16 @@ import (
 	"fmt"
 
 	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
-const headerVersion = 1
+const headerVersion = 2
 
 // header describes the rows of a store or a snapshot. It is written atomically with them.
 type header struct {
 	Checkpoint
-	keyCount            int64
-	firstSlot, lastSlot uint16
+	keyCount  int64
+	partition slotmap.PartitionID
 }
 
 func (h *header) codeFields(c *codec.Coder) {
@@ -20,8 +21,7 @@ func (h *header) codeFields(c *codec.Coder) {
 	codec.Unsigned(c, &h.Position.Epoch)
 	codec.Signed(c, &h.Position.Timestamp, 0)
 	codec.Signed(c, &h.keyCount, 0)
-	codec.Unsigned(c, &h.firstSlot)
-	codec.Unsigned(c, &h.lastSlot)
+	codec.Unsigned(c, &h.partition)
 	codec.Bytes(c, &h.Metadata)
 }
 
@@ -39,9 +39,8 @@ func decodeHeader(encoded []byte, options Options) (header, error) {
 	if err := decoder.Finish(); err != nil {
 		return header{}, err
 	}
-	if h.firstSlot != options.FirstSlot || h.lastSlot != options.LastSlot {
-		return header{}, fmt.Errorf("data is for slots %d to %d, but the partition has slots %d to %d",
-			h.firstSlot, h.lastSlot, options.FirstSlot, options.LastSlot)
+	if h.partition != options.Partition {
+		return header{}, fmt.Errorf("data is for partition %d, but this is partition %d", h.partition, options.Partition)
 	}
 	return h, nil
 }

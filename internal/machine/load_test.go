@@ -85,7 +85,7 @@ func (g *loadGenerator) appendTick(operations []command.Operation) []command.Ope
 func openLoadMachine(b *testing.B, directory string) *driver {
 	cache := store.NewCache(*loadCacheMiB << 20)
 	defer cache.Close()
-	m, checkpoint, err := Open(directory, Options{LastSlot: 16383, Cache: cache})
+	m, checkpoint, err := Open(directory, Options{Cache: cache})
 	requireNoError(b, err)
 	d := newDriver(b, m)
 	if d.position.IsBefore(checkpoint.Position) {

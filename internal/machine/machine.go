@@ -16,6 +16,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/store"
 )
 
@@ -30,8 +31,8 @@ type Checkpoint struct {
 
 // Options configures a Machine.
 type Options struct {
-	// FirstSlot and LastSlot are the partition's hash slots, both ends included.
-	FirstSlot, LastSlot uint16
+	// Partition is recorded with the rows, so that those of another partition are refused.
+	Partition slotmap.PartitionID
 	// Cache is the node's memory budget for rows and blocks.
 	Cache *store.Cache
 	// OnFailure is called at most once, on any goroutine, and should end the process. The operation
@@ -75,7 +76,7 @@ func Open(directory string, options Options) (*Machine, Checkpoint, error) {
 	if err != nil {
 		return nil, Checkpoint{}, err
 	}
-	checkpoint := header{firstSlot: options.FirstSlot, lastSlot: options.LastSlot}
+	checkpoint := header{partition: options.Partition}
 	if len(encodedHeader) > 0 {
 		if checkpoint, err = decodeHeader(encodedHeader, options); err != nil {
 			_ = rows.Close() // nothing was written
@@ -134,7 +135,12 @@ func (m *Machine) Read(now order.Timestamp, payload []byte) (reply []byte, ok bo
 
 // FindHiddenKeys returns the refund counters that a proposal of payload should declare.
 func (m *Machine) FindHiddenKeys(now order.Timestamp, payload []byte) []order.KeyHash {
-	return command.FindHiddenKeys(m.beginCommand(), now, payload)
+	return command.FindHiddenKeys(m.beginMemoryCommand(), now, payload)
+}
+
+// HasImported reports whether the last step of the handover that gave slots their version was executed.
+func (m *Machine) HasImported(slots slotmap.Run) bool {
+	return command.HasImported(m.beginCommand(), slots)
 }
 
 // Prefetch starts to load the rows that payload will read. It affects only latency.
@@ -179,10 +185,6 @@ func (s state) Set(storageKey, value []byte)         { s.machine.overlay.put(sto
 func (s state) Delete(storageKey []byte)             { s.machine.overlay.put(storageKey, nil, false) }
 func (s state) AddKeyCount(delta int64)              { s.machine.overlay.addKeyCount(delta) }
 func (s state) GetKeyCount() int64                   { return s.machine.GetKeyCount() }
-
-func (s state) GetSlotRange() (first, last uint16) {
-	return s.machine.options.FirstSlot, s.machine.options.LastSlot
-}
 
 func (s state) Scan(from, to []byte, visit func(storageKey, value []byte) bool) {
 	s.machine.waitUntilApplied()

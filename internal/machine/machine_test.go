@@ -13,6 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/store"
 )
 
@@ -73,7 +74,7 @@ func newHookedDriver(t *testing.T, limits memoryLimits) (*driver, *hookedStore) 
 	rows, _, err := store.Open(t.TempDir(), store.Options{Cache: cache})
 	requireNoError(t, err)
 	hooked := &hookedStore{rows, func() {}, func() {}}
-	return newDriver(t, newMachine(hooked, header{lastSlot: 16383}, Options{LastSlot: 16383, RowCacheBytes: limits.rowCacheBytes})), hooked
+	return newDriver(t, newMachine(hooked, header{}, Options{RowCacheBytes: limits.rowCacheBytes})), hooked
 }
 
 func TestPartitionReadsSeeExactlyTheLastCheckpoint(t *testing.T) {
@@ -94,21 +95,21 @@ func TestSweepDeletesExpiredKeysIncludingThoseBelowItsLastScan(t *testing.T) {
 		d.Checkpoint(d.position, nil)
 		d.waitUntilApplied()
 		now := d.position.Timestamp.Add(time.Hour)
-		operations := d.CollectExpired(now, 100)
+		operations := d.CollectExpired(now, allSlots, 100)
 		if len(operations) != 1 {
 			t.Fatalf("the sweep returned %d operations, expected 1", len(operations))
 		}
-		if len(d.CollectExpired(now, 100)) != 0 {
+		if len(d.CollectExpired(now, allSlots, 100)) != 0 {
 			t.Fatal("the sweep returned a key twice within sweepRetryDelay")
 		}
-		if now = now.Add(sweepRetryDelay); len(d.CollectExpired(now, 100)) != 1 {
+		if now = now.Add(sweepRetryDelay); len(d.CollectExpired(now, allSlots, 100)) != 1 {
 			t.Fatal("the sweep did not return a remaining key after sweepRetryDelay")
 		}
 		d.position.Timestamp = d.position.Timestamp.Add(time.Second)
 		d.executeOperation(operations[0])
 		d.Checkpoint(d.position, nil)
 		d.waitUntilApplied()
-		if len(d.CollectExpired(now.Add(sweepRetryDelay), 100)) != 0 || d.GetKeyCount() != 0 {
+		if len(d.CollectExpired(now.Add(sweepRetryDelay), allSlots, 100)) != 0 || d.GetKeyCount() != 0 {
 			t.Fatalf("%d keys remain after the sweep", d.GetKeyCount())
 		}
 	}
@@ -248,8 +249,8 @@ func TestDataOfAnotherPartitionIsRefused(t *testing.T) {
 	m, _ := openMachine(t, disk, largeLimits)
 	m.Checkpoint(getPosition(1), nil)
 	requireNoError(t, m.Close())
-	_, _, err := Open(testDirectory, Options{LastSlot: 100, FileSystem: disk})
-	if err == nil || errors.Is(err, store.ErrDamaged) || !strings.Contains(err.Error(), "slots 0 to 100") {
+	_, _, err := Open(testDirectory, Options{Partition: 1, FileSystem: disk})
+	if err == nil || errors.Is(err, store.ErrDamaged) || !strings.Contains(err.Error(), "this is partition 1") {
 		t.Fatalf("Open returned %v", err)
 	}
 }
@@ -268,7 +269,7 @@ func TestFault04ReadOfCorruptedRowNeverReplies(t *testing.T) {
 	outcomes := make(chan error, 2)
 	cache := store.NewCache(1) // no warm-up
 	defer cache.Close()
-	m, _, err := Open(testDirectory, Options{LastSlot: 16383, FileSystem: disk, Cache: cache, OnFailure: func(err error) { outcomes <- err }})
+	m, _, err := Open(testDirectory, Options{FileSystem: disk, Cache: cache, OnFailure: func(err error) { outcomes <- err }})
 	requireNoError(t, err)
 	payload := compileLine(t, "GET seat").Payload
 	go func() {
@@ -286,7 +287,7 @@ func FuzzReadSnapshot(f *testing.F) {
 	f.Add(stream)
 	f.Fuzz(func(t *testing.T, input []byte) {
 		reader := frameReader{input: bytes.NewReader(input)}
-		_, err := reader.readHeader(Options{LastSlot: 16383})
+		_, err := reader.readHeader(Options{})
 		if err == nil {
 			err = reader.readRows(func(_, _ []byte) error { return nil })
 		}
@@ -295,3 +296,5 @@ func FuzzReadSnapshot(f *testing.F) {
 		}
 	})
 }
+
+var allSlots = slotmap.DivideEvenly([]slotmap.PartitionID{0})

@@ -116,7 +116,7 @@ func openMachine(t rapid.TB, disk *disktest.Disk, limits memoryLimits) (*Machine
 	t.Helper()
 	cache := store.NewCache(limits.cacheBytes)
 	defer cache.Close()
-	m, checkpoint, err := Open(testDirectory, Options{LastSlot: 16383, FileSystem: disk, Cache: cache, RowCacheBytes: limits.rowCacheBytes})
+	m, checkpoint, err := Open(testDirectory, Options{FileSystem: disk, Cache: cache, RowCacheBytes: limits.rowCacheBytes})
 	requireNoError(t, err)
 	return m, checkpoint
 }

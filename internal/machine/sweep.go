@@ -10,6 +10,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/store"
 )
 
@@ -25,12 +26,12 @@ func (m *Machine) SubmitRows() {
 	}
 }
 
-// CollectExpired returns proposals that delete up to limit expired keys and as many tokens, other
+// CollectExpired returns proposals that delete up to limit expired keys and as many tokens of slots, other
 // than those that it returned within sweepRetryDelay. It reads only the store, so it need not run on
 // the partition loop, but its calls must not overlap each other or Close.
-func (m *Machine) CollectExpired(now order.Timestamp, limit int) []command.Operation {
+func (m *Machine) CollectExpired(now order.Timestamp, slots slotmap.Table, limit int) []command.Operation {
 	s := &m.sweep
-	s.now = now
+	s.now, s.slots = now, slots
 	maps.DeleteFunc(s.collectedAt, func(_ string, collectedAt order.Timestamp) bool {
 		return now < collectedAt || now >= collectedAt.Add(sweepRetryDelay)
 	})
@@ -43,6 +44,7 @@ func (m *Machine) CollectExpired(now order.Timestamp, limit int) []command.Opera
 type sweepState struct {
 	store       store.Store
 	now         order.Timestamp
+	slots       slotmap.Table
 	collectedAt map[string]order.Timestamp // by index row
 
 	mutex sync.Mutex // shared with the writer
@@ -53,10 +55,10 @@ type sweepState struct {
 
 func (s *sweepState) Get(storageKey []byte) ([]byte, bool) { return s.store.Get(string(storageKey)) }
 
-// Scan omits the rows in collectedAt, and adds those that it visits.
+// Scan omits the rows of other slots and those in collectedAt, and adds those that it visits.
 func (s *sweepState) Scan(from, to []byte, visit func(storageKey, value []byte) bool) {
 	s.store.Scan(s.skipEmptyRange(from, to), to, func(key, value []byte) bool {
-		if _, isCollected := s.collectedAt[string(key)]; isCollected {
+		if _, isCollected := s.collectedAt[string(key)]; isCollected || command.IsForeignExpiryRow(key, s.slots) {
 			return true
 		}
 		s.collectedAt[string(key)] = s.now

@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 	"time"
 
@@ -12,9 +14,13 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/knowledge"
-	"github.com/vurelia/onetrip/internal/machine"
 	"github.com/vurelia/onetrip/internal/placement"
 )
+
+// slotMoveTimeout bounds the wait for a slot that no partition reports as its own.
+const slotMoveTimeout = 10 * time.Second
+
+var errSlotMoving = errors.New("is moving to another partition")
 
 // dataServer implements admin.DataServer: the node's side of backup, restore, export and import.
 type dataServer struct {
@@ -74,12 +80,22 @@ func (s *dataServer) listReplicaNodes(id placement.PartitionID) (nodes []config.
 
 // findSlotOwner returns the partition that owns slot as far as this node knows.
 func (s *dataServer) findSlotOwner(slot uint16) placement.PartitionID {
-	return s.node.getPlacement().GetPartition(slot)
+	return s.node.router.GetSlotTable().FindRun(slot).Owner
 }
 
-// ownsSlot reports whether a snapshot of a partition holds every write to slot up to its position.
-func (s *dataServer) ownsSlot(id placement.PartitionID, _ *machine.Snapshot, slot uint16) bool {
-	return s.findSlotOwner(slot) == id
+// trySlotOwner calls attempt with the owner of slot. While that fails because the slot is moving or the hint
+// is outdated, it reads the owners and repeats the call, for up to slotMoveTimeout.
+func (s *dataServer) trySlotOwner(ctx context.Context, slot uint16, attempt func(placement.PartitionID) error) error {
+	for deadline := time.Now().Add(slotMoveTimeout); ; {
+		id := s.findSlotOwner(slot)
+		err := attempt(id)
+		isMoving := err != nil && (strings.Contains(err.Error(), errSlotMoving.Error()) || !s.node.getPlacement().HasPartition(id))
+		if !isMoving || time.Now().After(deadline) || !sleepFor(ctx, rebalancePollInterval) {
+			return err
+		}
+		owners, _ := s.node.getSlotOwners(ctx) // After a failure, hints still arrive from other nodes.
+		s.node.router.LearnSlots(owners.mergeTables())
+	}
 }
 
 // validateSpeed checks a multiplier of the rate limits.

@@ -21,8 +21,8 @@ import (
 	"github.com/vurelia/onetrip/internal/machine"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/placement"
-	"github.com/vurelia/onetrip/internal/router"
 	"github.com/vurelia/onetrip/internal/rowstream"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 const (
@@ -76,45 +76,40 @@ type replicaRowRead struct {
 	Partition placement.PartitionID `json:"partition"`
 }
 
-// useCurrentSnapshot calls use with a snapshot of a local replica. Unless options.IsSalvage is set, it has
-// every write that was acknowledged before this call, because a read without keys checkpoints them.
-func (s *dataServer) useCurrentSnapshot(ctx context.Context, id placement.PartitionID, options admin.ReadOptions, use func(*machine.Snapshot) error) error {
+// useCurrentSnapshot calls use with a snapshot of a local replica, and the slots that it holds whole. Unless
+// options.IsSalvage is set, it has every write to those that was acknowledged before this call.
+func (s *dataServer) useCurrentSnapshot(ctx context.Context, id placement.PartitionID, options admin.ReadOptions, use func(*machine.Snapshot, slotmap.Table) error) error {
 	local := s.node.getPartitions()[id]
 	if local == nil || !options.IsSalvage && !local.IsServing() {
 		return errors.New("the replica is not serving")
 	}
 	if !options.IsSalvage {
-		barrier, err := command.Compile([][]byte{[]byte("DBSIZE")}, command.Options{})
-		if err == nil {
-			_, err = awaitInteger(ctx, func(done func([]byte)) { local.Submit(router.Session{}, barrier, done) })
-		}
-		if err != nil {
-			return err
-		}
+		return local.UseOwnedSnapshot(ctx, use)
 	}
 	return local.UseSnapshot(ctx, order.Position{}, func(snapshot *machine.Snapshot) error {
-		if snapshot.GetCheckpoint().Position == (order.Position{}) {
+		configuration := local.GetStatus().Configuration
+		if snapshot.GetCheckpoint().Position == (order.Position{}) || configuration == nil {
 			return errors.New("the replica has no data")
 		}
-		return use(snapshot)
+		return use(snapshot, command.SelectCompleteSlots(snapshot, configuration.Ownership.GetOwnedSlots()))
 	})
 }
 
-func (s *dataServer) checkOwnership(id placement.PartitionID, snapshot *machine.Snapshot, slot uint16) error {
-	if !s.ownsSlot(id, snapshot, slot) {
-		return fmt.Errorf("slot %d is moving to another partition", slot)
+func checkOwnership(owned slotmap.Table, slot uint16) error {
+	if owned.FindRun(slot).Version == 0 {
+		return fmt.Errorf("slot %d %w", slot, errSlotMoving)
 	}
 	return nil
 }
 
 func (s *dataServer) inspectSnapshot(ctx context.Context, query snapshotQuery) (summary snapshotSummary, err error) {
-	err = s.useCurrentSnapshot(ctx, query.Partition, query.ReadOptions, func(snapshot *machine.Snapshot) (err error) {
+	err = s.useCurrentSnapshot(ctx, query.Partition, query.ReadOptions, func(snapshot *machine.Snapshot, owned slotmap.Table) (err error) {
 		summary = snapshotSummary{Position: snapshot.GetCheckpoint().Position, KeyCount: snapshot.GetKeyCount()}
 		if query.JobName == "" {
 			return nil
 		}
 		summary.JobState, err = command.FindJobState(snapshot, query.JobName)
-		return cmp.Or(s.checkOwnership(query.Partition, snapshot, command.JobSlot), err)
+		return cmp.Or(checkOwnership(owned, command.JobSlot), err)
 	})
 	return summary, err
 }
@@ -177,7 +172,11 @@ func (s *dataServer) CountKeys(ctx context.Context, options admin.ReadOptions) (
 
 // GetJobState implements admin.DataServer.
 func (s *dataServer) GetJobState(ctx context.Context, name string) ([]byte, error) {
-	summary, err := s.queryPartition(ctx, snapshotQuery{Partition: s.findSlotOwner(command.JobSlot), JobName: name})
+	var summary snapshotSummary
+	err := s.trySlotOwner(ctx, command.JobSlot, func(id placement.PartitionID) (err error) {
+		summary, err = s.queryPartition(ctx, snapshotQuery{Partition: id, JobName: name})
+		return err
+	})
 	return summary.JobState, err
 }
 
@@ -190,8 +189,7 @@ func (s *dataServer) OpenRows(ctx context.Context, read admin.RowRead) (io.Reade
 		return nil, err
 	}
 	var stream *bufio.Reader
-	id := s.findSlotOwner(read.FirstSlot)
-	err := s.tryReplicas(ctx, id, read.ReadOptions, func(target config.NodeID) error {
+	openAtReplica := func(id placement.PartitionID, target config.NodeID) error {
 		connection, err := s.node.openStream(ctx, target, methodReadRows, replicaRowRead{read, id})
 		if err != nil {
 			return err
@@ -202,6 +200,9 @@ func (s *dataServer) OpenRows(ctx context.Context, read admin.RowRead) (io.Reade
 			return errors.New(string(bytes.TrimSpace(refusal)))
 		}
 		return err
+	}
+	err := s.trySlotOwner(ctx, read.FirstSlot, func(id placement.PartitionID) error {
+		return s.tryReplicas(ctx, id, read.ReadOptions, func(target config.NodeID) error { return openAtReplica(id, target) })
 	})
 	return stream, err
 }
@@ -209,12 +210,12 @@ func (s *dataServer) OpenRows(ctx context.Context, read admin.RowRead) (io.Reade
 // sendRows writes one line with the reason for a refusal, or else an empty line and a row stream.
 func (s *dataServer) sendRows(ctx context.Context, read replicaRowRead, output io.Writer) error {
 	var streamErr error
-	refusal := s.useCurrentSnapshot(ctx, read.Partition, read.ReadOptions, func(snapshot *machine.Snapshot) error {
-		if err := s.checkOwnership(read.Partition, snapshot, read.FirstSlot); err != nil {
+	refusal := s.useCurrentSnapshot(ctx, read.Partition, read.ReadOptions, func(snapshot *machine.Snapshot, slots slotmap.Table) error {
+		if err := checkOwnership(slots, read.FirstSlot); err != nil {
 			return err
 		}
 		owned := rowstream.SlotRange{FirstSlot: read.FirstSlot, LastSlot: read.FirstSlot}
-		for owned.LastSlot < read.LastSlot && s.ownsSlot(read.Partition, snapshot, owned.LastSlot+1) {
+		for owned.LastSlot < read.LastSlot && checkOwnership(slots, owned.LastSlot+1) == nil {
 			owned.LastSlot++
 		}
 		read.SlotRange = owned

@@ -15,7 +15,6 @@ import (
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/placement"
-	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/transport"
 )
 
@@ -35,7 +34,6 @@ type method string
 
 const (
 	methodStatus    method = "status"
-	methodFound     method = "found"
 	methodSetPolicy method = "set-policy"
 	methodSnapshot  method = "snapshot"
 )
@@ -50,10 +48,8 @@ type callRequest struct {
 }
 
 type callResponse struct {
-	Error string `json:"error,omitempty"`
-	// IsFounded answers methodFound for a partition that exists.
-	IsFounded bool                  `json:"is_founded,omitempty"`
-	Status    admin.PartitionStatus `json:"status,omitzero"`
+	Error  string                `json:"error,omitempty"`
+	Status admin.PartitionStatus `json:"status,omitzero"`
 	// Result and Sentinel answer a registered method. Sentinel is the text of the admin error that Error wraps.
 	Result   json.RawMessage `json:"result,omitempty"`
 	Sentinel string          `json:"sentinel,omitempty"`
@@ -164,9 +160,6 @@ func (n *node) handleCall(ctx context.Context, request callRequest) callResponse
 		err = errors.New("the partition is not placed on this node")
 	case request.Method == methodStatus:
 		response.Status = n.describePartition(request.Partition)
-	case request.Method == methodFound:
-		err = target.Found(ctx)
-		response.IsFounded = errors.Is(err, replica.ErrFounded)
 	case request.Method == methodSetPolicy:
 		err = target.SetPolicy(ctx, request.Policy)
 	default:

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/synthesis"
 )
 
@@ -43,12 +44,12 @@ func (n *node) Initialize(ctx context.Context) error {
 		return err
 	}
 	var hasFoundedAny atomic.Bool
+	table := slotmap.DivideEvenly(n.getPlacement().GetPartitionIDs())
 	err := n.forEachPartition(func(id placement.PartitionID) error {
-		response, err := n.callReplica(ctx, 0, callRequest{Method: methodFound, Partition: id})
-		if response.IsFounded {
-			return nil
+		isNew, err := n.foundPartition(ctx, id, table)
+		if isNew {
+			hasFoundedAny.Store(true)
 		}
-		hasFoundedAny.Store(true)
 		return err
 	})
 	switch {

@@ -62,7 +62,7 @@ func (n *node) buildView(previous *view, next *membership.Membership) (*view, er
 }
 
 func (n *node) openReplica(v *view, id placement.PartitionID) (*replicaProcess, error) {
-	opened, checkpoint, err := n.storage.openMachine(v.placement, id)
+	opened, checkpoint, err := n.storage.openMachine(id)
 	if err != nil {
 		return nil, err
 	}

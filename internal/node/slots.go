@@ -1,4 +1,178 @@
 package node
 
-// setUpSlots registers the routes, call methods and tasks of this file.
-func (n *node) setUpSlots() error { return nil }
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/partition"
+	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/slotmap"
+)
+
+// This file founds partitions, and keeps the router's hints of the slots' owners up to date.
+
+const (
+	methodFound         method = "found"
+	methodExchangeHints method = "exchange-hints"
+
+	// slotPollInterval is how often the node looks at the Ownership of its own replicas.
+	slotPollInterval = 100 * time.Millisecond
+	// A node exchanges hints with a random member every maxExchangeInterval. While a hint is missing or
+	// names an unknown partition, the interval starts at slotPollInterval and grows to maxUrgentExchangeInterval.
+	maxExchangeInterval       = 10 * time.Second
+	maxUrgentExchangeInterval = 2 * time.Second
+)
+
+// slotArguments are those of every call that concerns one partition's slots.
+type slotArguments struct {
+	Partition placement.PartitionID `json:"partition"`
+	Slots     slotmap.Table         `json:"slots,omitempty"`
+	// Revision and BatchSize belong to methodPlanDepartures, and IsImport to methodClearSlots.
+	Revision  uint64 `json:"revision,omitempty"`
+	BatchSize uint16 `json:"batch_size,omitempty"`
+	IsImport  bool   `json:"is_import,omitempty"`
+}
+
+// setUpSlots registers the routes, call methods and tasks that concern slots.
+func (n *node) setUpSlots() error {
+	addSlotMethod(n, methodFound, serveFound)
+	addSlotMethod(n, methodReadOwnership, serveReadOwnership)
+	addSlotMethod(n, methodPlanDepartures, servePlanDepartures)
+	addSlotMethod(n, methodClose, serveClose)
+	addSlotMethod(n, methodClearSlots, n.clearSlots)
+	addSlotMethod(n, methodAdoptSlots, serveAdoptSlots)
+	addMethod(n, methodExchangeHints, func(_ context.Context, hints slotmap.Table) (slotmap.Table, error) {
+		if !hints.IsValid() {
+			return nil, fmt.Errorf("%w: malformed slot table", admin.ErrInvalid)
+		}
+		return n.router.LearnSlots(hints), nil
+	})
+	n.addRoutes(
+		admin.NewJSONRoute(http.MethodGet+" "+admin.SlotsPath, admin.AccessReadOnly, n.describeSlots),
+		admin.NewJSONRoute(http.MethodPost+" "+admin.RebalancePath, admin.AccessAdmin, n.startRebalancing))
+	n.addTask(n.followReplicas)
+	n.addTask(n.exchangeHints)
+	n.addTask(n.superviseHandovers)
+	return nil
+}
+
+// addSlotMethod registers a method that runs at this node's replica of a partition.
+func addSlotMethod[Result any](n *node, name method, serve func(context.Context, *partition.Partition, slotArguments) (Result, error)) {
+	addMethod(n, name, func(ctx context.Context, arguments slotArguments) (result Result, err error) {
+		local := n.getPartitions()[arguments.Partition]
+		switch {
+		case !arguments.Slots.IsValid():
+			return result, fmt.Errorf("%w: malformed slot table", admin.ErrInvalid)
+		case local == nil:
+			return result, fmt.Errorf("partition %d is not placed on this node", arguments.Partition)
+		}
+		return serve(ctx, local, arguments)
+	})
+}
+
+// callPartition runs an idempotent method of addSlotMethod at this site's replica, or else at the first
+// other one that succeeds. An error that wraps admin.ErrInvalid is final.
+func callPartition[Result any](ctx context.Context, n *node, name method, arguments slotArguments) (result Result, firstErr error) {
+	layout, cluster := n.getPlacement(), n.getCluster()
+	if !layout.HasPartition(arguments.Partition) {
+		return result, fmt.Errorf("%w: the cluster has no partition %d", admin.ErrInvalid, arguments.Partition)
+	}
+	for distance := range len(cluster.Sites) {
+		target := layout.GetNode(arguments.Partition, knowledge.Site((int(cluster.GetSite(n.self))+distance)%len(cluster.Sites)))
+		answer, err := callNode[Result](ctx, n, target, name, arguments)
+		if err == nil || errors.Is(err, admin.ErrInvalid) {
+			return answer, err
+		}
+		if firstErr == nil {
+			firstErr = fmt.Errorf("%w: %s of partition %d at %s: %w", admin.ErrUnavailable, name, arguments.Partition, cluster.Nodes[target].Name, err)
+		}
+	}
+	return result, firstErr
+}
+
+// foundPartition creates a partition at the first site, and reports false if it exists already. table is the
+// division of the slots in a new cluster, and nil for a partition that is added later and owns none.
+func (n *node) foundPartition(ctx context.Context, id placement.PartitionID, table slotmap.Table) (isNew bool, err error) {
+	layout := n.getPlacement()
+	if !layout.HasPartition(id) {
+		return false, fmt.Errorf("%w: the cluster has no partition %d", admin.ErrInvalid, id)
+	}
+	target := layout.GetNode(id, 0)
+	if isNew, err = callNode[bool](ctx, n, target, methodFound, slotArguments{Partition: id, Slots: table}); err != nil {
+		err = fmt.Errorf("partition %d at %s: %w", id, n.getCluster().Nodes[target].Name, err)
+	}
+	return isNew, err
+}
+
+func serveFound(ctx context.Context, local *partition.Partition, arguments slotArguments) (isNew bool, err error) {
+	if err = local.Found(ctx, arguments.Slots); errors.Is(err, replica.ErrFounded) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// sleepFor reports false if ctx ends first.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+// followReplicas passes the fences that this node's replicas have passed to the router, and the router's
+// hints to the client server. A hint that came before its fence would only pause the slots for longer.
+func (n *node) followReplicas(ctx context.Context) {
+	var shownHints slotmap.Table
+	var shownPlacement *placement.Map
+	for isRunning := true; isRunning; isRunning = sleepFor(ctx, slotPollInterval) {
+		for _, local := range n.getPartitions() {
+			n.router.LearnSlots(local.GetStatus().SlotTable)
+		}
+		if hints, layout := n.router.GetSlotTable(), n.getPlacement(); layout != shownPlacement || !slices.Equal(hints, shownHints) {
+			n.server.Reconfigure(n.getCluster(), layout, hints)
+			shownHints, shownPlacement = hints, layout
+		}
+	}
+}
+
+// exchangeHints merges the hints of this node and of a random member, every other time one of its own site.
+// A refused operation updates a hint sooner, but only if the former owner still exists.
+func (n *node) exchangeHints(ctx context.Context) {
+	exchangedAt, urgentInterval := time.Now(), slotPollInterval
+	for exchangeCount := 0; sleepFor(ctx, slotPollInterval); {
+		hints, layout := n.router.GetSlotTable(), n.getPlacement()
+		interval := urgentInterval
+		if hints.CountSlots() == slotmap.SlotCount && !slices.ContainsFunc(hints, func(run slotmap.Run) bool { return !layout.HasPartition(run.Owner) }) {
+			interval, urgentInterval = maxExchangeInterval, slotPollInterval
+		}
+		if time.Since(exchangedAt) < interval {
+			continue
+		}
+		members := layout.GetSiteNodes(n.getCluster().GetSite(n.self))
+		if exchangeCount++; exchangeCount%2 == 0 || len(members) < 2 {
+			members = layout.GetNodes()
+		}
+		n.exchangeHintsWith(ctx, members[rand.IntN(len(members))])
+		exchangedAt, urgentInterval = time.Now(), min(urgentInterval*5/4, maxUrgentExchangeInterval)
+	}
+}
+
+// exchangeHintsWith ignores a failure, since a later exchange makes up for it.
+func (n *node) exchangeHintsWith(ctx context.Context, member config.NodeID) {
+	ctx, cancel := context.WithTimeout(ctx, 2*dialTimeout)
+	defer cancel()
+	if hints, err := callNode[slotmap.Table](ctx, n, member, methodExchangeHints, n.router.GetSlotTable()); err == nil && hints.IsValid() {
+		n.router.LearnSlots(hints)
+	}
+}

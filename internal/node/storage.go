@@ -99,9 +99,8 @@ func (s *storage) getStoreDirectory(id placement.PartitionID) string {
 	return filepath.Join(s.directory, fmt.Sprintf(storeFormat, id))
 }
 
-func (s *storage) openMachine(layout *placement.Map, id placement.PartitionID) (opened *machine.Machine, checkpoint machine.Checkpoint, err error) {
-	options := machine.Options{Cache: s.cache, OnFailure: s.onFailure}
-	options.FirstSlot, options.LastSlot = layout.GetSlotRange(id)
+func (s *storage) openMachine(id placement.PartitionID) (opened *machine.Machine, checkpoint machine.Checkpoint, err error) {
+	options := machine.Options{Partition: id, Cache: s.cache, OnFailure: s.onFailure}
 	err = s.openOrReplace(s.getStoreDirectory(id), func(directory string) (err error) {
 		opened, checkpoint, err = machine.Open(directory, options)
 		return err

@@ -14,7 +14,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/diskfile"
-	"github.com/vurelia/onetrip/internal/placement"
 )
 
 func newCluster(t *testing.T) *config.Cluster {
@@ -38,7 +37,7 @@ func appendRecord(t *testing.T, cluster *config.Cluster) int {
 		t.Fatal(err)
 	}
 	records := opened.takeRecords(0)
-	store, _, err := opened.openMachine(placement.New(cluster), 0)
+	store, _, err := opened.openMachine(0)
 	if err != nil {
 		t.Fatal(err)
 	}

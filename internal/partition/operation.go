@@ -27,8 +27,11 @@ func (p *Partition) Submit(session router.Session, operation command.Operation, 
 // startOperations answers the stale reads among arrived, and passes the rest through admission.
 func (p *Partition) startOperations(arrived []submission) {
 	arrived = slices.DeleteFunc(arrived, func(submitted submission) bool {
-		isStaleRead := submitted.operation.Kind == command.KindStaleRead
+		// A stale read of a slot that has left or is arriving is refused or waits as any other read.
+		isStaleRead := submitted.operation.Kind == command.KindStaleRead &&
+			p.replica.CheckClaims(submitted.operation.Claims, false) == replica.ClaimValid
 		if isStaleRead {
+			p.recordStart(&submitted.operation)
 			submitted.done(p.readStale(submitted.operation.Payload))
 		}
 		return isStaleRead
@@ -58,12 +61,13 @@ func (p *Partition) startOperation(submitted *submission) {
 		IsRead:  !isWrite,
 		Keys:    operation.Keys,
 		Payload: operation.Payload,
+		Claims:  operation.Claims,
 		Done: func(result replica.Result) {
 			p.admission.finishRequest()
 			if result.Outcome != replica.OutcomeExecuted {
 				result.Reply = p.getRefusal(result.Outcome)
 			} else {
-				p.recordAnswer(isWrite, result.AttemptCount, p.now.Monotonic-start)
+				p.recordExecution(isWrite, result.HasConflict, result.AttemptCount, p.now.Monotonic-start)
 			}
 			done(result.Reply)
 		},
@@ -81,6 +85,8 @@ func (p *Partition) readStale(payload []byte) []byte {
 // getRefusal counts an outcome other than OutcomeExecuted and returns its error reply.
 func (p *Partition) getRefusal(outcome replica.Outcome) []byte {
 	switch outcome {
+	case replica.OutcomeMoved:
+		return router.EncodeMovedReply(p.replica.GetSlotTable())
 	case replica.OutcomeNoQuorum:
 		p.options.Metrics.NoQuorum.Inc()
 		return router.ReplyNoQuorum

@@ -26,7 +26,7 @@ func TestRule3MessagesWaitForSync(t *testing.T) {
 	logDisk := disktest.New(1)
 	log, err := wal.Open("wal", wal.Options{FileSystem: logDisk}, func(uint16, wal.Offset, []byte) error { return nil })
 	disktest.RequireNoError(t, err)
-	stateMachine, checkpoint, err := machine.Open("store", machine.Options{LastSlot: config.SlotCount - 1, FileSystem: disktest.New(2)})
+	stateMachine, checkpoint, err := machine.Open("store", machine.Options{FileSystem: disktest.New(2)})
 	disktest.RequireNoError(t, err)
 	var sentCount, blockedSyncCount atomic.Int64
 	isReleased := make(chan struct{})

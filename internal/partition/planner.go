@@ -9,6 +9,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/synthesis"
 )
 
@@ -84,6 +85,7 @@ func (p *Partition) reconsiderScheme(status *replica.Status, kept *keptScheme) (
 }
 
 func (p *Partition) requestSwitch(ctx context.Context, current *replica.Configuration, plan replica.Plan) error {
+	plan.Ownership = current.Ownership
 	return p.callOnLoop(ctx, func() error { return p.replica.RequestSwitch(current.Epoch, plan) })
 }
 
@@ -122,9 +124,9 @@ func (p *Partition) buildPlan(policy, reason string, live knowledge.SiteSet) (re
 	return replica.Plan{Policy: policy, Reason: reason, Scheme: built}, err
 }
 
-// Found creates the partition's first epoch with the configured policy, and returns once every site
-// has it on disk. It can return the errors of replica.Found.
-func (p *Partition) Found(ctx context.Context) error {
+// Found creates the partition's first epoch with the configured policy and the slots that table gives it,
+// and returns once every site has it on disk. It can return the errors of replica.Found.
+func (p *Partition) Found(ctx context.Context, table slotmap.Table) error {
 	if p.GetStatus().Configuration != nil {
 		return replica.ErrFounded
 	}
@@ -133,6 +135,7 @@ func (p *Partition) Found(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	plan.Ownership = &slotmap.Ownership{Self: p.options.ID, Table: table}
 	if err := p.callOnLoop(ctx, func() error { return p.replica.Found(plan) }); err != nil {
 		return err
 	}

@@ -52,9 +52,19 @@ func (p *Partition) installSnapshot(staged *machine.Staged, transferTime time.Du
 	p.options.Logger.Info("installed a snapshot", "position", checkpoint.Position, "transfer_time", transferTime)
 }
 
-// UseSnapshot calls use with a snapshot of the store exactly at position, once the replica gets there.
-// The zero position stands for the last checkpoint, with its metadata.
+// UseSnapshot calls use with the result of TakeSnapshot, and closes that.
 func (p *Partition) UseSnapshot(ctx context.Context, position order.Position, use func(*machine.Snapshot) error) error {
+	snapshot, err := p.TakeSnapshot(ctx, position)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	return use(snapshot)
+}
+
+// TakeSnapshot returns a snapshot of the store exactly at position, once the replica gets there. The zero
+// position stands for the last checkpoint, with its metadata. The caller closes the snapshot.
+func (p *Partition) TakeSnapshot(ctx context.Context, position order.Position) (*machine.Snapshot, error) {
 	type delivery struct {
 		snapshot *machine.Snapshot
 		err      error
@@ -78,12 +88,8 @@ func (p *Partition) UseSnapshot(ctx context.Context, position order.Position, us
 	})
 	select {
 	case delivered := <-deliveries:
-		if delivered.err != nil {
-			return delivered.err
-		}
-		defer delivered.snapshot.Close()
-		return use(delivered.snapshot)
+		return delivered.snapshot, delivered.err
 	case <-ctx.Done():
-		return fmt.Errorf("wait for position %v: %w", position, ctx.Err())
+		return nil, fmt.Errorf("wait for position %v: %w", position, ctx.Err())
 	}
 }

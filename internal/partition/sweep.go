@@ -31,15 +31,18 @@ func (p *Partition) runSweeper(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		if status := p.GetStatus(); !status.IsCoordinator || !status.IsServing {
+		status := p.GetStatus()
+		if !status.IsCoordinator || !status.IsServing {
 			continue
 		}
 		if p.callOnLoop(ctx, func() error { p.options.Machine.SubmitRows(); return nil }) != nil {
 			return
 		}
-		operations := p.options.Machine.CollectExpired(p.readClock().Timestamp, sweepRowLimit)
+		owned := status.Configuration.Ownership.GetOwnedSlots()
+		operations := p.options.Machine.CollectExpired(p.readClock().Timestamp, owned, sweepRowLimit)
 		start := time.Now()
 		for index, operation := range operations {
+			operation.Claims = owned
 			time.Sleep(sweepInterval*time.Duration(index)/time.Duration(len(operations)) - time.Since(start))
 			select {
 			case <-ctx.Done():
@@ -53,6 +56,6 @@ func (p *Partition) runSweeper(ctx context.Context) {
 
 func (p *Partition) proposeSweep(operation command.Operation, done func(replica.Result)) {
 	p.inbox.addCall(func() {
-		p.replica.Submit(p.now, replica.Request{Keys: operation.Keys, Payload: operation.Payload, Done: done})
+		p.replica.Submit(p.now, replica.Request{Keys: operation.Keys, Payload: operation.Payload, Claims: operation.Claims, Done: done})
 	})
 }

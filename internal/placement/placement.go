@@ -6,11 +6,11 @@ import (
 
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
-// PartitionID identifies a partition. A new cluster counts from 0. The ID of a retired partition is
-// never used again, so the IDs in use may have gaps.
-type PartitionID uint16
+// PartitionID identifies a partition.
+type PartitionID = slotmap.PartitionID
 
 // Assignment places the replicas of one partition.
 type Assignment struct {
@@ -107,20 +107,6 @@ func (m *Map) HasPartition(partition PartitionID) bool {
 
 // GetPartitionCount returns the number of partitions.
 func (m *Map) GetPartitionCount() int { return m.partitionCount }
-
-// GetPartition returns the partition of a slot below config.SlotCount.
-func (m *Map) GetPartition(slot uint16) PartitionID {
-	return PartitionID(int(slot) * m.partitionCount / config.SlotCount)
-}
-
-// GetSlotRange returns the first and last slot of a partition, inclusive.
-func (m *Map) GetSlotRange(partition PartitionID) (first, last uint16) {
-	return m.getFirstSlot(partition), m.getFirstSlot(partition+1) - 1
-}
-
-func (m *Map) getFirstSlot(partition PartitionID) uint16 {
-	return uint16((int(partition)*config.SlotCount + m.partitionCount - 1) / m.partitionCount)
-}
 
 // GetNode returns the node that holds the replica at a site of a partition that the map has.
 func (m *Map) GetNode(partition PartitionID, site knowledge.Site) config.NodeID {

@@ -21,27 +21,6 @@ func buildCluster(partitionCount int, nodeCounts ...int) *config.Cluster {
 	return cluster
 }
 
-func TestSlotRangesCoverEverySlotOnce(t *testing.T) {
-	for _, partitionCount := range []int{1, 3, 5, 142, 10000, config.SlotCount} {
-		m := New(buildCluster(partitionCount, 1, 1, 1))
-		nextSlot := uint16(0)
-		for partition := range PartitionID(partitionCount) {
-			first, last := m.GetSlotRange(partition)
-			if excess := int(last-first) + 1 - config.SlotCount/partitionCount; first != nextSlot || excess < 0 || excess > 1 {
-				t.Fatalf("partition %d of %d has slots %d to %d, expected an equal share from %d", partition, partitionCount, first, last, nextSlot)
-			}
-			for ; nextSlot <= last; nextSlot++ {
-				if actual := m.GetPartition(nextSlot); actual != partition {
-					t.Fatalf("GetPartition(%d) = %d, expected %d", nextSlot, actual, partition)
-				}
-			}
-		}
-		if nextSlot != config.SlotCount {
-			t.Fatalf("%d partitions cover %d slots", partitionCount, nextSlot)
-		}
-	}
-}
-
 func TestReplicasAndPeersAreConsistent(t *testing.T) {
 	for _, partitionCount := range []int{0, 1, 7} {
 		cluster := buildCluster(partitionCount, 3, 1, 2)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 // StateMachine is the deterministic executor that a replica orders commands for.
@@ -24,9 +25,13 @@ type StateMachine interface {
 	Read(now order.Timestamp, payload []byte) (reply []byte, ok bool)
 	// Prefetch announces a payload that is likely to be passed to Execute or Read soon.
 	Prefetch(payload []byte)
+	// Announce names one of the next payloads for Execute or Read, so that their memory loads overlap.
+	Announce(payload []byte)
 	// Checkpoint states that every proposal at or below position is executed or aborted. The state
 	// machine stores exactly those results, atomically with position and metadata.
 	Checkpoint(position order.Position, metadata []byte)
+	// HasImported reports whether the last step of the handover that gave slots their version was executed.
+	HasImported(slots slotmap.Run) bool
 }
 
 // Clock is one reading of the driver's two clocks.
@@ -131,6 +136,9 @@ type Request struct {
 	IsRead  bool
 	Keys    []order.KeyHash
 	Payload []byte
+	// Claims has the slots that the request accesses, at the versions at which its sender believes that this
+	// partition owns them. A request without claims is not checked.
+	Claims slotmap.Table
 	// Done is called exactly once, within Limits.RequestTimeout and one interval.
 	Done func(Result)
 }
@@ -148,6 +156,8 @@ const (
 	OutcomeOverloaded
 	// OutcomeUnknown is for a write that takes effect at most once.
 	OutcomeUnknown
+	// OutcomeMoved is a refusal for a claim that GetSlotTable supersedes: the request never takes effect.
+	OutcomeMoved
 )
 
 // Result is the answer to a request.
@@ -156,4 +166,6 @@ type Result struct {
 	Reply   []byte
 	// AttemptCount is the number of times that the request was proposed.
 	AttemptCount int
+	// HasConflict is set for a proposal that met another pending write on one of its keys.
+	HasConflict bool
 }

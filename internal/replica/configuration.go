@@ -5,6 +5,7 @@ import (
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/scheme"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 // ClusterID identifies one founding of a partition. It is zero at a replica that knows no epoch.
@@ -22,7 +23,7 @@ type Member struct {
 	Boot        BootID
 }
 
-// Plan is a scheme and the grounds for it. The replica only reads Scheme.
+// Plan is what a planned switch changes: a scheme, the grounds for it, and the partition's slots.
 type Plan struct {
 	// Policy is the scheme name that the operator selected.
 	Policy string
@@ -31,6 +32,8 @@ type Plan struct {
 	// IsFallback marks a scheme that the replica derived when the live sites changed.
 	IsFallback bool
 	Scheme     scheme.Scheme
+	// Ownership is nil in a partition whose requests have no claims. A successor's plan must carry it on.
+	Ownership *slotmap.Ownership
 }
 
 // Configuration defines an epoch. It is immutable, and is the value that next(e) chooses.
@@ -39,6 +42,8 @@ type Configuration struct {
 	Cluster ClusterID
 	Epoch   order.Epoch
 	Members []Member
+	// Novices are the sites whose incarnation has replaced another one, and has not been a voter yet.
+	Novices knowledge.SiteSet
 	// SwitchTime is when sites start to propose in this epoch, unless its predecessor freezes first.
 	SwitchTime order.Timestamp
 }
@@ -57,6 +62,8 @@ func (f format) codeConfiguration(c *codec.Coder, configuration *Configuration) 
 	codec.Fixed(c, &configuration.Cluster)
 	codec.Unsigned(c, &configuration.Epoch)
 	codec.Slice(c, &configuration.Members, codeMember)
+	codec.Unsigned(c, &configuration.Novices)
+	codec.Optional(c, &configuration.Ownership, slotmap.CodeOwnership)
 	codec.Signed(c, &configuration.SwitchTime, 0)
 	codec.String(c, &configuration.Policy)
 	codec.String(c, &configuration.Reason)

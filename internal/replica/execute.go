@@ -49,6 +49,9 @@ func (r *Replica) advanceFrontier() {
 // executeProposals executes each committed proposal that no conflicting proposal, known or possible,
 // can still precede.
 func (r *Replica) executeProposals() {
+	for _, p := range r.runnable {
+		r.machine.Announce(p.payload)
+	}
 	for index := 0; index < len(r.runnable); index++ {
 		p := r.runnable[index]
 		if p.state == stateCommitted && (p.isCleared || !r.frontier.IsBefore(p.getPosition())) && p.leadsAllQueues() {
@@ -85,6 +88,7 @@ func (r *Replica) executeProposal(p *proposal) {
 		}
 	}
 	if request != nil {
+		request.hasConflict = p.hasConflict
 		request.answer(OutcomeExecuted, reply)
 	}
 	r.resolveProposal(p, stateExecuted)

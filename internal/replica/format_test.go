@@ -11,7 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/order"
 )
 
-const goldenPath = "testdata/disk-version-1.json"
+const goldenPath = "testdata/disk-version-2.json"
 
 var shouldWriteGolden = flag.Bool("write-golden", false, "create "+goldenPath+"; an existing file is never replaced")
 
@@ -81,7 +81,7 @@ func openImage(checkpoint Checkpoint, records []Record) (*Replica, *logMachine, 
 	return r, machine, err
 }
 
-func TestVersion1DiskOpensWhole(t *testing.T) {
+func TestVersion2DiskOpensWhole(t *testing.T) {
 	if _, err := os.Stat(goldenPath); *shouldWriteGolden && os.IsNotExist(err) {
 		_, image := runRecordedHistory(t)
 		encoded, _ := json.MarshalIndent(image, "", "\t")
@@ -109,8 +109,8 @@ func TestVersion1DiskOpensWhole(t *testing.T) {
 	requireCondition(t, len(r.peers[0].sightings) == 1, "the sighting of site 0 is restored")
 }
 
-// A release that writes other bytes must raise the format version, and still open the version 1 disk.
-func TestVersion1EncodingIsUnchanged(t *testing.T) {
+// A release that writes other bytes must raise the format version, and still open the version 2 disk.
+func TestVersion2EncodingIsUnchanged(t *testing.T) {
 	image, f := loadGoldenImage(t), format{testSiteCount}
 	for index, encoded := range image.Records {
 		var decoded record

@@ -8,6 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/scheme"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 const (
@@ -187,3 +188,6 @@ func requireCondition(t *testing.T, isMet bool, description string) {
 		t.Fatalf("expected that %s", description)
 	}
 }
+
+func (m *logMachine) Announce([]byte)              {}
+func (m *logMachine) HasImported(slotmap.Run) bool { return false }

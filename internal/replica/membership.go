@@ -153,6 +153,7 @@ func (r *Replica) planMembership() membership {
 			rested = rested.With(site)
 		}
 	}
+	ready &^= r.getBlockedNovices()
 	// A replica outside the live set may have restarted and forgotten its own failures, so it admits
 	// sites only when the majority needs them.
 	if planned.live.Count() < r.getMajority() {
@@ -217,6 +218,7 @@ func (r *Replica) buildNextConfiguration() *Configuration {
 		next.Scheme = next.Scheme.DeriveFallback(planned.live)
 		next.Reason, next.IsFallback = "the live sites changed", true
 	}
+	next.Novices = latest.configuration.findNovices(&next)
 	next.SwitchTime = 0
 	if planned.failed == 0 && !latest.isFrozen() {
 		next.SwitchTime = r.now.Timestamp.Add(r.limits.SwitchLead)

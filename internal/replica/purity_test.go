@@ -15,7 +15,7 @@ const internalPrefix = "github.com/vurelia/onetrip/internal/"
 
 // The simulator can replay a seed only if the core and everything that it imports is deterministic.
 func TestCoreHasNoInputOutputClockOrGoroutine(t *testing.T) {
-	corePackages := []string{"replica", "paxos", "knowledge", "scheme", "order", "codec"}
+	corePackages := []string{"replica", "paxos", "knowledge", "scheme", "order", "codec", "slotmap"}
 	allowedImports := []string{
 		"cmp", "encoding/binary", "errors", "fmt", "iter", "math", "math/bits", "slices", "sort", "time",
 		"github.com/cespare/xxhash/v2",

@@ -18,7 +18,8 @@ type barrier struct {
 	number   barrierNumber
 	deadline time.Duration
 	reads    []*request
-	repliers knowledge.SiteSet
+	// incarnations has the sender of each site's reply. See getRepliers.
+	incarnations [knowledge.MaxSites]IncarnationID
 	// The replies name every proposal of the epochs below firstEpoch, and those that named covers.
 	firstEpoch order.Epoch
 	named      []holding
@@ -72,14 +73,22 @@ func (r *Replica) startBarrier() {
 
 // addBarrierReply counts the reply of site for each barrier through number that still needs one.
 func (r *Replica) addBarrierReply(site knowledge.Site, number barrierNumber, firstEpoch order.Epoch, holdings []holding) {
+	h, incarnation := &r.peers[site].header, r.member.Incarnation
+	if site != r.site {
+		incarnation = h.member.Incarnation
+	}
+	if firstEpoch == 0 || h.latestEpoch > r.getLatestEpochNumber() {
+		return
+	}
 	for _, b := range r.barriers {
-		if b.number > number || firstEpoch == 0 {
+		if b.number > number {
 			return
 		}
-		if b.repliers.Has(site) || b.repliers.Count() >= r.getMajority() {
+		if b.incarnations[site] == incarnation || r.getRepliers(b).Count() >= r.getMajority() {
 			continue
 		}
-		b.repliers = b.repliers.With(site)
+		b.incarnations[site], b.openers = incarnation, b.openers.Without(site)
+		r.fenceEpoch = max(r.fenceEpoch, h.issuingEpoch, min(firstEpoch, h.latestEpoch))
 		b.firstEpoch = max(b.firstEpoch, firstEpoch)
 		if b.isOpenAt(site, firstEpoch, holdings) {
 			b.openers = b.openers.With(site)
@@ -92,6 +101,19 @@ func (r *Replica) addBarrierReply(site knowledge.Site, number barrierNumber, fir
 			}
 		}
 	}
+}
+
+// getRepliers returns the sites whose reply to b is from the incarnation that the latest epoch names. A
+// replaced incarnation may still run, and lacks what its successor has accepted.
+func (r *Replica) getRepliers(b *barrier) (repliers knowledge.SiteSet) {
+	if latest := r.getLatestEpoch(); latest != nil {
+		for site, member := range latest.configuration.Members {
+			if b.incarnations[site] == member.Incarnation {
+				repliers = repliers.With(knowledge.Site(site))
+			}
+		}
+	}
+	return repliers
 }
 
 // isOpenAt reports whether a reply proves that site had neither frozen the epoch of the barrier's stream
@@ -120,12 +142,13 @@ func (b *barrier) getCeiling() order.Position {
 func (r *Replica) completeReads() {
 	for len(r.barriers) > 0 {
 		b := r.barriers[0]
-		if b.repliers.Count() >= r.getMajority() && r.holdsNamedProposals(b) {
+		if r.getRepliers(b).Count() >= r.getMajority() && r.holdsNamedProposals(b) {
 			ceiling := b.getCeiling()
 			for _, q := range b.reads {
 				if !q.isProposal {
 					q.readLimit = r.findReadLimit(b, ceiling, q.Keys)
 					r.waitingReads = append(r.waitingReads, q)
+					r.machine.Announce(q.Payload)
 				}
 			}
 		} else if r.now.Monotonic <= b.deadline {
@@ -204,6 +227,15 @@ func (r *Replica) tryRead(q *request) bool {
 	}
 	if q.hasUnfinishedPredecessor() || !r.hasReachedReadLimit(q) {
 		return false
+	}
+	switch r.checkRequest(q) {
+	case ClaimPending:
+		return false
+	case ClaimMoved:
+		q.answer(OutcomeMoved, nil)
+		r.finishRequest(q)
+		return true
+	case ClaimValid:
 	}
 	if len(q.Keys) == 0 {
 		r.writeCheckpoint()

@@ -11,7 +11,7 @@ import (
 )
 
 // recordFormatVersion versions log records.
-const recordFormatVersion = 1
+const recordFormatVersion = 2
 
 // ErrIncompleteLog means that the log lacks a record that the replica had not released.
 var ErrIncompleteLog = errors.New("the log is incomplete")

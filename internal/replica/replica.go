@@ -44,6 +44,8 @@ type Replica struct {
 	epochs        []*epoch
 	issuingEpoch  order.Epoch
 	retainedBytes int
+	// fenceEpoch is the highest epoch known to be in use here or at a barrier's replier. Its fences apply.
+	fenceEpoch order.Epoch
 
 	// Execution. Every proposal at or below frontier is held or aborted.
 	frontier, stable, checkpointed, durable, floor, restored order.Position

@@ -32,6 +32,7 @@ type request struct {
 	// readLimit is the last proposal that a barrier read must wait for.
 	readLimit              order.Position
 	isAnswered, isFinished bool
+	hasConflict            bool
 }
 
 type sessionKey struct {
@@ -53,6 +54,9 @@ type requestState struct {
 // Submit starts a request. The replica keeps its Keys and Payload.
 func (r *Replica) Submit(now Clock, submitted Request) {
 	switch {
+	case r.GetSlotTable().Supersedes(submitted.Claims):
+		submitted.Done(Result{Outcome: OutcomeMoved})
+		return
 	case now.Monotonic-r.quorumAt > refusalDelay && !r.hasQuorum():
 		submitted.Done(Result{Outcome: OutcomeNoQuorum})
 		return
@@ -126,6 +130,10 @@ func (r *Replica) assignRequests() {
 	canAssign := r.IsServing() && r.canVote(e) && !r.isFinished(e)
 	budget := r.limits.WindowBytes / 8
 	r.unassigned = slices.DeleteFunc(r.unassigned, func(q *request) bool {
+		claimStatus := r.checkRequest(q)
+		if claimStatus == ClaimMoved {
+			q.answer(OutcomeMoved, nil)
+		}
 		if q.isAnswered { // It is never proposed again (rule 7), but still separates its neighbours.
 			if q.hasUnfinishedPredecessor() {
 				return false
@@ -133,7 +141,7 @@ func (r *Replica) assignRequests() {
 			r.finishRequest(q)
 			return true
 		}
-		if !canAssign || budget <= 0 || !r.assignRequest(q, e) {
+		if !canAssign || claimStatus != ClaimValid || budget <= 0 || !r.assignRequest(q, e) {
 			return false
 		}
 		budget -= len(q.Payload)
@@ -235,7 +243,7 @@ func (q *request) hasUnfinishedPredecessor() bool {
 func (q *request) answer(outcome Outcome, reply []byte) {
 	if !q.isAnswered {
 		q.isAnswered = true
-		q.Done(Result{Outcome: outcome, Reply: reply, AttemptCount: q.attemptCount})
+		q.Done(Result{Outcome: outcome, Reply: reply, AttemptCount: q.attemptCount, HasConflict: q.hasConflict})
 	}
 }
 

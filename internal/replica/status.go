@@ -5,6 +5,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 // Counters count events since the replica started.
@@ -40,7 +41,9 @@ type Counters struct {
 type Status struct {
 	// Configuration is that of the latest known epoch, or nil. It must not be modified.
 	Configuration *Configuration
-	Member        Member
+	// SlotTable is that of the epoch that this site proposes in.
+	SlotTable slotmap.Table
+	Member    Member
 	// IsServing is the value of Replica.IsServing.
 	IsServing bool
 	// IsCoordinator is set at the live replica that is first in line to change the epoch.
@@ -63,6 +66,7 @@ type Status struct {
 func (r *Replica) GetStatus() Status {
 	status := Status{
 		Member:             r.member,
+		SlotTable:          r.getSlotTableAt(r.issuingEpoch),
 		IsServing:          r.IsServing(),
 		Connected:          r.connected,
 		Stable:             r.stable,

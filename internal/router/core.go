@@ -26,6 +26,7 @@ type core struct {
 	newLocalCallback func(pending *request) func(reply []byte)
 
 	routing
+	slotRouting
 	dirtyLinks []*link
 
 	entryBuffer  []entry
@@ -59,6 +60,7 @@ func newCore(options Options, getRoundTrip func(config.NodeID) (time.Duration, b
 		},
 		newLocalCallback: newLocalCallback,
 		flows:            map[flowKey]*flow{},
+		slotRouting:      slotRouting{owners: listOwners(nil), holds: map[Session]*hold{}},
 	}
 	c.reconfigure(options.Cluster, options.Placement, options.Locals)
 	return c

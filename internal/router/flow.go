@@ -69,18 +69,30 @@ type requester struct {
 	link      *link
 	peerToken token
 	number    requestNumber
+	// isAddressed is set if the requester has chosen the partition.
+	isAddressed bool
 }
 
-type request struct {
+// task is an operation and its origin. It gets a new request each time that it is routed.
+type task struct {
 	operation  command.Operation
 	requester  requester
 	submitTime time.Duration
-	state      requestState
+	// index orders the tasks that started at this node. The parts of a split read share one.
+	index uint64
+}
+
+type request struct {
+	task
+	state requestState
 	// number identifies the request while it is outstanding on a link.
 	number requestNumber
 
 	flow *flow // nil once the request has left its flow
 	next *request
+	// hold waits for this request, or is nil. isMoved is set once the request's task has gone there.
+	hold    *hold
+	isMoved bool
 	// isHeldByLocal keeps a request from being reused until its replica has called localCallback.
 	isHeldByLocal bool
 	localCallback func(reply []byte)
@@ -100,22 +112,31 @@ func getChargedBytes(operation *command.Operation) int {
 	return requestOverheadBytes + len(operation.Payload) + 8*len(operation.Keys)
 }
 
+// submitOperation routes a client's operation by its slots, and any other to operation.Partition.
 func (c *core) submitOperation(session Session, operation command.Operation, from requester) {
-	chargedBytes := getChargedBytes(&operation)
-	if c.requestBytes+chargedBytes > maxRequestBytes {
+	c.taskCount++
+	submitted := task{operation: operation, requester: from, submitTime: c.now, index: c.taskCount}
+	switch {
+	case c.requestBytes+getChargedBytes(&operation) > maxRequestBytes:
 		c.sendReply(from, ReplyOverloaded)
-		return
+	case from.link != nil || from.isAddressed:
+		c.startRequest(session, &submitted)
+	default:
+		c.routeTask(session, &submitted)
 	}
-	c.requestBytes += chargedBytes
-	key := flowKey{session: session, partition: c.placement.GetPartition(operation.Slot)}
+}
+
+func (c *core) startRequest(session Session, t *task) {
+	c.requestBytes += getChargedBytes(&t.operation)
+	key := flowKey{session: session, partition: t.operation.Partition}
 	f := c.flows[key]
 	if f == nil {
 		f = c.freeFlows.takeItem()
-		f.key, f.isForwarded = key, from.link != nil
+		f.key, f.isForwarded = key, t.requester.link != nil
 		c.flows[key] = f
 	}
 	created := c.freeRequests.takeItem()
-	created.operation, created.requester, created.submitTime = operation, from, c.now
+	created.task = *t
 	f.appendRequest(created)
 	c.advanceFlow(f)
 }
@@ -202,7 +223,12 @@ func (c *core) answerRequest(r *request, reply []byte) {
 		}
 	}
 	r.state = stateAnswered
-	c.sendReply(r.requester, reply)
+	if r.hold != nil {
+		c.finishAwaitedRequest(r, reply)
+	}
+	if !r.isMoved {
+		c.sendReply(r.requester, reply)
+	}
 }
 
 func (c *core) sendReply(to requester, reply []byte) {
@@ -227,8 +253,15 @@ func (c *core) receiveReply(r *request, reply []byte) {
 	if r.requester.link != nil && c.outboxBytes+len(reply) > maxOutboxBytes && !r.isWrite() {
 		reply = ReplyOverloaded
 	}
+	if r.requester.link == nil && isMovedReply(reply) {
+		reply = c.handleMovedReply(r, reply)
+	}
+	h := r.hold
 	c.answerRequest(r, reply)
 	c.advanceFlow(r.flow)
+	if h != nil {
+		c.advanceHold(h)
+	}
 }
 
 // releaseRequest reuses a request that has left its flow, once its replica has finished with it too.

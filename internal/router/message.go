@@ -5,8 +5,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/placement"
 )
 
@@ -100,20 +98,7 @@ func codeEntry(c *codec.Coder, e *entry) {
 	}
 	codec.Fixed(c, &e.session.Origin)
 	codec.Unsigned(c, &e.session.Number)
-	operation := &e.operation
-	codec.Unsigned(c, &operation.Kind)
-	codec.Unsigned(c, &operation.Slot)
-	if operation.Kind > command.KindPartitionRead || operation.Slot >= config.SlotCount {
-		c.Fail("operation has kind %d and slot %d, one of which is out of range", operation.Kind, operation.Slot)
-	}
-	// codec.Slice would move the Coder to the heap, once for each operation.
-	if keyCount := codec.Length(c, len(operation.Keys)); c.IsDecoding() {
-		operation.Keys = make([]order.KeyHash, keyCount)
-	}
-	for index := range operation.Keys {
-		codec.Fixed(c, &operation.Keys[index])
-	}
-	codec.Bytes(c, &operation.Payload)
+	command.CodeOperation(c, &e.operation)
 }
 
 // decodeMessage appends the entries of payload, which they alias, to entries.

@@ -9,6 +9,9 @@
 //  2. The operations of one session and partition, a flow, reach a replica in order and without
 //     gaps. A flow changes its route only when nothing is outstanding on the old one.
 //  3. A reply is delivered only to the request that caused it, across restarts too.
+//
+// A table of hints gives each slot's partition. A replica refuses an operation whose hint is outdated,
+// which proves that it had no effect, and replies with its own table. See hold for the order of such operations.
 package router
 
 import (
@@ -88,10 +91,7 @@ func New(options Options) *Router {
 		flusher:       fiber.New(),
 	}
 	r.core = newCore(options, options.Monitor.GetPeerRoundTrip, options.Transport.Connect, r.newLocalCallback)
-	r.transport.Handle(transport.ChannelRouter, func(from config.NodeID, payload []byte) {
-		r.lockCore().receiveMessage(from, payload)
-		r.unlockCore()
-	})
+	r.transport.Handle(transport.ChannelRouter, r.handleFrame)
 	r.transport.HandleConnectionChange(func(peer config.NodeID, isConnected bool) {
 		r.lockCore().changeConnection(peer, isConnected)
 		r.unlockCore()
@@ -103,6 +103,13 @@ func New(options Options) *Router {
 // 3.3 s, from any goroutine, possibly before Submit returns.
 func (r *Router) Submit(session uint64, operation command.Operation, done func(reply []byte)) {
 	r.lockCore().submitOperation(Session{Origin: r.origin, Number: session}, operation, requester{done: done})
+	r.unlockCore()
+}
+
+// SubmitTo is Submit for an operation of the cluster's own, which goes to partition whatever slots that owns.
+func (r *Router) SubmitTo(partition placement.PartitionID, session uint64, operation command.Operation, done func(reply []byte)) {
+	operation.Partition = partition
+	r.lockCore().submitOperation(Session{Origin: r.origin, Number: session}, operation, requester{done: done, isAddressed: true})
 	r.unlockCore()
 }
 

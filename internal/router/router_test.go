@@ -17,6 +17,7 @@ import (
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/timer"
 	"github.com/vurelia/onetrip/internal/transport"
 	"github.com/vurelia/onetrip/internal/transport/transporttest"
@@ -55,6 +56,7 @@ func startRouters(t testing.TB, network *transporttest.Network, local Local) []*
 			Cluster: cluster, Placement: nodeMap, Self: self, Transport: peerTransport, Monitor: monitor,
 			Locals: map[placement.PartitionID]Local{nodeMap.GetPartitions(self)[0]: local},
 		})
+		router.LearnSlots(slotmap.DivideEvenly(nodeMap.GetPartitionIDs()))
 		routers = append(routers, router)
 		goroutines.Go(func() { _ = peerTransport.Serve(network.Listeners[self]) })
 		goroutines.Go(func() { monitor.Run(ctx) })

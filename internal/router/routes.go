@@ -88,6 +88,7 @@ func (c *core) runTick() {
 	for _, f := range c.flows {
 		c.expireRequests(f)
 	}
+	c.expireHolds()
 }
 
 func (c *core) sortRemoteLinks() {

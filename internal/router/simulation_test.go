@@ -10,6 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/transport/transporttest"
 )
 
@@ -122,6 +123,7 @@ func (s *simulation) startNode(node *simulatedNode) {
 			return func(reply []byte) { node.core.receiveLocalReply(pending, reply) }
 		})
 	s.applyOnDemand(node.core)
+	node.core.mergeTable(slotmap.DivideEvenly(options.Placement.GetPartitionIDs()))
 	node.startTime, node.isServing, node.isPaused, node.pendingReplies = s.now, true, false, nil
 	s.changeConnections(node, true)
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/order"
-	"github.com/vurelia/onetrip/internal/placement"
 )
 
 // backendFunc adapts a function to Backend.
@@ -19,23 +18,14 @@ func (f backendFunc) Submit(_ uint64, operation command.Operation, done func(rep
 	f(operation, done)
 }
 
-// memoryBackend executes operations at once, on one in-memory state for each partition.
+// memoryBackend executes operations at once, on an in-memory state.
 type memoryBackend struct {
-	partitions *placement.Map
-	mutex      sync.Mutex
-	states     []*commandtest.State
-	now        order.Timestamp
+	mutex sync.Mutex
+	state *commandtest.State
+	now   order.Timestamp
 }
 
-func newMemoryBackend(partitions *placement.Map) *memoryBackend {
-	backend := &memoryBackend{partitions: partitions}
-	for partition := range placement.PartitionID(partitions.GetPartitionCount()) {
-		state := commandtest.NewState()
-		state.FirstSlot, state.LastSlot = partitions.GetSlotRange(partition)
-		backend.states = append(backend.states, state)
-	}
-	return backend
-}
+func newMemoryBackend() *memoryBackend { return &memoryBackend{state: commandtest.NewState()} }
 
 func (b *memoryBackend) Submit(_ uint64, operation command.Operation, done func(reply []byte)) {
 	done(b.executeOperation(operation))
@@ -45,7 +35,7 @@ func (b *memoryBackend) executeOperation(operation command.Operation) []byte {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.now = max(b.now+1, order.Timestamp(time.Now().UnixNano()))
-	state := b.states[b.partitions.GetPartition(operation.Slot)]
+	state := b.state
 	if operation.Kind != command.KindWrite {
 		if reply, ok := command.Read(state, b.now, operation.Payload); ok {
 			return reply

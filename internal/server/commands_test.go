@@ -67,7 +67,7 @@ func TestNullEncodingFollowsPipelinedHello(t *testing.T) {
 	}
 }
 
-func TestReadsSpanPartitions(t *testing.T) {
+func TestReadsSpanSlots(t *testing.T) {
 	client := startServer(t, newTestOptions()).connectClient()
 	var keys, values []string
 	for index := range 50 {
@@ -87,11 +87,11 @@ func TestReadsSpanPartitions(t *testing.T) {
 	)
 }
 
-func TestFailureOfOnePartitionFailsTheRead(t *testing.T) {
+func TestFailureOfOneKeyFailsTheWatch(t *testing.T) {
 	backend := newManualBackend()
 	client := startServerWithBackend(t, backend).connectClient()
-	client.sendCommands("MGET a b")
-	(<-backend)([]byte("*1\r\n$-1\r\n"))
+	client.sendCommands("WATCH a b")
+	(<-backend)([]byte("$1\r\nm\r\n"))
 	(<-backend)([]byte("-NOQUORUM no majority\r\n"))
 	client.expectReplies("NOQUORUM no majority")
 }

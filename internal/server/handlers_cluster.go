@@ -13,6 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/resp"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 var clusterSubcommands = map[string]subcommand{
@@ -29,27 +30,49 @@ type shard struct {
 	id, host   string
 	port       int64
 	isSelf     bool
-	slotRanges []slotRange
+	slotRanges slotmap.Table
 }
 
-// slotRange includes both ends.
-type slotRange struct{ first, last int64 }
-
-// listShards describes the site of options.Self.
+// listShards describes the site of options.Self in a new cluster.
 func listShards(options *Options) []shard {
-	site := options.Cluster.GetSite(options.Self)
-	nodeIDs := options.Cluster.GetSiteNodes(site)
+	return buildShards(options.Cluster, options.Placement, options.Self, slotmap.DivideEvenly(options.Placement.GetPartitionIDs()))
+}
+
+// Reconfigure replaces the nodes and slots that CLUSTER commands show.
+func (s *Server) Reconfigure(cluster *config.Cluster, layout *placement.Map, table slotmap.Table) {
+	shards := buildShards(cluster, layout, s.options.Self, table)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.shards = shards
+}
+
+func (s *Server) getShards() []shard {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.shards
+}
+
+// buildShards describes the site of self. Any node serves any slot, so one without a known owner goes to the first.
+func buildShards(cluster *config.Cluster, layout *placement.Map, self config.NodeID, table slotmap.Table) []shard {
+	site := cluster.GetSite(self)
+	nodeIDs := layout.GetSiteNodes(site)
+	if len(nodeIDs) == 0 {
+		nodeIDs = []config.NodeID{self}
+	}
 	shards := make([]shard, len(nodeIDs))
 	for index, nodeID := range nodeIDs {
 		// Cluster.Validate has checked the address.
-		host, portText, _ := net.SplitHostPort(options.Cluster.Nodes[nodeID].ClientAddress)
+		host, portText, _ := net.SplitHostPort(cluster.Nodes[nodeID].ClientAddress)
 		port, _ := strconv.ParseInt(portText, 10, 64)
-		shards[index] = shard{id: computeShardID(options.Cluster, nodeID), host: host, port: port, isSelf: nodeID == options.Self}
+		shards[index] = shard{id: computeShardID(cluster, nodeID), host: host, port: port, isSelf: nodeID == self}
 	}
-	for partition := range placement.PartitionID(options.Placement.GetPartitionCount()) {
-		owner := &shards[slices.Index(nodeIDs, options.Placement.GetNode(partition, site))]
-		first, last := options.Placement.GetSlotRange(partition)
-		owner.slotRanges = append(owner.slotRanges, slotRange{int64(first), int64(last)})
+	for slot := uint16(0); slot < slotmap.SlotCount; {
+		run, owner := table.FindRun(slot), &shards[0]
+		if run.Version != 0 && layout.HasPartition(run.Owner) {
+			owner = &shards[max(0, slices.Index(nodeIDs, layout.GetNode(run.Owner, site)))]
+		}
+		owner.slotRanges = owner.slotRanges.Append(slotmap.Run{First: slot, Last: run.Last})
+		slot = run.Last + 1
 	}
 	return shards
 }
@@ -73,20 +96,20 @@ func (c *connection) handleClusterMyID([][]byte) ([]byte, error) {
 func (c *connection) handleClusterInfo([][]byte) ([]byte, error) {
 	text := fmt.Sprintf("cluster_state:ok\r\ncluster_slots_assigned:%[1]d\r\ncluster_slots_ok:%[1]d\r\n"+
 		"cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:%[2]d\r\ncluster_size:%[2]d\r\n"+
-		"cluster_current_epoch:1\r\ncluster_my_epoch:1\r\n", command.SlotCount, len(c.server.shards))
+		"cluster_current_epoch:1\r\ncluster_my_epoch:1\r\n", command.SlotCount, len(c.server.getShards()))
 	return c.identity.protocol.AppendVerbatim(nil, text), nil
 }
 
 func (c *connection) handleClusterNodes([][]byte) ([]byte, error) {
 	var text strings.Builder
-	for _, node := range c.server.shards {
+	for _, node := range c.server.getShards() {
 		flags := "master"
 		if node.isSelf {
 			flags = "myself,master"
 		}
 		fmt.Fprintf(&text, "%s %s:%d@0 %s - 0 0 1 connected", node.id, node.host, node.port, flags)
 		for _, slots := range node.slotRanges {
-			fmt.Fprintf(&text, " %d-%d", slots.first, slots.last)
+			fmt.Fprintf(&text, " %d-%d", slots.First, slots.Last)
 		}
 		text.WriteByte('\n')
 	}
@@ -94,10 +117,14 @@ func (c *connection) handleClusterNodes([][]byte) ([]byte, error) {
 }
 
 func (c *connection) handleClusterSlots([][]byte) ([]byte, error) {
-	reply := resp.AppendArrayHeader(nil, c.server.options.Placement.GetPartitionCount())
-	for _, node := range c.server.shards {
+	shards, rangeCount := c.server.getShards(), 0
+	for _, node := range shards {
+		rangeCount += len(node.slotRanges)
+	}
+	reply := resp.AppendArrayHeader(nil, rangeCount)
+	for _, node := range shards {
 		for _, slots := range node.slotRanges {
-			reply = slots.appendTo(resp.AppendArrayHeader(reply, 3))
+			reply = appendSlotRange(resp.AppendArrayHeader(reply, 3), slots)
 			reply = resp.AppendBulk(resp.AppendArrayHeader(reply, 4), node.host)
 			reply = resp.AppendBulk(resp.AppendInteger(reply, node.port), node.id)
 			reply = c.identity.protocol.AppendMapHeader(reply, 0)
@@ -107,13 +134,13 @@ func (c *connection) handleClusterSlots([][]byte) ([]byte, error) {
 }
 
 func (c *connection) handleClusterShards([][]byte) ([]byte, error) {
-	protocol := c.identity.protocol
-	reply := resp.AppendArrayHeader(nil, len(c.server.shards))
-	for _, node := range c.server.shards {
+	protocol, shards := c.identity.protocol, c.server.getShards()
+	reply := resp.AppendArrayHeader(nil, len(shards))
+	for _, node := range shards {
 		reply = resp.AppendBulk(protocol.AppendMapHeader(reply, 2), "slots")
 		reply = resp.AppendArrayHeader(reply, 2*len(node.slotRanges))
 		for _, slots := range node.slotRanges {
-			reply = slots.appendTo(reply)
+			reply = appendSlotRange(reply, slots)
 		}
 		reply = resp.AppendArrayHeader(resp.AppendBulk(reply, "nodes"), 1)
 		reply = appendField(protocol.AppendMapHeader(reply, 7), "id", node.id)
@@ -127,6 +154,6 @@ func (c *connection) handleClusterShards([][]byte) ([]byte, error) {
 	return reply, nil
 }
 
-func (s slotRange) appendTo(reply []byte) []byte {
-	return resp.AppendInteger(resp.AppendInteger(reply, s.first), s.last)
+func appendSlotRange(reply []byte, slots slotmap.Run) []byte {
+	return resp.AppendInteger(resp.AppendInteger(reply, int64(slots.First)), int64(slots.Last))
 }

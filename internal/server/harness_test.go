@@ -29,7 +29,7 @@ func newTestOptions() Options {
 	}
 	partitions := placement.New(cluster)
 	return Options{
-		Backend: newMemoryBackend(partitions), Cluster: cluster, Placement: partitions, Self: 3, Logger: slog.New(slog.DiscardHandler),
+		Backend: newMemoryBackend(), Cluster: cluster, Placement: partitions, Self: 3, Logger: slog.New(slog.DiscardHandler),
 	}
 }
 

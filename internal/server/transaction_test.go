@@ -63,7 +63,7 @@ func TestFailedPipelinedWatchFailsExec(t *testing.T) {
 
 func TestSlowPipelinedWatchRefusesExec(t *testing.T) {
 	options := newTestOptions()
-	memory := newMemoryBackend(options.Placement)
+	memory := newMemoryBackend()
 	isReleased := make(chan struct{})
 	options.Backend = backendFunc(func(operation command.Operation, done func([]byte)) {
 		go func() {
@@ -86,7 +86,7 @@ func TestWatchSeesAnotherConnection(t *testing.T) {
 
 func TestPipelineSharesOneWatchTimeout(t *testing.T) {
 	options := newTestOptions()
-	memory := newMemoryBackend(options.Placement)
+	memory := newMemoryBackend()
 	options.Backend = backendFunc(func(operation command.Operation, done func([]byte)) {
 		time.AfterFunc(maxWatchWait*2/3, func() { memory.Submit(0, operation, done) })
 	})

@@ -3,21 +3,18 @@ package commandtest
 
 import (
 	"slices"
-
-	"github.com/vurelia/onetrip/internal/command"
 )
 
 // State is a command.State in a map. Its checkpoint is always its current content.
 type State struct {
 	// Rows maps storage keys to values.
-	Rows                map[string][]byte
-	KeyCount            int64
-	FirstSlot, LastSlot uint16
+	Rows     map[string][]byte
+	KeyCount int64
 }
 
-// NewState returns an empty State that covers every hash slot.
+// NewState returns an empty State.
 func NewState() *State {
-	return &State{Rows: map[string][]byte{}, LastSlot: command.SlotCount - 1}
+	return &State{Rows: map[string][]byte{}}
 }
 
 // Clone returns an independent copy.
@@ -47,9 +44,6 @@ func (s *State) AddKeyCount(delta int64) { s.KeyCount += delta }
 
 // GetKeyCount implements command.State.
 func (s *State) GetKeyCount() int64 { return s.KeyCount }
-
-// GetSlotRange implements command.State.
-func (s *State) GetSlotRange() (first, last uint16) { return s.FirstSlot, s.LastSlot }
 
 // Scan implements command.State.
 func (s *State) Scan(from, to []byte, visit func(storageKey, value []byte) bool) {

@@ -1,0 +1,58 @@
+package admin
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/vurelia/onetrip/internal/slotmap"
+)
+
+// The paths of the routes that concern slots.
+const (
+	SlotsPath     = "/slots"
+	RebalancePath = "/rebalance"
+)
+
+// Slots is the division of the hash slots among the partitions.
+type Slots struct {
+	Partitions []PartitionSlots `json:"partitions"`
+}
+
+// PartitionSlots describes the slots of one partition.
+type PartitionSlots struct {
+	ID    slotmap.PartitionID `json:"id"`
+	Owned slotmap.Table       `json:"owned"`
+	// Departing has the slots whose handover from this partition is unfinished, each with its next owner.
+	Departing slotmap.Table `json:"departing"`
+}
+
+// RebalanceRequest asks for equal shares of the slots.
+type RebalanceRequest struct {
+	// Partitions get the shares, and all others none. Nil stands for every partition.
+	Partitions []slotmap.PartitionID `json:"partitions"`
+}
+
+// RebalanceProgress answers a RebalanceRequest, which the client repeats until RemainingSlots is zero.
+type RebalanceProgress struct {
+	RemainingSlots int `json:"remaining_slots"`
+}
+
+// WriteTable writes one line for each partition.
+func (s *Slots) WriteTable(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "PARTITION\tSLOTS\tDEPARTING\tRANGES")
+	for _, partition := range s.Partitions {
+		var merged slotmap.Table
+		for _, run := range partition.Owned {
+			merged = merged.Append(slotmap.Run{First: run.First, Last: run.Last})
+		}
+		ranges := make([]string, len(merged))
+		for index, run := range merged {
+			ranges[index] = fmt.Sprintf("%d-%d", run.First, run.Last)
+		}
+		fmt.Fprintf(table, "%d\t%d\t%d\t%s\n", partition.ID, merged.CountSlots(), partition.Departing.CountSlots(), strings.Join(ranges, " "))
+	}
+	return table.Flush()
+}

@@ -1,0 +1,176 @@
+package command
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/slotmap"
+)
+
+// The replies to a step of a handover, other than errors.
+const (
+	// ReplyStepApplied means that the step has taken effect, now or earlier.
+	ReplyStepApplied = replyOK
+	// ReplyHandoverFinished answers step 0 if another attempt has finished, or a slot has a later version.
+	ReplyHandoverFinished = "+FINISHED\r\n"
+)
+
+var (
+	errAttemptSuperseded = errors.New("ERR another attempt has taken over the handover")
+	errStepOutOfOrder    = errors.New("ERR an earlier step of the handover has not taken effect")
+)
+
+// SlotState is how far a handover has changed a slot's rows in one partition.
+type SlotState uint8
+
+// The states of a slot.
+const (
+	// SlotOpen means that an attempt is writing the rows.
+	SlotOpen SlotState = iota
+	// SlotImported means that the destination has all rows.
+	SlotImported
+	// SlotPurged means that the source has deleted all rows.
+	SlotPurged
+)
+
+// HandoverStep identifies one write of an attempt to copy slots into a partition, or to delete them from
+// it. Step 0 starts the attempt, ends any other on these slots, and must not be sent twice. A further step
+// takes effect once, directly after its predecessor, and never after the attempt has ended (rule 12).
+type HandoverStep struct {
+	// Slots are at the version that the handover gives them.
+	Slots slotmap.Table
+	// Attempt is random and not zero.
+	Attempt  uint64
+	Sequence uint64
+	// Result, unless it is SlotOpen, makes this step the last one.
+	Result SlotState
+}
+
+func codeHandoverStep(c *codec.Coder, step **HandoverStep) {
+	if c.IsDecoding() {
+		*step = new(HandoverStep)
+	}
+	slotmap.CodeTable(c, &(*step).Slots)
+	codec.Fixed(c, &(*step).Attempt)
+	codec.Unsigned(c, &(*step).Sequence)
+	codec.Unsigned(c, &(*step).Result)
+	if len((*step).Slots) == 0 {
+		c.Fail("handover step has no slots")
+	}
+}
+
+// CompileHandoverStep returns the write of step, which stores or deletes rows as RowModeCopy does.
+func CompileHandoverStep(step HandoverStep, rows []Row) Operation {
+	write := instruction{opcode: opcodeWriteRows, words: make([][]byte, 0, 2*len(rows))}
+	for _, row := range rows {
+		write.words = append(write.words, row.StorageKey, row.Value)
+	}
+	compiled := program{instructions: []instruction{write}, step: &step}
+	return compiled.buildOperation(KindWrite, step.Slots[0].First, compiled.hashClientKeys())
+}
+
+func (s *HandoverStep) visitMarkerRows(visit func(storageKey []byte)) {
+	for slot := range s.Slots.IterateSlots() {
+		visit(appendSlotPrefix(nil, rowMarker, slot.First))
+	}
+}
+
+// slotMarker records the latest handover of a slot into or out of the partition.
+type slotMarker struct {
+	version slotmap.Version
+	state   SlotState
+	attempt uint64
+	// sequence is that of the last step. While the state is SlotOpen, only the attempt's first slot has it.
+	sequence uint64
+}
+
+func codeSlotMarker(c *codec.Coder, m *slotMarker) {
+	codeHeader(c, "slot marker", 0)
+	codec.Unsigned(c, &m.version)
+	codec.Unsigned(c, &m.state)
+	codec.Fixed(c, &m.attempt)
+	codec.Unsigned(c, &m.sequence)
+}
+
+func decodeSlotMarker(encoded []byte) (marker slotMarker, err error) {
+	decoder := codec.NewDecoder(encoded)
+	codeSlotMarker(decoder, &marker)
+	return marker, decoder.Finish()
+}
+
+// getSlotMarker returns the zero marker for a slot that has none.
+func getSlotMarker(state State, slot uint16) (slotMarker, error) {
+	if encoded, isStored := state.Get(appendSlotPrefix(nil, rowMarker, slot)); isStored {
+		return decodeSlotMarker(encoded)
+	}
+	return slotMarker{}, nil
+}
+
+// HasImported reports whether state has executed the last step of the import of slots at their version.
+func HasImported(state State, slots slotmap.Run) bool {
+	for slot := slots.First; slot <= slots.Last; slot++ {
+		if marker, err := getSlotMarker(state, slot); err != nil || marker.version != slots.Version || marker.state != SlotImported {
+			return false
+		}
+	}
+	return true
+}
+
+// SelectCompleteSlots returns the slots of owned for which rows has no import that is still to be executed.
+func SelectCompleteSlots(rows RowScanner, owned slotmap.Table) slotmap.Table {
+	markers, _ := scanSlotMarkers(rows) // A slot with a malformed marker is omitted.
+	return owned.SelectSlots(func(slot slotmap.Run) bool {
+		return slot.Version == 1 || markers[slot.First].version == slot.Version && markers[slot.First].state == SlotImported
+	})
+}
+
+func scanSlotMarkers(rows RowScanner) (markers map[uint16]slotMarker, firstErr error) {
+	markers = map[uint16]slotMarker{}
+	rows.Scan(appendSlotPrefix(nil, rowMarker, 0), appendSlotPrefix(nil, rowMarker, SlotCount), func(storageKey, encoded []byte) bool {
+		marker, err := decodeSlotMarker(encoded)
+		markers[decodeSlot(storageKey)], firstErr = marker, cmp.Or(firstErr, err)
+		return true
+	})
+	return markers, firstErr
+}
+
+func (x *executor) executeHandoverStep(step *HandoverStep) {
+	for slot := range step.Slots.IterateSlots() {
+		marker, err := getSlotMarker(x.state, slot.First)
+		switch x.failure = err; {
+		case err != nil:
+			return
+		case step.Sequence == 0 && (marker.version > slot.Version || marker.version == slot.Version && marker.state != SlotOpen):
+			x.reply.writeConstant(ReplyHandoverFinished)
+			return
+		case step.Sequence > 0 && marker.attempt != step.Attempt:
+			x.reply.writeError(errAttemptSuperseded)
+			return
+		}
+	}
+	switch first, _ := getSlotMarker(x.state, step.Slots[0].First); {
+	case step.Sequence == 0 || step.Sequence == first.sequence+1 && first.state == SlotOpen:
+		x.applyHandoverStep(step)
+	case step.Sequence <= first.sequence:
+		x.reply.writeConstant(ReplyStepApplied)
+	default:
+		x.reply.writeError(errStepOutOfOrder)
+	}
+}
+
+func (x *executor) applyHandoverStep(step *HandoverStep) {
+	if !x.executeProgram() {
+		return
+	}
+	for slot := range step.Slots.IterateSlots() {
+		encoder := codec.NewEncoder(nil)
+		codeSlotMarker(encoder, &slotMarker{version: slot.Version, state: step.Result, attempt: step.Attempt, sequence: step.Sequence})
+		x.state.Set(appendSlotPrefix(nil, rowMarker, slot.First), encoder.GetBytes())
+		if step.Sequence > 0 && step.Result == SlotOpen {
+			break
+		}
+	}
+	x.reply.reset()
+	x.reply.writeConstant(ReplyStepApplied)
+}

@@ -1,0 +1,131 @@
+package command
+
+import (
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/slotmap"
+)
+
+var allSlots = slotmap.Table{{Last: SlotCount - 1, Version: 1}}
+
+// MaySpanSlots reports whether the operation is an MGET, STALEGET, EXISTS, DBSIZE or SCAN. Any other
+// accesses only its Slot.
+func (o *Operation) MaySpanSlots() bool {
+	if o.Kind == KindWrite || len(o.Payload) < 2 || o.Payload[0] != formatVersion<<4 {
+		return false
+	}
+	switch opcode(o.Payload[1] >> 1) {
+	case opcodeGetMany, opcodeStaleGet, opcodeExists, opcodeCountKeys, opcodeScan:
+		return true
+	default:
+		return false
+	}
+}
+
+// SplitRead divides an operation for which MaySpanSlots holds into one part for each owner in table, with
+// Partition and Claims set. Slots in a gap of table form a part whose claims have version 0. A part can be
+// split again. If partIndexes is nil, the reply is the sum of the parts' replies. Otherwise it is an array
+// whose element i is the next element of the reply to parts[partIndexes[i]].
+func SplitRead(operation Operation, table slotmap.Table) (parts []Operation, partIndexes []uint16, err error) {
+	var decoded program
+	if err := decoded.decode(operation.Payload); err != nil {
+		return nil, nil, err
+	}
+	read, s := decoded.instructions[0], splitter{table: table, indexes: map[int]uint16{}}
+	switch read.opcode {
+	case opcodeScan:
+		run := table.FindRun(operation.Slot)
+		run.First = operation.Slot
+		read.options, read.lowerBound = read.options|optionLowerBound, (int64(run.Last)+1)<<32
+		return []Operation{buildPart(operation.Kind, read, slotmap.Table{run})}, nil, nil
+	case opcodeCountKeys:
+		parts, err = s.splitKeyCount(read)
+		return parts, nil, err
+	default:
+		if parts, partIndexes = s.splitKeys(operation, read); read.opcode == opcodeExists {
+			partIndexes = nil
+		}
+		return parts, partIndexes, nil
+	}
+}
+
+// splitter groups slots by their owner.
+type splitter struct {
+	table   slotmap.Table
+	indexes map[int]uint16 // into claims, by the result of getGroup
+	claims  []slotmap.Table
+}
+
+// getGroup returns the owner of run, or -1 if that is unknown.
+func getGroup(run slotmap.Run) int {
+	if run.Version == 0 {
+		return -1
+	}
+	return int(run.Owner)
+}
+
+// addSlot must be called in ascending order of slot.
+func (s *splitter) addSlot(slot uint16) {
+	run := s.table.FindRun(slot)
+	run.First, run.Last = slot, slot
+	index, isPresent := s.indexes[getGroup(run)]
+	if !isPresent {
+		index, s.claims = uint16(len(s.claims)), append(s.claims, nil)
+		s.indexes[getGroup(run)] = index
+	}
+	s.claims[index] = s.claims[index].Append(run)
+}
+
+func (s *splitter) splitKeyCount(read instruction) (parts []Operation, err error) {
+	counted := allSlots
+	if read.hasOption(optionPattern) {
+		if counted, err = slotmap.DecodeTable(read.operand); err != nil {
+			return nil, err
+		}
+	}
+	for slot := range counted.IterateSlots() {
+		s.addSlot(slot.First)
+	}
+	for _, claims := range s.claims {
+		var slots slotmap.Table
+		for _, run := range claims {
+			slots = slots.Append(slotmap.Run{First: run.First, Last: run.Last, Version: 1})
+		}
+		read.options, read.operand = optionPattern, slots.AppendEncoding(nil)
+		parts = append(parts, buildPart(KindPartitionRead, read, claims))
+	}
+	return parts, nil
+}
+
+func (s *splitter) splitKeys(operation Operation, read instruction) (parts []Operation, partIndexes []uint16) {
+	slots := make([]uint16, len(read.words))
+	for index, key := range read.words {
+		slots[index] = GetSlot(key)
+	}
+	distinctSlots := slices.Clone(slots)
+	slices.Sort(distinctSlots)
+	for _, slot := range slices.Compact(distinctSlots) {
+		s.addSlot(slot)
+	}
+	if len(s.claims) == 1 {
+		operation.Partition, operation.Claims = s.claims[0][0].Owner, s.claims[0]
+		return []Operation{operation}, nil
+	}
+	keys, partIndexes := make([][][]byte, len(s.claims)), make([]uint16, len(slots))
+	for keyIndex, slot := range slots {
+		index := s.indexes[getGroup(s.table.FindRun(slot))]
+		keys[index], partIndexes[keyIndex] = append(keys[index], read.words[keyIndex]), index
+	}
+	for index, claims := range s.claims {
+		read.words = keys[index]
+		parts = append(parts, buildPart(operation.Kind, read, claims))
+	}
+	return parts, partIndexes
+}
+
+func buildPart(kind Kind, read instruction, claims slotmap.Table) Operation {
+	compiled := program{instructions: []instruction{read}}
+	part := compiled.buildOperation(kind, claims[0].First, compiled.hashClientKeys())
+	part.Partition, part.Claims = claims[0].Owner, claims
+	return part
+}

@@ -1,0 +1,249 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/handover"
+	"github.com/vurelia/onetrip/internal/machine"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/partition"
+	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/slotmap"
+)
+
+// This file moves the departing slots of each partition whose coordinator is on this node. Every step is
+// safe if another node runs it too, or repeats it after a crash. docs/safety.md has the rules.
+
+const (
+	methodClearSlots method = "clear-slots"
+	methodAdoptSlots method = "adopt-slots"
+
+	// handoverRetryDelay follows a failed attempt.
+	handoverRetryDelay = 500 * time.Millisecond
+	// A copy of unfenced slots is repeated for the rows that changed meanwhile, until a pass takes less than
+	// maxFinalPassTime or there have been maxCopyPasses.
+	maxFinalPassTime = 2 * time.Second
+	maxCopyPasses    = 4
+)
+
+var errOwnershipChanged = errors.New("the departing slots have changed")
+
+// superviseHandovers runs moveDepartingSlots for each replica while that is the coordinator and has any.
+func (n *node) superviseHandovers(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	cancels := map[*partition.Partition]context.CancelFunc{}
+	for sleepFor(ctx, slotPollInterval) {
+		sources := map[*partition.Partition]bool{}
+		for _, local := range n.getPartitions() {
+			status := local.GetStatus()
+			if status.IsCoordinator && len(status.Configuration.Ownership.Departing) > 0 {
+				sources[local] = true
+			}
+		}
+		for local, cancel := range cancels {
+			if !sources[local] {
+				cancel()
+				delete(cancels, local)
+			}
+		}
+		for local := range sources {
+			if cancels[local] == nil {
+				moveContext, cancel := context.WithCancel(ctx)
+				cancels[local] = cancel
+				running.Go(func() { n.moveDepartingSlots(moveContext, local) })
+			}
+		}
+	}
+}
+
+func (n *node) moveDepartingSlots(ctx context.Context, source *partition.Partition) {
+	for ctx.Err() == nil {
+		ownership, err := source.GetOwnership(ctx)
+		if err == nil && len(ownership.Departing) > 0 {
+			if err = n.moveBatch(ctx, source, ownership); err == nil {
+				continue
+			}
+		}
+		if err != nil && ctx.Err() == nil {
+			n.logger.Warn("a handover of slots failed; it will be repeated", "partition", source.GetStatus().Configuration.Ownership.Self, "error", err)
+		}
+		sleepFor(ctx, handoverRetryDelay)
+	}
+}
+
+// moveBatch hands over the fenced slots or, if there are none, the next departing ones.
+func (n *node) moveBatch(ctx context.Context, source *partition.Partition, ownership *slotmap.Ownership) error {
+	batch := ownership.GetFencedSlots()
+	isFenced := len(batch) > 0
+	// closePartition must be able to see a departure before it starts. The end of the last batch need not be settled.
+	err := source.WaitUntilSettled(ctx, func(settled *slotmap.Ownership) bool {
+		return settled.Revision >= ownership.Revision || !isFenced && settled.Revision+1 == ownership.Revision && settled.HasDepartures(ownership.Departing)
+	})
+	if err != nil {
+		return err
+	}
+	snapshot, err := source.TakeSnapshot(ctx, order.Position{})
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	if !isFenced {
+		batch = handover.SelectBatch(snapshot, ownership.Departing, int(ownership.BatchSize))
+	}
+	destination := batch[0].Owner
+	step, err := callPartition[*command.HandoverStep](ctx, n, methodClearSlots, slotArguments{Partition: destination, Slots: batch, IsImport: !isFenced})
+	switch {
+	case errors.Is(err, admin.ErrInvalid) && !isFenced:
+		n.logger.Warn("abandoning the handover of slots to a retired partition", "partition", ownership.Self, "destination", destination)
+		return abandonDepartures(ctx, source, destination)
+	case err != nil:
+		return err
+	case step != nil:
+		err = n.importSlots(ctx, source, snapshot, *step, isFenced)
+	case !isFenced:
+		err = errOwnershipChanged
+	}
+	if err != nil {
+		return err
+	}
+	return n.finishBatch(ctx, source, slotArguments{Partition: ownership.Self, Slots: batch})
+}
+
+// importSlots copies the rows of snapshot to the destination. Unless they are fenced already, it then fences
+// the slots and copies what has changed. Its last step lets the destination serve the slots.
+func (n *node) importSlots(ctx context.Context, source *partition.Partition, snapshot *machine.Snapshot, step command.HandoverStep, isFenced bool) error {
+	writer, start := n.newRowWriter(step.Slots[0].Owner, step), time.Now()
+	if err := writer.WriteDifference(ctx, nil, snapshot); err != nil {
+		return err
+	}
+	for passCount := 1; !isFenced; passCount++ {
+		if err := writer.Flush(ctx); err != nil {
+			return err
+		}
+		if isFenced = time.Since(start) < maxFinalPassTime || passCount == maxCopyPasses; isFenced {
+			if err := fenceSlots(ctx, source, step.Slots); err != nil {
+				return err
+			}
+		}
+		start = time.Now()
+		newer, err := source.TakeSnapshot(ctx, order.Position{})
+		if err != nil {
+			return err
+		}
+		defer newer.Close() //nolint:revive // at most maxCopyPasses times
+		if err := writer.WriteDifference(ctx, snapshot, newer); err != nil {
+			return err
+		}
+		snapshot = newer
+	}
+	err := writer.Finish(ctx, command.SlotImported)
+	if err == nil {
+		n.logger.Info("handed slots over", "destination", step.Slots[0].Owner, "first_slot", step.Slots[0].First,
+			"slot_count", step.Slots.CountSlots(), "final_pass_time", time.Since(start))
+	}
+	return err
+}
+
+// fenceSlots returns once the source's last checkpoint has the final rows of batch (rule 11).
+func fenceSlots(ctx context.Context, source *partition.Partition, batch slotmap.Table) error {
+	return settleOwnership(ctx, source, func(o *slotmap.Ownership) (bool, error) {
+		fenced := o.GetFencedSlots()
+		switch {
+		case slices.Equal(fenced, batch):
+			return false, nil
+		case len(fenced) > 0 || !o.HasDepartures(batch):
+			return false, errOwnershipChanged
+		}
+		o.Table = o.Table.Merge(batch)
+		return true, nil
+	})
+}
+
+// finishBatch follows the import of batch.Slots. batch.Partition is their source.
+func (n *node) finishBatch(ctx context.Context, source *partition.Partition, batch slotArguments) error {
+	adopted := make(chan error, 1)
+	go func() {
+		_, err := callPartition[struct{}](ctx, n, methodAdoptSlots, slotArguments{Partition: batch.Slots[0].Owner, Slots: batch.Slots})
+		adopted <- err
+	}()
+	step, err := n.clearSlots(ctx, source, batch)
+	if step != nil {
+		err = n.newRowWriter(batch.Partition, *step).Finish(ctx, command.SlotPurged)
+	}
+	if err = errors.Join(err, <-adopted); err != nil {
+		return err
+	}
+	_, err = source.UpdateOwnership(ctx, func(o *slotmap.Ownership) (bool, error) {
+		if !o.HasDepartures(batch.Slots) {
+			return false, nil
+		}
+		o.Departing = o.Departing.SelectSlots(func(slot slotmap.Run) bool { return !batch.Slots.HasRun(slot) })
+		return true, nil
+	})
+	return err
+}
+
+func abandonDepartures(ctx context.Context, source *partition.Partition, destination placement.PartitionID) error {
+	_, err := source.UpdateOwnership(ctx, func(o *slotmap.Ownership) (bool, error) {
+		remaining := o.Departing.SelectSlots(func(slot slotmap.Run) bool { return slot.Owner != destination || o.Table.HasRun(slot) })
+		isChanged := !slices.Equal(remaining, o.Departing)
+		o.Departing = remaining
+		return isChanged, nil
+	})
+	return err
+}
+
+// clearSlots starts an attempt on slots at the local replica, deletes the rows that its partition has of them,
+// and returns the last step. It returns nil if an earlier attempt has finished.
+func (n *node) clearSlots(ctx context.Context, local *partition.Partition, arguments slotArguments) (*command.HandoverStep, error) {
+	if len(arguments.Slots) == 0 {
+		return nil, fmt.Errorf("%w: no slots to clear", admin.ErrInvalid)
+	}
+	if _, err := local.GetOwnership(ctx); err != nil { // A replica that does not serve could not finish.
+		return nil, err
+	}
+	writer := n.newRowWriter(arguments.Partition, command.HandoverStep{Slots: arguments.Slots, Attempt: rand.Uint64() | 1})
+	if isStarted, err := writer.Start(ctx); !isStarted {
+		return nil, err
+	}
+	ownership, err := serveReadOwnership(ctx, local, arguments)
+	if err != nil {
+		return nil, err
+	}
+	if ownership.IsClosed && arguments.IsImport {
+		return nil, fmt.Errorf("%w: partition %d is being retired", admin.ErrInvalid, arguments.Partition)
+	}
+	err = local.UseSnapshot(ctx, order.Position{}, func(snapshot *machine.Snapshot) error { return writer.WriteDifference(ctx, snapshot, nil) })
+	if err == nil {
+		err = writer.Flush(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return new(writer.GetLastStep()), nil
+}
+
+func serveAdoptSlots(ctx context.Context, local *partition.Partition, arguments slotArguments) (struct{}, error) {
+	_, err := local.UpdateOwnership(ctx, func(o *slotmap.Ownership) (bool, error) {
+		isChanged := !o.Table.Includes(arguments.Slots)
+		o.Table = o.Table.Merge(arguments.Slots)
+		return isChanged, nil
+	})
+	return struct{}{}, err
+}
+
+func (n *node) newRowWriter(target placement.PartitionID, last command.HandoverStep) *handover.Writer {
+	session := rand.Uint64() | 1<<63 // Client connections count from 1.
+	return handover.NewWriter(last, func(operation command.Operation, done func(reply []byte)) {
+		n.router.SubmitTo(target, session, operation, done)
+	})
+}

@@ -1,0 +1,229 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/partition"
+	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/slotmap"
+)
+
+// This file decides which slots move. It records that in each source partition, which then moves them by itself.
+
+const (
+	methodReadOwnership  method = "read-ownership"
+	methodPlanDepartures method = "plan-departures"
+	methodClose          method = "close"
+
+	// maxFencedSlots is divided among the sources. It bounds the slots that are paused at one time.
+	maxFencedSlots = 256
+	// rebalancePollInterval is the time between two readings of all partitions' slots.
+	rebalancePollInterval = 500 * time.Millisecond
+	// maxRebalanceOutage is how long rebalanceSlots waits for a partition that does not answer.
+	maxRebalanceOutage = time.Minute
+)
+
+// slotOwners holds a recent Ownership of each partition. They are not of one instant.
+type slotOwners map[placement.PartitionID]*slotmap.Ownership
+
+// mergeTables returns the owner of each slot. A fenced slot counts as its destination's.
+func (o slotOwners) mergeTables() (table slotmap.Table) {
+	for _, ownership := range o {
+		table = table.Merge(ownership.Table)
+	}
+	return table
+}
+
+func (o slotOwners) countDepartingSlots() (count int) {
+	for _, ownership := range o {
+		count += ownership.Departing.CountSlots()
+	}
+	return count
+}
+
+// getSlotOwners reads the Ownership of every partition.
+func (n *node) getSlotOwners(ctx context.Context) (slotOwners, error) {
+	owners := slotOwners{}
+	var mutex sync.Mutex
+	err := n.forEachPartition(func(id placement.PartitionID) error {
+		ownership, err := n.readOwnership(ctx, id)
+		mutex.Lock()
+		defer mutex.Unlock()
+		owners[id] = ownership
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return owners, nil
+}
+
+func (n *node) readOwnership(ctx context.Context, id placement.PartitionID) (*slotmap.Ownership, error) {
+	return callPartition[*slotmap.Ownership](ctx, n, methodReadOwnership, slotArguments{Partition: id})
+}
+
+func serveReadOwnership(ctx context.Context, local *partition.Partition, _ slotArguments) (*slotmap.Ownership, error) {
+	if _, err := local.GetOwnership(ctx); err != nil { // A barrier would wait for its timeout.
+		return nil, err
+	}
+	if err := local.PassBarrier(ctx); err != nil {
+		return nil, err
+	}
+	return local.GetOwnership(ctx)
+}
+
+// rebalanceSlots returns once partitions own equal shares of the slots, all others own none, and no handover
+// is unfinished. It may be interrupted and repeated at any node. The handovers that it has planned continue
+// without it. progress counts slots.
+func (n *node) rebalanceSlots(ctx context.Context, partitions []placement.PartitionID, progress func(done, total int)) error {
+	total, answeredAt := 0, time.Now()
+	for {
+		remaining, err := n.advanceRebalancing(ctx, partitions)
+		switch {
+		case err == nil:
+			total, answeredAt = max(total, remaining), time.Now()
+			progress(total-remaining, total)
+			if remaining == 0 {
+				return nil
+			}
+		case errors.Is(err, admin.ErrInvalid) || time.Since(answeredAt) > maxRebalanceOutage:
+			return err
+		}
+		if !sleepFor(ctx, rebalancePollInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+// advanceRebalancing plans handovers unless some are unfinished, and returns the number of slots that have
+// yet to move. When that is zero it sends the result to all members.
+func (n *node) advanceRebalancing(ctx context.Context, partitions []placement.PartitionID) (remaining int, err error) {
+	owners, err := n.getSlotOwners(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if len(partitions) == 0 || len(slices.Compact(slices.Sorted(slices.Values(partitions)))) != len(partitions) {
+		return 0, fmt.Errorf("%w: the partitions %v are none, or not distinct", admin.ErrInvalid, partitions)
+	}
+	for _, id := range partitions {
+		if owners[id] == nil || owners[id].IsClosed {
+			return 0, fmt.Errorf("%w: partition %d does not exist, or is being retired", admin.ErrInvalid, id)
+		}
+	}
+	if remaining = owners.countDepartingSlots(); remaining > 0 {
+		return remaining, nil
+	}
+	table := owners.mergeTables()
+	departures := slotmap.PlanDepartures(table, partitions)
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentPartitions)
+	for source, slots := range departures {
+		if owners[source] == nil {
+			return 0, fmt.Errorf("%w: slots are in partition %d, which this node does not know yet", admin.ErrUnavailable, source)
+		}
+		remaining += slots.CountSlots()
+		group.Go(func() error {
+			_, err := callPartition[struct{}](ctx, n, methodPlanDepartures, slotArguments{
+				Partition: source, Slots: slots, Revision: owners[source].Revision, BatchSize: uint16(max(1, maxFencedSlots/len(departures))),
+			})
+			return err
+		})
+	}
+	n.router.LearnSlots(table)
+	if remaining == 0 {
+		for _, member := range n.getPlacement().GetNodes() {
+			group.Go(func() error { n.exchangeHintsWith(ctx, member); return nil })
+		}
+	}
+	return remaining, group.Wait()
+}
+
+// servePlanDepartures does nothing if the Ownership has changed since the plan was made.
+func servePlanDepartures(ctx context.Context, local *partition.Partition, arguments slotArguments) (struct{}, error) {
+	_, err := local.UpdateOwnership(ctx, func(o *slotmap.Ownership) (bool, error) {
+		isOwned := func(slot slotmap.Run) bool {
+			current := o.Table.FindRun(slot.First)
+			return current.Owner == o.Self && current.Version+1 == slot.Version && slot.Owner != o.Self
+		}
+		if o.Revision != arguments.Revision || len(o.Departing) > 0 {
+			return false, nil
+		}
+		// The plan may include slots that the partition has imported, but not adopted yet.
+		o.Departing, o.BatchSize = arguments.Slots.SelectSlots(isOwned), max(1, arguments.BatchSize)
+		return len(o.Departing) > 0, nil
+	})
+	return struct{}{}, err
+}
+
+// closePartition returns nil once the partition owns no slot and never will, so that it can be deleted.
+// It is idempotent. A failure can leave the partition closed, if a handover to it was planned meanwhile.
+func (n *node) closePartition(ctx context.Context, id placement.PartitionID) error {
+	err := n.checkUnused(ctx, id)
+	if err == nil {
+		_, err = callPartition[struct{}](ctx, n, methodClose, slotArguments{Partition: id})
+	}
+	if err != nil {
+		return err
+	}
+	return n.checkUnused(ctx, id)
+}
+
+// checkUnused reads the sources of handovers before the partition itself, since a handover ends in that order.
+func (n *node) checkUnused(ctx context.Context, id placement.PartitionID) error {
+	owners, err := n.getSlotOwners(ctx)
+	if err != nil {
+		return err
+	}
+	for source, ownership := range owners {
+		if len(ownership.Departing.SelectOwner(id)) > 0 {
+			return fmt.Errorf("%w: partition %d is handing slots over to partition %d", admin.ErrUnavailable, source, id)
+		}
+	}
+	own, err := n.readOwnership(ctx, id)
+	if err == nil && (len(own.Departing) > 0 || len(own.GetOwnedSlots()) > 0 || len(owners.mergeTables().Merge(own.Table).SelectOwner(id)) > 0) {
+		err = fmt.Errorf("%w: partition %d still has slots", admin.ErrUnavailable, id)
+	}
+	return err
+}
+
+func serveClose(ctx context.Context, local *partition.Partition, _ slotArguments) (struct{}, error) {
+	return struct{}{}, settleOwnership(ctx, local, func(o *slotmap.Ownership) (isChanged bool, _ error) {
+		isChanged, o.IsClosed = !o.IsClosed, true
+		return isChanged, nil
+	})
+}
+
+// settleOwnership is UpdateOwnership followed by WaitUntilSettled.
+func settleOwnership(ctx context.Context, local *partition.Partition, change func(*slotmap.Ownership) (bool, error)) error {
+	changed, err := local.UpdateOwnership(ctx, change)
+	if err != nil {
+		return err
+	}
+	return local.WaitUntilSettled(ctx, func(settled *slotmap.Ownership) bool { return settled.Revision >= changed.Revision })
+}
+
+func (n *node) describeSlots(ctx context.Context, _ struct{}) (slots admin.Slots, _ error) {
+	owners, err := n.getSlotOwners(ctx)
+	table := owners.mergeTables()
+	for _, id := range slices.Sorted(maps.Keys(owners)) {
+		slots.Partitions = append(slots.Partitions, admin.PartitionSlots{ID: id, Owned: table.SelectOwner(id), Departing: owners[id].Departing})
+	}
+	return slots, err
+}
+
+func (n *node) startRebalancing(ctx context.Context, request admin.RebalanceRequest) (admin.RebalanceProgress, error) {
+	if request.Partitions == nil {
+		request.Partitions = n.getPlacement().GetPartitionIDs()
+	}
+	remaining, err := n.advanceRebalancing(ctx, request.Partitions)
+	return admin.RebalanceProgress{RemainingSlots: remaining}, err
+}

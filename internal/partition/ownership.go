@@ -1,0 +1,115 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/machine"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/slotmap"
+)
+
+// ownershipPollInterval is how often a handover checks the replica. Half of it adds to the pause of fenced slots.
+const ownershipPollInterval = 10 * time.Millisecond
+
+// pollOnLoop runs poll on the loop, with the latest configuration, until it is done or fails.
+func (p *Partition) pollOnLoop(ctx context.Context, poll func(*replica.Configuration) (isDone bool, err error)) error {
+	for {
+		var isDone bool
+		err := p.callOnLoop(ctx, func() (err error) {
+			status := p.replica.GetStatus()
+			if !status.IsServing || status.Stable.Epoch > status.Configuration.Epoch {
+				return fmt.Errorf("%w: partition %d is not serving at this node", replica.ErrNotReady, p.options.ID)
+			}
+			isDone, err = poll(status.Configuration)
+			return err
+		})
+		if err != nil || isDone {
+			return err
+		}
+		time.Sleep(ownershipPollInterval)
+	}
+}
+
+// GetOwnership returns the Ownership of the latest epoch that this replica knows, if it serves.
+func (p *Partition) GetOwnership(ctx context.Context) (*slotmap.Ownership, error) {
+	return p.UpdateOwnership(ctx, func(*slotmap.Ownership) (bool, error) { return false, nil })
+}
+
+// UpdateOwnership calls change, on the loop, with a copy of the latest Ownership. If change modifies the copy
+// and returns true, it requests a planned switch to the result, and calls change again. It returns the
+// Ownership that change left as it is. After an error the switch may still happen, unless another comes first.
+func (p *Partition) UpdateOwnership(ctx context.Context, change func(*slotmap.Ownership) (isChanged bool, err error)) (*slotmap.Ownership, error) {
+	var latest *slotmap.Ownership
+	err := p.pollOnLoop(ctx, func(current *replica.Configuration) (bool, error) {
+		plan, changed := current.Plan, *current.Ownership
+		if isChanged, err := change(&changed); err != nil || !isChanged {
+			latest = current.Ownership
+			return true, err
+		}
+		changed.Revision++
+		plan.Ownership = &changed
+		if err := p.replica.RequestSwitch(current.Epoch, plan); !errors.Is(err, replica.ErrNotReady) {
+			return false, err
+		}
+		return false, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return latest, nil
+}
+
+// WaitUntilSettled returns once isExpected holds for a settled Ownership: one that every later barrier reveals,
+// and for whose fenced slots the last checkpoint has the final rows.
+func (p *Partition) WaitUntilSettled(ctx context.Context, isExpected func(*slotmap.Ownership) bool) error {
+	return p.pollOnLoop(ctx, func(*replica.Configuration) (bool, error) {
+		settled := p.replica.SettleOwnership()
+		return settled != nil && isExpected(settled), nil
+	})
+}
+
+// PassBarrier returns once the last checkpoint has every write that was acknowledged before the call, and
+// the replica knows every Ownership that was settled before it.
+func (p *Partition) PassBarrier(ctx context.Context) error {
+	read, err := command.Compile([][]byte{[]byte("DBSIZE")}, command.Options{})
+	if err != nil {
+		return err
+	}
+	outcomes := make(chan replica.Outcome, 1)
+	p.inbox.addCall(func() {
+		p.replica.Submit(p.now, replica.Request{IsRead: true, Payload: read.Payload, Done: func(result replica.Result) { outcomes <- result.Outcome }})
+	})
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case outcome := <-outcomes:
+		if outcome != replica.OutcomeExecuted {
+			return fmt.Errorf("%w: partition %d has no majority, or is overloaded", replica.ErrNotReady, p.options.ID)
+		}
+		return nil
+	}
+}
+
+// UseOwnedSnapshot calls use with a snapshot, and with the slots for which it has every write that was
+// acknowledged before the call. While a slot moves, no partition reports it.
+func (p *Partition) UseOwnedSnapshot(ctx context.Context, use func(snapshot *machine.Snapshot, owned slotmap.Table) error) error {
+	before, err := p.GetOwnership(ctx)
+	if err == nil {
+		err = p.PassBarrier(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return p.UseSnapshot(ctx, order.Position{}, func(snapshot *machine.Snapshot) error {
+		after, err := p.GetOwnership(ctx)
+		if err != nil {
+			return err
+		}
+		return use(snapshot, before.GetOwnedSlots().SelectSlots(after.Table.HasRun))
+	})
+}

@@ -1,0 +1,119 @@
+package router
+
+import (
+	"bytes"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/slotmap"
+)
+
+// movedReplyPrefix starts a reply that is a slot table. No RESP reply starts with it.
+const movedReplyPrefix = "\x00moved"
+
+// EncodeMovedReply returns the reply of a Local to an operation that had no effect, because table
+// supersedes one of its claims. The router that the operation started at consumes it.
+func EncodeMovedReply(table slotmap.Table) []byte {
+	return table.AppendEncoding([]byte(movedReplyPrefix))
+}
+
+func isMovedReply(reply []byte) bool { return bytes.HasPrefix(reply, []byte(movedReplyPrefix)) }
+
+// slotRouting is the part of a core that maps slots to partitions.
+type slotRouting struct {
+	table slotmap.Table
+	// owners has a run for each slot, so that the claims of most operations need no allocation.
+	owners    []slotmap.Run
+	holds     map[Session]*hold
+	taskCount uint64
+}
+
+func listOwners(table slotmap.Table) []slotmap.Run {
+	owners := make([]slotmap.Run, slotmap.SlotCount)
+	for slot := range table.IterateSlots() {
+		owners[slot.First] = slot
+	}
+	return owners
+}
+
+// LearnSlots merges table into the router's hints, and returns them.
+func (r *Router) LearnSlots(table slotmap.Table) slotmap.Table {
+	c := r.lockCore()
+	defer r.unlockCore()
+	if c.mergeTable(table) {
+		c.advanceHolds()
+	}
+	return c.table
+}
+
+// GetSlotTable returns the router's hints. A slot that is missing has no known owner yet.
+func (r *Router) GetSlotTable() slotmap.Table { return r.LearnSlots(nil) }
+
+// mergeTable reports whether table had a newer hint.
+func (c *core) mergeTable(table slotmap.Table) bool {
+	if c.table.Includes(table) {
+		return false
+	}
+	c.table = c.table.Merge(table)
+	c.owners = listOwners(c.table)
+	for _, f := range c.flows {
+		for r := f.first; r != nil && !f.isForwarded; r = r.next {
+			if r.state != stateAnswered && c.table.Supersedes(r.operation.Claims) {
+				c.awaitRequest(r)
+			}
+		}
+	}
+	return true
+}
+
+// routeTask sends a task of this node's client to the owners of its slots.
+func (c *core) routeTask(session Session, t *task) {
+	operation := &t.operation
+	if !operation.MaySpanSlots() {
+		operation.Claims = c.owners[operation.Slot : operation.Slot+1]
+		operation.Partition = operation.Claims[0].Owner
+		c.startOrHoldTask(session, t)
+		return
+	}
+	parts, partIndexes, err := command.SplitRead(*operation, c.table)
+	if err != nil {
+		c.sendReply(t.requester, formatMergeError(err))
+		return
+	}
+	for index, done := range newPartCallbacks(len(parts), partIndexes, t.requester.done) {
+		c.startOrHoldTask(session, &task{operation: parts[index], requester: requester{done: done}, submitTime: t.submitTime, index: t.index})
+	}
+}
+
+func (c *core) startOrHoldTask(session Session, t *task) {
+	isOwnerKnown := t.operation.Claims[0].Version != 0 && c.placement.HasPartition(t.operation.Partition)
+	if isOwnerKnown && (len(c.holds) == 0 || !c.holds[session].hasAnyKey(t.operation.Keys)) {
+		c.startRequest(session, t)
+	} else {
+		c.holdTask(session, t)
+	}
+}
+
+// handleMovedReply moves the task of r to its session's hold, or else returns the reply to send instead.
+func (c *core) handleMovedReply(r *request, reply []byte) []byte {
+	if !c.table.Supersedes(r.operation.Claims) {
+		if table, err := slotmap.DecodeTable(reply[len(movedReplyPrefix):]); err == nil {
+			c.mergeTable(table)
+		}
+	}
+	if r.hold == nil { // The table was malformed, or did not supersede the claims.
+		return ReplyNoQuorum
+	}
+	// After one slot of a read has moved, later operations on its other slots still run.
+	for later := r.next; later != nil && r.operation.Claims.CountSlots() > 1; later = later.next {
+		switch {
+		case later.isMoved || !shareKey(r.operation.Keys, later.operation.Keys):
+		case later.state == stateAnswered:
+			return replyOvertaken
+		default:
+			c.awaitRequest(later)
+		}
+	}
+	r.isMoved = true
+	c.holdTask(r.flow.key.session, &r.task)
+	return reply
+}
