@@ -106,6 +106,7 @@ func newMachine(rows store.Store, checkpoint header, options Options) *Machine {
 // Execute runs a committed proposal. Proposals that share a key must execute in position order, and
 // position must be above the last checkpoint. If undeclared is not nil, nothing was changed.
 func (m *Machine) Execute(position order.Position, keys []order.KeyHash, payload []byte, needsReply bool) (reply []byte, undeclared []order.KeyHash) {
+	m.stopOnUnknownPayload(payload)
 	return command.Execute(m.beginExecution(position), position, keys, payload, needsReply)
 }
 
