@@ -39,7 +39,7 @@ func (n *node) describeVoters(context.Context, struct{}) (nodeVoters, error) {
 			state.Defect = "is stopping"
 		case !local.IsServing():
 			state.Defect = "does not vote, or reaches no majority"
-		case lag > maxVoterLag:
+		case lag.Abs() > maxVoterLag: // It is negative at the end of an epoch, until the next makes progress.
 			state.Defect = fmt.Sprintf("is more than %v behind", maxVoterLag)
 		}
 		voters[id] = state
