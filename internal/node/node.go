@@ -135,7 +135,7 @@ func (n *node) serve(stopRequest context.Context, peerListener, clientListener, 
 	go func() { n.reportFailure(fmt.Errorf("peer listener: %w", n.transport.Serve(peerListener))) }()
 	go func() { n.reportFailure(fmt.Errorf("client listener: %w", n.server.Serve(clientListener))) }()
 	go func() { n.reportFailure(fmt.Errorf("admin listener: %w", adminServer.Serve(adminListener))) }()
-	n.logger.Info("listening", "client_address", clientListener.Addr(), "admin_address", adminListener.Addr(), "partition_count", len(n.getPartitions()))
+	n.logger.Info("listening", "client_address", clientListener.Addr().String(), "admin_address", adminListener.Addr().String(), "partition_count", len(n.getPartitions()))
 
 	select {
 	case err := <-n.failures:
