@@ -26,7 +26,7 @@ const (
 	exchangeInterval = 5 * time.Second
 	// provisionalExchangeInterval applies until the node has an agreed membership.
 	provisionalExchangeInterval = 500 * time.Millisecond
-	maxConcurrentExchanges      = 64
+	maxConcurrentExchanges      = 512
 )
 
 var errStopping = fmt.Errorf("%w: the node is stopping", admin.ErrUnavailable)

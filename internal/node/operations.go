@@ -16,7 +16,7 @@ import (
 
 // This file implements the admin operations that span all partitions.
 
-const maxConcurrentPartitions = 64
+const maxConcurrentPartitions = 256
 
 // forEachPartition runs operation on every partition of the cluster, and returns the first error.
 func (n *node) forEachPartition(operation func(placement.PartitionID) error) error {

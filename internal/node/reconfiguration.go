@@ -130,6 +130,15 @@ func (r *stepRun) runAction(ctx context.Context) error {
 		return r.forEachStepPartition(ctx, r.confirmFence)
 	case membership.ActionAwaitReplicas:
 		return r.forEachStepPartition(ctx, r.checkReplicaServes)
+	case membership.ActionFound:
+		return r.forEachStepPartition(ctx, r.foundEmptyPartition)
+	case membership.ActionRebalance:
+		return r.moveSlots(ctx)
+	case membership.ActionClose:
+		if err := r.moveSlots(ctx); err != nil {
+			return err
+		}
+		return r.forEachStepPartition(ctx, func(ctx context.Context, p *membership.Partition) error { return r.closePartition(ctx, p.ID) })
 	default:
 		return fmt.Errorf("unknown action %d", r.Action)
 	}
@@ -199,4 +208,29 @@ func (r *stepRun) checkReplicaServes(ctx context.Context, p *membership.Partitio
 		return fmt.Errorf("the replica on %s is catching up", p.Nodes[r.Site])
 	}
 	return nil
+}
+
+// foundEmptyPartition succeeds once a majority serves the partition, so that its founding cannot be lost.
+func (r *stepRun) foundEmptyPartition(ctx context.Context, p *membership.Partition) error {
+	if r.getServingSites(ctx, p).Count() >= knowledge.GetMajority(len(p.Nodes)) {
+		return nil
+	}
+	for _, name := range p.Nodes {
+		if err := r.failures[name]; err != nil {
+			return fmt.Errorf("waiting for %w", err)
+		}
+	}
+	if _, err := r.foundPartition(ctx, p.ID, nil); err != nil {
+		return err
+	}
+	return errors.New("no majority serves it yet")
+}
+
+// moveSlots succeeds once the active partitions own all slots, in equal shares.
+func (r *stepRun) moveSlots(ctx context.Context) error {
+	remainingCount, err := r.advanceRebalancing(ctx, r.view.membership.GetPartitionIDs(membership.StateActive))
+	if err == nil && remainingCount > 0 {
+		err = fmt.Errorf("%d slots have yet to move", remainingCount)
+	}
+	return err
 }

@@ -2,16 +2,21 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/bench"
+	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/localcluster"
 	"github.com/vurelia/onetrip/internal/membership"
+	"github.com/vurelia/onetrip/internal/placement"
 )
 
 // startChange starts an action that changes the nodes. The result waits for its end.
@@ -132,6 +137,98 @@ func TestReplicaMovesAwayAndBack(t *testing.T) {
 	}
 	c.ApplyFault("kill", c.sites...)
 	c.Restart()
+	c.checkWrites(c.sites...)
+	c.checkStores()
+}
+
+// checkSlotBalance checks that exactly the expected partitions exist, and own equal shares of the slots.
+func (c *testCluster) checkSlotBalance(expected ...placement.PartitionID) {
+	c.t.Helper()
+	var slots admin.Slots
+	c.waitUntil("the owners of the slots", func(ctx context.Context) error {
+		return c.getAdmin(c.sites[0]).Call(ctx, http.MethodGet, admin.SlotsPath, nil, &slots)
+	})
+	var ids []placement.PartitionID
+	for _, partition := range slots.Partitions {
+		ids = append(ids, partition.ID)
+		if excess := partition.Owned.CountSlots() - config.SlotCount/len(expected); excess < 0 || excess > 1 {
+			c.t.Errorf("partition %d of %d owns %d slots", partition.ID, len(expected), partition.Owned.CountSlots())
+		}
+	}
+	if !slices.Equal(ids, expected) {
+		c.t.Errorf("the partitions are %v, expected %v", ids, expected)
+	}
+}
+
+func TestGrowingFailsNoWrite(t *testing.T) {
+	c := startCluster(t, 3, localcluster.Options{NodesPerSite: 2})
+	report := c.runUnderLoad(20*time.Second, func() { c.ApplyFault("resize", "3") })
+	if report.Overall.Errors != (bench.ErrorCounts{}) {
+		t.Errorf("the load got errors: %+v", report.Overall.Errors)
+	}
+	c.checkSlotBalance(0, 1, 2)
+	c.checkWrites("tokyo/2", "mumbai/2")
+	c.checkStores()
+}
+
+// One node is down for the whole change, and returns with the membership of before it.
+func TestGrowingSurvivesKills(t *testing.T) {
+	c := startCluster(t, 5, localcluster.Options{NodesPerSite: 2})
+	c.runUnderLoad(25*time.Second, func() {
+		c.ApplyFault("kill", "canada/1")
+		wait := c.startChange("resize", "3")
+		c.waitForMembershipVersion("mumbai", 3)
+		c.ApplyFault("kill", "singapore/2")
+		c.ApplyFault("start", "singapore/2")
+		c.waitForMembershipVersion("mumbai", 4)
+		c.ApplyFault("kill", "tokyo/0", "milan/2")
+		c.ApplyFault("start", "tokyo/0", "milan/2")
+		wait()
+		c.ApplyFault("start", "canada/1")
+	})
+	c.checkSlotBalance(0, 1, 2)
+	c.checkWrites("canada/1")
+	c.checkStores()
+}
+
+func TestRemovingMiddleNodesRetiresTheirPartitionAndSurvivesKills(t *testing.T) {
+	c := startCluster(t, 3, localcluster.Options{NodesPerSite: 3})
+	c.runUnderLoad(25*time.Second, func() {
+		wait := c.startChange("remove-node", "tokyo/1", "mumbai/1", "singapore/1")
+		c.waitForMembershipVersion("mumbai", 2)
+		c.ApplyFault("kill", "tokyo/0", "mumbai/1")
+		c.ApplyFault("start", "tokyo/0")
+		wait()
+	})
+	c.checkSlotBalance(0, 2)
+	if actual := c.getMembership("tokyo").Partitions[1].Nodes; !slices.Equal(actual, []string{"tokyo-2", "mumbai-2", "singapore-2"}) {
+		t.Errorf("partition 2 is on %q, expected it not to move", actual)
+	}
+	// An empty node must find its partition in the membership, since the file alone would give it partition 1.
+	c.ApplyFault("wipe", "mumbai/1")
+	c.ApplyFault("start", "mumbai/1")
+	c.waitUntilReady("mumbai/2")
+	c.checkWrites("mumbai/2")
+	c.checkStores()
+}
+
+func TestShrinkingResumesAfterCrashOfEverything(t *testing.T) {
+	c := startCluster(t, 3, localcluster.Options{NodesPerSite: 4})
+	c.writeAtTargets(2000, c.sites...)
+	result := make(chan error, 1)
+	go func() { result <- localcluster.ApplyFault(t.Context(), c.GetDataDirectory(), "resize", []string{"3"}) }()
+	c.waitUntil("a first handover", func(ctx context.Context) error {
+		var slots admin.Slots
+		err := c.getAdmin("mumbai").Call(ctx, http.MethodGet, admin.SlotsPath, nil, &slots)
+		if err == nil && slots.Partitions[0].Owned.CountSlots() == config.SlotCount/4 {
+			err = errors.New("no slot has moved")
+		}
+		return err
+	})
+	c.ApplyFault("kill", c.sites...)
+	c.Restart()
+	<-result
+	c.checkSlotBalance(0, 1, 2)
 	c.checkWrites(c.sites...)
 	c.checkStores()
 }
