@@ -65,7 +65,7 @@ func Run(ctx context.Context, cluster *config.Cluster, self config.NodeID, logge
 	if n.storage, err = openStorage(cluster, self, logger, n.reportFailure); err != nil {
 		return err
 	}
-	if err := n.assembleParts(cluster); err != nil {
+	if err := n.runUntilFailure(func() error { return n.assembleParts(cluster) }); err != nil {
 		return err
 	}
 	n.metrics.register(n)
