@@ -9,6 +9,59 @@ import (
 // noDeadline is later than any deadline.
 const noDeadline = time.Duration(math.MaxInt64)
 
+// maxPriorityRun is how long other fibers may run while a low-priority one waits.
+const maxPriorityRun = 2 * time.Millisecond
+
+// priorityQueue holds the runnable fibers.
+type priorityQueue struct {
+	normal, low runQueue
+	// debt is the time that normal fibers ran while a low-priority one waited, less the time repaid.
+	// Repayment starts at maxPriorityRun, and continues until there is none.
+	debt       time.Duration
+	isRepaying bool
+}
+
+func (q *priorityQueue) isEmpty() bool { return q.normal.head == nil && q.low.head == nil }
+
+func (q *priorityQueue) pushFiber(f *Fiber, now time.Duration, isFirst bool) {
+	f.queueTime = now
+	switch {
+	case isFirst:
+		q.normal.pushFront(f)
+	case f.priority == priorityLow:
+		q.low.pushBack(f)
+	default:
+		q.normal.pushBack(f)
+	}
+}
+
+func (q *priorityQueue) popFiber() *Fiber {
+	if next := q.normal.head; next == nil || q.isRepaying && q.low.head != nil {
+		return q.low.popFront()
+	}
+	return q.normal.popFront()
+}
+
+// recordRun accounts for a run of f that has ended.
+func (q *priorityQueue) recordRun(f *Fiber, duration time.Duration) {
+	switch {
+	case q.low.head == nil:
+		q.debt = 0
+	case f.priority == priorityLow:
+		q.debt = max(q.debt-duration, 0)
+	default:
+		q.debt += duration
+	}
+	q.isRepaying = q.debt >= maxPriorityRun || q.isRepaying && q.debt > 0
+}
+
+func (q *priorityQueue) getDelay(now time.Duration) time.Duration {
+	if q.low.head == nil {
+		return 0
+	}
+	return now - q.low.head.queueTime
+}
+
 // runQueue is a linked list of runnable fibers. It holds a fiber at most once.
 type runQueue struct {
 	head, tail *Fiber

@@ -10,8 +10,10 @@ import (
 const (
 	// watchdogInterval is the period of the check for blocked or saturated workers.
 	watchdogInterval = 40 * time.Millisecond
-	// parallelDuration is how long additional workers stay after the last such finding.
-	parallelDuration = 200 * time.Millisecond
+	// maxWorkerLoad is the share of its time that each worker may be busy before another one is added.
+	// The load is a moving average over about loadSmoothing checks.
+	maxWorkerLoad = 0.7
+	loadSmoothing = 3
 	// moderationWindow is the longest time between two inputs that counts as frequent input.
 	moderationWindow = 5 * PollInterval / 2
 )
@@ -25,7 +27,8 @@ type scheduler struct {
 	maxBusyWorkerCount int
 
 	mutex                        sync.Mutex
-	runnable                     runQueue
+	now                          time.Duration // the last reading of the clock
+	runnable                     priorityQueue
 	exactTimers, coalescedTimers timerHeap
 	sockets                      map[int32]*polledSocket // by descriptor
 	eventFibers                  map[int32]*Fiber        // by descriptor
@@ -37,11 +40,11 @@ type scheduler struct {
 	// inputTime is the last poll that found a ready socket. Until moderationEnd, sockets cause no wake-up.
 	inputTime, moderationEnd time.Duration
 
-	workerCount, idleWorkerCount int
-	hasWork                      sync.Cond
-	parallelEnd                  time.Duration
-	// hasSlept and hasPolled record progress since the watchdog's last check.
-	hasSlept, hasPolled bool
+	workerCount, idleWorkerCount, targetWorkerCount int
+	hasWork                                         sync.Cond
+	// hasPolled and busyTime record progress since the watchdog's last check.
+	hasPolled bool
+	busyTime  time.Duration
 }
 
 var getScheduler = sync.OnceValue(func() *scheduler {
@@ -56,7 +59,10 @@ var getScheduler = sync.OnceValue(func() *scheduler {
 	return s
 })
 
-func (s *scheduler) readClock() time.Duration { return time.Since(s.startTime) }
+func (s *scheduler) readClockLocked() time.Duration {
+	s.now = time.Since(s.startTime)
+	return s.now
+}
 
 // resumeLocked makes f runnable. f may be nil, running or finished.
 func (s *scheduler) resumeLocked(f *Fiber) {
@@ -69,11 +75,7 @@ func (s *scheduler) resumeLocked(f *Fiber) {
 	}
 	f.isSuspended = false
 	f.cancelTimer()
-	if f.isUrgent {
-		s.runnable.pushFront(f)
-	} else {
-		s.runnable.pushBack(f)
-	}
+	s.runnable.pushFiber(f, s.now, f.priority == priorityUrgent)
 	if s.idleWorkerCount > 0 {
 		s.hasWork.Signal()
 	} else {
@@ -92,14 +94,14 @@ func (s *scheduler) runWorker() {
 	s.mutex.Lock()
 	for {
 		switch {
-		case !s.isPolling && (s.runnable.head == nil || s.readClock()-s.pollTime > PollInterval):
+		case !s.isPolling && (s.runnable.isEmpty() || s.now-s.pollTime > PollInterval):
 			s.pollLocked()
-			if s.runnable.head != nil {
+			if !s.runnable.isEmpty() {
 				s.runNextLocked()
 			}
-		case s.runnable.head != nil:
+		case !s.runnable.isEmpty():
 			s.runNextLocked()
-		case s.readClock() < s.parallelEnd:
+		case s.workerCount <= s.targetWorkerCount:
 			s.idleWorkerCount++
 			s.hasWork.Wait()
 			s.idleWorkerCount--
@@ -113,18 +115,21 @@ func (s *scheduler) runWorker() {
 
 // runNextLocked runs the first runnable fiber until it suspends, with the mutex unlocked.
 func (s *scheduler) runNextLocked() {
-	f := s.runnable.popFront()
-	if s.idleWorkerCount > 0 && (!s.isPolling || s.runnable.head != nil) {
+	f, startTime := s.runnable.popFiber(), s.readClockLocked()
+	if s.idleWorkerCount > 0 && (!s.isPolling || !s.runnable.isEmpty()) {
 		s.hasWork.Signal()
 	}
 	s.mutex.Unlock()
 	awaited, isAlive := f.runUntilSuspended()
 	s.mutex.Lock()
+	duration := s.readClockLocked() - startTime
+	s.runnable.recordRun(f, duration)
+	s.busyTime += duration
 	if !isAlive {
 		return
 	}
 	if f.isResumed.Load() {
-		s.runnable.pushBack(f)
+		s.runnable.pushFiber(f, s.now, false)
 		return
 	}
 	f.isSuspended = true
@@ -145,21 +150,21 @@ func (s *scheduler) runNextLocked() {
 // pollLocked resumes the fibers whose socket, event or deadline is ready. If no fiber is runnable, it
 // first waits, with the mutex unlocked.
 func (s *scheduler) pollLocked() {
-	now := s.readClock()
+	now := s.readClockLocked()
 	isModerating := now < s.moderationEnd
 	batchTime := s.pollTime + PollInterval
 	if !isModerating {
 		batchTime = max(batchTime, s.coalescedTimers.getEarliestDeadline())
 	}
 	s.wakeTime = min(batchTime, s.exactTimers.getEarliestDeadline())
-	shouldSleep := s.runnable.head == nil && s.wakeTime > now
+	shouldSleep := s.runnable.isEmpty() && s.wakeTime > now
 	s.isPolling, s.isSleeping = true, shouldSleep
 	wakeTime := s.wakeTime
 	s.mutex.Unlock()
 	events, socketEvents := s.poller.pollEvents(shouldSleep, now, wakeTime, !isModerating)
 	s.mutex.Lock()
 	s.isPolling, s.isSleeping = false, false
-	s.pollTime, s.hasPolled, s.hasSlept = s.readClock(), true, s.hasSlept || shouldSleep
+	s.pollTime, s.hasPolled = s.readClockLocked(), true
 
 	if len(socketEvents) > 0 {
 		if s.pollTime-s.inputTime < moderationWindow {
@@ -182,18 +187,23 @@ func (s *scheduler) pollLocked() {
 	}
 }
 
-// runWatchdog adds a worker when all are blocked, or when they are saturated and a processor is unused.
+// runWatchdog keeps enough workers for the load, as far as there are processors, and adds one when all are blocked.
 func (s *scheduler) runWatchdog() {
+	var checkTime time.Duration
+	var load float64
 	for range time.Tick(watchdogInterval) {
 		s.mutex.Lock()
-		if !s.hasSlept && !s.isPolling {
-			s.parallelEnd = s.readClock() + parallelDuration
-			if s.idleWorkerCount == 0 && (!s.hasPolled || s.workerCount < s.maxBusyWorkerCount) {
-				s.workerCount++
-				go s.runWorker()
-			}
+		elapsed := s.readClockLocked() - checkTime
+		load += (min(float64(s.busyTime)/float64(elapsed), float64(s.workerCount)) - load) / loadSmoothing
+		s.targetWorkerCount = min(1+int(load/maxWorkerLoad), s.maxBusyWorkerCount)
+		if !s.hasPolled && !s.isPolling && s.idleWorkerCount == 0 {
+			s.targetWorkerCount = s.workerCount + 1
 		}
-		s.hasSlept, s.hasPolled = false, false
+		if s.workerCount < s.targetWorkerCount {
+			s.workerCount++
+			go s.runWorker()
+		}
+		checkTime, s.hasPolled, s.busyTime = s.now, false, 0
 		s.mutex.Unlock()
 	}
 }
