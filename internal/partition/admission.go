@@ -1,63 +1,38 @@
 package partition
 
-import "time"
+import (
+	"time"
 
-const (
-	admissionWindow = 50 * time.Millisecond
-	// maxStepGap is the mean time between steps above which the loop is saturated. A loop that keeps up
-	// with a thousand requests in flight steps about once a millisecond.
-	maxStepGap = 8 * time.Millisecond
-	// saturationDelay is how long the loop must stay saturated before it limits anything, so that a burst
-	// or a scheduling delay has no effect.
-	saturationDelay = 250 * time.Millisecond
-	minRequestLimit = 1024
-	// An operation above the limit waits, which slows a bulk load down without errors. After
-	// maxAdmissionWait, or behind maxWaitingCount others, it gets -OVERLOADED.
-	maxAdmissionWait = time.Second
-	maxWaitingCount  = 1 << 15
+	"github.com/vurelia/onetrip/internal/command"
 )
 
-// admission limits a partition's requests in flight to what its processor can serve. It reacts to the
-// loop falling behind, not to latency, which also rises when a site fails. See journal/admission.md.
-type admission struct {
-	requestCount int
-	limit        int          // zero for none
-	waiting      []submission // in order of arrival
+// An operation above the limit waits, which slows a bulk load down without errors. After maxAdmissionWait,
+// or behind maxWaitingCount others, it gets -OVERLOADED. Its client evidently does not slow down, so for
+// the next sheddingDuration only a short queue is kept, and the admitted operations stay fast.
+const (
+	maxAdmissionWait = time.Second
+	maxWaitingCount  = 1 << 14
+	sheddingDuration = 500 * time.Millisecond
+	// shortQueueDivisor relates the short queue to the limit, and so its delay to one round trip.
+	shortQueueDivisor = 8
+	// bytesPerCostUnit is the payload that costs about as much as one key.
+	bytesPerCostUnit = 1024
+)
 
-	windowStart   time.Duration
-	stepCount     int
-	saturatedTime time.Duration
+// admission queues the operations that exceed the limit on work in flight.
+type admission struct {
+	limiter
+	waiting     []submission // in order of arrival
+	sheddingEnd time.Duration
 }
 
-// recordStep adjusts the limit at the end of each window: down while the loop is saturated, and up
-// again while it is not.
-func (a *admission) recordStep(now time.Duration) {
-	a.stepCount++
-	elapsed := now - a.windowStart
-	if elapsed < admissionWindow {
-		return
-	}
-	isSaturated := elapsed > time.Duration(a.stepCount)*maxStepGap && a.requestCount > minRequestLimit/2
-	if isSaturated {
-		a.saturatedTime += min(elapsed, saturationDelay/2)
-	} else {
-		a.saturatedTime = 0
-	}
-	switch {
-	case isSaturated && a.limit != 0:
-		a.limit = max(min(a.limit, a.requestCount)*7/8, minRequestLimit)
-	case a.saturatedTime >= saturationDelay:
-		a.limit = max(a.requestCount/2, minRequestLimit)
-	case a.limit > 2*a.requestCount && len(a.waiting) == 0:
-		a.limit = 0
-	default:
-		a.limit += a.limit / 32
-	}
-	a.windowStart, a.stepCount = now, 0
+// getCost returns the work of an operation in units of a small command.
+func getCost(operation *command.Operation) int {
+	return max(len(operation.Keys), 1) + len(operation.Payload)/bytesPerCostUnit
 }
 
 // admitOperations passes each waiting or arrived operation to start, in order, as far as the limit allows,
-// and to shed if it cannot wait. finishRequest must follow each start.
+// and to shed if it has waited too long. finishRequest must follow each start.
 func (a *admission) admitOperations(now time.Duration, arrived []submission, start, shed func(*submission)) {
 	for index := range arrived {
 		arrived[index].arrivalTime = now
@@ -68,17 +43,18 @@ func (a *admission) admitOperations(now time.Duration, arrived []submission, sta
 		pending = a.waiting
 	}
 	for ; len(pending) > 0; pending = pending[1:] {
-		mustShed := now-pending[0].arrivalTime > maxAdmissionWait || len(pending) > maxWaitingCount && a.isFull()
-		if a.isFull() && !mustShed {
+		next := &pending[0]
+		if now-next.arrivalTime > maxAdmissionWait {
+			a.recordShedding(now)
+			shed(next)
+		} else if a.getRoom() > 0 {
+			next.cost = getCost(&next.operation)
+			a.inFlightCost += next.cost
+			start(next)
+		} else {
 			break
 		}
-		if mustShed {
-			shed(&pending[0])
-		} else {
-			a.requestCount++
-			start(&pending[0])
-		}
-		pending[0] = submission{}
+		*next = submission{}
 	}
 	if len(a.waiting) == 0 {
 		pending = append([]submission(nil), pending...) // The caller reuses arrived.
@@ -86,6 +62,18 @@ func (a *admission) admitOperations(now time.Duration, arrived []submission, sta
 	a.waiting = pending
 }
 
-func (a *admission) isFull() bool { return a.limit != 0 && a.requestCount >= a.limit }
+func (a *admission) finishRequest(cost int) { a.inFlightCost -= cost }
 
-func (a *admission) finishRequest() { a.requestCount-- }
+func (a *admission) recordShedding(now time.Duration) { a.sheddingEnd = now + sheddingDuration }
+
+func (a *admission) isShedding(now time.Duration) bool { return now < a.sheddingEnd }
+
+// getInboxCapacity returns how many operations may arrive before the next step. The inbox refuses the
+// rest, which keeps that work off the loop.
+func (a *admission) getInboxCapacity(now time.Duration) int {
+	queueLength := maxWaitingCount
+	if a.isShedding(now) {
+		queueLength = a.getLimit() / shortQueueDivisor
+	}
+	return max(a.getRoom(), 0) + queueLength - len(a.waiting)
+}

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// maxQueuedSubmissions bounds the operations that wait for the loop. Further ones get -OVERLOADED.
+	// maxQueuedSubmissions bounds the operations that wait for the loop, stale reads included. Further
+	// ones get -OVERLOADED.
 	maxQueuedSubmissions = 1 << 16
 	// maxQueuedMessages bounds the messages that wait for the loop. Further ones are dropped, and the
 	// replica asks for their data again.
@@ -23,9 +24,10 @@ type receivedMessage struct {
 
 // inputs is one batch of work for the loop.
 type inputs struct {
-	messages    []receivedMessage
-	submissions []submission
-	calls       []func() // few: one for each store flush, snapshot, sweep proposal and administrative request
+	messages      []receivedMessage
+	submissions   []submission
+	calls         []func() // few: one for each store flush, snapshot, sweep proposal and administrative request
+	hasOverflowed bool     // an operation was refused
 }
 
 // inbox passes inputs from other goroutines to the loop.
@@ -37,6 +39,8 @@ type inbox struct {
 	// isDeferring is set while the loop is certain to run again before its next flush. An operation
 	// can go nowhere until that flush, so it need not wake the loop.
 	isDeferring bool
+	// capacity bounds the queued operations that need admission.
+	capacity int
 }
 
 func (i *inbox) addMessage(received receivedMessage) {
@@ -58,11 +62,14 @@ func (i *inbox) addCall(call func()) {
 // addSubmission queues submitted, and returns false if the inbox is full.
 func (i *inbox) addSubmission(submitted submission) bool {
 	i.mutex.Lock()
-	hasRoom := len(i.queued.submissions) < maxQueuedSubmissions
+	count, isStaleRead := len(i.queued.submissions), submitted.operation.Kind == command.KindStaleRead
+	hasRoom := count < maxQueuedSubmissions && (isStaleRead || count < i.capacity)
 	if hasRoom {
 		i.queued.submissions = append(i.queued.submissions, submitted)
+	} else {
+		i.queued.hasOverflowed = true
 	}
-	shouldWake := !i.isDeferring || submitted.operation.Kind == command.KindStaleRead
+	shouldWake := hasRoom && (!i.isDeferring || isStaleRead)
 	i.mutex.Unlock()
 	if shouldWake {
 		i.wakeLoop()
@@ -70,9 +77,9 @@ func (i *inbox) addSubmission(submitted submission) bool {
 	return hasRoom
 }
 
-func (i *inbox) setDeferring(isDeferring bool) {
+func (i *inbox) finishStep(isDeferring bool, capacity int) {
 	i.mutex.Lock()
-	i.isDeferring = isDeferring
+	i.isDeferring, i.capacity = isDeferring, capacity
 	shouldWake := !isDeferring && len(i.queued.submissions) > 0
 	i.mutex.Unlock()
 	if shouldWake {

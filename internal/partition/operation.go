@@ -15,6 +15,7 @@ type submission struct {
 	operation   command.Operation
 	done        func(reply []byte)
 	arrivalTime time.Duration // at the loop
+	cost        int           // set at admission
 }
 
 // Submit runs an operation, and calls done once with its RESP reply. It never blocks.
@@ -44,10 +45,10 @@ func (p *Partition) shedOperation(submitted *submission) {
 }
 
 func (p *Partition) startOperation(submitted *submission) {
-	operation, done, start := &submitted.operation, submitted.done, submitted.arrivalTime
+	operation, done, start, cost := &submitted.operation, submitted.done, submitted.arrivalTime, submitted.cost
 	isWrite := operation.Kind == command.KindWrite
 	if isWrite && p.options.Machine.IsBacklogged() {
-		p.admission.finishRequest()
+		p.admission.finishRequest(cost)
 		p.shedOperation(submitted)
 		return
 	}
@@ -63,7 +64,7 @@ func (p *Partition) startOperation(submitted *submission) {
 		Payload: operation.Payload,
 		Claims:  operation.Claims,
 		Done: func(result replica.Result) {
-			p.admission.finishRequest()
+			p.admission.finishRequest(cost)
 			if result.Outcome != replica.OutcomeExecuted {
 				result.Reply = p.getRefusal(result.Outcome)
 			} else {

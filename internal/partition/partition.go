@@ -76,7 +76,7 @@ type Partition struct {
 func New(options Options, checkpoint machine.Checkpoint, records []replica.Record) (*Partition, error) {
 	p := &Partition{options: options, start: time.Now()}
 	p.loop = fiber.New()
-	p.inbox.wakeLoop = p.loop.Resume
+	p.inbox.wakeLoop, p.inbox.capacity = p.loop.Resume, p.admission.getInboxCapacity(0)
 	var err error
 	p.replica, err = replica.New(replica.Options{
 		Site:      options.Site,
@@ -116,7 +116,7 @@ func (p *Partition) runLoop(ctx context.Context) {
 		}
 		deadline := p.replica.GetDeadline()
 		isFlushImminent := deadline-now.Monotonic <= p.options.Cluster.StatusInterval
-		p.inbox.setDeferring(p.isSyncing || isFlushImminent)
+		p.inbox.finishStep(p.isSyncing || isFlushImminent, p.admission.getInboxCapacity(now.Monotonic))
 		p.loop.SuspendUntil(p.start.Add(min(deadline, now.Monotonic+maintenanceInterval)))
 		p.loop.Yield() // The fibers that the same poll resumed add their inputs first.
 	}
@@ -127,7 +127,9 @@ func (p *Partition) step(batch *inputs) replica.Clock {
 	p.inbox.swapInputs(batch)
 	now := p.readClock()
 	p.now = now
-	p.admission.recordStep(now.Monotonic)
+	if batch.hasOverflowed {
+		p.admission.recordShedding(now.Monotonic)
+	}
 	if p.isSynced.Swap(false) {
 		p.isSyncing = false
 		p.replica.NotifySynced(replica.LogOffset(p.syncingOffset))
@@ -146,6 +148,8 @@ func (p *Partition) step(batch *inputs) replica.Clock {
 		p.startFlush(output)
 	}
 	p.isServing.Store(p.replica.IsServing())
+	p.admission.recordStep(now.Monotonic, time.Since(p.start), fiber.GetQueueDelay())
+	p.admission.adjustLimit(p.admission.isShedding(now.Monotonic), p.replica.ShareStepDelay)
 	return now
 }
 

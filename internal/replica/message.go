@@ -58,6 +58,7 @@ func (f format) codeHeader(c *codec.Coder, h *header) {
 	codec.Bool(c, &h.isReady)
 	codec.Bool(c, &h.isBelowFloor)
 	codec.Bool(c, &h.isDraining)
+	codec.Signed(c, &h.stepDelay, 0)
 	codec.Slice(c, &h.holdings, f.codeHolding)
 	codec.Unsigned(c, &h.resendRequest)
 	codec.Unsigned(c, &h.barrierRequest)

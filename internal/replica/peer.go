@@ -27,9 +27,10 @@ type header struct {
 	critical                  knowledge.SiteSet // the peers that should send to the sender at every flush
 	latestEpoch, issuingEpoch order.Epoch
 	stable, durable, floor    order.Position
-	isReady                   bool // the sender may be made a voter
-	isBelowFloor              bool // the sender needs a snapshot
-	isDraining                bool // the sender asks to leave the live sites
+	isReady                   bool          // the sender may be made a voter
+	isBelowFloor              bool          // the sender needs a snapshot
+	isDraining                bool          // the sender asks to leave the live sites
+	stepDelay                 time.Duration // see ShareStepDelay
 	// holdings describe the epochs of which the sender still takes data.
 	holdings []holding
 
@@ -204,6 +205,7 @@ func (r *Replica) buildHeader() header {
 		isReady:        r.isReady(),
 		isBelowFloor:   r.isBelowFloor(),
 		isDraining:     r.isDraining,
+		stepDelay:      r.peers[r.site].header.stepDelay,
 		barrierRequest: r.lastBarrier,
 		barrierEpoch:   r.getBarrierEpoch(),
 	}

@@ -1,0 +1,65 @@
+package partition
+
+import "time"
+
+const (
+	limiterWindow = 50 * time.Millisecond
+	// The limiter steers each delay toward its target. The slowest voter has a higher one than the others,
+	// so that it alone throttles the partition only when it would otherwise fall behind.
+	targetStepDelay        = 4 * time.Millisecond
+	targetSlowestStepDelay = 16 * time.Millisecond
+	targetQueueDelay       = 16 * time.Millisecond
+
+	// An unused limit returns to restingLimit, a burst that takes a replica a few tens of milliseconds.
+	restingLimit = 8192
+	minLimit     = 512
+	// These are the largest changes of the limit in one window. They are small because their effect shows a
+	// round trip later. The additive part evens out the limits of the sites.
+	fastGrowth, slowGrowth, maxDecrease = 0.12, 0.02, 0.06
+	additiveGrowth                      = 16
+)
+
+// limiter bounds a partition's work in flight to what the processors of its replicas can serve. It reacts
+// to their queueing delays, not to latency, which also rises when a site fails. See journal/admission.md.
+type limiter struct {
+	inFlightCost int
+	// limitOffset is the limit minus restingLimit.
+	limitOffset int
+
+	windowStart time.Duration
+	lastStepEnd time.Duration
+	// The window's steps, with the sums of their durations and of the delays of client connections.
+	stepCount              int
+	stepSum, queueDelaySum time.Duration
+}
+
+func (l *limiter) getLimit() int { return restingLimit + l.limitOffset }
+func (l *limiter) getRoom() int  { return l.getLimit() - l.inFlightCost }
+
+// recordStep notes one step of the loop, and how long client connections wait for the processor.
+func (l *limiter) recordStep(start, end, queueDelay time.Duration) {
+	l.stepCount++
+	l.stepSum += end - start
+	l.queueDelaySum += queueDelay
+	l.lastStepEnd = end
+}
+
+// adjustLimit ends a window that is complete. shareStepDelay is Replica.ShareStepDelay.
+func (l *limiter) adjustLimit(isShedding bool, shareStepDelay func(time.Duration) (highest, secondHighest time.Duration)) {
+	if l.lastStepEnd-l.windowStart < limiterWindow {
+		return
+	}
+	// A saturated loop has long steps only, whereas a preempted one catches up and has many short ones.
+	stepDelay, queueDelay := l.stepSum/time.Duration(l.stepCount), l.queueDelaySum/time.Duration(l.stepCount)
+	highest, secondHighest := shareStepDelay(stepDelay)
+	pressure := max(float64(max(stepDelay, secondHighest))/float64(targetStepDelay), float64(highest)/float64(targetSlowestStepDelay),
+		float64(queueDelay)/float64(targetQueueDelay))
+	l.windowStart, l.stepCount, l.stepSum, l.queueDelaySum = l.lastStepEnd, 0, 0, 0
+
+	growth := fastGrowth
+	if isShedding || pressure > 1 {
+		growth = slowGrowth
+	}
+	limit := int(float64(l.getLimit())*(1+max(growth*(1-pressure), -maxDecrease))) + additiveGrowth
+	l.limitOffset = max(min(limit, max(2*l.inFlightCost, restingLimit)), minLimit) - restingLimit
+}
