@@ -45,7 +45,7 @@ func (r *Replica) takeCensus(e *epoch, members knowledge.SiteSet) *seal {
 	for index := range e.streams {
 		s, decided := &e.streams[index], &result.streams[index]
 		decided.count = s.base
-		for _, p := range s.proposals {
+		for _, p := range s.getProposalsAfter(0) {
 			acceptances := p.getAcceptances()
 			if p.timestamp > result.floor && !s.role.Requirement.IsUnrefuted(members, &acceptances, p.findBlockers(keyCloses)) {
 				continue
@@ -65,8 +65,11 @@ type keyCloses map[order.KeyHash]*[knowledge.MaxSites]order.Timestamp
 
 func (e *epoch) collectKeyCloses() keyCloses {
 	closes := keyCloses{}
+	if !e.configuration.Scheme.EarlyVotes {
+		return closes
+	}
 	for index := range e.streams {
-		for _, p := range e.streams[index].proposals {
+		for _, p := range e.streams[index].getProposalsAfter(0) {
 			for site := range p.early.All() {
 				for _, key := range p.keys {
 					if closes[key] == nil {
@@ -111,7 +114,7 @@ func (r *Replica) addSeal(e *epoch, chosen *seal) {
 	e.instances[topicSeal] = instance{}
 	e.cursors[r.site].isSealed = true
 	for index := range e.streams {
-		for _, p := range e.streams[index].proposals {
+		for _, p := range e.streams[index].getProposalsAfter(0) {
 			isCommitted, isDecided := chosen.getDecision(p)
 			if isDecided && p.state != stateUndecided && p.state != stateRestored && isCommitted == (p.state == stateAborted) {
 				panic(fmt.Sprintf("seal of epoch %d contradicts state %d of proposal %v", e.number, p.state, p.getID()))

@@ -46,6 +46,7 @@ func (r *Replica) checkpointStore() bool {
 		r.now.Monotonic-r.checkpointAt >= 10*checkpointInterval {
 		r.writeCheckpoint()
 		r.keys.dropLingeringStates(r.stable, r.now.Monotonic)
+		r.archiveProposals()
 	}
 	if shouldFlush {
 		r.isFlushingStore, r.storeFlushAt = true, r.now.Monotonic
@@ -95,11 +96,7 @@ func (r *Replica) compact() {
 	r.raiseFloor(floor)
 	for index := range e.streams {
 		s := &e.streams[index]
-		count := s.base
-		for count < s.getCount() && s.getProposal(count+1).timestamp <= floor.Timestamp {
-			count++
-		}
-		r.discardProposals(s, count)
+		r.discardProposals(s, s.countThrough(floor.Timestamp))
 	}
 	for site := range e.logs {
 		log := &e.logs[site]
@@ -150,12 +147,7 @@ func (r *Replica) discardProposals(s *stream, count sequence) {
 		r.resolveAttempts(s.backlog[:skippedCount], stateRestored)
 		s.backlog = s.backlog[skippedCount:]
 	}
-	discarded := s.proposals[:min(count, s.getCount())-s.base]
-	for _, p := range discarded {
-		r.retainedBytes -= p.getSize()
-	}
-	clear(discarded)
-	s.base, s.proposals = count, s.proposals[len(discarded):]
+	r.retainedBytes -= s.discardPrefix(count)
 }
 
 // discardEntries raises the base of log to index, which may lie beyond the held entries.

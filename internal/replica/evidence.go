@@ -57,7 +57,7 @@ func (r *Replica) integrateEntry(e *epoch, site knowledge.Site, previous, next *
 
 func (s *stream) setVotes(site knowledge.Site, votes sequenceRange, kind voteKind) {
 	for number := max(votes.first, s.base+1); number <= min(votes.last, s.getCount()); number++ {
-		p := s.getProposal(number)
+		p := s.getTally(number)
 		p.accepted, p.early = p.accepted.Without(site), p.early.Without(site)
 		switch kind {
 		case voteReject:

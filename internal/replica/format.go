@@ -134,17 +134,21 @@ func (f format) codeProposalRun(c *codec.Coder, run *proposalRun) {
 	codePointers(c, &run.proposals, func(c *codec.Coder, p *proposal) {
 		codec.Signed(c, &p.timestamp, previous)
 		previous = p.timestamp
-		codec.Bool(c, &p.isRead)
-		codec.Slice(c, &p.predecessors, f.codeProposalID)
-		keyCount := codec.Length(c, len(p.keys))
-		if c.IsDecoding() {
-			p.keys = slices.Grow(p.inlineKey[:0], keyCount)[:keyCount]
-		}
-		for index := range p.keys {
-			codec.Fixed(c, &p.keys[index])
-		}
-		codec.Bytes(c, &p.payload)
+		f.codeProposalBody(c, p)
 	})
+}
+
+func (f format) codeProposalBody(c *codec.Coder, p *proposal) {
+	codec.Bool(c, &p.isRead)
+	codec.Slice(c, &p.predecessors, f.codeProposalID)
+	keyCount := codec.Length(c, len(p.keys))
+	if c.IsDecoding() {
+		p.keys = slices.Grow(p.inlineKey[:0], keyCount)[:keyCount]
+	}
+	for index := range p.keys {
+		codec.Fixed(c, &p.keys[index])
+	}
+	codec.Bytes(c, &p.payload)
 }
 
 func (f format) codeEntry(c *codec.Coder, coded *entry) {

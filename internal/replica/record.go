@@ -72,8 +72,8 @@ func (r *Replica) findOldestNeededOffset() LogOffset {
 	oldest := r.syncedOffset
 	for _, e := range r.epochs {
 		for index := range e.streams {
-			if proposals := e.streams[index].proposals; len(proposals) > 0 {
-				oldest = min(oldest, proposals[0].offset)
+			if s := &e.streams[index]; s.getCount() > s.base {
+				oldest = min(oldest, s.getProposal(s.base+1).offset)
 			}
 		}
 		for site := range e.logs {

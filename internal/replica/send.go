@@ -211,7 +211,7 @@ func (k *collector) collectRuns(e *epoch, c *cursor, sources knowledge.SiteSet) 
 		}
 		k.needsBase = k.needsBase || c.proposals[index] < s.base
 		first := max(c.proposals[index], s.base) + 1
-		proposals := k.takeProposals(s.getProposalsAfter(first - 1))
+		proposals := k.takeProposals(first, s.getCount(), s.getProposal)
 		c.proposals[index] = first - 1 + sequence(len(proposals))
 		if len(proposals) > 0 {
 			k.data.proposalRuns = append(k.data.proposalRuns, proposalRun{proposalID{e.number, s.id, first}, proposals})
@@ -244,13 +244,16 @@ func (k *collector) collectRuns(e *epoch, c *cursor, sources knowledge.SiteSet) 
 // entryWireBytes approximates the encoded size of an entry.
 const entryWireBytes = 96
 
-// takeProposals returns the prefix of proposals that the budget allows. The last one may exceed it.
-func (k *collector) takeProposals(proposals []*proposal) []*proposal {
-	for index, p := range proposals {
+// takeProposals returns as many of the proposals from first to last as the budget allows. The last one may exceed it.
+func (k *collector) takeProposals(first, last sequence, getProposal func(sequence) *proposal) []*proposal {
+	proposals := make([]*proposal, 0, min(last+1-first, 256))
+	for number := first; number <= last; number++ {
 		if k.budget <= 0 {
 			k.isTruncated = true
-			return proposals[:index]
+			break
 		}
+		p := getProposal(number)
+		proposals = append(proposals, p)
 		k.budget -= len(p.payload) + 16*len(p.keys)
 	}
 	return proposals
@@ -264,7 +267,8 @@ func (k *collector) appendForwards(runs []proposalRun, e *epoch, c *cursor, site
 		if index < 0 {
 			continue
 		}
-		if proposals := k.takeProposals(s.backlog[index:]); len(proposals) > 0 {
+		getUnissued := func(index sequence) *proposal { return s.backlog[index] }
+		if proposals := k.takeProposals(sequence(index), sequence(len(s.backlog)-1), getUnissued); len(proposals) > 0 {
 			runs = append(runs, proposalRun{proposals[0].getID(), proposals})
 			c.forwarded[lane] = proposals[len(proposals)-1].sequence
 		}

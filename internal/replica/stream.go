@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"iter"
 	"sort"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
@@ -54,6 +55,11 @@ const (
 // proposalOverheadBytes approximates the memory of a proposal apart from its payload.
 const proposalOverheadBytes = 256
 
+// tally is the sites whose integrated vote logs accept a proposal, reject it, and accept it with an early vote.
+type tally struct {
+	accepted, rejected, early knowledge.SiteSet
+}
+
 // proposal is one attempt to order a request.
 type proposal struct {
 	// Encoded fields. Until the origin issues the proposal, timestamp holds its retry lead.
@@ -66,13 +72,12 @@ type proposal struct {
 	stream   *stream
 	sequence sequence
 	offset   LogOffset // no later than the record that stores the proposal
-	// The sites whose integrated vote logs accept it, reject it, and accept it with an early vote.
-	accepted, rejected, early knowledge.SiteSet
-	state                     proposalState
-	isCleared                 bool // early votes exclude every unknown conflicting proposal before it
-	hasConflict               bool
-	keyStates                 []*keyState // the queues that hold it while it is pending
-	request                   *request    // set at the client's site while this is the request's attempt
+	tally
+	state       proposalState
+	isCleared   bool // early votes exclude every unknown conflicting proposal before it
+	hasConflict bool
+	keyStates   []*keyState // the queues that hold it while it is pending
+	request     *request    // set at the client's site while this is the request's attempt
 
 	// Backing arrays that save two allocations for a proposal with one key.
 	inlineKey      [1]order.KeyHash
@@ -99,9 +104,11 @@ type stream struct {
 	role         *scheme.Role
 	hasWitnesses bool
 
-	// proposals holds sequences base+1 onwards, without gaps. Those up to base are below the floor.
-	base      sequence
-	proposals []*proposal
+	// archive and then proposals hold sequences base+1 onwards, without gaps. Those up to base are below the floor.
+	base          sequence
+	archive       []archiveChunk
+	archivedCount sequence // in archive
+	proposals     []*proposal
 	// Every proposal at or below horizon is held, or excluded, or was never issued.
 	horizon order.Timestamp
 	// Through these sequences, proposals are decided, are at or below the frontier, and are not pending.
@@ -113,15 +120,33 @@ type stream struct {
 	assigned sequence
 }
 
+// getLastArchived returns the sequence that precedes the first of s.proposals.
+func (s *stream) getLastArchived() sequence { return s.base + s.archivedCount }
+
 // getCount returns the sequence of the last held proposal.
-func (s *stream) getCount() sequence { return s.base + sequence(len(s.proposals)) }
+func (s *stream) getCount() sequence { return s.getLastArchived() + sequence(len(s.proposals)) }
 
-// getProposal returns a held proposal above base.
-func (s *stream) getProposal(number sequence) *proposal { return s.proposals[number-s.base-1] }
+// getProposal returns a held proposal above base. For an archived one it returns a copy.
+func (s *stream) getProposal(number sequence) *proposal {
+	if last := s.getLastArchived(); number > last {
+		return s.proposals[number-last-1]
+	}
+	return s.copyArchivedProposal(number)
+}
 
-// getProposalsAfter returns the retained proposals above the given sequence.
-func (s *stream) getProposalsAfter(number sequence) []*proposal {
-	return s.proposals[min(max(number, s.base), s.getCount())-s.base:]
+// getProposalsAfter returns the retained proposals above the given sequence, as getProposal does.
+func (s *stream) getProposalsAfter(number sequence) iter.Seq2[sequence, *proposal] {
+	return func(yield func(sequence, *proposal) bool) {
+		for next := max(number, s.base) + 1; next <= s.getCount() && yield(next, s.getProposal(next)); next++ {
+		}
+	}
+}
+
+// countThrough returns the sequence of the last held proposal at or below timestamp, or base.
+func (s *stream) countThrough(timestamp order.Timestamp) sequence {
+	return s.base + sequence(sort.Search(int(s.getCount()-s.base), func(index int) bool {
+		return s.getProposal(s.base+1+sequence(index)).timestamp > timestamp
+	}))
 }
 
 // sequenceRange is the sequences from first to last, inclusive.

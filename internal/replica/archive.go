@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// A stream's archive holds its stable proposals until the floor passes them, for a census or a lagging
+// peer. That is several seconds of traffic, so it has no pointer for each proposal that the garbage
+// collector would have to follow. See journal/proposal-archive.md.
+
+// maxChunkBytes ends a chunk. The remaining proposals wait for the next one.
+const maxChunkBytes = 16 << 20
+
+// archiveChunk is consecutive proposals through the sequence last.
+type archiveChunk struct {
+	last    sequence
+	headers []archivedHeader
+	bodies  []byte
+}
+
+// archivedHeader is the part of a proposal that is not its body. Only tally still changes.
+type archivedHeader struct {
+	timestamp order.Timestamp
+	offset    LogOffset
+	bodyStart uint32
+	size      uint32 // of proposal.getSize
+	tally
+	state proposalState
+}
+
+// archiveProposals runs within a flush, before the record is encoded, and borrows that buffer.
+func (r *Replica) archiveProposals() {
+	for _, e := range r.epochs {
+		for index := range e.streams {
+			r.output.Record = e.streams[index].archiveProposals(r.stable, r.output.Record)
+		}
+	}
+}
+
+// archiveProposals moves the proposals of s that are at or below stable to its archive, except the last
+// held one, which bounds the timestamp of the next. It returns buffer for reuse.
+func (s *stream) archiveProposals(stable order.Position, buffer []byte) []byte {
+	count, size := 0, 0
+	for ; count+1 < len(s.proposals) && size < maxChunkBytes; count++ {
+		p := s.proposals[count]
+		if stable.IsBefore(p.getPosition()) || p.isPending() {
+			break
+		}
+		size += p.getSize()
+	}
+	if count == 0 {
+		return buffer
+	}
+	chunk := archiveChunk{last: s.getLastArchived() + sequence(count), headers: make([]archivedHeader, count)}
+	encoder := codec.NewEncoder(buffer[:0])
+	for index, p := range s.proposals[:count] {
+		chunk.headers[index] = archivedHeader{p.timestamp, p.offset, uint32(len(encoder.GetBytes())), uint32(p.getSize()), p.tally, p.state}
+		s.getFormat().codeProposalBody(encoder, p)
+	}
+	chunk.bodies = slices.Clone(encoder.GetBytes())
+	s.archive, s.archivedCount = append(s.archive, chunk), s.archivedCount+sequence(count)
+	clear(s.proposals[:count])
+	s.proposals = s.proposals[count:]
+	return encoder.GetBytes()
+}
+
+func (s *stream) getFormat() format { return format{siteCount: len(s.epoch.logs)} }
+
+// findArchived returns the chunk and the header of an archived proposal.
+func (s *stream) findArchived(number sequence) (*archiveChunk, *archivedHeader) {
+	chunk := &s.archive[sort.Search(len(s.archive), func(index int) bool { return s.archive[index].last >= number })]
+	return chunk, &chunk.headers[len(chunk.headers)-1-int(chunk.last-number)]
+}
+
+func (s *stream) copyArchivedProposal(number sequence) *proposal {
+	chunk, h := s.findArchived(number)
+	p := &proposal{timestamp: h.timestamp, stream: s, sequence: number, offset: h.offset, tally: h.tally, state: h.state}
+	s.getFormat().codeProposalBody(codec.NewDecoder(chunk.bodies[h.bodyStart:]), p)
+	if p.getSize() != int(h.size) {
+		panic(fmt.Sprintf("archived proposal %v has size %d; expected %d", p.getID(), p.getSize(), h.size))
+	}
+	return p
+}
+
+// getTally returns the votes on a held proposal above base, for modification.
+func (s *stream) getTally(number sequence) *tally {
+	if number > s.getLastArchived() {
+		return &s.getProposal(number).tally
+	}
+	_, h := s.findArchived(number)
+	return &h.tally
+}
+
+// discardPrefix raises the base to count, which may lie beyond the held proposals, and returns the sum
+// of the sizes of those that it drops.
+func (s *stream) discardPrefix(count sequence) (size int) {
+	for s.base < count && len(s.archive) > 0 {
+		chunk := &s.archive[0]
+		size += int(chunk.headers[0].size)
+		s.base, s.archivedCount = s.base+1, s.archivedCount-1
+		if chunk.headers = chunk.headers[1:]; len(chunk.headers) == 0 {
+			s.archive[0], s.archive = archiveChunk{}, s.archive[1:]
+		}
+	}
+	discarded := s.proposals[:min(count, s.getCount())-s.base]
+	for _, p := range discarded {
+		size += p.getSize()
+	}
+	clear(discarded)
+	s.base, s.proposals = count, s.proposals[len(discarded):]
+	return size
+}
