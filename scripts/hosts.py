@@ -18,6 +18,7 @@ import http.client
 import json
 import os
 import pathlib
+import shutil
 import signal
 import statistics
 import subprocess
@@ -99,6 +100,8 @@ def require_process(node: Document) -> int:
 
 
 def start_nodes(arguments: argparse.Namespace) -> None:
+    if shutil.which(ONETRIP) is None:
+        sys.exit(f"{ONETRIP} is not an executable; run 'make build', or set ONETRIP")
     environment = {**os.environ, "GOMAXPROCS": str(arguments.threads)}
     (arguments.directory / "nodes").mkdir(exist_ok=True)
     for node in load_host_nodes(arguments):
