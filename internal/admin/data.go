@@ -30,7 +30,7 @@ type DataTarget struct {
 	Name           string    `json:"name"`
 	Time           time.Time `json:"time"`
 	PartitionCount int       `json:"partition_count"`
-	// AdminAddresses lists every member, those of the answering node's site first.
+	// AdminAddresses lists every member, so that consecutive ones are at different sites.
 	AdminAddresses []string `json:"admin_addresses"`
 }
 
@@ -58,8 +58,19 @@ type RowWrite struct {
 	// ID is unique to the chunk.
 	ID   string          `json:"id"`
 	Mode command.RowMode `json:"mode"`
-	// Speed multiplies each partition's rate limit.
+	// FirstSlot is the slot of the first row. It selects the node that does the work.
+	FirstSlot uint16 `json:"first_slot"`
+	// Speed multiplies the bounds of each partition's rate.
 	Speed float64 `json:"speed"`
+}
+
+// RowWriteResult answers a RowWrite. While the node works, white space precedes it.
+type RowWriteResult struct {
+	// KeptCount is the number of existing keys that command.RowModeInsert kept.
+	KeptCount int64  `json:"kept_count"`
+	Error     string `json:"error,omitempty"`
+	// IsInvalid is set if a repetition would fail too.
+	IsInvalid bool `json:"is_invalid,omitempty"`
 }
 
 // DataServer is the part of a node that backup, restore, export and import call.
@@ -69,8 +80,8 @@ type DataServer interface {
 	// GetJobState returns nil for an unknown job.
 	GetJobState(ctx context.Context, name string) ([]byte, error)
 	OpenRows(ctx context.Context, read RowRead) (io.Reader, error)
-	// WriteRows returns the number of existing keys that command.RowModeInsert kept.
-	WriteRows(ctx context.Context, write RowWrite, stream io.Reader) (keptCount int64, err error)
+	// WriteRows stores a row stream, and writes a RowWriteResult to output.
+	WriteRows(ctx context.Context, write RowWrite, stream []byte, output io.Writer) error
 }
 
 // NewDataRoutes returns the routes of server. All need the admin right, because they expose every value and token.
@@ -90,13 +101,15 @@ func NewDataRoutes(server DataServer) []Route {
 	}
 	writeRows := func(writer http.ResponseWriter, request *http.Request) {
 		var write RowWrite
-		decoder := json.NewDecoder(request.Body)
-		if err := decoder.Decode(&write); err != nil {
+		body, err := io.ReadAll(request.Body)
+		header, stream, _ := bytes.Cut(body, []byte("\n"))
+		if err != nil {
+			writeResponse(writer, nil, err)
+		} else if err := json.Unmarshal(header, &write); err != nil {
 			writeResponse(writer, nil, fmt.Errorf("%w: %w", ErrInvalid, err))
-			return
+		} else {
+			_ = server.WriteRows(request.Context(), write, stream, flushingWriter{writer}) // The client finds no result.
 		}
-		keptCount, err := server.WriteRows(request.Context(), write, io.MultiReader(decoder.Buffered(), request.Body))
-		writeResponse(writer, keptCount, err)
 	}
 	return []Route{
 		NewJSONRoute("GET /data/target", AccessAdmin, server.GetTarget),
@@ -149,11 +162,26 @@ func (c Client) ReadRows(ctx context.Context, read RowRead) (io.ReadCloser, erro
 	return response.Body, nil
 }
 
-// WriteRows stores the rows of stream, and returns the number of existing keys that were kept.
-func (c Client) WriteRows(ctx context.Context, write RowWrite, stream []byte) (keptCount int64, err error) {
+// WriteRows stores the rows of stream, and returns the number of existing keys that were kept. It copies
+// the response to activity, which thus gets a write each second while the node works.
+func (c Client) WriteRows(ctx context.Context, write RowWrite, stream []byte, activity io.Writer) (keptCount int64, err error) {
 	header, err := json.Marshal(write)
-	if err == nil {
-		err = c.Call(ctx, http.MethodPost, "/data/write", io.MultiReader(bytes.NewReader(header), bytes.NewReader(stream)), &keptCount)
+	if err != nil {
+		return 0, err
 	}
-	return keptCount, err
+	var response bytes.Buffer
+	body := io.MultiReader(bytes.NewReader(append(header, '\n')), bytes.NewReader(stream))
+	if err := c.Call(ctx, http.MethodPost, "/data/write", body, io.MultiWriter(&response, activity)); err != nil {
+		return 0, err
+	}
+	var result RowWriteResult
+	switch err := json.Unmarshal(response.Bytes(), &result); {
+	case err != nil:
+		return 0, fmt.Errorf("%w: the response to a row write ended without a result", ErrUnavailable)
+	case result.IsInvalid:
+		return 0, fmt.Errorf("%w: %s", ErrInvalid, result.Error)
+	case result.Error != "":
+		return 0, fmt.Errorf("%w: %s", ErrUnavailable, result.Error)
+	}
+	return result.KeptCount, nil
 }

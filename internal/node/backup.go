@@ -27,8 +27,8 @@ type dataServer struct {
 	node *node
 	// scanLimiter paces all scans of this node's replicas together.
 	scanLimiter *rate.Limiter
-	// writeLimiters maps each placement.PartitionID to the *rate.Limiter of this node's row writes to it.
-	writeLimiters sync.Map
+	// writePacers maps each placement.PartitionID to the *writePacer of this node's row writes to it.
+	writePacers sync.Map
 }
 
 // setUpBackup registers the routes, call methods and tasks of data transfers and digest comparisons.
@@ -39,6 +39,7 @@ func (n *node) setUpBackup() error {
 	addStreamMethod(n, methodReadRows, func(ctx context.Context, read replicaRowRead, stream io.ReadWriter) error {
 		return server.sendRows(ctx, read, stream)
 	})
+	addStreamMethod(n, methodWriteRows, server.receiveChunk)
 	n.setUpComparison(server.scanLimiter)
 	return nil
 }
@@ -50,9 +51,11 @@ func (s *dataServer) GetTarget(context.Context, struct{}) (admin.DataTarget, err
 	if s.node.monitor.IsSynchronized() {
 		target.Time = time.Unix(0, int64(s.node.monitor.Now()))
 	}
-	for _, site := range s.listSites() {
-		for _, member := range current.GetSiteNodes(site) {
-			target.AdminAddresses = append(target.AdminAddresses, cluster.Nodes[member].AdminAddress)
+	for index := 0; len(target.AdminAddresses) < len(current.GetNodes()); index++ {
+		for _, site := range s.listSites() {
+			if members := current.GetSiteNodes(site); index < len(members) {
+				target.AdminAddresses = append(target.AdminAddresses, cluster.Nodes[members[index]].AdminAddress)
+			}
 		}
 	}
 	return target, nil

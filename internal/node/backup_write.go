@@ -4,69 +4,137 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
 	"strconv"
-	"sync/atomic"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/rowstream"
 )
 
-// A row write costs the size of its payload, writeKeyCost for each key and writeOperationCost. See
-// journal/data-transfers.md for the rate, which applies to each partition.
 const (
+	methodWriteRows method = "write-rows"
+
+	// A row write costs the size of its payload, writeKeyCost for each key and writeOperationCost.
 	writeKeyCost       = 256
 	writeOperationCost = 1024
-	writeCostPerSecond = 32 << 20
-	writeBurstCost     = 128 << 10
-	// maxConcurrentRowWrites bounds the unanswered proposals of one chunk. The others wait.
-	maxConcurrentRowWrites = 2048
-	// A proposal that fails is repeated after rowRetryDelay, until its chunk is rowRetryTimeout old.
+	// The proposals of a chunk that fail are repeated after rowRetryDelay, for up to rowRetryTimeout.
 	rowRetryDelay   = 200 * time.Millisecond
-	rowRetryTimeout = 8 * time.Second
+	rowRetryTimeout = 4 * time.Second
+	// keepAliveInterval is the period of the white space that precedes the result of a chunk.
+	keepAliveInterval = time.Second
 )
 
-// WriteRows implements admin.DataServer. Each proposal has the rows of one slot, so it is routed like a
-// client's write, and a token from the chunk's ID, so it can be repeated at any node.
-func (s *dataServer) WriteRows(ctx context.Context, write admin.RowWrite, stream io.Reader) (int64, error) {
-	if err := validateSpeed(write.Speed); err != nil {
-		return 0, err
-	}
-	operations, err := compileChunk(write, stream, max(admin.JobLifetime, s.node.getCluster().TokenRetention))
-	if err != nil {
-		return 0, fmt.Errorf("%w: chunk %q: %w", admin.ErrInvalid, write.ID, err)
-	}
-	retryDeadline := time.Now().Add(rowRetryTimeout)
-	var keptCount atomic.Int64
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentRowWrites)
-	for _, operation := range operations {
-		cost := len(operation.Payload) + writeKeyCost*len(operation.Keys) + writeOperationCost
-		if err = waitForCost(groupContext, s.getWriteLimiter(operation.Slot), int(float64(cost)/write.Speed)); err != nil {
-			break
-		}
-		group.Go(func() error {
-			count, err := s.submitRowWrite(groupContext, operation, retryDeadline)
-			keptCount.Add(count)
-			return err
-		})
-	}
-	if err = cmp.Or(group.Wait(), err); err != nil {
-		return 0, fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
-	}
-	return keptCount.Load(), nil
+type relayedChunk struct {
+	admin.RowWrite
+	ByteCount int64 `json:"byte_count"`
 }
 
-// compileChunk returns the same operations for the same arguments.
+// WriteRows implements admin.DataServer. It relays the chunk to this site's replica of its first slot, if
+// that is reachable, so that the work is spread over the site and one pacer sees all writes to a partition.
+func (s *dataServer) WriteRows(ctx context.Context, write admin.RowWrite, chunk []byte, output io.Writer) error {
+	if nodes := s.listReplicaNodes(s.findSlotOwner(write.FirstSlot % command.SlotCount)); len(nodes) > 0 && nodes[0] != s.node.self {
+		if connection, err := s.node.openStream(ctx, nodes[0], methodWriteRows, relayedChunk{write, int64(len(chunk))}); err == nil {
+			if _, err = connection.Write(chunk); err == nil {
+				_, err = io.Copy(output, connection)
+			}
+			return err
+		}
+	}
+	return s.answerChunk(ctx, write, bytes.NewReader(chunk), output)
+}
+
+func (s *dataServer) receiveChunk(ctx context.Context, relayed relayedChunk, stream io.ReadWriter) error {
+	return s.answerChunk(ctx, relayed.RowWrite, io.LimitReader(stream, relayed.ByteCount), stream)
+}
+
+// answerChunk stores a chunk, and writes keep-alive white space and then an admin.RowWriteResult to output.
+func (s *dataServer) answerChunk(ctx context.Context, write admin.RowWrite, chunk io.Reader, output io.Writer) error {
+	operations, err := compileChunk(write, chunk, max(admin.JobLifetime, s.node.getCluster().TokenRetention))
+	if err = cmp.Or(validateSpeed(write.Speed), err); err != nil {
+		// A relay that fails leaves a truncated chunk, which the client may send again.
+		return json.NewEncoder(output).Encode(admin.RowWriteResult{Error: err.Error(), IsInvalid: !errors.Is(err, io.ErrUnexpectedEOF)})
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan admin.RowWriteResult, 1)
+	go func() { results <- s.runOperations(ctx, operations, write.Speed) }()
+	for {
+		select {
+		case result := <-results:
+			return json.NewEncoder(output).Encode(result)
+		case <-time.After(keepAliveInterval):
+			if _, err := fmt.Fprintln(output); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// runOperations submits operations, and then again those that failed.
+func (s *dataServer) runOperations(ctx context.Context, operations []command.Operation, speed float64) (result admin.RowWriteResult) {
+	for retryDeadline := (time.Time{}); len(operations) > 0; {
+		replies, err := s.submitOperations(ctx, operations, speed)
+		var failed []command.Operation
+		for index, reply := range replies {
+			keptCount, replyErr := parseInteger(reply)
+			if result.KeptCount += keptCount; replyErr != nil {
+				failed, err = append(failed, operations[index]), replyErr
+			}
+		}
+		if operations, retryDeadline = failed, cmp.Or(retryDeadline, time.Now().Add(rowRetryTimeout)); err == nil {
+			break
+		} else if replies == nil || time.Now().After(retryDeadline) {
+			return admin.RowWriteResult{Error: err.Error()}
+		}
+		time.Sleep(rowRetryDelay)
+	}
+	return result
+}
+
+// submitOperations returns the replies to operations, which it submits at the rate of their partition's pacer.
+func (s *dataServer) submitOperations(ctx context.Context, operations []command.Operation, speed float64) ([][]byte, error) {
+	stored, _ := s.writePacers.LoadOrStore(s.findSlotOwner(operations[0].Slot), newWritePacer())
+	pacer := stored.(*writePacer)
+	if err := pacer.turn.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	pacer.resetIfIdle(time.Now())
+	replies, unpaidCost := make([][]byte, len(operations)), 0
+	var answers sync.WaitGroup
+	var err error
+	for index := 0; index < len(operations) && err == nil; index++ {
+		operation, startTime := operations[index], time.Now()
+		operation.Keys = slices.Clone(operation.Keys) // The replica keeps and modifies them.
+		answers.Add(1)
+		// A random session number belongs to no client connection.
+		s.node.router.Submit(rand.Uint64(), operation, func(reply []byte) {
+			pacer.recordAnswer(startTime, time.Now(), reply[0] == '-')
+			replies[index] = bytes.Clone(reply)
+			answers.Done()
+		})
+		unpaidCost += len(operation.Payload) + writeKeyCost*len(operation.Keys) + writeOperationCost
+		if unpaidCost >= writeBurstCost/2 || index == len(operations)-1 {
+			err, unpaidCost = waitForCost(ctx, pacer.limiter, int(float64(unpaidCost)/speed)), 0
+		}
+	}
+	pacer.turn.Release(1)
+	if err != nil {
+		return nil, err
+	}
+	answers.Wait()
+	return replies, nil
+}
+
+// compileChunk returns the same operations for the same arguments. Each has the rows of one slot, so it is
+// routed like a client's write, and a token from the chunk's ID, so it can be repeated at any node.
 func compileChunk(write admin.RowWrite, stream io.Reader, retention time.Duration) ([]command.Operation, error) {
 	if write.ID == "" || write.Mode == command.RowModeCopy {
 		return nil, errors.New("it needs an ID, and a mode other than copy")
@@ -92,36 +160,11 @@ func compileChunk(write admin.RowWrite, stream io.Reader, retention time.Duratio
 	return operations, nil
 }
 
-func (s *dataServer) getWriteLimiter(slot uint16) *rate.Limiter {
-	limiter, _ := s.writeLimiters.LoadOrStore(s.findSlotOwner(slot), rate.NewLimiter(writeCostPerSecond, writeBurstCost))
-	return limiter.(*rate.Limiter)
-}
-
-func (s *dataServer) submitRowWrite(ctx context.Context, operation command.Operation, retryDeadline time.Time) (int64, error) {
-	for {
-		attempt := operation
-		attempt.Keys = slices.Clone(operation.Keys) // The replica keeps and modifies them.
-		// A random session number belongs to no client connection.
-		keptCount, err := awaitInteger(ctx, func(done func([]byte)) { s.node.router.Submit(rand.Uint64(), attempt, done) })
-		if err == nil || ctx.Err() != nil || time.Now().After(retryDeadline) {
-			return keptCount, err
-		}
-		time.Sleep(rowRetryDelay)
+// parseInteger returns the value of an integer reply, or any other reply as an error.
+func parseInteger(reply []byte) (int64, error) {
+	text := string(bytes.TrimSpace(reply[1:]))
+	if reply[0] != ':' {
+		return 0, errors.New(text)
 	}
-}
-
-// awaitInteger returns the integer that submit passes to done in RESP, or any other reply as an error.
-func awaitInteger(ctx context.Context, submit func(done func(reply []byte))) (int64, error) {
-	replies := make(chan []byte, 1)
-	submit(func(reply []byte) { replies <- bytes.Clone(reply) })
-	select {
-	case reply := <-replies:
-		text := string(bytes.TrimSpace(reply[1:]))
-		if reply[0] != ':' {
-			return 0, errors.New(text)
-		}
-		return strconv.ParseInt(text, 10, 64)
-	case <-ctx.Done():
-		return 0, ctx.Err()
-	}
+	return strconv.ParseInt(text, 10, 64)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -26,8 +27,8 @@ const (
 	methodComputeDigest    method = "compute-digest"
 	methodRecordComparison method = "record-comparison"
 
-	// A partition's coordinator compares rows of comparisonCost, as a scanPacer counts it, once each
-	// comparisonInterval. That is about 250,000 small rows.
+	// A partition's coordinator compares rows of comparisonCost, as a scanPacer counts it, and then
+	// pauses for comparisonInterval. That is about 250,000 small rows.
 	comparisonInterval = 10 * time.Second
 	comparisonCost     = 64 << 20
 	// comparisonSpeed spreads the scan over about a second.
@@ -185,13 +186,12 @@ func (n *node) verifyPartition(ctx context.Context, id placement.PartitionID) ad
 
 // runComparisons compares the next rows of each partition that this node coordinates, until ctx ends.
 func (c *comparator) runComparisons(ctx context.Context) {
-	ticker := time.NewTicker(comparisonInterval)
-	defer ticker.Stop()
-	for {
+	// The random delay keeps nodes that start together from scanning together.
+	for delay := comparisonInterval/2 + rand.N(comparisonInterval); ; delay = comparisonInterval {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-time.After(delay):
 		}
 		var comparisons sync.WaitGroup
 		for id, local := range c.node.getPartitions() {

@@ -56,8 +56,8 @@ func connectCluster(ctx context.Context, options Options) (*cluster, error) {
 	return &cluster{Options: options, target: target}, nil
 }
 
-// attemptFunc makes a request. It calls resetIdleTimeout whenever the node shows progress.
-type attemptFunc func(ctx context.Context, client admin.Client, resetIdleTimeout func()) error
+// attemptFunc makes a request. Each write to activity restarts its idleTimeout.
+type attemptFunc func(ctx context.Context, client admin.Client, activity io.Writer) error
 
 // localError marks a failure on this machine, which another attempt would not repair.
 type localError struct{ error }
@@ -65,13 +65,13 @@ type localError struct{ error }
 func (e localError) Unwrap() error { return e.error }
 
 // retryRequest calls attempt until it succeeds, and changes the node after each failure.
-func (c *cluster) retryRequest(ctx context.Context, timeout time.Duration, attempt attemptFunc) error {
+func (c *cluster) retryRequest(ctx context.Context, attempt attemptFunc) error {
 	var firstErr error
 	var deadline time.Time
 	for {
 		client, failoverCount := c.Client, c.failoverCount.Load()
 		client.Address = c.target.AdminAddresses[int(failoverCount)%len(c.target.AdminAddresses)]
-		err := runAttempt(ctx, client, timeout, attempt)
+		err := runAttempt(ctx, client, attempt)
 		_, isLocal := errors.AsType[localError](err)
 		switch {
 		case err == nil || isLocal || errors.Is(err, admin.ErrInvalid) || errors.Is(err, admin.ErrForbidden) || errors.Is(err, admin.ErrUnauthenticated):
@@ -94,16 +94,24 @@ func (c *cluster) retryRequest(ctx context.Context, timeout time.Duration, attem
 // maxFailoverNotices bounds the notices of one transfer. Later failovers are silent.
 const maxFailoverNotices = 8
 
-func runAttempt(ctx context.Context, client admin.Client, timeout time.Duration, attempt attemptFunc) error {
+func runAttempt(ctx context.Context, client admin.Client, attempt attemptFunc) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no response for %v", timeout)) })
+	timer := time.AfterFunc(idleTimeout, func() { cancel(fmt.Errorf("no response for %v", idleTimeout)) })
 	defer timer.Stop()
-	return attempt(ctx, client, func() { timer.Reset(timeout) })
+	return attempt(ctx, client, idleTimer{timer})
+}
+
+// idleTimer restarts at each write.
+type idleTimer struct{ timer *time.Timer }
+
+func (t idleTimer) Write(data []byte) (int, error) {
+	t.timer.Reset(idleTimeout)
+	return len(data), nil
 }
 
 func (c *cluster) countKeys(ctx context.Context, options admin.ReadOptions) (keyCount int64, err error) {
-	err = c.retryRequest(ctx, idleTimeout, func(ctx context.Context, client admin.Client, _ func()) (err error) {
+	err = c.retryRequest(ctx, func(ctx context.Context, client admin.Client, _ io.Writer) (err error) {
 		keyCount, err = client.CountKeys(ctx, options)
 		return err
 	})

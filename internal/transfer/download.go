@@ -82,7 +82,7 @@ func (d *download) readPart(ctx context.Context, read admin.RowRead) (lastSlot u
 	}
 	defer func() { err = cmp.Or(err, file.Close()) }()
 	var received part
-	err = d.cluster.retryRequest(ctx, idleTimeout, func(ctx context.Context, client admin.Client, resetIdleTimeout func()) error {
+	err = d.cluster.retryRequest(ctx, func(ctx context.Context, client admin.Client, activity io.Writer) error {
 		d.bar.AddDone(-received.KeyCount)
 		received = part{}
 		stream, err := client.ReadRows(ctx, read)
@@ -90,7 +90,7 @@ func (d *download) readPart(ctx context.Context, read admin.RowRead) (lastSlot u
 			return err
 		}
 		defer func() { _ = stream.Close() }()
-		return d.receivePart(stream, &partWriter{file: file, onWrite: resetIdleTimeout}, &received)
+		return d.receivePart(io.TeeReader(stream, activity), &partWriter{file: file}, &received)
 	})
 	if err == nil && (received.FirstSlot != read.FirstSlot || received.LastSlot < read.FirstSlot || received.LastSlot > read.LastSlot) {
 		err = fmt.Errorf("the node sent slots %d to %d", received.FirstSlot, received.LastSlot)
@@ -120,7 +120,6 @@ func (d *download) receivePart(stream io.Reader, output *partWriter, received *p
 // partWriter compresses a row stream into a file.
 type partWriter struct {
 	file       *os.File
-	onWrite    func()
 	compressor *zstd.Encoder
 }
 
@@ -133,7 +132,6 @@ func (w *partWriter) resetFile() (err error) {
 }
 
 func (w *partWriter) Write(data []byte) (int, error) {
-	defer w.onWrite()
 	size, err := w.compressor.Write(data)
 	if err != nil {
 		err = localError{err}

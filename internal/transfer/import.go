@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"slices"
@@ -63,15 +64,25 @@ type Source interface {
 
 // window is a run of entries, with the progress after it.
 type window struct {
-	rows     []command.Row
-	cost     int
+	// passes holds the rows by restorePass, sorted by slot.
+	passes   [2][]command.Row
 	progress importProgress
 	isLast   bool
+}
+
+// importEntry is a row with its index in its window.
+type importEntry struct {
+	command.Row
+	// sortKey is the start of the storage key, which decides almost every comparison.
+	sortKey uint64
+	index   int
 }
 
 // importSink collects entries into windows.
 type importSink struct {
 	window
+	entries    []importEntry
+	cost       int
 	now        int64 // milliseconds; the same in every run, so that the windows are
 	maxCost    int
 	rejections io.Writer
@@ -88,7 +99,10 @@ func (s *importSink) addKey(key command.Key) error {
 		s.progress.ExpiredCount++
 	default:
 		s.progress.ImportedCount++
-		s.rows, s.cost = append(s.rows, row), s.cost+row.GetSize()+chunkRowCost
+		var prefix [8]byte
+		copy(prefix[:], row.StorageKey)
+		s.entries = append(s.entries, importEntry{Row: row, sortKey: binary.BigEndian.Uint64(prefix[:]), index: len(s.entries)})
+		s.cost += row.GetSize() + chunkRowCost
 	}
 	return nil
 }
@@ -114,7 +128,20 @@ func (s *importSink) markPosition(ctx context.Context, position sourcePosition, 
 	return s.endWindow(ctx)
 }
 
+// endWindow passes on the last entry of each key.
 func (s *importSink) endWindow(ctx context.Context) error {
+	slices.SortFunc(s.entries, func(a, b importEntry) int {
+		if a.sortKey != b.sortKey {
+			return cmp.Compare(a.sortKey, b.sortKey)
+		}
+		return cmp.Or(bytes.Compare(a.StorageKey, b.StorageKey), b.index-a.index)
+	})
+	for _, entry := range slices.CompactFunc(s.entries, func(a, b importEntry) bool { return a.sortKey == b.sortKey && bytes.Equal(a.StorageKey, b.StorageKey) }) {
+		pass := selectPass(entry.Row)
+		s.passes[pass] = append(s.passes[pass], entry.Row)
+	}
+	clear(s.entries)
+	s.entries, s.cost = s.entries[:0], 0
 	s.progress.WindowCount++
 	select {
 	case s.windows <- s.window:
@@ -202,18 +229,7 @@ func (w *windowWriter) writeWindows(ctx context.Context, windows <-chan window) 
 
 // writeWindow writes the keys with refunds after the others, which may be their counters.
 func (w *windowWriter) writeWindow(ctx context.Context, written window) error {
-	slices.Reverse(written.rows) // The stable sort and the compaction keep the first of equal keys.
-	slices.SortStableFunc(written.rows, func(a, b command.Row) int { return bytes.Compare(a.StorageKey, b.StorageKey) })
-	rows := slices.CompactFunc(written.rows, func(a, b command.Row) bool { return bytes.Equal(a.StorageKey, b.StorageKey) })
-	var passes [2][]command.Row
-	for _, row := range rows {
-		pass := passWithoutRefunds
-		if row.HasRefunds() {
-			pass = passWithRefunds
-		}
-		passes[pass] = append(passes[pass], row)
-	}
-	for pass, passRows := range passes {
+	for pass, passRows := range written.passes {
 		if err := w.cluster.writeRows(ctx, fmt.Sprintf("%s/%d/%d", w.id, written.progress.WindowCount, pass), passRows, func(int) {}); err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}

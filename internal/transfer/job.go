@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
@@ -27,7 +28,7 @@ type job[Progress any] struct {
 // loadJob returns the unfinished job with this name, or else a new one that is not stored yet.
 func loadJob[Progress any](ctx context.Context, c *cluster, name string) (loaded *job[Progress], isResumed bool, err error) {
 	var state []byte
-	err = c.retryRequest(ctx, idleTimeout, func(ctx context.Context, client admin.Client, _ func()) (err error) {
+	err = c.retryRequest(ctx, func(ctx context.Context, client admin.Client, _ io.Writer) (err error) {
 		state, err = client.GetJobState(ctx, name)
 		return err
 	})

@@ -33,6 +33,13 @@ const (
 	passWithRefunds
 )
 
+func selectPass(row command.Row) restorePass {
+	if row.HasRefunds() {
+		return passWithRefunds
+	}
+	return passWithoutRefunds
+}
+
 type restoreProgress struct {
 	// Backup is the checksum of the manifest.
 	Backup          string    `json:"backup"`
@@ -205,7 +212,7 @@ func (r *restore) writeFile(u *uploader, listed backupFile, pass restorePass) er
 		})
 	}
 	_, err = scanPart(file, func(row command.Row) error {
-		if row.HasRefunds() == (pass == passWithRefunds) && builder.addRow(row) {
+		if selectPass(row) == pass && builder.addRow(row) {
 			return startChunk()
 		}
 		return nil

@@ -5,9 +5,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"math/bits"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -24,7 +24,7 @@ const (
 	chunkCost    = 1 << 20
 	// The chunks in flight cost at most costPerPartition for each partition, which covers a wide-area
 	// round trip at the nodes' rate limit, and are at most maxChunksInFlight. Further ones wait.
-	costPerPartition  = 12 * chunkCost
+	costPerPartition  = 16 * chunkCost
 	maxChunksInFlight = 128
 )
 
@@ -32,6 +32,7 @@ const (
 type chunk struct {
 	stream         []byte
 	cost, keyCount int
+	firstSlot      uint16
 }
 
 // chunkBuilder encodes rows into chunks. The zero value is empty.
@@ -44,7 +45,7 @@ type chunkBuilder struct {
 // addRow copies row into the chunk, and reports whether that is full.
 func (b *chunkBuilder) addRow(row command.Row) (isFull bool) {
 	if b.writer == nil {
-		b.buffer = new(bytes.Buffer)
+		b.buffer, b.firstSlot = new(bytes.Buffer), row.GetSlot()
 		b.writer = rowstream.NewWriter(b.buffer, rowstream.AllSlots)
 	}
 	_ = b.writer.WriteRow(row) // A bytes.Buffer never fails.
@@ -78,10 +79,9 @@ func cutChunks(rows []command.Row) (chunks []chunk) {
 
 // writeChunk stores a chunk at most once for its id, and returns the number of existing keys that were kept.
 func (c *cluster) writeChunk(ctx context.Context, id string, mode command.RowMode, written chunk) (keptCount int64, err error) {
-	// At a low speed a chunk waits longer for the node's rate limit.
-	timeout := time.Duration(float64(idleTimeout) / min(c.Speed, 1))
-	err = c.retryRequest(ctx, timeout, func(ctx context.Context, client admin.Client, _ func()) (err error) {
-		keptCount, err = client.WriteRows(ctx, admin.RowWrite{ID: id, Mode: mode, Speed: c.Speed}, written.stream)
+	write := admin.RowWrite{ID: id, Mode: mode, FirstSlot: written.firstSlot, Speed: c.Speed}
+	err = c.retryRequest(ctx, func(ctx context.Context, client admin.Client, activity io.Writer) (err error) {
+		keptCount, err = client.WriteRows(ctx, write, written.stream, activity)
 		return err
 	})
 	return keptCount, err
@@ -98,8 +98,7 @@ type uploader struct {
 }
 
 func (c *cluster) newUploader(ctx context.Context, mode command.RowMode) *uploader {
-	// The capacity follows the speed only in part, so that an excessive speed does not overload the cluster.
-	capacity := min(int64(float64(c.target.PartitionCount*costPerPartition)*min(max(c.Speed, 1), 2)), maxChunksInFlight*chunkCost)
+	capacity := min(int64(float64(c.target.PartitionCount*costPerPartition)*max(c.Speed, 1)), maxChunksInFlight*chunkCost)
 	u := &uploader{cluster: c, mode: mode, capacity: capacity, inFlight: semaphore.NewWeighted(capacity)}
 	u.Group, u.ctx = errgroup.WithContext(ctx)
 	return u
