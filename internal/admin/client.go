@@ -76,7 +76,8 @@ func (c Client) ReloadFaults(ctx context.Context) error {
 	return c.Call(ctx, http.MethodPost, "/faults/reload", nil, nil)
 }
 
-// GetMetrics returns the node's counters and gauges by name, each summed over its labels.
+// GetMetrics returns the node's counters and gauges by name, each summed over its labels, and for each
+// label's value as `name{label="value"}`.
 func (c Client) GetMetrics(ctx context.Context) (map[string]float64, error) {
 	var text bytes.Buffer
 	if err := c.Call(ctx, http.MethodGet, "/metrics", nil, &text); err != nil {
@@ -87,7 +88,11 @@ func (c Client) GetMetrics(ctx context.Context) (map[string]float64, error) {
 	sums := map[string]float64{}
 	for name, family := range families {
 		for _, metric := range family.GetMetric() {
-			sums[name] += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+			value := metric.GetCounter().GetValue() + metric.GetGauge().GetValue() + metric.GetUntyped().GetValue()
+			sums[name] += value
+			for _, label := range metric.GetLabel() {
+				sums[fmt.Sprintf("%s{%s=%q}", name, label.GetName(), label.GetValue())] += value
+			}
 		}
 	}
 	return sums, err

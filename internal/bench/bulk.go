@@ -7,13 +7,13 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/history"
+	"github.com/vurelia/onetrip/internal/progress"
 )
 
 const (
@@ -61,7 +61,7 @@ func (r *run) processBatches(ctx context.Context, label string, keyCount int, ba
 	parentContext := ctx
 	group, ctx := errgroup.WithContext(ctx)
 	queue := make(chan []slottedKey)
-	var doneCount atomic.Int64
+	bar := progress.StartBar(r.Progress, label, int64(keyCount), "keys")
 	for index := range min(bulkWorkersPerNode*len(r.loadNodes), maxBulkWorkerCount) {
 		// The clients close when the group's context ends.
 		worker := &bulkWorker{run: r, index: index, clients: map[*site]*client{}, failedAt: map[*node]time.Time{}, encoder: commandEncoder{dataset: r.dataset}}
@@ -70,35 +70,24 @@ func (r *run) processBatches(ctx context.Context, label string, keyCount int, ba
 				if err := process(ctx, worker, batch); err != nil {
 					return fmt.Errorf("%s: %w", label, err)
 				}
-				doneCount.Add(int64(len(batch)))
+				bar.AddDone(int64(len(batch)))
 			}
 			return nil
 		})
 	}
-	start := time.Now()
-	showProgress := func() {
-		count := float64(doneCount.Load())
-		r.printProgress("%s %s %.0f of %d keys, %.0f keys/s", label, formatProgressBar(count/float64(max(keyCount, 1))), count, keyCount, count/time.Since(start).Seconds())
-	}
-	ticker := time.NewTicker(2 * time.Second)
-	defer ticker.Stop()
 	for batch := range batches {
-		for batch != nil && ctx.Err() == nil {
-			select {
-			case queue <- batch:
-				batch = nil
-			case <-ticker.C:
-				showProgress()
-			case <-ctx.Done():
-			}
+		select {
+		case queue <- batch:
+		case <-ctx.Done():
 		}
 		if ctx.Err() != nil {
 			break
 		}
 	}
 	close(queue)
-	defer showProgress()
-	return cmp.Or(group.Wait(), parentContext.Err())
+	err := cmp.Or(group.Wait(), parentContext.Err())
+	bar.Finish(err)
+	return err
 }
 
 // executeAtSites calls attempt with a client at each site in turn, first at one that gets load, until it has succeeded at

@@ -29,8 +29,8 @@ type fakeCluster struct {
 	// intercept, if set, replaces executeLocked for data commands.
 	intercept func(arguments []string) string
 	// onKill runs when nodes are killed.
-	onKill                     func()
-	writeCount, misroutedCount int
+	onKill                                 func()
+	writeCount, writeBytes, misroutedCount int
 }
 
 type fakeNode struct {
@@ -67,6 +67,7 @@ func (c *fakeCluster) serveMetrics(writer http.ResponseWriter, _ *http.Request) 
 	defer c.mutex.Unlock()
 	fmt.Fprintf(writer, "process_cpu_seconds_total %v\nonetrip_writes_total{attempts=\"first\"} %d\nonetrip_writes_total{attempts=\"retried\"} %d\n",
 		100+float64(c.writeCount)/1000, 4*c.writeCount, c.writeCount)
+	fmt.Fprintf(writer, "onetrip_replication_sent_bytes_total %d\n", 3*c.writeBytes)
 }
 
 func (c *fakeCluster) applyFault(_ context.Context, action string, targets []string) error {
@@ -168,6 +169,7 @@ func (c *fakeCluster) executeLocked(arguments []string) string {
 	number, _ := strconv.Atoi(value)
 	if !strings.HasSuffix(name, "GET") {
 		c.writeCount++
+		c.writeBytes += len(strings.Join(arguments, ""))
 	}
 	switch name {
 	case "GET":

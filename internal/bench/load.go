@@ -41,6 +41,7 @@ func (r *run) generateLoad(ctx context.Context, origin *site) error {
 			next := request{Record: r.dataset.newRecord(operation, random), due: operation.Due}
 			next.Site = origin.index
 			key, command := encoder.encodeCommand(&next.Record)
+			next.argumentBytes = encoder.argumentBytes
 			if !origin.queueRequest(r.chooseNode(origin, key, random), &next, command) {
 				r.failRequest(&next, failureNotSent)
 			}
@@ -88,13 +89,14 @@ func (r *run) recordRequest(completed *request, cause failure) {
 		r.log.AppendRecord(completed.Record)
 	}
 	r.sites[completed.Site].statistics.addMeasurement(measurement{
-		kind:         completed.Kind,
-		cause:        cause,
-		due:          completed.due,
-		lateness:     completed.Call - r.loadStart - completed.due,
-		latency:      completed.Return - r.loadStart - completed.due,
-		isApplied:    completed.Outcome == history.OutcomeApplied,
-		isHottestKey: completed.Key == r.hottestKey,
-		isWarmup:     completed.due < r.Warmup,
+		kind:          completed.Kind,
+		cause:         cause,
+		argumentBytes: completed.argumentBytes,
+		due:           completed.due,
+		lateness:      completed.Call - r.loadStart - completed.due,
+		latency:       completed.Return - r.loadStart - completed.due,
+		isApplied:     completed.Outcome == history.OutcomeApplied,
+		isHottestKey:  completed.Key == r.hottestKey,
+		isWarmup:      completed.due < r.Warmup,
 	})
 }

@@ -1,14 +1,9 @@
 package bench
 
 import (
-	"bytes"
 	"context"
-	"net/http"
 	"sync"
 	"time"
-
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/clusterfile"
@@ -22,7 +17,15 @@ const (
 
 // nodeCounters holds the metrics that the report uses.
 type nodeCounters struct {
-	cpuSeconds, firstWriteCount, retriedWriteCount float64
+	cpuSeconds, firstWriteCount, retriedWriteCount, sentBytes float64
+}
+
+// addCounters adds other, multiplied by factor.
+func (c *nodeCounters) addCounters(other nodeCounters, factor float64) {
+	c.cpuSeconds += factor * other.cpuSeconds
+	c.firstWriteCount += factor * other.firstWriteCount
+	c.retriedWriteCount += factor * other.retriedWriteCount
+	c.sentBytes += factor * other.sentBytes
 }
 
 // nodeScrape is one reading of a node's metrics.
@@ -39,9 +42,7 @@ type metricsSummary struct {
 }
 
 func (s *metricsSummary) addSummary(other metricsSummary) {
-	s.increase.cpuSeconds += other.increase.cpuSeconds
-	s.increase.firstWriteCount += other.increase.firstWriteCount
-	s.increase.retriedWriteCount += other.increase.retriedWriteCount
+	s.increase.addCounters(other.increase, 1)
 	s.residentBytes = max(s.residentBytes, other.residentBytes)
 	s.nodeCount += other.nodeCount
 	s.measuredNodeCount += other.measuredNodeCount
@@ -101,41 +102,23 @@ func (c *metricsCollector) addScrapeLocked(address string, current nodeScrape) {
 	}
 	c.isNodeMeasured[address] = true
 	c.measuredNodeCount = len(c.isNodeMeasured)
-	c.increase.cpuSeconds += current.cpuSeconds - previous.cpuSeconds
-	c.increase.firstWriteCount += current.firstWriteCount - previous.firstWriteCount
-	c.increase.retriedWriteCount += current.retriedWriteCount - previous.retriedWriteCount
+	current.addCounters(previous.nodeCounters, -1)
+	c.increase.addCounters(current.nodeCounters, 1)
 }
 
-// scrapeNode keeps the "attempts" label apart, which admin.Client.GetMetrics sums over.
 func scrapeNode(ctx context.Context, client admin.Client) (*nodeScrape, error) {
-	var text bytes.Buffer
-	if err := client.Call(ctx, http.MethodGet, "/metrics", nil, &text); err != nil {
-		return nil, err
-	}
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(&text)
+	metrics, err := client.GetMetrics(ctx)
 	if err != nil {
 		return nil, err
 	}
-	sumSamples := func(name, attempts string) (sum float64) {
-		for _, metric := range families[name].GetMetric() {
-			isSelected := attempts == ""
-			for _, label := range metric.GetLabel() {
-				isSelected = isSelected || label.GetName() == "attempts" && label.GetValue() == attempts
-			}
-			if isSelected {
-				sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue() + metric.GetUntyped().GetValue()
-			}
-		}
-		return sum
-	}
 	return &nodeScrape{
 		nodeCounters: nodeCounters{
-			cpuSeconds:        sumSamples("process_cpu_seconds_total", ""),
-			firstWriteCount:   sumSamples("onetrip_writes_total", "first"),
-			retriedWriteCount: sumSamples("onetrip_writes_total", "retried"),
+			cpuSeconds:        metrics["process_cpu_seconds_total"],
+			firstWriteCount:   metrics[`onetrip_writes_total{attempts="first"}`],
+			retriedWriteCount: metrics[`onetrip_writes_total{attempts="retried"}`],
+			sentBytes:         metrics["onetrip_replication_sent_bytes_total"],
 		},
-		startTime:     sumSamples("process_start_time_seconds", ""),
-		residentBytes: sumSamples("process_resident_memory_bytes", ""),
+		startTime:     metrics["process_start_time_seconds"],
+		residentBytes: metrics["process_resident_memory_bytes"],
 	}, nil
 }

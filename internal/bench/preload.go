@@ -75,7 +75,7 @@ func storeRegisters(ctx context.Context, worker *bulkWorker, batch []slottedKey)
 		worker.commands = resp.AppendBulk(resp.AppendArrayHeader(worker.commands, 1+2*(end-start)), "MSET")
 		for _, key := range batch[start:end] {
 			worker.appendKeyArgument(key.Key)
-			worker.commands = worker.encoder.appendValueArgument(worker.commands, key.Index, history.ValuePreloaded)
+			worker.commands = resp.AppendBulk(worker.commands, worker.encoder.encodeValue(key.Index, history.ValuePreloaded))
 		}
 		commandCount++
 	}

@@ -18,7 +18,7 @@ import (
 	"github.com/vurelia/onetrip/internal/history"
 )
 
-const recordVersion = 1
+const recordVersion = 2
 
 // siteRecord is what one generator measured. Its file is its encoding in gzip, which has a checksum.
 type siteRecord struct {
@@ -104,7 +104,7 @@ func codeRecord(c *codec.Coder, record *siteRecord) {
 	codeIntegers(c, &record.setupMargin)
 	codeStatistics(c, record.statistics)
 	metrics := &record.metrics
-	codeFloats(c, &metrics.increase.cpuSeconds, &metrics.increase.firstWriteCount, &metrics.increase.retriedWriteCount, &metrics.residentBytes)
+	codeFloats(c, &metrics.increase.cpuSeconds, &metrics.increase.firstWriteCount, &metrics.increase.retriedWriteCount, &metrics.increase.sentBytes, &metrics.residentBytes)
 	codeIntegers(c, &metrics.nodeCount, &metrics.measuredNodeCount)
 	codec.Slice(c, &record.faults, func(c *codec.Coder, fault *FaultReport) {
 		codeFloats(c, &fault.AtSeconds)
@@ -119,7 +119,7 @@ func codeRecord(c *codec.Coder, record *siteRecord) {
 
 func codeStatistics(c *codec.Coder, s *siteStatistics) {
 	codeIntegers(c, &s.floor)
-	codeIntegers(c, &s.disconnectCount, &s.dueWriteCount, &s.fastWriteCount, &s.appliedWriteCount)
+	codeIntegers(c, &s.disconnectCount, &s.dueWriteCount, &s.fastWriteCount, &s.appliedWriteCount, &s.writeArgumentBytes)
 	for cause := range s.failureCounts {
 		codeIntegers(c, &s.failureCounts[cause])
 	}

@@ -84,6 +84,8 @@ type ClusterReport struct {
 	CPUSeconds                  float64 `json:"cpu_s"`
 	CPUSecondsPerThousandWrites float64 `json:"cpu_s_per_1000_writes"`
 	MaxResidentBytes            float64 `json:"max_resident_bytes"`
+	// WideAreaRatio is the bytes sent between sites, in units of one copy of the writes' arguments for each other site.
+	WideAreaRatio float64 `json:"wide_area_ratio"`
 }
 
 // FaultReport says when a fault action was in force.
@@ -133,11 +135,12 @@ func (r *run) buildReport(checks *CheckReport) *Report {
 		report.Faults = append(report.Faults, FaultReport{step.Offset.Seconds(), fmt.Sprintf("load x%v", step.Factor)})
 	}
 	slices.SortStableFunc(report.Faults, func(a, b FaultReport) int { return cmp.Compare(a.AtSeconds, b.AtSeconds) })
-	var writeCount int64
+	var writeCount, argumentBytes int64
 	for _, origin := range r.sites {
 		group := r.summarizeSites(origin.name, origin)
 		report.Sites = append(report.Sites, group)
 		writeCount += origin.statistics.measured.writeCount
+		argumentBytes += origin.statistics.writeArgumentBytes
 		slowest := report.SlowestSurvivingWriteMilliseconds
 		if r.Workload.IsSurvivingSite(origin.name) && (slowest == nil || *slowest < group.SlowestWriteMilliseconds) {
 			report.SlowestSurvivingWriteMilliseconds = &group.SlowestWriteMilliseconds
@@ -156,6 +159,7 @@ func (r *run) buildReport(checks *CheckReport) *Report {
 			CPUSeconds:                  counters.cpuSeconds,
 			CPUSecondsPerThousandWrites: computeRatio(1000*counters.cpuSeconds, float64(writeCount)),
 			MaxResidentBytes:            r.metrics.residentBytes,
+			WideAreaRatio:               computeRatio(counters.sentBytes, float64(argumentBytes)*float64(len(r.sites)-1)),
 		}
 	}
 	return report

@@ -87,6 +87,7 @@ func (r *Report) writeSummary(text *strings.Builder) {
 	if r.Cluster != nil {
 		fmt.Fprintf(text, "cluster CPU     %.3f s per 1,000 writes, reads included (%.1f s on %d of %d nodes); largest node %.0f MiB\n",
 			r.Cluster.CPUSecondsPerThousandWrites, r.Cluster.CPUSeconds, r.Cluster.MeasuredNodeCount, r.Cluster.NodeCount, r.Cluster.MaxResidentBytes/(1<<20))
+		fmt.Fprintf(text, "wide-area bytes %.2f times one copy of the writes' arguments for each other site\n", r.Cluster.WideAreaRatio)
 	} else {
 		fmt.Fprint(text, "cluster CPU     not measured: no node served /metrics\n")
 	}

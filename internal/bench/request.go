@@ -15,7 +15,8 @@ import (
 // request is an operation on its way through a connection. Record.Call is 0 until it is sent.
 type request struct {
 	history.Record
-	due time.Duration // from the start of the load
+	due           time.Duration // from the start of the load
+	argumentBytes int           // the command name included
 }
 
 // failure is why an operation has no answer.
@@ -98,34 +99,41 @@ var negatedAmounts = [workload.MaxAmount + 1]string{"0", "-1", "-2", "-3", "-4"}
 type commandEncoder struct {
 	dataset             *dataset
 	key, value, command []byte
+	argumentBytes       int // of the last command
 }
 
 // encodeCommand returns the key and the command of record. Both are valid until the next call.
 func (e *commandEncoder) encodeCommand(record *history.Record) (key, command []byte) {
 	shape := commandShapes[record.Kind]
 	e.key = e.dataset.appendKey(e.key[:0], record.GetKey())
-	command = resp.AppendArrayHeader(e.command[:0], shape.argumentCount)
-	command = resp.AppendBulk(resp.AppendBulk(command, shape.name), e.key)
+	e.command, e.argumentBytes = resp.AppendArrayHeader(e.command[:0], shape.argumentCount), 0
+	addArgument(e, shape.name)
+	addArgument(e, e.key)
 	if record.Written != history.ValueAbsent {
-		command = e.appendValueArgument(command, record.Key, record.Written)
+		addArgument(e, e.encodeValue(record.Key, record.Written))
 	}
 	switch record.Kind {
 	case workload.KindSetIfAbsent:
-		command = resp.AppendBulk(command, "NX")
+		addArgument(e, "NX")
 	case workload.KindSetIfEqual, workload.KindDeleteIfEqual:
-		command = e.appendValueArgument(resp.AppendBulk(command, "IFEQ"), record.Key, record.Expected)
+		addArgument(e, "IFEQ")
+		addArgument(e, e.encodeValue(record.Key, record.Expected))
 	case workload.KindTakeStock:
 		for _, argument := range [...]string{"BYINT", negatedAmounts[record.Amount], "LBOUND", "0"} {
-			command = resp.AppendBulk(command, argument)
+			addArgument(e, argument)
 		}
 	}
-	e.command = command
-	return e.key, command
+	return e.key, e.command
 }
 
-func (e *commandEncoder) appendValueArgument(command []byte, key workload.KeyIndex, id history.ValueID) []byte {
+func addArgument[T string | []byte](e *commandEncoder, argument T) {
+	e.command, e.argumentBytes = resp.AppendBulk(e.command, argument), e.argumentBytes+len(argument)
+}
+
+// encodeValue returns a value that is valid until the next call.
+func (e *commandEncoder) encodeValue(key workload.KeyIndex, id history.ValueID) []byte {
 	e.value = e.dataset.appendValue(e.value[:0], key, id)
-	return resp.AppendBulk(command, e.value)
+	return e.value
 }
 
 var errUnexpectedReply = errors.New("the command cannot have this reply")

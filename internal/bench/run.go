@@ -19,6 +19,7 @@ import (
 	"github.com/vurelia/onetrip/internal/clusterfile"
 	"github.com/vurelia/onetrip/internal/history"
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/progress"
 	"github.com/vurelia/onetrip/internal/workload"
 )
 
@@ -206,7 +207,7 @@ func (r *run) showLoadProgress(ctx context.Context) error {
 		current := r.sumTotals()
 		writeCount := current.writeCount - previous.writeCount
 		r.printProgress("load %s %4.0f s  %7.0f writes/s  %7.0f reads/s  mean write %6.1f ms  %d failed",
-			formatProgressBar(float64(offset)/float64(duration)), offset.Seconds(),
+			progress.FormatBar(float64(offset)/float64(duration)), offset.Seconds(),
 			float64(writeCount)/interval.Seconds(), float64(current.readCount-previous.readCount)/interval.Seconds(),
 			computeRatio(convertToMilliseconds(current.writeLatencySum-previous.writeLatencySum), float64(writeCount)),
 			current.failureCount-previous.failureCount)
@@ -219,11 +220,6 @@ func (r *run) printProgress(format string, arguments ...any) {
 	r.progressMutex.Lock()
 	defer r.progressMutex.Unlock()
 	fmt.Fprintf(r.Progress, format+"\n", arguments...)
-}
-
-func formatProgressBar(fraction float64) string {
-	const width = 20
-	return fmt.Sprintf("[%-*s]", width, strings.Repeat("=", int(fraction*width)))
 }
 
 func (r *run) getElapsed() time.Duration { return time.Since(r.epoch) }

@@ -82,6 +82,9 @@ func TestCorrectClusterPasses(t *testing.T) {
 	if cpu := report.Cluster.CPUSecondsPerThousandWrites; math.Abs(cpu-1) > 1e-6 {
 		t.Errorf("got %v CPU seconds per 1,000 writes, expected 1", cpu)
 	}
+	if ratio, expected := report.Cluster.WideAreaRatio, 3/float64(len(report.Sites)-1); math.Abs(ratio-expected) > 1e-6 {
+		t.Errorf("got a wide-area ratio of %v, expected %v", ratio, expected)
+	}
 	if report.Checks.Registers.ConcurrentCount == 0 || report.Checks.Stock.ConcurrentCount == 0 || report.Checks.Counters.KeyCount == 0 {
 		t.Errorf("the checks covered too little: %+v", report.Checks)
 	}

@@ -76,6 +76,7 @@ func (d *distribution) summarizeValues(unit float64) Summary {
 type measurement struct {
 	kind                              workload.Kind
 	cause                             failure
+	argumentBytes                     int
 	due, lateness, latency            time.Duration
 	isApplied, isHottestKey, isWarmup bool
 }
@@ -108,12 +109,13 @@ type siteStatistics struct {
 	failureCounts   [failureCount]int64
 	disconnectCount int64
 	// The remaining fields exclude the warm-up.
-	measured          totals
-	latencies         [categoryCount]distribution
-	lateness          distribution
-	dueWriteCount     int64
-	fastWriteCount    int64 // answered in less than oneRoundTripFloors
-	appliedWriteCount int64
+	measured           totals
+	latencies          [categoryCount]distribution
+	lateness           distribution
+	dueWriteCount      int64
+	fastWriteCount     int64 // answered in less than oneRoundTripFloors
+	appliedWriteCount  int64
+	writeArgumentBytes int64 // of the answered writes
 }
 
 func newSiteStatistics(floor, duration time.Duration) *siteStatistics {
@@ -176,6 +178,9 @@ func (s *siteStatistics) addMeasurement(m measurement) {
 func (s *siteStatistics) addLatencyLocked(m measurement) {
 	if m.kind.IsWrite() && float64(m.latency) < oneRoundTripFloors*float64(s.floor) {
 		s.fastWriteCount++
+	}
+	if m.kind.IsWrite() {
+		s.writeArgumentBytes += int64(m.argumentBytes)
 	}
 	if m.isApplied {
 		s.appliedWriteCount++
