@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/vurelia/onetrip/internal/admin"
@@ -65,7 +66,7 @@ func (c *coordinator) serveStep(ctx context.Context, request admin.Reconfigurati
 		run.failures = c.exchangeWithMembers(ctx, run.view)
 	}
 	current, target := run.view.membership, &request.Target
-	if err := checkCoordinator(current, target, run.view.cluster.Nodes[c.self].Name); err != nil {
+	if err := run.checkCoordinator(target); err != nil {
 		return progress, err
 	}
 	steps := current.PlanSteps(target, func(name string) bool { return run.failures[name] == nil })
@@ -87,9 +88,16 @@ func (c *coordinator) serveStep(ctx context.Context, request admin.Reconfigurati
 	return progress, nil
 }
 
-func checkCoordinator(current *membership.Membership, target *membership.Target, name string) error {
+// checkCoordinator returns admin.ErrUnavailable if another node may be able to run the step.
+func (r *stepRun) checkCoordinator(target *membership.Target) error {
+	current, name := r.view.membership, r.view.cluster.Nodes[r.self].Name
 	if current.Version == 0 || current.FindNode(name) == nil {
 		return fmt.Errorf("%w: node %q is not a member of an initialized cluster", admin.ErrUnavailable, name)
+	}
+	// A node that is cut off may have an old membership, which must not pass for the result.
+	acceptors := current.Partitions[0].Nodes
+	if r.countConfirmedNodes(acceptors) < knowledge.GetMajority(len(acceptors)) {
+		return fmt.Errorf("%w: node %q reaches no majority of the nodes %q", admin.ErrUnavailable, name, acceptors)
 	}
 	err := current.CheckTarget(target)
 	if err == nil && target.FindNode(name) == nil {
@@ -101,11 +109,28 @@ func checkCoordinator(current *membership.Membership, target *membership.Target,
 	return nil
 }
 
-func (r *stepRun) runStep(ctx context.Context) error {
-	for _, name := range r.RequiredNodes {
+// countConfirmedNodes counts those of names that have the membership of the view.
+func (r *stepRun) countConfirmedNodes(names []string) (count int) {
+	for _, name := range names {
+		if r.failures[name] == nil {
+			count++
+		}
+	}
+	return count
+}
+
+func (r *stepRun) requireNodes(names ...string) error {
+	for _, name := range names {
 		if err := r.failures[name]; err != nil {
 			return fmt.Errorf("waiting for %w", err)
 		}
+	}
+	return nil
+}
+
+func (r *stepRun) runStep(ctx context.Context) error {
+	if err := r.requireNodes(r.RequiredNodes...); err != nil {
+		return err
 	}
 	if err := r.runAction(ctx); err != nil {
 		return err
@@ -187,22 +212,17 @@ func (r *stepRun) drainReplica(ctx context.Context, p *membership.Partition) err
 
 // confirmFence ensures that the old replica, and those that may still listen to it, are no majority.
 func (r *stepRun) confirmFence(_ context.Context, p *membership.Partition) error {
-	var errs []error
-	for site, name := range p.Nodes {
-		if err := r.failures[name]; err != nil && knowledge.Site(site) != r.Site {
-			errs = append(errs, err)
-		}
-	}
-	if len(p.Nodes)-1-len(errs) < knowledge.GetMajority(len(p.Nodes)) {
-		return fmt.Errorf("no majority of its replicas has confirmed the fence: %w", errors.Join(errs...))
+	others := slices.Concat(p.Nodes[:r.Site], p.Nodes[r.Site+1:])
+	if r.countConfirmedNodes(others) < knowledge.GetMajority(len(p.Nodes)) {
+		return fmt.Errorf("no majority of its replicas has confirmed the fence: %w", r.requireNodes(others...))
 	}
 	return nil
 }
 
 // checkReplicaServes succeeds once the new replica votes, which it does only with a durable store.
 func (r *stepRun) checkReplicaServes(ctx context.Context, p *membership.Partition) error {
-	if err := r.failures[p.Nodes[r.Site]]; err != nil {
-		return fmt.Errorf("waiting for %w", err)
+	if err := r.requireNodes(p.Nodes[r.Site]); err != nil {
+		return err
 	}
 	if !r.getServingSites(ctx, p).Has(r.Site) {
 		return fmt.Errorf("the replica on %s is catching up", p.Nodes[r.Site])
@@ -215,10 +235,8 @@ func (r *stepRun) foundEmptyPartition(ctx context.Context, p *membership.Partiti
 	if r.getServingSites(ctx, p).Count() >= knowledge.GetMajority(len(p.Nodes)) {
 		return nil
 	}
-	for _, name := range p.Nodes {
-		if err := r.failures[name]; err != nil {
-			return fmt.Errorf("waiting for %w", err)
-		}
+	if err := r.requireNodes(p.Nodes...); err != nil {
+		return err
 	}
 	if _, err := r.foundPartition(ctx, p.ID, nil); err != nil {
 		return err

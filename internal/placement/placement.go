@@ -24,7 +24,6 @@ type Assignment struct {
 // Map is the placement of a cluster. It is immutable, and safe for concurrent use.
 type Map struct {
 	partitionIDs   []PartitionID
-	partitionCount int
 	replicaNodes   [][]config.NodeID // by partition and site; nil for an ID that is not in use
 	nodePartitions [][]PartitionID   // by node
 	guestPeers     [][]config.NodeID // by node: the links that addGuests adds
@@ -52,7 +51,6 @@ func New(cluster *config.Cluster) *Map {
 // are some of cluster.Nodes.
 func Build(cluster *config.Cluster, members []config.NodeID, assignments []Assignment) *Map {
 	m := &Map{
-		partitionCount: len(assignments),
 		replicaNodes:   make([][]config.NodeID, int(assignments[len(assignments)-1].ID)+1),
 		nodePartitions: make([][]PartitionID, len(cluster.Nodes)),
 		siteNodes:      make([][]config.NodeID, len(cluster.Sites)),
@@ -104,9 +102,6 @@ func (m *Map) GetPartitionLimit() int { return len(m.replicaNodes) }
 func (m *Map) HasPartition(partition PartitionID) bool {
 	return int(partition) < len(m.replicaNodes) && m.replicaNodes[partition] != nil
 }
-
-// GetPartitionCount returns the number of partitions.
-func (m *Map) GetPartitionCount() int { return m.partitionCount }
 
 // GetNode returns the node that holds the replica at a site of a partition that the map has.
 func (m *Map) GetNode(partition PartitionID, site knowledge.Site) config.NodeID {

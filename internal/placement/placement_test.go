@@ -39,7 +39,7 @@ func TestReplicasAndPeersAreConsistent(t *testing.T) {
 				}
 			}
 		}
-		if expected := m.GetPartitionCount() * len(cluster.Sites); replicaCount != expected {
+		if expected := len(m.GetPartitionIDs()) * len(cluster.Sites); replicaCount != expected {
 			t.Errorf("%d replicas, expected %d", replicaCount, expected)
 		}
 	}

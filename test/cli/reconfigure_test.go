@@ -71,10 +71,13 @@ func TestReconfigureSpreadsANewPeerAddress(t *testing.T) {
 }
 
 func TestConcurrentReconfigurationsAgree(t *testing.T) {
-	d := startDeployment(t)
+	const settings = "name = \"shop\"\npartition_count = %d"
+	d := newDeployment(t)
+	d.writeConfiguration(fmt.Sprintf(settings, 15)) // Few slots move between 15 and 16 partitions.
+	d.foundCluster()
 	d.storeSeat(0)
-	for _, partitionCount := range []int{3, 2} {
-		d.writeConfiguration(fmt.Sprintf("name = \"shop\"\npartition_count = %d", partitionCount))
+	for _, partitionCount := range []int{16, 15} {
+		d.writeConfiguration(fmt.Sprintf(settings, partitionCount))
 		var commands sync.WaitGroup
 		for index := range siteNames {
 			commands.Go(func() {

@@ -3,11 +3,13 @@ package faults
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +20,14 @@ import (
 	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/placement"
 )
+
+var runsAllChanges = flag.Bool("all-changes", false, "also run the longer tests of changes of the nodes")
+
+func skipUnlessAllChanges(t *testing.T) {
+	if !*runsAllChanges {
+		t.Skip("needs -all-changes")
+	}
+}
 
 // startChange starts an action that changes the nodes. The result waits for its end.
 func (c *testCluster) startChange(action string, arguments ...string) (wait func()) {
@@ -173,6 +183,7 @@ func TestGrowingFailsNoWrite(t *testing.T) {
 
 // One node is down for the whole change, and returns with the membership of before it.
 func TestGrowingSurvivesKills(t *testing.T) {
+	skipUnlessAllChanges(t)
 	c := startCluster(t, 5, localcluster.Options{NodesPerSite: 2})
 	c.runUnderLoad(25*time.Second, func() {
 		c.ApplyFault("kill", "canada/1")
@@ -213,6 +224,7 @@ func TestRemovingMiddleNodesRetiresTheirPartitionAndSurvivesKills(t *testing.T) 
 }
 
 func TestShrinkingResumesAfterCrashOfEverything(t *testing.T) {
+	skipUnlessAllChanges(t)
 	c := startCluster(t, 3, localcluster.Options{NodesPerSite: 4})
 	c.writeAtTargets(2000, c.sites...)
 	result := make(chan error, 1)
@@ -230,5 +242,28 @@ func TestShrinkingResumesAfterCrashOfEverything(t *testing.T) {
 	<-result
 	c.checkSlotBalance(0, 1, 2)
 	c.checkWrites(c.sites...)
+	c.checkStores()
+}
+
+func TestPlannedMoveWaitsForRedundancy(t *testing.T) {
+	c := startCluster(t, 3, localcluster.Options{NodesPerSite: 2})
+	cluster, err := config.Load(filepath.Join(c.GetDataDirectory(), "cluster.toml"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	cluster.Nodes = slices.DeleteFunc(cluster.Nodes, func(node config.Node) bool { return node.Name == "mumbai-1" })
+	change := admin.Reconfiguration{Timeout: time.Second, OnProgress: func(admin.ReconfigurationProgress) {}}
+	change.Target = *membership.NewTarget(cluster)
+	c.ApplyFault("kill", "singapore/1")
+	if _, err := change.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "partition 1: 2 other sites must serve it") {
+		t.Fatalf("the error is %v, expected a wait for the replica at singapore", err)
+	}
+	c.waitForCommits("mumbai/1")
+	c.ApplyFault("start", "singapore/1")
+	change.Timeout = progressTimeout
+	if _, err := change.Run(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	c.checkWrites("mumbai/0", "mumbai/1")
 	c.checkStores()
 }

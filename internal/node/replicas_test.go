@@ -1,0 +1,43 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/membership"
+	"github.com/vurelia/onetrip/internal/partition"
+	"github.com/vurelia/onetrip/internal/placement"
+)
+
+// The receiver is tokyo-0, while milan-1 replaces milan-0.
+func TestFenceIgnoresOldReplicaAndThoseThatMayHearIt(t *testing.T) {
+	const oldNode, bystander, newNode config.NodeID = 1, 2, 3
+	cluster := newCluster(t)
+	versions := []*membership.Membership{membership.New(cluster, 0), membership.New(cluster, 1)}
+	cluster.Nodes = append(cluster.Nodes, config.Node{Name: "milan-1", Site: "milan"})
+	target := membership.NewTarget(cluster)
+	target.Nodes = append(target.Nodes[:oldNode], target.Nodes[oldNode+1:]...)
+	for _, step := range versions[1].PlanSteps(target, func(string) bool { return true }) {
+		versions = append(versions, step.Next)
+	}
+	const added, stopped, fenced, joining = 2, 3, 4, 5
+	for _, test := range []struct {
+		ownVersion, senderVersion membership.Version
+		sender                    config.NodeID
+		expectedSite              knowledge.Site // 0 if the message is dropped
+	}{
+		{0, 0, bystander, 2}, {0, 1, bystander, 0}, {1, 0, bystander, 0},
+		{added, 1, oldNode, 1}, {added, joining, newNode, 0},
+		{stopped, stopped, oldNode, 0}, {stopped, added, bystander, 2},
+		{fenced, added, bystander, 0}, {fenced, stopped, bystander, 2}, {fenced, joining, newNode, 0},
+		{joining, joining, newNode, 1}, {joining, joining, oldNode, 0}, {joining + 2, added, bystander, 0},
+	} {
+		v := &view{membership: versions[test.ownVersion]}
+		v.cluster, v.placement = v.membership.Resolve(cluster, v.membership)
+		v.replicas = map[placement.PartitionID]hostedReplica{0: {&replicaProcess{partition: &partition.Partition{}}, v.membership.FindPartition(0)}}
+		if receiver, site := v.findReceiver(0, test.sender, test.senderVersion); site != test.expectedSite || (receiver != nil) != (site != 0) {
+			t.Errorf("%+v: the message counts for site %d", test, site)
+		}
+	}
+}
