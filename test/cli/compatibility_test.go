@@ -1,0 +1,125 @@
+package cli
+
+import (
+	"archive/zip"
+	"bytes"
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+)
+
+var imagePath = flag.String("write-image", "", "create this archive of data directories; an existing file is never replaced")
+
+// imageScript holds, for each kind of stored row, the commands that write it, and a command and its reply that
+// prove it is there. An image has each under two prefixes: "flushed" in its stores, and "logged" in its logs.
+var imageScript = []struct{ writes, read, expected string }{
+	{"SET {%s}plain alice", "GET {%s}plain", "alice"},
+	{"SET {%s}deleted bob; DEL {%s}deleted", "EXISTS {%s}deleted", "0"},
+	{"INCRBY {%s}counter 40; INCRBY {%s}counter 2", "GET {%s}counter", "42"},
+	{"SET {%s}expiring carol EXAT 7000000000", "EXPIRETIME {%s}expiring", "7000000000"},
+	{"MULTI; TOKEN {%s}once first EX 2000000000; INCR {%s}once; EXEC", "MULTI; TOKEN {%s}once first EX 2000000000; INCR {%s}once; EXEC", "[OK 1]"},
+	{"SET {%s}hold dave EXAT 7000000000; ONEXPIRE {%s}hold {%s}stock 3", "PEXPIRE {%s}hold 1; GET {%s}stock", "3"},
+}
+
+// runCommands sends commands that are separated by semicolons, and returns the last reply.
+func runCommands(ctx context.Context, client *redis.Client, commands, prefix string) (string, error) {
+	var last *redis.Cmd
+	_, err := client.Pipelined(ctx, func(pipeline redis.Pipeliner) error {
+		for line := range strings.SplitSeq(strings.ReplaceAll(commands, "%s", prefix), "; ") {
+			var arguments []any
+			for word := range strings.FieldsSeq(line) {
+				arguments = append(arguments, word)
+			}
+			last = pipeline.Do(ctx, arguments...)
+		}
+		return nil
+	})
+	return fmt.Sprint(last.Val()), err
+}
+
+func TestWriteImage(t *testing.T) {
+	if *imagePath == "" {
+		t.Skip("needs -write-image")
+	}
+	d := startDeployment(t)
+	writeRows := func(prefix string) {
+		for _, row := range imageScript {
+			_, err := runCommands(t.Context(), d.connect(0), row.writes, prefix)
+			d.checkError(err)
+		}
+	}
+	writeRows("flushed")
+	d.expectOutput(0, "every partition runs witness", "scheme", "set", "witness", "--address", d.getAdminAddress(0))
+	d.stopNodes(0, 1, 2)
+	d.startNodes(0, 1, 2)
+	d.waitUntilReady(0, 1, 2)
+	writeRows("logged")
+	for index, command := range d.processes {
+		d.checkError(command.Process.Kill())
+		defer func() { d.processes[index] = nil }()
+	}
+	image := t.TempDir()
+	for index, site := range siteNames {
+		_ = d.processes[index].Wait() // It reports the signal.
+		d.checkError(os.Rename(filepath.Join(d.directory, site), filepath.Join(image, site)))
+	}
+	var archive bytes.Buffer
+	writer := zip.NewWriter(&archive)
+	d.checkError(writer.AddFS(os.DirFS(image)))
+	d.checkError(writer.Close())
+	file, err := os.OpenFile(*imagePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	d.checkError(err)
+	_, err = archive.WriteTo(file)
+	d.checkError(err)
+	d.checkError(file.Close())
+}
+
+// Each release that changes a disk format adds an image, and keeps the earlier ones.
+func TestDataOfEveryReleaseOpensWhole(t *testing.T) {
+	t.Parallel()
+	paths, err := filepath.Glob("testdata/*.zip")
+	if len(paths) == 0 {
+		t.Fatalf("found no image: %v", err)
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			d := newDeployment(t)
+			image, err := zip.OpenReader(path)
+			d.checkError(err)
+			defer func() { _ = image.Close() }()
+			d.checkError(os.CopyFS(d.directory, image))
+			// With one node missing, neither of the others can be repaired from its peers.
+			d.startNodes(0, 1)
+			d.waitUntilReady(0, 1)
+			for _, prefix := range []string{"flushed", "logged"} {
+				for _, row := range imageScript {
+					d.expectReply(1, row.read, prefix, row.expected)
+				}
+			}
+			d.startNodes(2)
+			d.waitUntilReady(2)
+			d.expectOutput(0, "tokyo, milan, oregon", "verify", "--address", d.getAdminAddress(2))
+			d.expectOutput(0, `"policy": "witness"`, "status", "--json", "--address", d.getAdminAddress(2))
+			d.expectNothingSetAside()
+		})
+	}
+}
+
+// expectReply repeats commands until they give the expected reply, since a refund follows its key's deadline.
+func (d *deployment) expectReply(index int, commands, prefix, expected string) {
+	d.t.Helper()
+	client := d.connect(index)
+	d.waitUntil(func(ctx context.Context) error {
+		reply, err := runCommands(ctx, client, commands, prefix)
+		if reply != expected {
+			return fmt.Errorf("%q with the prefix %q returned %s and the error %v, expected %s", commands, prefix, reply, err, expected)
+		}
+		return nil
+	})
+}
