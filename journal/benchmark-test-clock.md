@@ -3,7 +3,7 @@
 ## Problem
 
 The tests of `internal/bench` failed now and then on a busy machine. To reproduce that, I ran the test binary on two
-threads and sent it SIGSTOP every 0.1 to 0.9 s, for 0.05 to 3 s.
+threads and sent it SIGSTOP every 0.1 to 0.9 s, for 0.05 to 3 s. Eight of 12 runs failed.
 
 | Failure | Cause |
 | --- | --- |

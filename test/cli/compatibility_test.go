@@ -118,7 +118,7 @@ func (d *deployment) expectReply(index int, commands, prefix, expected string) {
 	d.waitUntil(func(ctx context.Context) error {
 		reply, err := runCommands(ctx, client, commands, prefix)
 		if reply != expected {
-			return fmt.Errorf("%q with the prefix %q returned %s and the error %v, expected %s", commands, prefix, reply, err, expected)
+			return fmt.Errorf("%q with the prefix %q returned %s and the error %w, expected %s", commands, prefix, reply, err, expected)
 		}
 		return nil
 	})
