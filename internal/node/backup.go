@@ -93,7 +93,7 @@ func (s *dataServer) trySlotOwner(ctx context.Context, slot uint16, attempt func
 		id := s.findSlotOwner(slot)
 		err := attempt(id)
 		isMoving := err != nil && (strings.Contains(err.Error(), errSlotMoving.Error()) || !s.node.getPlacement().HasPartition(id))
-		if !isMoving || time.Now().After(deadline) || !sleepFor(ctx, rebalancePollInterval) {
+		if !isMoving || time.Now().After(deadline) || !sleepFor(ctx, handoverRetryDelay) {
 			return err
 		}
 		owners, _ := s.node.getSlotOwners(ctx) // After a failure, hints still arrive from other nodes.

@@ -2,12 +2,10 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,10 +24,6 @@ const (
 
 	// maxFencedSlots is divided among the sources. It bounds the slots that are paused at one time.
 	maxFencedSlots = 256
-	// rebalancePollInterval is the time between two readings of all partitions' slots.
-	rebalancePollInterval = 500 * time.Millisecond
-	// maxRebalanceOutage is how long rebalanceSlots waits for a partition that does not answer.
-	maxRebalanceOutage = time.Minute
 )
 
 // slotOwners holds a recent Ownership of each partition. They are not of one instant.
@@ -81,31 +75,9 @@ func serveReadOwnership(ctx context.Context, local *partition.Partition, _ slotA
 	return local.GetOwnership(ctx)
 }
 
-// rebalanceSlots returns once partitions own equal shares of the slots, all others own none, and no handover
-// is unfinished. It may be interrupted and repeated at any node. The handovers that it has planned continue
-// without it. progress counts slots.
-func (n *node) rebalanceSlots(ctx context.Context, partitions []placement.PartitionID, progress func(done, total int)) error {
-	total, answeredAt := 0, time.Now()
-	for {
-		remaining, err := n.advanceRebalancing(ctx, partitions)
-		switch {
-		case err == nil:
-			total, answeredAt = max(total, remaining), time.Now()
-			progress(total-remaining, total)
-			if remaining == 0 {
-				return nil
-			}
-		case errors.Is(err, admin.ErrInvalid) || time.Since(answeredAt) > maxRebalanceOutage:
-			return err
-		}
-		if !sleepFor(ctx, rebalancePollInterval) {
-			return ctx.Err()
-		}
-	}
-}
-
-// advanceRebalancing plans handovers unless some are unfinished, and returns the number of slots that have
-// yet to move. When that is zero it sends the result to all members.
+// advanceRebalancing plans the handovers after which partitions own equal shares of the slots and all others
+// none, unless some are unfinished. It returns the number of slots that have yet to move, and is repeated, at
+// any node, until that is zero. Then it sends the result to all members.
 func (n *node) advanceRebalancing(ctx context.Context, partitions []placement.PartitionID) (remaining int, err error) {
 	owners, err := n.getSlotOwners(ctx)
 	if err != nil {

@@ -77,11 +77,11 @@ func (r *Replica) addBarrierReply(site knowledge.Site, number barrierNumber, fir
 	if site != r.site {
 		incarnation = h.member.Incarnation
 	}
-	if firstEpoch == 0 || h.latestEpoch > r.getLatestEpochNumber() {
+	if h.latestEpoch > r.getLatestEpochNumber() {
 		return
 	}
 	for _, b := range r.barriers {
-		if b.number > number {
+		if b.number > number || firstEpoch == 0 {
 			return
 		}
 		if b.incarnations[site] == incarnation || r.getRepliers(b).Count() >= r.getMajority() {

@@ -26,10 +26,12 @@ type history struct {
 	checkpointed order.Position
 	// latest is each session's last operation that has taken effect or been answered, on each key.
 	latest map[sessionKey]*Operation
+	// departures has, for each key that another partition serves, the number of the first operation since then.
+	departures map[Key]int
 }
 
 func newHistory(c *Cluster, keyCount int) history {
-	return history{cluster: c, lists: make([][]*Operation, keyCount), latest: map[sessionKey]*Operation{}}
+	return history{cluster: c, lists: make([][]*Operation, keyCount), latest: map[sessionKey]*Operation{}, departures: map[Key]int{}}
 }
 
 // addOperation registers a new operation and returns its payload.
@@ -75,6 +77,7 @@ func (h *history) appendWrite(write *Operation, position order.Position, keys []
 	if c.isTracing() {
 		c.tracef("execute %v at %s", write, formatPosition(position))
 	}
+	h.checkClaimedWrite(write)
 	if write.isRefused() {
 		c.failf("%v takes effect after it was refused", write)
 	}
@@ -140,6 +143,7 @@ func (h *history) checkAnswer(operation *Operation) {
 		c.failf("%v has the reply %v; expected %d lengths", operation, operation.Lengths, len(operation.observedKeys))
 	case operation.IsRead:
 		h.checkRead(operation)
+		h.checkClaimedRead(operation)
 	case !operation.HasTakenEffect():
 		c.failf("%v is acknowledged without effect", operation)
 	default:

@@ -6,7 +6,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/replica"
-	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 // Key is the index of a key of the model state machine.
@@ -77,8 +76,6 @@ func (m *machine) encodeReply(operation *Operation) []byte {
 
 func (m *machine) Prefetch([]byte) {}
 func (m *machine) Announce([]byte) {}
-
-func (m *machine) HasImported(slotmap.Run) bool { return false }
 
 func (m *machine) Checkpoint(position order.Position, metadata []byte) {
 	if position.IsBefore(m.checkpoint.Position) {

@@ -151,7 +151,11 @@ func (n *Node) Resume() {
 // have the same live sites.
 func (n *Node) RequestSwitch(plan replica.Plan) {
 	n.deliverInput(func() {
-		if current := n.GetStatus().Configuration; current != nil && n.replica.RequestSwitch(current.Epoch, plan) == nil {
+		current := n.GetStatus().Configuration
+		if current == nil {
+			return
+		}
+		if plan.Ownership = current.Ownership; n.replica.RequestSwitch(current.Epoch, plan) == nil {
 			n.cluster.recordEvent("RequestedSwitches", n.site)
 		}
 	})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 // Command is what a client asks for.
@@ -20,6 +21,8 @@ type Command struct {
 	// HiddenKeys, disjoint from Keys, are also written if the first of Keys has had an even number of
 	// writes. They are not declared (rule 9).
 	HiddenKeys []Key
+	// Claims is passed to the replica. A key is the slot with its number.
+	Claims slotmap.Table
 	// NeedsProposal makes StateMachine.Read return false.
 	NeedsProposal bool
 	// PaddingBytes is added to the size of the payload.
@@ -69,6 +72,7 @@ var outcomeNames = [...]string{
 	replica.OutcomeNoQuorum:   "NoQuorumAnswers",
 	replica.OutcomeOverloaded: "OverloadedAnswers",
 	replica.OutcomeUnknown:    "UnknownAnswers",
+	replica.OutcomeMoved:      "MovedAnswers",
 }
 
 // Submit sends command to the node's replica. A node that is not running never answers.
@@ -85,7 +89,7 @@ func (n *Node) Submit(command Command) *Operation {
 		n.operations = append(n.operations, operation)
 		n.replica.Submit(n.getClock(), replica.Request{
 			Session: operation.session, IsRead: command.IsRead, Keys: slices.Clone(command.Keys), Payload: payload,
-			Done: operation.recordAnswer,
+			Claims: command.Claims, Done: operation.recordAnswer,
 		})
 	})
 	return operation

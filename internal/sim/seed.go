@@ -81,12 +81,18 @@ func (s *scenario) runPhases() error {
 	s.counts[fmt.Sprintf("ClustersOf%d", len(s.nodes))]++
 	plan := drawPlan(s.random, len(s.nodes), s.GetSites())
 	s.tracef("scheme %+v", plan.Scheme)
+	if s.hasHandovers() {
+		plan.Ownership = buildOwnership(s.options.KeyCount)
+	}
 	if err := s.Found(plan); err != nil {
 		return err
 	}
 	s.degradeEnvironment()
 	s.repeatAction(drawMilliseconds(s.random, 15, 40, 100, 200), s.submitCommands)
 	s.startFaults()
+	if s.hasHandovers() {
+		s.startHandovers()
+	}
 	if interval := drawMilliseconds(s.random, 0, 0, 0, 1500, 500, 50); interval > 0 {
 		s.repeatAction(interval, s.requestRandomSwitch)
 	}
@@ -135,6 +141,8 @@ func (s *scenario) repeatAction(meanInterval time.Duration, action func()) {
 	})
 }
 
+func (s *scenario) hasHandovers() bool { return s.options.Seed >= FirstHandoverSeed }
+
 func (s *scenario) drawNode() *Node { return drawElement(s.random, s.nodes...) }
 
 // submitCommands submits a pipeline of random commands on one session.
@@ -160,6 +168,9 @@ func (s *scenario) submitCommands() {
 			command.NeedsProposal = s.drawBool(0.1)
 		case len(keys) > 1 && s.drawBool(0.3):
 			command.Keys, command.HiddenKeys = keys[:1], keys[1:]
+		}
+		if s.hasHandovers() {
+			s.claimKeys(&command)
 		}
 		n.Submit(command)
 	}

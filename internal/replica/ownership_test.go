@@ -1,0 +1,118 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/slotmap"
+)
+
+var (
+	claimedSlots = slotmap.Table{{Version: 1}}
+	fencedSlots  = slotmap.Table{{Owner: 1, Version: 2}}
+)
+
+// startFence returns nodes that all know an epoch 2 which fences claimedSlots, and none of which proposes in it yet.
+func startFence(t *testing.T) (a, b, c *testNode) {
+	plan := buildTestPlan(false)
+	plan.Ownership = &slotmap.Ownership{Table: claimedSlots}
+	a, b, c = startNodes(t, plan)
+	next := a.buildNextConfiguration()
+	next.Ownership, next.SwitchTime = &slotmap.Ownership{Table: fencedSlots}, order.MaxTimestamp
+	for _, n := range []*testNode{a, b, c} {
+		n.addConfiguration(next)
+	}
+	exchangeMessages(a, b, c)
+	return a, b, c
+}
+
+func (n *testNode) submitClaimed(payload string) *Result {
+	result := &Result{Outcome: OutcomeUnknown}
+	n.Submit(n.getClock(), Request{
+		IsRead: payload == "", Keys: []order.KeyHash{1}, Payload: []byte(payload), Claims: claimedSlots, Done: func(answer Result) { *result = answer },
+	})
+	return result
+}
+
+func TestRule11BarrierRevealsFence(t *testing.T) {
+	a, b, _ := startFence(t)
+	before := a.submitClaimed("")
+	a.sendTo(b)
+	b.sendTo(a)
+	requireCondition(t, before.Outcome == OutcomeExecuted, "a read is served until a replier has switched")
+
+	b.issuingEpoch = 2
+	after := a.submitClaimed("")
+	a.sendTo(b)
+	b.sendTo(a)
+	requireCondition(t, after.Outcome == OutcomeMoved && a.issuingEpoch == 1, "a read is refused at a replica that has not switched")
+	requireCondition(t, a.submitClaimed("x").Outcome == OutcomeMoved, "a later write is refused too")
+}
+
+// A seal can finish the old epoch at a replica before it hears that the others have switched.
+func TestRule11FenceIsSettledOnlyWhenMajorityHasSwitchedAndRowsAreFinal(t *testing.T) {
+	a, b, _ := startFence(t)
+	isSettled := func() bool { return a.SettleOwnership().Table.Supersedes(claimedSlots) }
+	unfinished := a.stable
+	a.issuingEpoch, a.peers[b.site].header.issuingEpoch = 2, 2
+	requireCondition(t, !isSettled(), "the fence is not settled while epoch 1 is unfinished")
+	a.stable, a.peers[b.site].header.issuingEpoch = a.getEpoch(1).getEnd(), 1
+	requireCondition(t, !isSettled(), "the fence is not settled while only one site has switched")
+	a.peers[b.site].header.issuingEpoch = 2
+	requireCondition(t, isSettled() && unfinished.IsBefore(a.state.checkpoint.Position), "the fence is settled, with a checkpoint")
+}
+
+// startSuccessor starts an empty replica of the site of replaced, which keeps running.
+func startSuccessor(replaced *testNode) *testNode {
+	successor := &testNode{network: replaced.network}
+	successor.start(replaced.site)
+	return successor
+}
+
+func TestRule6ReplyOfReplacedIncarnationDoesNotCount(t *testing.T) {
+	a, b, c := startNodes(t, buildTestPlan(false))
+	successor := startSuccessor(a)
+	for range 100 {
+		if exchangeMessages(successor, b, c); successor.IsServing() {
+			break
+		}
+		passCloseDeadline(successor, b, c)
+		successor.makeDurable()
+	}
+	requireCondition(t, successor.IsServing(), "the successor votes")
+	c.submit("x")
+	exchangeMessages(successor, c)
+	passCloseDeadline(successor, c)
+	c.requireValue("x")
+
+	b.dropMessagesTo(a)
+	read := b.submit("")
+	exchangeMessages(a, b)
+	requireCondition(t, read.Reply == nil, "the read waits for a current member")
+	exchangeMessages(b, c)
+	requireCondition(t, string(read.Reply) == "x", "the read returns x")
+}
+
+// Until site b knows that site 0 has a new incarnation, b and the old one are a majority for a barrier.
+func TestRule6SuccessorVotesOnlyOnceOtherMembersKnowIt(t *testing.T) {
+	a, b, c := startNodes(t, buildTestPlan(false))
+	successor := startSuccessor(a)
+	exchangeMessages(successor, c)
+	c.addConfiguration(c.buildNextConfiguration())
+	exchangeMessages(successor, c)
+	c.peers[successor.site].header.isReady = true
+	requireCondition(t, !c.planMembership().live.Has(successor.site), "the successor is not made a voter")
+	c.peers[b.site].header.latestEpoch = c.getLatestEpochNumber()
+	requireCondition(t, c.planMembership().live.Has(successor.site), "the successor is made a voter")
+	requireCondition(t, c.buildNextConfiguration().Novices == 0, "a voter is no novice")
+}
+
+// The reader would otherwise count replies by the members of an epoch that the replier knows to be outdated.
+func TestRule6ReplyCountsOnlyOnceItsEpochIsKnown(t *testing.T) {
+	a, b, _ := startNodes(t, buildTestPlan(false))
+	a.submit("")
+	a.sendTo()
+	a.peers[b.site].header.latestEpoch = 2
+	a.addBarrierReply(b.site, a.lastBarrier, 1, b.collectHoldings())
+	requireCondition(t, a.getRepliers(a.barriers[0]).Count() == 1, "only the reader's own reply counts")
+}
