@@ -36,31 +36,28 @@ const (
 
 var errOwnershipChanged = errors.New("the departing slots have changed")
 
-// superviseHandovers runs moveDepartingSlots for each replica while that is the coordinator and has any.
-func (n *node) superviseHandovers(ctx context.Context) {
-	var running sync.WaitGroup
-	defer running.Wait()
-	cancels := map[*partition.Partition]context.CancelFunc{}
-	for sleepFor(ctx, slotPollInterval) {
-		sources := map[*partition.Partition]bool{}
-		for _, local := range n.getPartitions() {
-			status := local.GetStatus()
-			if status.IsCoordinator && len(status.Configuration.Ownership.Departing) > 0 {
-				sources[local] = true
-			}
+// handoverSupervisor has, for each replica for which moveDepartingSlots runs, the function that ends it.
+type handoverSupervisor map[*partition.Partition]context.CancelFunc
+
+// updateMovers runs moveDepartingSlots for exactly the replicas that coordinate a partition with departing slots.
+func (s handoverSupervisor) updateMovers(ctx context.Context, n *node, running *sync.WaitGroup) {
+	var sources []*partition.Partition
+	for _, local := range n.getPartitions() {
+		if status := local.GetStatus(); status.IsCoordinator && len(status.Configuration.Ownership.Departing) > 0 {
+			sources = append(sources, local)
 		}
-		for local, cancel := range cancels {
-			if !sources[local] {
-				cancel()
-				delete(cancels, local)
-			}
+	}
+	for local, cancel := range s {
+		if !slices.Contains(sources, local) {
+			cancel()
+			delete(s, local)
 		}
-		for local := range sources {
-			if cancels[local] == nil {
-				moveContext, cancel := context.WithCancel(ctx)
-				cancels[local] = cancel
-				running.Go(func() { n.moveDepartingSlots(moveContext, local) })
-			}
+	}
+	for _, local := range sources {
+		if s[local] == nil {
+			moveContext, cancel := context.WithCancel(ctx)
+			s[local] = cancel
+			running.Go(func() { n.moveDepartingSlots(moveContext, local) })
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
@@ -15,6 +16,7 @@ import (
 	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/server"
 	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
@@ -59,9 +61,7 @@ func (n *node) setUpSlots() error {
 	n.addRoutes(
 		admin.NewJSONRoute(http.MethodGet+" "+admin.SlotsPath, admin.AccessReadOnly, n.describeSlots),
 		admin.NewJSONRoute(http.MethodPost+" "+admin.RebalancePath, admin.AccessAdmin, n.startRebalancing))
-	n.addTask(n.followReplicas)
-	n.addTask(n.exchangeHints)
-	n.addTask(n.superviseHandovers)
+	n.addTask(n.maintainSlots)
 	return nil
 }
 
@@ -130,42 +130,60 @@ func sleepFor(ctx context.Context, duration time.Duration) bool {
 	}
 }
 
-// followReplicas passes the fences that this node's replicas have passed to the router, and the router's
-// hints to the client server. A hint that came before its fence would only pause the slots for longer.
-func (n *node) followReplicas(ctx context.Context) {
-	var shownHints slotmap.Table
-	var shownPlacement *placement.Map
-	for isRunning := true; isRunning; isRunning = sleepFor(ctx, slotPollInterval) {
+// maintainSlots polls this node's replicas and its router until ctx ends.
+func (n *node) maintainSlots(ctx context.Context) {
+	ticker := time.NewTicker(slotPollInterval)
+	defer ticker.Stop()
+	var running sync.WaitGroup
+	defer running.Wait()
+	var shown server.Layout
+	movers, exchange := handoverSupervisor{}, hintExchange{startedAt: time.Now()}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		// A replica shows a fence only once it has switched. An earlier hint would pause the slots for longer.
 		for _, local := range n.getPartitions() {
 			n.router.LearnSlots(local.GetStatus().SlotTable)
 		}
-		if hints, layout := n.router.GetSlotTable(), n.getPlacement(); layout != shownPlacement || !slices.Equal(hints, shownHints) {
-			n.server.Reconfigure(n.getCluster(), layout, hints)
-			shownHints, shownPlacement = hints, layout
+		current := server.Layout{Placement: n.getPlacement(), Slots: n.router.GetSlotTable(), Unserved: n.router.ListInterruptedPartitions()}
+		if current.Cluster = n.getCluster(); !current.IsEqual(shown) {
+			n.server.Reconfigure(current)
+			shown = current
 		}
+		if member, isDue := exchange.selectMember(current, n.self); isDue {
+			running.Go(func() { n.exchangeHintsWith(ctx, member) })
+		}
+		movers.updateMovers(ctx, n, &running)
 	}
 }
 
-// exchangeHints merges the hints of this node and of a random member, every other time one of its own site.
-// A refused operation updates a hint sooner, but only if the former owner still exists.
-func (n *node) exchangeHints(ctx context.Context) {
-	exchangedAt, urgentInterval := time.Now(), slotPollInterval
-	for exchangeCount := 0; sleepFor(ctx, slotPollInterval); {
-		hints, layout := n.router.GetSlotTable(), n.getPlacement()
-		interval := urgentInterval
-		if hints.CountSlots() == slotmap.SlotCount && !slices.ContainsFunc(hints, func(run slotmap.Run) bool { return !layout.HasPartition(run.Owner) }) {
-			interval, urgentInterval = maxExchangeInterval, slotPollInterval
-		}
-		if time.Since(exchangedAt) < interval {
-			continue
-		}
-		members := layout.GetSiteNodes(n.getCluster().GetSite(n.self))
-		if exchangeCount++; exchangeCount%2 == 0 || len(members) < 2 {
-			members = layout.GetNodes()
-		}
-		n.exchangeHintsWith(ctx, members[rand.IntN(len(members))])
-		exchangedAt, urgentInterval = time.Now(), min(urgentInterval*5/4, maxUrgentExchangeInterval)
+// hintExchange schedules the exchanges of hints. A refused operation updates a hint sooner, but only if the
+// former owner still exists.
+type hintExchange struct {
+	startedAt      time.Time
+	urgentInterval time.Duration
+	count          int
+}
+
+// selectMember returns a random member if an exchange is due, every other time one of the site of self.
+func (e *hintExchange) selectMember(current server.Layout, self config.NodeID) (member config.NodeID, isDue bool) {
+	interval := e.urgentInterval
+	isUnknown := func(run slotmap.Run) bool { return !current.Placement.HasPartition(run.Owner) }
+	if current.Slots.CountSlots() == slotmap.SlotCount && !slices.ContainsFunc(current.Slots, isUnknown) {
+		interval, e.urgentInterval = maxExchangeInterval, 0
 	}
+	if time.Since(e.startedAt) < interval {
+		return 0, false
+	}
+	e.startedAt, e.urgentInterval = time.Now(), min(e.urgentInterval+slotPollInterval/2, maxUrgentExchangeInterval)
+	members := current.Placement.GetSiteNodes(current.Cluster.GetSite(self))
+	if e.count++; e.count%2 == 0 || len(members) < 2 {
+		members = current.Placement.GetNodes()
+	}
+	return members[rand.IntN(len(members))], true
 }
 
 // exchangeHintsWith ignores a failure, since a later exchange makes up for it.

@@ -25,6 +25,8 @@ type slotRouting struct {
 	owners    []slotmap.Run
 	holds     map[Session]*hold
 	taskCount uint64
+	// hasServed has the partitions whose replica at this site ListInterruptedPartitions has seen serving.
+	hasServed map[slotmap.PartitionID]bool
 }
 
 func listOwners(table slotmap.Table) []slotmap.Run {
@@ -47,6 +49,23 @@ func (r *Router) LearnSlots(table slotmap.Table) slotmap.Table {
 
 // GetSlotTable returns the router's hints. A slot that is missing has no known owner yet.
 func (r *Router) GetSlotTable() slotmap.Table { return r.LearnSlots(nil) }
+
+// ListInterruptedPartitions returns the partitions whose replica at this site has stopped serving since an
+// earlier call. It omits those behind a link that is opened on demand.
+func (r *Router) ListInterruptedPartitions() (interrupted []slotmap.PartitionID) {
+	c := r.lockCore()
+	defer r.unlockCore()
+	for index, home := range c.homeRoutes {
+		switch id := slotmap.PartitionID(index); {
+		case home.link != nil && home.link.isOnDemand:
+		case home.isServing(id):
+			c.hasServed[id] = true
+		case c.hasServed[id]:
+			interrupted = append(interrupted, id)
+		}
+	}
+	return interrupted
+}
 
 // mergeTable reports whether table had a newer hint.
 func (c *core) mergeTable(table slotmap.Table) bool {

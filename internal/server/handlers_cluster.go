@@ -4,14 +4,10 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"net"
-	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/resp"
 	"github.com/vurelia/onetrip/internal/slotmap"
 )
@@ -31,50 +27,6 @@ type shard struct {
 	port       int64
 	isSelf     bool
 	slotRanges slotmap.Table
-}
-
-// listShards describes the site of options.Self in a new cluster.
-func listShards(options *Options) []shard {
-	return buildShards(options.Cluster, options.Placement, options.Self, slotmap.DivideEvenly(options.Placement.GetPartitionIDs()))
-}
-
-// Reconfigure replaces the nodes and slots that CLUSTER commands show.
-func (s *Server) Reconfigure(cluster *config.Cluster, layout *placement.Map, table slotmap.Table) {
-	shards := buildShards(cluster, layout, s.options.Self, table)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.shards = shards
-}
-
-func (s *Server) getShards() []shard {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.shards
-}
-
-// buildShards describes the site of self. Any node serves any slot, so one without a known owner goes to the first.
-func buildShards(cluster *config.Cluster, layout *placement.Map, self config.NodeID, table slotmap.Table) []shard {
-	site := cluster.GetSite(self)
-	nodeIDs := layout.GetSiteNodes(site)
-	if len(nodeIDs) == 0 {
-		nodeIDs = []config.NodeID{self}
-	}
-	shards := make([]shard, len(nodeIDs))
-	for index, nodeID := range nodeIDs {
-		// Cluster.Validate has checked the address.
-		host, portText, _ := net.SplitHostPort(cluster.Nodes[nodeID].ClientAddress)
-		port, _ := strconv.ParseInt(portText, 10, 64)
-		shards[index] = shard{id: computeShardID(cluster, nodeID), host: host, port: port, isSelf: nodeID == self}
-	}
-	for slot := uint16(0); slot < slotmap.SlotCount; {
-		run, owner := table.FindRun(slot), &shards[0]
-		if run.Version != 0 && layout.HasPartition(run.Owner) {
-			owner = &shards[max(0, slices.Index(nodeIDs, layout.GetNode(run.Owner, site)))]
-		}
-		owner.slotRanges = owner.slotRanges.Append(slotmap.Run{First: slot, Last: run.Last})
-		slot = run.Last + 1
-	}
-	return shards
 }
 
 // computeShardID returns a stable identifier in the format of Redis: 40 hexadecimal digits.
