@@ -52,12 +52,7 @@ func (n *node) setUpSlots() error {
 	addSlotMethod(n, methodClose, serveClose)
 	addSlotMethod(n, methodClearSlots, n.clearSlots)
 	addSlotMethod(n, methodAdoptSlots, serveAdoptSlots)
-	addMethod(n, methodExchangeHints, func(_ context.Context, hints slotmap.Table) (slotmap.Table, error) {
-		if !hints.IsValid() {
-			return nil, fmt.Errorf("%w: malformed slot table", admin.ErrInvalid)
-		}
-		return n.router.LearnSlots(hints), nil
-	})
+	addMethod(n, methodExchangeHints, n.mergeHints)
 	n.addRoutes(
 		admin.NewJSONRoute(http.MethodGet+" "+admin.SlotsPath, admin.AccessReadOnly, n.describeSlots),
 		admin.NewJSONRoute(http.MethodPost+" "+admin.RebalancePath, admin.AccessAdmin, n.startRebalancing))
@@ -151,7 +146,7 @@ func (n *node) maintainSlots(ctx context.Context) {
 		current := server.Layout{Placement: n.getPlacement(), Slots: n.router.GetSlotTable(), Unserved: n.router.ListInterruptedPartitions()}
 		if current.Cluster = n.getCluster(); !current.IsEqual(shown) {
 			n.server.Reconfigure(current)
-			shown = current
+			shown, exchange.urgentInterval = current, 0
 		}
 		if member, isDue := exchange.selectMember(current, n.self); isDue {
 			running.Go(func() { n.exchangeHintsWith(ctx, member) })
@@ -190,7 +185,16 @@ func (e *hintExchange) selectMember(current server.Layout, self config.NodeID) (
 func (n *node) exchangeHintsWith(ctx context.Context, member config.NodeID) {
 	ctx, cancel := context.WithTimeout(ctx, 2*dialTimeout)
 	defer cancel()
-	if hints, err := callNode[slotmap.Table](ctx, n, member, methodExchangeHints, n.router.GetSlotTable()); err == nil && hints.IsValid() {
-		n.router.LearnSlots(hints)
+	if encoded, err := callNode[[]byte](ctx, n, member, methodExchangeHints, n.router.GetSlotTable().AppendEncoding(nil)); err == nil {
+		_, _ = n.mergeHints(ctx, encoded)
 	}
+}
+
+// mergeHints takes and returns an encoded table, since a fragmented one would exceed maxCallBytes as JSON.
+func (n *node) mergeHints(_ context.Context, encoded []byte) ([]byte, error) {
+	hints, err := slotmap.DecodeTable(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", admin.ErrInvalid, err)
+	}
+	return n.router.LearnSlots(hints).AppendEncoding(nil), nil
 }

@@ -88,7 +88,7 @@ func (r *Replica) addBarrierReply(site knowledge.Site, number barrierNumber, fir
 			continue
 		}
 		b.incarnations[site], b.openers = incarnation, b.openers.Without(site)
-		r.fenceEpoch = max(r.fenceEpoch, h.issuingEpoch, min(firstEpoch, h.latestEpoch))
+		r.fenceEpoch = max(r.fenceEpoch, h.issuingEpoch)
 		b.firstEpoch = max(b.firstEpoch, firstEpoch)
 		if b.isOpenAt(site, firstEpoch, holdings) {
 			b.openers = b.openers.With(site)
