@@ -47,6 +47,9 @@ type Limits struct {
 	// StatusInterval is the least time between two flushes. ActiveInterval is the most while the
 	// partition has recent traffic, and IdleInterval the most otherwise.
 	StatusInterval, ActiveInterval, IdleInterval time.Duration
+	// DormantInterval replaces IdleInterval once no site has had a request, and no epoch or link has changed,
+	// for DormancyDelay. It then extends SilenceTimeout and StallTimeout.
+	DormantInterval, DormancyDelay time.Duration
 	// SilenceTimeout is how long a peer may be silent before it counts as disconnected.
 	SilenceTimeout time.Duration
 	// StallTimeout is how long the stable position may stand still before its epoch is sealed.
@@ -73,6 +76,8 @@ func NewLimits(statusInterval time.Duration) Limits {
 		StatusInterval:     statusInterval,
 		ActiveInterval:     max(statusInterval, 5*time.Millisecond),
 		IdleInterval:       max(statusInterval, 25*time.Millisecond),
+		DormantInterval:    200 * time.Millisecond,
+		DormancyDelay:      10 * time.Second,
 		SilenceTimeout:     200 * time.Millisecond,
 		StallTimeout:       400 * time.Millisecond,
 		SwitchLead:         500 * time.Millisecond,

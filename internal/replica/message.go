@@ -6,7 +6,7 @@ import (
 )
 
 // messageFormatVersion versions the messages between replicas.
-const messageFormatVersion = 2
+const messageFormatVersion = 3
 
 // Message is what one replica sends to another in one flush. It can be received only once.
 type Message struct {
@@ -58,6 +58,7 @@ func (f format) codeHeader(c *codec.Coder, h *header) {
 	codec.Bool(c, &h.isReady)
 	codec.Bool(c, &h.isBelowFloor)
 	codec.Bool(c, &h.isDraining)
+	codec.Bool(c, &h.isDormant)
 	codec.Signed(c, &h.stepDelay, 0)
 	codec.Slice(c, &h.holdings, f.codeHolding)
 	codec.Unsigned(c, &h.resendRequest)

@@ -30,6 +30,7 @@ type header struct {
 	isReady                   bool          // the sender may be made a voter
 	isBelowFloor              bool          // the sender needs a snapshot
 	isDraining                bool          // the sender asks to leave the live sites
+	isDormant                 bool          // the sender's next flush may take Limits.DormantInterval
 	stepDelay                 time.Duration // see ShareStepDelay
 	// holdings describe the epochs of which the sender still takes data.
 	holdings []holding
@@ -121,6 +122,7 @@ func (r *Replica) Receive(now Clock, from knowledge.Site, message *Message) {
 	shouldRewind := isNewBoot || h.resendRequest != p.header.resendRequest
 	if shouldRewind || h.barrierRequest != p.header.barrierRequest {
 		r.isUrgent = true
+		r.wake(now)
 	}
 	p.header, p.receivedAt = *h, now.Monotonic
 	p.lateness.addSample(now, h.time)
@@ -163,7 +165,7 @@ func (r *Replica) updateConnectivity() {
 	heard, connected := self, self
 	for site := range r.getOtherSites().All() {
 		p := &r.peers[site]
-		if p.header.member.Boot == 0 || r.now.Monotonic-p.receivedAt > r.limits.SilenceTimeout {
+		if p.header.member.Boot == 0 || r.now.Monotonic-p.receivedAt > r.getSilenceTimeout(p.header.isDormant) {
 			continue
 		}
 		heard = heard.With(site)
@@ -174,7 +176,10 @@ func (r *Replica) updateConnectivity() {
 			}
 		}
 	}
-	r.isUrgent = r.isUrgent || heard != r.heard || connected != r.connected
+	if heard != r.heard || connected != r.connected {
+		r.isUrgent = true
+		r.wake(r.now)
+	}
 	r.heard, r.connected = heard, connected
 	if r.hasQuorum() {
 		r.quorumAt = r.now.Monotonic
@@ -205,6 +210,7 @@ func (r *Replica) buildHeader() header {
 		isReady:        r.isReady(),
 		isBelowFloor:   r.isBelowFloor(),
 		isDraining:     r.isDraining,
+		isDormant:      r.isDormant,
 		stepDelay:      r.peers[r.site].header.stepDelay,
 		barrierRequest: r.lastBarrier,
 		barrierEpoch:   r.getBarrierEpoch(),

@@ -108,7 +108,7 @@ func (r *Replica) selectEpochsToSeal(failed knowledge.SiteSet) []*epoch {
 	if hasFailure && (r.stable.IsBefore(r.frontier) || !latest.canCommitWithout(failed)) {
 		timeout = r.limits.StallTimeout / 3
 	}
-	isStalled := r.now.Monotonic-r.progressAt > timeout
+	isStalled := r.now.Monotonic-r.progressAt > timeout+r.getDormantAllowance()
 	var selected []*epoch
 	for _, e := range r.epochs {
 		if e.seal != nil || r.isFinished(e) {

@@ -69,6 +69,7 @@ type Replica struct {
 	syncedOffset       LogOffset
 	lastFlush          Clock
 	activeUntil        time.Duration
+	dormancy
 }
 
 // New returns a replica that continues from its store's checkpoint and its log's records, in the order
@@ -94,6 +95,7 @@ func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*
 		requestState:      requestState{sessions: map[sessionKey]*request{}},
 		recoveryState:     recoveryState{disruptedAt: now.Monotonic},
 		isMetadataChanged: true,
+		dormancy:          dormancy{wokenAt: now.Monotonic},
 	}
 	// Replicas that start together would otherwise flush their stores together.
 	r.storeFlushAt = now.Monotonic - time.Duration(uint64(r.member.Boot)%uint64(r.limits.StoreFlushInterval))
@@ -109,7 +111,7 @@ func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*
 // Step draws the consequences of the inputs so far: it decides, executes and answers what it can. If a
 // flush is due it returns that flush's work, and otherwise nil.
 func (r *Replica) Step(now Clock) *Output {
-	if now.Monotonic-r.now.Monotonic > r.limits.SilenceTimeout {
+	if now.Monotonic-r.now.Monotonic > r.getSilenceTimeout(r.isDormant) {
 		r.progressAt = now.Monotonic // This process was paused, which is no stall of the cluster.
 	}
 	r.now = now
@@ -133,20 +135,6 @@ func (r *Replica) Step(now Clock) *Output {
 	return r.flush()
 }
 
-// GetDeadline returns the monotonic time at which Step must be called if no input arrives first.
-func (r *Replica) GetDeadline() time.Duration {
-	switch {
-	case r.isSyncing:
-		return r.now.Monotonic + r.limits.IdleInterval
-	case r.isUrgent:
-		return r.lastFlush.Monotonic + r.limits.StatusInterval
-	case r.now.Monotonic < r.activeUntil || r.hasDeferredMessage:
-		return r.lastFlush.Monotonic + r.limits.ActiveInterval
-	default:
-		return r.lastFlush.Monotonic + r.limits.IdleInterval
-	}
-}
-
 // flush adds this replica's new facts, and builds one log record and one message for each peer.
 func (r *Replica) flush() *Output {
 	r.isUrgent = false
@@ -162,6 +150,7 @@ func (r *Replica) flush() *Output {
 	if r.isChecked() {
 		r.version++
 	}
+	r.updateDormancy()
 	r.encodeMessages()
 	r.output.ShouldFlushStore = r.checkpointStore()
 	r.compact()
