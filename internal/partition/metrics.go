@@ -100,11 +100,6 @@ func (p *Partition) recordStart(operation *command.Operation) {
 	}
 }
 
-// recordAnswer is recordExecution without a conflict.
-func (p *Partition) recordAnswer(isWrite bool, attemptCount int, latency time.Duration) {
-	p.recordExecution(isWrite, false, attemptCount, latency)
-}
-
 // recordExecution runs on the loop for each executed operation.
 func (p *Partition) recordExecution(isWrite, hasConflict bool, attemptCount int, latency time.Duration) {
 	class := telemetry.ClassRead

@@ -1,0 +1,140 @@
+package monitoring
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/localcluster"
+	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/statuspage"
+	"github.com/vurelia/onetrip/internal/synthesis"
+	"github.com/vurelia/onetrip/internal/topology"
+)
+
+var screenshotDirectory = flag.String("screenshots", "", "`directory` that receives a screenshot of each browser scenario")
+
+// markupKeys must appear on the page as these very characters.
+var markupKeys = []string{
+	`<img src=x onerror="document.title='changed'">`,
+	`</td></table><script>document.title='changed'</script>`,
+	`"><b id="injected">&amp;</b>`,
+}
+
+// scenario is the input of browser.js.
+type scenario struct {
+	Name                string   `json:"name"`
+	URL                 string   `json:"url"`
+	User                string   `json:"user"`
+	Password            string   `json:"password"`
+	Texts               []string `json:"texts"`
+	Chromium            string   `json:"chromium"`
+	ScreenshotDirectory string   `json:"screenshot_directory"`
+}
+
+func requirePackages(t *testing.T) {
+	t.Helper()
+	if _, err := os.Stat("node_modules"); err != nil {
+		t.Skip("playwright-core and typescript are not installed: run 'npm ci' in test/monitoring")
+	}
+}
+
+func runScenario(t *testing.T, input scenario) {
+	t.Helper()
+	requirePackages(t)
+	input.Chromium, input.ScreenshotDirectory = findProgram(t, "chromium"), *screenshotDirectory
+	encoded, err := json.Marshal(input)
+	disktest.RequireNoError(t, err)
+	runProgram(t, encoded, "node", "browser.js")
+}
+
+func TestScriptTypes(t *testing.T) {
+	requirePackages(t)
+	runProgram(t, nil, "node", "node_modules/typescript/bin/tsc", "--project", ".")
+}
+
+func TestPageOfARunningCluster(t *testing.T) {
+	c := startCluster(t, localcluster.Options{PartitionCount: 2, Scheme: "leader"})
+	c.startLoad(1, markupKeys...) // The page is that of another site.
+	client := c.getAdmin()
+	anonymous := client
+	anonymous.Password = ""
+	for _, path := range []string{"/", "/overview", "/spread?node=site0-0&partition=0", "/assets/main.js"} {
+		if err := anonymous.Call(t.Context(), http.MethodGet, path, nil, io.Discard); !errors.Is(err, admin.ErrUnauthenticated) {
+			t.Errorf("GET %s without a login returned %v; expected %v", path, err, admin.ErrUnauthenticated)
+		}
+	}
+	for query, cause := range map[string]string{"node=site0-0": "partition", "node=site0-0&partition=9": "no replica", "node=other&partition=0": "no node named"} {
+		if err := client.Call(t.Context(), http.MethodGet, "/spread?"+query, nil, nil); !errors.Is(err, admin.ErrInvalid) || !strings.Contains(err.Error(), cause) {
+			t.Errorf("GET /spread?%s returned %v; expected an invalid request that mentions %q", query, err, cause)
+		}
+	}
+	input := scenario{Name: "healthy", URL: "https://" + client.Address + "/", User: client.User, Password: string(client.Password), Texts: markupKeys}
+	runScenario(t, input)
+	c.ApplyFault("kill", "site2")
+	input.Name = "site-down"
+	runScenario(t, input)
+}
+
+// The nodes are stand-ins, since 994 processes are too many for a test. The poller and the schemes are real.
+func TestPageOfALargeCluster(t *testing.T) {
+	const nodesPerSite, stoppedPartition, differingPartition = 142, 100, 120
+	ring, err := topology.Load("../../topologies/ring7.json")
+	disktest.RequireNoError(t, err)
+	layout := statuspage.Layout{Sites: slices.Concat(ring.Sites[:6], markupKeys[2:]), Nodes: make([][]string, len(ring.Sites))}
+	replicas := map[string]statuspage.Partition{}
+	for id := range placement.PartitionID(nodesPerSite) {
+		layout.Partitions = append(layout.Partitions, id)
+		for site, name := range layout.Sites {
+			node := fmt.Sprint(name, "-", id)
+			layout.Nodes[site] = append(layout.Nodes[site], node)
+			replica := statuspage.Partition{ID: id, Node: node, IsServing: id != stoppedPartition, Epoch: 1, LiveSites: layout.Sites}
+			if id == differingPartition {
+				replica.DifferingSites = layout.Sites[:1]
+			}
+			replicas[node] = replica
+		}
+	}
+	poller := statuspage.Poller{FetchReport: func(_ context.Context, node string) (statuspage.Report, error) {
+		return statuspage.Report{Replicas: []statuspage.Partition{replicas[node]}}, nil
+	}}
+	overview := statuspage.Overview{Cluster: markupKeys[0], Node: layout.Nodes[0][0], Site: layout.Sites[0]}
+	for _, row := range ring.RoundTrips {
+		var milliseconds []float64
+		for _, delay := range row {
+			milliseconds = append(milliseconds, float64(delay.Milliseconds()))
+		}
+		overview.RoundTrips = append(overview.RoundTrips, milliseconds)
+	}
+	input := synthesis.Input{RoundTrips: ring.RoundTrips, Live: knowledge.NewFullSiteSet(len(ring.Sites))}
+	built, err := synthesis.Build("witness", input)
+	disktest.RequireNoError(t, err)
+	mux := http.NewServeMux()
+	for _, route := range statuspage.NewRoutes(
+		admin.NewJSONRoute("GET /overview", admin.AccessReadOnly, func(ctx context.Context, _ struct{}) (statuspage.Overview, error) {
+			current := overview
+			current.Summary = poller.GetSummary(ctx, layout)
+			return current, nil
+		}),
+		admin.NewJSONRoute("GET /spread", admin.AccessReadOnly, func(context.Context, struct{}) (statuspage.SchemeTrace, error) {
+			return statuspage.SchemeTrace{Epoch: 1, Scheme: built.Name, Policy: built.Name, Spreads: synthesis.TraceWrites(&built, input)}, nil
+		}),
+	) {
+		mux.Handle(route.Pattern, route.Handler)
+	}
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	runScenario(t, scenario{Name: "large", URL: server.URL + "/", Texts: markupKeys})
+}
