@@ -9,6 +9,8 @@ import (
 
 const (
 	probeInterval = 250 * time.Millisecond
+	// ticksPerQuietProbe spaces the probes on a link that has little other traffic and a steady delay.
+	ticksPerQuietProbe = 4
 	// observationLifetime is how long after its last probe a peer's clocks are still counted.
 	observationLifetime = 3 * time.Second
 )
@@ -21,6 +23,7 @@ type estimator struct {
 	peersByID map[config.NodeID]*peerState
 	matrix    delayMatrix
 	clock     protocolClock
+	tickCount int
 }
 
 func newEstimator(cluster *config.Cluster, self config.NodeID, peers []config.NodeID, boot bootID) *estimator {
@@ -55,10 +58,13 @@ func (e *estimator) setPeers(cluster *config.Cluster, peers []config.NodeID) (ad
 func (e *estimator) hasPeer(id config.NodeID) bool { return e.peersByID[id] != nil }
 
 // runTick is called every probeInterval. It returns the peers to probe.
-func (e *estimator) runTick(now reading) (duePeers []config.NodeID) {
+func (e *estimator) runTick(now reading, isQuiet func(config.NodeID) bool) (duePeers []config.NodeID) {
 	e.adjustClock(now)
+	e.tickCount++
 	for _, peer := range e.peers {
-		duePeers = append(duePeers, peer.id)
+		if e.tickCount%ticksPerQuietProbe == 0 || !peer.isSteady() || !isQuiet(peer.id) {
+			duePeers = append(duePeers, peer.id)
+		}
 	}
 	return duePeers
 }

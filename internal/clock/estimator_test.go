@@ -34,11 +34,13 @@ type probeInFlight struct {
 
 // simulation runs one estimator a site in virtual time, and checks that no clock steps back.
 type simulation struct {
-	t        *testing.T
-	random   *rand.Rand
-	now      time.Duration
-	nodes    [siteCount]simulatedNode
-	getExtra func(from, to config.NodeID) time.Duration
+	t          *testing.T
+	random     *rand.Rand
+	now        time.Duration
+	nodes      [siteCount]simulatedNode
+	isQuiet    bool
+	probeCount int
+	getExtra   func(from, to config.NodeID) time.Duration
 }
 
 func getBaseRoundTrip(from, to config.NodeID) time.Duration {
@@ -78,6 +80,7 @@ func (s *simulation) sendProbe(from, to config.NodeID) {
 	if s.nodes[from].estimator == nil || s.nodes[to].estimator == nil {
 		return
 	}
+	s.probeCount++
 	outgoing, encoder := s.nodes[from].buildProbe(to, s.readClocks(from)), codec.NewEncoder(nil)
 	codeProbe(encoder, &outgoing)
 	dueTime := s.now + getBaseRoundTrip(from, to)/2 + s.getExtra(from, to)
@@ -110,7 +113,7 @@ func (s *simulation) stepNode(id config.NodeID, node *simulatedNode) {
 		}
 	}
 	if now.monotonic%probeInterval == simulatedStep {
-		for _, peer := range node.runTick(now) {
+		for _, peer := range node.runTick(now, func(config.NodeID) bool { return s.isQuiet }) {
 			s.sendProbe(id, peer)
 		}
 	}
@@ -288,5 +291,22 @@ func TestStrayClockRejoinsTheOthers(t *testing.T) {
 	s.nodes[2].clock.baseOffset -= time.Hour
 	s.nodes[2].lastTime = 0
 	s.runFor(siteSlewDivisor*50*time.Millisecond + 2*probeInterval)
+	s.expectClocks(0, time.Millisecond)
+}
+
+func TestQuietLinksAreProbedRarelyUntilTheirDelayChanges(t *testing.T) {
+	const duration = 10 * ticksPerQuietProbe * probeInterval
+	s := newSimulation(t)
+	s.isQuiet = true
+	s.startAllNodes()
+	s.runFor(duration)
+	s.probeCount = 0
+	s.runFor(duration)
+	if expected := 10 * siteCount * (siteCount - 1); s.probeCount != expected {
+		t.Errorf("%d probes in %v; expected %d", s.probeCount, duration, expected)
+	}
+	s.getExtra = func(from, to config.NodeID) time.Duration { return getBaseRoundTrip(from, to) / 2 }
+	s.runFor(4 * time.Second)
+	s.expectDelays(allSites, func(_, _ config.NodeID) bool { return true })
 	s.expectClocks(0, time.Millisecond)
 }

@@ -66,7 +66,7 @@ func (m *Monitor) Run(ctx context.Context) {
 	defer ticker.Stop()
 	for {
 		m.mutex.Lock()
-		duePeers := m.estimator.runTick(m.readClocks())
+		duePeers := m.estimator.runTick(m.readClocks(), m.transport.IsQuiet)
 		m.mutex.Unlock()
 		for _, peer := range duePeers {
 			m.sendProbe(peer)

@@ -18,6 +18,8 @@ const (
 	// jitterFactor converts the median difference between successive round trips to about two
 	// standard deviations.
 	jitterFactor = 2
+	// steadyTolerance is how far, beyond the jitter, a round trip may be from the median and show no change.
+	steadyTolerance = 3 * time.Millisecond
 )
 
 // peerState holds the measurements of one peer's current boot.
@@ -67,6 +69,12 @@ func (p *peerState) observeProbe(received *probe, ownBoot bootID, now time.Durat
 }
 
 func (p *peerState) hasEnoughSamples() bool { return len(p.roundTrips) >= minSampleCount }
+
+// isSteady reports whether the window is full, and its last round trip agrees with the median.
+func (p *peerState) isSteady() bool {
+	return len(p.roundTrips) == jitterWindowSize &&
+		(p.roundTrips[jitterWindowSize-1]-p.delay.roundTrip).Abs() <= p.delay.jitter+steadyTolerance
+}
 
 // getSiteClocks returns the peer's clocks as offsets from this node's monotonic clock.
 func (p *peerState) getSiteClocks() siteClocks {

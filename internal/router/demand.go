@@ -24,6 +24,8 @@ const (
 	ownSiteHeartbeatInterval  = 2 * tickInterval
 	onDemandHeartbeatInterval = 3 * tickInterval
 	remoteHeartbeatInterval   = 5 * tickInterval
+	// idleHeartbeatInterval applies once the whole node has had no request for linkIdleTimeout.
+	idleHeartbeatInterval = 7 * tickInterval
 	// tickJitter is how early a tick may be and still send the heartbeat that falls due on it.
 	tickJitter = tickInterval / 10
 )
@@ -89,6 +91,8 @@ func (c *core) getHeartbeatInterval(l *link) time.Duration {
 		return onDemandHeartbeatInterval
 	case c.now < l.activeUntil:
 		return activeHeartbeatInterval
+	case c.now-c.lastRequestTime > linkIdleTimeout:
+		return idleHeartbeatInterval
 	case l.isRemote:
 		return remoteHeartbeatInterval
 	}

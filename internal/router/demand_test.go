@@ -82,3 +82,14 @@ func TestLargeSiteConnectsOnlyTheNodesThatForward(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleNodeSendsFewHeartbeatsAndStaysReachable(t *testing.T) {
+	s := newSimulation(t)
+	s.runFor(linkIdleTimeout)
+	clear(s.messageCounts[:])
+	s.runFor(10 * idleHeartbeatInterval)
+	if count := s.messageCounts[1][0]; count != 10 {
+		t.Errorf("an idle node sent %d heartbeats; expected 10", count)
+	}
+	s.expectOutcome(s.submitWrite(1), nil, replicaLatency+4*simulatedStep, 1)
+}

@@ -22,6 +22,7 @@ type routing struct {
 	linksByPeer      []*link
 	remoteLinks      []*link // to the peers at other sites, nearest first
 	hasOnDemandLinks bool
+	lastRequestTime  time.Duration
 
 	// servedByNode is advertised inside the site, and servedBySite to other sites.
 	servedByNode, servedBySite partitionSet

@@ -39,6 +39,7 @@ func (c *core) getHomeRoute(partition placement.PartitionID) route {
 // selectRoute returns the best route for a flow's first waiting request, or the zero route.
 func (c *core) selectRoute(f *flow) route {
 	partition := f.key.partition
+	c.lastRequestTime = c.now
 	home := c.getHomeRoute(partition)
 	if from := f.firstWaiting.requester.link; from != nil && !from.isRemote {
 		// The sender has another placement. Passing the request on could return it there.

@@ -19,8 +19,10 @@ const (
 // directly, which saves a hand-off; otherwise writeQueuedFrames takes over until the
 // queue is empty.
 type sender struct {
-	socket  fiber.Socket
-	wasUsed atomic.Bool
+	socket fiber.Socket
+	// frameCount counts the frames of the current keepalive period, and isQuiet describes the last one.
+	frameCount atomic.Uint32
+	isQuiet    atomic.Bool
 
 	mutex       sync.Mutex
 	hasWork     fiber.Cond
@@ -38,7 +40,7 @@ func (s *sender) sendFrame(outgoing frame) bool {
 	if s.isClosed || backlogSize+outgoing.getSize() > MaxQueueSize {
 		return false
 	}
-	s.wasUsed.Store(true)
+	s.frameCount.Add(1)
 	s.queue = appendFrame(s.queue, outgoing)
 	if backlogSize == 0 {
 		s.writeToSocket()

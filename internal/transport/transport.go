@@ -39,7 +39,9 @@ const (
 	acceptRetryInterval  = 50 * time.Millisecond
 	// keepaliveInterval is the period of the check for idle connections. An idle connection carries
 	// a keepalive every second period.
-	keepaliveInterval = 500 * time.Millisecond
+	keepaliveInterval = 750 * time.Millisecond
+	// maxQuietFrameCount is the most frames in one such period on a connection whose replicas are dormant.
+	maxQuietFrameCount = 15
 	// incompatibilityLogInterval is the least time between two log lines about input that cannot be read.
 	incompatibilityLogInterval = 10 * time.Second
 )
@@ -129,6 +131,12 @@ func (t *Transport) Send(to config.NodeID, channel Channel, payload []byte) bool
 
 // IsConnected reports whether a connection to the peer is established.
 func (t *Transport) IsConnected(peer config.NodeID) bool { return t.getSender(peer) != nil }
+
+// IsQuiet reports whether a peer is connected, and has lately been sent only a few frames a second.
+func (t *Transport) IsQuiet(peer config.NodeID) bool {
+	sender := t.getSender(peer)
+	return sender != nil && sender.isQuiet.Load()
+}
 
 // Connect starts one attempt to connect to an on-demand peer, and never blocks. The connection carries
 // no keepalives, so it ends once either end has sent nothing for silenceTimeout.
@@ -236,8 +244,12 @@ func (t *Transport) sendKeepalives() {
 			if p == nil || current.modes[id] == modeOnDemand {
 				continue
 			}
-			if sender := p.sender.Load(); sender != nil && !sender.wasUsed.Swap(false) {
-				t.Send(p.id, channelControl, nil)
+			if sender := p.sender.Load(); sender != nil {
+				frameCount := sender.frameCount.Swap(0)
+				sender.isQuiet.Store(frameCount <= maxQuietFrameCount)
+				if frameCount == 0 {
+					t.Send(p.id, channelControl, nil)
+				}
 			}
 		}
 	}
