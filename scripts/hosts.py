@@ -14,6 +14,7 @@ users, so the hosts must be on a private network. The binary is bin/onetrip, or 
 
 import argparse
 import collections
+import contextlib
 import http.client
 import json
 import os
@@ -163,8 +164,11 @@ def read_established_sockets() -> set[str]:
 
 
 def count_connections(pid: int, established_sockets: set[str]) -> int:
-    paths = pathlib.Path(f"/proc/{pid}/fd").iterdir()
-    return sum(os.path.basename(os.path.realpath(path)) in established_sockets for path in paths)
+    connection_count = 0
+    for path in pathlib.Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):  # The descriptor was closed meanwhile.
+            connection_count += os.readlink(path) in established_sockets
+    return connection_count
 
 
 def report_nodes(arguments: argparse.Namespace) -> None:
