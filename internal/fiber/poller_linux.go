@@ -23,7 +23,6 @@ const maxWaitMilliseconds = 20
 // The timer and the events are edge-triggered and never read.
 type poller struct {
 	outer, inner, timer, interrupt int
-	parker                         *parker
 
 	// Owned by the polling worker.
 	timerDeadline time.Duration
@@ -46,13 +45,12 @@ func newPoller() *poller {
 		controlEpoll(p.outer, unix.EPOLL_CTL_ADD, p.timer, unix.EPOLLIN|unix.EPOLLET),
 		controlEpoll(p.outer, unix.EPOLL_CTL_ADD, p.interrupt, unix.EPOLLIN|unix.EPOLLET),
 	)
-	p.parker = newParker(p.outer)
 	return p
 }
 
 // pollEvents returns what is ready; the slices are valid until the next call. If shouldSleep, it first
-// waits for wakeTime, an event, interruptWait or, if shouldWakeOnSockets, a socket. If isIdle, it waits in the parker.
-func (p *poller) pollEvents(shouldSleep bool, now, wakeTime time.Duration, shouldWakeOnSockets, isIdle bool) (events, socketEvents []unix.EpollEvent) {
+// waits for wakeTime, an event, interruptWait or, if shouldWakeOnSockets, a socket.
+func (p *poller) pollEvents(shouldSleep bool, now, wakeTime time.Duration, shouldWakeOnSockets bool) (events, socketEvents []unix.EpollEvent) {
 	timeoutMilliseconds := 0
 	if shouldSleep {
 		timeoutMilliseconds = maxWaitMilliseconds
@@ -60,10 +58,6 @@ func (p *poller) pollEvents(shouldSleep bool, now, wakeTime time.Duration, shoul
 		if shouldWakeOnSockets && !p.isInnerArmed {
 			p.isInnerArmed = true
 			requireSuccess(controlEpoll(p.outer, unix.EPOLL_CTL_MOD, p.inner, unix.EPOLLIN|unix.EPOLLONESHOT))
-		}
-		if isIdle {
-			p.parker.waitForEvent()
-			timeoutMilliseconds = 0
 		}
 	}
 	p.events = readEpoll(p.outer, p.events, timeoutMilliseconds)

@@ -10,11 +10,6 @@ import (
 const (
 	// watchdogInterval is the period of the check for blocked or saturated workers.
 	watchdogInterval = 40 * time.Millisecond
-	// The scheduler is idle while the time between its polls, as a moving average over about pollGapSmoothing
-	// of them, exceeds idlePollGap. It then waits in the parker, and checks every idleWatchdogInterval.
-	idlePollGap          = 2 * time.Millisecond
-	pollGapSmoothing     = 64
-	idleWatchdogInterval = 100 * time.Millisecond
 	// maxWorkerLoad is the share of its time that each worker may be busy before another one is added.
 	// The load is a moving average over about loadSmoothing checks.
 	maxWorkerLoad = 0.7
@@ -38,11 +33,10 @@ type scheduler struct {
 	sockets                      map[int32]*polledSocket // by descriptor
 	eventFibers                  map[int32]*Fiber        // by descriptor
 
-	isPolling   bool
-	isSleeping  bool          // the polling worker waits, and has not been interrupted
-	wakeTime    time.Duration // of the sleeping worker
-	pollTime    time.Duration
-	meanPollGap time.Duration
+	isPolling  bool
+	isSleeping bool          // the polling worker waits, and has not been interrupted
+	wakeTime   time.Duration // of the sleeping worker
+	pollTime   time.Duration
 	// inputTime is the last poll that found a ready socket. Until moderationEnd, sockets cause no wake-up.
 	inputTime, moderationEnd time.Duration
 
@@ -69,8 +63,6 @@ func (s *scheduler) readClockLocked() time.Duration {
 	s.now = time.Since(s.startTime)
 	return s.now
 }
-
-func (s *scheduler) isIdleLocked() bool { return s.meanPollGap > idlePollGap && s.workerCount == 1 }
 
 // resumeLocked makes f runnable. f may be nil, running or finished.
 func (s *scheduler) resumeLocked(f *Fiber) {
@@ -167,13 +159,12 @@ func (s *scheduler) pollLocked() {
 	s.wakeTime = min(batchTime, s.exactTimers.getEarliestDeadline())
 	shouldSleep := s.runnable.isEmpty() && s.wakeTime > now
 	s.isPolling, s.isSleeping = true, shouldSleep
-	wakeTime, isIdle := s.wakeTime, s.isIdleLocked()
+	wakeTime := s.wakeTime
 	s.mutex.Unlock()
-	events, socketEvents := s.poller.pollEvents(shouldSleep, now, wakeTime, !isModerating, isIdle)
+	events, socketEvents := s.poller.pollEvents(shouldSleep, now, wakeTime, !isModerating)
 	s.mutex.Lock()
 	s.isPolling, s.isSleeping = false, false
-	s.meanPollGap += (min(s.readClockLocked()-s.pollTime, watchdogInterval) - s.meanPollGap) / pollGapSmoothing
-	s.pollTime, s.hasPolled = s.now, true
+	s.pollTime, s.hasPolled = s.readClockLocked(), true
 
 	if len(socketEvents) > 0 {
 		if s.pollTime-s.inputTime < moderationWindow {
@@ -200,12 +191,8 @@ func (s *scheduler) pollLocked() {
 func (s *scheduler) runWatchdog() {
 	var checkTime time.Duration
 	var load float64
-	for interval := watchdogInterval; ; {
-		time.Sleep(interval)
+	for range time.Tick(watchdogInterval) {
 		s.mutex.Lock()
-		if interval = watchdogInterval; s.isIdleLocked() {
-			interval = idleWatchdogInterval
-		}
 		elapsed := s.readClockLocked() - checkTime
 		load += (min(float64(s.busyTime)/float64(elapsed), float64(s.workerCount)) - load) / loadSmoothing
 		s.targetWorkerCount = min(1+int(load/maxWorkerLoad), s.maxBusyWorkerCount)
