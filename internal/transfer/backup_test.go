@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -17,6 +18,8 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 func buildSetCommands(prefix string, count int) (commands [][]any) {
@@ -229,9 +232,41 @@ func TestRestoreRefusesDamageAndKeepsWritesOfClients(t *testing.T) {
 	c.expectReply("500", "DBSIZE")
 }
 
+// requestRebalance starts to move every slot to partitions, and returns nil once they have all.
+func (c *testCluster) requestRebalance(partitions ...slotmap.PartitionID) error {
+	var answer admin.RebalanceProgress
+	err := c.getOptions(0).Client.Call(c.t.Context(), http.MethodPost, admin.RebalancePath, admin.RebalanceRequest{Partitions: partitions}, &answer)
+	if err == nil && answer.RemainingSlots > 0 {
+		err = fmt.Errorf("%d slots have not moved yet", answer.RemainingSlots)
+	}
+	return err
+}
+
+func TestImportAndExportAreCompleteWhileSlotsMove(t *testing.T) {
+	c := startCluster(t, 2)
+	load := startAccountLoad(c)
+	for round, isMoving := 0, true; isMoving; round++ {
+		isMoving = c.requestRebalance(1) != nil
+		var lines []string
+		for index := range 2000 {
+			lines = append(lines, string(appendLine(nil, command.Key{Name: fmt.Append(nil, "key", index), Value: fmt.Append(nil, round)})))
+		}
+		_, err := importFile(t.Context(), c.getOptions(round%6), writeInput(t, strings.Join(lines, "")), io.Discard)
+		requireNoError(t, err)
+		balances := load.getBalances(t)
+		exported := c.exportLines("")
+		checkAccounts(t, exported, balances)
+		requireEqualLines(t, exported[:len(lines)], slices.Sorted(slices.Values(lines)))
+		if round == 0 && !isMoving || round == 1000 {
+			t.Fatalf("round %d: the slots are moving: %v", round, isMoving)
+		}
+	}
+}
+
 func TestSalvageReadsTheLastDiskOfAPartition(t *testing.T) {
-	source := startCluster(t, 1)
+	source := startCluster(t, 2)
 	source.runCommands(buildSetCommands("key", 500)...)
+	waitUntil(t, func() error { return source.requestRebalance(1) }) // The restarted nodes must find the new owner.
 	expected := source.exportLines("")
 	source.ApplyFault("wipe", "site0", "site1")
 	source.ApplyFault("kill", "site2")

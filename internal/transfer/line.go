@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -30,15 +31,30 @@ type jsonLine struct {
 	KeyBase64   []byte       `json:"key_base64"`
 	Value       *string      `json:"value"`
 	ValueBase64 []byte       `json:"value_base64"`
-	Deadline    *int64       `json:"expires_at_ms"`
+	Deadline    *jsonInteger `json:"expires_at_ms"`
 	Refunds     []jsonRefund `json:"on_expire"`
 	Checksum    *string      `json:"crc32c"`
 }
 
 type jsonRefund struct {
-	Counter       *string `json:"counter"`
-	CounterBase64 []byte  `json:"counter_base64"`
-	Amount        *int64  `json:"amount"`
+	Counter       *string      `json:"counter"`
+	CounterBase64 []byte       `json:"counter_base64"`
+	Amount        *jsonInteger `json:"amount"`
+}
+
+// jsonInteger also accepts the forms in which data frames and JavaScript tools write one: 12.0, 1.2e1 and "12".
+type jsonInteger int64
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (i *jsonInteger) UnmarshalJSON(encoded []byte) error {
+	const exactLimit = 1 << 53
+	text := strings.Trim(string(encoded), `"`)
+	value, err := strconv.ParseInt(text, 10, 64)
+	if number, floatErr := strconv.ParseFloat(text, 64); err != nil && floatErr == nil && number == math.Trunc(number) && math.Abs(number) < exactLimit {
+		value, err = int64(number), nil
+	}
+	*i = jsonInteger(value)
+	return err
 }
 
 // decodeText returns input as UTF-8, without a byte-order mark.
@@ -102,7 +118,7 @@ func parseLine(text []byte) (key command.Key, err error) {
 		return key, err
 	}
 	if line.Deadline != nil {
-		if key.DeadlineMilliseconds = *line.Deadline; key.DeadlineMilliseconds < minDeadline {
+		if key.DeadlineMilliseconds = int64(*line.Deadline); key.DeadlineMilliseconds < minDeadline {
 			return key, fmt.Errorf("expires_at_ms is %d; it must count milliseconds since 1970, or be omitted", *line.Deadline)
 		}
 	}
@@ -111,7 +127,7 @@ func parseLine(text []byte) (key command.Key, err error) {
 		if err != nil || refund.Amount == nil {
 			return key, errors.New(`each element of on_expire needs "amount", and one of "counter" and "counter_base64"`)
 		}
-		key.Refunds = append(key.Refunds, command.Refund{Counter: counter, Amount: *refund.Amount})
+		key.Refunds = append(key.Refunds, command.Refund{Counter: counter, Amount: int64(*refund.Amount)})
 	}
 	if line.Checksum != nil && !strings.EqualFold(*line.Checksum, string(appendKeyChecksum(make([]byte, 0, len(text)), key))) {
 		return key, errors.New("the content does not match crc32c; if the line was edited on purpose, remove that field")
@@ -132,7 +148,7 @@ func selectBytesField(name string, text *string, decoded []byte) ([]byte, error)
 // describeJSONError names the field instead of the Go type.
 func describeJSONError(err error) error {
 	if syntactic, isSyntactic := errors.AsType[*jsontext.SyntacticError](err); isSyntactic {
-		return fmt.Errorf("invalid JSON at byte %d: %w; each line must be one object in UTF-8", syntactic.ByteOffset+1, syntactic.Err)
+		return fmt.Errorf("invalid JSON at byte %d: %w; each line must be one object in UTF-8 and end with a line feed", syntactic.ByteOffset+1, syntactic.Err)
 	}
 	semantic, isSemantic := errors.AsType[*json.SemanticError](err)
 	if !isSemantic {

@@ -54,3 +54,12 @@ func TestInvalidLineNamesItsCause(t *testing.T) {
 		}
 	}
 }
+
+func TestWholeNumbersAreReadInEveryNotation(t *testing.T) {
+	for number, isValid := range map[string]bool{`1900000000000.0`: true, `1.9e12`: true, `"1900000000000"`: true, `1900000000000.5`: false, `1e30`: false, `"NaN"`: false} {
+		key, err := parseLine([]byte(`{"key":"a","value":"b","expires_at_ms":` + number + `}`))
+		if (err == nil) != isValid || isValid && key.DeadlineMilliseconds != 19e11 {
+			t.Errorf("%s gave the deadline %d and the error %v", number, key.DeadlineMilliseconds, err)
+		}
+	}
+}
