@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/transfer"
 )
 
@@ -34,12 +33,20 @@ func newBackupCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	var directory string
-	var read admin.ReadOptions
 	getOptions := addTransferFlags(command)
 	addRequiredFlag(command, &directory, "output", "new or empty `directory` for the backup")
-	command.Flags().BoolVar(&read.IsSalvage, "salvage", false, "read the most advanced surviving replicas without a quorum; the last acknowledged writes may be missing")
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		manifest, err := transfer.CreateBackup(command.Context(), getOptions(), directory, read)
+	isSalvage := command.Flags().Bool("salvage", false, "read the most advanced surviving replicas without a quorum; the last acknowledged writes may be missing")
+	earlierDirectory := command.Flags().String("fill-from", "", "with --salvage: `directory` of an earlier backup, for the hash slots that no replica has")
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		var manifest *transfer.Manifest
+		switch {
+		case *isSalvage:
+			manifest, err = transfer.SalvageBackup(command.Context(), getOptions(), directory, *earlierDirectory)
+		case *earlierDirectory != "":
+			err = errors.New("--fill-from needs --salvage")
+		default:
+			manifest, err = transfer.CreateBackup(command.Context(), getOptions(), directory)
+		}
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "wrote %s to %s\n", describeBackup(manifest), directory)
 		}

@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/rowstream"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 // maxRowWriteBytes bounds the body of a row write. It exceeds a full chunk plus the largest row.
@@ -34,18 +36,28 @@ type DataTarget struct {
 	AdminAddresses []string `json:"admin_addresses"`
 }
 
-// ReadOptions selects the replica that answers a read of rows.
-type ReadOptions struct {
-	// IsSalvage reads the most advanced reachable replica, without a quorum. Otherwise the result has
-	// every write that was acknowledged before the request.
-	IsSalvage bool `json:"is_salvage,omitempty"`
+// ReplicaName names one replica.
+type ReplicaName struct {
+	Partition slotmap.PartitionID `json:"partition"`
+	Node      string              `json:"node"`
+}
+
+// Survivor is the most advanced reachable replica of a partition. Its Node is empty if none has data.
+type Survivor struct {
+	ReplicaName
+	Position order.Position `json:"position"`
+	KeyCount int64          `json:"key_count"`
+	// Slots are those of which the replica has every write up to Position.
+	Slots slotmap.Table `json:"slots"`
 }
 
 // RowRead asks for the rows of some slots. The answer is a row stream of one snapshot. It starts at
 // FirstSlot, and ends before LastSlot if the next slot belongs to another partition.
 type RowRead struct {
 	rowstream.SlotRange
-	ReadOptions
+	// Survivor, unless nil, is read without a quorum. Otherwise the snapshot has every write that was
+	// acknowledged before the request.
+	Survivor *ReplicaName `json:"survivor,omitempty"`
 	// IsKeysOnly omits tokens, horizons, and keys that do not start with Prefix.
 	IsKeysOnly bool   `json:"is_keys_only,omitempty"`
 	Prefix     []byte `json:"prefix,omitempty"`
@@ -76,7 +88,9 @@ type RowWriteResult struct {
 // DataServer is the part of a node that backup, restore, export and import call.
 type DataServer interface {
 	GetTarget(ctx context.Context, _ struct{}) (DataTarget, error)
-	CountKeys(ctx context.Context, options ReadOptions) (int64, error)
+	// CountKeys counts a key twice while its slot moves.
+	CountKeys(ctx context.Context, _ struct{}) (int64, error)
+	FindSurvivors(ctx context.Context, _ struct{}) ([]Survivor, error)
 	// GetJobState returns nil for an unknown job.
 	GetJobState(ctx context.Context, name string) ([]byte, error)
 	OpenRows(ctx context.Context, read RowRead) (io.Reader, error)
@@ -113,7 +127,8 @@ func NewDataRoutes(server DataServer) []Route {
 	}
 	return []Route{
 		NewJSONRoute("GET /data/target", AccessAdmin, server.GetTarget),
-		NewJSONRoute("POST /data/key-count", AccessAdmin, server.CountKeys),
+		NewJSONRoute("GET /data/key-count", AccessAdmin, server.CountKeys),
+		NewJSONRoute("GET /data/survivors", AccessAdmin, server.FindSurvivors),
 		NewJSONRoute("POST /data/job", AccessAdmin, server.GetJobState),
 		{Pattern: "POST /data/read", Handler: http.HandlerFunc(readRows)},
 		{Pattern: "POST /data/write", Handler: http.HandlerFunc(writeRows), MaxBodyBytes: maxRowWriteBytes},
@@ -138,9 +153,15 @@ func (c Client) GetDataTarget(ctx context.Context) (target DataTarget, err error
 }
 
 // CountKeys returns the number of client keys.
-func (c Client) CountKeys(ctx context.Context, options ReadOptions) (keyCount int64, err error) {
-	err = c.Call(ctx, http.MethodPost, "/data/key-count", options, &keyCount)
+func (c Client) CountKeys(ctx context.Context) (keyCount int64, err error) {
+	err = c.Call(ctx, http.MethodGet, "/data/key-count", nil, &keyCount)
 	return keyCount, err
+}
+
+// FindSurvivors returns one Survivor for each partition. It needs no quorum.
+func (c Client) FindSurvivors(ctx context.Context) (survivors []Survivor, err error) {
+	err = c.Call(ctx, http.MethodGet, "/data/survivors", nil, &survivors)
+	return survivors, err
 }
 
 // GetJobState returns the state in the named job's row, or nil.

@@ -8,9 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
@@ -60,7 +58,7 @@ func (p *scanPacer) chargeRow(ctx context.Context, size int) error {
 }
 
 type snapshotQuery struct {
-	admin.ReadOptions
+	IsSalvage bool                  `json:"is_salvage,omitempty"`
 	Partition placement.PartitionID `json:"partition"`
 	JobName   string                `json:"job_name,omitempty"`
 }
@@ -68,6 +66,7 @@ type snapshotQuery struct {
 type snapshotSummary struct {
 	Position order.Position `json:"position"`
 	KeyCount int64          `json:"key_count"`
+	Slots    slotmap.Table  `json:"slots,omitempty"`
 	JobState []byte         `json:"job_state,omitempty"`
 }
 
@@ -77,13 +76,13 @@ type replicaRowRead struct {
 }
 
 // useCurrentSnapshot calls use with a snapshot of a local replica, and the slots that it holds whole. Unless
-// options.IsSalvage is set, it has every write to those that was acknowledged before this call.
-func (s *dataServer) useCurrentSnapshot(ctx context.Context, id placement.PartitionID, options admin.ReadOptions, use func(*machine.Snapshot, slotmap.Table) error) error {
+// isSalvage is set, it has every write to those that was acknowledged before this call.
+func (s *dataServer) useCurrentSnapshot(ctx context.Context, id placement.PartitionID, isSalvage bool, use func(*machine.Snapshot, slotmap.Table) error) error {
 	local := s.node.getPartitions()[id]
-	if local == nil || !options.IsSalvage && !local.IsServing() {
+	if local == nil || !isSalvage && !local.IsServing() {
 		return errors.New("the replica is not serving")
 	}
-	if !options.IsSalvage {
+	if !isSalvage {
 		return local.UseOwnedSnapshot(ctx, use)
 	}
 	return local.UseSnapshot(ctx, order.Position{}, func(snapshot *machine.Snapshot) error {
@@ -103,8 +102,8 @@ func checkOwnership(owned slotmap.Table, slot uint16) error {
 }
 
 func (s *dataServer) inspectSnapshot(ctx context.Context, query snapshotQuery) (summary snapshotSummary, err error) {
-	err = s.useCurrentSnapshot(ctx, query.Partition, query.ReadOptions, func(snapshot *machine.Snapshot, owned slotmap.Table) (err error) {
-		summary = snapshotSummary{Position: snapshot.GetCheckpoint().Position, KeyCount: snapshot.GetKeyCount()}
+	err = s.useCurrentSnapshot(ctx, query.Partition, query.IsSalvage, func(snapshot *machine.Snapshot, owned slotmap.Table) (err error) {
+		summary = snapshotSummary{Position: snapshot.GetCheckpoint().Position, KeyCount: snapshot.GetKeyCount(), Slots: owned}
 		if query.JobName == "" {
 			return nil
 		}
@@ -114,15 +113,10 @@ func (s *dataServer) inspectSnapshot(ctx context.Context, query snapshotQuery) (
 	return summary, err
 }
 
-// tryReplicas calls attempt for the nodes of a partition's replicas until it succeeds, starting at this
-// site. For a salvage it tries only the most advanced replica.
-func (s *dataServer) tryReplicas(ctx context.Context, id placement.PartitionID, options admin.ReadOptions, attempt func(config.NodeID) error) error {
-	nodes := s.listReplicaNodes(id)
-	if options.IsSalvage {
-		nodes = s.findMostAdvanced(ctx, id, nodes)
-	}
+// tryReplicas calls attempt for the nodes of a partition's replicas until it succeeds, starting at this site.
+func (s *dataServer) tryReplicas(id placement.PartitionID, attempt func(config.NodeID) error) error {
 	var causes []string
-	for _, target := range nodes {
+	for _, target := range s.listReplicaNodes(id) {
 		err := attempt(target)
 		if err == nil {
 			return nil
@@ -132,27 +126,8 @@ func (s *dataServer) tryReplicas(ctx context.Context, id placement.PartitionID, 
 	return fmt.Errorf("%w: no replica of partition %d can be read (%s)", admin.ErrUnavailable, id, strings.Join(causes, "; "))
 }
 
-// findMostAdvanced returns the one of nodes whose replica has the highest checkpoint, or all if none has data.
-func (s *dataServer) findMostAdvanced(ctx context.Context, id placement.PartitionID, nodes []config.NodeID) []config.NodeID {
-	positions := make([]order.Position, len(nodes)+1)
-	var calls sync.WaitGroup
-	for index, target := range nodes {
-		calls.Go(func() {
-			query := snapshotQuery{ReadOptions: admin.ReadOptions{IsSalvage: true}, Partition: id}
-			summary, _ := callNode[snapshotSummary](ctx, s.node, target, methodInspectSnapshot, query) // A failure is the zero position.
-			positions[index] = summary.Position
-		})
-	}
-	calls.Wait()
-	highest := slices.MaxFunc(positions, order.Position.Compare)
-	if highest == (order.Position{}) {
-		return nodes
-	}
-	return []config.NodeID{nodes[slices.Index(positions, highest)]}
-}
-
 func (s *dataServer) queryPartition(ctx context.Context, query snapshotQuery) (summary snapshotSummary, err error) {
-	err = s.tryReplicas(ctx, query.Partition, query.ReadOptions, func(target config.NodeID) (err error) {
+	err = s.tryReplicas(query.Partition, func(target config.NodeID) (err error) {
 		summary, err = callNode[snapshotSummary](ctx, s.node, target, methodInspectSnapshot, query)
 		return err
 	})
@@ -160,10 +135,10 @@ func (s *dataServer) queryPartition(ctx context.Context, query snapshotQuery) (s
 }
 
 // CountKeys implements admin.DataServer.
-func (s *dataServer) CountKeys(ctx context.Context, options admin.ReadOptions) (int64, error) {
+func (s *dataServer) CountKeys(ctx context.Context, _ struct{}) (int64, error) {
 	var keyCount atomic.Int64
 	err := s.node.forEachPartition(func(id placement.PartitionID) error {
-		summary, err := s.queryPartition(ctx, snapshotQuery{ReadOptions: options, Partition: id})
+		summary, err := s.queryPartition(ctx, snapshotQuery{Partition: id})
 		keyCount.Add(summary.KeyCount)
 		return err
 	})
@@ -201,8 +176,15 @@ func (s *dataServer) OpenRows(ctx context.Context, read admin.RowRead) (io.Reade
 		}
 		return err
 	}
+	if read.Survivor != nil {
+		target, err := s.node.getCluster().FindNode(read.Survivor.Node)
+		if err == nil {
+			err = openAtReplica(read.Survivor.Partition, target)
+		}
+		return stream, err
+	}
 	err := s.trySlotOwner(ctx, read.FirstSlot, func(id placement.PartitionID) error {
-		return s.tryReplicas(ctx, id, read.ReadOptions, func(target config.NodeID) error { return openAtReplica(id, target) })
+		return s.tryReplicas(id, func(target config.NodeID) error { return openAtReplica(id, target) })
 	})
 	return stream, err
 }
@@ -210,7 +192,7 @@ func (s *dataServer) OpenRows(ctx context.Context, read admin.RowRead) (io.Reade
 // sendRows writes one line with the reason for a refusal, or else an empty line and a row stream.
 func (s *dataServer) sendRows(ctx context.Context, read replicaRowRead, output io.Writer) error {
 	var streamErr error
-	refusal := s.useCurrentSnapshot(ctx, read.Partition, read.ReadOptions, func(snapshot *machine.Snapshot, slots slotmap.Table) error {
+	refusal := s.useCurrentSnapshot(ctx, read.Partition, read.Survivor != nil, func(snapshot *machine.Snapshot, slots slotmap.Table) error {
 		if err := checkOwnership(slots, read.FirstSlot); err != nil {
 			return err
 		}

@@ -12,30 +12,39 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/diskfile"
 	"github.com/vurelia/onetrip/internal/progress"
 )
 
-// CreateBackup writes a backup to directory, which must be absent or empty. Unless read.IsSalvage is set,
-// the backup has every write that was acknowledged before this call. After an error it removes its files.
-func CreateBackup(ctx context.Context, options Options, directory string, read admin.ReadOptions) (*Manifest, error) {
-	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
-		return nil, fmt.Errorf("%s is not empty; a backup needs a new or empty directory", directory)
+// CreateBackup writes a backup to directory, which must be absent or empty. The backup has every write
+// that was acknowledged before this call. After an error it removes its files.
+func CreateBackup(ctx context.Context, options Options, directory string) (*Manifest, error) {
+	if err := checkOutputDirectory(directory); err != nil {
+		return nil, err
 	}
-	c, keyCount, err := prepareDownload(ctx, options, read)
+	c, keyCount, err := prepareDownload(ctx, options)
 	if err != nil {
 		return nil, err
 	}
+	return writeBackup(ctx, download{cluster: c, openStream: readFromCluster}, directory, keyCount, false)
+}
+
+func checkOutputDirectory(directory string) error {
+	if entries, _ := os.ReadDir(directory); len(entries) > 0 {
+		return fmt.Errorf("%s is not empty; a backup needs a new or empty directory", directory)
+	}
+	return nil
+}
+
+func writeBackup(ctx context.Context, d download, directory string, keyCount int64, isSalvage bool) (*Manifest, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	b := &backup{directory: directory, manifest: Manifest{Version: backupVersion, Cluster: c.target.Name, StartTime: c.target.Time.UTC(), IsSalvage: read.IsSalvage}}
-	d := download{
-		cluster: c, read: admin.RowRead{ReadOptions: read, Speed: c.Speed}, createFile: b.createFile, usePart: b.addFile,
-		bar: progress.StartBar(c.Progress, "backup", keyCount, "keys"),
-	}
-	if err = d.readSegments(ctx); err == nil {
+	target := d.cluster.target
+	b := &backup{directory: directory, manifest: Manifest{Version: backupVersion, Cluster: target.Name, StartTime: target.Time.UTC(), IsSalvage: isSalvage}}
+	d.createFile, d.usePart, d.bar = b.createFile, b.addFile, progress.StartBar(d.cluster.Progress, "backup", keyCount, "keys")
+	err := d.readSegments(ctx)
+	if err == nil {
 		err = b.writeManifest()
 	}
 	if d.bar.Finish(err); err != nil {
@@ -48,17 +57,15 @@ func CreateBackup(ctx context.Context, options Options, directory string, read a
 }
 
 // prepareDownload connects, refuses a half-restored cluster, and returns the number of keys.
-func prepareDownload(ctx context.Context, options Options, read admin.ReadOptions) (*cluster, int64, error) {
+func prepareDownload(ctx context.Context, options Options) (*cluster, int64, error) {
 	c, err := connectCluster(ctx, options)
 	if err != nil {
 		return nil, 0, err
 	}
-	if !read.IsSalvage {
-		if _, isRestoring, err := loadJob[restoreProgress](ctx, c, restoreJobName); err != nil || isRestoring {
-			return nil, 0, cmp.Or(err, errors.New("a restore into this cluster has not finished; run it again to complete it"))
-		}
+	if _, isRestoring, err := loadJob[restoreProgress](ctx, c, restoreJobName); err != nil || isRestoring {
+		return nil, 0, cmp.Or(err, errors.New("a restore into this cluster has not finished; run it again to complete it"))
 	}
-	keyCount, err := c.countKeys(ctx, read)
+	keyCount, err := c.countKeys(ctx)
 	return c, keyCount, err
 }
 

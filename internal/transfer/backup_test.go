@@ -3,6 +3,7 @@ package transfer
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -113,7 +114,7 @@ func TestBackupUnderLoadSurvivesItsNodeAndRestoresIntoAnotherSize(t *testing.T) 
 	})
 	directory := filepath.Join(t.TempDir(), "backup")
 	balances = load.getBalances(t)
-	manifest, err := CreateBackup(t.Context(), options, directory, admin.ReadOptions{})
+	manifest, err := CreateBackup(t.Context(), options, directory)
 	requireNoError(t, err)
 	load.stopLoad()
 	requireNoError(t, source.Stop())
@@ -151,7 +152,7 @@ func TestHoldsThatExpiredAfterTheBackupAreRefundedOnce(t *testing.T) {
 	}
 	source.runCommands(commands...)
 	directory := t.TempDir()
-	manifest, err := CreateBackup(t.Context(), source.getOptions(0), directory, admin.ReadOptions{})
+	manifest, err := CreateBackup(t.Context(), source.getOptions(0), directory)
 	requireNoError(t, err)
 	requireNoError(t, source.Stop())
 
@@ -175,7 +176,7 @@ func TestHoldsThatExpiredAfterTheBackupAreRefundedOnce(t *testing.T) {
 	if stock, err := client.Get(t.Context(), "{e}stock").Int(); stock <= 100 || stock > 100+2*500 {
 		t.Fatalf("the stock is %d, %v; expected the refunds of only the holds that were read", stock, err)
 	}
-	_, err = CreateBackup(t.Context(), target.getOptions(0), t.TempDir(), admin.ReadOptions{})
+	_, err = CreateBackup(t.Context(), target.getOptions(0), t.TempDir())
 	requireError(t, err, "a restore into this cluster has not finished")
 
 	requireContains(t, target.runExecutable(0, "restore", "--input", directory), "resuming the restore", fmt.Sprintf("(%d keys", manifest.KeyCount))
@@ -232,21 +233,21 @@ func TestRestoreRefusesDamageAndKeepsWritesOfClients(t *testing.T) {
 	c.expectReply("500", "DBSIZE")
 }
 
-// requestRebalance starts to move every slot to partitions, and returns nil once they have all.
-func (c *testCluster) requestRebalance(partitions ...slotmap.PartitionID) error {
+// requestRebalance starts to move every slot to partition 1, and returns the number that have not arrived.
+func (c *testCluster) requestRebalance() int {
 	var answer admin.RebalanceProgress
-	err := c.getOptions(0).Client.Call(c.t.Context(), http.MethodPost, admin.RebalancePath, admin.RebalanceRequest{Partitions: partitions}, &answer)
-	if err == nil && answer.RemainingSlots > 0 {
-		err = fmt.Errorf("%d slots have not moved yet", answer.RemainingSlots)
-	}
-	return err
+	waitUntil(c.t, func() error {
+		request := admin.RebalanceRequest{Partitions: []slotmap.PartitionID{1}}
+		return c.getOptions(0).Client.Call(c.t.Context(), http.MethodPost, admin.RebalancePath, request, &answer)
+	})
+	return answer.RemainingSlots
 }
 
 func TestImportAndExportAreCompleteWhileSlotsMove(t *testing.T) {
 	c := startCluster(t, 2)
 	load := startAccountLoad(c)
-	for round, isMoving := 0, true; isMoving; round++ {
-		isMoving = c.requestRebalance(1) != nil
+	// The rounds last until a quarter of the departing slots have moved, which takes several handovers.
+	for round := 0; c.requestRebalance() > command.SlotCount/2*3/4; round++ {
 		var lines []string
 		for index := range 2000 {
 			lines = append(lines, string(appendLine(nil, command.Key{Name: fmt.Append(nil, "key", index), Value: fmt.Append(nil, round)})))
@@ -257,23 +258,29 @@ func TestImportAndExportAreCompleteWhileSlotsMove(t *testing.T) {
 		exported := c.exportLines("")
 		checkAccounts(t, exported, balances)
 		requireEqualLines(t, exported[:len(lines)], slices.Sorted(slices.Values(lines)))
-		if round == 0 && !isMoving || round == 1000 {
-			t.Fatalf("round %d: the slots are moving: %v", round, isMoving)
+		if round == 1000 {
+			t.Fatal("the slots do not move")
 		}
 	}
 }
 
-func TestSalvageReadsTheLastDiskOfAPartition(t *testing.T) {
+func TestSalvageReadsTheLastDiskAndFillsInALostPartition(t *testing.T) {
 	source := startCluster(t, 2)
 	source.runCommands(buildSetCommands("key", 500)...)
-	waitUntil(t, func() error { return source.requestRebalance(1) }) // The restarted nodes must find the new owner.
+	earlier := t.TempDir()
+	source.runExecutable(0, "backup", "--output", earlier)
+	source.runCommands([]any{"SET", "{b}survives", 1}) // in partition 0
 	expected := source.exportLines("")
-	source.ApplyFault("wipe", "site0", "site1")
-	source.ApplyFault("kill", "site2")
+	source.runCommands([]any{"SET", "{a}lost", 1})
+	source.ApplyFault("wipe", "site0", "site1", "site2/1")
+	source.ApplyFault("kill", "site2/0")
 	source.ApplyFault("start", "site0", "site2")
-	waitUntil(t, func() error { return source.getOptions(0).Client.CheckHealth(t.Context()) })
+	waitUntil(t, func() error {
+		return errors.Join(source.getOptions(0).Client.CheckHealth(t.Context()), source.getOptions(4).Client.CheckHealth(t.Context()))
+	})
 	directory := t.TempDir()
-	requireContains(t, source.runExecutable(0, "backup", "--salvage", "--output", directory), "salvage backup")
+	requireContains(t, source.runExecutable(1, "backup", "--salvage", "--output", directory), "is complete up to", "partition 1: no reachable replica", "no reachable replica has 8192")
+	requireContains(t, source.runExecutable(0, "backup", "--salvage", "--fill-from", earlier, "--output", directory), "salvage backup")
 	requireNoError(t, source.Stop())
 
 	target := startCluster(t, 1)

@@ -110,9 +110,9 @@ func (t idleTimer) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (c *cluster) countKeys(ctx context.Context, options admin.ReadOptions) (keyCount int64, err error) {
+func (c *cluster) countKeys(ctx context.Context) (keyCount int64, err error) {
 	err = c.retryRequest(ctx, func(ctx context.Context, client admin.Client, _ io.Writer) (err error) {
-		keyCount, err = client.CountKeys(ctx, options)
+		keyCount, err = client.CountKeys(ctx)
 		return err
 	})
 	return keyCount, err

@@ -46,13 +46,18 @@ func (p *part) countRow(row command.Row) {
 
 // download reads every slot into parts, each as of one instant after the download began.
 type download struct {
-	cluster *cluster
-	read    admin.RowRead
-	bar     *progress.Bar
+	cluster    *cluster
+	read       admin.RowRead
+	bar        *progress.Bar
+	openStream func(context.Context, admin.Client, admin.RowRead) (io.ReadCloser, error)
 	// createFile returns an empty file for the part that starts at firstSlot.
 	createFile func(firstSlot uint16) (*os.File, error)
 	// usePart is called concurrently, with the file of a complete and checked part. The file is closed afterwards.
 	usePart func(part, *os.File) error
+}
+
+func readFromCluster(ctx context.Context, client admin.Client, read admin.RowRead) (io.ReadCloser, error) {
+	return client.ReadRows(ctx, read)
 }
 
 func (d *download) readSegments(ctx context.Context) error {
@@ -61,6 +66,7 @@ func (d *download) readSegments(ctx context.Context) error {
 	for _, index := range getInterleavedOrder(segmentCount) {
 		group.Go(func() error {
 			read := d.read
+			read.Speed = d.cluster.Speed
 			read.FirstSlot, read.LastSlot = uint16(index*segmentSlots), uint16((index+1)*segmentSlots-1)
 			for read.FirstSlot <= read.LastSlot && ctx.Err() == nil {
 				lastSlot, err := d.readPart(ctx, read)
@@ -85,7 +91,7 @@ func (d *download) readPart(ctx context.Context, read admin.RowRead) (lastSlot u
 	err = d.cluster.retryRequest(ctx, func(ctx context.Context, client admin.Client, activity io.Writer) error {
 		d.bar.AddDone(-received.KeyCount)
 		received = part{}
-		stream, err := client.ReadRows(ctx, read)
+		stream, err := d.openStream(ctx, client, read)
 		if err != nil {
 			return err
 		}

@@ -28,7 +28,7 @@ type export struct {
 // Export writes the keys that start with prefix to output as JSON Lines, each hash slot as of one
 // instant, and returns their number.
 func Export(ctx context.Context, options Options, prefix []byte, output io.Writer) (int64, error) {
-	c, keyCount, err := prepareDownload(ctx, options, admin.ReadOptions{})
+	c, keyCount, err := prepareDownload(ctx, options)
 	if err != nil {
 		return 0, err
 	}
@@ -37,8 +37,8 @@ func Export(ctx context.Context, options Options, prefix []byte, output io.Write
 	}
 	e := &export{now: c.target.Time.UnixMilli(), output: output}
 	d := download{
-		cluster: c, read: admin.RowRead{IsKeysOnly: true, Prefix: prefix, Speed: c.Speed}, createFile: createTemporaryFile, usePart: e.writePart,
-		bar: progress.StartBar(c.Progress, "export", keyCount, "keys"),
+		cluster: c, read: admin.RowRead{IsKeysOnly: true, Prefix: prefix}, createFile: createTemporaryFile, usePart: e.writePart,
+		openStream: readFromCluster, bar: progress.StartBar(c.Progress, "export", keyCount, "keys"),
 	}
 	err = d.readSegments(ctx)
 	d.bar.Finish(err)

@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/progress"
 )
@@ -91,7 +89,7 @@ func (r *restore) startJob(ctx context.Context) (err error) {
 	}
 	switch {
 	case !isResumed:
-		if keyCount, err := r.cluster.countKeys(ctx, admin.ReadOptions{}); err != nil || keyCount > 0 {
+		if keyCount, err := r.cluster.countKeys(ctx); err != nil || keyCount > 0 {
 			return cmp.Or(err, fmt.Errorf("the cluster is not empty: it has %d keys, and a restore needs an empty cluster", keyCount))
 		}
 		r.job.Progress = restoreProgress{Backup: r.Checksum, BackupStartTime: r.StartTime}
@@ -184,11 +182,6 @@ func (r *restore) writeFiles(ctx context.Context, pass restorePass) error {
 
 // writeFile starts the chunks of a file. The last one to be written records the file as finished.
 func (r *restore) writeFile(u *uploader, listed backupFile, pass restorePass) error {
-	file, err := os.Open(getPartPath(r.directory, listed.FirstSlot))
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Close() }()
 	var pendingCount, keptCount atomic.Int64
 	pendingCount.Add(1) // for the scan
 	finishStep := func() {
@@ -211,7 +204,7 @@ func (r *restore) writeFile(u *uploader, listed backupFile, pass restorePass) er
 			finishStep()
 		})
 	}
-	_, err = scanPart(file, func(row command.Row) error {
+	err := r.scanFile(listed, func(row command.Row) error {
 		if selectPass(row) == pass && builder.addRow(row) {
 			return startChunk()
 		}

@@ -1,0 +1,124 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/rowstream"
+	"github.com/vurelia/onetrip/internal/slotmap"
+)
+
+// salvage reads each slot from the most advanced replica that has it, or else from an earlier backup.
+type salvage struct {
+	slots    slotmap.Table
+	replicas map[slotmap.PartitionID]admin.ReplicaName
+	keyCount int64
+	earlier  *storedBackup
+}
+
+// SalvageBackup is CreateBackup for a cluster in which a partition has lost its majority. The result may lack
+// the last acknowledged writes. Slots that no reachable replica has are copied from the backup in
+// earlierDirectory; if that is empty, they cause an error.
+func SalvageBackup(ctx context.Context, options Options, directory, earlierDirectory string) (*Manifest, error) {
+	if err := checkOutputDirectory(directory); err != nil {
+		return nil, err
+	}
+	c, err := connectCluster(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	s, err := planSalvage(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	if missingCount := command.SlotCount - s.slots.CountSlots(); missingCount > 0 {
+		if earlierDirectory == "" {
+			return nil, fmt.Errorf("no reachable replica has %d of the %d hash slots; start their nodes, or take them from an earlier backup with --fill-from", missingCount, command.SlotCount)
+		}
+		s.earlier = &storedBackup{directory: earlierDirectory}
+		if s.earlier.Manifest, err = CheckBackup(ctx, earlierDirectory, c.Progress); err != nil {
+			return nil, err
+		}
+		fmt.Fprintf(c.Progress, "%d hash slots come from the backup taken at %s\n", missingCount, s.earlier.StartTime.Format(time.RFC3339))
+	}
+	return writeBackup(ctx, download{cluster: c, openStream: s.openStream}, directory, s.keyCount, true)
+}
+
+func planSalvage(ctx context.Context, c *cluster) (*salvage, error) {
+	var survivors []admin.Survivor
+	err := c.retryRequest(ctx, func(ctx context.Context, client admin.Client, _ io.Writer) (err error) {
+		survivors, err = client.FindSurvivors(ctx)
+		return err
+	})
+	s := &salvage{replicas: map[slotmap.PartitionID]admin.ReplicaName{}}
+	for _, survivor := range survivors {
+		s.slots, s.replicas[survivor.Partition], s.keyCount = s.slots.Merge(survivor.Slots), survivor.ReplicaName, s.keyCount+survivor.KeyCount
+		state := fmt.Sprintf("%s is complete up to %s", survivor.Node, time.Unix(0, int64(survivor.Position.Timestamp)).UTC().Format(time.RFC3339Nano))
+		if survivor.Node == "" {
+			state = "no reachable replica has data"
+		} else if survivor.Position.Timestamp == order.MaxTimestamp {
+			state = fmt.Sprintf("%s is complete up to the end of epoch %d", survivor.Node, survivor.Position.Epoch)
+		}
+		fmt.Fprintf(c.Progress, "partition %d: %s\n", survivor.Partition, state)
+	}
+	return s, err
+}
+
+func (s *salvage) openStream(ctx context.Context, client admin.Client, read admin.RowRead) (io.ReadCloser, error) {
+	first := s.slots.FindRun(read.FirstSlot)
+	lastSlot := read.FirstSlot
+	for ; lastSlot < read.LastSlot; lastSlot++ {
+		if next := s.slots.FindRun(lastSlot + 1); next.Owner != first.Owner || next.Version != first.Version {
+			break
+		}
+	}
+	if read.LastSlot = lastSlot; first.Version != 0 {
+		read.Survivor = new(s.replicas[first.Owner])
+		return client.ReadRows(ctx, read)
+	}
+	stream, output := io.Pipe()
+	go func() {
+		if err := s.earlier.copyRows(read.SlotRange, output); err != nil {
+			_ = output.CloseWithError(localError{err})
+		}
+		_ = output.Close() // It keeps an earlier error.
+	}()
+	return stream, nil
+}
+
+// copyRows writes the backup's rows of slots to output as one row stream.
+func (b *storedBackup) copyRows(slots rowstream.SlotRange, output io.Writer) error {
+	writer := rowstream.NewWriter(output, slots)
+	for _, listed := range b.Files {
+		if listed.LastSlot < slots.FirstSlot || listed.FirstSlot > slots.LastSlot {
+			continue
+		}
+		err := b.scanFile(listed, func(row command.Row) error {
+			if slot := row.GetSlot(); slot < slots.FirstSlot || slot > slots.LastSlot {
+				return nil
+			}
+			return writer.WriteRow(row)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return writer.Close()
+}
+
+// scanFile visits the rows of one of the backup's files.
+func (b *storedBackup) scanFile(listed backupFile, visit func(command.Row) error) error {
+	file, err := os.Open(getPartPath(b.directory, listed.FirstSlot))
+	if err != nil {
+		return err
+	}
+	_, err = scanPart(file, visit)
+	return cmp.Or(err, file.Close())
+}
