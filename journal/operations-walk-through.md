@@ -23,6 +23,8 @@ host names. The model that wrote the guide also ran it.
 | A certificate from another CA | Both sides and `safe-to-stop` named the cause |
 | A flipped table block | Set aside, and copied from a peer |
 | A full disk | See below |
+| Grow to 14 nodes with `install_node` and `reconfigure`; restart all; back up; wipe all; `init`; restore | Worked as documented; all 501 keys, and equal digests |
+| `init` with a node down, or a route missing | The error names that node |
 | Stop and start all nodes | Stopped in 0.4 s; digests agree; a second `init` is refused |
 
 ## What was wrong
