@@ -30,8 +30,9 @@ func (n *node) drain(ctx context.Context, commandRouter *router.Router, clientSe
 	start := time.Now()
 	n.isDraining.Store(true)
 	n.logger.Info("draining; a second signal stops the node at once")
-	time.Sleep(n.getCluster().DrainDelay)
 	n.runDrainStep(ctx, "withdraw the routes", commandRouter.Withdraw)
+	// Load balancers and cluster clients have been told to leave, and need time to notice.
+	time.Sleep(time.Until(start.Add(n.getCluster().DrainDelay)))
 	n.runDrainStep(ctx, "answer the clients", clientServer.Drain)
 	n.runDrainStep(ctx, "leave the partitions", func(ctx context.Context) error {
 		// Requests that are still forwarded here need the replicas, and so does a request that waits for its route.
