@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/pprof"
-	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -61,13 +60,10 @@ type Handler struct {
 	mux http.ServeMux
 }
 
-// NewHandler returns the API of node with further routes. A route replaces a built-in one with the same pattern.
+// NewHandler returns the API of node with further routes.
 func NewHandler(node Node, metrics prometheus.Gatherer, routes ...Route) *Handler {
 	h := &Handler{}
-	builtIn := slices.DeleteFunc(listBuiltInRoutes(node, metrics), func(route Route) bool {
-		return slices.ContainsFunc(routes, func(added Route) bool { return added.Pattern == route.Pattern })
-	})
-	for _, route := range append(builtIn, routes...) {
+	for _, route := range append(listBuiltInRoutes(node, metrics), routes...) {
 		limited := http.MaxBytesHandler(route.Handler, cmp.Or(route.MaxBodyBytes, maxRequestBytes))
 		h.mux.HandleFunc(route.Pattern, func(writer http.ResponseWriter, request *http.Request) {
 			if err := h.authorizeRequest(request, route.Access); err != nil {
@@ -112,11 +108,6 @@ func listBuiltInRoutes(node Node, metrics prometheus.Gatherer) []Route {
 		NewJSONRoute("POST /scheme", AccessAdmin, func(ctx context.Context, body schemeRequest) (any, error) {
 			return nil, node.SetScheme(ctx, body.Name)
 		}),
-		{Pattern: "GET /{$}", Access: AccessReadOnly, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			status := node.GetStatus(request.Context())
-			writer.Header().Set("Content-Type", "text/plain; charset=utf-8")
-			_ = status.WriteTable(writer)
-		})},
 		{Pattern: "GET /metrics", Access: AccessReadOnly, Handler: promhttp.HandlerFor(metrics, promhttp.HandlerOpts{})},
 		{Pattern: "GET /debug/pprof/", Access: AccessAdmin, Handler: http.HandlerFunc(pprof.Index)},
 		{Pattern: "GET /debug/pprof/profile", Access: AccessAdmin, Handler: http.HandlerFunc(pprof.Profile)},
