@@ -65,6 +65,7 @@ type Partition struct {
 	syncingOffset wal.Offset
 	releaseBelow  wal.Offset
 	isSyncing     bool
+	isStandingBy  bool
 	isFetching    bool
 	admission     admission
 
@@ -147,7 +148,7 @@ func (p *Partition) step(batch *inputs) replica.Clock {
 	if output := p.replica.Step(now); output != nil {
 		p.startFlush(output)
 	}
-	p.isServing.Store(p.replica.IsServing())
+	p.publishServing()
 	p.admission.recordStep(now.Monotonic, time.Since(p.start), fiber.GetQueueDelay())
 	p.admission.adjustLimit(p.admission.isShedding(now.Monotonic), p.replica.ShareStepDelay)
 	return now
@@ -203,6 +204,14 @@ func (p *Partition) callOnLoop(ctx context.Context, call func() error) error {
 
 // IsServing reports whether the replica takes writes.
 func (p *Partition) IsServing() bool { return p.isServing.Load() && !p.isDraining.Load() }
+
+func (p *Partition) publishServing() {
+	if isStandingBy := p.replica.IsStandingBy(); isStandingBy != p.isStandingBy {
+		p.isStandingBy = isStandingBy
+		p.options.Logger.Warn("a replica stands by while its processor or disk stalls far more than its peers'", "is_standing_by", isStandingBy)
+	}
+	p.isServing.Store(p.replica.IsServing() && !p.isStandingBy)
+}
 
 // GetStatus returns a recent status of the replica.
 func (p *Partition) GetStatus() *replica.Status { return p.status.Load() }

@@ -41,7 +41,7 @@ func (r *Replica) Drain() (bool, error) {
 func (r *Replica) getDrainingSites() knowledge.SiteSet {
 	var draining knowledge.SiteSet
 	for site := range r.connected.All() {
-		if site == r.site && r.isDraining || r.peers[site].header.isDraining {
+		if site == r.site && r.isLeaving() || r.peers[site].header.isDraining {
 			draining = draining.With(site)
 		}
 	}

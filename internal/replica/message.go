@@ -60,6 +60,7 @@ func (f format) codeHeader(c *codec.Coder, h *header) {
 	codec.Bool(c, &h.isDraining)
 	codec.Bool(c, &h.isDormant)
 	codec.Signed(c, &h.stepDelay, 0)
+	codec.Signed(c, &h.stallDelay, 0)
 	codec.Slice(c, &h.holdings, f.codeHolding)
 	codec.Unsigned(c, &h.resendRequest)
 	codec.Unsigned(c, &h.barrierRequest)

@@ -32,6 +32,7 @@ type header struct {
 	isDraining                bool          // the sender asks to leave the live sites
 	isDormant                 bool          // the sender's next flush may take Limits.DormantInterval
 	stepDelay                 time.Duration // see ShareStepDelay
+	stallDelay                time.Duration // see standbyState
 	// holdings describe the epochs of which the sender still takes data.
 	holdings []holding
 
@@ -209,7 +210,8 @@ func (r *Replica) buildHeader() header {
 		floor:          r.floor,
 		isReady:        r.isReady(),
 		isBelowFloor:   r.isBelowFloor(),
-		isDraining:     r.isDraining,
+		isDraining:     r.isLeaving(),
+		stallDelay:     r.stallDelay.Truncate(time.Millisecond),
 		isDormant:      r.isDormant,
 		stepDelay:      r.peers[r.site].header.stepDelay,
 		barrierRequest: r.lastBarrier,

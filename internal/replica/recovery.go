@@ -21,6 +21,7 @@ const (
 // recoveryState is the part of a Replica that decides when to change or seal an epoch. None of it
 // affects safety.
 type recoveryState struct {
+	standbyState
 	advancedAt time.Duration // when the stable position last moved
 	progressAt time.Duration // the same, or a later event that excuses its standing still
 	// isWaiting is set while an instance is needed, since waitingAt.
@@ -41,6 +42,7 @@ type recoveryState struct {
 // coordinate starts the Paxos instances that are needed, when it is this replica's turn. It acts only
 // while a majority answers, so a replica that is cut off freezes nothing.
 func (r *Replica) coordinate() {
+	r.updateStandby()
 	latest := r.getLatestEpoch()
 	if latest == nil || !r.hasQuorum() || !r.isChecked() || r.now.Timestamp == 0 {
 		r.isWaiting = false

@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+)
+
+// Every write waits for the closes of every origin, so a replica whose processor or disk stalls delays all
+// sites. One that keeps stalling far more than its peers stands by: it leaves the live sites as a draining
+// one does, and its clients use another site. See journal/slow-replica.md.
+const (
+	stallWindow = 500 * time.Millisecond
+	// A window is slow if the stall delay exceeds minSlowDelay, about what standing by costs the mean write,
+	// and slowFactor times the median of the voters. slowWindowCount of them in a row start a standby, and as many others end it.
+	minSlowDelay    = 12 * time.Millisecond
+	slowFactor      = 3
+	slowWindowCount = 4
+	// A standby lasts at least minStandby, and standbyBackoff times the previous one, up to maxStandby, if that
+	// ended within flapWindow. Without its clients a replica can look healthy.
+	minStandby, maxStandby = 4 * time.Second, time.Minute
+	standbyBackoff         = 4
+)
+
+// standbyState is the part of a Replica that measures its stalls. None of it affects safety.
+type standbyState struct {
+	stallWindowStart time.Duration
+	wasActive        bool // at the last flush, so that the next was due within Limits.ActiveInterval
+	// stallSum is the integral, over the window, of the time until the next flush; in square seconds.
+	stallSum float64
+	// stallDelay is its mean in the last window: what the replica added to a write that waited for it.
+	stallDelay time.Duration
+	// contraryCount is the number of windows in a row that speak for changing isStandingBy.
+	contraryCount    int
+	isStandingBy     bool
+	standbyChangedAt time.Duration
+	standbyDuration  time.Duration
+}
+
+// IsStandingBy reports whether the replica is too slow to vote, so that new requests should go elsewhere.
+func (r *Replica) IsStandingBy() bool { return r.isStandingBy }
+
+// isLeaving reports whether the replica asks to be outside the live sites.
+func (r *Replica) isLeaving() bool { return r.isDraining || r.isStandingBy }
+
+// updateStandby runs at each flush.
+func (r *Replica) updateStandby() {
+	now, previous := r.now.Monotonic, r.lastFlush.Monotonic
+	if r.wasActive {
+		stall := max(now-previous-r.limits.ActiveInterval, 0).Seconds()
+		r.stallSum += stall * stall / 2
+	}
+	r.wasActive = now < r.activeUntil
+	elapsed := now - r.stallWindowStart
+	if elapsed < stallWindow {
+		return
+	}
+	r.stallDelay = time.Duration(r.stallSum / elapsed.Seconds() * float64(time.Second))
+	r.stallWindowStart, r.stallSum = now, 0
+	isSlow, isNeeded := r.compareWithVoters()
+	if r.contraryCount++; isSlow == r.isStandingBy {
+		r.contraryCount = 0
+	}
+	sinceChange := now - r.standbyChangedAt
+	switch {
+	case r.isStandingBy && (isNeeded || r.contraryCount >= slowWindowCount && sinceChange >= r.standbyDuration):
+	case !r.isStandingBy && !isNeeded && r.contraryCount >= slowWindowCount:
+		if sinceChange > flapWindow {
+			r.standbyDuration = 0
+		}
+		r.standbyDuration = min(max(standbyBackoff*r.standbyDuration, minStandby), maxStandby)
+	default:
+		return
+	}
+	r.isStandingBy, r.standbyChangedAt, r.contraryCount = !r.isStandingBy, now, 0
+}
+
+// compareWithVoters reports whether the last window was slow, and whether the other voters would have no
+// site to spare without this replica.
+func (r *Replica) compareWithVoters() (isSlow, isNeeded bool) {
+	latest := r.getLatestEpoch()
+	if latest == nil {
+		return false, true
+	}
+	// A slow replica often loses contact with a peer, so it counts the voters that the epoch names.
+	voters := latest.configuration.Scheme.Live.Without(r.site) &^ r.getDrainingSites()
+	if voters.Count() <= r.getMajority() {
+		return false, true
+	}
+	var storage [knowledge.MaxSites]time.Duration
+	delays := storage[:0]
+	for site := range voters.All() {
+		delays = append(delays, r.peers[site].header.stallDelay)
+	}
+	slices.Sort(delays)
+	return r.stallDelay > max(minSlowDelay, slowFactor*delays[len(delays)/2]), false
+}
