@@ -78,12 +78,15 @@ func New(options Options, checkpoint machine.Checkpoint, records []replica.Recor
 	p := &Partition{options: options, start: time.Now()}
 	p.loop = fiber.New()
 	p.inbox.wakeLoop, p.inbox.capacity = p.loop.Resume, p.admission.getInboxCapacity(0)
+	limits := replica.NewLimits(options.Cluster.StatusInterval)
+	// A dormant partition must stay fresh enough for STALEGET.
+	limits.DormantInterval = max(limits.IdleInterval, min(limits.DormantInterval, options.Cluster.StaleReadLimit/4))
 	var err error
 	p.replica, err = replica.New(replica.Options{
 		Site:      options.Site,
 		SiteCount: len(options.Cluster.Sites),
 		Machine:   options.Machine,
-		Limits:    replica.NewLimits(options.Cluster.StatusInterval),
+		Limits:    limits,
 		Random:    func() uint64 { return rand.Uint64() | 1 },
 	}, p.readClock(), replica.Checkpoint(checkpoint), records)
 	if err != nil {
