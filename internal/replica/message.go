@@ -6,7 +6,7 @@ import (
 )
 
 // messageFormatVersion versions the messages between replicas.
-const messageFormatVersion = 3
+const messageFormatVersion = 4
 
 // Message is what one replica sends to another in one flush. It can be received only once.
 type Message struct {
