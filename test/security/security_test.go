@@ -11,6 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/bench"
 	"github.com/vurelia/onetrip/internal/history"
 	"github.com/vurelia/onetrip/internal/localcluster"
+	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/security"
 	"github.com/vurelia/onetrip/internal/workload"
 )
@@ -52,6 +53,23 @@ func TestUsersReloadAndSecretsStayHidden(t *testing.T) {
 		if bytes.Contains(shown, []byte(secret)) {
 			t.Errorf("the output or the log contains %q", secret)
 		}
+	}
+}
+
+func TestCommandsWorkAcrossGrowth(t *testing.T) {
+	const grownNodeCount = 6
+	source := startCluster(t, localcluster.Options{BasePort: clustertest.ReservePorts(t, localcluster.GetPortCount(grownNodeCount))})
+	target := startCluster(t, localcluster.Options{})
+	source.writeFile("keys.jsonl", []byte(`{"key":"seat","value":"taken"}`+"\n"))
+	source.expectSuccess("import --input keys.jsonl --address ADMIN")
+	source.ApplyFault("resize", "2")
+	for _, line := range []string{"reconfigure --config cluster.toml", "slots rebalance --address ADMIN", "safe-to-stop --wait 45s --address ADMIN"} {
+		source.expectSuccess(line)
+	}
+	source.expectSuccess("backup --output backup --address ADMIN")
+	target.expectSuccess("restore --address ADMIN --input " + source.getPath("backup"))
+	if exported := target.expectSuccess("export --address ADMIN"); !bytes.Contains(exported, []byte(`"taken"`)) {
+		t.Errorf("exported %q, expected the imported key", exported)
 	}
 }
 
