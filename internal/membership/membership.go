@@ -57,6 +57,9 @@ type Partition struct {
 	State State    `json:"state"`
 	// MovingSite is the site whose replica moves, in the states of a move.
 	MovingSite knowledge.Site `json:"moving_site,omitempty"`
+	// OldNode held the moving replica. It keeps its peers until the move ends, since its clients' commands
+	// go through them meanwhile.
+	OldNode string `json:"old_node,omitempty"`
 	// MinimumVersion is the oldest membership that the sender of a replica message may have.
 	MinimumVersion Version `json:"minimum_version,omitempty"`
 }
@@ -159,6 +162,9 @@ func (m *Membership) Resolve(known *config.Cluster, previous *Membership) (*conf
 	assignments := make([]placement.Assignment, len(m.Partitions))
 	for index, partition := range m.Partitions {
 		assignments[index] = placement.Assignment{ID: partition.ID, IsFounding: partition.State == StateFounding}
+		if partition.OldNode != "" {
+			assignments[index].Guests = []config.NodeID{ids[partition.OldNode]}
+		}
 		for _, name := range partition.Nodes {
 			assignments[index].Nodes = append(assignments[index].Nodes, ids[name])
 		}

@@ -83,6 +83,7 @@ func (p *planner) stopReplicas(step *Step) *Step {
 	for _, id := range step.Partitions {
 		partition := p.next.FindPartition(id)
 		partition.State, partition.MovingSite = StateStopped, step.Site
+		partition.OldNode = cmp.Or(partition.OldNode, partition.Nodes[step.Site])
 	}
 	return step
 }
@@ -113,6 +114,9 @@ func (p *planner) continueMove() *Step {
 		return describeStep(step, "start %s on %s", formatList("node", step.RequiredNodes))
 	}
 	step.Action, step.Partitions = ActionAwaitReplicas, p.changeState(StateJoining, StateActive)
+	for _, id := range step.Partitions {
+		p.next.FindPartition(id).OldNode = ""
+	}
 	return describeStep(step, "catch up %s on %s, then delete the old files", formatList("node", step.getNodes(p.current)))
 }
 

@@ -63,6 +63,16 @@ func TestPlanMovesOnlyWhatIsNeeded(t *testing.T) {
 	}
 }
 
+func TestOldNodeKeepsItsPeersUntilItsSuccessorServes(t *testing.T) {
+	cluster := buildCluster("a:01", "b:01", "c:01")
+	for _, step := range New(cluster, 1).PlanSteps(NewTarget(buildCluster("a:02", "b:01", "c:01")), isAlwaysReachable)[:4] {
+		_, layout := step.Next.Resolve(cluster, step.Next)
+		if actual, expected := layout.GetPeers(1), []config.NodeID{0, 3, 5, 6}; !slices.Equal(actual, expected) {
+			t.Errorf("after %q the peers of a1 are %v, expected %v", step.Description, actual, expected)
+		}
+	}
+}
+
 func TestUnreachableReplicaMovesFirst(t *testing.T) {
 	steps := New(buildCluster("a:0", "b:0", "c:0"), 1).PlanSteps(NewTarget(buildCluster("a:1", "b:0", "c:1")), func(name string) bool { return name != "c0" })
 	if actual, expected := steps[1].Description, "drain and stop partition 0 on node c0"; actual != expected {
@@ -144,6 +154,9 @@ func checkStep(t *testing.T, previous *Membership, step *Step) {
 	}
 	for _, partition := range next.Partitions {
 		old := previous.FindPartition(partition.ID)
+		if partition.OldNode != "" && next.FindNode(partition.OldNode).IsLeaving {
+			t.Fatalf("%q lets the old node of %+v leave", step.Description, partition)
+		}
 		if old == nil && partition.ID < previous.NextPartition {
 			t.Fatalf("%q reuses the ID %d", step.Description, partition.ID)
 		}

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -150,11 +152,15 @@ func (n *node) exchangeMembership(ctx context.Context, peer config.NodeID) error
 
 // exchangeWithMembers returns, by name, the errors of the members that may lack the node's membership.
 func (n *node) exchangeWithMembers(ctx context.Context, v *view) map[string]error {
+	return n.exchangeWithNodes(ctx, v, v.placement.GetNodes())
+}
+
+func (n *node) exchangeWithNodes(ctx context.Context, v *view, ids []config.NodeID) map[string]error {
 	var mutex sync.Mutex
 	failures := map[string]error{}
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentExchanges)
-	for _, id := range v.placement.GetNodes() {
+	for _, id := range ids {
 		group.Go(func() error {
 			if err := n.exchangeMembership(ctx, id); err != nil {
 				mutex.Lock()
@@ -200,25 +206,16 @@ func (n *node) followMembership(ctx context.Context) {
 	}
 }
 
-// forgetStoppedNodes drops the leaving nodes of this site that no longer answer, if this node is the
-// site's first that stays.
+// forgetStoppedNodes drops the leaving nodes that no longer answer. The nodes of the first partition do that.
 func (n *node) forgetStoppedNodes(ctx context.Context) {
 	v := n.view.Load()
-	var first string
-	var stopped []string
-	for _, member := range v.membership.Nodes {
-		if member.Site == v.cluster.GetSite(n.self) && !member.IsLeaving && first == "" {
-			first = member.Name
-		}
-	}
-	if first != v.cluster.Nodes[n.self].Name {
+	if v.placement.GetNode(v.membership.Partitions[0].ID, v.cluster.GetSite(n.self)) != n.self {
 		return
 	}
-	for _, id := range v.placement.GetSiteNodes(v.cluster.GetSite(n.self)) {
-		if name := v.cluster.Nodes[id].Name; v.membership.FindNode(name).IsLeaving && n.exchangeMembership(ctx, id) != nil {
-			stopped = append(stopped, name)
-		}
-	}
+	leaving := slices.DeleteFunc(v.placement.GetNodes(), func(id config.NodeID) bool {
+		return !v.membership.FindNode(v.cluster.Nodes[id].Name).IsLeaving
+	})
+	stopped := slices.Collect(maps.Keys(n.exchangeWithNodes(ctx, v, leaving)))
 	if len(stopped) > 0 && n.proposeMembership(ctx, v, v.membership.WithoutNodes(stopped)) == nil {
 		n.exchangeWithMembers(ctx, n.view.Load())
 	}

@@ -19,6 +19,8 @@ type Assignment struct {
 	Nodes []config.NodeID
 	// IsFounding marks a partition that is being added to a running cluster, and owns no slot yet.
 	IsFounding bool
+	// Guests hold no replica of the partition, but are peers of its replicas at other sites.
+	Guests []config.NodeID
 }
 
 // Map is the placement of a cluster. It is immutable, and safe for concurrent use.
@@ -74,18 +76,29 @@ func Build(cluster *config.Cluster, members []config.NodeID, assignments []Assig
 	return m
 }
 
-// addGuests links each member without a replica to the other sites' replicas of some partition. It needs
-// them for its clock, and to reach a partition that does not serve at its own site.
+// addGuests links the guests of assignments, and makes each other member without a replica the guest of
+// some partition. It needs remote peers for its clock, and to reach a partition that does not serve at its site.
 func (m *Map) addGuests(assignments []Assignment) {
 	m.guestPeers = make([][]config.NodeID, len(m.nodeSites))
+	isGuest := make([]bool, len(m.nodeSites))
+	addGuest := func(guest config.NodeID, hosts []config.NodeID) {
+		isGuest[guest] = true
+		for _, host := range hosts {
+			if m.nodeSites[host] != m.nodeSites[guest] {
+				m.guestPeers[guest], m.guestPeers[host] = append(m.guestPeers[guest], host), append(m.guestPeers[host], guest)
+			}
+		}
+	}
+	for _, assignment := range assignments {
+		for _, guest := range assignment.Guests {
+			addGuest(guest, assignment.Nodes)
+		}
+	}
 	for site, nodes := range m.siteNodes {
-		// Node indexes differ between processes, so every guest of a site uses the same partition.
-		hosts := assignments[site%len(assignments)].Nodes
-		for _, guest := range nodes {
-			for hostSite, host := range hosts {
-				if len(m.nodePartitions[guest]) == 0 && hostSite != site {
-					m.guestPeers[guest], m.guestPeers[host] = append(m.guestPeers[guest], host), append(m.guestPeers[host], guest)
-				}
+		for _, node := range nodes {
+			if len(m.nodePartitions[node]) == 0 && !isGuest[node] {
+				// Node indexes differ between processes, so the partition depends on the site alone.
+				addGuest(node, assignments[site%len(assignments)].Nodes)
 			}
 		}
 	}

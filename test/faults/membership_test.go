@@ -239,7 +239,7 @@ func TestShrinkingResumesAfterCrashOfEverything(t *testing.T) {
 	})
 	c.ApplyFault("kill", c.sites...)
 	c.Restart()
-	<-result
+	t.Logf("the interrupted action returned: %v", <-result)
 	c.checkSlotBalance(0, 1, 2)
 	c.checkWrites(c.sites...)
 	c.checkStores()
