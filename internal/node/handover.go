@@ -136,7 +136,7 @@ func (n *node) importSlots(ctx context.Context, source *partition.Partition, sna
 		if err != nil {
 			return err
 		}
-		defer newer.Close() //nolint:revive // at most maxCopyPasses times
+		defer newer.Close() // at most maxCopyPasses times
 		if err := writer.WriteDifference(ctx, snapshot, newer); err != nil {
 			return err
 		}

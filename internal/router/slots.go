@@ -58,7 +58,7 @@ func (r *Router) ListInterruptedPartitions() (interrupted []slotmap.PartitionID)
 	for index, home := range c.homeRoutes {
 		switch id := slotmap.PartitionID(index); {
 		case home.link != nil && home.link.isOnDemand:
-		case home.isServing(id):
+		case home.isServing(id) && (home.local == nil || !c.isWithdrawn):
 			c.hasServed[id] = true
 		case c.hasServed[id]:
 			interrupted = append(interrupted, id)

@@ -127,13 +127,14 @@ func checkKeySet(ctx context.Context, client *redis.Client, keys []string, keyCo
 }
 
 func checkScan(ctx context.Context, client *redis.Client, keys []string) error {
-	var scanned []string
-	iterator := client.Scan(ctx, 0, "fixed:*", 200).Iterator()
-	for iterator.Next(ctx) {
-		scanned = append(scanned, iterator.Val())
+	scanned, cursor, err := client.Scan(ctx, 0, "fixed:*", 200).Result()
+	for err == nil && cursor != 0 {
+		var page []string
+		page, cursor, err = client.Scan(ctx, cursor, "fixed:*", 200).Result()
+		scanned = append(scanned, page...)
 	}
-	if slices.Sort(scanned); iterator.Err() != nil || !slices.Equal(scanned, slices.Sorted(slices.Values(keys))) {
-		return fmt.Errorf("SCAN returned %d of %d keys, and the error %w", len(scanned), len(keys), iterator.Err())
+	if slices.Sort(scanned); err != nil || !slices.Equal(scanned, slices.Sorted(slices.Values(keys))) {
+		return fmt.Errorf("SCAN returned %d of %d keys, and the error %w", len(scanned), len(keys), err)
 	}
 	return nil
 }
@@ -211,7 +212,7 @@ func TestHandoverFailsNoCommandAndKeepsEveryKindOfRow(t *testing.T) {
 		return nil
 	})
 	c.waitUntil("the new slots in CLUSTER SLOTS", func(ctx context.Context) error {
-		ranges, err := reader.ClusterSlots(ctx).Result()
+		ranges, err := reader.ClusterSlots(ctx).Result() //nolint:staticcheck // cluster clients still send it
 		if slices.ContainsFunc(ranges, func(slots redis.ClusterSlot) bool { return slots.Nodes[0].Addr == c.getNode("tokyo/3").ClientAddress }) {
 			return fmt.Errorf("the emptied node still has slots: %v", ranges)
 		}
