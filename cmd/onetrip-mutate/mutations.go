@@ -202,7 +202,7 @@ var mutations = []mutation{
 		"sim.TestFault06DamagedVoterWaitsUntilItHasCaughtUp"},
 	{"rule 6: a new incarnation answers barriers", "replica/read.go",
 		"if e.configuration.Members[r.site] != r.member {", "if false {",
-		"sim.TestFault06DamagedVoterWaitsUntilItHasCaughtUp"},
+		"replica.TestRule6ReplyOfSuccessorCoversNoEarlierEpoch"},
 	{"rule 6: a rollback is not detected", "replica/peer.go",
 		"bootVersion < previous.version", "bootVersion < 0",
 		"sim.TestFault06DamagedVoterWaitsUntilItHasCaughtUp"},

@@ -116,3 +116,18 @@ func TestRule6ReplyCountsOnlyOnceItsEpochIsKnown(t *testing.T) {
 	a.addBarrierReply(b.site, a.lastBarrier, 1, b.collectHoldings())
 	requireCondition(t, a.getRepliers(a.barriers[0]).Count() == 1, "only the reader's own reply counts")
 }
+
+// Only the replaced incarnation and site c hold x, so the successor's holdings are no evidence of epoch 1.
+func TestRule6ReplyOfSuccessorCoversNoEarlierEpoch(t *testing.T) {
+	a, b, c := startNodes(t, buildTestPlan(false))
+	c.submit("x")
+	passCloseDeadline(a, c)
+	passCloseDeadline(a, c)
+	c.requireValue("x")
+	successor := startSuccessor(a)
+	exchangeMessages(successor, b)
+	b.addConfiguration(b.buildNextConfiguration())
+	read := b.submit("")
+	exchangeMessages(successor, b)
+	requireCondition(t, read.Reply == nil && b.getRepliers(b.barriers[0]).Has(successor.site), "the successor's reply counts, and the read waits for x")
+}
