@@ -12,7 +12,7 @@ const (
 	watchdogInterval = 40 * time.Millisecond
 	// maxWorkerLoad is the share of its time that each worker may be busy before another one is added.
 	// The load is a moving average over about loadSmoothing checks.
-	maxWorkerLoad = 0.7
+	maxWorkerLoad = 0.8
 	loadSmoothing = 3
 	// moderationWindow is the longest time between two inputs that counts as frequent input.
 	moderationWindow = 5 * PollInterval / 2
@@ -40,8 +40,9 @@ type scheduler struct {
 	// inputTime is the last poll that found a ready socket. Until moderationEnd, sockets cause no wake-up.
 	inputTime, moderationEnd time.Duration
 
-	workerCount, idleWorkerCount, targetWorkerCount int
-	hasWork                                         sync.Cond
+	requestTime                                                   time.Duration // of the last wake-up of a worker
+	workerCount, runningCount, idleWorkerCount, targetWorkerCount int
+	hasWork                                                       sync.Cond
 	// hasPolled and busyTime record progress since the watchdog's last check.
 	hasPolled bool
 	busyTime  time.Duration
@@ -76,10 +77,21 @@ func (s *scheduler) resumeLocked(f *Fiber) {
 	f.isSuspended = false
 	f.cancelTimer()
 	s.runnable.pushFiber(f, s.now, f.priority == priorityUrgent)
-	if s.idleWorkerCount > 0 {
-		s.hasWork.Signal()
-	} else {
+	s.requestWorkerLocked()
+}
+
+// requestWorkerLocked wakes a sleeping or idle worker. While another one runs, and so will look at the
+// queue soon, it does that once a PollInterval at most, so that each wake-up finds a batch of fibers.
+func (s *scheduler) requestWorkerLocked() {
+	if s.runningCount > 0 && s.now-s.requestTime < PollInterval {
+		return
+	}
+	if s.isSleeping {
+		s.requestTime = s.now
 		s.interruptSleepLocked()
+	} else if s.idleWorkerCount > 0 && s.runningCount > 0 {
+		s.requestTime = s.now
+		s.hasWork.Signal()
 	}
 }
 
@@ -116,8 +128,8 @@ func (s *scheduler) runWorker() {
 // runNextLocked runs the first runnable fiber until it suspends, with the mutex unlocked.
 func (s *scheduler) runNextLocked() {
 	f, startTime := s.runnable.popFiber(), s.readClockLocked()
-	if s.idleWorkerCount > 0 && (!s.isPolling || !s.runnable.isEmpty()) {
-		s.hasWork.Signal()
+	if s.runningCount++; !s.runnable.isEmpty() {
+		s.requestWorkerLocked()
 	}
 	s.mutex.Unlock()
 	awaited, isAlive := f.runUntilSuspended()
@@ -125,6 +137,7 @@ func (s *scheduler) runNextLocked() {
 	duration := s.readClockLocked() - startTime
 	s.runnable.recordRun(f, duration)
 	s.busyTime += duration
+	s.runningCount--
 	if !isAlive {
 		return
 	}
@@ -196,8 +209,9 @@ func (s *scheduler) runWatchdog() {
 		elapsed := s.readClockLocked() - checkTime
 		load += (min(float64(s.busyTime)/float64(elapsed), float64(s.workerCount)) - load) / loadSmoothing
 		s.targetWorkerCount = min(1+int(load/maxWorkerLoad), s.maxBusyWorkerCount)
-		if !s.hasPolled && !s.isPolling && s.idleWorkerCount == 0 {
-			s.targetWorkerCount = s.workerCount + 1
+		if !s.hasPolled && !s.isPolling {
+			s.targetWorkerCount = s.runningCount + 1
+			s.hasWork.Signal()
 		}
 		if s.workerCount < s.targetWorkerCount {
 			s.workerCount++

@@ -137,7 +137,10 @@ func (s *stream) getProposal(number sequence) *proposal {
 // getProposalsAfter returns the retained proposals above the given sequence, as getProposal does.
 func (s *stream) getProposalsAfter(number sequence) iter.Seq2[sequence, *proposal] {
 	return func(yield func(sequence, *proposal) bool) {
-		for next := max(number, s.base) + 1; next <= s.getCount() && yield(next, s.getProposal(next)); next++ {
+		for next := max(number, s.base) + 1; next <= s.getCount(); next++ {
+			if !yield(next, s.getProposal(next)) {
+				return
+			}
 		}
 	}
 }
