@@ -131,7 +131,8 @@ func (r *Replica) chooseClose(s *stream) order.Timestamp {
 			return order.MaxTimestamp
 		}
 		return truncateTimestamp(r.now.Timestamp.Add(s.role.Offset))
-	case !r.getLatestEpoch().configuration.hasVoter(s.origin, configuration.Members[s.origin]):
+	case !r.getLatestEpoch().configuration.hasVoter(s.origin, configuration.Members[s.origin]) && !r.getDrainingSites().Has(s.origin):
+		// A draining origin ends its own streams at the switch time, and may propose until then.
 		return order.MaxTimestamp
 	default:
 		// The previous flush's time is used, because after a pause of this process the proposals that

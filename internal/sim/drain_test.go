@@ -33,7 +33,12 @@ func TestDrainedSiteStopsWithoutRecovery(t *testing.T) {
 				if c.GetTime() > end {
 					t.Fatalf("%s: site %d is not drained after 3 s", preset, site)
 				}
-				writes = append(writes, submitWrites(t, c, others, time.Millisecond)...)
+				// Routers need a moment to learn of the drain.
+				writers := others
+				if end-c.GetTime() > 2700*time.Millisecond {
+					writers = c.GetSites()
+				}
+				writes = append(writes, submitWrites(t, c, writers, time.Millisecond)...)
 			}
 			c.GetNode(site).Crash(false)
 			after := submitWrites(t, c, others, time.Second)
