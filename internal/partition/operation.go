@@ -53,7 +53,8 @@ func (p *Partition) startOperation(submitted *submission) {
 		return
 	}
 	if isWrite {
-		operation.Keys = append(operation.Keys, p.options.Machine.FindHiddenKeys(p.now.Timestamp, operation.Payload)...)
+		// The replica sorts the result in place, and the router may submit the original Keys again.
+		operation.Keys = append(slices.Clip(operation.Keys), p.options.Machine.FindHiddenKeys(p.now.Timestamp, operation.Payload)...)
 	}
 	p.recordStart(operation)
 	// The request's timeout counts from its arrival.
