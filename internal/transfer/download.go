@@ -71,7 +71,7 @@ func (d *download) readSegments(ctx context.Context) error {
 			for read.FirstSlot <= read.LastSlot && ctx.Err() == nil {
 				lastSlot, err := d.readPart(ctx, read)
 				if err != nil {
-					return fmt.Errorf("read slots %d to %d: %w", read.FirstSlot, read.LastSlot, err)
+					return fmt.Errorf("slots %d to %d: %w", read.FirstSlot, read.LastSlot, err)
 				}
 				read.FirstSlot = lastSlot + 1
 			}

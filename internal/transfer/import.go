@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -229,11 +230,18 @@ func (w *windowWriter) writeWindows(ctx context.Context, windows <-chan window) 
 
 // writeWindow writes the keys with refunds after the others, which may be their counters.
 func (w *windowWriter) writeWindow(ctx context.Context, written window) error {
+	amount, rowCount := written.progress.DoneAmount-w.job.Progress.DoneAmount, len(written.passes[0])+len(written.passes[1])
+	var shownAmount atomic.Int64
+	showShare := func(keyCount int) {
+		share := amount * int64(keyCount) / int64(rowCount)
+		shownAmount.Add(share)
+		w.bar.AddDone(share)
+	}
 	for pass, passRows := range written.passes {
-		if err := w.cluster.writeRows(ctx, fmt.Sprintf("%s/%d/%d", w.id, written.progress.WindowCount, pass), passRows, func(int) {}); err != nil {
+		if err := w.cluster.writeRows(ctx, fmt.Sprintf("%s/%d/%d", w.id, written.progress.WindowCount, pass), passRows, showShare); err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}
 	}
-	w.bar.AddDone(written.progress.DoneAmount - w.job.Progress.DoneAmount)
+	w.bar.AddDone(amount - shownAmount.Load())
 	return nil
 }
