@@ -8,11 +8,13 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// The rates are in write cost per second, for one partition.
+// The rates are in write cost per second, for one partition. At maxWriteRate the unacknowledged data for
+// a peer 250 ms away stays near half of the replica's send window; a full window delays the site's clients
+// by a round trip. See journal/data-transfers.md.
 const (
 	minWriteRate     = 4 << 20
 	initialWriteRate = 12 << 20
-	maxWriteRate     = 64 << 20
+	maxWriteRate     = 40 << 20
 	// writeBurstCost is the work that reaches a partition's loop at once, about a millisecond.
 	writeBurstCost = 128 << 10
 	// A round lasts until a write that started roundLength after its beginning is answered.

@@ -22,8 +22,9 @@ import (
 const (
 	methodWriteRows method = "write-rows"
 
-	// A row write costs the size of its payload, writeKeyCost for each key and writeOperationCost.
-	writeKeyCost       = 256
+	// A row write costs writeByteCost for each byte of its payload, writeKeyCost for each key and writeOperationCost.
+	writeByteCost      = 3
+	writeKeyCost       = 64
 	writeOperationCost = 1024
 	// The proposals of a chunk that fail are repeated after rowRetryDelay, for up to rowRetryTimeout.
 	rowRetryDelay   = 200 * time.Millisecond
@@ -120,7 +121,7 @@ func (s *dataServer) submitOperations(ctx context.Context, operations []command.
 			replies[index] = bytes.Clone(reply)
 			answers.Done()
 		})
-		unpaidCost += len(operation.Payload) + writeKeyCost*len(operation.Keys) + writeOperationCost
+		unpaidCost += writeByteCost*len(operation.Payload) + writeKeyCost*len(operation.Keys) + writeOperationCost
 		if unpaidCost >= writeBurstCost/2 || index == len(operations)-1 {
 			err, unpaidCost = waitForCost(ctx, pacer.limiter, int(float64(unpaidCost)/speed)), 0
 		}

@@ -28,10 +28,10 @@ const (
 	methodRecordComparison method = "record-comparison"
 
 	// A partition's coordinator compares rows of comparisonCost, as a scanPacer counts it, and then
-	// pauses for comparisonInterval. That is about 250,000 small rows.
+	// pauses for comparisonInterval. That is about 80,000 small rows.
 	comparisonInterval = 10 * time.Second
-	comparisonCost     = 64 << 20
-	// comparisonSpeed spreads the scan over about a second.
+	comparisonCost     = 20 << 20
+	// comparisonSpeed spreads the scan over about a third of a second.
 	comparisonSpeed = 0.25
 	// positionLead is how far ahead the position of a comparison lies, so that every replica hears of it in
 	// time. It exceeds dialTimeout.
