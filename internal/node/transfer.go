@@ -16,7 +16,7 @@ import (
 )
 
 // snapshotBytesPerSecond throttles one snapshot transfer, to leave the sender's disk, processor and
-// link to commits.
+// link to commits. It ends once the log that the receiver needs afterwards fills half of its limit.
 const snapshotBytesPerSecond = 48 << 20
 
 // fetchSnapshot stages a snapshot from one of sources. The choice is random, so that one faulty
@@ -42,20 +42,23 @@ func (n *node) sendSnapshot(ctx context.Context, id placement.PartitionID, outpu
 		return fmt.Errorf("partition %d is not placed on this node", id)
 	}
 	return source.UseSnapshot(ctx, order.Position{}, func(snapshot *machine.Snapshot) error {
-		_, err := snapshot.WriteTo(&throttledWriter{output: output, start: time.Now()})
+		_, err := snapshot.WriteTo(&throttledWriter{output: output, start: time.Now(), isUrgent: source.IsRetentionHalfFull})
 		return err
 	})
 }
 
-// throttledWriter keeps the mean rate since start within snapshotBytesPerSecond.
+// throttledWriter keeps the mean rate since start within snapshotBytesPerSecond, unless isUrgent.
 type throttledWriter struct {
 	output    io.Writer
 	start     time.Time
 	byteCount int64
+	isUrgent  func() bool
 }
 
 func (w *throttledWriter) Write(data []byte) (int, error) {
-	time.Sleep(time.Until(w.start.Add(time.Duration(float64(w.byteCount) / snapshotBytesPerSecond * float64(time.Second)))))
+	if !w.isUrgent() {
+		time.Sleep(time.Until(w.start.Add(time.Duration(float64(w.byteCount) / snapshotBytesPerSecond * float64(time.Second)))))
+	}
 	w.byteCount += int64(len(data))
 	return w.output.Write(data)
 }

@@ -52,6 +52,11 @@ func (p *Partition) installSnapshot(staged *machine.Staged, transferTime time.Du
 	p.options.Logger.Info("installed a snapshot", "position", checkpoint.Position, "transfer_time", transferTime)
 }
 
+// IsRetentionHalfFull reports whether the log kept for a lagging site has reached half of its limit.
+func (p *Partition) IsRetentionHalfFull() bool {
+	return p.GetStatus().RetainedBytes > replica.NewLimits(p.options.Cluster.StatusInterval).GetLaggardBytes()/2
+}
+
 // UseSnapshot calls use with the result of TakeSnapshot, and closes that.
 func (p *Partition) UseSnapshot(ctx context.Context, position order.Position, use func(*machine.Snapshot) error) error {
 	snapshot, err := p.TakeSnapshot(ctx, position)

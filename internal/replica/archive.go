@@ -13,8 +13,15 @@ import (
 // peer. That is several seconds of traffic, so it has no pointer for each proposal that the garbage
 // collector would have to follow. See journal/proposal-archive.md.
 
-// maxChunkBytes ends a chunk. The remaining proposals wait for the next one.
-const maxChunkBytes = 16 << 20
+const (
+	// maxChunkBytes ends a chunk. The remaining proposals wait for the next one.
+	maxChunkBytes = 16 << 20
+	// chunkOverheadBytes and archivedOverheadBytes approximate the memory of a chunk and of one of its
+	// proposals, apart from their keys and payloads.
+	chunkOverheadBytes, archivedOverheadBytes = 256, 40
+	// archiveSaving is what archiving takes off proposal.getSize.
+	archiveSaving = proposalOverheadBytes - archivedOverheadBytes
+)
 
 // archiveChunk is consecutive proposals through the sequence last.
 type archiveChunk struct {
@@ -37,7 +44,12 @@ type archivedHeader struct {
 func (r *Replica) archiveProposals() {
 	for _, e := range r.epochs {
 		for index := range e.streams {
-			r.output.Record = e.streams[index].archiveProposals(r.stable, r.output.Record)
+			s := &e.streams[index]
+			previousCount := s.archivedCount
+			r.output.Record = s.archiveProposals(r.stable, r.output.Record)
+			if addedCount := int(s.archivedCount - previousCount); addedCount > 0 {
+				r.retainedBytes += chunkOverheadBytes - addedCount*archiveSaving
+			}
 		}
 	}
 }
@@ -96,15 +108,16 @@ func (s *stream) getTally(number sequence) *tally {
 	return &h.tally
 }
 
-// discardPrefix raises the base to count, which may lie beyond the held proposals, and returns the sum
-// of the sizes of those that it drops.
+// discardPrefix raises the base to count, which may lie beyond the held proposals, and returns the
+// retained bytes that this frees.
 func (s *stream) discardPrefix(count sequence) (size int) {
 	for s.base < count && len(s.archive) > 0 {
 		chunk := &s.archive[0]
-		size += int(chunk.headers[0].size)
+		size += int(chunk.headers[0].size) - archiveSaving
 		s.base, s.archivedCount = s.base+1, s.archivedCount-1
 		if chunk.headers = chunk.headers[1:]; len(chunk.headers) == 0 {
 			s.archive[0], s.archive = archiveChunk{}, s.archive[1:]
+			size += chunkOverheadBytes
 		}
 	}
 	discarded := s.proposals[:min(count, s.getCount())-s.base]

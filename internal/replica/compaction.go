@@ -15,6 +15,9 @@ const (
 	connectedRetentionFactor = 8
 )
 
+// GetLaggardBytes returns the most log that is kept for a connected site.
+func (l Limits) GetLaggardBytes() int { return connectedRetentionFactor * l.RetainedBytes }
+
 // base is the state that replaces everything at or below a floor. Only the floor's epoch is cut.
 type base struct {
 	floor         order.Position
@@ -73,7 +76,7 @@ func (r *Replica) chooseFloor() order.Position {
 		durable = append(durable, h.durable)
 		isWaitedFor := r.retainedBytes < r.limits.RetainedBytes && (h.member.Boot == 0 || !h.durable.IsBefore(r.floor))
 		if r.connected.Has(site) {
-			isWaitedFor = r.retainedBytes < connectedRetentionFactor*r.limits.RetainedBytes
+			isWaitedFor = r.retainedBytes < r.limits.GetLaggardBytes()
 		}
 		if isWaitedFor && h.durable.IsBefore(floor) {
 			floor = h.durable
