@@ -5,7 +5,7 @@
 With only fixed bounds (65,536 requests a replica), overload filled every queue until requests timed out. One round
 of the event loop then took longer than the silence timeout, so sites suspected each other.
 
-## Options
+## First options
 
 Ring7, seven nodes pinned to seven cores, the on-sale for 10 s, one run each, on a machine with a load average of 17 to
 35 from other work. Those cores serve about 190,000 operations/s. Scale 0.4 offers 220,000 and scale 0.8 offers 440,000.
@@ -20,12 +20,35 @@ Ring7, seven nodes pinned to seven cores, the on-sale for 10 s, one run each, on
 No run had a wrong answer. Saturation is measured as the time between the loop's steps. Latency would be the wrong
 signal: it also rises when a site fails, and nothing should be refused then.
 
+The last of these answered every request definitely, but it sank to its minimum: reading and refusing requests kept the loop's
+steps far apart whatever the limit was. It also reacted only after 250 ms, and only to its own node, although six sevenths of a replica's
+writes are admitted elsewhere.
+
+## Second options
+
+Seven machines of 4 cores with delays in the network, one node each, generators on other machines. The normal load is 110,000
+operations/s. One run each; the machines lost 0 to 18% of their time to other guests unless stated.
+
+| Variant | Offered | Answered each second | Mean write | New epochs |
+| --- | --- | --- | --- | --- |
+| The first choice | 8 times | 73,000 to 115,000 after two seconds | 420 to 540 ms | 4 |
+| Client connections at low priority; a limit that is always on; peers' delays in the header; delay = time-weighted step length | 8 times | 75,000 to 99,000 after two seconds | 200 to 260 ms | 1 |
+| Delay = mean step length; two machines lost 40% of their time | 4 times | 99,000 to 181,000 | 180 to 330 ms | 6 |
+| The same with those two replaced | 4 times | 183,000 to 275,000 | 170 to 250 ms | 0 |
+
+The time-weighted length was the wrong guess. It is what an arriving input waits, but on a virtual machine it mostly measures
+preemption, which no limit cures. A preempted loop catches up with many short steps, and a saturated one has only long ones.
+
 ## Choice
 
-The last. It is the only one that answered every request definitely, and waiting means that a bulk load on a few
-connections slows down instead of failing.
+- The limit counts keys and kibibytes in flight. It rests at 8,192, grows by at most 12% in 50 ms, and steers three delays to their targets: the
+  step length of this replica and of the second slowest voter, that of the slowest voter, and the queue of client connections.
+- A client that slows down, such as a bulk load, waits for up to 1 s and gets no error. Once the queue has overflowed, it is cut to an
+  eighth of the limit, so the admitted requests stay fast. The inbox refuses the rest on the client's fiber, not on the loop.
+- Each partition has its own limit, with a minimum of 512, so a hot one does not starve a cold one on the same node.
+- Client connections run after replication, but get half of a saturated thread.
+- The scheduler adds a thread at 80% load, not at 100%. With a threshold of 95%, three runs at twice the normal load took 1.51, 1.83 and 2.16 floors, against
+  1.16, 1.40 and 1.53 with 70%, for about 10% less CPU. Those runs were disturbed by a starved machine; see [the standby](slow-replica.md).
 
-**It misses the goal of 80% of peak goodput** at twice the capacity. Reading and refusing a request took about a quarter
-of the node's CPU, which keeps the loop looking saturated, so the limit sinks to its minimum. The root cause is that
-client connections and replication share one run queue. The next step is to run the partition loop and the peer
-connections first, and to take the signal from how long client connections wait for their turn.
+A refusal still costs about 7 µs on these machines, against about 35 µs for an answered operation over all replicas. Refusing before the
+command is compiled and routed would save about half of that, and is not built.
