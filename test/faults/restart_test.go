@@ -35,7 +35,7 @@ func TestRollingRestartOf35Nodes(t *testing.T) {
 		t.Fatal(err)
 	}
 	c := startWorkloadCluster(t, load, localcluster.Options{NodesPerSite: 5})
-	t.Log(c.runRollingRestart(110*time.Second, 2).FormatText(true))
+	t.Log(c.runRollingRestart(140*time.Second, 2).FormatText(true))
 }
 
 // restartedNode is one node of a rolling restart, and the state that its writers need.
