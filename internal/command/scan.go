@@ -15,6 +15,8 @@ const (
 	maxScanCount = 1024
 	// maxScanCost ends a page early. A key costs its length, times that of the pattern if there is one.
 	maxScanCost = MaxReplyBytes / 2
+	// firstCountRowLimit bounds the first pair of scans of countKeys.
+	firstCountRowLimit = 1024
 )
 
 // cursor is a SCAN position: a slot above the 32-bit hash prefix of a record's storage key. It stays
@@ -69,34 +71,51 @@ func (x *executor) runPartitionRead(i *instruction) {
 	case !x.isReading:
 		x.reply.writeError(errors.New("ERR SCAN and DBSIZE cannot run as a proposal"))
 	case i.opcode == opcodeCountKeys:
-		x.reply.writeInteger(x.state.GetKeyCount() - x.countForeignKeys(i))
+		x.reply.writeInteger(x.countKeys(i))
 	default:
 		x.runScan(i)
 	}
 }
 
-// countForeignKeys returns the number of keys outside the slots that a DBSIZE names. Only an unfinished
-// handover leaves any. It skips purged slots, where a scan would step over tombstones.
-func (x *executor) countForeignKeys(i *instruction) (keyCount int64) {
+// countKeys returns the number of keys in the slots that a DBSIZE names. The partition has others only during
+// a handover, or if the router's hints are old. It scans the named slots or the others, whichever have fewer
+// rows, and skips purged slots, where a scan would step over tombstones.
+func (x *executor) countKeys(i *instruction) int64 {
 	if !i.hasOption(optionPattern) {
-		return 0
+		return x.state.GetKeyCount()
 	}
 	counted, err := slotmap.DecodeTable(i.operand)
 	markers, markerErr := scanSlotMarkers(x.state)
 	x.failure = cmp.Or(err, markerErr)
-	isForeign := func(slot slotmap.Run) bool {
+	foreign := allSlots.SelectSlots(func(slot slotmap.Run) bool {
 		return counted.FindRun(slot.First).Version == 0 && markers[slot.First].state != SlotPurged
+	})
+	for rowLimit := firstCountRowLimit; ; rowLimit *= 2 {
+		if keyCount, isComplete := x.scanKeyCount(foreign, rowLimit); isComplete {
+			return x.state.GetKeyCount() - keyCount
+		}
+		if keyCount, isComplete := x.scanKeyCount(counted, rowLimit); isComplete {
+			return keyCount
+		}
 	}
-	for _, run := range allSlots.SelectSlots(isForeign) {
+}
+
+// scanKeyCount counts the keys of slots, unless they have more than rowLimit rows.
+func (x *executor) scanKeyCount(slots slotmap.Table, rowLimit int) (keyCount int64, isComplete bool) {
+	for _, run := range slots {
 		x.state.Scan(appendSlotPrefix(nil, rowRecord, run.First), appendSlotPrefix(nil, rowRecord, run.Last+1), func(_, encoded []byte) bool {
 			var stored record
 			if x.failure = cmp.Or(x.failure, stored.decode(encoded)); stored.hasValue {
 				keyCount++
 			}
-			return true
+			rowLimit--
+			return rowLimit >= 0
 		})
+		if rowLimit < 0 {
+			return 0, false
+		}
 	}
-	return keyCount
+	return keyCount, true
 }
 
 // runScan replies with one page. A page ends only between hash prefixes, so that a full iteration
