@@ -14,6 +14,15 @@ import (
 // Version 0 is provisional: a node derives it from its configuration file until it learns another.
 type Version uint64
 
+// FoundingID tells a cluster from an earlier one of the same name, whose versions are not comparable with its own.
+// It is random, and zero in a provisional membership.
+type FoundingID uint64
+
+// ConflictsWith reports whether both IDs are known, and differ.
+func (id FoundingID) ConflictsWith(other FoundingID) bool {
+	return id != 0 && other != 0 && id != other
+}
+
 // State is the phase of a partition's life cycle.
 type State string
 
@@ -91,7 +100,8 @@ func (r *Roster) FindNode(name string) *Node {
 
 // Membership is one version of a cluster's nodes and partitions. It is immutable.
 type Membership struct {
-	Version Version `json:"version"`
+	Version  Version    `json:"version"`
+	Founding FoundingID `json:"founding,omitempty,string"`
 	Roster
 	// Partitions are in ascending order of ID. The first is never founding.
 	Partitions    []Partition           `json:"partitions"`

@@ -14,6 +14,7 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/transport"
 )
@@ -43,6 +44,8 @@ type callRequest struct {
 	Method    method                `json:"method"`
 	Partition placement.PartitionID `json:"partition"`
 	Policy    string                `json:"policy,omitempty"`
+	// Founding is the caller's. Memberships, slot hints and snapshots must not pass between foundings.
+	Founding membership.FoundingID `json:"founding,omitempty"`
 	// Arguments belong to a registered method.
 	Arguments json.RawMessage `json:"arguments,omitempty"`
 }
@@ -77,7 +80,7 @@ func (n *node) openCall(ctx context.Context, site knowledge.Site, request callRe
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	request.Version = callFormatVersion
+	request.Version, request.Founding = callFormatVersion, n.getMembership().Founding
 	return connection, json.NewEncoder(connection).Encode(request)
 }
 
@@ -138,6 +141,8 @@ func (n *node) serveCall(ctx context.Context, connection net.Conn) {
 	case err != nil:
 	case request.Version != callFormatVersion:
 		err = fmt.Errorf("call has format version %d; this binary reads version %d", request.Version, callFormatVersion)
+	case request.Founding.ConflictsWith(n.getMembership().Founding):
+		err = json.NewEncoder(connection).Encode(callResponse{Error: errOtherFounding.Error()})
 	case n.methods[request.Method] != nil:
 		err = n.methods[request.Method](ctx, request.Arguments, bufferedConnection{connection, reader})
 	case request.Method == methodSnapshot:

@@ -19,10 +19,11 @@ import (
 )
 
 // This file keeps the node's membership current. Only agreed memberships are ever passed between
-// nodes, so the one with the highest version is always right.
+// nodes, so within one founding the one with the highest version is always right.
 
 const (
 	methodExchangeMembership method = "exchange-membership"
+	methodFoundMembership    method = "found-membership"
 
 	// exchangeInterval is the period at which a node compares its membership with a random member's.
 	exchangeInterval = 5 * time.Second
@@ -31,7 +32,10 @@ const (
 	maxConcurrentExchanges      = 512
 )
 
-var errStopping = fmt.Errorf("%w: the node is stopping", admin.ErrUnavailable)
+var (
+	errStopping      = fmt.Errorf("%w: the node is stopping", admin.ErrUnavailable)
+	errOtherFounding = errors.New("the peer belongs to another founding of the cluster; stop the node of the abandoned one, and empty its data directory")
+)
 
 // membershipState is the part of a node that changes its view.
 type membershipState struct {
@@ -53,6 +57,7 @@ type membershipExchange struct {
 // setUpMembership registers the routes, call methods and tasks that change the cluster's nodes.
 func (n *node) setUpMembership() error {
 	addMethod(n, methodExchangeMembership, n.serveExchange)
+	addMethod(n, methodFoundMembership, n.serveFounding)
 	addMethod(n, methodVoteOnMembership, n.serveMembershipVote)
 	n.addRoutes(admin.NewJSONRoute("GET /membership", admin.AccessReadOnly, func(context.Context, struct{}) (*membership.Membership, error) {
 		return n.getMembership(), nil
@@ -84,6 +89,8 @@ func (n *node) adoptMembership(next *membership.Membership) error {
 		return errStopping
 	} else if next.Version <= previous.membership.Version {
 		return nil
+	} else if next.Founding.ConflictsWith(previous.membership.Founding) {
+		return errOtherFounding
 	} else if err := checkMembership(next, previous.cluster, n.self); err != nil {
 		return err
 	}
@@ -221,22 +228,39 @@ func (n *node) forgetStoppedNodes(ctx context.Context) {
 	}
 }
 
-// foundMembership gives all nodes the first membership, unless they have one. It requires all of them
-// to answer, since one that does not may belong to an existing cluster.
+// foundMembership gives all nodes the first membership, unless they have one. One fixed node does that, so
+// that concurrent requests draw one FoundingID.
 func (n *node) foundMembership(ctx context.Context) error {
 	if v := n.view.Load(); v.membership.Version == 0 {
-		for _, err := range n.exchangeWithMembers(ctx, v) {
-			if n.getMembership().Version == 0 {
-				return fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
-			}
+		founder := v.placement.GetNode(v.membership.Partitions[0].ID, 0)
+		_, err := callNode[struct{}](ctx, n, founder, methodFoundMembership, struct{}{})
+		if err == nil {
+			err = n.exchangeMembership(ctx, founder)
 		}
-		if err := n.adoptMembership(membership.New(v.cluster, 1)); err != nil {
-			return err
+		if err != nil {
+			return fmt.Errorf("node %s: %w", v.cluster.Nodes[founder].Name, err)
 		}
-		n.exchangeWithMembers(ctx, n.view.Load())
 	}
 	if n.getMembership().Version > 1 {
 		return admin.ErrInitialized
 	}
 	return nil
+}
+
+// serveFounding requires all nodes to answer, since one that does not may belong to an existing cluster.
+func (n *node) serveFounding(ctx context.Context, _ struct{}) (none struct{}, _ error) {
+	if v := n.view.Load(); v.membership.Version == 0 {
+		for _, err := range n.exchangeWithMembers(ctx, v) {
+			if n.getMembership().Version == 0 {
+				return none, fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
+			}
+		}
+		first := membership.New(v.cluster, 1)
+		first.Founding = membership.FoundingID(rand.Uint64() | 1)
+		if err := n.adoptMembership(first); err != nil {
+			return none, err
+		}
+	}
+	n.exchangeWithMembers(ctx, n.view.Load())
+	return none, nil
 }

@@ -82,7 +82,8 @@ func (n *node) openStream(ctx context.Context, target config.NodeID, name method
 		}
 	}
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	return connection, json.NewEncoder(connection).Encode(callRequest{Version: callFormatVersion, Method: name, Arguments: encoded})
+	request := callRequest{Version: callFormatVersion, Founding: n.getMembership().Founding, Method: name, Arguments: encoded}
+	return connection, json.NewEncoder(connection).Encode(request)
 }
 
 // callNode runs a method of addMethod at any node, this one included.

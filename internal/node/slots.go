@@ -183,6 +183,9 @@ func (e *hintExchange) selectMember(current server.Layout, self config.NodeID) (
 
 // exchangeHintsWith ignores a failure, since a later exchange makes up for it.
 func (n *node) exchangeHintsWith(ctx context.Context, member config.NodeID) {
+	if n.getMembership().Version == 0 { // The answer could be from another founding.
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, 2*dialTimeout)
 	defer cancel()
 	if encoded, err := callNode[[]byte](ctx, n, member, methodExchangeHints, n.router.GetSlotTable().AppendEncoding(nil)); err == nil {
@@ -192,6 +195,9 @@ func (n *node) exchangeHintsWith(ctx context.Context, member config.NodeID) {
 
 // mergeHints takes and returns an encoded table, since a fragmented one would exceed maxCallBytes as JSON.
 func (n *node) mergeHints(_ context.Context, encoded []byte) ([]byte, error) {
+	if n.getMembership().Version == 0 {
+		return nil, fmt.Errorf("%w: the node belongs to no founding yet", admin.ErrUnavailable)
+	}
 	hints, err := slotmap.DecodeTable(encoded)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", admin.ErrInvalid, err)
