@@ -64,6 +64,7 @@ func (n *node) setUpMembership() error {
 	}))
 	n.setUpReconfiguration()
 	n.addTask(n.followMembership)
+	n.addTask(n.retryDeletions)
 	return nil
 }
 

@@ -25,6 +25,8 @@ const (
 	// answerTimeout exceeds the time in which a replica answers a request. A write that it answered with
 	// -UNKNOWN may stay unfinished for good.
 	answerTimeout = 3 * time.Second
+
+	deletionRetryInterval = 5 * time.Second
 )
 
 // replicaProcess is an open replica.
@@ -176,6 +178,19 @@ func (n *node) removeReplicas(previous, current *view) error {
 		}
 	}
 	return errors.Join(closeReplicas(removed), n.removeUnusedData(current))
+}
+
+// retryDeletions deletes the stores that had open snapshots at earlier attempts, until ctx ends.
+func (n *node) retryDeletions(ctx context.Context) {
+	for sleepFor(ctx, deletionRetryInterval) {
+		n.viewMutex.Lock()
+		if !n.isStopped {
+			if err := n.removeUnusedData(n.view.Load()); err != nil {
+				n.logger.Error("the deletion of a store failed", "error", err)
+			}
+		}
+		n.viewMutex.Unlock()
+	}
 }
 
 // removeUnusedData drops the log records of each replica that does not run here, so that it can return

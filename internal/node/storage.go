@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"maps"
 	"os"
@@ -145,12 +144,20 @@ func (s *storage) dropRecords(id placement.PartitionID) error {
 	return nil
 }
 
-// deleteStore also deletes a damaged copy that was set aside.
+// deleteStore also deletes a damaged copy that was set aside. It does nothing while an open snapshot keeps the
+// store locked, since the reader would find tables missing and stop the node.
 func (s *storage) deleteStore(id placement.PartitionID) error {
 	directory, deleted := s.getStoreDirectory(id), filepath.Join(s.directory, deletedName)
-	if err := os.Rename(directory, deleted); err == nil {
-		s.logger.Info("deleting the store of a replica that has left this node", "partition", id)
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	lock, err := diskfile.LockDirectory(vfs.Default, directory)
+	if err != nil {
+		s.logger.Info("deferring the deletion of a store", "partition", id, "cause", err)
+		return nil
+	}
+	if err := lock.Close(); err != nil {
+		return err
+	}
+	s.logger.Info("deleting the store of a replica that has left this node", "partition", id)
+	if err := os.Rename(directory, deleted); err != nil {
 		return err
 	}
 	if err := diskfile.SyncDirectory(vfs.Default, s.directory); err != nil {
