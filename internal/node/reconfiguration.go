@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/knowledge"
@@ -22,6 +23,8 @@ const (
 	maxTargetBytes = 16 << 20
 	// maxAbsentSites bounds the sites that do not serve a partition after a planned drain.
 	maxAbsentSites = 2
+	// moveDrainDuration ends the drain of a replica whose step has failed, or has lost to another one.
+	moveDrainDuration = 30 * time.Second
 )
 
 // coordinator runs steps at this node.
@@ -46,7 +49,7 @@ func (n *node) setUpReconfiguration() {
 	})
 	addMethod(n, methodDrainReplica, func(ctx context.Context, id placement.PartitionID) (struct{}, error) {
 		if local := n.getPartitions()[id]; local != nil {
-			return struct{}{}, local.Drain(ctx)
+			return struct{}{}, local.DrainFor(ctx, moveDrainDuration)
 		}
 		return struct{}{}, nil
 	})

@@ -17,17 +17,23 @@ import (
 	"github.com/vurelia/onetrip/internal/transport/transporttest"
 )
 
-// The router submits the same Keys again after a slot has moved, so the refund counters must go into a copy.
-func TestStartOperationDoesNotModifyKeysOfCaller(t *testing.T) {
+func newUnstartedPartition(t *testing.T) *Partition {
 	cluster := transporttest.NewConfig(3, 1)
 	stateMachine, checkpoint, err := machine.Open("store", machine.Options{FileSystem: disktest.New(1)})
 	disktest.RequireNoError(t, err)
-	defer func() { disktest.RequireNoError(t, stateMachine.Close()) }()
+	t.Cleanup(func() { disktest.RequireNoError(t, stateMachine.Close()) })
 	driver, err := New(Options{
 		Cluster: cluster, Machine: stateMachine, Logger: slog.Default(), Metrics: NewMetrics(prometheus.NewRegistry()),
 		Monitor: clock.NewMonitor(transport.New(transport.Options{Cluster: cluster}), cluster, 0, nil, nil),
 	}, checkpoint, nil)
 	disktest.RequireNoError(t, err)
+	return driver
+}
+
+// The router submits the same Keys again after a slot has moved, so the refund counters must go into a copy.
+func TestStartOperationDoesNotModifyKeysOfCaller(t *testing.T) {
+	driver := newUnstartedPartition(t)
+	stateMachine := driver.options.Machine
 	position := order.Position{Epoch: 1, Timestamp: order.Timestamp(time.Hour)}
 	driver.now.Timestamp = position.Timestamp.Add(time.Minute)
 	for index := range 8 { // The hash of the counter is below that of the key in some of the cases.

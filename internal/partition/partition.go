@@ -66,6 +66,7 @@ type Partition struct {
 	releaseBelow  wal.Offset
 	isSyncing     bool
 	isStandingBy  bool
+	drainEnd      time.Duration
 	isFetching    bool
 	admission     admission
 
@@ -114,6 +115,7 @@ func (p *Partition) runLoop(ctx context.Context) {
 				return
 			}
 			maintenanceTime = now.Monotonic + maintenanceInterval
+			p.expireDrain()
 			p.publishStatus()
 			p.publishMetrics()
 			p.fetchSnapshotIfNeeded(ctx)

@@ -38,6 +38,9 @@ func (r *Replica) Drain() (bool, error) {
 	return r.requestCount == 0, nil
 }
 
+// CancelDrain withdraws the request of Drain, so that the replica is made a voter again.
+func (r *Replica) CancelDrain() { r.isUrgent, r.isDraining = true, false }
+
 func (r *Replica) getDrainingSites() knowledge.SiteSet {
 	var draining knowledge.SiteSet
 	for site := range r.connected.All() {
