@@ -87,14 +87,15 @@ func (r *Replica) getHeader(site knowledge.Site) *header {
 }
 
 // getAdmission returns the position that the durable store must reach before this incarnation may
-// vote: the start of the first epoch that names it. It returns false if none does.
-func (r *Replica) getAdmission() (order.Position, bool) {
-	for _, e := range r.epochs {
-		if e.configuration.Members[r.site].Incarnation == r.member.Incarnation {
-			return order.Position{Epoch: e.number}, true
+// vote: the start of the epoch since which all name it. It returns false if the latest one does not.
+func (r *Replica) getAdmission() (admission order.Position, isMember bool) {
+	for _, e := range slices.Backward(r.epochs) {
+		if e.configuration.Members[r.site].Incarnation != r.member.Incarnation {
+			break
 		}
+		admission, isMember = order.Position{Epoch: e.number}, true
 	}
-	return order.Position{}, false
+	return admission, isMember
 }
 
 // isReady reports whether this replica has caught up, so that it can be made a voter.

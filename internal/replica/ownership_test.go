@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/order"
@@ -130,4 +131,18 @@ func TestRule6ReplyOfSuccessorCoversNoEarlierEpoch(t *testing.T) {
 	read := b.submit("")
 	exchangeMessages(successor, b)
 	requireCondition(t, read.Reply == nil && b.getRepliers(b.barriers[0]).Has(successor.site), "the successor's reply counts, and the read waits for x")
+}
+
+// A node runs with an empty disk for a while, and then with its original disk again.
+func TestRule6ReturningIncarnationCoversNoEpochOfItsReplacement(t *testing.T) {
+	a, _, _ := startNodes(t, buildTestPlan(false))
+	for _, member := range []Member{{Incarnation: 1 << 40, Boot: 1 << 41}, a.member} {
+		next := *a.getLatestEpoch().configuration
+		next.Epoch, next.Members = next.Epoch+1, slices.Clone(next.Members)
+		next.Members[a.site] = member
+		a.addConfiguration(&next)
+	}
+	admission, _ := a.getAdmission()
+	requireCondition(t, admission.Epoch == 3, "the durable store must cover the epochs before 3")
+	requireCondition(t, a.getBarrierEpoch() == 3, "a reader must finish the epochs before 3")
 }

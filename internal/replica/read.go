@@ -40,18 +40,19 @@ type readState struct {
 }
 
 // getBarrierEpoch returns the epoch from which this replica's holdings are evidence for a barrier, or
-// zero if there is none. An earlier run of the replica may have held more of the epochs before it.
-func (r *Replica) getBarrierEpoch() order.Epoch {
-	for _, e := range r.epochs {
-		if e.configuration.Members[r.site] != r.member {
-			continue
-		}
-		if r.stable.Timestamp == order.MaxTimestamp {
-			return max(e.number, r.stable.Epoch+1)
-		}
-		return max(e.number, r.stable.Epoch)
+// zero if there is none. Another run or incarnation of the replica may have held more of the epochs before it.
+func (r *Replica) getBarrierEpoch() (first order.Epoch) {
+	unfinished := r.stable.Epoch
+	if r.stable.Timestamp == order.MaxTimestamp {
+		unfinished++
 	}
-	return 0
+	for _, e := range slices.Backward(r.epochs) {
+		if e.configuration.Members[r.site] != r.member {
+			break
+		}
+		first = max(e.number, unfinished)
+	}
+	return first
 }
 
 // startBarrier starts one barrier for all reads that arrived since the last flush.
