@@ -117,12 +117,23 @@ func HasImported(state State, slots slotmap.Run) bool {
 	return true
 }
 
-// SelectCompleteSlots returns the slots of owned for which rows has no import that is still to be executed.
-func SelectCompleteSlots(rows RowScanner, owned slotmap.Table) slotmap.Table {
+// SelectCompleteSlots returns the slots of which rows is a whole copy, each at the version of that copy. A slot in
+// the middle of a handover is among the source's until its deletion starts, and the destination's once imported.
+func SelectCompleteSlots(rows RowScanner, ownership *slotmap.Ownership) (complete slotmap.Table) {
 	markers, _ := scanSlotMarkers(rows) // A slot with a malformed marker is omitted.
-	return owned.SelectSlots(func(slot slotmap.Run) bool {
-		return slot.Version == 1 || markers[slot.First].version == slot.Version && markers[slot.First].state == SlotImported
-	})
+	for slot := range allSlots.IterateSlots() {
+		slot.Owner = ownership.Self
+		marker, hasMarker := markers[slot.First]
+		isOriginal := ownership.Table.FindRun(slot.First).Owner == slot.Owner && ownership.Table.HasRun(slot) ||
+			ownership.Departing.FindRun(slot.First).Version == slot.Version+1
+		if marker.state == SlotImported {
+			slot.Version = marker.version
+		} else if hasMarker || !isOriginal {
+			continue
+		}
+		complete = complete.Append(slot)
+	}
+	return complete
 }
 
 func scanSlotMarkers(rows RowScanner) (markers map[uint16]slotMarker, firstErr error) {

@@ -90,7 +90,7 @@ func (s *dataServer) useCurrentSnapshot(ctx context.Context, id placement.Partit
 		if snapshot.GetCheckpoint().Position == (order.Position{}) || configuration == nil {
 			return errors.New("the replica has no data")
 		}
-		return use(snapshot, command.SelectCompleteSlots(snapshot, configuration.Ownership.GetOwnedSlots()))
+		return use(snapshot, command.SelectCompleteSlots(snapshot, configuration.Ownership))
 	})
 }
 
