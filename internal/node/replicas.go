@@ -97,8 +97,8 @@ func (n *node) buildPartitionOptions(cluster *config.Cluster, id placement.Parti
 			n.metrics.sentBytes.Add(float64(len(frame)))
 			n.transport.Send(v.placement.GetNode(id, to), transport.ChannelReplica, frame)
 		},
-		FetchSnapshot: func(ctx context.Context, sources knowledge.SiteSet) (*machine.Staged, error) {
-			return n.fetchSnapshot(ctx, id, sources)
+		FetchSnapshot: func(ctx context.Context, source knowledge.Site) (*machine.Staged, error) {
+			return n.fetchSnapshot(ctx, id, source)
 		},
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
@@ -19,12 +17,10 @@ import (
 // link to commits. It ends once the log that the receiver needs afterwards fills half of its limit.
 const snapshotBytesPerSecond = 48 << 20
 
-// fetchSnapshot stages a snapshot from one of sources. The choice is random, so that one faulty
-// source cannot block every attempt, and several recovering replicas spread their load.
-func (n *node) fetchSnapshot(ctx context.Context, id placement.PartitionID, sources knowledge.SiteSet) (*machine.Staged, error) {
+// fetchSnapshot stages a snapshot from the replica at source.
+func (n *node) fetchSnapshot(ctx context.Context, id placement.PartitionID, source knowledge.Site) (*machine.Staged, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	source := slices.Collect(sources.All())[rand.IntN(sources.Count())]
 	connection, err := n.openCall(ctx, source, callRequest{Method: methodSnapshot, Partition: id})
 	if err != nil {
 		return nil, fmt.Errorf("request a snapshot from %s: %w", n.getCluster().Sites[source].Name, err)

@@ -37,8 +37,8 @@ type Options struct {
 	Metrics Metrics
 	// Send passes a message to the partition's replica at a site. It neither blocks nor retains message.
 	Send func(to knowledge.Site, message []byte)
-	// FetchSnapshot stages in Machine a snapshot from one of the replicas at sources.
-	FetchSnapshot func(ctx context.Context, sources knowledge.SiteSet) (*machine.Staged, error)
+	// FetchSnapshot stages in Machine a snapshot from the replica at source.
+	FetchSnapshot func(ctx context.Context, source knowledge.Site) (*machine.Staged, error)
 	// OnFailure stops the node.
 	OnFailure func(error)
 }
@@ -67,6 +67,7 @@ type Partition struct {
 	isSyncing     bool
 	isStandingBy  bool
 	drainEnd      time.Duration
+	failedSources knowledge.SiteSet // of snapshots
 	isFetching    bool
 	admission     admission
 

@@ -1,10 +1,13 @@
 package partition
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/machine"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/replica"
@@ -19,21 +22,35 @@ func (p *Partition) fetchSnapshotIfNeeded(ctx context.Context) {
 	if sources == 0 || p.isFetching {
 		return
 	}
+	source := p.selectSnapshotSource(sources)
 	p.isFetching = true
 	go func() {
 		start := time.Now()
-		staged, err := p.options.FetchSnapshot(ctx, sources)
+		staged, err := p.options.FetchSnapshot(ctx, source)
 		if err != nil {
 			p.options.Logger.Warn("snapshot transfer failed", "error", err)
 			time.Sleep(fetchRetryDelay)
 		}
 		p.inbox.addCall(func() {
-			p.isFetching = false
+			p.isFetching, p.failedSources = false, p.failedSources.With(source)
 			if staged != nil {
+				p.failedSources = 0
 				p.installSnapshot(staged, time.Since(start))
 			}
 		})
 	}()
+}
+
+// selectSnapshotSource returns the nearest of sources, since the round trip limits the speed of one
+// connection. A source that has failed is tried again only after all others.
+func (p *Partition) selectSnapshotSource(sources knowledge.SiteSet) knowledge.Site {
+	if p.failedSources.HasAll(sources) {
+		p.failedSources = 0
+	}
+	roundTrips, _, _ := p.options.Monitor.GetRoundTrips()
+	return slices.MinFunc(slices.Collect((sources &^ p.failedSources).All()), func(a, b knowledge.Site) int {
+		return cmp.Compare(roundTrips[p.options.Site][a], roundTrips[p.options.Site][b])
+	})
 }
 
 func (p *Partition) installSnapshot(staged *machine.Staged, transferTime time.Duration) {

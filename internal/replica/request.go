@@ -128,11 +128,16 @@ func (r *Replica) assignRequests() {
 	}
 	e := r.getIssuingEpoch()
 	canAssign := r.IsServing() && r.canVote(e) && !r.isFinished(e)
+	// A replica that has left on purpose does not return soon, and its router waits for these answers.
+	hasLeft := r.isLeaving() && e != nil && !r.isVoter(e)
 	budget := r.limits.WindowBytes / 8
 	r.unassigned = slices.DeleteFunc(r.unassigned, func(q *request) bool {
 		claimStatus := r.checkRequest(q)
 		if claimStatus == ClaimMoved {
 			q.answer(OutcomeMoved, nil)
+		}
+		if hasLeft {
+			q.answer(OutcomeOverloaded, nil)
 		}
 		if q.isAnswered { // It is never proposed again (rule 7), but still separates its neighbours.
 			if q.hasUnfinishedPredecessor() {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/synthesis"
 )
 
@@ -45,5 +46,16 @@ func TestSlowReplicasKeepOneSpareSite(t *testing.T) {
 		if count := c.GetServingSites().Count(); count != test.expectedServingCount {
 			t.Errorf("%s: %d sites serve; expected %d", name, count, test.expectedServingCount)
 		}
+	}
+}
+
+func TestStandingByReplicaRefusesWritesAtOnce(t *testing.T) {
+	c := startRing(t, synthesis.AdvanceClose)
+	c.GetNode(0).SyncLatency = 60 * time.Millisecond
+	submitWrites(t, c, c.GetSites().Without(0), 4*time.Second)
+	write := c.GetNode(0).Submit(Command{Keys: []Key{0}})
+	requireNoError(t, c.RunUntil("the write is answered", 200*time.Millisecond, func() bool { return write.IsAnswered }))
+	if write.Result.Outcome != replica.OutcomeOverloaded {
+		t.Errorf("the outcome is %d; expected OutcomeOverloaded", write.Result.Outcome)
 	}
 }
