@@ -12,7 +12,7 @@ import (
 
 // A backup, a comparison or a transfer may still read a replica that has left. A missing table would stop the node.
 func TestStoreIsDeletedOnlyAfterItsLastSnapshotIsClosed(t *testing.T) {
-	opened, err := openNodeStorage(t, newCluster(t), 0)
+	opened, err := openNodeStorage(t, newCluster(t))
 	disktest.RequireNoError(t, err)
 	defer func() { disktest.RequireNoError(t, opened.close()) }()
 	stateMachine, _, err := opened.openMachine(0)

@@ -25,14 +25,14 @@ func newCluster(t *testing.T) *config.Cluster {
 	return cluster
 }
 
-func openNodeStorage(t *testing.T, cluster *config.Cluster, self config.NodeID) (*storage, error) {
-	return openStorage(cluster, self, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+func openNodeStorage(t *testing.T, cluster *config.Cluster) (*storage, error) {
+	return openStorage(cluster, 0, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
 }
 
 // appendRecord opens the first node's storage, appends a record and returns the number of earlier ones.
 func appendRecord(t *testing.T, cluster *config.Cluster) int {
 	t.Helper()
-	opened, err := openNodeStorage(t, cluster, 0)
+	opened, err := openNodeStorage(t, cluster)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -88,7 +88,7 @@ func TestOpenStorageRefusesDirectoryOfAnotherNode(t *testing.T) {
 		cluster := newCluster(t)
 		appendRecord(t, cluster)
 		modify(cluster)
-		if _, err := openNodeStorage(t, cluster, 0); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := openNodeStorage(t, cluster); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("the error is %v, expected a layout mismatch with %s", err, expected)
 		}
 	}
@@ -106,7 +106,7 @@ func TestDroppedRecordsAreNotReplayed(t *testing.T) {
 	cluster := newCluster(t)
 	appendRecord(t, cluster)
 	appendRecord(t, cluster)
-	opened, err := openNodeStorage(t, cluster, 0)
+	opened, err := openNodeStorage(t, cluster)
 	if err != nil {
 		t.Fatal(err)
 	}
