@@ -52,5 +52,5 @@ for the whole catch-up, and the old incarnation must not resume anyway.
 
 See docs/scaling.md for the table. Growing from 5 to 8 nodes a site took 63 to 70 s at 1% of the on-sale load, nearly all
 of it slot handover; adding the nodes and founding the partitions took 3 s. The p99 was 1.38, 1.53 and 1.97 floors, with no
-error. At 5% it was 3.09 and 8.53 floors, the second with errors. Other jobs held the load average between 89 and 232 on
-32 cores, and a run with no change had a p99 of 2.00, so those two runs do not separate the change from the machine.
+error. At 5% it was 2.47, 3.09 and 8.53 floors, the last with errors. Other jobs held the load average between 89 and 232 on
+32 cores, and a run with no change had a p99 of 2.00, so those runs do not separate the change from the machine.
