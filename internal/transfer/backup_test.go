@@ -167,6 +167,11 @@ func TestHoldsThatExpiredAfterTheBackupAreRefundedOnce(t *testing.T) {
 		_, err := RestoreBackup(ctx, options, directory)
 		return err
 	})
+	// The sweep runs in the order of the deadlines, so it has passed the holds once it removes this key.
+	target.runCommands([]any{"SET", "{s}later", 1}, []any{"ONEXPIRE", "{s}later", "{s}swept", 1})
+	target.runCommands([]any{"PEXPIRE", "{s}later", 50})
+	target.expectReply("1", "GET", "{s}swept")
+	target.runCommands([]any{"DEL", "{s}swept"})
 	// A read refunds the holds that are written so far. The resumed restore must not write them again.
 	readHolds := []any{"EXISTS"}
 	for index := range 500 {
