@@ -79,9 +79,9 @@ func TestAdmissionDelaysThenShedsWhileSaturated(t *testing.T) {
 		t.Fatalf("after 900 ms, %d operations wait, %d are shed and %d may arrive; expected some, none and some",
 			len(d.waiting), len(d.shed), d.getInboxCapacity(d.now))
 	}
-	d.runSteps(time.Second, 30*time.Millisecond, 300)
+	d.runSteps(600*time.Millisecond, 30*time.Millisecond, 300)
 	if len(d.shed) == 0 || d.getInboxCapacity(d.now) > 0 {
-		t.Fatalf("after 1.9 s, %d operations are shed and %d may arrive; expected some and none", len(d.shed), d.getInboxCapacity(d.now))
+		t.Fatalf("after 1.5 s, %d operations are shed and %d may arrive; expected some and none", len(d.shed), d.getInboxCapacity(d.now))
 	}
 	for range 1000 {
 		d.finishRequest(d.inFlightCost)

@@ -104,3 +104,6 @@ func (r *Replica) isMessageDue(site knowledge.Site, critical knowledge.SiteSet) 
 	return critical.Has(site) || p.header.critical.Has(r.site) || len(p.outbox) > 0 || p.hasBacklog ||
 		r.now.Monotonic-p.sentAt >= r.limits.ActiveInterval
 }
+
+// IsDormant reports whether the last flush announced dormancy.
+func (r *Replica) IsDormant() bool { return r.isDormant }

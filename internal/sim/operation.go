@@ -122,7 +122,11 @@ func (n *Node) checkTimeouts() {
 	if len(n.operations) > 0 && c.now > n.operations[0].submittedAt+c.options.Limits.RequestTimeout {
 		c.failf("%v is unanswered after its timeout", n.operations[0])
 	}
-	if n.deadline > c.now+max(c.options.Limits.IdleInterval, c.options.Limits.DormantInterval) {
+	interval := c.options.Limits.IdleInterval
+	if n.replica.IsDormant() {
+		interval = c.options.Limits.DormantInterval
+	}
+	if n.deadline > c.now+max(c.options.Limits.IdleInterval, interval) {
 		c.failf("site %d has the deadline %v, more than IdleInterval ahead", n.site, n.deadline)
 	}
 }
