@@ -14,6 +14,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/history"
 	"github.com/vurelia/onetrip/internal/progress"
+	"github.com/vurelia/onetrip/internal/timer"
 )
 
 const (
@@ -112,7 +113,7 @@ func (w *bulkWorker) executeAtSites(ctx context.Context, slot uint16, requiredCo
 		if time.Since(start) > w.run.RecoveryTimeout {
 			return fmt.Errorf("slot %d was unavailable for %v: %w", slot, w.run.RecoveryTimeout, w.lastError)
 		}
-		if err := sleepFor(ctx, bulkRetryInterval); err != nil {
+		if err := timer.SleepFor(ctx, bulkRetryInterval); err != nil {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/history"
+	"github.com/vurelia/onetrip/internal/timer"
 )
 
 const (
@@ -97,7 +98,7 @@ func (c *connection) dialNode(ctx context.Context) *client {
 	for {
 		dialed, err := c.run.dialClient(ctx, c.node.address)
 		c.node.isDown.Store(err != nil)
-		if err == nil || sleepFor(ctx, redialInterval) != nil {
+		if err == nil || timer.SleepFor(ctx, redialInterval) != nil {
 			return dialed
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/timer"
 	"github.com/vurelia/onetrip/internal/workload"
 )
 
@@ -73,7 +74,7 @@ func (r *run) openConnections(ctx context.Context) (closeConnections func()) {
 		}
 	}
 	group.Go(func() {
-		for sleepFor(ctx, r.ReplyTimeout/20) == nil {
+		for timer.SleepFor(ctx, r.ReplyTimeout/20) == nil {
 			for current := range r.listConnections() {
 				current.enforceTimeout()
 			}
@@ -81,7 +82,7 @@ func (r *run) openConnections(ctx context.Context) (closeConnections func()) {
 	})
 	for current := range r.listConnections() {
 		for !current.isConnected.Load() && !current.node.isDown.Load() {
-			if sleepFor(ctx, 5*time.Millisecond) != nil {
+			if timer.SleepFor(ctx, 5*time.Millisecond) != nil {
 				break
 			}
 		}

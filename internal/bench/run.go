@@ -20,6 +20,7 @@ import (
 	"github.com/vurelia/onetrip/internal/history"
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/progress"
+	"github.com/vurelia/onetrip/internal/timer"
 	"github.com/vurelia/onetrip/internal/workload"
 )
 
@@ -160,7 +161,7 @@ func (r *run) runLoad(ctx context.Context) error {
 		return err
 	}
 	for r.hasPendingRequests() {
-		if err := sleepFor(ctx, 10*time.Millisecond); err != nil {
+		if err := timer.SleepFor(ctx, 10*time.Millisecond); err != nil {
 			return err
 		}
 	}
@@ -225,13 +226,5 @@ func (r *run) printProgress(format string, arguments ...any) {
 func (r *run) getElapsed() time.Duration { return time.Since(r.epoch) }
 
 func (r *run) sleepUntilOffset(ctx context.Context, offset time.Duration) error {
-	return sleepFor(ctx, r.loadStart+offset-r.getElapsed())
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
+	return timer.SleepFor(ctx, r.loadStart+offset-r.getElapsed())
 }

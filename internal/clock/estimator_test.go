@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/testutil"
 	"github.com/vurelia/onetrip/internal/transport/transporttest"
 )
 
@@ -105,7 +106,7 @@ func (s *simulation) stepNode(id config.NodeID, node *simulatedNode) {
 			var received probe
 			decoder := codec.NewDecoder((*inbox)[0].encoded)
 			codeProbe(decoder, &received)
-			transporttest.RequireNoError(s.t, decoder.Finish())
+			testutil.RequireNoError(s.t, decoder.Finish())
 			node.observeProbe(from, &received, now)
 			if received.needsReply {
 				s.sendProbe(id, from)

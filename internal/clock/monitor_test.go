@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/linkfault"
 	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/testutil"
 	"github.com/vurelia/onetrip/internal/transport"
 	"github.com/vurelia/onetrip/internal/transport/transporttest"
 )
@@ -35,7 +36,7 @@ func TestMonitorsMeasureInjectedDelayAndIgnoreSkewedSite(t *testing.T) {
 		})
 	}
 	for index, monitor := range monitors {
-		transporttest.WaitUntil(t, "all delays are measured", func() bool {
+		testutil.WaitUntil(t, "all delays are measured", func() bool {
 			_, _, measured := monitor.GetRoundTrips()
 			_, isPeerMeasured := monitor.GetPeerRoundTrip(config.NodeID((index + 2) % len(monitors)))
 			return measured.Count() == 3 && isPeerMeasured && monitor.IsSynchronized()

@@ -10,14 +10,9 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-)
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"github.com/vurelia/onetrip/internal/testutil"
+)
 
 func TestCondLosesNoSignal(t *testing.T) {
 	const producerCount, signalCount = 4, 5000
@@ -113,18 +108,18 @@ func runWithSockets(t *testing.T, test func(t *testing.T, socket Socket, remote 
 	for name, isWrapped := range map[string]bool{"direct": false, "wrapped": true} {
 		t.Run(name, func(t *testing.T) {
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			defer func() { _ = listener.Close() }()
 			remote, err := net.Dial("tcp", listener.Addr().String())
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			defer func() { _ = remote.Close() }()
 			accepted, err := listener.Accept()
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			if isWrapped {
 				accepted = wrappedConnection{accepted.(*net.TCPConn)}
 			}
 			socket, err := NewSocket(accepted)
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			defer func() { _ = socket.Close() }()
 			test(t, socket, remote)
 		})
@@ -147,7 +142,7 @@ func TestSocketReadsAndWritesAtOnce(t *testing.T) {
 		})
 		reader.Run(func() { actual, readError = io.ReadAll(Reader{Socket: socket, Fiber: reader}) })
 		writer.Wait()
-		requireNoError(t, errors.Join(readError, writeError))
+		testutil.RequireNoError(t, errors.Join(readError, writeError))
 		if !bytes.Equal(actual, expected) {
 			t.Errorf("the echo has %d bytes and differs from the %d that were sent", len(actual), len(expected))
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 // movedSlots has two runs, and about half of the keys.
@@ -75,17 +76,10 @@ func (p *testPartition) startAttempt(slots slotmap.Table, attempt uint64, delive
 		}
 	})
 	isStarted, err := writer.Start(p.t.Context())
-	if p.requireNoError(err); !isStarted {
+	if testutil.RequireNoError(p.t, err); !isStarted {
 		return nil
 	}
 	return writer
-}
-
-func (p *testPartition) requireNoError(err error) {
-	p.t.Helper()
-	if err != nil {
-		p.t.Fatal(err)
-	}
 }
 
 // selectRows returns the rows of slots, with their rows of the expiry index.
@@ -107,12 +101,12 @@ func selectRows(state *commandtest.State, slots slotmap.Table) map[string]string
 // countKeys runs DBSIZE as a router with table would, with source as partition 0.
 func countKeys(source, destination *testPartition, table slotmap.Table) (total int64) {
 	parts, _, err := command.SplitRead(source.compileLine("DBSIZE"), table)
-	source.requireNoError(err)
+	testutil.RequireNoError(source.t, err)
 	for _, part := range parts {
 		reply, _ := command.Read([]*testPartition{source, destination}[part.Partition], source.now, part.Payload)
 		var count int64
 		_, err := fmt.Sscanf(string(reply), ":%d", &count)
-		source.requireNoError(err)
+		testutil.RequireNoError(source.t, err)
 		total += count
 	}
 	return total
@@ -135,15 +129,15 @@ func TestCopyIsExactDespiteLostAndRepeatedSteps(t *testing.T) {
 		return destination.executeOperation(operation)
 	})
 	older := source.Clone()
-	source.requireNoError(writer.WriteDifference(ctx, nil, older))
-	source.requireNoError(writer.Flush(ctx))
+	testutil.RequireNoError(source.t, writer.WriteDifference(ctx, nil, older))
+	testutil.RequireNoError(source.t, writer.Flush(ctx))
 	source.runRandomWrites(random, 3000)
 	keyCount := source.KeyCount
 	if actual := countKeys(source, destination, before); actual != keyCount || command.HasImported(destination, movedSlots[0]) {
 		t.Errorf("after the first pass DBSIZE is %d of %d keys, or the slots count as imported", actual, keyCount)
 	}
-	source.requireNoError(writer.WriteDifference(ctx, older, source))
-	source.requireNoError(writer.Finish(ctx, command.SlotImported))
+	testutil.RequireNoError(source.t, writer.WriteDifference(ctx, older, source))
+	testutil.RequireNoError(source.t, writer.Finish(ctx, command.SlotImported))
 	if !maps.Equal(selectRows(destination.State, before), selectRows(source.State, movedSlots)) || deliveryCount < 16 {
 		t.Fatalf("after %d deliveries the copy differs from its source", deliveryCount)
 	}
@@ -151,8 +145,8 @@ func TestCopyIsExactDespiteLostAndRepeatedSteps(t *testing.T) {
 		t.Errorf("after the import DBSIZE is %d of %d keys, or the slots do not count as imported", actual, keyCount)
 	}
 	purger := source.startAttempt(movedSlots, 2, nil)
-	source.requireNoError(purger.WriteDifference(ctx, source.Clone(), nil))
-	source.requireNoError(purger.Finish(ctx, command.SlotPurged))
+	testutil.RequireNoError(source.t, purger.WriteDifference(ctx, source.Clone(), nil))
+	testutil.RequireNoError(source.t, purger.Finish(ctx, command.SlotPurged))
 	if source.KeyCount+destination.KeyCount != keyCount || len(selectRows(source.State, movedSlots)) > 0 || command.HasImported(source, movedSlots[0]) {
 		t.Errorf("after the purge the partitions have %d and %d of %d keys", source.KeyCount, destination.KeyCount, keyCount)
 	}
@@ -164,8 +158,8 @@ func TestRule12StepOfEndedAttemptHasNoEffect(t *testing.T) {
 	source.runRandomWrites(random, 4000)
 	// All steps of the first attempt are delayed. The second attempt copies nothing, and clients write afterwards.
 	delayed := destination.startAttempt(movedSlots, 1, func(command.Operation) string { return command.ReplyStepApplied })
-	source.requireNoError(delayed.WriteDifference(ctx, nil, source))
-	source.requireNoError(delayed.Finish(ctx, command.SlotImported))
+	testutil.RequireNoError(source.t, delayed.WriteDifference(ctx, nil, source))
+	testutil.RequireNoError(source.t, delayed.Finish(ctx, command.SlotImported))
 	replaySteps := func(description string, steps []command.Operation) {
 		expected := destination.Clone()
 		for _, step := range steps {
@@ -178,7 +172,7 @@ func TestRule12StepOfEndedAttemptHasNoEffect(t *testing.T) {
 	replaySteps("although their predecessor is missing", destination.steps[2:])
 	second := destination.startAttempt(movedSlots, 2, nil)
 	replaySteps("during another attempt", destination.steps[1:len(destination.steps)-1])
-	source.requireNoError(second.Finish(ctx, command.SlotImported))
+	testutil.RequireNoError(source.t, second.Finish(ctx, command.SlotImported))
 	destination.runRandomWrites(random, 1000)
 	replaySteps("after the import", destination.steps)
 	if destination.startAttempt(movedSlots, 3, nil) != nil {

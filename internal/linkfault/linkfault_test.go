@@ -10,6 +10,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/linkfault"
+	"github.com/vurelia/onetrip/internal/testutil"
 	"github.com/vurelia/onetrip/internal/transport/transporttest"
 )
 
@@ -40,9 +41,9 @@ func TestFaultActionsChangeLinks(t *testing.T) {
 	} {
 		state, path := newState(), filepath.Join(t.TempDir(), "faults.json")
 		test.apply(&state)
-		transporttest.RequireNoError(t, linkfault.Save(path, state))
+		testutil.RequireNoError(t, linkfault.Save(path, state))
 		loaded, err := linkfault.Load(path)
-		transporttest.RequireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		for index, pair := range pairs {
 			if actual := loaded.GetLink(pair[0], pair[1]); actual != test.expected[index] {
 				t.Errorf("%s: link %v is %+v; expected %+v", name, pair, actual, test.expected[index])
@@ -98,7 +99,7 @@ func TestInjectorKeepsConditionsAfterFailedReload(t *testing.T) {
 		`{"version": 1, "rtt_ms": [[0]]}`: "describes 1 sites",
 		`{"version"`:                      "unexpected end",
 	} {
-		transporttest.RequireNoError(t, os.WriteFile(network.Cluster.FaultFile, []byte(content), 0o600))
+		testutil.RequireNoError(t, os.WriteFile(network.Cluster.FaultFile, []byte(content), 0o600))
 		if err := injector.Reload(); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v; expected it to contain %q", err, expected)
 		}

@@ -44,15 +44,17 @@ func (a *admission) admitOperations(now time.Duration, arrived []submission, sta
 	}
 	for ; len(pending) > 0; pending = pending[1:] {
 		next := &pending[0]
-		if now-next.arrivalTime > maxAdmissionWait {
+		isExpired := now-next.arrivalTime > maxAdmissionWait
+		if !isExpired && a.getRoom() <= 0 {
+			break
+		}
+		if isExpired {
 			a.recordShedding(now)
 			shed(next)
-		} else if a.getRoom() > 0 {
+		} else {
 			next.cost = getCost(&next.operation)
 			a.inFlightCost += next.cost
 			start(next)
-		} else {
-			break
 		}
 		*next = submission{}
 	}

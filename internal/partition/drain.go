@@ -16,19 +16,11 @@ func (p *Partition) Drain(ctx context.Context) error { return p.DrainFor(ctx, ma
 
 // DrainFor is Drain, but the replica asks to vote and serve again once duration has passed after the return.
 func (p *Partition) DrainFor(ctx context.Context, duration time.Duration) error {
-	for {
-		var isDrained bool
-		err := p.callOnLoop(ctx, func() (err error) {
-			p.isDraining.Store(true)
-			p.drainEnd = max(p.drainEnd, p.now.Monotonic+duration)
-			isDrained, err = p.replica.Drain()
-			return err
-		})
-		if err != nil || isDrained {
-			return err
-		}
-		time.Sleep(drainPollInterval)
-	}
+	return p.pollOnLoop(ctx, drainPollInterval, func() (isDrained bool, err error) {
+		p.isDraining.Store(true)
+		p.drainEnd = max(p.drainEnd, p.now.Monotonic+duration)
+		return p.replica.Drain()
+	})
 }
 
 func (p *Partition) expireDrain() {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 func TestOnlyTemporaryDrainExpires(t *testing.T) {
@@ -20,7 +20,7 @@ func TestOnlyTemporaryDrainExpires(t *testing.T) {
 				queued()
 			}
 		}
-		disktest.RequireNoError(t, <-result)
+		testutil.RequireNoError(t, <-result)
 	}
 	checkDraining := func(now time.Duration, expected bool) {
 		t.Helper()

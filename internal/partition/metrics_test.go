@@ -9,8 +9,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/telemetry"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 func newObservedPartition() *Partition {
@@ -26,7 +26,7 @@ func compileOperation(t testing.TB, words ...string) command.Operation {
 		arguments = append(arguments, []byte(word))
 	}
 	operation, err := command.Compile(arguments, command.Options{})
-	disktest.RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return operation
 }
 

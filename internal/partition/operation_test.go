@@ -13,6 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/machine"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/testutil"
 	"github.com/vurelia/onetrip/internal/transport"
 	"github.com/vurelia/onetrip/internal/transport/transporttest"
 )
@@ -20,13 +21,13 @@ import (
 func newUnstartedPartition(t *testing.T) *Partition {
 	cluster := transporttest.NewConfig(3, 1)
 	stateMachine, checkpoint, err := machine.Open("store", machine.Options{FileSystem: disktest.New(1)})
-	disktest.RequireNoError(t, err)
-	t.Cleanup(func() { disktest.RequireNoError(t, stateMachine.Close()) })
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, stateMachine.Close()) })
 	driver, err := New(Options{
 		Cluster: cluster, Machine: stateMachine, Logger: slog.Default(), Metrics: NewMetrics(prometheus.NewRegistry()),
 		Monitor: clock.NewMonitor(transport.New(transport.Options{Cluster: cluster}), cluster, 0, nil, nil),
 	}, checkpoint, nil)
-	disktest.RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return driver
 }
 

@@ -16,23 +16,15 @@ import (
 // ownershipPollInterval is how often a handover checks the replica. Half of it adds to the pause of fenced slots.
 const ownershipPollInterval = 10 * time.Millisecond
 
-// pollOnLoop runs poll on the loop, with the latest configuration, until it is done or fails.
-func (p *Partition) pollOnLoop(ctx context.Context, poll func(*replica.Configuration) (isDone bool, err error)) error {
-	for {
-		var isDone bool
-		err := p.callOnLoop(ctx, func() (err error) {
-			status := p.replica.GetStatus()
-			if !status.IsServing || status.Stable.Epoch > status.Configuration.Epoch {
-				return fmt.Errorf("%w: partition %d is not serving at this node", replica.ErrNotReady, p.options.ID)
-			}
-			isDone, err = poll(status.Configuration)
-			return err
-		})
-		if err != nil || isDone {
-			return err
+// pollConfiguration runs poll on the loop, with the latest configuration, until it is done or fails.
+func (p *Partition) pollConfiguration(ctx context.Context, poll func(*replica.Configuration) (isDone bool, err error)) error {
+	return p.pollOnLoop(ctx, ownershipPollInterval, func() (bool, error) {
+		status := p.replica.GetStatus()
+		if !status.IsServing || status.Stable.Epoch > status.Configuration.Epoch {
+			return false, fmt.Errorf("%w: partition %d is not serving at this node", replica.ErrNotReady, p.options.ID)
 		}
-		time.Sleep(ownershipPollInterval)
-	}
+		return poll(status.Configuration)
+	})
 }
 
 // GetOwnership returns the Ownership of the latest epoch that this replica knows, if it serves.
@@ -45,7 +37,7 @@ func (p *Partition) GetOwnership(ctx context.Context) (*slotmap.Ownership, error
 // Ownership that change left as it is. After an error the switch may still happen, unless another comes first.
 func (p *Partition) UpdateOwnership(ctx context.Context, change func(*slotmap.Ownership) (isChanged bool, err error)) (*slotmap.Ownership, error) {
 	var latest *slotmap.Ownership
-	err := p.pollOnLoop(ctx, func(current *replica.Configuration) (bool, error) {
+	err := p.pollConfiguration(ctx, func(current *replica.Configuration) (bool, error) {
 		plan, changed := current.Plan, *current.Ownership
 		if isChanged, err := change(&changed); err != nil || !isChanged {
 			latest = current.Ownership
@@ -67,7 +59,7 @@ func (p *Partition) UpdateOwnership(ctx context.Context, change func(*slotmap.Ow
 // WaitUntilSettled returns once isExpected holds for a settled Ownership: one that every later barrier reveals,
 // and for whose fenced slots the last checkpoint has the final rows.
 func (p *Partition) WaitUntilSettled(ctx context.Context, isExpected func(*slotmap.Ownership) bool) error {
-	return p.pollOnLoop(ctx, func(*replica.Configuration) (bool, error) {
+	return p.pollConfiguration(ctx, func(*replica.Configuration) (bool, error) {
 		settled := p.replica.SettleOwnership()
 		return settled != nil && isExpected(settled), nil
 	})

@@ -19,10 +19,11 @@ import (
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/timer"
 	"github.com/vurelia/onetrip/internal/wal"
 )
 
-// maintenanceInterval is the period of the loop's housekeeping, and about the age of GetStatus at most.
+// maintenanceInterval is the period of the loop's maintenance, and about the age of GetStatus at most.
 const maintenanceInterval = 100 * time.Millisecond
 
 // Options connect a partition to its node.
@@ -110,7 +111,7 @@ func (p *Partition) Run(ctx context.Context) {
 func (p *Partition) runLoop(ctx context.Context) {
 	var batch inputs
 	for maintenanceTime := maintenanceInterval; ; {
-		now := p.step(&batch)
+		now := p.runStep(&batch)
 		if now.Monotonic >= maintenanceTime {
 			if ctx.Err() != nil {
 				return
@@ -129,8 +130,8 @@ func (p *Partition) runLoop(ctx context.Context) {
 	}
 }
 
-// step passes the queued inputs to the replica, and starts a flush if one is due.
-func (p *Partition) step(batch *inputs) replica.Clock {
+// runStep passes the queued inputs to the replica, and starts a flush if one is due.
+func (p *Partition) runStep(batch *inputs) replica.Clock {
 	p.inbox.swapInputs(batch)
 	now := p.readClock()
 	p.now = now
@@ -208,34 +209,13 @@ func (p *Partition) callOnLoop(ctx context.Context, call func() error) error {
 	}
 }
 
-// IsServing reports whether the replica takes writes.
-func (p *Partition) IsServing() bool { return p.isServing.Load() && !p.isDraining.Load() }
-
-func (p *Partition) publishServing() {
-	if isStandingBy := p.replica.IsStandingBy(); isStandingBy != p.isStandingBy {
-		p.isStandingBy = isStandingBy
-		p.options.Logger.Warn("a replica stands by while its processor or disk stalls far more than its peers'", "is_standing_by", isStandingBy)
-	}
-	p.isServing.Store(p.replica.IsServing() && !p.isStandingBy)
-}
-
-// GetStatus returns a recent status of the replica.
-func (p *Partition) GetStatus() *replica.Status { return p.status.Load() }
-
-func (p *Partition) publishStatus() {
-	status := p.replica.GetStatus()
-	previous := p.status.Swap(&status)
-	if previous == nil {
-		return
-	}
-	if c := status.Configuration; c != previous.Configuration {
-		p.options.Logger.Info("new epoch", "epoch", c.Epoch, "scheme", c.Scheme.Name,
-			"live_sites", p.options.Cluster.GetSiteNames(c.Scheme.Live), "reason", c.Reason)
-	}
-	if status.Counters.Censuses != previous.Counters.Censuses {
-		p.options.Logger.Info("took a census", "stable", status.Stable)
-	}
-	if status.Counters.Rollbacks != previous.Counters.Rollbacks {
-		p.options.Logger.Warn("a peer has seen a later state of this disk; rejoining as a new incarnation")
-	}
+// pollOnLoop runs poll on the loop once each interval, until it is done or fails, or ctx ends.
+func (p *Partition) pollOnLoop(ctx context.Context, interval time.Duration, poll func() (isDone bool, err error)) error {
+	return timer.PollUntil(ctx, interval, func() (bool, error) {
+		var isDone bool
+		if err := p.callOnLoop(ctx, func() (err error) { isDone, err = poll(); return err }); err != nil {
+			return false, err // poll may still run, so isDone must not be read.
+		}
+		return isDone, nil
+	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/vurelia/onetrip/internal/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/machine"
+	"github.com/vurelia/onetrip/internal/testutil"
 	"github.com/vurelia/onetrip/internal/transport"
 	"github.com/vurelia/onetrip/internal/transport/transporttest"
 	"github.com/vurelia/onetrip/internal/wal"
@@ -25,9 +26,9 @@ func TestRule3MessagesWaitForSync(t *testing.T) {
 	cluster.StatusInterval = config.DefaultStatusInterval
 	logDisk := disktest.New(1)
 	log, err := wal.Open("wal", wal.Options{FileSystem: logDisk}, func(uint16, wal.Offset, []byte) error { return nil })
-	disktest.RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	stateMachine, checkpoint, err := machine.Open("store", machine.Options{FileSystem: disktest.New(2)})
-	disktest.RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var sentCount, blockedSyncCount atomic.Int64
 	isReleased := make(chan struct{})
 	logDisk.SetHook(func(operation errorfs.Op) error {
@@ -42,21 +43,21 @@ func TestRule3MessagesWaitForSync(t *testing.T) {
 		Monitor: clock.NewMonitor(transport.New(transport.Options{Cluster: cluster}), cluster, 0, nil, nil),
 		Send:    func(knowledge.Site, []byte) { sentCount.Add(1) },
 	}, checkpoint, nil)
-	disktest.RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { driver.Run(ctx) })
 
-	transporttest.WaitUntil(t, "a sync is blocked", func() bool { return blockedSyncCount.Load() > 0 })
+	testutil.WaitUntil(t, "a sync is blocked", func() bool { return blockedSyncCount.Load() > 0 })
 	time.Sleep(3 * maintenanceInterval) // Several flushes would be due in this time.
 	if count := sentCount.Load(); count != 0 {
 		t.Errorf("%d messages were sent before the first sync; expected 0", count)
 	}
 	close(isReleased)
-	transporttest.WaitUntil(t, "a message is sent", func() bool { return sentCount.Load() > 0 })
+	testutil.WaitUntil(t, "a message is sent", func() bool { return sentCount.Load() > 0 })
 
 	cancel()
 	running.Wait()
-	disktest.RequireNoError(t, log.Close())
-	disktest.RequireNoError(t, stateMachine.Close())
+	testutil.RequireNoError(t, log.Close())
+	testutil.RequireNoError(t, stateMachine.Close())
 }

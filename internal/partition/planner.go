@@ -9,7 +9,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/replica"
-	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/synthesis"
 )
 
@@ -19,8 +18,6 @@ const (
 	// confirmationCount is how many evaluations in a row must favour a switch, so that a transient
 	// delay causes none.
 	confirmationCount = 2
-	// pollInterval is how often an administrative request checks for its effect.
-	pollInterval = 50 * time.Millisecond
 )
 
 // plannerState is shared by the planner's goroutine and administrative requests.
@@ -113,75 +110,4 @@ func (p *Partition) GetWriteLatency() time.Duration {
 	p.planner.mutex.Lock()
 	defer p.planner.mutex.Unlock()
 	return p.planner.traffic.getWriteLatency()
-}
-
-func (p *Partition) buildPlan(policy, reason string, live knowledge.SiteSet) (replica.Plan, error) {
-	input, err := p.GetSynthesisInput(live)
-	if err != nil {
-		return replica.Plan{}, err
-	}
-	built, err := synthesis.Build(policy, input)
-	return replica.Plan{Policy: policy, Reason: reason, Scheme: built}, err
-}
-
-// Found creates the partition's first epoch with the configured policy and the slots that table gives it,
-// and returns once every site has it on disk. It can return the errors of replica.Found.
-func (p *Partition) Found(ctx context.Context, table slotmap.Table) error {
-	if p.GetStatus().Configuration != nil {
-		return replica.ErrFounded
-	}
-	cluster := p.options.Cluster
-	plan, err := p.buildPlan(cluster.Scheme, "built for the delays measured at initialization", knowledge.NewFullSiteSet(len(cluster.Sites)))
-	if err != nil {
-		return err
-	}
-	plan.Ownership = &slotmap.Ownership{Self: p.options.ID, Table: table}
-	if err := p.callOnLoop(ctx, func() error { return p.replica.Found(plan) }); err != nil {
-		return err
-	}
-	for !p.GetStatus().IsFounded {
-		if err := waitForPoll(ctx); err != nil {
-			return fmt.Errorf("partition %d was founded, but not every site has confirmed that: %w", p.options.ID, err)
-		}
-	}
-	return nil
-}
-
-// SetPolicy switches the partition to the named policy, and returns once that is in force.
-func (p *Partition) SetPolicy(ctx context.Context, policy string) error {
-	var requestedFor *replica.Configuration
-	for {
-		status := p.GetStatus()
-		current := status.Configuration
-		switch {
-		case !status.IsServing:
-			return fmt.Errorf("%w: partition %d is not serving at this node", replica.ErrNotReady, p.options.ID)
-		case current.Policy == policy:
-			if status.Stable.Epoch == current.Epoch {
-				return nil
-			}
-		case current != requestedFor:
-			plan, err := p.buildPlan(policy, "selected by the operator", current.Scheme.Live)
-			if err == nil {
-				err = p.requestSwitch(ctx, current, plan)
-			}
-			if err == nil {
-				requestedFor = current
-			} else if !errors.Is(err, replica.ErrNotReady) {
-				return err
-			}
-		}
-		if err := waitForPoll(ctx); err != nil {
-			return fmt.Errorf("partition %d has not switched to %s: %w", p.options.ID, policy, err)
-		}
-	}
-}
-
-func waitForPoll(ctx context.Context) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(pollInterval):
-		return nil
-	}
 }

@@ -132,11 +132,11 @@ func (r *Replica) Step(now Clock) *Output {
 	if r.isSyncing || now.Monotonic < r.GetDeadline() {
 		return nil
 	}
-	return r.flush()
+	return r.buildFlush()
 }
 
-// flush adds this replica's new facts, and builds one log record and one message for each peer.
-func (r *Replica) flush() *Output {
+// buildFlush adds this replica's new facts, and builds one log record and one message for each peer.
+func (r *Replica) buildFlush() *Output {
 	r.isUrgent = false
 	r.coordinate()
 	r.startBarrier()

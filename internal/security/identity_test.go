@@ -13,19 +13,13 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func readFile(t *testing.T, path string) []byte {
 	t.Helper()
 	content, err := os.ReadFile(path)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return content
 }
 
@@ -36,7 +30,7 @@ func newTestNode(name, host string) config.Node {
 func expectIssued(t *testing.T, cluster *config.Cluster, options IssueOptions, expected ...string) {
 	t.Helper()
 	paths, err := IssueCertificates(cluster, options)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for index, path := range paths {
 		paths[index] = filepath.Base(path)
 	}
@@ -72,7 +66,7 @@ func TestIssueAddsAndRenewsWithoutReplacingTheAuthority(t *testing.T) {
 		}
 	}
 
-	requireNoError(t, os.Remove(filepath.Join(cluster.CertificateDirectory, "ca.key")))
+	testutil.RequireNoError(t, os.Remove(filepath.Join(cluster.CertificateDirectory, "ca.key")))
 	if paths, err := IssueCertificates(cluster, IssueOptions{ShouldRenew: true}); err == nil || len(paths) > 0 {
 		t.Errorf("without the CA's key: wrote %q with error %v, expected only an error", paths, err)
 	}
@@ -86,7 +80,7 @@ func TestOnlyANodeCertificateOfTheClusterIsTrusted(t *testing.T) {
 	cluster := newTestCluster(t)
 	directory, name := cluster.CertificateDirectory, cluster.Nodes[0].Name
 	identity, err := LoadIdentity(directory, cluster.Name, name)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	valid := identity.current.Load()
 	for _, test := range []struct {
 		expected, issuerDirectory string
@@ -101,14 +95,14 @@ func TestOnlyANodeCertificateOfTheClusterIsTrusted(t *testing.T) {
 		{"not of node", directory, time.Hour, func(c *x509.Certificate) { c.Subject.CommonName = "other" }},
 	} {
 		issuer, err := tls.LoadX509KeyPair(GetAuthorityPath(test.issuerDirectory), filepath.Join(test.issuerDirectory, "ca.key"))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		template := buildNodeTemplate(cluster.Name, name, nil)
 		test.changeTemplate(template)
 		certificate, key, err := createCertificate(template, test.validity, &issuer)
-		requireNoError(t, err)
-		requireNoError(t, writeFile(GetNodePath(directory, name), append(certificate, key...), 0o600))
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, writeFile(GetNodePath(directory, name), append(certificate, key...), 0o600))
 		pair, err := tls.X509KeyPair(certificate, key)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		presented := []*x509.Certificate{pair.Leaf}
 		peerError := errors.Join(identity.NewPeerConfig().VerifyConnection(tls.ConnectionState{PeerCertificates: presented}), VerifyNodeName(presented, name))
 		for _, err := range []error{identity.Reload(), peerError} {
@@ -130,7 +124,7 @@ func TestWatcherReportsEachSettledChangeOnce(t *testing.T) {
 		expected bool
 	}{{"a", false}, {"", true}, {"", false}, {"ab", false}, {"abc", false}, {"", true}, {"", false}} {
 		if step.content != "" {
-			requireNoError(t, os.WriteFile(path, []byte(step.content), 0o600))
+			testutil.RequireNoError(t, os.WriteFile(path, []byte(step.content), 0o600))
 		}
 		if hasChanged := watcher.PollChange(); hasChanged != step.expected {
 			t.Errorf("poll %d returned %t, expected %t", index, hasChanged, step.expected)

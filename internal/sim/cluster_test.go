@@ -9,16 +9,17 @@ import (
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/synthesis"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 // startWithWrite returns a cluster of three sites that have all executed one write on keys 0 and 1.
 func startWithWrite(t *testing.T) *Cluster {
 	t.Helper()
 	c := NewCluster(Options{RoundTrips: GetRingRoundTrips(3), Limits: replica.NewLimits(10 * time.Millisecond), KeyCount: 2})
-	requireNoError(t, c.Found(BuildPreset(synthesis.AdvanceClose, 3, c.GetSites())))
+	testutil.RequireNoError(t, c.Found(BuildPreset(synthesis.AdvanceClose, 3, c.GetSites())))
 	write := c.GetNode(0).Submit(Command{Keys: []Key{0, 1}})
-	requireNoError(t, c.RunUntil("the write is acknowledged", time.Second, write.IsAcknowledged))
-	requireNoError(t, c.RunFor(time.Second))
+	testutil.RequireNoError(t, c.RunUntil("the write is acknowledged", time.Second, write.IsAcknowledged))
+	testutil.RequireNoError(t, c.RunFor(time.Second))
 	return c
 }
 
@@ -29,9 +30,9 @@ func TestWriteSurvivesWipeOfItsOrigin(t *testing.T) {
 		t.Error("a second wipe among three sites is tolerated")
 	}
 	c.Heal(c.GetSites())
-	requireNoError(t, c.RunUntil("site 0 recovers", 10*time.Second, func() bool { return c.GetDamagedSites() == 0 }))
+	testutil.RequireNoError(t, c.RunUntil("site 0 recovers", 10*time.Second, func() bool { return c.GetDamagedSites() == 0 }))
 	read := c.GetNode(0).Submit(Command{Keys: []Key{0}, IsRead: true})
-	requireNoError(t, c.RunUntil("the read is answered", time.Second, read.IsAcknowledged))
+	testutil.RequireNoError(t, c.RunUntil("the read is answered", time.Second, read.IsAcknowledged))
 	if read.Lengths[0] != 1 {
 		t.Errorf("the read sees %d writes; expected 1", read.Lengths[0])
 	}

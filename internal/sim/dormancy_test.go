@@ -8,6 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/synthesis"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 // flushTolerance covers the flushes and syncs on the path of one operation.
@@ -26,7 +27,7 @@ func getDormantSites(c *Cluster) knowledge.SiteSet {
 func waitForDormancy(t *testing.T, c *Cluster) {
 	t.Helper()
 	limits := c.options.Limits
-	requireNoError(t, c.RunFor(limits.DormancyDelay+time.Second+c.drawDuration(limits.DormantInterval)))
+	testutil.RequireNoError(t, c.RunFor(limits.DormancyDelay+time.Second+c.drawDuration(limits.DormantInterval)))
 	if dormant := getDormantSites(c); dormant != c.GetSites() {
 		t.Fatalf("sites %07b are dormant; expected all", dormant)
 	}
@@ -38,7 +39,7 @@ func startDormantRing(t *testing.T, preset string, seed uint64) *Cluster {
 	limits := replica.NewLimits(2 * time.Millisecond)
 	limits.DormancyDelay = 3 * time.Second
 	c := NewCluster(Options{Seed: seed, RoundTrips: GetRing7().RoundTrips, Limits: limits, KeyCount: ringKeyCount})
-	requireNoError(t, c.Found(BuildPreset(preset, ringSiteCount, c.GetSites())))
+	testutil.RequireNoError(t, c.Found(BuildPreset(preset, ringSiteCount, c.GetSites())))
 	waitForDormancy(t, c)
 	return c
 }
@@ -46,7 +47,7 @@ func startDormantRing(t *testing.T, preset string, seed uint64) *Cluster {
 func TestDormantPartitionStaysCurrentWithoutRecovery(t *testing.T) {
 	for _, preset := range synthesis.Names {
 		c := startDormantRing(t, preset, 0)
-		for end := c.now + 10*time.Second; c.now < end; requireNoError(t, c.RunFor(10*time.Millisecond)) {
+		for end := c.now + 10*time.Second; c.now < end; testutil.RequireNoError(t, c.RunFor(10*time.Millisecond)) {
 			for _, n := range c.nodes {
 				staleness := n.replica.GetStaleness(replica.Clock{Monotonic: c.now - n.startedAt})
 				if !n.GetStatus().IsServing || staleness > c.options.Limits.DormantInterval+flushTolerance {
@@ -57,7 +58,7 @@ func TestDormantPartitionStaysCurrentWithoutRecovery(t *testing.T) {
 		// A comparison of digests waits for such a position.
 		position := c.nodes[0].GetStatus().Stable
 		position.Timestamp = position.Timestamp.Add(time.Second)
-		requireNoError(t, c.RunUntil("every store passes the position", 2*c.options.Limits.StoreFlushInterval, func() bool {
+		testutil.RequireNoError(t, c.RunUntil("every store passes the position", 2*c.options.Limits.StoreFlushInterval, func() bool {
 			return !slices.ContainsFunc(c.nodes, func(n *Node) bool { return n.GetStatus().Durable.IsBefore(position) })
 		}))
 		if dormant, ballotCount := getDormantSites(c), c.GetCounts()["Ballots"]; dormant != c.GetSites() || ballotCount != 0 {
@@ -94,7 +95,7 @@ func TestSurvivorsCommitAfterCrashOfDormantSite(t *testing.T) {
 		for _, writeDelay := range []time.Duration{0, 300 * time.Millisecond} {
 			c := startDormantRing(t, synthesis.Auto, uint64(crashed))
 			c.GetNode(crashed).Crash(false)
-			requireNoError(t, c.RunFor(writeDelay))
+			testutil.RequireNoError(t, c.RunFor(writeDelay))
 			_, highest := getLatencies(t, c, slices.Concat(submitWrites(t, c, c.GetSites().Without(crashed), 500*time.Millisecond)...))
 			t.Logf("site %d crashed %v before the first write: the highest latency is %v", crashed, writeDelay, highest)
 			if highest > limit {
@@ -109,14 +110,14 @@ func TestUnusedPartitionReplacesEpochsAndReturnsToDormancy(t *testing.T) {
 		c := startDormantRing(t, preset, 0)
 		const crashed = 2
 		c.GetNode(crashed).Crash(false)
-		requireNoError(t, c.RunUntil("the crashed site is not live", 1500*time.Millisecond, func() bool {
+		testutil.RequireNoError(t, c.RunUntil("the crashed site is not live", 1500*time.Millisecond, func() bool {
 			return !c.GetNode(0).GetStatus().Configuration.Scheme.Live.Has(crashed)
 		}))
-		requireNoError(t, c.RunFor(5*time.Second))
+		testutil.RequireNoError(t, c.RunFor(5*time.Second))
 		c.GetNode(crashed).Start()
-		requireNoError(t, c.RunUntil("all sites serve", 3*time.Second, func() bool { return c.GetServingSites() == c.GetSites() }))
+		testutil.RequireNoError(t, c.RunUntil("all sites serve", 3*time.Second, func() bool { return c.GetServingSites() == c.GetSites() }))
 		waitForDormancy(t, c)
-		requireNoError(t, c.CheckConvergence(c.GetSites(), 0))
+		testutil.RequireNoError(t, c.CheckConvergence(c.GetSites(), 0))
 	}
 }
 
@@ -126,11 +127,11 @@ func TestRandomFaultsStartingInDormancy(t *testing.T) {
 		options := Options{Seed: seed, RoundTrips: GetRingRoundTrips(3 + 2*int(seed%2)), Limits: replica.NewLimits(20 * time.Millisecond), KeyCount: 4}
 		options.Limits.DormancyDelay, options.Limits.StoreFlushInterval = 3*time.Second, 400*time.Millisecond
 		s := &scenario{Cluster: NewCluster(options)}
-		requireNoError(t, s.Found(drawPlan(s.random, len(s.nodes), s.GetSites())))
+		testutil.RequireNoError(t, s.Found(drawPlan(s.random, len(s.nodes), s.GetSites())))
 		waitForDormancy(t, s.Cluster)
 		s.startFaults()
 		s.repeatAction(time.Second, s.submitCommands)
-		requireNoError(t, s.RunFor(5*time.Second))
+		testutil.RequireNoError(t, s.RunFor(5*time.Second))
 		s.isHealed = true
 		s.Heal(s.GetSites())
 		if err := s.CheckConvergence(s.GetSites(), 700*time.Millisecond); err != nil {

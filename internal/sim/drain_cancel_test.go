@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/synthesis"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 func TestSiteVotesAgainAfterCancelledDrain(t *testing.T) {
 	c := startRing(t, synthesis.AdvanceClose)
 	n := c.GetNode(0)
 	_, err := drainNode(n)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	submitWrites(t, c, c.GetSites().Without(0), 3*time.Second)
 	if n.replica.IsServing() {
 		t.Fatal("site 0 serves 3 s after its drain began")

@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/synthesis"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 func drainNode(n *Node) (isDrained bool, err error) {
@@ -26,7 +27,7 @@ func TestDrainedSiteStopsWithoutRecovery(t *testing.T) {
 			writes := submitWrites(t, c, c.GetSites(), 100*time.Millisecond)
 			for end := c.GetTime() + 3*time.Second; ; {
 				isDrained, err := drainNode(c.GetNode(site))
-				requireNoError(t, err)
+				testutil.RequireNoError(t, err)
 				if isDrained {
 					break
 				}
@@ -56,11 +57,11 @@ func TestDrainedSiteStopsWithoutRecovery(t *testing.T) {
 func TestDrainKeepsMajority(t *testing.T) {
 	c := startWithWrite(t)
 	c.GetNode(1).Crash(false)
-	requireNoError(t, c.RunFor(time.Second))
+	testutil.RequireNoError(t, c.RunFor(time.Second))
 	if _, err := drainNode(c.GetNode(0)); !errors.Is(err, replica.ErrNeeded) {
 		t.Errorf("Drain returns %v; expected ErrNeeded", err)
 	}
-	requireNoError(t, c.RunFor(time.Second))
+	testutil.RequireNoError(t, c.RunFor(time.Second))
 	write := c.GetNode(2).Submit(Command{Keys: []Key{0}})
-	requireNoError(t, c.RunUntil("the write is acknowledged", time.Second, write.IsAcknowledged))
+	testutil.RequireNoError(t, c.RunUntil("the write is acknowledged", time.Second, write.IsAcknowledged))
 }

@@ -3,6 +3,8 @@ package sim
 import (
 	"runtime"
 	"testing"
+
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 // TestExploration runs one deviation anywhere in the writes and reads, and two in the first round.
@@ -12,7 +14,7 @@ func TestExploration(t *testing.T) {
 			total := Counts{}
 			for _, bound := range []Bound{{RoundCount: 6, DeviationCount: 1}, {RoundCount: 1, DeviationCount: 2}} {
 				counts, err := Explore(name, bound, runtime.GOMAXPROCS(0))
-				requireNoError(t, err)
+				testutil.RequireNoError(t, err)
 				total.Add(counts)
 			}
 			requireCounts(t, total, "Rejections", "Resends", "RelayedRuns", "Ballots", "BarrierReads", "ConflictExecutions")

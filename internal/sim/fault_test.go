@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/synthesis"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 // The number in each test's name is a fault class of docs/testing.md. The cluster checks every execution
@@ -35,7 +36,7 @@ func startScript(t *testing.T, plan replica.Plan, adjustLimits func(*replica.Lim
 	}
 	roundTrips := buildRoundTrips(len(plan.Scheme.Roles), func(int, int) time.Duration { return 2 * linkDelay })
 	s := script{NewCluster(Options{RoundTrips: roundTrips, Limits: limits, KeyCount: 4}), t}
-	requireNoError(t, s.Found(plan))
+	testutil.RequireNoError(t, s.Found(plan))
 	s.runFor(time.Second)
 	return s
 }
@@ -51,12 +52,12 @@ func limitRetention(limits *replica.Limits) { limits.RetainedBytes = 64 << 10 }
 
 func (s script) runFor(duration time.Duration) {
 	s.t.Helper()
-	requireNoError(s.t, s.RunFor(duration))
+	testutil.RequireNoError(s.t, s.RunFor(duration))
 }
 
 func (s script) runUntil(description string, isMet func() bool) {
 	s.t.Helper()
-	requireNoError(s.t, s.RunUntil(description, scriptTimeout, isMet))
+	testutil.RequireNoError(s.t, s.RunUntil(description, scriptTimeout, isMet))
 }
 
 func (s script) submitWrite(site knowledge.Site) *Operation {
@@ -96,7 +97,7 @@ func (s script) requireWriteCount(site knowledge.Site, expected int) {
 func (s script) requireConvergence(countNames ...string) {
 	s.t.Helper()
 	s.Heal(s.GetSites())
-	requireNoError(s.t, s.CheckConvergence(s.GetSites(), 0))
+	testutil.RequireNoError(s.t, s.CheckConvergence(s.GetSites(), 0))
 	requireCounts(s.t, s.GetCounts(), countNames...)
 }
 
@@ -170,7 +171,7 @@ func TestFault03PowerLossKeepsAcknowledgedWrites(t *testing.T) {
 				s.nodes[site].Crash(false)
 			}
 			s.Heal(test.recovered)
-			requireNoError(t, s.CheckConvergence(test.recovered, 0))
+			testutil.RequireNoError(t, s.CheckConvergence(test.recovered, 0))
 			s.requireConvergence("LostUnsyncedRecords", "Pauses", "Censuses", "RelayedRuns")
 			s.requireWriteCount(0, len(s.history.lists[0]))
 		})
@@ -395,7 +396,7 @@ func TestFault16OriginCrashWithTenThousandProposalsSpreadUnevenly(t *testing.T) 
 	}
 	s.nodes[0].Crash(false)
 	s.Heal(0b11110)
-	requireNoError(t, s.CheckConvergence(0b11110, 0))
+	testutil.RequireNoError(t, s.CheckConvergence(0b11110, 0))
 	if index := slices.IndexFunc(writes, func(write *Operation) bool { return !write.HasTakenEffect() }); index >= 0 && index < 8*batchSize {
 		t.Errorf("write %d has no effect, although three sites accepted it", index)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 func TestHandoverSeeds(t *testing.T) {
@@ -25,7 +26,7 @@ func startHandoverScript(t *testing.T, siteCount int, adjustLimits func(*replica
 
 func (s script) runUntilDeparture(site knowledge.Site, key Key) {
 	s.t.Helper()
-	requireNoError(s.t, s.pollUntil("the fence is settled", s.GetSites(), func() bool {
+	testutil.RequireNoError(s.t, s.pollUntil("the fence is settled", s.GetSites(), func() bool {
 		s.nodes[site].SettleFences()
 		_, hasDeparted := s.history.departures[key]
 		return hasDeparted

@@ -8,6 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/synthesis"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 func TestSlowReplicaStandsByAndReturns(t *testing.T) {
@@ -54,7 +55,7 @@ func TestStandingByReplicaRefusesWritesAtOnce(t *testing.T) {
 	c.GetNode(0).SyncLatency = 60 * time.Millisecond
 	submitWrites(t, c, c.GetSites().Without(0), 4*time.Second)
 	write := c.GetNode(0).Submit(Command{Keys: []Key{0}})
-	requireNoError(t, c.RunUntil("the write is answered", 200*time.Millisecond, func() bool { return write.IsAnswered }))
+	testutil.RequireNoError(t, c.RunUntil("the write is answered", 200*time.Millisecond, func() bool { return write.IsAnswered }))
 	if write.Result.Outcome != replica.OutcomeOverloaded {
 		t.Errorf("the outcome is %d; expected OutcomeOverloaded", write.Result.Outcome)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/synthesis"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 // These tests measure simulated time, so their results do not depend on the machine.
@@ -18,13 +19,6 @@ const (
 	ringKeyCount  = 256
 )
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // startRing returns a serving ring7 cluster with the product's limits and a log sync of 0.2 ms.
 func startRing(t testing.TB, preset string) *Cluster {
 	t.Helper()
@@ -32,7 +26,7 @@ func startRing(t testing.TB, preset string) *Cluster {
 	for _, n := range c.nodes {
 		n.SyncLatency = 200 * time.Microsecond
 	}
-	requireNoError(t, c.Found(BuildPreset(preset, ringSiteCount, c.GetSites())))
+	testutil.RequireNoError(t, c.Found(BuildPreset(preset, ringSiteCount, c.GetSites())))
 	submitWrites(t, c, c.GetSites(), 500*time.Millisecond)
 	return c
 }
@@ -45,7 +39,7 @@ func submitWrites(t testing.TB, c *Cluster, sites knowledge.SiteSet, duration ti
 		for site := range sites.All() {
 			key := Key(len(c.history.operations) % ringKeyCount)
 			writes[site] = append(writes[site], c.GetNode(site).Submit(Command{Keys: []Key{key}}))
-			requireNoError(t, c.RunFor(c.drawDuration(8*time.Millisecond)))
+			testutil.RequireNoError(t, c.RunFor(c.drawDuration(8*time.Millisecond)))
 		}
 	}
 	return writes
@@ -55,7 +49,7 @@ func submitWrites(t testing.TB, c *Cluster, sites knowledge.SiteSet, duration ti
 func getLatencies(t testing.TB, c *Cluster, writes []*Operation) (mean, highest time.Duration) {
 	t.Helper()
 	for _, write := range writes {
-		requireNoError(t, c.RunUntil(write.String()+" is acknowledged", 3*time.Second, write.IsAcknowledged))
+		testutil.RequireNoError(t, c.RunUntil(write.String()+" is acknowledged", 3*time.Second, write.IsAcknowledged))
 		mean, highest = mean+write.Latency/time.Duration(len(writes)), max(highest, write.Latency)
 	}
 	return mean, highest

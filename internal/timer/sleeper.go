@@ -1,11 +1,11 @@
-// Package timer provides sleeps with sub-millisecond precision. The Go runtime sleeps in epoll_wait,
-// whose timeout is in whole milliseconds, so its own timers fire up to a millisecond late in an
-// otherwise idle process. On Linux this package uses a timerfd instead.
+// Package timer provides sleeps: ones that a context ends, and ones with sub-millisecond precision.
 package timer
 
 import "time"
 
-// Sleeper suspends one goroutine until a deadline.
+// Sleeper suspends one goroutine until a deadline. The Go runtime sleeps in epoll_wait, whose timeout is
+// in whole milliseconds, so its own timers fire up to a millisecond late in an otherwise idle process.
+// On Linux a Sleeper uses a timerfd instead.
 type Sleeper struct {
 	alarm    *alarm
 	deadline time.Time

@@ -15,10 +15,10 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/vurelia/onetrip/internal/admin"
-	"github.com/vurelia/onetrip/internal/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/localcluster"
 	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/security"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 const (
@@ -38,7 +38,7 @@ func startCluster(t *testing.T, options localcluster.Options) *secureCluster {
 	options.Topology, options.IsSecure = clustertest.NewTopology(3, roundTrip), true
 	cluster := clustertest.Start(t, options)
 	credentials, err := localcluster.LoadCredentials(cluster.GetDataDirectory())
-	disktest.RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return &secureCluster{cluster, t, credentials}
 }
 
@@ -76,7 +76,7 @@ type families map[string]*dto.MetricFamily
 func (c *secureCluster) scrapeText() *bytes.Buffer {
 	c.t.Helper()
 	text := new(bytes.Buffer)
-	disktest.RequireNoError(c.t, c.getAdmin().Call(c.t.Context(), http.MethodGet, "/metrics", nil, text))
+	testutil.RequireNoError(c.t, c.getAdmin().Call(c.t.Context(), http.MethodGet, "/metrics", nil, text))
 	return text
 }
 
@@ -84,7 +84,7 @@ func (c *secureCluster) scrapeNode() families {
 	c.t.Helper()
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	parsed, err := parser.TextToMetricFamilies(c.scrapeText())
-	disktest.RequireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	return parsed
 }
 

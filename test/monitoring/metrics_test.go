@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/localcluster"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 const (
@@ -23,7 +23,7 @@ const (
 func findMatches(t *testing.T, path, pattern string) (matches []string) {
 	t.Helper()
 	content, err := os.ReadFile(path)
-	disktest.RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(string(content), -1) {
 		matches = append(matches, match[1])
 	}
@@ -53,7 +53,7 @@ func TestEveryAlertIsTestedAndDocumented(t *testing.T) {
 func checkMetricNames(t *testing.T, scraped families) {
 	const namePattern = `\b((?:onetrip|process|go)_[a-z_]*[a-z])\b`
 	paths, err := filepath.Glob("../../docs/*.md")
-	disktest.RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	histogramSuffix := regexp.MustCompile(`_(bucket|sum|count)$`)
 	infoFields := []string{"onetrip_cluster", "onetrip_site", "onetrip_node"} // of the command INFO
 	for _, path := range append(paths, rulesPath, "../../README.md") {
@@ -100,9 +100,9 @@ func TestMetricsFollowTheCluster(t *testing.T) {
 
 	for index := range 5 {
 		key := fmt.Sprint("key", index)
-		disktest.RequireNoError(t, client.Set(ctx, key, "value", 0).Err())
-		disktest.RequireNoError(t, client.Get(ctx, key).Err())
-		disktest.RequireNoError(t, client.Do(ctx, "STALEGET", key).Err())
+		testutil.RequireNoError(t, client.Set(ctx, key, "value", 0).Err())
+		testutil.RequireNoError(t, client.Get(ctx, key).Err())
+		testutil.RequireNoError(t, client.Do(ctx, "STALEGET", key).Err())
 	}
 	c.waitForMetrics("each operation is counted once", func(f families) bool {
 		return !slices.ContainsFunc([]float64{

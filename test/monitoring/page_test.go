@@ -15,12 +15,12 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/admin"
-	"github.com/vurelia/onetrip/internal/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/localcluster"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/statuspage"
 	"github.com/vurelia/onetrip/internal/synthesis"
+	"github.com/vurelia/onetrip/internal/testutil"
 	"github.com/vurelia/onetrip/internal/topology"
 )
 
@@ -56,7 +56,7 @@ func runScenario(t *testing.T, input scenario) {
 	requirePackages(t)
 	input.Chromium, input.ScreenshotDirectory = findProgram(t, "chromium"), *screenshotDirectory
 	encoded, err := json.Marshal(input)
-	disktest.RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	runProgram(t, encoded, "node", "browser.js")
 }
 
@@ -92,7 +92,7 @@ func TestPageOfARunningCluster(t *testing.T) {
 func TestPageOfALargeCluster(t *testing.T) {
 	const nodesPerSite, stoppedPartition, differingPartition = 142, 100, 120
 	ring, err := topology.Load("../../topologies/ring7.json")
-	disktest.RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	layout := statuspage.Layout{Sites: slices.Concat(ring.Sites[:6], markupKeys[2:]), Nodes: make([][]string, len(ring.Sites))}
 	replicas := map[string]statuspage.Partition{}
 	for id := range placement.PartitionID(nodesPerSite) {
@@ -120,7 +120,7 @@ func TestPageOfALargeCluster(t *testing.T) {
 	}
 	input := synthesis.Input{RoundTrips: ring.RoundTrips, Live: knowledge.NewFullSiteSet(len(ring.Sites))}
 	built, err := synthesis.Build("witness", input)
-	disktest.RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	mux := http.NewServeMux()
 	for _, route := range statuspage.NewRoutes(
 		admin.NewJSONRoute("GET /overview", admin.AccessReadOnly, func(ctx context.Context, _ struct{}) (statuspage.Overview, error) {

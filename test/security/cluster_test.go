@@ -19,6 +19,7 @@ import (
 	"github.com/vurelia/onetrip/internal/localcluster"
 	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/security"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 const progressTimeout = 45 * time.Second
@@ -36,15 +37,8 @@ func startCluster(t *testing.T, options localcluster.Options) *secureCluster {
 	c := &secureCluster{Cluster: clustertest.Start(t, options), t: t, executable: options.Executable}
 	var err error
 	c.credentials, err = localcluster.LoadCredentials(c.GetDataDirectory())
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	return c
-}
-
-func (c *secureCluster) requireNoError(err error) {
-	c.t.Helper()
-	if err != nil {
-		c.t.Fatal(err)
-	}
 }
 
 func (c *secureCluster) getPath(name string) string { return filepath.Join(c.GetDataDirectory(), name) }
@@ -52,13 +46,13 @@ func (c *secureCluster) getPath(name string) string { return filepath.Join(c.Get
 func (c *secureCluster) readFile(name string) []byte {
 	c.t.Helper()
 	content, err := os.ReadFile(c.getPath(name))
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	return content
 }
 
 func (c *secureCluster) writeFile(name string, parts ...[]byte) {
 	c.t.Helper()
-	c.requireNoError(os.WriteFile(c.getPath(name), bytes.Join(parts, nil), 0o600))
+	testutil.RequireNoError(c.t, os.WriteFile(c.getPath(name), bytes.Join(parts, nil), 0o600))
 }
 
 // runCommand runs onetrip in the data directory with the admin's credentials in the environment. ADMIN
@@ -78,7 +72,7 @@ func (c *secureCluster) runCommand(line string) ([]byte, error) {
 func (c *secureCluster) expectSuccess(line string) []byte {
 	c.t.Helper()
 	output, err := c.runCommand(line)
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	return output
 }
 
@@ -129,7 +123,7 @@ func (c *secureCluster) waitForCertificates() {
 	for _, node := range c.GetFile().Nodes {
 		path := security.GetNodePath(c.getPath("certificates"), node.Name)
 		expected, err := tls.LoadX509KeyPair(path, path)
-		c.requireNoError(err)
+		testutil.RequireNoError(c.t, err)
 		for _, address := range []string{node.ClientAddress, node.AdminAddress} {
 			c.waitUntil("the new certificate at "+address, func() error {
 				presented, err := c.fetchCertificate(address)

@@ -13,6 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/localcluster"
 	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/security"
+	"github.com/vurelia/onetrip/internal/testutil"
 	"github.com/vurelia/onetrip/internal/workload"
 )
 
@@ -34,12 +35,12 @@ func TestUsersReloadAndSecretsStayHidden(t *testing.T) {
 	_, err = c.runCommand("init --config cluster.toml")
 	c.expectError(err, "already initialized")
 	c.expectError(c.connectUser(string(password), password).Ping(ctx).Err(), "WRONGPASS")
-	c.requireNoError(admin.Client{Address: c.GetFile().Nodes[0].AdminAddress, Credentials: security.Credentials{TLS: c.credentials.TLS}}.CheckReadiness(ctx))
+	testutil.RequireNoError(c.t, admin.Client{Address: c.GetFile().Nodes[0].AdminAddress, Credentials: security.Credentials{TLS: c.credentials.TLS}}.CheckReadiness(ctx))
 
 	// An invalid file, here with a password in place of its hash, changes nothing.
 	c.writeFile("cluster.toml", original, fmt.Appendf(nil, "[[user]]\nname = 'app'\nrole = 'admin'\npassword_hash = '%s'\n", password))
 	c.waitForMetric(0, "onetrip_reload_failed", 1)
-	c.requireNoError(app.Set(ctx, "key", "value", 0).Err())
+	testutil.RequireNoError(c.t, app.Set(ctx, "key", "value", 0).Err())
 	_, err = c.runCommand("check --config cluster.toml")
 	c.expectError(err, "user[1].password_hash: expected a bcrypt hash")
 	shown = fmt.Append(shown, err, app.Info(ctx).Val(), app.ConfigGet(ctx, "*").Val())
@@ -82,7 +83,7 @@ func (c *secureCluster) rotateAuthority() {
 	c.writeFile(authority, previous, c.readFile("next/ca.crt"))
 	var err error
 	c.credentials, err = localcluster.LoadCredentials(c.GetDataDirectory())
-	c.requireNoError(err)
+	testutil.RequireNoError(c.t, err)
 	for _, node := range c.GetFile().Nodes {
 		c.writeFile(security.GetNodePath("certificates", node.Name), c.readFile(security.GetNodePath("next", node.Name)))
 	}
@@ -134,7 +135,7 @@ func TestCertificatesReloadUnderLoad(t *testing.T) {
 	c.ApplyFault("start", sites[1])
 	c.waitUntilReady(1)
 	close(finished)
-	c.requireNoError(<-returned)
+	testutil.RequireNoError(c.t, <-returned)
 	if checks := report.Checks; checks.Verdict != history.VerdictPassed {
 		t.Errorf("the verdict is %v; violations: %q; inconclusive: %q", checks.Verdict, checks.Violations, checks.Inconclusive)
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/clusterfile"
 	"github.com/vurelia/onetrip/internal/security"
+	"github.com/vurelia/onetrip/internal/timer"
 )
 
 // maxListedViolations bounds Report.Violations. Further ones are only counted.
@@ -156,11 +157,7 @@ func (c siteClients) closeAll() {
 
 // sleepUntil reports whether deadline came before the end of ctx.
 func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	select {
-	case <-time.After(time.Until(deadline)):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
+	return timer.SleepFor(ctx, time.Until(deadline)) == nil
 }
 
 // runOpenLoop starts run(0), run(1), ... at a constant rate until end, each on its own goroutine, and

@@ -1,0 +1,79 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/synthesis"
+	"github.com/vurelia/onetrip/internal/timer"
+)
+
+// policyPollInterval is how often Found and SetPolicy check for their effect.
+const policyPollInterval = 50 * time.Millisecond
+
+// Found creates the partition's first epoch with the configured policy and the slots that table gives it,
+// and returns once every site has it on disk. It can return the errors of replica.Found.
+func (p *Partition) Found(ctx context.Context, table slotmap.Table) error {
+	if p.GetStatus().Configuration != nil {
+		return replica.ErrFounded
+	}
+	cluster := p.options.Cluster
+	plan, err := p.buildPlan(cluster.Scheme, "built for the delays measured at initialization", knowledge.NewFullSiteSet(len(cluster.Sites)))
+	if err != nil {
+		return err
+	}
+	plan.Ownership = &slotmap.Ownership{Self: p.options.ID, Table: table}
+	if err := p.callOnLoop(ctx, func() error { return p.replica.Found(plan) }); err != nil {
+		return err
+	}
+	for !p.GetStatus().IsFounded {
+		if err := timer.SleepFor(ctx, policyPollInterval); err != nil {
+			return fmt.Errorf("partition %d was founded, but not every site has confirmed that: %w", p.options.ID, err)
+		}
+	}
+	return nil
+}
+
+// SetPolicy switches the partition to the named policy, and returns once that is in force.
+func (p *Partition) SetPolicy(ctx context.Context, policy string) error {
+	var requestedFor *replica.Configuration
+	for {
+		status := p.GetStatus()
+		current := status.Configuration
+		switch {
+		case !status.IsServing:
+			return fmt.Errorf("%w: partition %d is not serving at this node", replica.ErrNotReady, p.options.ID)
+		case current.Policy == policy:
+			if status.Stable.Epoch == current.Epoch {
+				return nil
+			}
+		case current != requestedFor:
+			plan, err := p.buildPlan(policy, "selected by the operator", current.Scheme.Live)
+			if err == nil {
+				err = p.requestSwitch(ctx, current, plan)
+			}
+			if err == nil {
+				requestedFor = current
+			} else if !errors.Is(err, replica.ErrNotReady) {
+				return err
+			}
+		}
+		if err := timer.SleepFor(ctx, policyPollInterval); err != nil {
+			return fmt.Errorf("partition %d has not switched to %s: %w", p.options.ID, policy, err)
+		}
+	}
+}
+
+func (p *Partition) buildPlan(policy, reason string, live knowledge.SiteSet) (replica.Plan, error) {
+	input, err := p.GetSynthesisInput(live)
+	if err != nil {
+		return replica.Plan{}, err
+	}
+	built, err := synthesis.Build(policy, input)
+	return replica.Plan{Policy: policy, Reason: reason, Scheme: built}, err
+}

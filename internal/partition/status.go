@@ -1,0 +1,37 @@
+package partition
+
+import (
+	"github.com/vurelia/onetrip/internal/replica"
+)
+
+// IsServing reports whether the replica takes writes.
+func (p *Partition) IsServing() bool { return p.isServing.Load() && !p.isDraining.Load() }
+
+func (p *Partition) publishServing() {
+	if isStandingBy := p.replica.IsStandingBy(); isStandingBy != p.isStandingBy {
+		p.isStandingBy = isStandingBy
+		p.options.Logger.Warn("a replica stands by while its processor or disk stalls far more than its peers'", "is_standing_by", isStandingBy)
+	}
+	p.isServing.Store(p.replica.IsServing() && !p.isStandingBy)
+}
+
+// GetStatus returns a recent status of the replica.
+func (p *Partition) GetStatus() *replica.Status { return p.status.Load() }
+
+func (p *Partition) publishStatus() {
+	status := p.replica.GetStatus()
+	previous := p.status.Swap(&status)
+	if previous == nil {
+		return
+	}
+	if c := status.Configuration; c != previous.Configuration {
+		p.options.Logger.Info("new epoch", "epoch", c.Epoch, "scheme", c.Scheme.Name,
+			"live_sites", p.options.Cluster.GetSiteNames(c.Scheme.Live), "reason", c.Reason)
+	}
+	if status.Counters.Censuses != previous.Counters.Censuses {
+		p.options.Logger.Info("took a census", "stable", status.Stable)
+	}
+	if status.Counters.Rollbacks != previous.Counters.Rollbacks {
+		p.options.Logger.Warn("a peer has seen a later state of this disk; rejoining as a new incarnation")
+	}
+}
