@@ -1,4 +1,4 @@
-package replica
+package architecture
 
 import (
 	"go/ast"
@@ -11,8 +11,6 @@ import (
 	"testing"
 )
 
-const internalPrefix = "github.com/vurelia/onetrip/internal/"
-
 // The simulator can replay a seed only if the core and everything that it imports is deterministic.
 func TestCoreHasNoInputOutputClockOrGoroutine(t *testing.T) {
 	corePackages := []string{"replica", "paxos", "knowledge", "scheme", "order", "codec", "slotmap"}
@@ -22,7 +20,7 @@ func TestCoreHasNoInputOutputClockOrGoroutine(t *testing.T) {
 	}
 	allowedTimeNames := []string{"Duration", "Microsecond", "Millisecond", "Second", "Minute", "Hour"}
 	for _, name := range corePackages {
-		paths, err := filepath.Glob(filepath.Join("..", name, "*.go"))
+		paths, err := filepath.Glob(filepath.Join(repositoryRoot, "internal", name, "*.go"))
 		if err != nil || len(paths) == 0 {
 			t.Fatalf("list the files of package %s: found %d, error %v", name, len(paths), err)
 		}
@@ -35,7 +33,7 @@ func TestCoreHasNoInputOutputClockOrGoroutine(t *testing.T) {
 				switch node := node.(type) {
 				case *ast.ImportSpec:
 					imported, _ := strconv.Unquote(node.Path.Value)
-					if !slices.Contains(allowedImports, imported) && !slices.Contains(corePackages, strings.TrimPrefix(imported, internalPrefix)) {
+					if !slices.Contains(allowedImports, imported) && !slices.Contains(corePackages, strings.TrimPrefix(imported, modulePrefix+"internal/")) {
 						t.Errorf("%s imports %s", path, imported)
 					}
 				case *ast.GoStmt:
