@@ -53,7 +53,7 @@ func checkMutations(ctx context.Context, output io.Writer, selected []mutation) 
 	failureCount := 0
 	for _, m := range selected {
 		group.Go(func() error {
-			failure, err := m.check(ctx, ".")
+			failure, err := m.runNamedTest(ctx, ".")
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {

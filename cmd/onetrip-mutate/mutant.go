@@ -29,8 +29,8 @@ type mutation struct {
 
 func (m mutation) getPath(root string) string { return filepath.Join(root, "internal", m.file) }
 
-// apply returns the mutated content of the file.
-func (m mutation) apply(root string) ([]byte, error) {
+// applyToSource returns the mutated content of the file.
+func (m mutation) applyToSource(root string) ([]byte, error) {
 	source, err := os.ReadFile(m.getPath(root))
 	if err != nil {
 		return nil, err
@@ -43,7 +43,7 @@ func (m mutation) apply(root string) ([]byte, error) {
 
 // writeOverlay writes the mutant and a build overlay to directory, and returns the overlay's path.
 func (m mutation) writeOverlay(root, directory string) (string, error) {
-	mutant, err := m.apply(root)
+	mutant, err := m.applyToSource(root)
 	if err != nil {
 		return "", err
 	}
@@ -71,9 +71,9 @@ func (m mutation) runTest(ctx context.Context, root string, flags ...string) (fa
 	}
 }
 
-// check returns the failure of the mutation's test on the mutant. It returns an error unless that test
+// runNamedTest returns the failure of the mutation's test on the mutant. It returns an error unless that test
 // passes on the original source and fails on the mutant.
-func (m mutation) check(ctx context.Context, root string) (failure string, err error) {
+func (m mutation) runNamedTest(ctx context.Context, root string) (failure string, err error) {
 	directory, err := os.MkdirTemp("", "onetrip-mutate")
 	if err != nil {
 		return "", err

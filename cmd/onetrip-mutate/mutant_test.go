@@ -11,7 +11,7 @@ const repositoryRoot = "../.."
 
 func TestEveryMutationAppliesAndNamesExistingTest(t *testing.T) {
 	for _, m := range mutations {
-		if _, err := m.apply(repositoryRoot); err != nil {
+		if _, err := m.applyToSource(repositoryRoot); err != nil {
 			t.Errorf("%s: %v", m.name, err)
 		}
 		packageName, testName, _ := strings.Cut(m.test, ".")
@@ -42,7 +42,7 @@ func TestCheckAcceptsOnlyFailureOfNamedTest(t *testing.T) {
 		{original, "return siteCount / 2", "scheme.TestAbsent", "has no result"},
 		{"absent text", "", test, "has 0 occurrences"},
 	} {
-		_, err := mutation{"test", "knowledge/site.go", row.original, row.replacement, row.test}.check(t.Context(), repositoryRoot)
+		_, err := mutation{"test", "knowledge/site.go", row.original, row.replacement, row.test}.runNamedTest(t.Context(), repositoryRoot)
 		if (err == nil) != (row.expectedError == "") || err != nil && !strings.Contains(err.Error(), row.expectedError) {
 			t.Errorf("%+v: the error is %v", row, err)
 		}

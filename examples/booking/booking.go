@@ -111,7 +111,7 @@ func (s Show) PlaceHold(ctx context.Context, hold Hold, duration time.Duration) 
 		t.addCommand("ONEXPIRE", key, available, 1)
 		t.addCommand("ONEXPIRE", key, customer, -1)
 	}
-	hasUnknownAttempt, err := t.execute(ctx, s.Client)
+	hasUnknownAttempt, err := t.executeWithRetries(ctx, s.Client)
 	if err == nil || !hasUnknownAttempt || errors.Is(err, ErrUnknown) {
 		return err
 	}
@@ -175,7 +175,7 @@ func (s Show) updateHold(ctx context.Context, hold Hold, addCommands func(*trans
 		t.addCheck(ErrHoldEnded, s.GetSeatKey(seat), "EQ", heldPrefix+hold.formatOwner())
 	}
 	addCommands(&t)
-	_, err := t.execute(ctx, s.Client)
+	_, err := t.executeWithRetries(ctx, s.Client)
 	return err
 }
 

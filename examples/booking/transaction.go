@@ -24,8 +24,8 @@ func (t *transaction) addCheck(refusal error, key string, condition ...any) {
 	t.addCommand(append([]any{"CHECK", key}, condition...)...)
 }
 
-// execute sends the transaction with sendUntilAnswered, and converts -CHECKFAILED to its refusal.
-func (t *transaction) execute(ctx context.Context, client redis.UniversalClient) (hasUnknownAttempt bool, err error) {
+// executeWithRetries sends the transaction with sendUntilAnswered, and converts -CHECKFAILED to its refusal.
+func (t *transaction) executeWithRetries(ctx context.Context, client redis.UniversalClient) (hasUnknownAttempt bool, err error) {
 	hasUnknownAttempt, err = sendUntilAnswered(ctx, func() error {
 		pipeline := client.TxPipeline()
 		for _, arguments := range t.commands {

@@ -81,7 +81,7 @@ func (r *run) failRequest(failed *request, cause failure) {
 
 func (r *run) recordRequest(completed *request, cause failure) {
 	if cause == failureNone {
-		r.dataset.rememberValue(&completed.Record)
+		r.dataset.recordValue(&completed.Record)
 	} else {
 		completed.Outcome = cause.getOutcome()
 	}

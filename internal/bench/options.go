@@ -59,7 +59,7 @@ type Options struct {
 	system system // nil outside tests
 }
 
-func (o *Options) validate() error {
+func (o *Options) validateSettings() error {
 	load := o.Workload
 	clusterSites, workloadSites := slices.Sorted(slices.Values(o.Cluster.Sites)), slices.Sorted(slices.Values(load.Topology.Sites))
 	meanFactor, _ := load.GetLoadFactors()

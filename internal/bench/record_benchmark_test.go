@@ -86,7 +86,7 @@ func simulateGenerators(b *testing.B, load *workload.Workload) (runs []*run) {
 		if err := r.dataset.decodeReply(&record, []byte(cluster.executeLocked(arguments))); err != nil {
 			b.Fatal(err)
 		}
-		r.dataset.rememberValue(&record)
+		r.dataset.recordValue(&record)
 		r.log.AppendRecord(record)
 		r.loadSites[0].statistics.addMeasurement(measurement{kind: record.Kind, due: min(record.Call, load.GetDuration()), latency: operation.latency})
 	}

@@ -200,8 +200,8 @@ func decodeStockReply(record *history.Record, encoded []byte) error {
 	return nil
 }
 
-// rememberValue keeps the value that an answered operation left in or saw in its register.
-func (d *dataset) rememberValue(record *history.Record) {
+// recordValue keeps the value that an answered operation left in or saw in its register.
+func (d *dataset) recordValue(record *history.Record) {
 	switch {
 	case record.Kind == workload.KindGet:
 		d.knownValues[record.Key].Store(uint32(record.Result))

@@ -93,7 +93,7 @@ func newRun(options Options) *run {
 
 // connectRun returns a run that has reached its cluster.
 func connectRun(ctx context.Context, options Options) (*run, error) {
-	if err := options.validate(); err != nil {
+	if err := options.validateSettings(); err != nil {
 		return nil, err
 	}
 	r := newRun(options)

@@ -63,7 +63,7 @@ func (c *protocolClock) startSlew(monotonic, offset, targetOffset, divisor time.
 	c.slewStart, c.baseOffset, c.correction, c.slewDivisor = monotonic, offset, targetOffset-offset, divisor
 }
 
-// adjustOffset starts or steers the clock. Without a majority of the sites it changes nothing.
+// adjustOffset starts or slews the clock. Without a majority of the sites it changes nothing.
 func (c *protocolClock) adjustOffset(now reading, otherSites []siteClocks) {
 	if 1+len(otherSites) < knowledge.GetMajority(c.siteCount) {
 		c.minorityTime = now.monotonic
@@ -84,7 +84,7 @@ func (c *protocolClock) adjustOffset(now reading, otherSites []siteClocks) {
 		if !isWallReliable {
 			wallOffset = offset
 		}
-		c.steerOffset(now.monotonic, offset, wallOffset, append(protocolOffsets, offset))
+		c.slewOffset(now.monotonic, offset, wallOffset, append(protocolOffsets, offset))
 	case len(protocolOffsets) > 0:
 		offset := computeMedian(protocolOffsets)
 		c.startSlew(now.monotonic, offset, offset, wallSlewDivisor)
@@ -115,7 +115,7 @@ func (c *protocolClock) selectWallOffset(offsets []time.Duration) (offset time.D
 	return computeMedian(largestGroup), false
 }
 
-func (c *protocolClock) steerOffset(monotonic, offset, wallOffset time.Duration, protocolOffsets []time.Duration) {
+func (c *protocolClock) slewOffset(monotonic, offset, wallOffset time.Duration, protocolOffsets []time.Duration) {
 	majority := knowledge.GetMajority(c.siteCount)
 	if len(protocolOffsets) < majority {
 		return

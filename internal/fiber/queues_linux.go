@@ -15,10 +15,10 @@ const maxPriorityRun = 2 * time.Millisecond
 // priorityQueue holds the runnable fibers.
 type priorityQueue struct {
 	normal, low runQueue
-	// debt is the time that normal fibers ran while a low-priority one waited, less the time repaid.
-	// Repayment starts at maxPriorityRun, and continues until there is none.
-	debt       time.Duration
-	isRepaying bool
+	// lowPriorityDeficit is the time that normal fibers ran while a low-priority one waited, less the time
+	// that low-priority ones ran since. From maxPriorityRun until it is zero, those run first.
+	lowPriorityDeficit time.Duration
+	isLowPriorityFirst bool
 }
 
 func (q *priorityQueue) isEmpty() bool { return q.normal.head == nil && q.low.head == nil }
@@ -36,7 +36,7 @@ func (q *priorityQueue) pushFiber(f *Fiber, now time.Duration, isFirst bool) {
 }
 
 func (q *priorityQueue) popFiber() *Fiber {
-	if next := q.normal.head; next == nil || q.isRepaying && q.low.head != nil {
+	if next := q.normal.head; next == nil || q.isLowPriorityFirst && q.low.head != nil {
 		return q.low.popFront()
 	}
 	return q.normal.popFront()
@@ -46,13 +46,13 @@ func (q *priorityQueue) popFiber() *Fiber {
 func (q *priorityQueue) recordRun(f *Fiber, duration time.Duration) {
 	switch {
 	case q.low.head == nil:
-		q.debt = 0
+		q.lowPriorityDeficit = 0
 	case f.priority == priorityLow:
-		q.debt = max(q.debt-duration, 0)
+		q.lowPriorityDeficit = max(q.lowPriorityDeficit-duration, 0)
 	default:
-		q.debt += duration
+		q.lowPriorityDeficit += duration
 	}
-	q.isRepaying = q.debt >= maxPriorityRun || q.isRepaying && q.debt > 0
+	q.isLowPriorityFirst = q.lowPriorityDeficit >= maxPriorityRun || q.isLowPriorityFirst && q.lowPriorityDeficit > 0
 }
 
 func (q *priorityQueue) getDelay(now time.Duration) time.Duration {

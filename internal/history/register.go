@@ -34,7 +34,7 @@ func CheckRegister(records []Record, initialValues []ValueID) Finding {
 	transitions = reduceTransitions(transitions)
 	for start := 0; ; start += windowSize * 3 / 4 {
 		end := min(start+windowSize, len(transitions))
-		window, candidates := cutWindow(transitions, start, end), initialValues
+		window, candidates := selectWindow(transitions, start, end), initialValues
 		if start > 0 {
 			candidates = listInheritedValues(window, transitions[start].callTime)
 		}
@@ -68,10 +68,10 @@ func replayTransitions(transitions []transition, value ValueID) bool {
 	return true
 }
 
-// cutWindow returns what the history implies about the time from the call of transitions[start] to
+// selectWindow returns what the history implies about the time from the call of transitions[start] to
 // the call of transitions[end]. A write that crosses either bound becomes optional, and an observation
 // that does is dropped, so the window of a linearizable history is linearizable.
-func cutWindow(transitions []transition, start, end int) []transition {
+func selectWindow(transitions []transition, start, end int) []transition {
 	if start == 0 && end == len(transitions) {
 		return transitions
 	}

@@ -27,5 +27,5 @@ func newMetrics() *metrics {
 	}
 }
 
-// register adds the metrics that are read from the node at each scrape.
-func (m *metrics) register(n *node) { m.registry.MustRegister(collector{n}) }
+// registerCollector adds the metrics that are read from the node at each scrape.
+func (m *metrics) registerCollector(n *node) { m.registry.MustRegister(collector{n}) }

@@ -43,12 +43,12 @@ func (n *node) setUpMonitoring() error {
 	return nil
 }
 
-func callNamedNode[Result any](ctx context.Context, n *node, name string, called method, arguments any) (result Result, err error) {
+func callNamedNode[Result any](ctx context.Context, n *node, name string, calledMethod method, arguments any) (result Result, err error) {
 	target, err := n.getCluster().FindNode(name)
 	if err != nil {
 		return result, fmt.Errorf("%w: %w", admin.ErrInvalid, err)
 	}
-	return callNode[Result](ctx, n, target, called, arguments)
+	return callNode[Result](ctx, n, target, calledMethod, arguments)
 }
 
 // runSampler keeps the window of recent activity, and ages the hot keys.

@@ -68,7 +68,7 @@ func Run(ctx context.Context, cluster *config.Cluster, self config.NodeID, logge
 	if err := n.runUntilFailure(func() error { return n.assembleParts(cluster) }); err != nil {
 		return err
 	}
-	n.metrics.register(n)
+	n.metrics.registerCollector(n)
 	if err := n.setUpFeatures(); err != nil {
 		return err
 	}

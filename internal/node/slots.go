@@ -181,7 +181,7 @@ func (e *hintExchange) selectMember(current server.Layout, self config.NodeID) (
 	return members[rand.IntN(len(members))], true
 }
 
-// exchangeHintsWith ignores a failure, since a later exchange makes up for it.
+// exchangeHintsWith ignores a failure, since a later exchange repeats the hints.
 func (n *node) exchangeHintsWith(ctx context.Context, member config.NodeID) {
 	if n.getMembership().Version == 0 { // The answer could be from another founding.
 		return

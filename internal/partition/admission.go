@@ -45,7 +45,7 @@ func (a *admission) admitOperations(now time.Duration, arrived []submission, sta
 	for ; len(pending) > 0; pending = pending[1:] {
 		next := &pending[0]
 		isExpired := now-next.arrivalTime > maxAdmissionWait
-		if !isExpired && a.getRoom() <= 0 {
+		if !isExpired && a.getAvailableCost() <= 0 {
 			break
 		}
 		if isExpired {
@@ -77,5 +77,5 @@ func (a *admission) getInboxCapacity(now time.Duration) int {
 	if a.isShedding(now) {
 		queueLength = a.getLimit() / shortQueueDivisor
 	}
-	return max(a.getRoom(), 0) + queueLength - len(a.waiting)
+	return max(a.getAvailableCost(), 0) + queueLength - len(a.waiting)
 }

@@ -59,15 +59,15 @@ func TestLimitFollowsEachDelay(t *testing.T) {
 		"client connections":         {driver: admissionDriver{queueDelay: long}, expected: minLimit},
 		"one saturated peer":         {driver: admissionDriver{peerDelays: [2]time.Duration{long, 0}}, expected: minLimit},
 		"two busy peers":             {driver: admissionDriver{peerDelays: [2]time.Duration{targetSlowestStepDelay, targetSlowestStepDelay}}, expected: minLimit},
-		"one busy peer is tolerated": {driver: admissionDriver{peerDelays: [2]time.Duration{targetSlowestStepDelay, 0}}, expected: restingLimit},
+		"one busy peer is tolerated": {driver: admissionDriver{peerDelays: [2]time.Duration{targetSlowestStepDelay, 0}}, expected: baselineLimit},
 	} {
 		d := test.driver
 		if d.runSteps(20*time.Second, test.stepDuration, 0); d.getLimit() != test.expected {
 			t.Errorf("%s: the limit is %d; expected %d", name, d.getLimit(), test.expected)
 		}
 		d.peerDelays, d.queueDelay = [2]time.Duration{}, 0
-		if d.runSteps(2*time.Second, 0, 0); d.getLimit() != restingLimit {
-			t.Errorf("%s: 2 s later the limit is %d; expected %d", name, d.getLimit(), restingLimit)
+		if d.runSteps(2*time.Second, 0, 0); d.getLimit() != baselineLimit {
+			t.Errorf("%s: 2 s later the limit is %d; expected %d", name, d.getLimit(), baselineLimit)
 		}
 	}
 }
@@ -95,7 +95,7 @@ func TestAdmissionDelaysThenShedsWhileSaturated(t *testing.T) {
 
 func TestAdmissionCountsKeysAndBytes(t *testing.T) {
 	d := admissionDriver{operation: command.Operation{Keys: make([]order.KeyHash, 24), Payload: make([]byte, 1000*bytesPerCostUnit)}}
-	if d.runSteps(time.Millisecond, 0, 100); len(d.started) != restingLimit/1024 {
-		t.Errorf("started %d operations of cost 1024; expected %d", len(d.started), restingLimit/1024)
+	if d.runSteps(time.Millisecond, 0, 100); len(d.started) != baselineLimit/1024 {
+		t.Errorf("started %d operations of cost 1024; expected %d", len(d.started), baselineLimit/1024)
 	}
 }

@@ -8,7 +8,7 @@ import (
 
 const drainPollInterval = 20 * time.Millisecond
 
-// Drain makes IsServing false for good, so that routers choose other replicas, and leaves the live sites by
+// Drain makes IsServing false permanently, so that routers choose other replicas, and leaves the live sites by
 // a planned switch. Operations that arrive before the switch, at least 500 ms later, still run. Drain returns
 // once they are answered and the other replicas no longer need this one, or with replica.ErrNeeded if
 // those are no majority.

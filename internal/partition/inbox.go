@@ -63,18 +63,18 @@ func (i *inbox) addCall(call func()) {
 func (i *inbox) addSubmission(submitted submission) bool {
 	i.mutex.Lock()
 	count, isStaleRead := len(i.queued.submissions), submitted.operation.Kind == command.KindStaleRead
-	hasRoom := count < maxQueuedSubmissions && (isStaleRead || count < i.capacity)
-	if hasRoom {
+	hasCapacity := count < maxQueuedSubmissions && (isStaleRead || count < i.capacity)
+	if hasCapacity {
 		i.queued.submissions = append(i.queued.submissions, submitted)
 	} else {
 		i.queued.hasOverflowed = true
 	}
-	shouldWake := hasRoom && (!i.isDeferring || isStaleRead)
+	shouldWake := hasCapacity && (!i.isDeferring || isStaleRead)
 	i.mutex.Unlock()
 	if shouldWake {
 		i.wakeLoop()
 	}
-	return hasRoom
+	return hasCapacity
 }
 
 func (i *inbox) finishStep(isDeferring bool, capacity int) {

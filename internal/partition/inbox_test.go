@@ -58,7 +58,7 @@ func TestInboxRefusesOperationsBeyondAdmission(t *testing.T) {
 	for queue.addSubmission(submission{}) {
 		acceptedCount++
 	}
-	if expected := restingLimit + maxWaitingCount; acceptedCount != expected || !queue.queued.hasOverflowed {
+	if expected := baselineLimit + maxWaitingCount; acceptedCount != expected || !queue.queued.hasOverflowed {
 		t.Errorf("the inbox accepted %d operations, and hasOverflowed is %t; expected %d and true", acceptedCount, queue.queued.hasOverflowed, expected)
 	}
 	if !queue.addSubmission(submission{operation: command.Operation{Kind: command.KindStaleRead}}) {

@@ -4,17 +4,17 @@ import "time"
 
 const (
 	limiterWindow = 50 * time.Millisecond
-	// The limiter steers each delay toward its target. The slowest voter has a higher one than the others,
+	// The limiter regulates each delay to its target. The slowest voter has a higher one than the others,
 	// so that it alone throttles the partition only when it would otherwise fall behind.
 	targetStepDelay        = 4 * time.Millisecond
 	targetSlowestStepDelay = 16 * time.Millisecond
 	targetQueueDelay       = 16 * time.Millisecond
 
-	// An unused limit returns to restingLimit, a burst that takes a replica a few tens of milliseconds.
-	restingLimit = 8192
-	minLimit     = 512
+	// An unused limit returns to baselineLimit, a burst that takes a replica a few tens of milliseconds.
+	baselineLimit = 8192
+	minLimit      = 512
 	// These are the largest changes of the limit in one window. They are small because their effect shows a
-	// round trip later. The additive part evens out the limits of the sites.
+	// round trip later. The additive part equalizes the limits of the sites.
 	fastGrowth, slowGrowth, maxDecrease = 0.12, 0.02, 0.06
 	additiveGrowth                      = 16
 )
@@ -23,7 +23,7 @@ const (
 // to their queueing delays, not to latency, which also rises when a site fails. See journal/admission.md.
 type limiter struct {
 	inFlightCost int
-	// limitOffset is the limit minus restingLimit.
+	// limitOffset is the limit minus baselineLimit.
 	limitOffset int
 
 	windowStart time.Duration
@@ -33,8 +33,8 @@ type limiter struct {
 	stepSum, queueDelaySum time.Duration
 }
 
-func (l *limiter) getLimit() int { return restingLimit + l.limitOffset }
-func (l *limiter) getRoom() int  { return l.getLimit() - l.inFlightCost }
+func (l *limiter) getLimit() int         { return baselineLimit + l.limitOffset }
+func (l *limiter) getAvailableCost() int { return l.getLimit() - l.inFlightCost }
 
 // recordStep notes one step of the loop, and how long client connections wait for the processor.
 func (l *limiter) recordStep(start, end, queueDelay time.Duration) {
@@ -61,5 +61,5 @@ func (l *limiter) adjustLimit(isShedding bool, shareStepDelay func(time.Duration
 		growth = slowGrowth
 	}
 	limit := int(float64(l.getLimit())*(1+max(growth*(1-pressure), -maxDecrease))) + additiveGrowth
-	l.limitOffset = max(min(limit, max(2*l.inFlightCost, restingLimit)), minLimit) - restingLimit
+	l.limitOffset = max(min(limit, max(2*l.inFlightCost, baselineLimit)), minLimit) - baselineLimit
 }

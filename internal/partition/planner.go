@@ -15,7 +15,7 @@ import (
 const (
 	// plannerInterval is the period at which traffic is sampled and the scheme is reconsidered.
 	plannerInterval = time.Second
-	// confirmationCount is how many evaluations in a row must favour a switch, so that a transient
+	// confirmationCount is how many evaluations in a row must recommend a switch, so that a transient
 	// delay causes none.
 	confirmationCount = 2
 )
@@ -30,8 +30,8 @@ type plannerState struct {
 func (p *Partition) runPlanner(ctx context.Context) {
 	ticker := time.NewTicker(plannerInterval)
 	defer ticker.Stop()
-	favourableCount := 0
-	var kept keptScheme
+	switchEvaluationCount := 0
+	var evaluated lastEvaluation
 	for {
 		select {
 		case <-ctx.Done():
@@ -42,41 +42,41 @@ func (p *Partition) runPlanner(ctx context.Context) {
 		p.planner.mutex.Lock()
 		p.planner.traffic.addSample(status, p.answeredWrites.Swap(0), time.Duration(p.totalWriteLatency.Swap(0)))
 		p.planner.mutex.Unlock()
-		plan, shouldSwitch := p.reconsiderScheme(status, &kept)
+		plan, shouldSwitch := p.reconsiderScheme(status, &evaluated)
 		if !shouldSwitch {
-			favourableCount = 0
+			switchEvaluationCount = 0
 			continue
 		}
-		if favourableCount++; favourableCount < confirmationCount && !status.Configuration.IsFallback {
+		if switchEvaluationCount++; switchEvaluationCount < confirmationCount && !status.Configuration.IsFallback {
 			continue
 		}
-		favourableCount = 0
+		switchEvaluationCount = 0
 		if err := p.requestSwitch(ctx, status.Configuration, plan); err != nil && !errors.Is(err, replica.ErrNotReady) && ctx.Err() == nil {
 			p.options.Logger.Error("scheme switch refused", "error", err)
 		}
 	}
 }
 
-// keptScheme is the last configuration that the planner decided to keep, and the input of that decision.
-type keptScheme struct {
+// lastEvaluation is the last configuration that the planner decided to keep, and the input of that decision.
+type lastEvaluation struct {
 	configuration *replica.Configuration
 	input         synthesis.Input
 }
 
-// reconsiderScheme skips the search, which can take 50 ms, while kept still applies.
-func (p *Partition) reconsiderScheme(status *replica.Status, kept *keptScheme) (plan replica.Plan, shouldSwitch bool) {
+// reconsiderScheme skips the search, which can take 50 ms, while evaluated still applies.
+func (p *Partition) reconsiderScheme(status *replica.Status, evaluated *lastEvaluation) (plan replica.Plan, shouldSwitch bool) {
 	if !status.IsCoordinator {
 		return plan, false
 	}
 	current := status.Configuration
 	input, err := p.GetSynthesisInput(current.Scheme.Live)
-	if err != nil || kept.configuration == current && input.IsCloseTo(&kept.input) {
+	if err != nil || evaluated.configuration == current && input.IsCloseTo(&evaluated.input) {
 		return plan, false
 	}
 	plan.Policy = current.Policy
 	plan.Scheme, plan.Reason, shouldSwitch = synthesis.Reconsider(current.Policy, &current.Scheme, input)
 	if !shouldSwitch {
-		*kept = keptScheme{current, input}
+		*evaluated = lastEvaluation{current, input}
 	}
 	return plan, shouldSwitch
 }

@@ -51,7 +51,7 @@ func (r *Replica) takeCensus(e *epoch, members knowledge.SiteSet) *seal {
 				continue
 			}
 			if p.sequence > decided.count+1 {
-				decided.aborted.add(decided.count+1, p.sequence-1)
+				decided.aborted.addRange(decided.count+1, p.sequence-1)
 			}
 			decided.count = p.sequence
 		}
@@ -130,7 +130,7 @@ func (s *seal) getDecision(p *proposal) (isCommitted, isDecided bool) {
 	if p.sequence > decided.count {
 		return false, true
 	}
-	return !decided.aborted.has(p.sequence), p.timestamp > s.floor
+	return !decided.aborted.hasSequence(p.sequence), p.timestamp > s.floor
 }
 
 // applySeal decides the held proposals of s by the seal of its epoch.

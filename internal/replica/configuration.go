@@ -23,7 +23,7 @@ type Member struct {
 	Boot        BootID
 }
 
-// Plan is what a planned switch changes: a scheme, the grounds for it, and the partition's slots.
+// Plan is what a planned switch changes: a scheme, the reason for it, and the partition's slots.
 type Plan struct {
 	// Policy is the scheme name that the operator selected.
 	Policy string

@@ -31,7 +31,7 @@ func (r *Replica) decideProposals(e *epoch) {
 }
 
 // decideStream evaluates the undecided proposals of s. Votes arrive in sequence order, so it stops at
-// the first that is undecided for want of votes alone.
+// the first that is undecided only because votes are missing.
 func (r *Replica) decideStream(s *stream) {
 	for _, p := range s.getProposalsAfter(s.decided) {
 		if p.state == stateUndecided {

@@ -89,7 +89,7 @@ func (r *Replica) executeProposal(p *proposal) {
 	}
 	if request != nil {
 		request.hasConflict = p.hasConflict
-		request.answer(OutcomeExecuted, reply)
+		request.deliverResult(OutcomeExecuted, reply)
 	}
 	r.resolveProposal(p, stateExecuted)
 }
@@ -121,7 +121,7 @@ func (r *Replica) advanceStable() {
 		}
 		if r.stable.IsBefore(position) {
 			r.stable = position
-			r.outcomes.current.extend(e, position.Timestamp)
+			r.outcomes.current.extendThrough(e, position.Timestamp)
 		}
 		if r.stable != e.getEnd() {
 			break

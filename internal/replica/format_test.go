@@ -37,9 +37,9 @@ func runRecordedHistory(t testing.TB) (*testNode, diskImage) {
 	plan.Scheme.Roles[0].Requirement[0].Witnesses[2] = 0b010
 	plan.Policy, plan.Reason, plan.Scheme.Name = "policy", "reason", "name"
 	a, b, c := startNodes(t, plan)
-	a.submit("y")
+	a.submitWrite("y")
 	a.sendTo()
-	c.submit("x")
+	c.submitWrite("x")
 	exchangeMessages(b, c)
 	passCloseDeadline(b, c)
 	b.limits.RetainedBytes = 0
@@ -94,7 +94,7 @@ func TestVersion2DiskOpensWhole(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	requireCondition(t, r.outcomes.current[0].void.has(1) && r.outcomes.current[4].count == 1, "the checkpoint has the first y aborted and x executed")
+	requireCondition(t, r.outcomes.current[0].void.hasSequence(1) && r.outcomes.current[4].count == 1, "the checkpoint has the first y aborted and x executed")
 	r.Step(Clock{})
 	if machine.value != "yzw" {
 		t.Errorf("the replay executes %q; expected yzw", machine.value)
@@ -106,7 +106,7 @@ func TestVersion2DiskOpensWhole(t *testing.T) {
 	requireCondition(t, len(first.streams[4].getProposal(3).predecessors) == 1 && len(first.streams[4].getProposal(3).keys) == 2, "w has two keys and names z")
 	requireCondition(t, second.configuration.Reason == "reason" && second.configuration.Scheme.Roles[0].Requirement[0].Witnesses[2] == 0b010, "the plan of epoch 2 is restored")
 	requireCondition(t, len(second.instances[topicSeal].acceptor.Accepted.Value) > 0, "the accepted vote of epoch 2 is restored")
-	requireCondition(t, len(r.peers[0].sightings) == 1, "the sighting of site 0 is restored")
+	requireCondition(t, len(r.peers[0].observedVersions) == 1, "the observed version of site 0 is restored")
 }
 
 // A release that writes other bytes must raise the format version, and still open the version 2 disk.

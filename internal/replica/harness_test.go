@@ -85,7 +85,7 @@ func startNodes(t testing.TB, plan Plan) (a, b, c *testNode) {
 	var nodes [testSiteCount]*testNode
 	for site := range nodes {
 		nodes[site] = &testNode{network: network}
-		nodes[site].start(knowledge.Site(site))
+		nodes[site].startReplica(knowledge.Site(site))
 	}
 	exchangeMessages(nodes[:]...)
 	if err := nodes[0].Found(plan); err != nil {
@@ -95,8 +95,8 @@ func startNodes(t testing.TB, plan Plan) (a, b, c *testNode) {
 	return nodes[0], nodes[1], nodes[2]
 }
 
-// start starts a replica from the node's log and an empty store.
-func (n *testNode) start(site knowledge.Site) {
+// startReplica starts a replica from the node's log and an empty store.
+func (n *testNode) startReplica(site knowledge.Site) {
 	n.state, n.monotonic = &logMachine{}, 0
 	var err error
 	if n.Replica, err = New(buildTestOptions(site, n.state, &n.network.lastID), n.getClock(), Checkpoint{}, n.records); err != nil {
@@ -165,9 +165,9 @@ func (n *testNode) makeDurable() {
 	n.NotifyDurable(n.state.checkpoint.Position)
 }
 
-// submit submits a write of payload, or a read if that is empty. The result's Reply is nil until the
+// submitWrite submits a write of payload, or a read if that is empty. The result's Reply is nil until the
 // request is executed.
-func (n *testNode) submit(payload string) *Result {
+func (n *testNode) submitWrite(payload string) *Result {
 	result := &Result{}
 	n.Submit(n.getClock(), Request{
 		IsRead: payload == "", Keys: []order.KeyHash{1}, Payload: []byte(payload), Done: func(answer Result) { *result = answer },

@@ -126,7 +126,7 @@ type membership struct {
 func (r *Replica) planMembership() membership {
 	configuration := r.getLatestEpoch().configuration
 	var planned membership
-	var ready, rested knowledge.SiteSet
+	var ready, pastHoldDown knowledge.SiteSet
 	for index, member := range configuration.Members {
 		site := knowledge.Site(index)
 		isUsable, isSameBoot := r.isReachable(site), true
@@ -151,7 +151,7 @@ func (r *Replica) planMembership() membership {
 			planned.failed = planned.failed.With(site)
 		}
 		if r.now.Monotonic-r.peers[site].connectedAt >= r.peers[site].getHoldDown() {
-			rested = rested.With(site)
+			pastHoldDown = pastHoldDown.With(site)
 		}
 	}
 	ready &^= r.getBlockedNovices()
@@ -160,7 +160,7 @@ func (r *Replica) planMembership() membership {
 	if planned.live.Count() < r.getMajority() {
 		planned.live |= ready
 	} else if planned.live.Has(r.site) {
-		planned.live |= ready & rested
+		planned.live |= ready & pastHoldDown
 	}
 	if staying := planned.live &^ r.getDrainingSites(); staying.Count() >= r.getMajority() {
 		planned.live = staying
@@ -175,13 +175,13 @@ func (r *Replica) isReachable(site knowledge.Site) bool {
 	if r.connected.Has(site) {
 		return site == r.site || r.peers[site].header.connected.Count() >= r.getMajority()
 	}
-	neighbourCount := 0
-	for neighbour := range r.getConnectedPeers().All() {
-		if r.peers[neighbour].header.connected.Has(site) {
-			neighbourCount++
+	linkCount := 0
+	for peerSite := range r.getConnectedPeers().All() {
+		if r.peers[peerSite].header.connected.Has(site) {
+			linkCount++
 		}
 	}
-	return neighbourCount+1 >= r.getMajority()
+	return linkCount+1 >= r.getMajority()
 }
 
 func (p *peer) getHoldDown() time.Duration {

@@ -23,8 +23,8 @@ type outcomeTables struct {
 	current, previous epochOutcomes
 }
 
-// extend records the outcomes of the proposals of e at or below stable.
-func (o *epochOutcomes) extend(e *epoch, stable order.Timestamp) {
+// extendThrough records the outcomes of the proposals of e at or below stable.
+func (o *epochOutcomes) extendThrough(e *epoch, stable order.Timestamp) {
 	for index := range e.streams {
 		s, outcomes := &e.streams[index], &o[index]
 		for _, p := range s.getProposalsAfter(outcomes.count) {
@@ -32,10 +32,10 @@ func (o *epochOutcomes) extend(e *epoch, stable order.Timestamp) {
 				break
 			}
 			if p.sequence > outcomes.count+1 {
-				outcomes.void.add(outcomes.count+1, p.sequence-1) // Skipped below a peer's floor, so aborted.
+				outcomes.void.addRange(outcomes.count+1, p.sequence-1) // Skipped below a peer's floor, so aborted.
 			}
 			if p.state != stateExecuted {
-				outcomes.void.add(p.sequence, p.sequence)
+				outcomes.void.addRange(p.sequence, p.sequence)
 			}
 			outcomes.count = p.sequence
 		}
@@ -54,7 +54,7 @@ func (r *Replica) hasTakenEffect(id proposalID) bool {
 			outcomes = &r.outcomes.previous[id.stream]
 		}
 		if id.sequence <= outcomes.count {
-			return !outcomes.void.has(id.sequence)
+			return !outcomes.void.hasSequence(id.sequence)
 		}
 	}
 	e := r.getEpoch(id.epoch)

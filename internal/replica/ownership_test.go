@@ -66,7 +66,7 @@ func TestRule11FenceIsSettledOnlyWhenMajorityHasSwitchedAndRowsAreFinal(t *testi
 // startSuccessor starts an empty replica of the site of replaced, which keeps running.
 func startSuccessor(replaced *testNode) *testNode {
 	successor := &testNode{network: replaced.network}
-	successor.start(replaced.site)
+	successor.startReplica(replaced.site)
 	return successor
 }
 
@@ -81,13 +81,13 @@ func TestRule6ReplyOfReplacedIncarnationDoesNotCount(t *testing.T) {
 		successor.makeDurable()
 	}
 	requireCondition(t, successor.IsServing(), "the successor votes")
-	c.submit("x")
+	c.submitWrite("x")
 	exchangeMessages(successor, c)
 	passCloseDeadline(successor, c)
 	c.requireValue("x")
 
 	b.dropMessagesTo(a)
-	read := b.submit("")
+	read := b.submitWrite("")
 	exchangeMessages(a, b)
 	requireCondition(t, read.Reply == nil, "the read waits for a current member")
 	exchangeMessages(b, c)
@@ -111,7 +111,7 @@ func TestRule6SuccessorVotesOnlyOnceOtherMembersKnowIt(t *testing.T) {
 // The reader would otherwise count replies by the members of an epoch that the replier knows to be outdated.
 func TestRule6ReplyCountsOnlyOnceItsEpochIsKnown(t *testing.T) {
 	a, b, _ := startNodes(t, buildTestPlan(false))
-	a.submit("")
+	a.submitWrite("")
 	a.sendTo()
 	a.peers[b.site].header.latestEpoch = 2
 	a.addBarrierReply(b.site, a.lastBarrier, 1, b.collectHoldings())
@@ -121,14 +121,14 @@ func TestRule6ReplyCountsOnlyOnceItsEpochIsKnown(t *testing.T) {
 // Only the replaced incarnation and site c hold x, so the successor's holdings are no evidence of epoch 1.
 func TestRule6ReplyOfSuccessorCoversNoEarlierEpoch(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
-	c.submit("x")
+	c.submitWrite("x")
 	passCloseDeadline(a, c)
 	passCloseDeadline(a, c)
 	c.requireValue("x")
 	successor := startSuccessor(a)
 	exchangeMessages(successor, b)
 	b.addConfiguration(b.buildNextConfiguration())
-	read := b.submit("")
+	read := b.submitWrite("")
 	exchangeMessages(successor, b)
 	requireCondition(t, read.Reply == nil && b.getRepliers(b.barriers[0]).Has(successor.site), "the successor's reply counts, and the read waits for x")
 }

@@ -53,23 +53,23 @@ type header struct {
 	hasBacklog    bool // the sender holds data for the receiver that it has not sent yet
 }
 
-// sighting is the highest version seen from an incarnation, and the boot that showed it.
-type sighting struct {
+// observedVersion is the highest version seen from an incarnation, and the boot that showed it.
+type observedVersion struct {
 	member  Member
 	version diskVersion
 }
 
-// maxSightings bounds the incarnations remembered for one site. The oldest is forgotten.
-const maxSightings = 4
+// maxObservedVersions bounds the incarnations remembered for one site. The oldest is forgotten.
+const maxObservedVersions = 4
 
 // peer is a replica's state for the link to one other site.
 type peer struct {
-	header       header // the last one received; its member is zero if there was none
-	receivedAt   time.Duration
-	connectedAt  time.Duration
-	sightings    []sighting // most recent last
-	rejectedBoot BootID
-	lateness     latenessEstimator
+	header           header // the last one received; its member is zero if there was none
+	receivedAt       time.Duration
+	connectedAt      time.Duration
+	observedVersions []observedVersion // most recent last
+	rejectedBoot     BootID
+	lateness         latenessEstimator
 
 	resendRequest uint64
 	sentAt        time.Duration
@@ -84,21 +84,21 @@ type peer struct {
 	failedAt     time.Duration
 }
 
-// recordSighting returns false if it proves that the boot which showed seen, and which started at
+// recordObservedVersion returns false if it proves that the boot which showed seen, and which started at
 // bootVersion, is superseded or runs on a rolled-back disk.
-func (p *peer) recordSighting(seen sighting, bootVersion diskVersion) bool {
-	index := slices.IndexFunc(p.sightings, func(s sighting) bool { return s.member.Incarnation == seen.member.Incarnation })
+func (p *peer) recordObservedVersion(seen observedVersion, bootVersion diskVersion) bool {
+	index := slices.IndexFunc(p.observedVersions, func(s observedVersion) bool { return s.member.Incarnation == seen.member.Incarnation })
 	if index >= 0 {
-		previous := p.sightings[index]
+		previous := p.observedVersions[index]
 		if previous.member.Boot != seen.member.Boot && bootVersion < previous.version {
 			return false
 		}
 		seen.version = max(seen.version, previous.version)
-		p.sightings = slices.Delete(p.sightings, index, index+1)
-	} else if len(p.sightings) == maxSightings {
-		p.sightings = slices.Delete(p.sightings, 0, 1)
+		p.observedVersions = slices.Delete(p.observedVersions, index, index+1)
+	} else if len(p.observedVersions) == maxObservedVersions {
+		p.observedVersions = slices.Delete(p.observedVersions, 0, 1)
 	}
-	p.sightings = append(p.sightings, seen)
+	p.observedVersions = append(p.observedVersions, seen)
 	return true
 }
 
@@ -111,7 +111,7 @@ func (r *Replica) Receive(now Clock, from knowledge.Site, message *Message) {
 	if h.rejectedBoot == r.member.Boot {
 		r.startIncarnation()
 	}
-	if !p.recordSighting(sighting{h.member, h.version}, h.bootVersion) {
+	if !p.recordObservedVersion(observedVersion{h.member, h.version}, h.bootVersion) {
 		p.rejectedBoot = h.member.Boot
 		return
 	}
@@ -123,7 +123,7 @@ func (r *Replica) Receive(now Clock, from knowledge.Site, message *Message) {
 	shouldRewind := isNewBoot || h.resendRequest != p.header.resendRequest
 	if shouldRewind || h.barrierRequest != p.header.barrierRequest {
 		r.isUrgent = true
-		r.wake(now)
+		r.postponeDormancy(now)
 	}
 	p.header, p.receivedAt = *h, now.Monotonic
 	p.lateness.addSample(now, h.time)
@@ -137,7 +137,7 @@ func (r *Replica) Receive(now Clock, from knowledge.Site, message *Message) {
 	}
 	if isAnswer {
 		r.confirmed = r.confirmed.With(from)
-		p.acknowledge(h.echoedNumber)
+		p.acknowledgeMessages(h.echoedNumber)
 		r.addBarrierReply(from, h.echoedBarrier, h.barrierEpoch, h.holdings)
 	}
 	for index := range message.paxos {
@@ -145,7 +145,7 @@ func (r *Replica) Receive(now Clock, from knowledge.Site, message *Message) {
 	}
 }
 
-// startIncarnation gives up this replica's place in every known epoch, because its disk has lost
+// startIncarnation ends this replica's membership of every known epoch, because its disk has lost
 // state (rule 6). What the disk still holds is true, so the replica keeps it as a learner.
 func (r *Replica) startIncarnation() {
 	r.member = Member{Incarnation: IncarnationID(r.random()), Boot: BootID(r.random())}
@@ -160,7 +160,7 @@ func (r *Replica) startIncarnation() {
 // isChecked reports whether a majority has compared this boot with what it saw of the disk before.
 func (r *Replica) isChecked() bool { return r.confirmed.Count() >= r.getMajority() }
 
-// updateConnectivity recomputes the sites that this replica hears, and those that also hear it.
+// updateConnectivity recomputes the sites that this replica receives from, and those that also receive from it.
 func (r *Replica) updateConnectivity() {
 	self := knowledge.NewSiteSet(r.site)
 	heard, connected := self, self
@@ -179,7 +179,7 @@ func (r *Replica) updateConnectivity() {
 	}
 	if heard != r.heard || connected != r.connected {
 		r.isUrgent = true
-		r.wake(r.now)
+		r.postponeDormancy(r.now)
 	}
 	r.heard, r.connected = heard, connected
 	if r.hasQuorum() {

@@ -96,7 +96,7 @@ func (r *Replica) addBarrierReply(site knowledge.Site, number barrierNumber, fir
 		}
 		for index := range holdings {
 			if named := findHolding(b.named, holdings[index].epoch); named != nil {
-				named.merge(&holdings[index])
+				named.mergeHolding(&holdings[index])
 			} else {
 				b.named = append(b.named, holdings[index])
 			}
@@ -233,7 +233,7 @@ func (r *Replica) tryRead(q *request) bool {
 	case ClaimPending:
 		return false
 	case ClaimMoved:
-		q.answer(OutcomeMoved, nil)
+		q.deliverResult(OutcomeMoved, nil)
 		r.finishRequest(q)
 		return true
 	case ClaimValid:
@@ -247,7 +247,7 @@ func (r *Replica) tryRead(q *request) bool {
 		return true
 	}
 	r.counters.BarrierReads++
-	q.answer(OutcomeExecuted, reply)
+	q.deliverResult(OutcomeExecuted, reply)
 	r.finishRequest(q)
 	return true
 }

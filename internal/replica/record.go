@@ -18,8 +18,8 @@ var ErrIncompleteLog = errors.New("the log is incomplete")
 
 // record is what one flush makes durable.
 type record struct {
-	version   diskVersion
-	sightings [][]sighting // by site
+	version          diskVersion
+	observedVersions [][]observedVersion // by site
 	// metadata is present if it changed. The last one in the log supersedes all others.
 	metadata *metadata
 	data
@@ -40,9 +40,9 @@ type epochMetadata struct {
 
 // encodeRecord builds this flush's log record.
 func (r *Replica) encodeRecord() {
-	built := record{version: r.version, sightings: make([][]sighting, r.siteCount), data: r.collectUnstoredData()}
+	built := record{version: r.version, observedVersions: make([][]observedVersion, r.siteCount), data: r.collectUnstoredData()}
 	for site := range r.peers {
-		built.sightings[site] = r.peers[site].sightings
+		built.observedVersions[site] = r.peers[site].observedVersions
 	}
 	r.output.ReleaseBelow = 0
 	if r.isMetadataChanged {
@@ -116,7 +116,7 @@ func (r *Replica) replayRecords(records []Record) error {
 	last := &decoded[len(decoded)-1]
 	r.version, r.bootVersion = last.version, last.version
 	for site := range r.peers {
-		r.peers[site].sightings = slices.Clone(last.sightings[site])
+		r.peers[site].observedVersions = slices.Clone(last.observedVersions[site])
 	}
 	return nil
 }
@@ -143,14 +143,14 @@ func (r *Replica) restoreMetadata(restored *metadata) {
 func (f format) codeRecord(c *codec.Coder, coded *record) {
 	codec.Version(c, "replica log record", recordFormatVersion)
 	codec.Unsigned(c, &coded.version)
-	codec.Slice(c, &coded.sightings, func(c *codec.Coder, sightings *[]sighting) {
-		codec.Slice(c, sightings, func(c *codec.Coder, seen *sighting) {
+	codec.Slice(c, &coded.observedVersions, func(c *codec.Coder, observedVersions *[]observedVersion) {
+		codec.Slice(c, observedVersions, func(c *codec.Coder, seen *observedVersion) {
 			codeMember(c, &seen.member)
 			codec.Unsigned(c, &seen.version)
 		})
 	})
-	if len(coded.sightings) != f.siteCount {
-		c.Fail("the log was written for %d sites; this cluster has %d", len(coded.sightings), f.siteCount)
+	if len(coded.observedVersions) != f.siteCount {
+		c.Fail("the log was written for %d sites; this cluster has %d", len(coded.observedVersions), f.siteCount)
 	}
 	codec.Optional(c, &coded.metadata, f.codeMetadata)
 	f.codeData(c, &coded.data)

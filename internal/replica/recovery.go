@@ -23,7 +23,7 @@ const (
 type recoveryState struct {
 	standbyState
 	advancedAt time.Duration // when the stable position last moved
-	progressAt time.Duration // the same, or a later event that excuses its standing still
+	progressAt time.Duration // the same, or a later event that restarts the stall timeout
 	// isWaiting is set while an instance is needed, since waitingAt.
 	isWaiting bool
 	waitingAt time.Duration
@@ -39,9 +39,9 @@ type recoveryState struct {
 	syncingPaxosMessages []paxosMessage // to this replica itself
 }
 
-// coordinate starts the Paxos instances that are needed, when it is this replica's turn. It acts only
+// startNeededBallots starts the Paxos instances that are needed, when it is this replica's turn. It acts only
 // while a majority answers, so a replica that is cut off freezes nothing.
-func (r *Replica) coordinate() {
+func (r *Replica) startNeededBallots() {
 	r.updateStandby()
 	latest := r.getLatestEpoch()
 	if latest == nil || !r.hasQuorum() || !r.isChecked() || r.now.Timestamp == 0 {

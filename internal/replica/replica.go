@@ -138,7 +138,7 @@ func (r *Replica) Step(now Clock) *Output {
 // buildFlush adds this replica's new facts, and builds one log record and one message for each peer.
 func (r *Replica) buildFlush() *Output {
 	r.isUrgent = false
-	r.coordinate()
+	r.startNeededBallots()
 	r.startBarrier()
 	r.assignRequests()
 	for _, e := range r.epochs {

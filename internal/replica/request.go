@@ -120,7 +120,7 @@ func (r *Replica) queueForAssignment(q *request) {
 	r.isUrgent = true
 }
 
-// assignRequests gives each request that is ready a place in one of this site's streams.
+// assignRequests gives each request that is ready a sequence number in one of this site's streams.
 func (r *Replica) assignRequests() {
 	if !r.isUnassignedSorted {
 		slices.SortFunc(r.unassigned, func(a, b *request) int { return cmp.Compare(a.number, b.number) })
@@ -134,12 +134,12 @@ func (r *Replica) assignRequests() {
 	r.unassigned = slices.DeleteFunc(r.unassigned, func(q *request) bool {
 		claimStatus := r.checkRequest(q)
 		if claimStatus == ClaimMoved {
-			q.answer(OutcomeMoved, nil)
+			q.deliverResult(OutcomeMoved, nil)
 		}
 		if hasLeft {
-			q.answer(OutcomeOverloaded, nil)
+			q.deliverResult(OutcomeOverloaded, nil)
 		}
-		if q.isAnswered { // It is never proposed again (rule 7), but still separates its neighbours.
+		if q.isAnswered { // It is never proposed again (rule 7), but still orders its predecessors before its successors.
 			if q.hasUnfinishedPredecessor() {
 				return false
 			}
@@ -218,7 +218,7 @@ func (r *Replica) resolveAttempts(proposals []*proposal, state proposalState) {
 // resolveAttempt finishes q, or has it proposed again, now that its attempt has reached state.
 func (r *Replica) resolveAttempt(q *request, state proposalState) {
 	if state == stateExecuted || state == stateRestored {
-		q.answer(q.getTimeoutOutcome(), nil)
+		q.deliverResult(q.getTimeoutOutcome(), nil)
 		q.attempt.request, q.attempt = nil, nil
 		r.finishRequest(q)
 		return
@@ -244,15 +244,15 @@ func (q *request) hasUnfinishedPredecessor() bool {
 	return slices.ContainsFunc(q.predecessors, func(p *request) bool { return !p.isFinished })
 }
 
-// answer calls Done, unless the request was answered before.
-func (q *request) answer(outcome Outcome, reply []byte) {
+// deliverResult calls Done, unless the request was answered before.
+func (q *request) deliverResult(outcome Outcome, reply []byte) {
 	if !q.isAnswered {
 		q.isAnswered = true
 		q.Done(Result{Outcome: outcome, Reply: reply, AttemptCount: q.attemptCount, HasConflict: q.hasConflict})
 	}
 }
 
-// getTimeoutOutcome returns the honest answer for q without a result (rule 7).
+// getTimeoutOutcome returns the outcome of q if it has no result (rule 7).
 func (q *request) getTimeoutOutcome() Outcome {
 	if q.attempt != nil && !q.IsRead {
 		return OutcomeUnknown
@@ -282,7 +282,7 @@ func (r *Replica) expireRequests() {
 		if q.isAnswered {
 			continue
 		}
-		q.answer(q.getTimeoutOutcome(), nil)
+		q.deliverResult(q.getTimeoutOutcome(), nil)
 		r.convertToProposal(q) // assignRequests finishes it.
 		// Closes never move back, so after a clock error only a new epoch lets this site commit again.
 		latest := r.getLatestEpoch()

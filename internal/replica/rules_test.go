@@ -11,10 +11,10 @@ import (
 
 func TestRule1EntryAfterGapIsNotCounted(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
-	a.submit("x")
+	a.submitWrite("x")
 	a.sendTo(c)
 	a.dropMessagesTo(b)
-	a.submit("y")
+	a.submitWrite("y")
 	exchangeMessages(a, b, c)
 	b.requireValue("xy")
 }
@@ -25,9 +25,9 @@ func TestRule2CensusInterpretsClosesOfAbsentSite(t *testing.T) {
 	for name, hasEarlyVotes := range map[string]bool{"early vote": true, "stream close": false} {
 		t.Run(name, func(t *testing.T) {
 			a, b, c := startNodes(t, buildTestPlan(hasEarlyVotes, 0b011))
-			a.submit("y")
+			a.submitWrite("y")
 			a.sendTo()
-			c.submit("x")
+			c.submitWrite("x")
 			exchangeMessages(b, c)
 			if !hasEarlyVotes {
 				passCloseDeadline(b, c)
@@ -45,7 +45,7 @@ func TestRule2CensusInterpretsClosesOfAbsentSite(t *testing.T) {
 // Sites a and b commit x. The promise of b reaches the coordinator c before x does.
 func TestRule2CensusWaitsForLogOfEachMember(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
-	b.submit("x")
+	b.submitWrite("x")
 	b.sendTo(a)
 	b.dropMessagesTo(c)
 	b.sendTo(a)
@@ -66,7 +66,7 @@ func TestRule2CensusWaitsForLogOfEachMember(t *testing.T) {
 // The acceptance of b would commit x, but a crash during its sync would undo it.
 func TestRule3OwnEntryCountsOnlyAfterSync(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
-	a.submit("x")
+	a.submitWrite("x")
 	a.sendTo(b)
 	a.sendTo(b)
 	c.sendTo(b)
@@ -104,7 +104,7 @@ func TestRule3PaxosRepliesSurviveRestart(t *testing.T) {
 			a, b, _ := startNodes(t, buildTestPlan(false))
 			b.handlePaxosMessage(a.site, &paxosMessage{epoch: 1, topic: topicSeal, kind: kind, ballot: ballot, vote: vote})
 			b.sendTo()
-			b.start(b.site)
+			b.startReplica(b.site)
 			restored := b.getEpoch(1).instances[topicSeal].acceptor
 			requireCondition(t, restored.Promised == ballot, "the promised ballot is restored")
 			requireCondition(t, kind == kindPrepare || reflect.DeepEqual(restored.Accepted, vote), "the accepted vote is restored")
@@ -115,7 +115,7 @@ func TestRule3PaxosRepliesSurviveRestart(t *testing.T) {
 // The census of a and b commits x, which c might have accepted. Only a stores x, and a then fails.
 func TestRule4SealIsAcceptedOnlyWithItsProposals(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
-	a.submit("x")
+	a.submitWrite("x")
 	a.limits.WindowBytes = 8 // enough to issue x
 	a.sendTo()
 	a.dropMessagesTo(b)
@@ -145,7 +145,7 @@ func TestRule5FloorNeedsDurableStoresOfMajorityAndSelf(t *testing.T) {
 // Sites a and b abort y and discard it. Their seal cannot list y as aborted, and c still holds it undecided.
 func TestRule5SealDecidesOnlyAboveFloor(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
-	c.submit("y")
+	c.submitWrite("y")
 	c.sendTo()
 	passCloseDeadline(a, b)
 	c.sendTo(a, b)
@@ -190,7 +190,7 @@ func TestRule5DecidedOrDiscardedEpochHasNoAcceptor(t *testing.T) {
 func TestRule6RestartedReplicaWaitsForCheckAndNewEpoch(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
 	entryCount := b.getEpoch(1).logs[b.site].getCount()
-	b.start(b.site)
+	b.startReplica(b.site)
 	requireCondition(t, !hasPromised(c, b), "site b is no acceptor until a majority has checked its disk")
 	exchangeMessages(a, b, c)
 	requireCondition(t, b.getLatestEpochNumber() > 1 && b.isVoter(b.getLatestEpoch()), "site b votes in a later epoch")
@@ -227,9 +227,9 @@ func TestCloseBindsItsAuthor(t *testing.T) {
 	for name, hasEarlyVotes := range map[string]bool{"early vote": true, "stream close": false} {
 		t.Run(name, func(t *testing.T) {
 			a, b, c := startNodes(t, buildTestPlan(hasEarlyVotes, 0b011))
-			a.submit("y")
+			a.submitWrite("y")
 			a.sendTo()
-			c.submit("x")
+			c.submitWrite("x")
 			c.sendTo(b)
 			if !hasEarlyVotes {
 				b.network.timestamp = b.network.timestamp.Add(2 * testCloseSlack)
@@ -249,9 +249,9 @@ func TestCloseBindsItsAuthor(t *testing.T) {
 // Only b knows that it closed over y. That one refuter excludes nothing, since the census of a and c commits y.
 func TestExclusionNeedsMajorityOfRefuters(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false, 0b011))
-	a.submit("y")
+	a.submitWrite("y")
 	a.sendTo()
-	b.submit("x")
+	b.submitWrite("x")
 	exchangeMessages(b, c)
 	b.skew = 2 * testCloseSlack
 	for range 3 {

@@ -31,7 +31,7 @@ type sentMessage struct {
 	size   int
 }
 
-func (p *peer) acknowledge(number messageNumber) {
+func (p *peer) acknowledgeMessages(number messageNumber) {
 	for len(p.inFlight) > 0 && p.inFlight[0].number <= number {
 		p.inFlightBytes -= p.inFlight[0].size
 		p.inFlight = p.inFlight[1:]
@@ -49,8 +49,8 @@ func (e *epoch) getHolding() holding {
 	return held
 }
 
-// merge raises h to cover other.
-func (h *holding) merge(other *holding) {
+// mergeHolding raises h to cover other.
+func (h *holding) mergeHolding(other *holding) {
 	for index := range h.proposals {
 		h.proposals[index] = max(h.proposals[index], other.proposals[index])
 	}
@@ -134,7 +134,7 @@ func (r *Replica) updateCursors(site knowledge.Site, shouldRewind bool) {
 		held := findHolding(p.header.holdings, e.number)
 		c.isComplete = held == nil && e.number <= p.header.latestEpoch
 		if held != nil {
-			c.merge(held)
+			c.mergeHolding(held)
 			c.sources = held.sources
 		}
 	}

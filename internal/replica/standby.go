@@ -31,11 +31,11 @@ type standbyState struct {
 	stallSum float64
 	// stallDelay is its mean in the last window: what the replica added to a write that waited for it.
 	stallDelay time.Duration
-	// contraryCount is the number of windows in a row that speak for changing isStandingBy.
-	contraryCount    int
-	isStandingBy     bool
-	standbyChangedAt time.Duration
-	standbyDuration  time.Duration
+	// transitionWindowCount is the number of windows in a row whose slowness disagrees with isStandingBy.
+	transitionWindowCount int
+	isStandingBy          bool
+	standbyChangedAt      time.Duration
+	standbyDuration       time.Duration
 }
 
 // IsStandingBy reports whether the replica is too slow to vote, so that new requests should go elsewhere.
@@ -59,13 +59,13 @@ func (r *Replica) updateStandby() {
 	r.stallDelay = time.Duration(r.stallSum / elapsed.Seconds() * float64(time.Second))
 	r.stallWindowStart, r.stallSum = now, 0
 	isSlow, isNeeded := r.compareWithVoters()
-	if r.contraryCount++; isSlow == r.isStandingBy {
-		r.contraryCount = 0
+	if r.transitionWindowCount++; isSlow == r.isStandingBy {
+		r.transitionWindowCount = 0
 	}
 	sinceChange := now - r.standbyChangedAt
 	switch {
-	case r.isStandingBy && (isNeeded || r.contraryCount >= slowWindowCount && sinceChange >= r.standbyDuration):
-	case !r.isStandingBy && !isNeeded && r.contraryCount >= slowWindowCount:
+	case r.isStandingBy && (isNeeded || r.transitionWindowCount >= slowWindowCount && sinceChange >= r.standbyDuration):
+	case !r.isStandingBy && !isNeeded && r.transitionWindowCount >= slowWindowCount:
 		if sinceChange > flapWindow {
 			r.standbyDuration = 0
 		}
@@ -73,7 +73,7 @@ func (r *Replica) updateStandby() {
 	default:
 		return
 	}
-	r.isStandingBy, r.standbyChangedAt, r.contraryCount = !r.isStandingBy, now, 0
+	r.isStandingBy, r.standbyChangedAt, r.transitionWindowCount = !r.isStandingBy, now, 0
 }
 
 // compareWithVoters reports whether the last window was slow, and whether the other voters would have no

@@ -160,8 +160,8 @@ type sequenceRange struct {
 // sequenceSet is a sorted list of disjoint ranges.
 type sequenceSet []sequenceRange
 
-// add adds a range that follows every sequence in the set.
-func (s *sequenceSet) add(first, last sequence) {
+// addRange adds a range that follows every sequence in the set.
+func (s *sequenceSet) addRange(first, last sequence) {
 	if count := len(*s); count > 0 && (*s)[count-1].last+1 == first {
 		(*s)[count-1].last = last
 		return
@@ -169,7 +169,7 @@ func (s *sequenceSet) add(first, last sequence) {
 	*s = append(*s, sequenceRange{first, last})
 }
 
-func (s sequenceSet) has(number sequence) bool {
+func (s sequenceSet) hasSequence(number sequence) bool {
 	index := sort.Search(len(s), func(index int) bool { return s[index].last >= number })
 	return index < len(s) && s[index].first <= number
 }

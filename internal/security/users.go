@@ -30,7 +30,7 @@ var (
 )
 
 // Account is a user with one password. A reload that keeps both keeps the Account, so its sessions
-// follow a change of role. Any other reload sets its role to config.RoleNone for good.
+// follow a change of role. Any other reload sets its role to config.RoleNone permanently.
 type Account struct {
 	Name string
 	hash config.PasswordHash

@@ -64,9 +64,9 @@ func newConnection(server *Server, session uint64, accepted net.Conn) (*connecti
 	}, nil
 }
 
-// serve runs the connection, on its reader fiber, until it is closed. A client that only closes its
+// serveRequests runs the connection, on its reader fiber, until it is closed. A client that only closes its
 // sending side still gets every reply.
-func (c *connection) serve() {
+func (c *connection) serveRequests() {
 	reader := c.pipeline.reader
 	var isWriterFinished atomic.Bool
 	c.pipeline.writer.Start(func() {
@@ -81,11 +81,11 @@ func (c *connection) serve() {
 		reader.Suspend()
 	}
 	c.discardInput()
-	c.abort()
+	c.abortConnection()
 }
 
-func (c *connection) abort() {
-	c.pipeline.abort()
+func (c *connection) abortConnection() {
+	c.pipeline.abortRequests()
 	_ = c.socket.Close()
 }
 
@@ -175,7 +175,7 @@ func (c *connection) writeReplies() {
 				c.server.options.Logger.Warn("closing a client connection that does not read its replies",
 					"client", c.remoteAddress, "timeout", c.server.options.WriteTimeout)
 			}
-			c.abort()
+			c.abortConnection()
 			return
 		}
 	}
@@ -194,7 +194,7 @@ func (c *connection) writeBatch(batch *request) error {
 			c.server.replySizes.recordSize(current.firstKey, len(reply))
 		}
 		buffer = current.protocol.AppendReply(buffer, reply)
-		current.release()
+		current.returnToPool()
 	}
 	return c.socket.Write(c.pipeline.writer, buffer, time.Now().Add(c.server.options.WriteTimeout))
 }

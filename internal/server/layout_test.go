@@ -17,11 +17,11 @@ func TestEverySlotIsShownOnOneServingNode(t *testing.T) {
 		unserved []placement.PartitionID
 		expected []int
 	}{
-		"no hints":          {expected: []int{4096, 4096, 4096, 4096}},
-		"moved":             {slots: slotmap.Table{{Last: 95, Owner: 3, Version: 2}}, expected: []int{4000, 4096, 4096, 4192}},
-		"unknown partition": {slots: slotmap.Table{{Last: 95, Owner: 9, Version: 2}}, expected: []int{4000, 4096, 4192, 4096}},
-		"stopped neighbour": {unserved: []placement.PartitionID{0}, expected: []int{0, 4096, 8192, 4096}},
-		"stopping itself":   {unserved: []placement.PartitionID{0, 2}, expected: []int{0, 12288, 0, 4096}},
+		"no hints":              {expected: []int{4096, 4096, 4096, 4096}},
+		"moved":                 {slots: slotmap.Table{{Last: 95, Owner: 3, Version: 2}}, expected: []int{4000, 4096, 4096, 4192}},
+		"unknown partition":     {slots: slotmap.Table{{Last: 95, Owner: 9, Version: 2}}, expected: []int{4000, 4096, 4192, 4096}},
+		"stopped adjacent node": {unserved: []placement.PartitionID{0}, expected: []int{0, 4096, 8192, 4096}},
+		"stopping itself":       {unserved: []placement.PartitionID{0, 2}, expected: []int{0, 12288, 0, 4096}},
 	} {
 		var slotCounts []int
 		layout := Layout{Cluster: cluster, Placement: placement.New(cluster), Slots: test.slots, Unserved: test.unserved}

@@ -31,12 +31,12 @@ func newPipeline(nodeBufferedMebibytes *atomic.Int64) *pipeline {
 	}
 }
 
-// waitForCapacity blocks until another request is within the limits. It returns false after abort.
+// waitForCapacity blocks until another request is within the limits. It returns false after abortRequests.
 func (p *pipeline) waitForCapacity() bool {
 	return p.waitUntil(p.hasCapacityLocked)
 }
 
-// waitForFanOut blocks until operations has all its replies. It returns false after abort.
+// waitForFanOut blocks until operations has all its replies. It returns false after abortRequests.
 func (p *pipeline) waitForFanOut(operations *fanOut) bool {
 	return p.waitUntil(func() bool { return operations.pendingCount == 0 })
 }
@@ -184,8 +184,8 @@ func (p *pipeline) closeInput() {
 	p.writerWake.Signal()
 }
 
-// abort stops the reader and the writer. Operations that are in flight still complete.
-func (p *pipeline) abort() {
+// abortRequests stops the reader and the writer. Operations that are in flight still complete.
+func (p *pipeline) abortRequests() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.setBufferedBytesLocked(0)

@@ -59,7 +59,7 @@ func newRequest(owner *pipeline, protocol resp.Protocol) *request {
 	return r
 }
 
-func (r *request) release() {
+func (r *request) returnToPool() {
 	*r = request{done: r.done}
 	requestPool.Put(r)
 }

@@ -172,7 +172,7 @@ func (s *Server) startConnection(socket net.Conn) {
 	s.goroutines.Add(1)
 	client.pipeline.reader.Start(func() {
 		defer s.goroutines.Done()
-		client.serve()
+		client.serveRequests()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		delete(s.connections, client.session)
@@ -205,7 +205,7 @@ func (s *Server) Close() error {
 		}
 	}
 	for _, client := range s.connections {
-		client.abort()
+		client.abortConnection()
 	}
 	s.mutex.Unlock()
 	s.goroutines.Wait()

@@ -27,7 +27,7 @@ func (s *scenario) degradeEnvironment() {
 // startFaults enables a random subset of the fault kinds, so that some seeds have many faults of few kinds.
 func (s *scenario) startFaults() {
 	kinds := []func(){
-		s.crashNode, s.crashNode, s.cutPower, s.damageDisk, s.rollBackDisk, s.pauseNode, s.slowDisk, s.cutLink,
+		s.crashNode, s.crashNode, s.cutPower, s.damageDisk, s.rollBackDisk, s.pauseNode, s.delayDiskSyncs, s.cutLink,
 		s.partitionSites, s.flapSite, s.stallLinks, s.jumpClock, s.interruptRecovery,
 	}
 	var enabled []func()
@@ -94,7 +94,7 @@ func (s *scenario) pauseNode() {
 	s.scheduleRepair(n.Resume)
 }
 
-func (s *scenario) slowDisk() {
+func (s *scenario) delayDiskSyncs() {
 	n := s.drawNode()
 	s.recordEvent("SlowDisks", n.site)
 	n.SyncLatency = drawMilliseconds(s.random, 50, 150, 600)
@@ -164,7 +164,7 @@ func (s *scenario) interruptRecovery() {
 func (s *scenario) waitForBallot(ballotCounts *[knowledge.MaxSites]uint64, remainingPolls int) {
 	for _, n := range s.nodes {
 		if n.GetStatus().Counters.Ballots > ballotCounts[n.site] {
-			s.scheduleUnlessHealed(s.drawDuration(drawMilliseconds(s.random, 50, 400)), func() { s.disturbCoordinator(n) })
+			s.scheduleUnlessHealed(s.drawDuration(drawMilliseconds(s.random, 50, 400)), func() { s.injectCoordinatorFault(n) })
 			return
 		}
 	}
@@ -173,7 +173,7 @@ func (s *scenario) waitForBallot(ballotCounts *[knowledge.MaxSites]uint64, remai
 	}
 }
 
-func (s *scenario) disturbCoordinator(n *Node) {
+func (s *scenario) injectCoordinatorFault(n *Node) {
 	s.recordEvent("InterruptedRecoveries", n.site)
 	switch s.random.IntN(4) {
 	case 0:

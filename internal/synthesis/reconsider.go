@@ -109,7 +109,7 @@ func (i *Input) IsCloseTo(other *Input) bool {
 	for site := range min(len(i.Weights), len(other.Weights)) {
 		total, otherTotal = total+i.Weights[site], otherTotal+other.Weights[site]
 	}
-	// Early votes stop paying at a conflict rate well below shareTolerance, so that tolerance is relative.
+	// Early votes stop reducing latency at a conflict rate well below shareTolerance, so that tolerance is relative.
 	conflictTolerance := 0.002 + 0.25*other.ConflictRate
 	return i.Live == other.Live && math.Abs(i.ConflictRate-other.ConflictRate) <= conflictTolerance &&
 		areMatricesClose(i.RoundTrips, other.RoundTrips, roundTripTolerance) &&

@@ -32,10 +32,10 @@ type SpreadStep struct {
 	// Arrival is when the proposal reaches this site, and Vote when its acceptance reaches the client's.
 	Arrival float64 `json:"arrival_ms"`
 	Vote    float64 `json:"vote_ms"`
-	// Witnessed lists the acceptors whose acceptance this site must log, and Testimony is when the
+	// Witnessed lists the acceptors whose acceptance this site must log, and Confirmation is when the
 	// client's site knows that it has.
-	Witnessed []int   `json:"witnessed"`
-	Testimony float64 `json:"testimony_ms"`
+	Witnessed    []int   `json:"witnessed"`
+	Confirmation float64 `json:"confirmation_ms"`
 	// Close is when the client's site has ruled out an earlier conflicting write from this site.
 	Close float64 `json:"close_ms"`
 }
@@ -80,9 +80,9 @@ func (m *model) traceWrite(s *scheme.Scheme, site knowledge.Site) Spread {
 			Close:      convertToMilliseconds(m.getRuleOutTime(&s.Roles[other], &closeTimes, site, 0)),
 		}
 		if subjects := fastest.Witnesses[other]; subjects != 0 {
-			var testimony knowledge.Alternative
-			testimony.Witnesses[other] = subjects
-			step.Testimony = getKnownTime(testimony)
+			var confirmation knowledge.Alternative
+			confirmation.Witnesses[other] = subjects
+			step.Confirmation = getKnownTime(confirmation)
 			for subject := range subjects.All() {
 				step.Witnessed = append(step.Witnessed, int(subject))
 			}

@@ -33,7 +33,7 @@ func TestSpreadStepsAddUpToThePrediction(t *testing.T) {
 						facts[step.Site] = facts[step.Site].With(knowledge.Site(subject))
 						witnessCount++
 					}
-					commit, lastClose = max(commit, step.Testimony), max(lastClose, step.Close)
+					commit, lastClose = max(commit, step.Confirmation), max(lastClose, step.Close)
 				}
 				if spread.Origin != spread.Site {
 					delegateCount++

@@ -51,7 +51,7 @@ var faultKinds = map[string]faultKind{
 	KindChangeLoad: {},
 }
 
-func (f Fault) validate(sites []string) error {
+func (f Fault) validateAction(sites []string) error {
 	kind, isKnown := faultKinds[f.Kind]
 	if !isKnown {
 		return fmt.Errorf("kind is %q, expected one of %s", f.Kind, listNames(faultKinds))

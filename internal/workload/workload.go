@@ -155,7 +155,7 @@ func (w *Workload) Validate() error {
 		problems = append(problems, errors.New("hot.key_count is 0 or missing, but hot.write_share or hot.read_share is not"))
 	}
 	for index, fault := range w.Faults {
-		if err := fault.validate(w.Topology.Sites); err != nil {
+		if err := fault.validateAction(w.Topology.Sites); err != nil {
 			problems = append(problems, fmt.Errorf("faults[%d]: %w", index, err))
 		}
 	}

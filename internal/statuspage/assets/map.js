@@ -87,7 +87,7 @@ function createWritePaths(spread, points) {
   for (const step of spread.steps) {
     for (const acceptor of step.witnessed) {
       const startMs = getArrival(acceptor);
-      addPath(acceptor, step.site, startMs, Math.max(startMs, step.testimony_ms - (step.vote_ms - step.arrival_ms)), "witness", "thin dashed");
+      addPath(acceptor, step.site, startMs, Math.max(startMs, step.confirmation_ms - (step.vote_ms - step.arrival_ms)), "witness", "thin dashed");
     }
     if (step.is_acceptor) addPath(step.site, spread.site, step.arrival_ms, step.vote_ms, "vote", "thin");
   }

@@ -34,8 +34,8 @@ function createRow(step, y, getX, names) {
     createSvg("path", { d: `M${voteX + 1},${y}l-10,-5v10z`, class: `filled ${inbound}`, visibility: voteX - arrivalX > 10 ? "visible" : "hidden" }),
     createLine(closeX, y - 9, closeX, y + 9, "stroked close"));
   if (step.witnessed.length > 0) {
-    details.push(`confirms the votes of ${step.witnessed.map((site) => names[site]).join(", ")} at ${step.testimony_ms.toFixed(1)} ms`);
-    row.append(createSvg("path", { d: `M${getX(step.testimony_ms)},${y - 7}l7,7l-7,7l-7,-7z`, class: "filled witness" }));
+    details.push(`confirms the votes of ${step.witnessed.map((site) => names[site]).join(", ")} at ${step.confirmation_ms.toFixed(1)} ms`);
+    row.append(createSvg("path", { d: `M${getX(step.confirmation_ms)},${y - 7}l7,7l-7,7l-7,-7z`, class: "filled witness" }));
   }
   row.prepend(createSvg("title", {}, details.join("\n")));
   return row;

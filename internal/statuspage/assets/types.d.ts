@@ -71,6 +71,6 @@ interface SpreadStep {
   arrival_ms: number;
   vote_ms: number;
   witnessed: number[];
-  testimony_ms: number;
+  confirmation_ms: number;
   close_ms: number;
 }
