@@ -13,6 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/clusterfile"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/localcluster"
+	"github.com/vurelia/onetrip/internal/synthesis"
 	"github.com/vurelia/onetrip/internal/topology"
 )
 
@@ -50,7 +51,7 @@ their previous values.`,
 	flags.IntVar(&options.NodesPerSite, "nodes-per-site", 0, "nodes at each site (default 1)")
 	flags.IntVar(&options.PartitionCount, "partitions", 0, "number of partitions (default: nodes per site)")
 	flags.IntVar(&options.BasePort, "base-port", 0, fmt.Sprintf("first of 3 x nodes + 1 consecutive ports (default %d)", localcluster.DefaultBasePort))
-	flags.StringVar(&options.Scheme, "scheme", "", fmt.Sprintf("commit scheme: %s (default %s)", strings.Join(config.SchemeNames, ", "), config.DefaultScheme))
+	flags.StringVar(&options.Scheme, "scheme", "", fmt.Sprintf("commit scheme: %s (default %s)", strings.Join(synthesis.Names, ", "), config.DefaultScheme))
 	flags.DurationVar(&options.StatusInterval, "status-interval", 0, fmt.Sprintf("time between log flushes under load (default %s)", config.DefaultStatusInterval))
 	flags.Int64Var(&options.CacheBytes, "cache-bytes", 0, "memory for each node's cached data (default: a share of this machine's, at most 3 GiB)")
 	flags.BoolVar(&options.IsSecure, "secure", false, "use TLS and the user admin, with the files certificates/ca.crt and admin.password in the data directory")

@@ -35,11 +35,14 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newSchemeCommand(),
 		newVerifyCommand(),
+		newSafeToStopCommand(),
+		newReconfigureCommand(),
+		newSlotsCommand(),
 		newLocalCommand(),
 		newFaultCommand(),
 		newPlanCommand(),
 		newBenchCommand(),
 	)
-	root.AddCommand(slices.Concat(newSecurityCommands(), newMembershipCommands(), newSlotCommands(), newLifecycleCommands(), newBackupCommands())...)
+	root.AddCommand(slices.Concat(newSecurityCommands(), newBackupCommands())...)
 	return root
 }

@@ -58,7 +58,7 @@ func newServeCommand() *cobra.Command {
 	return command
 }
 
-// runNode gives up on a node that has not stopped stopTimeout after ctx ends, as on a disk that hangs.
+// runNode abandons a node that has not stopped stopTimeout after ctx ends, as on a disk that hangs.
 func runNode(ctx context.Context, cluster *config.Cluster, self config.NodeID, logger *slog.Logger) error {
 	result := make(chan error, 1)
 	go func() { result <- node.Run(ctx, cluster, self, logger) }()

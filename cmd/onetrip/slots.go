@@ -13,7 +13,7 @@ import (
 
 const rebalancePollInterval = time.Second
 
-func newSlotCommands() []*cobra.Command {
+func newSlotsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "slots --address ADMIN",
 		Short: "Show the hash slots of each partition",
@@ -28,7 +28,7 @@ func newSlotCommands() []*cobra.Command {
 		return printReport(&slots)
 	}
 	command.AddCommand(newRebalanceCommand())
-	return []*cobra.Command{command}
+	return command
 }
 
 func newRebalanceCommand() *cobra.Command {

@@ -13,7 +13,7 @@ import (
 
 const (
 	reconfigurationRetryInterval = 200 * time.Millisecond
-	obstaclePrintInterval        = 2 * time.Second
+	waitReasonPrintInterval      = 2 * time.Second
 	// reconfigurationRequestTimeout exceeds the time of any step at a node that is not paused.
 	reconfigurationRequestTimeout = time.Minute
 )
@@ -29,8 +29,8 @@ type ReconfigurationRequest struct {
 type ReconfigurationProgress struct {
 	// Steps describes the steps that remained when the request arrived. The node attempted the first.
 	Steps []string `json:"steps"`
-	// Obstacle says why that step is not complete, or is empty if it is.
-	Obstacle string `json:"obstacle,omitempty"`
+	// WaitReason says why that step is not complete, or is empty if it is.
+	WaitReason string `json:"wait_reason,omitempty"`
 	// LeavingNodes are removed and may be stopped.
 	LeavingNodes []string `json:"leaving_nodes,omitempty"`
 }
@@ -49,27 +49,27 @@ type Reconfiguration struct {
 // Run repeats the request until no step remains, or once for a dry run, and returns the last answer. It
 // changes to the next node when one is unavailable.
 func (r *Reconfiguration) Run(ctx context.Context) (ReconfigurationProgress, error) {
-	nodeIndex, lastObstacle, deadline := 0, "", time.Now().Add(r.Timeout)
+	nodeIndex, lastWaitReason, deadline := 0, "", time.Now().Add(r.Timeout)
 	for {
 		progress, err := r.requestStep(ctx, r.Target.Nodes[nodeIndex%len(r.Target.Nodes)])
 		switch {
 		case ctx.Err() != nil:
 			return progress, ctx.Err()
 		case errors.Is(err, ErrUnavailable):
-			if nodeIndex++; nodeIndex == len(r.Target.Nodes) && lastObstacle == "" {
+			if nodeIndex++; nodeIndex == len(r.Target.Nodes) && lastWaitReason == "" {
 				return progress, fmt.Errorf("no node of the file can run the change; the last one: %w", err)
 			}
 		case err != nil || r.IsDryRun || len(progress.Steps) == 0:
 			return progress, err
 		default:
 			r.OnProgress(progress)
-			if obstacle := progress.Steps[0] + ": " + progress.Obstacle; obstacle != lastObstacle {
-				lastObstacle, deadline = obstacle, time.Now().Add(r.Timeout)
+			if waitReason := progress.Steps[0] + ": " + progress.WaitReason; waitReason != lastWaitReason {
+				lastWaitReason, deadline = waitReason, time.Now().Add(r.Timeout)
 			}
-			if progress.Obstacle == "" {
+			if progress.WaitReason == "" {
 				continue
 			}
-			err = errors.New(lastObstacle)
+			err = errors.New(lastWaitReason)
 		}
 		if time.Now().After(deadline) {
 			return progress, fmt.Errorf("no progress for %v; run the command again to resume: %w", r.Timeout, err)
@@ -95,7 +95,7 @@ func (c Client) GetMembership(ctx context.Context) (current membership.Membershi
 	return current, err
 }
 
-// NewProgressPrinter returns an OnProgress that prints each step once, and its obstacle periodically.
+// NewProgressPrinter returns an OnProgress that prints each step once, and its WaitReason periodically.
 func NewProgressPrinter(output io.Writer) func(ReconfigurationProgress) {
 	var lastStep string
 	var stepNumber int
@@ -105,9 +105,9 @@ func NewProgressPrinter(output io.Writer) func(ReconfigurationProgress) {
 			stepNumber++
 			lastStep, printTime = step, time.Now()
 			_, _ = fmt.Fprintf(output, "[%d/%d] %s\n", stepNumber, stepNumber+len(progress.Steps)-1, step)
-		} else if progress.Obstacle != "" && time.Since(printTime) >= obstaclePrintInterval {
+		} else if progress.WaitReason != "" && time.Since(printTime) >= waitReasonPrintInterval {
 			printTime = time.Now()
-			_, _ = fmt.Fprintf(output, "      %s\n", progress.Obstacle)
+			_, _ = fmt.Fprintf(output, "      %s\n", progress.WaitReason)
 		}
 	}
 }

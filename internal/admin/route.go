@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 )
 
 // Access is the least right that a route needs.
@@ -38,6 +39,14 @@ func NewJSONRoute[Request, Response any](pattern string, access Access, serve fu
 			return
 		}
 		document, err := serve(request.Context(), body)
+		writeResponse(writer, document, err)
+	})}
+}
+
+// NewQueryRoute is like NewJSONRoute for a request whose parameters are in the URL.
+func NewQueryRoute[Response any](pattern string, access Access, serve func(context.Context, url.Values) (Response, error)) Route {
+	return Route{Pattern: pattern, Access: access, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		document, err := serve(request.Context(), request.URL.Query())
 		writeResponse(writer, document, err)
 	})}
 }

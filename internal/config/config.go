@@ -7,22 +7,21 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/synthesis"
 )
 
 // Defaults of the optional settings.
 const (
-	DefaultScheme         = "auto"
+	DefaultScheme         = synthesis.Auto
 	DefaultStatusInterval = 2 * time.Millisecond
 	DefaultTokenRetention = time.Hour
 	DefaultStaleReadLimit = 5 * time.Second
 	DefaultCacheBytes     = 3 << 30
 )
 
-// SlotCount is the number of hash slots, and so the largest partition count.
-const SlotCount = 16384
-
-// SchemeNames lists the valid values of Cluster.Scheme.
-var SchemeNames = []string{"auto", "leader", "fast-quorum", "fixed-quorum", "leaderless", "witness", "advance-close"}
+// SlotCount is slotmap.SlotCount.
+const SlotCount = slotmap.SlotCount
 
 // NodeID is the index of a node in Cluster.Nodes.
 type NodeID uint16

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/synthesis"
 )
 
 const (
@@ -44,11 +46,11 @@ func (c *Cluster) collectErrors(errs *errorList) {
 
 func (c *Cluster) validateSettings(errs *errorList) {
 	validateName(errs, "name", c.Name)
-	if !slices.Contains(SchemeNames, c.Scheme) {
-		errs.addError("scheme", "%q is not one of %s", c.Scheme, strings.Join(SchemeNames, ", "))
+	if !slices.Contains(synthesis.Names, c.Scheme) {
+		errs.addError("scheme", "%q is not one of %s", c.Scheme, strings.Join(synthesis.Names, ", "))
 	}
-	if c.PartitionCount < 1 || c.PartitionCount > SlotCount {
-		errs.addError("partition_count", "%d is outside the range 1 to %d", c.PartitionCount, SlotCount)
+	if c.PartitionCount < 1 || c.PartitionCount > slotmap.SlotCount {
+		errs.addError("partition_count", "%d is outside the range 1 to %d", c.PartitionCount, slotmap.SlotCount)
 	}
 	if c.StatusInterval < minStatusInterval || c.StatusInterval > maxStatusInterval {
 		errs.addError("status_interval", "%s is outside the range %s to %s", c.StatusInterval, minStatusInterval, maxStatusInterval)

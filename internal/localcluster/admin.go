@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/timer"
 )
 
 const (
@@ -53,7 +54,7 @@ func (n *node) callAdmin(ctx context.Context, request adminRequest) error {
 func (c *Cluster) retryRequest(ctx context.Context, starting []*node, target *node, request adminRequest) error {
 	var lastErr error
 	lastReport := time.Now()
-	err := waitUntil(ctx, func() (bool, error) {
+	err := timer.PollUntil(ctx, pollInterval, func() (bool, error) {
 		if err := checkRunning(starting); err != nil {
 			return false, err
 		}

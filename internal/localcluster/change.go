@@ -116,7 +116,7 @@ func (c *Cluster) beginChange(ctx context.Context, edit editFunc, arguments []st
 		return err
 	}
 	edited.roster, edited.Previous = *next, c.manifest.clone()
-	if err := edited.validate(); err != nil {
+	if err := edited.validateSettings(); err != nil {
 		return err
 	}
 	if !slices.ContainsFunc(next.Nodes, func(node rosterNode) bool { return edited.Previous.hasNode(node.Name) }) {
@@ -173,7 +173,7 @@ func (c *Cluster) finishChange(ctx context.Context) error {
 		return err
 	}
 	c.nodes, c.manifest.Previous = slices.DeleteFunc(c.nodes, isRemoved), nil
-	err := errors.Join(c.manifest.save(c.directory), c.publishClusterFile(), os.RemoveAll(filepath.Join(c.directory, previousConfigName)))
+	err := errors.Join(c.manifest.saveToDirectory(c.directory), c.publishClusterFile(), os.RemoveAll(filepath.Join(c.directory, previousConfigName)))
 	for _, n := range removed {
 		err = errors.Join(err, os.RemoveAll(n.DataDirectory))
 	}

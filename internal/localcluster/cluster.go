@@ -26,6 +26,9 @@ import (
 // stopTimeout is the time between SIGTERM and SIGKILL.
 const stopTimeout = 5 * time.Second
 
+// pollInterval is the period at which the supervisor checks on a node, a port or a lock.
+const pollInterval = 20 * time.Millisecond
+
 // Cluster is the supervisor of a running local cluster.
 type Cluster struct {
 	directory  string
@@ -176,7 +179,7 @@ func (c *Cluster) waitUntilReady(ctx context.Context) error {
 		return err
 	}
 	c.manifest.IsFounded = true
-	return c.manifest.save(c.directory)
+	return c.manifest.saveToDirectory(c.directory)
 }
 
 func (c *Cluster) releaseResources() error {

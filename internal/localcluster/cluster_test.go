@@ -19,13 +19,14 @@ import (
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/localcluster"
 	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 func TestStartWritesClusterFileAndStopEndsNodes(t *testing.T) {
 	options := newOptions(t)
 	cluster := clustertest.Start(t, options)
 	file, err := clusterfile.Load(filepath.Join(options.DataDirectory, "cluster.json"))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	expected := clusterfile.Node{
 		Name: "site1-1", Site: "site1", DataDirectory: filepath.Join(options.DataDirectory, "nodes", "site1-1"),
 		ClientAddress: fmt.Sprint("127.0.0.1:", options.BasePort+3), AdminAddress: fmt.Sprint("127.0.0.1:", options.BasePort+15),
@@ -34,7 +35,7 @@ func TestStartWritesClusterFileAndStopEndsNodes(t *testing.T) {
 		t.Fatalf("nodes %+v, expected 6 with %+v at index 3", file.Nodes, expected)
 	}
 	cluster.ApplyFault("pause", "site0")
-	requireNoError(t, cluster.Stop())
+	testutil.RequireNoError(t, cluster.Stop())
 	if slices.ContainsFunc(file.Nodes, isListening) {
 		t.Error("a node is listening after Stop")
 	}
@@ -44,9 +45,9 @@ func TestStartWritesClusterFileAndStopEndsNodes(t *testing.T) {
 func TestStartDefaultsToRing7(t *testing.T) {
 	options := newOptions(t)
 	options.Topology, options.NodesPerSite, options.BasePort = nil, 0, clustertest.ReservePorts(t, localcluster.GetPortCount(7))
-	requireNoError(t, startAndStop(t.Context(), options))
+	testutil.RequireNoError(t, startAndStop(t.Context(), options))
 	cluster, err := config.Load(filepath.Join(options.DataDirectory, "cluster.toml"))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if len(cluster.Nodes) != 7 || cluster.Nodes[0].Name != "tokyo-0" || cluster.Scheme != "auto" || cluster.PartitionCount != 1 {
 		t.Errorf("configuration %+v, expected ring7 with one node a site, one partition and the scheme auto", cluster)
 	}
@@ -56,13 +57,13 @@ func TestResumeKeepsSettingsAndDoesNotFoundAgain(t *testing.T) {
 	options := newOptions(t)
 	options.Scheme, options.PartitionCount, options.StatusInterval = "leader", 5, 7*time.Millisecond
 	directory := options.DataDirectory
-	requireNoError(t, startAndStop(t.Context(), options))
+	testutil.RequireNoError(t, startAndStop(t.Context(), options))
 	expected, err := config.Load(filepath.Join(directory, "cluster.toml"))
-	requireNoError(t, err)
-	requireNoError(t, os.Remove(filepath.Join(directory, initRecord)))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, os.Remove(filepath.Join(directory, initRecord)))
 
 	resume := localcluster.Options{DataDirectory: directory, Executable: options.Executable}
-	requireNoError(t, startAndStop(t.Context(), resume))
+	testutil.RequireNoError(t, startAndStop(t.Context(), resume))
 	if actual, err := config.Load(filepath.Join(directory, "cluster.toml")); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("resumed with %+v, %v; expected %+v", actual, err, expected)
 	}
@@ -71,7 +72,7 @@ func TestResumeKeepsSettingsAndDoesNotFoundAgain(t *testing.T) {
 	}
 
 	resume.Scheme, resume.BasePort = "witness", clustertest.ReservePorts(t, localcluster.GetPortCount(6))
-	requireNoError(t, startAndStop(t.Context(), resume))
+	testutil.RequireNoError(t, startAndStop(t.Context(), resume))
 	if name, err := os.ReadFile(filepath.Join(directory, schemeRecord)); string(name) != "witness" {
 		t.Errorf("POST /scheme had the name %q (%v), expected witness", name, err)
 	}
@@ -79,7 +80,7 @@ func TestResumeKeepsSettingsAndDoesNotFoundAgain(t *testing.T) {
 
 func TestStartRejectsInvalidOptions(t *testing.T) {
 	original := newOptions(t)
-	requireNoError(t, startAndStop(t.Context(), original))
+	testutil.RequireNoError(t, startAndStop(t.Context(), original))
 	foreignDirectory := t.TempDir()
 	createFile(t, foreignDirectory, "cluster.toml")
 	for expected, modify := range map[string]func(*localcluster.Options){
@@ -95,16 +96,16 @@ func TestStartRejectsInvalidOptions(t *testing.T) {
 		modify(&options)
 		requireError(t, startAndStop(t.Context(), options), expected)
 	}
-	requireNoError(t, startAndStop(t.Context(), localcluster.Options{DataDirectory: original.DataDirectory, Executable: original.Executable}))
+	testutil.RequireNoError(t, startAndStop(t.Context(), localcluster.Options{DataDirectory: original.DataDirectory, Executable: original.Executable}))
 }
 
 func TestStartReportsPortInUse(t *testing.T) {
 	options := newOptions(t)
 	address := fmt.Sprint("127.0.0.1:", options.BasePort+7)
 	listener, err := net.Listen("tcp", address)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireError(t, startAndStop(t.Context(), options), address+": bind: address already in use")
-	requireNoError(t, listener.Close())
+	testutil.RequireNoError(t, listener.Close())
 	if hasFile(options.DataDirectory, "local.json") {
 		t.Error("the failed start saved its settings")
 	}
@@ -117,7 +118,7 @@ func TestStartQuotesLogOfFailedNode(t *testing.T) {
 	requireError(t, err, "node site2-1 exited during start-up (exit status 3)")
 	requireError(t, err, "simulated start-up failure")
 	file, err := clusterfile.Load(filepath.Join(options.DataDirectory, "cluster.json"))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if slices.ContainsFunc(file.Nodes, isListening) {
 		t.Error("a node is listening after the failed start")
 	}
@@ -150,7 +151,7 @@ func TestInterruptedFirstStartResumes(t *testing.T) {
 			if err := startAndStop(ctx, options); !errors.Is(err, context.Canceled) {
 				t.Fatalf("error %v, expected cancellation", err)
 			}
-			requireNoError(t, os.Remove(markerPath))
+			testutil.RequireNoError(t, os.Remove(markerPath))
 			clustertest.Start(t, options)
 		})
 	}
@@ -162,17 +163,17 @@ func TestResumeAfterSupervisorIsKilled(t *testing.T) {
 	supervisor := exec.CommandContext(t.Context(), options.Executable, "supervise", options.DataDirectory, strconv.Itoa(options.BasePort))
 	supervisor.Stderr = t.Output()
 	_, err := supervisor.StdinPipe()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	output, err := supervisor.StdoutPipe()
-	requireNoError(t, err)
-	requireNoError(t, supervisor.Start())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, supervisor.Start())
 	_, err = bufio.NewReader(output).ReadString('\n')
-	requireNoError(t, err)
-	requireNoError(t, localcluster.ApplyFault(t.Context(), options.DataDirectory, "pause", []string{"site1"}))
-	requireNoError(t, supervisor.Process.Kill())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, localcluster.ApplyFault(t.Context(), options.DataDirectory, "pause", []string{"site1"}))
+	testutil.RequireNoError(t, supervisor.Process.Kill())
 	requireError(t, supervisor.Wait(), "killed")
 	requireError(t, localcluster.ApplyFault(t.Context(), options.DataDirectory, "heal", nil), "no local cluster is running")
-	requireNoError(t, os.Remove(filepath.Join(options.DataDirectory, initRecord)))
+	testutil.RequireNoError(t, os.Remove(filepath.Join(options.DataDirectory, initRecord)))
 
 	// This start needs the lock and the ports, which the old nodes hold until they exit.
 	clustertest.Start(t, options)

@@ -12,6 +12,7 @@ import (
 	"github.com/vurelia/onetrip/internal/linkfault"
 	"github.com/vurelia/onetrip/internal/localcluster"
 	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 func requireLinkState(t *testing.T, cluster *clustertest.Cluster, expected linkfault.State) {
@@ -140,9 +141,9 @@ func TestStaleControlFileDoesNotReachAnotherCluster(t *testing.T) {
 	options := newOptions(t)
 	cluster := clustertest.Start(t, options)
 	content, err := os.ReadFile(filepath.Join(options.DataDirectory, "control.json"))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	staleDirectory := t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(staleDirectory, "control.json"), content, 0o600))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(staleDirectory, "control.json"), content, 0o600))
 	cluster.Restart()
 	requireError(t, localcluster.ApplyFault(t.Context(), staleDirectory, "kill", []string{"site0"}), "no local cluster is running")
 	if !isListening(cluster.GetFile().Nodes[0]) {

@@ -14,26 +14,20 @@ import (
 	"github.com/vurelia/onetrip/internal/clusterfile"
 	"github.com/vurelia/onetrip/internal/localcluster"
 	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 // newOptions returns the options of three sites with two fake nodes each.
 func newOptions(t *testing.T) localcluster.Options {
 	t.Helper()
 	executable, err := os.Executable()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return localcluster.Options{
 		DataDirectory: t.TempDir(),
 		Executable:    executable,
 		Topology:      clustertest.NewTopology(3, 10*time.Millisecond),
 		NodesPerSite:  2,
 		BasePort:      clustertest.ReservePorts(t, localcluster.GetPortCount(6)),
-	}
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }
 
@@ -56,7 +50,7 @@ func startAndStop(ctx context.Context, options localcluster.Options) error {
 func createFile(t *testing.T, elements ...string) string {
 	t.Helper()
 	path := filepath.Join(elements...)
-	requireNoError(t, os.WriteFile(path, nil, 0o644))
+	testutil.RequireNoError(t, os.WriteFile(path, nil, 0o644))
 	return path
 }
 
@@ -69,10 +63,10 @@ func getStatus(t *testing.T, node clusterfile.Node) fakeStatus {
 	t.Helper()
 	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 30 * time.Second}
 	response, err := client.Get("http://" + node.AdminAddress + "/status")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var status fakeStatus
-	requireNoError(t, json.NewDecoder(response.Body).Decode(&status))
-	requireNoError(t, response.Body.Close())
+	testutil.RequireNoError(t, json.NewDecoder(response.Body).Decode(&status))
+	testutil.RequireNoError(t, response.Body.Close())
 	return status
 }
 

@@ -4,19 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"github.com/vurelia/onetrip/internal/timer"
 )
 
-const (
-	lockTimeout = 10 * time.Second
-	// portTimeout covers the interval in which an exiting process has released the lock but not its sockets.
-	portTimeout = 500 * time.Millisecond
-)
+const lockTimeout = 10 * time.Second
 
 // lockDirectory takes the exclusive lock of a data directory. Nodes inherit the returned file, so after
 // a supervisor is killed, its successor waits here until the last of the old nodes has exited.
@@ -28,7 +25,7 @@ func lockDirectory(ctx context.Context, directory string) (*os.File, error) {
 	errInUse := fmt.Errorf("%s is in use by another 'onetrip local'", directory)
 	ctx, cancel := context.WithTimeout(ctx, lockTimeout)
 	defer cancel()
-	err = waitUntil(ctx, func() (bool, error) {
+	err = timer.PollUntil(ctx, pollInterval, func() (bool, error) {
 		if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); !errors.Is(err, syscall.EWOULDBLOCK) {
 			return true, err
 		}
@@ -44,28 +41,4 @@ func lockDirectory(ctx context.Context, directory string) (*os.File, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
-}
-
-// checkPorts returns an error that names the first of the ports at offsets that cannot be bound.
-func checkPorts(ctx context.Context, m *manifest, offsets []int) error {
-	for _, offset := range offsets {
-		if err := waitForPort(ctx, m.getAddress(offset)); err != nil {
-			return fmt.Errorf("the cluster needs ports %d to %d; choose another --base-port: %w", m.BasePort, m.BasePort+m.getPortCount()-1, err)
-		}
-	}
-	return nil
-}
-
-func waitForPort(ctx context.Context, address string) error {
-	deadline := time.Now().Add(portTimeout)
-	return waitUntil(ctx, func() (bool, error) {
-		listener, err := net.Listen("tcp", address)
-		if err == nil {
-			return true, listener.Close()
-		}
-		if time.Now().After(deadline) {
-			return false, err
-		}
-		return false, nil
-	})
 }

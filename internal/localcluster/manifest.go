@@ -136,10 +136,10 @@ func buildManifest(saved *manifest, options Options) (*manifest, error) {
 	_ = syscall.Sysinfo(&system) // It fails only for an invalid pointer.
 	cacheShare := int64(system.Totalram) * int64(system.Unit) / 3 / int64(max(len(m.Nodes), 1))
 	m.CacheBytes = cmp.Or(options.CacheBytes, m.CacheBytes, min(max(cacheShare, minNodeCacheBytes), maxNodeCacheBytes))
-	return &m, m.validate()
+	return &m, m.validateSettings()
 }
 
-func (m *manifest) validate() error {
+func (m *manifest) validateSettings() error {
 	if portCount := m.getPortCount(); m.BasePort < 1 || m.BasePort > math.MaxUint16+1-portCount {
 		return fmt.Errorf("--base-port is %d, but %d nodes need %d consecutive ports from 1 to %d", m.BasePort, len(m.Nodes), portCount, math.MaxUint16)
 	}
@@ -171,76 +171,10 @@ func (m *manifest) listRosters() []*roster {
 	return []*roster{m.Previous, &m.roster}
 }
 
-// buildConfig returns the nodes' configuration, with paths relative to the data directory.
-func (m *manifest) buildConfig(listed *roster) *config.Cluster {
-	cluster := &config.Cluster{
-		Name:           "local",
-		Scheme:         m.Scheme,
-		PartitionCount: m.getPartitionCount(listed),
-		StatusInterval: m.StatusInterval,
-		TokenRetention: config.DefaultTokenRetention,
-		StaleReadLimit: config.DefaultStaleReadLimit,
-		CacheBytes:     m.CacheBytes,
-		FaultFile:      faultFileName,
-	}
-	for index, site := range listed.Sites {
-		cluster.Sites = append(cluster.Sites, config.Site{Name: site, Weight: m.SiteWeights[index]})
-	}
-	for _, node := range listed.Nodes {
-		offsets := m.listPortOffsets([]rosterNode{node})
-		cluster.Nodes = append(cluster.Nodes, config.Node{
-			Name:          node.Name,
-			Site:          listed.Sites[node.Site],
-			ClientAddress: m.getAddress(offsets[0]),
-			PeerAddress:   m.getAddress(offsets[1]),
-			AdminAddress:  m.getAddress(offsets[2]),
-			DataDirectory: filepath.Join(nodesDirectoryName, node.Name),
-		})
-	}
-	return cluster
-}
-
-// buildClusterFile returns the content of cluster.json for the given absolute data directory.
-func (m *manifest) buildClusterFile(listed *roster, directory string) *clusterfile.File {
-	file := &clusterfile.File{Sites: listed.Sites}
-	for _, node := range m.buildConfig(listed).Nodes {
-		file.Nodes = append(file.Nodes, clusterfile.Node{
-			Name:          node.Name,
-			Site:          node.Site,
-			ClientAddress: node.ClientAddress,
-			AdminAddress:  node.AdminAddress,
-			DataDirectory: filepath.Join(directory, node.DataDirectory),
-		})
-	}
-	return file
-}
-
-func (m *manifest) save(directory string) error {
+func (m *manifest) saveToDirectory(directory string) error {
 	content, err := json.Marshal(m)
 	if err != nil {
 		return err
 	}
 	return diskfile.Replace(vfs.Default, filepath.Join(directory, manifestName), content)
-}
-
-// writeConfigs writes the manifest and the nodes' configuration. Removed nodes keep the previous one.
-func (m *manifest) writeConfigs(directory string) error {
-	if err := m.save(directory); err != nil {
-		return err
-	}
-	const header = "# 'onetrip local' overwrites this file at every start. Copy it to describe a cluster of your own.\n\n"
-	for _, listed := range m.listRosters() {
-		name := configName
-		if listed == m.Previous {
-			name = previousConfigName
-		}
-		content, err := m.encodeConfig(listed, directory)
-		if err == nil {
-			err = diskfile.Replace(vfs.Default, filepath.Join(directory, name), append([]byte(header), content...))
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

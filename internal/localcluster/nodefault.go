@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+
+	"github.com/vurelia/onetrip/internal/timer"
 )
 
 // newNodeFault returns a fault whose arguments are targets.
@@ -46,7 +48,7 @@ func (*Cluster) pauseNodes(ctx context.Context, nodes []*node) error {
 	if err := signalNodes(nodes, syscall.SIGSTOP); err != nil {
 		return err
 	}
-	return waitUntil(ctx, func() (bool, error) {
+	return timer.PollUntil(ctx, pollInterval, func() (bool, error) {
 		return !slices.ContainsFunc(nodes, func(n *node) bool { return !n.process.hasExited() && !n.process.isPaused() }), nil
 	})
 }

@@ -1,9 +1,18 @@
 package localcluster
 
 import (
+	"context"
+	"fmt"
+	"net"
 	"slices"
 	"strconv"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/timer"
 )
+
+// portTimeout covers the interval in which an exiting process has released the lock but not its sockets.
+const portTimeout = 500 * time.Millisecond
 
 // GetPortCount returns the number of ports of a cluster that has at most nodeCount nodes at a time.
 // They are the client ports of its first nodes, then their peer ports, then their admin ports, then the
@@ -40,4 +49,28 @@ func (m *manifest) getControlOffset() int { return GetPortCount(m.FirstNodeCount
 // getAddress returns the loopback address of the port at offset from BasePort.
 func (m *manifest) getAddress(offset int) string {
 	return "127.0.0.1:" + strconv.Itoa(m.BasePort+offset)
+}
+
+// checkPorts returns an error that names the first of the ports at offsets that cannot be bound.
+func checkPorts(ctx context.Context, m *manifest, offsets []int) error {
+	for _, offset := range offsets {
+		if err := waitForPort(ctx, m.getAddress(offset)); err != nil {
+			return fmt.Errorf("the cluster needs ports %d to %d; choose another --base-port: %w", m.BasePort, m.BasePort+m.getPortCount()-1, err)
+		}
+	}
+	return nil
+}
+
+func waitForPort(ctx context.Context, address string) error {
+	deadline := time.Now().Add(portTimeout)
+	return timer.PollUntil(ctx, pollInterval, func() (bool, error) {
+		listener, err := net.Listen("tcp", address)
+		if err == nil {
+			return true, listener.Close()
+		}
+		if time.Now().After(deadline) {
+			return false, err
+		}
+		return false, nil
+	})
 }

@@ -173,7 +173,7 @@ func (m *Membership) Resolve(known *config.Cluster, previous *Membership) (*conf
 	for index, partition := range m.Partitions {
 		assignments[index] = placement.Assignment{ID: partition.ID, IsFounding: partition.State == StateFounding}
 		if partition.OldNode != "" {
-			assignments[index].Guests = []config.NodeID{ids[partition.OldNode]}
+			assignments[index].Forwarders = []config.NodeID{ids[partition.OldNode]}
 		}
 		for _, name := range partition.Nodes {
 			assignments[index].Nodes = append(assignments[index].Nodes, ids[name])

@@ -26,7 +26,7 @@ const (
 	ActionFound
 	// ActionRebalance divides all slots among the active partitions.
 	ActionRebalance
-	// ActionClose is ActionRebalance, after which it makes the partitions refuse slots for good.
+	// ActionClose is ActionRebalance, after which it makes the partitions refuse slots permanently.
 	ActionClose
 )
 

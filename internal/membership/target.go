@@ -7,6 +7,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 // Target is the state of a cluster that a configuration file asks for.
@@ -35,8 +36,8 @@ func (m *Membership) CheckTarget(target *Target) error {
 		return fmt.Errorf("the file describes cluster %q, but the nodes belong to cluster %q", target.Cluster, m.Cluster)
 	case len(target.Sites) != len(m.Sites):
 		return fmt.Errorf("the file has %d sites and the cluster has %d; the site count cannot change", len(target.Sites), len(m.Sites))
-	case target.PartitionCount < 1 || target.PartitionCount > config.SlotCount:
-		return fmt.Errorf("partition_count %d is outside the range 1 to %d", target.PartitionCount, config.SlotCount)
+	case target.PartitionCount < 1 || target.PartitionCount > slotmap.SlotCount:
+		return fmt.Errorf("partition_count %d is outside the range 1 to %d", target.PartitionCount, slotmap.SlotCount)
 	case int(m.NextPartition)+target.PartitionCount >= math.MaxUint16:
 		return fmt.Errorf("the cluster has used %d of %d partition IDs, which leaves too few", m.NextPartition, math.MaxUint16)
 	}

@@ -3,40 +3,29 @@ package node
 import (
 	"context"
 	"errors"
-	"net/http"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/replica"
-	"github.com/vurelia/onetrip/internal/router"
-	"github.com/vurelia/onetrip/internal/server"
 )
 
 // drainStepTimeout bounds each step of a drain. It exceeds the 4 s within which a command is answered.
 const drainStepTimeout = 5 * time.Second
 
-// setUpDrain registers the routes and call methods that prepare a planned stop.
-func (n *node) setUpDrain() error {
-	addMethod(n, methodDescribeVoters, n.describeVoters)
-	n.addRoutes(admin.NewJSONRoute(http.MethodPost+" "+admin.StopCheckPath, admin.AccessReadOnly, n.checkStop))
-	return nil
-}
-
-// drain takes the running node out of service without failing a request. A step that fails is skipped,
+// drainNode takes the running node out of service without failing a request. A step that fails is skipped,
 // which costs at most what a crash costs.
-func (n *node) drain(ctx context.Context, commandRouter *router.Router, clientServer *server.Server) {
+func (n *node) drainNode(ctx context.Context) {
 	start := time.Now()
 	n.isDraining.Store(true)
 	n.logger.Info("draining; a second signal stops the node at once")
-	n.runDrainStep(ctx, "withdraw the routes", commandRouter.Withdraw)
+	n.runDrainStep(ctx, "withdraw the routes", n.router.Withdraw)
 	// Load balancers and cluster clients have been told to leave, and need time to notice.
 	time.Sleep(time.Until(start.Add(n.getCluster().DrainDelay)))
-	n.runDrainStep(ctx, "answer the clients", clientServer.Drain)
+	n.runDrainStep(ctx, "answer the clients", n.server.Drain)
 	n.runDrainStep(ctx, "leave the partitions", func(ctx context.Context) error {
 		// Requests that are still forwarded here need the replicas, and so does a request that waits for its route.
-		return errors.Join(commandRouter.WaitUntilIdle(ctx), n.drainPartitions(ctx), commandRouter.WaitUntilIdle(ctx))
+		return errors.Join(n.router.WaitUntilIdle(ctx), n.drainPartitions(ctx), n.router.WaitUntilIdle(ctx))
 	})
 	n.logger.Info("drained", "duration", time.Since(start).Round(time.Millisecond))
 }

@@ -22,7 +22,7 @@ import (
 )
 
 // ErrRepairable is wrapped by the error of Run when the node found damage on its disk. A new process
-// sets the damaged files aside and copies the data from its peers.
+// quarantines the damaged files and copies the data from its peers.
 var ErrRepairable = errors.New("the node must restart to repair its data")
 
 // node is a running server.
@@ -72,7 +72,7 @@ func Run(ctx context.Context, cluster *config.Cluster, self config.NodeID, logge
 	if err := n.setUpFeatures(); err != nil {
 		return err
 	}
-	return n.serve(ctx, listeners[0], listeners[1], n.access.wrapListener(listeners[2]))
+	return n.serveListeners(ctx, listeners[0], listeners[1], n.access.wrapListener(listeners[2]))
 }
 
 // assembleParts creates the node's parts for the stored membership, or else for the one that file describes.
@@ -118,7 +118,7 @@ func (n *node) reportFailure(err error) {
 	}
 }
 
-func (n *node) serve(stopRequest context.Context, peerListener, clientListener, adminListener net.Listener) error {
+func (n *node) serveListeners(stopRequest context.Context, peerListener, clientListener, adminListener net.Listener) error {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stopRequest))
 	defer cancel()
 	n.transport.Handle(transport.ChannelReplica, n.receiveReplicaFrame)
@@ -142,7 +142,7 @@ func (n *node) serve(stopRequest context.Context, peerListener, clientListener, 
 		return classifyFailure(err)
 	case <-stopRequest.Done():
 	}
-	n.drain(ctx, n.router, n.server)
+	n.drainNode(ctx)
 	cancel()
 	err := errors.Join(n.server.Close(), adminServer.Close())
 	running.Wait()

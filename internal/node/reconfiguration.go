@@ -86,7 +86,7 @@ func (c *coordinator) serveStep(ctx context.Context, request admin.Reconfigurati
 	}
 	run.Step = steps[0]
 	if err := run.runStep(ctx); err != nil {
-		progress.Obstacle = err.Error()
+		progress.WaitReason = err.Error()
 	}
 	return progress, nil
 }

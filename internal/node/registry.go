@@ -21,5 +21,6 @@ func (r *registry) addTask(task func(context.Context)) { r.tasks = append(r.task
 // setUpFeatures runs once the partitions are open, before any listener accepts a connection.
 func (n *node) setUpFeatures() error {
 	n.methods = map[method]callHandler{}
-	return errors.Join(n.setUpSecurity(), n.setUpSlots(), n.setUpMembership(), n.setUpBackup(), n.setUpMonitoring(), n.setUpDrain())
+	n.setUpStopCheck()
+	return errors.Join(n.setUpSecurity(), n.setUpSlots(), n.setUpMembership(), n.setUpBackup(), n.setUpMonitoring())
 }

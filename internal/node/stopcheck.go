@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -21,13 +22,19 @@ const (
 
 // voterState is what a stop check needs to know about one replica.
 type voterState struct {
-	// Defect says why the replica cannot be relied on. It is empty for a caught-up voter.
-	Defect    string            `json:"defect,omitempty"`
-	Connected knowledge.SiteSet `json:"connected"`
+	// UnusableReason says why the replica cannot be relied on. It is empty for a caught-up voter.
+	UnusableReason string            `json:"unusable_reason,omitempty"`
+	Connected      knowledge.SiteSet `json:"connected"`
 }
 
 // nodeVoters describes the replicas of one node.
 type nodeVoters map[placement.PartitionID]voterState
+
+// setUpStopCheck registers the route and the call method behind 'onetrip safe-to-stop'.
+func (n *node) setUpStopCheck() {
+	addMethod(n, methodDescribeVoters, n.describeVoters)
+	n.addRoutes(admin.NewJSONRoute(http.MethodPost+" "+admin.StopCheckPath, admin.AccessReadOnly, n.checkStop))
+}
 
 func (n *node) describeVoters(context.Context, struct{}) (nodeVoters, error) {
 	voters := nodeVoters{}
@@ -36,11 +43,11 @@ func (n *node) describeVoters(context.Context, struct{}) (nodeVoters, error) {
 		state := voterState{Connected: status.Connected}
 		switch lag := n.monitor.Now().Sub(status.Stable.Timestamp); {
 		case n.isDraining.Load():
-			state.Defect = "is stopping"
+			state.UnusableReason = "is stopping"
 		case !local.IsServing():
-			state.Defect = "does not vote, or reaches no majority"
+			state.UnusableReason = "does not vote, or reaches no majority"
 		case lag.Abs() > maxVoterLag: // It is negative at the end of an epoch, until the next makes progress.
-			state.Defect = fmt.Sprintf("is more than %v behind", maxVoterLag)
+			state.UnusableReason = fmt.Sprintf("is more than %v behind", maxVoterLag)
 		}
 		voters[id] = state
 	}
@@ -78,15 +85,15 @@ func (n *node) checkStop(ctx context.Context, request admin.StopCheckRequest) (a
 			holder := layout.GetNode(id, site)
 			state, exists := states[holder][id]
 			if errs[holder] != nil {
-				state.Defect = fmt.Sprintf("did not answer (%v)", errs[holder])
+				state.UnusableReason = fmt.Sprintf("did not answer (%v)", errs[holder])
 			} else if !exists {
-				state.Defect = "has no replica yet"
+				state.UnusableReason = "has no replica yet"
 			}
 			if name := cluster.Nodes[holder].Name; !slices.Contains(check.Nodes, name) {
 				replicas = append(replicas, remainingReplica{state, name, site})
 			}
 		}
-		check.Partitions = append(check.Partitions, computeMargin(id, replicas, len(cluster.Sites)/2+1))
+		check.Partitions = append(check.Partitions, computeMargin(id, replicas, knowledge.GetMajority(len(cluster.Sites))))
 	}
 	return check, nil
 }
@@ -118,21 +125,21 @@ type remainingReplica struct {
 // computeMargin counts the caught-up voters. If those are a majority, it leaves out any that reaches a
 // majority only through the stopping nodes or through replicas that do not count.
 func computeMargin(id placement.PartitionID, replicas []remainingReplica, majority int) admin.PartitionMargin {
-	var sound knowledge.SiteSet
+	var caughtUp knowledge.SiteSet
 	for _, remaining := range replicas {
-		if remaining.Defect == "" {
-			sound = sound.With(remaining.site)
+		if remaining.UnusableReason == "" {
+			caughtUp = caughtUp.With(remaining.site)
 		}
 	}
 	margin := admin.PartitionMargin{ID: int(id), Voters: []string{}, Unusable: []admin.UnusableReplica{}}
 	for _, remaining := range replicas {
-		if remaining.Defect == "" && sound.Count() >= majority && (remaining.Connected&sound).Count() < majority {
-			remaining.Defect = "would reach no majority"
+		if remaining.UnusableReason == "" && caughtUp.Count() >= majority && (remaining.Connected&caughtUp).Count() < majority {
+			remaining.UnusableReason = "would reach no majority"
 		}
-		if remaining.Defect == "" {
+		if remaining.UnusableReason == "" {
 			margin.Voters = append(margin.Voters, remaining.node)
 		} else {
-			margin.Unusable = append(margin.Unusable, admin.UnusableReplica{Node: remaining.node, Reason: remaining.Defect})
+			margin.Unusable = append(margin.Unusable, admin.UnusableReplica{Node: remaining.node, Reason: remaining.UnusableReason})
 		}
 	}
 	margin.Margin = len(margin.Voters) - majority

@@ -29,7 +29,7 @@ import (
 const (
 	layoutFormatVersion     = 2
 	membershipFormatVersion = 1
-	// damagedSuffix marks a directory that was set aside. It is kept until the next damage of its kind.
+	// damagedSuffix marks a directory that was quarantined. It is kept until the next damage of its kind.
 	damagedSuffix = ".damaged"
 	// deletedName is the name of a store while it is deleted, so that no partial store is ever opened.
 	deletedName = "deleted"
@@ -144,7 +144,7 @@ func (s *storage) dropRecords(id placement.PartitionID) error {
 	return nil
 }
 
-// deleteStore also deletes a damaged copy that was set aside. It does nothing while an open snapshot keeps the
+// deleteStore also deletes a damaged copy that was quarantined. It does nothing while an open snapshot keeps the
 // store locked, since the reader would find tables missing and stop the node.
 func (s *storage) deleteStore(id placement.PartitionID) error {
 	directory, deleted := s.getStoreDirectory(id), filepath.Join(s.directory, deletedName)
@@ -227,14 +227,14 @@ func (s *storage) openOrReplace(directory string, open func(directory string) er
 	if !errors.Is(err, diskfile.ErrDamaged) {
 		return err
 	}
-	if err := s.setAside(directory, err); err != nil {
+	if err := s.quarantineDirectory(directory, err); err != nil {
 		return err
 	}
 	return open(directory)
 }
 
-func (s *storage) setAside(directory string, cause error) error {
-	s.logger.Error("setting damaged data aside; it will be copied from peers", "moved_to", directory+damagedSuffix, "error", cause)
+func (s *storage) quarantineDirectory(directory string, cause error) error {
+	s.logger.Error("quarantining damaged data; it will be copied from peers", "moved_to", directory+damagedSuffix, "error", cause)
 	if err := os.RemoveAll(directory + damagedSuffix); err != nil {
 		return err
 	}
@@ -244,9 +244,9 @@ func (s *storage) setAside(directory string, cause error) error {
 	return diskfile.SyncDirectory(vfs.Default, s.directory)
 }
 
-// discardLog closes the log and sets it aside.
+// discardLog closes the log and quarantines it.
 func (s *storage) discardLog(cause error) error {
-	return errors.Join(s.log.Close(), s.setAside(s.getLogDirectory(), cause))
+	return errors.Join(s.log.Close(), s.quarantineDirectory(s.getLogDirectory(), cause))
 }
 
 // classifyFailure marks the failures that a restart repairs.

@@ -50,10 +50,10 @@ func appendRecord(t *testing.T, cluster *config.Cluster) int {
 	return len(records)
 }
 
-func TestOpenStorageSetsOnlyDamagedPartAside(t *testing.T) {
+func TestOpenStorageQuarantinesOnlyDamagedPart(t *testing.T) {
 	for _, test := range []struct {
-		pattern, expectedSetAside string
-		expectedRecordCount       int
+		pattern, expectedQuarantined string
+		expectedRecordCount          int
 	}{
 		{"layout", "", 1},
 		{"partition-0/STATE", "partition-0.damaged", 1},
@@ -61,7 +61,7 @@ func TestOpenStorageSetsOnlyDamagedPartAside(t *testing.T) {
 	} {
 		cluster := newCluster(t)
 		directory := cluster.Nodes[0].DataDirectory
-		// The second round replaces what the first set aside.
+		// The second round replaces what the first quarantined.
 		for range 2 {
 			earlierCount := appendRecord(t, cluster)
 			paths, _ := fs.Glob(os.DirFS(directory), test.pattern)
@@ -71,8 +71,8 @@ func TestOpenStorageSetsOnlyDamagedPartAside(t *testing.T) {
 			if actual, expected := appendRecord(t, cluster), test.expectedRecordCount*(earlierCount+1); actual != expected {
 				t.Errorf("%s: replayed %d records, expected %d", test.pattern, actual, expected)
 			}
-			if setAside, _ := fs.Glob(os.DirFS(directory), "*"+damagedSuffix); strings.Join(setAside, " ") != test.expectedSetAside {
-				t.Errorf("%s: set aside %q, expected %q", test.pattern, setAside, test.expectedSetAside)
+			if quarantined, _ := fs.Glob(os.DirFS(directory), "*"+damagedSuffix); strings.Join(quarantined, " ") != test.expectedQuarantined {
+				t.Errorf("%s: quarantined %q, expected %q", test.pattern, quarantined, test.expectedQuarantined)
 			}
 		}
 	}

@@ -19,8 +19,8 @@ type Assignment struct {
 	Nodes []config.NodeID
 	// IsFounding marks a partition that is being added to a running cluster, and owns no slot yet.
 	IsFounding bool
-	// Guests hold no replica of the partition, but are peers of its replicas at other sites.
-	Guests []config.NodeID
+	// Forwarders hold no replica of the partition, but are peers of its replicas at other sites.
+	Forwarders []config.NodeID
 }
 
 // Map is the placement of a cluster. It is immutable, and safe for concurrent use.
@@ -28,7 +28,7 @@ type Map struct {
 	partitionIDs   []PartitionID
 	replicaNodes   [][]config.NodeID // by partition and site; nil for an ID that is not in use
 	nodePartitions [][]PartitionID   // by node
-	guestPeers     [][]config.NodeID // by node: the links that addGuests adds
+	extraPeers     [][]config.NodeID // by node: the links that addForwarders adds
 	siteNodes      [][]config.NodeID // by site
 	nodeSites      []knowledge.Site  // by node
 }
@@ -72,33 +72,34 @@ func Build(cluster *config.Cluster, members []config.NodeID, assignments []Assig
 			m.partitionIDs = append(m.partitionIDs, assignment.ID)
 		}
 	}
-	m.addGuests(assignments)
+	m.addForwarders(assignments)
 	return m
 }
 
-// addGuests links the guests of assignments, and makes each other member without a replica the guest of
-// some partition. It needs remote peers for its clock, and to reach a partition that does not serve at its site.
-func (m *Map) addGuests(assignments []Assignment) {
-	m.guestPeers = make([][]config.NodeID, len(m.nodeSites))
-	isGuest := make([]bool, len(m.nodeSites))
-	addGuest := func(guest config.NodeID, hosts []config.NodeID) {
-		isGuest[guest] = true
-		for _, host := range hosts {
-			if m.nodeSites[host] != m.nodeSites[guest] {
-				m.guestPeers[guest], m.guestPeers[host] = append(m.guestPeers[guest], host), append(m.guestPeers[host], guest)
+// addForwarders links the forwarders of assignments, and makes each other member without a replica a
+// forwarder of some partition. It needs remote peers for its clock, and to reach a partition that does not
+// serve at its site.
+func (m *Map) addForwarders(assignments []Assignment) {
+	m.extraPeers = make([][]config.NodeID, len(m.nodeSites))
+	isForwarder := make([]bool, len(m.nodeSites))
+	addForwarder := func(forwarder config.NodeID, replicaNodes []config.NodeID) {
+		isForwarder[forwarder] = true
+		for _, replicaNode := range replicaNodes {
+			if m.nodeSites[replicaNode] != m.nodeSites[forwarder] {
+				m.extraPeers[forwarder], m.extraPeers[replicaNode] = append(m.extraPeers[forwarder], replicaNode), append(m.extraPeers[replicaNode], forwarder)
 			}
 		}
 	}
 	for _, assignment := range assignments {
-		for _, guest := range assignment.Guests {
-			addGuest(guest, assignment.Nodes)
+		for _, forwarder := range assignment.Forwarders {
+			addForwarder(forwarder, assignment.Nodes)
 		}
 	}
 	for site, nodes := range m.siteNodes {
 		for _, node := range nodes {
-			if len(m.nodePartitions[node]) == 0 && !isGuest[node] {
+			if len(m.nodePartitions[node]) == 0 && !isForwarder[node] {
 				// Node indexes differ between processes, so the partition depends on the site alone.
-				addGuest(node, assignments[site%len(assignments)].Nodes)
+				addForwarder(node, assignments[site%len(assignments)].Nodes)
 			}
 		}
 	}
@@ -133,13 +134,13 @@ func (m *Map) GetSiteNodes(site knowledge.Site) []config.NodeID { return m.siteN
 func (m *Map) GetNodes() []config.NodeID { return slices.Concat(m.siteNodes...) }
 
 // GetPeers returns the other members at node's site, the nodes that share a partition with it and those
-// of addGuests, in ascending order. The relation is symmetric: a node that is not a member has no peers.
+// of addForwarders, in ascending order. The relation is symmetric: a node that is not a member has no peers.
 func (m *Map) GetPeers(node config.NodeID) []config.NodeID {
 	peers := slices.Clone(m.siteNodes[m.nodeSites[node]])
 	if !slices.Contains(peers, node) {
 		return nil
 	}
-	peers = append(peers, m.guestPeers[node]...)
+	peers = append(peers, m.extraPeers[node]...)
 	for _, partition := range m.GetPartitions(node) {
 		peers = append(peers, m.replicaNodes[partition]...)
 	}

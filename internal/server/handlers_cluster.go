@@ -48,7 +48,7 @@ func (c *connection) handleClusterMyID([][]byte) ([]byte, error) {
 func (c *connection) handleClusterInfo([][]byte) ([]byte, error) {
 	text := fmt.Sprintf("cluster_state:ok\r\ncluster_slots_assigned:%[1]d\r\ncluster_slots_ok:%[1]d\r\n"+
 		"cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:%[2]d\r\ncluster_size:%[2]d\r\n"+
-		"cluster_current_epoch:1\r\ncluster_my_epoch:1\r\n", command.SlotCount, len(c.server.getShards()))
+		"cluster_current_epoch:1\r\ncluster_my_epoch:1\r\n", slotmap.SlotCount, len(c.server.getShards()))
 	return c.identity.protocol.AppendVerbatim(nil, text), nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/vurelia/onetrip/internal/store"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 func TestInitFoundsOnceAndOnlyWithEveryNode(t *testing.T) {
@@ -18,7 +19,7 @@ func TestInitFoundsOnceAndOnlyWithEveryNode(t *testing.T) {
 	d.startNodes(0, 1)
 	d.expectOutput(1, "not every node was running within 1s", "init", "--config", "cluster.toml", "--timeout", "1s")
 	d.startNodes(2)
-	if err := d.connect(0).Set(t.Context(), "early", "value", 0).Err(); !redis.HasErrorPrefix(err, "NOQUORUM") {
+	if err := d.connectClient(0).Set(t.Context(), "early", "value", 0).Err(); !redis.HasErrorPrefix(err, "NOQUORUM") {
 		t.Fatalf("SET before init returned %v, expected NOQUORUM", err)
 	}
 	d.expectOutput(0, "not initialized", "status", "--address", d.getAdminAddress(0))
@@ -26,7 +27,7 @@ func TestInitFoundsOnceAndOnlyWithEveryNode(t *testing.T) {
 	d.expectOutput(0, "initialized cluster shop", "init", "--config", "cluster.toml", "--node", "oregon-0")
 	d.storeSeat(0)
 	d.expectSeat(2)
-	if count, err := d.connect(0).Exists(t.Context(), "early").Result(); count != 0 || err != nil {
+	if count, err := d.connectClient(0).Exists(t.Context(), "early").Result(); count != 0 || err != nil {
 		t.Errorf("EXISTS of the refused key returned %d, %v", count, err)
 	}
 	d.expectOutput(1, "already initialized", "init", "--config", "cluster.toml")
@@ -36,7 +37,7 @@ func TestInitNeverFoundsOverExistingData(t *testing.T) {
 	d := startDeployment(t)
 	d.storeSeat(1)
 	d.stopNodes(0, 1, 2)
-	d.checkError(os.RemoveAll(filepath.Join(d.directory, "tokyo")))
+	testutil.RequireNoError(d.t, os.RemoveAll(filepath.Join(d.directory, "tokyo")))
 	d.startNodes(0)
 	d.expectOutput(1, "not every node was running", "init", "--config", "cluster.toml", "--timeout", "1s")
 	d.startNodes(1, 2)
@@ -70,7 +71,7 @@ func TestSchemeSetShowsInStatusAndSurvivesRestart(t *testing.T) {
 			LiveSites []string `json:"live_sites"`
 		} `json:"partitions"`
 	}
-	d.checkError(json.Unmarshal([]byte(d.expectOutput(0, "partitions", "status", "--json", "--address", address)), &status))
+	testutil.RequireNoError(d.t, json.Unmarshal([]byte(d.expectOutput(0, "partitions", "status", "--json", "--address", address)), &status))
 	if p := status.Partitions; len(p) != 1 || p[0].Epoch < 2 || p[0].Scheme != "leader" || !slices.Equal(p[0].LiveSites, siteNames) {
 		t.Errorf("the partitions are %+v, expected one that runs leader at every site after the first epoch", p)
 	}
@@ -99,7 +100,7 @@ func TestVerifyReportsAgreementAbsenceAndDifference(t *testing.T) {
 // replaceStoredValue edits the store of a stopped node through its API, so that every checksum is valid.
 func (d *deployment) replaceStoredValue(site, old, replacement string) {
 	rows, header, err := store.Open(filepath.Join(d.directory, site, "partition-0"), store.Options{})
-	d.checkError(err)
+	testutil.RequireNoError(d.t, err)
 	var writes []store.Write
 	rows.Scan(nil, nil, func(key, value []byte) bool {
 		if bytes.Contains(value, []byte(old)) {
@@ -111,7 +112,7 @@ func (d *deployment) replaceStoredValue(site, old, replacement string) {
 		d.t.Fatalf("%d rows at %s contain %q, expected 1", len(writes), site, old)
 	}
 	rows.Apply(writes, header)
-	d.checkError(rows.Close())
+	testutil.RequireNoError(d.t, rows.Close())
 }
 
 func TestErrorsNameTheirCause(t *testing.T) {

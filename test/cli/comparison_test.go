@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 // waitForMetric waits until the sum of a metric over all nodes is positive, and returns the sums of all metrics.
@@ -13,7 +14,7 @@ func (d *deployment) waitForMetric(name string) map[string]float64 {
 		sums := map[string]float64{}
 		for index := range siteNames {
 			metrics, err := admin.Client{Address: d.getAdminAddress(index)}.GetMetrics(d.t.Context())
-			d.checkError(err)
+			testutil.RequireNoError(d.t, err)
 			for metric, value := range metrics {
 				sums[metric] += value
 			}

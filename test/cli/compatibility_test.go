@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 var imagePath = flag.String("write-image", "", "create this archive of data directories; an existing file is never replaced")
@@ -50,8 +52,8 @@ func TestWriteImage(t *testing.T) {
 	d := startDeployment(t)
 	writeRows := func(prefix string) {
 		for _, row := range imageScript {
-			_, err := runCommands(t.Context(), d.connect(0), row.writes, prefix)
-			d.checkError(err)
+			_, err := runCommands(t.Context(), d.connectClient(0), row.writes, prefix)
+			testutil.RequireNoError(d.t, err)
 		}
 	}
 	writeRows("flushed")
@@ -61,23 +63,23 @@ func TestWriteImage(t *testing.T) {
 	d.waitUntilReady(0, 1, 2)
 	writeRows("logged")
 	for index, command := range d.processes {
-		d.checkError(command.Process.Kill())
+		testutil.RequireNoError(d.t, command.Process.Kill())
 		defer func() { d.processes[index] = nil }()
 	}
 	image := t.TempDir()
 	for index, site := range siteNames {
 		_ = d.processes[index].Wait() // It reports the signal.
-		d.checkError(os.Rename(filepath.Join(d.directory, site), filepath.Join(image, site)))
+		testutil.RequireNoError(d.t, os.Rename(filepath.Join(d.directory, site), filepath.Join(image, site)))
 	}
 	var archive bytes.Buffer
 	writer := zip.NewWriter(&archive)
-	d.checkError(writer.AddFS(os.DirFS(image)))
-	d.checkError(writer.Close())
+	testutil.RequireNoError(d.t, writer.AddFS(os.DirFS(image)))
+	testutil.RequireNoError(d.t, writer.Close())
 	file, err := os.OpenFile(*imagePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
-	d.checkError(err)
+	testutil.RequireNoError(d.t, err)
 	_, err = archive.WriteTo(file)
-	d.checkError(err)
-	d.checkError(file.Close())
+	testutil.RequireNoError(d.t, err)
+	testutil.RequireNoError(d.t, file.Close())
 }
 
 // Each release that changes a disk format adds an image, and keeps the earlier ones.
@@ -91,9 +93,9 @@ func TestDataOfEveryReleaseOpensWhole(t *testing.T) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			d := newDeployment(t)
 			image, err := zip.OpenReader(path)
-			d.checkError(err)
+			testutil.RequireNoError(d.t, err)
 			defer func() { _ = image.Close() }()
-			d.checkError(os.CopyFS(d.directory, image))
+			testutil.RequireNoError(d.t, os.CopyFS(d.directory, image))
 			// With one node missing, neither of the others can be repaired from its peers.
 			d.startNodes(0, 1)
 			d.waitUntilReady(0, 1)
@@ -106,7 +108,7 @@ func TestDataOfEveryReleaseOpensWhole(t *testing.T) {
 			d.waitUntilReady(2)
 			d.expectOutput(0, "tokyo, milan, oregon", "verify", "--address", d.getAdminAddress(2))
 			d.expectOutput(0, `"policy": "witness"`, "status", "--json", "--address", d.getAdminAddress(2))
-			d.expectNothingSetAside()
+			d.expectNothingQuarantined()
 		})
 	}
 }
@@ -114,7 +116,7 @@ func TestDataOfEveryReleaseOpensWhole(t *testing.T) {
 // expectReply repeats commands until they give the expected reply, since a refund follows its key's deadline.
 func (d *deployment) expectReply(index int, commands, prefix, expected string) {
 	d.t.Helper()
-	client := d.connect(index)
+	client := d.connectClient(index)
 	d.waitUntil(func(ctx context.Context) error {
 		reply, err := runCommands(ctx, client, commands, prefix)
 		if reply != expected {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 const (
@@ -83,13 +84,6 @@ func (d *deployment) getLogPath(index int) string {
 	return filepath.Join(d.directory, siteNames[index]+".log")
 }
 
-func (d *deployment) checkError(err error) {
-	d.t.Helper()
-	if err != nil {
-		d.t.Fatal(err)
-	}
-}
-
 func (d *deployment) writeConfiguration(settings string) {
 	text := settings + "\n"
 	for index, site := range siteNames {
@@ -106,7 +100,7 @@ admin_address = %[4]q
 data_directory = %[1]q
 `, site, d.getAddress(index), d.getAddress(3+index), d.getAdminAddress(index))
 	}
-	d.checkError(os.WriteFile(filepath.Join(d.directory, "cluster.toml"), []byte(text), 0o600))
+	testutil.RequireNoError(d.t, os.WriteFile(filepath.Join(d.directory, "cluster.toml"), []byte(text), 0o600))
 }
 
 func (d *deployment) buildCommand(ctx context.Context, arguments ...string) *exec.Cmd {
@@ -124,9 +118,9 @@ func (d *deployment) startNodes(indexes ...int) {
 	for _, index := range indexes {
 		command := d.buildCommand(context.Background(), getServeArguments(index)...)
 		log, err := os.OpenFile(d.getLogPath(index), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-		d.checkError(err)
+		testutil.RequireNoError(d.t, err)
 		command.Stderr = log
-		d.checkError(errors.Join(command.Start(), log.Close()))
+		testutil.RequireNoError(d.t, errors.Join(command.Start(), log.Close()))
 		d.processes[index] = command
 		d.waitUntil(d.getAdmin(index).CheckHealth)
 	}
@@ -181,7 +175,7 @@ func (d *deployment) expectOutput(expectedStatus int, expected string, arguments
 	return string(output)
 }
 
-func (d *deployment) connect(index int) *redis.Client {
+func (d *deployment) connectClient(index int) *redis.Client {
 	client := redis.NewClient(&redis.Options{Addr: d.getAddress(index), ReadTimeout: commandTimeout})
 	d.t.Cleanup(func() { _ = client.Close() })
 	return client
@@ -189,13 +183,13 @@ func (d *deployment) connect(index int) *redis.Client {
 
 func (d *deployment) storeSeat(index int) {
 	d.t.Helper()
-	client := d.connect(index)
+	client := d.connectClient(index)
 	d.waitUntil(func(ctx context.Context) error { return client.Set(ctx, seatKey, seatValue, 0).Err() })
 }
 
 func (d *deployment) expectSeat(index int) {
 	d.t.Helper()
-	client := d.connect(index)
+	client := d.connectClient(index)
 	d.waitUntil(func(ctx context.Context) error {
 		values, err := client.MGet(ctx, seatKey).Result()
 		if err == nil && values[0] != seatValue {

@@ -17,6 +17,7 @@ import (
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/diskfile"
 	"github.com/vurelia/onetrip/internal/store"
+	"github.com/vurelia/onetrip/internal/testutil"
 	"github.com/vurelia/onetrip/internal/transport"
 	"github.com/vurelia/onetrip/internal/wal"
 )
@@ -26,14 +27,14 @@ const unknownVersion = 99
 
 func (d *deployment) findFiles(pattern string) []string {
 	paths, err := filepath.Glob(filepath.Join(d.directory, pattern))
-	d.checkError(err)
+	testutil.RequireNoError(d.t, err)
 	return paths
 }
 
-func (d *deployment) expectNothingSetAside() {
+func (d *deployment) expectNothingQuarantined() {
 	d.t.Helper()
 	if paths := d.findFiles("*/*.damaged"); len(paths) > 0 {
-		d.t.Errorf("intact data was set aside: %v", paths)
+		d.t.Errorf("intact data was quarantined: %v", paths)
 	}
 }
 
@@ -41,33 +42,33 @@ func (d *deployment) expectNothingSetAside() {
 func raiseFileVersion(path string) func(d *deployment, directory string) {
 	return func(d *deployment, directory string) {
 		content, err := os.ReadFile(filepath.Join(directory, path))
-		d.checkError(err)
+		testutil.RequireNoError(d.t, err)
 		content[4] = unknownVersion
 		binary.LittleEndian.PutUint32(content, crc32.Checksum(content[4:], diskfile.ChecksumTable))
-		d.checkError(os.WriteFile(filepath.Join(directory, path), content, 0o600))
+		testutil.RequireNoError(d.t, os.WriteFile(filepath.Join(directory, path), content, 0o600))
 	}
 }
 
 func raisePebbleVersion(d *deployment, directory string) {
 	markers, err := filepath.Glob(filepath.Join(directory, "partition-0/generation-*/marker.format-version.*"))
-	d.checkError(err)
-	d.checkError(os.Rename(markers[0], fmt.Sprintf("%s.%03d", strings.TrimSuffix(markers[0], filepath.Ext(markers[0])), unknownVersion)))
+	testutil.RequireNoError(d.t, err)
+	testutil.RequireNoError(d.t, os.Rename(markers[0], fmt.Sprintf("%s.%03d", strings.TrimSuffix(markers[0], filepath.Ext(markers[0])), unknownVersion)))
 }
 
 func raiseCheckpointVersion(d *deployment, directory string) {
 	rows, header, err := store.Open(filepath.Join(directory, "partition-0"), store.Options{})
-	d.checkError(err)
+	testutil.RequireNoError(d.t, err)
 	rows.Apply(nil, append([]byte{unknownVersion}, header[1:]...))
-	d.checkError(rows.Close())
+	testutil.RequireNoError(d.t, rows.Close())
 }
 
 func appendRecordOfUnknownVersion(d *deployment, directory string) {
 	log, err := wal.Open(filepath.Join(directory, "wal"), wal.Options{}, func(uint16, wal.Offset, []byte) error { return nil })
-	d.checkError(err)
+	testutil.RequireNoError(d.t, err)
 	synced := make(chan struct{})
 	log.Append(0, []byte{unknownVersion}, func() { close(synced) })
 	<-synced
-	d.checkError(log.Close())
+	testutil.RequireNoError(d.t, log.Close())
 }
 
 func TestUnknownDiskFormatsAreRefusedAndKept(t *testing.T) {
@@ -75,7 +76,7 @@ func TestUnknownDiskFormatsAreRefusedAndKept(t *testing.T) {
 	d.storeSeat(0)
 	d.stopNodes(0, 1, 2)
 	directory, original := filepath.Join(d.directory, "tokyo"), t.TempDir()
-	d.checkError(os.CopyFS(original, os.DirFS(directory)))
+	testutil.RequireNoError(d.t, os.CopyFS(original, os.DirFS(directory)))
 	for expected, change := range map[string]func(*deployment, string){
 		"layout has version 99":                    raiseFileVersion("layout"),
 		"MANIFEST has version 99":                  raiseFileVersion("wal/MANIFEST"),
@@ -87,9 +88,9 @@ func TestUnknownDiskFormatsAreRefusedAndKept(t *testing.T) {
 	} {
 		change(d, directory)
 		d.expectOutput(1, expected, getServeArguments(0)...)
-		d.expectNothingSetAside()
-		d.checkError(os.RemoveAll(directory))
-		d.checkError(os.CopyFS(directory, os.DirFS(original)))
+		d.expectNothingQuarantined()
+		testutil.RequireNoError(d.t, os.RemoveAll(directory))
+		testutil.RequireNoError(d.t, os.CopyFS(directory, os.DirFS(original)))
 	}
 }
 
@@ -107,7 +108,7 @@ func (d *deployment) waitForLog(index int, expected string, provoke func()) {
 
 func (d *deployment) listenAsPeer(index int) net.Listener {
 	listener, err := net.Listen("tcp", d.getAddress(3+index))
-	d.checkError(err)
+	testutil.RequireNoError(d.t, err)
 	d.t.Cleanup(func() { _ = listener.Close() })
 	return listener
 }
@@ -126,17 +127,17 @@ func TestUnknownProtocolVersionIsRefusedInBothDirections(t *testing.T) {
 	d.waitForLog(1, "it uses protocol version 99", func() {})
 	d.waitForLog(1, "it uses protocol version 98", func() {
 		connection, err := net.Dial("tcp", d.getAddress(3+1))
-		d.checkError(err)
+		testutil.RequireNoError(d.t, err)
 		defer func() { _ = connection.Close() }()
 		_, err = connection.Write(append([]byte("ONETRIP"), unknownVersion-1))
-		d.checkError(err)
+		testutil.RequireNoError(d.t, err)
 	})
 }
 
 func TestUnknownMessageFormatsAreLogged(t *testing.T) {
 	d := newDeployment(t)
 	cluster, err := config.Load(filepath.Join(d.directory, "cluster.toml"))
-	d.checkError(err)
+	testutil.RequireNoError(d.t, err)
 	const target config.NodeID = 1
 	peer := transport.New(transport.Options{Cluster: cluster, Self: 0, Peers: []config.NodeID{target}, Logger: slog.New(slog.DiscardHandler)})
 	listener := d.listenAsPeer(0)

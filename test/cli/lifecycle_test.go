@@ -5,6 +5,8 @@ import (
 	"errors"
 	"syscall"
 	"testing"
+
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 func TestSafeToStopReportsTheMargin(t *testing.T) {
@@ -30,7 +32,7 @@ func TestReadinessFailsWhileTheNodeStillServesAndSecondSignalEndsIt(t *testing.T
 	d.writeConfiguration("name = \"shop\"\ndrain_delay = \"1m\"")
 	d.foundCluster()
 	for _, command := range d.processes {
-		d.checkError(command.Process.Signal(syscall.SIGTERM))
+		testutil.RequireNoError(d.t, command.Process.Signal(syscall.SIGTERM))
 	}
 	for index := range d.processes {
 		d.waitUntil(func(ctx context.Context) error {
@@ -43,7 +45,7 @@ func TestReadinessFailsWhileTheNodeStillServesAndSecondSignalEndsIt(t *testing.T
 	d.storeSeat(0)
 	d.expectOutput(1, "milan-0 is stopping", "safe-to-stop", "--address", d.getAdminAddress(0))
 	for index, command := range d.processes {
-		d.checkError(command.Process.Signal(syscall.SIGTERM))
+		testutil.RequireNoError(d.t, command.Process.Signal(syscall.SIGTERM))
 		if err := command.Wait(); command.ProcessState.Sys().(syscall.WaitStatus).Signal() != syscall.SIGTERM {
 			t.Errorf("the node at %s ended with %v, expected the second SIGTERM", siteNames[index], err)
 		}

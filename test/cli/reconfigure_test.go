@@ -11,14 +11,15 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 // editConfiguration replaces text in the configuration file. replacements alternates old and new text.
 func (d *deployment) editConfiguration(replacements ...string) {
 	path := filepath.Join(d.directory, "cluster.toml")
 	content, err := os.ReadFile(path)
-	d.checkError(err)
-	d.checkError(os.WriteFile(path, []byte(strings.NewReplacer(replacements...).Replace(string(content))), 0o600))
+	testutil.RequireNoError(d.t, err)
+	testutil.RequireNoError(d.t, os.WriteFile(path, []byte(strings.NewReplacer(replacements...).Replace(string(content))), 0o600))
 }
 
 func (d *deployment) expectReconfiguration(expectedStatus int, expected string, flags ...string) {
@@ -91,7 +92,7 @@ func TestConcurrentReconfigurationsAgree(t *testing.T) {
 		}
 		commands.Wait()
 		first, err := d.getAdmin(0).GetMembership(t.Context())
-		d.checkError(err)
+		testutil.RequireNoError(d.t, err)
 		for index := range siteNames {
 			if other, err := d.getAdmin(index).GetMembership(t.Context()); !reflect.DeepEqual(other, first) || len(other.Partitions) != partitionCount {
 				t.Fatalf("%s has %+v, %v; expected %+v with %d partitions", siteNames[index], other, err, first, partitionCount)

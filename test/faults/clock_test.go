@@ -25,7 +25,7 @@ func TestFault14ClockStepsExpireNoHoldEarly(t *testing.T) {
 		addHold := func(site string) {
 			hold := fmt.Sprintf("{event}:hold:%d", len(holds))
 			holds = append(holds, hold)
-			client := c.connect(site)
+			client := c.connectClient(site)
 			c.waitUntil("a hold at "+site, func(ctx context.Context) error {
 				_, err := client.TxPipelined(ctx, func(transaction redis.Pipeliner) error {
 					transaction.Set(ctx, hold, "held", holdDuration)
@@ -46,7 +46,7 @@ func TestFault14ClockStepsExpireNoHoldEarly(t *testing.T) {
 		}
 		for index := 0; time.Now().Before(earliestDeadline); index++ {
 			site := c.sites[index%len(c.sites)]
-			count, err := c.connect(site).Exists(ctx, holds...).Result()
+			count, err := c.connectClient(site).Exists(ctx, holds...).Result()
 			if remaining := time.Until(earliestDeadline); err == nil && int(count) != len(holds) && remaining > 0 {
 				t.Fatalf("%s has %d of %d holds, %v before the first deadline", site, count, len(holds), remaining)
 			}

@@ -103,7 +103,7 @@ func TestFault12SlotsOfDeadNodeAreServedFromAnotherSite(t *testing.T) {
 func TestFault02PausedNodeReturnsNoStaleRead(t *testing.T) {
 	c := startCluster(t, 5, localcluster.Options{})
 	c.runUnderLoad(5*time.Second, func() {
-		paused, writer := c.connect("tokyo"), c.connect("mumbai")
+		paused, writer := c.connectClient("tokyo"), c.connectClient("mumbai")
 		for round := range 3 {
 			expected := fmt.Sprint(round)
 			c.waitUntil("a read before the pause", func(ctx context.Context) error { return paused.Exists(ctx, "register").Err() })

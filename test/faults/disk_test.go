@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vurelia/onetrip/internal/localcluster"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 // The patterns of a node's files, relative to its data directory.
@@ -21,13 +22,6 @@ const (
 	logSegments = "wal/*.segment"
 	storeTables = "partition-0/generation-*/*.sst"
 )
-
-func (c *testCluster) checkError(err error) {
-	c.t.Helper()
-	if err != nil {
-		c.t.Fatal(err)
-	}
-}
 
 func (c *testCluster) waitForFiles(site, pattern string) (paths []string) {
 	c.t.Helper()
@@ -46,7 +40,7 @@ func (c *testCluster) waitForStoreFlush(sites ...string) {
 	c.t.Helper()
 	readState := func(site string) string {
 		content, err := os.ReadFile(filepath.Join(c.getNode(site).DataDirectory, "partition-0", "STATE"))
-		c.checkError(err)
+		testutil.RequireNoError(c.t, err)
 		return string(content)
 	}
 	initialStates := map[string]string{}
@@ -67,9 +61,9 @@ func (c *testCluster) damageFiles(site, pattern string, damage func(content []by
 	c.t.Helper()
 	for _, path := range c.waitForFiles(site, pattern) {
 		content, err := os.ReadFile(path)
-		c.checkError(err)
+		testutil.RequireNoError(c.t, err)
 		if len(content) > 0 {
-			c.checkError(os.WriteFile(path, damage(content), 0o600))
+			testutil.RequireNoError(c.t, os.WriteFile(path, damage(content), 0o600))
 		}
 	}
 }
@@ -86,11 +80,11 @@ func (c *testCluster) backUpDirectory(site string) (rollBack func()) {
 	c.t.Helper()
 	directory, backup := c.getNode(site).DataDirectory, c.t.TempDir()
 	c.ApplyFault("kill", site)
-	c.checkError(os.CopyFS(backup, os.DirFS(directory)))
+	testutil.RequireNoError(c.t, os.CopyFS(backup, os.DirFS(directory)))
 	c.ApplyFault("start", site)
 	return func() {
 		c.ApplyFault("wipe", site)
-		c.checkError(os.CopyFS(directory, os.DirFS(backup)))
+		testutil.RequireNoError(c.t, os.CopyFS(directory, os.DirFS(backup)))
 	}
 }
 
@@ -118,7 +112,7 @@ func TestFault06TwoWipedSitesLoseNothing(t *testing.T) {
 
 func TestFault04DamagedLogAndStoreAtTwoSitesAreRepaired(t *testing.T) {
 	t.Parallel()
-	type fileDamage struct{ site, pattern, setAside string }
+	type fileDamage struct{ site, pattern, quarantined string }
 	logAndStore := []fileDamage{{"tokyo", logSegments, "wal.damaged"}, {"mumbai", storeTables, "partition-0.damaged"}}
 	both := append([]fileDamage{{"mumbai", logSegments, "wal.damaged"}, {"tokyo", storeTables, "partition-0.damaged"}}, logAndStore...)
 	for _, test := range []struct {
@@ -142,7 +136,7 @@ func TestFault04DamagedLogAndStoreAtTwoSitesAreRepaired(t *testing.T) {
 				c.ApplyFault("start", "tokyo", "mumbai")
 				c.checkDigests(c.sites...) // This reads every block of the stores.
 				for _, file := range test.files {
-					c.waitForFiles(file.site, file.setAside)
+					c.waitForFiles(file.site, file.quarantined)
 				}
 				c.forceQuorumOf("tokyo", "mumbai")
 			})
@@ -186,9 +180,9 @@ func TestFault05FailedWriteStopsNodeWithoutAcknowledgement(t *testing.T) {
 		failing := []string{"tokyo", "mumbai"}
 		getLogPath := func(site string) string { return localcluster.GetLogPath(c.GetDataDirectory(), c.getNode(site).Name) }
 		for _, site := range failing {
-			c.checkError(os.Truncate(getLogPath(site), 0)) // The limit applies to the node's output too.
+			testutil.RequireNoError(c.t, os.Truncate(getLogPath(site), 0)) // The limit applies to the node's output too.
 			processID, _ := c.GetProcessID(c.getNodeIndex(site))
-			c.checkError(unix.Prlimit(processID, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: fileSizeLimit, Max: fileSizeLimit}, nil))
+			testutil.RequireNoError(c.t, unix.Prlimit(processID, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: fileSizeLimit, Max: fileSizeLimit}, nil))
 		}
 		if counts := c.writeAtTargets(20, c.sites...); counts[outcomeAcknowledged] > 0 {
 			t.Errorf("with a majority of failing disks, the outcomes are %v", counts)
@@ -201,7 +195,7 @@ func TestFault05FailedWriteStopsNodeWithoutAcknowledgement(t *testing.T) {
 				return nil
 			})
 			output, err := os.ReadFile(getLogPath(site))
-			c.checkError(err)
+			testutil.RequireNoError(c.t, err)
 			for _, expected := range []string{"the node has stopped", "file too large", c.getNode(site).DataDirectory} {
 				if !strings.Contains(string(output), expected) {
 					t.Errorf("the output of %s lacks %q:\n%s", site, expected, output)
@@ -215,7 +209,7 @@ func TestFault05FailedWriteStopsNodeWithoutAcknowledgement(t *testing.T) {
 func TestFault15DeleteWithSiteDownSurvivesCompaction(t *testing.T) {
 	c := startCluster(t, 3, localcluster.Options{})
 	c.runUnderLoad(12*time.Second, func() {
-		client := c.connect("mumbai")
+		client := c.connectClient("mumbai")
 		var keys []string
 		var pairs []any
 		for index := range 500 {

@@ -19,6 +19,7 @@ import (
 	"github.com/vurelia/onetrip/internal/localcluster"
 	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 var runsAllChanges = flag.Bool("all-changes", false, "also run the longer tests of changes of the nodes")
@@ -161,7 +162,7 @@ func (c *testCluster) checkSlotBalance(expected ...placement.PartitionID) {
 	var ids []placement.PartitionID
 	for _, partition := range slots.Partitions {
 		ids = append(ids, partition.ID)
-		if excess := partition.Owned.CountSlots() - config.SlotCount/len(expected); excess < 0 || excess > 1 {
+		if excess := partition.Owned.CountSlots() - slotmap.SlotCount/len(expected); excess < 0 || excess > 1 {
 			c.t.Errorf("partition %d of %d owns %d slots", partition.ID, len(expected), partition.Owned.CountSlots())
 		}
 	}
@@ -232,7 +233,7 @@ func TestShrinkingResumesAfterCrashOfEverything(t *testing.T) {
 	c.waitUntil("a first handover", func(ctx context.Context) error {
 		var slots admin.Slots
 		err := c.getAdmin("mumbai").Call(ctx, http.MethodGet, admin.SlotsPath, nil, &slots)
-		if err == nil && slots.Partitions[0].Owned.CountSlots() == config.SlotCount/4 {
+		if err == nil && slots.Partitions[0].Owned.CountSlots() == slotmap.SlotCount/4 {
 			err = errors.New("no slot has moved")
 		}
 		return err

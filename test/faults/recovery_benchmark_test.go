@@ -13,6 +13,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/bench"
 	"github.com/vurelia/onetrip/internal/localcluster"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 // peakOffset is when the on-sale's hot keys have reached their full rate.
@@ -79,7 +80,7 @@ func BenchmarkTwoSitesWiped(b *testing.B) {
 
 // measureFirstCommit sends a write to target every 20 ms, and returns when the first is acknowledged.
 func (c *testCluster) measureFirstCommit(target string) time.Time {
-	client, acknowledged := c.connect(target), make(chan time.Time, 1)
+	client, acknowledged := c.connectClient(target), make(chan time.Time, 1)
 	var writers sync.WaitGroup
 	defer writers.Wait()
 	for deadline := time.Now().Add(progressTimeout); len(acknowledged) == 0; time.Sleep(pollInterval) {
@@ -154,7 +155,7 @@ func BenchmarkOriginCrashWithProposalsInFlight(b *testing.B) {
 		// The count of proposals is up to 100 ms old and that of answers is current, so this is an underestimate.
 		countUnansweredProposals := func() float64 {
 			metrics, err := c.getAdmin("tokyo").GetMetrics(b.Context())
-			c.checkError(err)
+			testutil.RequireNoError(c.t, err)
 			return metrics["onetrip_proposals_total"] - metrics["onetrip_writes_total"]
 		}
 		var baseline, inFlightCount float64
@@ -171,7 +172,7 @@ func BenchmarkOriginCrashWithProposalsInFlight(b *testing.B) {
 			})
 		})
 		b.ReportMetric(inFlightCount, "proposals-in-flight")
-		c.checkError(c.waitForSeal("tokyo"))
+		testutil.RequireNoError(c.t, c.waitForSeal("tokyo"))
 		reportDuration(b, time.Since(killTime), "seal")
 		b.ReportMetric(float64(unansweredCount), "unanswered-writes")
 		var committedCount float64
@@ -190,8 +191,8 @@ func BenchmarkWipedNodeWithMillionKeys(b *testing.B) {
 	c := startOnSaleCluster(b)
 	c.workload.KeyCount = 1_000_000
 	report := c.runBenchmark(bench.Options{ShouldPreload: true}, peakOffset, peakOffset+20*time.Second, func() {
-		keyCount, err := c.connect("tokyo").DBSize(b.Context()).Result()
-		c.checkError(err)
+		keyCount, err := c.connectClient("tokyo").DBSize(b.Context()).Result()
+		testutil.RequireNoError(c.t, err)
 		b.ReportMetric(float64(keyCount), "keys")
 		c.ApplyFault("wipe", "tokyo")
 		start := time.Now()

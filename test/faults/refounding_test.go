@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/localcluster"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 // After a disaster, a cluster is founded again from the same file. A node of the lost cluster then returns, with
@@ -20,7 +21,7 @@ func TestNodeOfEarlierFoundingChangesNothing(t *testing.T) {
 	returning := c.getNode("mumbai/1")
 	backup := t.TempDir()
 	c.ApplyFault("kill", "mumbai")
-	c.checkError(os.CopyFS(backup, os.DirFS(returning.DataDirectory)))
+	testutil.RequireNoError(c.t, os.CopyFS(backup, os.DirFS(returning.DataDirectory)))
 	c.ApplyFault("wipe", c.sites...)
 	c.ApplyFault("start", c.sites...)
 	c.waitUntil("the second founding", c.getAdmin("singapore/1").Initialize)
@@ -28,7 +29,7 @@ func TestNodeOfEarlierFoundingChangesNothing(t *testing.T) {
 	c.writeAtTargets(100, nodes...)
 
 	c.ApplyFault("wipe", "mumbai")
-	c.checkError(os.CopyFS(returning.DataDirectory, os.DirFS(backup)))
+	testutil.RequireNoError(c.t, os.CopyFS(returning.DataDirectory, os.DirFS(backup)))
 	c.ApplyFault("start", "mumbai")
 	c.waitUntil("a refusal of the returned node", func(context.Context) error {
 		if version := c.getMembership("tokyo/1").Version; version != 1 {

@@ -89,7 +89,7 @@ func (c *testCluster) startWriters(nodes []*restartedNode) (stop func()) {
 			for clientGeneration := int64(-1); !isStopped.Load(); time.Sleep(writeInterval) {
 				generation := node.generation.Load()
 				if generation%2 == 0 && generation != clientGeneration {
-					client, clientGeneration = c.connect(node.target), generation
+					client, clientGeneration = c.connectClient(node.target), generation
 				}
 				if current := client; current != nil {
 					writers.Go(func() { c.writeDuringRestart(current, node, generation) })

@@ -162,7 +162,7 @@ func findTag(firstSlot uint16) string {
 
 func TestHandoverFailsNoCommandAndKeepsEveryKindOfRow(t *testing.T) {
 	c := startCluster(t, 3, localcluster.Options{NodesPerSite: 4})
-	ctx, client := t.Context(), c.connect("mumbai/1")
+	ctx, client := t.Context(), c.connectClient("mumbai/1")
 	expectReply := func(connection interface {
 		Do(context.Context, ...any) *redis.Cmd
 	}, expected string, arguments ...any) {
@@ -187,10 +187,10 @@ func TestHandoverFailsNoCommandAndKeepsEveryKindOfRow(t *testing.T) {
 	expectReply(client, "OK", "SET", tag+"hold", 1, "EX", 3600)
 	expectReply(client, "OK", "ONEXPIRE", tag+"hold", tag+"stock", 2)
 	expectReply(watcher, "OK", "WATCH", tag+"watched")
-	keyCount, staleReader := len(fixedKeys)+len(counterKeys)+2, c.connect("singapore/2")
+	keyCount, staleReader := len(fixedKeys)+len(counterKeys)+2, c.connectClient("singapore/2")
 	c.waitUntil("the keys at the stale reader's site", func(ctx context.Context) error { return checkStaleRead(ctx, staleReader, fixedKeys) })
 
-	writer, reader := c.connect("singapore/0"), c.connect("tokyo/3")
+	writer, reader := c.connectClient("singapore/0"), c.connectClient("tokyo/3")
 	stop := c.repeatUntilStopped(
 		func(number int) error { return checkPipelineOrder(ctx, writer, counterKeys, number) },
 		func(int) error { return checkKeySet(ctx, reader, fixedKeys, keyCount) },

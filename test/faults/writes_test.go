@@ -42,8 +42,8 @@ func (r *writeRecord) listKeys() []string {
 	return slices.Collect(maps.Keys(r.outcomes))
 }
 
-// connect returns a client that never resends a command.
-func (c *testCluster) connect(target string) *redis.Client {
+// connectClient returns a client that never resends a command.
+func (c *testCluster) connectClient(target string) *redis.Client {
 	client := redis.NewClient(&redis.Options{
 		Addr: c.getNode(target).ClientAddress, MaxRetries: -1, DialerRetries: 1, ReadTimeout: replyTimeout, PoolSize: 64,
 	})
@@ -90,7 +90,7 @@ func (c *testCluster) writeAtTargets(keyCount int, targets ...string) map[outcom
 	var writers sync.WaitGroup
 	results := make([]map[outcome]int, len(targets))
 	for index, target := range targets {
-		writers.Go(func() { results[index] = c.writeKeys(c.connect(target), keyCount) })
+		writers.Go(func() { results[index] = c.writeKeys(c.connectClient(target), keyCount) })
 	}
 	writers.Wait()
 	totals := map[outcome]int{}
@@ -133,7 +133,7 @@ func (c *testCluster) checkRefusals(targets ...string) {
 // readKeys returns the values of keys, nil for a missing one. It repeats a read that is refused.
 func (c *testCluster) readKeys(target string, keys ...string) (values []any) {
 	c.t.Helper()
-	client := c.connect(target)
+	client := c.connectClient(target)
 	for batch := range slices.Chunk(keys, 8192) {
 		c.waitUntil("a read at "+target, func(ctx context.Context) error {
 			batchValues, err := client.MGet(ctx, batch...).Result()

@@ -13,8 +13,6 @@ import (
 
 const stopCheckInterval = 250 * time.Millisecond
 
-func newLifecycleCommands() []*cobra.Command { return []*cobra.Command{newSafeToStopCommand()} }
-
 func newSafeToStopCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "safe-to-stop [NODE...] --address ADMIN",

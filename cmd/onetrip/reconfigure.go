@@ -13,8 +13,6 @@ import (
 	"github.com/vurelia/onetrip/internal/membership"
 )
 
-func newMembershipCommands() []*cobra.Command { return []*cobra.Command{newReconfigureCommand()} }
-
 func newReconfigureCommand() *cobra.Command {
 	var configPath string
 	var change admin.Reconfiguration
