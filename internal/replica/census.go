@@ -70,12 +70,17 @@ func (e *epoch) collectKeyCloses() keyCloses {
 	}
 	for index := range e.streams {
 		for _, p := range e.streams[index].getProposalsAfter(0) {
-			for site := range p.early.All() {
-				for _, key := range p.keys {
-					if closes[key] == nil {
-						closes[key] = new([knowledge.MaxSites]order.Timestamp)
-					}
-					closes[key][site] = max(closes[key][site], p.timestamp)
+			if p.early == 0 {
+				continue
+			}
+			for _, key := range p.keys {
+				bySite := closes[key]
+				if bySite == nil {
+					bySite = new([knowledge.MaxSites]order.Timestamp)
+					closes[key] = bySite
+				}
+				for site := range p.early.All() {
+					bySite[site] = max(bySite[site], p.timestamp)
 				}
 			}
 		}
@@ -87,8 +92,8 @@ func (e *epoch) collectKeyCloses() keyCloses {
 func (p *proposal) findBlockers(closes keyCloses) knowledge.SiteSet {
 	closers := p.stream.findClosers(p.timestamp)
 	for _, key := range p.keys {
-		for site := 0; closes[key] != nil && site < knowledge.MaxSites; site++ {
-			if closes[key][site] >= p.timestamp {
+		for site, bySite := 0, closes[key]; bySite != nil && site < knowledge.MaxSites; site++ {
+			if bySite[site] >= p.timestamp {
 				closers = closers.With(knowledge.Site(site))
 			}
 		}
