@@ -7,6 +7,8 @@ With Pebble alone a replica spent 21 to 36 µs a write on a million keys
 140 µs over seven replicas. The aim was 3 to 5 µs a replica. **That aim is missed:** the result is 12 to 25 µs
 on 12 million keys, 4 to 6 times less than Pebble alone in the same conditions.
 
+[compaction-pacing.md](compaction-pacing.md) continues this entry, and reverts its deferral of a small store.
+
 ## Method
 
 `BenchmarkFullLoad`: 30,000 writes/s (60% SET, 30% SET NX, 10% DEL) and 11,000 reads/s, values of 32 to 256
