@@ -44,7 +44,17 @@ func TestCheckersReportEachViolation(t *testing.T) {
 		return build(newOperation(kindShowRead, "MGET", "stock", "seat"), sent, []any{fmt.Sprint(initialStock - takenCount), seat})
 	}
 	expectEmpty := func(o *operation) { o.condition = new("") }
-	const isolationStart = 100
+	const isolationStart, drainStart, maintenanceStart = 300, 200, 100
+	closeConnection := func(o *operation) { o.connected, o.connectionError = o.sent, io.EOF }
+	getSize := func(sent, extraCount int) *operation {
+		return build(newOperation(kindSize, "DBSIZE"), sent, int64(staticKeyCount+showCount+extraCount))
+	}
+	checkViolation := func(description, promise string, h *history) {
+		actual := slices.Collect(maps.Keys(checkHistory(h, true)))
+		if promise == "" && len(actual) > 0 || promise != "" && !slices.Contains(actual, promise) {
+			t.Errorf("%s violates %q, expected %q", description, actual, promise)
+		}
+	}
 	for index, test := range []struct {
 		promise    string
 		operations []*operation
@@ -83,11 +93,57 @@ func TestCheckersReportEachViolation(t *testing.T) {
 		{"no commit without a majority", []*operation{set(isolationStart, a, nil)}},
 		{"refusal without a majority", []*operation{set(isolationStart+2, a, unknown)}},
 		{"STALEGET limit", []*operation{readStale(isolationStart+7, "")}},
+		{"catch-up before answering", []*operation{build(newOperation(kindStaticRead, "MGET", "a", "b"), 0, []any{staticValue, nil})}},
+		{"refusals have no effect", []*operation{appendID(0, a, errorReply("OVERLOADED")), readList(1, a)}},
+		{"", []*operation{change(appendID(drainStart, a, nil), closeConnection), readList(drainStart+1, "")}},
+		{"refusals have no effect", []*operation{change(appendID(drainStart, a, nil), closeConnection), readList(drainStart+1, a)}},
+		{"no failure during maintenance", []*operation{appendID(maintenanceStart, a, unknown)}},
+		{"no failure during maintenance", []*operation{get(maintenanceStart, refused)}},
+		{"", []*operation{set(0, a, nil), getSize(1, 1), set(2, "", a), getSize(3, 0)}},
+		{"DBSIZE", []*operation{set(0, a, nil), getSize(1, 0)}},
+		{"DBSIZE", []*operation{getSize(1, showCount*seatCount+1)}},
+		{"DBSIZE", []*operation{set(0, a, nil), set(1, "", a), getSize(2, showCount*seatCount+1)}},
 	} {
-		h := &history{operations: test.operations, isolations: []interval{{0, isolationStart * time.Second, infiniteTime}}}
-		actual := slices.Collect(maps.Keys(checkHistory(h, true)))
-		if test.promise == "" && len(actual) > 0 || test.promise != "" && !slices.Contains(actual, test.promise) {
-			t.Errorf("history %d violates %q, expected %q", index, actual, test.promise)
+		getInterval := func(start time.Duration) []interval {
+			return []interval{{0, start * time.Second, (start + 50) * time.Second}}
 		}
+		checkViolation(fmt.Sprint("history ", index), test.promise, &history{operations: test.operations,
+			isolations: getInterval(isolationStart), drains: getInterval(drainStart), maintenances: getInterval(maintenanceStart)})
+	}
+
+	// Each case damages a correct history with a snapshot and a SCAN, both from 3 s to 4 s.
+	for index, test := range []struct {
+		promise string
+		damage  func(*snapshot, *scan)
+	}{
+		{"", func(*snapshot, *scan) {}},
+		{"linearizability", func(s *snapshot, _ *scan) { s.values[list], s.values["second"], s.resolves = "", "", nil }},
+		{"linearizability", func(s *snapshot, _ *scan) { delete(s.values, register) }},
+		{"atomicity", func(s *snapshot, _ *scan) { s.values["second"] = a + b }},
+		{"a snapshot is complete", func(s *snapshot, _ *scan) { delete(s.values, getStaticKey(7)) }},
+		{"a snapshot has only written keys", func(s *snapshot, _ *scan) { s.values["other"] = a }},
+		{"ONEXPIRE exactly once", func(s *snapshot, _ *scan) { s.values[getShowKeys(0)[1]] = a }},
+		{"a backup has the tokens of its writes", func(s *snapshot, _ *scan) { s.resolves[0].reply = []any{"aborted"} }},
+		{"a backup has the tokens of its writes", func(s *snapshot, _ *scan) { s.resolves[0].id = b }},
+		{"SCAN", func(_ *snapshot, s *scan) { delete(s.counts, list) }},
+		{"SCAN", func(_ *snapshot, s *scan) { s.counts[register]++ }},
+		{"SCAN", func(_ *snapshot, s *scan) { s.counts["other"]++ }},
+	} {
+		addKey := func(o *operation) { o.keys = []string{list, "second"} }
+		backup := &snapshot{"backup", 3 * time.Second, 4 * time.Second, map[string]string{list: a, "second": a, register: b},
+			[]*operation{change(resolve(9, "committed", int64(8)), addKey)}}
+		for index := range staticKeyCount {
+			backup.values[getStaticKey(index)] = staticValue
+		}
+		for show := range showCount {
+			backup.values[getShowKeys(show)[0]] = fmt.Sprint(initialStock)
+		}
+		keys := &scan{sent: backup.sent, received: backup.received, counts: map[string]int{}}
+		for key := range backup.values {
+			keys.counts[key] = 1
+		}
+		test.damage(backup, keys)
+		checkViolation(fmt.Sprint("snapshot ", index), test.promise, &history{snapshots: []*snapshot{backup}, scans: []*scan{keys},
+			operations: []*operation{change(appendID(0, a, int64(8)), addKey), set(1, b, nil), change(appendID(2, b, unknown), addKey), readList(5, a)}})
 	}
 }

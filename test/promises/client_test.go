@@ -2,6 +2,7 @@ package promises
 
 import (
 	"bufio"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -23,6 +24,13 @@ type recorder struct {
 
 func (r *recorder) getTime() time.Duration { return time.Since(r.start) }
 
+// updateHistory calls update with exclusive access to the history.
+func (r *recorder) updateHistory(update func(*history)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	update(&r.history)
+}
+
 func (r *recorder) addBatch(batch []*operation) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -33,11 +41,18 @@ func (r *recorder) addBatch(batch []*operation) {
 	r.history.operations = append(r.history.operations, batch...)
 }
 
+// login is the zero value for a cluster without TLS and users.
+type login struct {
+	tls            *tls.Config
+	user, password string
+}
+
 // client is one RESP2 connection. It never resends a request.
 type client struct {
 	recorder   *recorder
 	node       int
 	address    string
+	login      login
 	connection net.Conn
 	reader     *bufio.Reader
 	connected  time.Duration
@@ -50,16 +65,32 @@ func (c *client) closeConnection() {
 	}
 }
 
+// openConnection connects and logs in, and reports whether both succeeded.
+func (c *client) openConnection() bool {
+	c.connected = c.recorder.getTime()
+	connection, err := net.DialTimeout("tcp", c.address, time.Second)
+	if err != nil {
+		return false
+	}
+	if c.login.tls != nil {
+		connection = tls.Client(connection, c.login.tls)
+	}
+	c.connection, c.reader = connection, bufio.NewReader(connection)
+	if c.login.user == "" {
+		return true
+	}
+	// The history must not hold the password. The checks of progress report a login that keeps failing.
+	unrecorded := *c
+	unrecorded.recorder = &recorder{}
+	return unrecorded.sendBatch(newCommand("AUTH", c.login.user, c.login.password))
+}
+
 // sendBatch pipelines and records batch, and reports whether every operation succeeded.
 // If the node refuses the connection, nothing is sent or recorded.
 func (c *client) sendBatch(batch ...*operation) bool {
-	if c.connection == nil {
-		c.connected = c.recorder.getTime()
-		connection, err := net.DialTimeout("tcp", c.address, time.Second)
-		if err != nil {
-			return false
-		}
-		c.connection, c.reader = connection, bufio.NewReader(connection)
+	if c.connection == nil && !c.openConnection() {
+		c.closeConnection()
+		return false
 	}
 	var request []byte
 	for _, o := range batch {

@@ -3,11 +3,16 @@ package promises
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 )
 
-const infiniteTime = time.Duration(math.MaxInt64)
+const (
+	infiniteTime = time.Duration(math.MaxInt64)
+	// adminNode is the node of an operation that represents a part of a backup, export or import.
+	adminNode = -1
+)
 
 type operationKind string
 
@@ -22,8 +27,12 @@ const (
 	kindRelease       operationKind = "release"
 	kindShowRead      operationKind = "show read"
 	kindStaticRead    operationKind = "static read"
+	kindSize          operationKind = "DBSIZE"
 	kindOther         operationKind = "other"
 )
+
+// readKinds maps the kind of a write to the kind of the reads of its keys.
+var readKinds = map[operationKind]operationKind{kindAppend: kindListRead, kindRegisterWrite: kindRegisterRead}
 
 type outcome string
 
@@ -58,6 +67,8 @@ type operation struct {
 	// reply answers the last of commands. connectionError is set instead if there was no reply.
 	reply           any
 	connectionError error
+	// isDrained means that a drain closed the connection before the reply, which promises no effect.
+	isDrained bool
 }
 
 func (o *operation) String() string {
@@ -73,6 +84,8 @@ func (o *operation) getErrorCode() string {
 
 func (o *operation) getOutcome() outcome {
 	switch code := o.getErrorCode(); {
+	case o.isDrained:
+		return outcomeRefused
 	case o.connectionError != nil || code == "UNKNOWN":
 		return outcomeUnknown
 	case code == "NOQUORUM" || code == "OVERLOADED":
@@ -110,6 +123,12 @@ type history struct {
 	operations []*operation
 	// crashes and pauses contain their faults; isolations, without a majority, are contained in theirs.
 	crashes, pauses, isolations []interval
+	// drains contain a SIGTERM and the exit. In maintenances, planned changes run without any fault.
+	drains, maintenances []interval
+	snapshots            []*snapshot
+	scans                []*scan
+	// initialized is the time from which the stocks and the static keys exist.
+	initialized time.Duration
 }
 
 func (h *history) selectOperations(kinds ...operationKind) (selected []*operation) {
@@ -135,6 +154,9 @@ func checkHistory(h *history, hasTimeLimits bool) violations {
 	v := violations{}
 	checkReplies(h, v, hasTimeLimits)
 	checkIsolations(h, v, hasTimeLimits)
+	checkKeySpace(h, v)
+	checkSnapshots(h, v)
+	h = &history{operations: slices.Concat(h.operations, listSnapshotReads(h))}
 	checkAtomicReads(h, v)
 	checkLists(h, v)
 	checkRegisters(h, v)

@@ -7,10 +7,11 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
-	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,35 +24,91 @@ import (
 var (
 	seed         = flag.Uint64("seed", 1, "seed of the fault schedule and of the clients")
 	duration     = flag.Duration("duration", 0, "minimum duration of the fault schedule, which always runs every kind of round once")
-	roundList    = flag.String("rounds", "kill,kill-all,pause,wipe,partition,cut,no-majority,flap", "kinds of rounds, separated by commas")
+	roundList    = flag.String("rounds", "", "kinds of rounds, separated by commas, in place of the scenarios")
 	isLongMode   = flag.Bool("long", false, "use ring7's delays and a higher load, and enforce the time limits")
 	nodesPerSite = flag.Int("nodes-per-site", 2, "nodes at each of the seven sites, from 1 to 4")
-	outputPath   = flag.String("output", "", "new directory that keeps the nodes' data and logs, and history.txt")
+	outputPath   = flag.String("output", "", "new directory that keeps each scenario's data, logs and history.txt")
+	isSecure     = flag.Bool("secure", false, "use TLS and a login with -rounds")
 )
 
 const (
 	recoveryTimeout = 60 * time.Second
 	refundTimeout   = 15 * time.Second
+	// maxNodeCount is the most nodes that run at one time.
+	maxNodeCount = 7 * 6
 	// maxPrintedViolations is the number of counterexamples printed for each promise.
 	maxPrintedViolations = 5
 )
 
-// run is one execution of the check.
+// scenario is one cluster's schedule.
+type scenario struct {
+	name       string
+	roundKinds []string
+	// isOrdered runs roundKinds once, in order. Otherwise they are shuffled, and repeated for -duration.
+	isOrdered, isSecure bool
+	nodesPerSite        int
+}
+
+func listScenarios() []scenario {
+	faults := scenario{"faults", strings.Fields("kill kill-all pause wipe partition cut no-majority flap"), false, false, *nodesPerSite}
+	switch {
+	case *roundList != "":
+		return []scenario{{"rounds", strings.Split(*roundList, ","), false, *isSecure, *nodesPerSite}}
+	case !*isLongMode:
+		return []scenario{faults, {"changes", strings.Fields("replace-node planned-grow stop"), true, true, 1}}
+	}
+	return []scenario{
+		faults,
+		{"slots", strings.Fields("grow shrink"), true, true, *nodesPerSite},
+		{"replicas", strings.Fields("replace-node replace-site remove-node stop stall overload dormant-partition dormant-kill"), false, true, *nodesPerSite},
+		{"maintenance", strings.Fields("planned-grow rolling-restart planned-replace-node planned-replace-site planned-shrink"), true, false, 1},
+	}
+}
+
+// run is one execution of a scenario. Only the goroutine of the test uses nodes, sites, schemes and random.
 type run struct {
+	scenario
 	*recorder
 	t          *testing.T
 	cluster    *clustertest.Cluster
 	executable string
+	login      login
+	workload   *workload
+	machine    *machineMonitor
+	random     *rand.Rand
 
-	faultDuration, progressTimeout time.Duration
-	maxJitterMilliseconds          int
+	// nodes includes the removed ones.
+	nodes          []*node
+	sites, schemes []string
+	// loadContext ends the goroutines of loadGroup.
+	loadContext    context.Context
+	loadGroup      sync.WaitGroup
+	hasChangeEnded atomic.Bool
+
+	faultDuration, progressTimeout, meanDelay time.Duration
+	maxJitterMilliseconds                     int
+	pipelineDepths                            []int
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	r := &run{t: t, executable: clustertest.BuildExecutable(t), faultDuration: time.Second, progressTimeout: recoveryTimeout, maxJitterMilliseconds: 15}
-	options := localcluster.Options{Executable: r.executable, NodesPerSite: *nodesPerSite, DataDirectory: *outputPath,
+	for _, s := range listScenarios() {
+		t.Run(s.name, func(t *testing.T) {
+			t.Parallel()
+			runScenario(t, s)
+		})
+	}
+}
+
+func startRun(t *testing.T, s scenario) *run {
+	r := &run{scenario: s, t: t, executable: clustertest.BuildExecutable(t), random: rand.New(rand.NewPCG(*seed, 0)),
+		workload: &workload{tokenWrites: make(chan operation, 64), batches: make(chan []*operation, maxImportCount)}, machine: startMachineMonitor(t.Context()),
+		faultDuration: time.Second, progressTimeout: recoveryTimeout, maxJitterMilliseconds: 15, pipelineDepths: []int{1, 8}, meanDelay: 60 * time.Millisecond}
+	options := localcluster.Options{Executable: r.executable, NodesPerSite: s.nodesPerSite, IsSecure: s.isSecure,
+		BasePort: clustertest.ReservePorts(t, localcluster.GetPortCount(maxNodeCount)),
 		Topology: clustertest.NewTopology(7, 20*time.Millisecond), StatusInterval: 10 * time.Millisecond}
-	pipelineDepths, meanDelay := []int{1, 8}, 60*time.Millisecond
+	if *outputPath != "" {
+		options.DataDirectory = filepath.Join(*outputPath, s.name)
+	}
 	if *isLongMode {
 		ring, err := topology.Parse(topologies.Ring7)
 		if err != nil {
@@ -59,45 +116,52 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		}
 		options.Topology, options.StatusInterval = ring, 0
 		r.faultDuration, r.progressTimeout, r.maxJitterMilliseconds = 2*time.Second, 10*time.Second, 100
-		pipelineDepths, meanDelay = []int{1, 1, 8, 32}, 10*time.Millisecond
+		r.pipelineDepths, r.meanDelay = []int{1, 1, 8, 32}, 10*time.Millisecond
 	}
 	r.cluster = clustertest.Start(t, options)
 	r.recorder = &recorder{start: time.Now()}
-	r.writeInitialKeys()
+	r.loadLogin()
+	r.loadNodes()
+	return r
+}
 
+func runScenario(t *testing.T, s scenario) {
+	r := startRun(t, s)
+	r.writeInitialKeys()
 	ctx, cancel := context.WithCancel(t.Context())
-	var sessions sync.WaitGroup
-	defer sessions.Wait()
+	defer r.loadGroup.Wait()
 	defer cancel()
-	shared := &workload{tokenWrites: make(chan operation, 64)}
-	for node := range r.cluster.GetFile().Nodes {
-		for index, depth := range pipelineDepths {
-			s := &session{shared, r.newClient(node), rand.New(rand.NewPCG(*seed, uint64(1+node*len(pipelineDepths)+index))), map[string]string{}}
-			sessions.Go(func() { s.runSession(ctx, depth, meanDelay, t.Errorf) })
-		}
+	r.loadContext = ctx
+	r.startSessions(r.nodes)
+	r.loadGroup.Go(r.runTransfers)
+	if s.isOrdered {
+		r.runSchedule(0)
+	} else {
+		r.runSchedule(*duration)
 	}
-	r.runSchedule(*duration)
 	cancel()
-	sessions.Wait()
+	r.loadGroup.Wait()
+	r.logEvent("the load has ended; %s", r.machine.takeReport())
 	r.checkFinalState()
 
-	r.reportCoverage()
 	for promise, counterexamples := range checkHistory(&r.history, *isLongMode) {
 		t.Errorf("%d violations of %q:\n%s", len(counterexamples), promise, strings.Join(counterexamples[:min(len(counterexamples), maxPrintedViolations)], "\n"))
 	}
+	r.reportCoverage()
 	if *outputPath != "" {
 		var text []byte
 		for _, o := range r.history.operations {
 			text = fmt.Appendln(text, o)
 		}
-		if err := os.WriteFile(*outputPath+"/history.txt", text, 0o600); err != nil {
+		if err := os.WriteFile(filepath.Join(r.cluster.GetDataDirectory(), "history.txt"), text, 0o600); err != nil {
 			t.Error(err)
 		}
 	}
 }
 
-func (r *run) newClient(node int) *client {
-	return &client{recorder: r.recorder, node: node, address: r.cluster.GetFile().Nodes[node].ClientAddress}
+func (r *run) logEvent(format string, arguments ...any) {
+	r.t.Helper()
+	r.t.Logf("%s %8.3f %s", r.name, r.getTime().Seconds(), fmt.Sprintf(format, arguments...))
 }
 
 // waitUntil polls isMet, and fails the test unless it returns true within timeout.
@@ -124,14 +188,6 @@ func (r *run) sendUntilSuccess(c *client, operations ...*operation) (batch []*op
 	return batch
 }
 
-func (r *run) runAdminCommand(site string, arguments ...string) error {
-	address := r.cluster.GetFile().Nodes[r.getNodes(site)[0]].AdminAddress
-	if output, err := exec.CommandContext(r.t.Context(), r.executable, append(arguments, "--address", address)...).CombinedOutput(); err != nil {
-		return fmt.Errorf("onetrip %v: %w\n%s", arguments, err, output)
-	}
-	return nil
-}
-
 // writeInitialKeys writes the stocks and the static keys, and waits until every node's SCAN has them.
 func (r *run) writeInitialKeys() {
 	var writes []*operation
@@ -141,22 +197,33 @@ func (r *run) writeInitialKeys() {
 	for index := range staticKeyCount {
 		writes = append(writes, newCommand("SETNX", getStaticKey(index), staticValue))
 	}
-	for node := range r.cluster.GetFile().Nodes {
+	for _, node := range r.nodes {
 		c := r.newClient(node)
-		if node == 0 {
+		if node.index == 0 {
 			r.sendUntilSuccess(c, writes...)
+			r.history.initialized = r.getTime()
 		}
-		r.waitUntil("the initial keys", recoveryTimeout, func() bool { return len(c.scanKeys("*")) == len(writes) })
+		r.waitUntil("the initial keys", recoveryTimeout, func() bool { return len(c.scanKeys("", 150)) == len(writes) })
 		c.closeConnection()
+	}
+}
+
+// waitForRefunds waits until the sweep has restored every stock. It names no seat, which would cause the refund.
+func (r *run) waitForRefunds(c *client) {
+	for show := range showCount {
+		stock := getShowKeys(show)[0]
+		r.waitUntil(fmt.Sprint("the refunds of ", stock, " at ", c.address), refundTimeout, func() bool {
+			read := newCommand("STALEGET", stock)
+			return c.sendBatch(read) && read.getValue(0) == fmt.Sprint(initialStock)
+		})
 	}
 }
 
 // checkFinalState resolves every unknown token, and reads every key at every node.
 func (r *run) checkFinalState() {
-	sites := r.cluster.GetFile().Sites
+	sites := r.sites
 	r.waitUntilReady(sites)
 	r.checkProgress(sites)
-	readKinds := map[operationKind]operationKind{kindAppend: kindListRead, kindRegisterWrite: kindRegisterRead}
 	reads := map[string]*operation{}
 	var resolves []*operation
 	for _, o := range r.history.selectOperations(kindAppend, kindRegisterWrite) {
@@ -165,44 +232,46 @@ func (r *run) checkFinalState() {
 			resolves = append(resolves, newResolve(o, r.getTime()))
 		}
 	}
-	for node := range r.cluster.GetFile().Nodes {
+	nodes := r.getNodes(sites...)
+	for _, node := range nodes[:min(2, len(resolves))] {
 		c := r.newClient(node)
-		if node < 2 && len(resolves) > 0 {
-			r.sendUntilSuccess(c, resolves...)
-		}
-		expected := map[string]int{}
-		for show := range showCount {
-			// No command names a seat until the sweep has refunded all of them.
-			stock := getShowKeys(show)[0]
-			r.waitUntil("the refunds of "+stock, refundTimeout, func() bool {
-				read := newCommand("STALEGET", stock)
-				return c.sendBatch(read) && read.getValue(0) == fmt.Sprint(initialStock)
-			})
-			expected[stock] = 1
-		}
-		for index := range staticKeyCount {
-			expected[getStaticKey(index)] = 1
-		}
-		batch := slices.Collect(maps.Values(reads))
-		for show := range showCount {
-			batch = append(batch, newOperation(kindShowRead, "MGET", getShowKeys(show)...))
-		}
-		for _, read := range r.sendUntilSuccess(c, batch...) {
-			for index, key := range read.keys {
-				if read.isSuccess() && read.getValue(index) != "" {
-					expected[key] = 1
-				}
-			}
-		}
-		r.waitUntil(fmt.Sprintf("a SCAN and DBSIZE of %d keys at node %d", len(expected), node), r.progressTimeout, func() bool {
-			size := newCommand("DBSIZE")
-			return maps.Equal(c.scanKeys("*"), expected) && c.sendBatch(size) && size.reply == int64(len(expected))
-		})
+		r.sendUntilSuccess(c, resolves...)
 		c.closeConnection()
 	}
-	if err := r.runAdminCommand(sites[0], "verify"); err != nil {
+	var group sync.WaitGroup
+	for _, node := range nodes {
+		group.Go(func() { r.checkFinalKeys(node, slices.Collect(maps.Values(reads))) })
+	}
+	group.Wait()
+	if _, err := r.runAdminCommand(nodes[0].AdminAddress, "verify"); err != nil {
 		r.t.Error(err)
 	}
+}
+
+// checkFinalKeys sends reads to node, and compares the keys that they find with its SCAN and DBSIZE.
+func (r *run) checkFinalKeys(node *node, reads []*operation) {
+	c := r.newClient(node)
+	defer c.closeConnection()
+	r.waitForRefunds(c)
+	expected := map[string]int{}
+	for index := range staticKeyCount {
+		expected[getStaticKey(index)] = 1
+	}
+	for show := range showCount {
+		expected[getShowKeys(show)[0]] = 1
+		reads = append(reads, newOperation(kindShowRead, "MGET", getShowKeys(show)...))
+	}
+	for _, read := range r.sendUntilSuccess(c, reads...) {
+		for index, key := range read.keys {
+			if read.isSuccess() && read.getValue(index) != "" {
+				expected[key] = 1
+			}
+		}
+	}
+	r.waitUntil(fmt.Sprintf("a SCAN and DBSIZE of %d keys at %s", len(expected), node.Name), r.progressTimeout, func() bool {
+		size := newOperation(kindSize, "DBSIZE")
+		return maps.Equal(c.scanKeys("", 150), expected) && c.sendBatch(size) && size.reply == int64(len(expected))
+	})
 }
 
 // reportCoverage logs the outcomes, and fails the test if a checker had no input.
@@ -210,16 +279,39 @@ func (r *run) reportCoverage() {
 	counts := map[string]int{}
 	for _, o := range r.history.operations {
 		counts[fmt.Sprint(o.kind, ": ", o.getOutcome())]++
+		switch {
+		case o.getErrorCode() == "OVERLOADED":
+			counts[fmt.Sprint(o.kind, ": OVERLOADED")]++
+		case o.isDrained:
+			counts["drained"]++
+		case o.node == adminNode:
+			counts["import"]++
+		}
 		if o.condition != nil && o.kind == kindAppend {
 			counts[fmt.Sprint("conditional append: ", o.getOutcome())]++
 		}
 	}
-	r.t.Logf("%d operations", len(r.history.operations))
+	for _, s := range r.history.snapshots {
+		counts[s.source]++
+	}
+	counts["SCAN"] = len(r.history.scans)
+	r.t.Logf("%s: %d operations", r.name, len(r.history.operations))
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		r.t.Logf("%8d %s", counts[name], name)
 	}
-	for _, name := range []string{"append: success", "append: refused", "append: unknown", "conditional append: success", "resolve: success",
-		"register write: success", "hold: success", "show read: success", "stale read: success", "stale read: refused"} {
+	expected := []string{"append: success", "conditional append: success", "resolve: success", "register write: success", "hold: success",
+		"show read: success", "stale read: success", "DBSIZE: success", "SCAN", "backup"}
+	for kind, names := range map[string][]string{
+		"no-majority": {"append: refused", "append: unknown", "export", "import"},
+		"partition":   {"stale read: refused"},
+		"overload":    {"append: OVERLOADED"},
+		"stop":        {"drained"},
+	} {
+		if slices.Contains(r.roundKinds, kind) {
+			expected = append(expected, names...)
+		}
+	}
+	for _, name := range expected {
 		if counts[name] == 0 {
 			r.t.Errorf("the history has no %q", name)
 		}

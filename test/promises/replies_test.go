@@ -13,17 +13,27 @@ const (
 )
 
 // checkReplies checks that a running node answers every command, in time, with a documented reply.
+// It also sets isDrained, so it runs first.
 func checkReplies(h *history, v violations, hasTimeLimits bool) {
 	for _, o := range h.operations {
 		if o.getOutcome() == outcomeInvalid {
 			v.addViolation("documented errors", "%v", o)
 		}
-		if o.kind == kindStaticRead && o.isSuccess() && o.getValue(0) != staticValue {
-			v.addViolation("catch-up before answering", "%v", o)
+		for index := range o.keys {
+			if o.kind == kindStaticRead && o.isSuccess() && o.getValue(index) != staticValue {
+				v.addViolation("catch-up before answering", "key %d: %v", index, o)
+			}
 		}
 		overlapsConnection := func(i interval) bool { return i.node == o.node && i.start <= o.received && o.connected <= i.end }
 		if o.connectionError != nil && !slices.ContainsFunc(h.crashes, overlapsConnection) {
-			v.addViolation("open connection", "%v", o)
+			if o.isDrained = slices.ContainsFunc(h.drains, overlapsConnection); !o.isDrained {
+				v.addViolation("open connection", "%v", o)
+			}
+		}
+		containsOperation := func(i interval) bool { return i.node == o.node && i.start <= o.sent && o.received <= i.end }
+		hasFailed := o.connectionError == nil && (o.getOutcome() == outcomeRefused || o.getOutcome() == outcomeUnknown)
+		if hasTimeLimits && hasFailed && slices.ContainsFunc(h.maintenances, containsOperation) {
+			v.addViolation("no failure during maintenance", "%v", o)
 		}
 		start := o.sent
 		for _, pause := range h.pauses {
@@ -31,7 +41,7 @@ func checkReplies(h *history, v violations, hasTimeLimits bool) {
 				start = max(start, pause.end)
 			}
 		}
-		if hasTimeLimits && o.received-start > replyLimit {
+		if hasTimeLimits && o.node != adminNode && o.received-start > replyLimit {
 			v.addViolation("reply within 4 s", "%v", o)
 		}
 	}

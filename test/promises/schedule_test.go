@@ -3,12 +3,14 @@ package promises
 import (
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 )
+
+// idleDuration exceeds the longest hold plus the 10 s without a write after which a partition is dormant.
+const idleDuration = 14 * time.Second
 
 var schemeNames = []string{"auto", "leader", "fast-quorum", "fixed-quorum", "leaderless", "witness", "advance-close"}
 
@@ -19,27 +21,17 @@ func shuffleElements[T any](random *rand.Rand, elements []T) []T {
 }
 
 func (r *run) applyFault(action string, arguments ...string) {
-	r.t.Logf("%8.3f %s %v", r.getTime().Seconds(), action, arguments)
+	r.logEvent("%s %v", action, arguments)
 	r.cluster.ApplyFault(action, arguments...)
-}
-
-// getNodes returns the node indexes of targets, which are sites or nodes.
-func (r *run) getNodes(targets ...string) (nodes []int) {
-	for index, node := range r.cluster.GetFile().Nodes {
-		if slices.Contains(targets, node.Site) || slices.Contains(targets, fmt.Sprint(node.Site, "/", index%*nodesPerSite)) {
-			nodes = append(nodes, index)
-		}
-	}
-	return nodes
 }
 
 func (r *run) addIntervals(intervals *[]interval, start time.Duration, targets []string) {
 	for _, node := range r.getNodes(targets...) {
-		*intervals = append(*intervals, interval{node, start, r.getTime()})
+		*intervals = append(*intervals, interval{node.index, start, r.getTime()})
 	}
 }
 
-// stopTargets applies kill, wipe or pause, and returns the function that undoes it.
+// stopTargets applies kill, stop, wipe or pause, and returns the function that undoes it.
 func (r *run) stopTargets(action string, targets ...string) (undo func()) {
 	start := r.getTime()
 	r.applyFault(action, targets...)
@@ -49,7 +41,11 @@ func (r *run) stopTargets(action string, targets ...string) (undo func()) {
 			r.addIntervals(&r.history.pauses, start, targets)
 		}
 	}
-	r.addIntervals(&r.history.crashes, start, targets)
+	if action == "stop" {
+		r.addIntervals(&r.history.drains, start, targets)
+	} else {
+		r.addIntervals(&r.history.crashes, start, targets)
+	}
 	return func() {
 		r.applyFault("start", targets...)
 		if action == "wipe" {
@@ -58,62 +54,77 @@ func (r *run) stopTargets(action string, targets ...string) (undo func()) {
 	}
 }
 
-func (r *run) waitUntilReady(targets []string) {
-	for _, node := range r.getNodes(targets...) {
-		r.waitUntil(fmt.Sprint("readiness of node ", node), recoveryTimeout, func() bool {
-			response, err := http.Get("http://" + r.cluster.GetFile().Nodes[node].AdminAddress + "/readyz")
-			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
-		})
-	}
-}
-
 // checkProgress waits until each node of sites has committed writes in slots of every partition.
 func (r *run) checkProgress(sites []string) {
 	start := r.getTime()
 	var group sync.WaitGroup
-	for _, node := range r.getNodes(sites...) {
+	for _, node := range r.getStableNodes(sites...) {
 		group.Go(func() {
 			c := r.newClient(node)
 			defer c.closeConnection()
-			r.waitUntil(fmt.Sprint("a commit with a majority at node ", node), r.progressTimeout, func() bool {
+			r.waitUntil("a commit with a majority at "+node.Name, r.progressTimeout, func() bool {
 				// These keys have the slots 3300, 7365, 11298 and 15495.
 				return c.sendBatch(newCommand("DEL", "b"), newCommand("DEL", "c"), newCommand("DEL", "d"), newCommand("DEL", "a"))
 			})
 		})
 	}
 	group.Wait()
-	r.t.Logf("%8.3f commits at %d sites after %v", r.getTime().Seconds(), len(sites), (r.getTime() - start).Round(time.Millisecond))
+	r.logEvent("commits at %d sites after %v", len(sites), (r.getTime() - start).Round(time.Millisecond))
 }
 
 // runSchedule runs rounds until duration has passed and every kind of round has run.
 func (r *run) runSchedule(duration time.Duration) {
-	random := rand.New(rand.NewPCG(*seed, 0))
-	roundKinds := strings.Split(*roundList, ",")
-	var kinds, schemes []string
-	for index := 0; (index < len(roundKinds) || r.getTime() < duration) && !r.t.Failed(); index++ {
-		if index%len(roundKinds) == 0 {
-			kinds = shuffleElements(random, roundKinds)
+	for index := 0; (index < len(r.roundKinds) || r.getTime() < duration) && !r.t.Failed(); index++ {
+		if index%len(r.roundKinds) == 0 && !r.isOrdered {
+			r.roundKinds = shuffleElements(r.random, r.roundKinds)
 		}
-		if index%len(schemeNames) == 0 {
-			schemes = shuffleElements(random, schemeNames)
+		kind := r.roundKinds[index%len(r.roundKinds)]
+		switch change, isMaintenance := strings.CutPrefix(kind, "planned-"); {
+		case kind == "rolling-restart":
+			r.runMaintenance(r.restartNodes)
+		case isMaintenance:
+			r.runMaintenance(func() { r.runChange(change, false) })
+		case slices.Contains(changeKinds, kind):
+			r.runChange(kind, true)
+		default:
+			r.runRound(kind, "")
 		}
-		r.runRound(random, kinds[index%len(kinds)], schemes[index%len(schemes)])
 	}
+}
+
+func (r *run) drawScheme() string {
+	if len(r.schemes) == 0 {
+		r.schemes = shuffleElements(r.random, schemeNames)
+	}
+	scheme := r.schemes[0]
+	r.schemes = r.schemes[1:]
+	return scheme
+}
+
+// drawTarget returns site, or one of its nodes whose index no running change can alter.
+func (r *run) drawTarget(site string) string {
+	nodes := r.getNodes(site)
+	if firstChanging := slices.IndexFunc(nodes, (*node).isChanging); firstChanging >= 0 {
+		nodes = nodes[:firstChanging]
+	}
+	if r.random.IntN(2) == 0 || len(nodes) == 0 {
+		return site
+	}
+	return fmt.Sprint(site, "/", r.random.IntN(len(nodes)))
 }
 
 // runRound overlaps a scheme switch, degraded links, wrong clocks and failures of up to three sites (four or
 // all in the rounds without a majority). Only a wipe delays the next round until the sites have recovered.
-func (r *run) runRound(random *rand.Rand, kind, scheme string) {
+// changingSite, unless empty, is the first of the three, because a replica does not vote while it moves.
+func (r *run) runRound(kind, changingSite string) {
+	random, scheme, drawTarget := r.random, r.drawScheme(), r.drawTarget
 	sleepUpTo := func(limit time.Duration) { time.Sleep(time.Duration(random.Int64N(int64(limit)))) }
-	sites := shuffleElements(random, r.cluster.GetFile().Sites)
-	victims, survivors := sites[:3], sites[3:]
-	drawTarget := func(site string) string {
-		if random.IntN(2) == 0 {
-			return site
-		}
-		return fmt.Sprint(site, "/", random.IntN(*nodesPerSite))
+	sites := shuffleElements(random, r.sites)
+	if index := slices.Index(sites, changingSite); index > 0 {
+		sites[0], sites[index] = sites[index], sites[0]
 	}
-	r.t.Logf("%8.3f round %s, scheme %s", r.getTime().Seconds(), kind, scheme)
+	victims, survivors := sites[:3], sites[3:]
+	r.logEvent("round %s, scheme %s; %s", kind, scheme, r.machine.takeReport())
 
 	var undos []func()
 	for _, fault := range [][3]string{
@@ -129,13 +140,24 @@ func (r *run) runRound(random *rand.Rand, kind, scheme string) {
 	}
 	var switches sync.WaitGroup
 	defer switches.Wait()
+	address := r.getStableNodes(survivors[0])[0].AdminAddress
 	switches.Go(func() {
-		r.waitUntil("the switch to "+scheme, recoveryTimeout, func() bool { return r.runAdminCommand(survivors[0], "scheme", "set", scheme) == nil })
+		r.waitUntil("the switch to "+scheme, recoveryTimeout, func() bool {
+			_, err := r.runAdminCommand(address, "scheme", "set", scheme)
+			return err == nil
+		})
 	})
 	sleepUpTo(r.faultDuration)
+	kind, isDormant := strings.CutPrefix(kind, "dormant-")
+	if isDormant {
+		switches.Wait()
+		r.workload.idleMutex.Lock()
+		time.Sleep(idleDuration)
+		time.AfterFunc(time.Duration(random.Int64N(int64(r.faultDuration))), r.workload.idleMutex.Unlock)
+	}
 
 	switch kind {
-	case "kill", "pause":
+	case "kill", "pause", "stop":
 		for index, site := range victims {
 			action := kind
 			if index == 2 {
@@ -182,6 +204,15 @@ func (r *run) runRound(random *rand.Rand, kind, scheme string) {
 		time.Sleep(r.faultDuration + detectionMargin)
 		r.addIntervals(&r.history.isolations, start, survivors[:3])
 		restore()
+	case "stall":
+		r.stallTarget(drawTarget(victims[0]))
+		undos = append(undos, r.stopTargets("kill", victims[1], victims[2]))
+	case "overload":
+		stopOverload := r.startOverload(victims[0], survivors[0], survivors[1])
+		time.Sleep(2 * r.faultDuration)
+		undos = append(undos, r.stopTargets("kill", drawTarget(victims[0])))
+		time.Sleep(r.faultDuration)
+		stopOverload()
 	case "flap":
 		for range 4 {
 			r.applyFault("partition", shuffleElements(random, sites)[:1+random.IntN(3)]...)
@@ -197,5 +228,16 @@ func (r *run) runRound(random *rand.Rand, kind, scheme string) {
 	sleepUpTo(r.faultDuration)
 	for _, undo := range slices.Backward(undos) {
 		undo()
+	}
+}
+
+// stallTarget makes target slow, by pauses that are too short for a failure timeout.
+func (r *run) stallTarget(target string) {
+	r.logEvent("stall %s", target)
+	for end := r.getTime() + 4*r.faultDuration; r.getTime() < end; {
+		r.cluster.ApplyFault("pause", target)
+		time.Sleep(100 * time.Millisecond)
+		r.cluster.ApplyFault("resume", target)
+		time.Sleep(20 * time.Millisecond)
 	}
 }

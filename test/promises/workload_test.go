@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -19,6 +20,7 @@ const (
 	// initialStock is below seatCount, so that both checks of a hold can fail.
 	initialStock   = 10
 	staticKeyCount = 200
+	staticPrefix   = "static:"
 	staticValue    = "static"
 )
 
@@ -27,6 +29,10 @@ type workload struct {
 	idCount atomic.Int64
 	// tokenWrites holds the writes that another client is to repeat or resolve. The excess is dropped.
 	tokenWrites chan operation
+	// batches holds pipelines that any client is to send. Its capacity suffices for a whole run.
+	batches chan []*operation
+	// idleMutex is read-locked by every source of load, so locking it makes the cluster idle.
+	idleMutex sync.RWMutex
 }
 
 func (w *workload) createID() string { return fmt.Sprintf("%0*d,", idLength-1, w.idCount.Add(1)) }
@@ -57,7 +63,7 @@ func getShowKeys(show int) []string {
 	return keys
 }
 
-func getStaticKey(index int) string { return fmt.Sprint("static:", index) }
+func getStaticKey(index int) string { return fmt.Sprint(staticPrefix, index) }
 
 // session is the state of one client's generator.
 type session struct {
@@ -121,6 +127,15 @@ func newRead(kind operationKind, keys []string) *operation {
 	o := newOperation(kind, "MGET", keys...)
 	o.isAtomic = true
 	return o
+}
+
+// newStaticRead reads keys of many slots, which always exist.
+func (s *session) newStaticRead() *operation {
+	keys := make([]string, 32)
+	for index := range keys {
+		keys[index] = getStaticKey(s.random.IntN(staticKeyCount))
+	}
+	return newOperation(kindStaticRead, []string{"MGET", "STALEGET"}[s.random.IntN(2)], keys...)
 }
 
 func (s *session) newHold() *operation {
@@ -231,47 +246,53 @@ func (s *session) sendRelease() {
 		commands: wrapTransaction([]string{"CHECK", seat, "EQ", id}, []string{"DEL", seat}, []string{"INCRBY", read.keys[0], "1"})})
 }
 
-// scanKeys returns how often a full SCAN returned each key, or nil if a page failed.
-func (c *client) scanKeys(pattern string) map[string]int {
-	counts := map[string]int{}
+// scanKeys records a full SCAN of the keys with prefix. It returns how often each key was returned, or nil if a page failed.
+func (c *client) scanKeys(prefix string, pageSize int) map[string]int {
+	result := &scan{node: c.node, prefix: prefix, sent: c.recorder.getTime(), counts: map[string]int{}}
 	for cursor := "0"; ; {
-		page := newCommand("SCAN", cursor, "MATCH", pattern, "COUNT", "150")
+		page := newCommand("SCAN", cursor, "MATCH", prefix+"*", "COUNT", strconv.Itoa(pageSize))
 		if !c.sendBatch(page) {
 			return nil
 		}
 		for _, key := range page.reply.([]any)[1].([]any) {
-			counts[key.(string)]++
+			result.counts[key.(string)]++
 		}
 		if cursor = page.getValue(0); cursor == "0" {
-			return counts
+			result.received = page.received
+			c.recorder.updateHistory(func(h *history) { h.scans = append(h.scans, result) })
+			return result.counts
 		}
 	}
 }
 
-// runSession sends operations until ctx ends, and calls reportError for a wrong SCAN or DBSIZE.
-func (s *session) runSession(ctx context.Context, maxDepth int, meanDelay time.Duration, reportError func(string, ...any)) {
+// runSession sends operations until ctx ends.
+func (s *session) runSession(ctx context.Context, maxDepth int, meanDelay time.Duration) {
 	defer s.closeConnection()
 	for ctx.Err() == nil {
+		s.idleMutex.RLock()
+		select {
+		case batch := <-s.batches:
+			s.sendBatch(batch...)
+		default:
+		}
 		switch choice := s.random.IntN(100); {
 		case choice < 8:
 			s.sendConditionalAppend()
 		case choice < 12:
 			s.sendRelease()
 		case choice < 13:
-			start := s.recorder.getTime()
-			counts := s.scanKeys("static:*")
-			for index := 0; counts != nil && index < staticKeyCount; index++ {
-				if count := counts[getStaticKey(index)]; count != 1 {
-					reportError("a SCAN at node %d from %v returned %s %d times, expected once", s.node, start, getStaticKey(index), count)
-					break
-				}
+			if s.random.IntN(6) == 0 {
+				s.scanKeys("", 700)
+			} else {
+				s.scanKeys(staticPrefix, 150)
 			}
-			if size := newCommand("DBSIZE"); s.sendBatch(size) && size.reply.(int64) < staticKeyCount {
-				reportError("DBSIZE is below the %d keys that always exist: %v", staticKeyCount, size)
-			}
+			s.sendBatch(newOperation(kindSize, "DBSIZE"))
+		case choice < 16:
+			s.sendBatch(s.newStaticRead(), newOperation(kindSize, "DBSIZE"))
 		case !s.sendMixedBatch(maxDepth):
 			time.Sleep(20 * time.Millisecond)
 		}
+		s.idleMutex.RUnlock()
 		time.Sleep(time.Duration(s.random.Int64N(int64(2 * meanDelay))))
 	}
 }
