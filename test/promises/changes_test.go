@@ -10,12 +10,12 @@ import (
 )
 
 // changeFaultLimit is the time after which a change gets no further round of faults, so that it can end.
-const changeFaultLimit = 60 * time.Second
+const changeFaultLimit = 110 * time.Second
 
 var (
 	changeKinds = []string{"grow", "shrink", "replace-node", "remove-node", "replace-site"}
 	// changeFaultKinds are the rounds that run during a change.
-	changeFaultKinds = strings.Fields("kill kill-all pause wipe partition cut no-majority flap stop")
+	changeFaultKinds = strings.Fields("kill kill-all pause wipe partition cut no-majority flap stop stall overload")
 )
 
 // drawChange returns the arguments of 'onetrip fault' for kind, and the index of the site whose replicas move, or -1.
@@ -68,11 +68,13 @@ func (r *run) runChange(kind string, hasFaults bool) {
 	changingSite := ""
 	if siteIndex >= 0 {
 		changingSite = r.sites[siteIndex]
+	} else {
+		r.loadGroup.Go(r.trackMovingSlots)
 	}
 	for hasFaults && !r.hasChangeEnded.Load() && r.getTime()-start < changeFaultLimit && !r.t.Failed() {
+		r.runRound(changeFaultKinds[r.random.IntN(len(changeFaultKinds))], changingSite)
 		// A step that needs every node can run only between two rounds.
 		time.Sleep(time.Duration(r.random.Int64N(int64(2 * r.faultDuration))))
-		r.runRound(changeFaultKinds[r.random.IntN(len(changeFaultKinds))], changingSite)
 	}
 	if err := <-result; err != nil {
 		r.t.Errorf("the change %v failed: %v", arguments, err)

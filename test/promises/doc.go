@@ -1,7 +1,8 @@
 // Package promises checks the documented guarantees from outside: it records what RESP clients send and
-// receive while a seeded schedule of faults runs on real processes, and checks that history. It shares no
-// recorder or checker with the product.
+// receive while a seeded schedule of faults and membership changes runs on real processes, and checks that
+// history together with concurrent backups, exports and imports. It shares no recorder or checker with the product.
 //
-//	go test -count=1 ./test/promises                                   # short delays, one pass over the faults
-//	go test -count=1 -v ./test/promises -long -seed 2 -duration 4m     # ring7, with the time limits enforced
+//	go test -count=1 ./test/promises                                   # short delays, two scenarios
+//	go test -count=1 -v ./test/promises -long -seed 2 -duration 4m     # ring7, four scenarios, time limits enforced
+//	go test -count=1 -v ./test/promises -rounds grow,overload,shrink   # one cluster with these kinds of rounds
 package promises

@@ -294,6 +294,7 @@ func (r *run) reportCoverage() {
 	for _, s := range r.history.snapshots {
 		counts[s.source]++
 	}
+	counts["key of a moving slot"] = int(r.workload.movingKeyCount.Load())
 	counts["SCAN"] = len(r.history.scans)
 	r.t.Logf("%s: %d operations", r.name, len(r.history.operations))
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
@@ -302,10 +303,12 @@ func (r *run) reportCoverage() {
 	expected := []string{"append: success", "conditional append: success", "resolve: success", "register write: success", "hold: success",
 		"show read: success", "stale read: success", "DBSIZE: success", "SCAN", "backup"}
 	for kind, names := range map[string][]string{
-		"no-majority": {"append: refused", "append: unknown", "export", "import"},
-		"partition":   {"stale read: refused"},
-		"overload":    {"append: OVERLOADED"},
-		"stop":        {"drained"},
+		"no-majority":  {"append: refused", "append: unknown", "export", "import"},
+		"partition":    {"stale read: refused"},
+		"overload":     {"append: OVERLOADED"},
+		"grow":         {"key of a moving slot"},
+		"planned-grow": {"key of a moving slot"},
+		"stop":         {"drained"},
 	} {
 		if slices.Contains(r.roundKinds, kind) {
 			expected = append(expected, names...)

@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// idleDuration exceeds the longest hold plus the 10 s without a write after which a partition is dormant.
-const idleDuration = 14 * time.Second
+// idleDuration exceeds the longest hold plus the 13 s without a write after which a partition is dormant.
+const idleDuration = 17 * time.Second
 
 var schemeNames = []string{"auto", "leader", "fast-quorum", "fixed-quorum", "leaderless", "witness", "advance-close"}
 
@@ -126,6 +126,7 @@ func (r *run) runRound(kind, changingSite string) {
 	victims, survivors := sites[:3], sites[3:]
 	r.logEvent("round %s, scheme %s; %s", kind, scheme, r.machine.takeReport())
 
+	kind, isDormant := strings.CutPrefix(kind, "dormant-")
 	var undos []func()
 	for _, fault := range [][3]string{
 		{"jitter", fmt.Sprint(5 + random.IntN(r.maxJitterMilliseconds)), "0"},
@@ -133,7 +134,8 @@ func (r *run) runRound(kind, changingSite string) {
 		{"scale-rtt", []string{"0.5", "1.5"}[random.IntN(2)], "1"},
 		{"skew-clock", []string{"-7200000", "-400", "50", "3000", "7200000"}[random.IntN(5)], "0"},
 	} {
-		if targets := shuffleElements(random, sites)[:1+random.IntN(2)]; random.IntN(2) == 0 {
+		// A degraded link causes new epochs, which prevent dormancy.
+		if targets := shuffleElements(random, sites)[:1+random.IntN(2)]; random.IntN(2) == 0 && !isDormant {
 			r.applyFault(fault[0], append([]string{fault[1]}, targets...)...)
 			undos = append(undos, func() { r.applyFault(fault[0], append([]string{fault[2]}, targets...)...) })
 		}
@@ -148,7 +150,6 @@ func (r *run) runRound(kind, changingSite string) {
 		})
 	})
 	sleepUpTo(r.faultDuration)
-	kind, isDormant := strings.CutPrefix(kind, "dormant-")
 	if isDormant {
 		switches.Wait()
 		r.workload.idleMutex.Lock()

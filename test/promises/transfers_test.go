@@ -7,8 +7,10 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,7 +21,8 @@ import (
 const (
 	importKeyCount, maxImportCount = 300, 3
 	// resolvedTokenCount is the number of the latest tokens, and of older ones, that are resolved after a restore.
-	resolvedTokenCount = 1000
+	resolvedTokenCount   = 1000
+	maxRestoreFaultDelay = 500 * time.Millisecond
 	// transferTimeout bounds the retries of one backup, export or import.
 	transferTimeout = 2 * recoveryTimeout
 )
@@ -115,9 +118,7 @@ func (r *run) runBackup(random *rand.Rand, path string) {
 	r.t.Run("restore", func(t *testing.T) {
 		target := clustertest.Start(t, localcluster.Options{Executable: r.executable, PartitionCount: 1 + random.IntN(3), StatusInterval: 10 * time.Millisecond})
 		first := target.GetFile().Nodes[0]
-		if _, err := r.runCommand("restore", "--input", path, "--address", first.AdminAddress, "--speed", "100"); err != nil {
-			t.Fatal(err)
-		}
+		r.restoreWithFaults(t, random, target, path)
 		c := &client{recorder: &recorder{}, address: first.ClientAddress}
 		defer c.closeConnection()
 		r.waitForRefunds(c)
@@ -137,6 +138,30 @@ func (r *run) runBackup(random *rand.Rand, path string) {
 			r.addSnapshot(result)
 		}
 	})
+}
+
+// restoreWithFaults kills a node of target and the restore itself at random times, and then resumes the restore.
+func (r *run) restoreWithFaults(t *testing.T, random *rand.Rand, target *clustertest.Cluster, path string) {
+	arguments := []string{"restore", "--input", path, "--address", target.GetFile().Nodes[0].AdminAddress}
+	interrupted := exec.CommandContext(t.Context(), r.executable, arguments...)
+	if err := interrupted.Start(); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(time.Duration(random.Int64N(int64(maxRestoreFaultDelay))))
+	site := target.GetFile().Sites[random.IntN(len(target.GetFile().Sites))]
+	target.ApplyFault("kill", site)
+	time.Sleep(time.Duration(random.Int64N(int64(maxRestoreFaultDelay))))
+	target.ApplyFault("start", site)
+	_ = interrupted.Process.Kill() // It may have exited.
+	if interrupted.Wait() == nil {
+		return
+	}
+	// If the killed restore had finished, the repetition is refused. The content is checked in either case.
+	_, err := r.runCommand(arguments...)
+	r.logEvent("resumed a restore, error %v", err)
+	if err != nil && !strings.Contains(err.Error(), "the cluster is not empty") {
+		t.Fatal(err)
+	}
 }
 
 // drawResolves returns RESOLVEs of the latest tokens, which were in flight around a backup, and of older ones.

@@ -31,6 +31,9 @@ type workload struct {
 	tokenWrites chan operation
 	// batches holds pipelines that any client is to send. Its capacity suffices for a whole run.
 	batches chan []*operation
+	// movingTags, if not nil, has hash tags of slots that are being handed over. movingKeyCount counts their uses.
+	movingTags     atomic.Pointer[[]string]
+	movingKeyCount atomic.Int64
 	// idleMutex is read-locked by every source of load, so locking it makes the cluster idle.
 	idleMutex sync.RWMutex
 }
@@ -81,6 +84,10 @@ func (s *session) drawKeys(family string, tagCount int, isPair, isRead bool) []s
 		generation = s.random.IntN(generation + 1)
 	}
 	tag := fmt.Sprintf("{%s:%d:%d}", family, generation, min(s.random.IntN(tagCount), s.random.IntN(tagCount)))
+	if tags := s.movingTags.Load(); tags != nil && s.random.IntN(2) == 0 {
+		tag = fmt.Sprintf("%s%s:%d:", (*tags)[s.random.IntN(len(*tags))], family, generation)
+		s.movingKeyCount.Add(1)
+	}
 	if isPair {
 		return []string{tag + "first", tag + "second"}
 	}
