@@ -56,7 +56,7 @@ func (s *session) runOverloadSession(ctx context.Context) {
 				batch[index] = o
 			}
 		}
-		if s.sendBatch(batch...); !slices.ContainsFunc(batch, (*operation).isSuccess) {
+		if s.sendBatch(batch...); s.connection == nil || !slices.ContainsFunc(batch, (*operation).isSuccess) {
 			time.Sleep(100 * time.Millisecond)
 		}
 	}

@@ -38,7 +38,13 @@ type workload struct {
 	idleMutex sync.RWMutex
 }
 
-func (w *workload) createID() string { return fmt.Sprintf("%0*d,", idLength-1, w.idCount.Add(1)) }
+func (w *workload) createID() string {
+	id := fmt.Sprintf("%0*d,", idLength-1, w.idCount.Add(1))
+	if len(id) != idLength {
+		panic(fmt.Sprintf("the id %q is longer than idLength, %d", id, idLength))
+	}
+	return id
+}
 
 func newOperation(kind operationKind, name string, keys ...string) *operation {
 	return &operation{kind: kind, keys: keys, commands: [][]string{append([]string{name}, keys...)}}
