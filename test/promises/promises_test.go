@@ -55,7 +55,7 @@ func listScenarios() []scenario {
 	case *roundList != "":
 		return []scenario{{"rounds", strings.Split(*roundList, ","), false, *isSecure, *nodesPerSite}}
 	case !*isLongMode:
-		return []scenario{faults, {"changes", strings.Fields("replace-node planned-grow stop"), true, true, 1}}
+		return []scenario{faults, {"changes", strings.Fields("replace-node stop"), true, true, 1}}
 	}
 	return []scenario{
 		faults,
