@@ -52,3 +52,10 @@ preemption, which no limit cures. A preempted loop catches up with many short st
 
 A refusal still costs about 7 µs on these machines, against about 35 µs for an answered operation over all replicas. Refusing before the
 command is compiled and routed would save about half of that, and is not built.
+
+## A stall after an overload
+
+The independent check overloaded partitions with transactions of 1,000 keys, and one then committed almost nothing for 18 s. The log showed
+a census before each gap, so the guess was the census, which did take about 40 map lookups for each retained key (now two). A profile
+showed otherwise: 97% was the prefetch of rows. A proposal became a candidate for execution once for each of its keys, and its whole payload was decoded for
+each candidacy. It is now a candidate once.

@@ -63,7 +63,7 @@ func (r *Replica) isCommitted(p *proposal) bool {
 
 func (r *Replica) commitProposal(p *proposal) {
 	p.state = stateCommitted
-	r.runnable = append(r.runnable, p)
+	r.runnable = appendCandidate(r.runnable, p)
 	if p.request != nil && p.early != 0 {
 		r.uncleared = append(r.uncleared, p)
 	}

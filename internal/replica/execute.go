@@ -25,7 +25,7 @@ func (r *Replica) advanceFrontier() {
 				}
 				s.cleared = p.sequence
 				if p.state == stateCommitted {
-					r.runnable = append(r.runnable, p)
+					r.runnable = appendCandidate(r.runnable, p)
 				}
 			}
 		}
@@ -39,21 +39,34 @@ func (r *Replica) advanceFrontier() {
 		}
 		if p.stream.epoch.number == r.frontier.Epoch && p.isClearedByEarlyVotes() {
 			p.isCleared = true
-			r.runnable = append(r.runnable, p)
+			r.runnable = appendCandidate(r.runnable, p)
 			r.counters.EarlyClearances++
 		}
 		return p.isCleared
 	})
 }
 
+// appendCandidate adds p to the candidates for execution, unless it is among them. Examining it costs
+// time for each of its keys, and each of those keys can offer it.
+func appendCandidate(candidates []*proposal, p *proposal) []*proposal {
+	if p.isCandidate {
+		return candidates
+	}
+	p.isCandidate = true
+	return append(candidates, p)
+}
+
 // executeProposals executes each committed proposal that no conflicting proposal, known or possible,
 // can still precede.
 func (r *Replica) executeProposals() {
 	for _, p := range r.runnable {
-		r.machine.Announce(p.payload)
+		if p.state == stateCommitted {
+			r.machine.Announce(p.payload)
+		}
 	}
 	for index := 0; index < len(r.runnable); index++ {
 		p := r.runnable[index]
+		p.isCandidate = false
 		if p.state == stateCommitted && (p.isCleared || !r.frontier.IsBefore(p.getPosition())) && p.leadsAllQueues() {
 			r.executeProposal(p)
 		}

@@ -78,7 +78,6 @@ func (t *keyTable) enqueue(p *proposal, now time.Duration) {
 
 // dequeue removes p, which is no longer pending, and appends to heads each proposal that now leads a queue.
 func (t *keyTable) dequeue(p *proposal, heads []*proposal) []*proposal {
-	initialCount := len(heads)
 	for index, state := range p.keyStates {
 		p.keyStates[index] = nil
 		if !p.isRead {
@@ -97,10 +96,7 @@ func (t *keyTable) dequeue(p *proposal, heads []*proposal) []*proposal {
 		}
 		switch {
 		case len(state.queue) > 0:
-			// A successor on the same many keys is offered once, since each offer checks all of them.
-			if len(heads) == initialCount || heads[len(heads)-1] != state.queue[0] {
-				heads = append(heads, state.queue[0])
-			}
+			heads = appendCandidate(heads, state.queue[0])
 		case state.isLingering:
 		case state.closed.Epoch == 0 && state.contendedUntil == 0:
 			t.dropState(state)

@@ -75,6 +75,7 @@ type proposal struct {
 	tally
 	state       proposalState
 	isCleared   bool // early votes exclude every unknown conflicting proposal before it
+	isCandidate bool // it is in Replica.runnable
 	hasConflict bool
 	keyStates   []*keyState // the queues that hold it while it is pending
 	request     *request    // set at the client's site while this is the request's attempt
