@@ -29,6 +29,8 @@ reply, a wrong answer, or an unanswered write at a running node.
 | --- | --- | --- | --- | --- | --- |
 | First | 0.02 | 102 s of a 150 s load | 1.6 to 1.8 s | 134.6 / 200 / 1,325 ms | 1,321 in 35 restarts |
 | Start-up grace, and closing at an idle moment | 0.02 | 130 s; the load covered 105 s | 1.6 to 2.8 s | 133.3 / 214 / 318 ms | 1,085 in about 28 restarts |
+| Final, at a load average of 40 | 0.02 | 106 s of a 140 s load | 1.6 to 1.8 s | 138.0 / 223 / 358 ms | 1,430 in 35 restarts |
+| Final, at a load average of 150 | 0.05 | 129 s; the load covered 110 s | 1.7 to 2.8 s | 209 / 436 / 1,058 ms | 4,270 in about 30 restarts |
 
 **The slow writes came from the start, not from the stop.** Every restart had one second with a write of 1.1 to 1.3 s, at that
 site only. The new process had no open link yet, so it gave its clients' commands to its own replica, which holds them until
@@ -42,5 +44,9 @@ open-loop client must leave by `/readyz` and `drain_delay`, or resend, which is 
 
 Answering those requests with a refusal was the other option. Stock clients resend after a disconnect but pass an error to
 the application, so the silent close serves them better.
+
+A go-redis cluster client failed every write to a stopped node's slots, because `CLUSTER SLOTS` never changed. Nodes now show those
+slots elsewhere, and with a reload each second it failed none of 2,455 writes. The five presets with early votes or a leader also
+passed a rolling restart of five sites, with a slowest write of 157 to 553 ms.
 
 A whole cluster stops in 1.0 s (14 nodes on ring7), because a replica whose peers are draining too skips the switch.
