@@ -55,8 +55,8 @@ func TestKilledNodeMakesWritesUnknownAndReadsMove(t *testing.T) {
 	s.killNode(s.nodes[1])
 	s.expectOutcome(write, ReplyUnknown, 3*simulatedStep, 1)
 	s.expectOutcome(overtakenRead, ReplyNoQuorum, 3*simulatedStep, 1)
-	s.expectOutcome(readAfterWrite, ReplyNoQuorum, time.Second, 1)
-	s.expectOutcome(unsentWriteAfterWrite, ReplyNoQuorum, time.Second)
+	s.expectOutcome(readAfterWrite, replyBehindUnknown, time.Second, 1)
+	s.expectOutcome(unsentWriteAfterWrite, replyBehindUnknown, time.Second)
 	s.expectOutcome(otherRead, nil, time.Second, 1, 5)
 	s.expectOutcome(unsentWrite, nil, time.Second, 5)
 	s.expectOutcome(s.submitWrite(1), nil, time.Second, 5)
@@ -70,7 +70,7 @@ func TestPausedNodeIsAvoidedAndDropsAbandonedRequests(t *testing.T) {
 	sameKey, otherKey := s.submitWrite(1), s.submitWrite(2)
 	s.expectOutcome(s.submitOperation(s.nodes[0], 2, command.KindWrite, 1), nil, 300*time.Millisecond, 5)
 	s.expectOutcome(abandoned, ReplyUnknown, time.Second)
-	s.expectOutcome(sameKey, ReplyNoQuorum, time.Second)
+	s.expectOutcome(sameKey, replyBehindUnknown, time.Second)
 	s.expectOutcome(otherKey, nil, time.Second, 5)
 	s.nodes[1].isPaused = false
 	s.runFor(time.Second)
@@ -86,7 +86,7 @@ func TestOneWayCutInEitherDirectionMovesTheRoute(t *testing.T) {
 		s.runFor(400 * time.Millisecond)
 		sameKey := s.submitWrite(1)
 		s.expectOutcome(s.submitWrite(2), nil, 1200*time.Millisecond, 5)
-		s.expectOutcome(sameKey, ReplyNoQuorum, 0)
+		s.expectOutcome(sameKey, replyBehindUnknown, 0)
 		if !bytes.Equal(lost.reply, ReplyUnknown) {
 			t.Errorf("cut %v: reply is %q; expected %q", direction, lost.reply, ReplyUnknown)
 		}
@@ -230,7 +230,7 @@ func checkCall(t *testing.T, seed uint64, checked *call) {
 		violation = "was not answered in time"
 	case isWrite && len(checked.replicas) > 1:
 		violation = "ran twice"
-	case bytes.Equal(checked.reply, ReplyNoQuorum):
+	case bytes.Equal(checked.reply, ReplyNoQuorum) || bytes.Equal(checked.reply, replyBehindUnknown):
 		if isWrite && len(checked.replicas) > 0 {
 			violation = "was refused but ran"
 		}
@@ -303,8 +303,8 @@ func checkRandomFaults(t *testing.T, isOnDemand bool, expectedReplicaCount int, 
 		}
 	}
 	t.Log(outcomeCounts)
-	if len(outcomeCounts) != expectedReplicaCount+3 {
-		t.Errorf("expected successes at %d replicas, retried reads, refusals and unknown outcomes", expectedReplicaCount)
+	if len(outcomeCounts) != expectedReplicaCount+4 {
+		t.Errorf("expected successes at %d replicas, retried reads, both kinds of refusal and unknown outcomes", expectedReplicaCount)
 	}
 }
 

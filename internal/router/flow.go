@@ -27,6 +27,9 @@ const (
 	requestOverheadBytes = 512
 )
 
+// replyBehindUnknown refuses an operation that an earlier write of its connection could still overtake.
+var replyBehindUnknown = []byte("-NOQUORUM an earlier write of this connection on the same key has an unknown outcome; the command did not take effect\r\n")
+
 type flowKey struct {
 	session   Session
 	partition placement.PartitionID
@@ -162,7 +165,7 @@ func (c *core) advanceFlow(f *flow) {
 			f.route = selected
 			for r := f.firstWaiting; r != nil; r = r.next {
 				if f.isBehindUnknownWrite(r) {
-					c.answerRequest(r, ReplyNoQuorum)
+					c.answerRequest(r, replyBehindUnknown)
 				} else {
 					c.handOverRequest(r)
 					f.firstWaiting = r.next
