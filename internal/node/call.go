@@ -134,7 +134,9 @@ func (n *node) serveCall(ctx context.Context, connection net.Conn) {
 	line, err := reader.ReadBytes('\n')
 	limited.N = math.MaxInt64 // The limit applies to the request only.
 	var request callRequest
-	if err == nil {
+	if len(line) == 0 { // The caller gave up during the handshake, as it does when this node is still starting.
+		return
+	} else if err == nil {
 		err = json.Unmarshal(line, &request)
 	}
 	switch {
