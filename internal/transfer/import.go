@@ -26,7 +26,7 @@ const defaultWindowCost = 96 << 20
 // ImportCounts is the result of an import, earlier runs of it included.
 type ImportCounts struct {
 	ImportedCount int64 `json:"imported_count"`
-	// ExpiredCount is the number of keys that were past their deadline, and were not written.
+	// ExpiredCount is the number of keys that were past their deadline, and were written as deletions.
 	ExpiredCount int64 `json:"expired_count"`
 	// RejectedCount is the number of entries that the import listed.
 	RejectedCount int64 `json:"rejected_count"`
@@ -98,13 +98,14 @@ func (s *importSink) addKey(key command.Key) error {
 		return err
 	case isObsolete(key, s.now):
 		s.progress.ExpiredCount++
+		row = command.Row{StorageKey: row.StorageKey}.Clone() // a deletion, which does not retain the value
 	default:
 		s.progress.ImportedCount++
-		var prefix [8]byte
-		copy(prefix[:], row.StorageKey)
-		s.entries = append(s.entries, importEntry{Row: row, sortKey: binary.BigEndian.Uint64(prefix[:]), index: len(s.entries)})
-		s.cost += row.GetSize() + chunkRowCost
 	}
+	var prefix [8]byte
+	copy(prefix[:], row.StorageKey)
+	s.entries = append(s.entries, importEntry{Row: row, sortKey: binary.BigEndian.Uint64(prefix[:]), index: len(s.entries)})
+	s.cost += row.GetSize() + chunkRowCost
 	return nil
 }
 

@@ -77,6 +77,19 @@ func TestFileImport(t *testing.T) {
 		c.expectReply("[last 7 <nil> <nil>]", "MGET", "twice", "{f}stock", "gone", "large")
 	})
 
+	t.Run("removes a key whose last entry has expired", func(t *testing.T) {
+		c.runCommands([]any{"SET", "{x}stored", "old"})
+		path := writeInput(t, strings.Join([]string{
+			`{"key":"{x}earlier","value":"old"}`,
+			`{"key":"{x}earlier","value":"","expires_at_ms":1000000000000}`,
+			`{"key":"{x}stored","value":"","expires_at_ms":1000000000000}`,
+			`{"key":"{x}later","value":"","expires_at_ms":1000000000000}`,
+			`{"key":"{x}later","value":"new"}`,
+		}, "\n"))
+		requireContains(t, c.runExecutable(0, "import", "--input", path), "imported 2 keys; 3 had expired")
+		c.expectReply("[<nil> <nil> new]", "MGET", "{x}earlier", "{x}stored", "{x}later")
+	})
+
 	t.Run("resumes without writing a key twice", func(t *testing.T) {
 		const keyCount = 1000
 		lines, names := []string{"invalid\n"}, []string{}
