@@ -52,8 +52,7 @@ func (a *admission) admitOperations(now time.Duration, arrived []submission, sta
 			a.recordShedding(now)
 			shed(next)
 		} else {
-			next.cost = getCost(&next.operation)
-			a.inFlightCost += next.cost
+			a.chargeSubmission(next)
 			start(next)
 		}
 		*next = submission{}
@@ -62,6 +61,12 @@ func (a *admission) admitOperations(now time.Duration, arrived []submission, sta
 		pending = append([]submission(nil), pending...) // The caller reuses arrived.
 	}
 	a.waiting = pending
+}
+
+// chargeSubmission counts started as in flight until finishRequest.
+func (a *admission) chargeSubmission(started *submission) {
+	started.cost = getCost(&started.operation)
+	a.inFlightCost += started.cost
 }
 
 func (a *admission) finishRequest(cost int) { a.inFlightCost -= cost }

@@ -63,7 +63,7 @@ func (i *inbox) addCall(call func()) {
 func (i *inbox) addSubmission(submitted submission) bool {
 	i.mutex.Lock()
 	count, isStaleRead := len(i.queued.submissions), submitted.operation.Kind == command.KindStaleRead
-	hasCapacity := count < maxQueuedSubmissions && (isStaleRead || count < i.capacity)
+	hasCapacity := count < maxQueuedSubmissions && (isStaleRead || submitted.isHandoverStep || count < i.capacity)
 	if hasCapacity {
 		i.queued.submissions = append(i.queued.submissions, submitted)
 	} else {

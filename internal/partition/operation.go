@@ -16,18 +16,26 @@ type submission struct {
 	done        func(reply []byte)
 	arrivalTime time.Duration // at the loop
 	cost        int           // set at admission
+	// isHandoverStep exempts it from admission. Commands on fenced slots use up the limit until the steps have
+	// run, and a handover.Writer bounds its steps in flight.
+	isHandoverStep bool
 }
 
 // Submit runs an operation, and calls done once with its RESP reply. It never blocks.
 func (p *Partition) Submit(session router.Session, operation command.Operation, done func(reply []byte)) {
-	if !p.inbox.addSubmission(submission{session: session, operation: operation, done: done}) {
+	submitted := submission{session: session, operation: operation, done: done, isHandoverStep: len(operation.Claims) == 0}
+	if !p.inbox.addSubmission(submitted) {
 		done(p.getRefusal(replica.OutcomeOverloaded))
 	}
 }
 
-// startOperations answers the stale reads among arrived, and passes the rest through admission.
+// startOperations answers the stale reads among arrived, starts the handover steps, and passes the rest through admission.
 func (p *Partition) startOperations(arrived []submission) {
 	arrived = slices.DeleteFunc(arrived, func(submitted submission) bool {
+		if submitted.isHandoverStep {
+			p.startHandoverStep(submitted)
+			return true
+		}
 		// A stale read of a slot that has left or is arriving is refused or waits as any other read.
 		isStaleRead := submitted.operation.Kind == command.KindStaleRead &&
 			p.replica.CheckClaims(submitted.operation.Claims, false) == replica.ClaimValid
@@ -38,6 +46,12 @@ func (p *Partition) startOperations(arrived []submission) {
 		return isStaleRead
 	})
 	p.admission.admitOperations(p.now.Monotonic, arrived, p.startOperation, p.shedOperation)
+}
+
+func (p *Partition) startHandoverStep(submitted submission) {
+	submitted.arrivalTime = p.now.Monotonic
+	p.admission.chargeSubmission(&submitted)
+	p.startOperation(&submitted)
 }
 
 func (p *Partition) shedOperation(submitted *submission) {

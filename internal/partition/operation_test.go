@@ -10,9 +10,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vurelia/onetrip/internal/clock"
+	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/machine"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/router"
+	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/testutil"
 	"github.com/vurelia/onetrip/internal/transport"
 	"github.com/vurelia/onetrip/internal/transport/transporttest"
@@ -53,5 +56,28 @@ func TestStartOperationDoesNotModifyKeysOfCaller(t *testing.T) {
 		if !slices.Equal(operation.Keys, expected) {
 			t.Errorf("the caller's Keys for %s are %x; expected %x", key, operation.Keys, expected)
 		}
+	}
+}
+
+// Commands on fenced slots hold their share of the limit until the import ends, so its steps must not wait for them.
+func TestHandoverStepBypassesFullAdmissionQueue(t *testing.T) {
+	driver := newUnstartedPartition(t)
+	slots := slotmap.Table{{Version: 1}}
+	write := compileOperation(t, "SET", "key", "value")
+	write.Claims = slots
+	driver.admission.inFlightCost = driver.admission.getLimit()
+	driver.inbox.capacity = 1
+	var replies []string
+	for _, operation := range []command.Operation{write, write, command.CompileHandoverStep(command.HandoverStep{Slots: slots, Attempt: 1}, nil)} {
+		driver.Submit(router.Session{}, operation, func(reply []byte) { replies = append(replies, string(reply)) })
+	}
+	var batch inputs
+	driver.inbox.swapInputs(&batch)
+	driver.startOperations(batch.submissions)
+	if expected := []string{string(router.ReplyOverloaded)}; !slices.Equal(replies, expected) {
+		t.Errorf("the replies are %q; expected only that of the second write, %q", replies, expected)
+	}
+	if waitingCount, availableCost := len(driver.admission.waiting), driver.admission.getAvailableCost(); waitingCount != 1 || availableCost >= 0 {
+		t.Errorf("%d operations wait, and the available cost is %d; expected the first write to wait, and the step to be charged", waitingCount, availableCost)
 	}
 }
