@@ -90,6 +90,16 @@ func (n *node) proposeMembership(ctx context.Context, v *view, next *membership.
 	if proposer.Highest.Value != nil {
 		vote.Value = proposer.Highest.Value
 	}
+	var chosen membership.Membership
+	if err := json.Unmarshal(vote.Value, &chosen); err != nil {
+		return err
+	}
+	isOwn := string(vote.Value) == string(proposed)
+	if !isOwn {
+		if err := n.repeatDrain(ctx, v, &chosen); err != nil {
+			return fmt.Errorf("an unfinished earlier step must be completed first: %w", err)
+		}
+	}
 	var learner paxos.Learner
 	learner.AddProposal(vote)
 	for site, state := range n.collectVotes(ctx, v, vote) {
@@ -100,11 +110,7 @@ func (n *node) proposeMembership(ctx context.Context, v *view, next *membership.
 	if learner.GetChosen(siteCount) == nil {
 		return errNoMajority
 	}
-	var chosen membership.Membership
-	if err := json.Unmarshal(vote.Value, &chosen); err != nil {
-		return err
-	}
-	if err := n.adoptMembership(&chosen); err != nil || string(vote.Value) == string(proposed) {
+	if err := n.adoptMembership(&chosen); err != nil || isOwn {
 		return err
 	}
 	return errMembershipChanged

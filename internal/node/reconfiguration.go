@@ -172,6 +172,19 @@ func (r *stepRun) runAction(ctx context.Context) error {
 	}
 }
 
+// repeatDrain runs ActionDrain for the replicas that next, the step of an earlier ballot, stops. The other actions
+// establish facts that stay true, but the redundancy that this one checked may be gone.
+func (n *node) repeatDrain(ctx context.Context, v *view, next *membership.Membership) error {
+	step := &membership.Step{Action: membership.ActionDrain}
+	for _, assignment := range next.Partitions {
+		if assignment.State == membership.StateStopped && !v.membership.FindPartition(assignment.ID).IsStopped(assignment.MovingSite) {
+			step.Site, step.Partitions = assignment.MovingSite, append(step.Partitions, assignment.ID)
+		}
+	}
+	run := stepRun{coordinator: &coordinator{node: n}, Step: step, view: v, failures: n.exchangeWithMembers(ctx, v)}
+	return run.runAction(ctx)
+}
+
 func (r *stepRun) forEachStepPartition(ctx context.Context, operation func(context.Context, *membership.Partition) error) error {
 	return runForPartitions(r.Partitions, func(_ int, id placement.PartitionID) error {
 		if err := operation(ctx, r.view.membership.FindPartition(id)); err != nil {
