@@ -16,6 +16,7 @@ import (
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/paxos"
+	"github.com/vurelia/onetrip/internal/transport"
 )
 
 // This file keeps the node's membership current. Only agreed memberships are ever passed between
@@ -62,6 +63,7 @@ func (n *node) setUpMembership() error {
 	n.addRoutes(admin.NewJSONRoute("GET /membership", admin.AccessReadOnly, func(context.Context, struct{}) (*membership.Membership, error) {
 		return n.getMembership(), nil
 	}))
+	n.setUpFounding()
 	n.setUpReconfiguration()
 	n.addTask(n.followMembership)
 	n.addTask(n.retryDeletions)
@@ -113,6 +115,7 @@ func (n *node) replaceView(previous *view, next *membership.Membership) error {
 		return err
 	}
 	n.view.Store(v)
+	n.transport.SetFounding(transport.FoundingID(next.Founding))
 	startReplicas(v)
 	peers := v.placement.GetPeers(n.self)
 	n.injector.Reconfigure(v.cluster)
@@ -131,9 +134,9 @@ func (n *node) stopMembership() error {
 	return closeReplicas(n.view.Load().replicas)
 }
 
-func (n *node) serveExchange(_ context.Context, request membershipExchange) (membershipExchange, error) {
+func (n *node) serveExchange(ctx context.Context, request membershipExchange) (membershipExchange, error) {
 	if request.Membership != nil {
-		if err := n.adoptMembership(request.Membership); err != nil {
+		if err := n.receiveMembership(ctx, request.Membership); err != nil {
 			return membershipExchange{}, err
 		}
 	}
@@ -155,7 +158,7 @@ func (n *node) exchangeMembership(ctx context.Context, peer config.NodeID) error
 	if err != nil || response.Membership == nil {
 		return err
 	}
-	return n.adoptMembership(response.Membership)
+	return n.receiveMembership(ctx, response.Membership)
 }
 
 // exchangeWithMembers returns, by name, the errors of the members that may lack the node's membership.

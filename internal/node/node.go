@@ -95,6 +95,7 @@ func (n *node) assembleParts(file *config.Cluster) error {
 	n.transport = transport.New(transport.Options{
 		Cluster: cluster, Self: n.self, Peers: peers, Injector: n.injector, Logger: n.logger, Identity: n.access.identity,
 	})
+	n.transport.SetFounding(transport.FoundingID(current.Founding))
 	n.monitor = clock.NewMonitor(n.transport, cluster, n.self, peers, n.injector)
 	v, err := n.buildView(&view{membership: current, cluster: cluster}, current)
 	if err != nil {

@@ -18,7 +18,8 @@ const (
 	lengthOffset   = 4
 	channelOffset  = 8
 	sendTimeOffset = 9
-	headerSize     = 17
+	foundingOffset = 17
+	headerSize     = 25
 )
 
 var (
@@ -30,6 +31,8 @@ type frame struct {
 	channel Channel
 	// sendTime is the machine's clock in Unix nanoseconds if injection is on, and otherwise 0.
 	sendTime int64
+	// founding is the sender's, when it queued the frame.
+	founding FoundingID
 	payload  []byte
 }
 
@@ -41,6 +44,7 @@ func appendFrame(buffer []byte, f frame) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(f.payload)))
 	buffer = append(buffer, byte(f.channel))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(f.sendTime))
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(f.founding))
 	buffer = append(buffer, f.payload...)
 	checksum := crc32.Checksum(buffer[start+lengthOffset:], castagnoliTable)
 	binary.LittleEndian.PutUint32(buffer[start+checksumOffset:], checksum)
@@ -74,5 +78,6 @@ func (d *frameDecoder) readFrame() (frame, error) {
 	if expected := binary.LittleEndian.Uint32(header[checksumOffset:]); checksum != expected {
 		return frame{}, fmt.Errorf("%w: checksum is %08x; expected %08x", errMalformedFrame, checksum, expected)
 	}
-	return frame{channel: channel, sendTime: int64(binary.LittleEndian.Uint64(header[sendTimeOffset:])), payload: payload}, nil
+	sendTime, founding := binary.LittleEndian.Uint64(header[sendTimeOffset:]), binary.LittleEndian.Uint64(header[foundingOffset:])
+	return frame{channel: channel, sendTime: int64(sendTime), founding: FoundingID(founding), payload: payload}, nil
 }

@@ -18,7 +18,7 @@ import (
 // dialer's frame is a hello. The acceptor's is empty, or the text of its reason to refuse.
 const (
 	protocolMagic   = "ONETRIP"
-	protocolVersion = 2
+	protocolVersion = 3
 
 	maxHandshakeSize = 4096
 	connectTimeout   = time.Second

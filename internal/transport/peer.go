@@ -188,8 +188,12 @@ func (p *peer) deliverFrames(reader *fiber.Fiber, socket fiber.Socket) error {
 		if err != nil {
 			return err
 		}
-		if handler := t.frameHandlers[received.channel]; handler != nil && (!isDelayed || p.delayFrame(reader, received)) {
+		switch handler := t.frameHandlers[received.channel]; {
+		case handler == nil || isDelayed && !p.delayFrame(reader, received):
+		case received.founding == t.getFounding():
 			handler(p.id, received.payload)
+		case t.foundingHandler != nil:
+			t.foundingHandler(p.id)
 		}
 	}
 }

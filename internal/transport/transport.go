@@ -71,10 +71,12 @@ type Transport struct {
 	membership      atomic.Pointer[membership]
 	membershipMutex sync.Mutex // serializes changes, and guards isServing
 	isServing       bool
+	founding        atomic.Uint64
 
 	frameHandlers      [channelCount]func(from config.NodeID, payload []byte)
 	connectionHandlers []func(peer config.NodeID, isConnected bool)
 	streamHandler      func(from config.NodeID, connection net.Conn)
+	foundingHandler    func(from config.NodeID)
 
 	ctx          context.Context // ends at Close
 	cancel       context.CancelFunc
@@ -122,7 +124,7 @@ func (t *Transport) Send(to config.NodeID, channel Channel, payload []byte) bool
 	if sender == nil || len(payload) > MaxPayloadSize {
 		return false
 	}
-	outgoing := frame{channel: channel, payload: payload}
+	outgoing := frame{channel: channel, founding: t.getFounding(), payload: payload}
 	if t.options.Injector != nil {
 		outgoing.sendTime = time.Now().UnixNano()
 	}

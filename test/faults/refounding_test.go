@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/vurelia/onetrip/internal/localcluster"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
@@ -49,4 +51,50 @@ func TestNodeOfEarlierFoundingChangesNothing(t *testing.T) {
 	c.ApplyFault("start", "mumbai")
 	c.waitUntilReady("mumbai/1")
 	c.checkWrites("mumbai/1")
+}
+
+// An empty node starts while only a node of the lost cluster answers. Neither may use the other.
+func TestEmptyNodeJoinsOnlyTheCurrentFounding(t *testing.T) {
+	c := startCluster(t, 5, localcluster.Options{})
+	returning, empty, others := c.sites[0], c.sites[1], c.sites[2:]
+	backup := t.TempDir()
+	c.ApplyFault("kill", returning)
+	c.checkError(os.CopyFS(backup, os.DirFS(c.getNode(returning).DataDirectory)))
+	c.ApplyFault("wipe", c.sites...)
+	c.ApplyFault("start", c.sites...)
+	c.waitUntil("the second founding", c.getAdmin(empty).Initialize)
+	c.waitUntilReady(c.sites...)
+	c.writeAtTargets(100, others...)
+	c.ApplyFault("wipe", returning)
+	c.checkError(os.CopyFS(c.getNode(returning).DataDirectory, os.DirFS(backup)))
+	c.ApplyFault("start", returning)
+
+	client := redis.NewClient(&redis.Options{Addr: c.getNode(returning).ClientAddress, ReadTimeout: adminTimeout})
+	defer func() { _ = client.Close() }()
+	c.waitUntil("a refusal at the returned node", func(ctx context.Context) error {
+		switch err := client.Set(ctx, "key", "value", 0).Err(); {
+		case err == nil:
+			t.Fatal("the new cluster has executed a write from a node of the lost one")
+		case !strings.HasPrefix(err.Error(), "NOQUORUM"):
+			return err
+		}
+		return nil
+	})
+
+	c.ApplyFault("wipe", empty)
+	c.ApplyFault("pause", others...)
+	c.ApplyFault("start", empty)
+	c.waitUntil("a refusal of the lost cluster's founding", func(context.Context) error {
+		if c.getMembership(empty).Version != 0 {
+			t.Fatal("the empty node has adopted the founding of the lost cluster")
+		}
+		output, err := os.ReadFile(localcluster.GetLogPath(c.GetDataDirectory(), c.getNode(empty).Name))
+		if err == nil && !strings.Contains(string(output), "3 did not answer") {
+			err = errors.New("its log has none")
+		}
+		return err
+	})
+	c.ApplyFault("resume", others...)
+	c.waitUntilReady(empty)
+	c.checkWrites(empty)
 }

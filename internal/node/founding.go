@@ -1,0 +1,98 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/membership"
+)
+
+// This file selects the founding that a node without one joins. A node of a lost cluster may offer its own first.
+
+const (
+	methodGetFounding method = "get-founding"
+	// maxPolledNodesPerSite keeps the calls of a founding linear in the cluster's size.
+	maxPolledNodesPerSite = 3
+)
+
+func (n *node) setUpFounding() {
+	addMethod(n, methodGetFounding, func(context.Context, struct{}) (membership.FoundingID, error) {
+		return n.getMembership().Founding, nil
+	})
+	n.transport.HandleOtherFounding(func(from config.NodeID) {
+		if n.getMembership().Version == 0 {
+			n.requestMembership(from)
+		}
+	})
+}
+
+// receiveMembership is adoptMembership for a membership from a peer.
+func (n *node) receiveMembership(ctx context.Context, received *membership.Membership) error {
+	if v := n.view.Load(); v.membership.Version == 0 {
+		if err := n.pollFounding(ctx, v, received.Founding); err != nil {
+			return err
+		}
+	}
+	return n.adoptMembership(received)
+}
+
+// foundingTally classifies the sites by their nodes' answers about an offered founding.
+type foundingTally struct {
+	answered, supporting, conflicting knowledge.SiteSet
+}
+
+// checkSupport returns nil if more sites have the offered founding than have another or have not answered. That
+// holds for every founding with a majority of the sites, and for a new one while all other nodes are empty.
+func (t foundingTally) checkSupport(siteCount int) error {
+	// The node that made the offer may not be among those polled.
+	supportCount, silentCount := max(t.supporting.Count(), 1), siteCount-t.answered.Count()
+	if supportCount > t.conflicting.Count()+silentCount {
+		return nil
+	}
+	return fmt.Errorf("the offered founding is not adopted yet: %d sites have it, %d have another founding, and %d did not answer",
+		supportCount, t.conflicting.Count(), silentCount)
+}
+
+// pollFounding asks nodes of every site for their founding, and returns nil if this node may join offered.
+func (n *node) pollFounding(ctx context.Context, v *view, offered membership.FoundingID) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		site     knowledge.Site
+		founding membership.FoundingID
+		err      error
+	}
+	siteCount, callCount := len(v.cluster.Sites), 0
+	answers := make(chan answer, siteCount*maxPolledNodesPerSite)
+	for site := range knowledge.Site(siteCount) {
+		others := slices.DeleteFunc(slices.Clone(v.placement.GetSiteNodes(site)), func(id config.NodeID) bool { return id == n.self })
+		for _, id := range others[:min(len(others), maxPolledNodesPerSite)] {
+			callCount++
+			go func() {
+				founding, err := callNode[membership.FoundingID](ctx, n, id, methodGetFounding, struct{}{})
+				answers <- answer{site, founding, err}
+			}()
+		}
+	}
+	var tally foundingTally
+	tally.answered = tally.answered.With(v.cluster.GetSite(n.self))
+	for ; callCount > 0 && tally.supporting.Count() < knowledge.GetMajority(siteCount); callCount-- {
+		received := <-answers
+		if received.err != nil {
+			continue
+		}
+		tally.answered = tally.answered.With(received.site)
+		if received.founding == offered {
+			tally.supporting = tally.supporting.With(received.site)
+		} else if received.founding.ConflictsWith(offered) {
+			tally.conflicting = tally.conflicting.With(received.site)
+		}
+	}
+	if tally.supporting.Count() >= knowledge.GetMajority(siteCount) {
+		return nil
+	}
+	return tally.checkSupport(siteCount)
+}
