@@ -96,6 +96,8 @@ func (n *node) adoptMembership(next *membership.Membership) error {
 		return errOtherFounding
 	} else if err := checkMembership(next, previous.cluster, n.self); err != nil {
 		return err
+	} else if err := n.checkStoresUnlocked(previous, next); err != nil {
+		return err
 	}
 	err := n.replaceView(previous, next)
 	if err != nil {

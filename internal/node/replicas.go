@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -61,6 +62,21 @@ func (n *node) buildView(previous *view, next *membership.Membership) (*view, er
 		v.replicas[id], v.partitions[id] = hosted, hosted.partition
 	}
 	return v, nil
+}
+
+// checkStoresUnlocked returns an error if buildView would open a store of which an earlier replica still has a
+// snapshot. The node then keeps its membership, as if it had not yet heard of next.
+func (n *node) checkStoresUnlocked(previous *view, next *membership.Membership) error {
+	name, site := previous.cluster.Nodes[n.self].Name, previous.cluster.GetSite(n.self)
+	for _, assignment := range next.Partitions {
+		if assignment.Nodes[site] != name || assignment.IsStopped(site) || previous.partitions[assignment.ID] != nil {
+			continue
+		}
+		if err := n.storage.checkUnlocked(assignment.ID); err != nil {
+			return fmt.Errorf("membership %d is deferred, because the store of partition %d is still being read: %w", next.Version, assignment.ID, err)
+		}
+	}
+	return nil
 }
 
 func (n *node) openReplica(v *view, id placement.PartitionID) (*replicaProcess, error) {

@@ -144,17 +144,22 @@ func (s *storage) dropRecords(id placement.PartitionID) error {
 	return nil
 }
 
+// checkUnlocked returns an error while a store, or a snapshot of it, is open. It creates a missing directory.
+func (s *storage) checkUnlocked(id placement.PartitionID) error {
+	lock, err := diskfile.LockDirectory(vfs.Default, s.getStoreDirectory(id))
+	if err != nil {
+		return err
+	}
+	return lock.Close()
+}
+
 // deleteStore also deletes a damaged copy that was quarantined. It does nothing while an open snapshot keeps the
 // store locked, since the reader would find tables missing and stop the node.
 func (s *storage) deleteStore(id placement.PartitionID) error {
 	directory, deleted := s.getStoreDirectory(id), filepath.Join(s.directory, deletedName)
-	lock, err := diskfile.LockDirectory(vfs.Default, directory)
-	if err != nil {
+	if err := s.checkUnlocked(id); err != nil {
 		s.logger.Info("deferring the deletion of a store", "partition", id, "cause", err)
 		return nil
-	}
-	if err := lock.Close(); err != nil {
-		return err
 	}
 	s.logger.Info("deleting the store of a replica that has left this node", "partition", id)
 	if err := os.Rename(directory, deleted); err != nil {
