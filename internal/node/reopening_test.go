@@ -5,23 +5,23 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/machine"
 	"github.com/vurelia/onetrip/internal/membership"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 // A move is undone while a backup still reads the old replica, whose store the new one must open.
 func TestMembershipIsDeferredWhileSnapshotLocksItsStore(t *testing.T) {
 	cluster := newCluster(t)
 	opened, err := openNodeStorage(t, cluster)
-	disktest.RequireNoError(t, err)
-	defer func() { disktest.RequireNoError(t, opened.close()) }()
+	testutil.RequireNoError(t, err)
+	defer func() { testutil.RequireNoError(t, opened.close()) }()
 	stateMachine, _, err := opened.openMachine(0)
-	disktest.RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	snapshots := make(chan *machine.Snapshot)
 	stateMachine.TakeSnapshot(func(snapshot *machine.Snapshot) { snapshots <- snapshot })
 	snapshot := <-snapshots
-	disktest.RequireNoError(t, stateMachine.Close())
+	testutil.RequireNoError(t, stateMachine.Close())
 
 	fenced, joining := membership.New(cluster, 3), membership.New(cluster, 4)
 	fenced.Partitions[0].State, joining.Partitions[0].State = membership.StateFenced, membership.StateJoining
@@ -35,5 +35,5 @@ func TestMembershipIsDeferredWhileSnapshotLocksItsStore(t *testing.T) {
 		t.Errorf("the stored membership is %+v, with error %v; expected none", stored, err)
 	}
 	snapshot.Close()
-	disktest.RequireNoError(t, n.checkStoresUnlocked(previous, joining))
+	testutil.RequireNoError(t, n.checkStoresUnlocked(previous, joining))
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/transport/transporttest"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 func TestFramesPassOnlyWithinOneFounding(t *testing.T) {
@@ -16,7 +16,7 @@ func TestFramesPassOnlyWithinOneFounding(t *testing.T) {
 		sender.SetFounding(test.sent)
 		receiver.SetFounding(test.own)
 		sender.sendText(t, "other founding")
-		if from := transporttest.ReceiveValue(t, drops); from != receiver.peer {
+		if from := testutil.ReceiveValue(t, drops); from != receiver.peer {
 			t.Errorf("dropped a frame from node %d; expected node %d", from, receiver.peer)
 		}
 		sender.SetFounding(test.own)
