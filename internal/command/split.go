@@ -27,14 +27,23 @@ func (o *Operation) MaySpanSlots() bool {
 // split again. If partIndexes is nil, the reply is the sum of the parts' replies. Otherwise it is an array
 // whose element i is the next element of the reply to parts[partIndexes[i]].
 func SplitRead(operation Operation, table slotmap.Table) (parts []Operation, partIndexes []uint16, err error) {
+	return splitRead(operation, splitter{table: table, indexes: map[int]uint16{}})
+}
+
+// SplitReadBySlot is SplitRead with one part for each slot, for an operation with keys.
+func SplitReadBySlot(operation Operation, table slotmap.Table) (parts []Operation, partIndexes []uint16, err error) {
+	return splitRead(operation, splitter{table: table, indexes: map[int]uint16{}, isBySlot: true})
+}
+
+func splitRead(operation Operation, s splitter) (parts []Operation, partIndexes []uint16, err error) {
 	var decoded program
 	if err := decoded.decode(operation.Payload); err != nil {
 		return nil, nil, err
 	}
-	read, s := decoded.instructions[0], splitter{table: table, indexes: map[int]uint16{}}
+	read := decoded.instructions[0]
 	switch read.opcode {
 	case opcodeScan:
-		run := table.FindRun(operation.Slot)
+		run := s.table.FindRun(operation.Slot)
 		run.First = operation.Slot
 		read.options, read.lowerBound = read.options|optionLowerBound, (int64(run.Last)+1)<<32
 		return []Operation{buildPart(operation.Kind, read, slotmap.Table{run})}, nil, nil
@@ -49,29 +58,34 @@ func SplitRead(operation Operation, table slotmap.Table) (parts []Operation, par
 	}
 }
 
-// splitter groups slots by their owner.
+// splitter groups slots by their owner, unless isBySlot is set.
 type splitter struct {
-	table   slotmap.Table
-	indexes map[int]uint16 // into claims, by the result of getGroup
-	claims  []slotmap.Table
+	isBySlot bool
+	table    slotmap.Table
+	indexes  map[int]uint16 // into claims, by the result of getGroup
+	claims   []slotmap.Table
 }
 
-// getGroup returns the owner of run, or -1 if that is unknown.
-func getGroup(run slotmap.Run) int {
-	if run.Version == 0 {
-		return -1
+// getGroup returns slot if isBySlot is set, and otherwise its owner, or -1 if that is unknown.
+func (s *splitter) getGroup(slot uint16) int {
+	if s.isBySlot {
+		return int(slot)
 	}
-	return int(run.Owner)
+	if run := s.table.FindRun(slot); run.Version != 0 {
+		return int(run.Owner)
+	}
+	return -1
 }
 
 // addSlot must be called in ascending order of slot.
 func (s *splitter) addSlot(slot uint16) {
 	run := s.table.FindRun(slot)
 	run.First, run.Last = slot, slot
-	index, isPresent := s.indexes[getGroup(run)]
+	group := s.getGroup(slot)
+	index, isPresent := s.indexes[group]
 	if !isPresent {
 		index, s.claims = uint16(len(s.claims)), append(s.claims, nil)
-		s.indexes[getGroup(run)] = index
+		s.indexes[group] = index
 	}
 	s.claims[index] = s.claims[index].Append(run)
 }
@@ -113,7 +127,7 @@ func (s *splitter) splitKeys(operation Operation, read instruction) (parts []Ope
 	}
 	keys, partIndexes := make([][][]byte, len(s.claims)), make([]uint16, len(slots))
 	for keyIndex, slot := range slots {
-		index := s.indexes[getGroup(s.table.FindRun(slot))]
+		index := s.indexes[s.getGroup(slot)]
 		keys[index], partIndexes[keyIndex] = append(keys[index], read.words[keyIndex]), index
 	}
 	for index, claims := range s.claims {

@@ -60,7 +60,9 @@ func newCore(options Options, getRoundTrip func(config.NodeID) (time.Duration, b
 		},
 		newLocalCallback: newLocalCallback,
 		flows:            map[flowKey]*flow{},
-		slotRouting:      slotRouting{owners: listOwners(nil), holds: map[Session]*hold{}, hasServed: map[placement.PartitionID]bool{}},
+		slotRouting: slotRouting{
+			owners: listOwners(nil), holds: map[Session]*hold{}, multiSlotReads: map[sessionKey]*request{}, hasServed: map[placement.PartitionID]bool{},
+		},
 	}
 	c.reconfigure(options.Cluster, options.Placement, options.Locals)
 	return c

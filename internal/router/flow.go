@@ -93,7 +93,8 @@ type request struct {
 
 	flow *flow // nil once the request has left its flow
 	next *request
-	// hold waits for this request, or is nil. isMoved is set once the request's task has gone there.
+	// hold waits for this request, or is nil. isMoved is set once the request's task has gone there, or was
+	// replaced by splitEarlierReads; its reply is then ignored.
 	hold    *hold
 	isMoved bool
 	// isHeldByLocal keeps a request from being reused until its replica has called localCallback.
@@ -141,6 +142,9 @@ func (c *core) startRequest(session Session, t *task) {
 	created := c.freeRequests.takeItem()
 	created.task = *t
 	f.appendRequest(created)
+	if created.hasSeveralSlots() {
+		c.addMultiSlotRead(created)
+	}
 	c.advanceFlow(f)
 }
 
@@ -229,9 +233,13 @@ func (c *core) answerRequest(r *request, reply []byte) {
 	if r.hold != nil {
 		c.finishAwaitedRequest(r, reply)
 	}
-	if !r.isMoved {
-		c.sendReply(r.requester, reply)
+	if r.isMoved {
+		return
 	}
+	if r.hasSeveralSlots() {
+		c.removeMultiSlotRead(r)
+	}
+	c.sendReply(r.requester, reply)
 }
 
 func (c *core) sendReply(to requester, reply []byte) {

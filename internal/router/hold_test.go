@@ -83,8 +83,8 @@ func (s *slotScript) expectReply(line, prefix string) {
 
 func (s *slotScript) expectIdle() {
 	s.t.Helper()
-	if len(s.flows) > 0 || len(s.holds) > 0 || s.requestBytes != 0 {
-		s.t.Errorf("%d flows, %d holds and %d bytes remain", len(s.flows), len(s.holds), s.requestBytes)
+	if len(s.flows) > 0 || len(s.holds) > 0 || len(s.multiSlotReads) > 0 || s.requestBytes != 0 {
+		s.t.Errorf("%d flows, %d holds, %d keys of reads and %d bytes remain", len(s.flows), len(s.holds), len(s.multiSlotReads), s.requestBytes)
 	}
 }
 
@@ -136,21 +136,47 @@ func TestReadIsSplitAgainWhenOneOfItsSlotsMoves(t *testing.T) {
 }
 
 func TestOvertakenReadIsRefused(t *testing.T) {
-	for _, isWriteAnsweredFirst := range []bool{false, true} {
+	s := newSlotScript(t)
+	s.submitLines("GET a", "STRLEN a")
+	s.expectSent("1:a", "1:a")
+	s.refuseAsMoved(0)
+	s.answerSent(1, ":0\r\n")
+	s.expectSent()
+	s.expectReply("GET a", "-NOQUORUM")
+	s.expectIdle()
+}
+
+// The write of d runs at the former owner of a, so the read of d cannot be repeated after it.
+func TestReadOfSeveralSlotsSurvivesMoveBesideOtherCommands(t *testing.T) {
+	for _, answerOrder := range [][]int{{0, 1, 2, 3, 4}, {4, 2, 0, 1, 3}, {0, 4, 3, 2, 1}, {1, 2, 4, 3, 0}} {
 		s := newSlotScript(t)
-		s.submitLines("MGET a d", "SET d 1")
-		s.expectSent("1:ad", "1:d=1")
-		if isWriteAnsweredFirst {
-			s.answerSent(1, "+OK\r\n")
+		s.submitLines("SET a 1", "MGET a d a", "SET d 2")
+		s.expectSent("1:a=1", "1:ada", "1:d", "1:aa", "1:d=2")
+		for _, index := range answerOrder {
+			if reply, isExecuted := map[int]string{2: "*1\r\n+d\r\n", 4: "+OK\r\n"}[index]; isExecuted {
+				s.answerSent(index, reply)
+			} else {
+				s.refuseAsMoved(index)
+			}
 		}
-		if s.refuseAsMoved(0); !isWriteAnsweredFirst {
-			s.answerSent(1, "+OK\r\n")
-		}
-		s.expectSent()
-		s.expectReply("MGET a d", "-NOQUORUM")
-		s.expectReply("SET d 1", "+OK")
+		s.expectSent("0:a=1", "0:aa")
+		s.answerSent(5, "+OK\r\n")
+		s.answerSent(6, "*2\r\n+a\r\n+a\r\n")
+		s.expectReply("MGET a d a", "*3\r\n+a\r\n+d\r\n+a\r\n")
+		s.expectReply("SET a 1", "+OK")
+		s.expectReply("SET d 2", "+OK")
 		s.expectIdle()
 	}
+}
+
+func TestReadOfSeveralSlotsIsSentOnceWithoutLaterCommandOnItsKeys(t *testing.T) {
+	s := newSlotScript(t)
+	s.submitLines("MGET a d", "SET {a}other 1")
+	s.expectSent("1:ad", "1:{a}other=1")
+	s.answerSent(0, "*2\r\n+a\r\n+d\r\n")
+	s.submitLines("SET d 2")
+	s.expectSent("1:d=2")
+	s.expectReply("MGET a d", "*2")
 }
 
 func TestRepliesOfPartsAreMerged(t *testing.T) {

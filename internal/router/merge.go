@@ -9,16 +9,22 @@ import (
 	"github.com/vurelia/onetrip/internal/resp"
 )
 
+var replyTooLarge = resp.AppendError(nil, fmt.Sprintf("ERR reply exceeds the limit of %d bytes (%d MiB)", command.MaxReplyBytes, command.MaxReplyBytes>>20))
+
 // newPartCallbacks returns a callback for each part of command.SplitRead. The last one to be called passes
 // the first error, or else the merged reply, to done.
 func newPartCallbacks(partCount int, partIndexes []uint16, done func(reply []byte)) []func(reply []byte) {
 	if partCount == 1 {
 		return []func([]byte){done}
 	}
-	var replyCount atomic.Int64
+	var replyCount, byteCount atomic.Int64
 	replies, callbacks := make([][]byte, partCount), make([]func([]byte), partCount)
 	for index := range callbacks {
 		callbacks[index] = func(reply []byte) {
+			// The framing of command.MaxReadKeys values is far below the limit, so these values exceed it.
+			if byteCount.Add(int64(len(reply))) > 2*command.MaxReplyBytes {
+				reply = replyTooLarge
+			}
 			replies[index] = reply
 			if replyCount.Add(1) == int64(partCount) {
 				done(mergeReplies(replies, partIndexes))
@@ -71,8 +77,7 @@ func interleaveArrays(replies [][]byte, partIndexes []uint16) []byte {
 		if totalBytes > command.MaxReplyBytes {
 			value, _ := resp.ParseReply(element) // SplitReply has validated element
 			if valueBytes += len(value.Text); valueBytes > command.MaxReplyBytes {
-				return resp.AppendError(nil, fmt.Sprintf("ERR reply exceeds the limit of %d bytes (%d MiB)",
-					command.MaxReplyBytes, command.MaxReplyBytes>>20))
+				return replyTooLarge
 			}
 		}
 		merged = append(merged, element...)

@@ -25,6 +25,8 @@ type slotRouting struct {
 	owners    []slotmap.Run
 	holds     map[Session]*hold
 	taskCount uint64
+	// multiSlotReads has each key of the unanswered requests for which hasSeveralSlots holds and isMoved does not.
+	multiSlotReads map[sessionKey]*request
 	// hasServed has the partitions whose replica at this site ListInterruptedPartitions has seen serving.
 	hasServed map[slotmap.PartitionID]bool
 }
@@ -93,7 +95,12 @@ func (c *core) routeTask(session Session, t *task) {
 		c.startOrHoldTask(session, t)
 		return
 	}
-	parts, partIndexes, err := command.SplitRead(*operation, c.table)
+	c.startParts(session, t, command.SplitRead, c.table)
+}
+
+// startParts divides the read of t by split, and answers it with the merged replies of the parts.
+func (c *core) startParts(session Session, t *task, split func(command.Operation, slotmap.Table) ([]command.Operation, []uint16, error), table slotmap.Table) {
+	parts, partIndexes, err := split(t.operation, table)
 	if err != nil {
 		c.sendReply(t.requester, formatMergeError(err))
 		return
@@ -104,6 +111,9 @@ func (c *core) routeTask(session Session, t *task) {
 }
 
 func (c *core) startOrHoldTask(session Session, t *task) {
+	if len(c.multiSlotReads) > 0 {
+		c.splitEarlierReads(session, t.operation.Keys)
+	}
 	isOwnerKnown := t.operation.Claims[0].Version != 0 && c.placement.HasPartition(t.operation.Partition)
 	if isOwnerKnown && (len(c.holds) == 0 || !c.holds[session].hasAnyKey(t.operation.Keys)) {
 		c.startRequest(session, t)
@@ -122,17 +132,12 @@ func (c *core) handleMovedReply(r *request, reply []byte) []byte {
 	if r.hold == nil { // The table was malformed, or did not supersede the claims.
 		return ReplyNoQuorum
 	}
-	// After one slot of a read has moved, later operations on its other slots still run.
-	for later := r.next; later != nil && r.operation.Claims.CountSlots() > 1; later = later.next {
-		switch {
-		case later.isMoved || !shareKey(r.operation.Keys, later.operation.Keys):
-		case later.state == stateAnswered:
-			return replyOvertaken
-		default:
-			c.awaitRequest(later)
+	if !r.isMoved {
+		if r.hasSeveralSlots() {
+			c.removeMultiSlotRead(r)
 		}
+		r.isMoved = true
+		c.holdTask(r.flow.key.session, &r.task)
 	}
-	r.isMoved = true
-	c.holdTask(r.flow.key.session, &r.task)
 	return reply
 }
