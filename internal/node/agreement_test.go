@@ -37,17 +37,17 @@ func TestUnfinishedStopIsCompletedOnlyWithRedundancy(t *testing.T) {
 	request := admin.ReconfigurationRequest{Target: membership.Target{Roster: current.Roster, PartitionCount: len(current.Partitions)}}
 	request.Target.Nodes = slices.Clone(current.Nodes)
 	request.Target.Nodes[0].Addresses.Client = "localhost:1"
-	runStep := func() (obstacle string, version membership.Version) {
+	runStep := func() (waitReason string, version membership.Version) {
 		var progress admin.ReconfigurationProgress
 		testutil.WaitUntil(t, "a step is attempted", func() bool {
 			return client.Call(t.Context(), http.MethodPost, "/reconfigure", request, &progress) == nil
 		})
 		adopted, err := client.GetMembership(t.Context())
 		testutil.RequireNoError(t, err)
-		return progress.Obstacle, adopted.Version
+		return progress.WaitReason, adopted.Version
 	}
-	if obstacle, version := runStep(); version != current.Version || !strings.Contains(obstacle, "other sites must serve it") {
-		t.Fatalf("the membership has version %d, and the obstacle is %q; expected version %d and a lack of redundancy", version, obstacle, current.Version)
+	if waitReason, version := runStep(); version != current.Version || !strings.Contains(waitReason, "other sites must serve it") {
+		t.Fatalf("the membership has version %d, and the step waits for %q; expected version %d and a lack of redundancy", version, waitReason, current.Version)
 	}
 
 	c.ApplyFault("start", "site2/1")

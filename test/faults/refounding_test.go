@@ -59,14 +59,14 @@ func TestEmptyNodeJoinsOnlyTheCurrentFounding(t *testing.T) {
 	returning, empty, others := c.sites[0], c.sites[1], c.sites[2:]
 	backup := t.TempDir()
 	c.ApplyFault("kill", returning)
-	c.checkError(os.CopyFS(backup, os.DirFS(c.getNode(returning).DataDirectory)))
+	testutil.RequireNoError(c.t, os.CopyFS(backup, os.DirFS(c.getNode(returning).DataDirectory)))
 	c.ApplyFault("wipe", c.sites...)
 	c.ApplyFault("start", c.sites...)
 	c.waitUntil("the second founding", c.getAdmin(empty).Initialize)
 	c.waitUntilReady(c.sites...)
 	c.writeAtTargets(100, others...)
 	c.ApplyFault("wipe", returning)
-	c.checkError(os.CopyFS(c.getNode(returning).DataDirectory, os.DirFS(backup)))
+	testutil.RequireNoError(c.t, os.CopyFS(c.getNode(returning).DataDirectory, os.DirFS(backup)))
 	c.ApplyFault("start", returning)
 
 	client := redis.NewClient(&redis.Options{Addr: c.getNode(returning).ClientAddress, ReadTimeout: adminTimeout})
