@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"sync"
 
 	"github.com/vurelia/onetrip/internal/admin"
@@ -12,6 +13,9 @@ import (
 
 // FindSurvivors implements admin.DataServer.
 func (s *dataServer) FindSurvivors(ctx context.Context, _ struct{}) ([]admin.Survivor, error) {
+	if s.node.getMembership().Version == 0 { // The file's placement may omit replicas that have moved.
+		return nil, fmt.Errorf("%w: the node has not learned the cluster's membership", admin.ErrUnavailable)
+	}
 	ids := s.node.getPlacement().GetPartitionIDs()
 	survivors := make([]admin.Survivor, len(ids))
 	var mutex sync.Mutex
