@@ -19,18 +19,40 @@ The three worst findings lie between two components, each of which was right by 
 The founding ID is drawn by one fixed node, because two concurrent `init` requests would otherwise split the cluster
 for good. Assigning it with the first agreed change would be too late: the new cluster is at risk at version 1.
 
+## Fixed in a second pass
+
+The first pass left the first six rows open, from reading alone. A second model reproduced each one. Every test was seen to fail
+without its fix.
+
+| Finding | Without the fix | Fix |
+| --- | --- | --- |
+| Only calls carried the founding ID. | `TestEmptyNodeJoinsOnlyTheCurrentFounding`: the new cluster **executed a write** that a node of the lost one forwarded. | Every frame carries the ID, and the transport drops any other. |
+| An empty node joined the founding that it heard of first. | The same test: it adopted the lost cluster's. | It polls up to three nodes of each site. The founding needs more sites than are silent or have another. |
+| A stop that a minority had accepted was chosen with no new check. | `TestUnfinishedStopIsCompletedOnlyWithRedundancy`: an address change stopped one of a partition's last two replicas, which **drops its log**. | A proposer that inherits a stop repeats the check and the drain. |
+| An expired entry of an import was skipped. | `TestFileImport`: the earlier entry and the stored value both survived. | It is written as a deletion, as `SET` with a past `PXAT` is. |
+| Handover steps passed through admission, whose limit the commands on fenced slots use up. | `TestHandoverStepBypassesFullAdmissionQueue`: the step got `-OVERLOADED`. | Steps start at once, and count against the clients' limit. |
+| An undone move opened a store that a snapshot still locked. | `TestMembershipIsDeferredWhileSnapshotLocksItsStore`: the node stopped. | The node keeps its older membership until the lock is free. |
+| A read of several slots was refused whole when one moved, after later commands on the others had run. | The promise check: 29 commands refused in one grow and one shrink, 5 of them writes. | The router sends the read again, split by slot, before a later command on one of its keys. |
+| A salvage through a node with no membership used the file's placement. With `--fill-from`, slots of survivors that it missed would come from the older backup. | Reading; the poll above makes such a node likelier. | That node refuses, and the command continues at another. |
+
+Options that were rejected on paper, and not measured:
+
+- **The founding ID in the handshake.** Every connection would have to end at `init`, and a handshake can race with the
+  adoption. Eight bytes a frame need no state.
+- **A majority of sites for an empty node.** At `init` one node has the founding, and after the loss of most disks a minority has.
+- **Ignoring a minority's accepted step** when a majority promised with no vote. Paxos allows it, but one acceptor that lost its
+  disk could then fork a chosen membership.
+- **Always splitting reads by slot.** 200 pipelined `MGET`s of 500 keys would be 100,000 operations, and overflow admission.
+  Delaying the later command instead would cost a round trip for each such pair.
+
 ## Open
 
-These come from reading, and none was reproduced.
-
-- Only calls carry the founding ID. An empty node adopts the founding that it hears of first. A router that finds no serving
-  replica can send a command to a node of the lost cluster, whose refusal carries higher slot versions. Those hints spread, and
-  last until all nodes are stopped together. A check in the transport would close the second gap.
-- If a move is undone at once while a snapshot of the old replica is open, the store is still locked. The node stops, and a
-  restart repairs that.
-- A step that only a minority accepted can be chosen much later, without a new check of redundancy.
-- Handover steps pass through admission, so a sustained overload can keep a fenced batch paused.
-- An import drops an expired entry, so an earlier entry of the same key wins.
+- Before `init`, a running node of a lost cluster has the only founding, and the empty nodes join it. That cannot be told from a
+  cluster that has lost most of its disks. `init` then refuses, and nothing is lost.
+- An inherited stop blocks every other change until its partition has the redundancy again. A lost node must then return under
+  its old name, on an empty disk if need be.
+- A handover step is still refused while the destination's store is backlogged, or its replica has 65,536 unfinished requests.
+- Pipelined reads of many slots that share keys are all split, and so reach admission's limit on waiting operations sooner.
 
 ## Found sound
 
@@ -43,6 +65,7 @@ These come from reading, and none was reproduced.
 | Transfers | A backup while slots move; repeated chunks; resumed jobs; the order of refunds and counters. |
 | Archive | No caller changes a copy; late votes reach the header; a census, a resend and the log read copies; discarding across chunks; the borrowed buffer. |
 | Standby, dormancy, admission | They change only the live sites, timeouts and refusals. Admission keeps order and returns each cost once. |
+| Second pass | The salvage's choice of copies; the nearest snapshot source; retained bytes of the archive; refusals of a replica that has left, which reach only requests with no attempt; key closes in a census; a proposal's single candidacy across a snapshot. |
 | Fibers, store | Lost wake-ups, descriptor reuse, the order of submissions with several workers; closing during a paced compaction; lookahead only prefetches. |
 
 The race detector reported nothing in the tests of `fiber`, `router`, `server`, `store`, `machine`, `partition`, `rowtable` and
