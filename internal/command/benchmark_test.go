@@ -7,6 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 // frozenState discards writes, so that every iteration does the same work and only the executor allocates.
@@ -68,7 +69,7 @@ func BenchmarkCompile(b *testing.B) {
 					_, err = command.Compile(commands[0], command.Options{})
 				}
 			}
-			requireNoError(b, err)
+			testutil.RequireNoError(b, err)
 		})
 	}
 }

@@ -67,7 +67,7 @@ type Operation struct {
 func CodeOperation(c *codec.Coder, operation *Operation) {
 	codec.Unsigned(c, &operation.Kind)
 	codec.Unsigned(c, &operation.Slot)
-	if operation.Kind > KindPartitionRead || operation.Slot >= SlotCount {
+	if operation.Kind > KindPartitionRead || operation.Slot >= slotmap.SlotCount {
 		c.Fail("operation has kind %d and slot %d, one of which is out of range", operation.Kind, operation.Slot)
 	}
 	codec.Unsigned(c, &operation.Partition)

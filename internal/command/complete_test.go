@@ -21,11 +21,11 @@ func TestSalvageFindsSlotsAtEveryStepOfHandover(t *testing.T) {
 			t.Errorf("after %s the complete slots are %v; expected %v", step, actual, expected)
 		}
 	}
-	destination.propose(command.CompileHandoverStep(command.HandoverStep{Slots: batch, Attempt: 1}, nil))
+	destination.proposeOperation(command.CompileHandoverStep(command.HandoverStep{Slots: batch, Attempt: 1}, nil))
 	checkSlots("the fence", original)
-	destination.propose(command.CompileHandoverStep(command.HandoverStep{Slots: batch, Attempt: 1, Sequence: 1, Result: command.SlotImported}, nil))
+	destination.proposeOperation(command.CompileHandoverStep(command.HandoverStep{Slots: batch, Attempt: 1, Sequence: 1, Result: command.SlotImported}, nil))
 	checkSlots("the import", fenced.Table)
-	source.propose(command.CompileHandoverStep(command.HandoverStep{Slots: batch, Attempt: 2}, nil))
+	source.proposeOperation(command.CompileHandoverStep(command.HandoverStep{Slots: batch, Attempt: 2}, nil))
 	checkSlots("the start of the deletion", fenced.Table)
 	destination = newDatabase(t)
 	checkSlots("the loss of the destination", slotmap.Table{{First: 10, Last: 19, Version: 1}})

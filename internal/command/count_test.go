@@ -31,7 +31,7 @@ func TestPartialKeyCountScansOnlyTheSmallerPart(t *testing.T) {
 			movedCount++
 		}
 	}
-	table := slotmap.Table{{Last: lastMovedSlot, Version: 2}, {First: lastMovedSlot + 1, Last: command.SlotCount - 1, Owner: 1, Version: 1}}
+	table := slotmap.Table{{Last: lastMovedSlot, Version: 2}, {First: lastMovedSlot + 1, Last: slotmap.SlotCount - 1, Owner: 1, Version: 1}}
 	parts, _, err := command.SplitRead(compileLine(t, "DBSIZE"), table)
 	if err != nil {
 		t.Fatal(err)

@@ -16,6 +16,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 var differentialSeeds = flag.Uint64("differential-seeds", 20, "number of random sequences to compare with Redis")
@@ -38,14 +39,14 @@ func startRedis(t *testing.T) *redisClient {
 		t.Skipf("the differential test needs redis-server 8.8 or later, not %s", output)
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	address := listener.Addr().(*net.TCPAddr)
-	requireNoError(t, listener.Close())
+	testutil.RequireNoError(t, listener.Close())
 	server := exec.CommandContext(t.Context(), "redis-server", "--bind", "127.0.0.1", "--port", strconv.Itoa(address.Port), "--save", "")
 	server.Dir = t.TempDir()
 	log, err := server.StdoutPipe()
-	requireNoError(t, err)
-	requireNoError(t, server.Start())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() }) // the end of t.Context kills it
 	for lines := bufio.NewScanner(log); !strings.Contains(lines.Text(), "Ready to accept connections"); {
 		if previous := lines.Text(); !lines.Scan() {
@@ -53,16 +54,9 @@ func startRedis(t *testing.T) *redisClient {
 		}
 	}
 	connection, err := net.DialTCP("tcp", nil, address)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
 	return &redisClient{t: t, connection: connection, reader: bufio.NewReader(connection)}
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func (c *redisClient) runCommand(arguments [][]byte) string {
@@ -71,7 +65,7 @@ func (c *redisClient) runCommand(arguments [][]byte) string {
 		request = fmt.Appendf(request, "$%d\r\n%s\r\n", len(argument), argument)
 	}
 	_, err := c.connection.Write(request)
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	return c.readReply()
 }
 
@@ -81,12 +75,12 @@ func (c *redisClient) runLine(line string) string {
 
 func (c *redisClient) readReply() string {
 	reply, err := c.reader.ReadString('\n')
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	length, _ := strconv.Atoi(strings.TrimSpace(reply[1:]))
 	if reply[0] == '$' && length >= 0 {
 		content := make([]byte, length+2)
 		_, err = io.ReadFull(c.reader, content)
-		requireNoError(c.t, err)
+		testutil.RequireNoError(c.t, err)
 		return reply + string(content)
 	}
 	for index := 0; reply[0] == '*' && index < length; index++ {

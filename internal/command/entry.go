@@ -13,7 +13,7 @@ type entry struct {
 	record
 	key  []byte
 	hash order.KeyHash
-	// storageKey has the entry's own capacity, which survives reset.
+	// storageKey has the entry's own capacity, which survives clearEntries.
 	storageKey []byte
 
 	// hadValue and storedDeadline describe the record in the State.
@@ -24,39 +24,39 @@ type entry struct {
 	next *entry
 }
 
-// markModified schedules the record for commit and invalidates every WATCH of the key.
+// markModified schedules the record for commitEntries and invalidates every WATCH of the key.
 func (e *entry) markModified() { e.isDirty, e.watchMarker = true, nil }
 
-// overwrite replaces the value, and drops the deadline and the refunds.
-func (e *entry) overwrite(value []byte) {
+// overwriteValue replaces the value, and drops the deadline and the refunds.
+func (e *entry) overwriteValue(value []byte) {
 	e.record = record{hasValue: true, value: value}
 	e.markModified()
 }
 
-// update replaces the value, and keeps the deadline and the refunds of an existing key.
-func (e *entry) update(value []byte) {
+// updateValue replaces the value, and keeps the deadline and the refunds of an existing key.
+func (e *entry) updateValue(value []byte) {
 	if !e.hasValue {
-		e.overwrite(value)
+		e.overwriteValue(value)
 		return
 	}
 	e.value = value
 	e.markModified()
 }
 
-// remove deletes the key, if it exists, and drops its refunds.
-func (e *entry) remove() {
+// removeValue deletes the key, if it exists, and drops its refunds.
+func (e *entry) removeValue() {
 	if e.hasValue {
 		e.record = record{}
 		e.markModified()
 	}
 }
 
-// persist drops the deadline and the refunds, and reports whether there were any.
-func (e *entry) persist() bool {
+// removeDeadline drops the deadline and the refunds, and reports whether there were any.
+func (e *entry) removeDeadline() bool {
 	if !e.hasValue || e.deadline == 0 && len(e.refunds) == 0 {
 		return false
 	}
-	e.overwrite(e.value)
+	e.overwriteValue(e.value)
 	return true
 }
 
@@ -70,7 +70,7 @@ type entrySet struct {
 	index map[order.KeyHash]*entry
 }
 
-func (s *entrySet) find(key []byte, hash order.KeyHash) *entry {
+func (s *entrySet) findEntry(key []byte, hash order.KeyHash) *entry {
 	if s.index != nil {
 		e := s.index[hash]
 		for e != nil && !bytes.Equal(e.key, key) {
@@ -86,7 +86,7 @@ func (s *entrySet) find(key []byte, hash order.KeyHash) *entry {
 	return nil
 }
 
-func (s *entrySet) add(key []byte, hash order.KeyHash) *entry {
+func (s *entrySet) addEntry(key []byte, hash order.KeyHash) *entry {
 	last := len(s.list)
 	s.list = slices.Grow(s.list, 1)[:last+1]
 	if s.list[last] == nil {
@@ -107,7 +107,7 @@ func (s *entrySet) add(key []byte, hash order.KeyHash) *entry {
 	return added
 }
 
-func (s *entrySet) reset() {
+func (s *entrySet) clearEntries() {
 	for _, e := range s.list {
 		*e = entry{storageKey: e.storageKey[:0]}
 	}
@@ -119,15 +119,15 @@ func (x *executor) buildRecordKey(key []byte, hash order.KeyHash) []byte {
 	return x.storageKey
 }
 
-// fetch returns the entry of key, expired or not, with one Get at its first access.
-func (x *executor) fetch(key []byte) *entry {
+// fetchEntry returns the entry of key, expired or not, with one Get at its first access.
+func (x *executor) fetchEntry(key []byte) *entry {
 	hash := order.HashKey(key)
-	if e := x.entries.find(key, hash); e != nil {
+	if e := x.entries.findEntry(key, hash); e != nil {
 		return e
 	}
-	e := x.entries.add(key, hash)
+	e := x.entries.addEntry(key, hash)
 	if encoded, isStored := x.state.Get(e.storageKey); isStored {
-		if err := e.decode(encoded); err != nil {
+		if err := e.decodeRecord(encoded); err != nil {
 			x.failure, e.record = cmp.Or(x.failure, err), record{}
 		}
 		e.hadValue, e.storedDeadline = e.hasValue, e.deadline
@@ -135,25 +135,25 @@ func (x *executor) fetch(key []byte) *entry {
 	return e
 }
 
-// load returns the entry of key, as absent if it is past its deadline.
-func (x *executor) load(key []byte) *entry {
+// loadEntry returns the entry of key, as absent if it is past its deadline.
+func (x *executor) loadEntry(key []byte) *entry {
 	if x.isReading {
-		x.entries.reset()
+		x.entries.clearEntries()
 	}
-	e := x.fetch(key)
+	e := x.fetchEntry(key)
 	if e.isExpired(x.now) {
 		if x.isReading {
 			x.hasSeenExpired = x.hasSeenExpired || e.hasValue
 			e.record = record{}
 		} else {
-			x.expire(e)
+			x.expireEntry(e)
 		}
 	}
 	return e
 }
 
-// commit writes the modified entries and their rows of the expiry index.
-func (x *executor) commit() {
+// commitEntries writes the modified entries and their rows of the expiry index.
+func (x *executor) commitEntries() {
 	var keyCountDelta int64
 	for _, e := range x.entries.list {
 		if !e.isDirty {

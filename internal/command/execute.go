@@ -6,11 +6,12 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/order"
 )
 
 // executor holds the state of one call of Execute or Read. Modifications stay in entries until
-// commit, so a proposal that fails or finds an undeclared key changes nothing.
+// commitEntries, so a proposal that fails or finds an undeclared key changes nothing.
 type executor struct {
 	state    State
 	position order.Position
@@ -28,8 +29,10 @@ type executor struct {
 	failure error
 
 	entries entrySet
-	// Reusable buffers. digits holds the values of modified counters until commit.
+	// Reusable buffers. digits holds the values of modified counters until commitEntries.
 	storageKey, expiryKey, encoded, digits []byte
+	// decoder is a field so that decodeRow does not allocate it.
+	decoder codec.Coder
 }
 
 var executorPool = sync.Pool{New: func() any { return new(executor) }}
@@ -38,12 +41,12 @@ var executorPool = sync.Pool{New: func() any { return new(executor) }}
 func acquireExecutor(state State, now order.Timestamp, payload []byte) (*executor, error) {
 	x := executorPool.Get().(*executor)
 	x.state, x.now = state, convertTimestamp(now)
-	return x, x.program.decode(payload)
+	return x, x.program.decodePayload(payload)
 }
 
-func (x *executor) release() {
-	x.program.reset()
-	x.entries.reset()
+func (x *executor) returnToPool() {
+	x.program.clearProgram()
+	x.entries.clearEntries()
 	x.reply = replyWriter{buffer: x.reply.buffer[:0]}
 	x.state, x.declared, x.undeclared, x.failure = nil, nil, nil, nil
 	x.isReading, x.hasSeenExpired, x.digits = false, false, x.digits[:0]
@@ -57,7 +60,7 @@ func (x *executor) release() {
 // proposed again with them. Otherwise reply is the RESP2 reply, or nil if needsReply is false.
 func Execute(state State, position order.Position, declared []order.KeyHash, payload []byte, needsReply bool) (reply []byte, undeclared []order.KeyHash) {
 	x, err := acquireExecutor(state, position.Timestamp, payload)
-	defer x.release()
+	defer x.returnToPool()
 	x.position, x.declared, x.failure = position, declared, err
 	x.reply.isDiscarding = !needsReply
 	switch {
@@ -84,7 +87,7 @@ func Execute(state State, position order.Position, declared []order.KeyHash, pay
 // or payload is a write, and it must run as a proposal. A stale or partition read is always ok.
 func Read(state State, now order.Timestamp, payload []byte) (reply []byte, ok bool) {
 	x, err := acquireExecutor(state, now, payload)
-	defer x.release()
+	defer x.returnToPool()
 	x.isReading, x.failure = true, err
 	if err == nil {
 		if !x.program.isReadOnly() {
@@ -114,14 +117,14 @@ func (x *executor) executeProgram() (isApplied bool) {
 	x.loadKeys()
 	if isApplied = x.evaluateWatches() && x.evaluateChecks(); isApplied {
 		if isApplied = x.runInstructions(); !isApplied {
-			x.entries.reset()
+			x.entries.clearEntries()
 			x.loadKeys()
 		}
 	}
 	if x.undeclared != nil || x.failure != nil {
 		return false
 	}
-	x.commit()
+	x.commitEntries()
 	return isApplied
 }
 
@@ -131,14 +134,14 @@ func (x *executor) loadKeys() {
 		return // one key, which the instruction loads before anything else
 	}
 	for key := range x.program.iterateKeys() {
-		x.load(key)
+		x.loadEntry(key)
 	}
 }
 
 // evaluateWatches reports whether no watched key was modified, and replies if one was.
 func (x *executor) evaluateWatches() bool {
 	for index := 0; index < len(x.program.watches); index += 2 {
-		marker := x.load(x.program.watches[index]).watchMarker
+		marker := x.loadEntry(x.program.watches[index]).watchMarker
 		if marker == nil || !bytes.Equal(marker, x.program.watches[index+1]) {
 			x.reply.writeConstant(replyNullArray)
 			return false
@@ -151,7 +154,7 @@ func (x *executor) evaluateWatches() bool {
 func (x *executor) evaluateChecks() bool {
 	for index := range x.program.instructions {
 		check := &x.program.instructions[index]
-		if check.opcode == opcodeCheck && !check.isSatisfiedBy(&x.load(check.words[0]).record) {
+		if check.opcode == opcodeCheck && !check.isSatisfiedBy(&x.loadEntry(check.words[0]).record) {
 			x.reply.writeError(fmt.Errorf("CHECKFAILED %d %s", index, quoteText(check.words[0], MaxKeyBytes)))
 			return false
 		}
@@ -183,7 +186,7 @@ func (x *executor) runInstructions() bool {
 	default:
 		return true
 	}
-	x.reply.reset()
+	x.reply.clearBuffer()
 	x.reply.writeError(err)
 	return false
 }
@@ -209,7 +212,7 @@ func (x *executor) runInstruction(i *instruction) {
 	case opcodeWriteRows:
 		x.reply.writeError(errors.New("ERR malformed payload: row write inside a transaction"))
 	default:
-		x.runKeyInstruction(i, x.load(i.words[0]))
+		x.runKeyInstruction(i, x.loadEntry(i.words[0]))
 	}
 }
 
@@ -230,7 +233,7 @@ func (x *executor) runKeyInstruction(i *instruction, e *entry) {
 		x.runSet(i, e)
 	case opcodeGetDelete:
 		x.reply.writeValue(&e.record)
-		e.remove()
+		e.removeValue()
 	case opcodeGetExpire:
 		x.reply.writeValue(&e.record)
 		x.applyDeadlineOptions(i, e)
@@ -243,7 +246,7 @@ func (x *executor) runKeyInstruction(i *instruction, e *entry) {
 	case opcodeExpire:
 		x.runExpire(i, e)
 	case opcodePersist:
-		x.reply.writeBoolean(e.persist())
+		x.reply.writeBoolean(e.removeDeadline())
 	case opcodeOnExpire:
 		x.runOnExpire(i, e)
 	case opcodeWatch:
@@ -258,18 +261,4 @@ func selectByPresence[T any](e *entry, ifPresent, ifAbsent T) T {
 		return ifPresent
 	}
 	return ifAbsent
-}
-
-// VisitStorageKeys visits the storage keys that Execute or Read will Get for payload, except
-// refund counters. storageKey is valid only during the call of visit.
-func VisitStorageKeys(payload []byte, visit func(storageKey []byte)) {
-	x, err := acquireExecutor(nil, 0, payload)
-	defer x.release()
-	if err != nil {
-		return
-	}
-	for key := range x.program.iterateKeys() {
-		visit(x.buildRecordKey(key, order.HashKey(key)))
-	}
-	x.program.visitTokenRows(visit)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 var onetripTemplates = slices.Concat(sharedTemplates, slices.Repeat([]string{
@@ -84,11 +85,11 @@ func TestReadMatchesExecute(t *testing.T) {
 		database, random := generateHistory(t, seed), newGenerator(seed, 8)
 		for _, template := range sharedTemplates[:9] {
 			operation, err := command.Compile(random.expandTemplate(template), command.Options{})
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			before := database.state.Clone()
 			reply, ok := command.Read(database.state, database.now, operation.Payload)
 			requireEqualStates(t, database.state, before)
-			if executed := database.propose(operation); operation.Kind != command.KindRead || ok && executed != string(reply) {
+			if executed := database.proposeOperation(operation); operation.Kind != command.KindRead || ok && executed != string(reply) {
 				t.Fatalf("seed %d, %s: kind %d, Read gave %q, Execute gave %q", seed, template, operation.Kind, reply, executed)
 			}
 		}
@@ -121,7 +122,7 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	database.runScript("SET a 2 => -ERR malformed encoding: record has format version 2; this binary reads version 1")
 	operation := compileLine(t, "SET b 1")
 	operation.Payload[0] += 1 << 4
-	if reply := database.propose(operation); !strings.Contains(reply, "payload has format version 2") {
+	if reply := database.proposeOperation(operation); !strings.Contains(reply, "payload has format version 2") {
 		t.Errorf("reply %q, expected an error that names the version", reply)
 	}
 	requireEqualStates(t, database.state, before)

@@ -16,10 +16,10 @@ const (
 	maxSweepRows = 32
 )
 
-// expire removes a record that has reached its deadline, and applies each refund as of that deadline:
+// expireEntry removes a record that has reached its deadline, and applies each refund as of that deadline:
 // a counter with an earlier deadline expires first, with its own refunds, and restarts from 0.
 // Deadlines strictly decrease along such a chain, so it has no cycle.
-func (x *executor) expire(e *entry) {
+func (x *executor) expireEntry(e *entry) {
 	refunds, deadline := e.refunds, e.deadline
 	e.record = record{}
 	e.markModified()
@@ -28,9 +28,9 @@ func (x *executor) expire(e *entry) {
 			x.undeclared = append(x.undeclared, hash)
 			continue
 		}
-		counter := x.fetch(refund.counter)
+		counter := x.fetchEntry(refund.counter)
 		if counter.isExpired(deadline) {
-			x.expire(counter)
+			x.expireEntry(counter)
 		}
 		if current, isInteger := counter.getInteger(); isInteger {
 			sum, _ := addSaturating(current, refund.amount)
@@ -43,7 +43,7 @@ func (x *executor) expire(e *entry) {
 // than the Keys of its Operation. The result is a hint: Execute reports any that it misses.
 func FindHiddenKeys(state State, now order.Timestamp, payload []byte) []order.KeyHash {
 	x, err := acquireExecutor(state, now.Add(refundLookahead), payload)
-	defer x.release()
+	defer x.returnToPool()
 	if err != nil || x.program.isSingle(opcodeSweepKeys) || x.program.isSingle(opcodeWriteRows) {
 		return nil
 	}
@@ -62,7 +62,7 @@ func FindHiddenKeys(state State, now order.Timestamp, payload []byte) []order.Ke
 // that an instruction would expire at once.
 func (x *executor) findCounters() (counters []order.KeyHash) {
 	for key := range x.program.iterateKeys() {
-		if e := x.fetch(key); e.isExpired(x.now) {
+		if e := x.fetchEntry(key); e.isExpired(x.now) {
 			counters = x.appendCounters(counters, e, e.deadline)
 		}
 	}
@@ -70,7 +70,7 @@ func (x *executor) findCounters() (counters []order.KeyHash) {
 		i := &x.program.instructions[index]
 		if i.opcode != opcodeSet && i.opcode != opcodeSetMany && i.expiresBy(x.now) {
 			for key := range i.iterateKeys() {
-				counters = x.appendCounters(counters, x.fetch(key), x.now)
+				counters = x.appendCounters(counters, x.fetchEntry(key), x.now)
 			}
 		}
 	}
@@ -82,7 +82,7 @@ func (x *executor) appendCounters(counters []order.KeyHash, e *entry, deadline m
 	refunds := e.refunds
 	e.refunds = nil // each entry is visited once
 	for _, refund := range refunds {
-		counter := x.fetch(refund.counter)
+		counter := x.fetchEntry(refund.counter)
 		counters = append(counters, counter.hash)
 		if counter.isExpired(deadline) {
 			counters = x.appendCounters(counters, counter, counter.deadline)
@@ -135,7 +135,7 @@ func buildKeySweep(rows RowReader, recordKeys [][]byte) Operation {
 	for _, recordKey := range recordKeys {
 		keys = append(keys, recordKey[min(recordPrefixBytes, len(recordKey)):])
 		var stored record
-		if encoded, isStored := rows.Get(recordKey); isStored && stored.decode(encoded) == nil {
+		if encoded, isStored := rows.Get(recordKey); isStored && stored.decodeRecord(encoded) == nil {
 			for _, refund := range stored.refunds {
 				counters = append(counters, refund.counter)
 			}

@@ -116,7 +116,7 @@ func TestCounterIsDeclaredOnlyNearTheDeadline(t *testing.T) {
 		operation := compileLine(t, test.line)
 		hidden := command.FindHiddenKeys(database.state, database.now, operation.Payload)
 		operation.Keys = append(operation.Keys, hidden...)
-		if database.propose(operation); len(hidden) != test.expectedCount || database.retryCount != 0 {
+		if database.proposeOperation(operation); len(hidden) != test.expectedCount || database.retryCount != 0 {
 			t.Errorf("%s: %d hidden keys and %d retries, expected %d and 0", test.line, len(hidden), database.retryCount, test.expectedCount)
 		}
 	}
@@ -142,7 +142,7 @@ func TestSweepRefundsOnceAndFreesEveryRow(t *testing.T) {
 	database.runScript("SET {e}0 again")
 	database.retryCount = 0
 	for _, operation := range slices.Concat(operations, operations) {
-		database.propose(operation)
+		database.proposeOperation(operation)
 	}
 	database.runScript(fmt.Sprintf("MGET {e}stock {e}0 => *2 %d again", holdCount))
 	// The counter, the rewritten key and the slot's token horizon remain.

@@ -138,7 +138,7 @@ func SelectCompleteSlots(rows RowScanner, ownership *slotmap.Ownership) (complet
 
 func scanSlotMarkers(rows RowScanner) (markers map[uint16]slotMarker, firstErr error) {
 	markers = map[uint16]slotMarker{}
-	rows.Scan(appendSlotPrefix(nil, rowMarker, 0), appendSlotPrefix(nil, rowMarker, SlotCount), func(storageKey, encoded []byte) bool {
+	rows.Scan(appendSlotPrefix(nil, rowMarker, 0), appendSlotPrefix(nil, rowMarker, slotmap.SlotCount), func(storageKey, encoded []byte) bool {
 		marker, err := decodeSlotMarker(encoded)
 		markers[decodeSlot(storageKey)], firstErr = marker, cmp.Or(firstErr, err)
 		return true
@@ -182,6 +182,6 @@ func (x *executor) applyHandoverStep(step *HandoverStep) {
 			break
 		}
 	}
-	x.reply.reset()
+	x.reply.clearBuffer()
 	x.reply.writeConstant(ReplyStepApplied)
 }

@@ -82,7 +82,7 @@ func newDatabase(t testing.TB) *database {
 	return &database{t: t, state: commandtest.NewState(), now: startTime}
 }
 
-func (d *database) propose(operation command.Operation) string {
+func (d *database) proposeOperation(operation command.Operation) string {
 	keys := slices.Clone(operation.Keys)
 	for {
 		// The epoch keeps positions unique when a test steps the time back.
@@ -98,7 +98,7 @@ func (d *database) propose(operation command.Operation) string {
 	}
 }
 
-func (d *database) submit(operation command.Operation, err error) string {
+func (d *database) submitOperation(operation command.Operation, err error) string {
 	if err != nil {
 		return "-" + err.Error() + "\r\n"
 	}
@@ -107,26 +107,26 @@ func (d *database) submit(operation command.Operation, err error) string {
 			return string(reply)
 		}
 	}
-	return d.propose(operation)
+	return d.proposeOperation(operation)
 }
 
 func (d *database) runCommand(arguments [][]byte) string {
-	return d.submit(command.Compile(arguments, d.options))
+	return d.submitOperation(command.Compile(arguments, d.options))
 }
 
 func (d *database) watchKey(key []byte) {
-	d.watches = append(d.watches, command.Watch{Key: key, Reply: []byte(d.submit(command.CompileWatch(key), nil))})
+	d.watches = append(d.watches, command.Watch{Key: key, Reply: []byte(d.submitOperation(command.CompileWatch(key), nil))})
 }
 
 func (d *database) runTransaction(commands [][][]byte) string {
 	watches := d.watches
 	d.watches = nil
-	return d.submit(command.CompileTransaction(watches, commands, d.options))
+	return d.submitOperation(command.CompileTransaction(watches, commands, d.options))
 }
 
 func (d *database) sweepExpired() {
 	for _, operation := range command.CollectExpired(d.state, d.now, 1000) {
-		d.propose(operation)
+		d.proposeOperation(operation)
 	}
 }
 

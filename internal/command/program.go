@@ -44,7 +44,7 @@ func codeHeader(c *codec.Coder, formatName string, flags uint8) uint8 {
 	return header & 0xf
 }
 
-// codeProgram codes a payload. A decoder needs a program that is zero or was reset.
+// codeProgram codes a payload. A decoder needs a program that is zero or was cleared.
 func codeProgram(c *codec.Coder, p *program) {
 	flags := codeHeader(c, "payload", selectFlag(p.isTransaction, payloadIsTransaction)|
 		selectFlag(p.tokenKey != nil, payloadHasToken)|selectFlag(len(p.watches) > 0, payloadHasWatches)|
@@ -75,8 +75,8 @@ func codeProgram(c *codec.Coder, p *program) {
 	}
 }
 
-// decode fills p, whose byte slices then alias payload.
-func (p *program) decode(payload []byte) error {
+// decodePayload fills p, whose byte slices then alias payload.
+func (p *program) decodePayload(payload []byte) error {
 	decoder := codec.NewDecoder(payload)
 	codeProgram(decoder, p)
 	for tokenKey := range p.iterateTokenKeys() {
@@ -87,8 +87,8 @@ func (p *program) decode(payload []byte) error {
 	return decoder.Finish()
 }
 
-// encode returns the payload in one allocation.
-func (p *program) encode() []byte {
+// encodePayload returns the payload in one allocation.
+func (p *program) encodePayload() []byte {
 	const maxLengthBytes, maxNumberBytes = 3, 10
 	size := 1 + maxLengthBytes
 	if p.tokenKey != nil {
@@ -111,8 +111,8 @@ func (p *program) encode() []byte {
 	return encoder.GetBytes()
 }
 
-// reset zeroes p, and keeps the capacity of its slices.
-func (p *program) reset() {
+// clearProgram zeroes p, and keeps the capacity of its slices.
+func (p *program) clearProgram() {
 	for index := range p.instructions {
 		words := p.instructions[index].words
 		clear(words)
@@ -199,7 +199,7 @@ func (p *program) hashClientKeys() []order.KeyHash {
 // buildOperation returns the program as an Operation that declares keys and the program's tokens.
 func (p *program) buildOperation(kind Kind, slot uint16, keys []order.KeyHash) Operation {
 	p.visitTokenRows(func(storageKey []byte) { keys = append(keys, order.HashKey(storageKey)) })
-	return Operation{Kind: kind, Slot: slot, Keys: sortDistinct(keys), Payload: p.encode()}
+	return Operation{Kind: kind, Slot: slot, Keys: sortDistinct(keys), Payload: p.encodePayload()}
 }
 
 func sortDistinct(hashes []order.KeyHash) []order.KeyHash {

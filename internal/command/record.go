@@ -86,8 +86,8 @@ func codeRecord(c *codec.Coder, r *record) {
 	}
 }
 
-// decode fills a zeroed record, whose byte slices then alias encoded.
-func (r *record) decode(encoded []byte) error {
+// decodeRecord fills a zeroed record, whose byte slices then alias encoded.
+func (r *record) decodeRecord(encoded []byte) error {
 	decoder := codec.NewDecoder(encoded)
 	codeRecord(decoder, r)
 	return decoder.Finish()

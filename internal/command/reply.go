@@ -21,7 +21,9 @@ type replyWriter struct {
 	firstError []byte
 }
 
-func (w *replyWriter) reset() { *w = replyWriter{buffer: w.buffer[:0], isDiscarding: w.isDiscarding} }
+func (w *replyWriter) clearBuffer() {
+	*w = replyWriter{buffer: w.buffer[:0], isDiscarding: w.isDiscarding}
+}
 
 func (w *replyWriter) isOversized() bool { return w.bulkBytes > MaxReplyBytes }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 // Row is a record, a token or a token horizon in its stored form. The rows of a slot are its whole
@@ -50,7 +51,7 @@ func (r Row) Validate() error {
 }
 
 func validateStorageKey(storageKey []byte) error {
-	if size := len(storageKey); size >= slotPrefixBytes && decodeSlot(storageKey) < SlotCount {
+	if size := len(storageKey); size >= slotPrefixBytes && decodeSlot(storageKey) < slotmap.SlotCount {
 		if kind := storageKey[0]; kind == rowRecord && size >= recordPrefixBytes || kind == rowToken || kind == rowHorizon {
 			return nil
 		}

@@ -38,7 +38,7 @@ func (r Row) GetKeyName() []byte { return r.StorageKey[recordPrefixBytes:] }
 // DecodeKey decodes a row for which IsKey holds. The result aliases the row.
 func (r Row) DecodeKey() (Key, error) {
 	var stored record
-	err := stored.decode(r.Value)
+	err := stored.decodeRecord(r.Value)
 	key := Key{Name: r.GetKeyName(), Value: stored.value, DeadlineMilliseconds: int64(stored.deadline)}
 	for _, refund := range stored.refunds {
 		key.Refunds = append(key.Refunds, Refund{Counter: refund.counter, Amount: refund.amount})

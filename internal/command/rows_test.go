@@ -6,6 +6,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 // newPopulatedDatabase has every kind of row: records with deadlines, refunds and watch markers, tokens and a horizon.
@@ -23,7 +24,7 @@ func newPopulatedDatabase(t *testing.T) *database {
 }
 
 func (d *database) collectRows() (rows []command.Row) {
-	command.ScanRows(d.state, 0, command.SlotCount-1, func(row command.Row) bool {
+	command.ScanRows(d.state, 0, slotmap.SlotCount-1, func(row command.Row) bool {
 		rows = append(rows, row.Clone())
 		return true
 	})
@@ -32,7 +33,7 @@ func (d *database) collectRows() (rows []command.Row) {
 
 func (d *database) writeRows(rows []command.Row, options command.RowOptions, expected string) {
 	d.t.Helper()
-	if reply := formatReply(d.submit(command.CompileRows(rows, options))); reply != expected {
+	if reply := formatReply(d.submitOperation(command.CompileRows(rows, options))); reply != expected {
 		d.t.Fatalf("row write replied %q, expected %q", reply, expected)
 	}
 }

@@ -15,7 +15,7 @@ const watchLifetime = time.Hour
 func (x *executor) runExists(i *instruction) {
 	var count int64
 	for _, key := range i.words {
-		if x.load(key).hasValue {
+		if x.loadEntry(key).hasValue {
 			count++
 		}
 	}
@@ -25,8 +25,8 @@ func (x *executor) runExists(i *instruction) {
 func (x *executor) runDelete(i *instruction) {
 	var count int64
 	for _, key := range i.words {
-		if e := x.load(key); e.hasValue && i.isSatisfiedBy(&e.record) {
-			e.remove()
+		if e := x.loadEntry(key); e.hasValue && i.isSatisfiedBy(&e.record) {
+			e.removeValue()
 			count++
 		}
 	}
@@ -59,10 +59,10 @@ func (x *executor) applyDeadlineOptions(i *instruction, e *entry) {
 	switch {
 	case !e.hasValue:
 	case i.hasOption(optionPersist):
-		e.persist()
+		e.removeDeadline()
 	case i.expiresBy(x.now):
 		e.deadline = x.now
-		x.expire(e)
+		x.expireEntry(e)
 	case i.hasOption(optionExpiry):
 		e.deadline = i.getDeadline(x.now)
 		e.markModified()

@@ -24,18 +24,18 @@ func (x *executor) executeWriteRows(i *instruction) (isApplied bool) {
 	mode := RowMode(i.amount)
 	if mode != RowModeCopy { // Every refund is applied first, so that none changes a written counter.
 		for key := range x.program.iterateKeys() {
-			x.load(key)
+			x.loadEntry(key)
 		}
 	}
 	var keptCount int64
 	for row := range i.iterateRows(true) {
-		e := x.fetch(row.StorageKey[recordPrefixBytes:])
+		e := x.fetchEntry(row.StorageKey[recordPrefixBytes:])
 		if mode == RowModeInsert && e.hasValue {
 			keptCount++
 			continue
 		}
 		if e.record, e.isDirty = (record{}), true; len(row.Value) > 0 {
-			x.failure = cmp.Or(x.failure, e.decode(row.Value))
+			x.failure = cmp.Or(x.failure, e.decodeRecord(row.Value))
 		}
 		if mode != RowModeCopy {
 			e.markModified()
@@ -47,7 +47,7 @@ func (x *executor) executeWriteRows(i *instruction) (isApplied bool) {
 	if x.undeclared != nil || x.failure != nil {
 		return false
 	}
-	x.commit()
+	x.commitEntries()
 	for row := range i.iterateRows(false) {
 		if mode == RowModeCopy || !x.isBehindHorizon(row) {
 			x.writeTokenRow(row)

@@ -29,18 +29,18 @@ func (x *executor) runGetMany(i *instruction) {
 		if x.reply.isOversized() {
 			return
 		}
-		x.reply.writeValue(&x.load(key).record)
+		x.reply.writeValue(&x.loadEntry(key).record)
 	}
 }
 
 // assignValue overwrites the key, with the deadline that the instruction's options give it.
 func (x *executor) assignValue(i *instruction, e *entry, value []byte) {
 	if i.hasOption(optionKeepDeadline) {
-		e.update(value)
+		e.updateValue(value)
 		e.refunds = nil
 		return
 	}
-	e.overwrite(value)
+	e.overwriteValue(value)
 	x.applyDeadlineOptions(i, e)
 }
 
@@ -61,13 +61,13 @@ func (x *executor) runSet(i *instruction, e *entry) {
 
 func (x *executor) runSetMany(i *instruction) {
 	for key := range i.iterateKeys() {
-		if i.hasOption(conditionOptions) && !i.isSatisfiedBy(&x.load(key).record) {
+		if i.hasOption(conditionOptions) && !i.isSatisfiedBy(&x.loadEntry(key).record) {
 			x.reply.writeInteger(0)
 			return
 		}
 	}
 	for index := 0; index < len(i.words); index += 2 {
-		x.assignValue(i, x.load(i.words[index]), i.words[index+1])
+		x.assignValue(i, x.loadEntry(i.words[index]), i.words[index+1])
 	}
 	if i.hasOption(optionIntegerReply) {
 		x.reply.writeInteger(1)
@@ -83,14 +83,14 @@ func (x *executor) runAppend(i *instruction, e *entry) {
 		x.reply.writeError(errValueTooLarge)
 		return
 	}
-	e.update(append(e.value, i.words[1]...))
+	e.updateValue(append(e.value, i.words[1]...))
 	x.reply.writeInteger(int64(len(e.value)))
 }
 
 func (x *executor) storeInteger(e *entry, value int64) {
 	start := len(x.digits)
 	x.digits = strconv.AppendInt(x.digits, value, 10)
-	e.update(slices.Clip(x.digits[start:]))
+	e.updateValue(slices.Clip(x.digits[start:]))
 }
 
 func (x *executor) runIncrement(i *instruction, e *entry) {

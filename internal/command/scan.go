@@ -23,7 +23,7 @@ const (
 // below 2^53, which JavaScript clients represent exactly.
 type cursor uint64
 
-const cursorLimit cursor = SlotCount << 32
+const cursorLimit cursor = slotmap.SlotCount << 32
 
 func (c cursor) getSlot() uint16 { return uint16(c >> 32) }
 
@@ -105,7 +105,7 @@ func (x *executor) scanKeyCount(slots slotmap.Table, rowLimit int) (keyCount int
 	for _, run := range slots {
 		x.state.Scan(appendSlotPrefix(nil, rowRecord, run.First), appendSlotPrefix(nil, rowRecord, run.Last+1), func(_, encoded []byte) bool {
 			var stored record
-			if x.failure = cmp.Or(x.failure, stored.decode(encoded)); stored.hasValue {
+			if x.failure = cmp.Or(x.failure, stored.decodeRecord(encoded)); stored.hasValue {
 				keyCount++
 			}
 			rowLimit--
@@ -139,7 +139,7 @@ func (x *executor) runScan(i *instruction) {
 		}
 		previous, rowCount, cost = current, rowCount+1, cost+len(key)*max(1, len(i.operand))
 		var stored record
-		if x.failure = stored.decode(encoded); x.failure != nil {
+		if x.failure = stored.decodeRecord(encoded); x.failure != nil {
 			return false
 		}
 		if stored.hasValue && !stored.isExpired(x.now) && !i.hasOption(optionOtherType) &&

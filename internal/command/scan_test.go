@@ -26,7 +26,7 @@ func TestScanVisitsEachKeyOnceAcrossPartitions(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		return formatReply(owner.submit(parts[0], nil))
+		return formatReply(owner.submitOperation(parts[0], nil))
 	}
 	for index := range keyCount / 2 {
 		runRouted(fmt.Sprintf("SET stable%d 1", index))

@@ -1,9 +1,10 @@
 package command
 
-import "bytes"
+import (
+	"bytes"
 
-// SlotCount is the number of hash slots, as in Redis Cluster.
-const SlotCount = 16384
+	"github.com/vurelia/onetrip/internal/slotmap"
+)
 
 // crcTable drives CRC-16/XMODEM, the checksum of the Redis Cluster specification.
 var crcTable = func() (table [256]uint16) {
@@ -29,5 +30,5 @@ func GetSlot(key []byte) uint16 {
 	for _, character := range key {
 		checksum = checksum<<8 ^ crcTable[byte(checksum>>8)^character]
 	}
-	return checksum % SlotCount
+	return checksum % slotmap.SlotCount
 }

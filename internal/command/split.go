@@ -6,7 +6,7 @@ import (
 	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
-var allSlots = slotmap.Table{{Last: SlotCount - 1, Version: 1}}
+var allSlots = slotmap.Table{{Last: slotmap.SlotCount - 1, Version: 1}}
 
 // MaySpanSlots reports whether the operation is an MGET, STALEGET, EXISTS, DBSIZE or SCAN. Any other
 // accesses only its Slot.
@@ -37,7 +37,7 @@ func SplitReadBySlot(operation Operation, table slotmap.Table) (parts []Operatio
 
 func splitRead(operation Operation, s splitter) (parts []Operation, partIndexes []uint16, err error) {
 	var decoded program
-	if err := decoded.decode(operation.Payload); err != nil {
+	if err := decoded.decodePayload(operation.Payload); err != nil {
 		return nil, nil, err
 	}
 	read := decoded.instructions[0]

@@ -47,23 +47,24 @@ func codeHorizon(c *codec.Coder, horizon *milliseconds) {
 	codec.Signed(c, horizon, 0)
 }
 
-func (x *executor) getToken(tokenKey []byte) (token tokenRecord, isStored bool) {
-	encoded, isStored := x.state.Get(tokenKey)
+// decodeRow runs code on the row at storageKey, if there is one.
+func (x *executor) decodeRow(storageKey []byte, code func(*codec.Coder)) (isStored bool) {
+	encoded, isStored := x.state.Get(storageKey)
 	if isStored {
-		decoder := codec.NewDecoder(encoded)
-		codeTokenRecord(decoder, &token)
-		x.failure = cmp.Or(x.failure, decoder.Finish())
+		x.decoder = *codec.NewDecoder(encoded)
+		code(&x.decoder)
+		x.failure, x.decoder = cmp.Or(x.failure, x.decoder.Finish()), codec.Coder{}
 	}
+	return isStored
+}
+
+func (x *executor) getToken(tokenKey []byte) (token tokenRecord, isStored bool) {
+	isStored = x.decodeRow(tokenKey, func(c *codec.Coder) { codeTokenRecord(c, &token) })
 	return token, isStored
 }
 
 func (x *executor) getHorizon(horizonKey []byte) (horizon milliseconds, isStored bool) {
-	encoded, isStored := x.state.Get(horizonKey)
-	if isStored {
-		decoder := codec.NewDecoder(encoded)
-		codeHorizon(decoder, &horizon)
-		x.failure = cmp.Or(x.failure, decoder.Finish())
-	}
+	isStored = x.decodeRow(horizonKey, func(c *codec.Coder) { codeHorizon(c, &horizon) })
 	return horizon, isStored
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
-	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/synthesis"
 )
 
@@ -19,9 +18,6 @@ const (
 	DefaultStaleReadLimit = 5 * time.Second
 	DefaultCacheBytes     = 3 << 30
 )
-
-// SlotCount is slotmap.SlotCount.
-const SlotCount = slotmap.SlotCount
 
 // NodeID is the index of a node in Cluster.Nodes.
 type NodeID uint16

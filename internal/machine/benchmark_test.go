@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 const benchmarkKeyCount = 1_000_000
@@ -35,9 +36,9 @@ func BenchmarkSnapshotTransfer(b *testing.B) {
 			writer.CloseWithError(err)
 		}()
 		staged, err := target.ReceiveSnapshot(reader)
-		requireNoError(b, err)
+		testutil.RequireNoError(b, err)
 		_, err = target.Install(staged)
-		requireNoError(b, err)
+		testutil.RequireNoError(b, err)
 	}
 }
 

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/store"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 var (
@@ -86,7 +86,7 @@ func openLoadMachine(b *testing.B, directory string) *driver {
 	cache := store.NewCache(*loadCacheMiB << 20)
 	defer cache.Close()
 	m, checkpoint, err := Open(directory, Options{Cache: cache})
-	requireNoError(b, err)
+	testutil.RequireNoError(b, err)
 	d := newDriver(b, m)
 	if d.position.IsBefore(checkpoint.Position) {
 		d.position = checkpoint.Position
@@ -95,7 +95,7 @@ func openLoadMachine(b *testing.B, directory string) *driver {
 }
 
 func getResourceUsage(b *testing.B) (usage syscall.Rusage) {
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	testutil.RequireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return usage
 }
 
@@ -109,7 +109,7 @@ func BenchmarkFullLoad(b *testing.B) {
 	d := openLoadMachine(b, directory)
 	if d.GetKeyCount() == 0 {
 		d.preloadKeys(*loadKeyCount, generator.compileSet)
-		requireNoError(b, d.Close())
+		testutil.RequireNoError(b, d.Close())
 		openTime = time.Now()
 		d = openLoadMachine(b, directory)
 	}
@@ -118,7 +118,7 @@ func BenchmarkFullLoad(b *testing.B) {
 	var prefetched [prefetchTicks + 1][]command.Operation
 	var loopTime, generatorTime time.Duration
 	tickTimes := make([]time.Duration, *loadDuration/tickInterval)
-	startTime, startCPU, startUsage := time.Now(), disktest.GetCPUTime(b), getResourceUsage(b)
+	startTime, startCPU, startUsage := time.Now(), testutil.GetCPUTime(b), getResourceUsage(b)
 	for tick := range tickTimes {
 		time.Sleep(time.Until(startTime.Add(time.Duration(tick) * tickInterval / time.Duration(*loadSpeedup))))
 		generatorStart, newest := time.Now(), &prefetched[tick%len(prefetched)]
@@ -135,7 +135,7 @@ func BenchmarkFullLoad(b *testing.B) {
 
 	slices.Sort(tickTimes)
 	writeCount, usage := float64(len(tickTimes)*writesPerTick), getResourceUsage(b)
-	b.ReportMetric(float64((disktest.GetCPUTime(b)-startCPU-generatorTime).Microseconds())/writeCount, "cpu-µs/write")
+	b.ReportMetric(float64((testutil.GetCPUTime(b)-startCPU-generatorTime).Microseconds())/writeCount, "cpu-µs/write")
 	b.ReportMetric(float64(loopTime.Microseconds())/writeCount, "loop-µs/write")
 	b.ReportMetric(float64(tickTimes[len(tickTimes)*99/100].Microseconds()), "p99-µs/tick")
 	b.ReportMetric(float64(tickTimes[len(tickTimes)*999/1000].Microseconds()), "p99.9-µs/tick")

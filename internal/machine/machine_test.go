@@ -15,11 +15,12 @@ import (
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/store"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 func compileLine(t testing.TB, line string) command.Operation {
 	operation, err := command.Compile(commandtest.SplitArguments(line), command.Options{TokenRetention: time.Hour})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return operation
 }
 
@@ -31,7 +32,7 @@ type driver struct {
 }
 
 func newDriver(t testing.TB, m *Machine) *driver {
-	t.Cleanup(func() { requireNoError(t, m.Close()) })
+	t.Cleanup(func() { testutil.RequireNoError(t, m.Close()) })
 	return &driver{m, t, order.Position{Epoch: 1, Timestamp: 1e18}}
 }
 
@@ -72,7 +73,7 @@ func newHookedDriver(t *testing.T, limits memoryLimits) (*driver, *hookedStore) 
 	cache := store.NewCache(limits.cacheBytes)
 	defer cache.Close()
 	rows, _, err := store.Open(t.TempDir(), store.Options{Cache: cache})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	hooked := &hookedStore{rows, func() {}, func() {}}
 	return newDriver(t, newMachine(hooked, header{}, Options{RowCacheBytes: limits.rowCacheBytes})), hooked
 }
@@ -219,7 +220,7 @@ func TestCorruptedOrTruncatedStreamIsRefusedAndLeavesNoFiles(t *testing.T) {
 	stream, _ := history{{key: "a"}, {key: "b"}}.exportState(t, 2)
 	disk := disktest.New(1)
 	m, _ := openMachine(t, disk, largeLimits)
-	defer func() { requireNoError(t, m.Close()) }()
+	defer func() { testutil.RequireNoError(t, m.Close()) }()
 	for index := range stream {
 		if _, err := m.ReceiveSnapshot(bytes.NewReader(stream[:index])); !errors.Is(err, io.ErrUnexpectedEOF) {
 			t.Fatalf("stream truncated to %d bytes: error is %v", index, err)
@@ -233,7 +234,7 @@ func TestCorruptedOrTruncatedStreamIsRefusedAndLeavesNoFiles(t *testing.T) {
 	}
 	input := bytes.NewReader(append(stream, "trailer"...))
 	staged, err := m.ReceiveSnapshot(input)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	m.Checkpoint(getPosition(3), nil)
 	if _, err := m.Install(staged); !errors.Is(err, ErrPositionPassed) || input.Len() != len("trailer") {
 		t.Fatalf("Install below the checkpoint returned %v; %d bytes of input remain", err, input.Len())
@@ -248,7 +249,7 @@ func TestDataOfAnotherPartitionIsRefused(t *testing.T) {
 	disk := disktest.New(1)
 	m, _ := openMachine(t, disk, largeLimits)
 	m.Checkpoint(getPosition(1), nil)
-	requireNoError(t, m.Close())
+	testutil.RequireNoError(t, m.Close())
 	_, _, err := Open(testDirectory, Options{Partition: 1, FileSystem: disk})
 	if err == nil || errors.Is(err, store.ErrDamaged) || !strings.Contains(err.Error(), "this is partition 1") {
 		t.Fatalf("Open returned %v", err)
@@ -262,7 +263,7 @@ func TestFault04ReadOfCorruptedRowNeverReplies(t *testing.T) {
 	d.requireReply("SET seat "+value, "OK")
 	d.requireReply("SET other 1", "OK")
 	d.Checkpoint(d.position, nil)
-	requireNoError(t, m.Close())
+	testutil.RequireNoError(t, m.Close())
 	table := disk.ListFiles(t, disk.ListFiles(t, testDirectory, "generation")[0], ".sst")[0]
 	disk.FlipBit(t, table, bytes.Index(disk.ReadFile(t, table), []byte(value)))
 
@@ -270,7 +271,7 @@ func TestFault04ReadOfCorruptedRowNeverReplies(t *testing.T) {
 	cache := store.NewCache(1) // no warm-up
 	defer cache.Close()
 	m, _, err := Open(testDirectory, Options{FileSystem: disk, Cache: cache, OnFailure: func(err error) { outcomes <- err }})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	payload := compileLine(t, "GET seat").Payload
 	go func() {
 		reply, _ := m.Read(d.position.Timestamp, payload)

@@ -17,14 +17,13 @@ import (
 	"github.com/vurelia/onetrip/internal/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/store"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 const (
 	testDirectory = "/node/partition"
 	modelKeyCount = 6
 )
-
-var requireNoError = disktest.RequireNoError
 
 func getPosition(index int) order.Position {
 	if index == 0 {
@@ -117,7 +116,7 @@ func openMachine(t rapid.TB, disk *disktest.Disk, limits memoryLimits) (*Machine
 	cache := store.NewCache(limits.cacheBytes)
 	defer cache.Close()
 	m, checkpoint, err := Open(testDirectory, Options{FileSystem: disk, Cache: cache, RowCacheBytes: limits.rowCacheBytes})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return m, checkpoint
 }
 
@@ -141,11 +140,11 @@ func (h history) exportState(t rapid.TB, index int) ([]byte, uint64) {
 	}
 	m.Checkpoint(getPosition(index), formatMetadata(index))
 	snapshot := takeSnapshot(m)
-	requireNoError(t, m.Close())
+	testutil.RequireNoError(t, m.Close())
 	defer snapshot.Close()
 	var stream bytes.Buffer
 	_, err := snapshot.WriteTo(&stream)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return stream.Bytes(), snapshot.ComputeDigest()
 }
 
@@ -268,9 +267,9 @@ func (r *replica) installSnapshot(t *rapid.T) {
 	index := min(r.checkpointIndex+rapid.IntRange(0, 8).Draw(t, "distance"), len(r.history))
 	stream, _ := r.history.exportState(t, index)
 	staged, err := r.machine.ReceiveSnapshot(bytes.NewReader(stream))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, err = r.machine.Install(staged)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	r.checkpointIndex, r.durableIndex, r.isExecuted = index, index, map[int]bool{}
 	r.history.checkRows(t, "snapshot from before the installation", previous.Scan, previous.GetKeyCount(), previousIndex)
 	r.checkSnapshots(t, func(requested int) error {
@@ -283,7 +282,7 @@ func (r *replica) installSnapshot(t *rapid.T) {
 
 func (r *replica) restartAfterPowerLoss(t *rapid.T) {
 	r.disk = r.disk.Clone(rapid.SampledFrom([]int{0, 50, 100}).Draw(t, "unsyncedPercent"))
-	requireNoError(t, r.machine.Close())
+	testutil.RequireNoError(t, r.machine.Close())
 	r.machine, r.checkpointIndex = r.history.checkRecovery(t, r.disk, r.limits, r.durableIndex)
 	r.durableIndex, r.isExecuted, r.snapshots = r.checkpointIndex, map[int]bool{}, map[int]chan snapshotResult{}
 }
@@ -334,7 +333,7 @@ func TestMachineMatchesModel(t *testing.T) {
 			snapshots:  map[int]chan snapshotResult{},
 		}
 		r.machine, _ = openMachine(t, r.disk, r.limits)
-		defer func() { requireNoError(t, r.machine.Close()) }()
+		defer func() { testutil.RequireNoError(t, r.machine.Close()) }()
 		frequentActions := []func(*rapid.T){
 			r.executeKey, r.readKey, r.advanceCheckpoint, r.runPrefetcher,
 			func(t *rapid.T) { r.machine.prefetchKey([]byte(drawKey(t))) },
@@ -389,13 +388,13 @@ func TestFault01PowerLossAtEveryStepOfCheckpointAndInstall(t *testing.T) {
 			index = 50
 			stream, _ := h.exportState(t, index)
 			staged, err := m.ReceiveSnapshot(bytes.NewReader(stream))
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			_, err = m.Install(staged)
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			durableIndex.Store(int64(index))
 		}
 	}
-	requireNoError(t, m.Close())
+	testutil.RequireNoError(t, m.Close())
 
 	_, expectedDigest := h.exportState(t, len(h))
 	for _, image := range images {
@@ -409,7 +408,7 @@ func TestFault01PowerLossAtEveryStepOfCheckpointAndInstall(t *testing.T) {
 			t.Fatal("the digest after recovery and replay differs from that of a replica that never crashed")
 		}
 		snapshot.Close()
-		requireNoError(t, m.Close())
+		testutil.RequireNoError(t, m.Close())
 	}
 	t.Logf("checked %d crash images", len(images))
 }

@@ -12,9 +12,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/vurelia/onetrip/internal/admin"
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/timer"
 )
 
 // slotMoveTimeout bounds the wait for a slot that no partition reports as its own.
@@ -32,7 +31,7 @@ type dataServer struct {
 }
 
 // setUpBackup registers the routes, call methods and tasks of data transfers and digest comparisons.
-func (n *node) setUpBackup() error {
+func (n *node) setUpBackup() {
 	server := &dataServer{node: n, scanLimiter: rate.NewLimiter(scanCostPerSecond, scanSliceCost)}
 	n.addRoutes(admin.NewDataRoutes(server)...)
 	addMethod(n, methodInspectSnapshot, server.inspectSnapshot)
@@ -41,7 +40,6 @@ func (n *node) setUpBackup() error {
 	})
 	addStreamMethod(n, methodWriteRows, server.receiveChunk)
 	n.setUpComparison(server.scanLimiter)
-	return nil
 }
 
 // GetTarget implements admin.DataServer.
@@ -52,33 +50,13 @@ func (s *dataServer) GetTarget(context.Context, struct{}) (admin.DataTarget, err
 		target.Time = time.Unix(0, int64(s.node.monitor.Now()))
 	}
 	for index := 0; len(target.AdminAddresses) < len(current.GetNodes()); index++ {
-		for _, site := range s.listSites() {
+		for _, site := range s.node.listSites() {
 			if members := current.GetSiteNodes(site); index < len(members) {
 				target.AdminAddresses = append(target.AdminAddresses, cluster.Nodes[members[index]].AdminAddress)
 			}
 		}
 	}
 	return target, nil
-}
-
-// listSites returns every site, starting at this node's.
-func (s *dataServer) listSites() []knowledge.Site {
-	cluster := s.node.getCluster()
-	sites := make([]knowledge.Site, len(cluster.Sites))
-	for index := range sites {
-		sites[index] = knowledge.Site((int(cluster.GetSite(s.node.self)) + index) % len(sites))
-	}
-	return sites
-}
-
-// listReplicaNodes returns the nodes of a partition's replicas, starting at this site.
-func (s *dataServer) listReplicaNodes(id placement.PartitionID) (nodes []config.NodeID) {
-	if current := s.node.getPlacement(); current.HasPartition(id) {
-		for _, site := range s.listSites() {
-			nodes = append(nodes, current.GetNode(id, site))
-		}
-	}
-	return nodes
 }
 
 // findSlotOwner returns the partition that owns slot as far as this node knows.
@@ -93,7 +71,7 @@ func (s *dataServer) trySlotOwner(ctx context.Context, slot uint16, attempt func
 		id := s.findSlotOwner(slot)
 		err := attempt(id)
 		isMoving := err != nil && (strings.Contains(err.Error(), errSlotMoving.Error()) || !s.node.getPlacement().HasPartition(id))
-		if !isMoving || time.Now().After(deadline) || !sleepFor(ctx, handoverRetryDelay) {
+		if !isMoving || time.Now().After(deadline) || timer.SleepFor(ctx, handoverRetryDelay) != nil {
 			return err
 		}
 		owners, _ := s.node.getSlotOwners(ctx) // After a failure, hints still arrive from other nodes.

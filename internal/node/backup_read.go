@@ -42,15 +42,15 @@ type scanPacer struct {
 	speed   float64
 	// sendKeepAlive tells the requester that the scan continues.
 	sendKeepAlive func() error
-	unpaidCost    int
+	pendingCost   int
 }
 
 func (p *scanPacer) chargeRow(ctx context.Context, size int) error {
-	if p.unpaidCost += size + scanRowCost; p.unpaidCost < scanSliceCost {
+	if p.pendingCost += size + scanRowCost; p.pendingCost < scanSliceCost {
 		return nil
 	}
-	cost := int(float64(p.unpaidCost) / p.speed)
-	p.unpaidCost = 0
+	cost := int(float64(p.pendingCost) / p.speed)
+	p.pendingCost = 0
 	if err := p.sendKeepAlive(); err != nil {
 		return err
 	}
@@ -116,7 +116,7 @@ func (s *dataServer) inspectSnapshot(ctx context.Context, query snapshotQuery) (
 // tryReplicas calls attempt for the nodes of a partition's replicas until it succeeds, starting at this site.
 func (s *dataServer) tryReplicas(id placement.PartitionID, attempt func(config.NodeID) error) error {
 	var causes []string
-	for _, target := range s.listReplicaNodes(id) {
+	for _, target := range s.node.listReplicaNodes(id) {
 		err := attempt(target)
 		if err == nil {
 			return nil
@@ -157,8 +157,8 @@ func (s *dataServer) GetJobState(ctx context.Context, name string) ([]byte, erro
 
 // OpenRows implements admin.DataServer. The result can be read until ctx ends.
 func (s *dataServer) OpenRows(ctx context.Context, read admin.RowRead) (io.Reader, error) {
-	if read.FirstSlot > read.LastSlot || read.LastSlot >= command.SlotCount {
-		return nil, fmt.Errorf("%w: slots %d to %d are not a range below %d", admin.ErrInvalid, read.FirstSlot, read.LastSlot, command.SlotCount)
+	if read.FirstSlot > read.LastSlot || read.LastSlot >= slotmap.SlotCount {
+		return nil, fmt.Errorf("%w: slots %d to %d are not a range below %d", admin.ErrInvalid, read.FirstSlot, read.LastSlot, slotmap.SlotCount)
 	}
 	if err := validateSpeed(read.Speed); err != nil {
 		return nil, err

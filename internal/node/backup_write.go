@@ -17,6 +17,7 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/rowstream"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 const (
@@ -41,7 +42,7 @@ type relayedChunk struct {
 // WriteRows implements admin.DataServer. It relays the chunk to this site's replica of its first slot, if
 // that is reachable, so that the work is spread over the site and one pacer sees all writes to a partition.
 func (s *dataServer) WriteRows(ctx context.Context, write admin.RowWrite, chunk []byte, output io.Writer) error {
-	if nodes := s.listReplicaNodes(s.findSlotOwner(write.FirstSlot % command.SlotCount)); len(nodes) > 0 && nodes[0] != s.node.self {
+	if nodes := s.node.listReplicaNodes(s.findSlotOwner(write.FirstSlot % slotmap.SlotCount)); len(nodes) > 0 && nodes[0] != s.node.self {
 		if connection, err := s.node.openStream(ctx, nodes[0], methodWriteRows, relayedChunk{write, int64(len(chunk))}); err == nil {
 			if _, err = connection.Write(chunk); err == nil {
 				_, err = io.Copy(output, connection)
@@ -85,7 +86,7 @@ func (s *dataServer) runOperations(ctx context.Context, operations []command.Ope
 		replies, err := s.submitOperations(ctx, operations, speed)
 		var failed []command.Operation
 		for index, reply := range replies {
-			keptCount, replyErr := parseInteger(reply)
+			keptCount, replyErr := parseIntegerReply(reply)
 			if result.KeptCount += keptCount; replyErr != nil {
 				failed, err = append(failed, operations[index]), replyErr
 			}
@@ -108,7 +109,7 @@ func (s *dataServer) submitOperations(ctx context.Context, operations []command.
 		return nil, err
 	}
 	pacer.resetIfIdle(time.Now())
-	replies, unpaidCost := make([][]byte, len(operations)), 0
+	replies, pendingCost := make([][]byte, len(operations)), 0
 	var answers sync.WaitGroup
 	var err error
 	for index := 0; index < len(operations) && err == nil; index++ {
@@ -121,9 +122,9 @@ func (s *dataServer) submitOperations(ctx context.Context, operations []command.
 			replies[index] = bytes.Clone(reply)
 			answers.Done()
 		})
-		unpaidCost += writeByteCost*len(operation.Payload) + writeKeyCost*len(operation.Keys) + writeOperationCost
-		if unpaidCost >= writeBurstCost/2 || index == len(operations)-1 {
-			err, unpaidCost = waitForCost(ctx, pacer.limiter, int(float64(unpaidCost)/speed)), 0
+		pendingCost += writeByteCost*len(operation.Payload) + writeKeyCost*len(operation.Keys) + writeOperationCost
+		if pendingCost >= writeBurstCost/2 || index == len(operations)-1 {
+			err, pendingCost = waitForCost(ctx, pacer.limiter, int(float64(pendingCost)/speed)), 0
 		}
 	}
 	pacer.turn.Release(1)
@@ -161,8 +162,8 @@ func compileChunk(write admin.RowWrite, stream io.Reader, retention time.Duratio
 	return operations, nil
 }
 
-// parseInteger returns the value of an integer reply, or any other reply as an error.
-func parseInteger(reply []byte) (int64, error) {
+// parseIntegerReply returns the value of an integer reply, or any other reply as an error.
+func parseIntegerReply(reply []byte) (int64, error) {
 	text := string(bytes.TrimSpace(reply[1:]))
 	if reply[0] != ':' {
 		return 0, errors.New(text)

@@ -21,6 +21,7 @@ import (
 	"github.com/vurelia/onetrip/internal/machine"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/timer"
 )
 
 const (
@@ -33,7 +34,7 @@ const (
 	comparisonCost     = 20 << 20
 	// comparisonSpeed spreads the scan over about a third of a second.
 	comparisonSpeed = 0.25
-	// positionLead is how far ahead the position of a comparison lies, so that every replica hears of it in
+	// positionLead is how far ahead the position of a comparison lies, so that every replica receives the query in
 	// time. It exceeds dialTimeout.
 	positionLead = 1200 * time.Millisecond
 	// maxVerifyAttempts bounds the comparisons of a partition whose epoch ends before that position.
@@ -106,8 +107,8 @@ func (n *node) getComparisonRecord(id placement.PartitionID) comparisonRecord {
 // sendDigest answers with JSON. During a long scan it sends white space, which keeps the stream open.
 func (c *comparator) sendDigest(ctx context.Context, query digestQuery, stream io.ReadWriter) error {
 	var answer digestAnswer
-	err := errors.New("the partition is not placed on this node")
-	if local := c.node.getPartitions()[query.Partition]; local != nil {
+	local, err := c.node.findLocalPartition(query.Partition)
+	if err == nil {
 		pacer := scanPacer{limiter: c.scanLimiter, speed: query.Speed, sendKeepAlive: func() error { _, err := fmt.Fprintln(stream); return err }}
 		waitContext, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
@@ -125,17 +126,6 @@ func (c *comparator) sendDigest(ctx context.Context, query digestQuery, stream i
 		answer = digestAnswer{ReplicaDigest: admin.ReplicaDigest{Error: err.Error()}, IsPassed: errors.Is(err, machine.ErrPositionPassed)}
 	}
 	return json.NewEncoder(stream).Encode(answer)
-}
-
-// forEachReplicaNode runs call concurrently for the node of each of a partition's replicas.
-func (n *node) forEachReplicaNode(id placement.PartitionID, call func(knowledge.Site, config.NodeID)) {
-	var calls sync.WaitGroup
-	if current := n.getPlacement(); current.HasPartition(id) {
-		for site := range knowledge.Site(len(n.getCluster().Sites)) {
-			calls.Go(func() { call(site, current.GetNode(id, site)) })
-		}
-	}
-	calls.Wait()
 }
 
 // queryDigests sends query to every replica, for a position shortly ahead in epoch. The answers are by site.
@@ -164,8 +154,8 @@ func (n *node) queryDigests(ctx context.Context, query digestQuery, epoch order.
 	return digests, answers
 }
 
-// verifyReplicas compares all rows of each partition's replicas at one position.
-func (n *node) verifyReplicas(ctx context.Context) admin.Verification {
+// Verify compares all rows of each partition's replicas at one position.
+func (n *node) Verify(ctx context.Context) admin.Verification {
 	ids := n.getPlacement().GetPartitionIDs()
 	verification := admin.Verification{Partitions: make([]admin.PartitionDigests, len(ids))}
 	_ = runForPartitions(ids, func(index int, id placement.PartitionID) error {
@@ -187,12 +177,7 @@ func (n *node) verifyPartition(ctx context.Context, id placement.PartitionID) ad
 // runComparisons compares the next rows of each partition that this node coordinates, until ctx ends.
 func (c *comparator) runComparisons(ctx context.Context) {
 	// The random delay keeps nodes that start together from scanning together.
-	for delay := comparisonInterval/2 + rand.N(comparisonInterval); ; delay = comparisonInterval {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(delay):
-		}
+	for delay := comparisonInterval/2 + rand.N(comparisonInterval); timer.SleepFor(ctx, delay) == nil; delay = comparisonInterval {
 		var comparisons sync.WaitGroup
 		for id, local := range c.node.getPartitions() {
 			if status := local.GetStatus(); status.IsCoordinator && status.IsServing {

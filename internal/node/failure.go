@@ -1,5 +1,16 @@
 package node
 
+import (
+	"errors"
+	"fmt"
+
+	"github.com/vurelia/onetrip/internal/diskfile"
+)
+
+// ErrRepairable is wrapped by the error of Run when the node found damage on its disk. A new process
+// quarantines the damaged files and copies the data from its peers.
+var ErrRepairable = errors.New("the node must restart to repair its data")
+
 // runUntilFailure returns the error of step, or a failure that is reported meanwhile. A store operation
 // that fails, as on a full disk, reports its failure and never returns.
 func (n *node) runUntilFailure(step func() error) error {
@@ -11,4 +22,19 @@ func (n *node) runUntilFailure(step func() error) error {
 	case err := <-n.failures:
 		return classifyFailure(err)
 	}
+}
+
+func (n *node) reportFailure(err error) {
+	select {
+	case n.failures <- err:
+	default:
+	}
+}
+
+// classifyFailure marks the failures that a restart repairs.
+func classifyFailure(err error) error {
+	if errors.Is(err, diskfile.ErrDamaged) {
+		return fmt.Errorf("%w: %w", ErrRepairable, err)
+	}
+	return fmt.Errorf("the node has stopped: %w", err)
 }

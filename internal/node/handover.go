@@ -17,6 +17,7 @@ import (
 	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/timer"
 )
 
 // This file moves the departing slots of each partition whose coordinator is on this node. Every step is
@@ -73,7 +74,7 @@ func (n *node) moveDepartingSlots(ctx context.Context, source *partition.Partiti
 		if err != nil && ctx.Err() == nil {
 			n.logger.Warn("a handover of slots failed; it will be repeated", "partition", source.GetStatus().Configuration.Ownership.Self, "error", err)
 		}
-		sleepFor(ctx, handoverRetryDelay)
+		_ = timer.SleepFor(ctx, handoverRetryDelay) // The loop checks ctx.
 	}
 }
 

@@ -24,7 +24,6 @@ import (
 
 const (
 	methodExchangeMembership method = "exchange-membership"
-	methodFoundMembership    method = "found-membership"
 
 	// exchangeInterval is the period at which a node compares its membership with a random member's.
 	exchangeInterval = 5 * time.Second
@@ -56,9 +55,8 @@ type membershipExchange struct {
 }
 
 // setUpMembership registers the routes, call methods and tasks that change the cluster's nodes.
-func (n *node) setUpMembership() error {
+func (n *node) setUpMembership() {
 	addMethod(n, methodExchangeMembership, n.serveExchange)
-	addMethod(n, methodFoundMembership, n.serveFounding)
 	addMethod(n, methodVoteOnMembership, n.serveMembershipVote)
 	n.addRoutes(admin.NewJSONRoute("GET /membership", admin.AccessReadOnly, func(context.Context, struct{}) (*membership.Membership, error) {
 		return n.getMembership(), nil
@@ -67,7 +65,6 @@ func (n *node) setUpMembership() error {
 	n.setUpReconfiguration()
 	n.addTask(n.followMembership)
 	n.addTask(n.retryDeletions)
-	return nil
 }
 
 // checkMembership refuses a membership that contradicts what the configuration file says about this node.
@@ -232,41 +229,4 @@ func (n *node) forgetStoppedNodes(ctx context.Context) {
 	if len(stopped) > 0 && n.proposeMembership(ctx, v, v.membership.WithoutNodes(stopped)) == nil {
 		n.exchangeWithMembers(ctx, n.view.Load())
 	}
-}
-
-// foundMembership gives all nodes the first membership, unless they have one. One fixed node does that, so
-// that concurrent requests draw one FoundingID.
-func (n *node) foundMembership(ctx context.Context) error {
-	if v := n.view.Load(); v.membership.Version == 0 {
-		founder := v.placement.GetNode(v.membership.Partitions[0].ID, 0)
-		_, err := callNode[struct{}](ctx, n, founder, methodFoundMembership, struct{}{})
-		if err == nil {
-			err = n.exchangeMembership(ctx, founder)
-		}
-		if err != nil {
-			return fmt.Errorf("node %s: %w", v.cluster.Nodes[founder].Name, err)
-		}
-	}
-	if n.getMembership().Version > 1 {
-		return admin.ErrInitialized
-	}
-	return nil
-}
-
-// serveFounding requires all nodes to answer, since one that does not may belong to an existing cluster.
-func (n *node) serveFounding(ctx context.Context, _ struct{}) (none struct{}, _ error) {
-	if v := n.view.Load(); v.membership.Version == 0 {
-		for _, err := range n.exchangeWithMembers(ctx, v) {
-			if n.getMembership().Version == 0 {
-				return none, fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
-			}
-		}
-		first := membership.New(v.cluster, 1)
-		first.Founding = membership.FoundingID(rand.Uint64() | 1)
-		if err := n.adoptMembership(first); err != nil {
-			return none, err
-		}
-	}
-	n.exchangeWithMembers(ctx, n.view.Load())
-	return none, nil
 }

@@ -1,16 +1,19 @@
 package node
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 
 	"github.com/vurelia/onetrip/internal/admin"
-	"github.com/vurelia/onetrip/internal/config"
 )
+
+// This file has the serving side of calls.
 
 // callHandler serves one stream, after the request line.
 type callHandler func(ctx context.Context, arguments json.RawMessage, stream io.ReadWriter) error
@@ -23,12 +26,6 @@ type bufferedConnection struct {
 
 // callSentinels are the errors that keep their identity across a call.
 var callSentinels = []error{admin.ErrInvalid, admin.ErrForbidden, admin.ErrInitialized, admin.ErrUnavailable}
-
-// remoteError is the error of a call's handler.
-type remoteError struct{ message, sentinel string }
-
-func (e remoteError) Error() string        { return e.message }
-func (e remoteError) Is(target error) bool { return target.Error() == e.sentinel }
 
 // addStreamMethod registers a method whose handler exchanges bytes with the caller of openStream.
 func addStreamMethod[Arguments any](n *node, name method, serve func(context.Context, Arguments, io.ReadWriter) error) {
@@ -63,45 +60,31 @@ func addMethod[Arguments, Result any](n *node, name method, serve func(context.C
 	})
 }
 
-// openStream starts a method at any node, this one included. The connection closes when ctx ends.
-func (n *node) openStream(ctx context.Context, target config.NodeID, name method, arguments any) (net.Conn, error) {
-	encoded, err := json.Marshal(arguments)
-	if err != nil {
-		return nil, err
-	}
-	var connection net.Conn
-	if target == n.self {
-		var served net.Conn
-		connection, served = net.Pipe()
-		go n.serveCall(ctx, served)
-	} else {
-		dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
-		defer cancel()
-		if connection, err = n.transport.OpenStream(dialContext, target); err != nil {
-			return nil, err
-		}
-	}
-	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	request := callRequest{Version: callFormatVersion, Founding: n.getMembership().Founding, Method: name, Arguments: encoded}
-	return connection, json.NewEncoder(connection).Encode(request)
-}
-
-// callNode runs a method of addMethod at any node, this one included.
-func callNode[Result any](ctx context.Context, n *node, target config.NodeID, name method, arguments any) (Result, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var result Result
-	var response callResponse
-	connection, err := n.openStream(ctx, target, name, arguments)
-	if err == nil {
-		err = json.NewDecoder(connection).Decode(&response)
+// serveCall answers one stream that another node has opened.
+func (n *node) serveCall(ctx context.Context, connection net.Conn) {
+	defer func() { _ = connection.Close() }()
+	limited := &io.LimitedReader{R: connection, N: maxCallBytes}
+	reader := bufio.NewReader(limited)
+	line, err := reader.ReadBytes('\n')
+	limited.N = math.MaxInt64 // The limit applies to the request only.
+	var request callRequest
+	if len(line) == 0 { // The caller's handshake timed out, as it does when this node is still starting.
+		return
+	} else if err == nil {
+		err = json.Unmarshal(line, &request)
 	}
 	switch {
 	case err != nil:
-		return result, fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
-	case response.Error != "":
-		return result, remoteError{response.Error, response.Sentinel}
+	case request.Version != callFormatVersion:
+		err = fmt.Errorf("call has format version %d; this binary reads version %d", request.Version, callFormatVersion)
+	case request.Founding.ConflictsWith(n.getMembership().Founding):
+		err = json.NewEncoder(connection).Encode(callResponse{Error: errOtherFounding.Error()})
+	case n.methods[request.Method] == nil:
+		err = json.NewEncoder(connection).Encode(callResponse{Error: fmt.Sprintf("unknown method %q", request.Method)})
+	default:
+		err = n.methods[request.Method](ctx, request.Arguments, bufferedConnection{connection, reader})
 	}
-	err = json.Unmarshal(response.Result, &result)
-	return result, err
+	if err != nil {
+		n.logger.Warn("call from a peer failed", "method", request.Method, "error", err)
+	}
 }

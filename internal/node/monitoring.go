@@ -28,7 +28,7 @@ type pageSource struct {
 }
 
 // setUpMonitoring registers the status page, and the call methods and the task behind it.
-func (n *node) setUpMonitoring() error {
+func (n *node) setUpMonitoring() {
 	source := &pageSource{node: n}
 	source.poller.FetchReport = func(ctx context.Context, name string) (statuspage.Report, error) {
 		return callNamedNode[statuspage.Report](ctx, n, name, methodReport, struct{}{})
@@ -40,15 +40,6 @@ func (n *node) setUpMonitoring() error {
 		admin.NewJSONRoute("GET /overview", admin.AccessReadOnly, source.getOverview),
 		admin.NewQueryRoute("GET /spread", admin.AccessReadOnly, source.getTrace),
 	)...)
-	return nil
-}
-
-func callNamedNode[Result any](ctx context.Context, n *node, name string, calledMethod method, arguments any) (result Result, err error) {
-	target, err := n.getCluster().FindNode(name)
-	if err != nil {
-		return result, fmt.Errorf("%w: %w", admin.ErrInvalid, err)
-	}
-	return callNode[Result](ctx, n, target, calledMethod, arguments)
 }
 
 // runSampler keeps the window of recent activity, and ages the hot keys.

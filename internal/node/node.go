@@ -11,7 +11,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/clock"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/linkfault"
@@ -20,10 +19,6 @@ import (
 	"github.com/vurelia/onetrip/internal/server"
 	"github.com/vurelia/onetrip/internal/transport"
 )
-
-// ErrRepairable is wrapped by the error of Run when the node found damage on its disk. A new process
-// quarantines the damaged files and copies the data from its peers.
-var ErrRepairable = errors.New("the node must restart to repair its data")
 
 // node is a running server.
 type node struct {
@@ -69,9 +64,7 @@ func Run(ctx context.Context, cluster *config.Cluster, self config.NodeID, logge
 		return err
 	}
 	n.metrics.registerCollector(n)
-	if err := n.setUpFeatures(); err != nil {
-		return err
-	}
+	n.setUpFeatures()
 	return n.serveListeners(ctx, listeners[0], listeners[1], n.access.wrapListener(listeners[2]))
 }
 
@@ -112,13 +105,6 @@ func (n *node) assembleParts(file *config.Cluster) error {
 	return n.removeUnusedData(v)
 }
 
-func (n *node) reportFailure(err error) {
-	select {
-	case n.failures <- err:
-	default:
-	}
-}
-
 func (n *node) serveListeners(stopRequest context.Context, peerListener, clientListener, adminListener net.Listener) error {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stopRequest))
 	defer cancel()
@@ -148,27 +134,4 @@ func (n *node) serveListeners(stopRequest context.Context, peerListener, clientL
 	err := errors.Join(n.server.Close(), adminServer.Close())
 	running.Wait()
 	return errors.Join(err, n.stopMembership(), n.transport.Close(), n.storage.close())
-}
-
-// IsReady reports whether the node is a member that stays, and each of its active partitions serves.
-func (n *node) IsReady() bool {
-	v := n.view.Load()
-	if own := v.membership.FindNode(v.cluster.Nodes[n.self].Name); own == nil || own.IsLeaving || v.membership.Version == 0 {
-		return false
-	}
-	for _, hosted := range v.replicas {
-		isNew := hosted.assignment.State == membership.StateFounding || hosted.assignment.IsMoving(v.cluster.GetSite(n.self))
-		if !isNew && !hosted.partition.IsServing() {
-			return false
-		}
-	}
-	return !n.isDraining.Load()
-}
-
-// ReloadFaults reads the fault file again.
-func (n *node) ReloadFaults() error {
-	if n.injector == nil {
-		return fmt.Errorf("%w: fault injection is off in the configuration", admin.ErrInvalid)
-	}
-	return n.injector.Reload()
 }

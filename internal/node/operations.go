@@ -14,9 +14,18 @@ import (
 	"github.com/vurelia/onetrip/internal/synthesis"
 )
 
-// This file implements the admin operations that span all partitions.
+// This file implements the operations of admin.Node that change the cluster.
 
-const maxConcurrentPartitions = 256
+const (
+	methodSetPolicy method = "set-policy"
+
+	maxConcurrentPartitions = 256
+)
+
+type policyArguments struct {
+	Partition placement.PartitionID `json:"partition"`
+	Policy    string                `json:"policy"`
+}
 
 // forEachPartition runs operation on every partition of the cluster, and returns the first error.
 func (n *node) forEachPartition(operation func(placement.PartitionID) error) error {
@@ -67,8 +76,7 @@ func (n *node) SetScheme(ctx context.Context, name string) error {
 		return fmt.Errorf("%w: %w", admin.ErrInvalid, err)
 	}
 	err := n.forEachPartition(func(id placement.PartitionID) error {
-		request := callRequest{Method: methodSetPolicy, Partition: id, Policy: name}
-		_, err := n.callAnyReplica(ctx, request, func(callResponse) bool { return true })
+		_, err := callAnyReplica(ctx, n, id, methodSetPolicy, policyArguments{id, name}, func(struct{}) bool { return true })
 		return err
 	})
 	if err != nil {
@@ -77,16 +85,18 @@ func (n *node) SetScheme(ctx context.Context, name string) error {
 	return nil
 }
 
-// getPartitionStatus returns the status of a partition at the first replica that serves, or else at
-// the first that answers.
-func (n *node) getPartitionStatus(ctx context.Context, id placement.PartitionID) admin.PartitionStatus {
-	response, err := n.callAnyReplica(ctx, callRequest{Method: methodStatus, Partition: id},
-		func(response callResponse) bool { return response.Status.IsServing })
+func (n *node) serveSetPolicy(ctx context.Context, arguments policyArguments) (struct{}, error) {
+	local, err := n.findLocalPartition(arguments.Partition)
 	if err != nil {
-		return admin.PartitionStatus{ID: int(id), LiveSites: []string{}, Error: err.Error()}
+		return struct{}{}, err
 	}
-	return response.Status
+	return struct{}{}, local.SetPolicy(ctx, arguments.Policy)
 }
 
-// Verify compares the digests of each partition's replicas at one position.
-func (n *node) Verify(ctx context.Context) admin.Verification { return n.verifyReplicas(ctx) }
+// ReloadFaults reads the fault file again.
+func (n *node) ReloadFaults() error {
+	if n.injector == nil {
+		return fmt.Errorf("%w: fault injection is off in the configuration", admin.ErrInvalid)
+	}
+	return n.injector.Reload()
+}

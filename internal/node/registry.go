@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 
 	"github.com/vurelia/onetrip/internal/admin"
 )
@@ -19,8 +18,14 @@ func (r *registry) addRoutes(routes ...admin.Route)    { r.routes = append(r.rou
 func (r *registry) addTask(task func(context.Context)) { r.tasks = append(r.tasks, task) }
 
 // setUpFeatures runs once the partitions are open, before any listener accepts a connection.
-func (n *node) setUpFeatures() error {
+func (n *node) setUpFeatures() {
 	n.methods = map[method]callHandler{}
+	n.setUpAdminCalls()
+	n.setUpStateTransfer()
+	n.setUpSecurity()
+	n.setUpSlots()
+	n.setUpMembership()
+	n.setUpBackup()
+	n.setUpMonitoring()
 	n.setUpStopCheck()
-	return errors.Join(n.setUpSecurity(), n.setUpSlots(), n.setUpMembership(), n.setUpBackup(), n.setUpMonitoring())
 }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
@@ -15,7 +14,7 @@ import (
 	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/replica"
-	"github.com/vurelia/onetrip/internal/transport"
+	"github.com/vurelia/onetrip/internal/timer"
 )
 
 // This file opens, runs and removes the replicas that a membership places on this node.
@@ -24,7 +23,7 @@ const (
 	// requestPollInterval exceeds the age of a replica's status.
 	requestPollInterval = 150 * time.Millisecond
 	// answerTimeout exceeds the time in which a replica answers a request. A write that it answered with
-	// -UNKNOWN may stay unfinished for good.
+	// -UNKNOWN may stay unfinished permanently.
 	answerTimeout = 3 * time.Second
 
 	deletionRetryInterval = 5 * time.Second
@@ -65,7 +64,7 @@ func (n *node) buildView(previous *view, next *membership.Membership) (*view, er
 }
 
 // checkStoresUnlocked returns an error if buildView would open a store of which an earlier replica still has a
-// snapshot. The node then keeps its membership, as if it had not yet heard of next.
+// snapshot. The node then keeps its membership, as if it had not yet received next.
 func (n *node) checkStoresUnlocked(previous *view, next *membership.Membership) error {
 	name, site := previous.cluster.Nodes[n.self].Name, previous.cluster.GetSite(n.self)
 	for _, assignment := range next.Partitions {
@@ -92,7 +91,6 @@ func (n *node) openReplica(v *view, id placement.PartitionID) (*replicaProcess, 
 }
 
 func (n *node) buildPartitionOptions(cluster *config.Cluster, id placement.PartitionID, opened *machine.Machine) partition.Options {
-	var frame []byte // Only the log's writer sends.
 	return partition.Options{
 		ID:        id,
 		Site:      cluster.GetSite(n.self),
@@ -103,55 +101,11 @@ func (n *node) buildPartitionOptions(cluster *config.Cluster, id placement.Parti
 		Logger:    n.logger.With("partition", id),
 		Metrics:   n.metrics.answers,
 		OnFailure: n.reportFailure,
-		Send: func(to knowledge.Site, message []byte) {
-			v := n.view.Load()
-			if _, isHosted := v.replicas[id]; !isHosted {
-				return
-			}
-			frame = binary.AppendUvarint(binary.AppendUvarint(frame[:0], uint64(id)), uint64(v.membership.Version))
-			frame = append(frame, message...)
-			n.metrics.sentBytes.Add(float64(len(frame)))
-			n.transport.Send(v.placement.GetNode(id, to), transport.ChannelReplica, frame)
-		},
+		Send:      n.newFrameSender(id),
 		FetchSnapshot: func(ctx context.Context, source knowledge.Site) (*machine.Staged, error) {
 			return n.fetchSnapshot(ctx, id, source)
 		},
 	}
-}
-
-// receiveReplicaFrame takes a partition's ID, the version of the sender's membership, and a message.
-func (n *node) receiveReplicaFrame(from config.NodeID, frame []byte) {
-	v := n.view.Load()
-	id, idSize := binary.Uvarint(frame)
-	version, versionSize := binary.Uvarint(frame[max(idSize, 0):])
-	var err error
-	if idSize <= 0 || versionSize <= 0 {
-		err = errors.New("the frame has an invalid header")
-	} else if target, site := v.findReceiver(placement.PartitionID(id), from, membership.Version(version)); target != nil {
-		err = target.Receive(site, frame[idSize+versionSize:])
-	}
-	if err != nil {
-		n.logger.Error("dropped a replica message", "from", v.cluster.Nodes[from].Name, "error", err)
-	}
-	if membership.Version(version) > v.membership.Version {
-		n.requestMembership(from)
-	}
-}
-
-// findReceiver returns the replica that takes a partition's messages from a node with the given
-// membership, and the site that the node speaks for. It returns nil for a sender that is fenced off.
-func (v *view) findReceiver(id placement.PartitionID, from config.NodeID, version membership.Version) (*partition.Partition, knowledge.Site) {
-	hosted, isHosted := v.replicas[id]
-	// A provisional placement may be wrong, so it is never mixed with an agreed one.
-	if !isHosted || version < hosted.assignment.MinimumVersion || (version == 0) != (v.membership.Version == 0) {
-		return nil, 0
-	}
-	for site := range knowledge.Site(len(v.cluster.Sites)) {
-		if v.placement.GetNode(id, site) == from && !hosted.assignment.IsStopped(site) {
-			return hosted.partition, site
-		}
-	}
-	return nil, 0
 }
 
 // startReplicas starts those of v that are not running.
@@ -198,7 +152,7 @@ func (n *node) removeReplicas(previous, current *view) error {
 
 // retryDeletions deletes the stores that had open snapshots at earlier attempts, until ctx ends.
 func (n *node) retryDeletions(ctx context.Context) {
-	for sleepFor(ctx, deletionRetryInterval) {
+	for timer.SleepFor(ctx, deletionRetryInterval) == nil {
 		n.viewMutex.Lock()
 		if !n.isStopped {
 			if err := n.removeUnusedData(n.view.Load()); err != nil {

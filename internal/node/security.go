@@ -4,24 +4,16 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"log/slog"
 	"net"
-	"net/http"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/security"
 )
 
-const (
-	reloadPollInterval = time.Second
-	adminHeaderTimeout = 10 * time.Second
-	adminIdleTimeout   = 2 * time.Minute
-	maxAdminHeaderSize = 64 << 10
-)
+const reloadPollInterval = time.Second
 
 // accessControl holds what protects a node's three addresses.
 type accessControl struct {
@@ -45,7 +37,7 @@ func loadAccessControl(cluster *config.Cluster, nodeName string) (access accessC
 }
 
 // setUpSecurity registers the tasks that reload the certificate and the users, and their metrics.
-func (n *node) setUpSecurity() error {
+func (n *node) setUpSecurity() {
 	identity, users := n.access.identity, n.access.users
 	if n.access.isInsecure && (identity == nil || users == nil) {
 		n.logger.Warn("insecure = true: the addresses are not fully protected", "has_tls", identity != nil, "has_users", users != nil)
@@ -62,7 +54,6 @@ func (n *node) setUpSecurity() error {
 			Name: "onetrip_login_failures_total", Help: "Failed logins at the client and admin addresses.",
 		}, func() float64 { return float64(users.GetFailureCount()) }))
 	}
-	return nil
 }
 
 // reloadUsers never turns logins off.
@@ -105,16 +96,6 @@ func (n *node) addReloadTask(subject string, reload func() error, paths ...strin
 			}
 		}
 	})
-}
-
-// newAdminServer returns the server for the listener of accessControl.wrapListener.
-func (n *node) newAdminServer() *http.Server {
-	handler := admin.NewHandler(n, n.metrics.registry, n.routes...)
-	handler.Users, handler.RefusesHostNames = n.access.users, n.access.identity == nil && !n.access.isInsecure
-	return &http.Server{
-		Handler: handler, ReadHeaderTimeout: adminHeaderTimeout, IdleTimeout: adminIdleTimeout, MaxHeaderBytes: maxAdminHeaderSize,
-		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug), // Anyone can cause a handshake error.
-	}
 }
 
 // wrapListener adds TLS to the admin listener, if it is on.

@@ -6,9 +6,12 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/synthesis"
 )
+
+const methodStatus method = "status"
 
 // GetStatus describes this node, the measured delays and every partition of the cluster.
 func (n *node) GetStatus(ctx context.Context) admin.Status {
@@ -43,10 +46,10 @@ func (n *node) getRoundTrips() [][]float64 {
 }
 
 // describePartition describes a partition as this node's replica sees it.
-func (n *node) describePartition(id placement.PartitionID) admin.PartitionStatus {
-	local := n.getPartitions()[id]
-	if local == nil {
-		return admin.PartitionStatus{ID: int(id), LiveSites: []string{}, Error: "the replica has left this node"}
+func (n *node) describePartition(_ context.Context, id placement.PartitionID) (admin.PartitionStatus, error) {
+	local, err := n.findLocalPartition(id)
+	if err != nil {
+		return admin.PartitionStatus{}, err
 	}
 	status := local.GetStatus()
 	described := admin.PartitionStatus{
@@ -60,7 +63,7 @@ func (n *node) describePartition(id placement.PartitionID) admin.PartitionStatus
 	configuration := status.Configuration
 	if configuration == nil {
 		described.Error = "no epoch is known: the cluster is not initialized, or this replica is empty and has not caught up"
-		return described
+		return described, nil
 	}
 	described.Epoch, described.Scheme = configuration.Epoch, configuration.Scheme.Name
 	described.Policy, described.Reason = configuration.Policy, configuration.Reason
@@ -72,9 +75,34 @@ func (n *node) describePartition(id placement.PartitionID) admin.PartitionStatus
 		described.ConflictRate = input.ConflictRate
 		described.PredictedLatency = convertToMilliseconds(cold + time.Duration(input.ConflictRate*float64(contended-cold)))
 	}
-	return described
+	return described, nil
 }
 
 func convertToMilliseconds(duration time.Duration) float64 {
 	return float64(duration.Round(100*time.Microsecond)) / float64(time.Millisecond)
+}
+
+// getPartitionStatus returns the status of a partition at the first replica that serves, or else at
+// the first that answers.
+func (n *node) getPartitionStatus(ctx context.Context, id placement.PartitionID) admin.PartitionStatus {
+	status, err := callAnyReplica(ctx, n, id, methodStatus, id, func(status admin.PartitionStatus) bool { return status.IsServing })
+	if err != nil {
+		return admin.PartitionStatus{ID: int(id), LiveSites: []string{}, Error: err.Error()}
+	}
+	return status
+}
+
+// IsReady reports whether the node is a member that stays, and each of its active partitions serves.
+func (n *node) IsReady() bool {
+	v := n.view.Load()
+	if own := v.membership.FindNode(v.cluster.Nodes[n.self].Name); own == nil || own.IsLeaving || v.membership.Version == 0 {
+		return false
+	}
+	for _, hosted := range v.replicas {
+		isNew := hosted.assignment.State == membership.StateFounding || hosted.assignment.IsMoving(v.cluster.GetSite(n.self))
+		if !isNew && !hosted.partition.IsServing() {
+			return false
+		}
+	}
+	return !n.isDraining.Load()
 }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -18,8 +17,6 @@ import (
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/diskfile"
 	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/membership"
-	"github.com/vurelia/onetrip/internal/paxos"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/store"
@@ -27,8 +24,7 @@ import (
 )
 
 const (
-	layoutFormatVersion     = 2
-	membershipFormatVersion = 1
+	layoutFormatVersion = 2
 	// damagedSuffix marks a directory that was quarantined. It is kept until the next damage of its kind.
 	damagedSuffix = ".damaged"
 	// deletedName is the name of a store while it is deleted, so that no partial store is ever opened.
@@ -171,38 +167,6 @@ func (s *storage) deleteStore(id placement.PartitionID) error {
 	return errors.Join(os.RemoveAll(deleted), os.RemoveAll(directory+damagedSuffix))
 }
 
-func (s *storage) getMembershipPath() string { return filepath.Join(s.directory, "membership") }
-
-// saveMembership stores a membership, and the node's vote on its successor.
-func (s *storage) saveMembership(saved *membership.Membership, acceptor paxos.Acceptor) error {
-	encoded, err := json.Marshal(saved)
-	if err != nil {
-		return err
-	}
-	return diskfile.Write(vfs.Default, s.getMembershipPath(), membershipFormatVersion, codeMembership(&encoded, &acceptor))
-}
-
-// loadMembership returns nil if the file is missing or damaged. The node then learns it from its peers.
-func (s *storage) loadMembership() (loaded *membership.Membership, acceptor paxos.Acceptor, err error) {
-	var encoded []byte
-	exists, err := diskfile.Read(vfs.Default, s.getMembershipPath(), membershipFormatVersion, codeMembership(&encoded, &acceptor))
-	if errors.Is(err, diskfile.ErrDamaged) {
-		s.logger.Warn("ignoring a damaged membership file", "error", err)
-		return nil, paxos.Acceptor{}, nil
-	}
-	if exists && err == nil {
-		err = json.Unmarshal(encoded, &loaded)
-	}
-	return loaded, acceptor, err
-}
-
-func codeMembership(encoded *[]byte, acceptor *paxos.Acceptor) func(*codec.Coder) {
-	return func(c *codec.Coder) {
-		codec.Bytes(c, encoded)
-		paxos.CodeAcceptor(c, acceptor)
-	}
-}
-
 // describeLayout returns the part of the configuration that cannot change for a data directory.
 func describeLayout(cluster *config.Cluster, self config.NodeID) string {
 	own := cluster.Nodes[self]
@@ -252,14 +216,6 @@ func (s *storage) quarantineDirectory(directory string, cause error) error {
 // discardLog closes the log and quarantines it.
 func (s *storage) discardLog(cause error) error {
 	return errors.Join(s.log.Close(), s.quarantineDirectory(s.getLogDirectory(), cause))
-}
-
-// classifyFailure marks the failures that a restart repairs.
-func classifyFailure(err error) error {
-	if errors.Is(err, diskfile.ErrDamaged) {
-		return fmt.Errorf("%w: %w", ErrRepairable, err)
-	}
-	return fmt.Errorf("the node has stopped: %w", err)
 }
 
 // close follows the closing of all machines.

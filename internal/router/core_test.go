@@ -11,6 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 func (s *simulation) submitWrite(key order.KeyHash) *call {
@@ -316,7 +317,7 @@ func FuzzMessageDecoder(f *testing.F) {
 	f.Add(encoder.GetBytes())
 	f.Fuzz(func(t *testing.T, input []byte) {
 		decoded, entries, err := decodeMessage(input, nil)
-		isOutOfRange := func(e entry) bool { return e.operation.Slot >= config.SlotCount }
+		isOutOfRange := func(e entry) bool { return e.operation.Slot >= slotmap.SlotCount }
 		if err == nil && (len(entries) != int(decoded.entryCount) || slices.ContainsFunc(entries, isOutOfRange)) {
 			t.Errorf("accepted header %+v with entries %+v", decoded, entries)
 		}

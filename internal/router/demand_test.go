@@ -6,6 +6,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/testutil"
 	"github.com/vurelia/onetrip/internal/transport/transporttest"
 )
 
@@ -70,10 +71,10 @@ func TestLargeSiteConnectsOnlyTheNodesThatForward(t *testing.T) {
 	routers := startRouters(t, transporttest.NewNetwork(t, 1, nodesPerSite, 0), &echoLocal{})
 	for origin, slot := range map[int]uint16{0: testSlot, nodesPerSite - 2: 0} {
 		// A refusal is possible only on a stalled machine, and is safe to retry.
-		transporttest.WaitUntil(t, "the forwarded operation succeeds", func() bool {
+		testutil.WaitUntil(t, "the forwarded operation succeeds", func() bool {
 			replies := make(chan []byte, 1)
 			routers[origin].Submit(1, command.Operation{Kind: command.KindRead, Slot: slot, Payload: []byte("echo")}, func(reply []byte) { replies <- reply })
-			return string(transporttest.ReceiveValue(t, replies)) == "echo"
+			return string(testutil.ReceiveValue(t, replies)) == "echo"
 		})
 	}
 	for peer := range config.NodeID(nodesPerSite) {

@@ -3,6 +3,8 @@ package router
 import (
 	"context"
 	"time"
+
+	"github.com/vurelia/onetrip/internal/timer"
 )
 
 const (
@@ -16,7 +18,7 @@ const (
 func (r *Router) Withdraw(ctx context.Context) error {
 	delay := r.lockCore().withdraw()
 	r.unlockCore()
-	return sleepFor(ctx, delay)
+	return timer.SleepFor(ctx, delay)
 }
 
 // withdraw returns the time until the peers' last requests arrive.
@@ -44,17 +46,8 @@ func (r *Router) WaitUntilIdle(ctx context.Context) error {
 			return nil
 		}
 		isConfirming = isIdle
-		if err := sleepFor(ctx, idlePollInterval); err != nil {
+		if err := timer.SleepFor(ctx, idlePollInterval); err != nil {
 			return err
 		}
-	}
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/testutil"
 	"github.com/vurelia/onetrip/internal/transport/transporttest"
 )
 
@@ -44,7 +45,7 @@ func moveKey(key string, owner placement.PartitionID) slotmap.Table {
 func (s *slotScript) submitLines(lines ...string) {
 	for _, line := range lines {
 		operation, err := command.Compile(commandtest.SplitArguments(line), command.Options{})
-		transporttest.RequireNoError(s.t, err)
+		testutil.RequireNoError(s.t, err)
 		s.submitOperation(Session{Number: 1}, operation, requester{done: func(reply []byte) { s.replies[line] = string(reply) }})
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/testutil"
 	"github.com/vurelia/onetrip/internal/timer"
 	"github.com/vurelia/onetrip/internal/transport"
 	"github.com/vurelia/onetrip/internal/transport/transporttest"
@@ -67,7 +68,7 @@ func startRouters(t testing.TB, network *transporttest.Network, local Local) []*
 	}
 	for _, router := range routers {
 		for _, l := range router.core.links {
-			transporttest.WaitUntil(t, "the link is reachable", func() bool {
+			testutil.WaitUntil(t, "the link is reachable", func() bool {
 				defer router.unlockCore()
 				router.lockCore()
 				return l.isReachable || l.isOnDemand
@@ -107,13 +108,13 @@ func TestConcurrentSessionsKeepOrderOverSockets(t *testing.T) {
 			}
 		}()
 	}
-	transporttest.WaitUntil(t, "all operations are answered", func() bool { return replyCount.Load() == sessionCount*operationCount })
+	testutil.WaitUntil(t, "all operations are answered", func() bool { return replyCount.Load() == sessionCount*operationCount })
 
-	transporttest.RequireNoError(t, routers[1].transport.Close())
+	testutil.RequireNoError(t, routers[1].transport.Close())
 	replies := make(chan []byte, 1)
 	read := command.Operation{Kind: command.KindRead, Slot: testSlot, Payload: []byte("failover")}
 	routers[0].Submit(sessionCount, read, func(reply []byte) { replies <- reply })
-	if reply := transporttest.ReceiveValue(t, replies); !bytes.Equal(reply, read.Payload) {
+	if reply := testutil.ReceiveValue(t, replies); !bytes.Equal(reply, read.Payload) {
 		t.Errorf("read of a stopped node's partition got %q", reply)
 	}
 }
@@ -149,7 +150,7 @@ func runSiteBenchmark(b *testing.B, nodesPerSite, operationsPerStep int, flushIn
 	sleeper := timer.NewSleeper()
 	defer sleeper.Close()
 	var replyCount, totalLatency atomic.Int64
-	start, startCPU := time.Now(), transporttest.GetCPUTime(b)
+	start, startCPU := time.Now(), testutil.GetCPUTime(b)
 	done := func(reply []byte) {
 		totalLatency.Add(int64(time.Since(start)) - int64(binary.LittleEndian.Uint64(reply)))
 		replyCount.Add(1)
@@ -161,9 +162,9 @@ func runSiteBenchmark(b *testing.B, nodesPerSite, operationsPerStep int, flushIn
 		sleeper.SleepUntil(start.Add(time.Duration(index/operationsPerStep) * stepInterval))
 		payload := make([]byte, 100)
 		binary.LittleEndian.PutUint64(payload, uint64(time.Since(start)))
-		routers[index%nodesPerSite].Submit(uint64(index%997), command.Operation{Slot: uint16(rand.IntN(config.SlotCount)), Keys: keys, Payload: payload}, done)
+		routers[index%nodesPerSite].Submit(uint64(index%997), command.Operation{Slot: uint16(rand.IntN(slotmap.SlotCount)), Keys: keys, Payload: payload}, done)
 	}
-	transporttest.WaitUntil(b, "all operations are answered", func() bool { return replyCount.Load() == int64(b.N) })
-	b.ReportMetric(float64((transporttest.GetCPUTime(b)-startCPU).Microseconds())/float64(b.N), "cpu-us/op")
+	testutil.WaitUntil(b, "all operations are answered", func() bool { return replyCount.Load() == int64(b.N) })
+	b.ReportMetric(float64((testutil.GetCPUTime(b)-startCPU).Microseconds())/float64(b.N), "cpu-us/op")
 	b.ReportMetric(float64(totalLatency.Load())/float64(b.N)/1000, "latency-us")
 }

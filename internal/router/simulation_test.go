@@ -11,6 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/testutil"
 	"github.com/vurelia/onetrip/internal/transport/transporttest"
 )
 
@@ -18,7 +19,7 @@ import (
 // tests use, is on the odd nodes.
 const (
 	nodeCount      = 6
-	testSlot       = config.SlotCount - 1
+	testSlot       = slotmap.SlotCount - 1
 	simulatedStep  = 5 * time.Millisecond
 	replicaLatency = 100 * time.Millisecond
 	replyLimit     = 3300 * time.Millisecond
@@ -193,7 +194,7 @@ func (s *simulation) stepNode(node *simulatedNode) {
 	for from := range config.NodeID(nodeCount) {
 		inbound := &node.inbound[from]
 		for ; len(inbound.messages) > 0 && inbound.messages[0].dueTime <= s.now && !inbound.isStalled; inbound.messages = inbound.messages[1:] {
-			transporttest.RequireNoError(s.t, c.receiveMessage(from, inbound.messages[0].payload))
+			testutil.RequireNoError(s.t, c.receiveMessage(from, inbound.messages[0].payload))
 		}
 	}
 	for ; len(node.pendingReplies) > 0 && node.pendingReplies[0].dueTime <= s.now && !node.isSilent; node.pendingReplies = node.pendingReplies[1:] {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/diskfile"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 const (
@@ -35,7 +36,7 @@ type SlotRange struct {
 }
 
 // AllSlots is the range of every hash slot.
-var AllSlots = SlotRange{LastSlot: command.SlotCount - 1}
+var AllSlots = SlotRange{LastSlot: slotmap.SlotCount - 1}
 
 // Writer encodes a stream. After an error of its output, every method returns that error.
 type Writer struct {

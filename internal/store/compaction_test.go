@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/vurelia/onetrip/internal/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 func countSublevels(s Store) int {
@@ -48,7 +49,7 @@ func TestSpansAreHalvedAsTheyGrowAndKeepTheirBoundaries(t *testing.T) {
 		var ends []byte
 		for _, table := range tables {
 			_, endKey, err := spans.getPolicy(table.Smallest.UserKey)
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			ends = append(ends, append(slices.Clone(endKey), '-')[0])
 		}
 		if string(ends) != step.expectedEnds {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 // largeValueSize makes the rowCount rows take two steps of a warm-up.
@@ -16,8 +17,8 @@ const largeValueSize = warmUpStepBytes / rowCount * 3 / 2
 
 func openCachedStore(t *testing.T, disk *disktest.Disk, directory string, cache *Cache) Store {
 	s, _, err := Open(directory, Options{FileSystem: disk, Cache: cache})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, s.Close()) })
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, s.Close()) })
 	return s
 }
 
@@ -54,7 +55,7 @@ func countKnownRows(t *testing.T, s Store) (knownCount int) {
 
 func buildLargeStore(t *testing.T) *disktest.Disk {
 	disk := disktest.New(1)
-	requireNoError(t, runUntilFailure(disk, func(s Store, _ []byte) {
+	testutil.RequireNoError(t, runUntilFailure(disk, func(s Store, _ []byte) {
 		applyVersion(s, 1, largeValueSize)
 		s.Apply([]Write{{Key: formatKey(7), IsDeleted: true}}, nil)
 	}))
@@ -108,10 +109,10 @@ func TestWritesDuringWarmUpAreNotLost(t *testing.T) {
 func TestInstallReplacesTheResidentRows(t *testing.T) {
 	s := openCachedStore(t, buildFlushedStore(t), testDirectory, nil)
 	loader, err := s.NewLoader()
-	requireNoError(t, err)
-	requireNoError(t, loader.Add([]byte(formatKey(3)), []byte("installed")))
-	requireNoError(t, loader.Finish(nil))
-	requireNoError(t, loader.Install())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, loader.Add([]byte(formatKey(3)), []byte("installed")))
+	testutil.RequireNoError(t, loader.Finish(nil))
+	testutil.RequireNoError(t, loader.Install())
 	countKnownRows(t, s)
 	waitUntil(s.IsResident)
 	if knownCount := countKnownRows(t, s); knownCount != rowCount {

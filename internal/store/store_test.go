@@ -15,6 +15,7 @@ import (
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/diskfile"
 	"github.com/vurelia/onetrip/internal/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 const (
@@ -23,7 +24,6 @@ const (
 )
 
 var (
-	requireNoError = disktest.RequireNoError
 	generationPath = testDirectory + "/" + generationNumber(1).getName()
 )
 
@@ -95,7 +95,7 @@ func runWithCache(disk *disktest.Disk, cacheBytes int64, use func(s Store, heade
 // buildFlushedStore returns a closed store whose rows have version 2, flushed after version 1.
 func buildFlushedStore(t *testing.T) *disktest.Disk {
 	disk := disktest.New(1)
-	requireNoError(t, runUntilFailure(disk, func(s Store, _ []byte) {
+	testutil.RequireNoError(t, runUntilFailure(disk, func(s Store, _ []byte) {
 		applyVersion(s, 1, 40)
 		s.Flush()
 		applyVersion(s, 2, 40)
@@ -105,7 +105,7 @@ func buildFlushedStore(t *testing.T) *disktest.Disk {
 
 func TestRowsScansAndSnapshots(t *testing.T) {
 	s, header, err := Open(t.TempDir(), Options{})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	s.Apply([]Write{{Key: ""}, {Key: "a", Value: []byte("1")}, {Key: "b"}, {Key: "\xff"}}, []byte("first"))
 	snapshot := s.NewSnapshot()
 	s.Apply([]Write{{Key: "a", IsDeleted: true}}, []byte("second"))
@@ -120,7 +120,7 @@ func TestRowsScansAndSnapshots(t *testing.T) {
 	if keys := listKeys(s, []byte("a"), []byte("\xff")); !slices.Equal(keys, []string{"b"}) || listKeys(s, []byte("c"), []byte("a")) != nil {
 		t.Fatalf("Scan found %q", keys)
 	}
-	requireNoError(t, s.Close())
+	testutil.RequireNoError(t, s.Close())
 	if keys := listKeys(snapshot, nil, nil); !slices.Equal(keys, []string{"", "a", "b", "\xff"}) || s.Flush() {
 		t.Fatalf("after Close, the snapshot has %q", keys)
 	}
@@ -129,12 +129,12 @@ func TestRowsScansAndSnapshots(t *testing.T) {
 
 func TestSecondOpenAndUnknownVersionAreNotDamage(t *testing.T) {
 	disk := disktest.New(1)
-	requireNoError(t, runUntilFailure(disk, func(Store, []byte) {
+	testutil.RequireNoError(t, runUntilFailure(disk, func(Store, []byte) {
 		if err := runUntilFailure(disk, nil); err == nil || errors.Is(err, ErrDamaged) {
 			t.Errorf("second Open returned %v", err)
 		}
 	}))
-	requireNoError(t, diskfile.Write(disk, testDirectory+"/"+stateFileName, formatVersion+1, func(*codec.Coder) {}))
+	testutil.RequireNoError(t, diskfile.Write(disk, testDirectory+"/"+stateFileName, formatVersion+1, func(*codec.Coder) {}))
 	if err := runUntilFailure(disk, nil); !errors.Is(err, ErrVersion) || errors.Is(err, ErrDamaged) {
 		t.Fatalf("Open returned %v, expected ErrVersion", err)
 	}
@@ -159,14 +159,14 @@ func checkPowerLossDuringAutomaticFlushes(t *testing.T, cacheBytes int64) {
 		}
 		return nil
 	})
-	requireNoError(t, runWithCache(disk, cacheBytes, func(s Store, _ []byte) {
+	testutil.RequireNoError(t, runWithCache(disk, cacheBytes, func(s Store, _ []byte) {
 		for version := range byte(16) {
 			applyVersion(s, version, []int{1000, 2000, 2000, 10000}[version%4])
 		}
 	}))
 	versions := map[string]bool{}
 	for range len(images) {
-		requireNoError(t, runUntilFailure(<-images, func(s Store, header []byte) {
+		testutil.RequireNoError(t, runUntilFailure(<-images, func(s Store, header []byte) {
 			versions[string(header)] = true
 			if values := readers["Scan"](s); len(header) == 0 && len(values) > 0 || len(header) > 0 && !hasVersion(values, header[0]) {
 				t.Errorf("the rows do not match header %v", header)
@@ -238,7 +238,7 @@ func TestFault04MissingOrTruncatedFileIsDamage(t *testing.T) {
 	}
 	for _, path := range slices.Concat(paths, []string{generationPath}, disk.ListFiles(t, generationPath, "marker.manifest")) {
 		damaged := disk.Clone(100)
-		requireNoError(t, damaged.RemoveAll(path))
+		testutil.RequireNoError(t, damaged.RemoveAll(path))
 		requireDamage(damaged, "missing "+path)
 	}
 }
@@ -269,7 +269,7 @@ func checkIOErrorAtEveryStepOfFlush(t *testing.T, cacheBytes int64) {
 			if isFlushed = len(flushed) > 0; isFlushed != (step.Load() < failingStep) || !isFlushed && (!errors.Is(err, errno) || errors.Is(err, ErrDamaged)) {
 				t.Fatalf("%v at step %d: Flush returned: %t; failure: %v", errno, failingStep, isFlushed, err)
 			}
-			requireNoError(t, runUntilFailure(disk.Clone(0), func(s Store, header []byte) {
+			testutil.RequireNoError(t, runUntilFailure(disk.Clone(0), func(s Store, header []byte) {
 				if !hasVersion(readers["Scan"](s), header[0]) || isFlushed && header[0] != 3 {
 					t.Errorf("%v at step %d: recovered a wrong state with header %v", errno, failingStep, header)
 				}

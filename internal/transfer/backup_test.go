@@ -21,6 +21,7 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 func buildSetCommands(prefix string, count int) (commands [][]any) {
@@ -47,7 +48,7 @@ func startAccountLoad(c *testCluster) *accountLoad {
 	load := &accountLoad{stopLoad: func() { cancel(); workers.Wait() }}
 	c.t.Cleanup(load.stopLoad)
 	for account := range load.acknowledged {
-		client := c.connect()
+		client := c.connectClient()
 		workers.Go(func() {
 			for creditKey, debitKey := getAccountKeys(account); ctx.Err() == nil; {
 				transaction := client.TxPipeline()
@@ -83,7 +84,7 @@ func checkAccounts(t *testing.T, lines []string, minimumBalances []int64) {
 	values := map[string]int64{}
 	for _, line := range lines {
 		key, err := parseLine([]byte(line))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		values[string(key.Name)], _ = strconv.ParseInt(string(key.Value), 10, 64)
 	}
 	for account, minimum := range minimumBalances {
@@ -115,9 +116,9 @@ func TestBackupUnderLoadSurvivesItsNodeAndRestoresIntoAnotherSize(t *testing.T) 
 	directory := filepath.Join(t.TempDir(), "backup")
 	balances = load.getBalances(t)
 	manifest, err := CreateBackup(t.Context(), options, directory)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	load.stopLoad()
-	requireNoError(t, source.Stop())
+	testutil.RequireNoError(t, source.Stop())
 
 	target := startCluster(t, 3)
 	responseCount = 0
@@ -127,7 +128,7 @@ func TestBackupUnderLoadSurvivesItsNodeAndRestoresIntoAnotherSize(t *testing.T) 
 			target.ApplyFault("kill", "site0/0")
 		}
 	}), directory)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	requireEqualLines(t, target.exportLines("key"), expected)
 	checkAccounts(t, target.exportLines("{"), balances)
 	target.expectReply(fmt.Sprint(manifest.KeyCount), "DBSIZE")
@@ -153,8 +154,8 @@ func TestHoldsThatExpiredAfterTheBackupAreRefundedOnce(t *testing.T) {
 	source.runCommands(commands...)
 	directory := t.TempDir()
 	manifest, err := CreateBackup(t.Context(), source.getOptions(0), directory)
-	requireNoError(t, err)
-	requireNoError(t, source.Stop())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, source.Stop())
 
 	target := startCluster(t, 1)
 	target.ApplyFault("kill", "site0", "site1", "site2") // A running node does not follow a step of its clock.
@@ -162,7 +163,7 @@ func TestHoldsThatExpiredAfterTheBackupAreRefundedOnce(t *testing.T) {
 	target.ApplyFault("start", "site0", "site1", "site2")
 	target.runCommands([]any{"SET", "clock", 1, "PXAT", time.Now().Add(5 * time.Minute).UnixMilli()})
 	target.expectReply("0", "DBSIZE")
-	client := target.connect()
+	client := target.connectClient()
 	target.interruptTransfer(func() bool { return client.DBSize(t.Context()).Val() > 100 }, func(ctx context.Context, options Options) error {
 		_, err := RestoreBackup(ctx, options, directory)
 		return err
@@ -220,12 +221,12 @@ func TestRestoreRefusesDamageAndKeepsWritesOfClients(t *testing.T) {
 		{partName, "checksum of", func(content []byte) []byte { content[len(content)/2] ^= 1; return content }},
 	} {
 		directory := t.TempDir()
-		requireNoError(t, os.CopyFS(directory, os.DirFS(intact)))
+		testutil.RequireNoError(t, os.CopyFS(directory, os.DirFS(intact)))
 		path := filepath.Join(directory, damage.name)
 		content, err := os.ReadFile(path)
-		requireNoError(t, err)
-		if requireNoError(t, os.Remove(path)); damage.change != nil {
-			requireNoError(t, os.WriteFile(path, damage.change(content), 0o600))
+		testutil.RequireNoError(t, err)
+		if testutil.RequireNoError(t, os.Remove(path)); damage.change != nil {
+			testutil.RequireNoError(t, os.WriteFile(path, damage.change(content), 0o600))
 		}
 		_, err = RestoreBackup(t.Context(), c.interceptResponses("/data/write", func(*http.Response) { t.Error("a damaged backup caused a write") }), directory)
 		requireError(t, err, damage.expected)
@@ -252,13 +253,13 @@ func TestImportAndExportAreCompleteWhileSlotsMove(t *testing.T) {
 	c := startCluster(t, 2)
 	load := startAccountLoad(c)
 	// The rounds last until a quarter of the departing slots have moved, which takes several handovers.
-	for round := 0; c.requestRebalance() > command.SlotCount/2*3/4; round++ {
+	for round := 0; c.requestRebalance() > slotmap.SlotCount/2*3/4; round++ {
 		var lines []string
 		for index := range 2000 {
 			lines = append(lines, string(appendLine(nil, command.Key{Name: fmt.Append(nil, "key", index), Value: fmt.Append(nil, round)})))
 		}
 		_, err := importFile(t.Context(), c.getOptions(round%6), writeInput(t, strings.Join(lines, "")), io.Discard)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		balances := load.getBalances(t)
 		exported := c.exportLines("")
 		checkAccounts(t, exported, balances)
@@ -286,7 +287,7 @@ func TestSalvageReadsTheLastDiskAndFillsInALostPartition(t *testing.T) {
 	directory := t.TempDir()
 	requireContains(t, source.runExecutable(1, "backup", "--salvage", "--output", directory), "is complete up to", "partition 1: no reachable replica", "no reachable replica has 8192")
 	requireContains(t, source.runExecutable(0, "backup", "--salvage", "--fill-from", earlier, "--output", directory), "salvage backup")
-	requireNoError(t, source.Stop())
+	testutil.RequireNoError(t, source.Stop())
 
 	target := startCluster(t, 1)
 	target.runExecutable(0, "restore", "--input", directory)

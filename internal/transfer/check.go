@@ -11,6 +11,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/progress"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 // maxConcurrentChecks bounds the files that are checked at once.
@@ -21,7 +22,7 @@ type storedBackup struct {
 	*Manifest
 	directory string
 	// hasRefunds, set by checkFiles, marks the slots in which a key has a refund.
-	hasRefunds [command.SlotCount]bool
+	hasRefunds [slotmap.SlotCount]bool
 }
 
 // CheckBackup reads a whole backup, and refuses one that is incomplete, damaged or in an unknown format.

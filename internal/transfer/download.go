@@ -15,13 +15,14 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/progress"
 	"github.com/vurelia/onetrip/internal/rowstream"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 const (
 	// A download reads the slots in segments. A failure repeats at most one, and a replica holds a
 	// snapshot only for the time of one.
 	segmentCount = 64
-	segmentSlots = command.SlotCount / segmentCount
+	segmentSlots = slotmap.SlotCount / segmentCount
 	// maxConcurrentSegments hides the wide-area round trip that precedes each read.
 	maxConcurrentSegments = 16
 	compressionWindow     = 1 << 20

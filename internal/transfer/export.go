@@ -95,7 +95,7 @@ func (e *export) writeKeys(file *os.File, hasRefunds bool) error {
 	return flushBuffer()
 }
 
-// isObsolete reports whether key is past its deadline and owes no refund.
+// isObsolete reports whether key is past its deadline and has no refund.
 func isObsolete(key command.Key, nowMilliseconds int64) bool {
 	return key.DeadlineMilliseconds != 0 && key.DeadlineMilliseconds < nowMilliseconds && len(key.Refunds) == 0
 }

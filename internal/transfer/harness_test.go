@@ -23,6 +23,7 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/localcluster"
 	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 const waitTimeout = time.Minute
@@ -35,13 +36,6 @@ type testCluster struct {
 
 func startCluster(t *testing.T, nodesPerSite int) *testCluster {
 	return &testCluster{clustertest.Start(t, localcluster.Options{NodesPerSite: nodesPerSite}), t}
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func requireError(t *testing.T, err error, expected string) {
@@ -66,8 +60,8 @@ func (c *testCluster) getOptions(nodeIndex int) Options {
 	return Options{Client: admin.Client{Address: c.GetFile().Nodes[nodeIndex].AdminAddress}, Speed: 1, Progress: io.Discard}
 }
 
-// connect returns a client of the last node, which no test stops.
-func (c *testCluster) connect() *redis.Client {
+// connectClient returns a client of the last node, which no test stops.
+func (c *testCluster) connectClient() *redis.Client {
 	nodes := c.GetFile().Nodes
 	client := redis.NewClient(&redis.Options{Addr: nodes[len(nodes)-1].ClientAddress, MaxRetries: -1, ReadTimeout: waitTimeout})
 	c.t.Cleanup(func() { _ = client.Close() })
@@ -77,7 +71,7 @@ func (c *testCluster) connect() *redis.Client {
 // runCommands runs idempotent commands in order, and repeats each until it succeeds.
 func (c *testCluster) runCommands(commands ...[]any) {
 	c.t.Helper()
-	client := c.connect()
+	client := c.connectClient()
 	for batch := range slices.Chunk(commands, 1000) {
 		waitUntil(c.t, func() error {
 			pipeline := client.Pipeline()
@@ -93,7 +87,7 @@ func (c *testCluster) runCommands(commands ...[]any) {
 // expectReply waits until a read gives the expected reply, as fmt prints it.
 func (c *testCluster) expectReply(expected string, arguments ...any) {
 	c.t.Helper()
-	client := c.connect()
+	client := c.connectClient()
 	waitUntil(c.t, func() error {
 		if reply, err := client.Do(c.t.Context(), arguments...).Result(); err != nil || fmt.Sprint(reply) != expected {
 			return fmt.Errorf("%.80v replied %.80v, %w; expected %.80s", arguments, fmt.Sprint(reply), err, expected)
@@ -107,7 +101,7 @@ func (c *testCluster) exportLines(prefix string) []string {
 	c.t.Helper()
 	var output bytes.Buffer
 	lineCount, err := Export(c.t.Context(), c.getOptions(len(c.GetFile().Nodes)-1), []byte(prefix), &output)
-	requireNoError(c.t, err)
+	testutil.RequireNoError(c.t, err)
 	lines := slices.Sorted(strings.Lines(output.String()))
 	if int64(len(lines)) != lineCount {
 		c.t.Fatalf("the export has %d lines, but reports %d", len(lines), lineCount)

@@ -16,6 +16,8 @@ import (
 	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/security"
 	"github.com/vurelia/onetrip/internal/security/securitytest"
+	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 const redisPassword = "source-secret"
@@ -34,7 +36,7 @@ func startRedis(t *testing.T, certificateDirectory string, arguments ...string) 
 		"--tls-cert-file", identityPath, "--tls-key-file", identityPath, "--tls-ca-cert-file", security.GetAuthorityPath(certificateDirectory),
 		"--save", "", "--requirepass", redisPassword}, arguments...)...)
 	process.Dir = t.TempDir()
-	requireNoError(t, process.Start())
+	testutil.RequireNoError(t, process.Start())
 	server := redisServer{redis.NewClient(&redis.Options{Addr: fmt.Sprint("127.0.0.1:", port), Password: redisPassword}), port}
 	t.Cleanup(func() { _, _ = server.Close(), process.Wait() }) // The end of t.Context kills it.
 	waitUntil(t, func() error { return server.Ping(t.Context()).Err() })
@@ -53,7 +55,7 @@ func storeStrings(t *testing.T, client redis.UniversalClient, prefix string, key
 		lines = append(lines, string(appendLine(nil, key)))
 	}
 	_, err := pipeline.Exec(t.Context())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	slices.Sort(lines)
 	return lines
 }
@@ -70,9 +72,9 @@ func TestRedisImport(t *testing.T) {
 	t.Run("standalone with TLS and a password", func(t *testing.T) {
 		server := startRedis(t, directory)
 		expected := storeStrings(t, server.Client, "single", 5000)
-		requireNoError(t, server.HSet(t.Context(), "profile\n", "name", "alice").Err())
-		requireNoError(t, server.Set(t.Context(), "large", make([]byte, command.MaxValueBytes+1), 0).Err())
-		requireNoError(t, server.Copy(t.Context(), "single1", "elsewhere", 3, false).Err())
+		testutil.RequireNoError(t, server.HSet(t.Context(), "profile\n", "name", "alice").Err())
+		testutil.RequireNoError(t, server.Set(t.Context(), "large", make([]byte, command.MaxValueBytes+1), 0).Err())
+		testutil.RequireNoError(t, server.Copy(t.Context(), "single1", "elsewhere", 3, false).Err())
 		arguments := []string{"import", "--from-redis", fmt.Sprint("127.0.0.1:", server.port+2),
 			"--redis-ca", security.GetAuthorityPath(directory), "--redis-certificate", security.GetNodePath(directory, "redis")}
 		requireContains(t, c.runExecutable(1, arguments...), "NOAUTH")
@@ -89,9 +91,9 @@ func TestRedisImport(t *testing.T) {
 		const keyCount = 20000
 		servers := []redisServer{startRedis(t, directory, "--cluster-enabled", "yes"), startRedis(t, directory, "--cluster-enabled", "yes")}
 		for index, server := range servers {
-			requireNoError(t, server.ClusterAddSlotsRange(t.Context(), index*command.SlotCount/2, (index+1)*command.SlotCount/2-1).Err())
+			testutil.RequireNoError(t, server.ClusterAddSlotsRange(t.Context(), index*slotmap.SlotCount/2, (index+1)*slotmap.SlotCount/2-1).Err())
 		}
-		requireNoError(t, servers[0].Do(t.Context(), "CLUSTER", "MEET", "127.0.0.1", servers[1].port, servers[1].port+1).Err())
+		testutil.RequireNoError(t, servers[0].Do(t.Context(), "CLUSTER", "MEET", "127.0.0.1", servers[1].port, servers[1].port+1).Err())
 		for _, server := range servers {
 			waitUntil(t, func() error {
 				if info := server.ClusterInfo(t.Context()).Val(); !strings.Contains(info, "cluster_state:ok") {
@@ -107,13 +109,13 @@ func TestRedisImport(t *testing.T) {
 		var counts ImportCounts
 		runImport := func(ctx context.Context, options Options) error {
 			source, err := OpenRedisSource(ctx, &redis.Options{Addr: servers[1].Options().Addr, Password: redisPassword}, false)
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			defer func() { _ = source.Close() }()
 			options.windowCost = 1
 			counts, err = Import(ctx, options, source, io.Discard)
 			return err
 		}
-		client := c.connect()
+		client := c.connectClient()
 		initialCount := client.DBSize(t.Context()).Val()
 		c.interruptTransfer(func() bool { return client.DBSize(t.Context()).Val() > initialCount+keyCount*2/3 }, runImport)
 		var notices strings.Builder

@@ -14,11 +14,12 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 func writeInput(t *testing.T, content string) string {
 	path := filepath.Join(t.TempDir(), "keys.jsonl")
-	requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
 	return path
 }
 
@@ -52,7 +53,7 @@ func TestFileImport(t *testing.T) {
 	t.Run("reads any text encoding and line ending", func(t *testing.T) {
 		const lines = "{\"value\": \"é\", \"key\": \"NAME1\"}\r\n\r\n {\"key\":\"NAME2\",\"value\":\"2\",\"expires_at_ms\":null}"
 		utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(lines, "NAME", "utf16"))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		for name, content := range map[string]string{"utf8": "\ufeff" + strings.ReplaceAll(lines, "NAME", "utf8"), "utf16": utf16} {
 			c.runExecutable(0, "import", "--input", writeInput(t, content))
 			c.expectReply("[é 2]", "MGET", name+"1", name+"2")
@@ -97,7 +98,7 @@ func TestFileImport(t *testing.T) {
 			names = append(names, fmt.Sprint("resumed", index))
 			lines = append(lines, string(appendLine(nil, command.Key{Name: []byte(names[index]), DeadlineMilliseconds: time.Now().Add(time.Hour).UnixMilli()})))
 		}
-		path, client := writeInput(t, strings.Join(lines, "")), c.connect()
+		path, client := writeInput(t, strings.Join(lines, "")), c.connectClient()
 		const windowCost = 100 * chunkRowCost
 		c.interruptTransfer(func() bool { return client.Exists(t.Context(), names[keyCount/2]).Val() == 1 }, func(ctx context.Context, options Options) error {
 			options.windowCost = windowCost

@@ -15,8 +15,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/diskfile"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 const (
@@ -115,7 +115,7 @@ func (m *Manifest) validateFields() error {
 		}
 		nextSlot = file.LastSlot + 1
 	}
-	if nextSlot != command.SlotCount {
+	if nextSlot != slotmap.SlotCount {
 		return fmt.Errorf("no file has slot %d", nextSlot)
 	}
 	return nil

@@ -38,9 +38,9 @@ func SalvageBackup(ctx context.Context, options Options, directory, earlierDirec
 	if err != nil {
 		return nil, err
 	}
-	if missingCount := command.SlotCount - s.slots.CountSlots(); missingCount > 0 {
+	if missingCount := slotmap.SlotCount - s.slots.CountSlots(); missingCount > 0 {
 		if earlierDirectory == "" {
-			return nil, fmt.Errorf("no reachable replica has %d of the %d hash slots; start their nodes, or take them from an earlier backup with --fill-from", missingCount, command.SlotCount)
+			return nil, fmt.Errorf("no reachable replica has %d of the %d hash slots; start their nodes, or take them from an earlier backup with --fill-from", missingCount, slotmap.SlotCount)
 		}
 		s.earlier = &storedBackup{directory: earlierDirectory}
 		if s.earlier.Manifest, err = CheckBackup(ctx, earlierDirectory, c.Progress); err != nil {

@@ -66,8 +66,8 @@ func (b *chunkBuilder) takeChunk() chunk {
 	return taken
 }
 
-// cutChunks returns rows in chunks.
-func cutChunks(rows []command.Row) (chunks []chunk) {
+// splitIntoChunks returns rows in chunks.
+func splitIntoChunks(rows []command.Row) (chunks []chunk) {
 	var builder chunkBuilder
 	for index, row := range rows {
 		if builder.addRow(row) || index == len(rows)-1 {
@@ -123,7 +123,7 @@ func (u *uploader) startChunk(id string, written chunk, onWritten func(keptCount
 
 // writeRows stores rows, which have distinct storage keys, in chunks whose IDs start with id.
 func (c *cluster) writeRows(ctx context.Context, id string, rows []command.Row, onWritten func(keyCount int)) error {
-	u, chunks := c.newUploader(ctx, command.RowModeOverwrite), cutChunks(rows)
+	u, chunks := c.newUploader(ctx, command.RowModeOverwrite), splitIntoChunks(rows)
 	var err error
 	for _, index := range getInterleavedOrder(len(chunks)) {
 		if err = u.startChunk(fmt.Sprintf("%s/%d", id, index), chunks[index], func(int64) { onWritten(chunks[index].keyCount) }); err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/security"
 	"github.com/vurelia/onetrip/internal/security/securitytest"
+	"github.com/vurelia/onetrip/internal/testutil"
 	"github.com/vurelia/onetrip/internal/transport/transporttest"
 )
 
@@ -43,16 +44,16 @@ func TestTLSCarriesFramesAndStreams(t *testing.T) {
 		nodes[0].sendText(t, string(payloads[index]))
 	}
 	for index, expected := range payloads {
-		if actual := transporttest.ReceiveValue(t, nodes[1].payloads); !bytes.Equal(actual, expected) {
+		if actual := testutil.ReceiveValue(t, nodes[1].payloads); !bytes.Equal(actual, expected) {
 			t.Fatalf("frame %d has %d bytes that differ from the %d sent", index, len(actual), len(expected))
 		}
 	}
 
 	opened, err := nodes[1].OpenStream(t.Context(), 0)
-	transporttest.RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, err = io.WriteString(opened, "streamed")
-	transporttest.RequireNoError(t, errors.Join(err, opened.Close()))
-	if content, err := io.ReadAll(transporttest.ReceiveValue(t, nodes[0].streams)); err != nil || string(content) != "streamed" {
+	testutil.RequireNoError(t, errors.Join(err, opened.Close()))
+	if content, err := io.ReadAll(testutil.ReceiveValue(t, nodes[0].streams)); err != nil || string(content) != "streamed" {
 		t.Errorf("read %q with error %v from the stream", content, err)
 	}
 }
@@ -65,11 +66,11 @@ func TestTLSRefusesTheWrongIdentity(t *testing.T) {
 	var authorities []byte
 	for _, cluster := range []*config.Cluster{network.Cluster, &foreign} {
 		content, err := os.ReadFile(security.GetAuthorityPath(cluster.CertificateDirectory))
-		transporttest.RequireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		authorities = append(authorities, content...)
 	}
 	distrusting := securitytest.LoadIdentity(t, &foreign, 0)
-	transporttest.RequireNoError(t, os.WriteFile(security.GetAuthorityPath(foreign.CertificateDirectory), authorities, 0o600))
+	testutil.RequireNoError(t, os.WriteFile(security.GetAuthorityPath(foreign.CertificateDirectory), authorities, 0o600))
 
 	for _, test := range []struct {
 		identity *security.Identity

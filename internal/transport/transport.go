@@ -18,6 +18,7 @@ import (
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/linkfault"
 	"github.com/vurelia/onetrip/internal/security"
+	"github.com/vurelia/onetrip/internal/timer"
 )
 
 // Channel selects the handler of a frame.
@@ -195,7 +196,7 @@ func (t *Transport) acceptConnections(listener net.Listener) error {
 				return err
 			}
 			t.options.Logger.Warn("accepting a peer connection failed", "error", err)
-			t.sleepFor(acceptRetryInterval)
+			_ = timer.SleepFor(t.ctx, acceptRetryInterval) // After Close the next Accept ends the loop.
 			continue
 		}
 		select {
@@ -240,7 +241,7 @@ func (t *Transport) logIncompatibility(message string, attributes ...any) {
 }
 
 func (t *Transport) sendKeepalives() {
-	for t.sleepFor(keepaliveInterval) {
+	for timer.SleepFor(t.ctx, keepaliveInterval) == nil {
 		current := t.membership.Load()
 		for id, p := range current.peers {
 			if p == nil || current.modes[id] == modeOnDemand {
@@ -254,15 +255,5 @@ func (t *Transport) sendKeepalives() {
 				}
 			}
 		}
-	}
-}
-
-// sleepFor returns false if Close interrupts it.
-func (t *Transport) sleepFor(duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-t.ctx.Done():
-		return false
 	}
 }

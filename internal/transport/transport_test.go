@@ -16,6 +16,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/linkfault"
+	"github.com/vurelia/onetrip/internal/testutil"
 	"github.com/vurelia/onetrip/internal/transport/transporttest"
 )
 
@@ -61,7 +62,7 @@ func (n *testNode) startServing(t testing.TB, listener net.Listener) {
 func (n *testNode) expectChanges(t testing.TB, expectedStates ...bool) {
 	t.Helper()
 	for _, expected := range expectedStates {
-		if isConnected := transporttest.ReceiveValue(t, n.changes); isConnected != expected {
+		if isConnected := testutil.ReceiveValue(t, n.changes); isConnected != expected {
 			t.Fatalf("connection changed to %v; expected %v", isConnected, expected)
 		}
 	}
@@ -76,7 +77,7 @@ func (n *testNode) sendText(t testing.TB, text string) {
 
 func (n *testNode) expectText(t testing.TB, expected string) {
 	t.Helper()
-	if payload := transporttest.ReceiveValue(t, n.payloads); string(payload) != expected {
+	if payload := testutil.ReceiveValue(t, n.payloads); string(payload) != expected {
 		t.Fatalf("received %q; expected %q", payload, expected)
 	}
 }
@@ -138,7 +139,7 @@ func TestFramesArriveIntactAndInOrder(t *testing.T) {
 			}
 		}
 		for index, expected := range payloads {
-			if !bytes.Equal(transporttest.ReceiveValue(t, receiver.payloads), expected) {
+			if !bytes.Equal(testutil.ReceiveValue(t, receiver.payloads), expected) {
 				t.Fatalf("frame %d differs", index)
 			}
 		}
@@ -157,7 +158,7 @@ func TestSendRefusesWhatItCannotQueue(t *testing.T) {
 		}
 	}
 	for range acceptedCount {
-		transporttest.ReceiveValue(t, receiver.payloads)
+		testutil.ReceiveValue(t, receiver.payloads)
 	}
 	sender.sendText(t, "after the overflow")
 	receiver.expectText(t, "after the overflow")
@@ -173,7 +174,7 @@ func TestEitherEndMayRestart(t *testing.T) {
 	var nodes [2]*testNode
 	startNode := func(id config.NodeID) {
 		listener := sharedListener{network.Listeners[id].(*net.TCPListener)}
-		transporttest.RequireNoError(t, listener.SetDeadline(time.Time{}))
+		testutil.RequireNoError(t, listener.SetDeadline(time.Time{}))
 		nodes[id] = newTestNode(network, id)
 		nodes[id].startServing(t, listener)
 	}
@@ -183,7 +184,7 @@ func TestEitherEndMayRestart(t *testing.T) {
 	nodes[1].expectChanges(t, true)
 	for id := range config.NodeID(2) {
 		survivor := nodes[1-id]
-		transporttest.RequireNoError(t, nodes[id].Close())
+		testutil.RequireNoError(t, nodes[id].Close())
 		survivor.expectChanges(t, false)
 		if survivor.IsConnected(id) || survivor.Send(id, ChannelReplica, []byte("lost")) {
 			t.Fatal("a closed peer still counts as connected")
@@ -203,10 +204,10 @@ func TestSilentConnectionIsReplacedAndIdleOneIsKept(t *testing.T) {
 	dialer.startServing(t, network.Listeners[0])
 	for range 2 {
 		connection, err := network.Listeners[1].Accept()
-		transporttest.RequireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		t.Cleanup(func() { _ = connection.Close() })
 		_, err = silentAcceptor.answerHandshake(connection)
-		transporttest.RequireNoError(t, err)
+		testutil.RequireNoError(t, err)
 	}
 	dialer.expectChanges(t, true, false, true)
 	if len(idle.changes) > 0 {
@@ -231,9 +232,9 @@ func TestHandshakeNamesTheMismatch(t *testing.T) {
 	}
 	for input, expected := range map[string]string{"ONETRIP\x63": "protocol version 99", "GET / HT": `expected "ONETRIP"`} {
 		connection, err := net.Dial("tcp", network.Cluster.Nodes[1].PeerAddress)
-		transporttest.RequireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		_, err = io.WriteString(connection, input)
-		transporttest.RequireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if refusal, err := readHandshake(connection); !strings.Contains(string(refusal), expected) {
 			t.Errorf("refusal is %q with error %v; expected it to contain %q", refusal, err, expected)
 		}
@@ -251,7 +252,7 @@ func TestFrameInFlightIsDelayedAndSurvivesItsSender(t *testing.T) {
 		sender.sendText(t, "in flight")
 		time.Sleep(time.Millisecond)
 	}
-	transporttest.RequireNoError(t, sender.Close())
+	testutil.RequireNoError(t, sender.Close())
 	receiver.expectChanges(t, false)
 	if elapsed := time.Since(start); elapsed < roundTrip/2 || len(receiver.payloads) != frameCount {
 		t.Errorf("disconnected after %v and %d frames; expected at least %v and %d frames", elapsed, len(receiver.payloads), roundTrip/2, frameCount)
@@ -277,12 +278,12 @@ func TestStreamCarriesBytesAndObeysCuts(t *testing.T) {
 	expected := bytes.Repeat([]byte("snapshot"), 200_000)
 	transferBytes := func() ([]byte, error) {
 		outgoing, err := sender.OpenStream(t.Context(), 0)
-		transporttest.RequireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		go func() {
 			_, _ = outgoing.Write(expected)
 			_ = outgoing.Close()
 		}()
-		incoming := transporttest.ReceiveValue(t, receiver.streams)
+		incoming := testutil.ReceiveValue(t, receiver.streams)
 		defer func() { _ = incoming.Close() }()
 		return io.ReadAll(incoming)
 	}
@@ -308,7 +309,7 @@ func BenchmarkDelivery(b *testing.B) {
 			receiver.Handle(ChannelProbe, func(_ config.NodeID, payload []byte) {
 				latenesses <- time.Since(start) - time.Duration(binary.LittleEndian.Uint64(payload)) - benchmark.roundTrip/2
 			})
-			payload, startCPU := make([]byte, 2048), transporttest.GetCPUTime(b)
+			payload, startCPU := make([]byte, 2048), testutil.GetCPUTime(b)
 			for range b.N {
 				binary.LittleEndian.PutUint64(payload, uint64(time.Since(start)))
 				sender.Send(1, ChannelProbe, payload)
@@ -316,12 +317,12 @@ func BenchmarkDelivery(b *testing.B) {
 			}
 			var sorted []time.Duration
 			for range b.N {
-				sorted = append(sorted, transporttest.ReceiveValue(b, latenesses))
+				sorted = append(sorted, testutil.ReceiveValue(b, latenesses))
 			}
 			slices.Sort(sorted)
 			b.ReportMetric(float64(sorted[b.N/2].Microseconds()), "p50-late-us")
 			b.ReportMetric(float64(sorted[b.N*99/100].Microseconds()), "p99-late-us")
-			b.ReportMetric(float64((transporttest.GetCPUTime(b)-startCPU).Microseconds())/float64(b.N), "cpu-us/op")
+			b.ReportMetric(float64((testutil.GetCPUTime(b)-startCPU).Microseconds())/float64(b.N), "cpu-us/op")
 		})
 	}
 }
@@ -338,7 +339,7 @@ func BenchmarkDelayedThroughput(b *testing.B) {
 		}
 	}()
 	for range b.N {
-		transporttest.ReceiveValue(b, receiver.payloads)
+		testutil.ReceiveValue(b, receiver.payloads)
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 func TestAsyncWritesAreReplayedAndTheirFailureStopsTheLog(t *testing.T) {
@@ -14,9 +16,9 @@ func TestAsyncWritesAreReplayedAndTheirFailureStopsTheLog(t *testing.T) {
 	options := buildOptions(nil)
 	options.OnFailure = func(err error) { failures <- err }
 	l, _, err := openLog(directory, options)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if l.asyncWriter == nil {
-		requireNoError(t, l.Close())
+		testutil.RequireNoError(t, l.Close())
 		t.Skip("the kernel refused an asynchronous I/O context")
 	}
 	var expected []testRecord
@@ -29,15 +31,15 @@ func TestAsyncWritesAreReplayedAndTheirFailureStopsTheLog(t *testing.T) {
 	closeError := active.file.Close()
 	active.file, err = vfs.Default.Open(l.getPath(active.getName()))
 	l.mutex.Unlock()
-	requireNoError(t, errors.Join(closeError, err))
+	testutil.RequireNoError(t, errors.Join(closeError, err))
 	l.Append(0, []byte("read-only"), func() { t.Error("the callback of a failed write ran") })
 	if err := <-failures; !errors.Is(err, syscall.EBADF) || !errors.Is(l.Close(), syscall.EBADF) {
 		t.Fatalf("failure is %v, expected EBADF", err)
 	}
 
 	l, actual, err := openLog(directory, buildOptions(nil))
-	requireNoError(t, err)
-	requireNoError(t, l.Close())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, l.Close())
 	if len(actual) != len(expected) {
 		t.Fatalf("replayed %d records, expected %d", len(actual), len(expected))
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/vurelia/onetrip/internal/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 // crashImage is a disk after power loss, with the offsets [released, synced] that it must hold.
@@ -48,7 +49,7 @@ func TestFault01PowerLossAtEveryStepKeepsSyncedRecords(t *testing.T) {
 				l.Release(0, Offset(released.Load()))
 			}
 		}
-		requireNoError(t, l.Close())
+		testutil.RequireNoError(t, l.Close())
 		for _, image := range images {
 			checkImage(t, image, appended)
 		}
@@ -67,10 +68,10 @@ func checkImage(t *testing.T, image crashImage, appended []testRecord) {
 	}
 	requireRecords(t, records, appended[first-1:last])
 	records = append(records, appendAndWait(l, 0, 2*blockSize))
-	requireNoError(t, l.Close())
+	testutil.RequireNoError(t, l.Close())
 	l, reopened := requireLog(t, image.disk.Clone(0))
 	requireRecords(t, reopened, records)
-	requireNoError(t, l.Close())
+	testutil.RequireNoError(t, l.Close())
 }
 
 // tearNextGroup appends a record and returns the disk on which only the selected sectors of its group
@@ -80,7 +81,7 @@ func tearNextGroup(t *testing.T, disk *disktest.Disk, size int, isWritten func(s
 	path, start := l.getPath(segmentFile{id: 1}.getName()), int(l.GetSize())
 	before := disk.ReadFile(t, path)
 	appendAndWait(l, 0, size)
-	requireNoError(t, l.Close())
+	testutil.RequireNoError(t, l.Close())
 	disk.EditFile(t, path, func(content []byte) []byte {
 		for position := start; position < len(content); position += sectorSize {
 			if !isWritten((position - start) / sectorSize) {
@@ -96,7 +97,7 @@ func TestFault01TornSectorsAreDroppedAndNeverCombine(t *testing.T) {
 	disk := disktest.New(1)
 	l, _ := requireLog(t, disk)
 	expected := []testRecord{appendAndWait(l, 0, 100)}
-	requireNoError(t, l.Close())
+	testutil.RequireNoError(t, l.Close())
 	for split := 1; split < 3*blockSize/sectorSize; split++ {
 		// The two torn groups have the same position and length, and together have every sector.
 		torn := tearNextGroup(t, disk.Clone(0), 10000, func(index int) bool { return index >= split })
@@ -116,9 +117,9 @@ func buildRecycledLog(t *testing.T) (*disktest.Disk, *Log, []testRecord) {
 			waitUntilReclaimed(l)
 		}
 	}
-	requireNoError(t, l.Close())
+	testutil.RequireNoError(t, l.Close())
 	l, records := requireLog(t, disk)
-	requireNoError(t, l.Close())
+	testutil.RequireNoError(t, l.Close())
 	return disk, l, records
 }
 
@@ -173,7 +174,7 @@ func TestFault04MissingOrTruncatedFileIsDamage(t *testing.T) {
 	disk, l, _ := buildRecycledLog(t)
 	for _, path := range append(disk.ListFiles(t, testDirectory, segmentSuffix), l.getPath(manifestName)) {
 		damaged := disk.Clone(100)
-		requireNoError(t, damaged.Remove(path))
+		testutil.RequireNoError(t, damaged.Remove(path))
 		requireDamage(t, damaged, "missing "+path, 0)
 		fullSize := len(disk.ReadFile(t, path))
 		for _, size := range []int{0, fullSize / 2, fullSize - 1} {
@@ -193,7 +194,7 @@ func TestFault05FailedSyncStopsCallbacksAndReopenSyncsWhatItReplays(t *testing.T
 	options := buildOptions(disk)
 	options.OnFailure = func(err error) { failures <- err }
 	l, _, err := openLog(testDirectory, options)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	appendAndWait(l, 0, 100)
 	activePath := l.getPath(segmentFile{id: 1}.getName())
 	disk.SetHook(func(operation errorfs.Op) error {

@@ -19,14 +19,13 @@ import (
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/diskfile"
 	"github.com/vurelia/onetrip/internal/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 const (
 	testDirectory   = "/node/wal"
 	testSegmentSize = 8 * blockSize
 )
-
-var requireNoError = disktest.RequireNoError
 
 type testRecord struct {
 	partition uint16
@@ -54,8 +53,8 @@ func openLog(directory string, options Options) (*Log, []testRecord, error) {
 func requireLog(t *testing.T, disk vfs.FS) (*Log, []testRecord) {
 	t.Helper()
 	l, records, err := openLog(testDirectory, buildOptions(disk))
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, l.Close()) })
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, l.Close()) })
 	return l, records
 }
 
@@ -94,12 +93,12 @@ func TestRecordsOfEverySizeSurviveReopenOnRealFiles(t *testing.T) {
 	var expected []testRecord
 	for _, sizes := range [][]int{{0, 1, sectorPayloadSize, blockPayloadSize, 30 << 10}, {64 << 20, 200}, {}} {
 		l, records, err := openLog(directory, Options{})
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		requireRecords(t, records, expected)
 		for index, size := range sizes {
 			expected = append(expected, appendAndWait(l, uint16(index), size))
 		}
-		requireNoError(t, l.Close())
+		testutil.RequireNoError(t, l.Close())
 	}
 }
 
@@ -128,7 +127,7 @@ func TestReleaseBoundsTheLogAndRetainsOtherPartitions(t *testing.T) {
 	for range 50 {
 		l.Release(0, appendAndWait(l, 0, 5000).offset)
 	}
-	requireNoError(t, l.Close())
+	testutil.RequireNoError(t, l.Close())
 	l, records := requireLog(t, disk)
 	requireRecords(t, records[:1], []testRecord{retained})
 
@@ -139,7 +138,7 @@ func TestReleaseBoundsTheLogAndRetainsOtherPartitions(t *testing.T) {
 		l.Release(0, last.offset+1)
 		waitUntilReclaimed(l)
 	}
-	requireNoError(t, l.Close())
+	testutil.RequireNoError(t, l.Close())
 	paths := disk.ListFiles(t, testDirectory, segmentSuffix)
 	if size := l.GetSize(); size > testSegmentSize || len(paths) > 6 {
 		t.Fatalf("the released log has %d bytes in use and %d files", size, len(paths))
@@ -173,7 +172,7 @@ func TestBacklogFailsTheLog(t *testing.T) {
 	options := buildOptions(disk)
 	options.OnFailure = func(err error) { failures <- err }
 	l, _, err := openLog(testDirectory, options)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var diskStall sync.WaitGroup
 	diskStall.Add(1)
 	disk.SetHook(func(errorfs.Op) error { diskStall.Wait(); return nil })
@@ -190,18 +189,18 @@ func TestBacklogFailsTheLog(t *testing.T) {
 func TestSecondOpenIsRefused(t *testing.T) {
 	directory := t.TempDir()
 	l, _, err := openLog(directory, Options{})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if _, _, err := openLog(directory, Options{}); err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "another process") {
 		t.Fatalf("second Open returned %v", err)
 	}
-	requireNoError(t, l.Close())
+	testutil.RequireNoError(t, l.Close())
 }
 
 func TestUnknownVersionIsNotDamage(t *testing.T) {
 	disk := disktest.New(1)
 	l, _ := requireLog(t, disk)
-	requireNoError(t, l.Close())
-	requireNoError(t, diskfile.Write(disk, l.getPath(manifestName), formatVersion+1, func(*codec.Coder) {}))
+	testutil.RequireNoError(t, l.Close())
+	testutil.RequireNoError(t, diskfile.Write(disk, l.getPath(manifestName), formatVersion+1, func(*codec.Coder) {}))
 	if _, _, err := openLog(testDirectory, buildOptions(disk)); !errors.Is(err, ErrVersion) || errors.Is(err, ErrDamaged) {
 		t.Fatalf("Open returned %v, expected ErrVersion", err)
 	}
@@ -211,7 +210,7 @@ func TestReplayErrorIsReturnedAndUnlocksTheLog(t *testing.T) {
 	disk, expected := disktest.New(1), errors.New("unknown record")
 	l, _ := requireLog(t, disk)
 	record := appendAndWait(l, 0, 1)
-	requireNoError(t, l.Close())
+	testutil.RequireNoError(t, l.Close())
 	_, err := Open(testDirectory, buildOptions(disk), func(uint16, Offset, []byte) error { return expected })
 	if !errors.Is(err, expected) || errors.Is(err, ErrDamaged) {
 		t.Fatalf("Open returned %v", err)
@@ -230,7 +229,7 @@ func BenchmarkCommit(b *testing.B) {
 			var writers sync.WaitGroup
 			for index := range logCount {
 				l, _, err := openLog(b.TempDir(), Options{})
-				requireNoError(b, err)
+				testutil.RequireNoError(b, err)
 				writers.Go(func() {
 					ticker, synced := time.NewTicker(2*time.Millisecond), make(chan struct{}, 1)
 					for iteration := range b.N {
@@ -250,10 +249,10 @@ func BenchmarkCommit(b *testing.B) {
 					}
 				})
 			}
-			start := disktest.GetCPUTime(b)
+			start := testutil.GetCPUTime(b)
 			writers.Wait()
 			sorted := slices.Sorted(slices.Values(slices.Concat(latencies...)))
-			b.ReportMetric(float64((disktest.GetCPUTime(b)-start).Microseconds())/float64(b.N*logCount), "cpu-µs/commit")
+			b.ReportMetric(float64((testutil.GetCPUTime(b)-start).Microseconds())/float64(b.N*logCount), "cpu-µs/commit")
 			b.ReportMetric(float64(sorted[len(sorted)/2].Microseconds()), "p50-µs")
 			b.ReportMetric(float64(sorted[len(sorted)*99/100].Microseconds()), "p99-µs")
 		})

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 // Disk is a file system that calls a hook before every operation that modifies it.
@@ -61,7 +61,7 @@ func (d *Disk) Clone(unsyncedPercent int) *Disk {
 func (d *Disk) ListFiles(t testing.TB, directory, substring string) []string {
 	t.Helper()
 	names, err := d.List(directory)
-	RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var paths []string
 	for _, name := range names {
 		if strings.Contains(name, substring) {
@@ -76,10 +76,10 @@ func (d *Disk) ListFiles(t testing.TB, directory, substring string) []string {
 func (d *Disk) ReadFile(t testing.TB, path string) []byte {
 	t.Helper()
 	file, err := d.Open(path)
-	RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	content, err := io.ReadAll(file)
-	RequireNoError(t, err)
-	RequireNoError(t, file.Close())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, file.Close())
 	return content
 }
 
@@ -88,10 +88,10 @@ func (d *Disk) EditFile(t testing.TB, path string, edit func(content []byte) []b
 	t.Helper()
 	content := edit(d.ReadFile(t, path))
 	file, err := d.Create(path, vfs.WriteCategoryUnspecified)
-	RequireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, err = file.Write(content)
-	RequireNoError(t, err)
-	RequireNoError(t, file.Close())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, file.Close())
 }
 
 // FlipBit inverts one bit of the byte at index in the file at path.
@@ -101,23 +101,4 @@ func (d *Disk) FlipBit(t testing.TB, path string, index int) {
 		content[index] ^= 1 << (index % 8)
 		return content
 	})
-}
-
-// RequireNoError ends the test if err is not nil.
-func RequireNoError(t interface {
-	Helper()
-	Fatal(arguments ...any)
-}, err error,
-) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-// GetCPUTime returns the user and system time of the process, background goroutines included.
-func GetCPUTime(t testing.TB) time.Duration {
-	var usage syscall.Rusage
-	RequireNoError(t, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

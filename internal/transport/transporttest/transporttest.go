@@ -5,16 +5,13 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/linkfault"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
-
-// Timeout is how long a test waits for an event before it fails.
-const Timeout = 20 * time.Second
 
 // NewConfig returns a configuration without addresses. Node n is at site n / nodesPerSite.
 func NewConfig(siteCount, nodesPerSite int) *config.Cluster {
@@ -48,13 +45,13 @@ func NewNetwork(t testing.TB, siteCount, nodesPerSite int, roundTrip time.Durati
 	}
 	network := &Network{Cluster: NewConfig(siteCount, nodesPerSite), state: linkfault.NewState(roundTrips)}
 	network.Cluster.FaultFile = filepath.Join(t.TempDir(), "faults.json")
-	RequireNoError(t, linkfault.Save(network.Cluster.FaultFile, network.state))
+	testutil.RequireNoError(t, linkfault.Save(network.Cluster.FaultFile, network.state))
 	for node := range network.Cluster.Nodes {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		RequireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		t.Cleanup(func() { _ = listener.Close() })
 		injector, err := linkfault.NewInjector(network.Cluster, config.NodeID(node))
-		RequireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		network.Cluster.Nodes[node].PeerAddress = listener.Addr().String()
 		network.Listeners = append(network.Listeners, listener)
 		network.Injectors = append(network.Injectors, injector)
@@ -66,46 +63,8 @@ func NewNetwork(t testing.TB, siteCount, nodesPerSite int, roundTrip time.Durati
 func (n *Network) ApplyFault(t testing.TB, changeState func(*linkfault.State)) {
 	t.Helper()
 	changeState(&n.state)
-	RequireNoError(t, linkfault.Save(n.Cluster.FaultFile, n.state))
+	testutil.RequireNoError(t, linkfault.Save(n.Cluster.FaultFile, n.state))
 	for _, injector := range n.Injectors {
-		RequireNoError(t, injector.Reload())
+		testutil.RequireNoError(t, injector.Reload())
 	}
-}
-
-// RequireNoError ends the test if err is not nil.
-func RequireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-// WaitUntil polls condition, and ends the test if it does not hold within Timeout.
-func WaitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(Timeout); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
-}
-
-// ReceiveValue returns the next value of a channel, and ends the test if none comes within Timeout.
-func ReceiveValue[T any](t testing.TB, values <-chan T) T {
-	t.Helper()
-	select {
-	case value := <-values:
-		return value
-	case <-time.After(Timeout):
-		t.Fatal("timeout waiting for a value")
-		panic("unreachable")
-	}
-}
-
-// GetCPUTime returns the user and system time of this process.
-func GetCPUTime(t testing.TB) time.Duration {
-	t.Helper()
-	var usage syscall.Rusage
-	RequireNoError(t, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -12,7 +12,7 @@ import (
 
 // The receiver is tokyo-0, while milan-1 replaces milan-0.
 func TestFenceIgnoresOldReplicaAndThoseThatMayHearIt(t *testing.T) {
-	const oldNode, bystander, newNode config.NodeID = 1, 2, 3
+	const oldNode, otherNode, newNode config.NodeID = 1, 2, 3
 	cluster := newCluster(t)
 	versions := []*membership.Membership{membership.New(cluster, 0), membership.New(cluster, 1)}
 	cluster.Nodes = append(cluster.Nodes, config.Node{Name: "milan-1", Site: "milan"})
@@ -27,11 +27,11 @@ func TestFenceIgnoresOldReplicaAndThoseThatMayHearIt(t *testing.T) {
 		sender                    config.NodeID
 		expectedSite              knowledge.Site // 0 if the message is dropped
 	}{
-		{0, 0, bystander, 2}, {0, 1, bystander, 0}, {1, 0, bystander, 0},
+		{0, 0, otherNode, 2}, {0, 1, otherNode, 0}, {1, 0, otherNode, 0},
 		{added, 1, oldNode, 1}, {added, joining, newNode, 0},
-		{stopped, stopped, oldNode, 0}, {stopped, added, bystander, 2},
-		{fenced, added, bystander, 0}, {fenced, stopped, bystander, 2}, {fenced, joining, newNode, 0},
-		{joining, joining, newNode, 1}, {joining, joining, oldNode, 0}, {joining + 2, added, bystander, 0},
+		{stopped, stopped, oldNode, 0}, {stopped, added, otherNode, 2},
+		{fenced, added, otherNode, 0}, {fenced, stopped, otherNode, 2}, {fenced, joining, newNode, 0},
+		{joining, joining, newNode, 1}, {joining, joining, oldNode, 0}, {joining + 2, added, otherNode, 0},
 	} {
 		v := &view{membership: versions[test.ownVersion]}
 		v.cluster, v.placement = v.membership.Resolve(cluster, v.membership)

@@ -3,22 +3,27 @@ package node
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
+	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/membership"
 )
 
-// This file selects the founding that a node without one joins. A node of a lost cluster may offer its own first.
+// This file founds a cluster, and selects the founding that a node without one joins. A node of a lost
+// cluster may offer its own first.
 
 const (
-	methodGetFounding method = "get-founding"
+	methodFoundMembership method = "found-membership"
+	methodGetFounding     method = "get-founding"
 	// maxPolledNodesPerSite keeps the calls of a founding linear in the cluster's size.
 	maxPolledNodesPerSite = 3
 )
 
 func (n *node) setUpFounding() {
+	addMethod(n, methodFoundMembership, n.serveFounding)
 	addMethod(n, methodGetFounding, func(context.Context, struct{}) (membership.FoundingID, error) {
 		return n.getMembership().Founding, nil
 	})
@@ -95,4 +100,41 @@ func (n *node) pollFounding(ctx context.Context, v *view, offered membership.Fou
 		return nil
 	}
 	return tally.checkSupport(siteCount)
+}
+
+// foundMembership gives all nodes the first membership, unless they have one. One fixed node does that, so
+// that concurrent requests draw one FoundingID.
+func (n *node) foundMembership(ctx context.Context) error {
+	if v := n.view.Load(); v.membership.Version == 0 {
+		founder := v.placement.GetNode(v.membership.Partitions[0].ID, 0)
+		_, err := callNode[struct{}](ctx, n, founder, methodFoundMembership, struct{}{})
+		if err == nil {
+			err = n.exchangeMembership(ctx, founder)
+		}
+		if err != nil {
+			return fmt.Errorf("node %s: %w", v.cluster.Nodes[founder].Name, err)
+		}
+	}
+	if n.getMembership().Version > 1 {
+		return admin.ErrInitialized
+	}
+	return nil
+}
+
+// serveFounding requires all nodes to answer, since one that does not may belong to an existing cluster.
+func (n *node) serveFounding(ctx context.Context, _ struct{}) (none struct{}, _ error) {
+	if v := n.view.Load(); v.membership.Version == 0 {
+		for _, err := range n.exchangeWithMembers(ctx, v) {
+			if n.getMembership().Version == 0 {
+				return none, fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
+			}
+		}
+		first := membership.New(v.cluster, 1)
+		first.Founding = membership.FoundingID(rand.Uint64() | 1)
+		if err := n.adoptMembership(first); err != nil {
+			return none, err
+		}
+	}
+	n.exchangeWithMembers(ctx, n.view.Load())
+	return none, nil
 }

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/membership"
+	"github.com/vurelia/onetrip/internal/partition"
+	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/transport"
+)
+
+// This file carries the messages between replicas. A frame has the partition's ID, the version of the
+// sender's membership, and the message.
+
+// newFrameSender returns the partition.Options.Send of a partition.
+func (n *node) newFrameSender(id placement.PartitionID) func(to knowledge.Site, message []byte) {
+	var frame []byte // Only the log's writer sends.
+	return func(to knowledge.Site, message []byte) {
+		v := n.view.Load()
+		if _, isHosted := v.replicas[id]; !isHosted {
+			return
+		}
+		frame = binary.AppendUvarint(binary.AppendUvarint(frame[:0], uint64(id)), uint64(v.membership.Version))
+		frame = append(frame, message...)
+		n.metrics.sentBytes.Add(float64(len(frame)))
+		n.transport.Send(v.placement.GetNode(id, to), transport.ChannelReplica, frame)
+	}
+}
+
+// receiveReplicaFrame passes the message of a frame to its replica.
+func (n *node) receiveReplicaFrame(from config.NodeID, frame []byte) {
+	v := n.view.Load()
+	id, idSize := binary.Uvarint(frame)
+	version, versionSize := binary.Uvarint(frame[max(idSize, 0):])
+	var err error
+	if idSize <= 0 || versionSize <= 0 {
+		err = errors.New("the frame has an invalid header")
+	} else if target, site := v.findReceiver(placement.PartitionID(id), from, membership.Version(version)); target != nil {
+		err = target.Receive(site, frame[idSize+versionSize:])
+	}
+	if err != nil {
+		n.logger.Error("dropped a replica message", "from", v.cluster.Nodes[from].Name, "error", err)
+	}
+	if membership.Version(version) > v.membership.Version {
+		n.requestMembership(from)
+	}
+}
+
+// findReceiver returns the replica that takes a partition's messages from a node with the given
+// membership, and the site of the sender's replica. It returns nil for a sender that is fenced off.
+func (v *view) findReceiver(id placement.PartitionID, from config.NodeID, version membership.Version) (*partition.Partition, knowledge.Site) {
+	hosted, isHosted := v.replicas[id]
+	// A provisional placement may be wrong, so it is never mixed with an agreed one.
+	if !isHosted || version < hosted.assignment.MinimumVersion || (version == 0) != (v.membership.Version == 0) {
+		return nil, 0
+	}
+	for site := range knowledge.Site(len(v.cluster.Sites)) {
+		if v.placement.GetNode(id, site) == from && !hosted.assignment.IsStopped(site) {
+			return hosted.partition, site
+		}
+	}
+	return nil, 0
+}

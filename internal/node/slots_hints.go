@@ -1,0 +1,108 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/server"
+	"github.com/vurelia/onetrip/internal/slotmap"
+)
+
+// This file keeps the router's hints of the slots' owners up to date.
+
+const (
+	methodExchangeHints method = "exchange-hints"
+
+	// slotPollInterval is how often the node looks at the Ownership of its own replicas.
+	slotPollInterval = 100 * time.Millisecond
+	// A node exchanges hints with a random member every maxExchangeInterval. While a hint is missing or
+	// names an unknown partition, the interval starts at slotPollInterval and grows to maxUrgentExchangeInterval.
+	maxExchangeInterval       = 10 * time.Second
+	maxUrgentExchangeInterval = 2 * time.Second
+)
+
+// maintainSlots polls this node's replicas and its router until ctx ends.
+func (n *node) maintainSlots(ctx context.Context) {
+	ticker := time.NewTicker(slotPollInterval)
+	defer ticker.Stop()
+	var running sync.WaitGroup
+	defer running.Wait()
+	var shown server.Layout
+	movers, exchange := handoverSupervisor{}, hintExchange{startedAt: time.Now()}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		// A replica shows a fence only once it has switched. An earlier hint would pause the slots for longer.
+		for _, local := range n.getPartitions() {
+			n.router.LearnSlots(local.GetStatus().SlotTable)
+		}
+		current := server.Layout{Placement: n.getPlacement(), Slots: n.router.GetSlotTable(), Unserved: n.router.ListInterruptedPartitions()}
+		if current.Cluster = n.getCluster(); !current.IsEqual(shown) {
+			n.server.Reconfigure(current)
+			shown, exchange.urgentInterval = current, 0
+		}
+		if member, isDue := exchange.selectMember(current, n.self); isDue {
+			running.Go(func() { n.exchangeHintsWith(ctx, member) })
+		}
+		movers.updateMovers(ctx, n, &running)
+	}
+}
+
+// hintExchange schedules the exchanges of hints. A refused operation updates a hint sooner, but only if the
+// former owner still exists.
+type hintExchange struct {
+	startedAt      time.Time
+	urgentInterval time.Duration
+	count          int
+}
+
+// selectMember returns a random member if an exchange is due, every other time one of the site of self.
+func (e *hintExchange) selectMember(current server.Layout, self config.NodeID) (member config.NodeID, isDue bool) {
+	interval := e.urgentInterval
+	isUnknown := func(run slotmap.Run) bool { return !current.Placement.HasPartition(run.Owner) }
+	if current.Slots.CountSlots() == slotmap.SlotCount && !slices.ContainsFunc(current.Slots, isUnknown) {
+		interval, e.urgentInterval = maxExchangeInterval, 0
+	}
+	if time.Since(e.startedAt) < interval {
+		return 0, false
+	}
+	e.startedAt, e.urgentInterval = time.Now(), min(e.urgentInterval+slotPollInterval/2, maxUrgentExchangeInterval)
+	members := current.Placement.GetSiteNodes(current.Cluster.GetSite(self))
+	if e.count++; e.count%2 == 0 || len(members) < 2 {
+		members = current.Placement.GetNodes()
+	}
+	return members[rand.IntN(len(members))], true
+}
+
+// exchangeHintsWith ignores a failure, since a later exchange repeats the hints.
+func (n *node) exchangeHintsWith(ctx context.Context, member config.NodeID) {
+	if n.getMembership().Version == 0 { // The answer could be from another founding.
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*dialTimeout)
+	defer cancel()
+	if encoded, err := callNode[[]byte](ctx, n, member, methodExchangeHints, n.router.GetSlotTable().AppendEncoding(nil)); err == nil {
+		_, _ = n.mergeHints(ctx, encoded)
+	}
+}
+
+// mergeHints takes and returns an encoded table, since a fragmented one would exceed maxCallBytes as JSON.
+func (n *node) mergeHints(_ context.Context, encoded []byte) ([]byte, error) {
+	if n.getMembership().Version == 0 {
+		return nil, fmt.Errorf("%w: the node belongs to no founding yet", admin.ErrUnavailable)
+	}
+	hints, err := slotmap.DecodeTable(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", admin.ErrInvalid, err)
+	}
+	return n.router.LearnSlots(hints).AppendEncoding(nil), nil
+}
