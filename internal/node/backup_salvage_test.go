@@ -6,12 +6,11 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/membership"
-	"github.com/vurelia/onetrip/internal/placement"
 )
 
 func TestNodeWithoutMembershipListsNoSurvivors(t *testing.T) {
 	cluster, n := newCluster(t), &node{}
-	n.view.Store(&view{membership: membership.New(cluster, 0), cluster: cluster, placement: placement.Build(cluster, nil, nil)})
+	n.view.Store(&view{membership: membership.New(cluster, 0), cluster: cluster})
 	if survivors, err := (&dataServer{node: n}).FindSurvivors(t.Context(), struct{}{}); !errors.Is(err, admin.ErrUnavailable) {
 		t.Errorf("FindSurvivors returned %v, %v; expected %v", survivors, err, admin.ErrUnavailable)
 	}
