@@ -21,7 +21,7 @@ for good. Assigning it with the first agreed change would be too late: the new c
 
 ## Fixed in a second pass
 
-The first pass left the first six rows open, from reading alone. A second model reproduced each one. Every test was seen to fail
+The first pass left the first six rows open, from reading alone. A second model reproduced each one. Every named test was seen to fail
 without its fix.
 
 | Finding | Without the fix | Fix |
