@@ -77,14 +77,14 @@ func TestBrowserRequestsOfOtherOriginsAreRefused(t *testing.T) {
 
 func TestClientNamesWrongCredentialsAndDoesNotRetryThem(t *testing.T) {
 	serverConfig, trusting := securitytest.NewConfigPair(t)
-	_, distrusting := securitytest.NewConfigPair(t)
+	_, otherAuthority := securitytest.NewConfigPair(t)
 	server := httptest.NewUnstartedServer(newProtectedHandler(t))
 	server.Listener, server.Config.ErrorLog = tls.NewListener(server.Listener, serverConfig), log.New(io.Discard, "", 0)
 	server.Start()
 	t.Cleanup(server.Close)
 	for expected, credentials := range map[string]security.Credentials{
 		"requires TLS; pass --ca-file":  {},
-		"unknown authority":             {TLS: distrusting},
+		"unknown authority":             {TLS: otherAuthority},
 		"pass --user":                   {TLS: trusting},
 		"invalid user name or password": {TLS: trusting, User: "root", Password: "secret"},
 		"POST /init requires admin":     {TLS: trusting, User: "writer", Password: "writer-password"},

@@ -129,7 +129,7 @@ func isRegisterCommand(arguments []string, name string) bool {
 	return arguments[0] == name && strings.Contains(arguments[1], ":r:")
 }
 
-func TestHonestErrorsPass(t *testing.T) {
+func TestAvailabilityErrorsPass(t *testing.T) {
 	t.Parallel()
 	options, cluster := newTestOptions(t, "")
 	cluster.intercept = func(arguments []string) string {

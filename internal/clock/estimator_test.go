@@ -284,7 +284,7 @@ func TestClocksSlewTogetherTowardMedianWallClock(t *testing.T) {
 	}
 }
 
-func TestStrayClockRejoinsTheOthers(t *testing.T) {
+func TestDivergedClockRejoinsTheOthers(t *testing.T) {
 	s := newSimulation(t)
 	s.startAllNodes()
 	s.runFor(time.Second)

@@ -12,7 +12,7 @@ const (
 	// wallTolerance is the largest spread of wall clocks that agree.
 	wallTolerance = 100 * time.Millisecond
 	// disagreementTimeout is how long a starting clock waits for further sites while a majority is
-	// heard but its wall clocks disagree.
+	// reachable but its wall clocks disagree.
 	disagreementTimeout = 1500 * time.Millisecond
 
 	// Within siteTolerance of the sites' median protocol clock, the clock follows the median wall
@@ -45,7 +45,7 @@ type protocolClock struct {
 	slewStart   time.Duration
 	slewDivisor time.Duration
 
-	// minorityTime is the last time at which less than a majority of the sites was heard.
+	// minorityTime is the last time at which less than a majority of the sites was reachable.
 	minorityTime time.Duration
 }
 
@@ -96,7 +96,7 @@ func (c *protocolClock) adjustOffset(now reading, otherSites []siteClocks) {
 // selectWallOffset returns the median of the largest group of agreeing wall clocks; of equal groups
 // the earliest, since a late clock expires nothing early. The result is reliable, which means that
 // no minority of wrong clocks can have produced it, if the group is a majority of all sites. When
-// every site is heard, the median of all is reliable in any case.
+// every site is reachable, the median of all is reliable in any case.
 func (c *protocolClock) selectWallOffset(offsets []time.Duration) (offset time.Duration, isReliable bool) {
 	slices.Sort(offsets)
 	var largestGroup []time.Duration

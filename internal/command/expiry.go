@@ -77,7 +77,7 @@ func (x *executor) findCounters() (counters []order.KeyHash) {
 	return counters
 }
 
-// appendCounters appends the counters that expire would access if e expired at deadline.
+// appendCounters appends the counters that expireEntry would access if e expired at deadline.
 func (x *executor) appendCounters(counters []order.KeyHash, e *entry, deadline milliseconds) []order.KeyHash {
 	refunds := e.refunds
 	e.refunds = nil // each entry is visited once

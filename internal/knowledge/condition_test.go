@@ -29,7 +29,7 @@ func runCensus(requirement Requirement, h *history, members SiteSet) bool {
 	return requirement.IsUnrefuted(members, &acceptances, blockers)
 }
 
-// checkHistory compares the three predicates with the twin, and checks that every census agrees
+// checkHistory compares the three predicates with the reference model, and checks that every census agrees
 // with a commit or an exclusion.
 func (c *outcomeCounts) checkHistory(t *testing.T, requirement Requirement, h *history, majorities []SiteSet) {
 	t.Helper()
@@ -41,13 +41,13 @@ func (c *outcomeCounts) checkHistory(t *testing.T, requirement Requirement, h *h
 		t.Fatalf("%s: requirement %b, logs %v, committed %v, excluded %v", cause, requirement, h.logs, isCommitted, isExcluded)
 	}
 	if isCommitted != h.isCommitted(alternatives) {
-		fail("IsCommitted differs from the twin")
+		fail("IsCommitted differs from the reference model")
 	}
 	completed, canCommit := h.completeWithAcceptances(), false
 	for _, members := range majorities {
 		isRecovered := runCensus(requirement, h, members)
 		if isRecovered != h.isCommittedByCensus(alternatives, members) {
-			fail(fmt.Sprintf("IsUnrefuted differs from the twin for members %b", members))
+			fail(fmt.Sprintf("IsUnrefuted differs from the reference model for members %b", members))
 		}
 		if isCommitted && !isRecovered || isExcluded && isRecovered {
 			fail(fmt.Sprintf("the census of members %b contradicts the fast path", members))

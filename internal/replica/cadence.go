@@ -24,7 +24,7 @@ func (r *Replica) GetDeadline() time.Duration {
 }
 
 // A site that commits on any majority waits for one peer: the farthest of its nearest majority. Nearer
-// peers have time to spare and farther ones are not waited for, so those links carry a message every
+// peers have slack and farther ones are not waited for, so those links carry a message every
 // Limits.ActiveInterval instead of every flush. See journal/message-cadence.md.
 
 // denseQueueLength is the number of pending proposals on one key from which each of them waits for the
@@ -63,6 +63,3 @@ func (r *Replica) isMessageDue(site knowledge.Site, critical knowledge.SiteSet) 
 	return critical.Has(site) || p.header.critical.Has(r.site) || len(p.outbox) > 0 || p.hasBacklog ||
 		r.now.Monotonic-p.sentAt >= r.limits.ActiveInterval
 }
-
-// IsDormant reports whether the last flush announced dormancy.
-func (r *Replica) IsDormant() bool { return r.isDormant }

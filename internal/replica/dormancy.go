@@ -44,3 +44,6 @@ func (r *Replica) getDormantAllowance() time.Duration {
 	}
 	return 0
 }
+
+// IsDormant reports whether the last flush announced dormancy.
+func (r *Replica) IsDormant() bool { return r.isDormant }

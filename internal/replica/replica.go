@@ -108,7 +108,7 @@ func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*
 	return r, nil
 }
 
-// Step draws the consequences of the inputs so far: it decides, executes and answers what it can. If a
+// Step processes the inputs so far: it decides, executes and answers what it can. If a
 // flush is due it returns that flush's work, and otherwise nil.
 func (r *Replica) Step(now Clock) *Output {
 	if now.Monotonic-r.now.Monotonic > r.getSilenceTimeout(r.isDormant) {

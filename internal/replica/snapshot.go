@@ -8,7 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/order"
 )
 
-// snapshotDelay is how long a replica that is stuck behind its peers tries the log and a seal before
+// snapshotDelay is how long a replica that makes no progress behind its peers tries the log and a seal before
 // it takes a snapshot instead.
 const snapshotDelay = 8 * time.Second
 

@@ -76,8 +76,8 @@ func (r *Replica) updateStandby() {
 	r.isStandingBy, r.standbyChangedAt, r.transitionWindowCount = !r.isStandingBy, now, 0
 }
 
-// compareWithVoters reports whether the last window was slow, and whether the other voters would have no
-// site to spare without this replica.
+// compareWithVoters reports whether the last window was slow, and whether the other voters would be at most
+// a bare majority without this replica.
 func (r *Replica) compareWithVoters() (isSlow, isNeeded bool) {
 	latest := r.getLatestEpoch()
 	if latest == nil {

@@ -46,9 +46,9 @@ type Status struct {
 	Member    Member
 	// IsServing is the value of Replica.IsServing.
 	IsServing bool
-	// IsCoordinator is set at the live replica that is first in line to change the epoch.
+	// IsCoordinator is set at the live replica that has the first turn to change the epoch.
 	IsCoordinator bool
-	// IsFounded is set once every peer has been heard to know an epoch, which it has then synced.
+	// IsFounded is set once every peer has reported that it knows an epoch, which it has then synced.
 	IsFounded bool
 	Connected knowledge.SiteSet
 	// Everything at or below Stable is executed or aborted, at or below Durable is in the durable store,

@@ -35,7 +35,7 @@ type IssueOptions struct {
 	KeyPath string
 	// Validity defaults to DefaultValidity.
 	Validity time.Duration
-	// ShouldRenew replaces the certificates that are still good, too.
+	// ShouldRenew replaces the certificates that are still valid, too.
 	ShouldRenew bool
 }
 

@@ -26,7 +26,7 @@ const (
 	initialReplyEstimate = maxInFlightBytes / 256
 	// replyEstimateDecay is the number of small replies that reduce an estimate by a factor of e.
 	replyEstimateDecay = 32
-	// discardThresholdBytes has room for 256 values of the maximum size above maxBufferedBytes.
+	// discardThresholdBytes allows 256 values of the maximum size above maxBufferedBytes.
 	discardThresholdBytes = maxBufferedBytes + 256<<20
 	// minDiscardedBytes is the size of the smallest reply that may be replaced.
 	minDiscardedBytes = 1 << 10

@@ -8,7 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/testutil"
 )
 
-func TestSiteVotesAgainAfterCancelledDrain(t *testing.T) {
+func TestSiteVotesAgainAfterCanceledDrain(t *testing.T) {
 	c := startRing(t, synthesis.AdvanceClose)
 	n := c.GetNode(0)
 	_, err := drainNode(n)
@@ -20,6 +20,6 @@ func TestSiteVotesAgainAfterCancelledDrain(t *testing.T) {
 	n.deliverInput(n.replica.CancelDrain)
 	submitWrites(t, c, c.GetSites().Without(0), 3*time.Second)
 	if !n.replica.IsServing() {
-		t.Error("site 0 does not serve 3 s after its drain was cancelled")
+		t.Error("site 0 does not serve 3 s after its drain was canceled")
 	}
 }

@@ -290,17 +290,17 @@ func TestFault09WriteOnOneReplicaStaysUnseen(t *testing.T) {
 			origin := s.nodes[0].GetStatus().Configuration.Scheme.Roles[0].Origin
 			other := (origin + 1) % 3
 			s.isolateSite(origin)
-			orphan := s.submitWrite(origin)
+			unanswered := s.submitWrite(origin)
 			s.runFor(2 * linkDelay)
 			requireCounts(t, s.GetCounts(), "Proposals")
 			s.requireWriteCount(other, 0)
 			s.requireExecuted(s.submitWrite(other))
-			s.requireOutcome(orphan, replica.OutcomeUnknown)
+			s.requireOutcome(unanswered, replica.OutcomeUnknown)
 			s.Heal(s.GetSites())
 			s.runFor(4 * linkDelay)
 			s.requireWriteCount(origin, 1)
 			s.requireConvergence("Ballots")
-			if orphan.HasTakenEffect() {
+			if unanswered.HasTakenEffect() {
 				t.Error("the write that a read did not see took effect after its answer")
 			}
 		})

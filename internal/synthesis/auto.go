@@ -102,7 +102,7 @@ func (m *model) findBestRole(current candidate, site knowledge.Site) candidate {
 
 // getRoleOptions returns the roles that the search tries for site, besides any majority. Without
 // early votes they are its nearest peers as delegates. With early votes they require every fact
-// within the round trip to a peer, so that other sites exclude the stream without hearing from site.
+// within the round trip to a peer, so that other sites exclude the stream without a message from site.
 func (m *model) getRoleOptions(site knowledge.Site, hasEarlyVotes bool) []scheme.Role {
 	nearest := m.getNearestSites(site)
 	roles := []scheme.Role{m.newMajorityRole(site)}

@@ -4,7 +4,6 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,11 +19,7 @@ func TestCoreHasNoInputOutputClockOrGoroutine(t *testing.T) {
 	}
 	allowedTimeNames := []string{"Duration", "Microsecond", "Millisecond", "Second", "Minute", "Hour"}
 	for _, name := range corePackages {
-		paths, err := filepath.Glob(filepath.Join(repositoryRoot, "internal", name, "*.go"))
-		if err != nil || len(paths) == 0 {
-			t.Fatalf("list the files of package %s: found %d, error %v", name, len(paths), err)
-		}
-		for _, path := range slices.DeleteFunc(paths, func(path string) bool { return strings.HasSuffix(path, "_test.go") }) {
+		for _, path := range listSourceFiles(t, name) {
 			file, err := parser.ParseFile(token.NewFileSet(), path, nil, 0)
 			if err != nil {
 				t.Fatal(err)

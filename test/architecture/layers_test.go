@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -27,21 +26,16 @@ type layer struct {
 
 // readLayers returns the documented layer of each package, by its directory.
 func readLayers(t *testing.T) map[string]layer {
-	page, err := os.ReadFile(filepath.Join(repositoryRoot, "docs", "architecture.md"))
-	testutil.RequireNoError(t, err)
-	_, table, _ := strings.Cut(string(page), "| Layer | Packages |")
-	table, _, _ = strings.Cut(table, "\n\n")
 	layers := map[string]layer{}
-	for index, row := range regexp.MustCompile("(?m)^\\| ([^|]+) \\| (`[^|]+) \\|").FindAllStringSubmatch(table, -1) {
-		for name := range strings.SplitSeq(row[2], ", ") {
-			directory := strings.Trim(name, "`")
+	for index, row := range readTable(t, "| Layer |") {
+		for directory := range strings.SplitSeq(row[1], ", ") {
 			if !strings.HasPrefix(directory, "cmd/") {
 				directory = "internal/" + directory
 			}
 			if previous, exists := layers[directory]; exists {
-				t.Errorf("%s is in the layers %s and %s", directory, previous.name, row[1])
+				t.Errorf("%s is in the layers %s and %s", directory, previous.name, row[0])
 			}
-			layers[directory] = layer{index, row[1]}
+			layers[directory] = layer{index, row[0]}
 		}
 	}
 	return layers

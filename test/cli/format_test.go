@@ -94,10 +94,10 @@ func TestUnknownDiskFormatsAreRefusedAndKept(t *testing.T) {
 	}
 }
 
-func (d *deployment) waitForLog(index int, expected string, provoke func()) {
+func (d *deployment) waitForLog(index int, expected string, trigger func()) {
 	d.t.Helper()
 	d.waitUntil(func(context.Context) error {
-		provoke()
+		trigger()
 		content, err := os.ReadFile(d.getLogPath(index))
 		if err == nil && !bytes.Contains(content, []byte(expected)) {
 			err = fmt.Errorf("the log of %s lacks %q", siteNames[index], expected)

@@ -89,7 +89,7 @@ func TestFault16OriginCrashWithProposalsSpreadUnevenly(t *testing.T) {
 }
 
 // The writes are pipelined, and the workload checks that each reply belongs to its own request.
-func TestFault12SlotsOfDeadNodeAreServedFromAnotherSite(t *testing.T) {
+func TestFault12SlotsOfKilledNodeAreServedFromAnotherSite(t *testing.T) {
 	c := startCluster(t, 3, localcluster.Options{NodesPerSite: 2})
 	c.runUnderLoad(4*time.Second, func() {
 		c.waitForCommits("tokyo/0")

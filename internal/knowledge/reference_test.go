@@ -2,17 +2,17 @@ package knowledge
 
 import "math/bits"
 
-// This file is a brute-force twin of the condition. It works on lists of facts, decides by
+// This file is a brute-force reference model of the condition. It works on lists of facts, decides by
 // enumerating every recovery majority, and calls none of the predicates under test.
 
 // fact states that witness has logged the vote of subject.
 type fact struct{ witness, subject int }
 
-// twinAlternative lists the acceptances that an alternative requires, each acceptor's own included.
-type twinAlternative []fact
+// referenceAlternative lists the acceptances that an alternative requires, each acceptor's own included.
+type referenceAlternative []fact
 
-func convertRequirement(requirement Requirement, siteCount int) []twinAlternative {
-	alternatives := make([]twinAlternative, len(requirement))
+func convertRequirement(requirement Requirement, siteCount int) []referenceAlternative {
+	alternatives := make([]referenceAlternative, len(requirement))
 	for index, alternative := range requirement {
 		for witness := range siteCount {
 			for subject := range siteCount {
@@ -62,7 +62,7 @@ func listMajorities(siteCount int) []SiteSet {
 	return majorities
 }
 
-func (h *history) isCommitted(alternatives []twinAlternative) bool {
+func (h *history) isCommitted(alternatives []referenceAlternative) bool {
 	for _, alternative := range alternatives {
 		isComplete := true
 		for _, required := range alternative {
@@ -76,7 +76,7 @@ func (h *history) isCommitted(alternatives []twinAlternative) bool {
 }
 
 // isRefuted reports whether a member lacks a required fact, or has logged a block by an acceptor.
-func (h *history) isRefuted(alternative twinAlternative, members SiteSet) bool {
+func (h *history) isRefuted(alternative referenceAlternative, members SiteSet) bool {
 	for _, required := range alternative {
 		for member := range h.siteCount {
 			logged := h.logs[member][required.subject]
@@ -88,7 +88,7 @@ func (h *history) isRefuted(alternative twinAlternative, members SiteSet) bool {
 	return false
 }
 
-func (h *history) isCommittedByCensus(alternatives []twinAlternative, members SiteSet) bool {
+func (h *history) isCommittedByCensus(alternatives []referenceAlternative, members SiteSet) bool {
 	for _, alternative := range alternatives {
 		if !h.isRefuted(alternative, members) {
 			return true
