@@ -117,10 +117,10 @@ func TestFullTransportQueueOnlyDelaysRequests(t *testing.T) {
 
 func TestRouteChangesOnlyAfterOutstandingRequestsAreAnswered(t *testing.T) {
 	s := newSimulation(t)
-	home := s.nodes[1]
-	first := s.submitOperation(home, 1, command.KindWrite, 1)
-	home.isServing = false
-	second := s.submitOperation(home, 1, command.KindWrite, 1)
+	ownSite := s.nodes[1]
+	first := s.submitOperation(ownSite, 1, command.KindWrite, 1)
+	ownSite.isServing = false
+	second := s.submitOperation(ownSite, 1, command.KindWrite, 1)
 	s.expectOutcome(second, nil, time.Second, 5)
 	if !first.isSuccessful() || second.arrivalTime < first.replyTime {
 		t.Errorf("second write arrived at %v; the first got %q at %v", second.arrivalTime, first.reply, first.replyTime)
@@ -135,10 +135,10 @@ func TestNoReachableReplicaWaitsBrieflyThenRefuses(t *testing.T) {
 	s.runFor(300 * time.Millisecond)
 	refused := s.submitWrite(1)
 	s.runFor(noRouteTimeout / 2)
-	rescued := s.submitWrite(1)
+	rerouted := s.submitWrite(1)
 	s.expectOutcome(refused, ReplyNoQuorum, noRouteTimeout+tickInterval)
 	s.startNode(s.nodes[1])
-	s.expectOutcome(rescued, nil, time.Second, 1)
+	s.expectOutcome(rerouted, nil, time.Second, 1)
 }
 
 func TestSilentReplicaTimesOutAndItsLateReplyIsIgnored(t *testing.T) {

@@ -78,7 +78,7 @@ func (c *core) maintainLink(l *link) {
 		if isInUse && l.isOnDemand {
 			c.connect(l.peer)
 		}
-	case isInUse || l.isUsedByPeer && l.isHearing:
+	case isInUse || l.isUsedByPeer && l.isReceiving:
 		if c.now+tickInterval-tickJitter >= l.heartbeatDueTime {
 			c.scheduleHeartbeat(l)
 		}
@@ -128,9 +128,9 @@ func (c *core) updateRequestedPartitions() {
 
 // openRequestedLinks opens the links behind which another site needs partitions.
 func (c *core) openRequestedLinks(requested partitionSet) {
-	for partition := range placement.PartitionID(min(8*len(requested), len(c.homeRoutes))) {
+	for partition := range placement.PartitionID(min(8*len(requested), len(c.ownSiteRoutes))) {
 		if requested.hasPartition(partition) {
-			c.useLink(c.homeRoutes[partition].link)
+			c.useLink(c.ownSiteRoutes[partition].link)
 		}
 	}
 }

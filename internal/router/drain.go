@@ -14,7 +14,7 @@ const (
 )
 
 // Withdraw tells the peers that this node serves no partition, so that they choose other routes. It returns
-// once the requests that they sent before they heard it should have arrived. A later one is still handled.
+// once the requests that they sent before they received it should have arrived. A later one is still handled.
 func (r *Router) Withdraw(ctx context.Context) error {
 	delay := r.lockCore().withdraw()
 	r.unlockCore()

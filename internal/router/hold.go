@@ -31,8 +31,8 @@ func (h *hold) hasAnyKey(keys []order.KeyHash) bool {
 	})
 }
 
-// shareKey needs the keys of a compiled operation, which are sorted, as its second argument.
-func shareKey(keys, sortedKeys []order.KeyHash) bool {
+// hasCommonKey needs the keys of a compiled operation, which are sorted, as its second argument.
+func hasCommonKey(keys, sortedKeys []order.KeyHash) bool {
 	return slices.ContainsFunc(keys, func(key order.KeyHash) bool {
 		_, isPresent := slices.BinarySearch(sortedKeys, key)
 		return isPresent
@@ -73,7 +73,7 @@ func (c *core) finishAwaitedRequest(r *request, reply []byte) {
 	h.awaitedCount--
 	if !r.isMoved {
 		c.refuseHeldTasks(h, replyOvertaken, func(t *task) bool {
-			return (isUnknown || t.index < r.index) && shareKey(t.operation.Keys, r.operation.Keys)
+			return (isUnknown || t.index < r.index) && hasCommonKey(t.operation.Keys, r.operation.Keys)
 		})
 	}
 }

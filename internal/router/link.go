@@ -11,7 +11,7 @@ import (
 const (
 	// suspicionMargin is how late a heartbeat may be before new requests avoid its sender.
 	suspicionMargin = 150 * time.Millisecond
-	// leaseMargin is how late it may be before outstanding requests are given up. It is longer,
+	// leaseMargin is how late it may be before outstanding requests are abandoned. It is longer,
 	// because a false suspicion costs a detour, and a false expiry costs unknown outcomes.
 	leaseMargin = 700 * time.Millisecond
 	// unmeasuredRoundTrip is assumed until the monitor has measured a link.
@@ -23,12 +23,12 @@ const (
 //
 // Each end has a token, and entries count only if they name the receiver's current token. After a
 // gap in the sequence, a disconnection or an expired lease, an end draws a new token. That voids
-// all entries in flight to it, and both ends give up their outstanding requests. So no request is
+// all entries in flight to it, and both ends abandon their outstanding requests. So no request is
 // accepted after an earlier one was lost.
 //
 // Each end also grants a lease, by its own clock, and refuses requests that arrive after it. The
-// other end gives up on a silent peer only once that lease is over. So a paused node does not, on
-// resuming, run requests that their sender has already given up.
+// other end abandons its requests to a silent peer only once that lease is over. So a paused node
+// does not, on resuming, run requests that their sender has already abandoned.
 type link struct {
 	peer config.NodeID
 	// isPeer is not set for a node that only the transport, or an earlier placement, has as a peer. Such a
@@ -47,10 +47,10 @@ type link struct {
 	sendSequence, receiveSequence uint64
 
 	isConnected bool
-	// isHearing is set while the peer's heartbeats arrive, and isReachable while it also gets ours.
-	isHearing, isReachable bool
-	served                 partitionSet
-	suspicionTime          time.Duration
+	// isReceiving is set while the peer's heartbeats arrive, and isReachable while it also gets ours.
+	isReceiving, isReachable bool
+	served                   partitionSet
+	suspicionTime            time.Duration
 	// activeUntil ends the period of frequent heartbeats that follows a request from the peer.
 	activeUntil time.Duration
 
@@ -84,7 +84,7 @@ func (c *core) changeConnection(peer config.NodeID, isConnected bool) {
 	if isConnected {
 		c.scheduleHeartbeat(l)
 	} else {
-		l.isHearing = false
+		l.isReceiving = false
 		c.resetLink(l)
 		c.abandonOpening(l)
 	}
@@ -92,7 +92,7 @@ func (c *core) changeConnection(peer config.NodeID, isConnected bool) {
 
 func (c *core) checkSilence(l *link) {
 	if c.now >= l.suspicionTime {
-		l.isHearing, l.isReachable = false, false
+		l.isReceiving, l.isReachable = false, false
 	}
 	if c.now >= l.abandonTime && len(l.outstanding) > 0 {
 		c.resetLink(l)
@@ -134,7 +134,7 @@ func (c *core) receiveMessage(from config.NodeID, payload []byte) error {
 		c.resetLink(l)
 		return err
 	}
-	hasNewRoutes := len(received.served) > 0 && !slices.Equal(received.served, l.served) || received.isHearing && !l.isReachable
+	hasNewRoutes := len(received.served) > 0 && !slices.Equal(received.served, l.served) || received.isReceiving && !l.isReachable
 	c.observeHeader(l, &received)
 	if received.receiverToken != l.ownToken {
 		return nil
@@ -143,7 +143,7 @@ func (c *core) receiveMessage(from config.NodeID, payload []byte) error {
 		c.resetLink(l)
 		return nil
 	}
-	l.isReachable = received.isHearing
+	l.isReachable = received.isReceiving
 	for index := range entries {
 		c.receiveEntry(l, &entries[index])
 	}
@@ -164,13 +164,13 @@ func (c *core) observeHeader(l *link, received *header) {
 		c.resetLink(l)
 	}
 	l.receiveSequence = received.sequence + 1
-	if !l.isHearing {
-		l.isHearing = true
+	if !l.isReceiving {
+		l.isReceiving = true
 		c.scheduleHeartbeat(l)
 	}
 	l.isUsedByPeer = received.isInUse
 	l.suspicionTime = c.now + received.heartbeatInterval + suspicionMargin
-	if received.isHearing { // otherwise the lease runs out, as it should when only this end's messages are lost
+	if received.isReceiving { // otherwise the lease runs out, as it should when only this end's messages are lost
 		l.peerLeaseExpiry, l.abandonTime = received.leaseExpiry, c.now+received.leaseDuration
 	}
 	if len(received.served) > 0 {

@@ -16,7 +16,7 @@ type routing struct {
 	// connect starts an attempt to connect to a peer. It neither blocks nor calls the core.
 	connect func(peer config.NodeID)
 
-	homeRoutes []route // by partition: the replica at this site
+	ownSiteRoutes []route // by partition: the replica at this site
 	// links has a link for each node that is or has been a peer, or has connected.
 	links            []*link
 	linksByPeer      []*link
@@ -60,15 +60,15 @@ func (c *core) reconfigure(cluster *config.Cluster, nodeMap *placement.Map, loca
 		}
 	}
 	c.sortRemoteLinks()
-	c.homeRoutes = make([]route, nodeMap.GetPartitionLimit())
-	for partition := range placement.PartitionID(len(c.homeRoutes)) {
+	c.ownSiteRoutes = make([]route, nodeMap.GetPartitionLimit())
+	for partition := range placement.PartitionID(len(c.ownSiteRoutes)) {
 		if !nodeMap.HasPartition(partition) {
 			continue
 		}
 		if node := nodeMap.GetNode(partition, ownSite); node == c.self {
-			c.homeRoutes[partition].local = locals[partition]
+			c.ownSiteRoutes[partition].local = locals[partition]
 		} else {
-			c.homeRoutes[partition].link = c.getLink(node)
+			c.ownSiteRoutes[partition].link = c.getLink(node)
 		}
 	}
 	c.updateAdvertisements()

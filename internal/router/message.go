@@ -44,8 +44,8 @@ type header struct {
 	// sequence counts the messages sent under senderToken, from 0.
 	sequence uint64
 
-	// isHearing is set if the sender is getting the receiver's heartbeats.
-	isHearing bool
+	// isReceiving is set if the sender is getting the receiver's heartbeats.
+	isReceiving bool
 	// isInUse is set if the sender needs the receiver's heartbeats.
 	isInUse bool
 	// heartbeatInterval is the time within which the next message follows.
@@ -68,7 +68,7 @@ func codeHeader(c *codec.Coder, h *header) {
 	codec.Fixed(c, &h.senderToken)
 	codec.Fixed(c, &h.receiverToken)
 	codec.Unsigned(c, &h.sequence)
-	codec.Bool(c, &h.isHearing)
+	codec.Bool(c, &h.isReceiving)
 	codec.Bool(c, &h.isInUse)
 	codec.Signed(c, &h.heartbeatInterval, 0)
 	codec.Signed(c, &h.leaseExpiry, 0)

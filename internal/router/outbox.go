@@ -117,7 +117,7 @@ func (c *core) buildHeader(l *link) header {
 	l.grantedLeaseExpiry = max(l.grantedLeaseExpiry, c.now+heartbeatInterval+leaseMargin+l.roundTrip)
 	built := header{
 		senderToken: l.ownToken, receiverToken: l.peerToken, sequence: l.sendSequence,
-		isHearing: l.isHearing, isInUse: c.isInUse(l), heartbeatInterval: heartbeatInterval,
+		isReceiving: l.isReceiving, isInUse: c.isInUse(l), heartbeatInterval: heartbeatInterval,
 		leaseExpiry: l.grantedLeaseExpiry, leaseDuration: l.grantedLeaseExpiry - c.now, echoedLeaseExpiry: l.peerLeaseExpiry,
 	}
 	l.sendSequence++

@@ -28,26 +28,26 @@ func (r route) isServing(partition placement.PartitionID) bool {
 
 func (r route) isRemote() bool { return r.link != nil && r.link.isRemote }
 
-// getHomeRoute returns the zero route for a partition that this node does not know yet, or any more.
-func (c *core) getHomeRoute(partition placement.PartitionID) route {
-	if int(partition) >= len(c.homeRoutes) {
+// getOwnSiteRoute returns the zero route for a partition that this node does not know yet, or any more.
+func (c *core) getOwnSiteRoute(partition placement.PartitionID) route {
+	if int(partition) >= len(c.ownSiteRoutes) {
 		return route{}
 	}
-	return c.homeRoutes[partition]
+	return c.ownSiteRoutes[partition]
 }
 
 // selectRoute returns the best route for a flow's first waiting request, or the zero route.
 func (c *core) selectRoute(f *flow) route {
 	partition := f.key.partition
 	c.lastRequestTime = c.now
-	home := c.getHomeRoute(partition)
+	ownSite := c.getOwnSiteRoute(partition)
 	if from := f.firstWaiting.requester.link; from != nil && !from.isRemote {
 		// The sender has another placement. Passing the request on could return it there.
-		return route{local: home.local}
+		return route{local: ownSite.local}
 	}
-	c.useLink(home.link)
-	if !f.isForwarded && !home.isServing(partition) {
-		if c.isOpening(home.link) {
+	c.useLink(ownSite.link)
+	if !f.isForwarded && !ownSite.isServing(partition) {
+		if c.isOpening(ownSite.link) {
 			return route{}
 		}
 		isRequestPending := c.requestPartition(partition)
@@ -65,8 +65,8 @@ func (c *core) selectRoute(f *flow) route {
 			return route{}
 		}
 	}
-	if home.isReachable() {
-		return home
+	if ownSite.isReachable() {
+		return ownSite
 	}
 	return route{}
 }
@@ -103,11 +103,11 @@ func (c *core) sortRemoteLinks() {
 
 // updateAdvertisements schedules a heartbeat to each peer whose view of the serving partitions is outdated.
 func (c *core) updateAdvertisements() {
-	byNode, bySite := newPartitionSet(len(c.homeRoutes)), newPartitionSet(len(c.homeRoutes))
-	for index, home := range c.homeRoutes {
-		if partition := placement.PartitionID(index); !c.isWithdrawn && home.isServing(partition) {
+	byNode, bySite := newPartitionSet(len(c.ownSiteRoutes)), newPartitionSet(len(c.ownSiteRoutes))
+	for index, ownSite := range c.ownSiteRoutes {
+		if partition := placement.PartitionID(index); !c.isWithdrawn && ownSite.isServing(partition) {
 			bySite.addPartition(partition)
-			if home.local != nil {
+			if ownSite.local != nil {
 				byNode.addPartition(partition)
 			}
 		}

@@ -57,10 +57,10 @@ func (r *Router) GetSlotTable() slotmap.Table { return r.LearnSlots(nil) }
 func (r *Router) ListInterruptedPartitions() (interrupted []slotmap.PartitionID) {
 	c := r.lockCore()
 	defer r.unlockCore()
-	for index, home := range c.homeRoutes {
+	for index, ownSite := range c.ownSiteRoutes {
 		switch id := slotmap.PartitionID(index); {
-		case home.link != nil && home.link.isOnDemand:
-		case home.isServing(id) && (home.local == nil || !c.isWithdrawn):
+		case ownSite.link != nil && ownSite.link.isOnDemand:
+		case ownSite.isServing(id) && (ownSite.local == nil || !c.isWithdrawn):
 			c.hasServed[id] = true
 		case c.hasServed[id]:
 			interrupted = append(interrupted, id)

@@ -6,7 +6,7 @@ import "github.com/vurelia/onetrip/internal/config"
 type FoundingID uint64
 
 // SetFounding sets the ID that each sent frame carries. A received frame with any other ID is dropped, so a node
-// hears only its own founding, and one without a founding hears only others without one. Streams are not checked.
+// receives only from its own founding, and one without a founding receives only from others without one. Streams are not checked.
 func (t *Transport) SetFounding(id FoundingID) { t.founding.Store(uint64(id)) }
 
 func (t *Transport) getFounding() FoundingID { return FoundingID(t.founding.Load()) }

@@ -1,0 +1,81 @@
+package router
+
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+)
+
+const (
+	// maxRequestBytes bounds the memory of requests. Further ones get ReplyOverloaded.
+	maxRequestBytes = 256 << 20
+	// requestOverheadBytes is what a request is charged in addition to its payload and keys.
+	requestOverheadBytes = 512
+)
+
+type requestState uint8
+
+const (
+	stateWaiting requestState = iota
+	stateOutstanding
+	stateAnswered
+)
+
+// requester is where a reply goes: to done, or else over link.
+type requester struct {
+	done      func(reply []byte)
+	link      *link
+	peerToken token
+	number    requestNumber
+	// isAddressed is set if the requester has chosen the partition.
+	isAddressed bool
+}
+
+// task is an operation and its origin. It gets a new request each time that it is routed.
+type task struct {
+	operation  command.Operation
+	requester  requester
+	submitTime time.Duration
+	// index orders the tasks that started at this node. The parts of a split read share one.
+	index uint64
+}
+
+type request struct {
+	task
+	state requestState
+	// number identifies the request while it is outstanding on a link.
+	number requestNumber
+
+	flow *flow // nil once the request has left its flow
+	next *request
+	// hold waits for this request, or is nil. isMoved is set once the request's task has gone there, or was
+	// replaced by splitEarlierReads; its reply is then ignored.
+	hold    *hold
+	isMoved bool
+	// isHeldByLocal keeps a request from being reused until its replica has called localCallback.
+	isHeldByLocal bool
+	localCallback func(reply []byte)
+}
+
+func (r *request) isWrite() bool { return r.operation.Kind == command.KindWrite }
+
+// getLostReply returns the reply to a request that was handed over and will get no answer.
+func (r *request) getLostReply() []byte {
+	if r.isWrite() {
+		return ReplyUnknown
+	}
+	return ReplyNoQuorum
+}
+
+func getChargedBytes(operation *command.Operation) int {
+	return requestOverheadBytes + len(operation.Payload) + 8*len(operation.Keys)
+}
+
+// releaseRequest reuses a request that has left its flow, once its replica has finished with it too.
+func (c *core) releaseRequest(r *request) {
+	if !r.isHeldByLocal {
+		c.requestBytes -= getChargedBytes(&r.operation)
+		*r = request{localCallback: r.localCallback}
+		c.freeRequests.returnItem(r)
+	}
+}
