@@ -106,7 +106,9 @@ func (m *Machine) submitBatch() {
 	m.batch, m.submitted = nil, append(m.submitted, b)
 	m.jobs <- func() {
 		sortWrites(b.writes) // the memtable inserts ascending keys faster
-		m.store.Apply(b.writes, checkpoint.encodeFields())
+		applied := changeBatch{checkpoint.encodeFields(), b.writes}
+		m.store.Apply(applied.writes, applied.header)
+		m.publishBatch(applied, b.byteCount)
 		m.sweep.observeWrites(b.writes)
 		close(b.applied)
 	}

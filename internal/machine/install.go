@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 
@@ -31,7 +32,15 @@ func (m *Machine) ReceiveSnapshot(input io.Reader) (*Staged, error) {
 	if err != nil {
 		return nil, fmt.Errorf("stage snapshot: %w", err)
 	}
-	if err = reader.readRows(loader.Add); err == nil {
+	err = reader.readContent(loader.Add, func(b changeBatch) error {
+		later, err := decodeHeader(bytes.Clone(b.header), m.options)
+		if err != nil {
+			return err
+		}
+		received = later
+		return loader.AddChanges(b.writes)
+	})
+	if err == nil {
 		err = loader.Finish(received.encodeFields())
 	}
 	if err != nil {
@@ -51,7 +60,10 @@ func (m *Machine) Install(staged *Staged) (Checkpoint, error) {
 	}
 	m.submitBatch()
 	installed := make(chan error)
-	m.jobs <- func() { installed <- staged.loader.Install() }
+	m.jobs <- func() {
+		m.failChangeQueues()
+		installed <- staged.loader.Install()
+	}
 	if err := <-installed; err != nil {
 		return Checkpoint{}, fmt.Errorf("install snapshot: %w", err)
 	}

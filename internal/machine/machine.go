@@ -59,6 +59,7 @@ type Machine struct {
 	unappliedBytes   int // of batch and submitted
 	snapshotRequests []snapshotRequest
 
+	changeQueues  []*changeQueue // of the running transfers; owned by the writer
 	jobs          chan func()
 	flushRequests chan flushRequest
 	prefetchKey   func(storageKey []byte)

@@ -290,7 +290,7 @@ func FuzzReadSnapshot(f *testing.F) {
 		reader := frameReader{input: bytes.NewReader(input)}
 		_, err := reader.readHeader(Options{})
 		if err == nil {
-			err = reader.readRows(func(_, _ []byte) error { return nil })
+			err = reader.readContent(func(_, _ []byte) error { return nil }, func(changeBatch) error { return nil })
 		}
 		if err == nil && !bytes.HasPrefix(input, stream) {
 			t.Fatalf("a modified stream was accepted: %q", input)

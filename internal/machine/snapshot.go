@@ -29,6 +29,7 @@ type Snapshot struct {
 	rows   store.Snapshot
 	// newerWrites, sorted and with distinct keys, overrides rows.
 	newerWrites []store.Write
+	changes     *changeQueue // nil unless the stream carries later checkpoints
 	closeOnce   sync.Once
 }
 
@@ -101,6 +102,9 @@ func (m *Machine) submitSnapshot(snapshot *Snapshot, deliver func(*Snapshot)) {
 	m.jobs <- func() {
 		sortWrites(snapshot.newerWrites)
 		snapshot.rows = m.store.NewSnapshot()
+		if snapshot.changes != nil {
+			m.changeQueues = append(m.changeQueues, snapshot.changes)
+		}
 		go deliver(snapshot)
 	}
 }
@@ -158,4 +162,9 @@ func (s *Snapshot) ComputeRangeDigest(from []byte, includeRow func(size int) boo
 }
 
 // Close releases the snapshot. Until then, compactions retain the versions that it reads.
-func (s *Snapshot) Close() { s.closeOnce.Do(s.rows.Close) }
+func (s *Snapshot) Close() {
+	if s.changes != nil {
+		s.changes.failQueue(errSnapshotClosed)
+	}
+	s.closeOnce.Do(s.rows.Close)
+}

@@ -13,14 +13,22 @@ import (
 	"github.com/vurelia/onetrip/internal/store"
 )
 
-// A snapshot stream is the magic, a version byte, a frame with the header, frames of rows and an
+// A snapshot stream is the magic, a version byte, a frame with the header, frames of content and an
 // empty frame. A frame is its length, a CRC-32C of every payload so far, and its payload.
 const (
 	streamMagic     = "onetrip-snapshot"
-	streamVersion   = 1
+	streamVersion   = 2
 	frameHeaderSize = 8
 	targetFrameSize = 256 << 10
 	maxFrameSize    = 256 << 20
+)
+
+// The first byte of a frame of content is its kind.
+const (
+	// frameOfRows continues the rows at the stream's header, in key order.
+	frameOfRows = 1 + iota
+	// frameOfChanges is a changeBatch. The batches apply in order, after all the rows.
+	frameOfChanges
 )
 
 // ErrInvalidSnapshot reports a corrupted snapshot stream. It says nothing about the local disk.
@@ -58,20 +66,47 @@ func (w *frameWriter) writeFrame(frame []byte) []byte {
 	return frame[:frameHeaderSize]
 }
 
+// writeChanges writes the batches that are in queue now. queue may be nil.
+func (w *frameWriter) writeChanges(queue *changeQueue) {
+	if queue == nil || w.err != nil {
+		return
+	}
+	var batches []changeBatch
+	batches, w.err = queue.takeBatches()
+	for index := range batches {
+		encoder := codec.NewEncoder(append(make([]byte, frameHeaderSize), frameOfChanges))
+		batches[index].codeFields(encoder)
+		w.writeFrame(encoder.GetBytes())
+		batches[index] = changeBatch{}
+	}
+}
+
 // WriteTo writes the snapshot in the format that ReceiveSnapshot reads.
 func (s *Snapshot) WriteTo(output io.Writer) (int64, error) {
+	return s.WriteThrottled(output, func(int) {})
+}
+
+// WriteThrottled is like WriteTo, and calls throttle with the size of each frame of rows. Changes are
+// not throttled, because the transfer must keep up with them.
+func (s *Snapshot) WriteThrottled(output io.Writer, throttle func(byteCount int)) (int64, error) {
 	writer := frameWriter{output: output}
 	writer.writeBytes(append([]byte(streamMagic), streamVersion))
 	frame := writer.writeFrame(append(make([]byte, frameHeaderSize), s.header.encodeFields()...))
 	s.Scan(nil, nil, func(key, value []byte) bool {
+		if len(frame) == frameHeaderSize {
+			frame = append(frame, frameOfRows)
+		}
 		if frame = appendRow(frame, key, value); len(frame) >= targetFrameSize {
+			throttle(len(frame))
 			frame = writer.writeFrame(frame)
+			writer.writeChanges(s.changes)
 		}
 		return writer.err == nil
 	})
 	if len(frame) > frameHeaderSize {
 		frame = writer.writeFrame(frame)
 	}
+	writer.writeChanges(s.changes)
 	writer.writeFrame(frame)
 	return writer.byteCount, writer.err
 }
@@ -129,24 +164,51 @@ func (r *frameReader) readHeader(options Options) (header, error) {
 	return decodeHeader(bytes.Clone(payload), options)
 }
 
-func (r *frameReader) readRows(visit func(key, value []byte) error) error {
+// readContent reads the frames after the header. The arguments of the visitors are valid only during their calls.
+func (r *frameReader) readContent(visitRow func(key, value []byte) error, visitChanges func(changeBatch) error) error {
 	for {
 		payload, err := r.readFrame()
 		if err != nil || len(payload) == 0 {
 			return err
 		}
-		for decoder := codec.NewDecoder(payload); len(decoder.GetBytes()) > 0; {
-			var key, value []byte
-			codec.Bytes(decoder, &key)
-			codec.Bytes(decoder, &value)
-			if len(decoder.GetBytes()) == 0 {
-				if err := decoder.Finish(); err != nil {
-					return fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
-				}
+		switch decoder := codec.NewDecoder(payload[1:]); payload[0] {
+		case frameOfRows:
+			err = decodeRows(decoder, visitRow)
+		case frameOfChanges:
+			var b changeBatch
+			b.codeFields(decoder)
+			if err = finishFrame(decoder); err == nil {
+				err = visitChanges(b)
 			}
-			if err := visit(key, value); err != nil {
+		default:
+			err = fmt.Errorf("%w: unknown frame kind %d", ErrInvalidSnapshot, payload[0])
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func finishFrame(decoder *codec.Coder) error {
+	if err := decoder.Finish(); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
+	}
+	return nil
+}
+
+func decodeRows(decoder *codec.Coder, visit func(key, value []byte) error) error {
+	for len(decoder.GetBytes()) > 0 {
+		var key, value []byte
+		codec.Bytes(decoder, &key)
+		codec.Bytes(decoder, &value)
+		if len(decoder.GetBytes()) == 0 {
+			if err := finishFrame(decoder); err != nil {
 				return err
 			}
 		}
+		if err := visit(key, value); err != nil {
+			return err
+		}
 	}
+	return nil
 }

@@ -9,12 +9,11 @@ import (
 
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/placement"
 )
 
-// snapshotBytesPerSecond throttles one snapshot transfer, to leave the sender's disk, processor and
-// link to commits. It ends once the log that the receiver needs afterwards fills half of its limit.
+// snapshotBytesPerSecond throttles the rows of one snapshot transfer, to leave the sender's disk, processor
+// and link to commits.
 const snapshotBytesPerSecond = 48 << 20
 
 // fetchSnapshot stages a snapshot from the replica at source.
@@ -37,24 +36,15 @@ func (n *node) sendSnapshot(ctx context.Context, id placement.PartitionID, outpu
 	if source == nil {
 		return fmt.Errorf("partition %d is not placed on this node", id)
 	}
-	return source.UseSnapshot(ctx, order.Position{}, func(snapshot *machine.Snapshot) error {
-		_, err := snapshot.WriteTo(&throttledWriter{output: output, start: time.Now(), isUrgent: source.IsRetentionHalfFull})
+	snapshot, err := source.TakeSnapshotWithChanges(ctx)
+	if err != nil {
 		return err
-	})
-}
-
-// throttledWriter keeps the mean rate since start within snapshotBytesPerSecond, unless isUrgent.
-type throttledWriter struct {
-	output    io.Writer
-	start     time.Time
-	byteCount int64
-	isUrgent  func() bool
-}
-
-func (w *throttledWriter) Write(data []byte) (int, error) {
-	if !w.isUrgent() {
-		time.Sleep(time.Until(w.start.Add(time.Duration(float64(w.byteCount) / snapshotBytesPerSecond * float64(time.Second)))))
 	}
-	w.byteCount += int64(len(data))
-	return w.output.Write(data)
+	defer snapshot.Close()
+	resumeTime := time.Now()
+	_, err = snapshot.WriteThrottled(output, func(byteCount int) {
+		time.Sleep(time.Until(resumeTime))
+		resumeTime = resumeTime.Add(time.Duration(byteCount) * time.Second / snapshotBytesPerSecond)
+	})
+	return err
 }

@@ -3,6 +3,7 @@ package partition
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -69,11 +70,6 @@ func (p *Partition) installSnapshot(staged *machine.Staged, transferTime time.Du
 	p.options.Logger.Info("installed a snapshot", "position", checkpoint.Position, "transfer_time", transferTime)
 }
 
-// IsRetentionHalfFull reports whether the log kept for a lagging site has reached half of its limit.
-func (p *Partition) IsRetentionHalfFull() bool {
-	return p.GetStatus().RetainedBytes > replica.NewLimits(p.options.Cluster.StatusInterval).GetLaggardBytes()/2
-}
-
 // UseSnapshot calls use with the result of TakeSnapshot, and closes that.
 func (p *Partition) UseSnapshot(ctx context.Context, position order.Position, use func(*machine.Snapshot) error) error {
 	snapshot, err := p.TakeSnapshot(ctx, position)
@@ -87,6 +83,29 @@ func (p *Partition) UseSnapshot(ctx context.Context, position order.Position, us
 // TakeSnapshot returns a snapshot of the store exactly at position, once the replica gets there. The zero
 // position stands for the last checkpoint, with its metadata. The caller closes the snapshot.
 func (p *Partition) TakeSnapshot(ctx context.Context, position order.Position) (*machine.Snapshot, error) {
+	snapshot, err := p.waitForSnapshot(ctx, func(deliver func(*machine.Snapshot, error)) {
+		if position == (order.Position{}) {
+			p.options.Machine.TakeSnapshot(func(snapshot *machine.Snapshot) { deliver(snapshot, nil) })
+		} else {
+			p.options.Machine.TakeSnapshotAt(position, deliver)
+		}
+	})
+	if err != nil && errors.Is(err, ctx.Err()) {
+		err = fmt.Errorf("wait for position %v: %w", position, err)
+	}
+	return snapshot, err
+}
+
+// TakeSnapshotWithChanges returns a snapshot at the last checkpoint whose stream ends at a recent one,
+// however long it takes. The caller closes the snapshot.
+func (p *Partition) TakeSnapshotWithChanges(ctx context.Context) (*machine.Snapshot, error) {
+	return p.waitForSnapshot(ctx, func(deliver func(*machine.Snapshot, error)) {
+		p.options.Machine.TakeSnapshotWithChanges(func(snapshot *machine.Snapshot) { deliver(snapshot, nil) })
+	})
+}
+
+// waitForSnapshot calls request on the loop, and returns what it delivers.
+func (p *Partition) waitForSnapshot(ctx context.Context, request func(deliver func(*machine.Snapshot, error))) (*machine.Snapshot, error) {
 	type delivery struct {
 		snapshot *machine.Snapshot
 		err      error
@@ -101,17 +120,11 @@ func (p *Partition) TakeSnapshot(ctx context.Context, position order.Position) (
 			}
 		}
 	}
-	p.inbox.addCall(func() {
-		if position == (order.Position{}) {
-			p.options.Machine.TakeSnapshot(func(snapshot *machine.Snapshot) { deliver(snapshot, nil) })
-		} else {
-			p.options.Machine.TakeSnapshotAt(position, deliver)
-		}
-	})
+	p.inbox.addCall(func() { request(deliver) })
 	select {
 	case delivered := <-deliveries:
 		return delivered.snapshot, delivered.err
 	case <-ctx.Done():
-		return nil, fmt.Errorf("wait for position %v: %w", position, ctx.Err())
+		return nil, ctx.Err()
 	}
 }

@@ -13,10 +13,36 @@ const (
 	checkpointInterval = 20 * time.Millisecond
 	// connectedRetentionFactor multiplies Limits.RetainedBytes for a connected site that lags.
 	connectedRetentionFactor = 8
+	// maxConnectedExtraBytes bounds what that factor adds.
+	maxConnectedExtraBytes = 192 << 20
+	// snapshotWindow is the least time of log that is kept for a site that fetches a snapshot. The snapshot
+	// ends at a recent checkpoint, so the window need only cover its installation.
+	snapshotWindow = 8 * time.Second
 )
 
 // GetLaggardBytes returns the most log that is kept for a connected site.
-func (l Limits) GetLaggardBytes() int { return connectedRetentionFactor * l.RetainedBytes }
+func (l Limits) GetLaggardBytes() int {
+	return min(connectedRetentionFactor*l.RetainedBytes, l.RetainedBytes+maxConnectedExtraBytes)
+}
+
+// retentionWindow trails this replica's durable position by one to two times snapshotWindow.
+type retentionWindow struct {
+	start, nextStart order.Position
+	advanceAt        time.Duration
+}
+
+// getNeededPosition returns the position above which p needs the log.
+func (r *Replica) getNeededPosition(p *peer) order.Position {
+	w := &p.retention
+	if !p.header.isBelowFloor {
+		*w = retentionWindow{}
+		return p.header.durable
+	}
+	if r.now.Monotonic >= w.advanceAt {
+		*w = retentionWindow{w.nextStart, r.durable, r.now.Monotonic + snapshotWindow}
+	}
+	return w.start
+}
 
 // base is the state that replaces everything at or below a floor. Only the floor's epoch is cut.
 type base struct {
@@ -75,11 +101,12 @@ func (r *Replica) chooseFloor() order.Position {
 		h := &r.peers[site].header
 		durable = append(durable, h.durable)
 		isWaitedFor := r.retainedBytes < r.limits.RetainedBytes && (h.member.Boot == 0 || !h.durable.IsBefore(r.floor))
+		needed := h.durable
 		if r.connected.Has(site) {
-			isWaitedFor = r.retainedBytes < r.limits.GetLaggardBytes()
+			isWaitedFor, needed = r.retainedBytes < r.limits.GetLaggardBytes(), r.getNeededPosition(&r.peers[site])
 		}
-		if isWaitedFor && h.durable.IsBefore(floor) {
-			floor = h.durable
+		if isWaitedFor && needed.IsBefore(floor) {
+			floor = needed
 		}
 	}
 	slices.SortFunc(durable, order.Position.Compare)

@@ -64,6 +64,8 @@ const maxObservedVersions = 4
 
 // peer is a replica's state for the link to one other site.
 type peer struct {
+	retention retentionWindow // while the site fetches a snapshot
+
 	header           header // the last one received; its member is zero if there was none
 	receivedAt       time.Duration
 	connectedAt      time.Duration

@@ -28,10 +28,12 @@ const (
 // that a crash leaves behind are replaced by the next ones.
 type tableWriter struct {
 	generation *generation
-	paths      []string
-	table      *sstable.Writer
-	tableSize  int
-	spanEnd    []byte // nil in the last span
+	// batchNumber distinguishes the files of the writers that exist together.
+	batchNumber int
+	paths       []string
+	table       *sstable.Writer
+	tableSize   int
+	spanEnd     []byte // nil in the last span
 }
 
 func (w *tableWriter) addRow(key, value []byte, exists bool) error {
@@ -47,13 +49,23 @@ func (w *tableWriter) addRow(key, value []byte, exists bool) error {
 	return w.table.Set(key, value)
 }
 
+// addRuns adds the newest version of each row of runs.
+func (w *tableWriter) addRuns(runs []*run) error {
+	for merger := newRunMerger(runs, nil); len(merger) > 0; {
+		if err := w.addRow(merger.popRow()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (w *tableWriter) startTable(firstKey []byte) error {
 	if err := w.closeTable(); err != nil {
 		return err
 	}
 	g := w.generation
 	fileSystem := g.store.options.FileSystem
-	path := fileSystem.PathJoin(g.store.getPath(g.number.getName()), fmt.Sprintf("loaded-%d", len(w.paths)))
+	path := fileSystem.PathJoin(g.store.getPath(g.number.getName()), fmt.Sprintf("loaded-%d-%d", w.batchNumber, len(w.paths)))
 	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -122,10 +134,8 @@ func (g *generation) ingestRuns() error {
 		time.Sleep(stallPollInterval)
 	}
 	writer := tableWriter{generation: g}
-	for merger := newRunMerger(runs, nil); len(merger) > 0; {
-		if err := writer.addRow(merger.popRow()); err != nil {
-			return err
-		}
+	if err := writer.addRuns(runs); err != nil {
+		return err
 	}
 	if err := writer.ingestTables(); err != nil {
 		return err

@@ -8,6 +8,11 @@ type pebbleLoader struct {
 	isFinished bool
 	writer     tableWriter
 	rowKey     []byte
+
+	// Changes wait in runs, and then in tables that are ingested after those of writer.
+	runs          []*run
+	runBytes      int
+	changeWriters []*tableWriter
 }
 
 func (s *pebbleStore) NewLoader() (Loader, error) {
@@ -33,11 +38,35 @@ func (l *pebbleLoader) Add(key, value []byte) error {
 	return l.writer.addRow(l.rowKey, value, true)
 }
 
+func (l *pebbleLoader) AddChanges(writes []Write) error {
+	r := newRun(writes, nil) // Finish overwrites the header
+	l.runs, l.runBytes = append(l.runs, r), l.runBytes+len(r.data)
+	// These tables cross the spans. Pebble merges many of them in one compaction only if each is small.
+	if len(l.runs) < maxRunCount && l.runBytes < l.generation.store.getMemTableSize()*3/4 {
+		return nil
+	}
+	return l.writeRuns()
+}
+
+func (l *pebbleLoader) writeRuns() error {
+	writer := &tableWriter{generation: l.generation, batchNumber: 1 + len(l.changeWriters)}
+	err := errors.Join(writer.addRuns(l.runs), writer.closeTable())
+	l.runs, l.runBytes, l.changeWriters = nil, 0, append(l.changeWriters, writer)
+	return err
+}
+
 func (l *pebbleLoader) Finish(header []byte) error {
 	l.generation.batchCount.Store(1)
-	err := l.writer.addRow(headerKey, encodeHeaderValue(1, header), true)
-	if err == nil {
-		err = l.writer.ingestTables()
+	headerValue := encodeHeaderValue(1, header)
+	err := l.writer.addRow(headerKey, headerValue, true)
+	if err == nil && len(l.runs)+len(l.changeWriters) > 0 {
+		l.runs = append(l.runs, newRun(nil, headerValue))
+		err = l.writeRuns()
+	}
+	for _, writer := range append([]*tableWriter{&l.writer}, l.changeWriters...) {
+		if err == nil {
+			err = writer.ingestTables()
+		}
 	}
 	l.isFinished = err == nil
 	return err

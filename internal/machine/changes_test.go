@@ -1,0 +1,116 @@
+package machine
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/diskfile/disktest"
+)
+
+// changingSource is a machine whose rows change at each of its checkpoints.
+type changingSource struct {
+	*Machine
+	random *rand.Rand
+	index  int // of the last checkpoint
+}
+
+func newChangingSource(t *testing.T, limits memoryLimits) *changingSource {
+	m, _ := openMachine(t, disktest.New(1), limits)
+	t.Cleanup(func() { requireNoError(t, m.Close()) })
+	return &changingSource{Machine: m, random: rand.New(rand.NewPCG(1, 1))}
+}
+
+// changeRows sets or deletes writeCount of 2,000 keys, and waits until the store has that checkpoint.
+func (s *changingSource) changeRows(writeCount, valueSize int) {
+	s.index++
+	state := s.beginExecution(getPosition(s.index))
+	for range writeCount {
+		key := fmt.Appendf(nil, "key-%04d", s.random.IntN(2000))
+		if _, exists := state.Get(key); exists {
+			state.AddKeyCount(-1)
+		}
+		if s.random.IntN(4) == 0 {
+			state.Delete(key)
+		} else {
+			state.Set(key, append(make([]byte, valueSize), formatMetadata(s.index)...))
+			state.AddKeyCount(1)
+		}
+	}
+	s.Checkpoint(getPosition(s.index), formatMetadata(s.index))
+	s.waitUntilApplied()
+}
+
+func (s *changingSource) takeSnapshotWithChanges(t *testing.T) *Snapshot {
+	snapshots := make(chan *Snapshot, 1)
+	s.TakeSnapshotWithChanges(func(snapshot *Snapshot) { snapshots <- snapshot })
+	snapshot := <-snapshots
+	t.Cleanup(snapshot.Close)
+	return snapshot
+}
+
+func computeDigest(m *Machine) uint64 {
+	snapshot := takeSnapshot(m)
+	defer snapshot.Close()
+	return snapshot.ComputeDigest()
+}
+
+// The changes exceed the receiver's runs several times, and hit rows both before and after the stream's cursor.
+func TestStreamEndsAtTheSendersLastCheckpoint(t *testing.T) {
+	for _, limits := range []memoryLimits{smallLimits, largeLimits} {
+		source := newChangingSource(t, limits)
+		source.changeRows(4000, 1500)
+		var stream bytes.Buffer
+		_, err := source.takeSnapshotWithChanges(t).WriteThrottled(&stream, func(int) {
+			source.changeRows(200, 1500)
+			source.changeRows(200, 1500)
+		})
+		requireNoError(t, err)
+
+		disk := disktest.New(2)
+		target, _ := openMachine(t, disk, limits)
+		staged, err := target.ReceiveSnapshot(&stream)
+		requireNoError(t, err)
+		installed, err := target.Install(staged)
+		requireNoError(t, err)
+		recovered, checkpoint := openMachine(t, disk.Clone(0), limits)
+		for _, c := range []Checkpoint{installed, checkpoint} {
+			if source.index < 10 || c.Position != getPosition(source.index) || !bytes.Equal(c.Metadata, formatMetadata(source.index)) {
+				t.Fatalf("the checkpoint is %v %q, expected that of index %d, at least 10", c.Position, c.Metadata, source.index)
+			}
+		}
+		for _, m := range []*Machine{target, recovered} {
+			if actual, expected := computeDigest(m), computeDigest(source.Machine); actual != expected {
+				t.Errorf("the digest is %x, expected %x", actual, expected)
+			}
+			requireNoError(t, m.Close())
+		}
+	}
+}
+
+func TestStalledTransferFailsInsteadOfBlockingTheWriter(t *testing.T) {
+	source := newChangingSource(t, largeLimits)
+	snapshot := source.takeSnapshotWithChanges(t)
+	for range 2 * maxQueuedChangeBytes >> 22 {
+		source.changeRows(64, 64<<10)
+	}
+	if _, err := snapshot.WriteTo(io.Discard); !errors.Is(err, errTransferTooSlow) || len(source.changeQueues) > 0 {
+		t.Fatalf("WriteTo returned %v with %d queues, expected errTransferTooSlow and none", err, len(source.changeQueues))
+	}
+}
+
+func TestInstallFailsTheSendersTransfers(t *testing.T) {
+	source := newChangingSource(t, largeLimits)
+	snapshot := source.takeSnapshotWithChanges(t)
+	stream, _ := history{{key: "a"}}.exportState(t, 1)
+	staged, err := source.ReceiveSnapshot(bytes.NewReader(stream))
+	requireNoError(t, err)
+	_, err = source.Install(staged)
+	requireNoError(t, err)
+	if _, err := snapshot.WriteTo(io.Discard); !errors.Is(err, errRowsReplaced) {
+		t.Fatalf("WriteTo returned %v, expected errRowsReplaced", err)
+	}
+}
