@@ -94,7 +94,7 @@ func TestStreamEndsAtTheSendersLastCheckpoint(t *testing.T) {
 func TestStalledTransferFailsInsteadOfBlockingTheWriter(t *testing.T) {
 	source := newChangingSource(t, largeLimits)
 	snapshot := source.takeSnapshotWithChanges(t)
-	for range 2 * maxQueuedChangeBytes >> 22 {
+	for range 3 * maxQueuedChangeBytes >> 23 { // about 3 MiB each
 		source.changeRows(64, 64<<10)
 	}
 	if _, err := snapshot.WriteTo(io.Discard); !errors.Is(err, errTransferTooSlow) || len(source.changeQueues) > 0 {
