@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 // changingSource is a machine whose rows change at each of its checkpoints.
@@ -20,7 +21,7 @@ type changingSource struct {
 
 func newChangingSource(t *testing.T, limits memoryLimits) *changingSource {
 	m, _ := openMachine(t, disktest.New(1), limits)
-	t.Cleanup(func() { requireNoError(t, m.Close()) })
+	t.Cleanup(func() { testutil.RequireNoError(t, m.Close()) })
 	return &changingSource{Machine: m, random: rand.New(rand.NewPCG(1, 1))}
 }
 
@@ -68,14 +69,14 @@ func TestStreamEndsAtTheSendersLastCheckpoint(t *testing.T) {
 			source.changeRows(200, 1500)
 			source.changeRows(200, 1500)
 		})
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 
 		disk := disktest.New(2)
 		target, _ := openMachine(t, disk, limits)
 		staged, err := target.ReceiveSnapshot(&stream)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		installed, err := target.Install(staged)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		recovered, checkpoint := openMachine(t, disk.Clone(0), limits)
 		for _, c := range []Checkpoint{installed, checkpoint} {
 			if source.index < 10 || c.Position != getPosition(source.index) || !bytes.Equal(c.Metadata, formatMetadata(source.index)) {
@@ -86,7 +87,7 @@ func TestStreamEndsAtTheSendersLastCheckpoint(t *testing.T) {
 			if actual, expected := computeDigest(m), computeDigest(source.Machine); actual != expected {
 				t.Errorf("the digest is %x, expected %x", actual, expected)
 			}
-			requireNoError(t, m.Close())
+			testutil.RequireNoError(t, m.Close())
 		}
 	}
 }
@@ -107,9 +108,9 @@ func TestInstallFailsTheSendersTransfers(t *testing.T) {
 	snapshot := source.takeSnapshotWithChanges(t)
 	stream, _ := history{{key: "a"}}.exportState(t, 1)
 	staged, err := source.ReceiveSnapshot(bytes.NewReader(stream))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, err = source.Install(staged)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if _, err := snapshot.WriteTo(io.Discard); !errors.Is(err, errRowsReplaced) {
 		t.Fatalf("WriteTo returned %v, expected errRowsReplaced", err)
 	}
