@@ -37,3 +37,21 @@ The archive kept counting 256 bytes of overhead for a proposal that now has 40. 
 needed 49 s for its snapshot of 12 million keys. By then its peers had counted 768 MiB and dropped the log that follows the
 snapshot, so it fetched another, without end. This limit was known, but no test had been large enough to reach it. The count is now the real
 size, and a transfer is no longer throttled once half of the limit is used.
+
+## Snapshots that outlast the log
+
+That was not enough: on the same machines a transfer took 49 to 107 s, and the peers still passed 768 MiB, at 4.1 GiB resident.
+No limit can be, since the transfer grows with the data. The stream now also carries the sender's later batches, so it ends at a
+recent checkpoint, and peers keep only a trailing window for its receiver.
+
+| Option for the receiver | Verdict, by reasoning |
+| --- | --- |
+| Apply each batch as it arrives | The rows that arrive later are older, and would override it |
+| Spool the batches and replay them after the rows | The replay, and so the snapshot's age, still grows with the transfer |
+| Write the batches as sorted tables, and ingest them after the rows | **Chosen.** What remains at the end is one ingestion for each 24 MiB |
+
+Those tables cross the spans, so the receiver's first compaction should rewrite its whole store, paced. I did not measure that.
+
+One run on a busy machine: three sites, 2 million keys, 30,000 writes/s, the transfer throttled to 3 MiB/s and 288 MiB retained at
+most. A wiped node installed its first snapshot after 111 s, and voted 5 s later. The digests agreed, no answer was wrong, and the
+largest node had 682 MiB. The cluster shed 12% of the run's operations, at the wiped site and at the one that served for it.
