@@ -272,7 +272,7 @@ var mutations = []mutation{
 
 	{"rule 6: a replaced incarnation's barrier reply counts", "replica/read.go",
 		"b.incarnations[site] == member.Incarnation", "b.incarnations[site] != 0 && member.Incarnation != 0",
-		"replica.TestRule6ReplyOfReplacedIncarnationDoesNotCount"},
+		"replica.TestRule6ReplyFromBeforeReplacementDoesNotCount"},
 	{"rule 6: a reply from an unknown epoch counts", "replica/read.go",
 		"h.latestEpoch > r.getLatestEpochNumber()", "false",
 		"replica.TestRule6ReplyCountsOnlyOnceItsEpochIsKnown"},

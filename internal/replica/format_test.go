@@ -37,9 +37,9 @@ func runRecordedHistory(t testing.TB) (*testNode, diskImage) {
 	plan.Scheme.Roles[0].Requirement[0].Witnesses[2] = 0b010
 	plan.Policy, plan.Reason, plan.Scheme.Name = "policy", "reason", "name"
 	a, b, c := startNodes(t, plan)
-	a.submitWrite("y")
+	a.submitRequest("y")
 	a.sendTo()
-	c.submitWrite("x")
+	c.submitRequest("x")
 	exchangeMessages(b, c)
 	passCloseDeadline(b, c)
 	b.limits.RetainedBytes = 0

@@ -51,8 +51,8 @@ func FuzzReceive(f *testing.F) {
 		h, previous := &message.header, &b.peers[a.site].header
 		h.cluster, h.member, h.number = previous.cluster, previous.member, previous.number+1
 		b.Receive(b.getClock(), a.site, message)
-		b.submitWrite("")
-		b.submitWrite("x")
+		b.submitRequest("")
+		b.submitRequest("x")
 		for range 3 {
 			b.sendTo()
 		}

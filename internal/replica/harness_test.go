@@ -165,9 +165,9 @@ func (n *testNode) makeDurable() {
 	n.NotifyDurable(n.state.checkpoint.Position)
 }
 
-// submitWrite submits a write of payload, or a read if that is empty. The result's Reply is nil until the
+// submitRequest submits a write of payload, or a read if that is empty. The result's Reply is nil until the
 // request is executed.
-func (n *testNode) submitWrite(payload string) *Result {
+func (n *testNode) submitRequest(payload string) *Result {
 	result := &Result{}
 	n.Submit(n.getClock(), Request{
 		IsRead: payload == "", Keys: []order.KeyHash{1}, Payload: []byte(payload), Done: func(answer Result) { *result = answer },

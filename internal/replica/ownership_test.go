@@ -70,8 +70,10 @@ func startSuccessor(replaced *testNode) *testNode {
 	return successor
 }
 
-func TestRule6ReplyOfReplacedIncarnationDoesNotCount(t *testing.T) {
-	a, b, c := startNodes(t, buildTestPlan(false))
+// startReplacedNodes returns a replaced incarnation a that does not know of its replacement, and the current
+// members b and c. Only c and the successor of a hold the executed write x.
+func startReplacedNodes(t *testing.T) (a, b, c *testNode) {
+	a, b, c = startNodes(t, buildTestPlan(false))
 	successor := startSuccessor(a)
 	for range 100 {
 		if exchangeMessages(successor, b, c); successor.IsServing() {
@@ -81,17 +83,33 @@ func TestRule6ReplyOfReplacedIncarnationDoesNotCount(t *testing.T) {
 		successor.makeDurable()
 	}
 	requireCondition(t, successor.IsServing(), "the successor votes")
-	c.submitWrite("x")
+	c.submitRequest("x")
 	exchangeMessages(successor, c)
 	passCloseDeadline(successor, c)
 	c.requireValue("x")
+	return a, b, c
+}
 
+func TestRule6ReplyOfReplacedIncarnationDoesNotCount(t *testing.T) {
+	a, b, c := startReplacedNodes(t)
 	b.dropMessagesTo(a)
-	read := b.submitWrite("")
+	read := b.submitRequest("")
 	exchangeMessages(a, b)
 	requireCondition(t, read.Reply == nil, "the read waits for a current member")
 	exchangeMessages(b, c)
 	requireCondition(t, string(read.Reply) == "x", "the read returns x")
+}
+
+// A replaced incarnation stops answering barriers once it learns of its replacement. This one has not.
+func TestRule6ReplyFromBeforeReplacementDoesNotCount(t *testing.T) {
+	a, b, _ := startReplacedNodes(t)
+	read := b.submitRequest("")
+	b.sendTo()
+	requireCondition(t, a.getBarrierEpoch() != 0, "the replaced incarnation answers barriers")
+	b.peers[a.site].header = a.buildHeader()
+	b.addBarrierReply(a.site, b.lastBarrier, a.getBarrierEpoch(), a.collectHoldings())
+	b.sendTo()
+	requireCondition(t, read.Reply == nil, "the read waits for a current member")
 }
 
 // Until site b knows that site 0 has a new incarnation, b and the old one are a majority for a barrier.
@@ -111,7 +129,7 @@ func TestRule6SuccessorVotesOnlyOnceOtherMembersKnowIt(t *testing.T) {
 // The reader would otherwise count replies by the members of an epoch that the replier knows to be outdated.
 func TestRule6ReplyCountsOnlyOnceItsEpochIsKnown(t *testing.T) {
 	a, b, _ := startNodes(t, buildTestPlan(false))
-	a.submitWrite("")
+	a.submitRequest("")
 	a.sendTo()
 	a.peers[b.site].header.latestEpoch = 2
 	a.addBarrierReply(b.site, a.lastBarrier, 1, b.collectHoldings())
@@ -121,14 +139,14 @@ func TestRule6ReplyCountsOnlyOnceItsEpochIsKnown(t *testing.T) {
 // Only the replaced incarnation and site c hold x, so the successor's holdings are no evidence of epoch 1.
 func TestRule6ReplyOfSuccessorCoversNoEarlierEpoch(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
-	c.submitWrite("x")
+	c.submitRequest("x")
 	passCloseDeadline(a, c)
 	passCloseDeadline(a, c)
 	c.requireValue("x")
 	successor := startSuccessor(a)
 	exchangeMessages(successor, b)
 	b.addConfiguration(b.buildNextConfiguration())
-	read := b.submitWrite("")
+	read := b.submitRequest("")
 	exchangeMessages(successor, b)
 	requireCondition(t, read.Reply == nil && b.getRepliers(b.barriers[0]).Has(successor.site), "the successor's reply counts, and the read waits for x")
 }

@@ -27,12 +27,12 @@ func TestReadCeilingAppliesOnlyWhileStreamIsOpen(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			a, b, c := startNodes(t, buildTestPlan(test.hasEarlyVotes))
-			b.submitWrite("x")
+			b.submitRequest("x")
 			b.sendTo(a, c)
 			test.executeWrite(a, b, c)
 			requireCondition(t, b.state.value == "x" || c.state.value == "x", "x is executed")
 
-			read := a.submitWrite("")
+			read := a.submitRequest("")
 			a.sendTo(b)
 			b.sendTo(a)
 			requireCondition(t, len(a.barriers) == 0, "the barrier is complete")
@@ -47,8 +47,8 @@ func TestReadCeilingAppliesOnlyWhileStreamIsOpen(t *testing.T) {
 func TestReadIgnoresWriteAboveCeiling(t *testing.T) {
 	a, b, _ := startNodes(t, buildTestPlan(false))
 	b.skew = time.Second
-	b.submitWrite("x")
-	read := a.submitWrite("")
+	b.submitRequest("x")
+	read := a.submitRequest("")
 	a.sendTo(b)
 	b.sendTo(a)
 	requireCondition(t, len(a.keys.getQueue(1)) == 1 && read.Reply != nil, "the read is answered while x is pending")
@@ -57,7 +57,7 @@ func TestReadIgnoresWriteAboveCeiling(t *testing.T) {
 // A replier that has finished the epoch, or has restarted since, does not report all of its closes.
 func TestReplyWithoutEvidenceOfEpochIsNotOpen(t *testing.T) {
 	a, b, _ := startNodes(t, buildTestPlan(false))
-	a.submitWrite("")
+	a.submitRequest("")
 	a.sendTo()
 	sent, holdings := a.barriers[0], b.collectHoldings()
 	requireCondition(t, sent.isOpenAt(b.site, 1, holdings), "a reply with evidence of epoch 1 is open")
@@ -71,7 +71,7 @@ func TestReadWaitsForEpochThatReplierFinished(t *testing.T) {
 	for name, holdsWrite := range map[string]bool{"held": true, "not held": false} {
 		t.Run(name, func(t *testing.T) {
 			a, b, c := startNodes(t, buildTestPlan(false, 0b011, 0b110))
-			b.submitWrite("x")
+			b.submitRequest("x")
 			b.sendTo()
 			next := a.buildNextConfiguration()
 			next.SwitchTime = 0
@@ -86,7 +86,7 @@ func TestReadWaitsForEpochThatReplierFinished(t *testing.T) {
 			exchangeMessages(b, c)
 			b.requireValue("x")
 
-			read := a.submitWrite("")
+			read := a.submitRequest("")
 			a.sendTo(b)
 			b.dropMessagesTo(a)
 			if holdsWrite {

@@ -11,10 +11,10 @@ import (
 
 func TestRule1EntryAfterGapIsNotCounted(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
-	a.submitWrite("x")
+	a.submitRequest("x")
 	a.sendTo(c)
 	a.dropMessagesTo(b)
-	a.submitWrite("y")
+	a.submitRequest("y")
 	exchangeMessages(a, b, c)
 	b.requireValue("xy")
 }
@@ -25,9 +25,9 @@ func TestRule2CensusInterpretsClosesOfAbsentSite(t *testing.T) {
 	for name, hasEarlyVotes := range map[string]bool{"early vote": true, "stream close": false} {
 		t.Run(name, func(t *testing.T) {
 			a, b, c := startNodes(t, buildTestPlan(hasEarlyVotes, 0b011))
-			a.submitWrite("y")
+			a.submitRequest("y")
 			a.sendTo()
-			c.submitWrite("x")
+			c.submitRequest("x")
 			exchangeMessages(b, c)
 			if !hasEarlyVotes {
 				passCloseDeadline(b, c)
@@ -45,7 +45,7 @@ func TestRule2CensusInterpretsClosesOfAbsentSite(t *testing.T) {
 // Sites a and b commit x. The promise of b reaches the coordinator c before x does.
 func TestRule2CensusWaitsForLogOfEachMember(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
-	b.submitWrite("x")
+	b.submitRequest("x")
 	b.sendTo(a)
 	b.dropMessagesTo(c)
 	b.sendTo(a)
@@ -66,7 +66,7 @@ func TestRule2CensusWaitsForLogOfEachMember(t *testing.T) {
 // The acceptance of b would commit x, but a crash during its sync would undo it.
 func TestRule3OwnEntryCountsOnlyAfterSync(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
-	a.submitWrite("x")
+	a.submitRequest("x")
 	a.sendTo(b)
 	a.sendTo(b)
 	c.sendTo(b)
@@ -115,7 +115,7 @@ func TestRule3PaxosRepliesSurviveRestart(t *testing.T) {
 // The census of a and b commits x, which c might have accepted. Only a stores x, and a then fails.
 func TestRule4SealIsAcceptedOnlyWithItsProposals(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
-	a.submitWrite("x")
+	a.submitRequest("x")
 	a.limits.WindowBytes = 8 // enough to issue x
 	a.sendTo()
 	a.dropMessagesTo(b)
@@ -145,7 +145,7 @@ func TestRule5FloorNeedsDurableStoresOfMajorityAndSelf(t *testing.T) {
 // Sites a and b abort y and discard it. Their seal cannot list y as aborted, and c still holds it undecided.
 func TestRule5SealDecidesOnlyAboveFloor(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
-	c.submitWrite("y")
+	c.submitRequest("y")
 	c.sendTo()
 	passCloseDeadline(a, b)
 	c.sendTo(a, b)
@@ -227,9 +227,9 @@ func TestCloseBindsItsAuthor(t *testing.T) {
 	for name, hasEarlyVotes := range map[string]bool{"early vote": true, "stream close": false} {
 		t.Run(name, func(t *testing.T) {
 			a, b, c := startNodes(t, buildTestPlan(hasEarlyVotes, 0b011))
-			a.submitWrite("y")
+			a.submitRequest("y")
 			a.sendTo()
-			c.submitWrite("x")
+			c.submitRequest("x")
 			c.sendTo(b)
 			if !hasEarlyVotes {
 				b.network.timestamp = b.network.timestamp.Add(2 * testCloseSlack)
@@ -249,9 +249,9 @@ func TestCloseBindsItsAuthor(t *testing.T) {
 // Only b knows that it closed over y. That one refuter excludes nothing, since the census of a and c commits y.
 func TestExclusionNeedsMajorityOfRefuters(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false, 0b011))
-	a.submitWrite("y")
+	a.submitRequest("y")
 	a.sendTo()
-	b.submitWrite("x")
+	b.submitRequest("x")
 	exchangeMessages(b, c)
 	b.skew = 2 * testCloseSlack
 	for range 3 {

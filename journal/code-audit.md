@@ -1,0 +1,26 @@
+# Reading the code as a newcomer
+
+## Problem
+
+Nine authors had added features in parallel. The architecture page named none of the new packages, nothing
+checked its claim that imports go one way, and several helpers existed in up to a dozen copies.
+
+## Decisions
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Where the layers are defined | A list in the test, or the table on the page | The table. The test parses it, so an unlisted package or a renamed function on the write path fails. It was seen to fail for an upward import, an unlisted package and a wrong function name. |
+| Two dispatchers for calls between nodes | Keep the three fixed methods, or register them like the others | One dispatcher. That changes the wire format of calls, which is version 2 now. The 16 MiB limit on a response, which only the fixed methods had, applies to all. |
+| The scheme names | A third package for the list, or `config` importing `synthesis` | The import. `config`, `placement` and `membership` became a layer above the pure packages. |
+| `getToken` and `getHorizon` | A shared helper with a local decoder, or with one in the pooled executor | The executor's, since a decoder passed to a function value escapes. `BenchmarkExecute/ONCE_INCREX` has 4 and 3 allocations before and after. |
+
+## Findings
+
+- `deadcode -test ./...` found nothing. Most rows of the duplicate search were import blocks and constant
+  lists; the real copies were below its six-line threshold, and were found by listing function names.
+- One of 105 mutations survived, before any change of this audit: counting the barrier reply of a replaced
+  incarnation. The product was right. A later fix had made such an incarnation stop replying once it learns of
+  its replacement, and in the named test it learns of that before it replies. A second test delivers a reply
+  from before that moment, and catches the mutation. `make test` checks only that each mutation applies, so
+  `make mutations` must be run after a change of the core.
+- `admission` meant both the limit on work in flight and the position from which a new incarnation may vote.
