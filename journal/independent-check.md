@@ -26,10 +26,19 @@ client, recorder and checkers, and uses only the binary and the local cluster's 
 | `STALEGET` | Committed prefixes only; `-NOQUORUM` 6 s into a cut; no null for an old key, even after a wipe |
 | `SCAN`, `DBSIZE`, `verify` | Permanent keys exactly once during faults; the exact key set at every node at the end |
 | Limits, error texts, the command line, a byte-order mark | At the command line, once |
+| A backup or export holds every earlier write, and no half of a transaction | Each counts as one read of every key, lasting as long as the command; each backup is restored first |
+| A restore resumes, and keeps tokens and refunds | The restore and a target node are killed; then `RESOLVE` agrees with the restored lists, and all stock returns |
+| An import takes effect once | Imported keys are lists that clients append to afterwards |
+| `SCAN` and `DBSIZE` see every earlier write, also while slots move | Each result lies between the keys that must and that can exist |
+| `-OVERLOADED` has no effect, and keeps the order | Pipelines of cheap commands and 1,000-key transactions on one list, until the nodes shed |
+| After SIGTERM, a command without a reply had no effect | It counts as refused |
+| Growing, shrinking, replacing and a rolling restart fail no command | No refusal or unknown outcome at any earlier member, while no fault is in force |
+| All of this holds during changes, standby, dormancy and with TLS | Clients also use joining and leaving nodes, and keys of the slots that move next |
 
-Not checked here: power loss and failed syncs (SIGKILL keeps the page cache), rolled-back disks, shedding under
-overload, the end of the token retention, the one-second bound of the sweep under faults, RESP3, the client libraries,
-equality with Redis, and every latency and cost figure. Backup, restore, export and import do not exist.
+Not checked here: power loss and failed syncs (SIGKILL keeps the page cache), rolled-back disks, the end of the token
+retention, the one-second bound of the sweep under faults, RESP3, the client libraries, equality with Redis, roles and
+certificate reloads, `--salvage`, `--from-redis`, undoing a change, data of more than a few thousand keys, and every latency and
+cost figure.
 
 ## Design
 
@@ -122,3 +131,87 @@ interrupts a founding. That matches the product, whose `init` waits for the same
 condition, seeds 2358292 and 2724682 still fail at a116575, with sites that have no epoch and never serve; neither
 reports a wrong answer. The change therefore moves the promise to the return of `init`, and does not repair an interrupted
 founding. From the code, not from a run: a repeated `init` answers that the cluster exists without waiting for the flag.
+
+## Changes of the nodes, overload and backups
+
+A third model, which wrote no product code, extended the check. This repeats all of it, in about 5 minutes on 11 cores:
+
+```sh
+go test -count=1 -v ./test/promises -long -seed N -duration 4m
+```
+
+Four clusters run in parallel, each with a loop of backups, exports and imports.
+
+| Scenario | Rounds |
+| --- | --- |
+| `faults` | The eight above |
+| `slots`, with TLS | Growing from 2 to 3 nodes a site and back, under random rounds of faults |
+| `replicas`, with TLS | Replacing and removing nodes and sites under faults; SIGTERM, stalls, overload, dormancy, a restart with late clocks |
+| `maintenance` | Growing, a rolling restart, replacements and shrinking, with no fault |
+
+Each round logs how late the test's own timers were. That shows whether the machine explains a missed time limit; it excuses none.
+
+### Whether the new checks can fail
+
+Each checker has a counterexample in `TestCheckersReportEachViolation`. Seven deliberate faults of the product were also run.
+
+| Fault | Violations |
+| --- | --- |
+| A backup takes no barrier | 3 of linearizability |
+| A backup omits the tokens | 81 of the tokens |
+| A handover skips its last pass | 8 of durability, 97 of linearizability, 23 of `SCAN` |
+| `DBSIZE` counts foreign slots | 151 of `DBSIZE` |
+| A shed write also runs | 407 of "refusals have no effect" |
+| A drain exits before it answers | 10 of "refusals have no effect" |
+| A drain does not withdraw its routes | 52 of "no failure during maintenance"; none with one node a site, where nothing is forwarded |
+
+The first version of the extension had three faults of its own. Its idle period of 14 s, with degraded links, never made a partition
+dormant, as a build that logs dormancy showed; now all seven replicas are, in both kinds of round. Random keys rarely met a handover, so
+seeds 1 and 2 missed finding 5. A client of the overload retried a killed node without a delay and exhausted the ids' digits, which
+voided one run.
+
+### Runs
+
+The machine's load average was 25 to 145 on 32 cores. The four scenarios ran unless `-rounds` is given.
+
+| Product | Flags after `-long` | Operations | Result |
+| --- | --- | --- | --- |
+| 1c713e7 | `-seed 1 -duration 150s` | 891,185 | Passed |
+| 1c713e7 | `-seed 2 -duration 200s` | 939,700 | Passed |
+| d130b20 | `-seed 3 -duration 4m` | 1,044,531 | **Findings 5 and 6** |
+| 29b6987 | `-secure -rounds overload -nodes-per-site 3 -duration 60s` | 151,231 | **Finding 7** |
+| 29b6987 | The same without TLS, for 70 s, with CPU profiles | | Finding 7 at 9.8 s, within the limit |
+| e044b8f | `-seed 4 -duration 4m` | 1,139,962 | **Findings 5 and 8** |
+| d90ae31 | `-secure -rounds overload -nodes-per-site 3 -duration 100s` | 301,769 | Passed |
+| d90ae31 | `-seed 4 -duration 4m` | 1,206,826 | **Findings 8 and 10** |
+
+### Findings
+
+5. **A planned resize refused commands.** A pipeline with an `MGET` over a moving slot and another slot got `-NOQUORUM`, for
+   the `MGET` or for a write beside it: 29 commands in seed 3, 5 of them writes. None took effect. d5e7390 fixed it: seed 4 had 17 before and none after.
+6. **Ten replies took 4.08 s** in an overload. The replies to one pipeline were spread over 0.9 s, as if the node had read it that slowly, and the
+   timeout starts when it does. The test's timers were up to 0.2 s late, so the machine explains a part, and finding 7 probably the
+   rest. It has not recurred.
+7. **A partition with all its nodes committed almost nothing for 18 s**, 13 s of them after an overload had ended. Timers were
+   at most 26 ms late. The logs suggested the census, which was wrong: in a profile, 97% of the CPU decoded proposals for prefetching. A
+   proposal of 1,000 keys was a candidate for execution once for each key. After 025f670, commits resumed within 0.9 s in 9 of 9 rounds.
+8. **Two late clocks of seven set the cluster's clock back by two hours, for good.** Every node was killed, and four sites were
+   started, two of them late. The protocol clock took the earlier pair, and corrects by only 0.05%. 19 holds of under 2 s outlived
+   their deadlines, some until the end of the run. Later backups lost their tokens when restored, so `RESOLVE` replied `aborted` 11,910 times for writes that
+   they held. The round `skewed-restart` now causes this in every long run. It is open at d672eb0.
+9. **`clients.md` gave 32,768 as the admission queue's length**, which was 16,384. It is corrected.
+10. **Two `STALEGET`s got `-NOQUORUM` in a rolling restart**, one of five. They were sent within 20 ms of a SIGTERM at another site, and
+    1.2 s after their site's other node had restarted. The cause is not confirmed. It is open at d672eb0.
+
+### Review of changed tests since c89c766
+
+| Change | Verdict |
+| --- | --- |
+| The simulator allowed every replica a deadline 200 ms ahead, instead of 25 ms | **Less strict.** Only a dormant one needs it. Restored in 29b6987 |
+| Admission must shed by 1.9 s, instead of 1.5 s | **Less strict** without need. Restored in 29b6987 |
+| The admission limit must recover within 2 s, instead of 1 s | **Less strict**, and needed: after 1 s it is at 66 to 74%. It equals the target for latency after an overload |
+| `TestAdmissionBoundsItsQueue` was removed | As strict: `TestInboxRefusesOperationsBeyondAdmission` asserts the exact bound where it now applies |
+| Handovers in the simulator | Stricter: two more checks, and new draws only from seed 1,000,000,000 on |
+| The other changes to `internal/sim` and `test/faults` | Renames, shared helpers and new fields. No limit, workload or seed changed |
+
+Nobody else changed `test/promises`. Its extension keeps every earlier check and limit, but adds operations, so a seed's history differs.

@@ -134,8 +134,8 @@ func (r *run) runRound(kind, changingSite string) {
 		{"scale-rtt", []string{"0.5", "1.5"}[random.IntN(2)], "1"},
 		{"skew-clock", []string{"-7200000", "-400", "50", "3000", "7200000"}[random.IntN(5)], "0"},
 	} {
-		// A degraded link causes new epochs, which prevent dormancy.
-		if targets := shuffleElements(random, sites)[:1+random.IntN(2)]; random.IntN(2) == 0 && !isDormant {
+		// A degraded link causes new epochs, which prevent dormancy. skewed-restart selects its own wrong clocks.
+		if targets := shuffleElements(random, sites)[:1+random.IntN(2)]; random.IntN(2) == 0 && !isDormant && kind != "skewed-restart" {
 			r.applyFault(fault[0], append([]string{fault[1]}, targets...)...)
 			undos = append(undos, func() { r.applyFault(fault[0], append([]string{fault[2]}, targets...)...) })
 		}
@@ -171,6 +171,11 @@ func (r *run) runRound(kind, changingSite string) {
 		undos = append(undos, r.stopTargets("wipe", victims[0], drawTarget(victims[1])))
 		sleepUpTo(400 * time.Millisecond)
 		undos = append(undos, r.stopTargets("kill", drawTarget(victims[2])))
+	case "skewed-restart":
+		// Half of the first majority is late, so its wall clocks do not show which half is right.
+		r.applyFault("skew-clock", "-7200000", survivors[0], survivors[1])
+		undos = append(undos, func() { r.applyFault("skew-clock", "0", survivors[0], survivors[1]) })
+		fallthrough
 	case "kill-all":
 		startAll := r.stopTargets("kill", sites...)
 		r.applyFault("start", survivors...)
