@@ -71,10 +71,10 @@ func (e *estimator) runTick(now reading, isQuiet func(config.NodeID) bool) (dueP
 
 func (e *estimator) buildProbe(to config.NodeID, now reading) probe {
 	peer := e.peersByID[to]
-	outgoing := probe{
+	return probe{
 		boot:           e.boot,
 		sendTime:       now,
-		protocolTime:   now.wall,
+		record:         e.clock.getRecord(now.monotonic),
 		isSynchronized: e.clock.isSynchronized,
 		needsReply:     !peer.hasEnoughSamples(),
 		echoedBoot:     peer.lastProbe.boot,
@@ -82,10 +82,6 @@ func (e *estimator) buildProbe(to config.NodeID, now reading) probe {
 		holdDuration:   now.monotonic - peer.receiveTime,
 		delays:         e.matrix.rows[e.ownSite],
 	}
-	if e.clock.isSynchronized {
-		outgoing.protocolTime = e.clock.readTime(now.monotonic)
-	}
-	return outgoing
 }
 
 func (e *estimator) observeProbe(from config.NodeID, received *probe, now reading) {

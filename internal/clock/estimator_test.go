@@ -20,12 +20,13 @@ const (
 )
 
 type simulatedNode struct {
-	*estimator // nil while the node is down
-	startTime  time.Duration
-	wallSkew   time.Duration
-	isPaused   bool
-	inbox      [siteCount][]probeInFlight
-	lastTime   order.Timestamp
+	*estimator   // nil while the node is down
+	startTime    time.Duration
+	wallSkew     time.Duration
+	isPaused     bool
+	inbox        [siteCount][]probeInFlight
+	lastTime     order.Timestamp
+	storedRecord clockRecord
 }
 
 type probeInFlight struct {
@@ -62,7 +63,7 @@ func (s *simulation) startNodes(ids ...config.NodeID) {
 		}
 		node := &s.nodes[id]
 		node.estimator = newEstimator(transporttest.NewConfig(siteCount, 1), id, peers, bootID(s.random.Uint64()))
-		node.startTime, node.lastTime = s.now, 0
+		node.startTime, node.lastTime, node.clock.record = s.now, 0, node.storedRecord
 		s.runFor(simulatedStep)
 		for _, peer := range peers { // both ends probe a new connection
 			s.sendProbe(id, peer)
@@ -122,6 +123,9 @@ func (s *simulation) stepNode(id config.NodeID, node *simulatedNode) {
 		current := node.clock.readTime(now.monotonic)
 		if current <= node.lastTime {
 			s.t.Fatalf("clock of node %d went from %d to %d", id, node.lastTime, current)
+		}
+		if node.lastTime == 0 || now.monotonic%saveInterval == 0 {
+			node.storedRecord = node.clock.getRecord(now.monotonic)
 		}
 		node.lastTime = current
 	}
@@ -251,10 +255,8 @@ func TestFaultRow14MinorityOfSteppedWallClocksChangesNothing(t *testing.T) {
 		"bare majority, both ways": {[siteCount]time.Duration{hours, -hours}, []config.NodeID{0, 1, 2, 3}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newSimulation(t)
-			for id, skew := range test.skews {
-				s.nodes[id].wallSkew = skew
-			}
+			s := newStoppedSimulation(t, time.Minute)
+			s.setWallSkews(test.skews[:]...)
 			s.startNodes(test.running...)
 			s.runFor(2 * time.Second)
 			s.expectClocks(0, 0)

@@ -22,12 +22,18 @@ import (
 
 // Monitor probes a node's peers. It is safe for concurrent use.
 type Monitor struct {
-	transport *transport.Transport
-	injector  *linkfault.Injector
-	startTime time.Time
+	transport  *transport.Transport
+	injector   *linkfault.Injector
+	startTime  time.Time
+	recordPath string
+	// clockStarted is closed once the protocol clock runs.
+	clockStarted chan struct{}
 
 	mutex     sync.Mutex
 	estimator *estimator
+	// isAwaitingSave keeps a running clock from use until its record is durable. Every committed write
+	// thus leaves a record at a majority of the sites, of which any later majority has one.
+	isAwaitingSave bool
 }
 
 // NewMonitor returns a Monitor whose handlers are registered with peerTransport, which must not be
@@ -36,11 +42,13 @@ func NewMonitor(peerTransport *transport.Transport, cluster *config.Cluster, sel
 	peers []config.NodeID, injector *linkfault.Injector,
 ) *Monitor {
 	m := &Monitor{
-		transport: peerTransport,
-		injector:  injector,
-		startTime: time.Now(),
-		estimator: newEstimator(cluster, self, peers, bootID(rand.Uint64())),
+		transport:    peerTransport,
+		injector:     injector,
+		startTime:    time.Now(),
+		clockStarted: make(chan struct{}),
+		estimator:    newEstimator(cluster, self, peers, bootID(rand.Uint64())),
 	}
+	m.estimator.clock.onStart = func() { close(m.clockStarted) }
 	peerTransport.Handle(transport.ChannelProbe, m.handleProbe)
 	peerTransport.HandleConnectionChange(func(peer config.NodeID, isConnected bool) {
 		if isConnected {
@@ -95,7 +103,7 @@ func (m *Monitor) Now() order.Timestamp {
 func (m *Monitor) IsSynchronized() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.estimator.clock.isSynchronized
+	return m.estimator.clock.isSynchronized && !m.isAwaitingSave
 }
 
 // GetRoundTrips returns symmetric site-by-site matrices: the median round trip, and how much longer

@@ -80,9 +80,11 @@ func (p *peerState) isSteady() bool {
 func (p *peerState) getSiteClocks() siteClocks {
 	sendTime := p.lastProbe.sendTime.monotonic - p.monotonicOffset
 	return siteClocks{
-		wallOffset:     time.Duration(p.lastProbe.sendTime.wall) - sendTime,
-		protocolOffset: time.Duration(p.lastProbe.protocolTime) - sendTime,
-		isSynchronized: p.lastProbe.isSynchronized,
+		monotonicOffset: p.monotonicOffset,
+		wallOffset:      time.Duration(p.lastProbe.sendTime.wall) - sendTime,
+		protocolOffset:  time.Duration(p.lastProbe.record.time) - sendTime,
+		record:          p.lastProbe.record,
+		isSynchronized:  p.lastProbe.isSynchronized,
 	}
 }
 

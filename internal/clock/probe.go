@@ -8,7 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/order"
 )
 
-const probeVersion = 1
+const probeVersion = 2
 
 // bootID identifies one run of a process, and with it the origin of its monotonic clock.
 type bootID uint64
@@ -22,8 +22,8 @@ type reading struct {
 type probe struct {
 	boot     bootID
 	sendTime reading
-	// protocolTime is valid if isSynchronized.
-	protocolTime   order.Timestamp
+	// record is as of sendTime if isSynchronized, and otherwise the one that the sender had on disk.
+	record         clockRecord
 	isSynchronized bool
 	// needsReply asks for a probe in return at once, since the sender has too few samples.
 	needsReply bool
@@ -42,7 +42,7 @@ func codeProbe(c *codec.Coder, p *probe) {
 	codec.Fixed(c, &p.boot)
 	codec.Signed(c, &p.sendTime.monotonic, 0)
 	codec.Signed(c, &p.sendTime.wall, 0)
-	codec.Signed(c, &p.protocolTime, p.sendTime.wall)
+	codeRecord(c, &p.record, p.sendTime.wall)
 	codec.Bool(c, &p.isSynchronized)
 	codec.Bool(c, &p.needsReply)
 	codec.Fixed(c, &p.echoedBoot)

@@ -27,10 +27,12 @@ const (
 
 // siteClocks holds another site's clocks as offsets from this node's monotonic clock.
 type siteClocks struct {
-	wallOffset time.Duration
+	monotonicOffset time.Duration
+	wallOffset      time.Duration
 	// protocolOffset is valid if isSynchronized.
 	protocolOffset time.Duration
 	isSynchronized bool
+	record         clockRecord
 }
 
 // protocolClock is the monotonic clock plus an offset. From slewStart, the offset moves from
@@ -39,6 +41,10 @@ type siteClocks struct {
 type protocolClock struct {
 	siteCount      int
 	isSynchronized bool
+	// record is the stored one until isSynchronized. From then on getRecord supplies its time.
+	record clockRecord
+	// onStart, if not nil, is called when isSynchronized becomes true.
+	onStart func()
 
 	baseOffset  time.Duration
 	correction  time.Duration
@@ -58,8 +64,23 @@ func (c *protocolClock) getOffset(monotonic time.Duration) time.Duration {
 	return c.baseOffset + min(max(c.correction, -limit), limit)
 }
 
+func (c *protocolClock) getRecord(monotonic time.Duration) clockRecord {
+	record := c.record
+	if c.isSynchronized {
+		record.time = c.readTime(monotonic)
+	}
+	return record
+}
+
+func (c *protocolClock) startClock(monotonic, offset time.Duration, record clockRecord) {
+	c.isSynchronized, c.record = true, record
+	c.startSlew(monotonic, offset, offset, wallSlewDivisor)
+	if c.onStart != nil {
+		c.onStart()
+	}
+}
+
 func (c *protocolClock) startSlew(monotonic, offset, targetOffset, divisor time.Duration) {
-	c.isSynchronized = true
 	c.slewStart, c.baseOffset, c.correction, c.slewDivisor = monotonic, offset, targetOffset-offset, divisor
 }
 
@@ -71,34 +92,54 @@ func (c *protocolClock) adjustOffset(now reading, otherSites []siteClocks) {
 	}
 	wallOffsets := []time.Duration{time.Duration(now.wall) - now.monotonic}
 	var protocolOffsets []time.Duration
+	// floor is the offset of a clock that resumed from the newest record when that record's node
+	// restarted. It is the same at every node, whenever that node starts its own clock.
+	newestRecord, floor, runningRecord := c.record, time.Duration(c.record.time), clockRecord{}
 	for _, site := range otherSites {
 		wallOffsets = append(wallOffsets, site.wallOffset)
+		if compareRecords(site.record, newestRecord) > 0 {
+			newestRecord, floor = site.record, time.Duration(site.record.time)+site.monotonicOffset
+		}
 		if site.isSynchronized {
 			protocolOffsets = append(protocolOffsets, site.protocolOffset)
+			runningRecord.generation = max(runningRecord.generation, site.record.generation)
+			runningRecord.maxLag = max(runningRecord.maxLag, site.record.maxLag)
 		}
 	}
+	slices.Sort(wallOffsets)
 	wallOffset, isWallReliable := c.selectWallOffset(wallOffsets)
 	switch {
 	case c.isSynchronized:
 		offset := c.getOffset(now.monotonic)
-		if !isWallReliable {
+		if isWallReliable {
+			// maxLag never rises here, so a restart of all sites follows a step of most wall clocks.
+			c.record.maxLag = min(c.record.maxLag, max(wallOffset-offset, 0))
+		} else {
 			wallOffset = offset
 		}
 		c.slewOffset(now.monotonic, offset, wallOffset, append(protocolOffsets, offset))
 	case len(protocolOffsets) > 0:
-		offset := computeMedian(protocolOffsets)
-		c.startSlew(now.monotonic, offset, offset, wallSlewDivisor)
-	case isWallReliable || now.monotonic-c.minorityTime >= disagreementTimeout:
-		c.startSlew(now.monotonic, wallOffset, wallOffset, wallSlewDivisor)
+		c.startClock(now.monotonic, computeMedian(protocolOffsets), runningRecord)
+	case isWallReliable:
+		c.resumeClock(now.monotonic, newestRecord, floor, wallOffset, wallOffset)
+	// Without a record no write has committed, so the clock waits for wall clocks that are reliable.
+	case newestRecord.generation > 0 && now.monotonic-c.minorityTime >= disagreementTimeout:
+		earliest, latest := c.boundWallOffset(wallOffsets, floor)
+		c.resumeClock(now.monotonic, newestRecord, floor, earliest, latest)
 	}
 }
 
-// selectWallOffset returns the median of the largest group of agreeing wall clocks; of equal groups
-// the earliest, since a late clock expires nothing early. The result is reliable, which means that
-// no minority of wrong clocks can have produced it, if the group is a majority of all sites. When
-// every site is reachable, the median of all is reliable in any case.
+// resumeClock starts a new generation, given that the true time is between the offsets earliest and
+// latest. It keeps the previous lag, because a clock that advanced by more than the duration of the
+// outage would expire keys and tokens early.
+func (c *protocolClock) resumeClock(monotonic time.Duration, previous clockRecord, floor, earliest, latest time.Duration) {
+	offset := max(earliest-previous.maxLag, min(floor, earliest))
+	c.startClock(monotonic, offset, clockRecord{generation: previous.generation + 1, maxLag: max(latest-offset, 0)})
+}
+
+// selectWallOffset returns a value that no minority of wrong clocks can have produced, if there is
+// one: the median of a majority of all sites that agree, or else that of all sites. offsets is sorted.
 func (c *protocolClock) selectWallOffset(offsets []time.Duration) (offset time.Duration, isReliable bool) {
-	slices.Sort(offsets)
 	var largestGroup []time.Duration
 	for first := range offsets {
 		end, _ := slices.BinarySearch(offsets, offsets[first]+wallTolerance)
@@ -109,10 +150,19 @@ func (c *protocolClock) selectWallOffset(offsets []time.Duration) (offset time.D
 	if len(largestGroup) >= knowledge.GetMajority(c.siteCount) {
 		return computeMedian(largestGroup), true
 	}
-	if len(offsets) == c.siteCount || len(largestGroup) <= 1 {
-		return computeMedian(offsets), len(offsets) == c.siteCount
+	return computeMedian(offsets), len(offsets) == c.siteCount
+}
+
+// boundWallOffset returns bounds of the true time, if at most a minority of all sites have wrong wall
+// clocks. offsets is sorted and covers a majority. Each offset below floor is known to be wrong, which
+// leaves one fewer that may be ahead.
+func (c *protocolClock) boundWallOffset(offsets []time.Duration, floor time.Duration) (earliest, latest time.Duration) {
+	maxWrongCount := c.siteCount - knowledge.GetMajority(c.siteCount)
+	behindCount, _ := slices.BinarySearch(offsets, floor-wallTolerance)
+	if behindCount > maxWrongCount {
+		behindCount = 0 // The record itself is ahead of the true time.
 	}
-	return computeMedian(largestGroup), false
+	return offsets[len(offsets)-1-(maxWrongCount-behindCount)], offsets[maxWrongCount]
 }
 
 func (c *protocolClock) slewOffset(monotonic, offset, wallOffset time.Duration, protocolOffsets []time.Duration) {
