@@ -90,6 +90,9 @@ func (n *node) assembleParts(file *config.Cluster) error {
 	})
 	n.transport.SetFounding(transport.FoundingID(current.Founding))
 	n.monitor = clock.NewMonitor(n.transport, cluster, n.self, peers, n.injector)
+	if err := n.setUpClockRecord(); err != nil {
+		return err
+	}
 	v, err := n.buildView(&view{membership: current, cluster: cluster}, current)
 	if err != nil {
 		return err

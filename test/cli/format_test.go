@@ -79,6 +79,7 @@ func TestUnknownDiskFormatsAreRefusedAndKept(t *testing.T) {
 	testutil.RequireNoError(d.t, os.CopyFS(original, os.DirFS(directory)))
 	for expected, change := range map[string]func(*deployment, string){
 		"layout has version 99":                    raiseFileVersion("layout"),
+		"clock has version 99":                     raiseFileVersion("clock"),
 		"MANIFEST has version 99":                  raiseFileVersion("wal/MANIFEST"),
 		"membership has version 99":                raiseFileVersion("membership"),
 		"STATE has version 99":                     raiseFileVersion("partition-0/STATE"),
