@@ -46,15 +46,43 @@ clock, and an injected round trip of 128 ms measured 128.1 to 128.3 ms.
 
 The median of the first majority heard is not enough: if the three nearest of seven sites are hours ahead,
 they are three of the first four. With that rule `TestFaultRow14MinorityOfSteppedWallClocksChangesNothing`
-fails. The rule in use, once a majority is heard:
+fails. The first rule, once a majority is heard:
 
 1. If any of them runs a protocol clock, take the median of those.
 2. If a majority of all sites agree within 100 ms, or all sites are heard, take that median.
 3. Otherwise wait 1.5 s for more sites, then take the largest agreeing group, and the earliest of equal ones.
 
-One case cannot be told: a cold start of a bare majority in which the wrong clocks agree with each other
-and outnumber the right ones (or equal them, and are behind). The clock then starts wrong, and since it
-only slews toward the wall clocks, it stays wrong until all sites restart.
+### The counterexample
+
+Rule 3 was known to fail when the wrong clocks outnumber the right ones, and that was accepted as a case
+that cannot be told apart. It was a wrong guess: the disks can tell most of it, and the effects are wrong answers.
+
+A randomized fault run set two of seven sites two hours behind, killed every node, and started four sites
+that included those two. The clock went back two hours and stayed there. 19 holds of under 2 s did not expire.
+Restored backups lost their tokens, and `RESOLVE` replied `aborted` for 11,910 committed writes.
+`TestFault14RestartedMajorityIgnoresWrongWallClocks` reduces it: a key set for one hour had a `PTTL` of 2h59m58s.
+
+These options were reasoned, not built:
+
+| Option | Why not |
+| --- | --- |
+| Wait until a majority of all sites agree | Writes must resume with any majority |
+| Discard the clocks before the last stored timestamp, and keep rule 3 | Three of four sites that are ahead still win, and every hold expires |
+| Start early, and step forward once the wall clocks agree | The step expires the holds written meanwhile, and moves the token horizon out of `RESOLVE`'s margin |
+| Start early, and store no lag | The next restart of every node is that step |
+| Store each node's own wall clock offset | Repairing a clock during an outage then counts as a wrong clock, and sites that were down have old offsets |
+
+The choice replaces rule 3 with the earliest time that a minority of wrong clocks allows, and stores a record of
+the time and of a bound of the lag. A generation number orders records, since a repaired majority can move the
+time back. [Safety](../docs/safety.md#the-protocol-clock) has the rules and their limits. The price: one clock that is
+behind by less than the outage now makes a bare majority start late, where rule 3 outvoted it. Those readings are
+the same as three clocks ahead.
+
+The first version resumed from the record at the moment when each node started its clock. Seed 14 of
+`TestClockNeverAdvancesByMoreThanTheOutage` showed nodes 144 ms apart, and a gain of 168 ms at the next restart.
+The reference is now the restart of the record's node, which every node computes alike; 1,000 seeds then passed.
+
+### A running clock
 
 A running clock follows the median wall clock by at most 500 ppm, and only while rule 2 holds and it is
 within 1 ms of the median protocol clock. Further off, it approaches that median at 5%. It steps, forward
