@@ -184,6 +184,10 @@ The machine's load average was 25 to 145 on 32 cores. The four scenarios ran unl
 | e044b8f | `-seed 4 -duration 4m` | 1,139,962 | **Findings 5 and 8** |
 | d90ae31 | `-secure -rounds overload -nodes-per-site 3 -duration 100s` | 301,769 | Passed |
 | d90ae31 | `-seed 4 -duration 4m` | 1,206,826 | **Findings 8 and 10** |
+| a937e1c | `-seed 5 -duration 4m`, which took 283 s | 1,122,756 | **Finding 8**; the other three scenarios passed |
+| 02a8eac | `-seed 5 -duration 100s -run Promises/replicas` | 110,544 | Passed |
+| 02a8eac | `-rounds skewed-restart -duration 60s`, 10 rounds | 40,965 | Passed |
+| 02a8eac | Without `-long`, on 2 cores | 43,119 | Passed in 63 s |
 
 ### Findings
 
@@ -198,10 +202,12 @@ The machine's load average was 25 to 145 on 32 cores. The four scenarios ran unl
 8. **Two late clocks of seven set the cluster's clock back by two hours, for good.** Every node was killed, and four sites were
    started, two of them late. The protocol clock took the earlier pair, and corrects by only 0.05%. 19 holds of under 2 s outlived
    their deadlines, some until the end of the run. Later backups lost their tokens when restored, so `RESOLVE` replied `aborted` 11,910 times for writes that
-   they held. The round `skewed-restart` now causes this in every long run. It is open at d672eb0.
+   they held. The round `skewed-restart` now causes this in every long run. 2236d7f and 02a8eac fixed it.
+   By their author's account, not by a run, a clock that is late by less than the outage plus 10 s still delays the cluster's. A restore
+   elsewhere then drops tokens early, so `RESOLVE` can be wrong if that lag exceeds 30 s. No round has an outage that long.
 9. **`clients.md` gave 32,768 as the admission queue's length**, which was 16,384. It is corrected.
-10. **Two `STALEGET`s got `-NOQUORUM` in a rolling restart**, one of five. They were sent within 20 ms of a SIGTERM at another site, and
-    1.2 s after their site's other node had restarted. The cause is not confirmed. It is open at d672eb0.
+10. **Two `STALEGET`s got `-NOQUORUM` in a rolling restart**, in one of the six long runs. They were sent within 20 ms of a SIGTERM at another site, and
+    1.2 s after their site's other node had restarted. The cause is not confirmed. No fix is known at 02a8eac.
 
 ### Review of changed tests since c89c766
 
