@@ -24,3 +24,4 @@ checked its claim that imports go one way, and several helpers existed in up to 
   from before that moment, and catches the mutation. `make test` checks only that each mutation applies, so
   `make mutations` must be run after a change of the core.
 - `admission` meant both the limit on work in flight and the position from which a new incarnation may vote.
+  The latter is `getJoinPosition` now.

@@ -23,7 +23,7 @@ var mutations = []mutation{
 		"knowledge.TestThreeSitesExhaustively"},
 
 	{"census: f members suffice", "replica/agreement.go",
-		"< r.getMajority() {\n\t\treturn nil\n\t}\n\treturn encode(", "< r.getMajority()-1 {\n\t\treturn nil\n\t}\n\treturn encode(",
+		"< r.getMajority() {\n\t\treturn nil\n\t}\n\treturn appendEncoded(", "< r.getMajority()-1 {\n\t\treturn nil\n\t}\n\treturn appendEncoded(",
 		"replica.TestRule2CensusWaitsForLogOfEachMember"},
 	{"census: known blockers do not refute", "knowledge/condition.go",
 		"r[index].Acceptors&blockers == 0 && ", "",
@@ -213,7 +213,7 @@ var mutations = []mutation{
 		"c.Members[site] == member", "c.Members[site].Incarnation == member.Incarnation",
 		"replica.TestRule6RestartedReplicaWaitsForCheckAndNewEpoch"},
 	{"rule 6: a new incarnation votes before its store is durable", "replica/membership.go",
-		"isMember && !r.durable.IsBefore(admission)", "isMember && !r.stable.IsBefore(admission)",
+		"isMember && !r.durable.IsBefore(joinPosition)", "isMember && !r.stable.IsBefore(joinPosition)",
 		"sim.TestFault06DamagedVoterWaitsUntilItHasCaughtUp"},
 
 	{"rule 7: an issued write is refused", "replica/request.go",

@@ -182,9 +182,9 @@ func (m *Machine) Close() error {
 // state implements command.State.
 type state struct{ machine *Machine }
 
-func (s state) Get(storageKey []byte) ([]byte, bool) { return s.machine.overlay.get(storageKey) }
-func (s state) Set(storageKey, value []byte)         { s.machine.overlay.put(storageKey, value, true) }
-func (s state) Delete(storageKey []byte)             { s.machine.overlay.put(storageKey, nil, false) }
+func (s state) Get(storageKey []byte) ([]byte, bool) { return s.machine.overlay.getValue(storageKey) }
+func (s state) Set(storageKey, value []byte)         { s.machine.overlay.putRow(storageKey, value, true) }
+func (s state) Delete(storageKey []byte)             { s.machine.overlay.putRow(storageKey, nil, false) }
 func (s state) AddKeyCount(delta int64)              { s.machine.overlay.addKeyCount(delta) }
 func (s state) GetKeyCount() int64                   { return s.machine.GetKeyCount() }
 

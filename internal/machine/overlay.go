@@ -90,8 +90,8 @@ func (o *overlay) releaseValues() {
 	}
 }
 
-// get returns a value that is valid until releaseValues.
-func (o *overlay) get(key []byte) ([]byte, bool) {
+// getValue returns a value that is valid until releaseValues.
+func (o *overlay) getValue(key []byte) ([]byte, bool) {
 	o.lookahead.loadRows()
 	r := o.rows[string(key)]
 	switch {
@@ -103,7 +103,7 @@ func (o *overlay) get(key []byte) ([]byte, bool) {
 		}
 		if o.readPayload != nil && o.missCount == maxSingleMisses {
 			o.loadReadRows()
-			return o.get(key)
+			return o.getValue(key)
 		}
 		o.missCount++
 		r = o.addRow(key)
@@ -140,7 +140,7 @@ func (o *overlay) loadReadRows() {
 	o.evictRows()
 }
 
-func (o *overlay) put(key, value []byte, exists bool) {
+func (o *overlay) putRow(key, value []byte, exists bool) {
 	r := o.rows[string(key)]
 	if r == nil {
 		r = o.addRow(key)
@@ -255,7 +255,7 @@ func (s memoryState) Get(storageKey []byte) ([]byte, bool) {
 	if r := o.rows[string(storageKey)]; r != nil && r.isPending || r == nil && !o.store.IsResident() && !o.isResident(storageKey) {
 		return nil, false
 	}
-	return o.get(storageKey)
+	return o.getValue(storageKey)
 }
 
 // beginMemoryCommand is like beginCommand, but its State avoids the disk.

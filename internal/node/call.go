@@ -11,7 +11,6 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/membership"
-	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/transport"
 )
 
@@ -35,8 +34,6 @@ type callRequest struct {
 	// Founding is the caller's. Memberships, slot hints and snapshots must not pass between foundings.
 	Founding  membership.FoundingID `json:"founding,omitempty"`
 	Arguments json.RawMessage       `json:"arguments,omitempty"`
-	// Partition is the argument of openCall.
-	Partition placement.PartitionID `json:"-"`
 }
 
 type callResponse struct {

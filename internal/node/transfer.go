@@ -16,11 +16,20 @@ import (
 // and link to commits.
 const snapshotBytesPerSecond = 48 << 20
 
+const methodSnapshot method = "snapshot"
+
+// setUpStateTransfer registers the call method that sends a snapshot to another replica.
+func (n *node) setUpStateTransfer() { addStreamMethod(n, methodSnapshot, n.sendSnapshot) }
+
 // fetchSnapshot stages a snapshot from the replica at source.
 func (n *node) fetchSnapshot(ctx context.Context, id placement.PartitionID, source knowledge.Site) (*machine.Staged, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	connection, err := n.openCall(ctx, source, callRequest{Method: methodSnapshot, Partition: id})
+	target, err := n.findReplicaNode(id, source)
+	if err != nil {
+		return nil, err
+	}
+	connection, err := n.openStream(ctx, target, methodSnapshot, id)
 	if err != nil {
 		return nil, fmt.Errorf("request a snapshot from %s: %w", n.getCluster().Sites[source].Name, err)
 	}
@@ -31,10 +40,10 @@ func (n *node) fetchSnapshot(ctx context.Context, id placement.PartitionID, sour
 	return receiver.ReceiveSnapshot(bufio.NewReader(connection))
 }
 
-func (n *node) sendSnapshot(ctx context.Context, id placement.PartitionID, output io.Writer) error {
-	source := n.getPartitions()[id]
-	if source == nil {
-		return fmt.Errorf("partition %d is not placed on this node", id)
+func (n *node) sendSnapshot(ctx context.Context, id placement.PartitionID, output io.ReadWriter) error {
+	source, err := n.findLocalPartition(id)
+	if err != nil {
+		return err
 	}
 	snapshot, err := source.TakeSnapshotWithChanges(ctx)
 	if err != nil {

@@ -216,7 +216,7 @@ func (r *Replica) chooseValue(e *epoch, topic topic) []byte {
 	}
 	if topic == topicNext {
 		if next := r.buildNextConfiguration(); next != nil {
-			return encode(nil, next, r.format.codeConfiguration)
+			return appendEncoded(nil, next, r.format.codeConfiguration)
 		}
 		return nil
 	}
@@ -228,13 +228,13 @@ func (r *Replica) chooseValue(e *epoch, topic topic) []byte {
 	if members.Count() < r.getMajority() {
 		return nil
 	}
-	return encode(nil, r.takeCensus(e, members), r.format.codeSeal)
+	return appendEncoded(nil, r.takeCensus(e, members), r.format.codeSeal)
 }
 
 // decodeValue decodes a Paxos value, which was validated when its message was decoded.
 func decodeValue[T any](value []byte, code func(*codec.Coder, *T)) *T {
 	decoded := new(T)
-	if err := decode(value, decoded, code); err != nil {
+	if err := decodeInto(value, decoded, code); err != nil {
 		panic(fmt.Sprintf("decode validated Paxos value: %v", err))
 	}
 	return decoded

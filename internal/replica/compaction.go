@@ -20,8 +20,8 @@ const (
 	snapshotWindow = 8 * time.Second
 )
 
-// GetLaggardBytes returns the most log that is kept for a connected site.
-func (l Limits) GetLaggardBytes() int {
+// GetConnectedRetentionBytes returns the most log that is kept for a connected site.
+func (l Limits) GetConnectedRetentionBytes() int {
 	return min(connectedRetentionFactor*l.RetainedBytes, l.RetainedBytes+maxConnectedExtraBytes)
 }
 
@@ -59,7 +59,7 @@ type logBase struct {
 
 func (r *Replica) writeCheckpoint() {
 	if r.checkpointed.IsBefore(r.stable) {
-		r.machine.Checkpoint(r.stable, encode(nil, &r.outcomes, r.format.codeOutcomeTables))
+		r.machine.Checkpoint(r.stable, appendEncoded(nil, &r.outcomes, r.format.codeOutcomeTables))
 		r.checkpointed = r.stable
 	}
 	r.checkpointAt = r.now.Monotonic
@@ -67,9 +67,9 @@ func (r *Replica) writeCheckpoint() {
 
 // checkpointStore moves stable results to the store, and reports whether the store should be flushed.
 func (r *Replica) checkpointStore() bool {
-	admission, _ := r.getAdmission()
+	joinPosition, _ := r.getJoinPosition()
 	isFlushDue := r.now.Monotonic-r.storeFlushAt >= r.limits.StoreFlushInterval ||
-		r.durable.IsBefore(admission) && !r.stable.IsBefore(admission)
+		r.durable.IsBefore(joinPosition) && !r.stable.IsBefore(joinPosition)
 	shouldFlush := isFlushDue && !r.isFlushingStore && r.durable.IsBefore(r.stable)
 	if shouldFlush || r.now.Monotonic-r.checkpointAt >= checkpointInterval && r.now.Monotonic < r.activeUntil ||
 		r.now.Monotonic-r.checkpointAt >= 10*checkpointInterval {
@@ -103,7 +103,7 @@ func (r *Replica) chooseFloor() order.Position {
 		isWaitedFor := r.retainedBytes < r.limits.RetainedBytes && (h.member.Boot == 0 || !h.durable.IsBefore(r.floor))
 		needed := h.durable
 		if r.connected.Has(site) {
-			isWaitedFor, needed = r.retainedBytes < r.limits.GetLaggardBytes(), r.getNeededPosition(&r.peers[site])
+			isWaitedFor, needed = r.retainedBytes < r.limits.GetConnectedRetentionBytes(), r.getNeededPosition(&r.peers[site])
 		}
 		if isWaitedFor && needed.IsBefore(floor) {
 			floor = needed
@@ -116,8 +116,8 @@ func (r *Replica) chooseFloor() order.Position {
 	return floor
 }
 
-// compact raises the floor, and discards what lies below it.
-func (r *Replica) compact() {
+// compactLog raises the floor, and discards what lies below it.
+func (r *Replica) compactLog() {
 	floor := r.chooseFloor()
 	e := r.getEpoch(floor.Epoch)
 	if e == nil || !r.floor.IsBefore(floor) {

@@ -33,13 +33,13 @@ type entryRun struct {
 	entries []*entry
 }
 
-func encode[T any](buffer []byte, value *T, code func(*codec.Coder, *T)) []byte {
+func appendEncoded[T any](buffer []byte, value *T, code func(*codec.Coder, *T)) []byte {
 	encoder := codec.NewEncoder(buffer)
 	code(encoder, value)
 	return encoder.GetBytes()
 }
 
-func decode[T any](encoded []byte, value *T, code func(*codec.Coder, *T)) error {
+func decodeInto[T any](encoded []byte, value *T, code func(*codec.Coder, *T)) error {
 	decoder := codec.NewDecoder(encoded)
 	code(decoder, value)
 	return decoder.Finish()

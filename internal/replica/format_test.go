@@ -114,13 +114,13 @@ func TestVersion2EncodingIsUnchanged(t *testing.T) {
 	image, f := loadGoldenImage(t), format{testSiteCount}
 	for index, encoded := range image.Records {
 		var decoded record
-		if err := decode(encoded, &decoded, f.codeRecord); err != nil || !bytes.Equal(encode(nil, &decoded, f.codeRecord), encoded) {
+		if err := decodeInto(encoded, &decoded, f.codeRecord); err != nil || !bytes.Equal(appendEncoded(nil, &decoded, f.codeRecord), encoded) {
 			t.Errorf("record %d does not encode to the same bytes; its decoding error is %v", index, err)
 		}
 	}
 	var tables outcomeTables
 	metadata := image.Checkpoint.Metadata
-	if err := decode(metadata, &tables, f.codeOutcomeTables); err != nil || !bytes.Equal(encode(nil, &tables, f.codeOutcomeTables), metadata) {
+	if err := decodeInto(metadata, &tables, f.codeOutcomeTables); err != nil || !bytes.Equal(appendEncoded(nil, &tables, f.codeOutcomeTables), metadata) {
 		t.Errorf("the checkpoint metadata does not encode to the same bytes; its decoding error is %v", err)
 	}
 }

@@ -30,8 +30,8 @@ func FuzzDecodeMessage(f *testing.F) {
 			requireCondition(t, errors.Is(err, codec.ErrMalformed), "the error wraps codec.ErrMalformed")
 			return
 		}
-		encoded := encode(nil, message, code)
-		if message, err = DecodeMessage(encoded, testSiteCount); err != nil || !bytes.Equal(encode(nil, message, code), encoded) {
+		encoded := appendEncoded(nil, message, code)
+		if message, err = DecodeMessage(encoded, testSiteCount); err != nil || !bytes.Equal(appendEncoded(nil, message, code), encoded) {
 			t.Fatalf("the encoding %x is not stable; its decoding error is %v", encoded, err)
 		}
 	})

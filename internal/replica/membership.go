@@ -86,22 +86,22 @@ func (r *Replica) getHeader(site knowledge.Site) *header {
 	return &r.peers[site].header
 }
 
-// getAdmission returns the position that the durable store must reach before this incarnation may
+// getJoinPosition returns the position that the durable store must reach before this incarnation may
 // vote: the start of the epoch since which all name it. It returns false if the latest one does not.
-func (r *Replica) getAdmission() (admission order.Position, isMember bool) {
+func (r *Replica) getJoinPosition() (joinPosition order.Position, isMember bool) {
 	for _, e := range slices.Backward(r.epochs) {
 		if e.configuration.Members[r.site].Incarnation != r.member.Incarnation {
 			break
 		}
-		admission, isMember = order.Position{Epoch: e.number}, true
+		joinPosition, isMember = order.Position{Epoch: e.number}, true
 	}
-	return admission, isMember
+	return joinPosition, isMember
 }
 
 // isReady reports whether this replica has caught up, so that it can be made a voter.
 func (r *Replica) isReady() bool {
-	admission, isMember := r.getAdmission()
-	return isMember && !r.durable.IsBefore(admission) && r.isChecked() && r.hasQuorum() &&
+	joinPosition, isMember := r.getJoinPosition()
+	return isMember && !r.durable.IsBefore(joinPosition) && r.isChecked() && r.hasQuorum() &&
 		r.now.Timestamp != 0 && !r.isBelowFloor() && !r.hasPeerWithBacklog()
 }
 

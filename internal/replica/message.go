@@ -23,7 +23,7 @@ type Message struct {
 // from any goroutine.
 func DecodeMessage(encoded []byte, siteCount int) (*Message, error) {
 	message := &Message{}
-	if err := decode(encoded, message, format{siteCount}.codeMessage); err != nil {
+	if err := decodeInto(encoded, message, format{siteCount}.codeMessage); err != nil {
 		return nil, err
 	}
 	return message, nil
@@ -95,9 +95,9 @@ func (f format) codePaxosMessage(c *codec.Coder, message *paxosMessage) {
 	}
 	var err error
 	if message.topic == topicSeal {
-		err = decode(message.vote.Value, &seal{}, f.codeSeal)
+		err = decodeInto(message.vote.Value, &seal{}, f.codeSeal)
 	} else {
-		err = decode(message.vote.Value, &Configuration{}, f.codeConfiguration)
+		err = decodeInto(message.vote.Value, &Configuration{}, f.codeConfiguration)
 	}
 	if err != nil {
 		c.Fail("Paxos value of epoch %d: %v", message.epoch, err)

@@ -160,7 +160,7 @@ func TestRule6ReturningIncarnationCoversNoEpochOfItsReplacement(t *testing.T) {
 		next.Members[a.site] = member
 		a.addConfiguration(&next)
 	}
-	admission, _ := a.getAdmission()
-	requireCondition(t, admission.Epoch == 3, "the durable store must cover the epochs before 3")
+	joinPosition, _ := a.getJoinPosition()
+	requireCondition(t, joinPosition.Epoch == 3, "the durable store must cover the epochs before 3")
 	requireCondition(t, a.getBarrierEpoch() == 3, "a reader must finish the epochs before 3")
 }

@@ -242,7 +242,7 @@ func (r *Replica) encodeMessages() {
 			h.holdings[index].sources = r.selectSources(r.getEpoch(h.holdings[index].epoch), site)
 		}
 		h.hasBacklog = !r.collectMessageData(site, &message)
-		r.output.Messages[site] = encode(r.output.Messages[site][:0], &message, r.format.codeMessage)
+		r.output.Messages[site] = appendEncoded(r.output.Messages[site][:0], &message, r.format.codeMessage)
 		p.outbox, p.rejectedBoot = nil, 0
 		p.sentAt, p.hasBacklog = r.now.Monotonic, h.hasBacklog && r.connected.Has(site)
 	}

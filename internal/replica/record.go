@@ -49,7 +49,7 @@ func (r *Replica) encodeRecord() {
 		built.metadata, r.isMetadataChanged = r.buildMetadata(), false
 		r.output.ReleaseBelow = r.findOldestNeededOffset()
 	}
-	r.output.Record = encode(r.output.Record[:0], &built, r.format.codeRecord)
+	r.output.Record = appendEncoded(r.output.Record[:0], &built, r.format.codeRecord)
 }
 
 func (r *Replica) buildMetadata() *metadata {
@@ -93,7 +93,7 @@ func (r *Replica) replayRecords(records []Record) error {
 	decoded := make([]record, len(records))
 	var latest *metadata
 	for index := range records {
-		if err := decode(records[index].Data, &decoded[index], r.format.codeRecord); err != nil {
+		if err := decodeInto(records[index].Data, &decoded[index], r.format.codeRecord); err != nil {
 			return fmt.Errorf("record at offset %d: %w", records[index].Offset, err)
 		}
 		if decoded[index].metadata != nil {

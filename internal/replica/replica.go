@@ -153,7 +153,7 @@ func (r *Replica) buildFlush() *Output {
 	r.updateDormancy()
 	r.encodeMessages()
 	r.output.ShouldFlushStore = r.checkpointStore()
-	r.compact()
+	r.compactLog()
 	r.encodeRecord()
 	r.isSyncing, r.lastFlush = true, r.now
 	return &r.output

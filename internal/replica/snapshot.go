@@ -95,7 +95,7 @@ func (r *Replica) restoreCheckpoint(checkpoint Checkpoint) error {
 	var outcomes outcomeTables
 	if position.IsBefore(genesis) {
 		position = genesis
-	} else if err := decode(checkpoint.Metadata, &outcomes, r.format.codeOutcomeTables); err != nil {
+	} else if err := decodeInto(checkpoint.Metadata, &outcomes, r.format.codeOutcomeTables); err != nil {
 		return err
 	}
 	r.outcomes = outcomes

@@ -12,7 +12,7 @@ import (
 
 func countSublevels(s Store) int {
 	g := s.(*pebbleStore).acquireCurrent()
-	defer g.release()
+	defer g.releaseReference()
 	return int(g.database.Metrics().Levels[0].Sublevels)
 }
 

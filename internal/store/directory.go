@@ -192,7 +192,7 @@ func (s *pebbleStore) Flush() bool {
 	if g == nil {
 		return false
 	}
-	defer g.release()
+	defer g.releaseReference()
 	flushed := directoryState{g.number, g.batchCount.Load()}
 	s.stateMutex.Lock()
 	isDurable := s.state == flushed
@@ -228,7 +228,7 @@ func (s *pebbleStore) Close() error {
 		s.flushMutex.Lock()
 		defer s.flushMutex.Unlock()
 		if previous := s.replaceCurrent(nil); previous != nil {
-			previous.release()
+			previous.releaseReference()
 		}
 	}()
 	select {

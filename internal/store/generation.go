@@ -94,7 +94,7 @@ func (s *pebbleStore) openGeneration(number generationNumber) (*generation, erro
 	return g, nil
 }
 
-func (g *generation) release() {
+func (g *generation) releaseReference() {
 	if g.referenceCount.Add(-1) > 0 {
 		return
 	}

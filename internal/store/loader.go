@@ -88,7 +88,7 @@ func (l *pebbleLoader) Install() error {
 	s.clearTable()
 	s.startWarmUp(s.stopOnError)
 	previous.isObsolete.Store(true)
-	s.cleanups.Go(previous.release)
+	s.cleanups.Go(previous.releaseReference)
 	l.generation = nil
 	return nil
 }
@@ -97,7 +97,7 @@ func (l *pebbleLoader) Discard() {
 	if g := l.generation; g != nil {
 		_ = l.writer.closeTable() // the table is deleted whether or not it is complete
 		g.isObsolete.Store(true)
-		g.release()
+		g.releaseReference()
 		l.generation = nil
 	}
 }

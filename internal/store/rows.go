@@ -22,7 +22,7 @@ func (s *pebbleStore) Get(key string) (value []byte, exists bool) {
 		return value, exists
 	}
 	g := s.acquireCurrent()
-	defer g.release()
+	defer g.releaseReference()
 	rowKey := appendRowKey(make([]byte, 0, 1+len(key)), key)
 	if value, exists, isFound := findInRuns(g.getRuns(nil), rowKey); isFound {
 		return value, exists
@@ -41,7 +41,7 @@ func (s *pebbleStore) Get(key string) (value []byte, exists bool) {
 func (s *pebbleStore) GetMany(keys []string, visit func(index int, value []byte, exists bool) bool) {
 	changeCount, found := s.changeCount.Load(), make([]Write, 0, len(keys))
 	g := s.acquireCurrent()
-	defer g.release()
+	defer g.releaseReference()
 	iterator, runs, err := g.openIterator(&pebble.IterOptions{UseL6Filters: true})
 	s.stopOnError(err)
 	var rowKey []byte
@@ -69,7 +69,7 @@ func (s *pebbleStore) Scan(from, to []byte, visit func(key, value []byte) bool) 
 
 func (s *pebbleStore) scanCurrent(from, to []byte, visit func(key, value []byte) bool) error {
 	g := s.acquireCurrent()
-	defer g.release()
+	defer g.releaseReference()
 	return scanRows(g.openIterator, from, to, visit)
 }
 
@@ -116,7 +116,7 @@ func (s *pebbleStore) Apply(writes []Write, header []byte) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	g := s.acquireCurrent()
-	defer g.release()
+	defer g.releaseReference()
 	batchCount := g.batchCount.Load() + 1
 	if headerValue := encodeHeaderValue(batchCount, header); s.table.HasEvicted() {
 		s.options.Cache.growBlockCache()
@@ -181,5 +181,5 @@ func (s *pebbleSnapshot) Scan(from, to []byte, visit func(key, value []byte) boo
 
 func (s *pebbleSnapshot) Close() {
 	s.generation.store.stopOnError(s.snapshot.Close())
-	s.generation.release()
+	s.generation.releaseReference()
 }

@@ -65,7 +65,7 @@ func (s *pebbleStore) startWarmUp(onFinished func(error)) {
 // splitKeySpace returns up to warmUpReaderCount ranges with equally many tables of the last level.
 func (s *pebbleStore) splitKeySpace() []keyRange {
 	g := s.acquireCurrent()
-	defer g.release()
+	defer g.releaseReference()
 	levels, err := g.database.SSTables()
 	s.stopOnError(err)
 	tables, ranges := levels[lastLevel], []keyRange{{}}
