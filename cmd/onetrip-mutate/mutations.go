@@ -234,7 +234,7 @@ var mutations = []mutation{
 	{"rule 7: a delegate issues a duplicate forward", "replica/ingest.go",
 		"run.first.sequence, s.getCount()+sequence(len(s.backlog)))", "1, sequence(0))",
 		"sim.TestExploration"},
-	{"rule 7: the router refuses a forwarded write", "router/flow.go",
+	{"rule 7: the router refuses a forwarded write", "router/request.go",
 		"return ReplyUnknown", "return ReplyNoQuorum",
 		"router.TestKilledNodeMakesWritesUnknownAndReadsMove"},
 

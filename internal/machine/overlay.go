@@ -83,7 +83,7 @@ func (o *overlay) addRow(key []byte) *row {
 	return r
 }
 
-// releaseValues invalidates the results of get.
+// releaseValues invalidates the results of getValue.
 func (o *overlay) releaseValues() {
 	if o.residentValues = o.residentValues[:0]; cap(o.residentValues) > maxRetainedBufferSize {
 		o.residentValues = nil

@@ -10,17 +10,23 @@ import (
 	"github.com/vurelia/onetrip/internal/testutil"
 )
 
-// A backup, a comparison or a transfer may still read a replica that has left. A missing table would stop the node.
-func TestStoreIsDeletedOnlyAfterItsLastSnapshotIsClosed(t *testing.T) {
-	opened, err := openNodeStorage(t, newCluster(t))
-	testutil.RequireNoError(t, err)
-	defer func() { testutil.RequireNoError(t, opened.close()) }()
+// takeSnapshotOfClosedStore returns a snapshot that is the only user of the store of partition 0.
+func takeSnapshotOfClosedStore(t *testing.T, opened *storage) *machine.Snapshot {
 	stateMachine, _, err := opened.openMachine(0)
 	testutil.RequireNoError(t, err)
 	snapshots := make(chan *machine.Snapshot)
 	stateMachine.TakeSnapshot(func(snapshot *machine.Snapshot) { snapshots <- snapshot })
 	snapshot := <-snapshots
 	testutil.RequireNoError(t, stateMachine.Close())
+	return snapshot
+}
+
+// A backup, a comparison or a transfer may still read a replica that has left. A missing table would stop the node.
+func TestStoreIsDeletedOnlyAfterItsLastSnapshotIsClosed(t *testing.T) {
+	opened, err := openNodeStorage(t, newCluster(t))
+	testutil.RequireNoError(t, err)
+	defer func() { testutil.RequireNoError(t, opened.close()) }()
+	snapshot := takeSnapshotOfClosedStore(t, opened)
 
 	testutil.RequireNoError(t, opened.deleteStore(0))
 	if _, err := os.Stat(opened.getStoreDirectory(0)); err != nil {

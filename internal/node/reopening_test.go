@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/machine"
 	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
@@ -16,12 +15,7 @@ func TestMembershipIsDeferredWhileSnapshotLocksItsStore(t *testing.T) {
 	opened, err := openNodeStorage(t, cluster)
 	testutil.RequireNoError(t, err)
 	defer func() { testutil.RequireNoError(t, opened.close()) }()
-	stateMachine, _, err := opened.openMachine(0)
-	testutil.RequireNoError(t, err)
-	snapshots := make(chan *machine.Snapshot)
-	stateMachine.TakeSnapshot(func(snapshot *machine.Snapshot) { snapshots <- snapshot })
-	snapshot := <-snapshots
-	testutil.RequireNoError(t, stateMachine.Close())
+	snapshot := takeSnapshotOfClosedStore(t, opened)
 
 	fenced, joining := membership.New(cluster, 3), membership.New(cluster, 4)
 	fenced.Partitions[0].State, joining.Partitions[0].State = membership.StateFenced, membership.StateJoining

@@ -65,8 +65,7 @@ type Limits struct {
 	// WindowBytes bounds the unacknowledged data for one peer. The rest waits in the retained log.
 	WindowBytes int
 	// RetainedBytes bounds the log kept for a disconnected site, which then needs a snapshot. A
-	// connected site that lags is allowed eight times as much, which must exceed what is logged during
-	// a snapshot transfer: otherwise each snapshot is below the floor when it arrives.
+	// connected site that lags is allowed GetConnectedRetentionBytes.
 	RetainedBytes int
 }
 
