@@ -26,6 +26,10 @@ import (
 // maintenanceInterval is the period of the loop's maintenance, and about the age of GetStatus at most.
 const maintenanceInterval = 100 * time.Millisecond
 
+// cacheBytesPerRetainedByte sizes the log that is kept for a disconnected site by the partition's share of
+// the cache. A larger store takes longer to restart, and to copy.
+const cacheBytesPerRetainedByte = 8
+
 // Options connect a partition to its node.
 type Options struct {
 	ID      placement.PartitionID
@@ -82,6 +86,7 @@ func New(options Options, checkpoint machine.Checkpoint, records []replica.Recor
 	p.loop = fiber.New()
 	p.inbox.wakeLoop, p.inbox.capacity = p.loop.Resume, p.admission.getInboxCapacity(0)
 	limits := replica.NewLimits(options.Cluster.StatusInterval)
+	limits.RetainedBytes = max(limits.RetainedBytes, int(options.Machine.GetStoreStatistics().MemoryLimitBytes/cacheBytesPerRetainedByte))
 	// A dormant partition must stay fresh enough for STALEGET.
 	limits.DormantInterval = max(limits.IdleInterval, min(limits.DormantInterval, options.Cluster.StaleReadLimit/4))
 	var err error

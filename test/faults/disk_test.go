@@ -207,7 +207,8 @@ func TestFault05FailedWriteStopsNodeWithoutAcknowledgement(t *testing.T) {
 }
 
 func TestFault15DeleteWithSiteDownSurvivesCompaction(t *testing.T) {
-	c := startCluster(t, 3, localcluster.Options{})
+	// With this cache, replicas retain their minimum of 96 MiB for a disconnected site.
+	c := startCluster(t, 3, localcluster.Options{CacheBytes: 512 << 20})
 	c.runUnderLoad(12*time.Second, func() {
 		client := c.connectClient("mumbai")
 		var keys []string
