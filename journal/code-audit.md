@@ -2,8 +2,8 @@
 
 ## Problem
 
-Nine authors had added features in parallel. The architecture page named none of the new packages, nothing
-checked its claim that imports go one way, and several helpers existed in up to a dozen copies.
+Many features had been added in parallel, so a model read the whole code again. The architecture page named none of the new
+packages, nothing checked its claim that imports go one way, and several utility functions existed in up to a dozen copies.
 
 ## Decisions
 
@@ -12,7 +12,7 @@ checked its claim that imports go one way, and several helpers existed in up to 
 | Where the layers are defined | A list in the test, or the table on the page | The table. The test parses it, so an unlisted package or a renamed function on the write path fails. It was seen to fail for an upward import, an unlisted package and a wrong function name. |
 | Two dispatchers for calls between nodes | Keep the three fixed methods, or register them like the others | One dispatcher. That changes the wire format of calls, which is version 2 now. The 16 MiB limit on a response, which only the fixed methods had, applies to all. |
 | The scheme names | A third package for the list, or `config` importing `synthesis` | The import. `config`, `placement` and `membership` became a layer above the pure packages. |
-| `getToken` and `getHorizon` | A shared helper with a local decoder, or with one in the pooled executor | The executor's, since a decoder passed to a function value escapes. `BenchmarkExecute/ONCE_INCREX` has 4 and 3 allocations before and after. |
+| `getToken` and `getHorizon` | A shared function with a local decoder, or with one in the pooled executor | The executor's, since a decoder passed to a function value escapes. `BenchmarkExecute/ONCE_INCREX` has 4 and 3 allocations before and after. |
 
 ## Findings
 

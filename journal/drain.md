@@ -21,8 +21,8 @@ That gives the rule that a request without a reply had no effect, which the test
 
 ## Measurements
 
-`go test ./test/faults -run Of35 -v -restart-scale S`: 35 nodes on ring7 under the on-sale, on 32 cores that eight other
-jobs shared. Besides the benchmark, the test writes 80 keys a second through every node. One run each; no run had an error
+`go test ./test/faults -run Of35 -v -restart-scale S`: 35 nodes on ring7 under the on-sale, on 32 cores that other
+work shared. Besides the benchmark, the test writes 80 keys a second through every node. One run each; no run had an error
 reply, a wrong answer, or an unanswered write at a running node.
 
 | Version | Scale | All 35 took | A stop | Cold writes, mean / p99 / max | Unanswered at the stopping node |

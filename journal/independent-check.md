@@ -2,9 +2,10 @@
 
 ## Problem
 
-The benchmark, the simulator and the fault tests come from the product's authors, and share their assumptions.
+The benchmark, the simulator and the fault tests come from the models that wrote the product, and share their assumptions.
 `test/promises` was written from the documents alone, by a model that wrote no product code. It has its own RESP
-client, recorder and checkers, and uses only the binary and the local cluster's supervisor.
+client, recorder and checkers, and uses only the binary and the local cluster's supervisor. Every review on this page is
+by a model too; none is by a person.
 
 ## Promises
 
@@ -80,7 +81,7 @@ second model, which wrote neither the product nor this test.
 
 1. **Pipelined commands overtook an unknown write.** After a link failed, the router answered a forwarded write with
    `-UNKNOWN`, and sent the read behind it to another replica. The read missed the write, which then committed.
-   `safety.md` admitted this, but the interface and `clients.md` did not. 4bdf22c refuses such commands.
+   `safety.md` admitted this, but `clients.md` did not. 4bdf22c refuses such commands.
 2. **Pipelined `WATCH`es broke the 4 s bound** on a healthy cluster: 40 transactions took 5.4 s. 39437ab bounds the wait.
    At a116575 all 160 replies took 0.78 to 0.93 s, and each counter, read at two sites, equalled the successful `EXEC`s.
    Those were only 4 to 6 of 40; the others got `-OVERLOADED` on an idle cluster.
@@ -203,7 +204,7 @@ The machine's load average was 25 to 145 on 32 cores. The four scenarios ran unl
    started, two of them late. The protocol clock took the earlier pair, and corrects by only 0.05%. 19 holds of under 2 s outlived
    their deadlines, some until the end of the run. Later backups lost their tokens when restored, so `RESOLVE` replied `aborted` 11,910 times for writes that
    they held. The round `skewed-restart` now causes this in every long run. 2236d7f and 02a8eac fixed it.
-   By their author's account, not by a run, a clock that is late by less than the outage plus 10 s still delays the cluster's. A restore
+   By reasoning, not by a run, a clock that is late by less than the outage plus 10 s still delays the cluster's. A restore
    elsewhere then drops tokens early, so `RESOLVE` can be wrong if that lag exceeds 30 s. No round has an outage that long.
 9. **`clients.md` gave 32,768 as the admission queue's length**, which was 16,384. It is corrected.
 10. **Two `STALEGET`s got `-NOQUORUM` in a rolling restart**, in one of the six long runs. They were sent within 20 ms of a SIGTERM at another site, and
@@ -218,6 +219,6 @@ The machine's load average was 25 to 145 on 32 cores. The four scenarios ran unl
 | The admission limit must recover within 2 s, instead of 1 s | **Less strict**, and needed: after 1 s it is at 66 to 74%. It equals the target for latency after an overload |
 | `TestAdmissionBoundsItsQueue` was removed | As strict: `TestInboxRefusesOperationsBeyondAdmission` asserts the exact bound where it now applies |
 | Handovers in the simulator | Stricter: two more checks, and new draws only from seed 1,000,000,000 on |
-| The other changes to `internal/sim` and `test/faults` | Renames, shared helpers and new fields. No limit, workload or seed changed |
+| The other changes to `internal/sim` and `test/faults` | Renames, shared functions and new fields. No limit, workload or seed changed |
 
-Nobody else changed `test/promises`. Its extension keeps every earlier check and limit, but adds operations, so a seed's history differs.
+`test/promises` had no other change. Its extension keeps every earlier check and limit, but adds operations, so a seed's history differs.

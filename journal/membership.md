@@ -46,7 +46,7 @@ for the whole catch-up, and the old incarnation must not resume anyway.
 | 247 `-NOQUORUM` and 3 s writes while a running site was replaced | Its old nodes changed hosts in mid-move, and meanwhile sent commands to the new, empty replicas | The old node keeps its peers until the move ends: none, and at most 256 ms |
 | 2 to 8 `-NOQUORUM` in about half the runs of a drain | The others closed a draining site's streams when they learned of the next epoch, not at its switch time. A stopping node hid that by withdrawing its routes first | It ends its own streams. I first took the passing runs after the guest fix for a cure |
 | Steps of 15 s, and a test of 107 s | A fenced replica waited for its request count to reach zero, but a write answered with `-UNKNOWN` never finishes there | Wait at most 3 s: 21 s |
-| A review found that a node of a lost cluster imposed its higher version on a restored one, which deleted its stores | Versions were compared across foundings. I had left a cluster ID out to keep `init` idempotent | One fixed node draws a founding ID |
+| A model's review found that a node of a lost cluster imposed its higher version on a restored one, which deleted its stores | Versions were compared across foundings. I had left a cluster ID out to keep `init` idempotent | One fixed node draws a founding ID |
 
 ## Measured
 

@@ -4,7 +4,7 @@
 
 Four of five commands arrive at a node that does not hold their partition: 440,000 a second at full load.
 Forwarding must be cheap, and must not turn a lost message into a false refusal, a repeated write or a
-reordered session.
+reordered pipeline.
 
 ## Batching
 
@@ -55,8 +55,8 @@ outstanding requests are given up only after 700 ms: a false suspicion costs a d
 costs unknown outcomes.
 
 The first version renewed the lease on every message heard. Under a one-way cut the peer is still heard,
-so a lost write would have held its session until the 3.6 s timeout. The lease is now renewed only by a peer
+so a lost write would have held up its connection until the 3.6 s timeout. The lease is now renewed only by a peer
 that says it hears this node.
 
 One limit remains. A write that a replica had already received when its node failed is answered "unknown",
-and the protocol may still commit it after a later write of the same session that took another route.
+and the protocol may still commit it after a later write of the same connection that took another route.

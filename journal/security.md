@@ -70,4 +70,4 @@ and to Onetrip. All replies were identical.
 Peers are verified by the certificate's subject, not by host name: node names may contain slashes and any letters, addresses
 change, and several nodes share a host. The certificate and its key are in one file, so a reload never sees half a pair.
 Files are polled, and read only after two equal polls: a configuration that is half written can be valid and lack its last
-users, whose sessions would be ended.
+users, whose connections would be closed.

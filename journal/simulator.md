@@ -33,7 +33,7 @@ Seeds refer to the generator at the time of each fix.
 | ring7 without faults | `Found` ran while a peer's last header still showed a minority, and a ballot to change the epoch followed at once. | fd2a922: every site must be connected to all others. |
 | Seed 4705 | **A write executed twice.** A base that skipped some forwarded proposals emptied the whole backlog. A later request was matched with an earlier, aborted sequence, and was proposed again. | c1a778f: drop only the skipped prefix. |
 | Seed 3965 | A delegate waited forever for a site below the floor to switch. The stable position kept moving in the old epoch, so no seal ran and nothing later executed. | dafa9f7: all replicas end the streams of an overdue epoch, and the monotonic clock bounds the switch time. |
-| Seed 12706 | **A read overtook its session's write.** A snapshot finished a forwarded request while its predecessor was pending, which broke the session's chain. | d60dbcc: a snapshot ends forwarded attempts only in epochs that it covers entirely. |
+| Seed 12706 | **A read overtook its connection's write.** A snapshot finished a forwarded request while its predecessor was pending, which broke the connection's chain. | d60dbcc: a snapshot ends forwarded attempts only in epochs that it covers entirely. |
 | Seeds 7208, 18535 | Continuous switches restarted the stall timeout and left about 20 epochs unfinished. They were sealed one at a time with backoff, while timed-out requests added more. | 18999c7: seal them together, and refuse a switch while more than two epochs are unfinished. |
 
 ## Wrong guesses

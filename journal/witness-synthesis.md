@@ -31,8 +31,8 @@ compared with that scheme, so I kept the second. The third was a two-line experi
 
 ## A missed figure
 
-The reference mean on atlantic7 is 125.1 ms, and this model gives 125.2. Oregon to Ireland is 124 ms, but
-the cycle through Virginia is 123.5. The reference is reproduced if Oregon can count Ireland's acceptance
+The starting design gave a mean of 125.1 ms on atlantic7, and this model gives 125.2. Oregon to Ireland is 124 ms, but
+the cycle through Virginia is 123.5. That figure is reproduced if Oregon can count Ireland's acceptance
 when Virginia reports it (a test shows this). A `know` fact is only an index into Ireland's log, so Oregon
 needs Ireland's own message. I guessed that the third option would recover the difference, and it did
 not. I kept direct links in the model, because assuming relays would mislead `auto` about one slow link.
