@@ -82,6 +82,22 @@ The first version resumed from the record at the moment when each node started i
 `TestClockNeverAdvancesByMoreThanTheOutage` showed nodes 144 ms apart, and a gain of 168 ms at the next restart.
 The reference is now the restart of the record's node, which every node computes alike; 1,000 seeds then passed.
 
+### Leaving a late clock
+
+A restore into a cluster with the true time, and a reset, both step the clock forward by the lag. With a lag of two hours,
+`TestClockLagExpiresNothingEarlyInRestoreAndNoTokenInReset` got `aborted` for a committed write after each, and the restore
+lost a hold of one hour. The sweep removed the token, and its horizon was two hours before the time that the client's age named.
+
+| Option, reasoned only | Why not |
+| --- | --- |
+| Record the lag in the manifest, and shift on restore | Does nothing for a reset or an export, and a salvage mixes two backups |
+| Raise the horizons on restore | The same, and a repeated `ONCE` still runs twice |
+| Advance a horizon to the time of the sweep | A busy slot then always replies `forgotten` |
+
+The choice dates each token by the clock plus the bound of its lag, which the replica's node puts in the payload (version 2).
+No later step to the true time then shortens a retention. Keys cannot do the same, since their holds must end on time, so a
+node adds the bound to their deadlines when it streams them out. A reset still shortens those.
+
 ### A running clock
 
 A running clock follows the median wall clock by at most 500 ppm, and only while rule 2 holds and it is

@@ -10,6 +10,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/codec"
@@ -28,6 +29,9 @@ type Monitor struct {
 	recordPath string
 	// clockStarted is closed once the protocol clock runs.
 	clockStarted chan struct{}
+	// maxLag and isRunning are copies of the clock's state, for readers that must not lock.
+	maxLag    atomic.Int64
+	isRunning atomic.Bool
 
 	mutex     sync.Mutex
 	estimator *estimator
@@ -75,6 +79,7 @@ func (m *Monitor) Run(ctx context.Context) {
 	for {
 		m.mutex.Lock()
 		duePeers := m.estimator.runTick(m.readClocks(), m.transport.IsQuiet)
+		m.publishLag()
 		m.mutex.Unlock()
 		for _, peer := range duePeers {
 			m.sendProbe(peer)
@@ -104,6 +109,19 @@ func (m *Monitor) IsSynchronized() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.estimator.clock.isSynchronized && !m.isAwaitingSave
+}
+
+// GetMaxLag returns an upper bound of the true time minus the protocol clock, without locking. Until
+// isRunning it is the bound in this node's stored record, which the clock may exceed when it starts.
+func (m *Monitor) GetMaxLag() (maxLag time.Duration, isRunning bool) {
+	isRunning = m.isRunning.Load()
+	return time.Duration(m.maxLag.Load()), isRunning
+}
+
+// publishLag needs the mutex.
+func (m *Monitor) publishLag() {
+	m.maxLag.Store(int64(m.estimator.clock.record.maxLag))
+	m.isRunning.Store(m.estimator.clock.isSynchronized)
 }
 
 // GetRoundTrips returns symmetric site-by-site matrices: the median round trip, and how much longer
@@ -159,6 +177,7 @@ func (m *Monitor) handleProbe(from config.NodeID, payload []byte) {
 	m.mutex.Lock()
 	if m.estimator.hasPeer(from) {
 		m.estimator.observeProbe(from, &received, m.readClocks())
+		m.publishLag()
 	}
 	m.mutex.Unlock()
 	if received.needsReply {

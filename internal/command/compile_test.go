@@ -101,7 +101,7 @@ func TestPayloadIsCompact(t *testing.T) {
 		"SET seat:12 customer":               19,
 		"SET seat:12 customer NX EX 600":     23,
 		"INCREX stock:1 BYINT -2 LBOUND 0":   13,
-		"ONCE 0123456789 DECRBY stock:1 100": 28,
+		"ONCE 0123456789 DECRBY stock:1 100": 29,
 	} {
 		if actual := len(compileLine(t, line).Payload); actual != expectedBytes {
 			t.Errorf("%s: payload of %d bytes, expected %d", line, actual, expectedBytes)

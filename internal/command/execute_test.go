@@ -122,7 +122,7 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	database.runScript("SET a 2 => -ERR malformed encoding: record has format version 2; this binary reads version 1")
 	operation := compileLine(t, "SET b 1")
 	operation.Payload[0] += 1 << 4
-	if reply := database.proposeOperation(operation); !strings.Contains(reply, "payload has format version 2") {
+	if reply := database.proposeOperation(operation); !strings.Contains(reply, "payload has format version 3") {
 		t.Errorf("reply %q, expected an error that names the version", reply)
 	}
 	requireEqualStates(t, database.state, before)

@@ -73,6 +73,8 @@ type database struct {
 	now     order.Timestamp
 	options command.Options
 	watches []command.Watch
+	// clockLag is set in each operation with a token.
+	clockLag time.Duration
 	// history lists the proposals that took effect; retryCount counts those with undeclared keys.
 	history    []proposal
 	retryCount int
@@ -101,6 +103,9 @@ func (d *database) proposeOperation(operation command.Operation) string {
 func (d *database) submitOperation(operation command.Operation, err error) string {
 	if err != nil {
 		return "-" + err.Error() + "\r\n"
+	}
+	if operation.HasToken() {
+		operation.SetClockLag(d.clockLag)
 	}
 	if operation.Kind != command.KindWrite {
 		if reply, ok := command.Read(d.state, d.now, operation.Payload); ok {
@@ -140,7 +145,7 @@ func splitTransaction(text string) (commands [][][]byte) {
 }
 
 // runLine runs a command, "MULTI command; command", "WATCH key", or one of the directives
-// "advance DURATION", "retention DURATION" and "sweep". It returns the reply on one line, without
+// "advance DURATION", "retention DURATION", "lag DURATION" and "sweep". It returns the reply on one line, without
 // the lengths of bulk strings.
 func (d *database) runLine(line string) string {
 	d.t.Helper()
@@ -150,6 +155,8 @@ func (d *database) runLine(line string) string {
 		d.now = d.now.Add(d.parseDuration(rest))
 	case "retention":
 		d.options.TokenRetention = d.parseDuration(rest)
+	case "lag":
+		d.clockLag = d.parseDuration(rest)
 	case "sweep":
 		d.sweepExpired()
 	case "WATCH":

@@ -8,8 +8,11 @@ import (
 	"github.com/vurelia/onetrip/internal/order"
 )
 
-// formatVersion is the version of payloads and of stored rows.
-const formatVersion = 1
+// The format versions of stored rows and of payloads.
+const (
+	rowVersion     = 1
+	payloadVersion = 2
+)
 
 // The flags in the first byte of a payload.
 const (
@@ -25,6 +28,8 @@ type program struct {
 	// tokenKey is the storage key of the token, or nil.
 	tokenKey  []byte
 	retention milliseconds
+	// clockLag, set with tokenKey, is an upper bound of the true time minus the protocol clock.
+	clockLag milliseconds
 	// watches alternates keys and the markers that their records must still have.
 	watches      [][]byte
 	instructions []instruction
@@ -34,8 +39,13 @@ type program struct {
 	body []byte
 }
 
-// codeHeader codes the byte that starts every payload and row: the format version above four flags.
+// codeHeader codes the first byte of a row.
 func codeHeader(c *codec.Coder, formatName string, flags uint8) uint8 {
+	return codeVersionAndFlags(c, formatName, rowVersion, flags)
+}
+
+// codeVersionAndFlags codes the byte that starts every payload and row: the format version above four flags.
+func codeVersionAndFlags(c *codec.Coder, formatName string, formatVersion, flags uint8) uint8 {
 	header := formatVersion<<4 | flags
 	codec.Unsigned(c, &header)
 	if header>>4 != formatVersion {
@@ -46,13 +56,14 @@ func codeHeader(c *codec.Coder, formatName string, flags uint8) uint8 {
 
 // codeProgram codes a payload. A decoder needs a program that is zero or was cleared.
 func codeProgram(c *codec.Coder, p *program) {
-	flags := codeHeader(c, "payload", selectFlag(p.isTransaction, payloadIsTransaction)|
+	flags := codeVersionAndFlags(c, "payload", payloadVersion, selectFlag(p.isTransaction, payloadIsTransaction)|
 		selectFlag(p.tokenKey != nil, payloadHasToken)|selectFlag(len(p.watches) > 0, payloadHasWatches)|
 		selectFlag(p.step != nil, payloadHasStep))
 	p.isTransaction = flags&payloadIsTransaction != 0
 	if flags&payloadHasToken != 0 {
 		codec.Bytes(c, &p.tokenKey)
 		codec.Signed(c, &p.retention, convertDuration(DefaultTokenRetention))
+		codec.Signed(c, &p.clockLag, 0)
 	}
 	if flags&payloadHasWatches != 0 {
 		codeWords(c, &p.watches, 2*codec.Length(c, len(p.watches)/2))
@@ -92,7 +103,7 @@ func (p *program) encodePayload() []byte {
 	const maxLengthBytes, maxNumberBytes = 3, 10
 	size := 1 + maxLengthBytes
 	if p.tokenKey != nil {
-		size += len(p.tokenKey) + maxLengthBytes + maxNumberBytes
+		size += len(p.tokenKey) + maxLengthBytes + 2*maxNumberBytes
 	}
 	for _, word := range p.watches {
 		size += len(word) + maxLengthBytes

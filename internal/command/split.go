@@ -11,7 +11,7 @@ var allSlots = slotmap.Table{{Last: slotmap.SlotCount - 1, Version: 1}}
 // MaySpanSlots reports whether the operation is an MGET, STALEGET, EXISTS, DBSIZE or SCAN. Any other
 // accesses only its Slot.
 func (o *Operation) MaySpanSlots() bool {
-	if o.Kind == KindWrite || len(o.Payload) < 2 || o.Payload[0] != formatVersion<<4 {
+	if o.Kind == KindWrite || len(o.Payload) < 2 || o.Payload[0] != payloadVersion<<4 {
 		return false
 	}
 	switch opcode(o.Payload[1] >> 1) {

@@ -35,7 +35,7 @@ const (
 const tokenDeadlineFlag = 1 << 63
 
 // expiryRowValue is the value of every row of the expiry index.
-var expiryRowValue = []byte{formatVersion << 4}
+var expiryRowValue = []byte{rowVersion << 4}
 
 func appendSlotPrefix(buffer []byte, kind byte, slot uint16) []byte {
 	return binary.BigEndian.AppendUint16(append(buffer, kind), slot)

@@ -24,6 +24,7 @@ const tokenIsCommitted uint8 = 1
 
 // tokenRecord is the outcome of a token. It is valid until the sweep removes it.
 type tokenRecord struct {
+	// createdAt includes the clock's lag, so that it is not before the true time.
 	createdAt, deadline milliseconds
 	isCommitted         bool
 	// fingerprint and reply describe the write, if isCommitted.
@@ -71,7 +72,8 @@ func (x *executor) getHorizon(horizonKey []byte) (horizon milliseconds, isStored
 // storeToken records the outcome of the program's token.
 func (x *executor) storeToken(token tokenRecord) {
 	const maxOverheadBytes = 32
-	token.createdAt, token.deadline = x.now, x.now+x.program.retention
+	token.createdAt = x.now + x.program.clockLag
+	token.deadline = token.createdAt + x.program.retention
 	encoder := codec.NewEncoder(make([]byte, 0, maxOverheadBytes+len(token.reply)))
 	codeTokenRecord(encoder, &token)
 	x.state.Set(x.program.tokenKey, encoder.GetBytes())

@@ -54,6 +54,20 @@ func TestTokens(t *testing.T) {
 			sweep
 			retention 1h
 			RESOLVE a t 120 => *1 forgotten`,
+		"a token outlasts a step of the clock by its lag": `
+			lag 2h
+			ONCE t INCR a => :1
+			MULTI TOKEN a u; INCRBY a 2; SET {a}b v EX 9 => *3 +OK :3 +OK
+			advance 2h10m
+			lag 0s
+			sweep
+			RESOLVE a t 600 => *2 committed :1
+			ONCE t INCR a => :1
+			MULTI TOKEN a u; INCRBY a 2; SET {a}b v EX 9 => *3 +OK :3 +OK
+			advance 51m
+			sweep
+			retention 2h
+			RESOLVE a t 3660 => *1 forgotten`,
 		"a repeated transaction skips its checks and watches": `
 			WATCH {e}seat
 			MULTI TOKEN {e} t; CHECK {e}seat ABSENT; SET {e}seat ann; INCR {e}sold => *4 +OK +OK +OK :1

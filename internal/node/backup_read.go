@@ -212,12 +212,14 @@ func (s *dataServer) sendRows(ctx context.Context, read replicaRowRead, output i
 	return streamErr
 }
 
+// streamRows converts the deadlines of keys from the protocol clock to the true time, which tokens already use.
 func (s *dataServer) streamRows(ctx context.Context, snapshot *machine.Snapshot, read admin.RowRead, output io.Writer) (err error) {
 	writer := rowstream.NewWriter(output, read.SlotRange)
+	maxLag, _ := s.node.monitor.GetMaxLag()
 	pacer := scanPacer{limiter: s.scanLimiter, speed: read.Speed, sendKeepAlive: writer.SendKeepAlive}
 	command.ScanRows(snapshot, read.FirstSlot, read.LastSlot, func(row command.Row) bool {
 		if !row.IsTransient() && (!read.IsKeysOnly || row.IsKey() && bytes.HasPrefix(row.GetKeyName(), read.Prefix)) {
-			err = writer.WriteRow(row)
+			err = writer.WriteRow(row.DelayDeadline(maxLag))
 		}
 		if err == nil {
 			err = pacer.chargeRow(ctx, row.GetSize())
