@@ -38,7 +38,7 @@ func (p *Partition) startOperations(arrived []submission) {
 		}
 		// A stale read of a slot that has left or is arriving is refused or waits as any other read.
 		isStaleRead := submitted.operation.Kind == command.KindStaleRead &&
-			p.replica.CheckClaims(submitted.operation.Claims, false) == replica.ClaimValid
+			p.replica.CheckClaims(submitted.operation.Claims, false) == replica.ClaimValid && !p.isCatchingUp()
 		if isStaleRead {
 			p.recordStart(&submitted.operation)
 			submitted.done(p.readStale(submitted.operation.Payload))
@@ -90,8 +90,16 @@ func (p *Partition) startOperation(submitted *submission) {
 	})
 }
 
+func (p *Partition) isTooStale() bool {
+	return p.replica.GetStaleness(p.now) > p.options.Cluster.StaleReadLimit
+}
+
+// isCatchingUp reports whether routers select the replica although it cannot answer a stale read at once, as
+// shortly after a restart. It reaches a majority, so the read runs as a linearizable one instead of being refused.
+func (p *Partition) isCatchingUp() bool { return p.isServing.Load() && p.isTooStale() }
+
 func (p *Partition) readStale(payload []byte) []byte {
-	if p.replica.GetStaleness(p.now) > p.options.Cluster.StaleReadLimit {
+	if p.isTooStale() {
 		return p.getRefusal(replica.OutcomeNoQuorum)
 	}
 	reply, _ := p.options.Machine.Read(p.now.Timestamp, payload)

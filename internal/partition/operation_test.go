@@ -81,3 +81,18 @@ func TestHandoverStepBypassesFullAdmissionQueue(t *testing.T) {
 		t.Errorf("%d operations wait, and the available cost is %d; expected the first write to wait, and the step to be charged", waitingCount, availableCost)
 	}
 }
+
+// A restarted replica serves before it has caught up, and routers then send it stale reads.
+func TestStaleReadAtOutdatedReplicaIsRefusedOnlyIfNotServing(t *testing.T) {
+	for _, isServing := range []bool{false, true} {
+		driver := newUnstartedPartition(t)
+		driver.isServing.Store(isServing)
+		read := compileOperation(t, "STALEGET", "key")
+		var reply string
+		driver.startOperations([]submission{{operation: read, done: func(received []byte) { reply = string(received) }}})
+		isRefused, isStarted := reply == string(router.ReplyNoQuorum), reply == "" && driver.admission.inFlightCost > 0
+		if isRefused == isServing || isStarted != isServing {
+			t.Errorf("with isServing %t, the reply is %q and isStarted is %t", isServing, reply, isStarted)
+		}
+	}
+}
