@@ -101,9 +101,12 @@ func (r *Replica) selectSources(e *epoch, relay knowledge.Site) knowledge.SiteSe
 
 // isLate reports whether source is disconnected or has missed several messages under load. After a lost
 // packet its connection stalls for a round trip, which is longer than one to the nearest relay.
+// Recent jitter does not count: a stalled processor is the likely cause, and relays would add to its work.
 func (r *Replica) isLate(source knowledge.Site) bool {
+	p := &r.peers[source]
+	lateness := p.lateness.getRange()
 	return !r.connected.Has(source) ||
-		r.now.Monotonic < r.activeUntil && r.now.Monotonic-r.peers[source].receivedAt > 3*r.limits.ActiveInterval
+		r.now.Monotonic < r.activeUntil && r.now.Monotonic-p.receivedAt > 3*r.limits.ActiveInterval+lateness.highest-lateness.lowest
 }
 
 // findRelay returns the nearest peer that is connected to source, or fallback if there is none.
