@@ -41,12 +41,11 @@ preemption, which no limit cures. A preempted loop catches up with many short st
 
 ## Choice
 
-- The limit counts keys and kibibytes in flight. It rests at 8,192, grows by at most 12% in 50 ms, and steers three delays to their targets: the
-  step length of this replica and of the second slowest voter, that of the slowest voter, and the queue of client connections.
+- The limit counts keys and kibibytes in flight. It rests at 8,192, grows by at most 12% in 50 ms, and steers two delays to their targets: the
+  step length of this replica and of the second slowest voter, and that of the slowest voter.
 - A client that slows down, such as a bulk load, waits for up to 1 s and gets no error. Once the queue has overflowed, it is cut to an
   eighth of the limit, so the admitted requests stay fast. The inbox refuses the rest on the client's fiber, not on the loop.
 - Each partition has its own limit, with a minimum of 512, so a hot one does not starve a cold one on the same node.
-- Client connections run after replication, but get half of a saturated thread.
 - The scheduler adds a thread at 80% load, not at 100%. With a threshold of 95%, three runs at twice the normal load took 1.51, 1.83 and 2.16 floors, against
   1.16, 1.40 and 1.53 with 70%, for about 10% less CPU. Those runs were disturbed by a starved machine; see [the standby](slow-replica.md).
 
@@ -59,3 +58,21 @@ The independent check overloaded partitions with transactions of 1,000 keys, and
 a census before each gap, so the guess was the census, which did take about 40 map lookups for each retained key (now two). A profile
 showed otherwise: 97% was the prefetch of rows. A proposal became a candidate for execution once for each of its keys, and its whole payload was decoded for
 each candidacy. It is now a candidate once.
+
+## Priority for replication, built and removed
+
+The second options ran client connections at low priority (c4e60f5), which the first round had named as the root cause. It was never measured
+by itself, and it was wrong. On one 32-core machine with 35 nodes at the full load, about 86% busy, it turned a slow cluster into one that shed. The likely cause is that a
+replica which always runs first works in smaller batches. Runs of 12 s on an empty cluster, alternating, on a machine with 0 to 3% of stolen time:
+
+| Variant | Cold writes | CPU s per 1,000 writes | Wide-area copies |
+| --- | --- | --- | --- |
+| Before the second options (c89c766) | 1.23 / 2.3, 1.29 / 2.0 | 0.134, 0.136 | 1.26, 1.32 |
+| Low priority | 1.44 / 2.7, 2.12 / 6.2 | 0.141, 0.147 | 1.40, 1.61 |
+| The same without the rows' lookahead, and without relays on jittery links | 1.81 / 5.8, 1.50 / 4.2 | 0.138, 0.134 | 1.17, 1.18 |
+| The last with one run queue (chosen) | 1.38 / 2.2, 1.13 / 1.5 | 0.139, 0.125 | 1.15, 1.17 |
+
+It did not help under overload either. Seven nodes with two cores each, at six times the normal load for 14 s, answered 126,000 to 249,000 operations a second with it, and
+130,000 to 263,000 without. One worker, a limit four times as tolerant, and a flush interval of 5 ms each changed nothing clear at the full load.
+
+The lookahead (`Announce`, cd930a7) took 5.8% of the profile and 2.2% off execution, and had shown no gain in a cluster, so it is removed too.

@@ -25,17 +25,9 @@ const PollInterval = 500 * time.Microsecond
 // may call the other methods. A suspension can end early, so callers check their condition in a loop.
 type Fiber struct {
 	schedulingState
-	priority priority
+	isUrgent bool
 	finished chan struct{}
 }
-
-type priority uint8
-
-const (
-	priorityNormal priority = iota
-	priorityUrgent
-	priorityLow
-)
 
 // New returns a fiber that is not started.
 func New() *Fiber {
@@ -45,15 +37,7 @@ func New() *Fiber {
 // NewUrgent returns a fiber that, when resumed, runs before the others that are runnable.
 func NewUrgent() *Fiber {
 	f := New()
-	f.priority = priorityUrgent
-	return f
-}
-
-// NewLowPriority returns a fiber that runs when no other kind is runnable, but that kind gets at least
-// half of the time of a saturated scheduler.
-func NewLowPriority() *Fiber {
-	f := New()
-	f.priority = priorityLow
+	f.isUrgent = true
 	return f
 }
 

@@ -12,8 +12,7 @@ type schedulingState struct {
 
 	// Guarded by scheduler.mutex.
 	isSuspended bool
-	next        *Fiber // in the run queue
-	queueTime   time.Duration
+	next        *Fiber     // in the run queue
 	timers      *timerHeap // that holds the fiber, or nil
 	timerIndex  int
 	deadline    time.Duration
@@ -39,14 +38,6 @@ func (f *Fiber) Start(body func()) {
 	defer s.mutex.Unlock()
 	f.body, f.isSuspended = body, true
 	s.resumeLocked(f)
-}
-
-// GetQueueDelay returns how long low-priority fibers currently wait for their turn.
-func GetQueueDelay() time.Duration {
-	s := getScheduler()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.runnable.getDelay(s.now)
 }
 
 // Resume ends the fiber's current suspension, or else its next one. It never blocks.

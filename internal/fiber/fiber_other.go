@@ -49,6 +49,3 @@ func (f *Fiber) suspend(deadline time.Time, _ bool) {
 
 // NewSocket takes ownership of connection, and closes it after an error.
 func NewSocket(connection net.Conn) (Socket, error) { return blockingSocket{connection}, nil }
-
-// GetQueueDelay returns zero, since the runtime schedules the fibers.
-func GetQueueDelay() time.Duration { return 0 }

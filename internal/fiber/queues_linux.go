@@ -9,63 +9,12 @@ import (
 // noDeadline is later than any deadline.
 const noDeadline = time.Duration(math.MaxInt64)
 
-// maxPriorityRun is how long other fibers may run while a low-priority one waits.
-const maxPriorityRun = 2 * time.Millisecond
-
-// priorityQueue holds the runnable fibers.
-type priorityQueue struct {
-	normal, low runQueue
-	// lowPriorityDeficit is the time that normal fibers ran while a low-priority one waited, less the time
-	// that low-priority ones ran since. From maxPriorityRun until it is zero, those run first.
-	lowPriorityDeficit time.Duration
-	isLowPriorityFirst bool
-}
-
-func (q *priorityQueue) isEmpty() bool { return q.normal.head == nil && q.low.head == nil }
-
-func (q *priorityQueue) pushFiber(f *Fiber, now time.Duration, isFirst bool) {
-	f.queueTime = now
-	switch {
-	case isFirst:
-		q.normal.pushFront(f)
-	case f.priority == priorityLow:
-		q.low.pushBack(f)
-	default:
-		q.normal.pushBack(f)
-	}
-}
-
-func (q *priorityQueue) popFiber() *Fiber {
-	if next := q.normal.head; next == nil || q.isLowPriorityFirst && q.low.head != nil {
-		return q.low.popFront()
-	}
-	return q.normal.popFront()
-}
-
-// recordRun accounts for a run of f that has ended.
-func (q *priorityQueue) recordRun(f *Fiber, duration time.Duration) {
-	switch {
-	case q.low.head == nil:
-		q.lowPriorityDeficit = 0
-	case f.priority == priorityLow:
-		q.lowPriorityDeficit = max(q.lowPriorityDeficit-duration, 0)
-	default:
-		q.lowPriorityDeficit += duration
-	}
-	q.isLowPriorityFirst = q.lowPriorityDeficit >= maxPriorityRun || q.isLowPriorityFirst && q.lowPriorityDeficit > 0
-}
-
-func (q *priorityQueue) getDelay(now time.Duration) time.Duration {
-	if q.low.head == nil {
-		return 0
-	}
-	return now - q.low.head.queueTime
-}
-
 // runQueue is a linked list of runnable fibers. It holds a fiber at most once.
 type runQueue struct {
 	head, tail *Fiber
 }
+
+func (q *runQueue) isEmpty() bool { return q.head == nil }
 
 func (q *runQueue) pushBack(f *Fiber) {
 	if q.head == nil {

@@ -28,7 +28,7 @@ type scheduler struct {
 
 	mutex                        sync.Mutex
 	now                          time.Duration // the last reading of the clock
-	runnable                     priorityQueue
+	runnable                     runQueue
 	exactTimers, coalescedTimers timerHeap
 	sockets                      map[int32]*polledSocket // by descriptor
 	eventFibers                  map[int32]*Fiber        // by descriptor
@@ -76,7 +76,11 @@ func (s *scheduler) resumeLocked(f *Fiber) {
 	}
 	f.isSuspended = false
 	f.cancelTimer()
-	s.runnable.pushFiber(f, s.now, f.priority == priorityUrgent)
+	if f.isUrgent {
+		s.runnable.pushFront(f)
+	} else {
+		s.runnable.pushBack(f)
+	}
 	s.requestWorkerLocked()
 }
 
@@ -127,22 +131,20 @@ func (s *scheduler) runWorker() {
 
 // runNextLocked runs the first runnable fiber until it suspends, with the mutex unlocked.
 func (s *scheduler) runNextLocked() {
-	f, startTime := s.runnable.popFiber(), s.readClockLocked()
+	f, startTime := s.runnable.popFront(), s.readClockLocked()
 	if s.runningCount++; !s.runnable.isEmpty() {
 		s.requestWorkerLocked()
 	}
 	s.mutex.Unlock()
 	awaited, isAlive := f.runUntilSuspended()
 	s.mutex.Lock()
-	duration := s.readClockLocked() - startTime
-	s.runnable.recordRun(f, duration)
-	s.busyTime += duration
+	s.busyTime += s.readClockLocked() - startTime
 	s.runningCount--
 	if !isAlive {
 		return
 	}
 	if f.isResumed.Load() {
-		s.runnable.pushFiber(f, s.now, false)
+		s.runnable.pushBack(f)
 		return
 	}
 	f.isSuspended = true

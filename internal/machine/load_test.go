@@ -23,7 +23,6 @@ var (
 	loadCacheMiB  = flag.Int64("load.cache", 3072, "cache size of the benchmarks in MiB")
 	loadTheta     = flag.Float64("load.theta", 0.6, "Zipf exponent of BenchmarkFullLoad, below 1; 0 is uniform")
 	loadSpeedup   = flag.Int("load.speedup", 1, "factor by which BenchmarkFullLoad shortens its ticks")
-	loadLookahead = flag.Int("load.lookahead", 20, "commands that BenchmarkFullLoad announces together")
 	loadDuration  = flag.Duration("load.duration", 20*time.Second, "duration of BenchmarkFullLoad before the speedup")
 )
 
@@ -155,12 +154,7 @@ func (d *driver) runTick(tick int, operations []command.Operation) {
 	if tick%flushTicks == 0 {
 		d.Flush(func(order.Position) {})
 	}
-	for index, operation := range operations {
-		if *loadLookahead > 0 && index%*loadLookahead == 0 {
-			for _, next := range operations[index:min(index+*loadLookahead, len(operations))] {
-				d.Announce(next.Payload)
-			}
-		}
+	for _, operation := range operations {
 		if operation.Kind == command.KindWrite {
 			d.executeOperation(operation)
 		} else {

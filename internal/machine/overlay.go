@@ -59,7 +59,6 @@ type change struct {
 type overlay struct {
 	store      store.Store
 	prefetcher *prefetcher
-	lookahead  *lookahead
 	rows       map[string]*row
 	journal    []change
 	position   order.Position // of the executing proposal
@@ -74,7 +73,7 @@ type overlay struct {
 }
 
 func newOverlay(rows store.Store, maxCachedBytes int) *overlay {
-	return &overlay{store: rows, prefetcher: newPrefetcher(rows), lookahead: newLookahead(rows), rows: map[string]*row{}, maxCachedBytes: maxCachedBytes}
+	return &overlay{store: rows, prefetcher: newPrefetcher(rows), rows: map[string]*row{}, maxCachedBytes: maxCachedBytes}
 }
 
 func (o *overlay) addRow(key []byte) *row {
@@ -92,7 +91,6 @@ func (o *overlay) releaseValues() {
 
 // getValue returns a value that is valid until releaseValues.
 func (o *overlay) getValue(key []byte) ([]byte, bool) {
-	o.lookahead.loadRows()
 	r := o.rows[string(key)]
 	switch {
 	case r == nil:

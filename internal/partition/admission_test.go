@@ -16,7 +16,6 @@ type admissionDriver struct {
 	now           time.Duration
 	operation     command.Operation
 	peerDelays    [2]time.Duration
-	queueDelay    time.Duration
 	lastNumber    uint64
 	started, shed []uint64
 }
@@ -33,7 +32,7 @@ func (d *admissionDriver) runSteps(period, duration time.Duration, arrivalCount 
 			func(s *submission) { d.started = append(d.started, s.session.Number) },
 			func(s *submission) { d.shed = append(d.shed, s.session.Number) })
 		clear(arrived)
-		d.recordStep(d.now, d.now+duration, d.queueDelay)
+		d.recordStep(d.now, d.now+duration)
 		d.adjustLimit(d.isShedding(d.now), func(time.Duration) (_, _ time.Duration) { return d.peerDelays[0], d.peerDelays[1] })
 	}
 }
@@ -56,7 +55,6 @@ func TestLimitFollowsEachDelay(t *testing.T) {
 		expected     int
 	}{
 		"own steps":                  {stepDuration: long, expected: minLimit},
-		"client connections":         {driver: admissionDriver{queueDelay: long}, expected: minLimit},
 		"one saturated peer":         {driver: admissionDriver{peerDelays: [2]time.Duration{long, 0}}, expected: minLimit},
 		"two busy peers":             {driver: admissionDriver{peerDelays: [2]time.Duration{targetSlowestStepDelay, targetSlowestStepDelay}}, expected: minLimit},
 		"one busy peer is tolerated": {driver: admissionDriver{peerDelays: [2]time.Duration{targetSlowestStepDelay, 0}}, expected: baselineLimit},
@@ -65,7 +63,7 @@ func TestLimitFollowsEachDelay(t *testing.T) {
 		if d.runSteps(20*time.Second, test.stepDuration, 0); d.getLimit() != test.expected {
 			t.Errorf("%s: the limit is %d; expected %d", name, d.getLimit(), test.expected)
 		}
-		d.peerDelays, d.queueDelay = [2]time.Duration{}, 0
+		d.peerDelays = [2]time.Duration{}
 		if d.runSteps(2*time.Second, 0, 0); d.getLimit() != baselineLimit {
 			t.Errorf("%s: 2 s later the limit is %d; expected %d", name, d.getLimit(), baselineLimit)
 		}

@@ -8,7 +8,6 @@ const (
 	// so that it alone throttles the partition only when it would otherwise fall behind.
 	targetStepDelay        = 4 * time.Millisecond
 	targetSlowestStepDelay = 16 * time.Millisecond
-	targetQueueDelay       = 16 * time.Millisecond
 
 	// An unused limit returns to baselineLimit, a burst that takes a replica a few tens of milliseconds.
 	baselineLimit = 8192
@@ -28,19 +27,18 @@ type limiter struct {
 
 	windowStart time.Duration
 	lastStepEnd time.Duration
-	// The window's steps, with the sums of their durations and of the delays of client connections.
-	stepCount              int
-	stepSum, queueDelaySum time.Duration
+	// The window's steps, and the sum of their durations.
+	stepCount int
+	stepSum   time.Duration
 }
 
 func (l *limiter) getLimit() int         { return baselineLimit + l.limitOffset }
 func (l *limiter) getAvailableCost() int { return l.getLimit() - l.inFlightCost }
 
-// recordStep notes one step of the loop, and how long client connections wait for the processor.
-func (l *limiter) recordStep(start, end, queueDelay time.Duration) {
+// recordStep notes one step of the loop.
+func (l *limiter) recordStep(start, end time.Duration) {
 	l.stepCount++
 	l.stepSum += end - start
-	l.queueDelaySum += queueDelay
 	l.lastStepEnd = end
 }
 
@@ -50,11 +48,10 @@ func (l *limiter) adjustLimit(isShedding bool, shareStepDelay func(time.Duration
 		return
 	}
 	// A saturated loop has long steps only, whereas a preempted one catches up and has many short ones.
-	stepDelay, queueDelay := l.stepSum/time.Duration(l.stepCount), l.queueDelaySum/time.Duration(l.stepCount)
+	stepDelay := l.stepSum / time.Duration(l.stepCount)
 	highest, secondHighest := shareStepDelay(stepDelay)
-	pressure := max(float64(max(stepDelay, secondHighest))/float64(targetStepDelay), float64(highest)/float64(targetSlowestStepDelay),
-		float64(queueDelay)/float64(targetQueueDelay))
-	l.windowStart, l.stepCount, l.stepSum, l.queueDelaySum = l.lastStepEnd, 0, 0, 0
+	pressure := max(float64(max(stepDelay, secondHighest))/float64(targetStepDelay), float64(highest)/float64(targetSlowestStepDelay))
+	l.windowStart, l.stepCount, l.stepSum = l.lastStepEnd, 0, 0
 
 	growth := fastGrowth
 	if isShedding || pressure > 1 {

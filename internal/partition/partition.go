@@ -161,7 +161,7 @@ func (p *Partition) runStep(batch *inputs) replica.Clock {
 		p.startFlush(output)
 	}
 	p.publishServing()
-	p.admission.recordStep(now.Monotonic, time.Since(p.start), fiber.GetQueueDelay())
+	p.admission.recordStep(now.Monotonic, time.Since(p.start))
 	p.admission.adjustLimit(p.admission.isShedding(now.Monotonic), p.replica.ShareStepDelay)
 	return now
 }

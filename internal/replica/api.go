@@ -25,8 +25,6 @@ type StateMachine interface {
 	Read(now order.Timestamp, payload []byte) (reply []byte, ok bool)
 	// Prefetch announces a payload that is likely to be passed to Execute or Read soon.
 	Prefetch(payload []byte)
-	// Announce names one of the next payloads for Execute or Read, so that their memory loads overlap.
-	Announce(payload []byte)
 	// Checkpoint states that every proposal at or below position is executed or aborted. The state
 	// machine stores exactly those results, atomically with position and metadata.
 	Checkpoint(position order.Position, metadata []byte)

@@ -59,11 +59,6 @@ func appendCandidate(candidates []*proposal, p *proposal) []*proposal {
 // executeProposals executes each committed proposal that no conflicting proposal, known or possible,
 // can still precede.
 func (r *Replica) executeProposals() {
-	for _, p := range r.runnable {
-		if p.state == stateCommitted {
-			r.machine.Announce(p.payload)
-		}
-	}
 	for index := 0; index < len(r.runnable); index++ {
 		p := r.runnable[index]
 		p.isCandidate = false

@@ -189,5 +189,4 @@ func requireCondition(t *testing.T, isMet bool, description string) {
 	}
 }
 
-func (m *logMachine) Announce([]byte)              {}
 func (m *logMachine) HasImported(slotmap.Run) bool { return false }

@@ -149,7 +149,6 @@ func (r *Replica) completeReads() {
 				if !q.isProposal {
 					q.readLimit = r.findReadLimit(b, ceiling, q.Keys)
 					r.waitingReads = append(r.waitingReads, q)
-					r.machine.Announce(q.Payload)
 				}
 			}
 		} else if r.now.Monotonic <= b.deadline {

@@ -1,36 +1,16 @@
 package rowtable
 
 import (
-	"slices"
 	"sync/atomic"
 	"unsafe"
 )
 
-const (
-	// prefetchCount is the number of rows whose cache misses overlap.
-	prefetchCount = 32
-	cacheLineSize = 64
-	// readLineCount is the number of cache lines that PrefetchKeys loads of each row.
-	readLineCount = 3
-)
+// prefetchCount is the number of rows whose cache misses overlap.
+const prefetchCount = 32
 
-// PrefetchKeys loads the rows of keys into the processor's cache. A Get is a chain of cache and TLB
-// misses, and those of different keys overlap here.
-func (t *Table) PrefetchKeys(keys [][]byte) {
-	var tags [prefetchCount]tag
-	for group := range slices.Chunk(keys, prefetchCount) {
-		for offset, key := range group {
-			tags[offset] = t.computeTag(key)
-		}
-		t.mutex.Lock()
-		t.prefetchRows(tags[:len(group)], readLineCount)
-		t.mutex.Unlock()
-	}
-}
-
-// prefetchRows loads the slots of up to prefetchCount tags, and then lineCount cache lines of each row
+// prefetchRows loads the slots of up to prefetchCount tags, and then the first cache line of each row
 // that they name.
-func (t *Table) prefetchRows(tags []tag, lineCount int) {
+func (t *Table) prefetchRows(tags []tag) {
 	t.index.prefetchSlots(tags)
 	var rows [prefetchCount]row
 	rowCount := 0
@@ -44,11 +24,7 @@ func (t *Table) prefetchRows(tags []tag, lineCount int) {
 			}
 		}
 	}
-	for offset := 0; offset < lineCount*cacheLineSize; offset += cacheLineSize {
-		for _, r := range rows[:rowCount] {
-			if offset+rowAlignment <= len(r) {
-				atomic.LoadUint32((*uint32)(unsafe.Pointer(&r[offset]))) // the compiler would drop a plain load
-			}
-		}
+	for _, r := range rows[:rowCount] {
+		atomic.LoadUint32((*uint32)(unsafe.Pointer(&r[0]))) // the compiler would drop a plain load
 	}
 }

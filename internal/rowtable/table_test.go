@@ -131,7 +131,6 @@ func TestGetFindsEveryRowDuringGrowthAndCompaction(t *testing.T) {
 		for !isFinished.Load() {
 			count := keyCount.Load()
 			key := strconv.FormatInt(rand.Int64N(count+1), 10)
-			table.PrefetchKeys([][]byte{[]byte(key), []byte("temporary" + key), nil})
 			if value, exists, _ := table.Get(nil, []byte(key)); count > 0 && (!exists || !bytes.Equal(value, formatValue(key, len(value)))) {
 				t.Errorf("%s is %q (exists: %t)", key, value, exists)
 				return

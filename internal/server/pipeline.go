@@ -27,7 +27,7 @@ type pipeline struct {
 
 func newPipeline(nodeBufferedMebibytes *atomic.Int64) *pipeline {
 	return &pipeline{
-		nodeBufferedMebibytes: nodeBufferedMebibytes, reader: fiber.NewLowPriority(), writer: fiber.NewLowPriority(), replyEstimate: initialReplyEstimate,
+		nodeBufferedMebibytes: nodeBufferedMebibytes, reader: fiber.New(), writer: fiber.New(), replyEstimate: initialReplyEstimate,
 	}
 }
 

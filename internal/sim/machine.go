@@ -75,7 +75,6 @@ func (m *machine) encodeReply(operation *Operation) []byte {
 }
 
 func (m *machine) Prefetch([]byte) {}
-func (m *machine) Announce([]byte) {}
 
 func (m *machine) Checkpoint(position order.Position, metadata []byte) {
 	if position.IsBefore(m.checkpoint.Position) {
