@@ -1,0 +1,47 @@
+# Runs on real machines
+
+All machines were virtual, on shared hosts, with ring7's delays set in the network and traffic through software tunnels on their own cores. A
+client's hop to its node added about 2 ms. Machines lost from 1% to over 50% of their busy time to other guests, and that changed from minute to minute.
+
+## Faults
+
+Seven machines of 2 cores with one node each, a generator at each site, the on-sale at scale 0.01 for 330 s (0f2a930). Every key was checked:
+2.5 million operations, no wrong answer, and equal digests afterwards.
+
+| Fault | Slowest write at an unaffected site | What happened |
+| --- | --- | --- |
+| Power loss at one site, dropping unsynced writes | 574 ms | It served within a second of its restart |
+| At two sites, 0.4 s apart | 632 ms | |
+| At all seven | | Writes resumed 1.4 s after the restart |
+| Three sites cut from four, 10 s | 548 ms | The three refused, and served 2 s after the heal |
+| A one-way cut from one site to three | Under 450 ms | No command failed |
+| 5% packet loss at one site | Under 450 ms | 631 ms there; no command failed |
+| A disk of 100 operations/s | Under 450 ms | The replica stood by after 2 s and returned after the fault; no command failed |
+| A full disk | 513 ms | The node stopped with "no space left on device", and rejoined once there was room |
+| Wall clocks stepped by +3 h and -5 h at two sites, and back | Under 450 ms | No command failed |
+| A machine destroyed, and replaced by an empty one | 505 ms | Its own clients timed out; it served within a second of its start |
+
+## Scale
+
+98 machines of 8 cores for the nodes and 14 for generators (0292308), with the on-sale scaled so that each partition gets the same load.
+The figures are in `docs/performance.md`. Nothing that was measured grows with the cluster: CPU for each write, connections, memory and idle CPU a node are the same at 35,
+252 and 994 nodes, and start-up goes from 4 to 7 s.
+
+The latency target was missed: 1.26 floors at 994 nodes, and 1.17 at a quarter of that load, against 1.14 for 35 and 252 nodes on the same machines.
+The machines were 40% idle, but lost 8 to 9% of their time to other guests, and 7 to 10 of the 98 lost over 20%. A write waits for all seven replicas, so about half
+of the partitions had such a machine. The standby does not cover stalls this short. In the run that killed a site, one generator's machine was starved (lateness of 0.8 s at p99), and its timeouts say nothing about the nodes.
+
+A partition with 1,000 writes/s costs a quarter of a core at each replica, nearly all of it for flushes. So 994 nodes use eight times the CPU of 35 for the same
+total load, and a cluster should have no more partitions than its load needs.
+
+## Catching up at the full load
+
+A node that was down for 20 s needed a whole snapshot, because only 96 MiB of log, 11 s, was kept for it and a restart alone took 10 s. The limit is now an eighth of the
+row table's, 380 MiB by default (0a1572f). The snapshot itself took 49 to 107 s, depending on its source, and the log that had to follow it was gone by then;
+see [the archive](proposal-archive.md).
+
+## Wrong guesses
+
+- The first three comparisons of settings on seven machines were worthless, because one machine was starved at random times. Stolen time must be read first.
+- Taking the nearest source for a snapshot was expected to halve the transfer. It took longer, because that machine was a starved one. Only a stream that carries the later
+  checkpoints made the duration irrelevant.
