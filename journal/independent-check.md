@@ -206,9 +206,11 @@ The machine's load average was 25 to 145 on 32 cores. The four scenarios ran unl
    they held. The round `skewed-restart` now causes this in every long run. 2236d7f and 02a8eac fixed it.
    By reasoning, not by a run, a clock that is late by less than the outage plus 10 s still delays the cluster's. A restore
    elsewhere then drops tokens early, so `RESOLVE` can be wrong if that lag exceeds 30 s. No round has an outage that long.
+   e8a515c then reproduced and fixed that; see [the clock](protocol-clock.md#leaving-a-late-clock).
 9. **`clients.md` gave 32,768 as the admission queue's length**, which was 16,384. It is corrected.
 10. **Two `STALEGET`s got `-NOQUORUM` in a rolling restart**, in one of the six long runs. They were sent within 20 ms of a SIGTERM at another site, and
-    1.2 s after their site's other node had restarted. The cause is not confirmed. No fix is known at 02a8eac.
+    1.2 s after their site's other node had restarted. A restarted replica served before it was fresh enough for a stale read;
+    since ec44faf it runs such a read as a linearizable one.
 
 ### Review of changed tests since c89c766
 
