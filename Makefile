@@ -3,6 +3,8 @@ GOLANGCI_LINT ?= bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 DEMO_PORT ?= 7300
 DEMO_SCALE ?= 0.002
 DEMO_DURATION ?= 15s
+# The number of packages that are tested at the same time: one for every 8 cores, from 1 to 4.
+TEST_JOBS ?= $(shell cores=$$(nproc); echo $$((cores < 8 ? 1 : cores > 32 ? 4 : cores / 8)))
 
 .PHONY: build test mutations lint etcd-bench demo clean
 
@@ -10,10 +12,10 @@ DEMO_DURATION ?= 15s
 build:
 	go build -o bin/onetrip ./cmd/onetrip
 
-# Runs every test, one package at a time and uncached, since several packages build the binary and start clusters.
+# Runs every test uncached, TEST_JOBS packages at a time, since several packages build the binary and start clusters.
 # Pass options in TEST_FLAGS, for example TEST_FLAGS=-race.
 test:
-	go test -count=1 -p 1 $(TEST_FLAGS) ./...
+	go test -count=1 -p $(TEST_JOBS) $(TEST_FLAGS) ./...
 	go -C tools/etcd-bench test -count=1 $(TEST_FLAGS) ./...
 
 # Breaks each safety rule in a build overlay, and checks that a named test fails.
