@@ -224,3 +224,21 @@ The machine's load average was 25 to 145 on 32 cores. The four scenarios ran unl
 | The other changes to `internal/sim` and `test/faults` | Renames, shared functions and new fields. No limit, workload or seed changed |
 
 `test/promises` had no other change. Its extension keeps every earlier check and limit, but adds operations, so a seed's history differs.
+
+### Review of three later changes
+
+A fourth model, which wrote no product code, reviewed these at 5e08661.
+
+**Fault class 15 with a cache of 512 MiB (0a1572f): as strict as before.** An eighth of that cache is below the minimum, so the
+replicas retain 96 MiB, as they did before. The writes, the timing and the assertions are unchanged, and the test still requires a snapshot.
+No committed test reaches the default limit of 380 MiB. With the default cache and 600 MiB of writes in a build overlay, the test passed once, in 31 s.
+
+**Fault class 14 in `internal/clock`, from stored records (2236d7f): less strict on availability at a first start.** No assertion, tolerance or
+duration changed, but all six cases now follow an earlier run of the cluster. The old test was run on the new code in a build overlay. Its two cases
+with seven sites pass. Its four cases with a bare majority fail, all because no clock starts, and none with a wrong time. That is the
+documented rule, and it costs nothing, since founding needs every node. The change also dropped the check of a first start with three wrong clocks, which
+it did not need to. `TestFaultRow14FirstStartIgnoresWrongMinority` now checks the first start with each of the old skews. 02a8eac only adds tests.
+
+**The case "client connections" of `TestLimitFollowsEachDelay` (5166e60): no remaining behaviour lost a check.** The case set an input that the
+limiter no longer has. The other cases and their bounds are unchanged. The limit no longer reacts to a queue of client connections, so
+overload was checked from outside: `-long -secure -rounds overload -nodes-per-site 3 -duration 60s` passed once, with 194,526 operations.
