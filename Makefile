@@ -13,9 +13,10 @@ build:
 	go build -o bin/onetrip ./cmd/onetrip
 
 # Runs every test uncached, TEST_JOBS packages at a time, since several packages build the binary and start clusters.
+# On 2 cores test/faults runs one cluster at a time and takes about 10 minutes, the default -timeout of go test.
 # Pass options in TEST_FLAGS, for example TEST_FLAGS=-race.
 test:
-	go test -count=1 -p $(TEST_JOBS) $(TEST_FLAGS) ./...
+	go test -count=1 -p $(TEST_JOBS) -timeout 30m $(TEST_FLAGS) ./...
 	go -C tools/etcd-bench test -count=1 $(TEST_FLAGS) ./...
 
 # Breaks each safety rule in a build overlay, and checks that a named test fails.
