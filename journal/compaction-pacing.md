@@ -100,3 +100,10 @@ Evicting, 6 million keys (1.1 GB) in a 900 MiB cache, 200 s, side by side:
 - I expected eviction or garbage collection. The recovery after six minutes should have ruled out both.
 - Deferring a small store up to the table's limit had saved 44 bytes a write in [memory-table.md](memory-table.md). It was the cause.
 - Pebble's own deletion pacing looked sufficient. It does not end at `Close`, which would wait for it.
+
+## Small stores on a shared disk
+
+With 35 nodes of 2 million keys on one machine and one disk, the bound of half the other levels left compactions running after a preload, on a machine that has no
+capacity to spare at the full load. Nine runs of 20 s gave cold writes of 1.11, 1.12, 2.5, 2.7, 2.7, 3.6, 4.9, 5.6 and 5.9 floors (three of them also had the priority of
+[admission.md](admission.md)). With level 0 deferred up to 512 MiB instead of 64, three runs gave 1.13, 1.11 and 1.13, and each took 20 s less with its preload. Those alternated with the runs of 1.11,
+1.12 and 5.6, so the gain is in the bad cases only, and the evidence is weak. The compaction is postponed, not removed: a run of 20 s no longer contains one.

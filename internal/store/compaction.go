@@ -13,7 +13,7 @@ const (
 	// maxDeferredSublevels bounds the tables that a scan merges.
 	maxDeferredSublevels = 64
 	// deferrableBytes is the size of level 0 that is deferred however small the other levels are.
-	deferrableBytes = 64 << 20
+	deferrableBytes = 512 << 20
 	// eagerSublevels is the depth of level 0 at which it is compacted after an eviction.
 	eagerSublevels = 16
 	// minSublevels is the depth below which Pebble compacts no level 0, whatever its size.
