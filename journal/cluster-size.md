@@ -62,3 +62,8 @@ The on-sale at 86 writes a second and node, `status_interval` 5 ms. No answer wa
 A former peer's connection stays for 5 s, because closing it at once would make the writes in flight on it unknown.
 A request from the own site goes only to a local replica, so two nodes that each name the other cannot forward in a
 loop. A test with two removals in a row found that the first one's timer closed the connection of the second early.
+
+## One partition a node
+
+Two and four partitions a node took 14% and 31% more CPU than one, 19% and 54% more wide-area bytes, and 1.078 and 1.115 floors against 1.052
+(`docs/performance.md`, Settings). Each has its own flushes and messages. That rules out many small partitions that only move, and is why growth hands slots over.

@@ -242,3 +242,8 @@ it did not need to. `TestFaultRow14FirstStartIgnoresWrongMinority` now checks th
 **The case "client connections" of `TestLimitFollowsEachDelay` (5166e60): no remaining behaviour lost a check.** The case set an input that the
 limiter no longer has. The other cases and their bounds are unchanged. The limit no longer reacts to a queue of client connections, so
 overload was checked from outside: `-long -secure -rounds overload -nodes-per-site 3 -duration 60s` passed once, with 194,526 operations.
+
+## The repeat after the last fixes
+
+Seed 6 for 4 minutes, with each of the four scenarios on an 8-core machine of its own, on the code of 77000f8. All four passed, with every restore. The simulator passed
+900,000 ordinary seeds and 99,000 with moving slots on the same code.

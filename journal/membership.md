@@ -50,7 +50,19 @@ for the whole catch-up, and the old incarnation must not resume anyway.
 
 ## Measured
 
-See docs/scaling.md for the table. Growing from 5 to 8 nodes a site took 63 to 70 s at 1% of the on-sale load, nearly all
+| Change | Scale | Load average | Time | Mean / p99, floors | Error replies |
+| --- | --- | --- | --- | --- | --- |
+| 5 to 8 nodes a site | 0.01 | 106 | 63 s | 1.11 / 1.38 | 0 |
+| 5 to 8 | 0.01 | 89 | 63 s | 1.12 / 1.53 | 0 |
+| 5 to 8 | 0.01 | 195 | 70 s | 1.27 / 1.97 | 0 |
+| 5 to 8 | 0.05 | 138 | 83 s | 1.30 / 2.47 | 0 |
+| 5 to 8 | 0.05 | 114 | 82 s | 1.30 / 3.09 | 0 |
+| 5 to 8 | 0.05 | 232 | 120 s | 2.31 / 8.53 | 4,725 `-OVERLOADED`, 41 `-NOQUORUM`, 4 `-UNKNOWN` |
+| None | 0.05 | 229 | | 1.29 / 2.00 | 0 |
+| 5 to 4 | 0.01 | 99 | 45 s | 1.11 / 1.28 | 0 |
+| Replace a running site | 0.05 | 130 | 8 s of 17 | 1.22 / 1.79 | 0 |
+
+docs/scaling.md has later runs on an idle machine. Growing from 5 to 8 nodes a site took 63 to 70 s at 1% of the on-sale load, nearly all
 of it slot handover; adding the nodes and founding the partitions took 3 s. The p99 was 1.38, 1.53 and 1.97 floors, with no
 error. At 5% it was 2.47, 3.09 and 8.53 floors, the last with errors. Other jobs held the load average between 89 and 232 on
 32 cores, and a run with no change had a p99 of 2.00, so those runs do not separate the change from the machine.

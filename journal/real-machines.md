@@ -45,3 +45,11 @@ see [the archive](proposal-archive.md).
 - The first three comparisons of settings on seven machines were worthless, because one machine was starved at random times. Stolen time must be read first.
 - Taking the nearest source for a snapshot was expected to halve the transfer. It took longer, because that machine was a starved one. Only a stream that carries the later
   checkpoints made the duration irrelevant.
+- A first run of ten minutes was stopped after 7.5 to repeat it on newer code, and the repeat never started, because that code also had a new payload
+  format and refused the data. The published run is the third attempt, and the only complete one.
+
+## Overload on 35 machines, still open
+
+At four times the rates, six sites behaved as designed. In the seventh, the replica of the partition with the hottest keys stood by. Its delay then no longer
+throttled the others, so it fell behind, and its node still had to read, forward and refuse 60,000 commands a second. Commands there went unanswered for over 5 s. This was seen
+once and is not fixed. The next steps: refuse before compiling and routing while a partition sheds, and let a replica that stands by stop executing, and catch up later.
