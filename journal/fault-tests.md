@@ -92,3 +92,9 @@ Four runs on 8-core machines, of about 4.2 million checked operations each for t
 | f70fe67, 12 | Passed | 154, 154, 161, 157, 156, 162 | 22 to 33 |
 | 6bf22af, 11, with other ports | Passed | 171, 151, 173, 170, 182, 167 | 25 to 37 |
 | e17d7bb, 13 | Passed | 153, 156, 153, 165, 169, 169 | 22 to 29 |
+
+## A returned node that logged nothing for 45 s
+
+`TestNodeOfEarlierFoundingChangesNothing` failed once in CI. A node of a lost cluster learned of the conflict only from its exchange of memberships, which
+picks one of the configuration's nodes at random every 5 s. In that test four of the six are itself or removed, so about one run in fifty had no useful exchange in time.
+An operator would have waited as long. The node now logs the conflict when it drops a frame of another founding. The test is unchanged.

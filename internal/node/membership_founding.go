@@ -6,10 +6,13 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"golang.org/x/time/rate"
+
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/membership"
+	"github.com/vurelia/onetrip/internal/transport"
 )
 
 // This file founds a cluster, and selects the founding that a node without one joins. A node of a lost
@@ -27,9 +30,14 @@ func (n *node) setUpFounding() {
 	addMethod(n, methodGetFounding, func(context.Context, struct{}) (membership.FoundingID, error) {
 		return n.getMembership().Founding, nil
 	})
-	n.transport.HandleOtherFounding(func(from config.NodeID) {
-		if n.getMembership().Version == 0 {
+	conflictLogLimit := rate.Sometimes{Interval: exchangeInterval}
+	n.transport.HandleOtherFounding(func(from config.NodeID, founding transport.FoundingID) {
+		if current := n.getMembership(); current.Version == 0 {
 			n.requestMembership(from)
+		} else if current.Founding.ConflictsWith(membership.FoundingID(founding)) {
+			conflictLogLimit.Do(func() {
+				n.logger.Error("dropping a peer's messages", "peer", n.getCluster().Nodes[from].Name, "error", errOtherFounding)
+			})
 		}
 	})
 }

@@ -11,8 +11,8 @@ func (t *Transport) SetFounding(id FoundingID) { t.founding.Store(uint64(id)) }
 
 func (t *Transport) getFounding() FoundingID { return FoundingID(t.founding.Load()) }
 
-// HandleOtherFounding registers the handler that is called for each frame that is dropped for its FoundingID.
+// HandleOtherFounding registers the handler that is called with the FoundingID of each frame that is dropped for it.
 // It runs on a fiber, so it should not block.
-func (t *Transport) HandleOtherFounding(handler func(from config.NodeID)) {
+func (t *Transport) HandleOtherFounding(handler func(from config.NodeID, founding FoundingID)) {
 	t.foundingHandler = handler
 }

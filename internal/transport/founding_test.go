@@ -8,16 +8,20 @@ import (
 )
 
 func TestFramesPassOnlyWithinOneFounding(t *testing.T) {
-	drops := make(chan config.NodeID, 1)
+	type drop struct {
+		from     config.NodeID
+		founding FoundingID
+	}
+	drops := make(chan drop, 1)
 	_, receiver, sender := startPair(t, 0, func(dialer *testNode) {
-		dialer.HandleOtherFounding(func(from config.NodeID) { drops <- from })
+		dialer.HandleOtherFounding(func(from config.NodeID, founding FoundingID) { drops <- drop{from, founding} })
 	})
 	for _, test := range []struct{ sent, own FoundingID }{{1, 2}, {1, 0}, {0, 2}} {
 		sender.SetFounding(test.sent)
 		receiver.SetFounding(test.own)
 		sender.sendText(t, "other founding")
-		if from := testutil.ReceiveValue(t, drops); from != receiver.peer {
-			t.Errorf("dropped a frame from node %d; expected node %d", from, receiver.peer)
+		if dropped, expected := testutil.ReceiveValue(t, drops), (drop{receiver.peer, test.sent}); dropped != expected {
+			t.Errorf("dropped the frame %+v; expected %+v", dropped, expected)
 		}
 		sender.SetFounding(test.own)
 		sender.sendText(t, "same founding")

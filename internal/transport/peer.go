@@ -193,7 +193,7 @@ func (p *peer) deliverFrames(reader *fiber.Fiber, socket fiber.Socket) error {
 		case received.founding == t.getFounding():
 			handler(p.id, received.payload)
 		case t.foundingHandler != nil:
-			t.foundingHandler(p.id)
+			t.foundingHandler(p.id, received.founding)
 		}
 	}
 }

@@ -77,7 +77,7 @@ type Transport struct {
 	frameHandlers      [channelCount]func(from config.NodeID, payload []byte)
 	connectionHandlers []func(peer config.NodeID, isConnected bool)
 	streamHandler      func(from config.NodeID, connection net.Conn)
-	foundingHandler    func(from config.NodeID)
+	foundingHandler    func(from config.NodeID, founding FoundingID)
 
 	ctx          context.Context // ends at Close
 	cancel       context.CancelFunc
