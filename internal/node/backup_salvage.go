@@ -3,11 +3,8 @@ package node
 import (
 	"context"
 	"fmt"
-	"sync"
 
 	"github.com/vurelia/onetrip/internal/admin"
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/placement"
 )
 
@@ -16,21 +13,19 @@ func (s *dataServer) FindSurvivors(ctx context.Context, _ struct{}) ([]admin.Sur
 	if s.node.getMembership().Version == 0 { // The file's placement may omit replicas that have moved.
 		return nil, fmt.Errorf("%w: the node has not learned the cluster's membership", admin.ErrUnavailable)
 	}
-	ids := s.node.getPlacement().GetPartitionIDs()
-	survivors := make([]admin.Survivor, len(ids))
-	var mutex sync.Mutex
-	err := runForPartitions(ids, func(index int, id placement.PartitionID) error {
-		best := &survivors[index]
-		best.Partition = id
-		s.node.forEachReplicaNode(id, func(_ knowledge.Site, target config.NodeID) {
-			summary, err := callNode[snapshotSummary](ctx, s.node, target, methodInspectSnapshot, snapshotQuery{Partition: id, IsSalvage: true})
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err == nil && best.Position.IsBefore(summary.Position) {
-				best.Node, best.Position, best.KeyCount, best.Slots = s.node.getCluster().Nodes[target].Name, summary.Position, summary.KeyCount, summary.Slots
-			}
-		})
-		return ctx.Err()
+	survivors := mapConcurrently(s.node.getPlacement().GetPartitionIDs(), maxConcurrentPartitions, func(id placement.PartitionID) admin.Survivor {
+		return s.findSurvivor(ctx, id)
 	})
-	return survivors, err
+	return survivors, ctx.Err()
+}
+
+// findSurvivor prefers this site among equally advanced replicas.
+func (s *dataServer) findSurvivor(ctx context.Context, id placement.PartitionID) admin.Survivor {
+	best, targets := admin.Survivor{ReplicaName: admin.ReplicaName{Partition: id}}, s.node.listReplicaNodes(id)
+	for index, outcome := range callNodes[snapshotSummary](ctx, s.node, targets, methodInspectSnapshot, snapshotQuery{Partition: id, IsSalvage: true}) {
+		if summary := outcome.result; outcome.err == nil && best.Position.IsBefore(summary.Position) {
+			best.Node, best.Position, best.KeyCount, best.Slots = s.node.getCluster().Nodes[targets[index]].Name, summary.Position, summary.KeyCount, summary.Slots
+		}
+	}
+	return best
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/config"
@@ -90,15 +89,4 @@ func callPartition[Result any](ctx context.Context, n *node, name method, argume
 		}
 	}
 	return result, firstErr
-}
-
-// forEachReplicaNode runs call concurrently for the node of each of a partition's replicas.
-func (n *node) forEachReplicaNode(id placement.PartitionID, call func(knowledge.Site, config.NodeID)) {
-	var calls sync.WaitGroup
-	if current := n.getPlacement(); current.HasPartition(id) {
-		for site := range knowledge.Site(len(n.getCluster().Sites)) {
-			calls.Go(func() { call(site, current.GetNode(id, site)) })
-		}
-	}
-	calls.Wait()
 }

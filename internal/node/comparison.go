@@ -17,7 +17,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/machine"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/placement"
@@ -135,15 +134,16 @@ func (n *node) queryDigests(ctx context.Context, query digestQuery, epoch order.
 	sites := n.getCluster().Sites
 	query.Position = order.Position{Epoch: epoch, Timestamp: n.monitor.Now().Add(positionLead)}
 	answers := make([]digestAnswer, len(sites))
-	n.forEachReplicaNode(query.Partition, func(site knowledge.Site, target config.NodeID) {
+	copy(answers, mapConcurrently(n.getPlacement().GetReplicaNodes(query.Partition), maxConcurrentNodes, func(target config.NodeID) (answer digestAnswer) {
 		connection, err := n.openStream(ctx, target, methodComputeDigest, query)
 		if err == nil {
-			err = json.NewDecoder(connection).Decode(&answers[site])
+			err = json.NewDecoder(connection).Decode(&answer)
 		}
 		if err != nil {
-			answers[site].Error = err.Error()
+			answer.Error = err.Error()
 		}
-	})
+		return answer
+	}))
 	digests := admin.PartitionDigests{ID: int(query.Partition), Position: query.Position}
 	for site, answer := range answers {
 		if answer.Site = sites[site].Name; answer.Digest == "" && answer.Error == "" {
@@ -157,12 +157,9 @@ func (n *node) queryDigests(ctx context.Context, query digestQuery, epoch order.
 // Verify compares all rows of each partition's replicas at one position.
 func (n *node) Verify(ctx context.Context) admin.Verification {
 	ids := n.getPlacement().GetPartitionIDs()
-	verification := admin.Verification{Partitions: make([]admin.PartitionDigests, len(ids))}
-	_ = runForPartitions(ids, func(index int, id placement.PartitionID) error {
-		verification.Partitions[index] = n.verifyPartition(ctx, id)
-		return nil
-	})
-	return verification
+	return admin.Verification{Partitions: mapConcurrently(ids, maxConcurrentPartitions, func(id placement.PartitionID) admin.PartitionDigests {
+		return n.verifyPartition(ctx, id)
+	})}
 }
 
 func (n *node) verifyPartition(ctx context.Context, id placement.PartitionID) admin.PartitionDigests {
@@ -208,7 +205,6 @@ func (c *comparator) compareNextRows(ctx context.Context, record comparisonRecor
 		}
 		record.HasPassMismatch, record.Status.LastPassTime = false, record.Status.LastComparisonTime
 	}
-	c.node.forEachReplicaNode(record.Partition, func(_ knowledge.Site, target config.NodeID) {
-		_, _ = callNode[struct{}](ctx, c.node, target, methodRecordComparison, record) // The next record replaces a lost one.
-	})
+	// The next record replaces a lost one.
+	callNodes[struct{}](ctx, c.node, c.node.listReplicaNodes(record.Partition), methodRecordComparison, record)
 }

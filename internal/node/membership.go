@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/membership"
@@ -29,7 +27,6 @@ const (
 	exchangeInterval = 5 * time.Second
 	// provisionalExchangeInterval applies until the node has an agreed membership.
 	provisionalExchangeInterval = 500 * time.Millisecond
-	maxConcurrentExchanges      = 512
 )
 
 var (
@@ -166,21 +163,12 @@ func (n *node) exchangeWithMembers(ctx context.Context, v *view) map[string]erro
 }
 
 func (n *node) exchangeWithNodes(ctx context.Context, v *view, ids []config.NodeID) map[string]error {
-	var mutex sync.Mutex
 	failures := map[string]error{}
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentExchanges)
-	for _, id := range ids {
-		group.Go(func() error {
-			if err := n.exchangeMembership(ctx, id); err != nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				failures[v.cluster.Nodes[id].Name] = fmt.Errorf("node %s: %w", v.cluster.Nodes[id].Name, err)
-			}
-			return nil
-		})
+	for index, err := range mapConcurrently(ids, maxConcurrentNodes, func(id config.NodeID) error { return n.exchangeMembership(ctx, id) }) {
+		if name := v.cluster.Nodes[ids[index]].Name; err != nil {
+			failures[name] = fmt.Errorf("node %s: %w", name, err)
+		}
 	}
-	_ = group.Wait() // The errors are in failures.
 	return failures
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"sync"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/membership"
@@ -48,20 +47,12 @@ func (n *node) serveMembershipVote(_ context.Context, request membershipVote) (p
 
 // collectVotes sends vote to the acceptors of v, and returns the states of those that answer, by site.
 func (n *node) collectVotes(ctx context.Context, v *view, vote paxos.Vote) map[knowledge.Site]paxos.Acceptor {
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	states := map[knowledge.Site]paxos.Acceptor{}
-	for site := range knowledge.Site(len(v.cluster.Sites)) {
-		calls.Go(func() {
-			acceptor := v.placement.GetNode(v.membership.Partitions[0].ID, site)
-			if state, err := callNode[paxos.Acceptor](ctx, n, acceptor, methodVoteOnMembership, membershipVote{v.membership.Version, vote}); err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				states[site] = state
-			}
-		})
+	states, acceptors := map[knowledge.Site]paxos.Acceptor{}, v.placement.GetReplicaNodes(v.membership.Partitions[0].ID)
+	for site, outcome := range callNodes[paxos.Acceptor](ctx, n, acceptors, methodVoteOnMembership, membershipVote{v.membership.Version, vote}) {
+		if outcome.err == nil {
+			states[knowledge.Site(site)] = outcome.result
+		}
 	}
-	calls.Wait()
 	return states
 }
 

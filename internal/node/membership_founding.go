@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"golang.org/x/time/rate"
 
@@ -57,12 +58,25 @@ type foundingTally struct {
 	answered, supporting, conflicting knowledge.SiteSet
 }
 
-// checkSupport returns nil if more sites have the offered founding than have another or have not answered. That
-// holds for every founding with a majority of the sites, and for a new one while all other nodes are empty.
-func (t foundingTally) checkSupport(siteCount int) error {
+func (t *foundingTally) addAnswer(site knowledge.Site, founding, offered membership.FoundingID) {
+	t.answered = t.answered.With(site)
+	if founding == offered {
+		t.supporting = t.supporting.With(site)
+	} else if founding.ConflictsWith(offered) {
+		t.conflicting = t.conflicting.With(site)
+	}
+}
+
+func (t *foundingTally) hasMajority(siteCount int) bool {
+	return t.supporting.Count() >= knowledge.GetMajority(siteCount)
+}
+
+// checkSupport returns nil if a majority of the sites have the offered founding, or more than have another or
+// have not answered. The latter holds for a new founding while all other nodes are empty.
+func (t *foundingTally) checkSupport(siteCount int) error {
 	// The node that made the offer may not be among those polled.
 	supportCount, silentCount := max(t.supporting.Count(), 1), siteCount-t.answered.Count()
-	if supportCount > t.conflicting.Count()+silentCount {
+	if t.hasMajority(siteCount) || supportCount > t.conflicting.Count()+silentCount {
 		return nil
 	}
 	return fmt.Errorf("the offered founding is not adopted yet: %d sites have it, %d have another founding, and %d did not answer",
@@ -73,40 +87,26 @@ func (t foundingTally) checkSupport(siteCount int) error {
 func (n *node) pollFounding(ctx context.Context, v *view, offered membership.FoundingID) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	type answer struct {
-		site     knowledge.Site
-		founding membership.FoundingID
-		err      error
-	}
-	siteCount, callCount := len(v.cluster.Sites), 0
-	answers := make(chan answer, siteCount*maxPolledNodesPerSite)
+	siteCount := len(v.cluster.Sites)
+	var targets []config.NodeID
 	for site := range knowledge.Site(siteCount) {
 		others := slices.DeleteFunc(slices.Clone(v.placement.GetSiteNodes(site)), func(id config.NodeID) bool { return id == n.self })
-		for _, id := range others[:min(len(others), maxPolledNodesPerSite)] {
-			callCount++
-			go func() {
-				founding, err := callNode[membership.FoundingID](ctx, n, id, methodGetFounding, struct{}{})
-				answers <- answer{site, founding, err}
-			}()
-		}
+		targets = append(targets, others[:min(len(others), maxPolledNodesPerSite)]...)
 	}
-	var tally foundingTally
-	tally.answered = tally.answered.With(v.cluster.GetSite(n.self))
-	for ; callCount > 0 && tally.supporting.Count() < knowledge.GetMajority(siteCount); callCount-- {
-		received := <-answers
-		if received.err != nil {
-			continue
+	tally := foundingTally{answered: knowledge.SiteSet(0).With(v.cluster.GetSite(n.self))}
+	var mutex sync.Mutex
+	mapConcurrently(targets, maxConcurrentNodes, func(target config.NodeID) error {
+		founding, err := callNode[membership.FoundingID](ctx, n, target, methodGetFounding, struct{}{})
+		if err != nil {
+			return err
 		}
-		tally.answered = tally.answered.With(received.site)
-		if received.founding == offered {
-			tally.supporting = tally.supporting.With(received.site)
-		} else if received.founding.ConflictsWith(offered) {
-			tally.conflicting = tally.conflicting.With(received.site)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if tally.addAnswer(v.cluster.GetSite(target), founding, offered); tally.hasMajority(siteCount) {
+			cancel() // The other answers cannot change the result.
 		}
-	}
-	if tally.supporting.Count() >= knowledge.GetMajority(siteCount) {
 		return nil
-	}
+	})
 	return tally.checkSupport(siteCount)
 }
 

@@ -1,12 +1,9 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/placement"
@@ -16,35 +13,11 @@ import (
 
 // This file implements the operations of admin.Node that change the cluster.
 
-const (
-	methodSetPolicy method = "set-policy"
-
-	maxConcurrentPartitions = 256
-)
+const methodSetPolicy method = "set-policy"
 
 type policyArguments struct {
 	Partition placement.PartitionID `json:"partition"`
 	Policy    string                `json:"policy"`
-}
-
-// forEachPartition runs operation on every partition of the cluster, and returns the first error.
-func (n *node) forEachPartition(operation func(placement.PartitionID) error) error {
-	return runForPartitions(n.getPlacement().GetPartitionIDs(), func(_ int, id placement.PartitionID) error { return operation(id) })
-}
-
-// runForPartitions runs operation concurrently on each of ids, and returns the first error in their order.
-func runForPartitions(ids []placement.PartitionID, operation func(index int, id placement.PartitionID) error) error {
-	errs := make([]error, len(ids))
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentPartitions)
-	for index, id := range ids {
-		group.Go(func() error {
-			errs[index] = operation(index, id)
-			return nil
-		})
-	}
-	_ = group.Wait() // The errors are in errs.
-	return cmp.Or(errs...)
 }
 
 // Initialize founds each partition that does not exist yet, at the first site.

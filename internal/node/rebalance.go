@@ -7,9 +7,8 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/slotmap"
@@ -96,27 +95,22 @@ func (n *node) advanceRebalancing(ctx context.Context, partitions []placement.Pa
 	}
 	table := owners.mergeTables()
 	departures := slotmap.PlanDepartures(table, partitions)
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentPartitions)
 	for source, slots := range departures {
 		if owners[source] == nil {
 			return 0, fmt.Errorf("%w: slots are in partition %d, which this node does not know yet", admin.ErrUnavailable, source)
 		}
 		remaining += slots.CountSlots()
-		group.Go(func() error {
-			_, err := callPartition[struct{}](ctx, n, methodPlanDepartures, slotArguments{
-				Partition: source, Slots: slots, Revision: owners[source].Revision, BatchSize: uint16(max(1, maxFencedSlots/len(departures))),
-			})
-			return err
-		})
 	}
 	n.router.LearnSlots(table)
 	if remaining == 0 {
-		for _, member := range n.getPlacement().GetNodes() {
-			group.Go(func() error { n.exchangeHintsWith(ctx, member); return nil })
-		}
+		mapConcurrently(n.getPlacement().GetNodes(), maxConcurrentNodes, func(member config.NodeID) error { return n.exchangeHintsWith(ctx, member) })
 	}
-	return remaining, group.Wait()
+	return remaining, runForPartitions(slices.Sorted(maps.Keys(departures)), func(source placement.PartitionID) error {
+		_, err := callPartition[struct{}](ctx, n, methodPlanDepartures, slotArguments{
+			Partition: source, Slots: departures[source], Revision: owners[source].Revision, BatchSize: uint16(max(1, maxFencedSlots/len(departures))),
+		})
+		return err
+	})
 }
 
 // servePlanDepartures does nothing if the Ownership has changed since the plan was made.

@@ -186,7 +186,7 @@ func (n *node) repeatDrain(ctx context.Context, v *view, next *membership.Member
 }
 
 func (r *stepRun) forEachStepPartition(ctx context.Context, operation func(context.Context, *membership.Partition) error) error {
-	return runForPartitions(r.Partitions, func(_ int, id placement.PartitionID) error {
+	return runForPartitions(r.Partitions, func(id placement.PartitionID) error {
 		if err := operation(ctx, r.view.membership.FindPartition(id)); err != nil {
 			return fmt.Errorf("partition %d: %w", id, err)
 		}

@@ -27,6 +27,8 @@ const (
 	maxUrgentExchangeInterval = 2 * time.Second
 )
 
+var errNoFounding = fmt.Errorf("%w: the node belongs to no founding yet", admin.ErrUnavailable)
+
 // maintainSlots polls this node's replicas and its router until ctx ends.
 func (n *node) maintainSlots(ctx context.Context) {
 	ticker := time.NewTicker(slotPollInterval)
@@ -51,7 +53,7 @@ func (n *node) maintainSlots(ctx context.Context) {
 			shown, exchange.urgentInterval = current, 0
 		}
 		if member, isDue := exchange.selectMember(current, n.self); isDue {
-			running.Go(func() { n.exchangeHintsWith(ctx, member) })
+			running.Go(func() { _ = n.exchangeHintsWith(ctx, member) })
 		}
 		movers.updateMovers(ctx, n, &running)
 	}
@@ -83,22 +85,24 @@ func (e *hintExchange) selectMember(current server.Layout, self config.NodeID) (
 	return members[rand.IntN(len(members))], true
 }
 
-// exchangeHintsWith ignores a failure, since a later exchange repeats the hints.
-func (n *node) exchangeHintsWith(ctx context.Context, member config.NodeID) {
+// exchangeHintsWith may fail without harm, since a later exchange repeats the hints.
+func (n *node) exchangeHintsWith(ctx context.Context, member config.NodeID) error {
 	if n.getMembership().Version == 0 { // The answer could be from another founding.
-		return
+		return errNoFounding
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*dialTimeout)
 	defer cancel()
-	if encoded, err := callNode[[]byte](ctx, n, member, methodExchangeHints, n.router.GetSlotTable().AppendEncoding(nil)); err == nil {
-		_, _ = n.mergeHints(ctx, encoded)
+	encoded, err := callNode[[]byte](ctx, n, member, methodExchangeHints, n.router.GetSlotTable().AppendEncoding(nil))
+	if err == nil {
+		_, err = n.mergeHints(ctx, encoded)
 	}
+	return err
 }
 
 // mergeHints takes and returns an encoded table, since a fragmented one would exceed maxCallBytes as JSON.
 func (n *node) mergeHints(_ context.Context, encoded []byte) ([]byte, error) {
 	if n.getMembership().Version == 0 {
-		return nil, fmt.Errorf("%w: the node belongs to no founding yet", admin.ErrUnavailable)
+		return nil, errNoFounding
 	}
 	hints, err := slotmap.DecodeTable(encoded)
 	if err != nil {

@@ -17,20 +17,17 @@ const methodStatus method = "status"
 func (n *node) GetStatus(ctx context.Context) admin.Status {
 	cluster, ids := n.getCluster(), n.getPlacement().GetPartitionIDs()
 	own := cluster.Nodes[n.self]
-	status := admin.Status{
+	return admin.Status{
 		Cluster:    cluster.Name,
 		Node:       own.Name,
 		Site:       own.Site,
 		IsReady:    n.IsReady(),
 		Sites:      cluster.GetSiteNames(knowledge.NewFullSiteSet(len(cluster.Sites))),
 		RoundTrips: n.getRoundTrips(),
-		Partitions: make([]admin.PartitionStatus, len(ids)),
+		Partitions: mapConcurrently(ids, maxConcurrentPartitions, func(id placement.PartitionID) admin.PartitionStatus {
+			return n.getPartitionStatus(ctx, id)
+		}),
 	}
-	_ = runForPartitions(ids, func(index int, id placement.PartitionID) error {
-		status.Partitions[index] = n.getPartitionStatus(ctx, id)
-		return nil
-	})
-	return status
 }
 
 // getRoundTrips returns the measured round trips between the sites in milliseconds, with 0 for unknown.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
@@ -56,7 +55,8 @@ func (n *node) describeVoters(context.Context, struct{}) (nodeVoters, error) {
 
 // checkStop asks each node that shares a partition with the requested ones for its replicas' state.
 func (n *node) checkStop(ctx context.Context, request admin.StopCheckRequest) (admin.StopCheck, error) {
-	cluster, layout := n.getCluster(), n.getPlacement()
+	v := n.view.Load()
+	cluster, layout := v.cluster, v.placement
 	check := admin.StopCheck{Nodes: request.Nodes, Partitions: []admin.PartitionMargin{}}
 	if len(check.Nodes) == 0 {
 		check.Nodes = []string{cluster.Nodes[n.self].Name}
@@ -72,47 +72,30 @@ func (n *node) checkStop(ctx context.Context, request admin.StopCheckRequest) (a
 	slices.Sort(partitions)
 	partitions = slices.Compact(partitions)
 
-	var holders []config.NodeID
+	var targets []config.NodeID
 	for _, id := range partitions {
-		for site := range knowledge.NewFullSiteSet(len(cluster.Sites)).All() {
-			holders = append(holders, layout.GetNode(id, site))
-		}
+		targets = append(targets, layout.GetReplicaNodes(id)...)
 	}
-	states, errs := n.collectVoters(ctx, holders)
+	slices.Sort(targets)
+	targets = slices.Compact(targets)
+	outcomes := callNodes[nodeVoters](ctx, n, targets, methodDescribeVoters, struct{}{})
 	for _, id := range partitions {
 		var replicas []remainingReplica
-		for site := range knowledge.NewFullSiteSet(len(cluster.Sites)).All() {
-			holder := layout.GetNode(id, site)
-			state, exists := states[holder][id]
-			if errs[holder] != nil {
-				state.UnusableReason = fmt.Sprintf("did not answer (%v)", errs[holder])
+		for site, target := range layout.GetReplicaNodes(id) {
+			outcome := outcomes[slices.Index(targets, target)]
+			state, exists := outcome.result[id]
+			if outcome.err != nil {
+				state.UnusableReason = fmt.Sprintf("did not answer (%v)", outcome.err)
 			} else if !exists {
 				state.UnusableReason = "has no replica yet"
 			}
-			if name := cluster.Nodes[holder].Name; !slices.Contains(check.Nodes, name) {
-				replicas = append(replicas, remainingReplica{state, name, site})
+			if name := cluster.Nodes[target].Name; !slices.Contains(check.Nodes, name) {
+				replicas = append(replicas, remainingReplica{state, name, knowledge.Site(site)})
 			}
 		}
 		check.Partitions = append(check.Partitions, computeMargin(id, replicas, knowledge.GetMajority(len(cluster.Sites))))
 	}
 	return check, nil
-}
-
-// collectVoters calls each of targets once.
-func (n *node) collectVoters(ctx context.Context, targets []config.NodeID) (map[config.NodeID]nodeVoters, map[config.NodeID]error) {
-	states, errs := map[config.NodeID]nodeVoters{}, map[config.NodeID]error{}
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	for _, target := range slices.Compact(slices.Sorted(slices.Values(targets))) {
-		calls.Go(func() {
-			voters, err := callNode[nodeVoters](ctx, n, target, methodDescribeVoters, struct{}{})
-			mutex.Lock()
-			defer mutex.Unlock()
-			states[target], errs[target] = voters, err
-		})
-	}
-	calls.Wait()
-	return states, errs
 }
 
 // remainingReplica is a replica on a node that would keep running.

@@ -122,6 +122,15 @@ func (m *Map) GetNode(partition PartitionID, site knowledge.Site) config.NodeID 
 	return m.replicaNodes[partition][site]
 }
 
+// GetReplicaNodes returns the node of each site's replica of a partition, or nil if the map has no such
+// partition. The result must not be modified.
+func (m *Map) GetReplicaNodes(partition PartitionID) []config.NodeID {
+	if !m.HasPartition(partition) {
+		return nil
+	}
+	return m.replicaNodes[partition]
+}
+
 // GetPartitions returns the partitions that have a replica on node, in ascending order. The result
 // must not be modified.
 func (m *Map) GetPartitions(node config.NodeID) []PartitionID { return m.nodePartitions[node] }
