@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"strings"
 	"sync"
 	"time"
 
@@ -35,9 +33,7 @@ func (n *node) setUpBackup() {
 	server := &dataServer{node: n, scanLimiter: rate.NewLimiter(scanCostPerSecond, scanSliceCost)}
 	n.addRoutes(admin.NewDataRoutes(server)...)
 	addMethod(n, methodInspectSnapshot, server.inspectSnapshot)
-	addStreamMethod(n, methodReadRows, func(ctx context.Context, read replicaRowRead, stream io.ReadWriter) error {
-		return server.sendRows(ctx, read, stream)
-	})
+	addStreamMethod(n, methodReadRows, server.sendRows)
 	addStreamMethod(n, methodWriteRows, server.receiveChunk)
 	n.setUpComparison(server.scanLimiter)
 }
@@ -60,22 +56,22 @@ func (s *dataServer) GetTarget(context.Context, struct{}) (admin.DataTarget, err
 }
 
 // findSlotOwner returns the partition that owns slot as far as this node knows.
-func (s *dataServer) findSlotOwner(slot uint16) placement.PartitionID {
-	return s.node.router.GetSlotTable().FindRun(slot).Owner
+func (n *node) findSlotOwner(slot uint16) placement.PartitionID {
+	return n.router.GetSlotTable().FindRun(slot).Owner
 }
 
 // trySlotOwner calls attempt with the owner of slot. While that fails because the slot is moving or the hint
 // is outdated, it reads the owners and repeats the call, for up to slotMoveTimeout.
-func (s *dataServer) trySlotOwner(ctx context.Context, slot uint16, attempt func(placement.PartitionID) error) error {
+func trySlotOwner[Result any](ctx context.Context, n *node, slot uint16, attempt func(placement.PartitionID) (Result, error)) (Result, error) {
 	for deadline := time.Now().Add(slotMoveTimeout); ; {
-		id := s.findSlotOwner(slot)
-		err := attempt(id)
-		isMoving := err != nil && (strings.Contains(err.Error(), errSlotMoving.Error()) || !s.node.getPlacement().HasPartition(id))
+		id := n.findSlotOwner(slot)
+		result, err := attempt(id)
+		isMoving := errors.Is(err, errSlotMoving) || err != nil && !n.getPlacement().HasPartition(id)
 		if !isMoving || time.Now().After(deadline) || timer.SleepFor(ctx, handoverRetryDelay) != nil {
-			return err
+			return result, err
 		}
-		owners, _ := s.node.getSlotOwners(ctx) // After a failure, hints still arrive from other nodes.
-		s.node.router.LearnSlots(owners.mergeTables())
+		owners, _ := n.getSlotOwners(ctx) // After a failure, hints still arrive from other nodes.
+		n.router.LearnSlots(owners.mergeTables())
 	}
 }
 

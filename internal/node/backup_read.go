@@ -1,14 +1,12 @@
 package node
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
@@ -80,7 +78,7 @@ type replicaRowRead struct {
 func (s *dataServer) useCurrentSnapshot(ctx context.Context, id placement.PartitionID, isSalvage bool, use func(*machine.Snapshot, slotmap.Table) error) error {
 	local := s.node.getPartitions()[id]
 	if local == nil || !isSalvage && !local.IsServing() {
-		return errors.New("the replica is not serving")
+		return errNotServing
 	}
 	if !isSalvage {
 		return local.UseOwnedSnapshot(ctx, use)
@@ -113,32 +111,11 @@ func (s *dataServer) inspectSnapshot(ctx context.Context, query snapshotQuery) (
 	return summary, err
 }
 
-// tryReplicas calls attempt for the nodes of a partition's replicas until it succeeds, starting at this site.
-func (s *dataServer) tryReplicas(id placement.PartitionID, attempt func(config.NodeID) error) error {
-	var causes []string
-	for _, target := range s.node.listReplicaNodes(id) {
-		err := attempt(target)
-		if err == nil {
-			return nil
-		}
-		causes = append(causes, fmt.Sprintf("%s: %v", s.node.getCluster().Nodes[target].Name, err))
-	}
-	return fmt.Errorf("%w: no replica of partition %d can be read (%s)", admin.ErrUnavailable, id, strings.Join(causes, "; "))
-}
-
-func (s *dataServer) queryPartition(ctx context.Context, query snapshotQuery) (summary snapshotSummary, err error) {
-	err = s.tryReplicas(query.Partition, func(target config.NodeID) (err error) {
-		summary, err = callNode[snapshotSummary](ctx, s.node, target, methodInspectSnapshot, query)
-		return err
-	})
-	return summary, err
-}
-
 // CountKeys implements admin.DataServer.
 func (s *dataServer) CountKeys(ctx context.Context, _ struct{}) (int64, error) {
 	var keyCount atomic.Int64
 	err := s.node.forEachPartition(func(id placement.PartitionID) error {
-		summary, err := s.queryPartition(ctx, snapshotQuery{Partition: id})
+		summary, err := callPartition[snapshotSummary](ctx, s.node, id, methodInspectSnapshot, snapshotQuery{Partition: id})
 		keyCount.Add(summary.KeyCount)
 		return err
 	})
@@ -147,10 +124,8 @@ func (s *dataServer) CountKeys(ctx context.Context, _ struct{}) (int64, error) {
 
 // GetJobState implements admin.DataServer.
 func (s *dataServer) GetJobState(ctx context.Context, name string) ([]byte, error) {
-	var summary snapshotSummary
-	err := s.trySlotOwner(ctx, command.JobSlot, func(id placement.PartitionID) (err error) {
-		summary, err = s.queryPartition(ctx, snapshotQuery{Partition: id, JobName: name})
-		return err
+	summary, err := trySlotOwner(ctx, s.node, command.JobSlot, func(id placement.PartitionID) (snapshotSummary, error) {
+		return callPartition[snapshotSummary](ctx, s.node, id, methodInspectSnapshot, snapshotQuery{Partition: id, JobName: name})
 	})
 	return summary.JobState, err
 }
@@ -163,34 +138,24 @@ func (s *dataServer) OpenRows(ctx context.Context, read admin.RowRead) (io.Reade
 	if err := validateSpeed(read.Speed); err != nil {
 		return nil, err
 	}
-	var stream *bufio.Reader
-	openAtReplica := func(id placement.PartitionID, target config.NodeID) error {
-		connection, err := s.node.openStream(ctx, target, methodReadRows, replicaRowRead{read, id})
-		if err != nil {
-			return err
-		}
-		stream = bufio.NewReader(connection)
-		refusal, err := stream.ReadSlice('\n')
-		if err == nil && len(refusal) > 1 {
-			return errors.New(string(bytes.TrimSpace(refusal)))
-		}
-		return err
+	openAtReplica := func(id placement.PartitionID, target config.NodeID) (io.Reader, error) {
+		_, stream, err := startCall[struct{}](ctx, s.node, target, methodReadRows, replicaRowRead{read, id})
+		return stream, err
 	}
 	if read.Survivor != nil {
 		target, err := s.node.getCluster().FindNode(read.Survivor.Node)
-		if err == nil {
-			err = openAtReplica(read.Survivor.Partition, target)
+		if err != nil {
+			return nil, err
 		}
-		return stream, err
+		return openAtReplica(read.Survivor.Partition, target)
 	}
-	err := s.trySlotOwner(ctx, read.FirstSlot, func(id placement.PartitionID) error {
-		return s.tryReplicas(id, func(target config.NodeID) error { return openAtReplica(id, target) })
+	return trySlotOwner(ctx, s.node, read.FirstSlot, func(id placement.PartitionID) (io.Reader, error) {
+		return tryReplicas(s.node, id, func(target config.NodeID) (io.Reader, error) { return openAtReplica(id, target) })
 	})
-	return stream, err
 }
 
-// sendRows writes one line with the reason for a refusal, or else an empty line and a row stream.
-func (s *dataServer) sendRows(ctx context.Context, read replicaRowRead, output io.Writer) error {
+// sendRows writes a callResponse and, unless that is a refusal, a row stream.
+func (s *dataServer) sendRows(ctx context.Context, read replicaRowRead, output io.ReadWriter) error {
 	var streamErr error
 	refusal := s.useCurrentSnapshot(ctx, read.Partition, read.Survivor != nil, func(snapshot *machine.Snapshot, slots slotmap.Table) error {
 		if err := checkOwnership(slots, read.FirstSlot); err != nil {
@@ -201,13 +166,13 @@ func (s *dataServer) sendRows(ctx context.Context, read replicaRowRead, output i
 			owned.LastSlot++
 		}
 		read.SlotRange = owned
-		if _, streamErr = fmt.Fprintln(output); streamErr == nil {
+		if streamErr = writeResponse(output, struct{}{}, nil); streamErr == nil {
 			streamErr = s.streamRows(ctx, snapshot, read.RowRead, output)
 		}
 		return nil
 	})
 	if refusal != nil {
-		_, streamErr = fmt.Fprintln(output, refusal)
+		return writeResponse(output, nil, refusal)
 	}
 	return streamErr
 }

@@ -42,7 +42,7 @@ type relayedChunk struct {
 // WriteRows implements admin.DataServer. It relays the chunk to this site's replica of its first slot, if
 // that is reachable, so that the work is spread over the site and one pacer sees all writes to a partition.
 func (s *dataServer) WriteRows(ctx context.Context, write admin.RowWrite, chunk []byte, output io.Writer) error {
-	if nodes := s.node.listReplicaNodes(s.findSlotOwner(write.FirstSlot % slotmap.SlotCount)); len(nodes) > 0 && nodes[0] != s.node.self {
+	if nodes := s.node.listReplicaNodes(s.node.findSlotOwner(write.FirstSlot % slotmap.SlotCount)); len(nodes) > 0 && nodes[0] != s.node.self {
 		if connection, err := s.node.openStream(ctx, nodes[0], methodWriteRows, relayedChunk{write, int64(len(chunk))}); err == nil {
 			if _, err = connection.Write(chunk); err == nil {
 				_, err = io.Copy(output, connection)
@@ -103,7 +103,7 @@ func (s *dataServer) runOperations(ctx context.Context, operations []command.Ope
 
 // submitOperations returns the replies to operations, which it submits at the rate of their partition's pacer.
 func (s *dataServer) submitOperations(ctx context.Context, operations []command.Operation, speed float64) ([][]byte, error) {
-	stored, _ := s.writePacers.LoadOrStore(s.findSlotOwner(operations[0].Slot), newWritePacer())
+	stored, _ := s.writePacers.LoadOrStore(s.node.findSlotOwner(operations[0].Slot), newWritePacer())
 	pacer := stored.(*writePacer)
 	if err := pacer.turn.Acquire(ctx, 1); err != nil {
 		return nil, err

@@ -1,10 +1,12 @@
 package node
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"time"
 
@@ -14,11 +16,11 @@ import (
 	"github.com/vurelia/onetrip/internal/transport"
 )
 
-// A call is a request to another node over a stream of its own: one line of JSON, and then a JSON response
-// or, for a method of addStreamMethod, any exchange of bytes. This file has the caller's side.
+// A call is a request to another node over a stream of its own: one line of JSON, and then one line with a
+// callResponse or, for a method of addStreamMethod, any exchange of bytes. This file has the caller's side.
 
 const (
-	callFormatVersion = 2
+	callFormatVersion = 3
 	maxCallBytes      = 16 << 20
 	// dialTimeout bounds the opening of a stream, and so the wait for a paused or cut-off node.
 	dialTimeout = time.Second
@@ -39,7 +41,7 @@ type callRequest struct {
 type callResponse struct {
 	Result json.RawMessage `json:"result,omitempty"`
 	Error  string          `json:"error,omitempty"`
-	// Sentinel is the text of the admin error that Error wraps.
+	// Sentinel is the text of the element of callSentinels that Error wraps.
 	Sentinel string `json:"sentinel,omitempty"`
 }
 
@@ -73,23 +75,41 @@ func (n *node) openStream(ctx context.Context, target config.NodeID, name method
 	return connection, json.NewEncoder(connection).Encode(request)
 }
 
+// readLine reads a line of at most maxCallBytes, and returns the remainder of stream, which has no limit.
+func readLine(stream io.Reader) (line []byte, remainder io.Reader, err error) {
+	limited := &io.LimitedReader{R: stream, N: maxCallBytes}
+	reader := bufio.NewReader(limited)
+	line, err = reader.ReadBytes('\n')
+	limited.N = math.MaxInt64
+	return line, reader, err
+}
+
+// startCall is openStream for a method that begins with writeResponse. remainder can be read until ctx ends.
+func startCall[Result any](ctx context.Context, n *node, target config.NodeID, name method, arguments any) (result Result, remainder io.Reader, _ error) {
+	var line []byte
+	var response callResponse
+	connection, err := n.openStream(ctx, target, name, arguments)
+	if err == nil {
+		line, remainder, err = readLine(connection)
+	}
+	if err == nil {
+		err = json.Unmarshal(line, &response)
+	}
+	switch {
+	case err != nil:
+		return result, nil, fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
+	case response.Error != "":
+		return result, nil, remoteError{response.Error, response.Sentinel}
+	}
+	err = json.Unmarshal(response.Result, &result)
+	return result, remainder, err
+}
+
 // callNode runs a method of addMethod at any node, this one included.
 func callNode[Result any](ctx context.Context, n *node, target config.NodeID, name method, arguments any) (Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var result Result
-	var response callResponse
-	connection, err := n.openStream(ctx, target, name, arguments)
-	if err == nil {
-		err = json.NewDecoder(io.LimitReader(connection, maxCallBytes)).Decode(&response)
-	}
-	switch {
-	case err != nil:
-		return result, fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
-	case response.Error != "":
-		return result, remoteError{response.Error, response.Sentinel}
-	}
-	err = json.Unmarshal(response.Result, &result)
+	result, _, err := startCall[Result](ctx, n, target, name, arguments)
 	return result, err
 }
 

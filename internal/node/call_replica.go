@@ -14,6 +14,11 @@ import (
 
 // This file directs calls to the replicas of a partition.
 
+var (
+	errNoPartition = errors.New("the cluster has no partition")
+	errNotServing  = errors.New("the replica is not serving")
+)
+
 // findLocalPartition returns this node's replica of a partition.
 func (n *node) findLocalPartition(id placement.PartitionID) (*partition.Partition, error) {
 	local := n.getPartitions()[id]
@@ -48,45 +53,30 @@ func (n *node) listReplicaNodes(id placement.PartitionID) (nodes []config.NodeID
 func (n *node) findReplicaNode(id placement.PartitionID, site knowledge.Site) (config.NodeID, error) {
 	layout := n.getPlacement()
 	if !layout.HasPartition(id) {
-		return 0, fmt.Errorf("the cluster has no partition %d", id)
+		return 0, fmt.Errorf("%w %d", errNoPartition, id)
 	}
 	return layout.GetNode(id, site), nil
 }
 
-// callAnyReplica runs a method at each of listReplicaNodes until isAcceptable holds for its result. If it
-// holds for none, callAnyReplica returns the first result, or else the first error.
-func callAnyReplica[Result any](ctx context.Context, n *node, id placement.PartitionID, name method, arguments any, isAcceptable func(Result) bool) (Result, error) {
-	var first Result
-	firstErr := fmt.Errorf("the cluster has no partition %d", id)
-	for index, target := range n.listReplicaNodes(id) {
-		result, err := callNode[Result](ctx, n, target, name, arguments)
-		if err != nil {
-			err = fmt.Errorf("partition %d at %s: %w", id, n.getCluster().Nodes[target].Name, err)
-		} else if isAcceptable(result) {
-			return result, nil
-		}
-		if index == 0 || firstErr != nil && err == nil {
-			first, firstErr = result, err
-		}
+// tryReplicas calls attempt for each of listReplicaNodes until it succeeds, or fails with admin.ErrInvalid.
+// Any other error wraps admin.ErrUnavailable, and errNoPartition or the error of every attempt.
+func tryReplicas[Result any](n *node, id placement.PartitionID, attempt func(config.NodeID) (Result, error)) (none Result, _ error) {
+	targets := n.listReplicaNodes(id)
+	if len(targets) == 0 {
+		return none, fmt.Errorf("%w: %w %d", admin.ErrUnavailable, errNoPartition, id)
 	}
-	return first, firstErr
+	failure := fmt.Errorf("%w: the call failed at every replica of partition %d", admin.ErrUnavailable, id)
+	for _, target := range targets {
+		result, err := attempt(target)
+		if err == nil || errors.Is(err, admin.ErrInvalid) {
+			return result, err
+		}
+		failure = fmt.Errorf("%w; %s: %w", failure, n.getCluster().Nodes[target].Name, err)
+	}
+	return none, failure
 }
 
-// callPartition runs an idempotent method of addSlotMethod at this site's replica, or else at the first
-// other one that succeeds. An error that wraps admin.ErrInvalid is final.
-func callPartition[Result any](ctx context.Context, n *node, name method, arguments slotArguments) (result Result, firstErr error) {
-	targets := n.listReplicaNodes(arguments.Partition)
-	if len(targets) == 0 {
-		return result, fmt.Errorf("%w: the cluster has no partition %d", admin.ErrInvalid, arguments.Partition)
-	}
-	for _, target := range targets {
-		answer, err := callNode[Result](ctx, n, target, name, arguments)
-		if err == nil || errors.Is(err, admin.ErrInvalid) {
-			return answer, err
-		}
-		if firstErr == nil {
-			firstErr = fmt.Errorf("%w: %s of partition %d at %s: %w", admin.ErrUnavailable, name, arguments.Partition, n.getCluster().Nodes[target].Name, err)
-		}
-	}
-	return result, firstErr
+// callPartition is tryReplicas for an idempotent method of addMethod.
+func callPartition[Result any](ctx context.Context, n *node, id placement.PartitionID, name method, arguments any) (Result, error) {
+	return tryReplicas(n, id, func(target config.NodeID) (Result, error) { return callNode[Result](ctx, n, target, name, arguments) })
 }

@@ -1,11 +1,22 @@
 package node
 
 import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/membership"
+	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 func TestOnlyCallWithRequestIsLoggedAsFailed(t *testing.T) {
@@ -19,6 +30,60 @@ func TestOnlyCallWithRequestIsLoggedAsFailed(t *testing.T) {
 		}()
 		if n.serveCall(t.Context(), served); (output.Len() > 0) != isLogged {
 			t.Errorf("a stream that ends after %q logs %q; expected a log line: %t", input, output.String(), isLogged)
+		}
+	}
+}
+
+func TestStreamRefusalKeepsItsSentinel(t *testing.T) {
+	cluster := newCluster(t)
+	n := &node{logger: slog.New(slog.DiscardHandler), registry: registry{methods: map[method]callHandler{}}}
+	n.view.Store(&view{membership: membership.New(cluster, 1), cluster: cluster})
+	addStreamMethod(n, methodReadRows, func(_ context.Context, isOwned bool, stream io.ReadWriter) error {
+		if !isOwned {
+			return writeResponse(stream, nil, checkOwnership(nil, 7))
+		}
+		output := bufio.NewWriter(stream) // The rows arrive in the same read as the response.
+		err := writeResponse(output, struct{}{}, nil)
+		fmt.Fprint(output, "rows")
+		return errors.Join(err, output.Flush())
+	})
+	if _, _, err := startCall[struct{}](t.Context(), n, n.self, methodReadRows, false); !errors.Is(err, errSlotMoving) {
+		t.Errorf("the refusal is %v, expected errSlotMoving", err)
+	}
+	_, remainder, err := startCall[struct{}](t.Context(), n, n.self, methodReadRows, true)
+	testutil.RequireNoError(t, err)
+	if content, err := io.ReadAll(remainder); string(content) != "rows" || err != nil {
+		t.Errorf("the remainder of the stream is %q, %v; expected the rows", content, err)
+	}
+}
+
+func TestTryReplicasClassifiesFailures(t *testing.T) {
+	cluster, errOther := newCluster(t), errors.New("other")
+	n := &node{self: 1}
+	n.view.Store(&view{cluster: cluster, placement: placement.New(cluster)})
+	for name, test := range map[string]struct {
+		partition       placement.PartitionID
+		errs            [3]error // by node
+		expectedTargets []config.NodeID
+		expectedErrs    []error
+	}{
+		"failover":        {0, [3]error{errOther, errOther, nil}, []config.NodeID{1, 2}, nil},
+		"invalid request": {0, [3]error{nil, admin.ErrInvalid, nil}, []config.NodeID{1}, []error{admin.ErrInvalid}},
+		"all fail":        {0, [3]error{errOther, errOther, errSlotMoving}, []config.NodeID{1, 2, 0}, []error{admin.ErrUnavailable, errOther, errSlotMoving}},
+		"no partition":    {9, [3]error{}, nil, []error{admin.ErrUnavailable, errNoPartition}},
+	} {
+		var targets []config.NodeID
+		_, err := tryReplicas(n, test.partition, func(target config.NodeID) (struct{}, error) {
+			targets = append(targets, target)
+			return struct{}{}, test.errs[target]
+		})
+		if !slices.Equal(targets, test.expectedTargets) {
+			t.Errorf("%s: the targets are %v, expected %v", name, targets, test.expectedTargets)
+		}
+		for _, sentinel := range []error{admin.ErrInvalid, admin.ErrUnavailable, errOther, errSlotMoving, errNoPartition} {
+			if isExpected := slices.Contains(test.expectedErrs, sentinel); errors.Is(err, sentinel) != isExpected {
+				t.Errorf("%s: the error is %v; expected it to wrap %q: %t", name, err, sentinel, isExpected)
+			}
 		}
 	}
 }

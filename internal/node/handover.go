@@ -98,9 +98,9 @@ func (n *node) moveBatch(ctx context.Context, source *partition.Partition, owner
 		batch = handover.SelectBatch(snapshot, ownership.Departing, int(ownership.BatchSize))
 	}
 	destination := batch[0].Owner
-	step, err := callPartition[*command.HandoverStep](ctx, n, methodClearSlots, slotArguments{Partition: destination, Slots: batch, IsImport: !isFenced})
+	step, err := callSlotMethod[*command.HandoverStep](ctx, n, methodClearSlots, slotArguments{Partition: destination, Slots: batch, IsImport: !isFenced})
 	switch {
-	case errors.Is(err, admin.ErrInvalid) && !isFenced:
+	case !isFenced && (errors.Is(err, admin.ErrInvalid) || errors.Is(err, errNoPartition)):
 		n.logger.Warn("abandoning the handover of slots to a retired partition", "partition", ownership.Self, "destination", destination)
 		return abandonDepartures(ctx, source, destination)
 	case err != nil:
@@ -170,7 +170,7 @@ func fenceSlots(ctx context.Context, source *partition.Partition, batch slotmap.
 func (n *node) finishBatch(ctx context.Context, source *partition.Partition, batch slotArguments) error {
 	adopted := make(chan error, 1)
 	go func() {
-		_, err := callPartition[struct{}](ctx, n, methodAdoptSlots, slotArguments{Partition: batch.Slots[0].Owner, Slots: batch.Slots})
+		_, err := callSlotMethod[struct{}](ctx, n, methodAdoptSlots, slotArguments{Partition: batch.Slots[0].Owner, Slots: batch.Slots})
 		adopted <- err
 	}()
 	step, err := n.clearSlots(ctx, source, batch)

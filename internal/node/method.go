@@ -1,13 +1,11 @@
 package node
 
 import (
-	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net"
 
 	"github.com/vurelia/onetrip/internal/admin"
@@ -25,7 +23,7 @@ type bufferedConnection struct {
 }
 
 // callSentinels are the errors that keep their identity across a call.
-var callSentinels = []error{admin.ErrInvalid, admin.ErrForbidden, admin.ErrInitialized, admin.ErrUnavailable}
+var callSentinels = []error{admin.ErrInvalid, admin.ErrForbidden, admin.ErrInitialized, admin.ErrUnavailable, errSlotMoving}
 
 // addStreamMethod registers a method whose handler exchanges bytes with the caller of openStream.
 func addStreamMethod[Arguments any](n *node, name method, serve func(context.Context, Arguments, io.ReadWriter) error) {
@@ -43,30 +41,32 @@ func addMethod[Arguments, Result any](n *node, name method, serve func(context.C
 	addStreamMethod(n, name, func(ctx context.Context, arguments Arguments, stream io.ReadWriter) error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		var response callResponse
 		result, err := serve(ctx, arguments)
-		if err == nil {
-			response.Result, err = json.Marshal(result)
-		}
-		if err != nil {
-			response.Error = err.Error()
-		}
-		for _, sentinel := range callSentinels {
-			if errors.Is(err, sentinel) {
-				response.Sentinel = sentinel.Error()
-			}
-		}
-		return json.NewEncoder(stream).Encode(response)
+		return writeResponse(stream, result, err)
 	})
+}
+
+// writeResponse sends err as a callResponse, or result if err is nil.
+func writeResponse(stream io.Writer, result any, err error) error {
+	var response callResponse
+	if err == nil {
+		response.Result, err = json.Marshal(result)
+	}
+	if err != nil {
+		response.Error = err.Error()
+	}
+	for _, sentinel := range callSentinels {
+		if errors.Is(err, sentinel) {
+			response.Sentinel = sentinel.Error()
+		}
+	}
+	return json.NewEncoder(stream).Encode(response)
 }
 
 // serveCall answers one stream that another node has opened.
 func (n *node) serveCall(ctx context.Context, connection net.Conn) {
 	defer func() { _ = connection.Close() }()
-	limited := &io.LimitedReader{R: connection, N: maxCallBytes}
-	reader := bufio.NewReader(limited)
-	line, err := reader.ReadBytes('\n')
-	limited.N = math.MaxInt64 // The limit applies to the request only.
+	line, reader, err := readLine(connection)
 	var request callRequest
 	if len(line) == 0 { // The caller's handshake timed out, as it does when this node is still starting.
 		return
@@ -78,9 +78,9 @@ func (n *node) serveCall(ctx context.Context, connection net.Conn) {
 	case request.Version != callFormatVersion:
 		err = fmt.Errorf("call has format version %d; this binary reads version %d", request.Version, callFormatVersion)
 	case request.Founding.ConflictsWith(n.getMembership().Founding):
-		err = json.NewEncoder(connection).Encode(callResponse{Error: errOtherFounding.Error()})
+		err = writeResponse(connection, nil, errOtherFounding)
 	case n.methods[request.Method] == nil:
-		err = json.NewEncoder(connection).Encode(callResponse{Error: fmt.Sprintf("unknown method %q", request.Method)})
+		err = writeResponse(connection, nil, fmt.Errorf("unknown method %q", request.Method))
 	default:
 		err = n.methods[request.Method](ctx, request.Arguments, bufferedConnection{connection, reader})
 	}

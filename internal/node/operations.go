@@ -48,14 +48,10 @@ func (n *node) SetScheme(ctx context.Context, name string) error {
 	if err := synthesis.ValidateName(name); err != nil {
 		return fmt.Errorf("%w: %w", admin.ErrInvalid, err)
 	}
-	err := n.forEachPartition(func(id placement.PartitionID) error {
-		_, err := callAnyReplica(ctx, n, id, methodSetPolicy, policyArguments{id, name}, func(struct{}) bool { return true })
+	return n.forEachPartition(func(id placement.PartitionID) error {
+		_, err := callPartition[struct{}](ctx, n, id, methodSetPolicy, policyArguments{id, name})
 		return err
 	})
-	if err != nil {
-		return fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
-	}
-	return nil
 }
 
 func (n *node) serveSetPolicy(ctx context.Context, arguments policyArguments) (struct{}, error) {

@@ -61,7 +61,7 @@ func (n *node) getSlotOwners(ctx context.Context) (slotOwners, error) {
 }
 
 func (n *node) readOwnership(ctx context.Context, id placement.PartitionID) (*slotmap.Ownership, error) {
-	return callPartition[*slotmap.Ownership](ctx, n, methodReadOwnership, slotArguments{Partition: id})
+	return callSlotMethod[*slotmap.Ownership](ctx, n, methodReadOwnership, slotArguments{Partition: id})
 }
 
 func serveReadOwnership(ctx context.Context, local *partition.Partition, _ slotArguments) (*slotmap.Ownership, error) {
@@ -106,7 +106,7 @@ func (n *node) advanceRebalancing(ctx context.Context, partitions []placement.Pa
 		mapConcurrently(n.getPlacement().GetNodes(), maxConcurrentNodes, func(member config.NodeID) error { return n.exchangeHintsWith(ctx, member) })
 	}
 	return remaining, runForPartitions(slices.Sorted(maps.Keys(departures)), func(source placement.PartitionID) error {
-		_, err := callPartition[struct{}](ctx, n, methodPlanDepartures, slotArguments{
+		_, err := callSlotMethod[struct{}](ctx, n, methodPlanDepartures, slotArguments{
 			Partition: source, Slots: departures[source], Revision: owners[source].Revision, BatchSize: uint16(max(1, maxFencedSlots/len(departures))),
 		})
 		return err
@@ -135,7 +135,7 @@ func servePlanDepartures(ctx context.Context, local *partition.Partition, argume
 func (n *node) closePartition(ctx context.Context, id placement.PartitionID) error {
 	err := n.checkUnused(ctx, id)
 	if err == nil {
-		_, err = callPartition[struct{}](ctx, n, methodClose, slotArguments{Partition: id})
+		_, err = callSlotMethod[struct{}](ctx, n, methodClose, slotArguments{Partition: id})
 	}
 	if err != nil {
 		return err

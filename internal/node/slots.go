@@ -56,6 +56,11 @@ func addSlotMethod[Result any](n *node, name method, serve func(context.Context,
 	})
 }
 
+// callSlotMethod is callPartition for a method of addSlotMethod.
+func callSlotMethod[Result any](ctx context.Context, n *node, name method, arguments slotArguments) (Result, error) {
+	return callPartition[Result](ctx, n, arguments.Partition, name, arguments)
+}
+
 // foundPartition creates a partition at the first site, and reports false if it exists already. table is the
 // division of the slots in a new cluster, and nil for a partition that is added later and owns none.
 func (n *node) foundPartition(ctx context.Context, id placement.PartitionID, table slotmap.Table) (isNew bool, err error) {

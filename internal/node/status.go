@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/placement"
@@ -82,11 +83,21 @@ func convertToMilliseconds(duration time.Duration) float64 {
 // getPartitionStatus returns the status of a partition at the first replica that serves, or else at
 // the first that answers.
 func (n *node) getPartitionStatus(ctx context.Context, id placement.PartitionID) admin.PartitionStatus {
-	status, err := callAnyReplica(ctx, n, id, methodStatus, id, func(status admin.PartitionStatus) bool { return status.IsServing })
-	if err != nil {
-		return admin.PartitionStatus{ID: int(id), LiveSites: []string{}, Error: err.Error()}
+	var notServing []admin.PartitionStatus
+	status, err := tryReplicas(n, id, func(target config.NodeID) (admin.PartitionStatus, error) {
+		status, err := callNode[admin.PartitionStatus](ctx, n, target, methodStatus, id)
+		if err == nil && !status.IsServing {
+			notServing, err = append(notServing, status), errNotServing
+		}
+		return status, err
+	})
+	switch {
+	case err == nil:
+		return status
+	case len(notServing) > 0:
+		return notServing[0]
 	}
-	return status
+	return admin.PartitionStatus{ID: int(id), LiveSites: []string{}, Error: err.Error()}
 }
 
 // IsReady reports whether the node is a member that stays, and each of its active partitions serves.
