@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"net/http"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,8 +20,8 @@ func newSlotsCommand() *cobra.Command {
 	}
 	client, printReport := addAddressFlag(command), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		var slots admin.Slots
-		if err := client.Call(command.Context(), http.MethodGet, admin.SlotsPath, nil, &slots); err != nil {
+		slots, err := client.GetSlots(command.Context())
+		if err != nil {
 			return err
 		}
 		return printReport(&slots)
@@ -50,8 +49,8 @@ func newRebalanceCommand() *cobra.Command {
 			request.Partitions = append(request.Partitions, slotmap.PartitionID(id))
 		}
 		for previous := -1; ; time.Sleep(rebalancePollInterval) {
-			var progress admin.RebalanceProgress
-			if err := client.Call(command.Context(), http.MethodPost, admin.RebalancePath, request, &progress); err != nil {
+			progress, err := client.AdvanceRebalancing(command.Context(), request)
+			if err != nil {
 				return err
 			}
 			if progress.RemainingSlots != previous {

@@ -4,14 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 // fakeNode returns err from every operation that can fail.
@@ -101,6 +105,28 @@ func TestUnreadyAndStoppedNodesAreUnavailable(t *testing.T) {
 	server.Close()
 	if err := client.CheckHealth(t.Context()); !errors.Is(err, ErrUnavailable) {
 		t.Errorf("the health of a stopped node is %v", err)
+	}
+}
+
+// The kernel accepts connections for a paused process, which then never responds.
+func TestRequestToPausedNodeTimesOut(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testutil.RequireNoError(t, err)
+	defer func() { _ = listener.Close() }()
+	client, ctx := Client{Address: listener.Addr().String(), requestTimeout: 10 * time.Millisecond}, t.Context()
+	for name, sendRequest := range map[string]func() error{
+		"init":         func() error { return client.Initialize(ctx) },
+		"scheme":       func() error { return client.SetScheme(ctx, "leader") },
+		"status":       func() error { _, err := client.GetStatus(ctx); return err },
+		"safe-to-stop": func() error { _, err := client.CheckStop(ctx); return err },
+		"slots":        func() error { _, err := client.GetSlots(ctx); return err },
+		"rebalance":    func() error { _, err := client.AdvanceRebalancing(ctx, RebalanceRequest{}); return err },
+	} {
+		errs := make(chan error, 1)
+		go func() { errs <- sendRequest() }()
+		if err := testutil.ReceiveValue(t, errs); !errors.Is(err, ErrUnavailable) || !strings.Contains(err.Error(), "no response within 10ms") {
+			t.Errorf("%s: the error is %v, expected ErrUnavailable with the timeout", name, err)
+		}
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
@@ -20,6 +21,9 @@ import (
 // maxErrorBytes bounds the text of an error response. The rest is dropped.
 const maxErrorBytes = 128 << 10
 
+// defaultRequestTimeout exceeds the time of a request of callWithTimeout at a node that is not paused.
+const defaultRequestTimeout = time.Minute
+
 // clearTextRefusal is the answer of net/http to a request without TLS at an address with it.
 const clearTextRefusal = "Client sent an HTTP request to an HTTPS server"
 
@@ -28,6 +32,8 @@ type Client struct {
 	// Address has the form host:port.
 	Address string
 	security.Credentials
+	// requestTimeout defaults to defaultRequestTimeout.
+	requestTimeout time.Duration
 }
 
 // responseError is an error that a node returned. It matches the sentinel of its HTTP status.
@@ -41,7 +47,7 @@ func (e *responseError) Is(target error) bool { return errorStatuses[target] == 
 
 // GetStatus returns the cluster's status.
 func (c Client) GetStatus(ctx context.Context) (status Status, err error) {
-	err = c.Call(ctx, http.MethodGet, "/status", nil, &status)
+	err = c.callWithTimeout(ctx, http.MethodGet, "/status", nil, &status)
 	return status, err
 }
 
@@ -57,12 +63,12 @@ func (c Client) CheckReadiness(ctx context.Context) error {
 
 // Initialize founds the cluster.
 func (c Client) Initialize(ctx context.Context) error {
-	return c.Call(ctx, http.MethodPost, "/init", nil, nil)
+	return c.callWithTimeout(ctx, http.MethodPost, "/init", nil, nil)
 }
 
 // SetScheme switches every partition to the named policy, and returns once that is in force.
 func (c Client) SetScheme(ctx context.Context, name string) error {
-	return c.Call(ctx, http.MethodPost, "/scheme", schemeRequest{Name: name}, nil)
+	return c.callWithTimeout(ctx, http.MethodPost, "/scheme", schemeRequest{Name: name}, nil)
 }
 
 // Verify returns the digests of all replicas.
@@ -96,6 +102,14 @@ func (c Client) GetMetrics(ctx context.Context) (map[string]float64, error) {
 		}
 	}
 	return sums, err
+}
+
+// callWithTimeout is Call for a request whose duration does not depend on the amount of data.
+func (c Client) callWithTimeout(ctx context.Context, method, path string, body, result any) error {
+	timeout := cmp.Or(c.requestTimeout, defaultRequestTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no response within %v", timeout))
+	defer cancel()
+	return c.Call(ctx, method, path, body, result)
 }
 
 // Call sends body as JSON, or unchanged if it is an io.Reader. It decodes the response into result, or

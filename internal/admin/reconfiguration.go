@@ -14,8 +14,6 @@ import (
 const (
 	reconfigurationRetryInterval = 200 * time.Millisecond
 	waitReasonPrintInterval      = 2 * time.Second
-	// reconfigurationRequestTimeout exceeds the time of any step at a node that is not paused.
-	reconfigurationRequestTimeout = time.Minute
 )
 
 // ReconfigurationRequest asks a node for one step towards Target.
@@ -79,13 +77,11 @@ func (r *Reconfiguration) Run(ctx context.Context) (ReconfigurationProgress, err
 }
 
 func (r *Reconfiguration) requestStep(ctx context.Context, node membership.Node) (progress ReconfigurationProgress, err error) {
-	ctx, cancel := context.WithTimeout(ctx, reconfigurationRequestTimeout)
-	defer cancel()
 	client := r.Client
 	if client.Address == "" {
 		client.Address = node.Addresses.Admin
 	}
-	err = client.Call(ctx, http.MethodPost, "/reconfigure", r.ReconfigurationRequest, &progress)
+	err = client.callWithTimeout(ctx, http.MethodPost, "/reconfigure", r.ReconfigurationRequest, &progress)
 	return progress, err
 }
 

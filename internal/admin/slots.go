@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"strings"
 	"text/tabwriter"
 
@@ -37,6 +39,18 @@ type RebalanceRequest struct {
 // RebalanceProgress answers a RebalanceRequest, which the client repeats until RemainingSlots is zero.
 type RebalanceProgress struct {
 	RemainingSlots int `json:"remaining_slots"`
+}
+
+// GetSlots returns the slots of every partition.
+func (c Client) GetSlots(ctx context.Context) (slots Slots, err error) {
+	err = c.callWithTimeout(ctx, http.MethodGet, SlotsPath, nil, &slots)
+	return slots, err
+}
+
+// AdvanceRebalancing sends request once.
+func (c Client) AdvanceRebalancing(ctx context.Context, request RebalanceRequest) (progress RebalanceProgress, err error) {
+	err = c.callWithTimeout(ctx, http.MethodPost, RebalancePath, request, &progress)
+	return progress, err
 }
 
 // WriteTable writes one line for each partition.

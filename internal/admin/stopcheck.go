@@ -43,7 +43,7 @@ type UnusableReplica struct {
 // CheckStop asks what would remain if nodes stopped.
 func (c Client) CheckStop(ctx context.Context, nodes ...string) (*StopCheck, error) {
 	var check StopCheck
-	return &check, c.Call(ctx, http.MethodPost, StopCheckPath, StopCheckRequest{nodes}, &check)
+	return &check, c.callWithTimeout(ctx, http.MethodPost, StopCheckPath, StopCheckRequest{nodes}, &check)
 }
 
 // Check returns an error for each partition whose margin is below minMargin.
