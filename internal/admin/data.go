@@ -18,11 +18,14 @@ import (
 // maxRowWriteBytes bounds the body of a row write. It exceeds a full chunk plus the largest row.
 const maxRowWriteBytes = 12 << 20
 
-// The range of the multiplier of a transfer's rate limits.
-const (
-	MinSpeed = 0.1
-	MaxSpeed = 100.0
-)
+// ValidateSpeed checks the multiplier of a transfer's rate limits. Its error wraps ErrInvalid.
+func ValidateSpeed(speed float64) error {
+	const minSpeed, maxSpeed = 0.1, 100.0
+	if !(speed >= minSpeed && speed <= maxSpeed) {
+		return fmt.Errorf("%w: speed %v is outside the range from %v to %v", ErrInvalid, speed, minSpeed, maxSpeed)
+	}
+	return nil
+}
 
 // JobLifetime is how long a restore or an import can be resumed, and how long the tokens of its writes are kept.
 const JobLifetime = 24 * time.Hour

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"strings"
-	"text/tabwriter"
 
 	"github.com/vurelia/onetrip/internal/slotmap"
 )
@@ -55,8 +54,8 @@ func (c Client) AdvanceRebalancing(ctx context.Context, request RebalanceRequest
 
 // WriteTable writes one line for each partition.
 func (s *Slots) WriteTable(output io.Writer) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "PARTITION\tSLOTS\tDEPARTING\tRANGES")
+	var text strings.Builder
+	text.WriteString("PARTITION\tSLOTS\tDEPARTING\tRANGES\n")
 	for _, partition := range s.Partitions {
 		var merged slotmap.Table
 		for _, run := range partition.Owned {
@@ -66,7 +65,7 @@ func (s *Slots) WriteTable(output io.Writer) error {
 		for index, run := range merged {
 			ranges[index] = fmt.Sprintf("%d-%d", run.First, run.Last)
 		}
-		fmt.Fprintf(table, "%d\t%d\t%d\t%s\n", partition.ID, merged.CountSlots(), partition.Departing.CountSlots(), strings.Join(ranges, " "))
+		fmt.Fprintf(&text, "%d\t%d\t%d\t%s\n", partition.ID, merged.CountSlots(), partition.Departing.CountSlots(), strings.Join(ranges, " "))
 	}
-	return table.Flush()
+	return writeAligned(output, text.String())
 }

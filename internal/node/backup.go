@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -73,14 +72,6 @@ func trySlotOwner[Result any](ctx context.Context, n *node, slot uint16, attempt
 		owners, _ := n.getSlotOwners(ctx) // After a failure, hints still arrive from other nodes.
 		n.router.LearnSlots(owners.mergeTables())
 	}
-}
-
-// validateSpeed checks a multiplier of the rate limits.
-func validateSpeed(speed float64) error {
-	if !(speed >= admin.MinSpeed && speed <= admin.MaxSpeed) {
-		return fmt.Errorf("%w: speed %v is outside the range from %v to %v", admin.ErrInvalid, speed, admin.MinSpeed, admin.MaxSpeed)
-	}
-	return nil
 }
 
 // waitForCost waits until limiter admits cost, which may exceed its burst.

@@ -135,7 +135,7 @@ func (s *dataServer) OpenRows(ctx context.Context, read admin.RowRead) (io.Reade
 	if read.FirstSlot > read.LastSlot || read.LastSlot >= slotmap.SlotCount {
 		return nil, fmt.Errorf("%w: slots %d to %d are not a range below %d", admin.ErrInvalid, read.FirstSlot, read.LastSlot, slotmap.SlotCount)
 	}
-	if err := validateSpeed(read.Speed); err != nil {
+	if err := admin.ValidateSpeed(read.Speed); err != nil {
 		return nil, err
 	}
 	openAtReplica := func(id placement.PartitionID, target config.NodeID) (io.Reader, error) {

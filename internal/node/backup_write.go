@@ -60,7 +60,7 @@ func (s *dataServer) receiveChunk(ctx context.Context, relayed relayedChunk, str
 // answerChunk stores a chunk, and writes keep-alive white space and then an admin.RowWriteResult to output.
 func (s *dataServer) answerChunk(ctx context.Context, write admin.RowWrite, chunk io.Reader, output io.Writer) error {
 	operations, err := compileChunk(write, chunk, max(admin.JobLifetime, s.node.getCluster().TokenRetention))
-	if err = cmp.Or(validateSpeed(write.Speed), err); err != nil {
+	if err = cmp.Or(admin.ValidateSpeed(write.Speed), err); err != nil {
 		// A relay that fails leaves a truncated chunk, which the client may send again.
 		return json.NewEncoder(output).Encode(admin.RowWriteResult{Error: err.Error(), IsInvalid: !errors.Is(err, io.ErrUnexpectedEOF)})
 	}

@@ -35,7 +35,7 @@ type coordinator struct {
 
 // stepRun is one attempt at a step.
 type stepRun struct {
-	*coordinator
+	*node
 	*membership.Step
 	view *view
 	// failures has the members that are not known to have the membership of view.
@@ -63,7 +63,7 @@ func (c *coordinator) serveStep(ctx context.Context, request admin.Reconfigurati
 	ctx = context.WithoutCancel(ctx)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	run := stepRun{coordinator: c}
+	run := stepRun{node: c.node}
 	for run.view != c.view.Load() {
 		run.view = c.view.Load()
 		run.failures = c.exchangeWithMembers(ctx, run.view)
@@ -181,7 +181,7 @@ func (n *node) repeatDrain(ctx context.Context, v *view, next *membership.Member
 			step.Site, step.Partitions = assignment.MovingSite, append(step.Partitions, assignment.ID)
 		}
 	}
-	run := stepRun{coordinator: &coordinator{node: n}, Step: step, view: v, failures: n.exchangeWithMembers(ctx, v)}
+	run := stepRun{node: n, Step: step, view: v, failures: n.exchangeWithMembers(ctx, v)}
 	return run.runAction(ctx)
 }
 

@@ -66,7 +66,7 @@ func callSlotMethod[Result any](ctx context.Context, n *node, name method, argum
 func (n *node) foundPartition(ctx context.Context, id placement.PartitionID, table slotmap.Table) (isNew bool, err error) {
 	target, err := n.findReplicaNode(id, 0)
 	if err != nil {
-		return false, fmt.Errorf("%w: %w", admin.ErrInvalid, err)
+		return false, err
 	}
 	if isNew, err = callNode[bool](ctx, n, target, methodFound, slotArguments{Partition: id, Slots: table}); err != nil {
 		err = fmt.Errorf("partition %d at %s: %w", id, n.getCluster().Nodes[target].Name, err)

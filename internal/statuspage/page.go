@@ -30,7 +30,7 @@ type SchemeTrace struct {
 }
 
 // NewRoutes returns the routes of the page and its assets, followed by documents. It adds the
-// security headers to all of them.
+// content security policy to all of them, and disables caching.
 func NewRoutes(documents ...admin.Route) []admin.Route {
 	routes := append([]admin.Route{
 		{Pattern: "GET /{$}", Access: admin.AccessReadOnly, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -41,7 +41,6 @@ func NewRoutes(documents ...admin.Route) []admin.Route {
 	for index, route := range routes {
 		routes[index].Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set("Content-Security-Policy", contentSecurityPolicy)
-			writer.Header().Set("X-Content-Type-Options", "nosniff")
 			writer.Header().Set("Cache-Control", "no-store")
 			route.Handler.ServeHTTP(writer, request)
 		})

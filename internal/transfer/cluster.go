@@ -42,8 +42,8 @@ type cluster struct {
 }
 
 func connectCluster(ctx context.Context, options Options) (*cluster, error) {
-	if !(options.Speed >= admin.MinSpeed && options.Speed <= admin.MaxSpeed) {
-		return nil, fmt.Errorf("speed %v is outside the range from %v to %v", options.Speed, admin.MinSpeed, admin.MaxSpeed)
+	if err := admin.ValidateSpeed(options.Speed); err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, idleTimeout)
 	defer cancel()
