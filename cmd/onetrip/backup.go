@@ -11,10 +11,6 @@ import (
 	"github.com/vurelia/onetrip/internal/transfer"
 )
 
-func newBackupCommands() []*cobra.Command {
-	return []*cobra.Command{newBackupCommand(), newRestoreCommand(), newCheckBackupCommand(), newExportCommand(), newImportCommand()}
-}
-
 // addTransferFlags returns a function that returns the options in the command's flags.
 func addTransferFlags(command *cobra.Command) func() transfer.Options {
 	client := addAddressFlag(command)

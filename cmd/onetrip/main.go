@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -42,7 +41,14 @@ func newRootCommand() *cobra.Command {
 		newFaultCommand(),
 		newPlanCommand(),
 		newBenchCommand(),
+		newCheckCommand(),
+		newCertificatesCommand(),
+		newUserCommand(),
+		newBackupCommand(),
+		newRestoreCommand(),
+		newCheckBackupCommand(),
+		newExportCommand(),
+		newImportCommand(),
 	)
-	root.AddCommand(slices.Concat(newSecurityCommands(), newBackupCommands())...)
 	return root
 }

@@ -73,13 +73,3 @@ func trySlotOwner[Result any](ctx context.Context, n *node, slot uint16, attempt
 		n.router.LearnSlots(owners.mergeTables())
 	}
 }
-
-// waitForCost waits until limiter admits cost, which may exceed its burst.
-func waitForCost(ctx context.Context, limiter *rate.Limiter, cost int) error {
-	for ; cost > 0; cost -= limiter.Burst() {
-		if err := limiter.WaitN(ctx, min(cost, limiter.Burst())); err != nil {
-			return err
-		}
-	}
-	return nil
-}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -92,4 +93,43 @@ func (p *writePacer) recordAnswer(startTime, now time.Time, isFailed bool) {
 		limit *= 1.5
 	}
 	p.startRound(now, limit)
+}
+
+// A scanned row costs its size plus scanRowCost. See journal/data-transfers.md for the rate.
+const (
+	scanRowCost       = 128
+	scanCostPerSecond = 256 << 20
+	// scanSliceCost is the work between two waits for the limiter, well under a millisecond.
+	scanSliceCost = 256 << 10
+)
+
+// scanPacer charges the rows of one scan to a node's limiter.
+type scanPacer struct {
+	limiter *rate.Limiter
+	speed   float64
+	// sendKeepAlive tells the requester that the scan continues.
+	sendKeepAlive func() error
+	pendingCost   int
+}
+
+func (p *scanPacer) chargeRow(ctx context.Context, size int) error {
+	if p.pendingCost += size + scanRowCost; p.pendingCost < scanSliceCost {
+		return nil
+	}
+	cost := int(float64(p.pendingCost) / p.speed)
+	p.pendingCost = 0
+	if err := p.sendKeepAlive(); err != nil {
+		return err
+	}
+	return waitForCost(ctx, p.limiter, cost)
+}
+
+// waitForCost waits until limiter admits cost, which may exceed its burst.
+func waitForCost(ctx context.Context, limiter *rate.Limiter, cost int) error {
+	for ; cost > 0; cost -= limiter.Burst() {
+		if err := limiter.WaitN(ctx, min(cost, limiter.Burst())); err != nil {
+			return err
+		}
+	}
+	return nil
 }

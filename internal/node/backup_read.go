@@ -9,8 +9,6 @@ import (
 	"io"
 	"sync/atomic"
 
-	"golang.org/x/time/rate"
-
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/config"
@@ -25,35 +23,6 @@ const (
 	methodInspectSnapshot method = "inspect-snapshot"
 	methodReadRows        method = "read-rows"
 )
-
-// A scanned row costs its size plus scanRowCost. See journal/data-transfers.md for the rate.
-const (
-	scanRowCost       = 128
-	scanCostPerSecond = 256 << 20
-	// scanSliceCost is the work between two waits for the limiter, well under a millisecond.
-	scanSliceCost = 256 << 10
-)
-
-// scanPacer charges the rows of one scan to a node's limiter.
-type scanPacer struct {
-	limiter *rate.Limiter
-	speed   float64
-	// sendKeepAlive tells the requester that the scan continues.
-	sendKeepAlive func() error
-	pendingCost   int
-}
-
-func (p *scanPacer) chargeRow(ctx context.Context, size int) error {
-	if p.pendingCost += size + scanRowCost; p.pendingCost < scanSliceCost {
-		return nil
-	}
-	cost := int(float64(p.pendingCost) / p.speed)
-	p.pendingCost = 0
-	if err := p.sendKeepAlive(); err != nil {
-		return err
-	}
-	return waitForCost(ctx, p.limiter, cost)
-}
 
 type snapshotQuery struct {
 	IsSalvage bool                  `json:"is_salvage,omitempty"`

@@ -2,20 +2,16 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/placement"
-	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
-// This file founds partitions, and registers the calls that concern their slots.
-
-const methodFound method = "found"
+// This file registers the calls that concern a partition's slots.
 
 // slotArguments are those of every call that concerns one partition's slots.
 type slotArguments struct {
@@ -59,24 +55,4 @@ func addSlotMethod[Result any](n *node, name method, serve func(context.Context,
 // callSlotMethod is callPartition for a method of addSlotMethod.
 func callSlotMethod[Result any](ctx context.Context, n *node, name method, arguments slotArguments) (Result, error) {
 	return callPartition[Result](ctx, n, arguments.Partition, name, arguments)
-}
-
-// foundPartition creates a partition at the first site, and reports false if it exists already. table is the
-// division of the slots in a new cluster, and nil for a partition that is added later and owns none.
-func (n *node) foundPartition(ctx context.Context, id placement.PartitionID, table slotmap.Table) (isNew bool, err error) {
-	target, err := n.findReplicaNode(id, 0)
-	if err != nil {
-		return false, err
-	}
-	if isNew, err = callNode[bool](ctx, n, target, methodFound, slotArguments{Partition: id, Slots: table}); err != nil {
-		err = fmt.Errorf("partition %d at %s: %w", id, n.getCluster().Nodes[target].Name, err)
-	}
-	return isNew, err
-}
-
-func serveFound(ctx context.Context, local *partition.Partition, arguments slotArguments) (isNew bool, err error) {
-	if err = local.Found(ctx, arguments.Slots); errors.Is(err, replica.ErrFounded) {
-		return false, nil
-	}
-	return err == nil, err
 }

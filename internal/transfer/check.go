@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -23,6 +24,16 @@ type storedBackup struct {
 	directory string
 	// hasRefunds, set by checkFiles, marks the slots in which a key has a refund.
 	hasRefunds [slotmap.SlotCount]bool
+}
+
+// scanFile visits the rows of one of the backup's files.
+func (b *storedBackup) scanFile(listed backupFile, visit func(command.Row) error) error {
+	file, err := os.Open(getPartPath(b.directory, listed.FirstSlot))
+	if err != nil {
+		return err
+	}
+	_, err = scanPart(file, visit)
+	return cmp.Or(err, file.Close())
 }
 
 // CheckBackup reads a whole backup, and refuses one that is incomplete, damaged or in an unknown format.

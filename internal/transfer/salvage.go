@@ -1,11 +1,9 @@
 package transfer
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
@@ -111,14 +109,4 @@ func (b *storedBackup) copyRows(slots rowstream.SlotRange, output io.Writer) err
 		}
 	}
 	return writer.Close()
-}
-
-// scanFile visits the rows of one of the backup's files.
-func (b *storedBackup) scanFile(listed backupFile, visit func(command.Row) error) error {
-	file, err := os.Open(getPartPath(b.directory, listed.FirstSlot))
-	if err != nil {
-		return err
-	}
-	_, err = scanPart(file, visit)
-	return cmp.Or(err, file.Close())
 }

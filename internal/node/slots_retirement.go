@@ -1,0 +1,53 @@
+package node
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/partition"
+	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/slotmap"
+)
+
+// This file closes a partition whose slots have all moved.
+
+const methodClose method = "close"
+
+// closePartition returns nil once the partition owns no slot and never will, so that it can be deleted.
+// It is idempotent. A failure can leave the partition closed, if a handover to it was planned meanwhile.
+func (n *node) closePartition(ctx context.Context, id placement.PartitionID) error {
+	err := n.checkUnused(ctx, id)
+	if err == nil {
+		_, err = callSlotMethod[struct{}](ctx, n, methodClose, slotArguments{Partition: id})
+	}
+	if err != nil {
+		return err
+	}
+	return n.checkUnused(ctx, id)
+}
+
+// checkUnused reads the sources of handovers before the partition itself, since a handover ends in that order.
+func (n *node) checkUnused(ctx context.Context, id placement.PartitionID) error {
+	owners, err := n.getSlotOwners(ctx)
+	if err != nil {
+		return err
+	}
+	for source, ownership := range owners {
+		if len(ownership.Departing.SelectOwner(id)) > 0 {
+			return fmt.Errorf("%w: partition %d is handing slots over to partition %d", admin.ErrUnavailable, source, id)
+		}
+	}
+	own, err := n.readOwnership(ctx, id)
+	if err == nil && (len(own.Departing) > 0 || len(own.GetOwnedSlots()) > 0 || len(owners.mergeTables().Merge(own.Table).SelectOwner(id)) > 0) {
+		err = fmt.Errorf("%w: partition %d still has slots", admin.ErrUnavailable, id)
+	}
+	return err
+}
+
+func serveClose(ctx context.Context, local *partition.Partition, _ slotArguments) (struct{}, error) {
+	return struct{}{}, settleOwnership(ctx, local, func(o *slotmap.Ownership) (isChanged bool, _ error) {
+		isChanged, o.IsClosed = !o.IsClosed, true
+		return isChanged, nil
+	})
+}
