@@ -23,7 +23,7 @@ func addAddressFlag(command *cobra.Command) *admin.Client {
 	return client
 }
 
-// report is a command's result, in a form for people and one for programs.
+// report is a command's result, which is printed as a table or as JSON.
 type report interface {
 	WriteTable(output io.Writer) error
 }

@@ -101,7 +101,7 @@ type DataServer interface {
 	WriteRows(ctx context.Context, write RowWrite, stream []byte, output io.Writer) error
 }
 
-// NewDataRoutes returns the routes of server. All need the admin right, because they expose every value and token.
+// NewDataRoutes returns the routes of server. All require AccessAdmin, because they expose every value and token.
 func NewDataRoutes(server DataServer) []Route {
 	readRows := func(writer http.ResponseWriter, request *http.Request) {
 		var read RowRead

@@ -10,7 +10,7 @@ import (
 	"net/url"
 )
 
-// Access is the least right that a route needs.
+// Access is the least privilege that a route requires.
 type Access uint8
 
 // The access levels. The zero value is the strictest.

@@ -31,7 +31,7 @@ type PartitionSlots struct {
 
 // RebalanceRequest asks for equal shares of the slots.
 type RebalanceRequest struct {
-	// Partitions get the shares, and all others none. Nil stands for every partition.
+	// Partitions get the shares, and all others none. Nil selects every partition.
 	Partitions []slotmap.PartitionID `json:"partitions"`
 }
 

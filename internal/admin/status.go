@@ -29,7 +29,7 @@ type PartitionStatus struct {
 	LiveSites []string    `json:"live_sites"`
 	Policy    string      `json:"policy"`
 	Reason    string      `json:"reason"`
-	// IsFallback is set while an any-majority scheme stands in after a change of the live sites.
+	// IsFallback is set while an any-majority scheme is the fallback after a change of the live sites.
 	IsFallback   bool    `json:"fallback"`
 	Node         string  `json:"node"`
 	IsServing    bool    `json:"serving"`
@@ -41,7 +41,7 @@ type PartitionStatus struct {
 	Error            string           `json:"error,omitempty"`
 }
 
-// WriteTable writes the status for people.
+// WriteTable writes the status as aligned text.
 func (s *Status) WriteTable(output io.Writer) error {
 	var text strings.Builder
 	health := "ready"

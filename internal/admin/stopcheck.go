@@ -12,7 +12,7 @@ import (
 // StopCheckPath is the path of the route that takes a StopCheckRequest and returns a StopCheck.
 const StopCheckPath = "/safe-to-stop"
 
-// StopCheckRequest names the nodes that would stop together. No name stands for the answering node.
+// StopCheckRequest names the nodes that would stop together. It defaults to the answering node.
 type StopCheckRequest struct {
 	Nodes []string `json:"nodes"`
 }
@@ -58,7 +58,7 @@ func (s *StopCheck) Check(minMargin int) error {
 	return errors.Join(errs...)
 }
 
-// WriteTable writes the check for people.
+// WriteTable writes the check as aligned text.
 func (s *StopCheck) WriteTable(output io.Writer) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "Without %s:\n\nPartition\tCaught-up voters\tMargin\tNot counted\n", strings.Join(s.Nodes, ", "))

@@ -123,7 +123,7 @@ type resource struct{ kind, host, value string }
 func (c *Cluster) validateNode(errs *errorList, index int, owners map[resource]string) {
 	node := &c.Nodes[index]
 	getPath := func(key string) string { return formatPath("node", index, key) }
-	reserve := func(key, value string, reserved resource) {
+	reserveResource := func(key, value string, reserved resource) {
 		if owner, exists := owners[reserved]; exists {
 			errs.addError(getPath(key), "duplicate %s %q, also used by %s", reserved.kind, value, owner)
 			return
@@ -131,7 +131,7 @@ func (c *Cluster) validateNode(errs *errorList, index int, owners map[resource]s
 		owners[reserved] = getPath(key)
 	}
 	validateName(errs, getPath("name"), node.Name)
-	reserve("name", node.Name, resource{kind: "node name", value: node.Name})
+	reserveResource("name", node.Name, resource{kind: "node name", value: node.Name})
 	if _, err := c.FindSite(node.Site); err != nil {
 		errs.addError(getPath("site"), "%q is not the name of a [[site]]", node.Site)
 	}
@@ -145,9 +145,9 @@ func (c *Cluster) validateNode(errs *errorList, index int, owners map[resource]s
 		case net.ParseIP(host).IsUnspecified():
 			errs.addError(getPath(key), "others cannot connect to %q; set %s_listen_address to it, and %s to the node's host", current.address, current.kind, key)
 		case IsLoopbackHost(host):
-			reserve(key, current.address, resource{kind: "address", host: machine + " " + host, value: strconv.Itoa(port)})
+			reserveResource(key, current.address, resource{kind: "address", host: machine + " " + host, value: strconv.Itoa(port)})
 		default:
-			reserve(key, current.address, resource{kind: "address", host: host, value: strconv.Itoa(port)})
+			reserveResource(key, current.address, resource{kind: "address", host: host, value: strconv.Itoa(port)})
 		}
 		key, address := current.getListenSetting()
 		switch host, port, err := parseAddress(address); {
@@ -156,13 +156,13 @@ func (c *Cluster) validateNode(errs *errorList, index int, owners map[resource]s
 		case err != nil:
 			errs.addError(getPath(key), "%v", err)
 		default:
-			reserve(key, address, resource{kind: "listen address", host: machine + " " + host, value: strconv.Itoa(port)})
+			reserveResource(key, address, resource{kind: "listen address", host: machine + " " + host, value: strconv.Itoa(port)})
 		}
 	}
 	if node.DataDirectory == "" {
 		errs.addError(getPath("data_directory"), "a value is required")
 	}
-	reserve("data_directory", node.DataDirectory, resource{kind: "directory", host: machine, value: filepath.Clean(node.DataDirectory)})
+	reserveResource("data_directory", node.DataDirectory, resource{kind: "directory", host: machine, value: filepath.Clean(node.DataDirectory)})
 }
 
 func validateName(errs *errorList, path, name string) {

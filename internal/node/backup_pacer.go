@@ -22,15 +22,15 @@ const (
 	roundLength = 50 * time.Millisecond
 	// A round is congested if its mean latency exceeds the lowest so far by a tenth, and by minQueueDelay.
 	minQueueDelay = 10 * time.Millisecond
-	// pacerLifetime is the pause after which a pacer forgets its rate and its latency.
+	// pacerLifetime is the pause after which a pacer resets its rate and its latency.
 	pacerLifetime = 5 * time.Second
 )
 
 // writePacer sets the rate of row writes to one partition from their latency. They wait in the same
 // queues as clients' writes, so the rate falls when a processor, disk or link starts to delay those.
 type writePacer struct {
-	// turn admits one chunk at a time to limiter, in order of arrival.
-	turn    *semaphore.Weighted
+	// permit admits one chunk at a time to limiter, in order of arrival.
+	permit  *semaphore.Weighted
 	limiter *rate.Limiter
 
 	mutex        sync.Mutex
@@ -42,7 +42,7 @@ type writePacer struct {
 }
 
 func newWritePacer() *writePacer {
-	return &writePacer{turn: semaphore.NewWeighted(1), limiter: rate.NewLimiter(initialWriteRate, writeBurstCost)}
+	return &writePacer{permit: semaphore.NewWeighted(1), limiter: rate.NewLimiter(initialWriteRate, writeBurstCost)}
 }
 
 // resetIfIdle precedes each chunk.

@@ -105,7 +105,7 @@ func (s *dataServer) runOperations(ctx context.Context, operations []command.Ope
 func (s *dataServer) submitOperations(ctx context.Context, operations []command.Operation, speed float64) ([][]byte, error) {
 	stored, _ := s.writePacers.LoadOrStore(s.node.findSlotOwner(operations[0].Slot), newWritePacer())
 	pacer := stored.(*writePacer)
-	if err := pacer.turn.Acquire(ctx, 1); err != nil {
+	if err := pacer.permit.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	pacer.resetIfIdle(time.Now())
@@ -127,7 +127,7 @@ func (s *dataServer) submitOperations(ctx context.Context, operations []command.
 			err, pendingCost = waitForCost(ctx, pacer.limiter, int(float64(pendingCost)/speed)), 0
 		}
 	}
-	pacer.turn.Release(1)
+	pacer.permit.Release(1)
 	if err != nil {
 		return nil, err
 	}

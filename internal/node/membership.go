@@ -191,7 +191,7 @@ func (n *node) followMembership(ctx context.Context) {
 		case peer = <-n.newerPeers:
 		case <-time.After(delay):
 			if delay == exchangeInterval {
-				n.forgetStoppedNodes(ctx)
+				n.removeStoppedNodes(ctx)
 			}
 		}
 		if err := n.exchangeMembership(ctx, peer); err != nil && !errors.Is(err, admin.ErrUnavailable) {
@@ -204,8 +204,9 @@ func (n *node) followMembership(ctx context.Context) {
 	}
 }
 
-// forgetStoppedNodes drops the leaving nodes that no longer answer. The nodes of the first partition do that.
-func (n *node) forgetStoppedNodes(ctx context.Context) {
+// removeStoppedNodes removes from the membership the leaving nodes that no longer answer. Only the nodes
+// of the first partition do that.
+func (n *node) removeStoppedNodes(ctx context.Context) {
 	v := n.view.Load()
 	if v.placement.GetNode(v.membership.Partitions[0].ID, v.cluster.GetSite(n.self)) != n.self {
 		return

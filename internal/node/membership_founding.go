@@ -75,12 +75,12 @@ func (t *foundingTally) hasMajority(siteCount int) bool {
 // have not answered. The latter holds for a new founding while all other nodes are empty.
 func (t *foundingTally) checkSupport(siteCount int) error {
 	// The node that made the offer may not be among those polled.
-	supportCount, silentCount := max(t.supporting.Count(), 1), siteCount-t.answered.Count()
-	if t.hasMajority(siteCount) || supportCount > t.conflicting.Count()+silentCount {
+	supportCount, unansweredCount := max(t.supporting.Count(), 1), siteCount-t.answered.Count()
+	if t.hasMajority(siteCount) || supportCount > t.conflicting.Count()+unansweredCount {
 		return nil
 	}
 	return fmt.Errorf("the offered founding is not adopted yet: %d sites have it, %d have another founding, and %d did not answer",
-		supportCount, t.conflicting.Count(), silentCount)
+		supportCount, t.conflicting.Count(), unansweredCount)
 }
 
 // pollFounding asks nodes of every site for their founding, and returns nil if this node may join offered.

@@ -97,7 +97,7 @@ func (r *stepRun) checkCoordinator(target *membership.Target) error {
 	if current.Version == 0 || current.FindNode(name) == nil {
 		return fmt.Errorf("%w: node %q is not a member of an initialized cluster", admin.ErrUnavailable, name)
 	}
-	// A node that is cut off may have an old membership, which must not pass for the result.
+	// A node that is cut off may have an old membership, which must not be reported as the result.
 	acceptors := current.Partitions[0].Nodes
 	if r.countConfirmedNodes(acceptors) < knowledge.GetMajority(len(acceptors)) {
 		return fmt.Errorf("%w: node %q reaches no majority of the nodes %q", admin.ErrUnavailable, name, acceptors)
@@ -206,7 +206,7 @@ func (r *stepRun) getServingSites(ctx context.Context, p *membership.Partition) 
 	return serving
 }
 
-// checkRedundancy lets a replica that is out already move whenever the others are a majority.
+// checkRedundancy lets a replica that does not serve move whenever the others are a majority.
 func (r *stepRun) checkRedundancy(ctx context.Context, p *membership.Partition) error {
 	serving, requiredCount := r.getServingSites(ctx, p), knowledge.GetMajority(len(p.Nodes))
 	if serving.Has(r.Site) {
@@ -226,7 +226,7 @@ func (r *stepRun) drainReplica(ctx context.Context, p *membership.Partition) err
 	return err
 }
 
-// confirmFence ensures that the old replica, and those that may still listen to it, are no majority.
+// confirmFence ensures that the old replica, and those that may still accept its messages, are no majority.
 func (r *stepRun) confirmFence(_ context.Context, p *membership.Partition) error {
 	others := slices.Concat(p.Nodes[:r.Site], p.Nodes[r.Site+1:])
 	if r.countConfirmedNodes(others) < knowledge.GetMajority(len(p.Nodes)) {

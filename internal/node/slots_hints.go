@@ -19,7 +19,7 @@ import (
 const (
 	methodExchangeHints method = "exchange-hints"
 
-	// slotPollInterval is how often the node looks at the Ownership of its own replicas.
+	// slotPollInterval is how often the node polls the Ownership of its own replicas.
 	slotPollInterval = 100 * time.Millisecond
 	// A node exchanges hints with a random member every maxExchangeInterval. While a hint is missing or
 	// names an unknown partition, the interval starts at slotPollInterval and grows to maxUrgentExchangeInterval.
@@ -35,7 +35,7 @@ func (n *node) maintainSlots(ctx context.Context) {
 	defer ticker.Stop()
 	var running sync.WaitGroup
 	defer running.Wait()
-	var shown server.Layout
+	var published server.Layout
 	movers, exchange := handoverSupervisor{}, hintExchange{startedAt: time.Now()}
 	for {
 		select {
@@ -48,9 +48,9 @@ func (n *node) maintainSlots(ctx context.Context) {
 			n.router.LearnSlots(local.GetStatus().SlotTable)
 		}
 		current := server.Layout{Placement: n.getPlacement(), Slots: n.router.GetSlotTable(), Unserved: n.router.ListInterruptedPartitions()}
-		if current.Cluster = n.getCluster(); !current.IsEqual(shown) {
+		if current.Cluster = n.getCluster(); !current.IsEqual(published) {
 			n.server.Reconfigure(current)
-			shown, exchange.urgentInterval = current, 0
+			published, exchange.urgentInterval = current, 0
 		}
 		if member, isDue := exchange.selectMember(current, n.self); isDue {
 			running.Go(func() { _ = n.exchangeHintsWith(ctx, member) })

@@ -23,7 +23,7 @@ func TestMarginCountsOnlyVotersThatReachAMajority(t *testing.T) {
 			replicas = append(replicas, remainingReplica{voterState: state, site: knowledge.Site(site)})
 		}
 		if margin := computeMargin(0, replicas, 3); margin.Margin != testCase.expectedMargin || len(margin.Voters)+len(margin.Unusable) != 4 {
-			t.Errorf("%s: got %+v, expected a margin of %d", name, margin, testCase.expectedMargin)
+			t.Errorf("%s: the result is %+v, expected a margin of %d", name, margin, testCase.expectedMargin)
 		}
 	}
 }

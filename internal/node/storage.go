@@ -32,7 +32,7 @@ const (
 	storeFormat = "partition-%d"
 )
 
-// dropRecord voids a partition's earlier log records. No replica's record has the format version 0.
+// dropRecord invalidates a partition's earlier log records. No replica's record has the format version 0.
 var dropRecord = []byte{0}
 
 // storage is a node's data directory.
@@ -123,7 +123,7 @@ func (s *storage) listPartitions() ([]placement.PartitionID, error) {
 	return ids, err
 }
 
-// dropRecords voids the log records of a partition whose replica does not run.
+// dropRecords invalidates the log records of a partition whose replica does not run.
 func (s *storage) dropRecords(id placement.PartitionID) error {
 	if _, hasRecords := s.records[id]; !hasRecords {
 		return nil

@@ -1,4 +1,4 @@
-// Package rowstream is the format in which rows travel between nodes and tools, and lie in a backup.
+// Package rowstream is the format in which rows are sent between nodes and tools, and stored in a backup.
 //
 // A stream is the magic, a version byte, a range of hash slots, rows, an end marker and a CRC-32C of
 // everything before it. A row is the varint lengths of its storage key and value, then their bytes.
@@ -21,7 +21,7 @@ const (
 	magic      = "onetrip-rows"
 	version    = 1
 	headerSize = len(magic) + 1 + 2*2
-	// No storage key is as short as the markers, which take the place of its length.
+	// No storage key is as short as the markers, which replace its length.
 	markerEnd       = 0
 	markerKeepAlive = 1
 	// maxRowBytes exceeds the size of the largest row, a token with the largest reply.

@@ -12,7 +12,7 @@ import (
 const (
 	// roundInterval is the least time between two rounds of calls, however many pages are open.
 	roundInterval = 1900 * time.Millisecond
-	// maxCallsPerSite bounds a round. A larger site is covered in turns.
+	// maxCallsPerSite bounds a round. A larger site is polled round-robin.
 	maxCallsPerSite = 5
 	reportTimeout   = 2 * time.Second
 	// maxRoundGap is the pause between two rounds after which the earlier reports are discarded.
@@ -38,7 +38,7 @@ type Layout struct {
 	Partitions []placement.PartitionID
 }
 
-// Poller collects the nodes' reports on demand, and calls nobody while no page is open. It is safe for
+// Poller collects the nodes' reports on demand, and makes no call while no page is open. It is safe for
 // concurrent use.
 type Poller struct {
 	// FetchReport calls the named node.

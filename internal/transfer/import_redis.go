@@ -192,7 +192,7 @@ func rejectOtherTypes(ctx context.Context, shard *redis.Client, names []string, 
 
 // fetchStrings passes to sink the values and deadlines of those keys that still exist.
 func (s *redisSource) fetchStrings(ctx context.Context, shard *redis.Client, names []string, sink *importSink) error {
-	const isAbsent, isPersistent = -2, -1
+	const deadlineAbsent, deadlinePersistent = -2, -1
 	deadlineCommand, deadlineBase := "PEXPIRETIME", int64(0)
 	if s.hasRelativeDeadlines {
 		deadlineCommand, deadlineBase = "PTTL", time.Now().UnixMilli()
@@ -206,13 +206,13 @@ func (s *redisSource) fetchStrings(ctx context.Context, shard *redis.Client, nam
 	for index, name := range names {
 		value, err := values[index].Bytes()
 		deadline, deadlineErr := deadlines[index].Int64()
-		if errors.Is(err, redis.Nil) || deadline == isAbsent {
+		if errors.Is(err, redis.Nil) || deadline == deadlineAbsent {
 			continue
 		}
 		if err = cmp.Or(err, deadlineErr); err != nil {
 			return fmt.Errorf("%s: %w", formatKeyLocation(name), err)
 		}
-		if deadline == isPersistent {
+		if deadline == deadlinePersistent {
 			deadline = 0
 		} else {
 			deadline += deadlineBase

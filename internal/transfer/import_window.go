@@ -37,7 +37,7 @@ type importSink struct {
 	window
 	entries    []importEntry
 	cost       int
-	now        int64 // milliseconds; the same in every run, so that the windows are
+	now        int64 // milliseconds; the same in every run, so that the windows are identical
 	maxCost    int
 	rejections io.Writer
 	windows    chan<- window
