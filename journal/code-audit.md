@@ -25,3 +25,23 @@ packages, nothing checked its claim that imports go one way, and several utility
   `make mutations` must be run after a change of the core.
 - `admission` meant both the limit on work in flight and the position from which a new incarnation may vote.
   The latter is `getJoinPosition` now.
+
+## Second pass: `node`, and the packages beside the write path
+
+A model read every file other than tests in `node`, `admin`, `membership`, `placement`, `handover`, `transfer`, `rowstream`,
+`security`, `config`, `statuspage` (its scripts too), `telemetry` and `cmd/onetrip`.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Three loops for failover between replicas | One loop with a predicate for the result, or one with a callback | The callback, `tryReplicas`. Only the status needs a predicate, and it expresses that as an error. The final error wraps the error of every replica; two of the loops had kept only the first. |
+| The error for an unknown partition | `ErrInvalid`, as the slot calls had it, or `ErrUnavailable`, as the backup had it | `ErrUnavailable` with `errNoPartition`. A transfer does not retry `ErrInvalid`, so a retirement would have ended a backup. The handover, which abandons a retired destination, tests for `errNoPartition`. |
+| Eight concurrent fan-outs | An iterator in order of completion, or a slice in order of input | The slice, `mapConcurrently`, which needs no mutex at the caller. Only `pollFounding` ends early, and it cancels its context. The drain keeps its own group, because it must have no limit. |
+| `errSlotMoving`, recognized by its text | A second format for the row stream's refusal, or the response of an ordinary call | The ordinary response, followed by the rows. Calls are version 3. |
+
+- Without TLS, `init`, `status`, `safe-to-stop`, `scheme` and `slots` never returned from a paused node, even with
+  `--timeout` or `--wait`. Only `reconfigure` had a timeout for a request, and they share it now.
+  `TestRequestToPausedNodeTimesOut` failed before. `verify` still has none, since the node sends nothing until its scan ends.
+- The stop check loaded the cluster before the placement, so a change of membership between the two loads could
+  index a node that the cluster lacked. It was found by reading, and has no test. The check uses one view now.
+- `deadcode ./cmd/...` found nothing in these packages, and the duplicate search listed only idioms such as ticker loops. The
+  real copies were again shorter or spelled differently: the range of `--speed`, a `tabwriter` and a response header.
