@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/vurelia/onetrip/internal/command"
@@ -18,8 +19,9 @@ const (
 )
 
 type receivedMessage struct {
-	from    knowledge.Site
-	message *replica.Message
+	from      knowledge.Site
+	message   *replica.Message
+	byteCount int
 }
 
 // inputs is one batch of work for the loop.
@@ -87,12 +89,24 @@ func (i *inbox) finishStep(isDeferring bool, capacity int) {
 	}
 }
 
-// swapInputs replaces batch, which the loop has processed, with the queued inputs.
-func (i *inbox) swapInputs(batch *inputs) {
+// swapInputs replaces batch, which the loop has processed, with the queued inputs. The messages that start
+// after the first maxMessageBytes stay queued, and the result reports whether there are any.
+func (i *inbox) swapInputs(batch *inputs, maxMessageBytes int) (hasRemainder bool) {
 	clear(batch.messages)
 	clear(batch.submissions)
 	emptied := inputs{messages: batch.messages[:0], submissions: batch.submissions[:0]}
 	i.mutex.Lock()
 	*batch, i.queued, i.isDeferring = i.queued, emptied, true
+	takenCount := 0
+	for byteCount := 0; takenCount < len(batch.messages) && byteCount < maxMessageBytes; takenCount++ {
+		byteCount += batch.messages[takenCount].byteCount
+	}
+	i.queued.messages = append(i.queued.messages, batch.messages[takenCount:]...)
+	batch.messages = slices.Delete(batch.messages, takenCount, len(batch.messages))
+	hasRemainder = len(i.queued.messages) > 0
 	i.mutex.Unlock()
+	if hasRemainder {
+		i.wakeLoop()
+	}
+	return hasRemainder
 }

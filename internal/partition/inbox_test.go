@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
@@ -15,12 +16,12 @@ func TestInboxBoundsItsQueues(t *testing.T) {
 		}
 	}
 	var batch inputs
-	queue.swapInputs(&batch)
+	queue.swapInputs(&batch, maxCatchUpStepBytes)
 	if len(batch.messages) != maxQueuedMessages || len(batch.submissions) != maxQueuedSubmissions {
 		t.Errorf("the batch has %d messages and %d submissions", len(batch.messages), len(batch.submissions))
 	}
 	queue.addSubmission(submission{})
-	if queue.swapInputs(&batch); len(batch.messages) != 0 || len(batch.submissions) != 1 {
+	if queue.swapInputs(&batch, maxCatchUpStepBytes); len(batch.messages) != 0 || len(batch.submissions) != 1 {
 		t.Errorf("the next batch has %d messages and %d submissions, expected 0 and 1", len(batch.messages), len(batch.submissions))
 	}
 }
@@ -43,7 +44,7 @@ func TestInboxDefersOnlyWakeupsThatAwaitFlush(t *testing.T) {
 	} {
 		isWoken := false
 		queue := &inbox{wakeLoop: func() { isWoken = true }, capacity: 1}
-		queue.swapInputs(&inputs{})
+		queue.swapInputs(&inputs{}, maxCatchUpStepBytes)
 		test.addInput(queue)
 		if isWoken != test.shouldWake {
 			t.Errorf("%s: wakeup is %v, expected %v", name, isWoken, test.shouldWake)
@@ -63,5 +64,21 @@ func TestInboxRefusesOperationsBeyondAdmission(t *testing.T) {
 	}
 	if !queue.addSubmission(submission{operation: command.Operation{Kind: command.KindStaleRead}}) {
 		t.Error("the inbox refused a stale read, which needs no admission")
+	}
+}
+
+func TestMessagesBeyondTheByteLimitStayQueuedInOrder(t *testing.T) {
+	isWoken := false
+	queue := &inbox{wakeLoop: func() { isWoken = true }}
+	for _, byteCount := range []int{60, 50, 300, 10} {
+		queue.addMessage(receivedMessage{byteCount: byteCount})
+	}
+	var batch inputs
+	for step, expected := range [][]receivedMessage{{{byteCount: 60}, {byteCount: 50}}, {{byteCount: 300}}, {{byteCount: 10}}} {
+		isWoken = false
+		hasRemainder, isLast := queue.swapInputs(&batch, 100), step == 2
+		if !slices.Equal(batch.messages, expected) || hasRemainder == isLast || isWoken == isLast {
+			t.Errorf("step %d took %v, with hasRemainder %t and isWoken %t; expected %v and %t", step, batch.messages, hasRemainder, isWoken, expected, !isLast)
+		}
 	}
 }

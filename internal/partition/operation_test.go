@@ -72,7 +72,7 @@ func TestHandoverStepBypassesFullAdmissionQueue(t *testing.T) {
 		driver.Submit(router.Session{}, operation, func(reply []byte) { replies = append(replies, string(reply)) })
 	}
 	var batch inputs
-	driver.inbox.swapInputs(&batch)
+	driver.inbox.swapInputs(&batch, maxCatchUpStepBytes)
 	driver.startOperations(batch.submissions)
 	if expected := []string{string(router.ReplyOverloaded)}; !slices.Equal(replies, expected) {
 		t.Errorf("the replies are %q; expected only that of the second write, %q", replies, expected)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -25,6 +26,10 @@ import (
 
 // maintenanceInterval is the period of the loop's maintenance, and about the age of GetStatus at most.
 const maintenanceInterval = 100 * time.Millisecond
+
+// maxCatchUpStepBytes bounds the messages of one step of a replica that does not serve, to a few milliseconds
+// of work. The node's clients, which it forwards to another site, then do not wait for the replica's backlog.
+const maxCatchUpStepBytes = 256 << 10
 
 // cacheBytesPerRetainedByte sizes the log that is kept for a disconnected site by the partition's share of
 // the cache. A larger store takes longer to restart, and to copy.
@@ -137,7 +142,11 @@ func (p *Partition) runLoop(ctx context.Context) {
 
 // runStep passes the queued inputs to the replica, and starts a flush if one is due.
 func (p *Partition) runStep(batch *inputs) replica.Clock {
-	p.inbox.swapInputs(batch)
+	maxMessageBytes := math.MaxInt
+	if !p.isServing.Load() {
+		maxMessageBytes = maxCatchUpStepBytes
+	}
+	p.replica.SetQueuedMessages(p.inbox.swapInputs(batch, maxMessageBytes))
 	now := p.readClock()
 	p.now = now
 	if batch.hasOverflowed {
@@ -198,7 +207,7 @@ func (p *Partition) Receive(from knowledge.Site, encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	p.inbox.addMessage(receivedMessage{from, message})
+	p.inbox.addMessage(receivedMessage{from, message, len(encoded)})
 	return nil
 }
 

@@ -137,7 +137,7 @@ func (r *Replica) advanceStable() {
 	}
 	if r.stable != previous {
 		r.progressAt, r.advancedAt = r.now.Monotonic, r.now.Monotonic
-		if r.stable.Epoch == r.getLatestEpochNumber() && r.hasQuorum() && !r.hasPeerWithBacklog() {
+		if r.stable.Epoch == r.getLatestEpochNumber() && r.hasQuorum() && !r.hasBacklog() {
 			r.currentAt = r.now.Monotonic
 		}
 	}

@@ -102,16 +102,17 @@ func (r *Replica) getJoinPosition() (joinPosition order.Position, isMember bool)
 func (r *Replica) isReady() bool {
 	joinPosition, isMember := r.getJoinPosition()
 	return isMember && !r.durable.IsBefore(joinPosition) && r.isChecked() && r.hasQuorum() &&
-		r.now.Timestamp != 0 && !r.isBelowFloor() && !r.hasPeerWithBacklog()
+		r.now.Timestamp != 0 && !r.isBelowFloor() && !r.hasBacklog()
 }
 
-func (r *Replica) hasPeerWithBacklog() bool {
+// hasBacklog reports whether data for this replica waits at a peer or in the driver.
+func (r *Replica) hasBacklog() bool {
 	for site := range r.getConnectedPeers().All() {
 		if r.peers[site].header.hasBacklog {
 			return true
 		}
 	}
-	return false
+	return r.hasQueuedMessages
 }
 
 // membership is what the next epoch's members and live sites would be now.

@@ -147,6 +147,9 @@ func (r *Replica) Receive(now Clock, from knowledge.Site, message *Message) {
 	}
 }
 
+// SetQueuedMessages states whether the driver has left messages for a later step. The replica then does not count as caught up.
+func (r *Replica) SetQueuedMessages(hasQueuedMessages bool) { r.hasQueuedMessages = hasQueuedMessages }
+
 // startIncarnation ends this replica's membership of every known epoch, because its disk has lost
 // state (rule 6). What the disk still holds is true, so the replica keeps it as a learner.
 func (r *Replica) startIncarnation() {

@@ -99,3 +99,17 @@ func TestReadWaitsForEpochThatReplierFinished(t *testing.T) {
 		})
 	}
 }
+
+func TestReplicaWithQueuedMessagesIsNeitherCurrentNorReady(t *testing.T) {
+	a, b, c := startNodes(t, buildTestPlan(false))
+	a.makeDurable()
+	a.SetQueuedMessages(true)
+	currentAt := a.currentAt
+	b.submitRequest("x")
+	exchangeMessages(a, b, c)
+	a.requireValue("x")
+	requireCondition(t, a.currentAt == currentAt && !a.isReady(), "site a lags while its driver holds messages")
+	a.SetQueuedMessages(false)
+	exchangeMessages(a, b, c)
+	requireCondition(t, a.currentAt > currentAt && a.isReady(), "site a has caught up")
+}

@@ -39,6 +39,7 @@ type Replica struct {
 	// Peers. The sets include this site.
 	peers                       []peer
 	heard, connected, confirmed knowledge.SiteSet
+	hasQueuedMessages           bool
 	quorumAt, quorumLostAt      time.Duration // when connected last was, and last was not, a majority
 
 	epochs        []*epoch

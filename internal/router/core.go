@@ -29,6 +29,8 @@ type core struct {
 	slotRouting
 	dirtyLinks []*link
 
+	throttles map[placement.PartitionID]*throttle
+
 	entryBuffer  []entry
 	flows        map[flowKey]*flow
 	freeFlows    freeList[flow]
@@ -59,6 +61,7 @@ func newCore(options Options, getRoundTrip func(config.NodeID) (time.Duration, b
 			self: options.Self, getRoundTrip: getRoundTrip, connect: connect, partitionDemands: map[placement.PartitionID]demand{},
 		},
 		newLocalCallback: newLocalCallback,
+		throttles:        map[placement.PartitionID]*throttle{},
 		flows:            map[flowKey]*flow{},
 		slotRouting: slotRouting{
 			owners: listOwners(nil), holds: map[Session]*hold{}, multiSlotReads: map[sessionKey]*request{}, hasServed: map[placement.PartitionID]bool{},

@@ -196,6 +196,7 @@ func (c *core) receiveLocalReply(r *request, reply []byte) {
 }
 
 func (c *core) receiveReply(r *request, reply []byte) {
+	c.countReply(r, reply)
 	if r.requester.link != nil && c.outboxBytes+len(reply) > maxOutboxBytes && !r.isWrite() {
 		reply = ReplyOverloaded
 	}

@@ -3,6 +3,7 @@ package router
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/order"
@@ -105,11 +106,7 @@ func (c *core) advanceHold(h *hold) {
 }
 
 func (c *core) advanceHolds() {
-	holds := make([]*hold, 0, len(c.holds))
-	for _, h := range c.holds {
-		holds = append(holds, h)
-	}
-	for _, h := range holds {
+	for _, h := range slices.Collect(maps.Values(c.holds)) {
 		c.advanceHold(h)
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/clock"
@@ -74,6 +75,8 @@ type Router struct {
 	startTime     time.Time
 	flushInterval time.Duration
 	flusher       *fiber.Fiber
+	// hasThrottles is updated at each tick, and saves ShouldRefuse the lock.
+	hasThrottles atomic.Bool
 
 	mutex sync.Mutex
 	core  *core
@@ -125,6 +128,7 @@ func (r *Router) Run(ctx context.Context) {
 	defer ticker.Stop()
 	for {
 		r.lockCore().runTick()
+		r.hasThrottles.Store(len(r.core.throttles) > 0)
 		r.unlockCore()
 		select {
 		case <-ticker.C:

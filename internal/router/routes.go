@@ -90,6 +90,7 @@ func (c *core) runTick() {
 		c.expireRequests(f)
 	}
 	c.expireHolds()
+	c.adjustThrottles()
 }
 
 func (c *core) sortRemoteLinks() {

@@ -66,11 +66,17 @@ type simulatedNode struct {
 	pendingReplies                []pendingReply
 	inbound                       [nodeCount]channel
 	dialRequests                  []config.NodeID
+	// shouldRefuse, if set, selects the operations that get ReplyOverloaded at once.
+	shouldRefuse func() bool
 }
 
 func (n *simulatedNode) IsServing() bool { return n.isServing }
 
 func (n *simulatedNode) Submit(_ Session, operation command.Operation, done func([]byte)) {
+	if n.shouldRefuse != nil && n.shouldRefuse() {
+		done(ReplyOverloaded)
+		return
+	}
 	s := n.simulation
 	received := s.calls[string(operation.Payload)]
 	s.arrivalCount++

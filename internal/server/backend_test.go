@@ -18,17 +18,25 @@ func (f backendFunc) Submit(_ uint64, operation command.Operation, done func(rep
 	f(operation, done)
 }
 
+func (backendFunc) ShouldRefuse(uint16) bool { return false }
+
 // memoryBackend executes operations at once, on an in-memory state.
 type memoryBackend struct {
 	mutex sync.Mutex
 	state *commandtest.State
 	now   order.Timestamp
+	// isRefused, if set, answers ShouldRefuse.
+	isRefused func(slot uint16) bool
 }
 
 func newMemoryBackend() *memoryBackend { return &memoryBackend{state: commandtest.NewState()} }
 
 func (b *memoryBackend) Submit(_ uint64, operation command.Operation, done func(reply []byte)) {
 	done(b.executeOperation(operation))
+}
+
+func (b *memoryBackend) ShouldRefuse(slot uint16) bool {
+	return b.isRefused != nil && b.isRefused(slot)
 }
 
 func (b *memoryBackend) executeOperation(operation command.Operation) []byte {
@@ -55,3 +63,5 @@ type manualBackend chan func(reply []byte)
 func newManualBackend() manualBackend { return make(manualBackend, 2*maxInFlightCount) }
 
 func (b manualBackend) Submit(_ uint64, _ command.Operation, done func(reply []byte)) { b <- done }
+
+func (manualBackend) ShouldRefuse(uint16) bool { return false }

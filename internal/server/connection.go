@@ -137,7 +137,7 @@ func (c *connection) dispatchCommand(arguments [][]byte) {
 	case spec.Class == command.ClassConnection:
 		c.queueResult(connectionHandlers[spec.Name](c, arguments))
 	default:
-		c.queueError(c.submitCommand(arguments))
+		c.queueError(c.submitCommand(spec, arguments))
 	}
 }
 

@@ -43,6 +43,8 @@ type Backend interface {
 	// reply that nobody modifies afterwards. session is unique per connection on this node. Calls
 	// of one session are made in order, and the backend orders those that share a key.
 	Submit(session uint64, operation command.Operation, done func(reply []byte))
+	// ShouldRefuse reports whether a read or write on slot is to get -OVERLOADED without a call of Submit.
+	ShouldRefuse(slot uint16) bool
 }
 
 // Options configures a Server.

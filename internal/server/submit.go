@@ -1,14 +1,30 @@
 package server
 
-import "github.com/vurelia/onetrip/internal/command"
+import (
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/router"
+)
 
 // submitCommand compiles and submits a data command. After an error nothing has been queued.
-func (c *connection) submitCommand(arguments [][]byte) error {
+func (c *connection) submitCommand(spec *command.Spec, arguments [][]byte) error {
+	isReplicated := spec.Class == command.ClassRead || spec.Class == command.ClassWrite
+	if isReplicated && spec.FirstKey > 0 && c.refuseIfOverloaded(command.GetSlot(arguments[spec.FirstKey])) {
+		return nil
+	}
 	operation, err := command.Compile(arguments, c.server.compileOptions)
 	if err == nil {
 		c.submitOperation(operation)
 	}
 	return err
+}
+
+// refuseIfOverloaded queues the reply to a command on slot that the backend sheds, and reports whether it did.
+func (c *connection) refuseIfOverloaded(slot uint16) bool {
+	isRefused := c.server.options.Backend.ShouldRefuse(slot)
+	if isRefused {
+		c.queueReply(router.ReplyOverloaded)
+	}
+	return isRefused
 }
 
 func (c *connection) submitOperation(operation command.Operation) {

@@ -171,7 +171,7 @@ func (c *connection) submitTransaction() error {
 		return err
 	}
 	operation, err := command.CompileTransaction(watches, c.transaction.commands, c.server.compileOptions)
-	if err == nil {
+	if err == nil && !c.refuseIfOverloaded(operation.Slot) {
 		c.submitOperation(operation)
 	}
 	return err

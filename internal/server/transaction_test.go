@@ -96,3 +96,12 @@ func TestPipelineSharesOneWatchTimeout(t *testing.T) {
 	client.runScript("WATCH b => OK")
 	client.runScript("MULTI => OK", "INCR b => QUEUED", "EXEC => [1]")
 }
+
+func TestCommandsOnAThrottledSlotHaveNoEffect(t *testing.T) {
+	backend := newMemoryBackend()
+	backend.isRefused = func(slot uint16) bool { return slot == command.GetSlot([]byte("a")) }
+	startServerWithBackend(t, backend).connectClient().runScript(
+		"SET a 1 => OVERLOADED ...", "GET a => OVERLOADED ...", "ONCE token INCR a => OVERLOADED ...", "SET b 1 => OK",
+		"MULTI => OK", "INCR a => QUEUED", "EXEC => OVERLOADED ...", "STALEGET a b => [nil 1]", "EXEC => ERR EXEC without MULTI",
+	)
+}

@@ -21,7 +21,9 @@ const (
 
 	// silenceTimeout ends a connection on which nothing arrives, not even a keepalive.
 	silenceTimeout = 2500 * time.Millisecond
-	readBufferSize = 32 << 10
+	// readBufferSize is the input of one turn of a reader fiber. A link carries the traffic of many clients, so
+	// on a saturated node it needs a larger share than a client connection has.
+	readBufferSize = 256 << 10
 )
 
 // peer maintains the connection to one node. It serves its connections one after

@@ -1,0 +1,87 @@
+package router
+
+import (
+	"bytes"
+
+	"github.com/vurelia/onetrip/internal/command"
+)
+
+// A refusal by a replica costs several times as much as one before the command is compiled, and more if the
+// replica is at another node. So while a partition refuses a node's commands, that node passes on only a share
+// of them. See journal/admission.md.
+const (
+	// exemptCommandCount commands of each tick always pass, so a node with few commands is not throttled.
+	exemptCommandCount = 100
+	// passedPerAccepted is the steady-state ratio of passed to accepted commands. The excess keeps the replica busy.
+	passedPerAccepted = 1.25
+	// These bound the factor on the share in one tick. Replies from another site are up to two ticks late.
+	minShareFactor, maxShareFactor = 0.7, 2.0
+	// From minPassedShare a throttle opens before the replica stops shedding, which would lengthen its queue again.
+	minPassedShare = 1.0 / 16
+)
+
+// throttle is the state of a partition that has refused this node's commands lately.
+type throttle struct {
+	passedShare float64
+	// credit accumulates passedShare, and pays 1 for each command that passes.
+	credit float64
+	// The counts are those of the current tick.
+	commandCount, replyCount, refusalCount int
+}
+
+// ShouldRefuse reports whether the caller should answer a read or write on slot with ReplyOverloaded,
+// instead of submitting it. Each call counts as one command.
+func (r *Router) ShouldRefuse(slot uint16) bool {
+	if !r.hasThrottles.Load() {
+		return false
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.core.shouldRefuse(slot)
+}
+
+func (c *core) shouldRefuse(slot uint16) bool {
+	t := c.throttles[c.owners[slot].Owner]
+	if t == nil {
+		return false
+	}
+	if t.commandCount++; t.commandCount <= exemptCommandCount {
+		return false
+	}
+	if t.credit += t.passedShare; t.credit < 1 {
+		return true
+	}
+	t.credit--
+	return false
+}
+
+// countReply records a replica's reply to a command of this node's clients.
+func (c *core) countReply(r *request, reply []byte) {
+	if r.requester.link != nil || r.requester.isAddressed || r.operation.Kind == command.KindStaleRead {
+		return
+	}
+	t, isRefusal := c.throttles[r.operation.Partition], bytes.Equal(reply, ReplyOverloaded)
+	if t == nil && isRefusal {
+		t = &throttle{passedShare: 1}
+		c.throttles[r.operation.Partition] = t
+	}
+	if t != nil {
+		t.replyCount++
+		if isRefusal {
+			t.refusalCount++
+		}
+	}
+}
+
+// adjustThrottles runs once each tick. It deletes a throttle that passes every command and saw no refusal.
+func (c *core) adjustThrottles() {
+	for partition, t := range c.throttles {
+		factor := maxShareFactor
+		if t.refusalCount > 0 {
+			factor = max(passedPerAccepted*(1-float64(t.refusalCount)/float64(t.replyCount)), minShareFactor)
+		} else if t.passedShare == 1 {
+			delete(c.throttles, partition)
+		}
+		*t = throttle{passedShare: min(max(t.passedShare*factor, minPassedShare), 1)}
+	}
+}

@@ -1,0 +1,71 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+)
+
+// offerWrites offers countPerStep writes at node 0 in each step, and returns those that its throttle passed.
+func (s *simulation) offerWrites(countPerStep int, duration time.Duration) (passed []*call) {
+	for range duration / simulatedStep {
+		for range countPerStep {
+			if !s.nodes[0].core.shouldRefuse(testSlot) {
+				passed = append(passed, s.submitOperation(s.nodes[0], 1, command.KindWrite, 1))
+			}
+		}
+		s.runFor(simulatedStep)
+	}
+	return passed
+}
+
+// limitRate makes the replica accept countPerStep operations in each step.
+func (n *simulatedNode) limitRate(countPerStep int) {
+	acceptedCounts := map[time.Duration]int{}
+	n.shouldRefuse = func() bool {
+		acceptedCounts[n.simulation.now]++
+		return acceptedCounts[n.simulation.now] > countPerStep
+	}
+}
+
+func TestThrottlePassesLittleMoreThanTheReplicaAccepts(t *testing.T) {
+	const offeredPerStep, acceptedPerStep, stepsPerSecond = 200, 40, int(time.Second / simulatedStep)
+	for name, replica := range map[string]int{"own site": 1, "another site": 5} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulation(t)
+			s.nodes[1].isServing = replica == 1
+			s.runFor(300 * time.Millisecond)
+			s.nodes[replica].limitRate(acceptedPerStep)
+			s.offerWrites(offeredPerStep, 2*time.Second)
+			passed := s.offerWrites(offeredPerStep, time.Second)
+			if s.nodes[0].core.shouldRefuse(0) || len(s.nodes[0].core.throttles) != 1 {
+				t.Error("a partition that refused nothing is throttled")
+			}
+			s.nodes[replica].shouldRefuse = nil
+			s.offerWrites(offeredPerStep, 600*time.Millisecond)
+
+			successCount, capacity := 0, acceptedPerStep*stepsPerSecond
+			for _, write := range passed {
+				if write.isSuccessful() {
+					successCount++
+				}
+			}
+			if len(passed) > capacity*3/2 || successCount < capacity*9/10 {
+				t.Errorf("%d writes passed and %d succeeded, at a capacity of %d", len(passed), successCount, capacity)
+			}
+			if count := len(s.nodes[0].core.throttles); count != 0 {
+				t.Errorf("%d throttles remain after the overload; expected 0", count)
+			}
+		})
+	}
+}
+
+func TestFewCommandsAreNeverThrottled(t *testing.T) {
+	const countPerStep = exemptCommandCount / int(tickInterval/simulatedStep)
+	s := newSimulation(t)
+	s.nodes[1].limitRate(0)
+	if passed := s.offerWrites(countPerStep, time.Second); len(passed) != countPerStep*int(time.Second/simulatedStep) {
+		t.Errorf("only %d writes passed in a second, of %d in each step", len(passed), countPerStep)
+	}
+}
