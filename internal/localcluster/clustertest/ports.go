@@ -21,6 +21,7 @@ const (
 
 // ReservePorts returns the first of portCount consecutive free loopback ports. No other call, in this
 // or another process, returns them before the test ends: a listener on the block's first port is the lock.
+// The rest of the block is free too, so a cluster can add nodes.
 func ReservePorts(t testing.TB, portCount int) int {
 	t.Helper()
 	if portCount >= portsPerBlock {
@@ -35,7 +36,7 @@ func ReservePorts(t testing.TB, portCount int) int {
 	var lastErr error
 	for _, block := range rand.Perm(blockCount) {
 		lockPort := firstPort + block*portsPerBlock
-		lock, err := lockBlock(lockPort, portCount)
+		lock, err := lockBlock(lockPort)
 		if err == nil {
 			t.Cleanup(func() { _ = lock.Close() })
 			return lockPort + 1
@@ -46,13 +47,13 @@ func ReservePorts(t testing.TB, portCount int) int {
 	return 0
 }
 
-// lockBlock listens on lockPort and checks that the portCount ports after it are free.
-func lockBlock(lockPort, portCount int) (net.Listener, error) {
+// lockBlock listens on lockPort and checks that the other ports of its block are free.
+func lockBlock(lockPort int) (net.Listener, error) {
 	lock, err := listenOnPort(lockPort)
 	if err != nil {
 		return nil, err
 	}
-	for offset := range portCount {
+	for offset := range portsPerBlock - 1 {
 		listener, err := listenOnPort(lockPort + 1 + offset)
 		if err == nil {
 			err = listener.Close()
