@@ -57,6 +57,7 @@ func newBenchCommand() *cobra.Command {
 			"Exits with status 1 on a wrong answer, and 2 if a check was inconclusive.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			adviseHugeHeap()
 			if !command.Flags().Changed("seed") {
 				if options.Site != "" {
 					return errors.New("--site needs --seed, the same for every generator")

@@ -42,6 +42,7 @@ func newServeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			adviseHugeHeap()
 			err = runNode(command.Context(), cluster, self, logger)
 			if errors.Is(err, node.ErrRepairable) && command.Context().Err() == nil {
 				logger.Error("restarting", "error", err)
