@@ -98,3 +98,33 @@ Four runs on 8-core machines, of about 4.2 million checked operations each for t
 `TestNodeOfEarlierFoundingChangesNothing` failed once in CI. A node of a lost cluster learned of the conflict only from its exchange of memberships, which
 picks one of the configuration's nodes at random every 5 s. In that test four of the six are itself or removed, so about one run in fifty had no useful exchange in time.
 An operator would have waited as long. The node now logs the conflict when it drops a frame of another founding. The test is unchanged.
+
+## A search for other intermittent failures
+
+The suite was repeated at aa00293, 803f299 and 53e842e. Many runs shared their cores with a second run, to lengthen the stalls.
+
+| What ran | Where | Runs | Failed |
+| --- | --- | --- | --- |
+| `make test`, with 2 or 4 jobs | 8-core virtual machines, without Chromium | 52 | 1 |
+| `make test` | 2-core virtual machines, without Chromium; 19 to 22 minutes each | 4 | 0 |
+| `make test`, with 4 jobs and `GOMAXPROCS=32` | 14 cores | 17 | 0 |
+| `make mutations` | All three | 9 | 0 |
+| `test/faults`, the runs above included | All three | 135 | The same 1 |
+| `test/promises` and `test/cli`, likewise | All three | 148 and 158 | 0 |
+| `test/monitoring` and `test/clients` with Chromium, likewise | 14 cores | 38 | 0 |
+| The property tests of `codec`, `paxos` and `machine`, with 20,000 cases each | 14 cores | 1 | 0 |
+
+No run gave a wrong answer or lost data. The failure was in the harness: `TestGrowingFailsNoWrite` could not bind port 2024 for a new node.
+`ReservePorts` locked a block of 200 ports, but probed only those of the first nodes. The holder of the port was not identified; the range
+had been moved to 2000-16383 for those machines, so it was probably a service of theirs. `ReservePorts` now probes the whole block.
+
+The assertions that need a random event were also checked for their margin, in three runs each:
+
+| Test | Needs at least one | Least count |
+| --- | --- | --- |
+| `TestSevenSitesUnderFaults` | Of each of six outcomes | 14, for an ended hold |
+| `TestPromisesHoldUnderFaults`, `changes` | Drained request | 14 |
+| `TestPromisesHoldUnderFaults`, `faults` | Unknown append; refused stale read | 71; 34 |
+| `TestPromisesHoldUnderFaults`, `faults` | Import | The first ended after 10 or 11 s of about 33 |
+
+These counts bound the rate of failures only loosely. At 95% confidence, 72 passes allow one failure in 25 runs of the suite, and 134 allow one in 45 of `test/faults`.

@@ -1,9 +1,13 @@
 package clustertest
 
 import (
+	"errors"
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
+
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 func TestReservePortsReturnsDisjointRanges(t *testing.T) {
@@ -16,6 +20,17 @@ func TestReservePortsReturnsDisjointRanges(t *testing.T) {
 			}
 			isReserved[port] = true
 		}
+	}
+}
+
+func TestLockBlockRefusesBlockWithPortInUse(t *testing.T) {
+	// The reservation holds the real lock, so the probed block begins at its first usable port.
+	basePort := ReservePorts(t, 1)
+	listener, err := listenOnPort(basePort + portsPerBlock - 2)
+	testutil.RequireNoError(t, err)
+	defer func() { _ = listener.Close() }()
+	if lock, err := lockBlock(basePort); !errors.Is(err, syscall.EADDRINUSE) {
+		t.Errorf("lockBlock returned %v, %v; expected %v", lock, err, syscall.EADDRINUSE)
 	}
 }
 
