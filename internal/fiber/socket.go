@@ -17,6 +17,9 @@ type Socket interface {
 	// TryWrite writes as much of buffer as is possible without waiting, and returns that size; 0 after
 	// an error. Any goroutine may call it. The next write must start with the rest of buffer.
 	TryWrite(buffer []byte) int
+	// IsInputEmpty reports whether a Read without a deadline is waiting, and no unread byte has arrived.
+	// It is false if that is unknown. Any goroutine may call it.
+	IsInputEmpty() bool
 	// CloseWrite shuts down the sending side. Any goroutine may call it.
 	CloseWrite() error
 	// Close fails pending and later operations. Any goroutine may call it, more than once.
@@ -43,6 +46,8 @@ func (s blockingSocket) Write(f *Fiber, buffer []byte, deadline time.Time) (err 
 }
 
 func (s blockingSocket) TryWrite([]byte) int { return 0 }
+
+func (s blockingSocket) IsInputEmpty() bool { return false }
 
 func (s blockingSocket) CloseWrite() error {
 	if connection, canHalfClose := s.connection.(interface{ CloseWrite() error }); canHalfClose {

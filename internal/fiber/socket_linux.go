@@ -105,6 +105,17 @@ func (s *polledSocket) TryWrite(buffer []byte) int {
 	return size
 }
 
+// IsInputEmpty holds the scheduler's mutex, which keeps the descriptor open and the reader waiting.
+func (s *polledSocket) IsInputEmpty() bool {
+	s.scheduler.mutex.Lock()
+	defer s.scheduler.mutex.Unlock()
+	if s.isClosed.Load() || s.input.waiter == nil {
+		return false
+	}
+	unreadBytes, err := unix.IoctlGetUint32(s.descriptor, unix.SIOCINQ)
+	return err == nil && unreadBytes == 0
+}
+
 // transferBytes makes the non-blocking system call recvfrom or sendto.
 func (s *polledSocket) transferBytes(call uintptr, buffer []byte) (int, error) {
 	s.descriptorMutex.RLock()

@@ -179,6 +179,8 @@ func (s *tlsSocket) releaseUnsent() int {
 	return s.unsentSize
 }
 
+func (s *tlsSocket) IsInputEmpty() bool { return s.records.socket.IsInputEmpty() }
+
 // CloseWrite first sends the alert close_notify, if that is possible without waiting.
 func (s *tlsSocket) CloseWrite() error {
 	if s.writeMutex.TryLock() {

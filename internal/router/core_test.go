@@ -63,6 +63,22 @@ func TestKilledNodeMakesWritesUnknownAndReadsMove(t *testing.T) {
 	s.expectOutcome(s.submitWrite(1), nil, time.Second, 5)
 }
 
+func TestUnknownWriteBlocksItsKeyUntilTheConnectionReleasesIt(t *testing.T) {
+	s := newSimulation(t)
+	s.connection = &Connection{}
+	write := s.submitWrite(1)
+	s.runFor(2 * simulatedStep)
+	s.killNode(s.nodes[1])
+	s.expectOutcome(write, ReplyUnknown, 3*simulatedStep, 1)
+	s.expectOutcome(s.submitWrite(2), nil, time.Second, 5)
+	s.connection.ReleaseKeys(0, func() bool { return true })
+	s.expectOutcome(s.submitRead(1), replyBehindUnknown, time.Second)
+	s.connection.ReleaseKeys(1, func() bool { return false })
+	s.expectOutcome(s.submitWrite(1), replyBehindUnknown, time.Second)
+	s.connection.ReleaseKeys(0, func() bool { return true })
+	s.expectOutcome(s.submitWrite(1), nil, time.Second, 5)
+}
+
 func TestPausedNodeIsAvoidedAndDropsAbandonedRequests(t *testing.T) {
 	s := newSimulation(t)
 	s.nodes[1].isPaused = true

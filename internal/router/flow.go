@@ -58,6 +58,8 @@ func (c *core) submitOperation(session Session, operation command.Operation, fro
 	switch {
 	case c.requestBytes+getChargedBytes(&operation) > maxRequestBytes:
 		c.sendReply(from, ReplyOverloaded)
+	case from.connection.IsBlocked(operation.Keys):
+		c.sendReply(from, replyBehindUnknown)
 	case from.link != nil || from.isAddressed:
 		c.startRequest(session, &submitted)
 	default:
@@ -162,6 +164,9 @@ func (c *core) answerRequest(r *request, reply []byte) {
 		}
 		for _, key := range r.operation.Keys {
 			f.unknownTimes[key] = c.now
+		}
+		if r.requester.connection != nil && !r.isMoved {
+			r.requester.connection.BlockKeys(r.operation.Keys)
 		}
 	}
 	r.state = stateAnswered

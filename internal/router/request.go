@@ -29,6 +29,8 @@ type requester struct {
 	number    requestNumber
 	// isAddressed is set if the requester has chosen the partition.
 	isAddressed bool
+	// connection is nil unless a client of this node sent the operation.
+	connection *Connection
 }
 
 // task is an operation and its origin. It gets a new request each time that it is routed.

@@ -112,6 +112,12 @@ func (r *Router) Submit(session uint64, operation command.Operation, done func(r
 	r.unlockCore()
 }
 
+// SubmitFrom is Submit for an operation of a client's connection.
+func (r *Router) SubmitFrom(connection *Connection, operation command.Operation, done func(reply []byte)) {
+	r.lockCore().submitOperation(Session{Origin: r.origin, Number: connection.Session}, operation, requester{done: done, connection: connection})
+	r.unlockCore()
+}
+
 // SubmitTo is Submit for an operation of the cluster's own, which goes to partition whatever slots that owns.
 func (r *Router) SubmitTo(partition placement.PartitionID, session uint64, operation command.Operation, done func(reply []byte)) {
 	operation.Partition = partition

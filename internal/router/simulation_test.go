@@ -91,6 +91,8 @@ type simulation struct {
 	nodes        [nodeCount]*simulatedNode
 	calls        map[string]*call
 	arrivalCount int
+	// connection, if not nil, is the client connection of every operation.
+	connection *Connection
 	// If isOnDemand, the links inside a site behave as those of a large one.
 	isOnDemand    bool
 	messageCounts [nodeCount][nodeCount]int // by sender and receiver
@@ -165,7 +167,7 @@ func (s *simulation) submitOperation(node *simulatedNode, session uint64, kind c
 	}
 	s.calls[payload] = submitted
 	origin := uint64(node.startTime) + uint64(node.id)
-	node.core.submitOperation(Session{Origin: origin, Number: session}, submitted.operation, requester{done: func(reply []byte) {
+	node.core.submitOperation(Session{Origin: origin, Number: session}, submitted.operation, requester{connection: s.connection, done: func(reply []byte) {
 		if submitted.reply != nil {
 			s.t.Fatalf("operation %q was answered twice", payload)
 		}

@@ -9,12 +9,13 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/router"
 )
 
 // backendFunc adapts a function to Backend.
 type backendFunc func(operation command.Operation, done func(reply []byte))
 
-func (f backendFunc) Submit(_ uint64, operation command.Operation, done func(reply []byte)) {
+func (f backendFunc) SubmitFrom(_ *router.Connection, operation command.Operation, done func(reply []byte)) {
 	f(operation, done)
 }
 
@@ -31,7 +32,7 @@ type memoryBackend struct {
 
 func newMemoryBackend() *memoryBackend { return &memoryBackend{state: commandtest.NewState()} }
 
-func (b *memoryBackend) Submit(_ uint64, operation command.Operation, done func(reply []byte)) {
+func (b *memoryBackend) SubmitFrom(_ *router.Connection, operation command.Operation, done func(reply []byte)) {
 	done(b.executeOperation(operation))
 }
 
@@ -62,6 +63,8 @@ type manualBackend chan func(reply []byte)
 
 func newManualBackend() manualBackend { return make(manualBackend, 2*maxInFlightCount) }
 
-func (b manualBackend) Submit(_ uint64, _ command.Operation, done func(reply []byte)) { b <- done }
+func (b manualBackend) SubmitFrom(_ *router.Connection, _ command.Operation, done func(reply []byte)) {
+	b <- done
+}
 
 func (manualBackend) ShouldRefuse(uint16) bool { return false }

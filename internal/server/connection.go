@@ -13,6 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/fiber"
 	"github.com/vurelia/onetrip/internal/resp"
+	"github.com/vurelia/onetrip/internal/router"
 )
 
 const (
@@ -39,6 +40,9 @@ type connection struct {
 
 	localAddress, remoteAddress net.Addr
 	inputState                  atomic.Int32 // see stoppableInput
+	// hasPartialRequest is set if the reader's latest read of the socket continues a request.
+	hasPartialRequest atomic.Bool
+	routing           router.Connection
 
 	// identityMutex guards the writes to identity, and its reads by other connections.
 	identityMutex sync.Mutex
@@ -58,7 +62,7 @@ func newConnection(server *Server, session uint64, accepted net.Conn) (*connecti
 		return nil, err
 	}
 	return &connection{
-		server: server, session: session, socket: socket, startTime: time.Now(),
+		server: server, session: session, routing: router.Connection{Session: session}, socket: socket, startTime: time.Now(),
 		localAddress: accepted.LocalAddr(), remoteAddress: accepted.RemoteAddr(),
 		pipeline: newPipeline(&server.bufferedMebibytes), identity: identity{protocol: resp.RESP2},
 	}, nil
@@ -100,7 +104,9 @@ func (c *connection) discardInput() {
 }
 
 func (c *connection) readRequests() {
-	reader := resp.NewRequestReader(stoppableInput{&clientInput{connection: c}, &c.inputState})
+	input := &clientInput{connection: c}
+	reader := resp.NewRequestReader(stoppableInput{input, &c.inputState})
+	input.requests = reader
 	for !c.isQuitting && c.pipeline.waitForCapacity() {
 		arguments, err := reader.ReadRequest()
 		switch {
@@ -184,7 +190,7 @@ func (c *connection) writeReplies() {
 func (c *connection) writeBatch(batch *request) error {
 	storage := writeBufferPool.Get().(*[maxBatchBytes]byte)
 	defer writeBufferPool.Put(storage)
-	buffer := storage[:0]
+	buffer, unknownCount := storage[:0], 0
 	for batch != nil {
 		current := batch
 		batch = batch.next
@@ -192,9 +198,12 @@ func (c *connection) writeBatch(batch *request) error {
 		c.server.Refusals.countReply(reply)
 		if current.isRead {
 			c.server.replySizes.recordSize(current.firstKey, len(reply))
+		} else {
+			unknownCount += current.countUnknownWrites()
 		}
 		buffer = current.protocol.AppendReply(buffer, reply)
 		current.returnToPool()
 	}
+	c.routing.ReleaseKeys(unknownCount, func() bool { return c.socket.IsInputEmpty() && !c.hasPartialRequest.Load() })
 	return c.socket.Write(c.pipeline.writer, buffer, time.Now().Add(c.server.options.WriteTimeout))
 }

@@ -118,6 +118,7 @@ func (c *connection) authenticateUser(name string, password security.Password) (
 // clientInput reads a connection's requests. Until the login it applies maxLoginBytes and LoginTimeout.
 type clientInput struct {
 	connection *connection
+	requests   *resp.RequestReader // the caller of Read
 	loginBytes int
 	// loginDeadline is zero after the login.
 	loginDeadline time.Time
@@ -125,6 +126,7 @@ type clientInput struct {
 
 func (i *clientInput) Read(buffer []byte) (int, error) {
 	c := i.connection
+	c.hasPartialRequest.Store(i.requests.HasBufferedInput())
 	if c.server.options.Users == nil || c.identity.account != nil {
 		i.loginBytes, i.loginDeadline = 0, time.Time{}
 		return c.socket.Read(c.pipeline.reader, buffer, time.Time{})

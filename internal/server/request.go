@@ -1,10 +1,12 @@
 package server
 
 import (
+	"bytes"
 	"sync"
 
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/resp"
+	"github.com/vurelia/onetrip/internal/router"
 )
 
 // request is a command between its arrival and the sending of its reply.
@@ -62,6 +64,20 @@ func newRequest(owner *pipeline, protocol resp.Protocol) *request {
 func (r *request) returnToPool() {
 	*r = request{done: r.done}
 	requestPool.Put(r)
+}
+
+// countUnknownWrites returns how many operations of a complete request got router.ReplyUnknown.
+func (r *request) countUnknownWrites() (count int) {
+	replies := [][]byte{r.reply}
+	if r.fanOut != nil {
+		replies = r.fanOut.replies
+	}
+	for _, reply := range replies {
+		if bytes.Equal(reply, router.ReplyUnknown) {
+			count++
+		}
+	}
+	return count
 }
 
 // getReply returns the RESP2 reply of a complete request.

@@ -21,6 +21,7 @@ import (
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/resp"
+	"github.com/vurelia/onetrip/internal/router"
 	"github.com/vurelia/onetrip/internal/security"
 )
 
@@ -39,11 +40,11 @@ const (
 
 // Backend runs compiled commands.
 type Backend interface {
-	// Submit never blocks. It calls done exactly once within 4 s, from any goroutine, with a RESP2
-	// reply that nobody modifies afterwards. session is unique per connection on this node. Calls
-	// of one session are made in order, and the backend orders those that share a key.
-	Submit(session uint64, operation command.Operation, done func(reply []byte))
-	// ShouldRefuse reports whether a read or write on slot is to get -OVERLOADED without a call of Submit.
+	// SubmitFrom never blocks. It calls done exactly once within 4 s, from any goroutine, with a RESP2
+	// reply that nobody modifies afterwards. connection.Session is unique on this node. Calls
+	// of one connection are made in order, and the backend orders those that share a key.
+	SubmitFrom(connection *router.Connection, operation command.Operation, done func(reply []byte))
+	// ShouldRefuse reports whether a read or write on slot is to get -OVERLOADED without a call of SubmitFrom.
 	ShouldRefuse(slot uint16) bool
 }
 

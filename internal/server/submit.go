@@ -28,7 +28,7 @@ func (c *connection) refuseIfOverloaded(slot uint16) bool {
 }
 
 func (c *connection) submitOperation(operation command.Operation) {
-	c.server.options.Backend.Submit(c.session, operation, c.queueOperations(nil, operation).done)
+	c.server.options.Backend.SubmitFrom(&c.routing, operation, c.queueOperations(nil, operation).done)
 }
 
 // submitFanOut submits operations as one request, whose reply is their first error or else the
@@ -37,7 +37,7 @@ func (c *connection) submitFanOut(operations []command.Operation, merge func(rep
 	results := &fanOut{merge: merge, replies: make([][]byte, len(operations)), pendingCount: len(operations)}
 	r := c.queueOperations(results, operations...)
 	for index, operation := range operations {
-		c.server.options.Backend.Submit(c.session, operation, func(reply []byte) {
+		c.server.options.Backend.SubmitFrom(&c.routing, operation, func(reply []byte) {
 			c.pipeline.completeOperation(r, index, reply)
 		})
 	}

@@ -68,7 +68,7 @@ func TestSlowPipelinedWatchRefusesExec(t *testing.T) {
 	options.Backend = backendFunc(func(operation command.Operation, done func([]byte)) {
 		go func() {
 			<-isReleased
-			memory.Submit(0, operation, done)
+			memory.SubmitFrom(nil, operation, done)
 		}()
 	})
 	client := startServer(t, options).connectClient()
@@ -88,7 +88,7 @@ func TestPipelineSharesOneWatchTimeout(t *testing.T) {
 	options := newTestOptions()
 	memory := newMemoryBackend()
 	options.Backend = backendFunc(func(operation command.Operation, done func([]byte)) {
-		time.AfterFunc(maxWatchWait*2/3, func() { memory.Submit(0, operation, done) })
+		time.AfterFunc(maxWatchWait*2/3, func() { memory.SubmitFrom(nil, operation, done) })
 	})
 	client := startServer(t, options).connectClient()
 	client.sendCommands("WATCH a", "MULTI", "INCR a", "EXEC", "WATCH b", "MULTI", "INCR b", "EXEC")

@@ -1,0 +1,67 @@
+package server
+
+import (
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/router"
+	"github.com/vurelia/onetrip/internal/testutil"
+)
+
+// unknownBackend refuses operations on blocked keys, as the router does. For each other operation it
+// passes the test a function that answers it with ReplyUnknown.
+type unknownBackend chan func()
+
+func (b unknownBackend) SubmitFrom(connection *router.Connection, operation command.Operation, done func(reply []byte)) {
+	if connection.IsBlocked(operation.Keys) {
+		done(router.ReplyNoQuorum)
+		return
+	}
+	b <- func() {
+		connection.BlockKeys(operation.Keys)
+		done(router.ReplyUnknown)
+	}
+}
+
+func (unknownBackend) ShouldRefuse(uint16) bool { return false }
+
+func TestUnknownWriteBlocksItsKeyUntilTheInputIsEmpty(t *testing.T) {
+	backend := make(unknownBackend, 2)
+	server := startServerWithBackend(t, backend)
+	client := server.connectClient()
+	answerWhenIdle := func(operationCount int) {
+		var answers []func()
+		for range operationCount {
+			answers = append(answers, testutil.ReceiveValue(t, backend))
+		}
+		waitUntil(t, "the reader waits", func() bool {
+			server.mutex.Lock()
+			defer server.mutex.Unlock()
+			for _, c := range server.connections {
+				return c.socket.IsInputEmpty()
+			}
+			return false
+		})
+		for _, answer := range answers {
+			answer()
+		}
+	}
+
+	// The node has read only a part of the second command when it answers the first.
+	requests := encodeCommands("INCR a", "INCR a")
+	client.sendBytes(requests[:len(requests)-1])
+	answerWhenIdle(1)
+	client.expectReplies("UNKNOWN ...")
+	client.sendBytes(append(requests[len(requests)-1:], encodeCommands("INCR b")...))
+	client.expectReplies("NOQUORUM ...")
+	answerWhenIdle(1)
+	client.expectReplies("UNKNOWN ...")
+
+	// A command that is sent after the reply is not refused. WATCH has one write for each key.
+	client.sendCommands("WATCH a b")
+	answerWhenIdle(2)
+	client.expectReplies("UNKNOWN ...")
+	client.sendCommands("INCR a")
+	answerWhenIdle(1)
+	client.expectReplies("UNKNOWN ...")
+}
