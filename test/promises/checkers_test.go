@@ -44,10 +44,16 @@ func TestCheckersReportEachViolation(t *testing.T) {
 		return build(newOperation(kindShowRead, "MGET", "stock", "seat"), sent, []any{fmt.Sprint(initialStock - takenCount), seat})
 	}
 	expectEmpty := func(o *operation) { o.condition = new("") }
-	const isolationStart, drainStart, maintenanceStart = 300, 200, 100
+	const isolationStart, drainStart, maintenanceStart, starvationStart = 300, 200, 100, 400
 	closeConnection := func(o *operation) { o.connected, o.connectionError = o.sent, io.EOF }
 	getSize := func(sent, extraCount int) *operation {
 		return build(newOperation(kindSize, "DBSIZE"), sent, int64(staticKeyCount+showCount+extraCount))
+	}
+	getLate := func(sent, requestOffset int, silence time.Duration) []*operation {
+		o := get(sent, nil)
+		o.received = o.sent + 5*time.Second
+		o.requestOffset, o.previousReceived = requestOffset, o.received-silence
+		return []*operation{o}
 	}
 	checkViolation := func(description, promise string, h *history) {
 		actual := slices.Collect(maps.Keys(checkHistory(h, true)))
@@ -90,8 +96,15 @@ func TestCheckersReportEachViolation(t *testing.T) {
 		{"documented errors", []*operation{get(0, errorReply("LOADING"))}},
 		{"open connection", []*operation{change(get(0, nil), func(o *operation) { o.connectionError = io.EOF })}},
 		{"reply within 4 s", []*operation{change(get(0, nil), func(o *operation) { o.received = 5 * time.Second })}},
+		{"reply within 4 s", getLate(0, promptlyReadBytes, time.Second)},
+		{"reply within 4 s", getLate(starvationStart, 0, time.Second)},
+		{"reply within 4 s", getLate(starvationStart, promptlyReadBytes, 5*time.Second)},
+		{"", getLate(starvationStart, promptlyReadBytes, time.Second)},
 		{"no commit without a majority", []*operation{set(isolationStart, a, nil)}},
 		{"refusal without a majority", []*operation{set(isolationStart+2, a, unknown)}},
+		{"", []*operation{appendID(0, a, int64(8)), readStale(6, ""), readList(7, a)}},
+		{"STALEGET staleness", []*operation{appendID(0, a, int64(8)), readStale(7, ""), readList(8, a)}},
+		{"documented errors", []*operation{build(&operation{kind: kindMalformedWrite}, 0, "OK")}},
 		{"STALEGET limit", []*operation{readStale(isolationStart+7, "")}},
 		{"catch-up before answering", []*operation{build(newOperation(kindStaticRead, "MGET", "a", "b"), 0, []any{staticValue, nil})}},
 		{"refusals have no effect", []*operation{appendID(0, a, errorReply("OVERLOADED")), readList(1, a)}},
@@ -108,7 +121,8 @@ func TestCheckersReportEachViolation(t *testing.T) {
 			return []interval{{0, start * time.Second, (start + 50) * time.Second}}
 		}
 		checkViolation(fmt.Sprint("history ", index), test.promise, &history{operations: test.operations,
-			isolations: getInterval(isolationStart), drains: getInterval(drainStart), maintenances: getInterval(maintenanceStart)})
+			isolations: getInterval(isolationStart), drains: getInterval(drainStart), maintenances: getInterval(maintenanceStart),
+			starvations: getInterval(starvationStart)})
 	}
 
 	// Each case damages a correct history with a snapshot and a SCAN, both from 3 s to 4 s.

@@ -17,18 +17,19 @@ const (
 type operationKind string
 
 const (
-	kindAppend        operationKind = "append"
-	kindListRead      operationKind = "list read"
-	kindStaleRead     operationKind = "stale read"
-	kindResolve       operationKind = "resolve"
-	kindRegisterWrite operationKind = "register write"
-	kindRegisterRead  operationKind = "register read"
-	kindHold          operationKind = "hold"
-	kindRelease       operationKind = "release"
-	kindShowRead      operationKind = "show read"
-	kindStaticRead    operationKind = "static read"
-	kindSize          operationKind = "DBSIZE"
-	kindOther         operationKind = "other"
+	kindAppend         operationKind = "append"
+	kindListRead       operationKind = "list read"
+	kindStaleRead      operationKind = "stale read"
+	kindResolve        operationKind = "resolve"
+	kindRegisterWrite  operationKind = "register write"
+	kindRegisterRead   operationKind = "register read"
+	kindHold           operationKind = "hold"
+	kindRelease        operationKind = "release"
+	kindShowRead       operationKind = "show read"
+	kindStaticRead     operationKind = "static read"
+	kindSize           operationKind = "DBSIZE"
+	kindMalformedWrite operationKind = "malformed write"
+	kindOther          operationKind = "other"
 )
 
 // readKinds maps the kind of a write to the kind of the reads of its keys.
@@ -38,7 +39,7 @@ type outcome string
 
 const (
 	outcomeSuccess outcome = "success"
-	// outcomeRefused and outcomeRejected both promise no effect. A rejection is a false WATCH or CHECK, or -ABORTED.
+	// outcomeRefused and outcomeRejected both promise no effect. A rejection is a false WATCH or CHECK, -ABORTED or a syntax error.
 	outcomeRefused  outcome = "refused"
 	outcomeRejected outcome = "rejected"
 	outcomeUnknown  outcome = "unknown"
@@ -64,6 +65,10 @@ type operation struct {
 
 	node, batch, batchIndex   int
 	connected, sent, received time.Duration
+	// requestOffset is the size in bytes of the earlier requests of the batch.
+	requestOffset int
+	// previousReceived is the time of the batch's previous reply, or sent.
+	previousReceived time.Duration
 	// reply answers the last of commands. connectionError is set instead if there was no reply.
 	reply           any
 	connectionError error
@@ -90,9 +95,9 @@ func (o *operation) getOutcome() outcome {
 		return outcomeUnknown
 	case code == "NOQUORUM" || code == "OVERLOADED":
 		return outcomeRefused
-	case code == "ABORTED" || code == "CHECKFAILED" || o.kind == kindAppend && o.reply == nil:
+	case code == "ABORTED" || code == "CHECKFAILED" || o.kind == kindAppend && o.reply == nil || o.kind == kindMalformedWrite && code == "ERR":
 		return outcomeRejected
-	case code != "":
+	case code != "" || o.kind == kindMalformedWrite:
 		return outcomeInvalid
 	}
 	return outcomeSuccess
@@ -125,8 +130,10 @@ type history struct {
 	crashes, pauses, isolations []interval
 	// drains contain a SIGTERM and the exit. In maintenances, planned changes run without any fault.
 	drains, maintenances []interval
-	snapshots            []*snapshot
-	scans                []*scan
+	// starvations contain the periods in which a node was paused most of the time.
+	starvations []interval
+	snapshots   []*snapshot
+	scans       []*scan
 	// initialized is the time from which the stocks and the static keys exist.
 	initialized time.Duration
 }
@@ -154,6 +161,9 @@ func checkHistory(h *history, hasTimeLimits bool) violations {
 	v := violations{}
 	checkReplies(h, v, hasTimeLimits)
 	checkIsolations(h, v, hasTimeLimits)
+	if hasTimeLimits {
+		checkStaleness(h, v)
+	}
 	checkKeySpace(h, v)
 	checkSnapshots(h, v)
 	h = &history{operations: slices.Concat(h.operations, listSnapshotReads(h))}

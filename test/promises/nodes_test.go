@@ -93,6 +93,10 @@ func (r *run) startSessions(nodes []*node) {
 			s := &session{r.workload, r.newClient(n), random, map[string]string{}}
 			r.loadGroup.Go(func() { s.runSession(ctx, depth, r.meanDelay) })
 		}
+		if *isLongMode {
+			s := &session{workload: r.workload, client: r.newClient(n)}
+			r.loadGroup.Go(func() { s.runStaleReadSession(ctx) })
+		}
 	}
 }
 

@@ -60,7 +60,7 @@ func listScenarios() []scenario {
 	return []scenario{
 		faults,
 		{"slots", strings.Fields("grow shrink"), true, true, *nodesPerSite},
-		{"replicas", strings.Fields("replace-node replace-site remove-node stop stall overload skewed-restart dormant-partition dormant-kill"), false, true, *nodesPerSite},
+		{"replicas", strings.Fields("replace-node replace-site remove-node stop stall overload starved-overload skewed-restart dormant-partition dormant-kill"), false, true, *nodesPerSite},
 		{"maintenance", strings.Fields("planned-grow rolling-restart planned-replace-node planned-replace-site planned-shrink"), true, false, 1},
 	}
 }
@@ -84,6 +84,7 @@ type run struct {
 	loadContext    context.Context
 	loadGroup      sync.WaitGroup
 	hasChangeEnded atomic.Bool
+	standbyCount   int
 
 	faultDuration, progressTimeout, meanDelay time.Duration
 	maxJitterMilliseconds                     int
@@ -295,6 +296,7 @@ func (r *run) reportCoverage() {
 		counts[s.source]++
 	}
 	counts["key of a moving slot"] = int(r.workload.movingKeyCount.Load())
+	counts["standby of a starved node"] = r.standbyCount
 	counts["SCAN"] = len(r.history.scans)
 	r.t.Logf("%s: %d operations", r.name, len(r.history.operations))
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
@@ -303,12 +305,13 @@ func (r *run) reportCoverage() {
 	expected := []string{"append: success", "conditional append: success", "resolve: success", "register write: success", "hold: success",
 		"show read: success", "stale read: success", "DBSIZE: success", "SCAN", "backup"}
 	for kind, names := range map[string][]string{
-		"no-majority":  {"append: refused", "append: unknown", "export", "import"},
-		"partition":    {"stale read: refused"},
-		"overload":     {"append: OVERLOADED"},
-		"grow":         {"key of a moving slot"},
-		"planned-grow": {"key of a moving slot"},
-		"stop":         {"drained"},
+		"no-majority":      {"append: refused", "append: unknown", "export", "import"},
+		"partition":        {"stale read: refused"},
+		"overload":         {"append: OVERLOADED"},
+		"starved-overload": {"append: OVERLOADED", "malformed write: OVERLOADED", "standby of a starved node"},
+		"grow":             {"key of a moving slot"},
+		"planned-grow":     {"key of a moving slot"},
+		"stop":             {"drained"},
 	} {
 		if slices.Contains(r.roundKinds, kind) {
 			expected = append(expected, names...)

@@ -10,6 +10,12 @@ const (
 	staleReadLimit = 5 * time.Second
 	// detectionMargin is the time allowed for a node to notice that it has no majority.
 	detectionMargin = time.Second
+	// maxStaleness is the age from which every successful STALEGET must include an acknowledged write.
+	maxStaleness = staleReadLimit + detectionMargin
+	// replyLimit counts from when the node reads a command, which a client cannot observe. The checker counts from
+	// the sending, except that a starved node needs seconds to read the part of a pipeline after promptlyReadBytes.
+	// There it counts from the previous reply.
+	promptlyReadBytes = 32 << 10
 )
 
 // checkReplies checks that a running node answers every command, in time, with a documented reply.
@@ -36,6 +42,10 @@ func checkReplies(h *history, v violations, hasTimeLimits bool) {
 			v.addViolation("no failure during maintenance", "%v", o)
 		}
 		start := o.sent
+		overlapsOperation := func(i interval) bool { return i.node == o.node && i.start <= o.received && o.sent <= i.end }
+		if o.requestOffset >= promptlyReadBytes && slices.ContainsFunc(h.starvations, overlapsOperation) {
+			start = o.previousReceived
+		}
 		for _, pause := range h.pauses {
 			if pause.node == o.node && pause.start <= o.received {
 				start = max(start, pause.end)
@@ -63,7 +73,7 @@ func checkIsolations(h *history, v violations, hasTimeLimits bool) {
 					v.addViolation("refusal without a majority", "%v after the cut: %v", elapsed, o)
 				}
 			case kindStaleRead, kindStaticRead:
-				if elapsed > staleReadLimit+detectionMargin && o.getErrorCode() != "NOQUORUM" {
+				if elapsed > maxStaleness && o.getErrorCode() != "NOQUORUM" {
 					v.addViolation("STALEGET limit", "%v after the cut: %v", elapsed, o)
 				}
 			}

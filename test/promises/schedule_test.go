@@ -211,7 +211,7 @@ func (r *run) runRound(kind, changingSite string) {
 		r.addIntervals(&r.history.isolations, start, survivors[:3])
 		restore()
 	case "stall":
-		r.stallTarget(drawTarget(victims[0]))
+		r.stallTarget(drawTarget(victims[0]), 4*r.faultDuration, 100*time.Millisecond, 20*time.Millisecond)
 		undos = append(undos, r.stopTargets("kill", victims[1], victims[2]))
 	case "overload":
 		stopOverload := r.startOverload(victims[0], survivors[0], survivors[1])
@@ -219,6 +219,8 @@ func (r *run) runRound(kind, changingSite string) {
 		undos = append(undos, r.stopTargets("kill", drawTarget(victims[0])))
 		time.Sleep(r.faultDuration)
 		stopOverload()
+	case "starved-overload":
+		r.runStarvedOverload(victims[0], survivors[0], survivors[1])
 	case "flap":
 		for range 4 {
 			r.applyFault("partition", shuffleElements(random, sites)[:1+random.IntN(3)]...)
@@ -238,12 +240,12 @@ func (r *run) runRound(kind, changingSite string) {
 }
 
 // stallTarget makes target slow, by pauses that are too short for a failure timeout.
-func (r *run) stallTarget(target string) {
+func (r *run) stallTarget(target string, duration, pauseDuration, runDuration time.Duration) {
 	r.logEvent("stall %s", target)
-	for end := r.getTime() + 4*r.faultDuration; r.getTime() < end; {
+	for end := r.getTime() + duration; r.getTime() < end; {
 		r.cluster.ApplyFault("pause", target)
-		time.Sleep(100 * time.Millisecond)
+		time.Sleep(pauseDuration)
 		r.cluster.ApplyFault("resume", target)
-		time.Sleep(20 * time.Millisecond)
+		time.Sleep(runDuration)
 	}
 }

@@ -15,6 +15,7 @@ const (
 	idLength = 8
 	// generationPeriod is the time for which a list or register receives writes.
 	generationPeriod = 2 * time.Second
+	listTagCount     = 3
 	showCount        = 3
 	seatCount        = 12
 	// initialStock is below seatCount, so that both checks of a hold can fail.
@@ -164,13 +165,13 @@ func (s *session) drawOperation() *operation {
 	isPair := s.random.IntN(3) == 0
 	switch choice := s.random.IntN(100); {
 	case choice < 35:
-		return s.newAppend(s.drawKeys("list", 3, isPair, false), s.random.IntN(2) == 0)
+		return s.newAppend(s.drawKeys("list", listTagCount, isPair, false), s.random.IntN(2) == 0)
 	case choice < 55:
-		return newRead(kindListRead, s.drawKeys("list", 3, isPair, true))
+		return newRead(kindListRead, s.drawKeys("list", listTagCount, isPair, true))
 	case choice < 60:
-		return newOperation(kindListRead, "MGET", append(s.drawKeys("list", 3, false, true), s.drawKeys("list", 3, false, true)...)...)
+		return newOperation(kindListRead, "MGET", append(s.drawKeys("list", listTagCount, false, true), s.drawKeys("list", listTagCount, false, true)...)...)
 	case choice < 65:
-		return newOperation(kindStaleRead, "STALEGET", s.drawKeys("list", 3, isPair, true)...)
+		return newOperation(kindStaleRead, "STALEGET", s.drawKeys("list", listTagCount, isPair, true)...)
 	case choice < 67:
 		return newOperation(kindStaticRead, "STALEGET", getStaticKey(s.random.IntN(staticKeyCount)))
 	case choice < 77:
@@ -226,7 +227,7 @@ func (s *session) sendMixedBatch(maxDepth int) bool {
 
 // sendConditionalAppend reads a list and appends to it only if it is unchanged, by WATCH or by CHECK.
 func (s *session) sendConditionalAppend() {
-	keys := s.drawKeys([]string{"list", "conditional"}[s.random.IntN(2)], 3, true, false)
+	keys := s.drawKeys([]string{"list", "conditional"}[s.random.IntN(2)], listTagCount, true, false)
 	read := newRead(kindListRead, keys)
 	usesWatch := s.random.IntN(2) == 0
 	if usesWatch && !s.sendBatch(newCommand("WATCH", keys[0]), read) || !usesWatch && !s.sendBatch(read) {

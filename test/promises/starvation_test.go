@@ -1,0 +1,138 @@
+package promises
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/localcluster"
+)
+
+const (
+	// starvationDuration allows a replica to lag by much more than staleReadLimit.
+	starvationDuration = 16 * time.Second
+	// A starved node alternates between these. The pause is shorter than the failure timeout of 200 ms.
+	starvedPauseDuration, starvedRunDuration = 140 * time.Millisecond, 10 * time.Millisecond
+	// The bursts exceed the 100 commands in 100 ms that a node always passes to a partition.
+	burstConnectionCount = 8
+	burstPipelineDepth   = 256
+	burstInterval        = 200 * time.Millisecond
+	staleReadInterval    = 50 * time.Millisecond
+)
+
+// runStarvedOverload overloads starvedSite and otherSites while one node of starvedSite gets little processor time.
+// It then waits until that node's replicas vote again, and compares all digests.
+func (r *run) runStarvedOverload(starvedSite string, otherSites ...string) {
+	r.waitUntilReady(r.sites)
+	target := fmt.Sprint(starvedSite, "/", r.random.IntN(len(r.getNodes(starvedSite))))
+	starved := r.getNodes(target)[0]
+	previousStandbyCount := r.countStandbys(starved)
+
+	stopOverload := r.startOverload(append(otherSites, starvedSite)...)
+	ctx, cancel := context.WithCancel(r.loadContext)
+	defer cancel()
+	var group sync.WaitGroup
+	for _, n := range r.getNodes(starvedSite) {
+		for range burstConnectionCount {
+			s := &session{r.workload, r.newClient(n), rand.New(rand.NewPCG(r.random.Uint64(), 0)), nil}
+			group.Go(func() { s.runBurstSession(ctx) })
+		}
+	}
+	starvationStart := r.getTime()
+	r.stallTarget(target, starvationDuration, starvedPauseDuration, starvedRunDuration)
+	r.addIntervals(&r.history.starvations, starvationStart, []string{target})
+	cancel()
+	stopOverload()
+	group.Wait()
+
+	start, standbyCount := r.getTime(), r.countStandbys(starved)-previousStandbyCount
+	r.standbyCount += standbyCount
+	r.checkProgress(r.sites)
+	r.waitUntilReady(r.sites)
+	r.logEvent("%s stood by %d times, and was ready %v after the overload", target, standbyCount, (r.getTime() - start).Round(time.Millisecond))
+	if _, err := r.runAdminCommand(starved.AdminAddress, "verify"); err != nil {
+		r.t.Error(err)
+	}
+}
+
+// countStandbys returns the number of times that n has logged the start of a standby.
+func (r *run) countStandbys(n *node) int {
+	content, err := os.ReadFile(localcluster.GetLogPath(r.cluster.GetDataDirectory(), n.Name))
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	return bytes.Count(content, []byte("is_standing_by=true"))
+}
+
+// runBurstSession pipelines cheap appends, reads and malformed writes on a new list in each generation.
+// Only a node that refuses a command before it compiles it answers a malformed write with -OVERLOADED.
+func (s *session) runBurstSession(ctx context.Context) {
+	defer s.closeConnection()
+	id := s.createID()
+	for ctx.Err() == nil {
+		keys := []string{fmt.Sprintf("{%s:%d}single", id, s.recorder.getTime()/generationPeriod)}
+		batch := make([]*operation, burstPipelineDepth)
+		for index := range batch {
+			switch choice := s.random.IntN(32); choice {
+			case 0:
+				batch[index] = newRead(kindListRead, keys)
+			case 1:
+				batch[index] = newOperation(kindStaleRead, "STALEGET", keys...)
+			case 2:
+				batch[index] = &operation{kind: kindMalformedWrite, commands: [][]string{{"SET", keys[0], "malformed", "NX", "XX"}}}
+			default:
+				batch[index] = s.newAppend(keys, choice%2 == 0)
+			}
+		}
+		s.sendBatch(batch...)
+		time.Sleep(burstInterval)
+	}
+}
+
+// runStaleReadSession reads the lists whose writes have just become older than maxStaleness.
+func (s *session) runStaleReadSession(ctx context.Context) {
+	defer s.closeConnection()
+	for ctx.Err() == nil {
+		generation := max(s.recorder.getTime()-maxStaleness, 0) / generationPeriod
+		var batch []*operation
+		for index := range listTagCount {
+			batch = append(batch, newOperation(kindStaleRead, "STALEGET", fmt.Sprintf("{list:%d:%d}single", generation, index)))
+		}
+		s.idleMutex.RLock()
+		s.sendBatch(batch...)
+		s.idleMutex.RUnlock()
+		time.Sleep(staleReadInterval)
+	}
+}
+
+// checkStaleness checks that each STALEGET of a list includes the appends acknowledged maxStaleness before it was sent.
+func checkStaleness(h *history, v violations) {
+	appends := map[string][]*operation{}
+	for _, o := range h.selectOperations(kindAppend) {
+		if o.isSuccess() {
+			for _, key := range o.keys {
+				appends[key] = append(appends[key], o)
+			}
+		}
+	}
+	for _, read := range h.selectOperations(kindStaleRead) {
+		if !read.isSuccess() {
+			continue
+		}
+		for index, key := range read.keys {
+			length := len(read.getValue(index))
+			isMissed := func(o *operation) bool {
+				return o.received+maxStaleness < read.sent && getAppendedLength(o.reply) > length
+			}
+			if missed := slices.IndexFunc(appends[key], isMissed); missed >= 0 {
+				write := appends[key][missed]
+				v.addViolation("STALEGET staleness", "stale by at least %v: %v lacks %v", read.sent-write.received, read, write)
+			}
+		}
+	}
+}
