@@ -2,9 +2,13 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/order"
 )
+
+// maxCurrentAge is the age of the stable position up to which a replica counts as current. It exceeds a wide-area round trip.
+const maxCurrentAge = 500 * time.Millisecond
 
 // advanceFrontier raises the position up to which every proposal is held or aborted, and offers the
 // committed proposals that it passes for execution.
@@ -138,8 +142,16 @@ func (r *Replica) advanceStable() {
 	if r.stable != previous {
 		r.progressAt, r.advancedAt = r.now.Monotonic, r.now.Monotonic
 		if r.stable.Epoch == r.getLatestEpochNumber() && r.hasQuorum() && !r.hasBacklog() {
-			r.currentAt = r.now.Monotonic
+			r.updateCurrentAt()
 		}
+	}
+}
+
+// updateCurrentAt deducts the excess age of the stable position, since the messages that raised it may have
+// waited for long in a socket. The start and the end of an epoch have no meaningful timestamp.
+func (r *Replica) updateCurrentAt() {
+	if timestamp := r.stable.Timestamp; r.now.Timestamp != 0 && timestamp > 0 && timestamp != order.MaxTimestamp {
+		r.currentAt = max(r.currentAt, r.now.Monotonic-max(r.now.Timestamp.Sub(timestamp)-maxCurrentAge, 0))
 	}
 }
 

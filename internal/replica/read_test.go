@@ -113,3 +113,25 @@ func TestReplicaWithQueuedMessagesIsNeitherCurrentNorReady(t *testing.T) {
 	exchangeMessages(a, b, c)
 	requireCondition(t, a.currentAt > currentAt && a.isReady(), "site a has caught up")
 }
+
+// The messages wait in the sockets of site a while it is paused.
+func TestDelayedMessagesDoNotMakeReplicaCurrent(t *testing.T) {
+	const pauseDuration = time.Minute
+	a, b, c := startNodes(t, buildTestPlan(false))
+	b.submitRequest("x")
+	exchangeMessages(b, c)
+	passCloseDeadline(b, c)
+	b.requireValue("x")
+	stable, resumed := a.stable, a.getClock()
+	resumed.Monotonic, resumed.Timestamp = resumed.Monotonic+pauseDuration, resumed.Timestamp.Add(pauseDuration)
+	for _, sender := range []*testNode{b, c} {
+		for _, encoded := range sender.outboxes[a.site] {
+			message, err := DecodeMessage(encoded, testSiteCount)
+			requireCondition(t, err == nil, "the message is valid")
+			a.Receive(resumed, sender.site, message)
+		}
+	}
+	a.Step(resumed)
+	requireCondition(t, stable.IsBefore(a.stable) && a.hasQuorum(), "site a advances, and has a majority")
+	requireCondition(t, a.GetStaleness(resumed) > pauseDuration-time.Second, "site a is as stale as the messages")
+}
