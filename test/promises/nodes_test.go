@@ -95,7 +95,7 @@ func (r *run) startSessions(nodes []*node) {
 		}
 		if *isLongMode {
 			s := &session{workload: r.workload, client: r.newClient(n)}
-			r.loadGroup.Go(func() { s.runStaleReadSession(ctx) })
+			r.loadGroup.Go(func() { s.runStaleReadSession(ctx, staleReadInterval) })
 		}
 	}
 }

@@ -60,7 +60,7 @@ func listScenarios() []scenario {
 	return []scenario{
 		faults,
 		{"slots", strings.Fields("grow shrink"), true, true, *nodesPerSite},
-		{"replicas", strings.Fields("replace-node replace-site remove-node stop stall overload starved-overload skewed-restart dormant-partition dormant-kill"), false, true, *nodesPerSite},
+		{"replicas", strings.Fields("replace-node replace-site remove-node stop stall overload starved-overload long-pause skewed-restart dormant-partition dormant-kill"), false, true, *nodesPerSite},
 		{"maintenance", strings.Fields("planned-grow rolling-restart planned-replace-node planned-replace-site planned-shrink"), true, false, 1},
 	}
 }

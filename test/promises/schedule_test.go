@@ -221,6 +221,8 @@ func (r *run) runRound(kind, changingSite string) {
 		stopOverload()
 	case "starved-overload":
 		r.runStarvedOverload(victims[0], survivors[0], survivors[1])
+	case "long-pause":
+		r.runLongPause(victims)
 	case "flap":
 		for range 4 {
 			r.applyFault("partition", shuffleElements(random, sites)[:1+random.IntN(3)]...)

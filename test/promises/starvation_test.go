@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
@@ -22,7 +21,6 @@ const (
 	burstConnectionCount = 8
 	burstPipelineDepth   = 256
 	burstInterval        = 200 * time.Millisecond
-	staleReadInterval    = 50 * time.Millisecond
 )
 
 // runStarvedOverload overloads starvedSite and otherSites while one node of starvedSite gets little processor time.
@@ -91,48 +89,5 @@ func (s *session) runBurstSession(ctx context.Context) {
 		}
 		s.sendBatch(batch...)
 		time.Sleep(burstInterval)
-	}
-}
-
-// runStaleReadSession reads the lists whose writes have just become older than maxStaleness.
-func (s *session) runStaleReadSession(ctx context.Context) {
-	defer s.closeConnection()
-	for ctx.Err() == nil {
-		generation := max(s.recorder.getTime()-maxStaleness, 0) / generationPeriod
-		var batch []*operation
-		for index := range listTagCount {
-			batch = append(batch, newOperation(kindStaleRead, "STALEGET", fmt.Sprintf("{list:%d:%d}single", generation, index)))
-		}
-		s.idleMutex.RLock()
-		s.sendBatch(batch...)
-		s.idleMutex.RUnlock()
-		time.Sleep(staleReadInterval)
-	}
-}
-
-// checkStaleness checks that each STALEGET of a list includes the appends acknowledged maxStaleness before it was sent.
-func checkStaleness(h *history, v violations) {
-	appends := map[string][]*operation{}
-	for _, o := range h.selectOperations(kindAppend) {
-		if o.isSuccess() {
-			for _, key := range o.keys {
-				appends[key] = append(appends[key], o)
-			}
-		}
-	}
-	for _, read := range h.selectOperations(kindStaleRead) {
-		if !read.isSuccess() {
-			continue
-		}
-		for index, key := range read.keys {
-			length := len(read.getValue(index))
-			isMissed := func(o *operation) bool {
-				return o.received+maxStaleness < read.sent && getAppendedLength(o.reply) > length
-			}
-			if missed := slices.IndexFunc(appends[key], isMissed); missed >= 0 {
-				write := appends[key][missed]
-				v.addViolation("STALEGET staleness", "stale by at least %v: %v lacks %v", read.sent-write.received, read, write)
-			}
-		}
 	}
 }
