@@ -53,7 +53,7 @@ func Run(ctx context.Context, cluster *config.Cluster, self config.NodeID, logge
 	}
 	var listeners [3]net.Listener
 	for index, address := range own.GetListenAddresses() {
-		if listeners[index], err = new(net.ListenConfig).Listen(ctx, "tcp", address); err != nil {
+		if listeners[index], err = transport.Listen(ctx, address); err != nil {
 			return err
 		}
 	}

@@ -87,6 +87,11 @@ type Transport struct {
 	incompatibilityLogTime atomic.Pointer[time.Time]
 }
 
+// Listen returns a TCP listener whose connections have a congestion control without periodic stalls.
+func Listen(ctx context.Context, address string) (net.Listener, error) {
+	return (&net.ListenConfig{Control: selectCongestionControl}).Listen(ctx, "tcp", address)
+}
+
 // New returns a Transport that connects to its peers once Serve runs.
 func New(options Options) *Transport {
 	if options.Logger == nil {
@@ -95,7 +100,7 @@ func New(options Options) *Transport {
 	t := &Transport{options: options}
 	if options.Dial == nil {
 		t.options.Dial = func(ctx context.Context, node config.NodeID) (net.Conn, error) {
-			var dialer net.Dialer
+			dialer := net.Dialer{Control: selectCongestionControl}
 			return dialer.DialContext(ctx, "tcp", t.getCluster().Nodes[node].PeerAddress)
 		}
 	}
