@@ -34,11 +34,14 @@ by a model too; none is by a person.
 | `-OVERLOADED` has no effect, and keeps the order | Pipelines of cheap commands and 1,000-key transactions on one list, until the nodes shed |
 | After SIGTERM, a command without a reply had no effect | It counts as refused |
 | Growing, shrinking, replacing and a rolling restart fail no command | No refusal or unknown outcome at any earlier member, while no fault is in force |
+| A `STALEGET` is no further behind than its limit | It has every append that was acknowledged 6 s before it was sent, also at a starved node and just after a pause of 10 s |
+| A replica that keeps stalling stands by, and votes again | Its node logs the standby; after the overload it is ready within a minute, and `verify` passes |
+| A node refuses commands of a shedding partition itself | Bursts of 256 commands on one list; a malformed write gets `-OVERLOADED` only on that path |
 | All of this holds during changes, standby, dormancy and with TLS | Clients also use joining and leaving nodes, and keys of the slots that move next |
 
 Not checked here: power loss and failed syncs (SIGKILL keeps the page cache), rolled-back disks, the end of the token
 retention, the one-second bound of the sweep under faults, RESP3, the client libraries, equality with Redis, roles and
-certificate reloads, `--salvage`, `--from-redis`, undoing a change, data of more than a few thousand keys, and every latency and
+certificate reloads, `--salvage`, `--from-redis`, undoing a change, the thresholds and durations of a standby and of admission, the timeout of admin requests, data of more than a few thousand keys, and every latency and
 cost figure.
 
 ## Design
@@ -247,3 +250,60 @@ overload was checked from outside: `-long -secure -rounds overload -nodes-per-si
 
 Seed 6 for 4 minutes, with each of the four scenarios on an 8-core machine of its own, on the code of 77000f8. All four passed, with every restore. The simulator passed
 900,000 ordinary seeds and 99,000 with moving slots on the same code.
+
+## A starved node and a long pause
+
+Another model, which had written no product code, repeated the check after 3027e55 and the refactoring of the calls between nodes. It added two rounds and
+a checker of staleness. They found two wrong answers, both older than those changes. The same model wrote the two fixes.
+
+### Runs
+
+On 18 cores of a shared 32-core virtual machine, whose load average was 12 to 49. The four scenarios ran unless `-rounds` is given.
+
+| Product | Flags after `-long` | Operations | Result |
+| --- | --- | --- | --- |
+| 53e842e | `-seed 7 -rounds starved-overload` | 147,885 | **70 replies later than 4 s** after the sending; see finding 13 |
+| 2945f92, before 3027e55 | The same | 139,348 | **Finding 11**, 3 times; 70 late replies; no refusal before compilation, as expected |
+| cacb9f4, with logging in a build overlay | The same for 70 s, with the limit of finding 13 | 437,296 | Passed |
+| 72269cd | `-seed 7 -duration 4m`, without `long-pause` | 1,736,714 | Passed |
+| 72269cd | `-seed 7 -duration 40s -rounds long-pause` | 72,559 | **Finding 12**, 501 times |
+| b26f247 | The same | 70,389 | Passed |
+| b26f247 | `-seed 8 -duration 4m` | 1,800,876 | Passed |
+| b26f247 | `-seed 9 -duration 4m` | 1,711,237 | Passed |
+| 09c4467 | `-seed 10 -duration 4m` | 1,715,087 | **Finding 16**, which ended `faults` early; no wrong answer, and the other three scenarios passed |
+
+The simulator passed seeds `710000000:710090000` and `1710000000:1710010000` at 53e842e, and `720000000:720090000` and `1720000000:1720010000` at b26f247.
+
+The starved replica stood by in every round, and was ready 2 to 9 s after the overload. With the overlay, it left messages for a later step 330 to 424
+times in each of three rounds, and its staleness reached 23 s. About a fifth of the malformed writes got `-OVERLOADED`.
+
+### Findings
+
+11. **Unread pipelined commands overtook an unknown write.** The fix of finding 1 covered only the commands that the router already had. A starved node
+    answered the first writes of a 400 kB pipeline with `-UNKNOWN`, then read the rest and sent it to another replica, where it took effect first.
+    cacb9f4 blocks the write's keys on that connection until the reply is sent and the node has no unread input from it. A command that is still in
+    the network at that moment is indistinguishable from one sent after the reply, and is not refused. The run at 53e842e did not hit the race,
+    so later passes are weak evidence; the tests of `router` and `server` are deterministic.
+12. **`STALEGET` returned values older than its limit after a pause.** A node that resumed after 10 s executed the old messages in its sockets, and any progress
+    made a replica count as current. It then answered without writes that had been acknowledged almost 7 s earlier. c06e07a deducts the age
+    of the stable position, less 500 ms, so the bound is the limit plus that much. No earlier pause was long enough, and no checker compared a stale read with the time.
+13. **A starved node reads a long pipeline slowly, and the 4 s count from the reading.** Replies to 400 kB pipelines came up to 6.2 s after the sending. The overlay showed
+    at most 3.4 s from a command's submission to its reply, so the documented promise held and the round's first limit was not the documented one. At a starved
+    node, a command beyond the first 32 KiB of its pipeline now counts from the previous reply. Every other command counts from the sending, as before.
+    With that limit the round is not known to detect the delay that 3027e55 fixed, which appeared at 60,000 commands a second.
+14. **A starved node still causes many `-UNKNOWN`s**: 6,000 in the first run, all in the 3 s after the starvation began, which is before the standby.
+    They are allowed, and each resolved one way.
+15. **`STALEGET` is not always exempt from admission.** Two got `-OVERLOADED` after 1 s, both while slots moved. From the code, a stale read of a moving slot,
+    or at a serving replica that is too far behind, runs as an ordinary read.
+16. **Open: a bare majority on lossy links missed the 10 s limit on progress.** Every node was killed, and Tokyo, Singapore, Canada and Milan were started with `fast-quorum`,
+    2% loss at the first two and 1.5 times the delays at Singapore. Singapore's nodes needed 10.8 s to commit all four writes of one probe. Other commands there succeeded from
+    about 3 s on, beside `-UNKNOWN`s and `-NOQUORUM`s. Timers were at most 28 ms late. Each partition started an epoch about every 1.5 s, and partition 0 took a census in each of five in a row, while
+    the close slack rose from 52 to 360 ms. The likely cause is that retransmissions exceed the stall timeout, and a bare majority has no other path; that is not confirmed.
+    Nothing was changed or repeated. Whether 09c4467 contributes is unknown.
+
+### Review of changed tests since aa00293
+
+| Change | Verdict |
+| --- | --- |
+| `ReservePorts` probes its whole block (803f299) | Stricter. No assertion, limit, workload or seed changed |
+| `TestLockBlockRefusesBlockWithPortInUse` (cfe556f) | A new test |
