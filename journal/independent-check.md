@@ -298,7 +298,8 @@ times in each of three rounds, and its staleness reached 23 s. About a fifth of 
 16. **Open: a bare majority on lossy links missed the 10 s limit on progress.** Every node was killed, and Tokyo, Singapore, Canada and Milan were started with `fast-quorum`,
     2% loss at the first two and 1.5 times the delays at Singapore. Singapore's nodes needed 10.8 s to commit all four writes of one probe. Other commands there succeeded from
     about 3 s on, beside `-UNKNOWN`s and `-NOQUORUM`s. Timers were at most 28 ms late. Each partition started an epoch about every 1.5 s, and partition 0 took a census in each of five in a row, while
-    the close slack rose from 52 to 360 ms. The likely cause is that retransmissions exceed the stall timeout, and a bare majority has no other path; that is not confirmed.
+    the close slack rose from 52 to 360 ms. At singapore-0, each of the first four probes committed in one partition and failed in the other. The likely cause, not confirmed: a retransmission between Singapore and Canada took
+    336 ms, against a silence timeout of 200 ms and a stall timeout of 400 ms, and a bare majority needs every site.
     Nothing was changed or repeated. Whether 09c4467 contributes is unknown.
 
 ### Review of changed tests since aa00293
