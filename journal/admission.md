@@ -76,3 +76,44 @@ It did not help under overload either. Seven nodes with two cores each, at six t
 130,000 to 263,000 without. One worker, a limit four times as tolerant, and a flush interval of 5 ms each changed nothing clear at the full load.
 
 The lookahead (`Announce`, cd930a7) took 5.8% of the profile and 2.2% off execution, and had shown no gain in a cluster, so it is removed too.
+
+## A starved node under overload
+
+On 35 machines at four times the rates, one replica [stood by](slow-replica.md), and 445,000 commands at its site had no reply within 5 s. Seven local nodes reproduced it,
+with one of them confined to a core that it shared with a busy loop. Its replica no longer throttled the others, so its backlog grew, and each step took all of it.
+The node meanwhile forwarded every command to another site, which refused most. Replies and heartbeats queued behind replication on one connection, the router's leases
+expired, and the connections reached their limit on commands in flight and were no longer read.
+
+Four times the load for 14 s, one run each unless stated, on a machine with other work:
+
+| Variant | At the starved site: timed out, `-UNKNOWN`, `-NOQUORUM` | Its slowest write | Goodput from the fourth second |
+| --- | --- | --- | --- |
+| Before; two runs | 325,000, 39,000, 56,000; 9,000, 139,000, 313,000 | Over 5 s | 137,000 to 182,000 |
+| A throttle in the router, and 256 KiB for each turn of a peer's reader | 95,000, 107,000, 287,000 | Over 5 s | 178,000 to 218,000 |
+| The same, and at most 256 KiB of messages in a step of a replica that does not serve (chosen) | 0, 0, 0 | 2.4 s at the onset, then under 0.6 s | 171,000 to 221,000 |
+
+I expected the throttle to be the cure, since refusing and forwarding were 41% of the starved node's profile and its replica 27%. It only raised the goodput. What broke the bound
+was the length of single steps, not their share of the time. The throttle and the larger read were not measured apart.
+
+Stopping execution during a standby was the earlier plan. It was not built: a bounded step gives way just as well, and needs no rule for when to resume.
+
+Messages that wait in the driver are invisible to the core, which would have counted itself as current for `STALEGET`, and as ready to vote, while seconds behind. The driver
+therefore reports them, and they count as a peer's backlog does.
+
+The throttle first fell to 1/64 and grew by 1.5 a tick. That took longer than the replica's 500 ms of shedding, so the long queue returned two seconds after the onset. It now
+falls to 1/16 and doubles.
+
+## Twice the rates on shared machines
+
+At twice the rates on 35 machines, 1 to 10% of the commands were refused although the nodes used only 1.2 of their 4 cores. I suspected the limiter's target, or too few workers. In
+alternating windows of 10 s, about 40 for each variant, with latency measured at the replicas:
+
+| Variant | Mean write, floors | Refused a second and partition |
+| --- | --- | --- |
+| Unchanged | 1.32 | 12,500 |
+| Three workers | 1.32 | 18,000 |
+| Twice the target delays | 1.33 | 13,200 |
+| Both | 1.35 | 14,200 |
+
+Neither helps. A log of the limiters showed steps of 0.6 to 1.5 ms on undisturbed machines and 10 to 35 ms on starved ones. The refusals were at the starved replicas, and at the
+neighbours that took their clients. These runs still had [BBR's stalls](congestion-control.md).

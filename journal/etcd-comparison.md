@@ -34,3 +34,8 @@ Single runs with etcd 3.4.16 on a shared 32-core virtual machine with a load ave
 
 A second run confined each system and the generator to 4 cores, with the data in memory. etcd sustained 5,000 puts/s at
 0.60 CPU-seconds per 1,000. Onetrip sustained the highest rate tried, 40,000/s, at 0.10, with a latency of 448 / 745 ms.
+
+## A regression that was noise
+
+The peak once fell from 119,000 writes/s at 0.079 CPU s per 1,000 to 99,700 at 0.130, in single runs of two commits on different days. Three alternating runs on one otherwise idle
+machine gave 112,000, 160,000 and 188,000 at 0.063 to 0.071 for the earlier commit (2569371), and 128,000, 183,000 and 159,000 at 0.063 to 0.075 for a later one (53e842e).

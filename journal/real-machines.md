@@ -48,8 +48,13 @@ see [the archive](proposal-archive.md).
 - A first run of ten minutes was stopped after 7.5 to repeat it on newer code, and the repeat never started, because that code also had a new payload
   format and refused the data. The published run is the third attempt, and the only complete one.
 
-## Overload on 35 machines, still open
+## Overload on 35 machines
 
 At four times the rates, six sites behaved as designed. In the seventh, the replica of the partition with the hottest keys stood by. Its delay then no longer
-throttled the others, so it fell behind, and its node still had to read, forward and refuse 60,000 commands a second. Commands there went unanswered for over 5 s. This was seen
-once and is not fixed. The next steps: refuse before compiling and routing while a partition sheds, and let a replica that stands by stop executing, and catch up later.
+throttled the others, so it fell behind, and its node still had to read, forward and refuse 60,000 commands a second. Commands there went unanswered for over 5 s. The cause and the fix are in
+[admission.md](admission.md#a-starved-node-under-overload).
+
+## Choosing quiet machines does not work
+
+I probed 62 machines for 20 s and kept 35 that lost almost no time. Five minutes later three of those lost 37 to 61%, to a Python loop as much as to the node. Stolen time moves between
+machines within minutes.

@@ -55,6 +55,8 @@ those machines, whose hosts are shared and whose traffic passes through software
 | Waking a second worker at most once a poll | 0.205 to 0.185 s on 35 machines, one run each, together with a threshold of 80% for 70% | |
 | No relays on jittery links | 1.4 to 1.6 copies to 1.17 on a saturated machine | [admission.md](admission.md) |
 | Dormancy | An idle node from 5.6% to 2.3 to 2.8% of a core | [idle-cost.md](idle-cost.md) |
+| Huge pages for the Go heap | 7 to 14% of a node's CPU | [huge-pages.md](huge-pages.md) |
+| CUBIC instead of BBR | p99 on 35 machines from 1.99 to 1.38 floors | [congestion-control.md](congestion-control.md) |
 | Priority for replication; loading rows ahead | A loss; nothing | [admission.md](admission.md) |
 
 ## Not tried

@@ -19,7 +19,7 @@ between 1.4 and 2.2, and its delay also throttled everybody's admission. Among 3
 
 The last. A replica measures the mean time until its next flush, beyond the interval, which covers its processor and its disk alike. It
 stands by after four windows of 500 ms above 12 ms and above three times the voters' median, if the rest keep a spare site. A general
-overload or a single pause therefore changes nothing. It keeps executing, remains a Paxos acceptor, and votes again at once if it is needed.
+overload or a single pause therefore changes nothing. It keeps executing, in [bounded steps](admission.md#a-starved-node-under-overload), remains a Paxos acceptor, and votes again as soon as it has caught up if it is needed.
 
 | Case | While it votes | While it stands by |
 | --- | --- | --- |
