@@ -34,6 +34,17 @@ of the partitions had such a machine. The standby does not cover stalls this sho
 A partition with 1,000 writes/s costs a quarter of a core at each replica, nearly all of it for flushes. So 994 nodes use eight times the CPU of 35 for the same
 total load, and a cluster should have no more partitions than its load needs.
 
+The explanation by stolen time alone was incomplete: these runs also had [BBR's stalls](congestion-control.md). With CUBIC, 35 and 252 nodes took 1.098 and 1.132 floors. Two more clusters of 994 followed:
+
+| Generators a site | At the clients | At the replicas | Start-up | A killed site serves after |
+| --- | --- | --- | --- | --- |
+| One | 7.1 / 34, and 1.5 million timeouts; two more runs alike | 1.054 | 13.6 s | 4.0 s |
+| Four | 1.26 / 3.7 to 1.37 / 5.0 | 1.079 | 12.0 s | 12.8 s |
+
+The first was my mistake: the earlier run had two generators a site. With 142 nodes nothing is batched, so one machine sent and received 79,000 commands a second as single packets through its tunnel. In the second, one
+machine lost 74% of its time, and the slowest writes and the `-UNKNOWN` replies were far worse than before. I did not establish that this machine was their only cause, nor why start-up took twice as long as
+before; first faults on huge pages are a candidate.
+
 ## Catching up at the full load
 
 A node that was down for 20 s needed a whole snapshot, because only 96 MiB of log, 11 s, was kept for it and a restart alone took 10 s. The limit is now an eighth of the
