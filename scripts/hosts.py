@@ -91,7 +91,7 @@ def find_process(node: Document) -> int | None:
     try:
         pid = int(get_pid_path(node).read_text())
         command = pathlib.Path(f"/proc/{pid}/cmdline").read_text().split("\0")
-    except (FileNotFoundError, ProcessLookupError):
+    except (FileNotFoundError, ProcessLookupError, ValueError):  # A power loss can leave the file empty.
         return None
     return pid if command[-3:] == ["--node", node["name"], ""] else None
 
