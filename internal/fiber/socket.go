@@ -20,6 +20,8 @@ type Socket interface {
 	// IsInputEmpty reports whether a Read without a deadline is waiting, and no unread byte has arrived.
 	// It is false if that is unknown. Any goroutine may call it.
 	IsInputEmpty() bool
+	// Control calls use with the descriptor of an open TCP socket, if there is one. Any goroutine may call it.
+	Control(use func(descriptor uintptr))
 	// CloseWrite shuts down the sending side. Any goroutine may call it.
 	CloseWrite() error
 	// Close fails pending and later operations. Any goroutine may call it, more than once.
@@ -48,6 +50,8 @@ func (s blockingSocket) Write(f *Fiber, buffer []byte, deadline time.Time) (err 
 func (s blockingSocket) TryWrite([]byte) int { return 0 }
 
 func (s blockingSocket) IsInputEmpty() bool { return false }
+
+func (s blockingSocket) Control(func(uintptr)) {}
 
 func (s blockingSocket) CloseWrite() error {
 	if connection, canHalfClose := s.connection.(interface{ CloseWrite() error }); canHalfClose {

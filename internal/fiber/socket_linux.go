@@ -195,6 +195,14 @@ func (s *polledSocket) setInterestLocked(interest uint32) error {
 	return err
 }
 
+func (s *polledSocket) Control(use func(descriptor uintptr)) {
+	s.descriptorMutex.RLock()
+	defer s.descriptorMutex.RUnlock()
+	if !s.isClosed.Load() {
+		use(uintptr(s.descriptor))
+	}
+}
+
 func (s *polledSocket) CloseWrite() error {
 	s.descriptorMutex.RLock()
 	defer s.descriptorMutex.RUnlock()

@@ -181,6 +181,8 @@ func (s *tlsSocket) releaseUnsent() int {
 
 func (s *tlsSocket) IsInputEmpty() bool { return s.records.socket.IsInputEmpty() }
 
+func (s *tlsSocket) Control(use func(descriptor uintptr)) { s.records.socket.Control(use) }
+
 // CloseWrite first sends the alert close_notify, if that is possible without waiting.
 func (s *tlsSocket) CloseWrite() error {
 	if s.writeMutex.TryLock() {

@@ -6,15 +6,27 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// selectCongestionControl gives a socket CUBIC if the process may use it, and else Reno, which every process may.
-// BBR, the default of some systems, cuts its window to four packets every 10 s. That stalls a link for two
-// round trips, and with it the receiver's writes. See journal/congestion-control.md.
+// Links use BBR, because a loss-based algorithm cannot carry the full load at a packet loss of 0.1%.
+// See journal/congestion-control.md.
+
+func setCongestionControl(descriptor uintptr, algorithm string) {
+	_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm) // A kernel without it keeps its default.
+}
+
+func isUsingBBR(descriptor uintptr) bool {
+	algorithm, err := unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+	return err == nil && algorithm == "bbr"
+}
+
 func selectCongestionControl(_, _ string, socket syscall.RawConn) error {
-	return socket.Control(func(descriptor uintptr) {
-		for _, algorithm := range []string{"cubic", "reno"} {
-			if unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm) == nil {
-				return
-			}
-		}
-	})
+	return socket.Control(func(descriptor uintptr) { setCongestionControl(descriptor, "bbr") })
+}
+
+// restartCongestionControl resets the state of BBR, and keeps the window. Once that state is 10 s old, BBR cuts
+// the window to four packets to measure the round trip, which stalls the link for two round trips.
+func restartCongestionControl(descriptor uintptr) {
+	if isUsingBBR(descriptor) {
+		setCongestionControl(descriptor, "reno")
+		setCongestionControl(descriptor, "bbr")
+	}
 }

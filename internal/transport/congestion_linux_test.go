@@ -2,17 +2,18 @@ package transport
 
 import (
 	"net"
+	"os"
 	"strings"
 	"testing"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/vurelia/onetrip/internal/testutil"
 	"github.com/vurelia/onetrip/internal/transport/transporttest"
 )
 
-// The test can fail only where the system's default is another algorithm, such as BBR.
-func TestBothEndsOfAPeerConnectionUseLossBasedCongestionControl(t *testing.T) {
+func TestBothEndsOfAPeerConnectionUseBBRAcrossRestarts(t *testing.T) {
+	if allowed, _ := os.ReadFile("/proc/sys/net/ipv4/tcp_allowed_congestion_control"); !strings.Contains(string(allowed), "bbr") {
+		t.Skip("the kernel does not offer BBR")
+	}
 	listener, err := Listen(t.Context(), "127.0.0.1:0")
 	testutil.RequireNoError(t, err)
 	defer func() { _ = listener.Close() }()
@@ -26,9 +27,12 @@ func TestBothEndsOfAPeerConnectionUseLossBasedCongestionControl(t *testing.T) {
 		socket, err := connection.(*net.TCPConn).SyscallConn()
 		testutil.RequireNoError(t, err)
 		testutil.RequireNoError(t, socket.Control(func(descriptor uintptr) {
-			algorithm, err := unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
-			if algorithm = strings.TrimRight(algorithm, "\x00"); algorithm != "cubic" && algorithm != "reno" {
-				t.Errorf("the %s end uses %q (error: %v); expected cubic or reno", end, algorithm, err)
+			if restartCongestionControl(descriptor); !isUsingBBR(descriptor) {
+				t.Errorf("the %s end does not use BBR", end)
+			}
+			setCongestionControl(descriptor, "reno")
+			if restartCongestionControl(descriptor); isUsingBBR(descriptor) {
+				t.Errorf("a restart changed the algorithm of the %s end", end)
 			}
 		}))
 		testutil.RequireNoError(t, connection.Close())

@@ -5,3 +5,5 @@ package transport
 import "syscall"
 
 func selectCongestionControl(string, string, syscall.RawConn) error { return nil }
+
+func restartCongestionControl(uintptr) {}

@@ -41,6 +41,8 @@ const (
 	// keepaliveInterval is the period of the check for idle connections. An idle connection carries
 	// a keepalive every second period.
 	keepaliveInterval = 750 * time.Millisecond
+	// keepalivesPerCongestionRestart gives 7.5 s, which must be less than the 10 s of restartCongestionControl.
+	keepalivesPerCongestionRestart = 10
 	// maxQuietFrameCount is the most frames in one such period on a connection whose replicas are dormant.
 	maxQuietFrameCount = 15
 	// incompatibilityLogInterval is the least time between two log lines about input that cannot be read.
@@ -87,7 +89,7 @@ type Transport struct {
 	incompatibilityLogTime atomic.Pointer[time.Time]
 }
 
-// Listen returns a TCP listener whose connections have a congestion control without periodic stalls.
+// Listen returns a TCP listener whose connections use the congestion control of links.
 func Listen(ctx context.Context, address string) (net.Listener, error) {
 	return (&net.ListenConfig{Control: selectCongestionControl}).Listen(ctx, "tcp", address)
 }
@@ -246,7 +248,7 @@ func (t *Transport) logIncompatibility(message string, attributes ...any) {
 }
 
 func (t *Transport) sendKeepalives() {
-	for timer.SleepFor(t.ctx, keepaliveInterval) == nil {
+	for period := 1; timer.SleepFor(t.ctx, keepaliveInterval) == nil; period++ {
 		current := t.membership.Load()
 		for id, p := range current.peers {
 			if p == nil || current.modes[id] == modeOnDemand {
@@ -257,6 +259,9 @@ func (t *Transport) sendKeepalives() {
 				sender.isQuiet.Store(frameCount <= maxQuietFrameCount)
 				if frameCount == 0 {
 					t.Send(p.id, channelControl, nil)
+				}
+				if period%keepalivesPerCongestionRestart == 0 {
+					sender.socket.Control(restartCongestionControl)
 				}
 			}
 		}
