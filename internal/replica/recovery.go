@@ -49,7 +49,7 @@ func (r *Replica) startNeededBallots() {
 		return
 	}
 	membership := r.planMembership()
-	unsealed := r.selectEpochsToSeal(membership.failed)
+	unsealed := r.selectEpochsToSeal(membership)
 	needsNext := membership.isViable &&
 		(membership.isChanged || r.requestedPlan != nil || latest.isFrozen() || slices.Contains(unsealed, latest))
 	if len(unsealed) == 0 && !needsNext {
@@ -100,14 +100,16 @@ func (r *Replica) getStallDoublings() int {
 // selectEpochsToSeal returns the epochs that cannot finish without a seal. A failed origin alone needs
 // none: the others' closes exclude its stream, and the next epoch ends it. A stall seals every epoch
 // before the issuing one at once, since its cause is likely to block each of them in turn.
-func (r *Replica) selectEpochsToSeal(failed knowledge.SiteSet) []*epoch {
+func (r *Replica) selectEpochsToSeal(planned membership) []*epoch {
 	if r.isBelowFloor() {
 		return nil
 	}
-	latest, hasFailure := r.getLatestEpoch(), failed != 0
+	latest, hasFailure := r.getLatestEpoch(), planned.failed != 0
 	timeout := r.limits.StallTimeout << r.getStallDoublings()
 	// While only the frontier stands still, the failed origin is about to be excluded.
-	if hasFailure && (r.stable.IsBefore(r.frontier) || !latest.canCommitWithout(failed)) {
+	// Without a viable successor, an early seal would freeze an epoch that resumes by itself when the
+	// silence ends. See journal/failure-policy.md.
+	if hasFailure && planned.isViable && (r.stable.IsBefore(r.frontier) || !latest.canCommitWithout(planned.failed)) {
 		timeout = r.limits.StallTimeout / 3
 	}
 	isStalled := r.now.Monotonic-r.progressAt > timeout+r.getDormantAllowance()

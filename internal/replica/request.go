@@ -285,8 +285,10 @@ func (r *Replica) expireRequests() {
 		q.deliverResult(q.getTimeoutOutcome(), nil)
 		r.convertToProposal(q) // assignRequests finishes it.
 		// Closes never move back, so after a clock error only a new epoch lets this site commit again.
+		// A request that is older than the epoch may have spent its timeout on the previous seal.
 		latest := r.getLatestEpoch()
-		if q.attempt != nil && q.attempt.stream.epoch == latest || q.exclusionCount > 0 && q.excludedEpoch == latest.number {
+		hasAttemptInLatest := q.attempt != nil && q.attempt.stream.epoch == latest || q.exclusionCount > 0 && q.excludedEpoch == latest.number
+		if hasAttemptInLatest && r.now.Monotonic-latest.learnedAt >= r.limits.RequestTimeout {
 			r.hasTimedOutRequest = true
 		}
 	}

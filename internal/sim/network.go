@@ -18,6 +18,8 @@ type Link struct {
 	Delay, Jitter time.Duration
 	// The probabilities that a message is lost, is delivered twice, and is overtaken by later ones.
 	LossRate, DuplicationRate, ReorderRate float64
+	// RetransmissionRate is the probability that a message takes a further round trip, and delays later ones, as in TCP.
+	RetransmissionRate float64
 	// IsCut drops every message.
 	IsCut bool
 
@@ -71,7 +73,11 @@ func (c *Cluster) sendMessage(from, to knowledge.Site, encoded []byte, image *di
 	}
 	encoded = slices.Clone(encoded)
 	deliver := func() { c.nodes[to].receiveMessage(from, encoded, image) }
-	arrival := max(max(c.now, link.stalledUntil)+link.Delay+c.drawDuration(link.Jitter), link.lastArrival)
+	delay := link.Delay + c.drawDuration(link.Jitter)
+	if c.drawBool(link.RetransmissionRate) {
+		delay += 2 * link.Delay
+	}
+	arrival := max(max(c.now, link.stalledUntil)+delay, link.lastArrival)
 	if c.drawBool(link.DuplicationRate) {
 		c.counts["DuplicatedMessages"]++
 		c.events.push(arrival+c.drawDuration(maxReorderDelay), deliver)

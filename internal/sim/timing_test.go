@@ -144,6 +144,51 @@ func TestSurvivorsCommitSoonAfterCrashes(t *testing.T) {
 	}
 }
 
+// A retransmission on the longest links exceeds the silence timeout, so voters often appear to have failed.
+func TestBareMajorityCommitsOnLossyLinks(t *testing.T) {
+	const tokyo, mumbai, singapore, canada, milan, ireland = 0, 1, 2, 3, 4, 5
+	newSet := knowledge.NewSiteSet
+	for name, test := range map[string]struct {
+		survivors, lossySites, slowSites, jitterSites knowledge.SiteSet
+		// Writes may fail for recoveryDuration after the links degrade.
+		recoveryDuration time.Duration
+	}{
+		"loss": {newSet(tokyo, singapore, canada, milan), newSet(tokyo, singapore), newSet(singapore), 0, 0},
+		// The onset stalls the stable position for the stall timeout. That seal must cause no further one.
+		"loss and jitter": {newSet(tokyo, mumbai, canada, ireland), newSet(mumbai, ireland), newSet(tokyo, canada), newSet(tokyo), 3 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startRing(t, synthesis.FastQuorum)
+			for site := range (c.GetSites() &^ test.survivors).All() {
+				c.GetNode(site).Crash(false)
+			}
+			testutil.RequireNoError(t, c.RunFor(2*time.Second))
+			for from := range test.survivors.All() {
+				for to := range test.survivors.All() {
+					link, ends := c.GetLink(from, to), newSet(from, to)
+					if ends&test.lossySites != 0 {
+						link.RetransmissionRate = 0.02
+					}
+					if ends&test.slowSites != 0 {
+						link.Delay = link.Delay * 3 / 2
+					}
+					if ends&test.jitterSites != 0 {
+						link.Jitter = 68 * time.Millisecond
+					}
+				}
+			}
+			submitWrites(t, c, test.survivors, test.recoveryDuration)
+			censusCount := c.GetCounts()["Censuses"]
+			mean, highest := getLatencies(t, c, slices.Concat(submitWrites(t, c, test.survivors, 30*time.Second)...))
+			t.Logf("mean %v, highest %v", mean, highest)
+			if added := c.GetCounts()["Censuses"] - censusCount; added != 0 {
+				t.Errorf("%d censuses on the lossy links; expected none", added)
+			}
+		})
+	}
+}
+
 // BenchmarkCrashLatency reports the simulated latency of the slowest write around crashes, by preset.
 func BenchmarkCrashLatency(b *testing.B) {
 	for _, preset := range synthesis.Names {
