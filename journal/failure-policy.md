@@ -29,6 +29,43 @@ the start of the process, and ballot timeouts from its end. Two sets of four sit
 runs each, against 1.61 to 1.67 s for the first set before. With jitter and loss on top, the independent check still measures
 up to 3.8 s.
 
+## A bare majority on lossy links
+
+In finding 16 of `independent-check.md`, four sites with 2% loss took a census in every epoch. The simulator reproduced it once its links
+could delay a message by a round trip, as TCP does. Logging the reason for each seal there showed two causes:
+
+1. A retransmission exceeds the silence timeout of 200 ms, so a voter reports too few connections and counts as failed. The 133 ms timeout
+   then sealed an epoch that would have resumed by itself, although no successor could be chosen without that voter: 145 of 180 seals.
+   The short timeout now needs a viable successor.
+2. On such links a seal takes about as long as the request timeout. Requests that had waited for it timed out in the next epoch, which
+   sealed that one too: the other 35. A timeout now counts only if the epoch is as old as the request timeout. After a clock error, the
+   seal can thus come one request timeout later.
+
+Failed writes of 6,400 in the simulator, over eight seeds of 10 s with `fast-quorum`, 2% loss at two sites and 1.5 times the delays at others:
+
+| Policy | The sites of finding 16 | Tokyo, Mumbai, Canada and Ireland, with 68 ms of jitter |
+| --- | --- | --- |
+| Before | 1,666 | 2,839 |
+| Fix 1 | 0 | 909 |
+| Fix 1, and the backoff also counts seals without a viable successor | 0 | 582 |
+| Fix 1, and 800 ms without a viable successor | 0 | 0 |
+| Fixes 1 and 2 (chosen) | Not run | 50 |
+
+The missing backoff was the first suspect, and is not the cause. A silence timeout of 800 ms also ended the seals, but would delay the recovery from every crash.
+The 800 ms without a viable successor hid cause 2 in these runs, but not in `TestBareMajorityCommitsOnLossyLinks`, where one seal at the onset of the loss
+started an endless series. With both fixes it would save the last 50 writes; I left it out as a third rule with no test that needs it. That test fails without
+either fix. In its second case the seal at the onset remains and fails 15 writes, so the case allows failures in the first 3 s.
+
+Real processes on one machine, with the sites of finding 16 and 64 closed-loop writers for 12 s, in three alternating runs beside other tests:
+
+| | Writes | Failed | Median, s | Censuses, with those for the three kills |
+| --- | --- | --- | --- | --- |
+| Before | 523, 516, 538 | 144, 112, 73 | 1.26, 1.49, 1.49 | 9, 10, 9 |
+| After | 1,609, 1,635, 1,511 | 0, 0, 0 | 0.41, 0.43, 0.48 | 2, 3, 1 |
+
+`BenchmarkCrashLatency` is unchanged for one and two crashes with `auto`, `leader`, `fast-quorum` and `fixed-quorum`. The first epoch change after a restart is
+still slow on such links, since the majority is lost and regained during its ballots: about 3 s in the simulator at 5% loss, against 1.3 s without loss.
+
 ## Switch time
 
 With one switch time for all sites, a site with a short floor waited for the farthest site's end of stream, and a switch added 44 ms

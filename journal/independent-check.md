@@ -295,12 +295,17 @@ times in each of three rounds, and its staleness reached 23 s. About a fifth of 
     They are allowed, and each resolved one way.
 15. **`STALEGET` is not always exempt from admission.** Two got `-OVERLOADED` after 1 s, both while slots moved. From the code, a stale read of a moving slot,
     or at a serving replica that is too far behind, runs as an ordinary read.
-16. **Open: a bare majority on lossy links missed the 10 s limit on progress.** Every node was killed, and Tokyo, Singapore, Canada and Milan were started with `fast-quorum`,
+16. **A bare majority on lossy links missed the 10 s limit on progress.** Every node was killed, and Tokyo, Singapore, Canada and Milan were started with `fast-quorum`,
     2% loss at the first two and 1.5 times the delays at Singapore. Singapore's nodes needed 10.8 s to commit all four writes of one probe. Other commands there succeeded from
     about 3 s on, beside `-UNKNOWN`s and `-NOQUORUM`s. Timers were at most 28 ms late. Each partition started an epoch about every 1.5 s, and partition 0 took a census in each of five in a row, while
-    the close slack rose from 52 to 360 ms. At singapore-0, each of the first four probes committed in one partition and failed in the other. The likely cause, not confirmed: a retransmission between Singapore and Canada took
+    the close slack rose from 52 to 360 ms. At singapore-0, each of the first four probes committed in one partition and failed in the other. A retransmission between Singapore and Canada took
     336 ms, against a silence timeout of 200 ms and a stall timeout of 400 ms, and a bare majority needs every site.
-    Nothing was changed or repeated. Whether 09c4467 contributes is unknown.
+    The simulator confirmed two causes, both now fixed (`failure-policy.md`): the 133 ms timeout sealed epochs that had no viable successor, and requests that
+    timed out during one seal caused the next. With the same flags, that round took 5.3 s with the first fix and 3.1 s with both. The slowest round,
+    another bare majority with loss and jitter, took 7.8 s and 6.8 s. The run with the first fix passed; the run with both had finding 17 in `slots`, and passed the other scenarios.
+17. **Open: a restored cluster did not apply its refunds within 15 s.** The backup began after every node was killed and four sites were started, two of them with
+    clocks 2 h ahead. The likely cause, from the code: the clock's lag bound was then 2 h, and a backup adds that bound to each deadline, as `docs/backup.md` says.
+    If so, the holds of that backup expire 2 h late. The backup was not kept, so this is not confirmed. Nothing was changed or repeated.
 
 ### Review of changed tests since aa00293
 
@@ -308,3 +313,4 @@ times in each of three rounds, and its staleness reached 23 s. About a fifth of 
 | --- | --- |
 | `ReservePorts` probes its whole block (803f299) | Stricter. No assertion, limit, workload or seed changed |
 | `TestLockBlockRefusesBlockWithPortInUse` (cfe556f) | A new test |
+| The reply limit at a starved node (72269cd) | No older round is weaker: only `starved-overload` records a starvation. The first 32 KiB, one read buffer, still count from the sending. Beyond them the check is necessary but not sufficient: a command that was read early may wait more than 4 s unnoticed, if each reply follows the previous one within 4 s |
