@@ -22,9 +22,8 @@ a second, so it needs a window of about 60. A partition has 42 directed links, s
 | --- | --- |
 | Document a `sysctl` | A default that doubles the p99 is not fixed by a note |
 | Rely on [the second path](second-path.md) | It was active, and did not hide the stalls. It starts after 15 ms plus the link's recent jitter, and then needs a round trip to the relay |
-| `TCP_CONGESTION` on the sockets (chosen) | CUBIC needs privileges unless the system allows it, and Reno never does, so the node tries them in that order |
-
-The option is set before the connection opens, on the dialer and on the listeners, so that no state of BBR remains.
+| CUBIC, or else Reno, through `TCP_CONGESTION` (09c4467; removed in 37dfc6b) | It removes the stalls, but collapses under loss; see below |
+| BBR, switched to Reno and back every 7.5 s (chosen) | That resets the age of its minimum round trip and keeps the window, so `PROBE_RTT` never starts |
 
 ## Result
 
@@ -52,7 +51,23 @@ What remains follows the stolen time. At the replicas, by the worst machine of a
 
 The clients see 0.06 floors more. A `PING` from a generator to a node of its site took 1.7 to 10 ms through the tunnels, the generators were 0.9 ms late, and replies on a connection wait for each other.
 
+## CUBIC was the wrong cure
+
+I had published CUBIC's figures before I checked what it costs. Those machines had an MTU of 60,000, which hides a small window. With 1,500, seven machines and one partition's full load, the mean write and the p99
+of each second were, in ms:
+
+| | No loss | 0.01% | 0.1% |
+| --- | --- | --- | --- |
+| CUBIC; three of seven generators did not start | 139 to 145; p99 162 to 206 | 140 to 148 | Latency grew for 7 s, and then nothing committed |
+| BBR | 135 to 193; p99 167 to 492 | 136 to 193 | 163 to 225; nothing failed |
+| BBR with restarts | 132 to 138; p99 163 to 181 | 134 to 140 | 157 to 212; nothing failed |
+
+The boundaries between the columns are known to a few seconds. A link carries about 6 Mbit/s, and a loss-based window allows about a third of that at 0.1% loss and 200 ms. So the change would have turned
+a slow p99 into an outage, and hosts whose default is CUBIC had that risk all along. The node now asks for BBR. Eight seconds after the loss ended, the last run refused 37,619 commands while one
+machine, which had lost 20% of its time, stood by.
+
 ## Not done
 
-A loss-based algorithm shrinks its window after each loss, so a lossy link may now be slower for a snapshot than under BBR. That was not measured. The first second of a load after
-idleness averages 180 to 240 ms with either algorithm; slow start and dormancy are the likely causes.
+- Without BBR in the kernel, admission does not react to a link that is too slow, so the backlog grows until every write times out. The links' backlog should be an input of the limiter.
+- A restart keeps BBR in its start-up phase for longer, which is less considerate to other traffic on a congested path. That was not measured.
+- The first second of a load after idleness averages 170 to 240 ms with either algorithm; slow start and dormancy are the likely causes.

@@ -21,6 +21,10 @@ Seven machines of 2 cores with one node each, a generator at each site, the on-s
 | Wall clocks stepped by +3 h and -5 h at two sites, and back | Under 450 ms | No command failed |
 | A machine destroyed, and replaced by an empty one | 505 ms | Its own clients timed out; it served within a second of its start |
 
+A second run, at 08d0dd5 and for 290 s, was harsher by accident. After the power loss at all sites, `scripts/hosts.py` failed on three empty PID files, so the partition, 5% loss, slow disk, full disk and
+stepped clocks all hit a bare majority. It refused commands whenever that majority was broken, and failed many during the loss, with CUBIC and before the fix of the repeated seals. 1.8 million operations had no wrong
+answer, and the replaced machine served again. The digests were not compared.
+
 ## Scale
 
 98 machines of 8 cores for the nodes and 14 for generators (0292308), with the on-sale scaled so that each partition gets the same load.

@@ -56,7 +56,7 @@ those machines, whose hosts are shared and whose traffic passes through software
 | No relays on jittery links | 1.4 to 1.6 copies to 1.17 on a saturated machine | [admission.md](admission.md) |
 | Dormancy | An idle node from 5.6% to 2.3 to 2.8% of a core | [idle-cost.md](idle-cost.md) |
 | Huge pages for the Go heap | 7 to 14% of a node's CPU | [huge-pages.md](huge-pages.md) |
-| CUBIC instead of BBR | p99 on 35 machines from 1.99 to 1.38 floors | [congestion-control.md](congestion-control.md) |
+| No `PROBE_RTT` of BBR | p99 on 35 machines from 1.99 to 1.38 floors | [congestion-control.md](congestion-control.md) |
 | Priority for replication; loading rows ahead | A loss; nothing | [admission.md](admission.md) |
 
 ## Not tried
