@@ -66,6 +66,8 @@ The boundaries between the columns are known to a few seconds. A link carries ab
 a slow p99 into an outage, and hosts whose default is CUBIC had that risk all along. The node now asks for BBR. Eight seconds after the loss ended, the last run refused 37,619 commands while one
 machine, which had lost 20% of its time, stood by.
 
+With restarts, another cluster of 35 machines took 1.133 / 1.62 floors for ten minutes with no failure, and 1.063 at the replicas, as with CUBIC. Five replicas stood by at some time in that run or the overload after it.
+
 ## Not done
 
 - Without BBR in the kernel, admission does not react to a link that is too slow, so the backlog grows until every write times out. The links' backlog should be an input of the limiter.

@@ -314,3 +314,8 @@ times in each of three rounds, and its staleness reached 23 s. About a fifth of 
 | `ReservePorts` probes its whole block (803f299) | Stricter. No assertion, limit, workload or seed changed |
 | `TestLockBlockRefusesBlockWithPortInUse` (cfe556f) | A new test |
 | The reply limit at a starved node (72269cd) | No older round is weaker: only `starved-overload` records a starvation. The first 32 KiB, one read buffer, still count from the sending. Beyond them the check is necessary but not sufficient: a command that was read early may wait more than 4 s unnoticed, if each reply follows the previous one within 4 s |
+
+## After the last fix
+
+At 629e0be, `-long -duration 4m` passed with seeds 10, 11 and 12, on 1,746,962, 1,723,840 and 1,667,004 operations. The simulator passed seeds `730000000:730040000`. A seed does not fix
+the timing, so the pass of seed 10 says nothing about finding 17, which stays open. `docs/backup.md` states its likely cause as a limit.
