@@ -32,8 +32,10 @@ const JobLifetime = 24 * time.Hour
 
 // DataTarget is what a transfer needs to know about a cluster.
 type DataTarget struct {
-	Name           string    `json:"name"`
+	Name string `json:"name"`
+	// Time is on the protocol clock if IsClockRunning, and otherwise on the node's wall clock.
 	Time           time.Time `json:"time"`
+	IsClockRunning bool      `json:"is_clock_running"`
 	PartitionCount int       `json:"partition_count"`
 	// AdminAddresses lists every member, so that consecutive ones are at different sites.
 	AdminAddresses []string `json:"admin_addresses"`

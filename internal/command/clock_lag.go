@@ -17,17 +17,17 @@ func (o *Operation) SetClockLag(maxLag time.Duration) {
 	}
 }
 
-// DelayDeadline returns the row with its key's deadline later by delay. It returns any other row, and a
-// malformed one, unchanged.
-func (r Row) DelayDeadline(delay time.Duration) Row {
-	if delay < time.Millisecond || !r.hasRecordFlag(recordHasDeadline) {
+// DelayDeadline returns the row with its key's deadline later by delayMilliseconds. It returns any other row,
+// and a malformed one, unchanged.
+func (r Row) DelayDeadline(delayMilliseconds int64) Row {
+	if delayMilliseconds <= 0 || !r.hasRecordFlag(recordHasDeadline) {
 		return r
 	}
 	var stored record
 	if stored.decodeRecord(r.Value) != nil {
 		return r
 	}
-	deadline, _ := addSaturating(int64(stored.deadline), delay.Milliseconds())
+	deadline, _ := addSaturating(int64(stored.deadline), delayMilliseconds)
 	stored.deadline = milliseconds(deadline)
 	return Row{StorageKey: r.StorageKey, Value: stored.appendTo(nil)}
 }

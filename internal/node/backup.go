@@ -42,7 +42,7 @@ func (s *dataServer) GetTarget(context.Context, struct{}) (admin.DataTarget, err
 	current, cluster := s.node.getPlacement(), s.node.getCluster()
 	target := admin.DataTarget{Name: cluster.Name, Time: time.Now(), PartitionCount: len(current.GetPartitionIDs())}
 	if s.node.monitor.IsSynchronized() {
-		target.Time = time.Unix(0, int64(s.node.monitor.Now()))
+		target.Time, target.IsClockRunning = time.Unix(0, int64(s.node.monitor.Now())), true
 	}
 	for index := 0; len(target.AdminAddresses) < len(current.GetNodes()); index++ {
 		for _, site := range s.node.listSites() {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/command"
@@ -146,14 +147,25 @@ func (s *dataServer) sendRows(ctx context.Context, read replicaRowRead, output i
 	return streamErr
 }
 
-// streamRows converts the deadlines of keys from the protocol clock to the true time, which tokens already use.
+// buildStreamHeader reads the protocol clock. During a salvage that may not run: the lag bound is then the stored
+// one, and the time is that of the snapshot, unless its position is the end of an epoch.
+func (s *dataServer) buildStreamHeader(snapshot *machine.Snapshot, slots rowstream.SlotRange) rowstream.Header {
+	maxLag, isRunning := s.node.monitor.GetMaxLag()
+	timestamp := snapshot.GetCheckpoint().Position.Timestamp
+	if isRunning {
+		timestamp = s.node.monitor.Now()
+	} else if timestamp == order.MaxTimestamp {
+		timestamp = 0
+	}
+	return rowstream.Header{SlotRange: slots, ClockMilliseconds: time.Duration(timestamp).Milliseconds(), MaxLagMilliseconds: maxLag.Milliseconds()}
+}
+
 func (s *dataServer) streamRows(ctx context.Context, snapshot *machine.Snapshot, read admin.RowRead, output io.Writer) (err error) {
-	writer := rowstream.NewWriter(output, read.SlotRange)
-	maxLag, _ := s.node.monitor.GetMaxLag()
+	writer := rowstream.NewWriter(output, s.buildStreamHeader(snapshot, read.SlotRange))
 	pacer := scanPacer{limiter: s.scanLimiter, speed: read.Speed, sendKeepAlive: writer.SendKeepAlive}
 	command.ScanRows(snapshot, read.FirstSlot, read.LastSlot, func(row command.Row) bool {
 		if !row.IsTransient() && (!read.IsKeysOnly || row.IsKey() && bytes.HasPrefix(row.GetKeyName(), read.Prefix)) {
-			err = writer.WriteRow(row.DelayDeadline(maxLag))
+			err = writer.WriteRow(row)
 		}
 		if err == nil {
 			err = pacer.chargeRow(ctx, row.GetSize())

@@ -1,6 +1,6 @@
 // Package rowstream is the format in which rows are sent between nodes and tools, and stored in a backup.
 //
-// A stream is the magic, a version byte, a range of hash slots, rows, an end marker and a CRC-32C of
+// A stream is the magic, a version byte, a Header, rows, an end marker and a CRC-32C of
 // everything before it. A row is the varint lengths of its storage key and value, then their bytes.
 package rowstream
 
@@ -18,9 +18,8 @@ import (
 )
 
 const (
-	magic      = "onetrip-rows"
-	version    = 1
-	headerSize = len(magic) + 1 + 2*2
+	magic   = "onetrip-rows"
+	version = 2
 	// No storage key is as short as the markers, which replace its length.
 	markerEnd       = 0
 	markerKeepAlive = 1
@@ -38,6 +37,16 @@ type SlotRange struct {
 // AllSlots is the range of every hash slot.
 var AllSlots = SlotRange{LastSlot: slotmap.SlotCount - 1}
 
+// Header precedes the rows of a stream.
+type Header struct {
+	SlotRange
+	// ClockMilliseconds is a reading of the source's protocol clock, to which the keys' deadlines refer. It is not
+	// later than the start of the stream, and zero if unknown.
+	ClockMilliseconds int64 `json:"clock_ms"`
+	// MaxLagMilliseconds is an upper bound of the true time minus that clock.
+	MaxLagMilliseconds int64 `json:"max_clock_lag_ms"`
+}
+
 // Writer encodes a stream. After an error of its output, every method returns that error.
 type Writer struct {
 	output   io.Writer
@@ -46,10 +55,10 @@ type Writer struct {
 	err      error
 }
 
-// NewWriter starts a stream of rows that lie in slots.
-func NewWriter(output io.Writer, slots SlotRange) *Writer {
-	header := binary.BigEndian.AppendUint16(append([]byte(magic), version), slots.FirstSlot)
-	return &Writer{output: output, buffer: binary.BigEndian.AppendUint16(header, slots.LastSlot)}
+// NewWriter starts a stream of rows that lie in the slots of header.
+func NewWriter(output io.Writer, header Header) *Writer {
+	buffer, err := binary.Append(append([]byte(magic), version), binary.BigEndian, header)
+	return &Writer{output: output, buffer: buffer, err: err}
 }
 
 // WriteRow appends a row, and does not retain it.
@@ -84,19 +93,19 @@ func (w *Writer) flushBuffer() {
 	w.buffer = w.buffer[:0]
 }
 
-// Read passes each row of a stream to visit, and returns the stream's slots. A row has passed
+// Read passes each row of a stream to visit, and returns the stream's header. A row has passed
 // Row.Validate, and is valid only during its visit. The rows are complete and intact only if Read
 // returns no error.
-func Read(input io.Reader, visit func(command.Row) error) (SlotRange, error) {
+func Read(input io.Reader, visit func(command.Row) error) (Header, error) {
 	r := reader{input: bufio.NewReaderSize(input, bufferSize)}
-	slots, err := r.readHeader()
+	header, err := r.readHeader()
 	if err == nil {
-		err = r.readRows(slots, visit)
+		err = r.readRows(header.SlotRange, visit)
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		err = fmt.Errorf("the row stream is truncated: %w", io.ErrUnexpectedEOF)
 	}
-	return slots, err
+	return header, err
 }
 
 type reader struct {
@@ -124,17 +133,21 @@ func (r *reader) updateChecksum() {
 	r.checksum, r.consumed = crc32.Update(r.checksum, diskfile.ChecksumTable, r.consumed), r.consumed[:0]
 }
 
-func (r *reader) readHeader() (SlotRange, error) {
-	header, err := r.readBytes(headerSize)
+func (r *reader) readHeader() (header Header, err error) {
+	prefix, err := r.readBytes(len(magic) + 1)
 	switch {
 	case err != nil:
-		return SlotRange{}, err
-	case string(header[:len(magic)]) != magic:
-		return SlotRange{}, fmt.Errorf("the row stream does not start with %q", magic)
-	case header[len(magic)] != version:
-		return SlotRange{}, fmt.Errorf("%w: the row stream has version %d; this binary reads version %d", diskfile.ErrVersion, header[len(magic)], version)
+		return header, err
+	case string(prefix[:len(magic)]) != magic:
+		return header, fmt.Errorf("the row stream does not start with %q", magic)
+	case prefix[len(magic)] != version:
+		return header, fmt.Errorf("%w: the row stream has version %d; this binary reads version %d", diskfile.ErrVersion, prefix[len(magic)], version)
 	}
-	return SlotRange{FirstSlot: binary.BigEndian.Uint16(header[headerSize-4:]), LastSlot: binary.BigEndian.Uint16(header[headerSize-2:])}, nil
+	encoded, err := r.readBytes(binary.Size(header))
+	if err == nil {
+		_, err = binary.Decode(encoded, binary.BigEndian, &header)
+	}
+	return header, err
 }
 
 func (r *reader) readRows(slots SlotRange, visit func(command.Row) error) error {

@@ -14,7 +14,7 @@ import (
 
 func encodeStream(t *testing.T, valueSizes ...int) (stream []byte, rows []command.Row) {
 	var output bytes.Buffer
-	writer := NewWriter(&output, AllSlots)
+	writer := NewWriter(&output, Header{SlotRange: AllSlots})
 	for index, size := range valueSizes {
 		row, err := command.EncodeKey(command.Key{Name: fmt.Append(nil, index), Value: make([]byte, size)})
 		if err = errors.Join(err, writer.WriteRow(row), writer.SendKeepAlive()); err != nil {
@@ -40,6 +40,15 @@ func TestReadReturnsTheWrittenRows(t *testing.T) {
 	stream, expected := encodeStream(t, 0, bufferSize, 1, command.MaxValueBytes, 100)
 	if rows, err := decodeStream(stream); err != nil || !reflect.DeepEqual(rows, expected) {
 		t.Errorf("Read returned %d rows and %v, expected the %d written rows", len(rows), err, len(expected))
+	}
+}
+
+func TestReadReturnsTheWrittenHeader(t *testing.T) {
+	var stream bytes.Buffer
+	expected := Header{SlotRange: SlotRange{FirstSlot: 3, LastSlot: 700}, ClockMilliseconds: 1_800_000_000_000, MaxLagMilliseconds: 7_200_000}
+	closeErr := NewWriter(&stream, expected).Close()
+	if header, err := Read(&stream, nil); closeErr != nil || err != nil || header != expected {
+		t.Errorf("Read returned %+v and %v, expected %+v", header, errors.Join(closeErr, err), expected)
 	}
 }
 

@@ -83,7 +83,7 @@ func (b *storedBackup) checkFile(listed backupFile) error {
 		return fmt.Errorf("the checksum of %s differs from the one in the manifest", file.Name())
 	}
 	var found part
-	found.SlotRange, err = scanPart(file, func(row command.Row) error {
+	found.Header, err = scanPart(file, func(row command.Row) error {
 		if found.countRow(row); row.HasRefunds() {
 			b.hasRefunds[row.GetSlot()] = true // No two files share a slot.
 		}

@@ -3,6 +3,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,6 +55,21 @@ func connectCluster(ctx context.Context, options Options) (*cluster, error) {
 	others := slices.DeleteFunc(target.AdminAddresses, func(address string) bool { return address == options.Client.Address })
 	target.AdminAddresses = append([]string{options.Client.Address}, others...)
 	return &cluster{Options: options, target: target}, nil
+}
+
+// waitForClock replaces target.Time if it is the wall clock of a starting node, which may be wrong by any amount.
+func (c *cluster) waitForClock(ctx context.Context) error {
+	if c.target.IsClockRunning {
+		return nil
+	}
+	return c.retryRequest(ctx, func(ctx context.Context, client admin.Client, _ io.Writer) error {
+		target, err := client.GetDataTarget(ctx)
+		if err != nil || !target.IsClockRunning {
+			return cmp.Or(err, errors.New("the node's protocol clock has not started"))
+		}
+		c.target.Time, c.target.IsClockRunning = target.Time, true
+		return nil
+	})
 }
 
 // attemptFunc makes a request. Each write to activity restarts its idleTimeout.

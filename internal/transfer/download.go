@@ -30,7 +30,7 @@ const (
 
 // part is a compressed row stream of one snapshot: a segment, or the share of one partition in it.
 type part struct {
-	rowstream.SlotRange
+	rowstream.Header
 	KeyCount int64 `json:"key_count"`
 	// RefundCount is the number of keys that have refunds.
 	RefundCount int64 `json:"refund_count"`
@@ -112,7 +112,7 @@ func (d *download) receivePart(stream io.Reader, output *partWriter, received *p
 	if err := output.resetFile(); err != nil {
 		return localError{err}
 	}
-	received.SlotRange, err = rowstream.Read(io.TeeReader(stream, output), func(row command.Row) error {
+	received.Header, err = rowstream.Read(io.TeeReader(stream, output), func(row command.Row) error {
 		if received.countRow(row); row.IsKey() {
 			d.bar.AddDone(1)
 		}
@@ -147,10 +147,10 @@ func (w *partWriter) Write(data []byte) (int, error) {
 }
 
 // scanPart visits the rows of a part's file, as rowstream.Read does.
-func scanPart(file io.ReaderAt, visit func(command.Row) error) (rowstream.SlotRange, error) {
+func scanPart(file io.ReaderAt, visit func(command.Row) error) (rowstream.Header, error) {
 	decompressor, err := zstd.NewReader(readFromStart(file), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(compressionWindow))
 	if err != nil {
-		return rowstream.SlotRange{}, err
+		return rowstream.Header{}, err
 	}
 	defer decompressor.Close()
 	return rowstream.Read(decompressor, visit)

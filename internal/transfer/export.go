@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -19,7 +20,6 @@ const exportBufferSize = 256 << 10
 // export turns parts into lines. A part goes to a temporary file first, so that a failed read can be
 // repeated before any of its lines is out, and a slow consumer holds no snapshot open.
 type export struct {
-	now       int64 // milliseconds
 	lineCount atomic.Int64
 	mutex     sync.Mutex // guards output
 	output    io.Writer
@@ -35,7 +35,7 @@ func Export(ctx context.Context, options Options, prefix []byte, output io.Write
 	if len(prefix) > 0 {
 		keyCount = 0
 	}
-	e := &export{now: c.target.Time.UnixMilli(), output: output}
+	e := &export{output: output}
 	d := download{
 		cluster: c, read: admin.RowRead{IsKeysOnly: true, Prefix: prefix}, createFile: createTemporaryFile, usePart: e.writePart,
 		openStream: readFromCluster, bar: progress.StartBar(c.Progress, "export", keyCount, "keys"),
@@ -59,13 +59,14 @@ func createTemporaryFile(uint16) (*os.File, error) {
 
 // writePart writes the keys with refunds last, so that an import has their counters first.
 func (e *export) writePart(received part, file *os.File) error {
-	if err := e.writeKeys(file, false); err != nil || received.RefundCount == 0 {
+	if err := e.writeKeys(received, file, false); err != nil || received.RefundCount == 0 {
 		return err
 	}
-	return e.writeKeys(file, true)
+	return e.writeKeys(received, file, true)
 }
 
-func (e *export) writeKeys(file *os.File, hasRefunds bool) error {
+// writeKeys delays the deadlines that have not passed by the whole lag bound, which a line cannot record.
+func (e *export) writeKeys(received part, file *os.File, hasRefunds bool) error {
 	var buffer []byte
 	var lineCount int64
 	flushBuffer := func() error {
@@ -80,8 +81,11 @@ func (e *export) writeKeys(file *os.File, hasRefunds bool) error {
 			return nil
 		}
 		key, err := row.DecodeKey()
-		if err != nil || isObsolete(key, e.now) {
+		if err != nil || isObsolete(key, received.ClockMilliseconds) {
 			return err
+		}
+		if key.DeadlineMilliseconds != 0 && key.DeadlineMilliseconds >= received.ClockMilliseconds {
+			key.DeadlineMilliseconds += min(received.MaxLagMilliseconds, math.MaxInt64-key.DeadlineMilliseconds)
 		}
 		lineCount++
 		if buffer = appendLine(buffer, key); len(buffer) >= exportBufferSize {

@@ -19,7 +19,7 @@ const jobVersion = 1
 type job[Progress any] struct {
 	name    string
 	Version int `json:"version"`
-	// StartTime is on the cluster's clock, and identifies the job.
+	// StartTime is on the cluster's protocol clock, and identifies the job.
 	StartTime  time.Time `json:"start_time"`
 	IsFinished bool      `json:"is_finished,omitempty"`
 	Progress   Progress  `json:"progress"`
@@ -43,6 +43,9 @@ func loadJob[Progress any](ctx context.Context, c *cluster, name string) (loaded
 		if !stored.IsFinished {
 			return stored, true, nil
 		}
+	}
+	if err := c.waitForClock(ctx); err != nil {
+		return nil, false, err
 	}
 	return &job[Progress]{name: name, Version: jobVersion, StartTime: c.target.Time}, false, nil
 }

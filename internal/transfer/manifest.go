@@ -22,7 +22,7 @@ import (
 const (
 	// manifestName is written last, so a directory without it is an incomplete backup.
 	manifestName  = "manifest.json"
-	backupVersion = 1
+	backupVersion = 2
 )
 
 // Manifest describes a backup.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
@@ -91,22 +92,21 @@ func (s *salvage) openStream(ctx context.Context, client admin.Client, read admi
 	return stream, nil
 }
 
-// copyRows writes the backup's rows of slots to output as one row stream.
+// copyRows writes the backup's rows of slots to output as one row stream. That ends with the file of the first
+// slot, because the next file has its own clock reading and lag bound.
 func (b *storedBackup) copyRows(slots rowstream.SlotRange, output io.Writer) error {
-	writer := rowstream.NewWriter(output, slots)
-	for _, listed := range b.Files {
-		if listed.LastSlot < slots.FirstSlot || listed.FirstSlot > slots.LastSlot {
-			continue
+	listed := b.Files[slices.IndexFunc(b.Files, func(file backupFile) bool { return file.LastSlot >= slots.FirstSlot })]
+	header := listed.Header
+	header.FirstSlot, header.LastSlot = slots.FirstSlot, min(slots.LastSlot, listed.LastSlot)
+	writer := rowstream.NewWriter(output, header)
+	err := b.scanFile(listed, func(row command.Row) error {
+		if slot := row.GetSlot(); slot < header.FirstSlot || slot > header.LastSlot {
+			return nil
 		}
-		err := b.scanFile(listed, func(row command.Row) error {
-			if slot := row.GetSlot(); slot < slots.FirstSlot || slot > slots.LastSlot {
-				return nil
-			}
-			return writer.WriteRow(row)
-		})
-		if err != nil {
-			return err
-		}
+		return writer.WriteRow(row)
+	})
+	if err != nil {
+		return err
 	}
 	return writer.Close()
 }

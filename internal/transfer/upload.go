@@ -46,7 +46,7 @@ type chunkBuilder struct {
 func (b *chunkBuilder) addRow(row command.Row) (isFull bool) {
 	if b.writer == nil {
 		b.buffer, b.firstSlot = new(bytes.Buffer), row.GetSlot()
-		b.writer = rowstream.NewWriter(b.buffer, rowstream.AllSlots)
+		b.writer = rowstream.NewWriter(b.buffer, rowstream.Header{SlotRange: rowstream.AllSlots})
 	}
 	_ = b.writer.WriteRow(row) // A bytes.Buffer never fails.
 	if row.IsKey() {
