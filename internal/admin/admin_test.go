@@ -20,17 +20,22 @@ import (
 
 // fakeNode returns err from every operation that can fail.
 type fakeNode struct {
-	err          error
-	scheme       string
-	status       Status
-	verification Verification
+	err            error
+	scheme         string
+	status         Status
+	verification   Verification
+	verifyDuration time.Duration
 }
 
-func (n *fakeNode) IsReady() bool                       { return n.status.IsReady }
-func (n *fakeNode) GetStatus(context.Context) Status    { return n.status }
-func (n *fakeNode) Initialize(context.Context) error    { return n.err }
-func (n *fakeNode) Verify(context.Context) Verification { return n.verification }
-func (n *fakeNode) ReloadFaults() error                 { return n.err }
+func (n *fakeNode) IsReady() bool                    { return n.status.IsReady }
+func (n *fakeNode) GetStatus(context.Context) Status { return n.status }
+func (n *fakeNode) Initialize(context.Context) error { return n.err }
+func (n *fakeNode) ReloadFaults() error              { return n.err }
+
+func (n *fakeNode) Verify(context.Context) Verification {
+	time.Sleep(n.verifyDuration)
+	return n.verification
+}
 
 func (n *fakeNode) SetScheme(_ context.Context, name string) error {
 	n.scheme = name
@@ -120,6 +125,7 @@ func TestRequestToPausedNodeTimesOut(t *testing.T) {
 		"status":       func() error { _, err := client.GetStatus(ctx); return err },
 		"safe-to-stop": func() error { _, err := client.CheckStop(ctx); return err },
 		"slots":        func() error { _, err := client.GetSlots(ctx); return err },
+		"verify":       func() error { _, err := client.Verify(ctx); return err },
 		"rebalance":    func() error { _, err := client.AdvanceRebalancing(ctx, RebalanceRequest{}); return err },
 	} {
 		errs := make(chan error, 1)
@@ -127,6 +133,32 @@ func TestRequestToPausedNodeTimesOut(t *testing.T) {
 		if err := testutil.ReceiveValue(t, errs); !errors.Is(err, ErrUnavailable) || !strings.Contains(err.Error(), "no response within 10ms") {
 			t.Errorf("%s: the error is %v, expected ErrUnavailable with the timeout", name, err)
 		}
+	}
+}
+
+func TestVerifyOutlastsItsIdleTimeout(t *testing.T) {
+	const idleTimeout = 3 * keepAliveInterval
+	node := &fakeNode{verification: newVerification("aa", "aa", "aa"), verifyDuration: idleTimeout + 2*keepAliveInterval}
+	client, _ := startServer(t, node)
+	client.requestTimeout = idleTimeout
+	if actual, err := client.Verify(t.Context()); err != nil || !reflect.DeepEqual(actual, node.verification) {
+		t.Errorf("Verify returned %+v, %v", actual, err)
+	}
+}
+
+func TestVerifyNamesANodeThatStopsDuringItsResponse(t *testing.T) {
+	for expected, isPaused := range map[string]bool{"sent no response within 1s": true, "ended without a result": false} {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if fmt.Fprintln(flushingWriter{writer}); isPaused {
+				<-request.Context().Done()
+			}
+			panic(http.ErrAbortHandler)
+		}))
+		client := Client{Address: server.Listener.Addr().String(), requestTimeout: time.Second}
+		if _, err := client.Verify(t.Context()); !errors.Is(err, ErrUnavailable) || !strings.Contains(err.Error(), client.Address+" "+expected) {
+			t.Errorf("the error is %v, expected ErrUnavailable with the address and %q", err, expected)
+		}
+		server.Close()
 	}
 }
 
@@ -159,7 +191,7 @@ func TestVerificationNeedsAgreementOfMajority(t *testing.T) {
 		{[]string{"aa", "aa", "aa"}, "<nil>", "site0, site1, site2"},
 		{[]string{"aa", "", "aa"}, "<nil>", "site1 (timeout)"},
 		{[]string{"aa", "bb", "aa"}, "replicas differ", "site0, site2"},
-		{[]string{"", "", "aa"}, "only 1 of 3 replicas answered", "site2"},
+		{[]string{"", "", "aa"}, "only 1 of 3 replicas answered; no digest from site0, site1", "site2"},
 	} {
 		verification := newVerification(test.digests...)
 		if err := verification.Check(); !strings.Contains(fmt.Sprint(err), test.expectedError) {

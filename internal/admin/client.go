@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -24,6 +25,12 @@ const maxErrorBytes = 128 << 10
 // defaultRequestTimeout exceeds the time of a request of callWithTimeout at a node that is not paused.
 const defaultRequestTimeout = time.Minute
 
+// While it verifies, a node sends white space every keepAliveInterval. The client fails after verifyIdleTimeout without any.
+const (
+	keepAliveInterval = time.Second
+	verifyIdleTimeout = 15 * time.Second
+)
+
 // clearTextRefusal is the answer of net/http to a request without TLS at an address with it.
 const clearTextRefusal = "Client sent an HTTP request to an HTTPS server"
 
@@ -32,7 +39,7 @@ type Client struct {
 	// Address has the form host:port.
 	Address string
 	security.Credentials
-	// requestTimeout defaults to defaultRequestTimeout.
+	// requestTimeout defaults to defaultRequestTimeout, and for Verify to verifyIdleTimeout.
 	requestTimeout time.Duration
 }
 
@@ -71,10 +78,37 @@ func (c Client) SetScheme(ctx context.Context, name string) error {
 	return c.callWithTimeout(ctx, http.MethodPost, "/scheme", schemeRequest{Name: name}, nil)
 }
 
-// Verify returns the digests of all replicas.
+// Verify returns the digests of all replicas. Its duration depends on the amount of data, so it has an idle timeout.
 func (c Client) Verify(ctx context.Context) (verification Verification, err error) {
-	err = c.Call(ctx, http.MethodPost, "/verify", nil, &verification)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timeout := cmp.Or(c.requestTimeout, verifyIdleTimeout)
+	timeoutErr := fmt.Errorf("%w: the node at %s sent no response within %v; it may be paused or unreachable, so use the address of another node",
+		ErrUnavailable, c.Address, timeout)
+	timer := time.AfterFunc(timeout, func() { cancel(timeoutErr) })
+	defer timer.Stop()
+	var response bytes.Buffer
+	err = c.Call(ctx, http.MethodPost, "/verify", nil, io.MultiWriter(&response, idleTimer{timer, timeout}))
+	switch {
+	case err == nil:
+		err = json.Unmarshal(response.Bytes(), &verification)
+	case errors.Is(context.Cause(ctx), timeoutErr):
+		err = timeoutErr
+	case response.Len() > 0:
+		err = fmt.Errorf("%w: the response of the node at %s ended without a result: %w", ErrUnavailable, c.Address, err)
+	}
 	return verification, err
+}
+
+// idleTimer restarts at each write.
+type idleTimer struct {
+	timer   *time.Timer
+	timeout time.Duration
+}
+
+func (t idleTimer) Write(data []byte) (int, error) {
+	t.timer.Reset(t.timeout)
+	return len(data), nil
 }
 
 // ReloadFaults has the node read its fault file again.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -102,7 +103,7 @@ func listBuiltInRoutes(node Node, metrics prometheus.Gatherer) []Route {
 			return nil, nil
 		}),
 		newRoute("GET /status", AccessReadOnly, func(ctx context.Context) (any, error) { return node.GetStatus(ctx), nil }),
-		newRoute("POST /verify", AccessAdmin, func(ctx context.Context) (any, error) { return node.Verify(ctx), nil }),
+		{Pattern: "POST /verify", Access: AccessAdmin, Handler: newVerifyHandler(node)},
 		newRoute("POST /init", AccessAdmin, func(ctx context.Context) (any, error) { return nil, node.Initialize(ctx) }),
 		newRoute("POST /faults/reload", AccessAdmin, func(context.Context) (any, error) { return nil, node.ReloadFaults() }),
 		NewJSONRoute("POST /scheme", AccessAdmin, func(ctx context.Context, body schemeRequest) (any, error) {
@@ -112,6 +113,26 @@ func listBuiltInRoutes(node Node, metrics prometheus.Gatherer) []Route {
 		{Pattern: "GET /debug/pprof/", Access: AccessAdmin, Handler: http.HandlerFunc(pprof.Index)},
 		{Pattern: "GET /debug/pprof/profile", Access: AccessAdmin, Handler: http.HandlerFunc(pprof.Profile)},
 		{Pattern: "GET /debug/pprof/trace", Access: AccessAdmin, Handler: http.HandlerFunc(pprof.Trace)},
+	}
+}
+
+// newVerifyHandler answers with a Verification, after white space that restarts the client's idle timeout.
+func newVerifyHandler(node Node) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Type", "application/json")
+		results := make(chan Verification, 1)
+		go func() { results <- node.Verify(request.Context()) }()
+		for {
+			select {
+			case verification := <-results:
+				writeResponse(writer, verification, nil)
+				return
+			case <-time.After(keepAliveInterval):
+				if _, err := fmt.Fprintln(flushingWriter{writer}); err != nil {
+					return
+				}
+			}
+		}
 	}
 }
 

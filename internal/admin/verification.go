@@ -66,19 +66,22 @@ func (v *Verification) Check() error {
 		if _, differingSites, hasMajority := p.CompareReplicas(); len(differingSites) > 0 {
 			err = errors.Join(err, fmt.Errorf("partition %d: replicas differ at position %v: %s against the others", p.ID, p.Position, strings.Join(differingSites, ", ")))
 		} else if !hasMajority {
-			err = errors.Join(err, fmt.Errorf("partition %d: only %d of %d replicas answered", p.ID, p.countAnswers(), len(p.Replicas)))
+			err = errors.Join(err, fmt.Errorf("partition %d: only %d of %d replicas answered; no digest from %s",
+				p.ID, p.countAnswers(), len(p.Replicas), strings.Join(p.listMissingSites(), ", ")))
 		}
 	}
 	return err
 }
 
-func (p *PartitionDigests) countAnswers() (answerCount int) {
+func (p *PartitionDigests) countAnswers() int { return len(p.Replicas) - len(p.listMissingSites()) }
+
+func (p *PartitionDigests) listMissingSites() (sites []string) {
 	for _, replica := range p.Replicas {
-		if replica.Error == "" {
-			answerCount++
+		if replica.Error != "" {
+			sites = append(sites, replica.Site)
 		}
 	}
-	return answerCount
+	return sites
 }
 
 // WriteTable writes one row for each group of equal replicas, and one for each that did not answer.

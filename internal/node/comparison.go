@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -21,6 +23,7 @@ import (
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/timer"
+	"github.com/vurelia/onetrip/internal/transport"
 )
 
 const (
@@ -127,6 +130,30 @@ func (c *comparator) sendDigest(ctx context.Context, query digestQuery, stream i
 	return json.NewEncoder(stream).Encode(answer)
 }
 
+// idleTimeoutReader gives a stream to this node the timeout of one to a peer, in case the scan blocks on the disk.
+type idleTimeoutReader struct{ connection net.Conn }
+
+func (r idleTimeoutReader) Read(buffer []byte) (int, error) {
+	if err := r.connection.SetReadDeadline(time.Now().Add(transport.StreamIdleTimeout)); err != nil {
+		return 0, err
+	}
+	return r.connection.Read(buffer)
+}
+
+// requestDigest returns the answer of one replica, or one whose Error is the cause of the failure.
+func (n *node) requestDigest(ctx context.Context, target config.NodeID, query digestQuery) (answer digestAnswer) {
+	connection, err := n.openStream(ctx, target, methodComputeDigest, query)
+	if err == nil {
+		if err = json.NewDecoder(idleTimeoutReader{connection}).Decode(&answer); errors.Is(err, os.ErrDeadlineExceeded) {
+			err = fmt.Errorf("node %s sent nothing for %v", n.getCluster().Nodes[target].Name, transport.StreamIdleTimeout)
+		}
+	}
+	if err != nil {
+		answer.Error = err.Error()
+	}
+	return answer
+}
+
 // queryDigests sends query to every replica, for a position shortly ahead in epoch. The answers are by site.
 func (n *node) queryDigests(ctx context.Context, query digestQuery, epoch order.Epoch) (admin.PartitionDigests, []digestAnswer) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -134,15 +161,8 @@ func (n *node) queryDigests(ctx context.Context, query digestQuery, epoch order.
 	sites := n.getCluster().Sites
 	query.Position = order.Position{Epoch: epoch, Timestamp: n.monitor.Now().Add(positionLead)}
 	answers := make([]digestAnswer, len(sites))
-	copy(answers, mapConcurrently(n.getPlacement().GetReplicaNodes(query.Partition), maxConcurrentNodes, func(target config.NodeID) (answer digestAnswer) {
-		connection, err := n.openStream(ctx, target, methodComputeDigest, query)
-		if err == nil {
-			err = json.NewDecoder(connection).Decode(&answer)
-		}
-		if err != nil {
-			answer.Error = err.Error()
-		}
-		return answer
+	copy(answers, mapConcurrently(n.getPlacement().GetReplicaNodes(query.Partition), maxConcurrentNodes, func(target config.NodeID) digestAnswer {
+		return n.requestDigest(ctx, target, query)
 	}))
 	digests := admin.PartitionDigests{ID: int(query.Partition), Position: query.Position}
 	for site, answer := range answers {

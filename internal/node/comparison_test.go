@@ -1,0 +1,37 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/membership"
+)
+
+func TestLocalDigestTimesOutOnlyWithoutProgress(t *testing.T) {
+	cluster := newCluster(t)
+	for isBlocked, expectedError := range map[bool]string{false: "", true: fmt.Sprintf("node %s sent nothing for 15s", cluster.Nodes[0].Name)} {
+		synctest.Test(t, func(t *testing.T) {
+			n := &node{logger: slog.New(slog.DiscardHandler), registry: registry{methods: map[method]callHandler{}}}
+			n.view.Store(&view{membership: membership.New(cluster, 1), cluster: cluster})
+			addStreamMethod(n, methodComputeDigest, func(ctx context.Context, _ digestQuery, stream io.ReadWriter) error {
+				for range 600 {
+					time.Sleep(time.Second)
+					fmt.Fprintln(stream)
+				}
+				if isBlocked {
+					<-ctx.Done()
+				}
+				_, err := fmt.Fprintln(stream, `{"digest": "aa"}`)
+				return err
+			})
+			if answer := n.requestDigest(t.Context(), n.self, digestQuery{}); answer.Error != expectedError || (answer.Digest == "") != isBlocked {
+				t.Errorf("the answer is %+v, expected the error %q", answer, expectedError)
+			}
+		})
+	}
+}
