@@ -40,10 +40,8 @@ func (n *node) setUpBackup() {
 // GetTarget implements admin.DataServer.
 func (s *dataServer) GetTarget(context.Context, struct{}) (admin.DataTarget, error) {
 	current, cluster := s.node.getPlacement(), s.node.getCluster()
-	target := admin.DataTarget{Name: cluster.Name, Time: time.Now(), PartitionCount: len(current.GetPartitionIDs())}
-	if s.node.monitor.IsSynchronized() {
-		target.Time, target.IsClockRunning = time.Unix(0, int64(s.node.monitor.Now())), true
-	}
+	target := admin.DataTarget{Name: cluster.Name, IsClockRunning: s.node.monitor.IsSynchronized(), PartitionCount: len(current.GetPartitionIDs())}
+	target.Time = time.Unix(0, int64(s.node.monitor.Now()))
 	for index := 0; len(target.AdminAddresses) < len(current.GetNodes()); index++ {
 		for _, site := range s.node.listSites() {
 			if members := current.GetSiteNodes(site); index < len(members) {

@@ -128,12 +128,21 @@ func TestSalvageKeepsTheLagBoundOfAStoppedClockAndOfAnEarlierBackup(t *testing.T
 	earlier, directory := t.TempDir(), t.TempDir()
 	_, err := CreateBackup(t.Context(), source.getOptions(4), earlier)
 	testutil.RequireNoError(t, err)
+	// A salvage may lack the last write. This later one makes site2/0 sync its log after it has executed the first.
+	source.runCommands([]any{"DEL", "{b}absent"})
 	source.ApplyFault("kill", "site2/0")
 	source.ApplyFault("wipe", "site0", "site1", "site2/1")
 	source.ApplyFault("start", "site2")
-	waitUntil(t, func() error { return source.getOptions(4).Client.CheckHealth(t.Context()) })
-	_, err = SalvageBackup(t.Context(), source.getOptions(4), directory, earlier)
-	testutil.RequireNoError(t, err)
+	waitUntil(t, func() error { // The replica's first checkpoint after its restart adds the writes in its log.
+		survivors, err := source.getOptions(4).Client.FindSurvivors(t.Context())
+		if err == nil && survivors[0].KeyCount == 0 {
+			err = errors.New("the survivor of partition 0 has no key")
+		}
+		return err
+	})
+	if manifest, err := SalvageBackup(t.Context(), source.getOptions(4), directory, earlier); err != nil || manifest.KeyCount != int64(len(keys)) {
+		t.Fatalf("the salvage returned %+v, %v; expected %d keys", manifest, err, len(keys))
+	}
 	testutil.RequireNoError(t, source.Stop())
 
 	for _, isLater := range []bool{false, true} {
