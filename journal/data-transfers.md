@@ -67,3 +67,22 @@ load; they are now 80,000, and the cost was not measured again.
 
 The first version found partitions by the router's hints, and failed if any partition had no survivor. It now asks every
 replica for its position and its complete slots, and fills gaps from an earlier backup only on request.
+
+**Open: a salvage right after a restart omits the writes that are only in the log.** `TestSalvageKeepsTheLagBoundOfAStoppedClockAndOfAnEarlierBackup`
+lost its key in 1 of 6 runs. The first guess, that the last write was not synced, was wrong: with a later write it still failed in 3 of 30. The files' clock readings showed the cause.
+Within 40 ms of the node's start, one file came from the stored checkpoint and the next from one 3 s later. A salvage reads the last checkpoint, and a restarted
+replica can take 200 ms to write its first. The printed time stays true. The test, which is about deadlines, now waits for that checkpoint; the salvage does not.
+
+## The timeout of `verify`
+
+`onetrip verify` was reported to hang on a paused or cut-off replica. On ring7 that was true only of the node at `--address`:
+
+| Fault | Before | After |
+| --- | --- | --- |
+| A peer is paused before, or during, the command | `not compared` after 1 s, or 15 s | The same, and the message names the node |
+| A peer, or the site of `--address`, is cut off | Ends after 12 s | The same, and the error names the sites |
+| The node at `--address` is paused before or during the command | Still waiting after 45 s | Fails after 15 s, and names the address |
+
+A total timeout would have to grow with the data. The node now sends white space every second, and the command has an idle timeout. That
+alone would hide a local scan that blocks on the disk, since the stream to the node's own replica had no deadline; it now has that of a peer's.
+A verify of 20 million keys with 100-byte values, on three sites and 10 shared cores, took 27 s and passed.

@@ -303,9 +303,10 @@ times in each of three rounds, and its staleness reached 23 s. About a fifth of 
     The simulator confirmed two causes, both now fixed (`failure-policy.md`): the 133 ms timeout sealed epochs that had no viable successor, and requests that
     timed out during one seal caused the next. With the same flags, that round took 5.3 s with the first fix and 3.1 s with both. The slowest round,
     another bare majority with loss and jitter, took 7.8 s and 6.8 s. The run with the first fix passed; the run with both had finding 17 in `slots`, and passed the other scenarios.
-17. **Open: a restored cluster did not apply its refunds within 15 s.** The backup began after every node was killed and four sites were started, two of them with
-    clocks 2 h ahead. The likely cause, from the code: the clock's lag bound was then 2 h, and a backup adds that bound to each deadline, as `docs/backup.md` says.
-    If so, the holds of that backup expire 2 h late. The backup was not kept, so this is not confirmed. Nothing was changed or repeated.
+17. **A restored cluster did not apply its refunds within 15 s.** The backup began after every node was killed and four sites were started, two of them with
+    clocks 2 h ahead. The clock's lag bound was then 2 h, and a backup added that bound to each deadline. That backup was not kept, but
+    `TestLagBoundDelaysNoRefundBeyondItsRemainingTime` reproduces the state with three sites: a restored hold of 1 h had a `PTTL` of 2h59m58s, and one of 5 s
+    was not refunded within a minute. Fixed: a restore now adds no more than the age of the backup (`protocol-clock.md`). An export still adds the whole bound.
 
 ### Review of changed tests since aa00293
 
@@ -318,4 +319,4 @@ times in each of three rounds, and its staleness reached 23 s. About a fifth of 
 ## After the last fix
 
 At 629e0be, `-long -duration 4m` passed with seeds 10, 11 and 12, on 1,746,962, 1,723,840 and 1,667,004 operations. The simulator passed seeds `730000000:730040000`. A seed does not fix
-the timing, so the pass of seed 10 says nothing about finding 17, which stays open. `docs/backup.md` states its likely cause as a limit.
+the timing, so the pass of seed 10 says nothing about finding 17, which was fixed after these runs.

@@ -96,7 +96,36 @@ lost a hold of one hour. The sweep removed the token, and its horizon was two ho
 
 The choice dates each token by the clock plus the bound of its lag, which the replica's node puts in the payload (version 2).
 No later step to the true time then shortens a retention. Keys cannot do the same, since their holds must end on time, so a
-node adds the bound to their deadlines when it streams them out. A reset still shortens those.
+node added the bound to their deadlines when it streamed them out. A reset still shortens those.
+
+### A bound without a lag
+
+The wrong guess in that choice was that the bound is near the lag. When the wrong clocks are ahead, the clock starts at the true time and the
+bound is still 2 h. Finding 17 of `independent-check.md` was the result. With the hold of `TestLagBoundDelaysNoRefundBeyondItsRemainingTime`,
+set for 1 h, the `PTTL` after the restore was 2h59m58s, and an export showed the added 2 h. The source cannot tell this from a real lag,
+but the target can, because a backup precedes its restore: the lag is at most the restore's start T minus the source's reading P.
+
+Each row stream (version 2) and its entry in the manifest now hold P and the bound B, and the rows are unchanged. The restore adds
+`min(B, max(T - P, 0))`. A slot is in one file, so its deadlines keep their order. T is the job's stored start time, so a resumed
+restore cuts the same chunks. Tokens keep their dates, which only makes them last longer.
+
+| Option, reasoned only | Why not |
+| --- | --- |
+| Add B at the source, and subtract on restore | The same deadlines, but each row is rewritten twice, and a saturated deadline does not come back |
+| One P and B for the whole backup | Replicas have different bounds, a bound can fall during the backup, and `--fill-from` mixes two backups. A filled stream now ends with its source file |
+| Let the delay be negative for a target whose clock is before P | It would also rewrite the absolute deadlines of a backup with no lag |
+| Add the target's own bound to T | A target with a loose bound then has the same defect. Restored keys are now like its other keys: a reset shortens them |
+| Refuse a backup while B is large | A bare majority is when a backup is needed most |
+| Bound an export's delay by the wall clock of the command's machine | That can be one of the wrong clocks, and keys would expire early |
+
+An export has no field for P, so it still adds B. It no longer revives a key whose deadline has passed.
+
+A salvage may read a node whose clock does not run. P is then the snapshot's timestamp, or zero at the end of an epoch, which adds all of B.
+
+The design needs T on the protocol clock, and that exposed an older defect: a node that had no majority yet reported its wall clock
+as the cluster's time. With that clock 2 h ahead, an export omitted a key that had 1 h left, and an import took such a key as expired and deleted it.
+No fault test could see this, because that one reading bypassed the injected skew; both effects appeared once it did not.
+A new job now waits for a running clock, and an export judges by each stream's P (`TestTransfersIgnoreTheWallClockOfAStartingNode`).
 
 ### A running clock
 
