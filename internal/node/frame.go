@@ -30,6 +30,15 @@ func (n *node) newFrameSender(id placement.PartitionID) func(to knowledge.Site, 
 	}
 }
 
+// getSendBudget returns that of the link to a partition's replica at a site.
+func (n *node) getSendBudget(id placement.PartitionID, to knowledge.Site) int {
+	v := n.view.Load()
+	if _, isHosted := v.replicas[id]; !isHosted {
+		return 0
+	}
+	return n.transport.MeasureCapacity(v.placement.GetNode(id, to)).Budget
+}
+
 // receiveReplicaFrame passes the message of a frame to its replica.
 func (n *node) receiveReplicaFrame(from config.NodeID, frame []byte) {
 	v := n.view.Load()

@@ -52,8 +52,9 @@ func Run(ctx context.Context, cluster *config.Cluster, self config.NodeID, logge
 		return err
 	}
 	var listeners [3]net.Listener
+	listenConfigs := [len(listeners)]net.ListenConfig{transport.NewListenConfig()} // peer, client and admin
 	for index, address := range own.GetListenAddresses() {
-		if listeners[index], err = transport.Listen(ctx, address); err != nil {
+		if listeners[index], err = listenConfigs[index].Listen(ctx, "tcp", address); err != nil {
 			return err
 		}
 	}

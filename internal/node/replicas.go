@@ -92,16 +92,17 @@ func (n *node) openReplica(v *view, id placement.PartitionID) (*replicaProcess, 
 
 func (n *node) buildPartitionOptions(cluster *config.Cluster, id placement.PartitionID, opened *machine.Machine) partition.Options {
 	return partition.Options{
-		ID:        id,
-		Site:      cluster.GetSite(n.self),
-		Cluster:   cluster,
-		Machine:   opened,
-		Log:       n.storage.log,
-		Monitor:   n.monitor,
-		Logger:    n.logger.With("partition", id),
-		Metrics:   n.metrics.answers,
-		OnFailure: n.reportFailure,
-		Send:      n.newFrameSender(id),
+		ID:            id,
+		Site:          cluster.GetSite(n.self),
+		Cluster:       cluster,
+		Machine:       opened,
+		Log:           n.storage.log,
+		Monitor:       n.monitor,
+		Logger:        n.logger.With("partition", id),
+		Metrics:       n.metrics.answers,
+		OnFailure:     n.reportFailure,
+		Send:          n.newFrameSender(id),
+		GetSendBudget: func(to knowledge.Site) int { return n.getSendBudget(id, to) },
 		FetchSnapshot: func(ctx context.Context, source knowledge.Site) (*machine.Staged, error) {
 			return n.fetchSnapshot(ctx, id, source)
 		},

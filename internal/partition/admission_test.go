@@ -16,6 +16,7 @@ type admissionDriver struct {
 	now           time.Duration
 	operation     command.Operation
 	peerDelays    [2]time.Duration
+	linkDelay     time.Duration
 	lastNumber    uint64
 	started, shed []uint64
 }
@@ -33,7 +34,8 @@ func (d *admissionDriver) runSteps(period, duration time.Duration, arrivalCount 
 			func(s *submission) { d.shed = append(d.shed, s.session.Number) })
 		clear(arrived)
 		d.recordStep(d.now, d.now+duration)
-		d.adjustLimit(d.isShedding(d.now), func(time.Duration) (_, _ time.Duration) { return d.peerDelays[0], d.peerDelays[1] })
+		d.adjustLimit(d.isShedding(d.now), func(time.Duration) (_, _ time.Duration) { return d.peerDelays[0], d.peerDelays[1] },
+			func() time.Duration { return d.linkDelay })
 	}
 }
 
@@ -57,16 +59,26 @@ func TestLimitFollowsEachDelay(t *testing.T) {
 		"own steps":                  {stepDuration: long, expected: minLimit},
 		"one saturated peer":         {driver: admissionDriver{peerDelays: [2]time.Duration{long, 0}}, expected: minLimit},
 		"two busy peers":             {driver: admissionDriver{peerDelays: [2]time.Duration{targetSlowestStepDelay, targetSlowestStepDelay}}, expected: minLimit},
+		"slow links":                 {driver: admissionDriver{linkDelay: maxLinkDelay}, expected: minLimit},
 		"one busy peer is tolerated": {driver: admissionDriver{peerDelays: [2]time.Duration{targetSlowestStepDelay, 0}}, expected: baselineLimit},
 	} {
 		d := test.driver
 		if d.runSteps(20*time.Second, test.stepDuration, 0); d.getLimit() != test.expected {
 			t.Errorf("%s: the limit is %d; expected %d", name, d.getLimit(), test.expected)
 		}
-		d.peerDelays = [2]time.Duration{}
+		d.peerDelays, d.linkDelay = [2]time.Duration{}, 0
 		if d.runSteps(2*time.Second, 0, 0); d.getLimit() != baselineLimit {
 			t.Errorf("%s: 2 s later the limit is %d; expected %d", name, d.getLimit(), baselineLimit)
 		}
+	}
+}
+
+func TestLongLinkDelayStopsAdmissionWithinOneWindow(t *testing.T) {
+	d := admissionDriver{linkDelay: 2 * maxLinkDelay}
+	d.runSteps(limiterWindow+time.Millisecond, 0, 40)
+	startedCount := len(d.started)
+	if d.runSteps(limiterWindow, 0, 40); len(d.started) != startedCount || startedCount == 0 {
+		t.Errorf("%d operations started in the first window and %d in the second; expected some and none", startedCount, len(d.started)-startedCount)
 	}
 }
 

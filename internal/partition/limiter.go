@@ -8,6 +8,10 @@ const (
 	// so that it alone throttles the partition only when it would otherwise fall behind.
 	targetStepDelay        = 4 * time.Millisecond
 	targetSlowestStepDelay = 16 * time.Millisecond
+	targetLinkDelay        = 30 * time.Millisecond
+	// Above maxLinkDelay, each window cuts the limit to linkDecrease below the work in flight. What the links do not
+	// carry in time is excluded and sent again, which would sustain the backlog.
+	maxLinkDelay, linkDecrease = 100 * time.Millisecond, 0.2
 
 	// An unused limit returns to baselineLimit, a burst that takes a replica a few tens of milliseconds.
 	baselineLimit = 8192
@@ -18,8 +22,8 @@ const (
 	additiveGrowth                      = 16
 )
 
-// limiter bounds a partition's work in flight to what the processors of its replicas can serve. It reacts
-// to their queueing delays, not to latency, which also rises when a site fails. See journal/admission.md.
+// limiter bounds a partition's work in flight to what the processors and links of its replicas can serve. It reacts
+// to their queueing delays, not to latency, which also rises when a site fails. See journal/admission.md and slow-links.md.
 type limiter struct {
 	inFlightCost int
 	// limitOffset is the limit minus baselineLimit.
@@ -42,8 +46,10 @@ func (l *limiter) recordStep(start, end time.Duration) {
 	l.lastStepEnd = end
 }
 
-// adjustLimit ends a window that is complete. shareStepDelay is Replica.ShareStepDelay.
-func (l *limiter) adjustLimit(isShedding bool, shareStepDelay func(time.Duration) (highest, secondHighest time.Duration)) {
+// adjustLimit ends a window that is complete. Its functions are Replica.ShareStepDelay and Replica.GetLinkDelay.
+func (l *limiter) adjustLimit(isShedding bool, shareStepDelay func(time.Duration) (highest, secondHighest time.Duration),
+	getLinkDelay func() time.Duration,
+) {
 	if l.lastStepEnd-l.windowStart < limiterWindow {
 		return
 	}
@@ -51,12 +57,17 @@ func (l *limiter) adjustLimit(isShedding bool, shareStepDelay func(time.Duration
 	stepDelay := l.stepSum / time.Duration(l.stepCount)
 	highest, secondHighest := shareStepDelay(stepDelay)
 	pressure := max(float64(max(stepDelay, secondHighest))/float64(targetStepDelay), float64(highest)/float64(targetSlowestStepDelay))
+	limit, linkDelay := l.getLimit(), getLinkDelay()
+	if linkDelay > maxLinkDelay {
+		limit = int(float64(min(limit, l.inFlightCost)) * (1 - linkDecrease))
+	}
+	pressure = max(pressure, float64(linkDelay)/float64(targetLinkDelay))
 	l.windowStart, l.stepCount, l.stepSum = l.lastStepEnd, 0, 0
 
 	growth := fastGrowth
 	if isShedding || pressure > 1 {
 		growth = slowGrowth
 	}
-	limit := int(float64(l.getLimit())*(1+max(growth*(1-pressure), -maxDecrease))) + additiveGrowth
+	limit = int(float64(limit)*(1+max(growth*(1-pressure), -maxDecrease))) + additiveGrowth
 	l.limitOffset = max(min(limit, max(2*l.inFlightCost, baselineLimit)), minLimit) - baselineLimit
 }

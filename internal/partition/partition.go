@@ -47,6 +47,8 @@ type Options struct {
 	Metrics Metrics
 	// Send passes a message to the partition's replica at a site. It neither blocks nor retains message.
 	Send func(to knowledge.Site, message []byte)
+	// GetSendBudget is replica.Options.GetSendBudget.
+	GetSendBudget func(to knowledge.Site) int
 	// FetchSnapshot stages in Machine a snapshot from the replica at source.
 	FetchSnapshot func(ctx context.Context, source knowledge.Site) (*machine.Staged, error)
 	// OnFailure stops the node.
@@ -96,11 +98,12 @@ func New(options Options, checkpoint machine.Checkpoint, records []replica.Recor
 	limits.DormantInterval = max(limits.IdleInterval, min(limits.DormantInterval, options.Cluster.StaleReadLimit/4))
 	var err error
 	p.replica, err = replica.New(replica.Options{
-		Site:      options.Site,
-		SiteCount: len(options.Cluster.Sites),
-		Machine:   options.Machine,
-		Limits:    limits,
-		Random:    func() uint64 { return rand.Uint64() | 1 },
+		Site:          options.Site,
+		SiteCount:     len(options.Cluster.Sites),
+		Machine:       options.Machine,
+		Limits:        limits,
+		Random:        func() uint64 { return rand.Uint64() | 1 },
+		GetSendBudget: options.GetSendBudget,
 	}, p.readClock(), replica.Checkpoint(checkpoint), records)
 	if err != nil {
 		return nil, fmt.Errorf("partition %d: %w", options.ID, err)
@@ -171,7 +174,7 @@ func (p *Partition) runStep(batch *inputs) replica.Clock {
 	}
 	p.publishServing()
 	p.admission.recordStep(now.Monotonic, time.Since(p.start))
-	p.admission.adjustLimit(p.admission.isShedding(now.Monotonic), p.replica.ShareStepDelay)
+	p.admission.adjustLimit(p.admission.isShedding(now.Monotonic), p.replica.ShareStepDelay, p.replica.GetLinkDelay)
 	return now
 }
 

@@ -10,7 +10,7 @@ func (p *Partition) IsServing() bool { return p.isServing.Load() && !p.isDrainin
 func (p *Partition) publishServing() {
 	if isStandingBy := p.replica.IsStandingBy(); isStandingBy != p.isStandingBy {
 		p.isStandingBy = isStandingBy
-		p.options.Logger.Warn("a replica stands by while its processor or disk stalls far more than its peers'", "is_standing_by", isStandingBy)
+		p.options.Logger.Warn("a replica stands by while its processor, disk or network is far slower than its peers'", "is_standing_by", isStandingBy)
 	}
 	p.isServing.Store(p.replica.IsServing() && !p.isStandingBy)
 }

@@ -95,6 +95,9 @@ type Options struct {
 	Limits    Limits
 	// Random returns identifiers that no replica has used before. It must not return zero.
 	Random func() uint64
+	// GetSendBudget returns the bytes of data that the link to a site can take now. The rest waits in the
+	// retained log, so that headers and ballots never queue behind it. Nil means no limit.
+	GetSendBudget func(to knowledge.Site) int
 }
 
 // LogOffset is the driver's address of a log record. Offsets rise with each record.

@@ -57,9 +57,19 @@ func (r *Replica) findCriticalPeers() knowledge.SiteSet {
 	return critical
 }
 
-// isMessageDue reports whether this flush sends a message to site.
-func (r *Replica) isMessageDue(site knowledge.Site, critical knowledge.SiteSet) bool {
+// planMessage reports whether this flush sends a message to site, and how many bytes of data that may carry.
+// A link without a budget gets only ballots, and a header every Limits.IdleInterval.
+func (r *Replica) planMessage(site knowledge.Site, critical knowledge.SiteSet) (budget int, isDue bool) {
 	p := &r.peers[site]
-	return critical.Has(site) || p.header.critical.Has(r.site) || len(p.outbox) > 0 || p.hasBacklog ||
-		r.now.Monotonic-p.sentAt >= r.limits.ActiveInterval
+	silence, hasBallots := r.now.Monotonic-p.sentAt, len(p.outbox) > 0
+	if !critical.Has(site) && !p.header.critical.Has(r.site) && !hasBallots && !p.hasBacklog && silence < r.limits.ActiveInterval {
+		return 0, false
+	}
+	// A flush takes a fraction of the window, so that a catch-up does not delay the other peers.
+	budget = min(r.limits.WindowBytes-p.inFlightBytes, r.limits.WindowBytes/8)
+	if r.getSendBudget != nil {
+		budget = min(budget, r.getSendBudget(site))
+	}
+	p.hasBacklog = p.hasBacklog || budget <= 0
+	return budget, budget > 0 || hasBallots || silence >= r.limits.IdleInterval
 }

@@ -21,7 +21,7 @@ func (r *Replica) ingestData(now Clock, from knowledge.Site, message *Message) b
 	}
 	for _, run := range message.entryRuns {
 		if run.site != from && run.epoch == r.getLatestEpochNumber() && len(run.entries) > 0 && !r.connected.Has(run.site) {
-			r.peers[run.site].lateness.addSample(now, run.entries[len(run.entries)-1].time)
+			r.peers[run.site].lateness.addSample(now, run.entries[len(run.entries)-1].time, 0)
 		}
 	}
 	isComplete = r.ingestRuns(&message.data) && isComplete

@@ -14,7 +14,7 @@ const (
 )
 
 // latenessEstimator tracks the recent range of this replica's clock at a message's arrival minus the
-// sender's clock at its flush. That includes the sender's sync, the link and any clock error.
+// sender's clock at its flush. That includes the sender's sync and backlog, the link and any clock error.
 type latenessEstimator struct {
 	hasSample         bool
 	current, previous latenessRange
@@ -25,11 +25,11 @@ type latenessRange struct {
 	lowest, highest time.Duration
 }
 
-func (l *latenessEstimator) addSample(now Clock, sent order.Timestamp) {
+func (l *latenessEstimator) addSample(now Clock, sent order.Timestamp, sendDelay time.Duration) {
 	if now.Timestamp == 0 || sent == 0 {
 		return
 	}
-	sample := min(now.Timestamp.Sub(sent), maxLateness)
+	sample := min(now.Timestamp.Sub(sent)+sendDelay, maxLateness)
 	only := latenessRange{sample, sample}
 	switch {
 	case !l.hasSample:

@@ -1,6 +1,13 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+)
+
+// Beyond maxDirectSendDelay, a relay over other links is likely to be faster.
+const maxDirectSendDelay = 100 * time.Millisecond
 
 // ShareStepDelay tells the peers how long inputs wait for this replica's processor, and returns the two
 // highest such delays among the connected voters. Every replica executes every write, so a driver must
@@ -16,4 +23,36 @@ func (r *Replica) ShareStepDelay(delay time.Duration) (highest, secondHighest ti
 		highest, secondHighest = max(highest, reported), max(secondHighest, min(highest, reported))
 	}
 	return highest, secondHighest
+}
+
+// getSendDelay returns how long this replica's oldest proposal that site has not been sent has waited for the link.
+func (r *Replica) getSendDelay(site knowledge.Site) (delay time.Duration) {
+	if !r.peers[site].hasBacklog {
+		return 0
+	}
+	for _, e := range r.epochs {
+		c := &e.cursors[site]
+		for index := range e.streams {
+			s := &e.streams[index]
+			if sent := max(c.proposals[index], s.base); s.origin == r.site && sent < s.getCount() && !c.isComplete {
+				delay = max(delay, r.now.Timestamp.Add(s.role.Offset).Sub(s.getProposal(sent+1).timestamp))
+			}
+		}
+	}
+	return delay.Truncate(time.Millisecond)
+}
+
+// GetLinkDelay returns how long proposals wait for the links to or from the second slowest of the connected voters. A
+// driver must admit no more than those links carry. One slow link, or one site with slow links, throttles no other site.
+func (r *Replica) GetLinkDelay() time.Duration {
+	latest := r.getLatestEpoch()
+	if latest == nil {
+		return 0
+	}
+	var highest, secondHighest time.Duration
+	for site := range (r.getConnectedPeers() & latest.configuration.Scheme.Live).All() {
+		delay := max(r.peers[site].sendDelay, r.peers[site].header.sendDelay)
+		highest, secondHighest = max(highest, delay), max(secondHighest, min(highest, delay))
+	}
+	return secondHighest
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // messageFormatVersion versions the messages between replicas.
-const messageFormatVersion = 4
+const messageFormatVersion = 5
 
 // Message is what one replica sends to another in one flush. It can be received only once.
 type Message struct {
@@ -71,6 +71,7 @@ func (f format) codeHeader(c *codec.Coder, h *header) {
 	codec.Unsigned(c, &h.echoedBarrier)
 	codec.Unsigned(c, &h.barrierEpoch)
 	codec.Bool(c, &h.hasBacklog)
+	codec.Signed(c, &h.sendDelay, 0)
 }
 
 func (f format) codeHolding(c *codec.Coder, held *holding) {

@@ -50,7 +50,8 @@ type header struct {
 	// is zero if the sender cannot answer barriers.
 	echoedBarrier barrierNumber
 	barrierEpoch  order.Epoch
-	hasBacklog    bool // the sender holds data for the receiver that it has not sent yet
+	hasBacklog    bool          // the sender holds data for the receiver that it has not sent yet
+	sendDelay     time.Duration // see getSendDelay
 }
 
 // observedVersion is the highest version seen from an incarnation, and the boot that showed it.
@@ -75,7 +76,8 @@ type peer struct {
 
 	resendRequest uint64
 	sentAt        time.Duration
-	hasBacklog    bool // the last message left data unsent
+	hasBacklog    bool          // the last message left data unsent
+	sendDelay     time.Duration // of the last message
 	sentNumber    messageNumber
 	sentEpoch     order.Epoch
 	inFlight      []sentMessage
@@ -128,7 +130,7 @@ func (r *Replica) Receive(now Clock, from knowledge.Site, message *Message) {
 		r.postponeDormancy(now)
 	}
 	p.header, p.receivedAt = *h, now.Monotonic
-	p.lateness.addSample(now, h.time)
+	p.lateness.addSample(now, h.time, h.sendDelay)
 
 	isComplete := r.ingestData(now, from, message)
 	r.updateCursors(from, shouldRewind)
@@ -231,7 +233,8 @@ func (r *Replica) encodeMessages() {
 	r.hasDeferredMessage = false
 	for site := range r.getOtherSites().All() {
 		p := &r.peers[site]
-		if !r.isMessageDue(site, common.critical) {
+		budget, isDue := r.planMessage(site, common.critical)
+		if !isDue {
 			r.output.Messages[site], r.hasDeferredMessage = r.output.Messages[site][:0], true
 			continue
 		}
@@ -244,7 +247,8 @@ func (r *Replica) encodeMessages() {
 		for index := range h.holdings {
 			h.holdings[index].sources = r.selectSources(r.getEpoch(h.holdings[index].epoch), site)
 		}
-		h.hasBacklog = !r.collectMessageData(site, &message)
+		p.sendDelay = r.getSendDelay(site)
+		h.sendDelay, h.hasBacklog = p.sendDelay, !r.collectMessageData(site, &message, budget)
 		r.output.Messages[site] = appendEncoded(r.output.Messages[site][:0], &message, r.format.codeMessage)
 		p.outbox, p.rejectedBoot = nil, 0
 		p.sentAt, p.hasBacklog = r.now.Monotonic, h.hasBacklog && r.connected.Has(site)

@@ -92,7 +92,11 @@ func (r *Replica) selectSources(e *epoch, relay knowledge.Site) knowledge.SiteSe
 			continue
 		}
 		hasRestarted := r.connected.Has(source) && r.peers[source].header.member != member
-		if hasRestarted || r.isLate(source) && r.findRelay(source, relay) == relay {
+		if !hasRestarted && !r.isLate(source) {
+			continue
+		}
+		nearest, isFound := r.findRelay(source)
+		if hasRestarted || isFound && nearest == relay || !isFound && !r.connected.Has(source) {
 			sources = sources.With(source)
 		}
 	}
@@ -105,20 +109,20 @@ func (r *Replica) selectSources(e *epoch, relay knowledge.Site) knowledge.SiteSe
 func (r *Replica) isLate(source knowledge.Site) bool {
 	p := &r.peers[source]
 	lateness := p.lateness.getRange()
-	return !r.connected.Has(source) ||
+	return !r.connected.Has(source) || p.header.sendDelay > maxDirectSendDelay ||
 		r.now.Monotonic < r.activeUntil && r.now.Monotonic-p.receivedAt > 3*r.limits.ActiveInterval+lateness.highest-lateness.lowest
 }
 
-// findRelay returns the nearest peer that is connected to source, or fallback if there is none.
-func (r *Replica) findRelay(source, fallback knowledge.Site) knowledge.Site {
-	nearest, isFound := fallback, false
+// findRelay returns the nearest peer that is connected to source, and whose own data does not wait for its link.
+func (r *Replica) findRelay(source knowledge.Site) (nearest knowledge.Site, isFound bool) {
 	for site := range r.getConnectedPeers().All() {
 		p := &r.peers[site]
-		if site != source && p.header.connected.Has(source) && (!isFound || p.lateness.getRange().lowest < r.peers[nearest].lateness.getRange().lowest) {
+		if site != source && p.header.connected.Has(source) && p.header.sendDelay == 0 &&
+			(!isFound || p.lateness.getRange().lowest < r.peers[nearest].lateness.getRange().lowest) {
 			nearest, isFound = site, true
 		}
 	}
-	return nearest
+	return nearest, isFound
 }
 
 // updateCursors applies the last header of site. With shouldRewind, all that was sent beyond it is
@@ -144,7 +148,7 @@ func (r *Replica) updateCursors(site knowledge.Site, shouldRewind bool) {
 }
 
 // collectMessageData adds to message what site lacks, and reports whether that was all of it.
-func (r *Replica) collectMessageData(site knowledge.Site, message *Message) bool {
+func (r *Replica) collectMessageData(site knowledge.Site, message *Message, initialBudget int) bool {
 	p := &r.peers[site]
 	if !r.connected.Has(site) || p.header.stable.IsBefore(r.floor) {
 		return false
@@ -152,8 +156,6 @@ func (r *Replica) collectMessageData(site knowledge.Site, message *Message) bool
 	if len(r.epochs) == 0 {
 		return true
 	}
-	// A flush takes a fraction of the window, so that a catch-up does not delay the other peers.
-	initialBudget := min(r.limits.WindowBytes-p.inFlightBytes, r.limits.WindowBytes/8)
 	collector := collector{data: &message.data, budget: initialBudget, author: r.site}
 	collector.needsBase = p.sentEpoch+1 < r.epochs[0].number
 	for _, e := range r.epochs {
@@ -169,10 +171,11 @@ func (r *Replica) collectMessageData(site knowledge.Site, message *Message) bool
 			message.seals = append(message.seals, *e.seal)
 			c.isSealed = true
 		}
-		collector.collectRuns(e, c, c.sources.With(r.site))
+		collector.collectRuns(e, c, knowledge.NewSiteSet(r.site))
 		if own := e.getStream(r.site, mainLane); own.origin == site {
 			message.forwards = collector.appendForwards(message.forwards, e, c, r.site)
 		}
+		collector.collectRuns(e, c, c.sources.Without(r.site)) // Relays get what is left.
 	}
 	if collector.needsBase {
 		message.base = r.buildBase()
@@ -207,6 +210,13 @@ type collector struct {
 }
 
 func (k *collector) collectRuns(e *epoch, c *cursor, sources knowledge.SiteSet) {
+	if !c.isSealed { // A seal replaces the vote logs.
+		k.collectEntries(e, c, sources)
+	}
+	k.collectProposals(e, c, sources)
+}
+
+func (k *collector) collectProposals(e *epoch, c *cursor, sources knowledge.SiteSet) {
 	for index := range e.streams {
 		s := &e.streams[index]
 		if !sources.Has(s.origin) || c.proposals[index] >= s.getCount() {
@@ -220,9 +230,9 @@ func (k *collector) collectRuns(e *epoch, c *cursor, sources knowledge.SiteSet) 
 			k.data.proposalRuns = append(k.data.proposalRuns, proposalRun{proposalID{e.number, s.id, first}, proposals})
 		}
 	}
-	if c.isSealed {
-		return // A seal replaces the vote logs.
-	}
+}
+
+func (k *collector) collectEntries(e *epoch, c *cursor, sources knowledge.SiteSet) {
 	for site := range sources.All() {
 		if int(site) >= len(e.logs) || c.entries[site] >= e.logs[site].getCount() {
 			continue
@@ -231,8 +241,8 @@ func (k *collector) collectRuns(e *epoch, c *cursor, sources knowledge.SiteSet) 
 		k.needsBase = k.needsBase || c.entries[site] < log.base
 		first := max(c.entries[site], log.base) + 1
 		entries := log.entries[first-1-log.base:]
-		// Entries are small and unblock decisions, so a few are sent even with the budget spent.
-		if limit := max(k.budget/entryWireBytes, 2); len(entries) > limit {
+		// Entries are small and unblock decisions, so they get up to half of the budget, and a few are sent even without one.
+		if limit := max(k.budget/2/entryWireBytes, 2); len(entries) > limit {
 			entries, k.isTruncated = entries[:limit], true
 		}
 		k.budget -= len(entries) * entryWireBytes

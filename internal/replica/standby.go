@@ -9,7 +9,7 @@ import (
 
 // Every write waits for the closes of every origin, so a replica whose processor or disk stalls delays all
 // sites. One that keeps stalling far more than its peers stands by: it leaves the live sites as a draining
-// one does, and its clients use another site. See journal/slow-replica.md.
+// one does, and its clients use another site. So does one whose inbound links do not carry the load. See journal/slow-replica.md.
 const (
 	stallWindow = 500 * time.Millisecond
 	// A window is slow if the stall delay exceeds minSlowDelay, about what standing by costs the mean write,
@@ -88,11 +88,17 @@ func (r *Replica) compareWithVoters() (isSlow, isNeeded bool) {
 	if voters.Count() <= r.getMajority() {
 		return false, true
 	}
+	stallDelay := r.computeMedianDelay(voters, func(h *header) time.Duration { return h.stallDelay })
+	inboundDelay := r.computeMedianDelay(voters, func(h *header) time.Duration { return h.sendDelay })
+	return r.stallDelay > max(minSlowDelay, slowFactor*stallDelay) || inboundDelay > maxLateness, false
+}
+
+func (r *Replica) computeMedianDelay(sites knowledge.SiteSet, getDelay func(*header) time.Duration) time.Duration {
 	var storage [knowledge.MaxSites]time.Duration
 	delays := storage[:0]
-	for site := range voters.All() {
-		delays = append(delays, r.peers[site].header.stallDelay)
+	for site := range sites.All() {
+		delays = append(delays, getDelay(&r.peers[site].header))
 	}
 	slices.Sort(delays)
-	return r.stallDelay > max(minSlowDelay, slowFactor*delays[len(delays)/2]), false
+	return delays[len(delays)/2]
 }

@@ -56,7 +56,7 @@ func (c *core) submitOperation(session Session, operation command.Operation, fro
 	c.taskCount++
 	submitted := task{operation: operation, requester: from, submitTime: c.now, index: c.taskCount}
 	switch {
-	case c.requestBytes+getChargedBytes(&operation) > maxRequestBytes:
+	case c.requestBytes+getChargedBytes(&operation) > maxRequestBytes || c.isSaturated(from.link):
 		c.sendReply(from, ReplyOverloaded)
 	case from.connection.IsBlocked(operation.Keys):
 		c.sendReply(from, replyBehindUnknown)
@@ -105,9 +105,12 @@ func (c *core) advanceFlow(f *flow) {
 		if selected := c.selectRoute(f); selected.isReachable() && (f.outstandingCount == 0 || selected == f.route) {
 			f.route = selected
 			for r := f.firstWaiting; r != nil; r = r.next {
-				if f.isBehindUnknownWrite(r) {
+				switch {
+				case f.isBehindUnknownWrite(r):
 					c.answerRequest(r, replyBehindUnknown)
-				} else {
+				case c.isSaturated(selected.link):
+					c.answerRequest(r, ReplyOverloaded)
+				default:
 					c.handOverRequest(r)
 					f.firstWaiting = r.next
 				}

@@ -14,6 +14,8 @@ const (
 	// leaseMargin is how late it may be before outstanding requests are abandoned. It is longer,
 	// because a false suspicion costs a detour, and a false expiry costs unknown outcomes.
 	leaseMargin = 700 * time.Millisecond
+	// saturationPause is how long a saturated link is left to the replicas, which need it to serve again.
+	saturationPause = 50 * time.Millisecond
 	// unmeasuredRoundTrip is assumed until the monitor has measured a link.
 	unmeasuredRoundTrip = 500 * time.Millisecond
 )
@@ -51,6 +53,8 @@ type link struct {
 	isReceiving, isReachable bool
 	served                   partitionSet
 	suspicionTime            time.Duration
+	// saturationEnd ends the refusal of requests to and from a peer whose link was found saturated.
+	saturationEnd time.Duration
 	// activeUntil ends the period of frequent heartbeats that follows a request from the peer.
 	activeUntil time.Duration
 
@@ -89,6 +93,8 @@ func (c *core) changeConnection(peer config.NodeID, isConnected bool) {
 		c.abandonOpening(l)
 	}
 }
+
+func (c *core) isSaturated(l *link) bool { return l != nil && c.now < l.saturationEnd }
 
 func (c *core) checkSilence(l *link) {
 	if c.now >= l.suspicionTime {

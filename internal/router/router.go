@@ -164,9 +164,14 @@ func (r *Router) flushMessages(ctx context.Context) {
 		for _, link := range links {
 			for hasMore := true; hasMore; {
 				r.core.buildMessage(link, &message)
+				shouldMeasure := link.isRemote && message.batch.entryCount > 0
 				r.unlockCore()
+				isSaturated := shouldMeasure && r.transport.MeasureCapacity(link.peer).IsSaturated
 				wasSent := r.transport.Send(link.peer, transport.ChannelRouter, message.payload)
 				hasMore = r.lockCore().finishMessage(link, &message, wasSent)
+				if isSaturated {
+					link.saturationEnd = r.core.now + saturationPause
+				}
 			}
 		}
 		r.unlockCore()

@@ -28,7 +28,7 @@ func (s *scenario) degradeEnvironment() {
 func (s *scenario) startFaults() {
 	kinds := []func(){
 		s.crashNode, s.crashNode, s.cutPower, s.damageDisk, s.rollBackDisk, s.pauseNode, s.delayDiskSyncs, s.cutLink,
-		s.partitionSites, s.flapSite, s.stallLinks, s.jumpClock, s.interruptRecovery,
+		s.partitionSites, s.flapSite, s.stallLinks, s.limitBandwidth, s.jumpClock, s.interruptRecovery,
 	}
 	var enabled []func()
 	for range drawElement(s.random, 1, 2, 3, 5, 12) {
@@ -139,6 +139,16 @@ func (s *scenario) stallLinks() {
 	for to := range drawSuperset(s.random, 0, s.GetSites().Without(from), 1+s.random.IntN(len(s.nodes))).All() {
 		s.StallLink(from, to, s.drawFaultDuration())
 	}
+}
+
+func (s *scenario) limitBandwidth() {
+	drawSites := func() knowledge.SiteSet {
+		return drawSuperset(s.random, 0, s.GetSites(), drawElement(s.random, 1, len(s.nodes)))
+	}
+	senders, receivers := drawSites(), drawSites()
+	s.recordEvent("LimitedLinks")
+	s.SetBandwidth(senders, receivers, drawElement(s.random, 2<<10, 8<<10, 32<<10))
+	s.scheduleRepair(func() { s.SetBandwidth(senders, receivers, 0) })
 }
 
 func (s *scenario) jumpClock() {

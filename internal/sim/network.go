@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -22,9 +23,26 @@ type Link struct {
 	RetransmissionRate float64
 	// IsCut drops every message.
 	IsCut bool
+	// BytesPerSecond, unless zero, makes a message wait for its own transmission and that of the earlier ones.
+	BytesPerSecond int
 
+	busyUntil    time.Duration
 	stalledUntil time.Duration
 	lastArrival  time.Duration
+}
+
+// targetQueueDelay is the transmission time that the send budget of a limited link covers.
+const targetQueueDelay = 40 * time.Millisecond
+
+func (l *Link) getSendBudget(now time.Duration) int {
+	queueDelay := max(l.busyUntil-now, 0)
+	switch {
+	case l.BytesPerSecond == 0:
+		return math.MaxInt
+	case queueDelay > targetQueueDelay/2:
+		return 0
+	}
+	return int((targetQueueDelay - queueDelay).Seconds() * float64(l.BytesPerSecond))
 }
 
 // GetLink returns the link from one site to another.
@@ -36,6 +54,16 @@ func (c *Cluster) SetCut(senders, receivers knowledge.SiteSet, isCut bool) {
 	for from := range senders.All() {
 		for to := range receivers.All() {
 			c.links[from][to].IsCut = isCut
+		}
+	}
+}
+
+// SetBandwidth sets BytesPerSecond of each link from one of senders to one of receivers.
+func (c *Cluster) SetBandwidth(senders, receivers knowledge.SiteSet, bytesPerSecond int) {
+	c.tracef("bandwidth from %09b to %09b: %d bytes/s", senders, receivers, bytesPerSecond)
+	for from := range senders.All() {
+		for to := range receivers.All() {
+			c.links[from][to].BytesPerSecond = bytesPerSecond
 		}
 	}
 }
@@ -74,6 +102,10 @@ func (c *Cluster) sendMessage(from, to knowledge.Site, encoded []byte, image *di
 	encoded = slices.Clone(encoded)
 	deliver := func() { c.nodes[to].receiveMessage(from, encoded, image) }
 	delay := link.Delay + c.drawDuration(link.Jitter)
+	if link.BytesPerSecond > 0 {
+		link.busyUntil = max(link.busyUntil, c.now) + time.Duration(len(encoded))*time.Second/time.Duration(link.BytesPerSecond)
+		delay += link.busyUntil - c.now
+	}
 	if c.drawBool(link.RetransmissionRate) {
 		delay += 2 * link.Delay
 	}

@@ -87,7 +87,8 @@ func (n *Node) Start() {
 	n.process = process{machine: newMachine(n, n.disk.store), startedAt: c.now, deadline: c.now}
 	options := replica.Options{
 		Site: n.site, SiteCount: len(c.nodes), Machine: n.machine, Limits: c.options.Limits,
-		Random: func() uint64 { return c.random.Uint64() | 1 },
+		Random:        func() uint64 { return c.random.Uint64() | 1 },
+		GetSendBudget: func(to knowledge.Site) int { return c.GetLink(n.site, to).getSendBudget(c.now) },
 	}
 	var err error
 	if n.replica, err = replica.New(options, n.getClock(), n.disk.store.Checkpoint, n.disk.records); err != nil {

@@ -10,7 +10,7 @@ import (
 // requiredCounts are the simulator's events that the quick seeds must cover, besides replica.Counters.
 var requiredCounts = []string{
 	"ClustersOf3", "ClustersOf5", "ClustersOf7", "ClustersOf9", "MajorityHeals", "RequestedSwitches",
-	"LostMessages", "DuplicatedMessages", "ReorderedMessages", "StalledLinks", "Cuts", "Partitions", "Flaps",
+	"LostMessages", "DuplicatedMessages", "ReorderedMessages", "StalledLinks", "LimitedLinks", "Cuts", "Partitions", "Flaps",
 	"Crashes", "KeptUnsyncedRecords", "LostUnsyncedRecords", "PowerLosses", "Pauses", "Resumes", "SlowDisks",
 	string(Wipe), string(LostLog), string(LostStore), string(Rollback), "ClockJumps", "InterruptedRecoveries",
 	"ExecutedAnswers", "NoQuorumAnswers", "OverloadedAnswers", "UnknownAnswers", "UnknownWritesExecuted", "KeylessReads",

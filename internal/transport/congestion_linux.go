@@ -30,3 +30,9 @@ func restartCongestionControl(descriptor uintptr) {
 		setCongestionControl(descriptor, "bbr")
 	}
 }
+
+// getUnsentSize returns the bytes in a socket that TCP has not transmitted yet, or 0 if it is not connected.
+func getUnsentSize(descriptor uintptr) int {
+	size, _ := unix.IoctlGetUint32(int(descriptor), unix.SIOCOUTQNSD)
+	return int(size)
+}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/vurelia/onetrip/internal/fiber"
 	"github.com/vurelia/onetrip/internal/testutil"
 	"github.com/vurelia/onetrip/internal/transport/transporttest"
 )
@@ -14,7 +15,8 @@ func TestBothEndsOfAPeerConnectionUseBBRAcrossRestarts(t *testing.T) {
 	if allowed, _ := os.ReadFile("/proc/sys/net/ipv4/tcp_allowed_congestion_control"); !strings.Contains(string(allowed), "bbr") {
 		t.Skip("the kernel does not offer BBR")
 	}
-	listener, err := Listen(t.Context(), "127.0.0.1:0")
+	listenConfig := NewListenConfig()
+	listener, err := listenConfig.Listen(t.Context(), "tcp", "127.0.0.1:0")
 	testutil.RequireNoError(t, err)
 	defer func() { _ = listener.Close() }()
 	cluster := transporttest.NewConfig(3, 1)
@@ -36,5 +38,25 @@ func TestBothEndsOfAPeerConnectionUseBBRAcrossRestarts(t *testing.T) {
 			}
 		}))
 		testutil.RequireNoError(t, connection.Close())
+	}
+}
+
+func TestUnsentSizeCountsWhatTheReceiverDoesNotTake(t *testing.T) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	testutil.RequireNoError(t, err)
+	defer func() { _ = listener.Close() }()
+	connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
+	testutil.RequireNoError(t, err)
+	socket, err := fiber.NewSocket(connection)
+	testutil.RequireNoError(t, err)
+	defer func() { _ = socket.Close() }()
+	var initialSize, finalSize int
+	socket.Control(func(descriptor uintptr) { initialSize = getUnsentSize(descriptor) })
+	for block := make([]byte, 1<<20); socket.TryWrite(block) == len(block); {
+		t.Log("the socket took a whole block")
+	}
+	socket.Control(func(descriptor uintptr) { finalSize = getUnsentSize(descriptor) })
+	if initialSize != 0 || finalSize == 0 {
+		t.Errorf("the socket had %d unsent bytes when new and %d when full; expected none and some", initialSize, finalSize)
 	}
 }

@@ -7,3 +7,5 @@ import "syscall"
 func selectCongestionControl(string, string, syscall.RawConn) error { return nil }
 
 func restartCongestionControl(uintptr) {}
+
+func getUnsentSize(uintptr) int { return 0 }

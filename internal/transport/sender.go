@@ -29,6 +29,8 @@ type sender struct {
 	queue       []byte
 	writingSize int // bytes that writeQueuedFrames has taken from queue and not yet written
 	isClosed    bool
+	totalSize   int64 // of all frames that were queued
+	meter       capacityMeter
 }
 
 func newSender(socket fiber.Socket) *sender { return &sender{socket: socket} }
@@ -41,6 +43,7 @@ func (s *sender) sendFrame(outgoing frame) bool {
 		return false
 	}
 	s.frameCount.Add(1)
+	s.totalSize += int64(outgoing.getSize())
 	s.queue = appendFrame(s.queue, outgoing)
 	if backlogSize == 0 {
 		s.writeToSocket()

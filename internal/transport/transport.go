@@ -89,10 +89,8 @@ type Transport struct {
 	incompatibilityLogTime atomic.Pointer[time.Time]
 }
 
-// Listen returns a TCP listener whose connections use the congestion control of links.
-func Listen(ctx context.Context, address string) (net.Listener, error) {
-	return (&net.ListenConfig{Control: selectCongestionControl}).Listen(ctx, "tcp", address)
-}
+// NewListenConfig returns the configuration of a listener whose connections use the congestion control of links.
+func NewListenConfig() net.ListenConfig { return net.ListenConfig{Control: selectCongestionControl} }
 
 // New returns a Transport that connects to its peers once Serve runs.
 func New(options Options) *Transport {

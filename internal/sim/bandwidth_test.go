@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/synthesis"
+	"github.com/vurelia/onetrip/internal/testutil"
+)
+
+// A site's writes take about 1 MB/s of each of its links, which is twice limitedBandwidth.
+const (
+	limitedBandwidth = 500_000
+	largeWriteBytes  = 10_000
+	largeWriteGap    = 10 * time.Millisecond
+)
+
+func submitLargeWrites(t testing.TB, c *Cluster, sites knowledge.SiteSet, duration time.Duration) (writes []*Operation) {
+	t.Helper()
+	for range duration / largeWriteGap {
+		for site := range sites.All() {
+			key := Key(len(c.history.operations) % ringKeyCount)
+			writes = append(writes, c.GetNode(site).Submit(Command{Keys: []Key{key}, PaddingBytes: largeWriteBytes}))
+		}
+		testutil.RequireNoError(t, c.RunFor(largeWriteGap))
+	}
+	return writes
+}
+
+func findThrottledSites(c *Cluster) (throttled knowledge.SiteSet) {
+	for _, n := range c.nodes {
+		if n.replica.GetLinkDelay() > 100*time.Millisecond {
+			throttled = throttled.With(n.site)
+		}
+	}
+	return throttled
+}
+
+func TestLinkDelayThrottlesOnlySitesWithSeveralSlowLinks(t *testing.T) {
+	all, first := knowledge.NewFullSiteSet(ringSiteCount), knowledge.NewSiteSet(0)
+	for name, test := range map[string]struct{ senders, receivers, expected knowledge.SiteSet }{
+		"no link":          {},
+		"one link":         {first, knowledge.NewSiteSet(1), 0},
+		"a site's uplink":  {first, all, first},
+		"a site's inbound": {all, first, first},
+		"every link":       {all, all, all},
+	} {
+		c := startRing(t, synthesis.AdvanceClose)
+		c.SetBandwidth(test.senders, test.receivers, limitedBandwidth)
+		submitLargeWrites(t, c, all, 500*time.Millisecond)
+		if throttled := findThrottledSites(c); throttled != test.expected {
+			t.Errorf("%s: sites %b report a link delay; expected %b", name, throttled, test.expected)
+		}
+	}
+}
+
+func TestRelayBypassesOneSlowLink(t *testing.T) {
+	c := startRing(t, synthesis.AdvanceClose)
+	c.SetBandwidth(knowledge.NewSiteSet(0), knowledge.NewSiteSet(1), limitedBandwidth)
+	_, highest := getLatencies(t, c, submitLargeWrites(t, c, c.GetSites(), 3*time.Second))
+	if ballotCount := c.GetCounts()["Ballots"]; highest > 500*time.Millisecond || ballotCount != 0 {
+		t.Errorf("the slowest write took %v, with %d ballots; expected at most 500ms and none", highest, ballotCount)
+	}
+}
+
+func TestReplicaWithSlowInboundLinksStandsByAndReturns(t *testing.T) {
+	const slowSite = knowledge.Site(4)
+	c := startRing(t, synthesis.AdvanceClose)
+	others := c.GetSites().Without(slowSite)
+	c.SetBandwidth(others, knowledge.NewSiteSet(slowSite), limitedBandwidth)
+	getLatencies(t, c, submitLargeWrites(t, c, others, 5*time.Second))
+	if serving := c.GetServingSites(); serving != others {
+		t.Errorf("sites %b serve; expected %b", serving, others)
+	}
+	c.SetBandwidth(others, knowledge.NewSiteSet(slowSite), 0)
+	getLatencies(t, c, slices.Concat(submitWrites(t, c, others, 6*time.Second)...))
+	if serving := c.GetServingSites(); serving != c.GetSites() {
+		t.Errorf("sites %b serve after the links have recovered; expected all", serving)
+	}
+}
