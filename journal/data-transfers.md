@@ -68,10 +68,11 @@ load; they are now 80,000, and the cost was not measured again.
 The first version found partitions by the router's hints, and failed if any partition had no survivor. It now asks every
 replica for its position and its complete slots, and fills gaps from an earlier backup only on request.
 
-**Open: a salvage right after a restart omits the writes that are only in the log.** `TestSalvageKeepsTheLagBoundOfAStoppedClockAndOfAnEarlierBackup`
+**A salvage right after a restart omitted the writes that are only in the log.** `TestSalvageKeepsTheLagBoundOfAStoppedClockAndOfAnEarlierBackup`
 lost its key in 1 of 6 runs. The first guess, that the last write was not synced, was wrong: with a later write it still failed in 3 of 30. The files' clock readings showed the cause.
 Within 40 ms of the node's start, one file came from the stored checkpoint and the next from one 3 s later. A salvage reads the last checkpoint, and a restarted
-replica can take 200 ms to write its first. The printed time stays true. The test, which is about deadlines, now waits for that checkpoint; the salvage does not.
+replica took up to 200 ms to write its first. The printed time stayed true. A replica now executes its log and writes a checkpoint before it takes any input (`ExecuteLog`), and the test
+waits only until the node answers.
 
 ## The timeout of `verify`
 

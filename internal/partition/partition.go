@@ -123,6 +123,7 @@ func (p *Partition) Run(ctx context.Context) {
 
 func (p *Partition) runLoop(ctx context.Context) {
 	var batch inputs
+	p.replica.ExecuteLog(p.readClock())
 	for maintenanceTime := maintenanceInterval; ; {
 		now := p.runStep(&batch)
 		if now.Monotonic >= maintenanceTime {

@@ -114,6 +114,21 @@ func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*
 // Step processes the inputs so far: it decides, executes and answers what it can. If a
 // flush is due it returns that flush's work, and otherwise nil.
 func (r *Replica) Step(now Clock) *Output {
+	r.processInputs(now)
+	if r.isSyncing || now.Monotonic < r.GetDeadline() {
+		return nil
+	}
+	return r.buildFlush()
+}
+
+// ExecuteLog executes and checkpoints what the records of New decide. The driver calls it once, before any
+// input, so that no snapshot of the store lacks a write that is stable in the log.
+func (r *Replica) ExecuteLog(now Clock) {
+	r.processInputs(now)
+	r.writeCheckpoint()
+}
+
+func (r *Replica) processInputs(now Clock) {
 	if now.Monotonic-r.now.Monotonic > r.getSilenceTimeout(r.isDormant) {
 		r.progressAt = now.Monotonic // This process was paused, which is no stall of the cluster.
 	}
@@ -132,10 +147,6 @@ func (r *Replica) Step(now Clock) *Output {
 	}
 	r.expireRequests()
 	r.advanceInstances()
-	if r.isSyncing || now.Monotonic < r.GetDeadline() {
-		return nil
-	}
-	return r.buildFlush()
 }
 
 // buildFlush adds this replica's new facts, and builds one log record and one message for each peer.

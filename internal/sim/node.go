@@ -93,7 +93,9 @@ func (n *Node) Start() {
 	var err error
 	if n.replica, err = replica.New(options, n.getClock(), n.disk.store.Checkpoint, n.disk.records); err != nil {
 		c.failf("site %d cannot start: %w", n.site, err)
+		return
 	}
+	n.replica.ExecuteLog(n.getClock())
 }
 
 // Crash stops the replica and discards its unanswered requests. With keepsUnsynced, the record that

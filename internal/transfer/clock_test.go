@@ -133,11 +133,8 @@ func TestSalvageKeepsTheLagBoundOfAStoppedClockAndOfAnEarlierBackup(t *testing.T
 	source.ApplyFault("kill", "site2/0")
 	source.ApplyFault("wipe", "site0", "site1", "site2/1")
 	source.ApplyFault("start", "site2")
-	waitUntil(t, func() error { // The replica's first checkpoint after its restart adds the writes in its log.
-		survivors, err := source.getOptions(4).Client.FindSurvivors(t.Context())
-		if err == nil && survivors[0].KeyCount == 0 {
-			err = errors.New("the survivor of partition 0 has no key")
-		}
+	waitUntil(t, func() error {
+		_, err := source.getOptions(4).Client.FindSurvivors(t.Context())
 		return err
 	})
 	if manifest, err := SalvageBackup(t.Context(), source.getOptions(4), directory, earlier); err != nil || manifest.KeyCount != int64(len(keys)) {
