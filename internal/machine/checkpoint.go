@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/vurelia/onetrip/internal/cacheline"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/store"
 )
@@ -19,6 +20,8 @@ const (
 	maxUnappliedBytes = 128 << 20
 	// maxQueuedJobs bounds the batches, snapshots and flushes in progress. Overflow blocks the caller.
 	maxQueuedJobs = 1024
+	// journalLookahead is how many changes ahead a checkpoint prefetches their rows.
+	journalLookahead = 16
 )
 
 // batch is the net effect of consecutive checkpoints: one write for each row.
@@ -66,6 +69,7 @@ func (m *Machine) moveJournalToBatch(position order.Position) {
 	m.unappliedBytes -= b.byteCount
 	remaining := journal[:0]
 	for index := range journal {
+		cacheline.Prefetch(journal[min(index+journalLookahead, len(journal)-1)].row)
 		switch c := &journal[index]; {
 		case position.IsBefore(c.position):
 			remaining = append(remaining, *c)
@@ -124,8 +128,13 @@ func (m *Machine) collectApplied(maxBytes int) {
 	for len(m.submitted) > 0 && (m.unappliedBytes > maxBytes || m.submitted[0].isApplied()) {
 		b := m.submitted[0]
 		<-b.applied
-		for _, r := range b.rows {
-			m.overlay.unpinRow(r)
+		for group := range slices.Chunk(b.rows, maxLookaheadKeys) {
+			for _, r := range group {
+				m.overlay.rows.Prefetch(r.hash)
+			}
+			for _, r := range group {
+				m.overlay.unpinRow(r)
+			}
 		}
 		m.unappliedBytes -= b.byteCount
 		m.submitted = slices.Delete(m.submitted, 0, 1)

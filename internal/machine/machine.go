@@ -48,10 +48,11 @@ type Options struct {
 // Machine is the state machine of a partition. One goroutine, the partition loop, calls its
 // methods, except where noted.
 type Machine struct {
-	options Options
-	store   store.Store
-	overlay *overlay
-	sweep   sweepState
+	options   Options
+	store     store.Store
+	overlay   *overlay
+	sweep     sweepState
+	lookahead lookahead
 
 	checkpoint       header // the last one
 	batch            *batch // checkpointed, but not yet passed to the writer
@@ -97,7 +98,7 @@ func newMachine(rows store.Store, checkpoint header, options Options) *Machine {
 		flushRequests: make(chan flushRequest, maxQueuedJobs),
 	}
 	m.sweep = sweepState{store: rows, collectedAt: map[string]order.Timestamp{}, emptyRanges: map[string]string{}}
-	m.prefetchKey = m.overlay.prefetch
+	m.prefetchKey, m.lookahead.visitKey = m.overlay.prefetch, m.lookahead.addKey
 	m.workers.Go(m.runWriter)
 	m.workers.Go(m.overlay.prefetcher.runWorker)
 	go m.runFlusher()

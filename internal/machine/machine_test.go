@@ -127,8 +127,8 @@ func TestResidentRowsNeedNoPrefetchAndLeaveTheOverlay(t *testing.T) {
 		d.Checkpoint(d.position, nil)
 		d.waitUntilApplied()
 		d.requireReply("MGET {stock}missing stock", fmt.Sprintf("$-1\r\n$1\r\n%d", index+1))
-		if len(d.overlay.rows) > 0 {
-			t.Fatalf("the overlay has %d rows, expected none", len(d.overlay.rows))
+		if d.overlay.rows.GetCount() > 0 {
+			t.Fatalf("the overlay has %d rows, expected none", d.overlay.rows.GetCount())
 		}
 	}
 }
@@ -192,8 +192,8 @@ func TestSlowStoreSignalsBacklogThenBlocksCheckpoints(t *testing.T) {
 			t.Fatalf("Checkpoint returned with %d unapplied bytes", d.unappliedBytes)
 		}
 	}
-	if d.waitUntilApplied(); d.IsBacklogged() || len(d.overlay.rows) > 1 {
-		t.Fatalf("the overlay retains %d rows after the store caught up", len(d.overlay.rows))
+	if d.waitUntilApplied(); d.IsBacklogged() || d.overlay.rows.GetCount() > 1 {
+		t.Fatalf("the overlay retains %d rows after the store caught up", d.overlay.rows.GetCount())
 	}
 }
 

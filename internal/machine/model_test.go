@@ -304,7 +304,7 @@ func (r *replica) checkSweep(t *rapid.T) {
 
 func (r *replica) checkCacheAccounting(t *rapid.T) {
 	o, size := r.machine.overlay, 0
-	for _, row := range o.rows {
+	for row := range o.rows.All() {
 		if row.isCached {
 			size += row.getSize()
 		} else if row.pinCount <= 0 {

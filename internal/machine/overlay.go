@@ -1,9 +1,11 @@
 package machine
 
 import (
+	"hash/maphash"
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/hashindex"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/store"
 )
@@ -22,6 +24,7 @@ const maxSingleMisses = 8
 // that the prefetcher reads key.
 type row struct {
 	key   string
+	hash  uint64 // of key
 	value []byte
 	// nextCached links the eviction queue.
 	nextCached *row
@@ -59,7 +62,8 @@ type change struct {
 type overlay struct {
 	store      store.Store
 	prefetcher *prefetcher
-	rows       map[string]*row
+	rows       hashindex.Index[row]
+	seed       maphash.Seed
 	journal    []change
 	position   order.Position // of the executing proposal
 	// residentValues holds the values that the current command got from the store's row table.
@@ -73,12 +77,20 @@ type overlay struct {
 }
 
 func newOverlay(rows store.Store, maxCachedBytes int) *overlay {
-	return &overlay{store: rows, prefetcher: newPrefetcher(rows), rows: map[string]*row{}, maxCachedBytes: maxCachedBytes}
+	return &overlay{store: rows, prefetcher: newPrefetcher(rows), rows: hashindex.New[row](0), seed: maphash.MakeSeed(), maxCachedBytes: maxCachedBytes}
 }
 
+func (o *overlay) hashKey(key []byte) uint64 { return maphash.Bytes(o.seed, key) }
+
+func (o *overlay) findRow(key []byte) *row {
+	return o.rows.Find(o.hashKey(key), func(r *row) bool { return r.key == string(key) })
+}
+
+func (o *overlay) newRow(key []byte) *row { return &row{key: string(key), hash: o.hashKey(key)} }
+
 func (o *overlay) addRow(key []byte) *row {
-	r := &row{key: string(key)}
-	o.rows[r.key] = r
+	r := o.newRow(key)
+	o.rows.Insert(r.hash, r)
 	return r
 }
 
@@ -91,7 +103,7 @@ func (o *overlay) releaseValues() {
 
 // getValue returns a value that is valid until releaseValues.
 func (o *overlay) getValue(key []byte) ([]byte, bool) {
-	r := o.rows[string(key)]
+	r := o.findRow(key)
 	switch {
 	case r == nil:
 		start := len(o.residentValues)
@@ -124,7 +136,7 @@ func (o *overlay) getValue(key []byte) ([]byte, bool) {
 func (o *overlay) loadReadRows() {
 	var missing []*row
 	command.VisitStorageKeys(o.readPayload, func(key []byte) {
-		if o.rows[string(key)] == nil && !o.isResident(key) {
+		if o.findRow(key) == nil && !o.isResident(key) {
 			r := o.addRow(key)
 			r.isPending = true // It stays so if it is past the batch's size limit.
 			o.cacheRow(r)
@@ -139,7 +151,7 @@ func (o *overlay) loadReadRows() {
 }
 
 func (o *overlay) putRow(key, value []byte, exists bool) {
-	r := o.rows[string(key)]
+	r := o.findRow(key)
 	if r == nil {
 		r = o.addRow(key)
 	}
@@ -166,16 +178,17 @@ func (o *overlay) isResident(key []byte) bool {
 
 // prefetch requests key's row, unless it is in memory or the prefetcher's queue is full.
 func (o *overlay) prefetch(key []byte) {
-	if r := o.rows[string(key)]; r != nil {
+	if r := o.findRow(key); r != nil {
 		r.wasUsed = true
 		return
 	}
 	if o.isResident(key) {
 		return
 	}
-	r := &row{key: string(key), isPending: true}
+	r := o.newRow(key)
+	r.isPending = true
 	if o.prefetcher.requestRow(r) {
-		o.rows[r.key] = r
+		o.rows.Insert(r.hash, r)
 		o.cacheRow(r)
 		o.evictRows()
 	}
@@ -197,7 +210,7 @@ func (o *overlay) unpinRow(r *row) {
 	switch r.pinCount--; {
 	case r.pinCount > 0 || r.isCached:
 	case o.store.IsResident():
-		delete(o.rows, r.key)
+		o.rows.Remove(r.hash, r)
 	default:
 		o.cacheRow(r)
 	}
@@ -229,7 +242,7 @@ func (o *overlay) evictRows() {
 			o.cacheRow(r)
 		default:
 			r.isPending = false
-			delete(o.rows, r.key)
+			o.rows.Remove(r.hash, r)
 		}
 	}
 }
@@ -239,7 +252,7 @@ func (o *overlay) dropRows() {
 	for r := o.oldestCached; r != nil; r = r.nextCached {
 		r.isPending = false
 	}
-	o.rows, o.journal = map[string]*row{}, nil
+	o.rows, o.journal = hashindex.New[row](0), nil
 	o.oldestCached, o.newestCached, o.cachedBytes = nil, nil, 0
 }
 
@@ -250,7 +263,7 @@ type memoryState struct{ state }
 
 func (s memoryState) Get(storageKey []byte) ([]byte, bool) {
 	o := s.machine.overlay
-	if r := o.rows[string(storageKey)]; r != nil && r.isPending || r == nil && !o.store.IsResident() && !o.isResident(storageKey) {
+	if r := o.findRow(storageKey); r != nil && r.isPending || r == nil && !o.store.IsResident() && !o.isResident(storageKey) {
 		return nil, false
 	}
 	return o.getValue(storageKey)

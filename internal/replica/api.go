@@ -25,6 +25,8 @@ type StateMachine interface {
 	Read(now order.Timestamp, payload []byte) (reply []byte, ok bool)
 	// Prefetch announces a payload that is likely to be passed to Execute or Read soon.
 	Prefetch(payload []byte)
+	// PrefetchMemory announces the payloads of the very next calls of Execute or Read. It does not retain them.
+	PrefetchMemory(payloads [][]byte)
 	// Checkpoint states that every proposal at or below position is executed or aborted. The state
 	// machine stores exactly those results, atomically with position and metadata.
 	Checkpoint(position order.Position, metadata []byte)

@@ -63,15 +63,24 @@ func appendCandidate(candidates []*proposal, p *proposal) []*proposal {
 // executeProposals executes each committed proposal that no conflicting proposal, known or possible,
 // can still precede.
 func (r *Replica) executeProposals() {
-	for index := 0; index < len(r.runnable); index++ {
+	for index, prefetchedCount := 0, 0; index < len(r.runnable); index++ {
+		if index == prefetchedCount {
+			prefetchedCount = min(index+prefetchBatchSize, len(r.runnable))
+			r.prefetchCandidates(r.runnable[index:prefetchedCount])
+		}
 		p := r.runnable[index]
 		p.isCandidate = false
-		if p.state == stateCommitted && (p.isCleared || !r.frontier.IsBefore(p.getPosition())) && p.leadsAllQueues() {
+		if r.isExecutable(p) && p.leadsAllQueues() {
 			r.executeProposal(p)
 		}
 	}
 	clear(r.runnable)
 	r.runnable = r.runnable[:0]
+}
+
+// isExecutable reports whether p is committed, and no unknown proposal can precede it on its keys.
+func (r *Replica) isExecutable(p *proposal) bool {
+	return p.state == stateCommitted && (p.isCleared || !r.frontier.IsBefore(p.getPosition()))
 }
 
 func (r *Replica) executeProposal(p *proposal) {

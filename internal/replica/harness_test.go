@@ -34,6 +34,8 @@ func (m *logMachine) Read(order.Timestamp, []byte) ([]byte, bool) { return []byt
 
 func (m *logMachine) Prefetch([]byte) {}
 
+func (m *logMachine) PrefetchMemory([][]byte) {}
+
 func (m *logMachine) Checkpoint(position order.Position, metadata []byte) {
 	m.checkpoint = Checkpoint{position, metadata}
 }

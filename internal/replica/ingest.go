@@ -62,6 +62,7 @@ func (r *Replica) ingestProposals(run proposalRun) bool {
 		return true
 	}
 	proposals, isContiguous := getUnheldSuffix(run.proposals, run.first.sequence, s.getCount())
+	r.prefetchArrivals(proposals)
 	for _, p := range proposals {
 		if len(s.backlog) > 0 {
 			s.backlog[0].moveRequestTo(p)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/hashindex"
 	"github.com/vurelia/onetrip/internal/order"
 )
 
@@ -20,11 +21,12 @@ type keyState struct {
 	closed         order.Position
 	contendedUntil time.Duration
 	isLingering    bool
+	inlineQueue    [1]*proposal // saves most keys an allocation and a cache miss
 }
 
 // keyTable holds a keyState for each key with a pending proposal, an unstable close or recent contention.
 type keyTable struct {
-	states    map[order.KeyHash]*keyState
+	states    hashindex.Index[keyState]
 	lingering []*keyState // had an empty queue, but could not be dropped yet
 	free      []*keyState
 	// denseUntil is shortly after the last time that a queue had denseQueueLength proposals.
@@ -34,8 +36,16 @@ type keyTable struct {
 // maxFreeKeyStates bounds the states kept for reuse. Further ones are left to the garbage collector.
 const maxFreeKeyStates = 1 << 14
 
+func (t *keyTable) findState(hash order.KeyHash) *keyState { return t.states.Find(uint64(hash), nil) }
+
+func (t *keyTable) prefetchSlots(keys []order.KeyHash) {
+	for _, hash := range keys[:min(len(keys), prefetchBatchSize)] {
+		t.states.Prefetch(uint64(hash))
+	}
+}
+
 func (t *keyTable) getOrCreateState(hash order.KeyHash) *keyState {
-	state := t.states[hash]
+	state := t.findState(hash)
 	if state != nil {
 		return state
 	}
@@ -44,8 +54,9 @@ func (t *keyTable) getOrCreateState(hash order.KeyHash) *keyState {
 	} else {
 		state = &keyState{}
 	}
-	*state = keyState{hash: hash, queue: state.queue}
-	t.states[hash] = state
+	*state = keyState{hash: hash}
+	state.queue = state.inlineQueue[:0]
+	t.states.Insert(uint64(hash), state)
 	return state
 }
 
@@ -110,7 +121,7 @@ func (t *keyTable) dequeue(p *proposal, heads []*proposal) []*proposal {
 }
 
 func (t *keyTable) dropState(state *keyState) {
-	delete(t.states, state.hash)
+	t.states.Remove(uint64(state.hash), state)
 	if len(t.free) < maxFreeKeyStates {
 		t.free = append(t.free, state)
 	}
@@ -148,7 +159,7 @@ func (t *keyTable) getClose(p *proposal) order.Position {
 		if p.keyStates != nil {
 			state = p.keyStates[index]
 		} else {
-			state = t.states[hash]
+			state = t.findState(hash)
 		}
 		if state != nil && highest.IsBefore(state.closed) {
 			highest = state.closed
@@ -171,7 +182,7 @@ func (t *keyTable) isContended(p *proposal, now time.Duration) bool {
 
 // getQueue returns the queue of a key, which is empty for most keys.
 func (t *keyTable) getQueue(hash order.KeyHash) []*proposal {
-	if state := t.states[hash]; state != nil {
+	if state := t.findState(hash); state != nil {
 		return state.queue
 	}
 	return nil

@@ -145,10 +145,13 @@ func (r *Replica) completeReads() {
 		b := r.barriers[0]
 		if r.getRepliers(b).Count() >= r.getMajority() && r.holdsNamedProposals(b) {
 			ceiling := b.getCeiling()
-			for _, q := range b.reads {
-				if !q.isProposal {
-					q.readLimit = r.findReadLimit(b, ceiling, q.Keys)
-					r.waitingReads = append(r.waitingReads, q)
+			for group := range slices.Chunk(b.reads, prefetchBatchSize) {
+				r.prefetchReads(group)
+				for _, q := range group {
+					if !q.isProposal {
+						q.readLimit = r.findReadLimit(b, ceiling, q.Keys)
+						r.waitingReads = append(r.waitingReads, q)
+					}
 				}
 			}
 		} else if r.now.Monotonic <= b.deadline {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/hashindex"
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/order"
 )
@@ -52,8 +53,9 @@ type Replica struct {
 	// Execution. Every proposal at or below frontier is held or aborted.
 	frontier, stable, checkpointed, durable, floor, restored order.Position
 	keys                                                     keyTable
-	runnable                                                 []*proposal // candidates for execution
-	uncleared                                                []*proposal // own, committed and above the frontier
+	runnable                                                 []*proposal               // candidates for execution
+	uncleared                                                []*proposal               // own, committed and above the frontier
+	prefetchedPayloads                                       [prefetchBatchSize][]byte // a buffer
 	outcomes                                                 outcomeTables
 	checkpointAt, storeFlushAt, currentAt                    time.Duration
 	isFlushingStore                                          bool
@@ -93,13 +95,12 @@ func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*
 		heard:         self, connected: self, confirmed: self,
 		quorumAt:          now.Monotonic,
 		floor:             genesis,
-		keys:              keyTable{states: map[order.KeyHash]*keyState{}},
 		currentAt:         now.Monotonic - time.Hour,
-		requestState:      requestState{sessions: map[sessionKey]*request{}},
 		recoveryState:     recoveryState{disruptedAt: now.Monotonic},
 		isMetadataChanged: true,
 		dormancy:          dormancy{wokenAt: now.Monotonic},
 	}
+	r.keys.states, r.sessions = hashindex.New[keyState](uint64(r.member.Boot)), hashindex.New[request](uint64(r.member.Boot))
 	// Replicas that start together would otherwise flush their stores together.
 	r.storeFlushAt = now.Monotonic - time.Duration(uint64(r.member.Boot)%uint64(r.limits.StoreFlushInterval))
 	if err := r.restoreCheckpoint(checkpoint); err != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/hashindex"
 	"github.com/vurelia/onetrip/internal/order"
 )
 
@@ -35,16 +36,16 @@ type request struct {
 	hasConflict            bool
 }
 
-type sessionKey struct {
-	session SessionID
-	key     order.KeyHash
+// hashSessionKey is distinct for the keys of one session.
+func hashSessionKey(session SessionID, key order.KeyHash) uint64 {
+	return uint64(key) + session.Source*(2*session.Connection+1)
 }
 
 // requestState is the part of a Replica that tracks requests.
 type requestState struct {
-	sessions           map[sessionKey]*request // each session's latest unfinished request on each key
-	timeouts           []*request              // in deadline order
-	unassigned         []*request              // need a proposal
+	sessions           hashindex.Index[request] // each session's latest unfinished request on each key
+	timeouts           []*request               // in deadline order
+	unassigned         []*request               // need a proposal
 	isUnassignedSorted bool
 	lastRequestNumber  uint64
 	requestCount       int
@@ -91,9 +92,14 @@ func (r *Replica) linkPredecessors(q *request) {
 		return
 	}
 	for _, key := range q.Keys {
-		predecessor := r.sessions[sessionKey{q.Session, key}]
-		r.sessions[sessionKey{q.Session, key}] = q
-		if predecessor != nil && !slices.Contains(q.predecessors, predecessor) {
+		hash := hashSessionKey(q.Session, key)
+		predecessor := r.sessions.Find(hash, func(other *request) bool { return other.Session == q.Session })
+		r.sessions.Insert(hash, q)
+		if predecessor == nil {
+			continue
+		}
+		r.sessions.Remove(hash, predecessor)
+		if !slices.Contains(q.predecessors, predecessor) {
 			q.predecessors = append(q.predecessors, predecessor)
 			predecessor.successors = append(predecessor.successors, q)
 		}
@@ -263,9 +269,7 @@ func (q *request) getTimeoutOutcome() Outcome {
 func (r *Replica) finishRequest(q *request) {
 	if q.Session != (SessionID{}) {
 		for _, key := range q.Keys {
-			if r.sessions[sessionKey{q.Session, key}] == q {
-				delete(r.sessions, sessionKey{q.Session, key})
-			}
+			r.sessions.Remove(hashSessionKey(q.Session, key), q)
 		}
 	}
 	r.requestCount--

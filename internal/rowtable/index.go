@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/vurelia/onetrip/internal/cacheline"
 )
 
 const (
@@ -97,10 +99,10 @@ func (x *index) allocatePage(depth int) *page {
 	return &page{slots: slots, depth: depth}
 }
 
-// prefetchSlots loads the home slots of tags in a loop short enough for the cache misses to overlap.
+// prefetchSlots starts to load the home slots of tags.
 func (x *index) prefetchSlots(tags []tag) {
 	for _, t := range tags {
-		x.getPage(t).getSlot(t.getHomeIndex())
+		cacheline.Prefetch(&x.getPage(t).slots[t.getHomeIndex()])
 	}
 }
 

@@ -21,7 +21,7 @@ type Write struct {
 	IsDeleted bool
 }
 
-// Table has one writer at a time. Get, IsComplete, HasEvicted and GetLiveSize may run
+// Table has one writer at a time. Get, PrefetchKeys, IsComplete, HasEvicted and GetLiveSize may run
 // concurrently with it; every other method is the writer's.
 //
 // The writer copies rows, splits index pages and maps memory without the mutex, and locks it only to
@@ -109,7 +109,7 @@ func (t *Table) Apply(writes []Write) {
 		for offset := range group {
 			tags[offset] = t.computeTag(group[offset].getKey())
 		}
-		t.prefetchRows(tags[:len(group)])
+		t.prefetchRows(tags[:len(group)], rowHeaderSize+len(group[0].Key))
 		for offset := range group {
 			if write := &group[offset]; write.IsDeleted {
 				t.deleteRow(tags[offset], write.getKey())

@@ -76,6 +76,8 @@ func (m *machine) encodeReply(operation *Operation) []byte {
 
 func (m *machine) Prefetch([]byte) {}
 
+func (m *machine) PrefetchMemory([][]byte) {}
+
 func (m *machine) Checkpoint(position order.Position, metadata []byte) {
 	if position.IsBefore(m.checkpoint.Position) {
 		m.node.cluster.failf("site %d moves its checkpoint back to %s", m.node.site, formatPosition(position))

@@ -24,6 +24,8 @@ func (s *pebbleStore) GetResident(buffer, key []byte) (extended []byte, exists, 
 	return s.table.Get(buffer, key)
 }
 
+func (s *pebbleStore) PrefetchResident(keys [][]byte) { s.table.PrefetchKeys(keys) }
+
 func (s *pebbleStore) updateTableLimit() {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()

@@ -38,6 +38,8 @@ type Store interface {
 	// GetResident appends the value of key to buffer, without I/O or waiting for Apply. If isKnown is
 	// false, the answer is not in memory and the caller must use Get or GetMany.
 	GetResident(buffer, key []byte) (extended []byte, exists, isKnown bool)
+	// PrefetchResident starts to load the rows of keys into the processor's cache, for GetResident.
+	PrefetchResident(keys [][]byte)
 	// IsResident reports whether GetResident knows every key at present, absent ones included.
 	IsResident() bool
 	// GetStatistics does no I/O and does not wait for Apply.

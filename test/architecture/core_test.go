@@ -12,9 +12,9 @@ import (
 
 // The simulator can replay a seed only if the core and everything that it imports is deterministic.
 func TestCoreHasNoInputOutputClockOrGoroutine(t *testing.T) {
-	corePackages := []string{"replica", "paxos", "knowledge", "scheme", "order", "codec", "slotmap"}
+	corePackages := []string{"replica", "paxos", "knowledge", "scheme", "order", "codec", "slotmap", "hashindex", "cacheline"}
 	allowedImports := []string{
-		"cmp", "encoding/binary", "errors", "fmt", "iter", "math", "math/bits", "slices", "sort", "time",
+		"cmp", "encoding/binary", "errors", "fmt", "iter", "math", "math/bits", "slices", "sort", "time", "unsafe",
 		"github.com/cespare/xxhash/v2",
 	}
 	allowedTimeNames := []string{"Duration", "Microsecond", "Millisecond", "Second", "Minute", "Hour"}

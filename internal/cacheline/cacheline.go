@@ -1,0 +1,34 @@
+// Package cacheline starts to load memory into the processor's cache, without waiting for it.
+//
+// A wide-area round trip passes between a command's arrival and its execution, so its memory has left the cache by
+// then. A miss that waits for the previous one costs about twenty times as much as one that overlaps with others.
+// A batch therefore prefetches one level of pointers for all its items at a time. See journal/cache-misses.md.
+package cacheline
+
+import "unsafe"
+
+const (
+	lineSize = 64
+	// maxPrefetchedSize bounds one call. The processor follows a longer sequential read by itself.
+	maxPrefetchedSize = 4 * lineSize
+)
+
+// Prefetch loads the object that pointer names, unless it is nil.
+func Prefetch[T any](pointer *T) {
+	if pointer != nil {
+		prefetchRange(uintptr(unsafe.Pointer(pointer)), unsafe.Sizeof(*pointer))
+	}
+}
+
+// PrefetchSlice loads the first elements of a slice.
+func PrefetchSlice[T any](elements []T) {
+	if len(elements) > 0 {
+		prefetchRange(uintptr(unsafe.Pointer(&elements[0])), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
+	}
+}
+
+func prefetchRange(start, size uintptr) {
+	for address := start &^ (lineSize - 1); address < start+min(size, maxPrefetchedSize); address += lineSize {
+		prefetchLine(address)
+	}
+}

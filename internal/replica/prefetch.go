@@ -1,0 +1,69 @@
+package replica
+
+import "github.com/vurelia/onetrip/internal/cacheline"
+
+// These functions affect only speed. Each loop follows one more pointer; see package cacheline.
+
+// prefetchBatchSize bounds the commands whose memory is prefetched together, so that it fits the processor's cache.
+const prefetchBatchSize = 64
+
+func (r *Replica) prefetchArrivals(proposals []*proposal) {
+	for _, p := range proposals {
+		r.keys.prefetchSlots(p.keys)
+	}
+}
+
+func (r *Replica) prefetchCandidates(candidates []*proposal) {
+	for _, p := range candidates {
+		cacheline.Prefetch(p)
+	}
+	var storage [prefetchBatchSize]*proposal
+	executable, payloads := storage[:0], r.prefetchedPayloads[:0]
+	for _, p := range candidates {
+		if r.isExecutable(p) {
+			executable, payloads = append(executable, p), append(payloads, p.payload)
+			cacheline.PrefetchSlice(p.payload)
+			cacheline.Prefetch(p.request)
+			cacheline.Prefetch(p.inlineKeyState[0])
+			r.keys.prefetchSlots(p.keys)
+		}
+	}
+	for _, p := range executable {
+		if p.request != nil {
+			r.prefetchSessionSlots(p.request)
+		}
+	}
+	r.prefetchRows(payloads)
+}
+
+// prefetchReads prepares for findReadLimit and tryRead.
+func (r *Replica) prefetchReads(reads []*request) {
+	for _, q := range reads {
+		cacheline.Prefetch(q)
+	}
+	payloads := r.prefetchedPayloads[:0]
+	for _, q := range reads {
+		cacheline.PrefetchSlice(q.Keys)
+		cacheline.PrefetchSlice(q.Claims)
+		cacheline.PrefetchSlice(q.Payload)
+		if !q.isProposal {
+			payloads = append(payloads, q.Payload)
+		}
+	}
+	for _, q := range reads {
+		r.keys.prefetchSlots(q.Keys)
+		r.prefetchSessionSlots(q)
+	}
+	r.prefetchRows(payloads)
+}
+
+func (r *Replica) prefetchRows(payloads [][]byte) {
+	r.machine.PrefetchMemory(payloads)
+	clear(payloads)
+}
+
+func (r *Replica) prefetchSessionSlots(q *request) {
+	for _, key := range q.Keys[:min(len(q.Keys), prefetchBatchSize)] {
+		r.sessions.Prefetch(hashSessionKey(q.Session, key))
+	}
+}
