@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"syscall"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/resp"
@@ -13,6 +14,7 @@ import (
 type client struct {
 	address     string
 	socket      net.Conn
+	rawSocket   syscall.RawConn // nil unless socket is plain TCP
 	replies     *resp.ReplyReader
 	timeout     time.Duration
 	stopWatcher func() bool
@@ -28,6 +30,9 @@ func (r *run) dialClient(ctx context.Context, address string) (*client, error) {
 		return nil, err
 	}
 	c := &client{address: address, socket: socket, replies: resp.NewReplyReader(socket), timeout: r.ReplyTimeout}
+	if plain, isPlain := socket.(*net.TCPConn); isPlain {
+		c.rawSocket, _ = plain.SyscallConn() // It fails only for a nil connection.
+	}
 	c.stopWatcher = context.AfterFunc(ctx, func() { _ = socket.Close() })
 	if r.Credentials.Password != "" {
 		err = c.expectReply("+OK\r\n", "AUTH", r.Credentials.GetUser(), string(r.Credentials.Password))
@@ -70,6 +75,17 @@ func (c *client) exchangeCommands(commands []byte, replyCount int, visit func(re
 		}
 	}
 	return c.socket.SetDeadline(time.Time{})
+}
+
+// tryWrite returns how much of commands the socket took without waiting. That is nothing under TLS, or after an error.
+func (c *client) tryWrite(commands []byte) (writtenSize int) {
+	if c.rawSocket != nil {
+		_ = c.rawSocket.Write(func(descriptor uintptr) bool {
+			writtenSize, _ = syscall.Write(int(descriptor), commands)
+			return true
+		})
+	}
+	return max(writtenSize, 0)
 }
 
 func (c *client) closeSocket() {

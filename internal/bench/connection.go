@@ -33,8 +33,9 @@ type connection struct {
 	mutex       sync.Mutex
 	client      *client
 	hasTimedOut bool
+	isWriting   bool // the writer has taken commands that the socket has not
 	output      []byte
-	// requests[head:unsent] await their replies, and the commands of requests[unsent:] are in output.
+	// requests[head:unsent] await their replies, and output ends with the commands of requests[unsent:].
 	requests     []request
 	head, unsent int
 }
@@ -52,6 +53,25 @@ func (c *connection) queueRequest(next *request, command []byte) bool {
 	c.requests = append(c.requests, *next)
 	c.output = append(c.output, command...)
 	return true
+}
+
+// flushCommands writes the queued commands at once if the socket takes them, which saves waking the writer.
+func (c *connection) flushCommands() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isConnected.Load() && !c.isWriting {
+		c.markSentLocked()
+		c.output = c.output[:copy(c.output, c.output[c.client.tryWrite(c.output):])]
+	}
+	if len(c.output) > 0 {
+		c.wakeWriter()
+	}
+}
+
+func (c *connection) markSentLocked() {
+	for now := c.run.getElapsed(); c.unsent < len(c.requests); c.unsent++ {
+		c.requests[c.unsent].Call = now
+	}
 }
 
 func (c *connection) wakeWriter() {
@@ -142,14 +162,17 @@ func (c *connection) writeCommands(dialed *client) {
 		c.mutex.Lock()
 		isConnected := c.isConnected.Load()
 		buffer, c.output = c.output, buffer[:0]
-		for now := c.run.getElapsed(); c.unsent < len(c.requests); c.unsent++ {
-			c.requests[c.unsent].Call = now
-		}
+		c.isWriting = isConnected
+		c.markSentLocked()
 		c.mutex.Unlock()
 		if !isConnected {
 			return
 		}
-		if _, err := dialed.socket.Write(buffer); err != nil {
+		_, err := dialed.socket.Write(buffer)
+		c.mutex.Lock()
+		c.isWriting = false
+		c.mutex.Unlock()
+		if err != nil {
 			dialed.closeSocket()
 			return
 		}

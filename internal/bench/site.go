@@ -150,7 +150,7 @@ func (s *site) queueRequest(nodeIndex int, next *request, command []byte) bool {
 
 func (s *site) flushConnections() {
 	for _, target := range s.batch {
-		target.current.wakeWriter()
+		target.current.flushCommands()
 		target.current = nil
 	}
 	s.batch = s.batch[:0]
