@@ -14,7 +14,7 @@ const (
 	// The load is a moving average over about loadSmoothing checks.
 	maxWorkerLoad = 0.8
 	loadSmoothing = 3
-	// moderationWindow is the longest time between two inputs that counts as frequent input.
+	// moderationWindow is the longest sleep between two inputs that counts as frequent input.
 	moderationWindow = 5 * PollInterval / 2
 )
 
@@ -37,8 +37,9 @@ type scheduler struct {
 	isSleeping bool          // the polling worker waits, and has not been interrupted
 	wakeTime   time.Duration // of the sleeping worker
 	pollTime   time.Duration
-	// inputTime is the last poll that found a ready socket. Until moderationEnd, sockets cause no wake-up.
-	inputTime, moderationEnd time.Duration
+	// sleepSinceInput sums the polls since the last that found a ready socket. While input is frequent, sockets cause no wake-up.
+	sleepSinceInput time.Duration
+	isInputFrequent bool
 
 	requestTime                                                   time.Duration // of the last wake-up of a worker
 	workerCount, runningCount, idleWorkerCount, targetWorkerCount int
@@ -166,7 +167,7 @@ func (s *scheduler) runNextLocked() {
 // first waits, with the mutex unlocked.
 func (s *scheduler) pollLocked() {
 	now := s.readClockLocked()
-	isModerating := now < s.moderationEnd
+	isModerating := s.isInputFrequent && s.sleepSinceInput < moderationWindow
 	batchTime := s.pollTime + PollInterval
 	if !isModerating {
 		batchTime = max(batchTime, s.coalescedTimers.getEarliestDeadline())
@@ -181,11 +182,8 @@ func (s *scheduler) pollLocked() {
 	s.isPolling, s.isSleeping = false, false
 	s.pollTime, s.hasPolled = s.readClockLocked(), true
 
-	if len(socketEvents) > 0 {
-		if s.pollTime-s.inputTime < moderationWindow {
-			s.moderationEnd = s.pollTime + moderationWindow
-		}
-		s.inputTime = s.pollTime
+	if s.sleepSinceInput += s.pollTime - now; len(socketEvents) > 0 {
+		s.isInputFrequent, s.sleepSinceInput = s.sleepSinceInput < moderationWindow, 0
 	}
 	for _, event := range events {
 		s.resumeLocked(s.eventFibers[event.Fd])
