@@ -72,7 +72,7 @@ var mutations = []mutation{
 		"p.timestamp <= next.closed[p.stream.id] || ", "next == nil || ",
 		"replica.TestCloseBindsItsAuthor"},
 	{"vote: an early vote does not bind its author", "replica/vote.go",
-		" ||\n\t\t!r.keys.getClose(p).IsBefore(position)", "",
+		" ||\n\t\t!r.keys.getClose(p, r.stable).IsBefore(position)", "",
 		"replica.TestCloseBindsItsAuthor"},
 
 	{"barrier: f replies suffice", "replica/read.go",

@@ -6,17 +6,20 @@ import (
 	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
-// crcTable drives CRC-16/XMODEM, the checksum of the Redis Cluster specification.
-var crcTable = func() (table [256]uint16) {
+// crcTables drive CRC-16/XMODEM, the checksum of the Redis Cluster specification. Table n has the checksum of each
+// byte that n zero bytes follow, so that the lookups for four bytes do not wait for each other.
+var crcTables = func() (tables [4][256]uint16) {
 	const polynomial = 0x1021
-	for index := range table {
+	for index := range 256 {
 		remainder := uint16(index) << 8
-		for range 8 {
-			remainder = remainder<<1 ^ (remainder>>15)*polynomial
+		for zeroCount := range tables {
+			for range 8 {
+				remainder = remainder<<1 ^ (remainder>>15)*polynomial
+			}
+			tables[zeroCount][index] = remainder
 		}
-		table[index] = remainder
 	}
-	return table
+	return tables
 }()
 
 // GetSlot returns the hash slot of key. If key has a non-empty {tag}, only the tag is hashed.
@@ -27,8 +30,11 @@ func GetSlot(key []byte) uint16 {
 		}
 	}
 	var checksum uint16
+	for ; len(key) >= 4; key = key[4:] {
+		checksum = crcTables[3][byte(checksum>>8)^key[0]] ^ crcTables[2][byte(checksum)^key[1]] ^ crcTables[1][key[2]] ^ crcTables[0][key[3]]
+	}
 	for _, character := range key {
-		checksum = checksum<<8 ^ crcTable[byte(checksum>>8)^character]
+		checksum = checksum<<8 ^ crcTables[0][byte(checksum>>8)^character]
 	}
 	return checksum % slotmap.SlotCount
 }

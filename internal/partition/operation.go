@@ -45,7 +45,22 @@ func (p *Partition) startOperations(arrived []submission) {
 		}
 		return isStaleRead
 	})
+	if len(arrived) > 1 {
+		p.prefetchWrites(arrived)
+	}
 	p.admission.admitOperations(p.now.Monotonic, arrived, p.startOperation, p.shedOperation)
+}
+
+// prefetchWrites prepares for FindHiddenKeys.
+func (p *Partition) prefetchWrites(arrived []submission) {
+	var storage [64][]byte
+	payloads := storage[:0]
+	for index := 0; index < len(arrived) && len(payloads) < len(storage); index++ {
+		if operation := &arrived[index].operation; operation.Kind == command.KindWrite {
+			payloads = append(payloads, operation.Payload)
+		}
+	}
+	p.options.Machine.PrefetchMemory(payloads)
 }
 
 func (p *Partition) startHandoverStep(submitted submission) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/cacheline"
 	"github.com/vurelia/onetrip/internal/hashindex"
 	"github.com/vurelia/onetrip/internal/order"
 )
@@ -29,12 +30,17 @@ type keyTable struct {
 	states    hashindex.Index[keyState]
 	lingering []*keyState // had an empty queue, but could not be dropped yet
 	free      []*keyState
+	// highestClose is at or above the close of every key.
+	highestClose order.Position
 	// denseUntil is shortly after the last time that a queue had denseQueueLength proposals.
 	denseUntil time.Duration
 }
 
 // maxFreeKeyStates bounds the states kept for reuse. Further ones are left to the garbage collector.
 const maxFreeKeyStates = 1 << 14
+
+// freeLookahead is how many reuses ahead a free state is prefetched.
+const freeLookahead = 8
 
 func (t *keyTable) findState(hash order.KeyHash) *keyState { return t.states.Find(uint64(hash), nil) }
 
@@ -50,6 +56,7 @@ func (t *keyTable) getOrCreateState(hash order.KeyHash) *keyState {
 		return state
 	}
 	if count := len(t.free); count > 0 {
+		cacheline.Prefetch(t.free[max(count-freeLookahead, 0)])
 		state, t.free = t.free[count-1], t.free[:count-1]
 	} else {
 		state = &keyState{}
@@ -151,9 +158,13 @@ func (p *proposal) leadsAllQueues() bool {
 	return true
 }
 
-// getClose returns this replica's highest close among the keys of p.
-func (t *keyTable) getClose(p *proposal) order.Position {
-	var highest order.Position
+// getClose returns this replica's highest close among the keys of p. Key closes are forgotten once they are
+// stable, so the stable position closes every key.
+func (t *keyTable) getClose(p *proposal, stable order.Position) order.Position {
+	highest := stable
+	if !stable.IsBefore(t.highestClose) {
+		return highest
+	}
 	for index, hash := range p.keys {
 		var state *keyState
 		if p.keyStates != nil {
@@ -170,6 +181,9 @@ func (t *keyTable) getClose(p *proposal) order.Position {
 
 // closeKeys records an early vote on the pending proposal p.
 func (t *keyTable) closeKeys(p *proposal) {
+	if t.highestClose.IsBefore(p.getPosition()) {
+		t.highestClose = p.getPosition()
+	}
 	for _, state := range p.keyStates {
 		state.closed = p.getPosition()
 	}

@@ -58,7 +58,9 @@ func (r *Replica) prefetchReads(reads []*request) {
 }
 
 func (r *Replica) prefetchRows(payloads [][]byte) {
-	r.machine.PrefetchMemory(payloads)
+	if len(payloads) > 0 {
+		r.machine.PrefetchMemory(payloads)
+	}
 	clear(payloads)
 }
 

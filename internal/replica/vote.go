@@ -78,12 +78,11 @@ func (r *Replica) voteOnStream(s *stream, next *entry, mayVoteEarly bool) {
 	next.voted[s.id] = s.getCount()
 }
 
-// hasClosedOver reports whether this replica has promised not to accept p. Key closes are forgotten
-// once they are stable, so the stable position closes every key.
+// hasClosedOver reports whether this replica has promised not to accept p.
 func (r *Replica) hasClosedOver(p *proposal, next *entry) bool {
 	position := p.getPosition()
 	return p.timestamp <= next.closed[p.stream.id] || !r.stable.IsBefore(position) ||
-		!r.keys.getClose(p).IsBefore(position)
+		!r.keys.getClose(p, r.stable).IsBefore(position)
 }
 
 func (e *entry) addException(stream streamID, votes sequenceRange, kind voteKind) {
@@ -106,7 +105,7 @@ func (r *Replica) issueProposal(s *stream, p *proposal, closed order.Timestamp) 
 	if count := len(s.proposals); count > 0 {
 		timestamp = max(timestamp, s.proposals[count-1].timestamp)
 	}
-	for _, bound := range [...]order.Position{r.keys.getClose(p), r.stable} {
+	for _, bound := range [...]order.Position{r.keys.getClose(p, r.stable), r.stable} {
 		if bound.Epoch == s.epoch.number && bound.Timestamp != order.MaxTimestamp {
 			timestamp = max(timestamp, bound.Timestamp)
 		}

@@ -39,7 +39,8 @@ func (s slot) wasUsed() bool        { return s&usedBit != 0 }
 // page is a linear-probing table of the tags that share their depth highest bits. Its slots are
 // atomic because Get sets usedBit while the writer reads them without the mutex.
 type page struct {
-	slots    *[pageSlotCount]uint64
+	// slots is no pointer to an array, whose nil check would load a further cache line.
+	slots    []uint64
 	depth    int
 	rowCount int
 }
@@ -81,26 +82,29 @@ type index struct {
 }
 
 func newIndex() index {
-	return index{directory: []*page{{slots: new([pageSlotCount]uint64)}}, pageCount: 1}
+	return index{directory: []*page{{slots: make([]uint64, pageSlotCount)}}, pageCount: 1}
 }
 
 func (x *index) allocatePage(depth int) *page {
 	if spare := x.spare; spare != nil {
 		x.spare = nil
-		clear(spare.slots[:])
+		clear(spare.slots)
 		return &page{slots: spare.slots, depth: depth}
 	}
 	if len(x.slabMemory) == 0 {
 		slab := mapMemory(hugePageSize, len(x.slabs) > 0)
 		x.slabs, x.slabMemory = append(x.slabs, slab), slab.memory
 	}
-	slots := (*[pageSlotCount]uint64)(unsafe.Pointer(&x.slabMemory[0]))
+	slots := unsafe.Slice((*uint64)(unsafe.Pointer(&x.slabMemory[0])), pageSlotCount)
 	x.slabMemory = x.slabMemory[pageBytes:]
 	return &page{slots: slots, depth: depth}
 }
 
 // prefetchSlots starts to load the home slots of tags.
 func (x *index) prefetchSlots(tags []tag) {
+	for _, t := range tags {
+		cacheline.Prefetch(x.getPage(t))
+	}
 	for _, t := range tags {
 		cacheline.Prefetch(&x.getPage(t).slots[t.getHomeIndex()])
 	}

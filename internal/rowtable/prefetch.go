@@ -36,6 +36,7 @@ func (t *Table) prefetchRows(tags []tag, size int) {
 		for slotIndex := tag.getHomeIndex(); p.getSlot(slotIndex) != emptySlot; slotIndex = getNextIndex(slotIndex) {
 			if s := p.getSlot(slotIndex); s.getTag() == tag {
 				addresses = append(addresses, s.getAddress())
+				cacheline.Prefetch(t.segments[s.getAddress()/addressesPerSegment])
 				break
 			}
 		}
