@@ -7,12 +7,13 @@ import (
 	"github.com/vurelia/onetrip/internal/config"
 )
 
+// See journal/slow-links.md.
 const (
-	// The budget limits a connection's unsent bytes to what it sends in targetQueueDelay, at its rate of about
-	// the last rateWindow, but allows minQueueSize.
-	targetQueueDelay = 40 * time.Millisecond
-	rateWindow       = 200 * time.Millisecond
-	minQueueSize     = 8 << 10
+	// The budget limits a connection's unsent bytes to what it delivers in targetQueueDelay, at its rate of about the
+	// last rateWindow, or at minBytesPerSecond.
+	targetQueueDelay  = 40 * time.Millisecond
+	rateWindow        = 200 * time.Millisecond
+	minBytesPerSecond = 128 << 10
 	// A congestion lasts until the link has had a budget for congestionMemory.
 	congestionMemory = time.Second
 	// Until a congestion has lasted slowStartDuration, TCP may only be opening its window. The link then counts as
@@ -21,7 +22,7 @@ const (
 	slowStartQueueFactor = 10
 )
 
-// Capacity describes how much more a link can take. The round trip has no influence on it.
+// Capacity describes how much more a link can take.
 type Capacity struct {
 	// Budget is the bytes that can be sent now without delaying the frames behind them for long. It is
 	// math.MaxInt for a link that keeps up with its traffic. Send does not enforce it.
@@ -30,34 +31,65 @@ type Capacity struct {
 	IsSaturated bool
 }
 
-// capacityMeter estimates a connection's rate from samples of its queue.
-type capacityMeter struct {
-	sampleTime                     time.Time
-	sentSize                       int64
-	recentSize                     float64 // the bytes sent, decayed over rateWindow
-	congestionStart, congestionEnd time.Time
+// socketState describes a connection. unsentSize and unacknowledgedSize do not overlap.
+type socketState struct {
+	unsentSize, unacknowledgedSize int
+	retransmittedSize              int64
+	roundTrip                      time.Duration // smoothed by TCP
 }
 
-// addSample takes the bytes that the connection was ever given, and those among them that it has not sent.
-func (m *capacityMeter) addSample(now time.Time, totalSize int64, unsentSize int) Capacity {
-	sentSize := max(totalSize-int64(unsentSize), m.sentSize) // unsentSize includes the overhead of TLS.
-	m.recentSize = m.recentSize*math.Exp(-float64(now.Sub(m.sampleTime))/float64(rateWindow)) + float64(sentSize-m.sentSize)
-	m.sampleTime, m.sentSize = now, sentSize
-	targetSize := max(minQueueSize, int(m.recentSize*float64(targetQueueDelay)/float64(rateWindow)))
+// rateEstimator sums the increases of a byte counter, decayed over rateWindow.
+type rateEstimator struct {
+	counter    int64
+	recentSize float64
+}
+
+func (e *rateEstimator) addSample(counter int64, decay float64) {
+	counter = max(counter, e.counter)
+	e.counter, e.recentSize = counter, e.recentSize*decay+float64(counter-e.counter)
+}
+
+// capacityMeter derives a connection's Capacity from samples of its state.
+type capacityMeter struct {
+	path                           pathMonitor
+	sampleTime                     time.Time
+	delivered, retransmitted       rateEstimator
+	congestionStart, congestionEnd time.Time
+	// isPathCongested is set if the present congestion includes a queue in the network.
+	isPathCongested bool
+}
+
+func (m *capacityMeter) getDeliverableSize(duration time.Duration) int {
+	return int(max(m.delivered.recentSize/rateWindow.Seconds(), minBytesPerSecond) * duration.Seconds())
+}
+
+// addSample takes the bytes that the connection was ever given, and its state.
+func (m *capacityMeter) addSample(now time.Time, totalSize int64, state socketState) Capacity {
+	decay := math.Exp(-float64(now.Sub(m.sampleTime)) / float64(rateWindow))
+	m.sampleTime = now
+	m.delivered.addSample(totalSize-int64(state.unsentSize+state.unacknowledgedSize), decay)
+	m.retransmitted.addSample(state.retransmittedSize, decay)
+
 	isCongested := now.Before(m.congestionEnd)
+	hasPathQueue := m.path.detectQueue(now, state.roundTrip, m.retransmitted.recentSize > congestedLossShare*m.delivered.recentSize)
+	m.isPathCongested = hasPathQueue || m.isPathCongested && isCongested && now.Sub(m.path.queueTime) < congestionMemory
+	queueSize, targetSize := state.unsentSize, m.getDeliverableSize(targetQueueDelay)
+	if m.isPathCongested {
+		queueSize += max(state.unacknowledgedSize-m.getDeliverableSize(m.path.getTargetRoundTrip()), 0)
+	}
 	switch {
-	case unsentSize == 0 && !isCongested:
+	case queueSize == 0 && !isCongested:
 		return Capacity{Budget: math.MaxInt}
-	case unsentSize <= targetSize/2: // Smaller messages would spend much of the link on headers.
-		return Capacity{Budget: targetSize - unsentSize}
+	case queueSize <= targetSize/2: // Smaller messages would spend much of the link on headers.
+		return Capacity{Budget: targetSize - queueSize}
 	case !isCongested:
 		m.congestionStart = now
 	}
 	m.congestionEnd = now.Add(congestionMemory)
-	return Capacity{IsSaturated: now.Sub(m.congestionStart) > slowStartDuration || unsentSize > slowStartQueueFactor*targetSize}
+	return Capacity{IsSaturated: m.isPathCongested || now.Sub(m.congestionStart) > slowStartDuration || queueSize > slowStartQueueFactor*targetSize}
 }
 
-// MeasureCapacity returns the capacity of the link to a peer, at the cost of a system call.
+// MeasureCapacity returns the capacity of the link to a peer, at the cost of two system calls.
 func (t *Transport) MeasureCapacity(peer config.NodeID) Capacity {
 	s := t.getSender(peer)
 	if s == nil {
@@ -65,7 +97,8 @@ func (t *Transport) MeasureCapacity(peer config.NodeID) Capacity {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	unsentSize := len(s.queue) + s.writingSize
-	s.socket.Control(func(descriptor uintptr) { unsentSize += getUnsentSize(descriptor) })
-	return s.meter.addSample(time.Now(), s.totalSize, unsentSize)
+	var state socketState
+	s.socket.Control(func(descriptor uintptr) { state = readSocketState(descriptor) })
+	state.unsentSize += len(s.queue) + s.writingSize
+	return s.meter.addSample(time.Now(), s.totalSize, state)
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -31,8 +32,18 @@ func restartCongestionControl(descriptor uintptr) {
 	}
 }
 
-// getUnsentSize returns the bytes in a socket that TCP has not transmitted yet, or 0 if it is not connected.
-func getUnsentSize(descriptor uintptr) int {
-	size, _ := unix.IoctlGetUint32(int(descriptor), unix.SIOCOUTQNSD)
-	return int(size)
+// readSocketState returns the zero value for a socket that is not connected.
+func readSocketState(descriptor uintptr) socketState {
+	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return socketState{}
+	}
+	// The counters of TCP_INFO would overstate this for good after a packet that the local queue dropped.
+	queuedSize, _ := unix.IoctlGetUint32(int(descriptor), unix.SIOCOUTQ)
+	return socketState{
+		unsentSize:         int(info.Notsent_bytes),
+		unacknowledgedSize: max(int(queuedSize)-int(info.Notsent_bytes), 0),
+		retransmittedSize:  int64(info.Bytes_retrans),
+		roundTrip:          time.Duration(info.Rtt) * time.Microsecond,
+	}
 }

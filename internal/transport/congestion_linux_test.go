@@ -51,11 +51,11 @@ func TestUnsentSizeCountsWhatTheReceiverDoesNotTake(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	defer func() { _ = socket.Close() }()
 	var initialSize, finalSize int
-	socket.Control(func(descriptor uintptr) { initialSize = getUnsentSize(descriptor) })
+	socket.Control(func(descriptor uintptr) { initialSize = readSocketState(descriptor).unsentSize })
 	for block := make([]byte, 1<<20); socket.TryWrite(block) == len(block); {
 		t.Log("the socket took a whole block")
 	}
-	socket.Control(func(descriptor uintptr) { finalSize = getUnsentSize(descriptor) })
+	socket.Control(func(descriptor uintptr) { finalSize = readSocketState(descriptor).unsentSize })
 	if initialSize != 0 || finalSize == 0 {
 		t.Errorf("the socket had %d unsent bytes when new and %d when full; expected none and some", initialSize, finalSize)
 	}

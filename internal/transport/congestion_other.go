@@ -8,4 +8,4 @@ func selectCongestionControl(string, string, syscall.RawConn) error { return nil
 
 func restartCongestionControl(uintptr) {}
 
-func getUnsentSize(uintptr) int { return 0 }
+func readSocketState(uintptr) socketState { return socketState{} }

@@ -1,0 +1,56 @@
+package transport
+
+import (
+	"cmp"
+	"time"
+)
+
+// BBR keeps sending into a full router, and CUBIC fills a large one for seconds. Neither shows as unsent bytes.
+const (
+	// The base round trip is the lowest of the last one to two baseWindows.
+	baseWindow = 10 * time.Second
+	// A queue is assumed if more than congestedLossShare is lost at a round trip of lossyQueueDelay above the base. Loss without a
+	// queue is not caused by the load.
+	congestedLossShare = 0.02
+	lossyQueueDelay    = 25 * time.Millisecond
+	// Without loss it takes twice the base plus roundTripSlack, which leaves room for a longer route and for delayed acknowledgements.
+	roundTripSlack = 50 * time.Millisecond
+	// A round trip that stays that long for rebaseFactor times its length, despite the budget, becomes the base.
+	rebaseFactor = 4
+	// minTargetExcess exceeds the time between two flushes.
+	minTargetExcess = 10 * time.Millisecond
+)
+
+// pathMonitor detects queues in the network between two nodes.
+type pathMonitor struct {
+	previousBase, currentBase time.Duration
+	windowStart               time.Time
+	normalTime                time.Time // of the last round trip that was not long
+	queueTime                 time.Time // of the last round trip that was not near the base
+}
+
+func (p *pathMonitor) getBase() time.Duration { return min(p.previousBase, p.currentBase) }
+
+// getTargetRoundTrip bounds the data in flight on a congested path. Its excess over the base lets the rate grow.
+func (p *pathMonitor) getTargetRoundTrip() time.Duration {
+	return p.getBase() + max(p.getBase()/8, minTargetExcess)
+}
+
+// detectQueue takes a sample, and reports whether it shows that the path is congested.
+func (p *pathMonitor) detectQueue(now time.Time, roundTrip time.Duration, isLossy bool) bool {
+	if now.Sub(p.windowStart) > baseWindow {
+		p.previousBase, p.currentBase, p.windowStart = cmp.Or(p.currentBase, roundTrip), roundTrip, now
+	}
+	p.currentBase = min(p.currentBase, roundTrip)
+	if roundTrip > (p.getBase()+p.getTargetRoundTrip())/2 {
+		p.queueTime = now
+	}
+	if roundTrip > 2*p.getBase()+roundTripSlack {
+		if now.Sub(p.normalTime) < rebaseFactor*roundTrip {
+			return true
+		}
+		p.previousBase, p.currentBase = roundTrip, roundTrip
+	}
+	p.normalTime = now
+	return isLossy && roundTrip > p.getBase()+lossyQueueDelay
+}
