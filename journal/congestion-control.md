@@ -70,6 +70,6 @@ With restarts, another cluster of 35 machines took 1.133 / 1.62 floors for ten m
 
 ## Not done
 
-- Without BBR in the kernel, admission does not react to a link that is too slow, so the backlog grows until every write times out. The links' backlog should be an input of the limiter.
+- Admission did not react to a link that is too slow, so the backlog grew until every write timed out. It does now; see [slow-links.md](slow-links.md).
 - A restart keeps BBR in its start-up phase for longer, which is less considerate to other traffic on a congested path. That was not measured.
 - The first second of a load after idleness averages 170 to 240 ms with either algorithm; slow start and dormancy are the likely causes.

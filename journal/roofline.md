@@ -57,9 +57,9 @@ those machines, whose hosts are shared and whose traffic passes through software
 | Dormancy | An idle node from 5.6% to 2.3 to 2.8% of a core | [idle-cost.md](idle-cost.md) |
 | Huge pages for the Go heap | 7 to 14% of a node's CPU | [huge-pages.md](huge-pages.md) |
 | No `PROBE_RTT` of BBR | p99 on 35 machines from 1.99 to 1.38 floors | [congestion-control.md](congestion-control.md) |
-| Priority for replication; loading rows ahead | A loss; nothing | [admission.md](admission.md) |
+| Overlapping the cache misses of a batch | 20% of a node's CPU, and 3% more from smaller changes | [cache-misses.md](cache-misses.md) |
+| Priority for replication; a first attempt at loading rows ahead | A loss; nothing | [admission.md](admission.md) |
 
 ## Not tried
 
-Purpose-built tables for the three hot maps (11% together) would save the growth of their footprint, but not the first miss. Batching the cache misses
-of the key table as the lookahead did for rows might save as little as that did. `io_uring` would remove system calls, but not the kernel's work for each packet, which is most of their time.
+`io_uring` would remove system calls, but not the kernel's work for each packet, which is most of their time.

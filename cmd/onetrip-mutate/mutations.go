@@ -62,7 +62,7 @@ var mutations = []mutation{
 		"paxos.TestPromiseKeepsAcceptedBallot"},
 
 	{"execution: possible proposals are ignored", "replica/execute.go",
-		"(p.isCleared || !r.frontier.IsBefore(p.getPosition())) && ", "",
+		" && (p.isCleared || !r.frontier.IsBefore(p.getPosition()))", "",
 		"sim.TestExploration"},
 	{"execution: known proposals are ignored", "replica/execute.go",
 		" && p.leadsAllQueues()", "",
@@ -126,7 +126,7 @@ var mutations = []mutation{
 		" || !e.holdsProposals(&next.voted)", "",
 		"sim.TestExploration"},
 	{"rule 1: nothing is relayed", "replica/send.go",
-		"c.sources.With(r.site)", "knowledge.NewSiteSet(r.site)",
+		"c.sources.Without(r.site)", "0",
 		"sim.TestFault16OriginCrashWithTenThousandProposalsSpreadUnevenly"},
 
 	{"rule 2: a census ignores early votes", "replica/census.go",

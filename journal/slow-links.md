@@ -1,0 +1,56 @@
+# Links that carry less than the load
+
+## Problem
+
+[CUBIC with 0.1% loss](congestion-control.md) stopped all writes, and I had filed that as a limit of hosts without BBR. It was wider. With BBR, and every link capped at 3 Mbit/s where the load needs 7, no write
+committed for 14 s, until the cap ended. That breaks the fourth promise: a majority could talk.
+
+Three things fed each other. Admission looked only at processors. A replica put up to 6 MiB into each socket, so ballots and heartbeats waited for seconds. And late data caused more data: relays, exclusions with
+their retries, and commands that a dropped site forwarded.
+
+## Method
+
+Seven local nodes with injected delays, in a network namespace whose loopback had an MTU of 1,500. `tc` gave each capped direction an HTB class with a queue of 30 kB. The on-sale at scale 0.2 offers 110,000 operations/s.
+Caps lasted 16 s. One run each; the rates are those after the first 3 s.
+
+## Options
+
+| Variant, each on top of the last | All links at 3 Mbit/s | One link | One site's outbound | One site's inbound |
+| --- | --- | --- | --- | --- |
+| Before (64e049c) | Nothing commits; 88,000 `-UNKNOWN` | Writes of up to 1.7 s | That site fails; 44,000 `-UNKNOWN` | That site fails; 35,000 `-UNKNOWN` |
+| The age of the sockets' backlog lowers the limit | 15,000/s, two sites dropped; 45,000 | Up to 1.3 s | 4,100 | 23,000 |
+| Instead a send budget; own data before relays; the wait in the header, for admission, closes and relays | 2,000 to 29,000/s; 106,000 | Up to 545 ms | 0 | 957 |
+| A cut of 20% a window above 100 ms; the router refuses on a saturated link (a41ef97) | 33,000/s | | | |
+| A replica with slow inbound links stands by (a41ef97) | | | | 3,300 |
+| A limit on data in flight while the path queues (058babb, chosen) | 37,000/s; 0 | Up to 365 ms | 0 | 150 |
+
+The limiter alone could not work, because relays and resent data do not pass through it. The budget alone made the first column worse: a site that was dropped at the onset forwarded all its commands over one link, and
+never caught up. The wait must be in the header, since timely headers ahead of late proposals would make the peers close over those proposals.
+
+With every link at 1 Mbit/s, a41ef97 answered 9,000 operations/s after 7 s, and at 6 Mbit/s between 48,000 and 88,000.
+
+## The local model was too kind
+
+On seven machines with real delays and 20 Mbit/s for each node, a41ef97 still failed almost everything: 79,000 `-UNKNOWN` with five generators. On loopback, TCP's round trip is microseconds, so its window is tiny and every excess shows
+as unsent bytes.
+
+My guess was a deep queue in the network, so I limited the data in flight above twice the base round trip. It changed nothing: 110,000 `-UNKNOWN`. `ss` showed a queue of only 100 ms, and 10 to 20% retransmissions. BBR
+ignores loss, and kept the router full.
+
+Loss alone is no signal, because random loss does not fall with the load, and BBR carries the full load at 1% of it. Loss together with a raised round trip is. The data in flight is then held to the delivery rate times 9/8 of the base round trip,
+which keeps the router's queue short, as TCP Vegas does. The same cap then gave about 41,000 operations/s at 220 ms, with almost no retransmission, and 6,493 `-UNKNOWN` at the onset. The rule for deep queues stays, and has only a model's test.
+Switching to CUBIC under loss was the alternative; I did not build it, because CUBIC carried 8,000 operations/s at 1% loss.
+
+That version stopped the local cluster for good, even after the cap. I had taken the data in flight from `TCP_INFO` as sent minus retransmitted minus acknowledged. The likely cause is that a packet which the local queue drops counts as sent twice,
+so the figure never returns to zero; the target also had no floor for a round trip near zero. It now comes from `SIOCOUTQ`, and the target has a floor. I changed both at once. The figures for real machines predate these two changes and the
+early end of the limit on a path without a queue.
+
+## Cost
+
+A link that keeps up has no budget. Measuring it takes two system calls for each message. With one, a41ef97 and its parent both took 0.131 to 0.133 CPU seconds per 1,000 writes at the full load on one machine, in three runs each.
+
+## Not solved
+
+- The onset takes about 3 s, since the first round trips of excess are already sent. A bottleneck that drops packets without queueing them looks like random loss.
+- A site with slow inbound links serves almost none of its clients, although its links could carry some of their replies.
+- No metric shows a link's budget or wait.
