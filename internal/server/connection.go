@@ -33,7 +33,6 @@ var (
 // connection is one client's session.
 type connection struct {
 	server    *Server
-	session   uint64
 	socket    fiber.Socket
 	pipeline  *pipeline
 	startTime time.Time
@@ -62,7 +61,7 @@ func newConnection(server *Server, session uint64, accepted net.Conn) (*connecti
 		return nil, err
 	}
 	return &connection{
-		server: server, session: session, routing: router.Connection{Session: session}, socket: socket, startTime: time.Now(),
+		server: server, routing: router.Connection{Session: session}, socket: socket, startTime: time.Now(),
 		localAddress: accepted.LocalAddr(), remoteAddress: accepted.RemoteAddr(),
 		pipeline: newPipeline(&server.bufferedMebibytes), identity: identity{protocol: resp.RESP2},
 	}, nil

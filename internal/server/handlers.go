@@ -129,7 +129,7 @@ func (c *connection) handleHello(arguments [][]byte) ([]byte, error) {
 	reply = appendField(reply, "server", "redis")
 	reply = appendField(reply, "version", redisVersion)
 	reply = resp.AppendInteger(resp.AppendBulk(reply, "proto"), int64(updated.protocol))
-	reply = resp.AppendInteger(resp.AppendBulk(reply, "id"), int64(c.session))
+	reply = resp.AppendInteger(resp.AppendBulk(reply, "id"), int64(c.routing.Session))
 	reply = appendField(reply, "mode", "cluster")
 	reply = appendField(reply, "role", "master")
 	return resp.AppendArrayHeader(resp.AppendBulk(reply, "modules"), 0), nil

@@ -53,7 +53,7 @@ func parseAttribute(description string, value []byte) (string, error) {
 }
 
 func (c *connection) handleClientID([][]byte) ([]byte, error) {
-	return resp.AppendInteger(nil, int64(c.session)), nil
+	return resp.AppendInteger(nil, int64(c.routing.Session)), nil
 }
 
 func (c *connection) handleClientGetName([][]byte) ([]byte, error) {
@@ -98,7 +98,7 @@ func (c *connection) handleClientList([][]byte) ([]byte, error) {
 	c.server.mutex.Lock()
 	clients := slices.Collect(maps.Values(c.server.connections))
 	c.server.mutex.Unlock()
-	slices.SortFunc(clients, func(left, right *connection) int { return cmp.Compare(left.session, right.session) })
+	slices.SortFunc(clients, func(left, right *connection) int { return cmp.Compare(left.routing.Session, right.routing.Session) })
 	var text strings.Builder
 	for _, client := range clients {
 		text.WriteString(client.formatDescription())
@@ -111,6 +111,6 @@ func (c *connection) formatDescription() string {
 	c.identityMutex.Lock()
 	defer c.identityMutex.Unlock()
 	return fmt.Sprintf("id=%d addr=%s laddr=%s name=%s age=%d db=0 user=%s resp=%d lib-name=%s lib-ver=%s\n",
-		c.session, c.remoteAddress, c.localAddress, c.identity.name, time.Since(c.startTime)/time.Second,
+		c.routing.Session, c.remoteAddress, c.localAddress, c.identity.name, time.Since(c.startTime)/time.Second,
 		c.identity.getUserName(), c.identity.protocol, c.identity.libraryName, c.identity.libraryVersion)
 }

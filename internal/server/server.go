@@ -171,14 +171,14 @@ func (s *Server) startConnection(socket net.Conn) {
 		s.options.Logger.Warn("setting up a client connection failed", "error", err)
 		return
 	}
-	s.connections[client.session] = client
+	s.connections[client.routing.Session] = client
 	s.goroutines.Add(1)
 	client.pipeline.reader.Start(func() {
 		defer s.goroutines.Done()
 		client.serveRequests()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		delete(s.connections, client.session)
+		delete(s.connections, client.routing.Session)
 	})
 }
 
