@@ -53,4 +53,3 @@ A link that keeps up has no budget. Measuring it takes two system calls for each
 
 - The onset takes about 3 s, since the first round trips of excess are already sent. A bottleneck that drops packets without queueing them looks like random loss.
 - A site with slow inbound links serves almost none of its clients, although its links could carry some of their replies.
-- No metric shows a link's budget or wait.

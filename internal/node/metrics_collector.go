@@ -72,7 +72,7 @@ func (n *node) collectReplicas(s scrape) {
 	var epoch order.Epoch
 	var servingCount, requestCount, retainedBytes int
 	var keyCount int64
-	var floor, lag, durableLag time.Duration
+	var floor, lag, durableLag, linkDelay time.Duration
 	siteCount := len(n.getCluster().Sites)
 	liveCount, connected := siteCount, knowledge.NewFullSiteSet(siteCount)
 	schemeCounts := map[string]int{}
@@ -89,6 +89,7 @@ func (n *node) collectReplicas(s scrape) {
 		connected &= status.Connected
 		epoch, floor = max(epoch, status.Stable.Epoch), max(floor, gauges.Floor)
 		lag, durableLag = max(lag, gauges.Lag), max(durableLag, gauges.DurableLag)
+		linkDelay = max(linkDelay, gauges.LinkDelay)
 		requestCount += status.RequestCount
 		retainedBytes += status.RetainedBytes
 		keyCount += gauges.KeyCount
@@ -98,6 +99,7 @@ func (n *node) collectReplicas(s scrape) {
 	s.addGauge("onetrip_epoch", "Highest epoch of a replica's stable position.", float64(epoch))
 	s.addGauge("onetrip_lag_seconds", "Greatest age of a replica's stable position.", lag.Seconds())
 	s.addGauge("onetrip_durable_lag_seconds", "Greatest age of the position up to which a replica's store is durable.", durableLag.Seconds())
+	s.addGauge("onetrip_link_delay_seconds", "Greatest wait of proposals for the links to or from a replica's second slowest peer.", linkDelay.Seconds())
 	s.addGauge("onetrip_pending_requests", "Requests that are not finished.", float64(requestCount))
 	s.addGauge("onetrip_retained_bytes", "Memory of the retained proposals and vote logs.", float64(retainedBytes))
 	s.addGauge("onetrip_keys", "Keys in this node's replicas.", float64(keyCount))

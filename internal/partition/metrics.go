@@ -68,7 +68,9 @@ type Gauges struct {
 	Floor time.Duration
 	// Lag and DurableLag are the ages of the stable and the durable position.
 	Lag, DurableLag time.Duration
-	KeyCount        int64
+	// LinkDelay is that of Replica.GetLinkDelay.
+	LinkDelay time.Duration
+	KeyCount  int64
 }
 
 // observer is the loop's state for metrics.
@@ -136,6 +138,7 @@ func (p *Partition) publishMetrics() {
 		Floor:      o.floor,
 		Lag:        max(getAge(status.Stable.Timestamp), p.replica.GetStaleness(p.now)),
 		DurableLag: getAge(status.Durable.Timestamp),
+		LinkDelay:  p.replica.GetLinkDelay(),
 		KeyCount:   p.options.Machine.GetKeyCount(),
 	})
 }
