@@ -320,3 +320,50 @@ times in each of three rounds, and its staleness reached 23 s. About a fifth of 
 
 At 629e0be, `-long -duration 4m` passed with seeds 10, 11 and 12, on 1,746,962, 1,723,840 and 1,667,004 operations. The simulator passed seeds `730000000:730040000`. A seed does not fix
 the timing, so the pass of seed 10 says nothing about finding 17, which was fixed after these runs.
+
+## Links that carry less than the load
+
+Another model, which had written no product code, reviewed `64e049c..058babb` and repeated the check at 058babb, on 16 cores of a shared 32-core virtual machine.
+It added the rounds `limit-LINKS` and `limit-LINKS-FAULT`, for the links `all`, `link`, `outbound` or `inbound` and the faults `kill` or `wipe`. It stopped at the outage of finding 18.
+
+### Method
+
+Eight connections at each node pipeline 48 commands, half of them transactions of about 1 kB, beside the usual clients. They retry 100 ms after a pipeline without a success.
+After 1 s the links are limited to 125, 250 or 500 kB/s, or to `-link-rate`. Each node must commit within 10 s, three or four times during the limit, except at a site whose own links
+are the limited ones. Afterwards every node must become ready, no command may fail from 4 to 6 s later, and `verify` must pass. The round's scheme, jitter, loss and wrong clocks are drawn as usual.
+
+The rounds limit the links with a TCP proxy, which needs no privileges and does not support TLS. Its queue is in the sender's socket, so it does not exercise the detection of queues in the network.
+For that, a build overlay replaced the proxy with `tc` in a private network namespace: an MTU of 1,500, one `htb` class with a `bfifo` of 30 kB for each link, and a filter on the ports of each
+peer connection, refreshed every 150 ms. A new connection is unlimited until then.
+
+### Runs
+
+The runs with limited links had `-long -nodes-per-site 1`, and two or three ran at a time. A failed round ends its schedule.
+
+| Flags | Rounds that ran | Operations | Result |
+| --- | --- | --- | --- |
+| `-long -seed 13 -duration 4m` | The four scenarios | 1,754,454 | Passed |
+| `-long -seed 14 -duration 4m` | The four scenarios | 1,745,746 | Passed |
+| Proxy, seed 15 | `limit-outbound` with `witness` at 250 kB/s; `limit-all-wipe` with `leader` at 125 kB/s | 318,286 | The second round had **finding 18**: no append succeeded for 8.2 s. **Finding 19** |
+| The same, after the test's fix for finding 19 | The same | 262,378 | **Finding 18**: 5.6 s |
+| `tc`, seed 16 | `limit-outbound` with `leader` at 250 kB/s; `limit-all` with `leaderless` at 125 kB/s | 265,794 | The second round had **finding 18**: 13.3 s |
+| `tc`, seed 17 | `limit-all-kill` with `fast-quorum` at 500 kB/s | 258,601 | **Finding 18**: 28.9 s of 34.3 |
+| `tc`, seed 18 | `limit-all` with `fast-quorum` at 250 kB/s, without injected loss or jitter | 202,998 | **Finding 18**: 24.6 s of 27.3 |
+
+In the three `limit-outbound` rounds, the longest time without a successful append was 0.76 s. After every round each node was ready at once, no command failed and `verify` passed.
+`limit-link`, `limit-inbound`, `auto`, TLS, several partitions and clusters of three sites were not run with limited links.
+
+### Findings
+
+18. **With every link limited, writes stop committing.** Not fixed at 058babb. In each of five such rounds a node missed the 10 s limit on progress. With `tc` the outage lasted until the limit was
+    removed, and most replies were `-NOQUORUM` or `-UNKNOWN`. In seed 16 the nodes logged 79 disconnections, 38 of them after the silence timeout, and an epoch began about every 3 s, mostly with four live sites.
+    Through the proxy some writes committed in most seconds, but `-UNKNOWN`s outnumbered successful appends three to five times. The cause was not isolated.
+19. **A restored backup had a stock plus holds of 9 instead of 10, probably by a fault of the test.** The check of progress failed during that restore. After a failure, the wait for the refunds
+    polled once, and `SCAN` omits an expired seat whose refund is still due. The wait logged no timeout, so it either ended early in this way or had seen a stock of 10. The backup was not kept.
+    The restore now waits after a failure too. The 15 s now cover the three stocks together, which is stricter.
+
+### Review
+
+The review found no wrong answer, lost write or reordering. `GetSlot` equalled a bitwise CRC on a million random keys. No assertion or limit of an existing test was loosened, with two reservations.
+The architecture test now allows `unsafe` in every core package, though only `cacheline` needs it. The simulator's new kind of fault changes the schedules of existing seeds, on which five
+mutations rely through `TestHandoverSeeds`; they were not run again.

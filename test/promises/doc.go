@@ -5,4 +5,5 @@
 //	go test -count=1 ./test/promises                                   # short delays, two scenarios
 //	go test -count=1 -v ./test/promises -long -seed 2 -duration 4m     # ring7, four scenarios, time limits enforced
 //	go test -count=1 -v ./test/promises -rounds grow,overload,shrink   # one cluster with these kinds of rounds
+//	go test -count=1 -v ./test/promises -long -rounds limit-all        # links that carry less than the load
 package promises

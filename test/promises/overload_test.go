@@ -17,15 +17,15 @@ const (
 	overloadKeyCount = 1000
 )
 
-// startOverload sends more expensive transactions to the nodes of sites than they admit, until stop is called.
-func (r *run) startOverload(sites ...string) (stop func()) {
+// startOverload sends more transactions of keyCount keys to the nodes of sites than they admit, until stop is called.
+func (r *run) startOverload(keyCount int, sites ...string) (stop func()) {
 	r.logEvent("overload %v", sites)
 	ctx, cancel := context.WithCancel(r.loadContext)
 	var group sync.WaitGroup
 	for _, n := range r.getNodes(sites...) {
 		for range overloadConnectionCount {
 			s := &session{r.workload, r.newClient(n), rand.New(rand.NewPCG(r.random.Uint64(), 0)), nil}
-			group.Go(func() { s.runOverloadSession(ctx) })
+			group.Go(func() { s.runOverloadSession(ctx, keyCount) })
 		}
 	}
 	return func() {
@@ -35,11 +35,11 @@ func (r *run) startOverload(sites ...string) (stop func()) {
 }
 
 // runOverloadSession pipelines expensive appends, cheap appends and reads on one list, so shedding affects their order.
-func (s *session) runOverloadSession(ctx context.Context) {
+func (s *session) runOverloadSession(ctx context.Context, keyCount int) {
 	defer s.closeConnection()
 	tag := "{" + s.createID() + "}"
 	keys, deletion := []string{tag + "single"}, []string{"DEL"}
-	for index := range overloadKeyCount {
+	for index := range keyCount {
 		deletion = append(deletion, fmt.Sprint(tag, index))
 	}
 	for ctx.Err() == nil {

@@ -28,6 +28,7 @@ var (
 	isLongMode   = flag.Bool("long", false, "use ring7's delays and a higher load, and enforce the time limits")
 	nodesPerSite = flag.Int("nodes-per-site", 2, "nodes at each of the seven sites, from 1 to 4")
 	outputPath   = flag.String("output", "", "new directory that keeps each scenario's data, logs and history.txt")
+	linkRate     = flag.Int("link-rate", 0, "bytes per second of a limited link, in place of the drawn rate")
 	isSecure     = flag.Bool("secure", false, "use TLS and a login with -rounds")
 )
 
@@ -75,6 +76,7 @@ type run struct {
 	login      login
 	workload   *workload
 	machine    *machineMonitor
+	proxy      *peerProxy
 	random     *rand.Rand
 
 	// nodes includes the removed ones.
@@ -123,6 +125,9 @@ func startRun(t *testing.T, s scenario) *run {
 	r.recorder = &recorder{start: time.Now()}
 	r.loadLogin()
 	r.loadNodes()
+	if slices.ContainsFunc(s.roundKinds, isBandwidthKind) {
+		r.startPeerProxy()
+	}
 	return r
 }
 
@@ -209,15 +214,19 @@ func (r *run) writeInitialKeys() {
 	}
 }
 
-// waitForRefunds waits until the sweep has restored every stock. It names no seat, which would cause the refund.
-func (r *run) waitForRefunds(c *client) {
+// hasAllStock reports whether the sweep has restored every stock. It names no seat, which would cause the refund.
+func (c *client) hasAllStock() bool {
 	for show := range showCount {
-		stock := getShowKeys(show)[0]
-		r.waitUntil(fmt.Sprint("the refunds of ", stock, " at ", c.address), refundTimeout, func() bool {
-			read := newCommand("STALEGET", stock)
-			return c.sendBatch(read) && read.getValue(0) == fmt.Sprint(initialStock)
-		})
+		read := newCommand("STALEGET", getShowKeys(show)[0])
+		if !c.sendBatch(read) || read.getValue(0) != fmt.Sprint(initialStock) {
+			return false
+		}
 	}
+	return true
+}
+
+func (r *run) waitForRefunds(c *client) {
+	r.waitUntil("the refunds at "+c.address, refundTimeout, c.hasAllStock)
 }
 
 // checkFinalState resolves every unknown token, and reads every key at every node.
@@ -308,6 +317,7 @@ func (r *run) reportCoverage() {
 		"no-majority":      {"append: refused", "append: unknown", "export", "import"},
 		"partition":        {"stale read: refused"},
 		"overload":         {"append: OVERLOADED"},
+		"limit-all":        {"append: OVERLOADED"},
 		"starved-overload": {"append: OVERLOADED", "malformed write: OVERLOADED", "standby of a starved node"},
 		"grow":             {"key of a moving slot"},
 		"planned-grow":     {"key of a moving slot"},

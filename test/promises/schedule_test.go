@@ -86,6 +86,9 @@ func (r *run) runSchedule(duration time.Duration) {
 			r.runMaintenance(func() { r.runChange(change, false) })
 		case slices.Contains(changeKinds, kind):
 			r.runChange(kind, true)
+		case isBandwidthKind(kind):
+			r.runRound(kind, "")
+			r.checkRecovery()
 		default:
 			r.runRound(kind, "")
 		}
@@ -214,7 +217,7 @@ func (r *run) runRound(kind, changingSite string) {
 		r.stallTarget(drawTarget(victims[0]), 4*r.faultDuration, 100*time.Millisecond, 20*time.Millisecond)
 		undos = append(undos, r.stopTargets("kill", victims[1], victims[2]))
 	case "overload":
-		stopOverload := r.startOverload(victims[0], survivors[0], survivors[1])
+		stopOverload := r.startOverload(overloadKeyCount, victims[0], survivors[0], survivors[1])
 		time.Sleep(2 * r.faultDuration)
 		undos = append(undos, r.stopTargets("kill", drawTarget(victims[0])))
 		time.Sleep(r.faultDuration)
@@ -232,7 +235,10 @@ func (r *run) runRound(kind, changingSite string) {
 		}
 		survivors = sites
 	default:
-		r.t.Fatalf("-rounds names the unknown kind %q", kind)
+		if !isBandwidthKind(kind) {
+			r.t.Fatalf("-rounds names the unknown kind %q", kind)
+		}
+		r.runLimitedLinks(kind, victims)
 	}
 	r.checkProgress(survivors)
 	sleepUpTo(r.faultDuration)

@@ -31,7 +31,7 @@ func (r *run) runStarvedOverload(starvedSite string, otherSites ...string) {
 	starved := r.getNodes(target)[0]
 	previousStandbyCount := r.countStandbys(starved)
 
-	stopOverload := r.startOverload(append(otherSites, starvedSite)...)
+	stopOverload := r.startOverload(overloadKeyCount, append(otherSites, starvedSite)...)
 	ctx, cancel := context.WithCancel(r.loadContext)
 	defer cancel()
 	var group sync.WaitGroup

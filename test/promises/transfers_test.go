@@ -122,6 +122,10 @@ func (r *run) runBackup(random *rand.Rand, path string) {
 		c := &client{recorder: &recorder{}, address: first.ClientAddress}
 		defer c.closeConnection()
 		r.waitForRefunds(c)
+		// After a failure waitForRefunds polls once. SCAN would then omit an expired seat whose refund is still due.
+		for deadline := r.getTime() + refundTimeout; r.t.Failed() && !c.hasAllStock() && r.getTime() < deadline; {
+			time.Sleep(50 * time.Millisecond)
+		}
 		var keys []string
 		r.waitUntil("a SCAN of the restored cluster", recoveryTimeout, func() bool {
 			keys = slices.Collect(maps.Keys(c.scanKeys("", 1024)))
