@@ -65,7 +65,7 @@ type lastEvaluation struct {
 
 // reconsiderScheme skips the search, which can take 50 ms, while evaluated still applies.
 func (p *Partition) reconsiderScheme(status *replica.Status, evaluated *lastEvaluation) (plan replica.Plan, shouldSwitch bool) {
-	if !status.IsCoordinator {
+	if !status.IsCoordinator || status.HasSlowLinks { // The measured delays of slow links are those of their queues.
 		return plan, false
 	}
 	current := status.Configuration

@@ -12,6 +12,8 @@ func (r *Replica) GetDeadline() time.Duration {
 	switch {
 	case r.isSyncing:
 		return r.now.Monotonic + r.limits.IdleInterval
+	case r.hasSlowLinks():
+		return r.lastFlush.Monotonic + max(r.limits.ActiveInterval, r.limits.IdleInterval/2)
 	case r.isUrgent:
 		return r.lastFlush.Monotonic + r.limits.StatusInterval
 	case r.now.Monotonic < r.activeUntil || r.hasDeferredMessage:
@@ -67,9 +69,10 @@ func (r *Replica) planMessage(site knowledge.Site, critical knowledge.SiteSet) (
 	}
 	// A flush takes a fraction of the window, so that a catch-up does not delay the other peers.
 	budget = min(r.limits.WindowBytes-p.inFlightBytes, r.limits.WindowBytes/8)
-	if r.getSendBudget != nil {
-		budget = min(budget, r.getSendBudget(site))
+	if r.getSendBudget == nil {
+		return budget, true
 	}
-	p.hasBacklog = p.hasBacklog || budget <= 0
-	return budget, budget > 0 || hasBallots || silence >= r.limits.IdleInterval
+	linkBudget := r.getSendBudget(site)
+	p.hasBacklog = p.hasBacklog || linkBudget <= 0
+	return min(budget, linkBudget), linkBudget > 0 || hasBallots || silence >= r.limits.IdleInterval
 }

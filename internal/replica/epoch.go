@@ -126,7 +126,7 @@ func (r *Replica) updateIssuingEpoch() {
 // isOverdue reports whether every site should have switched from e to its successor more than grace ago.
 func (r *Replica) isOverdue(e *epoch, grace time.Duration) bool {
 	next := r.getEpoch(e.number + 1)
-	return next != nil && r.now.Monotonic-next.learnedAt > r.limits.SwitchLead+grace
+	return next != nil && r.now.Monotonic-next.learnedAt > r.limits.SwitchLead+grace+r.getSlowLinksAllowance()
 }
 
 // isFinished reports whether every proposal of e is executed or aborted here.

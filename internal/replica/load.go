@@ -6,8 +6,15 @@ import (
 	"github.com/vurelia/onetrip/internal/knowledge"
 )
 
-// Beyond maxDirectSendDelay, a relay over other links is likely to be faster.
-const maxDirectSendDelay = 100 * time.Millisecond
+const (
+	// Beyond maxDirectSendDelay, a relay over other links is likely to be faster.
+	maxDirectSendDelay = 100 * time.Millisecond
+	// The links are slow for slowLinksMemory after a link delay above slowLinksDelay. Flushes are then rarer, since the headers
+	// and votes of one every 2 ms take about 1 Mbit/s.
+	slowLinksDelay, slowLinksMemory = 50 * time.Millisecond, time.Second
+	// slowLinksAllowance is then added before late proposals are closed over or sealed. Aborted ones would be sent again.
+	slowLinksAllowance = 3 * time.Second
+)
 
 // ShareStepDelay tells the peers how long inputs wait for this replica's processor, and returns the two
 // highest such delays among the connected voters. Every replica executes every write, so a driver must
@@ -23,6 +30,15 @@ func (r *Replica) ShareStepDelay(delay time.Duration) (highest, secondHighest ti
 		highest, secondHighest = max(highest, reported), max(secondHighest, min(highest, reported))
 	}
 	return highest, secondHighest
+}
+
+func (r *Replica) hasSlowLinks() bool { return r.now.Monotonic < r.slowLinksUntil }
+
+func (r *Replica) getSlowLinksAllowance() time.Duration {
+	if r.hasSlowLinks() {
+		return slowLinksAllowance
+	}
+	return 0
 }
 
 // getSendDelay returns how long this replica's oldest proposal that site has not been sent has waited for the link.
@@ -42,17 +58,21 @@ func (r *Replica) getSendDelay(site knowledge.Site) (delay time.Duration) {
 	return delay.Truncate(time.Millisecond)
 }
 
-// GetLinkDelay returns how long proposals wait for the links to or from the second slowest of the connected voters. A
-// driver must admit no more than those links carry. One slow link, or one site with slow links, throttles no other site.
+// GetLinkDelay returns how long proposals wait for the links to or from the second slowest of the connected voters, or the only one.
+// A driver must admit no more than those links carry. One slow link, or one site with slow links, throttles no other site.
 func (r *Replica) GetLinkDelay() time.Duration {
 	latest := r.getLatestEpoch()
 	if latest == nil {
 		return 0
 	}
 	var highest, secondHighest time.Duration
-	for site := range (r.getConnectedPeers() & latest.configuration.Scheme.Live).All() {
+	voters := r.getConnectedPeers() & latest.configuration.Scheme.Live
+	for site := range voters.All() {
 		delay := max(r.peers[site].sendDelay, r.peers[site].header.sendDelay)
 		highest, secondHighest = max(highest, delay), max(secondHighest, min(highest, delay))
+	}
+	if voters.Count() == 1 {
+		return highest
 	}
 	return secondHighest
 }

@@ -112,6 +112,9 @@ func (r *Replica) selectEpochsToSeal(planned membership) []*epoch {
 	if hasFailure && planned.isViable && (r.stable.IsBefore(r.frontier) || !latest.canCommitWithout(planned.failed)) {
 		timeout = r.limits.StallTimeout / 3
 	}
+	if !hasFailure {
+		timeout += r.getSlowLinksAllowance()
+	}
 	isStalled := r.now.Monotonic-r.progressAt > timeout+r.getDormantAllowance()
 	var selected []*epoch
 	for _, e := range r.epochs {

@@ -73,6 +73,7 @@ type Replica struct {
 	syncedOffset       LogOffset
 	lastFlush          Clock
 	activeUntil        time.Duration
+	slowLinksUntil     time.Duration
 	dormancy
 }
 
@@ -167,6 +168,9 @@ func (r *Replica) buildFlush() *Output {
 	}
 	r.updateDormancy()
 	r.encodeMessages()
+	if r.GetLinkDelay() > slowLinksDelay {
+		r.slowLinksUntil = r.now.Monotonic + slowLinksMemory
+	}
 	r.output.ShouldFlushStore = r.checkpointStore()
 	r.compactLog()
 	r.encodeRecord()

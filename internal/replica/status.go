@@ -48,6 +48,8 @@ type Status struct {
 	IsServing bool
 	// IsCoordinator is set at the live replica that has the first turn to change the epoch.
 	IsCoordinator bool
+	// HasSlowLinks is set while the links have recently carried less than the load.
+	HasSlowLinks bool
 	// IsFounded is set once every peer has reported that it knows an epoch, which it has then synced.
 	IsFounded bool
 	Connected knowledge.SiteSet
@@ -68,6 +70,7 @@ func (r *Replica) GetStatus() Status {
 		Member:             r.member,
 		SlotTable:          r.getSlotTableAt(r.issuingEpoch),
 		IsServing:          r.IsServing(),
+		HasSlowLinks:       r.hasSlowLinks(),
 		Connected:          r.connected,
 		Stable:             r.stable,
 		Durable:            r.durable,

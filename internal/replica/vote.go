@@ -137,6 +137,9 @@ func (r *Replica) chooseClose(s *stream) order.Timestamp {
 		// The previous flush's time is used, because after a pause of this process the proposals that
 		// arrived in time are still in its input queues.
 		lag := r.peers[s.origin].lateness.getRange().highest + configuration.Scheme.CloseSlack
+		if r.connected.Has(s.origin) {
+			lag += r.getSlowLinksAllowance()
+		}
 		return truncateTimestamp(min(r.lastFlush.Timestamp, r.now.Timestamp).Add(s.role.Offset - lag))
 	}
 }

@@ -56,6 +56,15 @@ func TestLinkDelayThrottlesOnlySitesWithSeveralSlowLinks(t *testing.T) {
 	}
 }
 
+func TestBurstOnSlowLinksIsSentOnlyOnce(t *testing.T) {
+	c := startRing(t, synthesis.AdvanceClose)
+	c.SetBandwidth(c.GetSites(), c.GetSites(), limitedBandwidth/4)
+	getLatencies(t, c, submitLargeWrites(t, c, c.GetSites(), 200*time.Millisecond))
+	if counts := c.GetCounts(); counts["Exclusions"] != 0 || counts["Ballots"] != 0 {
+		t.Errorf("%d exclusions and %d ballots; expected none", counts["Exclusions"], counts["Ballots"])
+	}
+}
+
 func TestRelayBypassesOneSlowLink(t *testing.T) {
 	c := startRing(t, synthesis.AdvanceClose)
 	c.SetBandwidth(knowledge.NewSiteSet(0), knowledge.NewSiteSet(1), limitedBandwidth)

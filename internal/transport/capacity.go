@@ -13,7 +13,7 @@ const (
 	// last rateWindow, or at minBytesPerSecond.
 	targetQueueDelay  = 40 * time.Millisecond
 	rateWindow        = 200 * time.Millisecond
-	minBytesPerSecond = 128 << 10
+	minBytesPerSecond = 64 << 10
 	// A congestion lasts until the link has had a budget for congestionMemory.
 	congestionMemory = time.Second
 	// Until a congestion has lasted slowStartDuration, TCP may only be opening its window. The link then counts as
@@ -24,8 +24,8 @@ const (
 
 // Capacity describes how much more a link can take.
 type Capacity struct {
-	// Budget is the bytes that can be sent now without delaying the frames behind them for long. It is
-	// math.MaxInt for a link that keeps up with its traffic. Send does not enforce it.
+	// Budget is the bytes that can be sent now without delaying the frames behind them for long. On a link that keeps
+	// up, it doubles each time that it is used. It is never unlimited, since a receiver hears nothing during a large frame. Send does not enforce it.
 	Budget int
 	// IsSaturated is set while traffic that cannot wait for a budget should be refused.
 	IsSaturated bool
@@ -79,7 +79,7 @@ func (m *capacityMeter) addSample(now time.Time, totalSize int64, state socketSt
 	}
 	switch {
 	case queueSize == 0 && !isCongested:
-		return Capacity{Budget: math.MaxInt}
+		return Capacity{Budget: m.getDeliverableSize(rateWindow)}
 	case queueSize <= targetSize/2: // Smaller messages would spend much of the link on headers.
 		return Capacity{Budget: targetSize - queueSize}
 	case !isCongested:

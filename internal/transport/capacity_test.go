@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"math"
 	"testing"
 	"time"
 )
@@ -76,7 +75,7 @@ func TestBudgetFillsLinkAndKeepsQueueShort(t *testing.T) {
 	}
 }
 
-func TestLongerRouteOrRandomLossLeavesNoLimit(t *testing.T) {
+func TestLongerRouteOrRandomLossDoesNotLimitTheRate(t *testing.T) {
 	for name, test := range map[string]struct {
 		roundTrip, adaptation time.Duration
 		lossShare             float64
@@ -89,8 +88,8 @@ func TestLongerRouteOrRandomLossLeavesNoLimit(t *testing.T) {
 		link.runSteps(time.Second, 1000, true)
 		link.baseRoundTrip, link.lossShare = test.roundTrip, test.lossShare
 		link.runSteps(test.adaptation, 1000, true)
-		if last, forwardedSum := link.runSteps(time.Second, 1000, true); last.Budget != math.MaxInt || forwardedSum != 1000*1000 {
-			t.Errorf("%s: sent %d bytes, and the capacity is %+v; expected all and no limit", name, forwardedSum, last)
+		if last, forwardedSum := link.runSteps(time.Second, 1000, true); last.Budget < 100*1000 || forwardedSum != 1000*1000 {
+			t.Errorf("%s: sent %d bytes, and the capacity is %+v; expected all and a budget of 100 steps", name, forwardedSum, last)
 		}
 	}
 }
@@ -98,18 +97,28 @@ func TestLongerRouteOrRandomLossLeavesNoLimit(t *testing.T) {
 func TestLinkIsSaturatedOnlyWhileItsQueuePersists(t *testing.T) {
 	link := modelLink{bytesPerStep: 1000}
 	for _, phase := range []struct {
-		offeredSize int
-		duration    time.Duration
-		expected    Capacity
+		offeredSize            int
+		duration               time.Duration
+		hasBudget, isSaturated bool
 	}{
-		{1000, time.Second, Capacity{Budget: math.MaxInt}},
-		{1100, slowStartDuration, Capacity{}},
-		{1000, slowStartDuration, Capacity{IsSaturated: true}},
-		{0, 2 * congestionMemory, Capacity{Budget: math.MaxInt}},
-		{10_000, 100 * time.Millisecond, Capacity{IsSaturated: true}},
+		{1000, time.Second, true, false},
+		{1100, slowStartDuration, false, false},
+		{1000, slowStartDuration, false, true},
+		{0, 2 * congestionMemory, true, false},
+		{10_000, 100 * time.Millisecond, false, true},
 	} {
-		if actual, _ := link.runSteps(phase.duration, phase.offeredSize, false); actual != phase.expected {
-			t.Errorf("after %v at %d bytes a step the capacity is %+v; expected %+v", phase.duration, phase.offeredSize, actual, phase.expected)
+		if actual, _ := link.runSteps(phase.duration, phase.offeredSize, false); (actual.Budget > 0) != phase.hasBudget || actual.IsSaturated != phase.isSaturated {
+			t.Errorf("after %v at %d bytes a step the capacity is %+v; expected a budget %t, saturation %t",
+				phase.duration, phase.offeredSize, actual, phase.hasBudget, phase.isSaturated)
 		}
+	}
+}
+
+func TestFirstBudgetIsSmallAndGrowsWithUse(t *testing.T) {
+	const largeSize = 1 << 20
+	link := modelLink{bytesPerStep: 2 * largeSize}
+	first, _ := link.runSteps(time.Millisecond, largeSize, true)
+	if later, _ := link.runSteps(8*time.Millisecond, largeSize, true); first.Budget > 32<<10 || later.Budget < largeSize {
+		t.Errorf("the budget is %d, and 8 steps later %d; expected at most 32 KiB, and then at least %d", first.Budget, later.Budget, largeSize)
 	}
 }

@@ -14,7 +14,7 @@ import (
 func TestCoreHasNoInputOutputClockOrGoroutine(t *testing.T) {
 	corePackages := []string{"replica", "paxos", "knowledge", "scheme", "order", "codec", "slotmap", "hashindex", "cacheline"}
 	allowedImports := []string{
-		"cmp", "encoding/binary", "errors", "fmt", "iter", "math", "math/bits", "slices", "sort", "time", "unsafe",
+		"cmp", "encoding/binary", "errors", "fmt", "iter", "math", "math/bits", "slices", "sort", "time",
 		"github.com/cespare/xxhash/v2",
 	}
 	allowedTimeNames := []string{"Duration", "Microsecond", "Millisecond", "Second", "Minute", "Hour"}
@@ -28,7 +28,8 @@ func TestCoreHasNoInputOutputClockOrGoroutine(t *testing.T) {
 				switch node := node.(type) {
 				case *ast.ImportSpec:
 					imported, _ := strconv.Unquote(node.Path.Value)
-					if !slices.Contains(allowedImports, imported) && !slices.Contains(corePackages, strings.TrimPrefix(imported, modulePrefix+"internal/")) {
+					isAllowed := slices.Contains(allowedImports, imported) || name == "cacheline" && imported == "unsafe"
+					if !isAllowed && !slices.Contains(corePackages, strings.TrimPrefix(imported, modulePrefix+"internal/")) {
 						t.Errorf("%s imports %s", path, imported)
 					}
 				case *ast.GoStmt:
