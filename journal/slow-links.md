@@ -45,11 +45,28 @@ That version stopped the local cluster for good, even after the cap. I had taken
 so the figure never returns to zero; the target also had no floor for a round trip near zero. It now comes from `SIOCOUTQ`, and the target has a floor. I changed both at once. The figures for real machines predate these two changes and the
 early end of the limit on a path without a queue.
 
+## The independent check broke it again
+
+Its load was transactions of 1 kB in deep pipelines, and writes stopped for up to 29 s ([finding 18](independent-check.md)). My own load was smooth, and never had 300 kB to send at once. Three causes, fixed in 40180ee:
+
+| Cause | Change | Longest time without a success, in four runs |
+| --- | --- | --- |
+| An empty socket had no budget, so one frame could take seconds. Its receiver heard nothing meanwhile, dropped the site, and the congestion was forgotten | The budget is at most 200 ms of the link's rate | 3.7 s |
+| At 1 Mbit/s, headers and votes take much of the link | Flushes every 12.5 ms while links are slow | 5.5 s; no clear gain |
+| The burst in flight needed 2.4 s. The others closed over it after 500 ms, or a stall or a new scheme sealed it, and it was sent twice more | 3 s of allowance, and no new scheme, while links are slow | 4.8 s; 1.0 s after the change of the test network below |
+
+The remaining long gaps came with connections that were silent for 2.5 s. Loopback passed segments of 64 kB to a queue of 30 kB, which dropped them whole; with `gso_max_segs 1` no connection timed out. My earlier local runs had
+the same flaw. The second and third changes were not measured apart after that correction.
+
+The simulator found one more fault in 60,000 seeds (750058868). I had also skipped messages while the replica's own window was full, and then a vote log grew faster than it was sent, so a replica never became ready. That is the likely cause:
+the fix changes the seed's schedule, so its pass proves little.
+
 ## Cost
 
-A link that keeps up has no budget. Measuring it takes two system calls for each message. With one, a41ef97 and its parent both took 0.131 to 0.133 CPU seconds per 1,000 writes at the full load on one machine, in three runs each.
+Measuring a link takes two system calls for each message. With one, a41ef97 and its parent both took 0.131 to 0.133 CPU seconds per 1,000 writes at the full load on one machine, in three runs each.
 
 ## Not solved
 
+- At 1 Mbit/s, one node can still miss the check's limit of 10 s for a commit while others commit. Admission refuses a light client as often as the clients that cause the overload.
 - The onset takes about 3 s, since the first round trips of excess are already sent. A bottleneck that drops packets without queueing them looks like random loss.
 - A site with slow inbound links serves almost none of its clients, although its links could carry some of their replies.
