@@ -25,6 +25,10 @@ A second run, at 08d0dd5 and for 290 s, was harsher by accident. After the power
 stepped clocks all hit a bare majority. It refused commands whenever that majority was broken, and failed many during the loss, with CUBIC and before the fix of the repeated seals. 1.8 million operations had no wrong
 answer, and the replaced machine served again. The digests were not compared.
 
+A third run, at 40180ee with an MTU of 1,500 and for 295 s, had all ten faults on all seven sites. Its 2.3 million operations had no wrong answer, and the seven digests were equal afterwards. The slowest write at an
+unaffected site took 466 ms after one power loss, 600 ms after two, 527 ms in the partition, 353 ms with the full disk and 483 ms with the destroyed machine. No command failed under the one-way cut, the packet loss, the slow disk or the
+stepped clocks. After the power loss at all sites, writes resumed about 2 s after the restart.
+
 ## Scale
 
 98 machines of 8 cores for the nodes and 14 for generators (0292308), with the on-sale scaled so that each partition gets the same load.
@@ -68,6 +72,11 @@ see [the archive](proposal-archive.md).
 At four times the rates, six sites behaved as designed. In the seventh, the replica of the partition with the hottest keys stood by. Its delay then no longer
 throttled the others, so it fell behind, and its node still had to read, forward and refuse 60,000 commands a second. Commands there went unanswered for over 5 s. The cause and the fix are in
 [admission.md](admission.md#a-starved-node-under-overload).
+
+## Ten minutes on 35 machines, with prefetching
+
+At 058babb the full load took 1.105 / 1.29 floors and 0.178 CPU seconds per 1,000 writes, against 1.133 / 1.62 and 0.21 before. That is one run on other machines, which also lost less time: 3% at the median. So it does not
+show how much [prefetching](cache-misses.md) gave. The replicas measured 1.054. With a generator on each node's own machine, and so no tunnel before the node, seven machines at the same load each took 130 to 133 ms, or 1.05 to 1.07 floors.
 
 ## Choosing quiet machines does not work
 
