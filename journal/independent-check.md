@@ -358,6 +358,7 @@ In the three `limit-outbound` rounds, the longest time without a successful appe
 18. **With every link limited, writes stop committing.** Not fixed at 058babb. In each of five such rounds a node missed the 10 s limit on progress. With `tc` the outage lasted until the limit was
     removed, and most replies were `-NOQUORUM` or `-UNKNOWN`. In seed 16 the nodes logged 79 disconnections, 38 of them after the silence timeout, and an epoch began about every 3 s, mostly with four live sites.
     Through the proxy some writes committed in most seconds, but `-UNKNOWN`s outnumbered successful appends three to five times. The cause was not isolated.
+    The `tc` rig itself was faulty, and 40180ee is a partial fix: see [below](#finding-18-at-40180ee).
 19. **A restored backup had a stock plus holds of 9 instead of 10, probably by a fault of the test.** The check of progress failed during that restore. After a failure, the wait for the refunds
     polled once, and `SCAN` omits an expired seat whose refund is still due. The wait logged no timeout, so it either ended early in this way or had seen a stock of 10. The backup was not kept.
     The restore now waits after a failure too. The 15 s now cover the three stocks together, which is stricter.
@@ -367,3 +368,67 @@ In the three `limit-outbound` rounds, the longest time without a successful appe
 The review found no wrong answer, lost write or reordering. `GetSlot` equalled a bitwise CRC on a million random keys. No assertion or limit of an existing test was loosened, with two reservations.
 The architecture test now allows `unsafe` in every core package, though only `cacheline` needs it. The simulator's new kind of fault changes the schedules of existing seeds, on which five
 mutations rely through `TestHandoverSeeds`; they were not run again.
+
+### Finding 18 at 40180ee
+
+A third model, which had written no product code, reviewed 40180ee and repeated the check on 20 cores of the same machine, whose load average reached 95.
+No run had a wrong answer or a lost write. Finding 18 is not closed: see findings 20 and 21.
+
+| Flags after `-long` | Rounds that ran | Operations | Result |
+| --- | --- | --- | --- |
+| `-seed 19 -duration 4m` | The four scenarios | 1,718,922 | Passed |
+| `-seed 20 -duration 4m` | The four scenarios | 1,594,339 | Passed |
+| Proxy, seed 15 | `limit-outbound` with `leader` at 250 kB/s; `limit-all-wipe` with `witness` at 125 kB/s | 354,708 | Passed. The slowest probe took 7.3 s, and no append succeeded for 2.0 s |
+| Proxy, seed 21 | `limit-all` with `leader` at 125 kB/s | 84,341 | **Finding 20**: six nodes missed the 10 s limit |
+| Proxy, seed 22 | `limit-all` with `fast-quorum` and `limit-link` with `fixed-quorum` at 250 kB/s; `limit-inbound` with `witness` at 500 kB/s | 429,284 | Passed. No append succeeded for 0.32 s |
+
+Seed 15 drew another scheme for its second round than at 058babb. In the short mode on 2 cores, `limit-link` passed with seed 23 in 45 s, so the default tests include no such round.
+
+#### The author's runs, and the `tc` rig
+
+The author of the fix ran 40180ee on the unchanged rig, suspected that loopback's 64 kB segments never fit the queue of 30 kB, and ran it again with `gso_max_segs 1` on loopback.
+The round lists differed from those at 058babb, so the drawn schemes did too. The author reports that two intermediate versions of the fix failed 1 of 4 and 3 of 4 such runs.
+The last column is the checker's: the parent commit with the same flags.
+
+| Run | Author: unchanged rig | Author: `gso_max_segs 1` | Checker: 1e4eb18, `gso_max_segs 1` |
+| --- | --- | --- | --- |
+| Proxy, seed 15, `limit-all-wipe`, 125 kB/s | Passed | Passed; the setting does not apply | |
+| `tc`, seed 16, `limit-all`, 125 kB/s | **Failed** the 10 s limit at three nodes; 12 silence timeouts | **Failed** it at one node, with 10.09 s, while others committed; 217 `-UNKNOWN` appends | Passed, on 172,796 operations; 2,904 `-UNKNOWN` appends |
+| `tc`, seed 17, `limit-link` and `limit-all-kill`, 500 kB/s | **Failed** it at one node; 38 silence timeouts | Passed | |
+| `tc`, seed 18, `limit-all` and `limit-inbound`, 250 kB/s | Passed | Passed | Passed, on 216,317 operations |
+| Longest time without a successful append under `tc` | 4.8 s | 0.64 s, and no silence timeout | 2.8 s, and no silence timeout |
+
+The checker agrees that the setting is a correction and no loosening. It changes no rate, queue, load or time limit, and a router's queue holds packets of one MTU. Without the product,
+one bulk TCP connection through the unchanged rig delivered 7 kB/s at limits of both 125 and 500 kB/s, with gaps of up to 212 ms, above the silence timeout. With the setting it delivered 120 and 478 kB/s, with gaps of at most 21 ms.
+
+The long outages under `tc` in finding 18 were therefore mostly the rig's. The parent commit also passes on the corrected rig, as it did with seed 18 and `limit-all` alone (`auto`, 133,887 operations),
+so passes there do not demonstrate the fix. Its evidence is the shorter gaps and fewer `-UNKNOWN`s at 125 kB/s, in single runs.
+
+#### Findings
+
+20. **With `leader` and every link limited, only the leader's site commits.** Not fixed at 40180ee. In the first 10 s of seed 21, the leader answered 66 appends with success and 2,673 with `-OVERLOADED`.
+    The other six sites had 2 successes, 1 `-OVERLOADED` and 2,382 `-UNKNOWN`s, and each of their probes got `-UNKNOWN` after 2.5 s. Three of them had no success in the next 15 s either, and an epoch began every 2 to 4 s.
+    Timers were at most 9 ms late. From the code, `getSendDelay` counts only streams whose origin is the replica itself, so proposals that wait to be forwarded to a delegate raise no link delay, and the site admits everything.
+    In the simulator, `leader` at 250 kB/s fails as many writes before 40180ee as after it.
+21. **Slow links suppress the seal that ends a clock error.** New in 40180ee, and seen only in the simulator. `expireRequests` sets no `hasTimedOutRequest` while the links are slow, and a steady overload keeps them slow.
+    On ring7 with every link at 250 kB/s, each site submitted a write of 10 kB every 20 ms while its link delay was below 100 ms. The fault began after 2 s. The table has the acknowledged writes of the next 25 s.
+
+    | Fault at site 3 | Scheme | Sites | 1e4eb18 | 40180ee | 40180ee without that condition |
+    | --- | --- | --- | --- | --- | --- |
+    | Protocol clock 5 s behind | `advance-close` | Each other site | 319 to 341 | **0** | 259 to 300 |
+    | The same | `leaderless` | Each other site | 220 to 280 | 35 to 70 | 304 to 376 |
+    | Protocol clock 5 s ahead | `advance-close` | Site 3 | 235 | **0** | 220 |
+    | The same | `leaderless` | Each site | 66 to 165 | **0** at four sites | 0 at one site, else 34 to 75 |
+    | Link to site 5 cut | `leaderless` | Site 3 | 14 | **0** | 4 |
+
+    The first row also needs the allowance in `chooseClose`: without that, the other sites had 446 to 478. With a clock 400 ms behind, 40180ee failed no write, and its parent 138 to 227.
+    The simulator steps the protocol clock directly. How a real node's protocol clock would reach such an error was not examined.
+
+#### Review of 40180ee
+
+The allowance changes only when closes and seals happen, on which safety does not depend. In the same simulation, the time from one or two crashes to a commit at every surviving site was unchanged on unlimited links, for every scheme.
+On limited links it was 0.5 to 1.8 s, against 0.9 to 1.8 s before, apart from `leader`. With `leader` on unlimited links, a cut between sites 3 and 5 left a site without a commit for the 7 s of the run, at both commits.
+The simulator has no planner or router, and this case was not run on real processes.
+
+No test was weakened without cause. Two tests of `transport` expected an unlimited budget, which no longer exists. One still requires every byte to be sent, and the other now accepts any positive budget;
+a new test requires the budget to grow. The architecture test again allows `unsafe` only in `cacheline`. TLS, several partitions and three sites, which the new rule for a single peer concerns, were not run with limited links.
