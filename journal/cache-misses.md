@@ -22,7 +22,8 @@ Each comparison ran both builds in one cluster of seven nodes at one partition's
 | No nil check of an index page, which loaded a second line; the slot's CRC four bytes at a time; no key closes without early votes; prefetched free lists; polls moderated by time asleep | 0.97 times that |
 
 The parts of each row were not measured apart. With 35 nodes on one machine, three alternating runs went from 0.128, 0.120 and 0.130 to 0.108, 0.112 and 0.116 CPU seconds per 1,000 writes. Those runs lost up to 18% of their time to other guests,
-so they say nothing about latency.
+so they say nothing about latency. Three more pairs, of 64e049c and a4c4445, lost 10 to 36% and were both overloaded: they answered 38,000, 48,000 and 102,000
+against 65,000, 79,000 and 100,000 writes/s.
 
 The row table could have been indexed by the `KeyHash` that each proposal already has, which would save decoding the payload twice. Clients can make those hashes collide, and the table cannot split a page of equal hashes, so it keeps its own seeded hash.
 

@@ -58,6 +58,10 @@ Its load was transactions of 1 kB in deep pipelines, and writes stopped for up t
 The remaining long gaps came with connections that were silent for 2.5 s. Loopback passed segments of 64 kB to a queue of 30 kB, which dropped them whole; with `gso_max_segs 1` no connection timed out. My earlier local runs had
 the same flaw. The second and third changes were not measured apart after that correction.
 
+The second check showed that the parent commit also passes two of those seeds on the corrected network, so they prove less than I thought; on seed 16 the longest gap fell from 2.8 to 0.64 s. It found two more faults
+([findings 20 and 21](independent-check.md)). Under `leader`, the other sites saw only one slow link, and admitted everything; the link to a site's delegate now counts by itself. And I had suppressed the seal after a timeout while links
+are slow, although only that seal ends a clock error; that condition is removed. The wait of proposals that are not yet forwarded to a delegate is still not measured.
+
 The simulator found one more fault in 60,000 seeds (750058868). I had also skipped messages while the replica's own window was full, and then a vote log grew faster than it was sent, so a replica never became ready. That is the likely cause:
 the fix changes the seed's schedule, so its pass proves little.
 

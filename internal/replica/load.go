@@ -58,8 +58,11 @@ func (r *Replica) getSendDelay(site knowledge.Site) (delay time.Duration) {
 	return delay.Truncate(time.Millisecond)
 }
 
+func (p *peer) getLinkDelay() time.Duration { return max(p.sendDelay, p.header.sendDelay) }
+
 // GetLinkDelay returns how long proposals wait for the links to or from the second slowest of the connected voters, or the only one.
-// A driver must admit no more than those links carry. One slow link, or one site with slow links, throttles no other site.
+// A driver must admit no more than those links carry. One slow link, or one site with slow links, throttles no other site,
+// unless it is that site's delegate, which sends its proposals.
 func (r *Replica) GetLinkDelay() time.Duration {
 	latest := r.getLatestEpoch()
 	if latest == nil {
@@ -68,11 +71,14 @@ func (r *Replica) GetLinkDelay() time.Duration {
 	var highest, secondHighest time.Duration
 	voters := r.getConnectedPeers() & latest.configuration.Scheme.Live
 	for site := range voters.All() {
-		delay := max(r.peers[site].sendDelay, r.peers[site].header.sendDelay)
+		delay := r.peers[site].getLinkDelay()
 		highest, secondHighest = max(highest, delay), max(secondHighest, min(highest, delay))
 	}
 	if voters.Count() == 1 {
 		return highest
+	}
+	if origin := latest.getStream(r.site, mainLane).origin; voters.Has(origin) {
+		return max(secondHighest, r.peers[origin].getLinkDelay())
 	}
 	return secondHighest
 }

@@ -292,7 +292,7 @@ func (r *Replica) expireRequests() {
 		// A request that is older than the epoch may have spent its timeout on the previous seal.
 		latest := r.getLatestEpoch()
 		hasAttemptInLatest := q.attempt != nil && q.attempt.stream.epoch == latest || q.exclusionCount > 0 && q.excludedEpoch == latest.number
-		if hasAttemptInLatest && !r.hasSlowLinks() && r.now.Monotonic-latest.learnedAt >= r.limits.RequestTimeout {
+		if hasAttemptInLatest && r.now.Monotonic-latest.learnedAt >= r.limits.RequestTimeout {
 			r.hasTimedOutRequest = true
 		}
 	}

@@ -56,6 +56,16 @@ func TestLinkDelayThrottlesOnlySitesWithSeveralSlowLinks(t *testing.T) {
 	}
 }
 
+func TestSlowLinksOfDelegateThrottleItsSites(t *testing.T) {
+	c := startRing(t, synthesis.Leader)
+	leader := BuildPreset(synthesis.Leader, ringSiteCount, c.GetSites()).Scheme.Roles[0].Origin
+	c.SetBandwidth(knowledge.NewSiteSet(leader), c.GetSites(), limitedBandwidth)
+	submitLargeWrites(t, c, c.GetSites(), 700*time.Millisecond)
+	if throttled := findThrottledSites(c); throttled != c.GetSites() {
+		t.Errorf("sites %b report a link delay; expected all", throttled)
+	}
+}
+
 func TestBurstOnSlowLinksIsSentOnlyOnce(t *testing.T) {
 	c := startRing(t, synthesis.AdvanceClose)
 	c.SetBandwidth(c.GetSites(), c.GetSites(), limitedBandwidth/4)
