@@ -25,6 +25,9 @@ The parts of each row were not measured apart. With 35 nodes on one machine, thr
 so they say nothing about latency. Three more pairs, of 64e049c and a4c4445, lost 10 to 36% and were both overloaded: they answered 38,000, 48,000 and 102,000
 against 65,000, 79,000 and 100,000 writes/s.
 
+On a quieter host, 64e049c took 0.129, 0.128 and 0.132, at 1.212, 1.123 and 1.125 floors, and d88dcea took 0.124, 0.128 and 0.126, at 1.160, 1.104 and 1.099. The p99 stayed above 1.4. So on that machine the gain in CPU is only about 3%.
+It stays 80% busy, with more context switches, so the saved time probably goes into more and smaller steps.
+
 The row table could have been indexed by the `KeyHash` that each proposal already has, which would save decoding the payload twice. Clients can make those hashes collide, and the table cannot split a page of equal hashes, so it keeps its own seeded hash.
 
 The benchmark now writes to a socket from the generating goroutine, which removes one wake-up from each batch. Its share of the machine did not change clearly.

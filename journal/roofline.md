@@ -57,7 +57,7 @@ those machines, whose hosts are shared and whose traffic passes through software
 | Dormancy | An idle node from 5.6% to 2.3 to 2.8% of a core | [idle-cost.md](idle-cost.md) |
 | Huge pages for the Go heap | 7 to 14% of a node's CPU | [huge-pages.md](huge-pages.md) |
 | No `PROBE_RTT` of BBR | p99 on 35 machines from 1.99 to 1.38 floors | [congestion-control.md](congestion-control.md) |
-| Overlapping the cache misses of a batch | 20% of a node's CPU, and 3% more from smaller changes | [cache-misses.md](cache-misses.md) |
+| Overlapping the cache misses of a batch | 20% of a node's CPU with seven nodes, and 3% more from smaller changes; about 3% in all with 35 on one machine | [cache-misses.md](cache-misses.md) |
 | Priority for replication; a first attempt at loading rows ahead | A loss; nothing | [admission.md](admission.md) |
 
 ## Not tried
