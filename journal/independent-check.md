@@ -432,3 +432,16 @@ The simulator has no planner or router, and this case was not run on real proces
 
 No test was weakened without cause. Two tests of `transport` expected an unlimited budget, which no longer exists. One still requires every byte to be sent, and the other now accepts any positive budget;
 a new test requires the budget to grow. The architecture test again allows `unsafe` only in `cacheline`. TLS, several partitions and three sites, which the new rule for a single peer concerns, were not run with limited links.
+
+### After d88dcea
+
+The author ran these, so they are no independent check. No run had a wrong answer or a lost write.
+
+| Flags | Operations | Result |
+| --- | --- | --- |
+| `-long -seed 23 -duration 4m` | 1,796,309 | Passed |
+| Proxy, seed 21, stopped after 60 s | | `limit-all` with `leader` met the limit of 10 s; the slowest probe took 6.1 s |
+| Proxy, seed 21 again, beside other runs | 177,289 | **Failed** that limit at four nodes. Some append succeeded at least every 1.5 s, and most replies were `-OVERLOADED` |
+| Proxy, seed 24, `limit-all,limit-outbound` | 313,842 | Passed |
+
+Findings 18 and 20 therefore stay open. The condition of finding 21 is removed, but its reproduction was not run again.
