@@ -13,6 +13,8 @@ const (
 	maxAdmissionWait = time.Second
 	maxWaitingCount  = 1 << 14
 	sheddingDuration = 500 * time.Millisecond
+	// expiryInterval is the period of the check of maxAdmissionWait, which visits every waiting session.
+	expiryInterval = 20 * time.Millisecond
 	// shortQueueDivisor relates the short queue to the limit, and so its delay to one round trip.
 	shortQueueDivisor = 8
 	// bytesPerCostUnit is the payload that costs about as much as one key.
@@ -22,8 +24,8 @@ const (
 // admission queues the operations that exceed the limit on work in flight.
 type admission struct {
 	limiter
-	waiting     []submission // in order of arrival
-	sheddingEnd time.Duration
+	queue                       fairQueue
+	sheddingEnd, nextExpiryTime time.Duration
 }
 
 // getCost returns the work of an operation in units of a small command.
@@ -31,42 +33,36 @@ func getCost(operation *command.Operation) int {
 	return max(len(operation.Keys), 1) + len(operation.Payload)/bytesPerCostUnit
 }
 
-// admitOperations passes each waiting or arrived operation to start, in order, as far as the limit allows,
-// and to shed if it has waited too long. finishRequest must follow each start.
+// admitOperations passes the waiting and arrived operations to start as far as the limit allows, each session's in order.
+// It passes to shed those that have waited too long or find the queue full. finishRequest must follow each start.
 func (a *admission) admitOperations(now time.Duration, arrived []submission, start, shed func(*submission)) {
+	chargeAndStart := func(started *submission) {
+		a.inFlightCost += started.cost
+		start(started)
+	}
+	recordAndShed := func(refused *submission) {
+		a.recordShedding(now)
+		shed(refused)
+	}
+	if now >= a.nextExpiryTime {
+		a.nextExpiryTime = now + expiryInterval
+		a.queue.expireSubmissions(now-maxAdmissionWait, recordAndShed)
+	}
+	for a.queue.waitingCount > 0 && a.getAvailableCost() > 0 {
+		a.queue.serveNext(chargeAndStart)
+	}
 	for index := range arrived {
-		arrived[index].arrivalTime = now
-	}
-	pending := arrived
-	if len(a.waiting) > 0 {
-		a.waiting = append(a.waiting, arrived...)
-		pending = a.waiting
-	}
-	for ; len(pending) > 0; pending = pending[1:] {
-		next := &pending[0]
-		isExpired := now-next.arrivalTime > maxAdmissionWait
-		if !isExpired && a.getAvailableCost() <= 0 {
-			break
+		next := &arrived[index]
+		next.arrivalTime, next.cost = now, getCost(&next.operation)
+		switch {
+		case a.queue.waitingCount == 0 && a.getAvailableCost() > 0:
+			chargeAndStart(next)
+		case a.queue.hasCapacity(next.session, a.getQueueLength(now)):
+			a.queue.pushSubmission(next)
+		default:
+			recordAndShed(next)
 		}
-		if isExpired {
-			a.recordShedding(now)
-			shed(next)
-		} else {
-			a.chargeSubmission(next)
-			start(next)
-		}
-		*next = submission{}
 	}
-	if len(a.waiting) == 0 {
-		pending = append([]submission(nil), pending...) // The caller reuses arrived.
-	}
-	a.waiting = pending
-}
-
-// chargeSubmission counts started as in flight until finishRequest.
-func (a *admission) chargeSubmission(started *submission) {
-	started.cost = getCost(&started.operation)
-	a.inFlightCost += started.cost
 }
 
 func (a *admission) finishRequest(cost int) { a.inFlightCost -= cost }
@@ -75,12 +71,9 @@ func (a *admission) recordShedding(now time.Duration) { a.sheddingEnd = now + sh
 
 func (a *admission) isShedding(now time.Duration) bool { return now < a.sheddingEnd }
 
-// getInboxCapacity returns how many operations may arrive before the next step. The inbox refuses the
-// rest, which keeps that work off the loop.
-func (a *admission) getInboxCapacity(now time.Duration) int {
-	queueLength := maxWaitingCount
+func (a *admission) getQueueLength(now time.Duration) int {
 	if a.isShedding(now) {
-		queueLength = a.getLimit() / shortQueueDivisor
+		return max(a.getLimit(), minLimit) / shortQueueDivisor
 	}
-	return max(a.getAvailableCost(), 0) + queueLength - len(a.waiting)
+	return maxWaitingCount
 }

@@ -82,24 +82,102 @@ func TestLongLinkDelayStopsAdmissionWithinOneWindow(t *testing.T) {
 	}
 }
 
+func TestSlowLinksLowerTheLimitBelowItsMinimum(t *testing.T) {
+	d := admissionDriver{linkDelay: 2 * maxLinkDelay}
+	if d.runSteps(5*time.Second, 0, 1); d.getLimit() > minLimit/4 || d.getLimit() <= 0 {
+		t.Errorf("the limit is %d; expected 1 to %d", d.getLimit(), minLimit/4)
+	}
+	d.linkDelay = 0
+	if d.runSteps(2*time.Second, 0, 0); d.getLimit() < minLimit {
+		t.Errorf("2 s later the limit is %d; expected at least %d", d.getLimit(), minLimit)
+	}
+}
+
 func TestAdmissionDelaysThenShedsWhileSaturated(t *testing.T) {
 	var d admissionDriver
 	d.runSteps(900*time.Millisecond, 30*time.Millisecond, 300)
-	if len(d.waiting) == 0 || len(d.shed) != 0 || d.getInboxCapacity(d.now) <= 0 {
-		t.Fatalf("after 900 ms, %d operations wait, %d are shed and %d may arrive; expected some, none and some",
-			len(d.waiting), len(d.shed), d.getInboxCapacity(d.now))
+	if d.queue.waitingCount == 0 || len(d.shed) != 0 {
+		t.Fatalf("after 900 ms, %d operations wait and %d are shed; expected some and none", d.queue.waitingCount, len(d.shed))
 	}
 	d.runSteps(600*time.Millisecond, 30*time.Millisecond, 300)
-	if len(d.shed) == 0 || d.getInboxCapacity(d.now) > 0 {
-		t.Fatalf("after 1.5 s, %d operations are shed and %d may arrive; expected some and none", len(d.shed), d.getInboxCapacity(d.now))
+	shedCount := len(d.shed)
+	if d.runSteps(time.Millisecond, 0, 1); shedCount == 0 || !slices.Contains(d.shed, d.lastNumber) {
+		t.Fatalf("after 1.5 s, %d operations are shed; expected some, and the next one at once", shedCount)
 	}
 	for range 1000 {
 		d.finishRequest(d.inFlightCost)
 		d.runSteps(time.Millisecond, 0, 1)
 	}
-	if len(d.waiting) != 0 || uint64(len(d.started)+len(d.shed)) != d.lastNumber || !slices.IsSorted(d.started) {
+	if d.queue.waitingCount != 0 || uint64(len(d.started)+len(d.shed)) != d.lastNumber || !slices.IsSorted(d.started) {
 		t.Errorf("%d operations wait, %d started and %d were shed, of %d; expected each once and in order",
-			len(d.waiting), len(d.started), len(d.shed), d.lastNumber)
+			d.queue.waitingCount, len(d.started), len(d.shed), d.lastNumber)
+	}
+}
+
+// offeredLoad is count operations of keyCount keys in every periodth step.
+type offeredLoad struct{ keyCount, count, period int }
+
+// sessionResult describes the operations of one session.
+type sessionResult struct {
+	startedCost, shedCount int
+	longestWait            time.Duration
+}
+
+// runSessions offers each load on a session of its own for 5,000 steps of 1 ms, in each of which servedCost finishes.
+func runSessions(t *testing.T, servedCost int, loads ...offeredLoad) []sessionResult {
+	t.Helper()
+	a := admission{limiter: limiter{inFlightCost: minLimit, limitOffset: minLimit - baselineLimit}}
+	results, lastStarted, operationCount := make([]sessionResult, len(loads)), make([]uint64, len(loads)), uint64(0)
+	for step := range 5000 {
+		now := time.Duration(step) * time.Millisecond
+		var arrived []submission
+		for session, load := range loads {
+			for index := 0; index < load.count && step%load.period == 0; index++ {
+				operationCount++
+				keys := slices.Repeat([]order.KeyHash{order.KeyHash(operationCount)}, load.keyCount)
+				arrived = append(arrived, submission{session: router.Session{Number: uint64(session)}, operation: command.Operation{Keys: keys}})
+			}
+		}
+		a.finishRequest(min(servedCost, a.inFlightCost))
+		a.admitOperations(now, arrived, func(s *submission) {
+			result, number := &results[s.session.Number], uint64(s.operation.Keys[0])
+			if number <= lastStarted[s.session.Number] {
+				t.Fatalf("session %d started operation %d after %d", s.session.Number, number, lastStarted[s.session.Number])
+			}
+			lastStarted[s.session.Number] = number
+			result.startedCost += s.cost
+			result.longestWait = max(result.longestWait, now-s.arrivalTime)
+		}, func(s *submission) { results[s.session.Number].shedCount++ })
+	}
+	return results
+}
+
+func TestLightSessionIsNeitherShedNorDelayedByHeavyOnes(t *testing.T) {
+	loads := append(slices.Repeat([]offeredLoad{{keyCount: 50, count: 48, period: 100}}, 8), offeredLoad{keyCount: 1, count: 4, period: 250})
+	results := runSessions(t, 2, loads...)
+	if heavy, light := results[0], results[8]; heavy.shedCount == 0 || light.shedCount != 0 || light.longestWait > 250*time.Millisecond {
+		t.Errorf("a heavy session has %+v and the light one %+v; expected only the first to be shed or to wait over 250 ms", heavy, light)
+	}
+}
+
+func TestOverloadingSessionsStartEqualCosts(t *testing.T) {
+	results := runSessions(t, 20, offeredLoad{1, 200, 1}, offeredLoad{1, 10, 1}, offeredLoad{50, 2, 1}, offeredLoad{1000, 1, 10})
+	for session, result := range results {
+		if share := float64(result.startedCost) / (20 * 5000); share < 0.2 || share > 0.3 {
+			t.Errorf("session %d has %+v, a share of %.2f; expected about 0.25", session, result, share)
+		}
+	}
+}
+
+func TestManySessionsKeepTheQueueShort(t *testing.T) {
+	var queue fairQueue
+	for number := range uint64(100_000) {
+		if submitted := (submission{session: router.Session{Number: number % 1000}}); queue.hasCapacity(submitted.session, 64) {
+			queue.pushSubmission(&submitted)
+		}
+	}
+	if expected := 64 * quantum; queue.waitingCount != expected {
+		t.Errorf("%d operations wait; expected %d", queue.waitingCount, expected)
 	}
 }
 

@@ -41,8 +41,6 @@ type inbox struct {
 	// isDeferring is set while the loop is certain to run again before its next flush. An operation
 	// can go nowhere until that flush, so it need not wake the loop.
 	isDeferring bool
-	// capacity bounds the queued operations that need admission.
-	capacity int
 }
 
 func (i *inbox) addMessage(received receivedMessage) {
@@ -64,14 +62,13 @@ func (i *inbox) addCall(call func()) {
 // addSubmission queues submitted, and returns false if the inbox is full.
 func (i *inbox) addSubmission(submitted submission) bool {
 	i.mutex.Lock()
-	count, isStaleRead := len(i.queued.submissions), submitted.operation.Kind == command.KindStaleRead
-	hasCapacity := count < maxQueuedSubmissions && (isStaleRead || submitted.isHandoverStep || count < i.capacity)
+	hasCapacity := len(i.queued.submissions) < maxQueuedSubmissions
 	if hasCapacity {
 		i.queued.submissions = append(i.queued.submissions, submitted)
 	} else {
 		i.queued.hasOverflowed = true
 	}
-	shouldWake := hasCapacity && (!i.isDeferring || isStaleRead)
+	shouldWake := hasCapacity && (!i.isDeferring || submitted.operation.Kind == command.KindStaleRead)
 	i.mutex.Unlock()
 	if shouldWake {
 		i.wakeLoop()
@@ -79,9 +76,9 @@ func (i *inbox) addSubmission(submitted submission) bool {
 	return hasCapacity
 }
 
-func (i *inbox) finishStep(isDeferring bool, capacity int) {
+func (i *inbox) finishStep(isDeferring bool) {
 	i.mutex.Lock()
-	i.isDeferring, i.capacity = isDeferring, capacity
+	i.isDeferring = isDeferring
 	shouldWake := !isDeferring && len(i.queued.submissions) > 0
 	i.mutex.Unlock()
 	if shouldWake {

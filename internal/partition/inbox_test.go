@@ -8,7 +8,7 @@ import (
 )
 
 func TestInboxBoundsItsQueues(t *testing.T) {
-	queue := &inbox{wakeLoop: func() {}, capacity: 2 * maxQueuedSubmissions}
+	queue := &inbox{wakeLoop: func() {}}
 	for index := range maxQueuedSubmissions + 1 {
 		queue.addMessage(receivedMessage{})
 		if isQueued := queue.addSubmission(submission{}); isQueued != (index < maxQueuedSubmissions) {
@@ -35,35 +35,20 @@ func TestInboxDefersOnlyWakeupsThatAwaitFlush(t *testing.T) {
 		shouldWake bool
 	}{
 		"write":                     {func(queue *inbox) { submit(queue, command.KindWrite) }, false},
-		"end of deferral":           {func(queue *inbox) { queue.finishStep(false, 1) }, false},
+		"end of deferral":           {func(queue *inbox) { queue.finishStep(false) }, false},
 		"stale read":                {func(queue *inbox) { submit(queue, command.KindStaleRead) }, true},
 		"message":                   {func(queue *inbox) { queue.addMessage(receivedMessage{}) }, true},
 		"call":                      {func(queue *inbox) { queue.addCall(func() {}) }, true},
-		"write before deferral end": {func(queue *inbox) { submit(queue, command.KindWrite); queue.finishStep(false, 1) }, true},
-		"write after deferral end":  {func(queue *inbox) { queue.finishStep(false, 1); submit(queue, command.KindWrite) }, true},
+		"write before deferral end": {func(queue *inbox) { submit(queue, command.KindWrite); queue.finishStep(false) }, true},
+		"write after deferral end":  {func(queue *inbox) { queue.finishStep(false); submit(queue, command.KindWrite) }, true},
 	} {
 		isWoken := false
-		queue := &inbox{wakeLoop: func() { isWoken = true }, capacity: 1}
+		queue := &inbox{wakeLoop: func() { isWoken = true }}
 		queue.swapInputs(&inputs{}, maxCatchUpStepBytes)
 		test.addInput(queue)
 		if isWoken != test.shouldWake {
 			t.Errorf("%s: wakeup is %v, expected %v", name, isWoken, test.shouldWake)
 		}
-	}
-}
-
-func TestInboxRefusesOperationsBeyondAdmission(t *testing.T) {
-	var idle admission
-	queue := &inbox{wakeLoop: func() {}, capacity: idle.getInboxCapacity(0)}
-	acceptedCount := 0
-	for queue.addSubmission(submission{}) {
-		acceptedCount++
-	}
-	if expected := baselineLimit + maxWaitingCount; acceptedCount != expected || !queue.queued.hasOverflowed {
-		t.Errorf("the inbox accepted %d operations, and hasOverflowed is %t; expected %d and true", acceptedCount, queue.queued.hasOverflowed, expected)
-	}
-	if !queue.addSubmission(submission{operation: command.Operation{Kind: command.KindStaleRead}}) {
-		t.Error("the inbox refused a stale read, which needs no admission")
 	}
 }
 

@@ -15,7 +15,8 @@ const (
 
 	// An unused limit returns to baselineLimit, a burst that takes a replica a few tens of milliseconds.
 	baselineLimit = 8192
-	minLimit      = 512
+	// Busy processors lower the limit to minLimit, since other partitions may be the cause. Slow links lower it further.
+	minLimit = 512
 	// These are the largest changes of the limit in one window. They are small because their effect shows a
 	// round trip later. The additive part equalizes the limits of the sites.
 	fastGrowth, slowGrowth, maxDecrease = 0.12, 0.02, 0.06
@@ -61,6 +62,7 @@ func (l *limiter) adjustLimit(isShedding bool, shareStepDelay func(time.Duration
 	if linkDelay > maxLinkDelay {
 		limit = int(float64(min(limit, l.inFlightCost)) * (1 - linkDecrease))
 	}
+	lowestLimit := min(limit+additiveGrowth, minLimit)
 	pressure = max(pressure, float64(linkDelay)/float64(targetLinkDelay))
 	l.windowStart, l.stepCount, l.stepSum = l.lastStepEnd, 0, 0
 
@@ -69,5 +71,5 @@ func (l *limiter) adjustLimit(isShedding bool, shareStepDelay func(time.Duration
 		growth = slowGrowth
 	}
 	limit = int(float64(limit)*(1+max(growth*(1-pressure), -maxDecrease))) + additiveGrowth
-	l.limitOffset = max(min(limit, max(2*l.inFlightCost, baselineLimit)), minLimit) - baselineLimit
+	l.limitOffset = max(min(limit, max(2*l.inFlightCost, baselineLimit)), lowestLimit) - baselineLimit
 }

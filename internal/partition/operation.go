@@ -15,7 +15,7 @@ type submission struct {
 	operation   command.Operation
 	done        func(reply []byte)
 	arrivalTime time.Duration // at the loop
-	cost        int           // set at admission
+	cost        int           // set at the loop
 	// isHandoverStep exempts it from admission. Commands on fenced slots use up the limit until the steps have
 	// run, and a handover.Writer bounds its steps in flight.
 	isHandoverStep bool
@@ -64,8 +64,8 @@ func (p *Partition) prefetchWrites(arrived []submission) {
 }
 
 func (p *Partition) startHandoverStep(submitted submission) {
-	submitted.arrivalTime = p.now.Monotonic
-	p.admission.chargeSubmission(&submitted)
+	submitted.arrivalTime, submitted.cost = p.now.Monotonic, getCost(&submitted.operation)
+	p.admission.inFlightCost += submitted.cost
 	p.startOperation(&submitted)
 }
 

@@ -66,19 +66,20 @@ func TestHandoverStepBypassesFullAdmissionQueue(t *testing.T) {
 	write := compileOperation(t, "SET", "key", "value")
 	write.Claims = slots
 	driver.admission.inFlightCost = driver.admission.getLimit()
-	driver.inbox.capacity = 1
+	driver.admission.recordShedding(driver.now.Monotonic)
+	queueLength := driver.admission.getQueueLength(driver.now.Monotonic)
 	var replies []string
-	for _, operation := range []command.Operation{write, write, command.CompileHandoverStep(command.HandoverStep{Slots: slots, Attempt: 1}, nil)} {
+	for _, operation := range append(slices.Repeat([]command.Operation{write}, queueLength+1), command.CompileHandoverStep(command.HandoverStep{Slots: slots, Attempt: 1}, nil)) {
 		driver.Submit(router.Session{}, operation, func(reply []byte) { replies = append(replies, string(reply)) })
 	}
 	var batch inputs
 	driver.inbox.swapInputs(&batch, maxCatchUpStepBytes)
 	driver.startOperations(batch.submissions)
 	if expected := []string{string(router.ReplyOverloaded)}; !slices.Equal(replies, expected) {
-		t.Errorf("the replies are %q; expected only that of the second write, %q", replies, expected)
+		t.Errorf("the replies are %q; expected only that of the last write, %q", replies, expected)
 	}
-	if waitingCount, availableCost := len(driver.admission.waiting), driver.admission.getAvailableCost(); waitingCount != 1 || availableCost >= 0 {
-		t.Errorf("%d operations wait, and the available cost is %d; expected the first write to wait, and the step to be charged", waitingCount, availableCost)
+	if waitingCount, availableCost := driver.admission.queue.waitingCount, driver.admission.getAvailableCost(); waitingCount != queueLength || availableCost >= 0 {
+		t.Errorf("%d operations wait, and the available cost is %d; expected the other writes to wait, and the step to be charged", waitingCount, availableCost)
 	}
 }
 

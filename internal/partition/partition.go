@@ -91,7 +91,7 @@ type Partition struct {
 func New(options Options, checkpoint machine.Checkpoint, records []replica.Record) (*Partition, error) {
 	p := &Partition{options: options, start: time.Now()}
 	p.loop = fiber.New()
-	p.inbox.wakeLoop, p.inbox.capacity = p.loop.Resume, p.admission.getInboxCapacity(0)
+	p.inbox.wakeLoop = p.loop.Resume
 	limits := replica.NewLimits(options.Cluster.StatusInterval)
 	limits.RetainedBytes = max(limits.RetainedBytes, int(options.Machine.GetStoreStatistics().MemoryLimitBytes/cacheBytesPerRetainedByte))
 	// A dormant partition must stay fresh enough for STALEGET.
@@ -138,7 +138,7 @@ func (p *Partition) runLoop(ctx context.Context) {
 		}
 		deadline := p.replica.GetDeadline()
 		isFlushImminent := deadline-now.Monotonic <= p.options.Cluster.StatusInterval
-		p.inbox.finishStep(p.isSyncing || isFlushImminent, p.admission.getInboxCapacity(now.Monotonic))
+		p.inbox.finishStep(p.isSyncing || isFlushImminent)
 		p.loop.SuspendUntil(p.start.Add(min(deadline, now.Monotonic+maintenanceInterval)))
 		p.loop.Yield() // The fibers that the same poll resumed add their inputs first.
 	}

@@ -42,6 +42,7 @@ func (r *Replica) getSlowLinksAllowance() time.Duration {
 }
 
 // getSendDelay returns how long this replica's oldest proposal that site has not been sent has waited for the link.
+// That includes one which is to be forwarded to site.
 func (r *Replica) getSendDelay(site knowledge.Site) (delay time.Duration) {
 	if !r.peers[site].hasBacklog {
 		return 0
@@ -52,6 +53,12 @@ func (r *Replica) getSendDelay(site knowledge.Site) (delay time.Duration) {
 			s := &e.streams[index]
 			if sent := max(c.proposals[index], s.base); s.origin == r.site && sent < s.getCount() && !c.isComplete {
 				delay = max(delay, r.now.Timestamp.Add(s.role.Offset).Sub(s.getProposal(sent+1).timestamp))
+			}
+		}
+		for lane := range lane(laneCount) {
+			s := e.getStream(r.site, lane)
+			if unsent := s.getUnforwarded(c.forwarded[lane]); s.origin == site && len(unsent) > 0 && unsent[0].request != nil && !c.isComplete {
+				delay = max(delay, r.now.Monotonic-unsent[0].request.assignedAt)
 			}
 		}
 	}

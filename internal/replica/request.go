@@ -28,7 +28,8 @@ type request struct {
 	isProposal     bool      // false for a read that uses a barrier
 	attempt        *proposal // nil unless a proposal for this request may still take effect
 	attemptCount   int
-	exclusionCount int // consecutive aborts in excludedEpoch
+	assignedAt     time.Duration // of the attempt
+	exclusionCount int           // consecutive aborts in excludedEpoch
 	excludedEpoch  order.Epoch
 	// readLimit is the last proposal that a barrier read must wait for.
 	readLimit              order.Position
@@ -189,6 +190,7 @@ func (r *Replica) assignRequest(q *request, e *epoch) bool {
 		stream: s, sequence: s.assigned, request: q,
 	}
 	q.attemptCount++
+	q.assignedAt = r.now.Monotonic
 	s.backlog = append(s.backlog, q.attempt)
 	if s.origin != r.site {
 		r.counters.Forwards++

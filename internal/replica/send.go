@@ -2,7 +2,7 @@ package replica
 
 import (
 	"math"
-	"slices"
+	"sort"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/order"
@@ -272,16 +272,18 @@ func (k *collector) takeProposals(first, last sequence, getProposal func(sequenc
 	return proposals
 }
 
+// getUnforwarded returns the part of the backlog after the sequence forwarded.
+func (s *stream) getUnforwarded(forwarded sequence) []*proposal {
+	index := sort.Search(len(s.backlog), func(index int) bool { return s.backlog[index].sequence > forwarded })
+	return s.backlog[index:]
+}
+
 // appendForwards appends the unissued proposals of site's streams that its delegate has not been sent.
 func (k *collector) appendForwards(runs []proposalRun, e *epoch, c *cursor, site knowledge.Site) []proposalRun {
 	for lane := range lane(laneCount) {
-		s := e.getStream(site, lane)
-		index := slices.IndexFunc(s.backlog, func(p *proposal) bool { return p.sequence > c.forwarded[lane] })
-		if index < 0 {
-			continue
-		}
-		getUnissued := func(index sequence) *proposal { return s.backlog[index] }
-		if proposals := k.takeProposals(sequence(index), sequence(len(s.backlog)-1), getUnissued); len(proposals) > 0 {
+		unsent := e.getStream(site, lane).getUnforwarded(c.forwarded[lane])
+		getUnsent := func(number sequence) *proposal { return unsent[number-1] }
+		if proposals := k.takeProposals(1, sequence(len(unsent)), getUnsent); len(proposals) > 0 {
 			runs = append(runs, proposalRun{proposals[0].getID(), proposals})
 			c.forwarded[lane] = proposals[len(proposals)-1].sequence
 		}

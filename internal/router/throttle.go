@@ -2,13 +2,16 @@ package router
 
 import (
 	"bytes"
+	"maps"
+	"math"
+	"slices"
 
 	"github.com/vurelia/onetrip/internal/command"
 )
 
 // A refusal by a replica costs several times as much as one before the command is compiled, and more if the
 // replica is at another node. So while a partition refuses a node's commands, that node passes on only a share
-// of them. See journal/admission.md.
+// of them, at the expense of the connections that send the most. See journal/admission.md.
 const (
 	// exemptCommandCount commands of each tick always pass, so a node with few commands is not throttled.
 	exemptCommandCount = 100
@@ -23,32 +26,55 @@ const (
 // throttle is the state of a partition that has refused this node's commands lately.
 type throttle struct {
 	passedShare float64
-	// credit accumulates passedShare, and pays 1 for each command that passes.
+	// sessionQuota is the commands that one session may pass in a tick.
+	sessionQuota float64
+	// credit accumulates the sessions' shares, and pays 1 for each command that passes.
 	credit float64
 	// The counts are those of the current tick.
 	commandCount, replyCount, refusalCount int
+	// These count the commands of each session.
+	sessionCounts, previousSessionCounts map[uint64]int
 }
 
-// ShouldRefuse reports whether the caller should answer a read or write on slot with ReplyOverloaded,
+// newThrottle returns the throttle for one tick. Its quota would have passed passedShare of the previous tick's commands.
+func newThrottle(passedShare float64, previousSessionCounts map[uint64]int) *throttle {
+	counts, totalCount := slices.Sorted(maps.Values(previousSessionCounts)), 0
+	for _, count := range counts {
+		totalCount += count
+	}
+	quota, remainder := math.Inf(1), max(passedShare*float64(totalCount), exemptCommandCount)
+	for index, count := range counts {
+		if equalPart := remainder / float64(len(counts)-index); float64(count) > equalPart {
+			quota = equalPart
+			break
+		}
+		remainder -= float64(count)
+	}
+	return &throttle{passedShare: passedShare, sessionQuota: quota, previousSessionCounts: previousSessionCounts, sessionCounts: map[uint64]int{}}
+}
+
+// ShouldRefuse reports whether the caller should answer a read or write of session on slot with ReplyOverloaded,
 // instead of submitting it. Each call counts as one command.
-func (r *Router) ShouldRefuse(slot uint16) bool {
+func (r *Router) ShouldRefuse(session uint64, slot uint16) bool {
 	if !r.hasThrottles.Load() {
 		return false
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.core.shouldRefuse(slot)
+	return r.core.shouldRefuse(session, slot)
 }
 
-func (c *core) shouldRefuse(slot uint16) bool {
+func (c *core) shouldRefuse(session uint64, slot uint16) bool {
 	t := c.throttles[c.owners[slot].Owner]
 	if t == nil {
 		return false
 	}
+	t.sessionCounts[session]++
 	if t.commandCount++; t.commandCount <= exemptCommandCount {
 		return false
 	}
-	if t.credit += t.passedShare; t.credit < 1 {
+	offeredCount := max(t.sessionCounts[session], t.previousSessionCounts[session])
+	if t.credit += min(t.sessionQuota/float64(offeredCount), 1); t.credit < 1 {
 		return true
 	}
 	t.credit--
@@ -62,7 +88,7 @@ func (c *core) countReply(r *request, reply []byte) {
 	}
 	t, isRefusal := c.throttles[r.operation.Partition], bytes.Equal(reply, ReplyOverloaded)
 	if t == nil && isRefusal {
-		t = &throttle{passedShare: 1}
+		t = newThrottle(1, nil)
 		c.throttles[r.operation.Partition] = t
 	}
 	if t != nil {
@@ -82,6 +108,6 @@ func (c *core) adjustThrottles() {
 		} else if t.passedShare == 1 {
 			delete(c.throttles, partition)
 		}
-		*t = throttle{passedShare: min(max(t.passedShare*factor, minPassedShare), 1)}
+		*t = *newThrottle(min(max(t.passedShare*factor, minPassedShare), 1), t.sessionCounts)
 	}
 }

@@ -11,7 +11,7 @@ import (
 func (s *simulation) offerWrites(countPerStep int, duration time.Duration) (passed []*call) {
 	for range duration / simulatedStep {
 		for range countPerStep {
-			if !s.nodes[0].core.shouldRefuse(testSlot) {
+			if !s.nodes[0].core.shouldRefuse(1, testSlot) {
 				passed = append(passed, s.submitOperation(s.nodes[0], 1, command.KindWrite, 1))
 			}
 		}
@@ -39,7 +39,7 @@ func TestThrottlePassesLittleMoreThanTheReplicaAccepts(t *testing.T) {
 			s.nodes[replica].limitRate(acceptedPerStep)
 			s.offerWrites(offeredPerStep, 2*time.Second)
 			passed := s.offerWrites(offeredPerStep, time.Second)
-			if s.nodes[0].core.shouldRefuse(0) || len(s.nodes[0].core.throttles) != 1 {
+			if s.nodes[0].core.shouldRefuse(1, 0) || len(s.nodes[0].core.throttles) != 1 {
 				t.Error("a partition that refused nothing is throttled")
 			}
 			s.nodes[replica].shouldRefuse = nil
@@ -67,5 +67,24 @@ func TestFewCommandsAreNeverThrottled(t *testing.T) {
 	s.nodes[1].limitRate(0)
 	if passed := s.offerWrites(countPerStep, time.Second); len(passed) != countPerStep*int(time.Second/simulatedStep) {
 		t.Errorf("only %d writes passed in a second, of %d in each step", len(passed), countPerStep)
+	}
+}
+
+func TestThrottleRefusesOnlyTheHeavySession(t *testing.T) {
+	const lightSessionCount = 30
+	s := newSimulation(t)
+	s.nodes[1].limitRate(100)
+	s.offerWrites(1000, time.Second)
+	heavyCount, stepCount := 0, int(time.Second/simulatedStep)
+	for range stepCount {
+		heavyCount += len(s.offerWrites(1000, simulatedStep))
+		for session := range uint64(lightSessionCount) {
+			if s.nodes[0].core.shouldRefuse(2+session, testSlot) {
+				t.Fatalf("a command of the light session %d was refused", 2+session)
+			}
+		}
+	}
+	if heavyCount > 200*stepCount {
+		t.Errorf("%d commands of the heavy session passed in %d steps; expected at most 200 in each", heavyCount, stepCount)
 	}
 }

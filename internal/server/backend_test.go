@@ -19,7 +19,7 @@ func (f backendFunc) SubmitFrom(_ *router.Connection, operation command.Operatio
 	f(operation, done)
 }
 
-func (backendFunc) ShouldRefuse(uint16) bool { return false }
+func (backendFunc) ShouldRefuse(uint64, uint16) bool { return false }
 
 // memoryBackend executes operations at once, on an in-memory state.
 type memoryBackend struct {
@@ -36,7 +36,7 @@ func (b *memoryBackend) SubmitFrom(_ *router.Connection, operation command.Opera
 	done(b.executeOperation(operation))
 }
 
-func (b *memoryBackend) ShouldRefuse(slot uint16) bool {
+func (b *memoryBackend) ShouldRefuse(_ uint64, slot uint16) bool {
 	return b.isRefused != nil && b.isRefused(slot)
 }
 
@@ -67,4 +67,4 @@ func (b manualBackend) SubmitFrom(_ *router.Connection, _ command.Operation, don
 	b <- done
 }
 
-func (manualBackend) ShouldRefuse(uint16) bool { return false }
+func (manualBackend) ShouldRefuse(uint64, uint16) bool { return false }

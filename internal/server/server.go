@@ -44,8 +44,8 @@ type Backend interface {
 	// reply that nobody modifies afterwards. connection.Session is unique on this node. Calls
 	// of one connection are made in order, and the backend orders those that share a key.
 	SubmitFrom(connection *router.Connection, operation command.Operation, done func(reply []byte))
-	// ShouldRefuse reports whether a read or write on slot is to get -OVERLOADED without a call of SubmitFrom.
-	ShouldRefuse(slot uint16) bool
+	// ShouldRefuse reports whether a read or write of session on slot is to get -OVERLOADED without a call of SubmitFrom.
+	ShouldRefuse(session uint64, slot uint16) bool
 }
 
 // Options configures a Server.

@@ -20,7 +20,7 @@ func (c *connection) submitCommand(spec *command.Spec, arguments [][]byte) error
 
 // refuseIfOverloaded queues the reply to a command on slot that the backend sheds, and reports whether it did.
 func (c *connection) refuseIfOverloaded(slot uint16) bool {
-	isRefused := c.server.options.Backend.ShouldRefuse(slot)
+	isRefused := c.server.options.Backend.ShouldRefuse(c.routing.Session, slot)
 	if isRefused {
 		c.queueReply(router.ReplyOverloaded)
 	}

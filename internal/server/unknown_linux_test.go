@@ -23,7 +23,7 @@ func (b unknownBackend) SubmitFrom(connection *router.Connection, operation comm
 	}
 }
 
-func (unknownBackend) ShouldRefuse(uint16) bool { return false }
+func (unknownBackend) ShouldRefuse(uint64, uint16) bool { return false }
 
 func TestUnknownWriteBlocksItsKeyUntilTheInputIsEmpty(t *testing.T) {
 	backend := make(unknownBackend, 2)

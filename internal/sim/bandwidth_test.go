@@ -66,6 +66,17 @@ func TestSlowLinksOfDelegateThrottleItsSites(t *testing.T) {
 	}
 }
 
+func TestSlowLinkToDelegateThrottlesItsSite(t *testing.T) {
+	c := startRing(t, synthesis.Leader)
+	leader := BuildPreset(synthesis.Leader, ringSiteCount, c.GetSites()).Scheme.Roles[0].Origin
+	sender := knowledge.NewSiteSet((leader + 1) % ringSiteCount)
+	c.SetBandwidth(sender, knowledge.NewSiteSet(leader), limitedBandwidth)
+	submitLargeWrites(t, c, c.GetSites(), 700*time.Millisecond)
+	if throttled := findThrottledSites(c); throttled != sender {
+		t.Errorf("sites %b report a link delay; expected %b", throttled, sender)
+	}
+}
+
 func TestBurstOnSlowLinksIsSentOnlyOnce(t *testing.T) {
 	c := startRing(t, synthesis.AdvanceClose)
 	c.SetBandwidth(c.GetSites(), c.GetSites(), limitedBandwidth/4)

@@ -1,0 +1,89 @@
+package partition
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/router"
+)
+
+const (
+	// quantum is the cost that a session may start in one round.
+	quantum = 8
+	// An operation starts once its session has saved up its cost or maxRequiredDeficit, so the largest do not starve.
+	maxRequiredDeficit = 8 * quantum
+)
+
+// sessionQueue holds the waiting operations of one session, in order of arrival. It is never empty.
+type sessionQueue struct {
+	session router.Session
+	waiting []submission
+	deficit int
+}
+
+// fairQueue serves sessions by deficit round robin, so a deep pipeline does not delay the other connections.
+type fairQueue struct {
+	sessions     map[router.Session]*sessionQueue
+	round        []*sessionQueue // in order of service
+	waitingCount int
+}
+
+// hasCapacity reports whether an operation of session may wait in a queue of the nominal length. Beyond that
+// length, only a session below its share may. The share is at least a quantum, for up to length sessions.
+func (f *fairQueue) hasCapacity(session router.Session, length int) bool {
+	if f.waitingCount < length {
+		return true
+	}
+	q := f.sessions[session]
+	if q == nil {
+		return len(f.round) < length
+	}
+	return len(q.waiting) < max(length/len(f.round), quantum)
+}
+
+func (f *fairQueue) pushSubmission(submitted *submission) {
+	q := f.sessions[submitted.session]
+	if q == nil {
+		if f.sessions == nil {
+			f.sessions = map[router.Session]*sessionQueue{}
+		}
+		q = &sessionQueue{session: submitted.session, deficit: quantum}
+		f.sessions[q.session], f.round = q, append(f.round, q)
+	}
+	q.waiting = append(q.waiting, *submitted)
+	f.waitingCount++
+}
+
+// serveNext removes the next operation, which must exist, and passes it to serve.
+func (f *fairQueue) serveNext(serve func(*submission)) {
+	q := f.round[0]
+	for ; q.deficit < min(q.waiting[0].cost, maxRequiredDeficit); q = f.round[0] {
+		q.deficit += quantum
+		f.round = append(f.round[1:], q)
+	}
+	q.deficit -= q.waiting[0].cost
+	if f.removeFirst(q, serve) {
+		f.round = f.round[1:]
+	}
+}
+
+// expireSubmissions removes the operations that arrived before oldestTime, and passes them to shed.
+func (f *fairQueue) expireSubmissions(oldestTime time.Duration, shed func(*submission)) {
+	f.round = slices.DeleteFunc(f.round, func(q *sessionQueue) (isEmpty bool) {
+		for !isEmpty && q.waiting[0].arrivalTime < oldestTime {
+			isEmpty = f.removeFirst(q, shed)
+		}
+		return isEmpty
+	})
+}
+
+// removeFirst passes the oldest operation of q to handle. The caller must remove an empty q from the round.
+func (f *fairQueue) removeFirst(q *sessionQueue, handle func(*submission)) (isEmpty bool) {
+	handle(&q.waiting[0])
+	q.waiting[0], q.waiting = submission{}, q.waiting[1:]
+	f.waitingCount--
+	if len(q.waiting) == 0 {
+		delete(f.sessions, q.session)
+	}
+	return len(q.waiting) == 0
+}
