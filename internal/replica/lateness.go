@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/order"
 )
 
@@ -29,7 +31,7 @@ func (l *latenessEstimator) addSample(now Clock, sent order.Timestamp, sendDelay
 	if now.Timestamp == 0 || sent == 0 {
 		return
 	}
-	sample := min(now.Timestamp.Sub(sent)+sendDelay, maxLateness)
+	sample := now.Timestamp.Sub(sent) + sendDelay
 	only := latenessRange{sample, sample}
 	switch {
 	case !l.hasSample:
@@ -42,8 +44,34 @@ func (l *latenessEstimator) addSample(now Clock, sent order.Timestamp, sendDelay
 }
 
 func (l *latenessEstimator) getRange() latenessRange {
+	uncapped := l.getUncappedRange()
+	return latenessRange{min(uncapped.lowest, maxLateness), min(uncapped.highest, maxLateness)}
+}
+
+func (l *latenessEstimator) getUncappedRange() latenessRange {
 	if !l.hasSample {
 		return latenessRange{maxLateness, maxLateness}
 	}
 	return latenessRange{min(l.current.lowest, l.previous.lowest), max(l.current.highest, l.previous.highest)}
+}
+
+// computeCommonLateness returns the lateness that more than half of the connected peers have had throughout the
+// last windows. Beyond the links' delay, that is how far this replica's clock is ahead, or its inputs are delayed.
+func (r *Replica) computeCommonLateness() time.Duration {
+	var storage [knowledge.MaxSites]time.Duration
+	delays := storage[:0]
+	for site := range r.getConnectedPeers().All() {
+		delays = append(delays, r.peers[site].lateness.getUncappedRange().lowest)
+	}
+	if len(delays) == 0 {
+		return 0
+	}
+	slices.Sort(delays)
+	return delays[(len(delays)-1)/2]
+}
+
+// computeLatenessLimit returns the highest lateness that this replica's closes allow for. With a fixed limit, a replica
+// whose clock is ahead would reject every proposal, and block each stream that needs its acceptance.
+func (r *Replica) computeLatenessLimit() time.Duration {
+	return max(maxLateness, r.computeCommonLateness()+maxLateness/2)
 }

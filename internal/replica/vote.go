@@ -16,7 +16,7 @@ func (r *Replica) appendEntry(e *epoch) {
 	log := &e.logs[r.site]
 	previous := log.getLast()
 	next := &entry{time: truncateTimestamp(r.now.Timestamp), voted: previous.voted, closed: previous.closed}
-	mayVoteEarly := r.mayVoteEarly(e)
+	mayVoteEarly, latenessLimit := r.mayVoteEarly(e), r.computeLatenessLimit()
 	for index := range e.streams {
 		r.voteOnStream(&e.streams[index], next, mayVoteEarly)
 	}
@@ -29,7 +29,7 @@ func (r *Replica) appendEntry(e *epoch) {
 			}
 			s.backlog = nil
 		}
-		next.closed[index] = max(next.closed[index], r.chooseClose(s))
+		next.closed[index] = max(next.closed[index], r.chooseClose(s, latenessLimit))
 	}
 	if next.voted == previous.voted && next.closed == previous.closed && !e.hasNewFacts {
 		return
@@ -117,7 +117,7 @@ func (r *Replica) issueProposal(s *stream, p *proposal, closed order.Timestamp) 
 
 // chooseClose returns how far this replica closes s now. Any choice is safe. An origin closes in
 // advance, and the other replicas behind the time at which the stream's proposals arrive.
-func (r *Replica) chooseClose(s *stream) order.Timestamp {
+func (r *Replica) chooseClose(s *stream, latenessLimit time.Duration) order.Timestamp {
 	configuration := s.epoch.configuration
 	switch {
 	case s.horizon == order.MaxTimestamp || r.isOverdue(s.epoch, r.limits.StallTimeout):
@@ -136,7 +136,7 @@ func (r *Replica) chooseClose(s *stream) order.Timestamp {
 	default:
 		// The previous flush's time is used, because after a pause of this process the proposals that
 		// arrived in time are still in its input queues.
-		lag := r.peers[s.origin].lateness.getRange().highest + configuration.Scheme.CloseSlack
+		lag := min(r.peers[s.origin].lateness.getUncappedRange().highest, latenessLimit) + configuration.Scheme.CloseSlack
 		if r.connected.Has(s.origin) {
 			lag += r.getSlowLinksAllowance()
 		}
