@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/synthesis"
+	"github.com/vurelia/onetrip/internal/testutil"
+)
+
+// See journal/liveness-findings.md for the failures that these tests reproduce.
+
+const (
+	// Each site offers twice saturatedBandwidth, unless its link delay has reached maxAdmittedLinkDelay.
+	saturatedBandwidth, saturatingWriteGap = 250_000, 20 * time.Millisecond
+	maxAdmittedLinkDelay                   = 100 * time.Millisecond
+
+	faultySite = knowledge.Site(3)
+	clockError = 5 * time.Second
+)
+
+// startSaturatedRing returns a ring7 cluster whose links have been saturated for 2 s.
+func startSaturatedRing(t *testing.T, preset string) *Cluster {
+	t.Helper()
+	c := startRing(t, preset)
+	c.SetBandwidth(c.GetSites(), c.GetSites(), saturatedBandwidth)
+	saturateLinks(t, c, 2*time.Second)
+	return c
+}
+
+// saturateLinks submits large writes for duration, and returns them by site.
+func saturateLinks(t *testing.T, c *Cluster, duration time.Duration) [][]*Operation {
+	t.Helper()
+	writes := make([][]*Operation, ringSiteCount)
+	for range duration / saturatingWriteGap {
+		for _, n := range c.nodes {
+			if n.replica.GetLinkDelay() < maxAdmittedLinkDelay {
+				key := Key(len(c.history.operations) % ringKeyCount)
+				writes[n.site] = append(writes[n.site], n.Submit(Command{Keys: []Key{key}, PaddingBytes: largeWriteBytes}))
+			}
+		}
+		testutil.RequireNoError(t, c.RunFor(saturatingWriteGap))
+	}
+	return writes
+}
+
+// checkMostWritesCommit checks that each of sites acknowledges more than half of its writes of the next 10 s.
+func checkMostWritesCommit(t *testing.T, c *Cluster, sites knowledge.SiteSet) {
+	t.Helper()
+	writes := saturateLinks(t, c, 10*time.Second)
+	testutil.RequireNoError(t, c.RunFor(c.options.Limits.RequestTimeout))
+	for site := range sites.All() {
+		submittedCount := len(writes[site])
+		acknowledgedCount := len(slices.DeleteFunc(writes[site], func(write *Operation) bool { return !write.IsAcknowledged() }))
+		if 2*acknowledgedCount <= submittedCount {
+			t.Errorf("site %d acknowledges %d of %d writes; expected more than half", site, acknowledgedCount, submittedCount)
+		}
+	}
+}
+
+func TestTimeoutSealsEpochOnSaturatedLinks(t *testing.T) {
+	// Every write waits for the closes of the origin whose clock is behind, and only a seal decides it sooner.
+	t.Parallel()
+	c := startSaturatedRing(t, synthesis.AdvanceClose)
+	c.GetNode(faultySite).ClockSkew = -clockError
+	checkMostWritesCommit(t, c, c.GetSites().Without(faultySite))
+}
+
+func TestAcceptorWithClockAheadBlocksNoOtherSite(t *testing.T) {
+	// Under these schemes some sites have no alternative without faultySite.
+	for _, preset := range []string{synthesis.FixedQuorum, synthesis.Leaderless, synthesis.Witness} {
+		t.Run(preset, func(t *testing.T) {
+			t.Parallel()
+			c := startSaturatedRing(t, preset)
+			c.GetNode(faultySite).ClockSkew = clockError
+			saturateLinks(t, c, clockError) // The closes of the first second are ahead, until a seal.
+			checkMostWritesCommit(t, c, c.GetSites().Without(faultySite))
+		})
+	}
+}
+
+func TestBareMajorityCommitsWithOneClockAhead(t *testing.T) {
+	s := startScript(t, buildMajorityPlan(3), nil)
+	s.nodes[1].ClockSkew = time.Hour
+	s.runFor(2 * time.Second)
+	s.nodes[2].Crash(false)
+	s.runFor(2 * time.Second)
+	s.requireExecuted(s.runLoad(0b001, 5*time.Second)...)
+}
+
+func TestCoordinatorReachesItsDelegate(t *testing.T) {
+	leader := knowledge.NewSiteSet(buildFullPreset(synthesis.Leader, ringSiteCount).Scheme.Roles[0].Origin)
+	first, second := knowledge.NewSiteSet(0), knowledge.NewSiteSet(1)
+	for name, test := range map[string]struct{ senders, receivers knowledge.SiteSet }{
+		"to the delegate":   {first, leader},
+		"from the delegate": {leader, first},
+		"both directions":   {first | leader, first | leader},
+	} {
+		c := startRing(t, synthesis.Leader)
+		c.SetCut(test.senders, test.receivers, true)
+		getLatencies(t, c, slices.Concat(submitWrites(t, c, c.GetSites()&^first, time.Second)...))
+		coordinators := c.selectSites(func(n *Node) bool { return n.GetStatus().IsCoordinator })
+		if serving := c.GetServingSites(); coordinators != second || serving != c.GetSites()&^first {
+			t.Errorf("%s: sites %b coordinate and %b serve; expected %b, and all but %b", name, coordinators, serving, second, first)
+		}
+	}
+}
+
+func TestVoteLogDrainsThroughFullWindow(t *testing.T) {
+	// Reads make site 0 add an entry to its vote log every 5 ms, and a round trip has more of them than the window holds.
+	// If a full window made messages rarer, the backlog would grow, and the restarted site would never become ready.
+	limits := replica.NewLimits(5 * time.Millisecond)
+	limits.WindowBytes = 2 << 10
+	roundTrips := buildRoundTrips(3, func(int, int) time.Duration { return 240 * time.Millisecond })
+	s := script{NewCluster(Options{RoundTrips: roundTrips, Limits: limits, KeyCount: 1}), t}
+	testutil.RequireNoError(t, s.Found(buildMajorityPlan(3)))
+	s.nodes[2].Crash(false)
+	s.Schedule(2*time.Second, s.nodes[2].Start)
+	for range 15 * time.Second / limits.StatusInterval {
+		s.submitRead(0)
+		s.runFor(limits.StatusInterval)
+	}
+	if serving := s.GetServingSites(); serving != s.GetSites() {
+		t.Errorf("sites %b serve; expected all", serving)
+	}
+}

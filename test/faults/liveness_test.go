@@ -1,0 +1,79 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/localcluster"
+)
+
+// waitForRefund sets a short hold through target, and waits for the sweep to refund it. It never names the
+// expired hold, which would cause the refund.
+func (c *testCluster) waitForRefund(target, tag string) {
+	c.t.Helper()
+	client, hold, counter := c.connectClient(target), "{"+tag+"}hold", "{"+tag+"}counter"
+	c.waitUntil("the write of "+hold, func(ctx context.Context) error {
+		transaction := client.TxPipeline()
+		transaction.Do(ctx, "SET", hold, 1, "PX", 200)
+		transaction.Do(ctx, "ONEXPIRE", hold, counter, 1)
+		_, err := transaction.Exec(ctx)
+		return err
+	})
+	c.waitUntil("the refund of "+hold, func(ctx context.Context) error { return client.Get(ctx, counter).Err() })
+}
+
+func TestFault18CutFromDelegateStopsNeitherWritesNorRefunds(t *testing.T) {
+	// Tokyo is the first coordinator. Singapore lies between the other two sites, so it is the leader.
+	c := startCluster(t, 3, localcluster.Options{Scheme: "leader"})
+	toDelegate, fromDelegate := []string{"tokyo", "singapore"}, []string{"singapore", "tokyo"}
+	c.runUnderLoad(6*time.Second, func() {
+		for name, links := range map[string][][]string{"to": {toDelegate}, "from": {fromDelegate}, "both": {toDelegate, fromDelegate}} {
+			for _, link := range links {
+				c.ApplyFault("cut", link...)
+			}
+			c.waitUntil("tokyo to stop serving", func(ctx context.Context) error {
+				if c.getAdmin("tokyo").CheckReadiness(ctx) == nil {
+					return errors.New("it is ready")
+				}
+				return nil
+			})
+			c.waitForCommits(c.sites...)
+			c.waitForRefund("tokyo", name)
+			c.ApplyFault("heal")
+			c.waitUntilReady(c.sites...)
+		}
+	})
+}
+
+func TestFault14ProtocolClockAheadBlocksNoOtherSite(t *testing.T) {
+	// The other sites restart with wall clocks that were set back, so the protocol clock of Singapore is 10 min ahead of
+	// theirs, and slews back for hours. Singapore lies between Tokyo and Mumbai, so the fixed quorum includes it.
+	c := startCluster(t, 3, localcluster.Options{Scheme: "fixed-quorum"})
+	others := c.getOtherSites("singapore")
+	c.ApplyFault("partition", "singapore")
+	c.ApplyFault("kill", others...)
+	c.ApplyFault("skew-clock", append([]string{"-600000"}, others...)...)
+	c.ApplyFault("start", others...)
+	c.waitForCommits(others...)
+	c.ApplyFault("heal")
+	c.waitUntil("a fixed quorum among all sites", func(context.Context) error {
+		if status := c.getStatus("tokyo"); len(status.LiveSites) != len(c.sites) || status.IsFallback {
+			return errors.New(status.Reason)
+		}
+		return nil
+	})
+	// A seal lets single batches commit even if Singapore rejects every proposal.
+	const keyCount, batchCount = 20, 50
+	c.waitUntil("consecutive commits", func(context.Context) error {
+		for batch := range batchCount {
+			if counts := c.writeAtTargets(keyCount, others...); counts[outcomeAcknowledged] != keyCount*len(others) {
+				return fmt.Errorf("the outcomes of batch %d are %v", batch, counts)
+			}
+		}
+		return nil
+	})
+	c.checkWrites(others...)
+}
