@@ -25,12 +25,6 @@ const maxErrorBytes = 128 << 10
 // defaultRequestTimeout exceeds the time of a request of callWithTimeout at a node that is not paused.
 const defaultRequestTimeout = time.Minute
 
-// While it verifies, a node sends white space every keepAliveInterval. The client fails after verifyIdleTimeout without any.
-const (
-	keepAliveInterval = time.Second
-	verifyIdleTimeout = 15 * time.Second
-)
-
 // clearTextRefusal is the answer of net/http to a request without TLS at an address with it.
 const clearTextRefusal = "Client sent an HTTP request to an HTTPS server"
 
@@ -39,7 +33,7 @@ type Client struct {
 	// Address has the form host:port.
 	Address string
 	security.Credentials
-	// requestTimeout defaults to defaultRequestTimeout, and for Verify to verifyIdleTimeout.
+	// requestTimeout defaults to defaultRequestTimeout, and for Verify to IdleTimeout.
 	requestTimeout time.Duration
 }
 
@@ -80,15 +74,13 @@ func (c Client) SetScheme(ctx context.Context, name string) error {
 
 // Verify returns the digests of all replicas. Its duration depends on the amount of data, so it has an idle timeout.
 func (c Client) Verify(ctx context.Context) (verification Verification, err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	timeout := cmp.Or(c.requestTimeout, verifyIdleTimeout)
+	timeout := cmp.Or(c.requestTimeout, IdleTimeout)
 	timeoutErr := fmt.Errorf("%w: the node at %s sent no response within %v; it may be paused or unreachable, so use the address of another node",
 		ErrUnavailable, c.Address, timeout)
-	timer := time.AfterFunc(timeout, func() { cancel(timeoutErr) })
-	defer timer.Stop()
+	ctx, activity, cancel := WithIdleTimeout(ctx, timeout, timeoutErr)
+	defer cancel()
 	var response bytes.Buffer
-	err = c.Call(ctx, http.MethodPost, "/verify", nil, io.MultiWriter(&response, idleTimer{timer, timeout}))
+	err = c.Call(ctx, http.MethodPost, "/verify", nil, io.MultiWriter(&response, activity))
 	switch {
 	case err == nil:
 		err = json.Unmarshal(response.Bytes(), &verification)
@@ -98,17 +90,6 @@ func (c Client) Verify(ctx context.Context) (verification Verification, err erro
 		err = fmt.Errorf("%w: the response of the node at %s ended without a result: %w", ErrUnavailable, c.Address, err)
 	}
 	return verification, err
-}
-
-// idleTimer restarts at each write.
-type idleTimer struct {
-	timer   *time.Timer
-	timeout time.Duration
-}
-
-func (t idleTimer) Write(data []byte) (int, error) {
-	t.timer.Reset(t.timeout)
-	return len(data), nil
 }
 
 // ReloadFaults has the node read its fault file again.

@@ -33,7 +33,7 @@ const JobLifetime = 24 * time.Hour
 // DataTarget is what a transfer needs to know about a cluster.
 type DataTarget struct {
 	Name string `json:"name"`
-	// Time is on the protocol clock if IsClockRunning, and otherwise on the node's wall clock.
+	// Time is on the protocol clock if IsClockRunning. Otherwise it may be on the node's wall clock.
 	Time           time.Time `json:"time"`
 	IsClockRunning bool      `json:"is_clock_running"`
 	PartitionCount int       `json:"partition_count"`
@@ -138,17 +138,6 @@ func NewDataRoutes(server DataServer) []Route {
 		{Pattern: "POST /data/read", Handler: http.HandlerFunc(readRows)},
 		{Pattern: "POST /data/write", Handler: http.HandlerFunc(writeRows), MaxBodyBytes: maxRowWriteBytes},
 	}
-}
-
-// flushingWriter sends each write at once, so that the keep-alive markers of a row stream arrive.
-type flushingWriter struct{ response http.ResponseWriter }
-
-func (w flushingWriter) Write(data []byte) (int, error) {
-	size, err := w.response.Write(data)
-	if err == nil {
-		err = http.NewResponseController(w.response).Flush()
-	}
-	return size, err
 }
 
 // GetDataTarget describes the cluster. It needs no quorum.

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/pprof"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -120,18 +119,9 @@ func listBuiltInRoutes(node Node, metrics prometheus.Gatherer) []Route {
 func newVerifyHandler(node Node) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Content-Type", "application/json")
-		results := make(chan Verification, 1)
-		go func() { results <- node.Verify(request.Context()) }()
-		for {
-			select {
-			case verification := <-results:
-				writeResponse(writer, verification, nil)
-				return
-			case <-time.After(keepAliveInterval):
-				if _, err := fmt.Fprintln(flushingWriter{writer}); err != nil {
-					return
-				}
-			}
+		verification, err := RunWithKeepAlive(flushingWriter{writer}, func() Verification { return node.Verify(request.Context()) })
+		if err == nil {
+			writeResponse(writer, verification, nil)
 		}
 	}
 }

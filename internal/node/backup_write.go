@@ -30,8 +30,6 @@ const (
 	// The proposals of a chunk that fail are repeated after rowRetryDelay, for up to rowRetryTimeout.
 	rowRetryDelay   = 200 * time.Millisecond
 	rowRetryTimeout = 4 * time.Second
-	// keepAliveInterval is the period of the white space that precedes the result of a chunk.
-	keepAliveInterval = time.Second
 )
 
 type relayedChunk struct {
@@ -66,18 +64,11 @@ func (s *dataServer) answerChunk(ctx context.Context, write admin.RowWrite, chun
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results := make(chan admin.RowWriteResult, 1)
-	go func() { results <- s.runOperations(ctx, operations, write.Speed) }()
-	for {
-		select {
-		case result := <-results:
-			return json.NewEncoder(output).Encode(result)
-		case <-time.After(keepAliveInterval):
-			if _, err := fmt.Fprintln(output); err != nil {
-				return err
-			}
-		}
+	result, err := admin.RunWithKeepAlive(output, func() admin.RowWriteResult { return s.runOperations(ctx, operations, write.Speed) })
+	if err != nil {
+		return err
 	}
+	return json.NewEncoder(output).Encode(result)
 }
 
 // runOperations submits operations, and then again those that failed.

@@ -19,8 +19,8 @@ const (
 	// retryTimeout is how long one request is repeated after its first failure.
 	retryTimeout = time.Minute
 	retryDelay   = 250 * time.Millisecond
-	// idleTimeout ends an attempt at a node that sends nothing, such as a paused one.
-	idleTimeout = 15 * time.Second
+	// maxFailoverNotices bounds the notices of one transfer. Later failovers are silent.
+	maxFailoverNotices = 8
 )
 
 // Options are common to all transfers.
@@ -46,7 +46,7 @@ func connectCluster(ctx context.Context, options Options) (*cluster, error) {
 	if err := admin.ValidateSpeed(options.Speed); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, idleTimeout)
+	ctx, cancel := context.WithTimeout(ctx, admin.IdleTimeout)
 	defer cancel()
 	target, err := options.Client.GetDataTarget(ctx)
 	if err != nil {
@@ -72,7 +72,7 @@ func (c *cluster) waitForClock(ctx context.Context) error {
 	})
 }
 
-// attemptFunc makes a request. Each write to activity restarts its idleTimeout.
+// attemptFunc makes a request. Each write to activity restarts its idle timeout.
 type attemptFunc func(ctx context.Context, client admin.Client, activity io.Writer) error
 
 // localError marks a failure on this machine, which another attempt would not repair.
@@ -107,23 +107,10 @@ func (c *cluster) retryRequest(ctx context.Context, attempt attemptFunc) error {
 	}
 }
 
-// maxFailoverNotices bounds the notices of one transfer. Later failovers are silent.
-const maxFailoverNotices = 8
-
 func runAttempt(ctx context.Context, client admin.Client, attempt attemptFunc) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	timer := time.AfterFunc(idleTimeout, func() { cancel(fmt.Errorf("no response for %v", idleTimeout)) })
-	defer timer.Stop()
-	return attempt(ctx, client, idleTimer{timer})
-}
-
-// idleTimer restarts at each write.
-type idleTimer struct{ timer *time.Timer }
-
-func (t idleTimer) Write(data []byte) (int, error) {
-	t.timer.Reset(idleTimeout)
-	return len(data), nil
+	ctx, activity, cancel := admin.WithIdleTimeout(ctx, admin.IdleTimeout, fmt.Errorf("no response for %v", admin.IdleTimeout))
+	defer cancel()
+	return attempt(ctx, client, activity)
 }
 
 func (c *cluster) countKeys(ctx context.Context) (keyCount int64, err error) {

@@ -1,0 +1,64 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+)
+
+// A request whose duration depends on the amount of data has no deadline. While it runs, the node sends
+// keep-alive bytes, and the client gives up after IdleTimeout without any, as at a paused node.
+const (
+	IdleTimeout       = 15 * time.Second
+	keepAliveInterval = time.Second
+)
+
+// RunWithKeepAlive returns the result of compute, and meanwhile writes a line feed to output every
+// keepAliveInterval. If a write fails, it returns that error without waiting for compute.
+func RunWithKeepAlive[Result any](output io.Writer, compute func() Result) (result Result, err error) {
+	results := make(chan Result, 1)
+	go func() { results <- compute() }()
+	for err == nil {
+		select {
+		case result = <-results:
+			return result, nil
+		case <-time.After(keepAliveInterval):
+			_, err = fmt.Fprintln(output)
+		}
+	}
+	return result, err
+}
+
+// WithIdleTimeout returns a context that ends with cause after timeout without a write to activity.
+func WithIdleTimeout(parent context.Context, timeout time.Duration, cause error) (ctx context.Context, activity io.Writer, cancel func()) {
+	ctx, cancelWithCause := context.WithCancelCause(parent)
+	timer := time.AfterFunc(timeout, func() { cancelWithCause(cause) })
+	return ctx, idleTimer{timer, timeout}, func() {
+		timer.Stop()
+		cancelWithCause(nil)
+	}
+}
+
+// idleTimer restarts at each write.
+type idleTimer struct {
+	timer   *time.Timer
+	timeout time.Duration
+}
+
+func (t idleTimer) Write(data []byte) (int, error) {
+	t.timer.Reset(t.timeout)
+	return len(data), nil
+}
+
+// flushingWriter sends each write at once, so that keep-alive bytes arrive.
+type flushingWriter struct{ response http.ResponseWriter }
+
+func (w flushingWriter) Write(data []byte) (int, error) {
+	size, err := w.response.Write(data)
+	if err == nil {
+		err = http.NewResponseController(w.response).Flush()
+	}
+	return size, err
+}
