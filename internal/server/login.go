@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/config"
@@ -113,31 +112,4 @@ func (c *connection) authenticateUser(name string, password security.Password) (
 		return nil, fmt.Errorf("OVERLOADED %w", err)
 	}
 	return account, nil
-}
-
-// clientInput reads a connection's requests. Until the login it applies maxLoginBytes and LoginTimeout.
-type clientInput struct {
-	connection *connection
-	requests   *resp.RequestReader // the caller of Read
-	loginBytes int
-	// loginDeadline is zero after the login.
-	loginDeadline time.Time
-}
-
-func (i *clientInput) Read(buffer []byte) (int, error) {
-	c := i.connection
-	c.hasPartialRequest.Store(i.requests.HasBufferedInput())
-	if c.server.options.Users == nil || c.identity.account != nil {
-		i.loginBytes, i.loginDeadline = 0, time.Time{}
-		return c.socket.Read(c.pipeline.reader, buffer, time.Time{})
-	}
-	if i.loginBytes == maxLoginBytes {
-		return 0, errLoginSize
-	}
-	if i.loginDeadline.IsZero() {
-		i.loginDeadline = time.Now().Add(c.server.options.LoginTimeout)
-	}
-	size, err := c.socket.Read(c.pipeline.reader, buffer[:min(len(buffer), maxLoginBytes-i.loginBytes)], i.loginDeadline)
-	i.loginBytes += size
-	return size, err
 }

@@ -5,10 +5,8 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math"
 	"os"
 
-	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vurelia/onetrip/internal/admin"
@@ -25,25 +23,7 @@ const (
 	segmentSlots = slotmap.SlotCount / segmentCount
 	// maxConcurrentSegments hides the wide-area round trip that precedes each read.
 	maxConcurrentSegments = 16
-	compressionWindow     = 1 << 20
 )
-
-// part is a compressed row stream of one snapshot: a segment, or the share of one partition in it.
-type part struct {
-	rowstream.Header
-	KeyCount int64 `json:"key_count"`
-	// RefundCount is the number of keys that have refunds.
-	RefundCount int64 `json:"refund_count"`
-}
-
-func (p *part) countRow(row command.Row) {
-	if row.IsKey() {
-		p.KeyCount++
-	}
-	if row.HasRefunds() {
-		p.RefundCount++
-	}
-}
 
 // download reads every slot into parts, each as of one instant after the download began.
 type download struct {
@@ -123,37 +103,3 @@ func (d *download) receivePart(stream io.Reader, output *partWriter, received *p
 	}
 	return err
 }
-
-// partWriter compresses a row stream into a file.
-type partWriter struct {
-	file       *os.File
-	compressor *zstd.Encoder
-}
-
-func (w *partWriter) resetFile() (err error) {
-	if err = w.file.Truncate(0); err == nil {
-		w.compressor, err = zstd.NewWriter(io.NewOffsetWriter(w.file, 0),
-			zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(compressionWindow))
-	}
-	return err
-}
-
-func (w *partWriter) Write(data []byte) (int, error) {
-	size, err := w.compressor.Write(data)
-	if err != nil {
-		err = localError{err}
-	}
-	return size, err
-}
-
-// scanPart visits the rows of a part's file, as rowstream.Read does.
-func scanPart(file io.ReaderAt, visit func(command.Row) error) (rowstream.Header, error) {
-	decompressor, err := zstd.NewReader(readFromStart(file), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(compressionWindow))
-	if err != nil {
-		return rowstream.Header{}, err
-	}
-	defer decompressor.Close()
-	return rowstream.Read(decompressor, visit)
-}
-
-func readFromStart(file io.ReaderAt) io.Reader { return io.NewSectionReader(file, 0, math.MaxInt64) }
