@@ -16,6 +16,7 @@ import (
 	"github.com/vurelia/onetrip/internal/clusterfile"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/resp"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 // fakeCluster serves one map at several addresses, inside runSimulated. It is linearizable unless intercept says otherwise.
@@ -144,7 +145,7 @@ func (c *fakeCluster) answerRequest(member *fakeNode, arguments []string) (reply
 		return "+PONG\r\n", false
 	case arguments[0] == "CLUSTER":
 		return c.formatSlots(member.Site), false
-	case arguments[0] == "GET" && int(command.GetSlot([]byte(arguments[1])))*fakeNodesPerSite/slotCount != member.index:
+	case arguments[0] == "GET" && int(command.GetSlot([]byte(arguments[1])))*fakeNodesPerSite/slotmap.SlotCount != member.index:
 		c.misroutedCount++
 	}
 	if c.intercept != nil {
@@ -157,7 +158,7 @@ func (c *fakeCluster) formatSlots(site string) string {
 	reply := fmt.Sprintf("*%d\r\n", fakeNodesPerSite)
 	for index, member := range c.file.GetSiteNodes(site) {
 		host, port, _ := strings.Cut(member.ClientAddress, ":")
-		const size = slotCount / fakeNodesPerSite
+		const size = slotmap.SlotCount / fakeNodesPerSite
 		reply += fmt.Sprintf("*3\r\n:%d\r\n:%d\r\n*2\r\n%s:%s\r\n", index*size, (index+1)*size-1, resp.AppendBulk(nil, host), port)
 	}
 	return reply

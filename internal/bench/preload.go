@@ -9,11 +9,12 @@ import (
 
 	"github.com/vurelia/onetrip/internal/history"
 	"github.com/vurelia/onetrip/internal/resp"
+	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/workload"
 )
 
 // preloadChunkSize is how many keys are sorted by slot at once: 64 for each slot, and so for each MSET.
-const preloadChunkSize = 64 * slotCount
+const preloadChunkSize = 64 * slotmap.SlotCount
 
 // Preload stores the registers, or the share of options.Site, and returns their prefix for
 // Options.ReusedPrefix. Generators with the same seed have the same prefix.

@@ -16,17 +16,16 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/resp"
+	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/workload"
 )
-
-const slotCount = 16384
 
 // site is the clients of one site and the nodes that they use.
 type site struct {
 	index      knowledge.Site
 	name       string
 	nodes      []*node
-	slotOwners [slotCount]uint16 // indexes in nodes
+	slotOwners [slotmap.SlotCount]uint16 // indexes in nodes
 	statistics *siteStatistics
 	batch      []*pool // pools with unsent requests; used by the site's generator only
 }
@@ -47,7 +46,7 @@ func (s *site) addNodes(members []clusterfile.Node) {
 		s.nodes = append(s.nodes, &node{address: member.ClientAddress, dialSemaphore: make(chan struct{}, 1)})
 	}
 	for slot := range s.slotOwners {
-		s.slotOwners[slot] = uint16(slot * len(members) / slotCount)
+		s.slotOwners[slot] = uint16(slot * len(members) / slotmap.SlotCount)
 	}
 }
 
@@ -114,7 +113,7 @@ func (s *site) loadSlotOwners(connection *client) error {
 			if nodeIndex < 0 {
 				return fmt.Errorf("%s is not a client_address of site %s", address, s.name)
 			}
-			for slot := max(entry.Elements[0].Integer, 0); slot <= min(entry.Elements[1].Integer, slotCount-1); slot++ {
+			for slot := max(entry.Elements[0].Integer, 0); slot <= min(entry.Elements[1].Integer, slotmap.SlotCount-1); slot++ {
 				s.slotOwners[slot] = uint16(nodeIndex)
 			}
 		}

@@ -92,7 +92,7 @@ func parseDelEx(spec *Spec, arguments [][]byte) (instruction, error) {
 		return parsed, nil
 	}
 	if len(arguments) != 4 {
-		return parsed, newArityError(spec.Name)
+		return parsed, NewArityError(spec.Name)
 	}
 	var buffer [maxKeywordBytes]byte
 	switch string(lowerKeyword(&buffer, arguments[2])) {
@@ -198,7 +198,7 @@ func parseEcho(spec *Spec, arguments [][]byte) (instruction, error) {
 		writer.writeBulk(arguments[1])
 		return newLiteral(writer.buffer), nil
 	}
-	return instruction{}, newArityError(spec.Name)
+	return instruction{}, NewArityError(spec.Name)
 }
 
 // parseSelect parses SELECT inside a transaction.

@@ -118,7 +118,7 @@ func parseGetEx(spec *Spec, arguments [][]byte) (instruction, error) {
 func parsePairs(options option) parser {
 	return func(spec *Spec, arguments [][]byte) (instruction, error) {
 		if len(arguments)%2 == 0 {
-			return instruction{}, newArityError(spec.Name)
+			return instruction{}, NewArityError(spec.Name)
 		}
 		return instruction{opcode: opcodeSetMany, options: options, words: arguments[1:]}, nil
 	}

@@ -1,11 +1,15 @@
 package command
 
-import "strconv"
+import (
+	"strconv"
+
+	"github.com/vurelia/onetrip/internal/resp"
+)
 
 const (
-	replyOK        = "+OK\r\n"
-	replyNull      = "$-1\r\n"
-	replyNullArray = "*-1\r\n"
+	replyOK        = resp.OK
+	replyNull      = resp.Null
+	replyNullArray = resp.NullArray
 	replyZero      = ":0\r\n"
 	lineEnd        = "\r\n"
 )

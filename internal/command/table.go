@@ -170,12 +170,13 @@ func FindSpec(arguments [][]byte) (*Spec, error) {
 		return nil, newUnknownCommandError(arguments)
 	}
 	if count := len(arguments); count != spec.Arity && (spec.Arity > 0 || count < -spec.Arity) {
-		return nil, newArityError(spec.Name)
+		return nil, NewArityError(spec.Name)
 	}
 	return spec, nil
 }
 
-func newArityError(name string) error {
+// NewArityError returns the error of a command or subcommand that has a wrong number of arguments.
+func NewArityError(name string) error {
 	return fmt.Errorf("ERR wrong number of arguments for '%s' command", name)
 }
 

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/resp"
 	"github.com/vurelia/onetrip/internal/security"
 )
@@ -57,14 +58,10 @@ func newSubcommandHandler(name string, subcommands map[string]subcommand) handle
 				arguments[1], strings.ToUpper(name))
 		}
 		if count := len(arguments); count != found.arity && (found.arity > 0 || count < -found.arity) {
-			return nil, newArityError(name + "|" + subcommandName)
+			return nil, command.NewArityError(name + "|" + subcommandName)
 		}
 		return found.handle(c, arguments)
 	}
-}
-
-func newArityError(name string) error {
-	return fmt.Errorf("ERR wrong number of arguments for '%s' command", name)
 }
 
 func isKeyword(argument []byte, keyword string) bool {
@@ -85,7 +82,7 @@ func (c *connection) handlePing(arguments [][]byte) ([]byte, error) {
 	case 2:
 		return resp.AppendBulk(nil, arguments[1]), nil
 	default:
-		return nil, newArityError("ping")
+		return nil, command.NewArityError("ping")
 	}
 }
 

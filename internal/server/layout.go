@@ -39,11 +39,6 @@ func (s *Server) getShards() []shard {
 	return s.shards
 }
 
-// listShards describes the site of options.Self in a new cluster.
-func listShards(options *Options) []shard {
-	return Layout{Cluster: options.Cluster, Placement: options.Placement}.buildShards(options.Self)
-}
-
 // buildShards describes the site of self.
 func (l Layout) buildShards(self config.NodeID) []shard {
 	site := l.Cluster.GetSite(self)

@@ -78,7 +78,6 @@ type Server struct {
 	options        Options
 	compileOptions command.Options
 	startTime      time.Time
-	shards         []shard
 	replySizes     replySizeTable
 	// bufferedMebibytes sums the unsent replies of all connections, each rounded down.
 	bufferedMebibytes atomic.Int64
@@ -88,6 +87,7 @@ type Server struct {
 
 	mutex          sync.Mutex
 	isClosed       bool
+	shards         []shard
 	listeners      []net.Listener
 	connections    map[uint64]*connection
 	lastSession    uint64
@@ -112,7 +112,7 @@ func New(options Options) *Server {
 		options:        options,
 		compileOptions: command.Options{TokenRetention: options.Cluster.TokenRetention},
 		startTime:      time.Now(),
-		shards:         listShards(&options),
+		shards:         Layout{Cluster: options.Cluster, Placement: options.Placement}.buildShards(options.Self),
 		connections:    map[uint64]*connection{},
 	}
 	s.handshakeContext, s.cancelHandshakes = context.WithCancel(context.Background())

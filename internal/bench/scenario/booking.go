@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vurelia/onetrip/examples/booking"
+	"github.com/vurelia/onetrip/internal/command"
 )
 
 const (
@@ -60,8 +61,8 @@ func RunBooking(ctx context.Context, options BookingOptions) (*Report, error) {
 	if options.Duration <= 0 || options.SessionsPerSecond <= 0 || options.HoldDuration <= 0 || options.SessionsPerShow <= 0 {
 		return nil, errors.New("duration, rate, hold-duration and sessions-per-show must be positive")
 	}
-	if options.getQuota() < holdSeatCount || options.SeatCount > maxReadKeyCount {
-		return nil, fmt.Errorf("seats is %d, expected %d to %d", options.SeatCount, 4*holdSeatCount, maxReadKeyCount)
+	if options.getQuota() < holdSeatCount || options.SeatCount > command.MaxReadKeys {
+		return nil, fmt.Errorf("seats is %d, expected %d to %d", options.SeatCount, 4*holdSeatCount, command.MaxReadKeys)
 	}
 	clients, err := connectSites(ctx, options.Cluster, options.PoolSize)
 	if err != nil {

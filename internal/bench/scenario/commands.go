@@ -11,14 +11,8 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
-)
 
-// The sizes of the large inputs, which are the limits of a command.
-const (
-	maxKeyBytes      = 4 << 10
-	maxValueBytes    = 1 << 20
-	maxWriteKeyCount = 1024
-	maxReadKeyCount  = 16384
+	"github.com/vurelia/onetrip/internal/command"
 )
 
 // commandCases lists pipelines of commands, separated by ";". What precedes "=>" is not timed. The
@@ -113,10 +107,10 @@ func (i commandInput) runPipeline(ctx context.Context, client *redis.Client, tex
 		}
 	}
 	start := time.Now()
-	commands, _ := pipeline.Exec(ctx) // Each command has its own error.
+	results, _ := pipeline.Exec(ctx) // Each command has its own error.
 	duration := time.Since(start)
-	for _, command := range commands {
-		if err := command.Err(); err != nil && !errors.Is(err, redis.Nil) {
+	for _, result := range results {
+		if err := result.Err(); err != nil && !errors.Is(err, redis.Nil) {
 			return duration, err
 		}
 	}
@@ -126,19 +120,19 @@ func (i commandInput) runPipeline(ctx context.Context, client *redis.Client, tex
 func (i commandInput) expandWord(word string) []any {
 	switch word {
 	case "$KEY", "$OTHER", "$TOKEN":
-		return []any{i.tag + word + strings.Repeat("k", i.selectSize(0, maxKeyBytes-len(i.tag+word)))}
+		return []any{i.tag + word + strings.Repeat("k", i.selectSize(0, command.MaxKeyBytes-len(i.tag+word)))}
 	case "$VALUE":
-		return []any{strings.Repeat("v", i.selectSize(32, maxValueBytes))}
+		return []any{strings.Repeat("v", i.selectSize(32, command.MaxValueBytes))}
 	case "$COUNT":
-		return []any{i.selectSize(2, maxWriteKeyCount)}
+		return []any{i.selectSize(2, command.MaxWriteKeys)}
 	case "$KEYS":
-		return i.listKeys(maxWriteKeyCount)
+		return i.listKeys(command.MaxWriteKeys)
 	case "$READKEYS":
-		return i.listKeys(maxReadKeyCount)
+		return i.listKeys(command.MaxReadKeys)
 	case "$SEATS":
 		return i.listKeys(5000)
 	case "$PAIRS":
-		return i.listKeys(maxWriteKeyCount, strings.Repeat("v", 32))
+		return i.listKeys(command.MaxWriteKeys, strings.Repeat("v", 32))
 	default:
 		return []any{word}
 	}

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/vurelia/onetrip/internal/command"
 )
 
 const (
@@ -155,7 +157,7 @@ func (r *expiryRun) checkCounters(ctx context.Context) error {
 	pipeline := r.clients[0].Pipeline()
 	var reads []*redis.StringCmd
 	for counter := range r.CounterCount {
-		if reads = append(reads, pipeline.Get(ctx, r.formatCounterKey(counter))); pipeline.Len() == maxWriteKeyCount || counter == r.CounterCount-1 {
+		if reads = append(reads, pipeline.Get(ctx, r.formatCounterKey(counter))); pipeline.Len() == command.MaxWriteKeys || counter == r.CounterCount-1 {
 			if _, err := pipeline.Exec(ctx); err != nil {
 				return fmt.Errorf("read the counters: %w", err)
 			}
