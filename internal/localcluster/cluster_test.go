@@ -39,7 +39,7 @@ func TestStartWritesClusterFileAndStopEndsNodes(t *testing.T) {
 	if slices.ContainsFunc(file.Nodes, isListening) {
 		t.Error("a node is listening after Stop")
 	}
-	requireError(t, localcluster.ApplyFault(t.Context(), options.DataDirectory, "heal", nil), "no local cluster is running")
+	testutil.RequireError(t, localcluster.ApplyFault(t.Context(), options.DataDirectory, "heal", nil), "no local cluster is running")
 }
 
 func TestStartDefaultsToRing7(t *testing.T) {
@@ -94,7 +94,7 @@ func TestStartRejectsInvalidOptions(t *testing.T) {
 	} {
 		options := original
 		modify(&options)
-		requireError(t, startAndStop(t.Context(), options), expected)
+		testutil.RequireError(t, startAndStop(t.Context(), options), expected)
 	}
 	testutil.RequireNoError(t, startAndStop(t.Context(), localcluster.Options{DataDirectory: original.DataDirectory, Executable: original.Executable}))
 }
@@ -104,7 +104,7 @@ func TestStartReportsPortInUse(t *testing.T) {
 	address := fmt.Sprint("127.0.0.1:", options.BasePort+7)
 	listener, err := net.Listen("tcp", address)
 	testutil.RequireNoError(t, err)
-	requireError(t, startAndStop(t.Context(), options), address+": bind: address already in use")
+	testutil.RequireError(t, startAndStop(t.Context(), options), address+": bind: address already in use")
 	testutil.RequireNoError(t, listener.Close())
 	if hasFile(options.DataDirectory, "local.json") {
 		t.Error("the failed start saved its settings")
@@ -115,8 +115,8 @@ func TestStartQuotesLogOfFailedNode(t *testing.T) {
 	options := newOptions(t)
 	createFile(t, options.DataDirectory, crashMarker+"site2-1")
 	err := startAndStop(t.Context(), options)
-	requireError(t, err, "node site2-1 exited during start-up (exit status 3)")
-	requireError(t, err, "simulated start-up failure")
+	testutil.RequireError(t, err, "node site2-1 exited during start-up (exit status 3)")
+	testutil.RequireError(t, err, "simulated start-up failure")
 	file, err := clusterfile.Load(filepath.Join(options.DataDirectory, "cluster.json"))
 	testutil.RequireNoError(t, err)
 	if slices.ContainsFunc(file.Nodes, isListening) {
@@ -128,7 +128,7 @@ func TestSecondSupervisorIsRefused(t *testing.T) {
 	options := newOptions(t)
 	cluster := clustertest.Start(t, options)
 	cluster.ApplyFault("cut", "site0", "site1")
-	requireError(t, startAndStop(t.Context(), options), "in use by another 'onetrip local'")
+	testutil.RequireError(t, startAndStop(t.Context(), options), "in use by another 'onetrip local'")
 	cluster.ApplyFault("cut", "site0", "site2")
 	if cuts := getStatus(t, cluster.GetFile().Nodes[0]).Links.Cuts; len(cuts) != 2 {
 		t.Errorf("cuts %v, expected both", cuts)
@@ -171,8 +171,8 @@ func TestResumeAfterSupervisorIsKilled(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, localcluster.ApplyFault(t.Context(), options.DataDirectory, "pause", []string{"site1"}))
 	testutil.RequireNoError(t, supervisor.Process.Kill())
-	requireError(t, supervisor.Wait(), "killed")
-	requireError(t, localcluster.ApplyFault(t.Context(), options.DataDirectory, "heal", nil), "no local cluster is running")
+	testutil.RequireError(t, supervisor.Wait(), "killed")
+	testutil.RequireError(t, localcluster.ApplyFault(t.Context(), options.DataDirectory, "heal", nil), "no local cluster is running")
 	testutil.RequireNoError(t, os.Remove(filepath.Join(options.DataDirectory, initRecord)))
 
 	// This start needs the lock and the ports, which the old nodes hold until they exit.

@@ -41,7 +41,7 @@ func TestKillWipeAndStart(t *testing.T) {
 			t.Errorf("node %s: presence of data is %t, expected %t", node.Name, !expected, expected)
 		}
 	}
-	requireError(t, localcluster.ApplyFault(t.Context(), cluster.GetDataDirectory(), "pause", []string{"site1"}), "none of the targets is running")
+	testutil.RequireError(t, localcluster.ApplyFault(t.Context(), cluster.GetDataDirectory(), "pause", []string{"site1"}), "none of the targets is running")
 	cluster.ApplyFault("start", "site0", "site1", "site2")
 	for index, node := range nodes {
 		if processID := getStatus(t, node).ProcessID; (processID == originalProcessID) != (index == 0) {
@@ -54,7 +54,7 @@ func TestStartActionReportsFailedNode(t *testing.T) {
 	cluster := clustertest.Start(t, newOptions(t))
 	cluster.ApplyFault("kill", "site0/0")
 	createFile(t, cluster.GetDataDirectory(), crashMarker+"site0-0")
-	requireError(t, localcluster.ApplyFault(t.Context(), cluster.GetDataDirectory(), "start", []string{"site0"}), "simulated start-up failure")
+	testutil.RequireError(t, localcluster.ApplyFault(t.Context(), cluster.GetDataDirectory(), "start", []string{"site0"}), "simulated start-up failure")
 }
 
 func TestPauseStopsEveryThread(t *testing.T) {
@@ -131,7 +131,7 @@ func TestInvalidFaultsChangeNothing(t *testing.T) {
 		"skew-clock 1e30 site0":       "clock skew in ms is",
 	} {
 		fields := strings.Fields(command)
-		requireError(t, localcluster.ApplyFault(t.Context(), options.DataDirectory, fields[0], fields[1:]), expected)
+		testutil.RequireError(t, localcluster.ApplyFault(t.Context(), options.DataDirectory, fields[0], fields[1:]), expected)
 	}
 	cluster.ApplyFault("heal")
 	requireLinkState(t, cluster, linkfault.NewState(options.Topology.RoundTrips))
@@ -145,7 +145,7 @@ func TestStaleControlFileDoesNotReachAnotherCluster(t *testing.T) {
 	staleDirectory := t.TempDir()
 	testutil.RequireNoError(t, os.WriteFile(filepath.Join(staleDirectory, "control.json"), content, 0o600))
 	cluster.Restart()
-	requireError(t, localcluster.ApplyFault(t.Context(), staleDirectory, "kill", []string{"site0"}), "no local cluster is running")
+	testutil.RequireError(t, localcluster.ApplyFault(t.Context(), staleDirectory, "kill", []string{"site0"}), "no local cluster is running")
 	if !isListening(cluster.GetFile().Nodes[0]) {
 		t.Error("a request with a stale token killed a node")
 	}

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -28,13 +27,6 @@ func newOptions(t *testing.T) localcluster.Options {
 		Topology:      clustertest.NewTopology(3, 10*time.Millisecond),
 		NodesPerSite:  2,
 		BasePort:      clustertest.ReservePorts(t, localcluster.GetPortCount(6)),
-	}
-}
-
-func requireError(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Fatalf("error %v, expected %q", err, expected)
 	}
 }
 

@@ -172,6 +172,7 @@ func (c *testClient) expectClosed() {
 	}
 }
 
+// waitUntil has a longer timeout than testutil.WaitUntil, since the race detector slows the tests with large replies.
 func waitUntil(t testing.TB, description string, isSatisfied func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(testTimeout); !isSatisfied(); time.Sleep(time.Millisecond) {

@@ -29,10 +29,10 @@ func TestCompactionIsDeferredUntilLevel0IsDeepOrRowsAreEvicted(t *testing.T) {
 		t.Fatalf("level 0 has %d sublevels, expected %d", count, maxDeferredSublevels-1)
 	}
 	flushVersions(1)
-	waitUntil(func() bool { return countSublevels(s) == 0 })
+	testutil.WaitUntil(t, "level 0 is empty", func() bool { return countSublevels(s) == 0 })
 	s.Apply([]Write{{Key: "oversized", Value: make([]byte, 1<<20)}}, nil)
 	flushVersions(2 * eagerSublevels)
-	waitUntil(func() bool { return countSublevels(s) < eagerSublevels })
+	testutil.WaitUntil(t, "level 0 is below eagerSublevels", func() bool { return countSublevels(s) < eagerSublevels })
 	if !hasVersion(readers["Scan"](s)[:rowCount], 2*eagerSublevels-1) {
 		t.Fatal("the rows do not have the last version")
 	}

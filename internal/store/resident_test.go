@@ -28,12 +28,6 @@ func newTestCache(t *testing.T, sizeBytes int64) *Cache {
 	return cache
 }
 
-func waitUntil(condition func() bool) {
-	for !condition() {
-		time.Sleep(time.Millisecond)
-	}
-}
-
 // countKnownRows requires every answer of GetResident to equal that of Pebble.
 func countKnownRows(t *testing.T, s Store) (knownCount int) {
 	t.Helper()
@@ -66,7 +60,7 @@ func TestOpenLoadsEveryRowThatFits(t *testing.T) {
 	disk := buildLargeStore(t)
 	for sizeBytes, expectsResident := range map[int64]bool{64 << 20: true, 8 << 20: false} {
 		s := openCachedStore(t, disk.Clone(100), testDirectory, newTestCache(t, sizeBytes))
-		waitUntil(func() bool { return s.IsResident() == expectsResident })
+		testutil.WaitUntil(t, "the warm-up ends", func() bool { return s.IsResident() == expectsResident })
 		if knownCount := countKnownRows(t, s); knownCount == 0 || knownCount == rowCount != expectsResident {
 			t.Fatalf("%d rows are known with a cache of %d bytes", knownCount, sizeBytes)
 		}
@@ -114,7 +108,7 @@ func TestInstallReplacesTheResidentRows(t *testing.T) {
 	testutil.RequireNoError(t, loader.Finish(nil))
 	testutil.RequireNoError(t, loader.Install())
 	countKnownRows(t, s)
-	waitUntil(s.IsResident)
+	testutil.WaitUntil(t, "the store is resident", s.IsResident)
 	if knownCount := countKnownRows(t, s); knownCount != rowCount {
 		t.Fatalf("%d rows are known, expected %d", knownCount, rowCount)
 	}
@@ -139,13 +133,13 @@ func TestGetManyCachesRowsButNeverStaleOnes(t *testing.T) {
 func TestStoresDivideTheCache(t *testing.T) {
 	disk, cache := buildLargeStore(t), newTestCache(t, 24<<20)
 	first := openCachedStore(t, disk, testDirectory, cache)
-	waitUntil(first.IsResident)
+	testutil.WaitUntil(t, "the first store is resident", first.IsResident)
 	var opening sync.WaitGroup
 	for _, directory := range []string{"/node/second", "/node/third"} {
 		opening.Go(func() { openCachedStore(t, disk, directory, cache) })
 	}
 	opening.Wait()
-	waitUntil(func() bool { return countKnownRows(t, first) < rowCount/2 })
+	testutil.WaitUntil(t, "the first store has evicted half of its rows", func() bool { return countKnownRows(t, first) < rowCount/2 })
 	if first.IsResident() {
 		t.Fatal("the store is resident after an eviction")
 	}

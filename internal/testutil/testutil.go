@@ -2,6 +2,7 @@
 package testutil
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -21,6 +22,14 @@ func RequireNoError(t FailureReporter, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+// RequireError ends the test unless the text of err contains expected.
+func RequireError(t testing.TB, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("the error is %v, expected %q", err, expected)
 	}
 }
 

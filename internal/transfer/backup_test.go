@@ -135,7 +135,7 @@ func TestBackupUnderLoadSurvivesItsNodeAndRestoresIntoAnotherSize(t *testing.T) 
 	target.expectReply("7", "ONCE", "order-1", "INCRBY", "orders", 7)
 	target.expectReply("7", "GET", "orders")
 	_, err = RestoreBackup(t.Context(), target.getOptions(1), directory)
-	requireError(t, err, fmt.Sprintf("it has %d keys", 20000+2*len(balances)+1))
+	testutil.RequireError(t, err, fmt.Sprintf("it has %d keys", 20000+2*len(balances)+1))
 }
 
 func TestHoldsThatExpiredAfterTheBackupAreRefundedOnce(t *testing.T) {
@@ -183,7 +183,7 @@ func TestHoldsThatExpiredAfterTheBackupAreRefundedOnce(t *testing.T) {
 		t.Fatalf("the stock is %d, %v; expected the refunds of only the holds that were read", stock, err)
 	}
 	_, err = CreateBackup(t.Context(), target.getOptions(0), t.TempDir())
-	requireError(t, err, "a restore into this cluster has not finished")
+	testutil.RequireError(t, err, "a restore into this cluster has not finished")
 
 	requireContains(t, target.runExecutable(0, "restore", "--input", directory), "resuming the restore", fmt.Sprintf("(%d keys", manifest.KeyCount))
 	target.expectReply("3", "DBSIZE")
@@ -229,12 +229,12 @@ func TestRestoreRefusesDamageAndKeepsWritesOfClients(t *testing.T) {
 			testutil.RequireNoError(t, os.WriteFile(path, damage.change(content), 0o600))
 		}
 		_, err = RestoreBackup(t.Context(), c.interceptResponses("/data/write", func(*http.Response) { t.Error("a damaged backup caused a write") }), directory)
-		requireError(t, err, damage.expected)
+		testutil.RequireError(t, err, damage.expected)
 	}
 
 	writeKey := sync.OnceFunc(func() { c.runCommands([]any{"SET", "key7", "newer"}) })
 	_, err := RestoreBackup(t.Context(), c.interceptResponses("/data/write", func(*http.Response) { writeKey() }), intact)
-	requireError(t, err, "clients wrote 1 of the backup's keys")
+	testutil.RequireError(t, err, "clients wrote 1 of the backup's keys")
 	c.expectReply("newer", "GET", "key7")
 	c.expectReply("500", "DBSIZE")
 }

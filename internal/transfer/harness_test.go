@@ -38,13 +38,6 @@ func startCluster(t *testing.T, nodesPerSite int) *testCluster {
 	return &testCluster{clustertest.Start(t, localcluster.Options{NodesPerSite: nodesPerSite}), t}
 }
 
-func requireError(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Fatalf("the error is %v, expected %q", err, expected)
-	}
-}
-
 func waitUntil(t *testing.T, check func() error) {
 	t.Helper()
 	deadline := time.Now().Add(waitTimeout)
@@ -154,7 +147,7 @@ func (c *testCluster) interruptTransfer(shouldInterrupt func() bool, run func(co
 			response.StatusCode = http.StatusBadGateway
 		}
 	}))
-	if requireError(c.t, err, "run the same command again"); !errors.Is(err, context.Canceled) {
+	if testutil.RequireError(c.t, err, "run the same command again"); !errors.Is(err, context.Canceled) {
 		c.t.Fatal(err)
 	}
 }
