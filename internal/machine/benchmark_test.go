@@ -32,7 +32,7 @@ func BenchmarkSnapshotTransfer(b *testing.B) {
 	for b.Loop() {
 		reader, writer := io.Pipe()
 		go func() {
-			_, err := snapshot.WriteTo(writer)
+			err := writeSnapshot(snapshot, writer)
 			writer.CloseWithError(err)
 		}()
 		staged, err := target.ReceiveSnapshot(reader)

@@ -53,10 +53,10 @@ func (s *changingSource) takeSnapshotWithChanges(t *testing.T) *Snapshot {
 	return snapshot
 }
 
-func computeDigest(m *Machine) uint64 {
+func computeMachineDigest(m *Machine) uint64 {
 	snapshot := takeSnapshot(m)
 	defer snapshot.Close()
-	return snapshot.ComputeDigest()
+	return computeDigest(snapshot)
 }
 
 // The changes exceed the receiver's runs several times, and hit rows both before and after the stream's cursor.
@@ -65,7 +65,7 @@ func TestStreamEndsAtTheSendersLastCheckpoint(t *testing.T) {
 		source := newChangingSource(t, limits)
 		source.changeRows(4000, 1500)
 		var stream bytes.Buffer
-		_, err := source.takeSnapshotWithChanges(t).WriteThrottled(&stream, func(int) {
+		err := source.takeSnapshotWithChanges(t).WriteThrottled(&stream, func(int) {
 			source.changeRows(200, 1500)
 			source.changeRows(200, 1500)
 		})
@@ -84,7 +84,7 @@ func TestStreamEndsAtTheSendersLastCheckpoint(t *testing.T) {
 			}
 		}
 		for _, m := range []*Machine{target, recovered} {
-			if actual, expected := computeDigest(m), computeDigest(source.Machine); actual != expected {
+			if actual, expected := computeMachineDigest(m), computeMachineDigest(source.Machine); actual != expected {
 				t.Errorf("the digest is %x, expected %x", actual, expected)
 			}
 			testutil.RequireNoError(t, m.Close())
@@ -98,8 +98,8 @@ func TestStalledTransferFailsInsteadOfBlockingTheWriter(t *testing.T) {
 	for range 3 * maxQueuedChangeBytes >> 23 { // about 3 MiB each
 		source.changeRows(64, 64<<10)
 	}
-	if _, err := snapshot.WriteTo(io.Discard); !errors.Is(err, errTransferTooSlow) || len(source.changeQueues) > 0 {
-		t.Fatalf("WriteTo returned %v with %d queues, expected errTransferTooSlow and none", err, len(source.changeQueues))
+	if err := writeSnapshot(snapshot, io.Discard); !errors.Is(err, errTransferTooSlow) || len(source.changeQueues) > 0 {
+		t.Fatalf("writeSnapshot returned %v with %d queues, expected errTransferTooSlow and none", err, len(source.changeQueues))
 	}
 }
 
@@ -111,7 +111,7 @@ func TestInstallFailsTheSendersTransfers(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	_, err = source.Install(staged)
 	testutil.RequireNoError(t, err)
-	if _, err := snapshot.WriteTo(io.Discard); !errors.Is(err, errRowsReplaced) {
-		t.Fatalf("WriteTo returned %v, expected errRowsReplaced", err)
+	if err := writeSnapshot(snapshot, io.Discard); !errors.Is(err, errRowsReplaced) {
+		t.Fatalf("writeSnapshot returned %v, expected errRowsReplaced", err)
 	}
 }

@@ -20,8 +20,8 @@ func (s *Staged) GetCheckpoint() Checkpoint { return s.header.Checkpoint }
 // Discard deletes the snapshot. It does nothing after Install succeeded.
 func (s *Staged) Discard() { s.loader.Discard() }
 
-// ReceiveSnapshot reads what Snapshot.WriteTo wrote, and no byte more, and syncs it to disk beside
-// the current rows. Any goroutine may call it.
+// ReceiveSnapshot reads what Snapshot.WriteThrottled wrote, and no byte more, and syncs it to disk
+// beside the current rows. Any goroutine may call it.
 func (m *Machine) ReceiveSnapshot(input io.Reader) (*Staged, error) {
 	reader := frameReader{input: input}
 	received, err := reader.readHeader(m.options)

@@ -24,6 +24,15 @@ func compileLine(t testing.TB, line string) command.Operation {
 	return operation
 }
 
+func computeDigest(snapshot *Snapshot) uint64 {
+	digest, _ := snapshot.ComputeRangeDigest(nil, func(int) bool { return true })
+	return digest
+}
+
+func writeSnapshot(snapshot *Snapshot, output io.Writer) error {
+	return snapshot.WriteThrottled(output, func(int) {})
+}
+
 // driver executes commands at positions that are 1 ms apart.
 type driver struct {
 	*Machine

@@ -143,9 +143,9 @@ func (h history) exportState(t rapid.TB, index int) ([]byte, uint64) {
 	testutil.RequireNoError(t, m.Close())
 	defer snapshot.Close()
 	var stream bytes.Buffer
-	_, err := snapshot.WriteTo(&stream)
+	err := writeSnapshot(snapshot, &stream)
 	testutil.RequireNoError(t, err)
-	return stream.Bytes(), snapshot.ComputeDigest()
+	return stream.Bytes(), computeDigest(snapshot)
 }
 
 // checkRecovery opens disk, and requires an exact checkpoint at or above durableIndex.
@@ -253,7 +253,7 @@ func (r *replica) checkSnapshots(t *rapid.T, getExpectedError func(index int) er
 		}
 		if result.err == nil {
 			r.history.checkRows(t, "requested snapshot", result.snapshot.Scan, result.snapshot.GetKeyCount(), index)
-			if _, expected := r.history.exportState(t, index); result.snapshot.ComputeDigest() != expected {
+			if _, expected := r.history.exportState(t, index); computeDigest(result.snapshot) != expected {
 				t.Fatalf("digest at %d differs from that of a sequential replica", index)
 			}
 			result.snapshot.Close()
@@ -404,7 +404,7 @@ func TestFault01PowerLossAtEveryStepOfCheckpointAndInstall(t *testing.T) {
 		}
 		m.Checkpoint(getPosition(len(h)), nil)
 		snapshot := takeSnapshot(m)
-		if snapshot.ComputeDigest() != expectedDigest {
+		if computeDigest(snapshot) != expectedDigest {
 			t.Fatal("the digest after recovery and replay differs from that of a replica that never crashed")
 		}
 		snapshot.Close()

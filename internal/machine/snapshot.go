@@ -136,15 +136,9 @@ func (s *Snapshot) Scan(from, to []byte, visit func(storageKey, value []byte) bo
 	visitNewer(to)
 }
 
-// ComputeDigest returns a hash of the key count and the rows, but not of the position or metadata.
-// It detects accidental divergence and is not cryptographic.
-func (s *Snapshot) ComputeDigest() uint64 {
-	digest, _ := s.ComputeRangeDigest(nil, func(int) bool { return true })
-	return digest
-}
-
-// ComputeRangeDigest is ComputeDigest for the rows that start at the storage key from. It ends before
-// the first row whose size includeRow refuses, and returns that row's key, or nil after the last row.
+// ComputeRangeDigest returns a hash of the key count and of the rows that start at the storage key from, but not
+// of the position or metadata. It detects accidental divergence and is not cryptographic. It ends before the first
+// row whose size includeRow refuses, and returns that row's key, or nil after the last row.
 func (s *Snapshot) ComputeRangeDigest(from []byte, includeRow func(size int) bool) (sum uint64, nextKey []byte) {
 	digest := xxhash.New()
 	buffer := binary.AppendVarint(nil, s.header.keyCount)

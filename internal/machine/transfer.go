@@ -43,17 +43,14 @@ func appendRow(buffer, key, value []byte) []byte {
 
 // frameWriter writes frames until its first error.
 type frameWriter struct {
-	output    io.Writer
-	checksum  uint32
-	byteCount int64
-	err       error
+	output   io.Writer
+	checksum uint32
+	err      error
 }
 
 func (w *frameWriter) writeBytes(data []byte) {
 	if w.err == nil {
-		var size int
-		size, w.err = w.output.Write(data)
-		w.byteCount += int64(size)
+		_, w.err = w.output.Write(data)
 	}
 }
 
@@ -81,14 +78,9 @@ func (w *frameWriter) writeChanges(queue *changeQueue) {
 	}
 }
 
-// WriteTo writes the snapshot in the format that ReceiveSnapshot reads.
-func (s *Snapshot) WriteTo(output io.Writer) (int64, error) {
-	return s.WriteThrottled(output, func(int) {})
-}
-
-// WriteThrottled is like WriteTo, and calls throttle with the size of each frame of rows. Changes are
-// not throttled, because the transfer must keep up with them.
-func (s *Snapshot) WriteThrottled(output io.Writer, throttle func(byteCount int)) (int64, error) {
+// WriteThrottled writes the snapshot in the format that ReceiveSnapshot reads, and calls throttle with the size
+// of each frame of rows. Changes are not throttled, because the transfer must keep up with them.
+func (s *Snapshot) WriteThrottled(output io.Writer, throttle func(byteCount int)) error {
 	writer := frameWriter{output: output}
 	writer.writeBytes(append([]byte(streamMagic), streamVersion))
 	frame := writer.writeFrame(append(make([]byte, frameHeaderSize), s.header.encodeFields()...))
@@ -108,7 +100,7 @@ func (s *Snapshot) WriteThrottled(output io.Writer, throttle func(byteCount int)
 	}
 	writer.writeChanges(s.changes)
 	writer.writeFrame(frame)
-	return writer.byteCount, writer.err
+	return writer.err
 }
 
 type frameReader struct {

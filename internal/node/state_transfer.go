@@ -51,9 +51,8 @@ func (n *node) sendSnapshot(ctx context.Context, id placement.PartitionID, outpu
 	}
 	defer snapshot.Close()
 	resumeTime := time.Now()
-	_, err = snapshot.WriteThrottled(output, func(byteCount int) {
+	return snapshot.WriteThrottled(output, func(byteCount int) {
 		time.Sleep(time.Until(resumeTime))
 		resumeTime = resumeTime.Add(time.Duration(byteCount) * time.Second / snapshotBytesPerSecond)
 	})
-	return err
 }
