@@ -79,7 +79,7 @@ func (m *Monitor) Run(ctx context.Context) {
 	for {
 		m.mutex.Lock()
 		duePeers := m.estimator.runTick(m.readClocks(), m.transport.IsQuiet)
-		m.publishLag()
+		m.publishLagLocked()
 		m.mutex.Unlock()
 		for _, peer := range duePeers {
 			m.sendProbe(peer)
@@ -118,8 +118,7 @@ func (m *Monitor) GetMaxLag() (maxLag time.Duration, isRunning bool) {
 	return time.Duration(m.maxLag.Load()), isRunning
 }
 
-// publishLag needs the mutex.
-func (m *Monitor) publishLag() {
+func (m *Monitor) publishLagLocked() {
 	m.maxLag.Store(int64(m.estimator.clock.record.maxLag))
 	m.isRunning.Store(m.estimator.clock.isSynchronized)
 }
@@ -177,7 +176,7 @@ func (m *Monitor) handleProbe(from config.NodeID, payload []byte) {
 	m.mutex.Lock()
 	if m.estimator.hasPeer(from) {
 		m.estimator.observeProbe(from, &received, m.readClocks())
-		m.publishLag()
+		m.publishLagLocked()
 	}
 	m.mutex.Unlock()
 	if received.needsReply {

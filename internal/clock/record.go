@@ -59,7 +59,7 @@ func (m *Monitor) LoadRecord(path string, logger *slog.Logger) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.estimator.clock.record, m.recordPath, m.isAwaitingSave = stored, path, true
-	m.publishLag()
+	m.publishLagLocked()
 	return err
 }
 

@@ -37,7 +37,8 @@ type scheduler struct {
 	isSleeping bool          // the polling worker waits, and has not been interrupted
 	wakeTime   time.Duration // of the sleeping worker
 	pollTime   time.Duration
-	// sleepSinceInput sums the polls since the last that found a ready socket. While input is frequent, sockets cause no wake-up.
+	// sleepSinceInput is the time spent in polls since the last one that found a ready socket. While input is
+	// frequent, sockets cause no wake-up.
 	sleepSinceInput time.Duration
 	isInputFrequent bool
 

@@ -47,17 +47,17 @@ func (r *roster) getNodesPerSite() (count int) {
 // addNode adds the last node of site, on the lowest ports that no node has.
 func (r *roster) addNode(site knowledge.Site) {
 	isUsed := make([]bool, len(r.Nodes)+1)
-	position := 0
+	insertionIndex := 0
 	for index, node := range r.Nodes {
 		if node.PortIndex < len(isUsed) {
 			isUsed[node.PortIndex] = true
 		}
 		if node.Site <= site {
-			position = index + 1
+			insertionIndex = index + 1
 		}
 	}
 	siteName := r.Sites[site]
-	r.Nodes = slices.Insert(r.Nodes, position, rosterNode{fmt.Sprintf("%s-%d", siteName, r.CreatedCounts[siteName]), site, slices.Index(isUsed, false)})
+	r.Nodes = slices.Insert(r.Nodes, insertionIndex, rosterNode{fmt.Sprintf("%s-%d", siteName, r.CreatedCounts[siteName]), site, slices.Index(isUsed, false)})
 	r.CreatedCounts[siteName]++
 }
 

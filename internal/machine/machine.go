@@ -146,7 +146,7 @@ func (m *Machine) HasImported(slots slotmap.Run) bool {
 	return command.HasImported(m.beginCommand(), slots)
 }
 
-// Prefetch starts to load the rows that payload will read. It affects only latency.
+// Prefetch starts to read from disk the rows that payload will need. It affects only latency.
 func (m *Machine) Prefetch(payload []byte) {
 	if !m.store.IsResident() {
 		command.VisitStorageKeys(payload, m.prefetchKey)

@@ -13,7 +13,7 @@ import (
 // maxRetainedBufferSize bounds the capacity of residentValues between commands.
 const maxRetainedBufferSize = 1 << 20
 
-// rowOverhead approximates the bytes of a row and of its entries in the map and the eviction queue.
+// rowOverhead approximates the bytes of a row and of its entries in the index and the eviction queue.
 const rowOverhead = 144
 
 // maxSingleMisses is the number of rows that a read gets from the store one at a time. It then gets
@@ -62,7 +62,7 @@ type change struct {
 type overlay struct {
 	store      store.Store
 	prefetcher *prefetcher
-	rows       hashindex.Index[row]
+	rows       hashindex.Index[row] // needs no seed of its own, since hashKey has one
 	seed       maphash.Seed
 	journal    []change
 	position   order.Position // of the executing proposal

@@ -130,7 +130,8 @@ func (c *comparator) sendDigest(ctx context.Context, query digestQuery, stream i
 	return json.NewEncoder(stream).Encode(answer)
 }
 
-// idleTimeoutReader gives a stream to this node the timeout of one to a peer, in case the scan blocks on the disk.
+// idleTimeoutReader applies transport.StreamIdleTimeout, which a stream from this node to itself would lack.
+// The scan behind it may block on the disk.
 type idleTimeoutReader struct{ connection net.Conn }
 
 func (r idleTimeoutReader) Read(buffer []byte) (int, error) {

@@ -30,7 +30,7 @@ func (n *node) newFrameSender(id placement.PartitionID) func(to knowledge.Site, 
 	}
 }
 
-// getSendBudget returns that of the link to a partition's replica at a site.
+// getSendBudget returns the bytes that the link to a partition's replica at a site can take now.
 func (n *node) getSendBudget(id placement.PartitionID, to knowledge.Site) int {
 	v := n.view.Load()
 	if _, isHosted := v.replicas[id]; !isHosted {

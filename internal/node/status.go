@@ -76,6 +76,7 @@ func (n *node) describePartition(_ context.Context, id placement.PartitionID) (a
 	return described, nil
 }
 
+// convertToMilliseconds rounds duration to 0.1 ms.
 func convertToMilliseconds(duration time.Duration) float64 {
 	return float64(duration.Round(100*time.Microsecond)) / float64(time.Millisecond)
 }

@@ -39,7 +39,7 @@ func (s slot) wasUsed() bool        { return s&usedBit != 0 }
 // page is a linear-probing table of the tags that share their depth highest bits. Its slots are
 // atomic because Get sets usedBit while the writer reads them without the mutex.
 type page struct {
-	// slots is no pointer to an array, whose nil check would load a further cache line.
+	// slots is a slice because the nil check of a pointer to an array would load a further cache line.
 	slots    []uint64
 	depth    int
 	rowCount int

@@ -9,7 +9,7 @@ import (
 const (
 	// prefetchCount is the number of rows whose cache misses overlap.
 	prefetchCount = 64
-	// typicalRowSize is what a Get is expected to read.
+	// typicalRowSize is the bytes of a row that a Get is expected to read.
 	typicalRowSize = 192
 )
 

@@ -28,7 +28,7 @@ type Write struct {
 // publish the result. Get therefore never waits for growth, compaction or eviction.
 type Table struct {
 	seed maphash.Seed
-	// mutex is held to change index, segments or isComplete, and by Get.
+	// mutex is held to change index, segments or isComplete, and by Get and PrefetchKeys.
 	mutex      sync.Mutex
 	index      index
 	segments   []*segment // by segment number; nil if unused

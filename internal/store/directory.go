@@ -221,7 +221,7 @@ func (s *pebbleStore) Close() error {
 		defer close(closed)
 		s.options.Cache.removeStore(s)
 		s.writeMutex.Lock()
-		s.clearTable()
+		s.clearTableLocked()
 		s.writeMutex.Unlock()
 		s.cleanups.Wait()
 		s.Flush() // closing drops the runs and the memtables

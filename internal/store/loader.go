@@ -85,7 +85,7 @@ func (l *pebbleLoader) Install() error {
 	// After an error the state file may name either generation, so the store cannot continue.
 	s.stopOnError(s.writeState(directoryState{g.number, g.batchCount.Load()}))
 	previous := s.replaceCurrent(g)
-	s.clearTable()
+	s.clearTableLocked()
 	s.startWarmUp(s.stopOnError)
 	previous.isObsolete.Store(true)
 	s.cleanups.Go(previous.releaseReference)

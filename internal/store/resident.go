@@ -44,8 +44,8 @@ func (r *residentRows) fillTable(rows []Write, changeCount uint64) {
 	}
 }
 
-// clearTable needs writeMutex.
-func (r *residentRows) clearTable() {
+// clearTableLocked needs writeMutex.
+func (r *residentRows) clearTableLocked() {
 	r.table.Clear()
 	r.clearCount++
 	r.changeCount.Add(1)

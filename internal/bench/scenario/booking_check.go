@@ -151,8 +151,8 @@ func (r *bookingRun) checkShow(ctx context.Context, index int) {
 			if r.requireResult(err) != nil {
 				return
 			}
-			for position, key := range keys {
-				if actual, _ := values[position].(string); actual != expected[key] && (actual != "" || expected[key] != "0") {
+			for keyIndex, key := range keys {
+				if actual, _ := values[keyIndex].(string); actual != expected[key] && (actual != "" || expected[key] != "0") {
 					r.addViolation("%s is %q at site %d, expected %q", key, actual, site, expected[key])
 				}
 			}
