@@ -7,8 +7,9 @@ const [library, host, port, method, key] = process.argv.slice(2);
 const { runCommand, runTransaction, closeClient } = await connectClient(library, host, port);
 const token = `${key}-token`;
 const decrement = ["DECRBY", key, "2"];
+/** @type {() => Promise<unknown>} */
 const decrementStock = async () =>
-  method === "ONCE" ? runCommand(["ONCE", token, ...decrement]) : (await runTransaction([["TOKEN", key, token], decrement]))[1];
+  method === "ONCE" ? runCommand(["ONCE", token, ...decrement]) : (await runTransaction([["TOKEN", key, token], decrement]))?.[1];
 
 // ioredis resends a single command by itself. Otherwise the library reports the disconnect, and the
 // application resends.
