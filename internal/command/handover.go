@@ -34,6 +34,9 @@ const (
 	SlotPurged
 )
 
+// StepSequence numbers the steps of one attempt, from 0.
+type StepSequence uint64
+
 // HandoverStep identifies one write of an attempt to copy slots into a partition, or to delete them from
 // it. Step 0 starts the attempt, ends any other on these slots, and must not be sent twice. A further step
 // takes effect once, directly after its predecessor, and never after the attempt has ended (rule 12).
@@ -42,7 +45,7 @@ type HandoverStep struct {
 	Slots slotmap.Table
 	// Attempt is random and not zero.
 	Attempt  uint64
-	Sequence uint64
+	Sequence StepSequence
 	// Result, unless it is SlotOpen, makes this step the last one.
 	Result SlotState
 }
@@ -82,7 +85,7 @@ type slotMarker struct {
 	state   SlotState
 	attempt uint64
 	// sequence is that of the last step. While the state is SlotOpen, only the attempt's first slot has it.
-	sequence uint64
+	sequence StepSequence
 }
 
 func codeSlotMarker(c *codec.Coder, m *slotMarker) {
