@@ -45,3 +45,24 @@ A model read every file other than tests in `node`, `admin`, `membership`, `plac
   index a node that the cluster lacked. It was found by reading, and has no test. The check uses one view now.
 - `deadcode ./cmd/...` found nothing in these packages, and the duplicate search listed only idioms such as ticker loops. The
   real copies were again shorter or spelled differently: the range of `--speed`, a `tabwriter` and a response header.
+
+## Third pass: 41 later commits, and the remaining packages
+
+A model read the diff since the second pass, tests included, and the files other than tests of the packages that it had skipped.
+In `partition`, `replica`, `transport` and `sim` it read only the diff. It found no wrong answer and no loss of data.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Two keep-alive loops and two idle timeouts for long admin requests | Keep each beside its request, or share them | Shared, in `admin/keepalive.go`, for `verify`, row writes and transfers. |
+| The stub that sized the heap on systems other than Linux | Keep it, or remove it | Removed. `cmd/onetrip` imports `localcluster`, which builds only on Linux, so nothing could compile the stub. |
+| The wait in `server`'s tests | `testutil.WaitUntil`, or its own | Its own. With the race detector on two cores the slowest tests take about 9 s, too close to the shared 20 s. |
+| Functions that only tests call | Remove all, or keep those that tests of other packages need | A snapshot's `ComputeDigest` and `WriteTo` are removed. `GetProcessID`, `ReadValue` and `GetMembership` stay. |
+
+- Step 2 of the write path named `router`'s `Submit`, but clients' commands had moved to `SubmitFrom`. The architecture test passed,
+  since it checks that a function exists and not that it is on the path.
+- `deadcode -test ./...` found nothing. Without `-test` it missed the snapshot's two methods, which a list of the identifiers
+  that only tests use found. The duplicate search listed 115 pairs, nearly all imports and constants.
+- The wait in `store`'s tests had no timeout, so a failure showed only as a hang of the package.
+- The adapter for the Node.js clients had no type annotations. It passes `tsc --strict` now, but no test runs that.
+- `server` computes a command's slot for the throttle, and `Compile` computes it again. Passing the key to `ShouldRefuse` would
+  limit the first to the time in which a throttle exists. That was left, and its cost was not measured.
