@@ -72,7 +72,7 @@ func (r *Replica) planMessage(site knowledge.Site, critical knowledge.SiteSet) (
 	if r.getSendBudget == nil {
 		return budget, true
 	}
-	linkBudget := r.getSendBudget(site)
-	p.hasBacklog = p.hasBacklog || linkBudget <= 0
-	return min(budget, linkBudget), linkBudget > 0 || hasBallots || silence >= r.limits.IdleInterval
+	p.linkBudget = r.getSendBudget(site)
+	p.hasBacklog = p.hasBacklog || p.linkBudget <= 0
+	return min(budget, p.linkBudget), p.linkBudget > 0 || hasBallots || silence >= r.limits.IdleInterval
 }

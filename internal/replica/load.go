@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
@@ -14,6 +15,8 @@ const (
 	slowLinksDelay, slowLinksMemory = 50 * time.Millisecond, time.Second
 	// slowLinksAllowance is then added before late proposals are closed over or sealed. Aborted ones would be sent again.
 	slowLinksAllowance = 3 * time.Second
+	// A flush may issue minIssueBudget bytes even on full links, so that an excess shows as a link delay, but nothing beyond maxIssueDelay.
+	minIssueBudget, maxIssueDelay = 4 << 10, 200 * time.Millisecond
 )
 
 // ShareStepDelay tells the peers how long inputs wait for this replica's processor, and returns the two
@@ -88,4 +91,27 @@ func (r *Replica) GetLinkDelay() time.Duration {
 		return max(secondHighest, r.peers[origin].getLinkDelay())
 	}
 	return secondHighest
+}
+
+// getIssueBudget returns the payload bytes that one flush may propose: what the links to the same voters as in GetLinkDelay take.
+// A request can still be refused, but an issued proposal must reach every replica, even if a seal aborts it.
+func (r *Replica) getIssueBudget() int {
+	latest := r.getLatestEpoch()
+	if latest == nil || r.getSendBudget == nil {
+		return r.limits.WindowBytes / 8
+	}
+	lowest, secondLowest := math.MaxInt, r.limits.WindowBytes/8
+	voters, delegate := r.getConnectedPeers()&latest.configuration.Scheme.Live, latest.getStream(r.site, mainLane).origin
+	for site := range voters.All() {
+		p := &r.peers[site]
+		budget := max(p.linkBudget, minIssueBudget)
+		if p.sendDelay > maxIssueDelay || site == delegate && p.header.sendDelay > maxIssueDelay {
+			budget = 0
+		}
+		if site == delegate || voters.Count() == 1 {
+			secondLowest = min(secondLowest, budget)
+		}
+		lowest, secondLowest = min(lowest, budget), min(secondLowest, max(lowest, budget))
+	}
+	return secondLowest
 }

@@ -78,6 +78,7 @@ type peer struct {
 	sentAt        time.Duration
 	hasBacklog    bool          // the last message left data unsent
 	sendDelay     time.Duration // of the last message
+	linkBudget    int           // of the last message
 	sentNumber    messageNumber
 	sentEpoch     order.Epoch
 	inFlight      []sentMessage

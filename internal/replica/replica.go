@@ -74,6 +74,7 @@ type Replica struct {
 	lastFlush          Clock
 	activeUntil        time.Duration
 	slowLinksUntil     time.Duration
+	firstIssuedStream  streamID
 	dormancy
 }
 

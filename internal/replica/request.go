@@ -137,7 +137,7 @@ func (r *Replica) assignRequests() {
 	canAssign := r.IsServing() && r.canVote(e) && !r.isFinished(e)
 	// A replica that has left on purpose does not return soon, and its router waits for these answers.
 	hasLeft := r.isLeaving() && e != nil && !r.isVoter(e)
-	budget := r.limits.WindowBytes / 8
+	budget := r.getIssueBudget()
 	r.unassigned = slices.DeleteFunc(r.unassigned, func(q *request) bool {
 		claimStatus := r.checkRequest(q)
 		if claimStatus == ClaimMoved {
@@ -288,7 +288,11 @@ func (r *Replica) expireRequests() {
 		if q.isAnswered {
 			continue
 		}
-		q.deliverResult(q.getTimeoutOutcome(), nil)
+		outcome := q.getTimeoutOutcome()
+		if outcome == OutcomeNoQuorum && r.hasSlowLinks() && r.hasQuorum() {
+			outcome = OutcomeOverloaded
+		}
+		q.deliverResult(outcome, nil)
 		r.convertToProposal(q) // assignRequests finishes it.
 		// Closes never move back, so after a clock error only a new epoch lets this site commit again.
 		// A request that is older than the epoch may have spent its timeout on the previous seal.

@@ -20,16 +20,9 @@ func (r *Replica) appendEntry(e *epoch) {
 	for index := range e.streams {
 		r.voteOnStream(&e.streams[index], next, mayVoteEarly)
 	}
+	r.issueBacklogs(e, next, mayVoteEarly)
 	for index := range e.streams {
-		s := &e.streams[index]
-		if s.origin == r.site && next.closed[index] != order.MaxTimestamp {
-			for _, p := range s.backlog {
-				r.issueProposal(s, p, next.closed[index])
-				r.voteOnStream(s, next, mayVoteEarly)
-			}
-			s.backlog = nil
-		}
-		next.closed[index] = max(next.closed[index], r.chooseClose(s, latenessLimit))
+		next.closed[index] = max(next.closed[index], r.chooseClose(&e.streams[index], latenessLimit))
 	}
 	if next.voted == previous.voted && next.closed == previous.closed && !e.hasNewFacts {
 		return
@@ -39,6 +32,27 @@ func (r *Replica) appendEntry(e *epoch) {
 	}
 	e.hasNewFacts, e.syncingEntry = false, next
 	r.addEntry(log, next)
+}
+
+// issueBacklogs issues this site's proposals, and as many forwarded ones as the links take. The streams take turns at being first.
+func (r *Replica) issueBacklogs(e *epoch, next *entry, mayVoteEarly bool) {
+	budget, first := r.getIssueBudget(), r.firstIssuedStream
+	for offset := range e.streams {
+		s := &e.streams[(int(first)+offset)%len(e.streams)]
+		if s.origin != r.site || next.closed[s.id] == order.MaxTimestamp {
+			continue
+		}
+		isForwarded := s.id.getSite() != r.site
+		for ; len(s.backlog) > 0 && (!isForwarded || budget > 0); s.backlog = s.backlog[1:] {
+			r.issueProposal(s, s.backlog[0], next.closed[s.id])
+			r.voteOnStream(s, next, mayVoteEarly)
+			if isForwarded {
+				budget -= len(s.backlog[0].payload)
+				r.firstIssuedStream = s.id + 1
+			}
+		}
+		r.isUrgent = r.isUrgent || len(s.backlog) > 0
+	}
 }
 
 // mayVoteEarly reports whether early votes in e leave this replica free to issue its proposals. They
