@@ -3,6 +3,7 @@ package node
 import (
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/knowledge"
@@ -37,6 +38,13 @@ func (n *node) getSendBudget(id placement.PartitionID, to knowledge.Site) int {
 		return 0
 	}
 	return n.transport.MeasureCapacity(v.placement.GetNode(id, to)).Budget
+}
+
+// hasSlowFrame is transport.HasSlowFrame for the link from a partition's replica at a site.
+func (n *node) hasSlowFrame(id placement.PartitionID, from knowledge.Site, period time.Duration) bool {
+	v := n.view.Load()
+	_, isHosted := v.replicas[id]
+	return isHosted && n.transport.HasSlowFrame(v.placement.GetNode(id, from), period)
 }
 
 // receiveReplicaFrame passes the message of a frame to its replica.

@@ -47,8 +47,9 @@ type Options struct {
 	Metrics Metrics
 	// Send passes a message to the partition's replica at a site. It neither blocks nor retains message.
 	Send func(to knowledge.Site, message []byte)
-	// GetSendBudget is replica.Options.GetSendBudget.
-	GetSendBudget func(to knowledge.Site) int
+	// These two are those of replica.Options.
+	GetSendBudget  func(to knowledge.Site) int
+	HasSlowMessage func(from knowledge.Site, period time.Duration) bool
 	// FetchSnapshot stages in Machine a snapshot from the replica at source.
 	FetchSnapshot func(ctx context.Context, source knowledge.Site) (*machine.Staged, error)
 	// OnFailure stops the node.
@@ -98,12 +99,13 @@ func New(options Options, checkpoint machine.Checkpoint, records []replica.Recor
 	limits.DormantInterval = max(limits.IdleInterval, min(limits.DormantInterval, options.Cluster.StaleReadLimit/4))
 	var err error
 	p.replica, err = replica.New(replica.Options{
-		Site:          options.Site,
-		SiteCount:     len(options.Cluster.Sites),
-		Machine:       options.Machine,
-		Limits:        limits,
-		Random:        func() uint64 { return rand.Uint64() | 1 },
-		GetSendBudget: options.GetSendBudget,
+		Site:           options.Site,
+		SiteCount:      len(options.Cluster.Sites),
+		Machine:        options.Machine,
+		Limits:         limits,
+		Random:         func() uint64 { return rand.Uint64() | 1 },
+		GetSendBudget:  options.GetSendBudget,
+		HasSlowMessage: options.HasSlowMessage,
 	}, p.readClock(), replica.Checkpoint(checkpoint), records)
 	if err != nil {
 		return nil, fmt.Errorf("partition %d: %w", options.ID, err)

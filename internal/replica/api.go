@@ -100,6 +100,8 @@ type Options struct {
 	// GetSendBudget returns the bytes of data that the link to a site can take now. The rest waits in the
 	// retained log, so that headers and ballots never queue behind it. Nil means no limit.
 	GetSendBudget func(to knowledge.Site) int
+	// HasSlowMessage reports whether part of a long message from a site has arrived within period, so that the site is not silent. It may be nil.
+	HasSlowMessage func(from knowledge.Site, period time.Duration) bool
 }
 
 // LogOffset is the driver's address of a log record. Offsets rise with each record.

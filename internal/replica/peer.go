@@ -174,7 +174,7 @@ func (r *Replica) updateConnectivity() {
 	heard, connected := self, self
 	for site := range r.getOtherSites().All() {
 		p := &r.peers[site]
-		if p.header.member.Boot == 0 || r.now.Monotonic-p.receivedAt > r.getSilenceTimeout(p.header.isDormant) {
+		if p.header.member.Boot == 0 || r.isSilent(site) {
 			continue
 		}
 		heard = heard.With(site)
@@ -195,6 +195,12 @@ func (r *Replica) updateConnectivity() {
 	} else {
 		r.progressAt, r.quorumLostAt = r.now.Monotonic, r.now.Monotonic
 	}
+}
+
+func (r *Replica) isSilent(site knowledge.Site) bool {
+	p := &r.peers[site]
+	timeout := r.getSilenceTimeout(p.header.isDormant)
+	return r.now.Monotonic-p.receivedAt > timeout && (!r.heard.Has(site) || r.hasSlowMessage == nil || !r.hasSlowMessage(site, timeout))
 }
 
 func (r *Replica) hasQuorum() bool { return r.connected.Count() >= r.getMajority() }

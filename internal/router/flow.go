@@ -108,7 +108,7 @@ func (c *core) advanceFlow(f *flow) {
 				switch {
 				case f.isBehindUnknownWrite(r):
 					c.answerRequest(r, replyBehindUnknown)
-				case c.isSaturated(selected.link):
+				case !c.canForward(selected.link, r):
 					c.answerRequest(r, ReplyOverloaded)
 				default:
 					c.handOverRequest(r)

@@ -35,6 +35,7 @@ type outgoingMessage struct {
 func (c *core) forwardRequest(l *link, r *request) {
 	r.number = l.nextNumber
 	l.nextNumber++
+	l.forwardBudget -= len(r.operation.Payload)
 	l.outstanding[r.number] = r
 	c.appendEntry(l, &entry{number: r.number, session: r.flow.key.session, operation: r.operation})
 }

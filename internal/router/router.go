@@ -164,14 +164,15 @@ func (r *Router) flushMessages(ctx context.Context) {
 		for _, link := range links {
 			for hasMore := true; hasMore; {
 				r.core.buildMessage(link, &message)
-				shouldMeasure := link.isRemote && message.batch.entryCount > 0
+				isRemote := link.isRemote
 				r.unlockCore()
-				isSaturated := shouldMeasure && r.transport.MeasureCapacity(link.peer).IsSaturated
+				var capacity transport.Capacity
+				if isRemote {
+					capacity = r.transport.MeasureCapacity(link.peer)
+				}
 				wasSent := r.transport.Send(link.peer, transport.ChannelRouter, message.payload)
 				hasMore = r.lockCore().finishMessage(link, &message, wasSent)
-				if isSaturated {
-					link.saturationEnd = r.core.now + saturationPause
-				}
+				r.core.recordCapacity(link, capacity, len(message.payload))
 			}
 		}
 		r.unlockCore()

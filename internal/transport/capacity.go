@@ -25,10 +25,12 @@ const (
 // Capacity describes how much more a link can take.
 type Capacity struct {
 	// Budget is the bytes that can be sent now without delaying the frames behind them for long. On a link that keeps
-	// up, it doubles each time that it is used. It is never unlimited, since a receiver hears nothing during a large frame. Send does not enforce it.
+	// up, it doubles each time that it is used. It is never unlimited, since a large frame delays the ballots behind it. Send does not enforce it.
 	Budget int
 	// IsSaturated is set while traffic that cannot wait for a budget should be refused.
 	IsSaturated bool
+	// WasSaturated is set if IsSaturated was within congestionMemory, so that a burst beyond Budget would take long.
+	WasSaturated bool
 }
 
 // socketState describes a connection. unsentSize and unacknowledgedSize do not overlap.
@@ -55,6 +57,7 @@ type capacityMeter struct {
 	sampleTime                     time.Time
 	delivered, retransmitted       rateEstimator
 	congestionStart, congestionEnd time.Time
+	saturationTime                 time.Time
 	// isPathCongested is set if the present congestion includes a queue in the network.
 	isPathCongested bool
 }
@@ -100,5 +103,22 @@ func (t *Transport) MeasureCapacity(peer config.NodeID) Capacity {
 	var state socketState
 	s.socket.Control(func(descriptor uintptr) { state = readSocketState(descriptor) })
 	state.unsentSize += len(s.queue) + s.writingSize
-	return s.meter.addSample(time.Now(), s.totalSize, state)
+	now := time.Now()
+	capacity := s.meter.addSample(now, s.totalSize, state)
+	if capacity.IsSaturated {
+		s.meter.saturationTime = now
+	}
+	capacity.WasSaturated = now.Sub(s.meter.saturationTime) < congestionMemory
+	return capacity
+}
+
+// HasSlowFrame reports whether part of a frame that takes long has arrived from peer within the last period. The peer
+// is then alive, although the frames behind that one are late.
+func (t *Transport) HasSlowFrame(peer config.NodeID, period time.Duration) bool {
+	p := t.membership.Load().getPeer(peer)
+	if p == nil {
+		return false
+	}
+	progressTime := p.slowProgressTime.Load()
+	return progressTime != nil && time.Since(*progressTime) < period
 }

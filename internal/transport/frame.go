@@ -6,10 +6,14 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"time"
 )
 
 // MaxPayloadSize is the size of the largest payload of a frame.
 const MaxPayloadSize = 32 << 20
+
+// slowFrameDuration is far above the time between the packets of one frame on a link that keeps up.
+const slowFrameDuration = 50 * time.Millisecond
 
 // The header of a frame, with little-endian integers. The checksum is the CRC-32C of the rest of
 // the header and the payload.
@@ -56,6 +60,8 @@ type frameDecoder struct {
 	input          io.Reader
 	maxPayloadSize uint32
 	header         [headerSize]byte
+	// notifySlowProgress, unless nil, is called at each read of a payload that has been arriving for over slowFrameDuration.
+	notifySlowProgress func(now time.Time)
 }
 
 func (d *frameDecoder) readFrame() (frame, error) {
@@ -71,7 +77,7 @@ func (d *frameDecoder) readFrame() (frame, error) {
 		return frame{}, fmt.Errorf("%w: unknown channel %d", errMalformedFrame, channel)
 	}
 	payload := make([]byte, length)
-	if _, err := io.ReadFull(d.input, payload); err != nil {
+	if err := d.readPayload(payload); err != nil {
 		return frame{}, err
 	}
 	checksum := crc32.Update(crc32.Checksum(header[lengthOffset:], castagnoliTable), castagnoliTable, payload)
@@ -80,4 +86,19 @@ func (d *frameDecoder) readFrame() (frame, error) {
 	}
 	sendTime, founding := binary.LittleEndian.Uint64(header[sendTimeOffset:]), binary.LittleEndian.Uint64(header[foundingOffset:])
 	return frame{channel: channel, sendTime: int64(sendTime), founding: FoundingID(founding), payload: payload}, nil
+}
+
+func (d *frameDecoder) readPayload(payload []byte) error {
+	for start := (time.Time{}); len(payload) > 0; {
+		size, err := io.ReadAtLeast(d.input, payload, 1)
+		if payload = payload[size:]; err != nil || len(payload) == 0 {
+			return err
+		}
+		if now := time.Now(); start.IsZero() {
+			start = now
+		} else if now.Sub(start) > slowFrameDuration && d.notifySlowProgress != nil {
+			d.notifySlowProgress(now)
+		}
+	}
+	return nil
 }

@@ -32,7 +32,9 @@ type peer struct {
 	transport *Transport
 	id        config.NodeID
 	sender    atomic.Pointer[sender] // nil while disconnected
-	accepted  chan net.Conn
+	// slowProgressTime is when part of a slow frame last arrived, or nil.
+	slowProgressTime atomic.Pointer[time.Time]
+	accepted         chan net.Conn
 	// dialRequests holds at most one request, which stands for all that were made.
 	dialRequests chan struct{}
 
@@ -185,6 +187,7 @@ func (p *peer) deliverFrames(reader *fiber.Fiber, socket fiber.Socket) error {
 	isDelayed := t.options.Injector != nil && nodes[p.id].Site != nodes[t.options.Self].Site
 	input := fiber.Reader{Socket: socket, Fiber: reader, GetDeadline: func() time.Time { return time.Now().Add(silenceTimeout) }}
 	decoder := frameDecoder{input: bufio.NewReaderSize(input, readBufferSize), maxPayloadSize: MaxPayloadSize}
+	decoder.notifySlowProgress = func(now time.Time) { p.slowProgressTime.Store(&now) }
 	for {
 		received, err := decoder.readFrame()
 		if err != nil {
