@@ -15,8 +15,10 @@ const (
 	slowLinksDelay, slowLinksMemory = 50 * time.Millisecond, time.Second
 	// slowLinksAllowance is then added before late proposals are closed over or sealed. Aborted ones would be sent again.
 	slowLinksAllowance = 3 * time.Second
+	// On slow links, a request whose attempt is aborted after maxSlowAttemptAge is refused instead of being proposed again.
+	maxSlowAttemptAge = 500 * time.Millisecond
 	// A flush may issue minIssueBudget bytes even on full links, so that an excess shows as a link delay, but nothing beyond maxIssueDelay.
-	minIssueBudget, maxIssueDelay = 4 << 10, 200 * time.Millisecond
+	minIssueBudget, maxIssueDelay = 4 << 10, 100 * time.Millisecond
 )
 
 // ShareStepDelay tells the peers how long inputs wait for this replica's processor, and returns the two
@@ -68,6 +70,21 @@ func (r *Replica) getSendDelay(site knowledge.Site) (delay time.Duration) {
 	return delay.Truncate(time.Millisecond)
 }
 
+// getForwardDelay returns how long proposals that site has forwarded to this replica have waited for the issue budget, without a break.
+func (r *Replica) getForwardDelay(site knowledge.Site) time.Duration {
+	latest := r.getLatestEpoch()
+	if latest == nil {
+		return 0
+	}
+	var delay time.Duration
+	for lane := range lane(laneCount) {
+		if s := latest.getStream(site, lane); s.origin == r.site && s.deferredSince != 0 {
+			delay = max(delay, r.now.Monotonic-s.deferredSince)
+		}
+	}
+	return delay.Truncate(time.Millisecond)
+}
+
 func (p *peer) getLinkDelay() time.Duration { return max(p.sendDelay, p.header.sendDelay) }
 
 // GetLinkDelay returns how long proposals wait for the links to or from the second slowest of the connected voters, or the only one.
@@ -93,7 +110,7 @@ func (r *Replica) GetLinkDelay() time.Duration {
 	return secondHighest
 }
 
-// getIssueBudget returns the payload bytes that one flush may propose: what the links to the same voters as in GetLinkDelay take.
+// getIssueBudget returns the bytes that one flush may propose: what the links to the same voters as in GetLinkDelay take.
 // A request can still be refused, but an issued proposal must reach every replica, even if a seal aborts it.
 func (r *Replica) getIssueBudget() int {
 	latest := r.getLatestEpoch()

@@ -51,7 +51,7 @@ type header struct {
 	echoedBarrier barrierNumber
 	barrierEpoch  order.Epoch
 	hasBacklog    bool          // the sender holds data for the receiver that it has not sent yet
-	sendDelay     time.Duration // see getSendDelay
+	sendDelay     time.Duration // see getSendDelay and getForwardDelay
 }
 
 // observedVersion is the highest version seen from an incarnation, and the boot that showed it.
@@ -255,7 +255,7 @@ func (r *Replica) encodeMessages() {
 			h.holdings[index].sources = r.selectSources(r.getEpoch(h.holdings[index].epoch), site)
 		}
 		p.sendDelay = r.getSendDelay(site)
-		h.sendDelay, h.hasBacklog = p.sendDelay, !r.collectMessageData(site, &message, budget)
+		h.sendDelay, h.hasBacklog = max(p.sendDelay, r.getForwardDelay(site)), !r.collectMessageData(site, &message, budget)
 		r.output.Messages[site] = appendEncoded(r.output.Messages[site][:0], &message, r.format.codeMessage)
 		p.outbox, p.rejectedBoot = nil, 0
 		p.sentAt, p.hasBacklog = r.now.Monotonic, h.hasBacklog && r.connected.Has(site)

@@ -143,7 +143,8 @@ func (r *Replica) assignRequests() {
 		if claimStatus == ClaimMoved {
 			q.deliverResult(OutcomeMoved, nil)
 		}
-		if hasLeft {
+		// A seal returns a whole backlog at once, which admission does not see.
+		if hasLeft || q.attemptCount > 0 && r.hasSlowLinks() && r.now.Monotonic-q.assignedAt > maxSlowAttemptAge {
 			q.deliverResult(OutcomeOverloaded, nil)
 		}
 		if q.isAnswered { // It is never proposed again (rule 7), but still orders its predecessors before its successors.
@@ -153,13 +154,13 @@ func (r *Replica) assignRequests() {
 			r.finishRequest(q)
 			return true
 		}
+		r.isUrgent = r.isUrgent || budget <= 0
 		if !canAssign || claimStatus != ClaimValid || budget <= 0 || !r.assignRequest(q, e) {
 			return false
 		}
-		budget -= len(q.Payload)
+		budget -= getWireSize(q.Keys, q.Payload)
 		return true
 	})
-	r.isUrgent = r.isUrgent || budget <= 0
 }
 
 // assignRequest appends a proposal for q to the backlog of a stream of e, unless q has a predecessor

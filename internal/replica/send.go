@@ -257,6 +257,9 @@ func (k *collector) collectEntries(e *epoch, c *cursor, sources knowledge.SiteSe
 // entryWireBytes approximates the encoded size of an entry.
 const entryWireBytes = 96
 
+// getWireSize approximates the encoded size of a proposal.
+func getWireSize(keys []order.KeyHash, payload []byte) int { return len(payload) + 16*len(keys) }
+
 // takeProposals returns as many of the proposals from first to last as the budget allows. The last one may exceed it.
 func (k *collector) takeProposals(first, last sequence, getProposal func(sequence) *proposal) []*proposal {
 	proposals := make([]*proposal, 0, min(last+1-first, 256))
@@ -267,7 +270,7 @@ func (k *collector) takeProposals(first, last sequence, getProposal func(sequenc
 		}
 		p := getProposal(number)
 		proposals = append(proposals, p)
-		k.budget -= len(p.payload) + 16*len(p.keys)
+		k.budget -= getWireSize(p.keys, p.payload)
 	}
 	return proposals
 }

@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/order"
 )
 
 // Every write waits for the closes of every origin, so a replica whose processor or disk stalls delays all
 // sites. One that keeps stalling far more than its peers stands by: it leaves the live sites as a draining
-// one does, and its clients use another site. So does one whose inbound links do not carry the load. See journal/slow-replica.md.
+// one does, and its clients use another site. So does one whose inbound links do not carry the load, or that
+// stays a window behind the other voters. See journal/slow-replica.md.
 const (
 	stallWindow = 500 * time.Millisecond
 	// A window is slow if the stall delay exceeds minSlowDelay, about what standing by costs the mean write,
@@ -31,6 +33,8 @@ type standbyState struct {
 	stallSum float64
 	// stallDelay is its mean in the last window: what the replica added to a write that waited for it.
 	stallDelay time.Duration
+	// peerStables are the peers' stable positions at the start of the window.
+	peerStables [knowledge.MaxSites]order.Position
 	// transitionWindowCount is the number of windows in a row whose slowness disagrees with isStandingBy.
 	transitionWindowCount int
 	isStandingBy          bool
@@ -59,6 +63,9 @@ func (r *Replica) updateStandby() {
 	r.stallDelay = time.Duration(r.stallSum / elapsed.Seconds() * float64(time.Second))
 	r.stallWindowStart, r.stallSum = now, 0
 	isSlow, isNeeded := r.compareWithVoters()
+	for site := range r.getOtherSites().All() {
+		r.peerStables[site] = r.peers[site].header.stable
+	}
 	if r.transitionWindowCount++; isSlow == r.isStandingBy {
 		r.transitionWindowCount = 0
 	}
@@ -90,7 +97,15 @@ func (r *Replica) compareWithVoters() (isSlow, isNeeded bool) {
 	}
 	stallDelay := r.computeMedianDelay(voters, func(h *header) time.Duration { return h.stallDelay })
 	inboundDelay := r.computeMedianDelay(voters, func(h *header) time.Duration { return h.sendDelay })
-	return r.stallDelay > max(minSlowDelay, slowFactor*stallDelay) || inboundDelay > maxLateness, false
+	aheadCount := 0
+	for site := range voters.All() {
+		if r.stable.IsBefore(r.peerStables[site]) {
+			aheadCount++
+		}
+	}
+	// A replica that is no voter is expected to lag, and does not return before it has caught up.
+	isLagging := r.isVoter(latest) && aheadCount >= r.getMajority()
+	return r.stallDelay > max(minSlowDelay, slowFactor*stallDelay) || inboundDelay > maxLateness || isLagging, false
 }
 
 func (r *Replica) computeMedianDelay(sites knowledge.SiteSet, getDelay func(*header) time.Duration) time.Duration {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/order"
@@ -47,11 +48,15 @@ func (r *Replica) issueBacklogs(e *epoch, next *entry, mayVoteEarly bool) {
 			r.issueProposal(s, s.backlog[0], next.closed[s.id])
 			r.voteOnStream(s, next, mayVoteEarly)
 			if isForwarded {
-				budget -= len(s.backlog[0].payload)
+				budget -= getWireSize(s.backlog[0].keys, s.backlog[0].payload)
 				r.firstIssuedStream = s.id + 1
 			}
 		}
-		r.isUrgent = r.isUrgent || len(s.backlog) > 0
+		if len(s.backlog) == 0 {
+			s.deferredSince = 0
+		} else {
+			s.deferredSince, r.isUrgent = cmp.Or(s.deferredSince, r.now.Monotonic), true
+		}
 	}
 }
 

@@ -48,22 +48,6 @@ func TestRoutePrefersOwnSiteThenNearestServingSite(t *testing.T) {
 	}
 }
 
-func TestSaturatedLinkRefusesRequestsAtEitherEnd(t *testing.T) {
-	for _, end := range []config.NodeID{0, 4} { // Node 0 reaches the replica of node 5 through node 4.
-		s := newSimulation(t)
-		s.nodes[1].isServing = false
-		s.runFor(300 * time.Millisecond)
-		s.expectOutcome(s.submitWrite(1), nil, time.Second, 5)
-		saturated := s.nodes[end].core
-		for _, l := range saturated.remoteLinks {
-			l.saturationEnd = saturated.now + time.Second
-		}
-		s.expectOutcome(s.submitWrite(1), ReplyOverloaded, time.Second)
-		s.runFor(time.Second)
-		s.expectOutcome(s.submitWrite(1), nil, time.Second, 5)
-	}
-}
-
 func TestKilledNodeMakesWritesUnknownAndReadsMove(t *testing.T) {
 	s := newSimulation(t)
 	overtakenRead, write, readAfterWrite, otherRead := s.submitRead(1), s.submitWrite(1), s.submitRead(1), s.submitRead(2)

@@ -56,7 +56,8 @@ func (c *core) submitOperation(session Session, operation command.Operation, fro
 	c.taskCount++
 	submitted := task{operation: operation, requester: from, submitTime: c.now, index: c.taskCount}
 	switch {
-	case c.requestBytes+getChargedBytes(&operation) > maxRequestBytes || c.isSaturated(from.link):
+	case c.requestBytes+getChargedBytes(&operation) > maxRequestBytes,
+		from.link != nil && !canUseLink(from.link, c.flows[flowKey{session, operation.Partition}], &operation):
 		c.sendReply(from, ReplyOverloaded)
 	case from.connection.IsBlocked(operation.Keys):
 		c.sendReply(from, replyBehindUnknown)
@@ -108,7 +109,7 @@ func (c *core) advanceFlow(f *flow) {
 				switch {
 				case f.isBehindUnknownWrite(r):
 					c.answerRequest(r, replyBehindUnknown)
-				case !c.canForward(selected.link, r):
+				case !canUseLink(selected.link, f, &r.operation):
 					c.answerRequest(r, ReplyOverloaded)
 				default:
 					c.handOverRequest(r)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/transport"
 )
 
 const (
@@ -15,10 +14,6 @@ const (
 	// leaseMargin is how late it may be before outstanding requests are abandoned. It is longer,
 	// because a false suspicion costs a detour, and a false expiry costs unknown outcomes.
 	leaseMargin = 700 * time.Millisecond
-	// saturationPause is how long a saturated link is left to the replicas, which need it to serve again.
-	saturationPause = 50 * time.Millisecond
-	// lightFlowBytes is about what each flow may have outstanding on a congested link beyond its budget.
-	lightFlowBytes = 1024
 	// unmeasuredRoundTrip is assumed until the monitor has measured a link.
 	unmeasuredRoundTrip = 500 * time.Millisecond
 )
@@ -56,11 +51,7 @@ type link struct {
 	isReceiving, isReachable bool
 	served                   partitionSet
 	suspicionTime            time.Duration
-	// saturationEnd ends the refusal of requests to and from a peer whose link was found saturated.
-	saturationEnd time.Duration
-	// Requests are limited to forwardBudget bytes while isCongested is set.
-	isCongested   bool
-	forwardBudget int
+	congestion               congestion
 	// activeUntil ends the period of frequent heartbeats that follows a request from the peer.
 	activeUntil time.Duration
 
@@ -99,22 +90,6 @@ func (c *core) changeConnection(peer config.NodeID, isConnected bool) {
 		c.abandonOpening(l)
 	}
 }
-
-// recordCapacity takes what the transport measured before it was given sentSize bytes.
-func (c *core) recordCapacity(l *link, capacity transport.Capacity, sentSize int) {
-	l.isCongested, l.forwardBudget = capacity.WasSaturated, capacity.Budget-sentSize
-	if capacity.IsSaturated {
-		l.saturationEnd = c.now + saturationPause
-	}
-}
-
-// canForward reports whether l, which may be nil, takes r. A burst on a congested link would outlast the lease, and its outcomes would be unknown.
-func (c *core) canForward(l *link, r *request) bool {
-	return l == nil || !c.isSaturated(l) &&
-		(!l.isCongested || l.forwardBudget > 0 || r.flow.outstandingCount*len(r.operation.Payload) < lightFlowBytes)
-}
-
-func (c *core) isSaturated(l *link) bool { return l != nil && c.now < l.saturationEnd }
 
 func (c *core) checkSilence(l *link) {
 	if c.now >= l.suspicionTime {

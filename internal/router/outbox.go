@@ -35,7 +35,6 @@ type outgoingMessage struct {
 func (c *core) forwardRequest(l *link, r *request) {
 	r.number = l.nextNumber
 	l.nextNumber++
-	l.forwardBudget -= len(r.operation.Payload)
 	l.outstanding[r.number] = r
 	c.appendEntry(l, &entry{number: r.number, session: r.flow.key.session, operation: r.operation})
 }
@@ -55,7 +54,9 @@ func (c *core) appendEntry(l *link, appended *entry) {
 	last := &l.outbox[len(l.outbox)-1]
 	encoder := codec.NewEncoder(last.encoded)
 	codeEntry(encoder, appended)
-	c.outboxBytes += len(encoder.GetBytes()) - len(last.encoded)
+	entryBytes := len(encoder.GetBytes()) - len(last.encoded)
+	c.outboxBytes += entryBytes
+	l.congestion.chargeEntry(entryBytes)
 	last.encoded, last.endNumber = encoder.GetBytes(), l.nextNumber
 	last.entryCount++
 	c.markDirty(l)

@@ -172,7 +172,7 @@ func (r *Router) flushMessages(ctx context.Context) {
 				}
 				wasSent := r.transport.Send(link.peer, transport.ChannelRouter, message.payload)
 				hasMore = r.lockCore().finishMessage(link, &message, wasSent)
-				r.core.recordCapacity(link, capacity, len(message.payload))
+				link.congestion.recordCapacity(r.core.now, capacity, len(message.payload))
 			}
 		}
 		r.unlockCore()

@@ -83,6 +83,7 @@ func (c *core) runTick() {
 	for _, l := range c.links {
 		c.checkSilence(l)
 		c.maintainLink(l)
+		l.congestion.runTick()
 	}
 	c.expirePartitionRequests()
 	c.updateAdvertisements()

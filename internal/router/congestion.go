@@ -1,0 +1,56 @@
+package router
+
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/transport"
+)
+
+// A burst on a congested link would outlast the lease, which makes its outcomes unknown, and would delay the replica that
+// needs the link to serve again. So requests to and from such a peer are refused. See journal/slow-links.md.
+const (
+	// saturationPause is how long a saturated link has no budget.
+	saturationPause = 50 * time.Millisecond
+	// A flow with less than about lightFlowBytes outstanding needs no budget. Such flows share lightBytesPerTick.
+	lightFlowBytes, lightBytesPerTick = 1 << 10, 4 << 10
+)
+
+// congestion is what a link to another site may carry. The zero value is no limit.
+type congestion struct {
+	isCongested   bool
+	budget        int
+	saturationEnd time.Duration
+	// excessBytes were queued without a budget, and are not paid for by lightBytesPerTick yet.
+	excessBytes int
+}
+
+// recordCapacity takes what the transport measured before it was given sentBytes.
+func (g *congestion) recordCapacity(now time.Duration, capacity transport.Capacity, sentBytes int) {
+	if capacity.IsSaturated {
+		g.saturationEnd = now + saturationPause
+	}
+	g.isCongested, g.budget = capacity.WasSaturated, capacity.Budget-sentBytes
+	if now < g.saturationEnd {
+		g.budget = 0
+	}
+}
+
+func (g *congestion) hasBudget() bool { return !g.isCongested || g.budget > 0 }
+
+func (g *congestion) chargeEntry(byteCount int) {
+	if !g.hasBudget() {
+		g.excessBytes += byteCount
+	}
+	g.budget -= byteCount
+}
+
+func (g *congestion) runTick() { g.excessBytes = max(g.excessBytes-lightBytesPerTick, 0) }
+
+// canUseLink reports whether l takes operation or its reply. The link is nil for a local one, and f for a new flow.
+func canUseLink(l *link, f *flow, operation *command.Operation) bool {
+	if l == nil || l.congestion.hasBudget() {
+		return true
+	}
+	return l.congestion.excessBytes < lightBytesPerTick && (f == nil || f.outstandingCount*len(operation.Payload) < lightFlowBytes)
+}
