@@ -64,7 +64,7 @@ func (r *Replica) findCriticalPeers() knowledge.SiteSet {
 func (r *Replica) planMessage(site knowledge.Site, critical knowledge.SiteSet) (budget int, isDue bool) {
 	p := &r.peers[site]
 	silence, hasBallots := r.now.Monotonic-p.sentAt, len(p.outbox) > 0
-	if !critical.Has(site) && !p.header.critical.Has(r.site) && !hasBallots && !p.hasBacklog && silence < r.limits.ActiveInterval {
+	if !critical.Has(site) && !p.header.critical.Has(r.site) && !hasBallots && !p.hasUnsentData && silence < r.limits.ActiveInterval {
 		return 0, false
 	}
 	// A flush takes a fraction of the window, so that a catch-up does not delay the other peers.
@@ -73,6 +73,6 @@ func (r *Replica) planMessage(site knowledge.Site, critical knowledge.SiteSet) (
 		return budget, true
 	}
 	p.linkBudget = r.getSendBudget(site)
-	p.hasBacklog = p.hasBacklog || p.linkBudget <= 0
+	p.hasUnsentData = p.hasUnsentData || p.linkBudget <= 0
 	return min(budget, p.linkBudget), p.linkBudget > 0 || hasBallots || silence >= r.limits.IdleInterval
 }

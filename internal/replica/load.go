@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"math"
+	"cmp"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
@@ -15,10 +15,6 @@ const (
 	slowLinksDelay, slowLinksMemory = 50 * time.Millisecond, time.Second
 	// slowLinksAllowance is then added before late proposals are closed over or sealed. Aborted ones would be sent again.
 	slowLinksAllowance = 3 * time.Second
-	// On slow links, a request whose attempt is aborted after maxSlowAttemptAge is refused instead of being proposed again.
-	maxSlowAttemptAge = 500 * time.Millisecond
-	// A flush may issue minIssueBudget bytes even on full links, so that an excess shows as a link delay, but nothing beyond maxIssueDelay.
-	minIssueBudget, maxIssueDelay = 4 << 10, 100 * time.Millisecond
 )
 
 // ShareStepDelay tells the peers how long inputs wait for this replica's processor, and returns the two
@@ -49,7 +45,7 @@ func (r *Replica) getSlowLinksAllowance() time.Duration {
 // getSendDelay returns how long this replica's oldest proposal that site has not been sent has waited for the link.
 // That includes one which is to be forwarded to site.
 func (r *Replica) getSendDelay(site knowledge.Site) (delay time.Duration) {
-	if !r.peers[site].hasBacklog {
+	if !r.peers[site].hasUnsentData {
 		return 0
 	}
 	for _, e := range r.epochs {
@@ -70,65 +66,26 @@ func (r *Replica) getSendDelay(site knowledge.Site) (delay time.Duration) {
 	return delay.Truncate(time.Millisecond)
 }
 
-// getForwardDelay returns how long proposals that site has forwarded to this replica have waited for the issue budget, without a break.
-func (r *Replica) getForwardDelay(site knowledge.Site) time.Duration {
-	latest := r.getLatestEpoch()
-	if latest == nil {
-		return 0
-	}
-	var delay time.Duration
-	for lane := range lane(laneCount) {
-		if s := latest.getStream(site, lane); s.origin == r.site && s.deferredSince != 0 {
-			delay = max(delay, r.now.Monotonic-s.deferredSince)
-		}
-	}
-	return delay.Truncate(time.Millisecond)
-}
-
-func (p *peer) getLinkDelay() time.Duration { return max(p.sendDelay, p.header.sendDelay) }
-
-// GetLinkDelay returns how long proposals wait for the links to or from the second slowest of the connected voters, or the only one.
-// A driver must admit no more than those links carry. One slow link, or one site with slow links, throttles no other site,
-// unless it is that site's delegate, which sends its proposals.
+// GetLinkDelay returns how long proposals wait for the limiting link, in either direction. A driver must admit no more than it carries.
 func (r *Replica) GetLinkDelay() time.Duration {
-	latest := r.getLatestEpoch()
-	if latest == nil {
-		return 0
-	}
-	var highest, secondHighest time.Duration
-	voters := r.getConnectedPeers() & latest.configuration.Scheme.Live
-	for site := range voters.All() {
-		delay := r.peers[site].getLinkDelay()
-		highest, secondHighest = max(highest, delay), max(secondHighest, min(highest, delay))
-	}
-	if voters.Count() == 1 {
-		return highest
-	}
-	if origin := latest.getStream(r.site, mainLane).origin; voters.Has(origin) {
-		return max(secondHighest, r.peers[origin].getLinkDelay())
-	}
-	return secondHighest
+	return findLimitingLoad(r, r.deferral.getDelay(r.now.Monotonic), func(p *peer, _ bool) time.Duration { return max(p.sendDelay, p.header.sendDelay) })
 }
 
-// getIssueBudget returns the bytes that one flush may propose: what the links to the same voters as in GetLinkDelay take.
-// A request can still be refused, but an issued proposal must reach every replica, even if a seal aborts it.
-func (r *Replica) getIssueBudget() int {
+// findLimitingLoad returns the second highest load among the links to the connected voters, and at least minimum. So one slow link, or
+// one site with slow links, throttles no other site. The only link counts by itself, and so does that to the site's delegate.
+func findLimitingLoad[T cmp.Ordered](r *Replica, minimum T, getLoad func(p *peer, isDelegate bool) T) T {
 	latest := r.getLatestEpoch()
-	if latest == nil || r.getSendBudget == nil {
-		return r.limits.WindowBytes / 8
+	if latest == nil {
+		return minimum
 	}
-	lowest, secondLowest := math.MaxInt, r.limits.WindowBytes/8
+	highest, limiting := minimum, minimum
 	voters, delegate := r.getConnectedPeers()&latest.configuration.Scheme.Live, latest.getStream(r.site, mainLane).origin
 	for site := range voters.All() {
-		p := &r.peers[site]
-		budget := max(p.linkBudget, minIssueBudget)
-		if p.sendDelay > maxIssueDelay || site == delegate && p.header.sendDelay > maxIssueDelay {
-			budget = 0
-		}
+		load := getLoad(&r.peers[site], site == delegate)
 		if site == delegate || voters.Count() == 1 {
-			secondLowest = min(secondLowest, budget)
+			limiting = max(limiting, load)
 		}
-		lowest, secondLowest = min(lowest, budget), min(secondLowest, max(lowest, budget))
+		highest, limiting = max(highest, load), max(limiting, min(highest, load))
 	}
-	return secondLowest
+	return limiting
 }

@@ -102,7 +102,7 @@ func (r *Replica) getJoinPosition() (joinPosition order.Position, isMember bool)
 func (r *Replica) isReady() bool {
 	joinPosition, isMember := r.getJoinPosition()
 	return isMember && !r.durable.IsBefore(joinPosition) && r.isChecked() && r.hasQuorum() &&
-		r.now.Timestamp != 0 && !r.isBelowFloor() && !r.hasBacklog()
+		r.now.Timestamp != 0 && !r.isBelowFloor() && (!r.hasBacklog() || r.isKeepingUp())
 }
 
 // hasBacklog reports whether data for this replica waits at a peer or in the driver.

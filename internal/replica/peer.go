@@ -76,7 +76,7 @@ type peer struct {
 
 	resendRequest uint64
 	sentAt        time.Duration
-	hasBacklog    bool          // the last message left data unsent
+	hasUnsentData bool          // the last flush left data unsent, or found no budget
 	sendDelay     time.Duration // of the last message
 	linkBudget    int           // of the last message
 	sentNumber    messageNumber
@@ -258,7 +258,7 @@ func (r *Replica) encodeMessages() {
 		h.sendDelay, h.hasBacklog = max(p.sendDelay, r.getForwardDelay(site)), !r.collectMessageData(site, &message, budget)
 		r.output.Messages[site] = appendEncoded(r.output.Messages[site][:0], &message, r.format.codeMessage)
 		p.outbox, p.rejectedBoot = nil, 0
-		p.sentAt, p.hasBacklog = r.now.Monotonic, h.hasBacklog && r.connected.Has(site)
+		p.sentAt, p.hasUnsentData = r.now.Monotonic, h.hasBacklog && r.connected.Has(site)
 	}
 	own := &r.peers[r.site]
 	r.syncingPaxosMessages, own.outbox = own.outbox, nil

@@ -48,6 +48,7 @@ type requestState struct {
 	timeouts           []*request               // in deadline order
 	unassigned         []*request               // need a proposal
 	isUnassignedSorted bool
+	deferral           deferral // of unassigned
 	lastRequestNumber  uint64
 	requestCount       int
 	requestBytes       int
@@ -138,6 +139,7 @@ func (r *Replica) assignRequests() {
 	// A replica that has left on purpose does not return soon, and its router waits for these answers.
 	hasLeft := r.isLeaving() && e != nil && !r.isVoter(e)
 	budget := r.getIssueBudget()
+	isPaused, hasDeferred := budget == 0, false
 	r.unassigned = slices.DeleteFunc(r.unassigned, func(q *request) bool {
 		claimStatus := r.checkRequest(q)
 		if claimStatus == ClaimMoved {
@@ -154,13 +156,15 @@ func (r *Replica) assignRequests() {
 			r.finishRequest(q)
 			return true
 		}
-		r.isUrgent = r.isUrgent || budget <= 0
+		hasDeferred = hasDeferred || budget <= 0
 		if !canAssign || claimStatus != ClaimValid || budget <= 0 || !r.assignRequest(q, e) {
 			return false
 		}
 		budget -= getWireSize(q.Keys, q.Payload)
 		return true
 	})
+	r.deferral.recordFlush(r.now.Monotonic, hasDeferred, isPaused)
+	r.isUrgent = r.isUrgent || hasDeferred
 }
 
 // assignRequest appends a proposal for q to the backlog of a stream of e, unless q has a predecessor

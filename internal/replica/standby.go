@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
-	"github.com/vurelia/onetrip/internal/order"
 )
 
 // Every write waits for the closes of every origin, so a replica whose processor or disk stalls delays all
@@ -33,8 +32,7 @@ type standbyState struct {
 	stallSum float64
 	// stallDelay is its mean in the last window: what the replica added to a write that waited for it.
 	stallDelay time.Duration
-	// peerStables are the peers' stable positions at the start of the window.
-	peerStables [knowledge.MaxSites]order.Position
+	lag        lagState
 	// transitionWindowCount is the number of windows in a row whose slowness disagrees with isStandingBy.
 	transitionWindowCount int
 	isStandingBy          bool
@@ -62,10 +60,8 @@ func (r *Replica) updateStandby() {
 	}
 	r.stallDelay = time.Duration(r.stallSum / elapsed.Seconds() * float64(time.Second))
 	r.stallWindowStart, r.stallSum = now, 0
+	r.measureLag()
 	isSlow, isNeeded := r.compareWithVoters()
-	for site := range r.getOtherSites().All() {
-		r.peerStables[site] = r.peers[site].header.stable
-	}
 	if r.transitionWindowCount++; isSlow == r.isStandingBy {
 		r.transitionWindowCount = 0
 	}
@@ -95,24 +91,19 @@ func (r *Replica) compareWithVoters() (isSlow, isNeeded bool) {
 	if voters.Count() <= r.getMajority() {
 		return false, true
 	}
-	stallDelay := r.computeMedianDelay(voters, func(h *header) time.Duration { return h.stallDelay })
-	inboundDelay := r.computeMedianDelay(voters, func(h *header) time.Duration { return h.sendDelay })
-	aheadCount := 0
-	for site := range voters.All() {
-		if r.stable.IsBefore(r.peerStables[site]) {
-			aheadCount++
-		}
-	}
+	stallDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.header.stallDelay })
+	inboundDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.header.sendDelay })
+	outboundDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.sendDelay })
 	// A replica that is no voter is expected to lag, and does not return before it has caught up.
-	isLagging := r.isVoter(latest) && aheadCount >= r.getMajority()
-	return r.stallDelay > max(minSlowDelay, slowFactor*stallDelay) || inboundDelay > maxLateness || isLagging, false
+	isLagging := r.isVoter(latest) && (r.lag.aheadSites&voters).Count() >= r.getMajority()
+	return r.stallDelay > max(minSlowDelay, slowFactor*stallDelay) || inboundDelay > max(maxLateness, slowFactor*outboundDelay) || isLagging, false
 }
 
-func (r *Replica) computeMedianDelay(sites knowledge.SiteSet, getDelay func(*header) time.Duration) time.Duration {
+func (r *Replica) computeMedianDelay(sites knowledge.SiteSet, getDelay func(*peer) time.Duration) time.Duration {
 	var storage [knowledge.MaxSites]time.Duration
 	delays := storage[:0]
 	for site := range sites.All() {
-		delays = append(delays, getDelay(&r.peers[site].header))
+		delays = append(delays, getDelay(&r.peers[site]))
 	}
 	slices.Sort(delays)
 	return delays[len(delays)/2]

@@ -3,7 +3,6 @@ package replica
 import (
 	"iter"
 	"sort"
-	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/order"
@@ -118,10 +117,9 @@ type stream struct {
 
 	// backlog holds the proposals that follow the held ones and are not issued yet. The clients' site
 	// numbers them, up to assigned, and the origin gives them timestamps.
-	backlog []*proposal
-	// deferredSince is when the issue budget began to leave a backlog at the origin, or zero.
-	deferredSince time.Duration
-	assigned      sequence
+	backlog  []*proposal
+	deferral deferral // of backlog, at the origin
+	assigned sequence
 }
 
 // getLastArchived returns the sequence that precedes the first of s.proposals.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/order"
@@ -33,31 +32,6 @@ func (r *Replica) appendEntry(e *epoch) {
 	}
 	e.hasNewFacts, e.syncingEntry = false, next
 	r.addEntry(log, next)
-}
-
-// issueBacklogs issues this site's proposals, and as many forwarded ones as the links take. The streams take turns at being first.
-func (r *Replica) issueBacklogs(e *epoch, next *entry, mayVoteEarly bool) {
-	budget, first := r.getIssueBudget(), r.firstIssuedStream
-	for offset := range e.streams {
-		s := &e.streams[(int(first)+offset)%len(e.streams)]
-		if s.origin != r.site || next.closed[s.id] == order.MaxTimestamp {
-			continue
-		}
-		isForwarded := s.id.getSite() != r.site
-		for ; len(s.backlog) > 0 && (!isForwarded || budget > 0); s.backlog = s.backlog[1:] {
-			r.issueProposal(s, s.backlog[0], next.closed[s.id])
-			r.voteOnStream(s, next, mayVoteEarly)
-			if isForwarded {
-				budget -= getWireSize(s.backlog[0].keys, s.backlog[0].payload)
-				r.firstIssuedStream = s.id + 1
-			}
-		}
-		if len(s.backlog) == 0 {
-			s.deferredSince = 0
-		} else {
-			s.deferredSince, r.isUrgent = cmp.Or(s.deferredSince, r.now.Monotonic), true
-		}
-	}
 }
 
 // mayVoteEarly reports whether early votes in e leave this replica free to issue its proposals. They
@@ -145,7 +119,7 @@ func (r *Replica) chooseClose(s *stream, latenessLimit time.Duration) order.Time
 		// A delegate waits for the clients' site to switch too, so that it drops no forwarded proposal.
 		site := s.id.getSite()
 		hasSiteSwitched := !r.getConnectedPeers().Has(site) || r.peers[site].header.issuingEpoch > s.epoch.number
-		if r.issuingEpoch > s.epoch.number && hasSiteSwitched {
+		if r.issuingEpoch > s.epoch.number && hasSiteSwitched && len(s.backlog) == 0 {
 			return order.MaxTimestamp
 		}
 		return truncateTimestamp(r.now.Timestamp.Add(s.role.Offset))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/synthesis"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
@@ -108,5 +109,60 @@ func TestReplicaWithSlowInboundLinksStandsByAndReturns(t *testing.T) {
 	getLatencies(t, c, slices.Concat(submitWrites(t, c, others, 6*time.Second)...))
 	if serving := c.GetServingSites(); serving != c.GetSites() {
 		t.Errorf("sites %b serve after the links have recovered; expected all", serving)
+	}
+}
+
+func TestSiteIsNotSilentDuringItsLargeMessage(t *testing.T) {
+	c := startRing(t, synthesis.AdvanceClose)
+	c.SetBandwidth(c.GetSites(), c.GetSites(), limitedBandwidth)
+	write := c.GetNode(0).Submit(Command{Keys: []Key{0}, PaddingBytes: limitedBandwidth * 3 / 10})
+	for range 200 {
+		testutil.RequireNoError(t, c.RunFor(10*time.Millisecond))
+		if connected := c.GetNode(1).replica.GetStatus().Connected; connected != c.GetSites() {
+			t.Fatalf("site 1 is connected to %b; expected all", connected)
+		}
+	}
+	getLatencies(t, c, []*Operation{write})
+}
+
+// The burst needs 8 s of each link, or 56 s of a leader's.
+func TestBurstOnSlowLinksDoesNotBlockLaterWrites(t *testing.T) {
+	for _, preset := range []string{synthesis.AdvanceClose, synthesis.Leader} {
+		c := startRing(t, preset)
+		c.SetBandwidth(c.GetSites(), c.GetSites(), limitedBandwidth/4)
+		testutil.RequireNoError(t, c.RunFor(100*time.Millisecond)) // An unlimited link has had an unlimited budget.
+		for index := range 1000 * ringSiteCount {
+			c.GetNode(knowledge.Site(index % ringSiteCount)).Submit(Command{Keys: []Key{Key(index % ringKeyCount)}, PaddingBytes: 1000})
+		}
+		testutil.RequireNoError(t, c.RunFor(4*time.Second))
+		if _, highest := getLatencies(t, c, slices.Concat(submitWrites(t, c, c.GetSites(), 100*time.Millisecond)...)); highest > time.Second {
+			t.Errorf("%s: 4 s after the burst the slowest write took %v; expected at most 1s", preset, highest)
+		}
+	}
+}
+
+func TestReplicaThatStaysBehindStandsBy(t *testing.T) {
+	const lateSite = knowledge.Site(4)
+	c := startRing(t, synthesis.Leader)
+	others := c.GetSites().Without(lateSite)
+	leader := BuildPreset(synthesis.Leader, ringSiteCount, c.GetSites()).Scheme.Roles[0].Origin
+	// Only the leader has a send delay, since the others merely relay.
+	c.SetBandwidth(others, knowledge.NewSiteSet(lateSite), limitedBandwidth)
+	getLatencies(t, c, submitLargeWrites(t, c, knowledge.NewSiteSet(leader), 5*time.Second))
+	if serving := c.GetServingSites(); serving != others {
+		t.Errorf("sites %b serve; expected %b", serving, others)
+	}
+}
+
+func TestSlowLinksRefuseAnOldAbortedAttempt(t *testing.T) {
+	c := startRing(t, synthesis.Leader)
+	c.SetBandwidth(c.GetSites(), c.GetSites(), limitedBandwidth/4)
+	writes := submitLargeWrites(t, c, c.GetSites(), 200*time.Millisecond)
+	writes = append(writes, slices.Concat(submitWrites(t, c, c.GetSites(), 4*time.Second)...)...)
+	isRefusedEarly := func(write *Operation) bool {
+		return write.Result.Outcome == replica.OutcomeOverloaded && write.Latency < c.options.Limits.RequestTimeout
+	}
+	if !slices.ContainsFunc(writes, isRefusedEarly) {
+		t.Errorf("none of %d writes was refused before its timeout; expected those that the seal aborted", len(writes))
 	}
 }

@@ -409,15 +409,15 @@ func TestFault17ContinuousSwitchesWithCrashes(t *testing.T) {
 	s := startScript(t, buildMajorityPlan(5), func(limits *replica.Limits) { limits.SwitchLead = 100 * time.Millisecond })
 	schemeNames := map[string]bool{}
 	for step := range 100 {
-		n, victim := s.nodes[step%5], s.nodes[step/8%5]
+		n, target := s.nodes[step%5], s.nodes[step/8%5]
 		if current := n.GetStatus().Configuration; current != nil {
 			schemeNames[current.Scheme.Name] = true
 			n.RequestSwitch(BuildPreset(synthesis.Names[step%len(synthesis.Names)], 5, current.Scheme.Live))
 		}
 		s.runLoad(s.GetSites(), 150*time.Millisecond)
 		if step%8 == 0 {
-			victim.Crash(false)
-			s.Schedule(300*time.Millisecond, victim.Start)
+			target.Crash(false)
+			s.Schedule(300*time.Millisecond, target.Start)
 		}
 	}
 	if count := s.GetCounts()["RequestedSwitches"]; count < 20 || len(schemeNames) < 4 {

@@ -162,8 +162,8 @@ func (s *scenario) jumpClock() {
 // interruptRecovery provokes a recovery, and then disturbs the first coordinator during its ballot, so
 // that other coordinators compete with it or finish its work.
 func (s *scenario) interruptRecovery() {
-	victim := s.drawNode()
-	s.restartNode(victim)
+	target := s.drawNode()
+	s.restartNode(target)
 	var ballotCounts [knowledge.MaxSites]uint64
 	for _, n := range s.nodes {
 		ballotCounts[n.site] = n.GetStatus().Counters.Ballots

@@ -127,3 +127,15 @@ func TestVoteLogDrainsThroughFullWindow(t *testing.T) {
 		t.Errorf("sites %b serve; expected all", serving)
 	}
 }
+
+func TestDroppedSiteRejoinsOnSaturatedLinks(t *testing.T) {
+	t.Parallel()
+	c := startSaturatedRing(t, synthesis.AdvanceClose)
+	c.GetNode(faultySite).Pause()
+	saturateLinks(t, c, 400*time.Millisecond)
+	c.GetNode(faultySite).Resume()
+	saturateLinks(t, c, 8*time.Second)
+	if serving := c.GetServingSites(); serving != c.GetSites() {
+		t.Errorf("sites %b serve; expected all", serving)
+	}
+}

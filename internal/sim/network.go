@@ -29,10 +29,21 @@ type Link struct {
 	busyUntil    time.Duration
 	stalledUntil time.Duration
 	lastArrival  time.Duration
+	// slowArrivalEnd is when the last slow message that has begun to arrive is complete, or zero.
+	slowArrivalEnd time.Duration
 }
 
-// targetQueueDelay is the transmission time that the send budget of a limited link covers.
-const targetQueueDelay = 40 * time.Millisecond
+// These model the transport.
+const (
+	// targetQueueDelay is the transmission time that the send budget of a limited link covers.
+	targetQueueDelay = 40 * time.Millisecond
+	// slowMessageDuration is the transmission time after which a receiver notices a partial message.
+	slowMessageDuration = 50 * time.Millisecond
+)
+
+func (l *Link) hasSlowMessage(now, period time.Duration) bool {
+	return l.slowArrivalEnd != 0 && now < l.slowArrivalEnd+period
+}
 
 func (l *Link) getSendBudget(now time.Duration) int {
 	queueDelay := max(l.busyUntil-now, 0)
@@ -103,7 +114,11 @@ func (c *Cluster) sendMessage(from, to knowledge.Site, encoded []byte, image *di
 	deliver := func() { c.nodes[to].receiveMessage(from, encoded, image) }
 	delay := link.Delay + c.drawDuration(link.Jitter)
 	if link.BytesPerSecond > 0 {
-		link.busyUntil = max(link.busyUntil, c.now) + time.Duration(len(encoded))*time.Second/time.Duration(link.BytesPerSecond)
+		start := max(link.busyUntil, c.now)
+		link.busyUntil = start + time.Duration(len(encoded))*time.Second/time.Duration(link.BytesPerSecond)
+		if end := link.busyUntil + delay; link.busyUntil-start > slowMessageDuration {
+			c.events.push(start+delay+slowMessageDuration, func() { link.slowArrivalEnd = end })
+		}
 		delay += link.busyUntil - c.now
 	}
 	if c.drawBool(link.RetransmissionRate) {

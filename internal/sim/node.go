@@ -89,6 +89,9 @@ func (n *Node) Start() {
 		Site: n.site, SiteCount: len(c.nodes), Machine: n.machine, Limits: c.options.Limits,
 		Random:        func() uint64 { return c.random.Uint64() | 1 },
 		GetSendBudget: func(to knowledge.Site) int { return c.GetLink(n.site, to).getSendBudget(c.now) },
+		HasSlowMessage: func(from knowledge.Site, period time.Duration) bool {
+			return c.GetLink(from, n.site).hasSlowMessage(c.now, period)
+		},
 	}
 	var err error
 	if n.replica, err = replica.New(options, n.getClock(), n.disk.store.Checkpoint, n.disk.records); err != nil {

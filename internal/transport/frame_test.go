@@ -2,7 +2,10 @@ package transport
 
 import (
 	"bytes"
+	"io"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func decodeFrame(encoded []byte) (frame, error) {
@@ -21,6 +24,25 @@ func TestEveryBitFlipAndTruncationIsDetected(t *testing.T) {
 		if _, err := decodeFrame(encoded[:bit/8]); err == nil {
 			t.Errorf("frame truncated to %d bytes was accepted", bit/8)
 		}
+	}
+}
+
+func TestOnlyASlowFrameReportsProgress(t *testing.T) {
+	for byteGap, expected := range map[time.Duration]bool{slowFrameDuration / 100: false, slowFrameDuration / 4: true} {
+		synctest.Test(t, func(t *testing.T) {
+			reader, writer := io.Pipe()
+			go func() {
+				for _, next := range appendFrame(nil, frame{payload: []byte("ten bytes.")}) {
+					time.Sleep(byteGap)
+					_, _ = writer.Write([]byte{next})
+				}
+			}()
+			hasProgress := false
+			decoder := frameDecoder{input: reader, maxPayloadSize: 100, notifySlowProgress: func(time.Time) { hasProgress = true }}
+			if _, err := decoder.readFrame(); err != nil || hasProgress != expected {
+				t.Errorf("with %v between bytes the error is %v, and hasProgress is %t; expected nil and %t", byteGap, err, hasProgress, expected)
+			}
+		})
 	}
 }
 

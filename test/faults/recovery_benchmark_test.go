@@ -34,12 +34,12 @@ func reportDuration(b *testing.B, duration time.Duration, name string) {
 	b.ReportMetric(float64(duration.Milliseconds()), name+"-ms")
 }
 
-// reportSlowestWrite reports the slowest write outside victims among those due from firstSecond on, and their failures.
-func reportSlowestWrite(b *testing.B, report *bench.Report, firstSecond, secondCount int, victims ...string) {
+// reportSlowestWrite reports the slowest write outside targets among those due from firstSecond on, and their failures.
+func reportSlowestWrite(b *testing.B, report *bench.Report, firstSecond, secondCount int, targets ...string) {
 	var slowest float64
 	var failureCount int64
 	for index, site := range report.Sites {
-		if slices.Contains(victims, site.Name) {
+		if slices.Contains(targets, site.Name) {
 			continue
 		}
 		counts := site.Errors
@@ -53,29 +53,29 @@ func reportSlowestWrite(b *testing.B, report *bench.Report, firstSecond, secondC
 }
 
 func BenchmarkSiteCrash(b *testing.B) {
-	for _, victims := range [][]string{{"tokyo"}, {"ireland"}, {"tokyo", "milan"}, {"tokyo", "milan", "oregon"}} {
-		b.Run(fmt.Sprint(victims), func(b *testing.B) {
+	for _, targets := range [][]string{{"tokyo"}, {"ireland"}, {"tokyo", "milan"}, {"tokyo", "milan", "oregon"}} {
+		b.Run(fmt.Sprint(targets), func(b *testing.B) {
 			c := startOnSaleCluster(b)
 			report := c.runBenchmark(bench.Options{}, peakOffset, peakOffset+5*time.Second, func() {
-				c.ApplyFault("kill", victims...)
+				c.ApplyFault("kill", targets...)
 				time.Sleep(5 * time.Second)
-				c.ApplyFault("start", victims...)
+				c.ApplyFault("start", targets...)
 			})
-			reportSlowestWrite(b, report, int(peakOffset.Seconds())-1, 5, victims...)
+			reportSlowestWrite(b, report, int(peakOffset.Seconds())-1, 5, targets...)
 		})
 	}
 }
 
 func BenchmarkTwoSitesWiped(b *testing.B) {
-	c, victims := startOnSaleCluster(b), []string{"tokyo", "milan"}
+	c, targets := startOnSaleCluster(b), []string{"tokyo", "milan"}
 	report := c.runBenchmark(bench.Options{}, peakOffset, peakOffset+10*time.Second, func() {
-		c.ApplyFault("wipe", victims...)
+		c.ApplyFault("wipe", targets...)
 		start := time.Now()
-		c.ApplyFault("start", victims...)
-		c.waitUntilReady(victims...)
+		c.ApplyFault("start", targets...)
+		c.waitUntilReady(targets...)
 		reportDuration(b, time.Since(start), "ready")
 	})
-	reportSlowestWrite(b, report, int(peakOffset.Seconds())-1, 10, victims...)
+	reportSlowestWrite(b, report, int(peakOffset.Seconds())-1, 10, targets...)
 }
 
 // measureFirstCommit sends a write to target every 20 ms, and returns when the first is acknowledged.
@@ -124,18 +124,18 @@ func BenchmarkReturnOfMajority(b *testing.B) {
 	}
 }
 
-// waitForSeal returns once every site but victim has finished all epochs in which victim was live.
+// waitForSeal returns once every site but target has finished all epochs in which target was live.
 // Nodes publish their status every 100 ms, so it returns up to that much later.
-func (c *testCluster) waitForSeal(victim string) error {
+func (c *testCluster) waitForSeal(target string) error {
 	var group errgroup.Group
-	for _, site := range c.getOtherSites(victim) {
+	for _, site := range c.getOtherSites(target) {
 		group.Go(func() error {
 			var successorEpoch float64
 			return pollUntil(c.t.Context(), func(ctx context.Context) error {
 				if successorEpoch == 0 {
 					status, err := c.getAdmin(site).GetStatus(ctx)
-					if err != nil || slices.Contains(status.Partitions[0].LiveSites, victim) {
-						return errors.Join(err, fmt.Errorf("%s has no epoch without %s", site, victim))
+					if err != nil || slices.Contains(status.Partitions[0].LiveSites, target) {
+						return errors.Join(err, fmt.Errorf("%s has no epoch without %s", site, target))
 					}
 					successorEpoch = float64(status.Partitions[0].Epoch)
 				}

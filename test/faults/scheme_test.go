@@ -34,13 +34,13 @@ func TestFault17ContinuousSchemeSwitchesWithCrashes(t *testing.T) {
 	c.runUnderLoad(12*time.Second, func() {
 		for index, name := range synthesis.Names {
 			// Even rounds kill the node that requested the switch, and odd rounds another one.
-			requester, victim, survivor := c.sites[index], c.sites[(index+index%2)%7], c.sites[(index+3)%7]
+			requester, target, survivor := c.sites[index], c.sites[(index+index%2)%7], c.sites[(index+3)%7]
 			go func() { _ = c.getAdmin(requester).SetScheme(t.Context(), name) }() // The crash may interrupt it.
 			time.Sleep(time.Duration(10+index*90) * time.Millisecond)
-			c.ApplyFault("kill", victim)
+			c.ApplyFault("kill", target)
 			c.setScheme(survivor, name)
-			c.ApplyFault("start", victim)
-			c.waitUntilReady(victim)
+			c.ApplyFault("start", target)
+			c.waitUntilReady(target)
 		}
 	})
 }

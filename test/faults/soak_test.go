@@ -28,7 +28,7 @@ const (
 )
 
 // randomFault applies a fault to one to three sites and returns the function that ends it.
-type randomFault func(c *testCluster, random *rand.Rand, victims []string) (undo func())
+type randomFault func(c *testCluster, random *rand.Rand, targets []string) (undo func())
 
 // applyLogged applies a fault and logs it, so that a failure shows what preceded it.
 func (c *testCluster) applyLogged(action string, arguments ...string) {
@@ -37,41 +37,41 @@ func (c *testCluster) applyLogged(action string, arguments ...string) {
 	c.ApplyFault(action, arguments...)
 }
 
-func newSiteFault(action, undoAction string, maxVictimCount int) randomFault {
-	return func(c *testCluster, _ *rand.Rand, victims []string) func() {
-		victims = victims[:min(len(victims), maxVictimCount)]
-		c.applyLogged(action, victims...)
-		return func() { c.applyLogged(undoAction, victims...) }
+func newSiteFault(action, undoAction string, maxTargetCount int) randomFault {
+	return func(c *testCluster, _ *rand.Rand, targets []string) func() {
+		targets = targets[:min(len(targets), maxTargetCount)]
+		c.applyLogged(action, targets...)
+		return func() { c.applyLogged(undoAction, targets...) }
 	}
 }
 
 func newLevelFault(action string, neutral, minimum, maximum int) randomFault {
-	return func(c *testCluster, random *rand.Rand, victims []string) func() {
-		setLevel := func(level int) { c.applyLogged(action, append([]string{strconv.Itoa(level)}, victims...)...) }
+	return func(c *testCluster, random *rand.Rand, targets []string) func() {
+		setLevel := func(level int) { c.applyLogged(action, append([]string{strconv.Itoa(level)}, targets...)...) }
 		setLevel(minimum + random.IntN(maximum-minimum+1))
 		return func() { setLevel(neutral) }
 	}
 }
 
-func partitionVictims(c *testCluster, _ *rand.Rand, victims []string) func() {
-	c.applyLogged("partition", victims...)
+func partitionTargets(c *testCluster, _ *rand.Rand, targets []string) func() {
+	c.applyLogged("partition", targets...)
 	return func() { c.applyLogged("heal") }
 }
 
-func cutRandomLinks(c *testCluster, random *rand.Rand, victims []string) func() {
-	for _, victim := range victims {
-		others := c.getOtherSites(victim)
-		link := []string{victim, others[random.IntN(len(others))]}
+func cutRandomLinks(c *testCluster, random *rand.Rand, targets []string) func() {
+	for _, target := range targets {
+		others := c.getOtherSites(target)
+		link := []string{target, others[random.IntN(len(others))]}
 		random.Shuffle(2, func(i, j int) { link[i], link[j] = link[j], link[i] })
 		c.applyLogged("cut", link...)
 	}
 	return func() { c.applyLogged("heal") }
 }
 
-func requestRandomScheme(c *testCluster, random *rand.Rand, victims []string) func() {
+func requestRandomScheme(c *testCluster, random *rand.Rand, targets []string) func() {
 	name := synthesis.Names[random.IntN(len(synthesis.Names))]
-	c.t.Log(time.Now().Format("15:04:05.000"), "scheme set", name, "at", victims[0])
-	go func() { _ = c.getAdmin(victims[0]).SetScheme(c.t.Context(), name) }() // Another fault may interrupt it.
+	c.t.Log(time.Now().Format("15:04:05.000"), "scheme set", name, "at", targets[0])
+	go func() { _ = c.getAdmin(targets[0]).SetScheme(c.t.Context(), name) }() // Another fault may interrupt it.
 	return func() {}
 }
 
@@ -80,7 +80,7 @@ var randomFaults = []randomFault{
 	newSiteFault("wipe", "start", 2),
 	newSiteFault("kill", "start", 3),
 	newSiteFault("pause", "resume", 3),
-	partitionVictims,
+	partitionTargets,
 	cutRandomLinks,
 	requestRandomScheme,
 	newLevelFault("scale-rtt", 1, 2, 3),
@@ -91,7 +91,7 @@ var randomFaults = []randomFault{
 
 // runRandomFaults applies rounds of two overlapping faults on distinct sites, which together may take
 // the majority down. Every site serves again between rounds, so at most two wipes are unrecovered.
-// The first site is never a victim: its process lives throughout, so that a leak shows.
+// The first site is never a target: its process lives throughout, so that a leak shows.
 func (c *testCluster) runRandomFaults(duration time.Duration) {
 	c.t.Helper()
 	random := rand.New(rand.NewPCG(*seed, 0))

@@ -40,19 +40,19 @@ func (r *run) selectLinks(selection string, first, second int) (links []link) {
 	return links
 }
 
-// runLimitedLinks overloads every site while links of victims[0] are limited. It applies the kind's fault to victims[2], which
+// runLimitedLinks overloads every site while links of faultySites[0] are limited. It applies the kind's fault to faultySites[2], which
 // restarts under the limit. Only a site whose own links are the limited ones is exempt from the checks of progress.
-func (r *run) runLimitedLinks(kind string, victims []string) {
+func (r *run) runLimitedLinks(kind string, faultySites []string) {
 	selection, action, hasFault := strings.Cut(strings.TrimPrefix(kind, bandwidthPrefix), "-")
-	links := r.selectLinks(selection, slices.Index(r.sites, victims[0]), slices.Index(r.sites, victims[1]))
+	links := r.selectLinks(selection, slices.Index(r.sites, faultySites[0]), slices.Index(r.sites, faultySites[1]))
 	sites := slices.DeleteFunc(slices.Clone(r.sites), func(site string) bool {
-		return site == victims[0] && strings.HasSuffix(selection, "bound") || site == victims[2] && hasFault
+		return site == faultySites[0] && strings.HasSuffix(selection, "bound") || site == faultySites[2] && hasFault
 	})
 	bytesPerSecond := cmp.Or(*linkRate, limitedBytesPerSecond[r.random.IntN(len(limitedBytesPerSecond))])
 	defer r.startOverload(limitedKeyCount, r.sites...)()
 	time.Sleep(time.Second)
 
-	r.logEvent("limit %s of %v to %d bytes/s", selection, victims[:2], bytesPerSecond)
+	r.logEvent("limit %s of %v to %d bytes/s", selection, faultySites[:2], bytesPerSecond)
 	r.proxy.setLimits(links, bytesPerSecond)
 	defer r.proxy.setLimits(nil, 0)
 	start := r.getTime()
@@ -62,9 +62,9 @@ func (r *run) runLimitedLinks(kind string, victims []string) {
 	}
 	runPhase()
 	if hasFault {
-		r.stopTargets(action, victims[2])
+		r.stopTargets(action, faultySites[2])
 		runPhase()
-		r.applyFault("start", victims[2])
+		r.applyFault("start", faultySites[2])
 	}
 	runPhase()
 	r.checkProgress(sites)

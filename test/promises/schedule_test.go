@@ -126,7 +126,7 @@ func (r *run) runRound(kind, changingSite string) {
 	if index := slices.Index(sites, changingSite); index > 0 {
 		sites[0], sites[index] = sites[index], sites[0]
 	}
-	victims, survivors := sites[:3], sites[3:]
+	faultySites, survivors := sites[:3], sites[3:]
 	r.logEvent("round %s, scheme %s; %s", kind, scheme, r.machine.takeReport())
 
 	kind, isDormant := strings.CutPrefix(kind, "dormant-")
@@ -162,7 +162,7 @@ func (r *run) runRound(kind, changingSite string) {
 
 	switch kind {
 	case "kill", "pause", "stop":
-		for index, site := range victims {
+		for index, site := range faultySites {
 			action := kind
 			if index == 2 {
 				action = []string{"kill", "pause"}[random.IntN(2)]
@@ -171,9 +171,9 @@ func (r *run) runRound(kind, changingSite string) {
 			sleepUpTo(400 * time.Millisecond)
 		}
 	case "wipe":
-		undos = append(undos, r.stopTargets("wipe", victims[0], drawTarget(victims[1])))
+		undos = append(undos, r.stopTargets("wipe", faultySites[0], drawTarget(faultySites[1])))
 		sleepUpTo(400 * time.Millisecond)
-		undos = append(undos, r.stopTargets("kill", drawTarget(victims[2])))
+		undos = append(undos, r.stopTargets("kill", drawTarget(faultySites[2])))
 	case "skewed-restart":
 		// Half of the first majority is late, so its wall clocks do not show which half is right.
 		r.applyFault("skew-clock", "-7200000", survivors[0], survivors[1])
@@ -184,7 +184,7 @@ func (r *run) runRound(kind, changingSite string) {
 		r.applyFault("start", survivors...)
 		undos = append(undos, startAll)
 	case "partition":
-		minority := victims[:1+random.IntN(3)]
+		minority := faultySites[:1+random.IntN(3)]
 		r.applyFault("partition", minority...)
 		start := r.getTime()
 		r.checkProgress(survivors)
@@ -194,19 +194,19 @@ func (r *run) runRound(kind, changingSite string) {
 			r.applyFault("heal")
 		})
 	case "cut":
-		for _, victim := range victims {
+		for _, faultySite := range faultySites {
 			isOutbound := random.IntN(2) == 0
 			for _, other := range shuffleElements(random, survivors)[:1+random.IntN(len(survivors))] {
 				if isOutbound {
-					r.applyFault("cut", victim, other)
+					r.applyFault("cut", faultySite, other)
 				} else {
-					r.applyFault("cut", other, victim)
+					r.applyFault("cut", other, faultySite)
 				}
 			}
 		}
 		undos = append(undos, func() { r.applyFault("heal") })
 	case "no-majority":
-		undos = append(undos, r.stopTargets("kill", victims[0]), r.stopTargets("pause", victims[1:]...))
+		undos = append(undos, r.stopTargets("kill", faultySites[0]), r.stopTargets("pause", faultySites[1:]...))
 		sleepUpTo(400 * time.Millisecond)
 		restore := r.stopTargets([]string{"kill", "pause"}[random.IntN(2)], survivors[3])
 		start := r.getTime()
@@ -214,18 +214,18 @@ func (r *run) runRound(kind, changingSite string) {
 		r.addIntervals(&r.history.isolations, start, survivors[:3])
 		restore()
 	case "stall":
-		r.stallTarget(drawTarget(victims[0]), 4*r.faultDuration, 100*time.Millisecond, 20*time.Millisecond)
-		undos = append(undos, r.stopTargets("kill", victims[1], victims[2]))
+		r.stallTarget(drawTarget(faultySites[0]), 4*r.faultDuration, 100*time.Millisecond, 20*time.Millisecond)
+		undos = append(undos, r.stopTargets("kill", faultySites[1], faultySites[2]))
 	case "overload":
-		stopOverload := r.startOverload(overloadKeyCount, victims[0], survivors[0], survivors[1])
+		stopOverload := r.startOverload(overloadKeyCount, faultySites[0], survivors[0], survivors[1])
 		time.Sleep(2 * r.faultDuration)
-		undos = append(undos, r.stopTargets("kill", drawTarget(victims[0])))
+		undos = append(undos, r.stopTargets("kill", drawTarget(faultySites[0])))
 		time.Sleep(r.faultDuration)
 		stopOverload()
 	case "starved-overload":
-		r.runStarvedOverload(victims[0], survivors[0], survivors[1])
+		r.runStarvedOverload(faultySites[0], survivors[0], survivors[1])
 	case "long-pause":
-		r.runLongPause(victims)
+		r.runLongPause(faultySites)
 	case "flap":
 		for range 4 {
 			r.applyFault("partition", shuffleElements(random, sites)[:1+random.IntN(3)]...)
@@ -238,7 +238,7 @@ func (r *run) runRound(kind, changingSite string) {
 		if !isBandwidthKind(kind) {
 			r.t.Fatalf("-rounds names the unknown kind %q", kind)
 		}
-		r.runLimitedLinks(kind, victims)
+		r.runLimitedLinks(kind, faultySites)
 	}
 	r.checkProgress(survivors)
 	sleepUpTo(r.faultDuration)
