@@ -16,14 +16,15 @@ const (
 	minIssueBudget, maxIssueDelay = 4 << 10, 100 * time.Millisecond
 )
 
-// getIssueBudget returns the bytes that one flush may propose.
-func (r *Replica) getIssueBudget() int {
+// getIssueBudget returns the bytes that one flush may propose. Only requests wait for the site's delegate: if forwarded
+// proposals did, sites that are each other's delegates would wait for ever.
+func (r *Replica) getIssueBudget(isForRequests bool) int {
 	highestBudget := r.limits.WindowBytes / 8
 	if r.getSendBudget == nil {
 		return highestBudget
 	}
 	return -findLimitingLoad(r, -highestBudget, func(p *peer, isDelegate bool) int {
-		if p.sendDelay > maxIssueDelay || isDelegate && p.header.sendDelay > maxIssueDelay {
+		if p.sendDelay > maxIssueDelay || isForRequests && isDelegate && p.header.sendDelay > maxIssueDelay {
 			return 0
 		}
 		return -max(p.linkBudget, minIssueBudget)
@@ -32,7 +33,7 @@ func (r *Replica) getIssueBudget() int {
 
 // issueBacklogs issues this site's proposals, and as many forwarded ones as the links take. The streams take turns at being first.
 func (r *Replica) issueBacklogs(e *epoch, next *entry, mayVoteEarly bool) {
-	budget, first := r.getIssueBudget(), r.firstIssuedStream
+	budget, first := r.getIssueBudget(false), r.firstIssuedStream
 	isPaused := budget == 0
 	for offset := range e.streams {
 		s := &e.streams[(int(first)+offset)%len(e.streams)]

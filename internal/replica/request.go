@@ -138,7 +138,7 @@ func (r *Replica) assignRequests() {
 	canAssign := r.IsServing() && r.canVote(e) && !r.isFinished(e)
 	// A replica that has left on purpose does not return soon, and its router waits for these answers.
 	hasLeft := r.isLeaving() && e != nil && !r.isVoter(e)
-	budget := r.getIssueBudget()
+	budget := r.getIssueBudget(true)
 	isPaused, hasDeferred := budget == 0, false
 	r.unassigned = slices.DeleteFunc(r.unassigned, func(q *request) bool {
 		claimStatus := r.checkRequest(q)

@@ -166,3 +166,22 @@ func TestSlowLinksRefuseAnOldAbortedAttempt(t *testing.T) {
 		t.Errorf("none of %d writes was refused before its timeout; expected those that the seal aborted", len(writes))
 	}
 }
+
+func TestSitesThatDelegateToEachOtherResumeAfterSlowLinks(t *testing.T) {
+	plan := buildMajorityPlan(3)
+	for site := range plan.Scheme.Roles {
+		plan.Scheme.Roles[site].Origin = knowledge.Site((site + 1) % 3)
+	}
+	s := startScript(t, plan, nil)
+	s.SetBandwidth(s.GetSites(), s.GetSites(), limitedBandwidth)
+	for index := range 3 * 100 {
+		s.nodes[index%3].Submit(Command{Keys: []Key{Key(index % 3)}, PaddingBytes: largeWriteBytes})
+		s.runFor(largeWriteGap / 3)
+	}
+	s.SetBandwidth(s.GetSites(), s.GetSites(), 0)
+	s.runFor(time.Second)
+	getLatencies(t, s.Cluster, []*Operation{s.nodes[0].Submit(Command{Keys: []Key{3}})})
+	if ballotCount := s.GetCounts()["Ballots"]; ballotCount != 0 {
+		t.Errorf("%d ballots ran; expected none", ballotCount)
+	}
+}
