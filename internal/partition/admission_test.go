@@ -176,7 +176,7 @@ func TestManySessionsKeepTheQueueShort(t *testing.T) {
 			queue.pushSubmission(&submitted)
 		}
 	}
-	if expected := 64 * quantum; queue.waitingCount != expected {
+	if expected := 2 * 64; queue.waitingCount != expected {
 		t.Errorf("%d operations wait; expected %d", queue.waitingCount, expected)
 	}
 }

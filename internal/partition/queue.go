@@ -29,7 +29,7 @@ type fairQueue struct {
 }
 
 // hasCapacity reports whether an operation of session may wait in a queue of the nominal length. Beyond that
-// length, only a session below its share may. The share is at least a quantum, for up to length sessions.
+// length, only a session below its share may. Up to twice the length, that share is at least a quantum.
 func (f *fairQueue) hasCapacity(session router.Session, length int) bool {
 	if f.waitingCount < length {
 		return true
@@ -38,7 +38,7 @@ func (f *fairQueue) hasCapacity(session router.Session, length int) bool {
 	if q == nil {
 		return len(f.round) < length
 	}
-	return len(q.waiting) < max(length/len(f.round), quantum)
+	return len(q.waiting) < length/len(f.round) || len(q.waiting) < quantum && f.waitingCount < 2*length
 }
 
 func (f *fairQueue) pushSubmission(submitted *submission) {

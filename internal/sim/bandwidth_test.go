@@ -169,9 +169,8 @@ func TestSlowLinksRefuseAnOldAbortedAttempt(t *testing.T) {
 
 func TestSitesThatDelegateToEachOtherResumeAfterSlowLinks(t *testing.T) {
 	plan := buildMajorityPlan(3)
-	for site := range plan.Scheme.Roles {
-		plan.Scheme.Roles[site].Origin = knowledge.Site((site + 1) % 3)
-	}
+	roles := plan.Scheme.Roles
+	plan.Scheme.Roles = append(roles[1:], roles[0])
 	s := startScript(t, plan, nil)
 	s.SetBandwidth(s.GetSites(), s.GetSites(), limitedBandwidth)
 	for index := range 3 * 100 {
