@@ -16,7 +16,9 @@ const (
 	// expiryInterval is the period of the check of maxAdmissionWait, which visits every waiting session.
 	expiryInterval = 20 * time.Millisecond
 	// shortQueueDivisor relates the short queue to the limit, and so its delay to one round trip.
-	shortQueueDivisor = 8
+	shortQueueDivisor = 16
+	// minQueueLength lets eight sessions queue a quantum each.
+	minQueueLength = 8 * quantum
 	// bytesPerCostUnit is the payload that costs about as much as one key.
 	bytesPerCostUnit = 1024
 )
@@ -73,7 +75,7 @@ func (a *admission) isShedding(now time.Duration) bool { return now < a.shedding
 
 func (a *admission) getQueueLength(now time.Duration) int {
 	if a.isShedding(now) {
-		return max(a.getLimit(), minLimit) / shortQueueDivisor
+		return max(a.getLimit()/shortQueueDivisor, minQueueLength)
 	}
 	return maxWaitingCount
 }

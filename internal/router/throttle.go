@@ -11,7 +11,7 @@ import (
 
 // A refusal by a replica costs several times as much as one before the command is compiled, and more if the
 // replica is at another node. So while a partition refuses a node's commands, that node passes on only a share
-// of them, at the expense of the connections that send the most. See journal/admission.md.
+// of them, and spares the connections that send few. See journal/admission.md.
 const (
 	// exemptCommandCount commands of each tick always pass, so a node with few commands is not throttled.
 	exemptCommandCount = 100
@@ -21,13 +21,15 @@ const (
 	minShareFactor, maxShareFactor = 0.7, 2.0
 	// From minPassedShare a throttle opens before the replica stops shedding, which would lengthen its queue again.
 	minPassedShare = 1.0 / 16
+	// A session is protected up to this share of an equal quota. Equal quotas would refuse mostly reads, which are cheap.
+	protectedShare = 0.5
 )
 
 // throttle is the state of a partition that has refused this node's commands lately.
 type throttle struct {
 	passedShare float64
-	// sessionQuota is the commands that one session may pass in a tick.
-	sessionQuota float64
+	// protectedCount commands of each session pass in a tick, even if that exceeds passedShare.
+	protectedCount float64
 	// credit accumulates the sessions' shares, and pays 1 for each command that passes.
 	credit float64
 	// The counts are those of the current tick.
@@ -36,7 +38,8 @@ type throttle struct {
 	sessionCounts, previousSessionCounts map[uint64]int
 }
 
-// newThrottle returns the throttle for one tick. Its quota would have passed passedShare of the previous tick's commands.
+// newThrottle returns the throttle for one tick. The quota is the limit for each session that would have passed passedShare
+// of the previous tick's commands.
 func newThrottle(passedShare float64, previousSessionCounts map[uint64]int) *throttle {
 	counts, totalCount := slices.Sorted(maps.Values(previousSessionCounts)), 0
 	for _, count := range counts {
@@ -50,7 +53,7 @@ func newThrottle(passedShare float64, previousSessionCounts map[uint64]int) *thr
 		}
 		remainder -= float64(count)
 	}
-	return &throttle{passedShare: passedShare, sessionQuota: quota, previousSessionCounts: previousSessionCounts, sessionCounts: map[uint64]int{}}
+	return &throttle{passedShare: passedShare, protectedCount: protectedShare * quota, previousSessionCounts: previousSessionCounts, sessionCounts: map[uint64]int{}}
 }
 
 // ShouldRefuse reports whether the caller should answer a read or write of session on slot with ReplyOverloaded,
@@ -74,7 +77,7 @@ func (c *core) shouldRefuse(session uint64, slot uint16) bool {
 		return false
 	}
 	offeredCount := max(t.sessionCounts[session], t.previousSessionCounts[session])
-	if t.credit += min(t.sessionQuota/float64(offeredCount), 1); t.credit < 1 {
+	if t.credit += min(max(t.passedShare, t.protectedCount/float64(offeredCount)), 1); t.credit < 1 {
 		return true
 	}
 	t.credit--
