@@ -39,14 +39,15 @@ While that replica votes, its own writes wait for a seal. In the simulator it ac
 ### A cut link
 
 The two ends of a cut get each other's proposals through relays, and a relay has only the send budget that the relaying site's own proposals leave. On saturated links that is almost nothing. The end cannot count the votes
-on proposals that it lacks, so its stable position falls behind, and its requests time out. The standby for slow inbound links starts late or never, since admission keeps the delay of those links near its target.
+on proposals that it lacks, so its stable position falls behind, and its requests time out. At 7d41f70 the standby for slow inbound links started late or never, since admission keeps the delay of those links near its target.
 Under `leaderless`, site 3 served for 17 s after the cut. On unlimited links the same cut costs no write.
 
 The simulator overstates this, because it has no router: a site that stands by shows no commits there. On real processes the two ends kept committing, at a lower rate and with many `-UNKNOWN`s.
 
 ### Standing by
 
-The option adds two causes of a standby: a common lateness above 1 s, and a stable position 1 s behind that of most voters. It is not on main yet.
+The option that was measured adds two causes of a standby: a common lateness above 1 s, and a stable position 1 s behind that of most voters. Main meanwhile got a rule of its own for a lagging voter,
+which replaces the second cause; `TestReplicaWithStarvedRelayStandsBy` fails without it. The first cause is not on main.
 
 The real runs added a two-way cut to the round `limit-all` at 250 kB/s, and counted the appends from 3 to 25 s after it. Each cell is one run on b431ea7.
 
@@ -93,4 +94,5 @@ In all 27 every stock then reached exactly 10. The backup of the finding was not
 
 ## Not solved
 
-- With a cut on saturated links, the simulator showed up to eight epochs in 5 s with the same live sites, and no seal among them. The cause was not isolated.
+- With a cut on saturated links, the simulator showed eight epochs in 5 s with the same live sites at 7d41f70. The cause was not isolated. At 9bd03db such runs had at most six epochs in 25 s.
+- A replica whose clock is ahead stays a voter, so about half of its own site's writes fail on saturated links.

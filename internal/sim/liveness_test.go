@@ -139,3 +139,14 @@ func TestDroppedSiteRejoinsOnSaturatedLinks(t *testing.T) {
 		t.Errorf("sites %b serve; expected all", serving)
 	}
 }
+
+func TestReplicaWithStarvedRelayStandsBy(t *testing.T) {
+	// The peers' own proposals fill every link, so the relays around the cut get almost none of the send budget.
+	t.Parallel()
+	c, ends := startSaturatedRing(t, synthesis.Leaderless), knowledge.NewSiteSet(faultySite, 5)
+	c.SetCut(ends, ends, true)
+	saturateLinks(t, c, 5*time.Second)
+	if standingBy := c.selectSites(func(n *Node) bool { return n.replica.IsStandingBy() }); standingBy == 0 || !ends.HasAll(standingBy) {
+		t.Errorf("sites %b stand by; expected one or both of %b", standingBy, ends)
+	}
+}
