@@ -170,7 +170,7 @@ func TestSlowLinksRefuseAnOldAbortedAttempt(t *testing.T) {
 func TestSitesThatDelegateToEachOtherResumeAfterSlowLinks(t *testing.T) {
 	plan := buildMajorityPlan(3)
 	roles := plan.Scheme.Roles
-	plan.Scheme.Roles = append(roles[1:], roles[0])
+	plan.Scheme.Roles = slices.Concat(roles[1:], roles[:1])
 	s := startScript(t, plan, nil)
 	s.SetBandwidth(s.GetSites(), s.GetSites(), limitedBandwidth)
 	for index := range 3 * 100 {
