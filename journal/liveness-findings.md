@@ -47,7 +47,7 @@ The simulator overstates this, because it has no router: a site that stands by s
 ### Standing by
 
 The option that was measured adds two causes of a standby: a common lateness above 1 s, and a stable position 1 s behind that of most voters. Main meanwhile got a rule of its own for a lagging voter,
-which replaces the second cause; `TestReplicaWithStarvedRelayStandsBy` fails without it. The first cause is not on main.
+which replaces the second cause; `TestReplicaWithStarvedRelayStandsBy` fails without it. The first cause is kept.
 
 The real runs added a two-way cut to the round `limit-all` at 250 kB/s, and counted the appends from 3 to 25 s after it. Each cell is one run on b431ea7.
 
@@ -95,4 +95,4 @@ In all 27 every stock then reached exactly 10. The backup of the finding was not
 ## Not solved
 
 - With a cut on saturated links, the simulator showed eight epochs in 5 s with the same live sites at 7d41f70. The cause was not isolated. At 9bd03db such runs had at most six epochs in 25 s.
-- A replica whose clock is ahead stays a voter, so about half of its own site's writes fail on saturated links.
+- A replica whose clock is ahead stays a voter if there is no spare site, and many of its own site's writes then fail.

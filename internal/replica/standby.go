@@ -18,6 +18,8 @@ const (
 	minSlowDelay    = 12 * time.Millisecond
 	slowFactor      = 3
 	slowWindowCount = 4
+	// A window is also slow if the clock is more than maxClockLead ahead of most peers'. See journal/liveness-findings.md.
+	maxClockLead = time.Second
 	// A standby lasts at least minStandby, and standbyBackoff times the previous one, up to maxStandby, if that
 	// ended within flapWindow. Without its clients a replica can look healthy.
 	minStandby, maxStandby = 4 * time.Second, time.Minute
@@ -96,7 +98,8 @@ func (r *Replica) compareWithVoters() (isSlow, isNeeded bool) {
 	outboundDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.sendDelay })
 	// A replica that is no voter is expected to lag, and does not return before it has caught up.
 	isLagging := r.isVoter(latest) && (r.lag.aheadSites&voters).Count() >= r.getMajority()
-	return r.stallDelay > max(minSlowDelay, slowFactor*stallDelay) || inboundDelay > max(maxLateness, slowFactor*outboundDelay) || isLagging, false
+	isClockAhead := r.computeCommonLateness() > max(maxClockLead, slowFactor*outboundDelay)
+	return r.stallDelay > max(minSlowDelay, slowFactor*stallDelay) || inboundDelay > max(maxLateness, slowFactor*outboundDelay) || isLagging || isClockAhead, false
 }
 
 func (r *Replica) computeMedianDelay(sites knowledge.SiteSet, getDelay func(*peer) time.Duration) time.Duration {

@@ -150,3 +150,17 @@ func TestReplicaWithStarvedRelayStandsBy(t *testing.T) {
 		t.Errorf("sites %b stand by; expected one or both of %b", standingBy, ends)
 	}
 }
+
+func TestReplicaWithClockAheadStandsByAndReturns(t *testing.T) {
+	t.Parallel()
+	c := startRing(t, synthesis.AdvanceClose)
+	others := c.GetSites().Without(faultySite)
+	c.GetNode(faultySite).ClockSkew = clockError
+	getLatencies(t, c, slices.Concat(submitWrites(t, c, others, 5*time.Second)...))
+	if serving := c.GetServingSites(); serving != others {
+		t.Errorf("sites %b serve; expected %b", serving, others)
+	}
+	c.GetNode(faultySite).ClockSkew = 0
+	submitWrites(t, c, others, 5*time.Second)
+	getLatencies(t, c, slices.Concat(submitWrites(t, c, c.GetSites(), time.Second)...))
+}
