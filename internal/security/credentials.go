@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/config"
@@ -43,10 +44,13 @@ func (c Credentials) GetUser() string { return cmp.Or(c.User, DefaultUserName) }
 // DialContext connects to address, and completes the TLS handshake if there is one.
 func (c Credentials) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
 	dialer := &net.Dialer{Timeout: connectTimeout}
+	if strings.HasPrefix(address, ":") { // As in the configuration file.
+		address = "127.0.0.1" + address
+	}
 	if c.TLS != nil {
 		return (&tls.Dialer{NetDialer: dialer, Config: c.TLS}).DialContext(ctx, network, address)
 	}
-	if host, _, _ := net.SplitHostPort(address); c.Password != "" && !c.IsInsecure && !config.IsLoopbackHost(cmp.Or(host, "localhost")) {
+	if host, _, _ := net.SplitHostPort(address); c.Password != "" && !c.IsInsecure && !config.IsLoopbackHost(host) {
 		return nil, fmt.Errorf("%w to %s; pass --ca-file, or --insecure", errClearTextPassword, address)
 	}
 	return dialer.DialContext(ctx, network, address)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -62,7 +63,7 @@ func Parse(content []byte) (*Topology, error) {
 	}
 	var decoded file
 	if err := json.Unmarshal(text, &decoded); err != nil {
-		return nil, describeJSONError(text, err)
+		return nil, DescribeJSONError(text, err)
 	}
 	if err := validateSites(decoded.Sites); err != nil {
 		return nil, err
@@ -83,18 +84,34 @@ func (t *Topology) GetFloor(site knowledge.Site) time.Duration {
 	return slices.Sorted(slices.Values(t.RoundTrips[site]))[knowledge.GetMajority(len(t.Sites))-1]
 }
 
-// describeJSONError adds the line number, and the field name if there is one, to a decoding error.
-func describeJSONError(text []byte, err error) error {
+// DescribeJSONError adds the line number, and the field name if there is one, to a decoding error.
+func DescribeJSONError(text []byte, err error) error {
 	getLine := func(offset int64) int { return 1 + bytes.Count(text[:offset], []byte("\n")) }
 	if syntaxError, ok := errors.AsType[*json.SyntaxError](err); ok {
 		return fmt.Errorf("line %d: invalid JSON: %w", getLine(syntaxError.Offset), err)
 	}
 	if typeError, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		return fmt.Errorf("line %d: unexpected JSON %s in field %q; expected an object with sites (array of strings), "+
-			"rtt_ms (array of arrays of numbers) and optionally site_weights (array of numbers)",
-			getLine(typeError.Offset), typeError.Value, typeError.Field)
+		return fmt.Errorf("line %d: unexpected JSON %s in field %q; expected %s",
+			getLine(typeError.Offset), typeError.Value, typeError.Field, describeJSONType(typeError.Type.Kind()))
 	}
 	return err
+}
+
+func describeJSONType(kind reflect.Kind) string {
+	switch kind {
+	case reflect.String:
+		return "a string"
+	case reflect.Slice:
+		return "an array"
+	case reflect.Struct, reflect.Map:
+		return "an object"
+	case reflect.Bool:
+		return "true or false"
+	case reflect.Float64:
+		return "a number"
+	default:
+		return "an integer without a decimal point or an exponent"
+	}
 }
 
 func validateSites(sites []string) error {

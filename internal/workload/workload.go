@@ -78,7 +78,7 @@ func Parse(content []byte) (*Workload, error) {
 		return nil, err
 	}
 	if err := json.Unmarshal(content, workload); err != nil {
-		return nil, err
+		return nil, topology.DescribeJSONError(content, err)
 	}
 	if workload.WriteMix == nil {
 		workload.WriteMix = map[string]float64{"set": 1}

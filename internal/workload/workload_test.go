@@ -51,6 +51,7 @@ func TestParseNamesInvalidField(t *testing.T) {
 		`"writes_per_second": -1`:                                              "writes_per_second is -1",
 		`"writes_per_second": 0, "reads_per_second": 0`:                        "both 0",
 		`"key_count": "many"`:                                                  "key_count",
+		`"key_count": 1000.0`:                                                  `number 1000.0 in field "key_count"; expected an integer without`,
 		`"value_bytes": [64, 32]`:                                              "value_bytes[1] is 32",
 		`"value_bytes": [64]`:                                                  "value_bytes is [64]",
 		`"hot": {"write_share": 1.5}`:                                          "hot.write_share is 1.5",

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/admin"
@@ -32,6 +33,7 @@ func TestUsersReloadAndSecretsStayHidden(t *testing.T) {
 	_, err := c.runCommand("scheme set leader" + asApp)
 	c.expectError(err, "requires admin")
 	c.expectSuccess("scheme set leader --address ADMIN")
+	c.expectSuccess("status --address " + strings.TrimPrefix(c.GetFile().Nodes[0].AdminAddress, "127.0.0.1"))
 	_, err = c.runCommand("init --config cluster.toml")
 	c.expectError(err, "already initialized")
 	c.expectError(c.connectUser(string(password), password).Ping(ctx).Err(), "WRONGPASS")
