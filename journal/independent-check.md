@@ -445,3 +445,79 @@ The author ran these, so they are no independent check. No run had a wrong answe
 | Proxy, seed 24, `limit-all,limit-outbound` | 313,842 | Passed |
 
 Findings 18 and 20 therefore stay open. The condition of finding 21 is removed, but its reproduction was not run again.
+
+## Fair admission and pacing
+
+Another model, which had written no product code, reviewed `7d41f70..7db4e18` and repeated the check at 7db4e18, on 22 cores of a shared 32-core virtual machine.
+No run had a wrong answer, a lost write or a reordering. Findings 19 and 21 are settled in [the liveness findings](liveness-findings.md).
+
+### Runs
+
+Several runs shared the cores, and the load average reached 153 during seed 50. The runs with `limit-` rounds had `-nodes-per-site 1`, except seed 54 with 2.
+All of them but seed 21 had `-link-rate 125000`. The slowest probe is that of the 10 s limit on progress.
+
+| Flags after `-long` | Rounds that ran | Operations | Result |
+| --- | --- | --- | --- |
+| `-seed 50 -duration 4m` | The four scenarios | 1,535,520 | **Finding 22** in `maintenance`; the other three passed |
+| The same with `-run Promises/maintenance`, on mostly idle cores | `maintenance` | 447,125 | Passed, as did 7d41f70 beside it. This was one attempt to reproduce finding 22 |
+| `-seed 51 -duration 4m` | The four scenarios | 1,733,225 | Passed |
+| `-seed 55 -duration 4m` | The four scenarios | 1,739,052 | Passed |
+| `-seed 21 -rounds limit-all,limit-link,limit-inbound` | `limit-all` with `leader` at 125 kB/s, and the other two | 212,415 | Passed; slowest probe 4.5 s |
+| `-seed 35 -rounds limit-all-kill,limit-all-wipe` | With `fast-quorum` and `leaderless` | 164,164 | Passed; 2.0 s |
+| `-seed 52` | `limit-all` with each of the seven schemes | 420,966 | Passed; 2.6 s |
+| `-seed 53` | Three of `limit-all`, two of `limit-all-kill` and two of `limit-all-wipe` | 507,947 | Passed; 3.2 s |
+| `-seed 54 -rounds limit-all,limit-all-kill` | With `fixed-quorum` and `advance-close` | 295,033 | Passed; 4.5 s |
+| `-seed 56` | `limit-all-kill` with each of the seven schemes | 636,761 | Passed; 5.6 s, with `leader` |
+| `-seed 57` | Two each of `limit-outbound` and `limit-inbound`; `limit-link`, `limit-link-kill`, `limit-all-wipe` | 1,125,979 | **Finding 27**; no violation, slowest probe 5.3 s |
+
+The simulator passed seeds `790000000:790046000`.
+
+**Findings 18 and 20 are closed for these rounds.** Every probe of 35 rounds met the limit, and some append succeeded at least every 0.85 s. Four rounds had `leader` with every link limited.
+It remains the worst scheme there: 362 to 3,407 appends of a round got `-UNKNOWN`, against 2,549 to 7,768 successes. Only the proxy was used, so queues in the network and TLS were not run.
+
+### A light connection beside heavy ones
+
+No committed test checks this on real processes. One connection at each site wrote a small value, and paused for 50 ms after each reply, beside the test's overload. Each row is one run.
+
+| Overload | Light writes | Heavy appends refused |
+| --- | --- | --- |
+| Transactions of 1,000 keys at three sites, on unlimited links | All 628 succeeded, the slowest in 0.31 s | 1,818 |
+| Transactions of 1 kB at every site, with `leader` and every link at 125 kB/s | In the first 5 s, 31 succeeded, five got `-UNKNOWN` and one `-OVERLOADED`. In the next 15 s all 166 succeeded, the slowest in 1.2 s | 28,185 |
+
+Large values are an exception; see finding 26.
+
+### Findings
+
+22. **A planned shrink refused 14 commands on oversubscribed cores.** Timers were up to 93 ms late, and the cluster excluded a site several times without an injected fault. Both groups of `-NOQUORUM` followed such an exclusion, and no refused write took effect.
+    Four were `DBSIZE`s, while a handover failed with "another attempt has taken over" and was repeated; which node made the other attempt is not known. Ten were at one site, whose replica was excluded for 2.2 s and held them until their timeout.
+    It did not recur in three later runs of the scenario.
+23. **The fair queue breaks the order of a replica's timeouts.** `expireRequests` examines only the first entry of `timeouts`, and assumes that deadlines rise. A deadline counts from the arrival, and operations no longer start in that order.
+    In a test of `partition`, one session queued ten writes, another queued one 900 ms later, and then all started without a majority. Two of the ten were answered after 3.4 s instead of 2.5 s; at 7d41f70 none was.
+    By the code, the router answers at 3.1 s, so the 4 s bound holds, but a write that was never proposed then gets `-UNKNOWN` instead of a refusal. Not fixed at 7db4e18.
+24. **Two replaced tests are less strict.** Each of these deliberate faults fails the removed test at 7d41f70, and passes every test of its package at 7db4e18.
+
+    | Removed test | Fault | Missing assertion |
+    | --- | --- | --- |
+    | `TestSaturatedLinkRefusesRequestsAtEitherEnd` | The receiving end refuses a forwarded write and also runs it | A refused write reaches no replica |
+    | `TestInboxRefusesOperationsBeyondAdmission` | The long admission queue has no bound | Exactly `baselineLimit + maxWaitingCount` operations are accepted |
+
+25. **One slow frame can stop the other sites' commits for 4.5 s.** Tokyo's outbound links were limited to 40 kB/s, and a client there wrote one value of 900 kB, with `auto` and only the light connections.
+    In two of three runs Tokyo stayed a voter throughout. Each of the other six sites then had one failed write, mostly `-UNKNOWN`, and 2.6 to 4.5 s without a commit. In the third, and in both runs at 7d41f70, no write failed there, and the gaps were below 1 s.
+    The probable cause is that a site is no longer silent while its frame arrives; it was not isolated. That rule gains more elsewhere: with every link at 125 kB/s, the same write stopped the other sites for 16 s at 7d41f70, and for 0.8 s at 7db4e18.
+26. **A large value does not commit on limited links, and blocks its site while it is sent.** With every link at 250 kB/s on an otherwise idle cluster, all seven writes of 200 kB got `-OVERLOADED`, as did seven light writes at that site. At 7d41f70 none of five committed either.
+    With 900 kB values in a loop on outbound links of 125 kB/s, the light connection at that site had no success for 26 s. Of the large values that were read back, no refused one existed.
+27. **The test could not read one restored backup, probably because of its size.** It reads all keys with one `MGET`, which failed for a minute; that reply is not recorded. The history's appends amount to about 4.5 MB at that backup,
+    and 3.9 MB at the previous one, and a reply is limited to 4 MiB. That backup is therefore unchecked.
+
+### Review
+
+The review found no way to reorder a connection's commands: a session's queue is first in, first out, and an arrival bypasses it only while nothing waits. The new refusals apply only to a request without an attempt that can still take effect.
+The bound on staleness uses none of the changed code. Standby, rejoin, the lateness cap and pacing change only when replicas vote, close and propose.
+
+| Change of a test | Verdict |
+| --- | --- |
+| The two replaced tests | **Less strict**; see finding 24 |
+| `TestHandoverStepBypassesFullAdmissionQueue` | As strict. It fills the real queue instead of setting a capacity |
+| `TestAdmissionDelaysThenShedsWhileSaturated` | As strict. It observes a refusal instead of a capacity, with the same times |
+| The simulator's links report slow messages | No checker or limit changed. Schedules with limited links differ |
+| The other changes to existing tests, `test/promises` included | Renames, shared functions and new parameters. No limit, workload or seed changed |
