@@ -117,3 +117,32 @@ alternating windows of 10 s, about 40 for each variant, with latency measured at
 
 Neither helps. A log of the limiters showed steps of 0.6 to 1.5 ms on undisturbed machines and 10 to 35 ms on starved ones. The refusals were at the starved replicas, and at the
 neighbours that took their clients. These runs still had [BBR's stalls](congestion-control.md).
+
+## Fairness between connections
+
+The queue was first in, first out, and both the inbox and the throttle refused without regard to the connection. A client with four commands was refused as often as the pipelines that caused the overload,
+and [missed the check's limit](slow-links.md#every-site-must-commit) for a commit.
+
+The queue is now deficit round robin over sessions, which costs nothing while no operation waits. The inbox no longer refuses for admission, because it does not know the sessions, and the throttle has since taken over its job of
+cheap refusal. A profile showed no cost of refusing on the loop. A second queue for light sessions was the alternative. It needs a rule that keeps a session's order across both queues, and does nothing between heavy ones.
+
+For the throttle I built three rules. Seven nodes on 20 cores with other work, eight times the on-sale at scale 0.2, means of ten seconds; three runs each, alternating with 7d41f70:
+
+| Variant | Writes a second | Reads a second | Mean write, ms |
+| --- | --- | --- | --- |
+| 7d41f70, in all 15 runs | 57,000 to 84,000 | 153,000 to 226,000 | 169 to 183 |
+| An equal quota for each session; each may queue 8 (dffaf29) | 62,000 to 75,000 | 78,000 to 93,000 | 202 to 216 |
+| The same, with the queue bounded at twice its length (9bd03db) | 63,000 to 77,000 | 79,000 to 95,000 | 192 to 207 |
+| Proportional, but half of that quota is protected | 57,000 to 66,000 | 121,000 to 141,000 | 192 to 200 |
+| The same with half the queue (8599d16, chosen) | 53,000 to 58,000 | 118,000 to 128,000 | 183 to 192 |
+| The same with no protection | 57,000 to 61,000 | 139,000 to 147,000 | 173 to 182 |
+
+Equal quotas halved the reads, because the generator's read connections are its busiest, and a read costs far less than a write. The other rows are within this machine's noise, so the choice was measured again on 32 idle cores, in four alternating runs:
+
+| Commit | Writes a second | Reads a second | Mean write, ms | Before the overload |
+| --- | --- | --- | --- | --- |
+| 7d41f70 | 107,000 to 142,000 | 289,000 to 379,000 | 167 to 171 | 129.5 to 131.1 |
+| 8599d16 | 122,000 to 134,000 | 261,000 to 284,000 | 173 to 178 | 129.6 to 129.9 |
+
+Fairness therefore costs about 13% of the operations under this overload, all of them reads, and 7 ms. The generator's connections for hot keys are light, so hot writes rise from 5% to about 14% of the writes.
+Weighting a write by its true cost would return the reads, at the expense of writes. I did not build that, since a refused booking costs more than a refused read.

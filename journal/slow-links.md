@@ -62,15 +62,56 @@ The second check showed that the parent commit also passes two of those seeds on
 ([findings 20 and 21](independent-check.md)). Under `leader`, the other sites saw only one slow link, and admitted everything; the link to a site's delegate now counts by itself. And I had suppressed the seal after a timeout while links
 are slow, although only that seal ends a clock error; that condition is removed. The wait of proposals that are not yet forwarded to a delegate is still not measured.
 
-The simulator found one more fault in 60,000 seeds (750058868). I had also skipped messages while the replica's own window was full, and then a vote log grew faster than it was sent, so a replica never became ready. That is the likely cause:
-the fix changes the seed's schedule, so its pass proves little.
+The simulator found one more fault in 60,000 seeds (750058868). I had also skipped messages while the replica's own window was full, and then a vote log grew faster than it was sent, so a replica never became ready. That cause was
+[confirmed later](liveness-findings.md#seed-750058868).
+
+## Every site must commit
+
+Findings 18 and 20 were still open: with every link at 125 kB/s under `leader`, some nodes missed the check's limit of 10 s. My guess was unfair admission. That was only the first of several causes.
+Each row is `-long -nodes-per-site 1 -rounds limit-all -link-rate 125000` with the scheme forced to `leader`, mostly on seeds 21 and 35, three or four runs at a time on 14 cores. The figure is the time from the limit until every node has committed.
+
+| Variant, each on top of the last | Runs | Seconds | What the slow runs showed |
+| --- | --- | --- | --- |
+| Before (7d41f70) | 2 | 11.4, 12.0 | The probe was refused as often as the heavy pipelines |
+| [Fair admission](admission.md#fairness-between-connections); a limit below 512 on slow links; the wait for a delegate's link counts (dffaf29) | 4 | 3.4 to **12.4** | The leader could issue about 2 MB, which needs 16 s. Even a seal waits for it, because a census needs what its members voted on |
+| Proposals are paced by the send budget (dd27f22) | 7 | 3.3 to 7.6 | Frames of 50 to 90 kB took over 200 ms, so sites were dropped as silent. A dropped site then forwarded 300 kB at once, outlasted its lease, and gave 200 `-UNKNOWN`s a second |
+| A partial frame is a sign of life; forwarding has a budget (ce7c33d) | 6 | 3.3 to **11.6** | Forwarded proposals piled up unissued at the leader, which reported no delay |
+| The delegate reports that wait; the pause starts at 100 ms instead of 200; keys count as bytes | 8 | 2.2 to 6.7 | A seal returned 130 requests a site at once, past admission, and caused a second seal |
+| Such requests are refused | 12 | 1.9 to **10.4** | One site was 280 ms behind at the onset. At the former rate that was about 1.4 MB, and three links relayed the same bytes to it |
+| A lagging voter stands by, and light flows pass a saturated link (3804855) | 9 | 2.9 to 5.2 | |
+
+These are few runs, and the slow case was rare in each row, so the later rows rest on the traces more than on the ranges. The rounds with a kill or a wipe count by their first probe.
+
+The principle that I had missed is that a request can be refused and a proposal cannot. Admission counts requests and reacts within 50 ms, so a burst was already in the log before it reacted.
+
+Pacing strictly by the budget was considered and not built. The links' budgets are zero at different moments, so the second lowest is almost always zero, and a short stall of two far links would stop a healthy site.
+The minimum of 4 KiB a flush avoids both, and lets an excess show as a link delay.
+
+The simulator found two more faults:
+
+- **Pacing deadlocked** sites that are each other's delegates (seeds 780008718 and 780009557). Each waited for its own delegate before it issued the others' proposals. Only requests wait for the delegate now. The next 98,000 seeds passed.
+- **A dropped site never rejoined on saturated links**, before this work too. Readiness required that no peer had a backlog. A replica is now also ready after 1.5 s within 500 ms of every peer. The same trace showed three sites
+  standing by at once because all links were slow, so that rule now compares inbound with outbound delay.
+
+### With real round trips
+
+The injected delays leave TCP a round trip of microseconds. To see slow start and loss recovery, seven network namespaces were joined by TUN devices, and a small program delayed, dropped and rate-limited their packets, with an MTU of 1,500 and a queue of 100 ms.
+It gave the same 41,000 operations/s at 20 Mbit/s as real machines had. The on-sale ran at scale 0.2 with a generator in each namespace.
+
+WANTABLE
+
+The step from idle is refused in part, with either version. The runs on real machines that began at the full load had an MTU of 60,000, and so a first window 40 times as large.
 
 ## Cost
 
 Measuring a link takes two system calls for each message. With one, a41ef97 and its parent both took 0.131 to 0.133 CPU seconds per 1,000 writes at the full load on one machine, in three runs each.
 
+Pacing did not slow bulk loads on unlimited links. With `redis-benchmark` at one site, in three alternating runs, values of 1 MB took 28 to 29 writes/s before and after, and values of 100 bytes 45,000 to 51,000 against 49,000 to 50,000.
+Values of 20 kB took 1,390 to 1,424 against 1,335 to 1,374.
+
 ## Not solved
 
-- At 1 Mbit/s, one node can still miss the check's limit of 10 s for a commit while others commit. Admission refuses a light client as often as the clients that cause the overload.
 - The onset takes about 3 s, since the first round trips of excess are already sent. A bottleneck that drops packets without queueing them looks like random loss.
-- A site with slow inbound links serves almost none of its clients, although its links could carry some of their replies.
+- One flush may still propose 768 KiB, if the links were fast just before. At 125 kB/s that takes 6 s.
+- Several relays send a lagging site the same bytes. Splitting them would shorten its catch-up.
+- A retry's timestamp is in the future, so its wait for a link is underestimated by its lead.

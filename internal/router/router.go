@@ -40,7 +40,7 @@ var (
 type Session struct {
 	// Origin is drawn at random by the process that accepted the connection.
 	Origin uint64
-	// Number is the session number that was passed to Router.Submit.
+	// Number is unique among that process's sessions.
 	Number uint64
 }
 

@@ -25,7 +25,7 @@ const (
 // Capacity describes how much more a link can take.
 type Capacity struct {
 	// Budget is the bytes that can be sent now without delaying the frames behind them for long. On a link that keeps
-	// up, it doubles each time that it is used. It is never unlimited, since a large frame delays the ballots behind it. Send does not enforce it.
+	// up, it doubles each time that it is used. It is limited on any connection, since a large frame delays the ballots behind it. Send does not enforce it.
 	Budget int
 	// IsSaturated is set while traffic that cannot wait for a budget should be refused.
 	IsSaturated bool
