@@ -124,7 +124,8 @@ The queue was first in, first out, and both the inbox and the throttle refused w
 and [missed the check's limit](slow-links.md#every-site-must-commit) for a commit.
 
 The queue is now deficit round robin over sessions, which costs nothing while no operation waits. The inbox no longer refuses for admission, because it does not know the sessions, and the throttle has since taken over its job of
-cheap refusal. A profile showed no cost of refusing on the loop. A second queue for light sessions was the alternative. It needs a rule that keeps a session's order across both queues, and does nothing between heavy ones.
+cheap refusal. A profile showed no cost of refusing on the loop. Round robin starts requests out of their order of arrival, which the replica's list of timeouts had assumed: one was answered after 3.4 s instead of 2.5 (finding 23), and the list is now kept sorted.
+A second queue for light sessions was the alternative. It needs a rule that keeps a session's order across both queues, and does nothing between heavy ones.
 
 For the throttle I built three rules. Seven nodes on 20 cores with other work, eight times the on-sale at scale 0.2, means of ten seconds; three runs each, alternating with 7d41f70:
 

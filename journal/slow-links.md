@@ -98,9 +98,31 @@ The simulator found two more faults:
 The injected delays leave TCP a round trip of microseconds. To see slow start and loss recovery, seven network namespaces were joined by TUN devices, and a small program delayed, dropped and rate-limited their packets, with an MTU of 1,500 and a queue of 100 ms.
 It gave the same 41,000 operations/s at 20 Mbit/s as real machines had. The on-sale ran at scale 0.2 with a generator in each namespace.
 
-WANTABLE
+| Condition; one run each, on a machine that lost time to other guests | 7d41f70 | 7db4e18 |
+| --- | --- | --- |
+| A step from idle to the full load: refusals last | 8 s | 3 s |
+| 0.1% loss: mean write, ms | 183 to 281 | 191 to 218 |
+| 1% loss: operations a second | 26,000 to 84,000 | 58,000 to 116,000 |
+| 20 Mbit/s for each node: operations a second after 5 s | 34,000 to 46,000 | 36,000 to 43,000 |
+| Slowest write, and `-UNKNOWN`s | 2.5 s, 173 | 1.5 s, 0 |
 
 The step from idle is refused in part, with either version. The runs on real machines that began at the full load had an MTU of 60,000, and so a first window 40 times as large.
+
+### Large values
+
+The [independent check](independent-check.md) found two faults of these changes.
+
+- **One slow frame kept its site live for as long as it took**, and the healthy sites stalled for up to 4.5 s (finding 25). The wait is now at most 500 ms, unless other links are slow too. In four runs of its reproduction, the healthy sites' slowest write took 631 ms.
+- **Refusing every old aborted attempt also refused large values** (finding 26). On the TUN network that happened even without a rate limit, because a megabyte in slow start is excluded once. Only attempts that end with their epoch are refused now.
+
+Four writes of 1 MB in a row, beside a light load, with their times in seconds:
+
+| Rate of each node | 7d41f70 | 7db4e18 | After, two runs |
+| --- | --- | --- | --- |
+| Unlimited | 1.9 with five new epochs, then 0.2 | Refused, then 0.2 to 0.3 | 1.1 to 1.3, then 0.2 to 0.4 |
+| 100 Mbit/s | All four failed, with 18 new epochs | Three refused, then 1.4 | 1.4 to 2.3; one of eight refused |
+
+A value is still one frame, and is sent again when it is excluded. Splitting it across messages would let headers pass it, and is the next step for slow links.
 
 ## Cost
 
@@ -108,6 +130,9 @@ Measuring a link takes two system calls for each message. With one, a41ef97 and 
 
 Pacing did not slow bulk loads on unlimited links. With `redis-benchmark` at one site, in three alternating runs, values of 1 MB took 28 to 29 writes/s before and after, and values of 100 bytes 45,000 to 51,000 against 49,000 to 50,000.
 Values of 20 kB took 1,390 to 1,424 against 1,335 to 1,374.
+
+At the full load on one machine, in seven alternating runs each, 7d41f70 and 7db4e18 both took 0.125 to 0.128 CPU seconds per 1,000 writes. Cold writes averaged 1.10 to 1.19 floors before and 1.09 to 1.19 after.
+Two runs before and one after refused commands, on hosts that lost time.
 
 ## Not solved
 

@@ -14,6 +14,7 @@ import (
 	"github.com/vurelia/onetrip/internal/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/machine"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/router"
 	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/testutil"
@@ -95,5 +96,34 @@ func TestStaleReadAtOutdatedReplicaIsRefusedOnlyIfNotServing(t *testing.T) {
 		if isRefused == isServing || isStarted != isServing {
 			t.Errorf("with isServing %t, the reply is %q and isStarted is %t", isServing, reply, isStarted)
 		}
+	}
+}
+
+func TestRequestTimesOutAlthoughALaterOneStartedFirst(t *testing.T) {
+	const lateArrival, stepGap = 900 * time.Millisecond, 10 * time.Millisecond
+	driver, write := newUnstartedPartition(t), compileOperation(t, "SET", "key", "value")
+	timeout, answeredCount := replica.NewLimits(time.Millisecond).RequestTimeout, 0
+	submitWrites := func(session uint64, count int) {
+		arrivalTime := driver.now.Monotonic
+		done := func([]byte) {
+			if answeredCount++; driver.now.Monotonic > arrivalTime+timeout+stepGap {
+				t.Errorf("a write of session %d was answered after %v; expected %v", session, driver.now.Monotonic-arrivalTime, timeout)
+			}
+		}
+		driver.startOperations(slices.Repeat([]submission{{session: router.Session{Number: session}, operation: write, done: done}}, count))
+	}
+	write.Claims, driver.admission.inFlightCost = slotmap.Table{{Version: 1}}, driver.admission.getLimit()
+	submitWrites(1, quantum+1)
+	driver.now.Monotonic = lateArrival
+	submitWrites(2, 1)
+	driver.admission.inFlightCost = 0
+	driver.startOperations(nil)
+	for ; driver.now.Monotonic < 2*timeout; driver.now.Monotonic += stepGap {
+		if driver.replica.Step(driver.now) != nil {
+			driver.replica.NotifySynced(replica.LogOffset(driver.now.Monotonic))
+		}
+	}
+	if answeredCount != quantum+2 {
+		t.Errorf("%d writes were answered; expected %d", answeredCount, quantum+2)
 	}
 }

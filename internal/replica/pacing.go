@@ -10,7 +10,7 @@ import (
 // A request can still be refused, but an issued proposal must reach every replica. So a replica proposes no faster
 // than its links send. None of this affects safety. See journal/slow-links.md.
 const (
-	// On slow links, a request whose attempt is aborted after maxSlowAttemptAge is refused instead of being proposed again.
+	// On slow links, a request whose attempt ends with its epoch after maxSlowAttemptAge is refused instead of being proposed again.
 	maxSlowAttemptAge = 500 * time.Millisecond
 	// A flush may issue minIssueBudget bytes even on full links, so that an excess shows as a link delay, but nothing beyond maxIssueDelay.
 	minIssueBudget, maxIssueDelay = 4 << 10, 100 * time.Millisecond
@@ -52,6 +52,12 @@ func (r *Replica) issueBacklogs(e *epoch, next *entry, mayVoteEarly bool) {
 		s.deferral.recordFlush(r.now.Monotonic, len(s.backlog) > 0, isPaused)
 		r.isUrgent = r.isUrgent || len(s.backlog) > 0
 	}
+}
+
+// isSealedBacklog reports whether q is refused because a seal returns a whole backlog at once, which admission does not see.
+// An attempt that was merely excluded is repeated: a large value on a connection in slow start needs a second one.
+func (r *Replica) isSealedBacklog(q *request) bool {
+	return q.attemptCount > 0 && r.hasSlowLinks() && q.excludedEpoch != r.getLatestEpochNumber() && r.now.Monotonic-q.assignedAt > maxSlowAttemptAge
 }
 
 // deferral measures a queue that has not been empty since slow links paused it.

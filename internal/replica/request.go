@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/hashindex"
@@ -72,7 +73,7 @@ func (r *Replica) Submit(now Clock, submitted Request) {
 	q.Keys = normalizeKeys(q.Keys)
 	r.requestCount++
 	r.requestBytes += len(q.Payload)
-	r.timeouts = append(r.timeouts, q)
+	r.addTimeout(q)
 	r.isUrgent = true
 	r.linkPredecessors(q)
 	if !q.IsRead || slices.ContainsFunc(q.predecessors, func(p *request) bool { return p.isProposal }) {
@@ -81,6 +82,15 @@ func (r *Replica) Submit(now Clock, submitted Request) {
 	}
 	r.unsentReads = append(r.unsentReads, q)
 	r.machine.Prefetch(q.Payload)
+}
+
+// addTimeout keeps the deadlines in order, although admission may start a later request first.
+func (r *Replica) addTimeout(q *request) {
+	index := len(r.timeouts)
+	if index > 0 && r.timeouts[index-1].deadline > q.deadline {
+		index = sort.Search(index, func(index int) bool { return r.timeouts[index].deadline > q.deadline })
+	}
+	r.timeouts = slices.Insert(r.timeouts, index, q)
 }
 
 // normalizeKeys returns keys without duplicates. It may reorder its argument.
@@ -145,8 +155,7 @@ func (r *Replica) assignRequests() {
 		if claimStatus == ClaimMoved {
 			q.deliverResult(OutcomeMoved, nil)
 		}
-		// A seal returns a whole backlog at once, which admission does not see.
-		if hasLeft || q.attemptCount > 0 && r.hasSlowLinks() && r.now.Monotonic-q.assignedAt > maxSlowAttemptAge {
+		if hasLeft || r.isSealedBacklog(q) {
 			q.deliverResult(OutcomeOverloaded, nil)
 		}
 		if q.isAnswered { // It is never proposed again (rule 7), but still orders its predecessors before its successors.

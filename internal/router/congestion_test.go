@@ -38,8 +38,8 @@ func (s *simulation) countSuccesses(count, sessionCount int) (successCount int) 
 	for _, write := range writes {
 		if write.isSuccessful() {
 			successCount++
-		} else if !bytes.Equal(write.reply, ReplyOverloaded) {
-			s.t.Fatalf("a write got %q; expected a success or %q", write.reply, ReplyOverloaded)
+		} else if !bytes.Equal(write.reply, ReplyOverloaded) || len(write.replicas) > 0 {
+			s.t.Fatalf("a write got %q and reached the replicas %v; expected a success, or %q and none", write.reply, write.replicas, ReplyOverloaded)
 		}
 	}
 	return successCount

@@ -184,3 +184,13 @@ func TestSitesThatDelegateToEachOtherResumeAfterSlowLinks(t *testing.T) {
 		t.Errorf("%d ballots ran; expected none", ballotCount)
 	}
 }
+
+func TestOneSlowMessageDoesNotKeepItsSiteLive(t *testing.T) {
+	c := startRing(t, synthesis.AdvanceClose)
+	c.SetBandwidth(knowledge.NewSiteSet(0), c.GetSites(), limitedBandwidth/10)
+	c.GetNode(0).Submit(Command{Keys: []Key{0}, PaddingBytes: limitedBandwidth})
+	testutil.RequireNoError(t, c.RunFor(1500*time.Millisecond))
+	if live := c.GetNode(1).GetStatus().Configuration.Scheme.Live; live != c.GetSites().Without(0) {
+		t.Errorf("sites %b are live 1.5 s into a message of 10 s; expected all but its sender", live)
+	}
+}

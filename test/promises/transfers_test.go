@@ -18,6 +18,9 @@ import (
 	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
 )
 
+// restoredKeysPerRead keeps an MGET below the limit on a reply. A restored cluster has no writer, so the reads form a snapshot.
+const restoredKeysPerRead = 100
+
 const (
 	importKeyCount, maxImportCount = 300, 3
 	// resolvedTokenCount is the number of the latest tokens, and of older ones, that are resolved after a restore.
@@ -131,14 +134,20 @@ func (r *run) runBackup(random *rand.Rand, path string) {
 			keys = slices.Collect(maps.Keys(c.scanKeys("", 1024)))
 			return len(keys) > 0
 		})
-		read := r.sendUntilSuccess(c, newOperation(kindOther, "MGET", keys...))[0]
+		isComplete := true
+		for chunk := range slices.Chunk(keys, restoredKeysPerRead) {
+			read := r.sendUntilSuccess(c, newOperation(kindOther, "MGET", chunk...))[0]
+			if isComplete = read.isSuccess(); !isComplete {
+				break
+			}
+			for index, key := range chunk {
+				result.values[key] = read.getValue(index)
+			}
+		}
 		if result.resolves = r.drawResolves(random); len(result.resolves) > 0 {
 			result.resolves = r.sendUntilSuccess(c, result.resolves...)
 		}
-		if read.isSuccess() {
-			for index, key := range keys {
-				result.values[key] = read.getValue(index)
-			}
+		if isComplete {
 			r.addSnapshot(result)
 		}
 	})
