@@ -521,3 +521,53 @@ The bound on staleness uses none of the changed code. Standby, rejoin, the laten
 | `TestAdmissionDelaysThenShedsWhileSaturated` | As strict. It observes a refusal instead of a capacity, with the same times |
 | The simulator's links report slow messages | No checker or limit changed. Schedules with limited links differ |
 | The other changes to existing tests, `test/promises` included | Renames, shared functions and new parameters. No limit, workload or seed changed |
+
+## The fixes of findings 23 to 27
+
+Another model, which had written no product code, reviewed `7db4e18..77a0986` and repeated the check at 77a0986, on a 32-core virtual machine with no other work.
+No run had a wrong answer, a lost write or a reordering, and none was repeated. The fix of finding 25 causes a longer outage elsewhere; see finding 28.
+
+### Runs
+
+The two full runs ran together, and the others up to four at a time, beside the experiments below. The runs with `limit-` rounds had `-nodes-per-site 1`, and all but seed 21 had `-link-rate 125000`.
+
+| Flags after `-long` | Rounds that ran | Operations | Result | Slowest probe |
+| --- | --- | --- | --- | --- |
+| `-seed 50 -duration 4m` | The four scenarios | 1,668,039 | Passed; finding 22 did not recur, with timers up to 85 ms late | 3.8 s |
+| `-seed 60 -duration 4m` | The four scenarios | 1,712,468 | Passed | 4.6 s |
+| `-seed 21 -rounds limit-all,limit-link,limit-inbound` | With `leader`, `advance-close` and `fixed-quorum` | 341,062 | Passed | 3.7 s |
+| `-seed 35 -rounds limit-all-kill,limit-all-wipe` | With `fast-quorum` and `leaderless` | 181,881 | Passed | 3.4 s |
+| `-seed 57` | As at 7db4e18 | 1,147,615 | Passed | 5.6 s |
+| `-seed 61` | `limit-all` with each of the seven schemes | 498,464 | Passed | 3.5 s |
+| `-seed 62` | The same | 488,027 | Passed | 3.4 s |
+
+The simulator passed seeds `800000000:800040000`.
+
+### Status
+
+| Finding | Status | Evidence |
+| --- | --- | --- |
+| 23 | Fixed | The new test fails with the previous `request.go`, with a reply after 3.4 s. Equal deadlines keep their order |
+| 24 | Fixed, apart from finding 29 | Each of the two deliberate faults now fails a test |
+| 25 | Fixed for one slow site, but see finding 28 | In two runs of its reproduction no write failed at the other sites, and their longest gap was 0.5 s. The new test fails with the previous `peer.go` |
+| 26 | Improved, and documented | In one run at 250 kB/s, two of five writes of 200 kB committed, and no refused one existed. The other sites' longest gap rose from 0.4 s to 1.1 s. The fix came with no test |
+| 27 | Fixed, and as strict | Seed 57 restored and read all 12 backups. Every scanned key is still read, after the refunds, and a failed read still fails the run |
+
+The review found no way to a wrong answer. The changes affect only when a request times out, whether one without a live attempt is repeated, and when a site counts as silent.
+
+### Findings
+
+28. **With every link limited, one large write stops every site, which can exceed the 10 s limit on progress.** New in 77a0986. A client in Tokyo wrote one value of 900 kB, with `auto`, one node a site, and one light connection at each site.
+    The table has the longest time without a commit at each of the other six sites. In the single writes' runs, the large value never took effect.
+
+    | Every link | 77a0986 | 77a0986 with `peer.go` of 7db4e18 |
+    | --- | --- | --- |
+    | 500 kB/s, one run each | 1.1 to 2.1 s | 1.3 to 1.9 s |
+    | 125 kB/s, three runs and two | **6.8 to 8.9 s**, and 41 to 70 `-NOQUORUM`s a site | 0.5 to 0.8 s, and no failed write |
+    | 62.5 kB/s, one run each | **11.4 to 11.6 s**, and 123 to 175 `-NOQUORUM`s a site | 1.9 to 2.2 s, and no failed write |
+    | 125 kB/s with such writes in a loop, one run each | 7.1 to 9.0 s | 4.6 to 7.4 s |
+
+    The cause is the bound in `isSilent`. Without the fix of finding 26 instead, the gaps at 125 kB/s stayed at 6.8 to 9.0 s in two runs. The outage began about when Tokyo's frame had arrived, 7 s after the write.
+    Probably the other sites then relay that frame to each other, and count each other as silent; this was not traced. `docs/operations.md` mentions only an effect at the value's own site. No committed round writes large values.
+29. **No test of `partition` checks that a stale read bypasses admission.** The removed `TestInboxRefusesOperationsBeyondAdmission` asserted that for the inbox. A deliberate fault that sends a stale read through admission
+    while no cost is available passes every test of the package. Other packages were not run with it. By the code, the product is correct.
