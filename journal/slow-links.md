@@ -112,7 +112,9 @@ The step from idle is refused in part, with either version. The runs on real mac
 
 The [independent check](independent-check.md) found two faults of these changes.
 
-- **One slow frame kept its site live for as long as it took**, and the healthy sites stalled for up to 4.5 s (finding 25). The wait is now at most 500 ms, unless other links are slow too. In four runs of its reproduction, the healthy sites' slowest write took 631 ms.
+- **One slow frame kept its site live for as long as it took**, and the healthy sites stalled for up to 4.5 s (finding 25). A bound of 500 ms on that wait (77a0986) cut their slowest write to 631 ms in four runs, but made another case worse (finding 28).
+  With every link at 125 kB/s, one write of 900 kB then stopped all sites for 7 to 9 s instead of 0.8. The likely cause is that the others relay a dropped site's value to each other. Waiting whenever two peers had slow frames still gave 8 s in three runs.
+  The bound is removed, so **finding 25 stays open** as the smaller outage.
 - **Refusing every old aborted attempt also refused large values** (finding 26). On the TUN network that happened even without a rate limit, because a megabyte in slow start is excluded once. Only attempts that end with their epoch are refused now.
 
 Four writes of 1 MB in a row, beside a light load, with their times in seconds:

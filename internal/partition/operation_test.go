@@ -127,3 +127,13 @@ func TestRequestTimesOutAlthoughALaterOneStartedFirst(t *testing.T) {
 		t.Errorf("%d writes were answered; expected %d", answeredCount, quantum+2)
 	}
 }
+
+func TestStaleReadBypassesFullAdmissionQueue(t *testing.T) {
+	driver := newUnstartedPartition(t)
+	driver.admission.inFlightCost = driver.admission.getLimit()
+	read, isAnswered := compileOperation(t, "STALEGET", "key"), false
+	driver.startOperations([]submission{{operation: read, done: func([]byte) { isAnswered = true }}})
+	if !isAnswered || driver.admission.queue.waitingCount != 0 {
+		t.Errorf("isAnswered is %t, and %d operations wait; expected true and none", isAnswered, driver.admission.queue.waitingCount)
+	}
+}

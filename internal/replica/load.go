@@ -15,8 +15,6 @@ const (
 	slowLinksDelay, slowLinksMemory = 50 * time.Millisecond, time.Second
 	// slowLinksAllowance is then added before late proposals are closed over or sealed. Aborted ones would be sent again.
 	slowLinksAllowance = 3 * time.Second
-	// slowMessageAllowance is added to the silence timeout while part of a site's message is arriving.
-	slowMessageAllowance = 500 * time.Millisecond
 )
 
 // ShareStepDelay tells the peers how long inputs wait for this replica's processor, and returns the two

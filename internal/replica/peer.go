@@ -197,15 +197,12 @@ func (r *Replica) updateConnectivity() {
 	}
 }
 
-// isSilent waits for a slow message, but not for long unless other links are slow too: the other sites may need to replace site.
+// isSilent waits for a slow message without a bound. If its sender were dropped, the others would relay it to each other,
+// which blocks all of their links. See journal/slow-links.md.
 func (r *Replica) isSilent(site knowledge.Site) bool {
 	p := &r.peers[site]
-	silence, timeout := r.now.Monotonic-p.receivedAt, r.getSilenceTimeout(p.header.isDormant)
-	if silence <= timeout {
-		return false
-	}
-	isAwaited := r.heard.Has(site) && silence <= timeout+slowMessageAllowance+r.getSlowLinksAllowance()
-	return !isAwaited || r.hasSlowMessage == nil || !r.hasSlowMessage(site, timeout)
+	timeout := r.getSilenceTimeout(p.header.isDormant)
+	return r.now.Monotonic-p.receivedAt > timeout && (!r.heard.Has(site) || r.hasSlowMessage == nil || !r.hasSlowMessage(site, timeout))
 }
 
 func (r *Replica) hasQuorum() bool { return r.connected.Count() >= r.getMajority() }

@@ -185,12 +185,12 @@ func TestSitesThatDelegateToEachOtherResumeAfterSlowLinks(t *testing.T) {
 	}
 }
 
-func TestOneSlowMessageDoesNotKeepItsSiteLive(t *testing.T) {
+func TestExcludedLargeWriteIsRepeatedOnSlowLinks(t *testing.T) {
 	c := startRing(t, synthesis.AdvanceClose)
-	c.SetBandwidth(knowledge.NewSiteSet(0), c.GetSites(), limitedBandwidth/10)
-	c.GetNode(0).Submit(Command{Keys: []Key{0}, PaddingBytes: limitedBandwidth})
-	testutil.RequireNoError(t, c.RunFor(1500*time.Millisecond))
-	if live := c.GetNode(1).GetStatus().Configuration.Scheme.Live; live != c.GetSites().Without(0) {
-		t.Errorf("sites %b are live 1.5 s into a message of 10 s; expected all but its sender", live)
+	c.SetBandwidth(knowledge.NewSiteSet(0), c.GetSites(), limitedBandwidth)
+	write := c.GetNode(0).Submit(Command{Keys: []Key{0}, PaddingBytes: limitedBandwidth / 2})
+	submitWrites(t, c, c.GetSites(), 3*time.Second)
+	if write.Result.AttemptCount < 2 {
+		t.Errorf("the write has the result %+v; expected a second attempt", write.Result)
 	}
 }
