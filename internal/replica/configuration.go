@@ -44,6 +44,8 @@ type Configuration struct {
 	Members []Member
 	// Novices are the sites whose incarnation has replaced another one, and has not been a voter yet.
 	Novices knowledge.SiteSet
+	// Coordinator is the site that runs the partition's background jobs.
+	Coordinator knowledge.Site
 	// SwitchTime is when sites start to propose in this epoch, unless its predecessor freezes first.
 	SwitchTime order.Timestamp
 }
@@ -67,7 +69,7 @@ func (f format) codeConfiguration(c *codec.Coder, configuration *Configuration) 
 	codec.Signed(c, &configuration.SwitchTime, 0)
 	codec.String(c, &configuration.Policy)
 	codec.String(c, &configuration.Reason)
-	codec.Bool(c, &configuration.IsFallback)
+	f.codeFallbackAndCoordinator(c, configuration)
 	f.codeScheme(c, &configuration.Scheme)
 	if !c.IsDecoding() {
 		return
@@ -76,6 +78,19 @@ func (f format) codeConfiguration(c *codec.Coder, configuration *Configuration) 
 		c.Fail("epoch %d has %d sites; this cluster has %d", configuration.Epoch, len(configuration.Members), f.siteCount)
 	} else if err := configuration.Scheme.Validate(); err != nil {
 		c.Fail("epoch %d: %v", configuration.Epoch, err)
+	}
+}
+
+// codeFallbackAndCoordinator codes both in the byte that had only IsFallback in record version 2. A configuration
+// of that version, also one inside an accepted Paxos value, which has no version of its own, thus names site 0.
+func (f format) codeFallbackAndCoordinator(c *codec.Coder, configuration *Configuration) {
+	packed := configuration.Coordinator << 1
+	if configuration.IsFallback {
+		packed |= 1
+	}
+	codeBounded(c, &packed, f.siteCount<<1, "packed coordinator")
+	if c.IsDecoding() {
+		configuration.Coordinator, configuration.IsFallback = packed>>1, packed&1 != 0
 	}
 }
 

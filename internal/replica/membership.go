@@ -171,6 +171,19 @@ func (r *Replica) planMembership() membership {
 	return planned
 }
 
+// getQuorateSites returns the connected sites that are themselves connected to a majority.
+func (r *Replica) getQuorateSites() (quorate knowledge.SiteSet) {
+	for site := range r.getConnectedPeers().All() {
+		if r.peers[site].header.connected.Count() >= r.getMajority() {
+			quorate = quorate.With(site)
+		}
+	}
+	if r.hasQuorum() {
+		quorate = quorate.With(r.site)
+	}
+	return quorate
+}
+
 // isReachable reports whether site is connected to enough others to form a majority with them.
 func (r *Replica) isReachable(site knowledge.Site) bool {
 	if r.connected.Has(site) {

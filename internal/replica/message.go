@@ -6,7 +6,7 @@ import (
 )
 
 // messageFormatVersion versions the messages between replicas.
-const messageFormatVersion = 5
+const messageFormatVersion = 6
 
 // Message is what one replica sends to another in one flush. It can be received only once.
 type Message struct {
@@ -49,6 +49,7 @@ func (f format) codeHeader(c *codec.Coder, h *header) {
 	codeCoarseTimestamp(c, &h.time, 0)
 	codec.Unsigned(c, &h.heard)
 	codec.Unsigned(c, &h.connected)
+	codec.Unsigned(c, &h.quorate)
 	codec.Unsigned(c, &h.critical)
 	codec.Unsigned(c, &h.latestEpoch)
 	codec.Unsigned(c, &h.issuingEpoch)
@@ -61,6 +62,7 @@ func (f format) codeHeader(c *codec.Coder, h *header) {
 	codec.Bool(c, &h.isDormant)
 	codec.Signed(c, &h.stepDelay, 0)
 	codec.Signed(c, &h.stallDelay, 0)
+	codec.Signed(c, &h.quorumDelay, 0)
 	codec.Slice(c, &h.holdings, f.codeHolding)
 	codec.Unsigned(c, &h.resendRequest)
 	codec.Unsigned(c, &h.barrierRequest)
@@ -72,6 +74,7 @@ func (f format) codeHeader(c *codec.Coder, h *header) {
 	codec.Unsigned(c, &h.barrierEpoch)
 	codec.Bool(c, &h.hasBacklog)
 	codec.Signed(c, &h.sendDelay, 0)
+	codec.Signed(c, &h.lateness, 0)
 }
 
 func (f format) codeHolding(c *codec.Coder, held *holding) {

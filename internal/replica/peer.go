@@ -24,6 +24,7 @@ type header struct {
 	time                 order.Timestamp
 
 	heard, connected          knowledge.SiteSet
+	quorate                   knowledge.SiteSet // those of connected that are connected to a majority
 	critical                  knowledge.SiteSet // the peers that should send to the sender at every flush
 	latestEpoch, issuingEpoch order.Epoch
 	stable, durable, floor    order.Position
@@ -33,6 +34,7 @@ type header struct {
 	isDormant                 bool          // the sender's next flush may take Limits.DormantInterval
 	stepDelay                 time.Duration // see ShareStepDelay
 	stallDelay                time.Duration // see standbyState
+	quorumDelay               time.Duration // see measureQuorumDelay
 	// holdings describe the epochs of which the sender still takes data.
 	holdings []holding
 
@@ -52,6 +54,7 @@ type header struct {
 	barrierEpoch  order.Epoch
 	hasBacklog    bool          // the sender holds data for the receiver that it has not sent yet
 	sendDelay     time.Duration // see getSendDelay and getForwardDelay
+	lateness      time.Duration // the lowest recent one of the receiver's messages at the sender
 }
 
 // observedVersion is the highest version seen from an incarnation, and the boot that showed it.
@@ -219,6 +222,8 @@ func (r *Replica) buildHeader() header {
 		time:           truncateTimestamp(r.now.Timestamp),
 		heard:          r.heard,
 		connected:      r.connected,
+		quorate:        r.getQuorateSites(),
+		quorumDelay:    r.quorumDelay,
 		latestEpoch:    r.getLatestEpochNumber(),
 		issuingEpoch:   r.issuingEpoch,
 		stable:         r.stable,
@@ -256,6 +261,7 @@ func (r *Replica) encodeMessages() {
 		for index := range h.holdings {
 			h.holdings[index].sources = r.selectSources(r.getEpoch(h.holdings[index].epoch), site)
 		}
+		h.lateness = p.lateness.getUncappedRange().lowest
 		p.sendDelay = r.getSendDelay(site)
 		h.sendDelay, h.hasBacklog = max(p.sendDelay, r.getForwardDelay(site)), !r.collectMessageData(site, &message, budget)
 		r.output.Messages[site] = appendEncoded(r.output.Messages[site][:0], &message, r.format.codeMessage)

@@ -10,14 +10,15 @@ import (
 	"github.com/vurelia/onetrip/internal/paxos"
 )
 
-// recordFormatVersion versions log records.
-const recordFormatVersion = 2
+// Log records are written in recordFormatVersion, and read from oldestRecordFormatVersion on.
+const oldestRecordFormatVersion, recordFormatVersion = 2, 3
 
 // ErrIncompleteLog means that the log lacks a record that the replica had not released.
 var ErrIncompleteLog = errors.New("the log is incomplete")
 
 // record is what one flush makes durable.
 type record struct {
+	formatVersion    uint8
 	version          diskVersion
 	observedVersions [][]observedVersion // by site
 	// metadata is present if it changed. The last one in the log supersedes all others.
@@ -40,7 +41,7 @@ type epochMetadata struct {
 
 // encodeRecord builds this flush's log record.
 func (r *Replica) encodeRecord() {
-	built := record{version: r.version, observedVersions: make([][]observedVersion, r.siteCount), data: r.collectUnstoredData()}
+	built := record{formatVersion: recordFormatVersion, version: r.version, observedVersions: make([][]observedVersion, r.siteCount), data: r.collectUnstoredData()}
 	for site := range r.peers {
 		built.observedVersions[site] = r.peers[site].observedVersions
 	}
@@ -141,7 +142,10 @@ func (r *Replica) restoreMetadata(restored *metadata) {
 }
 
 func (f format) codeRecord(c *codec.Coder, coded *record) {
-	codec.Version(c, "replica log record", recordFormatVersion)
+	codec.Unsigned(c, &coded.formatVersion)
+	if coded.formatVersion < oldestRecordFormatVersion || coded.formatVersion > recordFormatVersion {
+		c.Fail("replica log record has format version %d; this binary reads versions %d to %d", coded.formatVersion, oldestRecordFormatVersion, recordFormatVersion)
+	}
 	codec.Unsigned(c, &coded.version)
 	codec.Slice(c, &coded.observedVersions, func(c *codec.Coder, observedVersions *[]observedVersion) {
 		codec.Slice(c, observedVersions, func(c *codec.Coder, seen *observedVersion) {

@@ -22,6 +22,7 @@ const (
 // affects safety.
 type recoveryState struct {
 	standbyState
+	coordinatorState
 	advancedAt time.Duration // when the stable position last moved
 	progressAt time.Duration // the same, or a later event that restarts the stall timeout
 	// isWaiting is set while an instance is needed, since waitingAt.
@@ -43,6 +44,7 @@ type recoveryState struct {
 // while a majority answers, so a replica that is cut off freezes nothing.
 func (r *Replica) startNeededBallots() {
 	r.updateStandby()
+	r.quorumDelay = r.measureQuorumDelay()
 	latest := r.getLatestEpoch()
 	if latest == nil || !r.hasQuorum() || !r.isChecked() || r.now.Timestamp == 0 {
 		r.isWaiting = false
