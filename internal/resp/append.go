@@ -71,3 +71,7 @@ func appendLine(buffer []byte, replyType Type, text string) []byte {
 	}
 	return append(buffer, lineEnd...)
 }
+
+// RefusalSuffix ends the message of -NOQUORUM and -OVERLOADED. Client libraries resend a command after a
+// disconnect without telling the caller, so a refusal must not claim that the write has no effect.
+const RefusalSuffix = "; this attempt was refused, but an earlier attempt of a resent write may have run: RESOLVE its token"

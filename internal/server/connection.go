@@ -48,7 +48,8 @@ type connection struct {
 	identity      identity
 
 	// Owned by the reader fiber.
-	transaction transaction
+	transaction    transaction
+	unqueuedGuards unqueuedGuards
 	// watchWait is how long the reader has waited for WATCH replies since it last ran out of input.
 	watchWait  time.Duration
 	isQuitting bool
@@ -141,6 +142,8 @@ func (c *connection) dispatchCommand(arguments [][]byte) {
 		c.runTransactionCommand(spec, arguments)
 	case spec.Class == command.ClassConnection:
 		c.queueResult(connectionHandlers[spec.Name](c, arguments))
+	case spec.Class == command.ClassQueuedOnly:
+		c.rejectCommand(arguments, c.submitCommand(spec, arguments)) // Compile always rejects it.
 	default:
 		c.queueError(c.submitCommand(spec, arguments))
 	}

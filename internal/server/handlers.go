@@ -104,7 +104,7 @@ func (c *connection) handleQuit([][]byte) ([]byte, error) {
 }
 
 func (c *connection) handleReset([][]byte) ([]byte, error) {
-	c.transaction = transaction{}
+	c.transaction, c.unqueuedGuards = transaction{}, nil
 	updated := c.identity
 	updated.protocol, updated.name, updated.account = resp.RESP2, "", nil
 	c.setIdentity(updated)

@@ -7,6 +7,9 @@ import (
 
 // submitCommand compiles and submits a data command. After an error nothing has been queued.
 func (c *connection) submitCommand(spec *command.Spec, arguments [][]byte) error {
+	if err := c.unqueuedGuards.checkCommands(arguments); err != nil {
+		return err
+	}
 	isReplicated := spec.Class == command.ClassRead || spec.Class == command.ClassWrite
 	if isReplicated && spec.FirstKey > 0 && c.refuseIfOverloaded(command.GetSlot(arguments[spec.FirstKey])) {
 		return nil

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -27,7 +28,7 @@ var (
 	errTransactionSize = fmt.Errorf("ERR transaction exceeds the limit of 4 MiB (%d bytes)", command.MaxRequestBytes)
 	errWatchCount      = fmt.Errorf("ERR WATCH exceeds the limit of %d keys", command.MaxWriteKeys)
 	errWatchKeySize    = fmt.Errorf("ERR key exceeds the limit of %d bytes", command.MaxKeyBytes)
-	errWatchTimeout    = fmt.Errorf("OVERLOADED the transaction did not run: its pipeline waited for WATCH for longer than %v", maxWatchWait)
+	errWatchTimeout    = fmt.Errorf("OVERLOADED the pipeline waited for WATCH for longer than %v"+resp.RefusalSuffix, maxWatchWait)
 )
 
 // transaction is a connection's MULTI and WATCH state. Nothing but WATCH reaches the Backend before
@@ -55,25 +56,25 @@ func isImmediateInTransaction(spec *command.Spec) bool {
 }
 
 func newExecAbortError(cause string) error {
-	return errors.New("EXECABORT Transaction discarded because of: " + cause)
+	return errors.New("EXECABORT Transaction discarded because of: " + strings.TrimPrefix(cause, "ERR "))
 }
 
 // rejectCommand answers an invalid command, and fails the transaction that it belongs to.
 // arguments may be incomplete.
 func (c *connection) rejectCommand(arguments [][]byte, err error) {
-	var name string
+	spec := &command.Spec{}
 	if len(arguments) > 0 {
-		if spec := command.Lookup(arguments[0]); spec != nil {
-			name = spec.Name
-		}
+		spec = cmp.Or(command.Lookup(arguments[0]), spec)
 	}
 	switch {
-	case name == "exec":
+	case spec.Name == "exec":
 		c.transaction = transaction{}
-		err = newExecAbortError(strings.TrimPrefix(err.Error(), "ERR "))
+		err = newExecAbortError(err.Error())
 	case c.transaction.isOpen:
 		c.transaction.failure, c.transaction.commands = errQueueingFailed, nil
-	case name == "watch" && (len(arguments) > 1 || errors.As(err, new(resp.LimitError))):
+	case spec.Class == command.ClassQueuedOnly:
+		c.unqueuedGuards.addGuard(spec)
+	case spec.Name == "watch" && (len(arguments) > 1 || errors.As(err, new(resp.LimitError))):
 		c.transaction.failure = newExecAbortError("WATCH failed: " + err.Error())
 	}
 	c.queueError(err)
@@ -123,6 +124,9 @@ func (c *connection) runTransactionCommand(spec *command.Spec, arguments [][]byt
 	case spec.Name == "exec":
 		c.queueError(c.submitTransaction())
 		c.transaction = transaction{}
+	case spec.Name == "discard" && !isOpen && len(c.unqueuedGuards) > 0:
+		c.unqueuedGuards = nil
+		c.queueReply(replyOK)
 	case spec.Name == "discard" && !isOpen:
 		c.queueError(errors.New("ERR DISCARD without MULTI"))
 	default: // DISCARD inside MULTI, or UNWATCH outside
@@ -165,6 +169,9 @@ func (c *connection) submitWatch(keys [][]byte) error {
 func (c *connection) submitTransaction() error {
 	if c.transaction.failure != nil {
 		return c.transaction.failure
+	}
+	if err := c.unqueuedGuards.checkCommands(c.transaction.commands...); err != nil {
+		return newExecAbortError(err.Error())
 	}
 	watches, err := c.waitForWatches()
 	if err != nil {
