@@ -75,7 +75,8 @@ func (s Show) GetCustomerKey(customer string) string { return s.formatKey("custo
 // GetSeatKey returns the key that exists while a seat is held or sold.
 func (s Show) GetSeatKey(seat int) string { return s.formatKey("seat:" + strconv.Itoa(seat)) }
 
-// OpenSale offers quota of the show's seats. It has no effect on a sale that is open.
+// OpenSale offers quota of the show's seats. It has no effect on a sale that is open, so repeat it
+// after ErrUnknown.
 func (s Show) OpenSale(ctx context.Context, quota int) error {
 	if s.Name == "" || strings.ContainsAny(s.Name, "{}") {
 		return fmt.Errorf("booking: show name %q is empty or contains a brace", s.Name)
@@ -115,7 +116,8 @@ func (s Show) PlaceHold(ctx context.Context, hold Hold, duration time.Duration) 
 	if err == nil || !hasUnknownAttempt || errors.Is(err, ErrUnknown) {
 		return err
 	}
-	// A refusal leaves no record of the token, so the earlier attempt could still commit.
+	// A failed check leaves no record of the token, so the earlier attempt could still commit. go-redis never
+	// resends a transaction that it has written. With a library that does, resolve after every failed check.
 	if resolveErr := s.ResolveHold(ctx, hold); !errors.Is(resolveErr, ErrAborted) {
 		return resolveErr
 	}

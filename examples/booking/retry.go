@@ -10,14 +10,9 @@ import (
 	"github.com/redis/go-redis/v9"
 )
 
-// The outcomes of a write that got no answer before its context ended.
-var (
-	// ErrUnavailable means that every attempt was refused: the write never takes effect.
-	ErrUnavailable = errors.New("booking: the cluster refused the write")
-	// ErrUnknown means that the write may or may not take effect. Call ResolveHold after PlaceHold,
-	// and repeat any other call, at any site.
-	ErrUnknown = errors.New("booking: the outcome is unknown")
-)
+// ErrUnknown means that a write may or may not take effect. Call ResolveHold after PlaceHold, and repeat
+// any other call, at any site.
+var ErrUnknown = errors.New("booking: the outcome is unknown")
 
 // The results of ResolveHold for a hold that is not known to have been placed.
 var (
@@ -27,25 +22,25 @@ var (
 
 const initialBackoff, maxBackoff = 20 * time.Millisecond, time.Second
 
-// sendUntilAnswered repeats an idempotent write until the cluster executes it or ctx ends.
+// sendUntilAnswered repeats an idempotent write until the cluster executes it or ctx ends. Any other result is
+// ErrUnknown: a refusal describes only the last attempt, and go-redis resends a single command without reporting it.
 // hasUnknownAttempt reports that an attempt without an answer may have taken effect, or still may.
 func sendUntilAnswered(ctx context.Context, send func() error) (hasUnknownAttempt bool, err error) {
 	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		var reply redis.Error
 		switch err = send(); {
 		case redis.HasErrorPrefix(err, "NOQUORUM"), redis.HasErrorPrefix(err, "OVERLOADED"):
-		case err == nil, errors.As(err, &reply) && !redis.HasErrorPrefix(err, "UNKNOWN"):
+		case err == nil, redis.HasErrorPrefix(err, "CHECKFAILED"), redis.HasErrorPrefix(err, "ABORTED"):
 			return hasUnknownAttempt, err
+		case errors.As(err, &reply) && !redis.HasErrorPrefix(err, "UNKNOWN"): // such as -NOAUTH, which a retry would get too
+			return true, fmt.Errorf("%w: %w", ErrUnknown, err)
 		default: // -UNKNOWN, a timeout or a lost connection
 			hasUnknownAttempt = true
 		}
 		select {
 		case <-time.After(backoff/2 + rand.N(backoff/2)):
 		case <-ctx.Done():
-			if hasUnknownAttempt {
-				return true, fmt.Errorf("%w: %w", ErrUnknown, err)
-			}
-			return false, fmt.Errorf("%w: %w", ErrUnavailable, err)
+			return true, fmt.Errorf("%w: %w", ErrUnknown, err)
 		}
 	}
 }
@@ -61,7 +56,7 @@ func (s Show) ResolveHold(ctx context.Context, hold Hold) error {
 	})
 	switch {
 	case err != nil:
-		return fmt.Errorf("%w: RESOLVE failed: %s", ErrUnknown, err.Error()) // A refused RESOLVE is not a refused hold.
+		return err
 	case reply[0] == "committed":
 		return nil
 	case reply[0] == "aborted":

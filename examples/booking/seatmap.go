@@ -2,9 +2,13 @@ package booking
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 )
+
+// ErrUnavailable means that a read failed. Repeat it, at any site.
+var ErrUnavailable = errors.New("booking: the cluster is unavailable")
 
 // SeatState is the state of a seat in a seat map.
 type SeatState uint8
@@ -25,7 +29,7 @@ func (s Show) GetSeatMap(ctx context.Context) ([]SeatState, error) {
 	}
 	values, err := s.Client.Do(ctx, arguments...).Slice()
 	if err != nil {
-		return nil, fmt.Errorf("booking: read the seat map: %w", err)
+		return nil, fmt.Errorf("%w: read the seat map: %w", ErrUnavailable, err)
 	}
 	states := make([]SeatState, len(values))
 	for seat, value := range values {

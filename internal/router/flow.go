@@ -21,7 +21,7 @@ const (
 )
 
 // replyBehindUnknown refuses an operation that an earlier write of its connection could still overtake.
-var replyBehindUnknown = []byte("-NOQUORUM an earlier write of this connection on the same key has an unknown outcome; the command did not take effect\r\n")
+var replyBehindUnknown = encodeRefusal("NOQUORUM an earlier write of this connection on the same key has an unknown outcome")
 
 type flowKey struct {
 	session   Session

@@ -10,7 +10,7 @@ import (
 )
 
 // replyOvertaken refuses an operation that could run again only out of its connection's order.
-var replyOvertaken = []byte("-NOQUORUM the command's hash slot moved while its connection used the same key; the command did not take effect\r\n")
+var replyOvertaken = encodeRefusal("NOQUORUM the command's hash slot moved while its connection used the same key")
 
 // hold keeps the operations of one session in order while their slots change owner.
 //

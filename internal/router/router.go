@@ -17,6 +17,7 @@ package router
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,15 +27,20 @@ import (
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/fiber"
 	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/resp"
 	"github.com/vurelia/onetrip/internal/transport"
 )
 
 // The error replies of the router and the replicas, in RESP. They must not be modified.
 var (
-	ReplyNoQuorum   = []byte("-NOQUORUM no majority of sites is reachable; the command did not take effect\r\n")
+	ReplyNoQuorum   = encodeRefusal("NOQUORUM no majority of sites is reachable")
 	ReplyUnknown    = []byte("-UNKNOWN the write may or may not take effect\r\n")
-	ReplyOverloaded = []byte("-OVERLOADED the server is shedding load; the command did not take effect\r\n")
+	ReplyOverloaded = encodeRefusal("OVERLOADED the server is shedding load")
 )
+
+func encodeRefusal(message string) []byte {
+	return slices.Clip(resp.AppendError(nil, message+resp.RefusalSuffix))
+}
 
 // Session identifies a client connection in the whole cluster, across restarts too.
 type Session struct {
