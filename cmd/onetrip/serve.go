@@ -14,10 +14,15 @@ import (
 
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/node"
+	"github.com/vurelia/onetrip/internal/timer"
 )
 
-// stopTimeout bounds the drain, apart from its configured delay, and the flush of the stores.
-const stopTimeout = 45 * time.Second
+const (
+	// stopTimeout bounds the drain, apart from its configured delay, and the flush of the stores.
+	stopTimeout = 45 * time.Second
+	// minRestartInterval is the least time between two starts of a node that finds damaged data at each.
+	minRestartInterval = time.Second
+)
 
 // A parent-death signal belongs to the main thread, and survives exec only if that thread calls it.
 func init() { runtime.LockOSThread() }
@@ -43,11 +48,15 @@ func newServeCommand() *cobra.Command {
 				return err
 			}
 			adviseHugeHeap()
+			startTime := time.Now()
 			err = runNode(command.Context(), cluster, self, logger)
 			if errors.Is(err, node.ErrRepairable) && command.Context().Err() == nil {
 				logger.Error("restarting", "error", err)
-				return restartProcess()
-			} else if err != nil {
+				if timer.SleepFor(command.Context(), minRestartInterval-time.Since(startTime)) == nil {
+					return restartProcess()
+				}
+			}
+			if err != nil {
 				logger.Error("stopped", "error", err)
 			}
 			return err

@@ -65,11 +65,11 @@ func Read(fileSystem vfs.FS, path string, version uint8, code func(*codec.Coder)
 		return false, nil
 	}
 	if err != nil {
-		return false, err
+		return false, ClassifyReadError(err)
 	}
 	content, err := io.ReadAll(file)
 	if err = errors.Join(err, file.Close()); err != nil {
-		return true, fmt.Errorf("read %s: %w", path, err)
+		return true, ClassifyReadError(fmt.Errorf("read %s: %w", path, err))
 	}
 	if len(content) < headerSize || binary.LittleEndian.Uint32(content) != crc32.Checksum(content[4:], ChecksumTable) {
 		return true, fmt.Errorf("%w: %s has an invalid checksum", ErrDamaged, path)

@@ -8,7 +8,7 @@ import (
 )
 
 // ErrRepairable is wrapped by the error of Run when the node found damage on its disk. A new process
-// quarantines the damaged files and copies the data from its peers.
+// reads the files again, and if they are still damaged, quarantines them and copies the data from its peers.
 var ErrRepairable = errors.New("the node must restart to repair its data")
 
 // runUntilFailure returns the error of step, or a failure that is reported meanwhile. A store operation
@@ -18,6 +18,9 @@ func (n *node) runUntilFailure(step func() error) error {
 	go func() { result <- step() }()
 	select {
 	case err := <-result:
+		if errors.Is(err, diskfile.ErrUnreadable) {
+			return classifyFailure(err)
+		}
 		return err
 	case err := <-n.failures:
 		return classifyFailure(err)

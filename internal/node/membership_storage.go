@@ -26,11 +26,11 @@ func (s *storage) saveMembership(saved *membership.Membership, acceptor paxos.Ac
 	return diskfile.Write(vfs.Default, s.getMembershipPath(), membershipFormatVersion, codeMembership(&encoded, &acceptor))
 }
 
-// loadMembership returns nil if the file is missing or damaged. The node then learns it from its peers.
+// loadMembership returns nil if the file is missing or corrupted. The node then learns it from its peers.
 func (s *storage) loadMembership() (loaded *membership.Membership, acceptor paxos.Acceptor, err error) {
 	var encoded []byte
 	exists, err := diskfile.Read(vfs.Default, s.getMembershipPath(), membershipFormatVersion, codeMembership(&encoded, &acceptor))
-	if errors.Is(err, diskfile.ErrDamaged) {
+	if errors.Is(err, diskfile.ErrDamaged) && !errors.Is(err, diskfile.ErrUnreadable) {
 		s.logger.Warn("ignoring a damaged membership file", "error", err)
 		return nil, paxos.Acceptor{}, nil
 	}

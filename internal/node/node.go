@@ -13,6 +13,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/clock"
 	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/diskfile"
 	"github.com/vurelia/onetrip/internal/linkfault"
 	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/router"
@@ -58,7 +59,7 @@ func Run(ctx context.Context, cluster *config.Cluster, self config.NodeID, logge
 			return err
 		}
 	}
-	if n.storage, err = openStorage(cluster, self, logger, n.reportFailure); err != nil {
+	if n.storage, err = openStorage(cluster, self, logger, n.reportFailure, n.checkRedundancy); err != nil {
 		return err
 	}
 	if err := n.runUntilFailure(func() error { return n.assembleParts(cluster) }); err != nil {
@@ -70,10 +71,10 @@ func Run(ctx context.Context, cluster *config.Cluster, self config.NodeID, logge
 }
 
 // assembleParts creates the node's parts for the stored membership, or else for the one that file describes.
-func (n *node) assembleParts(file *config.Cluster) error {
-	current, acceptor, err := n.storage.loadMembership()
-	if err != nil {
-		return err
+func (n *node) assembleParts(file *config.Cluster) (err error) {
+	current, acceptor, loadError := n.storage.loadMembership()
+	if loadError != nil && !errors.Is(loadError, diskfile.ErrUnreadable) {
+		return loadError
 	}
 	if n.acceptor = acceptor; current == nil {
 		current = membership.New(file, 0)
@@ -90,11 +91,21 @@ func (n *node) assembleParts(file *config.Cluster) error {
 		Cluster: cluster, Self: n.self, Peers: peers, Injector: n.injector, Logger: n.logger, Identity: n.access.identity,
 	})
 	n.transport.SetFounding(transport.FoundingID(current.Founding))
+	initial := &view{membership: current, cluster: cluster, placement: layout}
+	n.view.Store(initial) // checkRedundancy needs it.
+	if loadError != nil {
+		if err := n.checkMembershipRedundancy(loadError); err != nil {
+			return err
+		}
+	}
+	if err := n.storage.openLog(); err != nil {
+		return err
+	}
 	n.monitor = clock.NewMonitor(n.transport, cluster, n.self, peers, n.injector)
 	if err := n.setUpClockRecord(); err != nil {
 		return err
 	}
-	v, err := n.buildView(&view{membership: current, cluster: cluster}, current)
+	v, err := n.buildView(initial, current)
 	if err != nil {
 		return err
 	}

@@ -25,8 +25,6 @@ import (
 
 const (
 	layoutFormatVersion = 2
-	// damagedSuffix marks a directory that was quarantined. It is kept until the next damage of its kind.
-	damagedSuffix = ".damaged"
 	// deletedName is the name of a store while it is deleted, so that no partial store is ever opened.
 	deletedName = "deleted"
 	storeFormat = "partition-%d"
@@ -44,15 +42,16 @@ type storage struct {
 	cache     *store.Cache
 	log       *wal.Log
 	logFailed chan struct{} // closed when the log fails
+	// checkRedundancy returns an error unless other nodes serve the given partitions without this one.
+	checkRedundancy func([]placement.PartitionID) error
 	// records has an entry for each partition with records in the log. It holds those that were replayed
 	// until a replica takes them.
 	records map[placement.PartitionID][]replica.Record
 }
 
-// openStorage opens the log. Like openMachine, it replaces damaged files with empty ones, which the
-// replicas then fill from their peers.
-func openStorage(cluster *config.Cluster, self config.NodeID, logger *slog.Logger, onFailure func(error)) (*storage, error) {
-	s := &storage{directory: cluster.Nodes[self].DataDirectory, logger: logger, onFailure: onFailure, cache: store.NewCache(cluster.CacheBytes)}
+// openStorage locks the data directory. The caller then calls openLog.
+func openStorage(cluster *config.Cluster, self config.NodeID, logger *slog.Logger, onFailure func(error), checkRedundancy func([]placement.PartitionID) error) (*storage, error) {
+	s := &storage{directory: cluster.Nodes[self].DataDirectory, logger: logger, onFailure: onFailure, checkRedundancy: checkRedundancy, cache: store.NewCache(cluster.CacheBytes)}
 	var err error
 	if s.lock, err = diskfile.LockDirectory(vfs.Default, s.directory); err != nil {
 		return nil, err
@@ -60,13 +59,18 @@ func openStorage(cluster *config.Cluster, self config.NodeID, logger *slog.Logge
 	if err := errors.Join(s.checkLayout(describeLayout(cluster, self)), os.RemoveAll(filepath.Join(s.directory, deletedName))); err != nil {
 		return nil, err
 	}
+	return s, nil
+}
+
+// openLog replays the log. Like openMachine, it replaces damaged files with empty ones.
+func (s *storage) openLog() error {
 	s.logFailed = make(chan struct{})
 	options := wal.Options{OnFailure: func(err error) {
-		onFailure(err)
+		s.onFailure(err)
 		close(s.logFailed)
 	}}
 	var dropOffsets map[uint16]wal.Offset
-	err = s.openOrReplace(s.getLogDirectory(), func(directory string) (err error) {
+	err := s.openOrReplace(s.getLogDirectory(), func(directory string) (err error) {
 		s.records, dropOffsets = map[placement.PartitionID][]replica.Record{}, map[uint16]wal.Offset{}
 		s.log, err = wal.Open(directory, options, func(partition uint16, offset wal.Offset, record []byte) error {
 			if id := placement.PartitionID(partition); bytes.Equal(record, dropRecord) {
@@ -80,12 +84,12 @@ func openStorage(cluster *config.Cluster, self config.NodeID, logger *slog.Logge
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for partition, offset := range dropOffsets {
 		s.log.Release(partition, offset+1)
 	}
-	return s, nil
+	return nil
 }
 
 func (s *storage) getLogDirectory() string { return filepath.Join(s.directory, "wal") }
@@ -164,7 +168,8 @@ func (s *storage) deleteStore(id placement.PartitionID) error {
 	if err := diskfile.SyncDirectory(vfs.Default, s.directory); err != nil {
 		return err
 	}
-	return errors.Join(os.RemoveAll(deleted), os.RemoveAll(directory+damagedSuffix))
+	s.deleteQuarantinedCopies(directory)
+	return os.RemoveAll(deleted)
 }
 
 // describeLayout returns the part of the configuration that cannot change for a data directory.
@@ -189,33 +194,6 @@ func (s *storage) checkLayout(expected string) error {
 		return nil
 	}
 	return diskfile.Write(vfs.Default, path, layoutFormatVersion, func(c *codec.Coder) { codec.String(c, &expected) })
-}
-
-func (s *storage) openOrReplace(directory string, open func(directory string) error) error {
-	err := open(directory)
-	if !errors.Is(err, diskfile.ErrDamaged) {
-		return err
-	}
-	if err := s.quarantineDirectory(directory, err); err != nil {
-		return err
-	}
-	return open(directory)
-}
-
-func (s *storage) quarantineDirectory(directory string, cause error) error {
-	s.logger.Error("quarantining damaged data; it will be copied from peers", "moved_to", directory+damagedSuffix, "error", cause)
-	if err := os.RemoveAll(directory + damagedSuffix); err != nil {
-		return err
-	}
-	if err := os.Rename(directory, directory+damagedSuffix); err != nil {
-		return err
-	}
-	return diskfile.SyncDirectory(vfs.Default, s.directory)
-}
-
-// discardLog closes the log and quarantines it.
-func (s *storage) discardLog(cause error) error {
-	return errors.Join(s.log.Close(), s.quarantineDirectory(s.getLogDirectory(), cause))
 }
 
 // close follows the closing of all machines.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/diskfile"
+	"github.com/vurelia/onetrip/internal/placement"
 )
 
 func newCluster(t *testing.T) *config.Cluster {
@@ -26,7 +27,17 @@ func newCluster(t *testing.T) *config.Cluster {
 }
 
 func openNodeStorage(t *testing.T, cluster *config.Cluster) (*storage, error) {
-	return openStorage(cluster, 0, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	return openStorageWithRedundancy(t, cluster, nil)
+}
+
+// openStorageWithRedundancy opens the first node's storage, whose checkRedundancy returns redundancyError.
+func openStorageWithRedundancy(t *testing.T, cluster *config.Cluster, redundancyError error) (*storage, error) {
+	checkRedundancy := func([]placement.PartitionID) error { return redundancyError }
+	opened, err := openStorage(cluster, 0, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }, checkRedundancy)
+	if err != nil {
+		return nil, err
+	}
+	return opened, opened.openLog()
 }
 
 // appendRecord opens the first node's storage, appends a record and returns the number of earlier ones.

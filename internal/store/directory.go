@@ -71,13 +71,13 @@ func Open(directory string, options Options) (Store, []byte, error) {
 	}
 	lock, err := diskfile.LockDirectory(options.FileSystem, directory)
 	if err != nil {
-		return nil, nil, fmt.Errorf("open store: %w", err)
+		return nil, nil, fmt.Errorf("open store: %w", diskfile.ClassifyReadError(err))
 	}
 	s := &pebbleStore{directory: directory, options: options, lock: lock, failure: failure{signal: make(chan struct{})}}
 	s.table = rowtable.New(0)
 	header, err := s.openCurrentGeneration()
 	if err != nil {
-		return nil, nil, fmt.Errorf("open store %s: %w", directory, errors.Join(err, lock.Close()))
+		return nil, nil, fmt.Errorf("open store %s: %w", directory, errors.Join(diskfile.ClassifyReadError(err), lock.Close()))
 	}
 	options.Cache.addStore(s)
 	s.updateTableLimit()
@@ -93,6 +93,9 @@ func (s *pebbleStore) getPath(name string) string {
 
 func (s *pebbleStore) openCurrentGeneration() (header []byte, err error) {
 	if err := s.loadState(); err != nil {
+		return nil, err
+	}
+	if err := s.recheckUnreadableFiles(); err != nil {
 		return nil, err
 	}
 	isNew := s.state.generation == 0

@@ -13,8 +13,12 @@ import (
 	"github.com/vurelia/onetrip/internal/diskfile"
 )
 
-// damageFileName records damage that a read or a compaction found, and that Open would not.
-const damageFileName = "DAMAGED"
+const (
+	// damageFileName records damage that a read or a compaction found, and that Open would not.
+	damageFileName = "DAMAGED"
+	// unreadableFileName is an empty file that records a failed read, which the next Open repeats.
+	unreadableFileName = "UNREADABLE"
+)
 
 // failure holds a store's first error, which is set before signal is closed.
 type failure struct {
@@ -51,8 +55,11 @@ func (s *pebbleStore) stopOnError(err error) {
 	select {}
 }
 
-// recordDamage wraps an error that shows damage in ErrDamaged, and writes it to the damage file.
+// recordDamage wraps an error that shows damage in ErrDamaged, and records it for the next Open.
 func (s *pebbleStore) recordDamage(err error) error {
+	if err := diskfile.ClassifyReadError(err); errors.Is(err, diskfile.ErrUnreadable) {
+		return errors.Join(err, diskfile.Replace(s.options.FileSystem, s.getPath(unreadableFileName), nil))
+	}
 	if !pebble.IsCorruptionError(err) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
 		return err
 	}
@@ -68,6 +75,32 @@ func (s *pebbleStore) checkDamageFile() error {
 		return fmt.Errorf("%w: %s", ErrDamaged, cause)
 	}
 	return err
+}
+
+// recheckUnreadableFiles reads every file of the current generation if a read failed in an earlier run. That tells
+// a transient error from a bad sector.
+func (s *pebbleStore) recheckUnreadableFiles() error {
+	fileSystem, directory := s.options.FileSystem, s.getPath(s.state.generation.getName())
+	if _, err := fileSystem.Stat(s.getPath(unreadableFileName)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	names, err := fileSystem.List(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // verifyGeneration reports a missing directory.
+		return err
+	}
+	for _, name := range names {
+		file, err := fileSystem.Open(fileSystem.PathJoin(directory, name))
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(io.Discard, file)
+		if err := errors.Join(err, file.Close()); err != nil {
+			return err
+		}
+	}
+	return fileSystem.Remove(s.getPath(unreadableFileName))
 }
 
 // fatalLogger is Pebble's logger. Pebble continues after Fatalf if it returns, and reports the

@@ -90,7 +90,8 @@ type Options struct {
 	// Cache defaults to a private cache of 8 MiB.
 	Cache *Cache
 	// OnFailure is called at most once, on any goroutine, and should end the process. The error wraps
-	// ErrDamaged if data is corrupted, and then so does that of the next Open. The default panics.
+	// ErrDamaged if data is corrupted, and then so does that of the next Open. After diskfile.ErrUnreadable,
+	// the next Open fails only if a file is still unreadable. The default panics.
 	OnFailure func(error)
 	// FileSystem defaults to the operating system's.
 	FileSystem vfs.FS

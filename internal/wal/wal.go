@@ -97,12 +97,12 @@ func Open(directory string, options Options, replay func(partition uint16, offse
 	}
 	lock, err := diskfile.LockDirectory(options.FileSystem, directory)
 	if err != nil {
-		return nil, fmt.Errorf("open write-ahead log: %w", err)
+		return nil, fmt.Errorf("open write-ahead log: %w", diskfile.ClassifyReadError(err))
 	}
 	l := &Log{directory: directory, options: options, lock: lock, released: map[uint16]Offset{}, targetSize: options.minSegmentSize, rotationTime: time.Now()}
 	l.writer, l.maintenanceWake.L = fiber.NewUrgent(), &l.mutex
 	if err := l.recoverState(replay); err != nil {
-		return nil, fmt.Errorf("open write-ahead log %s: %w", directory, errors.Join(err, l.closeFiles()))
+		return nil, fmt.Errorf("open write-ahead log %s: %w", directory, errors.Join(diskfile.ClassifyReadError(err), l.closeFiles()))
 	}
 	if isOperatingSystem {
 		l.asyncWriter = newAsyncWriter(l.writer)

@@ -3,10 +3,12 @@ package disktest
 
 import (
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,6 +25,8 @@ type Disk struct {
 	mutex  sync.Mutex
 	hook   func(errorfs.Op) error
 	random *rand.Rand
+	// isUnreadable selects the reads that fail. It may be nil.
+	isUnreadable func(errorfs.Op) bool
 }
 
 // New returns an empty Disk whose power losses depend on seed.
@@ -32,8 +36,11 @@ func wrapMemory(memory *vfs.MemFS, seed uint64) *Disk {
 	d := &Disk{memory: memory, random: rand.New(rand.NewPCG(seed, 0))}
 	d.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		d.mutex.Lock()
-		hook := d.hook
+		hook, isUnreadable := d.hook, d.isUnreadable
 		d.mutex.Unlock()
+		if isUnreadable != nil && operation.Kind.ReadOrWrite() == errorfs.OpIsRead && isUnreadable(operation) {
+			return &fs.PathError{Op: "read", Path: operation.Path, Err: syscall.EIO}
+		}
 		if hook == nil || operation.Kind.ReadOrWrite() == errorfs.OpIsRead {
 			return nil
 		}
@@ -47,6 +54,13 @@ func (d *Disk) SetHook(hook func(errorfs.Op) error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.hook = hook
+}
+
+// FailReads makes the reads that isUnreadable selects fail with EIO. A nil isUnreadable selects none.
+func (d *Disk) FailReads(isUnreadable func(errorfs.Op) bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isUnreadable = isUnreadable
 }
 
 // Clone returns the disk after a power loss that keeps about unsyncedPercent of the unsynced pages

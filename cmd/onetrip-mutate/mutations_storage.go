@@ -1,0 +1,11 @@
+package main
+
+// storageMutations breaks each rule that keeps the log durable, or a repair from destroying data.
+var storageMutations = []mutation{
+	{"repair: unreadable data is quarantined without a majority", "node/quarantine.go",
+		"} else if errors.Is(cause, diskfile.ErrUnreadable) {", "} else if false {",
+		"node.TestUnreadableStoreIsKeptWithoutRedundancy"},
+	{"repair: an earlier copy is deleted without a majority", "node/quarantine.go",
+		"s.checkRedundancy(ids); err == nil {", "s.checkRedundancy(ids); err == nil || !errors.Is(cause, diskfile.ErrUnreadable) {",
+		"node.TestEarlierQuarantinedCopyIsKeptWithoutRedundancy"},
+}
