@@ -5,4 +5,5 @@ import "slices"
 // mutations lists the mutations of every topic.
 var mutations = slices.Concat(
 	protocolMutations,
+	storageMutations,
 )
