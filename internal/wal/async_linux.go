@@ -23,7 +23,7 @@ const (
 type controlBlock struct {
 	_               uint64 // aio_data
 	_               uint32 // aio_key
-	writeFlags      uint32
+	_               uint32 // aio_rw_flags
 	command         uint16
 	_               int16 // aio_reqprio
 	descriptor      uint32
@@ -41,8 +41,8 @@ type completionEvent struct {
 	_      int64 // res2
 }
 
-// asyncWriter writes with the kernel's asynchronous I/O, so that no thread waits for the disk. RWF_DSYNC
-// gives a write the durability of a following fdatasync.
+// asyncWriter writes with the kernel's asynchronous I/O, so that no thread waits for the disk. A write
+// is durable when it completes, because of the O_DSYNC of openSegmentFile.
 type asyncWriter struct {
 	writer    *fiber.Fiber
 	completed *fiber.Event
@@ -67,27 +67,30 @@ func newAsyncWriter(writer *fiber.Fiber) *asyncWriter {
 	return w
 }
 
-// writeAndSync suspends the writer fiber until data, which is on the heap, is durable at position.
-func (w *asyncWriter) writeAndSync(target *segment, data []byte, position int64) error {
-	defer runtime.KeepAlive(data)
+// submitWrite starts to append data, which is on the heap, to target. It reports false if the kernel refuses the
+// request, which then has no effect. Otherwise the caller must call waitForCompletion.
+func (w *asyncWriter) submitWrite(target *segment, data []byte) bool {
 	w.request = controlBlock{
-		command: commandPwrite, writeFlags: unix.RWF_DSYNC, descriptor: uint32(target.file.Fd()),
-		address: uint64(uintptr(unsafe.Pointer(unsafe.SliceData(data)))), size: uint64(len(data)), position: position,
+		command: commandPwrite, descriptor: uint32(target.file.Fd()),
+		address: uint64(uintptr(unsafe.Pointer(unsafe.SliceData(data)))), size: uint64(len(data)), position: target.usedSize,
 		flags: flagEventFD, eventDescriptor: uint32(w.completed.GetDescriptor()),
 	}
 	// io_submit can block on the file system's journal. As a raw call it would then block garbage
 	// collection, and with it the whole process.
-	_, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, w.context, 1, uintptr(unsafe.Pointer(&w.requests)))
-	if errno != 0 {
-		return fmt.Errorf("io_submit for %s: %w", target.getName(), errno)
-	}
-	if err := w.waitForCompletion(len(data)); err != nil {
-		return fmt.Errorf("write %s with RWF_DSYNC: %w", target.getName(), err)
+	submittedCount, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, w.context, 1, uintptr(unsafe.Pointer(&w.requests)))
+	return errno == 0 && submittedCount == 1
+}
+
+// waitForCompletion suspends the writer fiber until the data of submitWrite is durable.
+func (w *asyncWriter) waitForCompletion(target *segment, data []byte) error {
+	defer runtime.KeepAlive(data)
+	if err := w.waitForEvent(len(data)); err != nil {
+		return fmt.Errorf("write %s with O_DSYNC: %w", target.getName(), err)
 	}
 	return nil
 }
 
-func (w *asyncWriter) waitForCompletion(expectedSize int) error {
+func (w *asyncWriter) waitForEvent(expectedSize int) error {
 	var event completionEvent
 	var zeroTimeout unix.Timespec
 	for {

@@ -13,6 +13,8 @@ type asyncWriter struct{}
 
 func newAsyncWriter(*fiber.Fiber) *asyncWriter { return nil }
 
-func (*asyncWriter) writeAndSync(*segment, []byte, int64) error { return errors.ErrUnsupported }
+func (*asyncWriter) submitWrite(*segment, []byte) bool { return false }
+
+func (*asyncWriter) waitForCompletion(*segment, []byte) error { return errors.ErrUnsupported }
 
 func (*asyncWriter) close() error { return nil }

@@ -12,6 +12,7 @@ const (
 	// segmentLifetime is the time that the writer should take to fill a segment.
 	segmentLifetime = 2 * time.Second
 	minSpareCount   = 2
+	maxSpareCount   = 32 // Each holds a descriptor.
 	maxSpareBytes   = 256 << 20
 )
 
@@ -26,6 +27,9 @@ func (l *Log) rotateLocked() {
 	}
 	l.rotationTime = time.Now()
 	l.activeIndex++
+	if err := full.closeFile(); err != nil {
+		l.failLocked(err)
+	}
 	l.maintenanceWake.Signal()
 }
 
@@ -41,7 +45,9 @@ func (l *Log) countReleasedLocked() int {
 	return l.activeIndex
 }
 
-func (l *Log) needsSpareLocked() bool { return len(l.segments)-l.activeIndex-1 < minSpareCount }
+func (l *Log) countSparesLocked() int { return len(l.segments) - l.activeIndex - 1 }
+
+func (l *Log) needsSpareLocked() bool { return l.countSparesLocked() < minSpareCount }
 
 // runMaintenance reclaims released segments and keeps spare ones ready, until the writer stops.
 func (l *Log) runMaintenance() {
@@ -91,23 +97,41 @@ func (l *Log) reclaimSegmentsLocked(count int) error {
 	}
 	var recycled, deleted []*segment
 	for _, s := range l.segments[:count] {
-		if spareBytes < min(usedBytes+minSpareCount*l.targetSize, maxSpareBytes) && s.size >= l.targetSize/4 && s.size <= 2*l.targetSize {
+		needsSpare := spareBytes < min(usedBytes+minSpareCount*l.targetSize, maxSpareBytes) && l.countSparesLocked()+len(recycled) < maxSpareCount
+		if needsSpare && s.size >= l.targetSize/4 && s.size <= 2*l.targetSize {
 			spareBytes += s.size
-			recycled = append(recycled, newSegment(l.nextNumber+segmentNumber(len(recycled)), s.segmentFile, s.file))
+			recycled = append(recycled, newSegment(l.nextNumber+segmentNumber(len(recycled)), s.segmentFile, nil))
 		} else {
 			deleted = append(deleted, s)
 		}
 	}
-	err := l.replaceSegmentsLocked(count, recycled)
+	l.mutex.Unlock()
+	err := l.reopenFiles(recycled)
+	l.mutex.Lock()
+	if err == nil {
+		err = l.replaceSegmentsLocked(count, recycled)
+	}
 	if err != nil {
-		return err
+		return errors.Join(err, closeSegmentFiles(recycled))
 	}
 	l.mutex.Unlock()
 	defer l.mutex.Lock()
 	for _, s := range deleted {
-		err = errors.Join(err, s.file.Close(), l.options.FileSystem.Remove(l.getPath(s.getName())))
+		err = errors.Join(err, l.options.FileSystem.Remove(l.getPath(s.getName())))
 	}
 	return err
+}
+
+func (l *Log) reopenFiles(recycled []*segment) error {
+	for _, s := range recycled {
+		file, err := openSegmentFile(l.options.FileSystem, l.getPath(s.getName()))
+		if err != nil {
+			return err
+		}
+		s.file = file
+		enableDirectIO(file)
+	}
+	return nil
 }
 
 // replaceSegmentsLocked drops the removedCount oldest segments and appends added, first in the

@@ -45,8 +45,14 @@ func (l *Log) recoverState(replay func(partition uint16, offset Offset, record [
 		if err != nil {
 			return err
 		}
+		previous := state.lastGroup.target
 		if err := state.replaySegment(s); err != nil {
 			return err
+		}
+		if previous != nil && previous != state.lastGroup.target {
+			if err := previous.closeFile(); err != nil {
+				return err
+			}
 		}
 		if s.usedSize == s.size {
 			l.activeIndex++
@@ -64,7 +70,12 @@ func (l *Log) recoverState(replay func(partition uint16, offset Offset, record [
 			}
 		}
 	}
-	for _, s := range l.segments {
+	if l.activeIndex > 0 {
+		if err := l.segments[l.activeIndex-1].closeFile(); err != nil {
+			return err
+		}
+	}
+	for _, s := range l.segments[l.activeIndex:] {
 		enableDirectIO(s.file)
 	}
 	l.mutex.Lock()

@@ -3,9 +3,8 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"io"
 	"unsafe"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/diskfile"
@@ -29,18 +28,28 @@ type segmentFile struct {
 
 func (f segmentFile) getName() string { return fmt.Sprintf("%012d%s", f.id, segmentSuffix) }
 
+// segmentHandle is an open segment file.
+type segmentHandle interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	SyncData() error
+	Fd() uintptr
+}
+
 // segment is one use of a file. Recycling gives the file a new number and leaves its content.
 type segment struct {
 	segmentFile
 	number segmentNumber
-	file   vfs.File
+	// file is nil once the segment is full, so that a long log holds few descriptors.
+	file segmentHandle
 
 	// The writer modifies these fields, under Log.mutex.
 	usedSize    int64
 	lastOffsets map[uint16]Offset // by partition
 }
 
-func newSegment(number segmentNumber, identity segmentFile, file vfs.File) *segment {
+func newSegment(number segmentNumber, identity segmentFile, file segmentHandle) *segment {
 	return &segment{segmentFile: identity, number: number, file: file, lastOffsets: map[uint16]Offset{}}
 }
 
@@ -61,10 +70,24 @@ func (s *segment) writeAndSync(data []byte, position int64) error {
 	return nil
 }
 
+func (s *segment) closeFile() (err error) {
+	if s.file != nil {
+		err, s.file = s.file.Close(), nil
+	}
+	return err
+}
+
+func closeSegmentFiles(segments []*segment) (err error) {
+	for _, s := range segments {
+		err = errors.Join(err, s.closeFile())
+	}
+	return err
+}
+
 func (l *Log) getPath(name string) string { return l.options.FileSystem.PathJoin(l.directory, name) }
 
 func (l *Log) openSegment(number segmentNumber, identity segmentFile) (*segment, error) {
-	file, err := l.options.FileSystem.OpenReadWrite(l.getPath(identity.getName()), vfs.WriteCategoryUnspecified)
+	file, err := openSegmentFile(l.options.FileSystem, l.getPath(identity.getName()))
 	if err != nil {
 		return nil, err
 	}

@@ -184,10 +184,7 @@ func (l *Log) closeFiles() error {
 	if l.asyncWriter != nil {
 		err = l.asyncWriter.close()
 	}
-	for _, s := range l.segments {
-		err = errors.Join(err, s.file.Close())
-	}
-	return errors.Join(err, l.lock.Close())
+	return errors.Join(err, closeSegmentFiles(l.segments), l.lock.Close())
 }
 
 // failLocked stops the log for good. A failed fsync cannot be retried, because the kernel may have

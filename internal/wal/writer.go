@@ -98,8 +98,8 @@ func (l *Log) commitGroup(builder *groupBuilder, records []pendingRecord) (compl
 
 // writeGroup appends group to active, and suspends the writer until it is durable.
 func (l *Log) writeGroup(active *segment, group []byte) error {
-	if l.asyncWriter != nil {
-		return l.asyncWriter.writeAndSync(active, group, active.usedSize)
+	if l.asyncWriter != nil && l.asyncWriter.submitWrite(active, group) {
+		return l.asyncWriter.waitForCompletion(active, group)
 	}
 	var err error
 	l.writer.RunBlocking(func() { err = active.writeAndSync(group, active.usedSize) })

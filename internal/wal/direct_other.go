@@ -1,8 +1,0 @@
-//go:build !linux
-
-package wal
-
-import "github.com/cockroachdb/pebble/v2/vfs"
-
-// enableDirectIO does nothing, because O_DIRECT is specific to Linux.
-func enableDirectIO(vfs.File) {}
