@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +30,7 @@ type benchFlags struct {
 	recordPath                              string
 	overloadFactor                          float64
 	overloadOffset, overloadDuration        time.Duration
+	keyCount                                int
 	preloadsOnly                            bool
 	scale                                   float64
 	duration                                time.Duration
@@ -74,6 +76,7 @@ func newBenchCommand() *cobra.Command {
 	command.AddCommand(newBenchMergeCommand(), newBenchBookingCommand(), newBenchExpiryCommand(), newBenchCommandsCommand())
 	set.StringVar(&flags.topologyPath, "topology", "", "topology file that replaces the workload's site names and round trips")
 	set.Float64Var(&flags.scale, "scale", 1, "factor for the rates, the key counts and the total stock")
+	set.IntVar(&flags.keyCount, "keys", 0, "number of ordinary keys, whatever the scale (default: the workload's key_count, scaled)")
 	set.DurationVar(&flags.duration, "duration", 0, "length of the load, such as 30s (default: the workload's duration_s)")
 	flags.printReport = addJSONFlag(command)
 	set.BoolVar(&flags.printsTimeline, "timeline", false, "print the timeline even without faults")
@@ -197,5 +200,9 @@ func loadBenchWorkload(flags benchFlags) (*workload.Workload, error) {
 			Kind: workload.KindChangeLoad, Factor: flags.overloadFactor, AtSeconds: flags.overloadOffset.Seconds(), ForSeconds: new(flags.overloadDuration.Seconds()),
 		})
 	}
-	return load, load.Scale(flags.scale)
+	if err := load.Scale(flags.scale); err != nil {
+		return nil, err
+	}
+	load.KeyCount = cmp.Or(flags.keyCount, load.KeyCount)
+	return load, load.Validate()
 }

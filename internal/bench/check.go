@@ -56,6 +56,15 @@ func (r *run) checkHistory(ctx context.Context) (*CheckReport, error) {
 	if r.isHistoryIncomplete {
 		r.log, report.SampledKeyShare, report.SampledHotKeyShare = history.Log{}, 0, 0
 	}
+	if r.booking != nil {
+		report.Booking = &r.booking.results.coverage
+		if !r.isHistoryIncomplete {
+			if err := r.booking.checkMergedSales(ctx); err != nil {
+				return nil, err
+			}
+			report.SampledKeyShare, report.SampledHotKeyShare = 1, computeRatio(float64(report.Booking.SaleCount), float64(report.Booking.SaleCount+report.Booking.PartitionedSaleCount))
+		}
+	}
 	meanFactor, peakFactor := r.Workload.GetLoadFactors()
 	var mutex sync.Mutex
 	var group errgroup.Group

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -75,6 +76,26 @@ func (c *client) exchangeCommands(commands []byte, replyCount int, visit func(re
 		}
 	}
 	return c.socket.SetDeadline(time.Time{})
+}
+
+// readTransactionReply continues after reply, the one to MULTI. It returns the reply to EXEC, or the first
+// unexpected reply before it.
+func (c *client) readTransactionReply(reply []byte, queuedCount int) (_ []byte, err error) {
+	var unexpected []byte
+	expected := resp.OK
+	for range 1 + queuedCount {
+		if unexpected == nil && string(reply) != expected {
+			unexpected = bytes.Clone(reply)
+		}
+		if reply, err = c.replies.ReadEncoded(); err != nil {
+			return nil, err
+		}
+		expected = "+QUEUED\r\n"
+	}
+	if unexpected != nil {
+		return unexpected, nil
+	}
+	return reply, nil
 }
 
 // tryWrite returns how much of commands the socket took without waiting. That is nothing under TLS, or after an error.

@@ -191,6 +191,13 @@ func (c *connection) readReplies(dialed *client) error {
 			return errors.New("received a reply without a request")
 		}
 		completed := c.requests[c.head]
+		if completed.queuedCount > 0 {
+			c.mutex.Unlock()
+			if reply, err = dialed.readTransactionReply(reply, completed.queuedCount); err != nil {
+				return err
+			}
+			c.mutex.Lock()
+		}
 		c.head++
 		c.mutex.Unlock()
 		c.run.completeRequest(&completed, reply)

@@ -17,7 +17,7 @@ import (
 
 const (
 	maxPrefixSize = 64
-	maxKeySize    = maxPrefixSize + 16
+	maxKeySize    = maxPrefixSize + 32
 	// A value starts with four 32-bit fields: the tag of its run, its key, its ValueID and a checksum.
 	// The rest is a range of the filler that those fields select.
 	valueHeaderSize = 16
@@ -36,6 +36,8 @@ type dataset struct {
 	writtenValueCount              atomic.Uint32
 	// knownValues holds the ValueID of each register's latest reply, the operand of the next IFEQ.
 	knownValues []atomic.Uint32
+	// preloadedOrderCount is the key_count of a booking workload, whose registers are order records, or else 0.
+	preloadedOrderCount int
 }
 
 func newDataset(load *workload.Workload, reusedPrefix string, runID uint64) *dataset {
@@ -46,7 +48,11 @@ func newDataset(load *workload.Workload, reusedPrefix string, runID uint64) *dat
 		minimumSize:    max(load.ValueBytes[0], valueHeaderSize),
 		maximumSize:    max(load.ValueBytes[1], valueHeaderSize),
 		filler:         make([]byte, fillerOffsets+workload.MaxValueSize),
-		knownValues:    make([]atomic.Uint32, load.KeyCount),
+	}
+	if load.Booking != nil {
+		d.preloadedOrderCount = load.KeyCount
+	} else {
+		d.knownValues = make([]atomic.Uint32, load.KeyCount)
 	}
 	if d.registerPrefix = reusedPrefix; reusedPrefix == "" {
 		d.registerPrefix = d.runPrefix
@@ -68,12 +74,24 @@ func (d *dataset) isUnwritten(id history.ValueID) bool {
 }
 
 func (d *dataset) appendKey(buffer []byte, key history.Key) []byte {
+	if d.preloadedOrderCount > 0 {
+		return d.appendOrderKey(buffer, key.Index)
+	}
 	prefix := d.runPrefix
 	if key.Space == workload.SpaceRegister {
 		prefix = d.registerPrefix
 	}
 	buffer = append(append(buffer, prefix...), ':', "rcs"[key.Space], ':')
 	return strconv.AppendUint(buffer, uint64(key.Index), 10)
+}
+
+func (d *dataset) appendOrderKey(buffer []byte, index workload.KeyIndex) []byte {
+	prefix := d.runPrefix
+	if int(index) < d.preloadedOrderCount {
+		prefix = d.registerPrefix
+	}
+	buffer = strconv.AppendUint(append(append(append(buffer, '{'), prefix...), ":o"...), uint64(index/workload.OrderBlockSize), 10)
+	return strconv.AppendUint(append(buffer, "}:order:"...), uint64(index%workload.OrderBlockSize), 10)
 }
 
 func (d *dataset) appendValue(buffer []byte, key workload.KeyIndex, id history.ValueID) []byte {

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/history"
@@ -27,8 +28,7 @@ func (r *run) generateLoad(ctx context.Context, origin *site) error {
 	defer sleeper.Close()
 	defer context.AfterFunc(ctx, sleeper.Close)()
 	generator := workload.NewGenerator(r.Workload, origin.index, r.Seed)
-	random := rand.New(rand.NewPCG(^r.Seed, uint64(origin.index)))
-	encoder := commandEncoder{dataset: r.dataset}
+	queueOperation := r.newOperationQueue(origin)
 	start, batchInterval := r.epoch.Add(r.loadStart), r.getBatchInterval()
 	var earliestSend time.Duration
 	for operation, hasNext := generator.GenerateOperation(); hasNext && ctx.Err() == nil; {
@@ -38,13 +38,7 @@ func (r *run) generateLoad(ctx context.Context, origin *site) error {
 		now := time.Since(start)
 		batchSize := 0
 		for ; hasNext && operation.Due <= now && batchSize < maxBatchSize; batchSize++ {
-			next := request{Record: r.dataset.newRecord(operation, random), due: operation.Due}
-			next.Site = origin.index
-			key, command := encoder.encodeCommand(&next.Record)
-			next.argumentBytes = encoder.argumentBytes
-			if !origin.queueRequest(r.chooseNode(origin, key, random), &next, command) {
-				r.failRequest(&next, failureNotSent)
-			}
+			queueOperation(operation)
 			operation, hasNext = generator.GenerateOperation()
 		}
 		origin.flushConnections()
@@ -55,26 +49,51 @@ func (r *run) generateLoad(ctx context.Context, origin *site) error {
 	return ctx.Err()
 }
 
+// newOperationQueue returns the function that encodes an operation of origin and queues it on a connection.
+func (r *run) newOperationQueue(origin *site) func(workload.Operation) {
+	random := rand.New(rand.NewPCG(^r.Seed, uint64(origin.index)))
+	if r.booking != nil {
+		client := &bookingClient{bookingFlow: r.booking, origin: origin, siteIndex: slices.Index(r.loadSites, origin), random: random, encoder: newBookingEncoder(r.dataset)}
+		return client.queueOperation
+	}
+	encoder := commandEncoder{dataset: r.dataset}
+	return func(operation workload.Operation) {
+		next := request{Record: r.dataset.newRecord(operation, random), due: operation.Due}
+		next.Site = origin.index
+		key, command := encoder.encodeCommand(&next.Record)
+		next.argumentBytes = encoder.argumentBytes
+		if !origin.queueRequest(r.chooseNode(origin, key, random), &next, command) {
+			r.failRequest(&next, failureNotSent)
+		}
+	}
+}
+
 // completeRequest validates and records the reply to completed.
 func (r *run) completeRequest(completed *request, reply []byte) {
 	completed.Return = r.getElapsed()
-	cause, err := classifyError(reply), errUnexpectedReply
-	if cause == failureNone {
-		if err = r.dataset.decodeReply(&completed.Record, reply); err != nil {
-			cause = failureWrongReply
-		}
+	cause := classifyError(reply)
+	if completed.caller != nil {
+		completed.caller.completeAttempt(*completed, reply, cause)
+		return
 	}
-	if cause == failureWrongReply {
-		r.addWrongReply(completed.Record, reply, err)
+	if cause == failureNone {
+		if err := r.dataset.decodeReply(&completed.Record, reply); err != nil {
+			cause = failureWrongReply
+			r.addWrongReply(completed.Record, reply, err)
+		}
 	}
 	r.recordRequest(completed, cause)
 }
 
-// failRequest records a request that will get no reply. It is never sent again.
+// failRequest records a request that will get no reply.
 func (r *run) failRequest(failed *request, cause failure) {
 	failed.Return = r.getElapsed()
 	if failed.Call == 0 {
 		failed.Call, cause = failed.Return, failureNotSent
+	}
+	if failed.caller != nil {
+		failed.caller.completeAttempt(*failed, nil, cause)
+		return
 	}
 	r.recordRequest(failed, cause)
 }
@@ -88,7 +107,11 @@ func (r *run) recordRequest(completed *request, cause failure) {
 	if (cause == failureNone || completed.Kind.IsWrite()) && r.sample.hasKey(completed.GetKey()) {
 		r.log.AppendRecord(completed.Record)
 	}
-	r.sites[completed.Site].statistics.addMeasurement(measurement{
+	r.sites[completed.Site].statistics.addMeasurement(r.newMeasurement(completed, cause))
+}
+
+func (r *run) newMeasurement(completed *request, cause failure) measurement {
+	return measurement{
 		kind:          completed.Kind,
 		cause:         cause,
 		argumentBytes: completed.argumentBytes,
@@ -98,5 +121,5 @@ func (r *run) recordRequest(completed *request, cause failure) {
 		isApplied:     completed.Outcome == history.OutcomeApplied,
 		isHottestKey:  completed.Key == r.hottestKey,
 		isWarmup:      completed.due < r.Warmup,
-	})
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/clusterfile"
+	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/security"
 	"github.com/vurelia/onetrip/internal/workload"
 )
@@ -68,6 +69,15 @@ func (o *Options) validateSettings() error {
 	if o.Site != "" {
 		maxWriteCount /= len(workloadSites)
 	}
+	writeRate := meanFactor * load.WritesPerSecond
+	if load.Booking != nil {
+		// Only orders are numbered, and each site has an equal share of the numbers.
+		maxWriteCount = math.MaxUint32/10*9 - load.KeyCount
+		writeRate = 0
+		for index := range workloadSites {
+			writeRate = max(writeRate, meanFactor*load.GetRates(knowledge.Site(index), 1)[workload.ClassColdWrite]*float64(len(workloadSites)))
+		}
+	}
 	switch {
 	case o.Site != "" && !slices.Contains(workloadSites, o.Site):
 		return fmt.Errorf("site is %q, expected one of %v", o.Site, workloadSites)
@@ -87,8 +97,8 @@ func (o *Options) validateSettings() error {
 		return errors.New("preload and reuse exclude each other")
 	case len(o.ReusedPrefix) > maxPrefixSize:
 		return fmt.Errorf("the reused prefix has %d bytes, expected at most %d", len(o.ReusedPrefix), maxPrefixSize)
-	case meanFactor*load.WritesPerSecond*load.DurationSeconds > float64(maxWriteCount):
-		return fmt.Errorf("%v writes per second for %v s exceed the %d writes of one run", meanFactor*load.WritesPerSecond, load.DurationSeconds, maxWriteCount)
+	case writeRate*load.DurationSeconds > float64(maxWriteCount):
+		return fmt.Errorf("%v writes per second for %v s exceed the %d writes of one run", writeRate, load.DurationSeconds, maxWriteCount)
 	}
 	for _, fault := range load.Faults {
 		for _, target := range fault.Targets {

@@ -16,6 +16,10 @@ const (
 	minPoolSize = 4
 	// connectionBudget bounds the connections of a run, to stay below common file descriptor limits.
 	connectionBudget = 12000
+	// classFollowUp is the pool of a booking workload's retries and maintenance, which have no arrival rate.
+	classFollowUp = workload.ClassCount
+	// followUpShare estimates their rate as a share of the writes.
+	followUpShare = 0.1
 )
 
 // pool holds the connections of one node and class. Replies on a connection come in order, so a slow
@@ -42,7 +46,13 @@ func (p *pool) chooseConnection() *connection {
 
 // computePoolSize returns twice the number of requests that a pool has in flight, within the limits.
 func (r *run) computePoolSize(origin *site, class workload.Class) int {
-	rate := max(r.Workload.GetRates(origin.index, 0)[class], r.Workload.GetRates(origin.index, 1)[class])
+	classCount, rate := workload.ClassStaleRead, 0.0
+	if r.booking != nil {
+		classCount, rate = classFollowUp+1, max(followUpShare*r.Workload.WritesPerSecond/float64(len(r.sites)), 1)
+	}
+	if class != classFollowUp {
+		rate = max(r.Workload.GetRates(origin.index, 0)[class], r.Workload.GetRates(origin.index, 1)[class])
+	}
 	if rate == 0 {
 		return 0
 	}
@@ -51,7 +61,7 @@ func (r *run) computePoolSize(origin *site, class workload.Class) int {
 	}
 	_, peakFactor := r.Workload.GetLoadFactors()
 	size := max(minPoolSize, int(math.Ceil(2*peakFactor*rate*origin.statistics.floor.Seconds())))
-	return min(size, r.MaxConnections, max(1, connectionBudget/len(r.loadNodes)/int(workload.ClassCount)))
+	return min(size, r.MaxConnections, max(1, connectionBudget/len(r.loadNodes)/int(classCount)))
 }
 
 // openConnections returns once every connection is established or its node is known to be down.
@@ -62,7 +72,7 @@ func (r *run) openConnections(ctx context.Context) (closeConnections func()) {
 	connectionCount := 0
 	for _, origin := range r.loadSites {
 		for _, member := range origin.nodes {
-			for class := range workload.ClassCount {
+			for class := range classFollowUp + 1 {
 				owner := &member.pools[class]
 				for range r.computePoolSize(origin, class) {
 					created := &connection{run: r, site: origin, node: member, pool: owner, wakeups: make(chan struct{}, 1)}
@@ -111,9 +121,10 @@ func (r *run) listConnections() iter.Seq[*connection] {
 	}
 }
 
+// hasPendingRequests reports whether an arrival of the load awaits its reply.
 func (r *run) hasPendingRequests() bool {
 	for current := range r.listConnections() {
-		if current.hasPendingRequests() {
+		if current.pool != &current.node.pools[classFollowUp] && current.hasPendingRequests() {
 			return true
 		}
 	}

@@ -45,6 +45,9 @@ func (r *run) storeInitialKeys(ctx context.Context) error {
 			return err
 		}
 	}
+	if r.booking != nil {
+		return nil
+	}
 	keyCount := r.Workload.Hot.KeyCount
 	return r.processBatches(ctx, "stock", keyCount, r.batchKeyRange(workload.SpaceStock, 0, keyCount), storeStock)
 }

@@ -18,7 +18,7 @@ import (
 	"github.com/vurelia/onetrip/internal/history"
 )
 
-const recordVersion = 2
+const recordVersion = 3
 
 // siteRecord is what one generator measured. Its file is its encoding in gzip, which has a checksum.
 type siteRecord struct {
@@ -30,6 +30,7 @@ type siteRecord struct {
 	faults      []FaultReport
 	findings    findingLists
 	operations  []history.Record // with times from the start of the load
+	booking     *bookingRecord   // nil for plain commands
 }
 
 // writeRecord drains the log. It runs after every goroutine of the load has ended.
@@ -40,7 +41,10 @@ func (r *run) writeRecord(output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	record := siteRecord{parameters, r.Site, r.setupMargin, r.loadSites[0].statistics, r.metrics.metricsSummary, r.faults, r.findings.findingLists, nil}
+	record := siteRecord{parameters, r.Site, r.setupMargin, r.loadSites[0].statistics, r.metrics.metricsSummary, r.faults, r.findings.findingLists, nil, nil}
+	if r.booking != nil {
+		record.booking = &r.booking.results.bookingRecord
+	}
 	for shardIndex := range history.ShardCount {
 		for _, operations := range r.log.DrainShard(shardIndex) {
 			record.operations = append(record.operations, operations...)
@@ -68,7 +72,7 @@ func decodeRecord(content []byte) (*siteRecord, error) {
 	if err != nil {
 		return nil, fmt.Errorf("not a complete record of onetrip bench: %w", err)
 	}
-	record, decoder := &siteRecord{statistics: newSiteStatistics(0, 0)}, codec.NewDecoder(content)
+	record, decoder := &siteRecord{statistics: newSiteStatistics(0, 0, 0)}, codec.NewDecoder(content)
 	codeRecord(decoder, record)
 	return record, decoder.Finish()
 }
@@ -76,10 +80,14 @@ func decodeRecord(content []byte) (*siteRecord, error) {
 // addRecord adds the measurements of one generator to the run.
 func (r *run) addRecord(record *siteRecord) error {
 	index := slices.Index(r.Workload.Topology.Sites, record.siteName)
-	if index < 0 || len(record.statistics.timeline) != len(r.sites[index].statistics.timeline) {
+	if index < 0 || len(record.statistics.timeline) != len(r.sites[index].statistics.timeline) ||
+		len(record.statistics.latencies) != len(r.getCategoryNames()) || (record.booking == nil) != (r.booking == nil) {
 		return fmt.Errorf("site %q or its timeline of %d s does not fit the record's workload", record.siteName, len(record.statistics.timeline))
 	}
 	r.sites[index].statistics = record.statistics
+	if r.booking != nil {
+		r.booking.results.addRecord(record.booking)
+	}
 	r.metrics.addSummary(record.metrics)
 	r.faults = append(r.faults, record.faults...)
 	for verdict, reasons := range record.findings.reasons {
@@ -101,37 +109,39 @@ func codeRecord(c *codec.Coder, record *siteRecord) {
 	codec.Version(c, "benchmark record", recordVersion)
 	codec.Bytes(c, &record.parameters)
 	codec.String(c, &record.siteName)
-	codeIntegers(c, &record.setupMargin)
+	history.CodeIntegers(c, &record.setupMargin)
 	codeStatistics(c, record.statistics)
 	metrics := &record.metrics
 	codeFloats(c, &metrics.increase.cpuSeconds, &metrics.increase.firstWriteCount, &metrics.increase.retriedWriteCount, &metrics.increase.sentBytes, &metrics.residentBytes)
-	codeIntegers(c, &metrics.nodeCount, &metrics.measuredNodeCount)
+	history.CodeIntegers(c, &metrics.nodeCount, &metrics.measuredNodeCount)
 	codec.Slice(c, &record.faults, func(c *codec.Coder, fault *FaultReport) {
 		codeFloats(c, &fault.AtSeconds)
 		codec.String(c, &fault.Action)
 	})
 	for verdict := range record.findings.counts {
-		codeIntegers(c, &record.findings.counts[verdict])
+		history.CodeIntegers(c, &record.findings.counts[verdict])
 		codec.Slice(c, &record.findings.reasons[verdict], codec.String)
 	}
 	history.CodeRecords(c, &record.operations)
+	codec.Optional(c, &record.booking, codeBookingRecord)
 }
 
 func codeStatistics(c *codec.Coder, s *siteStatistics) {
-	codeIntegers(c, &s.floor)
-	codeIntegers(c, &s.disconnectCount, &s.dueWriteCount, &s.fastWriteCount, &s.appliedWriteCount, &s.writeArgumentBytes)
+	history.CodeIntegers(c, &s.floor)
+	history.CodeIntegers(c, &s.disconnectCount, &s.dueWriteCount, &s.fastWriteCount, &s.appliedWriteCount, &s.writeArgumentBytes)
 	for cause := range s.failureCounts {
-		codeIntegers(c, &s.failureCounts[cause])
+		history.CodeIntegers(c, &s.failureCounts[cause])
 	}
 	codeTotals(c, &s.whole)
 	codeTotals(c, &s.measured)
 	codeDistribution(c, &s.lateness)
-	for index := range s.latencies {
-		codeDistribution(c, &s.latencies[index])
+	codec.Slice(c, &s.latencies, codeDistribution)
+	for answer := range s.answerCounts {
+		history.CodeIntegers(c, &s.answerCounts[answer])
 	}
 	codec.Slice(c, &s.timeline, func(c *codec.Coder, second *secondStatistics) {
 		codeTotals(c, &second.totals)
-		codeIntegers(c, &second.completionCount)
+		history.CodeIntegers(c, &second.completionCount)
 		if c.IsDecoding() {
 			second.writeLatencies = sparseHistogram{}
 		}
@@ -139,33 +149,28 @@ func codeStatistics(c *codec.Coder, s *siteStatistics) {
 		codec.Slice(c, &buckets, func(c *codec.Coder, bucket *uint16) {
 			count := second.writeLatencies[*bucket]
 			codec.Unsigned(c, bucket)
-			codeIntegers(c, &count)
+			history.CodeIntegers(c, &count)
 			second.writeLatencies[*bucket] = count
 		})
 	})
 }
 
 func codeTotals(c *codec.Coder, t *totals) {
-	codeIntegers(c, &t.writeCount, &t.readCount, &t.failureCount, &t.refusalCount)
-	codeIntegers(c, &t.writeLatencySum, &t.slowestWrite, &t.maxLateness)
+	history.CodeIntegers(c, &t.writeCount, &t.readCount, &t.failureCount, &t.refusalCount)
+	history.CodeIntegers(c, &t.writeLatencySum, &t.slowestWrite, &t.maxLateness)
 }
 
-// codeDistribution codes the count of every bucket. A decoder needs an empty distribution.
+// codeDistribution codes the count of every bucket.
 func codeDistribution(c *codec.Coder, d *distribution) {
+	if c.IsDecoding() {
+		*d = newDistribution()
+	}
 	codeFloats(c, &d.sum, &d.maximum)
 	snapshot := d.histogram.Export()
 	for index := range snapshot.Counts {
-		codeIntegers(c, &snapshot.Counts[index])
+		history.CodeIntegers(c, &snapshot.Counts[index])
 	}
 	d.histogram = hdrhistogram.Import(snapshot)
-}
-
-func codeIntegers[Integer ~int | ~int64](c *codec.Coder, values ...*Integer) {
-	for _, value := range values {
-		widened := int64(*value)
-		codec.Signed(c, &widened, 0)
-		*value = Integer(widened)
-	}
 }
 
 func codeFloats(c *codec.Coder, values ...*float64) {

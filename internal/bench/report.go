@@ -39,6 +39,8 @@ type GroupReport struct {
 	Latency                  map[string]Latency `json:"latency"`
 	LatenessMilliseconds     Summary            `json:"lateness_ms"`
 	Errors                   ErrorCounts        `json:"errors"`
+	// Refusals counts the writes of a booking workload whose condition failed, by answer.
+	Refusals map[string]int64 `json:"refusals,omitempty"`
 }
 
 // Latency describes the answered operations of one category.
@@ -96,17 +98,18 @@ type FaultReport struct {
 
 // CheckReport is the verdict on the answers.
 type CheckReport struct {
-	Verdict                      history.Verdict `json:"verdict"`
-	SampledKeyShare              float64         `json:"sampled_key_share"`
-	SampledHotKeyShare           float64         `json:"sampled_hot_key_share"`
-	ClockUncertaintyMilliseconds float64         `json:"clock_uncertainty_ms"`
-	Registers                    Coverage        `json:"registers"`
-	Counters                     Coverage        `json:"counters"`
-	Stock                        Coverage        `json:"stock"`
-	ViolationCount               int             `json:"violation_count"`
-	InconclusiveCount            int             `json:"inconclusive_count"`
-	Violations                   []string        `json:"violations"`
-	Inconclusive                 []string        `json:"inconclusive"`
+	Verdict                      history.Verdict  `json:"verdict"`
+	SampledKeyShare              float64          `json:"sampled_key_share"`
+	SampledHotKeyShare           float64          `json:"sampled_hot_key_share"`
+	ClockUncertaintyMilliseconds float64          `json:"clock_uncertainty_ms"`
+	Registers                    Coverage         `json:"registers"`
+	Counters                     Coverage         `json:"counters"`
+	Stock                        Coverage         `json:"stock"`
+	Booking                      *BookingCoverage `json:"booking,omitempty"`
+	ViolationCount               int              `json:"violation_count"`
+	InconclusiveCount            int              `json:"inconclusive_count"`
+	Violations                   []string         `json:"violations"`
+	Inconclusive                 []string         `json:"inconclusive"`
 }
 
 // Coverage says how much of one key space was checked.
@@ -201,8 +204,16 @@ func (r *run) summarizeSites(name string, sites ...*site) GroupReport {
 		LatenessMilliseconds:     lateness.summarizeValues(microsecondsPerMillisecond),
 		Errors:                   counts,
 	}
-	for current := range categoryCount {
-		group.Latency[categoryNames[current]] = summarizeCategory(current, sites)
+	for current, name := range r.getCategoryNames() {
+		group.Latency[name] = summarizeCategory(category(current), sites)
+	}
+	if r.booking != nil {
+		group.Refusals = map[string]int64{}
+		for _, origin := range sites {
+			for answer := history.AnswerSoldOut; answer < history.AnswerCount; answer++ {
+				group.Refusals[answer.String()] += origin.statistics.answerCounts[answer]
+			}
+		}
 	}
 	return group
 }

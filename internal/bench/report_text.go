@@ -13,7 +13,11 @@ import (
 func (r *Report) FormatText(showsTimeline bool) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
-	r.writeLatencies(table)
+	if r.Checks.Booking != nil {
+		r.writeBookingTables(table)
+	} else {
+		r.writeLatencies(table)
+	}
 	r.writeSites(table)
 	if showsTimeline || len(r.Faults) > 0 {
 		r.writeTimeline(table)
@@ -39,6 +43,36 @@ func (r *Report) writeLatencies(table *tabwriter.Writer) {
 				fmt.Fprintf(table, "%s\t%d\t%s%s\n", group.Name, latency.Count, latency.Milliseconds.formatCells(1), latency.Floors.formatCells(3))
 			}
 		}
+	}
+}
+
+func (r *Report) writeBookingTables(table *tabwriter.Writer) {
+	names := slices.DeleteFunc(slices.Clone(bookingCategoryNames), func(name string) bool { return r.Overall.Latency[name].Count == 0 })
+	fmt.Fprint(table, "\nall sites\tcount\tmean ms\tp50\tp99\tmax\tmean floors\tp50\tp99\tmax\t\n")
+	for _, name := range names {
+		latency := r.Overall.Latency[name]
+		fmt.Fprintf(table, "%s\t%d\t%s%s\n", strings.ReplaceAll(name, "_", " "), latency.Count, latency.Milliseconds.formatCells(1), latency.Floors.formatCells(3))
+	}
+	writeRow := func(label string, formatCell func(GroupReport) string) {
+		fmt.Fprintf(table, "%s\t", strings.ReplaceAll(label, "_", " "))
+		for _, group := range r.listGroups() {
+			fmt.Fprintf(table, "%s\t", formatCell(group))
+		}
+		fmt.Fprintln(table)
+	}
+	getName := func(group GroupReport) string { return group.Name }
+	writeRow("\nmean / p99 floors", getName)
+	for _, name := range names {
+		writeRow(name, func(group GroupReport) string {
+			if latency := group.Latency[name]; latency.Count > 0 {
+				return fmt.Sprintf("%.2f / %.2f", latency.Floors.Mean, latency.Floors.P99)
+			}
+			return "-"
+		})
+	}
+	writeRow("\nrefusals", getName)
+	for answer := history.AnswerSoldOut; answer < history.AnswerCount; answer++ {
+		writeRow(answer.String(), func(group GroupReport) string { return fmt.Sprint(group.Refusals[answer.String()]) })
 	}
 }
 
@@ -103,7 +137,13 @@ func (c *CheckReport) writeVerdict(text *strings.Builder) {
 		hotKeys = fmt.Sprintf("%.3g%% of the hot keys", 100*c.SampledHotKeyShare)
 	}
 	fmt.Fprint(text, "\nchecked every reply")
-	if c.SampledKeyShare > 0 {
+	if booking := c.Booking; booking != nil {
+		fmt.Fprintf(text, ": %d calls and %d seat maps of %d sales, %d audits of their counters, and %d calls on orders",
+			booking.CallCount, booking.SeatMapCount, booking.SaleCount+booking.PartitionedSaleCount, booking.AuditCount, booking.OrderCallCount)
+		if booking.PartitionedSaleCount > 0 {
+			fmt.Fprintf(text, "\nin %d of the sales, each generator had its own seats and customers", booking.PartitionedSaleCount)
+		}
+	} else if c.SampledKeyShare > 0 {
 		fmt.Fprintf(text, ", %s and %.3g%% of the ordinary keys, the busiest included", hotKeys, 100*c.SampledKeyShare)
 	}
 	fmt.Fprintln(text)

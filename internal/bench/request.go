@@ -17,6 +17,15 @@ type request struct {
 	history.Record
 	due           time.Duration // from the start of the load
 	argumentBytes int           // the command name included
+	// queuedCount is the number of commands between MULTI and EXEC, or 0 for a single command.
+	queuedCount int
+	caller      caller // nil for a plain command
+}
+
+// caller decodes and records the result of a request itself. reply is valid only during the call. It is
+// an answer if cause is failureNone, which includes the errors that are not in failureReplies.
+type caller interface {
+	completeAttempt(attempt request, reply []byte, cause failure)
 }
 
 // failure is why an operation has no answer.
@@ -43,7 +52,7 @@ func (f failure) getOutcome() history.Outcome {
 	return history.OutcomeUnknown
 }
 
-// classifyError returns the failure that an encoded reply reports, or failureNone.
+// classifyError returns the failure of failureReplies that an encoded reply reports, or failureNone.
 func classifyError(reply []byte) failure {
 	if resp.Type(reply[0]) != resp.TypeError {
 		return failureNone
@@ -53,7 +62,7 @@ func classifyError(reply []byte) failure {
 			return cause
 		}
 	}
-	return failureWrongReply
+	return failureNone
 }
 
 // newRecord chooses the values of operation. An IFEQ expects the register's latest known value, as

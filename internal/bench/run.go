@@ -39,6 +39,7 @@ type run struct {
 	findings   findings
 	metrics    *metricsCollector
 	faults     []FaultReport
+	booking    *bookingFlow // nil for plain commands
 
 	setupMargin time.Duration // from the end of the setup to StartAt
 	// Set by Merge only.
@@ -84,8 +85,11 @@ func newRun(options Options) *run {
 		metrics:    newMetricsCollector(nil, options.Credentials),
 		faults:     []FaultReport{},
 	}
+	if load.Booking != nil {
+		r.booking = &bookingFlow{run: r, schedule: workload.NewSaleSchedule(load)}
+	}
 	for index, name := range load.Topology.Sites {
-		statistics := newSiteStatistics(load.Topology.GetFloor(knowledge.Site(index)), load.GetDuration())
+		statistics := newSiteStatistics(load.Topology.GetFloor(knowledge.Site(index)), load.GetDuration(), len(r.getCategoryNames()))
 		r.sites = append(r.sites, &site{index: knowledge.Site(index), name: name, statistics: statistics})
 	}
 	return r
@@ -123,6 +127,9 @@ func executeLoad(ctx context.Context, options Options) (*run, error) {
 	if err := r.runLoad(ctx); err != nil {
 		return nil, err
 	}
+	if r.booking != nil {
+		return r, ctx.Err()
+	}
 	if r.Site != "" {
 		if err := r.sleepUntilOffset(ctx, r.Workload.GetDuration()+finalReadDelay); err != nil {
 			return nil, err
@@ -136,14 +143,24 @@ func executeLoad(ctx context.Context, options Options) (*run, error) {
 
 // runLoad connects, generates the load while it injects the faults, and waits for the last reply.
 func (r *run) runLoad(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	closeConnections := r.openConnections(ctx)
 	defer closeConnections()
+	if r.booking != nil {
+		if err := r.booking.prepareSales(ctx); err != nil {
+			return fmt.Errorf("open the sales: %w", err)
+		}
+	}
 	scrapesAtStart := r.Warmup == 0 && r.Site == ""
 	if scrapesAtStart {
 		r.metrics.scrapeNodes(ctx)
 	}
 	if err := r.scheduleLoad(); err != nil {
 		return err
+	}
+	if r.booking != nil {
+		r.booking.startShows()
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, current := range r.loadSites {
@@ -166,6 +183,9 @@ func (r *run) runLoad(ctx context.Context) error {
 		}
 	}
 	r.metrics.scrapeNodes(ctx)
+	if r.booking != nil {
+		r.booking.finishSales()
+	}
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -17,7 +18,6 @@ import (
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/resp"
 	"github.com/vurelia/onetrip/internal/slotmap"
-	"github.com/vurelia/onetrip/internal/workload"
 )
 
 // site is the clients of one site and the nodes that they use.
@@ -28,12 +28,14 @@ type site struct {
 	slotOwners [slotmap.SlotCount]uint16 // indexes in nodes
 	statistics *siteStatistics
 	batch      []*pool // pools with unsent requests; used by the site's generator only
+	// followUpMutex guards the rotation of the pools of classFollowUp.
+	followUpMutex sync.Mutex
 }
 
 // node is one server, with a pool of connections for each class of operation.
 type node struct {
 	address string
-	pools   [workload.ClassCount]pool
+	pools   [classFollowUp + 1]pool
 	// dialSemaphore makes the connections of a node that is down wait behind one that retries.
 	dialSemaphore chan struct{}
 	isDown        atomic.Bool
@@ -146,6 +148,25 @@ func (s *site) queueRequest(nodeIndex int, next *request, command []byte) bool {
 	}
 	return false
 }
+
+// sendFollowUp sends a request at once, from any goroutine, to the owner of key or else the next connected node.
+func (r *run) sendFollowUp(origin *site, key []byte, next *request, encoded []byte) {
+	next.Site = origin.index
+	owner := int(origin.slotOwners[command.GetSlot(key)])
+	for offset := range origin.nodes {
+		origin.followUpMutex.Lock()
+		target := origin.nodes[(owner+offset)%len(origin.nodes)].pools[classFollowUp].chooseConnection()
+		origin.followUpMutex.Unlock()
+		if target != nil && target.queueRequest(next, encoded) {
+			target.flushCommands()
+			return
+		}
+	}
+	r.failRequest(next, failureNotSent)
+}
+
+// getLoadSite takes any index that is not negative, so that callers can rotate over the sites.
+func (r *run) getLoadSite(index int) *site { return r.loadSites[index%len(r.loadSites)] }
 
 func (s *site) flushConnections() {
 	for _, target := range s.batch {

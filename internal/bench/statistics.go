@@ -6,6 +6,7 @@ import (
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
+	"github.com/vurelia/onetrip/internal/history"
 	"github.com/vurelia/onetrip/internal/workload"
 )
 
@@ -16,24 +17,6 @@ const (
 	maxHistogramValue = 3_600_000_000
 	floorUnits        = 100_000
 )
-
-// category is a group of operations whose latency is reported. An operation can be in two.
-type category uint8
-
-const (
-	categoryColdWrite category = iota
-	categoryHotWrite
-	categoryGrantedHotWrite
-	categoryRefusedHotWrite
-	categoryColdRead
-	categoryHotRead
-	categoryHottestKeyRead
-	categoryCount
-)
-
-var categoryNames = [categoryCount]string{
-	"cold_writes", "hot_writes", "granted_hot_writes", "refused_hot_writes", "cold_reads", "hot_reads", "hottest_key_reads",
-}
 
 // distribution has an exact mean and maximum, and percentiles with a relative error of 0.1%.
 type distribution struct {
@@ -76,6 +59,7 @@ func (d *distribution) summarizeValues(unit float64) Summary {
 type measurement struct {
 	kind                              workload.Kind
 	cause                             failure
+	answer                            history.Answer // of a booking workload
 	argumentBytes                     int
 	due, lateness, latency            time.Duration
 	isApplied, isHottestKey, isWarmup bool
@@ -110,7 +94,8 @@ type siteStatistics struct {
 	disconnectCount int64
 	// The remaining fields exclude the warm-up.
 	measured           totals
-	latencies          [categoryCount]distribution
+	latencies          []distribution // by category
+	answerCounts       [history.AnswerCount]int64
 	lateness           distribution
 	dueWriteCount      int64
 	fastWriteCount     int64 // answered in less than oneRoundTripFloors
@@ -118,13 +103,13 @@ type siteStatistics struct {
 	writeArgumentBytes int64 // of the answered writes
 }
 
-func newSiteStatistics(floor, duration time.Duration) *siteStatistics {
+func newSiteStatistics(floor, duration time.Duration, categoryCount int) *siteStatistics {
 	s := &siteStatistics{floor: floor, timeline: make([]secondStatistics, (duration+time.Second-1)/time.Second), lateness: newDistribution()}
 	for index := range s.timeline {
 		s.timeline[index].writeLatencies = sparseHistogram{}
 	}
-	for index := range s.latencies {
-		s.latencies[index] = newDistribution()
+	for range categoryCount {
+		s.latencies = append(s.latencies, newDistribution())
 	}
 	return s
 }
@@ -185,15 +170,20 @@ func (s *siteStatistics) addLatencyLocked(m measurement) {
 	if m.isApplied {
 		s.appliedWriteCount++
 	}
-	classCategories := [workload.ClassCount]category{categoryColdRead, categoryColdWrite, categoryHotRead, categoryHotWrite}
-	s.latencies[classCategories[m.kind.GetClass()]].addDuration(m.latency)
-	switch {
-	case m.kind == workload.KindTakeStock && m.isApplied:
-		s.latencies[categoryGrantedHotWrite].addDuration(m.latency)
-	case m.kind == workload.KindTakeStock:
-		s.latencies[categoryRefusedHotWrite].addDuration(m.latency)
-	case m.kind == workload.KindGetStock && m.isHottestKey:
-		s.latencies[categoryHottestKeyRead].addDuration(m.latency)
+	s.answerCounts[m.answer]++
+	for _, current := range m.appendCategories(make([]category, 0, 4)) {
+		if int(current) < len(s.latencies) {
+			s.latencies[current].addDuration(m.latency)
+		}
+	}
+}
+
+// addFollowUp counts a request that is no arrival of the load, and so is in no rate.
+func (s *siteStatistics) addFollowUp(current category, cause failure, latency time.Duration, isWarmup bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.failureCounts[cause]++; cause == failureNone && !isWarmup {
+		s.latencies[current].addDuration(latency)
 	}
 }
 

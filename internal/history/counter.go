@@ -17,11 +17,18 @@ type link struct {
 
 // CheckCounter checks the history of a key that starts absent and is only incremented.
 func CheckCounter(records []Record) Finding {
-	return checkChain(records, func(value int64) int64 { return value })
+	return checkChain(records, func(value int64) int64 { return value }, checkGaps)
 }
 
 // CheckStock checks the history of a key that starts at initialStock and is only decremented.
 func CheckStock(records []Record, initialStock int64) Finding {
+	return checkStock(records, initialStock, checkGaps)
+}
+
+// gapChecker decides whether unknownWrites account for the gaps of a chain.
+type gapChecker func(gaps []gap, unknownWrites []*Record) Finding
+
+func checkStock(records []Record, initialStock int64, explainGaps gapChecker) Finding {
 	for _, record := range records {
 		if record.Outcome < OutcomeUnknown && record.Result < 0 {
 			return newViolation("stock is negative: %v", record)
@@ -30,13 +37,13 @@ func CheckStock(records []Record, initialStock int64) Finding {
 			return newViolation("false sold out: %v", record)
 		}
 	}
-	return checkChain(records, func(value int64) int64 { return initialStock - value })
+	return checkChain(records, func(value int64) int64 { return initialStock - value }, explainGaps)
 }
 
 // checkChain sorts the answered operations by value, which is their only possible linearization.
 // That order must not overlap or contradict real time, and writes with an unknown outcome must
 // account for every gap in it.
-func checkChain(records []Record, countUnits func(value int64) int64) Finding {
+func checkChain(records []Record, countUnits func(value int64) int64, explainGaps gapChecker) Finding {
 	chain := make([]link, 0, len(records))
 	var unknownWrites []*Record
 	for index := range records {
@@ -78,7 +85,7 @@ func checkChain(records []Record, countUnits func(value int64) int64) Finding {
 		}
 	}
 	slices.Reverse(gaps)
-	return checkGaps(gaps, unknownWrites)
+	return explainGaps(gaps, unknownWrites)
 }
 
 // gap is a run of units that no acknowledged write applied.

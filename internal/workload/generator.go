@@ -15,11 +15,15 @@ const (
 	ClassColdWrite
 	ClassHotRead
 	ClassHotWrite
+	ClassStaleRead
 	ClassCount
 )
 
 // GetClass returns the class of the kind.
 func (k Kind) GetClass() Class {
+	if k == KindGetSeatMap {
+		return ClassStaleRead
+	}
 	class := ClassColdRead
 	if k.GetSpace() == SpaceStock {
 		class = ClassHotRead
@@ -37,12 +41,16 @@ type Rates [ClassCount]float64
 func (w *Workload) GetRates(site knowledge.Site, ramp float64) Rates {
 	coldWeight := w.Topology.Weights[site] / sumWeights(w.Topology.Weights)
 	hotWeight := w.Hot.SiteWeights[site] / sumWeights(w.Hot.SiteWeights)
-	return Rates{
+	rates := Rates{
 		ClassColdRead:  w.ReadsPerSecond * (1 - ramp*w.Hot.ReadShare) * coldWeight,
 		ClassColdWrite: w.WritesPerSecond * (1 - ramp*w.Hot.WriteShare) * coldWeight,
 		ClassHotRead:   w.ReadsPerSecond * ramp * w.Hot.ReadShare * hotWeight,
 		ClassHotWrite:  w.WritesPerSecond * ramp * w.Hot.WriteShare * hotWeight,
 	}
+	if w.Booking != nil {
+		rates[ClassStaleRead] = w.Booking.SeatMapsPerSecond * ramp * hotWeight
+	}
+	return rates
 }
 
 // GetHottestKey returns the most popular stock key, or 0 if there are no stock keys.
@@ -94,9 +102,9 @@ type Generator struct {
 	global, home, hot        zipf
 	initialRates, finalRates Rates
 	peakRate                 float64
-	phases                   []phase            // the current one and those after it
-	writeMix                 [KindCount]float64 // sums to 1
-	seconds                  float64            // arrival time of the last operation
+	phases                   []phase // the current one and those after it
+	writeMix, readMix        kindMix
+	seconds                  float64 // arrival time of the last operation
 }
 
 // NewGenerator returns the generator of site. Equal arguments give equal operations.
@@ -110,14 +118,11 @@ func NewGenerator(workload *Workload, site knowledge.Site, seed uint64) *Generat
 		initialRates: workload.GetRates(site, 0),
 		finalRates:   workload.GetRates(site, 1),
 		phases:       workload.listPhases(),
+		writeMix:     newKindMix(workload.WriteMix, writeMixKinds),
 	}
 	generator.peakRate = max(sumWeights(generator.initialRates[:]), sumWeights(generator.finalRates[:]))
-	for name, share := range workload.WriteMix {
-		generator.writeMix[writeMixKinds[name]] = share
-	}
-	total := sumWeights(generator.writeMix[:])
-	for kind := range generator.writeMix {
-		generator.writeMix[kind] /= total
+	if booking := workload.Booking; booking != nil {
+		generator.writeMix, generator.readMix = newKindMix(booking.WriteMix, bookingWriteKinds), newKindMix(booking.ReadMix, bookingReadKinds)
 	}
 	return generator
 }
@@ -154,6 +159,9 @@ func (g *Generator) getRamp() float64 {
 }
 
 func (g *Generator) drawOperation(class Class) Operation {
+	if g.workload.Booking != nil {
+		return g.drawBookingOperation(class)
+	}
 	operation := Operation{Due: convertSeconds(g.seconds), Amount: 1}
 	distribution := &g.hot
 	switch class {
@@ -162,7 +170,7 @@ func (g *Generator) drawOperation(class Class) Operation {
 	case ClassHotRead:
 		operation.Kind = KindGetStock
 	default:
-		operation.Kind = g.drawWriteKind()
+		operation.Kind = g.writeMix.drawKind(g.random)
 		if class == ClassColdRead {
 			// Reads visit registers and counters in the same proportion as writes.
 			operation.Kind = operation.Kind.GetSpace().GetReadKind()
@@ -175,15 +183,19 @@ func (g *Generator) drawOperation(class Class) Operation {
 	return operation
 }
 
-func (g *Generator) drawWriteKind() Kind {
-	draw, lastKind := g.random.Float64(), KindSet
-	for kind := range KindCount {
-		if g.writeMix[kind] > 0 {
-			lastKind = kind
-			if draw -= g.writeMix[kind]; draw < 0 {
-				break
-			}
-		}
+func (g *Generator) drawBookingOperation(class Class) Operation {
+	operation := Operation{Due: convertSeconds(g.seconds)}
+	switch class {
+	case ClassColdWrite:
+		operation.Kind = KindSetIfAbsent
+	case ClassColdRead:
+		operation.Kind, operation.Key = KindGet, KeyIndex(g.global.drawRank(g.random))
+	case ClassHotWrite:
+		operation.Kind, operation.Key, operation.Amount = g.writeMix.drawKind(g.random), g.hot.drawKey(g.random), uint8(1+g.random.IntN(MaxAmount))
+	case ClassHotRead:
+		operation.Kind, operation.Key = g.readMix.drawKind(g.random), g.hot.drawKey(g.random)
+	default:
+		operation.Kind, operation.Key = KindGetSeatMap, g.hot.drawKey(g.random)
 	}
-	return lastKind
+	return operation
 }

@@ -30,6 +30,15 @@ const (
 	KindIncrement
 	KindGetStock
 	KindTakeStock
+	KindHold
+	KindExtend
+	KindConfirm
+	KindRelease
+	KindGetSeat
+	KindGetUnsold
+	KindGetAvailable
+	KindGetCustomer
+	KindGetSeatMap
 	KindCount
 )
 
@@ -51,6 +60,15 @@ var kindProperties = [KindCount]struct {
 	KindIncrement:     {"INCR", SpaceCounter, true},
 	KindGetStock:      {"GET", SpaceStock, false},
 	KindTakeStock:     {"INCREX", SpaceStock, true},
+	KindHold:          {"hold", SpaceStock, true},
+	KindExtend:        {"extend", SpaceStock, true},
+	KindConfirm:       {"confirm", SpaceStock, true},
+	KindRelease:       {"release", SpaceStock, true},
+	KindGetSeat:       {"GET seat", SpaceStock, false},
+	KindGetUnsold:     {"GET unsold", SpaceStock, false},
+	KindGetAvailable:  {"GET available", SpaceStock, false},
+	KindGetCustomer:   {"GET customer", SpaceStock, false},
+	KindGetSeatMap:    {"STALEGET", SpaceStock, false},
 }
 
 var writeMixKinds = map[string]Kind{
@@ -70,13 +88,16 @@ func (k Kind) GetSpace() KeySpace { return kindProperties[k].space }
 // IsWrite reports whether the kind can change its key.
 func (k Kind) IsWrite() bool { return kindProperties[k].isWrite }
 
+// IsHoldUpdate reports whether the kind extends, confirms or releases a hold.
+func (k Kind) IsHoldUpdate() bool { return k == KindExtend || k == KindConfirm || k == KindRelease }
+
 // GetReadKind returns the kind that reads a key of the space.
 func (s KeySpace) GetReadKind() Kind { return [...]Kind{KindGet, KindGetCounter, KindGetStock}[s] }
 
 // Operation is one generated request.
 type Operation struct {
 	Due    time.Duration // from the start of the load
-	Key    KeyIndex
+	Key    KeyIndex      // in a booking workload a show, or the rank of an order record by recency
 	Kind   Kind
-	Amount uint8 // of KindIncrement and KindTakeStock
+	Amount uint8 // of KindIncrement and the hot writes
 }

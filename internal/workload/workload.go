@@ -40,6 +40,7 @@ type Workload struct {
 	WriteMix        map[string]float64 `json:"write_mix"`
 	DurationSeconds float64            `json:"duration_s"`
 	Faults          []Fault            `json:"faults"`
+	Booking         *Booking           `json:"booking"` // nil for plain commands
 }
 
 // Hot describes the load on the stock counters.
@@ -100,6 +101,9 @@ func (w *Workload) Scale(factor float64) error {
 	scaleCount := func(count float64) float64 { return max(1, math.Round(count*factor)) }
 	w.WritesPerSecond *= factor
 	w.ReadsPerSecond *= factor
+	if w.Booking != nil {
+		w.Booking.SeatMapsPerSecond *= factor
+	}
 	w.KeyCount = int(scaleCount(float64(w.KeyCount)))
 	if w.Hot.KeyCount > 0 {
 		totalStock := float64(w.Hot.InitialStock) * float64(w.Hot.KeyCount) * factor
@@ -146,7 +150,10 @@ func (w *Workload) Validate() error {
 		checkRange("hot.start_s", w.Hot.StartSeconds, 0, maxSeconds),
 		checkRange("hot.ramp_s", w.Hot.RampSeconds, 0, maxSeconds),
 		checkWeights("hot.site_weights", w.Hot.SiteWeights, len(w.Topology.Sites)),
-		w.checkWriteMix(),
+		checkMix("write_mix", w.WriteMix, writeMixKinds),
+	}
+	if w.Booking != nil {
+		problems = append(problems, w.checkBooking())
 	}
 	if w.WritesPerSecond == 0 && w.ReadsPerSecond == 0 {
 		problems = append(problems, errors.New("writes_per_second and reads_per_second are both 0 or missing"))
@@ -160,17 +167,6 @@ func (w *Workload) Validate() error {
 		}
 	}
 	return errors.Join(problems...)
-}
-
-func (w *Workload) checkWriteMix() error {
-	var shares []float64
-	for name, share := range w.WriteMix {
-		if _, isKnown := writeMixKinds[name]; !isKnown {
-			return fmt.Errorf("write_mix has unknown operation %q, expected one of %s", name, listNames(writeMixKinds))
-		}
-		shares = append(shares, share)
-	}
-	return checkWeights("write_mix", shares, len(shares))
 }
 
 func checkRange[Number int | int64 | float64](name string, value, minimum, maximum Number) error {
