@@ -33,10 +33,11 @@ const JobLifetime = 24 * time.Hour
 // DataTarget is what a transfer needs to know about a cluster.
 type DataTarget struct {
 	Name string `json:"name"`
-	// Time is on the protocol clock if IsClockRunning. Otherwise it may be on the node's wall clock.
-	Time           time.Time `json:"time"`
-	IsClockRunning bool      `json:"is_clock_running"`
-	PartitionCount int       `json:"partition_count"`
+	// If IsClockRunning, the true time is between Time and Time plus Uncertainty. Otherwise Time may be a wrong wall clock.
+	Time           time.Time     `json:"time"`
+	Uncertainty    time.Duration `json:"uncertainty_ns"`
+	IsClockRunning bool          `json:"is_clock_running"`
+	PartitionCount int           `json:"partition_count"`
 	// AdminAddresses lists every member, so that consecutive ones are at different sites.
 	AdminAddresses []string `json:"admin_addresses"`
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/order"
 )
 
 const (
@@ -23,16 +24,20 @@ type estimator struct {
 	peersByID map[config.NodeID]*peerState
 	matrix    delayMatrix
 	clock     protocolClock
-	tickCount int
+	interval  intervalClock
+	// legacyDelay is the highest order.Interval.LegacyDelay that this node has stored or heard.
+	legacyDelay time.Duration
+	tickCount   int
 }
 
 func newEstimator(cluster *config.Cluster, self config.NodeID, peers []config.NodeID, boot bootID) *estimator {
 	ownSite := cluster.GetSite(self)
 	e := &estimator{
-		boot:    boot,
-		ownSite: ownSite,
-		matrix:  delayMatrix{siteCount: len(cluster.Sites), ownSite: ownSite},
-		clock:   protocolClock{siteCount: len(cluster.Sites)},
+		boot:     boot,
+		ownSite:  ownSite,
+		matrix:   delayMatrix{siteCount: len(cluster.Sites), ownSite: ownSite},
+		clock:    protocolClock{siteCount: len(cluster.Sites)},
+		interval: intervalClock{siteCount: len(cluster.Sites)},
 	}
 	e.setPeers(cluster, peers)
 	return e
@@ -59,28 +64,31 @@ func (e *estimator) hasPeer(id config.NodeID) bool { return e.peersByID[id] != n
 
 // runTick is called every probeInterval. It returns the peers to probe.
 func (e *estimator) runTick(now reading, isQuiet func(config.NodeID) bool) (duePeers []config.NodeID) {
+	e.detectSuspend(now, false)
+	e.updateInterval(now)
 	e.adjustClock(now)
 	e.tickCount++
 	for _, peer := range e.peers {
-		if e.tickCount%ticksPerQuietProbe == 0 || !peer.isSteady() || !isQuiet(peer.id) {
+		if e.tickCount%ticksPerQuietProbe == 0 || !e.interval.isAgreed || !peer.isSteady() || !isQuiet(peer.id) {
 			duePeers = append(duePeers, peer.id)
 		}
 	}
 	return duePeers
 }
 
-func (e *estimator) buildProbe(to config.NodeID, now reading) probe {
+// buildProbe returns the next probe for a peer. isPeriodic is set for those of runTick.
+func (e *estimator) buildProbe(to config.NodeID, now reading, isPeriodic bool) probe {
 	peer := e.peersByID[to]
 	return probe{
-		boot:           e.boot,
-		sendTime:       now,
-		record:         e.clock.getRecord(now.monotonic),
-		isSynchronized: e.clock.isSynchronized,
-		needsReply:     !peer.hasEnoughSamples(),
-		echoedBoot:     peer.lastProbe.boot,
-		echoedTime:     peer.lastProbe.sendTime.monotonic,
-		holdDuration:   now.monotonic - peer.receiveTime,
-		delays:         e.matrix.rows[e.ownSite],
+		boot:         e.boot,
+		sendTime:     now,
+		protocolTime: e.clock.readTime(now.monotonic),
+		legacyDelay:  e.legacyDelay,
+		needsReply:   !peer.hasEnoughSamples() || isPeriodic && !e.interval.isAgreed,
+		echoedBoot:   peer.lastProbe.boot,
+		echoedTime:   peer.lastProbe.sendTime.monotonic,
+		holdDuration: now.monotonic - peer.receiveTime,
+		delays:       e.matrix.rows[e.ownSite],
 	}
 }
 
@@ -93,20 +101,60 @@ func (e *estimator) observeProbe(from config.NodeID, received *probe, now readin
 		ownRow[peer.site] = peer.delay
 		e.matrix.mergeRow(e.ownSite, &ownRow, now.monotonic)
 	}
+	e.legacyDelay = max(e.legacyDelay, received.legacyDelay)
+	e.detectSuspend(now, e.clock.stepToPeer(now.monotonic, peer))
+	if received.echoedBoot == e.boot && received.echoedTime >= e.interval.resetTime {
+		peer.sampleWallClock()
+	}
+	e.updateInterval(now)
 	if !e.clock.isSynchronized {
 		e.adjustClock(now)
 	}
 }
 
-// adjustClock gives each site one vote, that of its first peer with a current measurement.
+// detectSuspend discards every sample of a wall clock if the monotonic clock may have stood still (rule T3).
+func (e *estimator) detectSuspend(now reading, isBehindPeer bool) {
+	if !isBehindPeer && !e.interval.hasStepped(now) {
+		return
+	}
+	e.interval.ownSamples, e.interval.resetTime = nil, now.monotonic
+	for _, peer := range e.peers {
+		peer.wallSamples = nil
+	}
+}
+
+func (e *estimator) updateInterval(now reading) {
+	otherSites := make([]wallHistory, 0, knowledge.MaxSites)
+	for _, peer := range e.selectPeers(now) {
+		if peer != nil && len(peer.wallSamples) > 0 {
+			otherSites = append(otherSites, peer.wallSamples)
+		}
+	}
+	e.interval.updateInterval(now, otherSites)
+}
+
+func (e *estimator) readInterval(now reading) order.Interval {
+	interval := e.interval.readInterval(now)
+	interval.LegacyDelay = e.legacyDelay
+	return interval
+}
+
 func (e *estimator) adjustClock(now reading) {
 	var otherSites []siteClocks
-	countedSites := knowledge.NewSiteSet(e.ownSite)
-	for _, peer := range e.peers {
-		if !countedSites.Has(peer.site) && len(peer.offsets) > 0 && now.monotonic-peer.receiveTime < observationLifetime {
-			countedSites = countedSites.With(peer.site)
+	for _, peer := range e.selectPeers(now) {
+		if peer != nil {
 			otherSites = append(otherSites, peer.getSiteClocks())
 		}
 	}
 	e.clock.adjustOffset(now, otherSites)
+}
+
+// selectPeers gives each site one vote, that of its first peer with a current measurement.
+func (e *estimator) selectPeers(now reading) (bySite [knowledge.MaxSites]*peerState) {
+	for _, peer := range e.peers {
+		if bySite[peer.site] == nil && len(peer.offsets) > 0 && now.monotonic-peer.receiveTime < observationLifetime {
+			bySite[peer.site] = peer
+		}
+	}
+	return bySite
 }

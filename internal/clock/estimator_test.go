@@ -20,13 +20,14 @@ const (
 )
 
 type simulatedNode struct {
-	*estimator   // nil while the node is down
-	startTime    time.Duration
-	wallSkew     time.Duration
-	isPaused     bool
-	inbox        [siteCount][]probeInFlight
-	lastTime     order.Timestamp
-	storedRecord clockRecord
+	*estimator // nil while the node is down
+	startTime  time.Duration
+	wallSkew   time.Duration
+	// isPaused stops the process, and isSuspended its monotonic clock too.
+	isPaused, isSuspended bool
+	isCutOff              bool
+	inbox                 [siteCount][]probeInFlight
+	lastTime              order.Timestamp
 }
 
 type probeInFlight struct {
@@ -34,7 +35,8 @@ type probeInFlight struct {
 	dueTime time.Duration
 }
 
-// simulation runs one estimator a site in virtual time, and checks that no clock steps back.
+// simulation runs one estimator a site in virtual time, and checks that no protocol clock steps back and that
+// every interval contains the true time.
 type simulation struct {
 	t          *testing.T
 	random     *rand.Rand
@@ -42,7 +44,9 @@ type simulation struct {
 	nodes      [siteCount]simulatedNode
 	isQuiet    bool
 	probeCount int
-	getExtra   func(from, to config.NodeID) time.Duration
+	// isMajorityWrong disables the check of the intervals.
+	isMajorityWrong bool
+	getExtra        func(from, to config.NodeID) time.Duration
 }
 
 func getBaseRoundTrip(from, to config.NodeID) time.Duration {
@@ -63,11 +67,11 @@ func (s *simulation) startNodes(ids ...config.NodeID) {
 		}
 		node := &s.nodes[id]
 		node.estimator = newEstimator(transporttest.NewConfig(siteCount, 1), id, peers, bootID(s.random.Uint64()))
-		node.startTime, node.lastTime, node.clock.record = s.now, 0, node.storedRecord
+		node.startTime, node.lastTime = s.now, 0
 		s.runFor(simulatedStep)
 		for _, peer := range peers { // both ends probe a new connection
-			s.sendProbe(id, peer)
-			s.sendProbe(peer, id)
+			s.sendProbe(id, peer, false)
+			s.sendProbe(peer, id, false)
 		}
 	}
 }
@@ -78,12 +82,12 @@ func (s *simulation) readClocks(id config.NodeID) reading {
 	return reading{monotonic: s.now - s.nodes[id].startTime, wall: initialWall.Add(s.now + s.nodes[id].wallSkew)}
 }
 
-func (s *simulation) sendProbe(from, to config.NodeID) {
-	if s.nodes[from].estimator == nil || s.nodes[to].estimator == nil {
+func (s *simulation) sendProbe(from, to config.NodeID, isPeriodic bool) {
+	if s.nodes[from].estimator == nil || s.nodes[to].estimator == nil || s.nodes[from].isCutOff != s.nodes[to].isCutOff {
 		return
 	}
 	s.probeCount++
-	outgoing, encoder := s.nodes[from].buildProbe(to, s.readClocks(from)), codec.NewEncoder(nil)
+	outgoing, encoder := s.nodes[from].buildProbe(to, s.readClocks(from), isPeriodic), codec.NewEncoder(nil)
 	codeProbe(encoder, &outgoing)
 	dueTime := s.now + getBaseRoundTrip(from, to)/2 + s.getExtra(from, to)
 	s.nodes[to].inbox[from] = append(s.nodes[to].inbox[from], probeInFlight{encoded: encoder.GetBytes(), dueTime: dueTime})
@@ -93,7 +97,9 @@ func (s *simulation) runFor(duration time.Duration) {
 	for end := s.now + duration; s.now < end; {
 		s.now += simulatedStep
 		for id := range config.NodeID(siteCount) {
-			if node := &s.nodes[id]; node.estimator != nil && !node.isPaused {
+			if node := &s.nodes[id]; node.isSuspended {
+				node.startTime += simulatedStep
+			} else if node.estimator != nil && !node.isPaused {
 				s.stepNode(id, node)
 			}
 		}
@@ -102,6 +108,9 @@ func (s *simulation) runFor(duration time.Duration) {
 
 func (s *simulation) stepNode(id config.NodeID, node *simulatedNode) {
 	now := s.readClocks(id)
+	if interval, trueTime := node.readInterval(now), initialWall.Add(s.now); !s.isMajorityWrong && (interval.Earliest > trueTime || interval.Latest != 0 && interval.Latest < trueTime) {
+		s.t.Fatalf("at %v the interval of node %d is from %v to %v after the true time", s.now, id, interval.Earliest.Sub(trueTime), interval.Latest.Sub(trueTime))
+	}
 	for from := range config.NodeID(siteCount) {
 		for inbox := &node.inbox[from]; len(*inbox) > 0 && (*inbox)[0].dueTime <= s.now; *inbox = (*inbox)[1:] {
 			var received probe
@@ -110,22 +119,19 @@ func (s *simulation) stepNode(id config.NodeID, node *simulatedNode) {
 			testutil.RequireNoError(s.t, decoder.Finish())
 			node.observeProbe(from, &received, now)
 			if received.needsReply {
-				s.sendProbe(id, from)
+				s.sendProbe(id, from, false)
 			}
 		}
 	}
 	if now.monotonic%probeInterval == simulatedStep {
 		for _, peer := range node.runTick(now, func(config.NodeID) bool { return s.isQuiet }) {
-			s.sendProbe(id, peer)
+			s.sendProbe(id, peer, true)
 		}
 	}
 	if node.clock.isSynchronized {
 		current := node.clock.readTime(now.monotonic)
 		if current <= node.lastTime {
 			s.t.Fatalf("clock of node %d went from %d to %d", id, node.lastTime, current)
-		}
-		if node.lastTime == 0 || now.monotonic%saveInterval == 0 {
-			node.storedRecord = node.clock.getRecord(now.monotonic)
 		}
 		node.lastTime = current
 	}
@@ -241,36 +247,6 @@ func TestJitterIsMeasuredOnItsLinksOnly(t *testing.T) {
 	s.expectClocks(0, 2*time.Millisecond)
 }
 
-func TestFaultRow14MinorityOfSteppedWallClocksChangesNothing(t *testing.T) {
-	const hours = 3 * time.Hour
-	for name, test := range map[string]struct {
-		skews   [siteCount]time.Duration
-		running []config.NodeID
-	}{
-		"nearest three ahead":      {[siteCount]time.Duration{hours, hours, hours}, []config.NodeID{0, 1, 2, 3, 4, 5, 6}},
-		"nearest three behind":     {[siteCount]time.Duration{-hours, -hours, -hours}, []config.NodeID{0, 1, 2, 3, 4, 5, 6}},
-		"bare majority, one ahead": {[siteCount]time.Duration{hours}, []config.NodeID{0, 1, 2, 3}},
-		"bare majority, one late":  {[siteCount]time.Duration{-hours}, []config.NodeID{0, 1, 2, 3}},
-		"bare majority, two ahead": {[siteCount]time.Duration{hours, hours}, []config.NodeID{0, 1, 2, 3}},
-		"bare majority, both ways": {[siteCount]time.Duration{hours, -hours}, []config.NodeID{0, 1, 2, 3}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newStoppedSimulation(t, time.Minute)
-			s.setWallSkews(test.skews[:]...)
-			s.startNodes(test.running...)
-			s.runFor(2 * time.Second)
-			s.expectClocks(0, 0)
-			// The stepped clocks become three of the four that remain, and one of them restarts.
-			s.nodes[0].wallSkew, s.nodes[1].wallSkew, s.nodes[2].wallSkew = hours, hours, hours
-			s.nodes[4].estimator, s.nodes[5].estimator, s.nodes[6].estimator = nil, nil, nil
-			s.runFor(10 * time.Second)
-			s.startNodes(1)
-			s.runFor(10 * time.Second)
-			s.expectClocks(0, 0)
-		})
-	}
-}
-
 func TestClocksSlewTogetherTowardMedianWallClock(t *testing.T) {
 	for _, skew := range []time.Duration{20 * time.Millisecond, -20 * time.Millisecond} {
 		s := newSimulation(t)
@@ -312,4 +288,13 @@ func TestQuietLinksAreProbedRarelyUntilTheirDelayChanges(t *testing.T) {
 	s.runFor(4 * time.Second)
 	s.expectDelays(allSites, func(_, _ config.NodeID) bool { return true })
 	s.expectClocks(0, time.Millisecond)
+}
+
+func TestProtocolClocksStepForwardToTheHighest(t *testing.T) {
+	s := newRunningSimulation(t)
+	s.nodes[6].clock.baseOffset += time.Hour
+	s.runFor(4 * time.Second)
+	s.expectClocks(time.Hour, stepThreshold) // Each slews back until it hears that the others have stepped.
+	s.expectClocks(s.nodes[0].lastTime.Sub(initialWall)-s.now, 2*siteTolerance)
+	s.expectClosedIntervals()
 }

@@ -1,16 +1,16 @@
-// Package clock measures the delays between sites and maintains the protocol clock.
+// Package clock measures the delays between sites, and maintains the protocol clock, which orders proposals, and
+// the interval, which bounds the true time for expiry.
 //
 // A node exchanges periodic probes with its peers at other sites. Each probe echoes the last one received,
 // so one frame in each direction gives both ends a round trip and the offset between their monotonic
 // clocks. Probes also carry the sender's clocks and its row of the delay matrix. Monitor does the
-// I/O; the estimator and the protocol clock are pure.
+// I/O; the estimator and its two clocks are pure.
 package clock
 
 import (
 	"context"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/codec"
@@ -23,21 +23,14 @@ import (
 
 // Monitor probes a node's peers. It is safe for concurrent use.
 type Monitor struct {
-	transport  *transport.Transport
-	injector   *linkfault.Injector
-	startTime  time.Time
-	recordPath string
-	// clockStarted is closed once the protocol clock runs.
-	clockStarted chan struct{}
-	// maxLag and isRunning are copies of the clock's state, for readers that must not lock.
-	maxLag    atomic.Int64
-	isRunning atomic.Bool
+	transport *transport.Transport
+	injector  *linkfault.Injector
+	startTime time.Time
+	// legacyDelayRaised signals SaveLegacyDelay.
+	legacyDelayRaised chan struct{}
 
 	mutex     sync.Mutex
 	estimator *estimator
-	// isAwaitingSave keeps a running clock from use until its record is durable. Every committed write
-	// thus leaves a record at a majority of the sites, of which any later majority has one.
-	isAwaitingSave bool
 }
 
 // NewMonitor returns a Monitor whose handlers are registered with peerTransport, which must not be
@@ -46,17 +39,16 @@ func NewMonitor(peerTransport *transport.Transport, cluster *config.Cluster, sel
 	peers []config.NodeID, injector *linkfault.Injector,
 ) *Monitor {
 	m := &Monitor{
-		transport:    peerTransport,
-		injector:     injector,
-		startTime:    time.Now(),
-		clockStarted: make(chan struct{}),
-		estimator:    newEstimator(cluster, self, peers, bootID(rand.Uint64())),
+		transport:         peerTransport,
+		injector:          injector,
+		startTime:         time.Now(),
+		legacyDelayRaised: make(chan struct{}, 1),
+		estimator:         newEstimator(cluster, self, peers, bootID(rand.Uint64())),
 	}
-	m.estimator.clock.onStart = func() { close(m.clockStarted) }
 	peerTransport.Handle(transport.ChannelProbe, m.handleProbe)
 	peerTransport.HandleConnectionChange(func(peer config.NodeID, isConnected bool) {
 		if isConnected {
-			m.sendProbe(peer)
+			m.sendProbe(peer, false)
 		}
 	})
 	return m
@@ -68,21 +60,20 @@ func (m *Monitor) Reconfigure(cluster *config.Cluster, peers []config.NodeID) {
 	addedPeers := m.estimator.setPeers(cluster, peers)
 	m.mutex.Unlock()
 	for _, peer := range addedPeers {
-		m.sendProbe(peer)
+		m.sendProbe(peer, false)
 	}
 }
 
-// Run sends probes and adjusts the protocol clock until ctx ends.
+// Run sends probes and adjusts the clocks until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {
 	ticker := time.NewTicker(probeInterval)
 	defer ticker.Stop()
 	for {
 		m.mutex.Lock()
 		duePeers := m.estimator.runTick(m.readClocks(), m.transport.IsQuiet)
-		m.publishLagLocked()
 		m.mutex.Unlock()
 		for _, peer := range duePeers {
-			m.sendProbe(peer)
+			m.sendProbe(peer, true)
 		}
 		select {
 		case <-ticker.C:
@@ -103,24 +94,28 @@ func (m *Monitor) Now() order.Timestamp {
 	return m.readClocks().wall
 }
 
-// IsSynchronized reports whether the protocol clock has been taken from a majority of the sites.
-// Once true, it stays true.
+// IsSynchronized reports whether the protocol clock and the interval's Earliest have been taken from a majority of
+// the sites. Once true, it stays true.
 func (m *Monitor) IsSynchronized() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.estimator.clock.isSynchronized && !m.isAwaitingSave
+	return m.estimator.clock.isSynchronized && m.estimator.interval.hasEarliest
 }
 
-// GetMaxLag returns an upper bound of the true time minus the protocol clock, without locking. Until
-// isRunning it is the bound in this node's stored record, which the clock may exceed when it starts.
-func (m *Monitor) GetMaxLag() (maxLag time.Duration, isRunning bool) {
-	isRunning = m.isRunning.Load()
-	return time.Duration(m.maxLag.Load()), isRunning
+// ReadInterval returns bounds of the true time, which hold while at most a minority of the sites have wrong wall clocks.
+func (m *Monitor) ReadInterval() order.Interval {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.estimator.readInterval(m.readClocks())
 }
 
-func (m *Monitor) publishLagLocked() {
-	m.maxLag.Store(int64(m.estimator.clock.record.maxLag))
-	m.isRunning.Store(m.estimator.clock.isSynchronized)
+// GetWallClockError returns how far this node's wall clock is ahead of the interval, or behind it if negative.
+// It needs IsSynchronized.
+func (m *Monitor) GetWallClockError() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := m.readClocks()
+	return m.estimator.interval.getBounds(now.monotonic).getGapTo(bounds{now.getWallOffset(), now.getWallOffset()})
 }
 
 // GetRoundTrips returns symmetric site-by-site matrices: the median round trip, and how much longer
@@ -151,13 +146,13 @@ func (m *Monitor) readClocks() reading {
 	}
 }
 
-func (m *Monitor) sendProbe(peer config.NodeID) {
+func (m *Monitor) sendProbe(peer config.NodeID, isPeriodic bool) {
 	m.mutex.Lock()
 	if !m.estimator.hasPeer(peer) {
 		m.mutex.Unlock()
 		return
 	}
-	outgoing := m.estimator.buildProbe(peer, m.readClocks())
+	outgoing := m.estimator.buildProbe(peer, m.readClocks(), isPeriodic)
 	m.mutex.Unlock()
 	encoder := codec.NewEncoder(make([]byte, 0, 128))
 	codeProbe(encoder, &outgoing)
@@ -175,11 +170,13 @@ func (m *Monitor) handleProbe(from config.NodeID, payload []byte) {
 	}
 	m.mutex.Lock()
 	if m.estimator.hasPeer(from) {
+		if received.legacyDelay > m.estimator.legacyDelay && len(m.legacyDelayRaised) == 0 {
+			m.legacyDelayRaised <- struct{}{}
+		}
 		m.estimator.observeProbe(from, &received, m.readClocks())
-		m.publishLagLocked()
 	}
 	m.mutex.Unlock()
 	if received.needsReply {
-		m.sendProbe(from)
+		m.sendProbe(from, false)
 	}
 }

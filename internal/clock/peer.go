@@ -36,6 +36,8 @@ type peerState struct {
 	roundTrips  []time.Duration
 	offsets     []time.Duration
 
+	wallSamples wallHistory
+
 	delay delay
 	// monotonicOffset is the peer's monotonic clock minus this node's. It is valid if offsets is
 	// not empty.
@@ -53,7 +55,11 @@ func (p *peerState) observeProbe(received *probe, ownBoot bootID, now time.Durat
 	}
 	p.sampledTime = received.echoedTime
 	p.roundTrips = appendToWindow(p.roundTrips, roundTrip, jitterWindowSize)
-	p.offsets = appendToWindow(p.offsets, received.sendTime.monotonic+roundTrip/2-now, medianWindowSize)
+	offset := received.sendTime.monotonic + roundTrip/2 - now
+	if (offset - p.monotonicOffset).Abs() > roundTrip+stepThreshold { // One of the two monotonic clocks has stood still.
+		p.offsets = p.offsets[:0]
+	}
+	p.offsets = appendToWindow(p.offsets, offset, medianWindowSize)
 
 	var buffer [jitterWindowSize]time.Duration
 	p.monotonicOffset = computeMedian(append(buffer[:0], p.offsets...))
@@ -68,6 +74,17 @@ func (p *peerState) observeProbe(received *probe, ownBoot bootID, now time.Durat
 	}
 }
 
+// sampleWallClock adds the wall clock of lastProbe, which echoes a probe of this process.
+func (p *peerState) sampleWallClock() {
+	received := &p.lastProbe
+	wall := time.Duration(received.sendTime.wall)
+	notBefore := min(received.echoedTime+received.holdDuration-2*received.holdDuration/driftDivisor, p.receiveTime)
+	p.wallSamples.addSample(wallSample{
+		notBefore: notBefore, receiveTime: p.receiveTime, sourceOffset: received.sendTime.getWallOffset(),
+		bounds: bounds{wall - p.receiveTime, wall - notBefore + (p.receiveTime-notBefore)/driftDivisor},
+	})
+}
+
 func (p *peerState) hasEnoughSamples() bool { return len(p.roundTrips) >= minSampleCount }
 
 // isSteady reports whether the window is full, and its last round trip agrees with the median.
@@ -80,11 +97,9 @@ func (p *peerState) isSteady() bool {
 func (p *peerState) getSiteClocks() siteClocks {
 	sendTime := p.lastProbe.sendTime.monotonic - p.monotonicOffset
 	return siteClocks{
-		monotonicOffset: p.monotonicOffset,
-		wallOffset:      time.Duration(p.lastProbe.sendTime.wall) - sendTime,
-		protocolOffset:  time.Duration(p.lastProbe.record.time) - sendTime,
-		record:          p.lastProbe.record,
-		isSynchronized:  p.lastProbe.isSynchronized,
+		wallOffset:     time.Duration(p.lastProbe.sendTime.wall) - sendTime,
+		protocolOffset: time.Duration(p.lastProbe.protocolTime) - sendTime,
+		isSynchronized: p.lastProbe.protocolTime != 0,
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/order"
 )
 
-const probeVersion = 2
+const probeVersion = 3
 
 // bootID identifies one run of a process, and with it the origin of its monotonic clock.
 type bootID uint64
@@ -19,13 +19,15 @@ type reading struct {
 	wall      order.Timestamp
 }
 
+func (r reading) getWallOffset() time.Duration { return time.Duration(r.wall) - r.monotonic }
+
 type probe struct {
 	boot     bootID
 	sendTime reading
-	// record is as of sendTime if isSynchronized, and otherwise the one that the sender had on disk.
-	record         clockRecord
-	isSynchronized bool
-	// needsReply asks for a probe in return at once, since the sender has too few samples.
+	// protocolTime is as of sendTime, or zero until the sender's protocol clock runs.
+	protocolTime order.Timestamp
+	legacyDelay  time.Duration
+	// needsReply asks for a probe in return at once, since the sender has too few samples, or its interval is not closed.
 	needsReply bool
 
 	// The last probe from the receiver had echoedBoot and echoedTime, and arrived holdDuration ago.
@@ -42,8 +44,8 @@ func codeProbe(c *codec.Coder, p *probe) {
 	codec.Fixed(c, &p.boot)
 	codec.Signed(c, &p.sendTime.monotonic, 0)
 	codec.Signed(c, &p.sendTime.wall, 0)
-	codeRecord(c, &p.record, p.sendTime.wall)
-	codec.Bool(c, &p.isSynchronized)
+	codec.Signed(c, &p.protocolTime, p.sendTime.wall)
+	codec.Signed(c, &p.legacyDelay, 0)
 	codec.Bool(c, &p.needsReply)
 	codec.Fixed(c, &p.echoedBoot)
 	codec.Signed(c, &p.echoedTime, 0)

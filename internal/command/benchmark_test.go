@@ -46,7 +46,7 @@ func BenchmarkExecute(b *testing.B) {
 					if operation.Kind == command.KindWrite {
 						command.Execute(state, order.Position{Epoch: 1, Timestamp: startTime}, operation.Keys, operation.Payload, mode == "reply")
 					} else {
-						command.Read(state, startTime, operation.Payload)
+						command.Read(state, order.NewInstant(startTime), operation.Payload)
 					}
 				}
 				b.ReportMetric(float64(len(operation.Payload)), "payload-B")

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
@@ -38,7 +39,7 @@ func TestPartialKeyCountScansOnlyTheSmallerPart(t *testing.T) {
 	}
 	for index, expected := range []int{movedCount, keyCount - movedCount} {
 		state := &scanCountingState{State: database.state}
-		reply, _ := command.Read(state, database.now, parts[index].Payload)
+		reply, _ := command.Read(state, order.NewInstant(database.now), parts[index].Payload)
 		if string(reply) != fmt.Sprintf(":%d\r\n", expected) || state.rowCount > maxScannedRows {
 			t.Errorf("part %d gives %q after %d rows; expected %d after at most %d", index, reply, state.rowCount, expected, maxScannedRows)
 		}

@@ -43,6 +43,11 @@ func (e *entry) updateValue(value []byte) {
 	e.markModified()
 }
 
+// setDeadline replaces the deadline, and invalidates no WATCH.
+func (x *executor) setDeadline(e *entry, deadline milliseconds) {
+	e.deadline, e.hasLegacyDeadline, e.isDirty = deadline, !x.program.isStamped, true
+}
+
 // removeValue deletes the key, if it exists, and drops its refunds.
 func (e *entry) removeValue() {
 	if e.hasValue {
@@ -131,6 +136,7 @@ func (x *executor) fetchEntry(key []byte) *entry {
 			x.failure, e.record = cmp.Or(x.failure, err), record{}
 		}
 		e.hadValue, e.storedDeadline = e.hasValue, e.deadline
+		e.isDirty = e.delayLegacyDeadline(x.now.legacyDelay)
 	}
 	return e
 }
@@ -141,7 +147,7 @@ func (x *executor) loadEntry(key []byte) *entry {
 		x.entries.clearEntries()
 	}
 	e := x.fetchEntry(key)
-	if e.isExpired(x.now) {
+	if e.isExpired(x.now.earliest) {
 		if x.isReading {
 			x.hasSeenExpired = x.hasSeenExpired || e.hasValue
 			e.record = record{}

@@ -15,7 +15,7 @@ import (
 type executor struct {
 	state    State
 	position order.Position
-	now      milliseconds
+	now      interval
 	declared []order.KeyHash
 	program  program
 	reply    replyWriter
@@ -37,11 +37,14 @@ type executor struct {
 
 var executorPool = sync.Pool{New: func() any { return new(executor) }}
 
-// acquireExecutor returns an executor with payload decoded. The caller releases it, on error too.
-func acquireExecutor(state State, now order.Timestamp, payload []byte) (*executor, error) {
+// acquireExecutor returns an executor with payload decoded, whose stamp replaces now. The caller releases it, on error too.
+func acquireExecutor(state State, now order.Interval, payload []byte) (*executor, error) {
 	x := executorPool.Get().(*executor)
-	x.state, x.now = state, convertTimestamp(now)
-	return x, x.program.decodePayload(payload)
+	err := x.program.decodePayload(payload)
+	if x.state, x.now = state, x.program.stamp; !x.program.isStamped {
+		x.now = convertInterval(now)
+	}
+	return x, err
 }
 
 func (x *executor) returnToPool() {
@@ -53,13 +56,14 @@ func (x *executor) returnToPool() {
 	executorPool.Put(x)
 }
 
-// Execute applies payload, of any Kind but KindPartitionRead, at position. Expiry is judged against
-// position.Timestamp. declared holds the Operation's Keys, and any counters added to them since.
+// Execute applies payload, of any Kind but KindPartitionRead, at position. Expiry is judged by the interval from
+// StampPayload, or by position.Timestamp in a payload that release 358d835 logged.
+// declared holds the Operation's Keys, and any counters added to them since.
 //
 // If undeclared is not nil, a refund needs those keys: nothing was changed, and the payload must be
 // proposed again with them. Otherwise reply is the RESP2 reply, or nil if needsReply is false.
 func Execute(state State, position order.Position, declared []order.KeyHash, payload []byte, needsReply bool) (reply []byte, undeclared []order.KeyHash) {
-	x, err := acquireExecutor(state, position.Timestamp, payload)
+	x, err := acquireExecutor(state, order.NewInstant(position.Timestamp), payload)
 	defer x.returnToPool()
 	x.position, x.declared, x.failure = position, declared, err
 	x.reply.isDiscarding = !needsReply
@@ -83,14 +87,14 @@ func Execute(state State, position order.Position, declared []order.KeyHash, pay
 	return x.copyReply(), nil
 }
 
-// Read evaluates payload at now without changing state. If ok is false, a key is past its deadline
-// or payload is a write, and it must run as a proposal. A stale or partition read is always ok.
-func Read(state State, now order.Timestamp, payload []byte) (reply []byte, ok bool) {
+// Read evaluates payload at now without changing state. If ok is false, a key is past its deadline, or payload
+// is a write or needs the unknown now.Latest, and it must run as a proposal. A stale or partition read is always ok.
+func Read(state State, now order.Interval, payload []byte) (reply []byte, ok bool) {
 	x, err := acquireExecutor(state, now, payload)
 	defer x.returnToPool()
 	x.isReading, x.failure = true, err
 	if err == nil {
-		if !x.program.isReadOnly() {
+		if !x.program.isReadOnly() || x.now.latest == 0 && x.program.needsLatest() {
 			return nil, false
 		}
 		x.runInstructions()

@@ -87,7 +87,7 @@ func TestReadMatchesExecute(t *testing.T) {
 			operation, err := command.Compile(random.expandTemplate(template), command.Options{})
 			testutil.RequireNoError(t, err)
 			before := database.state.Clone()
-			reply, ok := command.Read(database.state, database.now, operation.Payload)
+			reply, ok := command.Read(database.state, order.NewInstant(database.now), operation.Payload)
 			requireEqualStates(t, database.state, before)
 			if executed := database.proposeOperation(operation); operation.Kind != command.KindRead || ok && executed != string(reply) {
 				t.Fatalf("seed %d, %s: kind %d, Read gave %q, Execute gave %q", seed, template, operation.Kind, reply, executed)
@@ -116,13 +116,13 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	database := newDatabase(t)
 	database.runScript("SET a 1")
 	for _, value := range database.state.Rows {
-		value[0] += 1 << 4
+		value[0] += 2 << 4
 	}
 	before := database.state.Clone()
-	database.runScript("SET a 2 => -ERR malformed encoding: record has format version 2; this binary reads version 1")
+	database.runScript("SET a 2 => -ERR malformed encoding: record has format version 3; this binary reads version 2")
 	operation := compileLine(t, "SET b 1")
-	operation.Payload[0] += 1 << 4
-	if reply := database.proposeOperation(operation); !strings.Contains(reply, "payload has format version 3") {
+	operation.Payload[0] += 2 << 4
+	if reply := database.proposeOperation(operation); !strings.Contains(reply, "payload has format version 4") {
 		t.Errorf("reply %q, expected an error that names the version", reply)
 	}
 	requireEqualStates(t, database.state, before)

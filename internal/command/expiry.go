@@ -10,7 +10,7 @@ import (
 
 const (
 	// refundLookahead bounds the expected distance from FindHiddenKeys' now to the proposal's
-	// timestamp. A longer distance costs a second proposal, never a wrong result.
+	// stamp. A longer distance costs a second proposal, never a wrong result.
 	refundLookahead = time.Second
 	// maxSweepRows bounds the keys or tokens of one sweep proposal, and so its conflicts and its size.
 	maxSweepRows = 32
@@ -42,7 +42,7 @@ func (x *executor) expireEntry(e *entry) {
 // FindHiddenKeys returns the counters that payload may refund if it executes soon after now, other
 // than the Keys of its Operation. The result is a hint: Execute reports any that it misses.
 func FindHiddenKeys(state State, now order.Timestamp, payload []byte) []order.KeyHash {
-	x, err := acquireExecutor(state, now.Add(refundLookahead), payload)
+	x, err := acquireExecutor(state, order.NewInstant(now.Add(refundLookahead)), payload)
 	defer x.returnToPool()
 	if err != nil || x.program.isSingle(opcodeSweepKeys) || x.program.isSingle(opcodeWriteRows) {
 		return nil
@@ -62,7 +62,7 @@ func FindHiddenKeys(state State, now order.Timestamp, payload []byte) []order.Ke
 // that an instruction would expire at once.
 func (x *executor) findCounters() (counters []order.KeyHash) {
 	for key := range x.program.iterateKeys() {
-		if e := x.fetchEntry(key); e.isExpired(x.now) {
+		if e := x.fetchEntry(key); e.isExpired(x.now.earliest) {
 			counters = x.appendCounters(counters, e, e.deadline)
 		}
 	}
@@ -70,7 +70,7 @@ func (x *executor) findCounters() (counters []order.KeyHash) {
 		i := &x.program.instructions[index]
 		if i.opcode != opcodeSet && i.opcode != opcodeSetMany && i.expiresBy(x.now) {
 			for key := range i.iterateKeys() {
-				counters = x.appendCounters(counters, x.fetchEntry(key), x.now)
+				counters = x.appendCounters(counters, x.fetchEntry(key), x.now.earliest)
 			}
 		}
 	}

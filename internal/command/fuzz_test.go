@@ -46,7 +46,7 @@ func FuzzExecute(f *testing.F) {
 		command.VisitStorageKeys(payload, func([]byte) {})
 		command.FindHiddenKeys(state, position.Timestamp, payload)
 		command.CollectExpired(state, position.Timestamp, 100)
-		command.Read(state, position.Timestamp, payload)
+		command.Read(state, order.NewInstant(position.Timestamp), payload)
 		requireEqualStates(t, state, before)
 
 		if _, undeclared := command.Execute(state, position, declared, payload, true); undeclared != nil {

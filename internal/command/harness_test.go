@@ -73,8 +73,10 @@ type database struct {
 	now     order.Timestamp
 	options command.Options
 	watches []command.Watch
-	// clockLag is set in each operation with a token.
-	clockLag time.Duration
+	// The interval of each operation is from now-below to now+above.
+	below, above, legacyDelay time.Duration
+	// isLegacy omits the stamps, as in a log of release 358d835.
+	isLegacy bool
 	// history lists the proposals that took effect; retryCount counts those with undeclared keys.
 	history    []proposal
 	retryCount int
@@ -84,11 +86,19 @@ func newDatabase(t testing.TB) *database {
 	return &database{t: t, state: commandtest.NewState(), now: startTime}
 }
 
+func (d *database) getInterval() order.Interval {
+	return order.Interval{Earliest: d.now.Add(-d.below), Latest: d.now.Add(d.above), LegacyDelay: d.legacyDelay}
+}
+
 func (d *database) proposeOperation(operation command.Operation) string {
-	keys := slices.Clone(operation.Keys)
+	keys, timestamp := slices.Clone(operation.Keys), d.now
+	if !d.isLegacy { // No result may depend on the timestamp, which is therefore a day ahead.
+		operation.Payload, _ = command.StampPayload(d.getInterval(), operation.Payload)
+		timestamp = timestamp.Add(24 * time.Hour)
+	}
 	for {
 		// The epoch keeps positions unique when a test steps the time back.
-		position := order.Position{Epoch: order.Epoch(len(d.history) + 1), Timestamp: d.now}
+		position := order.Position{Epoch: order.Epoch(len(d.history) + 1), Timestamp: timestamp}
 		state := &guardedState{State: d.state, t: d.t, declared: keys}
 		reply, undeclared := command.Execute(state, position, keys, operation.Payload, true)
 		if undeclared == nil {
@@ -104,11 +114,8 @@ func (d *database) submitOperation(operation command.Operation, err error) strin
 	if err != nil {
 		return "-" + err.Error() + "\r\n"
 	}
-	if operation.HasToken() {
-		operation.SetClockLag(d.clockLag)
-	}
 	if operation.Kind != command.KindWrite {
-		if reply, ok := command.Read(d.state, d.now, operation.Payload); ok {
+		if reply, ok := command.Read(d.state, d.getInterval(), operation.Payload); ok {
 			return string(reply)
 		}
 	}
@@ -145,7 +152,7 @@ func splitTransaction(text string) (commands [][][]byte) {
 }
 
 // runLine runs a command, "MULTI command; command", "WATCH key", or one of the directives
-// "advance DURATION", "retention DURATION", "lag DURATION" and "sweep". It returns the reply on one line, without
+// "advance DURATION", "retention DURATION", "below DURATION", "above DURATION" and "sweep". It returns the reply on one line, without
 // the lengths of bulk strings.
 func (d *database) runLine(line string) string {
 	d.t.Helper()
@@ -155,8 +162,10 @@ func (d *database) runLine(line string) string {
 		d.now = d.now.Add(d.parseDuration(rest))
 	case "retention":
 		d.options.TokenRetention = d.parseDuration(rest)
-	case "lag":
-		d.clockLag = d.parseDuration(rest)
+	case "below":
+		d.below = d.parseDuration(rest)
+	case "above":
+		d.above = d.parseDuration(rest)
 	case "sweep":
 		d.sweepExpired()
 	case "WATCH":

@@ -8,7 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/order"
 )
 
-// The format versions of stored rows and of payloads.
+// The format versions of stored rows and of compiled payloads.
 const (
 	rowVersion     = 1
 	payloadVersion = 2
@@ -24,12 +24,15 @@ const (
 
 // program is a decoded payload: one command, or a transaction.
 type program struct {
+	// stamp is valid if isStamped, which holds for every proposal but those in a log of release 358d835.
+	stamp         interval
+	isStamped     bool
 	isTransaction bool
 	// tokenKey is the storage key of the token, or nil.
 	tokenKey  []byte
 	retention milliseconds
-	// clockLag, set with tokenKey, is an upper bound of the true time minus the protocol clock.
-	clockLag milliseconds
+	// legacyTokenDelay is added to the token's creation time. Only payloads of release 358d835 set it.
+	legacyTokenDelay milliseconds
 	// watches alternates keys and the markers that their records must still have.
 	watches      [][]byte
 	instructions []instruction
@@ -63,7 +66,7 @@ func codeProgram(c *codec.Coder, p *program) {
 	if flags&payloadHasToken != 0 {
 		codec.Bytes(c, &p.tokenKey)
 		codec.Signed(c, &p.retention, convertDuration(DefaultTokenRetention))
-		codec.Signed(c, &p.clockLag, 0)
+		codec.Signed(c, &p.legacyTokenDelay, 0)
 	}
 	if flags&payloadHasWatches != 0 {
 		codeWords(c, &p.watches, 2*codec.Length(c, len(p.watches)/2))
@@ -89,6 +92,9 @@ func codeProgram(c *codec.Coder, p *program) {
 // decodePayload fills p, whose byte slices then alias payload.
 func (p *program) decodePayload(payload []byte) error {
 	decoder := codec.NewDecoder(payload)
+	if p.isStamped = hasStamp(payload); p.isStamped {
+		codeStamp(decoder, &p.stamp)
+	}
 	codeProgram(decoder, p)
 	for tokenKey := range p.iterateTokenKeys() {
 		if len(tokenKey) < slotPrefixBytes || tokenKey[0] != rowToken {

@@ -34,10 +34,15 @@ type record struct {
 	value    []byte
 	// deadline is zero if there is none.
 	deadline milliseconds
-	refunds  []refund
+	// hasLegacyDeadline is explained in legacy_deadline.go.
+	hasLegacyDeadline bool
+	refunds           []refund
 	// watchMarker encodes the position of the first WATCH since the last modification, if any.
 	watchMarker []byte
 }
+
+// deadlineRecordVersion replaces rowVersion in a record whose deadline is not a legacy one. The layout is the same.
+const deadlineRecordVersion = 2
 
 // The flags in the first byte of a record.
 const (
@@ -62,11 +67,16 @@ func (r *record) getInteger() (value int64, isInteger bool) {
 
 // codeRecord codes a record. A decoder needs a zeroed record.
 func codeRecord(c *codec.Coder, r *record) {
-	flags := codeHeader(c, "record", selectFlag(r.hasValue, recordHasValue)|
+	version := uint8(rowVersion)
+	if input := c.GetBytes(); r.deadline != 0 && !r.hasLegacyDeadline || c.IsDecoding() && len(input) > 0 && input[0]>>4 != rowVersion {
+		version = deadlineRecordVersion
+	}
+	flags := codeVersionAndFlags(c, "record", version, selectFlag(r.hasValue, recordHasValue)|
 		selectFlag(r.deadline != 0, recordHasDeadline)|selectFlag(len(r.refunds) > 0, recordHasRefunds)|
 		selectFlag(r.watchMarker != nil, recordHasWatchMarker))
 	if flags&recordHasDeadline != 0 {
 		codec.Signed(c, &r.deadline, 0)
+		r.hasLegacyDeadline = version == rowVersion
 	}
 	if flags&recordHasRefunds != 0 {
 		refundCount := codec.Length(c, len(r.refunds))

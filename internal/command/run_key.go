@@ -40,7 +40,7 @@ func (x *executor) runGetDeadline(i *instruction, e *entry) {
 	}
 	result := uint64(e.deadline)
 	if !i.hasOption(optionAbsolute) {
-		result -= uint64(x.now)
+		result -= uint64(min(x.now.latest, e.deadline))
 	}
 	if i.hasOption(optionSeconds) {
 		result = (result + 500) / 1000
@@ -48,9 +48,9 @@ func (x *executor) runGetDeadline(i *instruction, e *entry) {
 	x.reply.writeInteger(int64(result))
 }
 
-// expiresBy reports whether the instruction sets a deadline at or before now.
-func (i *instruction) expiresBy(now milliseconds) bool {
-	return i.hasOption(optionExpiry) && i.getDeadline(now) <= now
+// expiresBy reports whether the instruction sets a deadline that is certainly not in the future.
+func (i *instruction) expiresBy(now interval) bool {
+	return i.hasOption(optionExpiry) && i.getDeadline(now.earliest) <= now.earliest
 }
 
 // applyDeadlineOptions applies an expiry or PERSIST option to an existing key. A deadline that is
@@ -61,16 +61,16 @@ func (x *executor) applyDeadlineOptions(i *instruction, e *entry) {
 	case i.hasOption(optionPersist):
 		e.removeDeadline()
 	case i.expiresBy(x.now):
-		e.deadline = x.now
+		e.deadline = x.now.earliest
 		x.expireEntry(e)
 	case i.hasOption(optionExpiry):
-		e.deadline = i.getDeadline(x.now)
+		x.setDeadline(e, i.getDeadline(x.now.latest))
 		e.markModified()
 	}
 }
 
 func (x *executor) runExpire(i *instruction, e *entry) {
-	deadline, hasDeadline := i.getDeadline(x.now), e.deadline != 0
+	deadline, hasDeadline := i.getDeadline(x.now.latest), e.deadline != 0
 	isRefused := !e.hasValue ||
 		i.hasOption(optionIfNoDeadline) && hasDeadline ||
 		i.hasOption(optionIfDeadline) && !hasDeadline ||
@@ -112,7 +112,7 @@ func (x *executor) runWatch(e *entry) {
 		e.watchMarker, e.isDirty = encoder.GetBytes(), true
 	}
 	if !e.hasValue {
-		e.deadline, e.isDirty = max(e.deadline, x.now+convertDuration(watchLifetime)), true
+		x.setDeadline(e, max(e.deadline, x.now.latest+convertDuration(watchLifetime)))
 	}
 	x.reply.writeBulk(e.watchMarker)
 }

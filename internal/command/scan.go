@@ -142,7 +142,7 @@ func (x *executor) runScan(i *instruction) {
 		if x.failure = stored.decodeRecord(encoded); x.failure != nil {
 			return false
 		}
-		if stored.hasValue && !stored.isExpired(x.now) && !i.hasOption(optionOtherType) &&
+		if stored.hasValue && !stored.isExpired(x.now.earliest) && !i.hasOption(optionOtherType) &&
 			(!i.hasOption(optionPattern) || matchPattern(i.operand, key)) {
 			page.writeBulk(key)
 			keyCount++

@@ -24,7 +24,7 @@ const tokenIsCommitted uint8 = 1
 
 // tokenRecord is the outcome of a token. It is valid until the sweep removes it.
 type tokenRecord struct {
-	// createdAt includes the clock's lag, so that it is not before the true time.
+	// createdAt is not before the true time at which the write was proposed.
 	createdAt, deadline milliseconds
 	isCommitted         bool
 	// fingerprint and reply describe the write, if isCommitted.
@@ -72,7 +72,7 @@ func (x *executor) getHorizon(horizonKey []byte) (horizon milliseconds, isStored
 // storeToken records the outcome of the program's token.
 func (x *executor) storeToken(token tokenRecord) {
 	const maxOverheadBytes = 32
-	token.createdAt = x.now + x.program.clockLag
+	token.createdAt = x.now.latest + x.program.legacyTokenDelay
 	token.deadline = token.createdAt + x.program.retention
 	encoder := codec.NewEncoder(make([]byte, 0, maxOverheadBytes+len(token.reply)))
 	codeTokenRecord(encoder, &token)
@@ -125,14 +125,14 @@ func (x *executor) mayBeForgotten(ageSeconds int64) bool {
 		return true
 	}
 	horizon, isStored := x.getHorizon(buildHorizonKey(x.program.tokenKey))
-	return x.failure != nil || isStored && horizon >= x.now-milliseconds(ageSeconds*1000)-convertDuration(ageMargin)
+	return x.failure != nil || isStored && horizon >= x.now.earliest-milliseconds(ageSeconds*1000)-convertDuration(ageMargin)
 }
 
 // sweepTokens removes the tokens that are past their deadline, and advances their slots' horizons.
 func (x *executor) sweepTokens(tokenKeys [][]byte) {
 	for _, tokenKey := range tokenKeys {
 		token, isStored := x.getToken(tokenKey)
-		if !isStored || token.deadline >= x.now {
+		if !isStored || token.deadline >= x.now.earliest {
 			continue
 		}
 		horizonKey := buildHorizonKey(tokenKey)

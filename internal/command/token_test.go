@@ -54,12 +54,12 @@ func TestTokens(t *testing.T) {
 			sweep
 			retention 1h
 			RESOLVE a t 120 => *1 forgotten`,
-		"a token outlasts a step of the clock by its lag": `
-			lag 2h
+		"a token outlasts the closing of the interval at its upper end": `
+			above 2h
 			ONCE t INCR a => :1
 			MULTI TOKEN a u; INCRBY a 2; SET {a}b v EX 9 => *3 +OK :3 +OK
 			advance 2h10m
-			lag 0s
+			above 0s
 			sweep
 			RESOLVE a t 600 => *2 committed :1
 			ONCE t INCR a => :1

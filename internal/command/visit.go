@@ -5,7 +5,7 @@ import "github.com/vurelia/onetrip/internal/order"
 // VisitKeys visits the client keys that payload watches or accesses, duplicates included. key aliases
 // payload. It visits nothing if payload is malformed.
 func VisitKeys(payload []byte, visit func(key []byte)) {
-	x, err := acquireExecutor(nil, 0, payload)
+	x, err := acquireExecutor(nil, order.Interval{}, payload)
 	defer x.returnToPool()
 	if err != nil {
 		return
@@ -18,7 +18,7 @@ func VisitKeys(payload []byte, visit func(key []byte)) {
 // VisitStorageKeys visits the storage keys that Execute or Read will Get for payload, except
 // refund counters. storageKey is valid only during the call of visit.
 func VisitStorageKeys(payload []byte, visit func(storageKey []byte)) {
-	x, err := acquireExecutor(nil, 0, payload)
+	x, err := acquireExecutor(nil, order.Interval{}, payload)
 	defer x.returnToPool()
 	if err != nil {
 		return

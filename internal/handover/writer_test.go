@@ -103,7 +103,7 @@ func countKeys(source, destination *testPartition, table slotmap.Table) (total i
 	parts, _, err := command.SplitRead(source.compileLine("DBSIZE"), table)
 	testutil.RequireNoError(source.t, err)
 	for _, part := range parts {
-		reply, _ := command.Read([]*testPartition{source, destination}[part.Partition], source.now, part.Payload)
+		reply, _ := command.Read([]*testPartition{source, destination}[part.Partition], order.NewInstant(source.now), part.Payload)
 		var count int64
 		_, err := fmt.Sscanf(string(reply), ":%d", &count)
 		testutil.RequireNoError(source.t, err)

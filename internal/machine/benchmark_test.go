@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
 
@@ -80,6 +81,6 @@ func BenchmarkSeatMap(b *testing.B) {
 	payload := compileLine(b, strings.Join(line, " ")).Payload
 	for b.Loop() {
 		d.overlay.dropRows()
-		d.Read(d.position.Timestamp, payload)
+		d.Read(order.NewInstant(d.position.Timestamp), payload)
 	}
 }

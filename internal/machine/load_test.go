@@ -158,7 +158,7 @@ func (d *driver) runTick(tick int, operations []command.Operation) {
 		if operation.Kind == command.KindWrite {
 			d.executeOperation(operation)
 		} else {
-			d.Read(d.position.Timestamp, operation.Payload)
+			d.Read(order.NewInstant(d.position.Timestamp), operation.Payload)
 		}
 	}
 }

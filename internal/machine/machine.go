@@ -129,7 +129,7 @@ func (m *Machine) beginCommand() command.State {
 
 // Read runs a read against everything executed so far; a scan or a key count sees the last
 // checkpoint. If ok is false, a key is past its deadline and the read must run as a proposal.
-func (m *Machine) Read(now order.Timestamp, payload []byte) (reply []byte, ok bool) {
+func (m *Machine) Read(now order.Interval, payload []byte) (reply []byte, ok bool) {
 	m.overlay.readPayload, m.overlay.missCount = payload, 0
 	reply, ok = command.Read(m.beginCommand(), now, payload)
 	m.overlay.readPayload = nil

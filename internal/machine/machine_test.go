@@ -57,7 +57,7 @@ func (d *driver) requireReply(line, expected string) {
 	if operation := compileLine(d.t, line); operation.Kind == command.KindWrite {
 		actual = d.executeOperation(operation)
 	} else {
-		reply, _ := d.Read(d.position.Timestamp, operation.Payload)
+		reply, _ := d.Read(order.NewInstant(d.position.Timestamp), operation.Payload)
 		actual = string(reply)
 	}
 	if !strings.Contains(actual, expected) {
@@ -177,7 +177,7 @@ func TestLargeReadLoadsItsRowsInOneBatch(t *testing.T) {
 	d.requireReply("DEL stored99", ":1")
 	getCount := 0
 	hooked.beforeGet = func() { getCount++ }
-	if reply, _ := d.Read(d.position.Timestamp, compileLine(t, line).Payload); string(reply) != ":99\r\n" || getCount != maxSingleMisses {
+	if reply, _ := d.Read(order.NewInstant(d.position.Timestamp), compileLine(t, line).Payload); string(reply) != ":99\r\n" || getCount != maxSingleMisses {
 		t.Fatalf("the read gave %q with %d calls of Get, expected 99 with %d", reply, getCount, maxSingleMisses)
 	}
 }
@@ -283,7 +283,7 @@ func TestFault04ReadOfCorruptedRowNeverReplies(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	payload := compileLine(t, "GET seat").Payload
 	go func() {
-		reply, _ := m.Read(d.position.Timestamp, payload)
+		reply, _ := m.Read(order.NewInstant(d.position.Timestamp), payload)
 		outcomes <- fmt.Errorf("reply %.20q", reply)
 	}()
 	if err := <-outcomes; !errors.Is(err, store.ErrDamaged) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -40,8 +41,9 @@ func (n *node) setUpBackup() {
 // GetTarget implements admin.DataServer.
 func (s *dataServer) GetTarget(context.Context, struct{}) (admin.DataTarget, error) {
 	current, cluster := s.node.getPlacement(), s.node.getCluster()
-	target := admin.DataTarget{Name: cluster.Name, IsClockRunning: s.node.monitor.IsSynchronized(), PartitionCount: len(current.GetPartitionIDs())}
-	target.Time = time.Unix(0, int64(s.node.monitor.Now()))
+	now := s.node.monitor.ReadInterval()
+	target := admin.DataTarget{Name: cluster.Name, IsClockRunning: now.Latest != 0, PartitionCount: len(current.GetPartitionIDs())}
+	target.Time, target.Uncertainty = time.Unix(0, int64(cmp.Or(now.Earliest, s.node.monitor.Now()))), max(now.Latest.Sub(now.Earliest), 0)
 	for index := 0; len(target.AdminAddresses) < len(current.GetNodes()); index++ {
 		for _, site := range s.node.listSites() {
 			if members := current.GetSiteNodes(site); index < len(members) {

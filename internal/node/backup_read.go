@@ -147,25 +147,13 @@ func (s *dataServer) sendRows(ctx context.Context, read replicaRowRead, output i
 	return streamErr
 }
 
-// buildStreamHeader reads the protocol clock. During a salvage that may not run: the lag bound is then the stored
-// one, and the time is that of the snapshot, unless its position is the end of an epoch.
-func (s *dataServer) buildStreamHeader(snapshot *machine.Snapshot, slots rowstream.SlotRange) rowstream.Header {
-	maxLag, isRunning := s.node.monitor.GetMaxLag()
-	timestamp := snapshot.GetCheckpoint().Position.Timestamp
-	if isRunning {
-		timestamp = s.node.monitor.Now()
-	} else if timestamp == order.MaxTimestamp {
-		timestamp = 0
-	}
-	return rowstream.Header{SlotRange: slots, ClockMilliseconds: time.Duration(timestamp).Milliseconds(), MaxLagMilliseconds: maxLag.Milliseconds()}
-}
-
 func (s *dataServer) streamRows(ctx context.Context, snapshot *machine.Snapshot, read admin.RowRead, output io.Writer) (err error) {
-	writer := rowstream.NewWriter(output, s.buildStreamHeader(snapshot, read.SlotRange))
+	now := s.node.monitor.ReadInterval()
+	writer := rowstream.NewWriter(output, rowstream.Header{SlotRange: read.SlotRange, ClockMilliseconds: time.Duration(now.Earliest).Milliseconds()})
 	pacer := scanPacer{limiter: s.scanLimiter, speed: read.Speed, sendKeepAlive: writer.SendKeepAlive}
 	command.ScanRows(snapshot, read.FirstSlot, read.LastSlot, func(row command.Row) bool {
 		if !row.IsTransient() && (!read.IsKeysOnly || row.IsKey() && bytes.HasPrefix(row.GetKeyName(), read.Prefix)) {
-			err = writer.WriteRow(row)
+			err = writer.WriteRow(row.DelayLegacyDeadline(now.LegacyDelay.Milliseconds()))
 		}
 		if err == nil {
 			err = pacer.chargeRow(ctx, row.GetSize())

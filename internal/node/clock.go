@@ -5,12 +5,13 @@ import (
 	"path/filepath"
 )
 
-// setUpClockRecord keeps the protocol clock's record in the data directory.
-func (n *node) setUpClockRecord() error {
+// setUpLegacyDelay uses the clock file that release 358d835 left in the data directory.
+func (n *node) setUpLegacyDelay() error {
+	path := filepath.Join(n.storage.directory, "clock")
 	n.addTask(func(ctx context.Context) {
-		if err := n.monitor.SaveRecords(ctx); err != nil {
+		if err := n.monitor.SaveLegacyDelay(ctx, path); err != nil {
 			n.reportFailure(err)
 		}
 	})
-	return n.monitor.LoadRecord(filepath.Join(n.storage.directory, "clock"), n.logger)
+	return n.monitor.LoadLegacyDelay(path, n.logger)
 }

@@ -13,7 +13,7 @@ import (
 // Epoch numbers the configurations of a partition, from 1.
 type Epoch uint64
 
-// Timestamp is a reading of the protocol clock, in nanoseconds since the Unix epoch.
+// Timestamp is a reading of a clock, in nanoseconds since the Unix epoch.
 type Timestamp int64
 
 // MaxTimestamp is above the timestamp of every proposal.

@@ -83,7 +83,7 @@ func (p *Partition) startOperation(submitted *submission) {
 	}
 	if isWrite {
 		// The replica sorts the result in place, and the router may submit the original Keys again.
-		operation.Keys = append(slices.Clip(operation.Keys), p.options.Machine.FindHiddenKeys(p.now.Timestamp, operation.Payload)...)
+		operation.Keys = append(slices.Clip(operation.Keys), p.options.Machine.FindHiddenKeys(p.interval.Earliest, operation.Payload)...)
 	}
 	p.recordStart(operation)
 	// The request's timeout counts from its arrival.
@@ -117,7 +117,7 @@ func (p *Partition) readStale(payload []byte) []byte {
 	if p.isTooStale() {
 		return p.getRefusal(replica.OutcomeNoQuorum)
 	}
-	reply, _ := p.options.Machine.Read(p.now.Timestamp, payload)
+	reply, _ := p.options.Machine.Read(p.interval, payload)
 	return reply
 }
 

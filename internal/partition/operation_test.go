@@ -40,7 +40,7 @@ func TestStartOperationDoesNotModifyKeysOfCaller(t *testing.T) {
 	driver := newUnstartedPartition(t)
 	stateMachine := driver.options.Machine
 	position := order.Position{Epoch: 1, Timestamp: order.Timestamp(time.Hour)}
-	driver.now.Timestamp = position.Timestamp.Add(time.Minute)
+	driver.interval.Earliest = position.Timestamp.Add(time.Minute)
 	for index := range 8 { // The hash of the counter is below that of the key in some of the cases.
 		key, counter := fmt.Sprintf("{%d}:seat", index), fmt.Sprintf("{%d}:quota", index)
 		for _, words := range [][]string{{"SET", key, "held", "EX", "1"}, {"ONEXPIRE", key, counter, "1"}} {
@@ -49,7 +49,7 @@ func TestStartOperationDoesNotModifyKeysOfCaller(t *testing.T) {
 			stateMachine.Execute(position, operation.Keys, operation.Payload, false)
 		}
 		operation := compileOperation(t, "DEL", key, key) // A repeated key leaves spare capacity in Keys.
-		if hidden := stateMachine.FindHiddenKeys(driver.now.Timestamp, operation.Payload); len(hidden) != 1 {
+		if hidden := stateMachine.FindHiddenKeys(driver.interval.Earliest, operation.Payload); len(hidden) != 1 {
 			t.Fatalf("key %s has the hidden keys %x; expected its counter", key, hidden)
 		}
 		expected := slices.Clone(operation.Keys)

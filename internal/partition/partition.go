@@ -74,7 +74,8 @@ type Partition struct {
 
 	// Owned by the loop.
 	replica       *replica.Replica
-	now           replica.Clock // of the current step
+	now           replica.Clock  // of the current step
+	interval      order.Interval // of the current step
 	syncingOffset wal.Offset
 	releaseBelow  wal.Offset
 	isSyncing     bool
@@ -101,7 +102,7 @@ func New(options Options, checkpoint machine.Checkpoint, records []replica.Recor
 	p.replica, err = replica.New(replica.Options{
 		Site:           options.Site,
 		SiteCount:      len(options.Cluster.Sites),
-		Machine:        options.Machine,
+		Machine:        timedMachine{options.Machine, &p.interval},
 		Limits:         limits,
 		Random:         func() uint64 { return rand.Uint64() | 1 },
 		GetSendBudget:  options.GetSendBudget,
@@ -154,7 +155,7 @@ func (p *Partition) runStep(batch *inputs) replica.Clock {
 	}
 	p.replica.SetQueuedMessages(p.inbox.swapInputs(batch, maxMessageBytes))
 	now := p.readClock()
-	p.now = now
+	p.now, p.interval = now, p.options.Monitor.ReadInterval()
 	if batch.hasOverflowed {
 		p.admission.recordShedding(now.Monotonic)
 	}

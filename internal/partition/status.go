@@ -12,7 +12,7 @@ func (p *Partition) publishServing() {
 		p.isStandingBy = isStandingBy
 		p.options.Logger.Warn("a replica stands by while its processor, disk or network is far slower than its peers'", "is_standing_by", isStandingBy)
 	}
-	p.isServing.Store(p.replica.IsServing() && !p.isStandingBy)
+	p.isServing.Store(p.replica.IsServing() && !p.isStandingBy && p.now.Timestamp != 0)
 }
 
 // GetStatus returns a recent status of the replica.

@@ -39,7 +39,7 @@ func (p *Partition) runSweeper(ctx context.Context) {
 			return
 		}
 		owned := status.Configuration.Ownership.GetOwnedSlots()
-		operations := p.options.Machine.CollectExpired(p.readClock().Timestamp, owned, sweepRowLimit)
+		operations := p.options.Machine.CollectExpired(p.options.Monitor.ReadInterval().Earliest, owned, sweepRowLimit)
 		start := time.Now()
 		for index, operation := range operations {
 			operation.Claims = owned

@@ -22,7 +22,9 @@ type StateMachine interface {
 	// payload needs keys that are not among keys, Execute changes nothing and returns them (rule 9).
 	Execute(position order.Position, keys []order.KeyHash, payload []byte, needsReply bool) (reply []byte, undeclared []order.KeyHash)
 	// Read evaluates a read-only payload. It returns false if the payload must run as a proposal.
-	Read(now order.Timestamp, payload []byte) (reply []byte, ok bool)
+	Read(payload []byte) (reply []byte, ok bool)
+	// StampPayload returns what an attempt that starts now proposes for a request's payload, or false if it must wait.
+	StampPayload(payload []byte) (stamped []byte, ok bool)
 	// Prefetch announces a payload that is likely to be passed to Execute or Read soon.
 	Prefetch(payload []byte)
 	// PrefetchMemory announces the payloads of the very next calls of Execute or Read. It does not retain them.

@@ -30,7 +30,9 @@ func (m *logMachine) Execute(_ order.Position, _ []order.KeyHash, payload []byte
 	return []byte(m.value), nil
 }
 
-func (m *logMachine) Read(order.Timestamp, []byte) ([]byte, bool) { return []byte(m.value), true }
+func (m *logMachine) Read([]byte) ([]byte, bool) { return []byte(m.value), true }
+
+func (m *logMachine) StampPayload(payload []byte) ([]byte, bool) { return payload, true }
 
 func (m *logMachine) Prefetch([]byte) {}
 

@@ -243,7 +243,7 @@ func (r *Replica) tryRead(q *request) bool {
 	if len(q.Keys) == 0 {
 		r.writeCheckpoint()
 	}
-	reply, ok := r.machine.Read(r.now.Timestamp, q.Payload)
+	reply, ok := r.machine.Read(q.Payload)
 	if !ok {
 		r.convertToProposal(q)
 		return true

@@ -177,7 +177,7 @@ func (r *Replica) assignRequests() {
 }
 
 // assignRequest appends a proposal for q to the backlog of a stream of e, unless q has a predecessor
-// that the proposal could not name and be certain to follow.
+// that the proposal could not name and be certain to follow, or the state machine defers it.
 func (r *Replica) assignRequest(q *request, e *epoch) bool {
 	s, lead := e.getStream(r.site, mainLane), time.Duration(0)
 	if q.excludedEpoch == e.number {
@@ -198,9 +198,13 @@ func (r *Replica) assignRequest(q *request, e *epoch) bool {
 		}
 		names = append(names, named.getID())
 	}
+	payload, ok := r.machine.StampPayload(q.Payload)
+	if !ok {
+		return false
+	}
 	s.assigned++
 	q.attempt = &proposal{
-		timestamp: order.Timestamp(lead), isRead: q.IsRead, predecessors: names, keys: q.Keys, payload: q.Payload,
+		timestamp: order.Timestamp(lead), isRead: q.IsRead, predecessors: names, keys: q.Keys, payload: payload,
 		stream: s, sequence: s.assigned, request: q,
 	}
 	q.attemptCount++

@@ -37,7 +37,7 @@ type routing struct {
 // every node of the previous one. Outstanding requests finish on their old route, so a replica that is no
 // longer in locals must still answer those that it is given.
 func (r *Router) Reconfigure(cluster *config.Cluster, nodeMap *placement.Map, locals map[placement.PartitionID]Local) {
-	r.lockCore().reconfigure(cluster, nodeMap, wrapLocals(locals, r.monitor))
+	r.lockCore().reconfigure(cluster, nodeMap, locals)
 	r.unlockCore()
 }
 

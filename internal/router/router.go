@@ -76,7 +76,6 @@ type Options struct {
 // effects outside the lock.
 type Router struct {
 	transport     *transport.Transport
-	monitor       *clock.Monitor
 	origin        uint64
 	startTime     time.Time
 	flushInterval time.Duration
@@ -95,13 +94,11 @@ type Router struct {
 func New(options Options) *Router {
 	r := &Router{
 		transport:     options.Transport,
-		monitor:       options.Monitor,
 		origin:        rand.Uint64(),
 		startTime:     time.Now(),
 		flushInterval: min(options.Cluster.StatusInterval/2, maxFlushInterval),
 		flusher:       fiber.New(),
 	}
-	options.Locals = wrapLocals(options.Locals, r.monitor)
 	r.core = newCore(options, options.Monitor.GetPeerRoundTrip, options.Transport.Connect, r.newLocalCallback)
 	r.transport.Handle(transport.ChannelRouter, r.handleFrame)
 	r.transport.HandleConnectionChange(func(peer config.NodeID, isConnected bool) {

@@ -40,11 +40,11 @@ var AllSlots = SlotRange{LastSlot: slotmap.SlotCount - 1}
 // Header precedes the rows of a stream.
 type Header struct {
 	SlotRange
-	// ClockMilliseconds is a reading of the source's protocol clock, to which the keys' deadlines refer. It is not
-	// later than the start of the stream, and zero if unknown.
+	// ClockMilliseconds is a time, on the clock of the keys' deadlines, that had passed at the start of the stream.
+	// It is zero if unknown.
 	ClockMilliseconds int64 `json:"clock_ms"`
-	// MaxLagMilliseconds is an upper bound of the true time minus that clock.
-	MaxLagMilliseconds int64 `json:"max_clock_lag_ms"`
+	// LegacyDelayMilliseconds bounds how late that clock was. It is zero except in a backup of release 358d835.
+	LegacyDelayMilliseconds int64 `json:"max_clock_lag_ms"`
 }
 
 // Writer encodes a stream. After an error of its output, every method returns that error.

@@ -45,7 +45,7 @@ func TestReadReturnsTheWrittenRows(t *testing.T) {
 
 func TestReadReturnsTheWrittenHeader(t *testing.T) {
 	var stream bytes.Buffer
-	expected := Header{SlotRange: SlotRange{FirstSlot: 3, LastSlot: 700}, ClockMilliseconds: 1_800_000_000_000, MaxLagMilliseconds: 7_200_000}
+	expected := Header{SlotRange: SlotRange{FirstSlot: 3, LastSlot: 700}, ClockMilliseconds: 1_800_000_000_000, LegacyDelayMilliseconds: 7_200_000}
 	closeErr := NewWriter(&stream, expected).Close()
 	if header, err := Read(&stream, nil); closeErr != nil || err != nil || header != expected {
 		t.Errorf("Read returned %+v and %v, expected %+v", header, errors.Join(closeErr, err), expected)

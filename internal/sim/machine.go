@@ -56,7 +56,7 @@ func (m *machine) Execute(position order.Position, keys []Key, payload []byte, n
 	return m.encodeReply(operation), nil
 }
 
-func (m *machine) Read(_ order.Timestamp, payload []byte) (reply []byte, ok bool) {
+func (m *machine) Read(payload []byte) (reply []byte, ok bool) {
 	operation := m.history.getOperation(payload)
 	return m.encodeReply(operation), !operation.NeedsProposal
 }
@@ -84,3 +84,6 @@ func (m *machine) Checkpoint(position order.Position, metadata []byte) {
 	}
 	m.checkpoint = checkpoint{replica.Checkpoint{Position: position, Metadata: metadata}, m.history.checkCheckpoint(m, position)}
 }
+
+// StampPayload implements replica.StateMachine. No simulated command depends on the time.
+func (m *machine) StampPayload(payload []byte) ([]byte, bool) { return payload, true }

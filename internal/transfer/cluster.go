@@ -65,9 +65,9 @@ func (c *cluster) waitForClock(ctx context.Context) error {
 	return c.retryRequest(ctx, func(ctx context.Context, client admin.Client, _ io.Writer) error {
 		target, err := client.GetDataTarget(ctx)
 		if err != nil || !target.IsClockRunning {
-			return cmp.Or(err, errors.New("the node's protocol clock has not started"))
+			return cmp.Or(err, errors.New("the node has not read the clocks of a majority of the sites"))
 		}
-		c.target.Time, c.target.IsClockRunning = target.Time, true
+		c.target.Time, c.target.Uncertainty, c.target.IsClockRunning = target.Time, target.Uncertainty, true
 		return nil
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -65,7 +64,6 @@ func (e *export) writePart(received part, file *os.File) error {
 	return e.writeKeys(received, file, true)
 }
 
-// writeKeys delays the deadlines that have not passed by the whole lag bound, which a line cannot record.
 func (e *export) writeKeys(received part, file *os.File, hasRefunds bool) error {
 	var buffer []byte
 	var lineCount int64
@@ -83,9 +81,6 @@ func (e *export) writeKeys(received part, file *os.File, hasRefunds bool) error 
 		key, err := row.DecodeKey()
 		if err != nil || isObsolete(key, received.ClockMilliseconds) {
 			return err
-		}
-		if key.DeadlineMilliseconds != 0 && key.DeadlineMilliseconds >= received.ClockMilliseconds {
-			key.DeadlineMilliseconds += min(received.MaxLagMilliseconds, math.MaxInt64-key.DeadlineMilliseconds)
 		}
 		lineCount++
 		if buffer = appendLine(buffer, key); len(buffer) >= exportBufferSize {

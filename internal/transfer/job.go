@@ -19,10 +19,11 @@ const jobVersion = 1
 type job[Progress any] struct {
 	name    string
 	Version int `json:"version"`
-	// StartTime is on the cluster's protocol clock, and identifies the job.
-	StartTime  time.Time `json:"start_time"`
-	IsFinished bool      `json:"is_finished,omitempty"`
-	Progress   Progress  `json:"progress"`
+	// StartTime identifies the job. The true time of its start is at most Uncertainty later.
+	StartTime   time.Time     `json:"start_time"`
+	Uncertainty time.Duration `json:"uncertainty_ns,omitempty"`
+	IsFinished  bool          `json:"is_finished,omitempty"`
+	Progress    Progress      `json:"progress"`
 }
 
 // loadJob returns the unfinished job with this name, or else a new one that is not stored yet.
@@ -47,7 +48,7 @@ func loadJob[Progress any](ctx context.Context, c *cluster, name string) (loaded
 	if err := c.waitForClock(ctx); err != nil {
 		return nil, false, err
 	}
-	return &job[Progress]{name: name, Version: jobVersion, StartTime: c.target.Time}, false, nil
+	return &job[Progress]{name: name, Version: jobVersion, StartTime: c.target.Time, Uncertainty: c.target.Uncertainty}, false, nil
 }
 
 // getID is the same in every run of the job.

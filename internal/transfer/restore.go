@@ -181,12 +181,12 @@ func (r *restore) writeFiles(ctx context.Context, pass restorePass) error {
 	return cmp.Or(u.Wait(), readErr, ctx.Err())
 }
 
-// computeDeadlineDelay returns the milliseconds by which a restore delays the deadlines of a file's keys, so that
+// computeDeadlineDelay returns the milliseconds by which a restore delays the deadlines in a file of release 358d835, so that
 // none expires early: the lower of two upper bounds of the source clock's lag. The second is the time from that
 // clock's reading to startTime, since a backup precedes its restore. A slot lies in one file, and startTime is the
 // same in every run of the job, so the deadlines of a slot keep their order and a repeated chunk has the same rows.
 func computeDeadlineDelay(source rowstream.Header, startTime time.Time) int64 {
-	return min(source.MaxLagMilliseconds, max(startTime.UnixMilli()-source.ClockMilliseconds, 0))
+	return min(source.LegacyDelayMilliseconds, max(startTime.UnixMilli()-source.ClockMilliseconds, 0))
 }
 
 // writeFile starts the chunks of a file. The last one to be written records the file as finished.
@@ -213,9 +213,9 @@ func (r *restore) writeFile(u *uploader, listed backupFile, pass restorePass) er
 			finishStep()
 		})
 	}
-	delayMilliseconds := computeDeadlineDelay(listed.Header, r.job.StartTime)
+	delayMilliseconds := computeDeadlineDelay(listed.Header, r.job.StartTime.Add(r.job.Uncertainty))
 	err := r.scanFile(listed, func(row command.Row) error {
-		if selectPass(row) == pass && builder.addRow(row.DelayDeadline(delayMilliseconds)) {
+		if selectPass(row) == pass && builder.addRow(row.DelayLegacyDeadline(delayMilliseconds)) {
 			return startChunk()
 		}
 		return nil

@@ -93,7 +93,7 @@ func (s *salvage) openStream(ctx context.Context, client admin.Client, read admi
 }
 
 // copyRows writes the backup's rows of slots to output as one row stream. That ends with the file of the first
-// slot, because the next file has its own clock reading and lag bound.
+// slot, because the next file has its own clock reading and legacy delay.
 func (b *storedBackup) copyRows(slots rowstream.SlotRange, output io.Writer) error {
 	listed := b.Files[slices.IndexFunc(b.Files, func(file backupFile) bool { return file.LastSlot >= slots.FirstSlot })]
 	header := listed.Header

@@ -1,0 +1,122 @@
+package clock
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+const (
+	// agreementWidth is the width up to which an interval counts as closed. It exceeds a wide-area round trip.
+	agreementWidth = 500 * time.Millisecond
+	// disagreementTimeout is how long a wider interval is withheld, so that the samples of further sites can close it.
+	// Both constants affect only how late a key expires.
+	disagreementTimeout = time.Second
+	// wallStepTolerance is the largest change of the wall clock against the monotonic one that is not taken for a suspend.
+	wallStepTolerance = 20 * time.Millisecond
+)
+
+// intervalClock bounds the true time by the sites' wall clocks. docs/safety.md has its rules, T1 to T5.
+type intervalClock struct {
+	siteCount  int
+	ownSamples wallHistory
+	// resetTime is when the samples were last discarded.
+	resetTime time.Duration
+
+	// current is as of updateTime. Its low end is valid if hasEarliest, and its high end if hasLatest.
+	current                bounds
+	updateTime             reading
+	hasEarliest, hasLatest bool
+	// isAgreed is set while a majority of the wall clocks agree.
+	isAgreed bool
+	// withheldSince is the last time at which hasLatest was set, or no majority had samples.
+	withheldSince time.Duration
+}
+
+// hasStepped reports whether the wall clock has stepped since the last update, or the monotonic clock has stood still.
+func (c *intervalClock) hasStepped(now reading) bool {
+	return len(c.ownSamples) > 0 && (now.getWallOffset()-c.updateTime.getWallOffset()).Abs() > wallStepTolerance
+}
+
+func (c *intervalClock) getBounds(now time.Duration) bounds {
+	return c.current.widenBy((now - c.updateTime.monotonic) / driftDivisor)
+}
+
+func (c *intervalClock) readInterval(now reading) (interval order.Interval) {
+	current := c.getBounds(now.monotonic).shiftBy(now.monotonic)
+	if c.hasEarliest {
+		interval.Earliest = order.Timestamp(current.low)
+	}
+	if c.hasLatest && !c.hasStepped(now) {
+		interval.Latest = order.Timestamp(current.high)
+	}
+	return interval
+}
+
+// updateInterval samples the own wall clock, and combines it with one history of each other site.
+func (c *intervalClock) updateInterval(now reading, otherSites []wallHistory) {
+	offset := now.getWallOffset()
+	c.ownSamples.addSample(wallSample{notBefore: now.monotonic, receiveTime: now.monotonic, bounds: bounds{offset, offset}, sourceOffset: offset})
+	sites, previous := append(otherSites, c.ownSamples), c.getBounds(now.monotonic)
+	next, corrected, hasMajority := c.combineSites(sites, now.monotonic)
+	c.isAgreed = hasMajority && next.getWidth() <= agreementWidth
+	switch {
+	case !hasMajority:
+		next, c.hasLatest = previous, false
+	case c.isAgreed:
+		c.hasLatest = true
+		for _, history := range sites {
+			newest := history.getNewest()
+			newest.correction = newest.getBounds(now.monotonic).getGapTo(next)
+		}
+	default:
+		next = next.narrowTo(corrected)
+		next = next.narrowTo(bounds{previous.low, next.high})
+		c.hasLatest = next.getWidth() <= agreementWidth || c.hasLatest && next.high-previous.high <= agreementWidth ||
+			now.monotonic-c.withheldSince >= disagreementTimeout
+	}
+	if c.hasLatest || !hasMajority {
+		c.withheldSince = now.monotonic
+	}
+	c.current, c.updateTime, c.hasEarliest = next, now, c.hasEarliest || c.hasLatest
+}
+
+// combineSites intersects the bounds of each instant that the samples of a majority cover, the latest instant first.
+func (c *intervalClock) combineSites(sites []wallHistory, now time.Duration) (measured, corrected bounds, hasMajority bool) {
+	instants := make([]time.Duration, 0, knowledge.MaxSites)
+	for _, history := range sites {
+		instants = append(instants, history.getNewest().notBefore)
+	}
+	slices.Sort(instants)
+	majority := knowledge.GetMajority(c.siteCount)
+	for _, instant := range slices.Backward(instants) {
+		measuredSites, correctedSites := make([]bounds, 0, knowledge.MaxSites), make([]bounds, 0, knowledge.MaxSites)
+		for _, history := range sites {
+			if measured, corrected, isCovered := history.getBoundsSince(instant, now); isCovered {
+				measuredSites, correctedSites = append(measuredSites, measured), append(correctedSites, corrected)
+			}
+		}
+		switch {
+		case len(measuredSites) < majority:
+		case hasMajority:
+			measured, corrected = measured.narrowTo(selectBounds(measuredSites, majority)), corrected.narrowTo(selectBounds(correctedSites, majority))
+		default:
+			measured, corrected, hasMajority = selectBounds(measuredSites, majority), selectBounds(correctedSites, majority), true
+		}
+	}
+	return measured, corrected, hasMajority
+}
+
+// selectBounds returns the highest time that a majority of the clocks have reached, and the lowest that a majority
+// have not passed. Each majority has a right clock (rule T1).
+func selectBounds(sites []bounds, majority int) bounds {
+	lows, highs := make([]time.Duration, 0, knowledge.MaxSites), make([]time.Duration, 0, knowledge.MaxSites)
+	for _, site := range sites {
+		lows, highs = append(lows, site.low), append(highs, site.high)
+	}
+	slices.Sort(lows)
+	slices.Sort(highs)
+	return bounds{lows[len(lows)-majority], highs[majority-1]}
+}

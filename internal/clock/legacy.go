@@ -1,0 +1,55 @@
+package clock
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/diskfile"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+const legacyFileVersion = 1
+
+// codeLegacyFile codes the clock file of release 358d835. Its last field bounds how late that release's clock was.
+func codeLegacyFile(c *codec.Coder, delay *time.Duration) {
+	codec.Unsigned(c, new(uint64))
+	codec.Signed(c, new(order.Timestamp), 0)
+	codec.Signed(c, delay, 0)
+}
+
+// LoadLegacyDelay reads order.Interval.LegacyDelay from path, if that exists. The peers supply the value of a
+// damaged file. It must precede Run and the transport's Serve.
+func (m *Monitor) LoadLegacyDelay(path string, logger *slog.Logger) error {
+	var delay time.Duration
+	_, err := diskfile.Read(vfs.Default, path, legacyFileVersion, func(c *codec.Coder) { codeLegacyFile(c, &delay) })
+	if errors.Is(err, diskfile.ErrDamaged) {
+		logger.Warn("ignoring a damaged clock file", "error", err)
+		return nil
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.estimator.legacyDelay = delay.Truncate(time.Millisecond)
+	return err
+}
+
+// SaveLegacyDelay writes each higher delay that a peer reports to path, so that it outlasts the replacement of
+// every node. It returns when ctx ends or a write fails.
+func (m *Monitor) SaveLegacyDelay(ctx context.Context, path string) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-m.legacyDelayRaised:
+		}
+		delay := m.ReadInterval().LegacyDelay
+		if err := diskfile.Write(vfs.Default, path, legacyFileVersion, func(c *codec.Coder) { codeLegacyFile(c, &delay) }); err != nil {
+			return fmt.Errorf("saving the clock file: %w", err)
+		}
+	}
+}

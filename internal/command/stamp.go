@@ -1,0 +1,52 @@
+package command
+
+import (
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// stampedPayloadVersion is the format of a proposal's payload: an interval, followed by a compiled payload.
+const stampedPayloadVersion = 3
+
+// interval is an order.Interval in milliseconds.
+type interval struct{ earliest, latest, legacyDelay milliseconds }
+
+func convertInterval(now order.Interval) interval {
+	return interval{convertTimestamp(now.Earliest), convertTimestamp(now.Latest), convertDuration(now.LegacyDelay)}
+}
+
+func hasStamp(payload []byte) bool { return len(payload) > 0 && payload[0]>>4 == stampedPayloadVersion }
+
+func codeStamp(c *codec.Coder, stamp *interval) {
+	codeVersionAndFlags(c, "payload", stampedPayloadVersion, 0)
+	codec.Signed(c, &stamp.earliest, 0)
+	codec.Signed(c, &stamp.latest, stamp.earliest)
+	codec.Signed(c, &stamp.legacyDelay, 0)
+}
+
+// StampPayload returns a copy of a compiled payload that every replica executes as of now, whatever its position.
+// ok is false if the payload needs now.Latest and that is unknown.
+func StampPayload(now order.Interval, payload []byte) (stamped []byte, ok bool) {
+	const maxStampBytes = 32
+	if now.Latest == 0 && needsLatest(payload) {
+		return nil, false
+	}
+	stamp, encoder := convertInterval(now), codec.NewEncoder(make([]byte, 0, maxStampBytes+len(payload)))
+	codeStamp(encoder, &stamp)
+	return append(encoder.GetBytes(), payload...), true
+}
+
+func needsLatest(payload []byte) bool {
+	x, err := acquireExecutor(nil, order.Interval{}, payload)
+	defer x.returnToPool()
+	return err == nil && x.program.needsLatest()
+}
+
+// needsLatest reports whether the program may set a deadline from the present, or report the time until one.
+func (p *program) needsLatest() bool {
+	return p.tokenKey != nil || slices.ContainsFunc(p.instructions, func(i instruction) bool {
+		return i.opcode == opcodeWatch || (i.opcode == opcodeGetDeadline || i.hasOption(optionExpiry)) && !i.hasOption(optionAbsolute)
+	})
+}
