@@ -115,13 +115,14 @@ func (r *Replica) hasBacklog() bool {
 	return r.hasQueuedMessages
 }
 
-// membership is what the next epoch's members and live sites would be now.
+// membership is what the next epoch's members, live sites and coordinator would be now.
 type membership struct {
-	members   [knowledge.MaxSites]Member
-	live      knowledge.SiteSet
-	failed    knowledge.SiteSet // voters of the latest epoch that can no longer vote in it
-	isViable  bool              // live is a majority
-	isChanged bool
+	members     [knowledge.MaxSites]Member
+	live        knowledge.SiteSet
+	failed      knowledge.SiteSet // voters of the latest epoch that can no longer vote in it
+	coordinator knowledge.Site
+	isViable    bool // live is a majority
+	isChanged   bool
 }
 
 func (r *Replica) planMembership() membership {
@@ -167,7 +168,9 @@ func (r *Replica) planMembership() membership {
 		planned.live = staying
 	}
 	planned.isViable = planned.live.Count() >= r.getMajority()
-	planned.isChanged = planned.isChanged || planned.failed != 0 || planned.live != configuration.Scheme.Live
+	planned.coordinator = r.selectCoordinator(planned.live)
+	planned.isChanged = planned.isChanged || planned.failed != 0 || planned.live != configuration.Scheme.Live ||
+		planned.coordinator != configuration.Coordinator
 	return planned
 }
 
@@ -184,18 +187,23 @@ func (r *Replica) getQuorateSites() (quorate knowledge.SiteSet) {
 	return quorate
 }
 
-// isReachable reports whether site is connected to enough others to form a majority with them.
+// isReachable reports whether site is connected to a majority. Two majorities intersect, so a replica that has one
+// learns this from site or from a common peer. All such replicas therefore agree once the links stop changing,
+// and none drops a site that another admits. See journal/static-cuts.md.
 func (r *Replica) isReachable(site knowledge.Site) bool {
 	if r.connected.Has(site) {
-		return site == r.site || r.peers[site].header.connected.Count() >= r.getMajority()
+		return site == r.site || r.peers[site].header.quorate.Has(site)
 	}
-	linkCount := 0
+	// The upper bound on the links of site shows its failure before the farthest peer has reported that.
+	isReported, maxLinkCount := false, r.siteCount-1
 	for peerSite := range r.getConnectedPeers().All() {
-		if r.peers[peerSite].header.connected.Has(site) {
-			linkCount++
+		h := &r.peers[peerSite].header
+		isReported = isReported || h.quorate.Has(site)
+		if !h.connected.Has(site) {
+			maxLinkCount--
 		}
 	}
-	return linkCount+1 >= r.getMajority()
+	return isReported && maxLinkCount >= r.getMajority()
 }
 
 func (p *peer) getHoldDown() time.Duration {
@@ -226,6 +234,7 @@ func (r *Replica) buildNextConfiguration() *Configuration {
 	next := *latest.configuration
 	next.Epoch++
 	next.Members = slices.Clone(planned.members[:r.siteCount])
+	next.Coordinator = planned.coordinator
 	if r.requestedPlan != nil {
 		next.Plan = *r.requestedPlan
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// rankDelay separates the turns of successive coordinators.
+	// rankDelay separates the turns of successive proposers.
 	rankDelay = 250 * time.Millisecond
 	// ballotTimeout is how long a silent ballot is left alone. It doubles with each own ballot.
 	ballotTimeout = 500 * time.Millisecond
@@ -44,7 +44,7 @@ type recoveryState struct {
 // while a majority answers, so a replica that is cut off freezes nothing.
 func (r *Replica) startNeededBallots() {
 	r.updateStandby()
-	r.quorumDelay = r.measureQuorumDelay()
+	r.updateQuorumDelay()
 	latest := r.getLatestEpoch()
 	if latest == nil || !r.hasQuorum() || !r.isChecked() || r.now.Timestamp == 0 {
 		r.isWaiting = false
@@ -148,15 +148,14 @@ func (e *epoch) canCommitWithout(failed knowledge.SiteSet) bool {
 	return survivors != 0
 }
 
-// getRank returns the number of connected sites whose turn to coordinate comes before this replica's:
-// voters of the latest epoch first, then by site index.
+// getRank returns the number of connected sites whose turn to start a ballot comes before this replica's:
+// voters of the latest epoch first, then in the order of succession.
 func (r *Replica) getRank() int {
 	configuration := r.getLatestEpoch().configuration
 	isVoter, rank := configuration.hasVoter(r.site, r.member), 0
-	for site := range r.getConnectedPeers().All() {
-		h := &r.peers[site].header
-		isPeerVoter := configuration.hasVoter(site, h.member)
-		if h.connected.Count() >= r.getMajority() && (isPeerVoter && !isVoter || isPeerVoter == isVoter && site < r.site) {
+	for site := range r.getQuorateSites().Without(r.site).All() {
+		isPeerVoter := configuration.hasVoter(site, r.peers[site].header.member)
+		if isPeerVoter && !isVoter || isPeerVoter == isVoter && configuration.getSuccessionIndex(site) < configuration.getSuccessionIndex(r.site) {
 			rank++
 		}
 	}

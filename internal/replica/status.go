@@ -46,7 +46,7 @@ type Status struct {
 	Member    Member
 	// IsServing is the value of Replica.IsServing.
 	IsServing bool
-	// IsCoordinator is set at the replica that runs the partition's background tasks. See isCoordinator.
+	// IsCoordinator is set at the replica that Configuration names for the background jobs, while it serves.
 	IsCoordinator bool
 	// HasSlowLinks is set while the links have recently carried less than the load.
 	HasSlowLinks bool
@@ -83,28 +83,13 @@ func (r *Replica) GetStatus() Status {
 	}
 	if latest := r.getLatestEpoch(); latest != nil {
 		status.Configuration = latest.configuration
-		status.IsCoordinator = r.isCoordinator(latest.configuration)
+		status.IsCoordinator = latest.configuration.Coordinator == r.site && r.isVoter(latest) && status.IsServing
 		status.IsFounded = true
 		for site := range r.getOtherSites().All() {
 			status.IsFounded = status.IsFounded && r.peers[site].header.latestEpoch != 0
 		}
 	}
 	return status
-}
-
-// isCoordinator reports whether this replica is the first of the connected voters that reach both a majority and
-// their origin. One that is cut off from its delegate cannot propose a sweep or a handover.
-func (r *Replica) isCoordinator(configuration *Configuration) bool {
-	for site := range r.connected.All() {
-		member, connected := r.peers[site].header.member, r.peers[site].header.connected
-		if site == r.site {
-			member, connected = r.member, r.connected
-		}
-		if configuration.hasVoter(site, member) && connected.Count() >= r.getMajority() && connected.Has(configuration.Scheme.Roles[site].Origin) {
-			return site == r.site
-		}
-	}
-	return false
 }
 
 // IsServing reports whether the replica takes writes: it is live in the current epoch and reaches
