@@ -5,10 +5,13 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/vurelia/onetrip/internal/limits"
 )
 
 const (
-	defaultCacheBytes = 8 << 20
+	defaultCacheBytes   = 8 << 20
+	fileCacheShardCount = 4
 	// The block cache takes a quarter of a Cache up to this size, and at least a sixteenth.
 	preferredBlockCacheBytes = 256 << 20
 	// residentBlockCacheBytes bounds the block cache until a row is evicted. It then serves only scans.
@@ -22,6 +25,7 @@ const (
 // allocated only as data arrives.
 type Cache struct {
 	blocks         *pebble.Cache
+	files          *pebble.FileCache // bounds the open tables of all stores
 	sizeBytes      int64
 	warmUpDeadline time.Time
 	// growBlockCache gives the block cache its full size, at the expense of the row tables. It is idempotent.
@@ -38,6 +42,7 @@ func NewCache(sizeBytes int64) *Cache {
 	reservedBytes := max(blockBytes-residentBlockCacheBytes, 0)
 	c := &Cache{
 		blocks:         pebble.NewCache(blockBytes),
+		files:          pebble.NewFileCache(fileCacheShardCount, limits.GetDescriptors().Tables),
 		sizeBytes:      sizeBytes,
 		warmUpDeadline: time.Now().Add(warmUpTimeout),
 		tableBytes:     sizeBytes - blockBytes + reservedBytes,
@@ -55,7 +60,10 @@ func NewCache(sizeBytes int64) *Cache {
 }
 
 // Close frees the cache once the stores that use it are closed.
-func (c *Cache) Close() { c.blocks.Unref() }
+func (c *Cache) Close() {
+	c.files.Unref()
+	c.blocks.Unref()
+}
 
 // updateTableLimitsLocked works in the background, since a failed store never unlocks its table.
 func (c *Cache) updateTableLimitsLocked() {

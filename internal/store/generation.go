@@ -56,6 +56,7 @@ func (s *pebbleStore) buildPebbleOptions() *pebble.Options {
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatTableFormatV6, // the first with a checksum on the table footer
 		Cache:              s.options.Cache.blocks,
+		FileCache:          s.options.Cache.files,
 		MemTableSize:       uint64(s.getMemTableSize()),
 		Logger:             fatalLogger{s},
 		EventListener: &pebble.EventListener{

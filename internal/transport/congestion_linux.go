@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"syscall"
 	"time"
 
@@ -17,6 +18,16 @@ func setCongestionControl(descriptor uintptr, algorithm string) {
 func isUsingBBR(descriptor uintptr) bool {
 	algorithm, err := unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
 	return err == nil && algorithm == "bbr"
+}
+
+// isBBRMissing reports whether listener, from NewListenConfig, uses another algorithm.
+func isBBRMissing(listener net.Listener) (isMissing bool) {
+	if tcpListener, isTCP := listener.(*net.TCPListener); isTCP {
+		if socket, err := tcpListener.SyscallConn(); err == nil {
+			_ = socket.Control(func(descriptor uintptr) { isMissing = !isUsingBBR(descriptor) }) // It fails only after Close.
+		}
+	}
+	return isMissing
 }
 
 func selectCongestionControl(_, _ string, socket syscall.RawConn) error {

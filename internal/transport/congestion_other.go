@@ -2,7 +2,13 @@
 
 package transport
 
-import "syscall"
+import (
+	"net"
+	"syscall"
+)
+
+// isBBRMissing reports false, because only Linux can load BBR.
+func isBBRMissing(net.Listener) bool { return false }
 
 func selectCongestionControl(string, string, syscall.RawConn) error { return nil }
 

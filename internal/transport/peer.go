@@ -15,9 +15,10 @@ import (
 
 const (
 	redialInterval = 50 * time.Millisecond
-	// maxRefusedRedialInterval is reached by doubling while the peer refuses the handshake. A refusal is
-	// logged from then on, since a shorter one is normal while a new configuration spreads.
+	// maxRefusedRedialInterval is reached by doubling while the peer refuses the handshake.
 	maxRefusedRedialInterval = 16 * redialInterval
+	// minLoggedFailureCount exceeds the failed dials that are normal while a new configuration spreads.
+	minLoggedFailureCount = 6
 
 	// silenceTimeout ends a connection on which nothing arrives, not even a keepalive.
 	silenceTimeout = 2500 * time.Millisecond
@@ -86,7 +87,7 @@ func (p *peer) maintainConnection() {
 func (p *peer) waitForConnection() net.Conn {
 	t := p.transport
 	var delay time.Duration
-	for loggedError := ""; ; {
+	for loggedFailure, failureCount := "", 0; ; {
 		var redial <-chan time.Time
 		if p.getMode() == modePermanent && p.isDialed() {
 			redial = time.After(delay)
@@ -111,15 +112,30 @@ func (p *peer) waitForConnection() net.Conn {
 			return connection
 		case err == nil:
 			_ = connection.Close()
-		case !errors.Is(err, ErrIncompatible):
+		case errors.Is(err, ErrIncompatible):
+			delay = min(max(redialInterval, 2*delay), maxRefusedRedialInterval)
+		default:
 			delay = redialInterval
-		case delay < maxRefusedRedialInterval:
-			delay = max(redialInterval, 2*delay)
-		case err.Error() != loggedError:
-			loggedError = err.Error()
+		}
+		if err == nil {
+			continue
+		}
+		if failureCount++; failureCount >= minLoggedFailureCount && describeDialFailure(err) != loggedFailure && t.ctx.Err() == nil {
+			loggedFailure = describeDialFailure(err)
 			t.options.Logger.Error("cannot connect to peer", "peer", t.getNodeName(p.id), "error", err)
 		}
 	}
+}
+
+// describeDialFailure returns the kind of err, without the local addresses that differ between attempts.
+func describeDialFailure(err error) string {
+	switch {
+	case errors.Is(err, ErrIncompatible):
+		return err.Error()
+	case errors.As(err, new(*net.DNSError)):
+		return "name resolution"
+	}
+	return "connection"
 }
 
 // admitConnection takes an accepted connection. If the peer is the one that dials, it has abandoned the

@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/linkfault"
@@ -28,23 +31,41 @@ func (t *Transport) HandleStream(handler func(from config.NodeID, connection net
 // The stream sets its own deadlines from StreamIdleTimeout, and adds no checksum. An injected cut
 // fails it, and injected delay does not apply to it.
 func (t *Transport) OpenStream(ctx context.Context, to config.NodeID) (net.Conn, error) {
+	if err := t.outboundStreams.Acquire(ctx, 1); err != nil {
+		return nil, fmt.Errorf("open stream to node %s, within the limit of %d streams: %w", t.getNodeName(to), t.options.Descriptors.Streams, err)
+	}
 	connection, err := t.dialNode(ctx, to, true)
 	if err != nil {
+		t.outboundStreams.Release(1)
 		return nil, fmt.Errorf("open stream to node %s: %w", t.getNodeName(to), err)
 	}
-	return t.newStream(connection, to), nil
+	return t.newStream(connection, to, t.outboundStreams), nil
+}
+
+// admitStream passes an accepted stream to its handler, or closes it at the limit.
+func (t *Transport) admitStream(accepted caller) {
+	if t.inboundStreams.TryAcquire(1) {
+		go t.streamHandler(accepted.id, t.newStream(accepted.connection, accepted.id, t.inboundStreams))
+		return
+	}
+	t.options.Logger.Warn("refused a stream at the limit", "peer", t.getNodeName(accepted.id), "limit", t.options.Descriptors.Streams)
+	_ = accepted.connection.Close()
 }
 
 type stream struct {
 	net.Conn
 	injector *linkfault.Injector
 	peer     config.NodeID
-	// detach cancels the closing of the stream by Transport.Close.
-	detach func() bool
+	// detach uncounts the stream, and cancels its closing by Transport.Close. It is idempotent.
+	detach func()
 }
 
-func (t *Transport) newStream(connection net.Conn, peer config.NodeID) *stream {
-	detach := context.AfterFunc(t.ctx, func() { _ = connection.Close() })
+func (t *Transport) newStream(connection net.Conn, peer config.NodeID, acquired *semaphore.Weighted) *stream {
+	cancelClosing := context.AfterFunc(t.ctx, func() { _ = connection.Close() })
+	detach := sync.OnceFunc(func() {
+		cancelClosing()
+		acquired.Release(1)
+	})
 	return &stream{Conn: connection, injector: t.options.Injector, peer: peer, detach: detach}
 }
 
@@ -76,6 +97,6 @@ func (s *stream) Write(buffer []byte) (int, error) {
 }
 
 func (s *stream) Close() error {
-	s.detach()
+	defer s.detach()
 	return s.Conn.Close()
 }

@@ -15,7 +15,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/limits"
 	"github.com/vurelia/onetrip/internal/linkfault"
 	"github.com/vurelia/onetrip/internal/security"
 	"github.com/vurelia/onetrip/internal/timer"
@@ -34,10 +37,7 @@ const (
 )
 
 const (
-	// maxPendingHandshakes bounds the accepted connections that have not identified themselves.
-	// Further connections are closed.
-	maxPendingHandshakes = 1024
-	acceptRetryInterval  = 50 * time.Millisecond
+	acceptRetryInterval = 50 * time.Millisecond
 	// keepaliveInterval is the period of the check for idle connections. An idle connection carries
 	// a keepalive every second period.
 	keepaliveInterval = 750 * time.Millisecond
@@ -62,6 +62,8 @@ type Options struct {
 	Logger *slog.Logger
 	// Identity turns on mutual TLS. Nil means clear text.
 	Identity *security.Identity
+	// Descriptors bounds handshakes and streams. It defaults to the process's limits.
+	Descriptors limits.Descriptors
 	// Dial connects to a node; the default is TCP to its PeerAddress.
 	Dial func(ctx context.Context, node config.NodeID) (net.Conn, error)
 }
@@ -81,6 +83,10 @@ type Transport struct {
 	streamHandler      func(from config.NodeID, connection net.Conn)
 	foundingHandler    func(from config.NodeID, founding FoundingID)
 
+	// handshakes holds the accepted connections that have not identified themselves.
+	handshakes                      *limits.ConnectionSet
+	inboundStreams, outboundStreams *semaphore.Weighted
+
 	ctx          context.Context // ends at Close
 	cancel       context.CancelFunc
 	servingMutex sync.Mutex // held while Serve runs
@@ -97,7 +103,15 @@ func New(options Options) *Transport {
 	if options.Logger == nil {
 		options.Logger = slog.Default()
 	}
-	t := &Transport{options: options}
+	if options.Descriptors == (limits.Descriptors{}) {
+		options.Descriptors = limits.GetDescriptors()
+	}
+	t := &Transport{
+		options:         options,
+		handshakes:      limits.NewConnectionSet(options.Descriptors.PeerHandshakes),
+		inboundStreams:  semaphore.NewWeighted(int64(options.Descriptors.Streams)),
+		outboundStreams: semaphore.NewWeighted(int64(options.Descriptors.Streams)),
+	}
 	if options.Dial == nil {
 		t.options.Dial = func(ctx context.Context, node config.NodeID) (net.Conn, error) {
 			dialer := net.Dialer{Control: selectCongestionControl}
@@ -175,6 +189,9 @@ func (t *Transport) Serve(listener net.Listener) error {
 		<-t.ctx.Done()
 		_ = listener.Close()
 	})
+	if isBBRMissing(listener) {
+		t.options.Logger.Warn("the kernel does not offer BBR, so packet loss will slow the links; load the module tcp_bbr, and list bbr in net.ipv4.tcp_allowed_congestion_control")
+	}
 	t.goroutines.Go(t.sendKeepalives)
 	t.setServing(true)
 	defer t.setServing(false)
@@ -190,7 +207,6 @@ func (t *Transport) Close() error {
 }
 
 func (t *Transport) acceptConnections(listener net.Listener) error {
-	pendingHandshakes := make(chan struct{}, maxPendingHandshakes)
 	for {
 		connection, err := listener.Accept()
 		if err != nil {
@@ -204,20 +220,14 @@ func (t *Transport) acceptConnections(listener net.Listener) error {
 			_ = timer.SleepFor(t.ctx, acceptRetryInterval) // After Close the next Accept ends the loop.
 			continue
 		}
-		select {
-		case pendingHandshakes <- struct{}{}:
-			t.goroutines.Go(func() {
-				t.admitConnection(connection)
-				<-pendingHandshakes
-			})
-		default:
-			_ = connection.Close()
-		}
+		t.handshakes.AddConnection(connection)
+		t.goroutines.Go(func() { t.admitConnection(connection) })
 	}
 }
 
 func (t *Transport) admitConnection(connection net.Conn) {
 	accepted, err := t.answerHandshake(connection)
+	t.handshakes.RemoveConnection(connection)
 	switch {
 	case err != nil:
 		if errors.Is(err, ErrIncompatible) || isCertificateError(err) {
@@ -227,7 +237,7 @@ func (t *Transport) admitConnection(connection net.Conn) {
 		}
 		_ = connection.Close()
 	case accepted.isStream:
-		go t.streamHandler(accepted.id, t.newStream(accepted.connection, accepted.id))
+		t.admitStream(accepted)
 	default:
 		t.membership.Load().peers[accepted.id].admitConnection(accepted.connection)
 	}
