@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,6 +18,7 @@ import (
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/diskfile"
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/limits"
 	"github.com/vurelia/onetrip/internal/topology"
 	"github.com/vurelia/onetrip/topologies"
 )
@@ -38,10 +38,6 @@ const (
 const (
 	manifestVersion = 2
 	maxNodesPerSite = 4096
-
-	// By default the nodes divide a third of the machine's memory, within these limits for one node.
-	minNodeCacheBytes = 8 << 20
-	maxNodeCacheBytes = config.DefaultCacheBytes
 )
 
 // manifest holds the settings of a local cluster between runs. Every other file is derived from it.
@@ -132,10 +128,9 @@ func buildManifest(saved *manifest, options Options) (*manifest, error) {
 			m.addNode(knowledge.Site(index / nodesPerSite))
 		}
 	}
-	var system syscall.Sysinfo_t
-	_ = syscall.Sysinfo(&system) // It fails only for an invalid pointer.
-	cacheShare := int64(system.Totalram) * int64(system.Unit) / 3 / int64(max(len(m.Nodes), 1))
-	m.CacheBytes = cmp.Or(options.CacheBytes, m.CacheBytes, min(max(cacheShare, minNodeCacheBytes), maxNodeCacheBytes))
+	// By default the nodes divide a third of the memory.
+	cacheShare := limits.GetMemoryLimit() / 3 / int64(max(len(m.Nodes), 1))
+	m.CacheBytes = cmp.Or(options.CacheBytes, m.CacheBytes, min(max(cacheShare, limits.MinDefaultCacheBytes), limits.MaxDefaultCacheBytes))
 	return &m, m.validateSettings()
 }
 

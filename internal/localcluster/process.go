@@ -8,8 +8,6 @@ import (
 	"runtime"
 	"sync/atomic"
 	"syscall"
-
-	"golang.org/x/sys/unix"
 )
 
 // process is a child process that the kernel kills when the supervisor exits.
@@ -24,7 +22,8 @@ type process struct {
 // startProcess starts command, and calls onFailure if it exits without the supervisor's request.
 func startProcess(command *exec.Cmd, onFailure func(*os.ProcessState)) (*process, error) {
 	// In its own process group, the child does not receive the terminal's SIGINT.
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	setParentDeathSignal(command.SysProcAttr)
 	p := &process{command: command, exited: make(chan struct{})}
 	started := make(chan error)
 	go func() {
@@ -57,13 +56,7 @@ func (p *process) hasExited() bool {
 	}
 }
 
-// isPaused reports whether every thread of the process is stopped. WNOWAIT leaves the state waitable.
-func (p *process) isPaused() bool {
-	var info unix.Siginfo
-	return !p.hasExited() &&
-		unix.Waitid(unix.P_PID, p.command.Process.Pid, &info, unix.WSTOPPED|unix.WNOHANG|unix.WNOWAIT, nil) == nil &&
-		info.Signo != 0
-}
+func (p *process) isPaused() bool { return !p.hasExited() && isProcessStopped(p.command.Process.Pid) }
 
 // sendSignal signals the process. It does nothing if the process has exited.
 func (p *process) sendSignal(signal syscall.Signal) error {
