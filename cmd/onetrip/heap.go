@@ -1,18 +1,24 @@
 package main
 
 import (
+	"cmp"
+	"log/slog"
+	"os"
 	"runtime/debug"
 
-	"golang.org/x/sys/unix"
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/limits"
 )
 
-// hugeHeapBytes covers the heap of a node at the full load.
-const hugeHeapBytes = 1 << 30
-
-// adviseHugeHeap asks for huge pages for the Go heap, which many distributions give only on request. The advice
-// belongs to the addresses of one allocation, which is never touched, and which later allocations reuse.
-// See journal/huge-pages.md.
-func adviseHugeHeap() {
-	_ = unix.Madvise(make([]byte, hugeHeapBytes), unix.MADV_HUGEPAGE) // A kernel without huge pages refuses the hint.
-	debug.FreeOSMemory()
+// applyMemoryLimit derives from memoryBytes the defaults of cluster.CacheBytes and of GOMEMLIMIT.
+func applyMemoryLimit(cluster *config.Cluster, memoryBytes int64, logger *slog.Logger) {
+	cluster.CacheBytes = cmp.Or(cluster.CacheBytes, limits.ComputeDefaultCacheBytes(memoryBytes))
+	heapBytes := limits.ComputeHeapLimit(memoryBytes, cluster.CacheBytes)
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(heapBytes)
+	}
+	logger.Info("memory limits", "memory_bytes", memoryBytes, "cache_bytes", cluster.CacheBytes, "heap_bytes", limits.GetHeapLimit())
+	if cluster.CacheBytes > memoryBytes-heapBytes {
+		logger.Warn("cache_bytes is too large for the node's memory; omit it, or lower it", "default_cache_bytes", limits.ComputeDefaultCacheBytes(memoryBytes))
+	}
 }

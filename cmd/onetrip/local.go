@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os/signal"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -42,7 +44,15 @@ their previous values.`,
 				}
 			}
 			options.Progress = command.ErrOrStderr()
-			return runLocalCluster(command.Context(), options, command.OutOrStdout())
+			// A closed output does not end the cluster. A closed terminal stops it in order.
+			signal.Ignore(syscall.SIGPIPE)
+			ctx := command.Context()
+			if !signal.Ignored(syscall.SIGHUP) { // nohup ignores it.
+				var stop context.CancelFunc
+				ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+				defer stop()
+			}
+			return runLocalCluster(ctx, options, command.OutOrStdout())
 		},
 	}
 	flags := command.Flags()

@@ -15,10 +15,15 @@ func main() {
 	// The first signal cancels the command's context; a second one terminates the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "onetrip:", err)
-		os.Exit(1)
+	root, exitStatus := newRootCommand(), 0
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(root.ErrOrStderr(), "onetrip:", err)
+		exitStatus = 1
 	}
+	if logOutput, isQueued := root.ErrOrStderr().(*logQueue); isQueued {
+		logOutput.flushLines()
+	}
+	os.Exit(exitStatus)
 }
 
 func newRootCommand() *cobra.Command {

@@ -6,13 +6,16 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"runtime"
 	"syscall"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
 	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/limits"
 	"github.com/vurelia/onetrip/internal/node"
 	"github.com/vurelia/onetrip/internal/timer"
 )
@@ -35,6 +38,10 @@ func newServeCommand() *cobra.Command {
 		Short: "Run one node",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			// A node outlives its terminal and the reader of its log.
+			signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE, syscall.SIGTTOU)
+			logOutput := newLogQueue(command.ErrOrStderr())
+			command.Root().SetErr(logOutput)
 			cluster, err := config.Load(configPath)
 			if err != nil {
 				return err
@@ -47,12 +54,14 @@ func newServeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			applyMemoryLimit(cluster, limits.GetMemoryLimit(), logger)
 			adviseHugeHeap()
 			startTime := time.Now()
-			err = runNode(command.Context(), cluster, self, logger)
+			err = runNode(command.Context(), cluster, self, logger, logOutput.droppedLines)
 			if errors.Is(err, node.ErrRepairable) && command.Context().Err() == nil {
 				logger.Error("restarting", "error", err)
 				if timer.SleepFor(command.Context(), minRestartInterval-time.Since(startTime)) == nil {
+					logOutput.flushLines()
 					return restartProcess()
 				}
 			}
@@ -69,9 +78,9 @@ func newServeCommand() *cobra.Command {
 }
 
 // runNode abandons a node that has not stopped stopTimeout after ctx ends, as on a disk that hangs.
-func runNode(ctx context.Context, cluster *config.Cluster, self config.NodeID, logger *slog.Logger) error {
+func runNode(ctx context.Context, cluster *config.Cluster, self config.NodeID, logger *slog.Logger, collectors ...prometheus.Collector) error {
 	result := make(chan error, 1)
-	go func() { result <- node.Run(ctx, cluster, self, logger) }()
+	go func() { result <- node.Run(ctx, cluster, self, logger, collectors...) }()
 	select {
 	case err := <-result:
 		return err

@@ -8,12 +8,16 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vurelia/onetrip/internal/clock"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/diskfile"
+	"github.com/vurelia/onetrip/internal/limits"
 	"github.com/vurelia/onetrip/internal/linkfault"
 	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/router"
@@ -43,8 +47,8 @@ type node struct {
 }
 
 // Run serves as the given node of cluster until ctx ends or the node fails. After a failure the
-// process must exit, because goroutines of the node may still be running.
-func Run(ctx context.Context, cluster *config.Cluster, self config.NodeID, logger *slog.Logger) error {
+// process must exit, because goroutines of the node may still be running. collectors are added to its metrics.
+func Run(ctx context.Context, cluster *config.Cluster, self config.NodeID, logger *slog.Logger, collectors ...prometheus.Collector) error {
 	n := &node{self: self, logger: logger, metrics: newMetrics(), failures: make(chan error, 1)}
 	n.newerPeers = make(chan config.NodeID, 1)
 	var err error
@@ -55,7 +59,7 @@ func Run(ctx context.Context, cluster *config.Cluster, self config.NodeID, logge
 	var listeners [3]net.Listener
 	listenConfigs := [len(listeners)]net.ListenConfig{transport.NewListenConfig()} // peer, client and admin
 	for index, address := range own.GetListenAddresses() {
-		if listeners[index], err = listenConfigs[index].Listen(ctx, "tcp", address); err != nil {
+		if listeners[index], err = listenConfigs[index].Listen(ctx, selectNetwork(address), address); err != nil {
 			return err
 		}
 	}
@@ -66,8 +70,17 @@ func Run(ctx context.Context, cluster *config.Cluster, self config.NodeID, logge
 		return err
 	}
 	n.metrics.registerCollector(n)
+	n.metrics.registry.MustRegister(collectors...)
 	n.setUpFeatures()
-	return n.serveListeners(ctx, listeners[0], listeners[1], n.access.wrapListener(listeners[2]))
+	return n.serveListeners(ctx, listeners[0], listeners[1], listeners[2])
+}
+
+// selectNetwork restricts an IPv4 address to IPv4. The network "tcp" would bind 0.0.0.0 on IPv6 too.
+func selectNetwork(address string) string {
+	if parsed, err := netip.ParseAddrPort(address); err == nil && parsed.Addr().Is4() {
+		return "tcp4"
+	}
+	return "tcp"
 }
 
 // assembleParts creates the node's parts for the stored membership, or else for the one that file describes.
@@ -115,7 +128,7 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 	})
 	n.server = server.New(server.Options{
 		Backend: n.router, Cluster: cluster, Placement: layout, Self: n.self, Logger: n.logger,
-		TLS: n.access.serverTLS, Users: n.access.users,
+		TLS: n.access.serverTLS, Users: n.access.users, MaxConnectionCount: limits.GetDescriptors().ClientConnections,
 	})
 	return n.removeUnusedData(v)
 }
@@ -136,7 +149,7 @@ func (n *node) serveListeners(stopRequest context.Context, peerListener, clientL
 	}
 	go func() { n.reportFailure(fmt.Errorf("peer listener: %w", n.transport.Serve(peerListener))) }()
 	go func() { n.reportFailure(fmt.Errorf("client listener: %w", n.server.Serve(clientListener))) }()
-	go func() { n.reportFailure(fmt.Errorf("admin listener: %w", adminServer.Serve(adminListener))) }()
+	go func() { n.reportFailure(fmt.Errorf("admin listener: %w", adminServer.Serve(adminListener, n.access.serverTLS))) }()
 	n.logger.Info("listening", "client_address", clientListener.Addr().String(), "admin_address", adminListener.Addr().String(), "partition_count", len(n.getPartitions()))
 
 	select {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"net"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -96,12 +95,4 @@ func (n *node) addReloadTask(subject string, reload func() error, paths ...strin
 			}
 		}
 	})
-}
-
-// wrapListener adds TLS to the admin listener, if it is on.
-func (a accessControl) wrapListener(listener net.Listener) net.Listener {
-	if a.serverTLS == nil {
-		return listener
-	}
-	return tls.NewListener(listener, a.serverTLS)
 }

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"log/slog"
+	"runtime/debug"
+	"syscall"
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/limits"
+	"github.com/vurelia/onetrip/internal/testutil"
+)
+
+func getPeakResidentBytes(t *testing.T) int64 {
+	var usage syscall.Rusage
+	testutil.RequireNoError(t, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return usage.Maxrss << 10
+}
+
+// The second allocation reuses pages of the first, so the runtime would have to clear it.
+func TestHugeHeapAdviceTouchesNoMemory(t *testing.T) {
+	initialBytes := getPeakResidentBytes(t)
+	adviseHugeHeap()
+	adviseHugeHeap()
+	if growth := getPeakResidentBytes(t) - initialBytes; growth > limits.FullLoadHeapBytes/4 {
+		t.Errorf("the peak resident memory grew by %d MiB", growth>>20)
+	}
+}
+
+func TestMemoryLimitSetsOnlyOmittedValues(t *testing.T) {
+	const memoryBytes, explicitBytes = 256 << 20, 1 << 30
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(explicitBytes))
+	logger, cluster := slog.New(slog.DiscardHandler), &config.Cluster{CacheBytes: explicitBytes}
+	t.Setenv("GOMEMLIMIT", "1GiB")
+	if applyMemoryLimit(cluster, memoryBytes, logger); cluster.CacheBytes != explicitBytes || limits.GetHeapLimit() != explicitBytes {
+		t.Errorf("explicit values became a cache of %d and a heap of %d", cluster.CacheBytes, limits.GetHeapLimit())
+	}
+	t.Setenv("GOMEMLIMIT", "")
+	cluster.CacheBytes = 0
+	if applyMemoryLimit(cluster, memoryBytes, logger); cluster.CacheBytes == 0 || int(cluster.CacheBytes)+limits.GetHeapLimit() > memoryBytes {
+		t.Errorf("a cache of %d and a heap of %d do not fit %d bytes", cluster.CacheBytes, limits.GetHeapLimit(), memoryBytes)
+	}
+}
