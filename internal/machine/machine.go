@@ -15,12 +15,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/limits"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/store"
 )
 
-// DefaultRowCacheBytes is the default of Options.RowCacheBytes.
+// DefaultRowCacheBytes is the default of Options.RowCacheBytes, up to a sixteenth of the heap limit.
 const DefaultRowCacheBytes = 32 << 20
 
 // Checkpoint is a position through which the store is complete, with the caller's state at it.
@@ -72,7 +73,7 @@ type Machine struct {
 // be later than the last one that Flush reported. The error wraps store.ErrDamaged if data is corrupted.
 func Open(directory string, options Options) (*Machine, Checkpoint, error) {
 	if options.RowCacheBytes == 0 {
-		options.RowCacheBytes = DefaultRowCacheBytes
+		options.RowCacheBytes = min(DefaultRowCacheBytes, limits.GetHeapLimit()/16)
 	}
 	rows, encodedHeader, err := store.Open(directory, store.Options{Cache: options.Cache, OnFailure: options.OnFailure, FileSystem: options.FileSystem})
 	if err != nil {

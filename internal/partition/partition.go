@@ -31,10 +31,6 @@ const maintenanceInterval = 100 * time.Millisecond
 // of work. The node's clients, which it forwards to another site, then do not wait for the replica's backlog.
 const maxCatchUpStepBytes = 256 << 10
 
-// cacheBytesPerRetainedByte sizes the log that is kept for a disconnected site by the partition's share of
-// the cache. A larger store takes longer to restart, and to copy.
-const cacheBytesPerRetainedByte = 8
-
 // Options connect a partition to its node.
 type Options struct {
 	ID      placement.PartitionID
@@ -95,7 +91,7 @@ func New(options Options, checkpoint machine.Checkpoint, records []replica.Recor
 	p.loop = fiber.New()
 	p.inbox.wakeLoop = p.loop.Resume
 	limits := replica.NewLimits(options.Cluster.StatusInterval)
-	limits.RetainedBytes = max(limits.RetainedBytes, int(options.Machine.GetStoreStatistics().MemoryLimitBytes/cacheBytesPerRetainedByte))
+	fitRetention(&limits, int(options.Machine.GetStoreStatistics().MemoryLimitBytes), options.getHeapShare())
 	// A dormant partition must stay fresh enough for STALEGET.
 	limits.DormantInterval = max(limits.IdleInterval, min(limits.DormantInterval, options.Cluster.StaleReadLimit/4))
 	var err error

@@ -1,0 +1,28 @@
+package partition
+
+import (
+	"github.com/vurelia/onetrip/internal/limits"
+	"github.com/vurelia/onetrip/internal/replica"
+)
+
+const (
+	// cacheBytesPerRetainedByte sizes the log that is kept for a disconnected site by the partition's share of
+	// the cache. A larger store takes longer to restart, and to copy.
+	cacheBytesPerRetainedByte = 8
+	// heapBytesPerRetainedByte bounds the log that is kept for any site by the partition's share of the heap.
+	heapBytesPerRetainedByte = 3
+)
+
+// getHeapShare returns the partition's share of the node's heap limit.
+func (o *Options) getHeapShare() int {
+	nodeCount := max(len(o.Cluster.GetSiteNodes(o.Site)), 1)
+	return limits.GetHeapLimit() / max((o.Cluster.PartitionCount+nodeCount-1)/nodeCount, 1)
+}
+
+// fitRetention adapts bounds.RetainedBytes to the partition's shares of the cache and of the heap.
+func fitRetention(bounds *replica.Limits, cacheBytes, heapBytes int) {
+	bounds.RetainedBytes = max(bounds.RetainedBytes, cacheBytes/cacheBytesPerRetainedByte)
+	for bounds.GetConnectedRetentionBytes() > heapBytes/heapBytesPerRetainedByte {
+		bounds.RetainedBytes /= 2
+	}
+}

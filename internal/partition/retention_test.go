@@ -1,0 +1,19 @@
+package partition
+
+import (
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/limits"
+	"github.com/vurelia/onetrip/internal/replica"
+)
+
+func TestRetentionFitsSmallHeapAndIsWholeOnLargeOne(t *testing.T) {
+	for memoryBytes, expected := range map[int64]int{256 << 20: 6 << 20, 8 << 30: 384 << 20} {
+		bounds, cacheBytes := replica.NewLimits(config.DefaultStatusInterval), limits.ComputeDefaultCacheBytes(memoryBytes)
+		fitRetention(&bounds, int(cacheBytes), int(limits.ComputeHeapLimit(memoryBytes, cacheBytes)))
+		if bounds.RetainedBytes != expected {
+			t.Errorf("a node with %d bytes retains %d, expected %d", memoryBytes, bounds.RetainedBytes, expected)
+		}
+	}
+}
