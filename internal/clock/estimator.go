@@ -136,7 +136,29 @@ func (e *estimator) updateInterval(now reading) {
 func (e *estimator) readInterval(now reading) order.Interval {
 	interval := e.interval.readInterval(now)
 	interval.LegacyDelay = e.legacyDelay
+	if interval.Latest.Sub(interval.Earliest) > agreementWidth {
+		interval.Uptime = order.Uptime{Process: uint64(e.boot), Elapsed: now.monotonic}
+	}
 	return interval
+}
+
+// boundTime subtracts from the interval's upper end the time that has certainly passed since instant.
+func (e *estimator) boundTime(instant order.Uptime, now reading) order.Timestamp {
+	interval := e.readInterval(now)
+	if !interval.IsClosed() {
+		return 0
+	}
+	var uptime time.Duration
+	if instant.Process == uint64(e.boot) {
+		uptime = now.monotonic
+	}
+	for _, peer := range e.peers {
+		if instant.Process == uint64(peer.lastProbe.boot) {
+			uptime = peer.lastProbe.sendTime.monotonic + now.monotonic - peer.receiveTime
+		}
+	}
+	age := max(uptime-instant.Elapsed, 0)
+	return interval.Latest.Add(age/driftDivisor - age)
 }
 
 func (e *estimator) adjustClock(now reading) {

@@ -267,3 +267,28 @@ func TestIntervalContainsTheTrueTimeUnderRandomFaults(t *testing.T) {
 		})
 	}
 }
+
+func TestInstantOfAnOpenIntervalIsBoundedOnceItCloses(t *testing.T) {
+	s := newSimulation(t)
+	s.setWallSkews(largeSkew)
+	s.startNodes(0, 1, 2, 3)
+	s.runFor(startDuration)
+	uptime, trueTime := s.nodes[1].readInterval(s.readClocks(1)).Uptime, initialWall.Add(s.now)
+	s.runFor(10 * time.Second)
+	if bound := s.nodes[0].boundTime(uptime, s.readClocks(0)); bound != 0 {
+		t.Errorf("an open interval gave a bound %v after the true time; expected none", bound.Sub(trueTime))
+	}
+	s.startNodes(4, 5, 6)
+	s.runFor(closingTime)
+	expectBounds := func(maxExcess time.Duration) {
+		for id := range config.NodeID(siteCount) {
+			if excess := s.nodes[id].boundTime(uptime, s.readClocks(id)).Sub(trueTime); excess < 0 || excess > maxExcess {
+				t.Errorf("the bound of node %d is %v after the true time; expected 0 to %v", id, excess, maxExcess)
+			}
+		}
+	}
+	expectBounds(2 * closedMargin)
+	s.startAllNodes() // No node knows the process any more.
+	s.runFor(closingTime)
+	expectBounds(initialWall.Add(s.now).Sub(trueTime) + closedMargin)
+}

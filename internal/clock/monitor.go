@@ -43,7 +43,7 @@ func NewMonitor(peerTransport *transport.Transport, cluster *config.Cluster, sel
 		injector:          injector,
 		startTime:         time.Now(),
 		legacyDelayRaised: make(chan struct{}, 1),
-		estimator:         newEstimator(cluster, self, peers, bootID(rand.Uint64())),
+		estimator:         newEstimator(cluster, self, peers, bootID(rand.Uint64()|1)),
 	}
 	peerTransport.Handle(transport.ChannelProbe, m.handleProbe)
 	peerTransport.HandleConnectionChange(func(peer config.NodeID, isConnected bool) {
@@ -107,6 +107,14 @@ func (m *Monitor) ReadInterval() order.Interval {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.estimator.readInterval(m.readClocks())
+}
+
+// BoundTime returns a time that is not before a past instant, or zero unless the interval is closed. It is within
+// about a round trip of the instant if this node has probed its process, and otherwise the present.
+func (m *Monitor) BoundTime(instant order.Uptime) order.Timestamp {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.estimator.boundTime(instant, m.readClocks())
 }
 
 // GetWallClockError returns how far this node's wall clock is ahead of the interval, or behind it if negative.

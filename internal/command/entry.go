@@ -16,8 +16,9 @@ type entry struct {
 	// storageKey has the entry's own capacity, which survives clearEntries.
 	storageKey []byte
 
-	// hadValue and storedDeadline describe the record in the State.
+	// hadValue, wasProvisional and storedDeadline describe the record in the State.
 	hadValue       bool
+	wasProvisional bool
 	storedDeadline milliseconds
 	isDirty        bool
 	// next chains the entries of an entrySet's index that share a hash.
@@ -43,9 +44,9 @@ func (e *entry) updateValue(value []byte) {
 	e.markModified()
 }
 
-// setDeadline replaces the deadline, and invalidates no WATCH.
+// setDeadline replaces the deadline by a final one, and invalidates no WATCH.
 func (x *executor) setDeadline(e *entry, deadline milliseconds) {
-	e.deadline, e.hasLegacyDeadline, e.isDirty = deadline, !x.program.isStamped, true
+	e.deadline, e.provisional, e.hasLegacyDeadline, e.isDirty = deadline, provisionalDeadline{}, !x.program.isStamped, true
 }
 
 // removeValue deletes the key, if it exists, and drops its refunds.
@@ -135,7 +136,7 @@ func (x *executor) fetchEntry(key []byte) *entry {
 		if err := e.decodeRecord(encoded); err != nil {
 			x.failure, e.record = cmp.Or(x.failure, err), record{}
 		}
-		e.hadValue, e.storedDeadline = e.hasValue, e.deadline
+		e.hadValue, e.wasProvisional, e.storedDeadline = e.hasValue, e.isProvisional(), e.deadline
 		e.isDirty = e.delayLegacyDeadline(x.now.legacyDelay)
 	}
 	return e
@@ -172,6 +173,7 @@ func (x *executor) commitEntries() {
 			x.state.Set(e.storageKey, bytes.Clone(x.encoded))
 		}
 		x.moveExpiryRow(e.storageKey, e.storedDeadline, e.deadline)
+		x.updateProvisionalRow(e)
 		if e.hasValue != e.hadValue {
 			keyCountDelta += selectByPresence[int64](e, 1, -1)
 		}

@@ -253,6 +253,8 @@ func (x *executor) runKeyInstruction(i *instruction, e *entry) {
 		x.reply.writeBoolean(e.removeDeadline())
 	case opcodeOnExpire:
 		x.runOnExpire(i, e)
+	case opcodeSettle:
+		x.runSettle(i, e)
 	case opcodeWatch:
 		x.runWatch(e)
 	default:

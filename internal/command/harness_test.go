@@ -87,7 +87,11 @@ func newDatabase(t testing.TB) *database {
 }
 
 func (d *database) getInterval() order.Interval {
-	return order.Interval{Earliest: d.now.Add(-d.below), Latest: d.now.Add(d.above), LegacyDelay: d.legacyDelay}
+	now := order.Interval{Earliest: d.now.Add(-d.below), Latest: d.now.Add(d.above), LegacyDelay: d.legacyDelay}
+	if now.Earliest != now.Latest {
+		now.Uptime = order.Uptime{Process: 1, Elapsed: d.now.Sub(startTime)}
+	}
+	return now
 }
 
 func (d *database) proposeOperation(operation command.Operation) string {
@@ -152,7 +156,7 @@ func splitTransaction(text string) (commands [][][]byte) {
 }
 
 // runLine runs a command, "MULTI command; command", "WATCH key", or one of the directives
-// "advance DURATION", "retention DURATION", "below DURATION", "above DURATION" and "sweep". It returns the reply on one line, without
+// "advance DURATION", "retention DURATION", "below DURATION", "above DURATION", "settle" and "sweep". It returns the reply on one line, without
 // the lengths of bulk strings.
 func (d *database) runLine(line string) string {
 	d.t.Helper()
@@ -166,6 +170,10 @@ func (d *database) runLine(line string) string {
 		d.below = d.parseDuration(rest)
 	case "above":
 		d.above = d.parseDuration(rest)
+	case "settle":
+		for _, operation := range d.collectProvisional() {
+			d.proposeOperation(operation)
+		}
 	case "sweep":
 		d.sweepExpired()
 	case "WATCH":

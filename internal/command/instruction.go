@@ -38,6 +38,7 @@ const (
 	opcodeSweepKeys
 	opcodeSweepTokens // words: storage keys of tokens
 	opcodeWriteRows   // words: storage key, value, storage key, value...; amount: the RowMode
+	opcodeSettle      // amount, lowerBound: the start of a provisional deadline; upperBound: its latest time
 	opcodeCount
 )
 
@@ -77,6 +78,7 @@ var shapes = [opcodeCount]shape{
 	opcodeCheck:             {wordCount: 1, hasKeys: true},
 	opcodeWatch:             {wordCount: 1, hasKeys: true},
 	opcodeResolve:           {},
+	opcodeSettle:            {wordCount: 1, hasKeys: true},
 	opcodeSweepKeys:         {wordCount: 1, hasKeys: true, isVariadic: true},
 	opcodeSweepTokens:       {wordCount: 1, isVariadic: true},
 	opcodeWriteRows:         {wordCount: 2, isVariadic: true},

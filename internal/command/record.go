@@ -36,12 +36,13 @@ type record struct {
 	deadline milliseconds
 	// hasLegacyDeadline is explained in legacy_deadline.go.
 	hasLegacyDeadline bool
+	provisional       provisionalDeadline
 	refunds           []refund
 	// watchMarker encodes the position of the first WATCH since the last modification, if any.
 	watchMarker []byte
 }
 
-// deadlineRecordVersion replaces rowVersion in a record whose deadline is not a legacy one. The layout is the same.
+// deadlineRecordVersion replaces rowVersion in a record whose deadline is not a legacy one.
 const deadlineRecordVersion = 2
 
 // The flags in the first byte of a record.
@@ -76,7 +77,9 @@ func codeRecord(c *codec.Coder, r *record) {
 		selectFlag(r.watchMarker != nil, recordHasWatchMarker))
 	if flags&recordHasDeadline != 0 {
 		codec.Signed(c, &r.deadline, 0)
-		r.hasLegacyDeadline = version == rowVersion
+		if r.hasLegacyDeadline = version == rowVersion; !r.hasLegacyDeadline {
+			codeProvisional(c, &r.provisional)
+		}
 	}
 	if flags&recordHasRefunds != 0 {
 		refundCount := codec.Length(c, len(r.refunds))

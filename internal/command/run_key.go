@@ -38,9 +38,13 @@ func (x *executor) runGetDeadline(i *instruction, e *entry) {
 		x.reply.writeInteger(selectByPresence[int64](e, -1, -2))
 		return
 	}
-	result := uint64(e.deadline)
+	minimum := e.deadline
+	if e.isProvisional() {
+		minimum = e.provisional.minimum
+	}
+	result := uint64(minimum)
 	if !i.hasOption(optionAbsolute) {
-		result -= uint64(min(x.now.latest, e.deadline))
+		result = uint64(max(min(e.deadline-x.now.latest, minimum-x.now.earliest), 0))
 	}
 	if i.hasOption(optionSeconds) {
 		result = (result + 500) / 1000
@@ -65,6 +69,9 @@ func (x *executor) applyDeadlineOptions(i *instruction, e *entry) {
 		x.expireEntry(e)
 	case i.hasOption(optionExpiry):
 		x.setDeadline(e, i.getDeadline(x.now.latest))
+		if x.now.uptime.Process != 0 && !i.hasOption(optionAbsolute) {
+			e.provisional = provisionalDeadline{start: x.now.uptime, duration: i.expiry, minimum: i.getDeadline(x.now.earliest)}
+		}
 		e.markModified()
 	}
 }
@@ -78,6 +85,8 @@ func (x *executor) runExpire(i *instruction, e *entry) {
 		i.hasOption(optionIfEarlier) && hasDeadline && deadline >= e.deadline
 	if !isRefused {
 		x.applyDeadlineOptions(i, e)
+	} else if e.isProvisional() && i.hasOption(optionIfLater) { // The reply states that the key lasts until deadline.
+		e.provisional.minimum, e.isDirty = max(e.provisional.minimum, deadline), true
 	}
 	x.reply.writeBoolean(!isRefused)
 }

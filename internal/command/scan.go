@@ -142,6 +142,7 @@ func (x *executor) runScan(i *instruction) {
 		if x.failure = stored.decodeRecord(encoded); x.failure != nil {
 			return false
 		}
+		stored.delayLegacyDeadline(x.now.legacyDelay)
 		if stored.hasValue && !stored.isExpired(x.now.earliest) && !i.hasOption(optionOtherType) &&
 			(!i.hasOption(optionPattern) || matchPattern(i.operand, key)) {
 			page.writeBulk(key)

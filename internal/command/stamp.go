@@ -11,10 +11,13 @@ import (
 const stampedPayloadVersion = 3
 
 // interval is an order.Interval in milliseconds.
-type interval struct{ earliest, latest, legacyDelay milliseconds }
+type interval struct {
+	earliest, latest, legacyDelay milliseconds
+	uptime                        order.Uptime
+}
 
 func convertInterval(now order.Interval) interval {
-	return interval{convertTimestamp(now.Earliest), convertTimestamp(now.Latest), convertDuration(now.LegacyDelay)}
+	return interval{convertTimestamp(now.Earliest), convertTimestamp(now.Latest), convertDuration(now.LegacyDelay), now.Uptime}
 }
 
 func hasStamp(payload []byte) bool { return len(payload) > 0 && payload[0]>>4 == stampedPayloadVersion }
@@ -24,6 +27,7 @@ func codeStamp(c *codec.Coder, stamp *interval) {
 	codec.Signed(c, &stamp.earliest, 0)
 	codec.Signed(c, &stamp.latest, stamp.earliest)
 	codec.Signed(c, &stamp.legacyDelay, 0)
+	codeUptime(c, &stamp.uptime)
 }
 
 // StampPayload returns a copy of a compiled payload that every replica executes as of now, whatever its position.

@@ -38,6 +38,12 @@ func (m *Machine) CollectExpired(now order.Timestamp, slots slotmap.Table, limit
 	return command.CollectExpired(s, now, limit)
 }
 
+// CollectProvisional returns proposals that settle up to limit provisional deadlines. It must follow CollectExpired,
+// whose slots and restrictions apply.
+func (m *Machine) CollectProvisional(boundTime func(order.Uptime) order.Timestamp, limit int) []command.Operation {
+	return command.CollectProvisional(&m.sweep, boundTime, limit)
+}
+
 // sweepState is the command.RowReader of the sweep, which scans indexes from their start and deletes
 // what it finds. It remembers the range at each start that has no row, so each tombstone is skipped
 // once rather than in every sweep until a compaction drops it.

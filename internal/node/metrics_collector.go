@@ -128,8 +128,7 @@ func (n *node) collectNetwork(s scrape) {
 		}
 	}
 	if n.monitor.IsSynchronized() {
-		wall := order.Timestamp(time.Now().UnixNano()).Add(n.injector.GetClockSkew())
-		s.addGauge("onetrip_clock_offset_seconds", "This node's wall clock minus the protocol clock.", wall.Sub(n.monitor.Now()).Seconds())
+		s.addGauge("onetrip_clock_offset_seconds", "How far this node's wall clock is ahead of the cluster's interval, or behind it if negative.", n.monitor.GetWallClockError().Seconds())
 	}
 }
 

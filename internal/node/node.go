@@ -149,7 +149,9 @@ func (n *node) serveListeners(stopRequest context.Context, peerListener, clientL
 	}
 	go func() { n.reportFailure(fmt.Errorf("peer listener: %w", n.transport.Serve(peerListener))) }()
 	go func() { n.reportFailure(fmt.Errorf("client listener: %w", n.server.Serve(clientListener))) }()
-	go func() { n.reportFailure(fmt.Errorf("admin listener: %w", adminServer.Serve(adminListener, n.access.serverTLS))) }()
+	go func() {
+		n.reportFailure(fmt.Errorf("admin listener: %w", adminServer.Serve(adminListener, n.access.serverTLS)))
+	}()
 	n.logger.Info("listening", "client_address", clientListener.Addr().String(), "admin_address", adminListener.Addr().String(), "partition_count", len(n.getPartitions()))
 
 	select {

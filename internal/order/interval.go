@@ -6,9 +6,21 @@ import "time"
 type Interval struct {
 	// Each bound is zero while it is unknown.
 	Earliest, Latest Timestamp
+	// Uptime is when the interval was read, if it is open: much wider than a round trip. Otherwise it is zero.
+	Uptime Uptime
 	// LegacyDelay converts a deadline that release 358d835 set, on a clock that could be late, to the true time.
 	LegacyDelay time.Duration
 }
+
+// Uptime names an instant by the monotonic clock of a process.
+type Uptime struct {
+	// Process is a random identifier other than zero.
+	Process uint64
+	Elapsed time.Duration
+}
+
+// IsClosed reports whether both bounds are known, and about a round trip apart at most.
+func (i Interval) IsClosed() bool { return i.Latest != 0 && i.Uptime.Process == 0 }
 
 // NewInstant returns the Interval that contains only now.
 func NewInstant(now Timestamp) Interval { return Interval{Earliest: now, Latest: now} }

@@ -39,7 +39,11 @@ func (p *Partition) runSweeper(ctx context.Context) {
 			return
 		}
 		owned := status.Configuration.Ownership.GetOwnedSlots()
-		operations := p.options.Machine.CollectExpired(p.options.Monitor.ReadInterval().Earliest, owned, sweepRowLimit)
+		now := p.options.Monitor.ReadInterval()
+		operations := p.options.Machine.CollectExpired(now.Earliest, owned, sweepRowLimit)
+		if now.IsClosed() {
+			operations = append(operations, p.options.Machine.CollectProvisional(p.options.Monitor.BoundTime, sweepRowLimit)...)
+		}
 		start := time.Now()
 		for index, operation := range operations {
 			operation.Claims = owned

@@ -2,11 +2,38 @@ package faults
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/localcluster"
 )
+
+// runTransaction repeats a transaction at site until it executes, and reports whether its checks held.
+func (c *testCluster) runTransaction(site string, commands ...[]any) (isApplied bool) {
+	client := c.connectClient(site)
+	c.waitUntil(fmt.Sprint(commands, " at ", site), func(ctx context.Context) error {
+		transaction := client.TxPipeline()
+		for _, arguments := range commands {
+			transaction.Do(ctx, arguments...)
+		}
+		_, err := transaction.Exec(ctx)
+		if isApplied = err == nil; !isApplied && strings.HasPrefix(err.Error(), "CHECKFAILED") {
+			return nil
+		}
+		return err
+	})
+	return isApplied
+}
+
+func (c *testCluster) holdSeat(site, seat string, duration time.Duration) {
+	c.runTransaction(site, []any{"SET", seat, "held", "PX", duration.Milliseconds()})
+}
+
+func (c *testCluster) isSeatHeld(site, seat string) bool {
+	return c.runTransaction(site, []any{"CHECK", seat, "EQ", "held"}, []any{"SET", seat, "held", "KEEPTTL"})
+}
 
 func TestFault14RestartedMajorityIgnoresWrongWallClocks(t *testing.T) {
 	const (
@@ -15,29 +42,83 @@ func TestFault14RestartedMajorityIgnoresWrongWallClocks(t *testing.T) {
 		tolerance = 20 * time.Minute
 	)
 	c := startCluster(t, 7, localcluster.Options{})
-	c.waitUntil("the hold", func(ctx context.Context) error {
-		return c.connectClient(c.sites[0]).Set(ctx, "hold", "held", holdDuration).Err()
-	})
+	seats := []string{"before"}
+	c.holdSeat(c.sites[0], seats[0], holdDuration)
 	for _, test := range []struct {
 		skewMilliseconds string
 		skewedCount      int
 	}{{"-7200000", 2}, {"7200000", 3}} {
 		c.ApplyFault("kill", c.sites...)
 		c.ApplyFault("skew-clock", append([]string{test.skewMilliseconds}, c.sites[:test.skewedCount]...)...)
-		for _, started := range [][]string{c.sites[:4], c.sites[4:]} {
-			c.ApplyFault("start", started...)
-			client := c.connectClient(started[0])
-			var remaining time.Duration
-			c.waitUntil("a write and a read at "+started[0], func(ctx context.Context) (err error) {
-				if err = client.Set(ctx, "probe", "written", 0).Err(); err == nil {
-					remaining, err = client.PTTL(ctx, "hold").Result()
+		c.ApplyFault("start", c.sites[:4]...)
+		seats = append(seats, "during"+test.skewMilliseconds)
+		c.holdSeat(c.sites[0], seats[len(seats)-1], holdDuration)
+		// Four sites cannot tell the true time, so PTTL may be too low until the others have started.
+		for _, minRemaining := range []time.Duration{0, holdDuration - tolerance} {
+			for _, seat := range seats {
+				if !c.isSeatHeld(c.sites[0], seat) {
+					t.Fatalf("with %d wall clocks off by %s ms, the hold %q has expired", test.skewedCount, test.skewMilliseconds, seat)
 				}
-				return err
-			})
-			if (remaining - holdDuration).Abs() > tolerance {
-				t.Fatalf("with %d wall clocks off by %s ms, PTTL at %s is %v, expected about %v",
-					test.skewedCount, test.skewMilliseconds, started[0], remaining, holdDuration)
+				client := c.connectClient(c.sites[0])
+				c.waitUntil("the PTTL of "+seat, func(ctx context.Context) error {
+					remaining, err := client.PTTL(ctx, seat).Result()
+					if remaining > holdDuration+tolerance {
+						t.Fatalf("the PTTL of %s is %v; expected at most %v", seat, remaining, holdDuration)
+					}
+					if err == nil && remaining < minRemaining {
+						return fmt.Errorf("it is %v; expected at least %v", remaining, minRemaining)
+					}
+					return err
+				})
+			}
+			if minRemaining == 0 {
+				c.ApplyFault("start", c.sites[4:]...)
 			}
 		}
 	}
+}
+
+func TestFault14HoldOfARestartedMajorityOutlastsTheReturnOfARunningSite(t *testing.T) {
+	const holdDuration, outage = 8 * time.Second, 9 * time.Second
+	c := startCluster(t, 7, localcluster.Options{})
+	c.waitForCommits("tokyo")
+	c.ApplyFault("partition", "tokyo")
+	c.ApplyFault("kill", c.getOtherSites("tokyo")...)
+	time.Sleep(outage)
+	c.ApplyFault("skew-clock", fmt.Sprint(-outage.Milliseconds()), "milan")
+	c.ApplyFault("start", "canada", "milan", "ireland", "oregon")
+	c.waitForCommits("ireland")
+	c.ApplyFault("start", "mumbai", "singapore")
+	c.ApplyFault("skew-clock", "0", "milan")
+	deadline := time.Now().Add(holdDuration)
+	c.holdSeat("ireland", "seat", holdDuration)
+	c.ApplyFault("heal")
+	for index := 0; time.Now().Before(deadline); index++ {
+		if site := c.sites[index%len(c.sites)]; !c.isSeatHeld(site, "seat") && time.Now().Before(deadline) {
+			t.Fatalf("at %s the hold has expired %v before its deadline", site, time.Until(deadline))
+		}
+	}
+}
+
+func TestFault14ExpiryIsOnTimeOnceAMajorityOfClocksIsRight(t *testing.T) {
+	const holdDuration, outage, closingTime = 8 * time.Second, 9 * time.Second, 2 * time.Second
+	c := startCluster(t, 7, localcluster.Options{})
+	c.holdSeat("ireland", "before", holdDuration)
+	c.ApplyFault("kill", c.sites...)
+	time.Sleep(outage)
+	c.ApplyFault("skew-clock", fmt.Sprint(-outage.Milliseconds()), "milan")
+	c.ApplyFault("start", "canada", "milan", "ireland", "oregon")
+	c.waitForCommits("ireland")
+	c.ApplyFault("skew-clock", "0", "milan")
+	time.Sleep(closingTime)
+	if c.isSeatHeld("ireland", "before") {
+		t.Errorf("a hold of %v has outlasted an outage of %v", holdDuration, outage)
+	}
+
+	// This hold gets a deadline that is two hours late, until the other sites start.
+	c.ApplyFault("skew-clock", "7200000", "ireland")
+	c.runTransaction("ireland", []any{"SET", "{s}seat", "held", "EX", 1}, []any{"ONEXPIRE", "{s}seat", "{s}stock", 1})
+	c.ApplyFault("start", "tokyo", "mumbai", "singapore")
+	client := c.connectClient("tokyo")
+	c.waitUntil("the refund", func(ctx context.Context) error { return client.Get(ctx, "{s}stock").Err() })
 }

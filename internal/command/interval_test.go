@@ -1,0 +1,174 @@
+package command_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// collectProvisional returns the sweep's proposals for a closed interval.
+func (d *database) collectProvisional() []command.Operation {
+	return command.CollectProvisional(d.state, func(start order.Uptime) order.Timestamp { return startTime.Add(start.Elapsed) }, 1000)
+}
+
+func formatTime(sinceStart time.Duration) string {
+	return fmt.Sprint(time.Duration(startTime.Add(sinceStart)).Milliseconds())
+}
+
+func TestOpenIntervalExpiresNothingEarly(t *testing.T) {
+	runScripts(t, map[string]string{
+		"a deadline is set from the upper end": `
+			below 2h
+			SET hold ann EX 30
+			SET extended ann EX 1
+			EXPIRE extended 30 GT => :1
+			PTTL hold => :30000
+			below 0s
+			advance 30s
+			sweep
+			MGET hold extended => *2 ann ann
+			advance 1ms
+			MGET hold extended => *2 nil nil`,
+		"a deadline is judged by the lower end": `
+			SET {s}hold ann EX 30
+			ONEXPIRE {s}hold {s}stock 1
+			above 2h
+			sweep
+			GET {s}hold => ann
+			STALEGET {s}hold => *1 ann
+			SCAN 0 => *2 0 *1 {s}hold
+			SET {s}hold bob NX => nil
+			PTTL {s}hold => :0
+			GET {s}stock => nil`,
+		"an absolute deadline inside the interval has not passed": `
+			above 2h
+			SET hold ann PXAT ` + formatTime(time.Minute) + `
+			above 0s
+			PTTL hold => :60000`,
+		"a duration of zero has passed": `
+			SET hold ann
+			above 2h
+			EXPIRE hold 0 => :1
+			GET hold => nil`,
+		"an expired key stays expired when the lower end moves back": `
+			SET hold ann EX 30
+			advance 31s
+			GET hold => nil
+			below 2h
+			GET hold => nil`,
+		"a token is dated by the upper end": `
+			below 2h
+			ONCE t INCR a => :1
+			below 0s
+			advance 59m
+			sweep
+			ONCE t INCR a => :1`,
+		"a token is removed by the lower end of its proposal": `
+			ONCE t INCR a => :1
+			advance 2h
+			below 2h
+			sweep
+			ONCE t INCR a => :1`,
+		"an age counts back from the lower end": `
+			retention 1m
+			ONCE t INCR a => :1
+			advance 2m
+			sweep
+			retention 1h
+			above 2h
+			RESOLVE a t 120 => *1 forgotten`,
+	})
+}
+
+func TestProvisionalDeadlineIsSettled(t *testing.T) {
+	runScripts(t, map[string]string{
+		"the key expires on time": `
+			above 2h
+			MULTI SET {s}hold ann EX 30; ONEXPIRE {s}hold {s}stock 1
+			advance 10s
+			above 0s
+			settle
+			advance 20s
+			GET {s}hold => ann
+			advance 1ms
+			sweep
+			GET {s}stock => 1`,
+		"no reply overstates the settled deadline": `
+			above 2h
+			SET hold ann EX 30
+			advance 10s
+			PTTL hold => :20000
+			above 0s
+			PTTL hold => :20000
+			PEXPIRETIME hold => :` + formatTime(30*time.Second),
+		"a refused extension is a minimum": `
+			above 2h
+			SET hold ann EX 30
+			above 0s
+			EXPIRE hold 600 GT => :0
+			settle
+			TTL hold => :600`,
+		"a watch stays valid": `
+			above 2h
+			SET hold ann EX 30
+			above 0s
+			WATCH hold
+			settle
+			MULTI GET hold => *1 ann`,
+	})
+}
+
+func TestSettlementIgnoresAReplacedDeadline(t *testing.T) {
+	database := newDatabase(t)
+	database.runScript("above 2h \n below 2h \n SET hold ann EX 30")
+	outdated := database.collectProvisional()
+	database.runScript("advance 20s \n EXPIRE hold 30 \n above 0s \n below 0s")
+	database.proposeOperation(outdated[0])
+	database.runScript("settle \n PTTL hold => :30000 \n DEL hold")
+	if rowCount := len(database.state.Rows); rowCount != 0 {
+		t.Errorf("%d rows remain; expected none", rowCount)
+	}
+}
+
+func TestOnlyCommandsThatNeedTheUpperEndWaitForIt(t *testing.T) {
+	now := order.Interval{Earliest: startTime}
+	for line, expected := range map[string]bool{
+		"SET a 1": true, "SET a 1 PXAT 5": true, "PEXPIRETIME a": true, "GET a": true,
+		"SET a 1 EX 5": false, "MULTI INCR a; EXPIRE a 5": false, "ONCE t INCR a": false, "RESOLVE a t 1": false, "PTTL a": false,
+	} {
+		operation := compileLine(t, line)
+		if _, ok := command.StampPayload(now, operation.Payload); ok != expected {
+			t.Errorf("%s: StampPayload returned %t; expected %t", line, ok, expected)
+		}
+		if _, ok := command.Read(newDatabase(t).state, now, operation.Payload); operation.Kind == command.KindRead && ok != expected {
+			t.Errorf("%s: Read returned %t; expected %t", line, ok, expected)
+		}
+	}
+}
+
+func TestLegacyDeadlineIsDelayedOnce(t *testing.T) {
+	database := newDatabase(t)
+	database.isLegacy = true
+	database.runScript("SET {s}hold ann EX 30 \n ONEXPIRE {s}hold {s}stock 1 \n PTTL {s}hold => :30000")
+	for storageKey, value := range database.state.Rows {
+		if version := value[0] >> 4; version != 1 {
+			t.Errorf("row %q has version %d; expected 1, as at a replica that executed it before the upgrade", storageKey, version)
+		}
+	}
+	database.isLegacy, database.legacyDelay = false, 2*time.Hour
+	database.runScript(`
+		advance 2h
+		PTTL {s}hold => :30000
+		SCAN 0 => *2 0 *1 {s}hold
+		SET new bob EX 10
+		sweep
+		sweep
+		PTTL {s}hold => :30000
+		PTTL new => :10000
+		advance 30001ms
+		sweep
+		GET {s}stock => 1`)
+}
