@@ -124,15 +124,21 @@ func newImportCommand() *cobra.Command {
 		Short: "Store the keys of a JSON Lines file or of a Redis server or cluster",
 		Long: "Store keys with their expiry times, replacing existing ones. Entries that cannot be stored are listed\n" +
 			"on standard output, the others are imported, and the exit status is then 1.\n" +
+			"The import fails if the source changes meanwhile, or if it could apply a refund twice.\n" +
 			"The same command resumes an interrupted import within 24 hours of its start.",
 		Args: cobra.NoArgs,
 	}
 	getOptions := addTransferFlags(command)
 	path := command.Flags().String("input", "", "JSON Lines `file`, or - for standard input")
+	staleKeys := command.Flags().String("stale-keys", "refuse", "`policy` for the keys that the source has lost since an unfinished import: refuse, delete or keep")
 	redisSource := addRedisFlags(command)
 	command.MarkFlagsOneRequired("input", "from-redis")
 	command.MarkFlagsMutuallyExclusive("input", "from-redis")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		options := transfer.ImportOptions{Options: getOptions(), Rejections: command.OutOrStdout()}
+		if options.StaleKeys, err = transfer.ParseStaleKeyPolicy(*staleKeys); err != nil {
+			return fmt.Errorf("--stale-keys: %w", err)
+		}
 		var source transfer.Source
 		if command.Flags().Changed("input") {
 			source, err = transfer.OpenFileSource(*path)
@@ -143,7 +149,7 @@ func newImportCommand() *cobra.Command {
 			return err
 		}
 		defer func() { _ = source.Close() }()
-		counts, err := transfer.Import(command.Context(), getOptions(), source, command.OutOrStdout())
+		counts, err := transfer.Import(command.Context(), options, source)
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "imported %d keys; %d had expired; %d entries were rejected\n", counts.ImportedCount, counts.ExpiredCount, counts.RejectedCount)
 		}

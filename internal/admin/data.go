@@ -67,6 +67,8 @@ type RowRead struct {
 	// IsKeysOnly omits tokens, horizons, and keys that do not start with Prefix.
 	IsKeysOnly bool   `json:"is_keys_only,omitempty"`
 	Prefix     []byte `json:"prefix,omitempty"`
+	// IsRefundsOnly omits all rows but the keys with refunds.
+	IsRefundsOnly bool `json:"is_refunds_only,omitempty"`
 	// Speed multiplies the node's rate limit.
 	Speed float64 `json:"speed"`
 }

@@ -78,6 +78,9 @@ func (s *dataServer) runOperations(ctx context.Context, operations []command.Ope
 		var failed []command.Operation
 		for index, reply := range replies {
 			keptCount, replyErr := parseIntegerReply(reply)
+			if bytes.HasPrefix(reply, []byte("-ERR")) { // such as for a chunk ID that was used for other rows
+				return admin.RowWriteResult{Error: replyErr.Error(), IsInvalid: true}
+			}
 			if result.KeptCount += keptCount; replyErr != nil {
 				failed, err = append(failed, operations[index]), replyErr
 			}

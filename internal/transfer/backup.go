@@ -62,7 +62,7 @@ func prepareDownload(ctx context.Context, options Options) (*cluster, int64, err
 	if err != nil {
 		return nil, 0, err
 	}
-	if _, isRestoring, err := loadJob[restoreProgress](ctx, c, restoreJobName); err != nil || isRestoring {
+	if j, err := c.loadJob(ctx, restoreJobName); err != nil || !j.IsFinished && !j.isExpired() {
 		return nil, 0, cmp.Or(err, errors.New("a restore into this cluster has not finished; run it again to complete it"))
 	}
 	keyCount, err := c.countKeys(ctx)

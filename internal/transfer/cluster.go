@@ -1,5 +1,5 @@
 // Package transfer moves data into and out of a running cluster through its admin API: backup, restore,
-// export and import. Its memory does not grow with the data, and it continues at another node when one fails.
+// export and import. It keeps the data on disk, and continues at another node when one fails.
 package transfer
 
 import (
@@ -30,14 +30,16 @@ type Options struct {
 	Speed float64
 	// Progress receives progress bars and notices. It must be safe for concurrent use.
 	Progress io.Writer
-	// windowCost defaults to defaultWindowCost.
-	windowCost int
+	// runCost defaults to defaultRunCost.
+	runCost int
 }
 
 // cluster sends requests to one node at a time.
 type cluster struct {
 	Options
 	target admin.DataTarget
+	// The node read target.Time between clockRequestTime and clockResponseTime, which readClock sets.
+	clockRequestTime, clockResponseTime time.Time
 	// failoverCount selects the current node among target.AdminAddresses.
 	failoverCount atomic.Int64
 }
@@ -57,19 +59,28 @@ func connectCluster(ctx context.Context, options Options) (*cluster, error) {
 	return &cluster{Options: options, target: target}, nil
 }
 
-// waitForClock replaces target.Time if it is the wall clock of a starting node, which may be wrong by any amount.
-func (c *cluster) waitForClock(ctx context.Context) error {
-	if c.target.IsClockRunning {
-		return nil
-	}
+// readClock replaces target.Time. It waits for a node whose clock runs, because the wall clock of a
+// starting node may be wrong by any amount.
+func (c *cluster) readClock(ctx context.Context) error {
 	return c.retryRequest(ctx, func(ctx context.Context, client admin.Client, _ io.Writer) error {
+		requestTime := time.Now()
 		target, err := client.GetDataTarget(ctx)
 		if err != nil || !target.IsClockRunning {
 			return cmp.Or(err, errors.New("the node has not read the clocks of a majority of the sites"))
 		}
-		c.target.Time, c.target.Uncertainty, c.target.IsClockRunning = target.Time, target.Uncertainty, true
+		c.target.Time, c.target.Uncertainty, c.clockRequestTime, c.clockResponseTime = target.Time, target.Uncertainty, requestTime, time.Now()
 		return nil
 	})
+}
+
+// getEarliestTime returns a lower bound of the true time, from the last readClock.
+func (c *cluster) getEarliestTime() time.Time {
+	return c.target.Time.Add(time.Since(c.clockResponseTime))
+}
+
+// getLatestTime returns an upper bound of the true time, from the last readClock.
+func (c *cluster) getLatestTime() time.Time {
+	return c.target.Time.Add(c.target.Uncertainty + time.Since(c.clockRequestTime))
 }
 
 // attemptFunc makes a request. Each write to activity restarts its idle timeout.

@@ -31,6 +31,8 @@ type download struct {
 	read       admin.RowRead
 	bar        *progress.Bar
 	openStream func(context.Context, admin.Client, admin.RowRead) (io.ReadCloser, error)
+	// isSegmentSkipped, unless nil, selects segments that are not read.
+	isSegmentSkipped func(segment int) bool
 	// createFile returns an empty file for the part that starts at firstSlot.
 	createFile func(firstSlot uint16) (*os.File, error)
 	// usePart is called concurrently, with the file of a complete and checked part. The file is closed afterwards.
@@ -45,6 +47,9 @@ func (d *download) readSegments(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentSegments)
 	for _, index := range getInterleavedOrder(segmentCount) {
+		if d.isSegmentSkipped != nil && d.isSegmentSkipped(index) {
+			continue
+		}
 		group.Go(func() error {
 			read := d.read
 			read.Speed = d.cluster.Speed

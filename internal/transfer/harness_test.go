@@ -172,3 +172,8 @@ func requireContains(t *testing.T, text string, expected ...string) {
 		}
 	}
 }
+
+// runSubtest passes to run a view of the cluster whose failures belong to the subtest.
+func (c *testCluster) runSubtest(name string, run func(*testing.T, *testCluster)) {
+	c.t.Run(name, func(t *testing.T) { run(t, &testCluster{c.Cluster, t}) })
+}

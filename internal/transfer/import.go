@@ -3,101 +3,135 @@ package transfer
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
-	"crypto/sha256"
 	"fmt"
 	"io"
-	"time"
 
+	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/progress"
 )
 
-// defaultWindowCost bounds the rows that an import sorts by slot and writes together, as chunkCost does for a
-// chunk. It is about 250,000 small keys, and so 16 for each proposal.
-const defaultWindowCost = 96 << 20
-
-// ImportCounts is the result of an import, earlier runs of it included.
+// ImportCounts counts the entries of a source.
 type ImportCounts struct {
-	ImportedCount int64 `json:"imported_count"`
-	// ExpiredCount is the number of keys that were past their deadline, and were written as deletions.
-	ExpiredCount int64 `json:"expired_count"`
+	ImportedCount int64
+	// ExpiredCount is the number of keys without refunds that were past their deadline.
+	ExpiredCount int64
 	// RejectedCount is the number of entries that the import listed.
-	RejectedCount int64 `json:"rejected_count"`
+	RejectedCount int64
 }
 
-// sourcePosition is the point from which a Source continues. The zero value is its start.
-type sourcePosition struct {
-	Shard  int    `json:"shard"`
-	Offset uint64 `json:"offset"`
-}
-
-type importProgress struct {
-	ImportCounts
-	Position    sourcePosition `json:"position"`
-	WindowCount int            `json:"window_count"`
-	// DoneAmount is the work before Position, in the unit of the source's sourceDescription.
-	DoneAmount int64 `json:"done_amount"`
+// ImportOptions configure Import.
+type ImportOptions struct {
+	Options
+	StaleKeys StaleKeyPolicy
+	// Rejections receives a line for each entry that cannot be imported, and for each key that prevents the import.
+	Rejections io.Writer
 }
 
 type sourceDescription struct {
-	// identity changes whenever earlier positions lose their meaning.
-	identity string
-	// isRepeatable is set if the entries after a position are the same in every run.
-	isRepeatable bool
-	totalAmount  int64
-	unit         string
+	// location is the path or the address. It is empty for a pipe, which only its content identifies.
+	location string
+	// isDatabase is set if two sources at the location are the same one even if they share no key.
+	isDatabase  bool
+	totalAmount int64
+	unit        string
 }
 
 // Source is the input of an import.
 type Source interface {
 	io.Closer
 	describeSource() sourceDescription
-	// readEntries passes each entry after start to sink, and calls sink.markPosition between entries.
-	readEntries(ctx context.Context, start sourcePosition, sink *importSink) error
+	// readEntries passes each entry to sink. It is called once.
+	readEntries(ctx context.Context, c *cluster, sink *importSink) error
+	// checkUnchanged returns an error unless the source still has exactly the keys that readEntries stored in rows.
+	checkUnchanged(ctx context.Context, c *cluster, rows *spool) error
 }
 
-// Import stores the keys of source as SET would, and lists on rejections the entries that it cannot
-// take. If an import of the same source was interrupted, it continues that one.
-func Import(ctx context.Context, options Options, source Source, rejections io.Writer) (ImportCounts, error) {
-	c, err := connectCluster(ctx, options)
+// importSink counts the entries of a source, and stores its keys in a spool.
+type importSink struct {
+	ImportCounts
+	rows            *spool
+	nowMilliseconds int64
+	rejections      io.Writer
+	// bar counts in the unit of the sourceDescription.
+	bar *progress.Bar
+}
+
+// addKey stores row, which is the encoding of key.
+func (s *importSink) addKey(key command.Key, row command.Row) error {
+	if isObsolete(key, s.nowMilliseconds) {
+		s.ExpiredCount++
+	} else {
+		s.ImportedCount++
+	}
+	return s.rows.addRow(row)
+}
+
+// rejectEntry lists and counts an entry that cannot be imported.
+func (s *importSink) rejectEntry(location string, reason error) error {
+	s.RejectedCount++
+	return listEntry(s.rejections, location, reason)
+}
+
+func listEntry(output io.Writer, location string, reason error) error {
+	_, err := fmt.Fprintf(output, "%s: %v\n", location, reason)
+	return err
+}
+
+func formatKeyLocation[Name string | []byte](name Name) string {
+	return fmt.Sprintf("key %.256q", name)
+}
+
+// Import reads all of source, stores its keys as SET would, and then checks that source has not changed. It
+// resumes an interrupted import of the same keys.
+func Import(ctx context.Context, options ImportOptions, source Source) (ImportCounts, error) {
+	c, err := connectCluster(ctx, options.Options)
 	if err != nil {
 		return ImportCounts{}, err
+	}
+	file, err := createTemporaryFile(0)
+	if err != nil {
+		return ImportCounts{}, err
+	}
+	defer func() { _ = file.Close() }()
+	rows := &spool{file: file, maxRunCost: cmp.Or(options.runCost, defaultRunCost)}
+	counts, err := readSource(ctx, c, source, &importSink{rows: rows, rejections: options.Rejections})
+	if err != nil {
+		return ImportCounts{}, fmt.Errorf("no key was imported: %w", err)
+	}
+	plan, err := planImport(rows)
+	if err != nil {
+		return ImportCounts{}, err
+	}
+	j, err := startImportJob(ctx, c, options, source.describeSource(), plan)
+	if err != nil {
+		return ImportCounts{}, fmt.Errorf("no key was imported: %w", err)
+	}
+	if err := plan.newLoad(c, j).writeAllRows(ctx); err != nil {
+		return ImportCounts{}, fmt.Errorf("the import is unfinished; run the same command again to resume it: %w", err)
+	}
+	if err := source.checkUnchanged(ctx, c, rows); err != nil {
+		return ImportCounts{}, fmt.Errorf("the imported keys may differ from the source's; stop its writers, and run the same command again: %w", err)
+	}
+	return counts, finishImportJob(ctx, c, j)
+}
+
+// readSource does not wait for source after ctx ends, because a read of a pipe cannot be canceled.
+func readSource(ctx context.Context, c *cluster, source Source, sink *importSink) (counts ImportCounts, err error) {
+	if err := c.readClock(ctx); err != nil {
+		return counts, err
 	}
 	description := source.describeSource()
-	j, isResumed, err := loadJob[importProgress](ctx, c, fmt.Sprintf("import:%.16x", sha256.Sum256([]byte(description.identity))))
-	if err == nil && !isResumed {
-		err = j.saveState(ctx, c)
+	sink.nowMilliseconds, sink.bar = c.target.Time.UnixMilli(), progress.StartBar(c.Progress, "read", description.totalAmount, description.unit)
+	defer func() { sink.bar.Finish(err) }()
+	result := make(chan error, 1)
+	go func() { result <- source.readEntries(ctx, c, sink) }()
+	select {
+	case <-ctx.Done():
+		return counts, context.Cause(ctx)
+	case err = <-result:
 	}
 	if err != nil {
-		return ImportCounts{}, err
+		return counts, err
 	}
-	if isResumed {
-		fmt.Fprintf(c.Progress, "resuming the import that began at %s, after %d keys\n", j.StartTime.Format(time.RFC3339), j.Progress.ImportedCount)
-	}
-	w := &windowWriter{cluster: c, job: j, id: j.getID(), bar: progress.StartBar(c.Progress, "import", description.totalAmount, description.unit)}
-	if !description.isRepeatable {
-		w.id = rand.Text()[:16]
-	}
-	w.bar.AddSkipped(j.Progress.DoneAmount)
-	windows := make(chan window)
-	sink := &importSink{window: window{progress: j.Progress}, now: j.StartTime.UnixMilli(), rejections: rejections, windows: windows}
-	sink.maxCost = cmp.Or(options.windowCost, defaultWindowCost)
-	// The source is not waited for after a failure, because a read of a pipe cannot be canceled.
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	go func() {
-		err := source.readEntries(ctx, sink.progress.Position, sink)
-		if err == nil {
-			sink.isLast = true
-			err = sink.endWindow(ctx)
-		}
-		if err != nil {
-			cancel(err)
-		}
-	}()
-	err = w.writeWindows(ctx, windows)
-	if w.bar.Finish(err); err != nil {
-		err = fmt.Errorf("the import is unfinished; run the same command again to resume it: %w", err)
-	}
-	return j.Progress.ImportCounts, err
+	return sink.ImportCounts, sink.rows.flushRun()
 }

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -12,20 +11,27 @@ import (
 	"path/filepath"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/progress"
 )
 
-// maxLineBytes exceeds the line of the largest key, with every byte escaped.
-const maxLineBytes = 8 << 20
+const (
+	// maxLineBytes exceeds the line of the largest key, with every byte escaped.
+	maxLineBytes = 8 << 20
+	// maxLeadingRejections is the number of lines that are listed of a file without any valid line.
+	maxLeadingRejections = 10
+)
 
-// fileSource reads JSON Lines. Its offsets are line numbers.
+// fileSource reads JSON Lines.
 type fileSource struct {
 	*os.File
 	description sourceDescription
-	readBytes   int64
+	// openedInfo is the file's state before the first read.
+	openedInfo os.FileInfo
+	readBytes  int64
+	bar        *progress.Bar
 }
 
-// OpenFileSource returns the JSON Lines at path, or on standard input if path is "-". An import of a
-// regular file can be resumed while the file keeps its name, size and modification time.
+// OpenFileSource returns the JSON Lines at path, or on standard input if path is "-".
 func OpenFileSource(path string) (Source, error) {
 	file := os.Stdin
 	if path != "-" {
@@ -41,11 +47,9 @@ func OpenFileSource(path string) (Source, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	source := &fileSource{File: file, description: sourceDescription{identity: rand.Text(), isRepeatable: true, unit: "KiB"}}
-	if info.Mode().IsRegular() {
-		absolutePath, _ := filepath.Abs(path) // It fails only without a working directory.
-		source.description.identity = fmt.Sprintf("file %q %d %d", absolutePath, info.Size(), info.ModTime().UnixNano())
-		source.description.totalAmount = info.Size() >> 10
+	source := &fileSource{File: file, openedInfo: info, description: sourceDescription{totalAmount: info.Size() >> 10, unit: "KiB"}}
+	if info.Mode().IsRegular() && path != "-" {
+		source.description.location, _ = filepath.Abs(path) // It fails only without a working directory.
 	}
 	return source, nil
 }
@@ -54,35 +58,47 @@ func (s *fileSource) describeSource() sourceDescription { return s.description }
 
 func (s *fileSource) Read(buffer []byte) (int, error) {
 	size, err := s.File.Read(buffer)
+	s.bar.AddDone((s.readBytes+int64(size))>>10 - s.readBytes>>10)
 	s.readBytes += int64(size)
 	return size, err
 }
 
-// readEntries also reads the lines before start, to list their errors again.
-func (s *fileSource) readEntries(ctx context.Context, start sourcePosition, sink *importSink) error {
+func (s *fileSource) checkUnchanged(context.Context, *cluster, *spool) error {
+	info, err := s.Stat()
+	if err == nil && info.Mode().IsRegular() && (info.Size() != s.openedInfo.Size() || !info.ModTime().Equal(s.openedInfo.ModTime())) {
+		return fmt.Errorf("%s was modified during the import", s.Name())
+	}
+	return err
+}
+
+// readEntries lists the invalid lines at the end, when it is known whether the file is JSON Lines at all.
+func (s *fileSource) readEntries(ctx context.Context, c *cluster, sink *importSink) error {
+	deferred, err := createTemporaryFile(0)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = deferred.Close() }()
+	output, deferredOutput := sink.rejections, bufio.NewWriter(deferred)
+	s.bar = sink.bar
 	reader := bufio.NewReaderSize(decodeText(s), maxLineBytes)
-	for lineNumber := uint64(1); ctx.Err() == nil; lineNumber++ {
-		text, isTooLong, err := readLine(reader)
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("line %d: %w", lineNumber, err)
+	for lineNumber := 1; err == nil; lineNumber++ {
+		if sink.RejectedCount == maxLeadingRejections {
+			sink.rejections = deferredOutput
 		}
-		storeKey, reportLine := sink.addKey, sink.rejectEntry
-		if lineNumber <= start.Offset {
-			storeKey, reportLine = func(key command.Key) error { _, err := command.EncodeKey(key); return err }, sink.listEntry
-		}
-		if reason := importLine(text, isTooLong, storeKey); reason != nil {
-			err = reportLine(fmt.Sprintf("line %d", lineNumber), reason)
-		}
-		if err == nil && lineNumber > start.Offset {
-			err = sink.markPosition(ctx, sourcePosition{Offset: lineNumber}, s.readBytes>>10)
-		}
-		if err != nil {
-			return err
+		if err = ctx.Err(); err == nil {
+			err = importLine(reader, lineNumber, sink)
 		}
 	}
-	return context.Cause(ctx)
+	switch {
+	case !errors.Is(err, io.EOF):
+		return err
+	case sink.RejectedCount > 0 && sink.ImportedCount+sink.ExpiredCount == 0:
+		return fmt.Errorf(`none of the %d lines of %s is valid; import reads JSON Lines such as {"key":"a","value":"1"}, so convert CSV and other formats first`, sink.RejectedCount, s.Name())
+	}
+	if err = deferredOutput.Flush(); err == nil {
+		_, err = io.Copy(output, readFromStart(deferred))
+	}
+	return errors.Join(err, s.checkUnchanged(ctx, c, sink.rows))
 }
 
 // readLine returns the next line without its ending, or skips one that exceeds the reader's buffer.
@@ -96,17 +112,27 @@ func readLine(reader *bufio.Reader) (text []byte, isTooLong bool, err error) {
 	return text, isTooLong, err
 }
 
-func importLine(text []byte, isTooLong bool, storeKey func(command.Key) error) error {
-	if isTooLong {
-		return fmt.Errorf("the line exceeds the limit of %d bytes", maxLineBytes)
-	}
+// importLine passes the next line to sink. Its error wraps io.EOF if there is none.
+func importLine(reader *bufio.Reader, lineNumber int, sink *importSink) error {
+	text, isTooLong, err := readLine(reader)
 	// Concatenated files have a byte-order mark at the start of each.
-	if text = bytes.TrimPrefix(text, []byte("\ufeff")); len(bytes.TrimSpace(text)) == 0 {
+	text = bytes.TrimPrefix(text, []byte("\ufeff"))
+	var key command.Key
+	var row command.Row
+	switch {
+	case err != nil:
+		return fmt.Errorf("line %d: %w", lineNumber, err)
+	case isTooLong:
+		err = fmt.Errorf("the line exceeds the limit of %d bytes", maxLineBytes)
+	case len(bytes.TrimSpace(text)) == 0:
 		return nil
+	default:
+		if key, err = parseLine(text); err == nil {
+			row, err = command.EncodeKey(key)
+		}
 	}
-	key, err := parseLine(text)
 	if err != nil {
-		return err
+		return sink.rejectEntry(fmt.Sprint("line ", lineNumber), err)
 	}
-	return storeKey(key)
+	return sink.addKey(key, row)
 }

@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"maps"
-	"net"
 	"slices"
 	"strings"
 	"time"
@@ -14,214 +14,188 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/progress"
 )
 
-const (
-	redisScanCount = 4096
-	// maxRedisFetchBytes bounds the values that one pipeline fetches, and so those beyond a full window.
-	maxRedisFetchBytes = 16 << 20
-	redisTimeout       = 30 * time.Second
-)
+// maxDeadlineError bounds the time by which an import from Redis may shift a key's expiry.
+const maxDeadlineError = 2 * time.Second
 
-// redisSource scans a Redis server, or each primary of a Redis cluster. Its offsets are SCAN cursors.
+// redisSource reads a Redis server, or each primary of a Redis cluster. Redis has no snapshot that a client can
+// read, so it scans twice, and compares the results.
 type redisSource struct {
-	seed        *redis.Client
-	shards      []*redis.Client
-	description sourceDescription
-	// slotOwners describes the primary of each slot when the source was opened.
-	slotOwners string
-	// otherDatabases maps the databases that have keys, but were not selected, to their INFO.
-	otherDatabases map[string]string
-	doneCount      int64
-	// hasRelativeDeadlines is set for a server before version 7, which lacks PEXPIRETIME.
-	hasRelativeDeadlines bool
+	options          redis.Options
+	isDatabaseChosen bool
+	description      sourceDescription
+	// replicationOffset is that of a replica when the source was opened.
+	replicationOffset string
+	// primaryTimeout bounds the wait for a replica's primary.
+	primaryTimeout time.Duration
+	// isComplete is set if the first scan rejected no entry.
+	isComplete bool
 }
 
 // OpenRedisSource connects to a Redis server or to any node of a Redis cluster. The import lists the
-// keys of other databases unless isDatabaseChosen is set. It can be resumed until a server restarts.
+// keys of other databases unless isDatabaseChosen is set.
 func OpenRedisSource(ctx context.Context, options *redis.Options, isDatabaseChosen bool) (Source, error) {
-	options.ReadTimeout, options.WriteTimeout, options.Protocol, options.DisableIdentity = redisTimeout, redisTimeout, 2, true
-	s := &redisSource{seed: redis.NewClient(new(*options)), description: sourceDescription{unit: "keys"}}
-	if err := s.connectShards(ctx, options); err != nil {
-		return nil, errors.Join(fmt.Errorf("source %s: %w", options.Addr, err), s.Close())
+	s := &redisSource{
+		options: *options, isDatabaseChosen: isDatabaseChosen, primaryTimeout: redisTimeout,
+		description: sourceDescription{location: fmt.Sprintf("redis://%s/%d", options.Addr, options.DB), isDatabase: true, unit: "keys"},
 	}
-	if delete(s.otherDatabases, fmt.Sprint("db", options.DB)); isDatabaseChosen {
-		s.otherDatabases = nil
-	}
-	return s, nil
-}
-
-func (s *redisSource) connectShards(ctx context.Context, options *redis.Options) error {
-	info, err := s.seed.InfoMap(ctx).Result()
-	if err != nil {
+	return s, s.visitShards(ctx, func(server *redisServer) error {
+		keyCount, err := server.DBSize(ctx).Result()
+		s.description.totalAmount += keyCount
+		s.replicationOffset = server.getReplicationOffset()
 		return err
-	}
-	majorVersion, _, _ := strings.Cut(info["Server"]["redis_version"], ".")
-	s.hasRelativeDeadlines = len(majorVersion) == 1 && majorVersion < "7"
-	addresses := []string{options.Addr}
-	if s.otherDatabases = info["Keyspace"]; info["Cluster"]["cluster_enabled"] == "1" {
-		if addresses, s.slotOwners, err = s.findPrimaries(ctx); err != nil {
-			return err
-		}
-	}
-	s.description.identity = fmt.Sprintf("redis %d %s", options.DB, s.slotOwners)
-	for _, address := range addresses {
-		shardOptions := *options
-		shardOptions.Addr = address
-		shard := redis.NewClient(&shardOptions)
-		s.shards = append(s.shards, shard)
-		server, size := shard.InfoMap(ctx, "server"), shard.DBSize(ctx)
-		if err := cmp.Or(server.Err(), size.Err()); err != nil {
-			return fmt.Errorf("%s: %w", address, err)
-		}
-		// A cursor is valid only in the process that returned it.
-		s.description.identity += fmt.Sprintf(" %s %s", address, server.Item("Server", "run_id"))
-		s.description.totalAmount += size.Val()
-	}
-	return nil
-}
-
-// findPrimaries returns the sorted addresses of a cluster's primaries, and a description of their slots.
-func (s *redisSource) findPrimaries(ctx context.Context) (addresses []string, slotOwners string, err error) {
-	ranges, err := s.seed.ClusterSlots(ctx).Result() //nolint:staticcheck // Servers before version 7 lack CLUSTER SHARDS.
-	if err != nil {
-		return nil, "", err
-	}
-	slices.SortFunc(ranges, func(a, b redis.ClusterSlot) int { return cmp.Compare(a.Start, b.Start) })
-	seedHost, _, _ := net.SplitHostPort(s.seed.Options().Addr)
-	for _, owned := range ranges {
-		address := owned.Nodes[0].Addr
-		if strings.HasPrefix(address, ":") { // By the protocol, an empty host is that of the answering node.
-			address = net.JoinHostPort(seedHost, address[1:])
-		}
-		addresses, slotOwners = append(addresses, address), fmt.Sprintf("%s %d-%d=%s", slotOwners, owned.Start, owned.End, owned.Nodes[0].ID)
-	}
-	if len(addresses) == 0 {
-		return nil, "", errors.New("the Redis cluster has no assigned slots")
-	}
-	slices.Sort(addresses)
-	return slices.Compact(addresses), slotOwners, nil
+	})
 }
 
 func (s *redisSource) describeSource() sourceDescription { return s.description }
 
-func (s *redisSource) Close() error {
-	err := s.seed.Close()
-	for _, shard := range s.shards {
-		err = errors.Join(err, shard.Close())
-	}
-	return err
-}
+// Close does nothing, because each scan has its own connections.
+func (s *redisSource) Close() error { return nil }
 
-func (s *redisSource) readEntries(ctx context.Context, position sourcePosition, sink *importSink) error {
-	s.doneCount = sink.progress.DoneAmount
-	for position.Shard < len(s.shards) {
-		shard := s.shards[position.Shard]
-		names, cursor, err := shard.Scan(ctx, position.Offset, "", redisScanCount).Result()
-		if err == nil {
-			err = s.readKeys(ctx, shard, names, position, sink)
+// visitShards visits the server, or each current primary of the cluster. It fails if a slot changes its primary meanwhile.
+func (s *redisSource) visitShards(ctx context.Context, visit func(*redisServer) error) error {
+	var addresses []string
+	var slotOwners string
+	err := useRedisServer(ctx, s.options, s.options.Addr, func(seed *redisServer) (err error) {
+		if !seed.isClusterNode() {
+			return visit(seed)
 		}
-		if err != nil {
-			return fmt.Errorf("source %s: %w", shard.Options().Addr, err)
-		}
-		if position.Offset = cursor; cursor == 0 {
-			position.Shard++
-		}
-		s.doneCount += int64(len(names))
-		if err := sink.markPosition(ctx, position, s.doneCount); err != nil {
-			return err
-		}
-	}
-	if s.slotOwners != "" {
-		if _, slotOwners, err := s.findPrimaries(ctx); err != nil || slotOwners != s.slotOwners {
-			return cmp.Or(err, errors.New("slots of the Redis cluster moved during the scan, which may have missed their keys"))
-		}
-	}
-	for _, database := range slices.Sorted(maps.Keys(s.otherDatabases)) {
-		reason := fmt.Errorf("it has %s, and was not selected; name it as in redis://HOST:PORT/%s", s.otherDatabases[database], strings.TrimPrefix(database, "db"))
-		if err := sink.rejectEntry("database "+strings.TrimPrefix(database, "db"), reason); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// readKeys asks for the sizes first, so that no oversized value is transferred.
-func (s *redisSource) readKeys(ctx context.Context, shard *redis.Client, names []string, position sourcePosition, sink *importSink) error {
-	pipeline := shard.Pipeline()
-	sizes := make([]*redis.IntCmd, len(names))
-	for index, name := range names {
-		sizes[index] = pipeline.StrLen(ctx, name)
-	}
-	_, _ = pipeline.Exec(ctx) // Each command has its own error.
-	var accepted, otherTypes []string
-	byteCount := 0
-	for index, name := range names {
-		size, err := sizes[index].Result()
-		if redis.HasErrorPrefix(err, "WRONGTYPE") {
-			otherTypes, err = append(otherTypes, name), nil
-		} else if reason := command.CheckKeySize(len(name), int(size)); err == nil && reason != nil {
-			err = sink.rejectEntry(formatKeyLocation(name), reason)
-		} else {
-			accepted, byteCount = append(accepted, name), byteCount+int(size)
-		}
-		if err == nil && byteCount >= maxRedisFetchBytes {
-			err = cmp.Or(s.fetchStrings(ctx, shard, accepted, sink), sink.markPosition(ctx, position, s.doneCount))
-			accepted, byteCount = accepted[:0], 0
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return cmp.Or(s.fetchStrings(ctx, shard, accepted, sink), rejectOtherTypes(ctx, shard, otherTypes, sink))
-}
-
-func formatKeyLocation(name string) string { return fmt.Sprintf("key %.256q", name) }
-
-func rejectOtherTypes(ctx context.Context, shard *redis.Client, names []string, sink *importSink) error {
-	pipeline := shard.Pipeline()
-	for _, name := range names {
-		pipeline.Type(ctx, name)
-	}
-	types, err := pipeline.Exec(ctx)
-	for index := 0; index < len(names) && err == nil; index++ {
-		err = sink.rejectEntry(formatKeyLocation(names[index]), fmt.Errorf("its type is %s; Onetrip stores only strings", types[index].(*redis.StatusCmd).Val()))
-	}
-	return err
-}
-
-// fetchStrings passes to sink the values and deadlines of those keys that still exist.
-func (s *redisSource) fetchStrings(ctx context.Context, shard *redis.Client, names []string, sink *importSink) error {
-	const deadlineAbsent, deadlinePersistent = -2, -1
-	deadlineCommand, deadlineBase := "PEXPIRETIME", int64(0)
-	if s.hasRelativeDeadlines {
-		deadlineCommand, deadlineBase = "PTTL", time.Now().UnixMilli()
-	}
-	pipeline := shard.Pipeline()
-	values, deadlines := make([]*redis.StringCmd, len(names)), make([]*redis.Cmd, len(names))
-	for index, name := range names {
-		values[index], deadlines[index] = pipeline.Get(ctx, name), pipeline.Do(ctx, deadlineCommand, name)
-	}
-	_, _ = pipeline.Exec(ctx) // Each command has its own error.
-	for index, name := range names {
-		value, err := values[index].Bytes()
-		deadline, deadlineErr := deadlines[index].Int64()
-		if errors.Is(err, redis.Nil) || deadline == deadlineAbsent {
-			continue
-		}
-		if err = cmp.Or(err, deadlineErr); err != nil {
-			return fmt.Errorf("%s: %w", formatKeyLocation(name), err)
-		}
-		if deadline == deadlinePersistent {
-			deadline = 0
-		} else {
-			deadline += deadlineBase
-		}
-		if reason := sink.addKey(command.Key{Name: []byte(name), Value: value, DeadlineMilliseconds: deadline}); reason != nil {
-			if err := sink.rejectEntry(formatKeyLocation(name), reason); err != nil {
+		addresses, slotOwners, err = seed.findPrimaries(ctx)
+		return err
+	})
+	for index := 0; index < len(addresses) && err == nil; index++ {
+		err = useRedisServer(ctx, s.options, addresses[index], func(server *redisServer) error {
+			if err := server.checkSlotOwners(ctx, slotOwners); err != nil {
 				return err
 			}
+			visitErr := visit(server)
+			return cmp.Or(server.checkSlotOwners(ctx, slotOwners), visitErr)
+		})
+	}
+	return err
+}
+
+func (s *redisSource) readEntries(ctx context.Context, c *cluster, sink *importSink) error {
+	err := s.visitShards(ctx, func(server *redisServer) error {
+		if err := s.checkClock(ctx, c, server); err != nil {
+			return err
+		}
+		return s.scanServer(ctx, server, sink, sink.bar)
+	})
+	s.isComplete = sink.RejectedCount == 0
+	return err
+}
+
+// checkClock returns an error if the server has keys with deadlines, and its clock differs from the cluster's.
+func (s *redisSource) checkClock(ctx context.Context, c *cluster, server *redisServer) error {
+	if database := server.info["Keyspace"][fmt.Sprint("db", s.options.DB)]; database == "" || strings.Contains(database, ",expires=0,") {
+		return nil
+	}
+	earliest := c.getEarliestTime()
+	now, err := server.readClock(ctx)
+	if difference := max(earliest.Sub(now), now.Sub(c.getLatestTime())); err == nil && difference > maxDeadlineError {
+		return fmt.Errorf("its clock differs from the cluster's by %v, which would shift every expiry; the limit is %v", difference.Round(time.Millisecond), maxDeadlineError)
+	}
+	return err
+}
+
+func (s *redisSource) scanServer(ctx context.Context, server *redisServer, sink entrySink, bar *progress.Bar) error {
+	err := server.waitForPrimary(ctx, s.replicationOffset, s.primaryTimeout)
+	if err == nil {
+		err = server.scanKeys(ctx, sink, bar)
+	}
+	databases := server.info["Keyspace"]
+	for _, name := range slices.Sorted(maps.Keys(databases)) {
+		if index := strings.TrimPrefix(name, "db"); err == nil && !s.isDatabaseChosen && index != fmt.Sprint(s.options.DB) {
+			err = sink.rejectEntry("database "+index, fmt.Errorf("it has %s at %s, and was not selected; name it as in redis://HOST:PORT/%s", databases[name], server.Options().Addr, index))
 		}
 	}
+	return err
+}
+
+func (s *redisSource) checkUnchanged(ctx context.Context, c *cluster, rows *spool) error {
+	second := &secondScan{seed: maphash.MakeSeed()}
+	bar := progress.StartBar(c.Progress, "compare", s.description.totalAmount, "keys")
+	err := s.visitShards(ctx, func(server *redisServer) error {
+		if err := s.scanServer(ctx, server, second, bar); err != nil {
+			return err
+		}
+		if server.hasRelativeDeadlines() {
+			second.toleranceMilliseconds = maxDeadlineError.Milliseconds()
+		}
+		now, err := server.readClock(ctx)
+		second.endMilliseconds = max(second.endMilliseconds, now.UnixMilli())
+		return err
+	})
+	if bar.Finish(err); err != nil {
+		return err
+	}
+	if s.isComplete && second.rejection != nil {
+		return fmt.Errorf("the source changed during the import: %w", second.rejection)
+	}
+	return second.compareRows(rows)
+}
+
+// keyFingerprint identifies a key's name and value by their hash.
+type keyFingerprint struct {
+	hash                 uint64
+	deadlineMilliseconds int64
+}
+
+func compareFingerprints(a, b keyFingerprint) int { return cmp.Compare(a.hash, b.hash) }
+
+// secondScan is the entrySink of the scan that follows the writes.
+type secondScan struct {
+	seed         maphash.Seed
+	fingerprints []keyFingerprint
+	// rejection describes the first rejected entry.
+	rejection error
+	// endMilliseconds is the source's clock after the scan.
+	endMilliseconds int64
+	// toleranceMilliseconds bounds the difference between two readings of one deadline.
+	toleranceMilliseconds int64
+}
+
+func (s *secondScan) computeFingerprint(key command.Key) keyFingerprint {
+	hashes := [...]uint64{maphash.Bytes(s.seed, key.Name), maphash.Bytes(s.seed, key.Value)}
+	return keyFingerprint{maphash.Comparable(s.seed, hashes), key.DeadlineMilliseconds}
+}
+
+func (s *secondScan) addKey(key command.Key, _ command.Row) error {
+	s.fingerprints = append(s.fingerprints, s.computeFingerprint(key))
 	return nil
+}
+
+func (s *secondScan) rejectEntry(location string, reason error) error {
+	s.rejection = cmp.Or(s.rejection, fmt.Errorf("%s: %w", location, reason))
+	return nil
+}
+
+// compareRows returns an error unless the scan found exactly the keys in rows, less those that have expired.
+func (s *secondScan) compareRows(rows *spool) (err error) {
+	slices.SortFunc(s.fingerprints, compareFingerprints)
+	s.fingerprints = slices.CompactFunc(s.fingerprints, func(a, b keyFingerprint) bool { return a.hash == b.hash })
+	addedCount := len(s.fingerprints)
+	compareKey := func(key command.Key, _ command.Row) error {
+		deadline := key.DeadlineMilliseconds
+		switch index, isFound := slices.BinarySearchFunc(s.fingerprints, s.computeFingerprint(key), compareFingerprints); {
+		case isFound:
+			if difference := s.fingerprints[index].deadlineMilliseconds - deadline; max(difference, -difference) <= s.toleranceMilliseconds {
+				addedCount--
+				return nil
+			}
+		case deadline != 0 && deadline <= s.endMilliseconds+s.toleranceMilliseconds:
+			return nil
+		}
+		return errors.New(formatKeyLocation(key.Name) + " was changed or deleted in the source during the import")
+	}
+	for segment := 0; segment < segmentCount && err == nil; segment++ {
+		err = rows.scanKeys(segment, compareKey)
+	}
+	if err == nil && addedCount > 0 {
+		return fmt.Errorf("%d keys were added to the source during the import", addedCount)
+	}
+	return err
 }

@@ -29,7 +29,7 @@ func importFile(ctx context.Context, options Options, path string, rejections io
 		return ImportCounts{}, err
 	}
 	defer func() { _ = source.Close() }()
-	return Import(ctx, options, source, rejections)
+	return Import(ctx, ImportOptions{Options: options, Rejections: rejections}, source)
 }
 
 func TestFileImport(t *testing.T) {
@@ -96,12 +96,16 @@ func TestFileImport(t *testing.T) {
 		lines, names := []string{"invalid\n"}, []string{}
 		for index := range keyCount {
 			names = append(names, fmt.Sprint("resumed", index))
-			lines = append(lines, string(appendLine(nil, command.Key{Name: []byte(names[index]), DeadlineMilliseconds: time.Now().Add(time.Hour).UnixMilli()})))
+			key := command.Key{Name: []byte(names[index]), DeadlineMilliseconds: time.Now().Add(time.Hour).UnixMilli()}
+			if index == keyCount-1 { // A key with a refund is written after all others.
+				key.Refunds = []command.Refund{{Counter: fmt.Appendf(nil, "{%s}stock", key.Name), Amount: 1}}
+			}
+			lines = append(lines, string(appendLine(nil, key)))
 		}
 		path, client := writeInput(t, strings.Join(lines, "")), c.connectClient()
-		const windowCost = 100 * chunkRowCost
+		const runCost = 100 * chunkRowCost
 		c.interruptTransfer(func() bool { return client.Exists(t.Context(), names[keyCount/2]).Val() == 1 }, func(ctx context.Context, options Options) error {
-			options.windowCost = windowCost
+			options.runCost = runCost
 			_, err := importFile(ctx, options, path, io.Discard)
 			return err
 		})
@@ -109,7 +113,7 @@ func TestFileImport(t *testing.T) {
 		c.runCommands([]any{"DEL", names[0]}, []any{"DEL", names[keyCount/2]})
 		var rejections strings.Builder
 		options := c.getOptions(1)
-		options.windowCost = windowCost
+		options.runCost = runCost
 		counts, err := importFile(t.Context(), options, path, &rejections)
 		if expected := (ImportCounts{ImportedCount: keyCount, RejectedCount: 1}); err != nil || counts != expected {
 			t.Fatalf("the resumed import returned %+v, %v; expected %+v", counts, err, expected)
@@ -117,6 +121,7 @@ func TestFileImport(t *testing.T) {
 		requireContains(t, rejections.String(), "line 1: ")
 		requireEqualLines(t, c.exportLines("resumed"), slices.Sorted(slices.Values(slices.Concat(lines[2:keyCount/2+1], lines[keyCount/2+2:]))))
 
+		c.runCommands([]any{"DEL", names[keyCount-1]})
 		c.runExecutable(1, "import", "--input", path) // A finished import starts from the beginning.
 		c.expectReply("2", "EXISTS", names[0], names[keyCount/2])
 	})

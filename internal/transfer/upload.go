@@ -122,11 +122,11 @@ func (u *uploader) startChunk(id string, written chunk, onWritten func(keptCount
 }
 
 // writeRows stores rows, which have distinct storage keys, in chunks whose IDs start with id.
-func (c *cluster) writeRows(ctx context.Context, id string, rows []command.Row, onWritten func(keyCount int)) error {
+func (c *cluster) writeRows(ctx context.Context, id string, rows []command.Row) error {
 	u, chunks := c.newUploader(ctx, command.RowModeOverwrite), splitIntoChunks(rows)
 	var err error
 	for _, index := range getInterleavedOrder(len(chunks)) {
-		if err = u.startChunk(fmt.Sprintf("%s/%d", id, index), chunks[index], func(int64) { onWritten(chunks[index].keyCount) }); err != nil {
+		if err = u.startChunk(fmt.Sprintf("%s/%d", id, index), chunks[index], func(int64) {}); err != nil {
 			break
 		}
 	}

@@ -1,0 +1,61 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/testutil"
+)
+
+func TestFileImportChecksTheFile(t *testing.T) {
+	shared := startCluster(t, 1)
+
+	shared.runSubtest("CSV gets a short error", func(t *testing.T, c *testCluster) {
+		output := c.runExecutable(1, "import", "--input", writeInput(t, "key,value\r\n"+strings.Repeat("seat,alice\r\n", 50000)))
+		if requireContains(t, output, "line 1: invalid JSON", "none of the 50001 lines", "convert CSV"); len(output) > 4096 {
+			t.Fatalf("the output has %d bytes, expected at most 4096", len(output))
+		}
+	})
+
+	shared.runSubtest("JSON Lines get every invalid line listed in order", func(t *testing.T, c *testCluster) {
+		const lineCount = 3 * maxLeadingRejections
+		var actual, expected strings.Builder
+		for index := range lineCount {
+			fmt.Fprintf(&expected, "line %d: the line is not a JSON object\n", index+1)
+		}
+		_, err := importFile(t.Context(), c.getOptions(0), writeInput(t, strings.Repeat("1\n", lineCount)+buildStockLine("listed")), &actual)
+		if err != nil || actual.String() != expected.String() {
+			t.Fatalf("the import returned %v, and listed %q; expected %q", err, actual.String(), expected.String())
+		}
+	})
+
+	shared.runSubtest("it is modified during a run", func(t *testing.T, c *testCluster) {
+		path := writeInput(t, "invalid\n"+buildStockLine("modified"))
+		replaceContent := func(content string) { testutil.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600)) }
+		_, err := importFile(t.Context(), c.getOptions(0), path, callbackWriter(func() { replaceContent(buildStockLine("modified")) }))
+		testutil.RequireError(t, err, "no key was imported: "+path+" was modified")
+		truncateFile := sync.OnceFunc(func() { replaceContent("") })
+		_, err = importFile(t.Context(), c.interceptResponses("/data/write", func(*http.Response) { truncateFile() }), path, io.Discard)
+		testutil.RequireError(t, err, path+" was modified")
+	})
+
+	shared.runSubtest("it is modified between runs, and keeps its size and time", func(t *testing.T, c *testCluster) {
+		path, client := writeInput(t, `{"key":"edited","value":"old"}`), c.connectClient()
+		info, err := os.Stat(path)
+		testutil.RequireNoError(t, err)
+		c.interruptTransfer(func() bool { return client.Exists(t.Context(), "edited").Val() == 1 }, func(ctx context.Context, options Options) error {
+			_, err := importFile(ctx, options, path, io.Discard)
+			return err
+		})
+		testutil.RequireNoError(t, os.WriteFile(path, []byte(`{"key":"edited","value":"new"}`), 0o600))
+		testutil.RequireNoError(t, os.Chtimes(path, info.ModTime(), info.ModTime()))
+		c.runExecutable(0, "import", "--input", path)
+		requireContains(t, strings.Join(c.exportLines("edited"), ""), `"value":"new"`)
+	})
+}

@@ -1,0 +1,102 @@
+package transfer
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/progress"
+	"github.com/vurelia/onetrip/internal/slotmap"
+)
+
+// nameSet holds the sorted 64-bit hashes of key names.
+type nameSet []uint64
+
+func (s nameSet) hasHash(hash uint64) bool {
+	_, isFound := slices.BinarySearch(s, hash)
+	return isFound
+}
+
+func (s nameSet) hasName(name []byte) bool { return s.hasHash(xxhash.Sum64(name)) }
+
+// importPlan describes the keys of a source.
+type importPlan struct {
+	rows *spool
+	// checksum depends on the keys' content, and not on their order in the source.
+	checksum string
+	names    nameSet
+	// parts has one element for each segment.
+	parts [segmentCount]part
+	// isSweepPaused marks the slots in which a counter has a deadline or refunds of its own. In the others, the
+	// order of expiry cannot change a counter.
+	isSweepPaused [slotmap.SlotCount]bool
+	// externalCounters maps each counter that the source lacks to the earliest deadline of a key that refunds to it.
+	externalCounters map[string]int64
+}
+
+func planImport(rows *spool) (*importPlan, error) {
+	p := &importPlan{rows: rows, externalCounters: map[string]int64{}}
+	digest := sha256.New()
+	var buffer []byte
+	for segment := range p.parts {
+		p.parts[segment].FirstSlot = uint16(segment * segmentSlots)
+		counters := map[string]int64{}
+		err := rows.scanKeys(segment, func(key command.Key, row command.Row) error {
+			p.parts[segment].countRow(row)
+			p.names = append(p.names, xxhash.Sum64(key.Name))
+			buffer = buffer[:0]
+			for _, field := range [...][]byte{row.StorageKey, row.Value} {
+				buffer = append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
+			}
+			digest.Write(buffer)
+			for _, refund := range key.Refunds {
+				if earliest, isKnown := counters[string(refund.Counter)]; key.DeadlineMilliseconds != 0 && (!isKnown || key.DeadlineMilliseconds < earliest) {
+					counters[string(refund.Counter)] = key.DeadlineMilliseconds
+				}
+			}
+			return nil
+		})
+		if err == nil && len(counters) > 0 {
+			err = p.classifyCounters(segment, counters)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	slices.Sort(p.names)
+	p.checksum = hex.EncodeToString(digest.Sum(nil))
+	return p, nil
+}
+
+func (p *importPlan) classifyCounters(segment int, counters map[string]int64) error {
+	err := p.rows.scanKeys(segment, func(key command.Key, row command.Row) error {
+		if _, isCounter := counters[string(key.Name)]; isCounter && (key.DeadlineMilliseconds != 0 || row.HasRefunds()) {
+			p.isSweepPaused[row.GetSlot()] = true
+		}
+		delete(counters, string(key.Name))
+		return nil
+	})
+	maps.Copy(p.externalCounters, counters)
+	return err
+}
+
+// newLoad writes a key that had expired at the job's start as a deletion, unless the sweep must order its expiry.
+func (p *importPlan) newLoad(c *cluster, j *job) *load {
+	scanPart := func(segment int, visit func(command.Row) error) error {
+		return p.rows.scanKeys(segment, func(key command.Key, row command.Row) error {
+			if isObsolete(key, j.StartTime.UnixMilli()) && !p.isSweepPaused[row.GetSlot()] {
+				row.Value = nil
+			}
+			return visit(row)
+		})
+	}
+	return &load{
+		cluster: c, job: j, mode: command.RowModeOverwrite, parts: p.parts[:], scanPart: scanPart, isSweepPaused: p.isSweepPaused[:],
+		bar: progress.StartBar(c.Progress, "import", int64(len(p.names)), "keys"),
+	}
+}
