@@ -74,7 +74,7 @@ func (f *redisFlags) buildTLSConfig() (config *tls.Config, err error) {
 		}
 	}
 	if f.certificatePath != "" {
-		certificate, err := tls.LoadX509KeyPair(f.certificatePath, cmp.Or(f.keyPath, f.certificatePath))
+		certificate, err := security.LoadKeyPair(f.certificatePath, cmp.Or(f.keyPath, f.certificatePath))
 		if err != nil {
 			return nil, fmt.Errorf("--redis-certificate: %w", err)
 		}

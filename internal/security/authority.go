@@ -58,7 +58,7 @@ func IssueCertificates(cluster *config.Cluster, options IssueOptions) (paths []s
 		}
 		paths = append(paths, keyPath, certificatePath)
 	}
-	authority, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+	authority, err := LoadKeyPair(certificatePath, keyPath)
 	if err != nil {
 		return paths, fmt.Errorf("load the existing CA from %s and %s: %w", certificatePath, keyPath, err)
 	}
@@ -166,6 +166,6 @@ func createCertificate(template *x509.Certificate, validity time.Duration, issue
 		return nil, nil, err
 	}
 	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}),
+	return pem.EncodeToMemory(&pem.Block{Type: certificateType, Bytes: certificate}),
 		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), err
 }

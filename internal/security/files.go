@@ -1,7 +1,7 @@
 package security
 
 import (
-	"crypto/x509"
+	"bytes"
 	"errors"
 	"fmt"
 	"net/url"
@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/vurelia/onetrip/internal/diskfile"
 )
@@ -22,16 +24,13 @@ func GetNodePath(directory, nodeName string) string {
 	return filepath.Join(directory, "node-"+url.PathEscape(nodeName)+".pem")
 }
 
-func loadAuthorities(path string) (*x509.CertPool, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read the CA certificate: %w", err)
+// decodeText returns the content of the file at path as UTF-8, without a leading byte-order mark.
+func decodeText(path string, content []byte) ([]byte, error) {
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	if err != nil || bytes.IndexByte(text, 0) >= 0 {
+		return nil, fmt.Errorf("%s is binary, or has UTF-16 without a leading byte-order mark; save it as UTF-8 text", path)
 	}
-	pool := x509.NewCertPool()
-	if !pool.AppendCertsFromPEM(content) {
-		return nil, fmt.Errorf("%s contains no PEM certificate", path)
-	}
-	return pool, nil
+	return text, nil
 }
 
 // writeFile replaces a file atomically and durably. Its content is never accessible beyond mode.

@@ -51,7 +51,7 @@ func (i *Identity) Reload() error {
 	}
 	path := GetNodePath(i.directory, i.nodeName)
 	loaded := &keyMaterial{authorities: authorities}
-	if loaded.certificate, err = tls.LoadX509KeyPair(path, path); err != nil {
+	if loaded.certificate, err = LoadKeyPair(path, path); err != nil {
 		return fmt.Errorf("load the node certificate %s: %w", path, err)
 	}
 	presented, err := x509.ParseCertificates(slices.Concat(loaded.certificate.Certificate...))

@@ -8,8 +8,6 @@ import (
 	"strings"
 
 	"golang.org/x/crypto/bcrypt"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/vurelia/onetrip/internal/config"
 )
@@ -41,7 +39,7 @@ func (p Password) ComputeHash() (config.PasswordHash, error) {
 func ReadPassword(path string) (Password, error) {
 	content, err := os.ReadFile(path)
 	if err == nil {
-		content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+		content, err = decodeText(path, content)
 	}
 	if err != nil {
 		return "", fmt.Errorf("read the password file: %w", err)
