@@ -5,5 +5,6 @@ import "slices"
 // mutations lists the mutations of every topic.
 var mutations = slices.Concat(
 	protocolMutations,
+	importMutations,
 	storageMutations,
 )

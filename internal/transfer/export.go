@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -20,8 +21,11 @@ const exportBufferSize = 256 << 10
 // repeated before any of its lines is out, and a slow consumer holds no snapshot open.
 type export struct {
 	lineCount atomic.Int64
-	mutex     sync.Mutex // guards output
+	mutex     sync.Mutex // guards output and withheld
 	output    io.Writer
+	// withheld is the end of the latest line. It is written with the next lines or after the last, so that the
+	// output of an export that failed or was killed ends in an invalid line, which an import reports.
+	withheld []byte
 }
 
 // Export writes the keys that start with prefix to output as JSON Lines, each hash slot as of one
@@ -39,7 +43,9 @@ func Export(ctx context.Context, options Options, prefix []byte, output io.Write
 		cluster: c, read: admin.RowRead{IsKeysOnly: true, Prefix: prefix}, createFile: createTemporaryFile, usePart: e.writePart,
 		openStream: readFromCluster, bar: progress.StartBar(c.Progress, "export", keyCount, "keys"),
 	}
-	err = d.readSegments(ctx)
+	if err = d.readSegments(ctx); err == nil {
+		_, err = output.Write(e.withheld)
+	}
 	d.bar.Finish(err)
 	return e.lineCount.Load(), err
 }
@@ -68,9 +74,7 @@ func (e *export) writeKeys(received part, file *os.File, hasRefunds bool) error 
 	var buffer []byte
 	var lineCount int64
 	flushBuffer := func() error {
-		e.mutex.Lock()
-		defer e.mutex.Unlock()
-		_, err := e.output.Write(buffer)
+		err := e.writeLines(buffer)
 		buffer = buffer[:0]
 		return err
 	}
@@ -92,6 +96,18 @@ func (e *export) writeKeys(received part, file *os.File, hasRefunds bool) error 
 		return err
 	}
 	return flushBuffer()
+}
+
+func (e *export) writeLines(lines []byte) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if len(lines) == 0 {
+		return nil
+	}
+	end := len(lines) - len("}\n")
+	_, err := e.output.Write(append(e.withheld, lines[:end]...))
+	e.withheld = bytes.Clone(lines[end:])
+	return err
 }
 
 // isObsolete reports whether key is past its deadline and has no refund.

@@ -35,6 +35,16 @@ func TestFileImportChecksTheFile(t *testing.T) {
 		}
 	})
 
+	shared.runSubtest("it is the output of a failed export", func(t *testing.T, c *testCluster) {
+		c.runCommands(buildSetCommands("exported", 1000)...)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		var output strings.Builder
+		_, err := Export(ctx, c.getOptions(0), []byte("exported"), io.MultiWriter(&output, callbackWriter(cancel)))
+		testutil.RequireError(t, err, "canceled")
+		requireContains(t, c.runExecutable(1, "import", "--input", writeInput(t, output.String())), "unexpected EOF")
+	})
+
 	shared.runSubtest("it is modified during a run", func(t *testing.T, c *testCluster) {
 		path := writeInput(t, "invalid\n"+buildStockLine("modified"))
 		replaceContent := func(content string) { testutil.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600)) }

@@ -4,9 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
-	"os"
-	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -182,16 +181,6 @@ func TestRedisClusterImportDetectsChanges(t *testing.T) {
 	owner, seed, spare := servers[0], servers[1], servers[2]
 	address, slot := seed.Options().Addr, command.GetSlot([]byte("{b}")) // in the first half
 
-	// Redis, unlike Valkey 9, lets a cluster node have a second database only from a file, and only in slot 0.
-	standalone := startRedis(t, directory)
-	standalone.runCommand("SET", "", "value")
-	standalone.runCommand("MOVE", "", 1)
-	standalone.runCommand("SAVE")
-	testutil.RequireNoError(t, os.Rename(filepath.Join(standalone.dataDirectory, "dump.rdb"), filepath.Join(owner.dataDirectory, "dump.rdb")))
-	owner.runCommand("DEBUG", "RELOAD", "NOSAVE")
-	requireContains(t, c.runExecutable(1, "import", "--from-redis", address), "database 1: it has keys=1", owner.Options().Addr)
-	owner.runCommand("FLUSHALL")
-
 	expected := storeStrings(t, client, "{b}", 2)
 	spare.runCommand("CLUSTER", "SETSLOT", slot, "IMPORTING", owner.getNodeID())
 	owner.runCommand("CLUSTER", "SETSLOT", slot, "MIGRATING", spare.getNodeID())
@@ -229,4 +218,12 @@ func TestRedisClusterImportDetectsChanges(t *testing.T) {
 		}
 	}))
 	requireEqualLines(t, c.exportLines(""), expected)
+
+	// Only Valkey 9 has several databases in a cluster, so a proxy reports the keys of one primary as in database 1.
+	_, proxyPort, err := net.SplitHostPort((&redisProxy{oldText: "db0:keys", newText: "db1:keys"}).startProxy(t, owner))
+	testutil.RequireNoError(t, err)
+	owner.runCommand("SET", "", "in slot 0")
+	owner.runCommand("CONFIG", "SET", "cluster-announce-port", proxyPort)
+	seed.waitForReply("127.0.0.1 "+proxyPort, "CLUSTER", "SLOTS")
+	requireContains(t, c.runExecutable(1, "import", "--from-redis", address), "database 1: it has keys=1", proxyPort)
 }

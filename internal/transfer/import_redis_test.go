@@ -42,12 +42,9 @@ func TestRedisImport(t *testing.T) {
 		expected := storeStrings(t, clusterClient, "sharded", keyCount)
 
 		var counts ImportCounts
-		runImport := func(ctx context.Context, options Options) error {
-			source, err := OpenRedisSource(ctx, &redis.Options{Addr: servers[1].Options().Addr, Password: redisPassword}, false)
-			testutil.RequireNoError(t, err)
-			defer func() { _ = source.Close() }()
-			options.runCost = 1
-			counts, err = Import(ctx, ImportOptions{Options: options, Rejections: io.Discard}, source)
+		runImport := func(ctx context.Context, options Options) (err error) {
+			options.runCost = keyCount / 10 * chunkRowCost
+			counts, err = importRedis(ctx, options, servers[1].Options().Addr, io.Discard)
 			return err
 		}
 		client := c.connectClient()
