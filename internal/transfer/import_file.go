@@ -64,8 +64,11 @@ func (s *fileSource) Read(buffer []byte) (int, error) {
 }
 
 func (s *fileSource) checkUnchanged(context.Context, *cluster, *spool) error {
-	info, err := s.Stat()
-	if err == nil && info.Mode().IsRegular() && (info.Size() != s.openedInfo.Size() || !info.ModTime().Equal(s.openedInfo.ModTime())) {
+	if s.description.location == "" {
+		return nil
+	}
+	info, err := os.Stat(s.description.location)
+	if err == nil && (!os.SameFile(info, s.openedInfo) || info.Size() != s.openedInfo.Size() || !info.ModTime().Equal(s.openedInfo.ModTime())) {
 		return fmt.Errorf("%s was modified during the import", s.Name())
 	}
 	return err

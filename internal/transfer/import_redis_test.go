@@ -7,8 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/redis/go-redis/v9"
-
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/security"
 	"github.com/vurelia/onetrip/internal/testutil"

@@ -82,10 +82,10 @@ func (t *targetCheck) scanCluster(ctx context.Context) error {
 		cluster: t.cluster, createFile: createTemporaryFile, openStream: readFromCluster, bar: progress.StartBar(t.cluster.Progress, "check", 0, "keys"),
 		read:             admin.RowRead{IsKeysOnly: true, IsRefundsOnly: len(t.earlierNames) == 0 && len(t.plan.externalCounters) == 0},
 		isSegmentSkipped: func(segment int) bool { return len(t.earlierNames) == 0 && t.plan.parts[segment].KeyCount == 0 },
-		usePart: func(_ part, file *os.File) error {
+		usePart: func(received part, file *os.File) error {
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
-			_, err := scanPart(file, t.checkRow)
+			_, err := scanPart(file, func(row command.Row) error { return t.checkRow(row, received.ClockMilliseconds) })
 			return err
 		},
 	}
@@ -94,11 +94,11 @@ func (t *targetCheck) scanCluster(ctx context.Context) error {
 	return err
 }
 
-func (t *targetCheck) checkRow(row command.Row) error {
+func (t *targetCheck) checkRow(row command.Row, nowMilliseconds int64) error {
 	key, err := row.DecodeKey()
 	isReplaced := t.plan.names.hasName(key.Name)
 	switch {
-	case err != nil:
+	case err != nil || isObsolete(key, nowMilliseconds):
 		return err
 	case !isReplaced && t.earlierNames.hasName(key.Name):
 		t.staleDeletions = append(t.staleDeletions, command.Row{StorageKey: row.StorageKey}.Clone())
