@@ -29,7 +29,7 @@ from typing import Any, Callable
 
 ROOT = pathlib.Path(__file__).resolve().parent.parent
 ONETRIP = os.environ.get("ONETRIP", str(ROOT / "bin" / "onetrip"))
-ADDRESS_KEYS = ["client_address", "peer_address", "admin_address"]
+ADDRESS_KEYS = ["client_address", "peer_address", "admin_address", "shard_address"]
 TCP_ESTABLISHED = "01"
 POLL_INTERVAL_S = 0.1
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -34,8 +33,8 @@ type site struct {
 
 // node is one server, with a pool of connections for each class of operation.
 type node struct {
-	address string
-	pools   [classFollowUp + 1]pool
+	address, shardAddress string
+	pools                 [classFollowUp + 1]pool
 	// dialSemaphore makes the connections of a node that is down wait behind one that retries.
 	dialSemaphore chan struct{}
 	isDown        atomic.Bool
@@ -45,7 +44,7 @@ type node struct {
 // discoverSites corrects the owners for the sites that get load.
 func (s *site) addNodes(members []clusterfile.Node) {
 	for _, member := range members {
-		s.nodes = append(s.nodes, &node{address: member.ClientAddress, dialSemaphore: make(chan struct{}, 1)})
+		s.nodes = append(s.nodes, &node{address: member.ClientAddress, shardAddress: member.ShardAddress, dialSemaphore: make(chan struct{}, 1)})
 	}
 	for slot := range s.slotOwners {
 		s.slotOwners[slot] = uint16(slot * len(members) / slotmap.SlotCount)
@@ -96,9 +95,9 @@ func resolveAddress(address string) string {
 }
 
 func (s *site) loadSlotOwners(connection *client) error {
-	var addresses []string
-	for _, member := range s.nodes {
-		addresses = append(addresses, resolveAddress(member.address))
+	nodeIndexes := map[string]int{}
+	for index, member := range s.nodes {
+		nodeIndexes[resolveAddress(member.address)], nodeIndexes[resolveAddress(member.shardAddress)] = index, index
 	}
 	return connection.exchangeCommands(resp.AppendRequest(nil, "CLUSTER", "SLOTS"), 1, func(encoded []byte) error {
 		reply, err := resp.ParseReply(encoded)
@@ -111,9 +110,12 @@ func (s *site) loadSlotOwners(connection *client) error {
 			}
 			owner := entry.Elements[2].Elements
 			address := net.JoinHostPort(string(owner[0].Text), strconv.FormatInt(owner[1].Integer, 10))
-			nodeIndex := slices.Index(addresses, resolveAddress(address))
-			if nodeIndex < 0 {
-				return fmt.Errorf("%s is not a client_address of site %s", address, s.name)
+			nodeIndex, isKnown := nodeIndexes[resolveAddress(address)]
+			if !isKnown {
+				return fmt.Errorf("%s is not a client_address or shard_address of site %s", address, s.name)
+			}
+			if len(entry.Elements) > 3 { // A master with replicas is not the owner of its slots.
+				continue
 			}
 			for slot := max(entry.Elements[0].Integer, 0); slot <= min(entry.Elements[1].Integer, slotmap.SlotCount-1); slot++ {
 				s.slotOwners[slot] = uint16(nodeIndex)

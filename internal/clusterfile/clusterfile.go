@@ -32,6 +32,8 @@ type Node struct {
 	ClientAddress string `json:"client_address"`
 	AdminAddress  string `json:"admin_address"`
 	DataDirectory string `json:"data_dir"`
+	// ShardAddress is optional. CLUSTER SLOTS may name the node by it.
+	ShardAddress string `json:"shard_address,omitempty"`
 }
 
 // Load reads and validates a cluster file.

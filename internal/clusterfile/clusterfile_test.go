@@ -11,7 +11,7 @@ const example = `{"sites": ["tokyo"], "nodes": [{"name": "tokyo-0", "site": "tok
 	`"client_address": "127.0.0.1:7000", "admin_address": "127.0.0.1:7200", "data_dir": "/data"}]}`
 
 func TestSaveAndLoadRoundTrip(t *testing.T) {
-	expected := &File{Sites: []string{"tokyo"}, Nodes: []Node{{"tokyo-0", "tokyo", "127.0.0.1:7000", "127.0.0.1:7200", "/data"}}}
+	expected := &File{Sites: []string{"tokyo"}, Nodes: []Node{{"tokyo-0", "tokyo", "127.0.0.1:7000", "127.0.0.1:7200", "/data", ""}}}
 	parsed, err := parseFile([]byte("\uFEFF" + example))
 	if err != nil {
 		t.Fatal(err)

@@ -2,6 +2,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -37,33 +38,43 @@ type Node struct {
 	ClientAddress string
 	PeerAddress   string
 	AdminAddress  string
+	// ShardAddress is optional. Cluster clients are directed to it.
+	ShardAddress  string
 	DataDirectory string
 	// The addresses that the node binds. An empty one is the advertised address.
 	ClientListenAddress string
 	PeerListenAddress   string
 	AdminListenAddress  string
+	ShardListenAddress  string
 }
 
 // GetListenAddresses returns the addresses that the node binds: peer, client and admin.
 func (n *Node) GetListenAddresses() (addresses [3]string) {
-	for index, current := range n.listEndpoints() {
+	for index, current := range n.listEndpoints()[:len(addresses)] {
 		_, addresses[index] = current.getListenSetting()
 	}
 	return addresses
 }
 
-// endpoint is one of a node's three ports.
+// GetShardListenAddress returns the address that the node binds for ShardAddress, or "" if it has none.
+func (n *Node) GetShardListenAddress() string { return cmp.Or(n.ShardListenAddress, n.ShardAddress) }
+
+// endpoint is one of a node's ports.
 type endpoint struct {
 	kind                   string
 	address, listenAddress string
 }
 
-func (n *Node) listEndpoints() [3]endpoint {
-	return [...]endpoint{
+func (n *Node) listEndpoints() []endpoint {
+	endpoints := []endpoint{
 		{"peer", n.PeerAddress, n.PeerListenAddress},
 		{"client", n.ClientAddress, n.ClientListenAddress},
 		{"admin", n.AdminAddress, n.AdminListenAddress},
 	}
+	if n.ShardAddress != "" || n.ShardListenAddress != "" {
+		endpoints = append(endpoints, endpoint{"shard", n.ShardAddress, n.ShardListenAddress})
+	}
+	return endpoints
 }
 
 // getListenSetting returns the address that is bound, and the key that sets it.

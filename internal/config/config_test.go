@@ -45,9 +45,9 @@ func TestLoadAppliesDefaults(t *testing.T) {
 		Path:  directory + "/cluster.toml",
 		Sites: []Site{{"tokyo", 2}, {"milan", 1}, {"oregon", 1}},
 		Nodes: []Node{
-			{"tokyo-0", "tokyo", "127.0.0.1:7000", "127.0.0.1:7100", "127.0.0.1:7200", directory + "/data/tokyo-0", "", "", ""},
-			{"milan-0", "milan", "127.0.0.1:7001", "127.0.0.1:7101", "127.0.0.1:7201", directory + "/data/milan-0", "", "", ""},
-			{"oregon-0", "oregon", "[::1]:7002", "localhost:7102", "127.0.0.1:7202", "/var/lib/onetrip", "", "", ""},
+			{"tokyo-0", "tokyo", "127.0.0.1:7000", "127.0.0.1:7100", "127.0.0.1:7200", "", directory + "/data/tokyo-0", "", "", "", ""},
+			{"milan-0", "milan", "127.0.0.1:7001", "127.0.0.1:7101", "127.0.0.1:7201", "", directory + "/data/milan-0", "", "", "", ""},
+			{"oregon-0", "oregon", "[::1]:7002", "localhost:7102", "127.0.0.1:7202", "", "/var/lib/onetrip", "", "", "", ""},
 		},
 	}
 	if !reflect.DeepEqual(cluster, expected) {

@@ -43,11 +43,13 @@ type nodeTable struct {
 	ClientAddress string `toml:"client_address"`
 	PeerAddress   string `toml:"peer_address"`
 	AdminAddress  string `toml:"admin_address"`
+	ShardAddress  string `toml:"shard_address,omitempty"`
 	DataDirectory string `toml:"data_directory"`
 
 	ClientListenAddress string `toml:"client_listen_address,omitempty"`
 	PeerListenAddress   string `toml:"peer_listen_address,omitempty"`
 	AdminListenAddress  string `toml:"admin_listen_address,omitempty"`
+	ShardListenAddress  string `toml:"shard_listen_address,omitempty"`
 }
 
 // Encode validates the cluster and returns it as a commented file that Load accepts.

@@ -103,7 +103,7 @@ func (d *document) buildCluster(errs *errorList, directory string) *Cluster {
 	}
 	for _, table := range d.Nodes {
 		node := Node(table)
-		for _, address := range []*string{&node.ClientAddress, &node.PeerAddress, &node.AdminAddress} {
+		for _, address := range []*string{&node.ClientAddress, &node.PeerAddress, &node.AdminAddress, &node.ShardAddress} {
 			if strings.HasPrefix(*address, ":") {
 				*address = "127.0.0.1" + *address
 			}

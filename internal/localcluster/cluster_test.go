@@ -30,6 +30,7 @@ func TestStartWritesClusterFileAndStopEndsNodes(t *testing.T) {
 	expected := clusterfile.Node{
 		Name: "site1-1", Site: "site1", DataDirectory: filepath.Join(options.DataDirectory, "nodes", "site1-1"),
 		ClientAddress: fmt.Sprint("127.0.0.1:", options.BasePort+3), AdminAddress: fmt.Sprint("127.0.0.1:", options.BasePort+15),
+		ShardAddress: fmt.Sprint("127.0.0.1:", options.BasePort+22),
 	}
 	if len(file.Nodes) != 6 || file.Nodes[3] != expected {
 		t.Fatalf("nodes %+v, expected 6 with %+v at index 3", file.Nodes, expected)

@@ -35,6 +35,7 @@ func (m *manifest) buildConfig(listed *roster) *config.Cluster {
 			ClientAddress: m.getAddress(offsets[0]),
 			PeerAddress:   m.getAddress(offsets[1]),
 			AdminAddress:  m.getAddress(offsets[2]),
+			ShardAddress:  m.getAddress(offsets[3]),
 			DataDirectory: filepath.Join(nodesDirectoryName, node.Name),
 		})
 	}
@@ -50,6 +51,7 @@ func (m *manifest) buildClusterFile(listed *roster, directory string) *clusterfi
 			Site:          node.Site,
 			ClientAddress: node.ClientAddress,
 			AdminAddress:  node.AdminAddress,
+			ShardAddress:  node.ShardAddress,
 			DataDirectory: filepath.Join(directory, node.DataDirectory),
 		})
 	}

@@ -16,18 +16,19 @@ const portTimeout = 500 * time.Millisecond
 
 // GetPortCount returns the number of ports of a cluster that has at most nodeCount nodes at a time.
 // They are the client ports of its first nodes, then their peer ports, then their admin ports, then the
-// supervisor's control port, then three for each further node.
-func GetPortCount(nodeCount int) int { return 3*nodeCount + 1 }
+// supervisor's control port, then their shard ports, then four for each further node.
+func GetPortCount(nodeCount int) int { return 4*nodeCount + 1 }
 
-// listPortOffsets returns the offsets from BasePort of the client, peer and admin port of each of nodes.
+// listPortOffsets returns the offsets from BasePort of the client, peer, admin and shard port of each of nodes.
 func (m *manifest) listPortOffsets(nodes []rosterNode) []int {
 	var offsets []int
 	for _, node := range nodes {
-		first, stride := node.PortIndex, m.FirstNodeCount
-		if node.PortIndex >= m.FirstNodeCount {
-			first, stride = GetPortCount(node.PortIndex), 1
+		if index, stride := node.PortIndex, m.FirstNodeCount; index < stride {
+			offsets = append(offsets, index, index+stride, index+2*stride, m.getControlOffset()+1+index)
+		} else {
+			first := GetPortCount(index)
+			offsets = append(offsets, first, first+1, first+2, first+3)
 		}
-		offsets = append(offsets, first, first+stride, first+2*stride)
 	}
 	return offsets
 }
@@ -44,7 +45,7 @@ func (m *manifest) listAllPortOffsets() []int {
 
 func (m *manifest) getPortCount() int { return slices.Max(m.listAllPortOffsets()) + 1 }
 
-func (m *manifest) getControlOffset() int { return GetPortCount(m.FirstNodeCount) - 1 }
+func (m *manifest) getControlOffset() int { return 3 * m.FirstNodeCount }
 
 // getAddress returns the loopback address of the port at offset from BasePort.
 func (m *manifest) getAddress(offset int) string {

@@ -45,6 +45,7 @@ type Addresses struct {
 	Client string `json:"client"`
 	Peer   string `json:"peer"`
 	Admin  string `json:"admin"`
+	Shard  string `json:"shard,omitempty"`
 }
 
 // Node is a member of the cluster.
@@ -56,6 +57,8 @@ type Node struct {
 	Addresses Addresses `json:"addresses"`
 	// IsLeaving marks a removed node. It holds no replica, and forwards its clients' commands until it stops.
 	IsLeaving bool `json:"leaving,omitempty"`
+	// JoinVersion is the version that added the node, or 0 for a founding node.
+	JoinVersion Version `json:"join_version,omitempty"`
 }
 
 // Partition places the replicas of one partition.
@@ -96,6 +99,22 @@ func (r *Roster) FindNode(name string) *Node {
 		return &r.Nodes[index]
 	}
 	return nil
+}
+
+// ListOldestNodes returns the names of the nodes of site that have its lowest JoinVersion, ignoring leaving nodes.
+// The result changes only when one of them is removed.
+func (r *Roster) ListOldestNodes(site knowledge.Site) (names []string) {
+	var lowest Version
+	for _, node := range r.Nodes {
+		switch {
+		case node.Site != site || node.IsLeaving:
+		case names == nil || node.JoinVersion < lowest:
+			names, lowest = []string{node.Name}, node.JoinVersion
+		case node.JoinVersion == lowest:
+			names = append(names, node.Name)
+		}
+	}
+	return names
 }
 
 // Membership is one version of a cluster's nodes and partitions. It is immutable.
@@ -166,6 +185,7 @@ func (m *Membership) Resolve(known *config.Cluster, previous *Membership) (*conf
 		node, earlier := &cluster.Nodes[id], previous.FindNode(member.Name)
 		if !isKnown || previous.Version > 0 && (earlier == nil || earlier.Addresses != member.Addresses) {
 			node.ClientAddress, node.PeerAddress, node.AdminAddress = member.Addresses.Client, member.Addresses.Peer, member.Addresses.Admin
+			node.ShardAddress = member.Addresses.Shard
 		}
 		node.Site, members = m.Sites[member.Site], append(members, id)
 	}

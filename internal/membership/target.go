@@ -23,7 +23,7 @@ func NewTarget(cluster *config.Cluster) *Target {
 	for index, node := range cluster.Nodes {
 		target.Nodes = append(target.Nodes, Node{
 			Name: node.Name, Site: cluster.GetSite(config.NodeID(index)), SiteName: node.Site,
-			Addresses: Addresses{Client: node.ClientAddress, Peer: node.PeerAddress, Admin: node.AdminAddress},
+			Addresses: Addresses{Client: node.ClientAddress, Peer: node.PeerAddress, Admin: node.AdminAddress, Shard: node.ShardAddress},
 		})
 	}
 	return target

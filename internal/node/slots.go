@@ -36,6 +36,7 @@ func (n *node) setUpSlots() {
 		admin.NewJSONRoute(http.MethodGet+" "+admin.SlotsPath, admin.AccessReadOnly, n.describeSlots),
 		admin.NewJSONRoute(http.MethodPost+" "+admin.RebalancePath, admin.AccessAdmin, n.startRebalancing))
 	n.addTask(n.maintainSlots)
+	n.addTask(n.serveShardAddress)
 }
 
 // addSlotMethod registers a method that runs at this node's replica of a partition.

@@ -38,17 +38,12 @@ func (n *node) maintainSlots(ctx context.Context) {
 	var published server.Layout
 	movers, exchange := handoverSupervisor{}, hintExchange{startedAt: time.Now()}
 	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
 		// A replica shows a fence only once it has switched. An earlier hint would pause the slots for longer.
 		for _, local := range n.getPartitions() {
 			n.router.LearnSlots(local.GetStatus().SlotTable)
 		}
 		current := server.Layout{Placement: n.getPlacement(), Slots: n.router.GetSlotTable(), Unserved: n.router.ListInterruptedPartitions()}
-		if current.Cluster = n.getCluster(); !current.IsEqual(published) {
+		if current.Cluster, current.CountingNodes = n.getCluster(), n.listCountingNodes(); !current.IsEqual(published) {
 			n.server.Reconfigure(current)
 			published, exchange.urgentInterval = current, 0
 		}
@@ -56,7 +51,27 @@ func (n *node) maintainSlots(ctx context.Context) {
 			running.Go(func() { _ = n.exchangeHintsWith(ctx, member) })
 		}
 		movers.updateMovers(ctx, n, &running)
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
 	}
+}
+
+// listCountingNodes returns the value of server.Layout.CountingNodes. A cluster client may not know a node that
+// was added later than these.
+func (n *node) listCountingNodes() (ids []config.NodeID) {
+	v := n.view.Load()
+	own := v.membership.FindNode(v.cluster.Nodes[n.self].Name)
+	if own == nil || own.IsLeaving || v.membership.Version == 0 {
+		return nil
+	}
+	for _, name := range v.membership.ListOldestNodes(own.Site) {
+		id, _ := v.cluster.FindNode(name) // Resolve has added every member.
+		ids = append(ids, id)
+	}
+	return ids
 }
 
 // hintExchange schedules the exchanges of hints. A refused operation updates a hint sooner, but only if the

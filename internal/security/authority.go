@@ -104,7 +104,7 @@ func createAuthority(clusterName, certificatePath, keyPath string) error {
 func listHosts(cluster *config.Cluster, node config.Node) []string {
 	hosts := append([]string{"localhost", "127.0.0.1", "::1"}, cluster.CertificateHosts...)
 	listened := node.GetListenAddresses()
-	for _, address := range append(listened[:], node.PeerAddress, node.ClientAddress, node.AdminAddress) {
+	for _, address := range append(listened[:], node.PeerAddress, node.ClientAddress, node.AdminAddress, node.ShardAddress) {
 		if host, _, err := net.SplitHostPort(address); err == nil && !net.ParseIP(host).IsUnspecified() {
 			hosts = append(hosts, host)
 		}
@@ -121,7 +121,7 @@ func VerifyCertificate(cluster *config.Cluster, node config.Node) (*x509.Certifi
 		return nil, err
 	}
 	leaf := identity.current.Load().certificate.Leaf
-	for _, address := range []string{node.ClientAddress, node.AdminAddress} {
+	for _, address := range []string{node.ClientAddress, node.AdminAddress, cmp.Or(node.ShardAddress, node.ClientAddress)} {
 		host, _, _ := net.SplitHostPort(address) // Cluster.Validate has checked the address.
 		if err := leaf.VerifyHostname(host); err != nil {
 			return nil, fmt.Errorf("%s: %w", GetNodePath(cluster.CertificateDirectory, node.Name), err)

@@ -44,11 +44,13 @@ func TestConnectionCommands(t *testing.T) {
 }
 
 func TestClusterCommandsShowThisSite(t *testing.T) {
-	startServer(t, newTestOptions()).connectClient().runScript(
-		"CLUSTER SLOTS => [[0 4095 [127.0.0.1 7002 ... []]] [8192 12287 [127.0.0.1 7002 ... []]] "+
-			"[4096 8191 [127.0.0.1 7003 ... []]] [12288 16383 [127.0.0.1 7003 ... []]]]",
-		"CLUSTER SHARDS => [[slots [0 4095 8192 12287] nodes [[id ... port 7002 ...]]] [slots [4096 8191 12288 16383] nodes [[... health online]]]]",
-		"CLUSTER NODES => ... 127.0.0.1:7002@0 master - 0 0 1 connected 0-4095 8192-12287\n... 127.0.0.1:7003@0 myself,master ...",
+	server := startServer(t, newTestOptions())
+	server.Reconfigure(newShardedLayout(newTestOptions().Cluster, 2, 3))
+	server.connectClient().runScript(
+		"CLUSTER SLOTS => [[0 4095 [127.0.0.1 8002 ... []]] [8192 12287 [127.0.0.1 8002 ... []]] "+
+			"[4096 8191 [127.0.0.1 8003 ... []]] [12288 16383 [127.0.0.1 8003 ... []]]]",
+		"CLUSTER SHARDS => [[slots [0 4095 8192 12287] nodes [[id ... port 8002 ...]]] [slots [4096 8191 12288 16383] nodes [[... health online]]]]",
+		"CLUSTER NODES => ... 127.0.0.1:8002@0 master - 0 0 1 connected 0-4095 8192-12287\n... 127.0.0.1:8003@0 myself,master ...",
 		"CLUSTER INFO => cluster_state:ok\r\n...cluster_known_nodes:2\r\n...", "CLUSTER KEYSLOT {foo}bar => 12182",
 	)
 }

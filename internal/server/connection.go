@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
 	"os"
 	"sync"
@@ -36,6 +37,10 @@ type connection struct {
 	socket    fiber.Socket
 	pipeline  *pipeline
 	startTime time.Time
+	// isShard is set for a connection to the shard address.
+	isShard bool
+	// masterSeed is random, so that the clients that are shown a single master spread over the site.
+	masterSeed int
 
 	localAddress, remoteAddress net.Addr
 	inputState                  atomic.Int32 // see stoppableInput
@@ -56,14 +61,14 @@ type connection struct {
 }
 
 // newConnection takes ownership of accepted, and closes it after an error.
-func newConnection(server *Server, session uint64, accepted net.Conn) (*connection, error) {
+func newConnection(server *Server, session uint64, accepted net.Conn, isShard bool) (*connection, error) {
 	socket, err := fiber.NewSocket(accepted)
 	if err != nil {
 		return nil, err
 	}
 	return &connection{
 		server: server, routing: router.Connection{Session: session}, socket: socket, startTime: time.Now(),
-		localAddress: accepted.LocalAddr(), remoteAddress: accepted.RemoteAddr(),
+		localAddress: accepted.LocalAddr(), remoteAddress: accepted.RemoteAddr(), isShard: isShard, masterSeed: rand.Int(),
 		pipeline: newPipeline(&server.bufferedMebibytes), identity: identity{protocol: resp.RESP2},
 	}, nil
 }
@@ -142,6 +147,8 @@ func (c *connection) dispatchCommand(arguments [][]byte) {
 		c.runTransactionCommand(spec, arguments)
 	case spec.Class == command.ClassConnection:
 		c.queueResult(connectionHandlers[spec.Name](c, arguments))
+	case spec.Class == command.ClassPartitionRead && c.isShard:
+		c.queueError(c.submitShardRead(spec, arguments))
 	case spec.Class == command.ClassQueuedOnly:
 		c.rejectCommand(arguments, c.submitCommand(spec, arguments)) // Compile always rejects it.
 	default:

@@ -21,13 +21,18 @@ var clusterSubcommands = map[string]subcommand{
 	"slots":   {2, (*connection).handleClusterSlots},
 }
 
-// shard is a node of this site as cluster clients see it: a master without replicas.
+// shard is a node of this site as cluster clients see it.
 type shard struct {
-	id, host   string
-	port       int64
-	isSelf     bool
+	id, host string
+	port     int64
+	node     config.NodeID
+	// Only a master has slotRanges and replicas.
 	slotRanges slotmap.Table
+	replicas   []shard
 }
+
+// listNodes returns a master and then its replicas.
+func (s shard) listNodes() []shard { return append([]shard{s}, s.replicas...) }
 
 // computeShardID returns a stable identifier in the format of Redis: 40 hexadecimal digits.
 func computeShardID(cluster *config.Cluster, node config.NodeID) string {
@@ -46,62 +51,75 @@ func (c *connection) handleClusterMyID([][]byte) ([]byte, error) {
 // handleClusterInfo always reports the state "ok": clients that see another state queue and resend
 // commands, whereas each command's own error says whether it took effect.
 func (c *connection) handleClusterInfo([][]byte) ([]byte, error) {
+	masters := c.listMasters()
 	text := fmt.Sprintf("cluster_state:ok\r\ncluster_slots_assigned:%[1]d\r\ncluster_slots_ok:%[1]d\r\n"+
-		"cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:%[2]d\r\ncluster_size:%[2]d\r\n"+
-		"cluster_current_epoch:1\r\ncluster_my_epoch:1\r\n", slotmap.SlotCount, len(c.server.getShards()))
+		"cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:%[2]d\r\ncluster_size:%[3]d\r\n"+
+		"cluster_current_epoch:1\r\ncluster_my_epoch:1\r\n", slotmap.SlotCount, len(masters)+len(masters[0].replicas), len(masters))
 	return c.identity.protocol.AppendVerbatim(nil, text), nil
 }
 
 func (c *connection) handleClusterNodes([][]byte) ([]byte, error) {
 	var text strings.Builder
-	for _, node := range c.server.getShards() {
-		flags := "master"
-		if node.isSelf {
-			flags = "myself,master"
+	for _, master := range c.listMasters() {
+		for _, node := range master.listNodes() {
+			flagsAndMaster := "master -"
+			if node.id != master.id {
+				flagsAndMaster = "slave " + master.id
+			}
+			if node.node == c.server.options.Self {
+				flagsAndMaster = "myself," + flagsAndMaster
+			}
+			fmt.Fprintf(&text, "%s %s:%d@0 %s 0 0 1 connected", node.id, node.host, node.port, flagsAndMaster)
+			for _, slots := range node.slotRanges {
+				fmt.Fprintf(&text, " %d-%d", slots.First, slots.Last)
+			}
+			text.WriteByte('\n')
 		}
-		fmt.Fprintf(&text, "%s %s:%d@0 %s - 0 0 1 connected", node.id, node.host, node.port, flags)
-		for _, slots := range node.slotRanges {
-			fmt.Fprintf(&text, " %d-%d", slots.First, slots.Last)
-		}
-		text.WriteByte('\n')
 	}
 	return c.identity.protocol.AppendVerbatim(nil, text.String()), nil
 }
 
 func (c *connection) handleClusterSlots([][]byte) ([]byte, error) {
-	shards, rangeCount := c.server.getShards(), 0
-	for _, node := range shards {
-		rangeCount += len(node.slotRanges)
+	masters, rangeCount := c.listMasters(), 0
+	for _, master := range masters {
+		rangeCount += len(master.slotRanges)
 	}
 	reply := resp.AppendArrayHeader(nil, rangeCount)
-	for _, node := range shards {
-		for _, slots := range node.slotRanges {
-			reply = appendSlotRange(resp.AppendArrayHeader(reply, 3), slots)
-			reply = resp.AppendBulk(resp.AppendArrayHeader(reply, 4), node.host)
-			reply = resp.AppendBulk(resp.AppendInteger(reply, node.port), node.id)
-			reply = c.identity.protocol.AppendMapHeader(reply, 0)
+	for _, master := range masters {
+		nodes := master.listNodes()
+		for _, slots := range master.slotRanges {
+			reply = appendSlotRange(resp.AppendArrayHeader(reply, 2+len(nodes)), slots)
+			for _, node := range nodes {
+				reply = resp.AppendBulk(resp.AppendArrayHeader(reply, 4), node.host)
+				reply = resp.AppendBulk(resp.AppendInteger(reply, node.port), node.id)
+				reply = c.identity.protocol.AppendMapHeader(reply, 0)
+			}
 		}
 	}
 	return reply, nil
 }
 
 func (c *connection) handleClusterShards([][]byte) ([]byte, error) {
-	protocol, shards := c.identity.protocol, c.server.getShards()
-	reply := resp.AppendArrayHeader(nil, len(shards))
-	for _, node := range shards {
+	protocol, masters := c.identity.protocol, c.listMasters()
+	reply := resp.AppendArrayHeader(nil, len(masters))
+	for _, master := range masters {
 		reply = resp.AppendBulk(protocol.AppendMapHeader(reply, 2), "slots")
-		reply = resp.AppendArrayHeader(reply, 2*len(node.slotRanges))
-		for _, slots := range node.slotRanges {
+		reply = resp.AppendArrayHeader(reply, 2*len(master.slotRanges))
+		for _, slots := range master.slotRanges {
 			reply = appendSlotRange(reply, slots)
 		}
-		reply = resp.AppendArrayHeader(resp.AppendBulk(reply, "nodes"), 1)
-		reply = appendField(protocol.AppendMapHeader(reply, 7), "id", node.id)
-		reply = resp.AppendInteger(resp.AppendBulk(reply, "port"), node.port)
-		reply = appendField(reply, "ip", node.host)
-		reply = appendField(reply, "endpoint", node.host)
-		reply = appendField(reply, "role", "master")
-		reply = resp.AppendInteger(resp.AppendBulk(reply, "replication-offset"), 0)
-		reply = appendField(reply, "health", "online")
+		reply = resp.AppendArrayHeader(resp.AppendBulk(reply, "nodes"), 1+len(master.replicas))
+		role := "master"
+		for _, node := range master.listNodes() {
+			reply = appendField(protocol.AppendMapHeader(reply, 7), "id", node.id)
+			reply = resp.AppendInteger(resp.AppendBulk(reply, "port"), node.port)
+			reply = appendField(reply, "ip", node.host)
+			reply = appendField(reply, "endpoint", node.host)
+			reply = appendField(reply, "role", role)
+			reply = resp.AppendInteger(resp.AppendBulk(reply, "replication-offset"), 0)
+			reply = appendField(reply, "health", "online")
+			role = "replica"
+		}
 	}
 	return reply, nil
 }

@@ -78,6 +78,7 @@ type Server struct {
 	options        Options
 	compileOptions command.Options
 	startTime      time.Time
+	view           atomic.Pointer[siteView]
 	replySizes     replySizeTable
 	// bufferedMebibytes sums the unsent replies of all connections, each rounded down.
 	bufferedMebibytes atomic.Int64
@@ -87,7 +88,6 @@ type Server struct {
 
 	mutex          sync.Mutex
 	isClosed       bool
-	shards         []shard
 	listeners      []net.Listener
 	connections    map[uint64]*connection
 	lastSession    uint64
@@ -112,9 +112,9 @@ func New(options Options) *Server {
 		options:        options,
 		compileOptions: command.Options{TokenRetention: options.Cluster.TokenRetention},
 		startTime:      time.Now(),
-		shards:         Layout{Cluster: options.Cluster, Placement: options.Placement}.buildShards(options.Self),
 		connections:    map[uint64]*connection{},
 	}
+	s.Reconfigure(Layout{Cluster: options.Cluster, Placement: options.Placement})
 	s.handshakeContext, s.cancelHandshakes = context.WithCancel(context.Background())
 	return s
 }
@@ -127,8 +127,13 @@ func computeConnectionLimit() int {
 	return int(min(limit.Cur-min(limit.Cur/2, reservedDescriptorCount), maxConnectionCount))
 }
 
-// Serve accepts connections from listener. It returns nil after Close, which closes listener.
-func (s *Server) Serve(listener net.Listener) error {
+// Serve accepts connections to the client address. It returns nil after Close, which closes listener.
+func (s *Server) Serve(listener net.Listener) error { return s.acceptConnections(listener, false) }
+
+// ServeShard is Serve for the shard address, at which DBSIZE and SCAN cover only this node's part of the slots.
+func (s *Server) ServeShard(listener net.Listener) error { return s.acceptConnections(listener, true) }
+
+func (s *Server) acceptConnections(listener net.Listener, isShard bool) error {
 	s.mutex.Lock()
 	isClosed := s.isClosed
 	s.listeners = append(s.listeners, listener)
@@ -140,9 +145,9 @@ func (s *Server) Serve(listener net.Listener) error {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil && s.options.TLS != nil:
-			s.startTLS(socket)
+			s.startTLS(socket, isShard)
 		case err == nil:
-			s.startConnection(socket)
+			s.startConnection(socket, isShard)
 		case errors.Is(err, net.ErrClosed):
 			return nil
 		default:
@@ -152,7 +157,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 }
 
-func (s *Server) startConnection(socket net.Conn) {
+func (s *Server) startConnection(socket net.Conn, isShard bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed {
@@ -166,7 +171,7 @@ func (s *Server) startConnection(socket net.Conn) {
 		return
 	}
 	s.lastSession++
-	client, err := newConnection(s, s.lastSession, socket)
+	client, err := newConnection(s, s.lastSession, socket, isShard)
 	if err != nil {
 		s.options.Logger.Warn("setting up a client connection failed", "error", err)
 		return

@@ -11,7 +11,7 @@ import (
 
 // startTLS runs the handshake of an accepted socket on a goroutine of its own, and then starts the
 // connection. A socket above the connection limit is closed without a reply, which would need a handshake.
-func (s *Server) startTLS(socket net.Conn) {
+func (s *Server) startTLS(socket net.Conn, isShard bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed || s.handshakeCount >= maxHandshakeCount || len(s.connections)+s.handshakeCount > s.options.MaxConnectionCount {
@@ -29,7 +29,7 @@ func (s *Server) startTLS(socket net.Conn) {
 		s.mutex.Unlock()
 		switch {
 		case err == nil:
-			s.startConnection(secured)
+			s.startConnection(secured, isShard)
 		case errors.As(err, new(tls.RecordHeaderError)):
 			refuseConnection(socket, "ERR this address requires TLS")
 		default:

@@ -23,7 +23,8 @@ func startCluster(t *testing.T) (address, remoteAddress string) {
 func TestStockClients(t *testing.T) {
 	address, remoteAddress := startCluster(t)
 	t.Run("go-redis", func(t *testing.T) { testGoRedis(t, address, remoteAddress) })
-	t.Run("node", func(t *testing.T) { testNodeClients(t, address) })
+	runNodeClients(t, "commands.js", address)
+	runPythonClients(t, "commands", address)
 	t.Run("redis-cli", func(t *testing.T) { testRedisCLI(t, address) })
 	t.Run("redis-benchmark", func(t *testing.T) { testRedisBenchmark(t, address) })
 }

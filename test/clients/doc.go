@@ -2,5 +2,6 @@
 // onetrip processes.
 //
 // The tests of redis-cli and redis-benchmark need those programs on PATH. The tests of ioredis and
-// node-redis need node on PATH and 'npm ci' in test/clients. Without them they are skipped.
+// node-redis need node on PATH and 'npm ci' in test/clients. Those of redis-py need a python3 on PATH
+// that can import it. Without them they are skipped.
 package clients

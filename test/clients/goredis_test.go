@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -43,10 +42,11 @@ func testGoRedis(t *testing.T, address, remoteAddress string) {
 		t.Run(name+"/pipeline", func(t *testing.T) { testPipeline(t, client) })
 		t.Run(name+"/transaction", func(t *testing.T) { testTransaction(t, client) })
 		t.Run(name+"/watch", func(t *testing.T) { testWatch(t, client, remote) })
+		t.Run(name+"/check without MULTI", func(t *testing.T) { testCheckWithoutMulti(t, client) })
 	}
 	t.Run("topology", func(t *testing.T) {
 		shards, err := remote.ClusterShards(t.Context()).Result()
-		if err != nil || len(shards) != 2 || !strings.HasSuffix(remoteAddress, fmt.Sprint(":", shards[1].Nodes[0].Port)) {
+		if err != nil || len(shards) != 2 || shards[1].Nodes[0].ID != remote.ClusterMyID(t.Context()).Val() {
 			t.Errorf("CLUSTER SHARDS gave %+v with error %v, expected the site of %s", shards, err, remoteAddress)
 		}
 		if commands, err := remote.Command(t.Context()).Result(); err != nil || !commands["get"].ReadOnly {
@@ -102,6 +102,19 @@ func testTransaction(t *testing.T, client redis.UniversalClient) {
 		t.Fatalf("the second transaction gave error %v, expected CHECKFAILED", err)
 	}
 	expectResult(t, client.Get(ctx, stock), "1")
+}
+
+// testCheckWithoutMulti leaves client with a connection that refuses writes.
+func testCheckWithoutMulti(t *testing.T, client redis.UniversalClient) {
+	ctx, seat := t.Context(), t.Name()
+	expectResult(t, client.Set(ctx, seat, "sold", 0), "OK")
+	pipeline := client.Pipeline()
+	pipeline.Do(ctx, "CHECK", seat, "ABSENT")
+	hold := pipeline.Set(ctx, seat, "held", 0)
+	if _, err := pipeline.Exec(ctx); err == nil || !redis.HasErrorPrefix(hold.Err(), "write refused") {
+		t.Errorf("%v: expected a refusal", hold)
+	}
+	expectResult(t, client.Get(ctx, seat), "sold")
 }
 
 // testWatch increments a counter by read-modify-write from two sites at once.

@@ -3,6 +3,7 @@ package clients
 import (
 	"net"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 )
@@ -17,9 +18,22 @@ func runNodeScript(t *testing.T, script, library, address string, arguments ...s
 	runProgram(t, "", "node", append([]string{"node/" + script, library, host, port}, arguments...)...)
 }
 
-func testNodeClients(t *testing.T, address string) {
+func runNodeClients(t *testing.T, script, address string, arguments ...string) {
 	for _, library := range []string{"ioredis", "ioredis-cluster", "node-redis", "node-redis-cluster"} {
-		t.Run(library, func(t *testing.T) { runNodeScript(t, "commands.js", library, address) })
+		t.Run(library, func(t *testing.T) { runNodeScript(t, script, library, address, arguments...) })
+	}
+}
+
+// runPythonClients runs a check of python/redis_py.py with the plain and the cluster client.
+func runPythonClients(t *testing.T, checkName, address string, arguments ...string) {
+	host, port, _ := net.SplitHostPort(address)
+	for _, mode := range []string{"plain", "cluster"} {
+		t.Run("redis-py-"+mode, func(t *testing.T) {
+			if err := exec.CommandContext(t.Context(), "python3", "-c", "import redis").Run(); err != nil {
+				t.Skipf("python3 on PATH cannot import redis: %v", err)
+			}
+			runProgram(t, "", "python3", append([]string{"python/redis_py.py", mode, host, port, checkName}, arguments...)...)
+		})
 	}
 }
 

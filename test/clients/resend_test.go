@@ -2,15 +2,23 @@ package clients
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
+	"regexp"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/vurelia/onetrip/examples/booking"
+	"github.com/vurelia/onetrip/internal/localcluster"
+	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/resp"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 // The replies that show that 2 was taken from a stock of 1000, alone and after TOKEN's OK.
@@ -19,27 +27,30 @@ var committedReplies = [][]byte{[]byte(":998\r\n"), []byte("*2\r\n+OK\r\n:998\r\
 // startDroppingProxy forwards connections to target. In place of the first of committedReplies, it
 // closes the connection. It returns its address.
 func startDroppingProxy(t *testing.T, target string) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
 	var hasDropped atomic.Bool
 	t.Cleanup(func() {
-		_ = listener.Close()
 		if !hasDropped.Load() && !t.Skipped() {
 			t.Error("the proxy dropped no connection")
 		}
 	})
+	return startProxy(t, target, func(reply []byte) bool {
+		isCommitted := bytes.Equal(reply, committedReplies[0]) || bytes.Equal(reply, committedReplies[1])
+		return isCommitted && hasDropped.CompareAndSwap(false, true)
+	})
+}
+
+// startProxy forwards connections to target, and closes one in place of a reply for which shouldDrop holds.
+func startProxy(t *testing.T, target string, shouldDrop func(reply []byte) bool) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
 	go func() {
 		for {
 			client, err := listener.Accept()
 			if err != nil {
 				return
 			}
-			go forwardConnection(client, target, func(reply []byte) bool {
-				isCommitted := bytes.Equal(reply, committedReplies[0]) || bytes.Equal(reply, committedReplies[1])
-				return isCommitted && hasDropped.CompareAndSwap(false, true)
-			})
+			go forwardConnection(client, target, shouldDrop)
 		}
 	}()
 	return listener.Addr().String()
@@ -107,5 +118,71 @@ func TestFault13DroppedConnectionAfterCommit(t *testing.T) {
 				runNodeScript(t, "resend.js", library, proxyAddress, method, key)
 			})
 		}
+	}
+}
+
+// TestResendIntoPartition loses the reply to a committed write and cuts off its site, so go-redis reports only
+// the refusal of its own resend.
+func TestResendIntoPartition(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{})
+	nodes := cluster.GetFile().Nodes
+	var droppedCount atomic.Int32
+	committed, partitioned := make(chan struct{}, 2), make(chan struct{})
+	client := newPlainClient(t, &redis.Options{Addr: startProxy(t, nodes[0].ClientAddress, func(reply []byte) bool {
+		if resp.Type(reply[0]) != resp.TypeInteger || droppedCount.Add(1) > 2 {
+			return false
+		}
+		committed <- struct{}{}
+		<-partitioned
+		return true
+	})})
+	remote := newPlainClient(t, &redis.Options{Addr: nodes[1].ClientAddress})
+	show := booking.Show{Client: client, Name: "show"}
+	openContext, cancelOpen := context.WithCancel(t.Context())
+	defer cancelOpen()
+	client.AddHook(cancelHook{commandName: "msetnx", cancel: cancelOpen})
+	decrementResult, openResult := make(chan error, 1), make(chan error, 1)
+	go func() { decrementResult <- client.Do(t.Context(), "ONCE", "token", "DECRBY", "stock", 2).Err() }()
+	go func() { openResult <- show.OpenSale(openContext, 8) }()
+	for range cap(committed) {
+		select {
+		case <-committed:
+		case <-time.After(programTimeout):
+			t.Fatal("timeout while waiting for the first attempts to commit")
+		}
+	}
+	cluster.ApplyFault("partition", nodes[0].Site)
+	direct := newPlainClient(t, &redis.Options{Addr: nodes[0].ClientAddress})
+	testutil.WaitUntil(t, "the site refuses writes", func() bool { return redis.HasErrorPrefix(direct.Incr(t.Context(), "probe").Err(), "NOQUORUM") })
+	close(partitioned)
+
+	if err := <-decrementResult; !regexp.MustCompile("^NOQUORUM .*this attempt.*RESOLVE").MatchString(fmt.Sprint(err)) {
+		t.Errorf("the resent ONCE gave error %v, expected a refusal of this attempt that names RESOLVE", err)
+	}
+	if err := <-openResult; !errors.Is(err, booking.ErrUnknown) {
+		t.Errorf("OpenSale returned %v, expected ErrUnknown", err)
+	}
+	testutil.WaitUntil(t, "the majority shows the open sale", func() bool { return remote.Get(t.Context(), show.GetUnsoldKey()).Val() == "8" })
+	expectResult(t, remote.Do(t.Context(), "RESOLVE", "stock", "token", 60), "[committed -2]")
+}
+
+// cancelHook calls cancel once go-redis has returned the result of a command.
+type cancelHook struct {
+	commandName string
+	cancel      context.CancelFunc
+}
+
+func (cancelHook) DialHook(next redis.DialHook) redis.DialHook { return next }
+
+func (cancelHook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
+	return next
+}
+
+func (h cancelHook) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
+	return func(ctx context.Context, command redis.Cmder) error {
+		if command.Name() == h.commandName {
+			defer h.cancel()
+		}
+		return next(ctx, command)
 	}
 }

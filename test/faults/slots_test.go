@@ -213,7 +213,10 @@ func TestHandoverFailsNoCommandAndKeepsEveryKindOfRow(t *testing.T) {
 	})
 	c.waitUntil("the new slots in CLUSTER SLOTS", func(ctx context.Context) error {
 		ranges, err := reader.ClusterSlots(ctx).Result() //nolint:staticcheck // cluster clients still send it
-		if slices.ContainsFunc(ranges, func(slots redis.ClusterSlot) bool { return slots.Nodes[0].Addr == c.getNode("tokyo/3").ClientAddress }) {
+		emptied := c.getNode("tokyo/3")
+		if slices.ContainsFunc(ranges, func(slots redis.ClusterSlot) bool {
+			return slots.Nodes[0].Addr == emptied.ClientAddress || slots.Nodes[0].Addr == emptied.ShardAddress
+		}) {
 			return fmt.Errorf("the emptied node still has slots: %v", ranges)
 		}
 		return err

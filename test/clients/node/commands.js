@@ -31,4 +31,8 @@ if (!library.endsWith("-cluster")) {
   else await assert.rejects(conflicting, WatchError);
   assert.equal(await client.get(stock), "7");
 }
+
+assert.equal(await client.set(stock, "1"), "OK");
+await assert.rejects(runPipeline(decrementStock), /CHECK without MULTI/);
+assert.equal(await client.get(stock), "1");
 await closeClient();

@@ -1,0 +1,22 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net"
+)
+
+// serveShardAddress starts to accept cluster clients, if the node has a shard address. Closing n.server ends that.
+func (n *node) serveShardAddress(ctx context.Context) {
+	address := n.getCluster().Nodes[n.self].GetShardListenAddress()
+	if address == "" {
+		return
+	}
+	go func() {
+		listener, err := new(net.ListenConfig).Listen(ctx, selectNetwork(address), address)
+		if err == nil {
+			err = n.server.ServeShard(listener)
+		}
+		n.reportFailure(fmt.Errorf("shard listener: %w", err))
+	}()
+}

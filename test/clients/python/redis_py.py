@@ -1,0 +1,57 @@
+"""Checks redis-py with its default settings.
+
+Usage: python3 redis_py.py plain|cluster HOST PORT (commands | keyspace KEY_COUNT TAGGED_COUNT)
+"""
+
+import sys
+
+import redis
+
+Client = redis.Redis | redis.RedisCluster
+
+
+def hold_seat(client: Client, seat: str, is_transaction: bool | None) -> list[object]:
+    """Returns the replies, errors included. is_transaction=None is the default of the cluster client."""
+    pipeline = client.pipeline(transaction=is_transaction)
+    pipeline.execute_command("CHECK", seat, "ABSENT")
+    pipeline.set(seat, "held")
+    return pipeline.execute(raise_on_error=False)
+
+
+def check_commands(client: Client, tag: str) -> None:
+    sold_seat, free_seat, counter = (f"{{{tag}}}{name}" for name in ("sold", "free", "counter"))
+    assert client.set(sold_seat, "sold")
+    assert [client.execute_command("ONCE", "token", "INCR", counter) for _ in range(2)] == [1, 1]
+
+    replies = hold_seat(client, sold_seat, None)
+    assert all("CHECK without MULTI" in str(reply) for reply in replies), replies
+    try:
+        raise AssertionError(f"expected CHECKFAILED, got {hold_seat(client, sold_seat, True)}")
+    except redis.ResponseError as error:
+        assert "CHECKFAILED" in str(error), error
+    assert client.get(sold_seat) == b"sold"
+    hold_seat(client, free_seat, True)
+    assert client.get(free_seat) == b"held"
+
+
+def check_keyspace(client: Client, key_count: int, tagged_count: int) -> None:
+    sizes = [client.dbsize()]
+    if isinstance(client, redis.RedisCluster):
+        sizes.append(client.dbsize(target_nodes=client.PRIMARIES))
+    assert set(sizes) == {key_count}, sizes
+    for pattern, expected_count in (("*", key_count), ("{tag}*", tagged_count)):
+        keys = list(client.scan_iter(match=pattern))
+        assert len(keys) == len(set(keys)) == expected_count, (pattern, keys)
+
+
+def main() -> None:
+    mode, host, port, check_name, *counts = sys.argv[1:]
+    client = (redis.RedisCluster if mode == "cluster" else redis.Redis)(host=host, port=int(port))
+    if check_name == "keyspace":
+        check_keyspace(client, *map(int, counts))
+    else:
+        check_commands(client, f"redis-py-{mode}")
+
+
+if __name__ == "__main__":
+    main()
