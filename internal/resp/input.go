@@ -25,8 +25,8 @@ func (i *input) getUnconsumed() []byte {
 	return i.buffer[i.start:i.end]
 }
 
-// readMore appends at least one byte to the unconsumed bytes, which it may move.
-func (i *input) readMore() error {
+// computeNextSize returns the size of the buffer that readMore will use.
+func (i *input) computeNextSize() int {
 	unconsumed := i.getUnconsumed()
 	wasFilled := i.end == len(i.buffer) && i.end > 0
 	size := smallBufferSize
@@ -36,7 +36,13 @@ func (i *input) readMore() error {
 	for size <= len(unconsumed) {
 		size *= 2
 	}
-	if size != len(i.buffer) {
+	return size
+}
+
+// readMore appends at least one byte to the unconsumed bytes, which it may move.
+func (i *input) readMore() error {
+	unconsumed := i.getUnconsumed()
+	if size := i.computeNextSize(); size != len(i.buffer) {
 		i.resizeBuffer(size)
 	} else if i.start > 0 {
 		copy(i.buffer, unconsumed)

@@ -29,12 +29,12 @@ func (e ProtocolError) Error() string { return "ERR Protocol error: " + string(e
 // discards the rest of that request. Its text is the error reply.
 type LimitError string
 
-func (e LimitError) Error() string { return "ERR " + string(e) }
+func (e LimitError) Error() string { return string(e) }
 
 var (
-	errRequestSize   = LimitError(fmt.Sprintf("request exceeds the limit of 4 MiB (%d bytes)", MaxRequestSize))
+	errRequestSize   = LimitError(fmt.Sprintf("ERR request exceeds the limit of 4 MiB (%d bytes)", MaxRequestSize))
 	errArgumentCount = LimitError(fmt.Sprintf(
-		"request exceeds the limit of %d arguments (1024 keys per write, 16384 keys per read)", MaxArgumentCount))
+		"ERR request exceeds the limit of %d arguments (1024 keys per write, 16384 keys per read)", MaxArgumentCount))
 	errLineSize = ProtocolError(fmt.Sprintf("too big inline request or length line: the limit is %d bytes", MaxLineSize))
 )
 
@@ -44,6 +44,10 @@ type span struct{ start, end int32 }
 // RequestReader reads multibulk and inline requests from a stream. Its memory follows the bytes
 // received, never a declared length.
 type RequestReader struct {
+	// CheckBufferSize, if set, is called before an argument is read into a buffer of bufferSize bytes that is not pooled.
+	// It returns a LimitError to refuse the request.
+	CheckBufferSize func(bufferSize int) error
+
 	input     input
 	offset    int // parsed bytes of the current request
 	spans     []span
@@ -124,6 +128,12 @@ func (r *RequestReader) readBulk() error {
 		return errRequestSize
 	}
 	for len(r.input.getUnconsumed()) < end+len(lineEnd) {
+		if size := r.input.computeNextSize(); size > pooledBufferSize && r.CheckBufferSize != nil {
+			if err := r.CheckBufferSize(size); err != nil {
+				r.skipByteCount = length + len(lineEnd)
+				return err
+			}
+		}
 		if err := r.input.readMore(); err != nil {
 			return err
 		}
@@ -174,7 +184,7 @@ func (r *RequestReader) readLine() ([]byte, error) {
 }
 
 func (r *RequestReader) skipRefusedRequest() error {
-	for r.skipByteCount > 0 || r.skipArgumentCount > 0 {
+	for r.IsSkipping() {
 		var err error
 		switch {
 		case r.skipByteCount == 0:
@@ -197,3 +207,9 @@ func (r *RequestReader) skipRefusedRequest() error {
 
 // HasBufferedInput reports whether input that follows the last request has been read from the source.
 func (r *RequestReader) HasBufferedInput() bool { return len(r.input.getUnconsumed()) > 0 }
+
+// IsSkipping reports whether part of a refused request has not been read from the source.
+func (r *RequestReader) IsSkipping() bool { return r.skipByteCount > 0 || r.skipArgumentCount > 0 }
+
+// GetBufferSize returns the size of the buffer in bytes.
+func (r *RequestReader) GetBufferSize() int { return len(r.input.buffer) }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/limits"
 )
 
 // newDelayedBackend replies OK after delay. Like a partition, it answers in batches from one goroutine.
@@ -78,5 +79,5 @@ func BenchmarkStaleGet5000Keys(b *testing.B) {
 
 // BenchmarkIdleConnection opens b.N connections; run it with -benchtime 9000x.
 func BenchmarkIdleConnection(b *testing.B) {
-	b.ReportMetric(float64(measureIdleBytes(b, min(b.N, computeConnectionLimit()/2))), "B/connection")
+	b.ReportMetric(float64(measureIdleBytes(b, min(b.N, limits.GetDescriptors().ClientConnections/2))), "B/connection")
 }

@@ -45,14 +45,18 @@ type connection struct {
 	localAddress, remoteAddress net.Addr
 	inputState                  atomic.Int32 // see stoppableInput
 	// hasPartialRequest is set if the reader's latest read of the socket continues a request.
-	hasPartialRequest atomic.Bool
-	routing           router.Connection
+	hasPartialRequest     atomic.Bool
+	routing               router.Connection
+	inputWait, outputWait clientWait
+	// inputMemory has the buffer of requests, and transaction.
+	inputMemory memoryAccount
 
 	// identityMutex guards the writes to identity, and its reads by other connections.
 	identityMutex sync.Mutex
 	identity      identity
 
 	// Owned by the reader fiber.
+	requests       *resp.RequestReader
 	transaction    transaction
 	unqueuedGuards unqueuedGuards
 	// watchWait is how long the reader has waited for WATCH replies since it last ran out of input.
@@ -66,11 +70,15 @@ func newConnection(server *Server, session uint64, accepted net.Conn, isShard bo
 	if err != nil {
 		return nil, err
 	}
-	return &connection{
+	c := &connection{
 		server: server, routing: router.Connection{Session: session}, socket: socket, startTime: time.Now(),
 		localAddress: accepted.LocalAddr(), remoteAddress: accepted.RemoteAddr(), isShard: isShard, masterSeed: rand.Int(),
-		pipeline: newPipeline(&server.bufferedMebibytes), identity: identity{protocol: resp.RESP2},
-	}, nil
+		pipeline: newPipeline(&server.memory), inputMemory: memoryAccount{budget: &server.memory}, identity: identity{protocol: resp.RESP2},
+	}
+	c.outputWait.endWait()
+	c.requests = resp.NewRequestReader(stoppableInput{&clientInput{connection: c}, &c.inputState})
+	c.requests.CheckBufferSize = c.checkInputMemory
+	return c, nil
 }
 
 // serveRequests runs the connection, on its reader fiber, until it is closed. A client that only closes its
@@ -85,6 +93,8 @@ func (c *connection) serveRequests() {
 		reader.Resume()
 	})
 	c.readRequests()
+	c.requests, c.transaction = nil, transaction{}
+	c.inputMemory.setHeldBytes(0)
 	c.pipeline.closeInput()
 	for !isWriterFinished.Load() {
 		reader.Suspend()
@@ -109,15 +119,12 @@ func (c *connection) discardInput() {
 }
 
 func (c *connection) readRequests() {
-	input := &clientInput{connection: c}
-	reader := resp.NewRequestReader(stoppableInput{input, &c.inputState})
-	input.requests = reader
 	for !c.isQuitting && c.pipeline.waitForCapacity() {
-		arguments, err := reader.ReadRequest()
+		arguments, err := c.requests.ReadRequest()
 		switch {
 		case err == nil:
 			c.dispatchCommand(arguments)
-			if !reader.HasBufferedInput() {
+			if !c.requests.HasBufferedInput() {
 				c.watchWait = 0
 			}
 		case errors.As(err, new(resp.LimitError)):
@@ -127,6 +134,9 @@ func (c *connection) readRequests() {
 			return
 		default:
 			return
+		}
+		if !c.transaction.isLarge() {
+			c.inputWait.endWait()
 		}
 	}
 }
@@ -214,5 +224,8 @@ func (c *connection) writeBatch(batch *request) error {
 		current.returnToPool()
 	}
 	c.routing.ReleaseKeys(unknownCount, func() bool { return c.socket.IsInputEmpty() && !c.hasPartialRequest.Load() })
-	return c.socket.Write(c.pipeline.writer, buffer, time.Now().Add(c.server.options.WriteTimeout))
+	now := time.Now()
+	c.outputWait.beginWait(now.Sub(c.startTime))
+	defer c.outputWait.endWait()
+	return c.socket.Write(c.pipeline.writer, buffer, now.Add(c.server.options.WriteTimeout))
 }

@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -95,9 +94,7 @@ func (c *connection) handleClientList([][]byte) ([]byte, error) {
 	if c.getRole() < config.RoleAdmin {
 		return nil, c.newPermissionError("client|list")
 	}
-	c.server.mutex.Lock()
-	clients := slices.Collect(maps.Values(c.server.connections))
-	c.server.mutex.Unlock()
+	clients := c.server.listConnections()
 	slices.SortFunc(clients, func(left, right *connection) int { return cmp.Compare(left.routing.Session, right.routing.Session) })
 	var text strings.Builder
 	for _, client := range clients {

@@ -52,8 +52,8 @@ func startServer(t testing.TB, options Options) *testServer {
 		if closeErr, serveErr := server.Close(), <-served; closeErr != nil || serveErr != nil {
 			t.Errorf("Close returned %v and Serve returned %v", closeErr, serveErr)
 		}
-		if count := server.bufferedMebibytes.Load(); count != 0 {
-			t.Errorf("bufferedMebibytes is %d after Close, expected 0", count)
+		if count := server.memory.usedBytes.Load(); count != 0 {
+			t.Errorf("usedBytes is %d after Close, expected 0", count)
 		}
 	})
 	return &testServer{server, t, listener.Addr().String()}

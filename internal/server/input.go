@@ -4,15 +4,12 @@ import (
 	"io"
 	"sync/atomic"
 	"time"
-
-	"github.com/vurelia/onetrip/internal/resp"
 )
 
-// clientInput reads a connection's socket, and maintains its hasPartialRequest. Until the login it applies
-// maxLoginBytes and LoginTimeout.
+// clientInput reads a connection's socket, and maintains its hasPartialRequest, inputWait and inputMemory. It applies
+// maxLoginBytes and LoginTimeout until the login, and then ReadTimeout.
 type clientInput struct {
 	connection *connection
-	requests   *resp.RequestReader // the caller of Read
 	loginBytes int
 	// loginDeadline is zero after the login.
 	loginDeadline time.Time
@@ -20,10 +17,17 @@ type clientInput struct {
 
 func (i *clientInput) Read(buffer []byte) (int, error) {
 	c := i.connection
-	c.hasPartialRequest.Store(i.requests.HasBufferedInput())
+	c.hasPartialRequest.Store(c.requests.HasBufferedInput())
+	c.inputMemory.setHeldBytes(c.requests.GetBufferSize() + c.transaction.heldBytes)
+	var deadline time.Time
+	if c.requests.HasBufferedInput() || c.requests.IsSkipping() || c.transaction.isLarge() {
+		now := time.Now()
+		c.inputWait.beginWait(now.Sub(c.startTime))
+		deadline = now.Add(c.server.options.ReadTimeout)
+	}
 	if c.server.options.Users == nil || c.identity.account != nil {
 		i.loginBytes, i.loginDeadline = 0, time.Time{}
-		return c.socket.Read(c.pipeline.reader, buffer, time.Time{})
+		return c.socket.Read(c.pipeline.reader, buffer, deadline)
 	}
 	if i.loginBytes == maxLoginBytes {
 		return 0, errLoginSize
@@ -34,6 +38,14 @@ func (i *clientInput) Read(buffer []byte) (int, error) {
 	size, err := c.socket.Read(c.pipeline.reader, buffer[:min(len(buffer), maxLoginBytes-i.loginBytes)], i.loginDeadline)
 	i.loginBytes += size
 	return size, err
+}
+
+// checkInputMemory returns errClientMemory unless the connection may hold its transaction and a buffer of bufferSize bytes.
+func (c *connection) checkInputMemory(bufferSize int) error {
+	if !c.inputMemory.canHold(bufferSize+c.transaction.heldBytes, 1) {
+		return errClientMemory
+	}
+	return nil
 }
 
 // The states of a connection's input.

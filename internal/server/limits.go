@@ -28,22 +28,16 @@ const (
 	replyEstimateDecay = 32
 	// discardThresholdBytes allows 256 values of the maximum size above maxBufferedBytes.
 	discardThresholdBytes = maxBufferedBytes + 256<<20
+	// discardLimitFactor times Options.MaxClientBytes is the same threshold for the node.
+	discardLimitFactor = 2
 	// minDiscardedBytes is the size of the smallest reply that may be replaced.
 	minDiscardedBytes = 1 << 10
 )
 
-// While all connections together buffer more than maxNodeBufferedMebibytes, both limits on buffered
-// bytes are divided by memoryPressureDivisor.
-const (
-	maxNodeBufferedMebibytes = 1024
-	memoryPressureDivisor    = 64
-)
-
 var (
 	replyReadDiscarded = []byte("-OVERLOADED the reply exceeds the limit on unread replies " +
-		"(320 MiB a connection, 1 GiB a node); pipeline fewer large reads\r\n")
-	replyWriteDiscarded = []byte("-UNKNOWN the reply to this write exceeds the limit on unread replies " +
-		"(320 MiB a connection, 1 GiB a node)\r\n")
+		"of the connection or the node; pipeline fewer large reads\r\n")
+	replyWriteDiscarded = []byte("-UNKNOWN the reply to this write exceeds the limit on unread replies of the connection or the node\r\n")
 )
 
 // replySizeTable remembers which keys had large values, so that a pipeline that reads them is

@@ -2,7 +2,6 @@ package server
 
 import (
 	"sync"
-	"sync/atomic"
 
 	"github.com/vurelia/onetrip/internal/fiber"
 )
@@ -11,8 +10,7 @@ import (
 // appends to it, the Backend completes its entries in any order, and the writer takes the complete
 // prefix. The mutex is never held across I/O, because the Backend's callers are latency-critical.
 type pipeline struct {
-	nodeBufferedMebibytes *atomic.Int64
-	reader, writer        *fiber.Fiber
+	reader, writer *fiber.Fiber
 
 	mutex                  sync.Mutex
 	readerWake, writerWake fiber.Cond
@@ -20,14 +18,16 @@ type pipeline struct {
 	inFlightCount          int
 	inFlightBytes          int
 	bufferedBytes          int
-	replyEstimate          int  // a decaying maximum of the sizes of replies to reads
-	isInputClosed          bool // no request will be appended
-	isAborted              bool // no reply will be sent
+	reservedBytes          int           // the sizes of the values that reads in flight are known to return
+	memory                 memoryAccount // bufferedBytes and reservedBytes
+	replyEstimate          int           // a decaying maximum of the sizes of replies to reads
+	isInputClosed          bool          // no request will be appended
+	isAborted              bool          // no reply will be sent
 }
 
-func newPipeline(nodeBufferedMebibytes *atomic.Int64) *pipeline {
+func newPipeline(budget *memoryBudget) *pipeline {
 	return &pipeline{
-		nodeBufferedMebibytes: nodeBufferedMebibytes, reader: fiber.New(), writer: fiber.New(), replyEstimate: initialReplyEstimate,
+		memory: memoryAccount{budget: budget}, reader: fiber.New(), writer: fiber.New(), replyEstimate: initialReplyEstimate,
 	}
 }
 
@@ -52,14 +52,11 @@ func (p *pipeline) waitUntil(isSatisfiedLocked func() bool) bool {
 
 func (p *pipeline) hasCapacityLocked() bool {
 	return p.inFlightCount < maxInFlightCount && p.inFlightBytes < maxInFlightBytes &&
-		p.bufferedBytes < p.scaleBufferLimit(maxBufferedBytes)
+		p.bufferedBytes < maxBufferedBytes && p.memory.canHold(p.bufferedBytes+p.reservedBytes, 1)
 }
 
-func (p *pipeline) scaleBufferLimit(limit int) int {
-	if p.nodeBufferedMebibytes.Load() > maxNodeBufferedMebibytes {
-		return limit / memoryPressureDivisor
-	}
-	return limit
+func (p *pipeline) canBufferLocked(replyBytes int) bool {
+	return !p.isAborted && p.bufferedBytes <= discardThresholdBytes && p.memory.canHold(p.bufferedBytes+replyBytes, discardLimitFactor)
 }
 
 // appendPending queues a request whose operationCount operations are about to be submitted.
@@ -69,6 +66,9 @@ func (p *pipeline) appendPending(r *request, operationCount, recordedReplyBytes 
 	defer p.mutex.Unlock()
 	if r.isRead {
 		r.inFlightBytes += max(recordedReplyBytes, p.replyEstimate)
+		r.reservedBytes = recordedReplyBytes
+		p.reservedBytes += r.reservedBytes
+		p.setBufferedBytesLocked(p.bufferedBytes)
 	} else {
 		r.inFlightBytes += recordedReplyBytes
 	}
@@ -105,7 +105,8 @@ func (p *pipeline) completeOperation(r *request, index int, reply []byte) {
 	if r.isRead {
 		p.replyEstimate = max(len(reply), p.replyEstimate-p.replyEstimate/replyEstimateDecay)
 	}
-	if len(reply) >= minDiscardedBytes && (p.isAborted || p.bufferedBytes > p.scaleBufferLimit(discardThresholdBytes)) {
+	p.reservedBytes, r.reservedBytes = p.reservedBytes-r.reservedBytes, 0
+	if len(reply) >= minDiscardedBytes && !p.canBufferLocked(len(reply)) {
 		if reply = replyWriteDiscarded; r.isRead {
 			reply = replyReadDiscarded
 		}
@@ -138,15 +139,12 @@ func (p *pipeline) bufferReplyLocked(r *request, replyBytes int) {
 	p.setBufferedBytesLocked(p.bufferedBytes + replyBytes + requestOverheadBytes)
 }
 
-// setBufferedBytesLocked touches the node's shared counter only at multiples of 1 MiB.
 func (p *pipeline) setBufferedBytesLocked(byteCount int) {
 	if p.isAborted {
 		return
 	}
-	if delta := byteCount>>20 - p.bufferedBytes>>20; delta != 0 {
-		p.nodeBufferedMebibytes.Add(int64(delta))
-	}
 	p.bufferedBytes = byteCount
+	p.memory.setHeldBytes(p.bufferedBytes + p.reservedBytes)
 }
 
 // takeBatch releases sentBytes, the size of the previous batch, and blocks until the oldest request
@@ -188,7 +186,7 @@ func (p *pipeline) closeInput() {
 func (p *pipeline) abortRequests() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.setBufferedBytesLocked(0)
+	p.memory.setHeldBytes(0)
 	p.isAborted = true
 	p.readerWake.Signal()
 	p.writerWake.Signal()

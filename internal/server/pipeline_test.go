@@ -106,14 +106,16 @@ func TestPredictedReplySizeLimitsReadsInFlight(t *testing.T) {
 }
 
 func TestMispredictedRepliesAreDiscarded(t *testing.T) {
-	for name, test := range map[string]struct{ otherMebibytes, expectedCount int }{
+	for name, test := range map[string]struct{ otherCount, expectedCount int }{
 		"connection limit": {0, discardThresholdBytes >> 20},
-		"node limit":       {maxNodeBufferedMebibytes + 1, discardThresholdBytes >> 20 / memoryPressureDivisor},
+		"node limit":       {100, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var nodeMebibytes atomic.Int64
-			nodeMebibytes.Store(int64(test.otherMebibytes))
-			queue := newPipeline(&nodeMebibytes)
+			budget := &memoryBudget{limitBytes: defaultMaxClientBytes}
+			for range test.otherCount {
+				newPipeline(budget).setBufferedBytesLocked(6 << 20)
+			}
+			queue := newPipeline(budget)
 			for index := range test.expectedCount + 2 {
 				r := newRequest(queue, resp.RESP2)
 				r.isRead = index%2 == 0

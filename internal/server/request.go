@@ -17,6 +17,7 @@ type request struct {
 	isRead        bool
 	firstKey      order.KeyHash
 	inFlightBytes int
+	reservedBytes int
 	fanOut        *fanOut // nil for at most one operation
 
 	// Guarded by pipeline.mutex.

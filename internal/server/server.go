@@ -6,19 +6,23 @@
 package server
 
 import (
+	"cmp"
+	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/limits"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/resp"
 	"github.com/vurelia/onetrip/internal/router"
@@ -26,15 +30,11 @@ import (
 )
 
 const (
-	// maxConnectionCount applies when the descriptor limit would allow more.
-	maxConnectionCount = 65536
-	// reservedDescriptorCount keeps clients from taking the descriptors of the log, the store and
-	// the peer links.
-	reservedDescriptorCount = 1024
-	acceptRetryInterval     = 50 * time.Millisecond
-	defaultWriteTimeout     = time.Minute
-	defaultLoginTimeout     = 30 * time.Second
-	// maxHandshakeCount bounds the TLS handshakes in progress. Further connections are closed.
+	acceptRetryInterval = 50 * time.Millisecond
+	defaultReadTimeout  = 30 * time.Second
+	defaultWriteTimeout = time.Minute
+	defaultLoginTimeout = 30 * time.Second
+	// maxHandshakeCount bounds the TLS handshakes in progress.
 	maxHandshakeCount = 4096
 )
 
@@ -59,6 +59,12 @@ type Options struct {
 	// MaxConnectionCount bounds the open connections; a further one gets an error and is closed.
 	// It defaults to what the process's descriptor limit allows.
 	MaxConnectionCount int
+	// MaxClientBytes limits the memory of all partial requests, queued transactions and unsent replies. It defaults to
+	// 256 MiB, or to a quarter of the Go runtime's memory limit if that is less.
+	MaxClientBytes int
+	// ReadTimeout is how long a client may send nothing inside a request or a large transaction before it is
+	// disconnected. It defaults to 30 s.
+	ReadTimeout time.Duration
 	// WriteTimeout is how long a client may leave a batch of replies unread, with the socket
 	// buffers full, before it is disconnected. It defaults to one minute.
 	WriteTimeout time.Duration
@@ -75,23 +81,22 @@ type Server struct {
 	// Refusals counts the replies that were sent with an availability error.
 	Refusals RefusalCounts
 
-	options        Options
-	compileOptions command.Options
-	startTime      time.Time
-	view           atomic.Pointer[siteView]
-	replySizes     replySizeTable
-	// bufferedMebibytes sums the unsent replies of all connections, each rounded down.
-	bufferedMebibytes atomic.Int64
+	options           Options
+	compileOptions    command.Options
+	startTime         time.Time
+	view              atomic.Pointer[siteView]
+	replySizes        replySizeTable
+	memory            memoryBudget
 	goroutines        sync.WaitGroup
-	handshakeContext  context.Context // ends at Close
-	cancelHandshakes  context.CancelFunc
+	backgroundContext context.Context // ends at Close
+	cancelBackground  context.CancelFunc
 
-	mutex          sync.Mutex
-	isClosed       bool
-	listeners      []net.Listener
-	connections    map[uint64]*connection
-	lastSession    uint64
-	handshakeCount int
+	mutex       sync.Mutex
+	isClosed    bool
+	listeners   []net.Listener
+	connections map[uint64]*connection
+	lastSession uint64
+	handshakes  list.List // of *handshake, the oldest first
 }
 
 // New returns a Server that is not yet listening.
@@ -100,7 +105,7 @@ func New(options Options) *Server {
 		options.Logger = slog.Default()
 	}
 	if options.MaxConnectionCount == 0 {
-		options.MaxConnectionCount = computeConnectionLimit()
+		options.MaxConnectionCount = limits.GetDescriptors().ClientConnections
 	}
 	if options.WriteTimeout == 0 {
 		options.WriteTimeout = defaultWriteTimeout
@@ -108,23 +113,18 @@ func New(options Options) *Server {
 	if options.LoginTimeout == 0 {
 		options.LoginTimeout = defaultLoginTimeout
 	}
+	options.ReadTimeout = cmp.Or(options.ReadTimeout, defaultReadTimeout)
 	s := &Server{
+		memory:         memoryBudget{limitBytes: cmp.Or(options.MaxClientBytes, computeClientMemoryLimit())},
 		options:        options,
 		compileOptions: command.Options{TokenRetention: options.Cluster.TokenRetention},
 		startTime:      time.Now(),
 		connections:    map[uint64]*connection{},
 	}
 	s.Reconfigure(Layout{Cluster: options.Cluster, Placement: options.Placement})
-	s.handshakeContext, s.cancelHandshakes = context.WithCancel(context.Background())
+	s.backgroundContext, s.cancelBackground = context.WithCancel(context.Background())
+	s.goroutines.Go(func() { s.runEviction(s.backgroundContext) })
 	return s
-}
-
-func computeConnectionLimit() int {
-	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
-		panic(fmt.Sprintf("getrlimit(RLIMIT_NOFILE): %v", err))
-	}
-	return int(min(limit.Cur-min(limit.Cur/2, reservedDescriptorCount), maxConnectionCount))
 }
 
 // Serve accepts connections to the client address. It returns nil after Close, which closes listener.
@@ -193,6 +193,12 @@ func refuseConnection(socket net.Conn, message string) {
 	_ = socket.Close()
 }
 
+func (s *Server) listConnections() []*connection {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Values(s.connections))
+}
+
 // GetConnectionCount returns the number of open client connections.
 func (s *Server) GetConnectionCount() int {
 	s.mutex.Lock()
@@ -203,7 +209,7 @@ func (s *Server) GetConnectionCount() int {
 // Close closes the listeners and connections, and waits until nothing more is submitted to the
 // Backend. Replies that are still pending are discarded.
 func (s *Server) Close() error {
-	s.cancelHandshakes()
+	s.cancelBackground()
 	s.mutex.Lock()
 	s.isClosed = true
 	var errs []error

@@ -21,6 +21,14 @@ const maxWatchWait = 650 * time.Millisecond
 // of queued arguments too.
 const argumentOverheadBytes = 6
 
+const (
+	// sliceOverheadBytes is a slice header and the rounding of its allocation.
+	sliceOverheadBytes = 32
+	// A transaction of less than minLargeTransactionBytes may stay open without a timeout. If its connection were
+	// closed, a client that reconnects silently would run the rest without its WATCH or MULTI.
+	minLargeTransactionBytes = accountingUnitBytes
+)
+
 var (
 	replyQueued = []byte("+QUEUED\r\n")
 
@@ -37,11 +45,26 @@ type transaction struct {
 	isOpen      bool
 	commands    [][][]byte
 	queuedBytes int
+	// heldBytes is the memory of commands and of the watched keys.
+	heldBytes int
 	// failure is the reply to the next EXEC, if a WATCH or a queued command was refused.
 	failure error
 
 	watchedKeys map[string]struct{}
 	watches     []watchRequest
+}
+
+func (t *transaction) isLarge() bool { return t.heldBytes >= minLargeTransactionBytes }
+
+// setFailure releases the commands and watches, since the next EXEC only replies with failure.
+func (t *transaction) setFailure(failure error) { *t = transaction{isOpen: t.isOpen, failure: failure} }
+
+// chargeTransaction adds byteCount to heldBytes. After an error the caller must fail the transaction.
+func (c *connection) chargeTransaction(byteCount int) error {
+	if c.transaction.heldBytes += byteCount; !c.transaction.isLarge() {
+		return nil
+	}
+	return c.checkInputMemory(c.requests.GetBufferSize())
 }
 
 // watchRequest is one WATCH command. results has one reply for each key.
@@ -70,12 +93,14 @@ func (c *connection) rejectCommand(arguments [][]byte, err error) {
 	case spec.Name == "exec":
 		c.transaction = transaction{}
 		err = newExecAbortError(err.Error())
+	case c.transaction.isOpen && errors.Is(err, errClientMemory):
+		c.transaction.setFailure(cmp.Or(c.transaction.failure, err))
 	case c.transaction.isOpen:
-		c.transaction.failure, c.transaction.commands = errQueueingFailed, nil
+		c.transaction.setFailure(errQueueingFailed)
 	case spec.Class == command.ClassQueuedOnly:
 		c.unqueuedGuards.addGuard(spec)
 	case spec.Name == "watch" && (len(arguments) > 1 || errors.As(err, new(resp.LimitError))):
-		c.transaction.failure = newExecAbortError("WATCH failed: " + err.Error())
+		c.transaction.setFailure(newExecAbortError("WATCH failed: " + err.Error()))
 	}
 	c.queueError(err)
 }
@@ -83,7 +108,7 @@ func (c *connection) rejectCommand(arguments [][]byte, err error) {
 func (c *connection) queueInTransaction(arguments [][]byte) {
 	err := command.CheckQueued(arguments)
 	if err == nil && c.transaction.failure == nil {
-		err = c.transaction.appendCommand(arguments)
+		err = c.appendCommand(arguments)
 	}
 	if err != nil {
 		c.rejectCommand(arguments, err)
@@ -92,17 +117,19 @@ func (c *connection) queueInTransaction(arguments [][]byte) {
 	c.queueReply(replyQueued)
 }
 
-func (t *transaction) appendCommand(arguments [][]byte) error {
+func (c *connection) appendCommand(arguments [][]byte) error {
+	t, addedBytes := &c.transaction, sliceOverheadBytes
 	copied := make([][]byte, len(arguments))
 	for index, argument := range arguments {
 		copied[index] = slices.Clone(argument)
 		t.queuedBytes += len(argument) + argumentOverheadBytes
+		addedBytes += len(argument) + sliceOverheadBytes
 	}
 	if t.queuedBytes > command.MaxRequestBytes {
 		return errTransactionSize
 	}
 	t.commands = append(t.commands, copied)
-	return nil
+	return c.chargeTransaction(addedBytes)
 }
 
 func (c *connection) runTransactionCommand(spec *command.Spec, arguments [][]byte) {
@@ -152,6 +179,9 @@ func (c *connection) submitWatch(keys [][]byte) error {
 		}
 		if len(state.watchedKeys) == command.MaxWriteKeys {
 			return errWatchCount
+		}
+		if err := c.chargeTransaction(2 * (len(key) + sliceOverheadBytes)); err != nil {
+			return err
 		}
 		state.watchedKeys[string(key)] = struct{}{}
 		addedKeys = append(addedKeys, slices.Clone(key))
