@@ -30,7 +30,13 @@ type export struct {
 
 // Export writes the keys that start with prefix to output as JSON Lines, each hash slot as of one
 // instant, and returns their number.
-func Export(ctx context.Context, options Options, prefix []byte, output io.Writer) (int64, error) {
+func Export(ctx context.Context, options Options, prefix []byte, output io.Writer) (lineCount int64, err error) {
+	e := &export{output: output}
+	defer func() {
+		if err != nil && e.withheld == nil {
+			_, _ = io.WriteString(output, "{") // Empty output is a valid export.
+		}
+	}()
 	c, keyCount, err := prepareDownload(ctx, options)
 	if err != nil {
 		return 0, err
@@ -38,7 +44,6 @@ func Export(ctx context.Context, options Options, prefix []byte, output io.Write
 	if len(prefix) > 0 {
 		keyCount = 0
 	}
-	e := &export{output: output}
 	d := download{
 		cluster: c, read: admin.RowRead{IsKeysOnly: true, Prefix: prefix}, createFile: createTemporaryFile, usePart: e.writePart,
 		openStream: readFromCluster, bar: progress.StartBar(c.Progress, "export", keyCount, "keys"),

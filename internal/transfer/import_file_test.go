@@ -39,10 +39,12 @@ func TestFileImportChecksTheFile(t *testing.T) {
 		c.runCommands(buildSetCommands("exported", 1000)...)
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		var output strings.Builder
-		_, err := Export(ctx, c.getOptions(0), []byte("exported"), io.MultiWriter(&output, callbackWriter(cancel)))
-		testutil.RequireError(t, err, "canceled")
-		requireContains(t, c.runExecutable(1, "import", "--input", writeInput(t, output.String())), "unexpected EOF")
+		for range 2 { // The second export fails before its first line.
+			var output strings.Builder
+			_, err := Export(ctx, c.getOptions(0), []byte("exported"), io.MultiWriter(&output, callbackWriter(cancel)))
+			testutil.RequireError(t, err, "canceled")
+			requireContains(t, c.runExecutable(1, "import", "--input", writeInput(t, output.String())), "unexpected EOF")
+		}
 	})
 
 	shared.runSubtest("it is modified during a run", func(t *testing.T, c *testCluster) {
