@@ -38,9 +38,9 @@ etcd-bench: build
 	go -C tools/etcd-bench build -o ../../bin/etcd-bench .
 	bin/etcd-bench $(ETCD_BENCH_FLAGS)
 
-# Starts seven sites, runs a small on-sale, and prints its latencies and the verdict of the checks.
+# Starts seven sites, runs the booking flow, and prints its latencies and the verdict of the checks.
 demo: build
-	@sh scripts/bench-local.sh '--base-port $(DEMO_PORT)' --workload workloads/onsale.json --scale $(DEMO_SCALE) --duration $(DEMO_DURATION)
+	@sh scripts/bench-local.sh '--base-port $(DEMO_PORT)' --workload workloads/booking.json --scale $(DEMO_SCALE) --keys 10000 --preload --duration $(DEMO_DURATION)
 
 clean:
 	rm -rf bin

@@ -13,24 +13,6 @@ import (
 	"github.com/vurelia/onetrip/internal/security"
 )
 
-func newBenchBookingCommand() *cobra.Command {
-	var options scenario.BookingOptions
-	command := newScenarioCommand("booking", "Time and check the booking recipes from every site",
-		func(ctx context.Context, cluster scenario.Cluster) (*scenario.Report, error) {
-			options.Cluster = cluster
-			return scenario.RunBooking(ctx, options)
-		})
-	set := command.Flags()
-	set.DurationVar(&options.Duration, "duration", 30*time.Second, "length of the load")
-	set.Float64Var(&options.SessionsPerSecond, "rate", 200, "sessions per second, each of which places one hold")
-	set.IntVar(&options.SeatCount, "seats", 5000, "seats of a show; its quota is a quarter of them")
-	set.IntVar(&options.SessionsPerShow, "sessions-per-show", 1000, "sessions after which the next show goes on sale")
-	set.DurationVar(&options.HoldDuration, "hold-duration", 2*time.Second, "time after which an abandoned hold expires")
-	set.DurationVar(&options.RefundTimeout, "refund-timeout", time.Second, "time after its deadline within which a hold must be refunded")
-	set.IntVar(&options.PoolSize, "connections", 1024, "most connections for each site")
-	return command
-}
-
 func newBenchExpiryCommand() *cobra.Command {
 	var options scenario.ExpiryOptions
 	command := newScenarioCommand("expiry", "Time and check the refunds of many abandoned holds",

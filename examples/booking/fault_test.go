@@ -3,19 +3,29 @@ package booking_test
 import (
 	"context"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/vurelia/onetrip/examples/booking"
-	"github.com/vurelia/onetrip/internal/bench/scenario"
+	"github.com/vurelia/onetrip/internal/history"
 	"github.com/vurelia/onetrip/internal/localcluster"
 	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
+	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/workload"
 )
 
-// TestSevenSitesUnderFaults sells small shows from every site. RunBooking checks that no seat is granted
+// TestSevenSitesUnderFaults sells small shows from every site. CheckSale checks that no seat is granted
 // twice, that each refusal was true, and that every counter balances at every site.
 func TestSevenSitesUnderFaults(t *testing.T) {
-	const faultInterval = 2 * time.Second
+	const faultInterval, sessionInterval, sessionsPerSale = 2 * time.Second, time.Second / 60, 200
+	const clockTolerance = 300 * time.Millisecond
+	parameters := workload.Sale{
+		SeatCount: 160, Quota: 40, CustomerCount: 40, CustomerLimit: 6, HoldDuration: time.Second, EarlyExpiry: clockTolerance, LateExpiry: clockTolerance,
+		RefundTimeout: 6*time.Second - clockTolerance, // No hold is refunded while a majority is paused.
+	}
 	faults := []string{
 		"skew-clock 5000 site1", "skew-clock -5000 site4",
 		"kill site0 site3", "start site0 site3",
@@ -25,39 +35,53 @@ func TestSevenSitesUnderFaults(t *testing.T) {
 		"skew-clock 0 site1 site4",
 	}
 	cluster := clustertest.Start(t, localcluster.Options{Topology: clustertest.NewTopology(7, 10*time.Millisecond), StatusInterval: 5 * time.Millisecond})
-	ctx, cancel := context.WithCancel(t.Context())
-	var report *scenario.Report
-	var err error
-	done := make(chan struct{})
-	defer func() { cancel(); <-done }()
-	go func() {
-		defer close(done)
-		report, err = scenario.RunBooking(ctx, scenario.BookingOptions{
-			Cluster: scenario.Cluster{File: cluster.GetFile()}, Duration: time.Duration(len(faults)+2) * faultInterval,
-			SessionsPerSecond: 60, SeatCount: 160, SessionsPerShow: 200, HoldDuration: time.Second,
-			RefundTimeout: 6 * time.Second, // No hold is refunded while a majority is paused.
+	var clients []*redis.Client
+	for _, site := range cluster.GetFile().Sites {
+		client := redis.NewClient(&redis.Options{Addr: cluster.GetFile().GetSiteNodes(site)[0].ClientAddress})
+		t.Cleanup(func() { _ = client.Close() })
+		clients = append(clients, client)
+	}
+	sessionCount := int(time.Duration(len(faults)+2) * faultInterval / sessionInterval)
+	sales := make([]*recordedSale, sessionCount/sessionsPerSale+1)
+	for index := range sales {
+		sale := &recordedSale{t: t, clients: clients, epoch: time.Now(), soldValues: map[string]history.HoldID{}}
+		sale.Sale, sale.Show, sales[index] = parameters, workload.KeyIndex(index), sale
+		testutil.RequireNoError(t, sale.callAnySite(0, func(ctx context.Context, show booking.Show) error { return show.OpenSale(ctx, sale.Quota) }))
+	}
+	var sessions sync.WaitGroup
+	defer sessions.Wait()
+	for index := range sessionCount {
+		sessions.Go(func() {
+			time.Sleep(time.Duration(index) * sessionInterval)
+			sales[index/sessionsPerSale].runSession(index)
 		})
-	}()
+	}
 	for _, fault := range faults {
 		time.Sleep(faultInterval)
 		words := strings.Fields(fault)
 		cluster.ApplyFault(words[0], words[1:]...)
 	}
-	if <-done; err != nil {
-		t.Fatal(err)
-	}
-	if err := report.WriteTable(t.Output()); err != nil {
-		t.Fatal(err)
-	}
-	if report.ViolationCount > 0 {
-		t.Errorf("%d answers were wrong", report.ViolationCount)
-	}
-	for _, outcome := range []string{
-		booking.ErrSoldOut.Error(), booking.ErrSeatTaken.Error(), booking.ErrQuotaHeld.Error(), booking.ErrCustomerLimit.Error(),
-		booking.ErrHoldEnded.Error(), "holds resolved at another site",
-	} {
-		if report.Counts[outcome] == 0 {
-			t.Errorf("the run never had the outcome %q", outcome)
+	sessions.Wait()
+	time.Sleep(parameters.HoldDuration + parameters.LateExpiry + parameters.RefundTimeout)
+
+	var answerCounts [history.AnswerCount]int
+	resolvedCount := 0
+	for _, sale := range sales {
+		sale.readFinalState()
+		for _, finding := range history.CheckSale(&sale.SaleHistory) {
+			t.Errorf("show %d: %s", sale.Show, finding.Reason)
 		}
+		for _, record := range sale.Records {
+			answerCounts[record.Answer]++
+		}
+		resolvedCount += sale.resolvedCount
+	}
+	for answer := history.AnswerSoldOut; answer <= history.AnswerHoldEnded; answer++ {
+		if answerCounts[answer] == 0 {
+			t.Errorf("the run never had the answer %v", answer)
+		}
+	}
+	if resolvedCount == 0 {
+		t.Error("no hold was resolved at another site")
 	}
 }

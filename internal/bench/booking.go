@@ -37,7 +37,7 @@ type bookingFlow struct {
 	lastFailureTime      atomic.Int64 // from the start of the load
 }
 
-// prepareSales opens the first two sales of every show. The connections must be open.
+// prepareSales opens the first sales of every show. The connections must be open.
 func (f *bookingFlow) prepareSales(ctx context.Context) error {
 	f.ctx, f.shows = ctx, make([]show, f.Workload.Hot.KeyCount)
 	f.maintenanceSemaphore = make(chan struct{}, maintenanceRequestsPerNode*len(f.loadNodes))
@@ -47,7 +47,7 @@ func (f *bookingFlow) prepareSales(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(cap(f.maintenanceSemaphore))
 	for index := range f.shows {
-		for sequence := range uint32(2) {
+		for sequence := range f.countAdvanceSales() {
 			group.Go(func() error {
 				return f.openSale(ctx, workload.SaleID{Show: workload.KeyIndex(index), Sequence: sequence})
 			})
@@ -169,7 +169,7 @@ func (b *bookingClient) prepareSaleCall(call *bookingCall, operation workload.Op
 		if b.random.Float64() < settings.ContendedShare {
 			// Every site derives the same seat from the time, as if it offered the best available one.
 			elapsedShare := float64(operation.Due-sale.Start) / float64(sale.End-sale.Start)
-			position = hashIntegers(sale.seed, uint64(elapsedShare*sale.HoldCount*settings.ContendedShare/contenderCount))
+			position = hashIntegers(b.Seed, uint64(elapsedShare*sale.HoldCount*settings.ContendedShare/contenderCount))
 		}
 		call.Seat, call.Customer = sale.seats.selectRun(position, int(call.Amount)), sale.customers.selectRun(b.random.Uint64(), 1)
 		call.shouldConfirmLate = b.random.Float64() < settings.LateConfirmationShare

@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -30,7 +31,7 @@ func (c maintenanceCall) completeAttempt(attempt request, reply []byte, cause fa
 }
 
 // executeMaintenance repeats an idempotent command, at each site in turn from siteIndex on, until one
-// answers or RecoveryTimeout ends. decode consumes the reply; a mismatch is a violation and an error.
+// answers or RecoveryTimeout ends. decode consumes the reply; a mismatch is a violation, and returns errUnexpectedReply.
 func (f *bookingFlow) executeMaintenance(ctx context.Context, siteIndex int, name string, arguments [][]byte, decode func(*maintenanceResult, *replyParser)) error {
 	command := resp.AppendRequest(nil, append([][]byte{[]byte(name)}, arguments...)...)
 	call, start, isUncertain := make(maintenanceCall, 1), time.Now(), false
@@ -42,12 +43,11 @@ func (f *bookingFlow) executeMaintenance(ctx context.Context, siteIndex int, nam
 			parser := replyParser{rest: result.reply}
 			result.isUncertain, result.Call, result.Return = isUncertain, result.Call-f.loadStart, result.Return-f.loadStart
 			decode(&result, &parser)
-			err := parser.finishReply()
-			if err != nil {
-				err = fmt.Errorf("%s %s at site %s replied %.120q: %w", name, arguments[0], f.sites[result.Site].name, result.reply, err)
-				f.findings.addFinding(history.VerdictFailed, err.Error())
+			if err := parser.finishReply(); err != nil {
+				f.findings.addFinding(history.VerdictFailed, fmt.Sprintf("%s: %s at site %s replied %.120q: %v", arguments[0], name, f.sites[result.Site].name, result.reply, err))
+				return errUnexpectedReply
 			}
-			return err
+			return nil
 		}
 		if time.Since(start) > f.RecoveryTimeout {
 			return fmt.Errorf("%s %s was not answered within %v", name, arguments[0], f.RecoveryTimeout)
@@ -68,9 +68,9 @@ func (f *bookingFlow) deleteKeys(ctx context.Context, siteIndex int, keys [][]by
 	})
 }
 
-// reportMaintenanceError makes the run inconclusive if err is not nil, because keys were left unchecked.
+// reportMaintenanceError makes the run inconclusive if an unanswered request left keys unchecked.
 func (f *bookingFlow) reportMaintenanceError(err error) {
-	if err != nil {
+	if err != nil && !errors.Is(err, errUnexpectedReply) {
 		f.findings.addFinding(history.VerdictInconclusive, err.Error())
 	}
 }

@@ -148,7 +148,12 @@ func listCounterKeys(keyPrefix string) [][]byte {
 	return [][]byte{[]byte(keyPrefix + keyUnsold), []byte(keyPrefix + keyAvailable), []byte(keyPrefix + keyStock)}
 }
 
-// runShow closes each sale of a show at its end, and then opens the one after the next.
+// countAdvanceSales returns how many sales of a show are open: the current one, and those that start within ReplyTimeout of its end.
+func (f *bookingFlow) countAdvanceSales() uint32 {
+	return 2 + uint32(f.ReplyTimeout.Seconds()/f.Workload.Booking.SaleSeconds)
+}
+
+// runShow closes each sale of a show at its end, and opens a later one.
 func (f *bookingFlow) runShow(index workload.KeyIndex) {
 	for sequence := uint32(0); ; sequence++ {
 		parameters, exists := f.schedule.GetSale(workload.SaleID{Show: index, Sequence: sequence})
@@ -158,6 +163,8 @@ func (f *bookingFlow) runShow(index workload.KeyIndex) {
 		if sale := f.shows[index].findSale(sequence); sale != nil {
 			f.tasks.Go(func() { f.closeSale(sale) })
 		}
-		f.reportMaintenanceError(f.openSale(f.ctx, workload.SaleID{Show: index, Sequence: sequence + 2}))
+		f.tasks.Go(func() {
+			f.reportMaintenanceError(f.openSale(f.ctx, workload.SaleID{Show: index, Sequence: sequence + f.countAdvanceSales()}))
+		})
 	}
 }

@@ -41,6 +41,9 @@ type fakeNode struct {
 	sockets          map[net.Conn]bool
 }
 
+// A transaction reaches intercept as EXEC with its commands, each followed by commandSeparator.
+const commandSeparator = ";"
+
 // fakeNodesPerSite nodes own equal ranges of slots.
 const fakeNodesPerSite = 2
 
@@ -112,10 +115,22 @@ func (c *fakeCluster) serveSocket(member *fakeNode, socket net.Conn) {
 		delete(member.sockets, socket)
 	}()
 	reader := resp.NewRequestReader(socket)
+	var transaction []string
+	var queuedReplies string
 	for request, err := reader.ReadRequest(); err == nil; request, err = reader.ReadRequest() {
 		var arguments []string
 		for _, argument := range request {
 			arguments = append(arguments, string(argument))
+		}
+		switch {
+		case arguments[0] == "MULTI":
+			transaction, queuedReplies = []string{"EXEC"}, resp.OK
+			continue
+		case arguments[0] == "EXEC":
+			arguments, transaction = transaction, nil
+		case transaction != nil:
+			transaction, queuedReplies = append(append(transaction, arguments...), commandSeparator), queuedReplies+"+QUEUED\r\n"
+			continue
 		}
 		reply, isDown := c.answerRequest(member, arguments)
 		if isDown {
@@ -125,7 +140,8 @@ func (c *fakeCluster) serveSocket(member *fakeNode, socket net.Conn) {
 		if arguments[0] != "PING" {
 			due = due.Add(c.delay)
 		}
-		replies <- delayedReply{reply, due}
+		replies <- delayedReply{queuedReplies + reply, due}
+		queuedReplies = ""
 	}
 }
 

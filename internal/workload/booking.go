@@ -54,7 +54,7 @@ func (w *Workload) checkBooking() error {
 		checkRange("hot.key_count", w.Hot.KeyCount, 1, MaxHotKeyCount),
 		checkRange("booking.seat_maps_per_second", b.SeatMapsPerSecond, 0, maxRate),
 		checkRange("booking.seat_map_size", b.SeatMapSize, 1, maxSeatMapSize),
-		checkRange("booking.sale_s", b.SaleSeconds, 0.1, maxSeconds),
+		checkRange("booking.sale_s", b.SaleSeconds, 0.001, maxSeconds),
 		checkRange("booking.hold_s", b.HoldSeconds, 0.001, maxSeconds),
 		checkRange("booking.seats_per_hold", b.SeatsPerHold, 0.001, 1e6),
 		checkRange("booking.customers_per_hold", b.CustomersPerHold, 0.001, 1e6),
@@ -73,6 +73,11 @@ func (w *Workload) checkBooking() error {
 		return fmt.Errorf("a sale may need %.0f seats or customers, expected at most %d; lower booking.sale_s", size, MaxSeatCount)
 	}
 	return err
+}
+
+// GetHoldRate returns the holds per second of a booking workload.
+func (w *Workload) GetHoldRate() float64 {
+	return w.WritesPerSecond * w.Hot.WriteShare * newKindMix(w.Booking.WriteMix, bookingWriteKinds)[KindHold]
 }
 
 // SaleID identifies a sale: the sales of a show follow each other without a gap.
@@ -137,7 +142,7 @@ func (s *SaleSchedule) GetSale(id SaleID) (Sale, bool) {
 	}
 	seconds, mix := (sale.End-sale.Start).Seconds()*s.showShares[id.Show], newKindMix(b.WriteMix, bookingWriteKinds)
 	writeCount := seconds * w.WritesPerSecond * w.Hot.WriteShare
-	sale.HoldCount, sale.OperationCount = writeCount*mix[KindHold], writeCount+seconds*w.ReadsPerSecond*w.Hot.ReadShare
+	sale.HoldCount, sale.OperationCount = seconds*w.GetHoldRate(), writeCount+seconds*w.ReadsPerSecond*w.Hot.ReadShare
 	// The minimums leave room for a hold in each site's part of the seats and customers.
 	sale.SeatCount = max(int(math.Round(sale.HoldCount*b.SeatsPerHold)), MaxAmount*len(w.Topology.Sites))
 	sale.CustomerCount = max(int(sale.HoldCount*b.CustomersPerHold), len(w.Topology.Sites))

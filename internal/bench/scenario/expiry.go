@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// clockTolerance bounds how far the cluster's clock may be ahead of this process's.
+	clockTolerance   = 300 * time.Millisecond
 	holdsPerPipeline = 50
 	// idleDuration separates the load from the first deadline, and is the baseline of the latency.
 	idleDuration = 10 * time.Second

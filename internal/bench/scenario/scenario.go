@@ -1,5 +1,5 @@
-// Package scenario holds the benchmarks that use a stock client instead of a workload file: the booking
-// recipes, a mass expiry of holds, and every command with small and large inputs.
+// Package scenario holds the benchmarks that use a stock client instead of a workload file: a mass
+// expiry of holds, and every command with small and large inputs.
 package scenario
 
 import (
