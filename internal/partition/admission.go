@@ -2,8 +2,6 @@ package partition
 
 import (
 	"time"
-
-	"github.com/vurelia/onetrip/internal/command"
 )
 
 // An operation above the limit waits, which slows a bulk load down without errors. After maxAdmissionWait,
@@ -19,8 +17,6 @@ const (
 	shortQueueDivisor = 16
 	// minQueueLength lets eight sessions queue a quantum each.
 	minQueueLength = 8 * quantum
-	// bytesPerCostUnit is the payload that costs about as much as one key.
-	bytesPerCostUnit = 1024
 )
 
 // admission queues the operations that exceed the limit on work in flight.
@@ -28,11 +24,6 @@ type admission struct {
 	limiter
 	queue                       fairQueue
 	sheddingEnd, nextExpiryTime time.Duration
-}
-
-// getCost returns the work of an operation in units of a small command.
-func getCost(operation *command.Operation) int {
-	return max(len(operation.Keys), 1) + len(operation.Payload)/bytesPerCostUnit
 }
 
 // admitOperations passes the waiting and arrived operations to start as far as the limit allows, each session's in order.
@@ -55,7 +46,7 @@ func (a *admission) admitOperations(now time.Duration, arrived []submission, sta
 	}
 	for index := range arrived {
 		next := &arrived[index]
-		next.arrivalTime, next.cost = now, getCost(&next.operation)
+		next.arrivalTime, next.cost = now, next.operation.GetCost()
 		switch {
 		case a.queue.waitingCount == 0 && a.getAvailableCost() > 0:
 			chargeAndStart(next)

@@ -190,7 +190,7 @@ func TestManySessionsKeepTheQueueShort(t *testing.T) {
 }
 
 func TestAdmissionCountsKeysAndBytes(t *testing.T) {
-	d := admissionDriver{operation: command.Operation{Keys: make([]order.KeyHash, 24), Payload: make([]byte, 1000*bytesPerCostUnit)}}
+	d := admissionDriver{operation: command.Operation{Keys: make([]order.KeyHash, 24), Payload: make([]byte, 1000*command.BytesPerCostUnit)}}
 	if d.runSteps(time.Millisecond, 0, 100); len(d.started) != baselineLimit/1024 {
 		t.Errorf("started %d operations of cost 1024; expected %d", len(d.started), baselineLimit/1024)
 	}

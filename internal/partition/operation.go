@@ -64,7 +64,7 @@ func (p *Partition) prefetchWrites(arrived []submission) {
 }
 
 func (p *Partition) startHandoverStep(submitted submission) {
-	submitted.arrivalTime, submitted.cost = p.now.Monotonic, getCost(&submitted.operation)
+	submitted.arrivalTime, submitted.cost = p.now.Monotonic, submitted.operation.GetCost()
 	p.admission.inFlightCost += submitted.cost
 	p.startOperation(&submitted)
 }

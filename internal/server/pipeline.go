@@ -16,6 +16,7 @@ type pipeline struct {
 	readerWake, writerWake fiber.Cond
 	head, tail             *request
 	inFlightCount          int
+	writeCost              int // of the writes in flight
 	inFlightBytes          int
 	bufferedBytes          int
 	reservedBytes          int           // the sizes of the values that reads in flight are known to return
@@ -51,7 +52,7 @@ func (p *pipeline) waitUntil(isSatisfiedLocked func() bool) bool {
 }
 
 func (p *pipeline) hasCapacityLocked() bool {
-	return p.inFlightCount < maxInFlightCount && p.inFlightBytes < maxInFlightBytes &&
+	return p.inFlightCount < maxInFlightCount && p.inFlightBytes < maxInFlightBytes && p.writeCost < maxWriteCost &&
 		p.bufferedBytes < maxBufferedBytes && p.memory.canHold(p.bufferedBytes+p.reservedBytes, 1)
 }
 
@@ -74,6 +75,7 @@ func (p *pipeline) appendPending(r *request, operationCount, recordedReplyBytes 
 	}
 	p.inFlightCount += operationCount
 	p.inFlightBytes += r.inFlightBytes
+	p.writeCost += r.writeCost
 	p.linkLocked(r)
 }
 
@@ -122,6 +124,7 @@ func (p *pipeline) completeOperation(r *request, index int, reply []byte) {
 	}
 	if r.isComplete {
 		p.inFlightBytes -= r.inFlightBytes
+		p.writeCost -= r.writeCost
 	}
 	shouldWakeWriter := r.isComplete && p.head == r
 	shouldWakeReader := r.fanOut != nil || p.hasCapacityLocked()

@@ -56,6 +56,23 @@ func TestPipelineIsConcurrentBoundedAndOrdered(t *testing.T) {
 	}
 }
 
+func TestCostOfWritesInFlightIsBounded(t *testing.T) {
+	const keyCount, expectedCount = 64, maxWriteCost / 64
+	backend := newManualBackend()
+	server := startServerWithBackend(t, backend)
+	words := []string{"MSET"}
+	for index := range keyCount {
+		words = append(words, fmt.Sprint("{a}", index), "v")
+	}
+	server.connectClient().sendCommands(slices.Repeat([]string{strings.Join(words, " ")}, expectedCount+1)...)
+	server.waitUntilBlocked(func(p *pipeline) bool { return p.inFlightCount == len(backend) })
+	if len(backend) != expectedCount {
+		t.Fatalf("%d writes are in flight, expected %d", len(backend), expectedCount)
+	}
+	(<-backend)(replyOK)
+	waitUntil(t, "the last write is submitted", func() bool { return len(backend) == expectedCount })
+}
+
 func TestClientMayWriteALongPipelineBeforeReading(t *testing.T) {
 	const commandCount = 100_000
 	client := startServer(t, newTestOptions()).connectClient()

@@ -18,6 +18,7 @@ type request struct {
 	firstKey      order.KeyHash
 	inFlightBytes int
 	reservedBytes int
+	writeCost     int
 	fanOut        *fanOut // nil for at most one operation
 
 	// Guarded by pipeline.mutex.

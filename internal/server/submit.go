@@ -56,6 +56,9 @@ func (c *connection) queueOperations(results *fanOut, operations ...command.Oper
 	}
 	for _, operation := range operations {
 		r.inFlightBytes += len(operation.Payload)
+		if !r.isRead {
+			r.writeCost += operation.GetCost()
+		}
 	}
 	recordedBytes := c.server.replySizes.getSize(r.firstKey)
 	if !r.isRead && r.inFlightBytes > recordedBytes {
