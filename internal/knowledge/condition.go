@@ -2,7 +2,10 @@
 // proposal is committed, excluded, or committed by a census. It is pure; docs/safety.md has the proof.
 package knowledge
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // Matrix records who has logged a fact about whom, for one proposal and one kind of fact.
 // Matrix[w] contains a when witness w has logged a's fact; Matrix[a] contains a when a's own fact exists.
@@ -58,8 +61,8 @@ type Requirement []Alternative
 // accept", with no witnesses.
 func NewThresholdRequirement(origin Site, candidates SiteSet, acceptorCount int) Requirement {
 	var requirement Requirement
-	for subset := candidates; subset != 0; subset = (subset - 1) & candidates {
-		if subset.Has(origin) && subset.Count() == acceptorCount {
+	for subset := range candidates.AllSubsets(acceptorCount) {
+		if subset.Has(origin) {
 			requirement = append(requirement, Alternative{Acceptors: subset})
 		}
 	}
@@ -100,6 +103,11 @@ func (r Requirement) GetParticipants() SiteSet {
 	return participants
 }
 
+// HasWitnesses reports whether some alternative requires a site to know another's acceptance.
+func (r Requirement) HasWitnesses() bool {
+	return slices.ContainsFunc(r, func(a Alternative) bool { return a.Witnesses.GetSubjects() != 0 })
+}
+
 // IsCommitted reports whether acceptances contains all facts of at least one alternative.
 func (r Requirement) IsCommitted(acceptances *Matrix) bool {
 	acceptors := acceptances.GetSubjects()
@@ -124,7 +132,7 @@ func (r Requirement) IsExcluded(blocks *Matrix, siteCount int) bool {
 	return true
 }
 
-// IsUnrefuted is the recovery rule. It reports whether a census of the frozen members commits the
+// IsUnrefuted reports whether a census of frozen members with intact disks commits the
 // proposal: some alternative has no acceptor among blockers, and no member lacks a fact required of it.
 // blockers must contain every blocker that a member has logged, and may contain other true blockers.
 func (r Requirement) IsUnrefuted(members SiteSet, acceptances *Matrix, blockers SiteSet) bool {

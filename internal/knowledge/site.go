@@ -54,3 +54,14 @@ func (s SiteSet) All() iter.Seq[Site] {
 		}
 	}
 }
+
+// AllSubsets iterates over the subsets of count sites, in descending order of their bits.
+func (s SiteSet) AllSubsets(count int) iter.Seq[SiteSet] {
+	return func(yield func(SiteSet) bool) {
+		for subset := s; ; subset = (subset - 1) & s {
+			if subset.Count() == count && !yield(subset) || subset == 0 {
+				return
+			}
+		}
+	}
+}

@@ -65,12 +65,12 @@ func (n *node) proposeMembership(ctx context.Context, v *view, next *membership.
 	}
 	for site, state := range n.collectVotes(ctx, v, paxos.Vote{Ballot: proposer.Ballot}) {
 		if state.Promised == proposer.Ballot {
-			proposer.AddPromise(site, state.Accepted)
+			proposer.AddPromise(site, true, state.Accepted)
 		}
 	}
 	siteCount := len(v.cluster.Sites)
 	errNoMajority := fmt.Errorf("no majority of the nodes %q voted on membership %d", v.membership.Partitions[0].Nodes, next.Version)
-	if proposer.Promisers.Count() < knowledge.GetMajority(siteCount) {
+	if proposer.Promisers.Sites.Count() < knowledge.GetMajority(siteCount) {
 		return errNoMajority
 	}
 	proposed, err := json.Marshal(next)
@@ -95,7 +95,7 @@ func (n *node) proposeMembership(ctx context.Context, v *view, next *membership.
 	learner.AddProposal(vote)
 	for site, state := range n.collectVotes(ctx, v, vote) {
 		if state.Accepted.Ballot == vote.Ballot {
-			learner.AddAcceptance(site, vote.Ballot)
+			learner.AddAcceptance(site, true, vote.Ballot)
 		}
 	}
 	if learner.GetChosen(siteCount) == nil {

@@ -52,14 +52,14 @@ func (a *Acceptor) Accept(vote Vote) bool {
 // Proposer collects the promises for one ballot.
 type Proposer struct {
 	Ballot    Ballot
-	Promisers knowledge.SiteSet
+	Promisers knowledge.Quorum
 	// Highest is the highest vote that a promiser reported. Its value, if any, must be proposed.
 	Highest Vote
 }
 
 // AddPromise records that site promised the proposer's ballot, and had last accepted the given vote.
-func (p *Proposer) AddPromise(site knowledge.Site, accepted Vote) {
-	p.Promisers = p.Promisers.With(site)
+func (p *Proposer) AddPromise(site knowledge.Site, isVerified bool, accepted Vote) {
+	p.Promisers = p.Promisers.With(site, isVerified)
 	if p.Highest.Ballot.IsBefore(accepted.Ballot) {
 		p.Highest = accepted
 	}
@@ -68,7 +68,7 @@ func (p *Proposer) AddPromise(site knowledge.Site, accepted Vote) {
 // Learner counts the acceptances of the highest ballot that it has seen.
 type Learner struct {
 	vote      Vote
-	acceptors knowledge.SiteSet
+	acceptors knowledge.Quorum
 }
 
 // isCurrent moves the learner up to ballot, and reports whether it is now counting that ballot.
@@ -86,16 +86,16 @@ func (l *Learner) AddProposal(vote Vote) {
 	}
 }
 
-// AddAcceptance records that site accepted the value of ballot.
-func (l *Learner) AddAcceptance(site knowledge.Site, ballot Ballot) {
+// AddAcceptance records that site accepted the value of ballot. An unverified acceptor may have lost a higher promise.
+func (l *Learner) AddAcceptance(site knowledge.Site, isVerified bool, ballot Ballot) {
 	if l.isCurrent(ballot) {
-		l.acceptors = l.acceptors.With(site)
+		l.acceptors = l.acceptors.With(site, isVerified)
 	}
 }
 
 // GetChosen returns the chosen value, or nil if the learner does not know of one.
 func (l *Learner) GetChosen(siteCount int) []byte {
-	if l.acceptors.Count() < knowledge.GetMajority(siteCount) {
+	if !l.acceptors.IsSufficient(siteCount) {
 		return nil
 	}
 	return l.vote.Value

@@ -36,7 +36,7 @@ func TestCompetingProposersChooseOneValue(t *testing.T) {
 			index := rapid.IntRange(0, len(proposers)-1).Draw(t, "proposer")
 			proposer, proposal, learner := &proposers[index], &proposals[index], &learners[index]
 			proposer.Ballot = Ballot{Round: uint64(1 + index/2), Proposer: uint64(1 + index%2)}
-			if proposal.Value == nil && proposer.Promisers.Count() >= knowledge.GetMajority(siteCount) {
+			if proposal.Value == nil && proposer.Promisers.Sites.Count() >= knowledge.GetMajority(siteCount) {
 				*proposal = Vote{proposer.Ballot, proposer.Highest.Value}
 				if len(proposal.Value) == 0 {
 					proposal.Value = []byte{byte(index)}
@@ -46,9 +46,9 @@ func TestCompetingProposersChooseOneValue(t *testing.T) {
 			for site := range knowledge.SiteSet(rapid.IntRange(1, 1<<siteCount-1).Draw(t, "recipients")).All() {
 				acceptors[site] = restartAcceptor(t, acceptors[site])
 				if acceptor := &acceptors[site]; proposal.Value == nil && acceptor.Promise(proposer.Ballot) {
-					proposer.AddPromise(site, acceptor.Accepted)
+					proposer.AddPromise(site, true, acceptor.Accepted)
 				} else if proposal.Value != nil && acceptor.Accept(*proposal) {
-					learner.AddAcceptance(site, proposal.Ballot)
+					learner.AddAcceptance(site, true, proposal.Ballot)
 				}
 			}
 			if value := learner.GetChosen(siteCount); value != nil {
@@ -80,11 +80,11 @@ func TestLearnerNeedsValueAndMajorityOfOneBallot(t *testing.T) {
 	var learner Learner
 	for index, step := range []func(){
 		func() { learner.AddProposal(Vote{low, []byte("low")}) },
-		func() { learner.AddAcceptance(0, low) },
-		func() { learner.AddAcceptance(0, low) },
-		func() { learner.AddAcceptance(1, high) },
-		func() { learner.AddAcceptance(2, low) },
-		func() { learner.AddAcceptance(2, high) },
+		func() { learner.AddAcceptance(0, true, low) },
+		func() { learner.AddAcceptance(0, true, low) },
+		func() { learner.AddAcceptance(1, true, high) },
+		func() { learner.AddAcceptance(2, true, low) },
+		func() { learner.AddAcceptance(2, true, high) },
 		func() { learner.AddProposal(Vote{low, []byte("low")}) },
 	} {
 		if step(); learner.GetChosen(3) != nil {

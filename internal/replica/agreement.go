@@ -19,9 +19,6 @@ const (
 	topicCount
 )
 
-// unconfirmedDelay is how long recovery waits for a majority that cannot have a rolled-back disk.
-const unconfirmedDelay = time.Second
-
 type paxosKind uint8
 
 const (
@@ -39,9 +36,8 @@ type paxosMessage struct {
 	ballot paxos.Ballot
 	// vote is the sender's last accepted vote in a promise, and the proposed one in an accept.
 	vote paxos.Vote
-	// In a promise: the length of the sender's vote log, and whether a rollback of its disk is ruled out.
-	logLength   logIndex
-	isConfirmed bool
+	// In a promise: the length of the sender's vote log.
+	logLength logIndex
 }
 
 // instance is a replica's part in one undecided Paxos instance. Only acceptor is durable.
@@ -55,9 +51,10 @@ type instance struct {
 
 	// The first phase of this replica's own ballot.
 	proposer    *paxos.Proposer
-	confirmed   knowledge.SiteSet
 	logLengths  [knowledge.MaxSites]logIndex
 	ballotCount int
+	// inconclusive has the members of the last census that reached no verdict.
+	inconclusive knowledge.Quorum
 }
 
 func (r *Replica) isDecided(e *epoch, topic topic) bool {
@@ -70,11 +67,6 @@ func (r *Replica) isDecided(e *epoch, topic topic) bool {
 // isAcceptor reports whether this replica may act in the Paxos instances of e (rule 6).
 func (r *Replica) isAcceptor(e *epoch) bool {
 	return e.configuration.Members[r.site].Incarnation == r.member.Incarnation && r.isChecked()
-}
-
-// isConfirmed reports whether a rollback of what this replica did in e is ruled out.
-func (r *Replica) isConfirmed(e *epoch) bool {
-	return e.configuration.Members[r.site] == r.member || r.confirmed.Count() == r.siteCount
 }
 
 func (r *Replica) sendPaxosMessage(sites knowledge.SiteSet, message paxosMessage) {
@@ -99,7 +91,7 @@ func (r *Replica) startBallot(e *epoch, topic topic) {
 	in := &e.instances[topic]
 	in.highestRound = max(in.highestRound, in.acceptor.Promised.Round) + 1
 	in.proposer = &paxos.Proposer{Ballot: paxos.Ballot{Round: in.highestRound, Proposer: uint64(r.member.Boot)}}
-	in.confirmed, in.isActive, in.activeAt = 0, true, r.now.Monotonic
+	in.inconclusive, in.isActive, in.activeAt = knowledge.Quorum{}, true, r.now.Monotonic
 	in.ballotCount++
 	r.counters.Ballots++
 	r.sendPaxosMessage(knowledge.NewFullSiteSet(r.siteCount),
@@ -124,18 +116,14 @@ func (r *Replica) handlePaxosMessage(from knowledge.Site, message *paxosMessage)
 		}
 		if in.acceptor.Promise(message.ballot) {
 			reply.kind, reply.ballot, reply.vote = kindPromise, message.ballot, in.acceptor.Accepted
-			reply.logLength = e.logs[r.site].getCount()
-			reply.isConfirmed = r.isConfirmed(e)
+			reply.logLength = r.getReportLength(e)
 			r.markMetadataChanged()
 		}
 		r.sendPaxosMessage(knowledge.NewSiteSet(from), reply)
 	case kindPromise:
 		if in.proposer != nil && in.proposer.Ballot == message.ballot {
-			in.proposer.AddPromise(from, message.vote)
+			in.proposer.AddPromise(from, r.isVerified(from, e), message.vote)
 			in.logLengths[from] = message.logLength
-			if message.isConfirmed {
-				in.confirmed = in.confirmed.With(from)
-			}
 		}
 	case kindAccept:
 		in.learner.AddProposal(message.vote)
@@ -146,7 +134,7 @@ func (r *Replica) handlePaxosMessage(from knowledge.Site, message *paxosMessage)
 			}
 		}
 	case kindAccepted:
-		in.learner.AddAcceptance(from, message.ballot)
+		in.learner.AddAcceptance(from, r.isVerified(from, e), message.ballot)
 	case kindRefusal:
 	}
 	if value := in.learner.GetChosen(r.siteCount); value != nil {
@@ -170,11 +158,12 @@ func (r *Replica) tryAccept(e *epoch, topic topic) bool {
 	return true
 }
 
+// learnValue drops a seal that contradicts this replica. The peers that have learned it send it, which starts a dispute.
 func (r *Replica) learnValue(e *epoch, topic topic, value []byte) {
-	if topic == topicSeal {
-		r.addSeal(e, decodeValue(value, r.format.codeSeal))
-	} else {
+	if topic == topicNext {
 		r.addConfiguration(decodeValue(value, r.format.codeConfiguration))
+	} else if chosen := decodeValue(value, r.format.codeSeal); !r.isContradictedBySeal(chosen) {
+		r.addSeal(e, chosen)
 	}
 }
 
@@ -203,11 +192,8 @@ func (r *Replica) advanceInstances() {
 // chooseValue returns the value for the second phase of this replica's ballot, or nil if it must wait.
 func (r *Replica) chooseValue(e *epoch, topic topic) []byte {
 	in := &e.instances[topic]
-	members := in.confirmed
-	if members.Count() < r.getMajority() && r.now.Monotonic-r.disruptedAt >= unconfirmedDelay {
-		members = in.proposer.Promisers
-	}
-	if members.Count() < r.getMajority() {
+	members := in.proposer.Promisers
+	if !r.mayRecoverWith(e, members) {
 		return nil
 	}
 	if adopted := in.proposer.Highest.Value; len(adopted) > 0 {
@@ -220,15 +206,20 @@ func (r *Replica) chooseValue(e *epoch, topic topic) []byte {
 		}
 		return nil
 	}
-	for member := range members.All() {
+	for member := range members.Sites.All() {
 		if !e.holdsReport(member, in.logLengths[member]) {
 			members = members.Without(member)
 		}
 	}
-	if members.Count() < r.getMajority() {
+	if members == in.inconclusive || !r.mayRecoverWith(e, members) {
 		return nil
 	}
-	return appendEncoded(nil, r.takeCensus(e, members), r.format.codeSeal)
+	census := r.takeCensus(e, members)
+	if census == nil {
+		in.inconclusive = members
+		return nil
+	}
+	return appendEncoded(nil, census, r.format.codeSeal)
 }
 
 // decodeValue decodes a Paxos value, which was validated when its message was decoded.

@@ -4,7 +4,7 @@
 //
 // A driver passes inputs to Submit, Receive, NotifySynced and NotifyDurable, and calls Step after each
 // batch of inputs and at GetDeadline. When Step returns an Output, the driver appends its record to
-// the log, syncs it, sends its messages and calls NotifySynced, in that order (rule 3). No method may
+// the log, syncs it, stores its proof, sends its messages and calls NotifySynced, in that order (rule 3). No method may
 // be called concurrently with another, or from a callback.
 package replica
 
@@ -97,6 +97,8 @@ type Options struct {
 	SiteCount int
 	Machine   StateMachine
 	Limits    Limits
+	// DiskProof is that of the last Output whose messages may have been sent, or zero if that is not known.
+	DiskProof DiskProof
 	// Random returns identifiers that no replica has used before. It must not return zero.
 	Random func() uint64
 	// GetSendBudget returns the bytes of data that the link to a site can take now. The rest waits in the
@@ -125,6 +127,8 @@ type Checkpoint struct {
 type Output struct {
 	// Record is appended to the log and synced first.
 	Record []byte
+	// DiskProof is stored next.
+	DiskProof DiskProof
 	// Messages[site] is sent to that site's replica afterwards. An empty element is no message.
 	Messages [knowledge.MaxSites][]byte
 	// ReleaseBelow, unless zero, allows earlier records to be deleted once Record is synced.

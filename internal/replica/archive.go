@@ -108,6 +108,19 @@ func (s *stream) getTally(number sequence) *tally {
 	return &h.tally
 }
 
+// getState returns the timestamp and state of a proposal without decoding it, or zeros if it is not retained.
+func (s *stream) getState(number sequence) (order.Timestamp, proposalState) {
+	switch {
+	case number <= s.base || number > s.getCount():
+		return 0, stateUndecided
+	case number > s.getLastArchived():
+		p := s.getProposal(number)
+		return p.timestamp, p.state
+	}
+	_, h := s.findArchived(number)
+	return h.timestamp, h.state
+}
+
 // discardPrefix raises the base to count, which may lie beyond the held proposals, and returns the
 // retained bytes that this frees.
 func (s *stream) discardPrefix(count sequence) (size int) {

@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"fmt"
+	"slices"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/order"
@@ -27,16 +27,28 @@ func (e *epoch) holdsReport(member knowledge.Site, logLength logIndex) bool {
 	if e.logs[member].integrated < logLength {
 		return false
 	}
+	last := e.logs[member].getEntry(max(logLength, e.logs[member].base))
 	for site := range e.logs {
-		if e.logs[site].integrated < e.logs[member].getLatest().known[site] {
+		if e.logs[site].integrated < last.known[site] {
 			return false
 		}
 	}
 	return true
 }
 
-// takeCensus applies the recovery rule to the reports of members, which this replica must hold.
-func (r *Replica) takeCensus(e *epoch, members knowledge.SiteSet) *seal {
+// getReportLength returns the length of this replica's vote log of e. After a rollback, peers may have
+// returned lost entries without what those refer to, so an unverified replica leaves such entries out.
+func (r *Replica) getReportLength(e *epoch) logIndex {
+	length := e.logs[r.site].getCount()
+	for !r.isVerified(r.site, e) && length > e.logs[r.site].base && !e.holdsReport(r.site, length) {
+		length--
+	}
+	return length
+}
+
+// takeCensus applies the recovery rule to the reports of members, which this replica must hold. It returns
+// nil if a proposal needs another member.
+func (r *Replica) takeCensus(e *epoch, members knowledge.Quorum) *seal {
 	result := &seal{epoch: e.number}
 	if r.floor.Epoch == e.number {
 		result.floor = r.floor.Timestamp
@@ -46,9 +58,14 @@ func (r *Replica) takeCensus(e *epoch, members knowledge.SiteSet) *seal {
 		s, decided := &e.streams[index], &result.streams[index]
 		decided.count = s.base
 		for _, p := range s.getProposalsAfter(0) {
-			acceptances := p.getAcceptances()
-			if p.timestamp > result.floor && !s.role.Requirement.IsUnrefuted(members, &acceptances, p.findBlockers(keyCloses)) {
-				continue
+			if acceptances := p.getAcceptances(); p.timestamp > result.floor {
+				switch s.role.Requirement.DecideByCensus(members, &acceptances, p.findBlockers(keyCloses), r.siteCount) {
+				case knowledge.VerdictUndecided:
+					return nil
+				case knowledge.VerdictAbort:
+					continue
+				case knowledge.VerdictCommit:
+				}
 			}
 			if p.sequence > decided.count+1 {
 				decided.aborted.addRange(decided.count+1, p.sequence-1)
@@ -118,24 +135,22 @@ func (r *Replica) addSeal(e *epoch, chosen *seal) {
 	e.seal, e.hasNewEntry = chosen, true
 	e.instances[topicSeal] = instance{}
 	e.cursors[r.site].isSealed = true
-	for index := range e.streams {
-		for _, p := range e.streams[index].getProposalsAfter(0) {
-			isCommitted, isDecided := chosen.getDecision(p)
-			if isDecided && p.state != stateUndecided && p.state != stateRestored && isCommitted == (p.state == stateAborted) {
-				panic(fmt.Sprintf("seal of epoch %d contradicts state %d of proposal %v", e.number, p.state, p.getID()))
-			}
-		}
-	}
 	r.progressAt = r.now.Monotonic
 	r.markMetadataChanged()
 }
 
-func (s *seal) getDecision(p *proposal) (isCommitted, isDecided bool) {
-	decided := &s.streams[p.stream.id]
-	if p.sequence > decided.count {
+func (s *seal) isEqual(other *seal) bool {
+	return s.floor == other.floor && slices.EqualFunc(s.streams[:], other.streams[:], func(a, b streamSeal) bool {
+		return a.count == b.count && slices.Equal(a.aborted, b.aborted)
+	})
+}
+
+func (s *seal) getDecision(id streamID, number sequence, timestamp order.Timestamp) (isCommitted, isDecided bool) {
+	decided := &s.streams[id]
+	if number > decided.count {
 		return false, true
 	}
-	return !decided.aborted.hasSequence(p.sequence), p.timestamp > s.floor
+	return !decided.aborted.hasSequence(number), timestamp > s.floor
 }
 
 // applySeal decides the held proposals of s by the seal of its epoch.
@@ -143,7 +158,7 @@ func (r *Replica) applySeal(s *stream) {
 	sealed := s.epoch.seal
 	for _, p := range s.getProposalsAfter(s.decided) {
 		s.decided = p.sequence
-		isCommitted, isDecided := sealed.getDecision(p)
+		isCommitted, isDecided := sealed.getDecision(s.id, p.sequence, p.timestamp)
 		switch {
 		case p.state != stateUndecided || !isDecided:
 		case isCommitted:

@@ -162,6 +162,7 @@ func (r *Replica) raiseFloor(floor order.Position) {
 		for site := range e.logs {
 			r.discardEntries(&e.logs[site], e.logs[site].getCount(), emptyEntry)
 		}
+		r.addPastDecision(e)
 		r.epochs[0], r.epochs = nil, r.epochs[1:]
 	}
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
@@ -12,6 +11,7 @@ import (
 type epoch struct {
 	number        order.Epoch
 	configuration *Configuration
+	digest        epochDigest
 	learnedAt     time.Duration
 	streams       []stream
 	logs          []voteLog
@@ -36,6 +36,7 @@ func newEpoch(configuration *Configuration) *epoch {
 	e := &epoch{
 		number:        configuration.Epoch,
 		configuration: configuration,
+		digest:        configuration.computeDigest(),
 		streams:       make([]stream, laneCount*len(roles)),
 		logs:          make([]voteLog, len(roles)),
 		cursors:       make([]cursor, len(roles)),
@@ -47,9 +48,7 @@ func newEpoch(configuration *Configuration) *epoch {
 		*s = stream{id: id, epoch: e, origin: id.getSite(), role: &roles[id.getSite()], horizon: order.MaxTimestamp}
 		if configuration.Scheme.Live.Has(id.getSite()) {
 			s.origin, s.horizon = s.role.Origin, 0
-			s.hasWitnesses = slices.ContainsFunc(s.role.Requirement, func(a knowledge.Alternative) bool {
-				return a.Witnesses.GetSubjects() != 0
-			})
+			s.hasWitnesses = s.role.Requirement.HasWitnesses()
 			e.usesEvidence = e.usesEvidence || s.hasWitnesses
 			e.hasDelegates = e.hasDelegates || s.origin != id.getSite()
 		}
@@ -137,7 +136,7 @@ func (r *Replica) isVoter(e *epoch) bool { return e.configuration.hasVoter(r.sit
 
 // canVote reports whether this replica may add facts to e now.
 func (r *Replica) canVote(e *epoch) bool {
-	return r.isVoter(e) && !e.isFrozen() && r.isChecked() && r.now.Timestamp != 0
+	return r.isVoter(e) && !e.isFrozen() && r.isChecked() && r.now.Timestamp != 0 && !r.isHalted()
 }
 
 // addConfiguration appends the epoch that follows the latest one, and ignores any other.
@@ -157,6 +156,7 @@ func (r *Replica) appendEpoch(configuration *Configuration) *epoch {
 	e.learnedAt = r.now.Monotonic
 	r.epochs = append(r.epochs, e)
 	r.cluster = configuration.Cluster
+	r.verifyEpoch(e)
 	r.requestedPlan, r.hasTimedOutRequest = nil, false
 	r.progressAt = r.now.Monotonic
 	r.counters.Epochs++

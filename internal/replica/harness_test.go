@@ -50,6 +50,7 @@ type testNode struct {
 	monotonic time.Duration // advances only with the node's own flushes, so no timeout expires
 	skew      time.Duration
 	records   []Record
+	proof     DiskProof
 	outboxes  [testSiteCount][][]byte
 }
 
@@ -103,7 +104,9 @@ func startNodes(t testing.TB, plan Plan) (a, b, c *testNode) {
 func (n *testNode) startReplica(site knowledge.Site) {
 	n.state, n.monotonic = &logMachine{}, 0
 	var err error
-	if n.Replica, err = New(buildTestOptions(site, n.state, &n.network.lastID), n.getClock(), Checkpoint{}, n.records); err != nil {
+	options := buildTestOptions(site, n.state, &n.network.lastID)
+	options.DiskProof = n.proof
+	if n.Replica, err = New(options, n.getClock(), Checkpoint{}, n.records); err != nil {
 		n.network.t.Fatal(err)
 	}
 }
@@ -125,7 +128,7 @@ func (n *testNode) startFlush() *Output {
 func (n *testNode) sendTo(receivers ...*testNode) {
 	output := n.startFlush()
 	offset := LogOffset(len(n.records) + 1)
-	n.records = append(n.records, Record{offset, slices.Clone(output.Record)})
+	n.records, n.proof = append(n.records, Record{offset, slices.Clone(output.Record)}), output.DiskProof
 	for site := range n.getOtherSites().All() {
 		message := slices.Clone(output.Messages[site])
 		n.outboxes[site], n.network.messages = append(n.outboxes[site], message), append(n.network.messages, message)

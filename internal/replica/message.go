@@ -53,6 +53,9 @@ func (f format) codeHeader(c *codec.Coder, h *header) {
 	codec.Unsigned(c, &h.critical)
 	codec.Unsigned(c, &h.latestEpoch)
 	codec.Unsigned(c, &h.issuingEpoch)
+	codec.Unsigned(c, &h.verifiedEpoch)
+	codec.Fixed(c, &h.epochDigest)
+	f.codeDivergence(c, &h.divergence)
 	codePosition(c, &h.stable, h.time)
 	codePosition(c, &h.durable, h.time)
 	codePosition(c, &h.floor, h.time)
@@ -93,7 +96,6 @@ func (f format) codePaxosMessage(c *codec.Coder, message *paxosMessage) {
 	paxos.CodeBallot(c, &message.ballot)
 	paxos.CodeVote(c, &message.vote)
 	codec.Unsigned(c, &message.logLength)
-	codec.Bool(c, &message.isConfirmed)
 	if !c.IsDecoding() || message.kind != kindAccept && len(message.vote.Value) == 0 {
 		return
 	}

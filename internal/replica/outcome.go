@@ -45,15 +45,27 @@ func (o *epochOutcomes) extendThrough(e *epoch, stable order.Timestamp) {
 	}
 }
 
+// provesExecution reports whether the proposal with the given sequence is recorded as executed.
+func (o *streamOutcomes) provesExecution(number sequence) bool {
+	return number <= o.count && number+namingWindow >= o.count && !o.void.hasSequence(number)
+}
+
+// findOutcomes returns the outcomes of an epoch, which are empty unless the tables cover it.
+func (r *Replica) findOutcomes(number order.Epoch) *epochOutcomes {
+	switch number {
+	case r.stable.Epoch:
+		return &r.outcomes.current
+	case r.stable.Epoch - 1:
+		return &r.outcomes.previous
+	}
+	return &epochOutcomes{}
+}
+
 // hasTakenEffect reports whether a predecessor of the proposal that is about to execute was executed.
 // It shares a key with that proposal and precedes it, so if it was not executed it never will be.
 func (r *Replica) hasTakenEffect(id proposalID) bool {
 	if id.epoch <= r.stable.Epoch {
-		outcomes := &r.outcomes.current[id.stream]
-		if id.epoch < r.stable.Epoch {
-			outcomes = &r.outcomes.previous[id.stream]
-		}
-		if id.sequence <= outcomes.count {
+		if outcomes := &r.findOutcomes(id.epoch)[id.stream]; id.sequence <= outcomes.count {
 			return !outcomes.void.hasSequence(id.sequence)
 		}
 	}

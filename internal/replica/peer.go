@@ -11,15 +11,15 @@ import (
 // messageNumber counts the messages on one link in one boot, so that the receiver notices a loss.
 type messageNumber uint64
 
-// diskVersion counts the flushes of an incarnation. A boot that starts below a version which a peer
+// DiskVersion counts the flushes of an incarnation. A boot that starts below a version which a peer
 // has seen runs on a rolled-back disk.
-type diskVersion uint64
+type DiskVersion uint64
 
 // header is the part of a message that describes its sender. Each one supersedes the last.
 type header struct {
 	cluster              ClusterID
 	member               Member
-	version, bootVersion diskVersion
+	version, bootVersion DiskVersion
 	number               messageNumber
 	time                 order.Timestamp
 
@@ -27,6 +27,9 @@ type header struct {
 	quorate                   knowledge.SiteSet // those of connected that are connected to a majority
 	critical                  knowledge.SiteSet // the peers that should send to the sender at every flush
 	latestEpoch, issuingEpoch order.Epoch
+	verifiedEpoch             order.Epoch // see verification.firstEpoch
+	epochDigest               epochDigest // of latestEpoch
+	divergence                divergence
 	stable, durable, floor    order.Position
 	isReady                   bool          // the sender may be made a voter
 	isBelowFloor              bool          // the sender needs a snapshot
@@ -60,7 +63,7 @@ type header struct {
 // observedVersion is the highest version seen from an incarnation, and the boot that showed it.
 type observedVersion struct {
 	member  Member
-	version diskVersion
+	version DiskVersion
 }
 
 // maxObservedVersions bounds the incarnations remembered for one site. The oldest is forgotten.
@@ -94,7 +97,7 @@ type peer struct {
 
 // recordObservedVersion returns false if it proves that the boot which showed seen, and which started at
 // bootVersion, is superseded or runs on a rolled-back disk.
-func (p *peer) recordObservedVersion(seen observedVersion, bootVersion diskVersion) bool {
+func (p *peer) recordObservedVersion(seen observedVersion, bootVersion DiskVersion) bool {
 	index := slices.IndexFunc(p.observedVersions, func(s observedVersion) bool { return s.member.Incarnation == seen.member.Incarnation })
 	if index >= 0 {
 		previous := p.observedVersions[index]
@@ -136,12 +139,18 @@ func (r *Replica) Receive(now Clock, from knowledge.Site, message *Message) {
 	p.header, p.receivedAt = *h, now.Monotonic
 	p.lateness.addSample(now, h.time, h.sendDelay)
 
-	isComplete := r.ingestData(now, from, message)
+	r.checkHistory(from, message)
+	isHalted := r.isHalted() || h.divergence != divergence{}
+	isComplete := !isHalted && r.ingestData(now, from, message)
 	r.updateCursors(from, shouldRewind)
 	isAnswer := h.echoedBoot == r.member.Boot
 	if isNewBoot || isAnswer && h.echoedResend == p.resendRequest && (hasGap || !isComplete) {
 		p.resendRequest++
 		r.counters.Resends++
+	}
+	if isHalted {
+		r.updateConnectivity()
+		return
 	}
 	if isAnswer {
 		r.confirmed = r.confirmed.With(from)
@@ -160,7 +169,7 @@ func (r *Replica) SetQueuedMessages(hasQueuedMessages bool) { r.hasQueuedMessage
 // state (rule 6). What the disk still holds is true, so the replica keeps it as a learner.
 func (r *Replica) startIncarnation() {
 	r.member = Member{Incarnation: IncarnationID(r.random()), Boot: BootID(r.random())}
-	r.confirmed = knowledge.NewSiteSet(r.site)
+	r.confirmed, r.verification.firstEpoch = knowledge.NewSiteSet(r.site), 0
 	for site := range r.peers {
 		r.peers[site].outbox = nil
 	}
@@ -174,14 +183,14 @@ func (r *Replica) isChecked() bool { return r.confirmed.Count() >= r.getMajority
 // updateConnectivity recomputes the sites that this replica receives from, and those that also receive from it.
 func (r *Replica) updateConnectivity() {
 	self := knowledge.NewSiteSet(r.site)
-	heard, connected := self, self
+	heard, connected, isHalted := self, self, r.isHalted()
 	for site := range r.getOtherSites().All() {
 		p := &r.peers[site]
 		if p.header.member.Boot == 0 || r.isSilent(site) {
 			continue
 		}
 		heard = heard.With(site)
-		if p.header.echoedBoot == r.member.Boot && p.header.heard.Has(r.site) {
+		if p.header.echoedBoot == r.member.Boot && p.header.heard.Has(r.site) && !isHalted {
 			connected = connected.With(site)
 			if !r.connected.Has(site) {
 				p.connectedAt = r.now.Monotonic
@@ -210,22 +219,49 @@ func (r *Replica) isSilent(site knowledge.Site) bool {
 
 func (r *Replica) hasQuorum() bool { return r.connected.Count() >= r.getMajority() }
 
+// getMember returns the replica that site last showed, or this one.
+func (r *Replica) getMember(site knowledge.Site) Member {
+	if site == r.site {
+		return r.member
+	}
+	return r.peers[site].header.member
+}
+
+// reachesVoters reports whether a majority of voters of e may run within reach of this replica or of a relay.
+func (r *Replica) reachesVoters(e *epoch) bool {
+	var voters knowledge.SiteSet
+	for site := range r.connected.All() {
+		voters |= r.peers[site].header.connected & e.configuration.Scheme.Live &^ r.connected
+		if e.configuration.hasVoter(site, r.getMember(site)) {
+			voters = voters.With(site)
+		}
+	}
+	return voters.Count() >= r.getMajority()
+}
+
 func (r *Replica) getConnectedPeers() knowledge.SiteSet { return r.connected.Without(r.site) }
 
 // buildHeader returns the fields of a header that are the same for every peer.
 func (r *Replica) buildHeader() header {
+	heard := r.heard
+	if r.isHalted() {
+		heard = 0 // No peer then counts as connected to it.
+	}
 	return header{
 		cluster:        r.cluster,
 		member:         r.member,
 		version:        r.version,
 		bootVersion:    r.bootVersion,
 		time:           truncateTimestamp(r.now.Timestamp),
-		heard:          r.heard,
+		heard:          heard,
 		connected:      r.connected,
 		quorate:        r.getQuorateSites(),
 		quorumDelay:    r.quorumDelay,
 		latestEpoch:    r.getLatestEpochNumber(),
 		issuingEpoch:   r.issuingEpoch,
+		verifiedEpoch:  r.verification.firstEpoch,
+		epochDigest:    r.findDecision(r.getLatestEpochNumber()).digest,
+		divergence:     r.divergence,
 		stable:         r.stable,
 		durable:        r.durable,
 		floor:          r.floor,

@@ -19,7 +19,7 @@ var ErrIncompleteLog = errors.New("the log is incomplete")
 // record is what one flush makes durable.
 type record struct {
 	formatVersion    uint8
-	version          diskVersion
+	version          DiskVersion
 	observedVersions [][]observedVersion // by site
 	// metadata is present if it changed. The last one in the log supersedes all others.
 	metadata *metadata
@@ -31,6 +31,11 @@ type metadata struct {
 	incarnation IncarnationID
 	base        *base // nil before the first epoch
 	epochs      []epochMetadata
+
+	// Format version 3 added these.
+	verification  verification
+	divergence    divergence
+	pastDecisions []decision
 }
 
 type epochMetadata struct {
@@ -54,7 +59,7 @@ func (r *Replica) encodeRecord() {
 }
 
 func (r *Replica) buildMetadata() *metadata {
-	built := &metadata{incarnation: r.member.Incarnation}
+	built := &metadata{incarnation: r.member.Incarnation, verification: r.verification, divergence: r.divergence, pastDecisions: r.pastDecisions}
 	if len(r.epochs) > 0 {
 		built.base = r.buildBase()
 	}
@@ -124,6 +129,7 @@ func (r *Replica) replayRecords(records []Record) error {
 
 func (r *Replica) restoreMetadata(restored *metadata) {
 	r.member.Incarnation = restored.incarnation
+	r.verification, r.divergence, r.pastDecisions = restored.verification, restored.divergence, restored.pastDecisions
 	if restored.base == nil {
 		return
 	}
@@ -157,6 +163,11 @@ func (f format) codeRecord(c *codec.Coder, coded *record) {
 		c.Fail("the log was written for %d sites; this cluster has %d", len(coded.observedVersions), f.siteCount)
 	}
 	codec.Optional(c, &coded.metadata, f.codeMetadata)
+	if coded.metadata != nil && coded.formatVersion >= 3 {
+		codeVerification(c, &coded.metadata.verification)
+		f.codeDivergence(c, &coded.metadata.divergence)
+		codec.Slice(c, &coded.metadata.pastDecisions, f.codeDecision)
+	}
 	f.codeData(c, &coded.data)
 }
 

@@ -28,8 +28,6 @@ type recoveryState struct {
 	// isWaiting is set while an instance is needed, since waitingAt.
 	isWaiting bool
 	waitingAt time.Duration
-	// disruptedAt is the last time that the replica had a majority and saw nothing to change.
-	disruptedAt time.Duration
 
 	stallCount         int
 	stalledAt          time.Duration
@@ -46,7 +44,7 @@ func (r *Replica) startNeededBallots() {
 	r.updateStandby()
 	r.updateQuorumDelay()
 	latest := r.getLatestEpoch()
-	if latest == nil || !r.hasQuorum() || !r.isChecked() || r.now.Timestamp == 0 {
+	if latest == nil || !r.hasQuorum() || !r.isChecked() || r.now.Timestamp == 0 || !r.mayRecoverWith(latest, r.getConnectedAcceptors(latest)) {
 		r.isWaiting = false
 		return
 	}
@@ -56,9 +54,6 @@ func (r *Replica) startNeededBallots() {
 		(membership.isChanged || r.requestedPlan != nil || latest.isFrozen() || slices.Contains(unsealed, latest))
 	if len(unsealed) == 0 && !needsNext {
 		r.isWaiting = false
-		if !membership.isChanged {
-			r.disruptedAt = r.now.Monotonic
-		}
 		return
 	}
 	if !r.isWaiting {
@@ -82,14 +77,13 @@ func (r *Replica) startNeededBallots() {
 	}
 }
 
-// mayStartBallot leaves a running ballot alone, also while that is likely to be waiting for confirmed members.
+// mayStartBallot leaves a running ballot alone, and starts none that the connected acceptors cannot finish.
 func (r *Replica) mayStartBallot(e *epoch, topic topic, delay time.Duration) bool {
 	in := &e.instances[topic]
-	activeAt := in.activeAt
-	if !r.isConfirmed(e) {
-		activeAt = max(activeAt, r.disruptedAt+unconfirmedDelay)
+	if !r.mayRecoverWith(e, r.getConnectedAcceptors(e)) {
+		return false
 	}
-	return !in.isActive || r.now.Monotonic-activeAt >= ballotTimeout<<min(in.ballotCount, maxDoublings)+delay
+	return !in.isActive || r.now.Monotonic-in.activeAt >= ballotTimeout<<min(in.ballotCount, maxDoublings)+delay
 }
 
 func (r *Replica) getStallDoublings() int {

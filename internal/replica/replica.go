@@ -37,7 +37,9 @@ type Replica struct {
 	// Identity. version counts this incarnation's flushes, and was bootVersion when this run began.
 	cluster              ClusterID
 	member               Member
-	version, bootVersion diskVersion
+	version, bootVersion DiskVersion
+	verification         verification
+	divergence           divergence
 
 	// Peers. The sets include this site.
 	peers                       []peer
@@ -46,6 +48,7 @@ type Replica struct {
 	quorumAt, quorumLostAt      time.Duration // when connected last was, and last was not, a majority
 
 	epochs        []*epoch
+	pastDecisions []decision // of the last discarded epochs, ascending
 	issuingEpoch  order.Epoch
 	retainedBytes int
 	// fenceEpoch is the highest epoch known to be in use here or at a barrier's replier. Its fences apply.
@@ -100,7 +103,6 @@ func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*
 		quorumAt:          now.Monotonic,
 		floor:             genesis,
 		currentAt:         now.Monotonic - time.Hour,
-		recoveryState:     recoveryState{disruptedAt: now.Monotonic},
 		isMetadataChanged: true,
 		dormancy:          dormancy{wokenAt: now.Monotonic},
 	}
@@ -112,6 +114,11 @@ func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*
 	}
 	if err := r.replayRecords(records); err != nil {
 		return nil, fmt.Errorf("replay %d log records: %w", len(records), err)
+	}
+	if len(records) == 0 {
+		r.verification.lineage = r.member.Boot
+	} else {
+		r.applyDiskProof(options.DiskProof)
 	}
 	return r, nil
 }
@@ -177,6 +184,7 @@ func (r *Replica) buildFlush() *Output {
 	r.output.ShouldFlushStore = r.checkpointStore()
 	r.compactLog()
 	r.encodeRecord()
+	r.output.DiskProof = DiskProof{r.member.Incarnation, r.verification.lineage, r.version}
 	r.isSyncing, r.lastFlush = true, r.now
 	return &r.output
 }

@@ -151,6 +151,9 @@ func (r *Replica) updateCursors(site knowledge.Site, shouldRewind bool) {
 func (r *Replica) collectMessageData(site knowledge.Site, message *Message, initialBudget int) bool {
 	p := &r.peers[site]
 	if !r.connected.Has(site) || p.header.stable.IsBefore(r.floor) {
+		if r.heard.Has(site) {
+			message.seals = r.collectSeals(&p.header) // It compares them with its history before it takes a snapshot.
+		}
 		return false
 	}
 	if len(r.epochs) == 0 {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
@@ -34,7 +35,7 @@ type Counters struct {
 	Compactions        uint64
 	AdoptedBases       uint64
 	Snapshots          uint64
-	Rollbacks          uint64 // times that a peer proved this replica's disk was rolled back
+	Rollbacks          uint64 // times that this replica's disk was proven to be rolled back
 }
 
 // Status describes a replica to operators and to the driver.
@@ -53,6 +54,12 @@ type Status struct {
 	// IsFounded is set once every peer has reported that it knows an epoch, which it has then synced.
 	IsFounded bool
 	Connected knowledge.SiteSet
+	// UnverifiedSites keep a connected majority from resuming, until another site answers or their disks are trusted.
+	UnverifiedSites knowledge.SiteSet
+	// IsHalted is set while the replica refuses service because replicas disagree. DisputedSites have another
+	// history than this one, and HasWrongRows is the effect of HaltForWrongRows.
+	IsHalted, HasWrongRows bool
+	DisputedSites          knowledge.SiteSet
 	// Everything at or below Stable is executed or aborted, at or below Durable is in the durable store,
 	// and at or below Floor is discarded from the log.
 	Stable, Durable, Floor order.Position
@@ -72,6 +79,10 @@ func (r *Replica) GetStatus() Status {
 		IsServing:          r.IsServing(),
 		HasSlowLinks:       r.hasSlowLinks(),
 		Connected:          r.connected,
+		UnverifiedSites:    r.findBlockingUnverifiedSites(),
+		IsHalted:           r.isHalted(),
+		HasWrongRows:       r.divergence.hasWrongRows,
+		DisputedSites:      r.divergence.getDisputedSites(),
 		Stable:             r.stable,
 		Durable:            r.durable,
 		Floor:              r.floor,
@@ -93,12 +104,17 @@ func (r *Replica) GetStatus() Status {
 }
 
 // IsServing reports whether the replica takes writes: it is live in the current epoch and reaches
-// both a majority and its origin. A replica that is not serving holds requests until they time out.
+// both a majority of its voters and its origin. A replica that is not serving holds requests until they time out.
 func (r *Replica) IsServing() bool {
 	current := r.getIssuingEpoch()
-	return current != nil && r.isVoter(current) && r.hasQuorum() && !r.isBelowFloor() &&
+	return current != nil && r.isVoter(current) && r.hasQuorum() && r.reachesVoters(current) && !r.isBelowFloor() &&
 		r.connected.Has(current.getStream(r.site, mainLane).origin)
 }
 
 // GetStaleness returns how long the replica's state has not been following the cluster's.
-func (r *Replica) GetStaleness(now Clock) time.Duration { return now.Monotonic - r.currentAt }
+func (r *Replica) GetStaleness(now Clock) time.Duration {
+	if r.isHalted() {
+		return math.MaxInt64
+	}
+	return now.Monotonic - r.currentAt
+}

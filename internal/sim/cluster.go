@@ -31,6 +31,8 @@ type Options struct {
 	Limits     replica.Limits
 	// KeyCount is the number of keys of the model state machine.
 	KeyCount int
+	// AllowsDivergence turns off the checks of agreement, for a script with a fault outside the model.
+	AllowsDivergence bool
 	// Trace, unless nil, receives one line for each fault, request, answer and status change.
 	Trace io.Writer
 }
@@ -195,6 +197,13 @@ func (c *Cluster) runNextEvent(end time.Duration) bool {
 func (c *Cluster) failf(format string, arguments ...any) {
 	if c.err == nil {
 		c.err = fmt.Errorf("at %v: %w", c.now, fmt.Errorf(format, arguments...))
+	}
+}
+
+// reportDivergence records a violation of agreement.
+func (c *Cluster) reportDivergence(format string, arguments ...any) {
+	if !c.options.AllowsDivergence {
+		c.failf(format, arguments...)
 	}
 }
 

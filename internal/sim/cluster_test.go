@@ -26,7 +26,7 @@ func startWithWrite(t *testing.T) *Cluster {
 func TestWriteSurvivesWipeOfItsOrigin(t *testing.T) {
 	c := startWithWrite(t)
 	c.GetNode(0).DamageDisk(Wipe)
-	if c.GetNode(1).IsDiskFaultTolerated(Wipe) {
+	if c.GetNode(1).IsDiskFaultTolerated() {
 		t.Error("a second wipe among three sites is tolerated")
 	}
 	c.Heal(c.GetSites())

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
@@ -16,16 +17,15 @@ type disk struct {
 	records    []replica.Record
 	lastOffset replica.LogOffset
 	store      checkpoint
-	// outdatedImages[site] is an image of that site's disk which this log proves to be outdated.
-	outdatedImages [knowledge.MaxSites]*diskImage
+	// These two describe the last record.
+	floor order.Position
+	proof replica.DiskProof
 }
-
-type diskImage struct{ disk }
 
 func (d *disk) appendRecord(synced *flush) replica.LogOffset {
 	d.lastOffset++
 	d.records = append(d.records, replica.Record{Offset: d.lastOffset, Data: slices.Clone(synced.output.Record)})
-	d.outdatedImages = synced.outdatedImages
+	d.floor, d.proof = synced.floor, synced.output.DiskProof
 	for d.records[0].Offset < synced.output.ReleaseBelow/segmentRecordCount*segmentRecordCount {
 		d.records = d.records[1:]
 	}
@@ -49,7 +49,9 @@ const (
 
 // diskLoss is a DiskFault from which a node has not recovered yet.
 type diskLoss struct {
-	fault              DiskFault
+	isRollback         bool
+	isHidden           bool // no proof shows the rollback
+	latestEpoch        order.Epoch
 	durable            order.Position        // of the store before the fault
 	retiredIncarnation replica.IncarnationID // zero if the log is intact
 }
@@ -57,7 +59,7 @@ type diskLoss struct {
 // SaveDiskImage saves the disk's current content for a later Rollback.
 func (n *Node) SaveDiskImage() {
 	n.cluster.recordEvent("SavedImages", n.site)
-	n.image = &diskImage{n.disk}
+	n.image = new(n.disk)
 	n.image.records = slices.Clip(n.image.records)
 }
 
@@ -65,7 +67,7 @@ func (n *Node) SaveDiskImage() {
 func (n *Node) DamageDisk(fault DiskFault) {
 	n.Crash(false)
 	n.cluster.recordEvent(string(fault), n.site)
-	loss := &diskLoss{fault: fault, durable: n.disk.store.Position, retiredIncarnation: n.incarnation}
+	loss := &diskLoss{isRollback: fault == Rollback, latestEpoch: slices.Max(slices.Collect(maps.Keys(n.cluster.configurations))), durable: n.disk.store.Position, retiredIncarnation: n.incarnation}
 	if n.diskLoss != nil && loss.durable.IsBefore(n.diskLoss.durable) {
 		loss.durable = n.diskLoss.durable
 	}
@@ -76,28 +78,38 @@ func (n *Node) DamageDisk(fault DiskFault) {
 		n.disk = disk{store: n.disk.store}
 	case LostStore:
 		n.disk.store, loss.retiredIncarnation = checkpoint{}, 0
+		if previous := n.diskLoss; previous != nil {
+			loss.isRollback, loss.isHidden = previous.isRollback, previous.isHidden
+		}
 	case Rollback:
-		n.disk = n.image.disk
+		n.disk, loss.isHidden = *n.image, !n.provesRollback()
 	}
 	n.image, n.diskLoss = nil, loss
 }
 
-// IsDiskFaultTolerated reports whether fault at this node is within the assumptions of docs/safety.md:
-// at most f disks are not recovered, and every majority has a peer that can prove a rollback.
-func (n *Node) IsDiskFaultTolerated(fault DiskFault) bool {
-	c := n.cluster
-	damaged, toleratedCount := c.GetDamagedSites().With(n.site), len(c.nodes)/2
-	// A further loss could destroy the proof of an earlier rollback.
-	rolledBack := c.selectSites(func(other *Node) bool { return other.diskLoss != nil && other.diskLoss.fault == Rollback })
-	provers := c.selectSites(func(other *Node) bool { return n.image != nil && other.disk.outdatedImages[n.site] == n.image })
-	return damaged.Count() <= toleratedCount && rolledBack == 0 && (fault != Rollback || provers.Count() > toleratedCount)
+// provesRollback reports whether the node's proof would reveal a Rollback.
+func (n *Node) provesRollback() bool {
+	return n.proof.Incarnation == n.image.proof.Incarnation && n.proof.Version > n.image.proof.Version
 }
 
-// GetDamagedSites returns the sites that have not recovered from a DiskFault. A site has recovered
-// when it serves again, and its store is no older than the one that it lost.
+// IsDiskFaultTolerated reports whether a DiskFault at this node is within the assumption of docs/safety.md
+// that at most f disks are not recovered.
+func (n *Node) IsDiskFaultTolerated() bool {
+	return n.cluster.GetDamagedSites().With(n.site).Count() <= len(n.cluster.nodes)/2
+}
+
+// mayHideRollback reports whether no other site has a rollback without a proof, of which the model allows one.
+func (n *Node) mayHideRollback() bool {
+	hidden := n.cluster.selectSites(func(other *Node) bool { return other.diskLoss != nil && other.diskLoss.isHidden })
+	return hidden.Without(n.site)&n.cluster.GetDamagedSites() == 0
+}
+
+// GetDamagedSites returns the sites that have not recovered from a DiskFault. A site has recovered when it
+// serves again, its store is no older than the one that it lost, and it is no acceptor of an epoch in which it lost facts.
 func (c *Cluster) GetDamagedSites() knowledge.SiteSet {
 	return c.selectSites(func(n *Node) bool {
-		if n.diskLoss != nil && n.GetStatus().IsServing && !n.disk.store.Position.IsBefore(n.diskLoss.durable) {
+		if loss := n.diskLoss; loss != nil && n.GetStatus().IsServing && !n.disk.store.Position.IsBefore(loss.durable) &&
+			(!loss.isHidden || n.disk.floor.Epoch > loss.latestEpoch) {
 			n.diskLoss = nil
 		}
 		return n.diskLoss != nil

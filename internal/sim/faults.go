@@ -27,9 +27,10 @@ func (s *scenario) degradeEnvironment() {
 // startFaults enables a random subset of the fault kinds, so that some seeds have many faults of few kinds.
 func (s *scenario) startFaults() {
 	kinds := []func(){
-		s.crashNode, s.crashNode, s.cutPower, s.damageDisk, s.rollBackDisk, s.pauseNode, s.delayDiskSyncs, s.cutLink,
+		s.crashNode, s.crashNode, s.cutPower, s.damageDisk, s.rollBackDisk, s.rollBackBetweenPartitions, s.pauseNode, s.delayDiskSyncs, s.cutLink,
 		s.partitionSites, s.flapSite, s.stallLinks, s.limitBandwidth, s.jumpClock, s.interruptRecovery,
 	}
+	s.rebootRate = drawElement(s.random, 0, 0.3, 1)
 	var enabled []func()
 	for range drawElement(s.random, 1, 2, 3, 5, 12) {
 		enabled = append(enabled, drawElement(s.random, kinds...))
@@ -56,7 +57,16 @@ func (s *scenario) scheduleStart(n *Node) {
 
 func (s *scenario) restartNode(n *Node) {
 	n.crashPartially(s.drawBool(0.5), s.drawBool(0.3))
+	if s.drawBool(s.rebootRate) {
+		s.rebootNode(n)
+	}
 	s.scheduleStart(n)
+}
+
+func (s *scenario) rebootNode(n *Node) {
+	if n.diskLoss == nil || !n.diskLoss.isRollback || n.mayHideRollback() {
+		n.PowerOff()
+	}
 }
 
 func (s *scenario) crashNode() { s.restartNode(s.drawNode()) }
@@ -69,8 +79,11 @@ func (s *scenario) cutPower() {
 }
 
 func (s *scenario) applyDiskFault(n *Node, fault DiskFault) {
-	if n.IsDiskFaultTolerated(fault) {
+	if n.IsDiskFaultTolerated() && (fault != Rollback || n.image != nil && (n.provesRollback() || n.mayHideRollback())) {
 		n.DamageDisk(fault)
+		if s.drawBool(0.7) {
+			s.rebootNode(n)
+		}
 		s.scheduleStart(n)
 		if s.drawBool(0.3) { // Leave the others a majority only together with the damaged replica.
 			s.isolateSites(drawSuperset(s.random, 0, s.GetSites().Without(n.site), len(s.nodes)/2))
@@ -86,6 +99,26 @@ func (s *scenario) rollBackDisk() {
 	n := s.drawNode()
 	n.SaveDiskImage()
 	s.scheduleRepair(func() { s.applyDiskFault(n, Rollback) })
+}
+
+// rollBackBetweenPartitions rolls back the only site that two successive majorities share.
+func (s *scenario) rollBackBetweenPartitions() {
+	n := s.drawNode()
+	first := drawSuperset(s.random, 0, s.GetSites().Without(n.site), len(s.nodes)/2)
+	second := s.GetSites().Without(n.site) &^ first
+	s.recordEvent("SharedRollbacks", n.site)
+	s.SetPartition(second, true)
+	s.scheduleUnlessHealed(s.drawDuration(drawMilliseconds(s.random, 0, 300, 1500)), func() {
+		n.SaveDiskImage()
+		s.scheduleRepair(func() {
+			s.SetPartition(second, false)
+			s.applyDiskFault(n, Rollback)
+			if s.drawBool(0.5) {
+				s.cutPower()
+			}
+			s.isolateSites(drawSuperset(s.random, 0, first, first.Count()-s.random.IntN(2)))
+		})
+	})
 }
 
 func (s *scenario) pauseNode() {

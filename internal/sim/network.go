@@ -101,7 +101,7 @@ func (c *Cluster) resetConnections(site knowledge.Site) {
 
 // sendMessage transmits a copy of encoded. image is the sender's disk image that the message
 // postdates, or nil.
-func (c *Cluster) sendMessage(from, to knowledge.Site, encoded []byte, image *diskImage) {
+func (c *Cluster) sendMessage(from, to knowledge.Site, encoded []byte) {
 	link := &c.links[from][to]
 	if link.IsCut || c.schedule.applyToMessage(from, to) {
 		return
@@ -111,7 +111,7 @@ func (c *Cluster) sendMessage(from, to knowledge.Site, encoded []byte, image *di
 		return
 	}
 	encoded = slices.Clone(encoded)
-	deliver := func() { c.nodes[to].receiveMessage(from, encoded, image) }
+	deliver := func() { c.nodes[to].receiveMessage(from, encoded) }
 	delay := link.Delay + c.drawDuration(link.Jitter)
 	if link.BytesPerSecond > 0 {
 		start := max(link.busyUntil, c.now)
@@ -138,7 +138,7 @@ func (c *Cluster) sendMessage(from, to knowledge.Site, encoded []byte, image *di
 	c.events.push(arrival, deliver)
 }
 
-func (n *Node) receiveMessage(from knowledge.Site, encoded []byte, image *diskImage) {
+func (n *Node) receiveMessage(from knowledge.Site, encoded []byte) {
 	n.deliverInput(func() {
 		message, err := replica.DecodeMessage(encoded, len(n.cluster.nodes))
 		if err != nil {
@@ -146,8 +146,5 @@ func (n *Node) receiveMessage(from knowledge.Site, encoded []byte, image *diskIm
 			return
 		}
 		n.replica.Receive(n.getClock(), from, message)
-		if image != nil {
-			n.outdatedImages[from] = image
-		}
 	})
 }

@@ -29,7 +29,9 @@ type Node struct {
 	cluster     *Cluster
 	site        knowledge.Site
 	disk        disk
-	image       *diskImage
+	image       *disk
+	proof       replica.DiskProof
+	hasRebooted bool
 	diskLoss    *diskLoss
 	runNumber   int
 	incarnation replica.IncarnationID // at the last flush
@@ -45,8 +47,6 @@ type process struct {
 	syncing            *flush
 	isFetchingSnapshot bool
 	operations         []*Operation // submitted, from the first unanswered one
-	// outdatedImages[site] is an image of that site's disk which a received message postdates.
-	outdatedImages [knowledge.MaxSites]*diskImage
 
 	isPaused     bool
 	queuedInputs []func()
@@ -57,10 +57,8 @@ type process struct {
 
 // flush is an Output whose record is being synced.
 type flush struct {
-	output         *replica.Output
-	outdatedImages [knowledge.MaxSites]*diskImage
-	// image is this node's disk image if the output shows a higher disk version than that image has.
-	image *diskImage
+	output *replica.Output
+	floor  order.Position
 }
 
 // IsRunning reports whether the node has started and not crashed since. It may be paused.
@@ -86,7 +84,7 @@ func (n *Node) Start() {
 	n.runNumber++
 	n.process = process{machine: newMachine(n, n.disk.store), startedAt: c.now, deadline: c.now}
 	options := replica.Options{
-		Site: n.site, SiteCount: len(c.nodes), Machine: n.machine, Limits: c.options.Limits,
+		Site: n.site, SiteCount: len(c.nodes), Machine: n.machine, Limits: c.options.Limits, DiskProof: n.proof,
 		Random:        func() uint64 { return c.random.Uint64() | 1 },
 		GetSendBudget: func(to knowledge.Site) int { return c.GetLink(n.site, to).getSendBudget(c.now) },
 		HasSlowMessage: func(from knowledge.Site, period time.Duration) bool {
@@ -125,6 +123,23 @@ func (n *Node) crashPartially(keepsRecord, keepsCheckpoint bool) {
 	}
 	c.counts.addReplicaCounters(n.replica.GetStatus().Counters)
 	n.process = process{}
+}
+
+// PowerOff is a Crash that also discards the proof that the disk is intact.
+func (n *Node) PowerOff() {
+	n.Crash(false)
+	n.cluster.recordEvent("PowerOffs", n.site)
+	n.proof, n.hasRebooted = replica.DiskProof{}, true
+	if n.diskLoss != nil && n.diskLoss.isRollback {
+		n.cluster.recordEvent("HiddenRollbacks", n.site)
+		n.diskLoss.isHidden = true
+	}
+}
+
+// TrustDisk makes the operator's statement that the node's disk was not rolled back.
+func (n *Node) TrustDisk() {
+	n.cluster.recordEvent("TrustedDisks", n.site)
+	n.deliverInput(func() { n.replica.TrustDisk() })
 }
 
 // Pause stops the replica from taking inputs, which are queued until Resume.
@@ -222,10 +237,7 @@ func (n *Node) startFlush(output *replica.Output) {
 	c.digest = (c.digest+uint64(c.now))*31 + xxhash.Sum64(output.Record)
 	status := n.GetStatus()
 	n.checkMembership(&status)
-	n.syncing = &flush{output: output, outdatedImages: n.outdatedImages}
-	if status.IsServing {
-		n.syncing.image = n.image
-	}
+	n.syncing = &flush{output: output, floor: status.Floor}
 	n.scheduleInRun(n.SyncLatency+c.drawDuration(n.SyncJitter)+c.schedule.applyToFlush(n), n.finishFlush)
 	if output.ShouldFlushStore {
 		n.flushStore()
@@ -239,12 +251,15 @@ func (n *Node) checkMembership(status *replica.Status) {
 	c, latest := n.cluster, status.Configuration
 	if latest != n.checkedConfiguration && latest != nil {
 		if other := c.configurations[latest.Epoch]; other != nil && !reflect.DeepEqual(other, latest) {
-			c.failf("site %d has the configuration %+v; another replica had %+v", n.site, *latest, *other)
+			c.reportDivergence("site %d has the configuration %+v; another replica had %+v", n.site, *latest, *other)
 		}
 		c.configurations[latest.Epoch], n.checkedConfiguration = latest, latest
 	}
 	n.incarnation = status.Member.Incarnation
-	if status.IsServing && n.diskLoss != nil && n.diskLoss.retiredIncarnation == n.incarnation {
+	if status.IsHalted && !c.options.AllowsDivergence {
+		c.failf("site %d has halted; it disputes the histories of sites %09b", n.site, status.DisputedSites)
+	}
+	if status.IsServing && n.diskLoss != nil && !n.diskLoss.isHidden && n.diskLoss.retiredIncarnation == n.incarnation {
 		c.failf("site %d serves as the incarnation %x, whose log lost records", n.site, n.incarnation)
 	}
 }
@@ -254,9 +269,10 @@ func (n *Node) finishFlush() {
 		synced := n.syncing
 		n.syncing = nil
 		offset := n.disk.appendRecord(synced)
+		n.proof = synced.output.DiskProof
 		for to := range n.cluster.GetSites().Without(n.site).All() {
 			if message := synced.output.Messages[to]; len(message) > 0 {
-				n.cluster.sendMessage(n.site, to, message, synced.image)
+				n.cluster.sendMessage(n.site, to, message)
 			}
 		}
 		n.replica.NotifySynced(offset)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/scheme"
 )
 
 // Report is the result of one or more seeds.
@@ -31,8 +32,9 @@ type Failure struct {
 // scenario is a cluster under a random workload and random faults.
 type scenario struct {
 	*Cluster
-	isHealed bool
-	firstKey int // of the window that commands draw their keys from
+	isHealed   bool
+	rebootRate float64 // the share of crashes that are power-offs
+	firstKey   int     // of the window that commands draw their keys from
 }
 
 // manyKeyCount is the key count of a workload whose small window of keys moves. Conflicts then occur on
@@ -102,6 +104,7 @@ func (s *scenario) runPhases() error {
 	s.isHealed = true
 	healed := s.drawHealedSites()
 	s.Heal(healed)
+	s.trustDisksIfNeeded(healed)
 	quietDuration := 700 * time.Millisecond
 	if s.drawBool(0.03) {
 		quietDuration = 10 * time.Second // Longer than every timeout of the core.
@@ -115,13 +118,35 @@ func (s *scenario) drawHealedSites() knowledge.SiteSet {
 		return s.GetSites()
 	}
 	s.counts["MajorityHeals"]++
-	healed := drawSuperset(s.random, 0, s.GetSites()&^s.GetDamagedSites(), knowledge.GetMajority(len(s.nodes)))
+	healed := drawSuperset(s.random, 0, s.GetSites()&^s.GetDamagedSites(), knowledge.GetMajority(len(s.nodes))+drawElement(s.random, 0, 0, 1))
 	for site := range (s.GetSites() &^ healed).All() {
 		if s.drawBool(0.8) {
 			s.nodes[site].Crash(false)
 		}
 	}
 	return healed
+}
+
+// trustDisksIfNeeded acts as the operator where docs/safety.md does not promise that healed resumes by itself.
+func (s *scenario) trustDisksIfNeeded(healed knowledge.SiteSet) {
+	intact := healed &^ s.GetDamagedSites()
+	quorum := knowledge.Quorum{Sites: intact, Verified: intact & s.selectSites(func(n *Node) bool { return !n.hasRebooted })}
+	if quorum.HasVerifiedMajority(len(s.nodes)) || quorum.IsSufficient(len(s.nodes)) &&
+		(intact.Count() >= min(knowledge.GetMajority(len(s.nodes))+2, len(s.nodes)) || !s.hasUsedWitnesses()) {
+		return
+	}
+	for site := range (intact &^ quorum.Verified).All() {
+		s.nodes[site].TrustDisk()
+	}
+}
+
+func (s *scenario) hasUsedWitnesses() bool {
+	for _, configuration := range s.configurations {
+		if slices.ContainsFunc(configuration.Scheme.Roles, func(role scheme.Role) bool { return role.Requirement.HasWitnesses() }) {
+			return true
+		}
+	}
+	return false
 }
 
 // scheduleUnlessHealed calls action after delay, unless the scenario has been healed by then.

@@ -13,6 +13,7 @@ var requiredCounts = []string{
 	"LostMessages", "DuplicatedMessages", "ReorderedMessages", "StalledLinks", "LimitedLinks", "Cuts", "Partitions", "Flaps",
 	"Crashes", "KeptUnsyncedRecords", "LostUnsyncedRecords", "PowerLosses", "Pauses", "Resumes", "SlowDisks",
 	string(Wipe), string(LostLog), string(LostStore), string(Rollback), "ClockJumps", "InterruptedRecoveries",
+	"PowerOffs", "HiddenRollbacks", "SharedRollbacks", "TrustedDisks",
 	"ExecutedAnswers", "NoQuorumAnswers", "OverloadedAnswers", "UnknownAnswers", "UnknownWritesExecuted", "KeylessReads",
 }
 

@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"math"
+
+	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// This file decides for which epochs a disk is proven to hold everything that its replica sent (rule 14).
+
+// DiskProof names the last record whose messages may have been sent. The driver keeps it in storage that
+// survives a restart of the process, and that neither survives a reboot nor is restored with the disk.
+// The zero value proves nothing.
+type DiskProof struct {
+	Incarnation IncarnationID
+	Lineage     BootID
+	Version     DiskVersion
+}
+
+// noEpoch is above every epoch.
+const noEpoch order.Epoch = math.MaxUint64
+
+// verification is durable. It holds for a log that the DiskProof confirms.
+type verification struct {
+	// lineage is the last boot that started without a proof. Within a lineage, no version is used twice.
+	lineage BootID
+	// firstEpoch is the first epoch for which the replica is verified.
+	firstEpoch order.Epoch
+}
+
+func codeVerification(c *codec.Coder, coded *verification) {
+	codec.Fixed(c, &coded.lineage)
+	codec.Unsigned(c, &coded.firstEpoch)
+}
+
+// applyDiskProof compares the replayed log with proof. The log is one version ahead after a crash between a sync and its messages.
+func (r *Replica) applyDiskProof(proof DiskProof) {
+	isSameIncarnation := proof.Incarnation == r.member.Incarnation
+	isIntact := isSameIncarnation && proof.Lineage == r.verification.lineage && (r.version == proof.Version || r.version == proof.Version+1)
+	if !isIntact {
+		r.verification = verification{lineage: r.member.Boot, firstEpoch: noEpoch}
+	}
+	if isSameIncarnation && r.version < proof.Version {
+		r.startIncarnation()
+	}
+}
+
+// verifyEpoch follows the learning of e. No earlier boot has acted in an epoch that names this one.
+func (r *Replica) verifyEpoch(e *epoch) {
+	if e.configuration.Members[r.site] == r.member {
+		r.verification.firstEpoch = min(r.verification.firstEpoch, e.number)
+	}
+}
+
+// TrustDisk records the operator's statement that the disk of this incarnation was never rolled back.
+func (r *Replica) TrustDisk() {
+	r.verification.firstEpoch = 0
+	r.markMetadataChanged()
+}
+
+// isVerified reports whether the replica that site last showed is verified for e.
+func (r *Replica) isVerified(site knowledge.Site, e *epoch) bool {
+	if site == r.site {
+		return r.verification.firstEpoch <= e.number
+	}
+	return r.peers[site].header.verifiedEpoch <= e.number
+}
+
+// getConnectedAcceptors returns the connected replicas that are Paxos acceptors of e.
+func (r *Replica) getConnectedAcceptors(e *epoch) (acceptors knowledge.Quorum) {
+	for site := range r.connected.All() {
+		if r.getMember(site).Incarnation == e.configuration.Members[site].Incarnation {
+			acceptors = acceptors.With(site, r.isVerified(site, e))
+		}
+	}
+	return acceptors
+}
+
+// mayRecoverWith reports whether the first phase of a ballot in e may end with members. Each member beyond a
+// sufficient quorum covers one more rolled-back disk. So a quorum that depends on unverified disks waits for every
+// acceptor that can answer, and, unless it covers two such disks, for the sites that may still be starting.
+func (r *Replica) mayRecoverWith(e *epoch, members knowledge.Quorum) bool {
+	if !members.IsSufficient(r.siteCount) {
+		return false
+	}
+	if members.HasVerifiedMajority(r.siteCount) {
+		return true
+	}
+	for site := range (r.getConnectedAcceptors(e).Sites & r.getQuorateSites() &^ members.Sites).All() {
+		if site == r.site || r.peers[site].header.latestEpoch >= e.number {
+			return false
+		}
+	}
+	return members.Sites.Count() >= min(r.getMajority()+2, r.siteCount) || r.now.Monotonic-r.quorumLostAt >= r.limits.RequestTimeout
+}
+
+// findBlockingUnverifiedSites returns the unverified replicas that keep a connected majority from recovering.
+func (r *Replica) findBlockingUnverifiedSites() (unverified knowledge.SiteSet) {
+	for _, e := range r.epochs {
+		acceptors := r.getConnectedAcceptors(e)
+		isOpen := e == r.getLatestEpoch() || e.seal == nil && !r.isFinished(e)
+		if isOpen && acceptors.Sites.Count() >= r.getMajority() && !acceptors.IsSufficient(r.siteCount) {
+			unverified |= acceptors.Sites &^ acceptors.Verified
+		}
+	}
+	return unverified
+}
