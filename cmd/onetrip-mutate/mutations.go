@@ -6,5 +6,6 @@ import "slices"
 var mutations = slices.Concat(
 	protocolMutations,
 	importMutations,
+	rollbackMutations,
 	storageMutations,
 )

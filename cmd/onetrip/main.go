@@ -39,6 +39,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newSchemeCommand(),
 		newVerifyCommand(),
+		newTrustDiskCommand(),
 		newSafeToStopCommand(),
 		newReconfigureCommand(),
 		newSlotsCommand(),

@@ -154,7 +154,7 @@ groups:
           summary: "{{ $labels.instance }} could not reload its {{ $labels.subject }}, and keeps the previous state."
 
       - alert: OnetripDigestMismatch
-        expr: increase(onetrip_digest_mismatches_total[1h]) > 0
+        expr: increase(onetrip_digest_mismatches_total[1h]) > 0 or onetrip_halted_partitions > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} found replicas of a partition that hold different data."

@@ -92,6 +92,11 @@ func (c Client) Verify(ctx context.Context) (verification Verification, err erro
 	return verification, err
 }
 
+// TrustDisk states that the node's disk was not rolled back.
+func (c Client) TrustDisk(ctx context.Context) error {
+	return c.Call(ctx, http.MethodPost, "/trust-disk", struct{}{}, nil)
+}
+
 // ReloadFaults has the node read its fault file again.
 func (c Client) ReloadFaults(ctx context.Context) error {
 	return c.Call(ctx, http.MethodPost, "/faults/reload", nil, nil)

@@ -43,12 +43,10 @@ type ComparisonStatus struct {
 // CompareReplicas returns the index of a replica with the most common digest, the sites that have
 // another digest, and whether a majority of the replicas answered.
 func (p *PartitionDigests) CompareReplicas() (commonIndex int, differingSites []string, hasMajority bool) {
-	counts, commonCount := map[string]int{}, 0
+	counts, commonCount := p.countDigests(), 0
 	for index, replica := range p.Replicas {
-		if replica.Error == "" {
-			if counts[replica.Digest]++; counts[replica.Digest] > commonCount {
-				commonIndex, commonCount = index, counts[replica.Digest]
-			}
+		if replica.Error == "" && counts[replica.Digest] > commonCount {
+			commonIndex, commonCount = index, counts[replica.Digest]
 		}
 	}
 	for _, replica := range p.Replicas {
@@ -57,6 +55,32 @@ func (p *PartitionDigests) CompareReplicas() (commonIndex int, differingSites []
 		}
 	}
 	return commonIndex, differingSites, p.countAnswers() >= knowledge.GetMajority(len(p.Replicas))
+}
+
+// FindSuspects returns the indexes of the replicas whose digest is rarer than another one, or, once a
+// majority has answered, as rare.
+func (p *PartitionDigests) FindSuspects() (indexes []int) {
+	counts := p.countDigests()
+	hasMajority := p.countAnswers() >= knowledge.GetMajority(len(p.Replicas))
+	for index, replica := range p.Replicas {
+		for digest, count := range counts {
+			if own := counts[replica.Digest]; replica.Error == "" && digest != replica.Digest && (count > own || count == own && hasMajority) {
+				indexes = append(indexes, index)
+				break
+			}
+		}
+	}
+	return indexes
+}
+
+func (p *PartitionDigests) countDigests() map[string]int {
+	counts := map[string]int{}
+	for _, replica := range p.Replicas {
+		if replica.Error == "" {
+			counts[replica.Digest]++
+		}
+	}
+	return counts
 }
 
 // Check returns an error if two replicas of a partition differ, or fewer than a majority answered.

@@ -38,6 +38,7 @@ var actions = []action{
 	newFault("start", "TARGET...", "Start on the same directory, without waiting for catch-up", newNodeFault((*Cluster).restartNodes)),
 	newFault("pause", "TARGET...", "Send SIGSTOP", newNodeFault((*Cluster).pauseNodes)),
 	newFault("resume", "TARGET...", "Send SIGCONT", newNodeFault((*Cluster).resumeNodes)),
+	newFault("power-off", "TARGET...", "Kill, and discard what a reboot discards", newNodeFault((*Cluster).powerOffNodes)),
 	newFault("wipe", "TARGET...", "Kill and empty the data directory; run start afterwards", newNodeFault((*Cluster).wipeNodes)),
 	newFault("partition", "SITE...", "Drop traffic between these sites and the rest", partitionSites),
 	newFault("cut", "SITE SITE", "Drop traffic from the first site to the second", cutLink),

@@ -14,6 +14,7 @@ import (
 	"syscall"
 
 	"github.com/vurelia/onetrip/internal/clusterfile"
+	"github.com/vurelia/onetrip/internal/diskproof"
 	"github.com/vurelia/onetrip/internal/knowledge"
 )
 
@@ -63,6 +64,7 @@ func (c *Cluster) startNode(n *node) error {
 	// The last value of a variable wins, so the user's GOMAXPROCS overrides this one.
 	threadLimit := getThreadLimit(runtime.GOMAXPROCS(0), len(c.manifest.Nodes))
 	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threadLimit)}, os.Environ()...)
+	command.Env = append(command.Env, diskproof.DirectoryVariable+"="+c.getRuntimeDirectory(n))
 	command.ExtraFiles = []*os.File{c.lock}
 	started, err := startProcess(command, func(state *os.ProcessState) {
 		c.progress.Printf("node %s exited (%s); its log is %s", n.Name, state, n.logPath)
@@ -121,4 +123,9 @@ func terminateNodes(ctx context.Context, nodes []*node, signal syscall.Signal) e
 		}
 	}
 	return nil
+}
+
+// getRuntimeDirectory returns the directory of the files that a reboot of the node would discard.
+func (c *Cluster) getRuntimeDirectory(n *node) string {
+	return filepath.Join(c.directory, "run", n.Name)
 }

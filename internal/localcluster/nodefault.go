@@ -26,6 +26,14 @@ func (*Cluster) killNodes(ctx context.Context, nodes []*node) error {
 	return terminateNodes(ctx, nodes, syscall.SIGKILL)
 }
 
+func (c *Cluster) powerOffNodes(ctx context.Context, nodes []*node) error {
+	err := c.killNodes(ctx, nodes)
+	for _, n := range nodes {
+		err = errors.Join(err, os.RemoveAll(c.getRuntimeDirectory(n)))
+	}
+	return err
+}
+
 func (*Cluster) stopNodes(ctx context.Context, nodes []*node) error {
 	return terminateNodes(ctx, nodes, syscall.SIGTERM)
 }

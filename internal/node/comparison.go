@@ -29,6 +29,7 @@ import (
 const (
 	methodComputeDigest    method = "compute-digest"
 	methodRecordComparison method = "record-comparison"
+	methodHaltReplica      method = "halt-replica"
 
 	// A partition's coordinator compares rows of comparisonCost, as a scanPacer counts it, and then
 	// pauses for comparisonInterval. That is about 80,000 small rows.
@@ -93,6 +94,13 @@ func (n *node) setUpComparison(scanLimiter *rate.Limiter) {
 		c.lastComparisonTime.Set(float64(record.Status.LastComparisonTime.Unix()))
 		return struct{}{}, nil
 	})
+	addMethod(n, methodHaltReplica, func(ctx context.Context, id placement.PartitionID) (struct{}, error) {
+		local, err := n.findLocalPartition(id)
+		if err == nil {
+			err = local.HaltForWrongRows(ctx)
+		}
+		return struct{}{}, err
+	})
 	n.addTask(c.runComparisons)
 }
 
@@ -156,13 +164,15 @@ func (n *node) requestDigest(ctx context.Context, target config.NodeID, query di
 }
 
 // queryDigests sends query to every replica, for a position shortly ahead in epoch. The answers are by site.
+// It halts the replicas whose rows may be wrong. The next comparison repeats a call that fails.
 func (n *node) queryDigests(ctx context.Context, query digestQuery, epoch order.Epoch) (admin.PartitionDigests, []digestAnswer) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sites := n.getCluster().Sites
 	query.Position = order.Position{Epoch: epoch, Timestamp: n.monitor.Now().Add(positionLead)}
 	answers := make([]digestAnswer, len(sites))
-	copy(answers, mapConcurrently(n.getPlacement().GetReplicaNodes(query.Partition), maxConcurrentNodes, func(target config.NodeID) digestAnswer {
+	targets := n.getPlacement().GetReplicaNodes(query.Partition)
+	copy(answers, mapConcurrently(targets, maxConcurrentNodes, func(target config.NodeID) digestAnswer {
 		return n.requestDigest(ctx, target, query)
 	}))
 	digests := admin.PartitionDigests{ID: int(query.Partition), Position: query.Position}
@@ -172,6 +182,11 @@ func (n *node) queryDigests(ctx context.Context, query digestQuery, epoch order.
 		}
 		digests.Replicas = append(digests.Replicas, answer.ReplicaDigest)
 	}
+	var suspects []config.NodeID
+	for _, site := range digests.FindSuspects() {
+		suspects = append(suspects, targets[site])
+	}
+	callNodes[struct{}](context.WithoutCancel(ctx), n, suspects, methodHaltReplica, query.Partition)
 	return digests, answers
 }
 

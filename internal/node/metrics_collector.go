@@ -70,7 +70,7 @@ func (n *node) collectOperations(s scrape) {
 // collectReplicas reports sums over the node's replicas, or the worst value of any.
 func (n *node) collectReplicas(s scrape) {
 	var epoch order.Epoch
-	var servingCount, requestCount, retainedBytes int
+	var servingCount, haltedCount, requestCount, retainedBytes int
 	var keyCount int64
 	var floor, lag, durableLag, linkDelay time.Duration
 	siteCount := len(n.getCluster().Sites)
@@ -81,6 +81,9 @@ func (n *node) collectReplicas(s scrape) {
 		status, gauges := local.GetStatus(), local.GetGauges()
 		if status.IsServing {
 			servingCount++
+		}
+		if status.IsHalted {
+			haltedCount++
 		}
 		if configuration := status.Configuration; configuration != nil {
 			liveCount = min(liveCount, configuration.Scheme.Live.Count())
@@ -96,6 +99,7 @@ func (n *node) collectReplicas(s scrape) {
 	}
 	s.addGauge("onetrip_partitions", "Replicas on this node.", float64(len(partitions)))
 	s.addGauge("onetrip_serving_partitions", "Replicas on this node that take writes.", float64(servingCount))
+	s.addGauge("onetrip_halted_partitions", "Replicas on this node that refuse service because replicas disagree.", float64(haltedCount))
 	s.addGauge("onetrip_epoch", "Highest epoch of a replica's stable position.", float64(epoch))
 	s.addGauge("onetrip_lag_seconds", "Greatest age of a replica's stable position.", lag.Seconds())
 	s.addGauge("onetrip_durable_lag_seconds", "Greatest age of the position up to which a replica's store is durable.", durableLag.Seconds())

@@ -28,4 +28,5 @@ func (n *node) setUpFeatures() {
 	n.setUpBackup()
 	n.setUpMonitoring()
 	n.setUpStopCheck()
+	n.setUpDiskTrust()
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/diskproof"
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/machine"
 	"github.com/vurelia/onetrip/internal/membership"
@@ -79,24 +80,29 @@ func (n *node) checkStoresUnlocked(previous *view, next *membership.Membership) 
 }
 
 func (n *node) openReplica(v *view, id placement.PartitionID) (*replicaProcess, error) {
+	proofFile, err := diskproof.Open(n.storage.getStoreDirectory(id))
+	if err != nil {
+		return nil, err
+	}
 	opened, checkpoint, err := n.storage.openMachine(id)
 	if err != nil {
 		return nil, err
 	}
-	driver, err := partition.New(n.buildPartitionOptions(v.cluster, id, opened), checkpoint, n.storage.takeRecords(id))
+	driver, err := partition.New(n.buildPartitionOptions(v.cluster, id, opened, proofFile), checkpoint, n.storage.takeRecords(id))
 	if errors.Is(err, replica.ErrIncompleteLog) {
 		return nil, errors.Join(ErrRepairable, n.storage.discardLog(err))
 	}
 	return &replicaProcess{partition: driver, machine: opened}, err
 }
 
-func (n *node) buildPartitionOptions(cluster *config.Cluster, id placement.PartitionID, opened *machine.Machine) partition.Options {
+func (n *node) buildPartitionOptions(cluster *config.Cluster, id placement.PartitionID, opened *machine.Machine, proofFile *diskproof.File) partition.Options {
 	return partition.Options{
 		ID:             id,
 		Site:           cluster.GetSite(n.self),
 		Cluster:        cluster,
 		Machine:        opened,
 		Log:            n.storage.log,
+		ProofFile:      proofFile,
 		Monitor:        n.monitor,
 		Logger:         n.logger.With("partition", id),
 		Metrics:        n.metrics.answers,

@@ -56,6 +56,7 @@ func (n *node) describePartition(_ context.Context, id placement.PartitionID) (a
 		IsServing:       status.IsServing,
 		LiveSites:       []string{},
 		MeasuredLatency: convertToMilliseconds(local.GetWriteLatency()),
+		Error:           local.DescribeRefusal(status),
 		Comparison:      n.getComparisonStatus(id),
 	}
 	configuration := status.Configuration

@@ -29,7 +29,8 @@ func newUnstartedPartition(t *testing.T) *Partition {
 	t.Cleanup(func() { testutil.RequireNoError(t, stateMachine.Close()) })
 	driver, err := New(Options{
 		Cluster: cluster, Machine: stateMachine, Logger: slog.Default(), Metrics: NewMetrics(prometheus.NewRegistry()),
-		Monitor: clock.NewMonitor(transport.New(transport.Options{Cluster: cluster}), cluster, 0, nil, nil),
+		ProofFile: openProofFile(t),
+		Monitor:   clock.NewMonitor(transport.New(transport.Options{Cluster: cluster}), cluster, 0, nil, nil),
 	}, checkpoint, nil)
 	testutil.RequireNoError(t, err)
 	return driver

@@ -14,6 +14,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/clock"
 	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/diskproof"
 	"github.com/vurelia/onetrip/internal/fiber"
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/machine"
@@ -33,14 +34,15 @@ const maxCatchUpStepBytes = 256 << 10
 
 // Options connect a partition to its node.
 type Options struct {
-	ID      placement.PartitionID
-	Site    knowledge.Site
-	Cluster *config.Cluster
-	Machine *machine.Machine
-	Log     *wal.Log
-	Monitor *clock.Monitor
-	Logger  *slog.Logger
-	Metrics Metrics
+	ID        placement.PartitionID
+	Site      knowledge.Site
+	Cluster   *config.Cluster
+	Machine   *machine.Machine
+	Log       *wal.Log
+	ProofFile *diskproof.File
+	Monitor   *clock.Monitor
+	Logger    *slog.Logger
+	Metrics   Metrics
 	// Send passes a message to the partition's replica at a site. It neither blocks nor retains message.
 	Send func(to knowledge.Site, message []byte)
 	// These two are those of replica.Options.
@@ -100,6 +102,7 @@ func New(options Options, checkpoint machine.Checkpoint, records []replica.Recor
 		SiteCount:      len(options.Cluster.Sites),
 		Machine:        timedMachine{options.Machine, &p.interval},
 		Limits:         limits,
+		DiskProof:      options.ProofFile.LoadProof(),
 		Random:         func() uint64 { return rand.Uint64() | 1 },
 		GetSendBudget:  options.GetSendBudget,
 		HasSlowMessage: options.HasSlowMessage,
@@ -181,6 +184,7 @@ func (p *Partition) runStep(batch *inputs) replica.Clock {
 func (p *Partition) startFlush(output *replica.Output) {
 	p.isSyncing, p.releaseBelow = true, wal.Offset(output.ReleaseBelow)
 	p.syncingOffset = p.options.Log.Append(uint16(p.options.ID), output.Record, func() {
+		p.options.ProofFile.StoreProof(output.DiskProof)
 		for site, message := range output.Messages {
 			if len(message) > 0 {
 				p.options.Send(knowledge.Site(site), message)

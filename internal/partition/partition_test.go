@@ -13,6 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/clock"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/diskproof"
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/machine"
 	"github.com/vurelia/onetrip/internal/testutil"
@@ -40,8 +41,9 @@ func TestRule3MessagesWaitForSync(t *testing.T) {
 	})
 	driver, err := New(Options{
 		Cluster: cluster, Machine: stateMachine, Log: log, Logger: slog.Default(),
-		Monitor: clock.NewMonitor(transport.New(transport.Options{Cluster: cluster}), cluster, 0, nil, nil),
-		Send:    func(knowledge.Site, []byte) { sentCount.Add(1) },
+		ProofFile: openProofFile(t),
+		Monitor:   clock.NewMonitor(transport.New(transport.Options{Cluster: cluster}), cluster, 0, nil, nil),
+		Send:      func(knowledge.Site, []byte) { sentCount.Add(1) },
 	}, checkpoint, nil)
 	testutil.RequireNoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -60,4 +62,12 @@ func TestRule3MessagesWaitForSync(t *testing.T) {
 	running.Wait()
 	testutil.RequireNoError(t, log.Close())
 	testutil.RequireNoError(t, stateMachine.Close())
+}
+
+func openProofFile(t testing.TB) *diskproof.File {
+	t.Helper()
+	t.Setenv(diskproof.DirectoryVariable, t.TempDir())
+	file, err := diskproof.Open("store")
+	testutil.RequireNoError(t, err)
+	return file
 }

@@ -32,6 +32,9 @@ func (p *Partition) publishStatus() {
 		p.options.Logger.Info("took a census", "stable", status.Stable)
 	}
 	if status.Counters.Rollbacks != previous.Counters.Rollbacks {
-		p.options.Logger.Warn("a peer has seen a later state of this disk; rejoining as a new incarnation")
+		p.options.Logger.Warn("this disk was rolled back; rejoining as a new incarnation")
+	}
+	if cause := p.DescribeRefusal(&status); cause != p.DescribeRefusal(previous) && cause != "" {
+		p.options.Logger.Error("the replica refuses service", "cause", cause)
 	}
 }

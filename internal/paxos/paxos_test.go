@@ -96,3 +96,17 @@ func TestLearnerNeedsValueAndMajorityOfOneBallot(t *testing.T) {
 		t.Errorf("%q is chosen, expected high", actual)
 	}
 }
+
+// Site 1 may have promised a higher ballot, and lost that promise in a rollback.
+func TestUnverifiedAcceptanceNeedsAnotherAcceptor(t *testing.T) {
+	var learner Learner
+	ballot := Ballot{Round: 1}
+	learner.AddProposal(Vote{ballot, []byte("value")})
+	learner.AddAcceptance(0, true, ballot)
+	if learner.AddAcceptance(1, false, ballot); learner.GetChosen(3) != nil {
+		t.Error("a bare majority with an unverified acceptor chooses a value")
+	}
+	if learner.AddAcceptance(2, false, ballot); learner.GetChosen(3) == nil {
+		t.Error("three of three acceptors choose no value")
+	}
+}

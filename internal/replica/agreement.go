@@ -53,8 +53,9 @@ type instance struct {
 	proposer    *paxos.Proposer
 	logLengths  [knowledge.MaxSites]logIndex
 	ballotCount int
-	// inconclusive has the members of the last census that reached no verdict.
-	inconclusive knowledge.Quorum
+	// The members and the ballot of the last census that reached no verdict.
+	inconclusive       knowledge.Quorum
+	inconclusiveBallot paxos.Ballot
 }
 
 func (r *Replica) isDecided(e *epoch, topic topic) bool {
@@ -91,7 +92,7 @@ func (r *Replica) startBallot(e *epoch, topic topic) {
 	in := &e.instances[topic]
 	in.highestRound = max(in.highestRound, in.acceptor.Promised.Round) + 1
 	in.proposer = &paxos.Proposer{Ballot: paxos.Ballot{Round: in.highestRound, Proposer: uint64(r.member.Boot)}}
-	in.inconclusive, in.isActive, in.activeAt = knowledge.Quorum{}, true, r.now.Monotonic
+	in.isActive, in.activeAt = true, r.now.Monotonic
 	in.ballotCount++
 	r.counters.Ballots++
 	r.sendPaxosMessage(knowledge.NewFullSiteSet(r.siteCount),
@@ -211,12 +212,12 @@ func (r *Replica) chooseValue(e *epoch, topic topic) []byte {
 			members = members.Without(member)
 		}
 	}
-	if members == in.inconclusive || !r.mayRecoverWith(e, members) {
+	if members == in.inconclusive && in.proposer.Ballot == in.inconclusiveBallot || !r.mayRecoverWith(e, members) {
 		return nil
 	}
 	census := r.takeCensus(e, members)
 	if census == nil {
-		in.inconclusive = members
+		in.inconclusive, in.inconclusiveBallot = members, in.proposer.Ballot
 		return nil
 	}
 	return appendEncoded(nil, census, r.format.codeSeal)

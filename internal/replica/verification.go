@@ -96,12 +96,21 @@ func (r *Replica) mayRecoverWith(e *epoch, members knowledge.Quorum) bool {
 	return members.Sites.Count() >= min(r.getMajority()+2, r.siteCount) || r.now.Monotonic-r.quorumLostAt >= r.limits.RequestTimeout
 }
 
+func (e *epoch) hasInconclusiveCensus() bool { return e.instances[topicSeal].inconclusive.Sites != 0 }
+
+// isBlockedByCensus reports whether nothing can execute until a census has another member.
+func (r *Replica) isBlockedByCensus() bool {
+	e := r.getEpoch(r.stable.Epoch)
+	return e != nil && e.hasInconclusiveCensus() && !r.isFinished(e)
+}
+
 // findBlockingUnverifiedSites returns the unverified replicas that keep a connected majority from recovering.
 func (r *Replica) findBlockingUnverifiedSites() (unverified knowledge.SiteSet) {
 	for _, e := range r.epochs {
 		acceptors := r.getConnectedAcceptors(e)
 		isOpen := e == r.getLatestEpoch() || e.seal == nil && !r.isFinished(e)
-		if isOpen && acceptors.Sites.Count() >= r.getMajority() && !acceptors.IsSufficient(r.siteCount) {
+		needsMember := !acceptors.IsSufficient(r.siteCount) || e.hasInconclusiveCensus()
+		if isOpen && acceptors.Sites.Count() >= r.getMajority() && needsMember {
 			unverified |= acceptors.Sites &^ acceptors.Verified
 		}
 	}

@@ -134,6 +134,7 @@ func TestRandomFaultsStartingInDormancy(t *testing.T) {
 		testutil.RequireNoError(t, s.RunFor(5*time.Second))
 		s.isHealed = true
 		s.Heal(s.GetSites())
+		s.trustDisksIfNeeded(s.GetSites())
 		if err := s.CheckConvergence(s.GetSites(), 700*time.Millisecond); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}

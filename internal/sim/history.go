@@ -127,7 +127,7 @@ func (h *history) checkCheckpoint(m *machine, position order.Position) []int {
 	for key, list := range h.lists {
 		lengths[key] = sort.Search(len(list), func(index int) bool { return position.IsBefore(list[index].position) })
 		if m.lengths[key] < lengths[key] {
-			h.cluster.failf("the checkpoint of site %d at %s lacks %v", m.node.site, formatPosition(position), list[m.lengths[key]])
+			h.cluster.reportDivergence("the checkpoint of site %d at %s lacks %v", m.node.site, formatPosition(position), list[m.lengths[key]])
 		}
 	}
 	return lengths

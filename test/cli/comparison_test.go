@@ -38,4 +38,12 @@ func TestBackgroundComparisonRaisesAnAlarmOnlyForADivergedReplica(t *testing.T) 
 	d.startNodes(2)
 	d.waitUntilReady(2)
 	d.waitForMetric("onetrip_digest_mismatches_total")
+	for range 2 {
+		if count := d.waitForMetric("onetrip_halted_partitions")["onetrip_halted_partitions"]; count != 1 {
+			t.Fatalf("%.0f replicas are halted; expected the diverged one", count)
+		}
+		d.expectSeat(2) // Another site answers.
+		d.stopNodes(2)
+		d.startNodes(2)
+	}
 }

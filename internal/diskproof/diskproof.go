@@ -1,0 +1,104 @@
+// Package diskproof keeps a replica's proof that its disk is intact in a mapped file outside the data
+// directory. The proof survives a crash of the process, and is void after a reboot.
+package diskproof
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/unix"
+
+	"github.com/vurelia/onetrip/internal/replica"
+)
+
+// DirectoryVariable is the environment variable that names the directory of the files. systemd sets it.
+const DirectoryVariable = "RUNTIME_DIRECTORY"
+
+// formatVersion is part of a file's stamp, so a file of another version proves nothing.
+const formatVersion = 1
+
+// content is the layout of a file.
+type content struct {
+	// stamp is a hash of the format version and of the kernel's boot identifier.
+	stamp, incarnation, lineage, version atomic.Uint64
+}
+
+// File holds the proof of one replica. It is unmapped once it is unreachable.
+type File struct {
+	content *content
+	stamp   uint64
+}
+
+// Open maps the file for the replica whose store is in storeDirectory, and creates it if necessary.
+func Open(storeDirectory string) (*File, error) {
+	absolute, pathErr := filepath.Abs(storeDirectory)
+	bootID, err := readBootID()
+	if err := errors.Join(pathErr, err); err != nil {
+		return nil, err
+	}
+	path := filepath.Join(cmp.Or(os.Getenv(DirectoryVariable), defaultDirectory), fmt.Sprintf("onetrip-%016x.proof", xxhash.Sum64String(absolute)))
+	mapping, err := mapFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("map %s: %w; set %s to a writable directory in memory", path, err, DirectoryVariable)
+	}
+	file := &File{content: (*content)(unsafe.Pointer(&mapping[0])), stamp: xxhash.Sum64String(fmt.Sprintln(formatVersion, bootID))}
+	runtime.AddCleanup(file, func(mapping []byte) { _ = unix.Munmap(mapping) }, mapping)
+	return file, nil
+}
+
+func mapFile(path string) ([]byte, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	var status unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
+		return nil, err
+	}
+	if int(status.Uid) != os.Geteuid() { // The default directory is writable by all.
+		return nil, fmt.Errorf("it belongs to user %d", status.Uid)
+	}
+	size := int(unsafe.Sizeof(content{}))
+	if status.Size < int64(size) { // A write allocates the page, so a full file system is an error and not a signal.
+		if _, err := file.Write(make([]byte, size)); err != nil {
+			return nil, err
+		}
+	}
+	return unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+}
+
+// LoadProof returns the last stored proof, or the zero proof if none was stored since the machine booted.
+func (f *File) LoadProof() replica.DiskProof {
+	defer runtime.KeepAlive(f)
+	c := f.content
+	if c.stamp.Load() != f.stamp {
+		return replica.DiskProof{}
+	}
+	return replica.DiskProof{
+		Incarnation: replica.IncarnationID(c.incarnation.Load()), Lineage: replica.BootID(c.lineage.Load()), Version: replica.DiskVersion(c.version.Load()),
+	}
+}
+
+// StoreProof replaces the proof. A crash in between leaves the previous proof, or none.
+func (f *File) StoreProof(proof replica.DiskProof) {
+	defer runtime.KeepAlive(f)
+	c := f.content
+	if previous := f.LoadProof(); previous.Incarnation != proof.Incarnation || previous.Lineage != proof.Lineage {
+		c.stamp.Store(0)
+		c.incarnation.Store(uint64(proof.Incarnation))
+		c.lineage.Store(uint64(proof.Lineage))
+	}
+	c.version.Store(uint64(proof.Version))
+	c.stamp.Store(f.stamp)
+}

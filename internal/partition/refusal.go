@@ -1,0 +1,37 @@
+package partition
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/vurelia/onetrip/internal/replica"
+)
+
+// This file has the states in which a replica refuses service until an operator acts.
+
+// DescribeRefusal returns the cause of such a state and its remedy, or the empty string.
+func (p *Partition) DescribeRefusal(status *replica.Status) string {
+	const runbook = `; keep every data directory, and follow "Replicas differ" in docs/backup.md`
+	switch cluster := p.options.Cluster; {
+	case status.HasWrongRows:
+		return "this replica's rows differ from the others'" + runbook
+	case status.DisputedSites != 0:
+		return fmt.Sprintf("this replica's history contradicts that of %v%s", cluster.GetSiteNames(status.DisputedSites), runbook)
+	case status.IsHalted:
+		return "the histories of other replicas contradict each other" + runbook
+	case status.UnverifiedSites != 0 && !status.IsServing:
+		return fmt.Sprintf("a rollback of the disks of %v cannot be ruled out after their reboot; start another site, or run 'onetrip trust-disk' at each of them",
+			cluster.GetSiteNames(status.UnverifiedSites))
+	}
+	return ""
+}
+
+// TrustDisk calls replica.Replica.TrustDisk.
+func (p *Partition) TrustDisk(ctx context.Context) error {
+	return p.callOnLoop(ctx, func() error { p.replica.TrustDisk(); return nil })
+}
+
+// HaltForWrongRows calls replica.Replica.HaltForWrongRows.
+func (p *Partition) HaltForWrongRows(ctx context.Context) error {
+	return p.callOnLoop(ctx, func() error { p.replica.HaltForWrongRows(); return nil })
+}

@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestRule14ProofVerifiesOnlyItsOwnLog(t *testing.T) {
+	for name, test := range map[string]struct {
+		applyFault               func(*testNode)
+		isVerified, isRolledBack bool
+	}{
+		"restart":                {applyFault: func(*testNode) {}, isVerified: true},
+		"crash before the send":  {applyFault: func(n *testNode) { n.proof.Version-- }, isVerified: true},
+		"outdated proof":         {applyFault: func(n *testNode) { n.proof.Version -= 2 }},
+		"lost last record":       {applyFault: func(n *testNode) { n.records = n.records[:len(n.records)-1] }, isRolledBack: true},
+		"reboot":                 {applyFault: func(n *testNode) { n.proof = DiskProof{} }},
+		"restart after a reboot": {applyFault: rebootNode},
+		"copy from before a reboot": {applyFault: func(n *testNode) {
+			image := slices.Clone(n.records)
+			rebootNode(n)
+			n.records = image
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, b, _ := startNodes(t, buildTestPlan(false))
+			incarnation := b.member.Incarnation
+			test.applyFault(b)
+			b.startReplica(b.site)
+			isRolledBack := b.member.Incarnation != incarnation
+			if isVerified := !isRolledBack && b.isVerified(b.site, b.getEpoch(1)); isVerified != test.isVerified || isRolledBack != test.isRolledBack {
+				t.Errorf("isVerified is %t and isRolledBack is %t; expected %t and %t", isVerified, isRolledBack, test.isVerified, test.isRolledBack)
+			}
+		})
+	}
+}
+
+func rebootNode(n *testNode) {
+	n.proof = DiskProof{}
+	n.startReplica(n.site)
+	n.sendTo()
+}
+
+func TestRule14RebootedReplicaIsVerifiedFromItsNextEpoch(t *testing.T) {
+	a, b, c := startNodes(t, buildTestPlan(false))
+	rebootNode(b)
+	exchangeMessages(a, b, c)
+	b.startReplica(b.site)
+	requireCondition(t, !b.isVerified(b.site, b.getEpoch(1)), "site b stays unverified for the epoch before its reboot")
+	requireCondition(t, b.isVerified(b.site, b.getLatestEpoch()), "site b is verified for the epoch that named it afterwards")
+}

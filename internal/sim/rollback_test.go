@@ -1,0 +1,177 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/synthesis"
+	"github.com/vurelia/onetrip/internal/testutil"
+)
+
+// Of seven sites, the majorities firstSide and secondSide share only sharedSite.
+const (
+	firstSide, secondSide knowledge.SiteSet = 0b0001111, 0b1111000
+	sharedSite            knowledge.Site    = 3
+)
+
+func (s script) applyToNodes(sites knowledge.SiteSet, apply func(*Node)) {
+	for site := range sites.All() {
+		apply(s.nodes[site])
+	}
+}
+
+func crashNode(n *Node) { n.Crash(false) }
+
+// loseWriteAtSharedSite is loseWriteAt for a write that only firstSide has.
+func (s script) loseWriteAtSharedSite() {
+	s.SetPartition(firstSide, true)
+	s.runFor(2 * time.Second)
+	s.loseWriteAt(knowledge.NewSiteSet(sharedSite))
+}
+
+// loseWriteAt commits a write at site 0, and then reboots rolledBack with disks from before that write.
+func (s script) loseWriteAt(rolledBack knowledge.SiteSet) {
+	s.applyToNodes(rolledBack, (*Node).SaveDiskImage)
+	s.requireExecuted(s.submitWrite(0))
+	s.applyToNodes(rolledBack, func(n *Node) { n.DamageDisk(Rollback); n.PowerOff() })
+}
+
+func (s script) requireRefusals(sites knowledge.SiteSet) {
+	s.t.Helper()
+	s.runFor(5 * time.Second)
+	if serving := s.GetServingSites() & sites; serving != 0 {
+		s.t.Fatalf("sites %07b serve; expected none of %07b", serving, sites)
+	}
+	var operations []*Operation
+	for site := range sites.All() {
+		operations = append(operations, s.submitRead(site), s.submitWrite(site))
+	}
+	for _, operation := range operations {
+		s.requireOutcome(operation, replica.OutcomeNoQuorum)
+	}
+}
+
+func TestFault06RollbackBetweenPartitionsLosesNoWrite(t *testing.T) {
+	s := startScript(t, buildMajorityPlan(7), nil)
+	s.loseWriteAtSharedSite()
+	s.Heal(secondSide)
+	s.requireRefusals(secondSide)
+	if sites := s.nodes[6].GetStatus().UnverifiedSites; sites != knowledge.NewSiteSet(sharedSite) {
+		t.Errorf("the unverified sites are %07b; expected site %d", sites, sharedSite)
+	}
+	s.Heal(secondSide.With(2))
+	testutil.RequireNoError(t, s.CheckConvergence(secondSide.With(2), 0))
+	s.requireConvergence()
+}
+
+// The write's only alternative includes every rolled-back site, so a missing fact of one would refute it.
+func TestFault06RollbackAfterPowerLossLosesNoWrite(t *testing.T) {
+	for name, test := range map[string]struct{ rolledBack, started, startedLater knowledge.SiteSet }{
+		"one rolled back and two down":        {rolledBack: 0b0001000, started: 0b1111100},
+		"two rolled back and one down":        {rolledBack: 0b0001100, started: 0b1111110},
+		"two rolled back and two start later": {rolledBack: 0b0001100, started: 0b1111100, startedLater: 0b0000011},
+	} {
+		t.Run(name, func(t *testing.T) {
+			plan := buildMajorityPlan(7)
+			plan.Scheme.Roles[0].Requirement = knowledge.Requirement{{Acceptors: firstSide}}
+			s := startScript(t, plan, nil)
+			s.SetCut(firstSide, s.GetSites()&^firstSide, true)
+			s.SetCut(test.rolledBack, s.GetSites().Without(0), true) // Only the origin sees the versions that are lost.
+			s.loseWriteAt(test.rolledBack)
+			s.applyToNodes(s.GetSites(), (*Node).PowerOff)
+			s.Heal(test.started)
+			s.runFor(time.Second)
+			s.Heal(test.started | test.startedLater)
+			testutil.RequireNoError(t, s.CheckConvergence(test.started|test.startedLater, 0))
+			s.requireConvergence("Censuses")
+		})
+	}
+}
+
+func TestFault03SitesResumeAfterEveryNodeStops(t *testing.T) {
+	for _, preset := range synthesis.Names {
+		for name, test := range map[string]struct {
+			stop       func(*Node)
+			started    knowledge.SiteSet
+			needsTrust bool
+		}{
+			"crash":                  {crashNode, secondSide, false},
+			"power loss":             {(*Node).PowerOff, secondSide.With(0), false},
+			"power loss, four sites": {(*Node).PowerOff, secondSide, true},
+		} {
+			t.Run(preset+"/"+name, func(t *testing.T) {
+				s := startScript(t, buildFullPreset(preset, 7), nil)
+				s.runLoad(s.GetSites(), 300*time.Millisecond)
+				s.applyToNodes(s.GetSites(), test.stop)
+				s.Heal(test.started)
+				if preset == synthesis.Witness && test.started != secondSide {
+					// One member lacks a witnessed fact. It may have lost that, or another member a blocker.
+					s.runFor(5 * time.Second)
+					s.requireRefusals(test.started)
+					test.started = test.started.With(1)
+					s.Heal(test.started)
+				}
+				if test.needsTrust {
+					s.requireRefusals(test.started)
+					s.applyToNodes(test.started, (*Node).TrustDisk)
+				}
+				testutil.RequireNoError(t, s.CheckConvergence(test.started, 0))
+			})
+		}
+	}
+}
+
+// An operator trusts a disk that was rolled back, so secondSide seals the epoch without an acknowledged write.
+func TestRule16ContradictingHistoriesHaltUntilOneIsRemoved(t *testing.T) {
+	for _, isDiscarded := range []bool{false, true} {
+		t.Run(fmt.Sprintf("epoch discarded=%t", isDiscarded), func(t *testing.T) {
+			s := startScript(t, buildMajorityPlan(7), func(limits *replica.Limits) {
+				if isDiscarded {
+					limitRetention(limits)
+				}
+			})
+			s.loseWriteAtSharedSite()
+			holders := firstSide.Without(sharedSite)
+			s.runFor(time.Second)
+			s.applyToNodes(holders, crashNode)
+			s.options.AllowsDivergence = true
+			s.Heal(secondSide)
+			s.nodes[sharedSite].TrustDisk()
+			s.runFor(5 * time.Second)
+			crashNode(s.nodes[sharedSite]) // Its version has passed the lost one, so no peer retires its incarnation.
+			snapshotCount := s.GetCounts()["Snapshots"]
+			for range 2 {
+				s.Heal(s.GetSites())
+				s.requireRefusals(s.GetSites())
+				s.applyToNodes(s.GetSites(), crashNode)
+			}
+			s.Heal(secondSide)
+			s.requireRefusals(secondSide)
+			if count := s.GetCounts()["Snapshots"]; count != snapshotCount {
+				t.Fatalf("%d snapshots have replaced a history; expected none", count-snapshotCount)
+			}
+			s.applyToNodes(holders, func(n *Node) { n.DamageDisk(Wipe) })
+			s.Heal(s.GetSites())
+			s.runUntil("all sites serve", func() bool { return s.GetServingSites() == s.GetSites() })
+		})
+	}
+}
+
+// The rolled-back site has forgotten a whole epoch, so the two sides choose different ones under one number.
+func TestRule16DifferentEpochsHalt(t *testing.T) {
+	s := startScript(t, buildMajorityPlan(7), nil)
+	s.options.AllowsDivergence = true
+	s.SetPartition(firstSide, true)
+	s.nodes[sharedSite].SaveDiskImage()
+	s.runFor(2 * time.Second)
+	s.nodes[sharedSite].DamageDisk(Rollback)
+	s.nodes[sharedSite].PowerOff()
+	s.Heal(secondSide)
+	s.nodes[sharedSite].TrustDisk()
+	s.runUntil("the second side serves", func() bool { return s.GetServingSites() == secondSide })
+	s.Heal(s.GetSites())
+	s.requireRefusals(s.GetSites())
+}
