@@ -49,3 +49,14 @@ func TestRule14RebootedReplicaIsVerifiedFromItsNextEpoch(t *testing.T) {
 	requireCondition(t, !b.isVerified(b.site, b.getEpoch(1)), "site b stays unverified for the epoch before its reboot")
 	requireCondition(t, b.isVerified(b.site, b.getLatestEpoch()), "site b is verified for the epoch that named it afterwards")
 }
+
+func TestRule6PeerRetiresIncarnationOfRolledBackDisk(t *testing.T) {
+	a, b, _ := startNodes(t, buildTestPlan(false))
+	b.records = b.records[:len(b.records)-1]
+	rebootNode(b)
+	exchangeMessages(a, b)
+	requireCondition(t, b.counters.Rollbacks == 1 && b.isChecked(), "site b is a new incarnation that a majority has checked")
+	a.startBallot(a.getEpoch(1), topicSeal)
+	exchangeMessages(a, b)
+	requireCondition(t, a.getEpoch(1).isFrozen() && !b.getEpoch(1).isFrozen(), "only site a promises")
+}

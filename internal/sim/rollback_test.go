@@ -147,6 +147,7 @@ func TestRule16ContradictingHistoriesHaltUntilOneIsRemoved(t *testing.T) {
 				s.Heal(s.GetSites())
 				s.requireRefusals(s.GetSites())
 				s.applyToNodes(s.GetSites(), crashNode)
+				s.runFor(2 * linkDelay)
 			}
 			s.Heal(secondSide)
 			s.requireRefusals(secondSide)

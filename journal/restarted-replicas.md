@@ -1,0 +1,72 @@
+# Restarted replicas
+
+## Problem
+
+Recovery preferred replicas that had not restarted or that every peer had checked, and used any majority after one second.
+Two reproductions at 358d835 lost an acknowledged sale. In one, the only site that two successive majorities shared came back
+from a copy of its directory. In the other, all nodes crashed, one disk was 0.5 s old and one site stayed down: six members
+took part, and the one missing acceptance refuted the commit.
+
+## What was chosen
+
+The rules 14 to 16 of docs/safety.md. They follow the starting design's section on restarted replicas, with four corrections.
+
+### The second phase needs the larger quorum too
+
+The design enlarged only the first phase. Counterexample with three sites: A completes the first phase of ballot 1 and accepts
+its own value x; its request to B is delayed. B and C, both verified, promise ballot 2 and choose y. B is rolled back to before
+that promise, receives the delayed request and accepts x. A now counts two acceptances of x. Both phases therefore use one
+`knowledge.Quorum`.
+
+### A check by every peer is no proof
+
+358d835 counted a replica as confirmed once all peers had compared its version. An origin answers its client as soon as the last
+vote arrives, and logs the voter's version only in its next flush. After a power loss everywhere, no disk may show the version that
+the answer rested on. The comparison remains, since a positive result is true and turns a hidden rollback into a lost disk.
+
+### A counter is not enough
+
+With only a version in the runtime file: restore a copy at version 100, reboot, start (unverified; the version does not rise until
+a majority has checked it), kill, restore the same copy. The counter says 100, and the copy says that it is verified. The proof
+therefore also has the *lineage*, the last boot that started without a proof. A log more than one version ahead of its proof is
+unverified too, since the node then ran with another runtime directory. The file is stamped with the kernel's boot identifier, so
+a runtime directory on a persistent disk cannot outlive a reboot.
+
+### Witnesses can need a sixth site
+
+"What an unverified member lacks is no evidence" is unsafe with witnesses, since a witness refutes by lacking a fact. The first
+repair was a count: two lacking members refute. That fails when the f+1 refuters are of mixed kinds. Take five members, of which
+w1 lacks a witnessed acceptance of the absent b, and nothing else is missing. Either w1 lost that fact and the proposal committed,
+or b blocked, w2 logged that and lost it, and the proposal was excluded by b, w1, w2 and the other absent site. The reports are equal.
+
+| Option | Result |
+| --- | --- |
+| Exclude only by f+1 refuters of one kind, or f+2 of both | Five sites always decide, but the `witness` preset depends on mixed refuters, so it would no longer be the KCensus optimum. Not built |
+| Use the mixed rule only for early votes of a committed proposal, which every census holds | Leaves the case for colliding writes, and needs two exclusion rules. Not built |
+| **Decide where all hypotheses agree, and otherwise wait for a member** | Chosen. In the simulator under load, six presets resume with five rebooted sites; `witness` refuses, names the cause, and resumes with a sixth |
+
+## Two hidden rollbacks
+
+Five rebooted sites must resume, and cannot tell whether two of their disks are old. If the two other holders of a write are the two
+unreachable sites, no protocol can keep both promises. Requiring six members whenever two are unverified was rejected for that reason.
+Instead the census allows for as many rollbacks as its members cover, waits for every connected acceptor, and five members wait one request
+timeout for further sites. Without that wait, the simulator lost the write when two sites started one second late.
+
+## Disagreement
+
+A contradicting seal was a panic. After the restart the proposal was below the checkpoint, the check skipped it, and seven replicas served
+different data. The check now also reads the checkpoint's outcome tables. A replica that returned after its epoch was discarded
+never saw the seal, and installed a snapshot over the only copy of its write. So discarded epochs leave a digest and their seal.
+
+A flag that spreads durably to all replicas would need a command to clear it everywhere at once. Instead only the two parties record the
+dispute, by incarnation, and the others halt while they hear one. Moving the losing directories aside then ends it, with no new command.
+I expected that to be the usual repair. It is not: the returning peers also detect the rollback, the wrongly trusted site becomes a new
+incarnation, and three sites remain on each side. The runbook therefore starts with a salvage of each history.
+
+A digest mismatch halts only the replicas with the rarer digest, since one bad memory module must not stop a partition.
+
+## Tests that changed
+
+The simulator drew a rollback only if f+1 peers could prove it. It now draws them freely, with reboots and moving partitions, within the model of one
+hidden rollback at a time. Its healing phase calls `TrustDisk` exactly where the rules promise a refusal. The dormancy test has its own healing
+phase, and six of its seeds stayed refused until it made the same call.
