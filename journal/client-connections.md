@@ -36,6 +36,43 @@ Rejected without building: reserving 1 MiB for every read (246 reads/s a connect
 again later (the second read could see a later write of the same connection); disconnecting at the limit as Redis does
 (clients then resend writes).
 
+## A bound for the node
+
+Only unread replies had a node-wide limit. 500 clients that stalled 1,000 bytes before the end of a 4 MB `MSET` took a
+node of `onetrip local` from 44 MiB resident to 2,639 MiB, for as long as they stayed. Queued commands were worse for their
+size: the limit counted 6 bytes of overhead for an argument that occupies about 32.
+
+| Option | Verdict |
+| --- | --- |
+| Stop reading at the limit | Partial requests that fill the budget deadlock, and stalled clients starve everyone. Not built. |
+| A timeout alone | Bounds the duration, not the peak, and a byte every few seconds defeats it. |
+| Close the largest client at the limit, as Redis can | Closes healthy clients in a burst, and they resend writes. Not built. |
+| Refuse large requests at the limit, and close only stalled clients (chosen) | 576 MiB resident. A small `SET` succeeded at once. One of 1 MB was refused at once and succeeded 2 s later, after 13 closed connections. All were closed after 33 s. |
+
+One run each. The 576 MiB is about twice the 256 MiB limit; the rest is presumably the garbage of buffers that doubled.
+
+A stall counts from the start of the request, transaction or batch of replies, not from the last byte. The same rule frees
+descriptors. Idle connections and small transactions are never closed: a library that reconnects silently would continue
+without its `WATCH`. So leaked idle connections can still fill the connection limit, as in Redis.
+
+The first version let a connection exceed the limit up to limit / holders. The test with 40 clients that read nothing held
+69 MiB under a limit of 16 MiB: clients that stall one after another add a harmonic series. The share is now at most 1/512,
+so the series starts only with the 513th holder, and lasts until the eviction about a second later. Below 16 KiB a direction
+nothing is counted, which keeps the shared counter off the path of small requests.
+
+## The cost of writes in flight
+
+A connection counted operations, but admission counts keys and KiB, admits 8,192 on an idle partition, and sheds what waits
+for 1 s. Replies of `-OVERLOADED` to one pipeline on ring7, and its duration, on a shared machine:
+
+| Limit on a connection's writes | 10,000 `MSET`s of 100 keys | 10,000 `SET`s of 10 kB | 100,000 of 16 bytes |
+| --- | --- | --- | --- |
+| 8,192 operations | 5,664; 2.0 s | not run | not run |
+| 8,192 keys | 0; 16.6 and 17.0 s | 4,943; 2.2 s | 0; 1.8 s |
+| 16,384 units of admission's cost (chosen) | 0; 8.8 and 9.2 s | 0; 3.9 s | 0; 1.9 s |
+
+Reads are not charged: one `MGET` of 16,384 keys would delay everything behind it by a round trip.
+
 ## CPU per request
 
 Server process only, `GOMAXPROCS=3`, `redis-benchmark -t set -d 64` over loopback, a backend that answers every 2 ms,

@@ -24,15 +24,20 @@ func runNodeClients(t *testing.T, script, address string, arguments ...string) {
 	}
 }
 
+func runPythonCheck(t *testing.T, mode, checkName, address string, arguments ...string) {
+	t.Helper()
+	if err := exec.CommandContext(t.Context(), "python3", "-c", "import redis").Run(); err != nil {
+		t.Skipf("python3 on PATH cannot import redis: %v", err)
+	}
+	host, port, _ := net.SplitHostPort(address)
+	runProgram(t, "", "python3", append([]string{"python/redis_py.py", mode, host, port, checkName}, arguments...)...)
+}
+
 // runPythonClients runs a check of python/redis_py.py with the plain and the cluster client.
 func runPythonClients(t *testing.T, checkName, address string, arguments ...string) {
-	host, port, _ := net.SplitHostPort(address)
 	for _, mode := range []string{"plain", "cluster"} {
 		t.Run("redis-py-"+mode, func(t *testing.T) {
-			if err := exec.CommandContext(t.Context(), "python3", "-c", "import redis").Run(); err != nil {
-				t.Skipf("python3 on PATH cannot import redis: %v", err)
-			}
-			runProgram(t, "", "python3", append([]string{"python/redis_py.py", mode, host, port, checkName}, arguments...)...)
+			runPythonCheck(t, mode, checkName, address, arguments...)
 		})
 	}
 }

@@ -112,8 +112,9 @@ func TestFault13DroppedConnectionAfterCommit(t *testing.T) {
 		}
 		expectResult(t, decrementStock(), "998")
 	})
-	for _, library := range []string{"ioredis", "node-redis"} {
-		for _, method := range []string{"ONCE", "TOKEN"} {
+	for _, method := range []string{"ONCE", "TOKEN"} {
+		runCase("redis-py/"+method, "998", func(t *testing.T, proxyAddress, key string) { runPythonCheck(t, "plain", method, proxyAddress, key) })
+		for _, library := range []string{"ioredis", "node-redis"} {
 			runCase(library+"/"+method, "998", func(t *testing.T, proxyAddress, key string) {
 				runNodeScript(t, "resend.js", library, proxyAddress, method, key)
 			})

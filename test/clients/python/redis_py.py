@@ -1,6 +1,6 @@
 """Checks redis-py with its default settings.
 
-Usage: python3 redis_py.py plain|cluster HOST PORT (commands | keyspace KEY_COUNT TAGGED_COUNT)
+Usage: python3 redis_py.py plain|cluster HOST PORT (commands | ONCE KEY | TOKEN KEY | keyspace KEY_COUNT TAGGED_COUNT)
 """
 
 import sys
@@ -44,11 +44,21 @@ def check_keyspace(client: Client, key_count: int, tagged_count: int) -> None:
         assert len(keys) == len(set(keys)) == expected_count, (pattern, keys)
 
 
+def check_resend(client: Client, method: str, key: str) -> None:
+    """Takes 2 from the stock of 1000 in key, through a proxy that drops the first reply. The library resends."""
+    if method == "ONCE":
+        assert client.execute_command("ONCE", f"{key}-token", "DECRBY", key, 2) == 998
+    else:
+        assert client.pipeline().execute_command("TOKEN", key, f"{key}-token").decrby(key, 2).execute()[1] == 998
+
+
 def main() -> None:
-    mode, host, port, check_name, *counts = sys.argv[1:]
+    mode, host, port, check_name, *arguments = sys.argv[1:]
     client = (redis.RedisCluster if mode == "cluster" else redis.Redis)(host=host, port=int(port))
     if check_name == "keyspace":
-        check_keyspace(client, *map(int, counts))
+        check_keyspace(client, *map(int, arguments))
+    elif check_name in ("ONCE", "TOKEN"):
+        check_resend(client, check_name, *arguments)
     else:
         check_commands(client, f"redis-py-{mode}")
 
