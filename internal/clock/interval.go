@@ -18,7 +18,7 @@ const (
 	wallStepTolerance = 20 * time.Millisecond
 )
 
-// intervalClock bounds the true time by the sites' wall clocks. docs/safety.md has its rules, T1 to T5.
+// intervalClock bounds the true time by the sites' wall clocks. docs/safety.md has its rules, T1 to T3.
 type intervalClock struct {
 	siteCount  int
 	ownSamples wallHistory

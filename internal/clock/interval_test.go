@@ -292,3 +292,21 @@ func TestInstantOfAnOpenIntervalIsBoundedOnceItCloses(t *testing.T) {
 	s.runFor(closingTime)
 	expectBounds(initialWall.Add(s.now).Sub(trueTime) + closedMargin)
 }
+
+func TestCorrectionEndsWithTheRepairOfItsClock(t *testing.T) {
+	const initialSkew = -2 * time.Second
+	for _, adjustment := range []time.Duration{-initialSkew, 10 * time.Millisecond} { // a step and a slew
+		s := newRunningSimulation(t)
+		s.setWallSkews(initialSkew, initialSkew, initialSkew)
+		s.runFor(2 * closingTime)
+		s.stopNodes(4, 5, 6)
+		s.runFor(2 * observationLifetime)
+		for skew := initialSkew; skew <= 0; skew += adjustment {
+			s.setWallSkews(skew, skew, skew)
+			s.runFor(probeInterval)
+		}
+		s.setWallSkews(0, 0, 0, largeSkew)
+		s.runFor(2 * closingTime)
+		s.expectIntervals(largeSkew + closedMargin)
+	}
+}

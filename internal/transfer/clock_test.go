@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"archive/zip"
 	"bytes"
 	"errors"
 	"fmt"
@@ -119,6 +120,18 @@ func TestTransfersIgnoreTheWallClockOfAStartingNode(t *testing.T) {
 	_, err = importFile(t.Context(), restartTarget(), writeInput(t, exported.String()), io.Discard)
 	testutil.RequireNoError(t, err)
 	target.expectReply("1", "GET", "restored")
+}
+
+// Release 358d835 wrote this backup while its clock was five years late. It has one key with EXAT 7000000000.
+func TestRestoreDelaysDeadlinesByTheLagOfTheFirstRelease(t *testing.T) {
+	const expectedDeadline = 7_000_000_000 + 5*365*24*3600
+	archive, err := zip.OpenReader("testdata/release-1-late-clock.zip")
+	testutil.RequireNoError(t, err)
+	target, directory := startCluster(t, 1), t.TempDir()
+	testutil.RequireNoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
+	_, err = RestoreBackup(t.Context(), target.getOptions(0), directory)
+	testutil.RequireNoError(t, err)
+	target.expectReply(fmt.Sprint(expectedDeadline), "EXPIRETIME", "absolute")
 }
 
 func TestLegacyDeadlineDelayIsTheLowerOfTwoBounds(t *testing.T) {
