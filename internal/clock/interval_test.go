@@ -302,10 +302,10 @@ func TestCorrectionEndsWithTheRepairOfItsClock(t *testing.T) {
 		s.stopNodes(4, 5, 6)
 		s.runFor(2 * observationLifetime)
 		for skew := initialSkew; skew <= 0; skew += adjustment {
-			s.setWallSkews(skew, skew, skew)
+			s.nodes[0].wallSkew = skew
 			s.runFor(probeInterval)
 		}
-		s.setWallSkews(0, 0, 0, largeSkew)
+		s.setWallSkews(0, largeSkew, largeSkew, largeSkew)
 		s.runFor(2 * closingTime)
 		s.expectIntervals(largeSkew + closedMargin)
 	}

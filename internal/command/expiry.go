@@ -106,24 +106,27 @@ func CollectExpired(rows RowReader, now order.Timestamp, limit int) []Operation 
 		return nil
 	}
 	var operations []Operation
-	for batch := range slices.Chunk(omitPausedSlots(rows, scanExpiryIndex(rows, rowRecord, provisionalIndexTime+1, convertTimestamp(now), limit)), maxSweepRows) {
+	for batch := range slices.Chunk(omitPausedSlots(rows, scanExpiryIndex(rows, rowRecord, now, limit)), maxSweepRows) {
 		operations = append(operations, buildKeySweep(rows, batch))
 	}
-	for batch := range slices.Chunk(scanExpiryIndex(rows, rowToken, provisionalIndexTime+1, convertTimestamp(now), limit), maxSweepRows) {
+	for batch := range slices.Chunk(scanExpiryIndex(rows, rowToken, now, limit), maxSweepRows) {
 		sweep := program{instructions: []instruction{{opcode: opcodeSweepTokens, words: batch}}}
 		operations = append(operations, sweep.buildOperation(KindWrite, decodeSlot(batch[0]), nil))
 	}
 	return operations
 }
 
-// scanExpiryIndex returns up to limit storage keys of a kind whose deadline is in [start, end).
-func scanExpiryIndex(rows RowReader, kind byte, start, end milliseconds, limit int) (storageKeys [][]byte) {
-	from, to := appendExpiryKey(nil, start, []byte{kind}), appendExpiryKey(nil, end, []byte{kind})
+// scanExpiryIndex returns up to limit storage keys of a kind whose deadline is before now.
+func scanExpiryIndex(rows RowReader, kind byte, now order.Timestamp, limit int) (storageKeys [][]byte) {
+	from, to := appendExpiryKey(nil, provisionalIndexTime+1, []byte{kind}), appendExpiryKey(nil, convertTimestamp(now), []byte{kind})
 	rows.Scan(from, to, func(expiryKey, _ []byte) bool {
+		if len(storageKeys) == limit {
+			return false
+		}
 		if len(expiryKey) >= expiryPrefixBytes+slotPrefixBytes {
 			storageKeys = append(storageKeys, bytes.Clone(expiryKey[expiryPrefixBytes:]))
 		}
-		return len(storageKeys) < limit
+		return true
 	})
 	return storageKeys
 }

@@ -111,6 +111,29 @@ func TestProvisionalDeadlineIsSettled(t *testing.T) {
 			EXPIRE hold 600 GT => :0
 			settle
 			TTL hold => :600`,
+		"GT never shortens a final deadline": `
+			SET hold ann EX 600
+			above 2h
+			EXPIRE hold 0 GT => :0
+			EXPIRE hold 30 GT => :1
+			above 0s
+			settle
+			TTL hold => :600`,
+		"GT keeps the later of two provisional deadlines": `
+			above 2h
+			below 2h
+			SET long ann EX 600
+			SET short ann EX 20
+			advance 10s
+			EXPIRE long 30 GT => :0
+			EXPIRE short 30 GT => :1
+			above 4h
+			EXPIRE long 30 GT => :1
+			above 0s
+			below 0s
+			settle
+			TTL long => :590
+			TTL short => :30`,
 		"a watch stays valid": `
 			above 2h
 			SET hold ann EX 30
@@ -131,6 +154,18 @@ func TestSettlementIgnoresAReplacedDeadline(t *testing.T) {
 	if rowCount := len(database.state.Rows); rowCount != 0 {
 		t.Errorf("%d rows remain; expected none", rowCount)
 	}
+}
+
+func TestKeysOfOneWriteAreSettledTogether(t *testing.T) {
+	database := newDatabase(t)
+	database.runScript("above 2h \n MSETEX 3 {s}1 ann {s}2 ann {s}3 ann EX 30 \n above 0s")
+	bound := startTime
+	operations := command.CollectProvisional(database.state, func(order.Uptime) order.Timestamp {
+		bound = bound.Add(time.Millisecond)
+		return bound
+	}, 1)
+	database.proposeOperation(operations[0])
+	database.runScript("MULTI PTTL {s}1; PTTL {s}2; PTTL {s}3 => *3 :30001 :30001 :30001")
 }
 
 func TestOnlyCommandsThatNeedTheUpperEndWaitForIt(t *testing.T) {

@@ -36,6 +36,27 @@ func codeProvisional(c *codec.Coder, p *provisionalDeadline) {
 
 func (r *record) isProvisional() bool { return r.provisional.start.Process != 0 }
 
+// getProvisional describes the deadline that the instruction's expiry option sets at now.
+func (i *instruction) getProvisional(now interval) provisionalDeadline {
+	if now.uptime.Process == 0 || i.hasOption(optionAbsolute) {
+		return provisionalDeadline{}
+	}
+	return provisionalDeadline{start: now.uptime, duration: i.expiry, minimum: i.getDeadline(now.earliest)}
+}
+
+// extendProvisional keeps the entry from being settled before another deadline, which other describes.
+func (e *entry) extendProvisional(deadline milliseconds, other provisionalDeadline) {
+	if !e.isProvisional() {
+		return
+	}
+	p := &e.provisional
+	if other.start.Process == p.start.Process {
+		p.duration = max(p.duration, other.duration+convertDuration(other.start.Elapsed-p.start.Elapsed))
+		deadline = other.minimum
+	}
+	p.minimum, e.isDirty = max(p.minimum, deadline), true
+}
+
 // updateProvisionalRow adds or removes the index row of the entry's provisional deadline.
 func (x *executor) updateProvisionalRow(e *entry) {
 	if e.isProvisional() == e.wasProvisional {
@@ -56,26 +77,59 @@ func (x *executor) runSettle(i *instruction, e *entry) {
 	x.reply.writeConstant(replyOK)
 }
 
-// CollectProvisional returns proposals that settle up to limit provisional deadlines. boundTime returns a time that
-// is not before the given past instant, or zero if it has no close bound. Proposing one twice is safe.
+// CollectProvisional returns proposals that settle the provisional deadlines of whole slots, until limit is reached.
+// The keys that one write set share a proposal, so they still expire together. boundTime returns a time that is not
+// before the given past instant, or zero if it has no close bound. Proposing one twice is safe.
 func CollectProvisional(rows RowReader, boundTime func(order.Uptime) order.Timestamp, limit int) (operations []Operation) {
-	var instructions []instruction
-	for _, recordKey := range scanExpiryIndex(rows, rowRecord, provisionalIndexTime, provisionalIndexTime+1, limit) {
-		var stored record
-		if encoded, isStored := rows.Get(recordKey); !isStored || stored.decodeRecord(encoded) != nil {
+	for _, group := range groupProvisional(rows, limit) {
+		bound := convertTimestamp(boundTime(group.start))
+		if bound == 0 {
 			continue
 		}
-		start := stored.provisional.start
-		if bound := boundTime(start); bound != 0 {
-			instructions = append(instructions, instruction{
-				opcode: opcodeSettle, options: optionAmount | optionLowerBound | optionUpperBound, words: [][]byte{recordKey[recordPrefixBytes:]},
-				amount: int64(start.Process), lowerBound: int64(start.Elapsed), upperBound: int64(convertTimestamp(bound)),
+		settle := program{isTransaction: true}
+		for _, key := range group.keys {
+			settle.instructions = append(settle.instructions, instruction{
+				opcode: opcodeSettle, options: optionAmount | optionLowerBound | optionUpperBound, words: [][]byte{key},
+				amount: int64(group.start.Process), lowerBound: int64(group.start.Elapsed), upperBound: int64(bound),
 			})
 		}
-	}
-	for batch := range slices.Chunk(instructions, maxSweepRows) {
-		settle := program{isTransaction: true, instructions: batch}
-		operations = append(operations, settle.buildOperation(KindWrite, GetSlot(batch[0].words[0]), settle.hashClientKeys()))
+		operations = append(operations, settle.buildOperation(KindWrite, group.slot, settle.hashClientKeys()))
 	}
 	return operations
+}
+
+type provisionalGroupID struct {
+	slot  uint16
+	start order.Uptime
+}
+
+type provisionalGroup struct {
+	provisionalGroupID
+	keys [][]byte
+}
+
+func groupProvisional(rows RowReader, limit int) (groups []provisionalGroup) {
+	var recordKeys [][]byte
+	from, to := appendExpiryKey(nil, provisionalIndexTime, []byte{rowRecord}), appendExpiryKey(nil, provisionalIndexTime+1, []byte{rowRecord})
+	rows.Scan(from, to, func(expiryKey, _ []byte) bool {
+		recordKey := expiryKey[expiryPrefixBytes:]
+		if count := len(recordKeys); count >= limit && decodeSlot(recordKey) != decodeSlot(recordKeys[count-1]) {
+			return false
+		}
+		recordKeys = append(recordKeys, slices.Clone(recordKey))
+		return true
+	})
+	indexes := map[provisionalGroupID]int{}
+	for _, recordKey := range recordKeys {
+		var stored record
+		if encoded, isStored := rows.Get(recordKey); !isStored || stored.decodeRecord(encoded) != nil || !stored.isProvisional() {
+			continue
+		}
+		id := provisionalGroupID{decodeSlot(recordKey), stored.provisional.start}
+		if _, exists := indexes[id]; !exists {
+			indexes[id], groups = len(groups), append(groups, provisionalGroup{provisionalGroupID: id})
+		}
+		groups[indexes[id]].keys = append(groups[indexes[id]].keys, recordKey[recordPrefixBytes:])
+	}
+	return groups
 }

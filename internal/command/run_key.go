@@ -69,24 +69,28 @@ func (x *executor) applyDeadlineOptions(i *instruction, e *entry) {
 		x.expireEntry(e)
 	case i.hasOption(optionExpiry):
 		x.setDeadline(e, i.getDeadline(x.now.latest))
-		if x.now.uptime.Process != 0 && !i.hasOption(optionAbsolute) {
-			e.provisional = provisionalDeadline{start: x.now.uptime, duration: i.expiry, minimum: i.getDeadline(x.now.earliest)}
-		}
+		e.provisional = i.getProvisional(x.now)
 		e.markModified()
 	}
 }
 
 func (x *executor) runExpire(i *instruction, e *entry) {
 	deadline, hasDeadline := i.getDeadline(x.now.latest), e.deadline != 0
+	if i.expiresBy(x.now) {
+		deadline = i.getDeadline(x.now.earliest)
+	}
 	isRefused := !e.hasValue ||
 		i.hasOption(optionIfNoDeadline) && hasDeadline ||
 		i.hasOption(optionIfDeadline) && !hasDeadline ||
 		i.hasOption(optionIfLater) && (!hasDeadline || deadline <= e.deadline) ||
 		i.hasOption(optionIfEarlier) && hasDeadline && deadline >= e.deadline
+	otherDeadline, other := deadline, i.getProvisional(x.now)
 	if !isRefused {
+		otherDeadline, other = e.deadline, e.provisional
 		x.applyDeadlineOptions(i, e)
-	} else if e.isProvisional() && i.hasOption(optionIfLater) { // The reply states that the key lasts until deadline.
-		e.provisional.minimum, e.isDirty = max(e.provisional.minimum, deadline), true
+	}
+	if i.hasOption(optionIfLater) { // An open interval does not tell which of the two deadlines is later.
+		e.extendProvisional(otherDeadline, other)
 	}
 	x.reply.writeBoolean(!isRefused)
 }

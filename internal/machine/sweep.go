@@ -61,14 +61,17 @@ type sweepState struct {
 
 func (s *sweepState) Get(storageKey []byte) ([]byte, bool) { return s.store.Get(string(storageKey)) }
 
-// Scan omits the rows of other slots and those in collectedAt, and adds those that it visits.
+// Scan omits the rows of other slots and those in collectedAt, and adds those for which visit returns true.
 func (s *sweepState) Scan(from, to []byte, visit func(storageKey, value []byte) bool) {
 	s.store.Scan(s.skipEmptyRange(from, to), to, func(key, value []byte) bool {
 		if _, isCollected := s.collectedAt[string(key)]; isCollected || command.IsForeignExpiryRow(key, s.slots) {
 			return true
 		}
+		if !visit(key, value) {
+			return false
+		}
 		s.collectedAt[string(key)] = s.now
-		return visit(key, value)
+		return true
 	})
 }
 

@@ -14,6 +14,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/diskfile"
 	"github.com/vurelia/onetrip/internal/store"
@@ -49,6 +52,11 @@ func raiseFileVersion(path string) func(d *deployment, directory string) {
 	}
 }
 
+// Only an upgraded data directory has a clock file.
+func writeClockFileOfUnknownVersion(d *deployment, directory string) {
+	testutil.RequireNoError(d.t, diskfile.Write(vfs.Default, filepath.Join(directory, "clock"), unknownVersion, func(*codec.Coder) {}))
+}
+
 func raisePebbleVersion(d *deployment, directory string) {
 	markers, err := filepath.Glob(filepath.Join(directory, "partition-0/generation-*/marker.format-version.*"))
 	testutil.RequireNoError(d.t, err)
@@ -79,7 +87,7 @@ func TestUnknownDiskFormatsAreRefusedAndKept(t *testing.T) {
 	testutil.RequireNoError(d.t, os.CopyFS(original, os.DirFS(directory)))
 	for expected, change := range map[string]func(*deployment, string){
 		"layout has version 99":                    raiseFileVersion("layout"),
-		"clock has version 99":                     raiseFileVersion("clock"),
+		"clock has version 99":                     writeClockFileOfUnknownVersion,
 		"MANIFEST has version 99":                  raiseFileVersion("wal/MANIFEST"),
 		"membership has version 99":                raiseFileVersion("membership"),
 		"STATE has version 99":                     raiseFileVersion("partition-0/STATE"),
