@@ -29,11 +29,15 @@ type Plan struct {
 	Policy string
 	// Reason tells operators why Scheme was chosen.
 	Reason string
-	// IsFallback marks a scheme that the replica derived when the live sites changed.
+	// IsFallback marks a scheme that the replica derived when the live sites changed, or a link to a delegate failed.
 	IsFallback bool
 	Scheme     scheme.Scheme
 	// Ownership is nil in a partition whose requests have no claims. A successor's plan must carry it on.
 	Ownership *slotmap.Ownership
+}
+
+func (p *Plan) applyFallback(live knowledge.SiteSet, reason string) {
+	p.Scheme, p.Reason, p.IsFallback = p.Scheme.DeriveFallback(live), reason, true
 }
 
 // Configuration defines an epoch. It is immutable, and is the value that next(e) chooses.

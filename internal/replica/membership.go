@@ -66,6 +66,12 @@ func (r *Replica) RequestSwitch(current order.Epoch, plan Plan) error {
 	if current >= r.stable.Epoch+maxUnfinishedEpochs {
 		return fmt.Errorf("%w: epochs %d to %d are unfinished", ErrNotReady, r.stable.Epoch, current)
 	}
+	if r.hasUnlinkedNewDelegate(&latest.configuration.Scheme, &plan.Scheme) {
+		if plan.Policy == latest.configuration.Policy {
+			return fmt.Errorf("%w: under scheme %q, %s", ErrNotReady, plan.Scheme.Name, reasonCutDelegate)
+		}
+		plan.applyFallback(plan.Scheme.Live, reasonCutDelegate)
+	}
 	r.requestedPlan, r.isUrgent = &plan, true
 	return nil
 }
@@ -120,6 +126,7 @@ type membership struct {
 	members     [knowledge.MaxSites]Member
 	live        knowledge.SiteSet
 	failed      knowledge.SiteSet // voters of the latest epoch that can no longer vote in it
+	cutOff      knowledge.SiteSet // voters of the latest epoch that are cut off from their delegate
 	coordinator knowledge.Site
 	isViable    bool // live is a majority
 	isChanged   bool
@@ -168,8 +175,9 @@ func (r *Replica) planMembership() membership {
 		planned.live = staying
 	}
 	planned.isViable = planned.live.Count() >= r.getMajority()
+	_, planned.cutOff = r.findDelegateLinks(&configuration.Scheme)
 	planned.coordinator = r.selectCoordinator(planned.live)
-	planned.isChanged = planned.isChanged || planned.failed != 0 || planned.live != configuration.Scheme.Live ||
+	planned.isChanged = planned.isChanged || planned.failed|planned.cutOff != 0 || planned.live != configuration.Scheme.Live ||
 		planned.coordinator != configuration.Coordinator
 	return planned
 }
@@ -239,12 +247,13 @@ func (r *Replica) buildNextConfiguration() *Configuration {
 		next.Plan = *r.requestedPlan
 	}
 	if planned.live != next.Scheme.Live {
-		next.Scheme = next.Scheme.DeriveFallback(planned.live)
-		next.Reason, next.IsFallback = "the live sites changed", true
+		next.applyFallback(planned.live, "the live sites changed")
+	} else if planned.cutOff != 0 {
+		next.applyFallback(planned.live, reasonCutDelegate)
 	}
 	next.Novices = latest.configuration.findNovices(&next)
 	next.SwitchTime = 0
-	if planned.failed == 0 && !latest.isFrozen() {
+	if planned.failed|planned.cutOff == 0 && !latest.isFrozen() {
 		next.SwitchTime = r.now.Timestamp.Add(r.limits.SwitchLead)
 	}
 	return &next

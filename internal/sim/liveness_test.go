@@ -91,9 +91,9 @@ func TestBareMajorityCommitsWithOneClockAhead(t *testing.T) {
 	s.requireExecuted(s.runLoad(0b001, 5*time.Second)...)
 }
 
-func TestCoordinatorReachesItsDelegate(t *testing.T) {
-	leader := knowledge.NewSiteSet(buildFullPreset(synthesis.Leader, ringSiteCount).Scheme.Roles[0].Origin)
-	first, second := knowledge.NewSiteSet(0), knowledge.NewSiteSet(1)
+func TestSiteCutOffFromDelegateKeepsServing(t *testing.T) {
+	plan := BuildPreset(synthesis.Leader, ringSiteCount, knowledge.NewFullSiteSet(ringSiteCount))
+	first, leader := knowledge.NewSiteSet(0), knowledge.NewSiteSet(plan.Scheme.Roles[0].Origin)
 	for name, test := range map[string]struct{ senders, receivers knowledge.SiteSet }{
 		"to the delegate":   {first, leader},
 		"from the delegate": {leader, first},
@@ -101,10 +101,20 @@ func TestCoordinatorReachesItsDelegate(t *testing.T) {
 	} {
 		c := startRing(t, synthesis.Leader)
 		c.SetCut(test.senders, test.receivers, true)
-		getLatencies(t, c, slices.Concat(submitWrites(t, c, c.GetSites()&^first, time.Second)...))
-		coordinators := c.selectSites(func(n *Node) bool { return n.GetStatus().IsCoordinator })
-		if serving := c.GetServingSites(); coordinators != second || serving != c.GetSites()&^first {
-			t.Errorf("%s: sites %b coordinate and %b serve; expected %b, and all but %b", name, coordinators, serving, second, first)
+		getLatencies(t, c, slices.Concat(submitWrites(t, c, c.GetSites(), 2*time.Second)...))
+		if coordinators, serving := getCoordinators(c), c.GetServingSites(); coordinators.Count() != 1 || serving != c.GetSites() {
+			t.Errorf("%s: sites %b coordinate and %b serve; expected one and all", name, coordinators, serving)
+		}
+		// The planner asks for the pinned scheme again, and gets it only once the link works.
+		for _, isCut := range []bool{true, false} {
+			c.SetCut(test.senders, test.receivers, isCut)
+			submitWrites(t, c, c.GetSites(), time.Second)
+			before := c.GetNode(1).GetStatus().Configuration
+			c.GetNode(1).RequestSwitch(plan)
+			submitWrites(t, c, c.GetSites(), time.Second)
+			if after := c.GetNode(1).GetStatus().Configuration; after.IsFallback != isCut || isCut && after != before {
+				t.Errorf("%s, isCut %t: epoch %d follows %d, with IsFallback %t", name, isCut, after.Epoch, before.Epoch, after.IsFallback)
+			}
 		}
 	}
 }

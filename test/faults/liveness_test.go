@@ -29,20 +29,25 @@ func TestFault18CutFromDelegateStopsNeitherWritesNorRefunds(t *testing.T) {
 	// Tokyo is the first coordinator. Singapore lies between the other two sites, so it is the leader.
 	c := startCluster(t, 3, localcluster.Options{Scheme: "leader"})
 	toDelegate, fromDelegate := []string{"tokyo", "singapore"}, []string{"singapore", "tokyo"}
+	waitForFallback := func(expected bool) {
+		c.waitUntil(fmt.Sprintf("IsFallback to be %t with all sites live", expected), func(context.Context) error {
+			if status := c.getStatus("tokyo"); status.IsFallback != expected || len(status.LiveSites) != len(c.sites) {
+				return errors.New(status.Reason)
+			}
+			return nil
+		})
+	}
 	c.runUnderLoad(6*time.Second, func() {
 		for name, links := range map[string][][]string{"to": {toDelegate}, "from": {fromDelegate}, "both": {toDelegate, fromDelegate}} {
 			for _, link := range links {
 				c.ApplyFault("cut", link...)
 			}
-			c.waitUntil("tokyo to stop serving", func(ctx context.Context) error {
-				if c.getAdmin("tokyo").CheckReadiness(ctx) == nil {
-					return errors.New("it is ready")
-				}
-				return nil
-			})
+			waitForFallback(true)
+			c.waitUntilReady(c.sites...)
 			c.waitForCommits(c.sites...)
 			c.waitForRefund("tokyo", name)
 			c.ApplyFault("heal")
+			waitForFallback(false)
 			c.waitUntilReady(c.sites...)
 		}
 	})
