@@ -64,15 +64,18 @@ func (s handoverSupervisor) updateMovers(ctx context.Context, n *node, running *
 }
 
 func (n *node) moveDepartingSlots(ctx context.Context, source *partition.Partition) {
+	watchdog := source.NewWatchdog("handover")
 	for ctx.Err() == nil {
 		ownership, err := source.GetOwnership(ctx)
 		if err == nil && len(ownership.Departing) > 0 {
 			if err = n.moveBatch(ctx, source, ownership); err == nil {
+				watchdog.RecordAttempt(time.Now(), true)
 				continue
 			}
 		}
 		if err != nil && ctx.Err() == nil {
 			n.logger.Warn("a handover of slots failed; it will be repeated", "partition", source.GetStatus().Configuration.Ownership.Self, "error", err)
+			watchdog.RecordAttempt(time.Now(), false)
 		}
 		_ = timer.SleepFor(ctx, handoverRetryDelay) // The loop checks ctx.
 	}

@@ -25,6 +25,11 @@ func (p *Partition) runSweeper(ctx context.Context) {
 	ticker := time.NewTicker(sweepInterval)
 	defer ticker.Stop()
 	pending := make(chan struct{}, maxPendingSweeps)
+	watchdog := p.NewWatchdog("sweep")
+	recordResult := func(result replica.Result) {
+		<-pending
+		watchdog.RecordAttempt(time.Now(), result.Outcome == replica.OutcomeExecuted || result.Outcome == replica.OutcomeMoved)
+	}
 	for {
 		select {
 		case <-ctx.Done():
@@ -32,7 +37,7 @@ func (p *Partition) runSweeper(ctx context.Context) {
 		case <-ticker.C:
 		}
 		status := p.GetStatus()
-		if !status.IsCoordinator || !status.IsServing {
+		if !status.IsCoordinator {
 			continue
 		}
 		if p.callOnLoop(ctx, func() error { p.options.Machine.SubmitRows(); return nil }) != nil {
@@ -52,7 +57,7 @@ func (p *Partition) runSweeper(ctx context.Context) {
 			case <-ctx.Done():
 				return
 			case pending <- struct{}{}:
-				p.proposeSweep(operation, func(replica.Result) { <-pending })
+				p.proposeSweep(operation, recordResult)
 			}
 		}
 	}

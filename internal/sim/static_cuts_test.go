@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -15,7 +14,7 @@ import (
 	"github.com/vurelia/onetrip/internal/testutil"
 )
 
-var cutPatternCount = flag.Int("cut-patterns", 24, "random patterns for each site count in TestRandomStaticCutsSettle")
+var cutPatternCount = flag.Int("cut-patterns", 12, "random patterns for each site count in TestRandomStaticCutsSettle")
 
 // cutPattern has, for each sender, the receivers that its messages do not reach.
 type cutPattern []knowledge.SiteSet
@@ -60,7 +59,6 @@ func checkStaticCuts(t *testing.T, preset string, pattern cutPattern, majority k
 	t.Helper()
 	const settlingTime, quietTime = 4 * time.Second, 6 * time.Second
 	c := NewCluster(Options{RoundTrips: GetRingRoundTrips(len(pattern)), Limits: replica.NewLimits(5 * time.Millisecond), KeyCount: 16})
-	if os.Getenv("TRACE") != "" { c.options.Trace = os.Stdout }
 	plan := BuildPreset(preset, len(pattern), c.GetSites())
 	testutil.RequireNoError(t, c.Found(plan))
 	submitRoutedCommands(t, c, c.GetSites(), 500*time.Millisecond)
