@@ -67,7 +67,8 @@ func TestFileImportChecksTheFile(t *testing.T) {
 		})
 		testutil.RequireNoError(t, os.WriteFile(path, []byte(`{"key":"edited","value":"new"}`), 0o600))
 		testutil.RequireNoError(t, os.Chtimes(path, info.ModTime(), info.ModTime()))
-		c.runExecutable(0, "import", "--input", path)
+		_, err = importFile(t.Context(), c.getOptions(0), path, io.Discard)
+		testutil.RequireNoError(t, err)
 		requireContains(t, strings.Join(c.exportLines("edited"), ""), `"value":"new"`)
 	})
 }

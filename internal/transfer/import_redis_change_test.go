@@ -59,7 +59,8 @@ func TestRedisImportDetectsAnotherProcess(t *testing.T) {
 				primary.startProcess()
 			}
 			address := proxy.startProxy(t, primary)
-			requireContains(t, c.runExecutable(1, "import", "--from-redis", address), "no key was imported", "its run_id changed")
+			_, err := importRedis(t.Context(), c.getOptions(0), address, io.Discard)
+			testutil.RequireError(t, err, "no key was imported: source "+address+": its run_id changed")
 			c.runExecutable(0, "import", "--from-redis", address)
 			requireEqualLines(t, c.exportLines("{process}"+fault), expected)
 		})

@@ -32,7 +32,8 @@ func TestJobIsNotResumedAfterItsTokensExpire(t *testing.T) {
 	name, err := target.readJobRow(t.Context(), latestImportRow)
 	testutil.RequireNoError(t, err)
 	expireJob(string(name))
-	requireContains(t, c.runExecutable(1, "import", "--input", path), "it has a pending refund")
+	_, err = importFile(t.Context(), c.getOptions(0), path, io.Discard)
+	testutil.RequireError(t, err, "could make a refund count twice")
 
 	c.runExecutable(0, "backup", "--output", directory)
 	c.runCommands([]any{"DEL", "{a}hold0"})
