@@ -13,12 +13,11 @@ import (
 // applyMemoryLimit derives from memoryBytes the defaults of cluster.CacheBytes and of GOMEMLIMIT.
 func applyMemoryLimit(cluster *config.Cluster, memoryBytes int64, logger *slog.Logger) {
 	cluster.CacheBytes = cmp.Or(cluster.CacheBytes, limits.ComputeDefaultCacheBytes(memoryBytes))
-	heapBytes := limits.ComputeHeapLimit(memoryBytes, cluster.CacheBytes)
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(heapBytes)
+		debug.SetMemoryLimit(limits.ComputeHeapLimit(memoryBytes, cluster.CacheBytes))
 	}
 	logger.Info("memory limits", "memory_bytes", memoryBytes, "cache_bytes", cluster.CacheBytes, "heap_bytes", limits.GetHeapLimit())
-	if cluster.CacheBytes > memoryBytes-heapBytes {
+	if limits.IsCacheTooLarge(memoryBytes, cluster.CacheBytes) {
 		logger.Warn("cache_bytes is too large for the node's memory; omit it, or lower it", "default_cache_bytes", limits.ComputeDefaultCacheBytes(memoryBytes))
 	}
 }

@@ -19,12 +19,19 @@ func TestMemoryDefaultsFitTheLimit(t *testing.T) {
 	for memoryBytes := int64(256 << 20); memoryBytes <= 1<<40; memoryBytes += memoryBytes / 3 {
 		cacheBytes := ComputeDefaultCacheBytes(memoryBytes)
 		heapBytes := ComputeHeapLimit(memoryBytes, cacheBytes)
-		if cacheBytes+heapBytes+overheadBytes > memoryBytes {
+		if cacheBytes+heapBytes+overheadBytes > memoryBytes || IsCacheTooLarge(memoryBytes, cacheBytes) {
 			t.Errorf("a cache of %d and a heap of %d do not fit %d bytes", cacheBytes, heapBytes, memoryBytes)
 		}
 		if memoryBytes >= 7<<30 && (cacheBytes != MaxDefaultCacheBytes || heapBytes < 3*FullLoadHeapBytes) {
 			t.Errorf("%d bytes give a cache of only %d and a heap of only %d", memoryBytes, cacheBytes, heapBytes)
 		}
+	}
+}
+
+func TestHeapLimitCoversBlockCacheOfLargeNode(t *testing.T) {
+	const memoryBytes, cacheBytes = 64 << 30, 60 << 30
+	if heapBytes := ComputeHeapLimit(memoryBytes, cacheBytes); heapBytes < cacheBytes/16+2*FullLoadHeapBytes {
+		t.Errorf("the heap limit is only %d", heapBytes)
 	}
 }
 

@@ -14,7 +14,7 @@ const (
 	MinDefaultCacheBytes = 8 << 20
 	// baseBytes is the memory of which the default cache takes no share.
 	baseBytes = 192 << 20
-	// overheadBytes, and a sixteenth of the memory, cover the executable, the C allocator and the kernel's buffers.
+	// overheadBytes, and a sixteenth of what the cache leaves, cover the executable, the C allocator and the kernel's buffers.
 	overheadBytes = 64 << 20
 	// FullLoadHeapBytes covers the Go heap of a node at the full load.
 	FullLoadHeapBytes = 1 << 30
@@ -39,8 +39,18 @@ func ComputeDefaultCacheBytes(memoryBytes int64) int64 {
 // ComputeHeapLimit returns the part of memoryBytes that a cache of cacheBytes leaves to the Go runtime. A cache
 // takes memory only as data arrives, so one that is too large does not reduce the result below a working minimum.
 func ComputeHeapLimit(memoryBytes, cacheBytes int64) int64 {
-	return max(memoryBytes-memoryBytes/16-overheadBytes-cacheBytes, min(memoryBytes/2, FullLoadHeapBytes))
+	remainingBytes := memoryBytes - cacheBytes
+	// Without cgo the block cache is on the Go heap, and beyond the default it grows by a sixteenth of the cache.
+	extraBlockBytes := max(min(cacheBytes, memoryBytes)-MaxDefaultCacheBytes, 0) / 16
+	return max(remainingBytes-remainingBytes/16-overheadBytes, getMinHeapBytes(memoryBytes)) + extraBlockBytes
 }
+
+// IsCacheTooLarge reports whether a full cache of cacheBytes would leave too little of memoryBytes.
+func IsCacheTooLarge(memoryBytes, cacheBytes int64) bool {
+	return memoryBytes-cacheBytes < getMinHeapBytes(memoryBytes)
+}
+
+func getMinHeapBytes(memoryBytes int64) int64 { return min(memoryBytes/2, FullLoadHeapBytes) }
 
 // GetHeapLimit returns the Go runtime's soft memory limit, from which buffers on the heap derive their bounds.
 func GetHeapLimit() int { return int(debug.SetMemoryLimit(-1)) }
