@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bytes"
 	"log/slog"
+	"runtime"
 	"runtime/debug"
 	"syscall"
 	"testing"
@@ -17,10 +19,11 @@ func getPeakResidentBytes(t *testing.T) int64 {
 	return usage.Maxrss << 10
 }
 
-// The second allocation reuses pages of the first, so the runtime would have to clear it.
 func TestHugeHeapAdviceTouchesNoMemory(t *testing.T) {
 	initialBytes := getPeakResidentBytes(t)
-	adviseHugeHeap()
+	// The heap then ends with used, free pages that the runtime has not returned, and the advice's allocation starts in them.
+	runtime.KeepAlive(bytes.Repeat([]byte{1}, 32<<20))
+	runtime.GC()
 	adviseHugeHeap()
 	if growth := getPeakResidentBytes(t) - initialBytes; growth > limits.FullLoadHeapBytes/4 {
 		t.Errorf("the peak resident memory grew by %d MiB", growth>>20)

@@ -37,6 +37,9 @@ type core struct {
 	freeRequests freeList[request]
 	requestBytes int
 	outboxBytes  int
+	// maxHeldBytes bounds each of requestBytes and outboxBytes. Past it, a further request gets ReplyOverloaded, and so
+	// does a forwarded read in place of its reply. Past twice as much in the outbox, replies are dropped, and their requests time out.
+	maxHeldBytes int
 }
 
 // submission is a pending call of Local.Submit.
@@ -61,6 +64,7 @@ func newCore(options Options, getRoundTrip func(config.NodeID) (time.Duration, b
 			self: options.Self, getRoundTrip: getRoundTrip, connect: connect, partitionDemands: map[placement.PartitionID]demand{},
 		},
 		newLocalCallback: newLocalCallback,
+		maxHeldBytes:     computeMaxHeldBytes(),
 		throttles:        map[placement.PartitionID]*throttle{},
 		flows:            map[flowKey]*flow{},
 		slotRouting: slotRouting{

@@ -56,7 +56,7 @@ func (c *core) submitOperation(session Session, operation command.Operation, fro
 	c.taskCount++
 	submitted := task{operation: operation, requester: from, submitTime: c.now, index: c.taskCount}
 	switch {
-	case c.requestBytes+getChargedBytes(&operation) > maxRequestBytes,
+	case c.requestBytes+getChargedBytes(&operation) > c.maxHeldBytes,
 		from.link != nil && !canUseLink(from.link, c.flows[flowKey{session, operation.Partition}], &operation):
 		c.sendReply(from, ReplyOverloaded)
 	case from.connection.IsBlocked(operation.Keys):
@@ -206,7 +206,7 @@ func (c *core) receiveLocalReply(r *request, reply []byte) {
 
 func (c *core) receiveReply(r *request, reply []byte) {
 	c.countReply(r, reply)
-	if r.requester.link != nil && c.outboxBytes+len(reply) > maxOutboxBytes && !r.isWrite() {
+	if r.requester.link != nil && c.outboxBytes+len(reply) > c.maxHeldBytes && !r.isWrite() {
 		reply = ReplyOverloaded
 	}
 	if r.requester.link == nil && isMovedReply(reply) {

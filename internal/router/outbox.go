@@ -9,10 +9,6 @@ import (
 const (
 	// batchSize is the size from which further entries start a new message.
 	batchSize = 256 << 10
-	// maxOutboxBytes bounds the entries that wait for the transport. Past it, the reply to a
-	// forwarded read is replaced by ReplyOverloaded. Past twice as much, replies are dropped, and
-	// their requests time out.
-	maxOutboxBytes = 256 << 20
 )
 
 // batch holds the encoded entries of one message.
@@ -41,7 +37,7 @@ func (c *core) forwardRequest(l *link, r *request) {
 
 // forwardReply drops a reply whose requester has restarted or given the request up.
 func (c *core) forwardReply(to requester, reply []byte) {
-	if l := to.link; l.isConnected && l.peerToken == to.peerToken && c.outboxBytes < 2*maxOutboxBytes {
+	if l := to.link; l.isConnected && l.peerToken == to.peerToken && c.outboxBytes < 2*c.maxHeldBytes {
 		c.appendEntry(l, &entry{isReply: true, number: to.number, reply: reply})
 	}
 }

@@ -4,14 +4,20 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/limits"
 )
 
 const (
-	// maxRequestBytes bounds the memory of requests. Further ones get ReplyOverloaded.
+	// The bound on the memory of requests is an eighth of the heap limit, within this range.
+	minRequestBytes = 8 << 20
 	maxRequestBytes = 256 << 20
 	// requestOverheadBytes is what a request is charged in addition to its payload and keys.
 	requestOverheadBytes = 512
 )
+
+func computeMaxHeldBytes() int {
+	return min(max(limits.GetHeapLimit()/8, minRequestBytes), maxRequestBytes)
+}
 
 type requestState uint8
 
