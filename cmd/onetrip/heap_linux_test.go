@@ -22,9 +22,11 @@ func getPeakResidentBytes(t *testing.T) int64 {
 func TestHugeHeapAdviceTouchesNoMemory(t *testing.T) {
 	initialBytes := getPeakResidentBytes(t)
 	// The heap then ends with used, free pages that the runtime has not returned, and the advice's allocation starts in them.
-	runtime.KeepAlive(bytes.Repeat([]byte{1}, 32<<20))
-	runtime.GC()
-	adviseHugeHeap()
+	for range 8 {
+		runtime.KeepAlive(bytes.Repeat([]byte{1}, 32<<20))
+		runtime.GC()
+		adviseHugeHeap()
+	}
 	if growth := getPeakResidentBytes(t) - initialBytes; growth > limits.FullLoadHeapBytes/4 {
 		t.Errorf("the peak resident memory grew by %d MiB", growth>>20)
 	}

@@ -17,7 +17,6 @@ const (
 	DefaultStatusInterval = 2 * time.Millisecond
 	DefaultTokenRetention = time.Hour
 	DefaultStaleReadLimit = 5 * time.Second
-	DefaultCacheBytes     = 3 << 30
 )
 
 // NodeID is the index of a node in Cluster.Nodes.
@@ -101,7 +100,7 @@ type Cluster struct {
 	StaleReadLimit time.Duration
 	// DrainDelay is how long a stopping node keeps serving after /readyz fails.
 	DrainDelay time.Duration
-	// CacheBytes bounds each node's row tables and block cache.
+	// CacheBytes bounds each node's row tables and block cache. With 0, each node derives it from its memory.
 	CacheBytes int64
 	// FaultFile is the path of the injected link state. Injection is off when it is empty.
 	FaultFile string

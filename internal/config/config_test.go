@@ -40,7 +40,7 @@ func TestLoadAppliesDefaults(t *testing.T) {
 		t.Fatal(err)
 	}
 	expected := &Cluster{
-		Name: "example", Scheme: "auto", PartitionCount: 1, CacheBytes: 3 << 30,
+		Name: "example", Scheme: "auto", PartitionCount: 1,
 		StatusInterval: 2 * time.Millisecond, TokenRetention: time.Hour, StaleReadLimit: 5 * time.Second,
 		Path:  directory + "/cluster.toml",
 		Sites: []Site{{"tokyo", 2}, {"milan", 1}, {"oregon", 1}},
@@ -71,6 +71,19 @@ func TestParseIgnoresFileEncoding(t *testing.T) {
 	} {
 		if actual, expected := parseText(t, variant), parseText(t, text); !reflect.DeepEqual(actual, expected) {
 			t.Errorf("%s: parsed %+v, expected %+v", name, actual, expected)
+		}
+	}
+}
+
+func TestMistypedDataDirectoryIsRefused(t *testing.T) {
+	for path, isValid := range map[string]bool{
+		"~/data": false, "$HOME/data": false, "/var/lib/node-${NAME}": false, "/var/lib/onetrip/%i": false, `C:\data`: false,
+		"data\tokyo": false, " /var/lib/onetrip": false, "data ": false, "s3://bucket": false, "my data/tokyo~0": true, "../東京": true,
+	} {
+		var errs errorList
+		(&document{Nodes: []nodeTable{{DataDirectory: path}}}).buildCluster(&errs, "/etc")
+		if err := errs.joinErrors(); strings.Contains(err.Error(), "node[0].data_directory") == isValid {
+			t.Errorf("%q gives the errors %q; expected isValid to be %t", path, err, isValid)
 		}
 	}
 }

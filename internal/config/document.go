@@ -16,7 +16,7 @@ type document struct {
 	TokenRetention       any         `toml:"token_retention" comment:"How long the result of a write with a ONCE or TOKEN token is kept."`
 	StaleReadLimit       any         `toml:"stale_read_limit" comment:"How long a site without a quorum keeps answering STALEGET."`
 	DrainDelay           any         `toml:"drain_delay" comment:"How long a stopping node keeps serving after /readyz fails, so that a load balancer can notice."`
-	CacheBytes           int64       `toml:"cache_bytes" comment:"Memory for each node's cached data, used as data arrives."`
+	CacheBytes           int64       `toml:"cache_bytes,omitempty" comment:"Memory for each node's cached data, used as data arrives."`
 	FaultFile            string      `toml:"fault_file,omitempty" comment:"Turns on delay and fault injection from this file. For tests only."`
 	CertificateDirectory string      `toml:"certificate_directory,omitempty" comment:"Turns on TLS for every address. 'onetrip certificates' writes the files."`
 	CertificateHosts     []string    `toml:"certificate_hosts,omitempty" comment:"Further host names and IP addresses for every node's certificate."`

@@ -46,7 +46,6 @@ func parseCluster(content []byte, directory string) (*Cluster, error) {
 		TokenRetention: DefaultTokenRetention.String(),
 		StaleReadLimit: DefaultStaleReadLimit.String(),
 		DrainDelay:     "0s",
-		CacheBytes:     DefaultCacheBytes,
 	}
 	var errs errorList
 	assignTable(&errs, "", reflect.ValueOf(&file).Elem(), values)
@@ -101,13 +100,14 @@ func (d *document) buildCluster(errs *errorList, directory string) *Cluster {
 		}
 		cluster.Sites = append(cluster.Sites, site)
 	}
-	for _, table := range d.Nodes {
+	for index, table := range d.Nodes {
 		node := Node(table)
 		for _, address := range []*string{&node.ClientAddress, &node.PeerAddress, &node.AdminAddress, &node.ShardAddress} {
 			if strings.HasPrefix(*address, ":") {
 				*address = "127.0.0.1" + *address
 			}
 		}
+		validatePath(errs, formatPath("node", index, "data_directory"), node.DataDirectory)
 		node.DataDirectory = resolvePath(node.DataDirectory)
 		cluster.Nodes = append(cluster.Nodes, node)
 	}

@@ -26,7 +26,10 @@ const (
 
 var (
 	namePattern = regexp.MustCompile(`^[\p{L}\p{N}_][\p{L}\p{M}\p{N}_./-]{0,127}$`)
-	hostPattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]*$`)
+	// mistypedPathPattern matches what only a shell, systemd or Windows would interpret, a URL, a control character,
+	// and white space around a component.
+	mistypedPathPattern = regexp.MustCompile(`^~|(^|/)\$[{A-Za-z_]|\$\{|%[A-Za-z]($|/)|\\|://|\p{Cc}|(^|/)\p{Z}|\p{Z}($|/)`)
+	hostPattern         = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]*$`)
 )
 
 // Validate returns an error with one line for each invalid setting, or nil.
@@ -69,7 +72,7 @@ func (c *Cluster) validateSettings(errs *errorList) {
 			errs.addError(fmt.Sprintf("certificate_hosts[%d]", index), "%q is not an IP address or a host name", host)
 		}
 	}
-	if c.CacheBytes < minCacheBytes {
+	if c.CacheBytes != 0 && c.CacheBytes < minCacheBytes {
 		errs.addError("cache_bytes", "%d is below the minimum of %d", c.CacheBytes, minCacheBytes)
 	}
 }
@@ -170,6 +173,12 @@ func validateName(errs *errorList, path, name string) {
 		errs.addError(path, "a value is required")
 	} else if !namePattern.MatchString(name) {
 		errs.addError(path, "%q must be at most 128 letters, digits and characters of \"_./-\", and start with a letter, digit or underscore", name)
+	}
+}
+
+func validatePath(errs *errorList, key, path string) {
+	if match := mistypedPathPattern.FindString(path); match != "" {
+		errs.addError(key, "%q contains %q, which would be taken literally; write the full path, or one relative to this file", path, match)
 	}
 }
 

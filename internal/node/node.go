@@ -17,7 +17,6 @@ import (
 	"github.com/vurelia/onetrip/internal/clock"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/diskfile"
-	"github.com/vurelia/onetrip/internal/limits"
 	"github.com/vurelia/onetrip/internal/linkfault"
 	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/router"
@@ -128,7 +127,7 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 	})
 	n.server = server.New(server.Options{
 		Backend: n.router, Cluster: cluster, Placement: layout, Self: n.self, Logger: n.logger,
-		TLS: n.access.serverTLS, Users: n.access.users, MaxConnectionCount: limits.GetDescriptors().ClientConnections,
+		TLS: n.access.serverTLS, Users: n.access.users,
 	})
 	return n.removeUnusedData(v)
 }
