@@ -25,8 +25,8 @@ func checkKeyspace(ctx context.Context, client redis.UniversalClient) error {
 	for pattern, expectedCount := range map[string]int{"*": storedKeyCount, "{tag}*": taggedKeyCount} {
 		var keys []string
 		iterator := client.Scan(ctx, 0, pattern, 0).Iterator()
-		for iterator.Next(ctx) {
-			keys = append(keys, iterator.Val())
+		for key := range iterator.Vals(ctx) {
+			keys = append(keys, key)
 		}
 		if err := iterator.Err(); err != nil {
 			return err
