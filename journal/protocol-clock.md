@@ -44,6 +44,8 @@ clock, and an injected round trip of 128 ms measured 128.1 to 128.3 ms.
 
 ## Starting the clock
 
+The rest of this entry describes the first release. [An interval](expiry-interval.md) has replaced that design for expiry.
+
 The median of the first majority heard is not enough: if the three nearest of seven sites are hours ahead,
 they are three of the first four. With that rule `TestFaultRow14MinorityOfSteppedWallClocksChangesNothing`
 fails. The first rule, once a majority is heard:
