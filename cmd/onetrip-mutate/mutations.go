@@ -8,6 +8,7 @@ var mutations = slices.Concat(
 	clientMutations,
 	expiryMutations,
 	importMutations,
+	membershipMutations,
 	rollbackMutations,
 	storageMutations,
 )

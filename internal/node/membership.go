@@ -215,7 +215,7 @@ func (n *node) removeStoppedNodes(ctx context.Context) {
 		return !v.membership.FindNode(v.cluster.Nodes[id].Name).IsLeaving
 	})
 	stopped := slices.Collect(maps.Keys(n.exchangeWithNodes(ctx, v, leaving)))
-	if len(stopped) > 0 && n.proposeMembership(ctx, v, v.membership.WithoutNodes(stopped)) == nil {
+	if len(stopped) > 0 && n.proposeMembership(ctx, v, v.membership.WithoutNodes(stopped), false) == nil {
 		n.exchangeWithMembers(ctx, n.view.Load())
 	}
 }

@@ -57,21 +57,22 @@ func (n *node) collectVotes(ctx context.Context, v *view, vote paxos.Vote) map[k
 }
 
 // proposeMembership runs one ballot for the successor of v's membership, and adopts what is chosen. It
-// returns nil only if that is next.
-func (n *node) proposeMembership(ctx context.Context, v *view, next *membership.Membership) error {
+// returns nil only if that is next. No acceptor can prove that its disk has kept its vote, so each phase needs one
+// more than a majority, unless areDisksTrusted is set.
+func (n *node) proposeMembership(ctx context.Context, v *view, next *membership.Membership, areDisksTrusted bool) error {
 	proposer := paxos.Proposer{Ballot: paxos.Ballot{Round: 1, Proposer: rand.Uint64()}}
 	for _, state := range n.collectVotes(ctx, v, paxos.Vote{}) {
 		proposer.Ballot.Round = max(proposer.Ballot.Round, state.Promised.Round+1)
 	}
 	for site, state := range n.collectVotes(ctx, v, paxos.Vote{Ballot: proposer.Ballot}) {
 		if state.Promised == proposer.Ballot {
-			proposer.AddPromise(site, true, state.Accepted)
+			proposer.AddPromise(site, areDisksTrusted, state.Accepted)
 		}
 	}
 	siteCount := len(v.cluster.Sites)
-	errNoMajority := fmt.Errorf("no majority of the nodes %q voted on membership %d", v.membership.Partitions[0].Nodes, next.Version)
-	if proposer.Promisers.Sites.Count() < knowledge.GetMajority(siteCount) {
-		return errNoMajority
+	errNoVoteQuorum := fmt.Errorf("no quorum of the nodes %q voted on membership %d", v.membership.Partitions[0].Nodes, next.Version)
+	if !proposer.Promisers.IsSufficient(siteCount) {
+		return errNoVoteQuorum
 	}
 	proposed, err := json.Marshal(next)
 	if err != nil {
@@ -95,11 +96,11 @@ func (n *node) proposeMembership(ctx context.Context, v *view, next *membership.
 	learner.AddProposal(vote)
 	for site, state := range n.collectVotes(ctx, v, vote) {
 		if state.Accepted.Ballot == vote.Ballot {
-			learner.AddAcceptance(site, true, vote.Ballot)
+			learner.AddAcceptance(site, areDisksTrusted, vote.Ballot)
 		}
 	}
 	if learner.GetChosen(siteCount) == nil {
-		return errNoMajority
+		return errNoVoteQuorum
 	}
 	if err := n.adoptMembership(&chosen); err != nil || isOwn {
 		return err

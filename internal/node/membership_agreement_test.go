@@ -15,36 +15,51 @@ import (
 	"github.com/vurelia/onetrip/internal/testutil"
 )
 
+// storeVote kills the first node, and stores in its directory a vote for a successor that changeSuccessor has
+// modified. It returns the current membership.
+func storeVote(t *testing.T, c *clustertest.Cluster, changeSuccessor func(*membership.Membership)) *membership.Membership {
+	files := &storage{directory: c.GetFile().Nodes[0].DataDirectory}
+	c.ApplyFault("kill", "site0/0")
+	current, _, err := files.loadMembership()
+	testutil.RequireNoError(t, err)
+	next := current.WithoutNodes(nil)
+	changeSuccessor(next)
+	vote := paxos.Vote{Ballot: paxos.Ballot{Round: 1, Proposer: 1}}
+	vote.Value, err = json.Marshal(next)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, files.saveMembership(current, paxos.Acceptor{Promised: vote.Ballot, Accepted: vote}))
+	return current
+}
+
+// runUnrelatedStep attempts to change the first node's client address, and returns the membership afterwards.
+func runUnrelatedStep(t *testing.T, client admin.Client, current *membership.Membership) (waitReason string, adopted membership.Membership) {
+	request := admin.ReconfigurationRequest{Target: membership.Target{Roster: current.Roster, PartitionCount: len(current.Partitions)}}
+	request.Target.Nodes = slices.Clone(current.Nodes)
+	request.Target.Nodes[0].Addresses.Client = "localhost:1"
+	var progress admin.ReconfigurationProgress
+	testutil.WaitUntil(t, "a step is attempted", func() bool {
+		return client.Call(t.Context(), http.MethodPost, "/reconfigure", request, &progress) == nil
+	})
+	adopted, err := client.GetMembership(t.Context())
+	testutil.RequireNoError(t, err)
+	return progress.WaitReason, adopted
+}
+
 // One acceptor has accepted the stop of a replica, and the coordinator has failed. Then the partition loses another
 // replica. An unrelated step must not complete that stop, which would leave no majority.
 func TestUnfinishedStopIsCompletedOnlyWithRedundancy(t *testing.T) {
 	c := clustertest.Start(t, localcluster.Options{NodesPerSite: 2})
-	acceptor := c.GetFile().Nodes[0]
-	client, files := admin.Client{Address: acceptor.AdminAddress}, &storage{directory: acceptor.DataDirectory}
-	c.ApplyFault("kill", "site0/0")
-	current, _, err := files.loadMembership()
-	testutil.RequireNoError(t, err)
-	stop := current.WithoutNodes(nil)
-	stop.Partitions[1].State, stop.Partitions[1].MovingSite, stop.Partitions[1].OldNode = membership.StateStopped, 1, "site1-1"
-	vote := paxos.Vote{Ballot: paxos.Ballot{Round: 1, Proposer: 1}}
-	vote.Value, err = json.Marshal(stop)
-	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, files.saveMembership(current, paxos.Acceptor{Promised: vote.Ballot, Accepted: vote}))
+	client := admin.Client{Address: c.GetFile().Nodes[0].AdminAddress}
+	current := storeVote(t, c, func(stop *membership.Membership) {
+		stop.Partitions[1].State, stop.Partitions[1].MovingSite, stop.Partitions[1].OldNode = membership.StateStopped, 1, "site1-1"
+	})
 	c.ApplyFault("start", "site0/0")
 	testutil.WaitUntil(t, "the acceptor is ready", func() bool { return client.CheckReadiness(t.Context()) == nil })
 	c.ApplyFault("kill", "site2/1")
 
-	request := admin.ReconfigurationRequest{Target: membership.Target{Roster: current.Roster, PartitionCount: len(current.Partitions)}}
-	request.Target.Nodes = slices.Clone(current.Nodes)
-	request.Target.Nodes[0].Addresses.Client = "localhost:1"
 	runStep := func() (waitReason string, version membership.Version) {
-		var progress admin.ReconfigurationProgress
-		testutil.WaitUntil(t, "a step is attempted", func() bool {
-			return client.Call(t.Context(), http.MethodPost, "/reconfigure", request, &progress) == nil
-		})
-		adopted, err := client.GetMembership(t.Context())
-		testutil.RequireNoError(t, err)
-		return progress.WaitReason, adopted.Version
+		waitReason, adopted := runUnrelatedStep(t, client, current)
+		return waitReason, adopted.Version
 	}
 	if waitReason, version := runStep(); version != current.Version || !strings.Contains(waitReason, "other sites must serve it") {
 		t.Fatalf("the membership has version %d, and the step waits for %q; expected version %d and a lack of redundancy", version, waitReason, current.Version)
@@ -55,4 +70,39 @@ func TestUnfinishedStopIsCompletedOnlyWithRedundancy(t *testing.T) {
 		_, version := runStep()
 		return version > current.Version
 	})
+}
+
+// Two acceptors have accepted a successor. One is down, and the other has lost its vote with its disk.
+func TestBareMajorityChoosesNoSecondSuccessor(t *testing.T) {
+	c := clustertest.Start(t, localcluster.Options{})
+	current := storeVote(t, c, func(next *membership.Membership) { next.Nodes[2].Addresses.Client = "localhost:2" })
+	client := admin.Client{Address: c.GetFile().Nodes[1].AdminAddress}
+	if waitReason, adopted := runUnrelatedStep(t, client, current); adopted.Version != current.Version || !strings.Contains(waitReason, "lost vote") {
+		t.Fatalf("the membership has version %d, and the step waits for %q; expected version %d and a possible lost vote", adopted.Version, waitReason, current.Version)
+	}
+
+	c.ApplyFault("start", "site0/0")
+	testutil.WaitUntil(t, "the accepted successor is chosen", func() bool {
+		_, adopted := runUnrelatedStep(t, client, current)
+		return adopted.Nodes[2].Addresses.Client == "localhost:2"
+	})
+}
+
+func TestOnlyTheRepairOfAnUnreachableAcceptorTrustsABareMajority(t *testing.T) {
+	current := &membership.Membership{Partitions: []membership.Partition{{Nodes: []string{"a", "b", "c"}}}}
+	current.Nodes = []membership.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}
+	run := stepRun{view: &view{membership: current}, failures: map[string]error{"c": errStopping}}
+	for name, test := range map[string]struct {
+		nodes    []membership.Node
+		expected bool
+	}{
+		"it stays":                   {current.Nodes, false},
+		"a reachable one is removed": {current.Nodes[1:], false},
+		"it is removed":              {current.Nodes[:2], true},
+		"its peer address changes":   {append(current.Nodes[:2:2], membership.Node{Name: "c", Addresses: membership.Addresses{Peer: ":1"}}), true},
+	} {
+		if actual := run.isReplacingAcceptor(&membership.Target{Roster: membership.Roster{Nodes: test.nodes}}); actual != test.expected {
+			t.Errorf("%s: isReplacingAcceptor returned %v, expected %v", name, actual, test.expected)
+		}
+	}
 }

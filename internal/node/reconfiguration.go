@@ -85,7 +85,7 @@ func (c *coordinator) serveStep(ctx context.Context, request admin.Reconfigurati
 		return progress, nil
 	}
 	run.Step = steps[0]
-	if err := run.runStep(ctx); err != nil {
+	if err := run.runStep(ctx, target); err != nil {
 		progress.WaitReason = err.Error()
 	}
 	return progress, nil
@@ -131,14 +131,28 @@ func (r *stepRun) requireNodes(names ...string) error {
 	return nil
 }
 
-func (r *stepRun) runStep(ctx context.Context) error {
+// isReplacingAcceptor reports whether target removes an unreachable acceptor or changes its peer address. Such a
+// change must be possible with a bare majority, because it is how the quorum grows again.
+func (r *stepRun) isReplacingAcceptor(target *membership.Target) bool {
+	current := r.view.membership
+	return slices.ContainsFunc(current.Partitions[0].Nodes, func(name string) bool {
+		kept := target.FindNode(name)
+		return r.failures[name] != nil && (kept == nil || kept.Addresses.Peer != current.FindNode(name).Addresses.Peer)
+	})
+}
+
+func (r *stepRun) runStep(ctx context.Context, target *membership.Target) error {
+	acceptors, areDisksTrusted := r.view.membership.Partitions[0].Nodes, r.isReplacingAcceptor(target)
+	if !areDisksTrusted && r.countConfirmedNodes(acceptors) <= knowledge.GetMajority(len(acceptors)) {
+		return fmt.Errorf("a bare majority of the nodes %q cannot rule out a lost vote; start another, or replace it in this change: %w", acceptors, r.requireNodes(acceptors...))
+	}
 	if err := r.requireNodes(r.RequiredNodes...); err != nil {
 		return err
 	}
 	if err := r.runAction(ctx); err != nil {
 		return err
 	}
-	if err := r.proposeMembership(ctx, r.view, r.Next); err != nil {
+	if err := r.proposeMembership(ctx, r.view, r.Next, areDisksTrusted); err != nil {
 		return err
 	}
 	r.logger.Info("completed a step of a reconfiguration", "step", r.Description, "version", r.Next.Version)
