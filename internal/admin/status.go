@@ -29,7 +29,9 @@ type PartitionStatus struct {
 	LiveSites []string    `json:"live_sites"`
 	Policy    string      `json:"policy"`
 	Reason    string      `json:"reason"`
-	// IsFallback is set while an any-majority scheme is the fallback after a change of the live sites.
+	// Coordinator is the site that runs the background jobs.
+	Coordinator string `json:"coordinator"`
+	// IsFallback is set while an any-majority scheme is the fallback after a change of the live sites, or a cut to a delegate.
 	IsFallback   bool    `json:"fallback"`
 	Node         string  `json:"node"`
 	IsServing    bool    `json:"serving"`

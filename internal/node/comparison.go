@@ -213,7 +213,7 @@ func (c *comparator) runComparisons(ctx context.Context) {
 	for delay := comparisonInterval/2 + rand.N(comparisonInterval); timer.SleepFor(ctx, delay) == nil; delay = comparisonInterval {
 		var comparisons sync.WaitGroup
 		for id, local := range c.node.getPartitions() {
-			if status := local.GetStatus(); status.IsCoordinator && status.IsServing {
+			if status := local.GetStatus(); status.IsCoordinator {
 				comparisons.Go(func() { c.compareNextRows(ctx, c.node.getComparisonRecord(id), status.Configuration.Epoch) })
 			}
 		}

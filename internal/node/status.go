@@ -66,7 +66,7 @@ func (n *node) describePartition(_ context.Context, id placement.PartitionID) (a
 	}
 	described.Epoch, described.Scheme = configuration.Epoch, configuration.Scheme.Name
 	described.Policy, described.Reason = configuration.Policy, configuration.Reason
-	described.IsFallback = configuration.IsFallback
+	described.IsFallback, described.Coordinator = configuration.IsFallback, n.getCluster().Sites[configuration.Coordinator].Name
 	described.LiveSites = n.getCluster().GetSiteNames(configuration.Scheme.Live)
 	if input, err := local.GetSynthesisInput(configuration.Scheme.Live); err == nil {
 		prediction, site := synthesis.Predict(&configuration.Scheme, input), n.getCluster().GetSite(n.self)

@@ -26,7 +26,7 @@ func (p *Partition) publishStatus() {
 	}
 	if c := status.Configuration; c != previous.Configuration {
 		p.options.Logger.Info("new epoch", "epoch", c.Epoch, "scheme", c.Scheme.Name,
-			"live_sites", p.options.Cluster.GetSiteNames(c.Scheme.Live), "reason", c.Reason)
+			"live_sites", p.options.Cluster.GetSiteNames(c.Scheme.Live), "coordinator", p.options.Cluster.Sites[c.Coordinator].Name, "reason", c.Reason)
 	}
 	if status.Counters.Censuses != previous.Counters.Censuses {
 		p.options.Logger.Info("took a census", "stable", status.Stable)
