@@ -58,7 +58,13 @@ func submitRoutedCommands(t *testing.T, c *Cluster, sites knowledge.SiteSet, dur
 func checkStaticCuts(t *testing.T, preset string, pattern cutPattern, majority knowledge.SiteSet) {
 	t.Helper()
 	const settlingTime, quietTime = 4 * time.Second, 6 * time.Second
-	c := NewCluster(Options{RoundTrips: GetRingRoundTrips(len(pattern)), Limits: replica.NewLimits(5 * time.Millisecond), KeyCount: 16})
+	// With these limits, a site that lacks some origin's data falls below the floor within the test.
+	limits := replica.NewLimits(5 * time.Millisecond)
+	limits.RetainedBytes, limits.StoreFlushInterval = 256<<10, time.Second
+	c := NewCluster(Options{RoundTrips: GetRingRoundTrips(len(pattern)), Limits: limits, KeyCount: 16})
+	for _, n := range c.nodes {
+		n.TransferLatency = quietTime
+	}
 	plan := BuildPreset(preset, len(pattern), c.GetSites())
 	testutil.RequireNoError(t, c.Found(plan))
 	submitRoutedCommands(t, c, c.GetSites(), 500*time.Millisecond)
@@ -85,11 +91,19 @@ func getCoordinators(c *Cluster) knowledge.SiteSet {
 	return c.selectSites(func(n *Node) bool { return n.GetStatus().IsCoordinator })
 }
 
-func TestFourOneWayCutsSettle(t *testing.T) {
-	t.Parallel()
+func TestKnownStaticCutsSettle(t *testing.T) {
 	const tokyo, mumbai, singapore, canada, milan, ireland, oregon = 0, 1, 2, 3, 4, 5, 6
-	pattern := cutPattern{tokyo: knowledge.NewSiteSet(milan), oregon: knowledge.NewSiteSet(tokyo, mumbai, singapore)}
-	checkStaticCuts(t, synthesis.Auto, pattern, knowledge.NewSiteSet(canada, milan, ireland, oregon))
+	newSet := knowledge.NewSiteSet
+	for name, pattern := range map[string]cutPattern{
+		"four one-way cuts": {tokyo: newSet(milan), oregon: newSet(tokyo, mumbai, singapore)},
+		// Tokyo is Oregon's nearest relay for Singapore, and has no relay for Mumbai.
+		"nearest relay has no majority": {tokyo: newSet(mumbai, canada, milan, ireland), mumbai: newSet(singapore), oregon: newSet(mumbai, singapore)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkStaticCuts(t, synthesis.Auto, pattern, newSet(canada, milan, ireland, oregon))
+		})
+	}
 }
 
 func TestRandomStaticCutsSettle(t *testing.T) {
