@@ -15,16 +15,21 @@ import (
 	"github.com/vurelia/onetrip/internal/testutil"
 )
 
-func TestAsyncWritesAreReplayedAndTheirFailureStopsTheLog(t *testing.T) {
-	directory, failures := t.TempDir(), make(chan error, 1)
-	options := buildOptions(nil)
-	options.OnFailure = func(err error) { failures <- err }
+func openAsyncLog(t *testing.T, directory string, options Options) *Log {
 	l, _, err := openLog(directory, options)
 	testutil.RequireNoError(t, err)
 	if l.asyncWriter == nil {
 		testutil.RequireNoError(t, l.Close())
 		t.Skip("the kernel refused an asynchronous I/O context")
 	}
+	return l
+}
+
+func TestAsyncWritesAreReplayedAndTheirFailureStopsTheLog(t *testing.T) {
+	directory, failures := t.TempDir(), make(chan error, 1)
+	options := buildOptions(nil)
+	options.OnFailure = func(err error) { failures <- err }
+	l := openAsyncLog(t, directory, options)
 	var expected []testRecord
 	for _, size := range []int{1, blockSize, 3 * testSegmentSize, 100} {
 		expected = append(expected, appendAndWait(l, 0, size))
@@ -33,6 +38,7 @@ func TestAsyncWritesAreReplayedAndTheirFailureStopsTheLog(t *testing.T) {
 	l.mutex.Lock()
 	active := l.segments[l.activeIndex]
 	closeError := active.file.Close()
+	var err error
 	active.file, err = vfs.Default.Open(l.getPath(active.getName()))
 	l.mutex.Unlock()
 	testutil.RequireNoError(t, errors.Join(closeError, err))
@@ -57,12 +63,7 @@ func TestAsyncWritesAreReplayedAndTheirFailureStopsTheLog(t *testing.T) {
 func TestRefusedSubmissionIsWrittenSynchronously(t *testing.T) {
 	directory, options := t.TempDir(), buildOptions(nil)
 	options.OnFailure = func(err error) { panic(err) }
-	l, _, err := openLog(directory, options)
-	testutil.RequireNoError(t, err)
-	if l.asyncWriter == nil {
-		testutil.RequireNoError(t, l.Close())
-		t.Skip("the kernel refused an asynchronous I/O context")
-	}
+	l := openAsyncLog(t, directory, options)
 	var expected []testRecord
 	for _, context := range []uintptr{0, l.asyncWriter.context} { // io_submit fails with EINVAL for the context 0.
 		l.asyncWriter.context = context
