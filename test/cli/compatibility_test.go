@@ -98,6 +98,9 @@ func TestDataOfEveryReleaseOpensWhole(t *testing.T) {
 			testutil.RequireNoError(d.t, os.CopyFS(d.directory, image))
 			// With one node missing, neither of the others can be repaired from its peers.
 			d.startNodes(0, 1)
+			for index := range 2 { // They are a bare majority without proofs.
+				d.waitUntil(d.getAdmin(index).TrustDisk)
+			}
 			d.waitUntilReady(0, 1)
 			for _, prefix := range []string{"flushed", "logged"} {
 				for _, row := range imageScript {
