@@ -84,7 +84,12 @@ type bookingClient struct {
 	encoder   *bookingEncoder
 
 	mutex        sync.Mutex
-	grantedHolds []*bookingCall // oldest first
+	grantedHolds []grantedHold // oldest first
+}
+
+type grantedHold struct {
+	history.SaleRecord
+	sale *liveSale
 }
 
 // queueOperation is called by the site's generator only.
@@ -123,7 +128,7 @@ func (b *bookingClient) prepareUpdate(call *bookingCall) bool {
 		return false
 	}
 	granted := b.takeGrantedHold()
-	if granted == nil || !granted.sale.beginCall() {
+	if granted.sale == nil || !granted.sale.beginCall() {
 		call.Kind = workload.KindHold
 		return false
 	}
@@ -135,20 +140,20 @@ func (b *bookingClient) prepareUpdate(call *bookingCall) bool {
 }
 
 // addGrantedHold also abandons the holds that are older than half of their duration.
-func (b *bookingClient) addGrantedHold(granted *bookingCall) {
+func (b *bookingClient) addGrantedHold(granted grantedHold) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for len(b.grantedHolds) > 0 && granted.Return-b.grantedHolds[0].Return > granted.sale.HoldDuration/2 {
-		b.grantedHolds[0], b.grantedHolds = nil, b.grantedHolds[1:]
+		b.grantedHolds = b.grantedHolds[1:]
 	}
 	b.grantedHolds = append(b.grantedHolds, granted)
 }
 
-func (b *bookingClient) takeGrantedHold() (granted *bookingCall) {
+func (b *bookingClient) takeGrantedHold() (granted grantedHold) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if len(b.grantedHolds) > 0 {
-		granted, b.grantedHolds[0], b.grantedHolds = b.grantedHolds[0], nil, b.grantedHolds[1:]
+		granted, b.grantedHolds = b.grantedHolds[0], b.grantedHolds[1:]
 	}
 	return granted
 }

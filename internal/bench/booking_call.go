@@ -140,6 +140,6 @@ func (c *bookingCall) recordAnswer() {
 		earliest, latest := c.sale.HoldDuration/2, c.sale.HoldDuration+c.sale.LateExpiry*3/2
 		c.scheduleUpdate(workload.KindConfirm, earliest+rand.N(latest-earliest))
 	case c.Kind == workload.KindHold:
-		c.client.addGrantedHold(c)
+		c.client.addGrantedHold(grantedHold{c.SaleRecord, c.sale})
 	}
 }

@@ -75,6 +75,10 @@ type SaleRecord struct {
 	Amount        uint8
 }
 
+func (r *SaleRecord) mayPlaceHold() bool {
+	return r.Kind == workload.KindHold && r.Answer.mayHaveEffect()
+}
+
 // String describes the call for the report of a violation.
 func (r SaleRecord) String() string {
 	text := fmt.Sprintf("[%.3f s, %.3f s] site %d: %v", r.Call.Seconds(), r.Return.Seconds(), r.Site, r.Kind)
@@ -170,11 +174,17 @@ type saleChecker struct {
 	findings                 []Finding
 }
 
-// CheckSale returns a finding for each answer that no order of the sale's calls explains. It takes
-// O(n log n) time, and reports no violation for a linearizable history.
+// CheckSale returns a finding for each answer that no order of the sale's calls explains. It checks
+// necessary conditions and makes no search, so it reports no violation for a linearizable history.
 func CheckSale(sale *SaleHistory) []Finding {
+	holdCount := 0
+	for index := range sale.Records {
+		if sale.Records[index].mayPlaceHold() {
+			holdCount++
+		}
+	}
 	c := &saleChecker{
-		SaleHistory: sale, holds: make([]hold, 1), holdIndexes: map[HoldID]int32{},
+		SaleHistory: sale, holds: make([]hold, 1, 1+holdCount), holdIndexes: make(map[HoldID]int32, holdCount),
 		seatHeads: make([]int32, sale.SeatCount), customerHeads: make([]int32, sale.CustomerCount),
 	}
 	c.buildHolds()

@@ -46,7 +46,7 @@ func (c *saleChecker) findHold(id HoldID) *hold {
 
 func (c *saleChecker) buildHolds() {
 	for index := range c.Records {
-		if record := &c.Records[index]; record.Kind == workload.KindHold && record.Answer.mayHaveEffect() {
+		if record := &c.Records[index]; record.mayPlaceHold() {
 			c.addHold(record)
 		}
 	}
