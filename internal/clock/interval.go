@@ -55,11 +55,12 @@ func (c *intervalClock) readInterval(now reading) (interval order.Interval) {
 	return interval
 }
 
-// updateInterval samples the own wall clock, and combines it with one history of each other site.
-func (c *intervalClock) updateInterval(now reading, otherSites []wallHistory) {
+// updateInterval samples the own wall clock, and combines it with sites, which has one history of each other site.
+func (c *intervalClock) updateInterval(now reading, sites []wallHistory) {
 	offset := now.getWallOffset()
 	c.ownSamples.addSample(wallSample{notBefore: now.monotonic, receiveTime: now.monotonic, bounds: bounds{offset, offset}, sourceOffset: offset})
-	sites, previous := append(otherSites, c.ownSamples), c.getBounds(now.monotonic)
+	sites = append(sites, c.ownSamples)
+	previous := c.getBounds(now.monotonic)
 	next, corrected, hasMajority := c.combineSites(sites, now.monotonic)
 	c.isAgreed = hasMajority && next.getWidth() <= agreementWidth
 	switch {

@@ -207,3 +207,13 @@ func TestLegacyDeadlineIsDelayedOnce(t *testing.T) {
 		sweep
 		GET {s}stock => 1`)
 }
+
+func BenchmarkStampPayload(b *testing.B) {
+	payload := compileLine(b, "MULTI TOKEN {s}stock order; DECRBY {s}stock 1; SET {s}seat held EX 600; ONEXPIRE {s}seat {s}stock 1").Payload
+	now := order.Interval{Earliest: startTime, Latest: startTime.Add(130 * time.Millisecond)}
+	var stamped []byte
+	for b.Loop() {
+		stamped, _ = command.StampPayload(now, payload)
+	}
+	b.ReportMetric(float64(len(stamped)-len(payload)), "added-bytes")
+}

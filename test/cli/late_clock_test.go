@@ -36,5 +36,5 @@ func TestUpgradeDelaysDeadlinesByTheLagOfTheFirstRelease(t *testing.T) {
 	// The other nodes have stored the lag that only the first one had.
 	d.stopNodes(0, 1, 2)
 	d.startNodes(1, 2)
-	d.expectReply(1, "EXPIRETIME {%s}expiring", "logged", "7000007200")
+	d.expectReply(2, "EXPIRETIME {%s}expiring", "logged", "7000007200")
 }
