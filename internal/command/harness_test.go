@@ -75,6 +75,8 @@ type database struct {
 	watches []command.Watch
 	// The interval of each operation is from now-below to now+above.
 	below, above, legacyDelay time.Duration
+	// nodeIndex selects the process that reads the interval.
+	nodeIndex uint64
 	// isLegacy omits the stamps, as in a log of release 358d835.
 	isLegacy bool
 	// history lists the proposals that took effect; retryCount counts those with undeclared keys.
@@ -89,7 +91,7 @@ func newDatabase(t testing.TB) *database {
 func (d *database) getInterval() order.Interval {
 	now := order.Interval{Earliest: d.now.Add(-d.below), Latest: d.now.Add(d.above), LegacyDelay: d.legacyDelay}
 	if now.Earliest != now.Latest {
-		now.Uptime = order.Uptime{Process: 1, Elapsed: d.now.Sub(startTime)}
+		now.Uptime = order.Uptime{Process: 1 + d.nodeIndex, Elapsed: d.now.Sub(startTime)}
 	}
 	return now
 }

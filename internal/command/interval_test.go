@@ -156,6 +156,20 @@ func TestSettlementIgnoresAReplacedDeadline(t *testing.T) {
 	}
 }
 
+func TestExtensionAtAnotherNodeIsSettled(t *testing.T) {
+	database := newDatabase(t)
+	database.runScript("above 2h \n below 2h \n SET long ann EX 600 \n SET short ann EX 20 \n advance 10s")
+	database.nodeIndex++
+	database.runScript(`
+		EXPIRE long 30 GT => :0
+		EXPIRE short 30 GT => :1
+		above 0s
+		below 0s
+		settle
+		TTL long => :590
+		TTL short => :30`)
+}
+
 func TestKeysOfOneWriteAreSettledTogether(t *testing.T) {
 	database := newDatabase(t)
 	database.runScript("above 2h \n MSETEX 3 {s}1 ann {s}2 ann {s}3 ann EX 30 \n above 0s")

@@ -2,6 +2,7 @@ package command
 
 import (
 	"slices"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/order"
@@ -13,11 +14,17 @@ const provisionalIndexTime milliseconds = 0
 // provisionalDeadline describes a relative deadline that was set from an open interval, and may be late by its
 // width. Once the interval has closed, the sweep settles it.
 type provisionalDeadline struct {
-	// The deadline is duration after start.
+	// The true deadline is the latest of minimum and the ends of terms, which has one element for each process at most.
+	// Without terms the deadline is final.
+	terms []deadlineTerm
+	// minimum is what replies report.
+	minimum milliseconds
+}
+
+// deadlineTerm ends at duration after start.
+type deadlineTerm struct {
 	start    order.Uptime
 	duration milliseconds
-	// minimum is what replies report. The settled deadline is not before it.
-	minimum milliseconds
 }
 
 func codeUptime(c *codec.Coder, uptime *order.Uptime) {
@@ -28,20 +35,28 @@ func codeUptime(c *codec.Coder, uptime *order.Uptime) {
 
 // codeProvisional codes the zero value, which means that the deadline is final, in one byte.
 func codeProvisional(c *codec.Coder, p *provisionalDeadline) {
-	if codeUptime(c, &p.start); p.start.Process != 0 {
-		codec.Signed(c, &p.duration, 0)
-		codec.Signed(c, &p.minimum, 0)
+	termCount := codec.Length(c, len(p.terms))
+	if termCount == 0 {
+		return
 	}
+	if c.IsDecoding() { // codec.Slice would move the Coder to the heap, once for each record.
+		p.terms = make([]deadlineTerm, termCount)
+	}
+	for index := range p.terms {
+		codeUptime(c, &p.terms[index].start)
+		codec.Signed(c, &p.terms[index].duration, 0)
+	}
+	codec.Signed(c, &p.minimum, 0)
 }
 
-func (r *record) isProvisional() bool { return r.provisional.start.Process != 0 }
+func (r *record) isProvisional() bool { return len(r.provisional.terms) > 0 }
 
 // getProvisional describes the deadline that the instruction's expiry option sets at now.
 func (i *instruction) getProvisional(now interval) provisionalDeadline {
 	if now.uptime.Process == 0 || i.hasOption(optionAbsolute) {
 		return provisionalDeadline{}
 	}
-	return provisionalDeadline{start: now.uptime, duration: i.expiry, minimum: i.getDeadline(now.earliest)}
+	return provisionalDeadline{terms: []deadlineTerm{{now.uptime, i.expiry}}, minimum: i.getDeadline(now.earliest)}
 }
 
 // extendProvisional keeps the entry from being settled before another deadline, which other describes.
@@ -50,9 +65,13 @@ func (e *entry) extendProvisional(deadline milliseconds, other provisionalDeadli
 		return
 	}
 	p := &e.provisional
-	if other.start.Process == p.start.Process {
-		p.duration = max(p.duration, other.duration+convertDuration(other.start.Elapsed-p.start.Elapsed))
+	for _, term := range other.terms {
 		deadline = other.minimum
+		if index := slices.IndexFunc(p.terms, func(t deadlineTerm) bool { return t.start.Process == term.start.Process }); index < 0 {
+			p.terms = append(p.terms, term)
+		} else if kept := &p.terms[index]; term.duration-kept.duration >= convertDuration(kept.start.Elapsed-term.start.Elapsed) {
+			*kept = term
+		}
 	}
 	p.minimum, e.isDirty = max(p.minimum, deadline), true
 }
@@ -71,8 +90,12 @@ func (x *executor) updateProvisionalRow(e *entry) {
 
 // runSettle has no effect on a deadline that was replaced since the sweep read it. It invalidates no WATCH.
 func (x *executor) runSettle(i *instruction, e *entry) {
-	if p := e.provisional; e.isProvisional() && int64(p.start.Process) == i.amount && int64(p.start.Elapsed) == i.lowerBound {
-		x.setDeadline(e, min(max(milliseconds(i.upperBound)+p.duration, p.minimum), e.deadline))
+	p, start := &e.provisional, order.Uptime{Process: uint64(i.amount), Elapsed: time.Duration(i.lowerBound)}
+	if index := slices.IndexFunc(p.terms, func(t deadlineTerm) bool { return t.start == start }); index >= 0 {
+		p.minimum, e.isDirty = max(milliseconds(i.upperBound)+p.terms[index].duration, p.minimum), true
+		if p.terms = slices.Delete(p.terms, index, index+1); len(p.terms) == 0 {
+			x.setDeadline(e, min(p.minimum, e.deadline))
+		}
 	}
 	x.reply.writeConstant(replyOK)
 }
@@ -122,14 +145,16 @@ func groupProvisional(rows RowReader, limit int) (groups []provisionalGroup) {
 	indexes := map[provisionalGroupID]int{}
 	for _, recordKey := range recordKeys {
 		var stored record
-		if encoded, isStored := rows.Get(recordKey); !isStored || stored.decodeRecord(encoded) != nil || !stored.isProvisional() {
+		if encoded, isStored := rows.Get(recordKey); !isStored || stored.decodeRecord(encoded) != nil {
 			continue
 		}
-		id := provisionalGroupID{decodeSlot(recordKey), stored.provisional.start}
-		if _, exists := indexes[id]; !exists {
-			indexes[id], groups = len(groups), append(groups, provisionalGroup{provisionalGroupID: id})
+		for _, term := range stored.provisional.terms {
+			id := provisionalGroupID{decodeSlot(recordKey), term.start}
+			if _, exists := indexes[id]; !exists {
+				indexes[id], groups = len(groups), append(groups, provisionalGroup{provisionalGroupID: id})
+			}
+			groups[indexes[id]].keys = append(groups[indexes[id]].keys, recordKey[recordPrefixBytes:])
 		}
-		groups[indexes[id]].keys = append(groups[indexes[id]].keys, recordKey[recordPrefixBytes:])
 	}
 	return groups
 }
