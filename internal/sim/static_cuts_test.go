@@ -40,7 +40,7 @@ func drawCutPattern(random *rand.Rand, siteCount int, majority knowledge.SiteSet
 }
 
 // submitRoutedCommands submits writes and reads for the clients of sites. As the router does, it passes
-// those of a site that does not serve to one that does.
+// those of a site that does not serve to one that does. It also submits writes at the other sites, and does not return those.
 func submitRoutedCommands(t *testing.T, c *Cluster, sites knowledge.SiteSet, duration time.Duration) (operations []*Operation) {
 	t.Helper()
 	for end := c.GetTime() + duration; c.GetTime() < end; {
@@ -49,6 +49,9 @@ func submitRoutedCommands(t *testing.T, c *Cluster, sites knowledge.SiteSet, dur
 			site = drawSite(c.random, serving)
 		}
 		operations = append(operations, c.GetNode(site).Submit(Command{Keys: []Key{Key(c.random.IntN(c.options.KeyCount))}, IsRead: c.drawBool(0.25)}))
+		if others := c.GetServingSites() &^ sites; others != 0 {
+			c.GetNode(drawSite(c.random, others)).Submit(Command{Keys: []Key{Key(c.random.IntN(c.options.KeyCount))}})
+		}
 		testutil.RequireNoError(t, c.RunFor(c.drawDuration(40*time.Millisecond)))
 	}
 	return operations
@@ -58,13 +61,7 @@ func submitRoutedCommands(t *testing.T, c *Cluster, sites knowledge.SiteSet, dur
 func checkStaticCuts(t *testing.T, preset string, pattern cutPattern, majority knowledge.SiteSet) {
 	t.Helper()
 	const settlingTime, quietTime = 4 * time.Second, 6 * time.Second
-	// With these limits, a site that lacks some origin's data falls below the floor within the test.
-	limits := replica.NewLimits(5 * time.Millisecond)
-	limits.RetainedBytes, limits.StoreFlushInterval = 256<<10, time.Second
-	c := NewCluster(Options{RoundTrips: GetRingRoundTrips(len(pattern)), Limits: limits, KeyCount: 16})
-	for _, n := range c.nodes {
-		n.TransferLatency = quietTime
-	}
+	c := NewCluster(Options{RoundTrips: GetRingRoundTrips(len(pattern)), Limits: replica.NewLimits(5 * time.Millisecond), KeyCount: 16})
 	plan := BuildPreset(preset, len(pattern), c.GetSites())
 	testutil.RequireNoError(t, c.Found(plan))
 	submitRoutedCommands(t, c, c.GetSites(), 500*time.Millisecond)
@@ -96,7 +93,7 @@ func TestKnownStaticCutsSettle(t *testing.T) {
 	newSet := knowledge.NewSiteSet
 	for name, pattern := range map[string]cutPattern{
 		"four one-way cuts": {tokyo: newSet(milan), oregon: newSet(tokyo, mumbai, singapore)},
-		// Tokyo is Oregon's nearest relay for Singapore, and has no relay for Mumbai.
+		// Tokyo is Oregon's nearest relay for Singapore, and gets the data of Mumbai through two relays.
 		"nearest relay has no majority": {tokyo: newSet(mumbai, canada, milan, ireland), mumbai: newSet(singapore), oregon: newSet(mumbai, singapore)},
 	} {
 		t.Run(name, func(t *testing.T) {
