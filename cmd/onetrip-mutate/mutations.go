@@ -6,6 +6,7 @@ import "slices"
 var mutations = slices.Concat(
 	protocolMutations,
 	clientMutations,
+	coordinatorMutations,
 	expiryMutations,
 	importMutations,
 	membershipMutations,
