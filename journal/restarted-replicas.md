@@ -41,9 +41,10 @@ or b blocked, w2 logged that and lost it, and the proposal was excluded by b, w1
 
 | Option | Result |
 | --- | --- |
-| Exclude only by f+1 refuters of one kind, or f+2 of both | Five sites always decide, but the `witness` preset depends on mixed refuters, so it would no longer be the KCensus optimum. Not built |
-| Use the mixed rule only for early votes of a committed proposal, which every census holds | Leaves the case for colliding writes, and needs two exclusion rules. Not built |
-| **Decide where all hypotheses agree, and otherwise wait for a member** | Chosen. In the simulator under load, six presets resume with five rebooted sites; `witness` refuses, names the cause, and resumes with a sixth |
+| Exclude only by f+1 refuters of one kind, or f+2 of both | Five sites always decide, but the `witness` preset depends on mixed refuters, so it would no longer be the KCensus optimum: a predicted 138.4 ms instead of 128.1 on ring7, and 125.9 instead of 125.2 on atlantic7 |
+| Use the mixed rule only for early votes of a committed proposal, which every census holds | At first rejected, since it needs two exclusion rules. Added after the independent check found five sites refusing in one of four rounds under `witness`. It leaves only writes that collide at the moment of the power loss |
+| Keep `auto` from choosing witnesses | It loses 2.0% and 4.7% on two of 30 generated topologies, both without conflicts, which is where the previous row removes the case. Not kept |
+| **Decide where all hypotheses agree, and otherwise wait for a member** | Chosen. In the simulator under load, six presets resume with five rebooted sites; `witness`, with writes colliding on four keys, refuses, names the cause, and resumes with a sixth |
 
 ## Two hidden rollbacks
 

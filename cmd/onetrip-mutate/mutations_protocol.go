@@ -16,7 +16,7 @@ var protocolMutations = []mutation{
 		"blocks).Count() < GetMajority(siteCount)", "blocks).Count() < GetMajority(siteCount)-1",
 		"knowledge.TestThreeSitesExhaustively"},
 	{"exclusion: f refuters suffice, in the replica", "replica/evidence.go",
-		"IsExcluded(&blocks, len(s.epoch.logs))", "IsExcluded(&blocks, len(s.epoch.logs)-2)",
+		"IsRobustlyExcluded(&blocks, len(s.epoch.logs))", "IsRobustlyExcluded(&blocks, len(s.epoch.logs)-2)",
 		"replica.TestExclusionNeedsMajorityOfRefuters"},
 	{"exclusion: only the first alternative is refuted", "knowledge/condition.go",
 		"r[index].getRefuters(", "r[index*0].getRefuters(",

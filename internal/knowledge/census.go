@@ -5,7 +5,7 @@ type Verdict uint8
 
 // The verdicts.
 const (
-	// VerdictUndecided means that the census needs another member.
+	// VerdictUndecided is for a proposal that may be committed or excluded, but not robustly excluded.
 	VerdictUndecided Verdict = iota
 	VerdictCommit
 	VerdictAbort

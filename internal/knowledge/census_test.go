@@ -46,7 +46,8 @@ func TestCensusWithRolledBackMembersAgreesWithFastPath(t *testing.T) {
 			verdict := runCensusAfterRollback(random, requirement, h, members, rolledBack)
 			verdictCounts[verdict]++
 			isCommitted, isExcluded := requirement.IsCommitted(h.getMatrix(voteAccept)), requirement.IsExcluded(h.getMatrix(voteBlock), siteCount)
-			mayWait := requirement.HasWitnesses() && extraCount == 1 && siteCount > 3 && !members.HasVerifiedMajority(siteCount)
+			mayWait := requirement.HasWitnesses() && extraCount == 1 && siteCount > 3 && !members.HasVerifiedMajority(siteCount) &&
+				!requirement.IsRobustlyExcluded(h.getMatrix(voteBlock), siteCount)
 			if isCommitted && verdict == VerdictAbort || isExcluded && verdict == VerdictCommit || verdict == VerdictUndecided && !mayWait {
 				t.Fatalf("verdict %d: requirement %b, logs %v, members %b, rolled back %b, committed %t, excluded %t",
 					verdict, requirement, h.logs, members, rolledBack, isCommitted, isExcluded)

@@ -132,6 +132,16 @@ func (r Requirement) IsExcluded(blocks *Matrix, siteCount int) bool {
 	return true
 }
 
+// IsRobustlyExcluded is IsExcluded with refuters that every census recognizes despite a rolled-back disk: for each
+// alternative, a majority that lacks a fact, a majority that has logged a blocker, or one more of both kinds.
+func (r Requirement) IsRobustlyExcluded(blocks *Matrix, siteCount int) bool {
+	blockers, majority := blocks.GetSubjects(), GetMajority(siteCount)
+	return !slices.ContainsFunc(r, func(a Alternative) bool {
+		return a.getRefuters(0, blocks).Count() < majority && a.getRefuters(blockers, &Matrix{}).Count() < majority &&
+			a.getRefuters(blockers, blocks).Count() <= majority
+	})
+}
+
 // IsUnrefuted reports whether a census of frozen members with intact disks commits the
 // proposal: some alternative has no acceptor among blockers, and no member lacks a fact required of it.
 // blockers must contain every blocker that a member has logged, and may contain other true blockers.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
@@ -54,6 +55,7 @@ func (r *Replica) takeCensus(e *epoch, members knowledge.Quorum) *seal {
 		result.floor = r.floor.Timestamp
 	}
 	keyCloses := e.collectKeyCloses()
+	undecided := map[order.KeyHash]order.Timestamp{} // the first such proposal on each key
 	for index := range e.streams {
 		s, decided := &e.streams[index], &result.streams[index]
 		decided.count = s.base
@@ -61,7 +63,9 @@ func (r *Replica) takeCensus(e *epoch, members knowledge.Quorum) *seal {
 			if acceptances := p.getAcceptances(); p.timestamp > result.floor {
 				switch s.role.Requirement.DecideByCensus(members, &acceptances, p.findBlockers(keyCloses), r.siteCount) {
 				case knowledge.VerdictUndecided:
-					return nil
+					for _, key := range p.keys {
+						undecided[key] = min(cmp.Or(undecided[key], p.timestamp), p.timestamp)
+					}
 				case knowledge.VerdictAbort:
 					continue
 				case knowledge.VerdictCommit:
@@ -73,8 +77,25 @@ func (r *Replica) takeCensus(e *epoch, members knowledge.Quorum) *seal {
 			decided.count = p.sequence
 		}
 	}
+	if len(undecided) > 0 && e.configuration.Scheme.EarlyVotes && e.commitsSuccessor(result, undecided) {
+		return nil
+	}
 	r.counters.Censuses++
 	return result
+}
+
+// commitsSuccessor reports whether sealed commits a proposal after the given timestamp of one of its keys. Its early
+// votes may have excluded the earlier proposal, which is the only exclusion that need not be robust.
+func (e *epoch) commitsSuccessor(sealed *seal, timestamps map[order.KeyHash]order.Timestamp) bool {
+	for index := range e.streams {
+		for number, p := range e.streams[index].getProposalsAfter(0) {
+			isCommitted, _ := sealed.getDecision(p.stream.id, number, p.timestamp)
+			if isCommitted && slices.ContainsFunc(p.keys, func(key order.KeyHash) bool { return cmp.Or(timestamps[key], p.timestamp) < p.timestamp }) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // keyCloses holds each site's highest early vote on each key.

@@ -101,7 +101,7 @@ func (p *proposal) isClearedByEarlyVotes() bool {
 		blocks := e.buildMatrix(knowledge.NewFullSiteSet(len(e.logs)), func(subject knowledge.Site, view *entry) bool {
 			return view.closed[s.id] >= p.timestamp || p.early.Has(subject) && view.voted[p.stream.id] >= p.sequence
 		})
-		if !s.isExcluded(blocks) {
+		if !s.role.Requirement.IsExcluded(&blocks, len(e.logs)) { // A census sees p, and allows for this exclusion.
 			return false
 		}
 	}

@@ -132,5 +132,5 @@ func (s *stream) findClosers(timestamp order.Timestamp) knowledge.SiteSet {
 }
 
 func (s *stream) isExcluded(blocks knowledge.Matrix) bool {
-	return s.role.Requirement.IsExcluded(&blocks, len(s.epoch.logs))
+	return s.role.Requirement.IsRobustlyExcluded(&blocks, len(s.epoch.logs))
 }

@@ -1,0 +1,33 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/testutil"
+)
+
+// Site 2 lacks the acceptance of the absent site 4. It may have lost that fact, but no later write can have excluded the first.
+func TestFault03WitnessesNeedNoFurtherSiteWithoutCollision(t *testing.T) {
+	plan := buildMajorityPlan(5)
+	plan.Scheme.EarlyVotes = true
+	plan.Scheme.Roles[0].Requirement = knowledge.Requirement{{Acceptors: 0b10011, Witnesses: knowledge.Matrix{2: 0b10000}}}
+	for _, hasCollision := range []bool{false, true} {
+		s := startScript(t, plan, nil)
+		s.nodes[4].Crash(false)
+		s.submitWrite(0)
+		if s.runFor(linkDelay); hasCollision {
+			s.submitWrite(1)
+		}
+		s.runFor(3 * linkDelay)
+		s.applyToNodes(s.GetSites(), (*Node).PowerOff)
+		if s.Heal(0b01111); hasCollision {
+			s.runFor(5 * time.Second)
+			s.requireRefusals(0b01111)
+		} else {
+			testutil.RequireNoError(t, s.CheckConvergence(0b01111, 0))
+		}
+		s.requireConvergence("Censuses")
+	}
+}
