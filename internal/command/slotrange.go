@@ -24,6 +24,12 @@ func ParseRangeRead(spec *Spec, arguments [][]byte) (RangeRead, error) {
 // IsContinuation reports whether the command is a SCAN with a cursor other than 0.
 func (r RangeRead) IsContinuation() bool { return r.read.amount != 0 }
 
+// HasCursorOutside reports whether the command is a SCAN that continues at a slot outside slots.
+func (r RangeRead) HasCursorOutside(slots SlotRange) bool {
+	slot := cursor(r.read.amount).getSlot()
+	return r.IsContinuation() && (slot < slots.First || slot >= slots.End)
+}
+
 // FindTagSlot returns the slot of the hash tag in the pattern of a SCAN, if the tag precedes every special character.
 func (r RangeRead) FindTagSlot() (slot uint16, hasTag bool) {
 	prefix := r.read.operand

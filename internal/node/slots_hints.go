@@ -43,6 +43,7 @@ func (n *node) maintainSlots(ctx context.Context) {
 			n.router.LearnSlots(local.GetStatus().SlotTable)
 		}
 		current := server.Layout{Placement: n.getPlacement(), Slots: n.router.GetSlotTable(), Unserved: n.router.ListInterruptedPartitions()}
+		current.IsReconfigured = n.getMembership().Version > 1
 		if current.Cluster, current.CountingNodes = n.getCluster(), n.listCountingNodes(); !current.IsEqual(published) {
 			n.server.Reconfigure(current)
 			published, exchange.urgentInterval = current, 0

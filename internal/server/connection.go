@@ -39,6 +39,8 @@ type connection struct {
 	startTime time.Time
 	// isShard is set for a connection to the shard address.
 	isShard bool
+	// countedSlots is the value of siteView.countedSlots at the connection's start, or at its last DBSIZE or SCAN.
+	countedSlots *command.SlotRange
 	// masterSeed is random, so that the clients that are shown a single master spread over the site.
 	masterSeed int
 
@@ -73,7 +75,8 @@ func newConnection(server *Server, session uint64, accepted net.Conn, isShard bo
 	c := &connection{
 		server: server, routing: router.Connection{Session: session}, socket: socket, startTime: time.Now(),
 		localAddress: accepted.LocalAddr(), remoteAddress: accepted.RemoteAddr(), isShard: isShard, masterSeed: rand.Int(),
-		pipeline: newPipeline(&server.memory), inputMemory: memoryAccount{budget: &server.memory}, identity: identity{protocol: resp.RESP2},
+		countedSlots: server.view.Load().countedSlots,
+		pipeline:     newPipeline(&server.memory), inputMemory: memoryAccount{budget: &server.memory}, identity: identity{protocol: resp.RESP2},
 	}
 	c.outputWait.endWait()
 	c.requests = resp.NewRequestReader(stoppableInput{&clientInput{connection: c}, &c.inputState})

@@ -23,12 +23,14 @@ type Layout struct {
 	// CountingNodes divide the slots evenly for DBSIZE and SCAN at their shard addresses. Every node of a site
 	// must have the same list. It is nil if this node is not a member, and its shard address then refuses both.
 	CountingNodes []config.NodeID
+	// IsReconfigured is set once the membership differs from the founding one.
+	IsReconfigured bool
 }
 
 // IsEqual compares Cluster and Placement by identity.
 func (l Layout) IsEqual(other Layout) bool {
 	return l.Cluster == other.Cluster && l.Placement == other.Placement && slices.Equal(l.Slots, other.Slots) &&
-		slices.Equal(l.Unserved, other.Unserved) && slices.Equal(l.CountingNodes, other.CountingNodes)
+		slices.Equal(l.Unserved, other.Unserved) && slices.Equal(l.CountingNodes, other.CountingNodes) && l.IsReconfigured == other.IsReconfigured
 }
 
 // siteView is this node's site as cluster clients see it. It is immutable.
@@ -44,26 +46,17 @@ type siteView struct {
 	servingNodes []shard
 	// countedSlots is nil if Layout.CountingNodes is.
 	countedSlots *command.SlotRange
-	// ownedSlots are the slots of this node's partitions, and formerSlots those that it has had since it started.
-	ownedSlots, formerSlots slotmap.Table
+	// foreignSlots have never left another node, so no cached topology shows them on this one.
+	foreignSlots slotmap.Table
 }
 
-// Reconfigure replaces the layout. Calls must not overlap.
-func (s *Server) Reconfigure(layout Layout) {
-	view := layout.buildView(s.options.Self)
-	if previous := s.view.Load(); previous != nil {
-		view.formerSlots = previous.formerSlots
-	}
-	if view.masters != nil {
-		view.formerSlots = view.formerSlots.Merge(view.ownedSlots)
-	}
-	s.view.Store(view)
-}
+// Reconfigure replaces the layout.
+func (s *Server) Reconfigure(layout Layout) { s.view.Store(layout.buildView(s.options.Self)) }
 
 func (l Layout) buildView(self config.NodeID) *siteView {
 	site := l.Cluster.GetSite(self)
 	ownedSlots := l.groupSlotsByNode(site)
-	view := &siteView{ownedSlots: ownedSlots[self]}
+	view := &siteView{foreignSlots: l.findForeignSlots(self)}
 	isSharded := len(l.CountingNodes) > 0 && len(ownedSlots) > 1
 	for _, id := range l.Placement.GetSiteNodes(site) {
 		node, hasSlots := &l.Cluster.Nodes[id], len(ownedSlots[id]) > 0
@@ -90,6 +83,12 @@ func (l Layout) buildView(self config.NodeID) *siteView {
 		}
 	}
 	return view
+}
+
+func (l Layout) findForeignSlots(self config.NodeID) slotmap.Table {
+	return slices.DeleteFunc(slices.Clone(l.Slots), func(run slotmap.Run) bool {
+		return l.IsReconfigured || run.Version != 1 || slices.Contains(l.Placement.GetPartitions(self), run.Owner)
+	})
 }
 
 // groupSlotsByNode gives the slots of an unknown partition to the node of the first partition.

@@ -50,6 +50,24 @@ func TestEverySlotIsShownOnOneServingNode(t *testing.T) {
 		if !slices.EqualFunc(view.servingNodes, test.expectedServingNodes, func(s shard, id config.NodeID) bool { return s.node == id }) {
 			t.Errorf("%s: servingNodes is %v; expected %v", name, view.servingNodes, test.expectedServingNodes)
 		}
+		client := &connection{server: &Server{}}
+		client.server.view.Store(view)
+		for client.masterSeed = range 4 {
+			var shown slotmap.Table
+			slotCount := 0
+			for _, master := range client.listMasters() {
+				if !slices.Contains(test.expectedServingNodes, master.node) {
+					t.Errorf("%s: node %d is a master; expected one of %v", name, master.node, test.expectedServingNodes)
+				}
+				for _, run := range master.slotRanges {
+					shown = shown.Merge(slotmap.Table{{First: run.First, Last: run.Last, Version: 1}})
+				}
+				slotCount += master.slotRanges.CountSlots()
+			}
+			if slotCount != slotmap.SlotCount || shown.CountSlots() != slotCount {
+				t.Errorf("%s: the masters have %d slots, %d of them distinct; expected every slot once", name, slotCount, shown.CountSlots())
+			}
+		}
 		if expected := (command.SlotRange{First: 8192, End: 12288}); *view.countedSlots != expected {
 			t.Errorf("%s: countedSlots is %v; expected %v", name, *view.countedSlots, expected)
 		}
@@ -72,30 +90,72 @@ func TestTopologyHasOneMasterUnlessTheClientSumsShards(t *testing.T) {
 		"CLUSTER INFO => ...cluster_known_nodes:2\r\ncluster_size:1\r\n...")
 }
 
-// The server is the second of two nodes. It counts the slots from 8192, and owns 4096 to 8191 and those from 12288.
-// The slots of the keys a, b, c and d are 15495, 3300, 7365 and 11298.
-func TestShardAddressCountsFixedSlots(t *testing.T) {
-	server := startServer(t, newTestOptions())
+// startShardServer returns both addresses of the second of two nodes. It counts the slots from 8192, and owns 4096 to 8191
+// and those from 12288. The slots of its keys' tags a, b, c and d are 15495, 3300, 7365 and 11298.
+func startShardServer(t *testing.T) (plain, sharded *testServer, layout Layout) {
+	plain = startServer(t, newTestOptions())
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	testutil.RequireNoError(t, err)
-	go func() { _ = server.ServeShard(listener) }()
-	plain, client := server.connectClient(), (&testServer{server.Server, t, listener.Addr().String()}).connectClient()
+	go func() { _ = plain.ServeShard(listener) }()
+	sharded = &testServer{plain.Server, t, listener.Addr().String()}
+	client := sharded.connectClient()
 	for _, key := range []string{"a", "b", "{c}1", "{c}2", "{d}1"} {
 		client.runScript("SET " + key + " 1 => OK")
 	}
 	client.runScript("DBSIZE => ERR this node is not a member...")
-	layout := newShardedLayout(newTestOptions().Cluster, 2, 3)
-	server.Reconfigure(layout)
-	plain.runScript("DBSIZE => 5")
-	client.runScript("DBSIZE => 2", "SCAN 0 => [0 [{d}1 a]]", "SCAN 0 MATCH *{c}* => [0 []]", "SCAN x => ERR invalid cursor",
-		"SCAN 0 MATCH {c}* => [0 [{c}... {c}...]]", "SCAN 0 MATCH {d}* => [0 []]")
+	layout = newShardedLayout(newTestOptions().Cluster, 2, 3)
+	layout.Slots = slotmap.DivideEvenly(layout.Placement.GetPartitionIDs())
+	plain.Reconfigure(layout)
+	return plain, sharded, layout
+}
 
-	layout.Slots = slotmap.Table{{First: 7000, Last: 15999, Owner: 0, Version: 2}}
-	server.Reconfigure(layout)
-	client.runScript("DBSIZE => 2", "SCAN 0 => [0 [{d}1 a]]", "SCAN 0 MATCH {c}1 => [0 []]", fmt.Sprintf("SCAN %d MATCH {c}1 => [0 [{c}1]]", 7365<<32),
-		"CLIENT SETINFO lib-name go-redis(,go1) => OK", "SCAN 0 MATCH {c}1 => [0 [{c}1]]")
+func TestShardAddressCountsFixedSlots(t *testing.T) {
+	plain, sharded, layout := startShardServer(t)
+	plain.connectClient().runScript("DBSIZE => 5")
+	client := sharded.connectClient()
+	client.runScript("DBSIZE => 2", "SCAN 0 => [0 [{d}1 a]]", "SCAN 0 MATCH *{c}* => [0 []]", "SCAN x => ERR invalid cursor",
+		"SCAN 0 MATCH {c}* => [0 [{c}... {c}...]]", "SCAN 0 MATCH {d}* => [0 []]", fmt.Sprintf("SCAN %d MATCH {d}* => [0 [{d}1]]", 11298<<32))
+
+	layout.Slots = layout.Slots.Merge(slotmap.Table{{First: 7000, Last: 15999, Owner: 0, Version: 2}})
+	sharded.Reconfigure(layout)
+	client.runScript("DBSIZE => 2", "SCAN 0 => [0 [{d}1 a]]",
+		"CLIENT SETINFO lib-name node-redis => OK", "SCAN 0 MATCH {c}* => [0 []]", "SCAN 0 MATCH {d}* => [0 [{d}1]]")
 
 	layout.CountingNodes = []config.NodeID{2}
-	server.Reconfigure(layout)
-	client.runScript("DBSIZE => 0", "SCAN 0 => [0 []]")
+	sharded.Reconfigure(layout)
+	sharded.connectClient().runScript("DBSIZE => 0", "SCAN 0 => [0 []]")
+}
+
+// The server has not owned the slot of d since its start, but a client may have cached an earlier topology.
+func TestTaggedScanIsAnsweredByEveryPossibleMaster(t *testing.T) {
+	for name, changeLayout := range map[string]func(*Layout){
+		"slot moved":    func(l *Layout) { l.Slots = l.Slots.Merge(slotmap.Table{{First: 11298, Last: 11298, Version: 2}}) },
+		"replica moved": func(l *Layout) { l.IsReconfigured = true },
+		"owner unknown": func(l *Layout) { l.Slots = nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, sharded, layout := startShardServer(t)
+			changeLayout(&layout)
+			sharded.Reconfigure(layout)
+			sharded.connectClient().runScript("SCAN 0 MATCH {d}* => [0 [{d}1]]")
+		})
+	}
+}
+
+func TestShardReadThatSpansNodeRemovalFails(t *testing.T) {
+	const refusal = " => ERR the slot range of this shard address has changed..."
+	_, sharded, layout := startShardServer(t)
+	counter, scanner := sharded.connectClient(), sharded.connectClient()
+	counter.runScript("PING => PONG")
+	scanner.runScript("PING => PONG")
+	layout.CountingNodes = []config.NodeID{3}
+	sharded.Reconfigure(layout)
+	counter.runScript("DBSIZE"+refusal, "DBSIZE => 5")
+	scanner.runScript("SCAN 0"+refusal, "SCAN 0 MATCH b => [0 [b]]")
+
+	for slot, countingNodes := range map[int][]config.NodeID{8191: {2, 3}, 8192: {3, 2}} {
+		layout.CountingNodes = countingNodes
+		sharded.Reconfigure(layout)
+		sharded.connectClient().runScript(fmt.Sprint("SCAN ", slot<<32, refusal))
+	}
 }
