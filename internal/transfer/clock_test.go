@@ -44,6 +44,9 @@ func TestTransfersFromAnOpenIntervalKeepEveryDeadline(t *testing.T) {
 			source.restartWithSkew(skew)
 			deadline := time.Now().Add(time.Hour).UnixMilli()
 			source.runCommands([]any{"SET", "absolute", 1, "PXAT", deadline}, []any{"SET", "relative", 1, "EX", 3600}, []any{"ONCE", "order", "INCR", "orders"})
+			source.runCommands([]any{"SET", "{e}stock", 97}, []any{"SET", "{e}long", 1, "PXAT", deadline}, []any{"ONEXPIRE", "{e}long", "{e}stock", 1},
+				[]any{"SET", "{e}short", 1, "PXAT", deadline}, []any{"ONEXPIRE", "{e}short", "{e}stock", 3})
+			source.runCommands([]any{"PEXPIREAT", "{e}short", time.Now().Add(2 * time.Second).UnixMilli()})
 			source.expectRemainingTime("relative", time.Hour)
 			directory := t.TempDir()
 			_, err := CreateBackup(t.Context(), source.getOptions(2), directory)
@@ -59,6 +62,8 @@ func TestTransfersFromAnOpenIntervalKeepEveryDeadline(t *testing.T) {
 				t.Errorf("the restored deadline is %d, %v; expected at least %d", restored, err, deadline)
 			}
 			target.expectReply("[committed 1]", "RESOLVE", "orders", "order", 600)
+			target.expectReply(fmt.Sprint(deadline), "PEXPIRETIME", "{e}long")
+			target.expectReply("100", "GET", "{e}stock")
 		})
 	}
 }

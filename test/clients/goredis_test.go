@@ -47,8 +47,10 @@ func testGoRedis(t *testing.T, address, remoteAddress string) {
 	t.Run("topology", func(t *testing.T) {
 		shards, err := remote.ClusterShards(t.Context()).Result()
 		if err != nil || len(shards) != 2 || shards[1].Nodes[0].ID != remote.ClusterMyID(t.Context()).Val() {
-			t.Errorf("CLUSTER SHARDS gave %+v with error %v, expected the site of %s", shards, err, remoteAddress)
+			t.Fatalf("CLUSTER SHARDS gave %+v with error %v, expected the site of %s", shards, err, remoteAddress)
 		}
+		shown := shards[1].Nodes[0]
+		expectResult(t, newPlainClient(t, &redis.Options{Addr: fmt.Sprint(shown.IP, ":", shown.Port)}).ClusterMyID(t.Context()), shown.ID)
 		if commands, err := remote.Command(t.Context()).Result(); err != nil || !commands["get"].ReadOnly {
 			t.Errorf("COMMAND gave %v with error %v, expected a read-only GET", commands, err)
 		}

@@ -54,12 +54,13 @@ func TestFault14RestartedMajorityIgnoresWrongWallClocks(t *testing.T) {
 		seats = append(seats, "during"+test.skewMilliseconds)
 		c.holdSeat(c.sites[0], seats[len(seats)-1], holdDuration)
 		// Four sites cannot tell the true time, so PTTL may be too low until the others have started.
-		for _, minRemaining := range []time.Duration{0, holdDuration - tolerance} {
+		for phase, minRemaining := range []time.Duration{0, holdDuration - tolerance, holdDuration - tolerance} {
+			site := []string{c.sites[0], c.sites[4], c.sites[0]}[phase]
 			for _, seat := range seats {
-				if !c.isSeatHeld(c.sites[0], seat) {
+				if !c.isSeatHeld(site, seat) {
 					t.Fatalf("with %d wall clocks off by %s ms, the hold %q has expired", test.skewedCount, test.skewMilliseconds, seat)
 				}
-				client := c.connectClient(c.sites[0])
+				client := c.connectClient(site)
 				c.waitUntil("the PTTL of "+seat, func(ctx context.Context) error {
 					remaining, err := client.PTTL(ctx, seat).Result()
 					if remaining > holdDuration+tolerance {

@@ -215,7 +215,9 @@ func TestHandoverFailsNoCommandAndKeepsEveryKindOfRow(t *testing.T) {
 		ranges, err := reader.ClusterSlots(ctx).Result() //nolint:staticcheck // cluster clients still send it
 		emptied := c.getNode("tokyo/3")
 		if slices.ContainsFunc(ranges, func(slots redis.ClusterSlot) bool {
-			return slots.Nodes[0].Addr == emptied.ClientAddress || slots.Nodes[0].Addr == emptied.ShardAddress
+			return slices.ContainsFunc(slots.Nodes, func(node redis.ClusterNode) bool {
+				return node.Addr == emptied.ClientAddress || node.Addr == emptied.ShardAddress
+			})
 		}) {
 			return fmt.Errorf("the emptied node still has slots: %v", ranges)
 		}
