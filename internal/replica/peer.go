@@ -169,7 +169,8 @@ func (r *Replica) SetQueuedMessages(hasQueuedMessages bool) { r.hasQueuedMessage
 // state (rule 6). What the disk still holds is true, so the replica keeps it as a learner.
 func (r *Replica) startIncarnation() {
 	r.member = Member{Incarnation: IncarnationID(r.random()), Boot: BootID(r.random())}
-	r.confirmed, r.verification.firstEpoch = knowledge.NewSiteSet(r.site), 0
+	r.confirmed, r.syncingPaxosMessages = knowledge.NewSiteSet(r.site), nil
+	r.verifyNewIncarnation()
 	for site := range r.peers {
 		r.peers[site].outbox = nil
 	}

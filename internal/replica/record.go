@@ -129,11 +129,10 @@ func (r *Replica) replayRecords(records []Record) error {
 
 func (r *Replica) restoreMetadata(restored *metadata) {
 	r.member.Incarnation = restored.incarnation
-	r.verification, r.divergence, r.pastDecisions = restored.verification, restored.divergence, restored.pastDecisions
-	if restored.base == nil {
-		return
+	r.divergence, r.pastDecisions = restored.divergence, restored.pastDecisions
+	if restored.base != nil {
+		r.applyBase(restored.base)
 	}
-	r.applyBase(restored.base)
 	for index := range restored.epochs {
 		saved := &restored.epochs[index]
 		r.addConfiguration(&saved.configuration)
@@ -145,6 +144,7 @@ func (r *Replica) restoreMetadata(restored *metadata) {
 			r.addSeal(e, saved.seal)
 		}
 	}
+	r.verification = restored.verification // It already accounts for these epochs.
 }
 
 func (f format) codeRecord(c *codec.Coder, coded *record) {

@@ -116,7 +116,7 @@ func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*
 		return nil, fmt.Errorf("replay %d log records: %w", len(records), err)
 	}
 	if len(records) == 0 {
-		r.verification.lineage = r.member.Boot
+		r.verifyNewIncarnation()
 	} else {
 		r.applyDiskProof(options.DiskProof)
 	}

@@ -22,6 +22,15 @@ type DiskProof struct {
 // noEpoch is above every epoch.
 const noEpoch order.Epoch = math.MaxUint64
 
+// trustedEpoch is below every epoch. It is the firstEpoch of a trusted disk, until an epoch names its replica.
+const trustedEpoch order.Epoch = 0
+
+// The boots of one lineage share their lowest lineageBitCount bits.
+const (
+	lineageBitCount        = 32
+	lineageMask     BootID = 1<<lineageBitCount - 1
+)
+
 // verification is durable. It holds for a log that the DiskProof confirms.
 type verification struct {
 	// lineage is the last boot that started without a proof. Within a lineage, no version is used twice.
@@ -35,6 +44,11 @@ func codeVerification(c *codec.Coder, coded *verification) {
 	codec.Unsigned(c, &coded.firstEpoch)
 }
 
+// verifyNewIncarnation verifies an incarnation that has not acted yet for every epoch.
+func (r *Replica) verifyNewIncarnation() {
+	r.verification = verification{lineage: r.member.Boot, firstEpoch: genesis.Epoch}
+}
+
 // applyDiskProof compares the replayed log with proof. The log is one version ahead after a crash between a sync and its messages.
 func (r *Replica) applyDiskProof(proof DiskProof) {
 	isSameIncarnation := proof.Incarnation == r.member.Incarnation
@@ -42,21 +56,28 @@ func (r *Replica) applyDiskProof(proof DiskProof) {
 	if !isIntact {
 		r.verification = verification{lineage: r.member.Boot, firstEpoch: noEpoch}
 	}
+	r.member.Boot = r.member.Boot<<lineageBitCount | r.verification.lineage&lineageMask
 	if isSameIncarnation && r.version < proof.Version {
 		r.startIncarnation()
 	}
 }
 
 // verifyEpoch follows the learning of e. No earlier boot has acted in an epoch that names this one.
+// A boot of another lineage may have run on a copy of the disk, whose actions the local proof does not cover.
 func (r *Replica) verifyEpoch(e *epoch) {
-	if e.configuration.Members[r.site] == r.member {
-		r.verification.firstEpoch = min(r.verification.firstEpoch, e.number)
+	named := e.configuration.Members[r.site]
+	isOtherLineage := named.Incarnation == r.member.Incarnation && named.Boot&lineageMask != r.member.Boot&lineageMask
+	switch {
+	case named == r.member:
+		r.verification.firstEpoch = max(min(r.verification.firstEpoch, e.number), genesis.Epoch)
+	case isOtherLineage && r.verification.firstEpoch != trustedEpoch && r.isVerified(r.site, e):
+		r.verification.firstEpoch = noEpoch
 	}
 }
 
 // TrustDisk records the operator's statement that the disk of this incarnation was never rolled back.
 func (r *Replica) TrustDisk() {
-	r.verification.firstEpoch = 0
+	r.verification.firstEpoch = trustedEpoch
 	r.markMetadataChanged()
 }
 

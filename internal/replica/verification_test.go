@@ -60,3 +60,13 @@ func TestRule6PeerRetiresIncarnationOfRolledBackDisk(t *testing.T) {
 	exchangeMessages(a, b)
 	requireCondition(t, a.getEpoch(1).isFrozen() && !b.getEpoch(1).isFrozen(), "only site a promises")
 }
+
+func TestRule6RetiredIncarnationDoesNotCountItsSyncingPromise(t *testing.T) {
+	_, b, _ := startNodes(t, buildTestPlan(false))
+	b.startBallot(b.getEpoch(1), topicSeal)
+	b.sendTo()
+	b.startFlush()
+	b.startIncarnation()
+	b.NotifySynced(LogOffset(len(b.records) + 1))
+	requireCondition(t, b.getEpoch(1).instances[topicSeal].proposer.Promisers.Sites == 0, "the promise of the rolled-back disk is not counted")
+}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"reflect"
 	"runtime/debug"
 	"slices"
@@ -26,12 +27,13 @@ type Node struct {
 	// ClockSkew is added to the protocol clock, which is unsynchronized for ClockDelay after Start.
 	ClockSkew, ClockDelay time.Duration
 
-	cluster     *Cluster
-	site        knowledge.Site
-	disk        disk
-	image       *disk
-	proof       replica.DiskProof
-	hasRebooted bool
+	cluster *Cluster
+	site    knowledge.Site
+	disk    disk
+	image   *disk
+	proof   replica.DiskProof
+	// rejoinEpoch is the first epoch that has named the node since its last reboot, or math.MaxUint64 if none has.
+	rejoinEpoch order.Epoch
 	diskLoss    *diskLoss
 	runNumber   int
 	incarnation replica.IncarnationID // at the last flush
@@ -129,7 +131,7 @@ func (n *Node) crashPartially(keepsRecord, keepsCheckpoint bool) {
 func (n *Node) PowerOff() {
 	n.Crash(false)
 	n.cluster.recordEvent("PowerOffs", n.site)
-	n.proof, n.hasRebooted = replica.DiskProof{}, true
+	n.proof, n.rejoinEpoch = replica.DiskProof{}, math.MaxUint64
 	if n.diskLoss != nil && n.diskLoss.isRollback {
 		n.cluster.recordEvent("HiddenRollbacks", n.site)
 		n.diskLoss.isHidden = true
@@ -254,6 +256,9 @@ func (n *Node) checkMembership(status *replica.Status) {
 			c.reportDivergence("site %d has the configuration %+v; another replica had %+v", n.site, *latest, *other)
 		}
 		c.configurations[latest.Epoch], n.checkedConfiguration = latest, latest
+		if latest.Members[n.site] == status.Member {
+			n.rejoinEpoch = min(n.rejoinEpoch, latest.Epoch)
+		}
 	}
 	n.incarnation = status.Member.Incarnation
 	if status.IsHalted && !c.options.AllowsDivergence {

@@ -176,3 +176,25 @@ func TestRule16DifferentEpochsHalt(t *testing.T) {
 	s.Heal(s.GetSites())
 	s.requireRefusals(s.GetSites())
 }
+
+// The node runs from a copy of its directory on a second machine, which only firstSide hears. It then returns to the
+// first machine, whose log still matches its proof.
+func TestRule14ReturnToEarlierMachineLosesNoWrite(t *testing.T) {
+	s := startScript(t, buildMajorityPlan(7), nil)
+	moved := s.nodes[sharedSite]
+	crashNode(moved)
+	moved.SaveDiskImage()
+	firstProof := moved.proof
+	moved.PowerOff()
+	s.SetCut(knowledge.NewSiteSet(sharedSite), secondSide.Without(sharedSite), true)
+	moved.Start()
+	s.runFor(5 * time.Second)
+	s.SetPartition(firstSide, true)
+	s.runFor(5 * time.Second)
+	s.requireExecuted(s.submitWrite(0))
+	moved.DamageDisk(Rollback)
+	moved.proof = firstProof
+	s.Heal(secondSide)
+	s.requireRefusals(secondSide)
+	s.requireConvergence()
+}

@@ -130,12 +130,17 @@ func (s *scenario) drawHealedSites() knowledge.SiteSet {
 // trustDisksIfNeeded acts as the operator where docs/safety.md does not promise that healed resumes by itself.
 func (s *scenario) trustDisksIfNeeded(healed knowledge.SiteSet) {
 	intact := healed &^ s.GetDamagedSites()
-	quorum := knowledge.Quorum{Sites: intact, Verified: intact & s.selectSites(func(n *Node) bool { return !n.hasRebooted })}
-	if quorum.HasVerifiedMajority(len(s.nodes)) || quorum.IsSufficient(len(s.nodes)) &&
-		(intact.Count() >= min(knowledge.GetMajority(len(s.nodes))+2, len(s.nodes)) || !s.hasUsedWitnesses()) {
+	verified := intact & s.selectSites(func(n *Node) bool { return n.rejoinEpoch <= n.disk.floor.Epoch })
+	// The counts restate the promise without knowledge.Quorum, which is under test.
+	majority := len(s.nodes)/2 + 1
+	requiredCount := majority + 1
+	if s.hasUsedWitnesses() {
+		requiredCount = min(majority+2, len(s.nodes))
+	}
+	if verified.Count() >= majority || intact.Count() >= requiredCount {
 		return
 	}
-	for site := range (intact &^ quorum.Verified).All() {
+	for site := range (intact &^ verified).All() {
 		s.nodes[site].TrustDisk()
 	}
 }
