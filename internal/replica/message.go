@@ -54,6 +54,7 @@ func (f format) codeHeader(c *codec.Coder, h *header) {
 	codec.Unsigned(c, &h.latestEpoch)
 	codec.Unsigned(c, &h.issuingEpoch)
 	codec.Unsigned(c, &h.verifiedEpoch)
+	codec.Unsigned(c, &h.inconclusiveEpoch)
 	codec.Fixed(c, &h.epochDigest)
 	f.codeDivergence(c, &h.divergence)
 	codePosition(c, &h.stable, h.time)

@@ -28,6 +28,7 @@ type header struct {
 	critical                  knowledge.SiteSet // the peers that should send to the sender at every flush
 	latestEpoch, issuingEpoch order.Epoch
 	verifiedEpoch             order.Epoch // see verification.firstEpoch
+	inconclusiveEpoch         order.Epoch // see findInconclusiveEpoch
 	epochDigest               epochDigest // of latestEpoch
 	divergence                divergence
 	stable, durable, floor    order.Position
@@ -249,31 +250,32 @@ func (r *Replica) buildHeader() header {
 		heard = 0 // No peer then counts as connected to it.
 	}
 	return header{
-		cluster:        r.cluster,
-		member:         r.member,
-		version:        r.version,
-		bootVersion:    r.bootVersion,
-		time:           truncateTimestamp(r.now.Timestamp),
-		heard:          heard,
-		connected:      r.connected,
-		quorate:        r.getQuorateSites(),
-		quorumDelay:    r.quorumDelay,
-		latestEpoch:    r.getLatestEpochNumber(),
-		issuingEpoch:   r.issuingEpoch,
-		verifiedEpoch:  r.verification.firstEpoch,
-		epochDigest:    r.findDecision(r.getLatestEpochNumber()).digest,
-		divergence:     r.divergence,
-		stable:         r.stable,
-		durable:        r.durable,
-		floor:          r.floor,
-		isReady:        r.isReady(),
-		isBelowFloor:   r.isBelowFloor(),
-		isDraining:     r.isLeaving(),
-		stallDelay:     r.stallDelay.Truncate(time.Millisecond),
-		isDormant:      r.isDormant,
-		stepDelay:      r.peers[r.site].header.stepDelay,
-		barrierRequest: r.lastBarrier,
-		barrierEpoch:   r.getBarrierEpoch(),
+		cluster:           r.cluster,
+		member:            r.member,
+		version:           r.version,
+		bootVersion:       r.bootVersion,
+		time:              truncateTimestamp(r.now.Timestamp),
+		heard:             heard,
+		connected:         r.connected,
+		quorate:           r.getQuorateSites(),
+		quorumDelay:       r.quorumDelay,
+		latestEpoch:       r.getLatestEpochNumber(),
+		issuingEpoch:      r.issuingEpoch,
+		verifiedEpoch:     r.verification.firstEpoch,
+		inconclusiveEpoch: r.findInconclusiveEpoch(),
+		epochDigest:       r.findDecision(r.getLatestEpochNumber()).digest,
+		divergence:        r.divergence,
+		stable:            r.stable,
+		durable:           r.durable,
+		floor:             r.floor,
+		isReady:           r.isReady(),
+		isBelowFloor:      r.isBelowFloor(),
+		isDraining:        r.isLeaving(),
+		stallDelay:        r.stallDelay.Truncate(time.Millisecond),
+		isDormant:         r.isDormant,
+		stepDelay:         r.peers[r.site].header.stepDelay,
+		barrierRequest:    r.lastBarrier,
+		barrierEpoch:      r.getBarrierEpoch(),
 	}
 }
 

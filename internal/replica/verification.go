@@ -117,12 +117,33 @@ func (r *Replica) mayRecoverWith(e *epoch, members knowledge.Quorum) bool {
 	return members.Sites.Count() >= min(r.getMajority()+2, r.siteCount) || r.now.Monotonic-r.quorumLostAt >= r.limits.RequestTimeout
 }
 
-func (e *epoch) hasInconclusiveCensus() bool { return e.instances[topicSeal].inconclusive.Sites != 0 }
+// findInconclusiveEpoch returns the oldest unfinished epoch in which this replica's census reached no verdict, or zero.
+func (r *Replica) findInconclusiveEpoch() order.Epoch {
+	for _, e := range r.epochs {
+		if e.instances[topicSeal].inconclusive.Sites != 0 && !r.isFinished(e) {
+			return e.number
+		}
+	}
+	return 0
+}
+
+// hasInconclusiveCensus includes the censuses of peers, since this replica's own ballots may all be preempted.
+func (r *Replica) hasInconclusiveCensus(e *epoch) bool {
+	if !e.isFrozen() || e.seal != nil {
+		return false
+	}
+	for site := range r.getConnectedPeers().All() {
+		if r.peers[site].header.inconclusiveEpoch == e.number {
+			return true
+		}
+	}
+	return e.instances[topicSeal].inconclusive.Sites != 0
+}
 
 // isBlockedByCensus reports whether nothing can execute until a census has another member.
 func (r *Replica) isBlockedByCensus() bool {
 	e := r.getEpoch(r.stable.Epoch)
-	return e != nil && e.hasInconclusiveCensus() && !r.isFinished(e)
+	return e != nil && r.hasInconclusiveCensus(e) && !r.isFinished(e)
 }
 
 // findBlockingUnverifiedSites returns the unverified replicas that keep a connected majority from recovering.
@@ -130,7 +151,7 @@ func (r *Replica) findBlockingUnverifiedSites() (unverified knowledge.SiteSet) {
 	for _, e := range r.epochs {
 		acceptors := r.getConnectedAcceptors(e)
 		isOpen := e == r.getLatestEpoch() || e.seal == nil && !r.isFinished(e)
-		needsMember := !acceptors.IsSufficient(r.siteCount) || e.hasInconclusiveCensus()
+		needsMember := !acceptors.IsSufficient(r.siteCount) || r.hasInconclusiveCensus(e)
 		if isOpen && acceptors.Sites.Count() >= r.getMajority() && needsMember {
 			unverified |= acceptors.Sites &^ acceptors.Verified
 		}
