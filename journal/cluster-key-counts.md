@@ -39,11 +39,23 @@ shard addresses: a derived port could be closed in a firewall.
 `join_version` and the shard address are optional JSON fields whose absence has the old meaning, so the membership file keeps its
 version.
 
+## Tagged scans and removals
+
+At first the current owner answered a tagged `SCAN`, and for go-redis the former owners too. A former owner forgot its slots at a
+restart, and other libraries missed a slot that moved between their first pages at its two nodes. Storing the former slots would
+have fixed only the first case. Answering at every node always would repeat keys in a cluster that has never changed. Now a node
+returns nothing only if the slot has its first version at another node, under the founding membership. node-redis, which asks every
+master, gets the fixed ranges and so no duplicate.
+
+A sum or a `SCAN` that spanned a removal could mix two divisions. Ranges that never change would leave a site with one master for
+good after one removal. Instead a connection records its range, and its first read after a change fails. So does a cursor outside the range.
+
 ## Counterexamples to the design
 
-- go-redis sends a tagged `SCAN` to the master that it has cached, so a former master must answer it. `ForEachMaster` with
-  that pattern looks the same, and then repeats keys, which Redis's `SCAN` allows. A former master forgets this when it restarts.
-- For other libraries the current owner answers a tagged `SCAN`. If the slot moves between their first pages at its two
-  nodes, they miss or repeat it, as with Redis.
-- Nodes learn a membership at slightly different times. A sum, or a `SCAN`, that spans the removal of one of the oldest nodes can mix two divisions.
+- go-redis's `ForEachMaster` with a tagged pattern is indistinguishable from its `Scan`. After a change it repeats keys, which Redis's `SCAN` allows.
+- After the first `slots rebalance` of a cluster that was never reconfigured, a client can learn a slot's new master before that node's
+  own hints show it. A tagged `SCAN` there is empty until they do.
+- A node-redis program that sends a tagged `SCAN` to the slot's master by itself gets that node's fixed range.
+- Nodes learn a membership at slightly different times, and a server does not know which commands form one sum. A new connection, or a
+  node that has not learned the removal, still cannot detect two divisions.
 - A go-redis loop that passes the cursor back by hand reaches one master, as with Redis.
