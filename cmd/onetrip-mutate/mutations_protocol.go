@@ -261,7 +261,7 @@ var protocolMutations = []mutation{
 		"for key := range p.instructions[index].iterateKeys() {", "for key := range p.instructions[index].iterateKeys() {\nif p.instructions[index].opcode == opcodeCheck {\nbreak\n}",
 		"command.TestChecks"},
 	{"rule 9: an undeclared counter is refunded", "command/expiry.go",
-		"!slices.Contains(x.declared, hash)", "false",
+		"!x.isDeclared(hash)", "false",
 		"command.TestUndeclaredCounterChangesNothing"},
 	{"rule 9: the new attempt lacks the undeclared key", "replica/execute.go",
 		"slices.Concat(request.Keys, undeclared)", "request.Keys",

@@ -2,7 +2,6 @@ package command
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/order"
@@ -21,6 +20,8 @@ type entry struct {
 	wasProvisional bool
 	storedDeadline milliseconds
 	isDirty        bool
+	// isBodyShared means that the State returned a Body, whose Suffix outlives the command.
+	isBodyShared bool
 	// next chains the entries of an entrySet's index that share a hash.
 	next *entry
 }
@@ -40,7 +41,16 @@ func (e *entry) updateValue(value []byte) {
 		e.overwriteValue(value)
 		return
 	}
-	e.value = value
+	e.hasBody, e.storedLength, e.value = false, 0, value
+	e.markModified()
+}
+
+// appendValue extends the value, which it creates if the key is absent.
+func (e *entry) appendValue(suffix []byte) {
+	if !e.hasValue {
+		e.overwriteValue(nil)
+	}
+	e.value = append(e.value, suffix...)
 	e.markModified()
 }
 
@@ -62,7 +72,8 @@ func (e *entry) removeDeadline() bool {
 	if !e.hasValue || e.deadline == 0 && len(e.refunds) == 0 {
 		return false
 	}
-	e.overwriteValue(e.value)
+	e.record = record{hasValue: true, hasBody: e.hasBody, storedLength: e.storedLength, value: e.value}
+	e.markModified()
 	return true
 }
 
@@ -132,10 +143,7 @@ func (x *executor) fetchEntry(key []byte) *entry {
 		return e
 	}
 	e := x.entries.addEntry(key, hash)
-	if encoded, isStored := x.state.Get(e.storageKey); isStored {
-		if err := e.decodeRecord(encoded); err != nil {
-			x.failure, e.record = cmp.Or(x.failure, err), record{}
-		}
+	if x.fetchRecord(e) {
 		e.hadValue, e.wasProvisional, e.storedDeadline = e.hasValue, e.isProvisional(), e.deadline
 		e.isDirty = e.delayLegacyDeadline(x.now.legacyDelay)
 	}
@@ -169,8 +177,7 @@ func (x *executor) commitEntries() {
 		if e.isEmpty() {
 			x.state.Delete(e.storageKey)
 		} else {
-			x.encoded = e.appendTo(x.encoded[:0])
-			x.state.Set(e.storageKey, bytes.Clone(x.encoded))
+			x.storeRecord(e)
 		}
 		x.moveExpiryRow(e.storageKey, e.storedDeadline, e.deadline)
 		x.updateProvisionalRow(e)

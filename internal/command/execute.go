@@ -14,6 +14,7 @@ import (
 // commitEntries, so a proposal that fails or finds an undeclared key changes nothing.
 type executor struct {
 	state    State
+	bodies   BodyState // state, if it is one
 	position order.Position
 	now      interval
 	declared []order.KeyHash
@@ -29,6 +30,8 @@ type executor struct {
 	failure error
 
 	entries entrySet
+	// sortedDeclared is empty until the first call of isDeclared.
+	sortedDeclared []order.KeyHash
 	// Reusable buffers. digits holds the values of modified counters until commitEntries.
 	storageKey, expiryKey, encoded, digits []byte
 	// decoder is a field so that decodeRow does not allocate it.
@@ -41,6 +44,7 @@ var executorPool = sync.Pool{New: func() any { return new(executor) }}
 func acquireExecutor(state State, now order.Interval, payload []byte) (*executor, error) {
 	x := executorPool.Get().(*executor)
 	err := x.program.decodePayload(payload)
+	x.bodies, _ = state.(BodyState)
 	if x.state, x.now = state, x.program.stamp; !x.program.isStamped {
 		x.now = convertInterval(now)
 	}
@@ -53,6 +57,7 @@ func (x *executor) returnToPool() {
 	x.reply = replyWriter{buffer: x.reply.buffer[:0]}
 	x.state, x.declared, x.undeclared, x.failure = nil, nil, nil, nil
 	x.isReading, x.hasSeenExpired, x.digits = false, false, x.digits[:0]
+	x.bodies, x.sortedDeclared = nil, x.sortedDeclared[:0]
 	executorPool.Put(x)
 }
 
@@ -158,7 +163,7 @@ func (x *executor) evaluateWatches() bool {
 func (x *executor) evaluateChecks() bool {
 	for index := range x.program.instructions {
 		check := &x.program.instructions[index]
-		if check.opcode == opcodeCheck && !check.isSatisfiedBy(&x.loadEntry(check.words[0]).record) {
+		if check.opcode == opcodeCheck && !x.isSatisfied(check, x.loadEntry(check.words[0])) {
 			x.reply.writeError(fmt.Errorf("CHECKFAILED %d %s", index, quoteText(check.words[0], MaxKeyBytes)))
 			return false
 		}
@@ -224,9 +229,9 @@ func (x *executor) runInstruction(i *instruction) {
 func (x *executor) runKeyInstruction(i *instruction, e *entry) {
 	switch i.opcode {
 	case opcodeGet:
-		x.reply.writeValue(&e.record)
+		x.writeValue(e)
 	case opcodeLength:
-		x.reply.writeInteger(int64(len(e.value)))
+		x.reply.writeInteger(int64(e.getLength()))
 	case opcodeType:
 		x.reply.writeConstant(selectByPresence(e, "+string\r\n", "+none\r\n"))
 	case opcodeLiteralByPresence:
@@ -236,10 +241,10 @@ func (x *executor) runKeyInstruction(i *instruction, e *entry) {
 	case opcodeSet:
 		x.runSet(i, e)
 	case opcodeGetDelete:
-		x.reply.writeValue(&e.record)
+		x.writeValue(e)
 		e.removeValue()
 	case opcodeGetExpire:
-		x.reply.writeValue(&e.record)
+		x.writeValue(e)
 		x.applyDeadlineOptions(i, e)
 	case opcodeAppend:
 		x.runAppend(i, e)

@@ -24,7 +24,7 @@ func (x *executor) expireEntry(e *entry) {
 	e.record = record{}
 	e.markModified()
 	for _, refund := range refunds {
-		if hash := order.HashKey(refund.counter); !slices.Contains(x.declared, hash) {
+		if hash := order.HashKey(refund.counter); !x.isDeclared(hash) {
 			x.undeclared = append(x.undeclared, hash)
 			continue
 		}
@@ -37,6 +37,14 @@ func (x *executor) expireEntry(e *entry) {
 			x.storeInteger(counter, sum)
 		}
 	}
+}
+
+func (x *executor) isDeclared(hash order.KeyHash) bool {
+	if len(x.sortedDeclared) == 0 {
+		x.sortedDeclared = sortDistinct(append(x.sortedDeclared, x.declared...))
+	}
+	_, isFound := slices.BinarySearch(x.sortedDeclared, hash)
+	return isFound
 }
 
 // FindHiddenKeys returns the counters that payload may refund if it executes soon after now, other
@@ -140,7 +148,7 @@ func buildKeySweep(rows RowReader, recordKeys [][]byte) Operation {
 		var stored record
 		if encoded, isStored := rows.Get(recordKey); isStored && stored.decodeRecord(encoded) == nil {
 			for _, refund := range stored.refunds {
-				counters = append(counters, refund.counter)
+				counters = append(counters, bytes.Clone(refund.counter))
 			}
 		}
 	}

@@ -31,7 +31,10 @@ type refund struct {
 // watch marker of an absent key, until its deadline.
 type record struct {
 	hasValue bool
-	value    []byte
+	// If hasBody, storedLength and value are the fields of a Body, and only loadValue returns the whole value.
+	hasBody      bool
+	storedLength int
+	value        []byte
 	// deadline is zero if there is none.
 	deadline milliseconds
 	// hasLegacyDeadline is explained in legacy_deadline.go.
@@ -58,10 +61,12 @@ func (r *record) isExpired(now milliseconds) bool { return r.deadline != 0 && r.
 
 func (r *record) isEmpty() bool { return !r.hasValue && r.watchMarker == nil }
 
+func (r *record) getLength() int { return r.storedLength + len(r.value) }
+
 // getInteger returns the value as an integer, or 0 for an absent key.
 func (r *record) getInteger() (value int64, isInteger bool) {
-	if !r.hasValue {
-		return 0, true
+	if !r.hasValue || r.hasBody {
+		return 0, !r.hasValue
 	}
 	return parseInteger(r.value)
 }

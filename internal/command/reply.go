@@ -69,13 +69,4 @@ func (w *replyWriter) writeBulk(value []byte) {
 	}
 }
 
-// writeValue writes the record's value, or null.
-func (w *replyWriter) writeValue(record *record) {
-	if record.hasValue {
-		w.writeBulk(record.value)
-	} else {
-		w.writeConstant(replyNull)
-	}
-}
-
 func encodeError(err error) []byte { return []byte("-" + err.Error() + lineEnd) }

@@ -25,7 +25,7 @@ func (x *executor) runExists(i *instruction) {
 func (x *executor) runDelete(i *instruction) {
 	var count int64
 	for _, key := range i.words {
-		if e := x.loadEntry(key); e.hasValue && i.isSatisfiedBy(&e.record) {
+		if e := x.loadEntry(key); e.hasValue && x.isSatisfied(i, e) {
 			e.removeValue()
 			count++
 		}

@@ -1,24 +1,23 @@
 package command
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"strconv"
 )
 
-// isSatisfiedBy reports whether the record meets the instruction's conditions and bounds.
-func (i *instruction) isSatisfiedBy(r *record) bool {
+// isSatisfied reports whether e meets the instruction's conditions and bounds.
+func (x *executor) isSatisfied(i *instruction, e *entry) bool {
 	if i.hasOption(optionLowerBound | optionUpperBound) {
-		value, isInteger := r.getInteger()
+		value, isInteger := e.getInteger()
 		lowerBound, upperBound := i.getBounds()
 		return isInteger && lowerBound <= value && value <= upperBound
 	}
-	if i.hasOption(optionIfAbsent) && r.hasValue || i.hasOption(optionIfPresent) && !r.hasValue {
+	if i.hasOption(optionIfAbsent) && e.hasValue || i.hasOption(optionIfPresent) && !e.hasValue {
 		return false
 	}
 	if i.hasOption(optionIfEqual | optionIfNotEqual) {
-		return i.hasOption(optionIfEqual) == (r.hasValue && bytes.Equal(r.value, i.operand))
+		return i.hasOption(optionIfEqual) == x.hasEqualValue(e, i.operand)
 	}
 	return true
 }
@@ -29,7 +28,7 @@ func (x *executor) runGetMany(i *instruction) {
 		if x.reply.isOversized() {
 			return
 		}
-		x.reply.writeValue(&x.loadEntry(key).record)
+		x.writeValue(x.loadEntry(key))
 	}
 }
 
@@ -45,10 +44,10 @@ func (x *executor) assignValue(i *instruction, e *entry, value []byte) {
 }
 
 func (x *executor) runSet(i *instruction, e *entry) {
-	isSatisfied := i.isSatisfiedBy(&e.record)
+	isSatisfied := x.isSatisfied(i, e)
 	switch {
 	case i.hasOption(optionReturnOld):
-		x.reply.writeValue(&e.record)
+		x.writeValue(e)
 	case isSatisfied:
 		x.reply.writeConstant(replyOK)
 	default:
@@ -61,7 +60,7 @@ func (x *executor) runSet(i *instruction, e *entry) {
 
 func (x *executor) runSetMany(i *instruction) {
 	for key := range i.iterateKeys() {
-		if i.hasOption(conditionOptions) && !i.isSatisfiedBy(&x.loadEntry(key).record) {
+		if i.hasOption(conditionOptions) && !x.isSatisfied(i, x.loadEntry(key)) {
 			x.reply.writeInteger(0)
 			return
 		}
@@ -77,14 +76,14 @@ func (x *executor) runSetMany(i *instruction) {
 }
 
 // runAppend relies on values that alias a payload or a row having no spare capacity, so that the
-// first append copies, and later ones of the same transaction take amortized constant time.
+// first append copies, and later ones of the same transaction, or to the same Body, take amortized constant time.
 func (x *executor) runAppend(i *instruction, e *entry) {
-	if len(e.value)+len(i.words[1]) > MaxValueBytes {
+	if e.getLength()+len(i.words[1]) > MaxValueBytes {
 		x.reply.writeError(errValueTooLarge)
 		return
 	}
-	e.updateValue(append(e.value, i.words[1]...))
-	x.reply.writeInteger(int64(len(e.value)))
+	e.appendValue(i.words[1])
+	x.reply.writeInteger(int64(e.getLength()))
 }
 
 func (x *executor) storeInteger(e *entry, value int64) {

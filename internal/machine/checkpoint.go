@@ -16,6 +16,8 @@ const (
 	maxBatchBytes = 1 << 20
 	// backloggedBytes is the checkpointed data that the store may lack before IsBacklogged holds.
 	backloggedBytes = 32 << 20
+	// maxBatchBodyBytes is maxBatchBytes for bodies. It is higher because each batch rewrites them in the store.
+	maxBatchBodyBytes = backloggedBytes / 4
 	// maxUnappliedBytes is the checkpointed data that the store may lack before Checkpoint blocks.
 	maxUnappliedBytes = 128 << 20
 	// maxQueuedJobs bounds the batches, snapshots and flushes in progress. Overflow blocks the caller.
@@ -26,9 +28,10 @@ const (
 
 // batch is the net effect of consecutive checkpoints: one write for each row.
 type batch struct {
-	rows      []*row        // pinned until the batch is applied
-	writes    []store.Write // parallel to rows until the batch is submitted, then the writer's
+	rows      []*row    // pinned until the batch is applied
+	versions  []version // parallel to rows
 	byteCount int
+	bodyBytes int // the part of byteCount in bodies
 	applied   chan struct{}
 }
 
@@ -53,7 +56,7 @@ func (m *Machine) Checkpoint(position order.Position, metadata []byte) {
 		m.moveJournalToBatch(position)
 	}
 	m.checkpoint.Checkpoint = Checkpoint{position, bytes.Clone(metadata)}
-	if m.batch.byteCount >= maxBatchBytes {
+	if m.batch.byteCount-m.batch.bodyBytes >= maxBatchBytes || m.batch.bodyBytes >= maxBatchBodyBytes {
 		m.submitBatch()
 	}
 	m.overlay.collectPrefetched()
@@ -87,15 +90,25 @@ func (m *Machine) moveJournalToBatch(position order.Position) {
 // addChange takes over the journal entry's pin, or drops it if the batch has the row already.
 func (b *batch) addChange(c *change) {
 	if c.row.batchIndex == 0 {
-		b.rows, b.writes = append(b.rows, c.row), append(b.writes, store.Write{Key: c.row.key})
+		b.rows, b.versions = append(b.rows, c.row), append(b.versions, version{})
 		b.byteCount += rowOverhead + len(c.row.key)
 		c.row.batchIndex = int32(len(b.rows))
 	} else {
 		c.row.pinCount--
 	}
-	write := &b.writes[c.row.batchIndex-1]
-	b.byteCount += len(c.value) - len(write.Value)
-	write.Value, write.IsDeleted = c.value, !c.exists
+	latest := &b.versions[c.row.batchIndex-1]
+	b.byteCount += len(c.value) + c.getBodyLength() - len(latest.value) - latest.getBodyLength()
+	b.bodyBytes += c.getBodyLength() - latest.getBodyLength()
+	*latest = c.version
+}
+
+// appendWrites runs on the writer, after the previous batch is applied.
+func (b *batch) appendWrites(writes []store.Write, rows store.Store) []store.Write {
+	for index, r := range b.rows {
+		v := &b.versions[index]
+		writes = append(writes, store.Write{Key: r.key, Value: v.joinRow(rows, r.key), IsDeleted: !v.exists})
+	}
+	return writes
 }
 
 // submitBatch passes the open batch, if there is one, to the writer.
@@ -109,11 +122,12 @@ func (m *Machine) submitBatch() {
 	}
 	m.batch, m.submitted = nil, append(m.submitted, b)
 	m.jobs <- func() {
-		sortWrites(b.writes) // the memtable inserts ascending keys faster
-		applied := changeBatch{checkpoint.encodeFields(), b.writes}
+		writes := b.appendWrites(make([]store.Write, 0, len(b.rows)), m.store)
+		sortWrites(writes) // the memtable inserts ascending keys faster
+		applied := changeBatch{checkpoint.encodeFields(), writes}
 		m.store.Apply(applied.writes, applied.header)
 		m.publishBatch(applied, b.byteCount)
-		m.sweep.observeWrites(b.writes)
+		m.sweep.observeWrites(writes)
 		close(b.applied)
 	}
 }

@@ -214,7 +214,7 @@ func TestHotKeyIsWrittenOncePerBatchAndIdleCheckpointsWriteNothing(t *testing.T)
 		d.requireReply("INCR hot", fmt.Sprint(index+1))
 		d.Checkpoint(d.position, nil)
 	}
-	writeCount := len(d.batch.writes)
+	writeCount := len(d.batch.versions)
 	for range 100 {
 		d.position.Timestamp++
 		d.Checkpoint(d.position, nil)

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"bytes"
 	"hash/maphash"
 	"slices"
 
@@ -11,7 +12,7 @@ import (
 )
 
 // maxRetainedBufferSize bounds the capacity of residentValues between commands.
-const maxRetainedBufferSize = 1 << 20
+const maxRetainedBufferSize = 2 * command.MaxValueBytes
 
 // rowOverhead approximates the bytes of a row and of its entries in the index and the eviction queue.
 const rowOverhead = 144
@@ -23,16 +24,15 @@ const maxSingleMisses = 8
 // row is the latest executed state of a storage key. Only the partition loop touches it, except
 // that the prefetcher reads key.
 type row struct {
-	key   string
-	hash  uint64 // of key
-	value []byte
+	key  string
+	hash uint64 // of key
+	version
 	// nextCached links the eviction queue.
 	nextCached *row
 	// pinCount counts the journal entries and batches with a write to the row that the store lacks.
 	pinCount int32
 	// batchIndex is 1 + the row's index in the open batch, or 0.
 	batchIndex int32
-	exists     bool
 	// isPending marks a placeholder for a prefetch. Any other access to the row clears it, and so
 	// does eviction, so a prefetched value never replaces a newer one.
 	isPending bool
@@ -40,14 +40,13 @@ type row struct {
 	wasUsed   bool // since it entered the eviction queue
 }
 
-func (r *row) getSize() int { return rowOverhead + len(r.key) + len(r.value) }
+func (r *row) getSize() int { return rowOverhead + len(r.key) + r.countBytes() }
 
 // change is a journal entry: a write to row or, if row is nil, a change of the key count.
 type change struct {
-	position      order.Position
-	row           *row
-	value         []byte
-	exists        bool
+	position order.Position
+	row      *row
+	version
 	keyCountDelta int64
 }
 
@@ -66,8 +65,10 @@ type overlay struct {
 	seed       maphash.Seed
 	journal    []change
 	position   order.Position // of the executing proposal
-	// residentValues holds the values that the current command got from the store's row table.
+	// residentValues holds the short rows that the current command got from the store's row table.
 	residentValues []byte
+	// storedRow is the buffer of GetStoredRow.
+	storedRow []byte
 	// readPayload is the read in progress, or nil, and missCount the rows that it got from the store.
 	readPayload []byte
 	missCount   int
@@ -101,35 +102,46 @@ func (o *overlay) releaseValues() {
 	}
 }
 
-// getValue returns a value that is valid until releaseValues.
+// getValue returns a whole row that is valid until releaseValues.
 func (o *overlay) getValue(key []byte) ([]byte, bool) {
+	v := o.getVersion(key)
+	if v.body != nil {
+		return v.joinRow(o.store, string(key)), true
+	}
+	return v.value, v.exists
+}
+
+func (o *overlay) readVersion(key string) version {
+	value, exists := o.store.Get(key)
+	return newStoredVersion(key, value, exists)
+}
+
+// getVersion returns the latest version. A value below command.MinBodyBytes is valid only until releaseValues.
+func (o *overlay) getVersion(key []byte) version {
 	r := o.findRow(key)
 	switch {
 	case r == nil:
-		start := len(o.residentValues)
-		if values, exists, isKnown := o.store.GetResident(o.residentValues, key); isKnown {
-			o.residentValues = values
-			return slices.Clip(values[start:]), exists
+		if v, isKnown := o.findResident(key); isKnown {
+			return v
 		}
 		if o.readPayload != nil && o.missCount == maxSingleMisses {
 			o.loadReadRows()
-			return o.getValue(key)
+			return o.getVersion(key)
 		}
 		o.missCount++
 		r = o.addRow(key)
-		r.value, r.exists = o.store.Get(r.key)
+		r.version = o.readVersion(r.key)
 		o.cacheRow(r)
 		o.evictRows()
 	case r.isPending:
 		if o.collectPrefetched(); r.isPending {
-			value, exists := o.store.Get(r.key)
-			o.setValue(r, value, exists)
+			o.setVersion(r, o.readVersion(r.key))
 		}
 		o.evictRows()
 	default:
 		r.wasUsed = true
 	}
-	return r.value, r.exists
+	return r.version
 }
 
 // loadReadRows caches the missing rows of readPayload with one sorted pass over the store.
@@ -144,35 +156,57 @@ func (o *overlay) loadReadRows() {
 		}
 	})
 	for _, result := range o.prefetcher.readRows(missing) {
-		o.setValue(result.row, result.value, result.exists)
+		o.setVersion(result.row, result.version)
 	}
 	o.readPayload = nil
 	o.evictRows()
 }
 
-func (o *overlay) putRow(key, value []byte, exists bool) {
+func (o *overlay) putRow(key []byte, v version) {
 	r := o.findRow(key)
 	if r == nil {
 		r = o.addRow(key)
 	}
-	o.setValue(r, value, exists)
+	o.setVersion(r, v)
 	r.pinCount++
-	o.journal = append(o.journal, change{position: o.position, row: r, value: value, exists: exists})
+	o.journal = append(o.journal, change{position: o.position, row: r, version: v})
 }
 
 func (o *overlay) addKeyCount(delta int64) {
 	o.journal = append(o.journal, change{position: o.position, keyCountDelta: delta})
 }
 
-func (o *overlay) setValue(r *row, value []byte, exists bool) {
+func (o *overlay) setVersion(r *row, v version) {
 	if r.isCached {
-		o.cachedBytes += len(value) - len(r.value)
+		o.cachedBytes += v.countBytes() - r.countBytes()
 	}
-	r.value, r.exists, r.isPending = value, exists, false
+	r.version, r.isPending = v, false
+}
+
+// findResident looks up a key that has no row in the store's row table. It caches a long row, to copy it only once.
+func (o *overlay) findResident(key []byte) (v version, isKnown bool) {
+	start := len(o.residentValues)
+	values, exists, isKnown := o.store.GetResident(o.residentValues, key)
+	if !isKnown {
+		return v, false
+	}
+	if len(values)-start < command.LongValueBytes {
+		o.residentValues = values
+		return version{value: slices.Clip(values[start:]), exists: exists}, true
+	}
+	o.residentValues = values[:start]
+	r := o.addRow(key)
+	r.version = newStoredVersion(r.key, values[start:], exists)
+	r.value = bytes.Clone(r.value)
+	o.cacheRow(r)
+	o.evictRows()
+	return r.version, true
 }
 
 func (o *overlay) isResident(key []byte) bool {
-	_, _, isKnown := o.store.GetResident(o.residentValues, key)
+	length := len(o.residentValues)
+	_, isKnown := o.findResident(key)
+	o.residentValues = o.residentValues[:length]
 	return isKnown
 }
 
@@ -199,7 +233,7 @@ func (o *overlay) collectPrefetched() {
 	for range len(o.prefetcher.results) {
 		for _, result := range <-o.prefetcher.results {
 			if result.row.isPending {
-				o.setValue(result.row, result.value, result.exists)
+				o.setVersion(result.row, result.version)
 			}
 		}
 	}
@@ -256,17 +290,17 @@ func (o *overlay) dropRows() {
 	o.oldestCached, o.newestCached, o.cachedBytes = nil, nil, 0
 }
 
-// memoryState is a command.State in which a row that only the disk has is absent. It serves
+// memoryState is a command.State in which a record that only the disk has is absent. It serves
 // FindHiddenKeys, which precedes the prefetch: a key that it misses costs a second proposal, but a
 // read from disk would delay every command of the partition.
 type memoryState struct{ state }
 
-func (s memoryState) Get(storageKey []byte) ([]byte, bool) {
+func (s memoryState) GetRecord(storageKey []byte) ([]byte, *command.Body, bool) {
 	o := s.machine.overlay
 	if r := o.findRow(storageKey); r != nil && r.isPending || r == nil && !o.store.IsResident() && !o.isResident(storageKey) {
-		return nil, false
+		return nil, nil, false
 	}
-	return o.getValue(storageKey)
+	return s.state.GetRecord(storageKey)
 }
 
 // beginMemoryCommand is like beginCommand, but its State avoids the disk.

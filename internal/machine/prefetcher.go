@@ -20,9 +20,8 @@ const (
 )
 
 type prefetchResult struct {
-	row    *row
-	value  []byte
-	exists bool
+	row *row
+	version
 }
 
 // prefetcher reads rows from the store in sorted batches, on its own goroutine.
@@ -93,7 +92,7 @@ func (p *prefetcher) readRows(requests []*row) []prefetchResult {
 	results := make([]prefetchResult, 0, len(requests))
 	byteCount := 0
 	p.store.GetMany(keys, func(index int, value []byte, exists bool) bool {
-		results = append(results, prefetchResult{requests[index], value, exists})
+		results = append(results, prefetchResult{requests[index], newStoredVersion(keys[index], value, exists)})
 		byteCount += len(value)
 		return byteCount < maxPrefetchBatchBytes
 	})

@@ -1,0 +1,141 @@
+package command
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+const (
+	// minBodyBytes is the length from which a copy of a value takes more memory than the proposal that causes it.
+	minBodyBytes = 256
+	// LongValueBytes is the length from which a value stays in the store until a command reads it.
+	LongValueBytes = 4 << 10
+)
+
+// Body is a long value apart from its record, so that a command that does not read the value never copies it.
+// The value is the first StoredLength bytes of the value in the store's row, followed by Suffix. Successive
+// versions of a key share the array of Suffix: only the latest version appends to it.
+type Body struct {
+	StoredLength int
+	Suffix       []byte
+}
+
+// BodyState is a State that can hold a record as a Body and a head, which is the record with an empty value.
+type BodyState interface {
+	// GetRecord returns a head and its Body, or else a whole row.
+	GetRecord(storageKey []byte) (encoded []byte, body *Body, isStored bool)
+	// SetRecord takes ownership of head and body. body must extend the value that GetRecord returned.
+	SetRecord(storageKey, head []byte, body *Body)
+	// GetStoredRow returns the row to which Body.StoredLength refers. It is valid until the next call.
+	GetStoredRow(storageKey []byte) []byte
+}
+
+// SplitRow returns the head and the Body of a row of the store, neither of which aliases encoded.
+// It returns encoded and nil unless the row is a record whose value has LongValueBytes.
+func SplitRow(storageKey string, encoded []byte) ([]byte, *Body) {
+	var stored record
+	if len(encoded) < LongValueBytes || storageKey[0] != rowRecord || stored.decodeRecord(encoded) != nil || len(stored.value) < LongValueBytes {
+		return encoded, nil
+	}
+	body := &Body{StoredLength: len(stored.value)}
+	stored.value = nil
+	return stored.appendTo(nil), body
+}
+
+// JoinRow returns the whole row of head and b. storedRow is ignored if b.StoredLength is 0.
+func (b *Body) JoinRow(head, storedRow []byte) ([]byte, error) {
+	var joined record
+	prefix, err := decodeValuePrefix(storedRow, b.StoredLength)
+	if err = cmp.Or(err, joined.decodeRecord(head)); err != nil {
+		return nil, err
+	}
+	joined.value = concatenateBytes(prefix, b.Suffix)
+	return joined.appendTo(nil), nil
+}
+
+// concatenateBytes copies only if both arguments have content.
+func concatenateBytes(prefix, suffix []byte) []byte {
+	if len(prefix) == 0 {
+		return suffix
+	}
+	return append(slices.Clip(prefix), suffix...)
+}
+
+func decodeValuePrefix(storedRow []byte, length int) ([]byte, error) {
+	if length == 0 {
+		return nil, nil
+	}
+	var stored record
+	if err := stored.decodeRecord(storedRow); err != nil {
+		return nil, err
+	}
+	if len(stored.value) < length {
+		return nil, fmt.Errorf("the stored value has %d bytes, expected at least %d", len(stored.value), length)
+	}
+	return stored.value[:length], nil
+}
+
+// fetchRecord fills the zeroed record of e, and reports whether the State has one.
+func (x *executor) fetchRecord(e *entry) (isStored bool) {
+	var encoded []byte
+	var body *Body
+	if x.bodies == nil {
+		encoded, isStored = x.state.Get(e.storageKey)
+	} else {
+		encoded, body, isStored = x.bodies.GetRecord(e.storageKey)
+	}
+	if !isStored {
+		return false
+	}
+	if err := e.decodeRecord(encoded); err != nil {
+		x.failure, e.record = cmp.Or(x.failure, err), record{}
+	} else if body != nil {
+		e.storedLength, e.value = body.StoredLength, body.Suffix
+	}
+	e.hasBody = x.bodies != nil && e.getLength() >= minBodyBytes
+	e.isBodyShared = body != nil
+	return true
+}
+
+func (x *executor) storeRecord(e *entry) {
+	if !e.hasBody {
+		x.encoded = e.appendTo(x.encoded[:0])
+		x.state.Set(e.storageKey, bytes.Clone(x.encoded))
+		return
+	}
+	if !e.isBodyShared {
+		e.value = bytes.Clone(e.value)
+	}
+	head := e.record
+	head.value = nil
+	x.bodies.SetRecord(e.storageKey, head.appendTo(nil), &Body{e.storedLength, e.value})
+}
+
+// loadValue returns the whole value of e. It is valid until the next call.
+func (x *executor) loadValue(e *entry) []byte {
+	if e.storedLength == 0 {
+		return e.value
+	}
+	prefix, err := decodeValuePrefix(x.bodies.GetStoredRow(e.storageKey), e.storedLength)
+	x.failure = cmp.Or(x.failure, err)
+	return concatenateBytes(prefix, e.value)
+}
+
+// hasEqualValue loads the value only if it is as long as operand, so the payload's size bounds the work.
+func (x *executor) hasEqualValue(e *entry, operand []byte) bool {
+	return e.hasValue && e.getLength() == len(operand) && bytes.Equal(x.loadValue(e), operand)
+}
+
+// writeValue replies with the value of e, or null. It loads no value that the reply would omit.
+func (x *executor) writeValue(e *entry) {
+	switch {
+	case !e.hasValue:
+		x.reply.writeConstant(replyNull)
+	case x.reply.isDiscarding || x.reply.isOversized():
+		x.reply.bulkBytes += e.getLength()
+	default:
+		x.reply.writeBulk(x.loadValue(e))
+	}
+}
