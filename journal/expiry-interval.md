@@ -55,6 +55,9 @@ The booking rounds of `test/promises` then found three defects of the settlement
 | Two reads saw half of a hold | Each key got its own bound, milliseconds apart | One proposal for each start and slot |
 | Eight reads saw a hold too late | The first fix made the other deadline's upper end the minimum, if another node had set it | One start for each process |
 
+Two runs of eight such rounds, with 195,965 operations, then passed. The transfer tests found a fourth defect: between a restore and the
+next sweep, `PTTL` reported a provisional deadline's minimum, which was 2 h too low. A read now computes the settlement itself.
+
 **That a median offset survives a suspend.** The nine samples of a peer's monotonic clock were then wrong for seconds, and a
 node had no upper end 2 s after it resumed. A sample that no delay explains now empties that window.
 
@@ -71,5 +74,7 @@ that executed it before and after the upgrade have equal rows. A loose bound mak
   peers' protocol clocks stood still too, so they accept its proposal. A relative deadline from that time is early. Only
   a sample that is taken after the request arrived excludes this, which costs each hold a second round trip. The alternative is
   for acceptors to reject a proposal whose upper end is far behind their lower end. Neither was built.
+- After a restart of every node, a bare majority with a clock far behind expires nothing. The first release refuted such a clock by
+  its stored time. A stored lower end would limit the delay to the length of the outage, and was not built.
 - If f+1 wall clocks step ahead together, a running cluster follows them and expires keys. The first release did so only at a
   restart. It cannot be told from the repair of a majority that was behind.

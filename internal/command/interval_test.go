@@ -170,6 +170,16 @@ func TestExtensionAtAnotherNodeIsSettled(t *testing.T) {
 		TTL short => :30`)
 }
 
+func TestReadAtAClosedIntervalReportsTheSettledDeadline(t *testing.T) {
+	database := newDatabase(t)
+	database.runScript("below 2h \n SET hold ann EX 30 \n advance 10s \n below 0s")
+	now := database.getInterval()
+	now.BoundTime = func(order.Uptime) order.Timestamp { return startTime }
+	if reply, _ := command.Read(database.state, now, compileLine(t, "PTTL hold").Payload); string(reply) != ":20000\r\n" {
+		t.Errorf("PTTL is %q; expected 20000", reply)
+	}
+}
+
 func TestKeysOfOneWriteAreSettledTogether(t *testing.T) {
 	database := newDatabase(t)
 	database.runScript("above 2h \n MSETEX 3 {s}1 ann {s}2 ann {s}3 ann EX 30 \n above 0s")

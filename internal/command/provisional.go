@@ -16,8 +16,7 @@ const provisionalIndexTime milliseconds = 0
 type provisionalDeadline struct {
 	// The true deadline is the latest of minimum and the ends of terms, which has one element for each process at most.
 	// Without terms the deadline is final.
-	terms []deadlineTerm
-	// minimum is what replies report.
+	terms   []deadlineTerm
 	minimum milliseconds
 }
 
@@ -50,6 +49,20 @@ func codeProvisional(c *codec.Coder, p *provisionalDeadline) {
 }
 
 func (r *record) isProvisional() bool { return len(r.provisional.terms) > 0 }
+
+// getReportedDeadline returns the deadline that this node would settle, or else the lowest that any could.
+func (r *record) getReportedDeadline(now interval) milliseconds {
+	if !r.isProvisional() {
+		return r.deadline
+	}
+	reported := r.provisional.minimum
+	if now.boundTime != nil {
+		for _, term := range r.provisional.terms {
+			reported = max(reported, convertTimestamp(now.boundTime(term.start))+term.duration)
+		}
+	}
+	return min(reported, r.deadline)
+}
 
 // getProvisional describes the deadline that the instruction's expiry option sets at now.
 func (i *instruction) getProvisional(now interval) provisionalDeadline {

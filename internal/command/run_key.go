@@ -38,10 +38,7 @@ func (x *executor) runGetDeadline(i *instruction, e *entry) {
 		x.reply.writeInteger(selectByPresence[int64](e, -1, -2))
 		return
 	}
-	minimum := e.deadline
-	if e.isProvisional() {
-		minimum = e.provisional.minimum
-	}
+	minimum := e.getReportedDeadline(x.now)
 	result := uint64(minimum)
 	if !i.hasOption(optionAbsolute) {
 		result = uint64(max(min(e.deadline-x.now.latest, minimum-x.now.earliest), 0))

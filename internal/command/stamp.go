@@ -14,10 +14,12 @@ const stampedPayloadVersion = 3
 type interval struct {
 	earliest, latest, legacyDelay milliseconds
 	uptime                        order.Uptime
+	// boundTime is not part of a stamp.
+	boundTime func(order.Uptime) order.Timestamp
 }
 
 func convertInterval(now order.Interval) interval {
-	return interval{convertTimestamp(now.Earliest), convertTimestamp(now.Latest), convertDuration(now.LegacyDelay), now.Uptime}
+	return interval{convertTimestamp(now.Earliest), convertTimestamp(now.Latest), convertDuration(now.LegacyDelay), now.Uptime, now.BoundTime}
 }
 
 func hasStamp(payload []byte) bool { return len(payload) > 0 && payload[0]>>4 == stampedPayloadVersion }

@@ -8,6 +8,9 @@ type Interval struct {
 	Earliest, Latest Timestamp
 	// Uptime is when the interval was read, if it is open: much wider than a round trip. Otherwise it is zero.
 	Uptime Uptime
+	// BoundTime, unless nil, returns a time that is not before a past instant, or zero if it has no close bound.
+	// It is local to a node, so only reads use it.
+	BoundTime func(Uptime) Timestamp
 	// LegacyDelay converts a deadline that release 358d835 set, on a clock that could be late, to the true time.
 	LegacyDelay time.Duration
 }

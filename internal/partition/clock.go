@@ -10,12 +10,15 @@ import (
 // after the step's requests arrived, so its Latest is not before any of them was sent.
 type timedMachine struct {
 	*machine.Machine
-	now *order.Interval
+	now       *order.Interval
+	boundTime func(order.Uptime) order.Timestamp
 }
 
 // Read implements replica.StateMachine.
 func (m timedMachine) Read(payload []byte) (reply []byte, ok bool) {
-	return m.Machine.Read(*m.now, payload)
+	now := *m.now
+	now.BoundTime = m.boundTime
+	return m.Machine.Read(now, payload)
 }
 
 // StampPayload implements replica.StateMachine.

@@ -100,7 +100,7 @@ func New(options Options, checkpoint machine.Checkpoint, records []replica.Recor
 	p.replica, err = replica.New(replica.Options{
 		Site:           options.Site,
 		SiteCount:      len(options.Cluster.Sites),
-		Machine:        timedMachine{options.Machine, &p.interval},
+		Machine:        timedMachine{options.Machine, &p.interval, options.Monitor.BoundTime},
 		Limits:         limits,
 		DiskProof:      options.ProofFile.LoadProof(),
 		Random:         func() uint64 { return rand.Uint64() | 1 },
