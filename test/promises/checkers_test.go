@@ -9,57 +9,61 @@ import (
 	"time"
 )
 
+// setResult records that o was sent at sentSeconds, and received reply 100 ms later.
+func setResult(o *operation, sentSeconds int, reply any) *operation {
+	o.sent, o.reply = time.Duration(sentSeconds)*time.Second, reply
+	o.received, o.batch = o.sent+100*time.Millisecond, sentSeconds+1
+	return o
+}
+
+// checkViolation requires h to violate promise, or no promise if that is empty.
+func checkViolation(t *testing.T, description, promise string, h *history) {
+	actual := slices.Collect(maps.Keys(checkHistory(h, true)))
+	if promise == "" && len(actual) > 0 || promise != "" && !slices.Contains(actual, promise) {
+		t.Errorf("%s violates %q, expected %q", description, actual, promise)
+	}
+}
+
 // TestCheckersReportEachViolation gives the checkers one minimal counterexample for each promise.
 func TestCheckersReportEachViolation(t *testing.T) {
 	const a, b, list, register = "0000001,", "0000002,", "list", "register"
 	unknown, refused := errorReply("UNKNOWN"), errorReply("NOQUORUM")
-	build := func(o *operation, sentSeconds int, reply any) *operation {
-		o.sent, o.reply = time.Duration(sentSeconds)*time.Second, reply
-		o.received, o.batch = o.sent+100*time.Millisecond, sentSeconds+1
-		return o
-	}
 	change := func(o *operation, apply func(*operation)) *operation { apply(o); return o }
 	appendID := func(sent int, id string, reply any) *operation {
-		return build(&operation{kind: kindAppend, keys: []string{list}, id: id}, sent, reply)
+		return setResult(&operation{kind: kindAppend, keys: []string{list}, id: id}, sent, reply)
 	}
 	readList := func(sent int, value string) *operation {
-		return build(newRead(kindListRead, []string{list}), sent, value)
+		return setResult(newRead(kindListRead, []string{list}), sent, value)
 	}
 	readStale := func(sent int, value string) *operation {
-		return build(newOperation(kindStaleRead, "STALEGET", list), sent, []any{value})
+		return setResult(newOperation(kindStaleRead, "STALEGET", list), sent, []any{value})
 	}
 	resolve := func(sent int, reply ...any) *operation {
-		return build(&operation{kind: kindResolve, id: a}, sent, reply)
+		return setResult(&operation{kind: kindResolve, id: a}, sent, reply)
 	}
 	set := func(sent int, id string, reply any) *operation {
-		return build(&operation{kind: kindRegisterWrite, keys: []string{register}, id: id, commands: [][]string{{"SET"}}}, sent, reply)
+		return setResult(&operation{kind: kindRegisterWrite, keys: []string{register}, id: id, commands: [][]string{{"SET"}}}, sent, reply)
 	}
 	get := func(sent int, reply any) *operation {
-		return build(newRead(kindRegisterRead, []string{register}), sent, reply)
+		return setResult(newRead(kindRegisterRead, []string{register}), sent, reply)
 	}
 	hold := func(reply any) *operation {
-		return build(&operation{kind: kindHold, keys: []string{"seat"}, id: a, lifetime: 5 * time.Second}, 0, reply)
+		return setResult(&operation{kind: kindHold, keys: []string{"seat"}, id: a, lifetime: 5 * time.Second}, 0, reply)
 	}
 	readShow := func(sent, takenCount int, seat any) *operation {
-		return build(newOperation(kindShowRead, "MGET", "stock", "seat"), sent, []any{fmt.Sprint(initialStock - takenCount), seat})
+		return setResult(newOperation(kindShowRead, "MGET", "stock", "seat"), sent, []any{fmt.Sprint(initialStock - takenCount), seat})
 	}
 	expectEmpty := func(o *operation) { o.condition = new("") }
-	const isolationStart, drainStart, maintenanceStart, starvationStart = 300, 200, 100, 400
+	const isolationStart, drainStart, maintenanceStart, starvationStart, clockOutageStart = 300, 200, 100, 400, 500
 	closeConnection := func(o *operation) { o.connected, o.connectionError = o.sent, io.EOF }
 	getSize := func(sent, extraCount int) *operation {
-		return build(newOperation(kindSize, "DBSIZE"), sent, int64(staticKeyCount+showCount+extraCount))
+		return setResult(newOperation(kindSize, "DBSIZE"), sent, int64(staticKeyCount+showCount+extraCount))
 	}
 	getLate := func(sent, requestOffset int, silence time.Duration) []*operation {
 		o := get(sent, nil)
 		o.received = o.sent + 5*time.Second
 		o.requestOffset, o.previousReceived = requestOffset, o.received-silence
 		return []*operation{o}
-	}
-	checkViolation := func(description, promise string, h *history) {
-		actual := slices.Collect(maps.Keys(checkHistory(h, true)))
-		if promise == "" && len(actual) > 0 || promise != "" && !slices.Contains(actual, promise) {
-			t.Errorf("%s violates %q, expected %q", description, actual, promise)
-		}
 	}
 	for index, test := range []struct {
 		promise    string
@@ -86,13 +90,17 @@ func TestCheckersReportEachViolation(t *testing.T) {
 		{"WATCH and CHECK", []*operation{appendID(0, a, int64(8)), change(appendID(1, b, int64(16)), expectEmpty), readList(2, a+b)}},
 		{"WATCH and CHECK", []*operation{change(appendID(0, a, errorReply("CHECKFAILED 0 list")), expectEmpty)}},
 		{"pipeline order", []*operation{appendID(0, a, int64(16)), change(appendID(0, b, int64(8)), func(o *operation) { o.batchIndex = 1 }), readList(1, b+a)}},
-		{"atomicity", []*operation{appendID(0, a, unknown), build(newRead(kindListRead, []string{list, "second"}), 1, []any{a, nil})}},
+		{"atomicity", []*operation{appendID(0, a, unknown), setResult(newRead(kindListRead, []string{list, "second"}), 1, []any{a, nil})}},
 		{"ONEXPIRE exactly once", []*operation{hold("OK"), readShow(6, -1, nil)}},
 		{"ONEXPIRE exactly once", []*operation{hold("OK"), readShow(6, 1, nil)}},
 		{"expiry is final", []*operation{hold(unknown), readShow(5, 1, a), readShow(6, 0, nil), readShow(7, 1, a)}},
 		{"no early expiry", []*operation{hold("OK"), readShow(4, 0, nil)}},
+		{"", []*operation{hold("OK"), readShow(clockOutageStart+50, 1, a)}},
+		{"no late expiry", []*operation{hold("OK"), readShow(clockOutageStart+51, 1, a)}},
+		{"", []*operation{setResult(hold(nil), clockOutageStart, "OK"), readShow(clockOutageStart+55, 1, a)}},
+		{"no late expiry", []*operation{setResult(hold(nil), clockOutageStart, "OK"), readShow(clockOutageStart+56, 1, a)}},
 		{"no late expiry", []*operation{hold("OK"), readShow(6, 1, a)}},
-		{"catch-up before answering", []*operation{build(newOperation(kindStaticRead, "STALEGET", "static"), 0, []any{nil})}},
+		{"catch-up before answering", []*operation{setResult(newOperation(kindStaticRead, "STALEGET", "static"), 0, []any{nil})}},
 		{"documented errors", []*operation{get(0, errorReply("LOADING"))}},
 		{"open connection", []*operation{change(get(0, nil), func(o *operation) { o.connectionError = io.EOF })}},
 		{"reply within 4 s", []*operation{change(get(0, nil), func(o *operation) { o.received = 5 * time.Second })}},
@@ -104,9 +112,9 @@ func TestCheckersReportEachViolation(t *testing.T) {
 		{"refusal without a majority", []*operation{set(isolationStart+2, a, unknown)}},
 		{"", []*operation{appendID(0, a, int64(8)), readStale(6, ""), readList(7, a)}},
 		{"STALEGET staleness", []*operation{appendID(0, a, int64(8)), readStale(7, ""), readList(8, a)}},
-		{"documented errors", []*operation{build(&operation{kind: kindMalformedWrite}, 0, "OK")}},
+		{"documented errors", []*operation{setResult(&operation{kind: kindMalformedWrite}, 0, "OK")}},
 		{"STALEGET limit", []*operation{readStale(isolationStart+7, "")}},
-		{"catch-up before answering", []*operation{build(newOperation(kindStaticRead, "MGET", "a", "b"), 0, []any{staticValue, nil})}},
+		{"catch-up before answering", []*operation{setResult(newOperation(kindStaticRead, "MGET", "a", "b"), 0, []any{staticValue, nil})}},
 		{"refusals have no effect", []*operation{appendID(0, a, errorReply("OVERLOADED")), readList(1, a)}},
 		{"", []*operation{change(appendID(drainStart, a, nil), closeConnection), readList(drainStart+1, "")}},
 		{"refusals have no effect", []*operation{change(appendID(drainStart, a, nil), closeConnection), readList(drainStart+1, a)}},
@@ -120,9 +128,9 @@ func TestCheckersReportEachViolation(t *testing.T) {
 		getInterval := func(start time.Duration) []interval {
 			return []interval{{0, start * time.Second, (start + 50) * time.Second}}
 		}
-		checkViolation(fmt.Sprint("history ", index), test.promise, &history{operations: test.operations,
+		checkViolation(t, fmt.Sprint("history ", index), test.promise, &history{operations: test.operations,
 			isolations: getInterval(isolationStart), drains: getInterval(drainStart), maintenances: getInterval(maintenanceStart),
-			starvations: getInterval(starvationStart)})
+			starvations: getInterval(starvationStart), clockOutages: getInterval(clockOutageStart)})
 	}
 
 	// Each case damages a correct history with a snapshot and a SCAN, both from 3 s to 4 s.
@@ -157,7 +165,7 @@ func TestCheckersReportEachViolation(t *testing.T) {
 			keys.counts[key] = 1
 		}
 		test.damage(backup, keys)
-		checkViolation(fmt.Sprint("snapshot ", index), test.promise, &history{snapshots: []*snapshot{backup}, scans: []*scan{keys},
+		checkViolation(t, fmt.Sprint("snapshot ", index), test.promise, &history{snapshots: []*snapshot{backup}, scans: []*scan{keys},
 			operations: []*operation{change(appendID(0, a, int64(8)), addKey), set(1, b, nil), change(appendID(2, b, unknown), addKey), readList(5, a)}})
 	}
 }

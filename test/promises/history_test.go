@@ -32,6 +32,27 @@ const (
 	kindOther          operationKind = "other"
 )
 
+// The operations of docs/booking.md.
+const (
+	kindOpening      operationKind = "opening"
+	kindSeatHold     operationKind = "seat hold"
+	kindExtension    operationKind = "extension"
+	kindConfirmation operationKind = "confirmation"
+	kindSeatRelease  operationKind = "seat release"
+	kindStockTake    operationKind = "stock take"
+	kindSaleResolve  operationKind = "sale resolve"
+	// kindSaleRead and kindSeatMap read every key of a sale. kindCounterRead names no seat, so it causes no refund.
+	kindSaleRead    operationKind = "sale read"
+	kindSeatMap     operationKind = "seat map"
+	kindCounterRead operationKind = "counter read"
+)
+
+// The linearizable operations of docs/booking.md.
+var (
+	bookingWriteKinds = []operationKind{kindOpening, kindSeatHold, kindExtension, kindConfirmation, kindSeatRelease, kindStockTake, kindSaleResolve}
+	bookingReadKinds  = []operationKind{kindSaleRead, kindCounterRead}
+)
+
 // readKinds maps the kind of a write to the kind of the reads of its keys.
 var readKinds = map[operationKind]operationKind{kindAppend: kindListRead, kindRegisterWrite: kindRegisterRead}
 
@@ -62,6 +83,10 @@ type operation struct {
 	isAtomic bool
 	hasToken bool
 	lifetime time.Duration
+	// sale, booking and amount, the size of a stock take, belong to the booking flow.
+	sale    sale
+	booking *booking
+	amount  int
 
 	node, batch, batchIndex   int
 	connected, sent, received time.Duration
@@ -77,7 +102,7 @@ type operation struct {
 }
 
 func (o *operation) String() string {
-	return fmt.Sprintf("[node %d, batch %d.%d, %v to %v: %.300s -> %.200s, connection error %v]", o.node, o.batch, o.batchIndex,
+	return fmt.Sprintf("[node %d, batch %d.%d, %v to %v: %.600s -> %.400s, connection error %v]", o.node, o.batch, o.batchIndex,
 		o.sent.Round(time.Microsecond), o.received.Round(time.Microsecond), fmt.Sprint(o.commands), fmt.Sprint(o.reply), o.connectionError)
 }
 
@@ -105,6 +130,9 @@ func (o *operation) getOutcome() outcome {
 
 func (o *operation) isSuccess() bool { return o.getOutcome() == outcomeSuccess }
 
+// isAnswered reports whether the operation executed, even if its condition was false.
+func (o *operation) isAnswered() bool { return o.isSuccess() || o.getOutcome() == outcomeRejected }
+
 // canTakeEffect reports whether the reply allows the write to be visible.
 func (o *operation) canTakeEffect() bool { return o.isSuccess() || o.getOutcome() == outcomeUnknown }
 
@@ -124,6 +152,11 @@ type interval struct {
 	start, end time.Duration
 }
 
+// containsOperation reports whether o ran within one of intervals, and was sent at least margin after its start.
+func containsOperation(intervals []interval, o *operation, margin time.Duration) bool {
+	return slices.ContainsFunc(intervals, func(i interval) bool { return i.node == o.node && i.start+margin <= o.sent && o.received <= i.end })
+}
+
 type history struct {
 	operations []*operation
 	// crashes and pauses contain their faults; isolations, without a majority, are contained in theirs.
@@ -132,8 +165,13 @@ type history struct {
 	drains, maintenances []interval
 	// starvations contain the periods in which a node was paused most of the time.
 	starvations []interval
-	snapshots   []*snapshot
-	scans       []*scan
+	// clockOutages last from a crash of all nodes until expiryLimit after a majority of right clocks has started.
+	clockOutages []interval
+	// timelyExpiries are the periods in which expiry must be on time. In timelyRefunds the node also commits.
+	timelyExpiries, timelyRefunds []interval
+	clockSkews                    []clockSkew
+	snapshots                     []*snapshot
+	scans                         []*scan
 	// initialized is the time from which the stocks and the static keys exist.
 	initialized time.Duration
 }
@@ -164,9 +202,10 @@ func checkHistory(h *history, hasTimeLimits bool) violations {
 	if hasTimeLimits {
 		checkStaleness(h, v)
 	}
+	checkSales(h, v, hasTimeLimits)
 	checkKeySpace(h, v)
 	checkSnapshots(h, v)
-	h = &history{operations: slices.Concat(h.operations, listSnapshotReads(h))}
+	h = &history{operations: slices.Concat(h.operations, listSnapshotReads(h)), clockOutages: h.clockOutages}
 	checkAtomicReads(h, v)
 	checkLists(h, v)
 	checkRegisters(h, v)

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/localcluster"
@@ -82,6 +83,19 @@ func (r *run) loadLogin() {
 
 func (r *run) newClient(n *node) *client {
 	return &client{recorder: r.recorder, node: n.index, address: n.ClientAddress, login: r.login}
+}
+
+// runAtEachNode calls use concurrently, with a client at each stable node of sites.
+func (r *run) runAtEachNode(sites []string, use func(*client)) {
+	var group sync.WaitGroup
+	for _, n := range r.getStableNodes(sites...) {
+		group.Go(func() {
+			c := r.newClient(n)
+			defer c.closeConnection()
+			use(c)
+		})
+	}
+	group.Wait()
 }
 
 func (r *run) startSessions(nodes []*node) {

@@ -25,6 +25,7 @@ var (
 	seed         = flag.Uint64("seed", 1, "seed of the fault schedule and of the clients")
 	duration     = flag.Duration("duration", 0, "minimum duration of the fault schedule, which always runs every kind of round once")
 	roundList    = flag.String("rounds", "", "kinds of rounds, separated by commas, in place of the scenarios")
+	schemeList   = flag.String("schemes", "auto,leader,fast-quorum,fixed-quorum,leaderless,witness,advance-close", "schemes of the rounds, separated by commas")
 	isLongMode   = flag.Bool("long", false, "use ring7's delays and a higher load, and enforce the time limits")
 	nodesPerSite = flag.Int("nodes-per-site", 2, "nodes at each of the seven sites, from 1 to 4")
 	outputPath   = flag.String("output", "", "new directory that keeps each scenario's data, logs and history.txt")
@@ -56,13 +57,16 @@ func listScenarios() []scenario {
 	case *roundList != "":
 		return []scenario{{"rounds", strings.Split(*roundList, ","), false, *isSecure, *nodesPerSite}}
 	case !*isLongMode:
-		return []scenario{faults, {"changes", strings.Fields("replace-node stop"), true, true, 1}}
+		return []scenario{faults, {"changes", strings.Fields("replace-node stop"), true, true, 1},
+			{"booking", strings.Fields("kill-rollback-one power-off-rollback-two power-off-four-trusted kill-clocks-behind power-off-five"), true, false, 1}}
 	}
 	return []scenario{
 		faults,
 		{"slots", strings.Fields("grow shrink"), true, true, *nodesPerSite},
 		{"replicas", strings.Fields("replace-node replace-site remove-node stop stall overload starved-overload long-pause skewed-restart dormant-partition dormant-kill"), false, true, *nodesPerSite},
 		{"maintenance", strings.Fields("planned-grow rolling-restart planned-replace-node planned-replace-site planned-shrink"), true, false, 1},
+		{"booking-disks", append(listBookingKinds("rollback-one rollback-two rollback-unseen four"), "power-off-four-trusted", "power-off-five"), false, false, *nodesPerSite},
+		{"booking-clocks", listBookingKinds("clocks-behind clocks-ahead clocks-survivor clocks-split"), false, false, *nodesPerSite},
 	}
 }
 
@@ -97,7 +101,11 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	for _, s := range listScenarios() {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
-			runScenario(t, s)
+			if slices.ContainsFunc(s.roundKinds, isBookingKind) {
+				runBookingScenario(t, s)
+			} else {
+				runScenario(t, s)
+			}
 		})
 	}
 }
@@ -140,20 +148,21 @@ func runScenario(t *testing.T, s scenario) {
 	r.loadContext = ctx
 	r.startSessions(r.nodes)
 	r.loadGroup.Go(r.runTransfers)
-	if s.isOrdered {
-		r.runSchedule(0)
-	} else {
-		r.runSchedule(*duration)
-	}
+	r.runSchedule()
 	cancel()
 	r.loadGroup.Wait()
 	r.logEvent("the load has ended; %s", r.machine.takeReport())
 	r.checkFinalState()
+	r.reportViolations()
+	r.reportCoverage()
+}
 
+// reportViolations checks the history, and saves it if -output is set.
+func (r *run) reportViolations() {
+	t := r.t
 	for promise, counterexamples := range checkHistory(&r.history, *isLongMode) {
 		t.Errorf("%d violations of %q:\n%s", len(counterexamples), promise, strings.Join(counterexamples[:min(len(counterexamples), maxPrintedViolations)], "\n"))
 	}
-	r.reportCoverage()
 	if *outputPath != "" {
 		var text []byte
 		for _, o := range r.history.operations {
@@ -307,10 +316,6 @@ func (r *run) reportCoverage() {
 	counts["key of a moving slot"] = int(r.workload.movingKeyCount.Load())
 	counts["standby of a starved node"] = r.standbyCount
 	counts["SCAN"] = len(r.history.scans)
-	r.t.Logf("%s: %d operations", r.name, len(r.history.operations))
-	for _, name := range slices.Sorted(maps.Keys(counts)) {
-		r.t.Logf("%8d %s", counts[name], name)
-	}
 	expected := []string{"append: success", "conditional append: success", "resolve: success", "register write: success", "hold: success",
 		"show read: success", "stale read: success", "DBSIZE: success", "SCAN", "backup"}
 	for kind, names := range map[string][]string{
@@ -326,6 +331,15 @@ func (r *run) reportCoverage() {
 		if slices.Contains(r.roundKinds, kind) {
 			expected = append(expected, names...)
 		}
+	}
+	r.reportCounts(counts, expected)
+}
+
+// reportCounts logs counts, and fails the test for each of expected that has none.
+func (r *run) reportCounts(counts map[string]int, expected []string) {
+	r.t.Logf("%s: %d operations", r.name, len(r.history.operations))
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		r.t.Logf("%8d %s", counts[name], name)
 	}
 	for _, name := range expected {
 		if counts[name] == 0 {

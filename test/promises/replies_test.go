@@ -36,9 +36,8 @@ func checkReplies(h *history, v violations, hasTimeLimits bool) {
 				v.addViolation("open connection", "%v", o)
 			}
 		}
-		containsOperation := func(i interval) bool { return i.node == o.node && i.start <= o.sent && o.received <= i.end }
 		hasFailed := o.connectionError == nil && (o.getOutcome() == outcomeRefused || o.getOutcome() == outcomeUnknown)
-		if hasTimeLimits && hasFailed && slices.ContainsFunc(h.maintenances, containsOperation) {
+		if hasTimeLimits && hasFailed && containsOperation(h.maintenances, o, 0) {
 			v.addViolation("no failure during maintenance", "%v", o)
 		}
 		start := o.sent
@@ -59,20 +58,23 @@ func checkReplies(h *history, v violations, hasTimeLimits bool) {
 
 // checkIsolations checks the replies of nodes that could not reach a majority.
 func checkIsolations(h *history, v violations, hasTimeLimits bool) {
+	writeKinds := append([]operationKind{kindAppend, kindRegisterWrite, kindHold, kindRelease}, bookingWriteKinds...)
 	for _, isolation := range h.isolations {
 		for _, o := range h.operations {
 			if o.node != isolation.node || o.sent < isolation.start || o.received > isolation.end || o.connectionError != nil {
 				continue
 			}
 			elapsed := o.sent - isolation.start
-			switch o.kind {
-			case kindAppend, kindRegisterWrite, kindHold, kindRelease:
-				if o.isSuccess() {
+			switch {
+			case slices.Contains(bookingReadKinds, o.kind) && o.isSuccess():
+				v.addViolation("no read without a majority", "%v", o)
+			case slices.Contains(writeKinds, o.kind):
+				if o.isAnswered() {
 					v.addViolation("no commit without a majority", "%v", o)
 				} else if hasTimeLimits && elapsed > detectionMargin && o.getOutcome() != outcomeRefused {
 					v.addViolation("refusal without a majority", "%v after the cut: %v", elapsed, o)
 				}
-			case kindStaleRead, kindStaticRead:
+			case o.kind == kindStaleRead || o.kind == kindStaticRead || o.kind == kindSeatMap:
 				if elapsed > maxStaleness && o.getErrorCode() != "NOQUORUM" {
 					v.addViolation("STALEGET limit", "%v after the cut: %v", elapsed, o)
 				}

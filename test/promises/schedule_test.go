@@ -2,6 +2,7 @@ package promises
 
 import (
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -12,7 +13,8 @@ import (
 // idleDuration exceeds the longest hold plus the 13 s without a write after which a partition is dormant.
 const idleDuration = 17 * time.Second
 
-var schemeNames = []string{"auto", "leader", "fast-quorum", "fixed-quorum", "leaderless", "witness", "advance-close"}
+// partitionKeys have the slots 3300, 7365, 11298 and 15495, so every partition has one of them.
+var partitionKeys = []string{"b", "c", "d", "a"}
 
 func shuffleElements[T any](random *rand.Rand, elements []T) []T {
 	elements = slices.Clone(elements)
@@ -31,7 +33,7 @@ func (r *run) addIntervals(intervals *[]interval, start time.Duration, targets [
 	}
 }
 
-// stopTargets applies kill, stop, wipe or pause, and returns the function that undoes it.
+// stopTargets applies kill, power-off, stop, wipe or pause, and returns the function that undoes it.
 func (r *run) stopTargets(action string, targets ...string) (undo func()) {
 	start := r.getTime()
 	r.applyFault(action, targets...)
@@ -57,28 +59,34 @@ func (r *run) stopTargets(action string, targets ...string) (undo func()) {
 // checkProgress waits until each node of sites has committed writes in slots of every partition.
 func (r *run) checkProgress(sites []string) {
 	start := r.getTime()
-	var group sync.WaitGroup
-	for _, node := range r.getStableNodes(sites...) {
-		group.Go(func() {
-			c := r.newClient(node)
-			defer c.closeConnection()
-			r.waitUntil("a commit with a majority at "+node.Name, r.progressTimeout, func() bool {
-				// These keys have the slots 3300, 7365, 11298 and 15495.
-				return c.sendBatch(newCommand("DEL", "b"), newCommand("DEL", "c"), newCommand("DEL", "d"), newCommand("DEL", "a"))
-			})
+	r.runAtEachNode(sites, func(c *client) {
+		r.waitUntil("a commit with a majority at "+r.nodes[c.node].Name, r.progressTimeout, func() bool {
+			var deletions []*operation
+			for _, key := range partitionKeys {
+				deletions = append(deletions, newCommand("DEL", key))
+			}
+			return c.sendBatch(deletions...)
 		})
-	}
-	group.Wait()
+	})
 	r.logEvent("commits at %d sites after %v", len(sites), (r.getTime() - start).Round(time.Millisecond))
 }
 
-// runSchedule runs rounds until duration has passed and every kind of round has run.
-func (r *run) runSchedule(duration time.Duration) {
-	for index := 0; (index < len(r.roundKinds) || r.getTime() < duration) && !r.t.Failed(); index++ {
-		if index%len(r.roundKinds) == 0 && !r.isOrdered {
-			r.roundKinds = shuffleElements(r.random, r.roundKinds)
+// drawRoundKinds yields every kind of round, and unless isOrdered continues until -duration has passed. A failure ends it.
+func (r *run) drawRoundKinds() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for index := 0; (index < len(r.roundKinds) || !r.isOrdered && r.getTime() < *duration) && !r.t.Failed(); index++ {
+			if index%len(r.roundKinds) == 0 && !r.isOrdered {
+				r.roundKinds = shuffleElements(r.random, r.roundKinds)
+			}
+			if !yield(r.roundKinds[index%len(r.roundKinds)]) {
+				return
+			}
 		}
-		kind := r.roundKinds[index%len(r.roundKinds)]
+	}
+}
+
+func (r *run) runSchedule() {
+	for kind := range r.drawRoundKinds() {
 		switch change, isMaintenance := strings.CutPrefix(kind, "planned-"); {
 		case kind == "rolling-restart":
 			r.runMaintenance(r.restartNodes)
@@ -97,11 +105,18 @@ func (r *run) runSchedule(duration time.Duration) {
 
 func (r *run) drawScheme() string {
 	if len(r.schemes) == 0 {
-		r.schemes = shuffleElements(r.random, schemeNames)
+		r.schemes = shuffleElements(r.random, strings.Split(*schemeList, ","))
 	}
 	scheme := r.schemes[0]
 	r.schemes = r.schemes[1:]
 	return scheme
+}
+
+func (r *run) switchScheme(adminAddress, scheme string) {
+	r.waitUntil("the switch to "+scheme, recoveryTimeout, func() bool {
+		_, err := r.runAdminCommand(adminAddress, "scheme", "set", scheme)
+		return err == nil
+	})
 }
 
 // drawTarget returns site, or one of its nodes whose index no running change can alter.
@@ -131,6 +146,8 @@ func (r *run) runRound(kind, changingSite string) {
 
 	kind, isDormant := strings.CutPrefix(kind, "dormant-")
 	var undos []func()
+	// lacksRightMajority means that one of survivors has a wall clock that is wrong by more than clockTolerance.
+	lacksRightMajority := kind == "skewed-restart"
 	for _, fault := range [][3]string{
 		{"jitter", fmt.Sprint(5 + random.IntN(r.maxJitterMilliseconds)), "0"},
 		{"loss", fmt.Sprint(1 + random.IntN(3)), "0"},
@@ -141,17 +158,15 @@ func (r *run) runRound(kind, changingSite string) {
 		if targets := shuffleElements(random, sites)[:1+random.IntN(2)]; random.IntN(2) == 0 && !isDormant && kind != "skewed-restart" {
 			r.applyFault(fault[0], append([]string{fault[1]}, targets...)...)
 			undos = append(undos, func() { r.applyFault(fault[0], append([]string{fault[2]}, targets...)...) })
+			if fault[0] == "skew-clock" && fault[1] != "50" {
+				lacksRightMajority = slices.ContainsFunc(targets, func(site string) bool { return slices.Contains(survivors, site) })
+			}
 		}
 	}
 	var switches sync.WaitGroup
 	defer switches.Wait()
 	address := r.getStableNodes(survivors[0])[0].AdminAddress
-	switches.Go(func() {
-		r.waitUntil("the switch to "+scheme, recoveryTimeout, func() bool {
-			_, err := r.runAdminCommand(address, "scheme", "set", scheme)
-			return err == nil
-		})
-	})
+	switches.Go(func() { r.switchScheme(address, scheme) })
 	sleepUpTo(r.faultDuration)
 	if isDormant {
 		switches.Wait()
@@ -180,6 +195,11 @@ func (r *run) runRound(kind, changingSite string) {
 		undos = append(undos, func() { r.applyFault("skew-clock", "0", survivors[0], survivors[1]) })
 		fallthrough
 	case "kill-all":
+		if start := r.getTime(); lacksRightMajority {
+			defer func() {
+				r.history.clockOutages = append(r.history.clockOutages, interval{start: start, end: r.getTime() + expiryLimit})
+			}()
+		}
 		startAll := r.stopTargets("kill", sites...)
 		r.applyFault("start", survivors...)
 		undos = append(undos, startAll)
