@@ -71,3 +71,12 @@ A digest mismatch halts only the replicas with the rarer digest, since one bad m
 The simulator drew a rollback only if f+1 peers could prove it. It now draws them freely, with reboots and moving partitions, within the model of one
 hidden rollback at a time. Its healing phase calls `TrustDisk` exactly where the rules promise a refusal. The dormancy test has its own healing
 phase, and six of its seeds stayed refused until it made the same call.
+
+## On separate machines
+
+Seven virtual machines of two cores with ring7's delays ran the booking workload at scale 0.01 for 160 s (58e3e0b, one run). Canada lost power and came back from a copy
+of its directory between two 4/3 partitions: both sides refused, and all resumed within 2 s of the healing. Then Mumbai's clock was set back two hours and
+Ireland's ahead, all seven lost power, and five returned and resumed by themselves. 967,483 calls had no wrong answer, and the seven digests agreed.
+
+The run showed one fault. While the sites connected one after another, each node saw a bare majority for a moment and logged the advice to run `trust-disk`.
+The advice now waits until further sites have had time to start.

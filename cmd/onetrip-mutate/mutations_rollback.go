@@ -48,7 +48,7 @@ var rollbackMutations = []mutation{
 		"len(undecided) > 0", "len(undecided) < 0",
 		"sim.TestFault03WitnessesNeedNoFurtherSiteWithoutCollision"},
 	{"rule 15: starting sites are not awaited", "replica/verification.go",
-		"r.now.Monotonic-r.quorumLostAt >= r.limits.RequestTimeout", "true",
+		"!r.maySitesBeStarting()", "true",
 		"sim.TestFault06RollbackAfterPowerLossLosesNoWrite"},
 	{"rule 16: a contradicting seal is taken", "replica/divergence.go",
 		"!isCommitted && wasCommitted", "wasCommitted && false",

@@ -114,7 +114,11 @@ func (r *Replica) mayRecoverWith(e *epoch, members knowledge.Quorum) bool {
 			return false
 		}
 	}
-	return members.Sites.Count() >= min(r.getMajority()+2, r.siteCount) || r.now.Monotonic-r.quorumLostAt >= r.limits.RequestTimeout
+	return members.Sites.Count() >= min(r.getMajority()+2, r.siteCount) || !r.maySitesBeStarting()
+}
+
+func (r *Replica) maySitesBeStarting() bool {
+	return r.now.Monotonic-r.quorumLostAt < r.limits.RequestTimeout
 }
 
 // findInconclusiveEpoch returns the oldest unfinished epoch in which this replica's census reached no verdict, or zero.
@@ -148,6 +152,9 @@ func (r *Replica) isBlockedByCensus() bool {
 
 // findBlockingUnverifiedSites returns the unverified replicas that keep a connected majority from recovering.
 func (r *Replica) findBlockingUnverifiedSites() (unverified knowledge.SiteSet) {
+	if r.maySitesBeStarting() {
+		return 0 // An operator must not be asked to trust a disk during an ordinary start.
+	}
 	for _, e := range r.epochs {
 		acceptors := r.getConnectedAcceptors(e)
 		isOpen := e == r.getLatestEpoch() || e.seal == nil && !r.isFinished(e)
