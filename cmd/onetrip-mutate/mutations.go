@@ -5,6 +5,7 @@ import "slices"
 // mutations lists the mutations of every topic.
 var mutations = slices.Concat(
 	protocolMutations,
+	bodyMutations,
 	clientMutations,
 	coordinatorMutations,
 	expiryMutations,

@@ -92,9 +92,10 @@ func (x *executor) fetchRecord(e *entry) (isStored bool) {
 	if err := e.decodeRecord(encoded); err != nil {
 		x.failure, e.record = cmp.Or(x.failure, err), record{}
 	} else if body != nil {
-		e.storedLength, e.value = body.StoredLength, body.Suffix
+		e.hasBody, e.body, e.value = true, *body, nil
+	} else if x.bodies != nil && len(e.value) >= minBodyBytes {
+		e.hasBody, e.body, e.value = true, Body{Suffix: e.value}, nil
 	}
-	e.hasBody = x.bodies != nil && e.getLength() >= minBodyBytes
 	e.isBodyShared = body != nil
 	return true
 }
@@ -106,21 +107,22 @@ func (x *executor) storeRecord(e *entry) {
 		return
 	}
 	if !e.isBodyShared {
-		e.value = bytes.Clone(e.value)
+		e.body.Suffix = bytes.Clone(e.body.Suffix)
 	}
 	head := e.record
 	head.value = nil
-	x.bodies.SetRecord(e.storageKey, head.appendTo(nil), &Body{e.storedLength, e.value})
+	x.bodies.SetRecord(e.storageKey, head.appendTo(nil), &Body{e.body.StoredLength, append(e.body.Suffix, e.value...)})
 }
 
 // loadValue returns the whole value of e. It is valid until the next call.
 func (x *executor) loadValue(e *entry) []byte {
-	if e.storedLength == 0 {
-		return e.value
+	suffix := concatenateBytes(e.body.Suffix, e.value)
+	if e.body.StoredLength == 0 {
+		return suffix
 	}
-	prefix, err := decodeValuePrefix(x.bodies.GetStoredRow(e.storageKey), e.storedLength)
+	prefix, err := decodeValuePrefix(x.bodies.GetStoredRow(e.storageKey), e.body.StoredLength)
 	x.failure = cmp.Or(x.failure, err)
-	return concatenateBytes(prefix, e.value)
+	return concatenateBytes(prefix, suffix)
 }
 
 // hasEqualValue loads the value only if it is as long as operand, so the payload's size bounds the work.

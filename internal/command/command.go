@@ -51,6 +51,8 @@ const (
 // Operation is a compiled command or transaction.
 type Operation struct {
 	Kind Kind
+	// ReturnsValues means that the reply to a write may contain stored values. It is not coded.
+	ReturnsValues bool
 	// Slot is the hash slot of the first key, or the slot that a SCAN cursor names.
 	Slot uint16
 	// Keys are distinct, and include tokens and watched and checked keys.

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// refundLookahead bounds the expected distance from FindHiddenKeys' now to the proposal's
+	// refundLookahead bounds the expected distance from PreviewWrite's now to the proposal's
 	// stamp. A longer distance costs a second proposal, never a wrong result.
 	refundLookahead = time.Second
 	// maxSweepRows bounds the keys or tokens of one sweep proposal, and so its conflicts and its size.
@@ -47,14 +47,8 @@ func (x *executor) isDeclared(hash order.KeyHash) bool {
 	return isFound
 }
 
-// FindHiddenKeys returns the counters that payload may refund if it executes soon after now, other
-// than the Keys of its Operation. The result is a hint: Execute reports any that it misses.
-func FindHiddenKeys(state State, now order.Timestamp, payload []byte) []order.KeyHash {
-	x, err := acquireExecutor(state, order.NewInstant(now.Add(refundLookahead)), payload)
-	defer x.returnToPool()
-	if err != nil || x.program.isSingle(opcodeSweepKeys) || x.program.isSingle(opcodeWriteRows) {
-		return nil
-	}
+// findHiddenKeys returns Preview.HiddenKeys.
+func (x *executor) findHiddenKeys() []order.KeyHash {
 	counters := x.findCounters()
 	if len(counters) == 0 {
 		return nil

@@ -216,7 +216,11 @@ func (p *program) hashClientKeys() []order.KeyHash {
 // buildOperation returns the program as an Operation that declares keys and the program's tokens.
 func (p *program) buildOperation(kind Kind, slot uint16, keys []order.KeyHash) Operation {
 	p.visitTokenRows(func(storageKey []byte) { keys = append(keys, order.HashKey(storageKey)) })
-	return Operation{Kind: kind, Slot: slot, Keys: sortDistinct(keys), Payload: p.encodePayload()}
+	operation := Operation{Kind: kind, Slot: slot, Keys: sortDistinct(keys), Payload: p.encodePayload()}
+	if kind == KindWrite {
+		p.visitReturnedKeys(func([]byte) { operation.ReturnsValues = true })
+	}
+	return operation
 }
 
 func sortDistinct(hashes []order.KeyHash) []order.KeyHash {

@@ -31,10 +31,10 @@ type refund struct {
 // watch marker of an absent key, until its deadline.
 type record struct {
 	hasValue bool
-	// If hasBody, storedLength and value are the fields of a Body, and only loadValue returns the whole value.
-	hasBody      bool
-	storedLength int
-	value        []byte
+	// If hasBody, value has only the bytes appended to body, and loadValue returns the whole value.
+	hasBody bool
+	body    Body
+	value   []byte
 	// deadline is zero if there is none.
 	deadline milliseconds
 	// hasLegacyDeadline is explained in legacy_deadline.go.
@@ -61,7 +61,7 @@ func (r *record) isExpired(now milliseconds) bool { return r.deadline != 0 && r.
 
 func (r *record) isEmpty() bool { return !r.hasValue && r.watchMarker == nil }
 
-func (r *record) getLength() int { return r.storedLength + len(r.value) }
+func (r *record) getLength() int { return r.body.StoredLength + len(r.body.Suffix) + len(r.value) }
 
 // getInteger returns the value as an integer, or 0 for an absent key.
 func (r *record) getInteger() (value int64, isInteger bool) {

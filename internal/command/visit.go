@@ -28,3 +28,12 @@ func VisitStorageKeys(payload []byte, visit func(storageKey []byte)) {
 	}
 	x.program.visitTokenRows(visit)
 }
+
+// VisitReturnedRows is like VisitStorageKeys, but visits only the records whose values the reply contains.
+func VisitReturnedRows(payload []byte, visit func(storageKey []byte)) {
+	x, err := acquireExecutor(nil, order.Interval{}, payload)
+	defer x.returnToPool()
+	if err == nil {
+		x.program.visitReturnedKeys(func(key []byte) { visit(x.buildRecordKey(key, order.HashKey(key))) })
+	}
+}

@@ -37,13 +37,15 @@ func (v *version) getBodyLength() int {
 	return v.body.StoredLength + len(v.body.Suffix)
 }
 
+func (v *version) hasStoredBody() bool { return v.body != nil && v.body.StoredLength > 0 }
+
 // joinRow returns the whole row.
 func (v *version) joinRow(rows store.Store, key string) []byte {
 	if v.body == nil {
 		return v.value
 	}
 	var storedRow []byte
-	if v.body.StoredLength > 0 {
+	if v.hasStoredBody() {
 		storedRow, _ = rows.Get(key)
 	}
 	joined, err := v.body.JoinRow(v.value, storedRow)
@@ -71,4 +73,11 @@ func (s state) GetStoredRow(storageKey []byte) []byte {
 		storedRow, _ = o.store.Get(string(storageKey))
 	}
 	return storedRow
+}
+
+// prefetchBody requests a row of which the overlay has only the head. Reading it returns it to the store's row table.
+func (o *overlay) prefetchBody(key []byte) {
+	if r := o.findRow(key); r != nil && r.hasStoredBody() && !r.isBodyRequested {
+		r.isBodyRequested = o.prefetcher.requestRow(r)
+	}
 }

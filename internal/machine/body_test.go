@@ -58,12 +58,14 @@ func TestCommandsDoNotCopyLongValuesThatTheyDoNotReturn(t *testing.T) {
 		"discarded MULTI": {2000, [][]string{{"CHECK big EXISTS", "APPEND big x", "INCR big"}}},
 	}
 	for name, workload := range workloads {
-		for _, cacheBytes := range []int64{1, 64 << 20} {
-			t.Run(fmt.Sprint(name, "/", cacheBytes), func(t *testing.T) {
+		for location, cacheBytes := range map[string]int64{"disk": 1, "row table": 64 << 20, "journal": 64 << 20} {
+			t.Run(name+"/"+location, func(t *testing.T) {
 				d, _ := newHookedDriver(t, memoryLimits{cacheBytes, 1 << 16})
 				d.requireReply("SET big "+strings.Repeat("v", valueBytes), "OK")
-				d.Checkpoint(d.position, nil)
-				d.waitUntilApplied()
+				if location != "journal" {
+					d.Checkpoint(d.position, nil)
+					d.waitUntilApplied()
+				}
 				allocatedBytes := measureAllocatedBytes(func() {
 					for _, lines := range slices.Repeat(workload.operations, workload.repeatCount) {
 						operation := compileLines(t, lines...)
@@ -97,7 +99,7 @@ func TestDeleteDoesNotCopyResidentValues(t *testing.T) {
 	}
 }
 
-// commandtest.State holds only whole rows, so it is the reference for replies and for the store's content.
+// commandtest.State holds only whole rows, so it is the reference for replies, snapshots and the store's content.
 func TestBodiesBehaveAsWholeRows(t *testing.T) {
 	short, long := strings.Repeat("s", 300), strings.Repeat("0123456789", 500)
 	lines := rapid.SampledFrom([]string{
@@ -109,13 +111,16 @@ func TestBodiesBehaveAsWholeRows(t *testing.T) {
 		defer func() { testutil.RequireNoError(r, m.Close()) }()
 		d, reference := &driver{m, t, order.Position{Epoch: 1, Timestamp: 1e18}}, commandtest.NewState()
 		positions := []order.Position{d.position} // from the last checkpoint on
+		expectedRows, rowKey := map[order.Position]string{}, ""
+		command.VisitStorageKeys(compileLine(t, "GET k").Payload, func(storageKey []byte) { rowKey = string(storageKey) })
 		executeOnBoth := func(lines ...string) {
 			operation := compileLines(t, lines...)
 			actual := d.executeOperation(operation)
 			if expected, _ := command.Execute(reference, d.position, operation.Keys, operation.Payload, true); actual != string(expected) {
 				r.Fatalf("%.20q replied %.40q, expected %.40q", lines, actual, expected)
 			}
-			positions = append(positions, d.position)
+			row, _ := reference.Get([]byte(rowKey))
+			positions, expectedRows[d.position] = append(positions, d.position), string(row)
 		}
 		r.Repeat(map[string]func(*rapid.T){
 			"command": func(r *rapid.T) { executeOnBoth(lines.Draw(r, "line")) },
@@ -123,19 +128,36 @@ func TestBodiesBehaveAsWholeRows(t *testing.T) {
 				executeOnBoth(append(rapid.SliceOfN(lines, 1, 4).Draw(r, "lines"), "CHECK k NE x")...)
 			},
 			"checkpoint": func(r *rapid.T) {
-				positions = positions[rapid.IntRange(0, len(positions)-1).Draw(r, "index"):]
+				index := rapid.IntRange(0, len(positions)-1).Draw(r, "index")
+				snapshotPosition, snapshots := rapid.SampledFrom(positions[:index+1]).Draw(r, "snapshot"), make(chan *Snapshot)
+				d.TakeSnapshotAt(snapshotPosition, func(snapshot *Snapshot, _ error) { snapshots <- snapshot })
+				positions = positions[index:]
 				d.Checkpoint(positions[0], nil)
 				d.SubmitRows()
+				snapshot, actual := <-snapshots, ""
+				defer snapshot.Close()
+				snapshot.Scan([]byte(rowKey), []byte(rowKey+"\x00"), func(_, value []byte) bool { actual = string(value); return true })
+				if actual != expectedRows[snapshotPosition] {
+					r.Fatalf("the snapshot has the row %.40q, expected %.40q", actual, expectedRows[snapshotPosition])
+				}
 			},
 			"apply": func(*rapid.T) { d.waitUntilApplied() },
 		})
 		d.Checkpoint(d.position, nil)
 		d.waitUntilApplied()
-		command.VisitStorageKeys(compileLine(t, "GET k").Payload, func(storageKey []byte) {
-			actual, _ := d.store.Get(string(storageKey))
-			if expected, _ := reference.Get(storageKey); string(actual) != string(expected) {
-				r.Fatalf("the store has the row %.40q, expected %.40q", actual, expected)
-			}
-		})
+		if actual, _ := d.store.Get(rowKey); string(actual) != expectedRows[d.position] {
+			r.Fatalf("the store has the row %.40q, expected %.40q", actual, expectedRows[d.position])
+		}
 	})
+}
+
+func TestBodyDoesNotAliasLookupBuffer(t *testing.T) {
+	d, _ := newHookedDriver(t, largeLimits)
+	first, second := strings.Repeat("1", 300), strings.Repeat("2", 300)
+	d.requireReply("MSET {k}a "+first+" {k}b "+second, "OK")
+	d.Checkpoint(d.position, nil)
+	d.waitUntilApplied()
+	d.requireReply("EXPIRE {k}a 1000", ":1")
+	d.requireReply("GET {k}b", second)
+	d.requireReply("GET {k}a", first)
 }

@@ -102,8 +102,9 @@ func (b *batch) addChange(c *change) {
 	*latest = c.version
 }
 
-// appendWrites runs on the writer, after the previous batch is applied.
-func (b *batch) appendWrites(writes []store.Write, rows store.Store) []store.Write {
+// buildWrites runs on the writer, after the previous batch is applied.
+func (b *batch) buildWrites(rows store.Store) []store.Write {
+	writes := make([]store.Write, 0, len(b.rows))
 	for index, r := range b.rows {
 		v := &b.versions[index]
 		writes = append(writes, store.Write{Key: r.key, Value: v.joinRow(rows, r.key), IsDeleted: !v.exists})
@@ -122,7 +123,7 @@ func (m *Machine) submitBatch() {
 	}
 	m.batch, m.submitted = nil, append(m.submitted, b)
 	m.jobs <- func() {
-		writes := b.appendWrites(make([]store.Write, 0, len(b.rows)), m.store)
+		writes := b.buildWrites(m.store)
 		sortWrites(writes) // the memtable inserts ascending keys faster
 		applied := changeBatch{checkpoint.encodeFields(), writes}
 		m.store.Apply(applied.writes, applied.header)

@@ -137,9 +137,9 @@ func (m *Machine) Read(now order.Interval, payload []byte) (reply []byte, ok boo
 	return reply, ok
 }
 
-// FindHiddenKeys returns the refund counters that a proposal of payload should declare.
-func (m *Machine) FindHiddenKeys(now order.Timestamp, payload []byte) []order.KeyHash {
-	return command.FindHiddenKeys(m.beginMemoryCommand(), now, payload)
+// PreviewWrite returns what a proposal of payload would touch, as far as the rows in memory tell.
+func (m *Machine) PreviewWrite(now order.Timestamp, payload []byte) command.Preview {
+	return command.PreviewWrite(m.beginMemoryCommand(), now, payload)
 }
 
 // HasImported reports whether the last step of the handover that gave slots their version was executed.
@@ -150,7 +150,11 @@ func (m *Machine) HasImported(slots slotmap.Run) bool {
 // Prefetch starts to read from disk the rows that payload will need. It affects only latency.
 func (m *Machine) Prefetch(payload []byte) {
 	if !m.store.IsResident() {
+		m.overlay.hasFoundStoredBody = false
 		command.VisitStorageKeys(payload, m.prefetchKey)
+		if m.overlay.hasFoundStoredBody {
+			command.VisitReturnedRows(payload, m.overlay.prefetchBody)
+		}
 	}
 }
 

@@ -38,6 +38,8 @@ type row struct {
 	isPending bool
 	isCached  bool // in the eviction queue
 	wasUsed   bool // since it entered the eviction queue
+	// isBodyRequested means that prefetchBody has queued the row.
+	isBodyRequested bool
 }
 
 func (r *row) getSize() int { return rowOverhead + len(r.key) + r.countBytes() }
@@ -67,6 +69,8 @@ type overlay struct {
 	position   order.Position // of the executing proposal
 	// residentValues holds the short rows that the current command got from the store's row table.
 	residentValues []byte
+	// hasFoundStoredBody is set by prefetch.
+	hasFoundStoredBody bool
 	// storedRow is the buffer of GetStoredRow.
 	storedRow []byte
 	// readPayload is the read in progress, or nil, and missCount the rows that it got from the store.
@@ -213,7 +217,7 @@ func (o *overlay) isResident(key []byte) bool {
 // prefetch requests key's row, unless it is in memory or the prefetcher's queue is full.
 func (o *overlay) prefetch(key []byte) {
 	if r := o.findRow(key); r != nil {
-		r.wasUsed = true
+		r.wasUsed, o.hasFoundStoredBody = true, o.hasFoundStoredBody || r.hasStoredBody()
 		return
 	}
 	if o.isResident(key) {
@@ -232,7 +236,7 @@ func (o *overlay) prefetch(key []byte) {
 func (o *overlay) collectPrefetched() {
 	for range len(o.prefetcher.results) {
 		for _, result := range <-o.prefetcher.results {
-			if result.row.isPending {
+			if result.row.isBodyRequested = false; result.row.isPending {
 				o.setVersion(result.row, result.version)
 			}
 		}
@@ -291,7 +295,7 @@ func (o *overlay) dropRows() {
 }
 
 // memoryState is a command.State in which a record that only the disk has is absent. It serves
-// FindHiddenKeys, which precedes the prefetch: a key that it misses costs a second proposal, but a
+// PreviewWrite, which precedes the prefetch: a key that it misses costs a second proposal, but a
 // read from disk would delay every command of the partition.
 type memoryState struct{ state }
 

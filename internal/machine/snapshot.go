@@ -29,8 +29,10 @@ type Snapshot struct {
 	rows   store.Snapshot
 	// newerWrites, sorted and with distinct keys, overrides rows.
 	newerWrites []store.Write
-	changes     *changeQueue // nil unless the stream carries later checkpoints
-	closeOnce   sync.Once
+	// newerRows holds newerWrites, without pins, until the writer joins them with the store's values.
+	newerRows batch
+	changes   *changeQueue // nil unless the stream carries later checkpoints
+	closeOnce sync.Once
 }
 
 type snapshotRequest struct {
@@ -89,7 +91,8 @@ func (m *Machine) serveSnapshotRequests(executed order.Position) {
 			snapshot.header.keyCount += c.keyCountDelta
 			if c.row != nil && !isIncluded[c.row] {
 				isIncluded[c.row] = true
-				snapshot.newerWrites = append(snapshot.newerWrites, store.Write{Key: c.row.key, Value: c.value, IsDeleted: !c.exists})
+				newer := &snapshot.newerRows
+				newer.rows, newer.versions = append(newer.rows, c.row), append(newer.versions, c.version)
 			}
 		}
 		m.submitSnapshot(snapshot, func(snapshot *Snapshot) { request.deliver(snapshot, nil) })
@@ -100,6 +103,8 @@ func (m *Machine) serveSnapshotRequests(executed order.Position) {
 func (m *Machine) submitSnapshot(snapshot *Snapshot, deliver func(*Snapshot)) {
 	m.SubmitRows()
 	m.jobs <- func() {
+		snapshot.newerWrites = snapshot.newerRows.buildWrites(m.store)
+		snapshot.newerRows = batch{}
 		sortWrites(snapshot.newerWrites)
 		snapshot.rows = m.store.NewSnapshot()
 		if snapshot.changes != nil {

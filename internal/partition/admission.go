@@ -2,6 +2,8 @@ package partition
 
 import (
 	"time"
+
+	"github.com/vurelia/onetrip/internal/order"
 )
 
 // An operation above the limit waits, which slows a bulk load down without errors. After maxAdmissionWait,
@@ -24,6 +26,8 @@ type admission struct {
 	limiter
 	queue                       fairQueue
 	sheddingEnd, nextExpiryTime time.Duration
+	// rewrittenKeys holds the results of chargePreview for the writes in flight.
+	rewrittenKeys map[order.KeyHash]bool
 }
 
 // admitOperations passes the waiting and arrived operations to start as far as the limit allows, each session's in order.

@@ -51,7 +51,7 @@ func (p *Partition) startOperations(arrived []submission) {
 	p.admission.admitOperations(p.now.Monotonic, arrived, p.startOperation, p.shedOperation)
 }
 
-// prefetchWrites prepares for FindHiddenKeys.
+// prefetchWrites prepares for PreviewWrite.
 func (p *Partition) prefetchWrites(arrived []submission) {
 	var storage [64][]byte
 	payloads := storage[:0]
@@ -74,17 +74,21 @@ func (p *Partition) shedOperation(submitted *submission) {
 }
 
 func (p *Partition) startOperation(submitted *submission) {
-	operation, done, start, cost := &submitted.operation, submitted.done, submitted.arrivalTime, submitted.cost
+	operation, done, start := &submitted.operation, submitted.done, submitted.arrivalTime
 	isWrite := operation.Kind == command.KindWrite
 	if isWrite && p.options.Machine.IsBacklogged() {
-		p.admission.finishRequest(cost)
+		p.admission.finishRequest(submitted.cost)
 		p.shedOperation(submitted)
 		return
 	}
+	var preview command.Preview
 	if isWrite {
+		preview = p.options.Machine.PreviewWrite(p.interval.Earliest, operation.Payload)
 		// The replica sorts the result in place, and the router may submit the original Keys again.
-		operation.Keys = append(slices.Clip(operation.Keys), p.options.Machine.FindHiddenKeys(p.interval.Earliest, operation.Payload)...)
+		operation.Keys = append(slices.Clip(operation.Keys), preview.HiddenKeys...)
 	}
+	chargedKeys := p.admission.chargePreview(submitted, preview)
+	cost := submitted.cost
 	p.recordStart(operation)
 	// The request's timeout counts from its arrival.
 	p.replica.Submit(replica.Clock{Monotonic: start, Timestamp: p.now.Timestamp}, replica.Request{
@@ -95,6 +99,7 @@ func (p *Partition) startOperation(submitted *submission) {
 		Claims:  operation.Claims,
 		Done: func(result replica.Result) {
 			p.admission.finishRequest(cost)
+			p.admission.releaseKeys(chargedKeys)
 			if result.Outcome != replica.OutcomeExecuted {
 				result.Reply = p.getRefusal(result.Outcome)
 			} else {

@@ -50,7 +50,7 @@ func TestStartOperationDoesNotModifyKeysOfCaller(t *testing.T) {
 			stateMachine.Execute(position, operation.Keys, operation.Payload, false)
 		}
 		operation := compileOperation(t, "DEL", key, key) // A repeated key leaves spare capacity in Keys.
-		if hidden := stateMachine.FindHiddenKeys(driver.interval.Earliest, operation.Payload); len(hidden) != 1 {
+		if hidden := stateMachine.PreviewWrite(driver.interval.Earliest, operation.Payload).HiddenKeys; len(hidden) != 1 {
 			t.Fatalf("key %s has the hidden keys %x; expected its counter", key, hidden)
 		}
 		expected := slices.Clone(operation.Keys)

@@ -54,15 +54,18 @@ func (f *fairQueue) pushSubmission(submitted *submission) {
 	f.waitingCount++
 }
 
-// serveNext removes the next operation, which must exist, and passes it to serve.
+// serveNext removes the next operation, which must exist, and passes it to serve, which may raise its cost.
 func (f *fairQueue) serveNext(serve func(*submission)) {
 	q := f.round[0]
 	for ; q.deficit < min(q.waiting[0].cost, maxRequiredDeficit); q = f.round[0] {
 		q.deficit += quantum
 		f.round = append(f.round[1:], q)
 	}
-	q.deficit -= q.waiting[0].cost
-	if f.removeFirst(q, serve) {
+	serveAndCharge := func(next *submission) {
+		serve(next)
+		q.deficit -= next.cost
+	}
+	if f.removeFirst(q, serveAndCharge) {
 		f.round = f.round[1:]
 	}
 }

@@ -111,7 +111,7 @@ func (r *Replica) linkPredecessors(q *request) {
 			continue
 		}
 		r.sessions.Remove(hash, predecessor)
-		if !slices.Contains(q.predecessors, predecessor) {
+		if count := len(predecessor.successors); count == 0 || predecessor.successors[count-1] != q {
 			q.predecessors = append(q.predecessors, predecessor)
 			predecessor.successors = append(predecessor.successors, q)
 		}

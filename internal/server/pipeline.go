@@ -65,7 +65,7 @@ func (p *pipeline) canBufferLocked(replyBytes int) bool {
 func (p *pipeline) appendPending(r *request, operationCount, recordedReplyBytes int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if r.isRead {
+	if r.returnsValues {
 		r.inFlightBytes += max(recordedReplyBytes, p.replyEstimate)
 		r.reservedBytes = recordedReplyBytes
 		p.reservedBytes += r.reservedBytes
@@ -104,7 +104,7 @@ func (p *pipeline) linkLocked(r *request) {
 // completeOperation stores the reply to the operation of r with this index.
 func (p *pipeline) completeOperation(r *request, index int, reply []byte) {
 	p.mutex.Lock()
-	if r.isRead {
+	if r.returnsValues {
 		p.replyEstimate = max(len(reply), p.replyEstimate-p.replyEstimate/replyEstimateDecay)
 	}
 	p.reservedBytes, r.reservedBytes = p.reservedBytes-r.reservedBytes, 0

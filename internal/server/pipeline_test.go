@@ -122,6 +122,16 @@ func TestPredictedReplySizeLimitsReadsInFlight(t *testing.T) {
 	}
 }
 
+func TestPredictedReplySizeLimitsWritesThatReturnValues(t *testing.T) {
+	backend := newManualBackend()
+	server := startServerWithBackend(t, backend)
+	server.connectClient().sendCommands(slices.Repeat([]string{"GETEX key EX 10"}, 1000)...)
+	server.waitUntilBlocked(func(p *pipeline) bool { return p.inFlightCount == len(backend) })
+	if len(backend) != 256 {
+		t.Errorf("%d writes are in flight, expected 256", len(backend))
+	}
+}
+
 func TestMispredictedRepliesAreDiscarded(t *testing.T) {
 	for name, test := range map[string]struct{ otherCount, expectedCount int }{
 		"connection limit": {0, discardThresholdBytes >> 20},

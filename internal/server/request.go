@@ -15,6 +15,7 @@ type request struct {
 	pipeline      *pipeline
 	protocol      resp.Protocol
 	isRead        bool
+	returnsValues bool // true for every read
 	firstKey      order.KeyHash
 	inFlightBytes int
 	reservedBytes int

@@ -51,6 +51,7 @@ func (c *connection) submitFanOut(operations []command.Operation, merge func(rep
 func (c *connection) queueOperations(results *fanOut, operations ...command.Operation) *request {
 	r := newRequest(c.pipeline, c.identity.protocol)
 	r.fanOut, r.isRead = results, operations[0].Kind != command.KindWrite
+	r.returnsValues = r.isRead || operations[0].ReturnsValues
 	if keys := operations[0].Keys; len(keys) > 0 {
 		r.firstKey = keys[0]
 	}

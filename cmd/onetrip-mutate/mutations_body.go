@@ -1,0 +1,14 @@
+package main
+
+// bodyMutations breaks each rule that keeps a value intact while its versions share memory.
+var bodyMutations = []mutation{
+	{"body: a value aliases a reused buffer", "command/body.go",
+		"if !e.isBodyShared {", "if false {",
+		"machine.TestBodyDoesNotAliasLookupBuffer"},
+	{"body: a replaced value keeps the stored prefix", "command/entry.go",
+		"e.hasBody, e.body, e.value = false, Body{}, value", "e.value = value",
+		"machine.TestBodiesBehaveAsWholeRows"},
+	{"body: a change of the deadline copies the value", "command/body.go",
+		"e.isBodyShared = body != nil", "e.isBodyShared = false",
+		"machine.TestCommandsDoNotCopyLongValuesThatTheyDoNotReturn"},
+}

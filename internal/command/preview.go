@@ -1,0 +1,67 @@
+package command
+
+import "github.com/vurelia/onetrip/internal/order"
+
+// assumedTokenValueBytes is the least that Preview counts for a value in the reply that a token stores. Every replica
+// keeps that reply, and the value may be on disk or may grow before the write executes.
+const assumedTokenValueBytes = MaxValueBytes / 8
+
+// Preview describes what a write would touch beyond its payload if it executed soon. It is only a hint.
+type Preview struct {
+	// HiddenKeys are the counters that it may refund, other than the Keys of its Operation. Execute reports any that are missing.
+	HiddenKeys []order.KeyHash
+	// RewrittenBytes has the length of each value of at least LongValueBytes that the store would write again.
+	RewrittenBytes map[order.KeyHash]int
+	// ReplyBytes is the length of the values in the reply.
+	ReplyBytes int
+}
+
+// PreviewWrite returns the Preview of payload at now.
+func PreviewWrite(state State, now order.Timestamp, payload []byte) (preview Preview) {
+	x, err := acquireExecutor(state, order.NewInstant(now.Add(refundLookahead)), payload)
+	defer x.returnToPool()
+	if err != nil || x.program.isSingle(opcodeSweepKeys) || x.program.isSingle(opcodeWriteRows) {
+		return preview
+	}
+	preview.HiddenKeys = x.findHiddenKeys()
+	for _, e := range x.entries.list {
+		if e.getLength() >= LongValueBytes {
+			preview.RewrittenBytes = x.findRewrittenValues()
+			break
+		}
+	}
+	x.program.visitReturnedKeys(func(key []byte) {
+		length := x.fetchEntry(key).getLength()
+		if x.program.tokenKey != nil {
+			length = max(length, assumedTokenValueBytes)
+		}
+		preview.ReplyBytes = min(preview.ReplyBytes+length, MaxReplyBytes)
+	})
+	return preview
+}
+
+func (x *executor) findRewrittenValues() map[order.KeyHash]int {
+	lengths := map[order.KeyHash]int{}
+	for index := range x.program.instructions {
+		switch i := &x.program.instructions[index]; i.opcode {
+		case opcodeGetExpire, opcodeAppend, opcodeExpire, opcodePersist, opcodeOnExpire, opcodeWatch:
+			if e := x.fetchEntry(i.words[0]); e.getLength() >= LongValueBytes {
+				lengths[e.hash] = e.getLength()
+			}
+		default:
+		}
+	}
+	return lengths
+}
+
+// visitReturnedKeys visits the keys whose values the reply contains, duplicates included.
+func (p *program) visitReturnedKeys(visit func(key []byte)) {
+	const returningOpcodes = 1<<opcodeGet | 1<<opcodeGetMany | 1<<opcodeStaleGet | 1<<opcodeGetDelete | 1<<opcodeGetExpire
+	for index := range p.instructions {
+		if i := &p.instructions[index]; uint64(returningOpcodes)>>i.opcode&1 != 0 || i.hasOption(optionReturnOld) {
+			for key := range i.iterateKeys() {
+				visit(key)
+			}
+		}
+	}
+}
