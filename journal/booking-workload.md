@@ -75,5 +75,8 @@ All were taken on a shared 32-core machine with a load average of 17 to 53, so t
   failed with five confirmations that succeeded 2 to 5 s after their deadline. Those were true findings. The stalls also keep these
   runs from showing the generator's own lateness.
 - The queue of granted holds first held pointers to calls, which a deliberate retry still changed. The race detector found it.
-- A test of a defect cannot expect one exact violation: the report lists the first ten, and a hold that runs although refused
-  breaks the counters before anyone reads its seat. Each rule therefore also has a small fixed history in `internal/history`.
+- The mock could not carry a single show at scale 0.2, since it has one lock for each slot. It also dropped tokens after 10 s,
+  which the delayed retries reported. The generator's cost on a single show is therefore not measured.
+- The tests of defects first searched the ten listed violations, and failed in some runs: a hold that runs although refused, or a
+  lost extension, breaks the counters before anyone reads its seat. They now search all violations, and the rules also have small
+  fixed histories in `internal/history`.

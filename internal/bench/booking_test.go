@@ -19,11 +19,14 @@ import (
 )
 
 const bookingFields = `, "duration_s": 3, "key_count": 384, "hot": {"key_count": 2, "write_share": 0.7, "read_share": 0.8, "zipf_theta": 0.8},
-	"booking": {"write_mix": {"hold": 46, "confirm": 15, "release": 3, "extend": 2, "take_stock": 8},
+	"booking": {"write_mix": {"hold": 46, "confirm": 15, "release": 3, "extend": 8, "take_stock": 8},
 		"read_mix": {"seat": 6, "unsold": 1, "available": 1, "customer": 1, "stock": 1}, "seat_maps_per_second": 20, "seat_map_size": 50,
 		"sale_s": 1.5, "hold_s": 0.2, "seats_per_hold": 5, "customers_per_hold": 0.4, "customer_limit": 6, "sellout_share": 0.5,
 		"sellout_quota_share": 0.03, "contended_share": 0.1, "retry_share": 0.2, "late_confirmation_share": 0.2,
 		"early_expiry_s": 0, "late_expiry_s": 0.05, "refund_timeout_s": 0.05, "max_staleness_s": 0.1}`
+
+// One defect breaks several rules, and the order of its violations depends on the scheduler.
+func init() { maxListedFindings = 10_000 }
 
 func newBookingOptions(t *testing.T, overrides string) (Options, *fakeBookingStore) {
 	t.Helper()
@@ -203,7 +206,7 @@ var bookingDefects = map[string]bookingDefect{
 	"hold runs twice":          {"EXEC TOKEN", forgetTokens, "a retry expected the first reply"},
 	"stock take runs twice":    {"ONCE INCREX", forgetTokens, "a retry expected the first reply"},
 	"RESOLVE forgets":          {"RESOLVE", forgetTokens, "RESOLVE aborted an acknowledged write"},
-	"refused hold runs":        {"EXEC TOKEN :seat:1", runAndRefuse, "never granted this seat|counter"},
+	"refused hold runs":        {"EXEC TOKEN :seat:1", runAndRefuse, "never granted this seat"},
 	"refused order runs":       {"ONCE :order:", runAndRefuse, "its write was refused|existing keys"},
 	"refused take runs":        {"ONCE INCREX -1", runAndRefuse, "units are not conserved|do not balance"},
 	"order is lost":            {"SET :order:", replaceReply(resp.OK), "lost order|existing keys"},
@@ -240,6 +243,9 @@ func TestBookingFindsEachDefect(t *testing.T) {
 			t.Run(name+"/"+mode, func(t *testing.T) {
 				t.Parallel()
 				options, store := newBookingOptions(t, `, "duration_s": 1.5`)
+				if strings.Contains(defect.violation, "a retry") {
+					options.Workload.Booking.RetryShare = 1 // Otherwise a short run may resend no stock take.
+				}
 				words := strings.Fields(defect.words)
 				store.defect = func(store *fakeBookingStore, arguments []string) string {
 					if arguments[0] != words[0] || slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(strings.Join(arguments, " "), word) }) {

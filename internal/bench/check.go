@@ -14,9 +14,11 @@ import (
 	"github.com/vurelia/onetrip/internal/workload"
 )
 
+// maxListedFindings is a variable so that tests can see every finding.
+var maxListedFindings = 10
+
 const (
-	maxListedFindings = 10
-	maxCheckerCount   = 8
+	maxCheckerCount = 8
 	// finalReadSiteCount is how many sites read an ordinary key after the load. Every site reads the stock keys.
 	finalReadSiteCount = 3
 	// maxSearchedConcurrency is the mean number of concurrent writes on one register up to which
