@@ -48,4 +48,6 @@ func (f *Fiber) suspend(deadline time.Time, _ bool) {
 }
 
 // NewSocket takes ownership of connection, and closes it after an error.
-func NewSocket(connection net.Conn) (Socket, error) { return blockingSocket{connection}, nil }
+func NewSocket(connection net.Conn) (Socket, error) {
+	return &blockingSocket{connection: connection}, nil
+}

@@ -12,6 +12,8 @@ import (
 type Socket interface {
 	// Read reads at least one byte, or returns an error.
 	Read(f *Fiber, buffer []byte, deadline time.Time) (int, error)
+	// SetReadWaitCallback makes each Read call callback, on its fiber, before it waits for input.
+	SetReadWaitCallback(callback func())
 	// Write writes all of buffer, or returns an error.
 	Write(f *Fiber, buffer []byte, deadline time.Time) error
 	// TryWrite writes as much of buffer as is possible without waiting, and returns that size; 0 after
@@ -31,36 +33,42 @@ type Socket interface {
 // blockingSocket is the Socket for any net.Conn. Each operation costs a goroutine hand-off on Linux.
 type blockingSocket struct {
 	connection net.Conn
+	beforeWait func()
 }
 
-func (s blockingSocket) Read(f *Fiber, buffer []byte, deadline time.Time) (size int, err error) {
+func (s *blockingSocket) SetReadWaitCallback(callback func()) { s.beforeWait = callback }
+
+func (s *blockingSocket) Read(f *Fiber, buffer []byte, deadline time.Time) (size int, err error) {
+	if s.beforeWait != nil {
+		s.beforeWait()
+	}
 	if err = s.connection.SetReadDeadline(deadline); err == nil {
 		f.RunBlocking(func() { size, err = s.connection.Read(buffer) })
 	}
 	return size, err
 }
 
-func (s blockingSocket) Write(f *Fiber, buffer []byte, deadline time.Time) (err error) {
+func (s *blockingSocket) Write(f *Fiber, buffer []byte, deadline time.Time) (err error) {
 	if err = s.connection.SetWriteDeadline(deadline); err == nil {
 		f.RunBlocking(func() { _, err = s.connection.Write(buffer) })
 	}
 	return err
 }
 
-func (s blockingSocket) TryWrite([]byte) int { return 0 }
+func (s *blockingSocket) TryWrite([]byte) int { return 0 }
 
-func (s blockingSocket) IsInputEmpty() bool { return false }
+func (s *blockingSocket) IsInputEmpty() bool { return false }
 
-func (s blockingSocket) Control(func(uintptr)) {}
+func (s *blockingSocket) Control(func(uintptr)) {}
 
-func (s blockingSocket) CloseWrite() error {
+func (s *blockingSocket) CloseWrite() error {
 	if connection, canHalfClose := s.connection.(interface{ CloseWrite() error }); canHalfClose {
 		return connection.CloseWrite()
 	}
 	return errors.ErrUnsupported
 }
 
-func (s blockingSocket) Close() error { return s.connection.Close() }
+func (s *blockingSocket) Close() error { return s.connection.Close() }
 
 // Reader adapts a Socket to io.Reader, for use on one fiber.
 type Reader struct {

@@ -13,9 +13,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// polledSocket is a TCP socket in the scheduler's level-triggered epoll instance. Interest in a
-// direction is registered when a fiber waits for it, and dropped at the first event that no fiber
-// waits for. So a reader that keeps up makes no epoll_ctl call, and one that pauses causes no wake-ups.
+// readAheadBytes is what one system call reads for a caller with a small buffer.
+const readAheadBytes = 32 << 10
+
+// shortReadEvents report a condition at which recvfrom stops early: the end of the stream, an error or urgent data.
+const shortReadEvents = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR | unix.EPOLLPRI
+
+var readAheadPool = sync.Pool{New: func() any { return new([readAheadBytes]byte) }}
+
+// polledSocket is a TCP socket in the scheduler's epoll instance, edge-triggered. Interest in a direction is
+// registered when a fiber waits for it, and dropped at an event during which that fiber waits for something
+// else. So a reader that is only runnable causes no epoll_ctl call, and one that pauses causes no wake-ups.
 type polledSocket struct {
 	scheduler *scheduler
 	// descriptorMutex keeps Close from releasing descriptor during a system call.
@@ -26,6 +34,13 @@ type polledSocket struct {
 	// Guarded by scheduler.mutex.
 	interest      uint32
 	input, output direction
+	// hasShortReads is set by shortReadEvents. Until then, a read that does not fill its buffer has emptied the socket.
+	hasShortReads atomic.Bool
+
+	// Owned by the reading fiber. readAhead is borrowed while it has unread bytes, so never during a wait for input.
+	readAhead  *[readAheadBytes]byte
+	unread     []byte
+	beforeWait func()
 }
 
 // direction is the state of reading or of writing.
@@ -33,7 +48,8 @@ type direction struct {
 	event uint32
 	// isReady is set by an event, and cleared by the fiber before its next system call.
 	isReady atomic.Bool
-	waiter  *Fiber
+	// waiter is cleared by an event, and lastWaiter is not.
+	waiter, lastWaiter *Fiber
 }
 
 // NewSocket takes ownership of connection, and closes it after an error. A wrapped connection other
@@ -44,7 +60,7 @@ func NewSocket(connection net.Conn) (Socket, error) {
 	}
 	tcpConnection, isTCP := connection.(*net.TCPConn)
 	if !isTCP {
-		return blockingSocket{connection}, nil
+		return &blockingSocket{connection: connection}, nil
 	}
 	// Only closing the original descriptor removes the socket from the runtime's poller.
 	defer func() { _ = connection.Close() }()
@@ -53,7 +69,7 @@ func NewSocket(connection net.Conn) (Socket, error) {
 		return nil, err
 	}
 	s := &polledSocket{scheduler: getScheduler()}
-	s.input.event, s.output.event = unix.EPOLLIN, unix.EPOLLOUT
+	s.input.event, s.output.event = unix.EPOLLIN|unix.EPOLLRDHUP|unix.EPOLLPRI, unix.EPOLLOUT
 	controlError := raw.Control(func(original uintptr) { s.descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
 	if err := cmp.Or(controlError, os.NewSyscallError("fcntl(F_DUPFD_CLOEXEC)", err)); err != nil {
 		return nil, err
@@ -64,37 +80,67 @@ func NewSocket(connection net.Conn) (Socket, error) {
 	return s, nil
 }
 
+func (s *polledSocket) SetReadWaitCallback(callback func()) { s.beforeWait = callback }
+
 // Read waits for an event before it reads, which saves the system call that would find no data.
 func (s *polledSocket) Read(f *Fiber, buffer []byte, deadline time.Time) (int, error) {
+	if len(s.unread) > 0 && !s.isClosed.Load() {
+		return s.copyUnread(buffer), nil
+	}
 	for {
+		if s.beforeWait != nil && !s.input.isReady.Load() {
+			s.beforeWait()
+		}
 		if err := s.waitUntilReady(f, &s.input, deadline); err != nil {
 			return 0, err
 		}
-		size, err := s.transferBytes(unix.SYS_RECVFROM, buffer)
-		switch {
-		case err == unix.EAGAIN: //nolint:errorlint // transferBytes does not wrap.
-			continue
-		case err == nil && size == 0:
-			return 0, io.EOF
-		case size == len(buffer):
-			// More is probably available, but a fast sender must not starve the other fibers.
-			s.input.isReady.Store(true)
-			f.Yield()
+		if size, err := s.receiveWithReadAhead(f, buffer); err != unix.EAGAIN { //nolint:errorlint // transferBytes does not wrap.
+			return size, err
 		}
-		return size, err
 	}
+}
+
+func (s *polledSocket) receiveWithReadAhead(f *Fiber, buffer []byte) (int, error) {
+	if len(buffer) >= readAheadBytes/2 {
+		return s.receiveBytes(f, buffer)
+	}
+	s.readAhead = readAheadPool.Get().(*[readAheadBytes]byte)
+	size, err := s.receiveBytes(f, s.readAhead[:])
+	s.unread = s.readAhead[:size]
+	return s.copyUnread(buffer), err
+}
+
+func (s *polledSocket) copyUnread(buffer []byte) int {
+	size := copy(buffer, s.unread)
+	if s.unread = s.unread[size:]; len(s.unread) == 0 {
+		readAheadPool.Put(s.readAhead)
+		s.readAhead, s.unread = nil, nil
+	}
+	return size
+}
+
+// receiveBytes leaves the input ready unless it has emptied the socket, since no event reports what remains.
+func (s *polledSocket) receiveBytes(f *Fiber, buffer []byte) (int, error) {
+	size, err := s.transferBytes(unix.SYS_RECVFROM, buffer)
+	if err != unix.EAGAIN && (size == len(buffer) || s.hasShortReads.Load()) { //nolint:errorlint // transferBytes does not wrap.
+		s.input.isReady.Store(true)
+	}
+	if err == nil && size == 0 {
+		return 0, io.EOF
+	}
+	if size == len(buffer) {
+		f.Yield() // A fast sender must not starve the other fibers.
+	}
+	return size, err
 }
 
 func (s *polledSocket) Write(f *Fiber, buffer []byte, deadline time.Time) error {
 	for {
 		size, err := s.transferBytes(unix.SYS_SENDTO, buffer)
-		if err != nil && err != unix.EAGAIN { //nolint:errorlint // transferBytes does not wrap.
-			return err
+		if err == unix.EAGAIN { //nolint:errorlint // transferBytes does not wrap.
+			err = s.waitUntilReady(f, &s.output, deadline)
 		}
-		if buffer = buffer[size:]; len(buffer) == 0 {
-			return nil
-		}
-		if err := s.waitUntilReady(f, &s.output, deadline); err != nil {
+		if buffer = buffer[size:]; err != nil || len(buffer) == 0 {
 			return err
 		}
 	}
@@ -156,17 +202,20 @@ func (s *polledSocket) registerWaiter(f *Fiber, d *direction, deadline time.Time
 	case hasSuspended && !deadline.IsZero() && deadline.Sub(scheduler.startTime) <= scheduler.pollTime:
 		return os.ErrDeadlineExceeded
 	}
-	d.waiter = f
+	d.waiter, d.lastWaiter = f, f
 	return s.setInterestLocked(s.interest | d.event)
 }
 
 func (s *polledSocket) handleEventsLocked(events uint32) {
+	if events&shortReadEvents != 0 {
+		s.hasShortReads.Store(true)
+	}
 	interest := s.interest
 	for _, d := range [...]*direction{&s.input, &s.output} {
 		if events&(d.event|unix.EPOLLERR|unix.EPOLLHUP) == 0 {
 			continue
 		}
-		if d.waiter == nil {
+		if d.waiter == nil && d.lastWaiter != nil && d.lastWaiter.isSuspended {
 			interest &^= d.event
 		}
 		d.isReady.Store(true)
@@ -177,7 +226,7 @@ func (s *polledSocket) handleEventsLocked(events uint32) {
 }
 
 // setInterestLocked removes a socket without interest from the epoll instance, which would otherwise
-// keep reporting its errors.
+// still report its errors.
 func (s *polledSocket) setInterestLocked(interest uint32) error {
 	operation := unix.EPOLL_CTL_MOD
 	switch {
@@ -188,7 +237,7 @@ func (s *polledSocket) setInterestLocked(interest uint32) error {
 	case s.interest == 0:
 		operation = unix.EPOLL_CTL_ADD
 	}
-	err := controlEpoll(s.scheduler.poller.inner, operation, s.descriptor, interest)
+	err := controlEpoll(s.scheduler.poller.inner, operation, s.descriptor, interest|unix.EPOLLET)
 	if err == nil {
 		s.interest = interest
 	}

@@ -14,13 +14,11 @@ const (
 	maxEncryptedBytes = 128 << 10
 	// maxQueuedRecordBytes ends a connection whose peer requests key updates and does not read the answers.
 	maxQueuedRecordBytes = 2 * maxEncryptedBytes
-	readAheadBytes       = 32 << 10
 )
 
 var (
 	errRecordQueueFull = errors.New("tls: the peer does not read the answers to its key updates")
 	recordBufferPool   = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-	readAheadPool      = sync.Pool{New: func() any { return new([readAheadBytes]byte) }}
 )
 
 // TLSConn is a TLS connection that NewSocket can move to the scheduler's poller. Until then it is an
@@ -55,11 +53,6 @@ type recordStream struct {
 	// The arguments of the current tlsSocket.Read.
 	reader       *Fiber
 	readDeadline time.Time
-	// readAhead is borrowed while the socket has a backlog, and unread is its part that Read has not returned.
-	// crypto/tls reads little more than one record at a time, and the socket yields after each full read.
-	readAhead  *[readAheadBytes]byte
-	unread     []byte
-	hasBacklog bool
 
 	// mutex is needed because the reader writes too: it answers key updates.
 	mutex  sync.Mutex
@@ -70,24 +63,7 @@ func (r *recordStream) Read(buffer []byte) (int, error) {
 	if r.socket == nil {
 		return r.Conn.Read(buffer)
 	}
-	if r.readAhead == nil && !r.hasBacklog {
-		size, err := r.socket.Read(r.reader, buffer, r.readDeadline)
-		r.hasBacklog = size == len(buffer)
-		return size, err
-	}
-	var err error
-	if r.readAhead == nil {
-		var size int
-		r.readAhead = readAheadPool.Get().(*[readAheadBytes]byte)
-		size, err = r.socket.Read(r.reader, r.readAhead[:], r.readDeadline)
-		r.unread, r.hasBacklog = r.readAhead[:size], size >= len(buffer)
-	}
-	size := copy(buffer, r.unread)
-	if r.unread = r.unread[size:]; len(r.unread) == 0 {
-		readAheadPool.Put(r.readAhead)
-		r.readAhead, r.unread = nil, nil
-	}
-	return size, err
+	return r.socket.Read(r.reader, buffer, r.readDeadline)
 }
 
 func (r *recordStream) Write(buffer []byte) (int, error) {
@@ -177,6 +153,10 @@ func (s *tlsSocket) releaseUnsent() int {
 	recordBufferPool.Put(s.unsent)
 	s.unsent = nil
 	return s.unsentSize
+}
+
+func (s *tlsSocket) SetReadWaitCallback(callback func()) {
+	s.records.socket.SetReadWaitCallback(callback)
 }
 
 func (s *tlsSocket) IsInputEmpty() bool { return s.records.socket.IsInputEmpty() }
