@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"slices"
 )
 
 // Limits of one request. The limits on keys and values belong to the commands.
@@ -75,6 +76,14 @@ func (r *RequestReader) ReadRequest() ([][]byte, error) {
 		return nil, err
 	}
 	for len(r.arguments) == 0 {
+		if !r.HasBufferedInput() {
+			if err := r.input.readMore(); err != nil {
+				return nil, err
+			}
+		}
+		if r.parseBufferedRequest() {
+			break
+		}
 		line, err := r.readLine()
 		if err != nil {
 			return nil, err
@@ -90,6 +99,54 @@ func (r *RequestReader) ReadRequest() ([][]byte, error) {
 		}
 	}
 	return r.arguments, nil
+}
+
+// parseBufferedRequest is the fast path for a short, well-formed multibulk request that is wholly in the buffer.
+// It consumes nothing if it returns false.
+func (r *RequestReader) parseBufferedRequest() bool {
+	data, arguments := r.input.getUnconsumed(), r.arguments
+	argumentCount, offset := parseShortHeader(data, 0, TypeArray)
+	if argumentCount <= 0 || argumentCount > cap(arguments) {
+		return false
+	}
+	arguments = arguments[:argumentCount]
+	for index := range arguments {
+		start, end := findBulk(data, offset)
+		if end < 0 {
+			clear(arguments)
+			return false
+		}
+		arguments[index], offset = data[start:end:end], end+len(lineEnd)
+	}
+	r.arguments = arguments
+	r.input.start += offset
+	return true
+}
+
+// parseShortHeader parses the line at offset, and returns the offset after it. length is -1 unless the line is
+// headerType, one to four digits and CRLF.
+func parseShortHeader(data []byte, offset int, headerType Type) (length, next int) {
+	const maxDigitCount = 4
+	line := data[offset:]
+	if len(line) < 4 || Type(line[0]) != headerType {
+		return -1, 0
+	}
+	for index := 1; index <= maxDigitCount && index+2 < len(line) && line[index]-'0' <= 9; index++ {
+		length = length*10 + int(line[index]-'0')
+		if line[index+1] == '\r' && line[index+2] == '\n' {
+			return length, offset + index + 3
+		}
+	}
+	return -1, 0
+}
+
+// findBulk returns the bounds of the bulk string at offset. end is -1 unless it is complete, and has a short header.
+func findBulk(data []byte, offset int) (start, end int) {
+	length, start := parseShortHeader(data, offset, TypeBulk)
+	if end = start + length; length < 0 || end+1 >= len(data) || data[end] != '\r' || data[end+1] != '\n' {
+		return 0, -1
+	}
+	return start, end
 }
 
 func (r *RequestReader) consumeParsed() {
@@ -110,6 +167,7 @@ func (r *RequestReader) readMultibulk(countDigits []byte) error {
 		}
 	}
 	request := r.input.getUnconsumed()
+	r.arguments = slices.Grow(r.arguments, len(r.spans))
 	for _, argument := range r.spans {
 		r.arguments = append(r.arguments, request[argument.start:argument.end:argument.end])
 	}
@@ -118,6 +176,10 @@ func (r *RequestReader) readMultibulk(countDigits []byte) error {
 
 // readBulk adds the bulk string at r.offset to r.spans.
 func (r *RequestReader) readBulk() error {
+	if start, end := findBulk(r.input.getUnconsumed(), r.offset); end >= 0 && end+len(lineEnd) <= MaxRequestSize {
+		r.spans, r.offset = append(r.spans, span{int32(start), int32(end)}), end+len(lineEnd)
+		return nil
+	}
 	length, err := r.readBulkLength()
 	if err != nil {
 		return err
