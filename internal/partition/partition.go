@@ -60,6 +60,8 @@ type Partition struct {
 	start   time.Time
 	inbox   inbox
 	loop    *fiber.Fiber
+	// sweepRequests starts a sweep before the next sweepInterval.
+	sweepRequests chan struct{}
 
 	// Published by the loop.
 	isServing atomic.Bool
@@ -90,7 +92,7 @@ type Partition struct {
 // New restores a partition from its machine's checkpoint and its log records. The errors are those of replica.New.
 func New(options Options, checkpoint machine.Checkpoint, records []replica.Record) (*Partition, error) {
 	p := &Partition{options: options, start: time.Now()}
-	p.loop = fiber.New()
+	p.loop, p.sweepRequests = fiber.New(), make(chan struct{}, 1)
 	p.inbox.wakeLoop = p.loop.Resume
 	limits := replica.NewLimits(options.Cluster.StatusInterval)
 	fitRetention(&limits, int(options.Machine.GetStoreStatistics().MemoryLimitBytes), options.getHeapShare())
@@ -176,6 +178,7 @@ func (p *Partition) runStep(batch *inputs) replica.Clock {
 		p.startFlush(output)
 	}
 	p.publishServing()
+	p.publishCoordination()
 	p.admission.recordStep(now.Monotonic, time.Since(p.start))
 	p.admission.adjustLimit(p.admission.isShedding(now.Monotonic), p.replica.ShareStepDelay, p.replica.GetLinkDelay)
 	return now

@@ -15,6 +15,17 @@ func (p *Partition) publishServing() {
 	p.isServing.Store(p.replica.IsServing() && !p.isStandingBy && p.now.Timestamp != 0)
 }
 
+// publishCoordination makes a new coordinator sweep at once, since refunds became overdue while its predecessor was replaced.
+func (p *Partition) publishCoordination() {
+	if p.replica.IsCoordinator() != p.GetStatus().IsCoordinator {
+		p.publishStatus()
+		select {
+		case p.sweepRequests <- struct{}{}:
+		default:
+		}
+	}
+}
+
 // GetStatus returns a recent status of the replica.
 func (p *Partition) GetStatus() *replica.Status { return p.status.Load() }
 

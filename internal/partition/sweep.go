@@ -35,6 +35,7 @@ func (p *Partition) runSweeper(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
+		case <-p.sweepRequests:
 		}
 		status := p.GetStatus()
 		if !status.IsCoordinator {

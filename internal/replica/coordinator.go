@@ -49,6 +49,12 @@ func (r *Replica) measureQuorumDelay() time.Duration {
 	return max(originDelay, delays[r.getMajority()-1])
 }
 
+// IsCoordinator reports whether this replica runs the background jobs: the latest epoch names it, and it serves.
+func (r *Replica) IsCoordinator() bool {
+	latest := r.getLatestEpoch()
+	return latest != nil && latest.configuration.Coordinator == r.site && r.isVoter(latest) && r.IsServing()
+}
+
 // ResignCoordination asks for an epoch with another coordinator, if this replica is that of the latest one.
 // The driver calls it when a background job makes no progress.
 func (r *Replica) ResignCoordination() { r.resignedEpoch, r.isUrgent = r.getLatestEpochNumber(), true }

@@ -47,7 +47,7 @@ type Status struct {
 	Member    Member
 	// IsServing is the value of Replica.IsServing.
 	IsServing bool
-	// IsCoordinator is set at the replica that Configuration names for the background jobs, while it serves.
+	// IsCoordinator is the value of Replica.IsCoordinator.
 	IsCoordinator bool
 	// HasSlowLinks is set while the links have recently carried less than the load.
 	HasSlowLinks bool
@@ -94,7 +94,7 @@ func (r *Replica) GetStatus() Status {
 	}
 	if latest := r.getLatestEpoch(); latest != nil {
 		status.Configuration = latest.configuration
-		status.IsCoordinator = latest.configuration.Coordinator == r.site && r.isVoter(latest) && status.IsServing
+		status.IsCoordinator = r.IsCoordinator()
 		status.IsFounded = true
 		for site := range r.getOtherSites().All() {
 			status.IsFounded = status.IsFounded && r.peers[site].header.latestEpoch != 0
