@@ -9,6 +9,7 @@ var mutations = slices.Concat(
 	clientMutations,
 	coordinatorMutations,
 	expiryMutations,
+	fingerprintMutations,
 	importMutations,
 	membershipMutations,
 	rollbackMutations,

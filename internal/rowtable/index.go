@@ -100,12 +100,13 @@ func (x *index) allocatePage(depth int) *page {
 	return &page{slots: slots, depth: depth}
 }
 
-// prefetchSlots starts to load the home slots of tags.
-func (x *index) prefetchSlots(tags []tag) {
-	for _, t := range tags {
-		cacheline.Prefetch(x.getPage(t))
+// prefetchSlots starts to load the home slots of hashes.
+func (x *index) prefetchSlots(hashes []keyHash) {
+	for _, hash := range hashes {
+		cacheline.Prefetch(x.getPage(hash.getTag()))
 	}
-	for _, t := range tags {
+	for _, hash := range hashes {
+		t := hash.getTag()
 		cacheline.Prefetch(&x.getPage(t).slots[t.getHomeIndex()])
 	}
 }

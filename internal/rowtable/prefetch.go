@@ -15,23 +15,25 @@ const (
 
 // PrefetchKeys starts to load the rows of keys into the processor's cache.
 func (t *Table) PrefetchKeys(keys [][]byte) {
-	var tags [prefetchCount]tag
+	var hashes [prefetchCount]keyHash
 	for group := range slices.Chunk(keys, prefetchCount) {
 		for offset, key := range group {
-			tags[offset] = t.computeTag(key)
+			hashes[offset] = t.hashKey(key)
 		}
 		t.mutex.Lock()
-		t.prefetchRows(tags[:len(group)], typicalRowSize)
+		t.prefetchRows(hashes[:len(group)], typicalRowSize)
 		t.mutex.Unlock()
 	}
 }
 
-// prefetchRows loads the slots of up to prefetchCount tags, and then the first size bytes of each row that they name.
-func (t *Table) prefetchRows(tags []tag, size int) {
-	t.index.prefetchSlots(tags)
+// prefetchRows loads the slots of up to prefetchCount hashes, and then the first size bytes of each row that they name.
+func (t *Table) prefetchRows(hashes []keyHash, size int) {
+	t.index.prefetchSlots(hashes)
+	t.evicted.prefetchSlots(hashes)
 	var storage [prefetchCount]address
 	addresses := storage[:0]
-	for _, tag := range tags {
+	for _, hash := range hashes {
+		tag := hash.getTag()
 		p := t.index.getPage(tag)
 		for slotIndex := tag.getHomeIndex(); p.getSlot(slotIndex) != emptySlot; slotIndex = getNextIndex(slotIndex) {
 			if s := p.getSlot(slotIndex); s.getTag() == tag {

@@ -1,10 +1,11 @@
 package rowtable
 
 // Segments are compacted while the live bytes are less than this many times the dead ones. At the
-// size limit, the table spends more copying to avoid an eviction.
+// size limit, the table spends more copying, and the most to avoid its first eviction.
 const (
-	liveToDeadRatio        = 8
-	liveToDeadRatioAtLimit = 16
+	liveToDeadRatio               = 2
+	liveToDeadRatioAtLimit        = 4
+	liveToDeadRatioBeforeEviction = 16
 )
 
 // retention selects the live rows of a segment that are moved. The others are evicted.
@@ -22,8 +23,10 @@ func (t *Table) reclaimSegments() {
 	lastSequence := t.arena.openedCount
 	for {
 		isAtLimit, ratio := t.GetSize() > t.limitBytes, int64(liveToDeadRatio)
-		if isAtLimit {
+		if isAtLimit && t.arena.hasEvictedSegment {
 			ratio = liveToDeadRatioAtLimit
+		} else if isAtLimit {
+			ratio = liveToDeadRatioBeforeEviction
 		}
 		hasExcessDeadBytes := t.arena.deadBytes*ratio > t.arena.liveBytes
 		if !isAtLimit && !hasExcessDeadBytes {
@@ -33,6 +36,7 @@ func (t *Table) reclaimSegments() {
 		case hasExcessDeadBytes && sparsest != nil && sparsest.deadBytes > 0:
 			t.drainSegment(sparsest, retainAll)
 		case isAtLimit && oldest != nil:
+			t.arena.hasEvictedSegment = true
 			if oldest.sequence <= lastSequence {
 				t.drainSegment(oldest, retainUsed)
 			} else {
@@ -63,27 +67,31 @@ func (t *Table) findCandidates() (oldest, sparsest *segment) {
 
 // drainSegment moves or evicts each live row of drained, and releases it.
 func (t *Table) drainSegment(drained *segment, policy retention) {
-	var tags [prefetchCount]tag
+	var hashes [prefetchCount]keyHash
 	var addresses [prefetchCount]address
 	for offset := 0; offset < drained.writtenBytes; {
 		rowCount := 0
 		for offset < drained.writtenBytes && rowCount < prefetchCount {
 			r := row(drained.memory[offset:])
 			if !r.isDead() {
-				tags[rowCount], addresses[rowCount] = t.computeTag(r.getKey()), drained.getAddress(offset)
+				hashes[rowCount], addresses[rowCount] = t.hashKey(r.getKey()), drained.getAddress(offset)
 				rowCount++
 			}
 			offset += r.getSize()
 		}
-		t.index.prefetchSlots(tags[:rowCount])
+		t.index.prefetchSlots(hashes[:rowCount])
+		if policy != retainAll {
+			t.evicted.prefetchSlots(hashes[:rowCount])
+		}
 		for index := range rowCount {
-			t.drainRow(tags[index], addresses[index], policy)
+			t.drainRow(hashes[index], addresses[index], policy)
 		}
 	}
 	t.releaseSegment(drained)
 }
 
-func (t *Table) drainRow(tag tag, source address, policy retention) {
+func (t *Table) drainRow(hash keyHash, source address, policy retention) {
+	tag := hash.getTag()
 	p := t.index.getPage(tag)
 	slotIndex := p.findAddress(tag, source)
 	s := p.getSlot(slotIndex)
@@ -100,6 +108,6 @@ func (t *Table) drainRow(tag tag, source address, policy retention) {
 			return
 		}
 	}
-	t.markEvicted()
+	t.addFingerprint(hash)
 	t.removeRow(p, slotIndex)
 }

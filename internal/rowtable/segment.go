@@ -58,6 +58,8 @@ type arena struct {
 	// spare is a released segment, whose reuse avoids page faults.
 	spare       *segment
 	openedCount uint64
+	// hasEvictedSegment is set once the live rows have outgrown the limit.
+	hasEvictedSegment bool
 	// mappedBytes includes spare.
 	mappedBytes, liveBytes, deadBytes int64
 }

@@ -1,8 +1,8 @@
 // Package rowtable is a memory-resident hash table of rows with a size limit.
 //
 // Rows are appended to segments outside the Go heap, and the index holds no pointer to them, so the
-// garbage collector neither scans them nor reserves headroom for them. A table that holds every row
-// of its store is complete, and then answers for absent keys as well.
+// garbage collector neither scans them nor reserves headroom for them. An evicted row leaves a
+// fingerprint of its key, so a table that has seen every row of its store answers for absent keys as well.
 package rowtable
 
 import (
@@ -21,40 +21,48 @@ type Write struct {
 	IsDeleted bool
 }
 
-// Table has one writer at a time. Get, PrefetchKeys, IsComplete, HasEvicted and GetLiveSize may run
-// concurrently with it; every other method is the writer's.
+// Table has one writer at a time. Get, PrefetchKeys, IsComplete, HasAllKeys, HasEvicted and GetLiveSize may
+// run concurrently with it; every other method is the writer's.
 //
-// The writer copies rows, splits index pages and maps memory without the mutex, and locks it only to
+// The writer appends rows, splits index pages and maps memory without the mutex, and locks it only to
 // publish the result. Get therefore never waits for growth, compaction or eviction.
 type Table struct {
 	seed maphash.Seed
-	// mutex is held to change index, segments or isComplete, and by Get and PrefetchKeys.
-	mutex      sync.Mutex
-	index      index
-	segments   []*segment // by segment number; nil if unused
+	// mutex is held to change what Get and PrefetchKeys read, and by them.
+	mutex    sync.Mutex
+	index    index
+	segments []*segment // by segment number; nil if unused
+	filter   *Filter
+	// While hasAllKeys holds, each row of the store is in the table or has its own element of evicted.
+	hasAllKeys atomic.Bool
 	isComplete atomic.Bool
+	evicted    fingerprintSet
 
-	limitBytes int64
-	hasEvicted atomic.Bool
-	liveSize   atomic.Int64
-	arena      arena
+	limitBytes     int64
+	hasDroppedKeys bool
+	hasEvicted     atomic.Bool
+	liveSize       atomic.Int64
+	arena          arena
 }
+
+// maxOverwrittenValueSize bounds a value that is overwritten in place, under the mutex.
+const maxOverwrittenValueSize = 512
 
 // New returns an empty, incomplete Table. Its memory grows with its rows, to about limitBytes.
 func New(limitBytes int64) *Table {
 	return &Table{seed: maphash.MakeSeed(), index: newIndex(), limitBytes: min(limitBytes, maxLimitBytes)}
 }
 
-// Get appends the value of key to buffer. If isKnown is false, the table lacks the key and is
-// incomplete.
+// Get appends the value of key to buffer. If isKnown is false, the table lacks the key and the store
+// may have it. After MarkComplete, that holds for an absent key with a probability of 2^-40 for each evicted one.
 func (t *Table) Get(buffer, key []byte) (extended []byte, exists, isKnown bool) {
-	tag := t.computeTag(key)
+	hash := t.hashKey(key)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	p := t.index.getPage(tag)
-	slotIndex, r := t.findRow(p, tag, key)
+	p, slotIndex, r := t.findRow(hash, key)
 	if r == nil {
-		return buffer, false, t.isComplete.Load()
+		isCovered := t.hasAllKeys.Load() || t.filter != nil && t.filter.excludesHash(hash)
+		return buffer, false, isCovered && !t.evicted.containsHash(hash)
 	}
 	if s := p.getSlot(slotIndex); !s.wasUsed() {
 		p.setSlot(slotIndex, s|usedBit)
@@ -62,77 +70,146 @@ func (t *Table) Get(buffer, key []byte) (extended []byte, exists, isKnown bool) 
 	return append(buffer, r.getValue()...), true, true
 }
 
-// IsComplete reports whether the table holds every row.
+// IsComplete reports whether the table holds every row, as of the last change.
 func (t *Table) IsComplete() bool { return t.isComplete.Load() }
+
+// HasAllKeys reports whether the table holds every row or its fingerprint.
+func (t *Table) HasAllKeys() bool { return t.hasAllKeys.Load() }
 
 // HasEvicted reports whether a row was evicted since New or Clear.
 func (t *Table) HasEvicted() bool { return t.hasEvicted.Load() }
 
-// MarkComplete declares that every row was passed to Apply. It has no effect after an eviction.
+// HasDroppedKeys reports whether the fingerprints outgrew half of the limit since New or Clear. The table is then only a cache.
+func (t *Table) HasDroppedKeys() bool { return t.hasDroppedKeys }
+
+// MarkComplete declares that every row was passed to Apply or LoadRows.
 func (t *Table) MarkComplete() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.isComplete.Store(!t.HasEvicted())
+	t.hasAllKeys.Store(!t.hasDroppedKeys)
+	t.SetFilter(nil)
+	t.publishStatistics()
 }
 
-func (t *Table) markEvicted() {
-	if !t.HasEvicted() {
+// addFingerprint precedes the removal of an evicted row.
+func (t *Table) addFingerprint(hash keyHash) {
+	if t.evicted.byteCount > t.limitBytes/2 {
+		t.dropKeys()
+	}
+	if !t.hasDroppedKeys {
 		t.hasEvicted.Store(true)
-		t.MarkComplete()
+		t.evicted.addHash(hash, &t.mutex)
 	}
 }
 
-// GetSize returns the bytes of the segments and the index.
-func (t *Table) GetSize() int64 { return t.arena.mappedBytes + t.index.getSize() }
+// removeFingerprint removes a fingerprint that matches key, which had no row in the table. It may be
+// another key's, unless the store has this key and the table has seen all of them.
+func (t *Table) removeFingerprint(hash keyHash, key string, isStored func(key string) bool) {
+	if t.hasAllKeys.Load() && isStored(key) {
+		t.evicted.removeHash(hash, &t.mutex)
+	}
+}
 
-// GetLiveSize returns the bytes of the live rows and the index, as of the last change.
+func (t *Table) dropKeys() {
+	t.hasDroppedKeys = true
+	t.hasEvicted.Store(true)
+	t.hasAllKeys.Store(false)
+	t.SetFilter(nil)
+	t.evicted.clearHashes(&t.mutex)
+}
+
+// GetSize returns the bytes of the segments, the index and the fingerprints.
+func (t *Table) GetSize() int64 { return t.arena.mappedBytes + t.index.getSize() + t.evicted.byteCount }
+
+// GetLiveSize returns the bytes of the live rows, the index and the fingerprints, as of the last change.
 func (t *Table) GetLiveSize() int64 { return t.liveSize.Load() }
 
-func (t *Table) publishLiveSize() { t.liveSize.Store(t.arena.liveBytes + t.index.getSize()) }
+func (t *Table) publishStatistics() {
+	t.liveSize.Store(t.arena.liveBytes + t.index.getSize() + t.evicted.byteCount)
+	t.isComplete.Store(t.hasAllKeys.Load() && t.evicted.count == 0)
+}
 
 // SetLimit changes the size limit, and evicts the rows above it. A limit that the table cannot meet
-// counts as an eviction.
+// drops the fingerprints.
 func (t *Table) SetLimit(limitBytes int64) {
 	t.limitBytes = min(limitBytes, maxLimitBytes)
 	if t.reclaimSegments(); t.GetSize() > t.limitBytes {
-		t.markEvicted()
+		t.dropKeys()
 	}
-	t.publishLiveSize()
+	t.publishStatistics()
 }
 
-// Apply applies writes in order, and retains none of their memory. A row that is larger than a
-// segment is evicted at once.
-func (t *Table) Apply(writes []Write) {
-	defer t.publishLiveSize()
-	var tags [prefetchCount]tag
+// Apply applies writes, which have distinct keys, and retains none of their memory. A row that is larger than a
+// segment is evicted at once. isStored reports whether the store had a key before these writes. It is
+// called only for a key that matches the fingerprint of an evicted one.
+func (t *Table) Apply(writes []Write, isStored func(key string) bool) {
+	t.visitWrites(writes, func(hash keyHash, write *Write) { t.applyWrite(hash, write, isStored) })
+}
+
+// CacheRows adds current rows of the store, and may evict others.
+func (t *Table) CacheRows(rows []Write) { t.Apply(rows, isAlwaysStored) }
+
+func isAlwaysStored(string) bool { return true }
+
+// LoadRows adds current rows of the store before MarkComplete. Once the table is full, it adds only their fingerprints.
+func (t *Table) LoadRows(rows []Write) {
+	t.visitWrites(rows, func(hash keyHash, write *Write) {
+		if !t.arena.hasEvictedSegment {
+			t.applyWrite(hash, write, isAlwaysStored)
+		} else if _, _, r := t.findRow(hash, write.getKey()); r == nil {
+			t.addFingerprint(hash)
+		}
+	})
+}
+
+// visitWrites passes each write to visit with its hash, after a prefetch of its row.
+func (t *Table) visitWrites(writes []Write, visit func(hash keyHash, write *Write)) {
+	var hashes [prefetchCount]keyHash
 	for group := range slices.Chunk(writes, prefetchCount) {
 		for offset := range group {
-			tags[offset] = t.computeTag(group[offset].getKey())
+			hashes[offset] = t.hashKey(group[offset].getKey())
 		}
-		t.prefetchRows(tags[:len(group)], rowHeaderSize+len(group[0].Key))
+		t.prefetchRows(hashes[:len(group)], rowHeaderSize+len(group[0].Key))
 		for offset := range group {
-			if write := &group[offset]; write.IsDeleted {
-				t.deleteRow(tags[offset], write.getKey())
-			} else {
-				t.setRow(tags[offset], write.getKey(), write.Value)
+			segmentCount, fingerprintBytes := t.arena.openedCount, t.evicted.byteCount
+			visit(hashes[offset], &group[offset])
+			if t.arena.openedCount != segmentCount || t.evicted.byteCount != fingerprintBytes {
+				t.reclaimSegments()
 			}
 		}
 	}
+	t.publishStatistics()
 }
 
 // getKey returns a slice that must not be modified.
 func (w *Write) getKey() []byte { return unsafe.Slice(unsafe.StringData(w.Key), len(w.Key)) }
 
-func (t *Table) setRow(tag tag, key, value []byte) {
-	segmentCount := t.arena.openedCount
-	address, isStored := t.appendRow(key, value)
-	if !isStored {
-		t.markEvicted()
-		t.deleteRow(tag, key)
-		return
+func (t *Table) applyWrite(hash keyHash, write *Write, isStored func(key string) bool) {
+	p, slotIndex, previous := t.findRow(hash, write.getKey())
+	isResident := !write.IsDeleted && t.setRow(hash.getTag(), p, slotIndex, previous, write)
+	isEvicted := !write.IsDeleted && !isResident
+	hadFingerprint := previous == nil && t.evicted.containsHash(hash)
+	if isEvicted {
+		t.addFingerprint(hash)
 	}
-	p := t.index.getPage(tag)
-	slotIndex, previous := t.findRow(p, tag, key)
+	if hadFingerprint {
+		t.removeFingerprint(hash, write.Key, isStored)
+	}
+	if previous != nil && !isResident {
+		t.removeRow(p, slotIndex)
+	}
+}
+
+// setRow stores write in a slot that findRow returned, and reports false if no segment can hold it.
+func (t *Table) setRow(tag tag, p *page, slotIndex int, previous row, write *Write) bool {
+	if previous != nil && previous.getValueSize() == len(write.Value) && len(write.Value) <= maxOverwrittenValueSize {
+		t.mutex.Lock()
+		copy(previous.getValue(), write.Value)
+		t.mutex.Unlock()
+		return true
+	}
+	address, isAppended := t.appendRow(write.getKey(), write.Value)
+	if !isAppended {
+		return false
+	}
 	t.mutex.Lock()
 	replaced := p.getSlot(slotIndex)
 	p.setSlot(slotIndex, newSlot(tag, address)|replaced&usedBit)
@@ -142,16 +219,7 @@ func (t *Table) setRow(tag tag, key, value []byte) {
 	} else if p.rowCount++; p.rowCount >= maxPageRows {
 		t.index.splitPage(tag, &t.mutex)
 	}
-	if t.arena.openedCount != segmentCount {
-		t.reclaimSegments()
-	}
-}
-
-func (t *Table) deleteRow(tag tag, key []byte) {
-	p := t.index.getPage(tag)
-	if slotIndex, r := t.findRow(p, tag, key); r != nil {
-		t.removeRow(p, slotIndex)
-	}
+	return true
 }
 
 func (t *Table) removeRow(p *page, slotIndex int) {
@@ -165,6 +233,7 @@ func (t *Table) removeRow(p *page, slotIndex int) {
 // Clear makes the table empty and incomplete. It must be the last call, or the memory leaks.
 // It is unmapped in the background, which takes time proportional to its size.
 func (t *Table) Clear() {
+	t.dropKeys()
 	mappings, empty := t.index.slabs, newIndex()
 	for _, s := range append(slices.Clip(t.segments), t.arena.spare) {
 		if s != nil {
@@ -173,11 +242,10 @@ func (t *Table) Clear() {
 	}
 	t.mutex.Lock()
 	t.index, t.segments = empty, nil
-	t.isComplete.Store(false)
 	t.mutex.Unlock()
-	t.arena = arena{}
+	t.arena, t.hasDroppedKeys = arena{}, false
 	t.hasEvicted.Store(false)
-	t.publishLiveSize()
+	t.publishStatistics()
 	go func() {
 		for _, m := range mappings {
 			m.unmapMemory()
@@ -185,18 +253,20 @@ func (t *Table) Clear() {
 	}()
 }
 
-func (t *Table) computeTag(key []byte) tag { return tag(maphash.Bytes(t.seed, key) >> (64 - tagBits)) }
+func (t *Table) hashKey(key []byte) keyHash { return keyHash(maphash.Bytes(t.seed, key)) }
 
 // findRow returns the slot and the row of key, or the empty slot for it and nil.
-func (t *Table) findRow(p *page, tag tag, key []byte) (slotIndex int, found row) {
+func (t *Table) findRow(hash keyHash, key []byte) (p *page, slotIndex int, found row) {
+	tag := hash.getTag()
+	p = t.index.getPage(tag)
 	for slotIndex = tag.getHomeIndex(); ; slotIndex = getNextIndex(slotIndex) {
 		s := p.getSlot(slotIndex)
 		if s == emptySlot {
-			return slotIndex, nil
+			return p, slotIndex, nil
 		}
 		if s.getTag() == tag {
 			if r := t.getRow(s.getAddress()); bytes.Equal(r.getKey(), key) {
-				return slotIndex, r
+				return p, slotIndex, r
 			}
 		}
 	}

@@ -17,16 +17,19 @@ func newCompleteTable(t testing.TB, limitBytes int64) *Table {
 	return table
 }
 
+func applyWrites(table *Table, writes []Write) { table.Apply(writes, isAlwaysStored) }
+
 func formatValue(key string, size int) []byte { return bytes.Repeat([]byte(key+","), size)[:size] }
 
 // checkAccounting compares the counters with the index and the segments.
-func checkAccounting(t *testing.T, table *Table) {
+func checkAccounting(t *testing.T, table *Table) (rowCount int) {
 	t.Helper()
 	var indexedBytes, writtenBytes int64
 	isVisited := map[*page]bool{}
 	for _, p := range table.index.directory {
 		for slotIndex := 0; slotIndex < pageSlotCount && !isVisited[p]; slotIndex++ {
 			if s := p.getSlot(slotIndex); s != emptySlot {
+				rowCount++
 				indexedBytes += int64(table.getRow(s.getAddress()).getSize())
 			}
 		}
@@ -40,6 +43,7 @@ func checkAccounting(t *testing.T, table *Table) {
 	if a := table.arena; a.liveBytes != indexedBytes || a.deadBytes != writtenBytes-indexedBytes {
 		t.Fatalf("liveBytes is %d and deadBytes %d, but %d bytes are indexed of %d written", a.liveBytes, a.deadBytes, indexedBytes, writtenBytes)
 	}
+	return rowCount
 }
 
 func TestTableMatchesMap(t *testing.T) {
@@ -51,15 +55,17 @@ func TestTableMatchesMap(t *testing.T) {
 		t.Run(fmt.Sprint(testCase.limitBytes), func(t *testing.T) {
 			table, model, random := newCompleteTable(t, testCase.limitBytes), map[string][]byte{}, rand.New(rand.NewPCG(1, 1))
 			for range 3000 {
-				writes := make([]Write, 1+random.IntN(100))
+				writes, wasStored := make([]Write, 1+random.IntN(100)), map[string]bool{}
+				firstIndex := random.IntN(keyCount)
 				for index := range writes {
-					key := strconv.Itoa(random.IntN(keyCount))
+					key := strconv.Itoa((firstIndex + index*271) % keyCount)
 					writes[index] = Write{key, formatValue(key, random.IntN(200)), random.IntN(4) == 0}
+					_, wasStored[key] = model[key]
 					if model[key] = writes[index].Value; writes[index].IsDeleted {
 						delete(model, key)
 					}
 				}
-				table.Apply(writes)
+				table.Apply(writes, func(key string) bool { return wasStored[key] })
 				for _, key := range []string{writes[0].Key, strconv.Itoa(random.IntN(keyCount)), strconv.Itoa(random.IntN(keyCount))} {
 					expected, isExpected := model[key]
 					value, exists, isKnown := table.Get(nil, []byte(key))
@@ -71,8 +77,10 @@ func TestTableMatchesMap(t *testing.T) {
 					t.Fatalf("the table has %d bytes, expected at most %d", size, bound)
 				}
 			}
-			checkAccounting(t, table)
-			if table.IsComplete() != testCase.expectsToHold {
+			if rowCount := checkAccounting(t, table); table.HasAllKeys() && rowCount+table.evicted.count != len(model) {
+				t.Fatalf("the table has %d rows and %d fingerprints for %d keys", rowCount, table.evicted.count, len(model))
+			}
+			if table.HasAllKeys() != (testCase.limitBytes >= 1<<20) || table.IsComplete() != testCase.expectsToHold {
 				t.Fatalf("IsComplete is %t with %d live bytes", table.IsComplete(), table.arena.liveBytes)
 			}
 			if bound := table.arena.liveBytes*3/2 + 4*maxSegmentSize; table.GetSize() > bound {
@@ -84,9 +92,9 @@ func TestTableMatchesMap(t *testing.T) {
 
 func TestEvictionRetainsRowsThatAreRead(t *testing.T) {
 	table := newCompleteTable(t, 256<<10)
-	table.Apply([]Write{{Key: "hot"}, {Key: "cold"}})
+	applyWrites(table, []Write{{Key: "hot"}, {Key: "cold"}})
 	for index := range 20_000 {
-		table.Apply([]Write{{Key: strconv.Itoa(index), Value: make([]byte, 100)}})
+		applyWrites(table, []Write{{Key: strconv.Itoa(index), Value: make([]byte, 100)}})
 		if _, exists, _ := table.Get(nil, []byte("hot")); !exists {
 			t.Fatalf("the row that is read was evicted after %d writes", index)
 		}
@@ -99,11 +107,11 @@ func TestEvictionRetainsRowsThatAreRead(t *testing.T) {
 
 func TestOversizedRowReplacesItsPreviousValueAndClearResets(t *testing.T) {
 	table := newCompleteTable(t, 1<<20)
-	table.Apply([]Write{{Key: "key", Value: []byte("small")}, {Key: "key", Value: make([]byte, 1<<20)}})
+	applyWrites(table, []Write{{Key: "key", Value: []byte("small")}, {Key: "key", Value: make([]byte, 1<<20)}})
 	if value, _, isKnown := table.Get(nil, []byte("key")); isKnown {
 		t.Fatalf("the row is known, with %d bytes", len(value))
 	}
-	table.Apply([]Write{{Key: "other"}})
+	applyWrites(table, []Write{{Key: "other"}})
 	table.Clear()
 	table.MarkComplete()
 	if _, exists, isKnown := table.Get(nil, []byte("other")); exists || !isKnown {
@@ -114,7 +122,7 @@ func TestOversizedRowReplacesItsPreviousValueAndClearResets(t *testing.T) {
 func TestLoweringTheLimitEvicts(t *testing.T) {
 	table := newCompleteTable(t, 1<<30)
 	for index := range 4000 {
-		table.Apply([]Write{{Key: strconv.Itoa(index), Value: make([]byte, 8000)}})
+		applyWrites(table, []Write{{Key: strconv.Itoa(index), Value: make([]byte, 8000)}})
 	}
 	table.SetLimit(8 << 20)
 	if checkAccounting(t, table); table.GetSize() > 8<<20 || table.IsComplete() {
@@ -139,7 +147,7 @@ func TestGetFindsEveryRowDuringGrowthAndCompaction(t *testing.T) {
 	})
 	for index := range int64(40_000) {
 		added, replaced := strconv.FormatInt(index, 10), strconv.FormatInt(rand.Int64N(index+1), 10)
-		table.Apply([]Write{
+		applyWrites(table, []Write{
 			{Key: added, Value: formatValue(added, 100)}, {Key: replaced, Value: formatValue(replaced, rand.IntN(100))},
 			{Key: "temporary" + added}, {Key: "temporary" + replaced, IsDeleted: true},
 		})

@@ -74,7 +74,7 @@ func Open(directory string, options Options) (Store, []byte, error) {
 		return nil, nil, fmt.Errorf("open store: %w", diskfile.ClassifyReadError(err))
 	}
 	s := &pebbleStore{directory: directory, options: options, lock: lock, failure: failure{signal: make(chan struct{})}}
-	s.table = rowtable.New(0)
+	s.table, s.fills = rowtable.New(0), make(chan tableFill, maxQueuedFills)
 	header, err := s.openCurrentGeneration()
 	if err != nil {
 		return nil, nil, fmt.Errorf("open store %s: %w", directory, errors.Join(diskfile.ClassifyReadError(err), lock.Close()))
@@ -204,9 +204,6 @@ func (s *pebbleStore) Flush() bool {
 		return true
 	}
 	s.stopOnError(g.ingestRuns())
-	if g.hasUsedMemTable.Load() {
-		s.stopOnError(g.database.Flush())
-	}
 	s.stateMutex.Lock()
 	defer s.stateMutex.Unlock()
 	if s.state.generation == g.number {

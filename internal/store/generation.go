@@ -37,13 +37,10 @@ type generation struct {
 	isObsolete     atomic.Bool // its files are deleted when it closes
 	scheduler      *compactionScheduler
 
-	// Batches become runs until the row table evicts. From then on, point reads reach the database,
-	// and batches go to its memtable.
-	hasUsedMemTable atomic.Bool
-	ingestMutex     sync.Mutex // is locked before runMutex
-	runMutex        sync.Mutex
-	runs            []*run // oldest first; its elements never change
-	runBytes        int
+	ingestMutex sync.Mutex // is locked before runMutex
+	runMutex    sync.Mutex
+	runs        []*run // oldest first; its elements never change
+	runBytes    int
 }
 
 func (s *pebbleStore) getMemTableSize() int {

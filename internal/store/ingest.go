@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vurelia/onetrip/internal/limits"
 )
 
 const (
@@ -17,9 +19,9 @@ const (
 	// ingestedBytesPerSync limits the dirty data that the log's fdatasync can queue behind.
 	ingestedBytesPerSync = 512 << 10
 	lastLevel            = 6
-	// maxRunCount bounds the runs of a generation, as does the size of two memtables. At either bound,
-	// Apply ingests them.
-	maxRunCount = 512
+	// maxRunCount bounds the runs of a generation, as does getMaxRunBytes. At either bound, Apply ingests them.
+	maxRunCount              = 512
+	minRunBytes, maxRunBytes = 2 << 20, 128 << 20
 	// stallPollInterval is how often an ingestion checks whether level 0 is below maxSublevels again.
 	stallPollInterval = 10 * time.Millisecond
 )
@@ -51,7 +53,7 @@ func (w *tableWriter) addRow(key, value []byte, exists bool) error {
 
 // addRuns adds the newest version of each row of runs.
 func (w *tableWriter) addRuns(runs []*run) error {
-	for merger := newRunMerger(runs, nil); len(merger) > 0; {
+	for merger := newRunMerger(runs, nil); merger.nextKey != nil; {
 		if err := w.addRow(merger.popRow()); err != nil {
 			return err
 		}
@@ -109,17 +111,20 @@ func (g *generation) getRuns(openView func()) []*run {
 	return g.runs
 }
 
-// appendRun applies a batch without Pebble's memtable, whose skip list costs more than a merge.
-func (g *generation) appendRun(r *run) error {
+// appendRun applies a batch without Pebble's memtable, whose skip list costs more than a merge. It reports
+// whether the runs have reached a bound.
+func (g *generation) appendRun(r *run) (isFull bool) {
 	g.runMutex.Lock()
+	defer g.runMutex.Unlock()
 	g.runs = append(g.runs, r)
 	g.runBytes += len(r.data)
-	isFull := len(g.runs) >= maxRunCount || g.runBytes >= 2*g.store.getMemTableSize()
-	g.runMutex.Unlock()
-	if isFull {
-		return g.ingestRuns()
-	}
-	return nil
+	return len(g.runs) >= maxRunCount || g.runBytes >= g.store.getMaxRunBytes()
+}
+
+// getMaxRunBytes gives the runs, which are in the Go heap, the size of 4 s of a full load if there is memory for it.
+// Each ingestion adds a sublevel, so smaller ones cause more compactions.
+func (s *pebbleStore) getMaxRunBytes() int {
+	return max(min(int(s.options.Cache.getTableLimit()/3), limits.GetHeapLimit()/16, maxRunBytes), minRunBytes)
 }
 
 // ingestRuns moves the runs to Pebble, durably. Their last header is in the same ingestion.

@@ -1,6 +1,10 @@
 package store
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/vurelia/onetrip/internal/rowtable"
+)
 
 // pebbleLoader writes sorted tables and ingests them into a new generation.
 type pebbleLoader struct {
@@ -8,6 +12,7 @@ type pebbleLoader struct {
 	isFinished bool
 	writer     tableWriter
 	rowKey     []byte
+	filter     *rowtable.Filter // answers for absent keys from Install until the warm-up ends
 
 	// Changes wait in runs, and then in tables that are ingested after those of writer.
 	runs          []*run
@@ -30,15 +35,27 @@ func (s *pebbleStore) NewLoader() (Loader, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.options.FileSystem.RemoveAll(s.getPath(number.getName())), s.uncountGeneration())
 	}
-	return &pebbleLoader{generation: g, writer: tableWriter{generation: g}}, nil
+	return &pebbleLoader{generation: g, writer: tableWriter{generation: g}, filter: s.table.NewFilter(s.options.Cache.getTableLimit() / 2)}, nil
+}
+
+func (l *pebbleLoader) addFilterKey(key []byte) {
+	if !isIndexKey(l.generation.store, key) {
+		l.filter.AddKey(key)
+	}
 }
 
 func (l *pebbleLoader) Add(key, value []byte) error {
+	l.addFilterKey(key)
 	l.rowKey = appendRowKey(l.rowKey[:0], key)
 	return l.writer.addRow(l.rowKey, value, true)
 }
 
 func (l *pebbleLoader) AddChanges(writes []Write) error {
+	for index := range writes {
+		if write := &writes[index]; !write.IsDeleted {
+			l.addFilterKey([]byte(write.Key))
+		}
+	}
 	r := newRun(writes, nil) // Finish overwrites the header
 	l.runs, l.runBytes = append(l.runs, r), l.runBytes+len(r.data)
 	// These tables cross the spans. Pebble merges many of them in one compaction only if each is small.
@@ -86,6 +103,7 @@ func (l *pebbleLoader) Install() error {
 	s.stopOnError(s.writeState(directoryState{g.number, g.batchCount.Load()}))
 	previous := s.replaceCurrent(g)
 	s.clearTableLocked()
+	s.table.SetFilter(l.filter)
 	s.startWarmUp(s.stopOnError)
 	previous.isObsolete.Store(true)
 	s.cleanups.Go(previous.releaseReference)
@@ -96,6 +114,7 @@ func (l *pebbleLoader) Install() error {
 func (l *pebbleLoader) Discard() {
 	if g := l.generation; g != nil {
 		_ = l.writer.closeTable() // the table is deleted whether or not it is complete
+		l.filter.Clear()
 		g.isObsolete.Store(true)
 		g.releaseReference()
 		l.generation = nil

@@ -29,7 +29,7 @@ func listModelRows(model map[string]string, from, to string) (rows []string) {
 	return rows
 }
 
-// The store starts with runs and a concurrent flusher, then evicts and continues with the memtable.
+// The store has a concurrent flusher, and evicts in the last third of the batches.
 func TestStoreMatchesMapDuringFlushesAndAfterEviction(t *testing.T) {
 	const batchCount = 1500
 	disk, model, random := disktest.New(1), map[string]string{}, rand.New(rand.NewPCG(1, 1))

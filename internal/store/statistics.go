@@ -7,8 +7,10 @@ type Statistics struct {
 	// MemoryBytes is the size of the row table without replaced versions. Rows are evicted from about
 	// 95% of MemoryLimitBytes.
 	MemoryBytes, MemoryLimitBytes int64
+	// DiskReadCount counts the point reads since Open that the row table could not answer.
+	DiskReadCount uint64
 }
 
 func (s *pebbleStore) GetStatistics() Statistics {
-	return Statistics{s.IsResident(), s.table.GetLiveSize(), s.options.Cache.getTableLimit()}
+	return Statistics{s.IsResident(), s.table.GetLiveSize(), s.options.Cache.getTableLimit(), s.diskReadCount.Load()}
 }

@@ -35,19 +35,22 @@ type Scanner interface {
 // version of each row.
 type Store interface {
 	Scanner
+	// ScanBounded is like Scan, but examines at most twice keyLimit keys, deleted ones included. If that ends the scan,
+	// it returns a key above from at which to continue. keyLimit must be positive.
+	ScanBounded(from, to []byte, keyLimit int, visit func(key, value []byte) bool) (nextKey []byte)
 	// GetResident appends the value of key to buffer, without I/O or waiting for Apply. If isKnown is
 	// false, the answer is not in memory and the caller must use Get or GetMany.
 	GetResident(buffer, key []byte) (extended []byte, exists, isKnown bool)
 	// PrefetchResident starts to load the rows of keys into the processor's cache, for GetResident.
 	PrefetchResident(keys [][]byte)
-	// IsResident reports whether GetResident knows every key at present, absent ones included.
+	// IsResident reports whether GetResident knows every key outside the index at present.
 	IsResident() bool
 	// GetStatistics does no I/O and does not wait for Apply.
 	GetStatistics() Statistics
 	// Get returns a copy of the value of key. It reads Pebble if the answer is not in memory.
 	Get(key string) (value []byte, exists bool)
 	// GetMany passes a copy of the value of each key to visit, in order, until visit returns false.
-	// It reads Pebble, faster for sorted keys, and caches the rows, so visit must not modify them.
+	// It reads Pebble, faster for sorted keys, and caches the rows.
 	GetMany(keys []string, visit func(index int, value []byte, exists bool) bool)
 	// Apply atomically applies writes and replaces the header. It retains neither. The keys must be
 	// distinct, and sorted ones are applied faster.
@@ -89,6 +92,9 @@ type Loader interface {
 type Options struct {
 	// Cache defaults to a private cache of 8 MiB.
 	Cache *Cache
+	// IndexPrefix, unless it is 0, is the first byte of the keys that are read by scans. Their rows take no room in
+	// the row table, so a point read of one reaches the disk.
+	IndexPrefix byte
 	// OnFailure is called at most once, on any goroutine, and should end the process. The error wraps
 	// ErrDamaged if data is corrupted, and then so does that of the next Open. After diskfile.ErrUnreadable,
 	// the next Open fails only if a file is still unreadable. The default panics.

@@ -140,15 +140,14 @@ func TestSecondOpenAndUnknownVersionAreNotDamage(t *testing.T) {
 	}
 }
 
-// Batches of up to 1.2 MiB overflow the runs or the 1 MiB memtable, so the store ingests or Pebble
-// flushes by itself. Pebble also takes its separate path for large batches.
+// Batches of up to 1.2 MiB overflow the runs, so the store ingests them by itself.
 func TestFault01PowerLossDuringAutomaticFlushesLeavesWholeBatches(t *testing.T) {
-	runForEachWritePath(t, checkPowerLossDuringAutomaticFlushes)
+	runForEachCacheSize(t, checkPowerLossDuringAutomaticFlushes)
 }
 
-func runForEachWritePath(t *testing.T, check func(t *testing.T, cacheBytes int64)) {
-	t.Run("runs", func(t *testing.T) { check(t, defaultCacheBytes) })
-	t.Run("memtable", func(t *testing.T) { check(t, 1) })
+func runForEachCacheSize(t *testing.T, check func(t *testing.T, cacheBytes int64)) {
+	t.Run("resident", func(t *testing.T) { check(t, defaultCacheBytes) })
+	t.Run("evicted", func(t *testing.T) { check(t, 1) })
 }
 
 func checkPowerLossDuringAutomaticFlushes(t *testing.T, cacheBytes int64) {
@@ -244,7 +243,7 @@ func TestFault04MissingOrTruncatedFileIsDamage(t *testing.T) {
 }
 
 func TestFault05IOErrorAtEveryStepOfFlushStopsTheStore(t *testing.T) {
-	runForEachWritePath(t, checkIOErrorAtEveryStepOfFlush)
+	runForEachCacheSize(t, checkIOErrorAtEveryStepOfFlush)
 }
 
 func checkIOErrorAtEveryStepOfFlush(t *testing.T, cacheBytes int64) {

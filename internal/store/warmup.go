@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 	"unsafe"
@@ -46,10 +47,10 @@ func (c *rowChunk) appendRow(key, value []byte) {
 	c.writes = append(c.writes, Write{Key: unsafe.String(unsafe.SliceData(row), len(key)), Value: row[len(key):]})
 }
 
-// startWarmUp loads the rows into the table in the background, and calls onFinished when the table is
-// complete, full or cleared, or a read fails. The caller holds writeMutex or is Open.
+// startWarmUp loads the rows into the table in the background, and calls onFinished when the table has
+// every key, has no room for their fingerprints or is cleared, or a read fails. The caller holds writeMutex or is Open.
 func (s *pebbleStore) startWarmUp(onFinished func(error)) {
-	w := &warmUp{store: s, clearCount: s.clearCount, remaining: s.splitKeySpace(), emptyChunks: make(chan *rowChunk, warmUpChunkCount)}
+	w := &warmUp{store: s, clearCount: s.clearCount.Load(), remaining: s.splitKeySpace(), emptyChunks: make(chan *rowChunk, warmUpChunkCount)}
 	for range warmUpChunkCount {
 		w.emptyChunks <- &rowChunk{}
 	}
@@ -85,7 +86,7 @@ func (w *warmUp) runStep() error {
 	if s.table.HasEvicted() {
 		s.options.Cache.growBlockCache()
 	}
-	if s.clearCount != w.clearCount || s.table.HasEvicted() {
+	if s.clearCount.Load() != w.clearCount || s.table.HasDroppedKeys() {
 		w.remaining = nil
 		return nil
 	}
@@ -100,7 +101,7 @@ func (w *warmUp) runStep() error {
 		close(fullChunks)
 	}()
 	for chunk := range fullChunks {
-		s.table.Apply(chunk.writes)
+		s.table.LoadRows(chunk.writes)
 		chunk.writes, chunk.buffer = chunk.writes[:0], chunk.buffer[:0]
 		w.emptyChunks <- chunk
 	}
@@ -118,6 +119,10 @@ func (w *warmUp) readChunks(r *keyRange, fullChunks chan<- *rowChunk) error {
 	chunk, byteCount := <-w.emptyChunks, 0
 	r.isLoaded = true
 	err := w.store.scanCurrent(r.from, r.to, func(key, value []byte) bool {
+		if isIndexKey(w.store, key) {
+			r.from, r.isLoaded = []byte{key[0] + 1}, key[0] == math.MaxUint8
+			return false
+		}
 		if byteCount >= warmUpStepBytes {
 			r.from, r.isLoaded = bytes.Clone(key), false
 			return false

@@ -1,0 +1,17 @@
+package main
+
+// fingerprintMutations breaks each rule that keeps the row table from hiding a row or returning a stale one.
+var fingerprintMutations = []mutation{
+	{"row table: an absent key removes another's fingerprint", "rowtable/table.go",
+		"t.hasAllKeys.Load() && isStored(key)", "t.hasAllKeys.Load()",
+		"rowtable.TestCollidingKeyNeverHidesAnEvictedRow"},
+	{"row table: a key that is not loaded removes another's fingerprint", "rowtable/table.go",
+		"t.hasAllKeys.Load() && isStored(key)", "isStored(key)",
+		"rowtable.TestCollidingKeyNeverHidesAnEvictedRow"},
+	{"row table: a snapshot's filter lacks the keys of its changes", "store/loader.go",
+		"; !write.IsDeleted {", "; write.IsDeleted {",
+		"store.TestAbsentRowsNeedNoDiskFromTheInstallationOn"},
+	{"row table: a row that was written during its read is cached", "store/resident.go",
+		"return isStale", "return isStale && false",
+		"store.TestGetManyCachesRowsButNeverStaleOnes"},
+}
