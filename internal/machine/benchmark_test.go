@@ -84,3 +84,18 @@ func BenchmarkSeatMap(b *testing.B) {
 		d.Read(order.NewInstant(d.position.Timestamp), payload)
 	}
 }
+
+// BenchmarkHoldAndRelease executes two transactions of the booking flow on resident rows.
+func BenchmarkHoldAndRelease(b *testing.B) {
+	d := openLoadMachine(b, b.TempDir())
+	d.requireReply("SET {e}stock 1000", "OK")
+	hold := compileLines(b, "CHECK {e}stock GE 1", "CHECK {e}seat ABSENT", "DECR {e}stock", "SET {e}seat held EX 600", "ONEXPIRE {e}seat {e}stock 1")
+	release := compileLines(b, "CHECK {e}seat EQ held", "DEL {e}seat", "INCR {e}stock")
+	for index := 0; b.Loop(); index++ {
+		d.executeOperation(hold)
+		d.executeOperation(release)
+		if index%256 == 0 {
+			d.Checkpoint(d.position, nil)
+		}
+	}
+}
