@@ -6,7 +6,7 @@ var bodyMutations = []mutation{
 		"if !e.isBodyShared {", "if false {",
 		"machine.TestBodyDoesNotAliasLookupBuffer"},
 	{"body: a replaced value keeps the stored prefix", "command/entry.go",
-		"e.hasBody, e.body, e.value = false, Body{}, value", "e.value = value",
+		"e.body, e.value = nil, value", "e.value = value",
 		"machine.TestBodiesBehaveAsWholeRows"},
 	{"body: a change of the deadline copies the value", "command/body.go",
 		"e.isBodyShared = body != nil", "e.isBodyShared = false",

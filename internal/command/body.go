@@ -22,6 +22,14 @@ type Body struct {
 	Suffix       []byte
 }
 
+// GetLength returns the length of the value, or 0 if b is nil.
+func (b *Body) GetLength() int {
+	if b == nil {
+		return 0
+	}
+	return b.StoredLength + len(b.Suffix)
+}
+
 // BodyState is a State that can hold a record as a Body and a head, which is the record with an empty value.
 type BodyState interface {
 	// GetRecord returns a head and its Body, or else a whole row.
@@ -92,30 +100,34 @@ func (x *executor) fetchRecord(e *entry) (isStored bool) {
 	if err := e.decodeRecord(encoded); err != nil {
 		x.failure, e.record = cmp.Or(x.failure, err), record{}
 	} else if body != nil {
-		e.hasBody, e.body, e.value = true, *body, nil
+		e.body, e.value = body, nil
 	} else if x.bodies != nil && len(e.value) >= minBodyBytes {
-		e.hasBody, e.body, e.value = true, Body{Suffix: e.value}, nil
+		e.body, e.value = &Body{Suffix: e.value}, nil
 	}
 	e.isBodyShared = body != nil
 	return true
 }
 
 func (x *executor) storeRecord(e *entry) {
-	if !e.hasBody {
+	if e.body == nil {
 		x.encoded = e.appendTo(x.encoded[:0])
 		x.state.Set(e.storageKey, bytes.Clone(x.encoded))
 		return
 	}
+	suffix := e.body.Suffix
 	if !e.isBodyShared {
-		e.body.Suffix = bytes.Clone(e.body.Suffix)
+		suffix = bytes.Clone(suffix)
 	}
 	head := e.record
 	head.value = nil
-	x.bodies.SetRecord(e.storageKey, head.appendTo(nil), &Body{e.body.StoredLength, append(e.body.Suffix, e.value...)})
+	x.bodies.SetRecord(e.storageKey, head.appendTo(nil), &Body{e.body.StoredLength, append(suffix, e.value...)})
 }
 
 // loadValue returns the whole value of e. It is valid until the next call.
 func (x *executor) loadValue(e *entry) []byte {
+	if e.body == nil {
+		return e.value
+	}
 	suffix := concatenateBytes(e.body.Suffix, e.value)
 	if e.body.StoredLength == 0 {
 		return suffix

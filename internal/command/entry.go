@@ -41,7 +41,7 @@ func (e *entry) updateValue(value []byte) {
 		e.overwriteValue(value)
 		return
 	}
-	e.hasBody, e.body, e.value = false, Body{}, value
+	e.body, e.value = nil, value
 	e.markModified()
 }
 
@@ -72,7 +72,7 @@ func (e *entry) removeDeadline() bool {
 	if !e.hasValue || e.deadline == 0 && len(e.refunds) == 0 {
 		return false
 	}
-	e.record = record{hasValue: true, hasBody: e.hasBody, body: e.body, value: e.value}
+	e.record = record{hasValue: true, body: e.body, value: e.value}
 	e.markModified()
 	return true
 }

@@ -31,10 +31,9 @@ type refund struct {
 // watch marker of an absent key, until its deadline.
 type record struct {
 	hasValue bool
-	// If hasBody, value has only the bytes appended to body, and loadValue returns the whole value.
-	hasBody bool
-	body    Body
-	value   []byte
+	// If body is not nil, value has only the bytes appended to it, and loadValue returns the whole value.
+	body  *Body
+	value []byte
 	// deadline is zero if there is none.
 	deadline milliseconds
 	// hasLegacyDeadline is explained in legacy_deadline.go.
@@ -61,11 +60,11 @@ func (r *record) isExpired(now milliseconds) bool { return r.deadline != 0 && r.
 
 func (r *record) isEmpty() bool { return !r.hasValue && r.watchMarker == nil }
 
-func (r *record) getLength() int { return r.body.StoredLength + len(r.body.Suffix) + len(r.value) }
+func (r *record) getLength() int { return r.body.GetLength() + len(r.value) }
 
 // getInteger returns the value as an integer, or 0 for an absent key.
 func (r *record) getInteger() (value int64, isInteger bool) {
-	if !r.hasValue || r.hasBody {
+	if !r.hasValue || r.body != nil {
 		return 0, !r.hasValue
 	}
 	return parseInteger(r.value)
