@@ -85,6 +85,15 @@ func (c *Cache) getTableLimit() int64 {
 	return c.tableBytes / int64(max(len(c.stores), 1))
 }
 
+// getRunLimit returns the bytes of the runs of one store, which are in the Go heap. Each ingestion adds a
+// sublevel, so a lower limit causes more compactions.
+func (c *Cache) getRunLimit() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	share := min(c.tableBytes, int64(limits.GetHeapLimit()/8)) / int64(max(len(c.stores), 1))
+	return min(max(share, minRunBytes), maxRunBytes)
+}
+
 func (c *Cache) removeStore(s *pebbleStore) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

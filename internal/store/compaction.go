@@ -15,7 +15,7 @@ const (
 	// deferrableBytes is the size of level 0 that is deferred however small the other levels are.
 	deferrableBytes = 512 << 20
 	// eagerSublevels is the depth of level 0 at which it is compacted after an eviction.
-	eagerSublevels = 16
+	eagerSublevels = 32
 	// minSublevels is the depth below which Pebble compacts no level 0, whatever its size.
 	minSublevels = 4
 	// maxSublevels is the depth at which writes wait for a compaction.

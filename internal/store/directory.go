@@ -39,10 +39,10 @@ func (s *directoryState) codeFields(c *codec.Coder) {
 // pebbleStore implements Store as a directory with a state file and one Pebble database for each
 // generation. Installing a snapshot points the state file at a new generation.
 type pebbleStore struct {
-	directory string
-	options   Options
-	failure   failure
-	cleanups  sync.WaitGroup // of replaced generations
+	directory  string
+	options    Options
+	failure    failure
+	background sync.WaitGroup // ingestions, and deletions of replaced generations
 	residentRows
 
 	// stateMutex serializes writes of the state file. It is locked before mutex.
@@ -223,7 +223,7 @@ func (s *pebbleStore) Close() error {
 		s.writeMutex.Lock()
 		s.clearTableLocked()
 		s.writeMutex.Unlock()
-		s.cleanups.Wait()
+		s.background.Wait()
 		s.Flush() // closing drops the runs and the memtables
 		s.flushMutex.Lock()
 		defer s.flushMutex.Unlock()

@@ -10,8 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/vurelia/onetrip/internal/limits"
 )
 
 const (
@@ -19,9 +17,9 @@ const (
 	// ingestedBytesPerSync limits the dirty data that the log's fdatasync can queue behind.
 	ingestedBytesPerSync = 512 << 10
 	lastLevel            = 6
-	// maxRunCount bounds the runs of a generation, as does getMaxRunBytes. At either bound, Apply ingests them.
-	maxRunCount              = 512
-	minRunBytes, maxRunBytes = 2 << 20, 128 << 20
+	// maxRunCount bounds the runs of a generation, as does Cache.getRunLimit.
+	maxRunCount              = 1024
+	minRunBytes, maxRunBytes = 2 << 20, 256 << 20
 	// stallPollInterval is how often an ingestion checks whether level 0 is below maxSublevels again.
 	stallPollInterval = 10 * time.Millisecond
 )
@@ -72,7 +70,7 @@ func (w *tableWriter) startTable(firstKey []byte) error {
 	if err != nil {
 		return err
 	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: ingestedBytesPerSync})
+	file = vfs.NewSyncingFile(newBufferedFile(file), vfs.SyncingFileOptions{BytesPerSync: ingestedBytesPerSync})
 	options := g.store.buildPebbleOptions()
 	options.EnsureDefaults()
 	// The options of the last level would mark tombstones as obsolete, and iterators would skip them.
@@ -111,26 +109,39 @@ func (g *generation) getRuns(openView func()) []*run {
 	return g.runs
 }
 
-// appendRun applies a batch without Pebble's memtable, whose skip list costs more than a merge. It reports
-// whether the runs have reached a bound.
-func (g *generation) appendRun(r *run) (isFull bool) {
+// appendRun applies a batch without Pebble's memtable, whose skip list costs more than a merge. It returns
+// the fraction of their bounds that the runs have reached.
+func (g *generation) appendRun(r *run) (fillRatio float64) {
+	limitBytes := g.store.options.Cache.getRunLimit()
 	g.runMutex.Lock()
 	defer g.runMutex.Unlock()
 	g.runs = append(g.runs, r)
 	g.runBytes += len(r.data)
-	return len(g.runs) >= maxRunCount || g.runBytes >= g.store.getMaxRunBytes()
+	return max(float64(len(g.runs))/maxRunCount, float64(g.runBytes)/float64(limitBytes))
 }
 
-// getMaxRunBytes gives the runs, which are in the Go heap, the size of 4 s of a full load if there is memory for it.
-// Each ingestion adds a sublevel, so smaller ones cause more compactions.
-func (s *pebbleStore) getMaxRunBytes() int {
-	return max(min(int(s.options.Cache.getTableLimit()/3), limits.GetHeapLimit()/16, maxRunBytes), minRunBytes)
+// boundRuns ingests the runs in the background from half of their bounds, so that the writer waits only at a bound.
+func (g *generation) boundRuns(fillRatio float64) {
+	if fillRatio >= 1 {
+		g.store.stopOnError(g.ingestRuns())
+	} else if fillRatio >= 0.5 && g.ingestMutex.TryLock() {
+		g.referenceCount.Add(1)
+		g.store.background.Go(func() {
+			defer g.releaseReference()
+			defer g.ingestMutex.Unlock()
+			g.store.stopOnError(g.ingestRunsLocked())
+		})
+	}
 }
 
 // ingestRuns moves the runs to Pebble, durably. Their last header is in the same ingestion.
 func (g *generation) ingestRuns() error {
 	g.ingestMutex.Lock()
 	defer g.ingestMutex.Unlock()
+	return g.ingestRunsLocked()
+}
+
+func (g *generation) ingestRunsLocked() error {
 	runs := g.getRuns(nil)
 	if len(runs) == 0 {
 		return nil

@@ -106,7 +106,7 @@ func (l *pebbleLoader) Install() error {
 	s.table.SetFilter(l.filter)
 	s.startWarmUp(s.stopOnError)
 	previous.isObsolete.Store(true)
-	s.cleanups.Go(previous.releaseReference)
+	s.background.Go(previous.releaseReference)
 	l.generation = nil
 	return nil
 }

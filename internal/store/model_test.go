@@ -48,7 +48,7 @@ func TestStoreMatchesMapDuringFlushesAndAfterEviction(t *testing.T) {
 			writes = append(writes, write)
 		}
 		s.Apply(writes, nil)
-		if batchIndex > maxRunCount+10 && batchIndex%7 == 0 && !isFlushing.Swap(true) {
+		if batchIndex > maxRunCount/2+10 && batchIndex%7 == 0 && !isFlushing.Swap(true) {
 			flushes.Go(func() { s.Flush(); isFlushing.Store(false) })
 		}
 		from, to := formatKey(random.IntN(rowCount)), formatKey(random.IntN(rowCount))

@@ -17,12 +17,10 @@ func (s *pebbleStore) Apply(writes []Write, header []byte) {
 	r := newRun(writes, encodeHeaderValue(g.batchCount.Load()+1, header))
 	s.writeMutex.Lock()
 	s.updateTableLocked(g, writes) // reads the rows as they are before the run
-	isFull := g.appendRun(r)
+	fillRatio := g.appendRun(r)
 	g.batchCount.Add(1)
 	s.writeMutex.Unlock()
-	if isFull {
-		s.stopOnError(g.ingestRuns())
-	}
+	g.boundRuns(fillRatio)
 }
 
 type pebbleSnapshot struct {

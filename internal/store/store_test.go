@@ -145,8 +145,9 @@ func TestFault01PowerLossDuringAutomaticFlushesLeavesWholeBatches(t *testing.T) 
 	runForEachCacheSize(t, checkPowerLossDuringAutomaticFlushes)
 }
 
+// runForEachCacheSize uses caches whose runs are limited to minRunBytes.
 func runForEachCacheSize(t *testing.T, check func(t *testing.T, cacheBytes int64)) {
-	t.Run("resident", func(t *testing.T) { check(t, defaultCacheBytes) })
+	t.Run("resident", func(t *testing.T) { check(t, minRunBytes*4/3) })
 	t.Run("evicted", func(t *testing.T) { check(t, 1) })
 }
 
