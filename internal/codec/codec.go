@@ -14,7 +14,9 @@ var ErrMalformed = errors.New("malformed encoding")
 // Coder appends values to a buffer, or consumes them from one. After a decoding error it yields
 // zero values, so callers check once, with Finish.
 type Coder struct {
-	buffer     []byte
+	buffer []byte
+	// offset is the bytes of buffer that a decoder has consumed.
+	offset     int
 	isDecoding bool
 	err        error
 }
@@ -28,21 +30,23 @@ func NewDecoder(input []byte) *Coder { return &Coder{buffer: input, isDecoding: 
 // IsDecoding reports whether the Coder assigns to the values passed to it.
 func (c *Coder) IsDecoding() bool { return c.isDecoding }
 
-// GetBytes returns an encoder's output.
-func (c *Coder) GetBytes() []byte { return c.buffer }
+// GetBytes returns an encoder's output, or a decoder's remaining input.
+func (c *Coder) GetBytes() []byte { return c.buffer[c.offset:] }
+
+func (c *Coder) countRemaining() int { return len(c.buffer) - c.offset }
 
 // Fail records a decoding error, unless one is recorded already.
 func (c *Coder) Fail(format string, arguments ...any) {
 	if c.err == nil {
 		c.err = fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, arguments...))
 	}
-	c.buffer = nil
+	c.buffer, c.offset = nil, 0
 }
 
 // Finish returns a decoder's first error. Unconsumed input is an error.
 func (c *Coder) Finish() error {
-	if len(c.buffer) > 0 {
-		c.Fail("%d trailing bytes", len(c.buffer))
+	if c.countRemaining() > 0 {
+		c.Fail("%d trailing bytes", c.countRemaining())
 	}
 	return c.err
 }
@@ -53,13 +57,18 @@ func Unsigned[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, value *T) {
 		c.buffer = binary.AppendUvarint(c.buffer, uint64(*value))
 		return
 	}
-	decoded, size := binary.Uvarint(c.buffer)
+	if c.offset < len(c.buffer) && c.buffer[c.offset] < 0x80 {
+		*value = T(c.buffer[c.offset])
+		c.offset++
+		return
+	}
+	decoded, size := binary.Uvarint(c.GetBytes())
 	if size <= 0 || uint64(T(decoded)) != decoded {
 		c.Fail("truncated or oversized varint")
 		*value = 0
 		return
 	}
-	*value, c.buffer = T(decoded), c.buffer[size:]
+	*value, c.offset = T(decoded), c.offset+size
 }
 
 // Signed codes value as a zigzag varint of its difference from base.
@@ -78,12 +87,12 @@ func Fixed[T ~uint64](c *Coder, value *T) {
 		c.buffer = binary.LittleEndian.AppendUint64(c.buffer, uint64(*value))
 		return
 	}
-	if len(c.buffer) < 8 {
+	if c.countRemaining() < 8 {
 		c.Fail("truncated 8-byte integer")
 		*value = 0
 		return
 	}
-	*value, c.buffer = T(binary.LittleEndian.Uint64(c.buffer)), c.buffer[8:]
+	*value, c.offset = T(binary.LittleEndian.Uint64(c.GetBytes())), c.offset+8
 }
 
 // Bool codes value in one byte.
@@ -102,21 +111,30 @@ func Bool(c *Coder, value *bool) {
 func Length(c *Coder, length int) int {
 	count := uint64(length)
 	Unsigned(c, &count)
-	if c.isDecoding && count > uint64(len(c.buffer)) {
-		c.Fail("length %d exceeds the %d remaining bytes", count, len(c.buffer))
+	if c.isDecoding && count > uint64(c.countRemaining()) {
+		c.Fail("length %d exceeds the %d remaining bytes", count, c.countRemaining())
 		return 0
 	}
 	return int(count)
 }
 
 // Bytes codes value with a length prefix.
-func Bytes(c *Coder, value *[]byte) {
-	length := Length(c, len(*value))
-	if c.isDecoding {
-		*value, c.buffer = c.buffer[:length:length], c.buffer[length:]
-	} else {
+func Bytes(c *Coder, value *[]byte) { RawBytes(c, value, Length(c, len(*value))) }
+
+// RawBytes codes value, whose length the caller has coded. It returns those bytes of the input or output.
+func RawBytes(c *Coder, value *[]byte, length int) []byte {
+	if !c.isDecoding {
 		c.buffer = append(c.buffer, *value...)
+		return c.buffer[len(c.buffer)-length:]
 	}
+	if length > c.countRemaining() {
+		c.Fail("truncated string of %d bytes", length)
+		length = 0
+	}
+	c.offset += length
+	decoded := c.buffer[c.offset-length : c.offset : c.offset]
+	*value = decoded
+	return decoded
 }
 
 // String codes value with a length prefix.

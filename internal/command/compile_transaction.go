@@ -29,7 +29,8 @@ func CheckQueued(arguments [][]byte) error {
 // CompileTransaction compiles EXEC. A transaction without keys and token is a KindStaleRead; any
 // other is a KindWrite, even if it only reads.
 func CompileTransaction(watches []Watch, commands [][][]byte, options Options) (Operation, error) {
-	compiled := program{isTransaction: true, instructions: make([]instruction, 0, len(commands))}
+	var compiled program
+	compiled.startTransaction()
 	for _, watch := range watches {
 		header, marker, _ := bytes.Cut(watch.Reply, []byte(lineEnd))
 		if !bytes.HasPrefix(header, []byte("$")) {
@@ -76,7 +77,7 @@ func (p *program) addCommand(arguments [][]byte, options Options) error {
 	} else if err != nil {
 		parsed = newLiteral(encodeError(err))
 	}
-	p.instructions = append(p.instructions, parsed)
+	p.addInstruction(&parsed)
 	return nil
 }
 
@@ -95,6 +96,6 @@ func (p *program) addToken(spec *Spec, arguments [][]byte, options Options) erro
 	case len(arguments) != 3:
 		return errSyntax
 	}
-	p.instructions = append(p.instructions, newLiteral([]byte(replyOK)))
+	p.addInstruction(new(newLiteral([]byte(replyOK))))
 	return p.setToken(GetSlot(arguments[1]), arguments[2], max(options.getRetention(), requested.expiry))
 }

@@ -24,6 +24,8 @@ type entry struct {
 	isBodyShared bool
 	// next chains the entries of an entrySet's index that share a hash.
 	next *entry
+	// inlineRefunds saves the allocation of refunds for most keys.
+	inlineRefunds [2]refund
 }
 
 // markModified schedules the record for commitEntries and invalidates every WATCH of the key.
@@ -85,6 +87,8 @@ type entrySet struct {
 	// list has reusable entries beyond its length.
 	list  []*entry
 	index map[order.KeyHash]*entry
+	// byKeyIndex is parallel to the program's keyTable after loadTableEntries, and otherwise empty.
+	byKeyIndex []*entry
 }
 
 func (s *entrySet) findEntry(key []byte, hash order.KeyHash) *entry {
@@ -110,7 +114,7 @@ func (s *entrySet) addEntry(key []byte, hash order.KeyHash) *entry {
 		s.list[last] = new(entry)
 	}
 	added := s.list[last]
-	added.key, added.hash, added.storageKey = key, hash, appendRecordKey(added.storageKey, key, hash)
+	added.key, added.hash = key, hash
 	if last < maxLinearEntries {
 		return added
 	}
@@ -126,9 +130,11 @@ func (s *entrySet) addEntry(key []byte, hash order.KeyHash) *entry {
 
 func (s *entrySet) clearEntries() {
 	for _, e := range s.list {
-		*e = entry{storageKey: e.storageKey[:0]}
+		storageKey := e.storageKey[:0]
+		*e = entry{}
+		e.storageKey = storageKey
 	}
-	s.list, s.index = s.list[:0], nil
+	s.list, s.index, s.byKeyIndex = s.list[:0], nil, s.byKeyIndex[:0]
 }
 
 func (x *executor) buildRecordKey(key []byte, hash order.KeyHash) []byte {
@@ -143,11 +149,40 @@ func (x *executor) fetchEntry(key []byte) *entry {
 		return e
 	}
 	e := x.entries.addEntry(key, hash)
+	e.storageKey = appendRecordKey(e.storageKey, key, hash)
+	x.fillEntry(e)
+	return e
+}
+
+func (x *executor) fillEntry(e *entry) {
+	e.refunds = e.inlineRefunds[:0]
 	if x.fetchRecord(e) {
 		e.hadValue, e.wasProvisional, e.storedDeadline = e.hasValue, e.isProvisional(), e.deadline
 		e.isDirty = e.delayLegacyDeadline(x.now.legacyDelay)
 	}
-	return e
+}
+
+// loadTableEntries is loadEntry for each key of the program's keyTable.
+func (x *executor) loadTableEntries() {
+	table := &x.program.table
+	for index := range table.keys {
+		key, hash := table.getKey(index), table.keys[index].hash
+		e := x.entries.findEntry(key, hash)
+		if e == nil {
+			e = x.entries.addEntry(key, hash)
+			e.storageKey = append(e.storageKey, table.getStorageKey(index)...)
+			x.fillEntry(e)
+		}
+		x.entries.byKeyIndex = append(x.entries.byKeyIndex, x.applyExpiry(e))
+	}
+}
+
+// loadOnlyEntry is loadEntry for an instruction with one key.
+func (x *executor) loadOnlyEntry(i *instruction) *entry {
+	if len(x.entries.byKeyIndex) > 0 {
+		return x.applyExpiry(x.entries.byKeyIndex[i.keyIndex])
+	}
+	return x.loadEntry(i.words[0])
 }
 
 // loadEntry returns the entry of key, as absent if it is past its deadline.
@@ -155,7 +190,10 @@ func (x *executor) loadEntry(key []byte) *entry {
 	if x.isReading {
 		x.entries.clearEntries()
 	}
-	e := x.fetchEntry(key)
+	return x.applyExpiry(x.fetchEntry(key))
+}
+
+func (x *executor) applyExpiry(e *entry) *entry {
 	if e.isExpired(x.now.earliest) {
 		if x.isReading {
 			x.hasSeenExpired = x.hasSeenExpired || e.hasValue

@@ -142,6 +142,10 @@ func (x *executor) loadKeys() {
 	if !x.program.isTransaction && !shapes[x.program.instructions[0].opcode].isVariadic {
 		return // one key, which the instruction loads before anything else
 	}
+	if x.program.hasOnlyTableKeys() {
+		x.loadTableEntries()
+		return
+	}
 	for key := range x.program.iterateKeys() {
 		x.loadEntry(key)
 	}
@@ -163,7 +167,7 @@ func (x *executor) evaluateWatches() bool {
 func (x *executor) evaluateChecks() bool {
 	for index := range x.program.instructions {
 		check := &x.program.instructions[index]
-		if check.opcode == opcodeCheck && !x.isSatisfied(check, x.loadEntry(check.words[0])) {
+		if check.opcode == opcodeCheck && !x.isSatisfied(check, x.loadOnlyEntry(check)) {
 			x.reply.writeError(fmt.Errorf("CHECKFAILED %d %s", index, quoteText(check.words[0], MaxKeyBytes)))
 			return false
 		}
@@ -221,7 +225,7 @@ func (x *executor) runInstruction(i *instruction) {
 	case opcodeWriteRows:
 		x.reply.writeError(errors.New("ERR malformed payload: row write inside a transaction"))
 	default:
-		x.runKeyInstruction(i, x.loadEntry(i.words[0]))
+		x.runKeyInstruction(i, x.loadOnlyEntry(i))
 	}
 }
 

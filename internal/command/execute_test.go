@@ -121,8 +121,8 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	before := database.state.Clone()
 	database.runScript("SET a 2 => -ERR malformed encoding: record has format version 3; this binary reads version 2")
 	operation := compileLine(t, "SET b 1")
-	operation.Payload[0] += 2 << 4
-	if reply := database.proposeOperation(operation); !strings.Contains(reply, "payload has format version 4") {
+	operation.Payload[0] += 3 << 4
+	if reply := database.proposeOperation(operation); !strings.Contains(reply, "payload has format version 5") {
 		t.Errorf("reply %q, expected an error that names the version", reply)
 	}
 	requireEqualStates(t, database.state, before)

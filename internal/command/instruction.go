@@ -115,8 +115,10 @@ const (
 type instruction struct {
 	opcode  opcode
 	options option
-	words   [][]byte
-	operand []byte
+	// keyIndex is that of the last key in the program's keyTable, if it has one.
+	keyIndex uint32
+	words    [][]byte
+	operand  []byte
 
 	amount, lowerBound, upperBound int64
 	expiry                         milliseconds
@@ -152,7 +154,7 @@ func (i *instruction) iterateKeys() iter.Seq[[]byte] {
 
 // codeInstruction codes the opcode with a bit that says whether options follow, the options, the
 // words, and the fields that the options name. A decoder needs a zeroed instruction.
-func codeInstruction(c *codec.Coder, i *instruction) {
+func (p *program) codeInstruction(c *codec.Coder, i *instruction) {
 	header := uint8(i.opcode)<<1 | selectFlag[uint8](i.options != 0, 1)
 	codec.Unsigned(c, &header)
 	if opcode(header>>1) >= opcodeCount {
@@ -168,14 +170,23 @@ func codeInstruction(c *codec.Coder, i *instruction) {
 	if shape.isVariadic {
 		wordCount *= codec.Length(c, len(i.words)/wordCount)
 	}
-	codeWords(c, &i.words, wordCount)
+	if c.IsDecoding() {
+		i.words = p.allocateWords(wordCount)
+	}
+	for index, nextKeyIndex := 0, 0; index < wordCount; index++ {
+		if p.hasTable && shape.hasKeys && index == nextKeyIndex {
+			i.keyIndex, nextKeyIndex = p.table.codeKey(c, &i.words[index]), index+shape.wordCount
+		} else {
+			p.codeWord(c, &i.words[index], i.opcode == opcodeOnExpire)
+		}
+	}
 	for index := 0; i.opcode == opcodeWriteRows && index < len(i.words); index += 2 {
 		if err := validateStorageKey(i.words[index]); err != nil {
 			c.Fail("%v", err)
 		}
 	}
 	if i.hasOption(optionIfEqual | optionIfNotEqual | optionPattern) {
-		codec.Bytes(c, &i.operand)
+		p.codeWord(c, &i.operand, false)
 	}
 	if i.hasOption(optionAmount) {
 		codec.Signed(c, &i.amount, 0)
@@ -191,14 +202,22 @@ func codeInstruction(c *codec.Coder, i *instruction) {
 	}
 }
 
-// codeWords codes wordCount byte strings. A decoder appends to words, to reuse its capacity.
-func codeWords(c *codec.Coder, words *[][]byte, wordCount int) {
-	for index := range wordCount {
-		if c.IsDecoding() {
-			*words = append(*words, nil)
-		}
-		codec.Bytes(c, &(*words)[index])
+func (p *program) codeWord(c *codec.Coder, word *[]byte, mayBeKey bool) {
+	if p.hasTable {
+		p.table.codeWord(c, word, mayBeKey)
+	} else {
+		codec.Bytes(c, word)
 	}
+}
+
+// allocateWords returns wordCount nil words, which are valid until clearProgram.
+func (p *program) allocateWords(wordCount int) [][]byte {
+	if wordCount > cap(p.words)-len(p.words) {
+		p.words = make([][]byte, 0, max(wordCount, 2*cap(p.words), len(p.instructions)))
+	}
+	end := len(p.words) + wordCount
+	p.words = p.words[:end]
+	return p.words[end-wordCount : end : end]
 }
 
 // selectFlag returns flag if isSet, and zero otherwise.

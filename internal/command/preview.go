@@ -54,11 +54,16 @@ func (x *executor) findRewrittenValues() map[order.KeyHash]int {
 	return lengths
 }
 
+// returnsValues reports whether the reply contains the values of the instruction's keys.
+func (i *instruction) returnsValues() bool {
+	const returningOpcodes = 1<<opcodeGet | 1<<opcodeGetMany | 1<<opcodeStaleGet | 1<<opcodeGetDelete | 1<<opcodeGetExpire
+	return uint64(returningOpcodes)>>i.opcode&1 != 0 || i.hasOption(optionReturnOld)
+}
+
 // visitReturnedKeys visits the keys whose values the reply contains, duplicates included.
 func (p *program) visitReturnedKeys(visit func(key []byte)) {
-	const returningOpcodes = 1<<opcodeGet | 1<<opcodeGetMany | 1<<opcodeStaleGet | 1<<opcodeGetDelete | 1<<opcodeGetExpire
 	for index := range p.instructions {
-		if i := &p.instructions[index]; uint64(returningOpcodes)>>i.opcode&1 != 0 || i.hasOption(optionReturnOld) {
+		if i := &p.instructions[index]; i.returnsValues() {
 			for key := range i.iterateKeys() {
 				visit(key)
 			}

@@ -4,6 +4,8 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/order"
 )
@@ -12,6 +14,8 @@ import (
 const (
 	rowVersion     = 1
 	payloadVersion = 2
+	// tablePayloadVersion is that of a transaction with a keyTable.
+	tablePayloadVersion = 4
 )
 
 // The flags in the first byte of a payload.
@@ -40,6 +44,30 @@ type program struct {
 	step *HandoverStep
 	// body is the encoding of instructions, set by a decoder. It identifies a repeated write.
 	body []byte
+	// words backs the decoded watches and words of instructions.
+	words [][]byte
+
+	hasTable bool
+	table    keyTable
+	// added replaces instructions while a transaction is compiled.
+	added encodedInstructions
+}
+
+// encodedInstructions holds the results of addInstruction.
+type encodedInstructions struct {
+	encoded       []byte
+	count         int
+	returnsValues bool
+}
+
+// startTransaction prepares a program that is zero or was cleared for addInstruction.
+func (p *program) startTransaction() { p.isTransaction, p.hasTable = true, true }
+
+// addInstruction encodes the next instruction of a transaction, and keeps no reference to it.
+func (p *program) addInstruction(i *instruction) {
+	encoder := codec.NewEncoder(p.added.encoded)
+	p.codeInstruction(encoder, i)
+	p.added = encodedInstructions{encoder.GetBytes(), p.added.count + 1, p.added.returnsValues || i.returnsValues()}
 }
 
 // codeHeader codes the first byte of a row.
@@ -57,19 +85,28 @@ func codeVersionAndFlags(c *codec.Coder, formatName string, formatVersion, flags
 	return header & 0xf
 }
 
-// codeProgram codes a payload. A decoder needs a program that is zero or was cleared.
-func codeProgram(c *codec.Coder, p *program) {
-	flags := codeVersionAndFlags(c, "payload", payloadVersion, selectFlag(p.isTransaction, payloadIsTransaction)|
+// codeKeys codes the part of a payload before its instructions. A decoder needs a program that is zero or was cleared.
+func (p *program) codeKeys(c *codec.Coder) {
+	version := uint8(payloadVersion)
+	if p.hasTable {
+		version = tablePayloadVersion
+	}
+	flags := codeVersionAndFlags(c, "payload", version, selectFlag(p.isTransaction, payloadIsTransaction)|
 		selectFlag(p.tokenKey != nil, payloadHasToken)|selectFlag(len(p.watches) > 0, payloadHasWatches)|
 		selectFlag(p.step != nil, payloadHasStep))
-	p.isTransaction = flags&payloadIsTransaction != 0
+	p.isTransaction = p.hasTable || flags&payloadIsTransaction != 0
 	if flags&payloadHasToken != 0 {
 		codec.Bytes(c, &p.tokenKey)
 		codec.Signed(c, &p.retention, convertDuration(DefaultTokenRetention))
 		codec.Signed(c, &p.legacyTokenDelay, 0)
 	}
 	if flags&payloadHasWatches != 0 {
-		codeWords(c, &p.watches, 2*codec.Length(c, len(p.watches)/2))
+		if wordCount := 2 * codec.Length(c, len(p.watches)/2); c.IsDecoding() {
+			p.watches = p.allocateWords(wordCount)
+		}
+		for index := range p.watches {
+			codec.Bytes(c, &p.watches[index])
+		}
 	}
 	if flags&payloadHasStep != 0 {
 		codeHandoverStep(c, &p.step)
@@ -77,6 +114,12 @@ func codeProgram(c *codec.Coder, p *program) {
 	if c.IsDecoding() {
 		p.body = c.GetBytes()
 	}
+	if p.hasTable {
+		p.table.codeKeys(c)
+	}
+}
+
+func (p *program) codeInstructions(c *codec.Coder) {
 	instructionCount := 1
 	if p.isTransaction {
 		instructionCount = codec.Length(c, len(p.instructions))
@@ -85,17 +128,29 @@ func codeProgram(c *codec.Coder, p *program) {
 		p.instructions = slices.Grow(p.instructions, instructionCount)[:instructionCount]
 	}
 	for index := range p.instructions {
-		codeInstruction(c, &p.instructions[index])
+		p.codeInstruction(c, &p.instructions[index])
 	}
 }
 
-// decodePayload fills p, whose byte slices then alias payload.
-func (p *program) decodePayload(payload []byte) error {
+func hasKeyTable(payload []byte) bool {
+	return len(payload) > 0 && payload[0]>>4 == tablePayloadVersion
+}
+
+// decodePayload fills p, whose byte slices then alias payload or p's buffers.
+func (p *program) decodePayload(payload []byte) error { return p.decodeParts(payload, true) }
+
+// decodeParts is like decodePayload. Unless needsInstructions, it may decode only what names keys and tokens.
+func (p *program) decodeParts(payload []byte, needsInstructions bool) error {
 	decoder := codec.NewDecoder(payload)
 	if p.isStamped = hasStamp(payload); p.isStamped {
 		codeStamp(decoder, &p.stamp)
 	}
-	codeProgram(decoder, p)
+	p.hasTable = hasKeyTable(decoder.GetBytes())
+	if p.codeKeys(decoder); needsInstructions || !p.hasTable {
+		p.codeInstructions(decoder)
+	} else {
+		codec.RawBytes(decoder, new([]byte), len(decoder.GetBytes()))
+	}
 	for tokenKey := range p.iterateTokenKeys() {
 		if len(tokenKey) < slotPrefixBytes || tokenKey[0] != rowToken {
 			decoder.Fail("payload names a token by the storage key %.8q", tokenKey)
@@ -108,6 +163,9 @@ func (p *program) decodePayload(payload []byte) error {
 func (p *program) encodePayload() []byte {
 	const maxLengthBytes, maxNumberBytes = 3, 10
 	size := 1 + maxLengthBytes
+	if p.hasTable {
+		size += maxLengthBytes + len(p.table.buffer) + 2*len(p.table.keys) + len(p.added.encoded)
+	}
 	if p.tokenKey != nil {
 		size += len(p.tokenKey) + maxLengthBytes + 2*maxNumberBytes
 	}
@@ -124,19 +182,34 @@ func (p *program) encodePayload() []byte {
 		}
 	}
 	encoder := codec.NewEncoder(make([]byte, 0, size))
-	codeProgram(encoder, p)
+	if p.codeKeys(encoder); p.hasTable {
+		codec.Length(encoder, p.added.count)
+		return append(encoder.GetBytes(), p.added.encoded...)
+	}
+	p.codeInstructions(encoder)
 	return encoder.GetBytes()
 }
 
 // clearProgram zeroes p, and keeps the capacity of its slices.
 func (p *program) clearProgram() {
-	for index := range p.instructions {
-		words := p.instructions[index].words
-		clear(words)
-		p.instructions[index] = instruction{words: words[:0]}
-	}
-	clear(p.watches)
-	*p = program{watches: p.watches[:0], instructions: p.instructions[:0]}
+	clear(p.instructions)
+	clear(p.words)
+	instructions, words, keys, buffer, encoded := p.instructions[:0], p.words[:0], p.table.keys[:0], p.table.buffer[:0], p.added.encoded[:0]
+	*p = program{}
+	p.instructions, p.words, p.table.keys, p.table.buffer, p.added.encoded = instructions, words, keys, buffer, encoded
+}
+
+// computeFingerprint identifies the instructions of a decoded program.
+func (p *program) computeFingerprint() uint64 {
+	return xxhash.Sum64(p.body) ^ uint64(selectFlag[uint8](p.isTransaction, 1))
+}
+
+// computeLegacyFingerprint returns the fingerprint that release 358d835 stored for the same instructions.
+func (p *program) computeLegacyFingerprint() uint64 {
+	legacy, encoder := program{isTransaction: p.isTransaction, instructions: p.instructions}, codec.NewEncoder(nil)
+	legacy.codeInstructions(encoder)
+	legacy.body = encoder.GetBytes()
+	return legacy.computeFingerprint()
 }
 
 // isSingle reports whether the program is one instruction with this opcode, outside a transaction.
@@ -153,7 +226,10 @@ func (p *program) isReadOnly() bool {
 	return p.tokenKey == nil && p.step == nil && len(p.watches) == 0
 }
 
-// iterateKeys yields the client keys that the program watches or accesses, duplicates included.
+// hasOnlyTableKeys reports whether the keys from iterateKeys are those of the table.
+func (p *program) hasOnlyTableKeys() bool { return p.hasTable && len(p.watches) == 0 }
+
+// iterateKeys yields the client keys that the program watches or accesses, possibly with duplicates.
 func (p *program) iterateKeys() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for index := 0; index < len(p.watches); index += 2 {
@@ -161,7 +237,12 @@ func (p *program) iterateKeys() iter.Seq[[]byte] {
 				return
 			}
 		}
-		for index := range p.instructions {
+		for index := range p.table.keys {
+			if !yield(p.table.getKey(index)) {
+				return
+			}
+		}
+		for index := 0; !p.hasTable && index < len(p.instructions); index++ {
 			for key := range p.instructions[index].iterateKeys() {
 				if !yield(key) {
 					return
@@ -207,6 +288,9 @@ func (p *program) visitTokenRows(visit func(storageKey []byte)) {
 // hashClientKeys returns the distinct hashes of the keys from iterateKeys, in ascending order.
 func (p *program) hashClientKeys() []order.KeyHash {
 	var hashes []order.KeyHash
+	if len(p.table.keys) > 0 {
+		hashes = make([]order.KeyHash, 0, len(p.watches)/2+len(p.table.keys)+1) // buildOperation may add a token
+	}
 	for key := range p.iterateKeys() {
 		hashes = append(hashes, order.HashKey(key))
 	}
@@ -218,6 +302,7 @@ func (p *program) buildOperation(kind Kind, slot uint16, keys []order.KeyHash) O
 	p.visitTokenRows(func(storageKey []byte) { keys = append(keys, order.HashKey(storageKey)) })
 	operation := Operation{Kind: kind, Slot: slot, Keys: sortDistinct(keys), Payload: p.encodePayload()}
 	if kind == KindWrite {
+		operation.ReturnsValues = p.added.returnsValues
 		p.visitReturnedKeys(func([]byte) { operation.ReturnsValues = true })
 	}
 	return operation

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/codec"
@@ -88,7 +89,7 @@ func codeRecord(c *codec.Coder, r *record) {
 	if flags&recordHasRefunds != 0 {
 		refundCount := codec.Length(c, len(r.refunds))
 		if c.IsDecoding() {
-			r.refunds = make([]refund, refundCount)
+			r.refunds = slices.Grow(r.refunds, refundCount)[:refundCount]
 		}
 		for index := range r.refunds {
 			codec.Bytes(c, &r.refunds[index].counter)

@@ -105,6 +105,8 @@ func (x *executor) runOnExpire(i *instruction, e *entry) {
 	case len(e.refunds) >= maxRefunds:
 		x.reply.writeError(errRefundCount)
 		return
+	case e.refunds == nil:
+		e.refunds = append(e.inlineRefunds[:0], refund{counter: counter, amount: i.amount})
 	default:
 		e.refunds = append(e.refunds, refund{counter: counter, amount: i.amount})
 	}

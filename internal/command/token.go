@@ -5,8 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/vurelia/onetrip/internal/codec"
 )
 
@@ -84,7 +82,7 @@ func (x *executor) storeToken(token tokenRecord) {
 // watches and checks, which the first execution has usually made false.
 func (x *executor) executeWithToken() {
 	token, isStored := x.getToken(x.program.tokenKey)
-	fingerprint := xxhash.Sum64(x.program.body) ^ uint64(selectFlag[uint8](x.program.isTransaction, 1))
+	fingerprint := x.program.computeFingerprint()
 	switch {
 	case x.failure != nil:
 	case x.program.isSingle(opcodeResolve):
@@ -96,7 +94,7 @@ func (x *executor) executeWithToken() {
 		}
 	case !token.isCommitted:
 		x.reply.writeError(errAborted)
-	case token.fingerprint != fingerprint:
+	case token.fingerprint != fingerprint && token.fingerprint != x.program.computeLegacyFingerprint():
 		x.reply.writeError(errTokenMismatch)
 	default:
 		x.reply.writeEncoded(token.reply)

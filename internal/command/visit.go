@@ -2,8 +2,8 @@ package command
 
 import "github.com/vurelia/onetrip/internal/order"
 
-// VisitKeys visits the client keys that payload watches or accesses, duplicates included. key aliases
-// payload. It visits nothing if payload is malformed.
+// VisitKeys visits the client keys that payload watches or accesses, possibly with duplicates. key is valid
+// only during the call of visit. It visits nothing if payload is malformed.
 func VisitKeys(payload []byte, visit func(key []byte)) {
 	x, err := acquireExecutor(nil, order.Interval{}, payload)
 	defer x.returnToPool()
@@ -18,13 +18,19 @@ func VisitKeys(payload []byte, visit func(key []byte)) {
 // VisitStorageKeys visits the storage keys that Execute or Read will Get for payload, except
 // refund counters. storageKey is valid only during the call of visit.
 func VisitStorageKeys(payload []byte, visit func(storageKey []byte)) {
-	x, err := acquireExecutor(nil, order.Interval{}, payload)
+	x := executorPool.Get().(*executor)
 	defer x.returnToPool()
-	if err != nil {
+	if x.program.decodeParts(payload, false) != nil {
 		return
 	}
-	for key := range x.program.iterateKeys() {
-		visit(x.buildRecordKey(key, order.HashKey(key)))
+	if x.program.hasOnlyTableKeys() {
+		for index := range x.program.table.keys {
+			visit(x.program.table.getStorageKey(index))
+		}
+	} else {
+		for key := range x.program.iterateKeys() {
+			visit(x.buildRecordKey(key, order.HashKey(key)))
+		}
 	}
 	x.program.visitTokenRows(visit)
 }

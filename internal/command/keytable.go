@@ -1,0 +1,180 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// A client's transaction lists its distinct keys once, after their common prefix, and its instructions name them by
+// index. A replica thus hashes each key once, and can prefetch without decoding an instruction.
+//
+// A token's fingerprint covers this encoding, so the encoder's choices are part of the format.
+
+// maxSharedBytes bounds the common prefix, and a value that is coded as a reference. The length of a payload and
+// its key count therefore still bound the memory of its execution.
+const maxSharedBytes = 128
+
+// recentWordCount is the number of preceding literals to which a word can refer.
+const recentWordCount = 2
+
+// tableKey locates a key in keyTable.buffer.
+type tableKey struct {
+	hash       order.KeyHash
+	start, end int
+}
+
+// keyTable holds the keys of a transaction's instructions in the order of their first use. They share a slot.
+type keyTable struct {
+	keys []tableKey
+	// buffer holds the keys. In a decoder, each is the end of its storage key.
+	buffer []byte
+	// indexes is nil until an encoder has more than maxLinearEntries keys.
+	indexes     map[order.KeyHash]int
+	recentWords [recentWordCount][]byte
+}
+
+func (t *keyTable) getKey(index int) []byte {
+	k := &t.keys[index]
+	return t.buffer[k.start:k.end:k.end]
+}
+
+// getStorageKey needs a decoded table.
+func (t *keyTable) getStorageKey(index int) []byte {
+	k := &t.keys[index]
+	return t.buffer[k.start-recordPrefixBytes : k.end : k.end]
+}
+
+// findKey may miss a key whose hash collides. The table then has it twice, which an executor accepts.
+func (t *keyTable) findKey(key []byte, hash order.KeyHash) (index int, isFound bool) {
+	for index := range t.keys[:min(len(t.keys), maxLinearEntries)] {
+		if t.keys[index].hash == hash {
+			return index, bytes.Equal(t.getKey(index), key)
+		}
+	}
+	index, isFound = t.indexes[hash]
+	return index, isFound && bytes.Equal(t.getKey(index), key)
+}
+
+// internKey returns the index of key, and copies it at its first use.
+func (t *keyTable) internKey(key []byte) int {
+	hash := order.HashKey(key)
+	if index, isFound := t.findKey(key, hash); isFound {
+		return index
+	}
+	index := len(t.keys)
+	t.buffer = append(t.buffer, key...)
+	t.keys = append(t.keys, tableKey{hash, len(t.buffer) - len(key), len(t.buffer)})
+	if index == maxLinearEntries {
+		t.indexes = map[order.KeyHash]int{}
+	}
+	if t.indexes != nil {
+		t.indexes[hash] = index
+	}
+	return index
+}
+
+func (t *keyTable) findCommonPrefix() []byte {
+	if len(t.keys) == 0 {
+		return nil
+	}
+	prefix := t.getKey(0)
+	for index := range t.keys {
+		key, length := t.getKey(index), 0
+		for length < min(len(prefix), len(key), maxSharedBytes) && prefix[length] == key[length] {
+			length++
+		}
+		prefix = prefix[:length]
+	}
+	return prefix
+}
+
+// codeKeys codes the common prefix and the rest of each key. A decoder needs an empty table.
+func (t *keyTable) codeKeys(c *codec.Coder) {
+	prefix := t.findCommonPrefix()
+	if codec.Bytes(c, &prefix); len(prefix) > maxSharedBytes {
+		c.Fail("common key prefix of %d bytes exceeds the limit of %d", len(prefix), maxSharedBytes)
+	}
+	for index := range codec.Length(c, len(t.keys)) {
+		var suffix []byte
+		if !c.IsDecoding() {
+			suffix = t.getKey(index)[len(prefix):]
+		}
+		if codec.Bytes(c, &suffix); c.IsDecoding() {
+			t.addStorageKey(prefix, suffix)
+		}
+	}
+}
+
+// addStorageKey appends what appendRecordKey would for the concatenation of prefix and suffix.
+func (t *keyTable) addStorageKey(prefix, suffix []byte) {
+	buffer := append(t.buffer, make([]byte, recordPrefixBytes)...)
+	start := len(buffer)
+	buffer = append(append(buffer, prefix...), suffix...)
+	storageKey, hash := buffer[start-recordPrefixBytes:], order.HashKey(buffer[start:])
+	if len(t.keys) == 0 {
+		appendSlotPrefix(buffer[:0], rowRecord, GetSlot(buffer[start:]))
+	}
+	copy(storageKey, buffer[:slotPrefixBytes])
+	binary.BigEndian.PutUint32(storageKey[slotPrefixBytes:], uint32(hash>>32))
+	t.buffer, t.keys = buffer, append(t.keys, tableKey{hash, start, len(buffer)})
+}
+
+// codeKey codes key as its index, which it returns.
+func (t *keyTable) codeKey(c *codec.Coder, key *[]byte) (index uint32) {
+	if !c.IsDecoding() {
+		index = uint32(t.internKey(*key))
+	}
+	if codec.Unsigned(c, &index); c.IsDecoding() {
+		*key = t.resolveIndex(c, index)
+	}
+	return index
+}
+
+func (t *keyTable) resolveIndex(c *codec.Coder, index uint32) []byte {
+	if int(index) >= len(t.keys) {
+		c.Fail("key index %d is not below the key count %d", index, len(t.keys))
+		return nil
+	}
+	return t.getKey(int(index))
+}
+
+// codeWord codes a word that the instruction does not access as a key. Its code is an index into recentWords, or else
+// recentWordCount plus either twice the length of a literal that follows, or twice the index of a key plus 1.
+func (t *keyTable) codeWord(c *codec.Coder, word *[]byte, mayBeKey bool) {
+	var code uint32
+	if !c.IsDecoding() {
+		code = t.selectWordCode(*word, mayBeKey)
+	}
+	codec.Unsigned(c, &code)
+	number := (code - recentWordCount) / 2
+	switch {
+	case code >= recentWordCount && (code-recentWordCount)%2 == 0:
+		t.recentWords[1], t.recentWords[0] = t.recentWords[0], codec.RawBytes(c, word, int(number))
+	case !c.IsDecoding():
+	case code < recentWordCount:
+		*word = t.recentWords[code]
+	default:
+		*word = t.resolveIndex(c, number)
+	}
+}
+
+func (t *keyTable) selectWordCode(word []byte, mayBeKey bool) uint32 {
+	literalCode := uint32(recentWordCount + 2*len(word))
+	if len(word) == 0 || len(word) > maxSharedBytes {
+		return literalCode
+	}
+	for index := range t.recentWords {
+		if bytes.Equal(t.recentWords[index], word) {
+			return uint32(index)
+		}
+	}
+	if mayBeKey {
+		if index, isFound := t.findKey(word, order.HashKey(word)); isFound {
+			return uint32(recentWordCount + 2*index + 1)
+		}
+	}
+	return literalCode
+}
