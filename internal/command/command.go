@@ -53,9 +53,11 @@ type Operation struct {
 	Kind Kind
 	// ReturnsValues means that the reply to a write may contain stored values. It is not coded.
 	ReturnsValues bool
+	// isSingleSlot is set if Compile found all keys of a read in Slot. It is not coded.
+	isSingleSlot bool
 	// Slot is the hash slot of the first key, or the slot that a SCAN cursor names.
 	Slot uint16
-	// Keys are distinct, and include tokens and watched and checked keys.
+	// Keys are distinct and ascending, and include tokens and watched and checked keys.
 	Keys []order.KeyHash
 	// Payload is self-contained and owned by the Operation.
 	Payload []byte

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -21,6 +22,11 @@ func Compile(arguments [][]byte, options Options) (Operation, error) {
 	if err != nil {
 		return Operation{}, err
 	}
+	return CompileWithSpec(spec, arguments, options)
+}
+
+// CompileWithSpec is Compile for a caller that has the result of FindSpec.
+func CompileWithSpec(spec *Spec, arguments [][]byte, options Options) (Operation, error) {
 	if countBytes(arguments) > MaxRequestBytes {
 		return Operation{}, errRequestSize
 	}
@@ -76,14 +82,15 @@ func compileRead(spec *Spec, arguments [][]byte, kind Kind) (Operation, error) {
 	if len(parsed.words) > MaxReadKeys {
 		return Operation{}, errReadKeyCount
 	}
-	var slot uint16
-	if kind == KindPartitionRead {
-		slot = cursor(parsed.amount).getSlot()
-	} else {
-		slot = GetSlot(parsed.words[0])
-	}
 	compiled := program{instructions: []instruction{parsed}}
-	return compiled.buildOperation(kind, slot, compiled.hashClientKeys()), nil
+	if kind == KindPartitionRead {
+		return compiled.buildOperation(kind, cursor(parsed.amount).getSlot(), nil), nil
+	}
+	slot := GetSlot(parsed.words[0])
+	return Operation{
+		Kind: kind, Slot: slot, Keys: hashDistinctKeys(parsed.words), Payload: compiled.encodePayload(),
+		isSingleSlot: !slices.ContainsFunc(parsed.words[1:], func(key []byte) bool { return GetSlot(key) != slot }),
+	}, nil
 }
 
 func compileWrite(spec *Spec, arguments [][]byte, options Options) (Operation, error) {

@@ -3,11 +3,13 @@ package command_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/order"
 )
 
 func TestGetSlot(t *testing.T) {
@@ -105,6 +107,37 @@ func TestPayloadIsCompact(t *testing.T) {
 	} {
 		if actual := len(compileLine(t, line).Payload); actual != expectedBytes {
 			t.Errorf("%s: payload of %d bytes, expected %d", line, actual, expectedBytes)
+		}
+	}
+}
+
+func TestReadDeclaresEachKeyOnce(t *testing.T) {
+	for _, keyCount := range []int{3, 200, 5000} {
+		var expected []order.KeyHash
+		for index := range keyCount {
+			expected = append(expected, order.HashKey(fmt.Appendf(nil, "{a}%d", index)))
+		}
+		line := "MGET" + repeatFormat(" {a}%d", keyCount/3) + repeatFormat(" {a}%d", keyCount)
+		operation := compileLine(t, line)
+		slices.Sort(expected)
+		if !slices.Equal(operation.Keys, expected) {
+			t.Errorf("the %d declared hashes are not the sorted hashes of the %d distinct keys", len(operation.Keys), keyCount)
+		}
+		if spanning := compileLine(t, line+" {b}0"); operation.MaySpanSlots() || !spanning.MaySpanSlots() {
+			t.Errorf("MaySpanSlots is %v for one slot and %v for two", operation.MaySpanSlots(), spanning.MaySpanSlots())
+		}
+	}
+}
+
+func TestLookupIgnoresLetterCase(t *testing.T) {
+	for _, spec := range command.ListSpecs() {
+		if command.Lookup([]byte(spec.Name)) != spec || command.Lookup([]byte(strings.ToUpper(spec.Name))) != spec {
+			t.Errorf("Lookup does not find %s in both letter cases", spec.Name)
+		}
+	}
+	for _, name := range []string{"", "g\x05t", "eval\x7fro"} {
+		if spec := command.Lookup([]byte(name)); spec != nil {
+			t.Errorf("Lookup(%q) finds %s", name, spec.Name)
 		}
 	}
 }

@@ -58,9 +58,17 @@ func (i *instruction) parseExpiry(spec *Spec, text []byte, unit timeUnit, minimu
 	return nil
 }
 
+// isKeyword compares word, in any letter case, with keyword, which is in lower case.
 func isKeyword(word []byte, keyword string) bool {
-	var buffer [maxKeywordBytes]byte
-	return string(lowerKeyword(&buffer, word)) == keyword
+	if len(word) != len(keyword) {
+		return false
+	}
+	for index, character := range word {
+		if lowerCharacter(character) != keyword[index] {
+			return false
+		}
+	}
+	return true
 }
 
 func newLiteral(reply []byte) instruction {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"strconv"
 
 	"github.com/vurelia/onetrip/internal/slotmap"
@@ -85,11 +86,8 @@ func (x *executor) countKeys(i *instruction) int64 {
 		return x.state.GetKeyCount()
 	}
 	counted, err := slotmap.DecodeTable(i.operand)
-	markers, markerErr := scanSlotMarkers(x.state)
-	x.failure = cmp.Or(err, markerErr)
-	foreign := allSlots.SelectSlots(func(slot slotmap.Run) bool {
-		return counted.FindRun(slot.First).Version == 0 && markers[slot.First].state != SlotPurged
-	})
+	x.failure = err
+	foreign := x.listUnpurgedGaps(counted)
 	for rowLimit := firstCountRowLimit; ; rowLimit *= 2 {
 		if keyCount, isComplete := x.scanKeyCount(foreign, rowLimit); isComplete {
 			return x.state.GetKeyCount() - keyCount
@@ -98,6 +96,19 @@ func (x *executor) countKeys(i *instruction) int64 {
 			return keyCount
 		}
 	}
+}
+
+// listUnpurgedGaps returns the slots outside counted that are not purged.
+func (x *executor) listUnpurgedGaps(counted slotmap.Table) slotmap.Table {
+	gaps := slices.DeleteFunc(counted.FillGaps(), func(run slotmap.Run) bool { return run.Version != 0 })
+	if len(gaps) == 0 {
+		return nil
+	}
+	markers, err := scanSlotMarkers(x.state)
+	if x.failure = cmp.Or(x.failure, err); len(markers) == 0 {
+		return gaps
+	}
+	return gaps.SelectSlots(func(slot slotmap.Run) bool { return markers[slot.First].state != SlotPurged })
 }
 
 // scanKeyCount counts the keys of slots, unless they have more than rowLimit rows.

@@ -8,10 +8,10 @@ import (
 
 var allSlots = slotmap.Table{{Last: slotmap.SlotCount - 1, Version: 1}}
 
-// MaySpanSlots reports whether the operation is an MGET, STALEGET, EXISTS, DBSIZE or SCAN. Any other
-// accesses only its Slot.
+// MaySpanSlots reports whether the operation is a DBSIZE, a SCAN, or an MGET, STALEGET or EXISTS whose keys
+// may be in several slots. Any other accesses only its Slot.
 func (o *Operation) MaySpanSlots() bool {
-	if o.Kind == KindWrite || len(o.Payload) < 2 || o.Payload[0] != payloadVersion<<4 {
+	if o.Kind == KindWrite || o.isSingleSlot || len(o.Payload) < 2 || o.Payload[0] != payloadVersion<<4 {
 		return false
 	}
 	switch opcode(o.Payload[1] >> 1) {
@@ -79,11 +79,9 @@ func (s *splitter) getGroup(slot uint16) int {
 	return -1
 }
 
-// addSlot must be called in ascending order of slot.
-func (s *splitter) addSlot(slot uint16) {
-	run := s.table.FindRun(slot)
-	run.First, run.Last = slot, slot
-	group := s.getGroup(slot)
+// addRun takes a part of one run or gap of the table. Calls must be in ascending order of slots.
+func (s *splitter) addRun(run slotmap.Run) {
+	group := s.getGroup(run.First)
 	index, isPresent := s.indexes[group]
 	if !isPresent {
 		index, s.claims = uint16(len(s.claims)), append(s.claims, nil)
@@ -99,8 +97,14 @@ func (s *splitter) splitKeyCount(read instruction) (parts []Operation, err error
 			return nil, err
 		}
 	}
-	for slot := range counted.IterateSlots() {
-		s.addSlot(slot.First)
+	owners := s.table.FillGaps()
+	for _, rest := range counted {
+		for rest.First <= rest.Last {
+			run := owners.FindRun(rest.First)
+			run.First, run.Last = rest.First, min(run.Last, rest.Last)
+			s.addRun(run)
+			rest.First = run.Last + 1
+		}
 	}
 	for _, claims := range s.claims {
 		var slots slotmap.Table
@@ -121,7 +125,9 @@ func (s *splitter) splitKeys(operation Operation, read instruction) (parts []Ope
 	distinctSlots := slices.Clone(slots)
 	slices.Sort(distinctSlots)
 	for _, slot := range slices.Compact(distinctSlots) {
-		s.addSlot(slot)
+		run := s.table.FindRun(slot)
+		run.First, run.Last = slot, slot
+		s.addRun(run)
 	}
 	if len(s.claims) == 1 {
 		operation.Partition, operation.Claims = s.claims[0][0].Owner, s.claims[0]

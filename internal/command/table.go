@@ -125,13 +125,27 @@ var specs = []*Spec{
 	newSpec("script", ClassUnsupported, -2, "noscript", 0, 0, 0, nil),
 }
 
-var specsByName = func() map[string]*Spec {
-	byName := make(map[string]*Spec, len(specs))
+// specsByHash is a hash table that needs no lower-case copy of a name.
+var specsByHash = func() (buckets [256][]*Spec) {
 	for _, spec := range specs {
-		byName[spec.Name] = spec
+		hash := hashName([]byte(spec.Name))
+		buckets[hash] = append(buckets[hash], spec)
 	}
-	return byName
+	return buckets
 }()
+
+// hashName ignores the letter case of name, which must not be empty.
+func hashName(name []byte) uint8 {
+	const caseBit = 'a' - 'A'
+	return (name[0]|caseBit)*31 + (name[len(name)-1]|caseBit)*7 + uint8(len(name))
+}
+
+func lowerCharacter(character byte) byte {
+	if character-'A' <= 'Z'-'A' {
+		character += 'a' - 'A'
+	}
+	return character
+}
 
 // maxKeywordBytes is above the length of every command name and option.
 const maxKeywordBytes = 16
@@ -142,18 +156,22 @@ func lowerKeyword(buffer *[maxKeywordBytes]byte, word []byte) []byte {
 		return nil
 	}
 	for index, character := range word {
-		if 'A' <= character && character <= 'Z' {
-			character += 'a' - 'A'
-		}
-		buffer[index] = character
+		buffer[index] = lowerCharacter(character)
 	}
 	return buffer[:len(word)]
 }
 
 // Lookup returns the Spec of the command with this name in any letter case, or nil.
 func Lookup(name []byte) *Spec {
-	var buffer [maxKeywordBytes]byte
-	return specsByName[string(lowerKeyword(&buffer, name))]
+	if len(name) == 0 {
+		return nil
+	}
+	for _, spec := range specsByHash[hashName(name)] {
+		if isKeyword(name, spec.Name) {
+			return spec
+		}
+	}
+	return nil
 }
 
 // ListSpecs returns every command. The caller must not modify a Spec.

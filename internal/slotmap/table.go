@@ -99,6 +99,21 @@ func (t Table) SelectSlots(isSelected func(Run) bool) (selected Table) {
 	return selected
 }
 
+// FillGaps returns t with a run at version 0 for each of its gaps.
+func (t Table) FillGaps() (filled Table) {
+	var next uint16
+	for _, run := range t {
+		if next < run.First {
+			filled = append(filled, Run{First: next, Last: run.First - 1})
+		}
+		filled, next = append(filled, run), run.Last+1
+	}
+	if next < SlotCount {
+		filled = append(filled, Run{First: next, Last: SlotCount - 1})
+	}
+	return filled
+}
+
 // SelectOwner returns the runs of owner.
 func (t Table) SelectOwner(owner PartitionID) Table {
 	return slices.DeleteFunc(slices.Clone(t), func(run Run) bool { return run.Owner != owner })
