@@ -60,10 +60,13 @@ type connection struct {
 	// Owned by the reader fiber.
 	requests       *resp.RequestReader
 	transaction    transaction
+	deferred       deferredReplies
 	unqueuedGuards unqueuedGuards
 	// watchWait is how long the reader has waited for WATCH replies since it last ran out of input.
 	watchWait  time.Duration
 	isQuitting bool
+	// hasCapacity is set from a successful waitForCapacity until the next request enters the pipeline.
+	hasCapacity bool
 }
 
 // newConnection takes ownership of accepted, and closes it after an error.
@@ -81,6 +84,7 @@ func newConnection(server *Server, session uint64, accepted net.Conn, isShard bo
 	c.outputWait.endWait()
 	c.requests = resp.NewRequestReader(stoppableInput{&clientInput{connection: c}, &c.inputState})
 	c.requests.CheckBufferSize = c.checkInputMemory
+	socket.SetReadWaitCallback(c.flushDeferredReplies)
 	return c, nil
 }
 
@@ -96,6 +100,7 @@ func (c *connection) serveRequests() {
 		reader.Resume()
 	})
 	c.readRequests()
+	c.flushDeferredReplies()
 	c.requests, c.transaction = nil, transaction{}
 	c.inputMemory.setHeldBytes(0)
 	c.pipeline.closeInput()
@@ -122,7 +127,8 @@ func (c *connection) discardInput() {
 }
 
 func (c *connection) readRequests() {
-	for !c.isQuitting && c.pipeline.waitForCapacity() {
+	for !c.isQuitting && (c.hasCapacity || c.pipeline.waitForCapacity()) {
+		c.hasCapacity = true
 		arguments, err := c.requests.ReadRequest()
 		switch {
 		case err == nil:
@@ -176,7 +182,7 @@ func isHTTPRequest(name []byte) bool {
 }
 
 func (c *connection) queueReply(reply []byte) {
-	c.pipeline.appendComplete(newRequest(c.pipeline, c.identity.protocol), reply)
+	c.pipeline.appendComplete(c.startRequest(), reply)
 }
 
 // queueError queues err as a reply, unless it is nil.
@@ -223,7 +229,7 @@ func (c *connection) writeBatch(batch *request) error {
 		} else {
 			unknownCount += current.countUnknownWrites()
 		}
-		buffer = current.protocol.AppendReply(buffer, reply)
+		buffer = current.protocol.AppendReply(current.deferred.appendReplies(buffer), reply)
 		current.returnToPool()
 	}
 	c.routing.ReleaseKeys(unknownCount, func() bool { return c.socket.IsInputEmpty() && !c.hasPartialRequest.Load() })

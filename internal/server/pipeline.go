@@ -93,6 +93,9 @@ func (p *pipeline) appendComplete(r *request, reply []byte) {
 }
 
 func (p *pipeline) linkLocked(r *request) {
+	if r.bufferedBytes = r.deferred.countBytes(); r.bufferedBytes > 0 {
+		p.setBufferedBytesLocked(p.bufferedBytes + r.bufferedBytes)
+	}
 	if p.head == nil {
 		p.head = r
 	} else {

@@ -16,6 +16,7 @@ type request struct {
 	protocol      resp.Protocol
 	isRead        bool
 	returnsValues bool // true for every read
+	deferred      deferredReplies
 	firstKey      order.KeyHash
 	inFlightBytes int
 	reservedBytes int
@@ -53,6 +54,13 @@ func (f *fanOut) findError() []byte {
 }
 
 var requestPool sync.Pool
+
+// startRequest moves the deferred replies to a new request, which the caller must append to the pipeline.
+func (c *connection) startRequest() *request {
+	r := newRequest(c.pipeline, c.identity.protocol)
+	r.deferred, c.deferred, c.hasCapacity = c.deferred, deferredReplies{}, false
+	return r
+}
 
 func newRequest(owner *pipeline, protocol resp.Protocol) *request {
 	r, isReused := requestPool.Get().(*request)

@@ -14,7 +14,7 @@ func (c *connection) submitCommand(spec *command.Spec, arguments [][]byte) error
 	if isReplicated && spec.FirstKey > 0 && c.refuseIfOverloaded(command.GetSlot(arguments[spec.FirstKey])) {
 		return nil
 	}
-	operation, err := command.Compile(arguments, c.server.compileOptions)
+	operation, err := command.CompileWithSpec(spec, arguments, c.server.compileOptions)
 	if err == nil {
 		c.submitOperation(operation)
 	}
@@ -49,7 +49,7 @@ func (c *connection) submitFanOut(operations []command.Operation, merge func(rep
 
 // queueOperations appends the request for operations to the pipeline.
 func (c *connection) queueOperations(results *fanOut, operations ...command.Operation) *request {
-	r := newRequest(c.pipeline, c.identity.protocol)
+	r := c.startRequest()
 	r.fanOut, r.isRead = results, operations[0].Kind != command.KindWrite
 	r.returnsValues = r.isRead || operations[0].ReturnsValues
 	if keys := operations[0].Keys; len(keys) > 0 {

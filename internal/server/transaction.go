@@ -30,8 +30,6 @@ const (
 )
 
 var (
-	replyQueued = []byte("+QUEUED\r\n")
-
 	errQueueingFailed  = errors.New("EXECABORT Transaction discarded because of previous errors.") //nolint:revive,staticcheck // the text of Redis
 	errTransactionSize = fmt.Errorf("ERR transaction exceeds the limit of 4 MiB (%d bytes)", command.MaxRequestBytes)
 	errWatchCount      = fmt.Errorf("ERR WATCH exceeds the limit of %d keys", command.MaxWriteKeys)
@@ -114,7 +112,7 @@ func (c *connection) queueInTransaction(arguments [][]byte) {
 		c.rejectCommand(arguments, err)
 		return
 	}
-	c.queueReply(replyQueued)
+	c.deferQueuedReply()
 }
 
 func (c *connection) appendCommand(arguments [][]byte) error {
@@ -138,8 +136,7 @@ func (c *connection) runTransactionCommand(spec *command.Spec, arguments [][]byt
 	case spec.Name == "multi" && isOpen:
 		c.queueError(errors.New("ERR MULTI calls can not be nested"))
 	case spec.Name == "multi":
-		c.transaction.isOpen = true
-		c.queueReply(replyOK)
+		c.transaction.isOpen, c.deferred.hasMultiReply = true, true
 	case spec.Name == "watch" && isOpen:
 		c.queueError(errors.New("ERR WATCH inside MULTI is not allowed"))
 	case spec.Name == "watch":
@@ -202,6 +199,10 @@ func (c *connection) submitTransaction() error {
 	}
 	if err := c.unqueuedGuards.checkCommands(c.transaction.commands...); err != nil {
 		return newExecAbortError(err.Error())
+	}
+	// After a disconnect, ioredis resends a transaction unless one of its replies has arrived.
+	if c.hasLibraryName("ioredis") {
+		c.flushDeferredReplies()
 	}
 	watches, err := c.waitForWatches()
 	if err != nil {
