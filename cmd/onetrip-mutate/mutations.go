@@ -14,4 +14,5 @@ var mutations = slices.Concat(
 	membershipMutations,
 	rollbackMutations,
 	storageMutations,
+	tokenMutations,
 )

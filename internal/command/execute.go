@@ -34,6 +34,8 @@ type executor struct {
 	sortedDeclared []order.KeyHash
 	// Reusable buffers. digits holds the values of modified counters until commitEntries.
 	storageKey, expiryKey, encoded, digits []byte
+	// compactTokenKey is set by findToken.
+	compactTokenKey []byte
 	// decoder is a field so that decodeRow does not allocate it.
 	decoder codec.Coder
 }
@@ -78,6 +80,8 @@ func Execute(state State, position order.Position, declared []order.KeyHash, pay
 		x.executeHandoverStep(x.program.step)
 	case x.program.isSingle(opcodeSweepTokens):
 		x.sweepTokens(x.program.instructions[0].words)
+	case x.program.isSingle(opcodeRaiseTokenBound):
+		x.raiseTokenBound(x.program.instructions[0].amount)
 	case x.program.tokenKey != nil:
 		x.executeWithToken()
 	default:
@@ -220,7 +224,7 @@ func (x *executor) runInstruction(i *instruction) {
 		x.runDelete(i)
 	case opcodeScan, opcodeCountKeys:
 		x.runPartitionRead(i)
-	case opcodeResolve, opcodeSweepTokens:
+	case opcodeResolve, opcodeSweepTokens, opcodeRaiseTokenBound:
 		x.reply.writeError(errors.New("ERR malformed payload: token instruction without its token"))
 	case opcodeWriteRows:
 		x.reply.writeError(errors.New("ERR malformed payload: row write inside a transaction"))

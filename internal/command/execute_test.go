@@ -45,7 +45,8 @@ func TestDisjointProposalsCommute(t *testing.T) {
 		history := slices.Clone(origin.history)
 		for range 20 * len(history) {
 			pair := history[random.IntN(len(history)-1):][:2]
-			if !slices.ContainsFunc(pair[0].keys, func(key order.KeyHash) bool { return slices.Contains(pair[1].keys, key) }) {
+			isGlobal := slices.Contains(slices.Concat(pair[0].keys, pair[1].keys), order.GlobalKey) // Each proposal has its own epoch.
+			if !isGlobal && !slices.ContainsFunc(pair[0].keys, func(key order.KeyHash) bool { return slices.Contains(pair[1].keys, key) }) {
 				slices.Reverse(pair)
 				swapCount++
 			}
@@ -71,12 +72,13 @@ func TestNoRowOutlivesItsKey(t *testing.T) {
 		database := generateHistory(t, seed)
 		database.watches = nil
 		// A refund can recreate a deleted counter, so the transaction deletes the keys twice.
-		database.runScript(strings.Repeat("DEL"+repeatFormat(" {t}%d", 8)+"\n", 2) + "advance 2h\nsweep\nDBSIZE => :0")
-		for storageKey := range database.state.Rows {
-			if storageKey[0] != 'h' {
+		database.runScript(strings.Repeat("DEL"+repeatFormat(" {t}%d", 8)+"\n", 2) + "advance 2h\nsweep\nsweep\nDBSIZE => :0")
+		command.OmitDroppedTokens(database.state).Scan(nil, []byte{0xff}, func(storageKey, _ []byte) bool {
+			if storageKey[0] != 'b' {
 				t.Fatalf("seed %d: row %q remains", seed, storageKey)
 			}
-		}
+			return true
+		})
 	}
 }
 

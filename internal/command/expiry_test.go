@@ -131,7 +131,7 @@ func TestSweepRefundsOnceAndFreesEveryRow(t *testing.T) {
 	const holdCount = 300
 	database := newDatabase(t)
 	for index := range holdCount {
-		database.runScript(fmt.Sprintf("MULTI TOKEN {e} t%[1]d; SET {e}%[1]d 1 EX 60; ONEXPIRE {e}%[1]d {e}stock 1\nWATCH absent%[1]d", index))
+		database.runScript(fmt.Sprintf("legacy MULTI TOKEN {e} t%[1]d; SET {e}%[1]d 1 EX 60; ONEXPIRE {e}%[1]d {e}stock 1\nWATCH absent%[1]d", index))
 		database.watches = nil
 	}
 	database.runScript("advance 2h")

@@ -28,6 +28,10 @@ func hashOwner(storageKey []byte) order.KeyHash {
 	switch storageKey[0] {
 	case 'x':
 		return hashOwner(storageKey[9:])
+	case 'u':
+		return order.HashKey(slices.Concat([]byte("t"), storageKey[1:3], storageKey[7:]))
+	case 'b':
+		return order.GlobalKey
 	case 'k':
 		return order.HashKey(storageKey[7:])
 	}
@@ -41,7 +45,9 @@ func (s *guardedState) checkDeclared(storageKey []byte) {
 }
 
 func (s *guardedState) Get(storageKey []byte) ([]byte, bool) {
-	s.checkDeclared(storageKey)
+	if storageKey[0] != 'b' { // Any proposal may read the token bound.
+		s.checkDeclared(storageKey)
+	}
 	s.fetched = append(s.fetched, string(storageKey))
 	return s.State.Get(storageKey)
 }
@@ -146,6 +152,19 @@ func (d *database) sweepExpired() {
 	for _, operation := range command.CollectExpired(d.state, d.now, 1000) {
 		d.proposeOperation(operation)
 	}
+	if operation, isDue := d.compileTokenBound(); isDue {
+		d.proposeOperation(operation)
+	}
+}
+
+// compileTokenBound summarizes each token by itself.
+func (d *database) compileTokenBound() (operation command.Operation, isDue bool) {
+	var summaries []command.TokenSummary
+	command.OmitDroppedTokens(d.state).Scan([]byte("u"), []byte("v"), func(_, value []byte) bool {
+		summaries = append(summaries, command.DecodeTokenLifetime(value).GetSummary())
+		return true
+	})
+	return command.CompileTokenBound(summaries, d.now)
 }
 
 func splitTransaction(text string) (commands [][][]byte) {
@@ -158,7 +177,7 @@ func splitTransaction(text string) (commands [][][]byte) {
 }
 
 // runLine runs a command, "MULTI command; command", "WATCH key", or one of the directives
-// "advance DURATION", "retention DURATION", "below DURATION", "above DURATION", "settle" and "sweep". It returns the reply on one line, without
+// "advance DURATION", "retention DURATION", "below DURATION", "above DURATION", "legacy LINE", "settle" and "sweep". It returns the reply on one line, without
 // the lengths of bulk strings.
 func (d *database) runLine(line string) string {
 	d.t.Helper()
@@ -172,6 +191,10 @@ func (d *database) runLine(line string) string {
 		d.below = d.parseDuration(rest)
 	case "above":
 		d.above = d.parseDuration(rest)
+	case "legacy":
+		defer func(wasLegacy bool) { d.isLegacy = wasLegacy }(d.isLegacy)
+		d.isLegacy = true
+		return d.runLine(rest)
 	case "settle":
 		for _, operation := range d.collectProvisional() {
 			d.proposeOperation(operation)

@@ -36,9 +36,10 @@ const (
 	opcodeWatch
 	opcodeResolve // amount: age in seconds; the token is the program's
 	opcodeSweepKeys
-	opcodeSweepTokens // words: storage keys of tokens
-	opcodeWriteRows   // words: storage key, value, storage key, value...; amount: the RowMode
-	opcodeSettle      // amount, lowerBound: the start of a provisional deadline; upperBound: its latest time
+	opcodeSweepTokens     // words: storage keys of tokens
+	opcodeWriteRows       // words: storage key, value, storage key, value...; amount: the RowMode
+	opcodeSettle          // amount, lowerBound: the start of a provisional deadline; upperBound: its latest time
+	opcodeRaiseTokenBound // amount: the horizon
 	opcodeCount
 )
 
@@ -78,6 +79,7 @@ var shapes = [opcodeCount]shape{
 	opcodeCheck:             {wordCount: 1, hasKeys: true},
 	opcodeWatch:             {wordCount: 1, hasKeys: true},
 	opcodeResolve:           {},
+	opcodeRaiseTokenBound:   {},
 	opcodeSettle:            {wordCount: 1, hasKeys: true},
 	opcodeSweepKeys:         {wordCount: 1, hasKeys: true, isVariadic: true},
 	opcodeSweepTokens:       {wordCount: 1, isVariadic: true},

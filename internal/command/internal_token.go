@@ -8,7 +8,7 @@ import (
 )
 
 // A restore or an import keeps its state in tokens with reserved names. They are replicated, move with
-// their slots and expire like any other token, and are neither client keys nor part of a backup.
+// their slots and expire by the sweep, and are neither client keys nor part of a backup.
 const (
 	internalTokenPrefix = "\x00onetrip:"
 
@@ -22,6 +22,11 @@ const JobSlot = 0
 
 func buildInternalTokenKey(slot uint16, name string) []byte {
 	return buildTokenKey(slot, []byte(internalTokenPrefix+name))
+}
+
+func isInternalToken[Key string | []byte](storageKey Key) bool {
+	const prefixEnd = slotPrefixBytes + len(internalTokenPrefix)
+	return len(storageKey) >= prefixEnd && storageKey[0] == rowToken && string(storageKey[slotPrefixBytes:prefixEnd]) == internalTokenPrefix
 }
 
 // newInternalRow returns a token without a creation time, whose removal does not advance the horizon.
@@ -70,5 +75,5 @@ func (r Row) IsTransient() bool {
 	if r.StorageKey[0] == rowRecord {
 		return !r.hasRecordFlag(recordHasValue)
 	}
-	return bytes.HasPrefix(r.StorageKey[slotPrefixBytes:], []byte(internalTokenPrefix))
+	return isInternalToken(r.StorageKey)
 }

@@ -72,6 +72,12 @@ func TestOpenIntervalExpiresNothingEarly(t *testing.T) {
 			below 2h
 			sweep
 			ONCE t INCR a => :1`,
+		"a token of the first release is removed by the lower end of its proposal": `
+			legacy ONCE t INCR a => :1
+			advance 2h
+			below 2h
+			sweep
+			ONCE t INCR a => :1`,
 		"an age counts back from the lower end": `
 			retention 1m
 			ONCE t INCR a => :1

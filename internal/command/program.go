@@ -280,7 +280,7 @@ func (p *program) visitTokenRows(visit func(storageKey []byte)) {
 	}
 	if p.isSingle(opcodeWriteRows) {
 		for row := range p.instructions[0].iterateRows(false) {
-			visit(row.StorageKey)
+			visit(convertToTokenKey(row.StorageKey))
 		}
 	}
 }

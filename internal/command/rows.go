@@ -42,6 +42,11 @@ func (r Row) Validate() error {
 			return fmt.Errorf("storage key %.64q has the slot or hash prefix of another key", r.StorageKey)
 		}
 		codeRecord(decoder, new(record))
+	case RowCompactToken:
+		if !bytes.Equal(appendCompactTokenKey(nil, convertToTokenKey(r.StorageKey)), r.StorageKey) {
+			return fmt.Errorf("storage key %.64q has the hash prefix of another token", r.StorageKey)
+		}
+		fallthrough
 	case rowToken:
 		codeTokenRecord(decoder, new(tokenRecord))
 	default:
@@ -52,7 +57,7 @@ func (r Row) Validate() error {
 
 func validateStorageKey(storageKey []byte) error {
 	if size := len(storageKey); size >= slotPrefixBytes && decodeSlot(storageKey) < slotmap.SlotCount {
-		if kind := storageKey[0]; kind == rowRecord && size >= recordPrefixBytes || kind == rowToken || kind == rowHorizon {
+		if kind := storageKey[0]; (kind == rowRecord || kind == RowCompactToken) && size >= recordPrefixBytes || kind == rowToken || kind == rowHorizon {
 			return nil
 		}
 	}
@@ -66,16 +71,19 @@ type RowScanner interface {
 
 // ScanRows visits the rows of the slots from firstSlot through lastSlot until visit returns false:
 // the horizons, the records and then the tokens, each by slot. A row is valid only during its visit.
+// The horizons include the partition's bound, so they account for every token that is omitted.
 func ScanRows(scanner RowScanner, firstSlot, lastSlot uint16, visit func(Row) bool) {
-	shouldContinue := true
-	for _, kind := range [...]byte{rowHorizon, rowRecord, rowToken} {
+	bound := scanBoundRecord(scanner).next
+	shouldContinue := scanHorizons(scanner, firstSlot, lastSlot, milliseconds(bound.CreatedAt), visit)
+	scanner = omitCoveredTokens(scanner, bound)
+	for _, kind := range [...]byte{rowRecord, rowToken, RowCompactToken} {
+		if !shouldContinue {
+			return
+		}
 		scanner.Scan(appendSlotPrefix(nil, kind, firstSlot), appendSlotPrefix(nil, kind, lastSlot+1), func(storageKey, value []byte) bool {
 			shouldContinue = visit(Row{StorageKey: storageKey, Value: value})
 			return shouldContinue
 		})
-		if !shouldContinue {
-			return
-		}
 	}
 }
 

@@ -13,10 +13,10 @@ import (
 func newPopulatedDatabase(t *testing.T) *database {
 	d := newDatabase(t)
 	d.runScript(`
-		ONCE old SET plain 1
+		legacy ONCE old SET plain 1
 		advance 2h
 		sweep
-		SET {e}stock 10
+		legacy ONCE logged SET {e}stock 10
 		ONCE recent SET {e}hold 3 EX 60
 		ONEXPIRE {e}hold {e}stock 3
 		WATCH absent`)

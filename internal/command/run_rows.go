@@ -50,6 +50,7 @@ func (x *executor) executeWriteRows(i *instruction) (isApplied bool) {
 	x.commitEntries()
 	for row := range i.iterateRows(false) {
 		if mode == RowModeCopy || !x.isBehindHorizon(row) {
+			x.deleteOtherTokenRow(row)
 			x.writeTokenRow(row)
 		}
 	}
@@ -68,7 +69,23 @@ func (x *executor) isBehindHorizon(row Row) bool {
 	return isStored && stored > written
 }
 
-// writeTokenRow stores or deletes a token, with its row of the expiry index, or a horizon.
+// deleteOtherTokenRow deletes the record that row replaces, if that is in a row of the other kind.
+func (x *executor) deleteOtherTokenRow(row Row) {
+	var otherKey []byte
+	switch {
+	case len(row.Value) == 0 || row.StorageKey[0] == rowHorizon:
+		return
+	case row.StorageKey[0] == rowToken:
+		otherKey = appendCompactTokenKey(nil, row.StorageKey)
+	default:
+		otherKey = convertToTokenKey(row.StorageKey)
+	}
+	if _, isStored := x.state.Get(otherKey); isStored {
+		x.writeTokenRow(Row{StorageKey: otherKey})
+	}
+}
+
+// writeTokenRow stores or deletes a token, with any row of the expiry index, or a horizon.
 func (x *executor) writeTokenRow(row Row) {
 	if row.StorageKey[0] == rowToken {
 		var written tokenRecord

@@ -12,6 +12,8 @@ import (
 //	kind  rest                        value         belongs to the KeyHash of
 //	'k'   slot, hash prefix, key      record        the client key
 //	't'   slot, token                 tokenRecord   this storage key
+//	'u'   slot, hash prefix, token    tokenRecord   the token's 't' key
+//	'b'                               boundRecord   order.GlobalKey
 //	'h'   slot                        horizon       this storage key
 //	'o'   slot                        slotMarker    this storage key
 //	'x'   deadline, 'k' or 't' key    one header    the row that it names
@@ -28,6 +30,18 @@ const (
 	slotPrefixBytes   = 1 + 2
 	recordPrefixBytes = slotPrefixBytes + 4
 	expiryPrefixBytes = 1 + 8
+)
+
+// The rows that a store treats specially.
+const (
+	// IndexPrefix is the kind of the rows that only scans read.
+	IndexPrefix = rowExpiry
+	// RowCompactToken is the kind of a token that has no row in the expiry index, and ends by the bound.
+	RowCompactToken = 'u'
+	// RowTokenManifest is reserved for a store's own description of those tokens.
+	RowTokenManifest = 'v'
+	// TokenBoundKey is the storage key of the partition's bound.
+	TokenBoundKey = "b"
 )
 
 // tokenDeadlineFlag is set in the deadline of a token's index row. Tokens thus have their own range

@@ -20,12 +20,12 @@ var (
 // The flags in the first byte of a tokenRecord.
 const tokenIsCommitted uint8 = 1
 
-// tokenRecord is the outcome of a token. It is valid until the sweep removes it.
+// tokenRecord is the outcome of a token. It is valid until the bound covers it or the sweep removes it.
 type tokenRecord struct {
 	// createdAt is not before the true time at which the write was proposed.
 	createdAt, deadline milliseconds
 	isCommitted         bool
-	// fingerprint and reply describe the write, if isCommitted.
+	// fingerprint and reply describe the write, if isCommitted. A RowCompactToken has the reply packed.
 	fingerprint uint64
 	reply       []byte
 }
@@ -46,6 +46,12 @@ func codeHorizon(c *codec.Coder, horizon *milliseconds) {
 	codec.Signed(c, horizon, 0)
 }
 
+func encodeHorizon(horizon milliseconds) []byte {
+	encoder := codec.NewEncoder(nil)
+	codeHorizon(encoder, &horizon)
+	return encoder.GetBytes()
+}
+
 // decodeRow runs code on the row at storageKey, if there is one.
 func (x *executor) decodeRow(storageKey []byte, code func(*codec.Coder)) (isStored bool) {
 	encoded, isStored := x.state.Get(storageKey)
@@ -62,18 +68,51 @@ func (x *executor) getToken(tokenKey []byte) (token tokenRecord, isStored bool) 
 	return token, isStored
 }
 
+// findToken returns the valid record of the program's token, from either kind of row.
+func (x *executor) findToken() (token tokenRecord, isStored bool) {
+	x.compactTokenKey = appendCompactTokenKey(x.compactTokenKey[:0], x.program.tokenKey)
+	token, isStored = x.getToken(x.compactTokenKey)
+	if !isStored || x.getTokenBound().Covers(TokenLifetime{int64(token.createdAt), int64(token.deadline)}) {
+		return x.getToken(x.program.tokenKey)
+	}
+	token.reply = unpackReply(token.reply)
+	return token, true
+}
+
+// visitTokenReads visits the rows of visitTokenRows, and those that the program reads without declaring them.
+func (x *executor) visitTokenReads(visit func(storageKey []byte)) {
+	x.program.visitTokenRows(visit)
+	if x.program.tokenKey != nil {
+		x.compactTokenKey = appendCompactTokenKey(x.compactTokenKey[:0], x.program.tokenKey)
+		visit(x.compactTokenKey)
+	}
+	if x.program.isSingle(opcodeResolve) || x.program.isSingle(opcodeRaiseTokenBound) {
+		visit([]byte(TokenBoundKey))
+	}
+}
+
 func (x *executor) getHorizon(horizonKey []byte) (horizon milliseconds, isStored bool) {
 	isStored = x.decodeRow(horizonKey, func(c *codec.Coder) { codeHorizon(c, &horizon) })
 	return horizon, isStored
 }
 
-// storeToken records the outcome of the program's token.
+// storeToken records the outcome of the program's token, after findToken. A logged proposal of release 358d835
+// writes the rows that other replicas already have from it.
 func (x *executor) storeToken(token tokenRecord) {
 	const maxOverheadBytes = 32
 	token.createdAt = x.now.latest + x.program.legacyTokenDelay
 	token.deadline = token.createdAt + x.program.retention
+	isCompact := x.program.isStamped && !isInternalToken(x.program.tokenKey)
+	if isCompact {
+		x.encoded = appendPackedReply(x.encoded[:0], token.reply)
+		token.reply = x.encoded
+	}
 	encoder := codec.NewEncoder(make([]byte, 0, maxOverheadBytes+len(token.reply)))
 	codeTokenRecord(encoder, &token)
+	if isCompact {
+		x.state.Set(x.compactTokenKey, encoder.GetBytes())
+		return
+	}
 	x.state.Set(x.program.tokenKey, encoder.GetBytes())
 	x.moveExpiryRow(x.program.tokenKey, 0, token.deadline)
 }
@@ -81,7 +120,7 @@ func (x *executor) storeToken(token tokenRecord) {
 // executeWithToken runs ONCE, RESOLVE, or a transaction with TOKEN. The token takes precedence over
 // watches and checks, which the first execution has usually made false.
 func (x *executor) executeWithToken() {
-	token, isStored := x.getToken(x.program.tokenKey)
+	token, isStored := x.findToken()
 	fingerprint := x.program.computeFingerprint()
 	switch {
 	case x.failure != nil:
@@ -122,11 +161,12 @@ func (x *executor) mayBeForgotten(ageSeconds int64) bool {
 	if ageSeconds > int64(x.program.retention-1)/1000 {
 		return true
 	}
-	horizon, isStored := x.getHorizon(buildHorizonKey(x.program.tokenKey))
-	return x.failure != nil || isStored && horizon >= x.now.earliest-milliseconds(ageSeconds*1000)-convertDuration(ageMargin)
+	horizon, _ := x.getHorizon(buildHorizonKey(x.program.tokenKey))
+	horizon = max(horizon, milliseconds(x.getTokenBound().CreatedAt))
+	return x.failure != nil || horizon != 0 && horizon >= x.now.earliest-milliseconds(ageSeconds*1000)-convertDuration(ageMargin)
 }
 
-// sweepTokens removes the tokens that are past their deadline, and advances their slots' horizons.
+// sweepTokens removes the rows of kind rowToken that are past their deadline, and advances their slots' horizons.
 func (x *executor) sweepTokens(tokenKeys [][]byte) {
 	for _, tokenKey := range tokenKeys {
 		token, isStored := x.getToken(tokenKey)
@@ -139,9 +179,7 @@ func (x *executor) sweepTokens(tokenKeys [][]byte) {
 			return
 		}
 		if !hasHorizon || horizon < token.createdAt {
-			encoder := codec.NewEncoder(nil)
-			codeHorizon(encoder, &token.createdAt)
-			x.state.Set(horizonKey, encoder.GetBytes())
+			x.state.Set(horizonKey, encodeHorizon(token.createdAt))
 		}
 		x.state.Delete(tokenKey)
 		x.moveExpiryRow(tokenKey, token.deadline, 0)

@@ -1,10 +1,32 @@
 package command_test
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
-func TestTokens(t *testing.T) {
-	runScripts(t, map[string]string{
-		"a repeat gets the first reply": `
+func TestTokens(t *testing.T) { runScripts(t, tokenScripts) }
+
+func TestLoggedTokensOfTheFirstRelease(t *testing.T) {
+	for name, script := range tokenScripts {
+		if strings.Contains(script, "above") { // Its proposals have no interval.
+			continue
+		}
+		t.Run(name, func(t *testing.T) {
+			database := newDatabase(t)
+			database.isLegacy = true
+			database.runScript(script)
+			for storageKey := range database.state.Rows {
+				if !strings.Contains("hktx", storageKey[:1]) {
+					t.Errorf("the replay wrote the row %q, which that release did not", storageKey)
+				}
+			}
+		})
+	}
+}
+
+var tokenScripts = map[string]string{
+	"a repeat gets the first reply": `
 			SET stock 5
 			ONCE t INCREX stock BYINT -2 LBOUND 0 => *2 :3 :-2
 			once t increx stock lbound 0 byint -2 => *2 :3 :-2
@@ -12,33 +34,33 @@ func TestTokens(t *testing.T) {
 			ONCE t INCREX stock BYINT -1 LBOUND 0 => -ERR this token was already used for a different command
 			RESOLVE stock t 0 => *2 committed *2 :3 :-2
 			DBSIZE => :1`,
-		"a reply without an effect is also the first reply": `
+	"a reply without an effect is also the first reply": `
 			ONCE t INCREX stock BYINT -1 LBOUND 0 => *2 :0 :0
 			SET stock 1
 			ONCE t INCREX stock BYINT -1 LBOUND 0 => *2 :0 :0
 			GET stock => 1`,
-		"a token belongs to a slot": `
+	"a token belongs to a slot": `
 			ONCE t INCR a => :1
 			ONCE t INCR b => :1
 			ONCE t INCR {a}other => -ERR this token was already used for a different command`,
-		"a write with bad arguments leaves no record": `
+	"a write with bad arguments leaves no record": `
 			ONCE t SET a 1 EX 0 => -ERR invalid expire time in 'set' command
 			ONCE t GET a => -ERR ONCE needs a write command, not 'get'
 			ONCE t ONCE u INCR a => -ERR ONCE needs a write command, not 'once'
 			ONCE t SET a => -ERR wrong number of arguments for 'set' command
 			ONCE t SET a 1 => +OK`,
-		"an aborted token blocks its write": `
+	"an aborted token blocks its write": `
 			RESOLVE a t 10 => *1 aborted
 			ONCE t INCR a => -ABORTED RESOLVE has settled this token as aborted; the write did not run
 			MULTI TOKEN a t; INCR a => -ABORTED RESOLVE has settled this token as aborted; the write did not run
 			RESOLVE a t 99999 => *1 aborted
 			GET a => nil`,
-		"an age beyond the retention is forgotten": `
+	"an age beyond the retention is forgotten": `
 			RESOLVE a t 3600 => *1 forgotten
 			RESOLVE a t 9223372036854775807 => *1 forgotten
 			RESOLVE a t -1 => -ERR age_seconds is not a non-negative integer
 			RESOLVE a t 3599 => *1 aborted`,
-		"a removed record is never reported as aborted": `
+	"a removed record is never reported as aborted": `
 			ONCE t INCR a
 			advance 1h
 			sweep
@@ -47,14 +69,14 @@ func TestTokens(t *testing.T) {
 			sweep
 			RESOLVE a t 3590 => *1 forgotten
 			RESOLVE a recent 60 => *1 aborted`,
-		"a longer retention does not hide a removed record": `
+	"a longer retention does not hide a removed record": `
 			retention 1m
 			ONCE t INCR a
 			advance 2m
 			sweep
 			retention 1h
 			RESOLVE a t 120 => *1 forgotten`,
-		"a token outlasts the closing of the interval at its upper end": `
+	"a token outlasts the closing of the interval at its upper end": `
 			above 2h
 			ONCE t INCR a => :1
 			MULTI TOKEN a u; INCRBY a 2; SET {a}b v EX 9 => *3 +OK :3 +OK
@@ -68,7 +90,7 @@ func TestTokens(t *testing.T) {
 			sweep
 			retention 2h
 			RESOLVE a t 3660 => *1 forgotten`,
-		"a repeated transaction skips its checks and watches": `
+	"a repeated transaction skips its checks and watches": `
 			WATCH {e}seat
 			MULTI TOKEN {e} t; CHECK {e}seat ABSENT; SET {e}seat ann; INCR {e}sold => *4 +OK +OK +OK :1
 			WATCH {e}seat
@@ -76,13 +98,13 @@ func TestTokens(t *testing.T) {
 			MULTI TOKEN {e} t; CHECK {e}seat ABSENT; SET {e}seat ann; INCR {e}sold => *4 +OK +OK +OK :1
 			MGET {e}seat {e}sold => *2 bob 1
 			RESOLVE {e} t 1 => *2 committed *4 +OK +OK +OK :1`,
-		"a transaction that does not run leaves no record": `
+	"a transaction that does not run leaves no record": `
 			MULTI TOKEN a t; CHECK a EXISTS; INCR a => -CHECKFAILED 1 a
 			WATCH a
 			SET a 1
 			MULTI TOKEN a t; CHECK a EXISTS; INCR a => *-1
 			MULTI TOKEN a t; CHECK a EXISTS; INCR a => *3 +OK +OK :2`,
-		"EX only lengthens the retention": `
+	"EX only lengthens the retention": `
 			MULTI TOKEN a long EX 7200; INCR a
 			MULTI TOKEN a short EX 1; INCR a
 			advance 30m
@@ -92,7 +114,22 @@ func TestTokens(t *testing.T) {
 			sweep
 			RESOLVE a long 5400 => *2 committed *2 +OK :1
 			RESOLVE a short 5400 => *1 forgotten`,
-		"misuse": `
+	"a token of the first release is found": `
+			legacy ONCE t INCR a => :1
+			ONCE t INCR a => :1
+			RESOLVE a t 0 => *2 committed :1
+			advance 2h
+			sweep
+			ONCE t INCR a => :2
+			ONCE t INCR a => :2`,
+	"a dropped token is new again": `
+			ONCE t INCR a => :1
+			advance 2h
+			sweep
+			ONCE t INCRBY a 2 => :3
+			sweep
+			ONCE t INCRBY a 2 => :3`,
+	"misuse": `
 			TOKEN a t => -ERR TOKEN without MULTI
 			MULTI TOKEN a t; TOKEN a u => -ERR a transaction takes only one TOKEN
 			MULTI TOKEN a t PX 5 => -ERR syntax error
@@ -100,5 +137,4 @@ func TestTokens(t *testing.T) {
 			MULTI TOKEN a t; INCR b => -CROSSSLOT Keys in request don't hash to the same slot
 			MULTI ONCE t INCR a => -ERR ONCE is not allowed inside MULTI; queue TOKEN instead
 			MULTI RESOLVE a t 1 => -ERR RESOLVE is not allowed inside MULTI`,
-	})
 }

@@ -32,7 +32,7 @@ func VisitStorageKeys(payload []byte, visit func(storageKey []byte)) {
 			visit(x.buildRecordKey(key, order.HashKey(key)))
 		}
 	}
-	x.program.visitTokenRows(visit)
+	x.visitTokenReads(visit)
 }
 
 // VisitReturnedRows is like VisitStorageKeys, but visits only the records whose values the reply contains.

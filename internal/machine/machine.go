@@ -46,11 +46,17 @@ type Options struct {
 	FileSystem vfs.FS
 }
 
+// tokenStore is the interface of store.TokenStore.
+type tokenStore interface {
+	store.Store
+	ListTokenSummaries() []command.TokenSummary
+}
+
 // Machine is the state machine of a partition. One goroutine, the partition loop, calls its
 // methods, except where noted.
 type Machine struct {
 	options   Options
-	store     store.Store
+	store     tokenStore
 	overlay   *overlay
 	sweep     sweepState
 	lookahead lookahead
@@ -75,7 +81,9 @@ func Open(directory string, options Options) (*Machine, Checkpoint, error) {
 	if options.RowCacheBytes == 0 {
 		options.RowCacheBytes = min(DefaultRowCacheBytes, limits.GetHeapLimit()/16)
 	}
-	rows, encodedHeader, err := store.Open(directory, store.Options{Cache: options.Cache, OnFailure: options.OnFailure, FileSystem: options.FileSystem})
+	rows, encodedHeader, err := store.OpenWithTokens(directory, store.Options{
+		Cache: options.Cache, IndexPrefix: command.IndexPrefix, OnFailure: options.OnFailure, FileSystem: options.FileSystem,
+	})
 	if err != nil {
 		return nil, Checkpoint{}, err
 	}
@@ -89,7 +97,7 @@ func Open(directory string, options Options) (*Machine, Checkpoint, error) {
 	return newMachine(rows, checkpoint, options), checkpoint.Checkpoint, nil
 }
 
-func newMachine(rows store.Store, checkpoint header, options Options) *Machine {
+func newMachine(rows tokenStore, checkpoint header, options Options) *Machine {
 	m := &Machine{
 		options:       options,
 		store:         rows,

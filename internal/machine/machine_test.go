@@ -67,21 +67,21 @@ func (d *driver) requireReply(line, expected string) {
 
 // hookedStore calls a hook before Get and before Apply.
 type hookedStore struct {
-	store.Store
+	tokenStore
 	beforeGet, beforeApply func()
 }
 
-func (s *hookedStore) Get(key string) ([]byte, bool) { s.beforeGet(); return s.Store.Get(key) }
+func (s *hookedStore) Get(key string) ([]byte, bool) { s.beforeGet(); return s.tokenStore.Get(key) }
 
 func (s *hookedStore) Apply(writes []store.Write, header []byte) {
 	s.beforeApply()
-	s.Store.Apply(writes, header)
+	s.tokenStore.Apply(writes, header)
 }
 
 func newHookedDriver(t *testing.T, limits memoryLimits) (*driver, *hookedStore) {
 	cache := store.NewCache(limits.cacheBytes)
 	defer cache.Close()
-	rows, _, err := store.Open(t.TempDir(), store.Options{Cache: cache})
+	rows, _, err := store.OpenWithTokens(t.TempDir(), store.Options{Cache: cache})
 	testutil.RequireNoError(t, err)
 	hooked := &hookedStore{rows, func() {}, func() {}}
 	return newDriver(t, newMachine(hooked, header{}, Options{RowCacheBytes: limits.rowCacheBytes})), hooked

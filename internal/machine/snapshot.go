@@ -10,6 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/store"
 )
@@ -123,6 +124,11 @@ func (s *Snapshot) GetKeyCount() int64 { return s.header.keyCount }
 // Scan visits the rows in [from, to) in order until visit returns false. A nil to is unbounded.
 // The arguments of visit are valid only during that call.
 func (s *Snapshot) Scan(from, to []byte, visit func(storageKey, value []byte) bool) {
+	command.OmitDroppedTokens(command.ScanFunc(s.scanStoredRows)).Scan(from, to, visit)
+}
+
+// scanStoredRows is Scan with the dropped tokens that this replica has not discarded yet.
+func (s *Snapshot) scanStoredRows(from, to []byte, visit func(storageKey, value []byte) bool) {
 	newer, shouldContinue := s.newerWrites, true
 	// visitNewer visits the newer rows below limit, or all of them if limit is nil.
 	visitNewer := func(limit []byte) {

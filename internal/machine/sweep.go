@@ -18,6 +18,9 @@ import (
 // its removal normally needs to commit and reach the store.
 const sweepRetryDelay = 2 * time.Second
 
+// tokenBoundInterval exceeds the distance within which a second proposal of the bound has no effect.
+const tokenBoundInterval = order.GlobalDelay * 5 / 4
+
 // SubmitRows passes the checkpointed rows to the store, where CollectExpired sees them, without
 // waiting for a full batch. An idle partition writes nothing.
 func (m *Machine) SubmitRows() {
@@ -35,7 +38,17 @@ func (m *Machine) CollectExpired(now order.Timestamp, slots slotmap.Table, limit
 	maps.DeleteFunc(s.collectedAt, func(_ string, collectedAt order.Timestamp) bool {
 		return now < collectedAt || now >= collectedAt.Add(sweepRetryDelay)
 	})
-	return command.CollectExpired(s, now, limit)
+	return append(command.CollectExpired(s, now, limit), m.collectTokenBound(now)...)
+}
+
+// collectTokenBound returns the proposal that drops the expired tokens, at most once in tokenBoundInterval.
+func (m *Machine) collectTokenBound(now order.Timestamp) []command.Operation {
+	operation, isDue := command.CompileTokenBound(m.store.ListTokenSummaries(), now)
+	if !isDue || now.Sub(m.sweep.boundCollectedAt).Abs() <= tokenBoundInterval {
+		return nil
+	}
+	m.sweep.boundCollectedAt = now
+	return []command.Operation{operation}
 }
 
 // CollectProvisional returns proposals that settle up to limit provisional deadlines. It must follow CollectExpired,
@@ -48,10 +61,11 @@ func (m *Machine) CollectProvisional(boundTime func(order.Uptime) order.Timestam
 // what it finds. It remembers the range at each start that has no row, so each tombstone is skipped
 // once rather than in every sweep until a compaction drops it.
 type sweepState struct {
-	store       store.Store
-	now         order.Timestamp
-	slots       slotmap.Table
-	collectedAt map[string]order.Timestamp // by index row
+	store            store.Store
+	now              order.Timestamp
+	slots            slotmap.Table
+	collectedAt      map[string]order.Timestamp // by index row
+	boundCollectedAt order.Timestamp
 
 	mutex sync.Mutex // shared with the writer
 	// emptyRanges maps from to to. The store has no row in [from, to), apart from a batch that the

@@ -41,7 +41,8 @@ func (r *Replica) advanceFrontier() {
 		if p.state != stateCommitted || !r.frontier.IsBefore(p.getPosition()) {
 			return true
 		}
-		if p.stream.epoch.number == r.frontier.Epoch && p.isClearedByEarlyVotes() {
+		// Early votes exclude neither a global proposal, which has other keys, nor one of an earlier epoch.
+		if !r.frontier.AddGlobalDelay().IsBefore(p.getPosition()) && p.isClearedByEarlyVotes() {
 			p.isCleared = true
 			r.runnable = appendCandidate(r.runnable, p)
 			r.counters.EarlyClearances++
@@ -70,7 +71,7 @@ func (r *Replica) executeProposals() {
 		}
 		p := r.runnable[index]
 		p.isCandidate = false
-		if r.isExecutable(p) && p.leadsAllQueues() {
+		if r.isExecutable(p) && p.leadsAllQueues() && !r.deferByGlobalOrder(p) {
 			r.executeProposal(p)
 		}
 	}
@@ -119,6 +120,7 @@ func (r *Replica) executeProposal(p *proposal) {
 func (r *Replica) resolveProposal(p *proposal, state proposalState) {
 	p.state = state
 	r.runnable = r.keys.dequeue(p, r.runnable)
+	r.releaseDeferred(p)
 	if p.request != nil {
 		r.resolveAttempt(p.request, state)
 	}

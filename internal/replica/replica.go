@@ -58,6 +58,8 @@ type Replica struct {
 	frontier, stable, checkpointed, durable, floor, restored order.Position
 	keys                                                     keyTable
 	runnable                                                 []*proposal               // candidates for execution
+	deferred                                                 []*proposal               // wait for deferredBehind
+	deferredBehind                                           *proposal                 // a pending global proposal, or nil
 	uncleared                                                []*proposal               // own, committed and above the frontier
 	prefetchedPayloads                                       [prefetchBatchSize][]byte // a buffer
 	outcomes                                                 outcomeTables
@@ -153,8 +155,7 @@ func (r *Replica) processInputs(now Clock) {
 	}
 	if !r.stable.IsBefore(r.floor) {
 		r.advanceFrontier()
-		r.executeProposals()
-		r.advanceStable()
+		r.executeAndAdvance()
 		r.completeReads()
 	}
 	r.expireRequests()

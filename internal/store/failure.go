@@ -11,6 +11,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/diskfile"
+	"github.com/vurelia/onetrip/internal/tokentable"
 )
 
 const (
@@ -60,7 +61,8 @@ func (s *pebbleStore) recordDamage(err error) error {
 	if err := diskfile.ClassifyReadError(err); errors.Is(err, diskfile.ErrUnreadable) {
 		return errors.Join(err, diskfile.Replace(s.options.FileSystem, s.getPath(unreadableFileName), nil))
 	}
-	if !pebble.IsCorruptionError(err) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+	if !pebble.IsCorruptionError(err) && !errors.Is(err, tokentable.ErrCorrupted) &&
+		!errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
 		return err
 	}
 	cause := err.Error()

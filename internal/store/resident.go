@@ -27,6 +27,8 @@ type residentRows struct {
 	fills chan tableFill
 	// diskReadCount counts the point reads that the table could not answer.
 	diskReadCount atomic.Uint64
+	// tokenIndexBytes takes up to three quarters of the table's share of the cache.
+	tokenIndexBytes atomic.Int64
 	// clearCount rises, under writeMutex, when the table is cleared. That ends a warm-up.
 	clearCount atomic.Uint64
 }
@@ -41,7 +43,7 @@ func (s *pebbleStore) GetResident(buffer, key []byte) (extended []byte, exists, 
 }
 
 func isIndexKey[Key string | []byte](s *pebbleStore, key Key) bool {
-	return s.options.IndexPrefix != 0 && len(key) > 0 && key[0] == s.options.IndexPrefix
+	return len(key) > 0 && key[0] != 0 && (key[0] == s.options.IndexPrefix || key[0] == s.options.manifestPrefix)
 }
 
 func (s *pebbleStore) PrefetchResident(keys [][]byte) { s.table.PrefetchKeys(keys) }
@@ -49,7 +51,8 @@ func (s *pebbleStore) PrefetchResident(keys [][]byte) { s.table.PrefetchKeys(key
 func (s *pebbleStore) updateTableLimit() {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	s.table.SetLimit(s.options.Cache.getTableLimit())
+	limit := s.options.Cache.getTableLimit()
+	s.table.SetLimit(max(limit-s.tokenIndexBytes.Load(), limit/4))
 }
 
 // updateTableLocked applies the writes outside the index to the table. It needs writeMutex.

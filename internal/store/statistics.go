@@ -4,13 +4,13 @@ package store
 type Statistics struct {
 	// IsResident is true while point reads never reach the disk.
 	IsResident bool
-	// MemoryBytes is the size of the row table without replaced versions. Rows are evicted from about
-	// 95% of MemoryLimitBytes.
+	// MemoryBytes is the size of the row table without replaced versions, and of the token index. Rows are
+	// evicted from about 95% of MemoryLimitBytes.
 	MemoryBytes, MemoryLimitBytes int64
 	// DiskReadCount counts the point reads since Open that the row table could not answer.
 	DiskReadCount uint64
 }
 
 func (s *pebbleStore) GetStatistics() Statistics {
-	return Statistics{s.IsResident(), s.table.GetLiveSize(), s.options.Cache.getTableLimit(), s.diskReadCount.Load()}
+	return Statistics{s.IsResident(), s.table.GetLiveSize() + s.tokenIndexBytes.Load(), s.options.Cache.getTableLimit(), s.diskReadCount.Load()}
 }

@@ -95,6 +95,8 @@ type Options struct {
 	// IndexPrefix, unless it is 0, is the first byte of the keys that are read by scans. Their rows take no room in
 	// the row table, so a point read of one reaches the disk.
 	IndexPrefix byte
+	// manifestPrefix is a second IndexPrefix, which OpenWithTokens sets.
+	manifestPrefix byte
 	// OnFailure is called at most once, on any goroutine, and should end the process. The error wraps
 	// ErrDamaged if data is corrupted, and then so does that of the next Open. After diskfile.ErrUnreadable,
 	// the next Open fails only if a file is still unreadable. The default panics.

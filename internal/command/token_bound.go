@@ -1,0 +1,175 @@
+package command
+
+import (
+	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// TokenLifetime is a creation time and a deadline in milliseconds: those of a token, or a bound on those of many.
+type TokenLifetime struct{ CreatedAt, Deadline int64 }
+
+// Covers reports whether the bound drops token. Its CreatedAt is therefore a horizon for every slot.
+func (l TokenLifetime) Covers(token TokenLifetime) bool {
+	return token.Deadline < l.Deadline && token.CreatedAt <= l.CreatedAt
+}
+
+// Merge returns the later of each time.
+func (l TokenLifetime) Merge(other TokenLifetime) TokenLifetime {
+	return TokenLifetime{max(l.CreatedAt, other.CreatedAt), max(l.Deadline, other.Deadline)}
+}
+
+// GetSummary returns the summary of one token.
+func (l TokenLifetime) GetSummary() TokenSummary {
+	return TokenSummary{Latest: l, minDeadline: l.Deadline, minRetention: l.Deadline - l.CreatedAt}
+}
+
+func codeTokenLifetime(c *codec.Coder, l *TokenLifetime) {
+	codec.Signed(c, &l.CreatedAt, 0)
+	codec.Signed(c, &l.Deadline, l.CreatedAt)
+}
+
+// DecodeTokenLifetime decodes the start of a token's row.
+func DecodeTokenLifetime(value []byte) (token TokenLifetime) {
+	decoder := codec.NewDecoder(value)
+	codeHeader(decoder, "token", 0)
+	codeTokenLifetime(decoder, &token)
+	return token
+}
+
+// TokenSummary bounds the lifetimes of a set of tokens that is not empty.
+type TokenSummary struct {
+	Latest                    TokenLifetime
+	minDeadline, minRetention int64
+}
+
+// Merge returns the summary of both sets.
+func (s TokenSummary) Merge(other TokenSummary) TokenSummary {
+	return TokenSummary{s.Latest.Merge(other.Latest), min(s.minDeadline, other.minDeadline), min(s.minRetention, other.minRetention)}
+}
+
+// CodeTokenSummary codes a TokenSummary.
+func CodeTokenSummary(c *codec.Coder, s *TokenSummary) {
+	codeTokenLifetime(c, &s.Latest)
+	codec.Signed(c, &s.minDeadline, s.Latest.Deadline)
+	codec.Signed(c, &s.minRetention, 0)
+}
+
+// CompileTokenBound returns the proposal that drops every summarized token that is past its deadline at now,
+// or false if there is none.
+func CompileTokenBound(summaries []TokenSummary, now order.Timestamp) (operation Operation, isDue bool) {
+	nowMilliseconds := int64(convertTimestamp(now))
+	raise := instruction{opcode: opcodeRaiseTokenBound, options: optionAmount}
+	for _, s := range summaries {
+		if s.minDeadline < nowMilliseconds {
+			raise.amount, isDue = max(raise.amount, min(s.Latest.CreatedAt, nowMilliseconds-s.minRetention)), true
+		}
+	}
+	if !isDue {
+		return Operation{}, false
+	}
+	compiled := program{instructions: []instruction{raise}}
+	return compiled.buildOperation(KindWrite, 0, []order.KeyHash{order.GlobalKey}), true
+}
+
+// boundRecord is the row at TokenBoundKey. Only a global proposal writes it, and any proposal may read it (rule 17).
+type boundRecord struct {
+	// dropped holds at every position after the last write of the row, and next at those after switchPosition.
+	dropped, next  TokenLifetime
+	switchPosition order.Position
+}
+
+func codeBoundRecord(c *codec.Coder, r *boundRecord) {
+	codeHeader(c, "token bound", 0)
+	codeTokenLifetime(c, &r.dropped)
+	codeTokenLifetime(c, &r.next)
+	codec.Unsigned(c, &r.switchPosition.Epoch)
+	codec.Signed(c, &r.switchPosition.Timestamp, 0)
+}
+
+// DecodeDroppedBound returns, of the row at TokenBoundKey, the bound whose tokens no later proposal can see.
+func DecodeDroppedBound(value []byte) TokenLifetime {
+	var record boundRecord
+	codeBoundRecord(codec.NewDecoder(value), &record)
+	return record.dropped
+}
+
+func scanBoundRecord(scanner RowScanner) (record boundRecord) {
+	scanner.Scan([]byte(TokenBoundKey), []byte(TokenBoundKey+"\x00"), func(_, value []byte) bool {
+		codeBoundRecord(codec.NewDecoder(value), &record)
+		return false
+	})
+	return record
+}
+
+// ScanFunc is a function that implements RowScanner.
+type ScanFunc func(from, to []byte, visit func(storageKey, value []byte) bool)
+
+// Scan calls f.
+func (f ScanFunc) Scan(from, to []byte, visit func(storageKey, value []byte) bool) {
+	f(from, to, visit)
+}
+
+// OmitDroppedTokens returns the rows of a snapshot without the tokens that its store may or may not have discarded.
+func OmitDroppedTokens(scanner RowScanner) ScanFunc {
+	return func(from, to []byte, visit func(storageKey, value []byte) bool) {
+		var bound TokenLifetime
+		if len(to) == 0 || to[0] >= RowCompactToken {
+			bound = scanBoundRecord(scanner).dropped
+		}
+		omitCoveredTokens(scanner, bound).Scan(from, to, visit)
+	}
+}
+
+func omitCoveredTokens(scanner RowScanner, bound TokenLifetime) ScanFunc {
+	return func(from, to []byte, visit func(storageKey, value []byte) bool) {
+		scanner.Scan(from, to, func(storageKey, value []byte) bool {
+			return storageKey[0] == RowCompactToken && bound.Covers(DecodeTokenLifetime(value)) || visit(storageKey, value)
+		})
+	}
+}
+
+// scanHorizons visits the horizon of each slot from firstSlot through lastSlot, raised to minimum unless that is
+// zero. It reports false if visit did.
+func scanHorizons(scanner RowScanner, firstSlot, lastSlot uint16, minimum milliseconds, visit func(Row) bool) bool {
+	horizons := map[uint16]milliseconds{}
+	scanner.Scan(appendSlotPrefix(nil, rowHorizon, firstSlot), appendSlotPrefix(nil, rowHorizon, lastSlot+1), func(storageKey, value []byte) bool {
+		var horizon milliseconds
+		codeHorizon(codec.NewDecoder(value), &horizon)
+		horizons[decodeSlot(storageKey)] = horizon
+		return true
+	})
+	for slot := firstSlot; slot <= lastSlot; slot++ {
+		horizon, isStored := horizons[slot]
+		if (isStored || minimum != 0) && !visit(Row{appendSlotPrefix(nil, rowHorizon, slot), encodeHorizon(max(horizon, minimum))}) {
+			return false
+		}
+	}
+	return true
+}
+
+func (x *executor) getBoundRecord() (record boundRecord) {
+	x.decodeRow([]byte(TokenBoundKey), func(c *codec.Coder) { codeBoundRecord(c, &record) })
+	return record
+}
+
+// getTokenBound returns the bound at the executor's position.
+func (x *executor) getTokenBound() TokenLifetime {
+	record := x.getBoundRecord()
+	if record.switchPosition.IsBefore(x.position) {
+		return record.next
+	}
+	return record.dropped
+}
+
+// raiseTokenBound drops the tokens that are past their deadline and were created by horizon, for the proposals that
+// are over order.GlobalDelay later. It does nothing until the previous bound holds, which proposals may still read.
+func (x *executor) raiseTokenBound(horizon int64) {
+	record := x.getBoundRecord()
+	if x.reply.writeConstant(replyOK); x.failure != nil || !record.switchPosition.IsBefore(x.position) {
+		return
+	}
+	raised := record.next.Merge(TokenLifetime{CreatedAt: horizon, Deadline: int64(x.now.earliest)})
+	encoder := codec.NewEncoder(nil)
+	codeBoundRecord(encoder, &boundRecord{dropped: record.next, next: raised, switchPosition: x.position.AddGlobalDelay()})
+	x.state.Set([]byte(TokenBoundKey), encoder.GetBytes())
+}

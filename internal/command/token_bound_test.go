@@ -1,0 +1,153 @@
+package command_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/testutil"
+)
+
+// generateBoundHistory executes short-lived tokens and bounds in position order. Stamps are up to 8 s out of order,
+// and timestamps step back between epochs.
+func generateBoundHistory(t *testing.T, random *rand.Rand) *database {
+	d, position := newDatabase(t), order.Position{Epoch: 1, Timestamp: startTime}
+	d.options.TokenRetention = time.Second
+	for index := range 400 {
+		position.Timestamp = position.Timestamp.Add(time.Duration(1+random.IntN(4)) * order.GlobalDelay / 10)
+		if random.IntN(100) == 0 {
+			position = order.Position{Epoch: position.Epoch + 1, Timestamp: startTime}
+		}
+		d.now = startTime.Add(time.Duration(250*index-random.IntN(8000)) * time.Millisecond)
+		operation, isDue := d.compileTokenBound()
+		if !isDue || random.IntN(4) > 0 {
+			line := fmt.Sprintf([]string{"ONCE t INCR key%d", "RESOLVE key%d t 0"}[random.IntN(2)], random.IntN(12))
+			var err error
+			operation, err = command.Compile(commandtest.SplitArguments(line), d.options)
+			testutil.RequireNoError(t, err)
+		}
+		payload, _ := command.StampPayload(d.getInterval(), operation.Payload)
+		reply, _ := command.Execute(d.state, position, operation.Keys, payload, true)
+		d.history = append(d.history, proposal{position, operation.Keys, payload, string(reply)})
+	}
+	return d
+}
+
+// mustPrecede restates the order that every replica keeps, for a proposal and one at a later position.
+func mustPrecede(earlier, later proposal) bool {
+	isDelayed := earlier.position.Epoch < later.position.Epoch || later.position.Timestamp.Sub(earlier.position.Timestamp) > order.GlobalDelay
+	return slices.Contains(later.keys, order.GlobalKey) || isDelayed && slices.Contains(earlier.keys, order.GlobalKey) ||
+		slices.ContainsFunc(earlier.keys, func(key order.KeyHash) bool { return slices.Contains(later.keys, key) })
+}
+
+func TestTokenBoundGivesOneResultInEveryAllowedOrder(t *testing.T) {
+	overtakenCount, discardedCount := 0, 0
+	for seed := range uint64(30) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		origin := generateBoundHistory(t, random)
+		history := slices.Clone(origin.history)
+		for range 50 * len(history) {
+			if pair := history[random.IntN(len(history)-1):][:2]; pair[1].position.IsBefore(pair[0].position) || !mustPrecede(pair[0], pair[1]) {
+				slices.Reverse(pair)
+			}
+		}
+		replica := commandtest.NewState()
+		for index, p := range history {
+			if reply, _ := command.Execute(replica, p.position, p.keys, p.payload, true); string(reply) != p.reply {
+				t.Fatalf("seed %d: reply %q at %v, expected %q", seed, reply, p.position, p.reply)
+			}
+			if slices.Contains(p.keys, order.GlobalKey) {
+				discardedCount += discardDroppedTokens(replica) // as early as a store may; the origin never does
+				if p.position.IsBefore(history[index-1].position) {
+					overtakenCount++
+				}
+			}
+		}
+		discardDroppedTokens(replica)
+		discardDroppedTokens(origin.state)
+		requireEqualStates(t, replica, origin.state)
+	}
+	if overtakenCount == 0 || discardedCount == 0 {
+		t.Fatalf("%d overtaken bounds and %d discarded tokens, expected some of each", overtakenCount, discardedCount)
+	}
+}
+
+func discardDroppedTokens(state *commandtest.State) (discardedCount int) {
+	bound := command.DecodeDroppedBound(state.Rows[command.TokenBoundKey])
+	for storageKey, value := range state.Rows {
+		if storageKey[0] == command.RowCompactToken && bound.Covers(command.DecodeTokenLifetime(value)) {
+			delete(state.Rows, storageKey)
+			discardedCount++
+		}
+	}
+	return discardedCount
+}
+
+func TestBoundKeepsATokenAboveItsHorizon(t *testing.T) {
+	database := newDatabase(t)
+	database.runScript("ONCE old INCR a\nadvance 2h")
+	operation, _ := database.compileTokenBound()
+	database.runScript("retention 1s\nONCE unseen INCR a => :2\nadvance 1m\nretention 1h")
+	database.proposeOperation(operation)
+	database.runScript("RESOLVE a unseen 60 => *2 committed :2\nONCE old INCR a => :3")
+}
+
+func TestRowsOfASlotCarryTheHorizonOfTheBound(t *testing.T) {
+	source, target := newDatabase(t), newDatabase(t)
+	source.runScript("retention 1m\nONCE dropped INCR a\nadvance 2m\nsweep\nONCE kept INCR a => :2")
+	target.now = source.now
+	for rows := range slices.Chunk(source.collectRows(), 256) {
+		target.writeRows(rows, command.RowOptions{}, ":0")
+	}
+	target.runScript(`
+		RESOLVE a dropped 120 => *1 forgotten
+		RESOLVE a kept 0 => *2 committed :2
+		RESOLVE a unused 0 => *1 aborted`)
+}
+
+func TestWrittenTokenReplacesTheRowOfEitherKind(t *testing.T) {
+	for _, prefixes := range [][2]string{{"legacy ", ""}, {"", "legacy "}} {
+		source, target := newDatabase(t), newDatabase(t)
+		source.runScript(prefixes[0] + "ONCE t INCRBY a 5")
+		target.runScript(prefixes[1] + "ONCE t INCR a")
+		target.writeRows(source.collectRows(), command.RowOptions{}, ":0")
+		requireEqualStates(t, target.state, source.state)
+	}
+}
+
+func TestTokenRowWithAnotherHashPrefixIsRefused(t *testing.T) {
+	database := newDatabase(t)
+	database.runScript("RESOLVE a t 0")
+	row := database.collectRows()[0]
+	row.StorageKey = append(row.StorageKey, 'x')
+	testutil.RequireError(t, row.Validate(), "hash prefix of another token")
+}
+
+func TestRepeatGetsTheExactReplyFromACompactRow(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	fragments := []string{"+OK\r\n", "+OK", "\r\n", "\xff", "\xf0", "\x00", strings.Repeat("x", 238), strings.Repeat("+OK\r\n", 16)}
+	for range 500 {
+		var value []byte
+		for range random.IntN(8) {
+			value = append(value, fragments[random.IntN(len(fragments))]...)
+		}
+		commands := splitTransaction(strings.Repeat("SET {a}b 1;", random.IntN(35)) + "GET a; TOKEN a t; GET a")
+		random.Shuffle(len(commands), func(first, second int) { commands[first], commands[second] = commands[second], commands[first] })
+		database := newDatabase(t)
+		database.runCommand([][]byte{[]byte("SET"), []byte("a"), value})
+		if expected, actual := database.runTransaction(commands), database.runTransaction(commands); actual != expected {
+			t.Fatalf("the repeat replied %q, expected %q", actual, expected)
+		}
+	}
+	database := newDatabase(t)
+	database.runScript("MULTI TOKEN a t" + strings.Repeat("; CHECK a ABSENT", 15))
+	if rows := database.collectRows(); len(database.state.Rows) != 1 || len(rows[0].Value) > 28 {
+		t.Fatalf("the rows are %q, expected one with a value of at most 28 bytes", database.state.Rows)
+	}
+}

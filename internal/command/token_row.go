@@ -1,0 +1,73 @@
+package command
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// A payload names a token by its storage key of kind rowToken. Internal tokens, and those that release 358d835
+// logged or stored, have their records there. Any other has its record at the key from appendCompactTokenKey.
+
+// IsLegacyToken reports whether storageKey is that of a client's token in release 358d835.
+func IsLegacyToken[Key string | []byte](storageKey Key) bool {
+	return len(storageKey) > 0 && storageKey[0] == rowToken && !isInternalToken(storageKey)
+}
+
+// HasLegacyTokens reports whether IsLegacyToken holds for any of the rows.
+func HasLegacyTokens(scanner RowScanner) (isFound bool) {
+	scanner.Scan([]byte{rowToken}, []byte{rowToken + 1}, func(storageKey, _ []byte) bool {
+		isFound = IsLegacyToken(storageKey)
+		return !isFound
+	})
+	return isFound
+}
+
+func appendCompactTokenKey(buffer, tokenKey []byte) []byte {
+	buffer = appendSlotPrefix(buffer, RowCompactToken, decodeSlot(tokenKey))
+	return append(binary.BigEndian.AppendUint32(buffer, uint32(order.HashKey(tokenKey)>>32)), tokenKey[slotPrefixBytes:]...)
+}
+
+// convertToTokenKey inverts appendCompactTokenKey, and returns any other storage key unchanged.
+func convertToTokenKey(storageKey []byte) []byte {
+	if storageKey[0] != RowCompactToken {
+		return storageKey
+	}
+	return buildTokenKey(decodeSlot(storageKey), storageKey[recordPrefixBytes:])
+}
+
+// A packed reply is a sequence of codes. One below firstOKCode is followed by that many literal bytes. Any other
+// stands for replyOK, once more than its distance from firstOKCode.
+const firstOKCode = 0xf0
+
+func appendPackedReply(packed, reply []byte) []byte {
+	for isAfterOK := false; len(reply) > 0; isAfterOK = true {
+		literal, rest, hasOK := bytes.Cut(reply, []byte(replyOK))
+		for chunk := range slices.Chunk(literal, firstOKCode-1) {
+			packed = append(append(packed, byte(len(chunk))), chunk...)
+		}
+		if reply = rest; isAfterOK && len(literal) == 0 && packed[len(packed)-1] < 0xff {
+			packed[len(packed)-1]++
+		} else if hasOK {
+			packed = append(packed, firstOKCode)
+		}
+	}
+	return packed
+}
+
+func unpackReply(packed []byte) (reply []byte) {
+	for len(packed) > 0 {
+		code, size := int(packed[0]), 1
+		if code < firstOKCode {
+			size = min(1+code, len(packed))
+			reply = append(reply, packed[1:size]...)
+		}
+		for ; code >= firstOKCode; code-- {
+			reply = append(reply, replyOK...)
+		}
+		packed = packed[size:]
+	}
+	return reply
+}
