@@ -85,6 +85,7 @@ func newBenchCommand() *cobra.Command {
 	set.StringVar(&options.ReusedPrefix, "reuse", "", "use the keys of an earlier run, given its key prefix")
 	set.BoolVar(&options.ShouldSpreadRandomly, "spread-randomly", false, "send each command to any node of its site, not to the owner of its slot")
 	set.IntVar(&options.MaxConnections, "connections", bench.DefaultMaxConnections, "most connections for each node and class of operation")
+	set.BoolVar(&options.IsUnpipelined, "unpipelined", false, "give each request a connection to itself, as a client's pool does; ignores --connections")
 	set.DurationVar(&options.BatchInterval, "batch-interval", 0, "least time between two sends of a site (default: 100us to 1ms, by rate)")
 	set.IntVar(&options.HistoryLimit, "history-limit", bench.DefaultHistoryLimit, "operations on ordinary keys to record and check")
 	set.DurationVar(&options.ReplyTimeout, "reply-timeout", bench.DefaultReplyTimeout, "time after which a connection without a reply is closed")

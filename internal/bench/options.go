@@ -48,6 +48,8 @@ type Options struct {
 	ShouldSpreadRandomly bool
 	// MaxConnections bounds the connections for each node and class of operation.
 	MaxConnections int
+	// IsUnpipelined sends each request on the least recently used connection. Only the descriptor limit bounds their number.
+	IsUnpipelined bool
 	// BatchInterval is the least time between two sends of a site. Zero derives it from the rate.
 	BatchInterval time.Duration
 	// HistoryLimit is the expected number of operations on ordinary keys that are recorded and checked.

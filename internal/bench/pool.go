@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/limits"
 	"github.com/vurelia/onetrip/internal/timer"
 	"github.com/vurelia/onetrip/internal/workload"
 )
@@ -51,7 +52,7 @@ func (r *run) computePoolSize(origin *site, class workload.Class) int {
 		classCount, rate = classFollowUp+1, max(followUpShare*r.Workload.WritesPerSecond/float64(len(r.sites)), 1)
 	}
 	if class != classFollowUp {
-		rate = max(r.Workload.GetRates(origin.index, 0)[class], r.Workload.GetRates(origin.index, 1)[class])
+		rate = r.getPeakRate(origin, class)
 	}
 	if rate == 0 {
 		return 0
@@ -61,7 +62,26 @@ func (r *run) computePoolSize(origin *site, class workload.Class) int {
 	}
 	_, peakFactor := r.Workload.GetLoadFactors()
 	size := max(minPoolSize, int(math.Ceil(2*peakFactor*rate*origin.statistics.floor.Seconds())))
+	if r.IsUnpipelined {
+		return max(1, int(float64(size)*min(1, float64(limits.GetDescriptors().ClientConnections)/(2*peakFactor*r.estimateInFlightCount()))))
+	}
 	return min(size, r.MaxConnections, max(1, connectionBudget/len(r.loadNodes)/int(classCount)))
+}
+
+// estimateInFlightCount returns the number of this generator's requests that are in flight at the latency floor.
+func (r *run) estimateInFlightCount() (count float64) {
+	for _, origin := range r.loadSites {
+		rate := followUpShare * r.Workload.WritesPerSecond / float64(len(r.sites))
+		for class := range workload.ClassCount {
+			rate += r.getPeakRate(origin, class)
+		}
+		count += rate * origin.statistics.floor.Seconds()
+	}
+	return count
+}
+
+func (r *run) getPeakRate(origin *site, class workload.Class) float64 {
+	return max(r.Workload.GetRates(origin.index, 0)[class], r.Workload.GetRates(origin.index, 1)[class])
 }
 
 // openConnections returns once every connection is established or its node is known to be down.
@@ -71,6 +91,7 @@ func (r *run) openConnections(ctx context.Context) (closeConnections func()) {
 	var group sync.WaitGroup
 	connectionCount := 0
 	for _, origin := range r.loadSites {
+		origin.isUnpipelined = r.IsUnpipelined
 		for _, member := range origin.nodes {
 			for class := range classFollowUp + 1 {
 				owner := &member.pools[class]

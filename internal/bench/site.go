@@ -21,6 +21,8 @@ import (
 
 // site is the clients of one site and the nodes that they use.
 type site struct {
+	isUnpipelined bool
+
 	index      knowledge.Site
 	name       string
 	nodes      []*node
@@ -134,8 +136,11 @@ func (r *run) chooseNode(origin *site, key []byte, random *rand.Rand) int {
 }
 
 // queueRequest queues a request at nodeIndex, or else at the next connected node of the site. The
-// requests of one batch, node and class share a connection, and so one system call.
+// requests of one batch, node and class share a connection, and so one system call, unless isUnpipelined.
 func (s *site) queueRequest(nodeIndex int, next *request, command []byte) bool {
+	if s.isUnpipelined {
+		defer s.flushConnections()
+	}
 	for offset := range s.nodes {
 		target := &s.nodes[(nodeIndex+offset)%len(s.nodes)].pools[next.Kind.GetClass()]
 		if target.current == nil {
