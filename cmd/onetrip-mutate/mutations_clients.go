@@ -3,10 +3,10 @@ package main
 // clientMutations breaks the rules by which stock clients get true answers, and the bounds on what they hold.
 var clientMutations = []mutation{
 	{"clients: a write runs behind a guard without MULTI", "server/submit.go",
-		"checkCommands(arguments)", "checkCommands()",
+		"checkCommands(spec)", "checkCommands()",
 		"server.TestConnectionRecoversFromAnUnqueuedGuard"},
 	{"clients: a transaction runs behind a guard without MULTI", "server/transaction.go",
-		"checkCommands(c.transaction.commands...)", "checkCommands()",
+		"checkCommands(c.transaction.commands.ListSpecs()...)", "checkCommands()",
 		"server.TestConnectionRecoversFromAnUnqueuedGuard"},
 	{"clients: a shard address counts every slot", "server/connection.go",
 		"&& c.isShard:", "&& false:",

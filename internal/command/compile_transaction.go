@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 )
 
 // CompileWatch returns the Operation that marks key as watched. Its reply is either a bulk string,
@@ -18,19 +20,77 @@ func CompileWatch(key []byte) Operation {
 	return compiled.buildOperation(KindWrite, GetSlot(key), compiled.hashClientKeys())
 }
 
-// CheckQueued returns the error that discards a transaction when this command is queued in it.
-// It accepts data commands, TOKEN, CHECK, PING, ECHO, SELECT and UNWATCH. As in Redis, a shared
-// command with bad options is accepted, and its error is an element of the reply to EXEC.
-func CheckQueued(arguments [][]byte) error {
-	var compiled program
-	return compiled.addCommand(arguments, Options{})
+// maxPooledTransactionBytes bounds the arguments of a Transaction whose buffers are reused.
+const maxPooledTransactionBytes = 4 << 10
+
+var transactionPool = sync.Pool{New: func() any { return new(Transaction) }}
+
+// Transaction compiles the commands of a MULTI as they arrive, and keeps no reference to their arguments.
+type Transaction struct {
+	program program
+	options Options
+	// byteCount counts the bytes of the arguments.
+	byteCount int
+	specs     []*Spec
+	// hasSecondToken fails Compile.
+	hasSecondToken bool
 }
 
-// CompileTransaction compiles EXEC. A transaction without keys and token is a KindStaleRead; any
-// other is a KindWrite, even if it only reads.
-func CompileTransaction(watches []Watch, commands [][][]byte, options Options) (Operation, error) {
-	var compiled program
-	compiled.startTransaction()
+// NewTransaction returns an empty transaction.
+func NewTransaction(options Options) *Transaction {
+	t := transactionPool.Get().(*Transaction)
+	t.options = options
+	t.program.startTransaction()
+	return t
+}
+
+func (t *Transaction) returnToPool() {
+	if t.byteCount <= maxPooledTransactionBytes {
+		t.program.clearProgram()
+		t.byteCount, t.specs, t.hasSecondToken = 0, t.specs[:0], false
+		transactionPool.Put(t)
+	}
+}
+
+// ListSpecs returns the distinct Specs of the commands, in the order of their first use. t may be nil.
+func (t *Transaction) ListSpecs() []*Spec {
+	if t == nil {
+		return nil
+	}
+	return t.specs
+}
+
+// AddCommand appends a command, given the result of FindSpec. After an error the transaction must be discarded.
+// It accepts data commands, TOKEN, CHECK, PING, ECHO, SELECT and UNWATCH. As in Redis, a shared
+// command with bad options is accepted, and its error is an element of the reply to EXEC.
+func (t *Transaction) AddCommand(spec *Spec, arguments [][]byte) error {
+	if t.byteCount += countBytes(arguments); t.byteCount > MaxRequestBytes {
+		return errRequestSize
+	}
+	if !slices.Contains(t.specs, spec) {
+		t.specs = append(t.specs, spec)
+	} else if spec.Name == "token" {
+		t.hasSecondToken = true
+	}
+	return t.program.addCommand(spec, arguments, t.options)
+}
+
+// CheckQueued returns the error that discards a transaction when this command is queued in it.
+func CheckQueued(arguments [][]byte) error {
+	spec, err := FindSpec(arguments)
+	if err != nil {
+		return err
+	}
+	t := NewTransaction(Options{})
+	defer t.returnToPool()
+	return t.AddCommand(spec, arguments)
+}
+
+// Compile compiles EXEC, after which t must not be used. A transaction without keys and token is a KindStaleRead;
+// any other is a KindWrite, even if it only reads.
+func (t *Transaction) Compile(watches []Watch) (Operation, error) {
+	defer t.returnToPool()
+	compiled := &t.program
 	for _, watch := range watches {
 		header, marker, _ := bytes.Cut(watch.Reply, []byte(lineEnd))
 		if !bytes.HasPrefix(header, []byte("$")) {
@@ -38,14 +98,8 @@ func CompileTransaction(watches []Watch, commands [][][]byte, options Options) (
 		}
 		compiled.watches = append(compiled.watches, watch.Key, bytes.TrimSuffix(marker, []byte(lineEnd)))
 	}
-	byteCount := 0
-	for _, arguments := range commands {
-		if byteCount += countBytes(arguments); byteCount > MaxRequestBytes {
-			return Operation{}, errRequestSize
-		}
-		if err := compiled.addCommand(arguments, options); err != nil {
-			return Operation{}, err
-		}
+	if t.hasSecondToken {
+		return Operation{}, errors.New("ERR a transaction takes only one TOKEN")
 	}
 	if compiled.tokenKey != nil {
 		return compiled.buildMultiKeyWrite(decodeSlot(compiled.tokenKey))
@@ -56,12 +110,24 @@ func CompileTransaction(watches []Watch, commands [][][]byte, options Options) (
 	return compiled.buildOperation(KindStaleRead, 0, nil), nil
 }
 
+// CompileTransaction adds commands to a new Transaction, and compiles it.
+func CompileTransaction(watches []Watch, commands [][][]byte, options Options) (Operation, error) {
+	t := NewTransaction(options)
+	for _, arguments := range commands {
+		spec, err := FindSpec(arguments)
+		if err == nil {
+			err = t.AddCommand(spec, arguments)
+		}
+		if err != nil {
+			return Operation{}, err
+		}
+	}
+	return t.Compile(watches)
+}
+
 // addCommand appends one instruction for a queued command.
-func (p *program) addCommand(arguments [][]byte, options Options) error {
-	spec, err := FindSpec(arguments)
+func (p *program) addCommand(spec *Spec, arguments [][]byte, options Options) error {
 	switch {
-	case err != nil:
-		return err
 	case spec.Name == "token":
 		return p.addToken(spec, arguments, options)
 	case spec.Name == "once":
@@ -85,8 +151,6 @@ func (p *program) addCommand(arguments [][]byte, options Options) error {
 func (p *program) addToken(spec *Spec, arguments [][]byte, options Options) error {
 	var requested instruction
 	switch {
-	case p.tokenKey != nil:
-		return errors.New("ERR a transaction takes only one TOKEN")
 	case len(arguments[1]) > MaxKeyBytes:
 		return errKeyTooLarge
 	case len(arguments) == 5 && isKeyword(arguments[3], "ex"):

@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"strings"
 	"sync"
 	"testing"
@@ -80,4 +81,40 @@ func BenchmarkStaleGet5000Keys(b *testing.B) {
 // BenchmarkIdleConnection opens b.N connections; run it with -benchtime 9000x.
 func BenchmarkIdleConnection(b *testing.B) {
 	b.ReportMetric(float64(measureIdleBytes(b, min(b.N, limits.GetDescriptors().ClientConnections/2))), "B/connection")
+}
+
+// BenchmarkBookingRequests measures the server alone: the client sends batches of 16, and does not parse the replies.
+func BenchmarkBookingRequests(b *testing.B) {
+	hold := []string{
+		"MULTI", "CHECK {show:1234}:unsold EXISTS", "CHECK {show:1234}:unsold GE 2", "CHECK {show:1234}:customer:567 LE 4",
+		"CHECK {show:1234}:available GE 2", "TOKEN {show:1234}:available 0123456789abcdef01234567",
+		"DECRBY {show:1234}:available 2", "INCRBY {show:1234}:customer:567 2",
+	}
+	for _, seat := range []string{"{show:1234}:seat:1000", "{show:1234}:seat:1001"} {
+		hold = append(hold, "CHECK "+seat+" ABSENT", "SET "+seat+" held:0123456789abcdef01234567:567 PX 600000",
+			"ONEXPIRE "+seat+" {show:1234}:available 1", "ONEXPIRE "+seat+" {show:1234}:customer:567 -1")
+	}
+	seatMap := "STALEGET"
+	for index := range 5000 {
+		seatMap += fmt.Sprint(" {show:1234}:seat:", index)
+	}
+	for name, lines := range map[string][]string{"hold": append(hold, "EXEC"), "read": {"GET {show:1234}:seat:1000"}, "seat-map": {seatMap}} {
+		b.Run(name, func(b *testing.B) {
+			const batchSize = 16
+			var pending sync.WaitGroup
+			client := startServerWithBackend(b, backendFunc(func(_ command.Operation, done func([]byte)) {
+				done(replyOK)
+				pending.Done()
+			})).connectClient()
+			go func() { _, _ = io.Copy(io.Discard, client.socket) }()
+			batch := bytes.Repeat(encodeCommands(lines...), batchSize)
+			b.ReportAllocs()
+			b.ResetTimer()
+			for range b.N/batchSize + 1 {
+				pending.Add(batchSize)
+				client.sendBytes(batch)
+			}
+			pending.Wait()
+		})
+	}
 }

@@ -161,7 +161,7 @@ func (c *connection) dispatchCommand(arguments [][]byte) {
 	case err != nil:
 		c.rejectCommand(arguments, err)
 	case c.transaction.isOpen && !isImmediateInTransaction(spec):
-		c.queueInTransaction(arguments)
+		c.queueInTransaction(spec, arguments)
 	case spec.Class == command.ClassTransaction:
 		c.runTransactionCommand(spec, arguments)
 	case spec.Class == command.ClassConnection:

@@ -58,8 +58,8 @@ func (c *connection) authorizeCommand(spec *command.Spec) error {
 		return c.newPermissionError(spec.Name)
 	case spec.Name == "exec":
 		// A reload may have lowered the role since the commands were queued.
-		for _, arguments := range c.transaction.commands {
-			if queued := command.Lookup(arguments[0]); isWriteCommand(queued) {
+		for _, queued := range c.transaction.commands.ListSpecs() {
+			if isWriteCommand(queued) {
 				return c.newPermissionError(queued.Name)
 			}
 		}

@@ -7,7 +7,7 @@ import (
 
 // submitCommand compiles and submits a data command. After an error nothing has been queued.
 func (c *connection) submitCommand(spec *command.Spec, arguments [][]byte) error {
-	if err := c.unqueuedGuards.checkCommands(arguments); err != nil {
+	if err := c.unqueuedGuards.checkCommands(spec); err != nil {
 		return err
 	}
 	isReplicated := spec.Class == command.ClassRead || spec.Class == command.ClassWrite

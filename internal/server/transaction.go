@@ -22,8 +22,8 @@ const maxWatchWait = 650 * time.Millisecond
 const argumentOverheadBytes = 6
 
 const (
-	// sliceOverheadBytes is a slice header and the rounding of its allocation.
-	sliceOverheadBytes = 32
+	// itemOverheadBytes is charged for each queued command, argument and watched key, in addition to its bytes.
+	itemOverheadBytes = 32
 	// A transaction of less than minLargeTransactionBytes may stay open without a timeout. If its connection were
 	// closed, a client that reconnects silently would run the rest without its WATCH or MULTI.
 	minLargeTransactionBytes = accountingUnitBytes
@@ -40,8 +40,9 @@ var (
 // transaction is a connection's MULTI and WATCH state. Nothing but WATCH reaches the Backend before
 // EXEC. The zero value is the state outside a transaction.
 type transaction struct {
-	isOpen      bool
-	commands    [][][]byte
+	isOpen bool
+	// commands is nil outside MULTI and after a failure.
+	commands    *command.Transaction
 	queuedBytes int
 	// heldBytes is the memory of commands and of the watched keys.
 	heldBytes int
@@ -103,10 +104,12 @@ func (c *connection) rejectCommand(arguments [][]byte, err error) {
 	c.queueError(err)
 }
 
-func (c *connection) queueInTransaction(arguments [][]byte) {
-	err := command.CheckQueued(arguments)
-	if err == nil && c.transaction.failure == nil {
-		err = c.appendCommand(arguments)
+func (c *connection) queueInTransaction(spec *command.Spec, arguments [][]byte) {
+	var err error
+	if c.transaction.failure == nil {
+		err = c.appendCommand(spec, arguments)
+	} else {
+		err = command.CheckQueued(arguments)
 	}
 	if err != nil {
 		c.rejectCommand(arguments, err)
@@ -115,18 +118,18 @@ func (c *connection) queueInTransaction(arguments [][]byte) {
 	c.deferQueuedReply()
 }
 
-func (c *connection) appendCommand(arguments [][]byte) error {
-	t, addedBytes := &c.transaction, sliceOverheadBytes
-	copied := make([][]byte, len(arguments))
-	for index, argument := range arguments {
-		copied[index] = slices.Clone(argument)
+func (c *connection) appendCommand(spec *command.Spec, arguments [][]byte) error {
+	t, addedBytes := &c.transaction, itemOverheadBytes
+	for _, argument := range arguments {
 		t.queuedBytes += len(argument) + argumentOverheadBytes
-		addedBytes += len(argument) + sliceOverheadBytes
+		addedBytes += len(argument) + itemOverheadBytes
 	}
 	if t.queuedBytes > command.MaxRequestBytes {
 		return errTransactionSize
 	}
-	t.commands = append(t.commands, copied)
+	if err := t.commands.AddCommand(spec, arguments); err != nil {
+		return err
+	}
 	return c.chargeTransaction(addedBytes)
 }
 
@@ -137,6 +140,9 @@ func (c *connection) runTransactionCommand(spec *command.Spec, arguments [][]byt
 		c.queueError(errors.New("ERR MULTI calls can not be nested"))
 	case spec.Name == "multi":
 		c.transaction.isOpen, c.deferred.hasMultiReply = true, true
+		if c.transaction.failure == nil {
+			c.transaction.commands = command.NewTransaction(c.server.compileOptions)
+		}
 	case spec.Name == "watch" && isOpen:
 		c.queueError(errors.New("ERR WATCH inside MULTI is not allowed"))
 	case spec.Name == "watch":
@@ -177,7 +183,7 @@ func (c *connection) submitWatch(keys [][]byte) error {
 		if len(state.watchedKeys) == command.MaxWriteKeys {
 			return errWatchCount
 		}
-		if err := c.chargeTransaction(2 * (len(key) + sliceOverheadBytes)); err != nil {
+		if err := c.chargeTransaction(2 * (len(key) + itemOverheadBytes)); err != nil {
 			return err
 		}
 		state.watchedKeys[string(key)] = struct{}{}
@@ -197,7 +203,7 @@ func (c *connection) submitTransaction() error {
 	if c.transaction.failure != nil {
 		return c.transaction.failure
 	}
-	if err := c.unqueuedGuards.checkCommands(c.transaction.commands...); err != nil {
+	if err := c.unqueuedGuards.checkCommands(c.transaction.commands.ListSpecs()...); err != nil {
 		return newExecAbortError(err.Error())
 	}
 	// After a disconnect, ioredis resends a transaction unless one of its replies has arrived.
@@ -208,7 +214,7 @@ func (c *connection) submitTransaction() error {
 	if err != nil {
 		return err
 	}
-	operation, err := command.CompileTransaction(watches, c.transaction.commands, c.server.compileOptions)
+	operation, err := c.transaction.commands.Compile(watches)
 	if err == nil && !c.refuseIfOverloaded(operation.Slot) {
 		c.submitOperation(operation)
 	}

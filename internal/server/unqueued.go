@@ -20,11 +20,10 @@ func (g *unqueuedGuards) addGuard(spec *command.Spec) {
 }
 
 // checkCommands returns an error if commands, which are one command or one transaction, have a write and lack any of g.
-func (g unqueuedGuards) checkCommands(commands ...[][]byte) error {
-	isWrite := func(arguments [][]byte) bool { return command.Lookup(arguments[0]).Class == command.ClassWrite }
+func (g unqueuedGuards) checkCommands(commands ...*command.Spec) error {
+	isWrite := func(spec *command.Spec) bool { return spec.Class == command.ClassWrite }
 	for _, guard := range g {
-		isGuard := func(arguments [][]byte) bool { return command.Lookup(arguments[0]) == guard }
-		if slices.ContainsFunc(commands, isWrite) && !slices.ContainsFunc(commands, isGuard) {
+		if slices.ContainsFunc(commands, isWrite) && !slices.Contains(commands, guard) {
 			return fmt.Errorf("ERR write refused: this connection sent %[1]s without MULTI; queue %[1]s and its writes between MULTI "+
 				"and EXEC, and send DISCARD to allow other writes again", strings.ToUpper(guard.Name))
 		}
