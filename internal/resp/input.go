@@ -2,22 +2,44 @@ package resp
 
 import (
 	"io"
+	"math/bits"
 	"sync"
 )
 
 const (
 	smallBufferSize  = 1 << 10
 	pooledBufferSize = 32 << 10
+	// The largest pool has buffers of 2 MiB, which hold a request with one value of the maximum size.
+	poolCount = 7
 )
 
-var bufferPool = sync.Pool{New: func() any { return new([pooledBufferSize]byte) }}
+// bufferPools[n] holds buffers of pooledBufferSize << n bytes.
+var bufferPools [poolCount]sync.Pool
+
+func getPoolIndex(size int) int { return bits.Len(uint(size/pooledBufferSize)) - 1 }
+
+func borrowBuffer(size int) *[]byte {
+	if index := getPoolIndex(size); index < poolCount {
+		if buffer, isReused := bufferPools[index].Get().(*[]byte); isReused {
+			return buffer
+		}
+	}
+	return new(make([]byte, size))
+}
+
+func returnBuffer(buffer *[]byte) {
+	if index := getPoolIndex(len(*buffer)); index < poolCount {
+		bufferPools[index].Put(buffer)
+	}
+}
 
 // input buffers a stream. It keeps only smallBufferSize bytes while traffic is light, borrows a
 // pooled buffer while reads fill it, and doubles that for a larger message.
 type input struct {
 	source     io.Reader
 	buffer     []byte
-	start, end int // buffer[start:end] is unconsumed
+	start, end int     // buffer[start:end] is unconsumed
+	borrowed   *[]byte // buffer, unless that is small
 	small      [smallBufferSize]byte
 }
 
@@ -55,17 +77,14 @@ func (i *input) readMore() error {
 
 // resizeBuffer copies the unconsumed bytes to the start of a buffer of size bytes.
 func (i *input) resizeBuffer(size int) {
-	previous, unconsumed := i.buffer, i.getUnconsumed()
-	switch size {
-	case smallBufferSize:
-		i.buffer = i.small[:]
-	case pooledBufferSize:
-		i.buffer = bufferPool.Get().(*[pooledBufferSize]byte)[:]
-	default:
-		i.buffer = make([]byte, size)
+	previous, unconsumed := i.borrowed, i.getUnconsumed()
+	i.borrowed, i.buffer = nil, i.small[:]
+	if size != smallBufferSize {
+		i.borrowed = borrowBuffer(size)
+		i.buffer = *i.borrowed
 	}
 	copy(i.buffer, unconsumed)
-	if len(previous) == pooledBufferSize {
-		bufferPool.Put((*[pooledBufferSize]byte)(previous))
+	if previous != nil {
+		returnBuffer(previous)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 )
 
 // Limits of one request. The limits on keys and values belong to the commands.
@@ -42,17 +43,25 @@ var (
 // span locates an argument relative to the start of its request, which survives buffer moves.
 type span struct{ start, end int32 }
 
+// argumentList holds the arguments of the current request.
+type argumentList struct {
+	spans     []span
+	arguments [][]byte
+}
+
+// longListPool holds the empty lists whose capacity is above maxRetainedArgumentCount.
+var longListPool = sync.Pool{New: func() any { return new(argumentList) }}
+
 // RequestReader reads multibulk and inline requests from a stream. Its memory follows the bytes
 // received, never a declared length.
 type RequestReader struct {
-	// CheckBufferSize, if set, is called before an argument is read into a buffer of bufferSize bytes that is not pooled.
+	// CheckBufferSize, if set, is called before an argument is read into a buffer of bufferSize bytes, if that is above 32 KiB.
 	// It returns a LimitError to refuse the request.
 	CheckBufferSize func(bufferSize int) error
 
-	input     input
-	offset    int // parsed bytes of the current request
-	spans     []span
-	arguments [][]byte
+	input  input
+	offset int // parsed bytes of the current request
+	argumentList
 
 	// The remainder of a request that was refused with a LimitError.
 	skipByteCount, skipArgumentCount int
@@ -70,7 +79,8 @@ func (r *RequestReader) ReadRequest() ([][]byte, error) {
 	clear(r.arguments)
 	r.arguments, r.spans = r.arguments[:0], r.spans[:0]
 	if cap(r.arguments) > maxRetainedArgumentCount || cap(r.spans) > maxRetainedArgumentCount {
-		r.arguments, r.spans = nil, nil
+		longListPool.Put(new(r.argumentList))
+		r.argumentList = argumentList{}
 	}
 	if err := r.skipRefusedRequest(); err != nil {
 		return nil, err
@@ -158,6 +168,9 @@ func (r *RequestReader) readMultibulk(countDigits []byte) error {
 	argumentCount, ok := parseLength(countDigits)
 	if !ok {
 		return ProtocolError("invalid multibulk length")
+	}
+	if argumentCount > maxRetainedArgumentCount {
+		r.argumentList = *longListPool.Get().(*argumentList)
 	}
 	var err error
 	for index := 0; index < argumentCount && err == nil; index++ {
