@@ -33,7 +33,7 @@ their previous values.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			// Options treats a zero value as omitted.
-			for _, name := range []string{"topology", "nodes-per-site", "partitions", "base-port", "scheme", "status-interval", "cache-bytes"} {
+			for _, name := range []string{"topology", "nodes-per-site", "partitions", "base-port", "scheme", "status-interval", "token-retention", "cache-bytes"} {
 				if flag := command.Flag(name); flag.Changed && flag.Value.String() == flag.DefValue {
 					return fmt.Errorf("%q is not a valid value of --%s", flag.Value, name)
 				}
@@ -63,6 +63,7 @@ their previous values.`,
 	flags.IntVar(&options.BasePort, "base-port", 0, fmt.Sprintf("first of 3 x nodes + 1 consecutive ports (default %d)", localcluster.DefaultBasePort))
 	flags.StringVar(&options.Scheme, "scheme", "", fmt.Sprintf("commit scheme: %s (default %s)", strings.Join(synthesis.Names, ", "), config.DefaultScheme))
 	flags.DurationVar(&options.StatusInterval, "status-interval", 0, fmt.Sprintf("time between log flushes under load (default %s)", config.DefaultStatusInterval))
+	flags.DurationVar(&options.TokenRetention, "token-retention", 0, fmt.Sprintf("how long the result of a write with a token is kept (default %s)", config.DefaultTokenRetention))
 	flags.Int64Var(&options.CacheBytes, "cache-bytes", 0, "memory for each node's cached data (default: a share of this machine's, at most 3 GiB)")
 	flags.BoolVar(&options.IsSecure, "secure", false, "use TLS and the user admin, with the files certificates/ca.crt and admin.password in the data directory")
 	return command

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,7 +20,7 @@ func (m *manifest) buildConfig(listed *roster) *config.Cluster {
 		Scheme:         m.Scheme,
 		PartitionCount: m.getPartitionCount(listed),
 		StatusInterval: m.StatusInterval,
-		TokenRetention: config.DefaultTokenRetention,
+		TokenRetention: cmp.Or(m.TokenRetention, config.DefaultTokenRetention),
 		StaleReadLimit: config.DefaultStaleReadLimit,
 		CacheBytes:     m.CacheBytes,
 		FaultFile:      faultFileName,

@@ -58,6 +58,7 @@ type manifest struct {
 	BasePort       int               `json:"base_port"`
 	Scheme         string            `json:"scheme"`
 	StatusInterval time.Duration     `json:"status_interval_ns"`
+	TokenRetention time.Duration     `json:"token_retention_ns,omitempty"`
 	CacheBytes     int64             `json:"cache_bytes"`
 	IsSecure       bool              `json:"secure"`
 }
@@ -118,6 +119,7 @@ func buildManifest(saved *manifest, options Options) (*manifest, error) {
 	m.BasePort = cmp.Or(options.BasePort, m.BasePort, DefaultBasePort)
 	m.Scheme = cmp.Or(options.Scheme, m.Scheme, config.DefaultScheme)
 	m.StatusInterval = cmp.Or(options.StatusInterval, m.StatusInterval, config.DefaultStatusInterval)
+	m.TokenRetention = cmp.Or(options.TokenRetention, m.TokenRetention)
 	if saved == nil {
 		nodesPerSite := cmp.Or(options.NodesPerSite, 1)
 		if nodesPerSite < 1 || nodesPerSite > maxNodesPerSite {

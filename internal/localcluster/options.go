@@ -30,6 +30,8 @@ type Options struct {
 	Scheme string
 	// StatusInterval defaults to config.DefaultStatusInterval.
 	StatusInterval time.Duration
+	// TokenRetention defaults to config.DefaultTokenRetention.
+	TokenRetention time.Duration
 	// CacheBytes is the memory for each node's cached data. The default depends on the node count.
 	CacheBytes int64
 	// IsSecure turns on TLS and the user AdminUserName; see LoadCredentials. The cluster then stays secure.
