@@ -11,6 +11,7 @@ var mutations = slices.Concat(
 	expiryMutations,
 	fingerprintMutations,
 	importMutations,
+	journalMutations,
 	membershipMutations,
 	rollbackMutations,
 	storageMutations,

@@ -11,7 +11,7 @@ var bodyMutations = []mutation{
 	{"body: a change of the deadline copies the value", "command/body.go",
 		"e.isBodyShared = body != nil", "e.isBodyShared = false",
 		"machine.TestCommandsDoNotCopyLongValuesThatTheyDoNotReturn"},
-	{"body: a snapshot holds only the head of a record", "machine/snapshot.go",
-		"append(newer.versions, c.version)", "append(newer.versions, version{value: c.value, exists: c.exists})",
+	{"body: a snapshot holds only the head of a record", "machine/journal.go",
+		"new(*entry.change))", "new(*entry.change))\nb.changes[len(b.changes)-1].body = nil",
 		"machine.TestBodiesBehaveAsWholeRows"},
 }

@@ -111,7 +111,7 @@ func (x *executor) fetchRecord(e *entry) (isStored bool) {
 func (x *executor) storeRecord(e *entry) {
 	if e.body == nil {
 		x.encoded = e.appendTo(x.encoded[:0])
-		x.state.Set(e.storageKey, bytes.Clone(x.encoded))
+		x.state.Set(e.storageKey, x.encoded)
 		return
 	}
 	suffix := e.body.Suffix

@@ -96,11 +96,11 @@ type Options struct {
 // Watch is a watched key, with the opaque reply to the Operation from CompileWatch.
 type Watch struct{ Key, Reply []byte }
 
-// State is the key space of one partition. The executor never modifies a value that it got or set.
+// State is the key space of one partition. The executor never modifies a value that it got.
 type State interface {
 	// Get returns a value that stays valid until the function that was given the State returns.
 	Get(storageKey []byte) ([]byte, bool)
-	// Set takes ownership of value, but not of storageKey.
+	// Set copies storageKey and value.
 	Set(storageKey, value []byte)
 	Delete(storageKey []byte)
 	// AddKeyCount adjusts the number of client keys.

@@ -239,6 +239,6 @@ func (x *executor) moveExpiryRow(storageKey []byte, oldDeadline, newDeadline mil
 	}
 	if newDeadline != 0 {
 		x.expiryKey = appendExpiryKey(x.expiryKey[:0], newDeadline, storageKey)
-		x.state.Set(x.expiryKey, bytes.Clone(expiryRowValue))
+		x.state.Set(x.expiryKey, expiryRowValue)
 	}
 }

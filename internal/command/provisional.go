@@ -97,7 +97,7 @@ func (x *executor) updateProvisionalRow(e *entry) {
 	if x.expiryKey = appendExpiryKey(x.expiryKey[:0], provisionalIndexTime, e.storageKey); e.wasProvisional {
 		x.state.Delete(x.expiryKey)
 	} else {
-		x.state.Set(x.expiryKey, slices.Clone(expiryRowValue))
+		x.state.Set(x.expiryKey, expiryRowValue)
 	}
 }
 

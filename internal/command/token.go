@@ -99,21 +99,20 @@ func (x *executor) getHorizon(horizonKey []byte) (horizon milliseconds, isStored
 // storeToken records the outcome of the program's token, after findToken. A logged proposal of release 358d835
 // writes the rows that other replicas already have from it.
 func (x *executor) storeToken(token tokenRecord) {
-	const maxOverheadBytes = 32
 	token.createdAt = x.now.latest + x.program.legacyTokenDelay
 	token.deadline = token.createdAt + x.program.retention
 	isCompact := x.program.isStamped && !isInternalToken(x.program.tokenKey)
-	if isCompact {
-		x.encoded = appendPackedReply(x.encoded[:0], token.reply)
+	if x.encoded = x.encoded[:0]; isCompact {
+		x.encoded = appendPackedReply(x.encoded, token.reply)
 		token.reply = x.encoded
 	}
-	encoder := codec.NewEncoder(make([]byte, 0, maxOverheadBytes+len(token.reply)))
+	start, encoder := len(x.encoded), codec.NewEncoder(x.encoded)
 	codeTokenRecord(encoder, &token)
-	if isCompact {
-		x.state.Set(x.compactTokenKey, encoder.GetBytes())
+	if x.encoded = encoder.GetBytes(); isCompact {
+		x.state.Set(x.compactTokenKey, x.encoded[start:])
 		return
 	}
-	x.state.Set(x.program.tokenKey, encoder.GetBytes())
+	x.state.Set(x.program.tokenKey, x.encoded[start:])
 	x.moveExpiryRow(x.program.tokenKey, 0, token.deadline)
 }
 

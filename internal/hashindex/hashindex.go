@@ -49,20 +49,37 @@ func (x *Index[T]) Prefetch(hash uint64) { cacheline.Prefetch(&x.slots[x.getHome
 
 // Find returns a value with hash that satisfies isMatch, or nil. A nil isMatch accepts any.
 func (x *Index[T]) Find(hash uint64, isMatch func(*T) bool) *T {
-	for index := x.getHomeIndex(hash); x.slots[index].value != nil; index = x.getNextIndex(index) {
-		if s := x.slots[index]; s.hash == hash && (isMatch == nil || isMatch(s.value)) {
-			return s.value
+	return x.findSlot(hash, isMatch).value
+}
+
+// findSlot returns the slot of a matching value, or else the empty one where hash belongs.
+func (x *Index[T]) findSlot(hash uint64, isMatch func(*T) bool) *slot[T] {
+	for index := x.getHomeIndex(hash); ; index = x.getNextIndex(index) {
+		if s := &x.slots[index]; s.value == nil || s.hash == hash && (isMatch == nil || isMatch(s.value)) {
+			return s
 		}
 	}
-	return nil
 }
 
 // Insert adds value, which must not be nil.
 func (x *Index[T]) Insert(hash uint64, value *T) {
+	x.fillSlot(slot[T]{hash, value})
+	x.countInsertion()
+}
+
+// Replace is like Insert, but removes and returns a value with hash that satisfies isMatch, if there is one.
+func (x *Index[T]) Replace(hash uint64, value *T, isMatch func(*T) bool) (previous *T) {
+	s := x.findSlot(hash, isMatch)
+	if previous, *s = s.value, (slot[T]{hash, value}); previous == nil {
+		x.countInsertion()
+	}
+	return previous
+}
+
+func (x *Index[T]) countInsertion() {
 	if x.valueCount++; x.valueCount > len(x.slots)/growthDivisor {
 		x.resizeSlots(2 * len(x.slots))
 	}
-	x.fillSlot(slot[T]{hash, value})
 }
 
 func (x *Index[T]) fillSlot(added slot[T]) {

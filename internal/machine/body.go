@@ -23,24 +23,24 @@ func newStoredVersion(key string, value []byte, exists bool) version {
 	return version{head, body, exists}
 }
 
-func (v *version) countBytes() int {
+func (v version) countBytes() int {
 	if v.body == nil {
 		return len(v.value)
 	}
 	return len(v.value) + len(v.body.Suffix)
 }
 
-func (v *version) getBodyLength() int {
+func (v version) getBodyLength() int {
 	if v.body == nil {
 		return 0
 	}
 	return v.body.StoredLength + len(v.body.Suffix)
 }
 
-func (v *version) hasStoredBody() bool { return v.body != nil && v.body.StoredLength > 0 }
+func (v version) hasStoredBody() bool { return v.body != nil && v.body.StoredLength > 0 }
 
 // joinRow returns the whole row.
-func (v *version) joinRow(rows store.Store, key string) []byte {
+func (v version) joinRow(rows store.Store, key string) []byte {
 	if v.body == nil {
 		return v.value
 	}
@@ -77,7 +77,9 @@ func (s state) GetStoredRow(storageKey []byte) []byte {
 
 // prefetchBody requests a row of which the overlay has only the head. Reading it returns it to the store's row table.
 func (o *overlay) prefetchBody(key []byte) {
-	if r := o.findRow(key); r != nil && r.hasStoredBody() && !r.isBodyRequested {
+	if c, r := o.findKey(key); c != nil && c.getVersion().hasStoredBody() && !c.isBodyRequested {
+		c.isBodyRequested = o.prefetcher.requestRow(o.newRow(key))
+	} else if r != nil && r.hasStoredBody() && !r.isBodyRequested {
 		r.isBodyRequested = o.prefetcher.requestRow(r)
 	}
 }

@@ -4,11 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"strings"
 
-	"github.com/vurelia/onetrip/internal/cacheline"
 	"github.com/vurelia/onetrip/internal/order"
-	"github.com/vurelia/onetrip/internal/store"
 )
 
 const (
@@ -22,18 +19,7 @@ const (
 	maxUnappliedBytes = 128 << 20
 	// maxQueuedJobs bounds the batches, snapshots and flushes in progress. Overflow blocks the caller.
 	maxQueuedJobs = 1024
-	// journalLookahead is how many changes ahead a checkpoint prefetches their rows.
-	journalLookahead = 16
 )
-
-// batch is the net effect of consecutive checkpoints: one write for each row.
-type batch struct {
-	rows      []*row    // pinned until the batch is applied
-	versions  []version // parallel to rows
-	byteCount int
-	bodyBytes int // the part of byteCount in bodies
-	applied   chan struct{}
-}
 
 type flushRequest struct {
 	position  order.Position
@@ -50,10 +36,12 @@ func (m *Machine) Checkpoint(position order.Position, metadata []byte) {
 	m.overlay.releaseValues()
 	m.serveSnapshotRequests(position)
 	if m.batch == nil {
-		m.batch = &batch{applied: make(chan struct{})}
+		m.batch, m.spareChanges = &batch{changes: m.spareChanges, applied: make(chan struct{})}, nil
 	}
 	if position != m.checkpoint.Position {
-		m.moveJournalToBatch(position)
+		m.unappliedBytes -= m.batch.byteCount
+		m.checkpoint.keyCount += m.overlay.journal.moveChanges(position, m.batch)
+		m.unappliedBytes += m.batch.byteCount
 	}
 	m.checkpoint.Checkpoint = Checkpoint{position, bytes.Clone(metadata)}
 	if m.batch.byteCount-m.batch.bodyBytes >= maxBatchBytes || m.batch.bodyBytes >= maxBatchBodyBytes {
@@ -67,64 +55,15 @@ func (m *Machine) Checkpoint(position order.Position, metadata []byte) {
 // writes, before Checkpoint blocks.
 func (m *Machine) IsBacklogged() bool { return m.unappliedBytes > backloggedBytes }
 
-func (m *Machine) moveJournalToBatch(position order.Position) {
-	journal, b := m.overlay.journal, m.batch
-	m.unappliedBytes -= b.byteCount
-	remaining := journal[:0]
-	for index := range journal {
-		cacheline.Prefetch(journal[min(index+journalLookahead, len(journal)-1)].row)
-		switch c := &journal[index]; {
-		case position.IsBefore(c.position):
-			remaining = append(remaining, *c)
-		case c.row == nil:
-			m.checkpoint.keyCount += c.keyCountDelta
-		default:
-			b.addChange(c)
-		}
-	}
-	clear(journal[len(remaining):])
-	m.overlay.journal = remaining
-	m.unappliedBytes += b.byteCount
-}
-
-// addChange takes over the journal entry's pin, or drops it if the batch has the row already.
-func (b *batch) addChange(c *change) {
-	if c.row.batchIndex == 0 {
-		b.rows, b.versions = append(b.rows, c.row), append(b.versions, version{})
-		b.byteCount += rowOverhead + len(c.row.key)
-		c.row.batchIndex = int32(len(b.rows))
-	} else {
-		c.row.pinCount--
-	}
-	latest := &b.versions[c.row.batchIndex-1]
-	b.byteCount += len(c.value) + c.getBodyLength() - len(latest.value) - latest.getBodyLength()
-	b.bodyBytes += c.getBodyLength() - latest.getBodyLength()
-	*latest = c.version
-}
-
-// buildWrites runs on the writer, after the previous batch is applied.
-func (b *batch) buildWrites(rows store.Store) []store.Write {
-	writes := make([]store.Write, 0, len(b.rows))
-	for index, r := range b.rows {
-		v := &b.versions[index]
-		writes = append(writes, store.Write{Key: r.key, Value: v.joinRow(rows, r.key), IsDeleted: !v.exists})
-	}
-	return writes
-}
-
 // submitBatch passes the open batch, if there is one, to the writer.
 func (m *Machine) submitBatch() {
 	b, checkpoint := m.batch, m.checkpoint
 	if b == nil {
 		return
 	}
-	for _, r := range b.rows {
-		r.batchIndex = 0
-	}
 	m.batch, m.submitted = nil, append(m.submitted, b)
 	m.jobs <- func() {
 		writes := b.buildWrites(m.store)
-		sortWrites(writes) // the memtable inserts ascending keys faster
 		applied := changeBatch{checkpoint.encodeFields(), writes}
 		m.store.Apply(applied.writes, applied.header)
 		m.publishBatch(applied, b.byteCount)
@@ -133,24 +72,15 @@ func (m *Machine) submitBatch() {
 	}
 }
 
-func sortWrites(writes []store.Write) {
-	slices.SortFunc(writes, func(a, b store.Write) int { return strings.Compare(a.Key, b.Key) })
-}
-
-// collectApplied unpins the rows of applied batches. It waits for the writer while the store lacks
+// collectApplied releases the changes of applied batches. It waits for the writer while the store lacks
 // more than maxBytes.
 func (m *Machine) collectApplied(maxBytes int) {
 	for len(m.submitted) > 0 && (m.unappliedBytes > maxBytes || m.submitted[0].isApplied()) {
 		b := m.submitted[0]
 		<-b.applied
-		for group := range slices.Chunk(b.rows, maxLookaheadKeys) {
-			for _, r := range group {
-				m.overlay.rows.Prefetch(r.hash)
-			}
-			for _, r := range group {
-				m.overlay.unpinRow(r)
-			}
-		}
+		m.overlay.journal.releaseChanges(b.changes)
+		clear(b.changes)
+		m.spareChanges = b.changes[:0]
 		m.unappliedBytes -= b.byteCount
 		m.submitted = slices.Delete(m.submitted, 0, 1)
 	}

@@ -1,18 +1,23 @@
 package machine
 
-import "github.com/vurelia/onetrip/internal/command"
+import (
+	"github.com/vurelia/onetrip/internal/cacheline"
+	"github.com/vurelia/onetrip/internal/command"
+)
 
 const (
 	// maxLookaheadKeys is the number of keys whose rows are prefetched together.
-	maxLookaheadKeys = 64
+	maxLookaheadKeys = 512
 	// A payload above maxLookaheadPayloadSize is skipped, since its rows would displace those of the others.
 	maxLookaheadPayloadSize = 4 << 10
 )
 
 // lookahead holds the storage keys of the next commands.
 type lookahead struct {
-	keys   [][]byte // alias buffer
-	buffer []byte
+	keys    [][]byte // alias buffer
+	buffer  []byte
+	hashes  [maxLookaheadKeys]uint64 // parallel to keys
+	changes []*change                // a buffer
 	// visitKey is addKey, bound once.
 	visitKey func(storageKey []byte)
 }
@@ -33,8 +38,24 @@ func (m *Machine) PrefetchMemory(payloads [][]byte) {
 			command.VisitStorageKeys(payload, l.visitKey)
 		}
 	}
-	for _, key := range l.keys {
-		m.overlay.rows.Prefetch(m.overlay.hashKey(key))
+	latest := &m.overlay.journal.latest
+	for index, key := range l.keys {
+		l.hashes[index] = m.overlay.hashKey(key)
+		latest.Prefetch(l.hashes[index])
 	}
-	m.store.PrefetchResident(l.keys)
+	storedKeys, changes := l.keys[:0], l.changes[:0]
+	for index, key := range l.keys {
+		if c := latest.Find(l.hashes[index], nil); c != nil {
+			cacheline.Prefetch(c)
+			changes = append(changes, c)
+		} else {
+			storedKeys = append(storedKeys, key)
+		}
+	}
+	m.store.PrefetchResident(storedKeys)
+	for _, c := range changes {
+		cacheline.PrefetchSlice(c.data)
+	}
+	clear(changes)
+	l.changes = changes
 }

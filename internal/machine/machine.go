@@ -64,7 +64,8 @@ type Machine struct {
 	checkpoint       header // the last one
 	batch            *batch // checkpointed, but not yet passed to the writer
 	submitted        []*batch
-	unappliedBytes   int // of batch and submitted
+	spareChanges     []*change // an empty buffer for the next batch
+	unappliedBytes   int       // of batch and submitted
 	snapshotRequests []snapshotRequest
 
 	changeQueues  []*changeQueue // of the running transfers; owned by the writer

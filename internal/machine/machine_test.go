@@ -125,6 +125,10 @@ func TestSweepDeletesExpiredKeysIncludingThoseBelowItsLastScan(t *testing.T) {
 	}
 }
 
+func (d *driver) countOverlayRows() int {
+	return d.overlay.rows.GetCount() + d.overlay.journal.latest.GetCount()
+}
+
 func TestResidentRowsNeedNoPrefetchAndLeaveTheOverlay(t *testing.T) {
 	d, hooked := newHookedDriver(t, largeLimits)
 	hooked.beforeGet = func() { t.Error("the partition loop read Pebble") }
@@ -136,8 +140,8 @@ func TestResidentRowsNeedNoPrefetchAndLeaveTheOverlay(t *testing.T) {
 		d.Checkpoint(d.position, nil)
 		d.waitUntilApplied()
 		d.requireReply("MGET {stock}missing stock", fmt.Sprintf("$-1\r\n$1\r\n%d", index+1))
-		if d.overlay.rows.GetCount() > 0 {
-			t.Fatalf("the overlay has %d rows, expected none", d.overlay.rows.GetCount())
+		if d.countOverlayRows() > 0 {
+			t.Fatalf("the overlay has %d rows, expected none", d.countOverlayRows())
 		}
 	}
 }
@@ -201,8 +205,8 @@ func TestSlowStoreSignalsBacklogThenBlocksCheckpoints(t *testing.T) {
 			t.Fatalf("Checkpoint returned with %d unapplied bytes", d.unappliedBytes)
 		}
 	}
-	if d.waitUntilApplied(); d.IsBacklogged() || d.overlay.rows.GetCount() > 1 {
-		t.Fatalf("the overlay retains %d rows after the store caught up", d.overlay.rows.GetCount())
+	if d.waitUntilApplied(); d.IsBacklogged() || d.countOverlayRows() > 1 {
+		t.Fatalf("the overlay retains %d rows after the store caught up", d.countOverlayRows())
 	}
 }
 
@@ -214,7 +218,7 @@ func TestHotKeyIsWrittenOncePerBatchAndIdleCheckpointsWriteNothing(t *testing.T)
 		d.requireReply("INCR hot", fmt.Sprint(index+1))
 		d.Checkpoint(d.position, nil)
 	}
-	writeCount := len(d.batch.versions)
+	writeCount := len(d.batch.buildWrites(d.store))
 	for range 100 {
 		d.position.Timestamp++
 		d.Checkpoint(d.position, nil)

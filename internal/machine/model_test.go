@@ -304,11 +304,13 @@ func (r *replica) checkSweep(t *rapid.T) {
 
 func (r *replica) checkCacheAccounting(t *rapid.T) {
 	o, size := r.machine.overlay, 0
+	isQueued := map[*row]bool{}
+	for row := o.oldestCached; row != nil; row = row.nextCached {
+		size, isQueued[row] = size+row.getSize(), true
+	}
 	for row := range o.rows.All() {
-		if row.isCached {
-			size += row.getSize()
-		} else if row.pinCount <= 0 {
-			t.Fatalf("row %s is neither pinned nor evictable", row.key)
+		if !isQueued[row] || o.journal.findChange([]byte(row.key), row.hash) != nil {
+			t.Fatalf("row %s is not evictable, or is also in the journal", row.key)
 		}
 	}
 	if size != o.cachedBytes {

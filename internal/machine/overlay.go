@@ -21,7 +21,7 @@ const rowOverhead = 144
 // the rest in one batch.
 const maxSingleMisses = 8
 
-// row is the latest executed state of a storage key. Only the partition loop touches it, except
+// row is a cached row of the store. Only the partition loop touches it, except
 // that the prefetcher reads key.
 type row struct {
 	key  string
@@ -29,14 +29,9 @@ type row struct {
 	version
 	// nextCached links the eviction queue.
 	nextCached *row
-	// pinCount counts the journal entries and batches with a write to the row that the store lacks.
-	pinCount int32
-	// batchIndex is 1 + the row's index in the open batch, or 0.
-	batchIndex int32
 	// isPending marks a placeholder for a prefetch. Any other access to the row clears it, and so
 	// does eviction, so a prefetched value never replaces a newer one.
 	isPending bool
-	isCached  bool // in the eviction queue
 	wasUsed   bool // since it entered the eviction queue
 	// isBodyRequested means that prefetchBody has queued the row.
 	isBodyRequested bool
@@ -44,28 +39,18 @@ type row struct {
 
 func (r *row) getSize() int { return rowOverhead + len(r.key) + r.countBytes() }
 
-// change is a journal entry: a write to row or, if row is nil, a change of the key count.
-type change struct {
-	position order.Position
-	row      *row
-	version
-	keyCountDelta int64
-}
-
-// overlay holds the rows that are newer than the store's, and caches those that it had to
-// read from Pebble.
+// overlay holds the writes that are newer than the store's rows, and caches the rows that it had to read from Pebble.
 //
 // Invariants:
-//  1. A key without a pinned row has its latest value in the store.
-//  2. Every unpinned row is in the eviction queue, and cachedBytes is the size of that queue.
-//  3. The journal holds the changes above the last checkpoint in execution order, which for one row
-//     is position order.
+//  1. A key outside the expiry index that journal.latest lacks has its latest value in the store.
+//  2. No key is both in journal.latest and in rows.
+//  3. Every element of rows is in the eviction queue, and cachedBytes is the size of that queue.
 type overlay struct {
 	store      store.Store
 	prefetcher *prefetcher
 	rows       hashindex.Index[row] // needs no seed of its own, since hashKey has one
 	seed       maphash.Seed
-	journal    []change
+	journal    journal
 	position   order.Position // of the executing proposal
 	// residentValues holds the short rows that the current command got from the store's row table.
 	residentValues []byte
@@ -82,13 +67,25 @@ type overlay struct {
 }
 
 func newOverlay(rows store.Store, maxCachedBytes int) *overlay {
-	return &overlay{store: rows, prefetcher: newPrefetcher(rows), rows: hashindex.New[row](0), seed: maphash.MakeSeed(), maxCachedBytes: maxCachedBytes}
+	return &overlay{store: rows, prefetcher: newPrefetcher(rows), rows: hashindex.New[row](0), journal: newJournal(), seed: maphash.MakeSeed(), maxCachedBytes: maxCachedBytes}
 }
 
 func (o *overlay) hashKey(key []byte) uint64 { return maphash.Bytes(o.seed, key) }
 
-func (o *overlay) findRow(key []byte) *row {
-	return o.rows.Find(o.hashKey(key), func(r *row) bool { return r.key == string(key) })
+func (o *overlay) findRow(key []byte, hash uint64) *row {
+	if o.rows.GetCount() == 0 {
+		return nil
+	}
+	return o.rows.Find(hash, func(r *row) bool { return r.key == string(key) })
+}
+
+// findKey returns the latest change of key, or its cached row, or neither.
+func (o *overlay) findKey(key []byte) (*change, *row) {
+	hash := o.hashKey(key)
+	if c := o.journal.findChange(key, hash); c != nil {
+		return c, nil
+	}
+	return nil, o.findRow(key, hash)
 }
 
 func (o *overlay) newRow(key []byte) *row { return &row{key: string(key), hash: o.hashKey(key)} }
@@ -122,8 +119,10 @@ func (o *overlay) readVersion(key string) version {
 
 // getVersion returns the latest version. A value below command.MinBodyBytes is valid only until releaseValues.
 func (o *overlay) getVersion(key []byte) version {
-	r := o.findRow(key)
+	c, r := o.findKey(key)
 	switch {
+	case c != nil:
+		return c.getVersion()
 	case r == nil:
 		if v, isKnown := o.findResident(key); isKnown {
 			return v
@@ -152,7 +151,7 @@ func (o *overlay) getVersion(key []byte) version {
 func (o *overlay) loadReadRows() {
 	var missing []*row
 	command.VisitStorageKeys(o.readPayload, func(key []byte) {
-		if o.findRow(key) == nil && !o.isResident(key) {
+		if c, r := o.findKey(key); c == nil && r == nil && !o.isResident(key) {
 			r := o.addRow(key)
 			r.isPending = true // It stays so if it is past the batch's size limit.
 			o.cacheRow(r)
@@ -166,24 +165,26 @@ func (o *overlay) loadReadRows() {
 	o.evictRows()
 }
 
+// putRow copies key and v.value.
 func (o *overlay) putRow(key []byte, v version) {
-	r := o.findRow(key)
-	if r == nil {
-		r = o.addRow(key)
+	c := o.journal.appendChange(o.position, key, v)
+	if key[0] == command.IndexPrefix {
+		return
 	}
-	o.setVersion(r, v)
-	r.pinCount++
-	o.journal = append(o.journal, change{position: o.position, row: r, version: v})
+	o.journal.indexChange(c, o.hashKey(key))
+	if r := o.findRow(key, c.hash); r != nil {
+		o.setVersion(r, version{})
+		o.rows.Remove(r.hash, r)
+	}
 }
 
 func (o *overlay) addKeyCount(delta int64) {
-	o.journal = append(o.journal, change{position: o.position, keyCountDelta: delta})
+	o.journal.entries = append(o.journal.entries, journalEntry{position: o.position, keyCountDelta: delta})
 }
 
+// setVersion needs a row in the eviction queue.
 func (o *overlay) setVersion(r *row, v version) {
-	if r.isCached {
-		o.cachedBytes += v.countBytes() - r.countBytes()
-	}
+	o.cachedBytes += v.countBytes() - r.countBytes()
 	r.version, r.isPending = v, false
 }
 
@@ -216,7 +217,10 @@ func (o *overlay) isResident(key []byte) bool {
 
 // prefetch requests key's row, unless it is in memory or the prefetcher's queue is full.
 func (o *overlay) prefetch(key []byte) {
-	if r := o.findRow(key); r != nil {
+	if c, r := o.findKey(key); c != nil {
+		o.hasFoundStoredBody = o.hasFoundStoredBody || c.getVersion().hasStoredBody()
+		return
+	} else if r != nil {
 		r.wasUsed, o.hasFoundStoredBody = true, o.hasFoundStoredBody || r.hasStoredBody()
 		return
 	}
@@ -243,42 +247,28 @@ func (o *overlay) collectPrefetched() {
 	}
 }
 
-// unpinRow records that the store has one of the row's writes. The caller then calls evictRows.
-func (o *overlay) unpinRow(r *row) {
-	switch r.pinCount--; {
-	case r.pinCount > 0 || r.isCached:
-	case o.store.IsResident():
-		o.rows.Remove(r.hash, r)
-	default:
-		o.cacheRow(r)
-	}
-}
-
 func (o *overlay) cacheRow(r *row) {
 	if o.newestCached == nil {
 		o.oldestCached = r
 	} else {
 		o.newestCached.nextCached = r
 	}
-	o.newestCached, r.isCached, r.wasUsed = r, true, false
+	o.newestCached, r.wasUsed = r, false
 	o.cachedBytes += r.getSize()
 }
 
-// evictRows enforces maxCachedBytes with the second-chance algorithm. A pinned row leaves the queue
-// but stays in the overlay.
+// evictRows enforces maxCachedBytes with the second-chance algorithm.
 func (o *overlay) evictRows() {
 	for o.cachedBytes > o.maxCachedBytes {
 		r := o.oldestCached
 		if o.oldestCached = r.nextCached; o.oldestCached == nil {
 			o.newestCached = nil
 		}
-		r.nextCached, r.isCached = nil, false
+		r.nextCached = nil
 		o.cachedBytes -= r.getSize()
-		switch {
-		case r.pinCount > 0:
-		case r.wasUsed:
+		if r.wasUsed {
 			o.cacheRow(r)
-		default:
+		} else {
 			r.isPending = false
 			o.rows.Remove(r.hash, r)
 		}
@@ -290,7 +280,7 @@ func (o *overlay) dropRows() {
 	for r := o.oldestCached; r != nil; r = r.nextCached {
 		r.isPending = false
 	}
-	o.rows, o.journal = hashindex.New[row](0), nil
+	o.rows, o.journal = hashindex.New[row](0), newJournal()
 	o.oldestCached, o.newestCached, o.cachedBytes = nil, nil, 0
 }
 
@@ -301,7 +291,7 @@ type memoryState struct{ state }
 
 func (s memoryState) GetRecord(storageKey []byte) ([]byte, *command.Body, bool) {
 	o := s.machine.overlay
-	if r := o.findRow(storageKey); r != nil && r.isPending || r == nil && !o.store.IsResident() && !o.isResident(storageKey) {
+	if c, r := o.findKey(storageKey); r != nil && r.isPending || c == nil && r == nil && !o.store.IsResident() && !o.isResident(storageKey) {
 		return nil, nil, false
 	}
 	return s.state.GetRecord(storageKey)

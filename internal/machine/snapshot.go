@@ -30,7 +30,7 @@ type Snapshot struct {
 	rows   store.Snapshot
 	// newerWrites, sorted and with distinct keys, overrides rows.
 	newerWrites []store.Write
-	// newerRows holds newerWrites, without pins, until the writer joins them with the store's values.
+	// newerRows holds newerWrites until the writer joins them with the store's values.
 	newerRows batch
 	changes   *changeQueue // nil unless the stream carries later checkpoints
 	closeOnce sync.Once
@@ -84,18 +84,7 @@ func (m *Machine) serveSnapshotRequests(executed order.Position) {
 		}
 		snapshot := &Snapshot{header: m.checkpoint}
 		snapshot.header.Checkpoint = Checkpoint{Position: request.position}
-		isIncluded := map[*row]bool{}
-		for _, c := range slices.Backward(m.overlay.journal) {
-			if request.position.IsBefore(c.position) {
-				continue
-			}
-			snapshot.header.keyCount += c.keyCountDelta
-			if c.row != nil && !isIncluded[c.row] {
-				isIncluded[c.row] = true
-				newer := &snapshot.newerRows
-				newer.rows, newer.versions = append(newer.rows, c.row), append(newer.versions, c.version)
-			}
-		}
+		snapshot.header.keyCount += m.overlay.journal.copyChanges(request.position, &snapshot.newerRows)
 		m.submitSnapshot(snapshot, func(snapshot *Snapshot) { request.deliver(snapshot, nil) })
 		return true
 	})
@@ -106,7 +95,6 @@ func (m *Machine) submitSnapshot(snapshot *Snapshot, deliver func(*Snapshot)) {
 	m.jobs <- func() {
 		snapshot.newerWrites = snapshot.newerRows.buildWrites(m.store)
 		snapshot.newerRows = batch{}
-		sortWrites(snapshot.newerWrites)
 		snapshot.rows = m.store.NewSnapshot()
 		if snapshot.changes != nil {
 			m.changeQueues = append(m.changeQueues, snapshot.changes)

@@ -34,7 +34,7 @@ func (s *State) Get(storageKey []byte) ([]byte, bool) {
 }
 
 // Set implements command.State.
-func (s *State) Set(storageKey, value []byte) { s.Rows[string(storageKey)] = value }
+func (s *State) Set(storageKey, value []byte) { s.Rows[string(storageKey)] = slices.Clone(value) }
 
 // Delete implements command.State.
 func (s *State) Delete(storageKey []byte) { delete(s.Rows, string(storageKey)) }

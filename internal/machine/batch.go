@@ -1,0 +1,62 @@
+package machine
+
+import (
+	"strings"
+
+	"github.com/vurelia/onetrip/internal/store"
+)
+
+// batch is the changes of consecutive checkpoints, in execution order.
+type batch struct {
+	// changes has a zero element for each large change that a later one replaced.
+	changes      []*change
+	largeChanges map[string]*change // the last of each key
+	byteCount    int
+	// keyBytes and bodyBytes are parts of byteCount.
+	keyBytes, bodyBytes int
+	applied             chan struct{}
+}
+
+// countChangesFrom must follow each append to changes, with its previous length.
+func (b *batch) countChangesFrom(start int) {
+	for _, c := range b.changes[start:] {
+		b.byteCount += rowOverhead
+		if b.countChange(c, 1); c.isLarge() {
+			b.replaceLargeChange(c)
+		}
+	}
+}
+
+func (b *batch) replaceLargeChange(c *change) {
+	if b.largeChanges == nil {
+		b.largeChanges = map[string]*change{}
+	}
+	if replaced := b.largeChanges[string(c.getKey())]; replaced != nil {
+		b.countChange(replaced, -1)
+		*replaced = change{}
+	}
+	b.largeChanges[string(c.getKey())] = c
+}
+
+// countChange adds or subtracts the content of c, as sign is 1 or -1.
+func (b *batch) countChange(c *change, sign int) {
+	bodyLength := c.getVersion().getBodyLength()
+	b.byteCount += sign * (len(c.data) + bodyLength)
+	b.keyBytes += sign * int(c.keyLength)
+	b.bodyBytes += sign * bodyLength
+}
+
+// buildWrites returns the last write of each key, sorted. It runs on the writer, after the previous batch is applied.
+func (b *batch) buildWrites(rows store.Store) []store.Write {
+	var keys strings.Builder
+	keys.Grow(b.keyBytes)
+	writes := make([]store.Write, 0, len(b.changes))
+	for _, c := range b.changes {
+		if c.data != nil {
+			keys.Write(c.getKey())
+			key := keys.String()[keys.Len()-int(c.keyLength):]
+			writes = append(writes, store.Write{Key: key, Value: c.getVersion().joinRow(rows, key), IsDeleted: !c.exists})
+		}
+	}
+	return store.SortWrites(writes)
+}
