@@ -1,12 +1,14 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/slab"
 )
+
+// keysPerSlab is the number of key hashes that the proposals of a decoded run allocate together.
+const keysPerSlab = 64
 
 // format codes the structures that messages and log records share, for a cluster of siteCount sites.
 type format struct {
@@ -131,19 +133,21 @@ func (f format) codeProposalID(c *codec.Coder, id *proposalID) {
 func (f format) codeProposalRun(c *codec.Coder, run *proposalRun) {
 	f.codeProposalID(c, &run.first)
 	var previous order.Timestamp
+	var keySlabs slab.Allocator[order.KeyHash]
 	codePointers(c, &run.proposals, func(c *codec.Coder, p *proposal) {
 		codec.Signed(c, &p.timestamp, previous)
 		previous = p.timestamp
-		f.codeProposalBody(c, p)
+		f.codeProposalBody(c, p, &keySlabs, keysPerSlab)
 	})
 }
 
-func (f format) codeProposalBody(c *codec.Coder, p *proposal) {
+// codeProposalBody takes decoded keys from keySlabs, which an encoder ignores.
+func (f format) codeProposalBody(c *codec.Coder, p *proposal, keySlabs *slab.Allocator[order.KeyHash], slabLength int) {
 	codec.Bool(c, &p.isRead)
 	codec.Slice(c, &p.predecessors, f.codeProposalID)
 	keyCount := codec.Length(c, len(p.keys))
 	if c.IsDecoding() {
-		p.keys = slices.Grow(p.inlineKey[:0], keyCount)[:keyCount]
+		p.keys = keySlabs.AllocateSlice(keyCount, slabLength)
 	}
 	for index := range p.keys {
 		codec.Fixed(c, &p.keys[index])

@@ -7,10 +7,17 @@ import (
 	"github.com/vurelia/onetrip/internal/cacheline"
 	"github.com/vurelia/onetrip/internal/hashindex"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/slab"
 )
 
 // contentionWindow is how long after a conflict a replica gives no early vote on the key.
 const contentionWindow = 5 * time.Second
+
+// inlineQueueLength makes a keyState fill two cache lines.
+const inlineQueueLength = 7
+
+// keyStatesPerSlab is the number of elements of proposal.keyStates that are allocated together.
+const keyStatesPerSlab = 1024
 
 // keyState orders the pending proposals on one key.
 type keyState struct {
@@ -22,7 +29,7 @@ type keyState struct {
 	closed         order.Position
 	contendedUntil time.Duration
 	isLingering    bool
-	inlineQueue    [1]*proposal // saves most keys an allocation and a cache miss
+	inlineQueue    [inlineQueueLength]*proposal // saves most keys an allocation and a cache miss
 }
 
 // keyTable holds a keyState for each key with a pending proposal, an unstable close or recent contention.
@@ -30,6 +37,7 @@ type keyTable struct {
 	states    hashindex.Index[keyState]
 	lingering []*keyState // had an empty queue, but could not be dropped yet
 	free      []*keyState
+	slabs     slab.Allocator[*keyState]
 	// highestClose is at or above the close of every key.
 	highestClose order.Position
 	// denseUntil is shortly after the last time that a queue had denseQueueLength proposals.
@@ -70,10 +78,10 @@ func (t *keyTable) getOrCreateState(hash order.KeyHash) *keyState {
 // enqueue inserts p in the queue of each of its keys.
 func (t *keyTable) enqueue(p *proposal, now time.Duration) {
 	position := p.getPosition()
-	p.keyStates = p.inlineKeyState[:0]
-	for _, hash := range p.keys {
+	p.keyStates = t.slabs.AllocateSlice(len(p.keys), keyStatesPerSlab)
+	for keyIndex, hash := range p.keys {
 		state := t.getOrCreateState(hash)
-		p.keyStates = append(p.keyStates, state)
+		p.keyStates[keyIndex] = state
 		index := len(state.queue)
 		if index >= denseQueueLength {
 			t.denseUntil = now + time.Second
@@ -87,7 +95,11 @@ func (t *keyTable) enqueue(p *proposal, now time.Duration) {
 				return queued.getPosition().Compare(position)
 			})
 		}
-		state.queue = slices.Insert(state.queue, index, p)
+		if index == len(state.queue) {
+			state.queue = append(state.queue, p)
+		} else {
+			state.queue = slices.Insert(state.queue, index, p)
+		}
 		if !p.isRead {
 			state.writeCount++
 		}
@@ -105,12 +117,7 @@ func (t *keyTable) dequeue(p *proposal, heads []*proposal) []*proposal {
 			continue
 		}
 		for len(state.queue) > 0 && !state.queue[0].isPending() {
-			state.queue[0] = nil
-			if len(state.queue) == 1 {
-				state.queue = state.queue[:0]
-			} else {
-				state.queue = state.queue[1:]
-			}
+			state.removeFirst()
 		}
 		switch {
 		case len(state.queue) > 0:
@@ -125,6 +132,20 @@ func (t *keyTable) dequeue(p *proposal, heads []*proposal) []*proposal {
 	}
 	p.keyStates = nil
 	return heads
+}
+
+// removeFirst keeps the capacity of a short queue.
+func (s *keyState) removeFirst() {
+	last := len(s.queue) - 1
+	if last >= inlineQueueLength {
+		s.queue[0], s.queue = nil, s.queue[1:]
+		return
+	}
+	for index := range last {
+		s.queue[index] = s.queue[index+1]
+	}
+	s.queue[last] = nil
+	s.queue = s.queue[:last]
 }
 
 func (t *keyTable) dropState(state *keyState) {

@@ -20,15 +20,20 @@ func (r *Replica) prefetchCandidates(candidates []*proposal) {
 	var storage [prefetchBatchSize]*proposal
 	executable, payloads := storage[:0], r.prefetchedPayloads[:0]
 	for _, p := range candidates {
-		if r.isExecutable(p) {
+		if !p.isPrefetched && r.isExecutable(p) {
+			p.isPrefetched = true
 			executable, payloads = append(executable, p), append(payloads, p.payload)
 			cacheline.PrefetchSlice(p.payload)
 			cacheline.Prefetch(p.request)
-			cacheline.Prefetch(p.inlineKeyState[0])
-			r.keys.prefetchSlots(p.keys)
+			cacheline.PrefetchSlice(p.keys)
+			cacheline.PrefetchSlice(p.keyStates)
 		}
 	}
 	for _, p := range executable {
+		r.keys.prefetchSlots(p.keys)
+		for _, state := range p.keyStates[:min(len(p.keyStates), prefetchBatchSize)] {
+			cacheline.Prefetch(state)
+		}
 		if p.request != nil {
 			r.prefetchSessionSlots(p.request)
 		}

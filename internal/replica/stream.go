@@ -73,16 +73,13 @@ type proposal struct {
 	sequence sequence
 	offset   LogOffset // no later than the record that stores the proposal
 	tally
-	state       proposalState
-	isCleared   bool // early votes exclude every unknown conflicting proposal before it
-	isCandidate bool // it is in Replica.runnable
-	hasConflict bool
-	keyStates   []*keyState // the queues that hold it while it is pending
-	request     *request    // set at the client's site while this is the request's attempt
-
-	// Backing arrays that save two allocations for a proposal with one key.
-	inlineKey      [1]order.KeyHash
-	inlineKeyState [1]*keyState
+	state        proposalState
+	isCleared    bool // early votes exclude every unknown conflicting proposal before it
+	isCandidate  bool // it is in Replica.runnable
+	hasConflict  bool
+	isPrefetched bool        // by prefetchCandidates
+	keyStates    []*keyState // the queues that hold it while it is pending
+	request      *request    // set at the client's site while this is the request's attempt
 }
 
 func (p *proposal) getPosition() order.Position {
