@@ -2,6 +2,7 @@ package partition
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
@@ -12,24 +13,22 @@ const (
 	// sweepInterval is the period of the scan for expired rows.
 	sweepInterval = 100 * time.Millisecond
 	// sweepRowLimit bounds the keys, and the tokens, of one scan. The rest wait for the next.
-	sweepRowLimit = 8192
+	sweepRowLimit = 16384
 	// maxPendingSweeps bounds the unanswered sweep proposals. At the bound the sweeper waits.
 	maxPendingSweeps = 2048
 )
 
 // runSweeper proposes the removal of expired keys and tokens until ctx ends, at the coordinator only.
-// It reads the store on its own goroutine, and spreads the proposals of each scan over the
-// interval, so that no replica's loop executes them in one burst. A row whose proposal fails is
-// collected again by a later scan.
+// It reads the store on its own goroutine, while another proposes the previous scan's rows. A row whose
+// proposal fails is collected again by a later scan.
 func (p *Partition) runSweeper(ctx context.Context) {
 	ticker := time.NewTicker(sweepInterval)
 	defer ticker.Stop()
-	pending := make(chan struct{}, maxPendingSweeps)
-	watchdog := p.NewWatchdog("sweep")
-	recordResult := func(result replica.Result) {
-		<-pending
-		watchdog.RecordAttempt(time.Now(), result.Outcome == replica.OutcomeExecuted || result.Outcome == replica.OutcomeMoved)
-	}
+	scans := make(chan []command.Operation)
+	var proposer sync.WaitGroup
+	defer proposer.Wait()
+	defer close(scans)
+	proposer.Go(func() { p.proposeSweeps(ctx, scans) })
 	for {
 		select {
 		case <-ctx.Done():
@@ -50,9 +49,31 @@ func (p *Partition) runSweeper(ctx context.Context) {
 		if now.IsClosed() {
 			operations = append(operations, p.options.Machine.CollectProvisional(p.options.Monitor.BoundTime, sweepRowLimit)...)
 		}
+		if len(operations) == 0 {
+			continue
+		}
+		for index := range operations {
+			operations[index].Claims = owned
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case scans <- operations:
+		}
+	}
+}
+
+// proposeSweeps spreads the proposals of each scan over sweepInterval, so that no replica's loop executes them in one burst.
+func (p *Partition) proposeSweeps(ctx context.Context, scans <-chan []command.Operation) {
+	pending := make(chan struct{}, maxPendingSweeps)
+	watchdog := p.NewWatchdog("sweep")
+	recordResult := func(result replica.Result) {
+		<-pending
+		watchdog.RecordAttempt(time.Now(), result.Outcome == replica.OutcomeExecuted || result.Outcome == replica.OutcomeMoved)
+	}
+	for operations := range scans {
 		start := time.Now()
 		for index, operation := range operations {
-			operation.Claims = owned
 			time.Sleep(sweepInterval*time.Duration(index)/time.Duration(len(operations)) - time.Since(start))
 			select {
 			case <-ctx.Done():
