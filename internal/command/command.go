@@ -109,6 +109,9 @@ type State interface {
 	// Scan visits the rows of the last checkpoint in [from, to) in order, until visit returns
 	// false. The arguments of visit are valid only during that call.
 	Scan(from, to []byte, visit func(storageKey, value []byte) bool)
+	// ScanBounded is like Scan, but may end after keyLimit rows, deleted ones included. It then returns a key
+	// above from at which to continue, and otherwise nil.
+	ScanBounded(from, to []byte, keyLimit int, visit func(storageKey, value []byte) bool) (nextKey []byte)
 	// GetKeyCount returns the number of client keys at the last checkpoint.
 	GetKeyCount() int64
 }

@@ -14,6 +14,8 @@ const (
 	defaultScanCount = 10
 	// maxScanCount caps COUNT, because a page is read on the goroutine that also executes writes.
 	maxScanCount = 1024
+	// maxScannedKeys ends a page early. It counts the deleted keys that no compaction has dropped yet.
+	maxScannedKeys = 8192
 	// maxScanCost ends a page early. A key costs its length, times that of the pattern if there is one.
 	maxScanCost = MaxReplyBytes / 2
 	// firstCountRowLimit bounds the first pair of scans of countKeys.
@@ -137,9 +139,9 @@ func (x *executor) runScan(i *instruction) {
 		next = cursor(i.lowerBound)
 	}
 	var page replyWriter
-	var previous cursor
+	previous := cursor(i.amount)
 	var keyCount, rowCount, cost int
-	x.state.Scan(cursor(i.amount).buildStorageKey(), next.buildStorageKey(), func(storageKey, encoded []byte) bool {
+	visitRow := func(storageKey, encoded []byte) bool {
 		if len(storageKey) < recordPrefixBytes {
 			return true
 		}
@@ -160,7 +162,12 @@ func (x *executor) runScan(i *instruction) {
 			keyCount++
 		}
 		return true
-	})
+	}
+	for from, to := previous.buildStorageKey(), next.buildStorageKey(); from != nil; {
+		if from = x.state.ScanBounded(from, to, maxScannedKeys, visitRow); len(from) >= recordPrefixBytes && decodeCursor(from) > previous {
+			next, from = decodeCursor(from), nil
+		}
+	}
 	x.reply.writeArrayHeader(2)
 	x.reply.writeBulk(strconv.AppendUint(nil, uint64(next%cursorLimit), 10))
 	x.reply.writeArrayHeader(keyCount)

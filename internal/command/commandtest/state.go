@@ -60,3 +60,9 @@ func (s *State) Scan(from, to []byte, visit func(storageKey, value []byte) bool)
 		}
 	}
 }
+
+// ScanBounded implements command.State. A map has no tombstones, so it never ends early.
+func (s *State) ScanBounded(from, to []byte, _ int, visit func(storageKey, value []byte) bool) (nextKey []byte) {
+	s.Scan(from, to, visit)
+	return nil
+}
