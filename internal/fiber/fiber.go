@@ -5,9 +5,9 @@
 // scheduler with its own epoll instance and timer, so a hand-off is a stack switch, and one wake-up
 // serves every socket and deadline that is ready. journal/wakeups.md has the measurements.
 //
-// Fibers need the same synchronization as goroutines: if one blocks, or one thread is not enough, the
-// scheduler runs the others in parallel. That takes up to 80 ms, so a fiber should wait only through
-// this package, apart from short critical sections. The first use raises GOMAXPROCS by one.
+// Fibers need the same synchronization as goroutines: the scheduler runs them in parallel as soon as one
+// thread has more work than fits between two polls. It notices a blocked fiber only after up to 80 ms, so a
+// fiber should wait only through this package, apart from short critical sections. The first use raises GOMAXPROCS by one.
 // On systems other than Linux a fiber is a goroutine.
 package fiber
 
@@ -25,8 +25,8 @@ const PollInterval = 500 * time.Microsecond
 // may call the other methods. A suspension can end early, so callers check their condition in a loop.
 type Fiber struct {
 	schedulingState
-	isUrgent bool
-	finished chan struct{}
+	isUrgent, isPrioritized bool
+	finished                chan struct{}
 }
 
 // New returns a fiber that is not started.
@@ -38,6 +38,13 @@ func New() *Fiber {
 func NewUrgent() *Fiber {
 	f := New()
 	f.isUrgent = true
+	return f
+}
+
+// NewPrioritized returns a fiber that runs in its turn, but overtakes the ordinary ones once those have delayed it by 2 ms.
+func NewPrioritized() *Fiber {
+	f := New()
+	f.isPrioritized = true
 	return f
 }
 

@@ -16,6 +16,10 @@ type schedulingState struct {
 	timers      *timerHeap // that holds the fiber, or nil
 	timerIndex  int
 	deadline    time.Duration
+	// queueTime is when the fiber became runnable, and ordinaryWork is that of the run queue then.
+	queueTime, ordinaryWork time.Duration
+	// expectedDuration is a decaying maximum of the durations of its runs, up to workPerWorker.
+	expectedDuration time.Duration
 
 	// Owned by the worker that runs the fiber.
 	body          func()
@@ -49,6 +53,17 @@ func (f *Fiber) Resume() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.resumeLocked(f)
+}
+
+// GetQueueDelay returns how long the oldest runnable ordinary fiber has waited for a thread.
+func GetQueueDelay() time.Duration {
+	s := getScheduler()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if oldest := s.runnable.ordinary.head; oldest != nil {
+		return s.readClockLocked() - oldest.queueTime
+	}
+	return 0
 }
 
 // Yield lets the other runnable fibers run.

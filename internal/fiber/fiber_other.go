@@ -51,3 +51,6 @@ func (f *Fiber) suspend(deadline time.Time, _ bool) {
 func NewSocket(connection net.Conn) (Socket, error) {
 	return &blockingSocket{connection: connection}, nil
 }
+
+// GetQueueDelay returns zero, since the Go scheduler queues the fibers.
+func GetQueueDelay() time.Duration { return 0 }

@@ -9,14 +9,14 @@ import (
 // noDeadline is later than any deadline.
 const noDeadline = time.Duration(math.MaxInt64)
 
-// runQueue is a linked list of runnable fibers. It holds a fiber at most once.
-type runQueue struct {
+// fiberList is a linked list of runnable fibers. It holds a fiber at most once.
+type fiberList struct {
 	head, tail *Fiber
 }
 
-func (q *runQueue) isEmpty() bool { return q.head == nil }
+func (q *fiberList) isEmpty() bool { return q.head == nil }
 
-func (q *runQueue) pushBack(f *Fiber) {
+func (q *fiberList) pushBack(f *Fiber) {
 	if q.head == nil {
 		q.head = f
 	} else {
@@ -25,18 +25,59 @@ func (q *runQueue) pushBack(f *Fiber) {
 	q.tail = f
 }
 
-func (q *runQueue) pushFront(f *Fiber) {
-	if q.head == nil {
-		q.tail = f
-	}
-	q.head, f.next = f, q.head
-}
-
-func (q *runQueue) popFront() *Fiber {
+func (q *fiberList) popFront() *Fiber {
 	f := q.head
 	q.head, f.next = f.next, nil
 	return f
 }
+
+// maxPrioritizedDelay is the run time of ordinary fibers after which a prioritized one overtakes the rest. With strict
+// priority it would run more often, on smaller batches.
+const maxPrioritizedDelay = 2 * time.Millisecond
+
+// runQueue holds the runnable fibers. It is first in, first out, except for urgent and delayed prioritized ones.
+type runQueue struct {
+	urgent, prioritized, ordinary fiberList
+	// ordinaryWork is the total run time of ordinary fibers. Only that counts as a delay, so they cannot starve.
+	ordinaryWork time.Duration
+}
+
+func (q *runQueue) isEmpty() bool {
+	return q.urgent.isEmpty() && q.prioritized.isEmpty() && q.ordinary.isEmpty()
+}
+
+// pushFiber queues f. An urgent fiber that has yielded counts as prioritized.
+func (q *runQueue) pushFiber(f *Fiber, now time.Duration, hasYielded bool) {
+	f.queueTime, f.ordinaryWork = now, q.ordinaryWork
+	switch {
+	case f.isUrgent && !hasYielded:
+		q.urgent.pushBack(f)
+	case f.isOrdinary():
+		q.ordinary.pushBack(f)
+	default:
+		q.prioritized.pushBack(f)
+	}
+}
+
+func (q *runQueue) popFiber() *Fiber {
+	switch prioritized, ordinary := q.prioritized.head, q.ordinary.head; {
+	case !q.urgent.isEmpty():
+		return q.urgent.popFront()
+	case ordinary == nil,
+		prioritized != nil && (prioritized.queueTime < ordinary.queueTime || q.ordinaryWork-prioritized.ordinaryWork >= maxPrioritizedDelay):
+		return q.prioritized.popFront()
+	default:
+		return q.ordinary.popFront()
+	}
+}
+
+func (q *runQueue) recordRun(f *Fiber, duration time.Duration) {
+	if f.isOrdinary() {
+		q.ordinaryWork += duration
+	}
+}
+
+func (f *Fiber) isOrdinary() bool { return !f.isUrgent && !f.isPrioritized }
 
 // timerHeap orders suspended fibers by deadline. It implements heap.Interface.
 type timerHeap []*Fiber

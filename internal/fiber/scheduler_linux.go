@@ -8,12 +8,10 @@ import (
 )
 
 const (
-	// watchdogInterval is the period of the check for blocked or saturated workers.
+	// watchdogInterval is the period of the check for blocked workers.
 	watchdogInterval = 40 * time.Millisecond
-	// maxWorkerLoad is the share of its time that each worker may be busy before another one is added.
-	// The load is a moving average over about loadSmoothing checks.
-	maxWorkerLoad = 0.8
-	loadSmoothing = 3
+	// workPerWorker is the expected work for each running worker at which another one is woken. It is about 30 times the cost of that.
+	workPerWorker = 2 * PollInterval
 	// moderationWindow is the longest sleep between two inputs that counts as frequent input.
 	moderationWindow = 5 * PollInterval / 2
 )
@@ -42,12 +40,14 @@ type scheduler struct {
 	sleepSinceInput time.Duration
 	isInputFrequent bool
 
+	// expectedWork is the sum of the expected durations of the runnable and running fibers.
+	expectedWork time.Duration
+
 	requestTime                                                   time.Duration // of the last wake-up of a worker
 	workerCount, runningCount, idleWorkerCount, targetWorkerCount int
 	hasWork                                                       sync.Cond
-	// hasPolled and busyTime record progress since the watchdog's last check.
+	// hasPolled records progress since the watchdog's last check.
 	hasPolled bool
-	busyTime  time.Duration
 }
 
 var getScheduler = sync.OnceValue(func() *scheduler {
@@ -55,7 +55,7 @@ var getScheduler = sync.OnceValue(func() *scheduler {
 		poller: newPoller(), startTime: time.Now(), workerCount: 1, maxBusyWorkerCount: runtime.GOMAXPROCS(0),
 		sockets: map[int32]*polledSocket{}, eventFibers: map[int32]*Fiber{},
 	}
-	s.hasWork.L = &s.mutex
+	s.hasWork.L, s.targetWorkerCount = &s.mutex, s.maxBusyWorkerCount
 	runtime.GOMAXPROCS(s.maxBusyWorkerCount + 1) // The polling worker keeps a processor while it sleeps.
 	go s.runWorker()
 	go s.runWatchdog()
@@ -78,26 +78,39 @@ func (s *scheduler) resumeLocked(f *Fiber) {
 	}
 	f.isSuspended = false
 	f.cancelTimer()
-	if f.isUrgent {
-		s.runnable.pushFront(f)
-	} else {
-		s.runnable.pushBack(f)
-	}
+	s.queueFiberLocked(f, false)
 	s.requestWorkerLocked()
 }
 
-// requestWorkerLocked wakes a sleeping or idle worker. While another one runs, and so will look at the
-// queue soon, it does that once a PollInterval at most, so that each wake-up finds a batch of fibers.
+func (s *scheduler) queueFiberLocked(f *Fiber, hasYielded bool) {
+	s.expectedWork += f.expectedDuration
+	s.runnable.pushFiber(f, s.now, hasYielded)
+}
+
+// requestWorkerLocked wakes or starts a worker if none runs, or if the running ones have workPerWorker each. It does
+// the latter once a PollInterval at most, so that each wake-up finds a batch of fibers.
 func (s *scheduler) requestWorkerLocked() {
-	if s.runningCount > 0 && s.now-s.requestTime < PollInterval {
+	if s.runningCount == 0 {
+		s.interruptSleepLocked()
 		return
 	}
+	if s.expectedWork < time.Duration(s.runningCount)*workPerWorker || s.now-s.requestTime < PollInterval {
+		return
+	}
+	s.requestTime = s.now
 	if s.isSleeping {
-		s.requestTime = s.now
 		s.interruptSleepLocked()
-	} else if s.idleWorkerCount > 0 && s.runningCount > 0 {
-		s.requestTime = s.now
+	} else {
+		s.addWorkerLocked()
+	}
+}
+
+func (s *scheduler) addWorkerLocked() {
+	if s.idleWorkerCount > 0 {
 		s.hasWork.Signal()
+	} else if s.workerCount < s.targetWorkerCount {
+		s.workerCount++
+		go s.runWorker()
 	}
 }
 
@@ -133,20 +146,23 @@ func (s *scheduler) runWorker() {
 
 // runNextLocked runs the first runnable fiber until it suspends, with the mutex unlocked.
 func (s *scheduler) runNextLocked() {
-	f, startTime := s.runnable.popFront(), s.readClockLocked()
-	if s.runningCount++; !s.runnable.isEmpty() {
+	f, startTime := s.runnable.popFiber(), s.readClockLocked()
+	if s.runningCount++; !s.runnable.isEmpty() || !s.isPolling {
 		s.requestWorkerLocked()
 	}
 	s.mutex.Unlock()
 	awaited, isAlive := f.runUntilSuspended()
 	s.mutex.Lock()
-	s.busyTime += s.readClockLocked() - startTime
+	duration := s.readClockLocked() - startTime
+	s.runnable.recordRun(f, duration)
+	s.expectedWork -= f.expectedDuration
+	f.expectedDuration = min(max(duration, f.expectedDuration/2), workPerWorker)
 	s.runningCount--
 	if !isAlive {
 		return
 	}
 	if f.isResumed.Load() {
-		s.runnable.pushBack(f)
+		s.queueFiberLocked(f, true)
 		return
 	}
 	f.isSuspended = true
@@ -201,24 +217,16 @@ func (s *scheduler) pollLocked() {
 	}
 }
 
-// runWatchdog keeps enough workers for the load, as far as there are processors, and adds one when all are blocked.
+// runWatchdog adds a worker when all are blocked.
 func (s *scheduler) runWatchdog() {
-	var checkTime time.Duration
-	var load float64
 	for range time.Tick(watchdogInterval) {
 		s.mutex.Lock()
-		elapsed := s.readClockLocked() - checkTime
-		load += (min(float64(s.busyTime)/float64(elapsed), float64(s.workerCount)) - load) / loadSmoothing
-		s.targetWorkerCount = min(1+int(load/maxWorkerLoad), s.maxBusyWorkerCount)
+		s.targetWorkerCount = s.maxBusyWorkerCount
 		if !s.hasPolled && !s.isPolling {
-			s.targetWorkerCount = s.runningCount + 1
-			s.hasWork.Signal()
+			s.targetWorkerCount = max(s.targetWorkerCount, s.runningCount+1)
+			s.addWorkerLocked()
 		}
-		if s.workerCount < s.targetWorkerCount {
-			s.workerCount++
-			go s.runWorker()
-		}
-		checkTime, s.hasPolled, s.busyTime = s.now, false, 0
+		s.hasPolled = false
 		s.mutex.Unlock()
 	}
 }

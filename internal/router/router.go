@@ -97,7 +97,7 @@ func New(options Options) *Router {
 		origin:        rand.Uint64(),
 		startTime:     time.Now(),
 		flushInterval: min(options.Cluster.StatusInterval/2, maxFlushInterval),
-		flusher:       fiber.New(),
+		flusher:       fiber.NewPrioritized(),
 	}
 	r.core = newCore(options, options.Monitor.GetPeerRoundTrip, options.Transport.Connect, r.newLocalCallback)
 	r.transport.Handle(transport.ChannelRouter, r.handleFrame)

@@ -174,7 +174,7 @@ func (p *peer) serveConnection(connection net.Conn) error {
 	if err != nil {
 		return err
 	}
-	sender, reader, writer := newSender(socket), fiber.New(), fiber.New()
+	sender, reader, writer := newSender(socket), fiber.NewPrioritized(), fiber.NewPrioritized()
 	defer context.AfterFunc(p.transport.ctx, func() {
 		sender.closeConnection()
 		reader.Resume()

@@ -1,0 +1,29 @@
+package fiber
+
+import (
+	"testing"
+	"time"
+)
+
+func TestPrioritizedFiberWaitsBrieflyAndStarvesNoOrdinaryOne(t *testing.T) {
+	var queue runQueue
+	var now time.Duration
+	for range 100 {
+		queue.pushFiber(New(), now, false)
+	}
+	queue.pushFiber(NewPrioritized(), now, false)
+	queue.pushFiber(NewPrioritized(), now, false)
+	var actual string
+	for range 12 {
+		f, kind, duration := queue.popFiber(), "o", maxPrioritizedDelay/2
+		if f.isPrioritized {
+			kind, duration = "P", time.Second
+		}
+		actual, now = actual+kind, now+duration
+		queue.recordRun(f, duration)
+		queue.pushFiber(f, now, true)
+	}
+	if expected := "ooPPooPPooPP"; actual != expected {
+		t.Errorf("the ordinary and prioritized fibers ran as %s; expected %s", actual, expected)
+	}
+}
