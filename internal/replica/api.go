@@ -106,6 +106,8 @@ type Options struct {
 	GetSendBudget func(to knowledge.Site) int
 	// HasSlowMessage reports whether part of a long message from a site has arrived within period, so that the site is not silent. It may be nil.
 	HasSlowMessage func(from knowledge.Site, period time.Duration) bool
+	// ReadMonotonic returns Clock.Monotonic during a step, which then pauses long work; see IsPaused. It may be nil.
+	ReadMonotonic func() time.Duration
 }
 
 // LogOffset is the driver's address of a log record. Offsets rise with each record.
@@ -167,7 +169,7 @@ const (
 	OutcomeExecuted Outcome = iota
 	// OutcomeNoQuorum is a refusal: the request never takes effect.
 	OutcomeNoQuorum
-	// OutcomeOverloaded is a refusal at a bound in Limits: the request never takes effect.
+	// OutcomeOverloaded is a refusal at a bound in Limits, or a timeout for lack of processors or bandwidth: the request never takes effect.
 	OutcomeOverloaded
 	// OutcomeUnknown is for a write that takes effect at most once.
 	OutcomeUnknown
@@ -178,7 +180,8 @@ const (
 // Result is the answer to a request.
 type Result struct {
 	Outcome Outcome
-	Reply   []byte
+	// Reply may be shared with other results, and must not be modified.
+	Reply []byte
 	// AttemptCount is the number of times that the request was proposed.
 	AttemptCount int
 	// HasConflict is set for a proposal that met another pending write on one of its keys.

@@ -62,7 +62,7 @@ func (r *Replica) writeCheckpoint() {
 		r.machine.Checkpoint(r.stable, appendEncoded(nil, &r.outcomes, r.format.codeOutcomeTables))
 		r.checkpointed = r.stable
 	}
-	r.checkpointAt = r.now.Monotonic
+	r.checkpointAt, r.checkpointCurrentAt = r.now.Monotonic, r.currentAt
 }
 
 // checkpointStore moves stable results to the store, and reports whether the store should be flushed.

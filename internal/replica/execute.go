@@ -64,7 +64,9 @@ func appendCandidate(candidates []*proposal, p *proposal) []*proposal {
 // executeProposals executes each committed proposal that no conflicting proposal, known or possible,
 // can still precede.
 func (r *Replica) executeProposals() {
-	for index, prefetchedCount := 0, 0; index < len(r.runnable); index++ {
+	index, sliceEnd := 0, r.startTimeSlice()
+	r.isExecutionPaused = false
+	for prefetchedCount := 0; index < len(r.runnable) && !r.isExecutionPaused; index++ {
 		if index == prefetchedCount {
 			prefetchedCount = min(index+prefetchBatchSize, len(r.runnable))
 			r.prefetchCandidates(r.runnable[index:prefetchedCount])
@@ -73,10 +75,10 @@ func (r *Replica) executeProposals() {
 		p.isCandidate = false
 		if r.isExecutable(p) && p.leadsAllQueues() && !r.deferByGlobalOrder(p) {
 			r.executeProposal(p)
+			r.isExecutionPaused = index+1 < len(r.runnable) && r.shouldPause(sliceEnd)
 		}
 	}
-	clear(r.runnable)
-	r.runnable = r.runnable[:0]
+	r.runnable = slices.Delete(r.runnable, 0, index)
 }
 
 // isExecutable reports whether p is committed, and no unknown proposal can precede it on its keys.

@@ -44,9 +44,9 @@ func (r *Replica) releaseDeferred(resolved *proposal) {
 	r.deferred, r.deferredBehind = nil, nil
 }
 
-// executeAndAdvance executes proposals and raises the stable position, until neither enables more of the other.
+// executeAndAdvance executes proposals and raises the stable position, until neither enables more of the other, or execution pauses.
 func (r *Replica) executeAndAdvance() {
-	for hasCandidates := true; hasCandidates; hasCandidates = len(r.runnable) > 0 {
+	for hasCandidates := true; hasCandidates; hasCandidates = len(r.runnable) > 0 && !r.isExecutionPaused {
 		r.executeProposals()
 		r.advanceStable()
 		if global := r.findGlobalProposal(); global != nil && r.isExecutable(global) && r.isNextAfterStable(global) && global.leadsAllQueues() {

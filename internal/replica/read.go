@@ -35,8 +35,16 @@ type barrier struct {
 type readState struct {
 	unsentReads  []*request
 	barriers     []*barrier
-	waitingReads []*request // past their barrier, and waiting for a proposal or a predecessor
+	waitingReads []waitingRead // past their barrier, and waiting for a proposal or a predecessor
 	lastBarrier  barrierNumber
+	// evaluatedPayload is the last read of the current completeReads, during which nothing executes. Equal ones share evaluatedReply.
+	evaluatedPayload, evaluatedReply []byte
+}
+
+type waitingRead struct {
+	request *request
+	// limit is the last proposal that the read must wait for.
+	limit order.Position
 }
 
 // getBarrierEpoch returns the epoch from which this replica's holdings are evidence for a barrier, or
@@ -141,25 +149,62 @@ func (b *barrier) getCeiling() order.Position {
 // completeReads answers the reads for which every proposal that their barrier names on their keys is
 // executed or aborted.
 func (r *Replica) completeReads() {
-	for len(r.barriers) > 0 {
+	r.retryWaitingReads()
+	r.areReadsPaused = false
+	for sliceEnd := r.startTimeSlice(); len(r.barriers) > 0 && !r.areReadsPaused; {
 		b := r.barriers[0]
 		if r.getRepliers(b).Count() >= r.getMajority() && r.holdsNamedProposals(b) {
-			ceiling := b.getCeiling()
-			for group := range slices.Chunk(b.reads, prefetchBatchSize) {
-				r.prefetchReads(group)
-				for _, q := range group {
-					if !q.isProposal {
-						q.readLimit = r.findReadLimit(b, ceiling, q.Keys)
-						r.waitingReads = append(r.waitingReads, q)
-					}
-				}
-			}
+			r.completeBarrier(b)
 		} else if r.now.Monotonic <= b.deadline {
 			break
 		}
 		r.barriers[0], r.barriers = nil, r.barriers[1:]
+		r.areReadsPaused = r.shouldPause(sliceEnd)
 	}
-	r.waitingReads = slices.DeleteFunc(r.waitingReads, r.tryRead)
+	r.evaluatedPayload, r.evaluatedReply = nil, nil
+}
+
+// retryWaitingReads examines only the first of consecutive reads that wait for one proposal.
+func (r *Replica) retryWaitingReads() {
+	blockingLimit := order.Position{Epoch: math.MaxUint64}
+	r.waitingReads = slices.DeleteFunc(r.waitingReads, func(w waitingRead) bool {
+		if w.limit == blockingLimit {
+			return false
+		}
+		if len(w.request.Keys) == 1 && !w.request.isProposal && !r.hasReachedReadLimit(w) {
+			blockingLimit = w.limit
+			return false
+		}
+		return r.tryRead(w)
+	})
+}
+
+func (r *Replica) completeBarrier(b *barrier) {
+	ceiling := b.getCeiling()
+	var limit order.Position
+	var limitKeys []order.KeyHash
+	for group := range slices.Chunk(b.reads, prefetchBatchSize) {
+		r.prefetchReads(group)
+		for _, q := range group {
+			if q.isProposal {
+				continue
+			}
+			if len(q.Keys) == 0 || !slices.Equal(q.Keys, limitKeys) {
+				limit, limitKeys = r.findReadLimit(b, ceiling, q.Keys), q.Keys
+			}
+			if w := (waitingRead{q, limit}); !r.tryRead(w) {
+				r.waitingReads = append(r.waitingReads, w)
+			}
+		}
+	}
+}
+
+// restartWaitingReads gives them a new barrier.
+func (r *Replica) restartWaitingReads() {
+	for _, w := range r.waitingReads {
+		r.unsentReads = append(r.unsentReads, w.request)
+	}
+	r.waitingReads = nil
 }
 
 // holdsNamedProposals reports whether this replica knows the keys of every proposal that b names and
@@ -223,12 +268,13 @@ func (r *Replica) findReadLimit(b *barrier, ceiling order.Position, keys []order
 	return limit
 }
 
-// tryRead evaluates q unless it must wait, and reports whether it has stopped being a waiting read.
-func (r *Replica) tryRead(q *request) bool {
+// tryRead evaluates w unless it must wait, and reports whether it has stopped being a waiting read.
+func (r *Replica) tryRead(w waitingRead) bool {
+	q := w.request
 	if q.isProposal {
 		return true
 	}
-	if q.hasUnfinishedPredecessor() || !r.hasReachedReadLimit(q) {
+	if q.hasUnfinishedPredecessor() || !r.hasReachedReadLimit(w) {
 		return false
 	}
 	switch r.checkRequest(q) {
@@ -243,23 +289,34 @@ func (r *Replica) tryRead(q *request) bool {
 	if len(q.Keys) == 0 {
 		r.writeCheckpoint()
 	}
-	reply, ok := r.machine.Read(q.Payload)
+	reply, ok := r.evaluateRead(q.Payload)
 	if !ok {
 		r.convertToProposal(q)
 		return true
 	}
 	r.counters.BarrierReads++
 	q.deliverResult(OutcomeExecuted, reply)
+	q.isReusable = q.unlinkSuccessors()
 	r.finishRequest(q)
 	return true
 }
 
-func (r *Replica) hasReachedReadLimit(q *request) bool {
-	if !r.stable.IsBefore(q.readLimit) {
+func (r *Replica) evaluateRead(payload []byte) (reply []byte, ok bool) {
+	if r.evaluatedReply != nil && string(payload) == string(r.evaluatedPayload) {
+		return r.evaluatedReply, true
+	}
+	if reply, ok = r.machine.Read(payload); ok {
+		r.evaluatedPayload, r.evaluatedReply = payload, slices.Clip(reply)
+	}
+	return slices.Clip(reply), ok
+}
+
+func (r *Replica) hasReachedReadLimit(w waitingRead) bool {
+	if !r.stable.IsBefore(w.limit) {
 		return true
 	}
-	return len(q.Keys) > 0 && !slices.ContainsFunc(q.Keys, func(key order.KeyHash) bool {
+	return len(w.request.Keys) > 0 && !slices.ContainsFunc(w.request.Keys, func(key order.KeyHash) bool {
 		queue := r.keys.getQueue(key)
-		return len(queue) > 0 && !q.readLimit.IsBefore(queue[0].getPosition())
+		return len(queue) > 0 && !w.limit.IsBefore(queue[0].getPosition())
 	})
 }

@@ -64,11 +64,13 @@ type Replica struct {
 	prefetchedPayloads                                       [prefetchBatchSize][]byte // a buffer
 	outcomes                                                 outcomeTables
 	checkpointAt, storeFlushAt, currentAt                    time.Duration
+	checkpointCurrentAt                                      time.Duration // currentAt at the last checkpoint
 	isFlushingStore                                          bool
 
 	requestState
 	readState
 	recoveryState
+	pauseState
 
 	// Flushing.
 	output             Output
@@ -102,11 +104,13 @@ func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*
 		member:         Member{Incarnation: IncarnationID(options.Random()), Boot: BootID(options.Random())},
 		peers:          make([]peer, options.SiteCount),
 		heard:          self, connected: self, confirmed: self,
-		quorumAt:          now.Monotonic,
-		floor:             genesis,
-		currentAt:         now.Monotonic - time.Hour,
-		isMetadataChanged: true,
-		dormancy:          dormancy{wokenAt: now.Monotonic},
+		quorumAt:            now.Monotonic,
+		floor:               genesis,
+		currentAt:           now.Monotonic - time.Hour,
+		checkpointCurrentAt: now.Monotonic - time.Hour,
+		isMetadataChanged:   true,
+		pauseState:          pauseState{readMonotonic: options.ReadMonotonic},
+		dormancy:            dormancy{wokenAt: now.Monotonic},
 	}
 	r.keys.states, r.sessions = hashindex.New[keyState](uint64(r.member.Boot)), hashindex.New[request](uint64(r.member.Boot))
 	// Replicas that start together would otherwise flush their stores together.
@@ -138,13 +142,17 @@ func (r *Replica) Step(now Clock) *Output {
 // ExecuteLog executes and checkpoints what the records of New decide. The driver calls it once, before any
 // input, so that no snapshot of the store lacks a write that is stable in the log.
 func (r *Replica) ExecuteLog(now Clock) {
-	r.processInputs(now)
+	for r.processInputs(now); r.IsPaused(); {
+		r.processInputs(now)
+	}
 	r.writeCheckpoint()
 }
 
 func (r *Replica) processInputs(now Clock) {
 	if now.Monotonic-r.now.Monotonic > r.getSilenceTimeout(r.isDormant) {
 		r.progressAt = now.Monotonic // This process was paused, which is no stall of the cluster.
+	} else if r.IsPaused() {
+		r.progressAt += now.Monotonic - r.now.Monotonic
 	}
 	r.now = now
 	r.updateConnectivity()
@@ -154,7 +162,9 @@ func (r *Replica) processInputs(now Clock) {
 		r.decideProposals(e)
 	}
 	if !r.stable.IsBefore(r.floor) {
-		r.advanceFrontier()
+		if !r.isExecutionPaused {
+			r.advanceFrontier()
+		}
 		r.executeAndAdvance()
 		r.completeReads()
 	}

@@ -15,6 +15,8 @@ const (
 	refusalDelay = time.Second
 	// maxLeadDoublings caps the timestamp lead of a retry.
 	maxLeadDoublings = 3
+	// maxFreeRequests bounds the requests kept for reuse.
+	maxFreeRequests = 1 << 12
 )
 
 // request is a submitted Request until it is finished: answered, and unable to take effect later.
@@ -25,17 +27,19 @@ type request struct {
 	// predecessors are the session's latest earlier requests on the same keys that were unfinished at
 	// submission. successors is the inverse relation.
 	predecessors, successors []*request
+	// These save most requests two allocations.
+	inlinePredecessor, inlineSuccessor [1]*request
 
-	isProposal     bool      // false for a read that uses a barrier
-	attempt        *proposal // nil unless a proposal for this request may still take effect
-	attemptCount   int
-	assignedAt     time.Duration // of the attempt
-	exclusionCount int           // consecutive aborts in excludedEpoch
-	excludedEpoch  order.Epoch
-	// readLimit is the last proposal that a barrier read must wait for.
-	readLimit              order.Position
+	isProposal             bool      // false for a read that uses a barrier
+	attempt                *proposal // nil unless a proposal for this request may still take effect
+	attemptCount           int
+	assignedAt             time.Duration // of the attempt
+	exclusionCount         int           // consecutive aborts in excludedEpoch
+	excludedEpoch          order.Epoch
 	isAnswered, isFinished bool
 	hasConflict            bool
+	// isReusable marks a finished barrier read to which only timeouts refers.
+	isReusable bool
 }
 
 // hashSessionKey is distinct for the keys of one session.
@@ -48,6 +52,7 @@ type requestState struct {
 	sessions           hashindex.Index[request] // each session's latest unfinished request on each key
 	timeouts           []*request               // in deadline order
 	unassigned         []*request               // need a proposal
+	freeRequests       []*request
 	isUnassignedSorted bool
 	deferral           deferral // of unassigned
 	lastRequestNumber  uint64
@@ -69,8 +74,9 @@ func (r *Replica) Submit(now Clock, submitted Request) {
 		return
 	}
 	r.lastRequestNumber++
-	q := &request{Request: submitted, number: r.lastRequestNumber, deadline: now.Monotonic + r.limits.RequestTimeout}
-	q.Keys = normalizeKeys(q.Keys)
+	q := r.allocateRequest()
+	*q = request{Request: submitted, number: r.lastRequestNumber, deadline: now.Monotonic + r.limits.RequestTimeout}
+	q.Keys, q.predecessors, q.successors = normalizeKeys(q.Keys), q.inlinePredecessor[:0], q.inlineSuccessor[:0]
 	r.requestCount++
 	r.requestBytes += len(q.Payload)
 	r.addTimeout(q)
@@ -82,6 +88,26 @@ func (r *Replica) Submit(now Clock, submitted Request) {
 	}
 	r.unsentReads = append(r.unsentReads, q)
 	r.machine.Prefetch(q.Payload)
+}
+
+func (r *Replica) allocateRequest() (q *request) {
+	last := len(r.freeRequests) - 1
+	if last < 0 {
+		return new(request)
+	}
+	q, r.freeRequests[last], r.freeRequests = r.freeRequests[last], nil, r.freeRequests[:last]
+	return q
+}
+
+// unlinkSuccessors removes q from the successors that have no other predecessor, and reports whether those are all.
+func (q *request) unlinkSuccessors() bool {
+	for _, successor := range q.successors {
+		if len(successor.predecessors) > 1 {
+			return false
+		}
+		successor.predecessors = nil
+	}
+	return true
 }
 
 // addTimeout keeps the deadlines in order, although admission may start a later request first.
@@ -296,6 +322,7 @@ func (r *Replica) finishRequest(q *request) {
 	r.requestBytes -= len(q.Payload)
 	r.isUrgent = r.isUrgent || len(r.unassigned) > 0
 	q.isFinished, q.Request, q.predecessors, q.successors = true, Request{}, nil, nil
+	q.inlinePredecessor[0], q.inlineSuccessor[0] = nil, nil
 }
 
 // expireRequests answers the requests whose deadline has passed.
@@ -303,11 +330,14 @@ func (r *Replica) expireRequests() {
 	for len(r.timeouts) > 0 && (r.timeouts[0].isAnswered || r.timeouts[0].deadline <= r.now.Monotonic) {
 		q := r.timeouts[0]
 		r.timeouts[0], r.timeouts = nil, r.timeouts[1:]
+		if q.isReusable && len(r.freeRequests) < maxFreeRequests {
+			r.freeRequests = append(r.freeRequests, q)
+		}
 		if q.isAnswered {
 			continue
 		}
 		outcome := q.getTimeoutOutcome()
-		if outcome == OutcomeNoQuorum && r.hasSlowLinks() && r.hasQuorum() {
+		if outcome == OutcomeNoQuorum && (r.hasSlowLinks() || r.IsPaused()) && r.hasQuorum() {
 			outcome = OutcomeOverloaded
 		}
 		q.deliverResult(outcome, nil)
@@ -316,7 +346,7 @@ func (r *Replica) expireRequests() {
 		// A request that is older than the epoch may have spent its timeout on the previous seal.
 		latest := r.getLatestEpoch()
 		hasAttemptInLatest := q.attempt != nil && q.attempt.stream.epoch == latest || q.exclusionCount > 0 && q.excludedEpoch == latest.number
-		if hasAttemptInLatest && r.now.Monotonic-latest.learnedAt >= r.limits.RequestTimeout {
+		if hasAttemptInLatest && r.now.Monotonic-latest.learnedAt >= r.limits.RequestTimeout && !r.IsPaused() {
 			r.hasTimedOutRequest = true
 		}
 	}

@@ -73,7 +73,7 @@ func (r *Replica) InstallSnapshot(checkpoint Checkpoint) error {
 		}
 	}
 	// Results above the checkpoint are gone until they are executed again, so reads start over.
-	r.unsentReads, r.waitingReads = append(r.unsentReads, r.waitingReads...), nil
+	r.restartWaitingReads()
 	r.isUrgent = true
 	r.counters.Snapshots++
 	return nil

@@ -33,6 +33,8 @@ type Options struct {
 	KeyCount int
 	// AllowsDivergence turns off the checks of agreement, for a script with a fault outside the model.
 	AllowsDivergence bool
+	// PausesSteps makes each replica pause at about half of its opportunities, until its next step.
+	PausesSteps bool
 	// Trace, unless nil, receives one line for each fault, request, answer and status change.
 	Trace io.Writer
 }

@@ -93,6 +93,9 @@ func (n *Node) Start() {
 			return c.GetLink(from, n.site).hasSlowMessage(c.now, period)
 		},
 	}
+	if c.options.PausesSteps {
+		options.ReadMonotonic = func() time.Duration { return c.drawDuration(time.Second) }
+	}
 	var err error
 	if n.replica, err = replica.New(options, n.getClock(), n.disk.store.Checkpoint, n.disk.records); err != nil {
 		c.failf("site %d cannot start: %w", n.site, err)
@@ -208,6 +211,8 @@ func (n *Node) recoverPanic() {
 	}
 }
 
+const pausedStepInterval = 200 * time.Microsecond
+
 // deliverInput calls input, unless it is nil, and then steps the replica.
 func (n *Node) deliverInput(input func()) {
 	switch {
@@ -227,6 +232,9 @@ func (n *Node) deliverInput(input func()) {
 	n.deadline = n.startedAt + n.replica.GetDeadline()
 	if n.deadline <= n.cluster.now {
 		n.cluster.failf("site %d has the expired deadline %v after Step", n.site, n.deadline)
+	}
+	if n.replica.IsPaused() {
+		n.deadline = min(n.deadline, n.cluster.now+pausedStepInterval)
 	}
 	n.checkTimeouts()
 	if n.cluster.isTracing() {

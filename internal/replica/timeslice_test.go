@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// pauseAfterEachProposal makes every time slice of n end at once.
+func (n *testNode) pauseAfterEachProposal() {
+	var now time.Duration
+	n.readMonotonic = func() time.Duration { now += time.Second; return now }
+}
+
+func TestReplicaWithLongExecutionKeepsVotingAndSealsNothing(t *testing.T) {
+	a, b, c := startNodes(t, buildTestPlan(false))
+	b.pauseAfterEachProposal()
+	writeCount := 10 * int(b.limits.StallTimeout/flushInterval)
+	for range writeCount {
+		a.submitRequest("x")
+	}
+	exchangeMessages(a, b, c)
+	later := a.submitRequest("y")
+	passCloseDeadline(a, b)
+	passCloseDeadline(a, b)
+	requireCondition(t, later.Reply != nil && b.IsPaused(), "a write commits with the vote of the busy replica")
+	for range writeCount {
+		if b.IsPaused() {
+			exchangeMessages(a, b, c)
+		}
+	}
+	exchangeMessages(a, b, c)
+	b.requireValue(strings.Repeat("x", writeCount) + "y")
+	requireCondition(t, a.getLatestEpochNumber() == 1, "the epoch continues")
+}
+
+func TestReadThatTimesOutBehindExecutionIsOverloaded(t *testing.T) {
+	a, b, c := startNodes(t, buildTestPlan(false))
+	b.pauseAfterEachProposal()
+	b.limits.RequestTimeout = 10 * flushInterval
+	for range 1000 {
+		a.submitRequest("x")
+	}
+	exchangeMessages(a, b, c)
+	read := b.submitRequest("")
+	exchangeMessages(a, b, c)
+	requireCondition(t, read.Outcome == OutcomeOverloaded, "the outcome is OutcomeOverloaded")
+}
+
+// echoMachine answers a read with its payload and the value.
+type echoMachine struct {
+	*logMachine
+	readCount int
+}
+
+func (m *echoMachine) Read(payload []byte) ([]byte, bool) {
+	m.readCount++
+	return []byte(string(payload) + m.value), true
+}
+
+func TestEqualReadsShareAnEvaluationOnlyUntilTheNextWrite(t *testing.T) {
+	a, b, c := startNodes(t, buildTestPlan(false))
+	machine := &echoMachine{logMachine: a.state}
+	a.machine = machine
+	var replies []string
+	for range 2 {
+		for _, payload := range []string{"p", "p", "q", "p"} {
+			a.Submit(a.getClock(), Request{
+				Session: SessionID{1, 1}, IsRead: true, Keys: []order.KeyHash{1}, Payload: []byte(payload),
+				Done: func(result Result) { replies = append(replies, string(result.Reply)) },
+			})
+		}
+		exchangeMessages(a, b, c)
+		b.submitRequest("x")
+		exchangeMessages(a, b, c)
+	}
+	if actual, expected := strings.Join(replies, " "), "p p q p px px qx px"; actual != expected || machine.readCount != 6 {
+		t.Errorf("%d evaluations replied %q; expected 6 and %q", machine.readCount, actual, expected)
+	}
+}
+
+// BenchmarkHotKeyRead submits, for each flush, 64 reads of 8 sessions and one write of another site.
+func BenchmarkHotKeyRead(b *testing.B) {
+	reader, writer, third := startNodes(b, buildTestPlan(false))
+	nodes := []*testNode{reader, writer, third}
+	read := Request{IsRead: true, Keys: []order.KeyHash{1}, Payload: []byte("read"), Done: func(Result) {}}
+	for index := uint64(0); b.Loop(); index++ {
+		read.Session = SessionID{1, index % 8}
+		reader.Submit(reader.getClock(), read)
+		if index%64 == 0 {
+			writer.submitRequest("x")
+			for _, n := range nodes {
+				n.sendTo(nodes...)
+				n.state.value, n.records, n.network.messages = "x", nil, nil
+			}
+		}
+	}
+}

@@ -1,0 +1,17 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"testing"
+)
+
+func TestRandomFaultsWithPausedSteps(t *testing.T) {
+	for seed := range uint64(100) {
+		options := drawOptions(rand.New(rand.NewPCG(seed, 0)))
+		options.Seed, options.PausesSteps = seed, true
+		s := &scenario{Cluster: NewCluster(options)}
+		if err := s.runPhases(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
