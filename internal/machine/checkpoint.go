@@ -65,6 +65,7 @@ func (m *Machine) submitBatch() {
 	m.jobs <- func() {
 		writes := b.buildWrites(m.store)
 		applied := changeBatch{checkpoint.encodeFields(), writes}
+		m.waitForReaders()
 		m.store.Apply(applied.writes, applied.header)
 		m.publishBatch(applied, b.byteCount)
 		m.sweep.observeWrites(writes)
@@ -112,6 +113,7 @@ func (m *Machine) Flush(onDurable func(order.Position)) {
 
 func (m *Machine) runWriter() {
 	defer close(m.flushRequests)
+	defer m.waitForReaders()
 	for job := range m.jobs {
 		job()
 	}

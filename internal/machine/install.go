@@ -62,6 +62,7 @@ func (m *Machine) Install(staged *Staged) (Checkpoint, error) {
 	installed := make(chan error)
 	m.jobs <- func() {
 		m.failChangeQueues()
+		m.waitForReaders()
 		installed <- staged.loader.Install()
 	}
 	if err := <-installed; err != nil {

@@ -10,9 +10,11 @@ package machine
 
 import (
 	"fmt"
+	"runtime"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/limits"
@@ -72,6 +74,7 @@ type Machine struct {
 	jobs          chan func()
 	flushRequests chan flushRequest
 	prefetchKey   func(storageKey []byte)
+	readers       errgroup.Group // of ReadCheckpoint; owned by the writer
 	workers       sync.WaitGroup
 	isClosed      bool
 }
@@ -109,6 +112,7 @@ func newMachine(rows tokenStore, checkpoint header, options Options) *Machine {
 	}
 	m.sweep = sweepState{store: rows, collectedAt: map[string]order.Timestamp{}, emptyRanges: map[string]string{}}
 	m.prefetchKey, m.lookahead.visitKey = m.overlay.prefetch, m.lookahead.addKey
+	m.readers.SetLimit(max(runtime.GOMAXPROCS(0)/2, 1))
 	m.workers.Go(m.runWriter)
 	m.workers.Go(m.overlay.prefetcher.runWorker)
 	go m.runFlusher()
