@@ -13,6 +13,7 @@ var mutations = slices.Concat(
 	importMutations,
 	journalMutations,
 	membershipMutations,
+	readMutations,
 	rollbackMutations,
 	storageMutations,
 	tokenMutations,

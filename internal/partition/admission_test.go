@@ -17,6 +17,8 @@ type admissionDriver struct {
 	operation     command.Operation
 	peerDelays    [2]time.Duration
 	linkDelay     time.Duration
+	leavesWork    bool
+	queueDelay    time.Duration
 	lastNumber    uint64
 	started, shed []uint64
 }
@@ -33,7 +35,7 @@ func (d *admissionDriver) runSteps(period, duration time.Duration, arrivalCount 
 			func(s *submission) { d.started = append(d.started, s.session.Number) },
 			func(s *submission) { d.shed = append(d.shed, s.session.Number) })
 		clear(arrived)
-		d.recordStep(d.now, d.now+duration)
+		d.recordStep(d.now, d.now+duration, d.leavesWork, d.queueDelay)
 		d.adjustLimit(d.isShedding(d.now), func(time.Duration) (_, _ time.Duration) { return d.peerDelays[0], d.peerDelays[1] },
 			func() time.Duration { return d.linkDelay })
 	}
@@ -49,6 +51,17 @@ func TestAdmissionIgnoresLatencyAndPauses(t *testing.T) {
 	}
 }
 
+func TestLoopThatCatchesUpAfterEachPreemptionKeepsItsLimit(t *testing.T) {
+	var d admissionDriver
+	for range 200 {
+		d.runSteps(time.Millisecond, 30*time.Millisecond, 0)
+		d.runSteps(2*time.Millisecond, time.Millisecond/2, 0)
+	}
+	if d.getLimit() != baselineLimit {
+		t.Errorf("the limit is %d; expected %d", d.getLimit(), baselineLimit)
+	}
+}
+
 func TestLimitFollowsEachDelay(t *testing.T) {
 	const long = 100 * time.Millisecond
 	for name, test := range map[string]struct {
@@ -56,17 +69,19 @@ func TestLimitFollowsEachDelay(t *testing.T) {
 		stepDuration time.Duration
 		expected     int
 	}{
-		"own steps":                  {stepDuration: long, expected: minLimit},
-		"one saturated peer":         {driver: admissionDriver{peerDelays: [2]time.Duration{long, 0}}, expected: minLimit},
-		"two busy peers":             {driver: admissionDriver{peerDelays: [2]time.Duration{targetSlowestStepDelay, targetSlowestStepDelay}}, expected: minLimit},
-		"slow links":                 {driver: admissionDriver{linkDelay: maxLinkDelay}, expected: minLimit},
-		"one busy peer is tolerated": {driver: admissionDriver{peerDelays: [2]time.Duration{targetSlowestStepDelay, 0}}, expected: baselineLimit},
+		"own steps":                     {stepDuration: long, expected: minLimit},
+		"short steps that leave work":   {driver: admissionDriver{leavesWork: true}, expected: minLimit},
+		"connections wait for a thread": {driver: admissionDriver{queueDelay: long}, expected: minLimit},
+		"one saturated peer":            {driver: admissionDriver{peerDelays: [2]time.Duration{long, 0}}, expected: minLimit},
+		"two busy peers":                {driver: admissionDriver{peerDelays: [2]time.Duration{targetSlowestStepDelay, targetSlowestStepDelay}}, expected: minLimit},
+		"slow links":                    {driver: admissionDriver{linkDelay: maxLinkDelay}, expected: minLimit},
+		"one busy peer is tolerated":    {driver: admissionDriver{peerDelays: [2]time.Duration{targetSlowestStepDelay, 0}}, expected: baselineLimit},
 	} {
 		d := test.driver
 		if d.runSteps(20*time.Second, test.stepDuration, 0); d.getLimit() != test.expected {
 			t.Errorf("%s: the limit is %d; expected %d", name, d.getLimit(), test.expected)
 		}
-		d.peerDelays, d.linkDelay = [2]time.Duration{}, 0
+		d.peerDelays, d.linkDelay, d.queueDelay, d.leavesWork = [2]time.Duration{}, 0, 0, false
 		if d.runSteps(2*time.Second, 0, 0); d.getLimit() != baselineLimit {
 			t.Errorf("%s: 2 s later the limit is %d; expected %d", name, d.getLimit(), baselineLimit)
 		}

@@ -9,6 +9,8 @@ const (
 	targetStepDelay        = 4 * time.Millisecond
 	targetSlowestStepDelay = 16 * time.Millisecond
 	targetLinkDelay        = 30 * time.Millisecond
+	// The wait of client connections for a thread counts as a step delay, divided by queueDelayDivisor.
+	queueDelayDivisor = 4
 	// Above maxLinkDelay, each window cuts the limit to linkDecrease below the work in flight. What the links do not
 	// carry in time is excluded and sent again, which would sustain the backlog.
 	maxLinkDelay, linkDecrease = 100 * time.Millisecond, 0.2
@@ -32,19 +34,28 @@ type limiter struct {
 
 	windowStart time.Duration
 	lastStepEnd time.Duration
-	// The window's steps, and the sum of their durations.
-	stepCount int
-	stepSum   time.Duration
+	// A busy period is a step, with the preceding steps that left work to it.
+	isBusy          bool
+	busyPeriodStart time.Duration
+	// stepDelay is that of the window's shortest busy period if one has ended, and else that of the current one.
+	stepDelay   time.Duration
+	hasCaughtUp bool
 }
 
 func (l *limiter) getLimit() int         { return baselineLimit + l.limitOffset }
 func (l *limiter) getAvailableCost() int { return l.getLimit() - l.inFlightCost }
 
-// recordStep notes one step of the loop.
-func (l *limiter) recordStep(start, end time.Duration) {
-	l.stepCount++
-	l.stepSum += end - start
-	l.lastStepEnd = end
+// recordStep notes one step of the loop, and the wait of other fibers at its end. Only the window's lowest delay counts:
+// a saturated loop never catches up, whereas one that was preempted or had a burst does, and no limit would help it.
+func (l *limiter) recordStep(start, end time.Duration, hasLeftWork bool, queueDelay time.Duration) {
+	if !l.isBusy {
+		l.busyPeriodStart = start
+	}
+	delay := max(end-l.busyPeriodStart, queueDelay/queueDelayDivisor)
+	if !l.hasCaughtUp || !hasLeftWork && delay < l.stepDelay {
+		l.stepDelay = delay
+	}
+	l.lastStepEnd, l.isBusy, l.hasCaughtUp = end, hasLeftWork, l.hasCaughtUp || !hasLeftWork
 }
 
 // adjustLimit ends a window that is complete. Its functions are Replica.ShareStepDelay and Replica.GetLinkDelay.
@@ -54,17 +65,15 @@ func (l *limiter) adjustLimit(isShedding bool, shareStepDelay func(time.Duration
 	if l.lastStepEnd-l.windowStart < limiterWindow {
 		return
 	}
-	// A saturated loop has long steps only, whereas a preempted one catches up and has many short ones.
-	stepDelay := l.stepSum / time.Duration(l.stepCount)
-	highest, secondHighest := shareStepDelay(stepDelay)
-	pressure := max(float64(max(stepDelay, secondHighest))/float64(targetStepDelay), float64(highest)/float64(targetSlowestStepDelay))
+	highest, secondHighest := shareStepDelay(l.stepDelay)
+	pressure := max(float64(max(l.stepDelay, secondHighest))/float64(targetStepDelay), float64(highest)/float64(targetSlowestStepDelay))
 	limit, linkDelay := l.getLimit(), getLinkDelay()
 	if linkDelay > maxLinkDelay {
 		limit = int(float64(min(limit, l.inFlightCost)) * (1 - linkDecrease))
 	}
 	lowestLimit := min(limit+additiveGrowth, minLimit)
 	pressure = max(pressure, float64(linkDelay)/float64(targetLinkDelay))
-	l.windowStart, l.stepCount, l.stepSum = l.lastStepEnd, 0, 0
+	l.windowStart, l.hasCaughtUp = l.lastStepEnd, false
 
 	growth := fastGrowth
 	if isShedding || pressure > 1 {

@@ -92,10 +92,19 @@ func (p *Partition) GetGauges() Gauges {
 
 // recordStart runs on the loop for each admitted operation.
 func (p *Partition) recordStart(operation *command.Operation) {
+	p.sampleKeys(operation, p.countStart(operation))
+}
+
+// countStart is the part of recordStart that needs the loop.
+func (p *Partition) countStart(operation *command.Operation) (sampleWeight int) {
 	if operation.Kind == command.KindStaleRead {
 		p.observer.recorder.RecordStaleRead()
 	}
-	if weight := p.observer.recorder.DrawSampleWeight(); weight != 0 {
+	return p.observer.recorder.DrawSampleWeight()
+}
+
+func (p *Partition) sampleKeys(operation *command.Operation, weight int) {
+	if weight != 0 {
 		command.VisitKeys(operation.Payload, func(key []byte) {
 			p.options.Metrics.Totals.HotKeys.AddSample(key, operation.Kind == command.KindWrite, weight)
 		})

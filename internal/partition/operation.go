@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/router"
 )
@@ -36,15 +37,9 @@ func (p *Partition) startOperations(arrived []submission) {
 			p.startHandoverStep(submitted)
 			return true
 		}
-		// A stale read of a slot that has left or is arriving is refused or waits as any other read.
-		isStaleRead := submitted.operation.Kind == command.KindStaleRead &&
-			p.replica.CheckClaims(submitted.operation.Claims, false) == replica.ClaimValid && !p.isCatchingUp()
-		if isStaleRead {
-			p.recordStart(&submitted.operation)
-			submitted.done(p.readStale(submitted.operation.Payload))
-		}
-		return isStaleRead
+		return submitted.operation.Kind == command.KindStaleRead && p.takeStaleRead(&submitted)
 	})
+	arrived = p.startCheckpointReads(arrived)
 	if len(arrived) > 1 {
 		p.prefetchWrites(arrived)
 	}
@@ -74,7 +69,7 @@ func (p *Partition) shedOperation(submitted *submission) {
 }
 
 func (p *Partition) startOperation(submitted *submission) {
-	operation, done, start := &submitted.operation, submitted.done, submitted.arrivalTime
+	operation := &submitted.operation
 	isWrite := operation.Kind == command.KindWrite
 	if isWrite && p.options.Machine.IsBacklogged() {
 		p.admission.finishRequest(submitted.cost)
@@ -87,43 +82,53 @@ func (p *Partition) startOperation(submitted *submission) {
 		// The replica sorts the result in place, and the router may submit the original Keys again.
 		operation.Keys = append(slices.Clip(operation.Keys), preview.HiddenKeys...)
 	}
-	chargedKeys := p.admission.chargePreview(submitted, preview)
-	cost := submitted.cost
+	started := p.allocateOperation()
+	started.chargedKeys = p.admission.chargePreview(submitted, preview)
+	started.done, started.arrivalTime, started.cost, started.isWrite = submitted.done, submitted.arrivalTime, submitted.cost, isWrite
 	p.recordStart(operation)
 	// The request's timeout counts from its arrival.
-	p.replica.Submit(replica.Clock{Monotonic: start, Timestamp: p.now.Timestamp}, replica.Request{
+	p.replica.Submit(replica.Clock{Monotonic: submitted.arrivalTime, Timestamp: p.now.Timestamp}, replica.Request{
 		Session: replica.SessionID{Source: submitted.session.Origin, Connection: submitted.session.Number},
 		IsRead:  !isWrite,
 		Keys:    operation.Keys,
 		Payload: operation.Payload,
 		Claims:  operation.Claims,
-		Done: func(result replica.Result) {
-			p.admission.finishRequest(cost)
-			p.admission.releaseKeys(chargedKeys)
-			if result.Outcome != replica.OutcomeExecuted {
-				result.Reply = p.getRefusal(result.Outcome)
-			} else {
-				p.recordExecution(isWrite, result.HasConflict, result.AttemptCount, p.now.Monotonic-start)
-			}
-			done(result.Reply)
-		},
+		Done:    started.finish,
 	})
 }
 
-func (p *Partition) isTooStale() bool {
-	return p.replica.GetStaleness(p.now) > p.options.Cluster.StaleReadLimit
+// startedOperation is an operation that the replica has not answered yet.
+type startedOperation struct {
+	done        func(reply []byte)
+	arrivalTime time.Duration
+	cost        int
+	chargedKeys []order.KeyHash
+	isWrite     bool
+	// finish is bound once, and reused with the startedOperation.
+	finish func(replica.Result)
 }
 
-// isCatchingUp reports whether routers select the replica although it cannot answer a stale read at once, as
-// shortly after a restart. It reaches a majority, so the read runs as a linearizable one instead of being refused.
-func (p *Partition) isCatchingUp() bool { return p.isServing.Load() && p.isTooStale() }
-
-func (p *Partition) readStale(payload []byte) []byte {
-	if p.isTooStale() {
-		return p.getRefusal(replica.OutcomeNoQuorum)
+func (p *Partition) allocateOperation() *startedOperation {
+	if last := len(p.freeOperations) - 1; last >= 0 {
+		reused := p.freeOperations[last]
+		p.freeOperations = p.freeOperations[:last]
+		return reused
 	}
-	reply, _ := p.options.Machine.Read(p.interval, payload)
-	return reply
+	created := &startedOperation{}
+	created.finish = func(result replica.Result) { p.finishOperation(created, result) }
+	return created
+}
+
+func (p *Partition) finishOperation(started *startedOperation, result replica.Result) {
+	p.admission.finishRequest(started.cost)
+	p.admission.releaseKeys(started.chargedKeys)
+	if result.Outcome != replica.OutcomeExecuted {
+		result.Reply = p.getRefusal(result.Outcome)
+	} else {
+		p.recordExecution(started.isWrite, result.HasConflict, result.AttemptCount, p.now.Monotonic-started.arrivalTime)
+	}
+	started.done(result.Reply)
+	started.done, started.chargedKeys, p.freeOperations = nil, nil, append(p.freeOperations, started)
 }
 
 // getRefusal counts an outcome other than OutcomeExecuted and returns its error reply.

@@ -73,17 +73,19 @@ type Partition struct {
 	isDraining atomic.Bool
 
 	// Owned by the loop.
-	replica       *replica.Replica
-	now           replica.Clock  // of the current step
-	interval      order.Interval // of the current step
-	syncingOffset wal.Offset
-	releaseBelow  wal.Offset
-	isSyncing     bool
-	isStandingBy  bool
-	drainEnd      time.Duration
-	failedSources knowledge.SiteSet // of snapshots
-	isFetching    bool
-	admission     admission
+	replica         *replica.Replica
+	now             replica.Clock  // of the current step
+	interval        order.Interval // of the current step
+	syncingOffset   wal.Offset
+	releaseBelow    wal.Offset
+	isSyncing       bool
+	isStandingBy    bool
+	drainEnd        time.Duration
+	failedSources   knowledge.SiteSet // of snapshots
+	isFetching      bool
+	admission       admission
+	checkpointReads checkpointReads
+	freeOperations  []*startedOperation
 
 	planner  plannerState
 	observer observer
@@ -92,7 +94,7 @@ type Partition struct {
 // New restores a partition from its machine's checkpoint and its log records. The errors are those of replica.New.
 func New(options Options, checkpoint machine.Checkpoint, records []replica.Record) (*Partition, error) {
 	p := &Partition{options: options, start: time.Now()}
-	p.loop, p.sweepRequests = fiber.New(), make(chan struct{}, 1)
+	p.loop, p.sweepRequests = fiber.NewPrioritized(), make(chan struct{}, 1)
 	p.inbox.wakeLoop = p.loop.Resume
 	limits := replica.NewLimits(options.Cluster.StatusInterval)
 	fitRetention(&limits, int(options.Machine.GetStoreStatistics().MemoryLimitBytes), options.getHeapShare())
@@ -108,6 +110,7 @@ func New(options Options, checkpoint machine.Checkpoint, records []replica.Recor
 		Random:         func() uint64 { return rand.Uint64() | 1 },
 		GetSendBudget:  options.GetSendBudget,
 		HasSlowMessage: options.HasSlowMessage,
+		ReadMonotonic:  func() time.Duration { return time.Since(p.start) },
 	}, p.readClock(), replica.Checkpoint(checkpoint), records)
 	if err != nil {
 		return nil, fmt.Errorf("partition %d: %w", options.ID, err)
@@ -140,10 +143,12 @@ func (p *Partition) runLoop(ctx context.Context) {
 			p.publishMetrics()
 			p.fetchSnapshotIfNeeded(ctx)
 		}
-		deadline := p.replica.GetDeadline()
-		isFlushImminent := deadline-now.Monotonic <= p.options.Cluster.StatusInterval
-		p.inbox.finishStep(p.isSyncing || isFlushImminent)
-		p.loop.SuspendUntil(p.start.Add(min(deadline, now.Monotonic+maintenanceInterval)))
+		if !p.replica.IsPaused() {
+			deadline := p.replica.GetDeadline()
+			isFlushImminent := deadline-now.Monotonic <= p.options.Cluster.StatusInterval
+			p.inbox.finishStep(p.isSyncing || isFlushImminent)
+			p.loop.SuspendUntil(p.start.Add(min(deadline, now.Monotonic+maintenanceInterval)))
+		}
 		p.loop.Yield() // The fibers that the same poll resumed add their inputs first.
 	}
 }
@@ -179,7 +184,7 @@ func (p *Partition) runStep(batch *inputs) replica.Clock {
 	}
 	p.publishServing()
 	p.publishCoordination()
-	p.admission.recordStep(now.Monotonic, time.Since(p.start))
+	p.admission.recordStep(now.Monotonic, time.Since(p.start), p.replica.IsPaused(), fiber.GetQueueDelay())
 	p.admission.adjustLimit(p.admission.isShedding(now.Monotonic), p.replica.ShareStepDelay, p.replica.GetLinkDelay)
 	return now
 }
