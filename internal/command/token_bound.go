@@ -28,11 +28,9 @@ func codeTokenLifetime(c *codec.Coder, l *TokenLifetime) {
 	codec.Signed(c, &l.Deadline, l.CreatedAt)
 }
 
-// DecodeTokenLifetime decodes the start of a token's row.
+// DecodeTokenLifetime decodes the fields after the header of a valid token's row.
 func DecodeTokenLifetime(value []byte) (token TokenLifetime) {
-	decoder := codec.NewDecoder(value)
-	codeHeader(decoder, "token", 0)
-	codeTokenLifetime(decoder, &token)
+	codeTokenLifetime(codec.NewDecoder(value[1:]), &token)
 	return token
 }
 

@@ -17,7 +17,7 @@ func TestLoggedTokensOfTheFirstRelease(t *testing.T) {
 			database.isLegacy = true
 			database.runScript(script)
 			for storageKey := range database.state.Rows {
-				if !strings.Contains("hktx", storageKey[:1]) {
+				if !strings.ContainsAny(storageKey[:1], "hktx") {
 					t.Errorf("the replay wrote the row %q, which that release did not", storageKey)
 				}
 			}

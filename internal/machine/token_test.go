@@ -76,10 +76,10 @@ func (d *tokenDriver) useToken(tokenIndex int, retention time.Duration) string {
 	return d.proposeOperation(command.Compile(commandtest.SplitArguments(line), command.Options{TokenRetention: retention}))
 }
 
-// useTokens uses the tokens from firstIndex on, in small batches.
-func (d *tokenDriver) useTokens(firstIndex, count int, retention time.Duration) {
+// useTokens uses the tokens from firstIndex on with a retention of an hour, in small batches.
+func (d *tokenDriver) useTokens(firstIndex, count int) {
 	for index := range count {
-		if d.useToken(firstIndex+index, retention); index%10 == 9 {
+		if d.useToken(firstIndex+index, time.Hour); index%10 == 9 {
 			d.applyBatch()
 		}
 	}
@@ -239,7 +239,7 @@ func TestTokensMatchModelAcrossCrashesAndTransfers(t *testing.T) {
 
 func TestNewTokenReadsNoFile(t *testing.T) {
 	d := newTokenDriver(t, largeLimits)
-	d.useTokens(0, 3000, time.Hour)
+	d.useTokens(0, 3000)
 	flushAndWait(d.Machine)
 	var readCount atomic.Int64
 	d.disk.FailReads(func(operation errorfs.Op) bool {
@@ -248,7 +248,7 @@ func TestNewTokenReadsNoFile(t *testing.T) {
 		}
 		return false
 	})
-	if d.useTokens(3000, 3000, time.Hour); readCount.Load() != 0 {
+	if d.useTokens(3000, 3000); readCount.Load() != 0 {
 		t.Fatalf("new tokens caused %d reads, expected none", readCount.Load())
 	}
 	if reply := d.useToken(2000, time.Hour); reply != ":401\r\n" || readCount.Load() == 0 {
@@ -269,7 +269,7 @@ func TestTokenFilesAreLevelAndNeedFewProposals(t *testing.T) {
 		return fileBytes
 	}
 	for round := range roundCount {
-		d.useTokens(round*tokensPerRound, tokensPerRound, retention)
+		d.useTokens(round*tokensPerRound, tokensPerRound)
 		if fileBytes, maxBytes := passQuarter(), 4*tokensPerRound*260; fileBytes == 0 || fileBytes > maxBytes {
 			t.Fatalf("the files have %d bytes after round %d, expected 1 to %d", fileBytes, round, maxBytes)
 		}
@@ -291,11 +291,11 @@ func TestTokenFilesAreLevelAndNeedFewProposals(t *testing.T) {
 func TestCrashWhileTokenFileIsDeleted(t *testing.T) {
 	for operationIndex := range int64(12) {
 		d := newTokenDriver(t, largeLimits)
-		d.useTokens(0, 2000, time.Hour)
+		d.useTokens(0, 2000)
 		flushAndWait(d.Machine)
 		d.sweepAfter(2 * time.Hour)
 		d.crashDuringFlush(3*operationIndex, 100)
-		d.useTokens(1000, 10, time.Hour)
+		d.useTokens(1000, 10)
 		d.requireModelRows()
 	}
 }
@@ -325,7 +325,7 @@ func TestDamagedTokenFileIsReported(t *testing.T) {
 		"missing": func(disk *disktest.Disk, path string) { testutil.RequireNoError(t, disk.Remove(path)) },
 	} {
 		d := newTokenDriver(t, largeLimits)
-		d.useTokens(0, 2000, time.Hour)
+		d.useTokens(0, 2000)
 		flushAndWait(d.Machine)
 		disk := d.disk.Clone(0)
 		damageFile(disk, d.listTokenFiles()[0])

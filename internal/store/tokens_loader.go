@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/tokentable"
@@ -71,7 +72,7 @@ func (l *tokenLoader) AddChanges(writes []Write) error {
 	l.bound = l.bound.Merge(batch.bound)
 	for _, write := range batch.writes {
 		if write.IsDeleted {
-			l.isDeleted[write.Key] = true
+			l.isDeleted[strings.Clone(write.Key)] = true
 		}
 	}
 	if err := l.writeTokens(batch.writes); err != nil {

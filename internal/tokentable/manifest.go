@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/command"
@@ -24,6 +25,9 @@ const (
 	segmentKeySize = 1 + 8
 	maxChunkSize   = 4000
 )
+
+// loaderCount is the number of files that Open loads at a time.
+const loaderCount = 4
 
 // segmentState is the durable description of a segment.
 type segmentState struct {
@@ -113,30 +117,35 @@ func (t *Table) loadManifest(scanRows ScanFunc) (memoryRuns []*run, err error) {
 
 func (t *Table) loadRuns(memoryRuns []*run) error {
 	t.index.reserveEntries(int(t.countRecords()))
-	var buffer []byte
-	loadRun := func(r *run, end uint64) error {
-		hashes, err := r.loadTrailer(end, &buffer)
-		if err != nil {
-			return err
-		}
-		return t.addRun(r, hashes)
-	}
+	var loaders errgroup.Group
+	loaders.SetLimit(loaderCount)
 	for _, s := range t.segments {
-		for end := s.fileSize; end > 0; {
-			r := &run{segment: s, sequence: end}
-			if err := loadRun(r, end); err != nil {
-				return err
-			}
-			end = r.fileOffset
-		}
-		slices.Reverse(s.groups)
+		loaders.Go(func() error { return t.loadFile(s) })
 	}
+	err := loaders.Wait()
 	for _, r := range memoryRuns {
-		if err := loadRun(r, uint64(len(r.data))); err != nil {
-			return err
-		}
+		err = cmp.Or(err, t.loadRun(r, uint64(len(r.data)), nil))
 	}
-	return nil
+	return err
+}
+
+func (t *Table) loadFile(s *segment) (err error) {
+	var buffer []byte
+	for end := s.fileSize; end > 0 && err == nil; {
+		r := &run{segment: s, sequence: end}
+		err = t.loadRun(r, end, &buffer)
+		end = r.fileOffset
+	}
+	slices.Reverse(s.groups)
+	return err
+}
+
+func (t *Table) loadRun(r *run, end uint64, buffer *[]byte) error {
+	hashes, err := r.loadTrailer(end, buffer)
+	if err != nil {
+		return err
+	}
+	return t.addRun(r, hashes)
 }
 
 func (t *Table) removeUnlistedFiles() error {

@@ -27,6 +27,9 @@ func (c *cursor) advanceCursor() (isValid bool, err error) {
 	}
 	if len(c.rest) == 0 {
 		c.key, c.prefix = nil, c.run.fences[c.blockIndex].prefix
+		if cap(c.buffer) > 2*targetBlockSize {
+			c.value, c.rest, c.buffer = nil, nil, nil
+		}
 		return c.blockIndex < c.endIndex, nil
 	}
 	c.key, c.value, c.rest = splitRecord(c.rest)

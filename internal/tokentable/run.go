@@ -72,7 +72,8 @@ type runBuilder struct {
 }
 
 func (b *runBuilder) addRecord(key, value []byte) {
-	if len(b.data)-b.blockOffset >= targetBlockSize {
+	// A large record has a block of its own, so that a merge holds only one such block at a time.
+	if size := len(b.data) - b.blockOffset; size > 0 && size+len(key)+len(value) > targetBlockSize {
 		b.finishBlock()
 	}
 	if b.lastPrefix = getPrefix(key); len(b.data) == b.blockOffset {

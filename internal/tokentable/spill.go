@@ -3,12 +3,14 @@ package tokentable
 import (
 	"cmp"
 	"slices"
+
+	"github.com/vurelia/onetrip/internal/limits"
 )
 
 const (
 	// minSpillBytes is the memory in runs below which a spill writes nothing. That keeps the runs in files few.
 	minSpillBytes = 1 << 20
-	// maxUnspilledBytes is the memory in runs from which NeedsSpill holds.
+	// maxUnspilledBytes is the memory in runs from which NeedsSpill holds, up to 1/32 of the heap limit.
 	maxUnspilledBytes = 24 << 20
 	// runOverhead is added to the size of a run in memory. It also bounds their count, and so the time of a lookup.
 	runOverhead = 4 << 10
@@ -37,7 +39,7 @@ func (t *Table) listOpenGroups() (groups []*group, byteCount int) {
 // NeedsSpill reports whether the runs in memory have reached their bound.
 func (t *Table) NeedsSpill() bool {
 	_, byteCount := t.listOpenGroups()
-	return byteCount >= maxUnspilledBytes
+	return byteCount >= min(maxUnspilledBytes, limits.GetHeapLimit()/32)
 }
 
 // StartSpill selects the largest groups in memory, until less than minSpillBytes remains.

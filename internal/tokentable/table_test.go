@@ -56,6 +56,12 @@ func (w *workload) applyManifest(writes []Write) {
 	}
 }
 
+func (w *workload) spillRuns() {
+	spill := w.table.StartSpill()
+	testutil.RequireNoError(w.t, spill.WriteFiles())
+	w.applyManifest(spill.Commit())
+}
+
 func (w *workload) runSecond() {
 	writes := make([]Write, w.rate)
 	for index := range writes {
@@ -74,9 +80,7 @@ func (w *workload) runSecond() {
 	if w.second++; w.second%4 == 0 {
 		now := 2e12 + int64(w.second)*1000
 		w.applyManifest(w.table.DropSegments(command.TokenLifetime{CreatedAt: now, Deadline: now}))
-		spill := w.table.StartSpill()
-		testutil.RequireNoError(w.t, spill.WriteFiles())
-		w.applyManifest(spill.Commit())
+		w.spillRuns()
 		testutil.RequireNoError(w.t, w.table.StartCleanup().Finish())
 	}
 	w.tableTime += testutil.GetCPUTime(w.t) - start
@@ -126,6 +130,29 @@ func TestIndexIsSmallAndFindsEveryRetainedToken(t *testing.T) {
 			}
 		}
 		w.reopenTable()
+	}
+}
+
+func TestScanHoldsOneLargeRecordAtATime(t *testing.T) {
+	const runCount, largeSize = 32, 1 << 20
+	w := newWorkload(t, 1)
+	for runIndex := range runCount {
+		var writes []Write
+		for slot, size := range []int{0, largeSize, 0} {
+			writes = append(writes, Write{Key: fmt.Sprintf("u%02d%05d", slot, runIndex), Value: append(w.buildToken(0).Value, make([]byte, size)...)})
+		}
+		_, err := w.table.Apply(writes)
+		testutil.RequireNoError(t, err)
+		w.spillRuns()
+	}
+	view, heapSize, rowCount := w.table.NewView(), getHeapSize(), 0
+	defer view.Close()
+	testutil.RequireNoError(t, view.Scan(nil, nil, func(_, _ []byte) bool {
+		rowCount++
+		return getHeapSize()-heapSize < 4*largeSize
+	}))
+	if rowCount != 3*runCount {
+		t.Fatalf("the scan held over %d bytes at row %d of %d", 4*largeSize, rowCount, 3*runCount)
 	}
 }
 
