@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/vurelia/onetrip/internal/hashindex"
 	"github.com/vurelia/onetrip/internal/order"
 )
 
@@ -22,8 +23,6 @@ type entry struct {
 	isDirty        bool
 	// isBodyShared means that the State returned a Body, whose Suffix outlives the command.
 	isBodyShared bool
-	// next chains the entries of an entrySet's index that share a hash.
-	next *entry
 	// inlineRefunds saves the allocation of refunds for most keys.
 	inlineRefunds [2]refund
 }
@@ -85,19 +84,16 @@ const maxLinearEntries = 16
 // entrySet holds the entries of one execution, in the order of their first access.
 type entrySet struct {
 	// list has reusable entries beyond its length.
-	list  []*entry
-	index map[order.KeyHash]*entry
+	list []*entry
+	// index is empty unless list is longer than maxLinearEntries.
+	index hashindex.Index[entry]
 	// byKeyIndex is parallel to the program's keyTable after loadTableEntries, and otherwise empty.
 	byKeyIndex []*entry
 }
 
 func (s *entrySet) findEntry(key []byte, hash order.KeyHash) *entry {
-	if s.index != nil {
-		e := s.index[hash]
-		for e != nil && !bytes.Equal(e.key, key) {
-			e = e.next
-		}
-		return e
+	if len(s.list) > maxLinearEntries {
+		return s.index.Find(uint64(hash), func(e *entry) bool { return bytes.Equal(e.key, key) })
 	}
 	for _, e := range s.list {
 		if e.hash == hash && bytes.Equal(e.key, key) {
@@ -119,11 +115,11 @@ func (s *entrySet) addEntry(key []byte, hash order.KeyHash) *entry {
 		return added
 	}
 	unindexed := s.list[last:]
-	if s.index == nil {
-		s.index, unindexed = map[order.KeyHash]*entry{}, s.list
+	if last == maxLinearEntries {
+		unindexed = s.list
 	}
 	for _, e := range unindexed {
-		e.next, s.index[e.hash] = s.index[e.hash], e
+		s.index.Insert(uint64(e.hash), e)
 	}
 	return added
 }
@@ -134,7 +130,10 @@ func (s *entrySet) clearEntries() {
 		*e = entry{}
 		e.storageKey = storageKey
 	}
-	s.list, s.index, s.byKeyIndex = s.list[:0], nil, s.byKeyIndex[:0]
+	if len(s.list) > maxLinearEntries {
+		s.index.Clear()
+	}
+	s.list, s.byKeyIndex = s.list[:0], s.byKeyIndex[:0]
 }
 
 func (x *executor) buildRecordKey(key []byte, hash order.KeyHash) []byte {

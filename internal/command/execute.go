@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 
 	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/hashindex"
 	"github.com/vurelia/onetrip/internal/order"
 )
 
@@ -40,7 +42,9 @@ type executor struct {
 	decoder codec.Coder
 }
 
-var executorPool = sync.Pool{New: func() any { return new(executor) }}
+var executorPool = sync.Pool{New: func() any {
+	return &executor{entries: entrySet{index: hashindex.New[entry](rand.Uint64())}}
+}}
 
 // acquireExecutor returns an executor with payload decoded, whose stamp replaces now. The caller releases it, on error too.
 func acquireExecutor(state State, now order.Interval, payload []byte) (*executor, error) {

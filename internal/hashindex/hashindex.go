@@ -111,6 +111,15 @@ func (x *Index[T]) Remove(hash uint64, value *T) {
 	}
 }
 
+// Clear removes all values, in time proportional to their number.
+func (x *Index[T]) Clear() {
+	if x.valueCount < len(x.slots)/shrinkDivisor {
+		x.slots = make([]slot[T], minSlotCount)
+	}
+	clear(x.slots)
+	x.valueCount = 0
+}
+
 func (x *Index[T]) resizeSlots(slotCount int) {
 	previous := x.slots
 	x.slots = make([]slot[T], slotCount)

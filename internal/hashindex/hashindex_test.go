@@ -59,3 +59,18 @@ func TestReplaceRemovesOnlyTheMatchingValue(t *testing.T) {
 		t.Fatalf("the index yields %d values and counts %d; expected %d", count, index.GetCount(), keyCount)
 	}
 }
+
+func TestClearRemovesAllValuesAndUnusedSlots(t *testing.T) {
+	index := New[item](0)
+	for _, valueCount := range []uint64{1000, 1} {
+		for hash := range valueCount {
+			index.Insert(hash, &item{})
+		}
+		if index.Clear(); index.GetCount() != 0 || index.Find(0, nil) != nil {
+			t.Fatalf("the index is not empty after Clear of %d values", valueCount)
+		}
+	}
+	if len(index.slots) != minSlotCount {
+		t.Errorf("the index has %d slots; expected %d", len(index.slots), minSlotCount)
+	}
+}

@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/vurelia/onetrip/internal/cacheline"
+import (
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/cacheline"
+)
 
 // These functions affect only speed. Each loop follows one more pointer; see package cacheline.
 
@@ -20,9 +24,8 @@ func (r *Replica) prefetchCandidates(candidates []*proposal) {
 	var storage [prefetchBatchSize]*proposal
 	executable, payloads := storage[:0], r.prefetchedPayloads[:0]
 	for _, p := range candidates {
-		if !p.isPrefetched && r.isExecutable(p) {
-			p.isPrefetched = true
-			executable, payloads = append(executable, p), append(payloads, p.payload)
+		if p.prefetchedAt != r.now.Monotonic && r.isExecutable(p) {
+			executable = append(executable, p)
 			cacheline.PrefetchSlice(p.payload)
 			cacheline.Prefetch(p.request)
 			cacheline.PrefetchSlice(p.keys)
@@ -30,10 +33,16 @@ func (r *Replica) prefetchCandidates(candidates []*proposal) {
 		}
 	}
 	for _, p := range executable {
-		r.keys.prefetchSlots(p.keys)
 		for _, state := range p.keyStates[:min(len(p.keyStates), prefetchBatchSize)] {
 			cacheline.Prefetch(state)
 		}
+	}
+	for _, p := range executable {
+		if slices.ContainsFunc(p.keyStates, func(state *keyState) bool { return !r.isExecutable(state.queue[0]) }) {
+			continue // It cannot execute in this step.
+		}
+		p.prefetchedAt, payloads = r.now.Monotonic, append(payloads, p.payload)
+		r.keys.prefetchSlots(p.keys)
 		if p.request != nil {
 			r.prefetchSessionSlots(p.request)
 		}

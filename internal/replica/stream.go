@@ -3,6 +3,7 @@ package replica
 import (
 	"iter"
 	"sort"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/order"
@@ -77,9 +78,9 @@ type proposal struct {
 	isCleared    bool // early votes exclude every unknown conflicting proposal before it
 	isCandidate  bool // it is in Replica.runnable
 	hasConflict  bool
-	isPrefetched bool        // by prefetchCandidates
-	keyStates    []*keyState // the queues that hold it while it is pending
-	request      *request    // set at the client's site while this is the request's attempt
+	prefetchedAt time.Duration // the last step in which its rows were prefetched
+	keyStates    []*keyState   // the queues that hold it while it is pending
+	request      *request      // set at the client's site while this is the request's attempt
 }
 
 func (p *proposal) getPosition() order.Position {
