@@ -11,9 +11,11 @@ import (
 const (
 	// MaxQueueSize bounds the bytes that wait to be written to one peer. Send drops further frames.
 	MaxQueueSize = 64 << 20
-	// maxRetainedBufferSize is the capacity above which a written buffer is not reused.
+	// maxRetainedBufferSize is the capacity above which a written buffer goes to largeBufferPool.
 	maxRetainedBufferSize = 1 << 20
 )
+
+var largeBufferPool sync.Pool // of *[]byte
 
 // sender is the sending half of a connection. While the socket has room, sendFrame writes to it
 // directly, which saves a hand-off; otherwise writeQueuedFrames takes over until the
@@ -44,6 +46,11 @@ func (s *sender) sendFrame(outgoing frame) bool {
 	}
 	s.frameCount.Add(1)
 	s.totalSize += int64(outgoing.getSize())
+	if len(s.queue) == 0 && outgoing.getSize() > maxRetainedBufferSize {
+		if buffer, isReused := largeBufferPool.Get().(*[]byte); isReused {
+			s.queue = *buffer
+		}
+	}
 	s.queue = appendFrame(s.queue, outgoing)
 	if backlogSize == 0 {
 		s.writeToSocket()
@@ -96,6 +103,7 @@ func (s *sender) closeConnection() {
 
 func resetBuffer(buffer []byte) []byte {
 	if cap(buffer) > maxRetainedBufferSize {
+		largeBufferPool.Put(new(buffer[:0]))
 		return nil
 	}
 	return buffer[:0]
