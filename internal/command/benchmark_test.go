@@ -26,6 +26,7 @@ var benchmarkCases = []struct{ name, line string }{
 	{"MSET_1024", "MSET" + repeatFormat(" {e}%d value", command.MaxWriteKeys)},
 	{"STALEGET_5000", "STALEGET" + repeatFormat(" {e}seat%d", 5000)},
 	{"APPEND_10000", "MULTI " + repeatFormat("APPEND {e}record %064d;", 10_000)},
+	{"INCR_100000", "MULTI " + strings.Repeat("INCR {e}stock;", 100_000)},
 	{"HoldFourSeats", "MULTI TOKEN {e} 0123456789abcdef; CHECK {e}stock GE 4; DECRBY {e}stock 4;" +
 		repeatFormat("CHECK {e}hold%[1]d ABSENT; SET {e}hold%[1]d customer EX 600; ONEXPIRE {e}hold%[1]d {e}stock 1;", 4)},
 }

@@ -58,7 +58,7 @@ func (c *connection) queueOperations(results *fanOut, operations ...command.Oper
 	for _, operation := range operations {
 		r.inFlightBytes += len(operation.Payload)
 		if !r.isRead {
-			r.writeCost += operation.GetCost()
+			r.writeCost += computeWriteCost(&operation)
 		}
 	}
 	recordedBytes := c.server.replySizes.getSize(r.firstKey)
