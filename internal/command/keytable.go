@@ -2,7 +2,6 @@ package command
 
 import (
 	"bytes"
-	"encoding/binary"
 
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/order"
@@ -103,23 +102,25 @@ func (t *keyTable) codeKeys(c *codec.Coder) {
 			suffix = t.getKey(index)[len(prefix):]
 		}
 		if codec.Bytes(c, &suffix); c.IsDecoding() {
-			t.addStorageKey(prefix, suffix)
+			start := len(t.buffer) + recordPrefixBytes
+			t.buffer = append(t.buffer, make([]byte, recordPrefixBytes)...)
+			t.buffer = append(t.buffer, prefix...)
+			t.buffer = append(t.buffer, suffix...)
+			t.keys = append(t.keys, tableKey{start: start, end: len(t.buffer)})
 		}
+	}
+	if c.IsDecoding() && len(t.keys) > 0 {
+		t.completeStorageKeys()
 	}
 }
 
-// addStorageKey appends what appendRecordKey would for the concatenation of prefix and suffix.
-func (t *keyTable) addStorageKey(prefix, suffix []byte) {
-	buffer := append(t.buffer, make([]byte, recordPrefixBytes)...)
-	start := len(buffer)
-	buffer = append(append(buffer, prefix...), suffix...)
-	storageKey, hash := buffer[start-recordPrefixBytes:], order.HashKey(buffer[start:])
-	if len(t.keys) == 0 {
-		appendSlotPrefix(buffer[:0], rowRecord, GetSlot(buffer[start:]))
+// completeStorageKeys hashes in a separate pass, because loading bytes that were just stored in two parts stalls the processor.
+func (t *keyTable) completeStorageKeys() {
+	slot := GetSlot(t.getKey(0))
+	for index := range t.keys {
+		t.keys[index].hash = order.HashKey(t.getKey(index))
+		appendRecordPrefix(t.getStorageKey(index)[:0], slot, t.keys[index].hash)
 	}
-	copy(storageKey, buffer[:slotPrefixBytes])
-	binary.BigEndian.PutUint32(storageKey[slotPrefixBytes:], uint32(hash>>32))
-	t.buffer, t.keys = buffer, append(t.keys, tableKey{hash, start, len(buffer)})
 }
 
 // codeKey codes key as its index, which it returns.

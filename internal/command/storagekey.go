@@ -63,9 +63,12 @@ func IsForeignExpiryRow(storageKey []byte, slots slotmap.Table) bool {
 		slots.FindRun(decodeSlot(storageKey[expiryPrefixBytes:])).Version == 0
 }
 
+func appendRecordPrefix(buffer []byte, slot uint16, hash order.KeyHash) []byte {
+	return binary.BigEndian.AppendUint32(appendSlotPrefix(buffer, rowRecord, slot), uint32(hash>>32))
+}
+
 func appendRecordKey(buffer, key []byte, hash order.KeyHash) []byte {
-	buffer = appendSlotPrefix(buffer, rowRecord, GetSlot(key))
-	return append(binary.BigEndian.AppendUint32(buffer, uint32(hash>>32)), key...)
+	return append(appendRecordPrefix(buffer, GetSlot(key), hash), key...)
 }
 
 func buildTokenKey(slot uint16, token []byte) []byte {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/vurelia/onetrip/internal/cacheline"
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/slab"
@@ -20,6 +21,8 @@ const (
 	// chunkOverheadBytes and archivedOverheadBytes approximate the memory of a chunk and of one of its
 	// proposals, apart from their keys and payloads.
 	chunkOverheadBytes, archivedOverheadBytes = 256, 40
+	// archiveLookahead is how many proposals ahead archiving prefetches.
+	archiveLookahead = 4
 	// archiveSaving is what archiving takes off proposal.getSize.
 	archiveSaving = proposalOverheadBytes - archivedOverheadBytes
 )
@@ -60,11 +63,15 @@ func (r *Replica) archiveProposals() {
 func (s *stream) archiveProposals(stable order.Position, buffer []byte) []byte {
 	count, size := 0, 0
 	for ; count+1 < len(s.proposals) && size < maxChunkBytes; count++ {
+		cacheline.Prefetch(s.proposals[min(count+archiveLookahead, len(s.proposals)-1)])
 		p := s.proposals[count]
 		if stable.IsBefore(p.getPosition()) || p.isPending() {
 			break
 		}
 		size += p.getSize()
+		cacheline.PrefetchSlice(p.predecessors)
+		cacheline.PrefetchSlice(p.keys)
+		cacheline.PrefetchSlice(p.payload)
 	}
 	if count == 0 {
 		return buffer
