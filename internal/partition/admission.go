@@ -43,7 +43,7 @@ func (a *admission) admitOperations(now time.Duration, arrived []submission, sta
 	}
 	if now >= a.nextExpiryTime {
 		a.nextExpiryTime = now + expiryInterval
-		a.queue.expireSubmissions(now-maxAdmissionWait, recordAndShed)
+		a.queue.expireSubmissions(now-a.getMaxWait(now), recordAndShed)
 	}
 	for a.queue.waitingCount > 0 && a.getAvailableCost() > 0 {
 		a.queue.serveNext(chargeAndStart)
@@ -67,6 +67,14 @@ func (a *admission) finishRequest(cost int) { a.inFlightCost -= cost }
 func (a *admission) recordShedding(now time.Duration) { a.sheddingEnd = now + sheddingDuration }
 
 func (a *admission) isShedding(now time.Duration) bool { return now < a.sheddingEnd }
+
+// getMaxWait is short while a saturated loop sheds: an operation then needs its timeout for the replica's backlog.
+func (a *admission) getMaxWait(now time.Duration) time.Duration {
+	if a.isShedding(now) && a.getStepDelay() > targetStepDelay {
+		return targetStepDelay
+	}
+	return maxAdmissionWait
+}
 
 func (a *admission) getQueueLength(now time.Duration) int {
 	if a.isShedding(now) {

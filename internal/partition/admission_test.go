@@ -72,7 +72,7 @@ func TestLimitFollowsEachDelay(t *testing.T) {
 		"own steps":                     {stepDuration: long, expected: minLimit},
 		"short steps that leave work":   {driver: admissionDriver{leavesWork: true}, expected: minLimit},
 		"connections wait for a thread": {driver: admissionDriver{queueDelay: long}, expected: minLimit},
-		"one saturated peer":            {driver: admissionDriver{peerDelays: [2]time.Duration{long, 0}}, expected: minLimit},
+		"one saturated peer":            {driver: admissionDriver{peerDelays: [2]time.Duration{2 * targetSlowestStepDelay, 0}}, expected: minLimit},
 		"two busy peers":                {driver: admissionDriver{peerDelays: [2]time.Duration{targetSlowestStepDelay, targetSlowestStepDelay}}, expected: minLimit},
 		"slow links":                    {driver: admissionDriver{linkDelay: maxLinkDelay}, expected: minLimit},
 		"one busy peer is tolerated":    {driver: admissionDriver{peerDelays: [2]time.Duration{targetSlowestStepDelay, 0}}, expected: baselineLimit},

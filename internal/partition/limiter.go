@@ -4,13 +4,15 @@ import "time"
 
 const (
 	limiterWindow = 50 * time.Millisecond
-	// The limiter regulates each delay to its target. The slowest voter has a higher one than the others,
-	// so that it alone throttles the partition only when it would otherwise fall behind.
-	targetStepDelay        = 4 * time.Millisecond
-	targetSlowestStepDelay = 16 * time.Millisecond
+	// The loop has caught up at the end of a busy period of at most maxBusyPeriod, if no client connection has then waited
+	// longer than maxQueueDelay for a thread. Its step delay is the time since it last did.
+	maxBusyPeriod, maxQueueDelay = 4 * time.Millisecond, 16 * time.Millisecond
+	// The limiter regulates each delay to its target. A burst recurs each round trip, since its replies admit the next one,
+	// so only a longer step delay shows saturation. The slowest voter has a higher target than the others, so that it alone
+	// throttles the partition only when it would otherwise fall behind.
+	targetStepDelay        = 200 * time.Millisecond
+	targetSlowestStepDelay = 2 * targetStepDelay
 	targetLinkDelay        = 30 * time.Millisecond
-	// The wait of client connections for a thread counts as a step delay, divided by queueDelayDivisor.
-	queueDelayDivisor = 4
 	// Above maxLinkDelay, each window cuts the limit to linkDecrease below the work in flight. What the links do not
 	// carry in time is excluded and sent again, which would sustain the backlog.
 	maxLinkDelay, linkDecrease = 100 * time.Millisecond, 0.2
@@ -22,6 +24,7 @@ const (
 	// These are the largest changes of the limit in one window. They are small because their effect shows a
 	// round trip later. The additive part equalizes the limits of the sites.
 	fastGrowth, slowGrowth, maxDecrease = 0.12, 0.02, 0.06
+	saturationDecrease                  = 0.04 // below the work in flight
 	additiveGrowth                      = 16
 )
 
@@ -37,25 +40,23 @@ type limiter struct {
 	// A busy period is a step, with the preceding steps that left work to it.
 	isBusy          bool
 	busyPeriodStart time.Duration
-	// stepDelay is that of the window's shortest busy period if one has ended, and else that of the current one.
-	stepDelay   time.Duration
-	hasCaughtUp bool
+	catchUpTime     time.Duration
 }
 
 func (l *limiter) getLimit() int         { return baselineLimit + l.limitOffset }
 func (l *limiter) getAvailableCost() int { return l.getLimit() - l.inFlightCost }
 
-// recordStep notes one step of the loop, and the wait of other fibers at its end. Only the window's lowest delay counts:
-// a saturated loop never catches up, whereas one that was preempted or had a burst does, and no limit would help it.
+func (l *limiter) getStepDelay() time.Duration { return l.lastStepEnd - l.catchUpTime }
+
+// recordStep notes one step of the loop, and the wait of client connections at its end.
 func (l *limiter) recordStep(start, end time.Duration, hasLeftWork bool, queueDelay time.Duration) {
 	if !l.isBusy {
 		l.busyPeriodStart = start
 	}
-	delay := max(end-l.busyPeriodStart, queueDelay/queueDelayDivisor)
-	if !l.hasCaughtUp || !hasLeftWork && delay < l.stepDelay {
-		l.stepDelay = delay
+	if !hasLeftWork && end-l.busyPeriodStart <= maxBusyPeriod && queueDelay <= maxQueueDelay {
+		l.catchUpTime = end
 	}
-	l.lastStepEnd, l.isBusy, l.hasCaughtUp = end, hasLeftWork, l.hasCaughtUp || !hasLeftWork
+	l.lastStepEnd, l.isBusy = end, hasLeftWork
 }
 
 // adjustLimit ends a window that is complete. Its functions are Replica.ShareStepDelay and Replica.GetLinkDelay.
@@ -65,15 +66,19 @@ func (l *limiter) adjustLimit(isShedding bool, shareStepDelay func(time.Duration
 	if l.lastStepEnd-l.windowStart < limiterWindow {
 		return
 	}
-	highest, secondHighest := shareStepDelay(l.stepDelay)
-	pressure := max(float64(max(l.stepDelay, secondHighest))/float64(targetStepDelay), float64(highest)/float64(targetSlowestStepDelay))
+	stepDelay := l.getStepDelay()
+	highest, secondHighest := shareStepDelay(stepDelay)
+	pressure := max(float64(max(stepDelay, secondHighest))/float64(targetStepDelay), float64(highest)/float64(targetSlowestStepDelay))
 	limit, linkDelay := l.getLimit(), getLinkDelay()
 	if linkDelay > maxLinkDelay {
 		limit = int(float64(min(limit, l.inFlightCost)) * (1 - linkDecrease))
 	}
 	lowestLimit := min(limit+additiveGrowth, minLimit)
-	pressure = max(pressure, float64(linkDelay)/float64(targetLinkDelay))
-	l.windowStart, l.hasCaughtUp = l.lastStepEnd, false
+	if pressure > 1 { // Halving at most, since a replica that has paused has little in flight.
+		limit = int(float64(max(min(limit, l.inFlightCost), limit/2)) * (1 - saturationDecrease))
+	}
+	pressure = max(min(pressure, 1), float64(linkDelay)/float64(targetLinkDelay))
+	l.windowStart = l.lastStepEnd
 
 	growth := fastGrowth
 	if isShedding || pressure > 1 {

@@ -17,7 +17,7 @@ const (
 	slowLinksAllowance = 3 * time.Second
 )
 
-// ShareStepDelay tells the peers how long inputs wait for this replica's processor, and returns the two
+// ShareStepDelay tells the peers for how long this replica's processor has not caught up, and returns the two
 // highest such delays among the connected voters. Every replica executes every write, so a driver must
 // admit no more than the others can execute.
 func (r *Replica) ShareStepDelay(delay time.Duration) (highest, secondHighest time.Duration) {
