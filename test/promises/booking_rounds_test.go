@@ -92,9 +92,7 @@ func (r *bookingRun) runBookingRound(kind string) {
 	// A replica counts as faulty until it votes again. Each call covers the replicas of all other sites.
 	r.waitUntilReady(r.sites)
 	for _, n := range r.getNodes(r.sites[:2]...) {
-		if !r.t.Failed() {
-			r.waitUntilSafeToStop(n)
-		}
+		r.waitUntilSafeToStop(n)
 	}
 }
 

@@ -90,7 +90,11 @@ func (r *run) runChange(kind string, hasFaults bool) {
 }
 
 // waitUntilSafeToStop waits until all other sites have caught-up voters for the partitions of n.
+// After a failure it returns at once, as waitUntil does.
 func (r *run) waitUntilSafeToStop(n *node) {
+	if r.t.Failed() {
+		return
+	}
 	if _, err := r.runAdminCommand(n.AdminAddress, "safe-to-stop", "--min-margin", "2", "--wait", recoveryTimeout.String()); err != nil {
 		r.t.Error(err)
 	}

@@ -1,0 +1,116 @@
+# The independent check of the booking flow
+
+## Problem
+
+Release 358d835 passed [the first independent check](independent-check.md), and yet lost a sale after a rollback and ended
+holds early after a restart with a wrong clock. That check drew no rollback and never confirmed a hold. Its outages were so
+short that a clock two hours behind was provably wrong.
+
+The booking scenarios of `test/promises` were written from the documents, before the fixes, by a model that wrote no product
+code. It read product code afterwards, to diagnose failures.
+
+## Promises
+
+| Promise | Check |
+| --- | --- |
+| An acknowledged sale survives one rollback on any network, and any two faulty sites | Once a reply or any read shows a booking sold, no later operation finds it held or absent. Every node reads every sale at the end |
+| No seat is granted twice | Of two placed bookings with a common seat, one can have ended before the other began |
+| A hold is sold, released or expired, never two of these | At most one confirmation or release succeeds, and an ended hold never returns |
+| A hold takes its seats, the quota and the allowance together | In each `MGET` of a sale, bookings are whole and every counter equals its seats |
+| The quota and the customer limit hold | A placed hold and those that must overlap it stay within both |
+| Each `-CHECKFAILED` is true | Some bookings can have made that check false. An overdue hold does not count for a seat |
+| With up to three wrong clocks no hold ends early, and an extension never shortens one | No read, update, other hold or counter shows its end more than 12 ms before its sending plus its lifetime |
+| Expiry is on time 2 s after four right clocks are connected | From then on no connected node shows a hold 250 ms after its deadline. Probes test absolute and relative deadlines in every partition |
+| An abandoned hold is refunded exactly once, without a reader | A third of the sales get no `MGET` of their seats. Their counters lie between the seats that must and that can be occupied; the sweep has 2 s |
+| `ONCE` takes stock exactly once, linearizably | The replies of the committed takes cover the stock without gap or overlap, in real-time order with the reads |
+| A token has one outcome and one reply | Other sites resend and resolve, also concurrently. Every token that can have committed is resolved at the end, and none is forgotten |
+| A refusal has no effect | Each visible hold and sale has an attempt that was not refused |
+| A seat map has committed values, at most 6 s old | It shows each booking that has been held or sold for that long |
+| Four sites resume after a kill of all, and five after a power-off | Each of their nodes commits in every partition within 10 s |
+| Four rebooted sites refuse, until a fifth starts or `trust-disk` runs | For 5 s no linearizable command is answered, and from 1 s on no write is unknown. Then the same 10 s |
+| Every replica returns, with the same data | After each round all are ready and vote. A node that exits is not restarted. `verify` passes at the end |
+| A reply within 4 s, on an open connection | As in the first check |
+
+Not checked: the loss of unsynced writes (`power-off` keeps the page cache), a rollback during a change of nodes or a backup,
+a suspend of the machine, a wrong `trust-disk` and the halt that follows, the end of the token retention, the sweep's
+documented bound of 1 s, and the text of refusals. [Testing](../docs/testing.md#booking-flow) lists the rounds.
+
+## Method
+
+A search for a linearization was not used: expiry is a transition at an unknown time, and a round leaves many unknown outcomes.
+A booking only moves forward, from absent to held to sold or absent. So each reply bounds the times of its transitions, and the
+checks compare those bounds. They are necessary conditions, not a proof of linearizability; the stock's check is exact.
+
+The clients move to a new sale after 40 answered holds, not by time, so both sides of a partition compete for the same seats.
+Each placed hold schedules updates and reads around its deadline, for a client at any site. Lifetimes run from 0.3 to 20 s.
+A disk is copied while its nodes are paused or down.
+
+Four cases are left out or bounded, because the design cannot do better:
+
+- **Two rollbacks after a power-off, with both other informed sites unreachable.** The five that return look like five
+  intact sites, which must resume. After a `kill` the case is drawn, and passes.
+- **Five rebooted sites under `witness`.** They run for 5 s with their answers checked, and then a sixth starts. See finding 3.
+- **A hold placed without four right clocks** may be late by the largest offset ahead. It must still end within its lifetime
+  plus 2 s of the moment at which four right clocks commit again. Lateness below that is not detected.
+- **The first check's bound on late expiry** demanded 250 ms at all times. At 1fec775 it failed 28 times in two scenarios,
+  in the printed cases because a bare majority with a clock two hours behind expired nothing. 358d835 discarded a clock that was
+  before its stored time, and so did better here. The bound is now suspended from a kill of all nodes whose first majority has a
+  wrong clock until 2 s after that round, and is unchanged elsewhere. This is weaker than before, and equals the new promise.
+
+## The check can fail
+
+These runs use `-long -nodes-per-site 1`. On 358d835, each had two rounds of one kind, with the seeds 1 to 3.
+
+| Binary | Round | Failed runs | Violations |
+| --- | --- | --- | --- |
+| 358d835 | `kill-rollback-one` | 3 of 3 | 7 to 15 lost sales, 9 to 11 seats granted twice |
+| 358d835 | `kill-rollback-two` | 3 of 3 | 12 to 14 lost sales |
+| 358d835 | `kill-rollback-unseen` | 1 of 4, with an earlier run of one round | 6 tokens with two outcomes, a seat granted twice |
+| 358d835 | `kill-clocks-survivor` | 3 of 3 | 8 to 45 holds ended early |
+| 358d835 | `kill-clocks-behind` | 3 of 3 | 2 to 11 observations of an overdue hold |
+| 358d835 | `kill-clocks-ahead` | 2 of 3 | Probes not on time |
+| 358d835 | `kill-four`, `kill-clocks-split` | 0 of 6 | |
+| eaaf688, mutated so that a disk without a proof is verified | `power-off-rollback-one` | 1 of 1 | 9 lost sales |
+| The same | `power-off-four` | 1 of 1 | 813 answers where a refusal was due |
+
+The window of `rollback-unseen` ends when the others notice the cut, so most such rounds miss it.
+The present supervisor writes a configuration that 358d835 rejects. To repeat those runs, copy `test/promises` into a checkout of it.
+
+## Findings
+
+| # | At | Observation | Cause | State |
+| --- | --- | --- | --- | --- |
+| 1 | a8586ef | Holds ended up to 4.8 s early, in 3 of 10 runs | With a clock ahead, a short `PEXPIRE GT` won by the interval's upper end. The sweep then settled it before the old deadline | Not seen since 8ed5d18 |
+| 2 | a8586ef, 8ed5d18 | An extended hold of 1 s was still held 17 s later, with seven right clocks | `GT` stored the upper end as a lower bound of the deadline; after the first fix, only if two nodes were involved | Fixed in 364d6a6 |
+| 3 | 8ed5d18 | Five intact sites refused for 18 s after a power-off, until the others returned, in 1 of 4 rounds under `witness` | The census had no verdict | Narrowed in 58e3e0b to writes that collide at the power-off. It remains a limit. `auto` can select witnesses too; the check requires five there |
+| 4 | 6342183 | Partitions halted for different digests, one after 10 s without a fault, in all four earlier scenarios | Snapshots omitted long values that had just changed. Its author found that first | Fixed in 528c20d |
+| 5 | 688779d | A site rebooted and became ready; 0.3 s later three others were partitioned. The four committed nothing for over 10 s, and logged no cause | By the logs: the epoch before its return had not ended, and it is unverified for that one | **Open.** No wrong answer |
+| 6 | 688779d | 74 replies took over 4 s; those printed were in overload pipelines | Probably the machine, whose load average reached 180. Side by side afterwards, the slowest reply took 2.49 s on 358d835 and 2.45 s on 44805b4 | Not reproduced |
+
+With finding 4, `slots` also reported 1,801 violations on lists. Failed final reads at a halted partition would cause those; that was
+not confirmed. The same seed showed none at 688779d.
+
+Two failures were faults of the check. It first required the seats of a hold to expire in one instant, but a command that names one
+seat removes only that seat, and a node whose clock is slightly behind still shows the others. A partial hold now counts as
+ended, and is accepted only between its earliest and latest deadline. The check also required a refused hold in every run,
+which `rollback-unseen` alone does not produce.
+
+## Runs
+
+On a shared 32-core virtual machine with a load average of 20 to 180. No run was repeated on the same code.
+
+| Code | Scenario or rounds | Flags | Rounds | Operations | Result |
+| --- | --- | --- | --- | --- | --- |
+| 4b73640 | `booking-disks` | `-long -seed 1` | 10 | 225,782 | Passed |
+| 4b73640 | `booking-clocks` | `-long -seed 1` | 8 | 209,716 | **Finding 2** |
+| 4b73640 | `booking-disks` | `-long -seed 2`, one node a site | 10 | 122,889 | **Finding 2** |
+| 8ed5d18 | `power-off-five` | `-long -seed 3 -schemes witness`, one node | 4 | 40,528 | **Finding 3** |
+| 8ed5d18 | `five`, `four`, `rollback-two`, `rollback-unseen` | `-long`, seeds 4 to 6, one node | 33 | 380,026 | Passed |
+| 8ed5d18 | `rollback-one`, `four-trusted` | `-long -seed 7`, one node | 9 | 117,290 | **Finding 2** |
+| 1fec775 | `booking` | Seeds 1 to 3; the first on 2 cores, in 109 s | 15 | 41,969 | Passed |
+| 364d6a6 | The three runs with finding 2 | As above | 28 | 466,327 | Passed |
+| 364d6a6 | `booking-clocks` | `-long -seed 8`, one node | 8 | 100,211 | Passed |
+| 6342183 | All six | `-long -seed 11 -duration 4m`, one node | | | **Finding 4**; no violation in the booking scenarios |
+| 688779d | All six | The same | 106 | 1,505,589 | **Findings 5 and 6**; no wrong answer |
+| 44805b4 | Both booking scenarios | `-long -seed 13` | 18 | 435,690 | Passed in 232 s |
+| 44805b4 | Both booking scenarios | `-long -seed 14`, one node | 18 | 207,547 | Passed in 213 s |
