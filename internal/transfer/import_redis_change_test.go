@@ -182,7 +182,7 @@ func TestRedisClusterImportDetectsChanges(t *testing.T) {
 	owner, seed, spare := servers[0], servers[1], servers[2]
 	address, slot := seed.Options().Addr, command.GetSlot([]byte("{b}")) // in the first half
 
-	expected := storeStrings(t, client, "{b}", 2)
+	storeStrings(t, client, "{b}", 2)
 	spare.runCommand("CLUSTER", "SETSLOT", slot, "IMPORTING", owner.getNodeID())
 	owner.runCommand("CLUSTER", "SETSLOT", slot, "MIGRATING", spare.getNodeID())
 	migrateKey := func(name string) {
@@ -197,6 +197,7 @@ func TestRedisClusterImportDetectsChanges(t *testing.T) {
 	requireContains(t, c.runExecutable(1, "import", "--from-redis", address), "a slot of the Redis cluster is migrating")
 	migrateKey("{b}1")
 	assignSlot(slot, spare)
+	expected := storeStrings(t, spare.Client, "{b}", 2) // MIGRATE sends a relative TTL, so it delayed the deadline by its own duration.
 
 	// The rejection of the hash is listed during the first scan.
 	testutil.RequireNoError(t, client.HSet(t.Context(), "cart", "seat", 1).Err())
