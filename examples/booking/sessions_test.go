@@ -102,6 +102,9 @@ func (s *recordedSale) drawHold() (booking.Hold, history.SaleRecord) {
 
 // runSession places one hold, then abandons, extends, confirms or releases it.
 func (s *recordedSale) runSession(site int) {
+	var background sync.WaitGroup
+	defer background.Wait()
+	background.Go(func() { s.sendBackgroundCommand(site) })
 	hold, record := s.drawHold()
 	start := time.Now()
 	if !s.recordCall(record, workload.KindHold, site, func() error { return s.placeHold(site, hold) }) {
@@ -139,6 +142,20 @@ func (s *recordedSale) runSession(site int) {
 		const spread = 40 * time.Millisecond
 		time.Sleep(time.Until(start.Add(s.HoldDuration - spread/2 + rand.N(spread))))
 		updateHold(workload.KindConfirm)
+	}
+}
+
+// sendBackgroundCommand adds load that must not change the sale. It may fail during a fault.
+func (s *recordedSale) sendBackgroundCommand(sessionIndex int) {
+	const seatMapPeriod = 20
+	ctx, show := s.t.Context(), s.getShow(sessionIndex)
+	switch round := sessionIndex / len(s.clients); {
+	case round%seatMapPeriod == sessionIndex%len(s.clients):
+		_, _ = show.GetSeatMap(ctx)
+	case round%2 == 0:
+		show.Client.IncrBy(ctx, show.GetAvailableKey(), 0)
+	default:
+		show.Client.Set(ctx, show.GetCustomerKey(fmt.Sprint("plain:", sessionIndex)), 0, time.Minute)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 
@@ -48,6 +49,11 @@ func TestRedisImport(t *testing.T) {
 		client := c.connectClient()
 		initialCount := client.DBSize(t.Context()).Val()
 		c.interruptTransfer(func() bool { return client.DBSize(t.Context()).Val() > initialCount+keyCount*2/3 }, runImport)
+		// The resumed import must not write this key again.
+		deletedLine := c.exportLines("sharded")[0]
+		deleted, err := parseLine([]byte(deletedLine))
+		testutil.RequireNoError(t, err)
+		c.runCommands([]any{"DEL", deleted.Name})
 		var notices strings.Builder
 		options := c.getOptions(1)
 		options.Progress = &notices
@@ -55,6 +61,6 @@ func TestRedisImport(t *testing.T) {
 			t.Fatalf("the resumed import returned %+v, %v, with the notices %q", counts, err, notices.String())
 		}
 		requireContains(t, notices.String(), "resuming the import")
-		requireEqualLines(t, c.exportLines("sharded"), expected)
+		requireEqualLines(t, slices.Sorted(slices.Values(append(c.exportLines("sharded"), deletedLine))), expected)
 	})
 }
