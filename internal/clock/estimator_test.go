@@ -28,6 +28,7 @@ type simulatedNode struct {
 	isCutOff              bool
 	inbox                 [siteCount][]probeInFlight
 	lastTime              order.Timestamp
+	storedBound           order.Timestamp // survives a restart
 }
 
 type probeInFlight struct {
@@ -67,7 +68,7 @@ func (s *simulation) startNodes(ids ...config.NodeID) {
 		}
 		node := &s.nodes[id]
 		node.estimator = newEstimator(transporttest.NewConfig(siteCount, 1), id, peers, bootID(s.random.Uint64()))
-		node.startTime, node.lastTime = s.now, 0
+		node.startTime, node.lastTime, node.interval.startBound = s.now, 0, time.Duration(node.storedBound)
 		s.runFor(simulatedStep)
 		for _, peer := range peers { // both ends probe a new connection
 			s.sendProbe(id, peer, false)
@@ -124,6 +125,9 @@ func (s *simulation) stepNode(id config.NodeID, node *simulatedNode) {
 		}
 	}
 	if now.monotonic%probeInterval == simulatedStep {
+		if interval := node.readInterval(now); interval.IsClosed() {
+			node.storedBound = interval.Earliest
+		}
 		for _, peer := range node.runTick(now, func(config.NodeID) bool { return s.isQuiet }) {
 			s.sendProbe(id, peer, true)
 		}

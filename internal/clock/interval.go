@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -18,12 +19,14 @@ const (
 	wallStepTolerance = 20 * time.Millisecond
 )
 
-// intervalClock bounds the true time by the sites' wall clocks. docs/safety.md has its rules, T1 to T3.
+// intervalClock bounds the true time by the sites' wall clocks. docs/safety.md has its rules, T1 to T3 and T8.
 type intervalClock struct {
 	siteCount  int
 	ownSamples wallHistory
 	// resetTime is when the samples were last discarded.
 	resetTime time.Duration
+	// startBound is a time that had passed when the process started, or zero. Once the wall clocks agree, their corrections replace it.
+	startBound time.Duration
 
 	// current is as of updateTime. Its low end is valid if hasEarliest, and its high end if hasLatest.
 	current                bounds
@@ -67,7 +70,7 @@ func (c *intervalClock) updateInterval(now reading, sites []wallHistory) {
 	case !hasMajority:
 		next, c.hasLatest = previous, false
 	case c.isAgreed:
-		c.hasLatest = true
+		c.hasLatest, c.startBound = true, 0
 		for _, history := range sites {
 			newest := history.getNewest()
 			newest.correction = newest.getBounds(now.monotonic).getGapTo(next)
@@ -96,6 +99,9 @@ func (c *intervalClock) combineSites(sites []wallHistory, now time.Duration) (me
 		measuredSites, correctedSites := make([]bounds, 0, knowledge.MaxSites), make([]bounds, 0, knowledge.MaxSites)
 		for _, history := range sites {
 			if measured, corrected, isCovered := history.getBoundsSince(instant, now); isCovered {
+				if c.isRefuted(measured, now) {
+					corrected.low = math.MaxInt64
+				}
 				measuredSites, correctedSites = append(measuredSites, measured), append(correctedSites, corrected)
 			}
 		}
@@ -108,6 +114,14 @@ func (c *intervalClock) combineSites(sites []wallHistory, now time.Duration) (me
 		}
 	}
 	return measured, corrected, hasMajority
+}
+
+// isRefuted reports whether startBound proves a wall clock wrong. The right clock of any majority is then another
+// one, so this one need not limit the lower end (rule T8). Further sites are awaited first, because a wrong majority may
+// have stored the bound.
+func (c *intervalClock) isRefuted(measured bounds, now time.Duration) bool {
+	hasWaited := c.hasLatest || now-c.withheldSince >= disagreementTimeout
+	return hasWaited && c.startBound != 0 && measured.high+agreementWidth < c.startBound-now/driftDivisor
 }
 
 // selectBounds returns the highest time that a majority of the clocks have reached, and the lowest that a majority

@@ -3,6 +3,7 @@ package clock
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -127,6 +128,33 @@ func TestClocksKnownToBeWrongDoNotOpenTheIntervalOfABareMajority(t *testing.T) {
 		s.runFor(20 * time.Second)
 		s.expectIntervals(2 * closedMargin)
 	})
+}
+
+func TestStoredBoundRefutesOnlyClocksBehindIt(t *testing.T) {
+	forEachWrongMinority(t, func(t *testing.T, skews []time.Duration) {
+		for _, outage := range []time.Duration{0, largeSkew / 2, largeSkew} {
+			s := newRunningSimulation(t)
+			s.stopNodes(0, 1, 2, 3, 4, 5, 6)
+			s.now += outage
+			s.setWallSkews(skews...)
+			s.startNodes(0, 1, 2, 3)
+			if s.runFor(startDuration); slices.Max(skews)+outage < 0 {
+				s.expectClosedIntervals()
+			}
+			s.expectIntervals(largeSkew + closedMargin)
+		}
+	})
+}
+
+func TestBoundStoredByAWrongMajorityDoesNotOutlastItsRepair(t *testing.T) {
+	s := newSimulation(t)
+	for id := range s.nodes {
+		s.nodes[id].storedBound = initialWall.Add(largeSkew)
+	}
+	s.setWallSkews(2 * largeSkew)
+	s.startAllNodes()
+	s.runFor(closingTime)
+	s.expectClosedIntervals()
 }
 
 func TestBackwardStepInABareMajorityDelaysNoExpiry(t *testing.T) {

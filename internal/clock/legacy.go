@@ -2,7 +2,6 @@ package clock
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -27,11 +26,7 @@ func codeLegacyFile(c *codec.Coder, delay *time.Duration) {
 // damaged file. It must precede Run and the transport's Serve.
 func (m *Monitor) LoadLegacyDelay(path string, logger *slog.Logger) error {
 	var delay time.Duration
-	_, err := diskfile.Read(vfs.Default, path, legacyFileVersion, func(c *codec.Coder) { codeLegacyFile(c, &delay) })
-	if errors.Is(err, diskfile.ErrDamaged) {
-		logger.Warn("ignoring a damaged clock file", "error", err)
-		return nil
-	}
+	err := readOptionalFile(path, legacyFileVersion, logger, func(c *codec.Coder) { codeLegacyFile(c, &delay) })
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.estimator.legacyDelay = delay.Truncate(time.Millisecond)

@@ -2,16 +2,19 @@ package node
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 )
 
-// setUpLegacyDelay uses the clock file that release 358d835 left in the data directory.
-func (n *node) setUpLegacyDelay() error {
-	path := filepath.Join(n.storage.directory, "clock")
-	n.addTask(func(ctx context.Context) {
-		if err := n.monitor.SaveLegacyDelay(ctx, path); err != nil {
-			n.reportFailure(err)
-		}
-	})
-	return n.monitor.LoadLegacyDelay(path, n.logger)
+// setUpClockFiles loads and maintains the time bound, and the clock file that release 358d835 left in the data directory.
+func (n *node) setUpClockFiles() error {
+	legacyPath, boundPath := filepath.Join(n.storage.directory, "clock"), filepath.Join(n.storage.directory, "time-bound")
+	for path, saveFile := range map[string]func(context.Context, string) error{legacyPath: n.monitor.SaveLegacyDelay, boundPath: n.monitor.SaveStartBound} {
+		n.addTask(func(ctx context.Context) {
+			if err := saveFile(ctx, path); err != nil {
+				n.reportFailure(err)
+			}
+		})
+	}
+	return errors.Join(n.monitor.LoadLegacyDelay(legacyPath, n.logger), n.monitor.LoadStartBound(boundPath, n.logger))
 }

@@ -114,7 +114,7 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 		return err
 	}
 	n.monitor = clock.NewMonitor(n.transport, cluster, n.self, peers, n.injector)
-	if err := n.setUpLegacyDelay(); err != nil {
+	if err := n.setUpClockFiles(); err != nil {
 		return err
 	}
 	v, err := n.buildView(initial, current)

@@ -35,6 +35,23 @@ func (c *testCluster) isSeatHeld(site, seat string) bool {
 	return c.runTransaction(site, []any{"CHECK", seat, "EQ", "held"}, []any{"SET", seat, "held", "KEEPTTL"})
 }
 
+// readRemainingTime returns the PTTL of a seat, which must be held.
+func (c *testCluster) readRemainingTime(target, seat string) (remaining time.Duration) {
+	c.t.Helper()
+	if !c.isSeatHeld(target, seat) {
+		c.t.Fatalf("the hold %q has expired at %s", seat, target)
+	}
+	client := c.connectClient(target)
+	c.waitUntil("the PTTL of "+seat, func(ctx context.Context) (err error) {
+		remaining, err = client.PTTL(ctx, seat).Result()
+		return err
+	})
+	return remaining
+}
+
+// closingTime is the promised time from a majority of right clocks to timely expiry.
+const closingTime = 2 * time.Second
+
 func TestFault14RestartedMajorityIgnoresWrongWallClocks(t *testing.T) {
 	const (
 		holdDuration = time.Hour
@@ -44,38 +61,35 @@ func TestFault14RestartedMajorityIgnoresWrongWallClocks(t *testing.T) {
 	c := startCluster(t, 7, localcluster.Options{})
 	seats := []string{"before"}
 	c.holdSeat(c.sites[0], seats[0], holdDuration)
+	c.waitForFiles(c.sites[0], "time-bound")
 	for _, test := range []struct {
 		skewMilliseconds string
 		skewedCount      int
-	}{{"-7200000", 2}, {"7200000", 3}} {
+		minRemaining     time.Duration // until a majority of right clocks runs
+	}{
+		{"-7200000", 2, holdDuration - tolerance},
+		{"7200000", 3, 0}, // Four sites cannot distinguish this from an outage of two hours with one clock behind.
+	} {
 		c.ApplyFault("kill", c.sites...)
 		c.ApplyFault("skew-clock", append([]string{test.skewMilliseconds}, c.sites[:test.skewedCount]...)...)
 		c.ApplyFault("start", c.sites[:4]...)
 		seats = append(seats, "during"+test.skewMilliseconds)
 		c.holdSeat(c.sites[0], seats[len(seats)-1], holdDuration)
-		// Four sites cannot tell the true time, so PTTL may be too low until the others have started.
-		for phase, minRemaining := range []time.Duration{0, holdDuration - tolerance, holdDuration - tolerance} {
-			site := []string{c.sites[0], c.sites[4], c.sites[0]}[phase]
+		checkHolds := func(site string, minRemaining time.Duration) {
 			for _, seat := range seats {
-				if !c.isSeatHeld(site, seat) {
-					t.Fatalf("with %d wall clocks off by %s ms, the hold %q has expired", test.skewedCount, test.skewMilliseconds, seat)
+				if remaining := c.readRemainingTime(site, seat); remaining < minRemaining || remaining > holdDuration+tolerance {
+					t.Fatalf("with %d wall clocks off by %s ms, the PTTL of %q at %s is %v; expected %v to about %v",
+						test.skewedCount, test.skewMilliseconds, seat, site, remaining, minRemaining, holdDuration)
 				}
-				client := c.connectClient(site)
-				c.waitUntil("the PTTL of "+seat, func(ctx context.Context) error {
-					remaining, err := client.PTTL(ctx, seat).Result()
-					if remaining > holdDuration+tolerance {
-						t.Fatalf("the PTTL of %s is %v; expected at most %v", seat, remaining, holdDuration)
-					}
-					if err == nil && remaining < minRemaining {
-						return fmt.Errorf("it is %v; expected at least %v", remaining, minRemaining)
-					}
-					return err
-				})
-			}
-			if minRemaining == 0 {
-				c.ApplyFault("start", c.sites[4:]...)
 			}
 		}
+		checkHolds(c.sites[0], test.minRemaining)
+		c.ApplyFault("start", c.sites[4:]...)
+		checkHolds(c.sites[4], test.minRemaining)
+		c.waitUntilReady(c.sites...)
+		time.Sleep(closingTime)
+		checkHolds(c.sites[4], holdDuration-tolerance)
+		checkHolds(c.sites[0], holdDuration-tolerance)
 	}
 }
 
@@ -102,7 +116,7 @@ func TestFault14HoldOfARestartedMajorityOutlastsTheReturnOfARunningSite(t *testi
 }
 
 func TestFault14ExpiryIsOnTimeOnceAMajorityOfClocksIsRight(t *testing.T) {
-	const holdDuration, outage, closingTime = 8 * time.Second, 9 * time.Second, 2 * time.Second
+	const holdDuration, outage = 8 * time.Second, 9 * time.Second
 	c := startCluster(t, 7, localcluster.Options{})
 	c.holdSeat("ireland", "before", holdDuration)
 	c.ApplyFault("kill", c.sites...)
