@@ -101,6 +101,8 @@ type DataServer interface {
 	FindSurvivors(ctx context.Context, _ struct{}) ([]Survivor, error)
 	// GetJobState returns nil for an unknown job.
 	GetJobState(ctx context.Context, name string) ([]byte, error)
+	// RaiseRestorePhase settles every partition at phase, or at the highest phase of any, and returns that.
+	RaiseRestorePhase(ctx context.Context, phase slotmap.RestorePhase) (slotmap.RestorePhase, error)
 	OpenRows(ctx context.Context, read RowRead) (io.Reader, error)
 	// WriteRows stores a row stream, and writes a RowWriteResult to output.
 	WriteRows(ctx context.Context, write RowWrite, stream []byte, output io.Writer) error
@@ -138,6 +140,7 @@ func NewDataRoutes(server DataServer) []Route {
 		NewJSONRoute("GET /data/key-count", AccessAdmin, server.CountKeys),
 		NewJSONRoute("GET /data/survivors", AccessAdmin, server.FindSurvivors),
 		NewJSONRoute("POST /data/job", AccessAdmin, server.GetJobState),
+		NewJSONRoute("POST /data/restore-phase", AccessAdmin, server.RaiseRestorePhase),
 		{Pattern: "POST /data/read", Handler: http.HandlerFunc(readRows)},
 		{Pattern: "POST /data/write", Handler: http.HandlerFunc(writeRows), MaxBodyBytes: maxRowWriteBytes},
 	}
@@ -165,6 +168,12 @@ func (c Client) FindSurvivors(ctx context.Context) (survivors []Survivor, err er
 func (c Client) GetJobState(ctx context.Context, name string) (state []byte, err error) {
 	err = c.Call(ctx, http.MethodPost, "/data/job", name, &state)
 	return state, err
+}
+
+// RaiseRestorePhase calls DataServer.RaiseRestorePhase.
+func (c Client) RaiseRestorePhase(ctx context.Context, phase slotmap.RestorePhase) (raised slotmap.RestorePhase, err error) {
+	err = c.Call(ctx, http.MethodPost, "/data/restore-phase", phase, &raised)
+	return raised, err
 }
 
 // ReadRows returns a row stream, which the caller must check for completeness and close.

@@ -3,6 +3,7 @@ package command
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/order"
@@ -147,4 +148,11 @@ func CompileRows(rows []Row, options RowOptions) (Operation, error) {
 		compiled.tokenKey, compiled.retention = buildInternalTokenKey(slot, internalBatch+string(options.Token)), options.getRetention()
 	}
 	return compiled.buildOperation(KindWrite, slot, compiled.hashClientKeys()), nil
+}
+
+// IsClientCommand is false for a row write and for the proposals of the sweep, which run during a restore.
+func IsClientCommand(payload []byte) bool {
+	var decoded program
+	return decoded.decodePayload(payload) != nil || len(decoded.instructions) == 0 ||
+		!slices.Contains([]opcode{opcodeWriteRows, opcodeSweepKeys, opcodeSweepTokens, opcodeRaiseTokenBound, opcodeSettle}, decoded.instructions[0].opcode)
 }

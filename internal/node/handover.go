@@ -67,7 +67,7 @@ func (n *node) moveDepartingSlots(ctx context.Context, source *partition.Partiti
 	watchdog := source.NewWatchdog("handover")
 	for ctx.Err() == nil {
 		ownership, err := source.GetOwnership(ctx)
-		if err == nil && len(ownership.Departing) > 0 {
+		if err == nil && len(ownership.Departing) > 0 && (!ownership.RestorePhase.IsRestoring() || len(ownership.GetFencedSlots()) > 0) {
 			if err = n.moveBatch(ctx, source, ownership); err == nil {
 				watchdog.RecordAttempt(time.Now(), true)
 				continue
@@ -163,6 +163,8 @@ func fenceSlots(ctx context.Context, source *partition.Partition, batch slotmap.
 			return false, nil
 		case len(fenced) > 0 || !o.HasDepartures(batch):
 			return false, errOwnershipChanged
+		case o.RestorePhase.IsRestoring():
+			return false, errRestoring
 		}
 		o.Table = o.Table.Merge(batch)
 		return true, nil

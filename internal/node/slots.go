@@ -21,6 +21,8 @@ type slotArguments struct {
 	Revision  uint64 `json:"revision,omitempty"`
 	BatchSize uint16 `json:"batch_size,omitempty"`
 	IsImport  bool   `json:"is_import,omitempty"`
+	// RestorePhase belongs to methodRaiseRestorePhase.
+	RestorePhase slotmap.RestorePhase `json:"restore_phase,omitempty"`
 }
 
 // setUpSlots registers the routes, call methods and tasks that concern slots.
@@ -31,6 +33,7 @@ func (n *node) setUpSlots() {
 	addSlotMethod(n, methodClose, serveClose)
 	addSlotMethod(n, methodClearSlots, n.clearSlots)
 	addSlotMethod(n, methodAdoptSlots, serveAdoptSlots)
+	addSlotMethod(n, methodRaiseRestorePhase, serveRaiseRestorePhase)
 	addMethod(n, methodExchangeHints, n.mergeHints)
 	n.addRoutes(
 		admin.NewJSONRoute(http.MethodGet+" "+admin.SlotsPath, admin.AccessReadOnly, n.describeSlots),

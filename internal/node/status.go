@@ -64,6 +64,9 @@ func (n *node) describePartition(_ context.Context, id placement.PartitionID) (a
 		described.Error = "no epoch is known: the cluster is not initialized, or this replica is empty and has not caught up"
 		return described, nil
 	}
+	if configuration.IsRestoring() && described.Error == "" {
+		described.Error = "clients are refused until the restore has finished; if it is not running, run 'onetrip restore' again"
+	}
 	described.Epoch, described.Scheme = configuration.Epoch, configuration.Scheme.Name
 	described.Policy, described.Reason = configuration.Policy, configuration.Reason
 	described.IsFallback, described.Coordinator = configuration.IsFallback, n.getCluster().Sites[configuration.Coordinator].Name

@@ -136,6 +136,8 @@ func (p *Partition) getRefusal(outcome replica.Outcome) []byte {
 	switch outcome {
 	case replica.OutcomeMoved:
 		return router.EncodeMovedReply(p.replica.GetSlotTable())
+	case replica.OutcomeRestoring:
+		return router.ReplyRestoring
 	case replica.OutcomeNoQuorum:
 		p.options.Metrics.NoQuorum.Inc()
 		return router.ReplyNoQuorum

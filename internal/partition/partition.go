@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/clock"
+	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/diskproof"
 	"github.com/vurelia/onetrip/internal/fiber"
@@ -62,6 +63,8 @@ type Partition struct {
 	loop    *fiber.Fiber
 	// sweepRequests starts a sweep before the next sweepInterval.
 	sweepRequests chan struct{}
+	// sweepStallCount is the number of maintenance intervals since the sweep last began a scan or got an answer.
+	sweepStallCount atomic.Int64
 
 	// Published by the loop.
 	isServing atomic.Bool
@@ -102,15 +105,16 @@ func New(options Options, checkpoint machine.Checkpoint, records []replica.Recor
 	limits.DormantInterval = max(limits.IdleInterval, min(limits.DormantInterval, options.Cluster.StaleReadLimit/4))
 	var err error
 	p.replica, err = replica.New(replica.Options{
-		Site:           options.Site,
-		SiteCount:      len(options.Cluster.Sites),
-		Machine:        timedMachine{options.Machine, &p.interval, options.Monitor.BoundTime},
-		Limits:         limits,
-		DiskProof:      options.ProofFile.LoadProof(),
-		Random:         func() uint64 { return rand.Uint64() | 1 },
-		GetSendBudget:  options.GetSendBudget,
-		HasSlowMessage: options.HasSlowMessage,
-		ReadMonotonic:  func() time.Duration { return time.Since(p.start) },
+		Site:            options.Site,
+		SiteCount:       len(options.Cluster.Sites),
+		Machine:         timedMachine{options.Machine, &p.interval, options.Monitor.BoundTime},
+		Limits:          limits,
+		DiskProof:       options.ProofFile.LoadProof(),
+		Random:          func() uint64 { return rand.Uint64() | 1 },
+		GetSendBudget:   options.GetSendBudget,
+		HasSlowMessage:  options.HasSlowMessage,
+		IsClientCommand: command.IsClientCommand,
+		ReadMonotonic:   func() time.Duration { return time.Since(p.start) },
 	}, p.readClock(), replica.Checkpoint(checkpoint), records)
 	if err != nil {
 		return nil, fmt.Errorf("partition %d: %w", options.ID, err)
@@ -139,6 +143,7 @@ func (p *Partition) runLoop(ctx context.Context) {
 			}
 			maintenanceTime = now.Monotonic + maintenanceInterval
 			p.expireDrain()
+			p.detectBlockedSweep()
 			p.publishStatus()
 			p.publishMetrics()
 			p.fetchSnapshotIfNeeded(ctx)

@@ -34,11 +34,12 @@ func (p *Partition) takeStaleRead(submitted *submission) bool {
 	return true
 }
 
-// readOnLoop returns false for a slot that has left or is arriving, and at a replica that serves but is too stale,
-// as shortly after a restart. The read must then run as a linearizable one.
+// readOnLoop returns false for a slot that has left or is arriving, during a restore, and at a replica that serves but
+// is too stale, as shortly after a restart. The read must then run as a linearizable one.
 func (p *Partition) readOnLoop(submitted *submission) bool {
 	isTooStale := p.replica.GetStaleness(p.now) > p.options.Cluster.StaleReadLimit
-	if p.replica.CheckClaims(submitted.operation.Claims, false) != replica.ClaimValid || isTooStale && p.isServing.Load() {
+	if p.replica.CheckClaims(submitted.operation.Claims, false) != replica.ClaimValid || p.replica.CheckRestore() != replica.ClaimValid ||
+		isTooStale && p.isServing.Load() {
 		return false
 	}
 	p.recordStart(&submitted.operation)

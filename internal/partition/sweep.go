@@ -36,6 +36,7 @@ func (p *Partition) runSweeper(ctx context.Context) {
 		case <-ticker.C:
 		case <-p.sweepRequests:
 		}
+		p.sweepStallCount.Store(0)
 		status := p.GetStatus()
 		if !status.IsCoordinator {
 			continue
@@ -69,6 +70,7 @@ func (p *Partition) proposeSweeps(ctx context.Context, scans <-chan []command.Op
 	watchdog := p.NewWatchdog("sweep")
 	recordResult := func(result replica.Result) {
 		<-pending
+		p.sweepStallCount.Store(0)
 		watchdog.RecordAttempt(time.Now(), result.Outcome == replica.OutcomeExecuted || result.Outcome == replica.OutcomeMoved)
 	}
 	for operations := range scans {

@@ -34,3 +34,13 @@ func (w *Watchdog) RecordAttempt(now time.Time, hasSucceeded bool) {
 		w.resign()
 	}
 }
+
+// detectBlockedSweep runs at each maintenance, because a sweep that is blocked, as in a disk read, reports no attempt.
+// It counts intervals instead of reading a clock, so a pause of the whole process is no stall.
+func (p *Partition) detectBlockedSweep() {
+	const maxStallCount = int64(jobFailureTimeout / maintenanceInterval)
+	if p.sweepStallCount.Add(1) > maxStallCount && p.replica.IsCoordinator() {
+		p.sweepStallCount.Store(0)
+		p.NewWatchdog("sweep").resign()
+	}
+}

@@ -106,6 +106,8 @@ type Options struct {
 	GetSendBudget func(to knowledge.Site) int
 	// HasSlowMessage reports whether part of a long message from a site has arrived within period, so that the site is not silent. It may be nil.
 	HasSlowMessage func(from knowledge.Site, period time.Duration) bool
+	// IsClientCommand reports whether a restore refuses a payload. It is called only during one.
+	IsClientCommand func(payload []byte) bool
 	// ReadMonotonic returns Clock.Monotonic during a step, which then pauses long work; see IsPaused. It may be nil.
 	ReadMonotonic func() time.Duration
 }
@@ -175,6 +177,8 @@ const (
 	OutcomeUnknown
 	// OutcomeMoved is a refusal for a claim that GetSlotTable supersedes: the request never takes effect.
 	OutcomeMoved
+	// OutcomeRestoring is a refusal during a restore: the request never takes effect.
+	OutcomeRestoring
 )
 
 // Result is the answer to a request.

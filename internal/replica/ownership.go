@@ -12,7 +12,7 @@ import (
 // ClaimStatus is the result of comparing a request's claims with the partition's slots.
 type ClaimStatus uint8
 
-// The results of CheckClaims.
+// The results of CheckClaims and CheckRestore.
 const (
 	// ClaimValid means that the partition serves the slots, and this replica has their imported rows.
 	ClaimValid ClaimStatus = iota
@@ -20,6 +20,8 @@ const (
 	ClaimPending
 	// ClaimMoved means that a slot has been fenced. The claim never becomes valid again.
 	ClaimMoved
+	// ClaimRestoring means that a client's command must be refused, since a restore is unfinished.
+	ClaimRestoring
 )
 
 // CheckClaims applies rule 10 to claims, each of which names this partition as its owner. With
@@ -46,7 +48,7 @@ func (r *Replica) CheckClaims(claims slotmap.Table, needsCheckpoint bool) ClaimS
 
 // CanReadCheckpoint reports whether the last checkpoint has the rows of claims, and a staleness of at most maxStaleness.
 func (r *Replica) CanReadCheckpoint(now Clock, claims slotmap.Table, maxStaleness time.Duration) bool {
-	return !r.isHalted() && now.Monotonic-r.checkpointCurrentAt <= maxStaleness &&
+	return !r.isHalted() && now.Monotonic-r.checkpointCurrentAt <= maxStaleness && r.checkRestoreFrom(r.checkpointed.Epoch) == ClaimValid &&
 		r.CheckClaims(claims, true) == ClaimValid && r.getSlotTableAt(r.checkpointed.Epoch).Includes(claims)
 }
 
@@ -61,6 +63,9 @@ func (r *Replica) getSlotTableAt(number order.Epoch) slotmap.Table {
 }
 
 func (r *Replica) checkRequest(q *request) ClaimStatus {
+	if status := r.CheckRestore(); status != ClaimValid && len(q.Claims) > 0 && r.isClientCommand(q.Payload) {
+		return status
+	}
 	return r.CheckClaims(q.Claims, q.IsRead && len(q.Keys) == 0)
 }
 

@@ -284,6 +284,10 @@ func (r *Replica) tryRead(w waitingRead) bool {
 		q.deliverResult(OutcomeMoved, nil)
 		r.finishRequest(q)
 		return true
+	case ClaimRestoring:
+		q.deliverResult(OutcomeRestoring, nil)
+		r.finishRequest(q)
+		return true
 	case ClaimValid:
 	}
 	if len(q.Keys) == 0 {

@@ -22,17 +22,18 @@ var genesis = order.Position{Epoch: 1}
 //  2. durable <= checkpointed <= stable <= frontier.
 //  3. floor <= stable, or else nothing executes until a snapshot is installed.
 type Replica struct {
-	site           knowledge.Site
-	siteCount      int
-	machine        StateMachine
-	limits         Limits
-	random         func() uint64
-	getSendBudget  func(knowledge.Site) int
-	hasSlowMessage func(knowledge.Site, time.Duration) bool
-	format         format
-	now            Clock
-	counters       Counters
-	siteWrites     [knowledge.MaxSites]uint64
+	site            knowledge.Site
+	siteCount       int
+	machine         StateMachine
+	limits          Limits
+	random          func() uint64
+	getSendBudget   func(knowledge.Site) int
+	hasSlowMessage  func(knowledge.Site, time.Duration) bool
+	isClientCommand func([]byte) bool
+	format          format
+	now             Clock
+	counters        Counters
+	siteWrites      [knowledge.MaxSites]uint64
 
 	// Identity. version counts this incarnation's flushes, and was bootVersion when this run began.
 	cluster              ClusterID
@@ -92,18 +93,19 @@ type Replica struct {
 func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*Replica, error) {
 	self := knowledge.NewSiteSet(options.Site)
 	r := &Replica{
-		site:           options.Site,
-		siteCount:      options.SiteCount,
-		machine:        options.Machine,
-		limits:         options.Limits,
-		random:         options.Random,
-		getSendBudget:  options.GetSendBudget,
-		hasSlowMessage: options.HasSlowMessage,
-		format:         format{siteCount: options.SiteCount},
-		now:            now,
-		member:         Member{Incarnation: IncarnationID(options.Random()), Boot: BootID(options.Random())},
-		peers:          make([]peer, options.SiteCount),
-		heard:          self, connected: self, confirmed: self,
+		site:            options.Site,
+		siteCount:       options.SiteCount,
+		machine:         options.Machine,
+		limits:          options.Limits,
+		random:          options.Random,
+		getSendBudget:   options.GetSendBudget,
+		hasSlowMessage:  options.HasSlowMessage,
+		isClientCommand: options.IsClientCommand,
+		format:          format{siteCount: options.SiteCount},
+		now:             now,
+		member:          Member{Incarnation: IncarnationID(options.Random()), Boot: BootID(options.Random())},
+		peers:           make([]peer, options.SiteCount),
+		heard:           self, connected: self, confirmed: self,
 		quorumAt:            now.Monotonic,
 		floor:               genesis,
 		currentAt:           now.Monotonic - time.Hour,

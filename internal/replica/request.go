@@ -181,6 +181,9 @@ func (r *Replica) assignRequests() {
 		if claimStatus == ClaimMoved {
 			q.deliverResult(OutcomeMoved, nil)
 		}
+		if claimStatus == ClaimRestoring {
+			q.deliverResult(OutcomeRestoring, nil)
+		}
 		if hasLeft || r.isSealedBacklog(q) {
 			q.deliverResult(OutcomeOverloaded, nil)
 		}

@@ -36,6 +36,7 @@ var (
 	ReplyNoQuorum   = encodeRefusal("NOQUORUM no majority of sites is reachable")
 	ReplyUnknown    = []byte("-UNKNOWN the write may or may not take effect\r\n")
 	ReplyOverloaded = encodeRefusal("OVERLOADED the server is shedding load")
+	ReplyRestoring  = encodeRefusal("NOQUORUM a restore of the cluster is unfinished")
 )
 
 func encodeRefusal(message string) []byte {

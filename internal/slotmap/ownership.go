@@ -20,8 +20,15 @@ type Ownership struct {
 	// BatchSize bounds the slots that are fenced at one time.
 	BatchSize uint16 `json:"batch_size,omitempty"`
 	// IsClosed marks a partition that is being retired. No further handover to it starts.
-	IsClosed bool `json:"is_closed,omitempty"`
+	IsClosed     bool         `json:"is_closed,omitempty"`
+	RestorePhase RestorePhase `json:"restore_phase,omitempty"`
 }
+
+// RestorePhase counts the starts and ends of restores. It only rises, so a delayed request has no effect.
+type RestorePhase uint32
+
+// IsRestoring reports whether a restore has started and not ended.
+func (p RestorePhase) IsRestoring() bool { return p%2 == 1 }
 
 // GetOwnedSlots returns the slots that the partition serves.
 func (o *Ownership) GetOwnedSlots() Table { return o.Table.SelectOwner(o.Self) }
@@ -43,5 +50,11 @@ func CodeOwnership(c *codec.Coder, o *Ownership) {
 	CodeTable(c, &o.Table)
 	CodeTable(c, &o.Departing)
 	codec.Unsigned(c, &o.BatchSize)
-	codec.Bool(c, &o.IsClosed)
+	packed := uint64(o.RestorePhase) << 1 // Replica record version 2 had only IsClosed in this field.
+	if o.IsClosed {
+		packed |= 1
+	}
+	if codec.Unsigned(c, &packed); c.IsDecoding() {
+		o.RestorePhase, o.IsClosed = RestorePhase(packed>>1), packed&1 != 0
+	}
 }

@@ -164,10 +164,10 @@ func TestHoldsThatExpiredAfterTheBackupAreRefundedOnce(t *testing.T) {
 	target.runCommands([]any{"SET", "clock", 1, "PXAT", time.Now().Add(5 * time.Minute).UnixMilli()})
 	target.expectReply("0", "DBSIZE")
 	client := target.connectClient()
-	target.interruptTransfer(func() bool { return client.DBSize(t.Context()).Val() > 100 }, func(ctx context.Context, options Options) error {
-		_, err := RestoreBackup(ctx, options, directory)
-		return err
-	})
+	target.interruptRestore(directory, 100)
+	// A restore that the first release left unfinished refuses no client.
+	_, err = target.getOptions(0).Client.RaiseRestorePhase(t.Context(), 2)
+	testutil.RequireNoError(t, err)
 	// The sweep runs in the order of the deadlines, so it has passed the holds once it removes this key.
 	target.runCommands([]any{"SET", "{s}later", 1}, []any{"ONEXPIRE", "{s}later", "{s}swept", 1})
 	target.runCommands([]any{"PEXPIRE", "{s}later", 50})
@@ -233,7 +233,7 @@ func TestRestoreRefusesDamageAndKeepsWritesOfClients(t *testing.T) {
 	}
 
 	writeKey := sync.OnceFunc(func() { c.runCommands([]any{"SET", "key7", "newer"}) })
-	_, err := RestoreBackup(t.Context(), c.interceptResponses("/data/write", func(*http.Response) { writeKey() }), intact)
+	_, err := RestoreBackup(t.Context(), c.interceptResponses("/data/key-count", func(*http.Response) { writeKey() }), intact)
 	testutil.RequireError(t, err, "clients wrote 1 of the backup's keys")
 	c.expectReply("newer", "GET", "key7")
 	c.expectReply("500", "DBSIZE")

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 const (
@@ -42,6 +43,8 @@ type cluster struct {
 	clockRequestTime, clockResponseTime time.Time
 	// failoverCount selects the current node among target.AdminAddresses.
 	failoverCount atomic.Int64
+	// restorePhase is the last one that setRestoring saw.
+	restorePhase slotmap.RestorePhase
 }
 
 func connectCluster(ctx context.Context, options Options) (*cluster, error) {

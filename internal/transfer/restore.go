@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/progress"
 	"github.com/vurelia/onetrip/internal/rowstream"
@@ -14,7 +16,7 @@ import (
 const restoreJobName = "restore"
 
 // RestoreBackup checks the backup in directory and writes it into an empty cluster, or resumes an
-// interrupted restore of it. Every row is written at most once.
+// interrupted restore of it. Every row is written at most once. The cluster refuses clients until the restore has finished.
 func RestoreBackup(ctx context.Context, options Options, directory string) (*Manifest, error) {
 	manifest, err := readManifest(directory)
 	if err != nil {
@@ -25,46 +27,74 @@ func RestoreBackup(ctx context.Context, options Options, directory string) (*Man
 	if err != nil {
 		return nil, err
 	}
-	j, err := b.startJob(ctx, c)
+	j, isNew, err := b.findJob(ctx, c)
 	if err != nil {
 		return nil, err
 	}
-	if err = b.newLoad(c, j).writeAllRows(ctx); err == nil {
-		j.IsFinished = true
-		err = j.saveState(ctx, c)
+	// Clients are refused first, because the check of a large backup takes time.
+	if err = c.setRestoring(ctx, true); err == nil {
+		if err = b.checkFiles(ctx, c.Progress); err == nil {
+			err = b.runJob(ctx, c, j)
+		} else if isNew && c.setRestoring(ctx, false) == nil {
+			return nil, err
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the restore is unfinished; run the same command again to resume it: %w", err)
 	}
 	if keptCount := j.Progress.KeptCount; keptCount > 0 {
-		return nil, fmt.Errorf("clients wrote %d of the backup's keys during the restore; those keys keep the clients' values, and all others are restored", keptCount)
+		return nil, fmt.Errorf("clients wrote %d of the backup's keys before the restore did; those keys keep the clients' values, and all others are restored", keptCount)
 	}
 	return manifest, nil
 }
 
-// startJob refuses an unsuitable cluster first, because the check of a large backup takes time.
-func (b *storedBackup) startJob(ctx context.Context, c *cluster) (*job, error) {
+// findJob returns the unfinished restore of the backup, or a job that is not stored yet. It refuses an unsuitable cluster.
+func (b *storedBackup) findJob(ctx context.Context, c *cluster) (_ *job, isNew bool, _ error) {
 	j, err := c.loadJob(ctx, restoreJobName)
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, false, err
 	case j.IsFinished || j.isExpired():
 		keyCount, err := c.countKeys(ctx)
 		if keyCount > 0 && !j.IsFinished {
-			return nil, fmt.Errorf("the cluster has an unfinished restore that cannot be resumed: %w; restore into an empty cluster", errJobExpired)
+			return nil, false, fmt.Errorf("the cluster has an unfinished restore that cannot be resumed: %w; restore into an empty cluster", errJobExpired)
 		} else if err != nil || keyCount > 0 {
-			return nil, cmp.Or(err, fmt.Errorf("the cluster is not empty: it has %d keys, and a restore needs an empty cluster", keyCount))
+			return nil, false, cmp.Or(err, fmt.Errorf("the cluster is not empty: it has %d keys, and a restore needs an empty cluster", keyCount))
 		}
-		j = c.newJob(restoreJobName, jobProgress{Checksum: b.Checksum, BackupStartTime: b.StartTime})
+		return c.newJob(restoreJobName, jobProgress{Checksum: b.Checksum, BackupStartTime: b.StartTime}), true, nil
 	case j.Progress.Checksum != b.Checksum:
-		return nil, fmt.Errorf("the cluster is not empty: it has an unfinished restore of another backup, taken at %s", j.Progress.BackupStartTime.Format(time.RFC3339))
+		return nil, false, fmt.Errorf("the cluster is not empty: it has an unfinished restore of another backup, taken at %s", j.Progress.BackupStartTime.Format(time.RFC3339))
 	default:
 		fmt.Fprintf(c.Progress, "resuming the restore that began at %s\n", j.StartTime.Format(time.RFC3339))
 	}
-	if err := b.checkFiles(ctx, c.Progress); err != nil {
-		return nil, err
+	return j, false, nil
+}
+
+// runJob marks the job as finished last, so that a repeated command never leaves the clients refused.
+func (b *storedBackup) runJob(ctx context.Context, c *cluster, j *job) error {
+	if err := j.saveState(ctx, c); err != nil {
+		return err
 	}
-	return j, j.saveState(ctx, c)
+	if err := b.newLoad(c, j).writeAllRows(ctx); err != nil {
+		return err
+	}
+	if err := c.setRestoring(ctx, false); err != nil {
+		return err
+	}
+	j.IsFinished = true
+	return j.saveState(ctx, c)
+}
+
+// setRestoring returns once every partition refuses clients, or once none does.
+func (c *cluster) setRestoring(ctx context.Context, isRestoring bool) (err error) {
+	for err == nil && c.restorePhase.IsRestoring() != isRestoring {
+		err = c.retryRequest(ctx, func(ctx context.Context, client admin.Client, _ io.Writer) error {
+			raised, err := client.RaiseRestorePhase(ctx, c.restorePhase+1)
+			c.restorePhase = max(c.restorePhase, raised)
+			return err
+		})
+	}
+	return err
 }
 
 // newLoad pauses the sweep of each slot with refunds.

@@ -1,0 +1,14 @@
+package main
+
+// restoreMutations breaks the clauses of rule 18 in docs/safety.md.
+var restoreMutations = []mutation{
+	{"rule 18: clients are served during a restore", "replica/ownership.go",
+		"&& r.isClientCommand(q.Payload)", "&& false",
+		"transfer.TestUnfinishedRestoreRefusesClients"},
+	{"rule 18: clients are served before the restore's epoch is finished", "replica/restore.go",
+		"status = ClaimPending;", "status = ClaimValid;",
+		"replica.TestClientsWaitUntilEveryRestoringEpochIsFinished"},
+	{"rule 18: stale reads see a partial restore", "partition/stale.go",
+		"p.replica.CheckRestore() != replica.ClaimValid", "false",
+		"transfer.TestUnfinishedRestoreRefusesClients"},
+}

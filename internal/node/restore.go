@@ -1,0 +1,53 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/partition"
+	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/slotmap"
+)
+
+// This file starts and ends the refusal of clients during a restore (rule 18).
+
+const methodRaiseRestorePhase method = "raise-restore-phase"
+
+var errRestoring = errors.New("no slot moves until the restore has finished")
+
+// RaiseRestorePhase implements admin.DataServer. A restoring partition fences no slot, so once the
+// owners of all slots are restoring, no slot can reach a partition that is not.
+func (s *dataServer) RaiseRestorePhase(ctx context.Context, phase slotmap.RestorePhase) (slotmap.RestorePhase, error) {
+	before, err := s.node.getSlotOwners(ctx)
+	if err != nil {
+		return 0, err
+	}
+	for _, ownership := range before {
+		phase = max(phase, ownership.RestorePhase)
+	}
+	err = runForPartitions(slices.Sorted(maps.Keys(before)), func(id placement.PartitionID) error {
+		_, err := callSlotMethod[struct{}](ctx, s.node, methodRaiseRestorePhase, slotArguments{Partition: id, RestorePhase: phase})
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	after, err := s.node.getSlotOwners(ctx)
+	for _, run := range after.mergeTables() {
+		if before[run.Owner] == nil {
+			return 0, fmt.Errorf("%w: slot %d %w", admin.ErrUnavailable, run.First, errSlotMoving)
+		}
+	}
+	return phase, err
+}
+
+func serveRaiseRestorePhase(ctx context.Context, local *partition.Partition, arguments slotArguments) (struct{}, error) {
+	return struct{}{}, settleOwnership(ctx, local, func(o *slotmap.Ownership) (isChanged bool, _ error) {
+		isChanged, o.RestorePhase = o.RestorePhase < arguments.RestorePhase, arguments.RestorePhase
+		return isChanged, nil
+	})
+}
