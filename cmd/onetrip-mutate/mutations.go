@@ -14,6 +14,7 @@ var mutations = slices.Concat(
 	journalMutations,
 	membershipMutations,
 	readMutations,
+	restoreMutations,
 	rollbackMutations,
 	storageMutations,
 	tokenMutations,

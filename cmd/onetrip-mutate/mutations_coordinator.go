@@ -17,4 +17,7 @@ var coordinatorMutations = []mutation{
 	{"coordinator: its outbound delay is ignored", "replica/coordinator.go",
 		"max(p.header.lateness, ", "max(0, ",
 		"sim.TestSlowCoordinatorIsReplacedPermanently"},
+	{"coordinator: a blocked sweep is not detected", "partition/watchdog.go",
+		"sweepStallCount.Add(1)", "sweepStallCount.Add(0)",
+		"partition.TestCoordinatorWithBlockedSweepIsReplaced"},
 }

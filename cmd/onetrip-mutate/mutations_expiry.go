@@ -1,6 +1,6 @@
 package main
 
-// expiryMutations breaks each clause of the rules T1 to T7 in docs/safety.md.
+// expiryMutations breaks each clause of the rules T1 to T8 in docs/safety.md.
 var expiryMutations = []mutation{
 	{"rule T1: f clocks raise the lower end", "clock/interval.go",
 		"lows[len(lows)-majority]", "lows[len(lows)-majority+1]",
@@ -77,4 +77,13 @@ var expiryMutations = []mutation{
 	{"rule T7: a node uses only its own legacy delay", "clock/estimator.go",
 		"e.legacyDelay = max(e.legacyDelay, received.legacyDelay)", "",
 		"clock.TestLegacyDelayIsKnownBeforeTheFirstInterval"},
+	{"rule T8: the stored bound refutes no clock", "clock/interval.go",
+		"c.startBound != 0 &&", "false &&",
+		"clock.TestStoredBoundRefutesOnlyClocksBehindIt"},
+	{"rule T8: the stored bound refutes a clock that is ahead of it", "clock/interval.go",
+		"measured.high+agreementWidth < c.startBound", "measured.high-time.Hour < c.startBound",
+		"clock.TestStoredBoundRefutesOnlyClocksBehindIt"},
+	{"rule T8: further sites are not awaited", "clock/interval.go",
+		"return hasWaited &&", "return (hasWaited || true) &&",
+		"clock.TestBoundStoredByAWrongMajorityDoesNotOutlastItsRepair"},
 }

@@ -97,7 +97,7 @@ func TestCoordinatorWithBlockedSweepIsReplaced(t *testing.T) {
 		return false
 	})
 	waitForReply(t, replicas[1], "+OK", "SET", "{s}hold", "1", "EX", "3600")
-	waitForReply(t, replicas[1], ":1", "ONEXPIRE", "{s}hold", "{s}stock", "1")
+	waitForReply(t, replicas[1], "+OK", "ONEXPIRE", "{s}hold", "{s}stock", "1")
 	testutil.WaitUntil(t, "the first coordinator's sweep is blocked", isBlocked.Load)
 	waitForReply(t, replicas[1], ":1", "PEXPIRE", "{s}hold", "100")
 	waitForReply(t, replicas[1], "$1\r\n1", "GET", "{s}stock")
