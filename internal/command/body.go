@@ -123,6 +123,23 @@ func (x *executor) storeRecord(e *entry) {
 	x.bodies.SetRecord(e.storageKey, head.appendTo(nil), &Body{e.body.StoredLength, append(suffix, e.value...)})
 }
 
+// exceedsRewriteLimit checks MaxRewrittenBytes, because a checkpoint holds all the rows of one proposal in memory.
+// x must have no entry yet. A payload that release 358d835 logged has no stamp, and no limit.
+func (x *executor) exceedsRewriteLimit() bool {
+	if len(x.declared) <= MaxRewrittenBytes/MaxValueBytes || !x.program.isStamped {
+		return false
+	}
+	byteCount := 0
+	for index := 0; index < len(x.program.instructions) && byteCount <= MaxRewrittenBytes; index++ {
+		if i, entryCount := &x.program.instructions[index], len(x.entries.list); i.rewritesValue() {
+			if e := x.fetchEntry(i.words[0]); len(x.entries.list) > entryCount {
+				byteCount += e.getLength()
+			}
+		}
+	}
+	return byteCount > MaxRewrittenBytes
+}
+
 // loadValue returns the whole value of e. It is valid until the next call.
 func (x *executor) loadValue(e *entry) []byte {
 	if e.body == nil {

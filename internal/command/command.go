@@ -29,6 +29,8 @@ const (
 	MaxRequestBytes = 4 << 20
 	// MaxReplyBytes bounds the values in the reply to a command or a transaction.
 	MaxReplyBytes = 4 << 20
+	// MaxRewrittenBytes bounds the stored values that a transaction extends, or whose deadline or refunds it sets.
+	MaxRewrittenBytes = 16 << 20
 )
 
 // DefaultTokenRetention applies when Options.TokenRetention is zero.
@@ -51,10 +53,12 @@ const (
 // Operation is a compiled command or transaction.
 type Operation struct {
 	Kind Kind
-	// ReturnsValues means that the reply to a write may contain stored values. It is not coded.
+	// ReturnsValues means that the reply may contain stored values. It is not coded.
 	ReturnsValues bool
 	// isSingleSlot is set if Compile found all keys of a read in Slot. It is not coded.
 	isSingleSlot bool
+	// repeatedKeyCount is the number of a read's keys that equal an earlier one. It is not coded.
+	repeatedKeyCount uint16
 	// Slot is the hash slot of the first key, or the slot that a SCAN cursor names.
 	Slot uint16
 	// Keys are distinct and ascending, and include tokens and watched and checked keys.

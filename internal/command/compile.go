@@ -86,9 +86,10 @@ func compileRead(spec *Spec, arguments [][]byte, kind Kind) (Operation, error) {
 	if kind == KindPartitionRead {
 		return compiled.buildOperation(kind, cursor(parsed.amount).getSlot(), nil), nil
 	}
-	slot := GetSlot(parsed.words[0])
+	slot, keys := GetSlot(parsed.words[0]), hashDistinctKeys(parsed.words)
 	return Operation{
-		Kind: kind, Slot: slot, Keys: hashDistinctKeys(parsed.words), Payload: compiled.encodePayload(),
+		Kind: kind, Slot: slot, Keys: keys, Payload: compiled.encodePayload(),
+		ReturnsValues: parsed.returnsValues(), repeatedKeyCount: uint16(len(parsed.words) - len(keys)),
 		isSingleSlot: !slices.ContainsFunc(parsed.words[1:], func(key []byte) bool { return GetSlot(key) != slot }),
 	}, nil
 }

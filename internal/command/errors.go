@@ -19,6 +19,7 @@ var (
 	errValueTooLarge = newLimitError("value", MaxValueBytes, "bytes (1 MiB)")
 	errRequestSize   = newLimitError("request", MaxRequestBytes, "bytes (4 MiB)")
 	errReplySize     = newLimitError("reply", MaxReplyBytes, "bytes (4 MiB)")
+	errRewrittenSize = newLimitError("transaction", MaxRewrittenBytes, "bytes (16 MiB) of stored values that it extends or whose expiry it sets")
 	errWriteKeyCount = newLimitError("write or transaction", MaxWriteKeys, "keys")
 	errReadKeyCount  = newLimitError("read", MaxReadKeys, "keys")
 	errRefundCount   = newLimitError("ONEXPIRE", maxRefunds, "counters per key")

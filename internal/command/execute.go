@@ -131,6 +131,10 @@ func (x *executor) executeProgram() (isApplied bool) {
 	if x.program.isSingle(opcodeWriteRows) {
 		return x.executeWriteRows(&x.program.instructions[0])
 	}
+	if x.exceedsRewriteLimit() {
+		x.reply.writeError(errRewrittenSize)
+		return false
+	}
 	x.loadKeys()
 	if isApplied = x.evaluateWatches() && x.evaluateChecks(); isApplied {
 		if isApplied = x.runInstructions(); !isApplied {

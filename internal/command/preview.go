@@ -43,15 +43,19 @@ func PreviewWrite(state State, now order.Timestamp, payload []byte) (preview Pre
 func (x *executor) findRewrittenValues() map[order.KeyHash]int {
 	lengths := map[order.KeyHash]int{}
 	for index := range x.program.instructions {
-		switch i := &x.program.instructions[index]; i.opcode {
-		case opcodeGetExpire, opcodeAppend, opcodeExpire, opcodePersist, opcodeOnExpire, opcodeWatch:
+		if i := &x.program.instructions[index]; i.rewritesValue() {
 			if e := x.fetchEntry(i.words[0]); e.getLength() >= LongValueBytes {
 				lengths[e.hash] = e.getLength()
 			}
-		default:
 		}
 	}
 	return lengths
+}
+
+// rewritesValue reports whether a client's instruction keeps the value of its key, which the store then writes again.
+func (i *instruction) rewritesValue() bool {
+	const rewritingOpcodes = 1<<opcodeGetExpire | 1<<opcodeAppend | 1<<opcodeExpire | 1<<opcodePersist | 1<<opcodeOnExpire | 1<<opcodeWatch
+	return uint64(rewritingOpcodes)>>i.opcode&1 != 0
 }
 
 // returnsValues reports whether the reply contains the values of the instruction's keys.

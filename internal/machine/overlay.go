@@ -284,7 +284,7 @@ func (o *overlay) dropRows() {
 	o.oldestCached, o.newestCached, o.cachedBytes = nil, nil, 0
 }
 
-// memoryState is a command.State in which a record that only the disk has is absent. It serves
+// memoryState is a command.State in which a record that only the disk has is estimated. It serves
 // PreviewWrite, which precedes the prefetch: a key that it misses costs a second proposal, but a
 // read from disk would delay every command of the partition.
 type memoryState struct{ state }
@@ -292,7 +292,7 @@ type memoryState struct{ state }
 func (s memoryState) GetRecord(storageKey []byte) ([]byte, *command.Body, bool) {
 	o := s.machine.overlay
 	if c, r := o.findKey(storageKey); r != nil && r.isPending || c == nil && r == nil && !o.store.IsResident() && !o.isResident(storageKey) {
-		return nil, nil, false
+		return s.machine.options.Cache.GetLengthTable().EstimateRecord(storageKey)
 	}
 	return s.state.GetRecord(storageKey)
 }

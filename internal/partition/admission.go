@@ -3,7 +3,7 @@ package partition
 import (
 	"time"
 
-	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/command"
 )
 
 // An operation above the limit waits, which slows a bulk load down without errors. After maxAdmissionWait,
@@ -27,7 +27,7 @@ type admission struct {
 	queue                       fairQueue
 	sheddingEnd, nextExpiryTime time.Duration
 	// rewrittenKeys holds the results of chargePreview for the writes in flight.
-	rewrittenKeys map[order.KeyHash]bool
+	rewrittenKeys command.ChargedKeys
 }
 
 // admitOperations passes the waiting and arrived operations to start as far as the limit allows, each session's in order.

@@ -11,14 +11,9 @@ import (
 func (a *admission) chargePreview(started *submission, preview command.Preview) (chargedKeys []order.KeyHash) {
 	touchedBytes := preview.ReplyBytes
 	for key, length := range preview.RewrittenBytes {
-		if a.rewrittenKeys[key] {
-			continue
+		if a.rewrittenKeys.ChargeKey(key) {
+			chargedKeys, touchedBytes = append(chargedKeys, key), touchedBytes+length
 		}
-		if a.rewrittenKeys == nil {
-			a.rewrittenKeys = map[order.KeyHash]bool{}
-		}
-		a.rewrittenKeys[key], chargedKeys = true, append(chargedKeys, key)
-		touchedBytes += length
 	}
 	cost := touchedBytes / command.LongValueBytes
 	started.cost += cost
@@ -27,7 +22,5 @@ func (a *admission) chargePreview(started *submission, preview command.Preview) 
 }
 
 func (a *admission) releaseKeys(chargedKeys []order.KeyHash) {
-	for _, key := range chargedKeys {
-		delete(a.rewrittenKeys, key)
-	}
+	a.rewrittenKeys.ReleaseKeys(chargedKeys)
 }

@@ -3,7 +3,9 @@ package server
 import (
 	"sync"
 
+	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/fiber"
+	"github.com/vurelia/onetrip/internal/order"
 )
 
 // pipeline is the queue of one connection's unanswered requests, in arrival order. The reader
@@ -18,6 +20,7 @@ type pipeline struct {
 	inFlightCount          int
 	writeCost              int // of the writes in flight
 	inFlightBytes          int
+	chargedKeys            command.ChargedKeys
 	bufferedBytes          int
 	reservedBytes          int           // the sizes of the values that reads in flight are known to return
 	memory                 memoryAccount // bufferedBytes and reservedBytes
@@ -79,6 +82,24 @@ func (p *pipeline) appendPending(r *request, operationCount, recordedReplyBytes 
 	p.linkLocked(r)
 }
 
+// chargeStoredValues charges r for the long values that operation touches, as far as they exceed its payload.
+// It precedes appendPending.
+func (p *pipeline) chargeStoredValues(r *request, operation *command.Operation, lengths *command.LengthTable) {
+	storedBytes := 0
+	for _, key := range operation.Keys {
+		if length := lengths.GetLength(key); length > 0 && p.chargeKey(key) {
+			r.chargedKeys, storedBytes = append(r.chargedKeys, key), storedBytes+length
+		}
+	}
+	r.inFlightBytes += storedByteWeight * max(storedBytes-len(operation.Payload), 0)
+}
+
+func (p *pipeline) chargeKey(key order.KeyHash) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.chargedKeys.ChargeKey(key)
+}
+
 // appendComplete queues a request that the server answered itself.
 func (p *pipeline) appendComplete(r *request, reply []byte) {
 	p.mutex.Lock()
@@ -128,6 +149,7 @@ func (p *pipeline) completeOperation(r *request, index int, reply []byte) {
 	if r.isComplete {
 		p.inFlightBytes -= r.inFlightBytes
 		p.writeCost -= r.writeCost
+		p.chargedKeys.ReleaseKeys(r.chargedKeys)
 	}
 	shouldWakeWriter := r.isComplete && p.head == r
 	shouldWakeReader := r.fanOut != nil || p.hasCapacityLocked()

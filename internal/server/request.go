@@ -21,6 +21,7 @@ type request struct {
 	inFlightBytes int
 	reservedBytes int
 	writeCost     int
+	chargedKeys   []order.KeyHash
 	fanOut        *fanOut // nil for at most one operation
 
 	// Guarded by pipeline.mutex.

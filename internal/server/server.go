@@ -54,6 +54,8 @@ type Options struct {
 	Cluster   *config.Cluster
 	Placement *placement.Map
 	Self      config.NodeID
+	// StoredLengths describes the values of this node's replicas. It may be nil.
+	StoredLengths *command.LengthTable
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// MaxConnectionCount bounds the open connections; a further one gets an error and is closed.

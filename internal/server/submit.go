@@ -65,6 +65,14 @@ func (c *connection) queueOperations(results *fanOut, operations ...command.Oper
 	if !r.isRead && r.inFlightBytes > recordedBytes {
 		c.server.replySizes.recordSize(r.firstKey, r.inFlightBytes)
 	}
+	if lengths := c.server.options.StoredLengths; !lengths.IsEmpty() {
+		for index := range operations {
+			recordedBytes = max(recordedBytes, lengths.EstimateReplyBytes(&operations[index]))
+			if !r.isRead || !operations[index].ReturnsValues {
+				c.pipeline.chargeStoredValues(r, &operations[index], lengths)
+			}
+		}
+	}
 	c.pipeline.appendPending(r, len(operations), recordedBytes)
 	return r
 }

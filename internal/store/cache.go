@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/limits"
 )
 
@@ -24,6 +25,7 @@ const (
 // charged, takes a part, and the row tables of the open stores divide the rest equally. Memory is
 // allocated only as data arrives.
 type Cache struct {
+	lengths        command.LengthTable
 	blocks         *pebble.Cache
 	files          *pebble.FileCache // bounds the open tables of all stores
 	sizeBytes      int64
@@ -57,6 +59,20 @@ func NewCache(sizeBytes int64) *Cache {
 		releaseReservation()
 	})
 	return c
+}
+
+// GetLengthTable returns the lengths of the long values of all its stores, or nil if c is nil.
+func (c *Cache) GetLengthTable() *command.LengthTable {
+	if c == nil {
+		return nil
+	}
+	return &c.lengths
+}
+
+func (c *Cache) recordLengths(writes []Write) {
+	for index := range writes {
+		c.lengths.RecordRow(writes[index].Key, len(writes[index].Value))
+	}
 }
 
 // Close frees the cache once the stores that use it are closed.

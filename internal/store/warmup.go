@@ -102,6 +102,7 @@ func (w *warmUp) runStep() error {
 	}()
 	for chunk := range fullChunks {
 		s.table.LoadRows(chunk.writes)
+		s.options.Cache.recordLengths(chunk.writes)
 		chunk.writes, chunk.buffer = chunk.writes[:0], chunk.buffer[:0]
 		w.emptyChunks <- chunk
 	}
