@@ -52,8 +52,10 @@ func (m *Machine) Checkpoint(position order.Position, metadata []byte) {
 }
 
 // IsBacklogged reports whether the store is slower than the writes. The caller should then shed
-// writes, before Checkpoint blocks.
-func (m *Machine) IsBacklogged() bool { return m.unappliedBytes > backloggedBytes }
+// writes, before Checkpoint blocks. Bodies do not count, since WaitForStore bounds them.
+func (m *Machine) IsBacklogged() bool {
+	return m.unappliedBytes > backloggedBytes && m.unappliedBytes-m.countSubmittedBodyBytes() > backloggedBytes
+}
 
 // submitBatch passes the open batch, if there is one, to the writer.
 func (m *Machine) submitBatch() {

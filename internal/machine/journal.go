@@ -14,11 +14,13 @@ const (
 	changesPerSlab, bytesPerSlab = 1024, 32 << 10
 	// largeChangeBytes is the size from which a change costs more to retain than to track by its key.
 	largeChangeBytes = bytesPerSlab / 8
+	// minCountedBytes is the size from which a change takes more memory than the proposal that wrote it.
+	minCountedBytes = 512
 	// journalLookahead is how many changes ahead a pass prefetches.
 	journalLookahead = 16
 )
 
-// change is one write of a row. The writer may read it, except for its last two fields.
+// change is one write of a row. The writer may read it, except for its last three fields.
 type change struct {
 	hash      uint64
 	data      []byte // the storage key, then the value
@@ -29,10 +31,13 @@ type change struct {
 	isLatest bool
 	// isBodyRequested means that prefetchBody has queued the row since it entered journal.latest.
 	isBodyRequested bool
+	// isCounted means that journal.countedBytes includes the change.
+	isCounted bool
 }
 
 func (c *change) getKey() []byte      { return c.data[:c.keyLength] }
 func (c *change) getVersion() version { return version{c.data[c.keyLength:], c.body, c.exists} }
+func (c *change) getRowSize() int     { return len(c.data) + c.body.GetLength() }
 func (c *change) isLarge() bool       { return c.body != nil || len(c.data) >= largeChangeBytes }
 
 // journalEntry is a change or, if that is nil, a change of the key count.
@@ -48,6 +53,8 @@ type journal struct {
 	entries []journalEntry
 	// latest has the last change of each row outside the expiry index, until the store has it.
 	latest hashindex.Index[change]
+	// countedBytes is the size of the rows of at least minCountedBytes in entries. Versions that share a body count once.
+	countedBytes int
 
 	changeSlabs slab.Allocator[change]
 	dataSlabs   slab.Allocator[byte]
@@ -66,7 +73,16 @@ func (j *journal) appendChange(position order.Position, key []byte, v version) *
 	copy(c.data[copy(c.data, key):], v.value)
 	c.body, c.keyLength, c.exists = v.body, int32(len(key)), v.exists
 	j.entries = append(j.entries, journalEntry{position: position, change: c})
+	if size := c.getRowSize(); size >= minCountedBytes {
+		c.isCounted, j.countedBytes = true, j.countedBytes+size
+	}
 	return c
+}
+
+func (j *journal) uncountChange(c *change) {
+	if c.isCounted {
+		c.isCounted, j.countedBytes = false, j.countedBytes-c.getRowSize()
+	}
 }
 
 // indexChange makes c the result of findChange for its key, which has hash.
@@ -74,6 +90,9 @@ func (j *journal) indexChange(c *change, hash uint64) {
 	c.hash, c.isLatest = hash, true
 	if previous := j.latest.Replace(hash, c, func(other *change) bool { return bytes.Equal(other.getKey(), c.getKey()) }); previous != nil {
 		previous.isLatest, c.isBodyRequested = false, previous.isBodyRequested
+		if c.body != nil && len(previous.data) < minCountedBytes {
+			j.uncountChange(previous)
+		}
 	}
 }
 
@@ -89,6 +108,9 @@ func (j *journal) moveChanges(through order.Position, b *batch) (keyCountDelta i
 	}
 	clear(j.entries[len(remaining):])
 	j.entries = remaining
+	for index := start; index < len(b.changes) && j.countedBytes > 0; index++ {
+		j.uncountChange(b.changes[index])
+	}
 	b.countChangesFrom(start)
 	return keyCountDelta
 }

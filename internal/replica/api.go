@@ -18,6 +18,7 @@ import (
 
 // StateMachine is the deterministic executor that a replica orders commands for.
 type StateMachine interface {
+	Backlog
 	// Execute applies a committed proposal. Proposals that share a key arrive in position order. If the
 	// payload needs keys that are not among keys, Execute changes nothing and returns them (rule 9).
 	Execute(position order.Position, keys []order.KeyHash, payload []byte, needsReply bool) (reply []byte, undeclared []order.KeyHash)

@@ -60,7 +60,7 @@ type logBase struct {
 func (r *Replica) writeCheckpoint() {
 	if r.checkpointed.IsBefore(r.stable) {
 		r.machine.Checkpoint(r.stable, appendEncoded(nil, &r.outcomes, r.format.codeOutcomeTables))
-		r.checkpointed = r.stable
+		r.checkpointed, r.checkpointJournalBytes = r.stable, r.machine.GetJournalBytes()
 	}
 	r.checkpointAt, r.checkpointCurrentAt = r.now.Monotonic, r.currentAt
 }

@@ -63,8 +63,8 @@ func appendCandidate(candidates []*proposal, p *proposal) []*proposal {
 
 // executeProposals executes each committed proposal that no conflicting proposal, known or possible,
 // can still precede.
-func (r *Replica) executeProposals() {
-	index, sliceEnd := 0, r.startTimeSlice()
+func (r *Replica) executeProposals(sliceEnd time.Duration) {
+	index := 0
 	r.isExecutionPaused = false
 	for prefetchedCount := 0; index < len(r.runnable) && !r.isExecutionPaused; index++ {
 		if index == prefetchedCount {
@@ -73,7 +73,11 @@ func (r *Replica) executeProposals() {
 		}
 		p := r.runnable[index]
 		p.isCandidate = false
-		if r.isExecutable(p) && p.leadsAllQueues() && !r.deferByGlobalOrder(p) {
+		if r.isExecutable(p) && p.leadsAllQueues() && !r.deferByGlobalOrder(p) && !r.deferByJournalSize(p) {
+			if !r.prepareExecution(p) {
+				p.isCandidate, r.isExecutionPaused = true, true
+				break
+			}
 			r.executeProposal(p)
 			r.isExecutionPaused = index+1 < len(r.runnable) && r.shouldPause(sliceEnd)
 		}

@@ -46,11 +46,18 @@ func (r *Replica) releaseDeferred(resolved *proposal) {
 
 // executeAndAdvance executes proposals and raises the stable position, until neither enables more of the other, or execution pauses.
 func (r *Replica) executeAndAdvance() {
+	sliceEnd := r.startTimeSlice()
 	for hasCandidates := true; hasCandidates; hasCandidates = len(r.runnable) > 0 && !r.isExecutionPaused {
-		r.executeProposals()
+		r.executeProposals(sliceEnd)
 		r.advanceStable()
-		if global := r.findGlobalProposal(); global != nil && r.isExecutable(global) && r.isNextAfterStable(global) && global.leadsAllQueues() {
-			r.runnable = appendCandidate(r.runnable, global)
-		}
+		r.offerIfNextAfterStable(r.findGlobalProposal())
+		r.drainJournal(sliceEnd)
+	}
+}
+
+// offerIfNextAfterStable makes p a candidate if it is not nil, and can execute in position order.
+func (r *Replica) offerIfNextAfterStable(p *proposal) {
+	if p != nil && r.isExecutable(p) && r.isNextAfterStable(p) && p.leadsAllQueues() {
+		r.runnable = appendCandidate(r.runnable, p)
 	}
 }

@@ -149,6 +149,7 @@ func (b *barrier) getCeiling() order.Position {
 // completeReads answers the reads for which every proposal that their barrier names on their keys is
 // executed or aborted.
 func (r *Replica) completeReads() {
+	r.isReadLoading = false
 	r.retryWaitingReads()
 	r.areReadsPaused = false
 	for sliceEnd := r.startTimeSlice(); len(r.barriers) > 0 && !r.areReadsPaused; {
@@ -275,6 +276,10 @@ func (r *Replica) tryRead(w waitingRead) bool {
 		return true
 	}
 	if q.hasUnfinishedPredecessor() || !r.hasReachedReadLimit(w) {
+		return false
+	}
+	if !r.loadLongRows(q.Keys, q.Payload, &q.loadCursor) {
+		r.isReadLoading = true
 		return false
 	}
 	switch r.checkRequest(q) {

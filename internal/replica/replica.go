@@ -72,6 +72,7 @@ type Replica struct {
 	readState
 	recoveryState
 	pauseState
+	backlogState
 
 	// Flushing.
 	output             Output

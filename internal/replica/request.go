@@ -32,6 +32,7 @@ type request struct {
 
 	isProposal             bool      // false for a read that uses a barrier
 	attempt                *proposal // nil unless a proposal for this request may still take effect
+	loadCursor             int       // of a barrier read; see loadLongRows
 	attemptCount           int
 	assignedAt             time.Duration // of the attempt
 	exclusionCount         int           // consecutive aborts in excludedEpoch

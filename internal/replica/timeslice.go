@@ -10,11 +10,13 @@ type pauseState struct {
 	readMonotonic func() time.Duration
 	// While execution is paused the frontier stands still, so later proposals cannot starve the queue of a hot key.
 	isExecutionPaused, areReadsPaused bool
+	// isReadLoading means that a waiting read has long rows left to load.
+	isReadLoading bool
 }
 
 // IsPaused reports whether the last Step has left work. The driver should then call Step again at once.
 func (r *Replica) IsPaused() bool {
-	return (r.isExecutionPaused || r.areReadsPaused) && !r.stable.IsBefore(r.floor)
+	return (r.isExecutionPaused || r.areReadsPaused || r.isReadLoading) && !r.stable.IsBefore(r.floor)
 }
 
 // startTimeSlice returns the argument of shouldPause.

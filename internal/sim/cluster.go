@@ -35,6 +35,8 @@ type Options struct {
 	AllowsDivergence bool
 	// PausesSteps makes each replica pause at about half of its opportunities, until its next step.
 	PausesSteps bool
+	// HasLongRows makes a few writes fill a replica's journal, and its store delay execution at random.
+	HasLongRows bool
 	// Trace, unless nil, receives one line for each fault, request, answer and status change.
 	Trace io.Writer
 }

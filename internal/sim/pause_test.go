@@ -5,10 +5,13 @@ import (
 	"testing"
 )
 
-func TestRandomFaultsWithPausedSteps(t *testing.T) {
+func TestRandomFaultsWithPausedSteps(t *testing.T) { runWithPausedSteps(t, false) }
+func TestRandomFaultsWithLongRows(t *testing.T)    { runWithPausedSteps(t, true) }
+
+func runWithPausedSteps(t *testing.T, hasLongRows bool) {
 	for seed := range uint64(100) {
 		options := drawOptions(rand.New(rand.NewPCG(seed, 0)))
-		options.Seed, options.PausesSteps = seed, true
+		options.Seed, options.PausesSteps, options.HasLongRows = seed, true, hasLongRows
 		s := &scenario{Cluster: NewCluster(options)}
 		if err := s.runPhases(); err != nil {
 			t.Errorf("seed %d: %v", seed, err)

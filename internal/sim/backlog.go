@@ -1,0 +1,24 @@
+package sim
+
+// longRowBytes is the size of each written row under Options.HasLongRows. Three of them fill a replica's journal.
+const longRowBytes = 6 << 20
+
+// GetJournalBytes implements replica.Backlog.
+func (m *machine) GetJournalBytes() int {
+	if !m.node.cluster.options.HasLongRows {
+		return 0
+	}
+	rowCount := 0
+	for key, checkpointedLength := range newMachine(m.node, m.checkpoint).lengths {
+		rowCount += m.lengths[key] - checkpointedLength
+	}
+	return rowCount * longRowBytes
+}
+
+// WaitForStore implements replica.Backlog. Under Options.HasLongRows it fails a quarter of the calls.
+func (m *machine) WaitForStore() bool {
+	return !m.node.cluster.options.HasLongRows || m.node.cluster.drawDuration(100) >= 25
+}
+
+// LoadLongRows implements replica.Backlog.
+func (m *machine) LoadLongRows([]Key, []byte, int) int { return 0 }
