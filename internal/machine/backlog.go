@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxSubmittedBodyBytes leaves room below maxUnappliedBytes for the largest checkpoint that a replica makes.
-	maxSubmittedBodyBytes = maxUnappliedBytes / 2
+	maxSubmittedBodyBytes = maxUnappliedBytes / 4
 	storeWaitTimeout      = time.Millisecond
 	// maxLoadedBytes ends a call of LoadLongRows.
 	maxLoadedBytes = 4 << 20

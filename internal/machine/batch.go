@@ -3,6 +3,7 @@ package machine
 import (
 	"strings"
 
+	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/store"
 )
 
@@ -12,7 +13,7 @@ type batch struct {
 	changes      []*change
 	largeChanges map[string]*change // the last of each key
 	byteCount    int
-	// keyBytes and bodyBytes are parts of byteCount.
+	// keyBytes and bodyBytes are parts of byteCount. The latter includes long token replies, which no payload carried either.
 	keyBytes, bodyBytes int
 	applied             chan struct{}
 }
@@ -44,6 +45,9 @@ func (b *batch) countChange(c *change, sign int) {
 	b.byteCount += sign * (len(c.data) + bodyLength)
 	b.keyBytes += sign * int(c.keyLength)
 	b.bodyBytes += sign * bodyLength
+	if c.isLarge() && (c.data[0] == command.RowCompactToken || command.IsLegacyToken(c.getKey())) {
+		b.bodyBytes += sign * len(c.data)
+	}
 }
 
 // buildWrites returns the last write of each key, sorted. It runs on the writer, after the previous batch is applied.

@@ -84,7 +84,7 @@ func newHookedDriver(t *testing.T, limits memoryLimits) (*driver, *hookedStore) 
 	rows, _, err := store.OpenWithTokens(t.TempDir(), store.Options{Cache: cache})
 	testutil.RequireNoError(t, err)
 	hooked := &hookedStore{rows, func() {}, func() {}}
-	return newDriver(t, newMachine(hooked, header{}, Options{RowCacheBytes: limits.rowCacheBytes})), hooked
+	return newDriver(t, newMachine(hooked, header{}, Options{Cache: cache, RowCacheBytes: limits.rowCacheBytes})), hooked
 }
 
 func TestPartitionReadsSeeExactlyTheLastCheckpoint(t *testing.T) {

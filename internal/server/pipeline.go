@@ -83,15 +83,19 @@ func (p *pipeline) appendPending(r *request, operationCount, recordedReplyBytes 
 }
 
 // chargeStoredValues charges r for the long values that operation touches, as far as they exceed its payload.
-// It precedes appendPending.
-func (p *pipeline) chargeStoredValues(r *request, operation *command.Operation, lengths *command.LengthTable) {
+// It returns the length of those in the reply, for appendPending. A read pays only for that.
+func (p *pipeline) chargeStoredValues(r *request, operation *command.Operation, lengths *command.LengthTable) (replyBytes int) {
+	if replyBytes = lengths.EstimateReplyBytes(operation); r.isRead && operation.ReturnsValues {
+		return replyBytes
+	}
 	storedBytes := 0
 	for _, key := range operation.Keys {
 		if length := lengths.GetLength(key); length > 0 && p.chargeKey(key) {
 			r.chargedKeys, storedBytes = append(r.chargedKeys, key), storedBytes+length
 		}
 	}
-	r.inFlightBytes += storedByteWeight * max(storedBytes-len(operation.Payload), 0)
+	r.inFlightBytes += storedByteWeight * max(storedBytes-len(operation.Payload), replyBytes)
+	return replyBytes
 }
 
 func (p *pipeline) chargeKey(key order.KeyHash) bool {

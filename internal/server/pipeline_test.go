@@ -232,3 +232,28 @@ func TestIdleConnectionUsesLessThan64KiB(t *testing.T) {
 		t.Errorf("an idle connection uses %d bytes", byteCount)
 	}
 }
+
+func TestStoredLengthsLimitOperationsInFlight(t *testing.T) {
+	lengths := &command.LengthTable{}
+	for index := range 100 {
+		command.VisitStorageKeys(command.CompileWatch(fmt.Append(nil, "{k}", index)).Payload, func(storageKey []byte) {
+			lengths.RecordRow(string(storageKey), command.MaxValueBytes)
+		})
+	}
+	for template, expectedCount := range map[string]int{
+		"EXPIRE {k}# 10": 8, "EXISTS {k}#": 8, "ONCE # GETEX {k}0": 7, "STALEGET {k}# {k}97 {k}98 {k}99": 8,
+		"MGET {k}# {k}# {k}# {k}#": 8, "EXPIRE {k}0 10": maxInFlightCount, "EXPIRE short# 10": maxInFlightCount,
+	} {
+		backend, options := newManualBackend(), newTestOptions()
+		options.Backend, options.StoredLengths = backend, lengths
+		server, lines := startServer(t, options), make([]string, expectedCount+1)
+		for index := range lines {
+			lines[index] = strings.ReplaceAll(template, "#", strconv.Itoa(index))
+		}
+		server.connectClient().sendCommands(lines...)
+		server.waitUntilBlocked(func(p *pipeline) bool { return p.inFlightCount == len(backend) })
+		if len(backend) != expectedCount {
+			t.Errorf("%s: %d operations are in flight, expected %d", template, len(backend), expectedCount)
+		}
+	}
+}

@@ -67,10 +67,7 @@ func (c *connection) queueOperations(results *fanOut, operations ...command.Oper
 	}
 	if lengths := c.server.options.StoredLengths; !lengths.IsEmpty() {
 		for index := range operations {
-			recordedBytes = max(recordedBytes, lengths.EstimateReplyBytes(&operations[index]))
-			if !r.isRead || !operations[index].ReturnsValues {
-				c.pipeline.chargeStoredValues(r, &operations[index], lengths)
-			}
+			recordedBytes = max(recordedBytes, c.pipeline.chargeStoredValues(r, &operations[index], lengths))
 		}
 	}
 	c.pipeline.appendPending(r, len(operations), recordedBytes)

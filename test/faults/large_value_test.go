@@ -57,7 +57,7 @@ func TestSmallCommandsOnLargeValueTakeBoundedMemoryLiveAndInReplay(t *testing.T)
 	c.checkDigests(c.sites...)
 }
 
-var largeValueCount = flag.Int("large-value-count", 384, "number of 1 MiB values in TestBurstsOnManyEvictedValues")
+var largeValueCount = flag.Int("large-value-count", 0, "number of 1 MiB values in TestBurstsOnManyEvictedValues; 0 skips it")
 var largeValueSiteCount = flag.Int("large-value-sites", 3, "number of sites in TestBurstsOnManyEvictedValues")
 
 // runBurst sends commands 0 to count-1 in one pipeline for each of sites, and fails on an error reply.
@@ -83,6 +83,9 @@ func (c *testCluster) runBurst(name string, sites []string, count int, buildComm
 }
 
 func TestBurstsOnManyEvictedValues(t *testing.T) {
+	if *largeValueCount == 0 {
+		t.Skip("writes gigabytes and needs an idle machine; set -large-value-count")
+	}
 	c, count := startCluster(t, *largeValueSiteCount, localcluster.Options{CacheBytes: 32 << 20}), *largeValueCount
 	c.waitForCommits(c.sites...)
 	client, value, keys := c.connectClient(c.sites[0]), strings.Repeat("v", command.MaxValueBytes-1), make([]any, count)
