@@ -26,8 +26,9 @@ type admission struct {
 	limiter
 	queue                       fairQueue
 	sheddingEnd, nextExpiryTime time.Duration
-	// rewrittenKeys holds the results of chargePreview for the writes in flight.
+	// rewrittenKeys and previewCost hold the results of chargePreview for the writes in flight.
 	rewrittenKeys command.ChargedKeys
+	previewCost   int
 }
 
 // admitOperations passes the waiting and arrived operations to start as far as the limit allows, each session's in order.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/router"
 )
@@ -83,7 +82,7 @@ func (p *Partition) startOperation(submitted *submission) {
 		operation.Keys = append(slices.Clip(operation.Keys), preview.HiddenKeys...)
 	}
 	started := p.allocateOperation()
-	started.chargedKeys = p.admission.chargePreview(submitted, preview)
+	started.charge = p.admission.chargePreview(submitted, preview)
 	started.done, started.arrivalTime, started.cost, started.isWrite = submitted.done, submitted.arrivalTime, submitted.cost, isWrite
 	p.recordStart(operation)
 	// The request's timeout counts from its arrival.
@@ -102,7 +101,7 @@ type startedOperation struct {
 	done        func(reply []byte)
 	arrivalTime time.Duration
 	cost        int
-	chargedKeys []order.KeyHash
+	charge      previewCharge
 	isWrite     bool
 	// finish is bound once, and reused with the startedOperation.
 	finish func(replica.Result)
@@ -121,14 +120,14 @@ func (p *Partition) allocateOperation() *startedOperation {
 
 func (p *Partition) finishOperation(started *startedOperation, result replica.Result) {
 	p.admission.finishRequest(started.cost)
-	p.admission.releaseKeys(started.chargedKeys)
+	p.admission.releaseCharge(started.charge)
 	if result.Outcome != replica.OutcomeExecuted {
 		result.Reply = p.getRefusal(result.Outcome)
 	} else {
 		p.recordExecution(started.isWrite, result.HasConflict, result.AttemptCount, p.now.Monotonic-started.arrivalTime)
 	}
 	started.done(result.Reply)
-	started.done, started.chargedKeys, p.freeOperations = nil, nil, append(p.freeOperations, started)
+	started.done, started.charge, p.freeOperations = nil, previewCharge{}, append(p.freeOperations, started)
 }
 
 // getRefusal counts an outcome other than OutcomeExecuted and returns its error reply.

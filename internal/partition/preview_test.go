@@ -29,3 +29,19 @@ func TestWritesAreChargedForTheStoredBytesThatTheyTouch(t *testing.T) {
 		}
 	}
 }
+
+func TestLowestLimitAdmitsTheLongValuesOfOneConnection(t *testing.T) {
+	var a admission
+	a.limitOffset = minLimit - baselineLimit
+	var charges []previewCharge
+	for a.getAvailableCost() > 0 {
+		charges = append(charges, a.chargePreview(&submission{}, command.Preview{ReplyBytes: command.MaxValueBytes}))
+	}
+	for _, charge := range charges {
+		a.finishRequest(charge.cost)
+		a.releaseCharge(charge)
+	}
+	if len(charges) != 14 || a.getAvailableCost() != minLimit {
+		t.Errorf("admitted %d values and then had %d units, expected 14 and %d", len(charges), a.getAvailableCost(), minLimit)
+	}
+}

@@ -60,8 +60,12 @@ func TestExecutionWaitsForStoreAndBoundsJournal(t *testing.T) {
 	exchangeMessages(a, b, c)
 	b.requireValue(a.state.value)
 	requireCondition(t, a.getLatestEpochNumber() == 1, "the epoch continues")
-	if limit := maxJournalBytes + checkpointBytes + 2<<20; machine.peakJournalBytes > limit {
-		t.Fatalf("the journal reached %d bytes, expected at most %d", machine.peakJournalBytes, limit)
+	b.startReplica(b.site)
+	replayed := b.useLongRowMachine()
+	b.ExecuteLog(b.getClock())
+	b.requireValue(a.state.value)
+	if limit := maxJournalBytes + checkpointBytes + 2<<20; max(machine.peakJournalBytes, replayed.peakJournalBytes) > limit {
+		t.Fatalf("the journal reached %d bytes, and %d in the replay; expected at most %d", machine.peakJournalBytes, replayed.peakJournalBytes, limit)
 	}
 }
 

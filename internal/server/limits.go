@@ -16,8 +16,7 @@ const (
 	maxWriteCost = 16384
 	// maxInFlightBytes bounds payloads plus the predicted sizes of their replies.
 	maxInFlightBytes = 32 << 20
-	// storedByteWeight lets the operations in flight touch 8 MiB of stored values. A partition at its lowest limit
-	// admits that in four round trips, before it would shed them.
+	// storedByteWeight lets the operations in flight touch 8 MiB of stored values. A partition always admits that much.
 	storedByteWeight = 4
 	// maxBufferedBytes bounds complete replies that are not sent yet, with requestOverheadBytes
 	// for each. It is what a client can pipeline before it has to read.

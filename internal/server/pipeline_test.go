@@ -241,7 +241,7 @@ func TestStoredLengthsLimitOperationsInFlight(t *testing.T) {
 		})
 	}
 	for template, expectedCount := range map[string]int{
-		"EXPIRE {k}# 10": 8, "EXISTS {k}#": 8, "ONCE # GETEX {k}0": 7, "STALEGET {k}# {k}97 {k}98 {k}99": 8,
+		"EXPIRE {k}# 10": 9, "EXISTS {k}#": 8, "ONCE # GETEX {k}0": 7, "STALEGET {k}# {k}97 {k}98 {k}99": 8,
 		"MGET {k}# {k}# {k}# {k}#": 8, "EXPIRE {k}0 10": maxInFlightCount, "EXPIRE short# 10": maxInFlightCount,
 	} {
 		backend, options := newManualBackend(), newTestOptions()
