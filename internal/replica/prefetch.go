@@ -68,7 +68,7 @@ func (r *Replica) prefetchReads(reads []*request) {
 		r.keys.prefetchSlots(q.Keys)
 		r.prefetchSessionSlots(q)
 	}
-	r.prefetchRows(payloads)
+	r.prefetchRows(slices.CompactFunc(payloads, func(a, b []byte) bool { return string(a) == string(b) }))
 }
 
 func (r *Replica) prefetchRows(payloads [][]byte) {
