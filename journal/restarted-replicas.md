@@ -80,3 +80,8 @@ Ireland's ahead, all seven lost power, and five returned and resumed by themselv
 
 The run showed one fault. While the sites connected one after another, each node saw a bare majority for a moment and logged the advice to run `trust-disk`.
 The advice now waits until further sites have had time to start.
+
+## Readiness after a reboot
+
+The independent check cut off three sites 0.3 s after a rebooted one had passed `/readyz`. The other four committed nothing and named no cause: the epoch before the
+site's return was unfinished, and the site was unverified for it. A replica now serves only once every such epoch is finished or sealed, and a majority that cannot seal an earlier epoch refuses and says why.

@@ -107,7 +107,7 @@ func (r *Replica) GetStatus() Status {
 // both a majority of its voters and its origin. A replica that is not serving holds requests until they time out.
 func (r *Replica) IsServing() bool {
 	current := r.getIssuingEpoch()
-	return current != nil && r.isVoter(current) && r.hasQuorum() && r.reachesVoters(current) && !r.isBelowFloor() && !r.isBlockedByCensus() &&
+	return current != nil && r.isVoter(current) && r.hasQuorum() && r.reachesVoters(current) && !r.isBelowFloor() && !r.dependsOnUnverifiedDisk() &&
 		r.connected.Has(current.getStream(r.site, mainLane).origin)
 }
 

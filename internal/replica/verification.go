@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"slices"
 
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/knowledge"
@@ -144,10 +145,18 @@ func (r *Replica) hasInconclusiveCensus(e *epoch) bool {
 	return e.instances[topicSeal].inconclusive.Sites != 0
 }
 
-// isBlockedByCensus reports whether nothing can execute until a census has another member.
-func (r *Replica) isBlockedByCensus() bool {
-	e := r.getEpoch(r.stable.Epoch)
-	return e != nil && r.hasInconclusiveCensus(e) && !r.isFinished(e)
+// dependsOnUnverifiedDisk reports whether an unfinished epoch may lack the members for its seal: a census had no verdict,
+// the connected majority is not sufficient, or this replica would not count in a bare one.
+func (r *Replica) dependsOnUnverifiedDisk() bool {
+	return slices.ContainsFunc(r.epochs, func(e *epoch) bool {
+		return e.seal == nil && !r.isFinished(e) &&
+			(r.hasInconclusiveCensus(e) || e != r.getLatestEpoch() && (!r.isVerified(r.site, e) || r.lacksVerifiedAcceptors(e)))
+	})
+}
+
+func (r *Replica) lacksVerifiedAcceptors(e *epoch) bool {
+	acceptors := r.getConnectedAcceptors(e)
+	return acceptors.Sites.Count() >= r.getMajority() && !acceptors.IsSufficient(r.siteCount)
 }
 
 // findBlockingUnverifiedSites returns the unverified replicas that keep a connected majority from recovering.
@@ -158,8 +167,7 @@ func (r *Replica) findBlockingUnverifiedSites() (unverified knowledge.SiteSet) {
 	for _, e := range r.epochs {
 		acceptors := r.getConnectedAcceptors(e)
 		isOpen := e == r.getLatestEpoch() || e.seal == nil && !r.isFinished(e)
-		needsMember := !acceptors.IsSufficient(r.siteCount) || r.hasInconclusiveCensus(e)
-		if isOpen && acceptors.Sites.Count() >= r.getMajority() && needsMember {
+		if isOpen && (r.lacksVerifiedAcceptors(e) || r.hasInconclusiveCensus(e)) {
 			unverified |= acceptors.Sites &^ acceptors.Verified
 		}
 	}

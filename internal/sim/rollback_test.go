@@ -198,3 +198,24 @@ func TestRule14ReturnToEarlierMachineLosesNoWrite(t *testing.T) {
 	s.requireRefusals(secondSide)
 	s.requireConvergence()
 }
+
+// The rebooted site rejoins by a planned switch, and another is cut off at each moment of it in turn.
+func TestFault03ReadyRebootedSiteCountsTowardMajority(t *testing.T) {
+	for delay := time.Duration(0); delay < 900*time.Millisecond; delay += linkDelay {
+		s := startScript(t, buildMajorityPlan(3), nil)
+		rebooted := s.nodes[1]
+		rebooted.PowerOff()
+		s.runFor(3 * time.Second)
+		rebooted.Start()
+		s.runLoad(0b101, 100*time.Millisecond)
+		s.runFor(delay)
+		wasReady := rebooted.GetStatus().IsServing
+		s.isolateSite(2)
+		s.runFor(5 * time.Second)
+		if wasReady || s.GetServingSites() != 0 {
+			testutil.RequireNoError(t, s.CheckConvergence(0b011, 0))
+		} else if s.nodes[0].GetStatus().UnverifiedSites != 0b010 {
+			t.Errorf("delay %v: site 0 refuses service and does not name the rebooted site", delay)
+		}
+	}
+}
