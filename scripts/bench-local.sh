@@ -1,7 +1,7 @@
 #!/bin/sh
 # Starts a local cluster in a temporary directory, runs one benchmark against it, and removes it.
 # Usage: scripts/bench-local.sh 'FLAGS OF onetrip local' [FLAGS OF onetrip bench]
-# The exit status is that of the benchmark.
+# The exit status is that of the benchmark. ONETRIP names the binary, and ONETRIP_BENCH another one for the generator.
 set -eu
 
 onetrip=${ONETRIP:-bin/onetrip}
@@ -39,4 +39,4 @@ done
 if [ -f "$directory/cluster/admin.password" ]; then
 	export ONETRIP_CA_FILE="$directory/cluster/certificates/ca.crt" ONETRIP_USER=admin ONETRIP_PASSWORD_FILE="$directory/cluster/admin.password"
 fi
-"$onetrip" bench --cluster "$directory/cluster/cluster.json" "$@"
+"${ONETRIP_BENCH:-$onetrip}" bench --cluster "$directory/cluster/cluster.json" "$@"
