@@ -114,7 +114,7 @@ func (t *keyTable) codeKeys(c *codec.Coder) {
 	}
 }
 
-// completeStorageKeys hashes in a separate pass, because loading bytes that were just stored in two parts stalls the processor.
+// completeStorageKeys sets each key's hash, and the start of its storage key.
 func (t *keyTable) completeStorageKeys() {
 	slot := GetSlot(t.getKey(0))
 	for index := range t.keys {
