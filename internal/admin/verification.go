@@ -29,6 +29,8 @@ type ReplicaDigest struct {
 	Digest   string `json:"digest,omitempty"`
 	KeyCount int64  `json:"key_count"`
 	Error    string `json:"error,omitempty"`
+	// IsHalted means that there is no digest because a difference was found earlier.
+	IsHalted bool `json:"is_halted,omitempty"`
 }
 
 // ComparisonStatus is the state of the background comparison of a partition's replicas.
@@ -83,10 +85,15 @@ func (p *PartitionDigests) countDigests() map[string]int {
 	return counts
 }
 
-// Check returns an error if two replicas of a partition differ, or fewer than a majority answered.
+// Check returns an error if two replicas of a partition differ, one has halted, or fewer than a majority answered.
 func (v *Verification) Check() error {
 	var err error
 	for _, p := range v.Partitions {
+		for _, replica := range p.Replicas {
+			if replica.IsHalted {
+				err = errors.Join(err, fmt.Errorf("partition %d: replicas differ: %s has halted", p.ID, replica.Site))
+			}
+		}
 		if _, differingSites, hasMajority := p.CompareReplicas(); len(differingSites) > 0 {
 			err = errors.Join(err, fmt.Errorf("partition %d: replicas differ at position %v: %s against the others", p.ID, p.Position, strings.Join(differingSites, ", ")))
 		} else if !hasMajority {

@@ -134,6 +134,9 @@ func (c *comparator) sendDigest(ctx context.Context, query digestQuery, stream i
 	}
 	if err != nil {
 		answer = digestAnswer{ReplicaDigest: admin.ReplicaDigest{Error: err.Error()}, IsPassed: errors.Is(err, machine.ErrPositionPassed)}
+		if local != nil && local.GetStatus().IsHalted {
+			answer.IsHalted, answer.Error = true, local.DescribeRefusal(local.GetStatus())
+		}
 	}
 	return json.NewEncoder(stream).Encode(answer)
 }

@@ -95,6 +95,7 @@ func TestVerifyReportsAgreementAbsenceAndDifference(t *testing.T) {
 	d.startNodes(1, 2)
 	d.waitUntilReady(0, 1, 2)
 	d.expectOutput(1, "partition 0: replicas differ", verify...)
+	d.expectOutput(1, "oregon has halted", verify...)
 }
 
 // replaceStoredValue edits the store of a stopped node through its API, so that every checksum is valid.
