@@ -41,7 +41,7 @@ common acceptor loses its disk between them. The cost: with three sites, other c
 
 | Caveat | Why it stays |
 | --- | --- |
-| Clients see a partial state during a restore, and can sell a seat that is not restored yet | The restore reports it and exits 1. A gate would not close the gap, since the new cluster answers as an empty one before the restore starts. That needs a founding that waits for a restore |
+| Clients see a partial state during a restore, and can sell a seat that is not restored yet | [Fixed later](restore-phase.md). A new cluster still answers as an empty one before the restore starts |
 | A library resends a `DECRBY` without a token | The server cannot tell it from a second command, as in Redis |
 | A token is new again after the retention, also one that `RESOLVE` aborted | An attempt would have to be delayed for an hour. Bounded space needs some retention |
 | "Never start two processes as the same node" | A copy of the disk has no local proof, and counts as rolled back. A copy of the memory is outside the model |

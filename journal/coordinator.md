@@ -29,6 +29,9 @@ Only its own report counts, so a replica that is cut off from it has no opinion.
 Some causes do not show in headers, such as a node that cannot reach the destination of a handover. So the coordinator also resigns when every attempt of the sweep, or of a handover, has failed for 2 s.
 The successor is the next suitable site in cyclic order, and not the fastest: otherwise the two fastest would pass the role between them. Ballots start in the same order, so a replaced site is the last to start one.
 
+A sweep that blocks in a disk read never fails. The loop therefore counts its maintenance intervals since the sweep last began a scan or got an answer, and resigns after 20.
+A timer would also fire after a pause of the whole process. In a test with three replicas and one read that never returns, no refund came within 20 s without this count.
+
 ## Measurements
 
 Real processes on ring7, on a shared 32-core virtual machine, at a load of about 40 in the later runs. The table has the longest time after a deadline at which a read lacked the refund.
@@ -51,5 +54,5 @@ Before the last change, a new coordinator waited for two timers of 100 ms. With 
 
 - A replaced coordinator works on until it learns of the new epoch or loses its majority, so it can still cancel an attempt. Every step remains safe to run twice.
 - While the destination of a handover is down, the source's sites resign in turn, which costs a planned switch every few seconds.
-- A sweep that fails for a cause that headers do not show is late by the request timeout and the 2 s. A job that blocks without ever failing is not detected.
+- A sweep that fails for a cause that headers do not show is late by the request timeout and the 2 s. A handover that blocks without ever failing is not detected.
 - The planner and the comparisons never resign. A comparison fails whenever an epoch changes, so it would interrupt handovers.

@@ -4,11 +4,14 @@ package main
 var restoreMutations = []mutation{
 	{"rule 18: clients are served during a restore", "replica/ownership.go",
 		"&& r.isClientCommand(q.Payload)", "&& false",
-		"transfer.TestUnfinishedRestoreRefusesClients"},
+		"partition.TestRestoringPartitionRefusesClients"},
 	{"rule 18: clients are served before the restore's epoch is finished", "replica/restore.go",
 		"status = ClaimPending;", "status = ClaimValid;",
 		"replica.TestClientsWaitUntilEveryRestoringEpochIsFinished"},
 	{"rule 18: stale reads see a partial restore", "partition/stale.go",
 		"p.replica.CheckRestore() != replica.ClaimValid", "false",
-		"transfer.TestUnfinishedRestoreRefusesClients"},
+		"partition.TestRestoringPartitionRefusesClients"},
+	{"rule 18: reads of a checkpoint see a partial restore", "replica/ownership.go",
+		"r.checkRestoreFrom(r.checkpointed.Epoch) == ClaimValid", "true",
+		"partition.TestRestoringPartitionRefusesClients"},
 }

@@ -64,7 +64,7 @@ func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore --input DIR --address ADMIN",
 		Short: "Restore a backup into an empty cluster",
-		Long: "Check a whole backup, then write it into an empty cluster of any size.\n" +
+		Long: "Check a whole backup, then write it into an empty cluster of any size. Clients are refused until it has finished.\n" +
 			"The same command resumes an interrupted restore within 24 hours of its start.",
 		Args: cobra.NoArgs,
 	}

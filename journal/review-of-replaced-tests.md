@@ -1,0 +1,40 @@
+# Review of the tests that were replaced after 358d835
+
+Each test was compared with its released version, by a model that wrote neither.
+
+| Test | Verdict | Action |
+| --- | --- | --- |
+| `sim.TestSiteCutOffFromDelegateKeepsServing` | Stricter. The cut site must now commit too. It requires one coordinator instead of a named one, since the first may now keep the role | None |
+| `faults.TestFault18CutFromDelegateStopsNeitherWritesNorRefunds` | Stricter. It has the same cuts, commits and refunds, and every site must stay ready | None |
+| `faults.TestFault14RestartedMajorityIgnoresWrongWallClocks` | Weaker. It accepted a `PTTL` of 0 at a bare majority, and polled until later ones were right | The first answer counts again. With clocks behind, the old bounds hold throughout. With three ahead, the lower bound holds from 2 s after all sites are ready |
+| `TestSevenSitesUnderFaults` in `examples/booking` | The same faults, rates, tolerances, final reads and required outcomes. It had lost the plain writes and seat maps beside the sessions | That load is back |
+| `history.TestCheckSale` | Stricter. It has all 14 cases, and also checks which violation is reported | None |
+| `transfer.TestRedisImport` | Weaker. Nothing showed that a resumed import skips work | A key that is deleted after the interruption must stay deleted |
+| The exemption from "no late expiry" in `test/promises` | Wider than necessary | Rule T8 removes it for clocks that are hours behind |
+
+## A stored bound
+
+A past lower end is a lower bound of the present. Used only as such, it leaves expiry late by the outage. But a clock that is behind it is
+provably wrong, so the right clock of the majority is among the others, and the lowest of those bounds the true time. That is rule T8.
+
+My first version applied the rule to the first four samples. A test then stored a bound from seven clocks that were 2 h ahead, and repaired six.
+Three right clocks were refuted, and the seventh alone set the time. A node now waits its usual 1 s for further sites first. A bare majority in that
+state still follows the wrong clock, which needs more than f wrong clocks at an earlier time.
+
+The rest of the exemption cannot go. Let the stored bound be B, and let four sites restart with one clock at B + 1 s and three at B + 4 s.
+Either one is 3 s behind, or three are 3 s ahead. Both are within the model, so a hold that ends at B + 2 s must stay, and in the first case is late.
+Likewise a new hold must be dated from B + 4 s, and in the second case is late. With hours in place of seconds, this is why
+`PTTL` can be 0 for a live hold in the fault test.
+
+## Robust exclusion (58e3e0b)
+
+I found no fault. I checked that each of the three kinds of robust exclusion leaves a census of f+2 members with two that lack a fact, or an intact one
+that logged a blocker. Only `isClearedByEarlyVotes` uses the weaker rule. It acts only for a committed proposal, which that census holds and commits,
+so `commitsSuccessor` sees it. Without witnesses the two rules are equal. The safety page still described the earlier rule, and now has this one.
+
+## Two intermittent failures
+
+| Test | Cause |
+| --- | --- |
+| `transfer.TestRedisClusterImportDetectsChanges` | Redis's `MIGRATE` sends a relative TTL, so the test's own setup delayed a deadline by 1 to 2 ms. It now sets the deadline after the migration, and still compares exactly |
+| `cli.TestVerifyReportsAgreementAbsenceAndDifference` | The background comparison halted the wrong replica first. `verify` then listed it as not compared, and exited 0. A halted replica now fails `verify` |
