@@ -14,10 +14,11 @@ const (
 
 // lookahead holds the storage keys of the next commands.
 type lookahead struct {
-	keys    [][]byte // alias buffer
-	buffer  []byte
-	hashes  [maxLookaheadKeys]uint64 // parallel to keys
-	changes []*change                // a buffer
+	keys       [][]byte // alias buffer
+	buffer     []byte
+	hashes     [maxLookaheadKeys]uint64 // parallel to keys
+	changes    []*change                // a buffer
+	storedKeys [][]byte                 // a buffer
 	// visitKey is addKey, bound once.
 	visitKey func(storageKey []byte)
 }
@@ -29,6 +30,16 @@ func (l *lookahead) addKey(storageKey []byte) {
 	}
 }
 
+// collectKeys replaces keys by those of payload, and reports whether it has all of them.
+func (l *lookahead) collectKeys(payload []byte) bool {
+	l.keys, l.buffer = l.keys[:0], l.buffer[:0]
+	if len(payload) > maxLookaheadPayloadSize {
+		return false
+	}
+	command.VisitStorageKeys(payload, l.visitKey)
+	return len(l.keys) < maxLookaheadKeys
+}
+
 // PrefetchMemory starts to load the resident rows of payloads into the processor's cache. It affects only speed.
 func (m *Machine) PrefetchMemory(payloads [][]byte) {
 	l := &m.lookahead
@@ -38,12 +49,20 @@ func (m *Machine) PrefetchMemory(payloads [][]byte) {
 			command.VisitStorageKeys(payload, l.visitKey)
 		}
 	}
-	latest := &m.overlay.journal.latest
+	m.prefetchLookaheadKeys()
+}
+
+func (m *Machine) prefetchLookaheadKeys() {
+	l, latest := &m.lookahead, &m.overlay.journal.latest
+	hasCachedRows := m.overlay.rows.GetCount() > 0
 	for index, key := range l.keys {
 		l.hashes[index] = m.overlay.hashKey(key)
 		latest.Prefetch(l.hashes[index])
+		if hasCachedRows {
+			m.overlay.rows.Prefetch(l.hashes[index])
+		}
 	}
-	storedKeys, changes := l.keys[:0], l.changes[:0]
+	storedKeys, changes := l.storedKeys[:0], l.changes[:0]
 	for index, key := range l.keys {
 		if c := latest.Find(l.hashes[index], nil); c != nil {
 			cacheline.Prefetch(c)
@@ -57,5 +76,5 @@ func (m *Machine) PrefetchMemory(payloads [][]byte) {
 		cacheline.PrefetchSlice(c.data)
 	}
 	clear(changes)
-	l.changes = changes
+	l.storedKeys, l.changes = storedKeys, changes
 }

@@ -160,17 +160,6 @@ func (m *Machine) HasImported(slots slotmap.Run) bool {
 	return command.HasImported(m.beginCommand(), slots)
 }
 
-// Prefetch starts to read from disk the rows that payload will need. It affects only latency.
-func (m *Machine) Prefetch(payload []byte) {
-	if !m.store.IsResident() {
-		m.overlay.hasFoundStoredBody = false
-		command.VisitStorageKeys(payload, m.prefetchKey)
-		if m.overlay.hasFoundStoredBody {
-			command.VisitReturnedRows(payload, m.overlay.prefetchBody)
-		}
-	}
-}
-
 // GetKeyCount returns the number of client keys at the last checkpoint.
 func (m *Machine) GetKeyCount() int64 { return m.checkpoint.keyCount }
 

@@ -213,7 +213,7 @@ func (r *replica) runPrefetcher(*rapid.T) {
 	p.requests = nil
 	p.mutex.Unlock()
 	select {
-	case p.results <- p.readRows(requests):
+	case p.results <- prefetchBatch{results: p.readRows(requests)}:
 	default:
 	}
 }

@@ -54,8 +54,8 @@ type overlay struct {
 	position   order.Position // of the executing proposal
 	// residentValues holds the short rows that the current command got from the store's row table.
 	residentValues []byte
-	// hasFoundStoredBody is set by prefetch.
-	hasFoundStoredBody bool
+	// These are set by prefetch.
+	hasFoundStoredBody, hasFoundPendingRow bool
 	// storedRow is the buffer of GetStoredRow.
 	storedRow []byte
 	// readPayload is the read in progress, or nil, and missCount the rows that it got from the store.
@@ -222,6 +222,7 @@ func (o *overlay) prefetch(key []byte) {
 		return
 	} else if r != nil {
 		r.wasUsed, o.hasFoundStoredBody = true, o.hasFoundStoredBody || r.hasStoredBody()
+		o.hasFoundPendingRow = o.hasFoundPendingRow || r.isPending
 		return
 	}
 	if o.isResident(key) {
@@ -230,6 +231,7 @@ func (o *overlay) prefetch(key []byte) {
 	r := o.newRow(key)
 	r.isPending = true
 	if o.prefetcher.requestRow(r) {
+		o.hasFoundPendingRow = true
 		o.rows.Insert(r.hash, r)
 		o.cacheRow(r)
 		o.evictRows()
@@ -239,7 +241,9 @@ func (o *overlay) prefetch(key []byte) {
 // collectPrefetched fills the placeholders whose values have arrived. The caller then calls evictRows.
 func (o *overlay) collectPrefetched() {
 	for range len(o.prefetcher.results) {
-		for _, result := range <-o.prefetcher.results {
+		batch := <-o.prefetcher.results
+		o.prefetcher.collectedTicket = batch.ticket
+		for _, result := range batch.results {
 			if result.row.isBodyRequested = false; result.row.isPending {
 				o.setVersion(result.row, result.version)
 			}

@@ -89,6 +89,6 @@ func (p *Partition) proposeSweeps(ctx context.Context, scans <-chan []command.Op
 
 func (p *Partition) proposeSweep(operation command.Operation, done func(replica.Result)) {
 	p.inbox.addCall(func() {
-		p.replica.Submit(p.now, replica.Request{Keys: operation.Keys, Payload: operation.Payload, Claims: operation.Claims, Done: done})
+		p.replica.Submit(p.now, replica.Request{Keys: operation.Keys, Payload: operation.Payload, Claims: operation.Claims, IsBackground: true, Done: done})
 	})
 }

@@ -30,7 +30,7 @@ func (t *trafficEstimator) addSample(status *replica.Status, answerCount int64, 
 	for site := range t.writeCounts {
 		t.writeCounts[site] = trafficDecay*t.writeCounts[site] + float64(status.SiteWrites[site]-t.previous.SiteWrites[site])
 	}
-	t.conflictCount = trafficDecay*t.conflictCount + float64(status.Counters.ConflictExecutions-t.previous.Counters.ConflictExecutions)
+	t.conflictCount = trafficDecay*t.conflictCount + float64(status.ClientConflicts-t.previous.ClientConflicts)
 	t.previous = *status
 }
 

@@ -27,7 +27,9 @@ type StateMachine interface {
 	// StampPayload returns what an attempt that starts now proposes for a request's payload, or false if it must wait.
 	StampPayload(payload []byte) (stamped []byte, ok bool)
 	// Prefetch announces a payload that is likely to be passed to Execute or Read soon.
-	Prefetch(payload []byte)
+	Prefetch(payload []byte) PrefetchTicket
+	// HasPrefetched reports whether the payload of a nonzero ticket should execute now. It must become true.
+	HasPrefetched(ticket PrefetchTicket) bool
 	// PrefetchMemory announces the payloads of the very next calls of Execute or Read. It does not retain them.
 	PrefetchMemory(payloads [][]byte)
 	// Checkpoint states that every proposal at or below position is executed or aborted. The state
@@ -156,6 +158,8 @@ type Request struct {
 	IsRead  bool
 	Keys    []order.KeyHash
 	Payload []byte
+	// IsBackground marks a write for which no client waits, so its site does not count it as traffic.
+	IsBackground bool
 	// Claims has the slots that the request accesses, at the versions at which its sender believes that this
 	// partition owns them. A request without claims is not checked.
 	Claims slotmap.Table

@@ -73,7 +73,7 @@ func (r *Replica) executeProposals(sliceEnd time.Duration) {
 		}
 		p := r.runnable[index]
 		p.isCandidate = false
-		if r.isExecutable(p) && p.leadsAllQueues() && !r.deferByGlobalOrder(p) && !r.deferByJournalSize(p) {
+		if r.isExecutable(p) && p.leadsAllQueues() && !r.deferByGlobalOrder(p) && !r.postponeForPrefetch(p) && !r.deferByJournalSize(p) {
 			if !r.prepareExecution(p) {
 				p.isCandidate, r.isExecutionPaused = true, true
 				break
@@ -109,17 +109,26 @@ func (r *Replica) executeProposal(p *proposal) {
 		return
 	}
 	if !p.isRead {
-		r.counters.Executions++
-		r.siteWrites[p.stream.id.getSite()]++
-		if p.hasConflict {
-			r.counters.ConflictExecutions++
-		}
+		r.countExecution(p)
 	}
 	if request != nil {
 		request.hasConflict = p.hasConflict
 		request.deliverResult(OutcomeExecuted, reply)
 	}
 	r.resolveProposal(p, stateExecuted)
+}
+
+func (r *Replica) countExecution(p *proposal) {
+	var conflictCount uint64
+	if p.hasConflict {
+		conflictCount = 1
+	}
+	r.counters.Executions++
+	r.counters.ConflictExecutions += conflictCount
+	if p.request == nil || !p.request.IsBackground {
+		r.siteWrites[p.stream.id.getSite()]++
+		r.clientConflicts += conflictCount
+	}
 }
 
 // resolveProposal gives p its final state, and unblocks the proposals and the request that wait for it.

@@ -21,8 +21,9 @@ const (
 
 // logMachine is a state machine of one key, whose value is the concatenation of the executed payloads.
 type logMachine struct {
-	value      string
-	checkpoint Checkpoint
+	value         string
+	checkpoint    Checkpoint
+	hasLoadedRows bool
 }
 
 func (m *logMachine) Execute(_ order.Position, _ []order.KeyHash, payload []byte, _ bool) ([]byte, []order.KeyHash) {
@@ -34,7 +35,17 @@ func (m *logMachine) Read([]byte) ([]byte, bool) { return []byte(m.value), true 
 
 func (m *logMachine) StampPayload(payload []byte) ([]byte, bool) { return payload, true }
 
-func (m *logMachine) Prefetch([]byte) {}
+// unloadedPayload needs rows that are being read until hasLoadedRows is set.
+const unloadedPayload = "unloaded"
+
+func (m *logMachine) Prefetch(payload []byte) PrefetchTicket {
+	if string(payload) == unloadedPayload {
+		return 1
+	}
+	return 0
+}
+
+func (m *logMachine) HasPrefetched(PrefetchTicket) bool { return m.hasLoadedRows }
 
 func (m *logMachine) PrefetchMemory([][]byte) {}
 

@@ -125,7 +125,7 @@ func (r *Replica) addProposal(s *stream, p *proposal) {
 	default:
 		s.horizon = p.timestamp
 		r.keys.enqueue(p, r.now.Monotonic)
-		r.machine.Prefetch(p.payload)
+		p.prefetchTicket = r.machine.Prefetch(p.payload)
 		s.epoch.hasNewEntry = s.epoch.hasNewEntry || s.epoch.seal != nil
 	}
 }

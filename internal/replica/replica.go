@@ -33,6 +33,7 @@ type Replica struct {
 	format          format
 	now             Clock
 	counters        Counters
+	clientConflicts uint64
 	siteWrites      [knowledge.MaxSites]uint64
 
 	// Identity. version counts this incarnation's flushes, and was bootVersion when this run began.
@@ -60,6 +61,7 @@ type Replica struct {
 	keys                                                     keyTable
 	runnable                                                 []*proposal               // candidates for execution
 	deferred                                                 []*proposal               // wait for deferredBehind
+	postponed                                                []*proposal               // wait for a prefetch
 	deferredBehind                                           *proposal                 // a pending global proposal, or nil
 	uncleared                                                []*proposal               // own, committed and above the frontier
 	prefetchedPayloads                                       [prefetchBatchSize][]byte // a buffer
@@ -145,7 +147,7 @@ func (r *Replica) Step(now Clock) *Output {
 // ExecuteLog executes and checkpoints what the records of New decide. The driver calls it once, before any
 // input, so that no snapshot of the store lacks a write that is stable in the log.
 func (r *Replica) ExecuteLog(now Clock) {
-	for r.processInputs(now); r.IsPaused(); {
+	for r.processInputs(now); r.cancelPostponement() || r.IsPaused(); {
 		r.processInputs(now)
 	}
 	r.writeCheckpoint()
@@ -168,6 +170,7 @@ func (r *Replica) processInputs(now Clock) {
 		if !r.isExecutionPaused {
 			r.advanceFrontier()
 		}
+		r.resumePostponed()
 		r.executeAndAdvance()
 		r.completeReads()
 	}

@@ -67,8 +67,10 @@ type Status struct {
 	RetainedEpochCount     int
 	RequestCount           int
 	Counters               Counters
-	// SiteWrites divides Counters.Executions by the site of the client.
-	SiteWrites [knowledge.MaxSites]uint64
+	// SiteWrites divides Counters.Executions by the site of the client, and ClientConflicts is
+	// Counters.ConflictExecutions. Both omit this site's background requests.
+	SiteWrites      [knowledge.MaxSites]uint64
+	ClientConflicts uint64
 }
 
 // GetStatus returns the replica's current status.
@@ -91,6 +93,7 @@ func (r *Replica) GetStatus() Status {
 		RequestCount:       r.requestCount,
 		Counters:           r.counters,
 		SiteWrites:         r.siteWrites,
+		ClientConflicts:    r.clientConflicts,
 	}
 	if latest := r.getLatestEpoch(); latest != nil {
 		status.Configuration = latest.configuration

@@ -74,13 +74,14 @@ type proposal struct {
 	sequence sequence
 	offset   LogOffset // no later than the record that stores the proposal
 	tally
-	state        proposalState
-	isCleared    bool // early votes exclude every unknown conflicting proposal before it
-	isCandidate  bool // it is in Replica.runnable
-	hasConflict  bool
-	prefetchedAt time.Duration // the last step in which its rows were prefetched
-	keyStates    []*keyState   // the queues that hold it while it is pending
-	request      *request      // set at the client's site while this is the request's attempt
+	state          proposalState
+	isCleared      bool // early votes exclude every unknown conflicting proposal before it
+	isCandidate    bool // it is in Replica.runnable or Replica.postponed
+	hasConflict    bool
+	prefetchedAt   time.Duration // the last step in which its rows were prefetched
+	prefetchTicket PrefetchTicket
+	keyStates      []*keyState // the queues that hold it while it is pending
+	request        *request    // set at the client's site while this is the request's attempt
 }
 
 func (p *proposal) getPosition() order.Position {

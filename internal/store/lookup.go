@@ -63,10 +63,10 @@ func (s *pebbleStore) GetMany(keys []string, visit func(index int, value []byte,
 	g := s.acquireCurrent()
 	defer g.releaseReference()
 	fill := tableFill{clearCount: clearCount, batchCount: g.batchCount.Load(), rows: make([]Write, 0, len(keys))}
-	reader := rowReader{generation: g}
+	reader, fillBytes := rowReader{generation: g}, 0
 	for index, key := range keys {
 		value, exists := reader.readRow(key)
-		if exists && !isIndexKey(s, key) {
+		if fillBytes += len(value); exists && fillBytes <= maxFillBytes && !isIndexKey(s, key) {
 			fill.rows = append(fill.rows, Write{Key: strings.Clone(key), Value: bytes.Clone(value)})
 		}
 		if !visit(index, value, exists) {

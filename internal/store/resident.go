@@ -11,6 +11,9 @@ import (
 // maxQueuedFills bounds the fills that wait for writeMutex. Further ones are dropped.
 const maxQueuedFills = 4
 
+// maxFillBytes bounds the values that one GetMany caches.
+const maxFillBytes = 8 << 20
+
 // tableFill holds rows that were read from disk after the store had these counts.
 type tableFill struct {
 	clearCount uint64
