@@ -52,7 +52,7 @@ func (t *Table) Apply(writes []Write) (manifest []Write, err error) {
 	for end, batch := range batches {
 		r := t.buildRun(batch.writes)
 		r.segment = t.extendSegment(end, batch)
-		if err := t.addRun(r, t.builder.hashes); err != nil {
+		if err := t.addRun(r, t.builder.hashes, t.index.insertHashes); err != nil {
 			return nil, err
 		}
 		manifest = r.appendChunkWrites(append(manifest, r.segment.buildWrite()), false)
@@ -92,8 +92,8 @@ func (t *Table) extendSegment(end int64, batch *segmentBatch) *segment {
 	return s
 }
 
-// addRun adds r, whose keys have these hashes, to its segment and to the index.
-func (t *Table) addRun(r *run, hashes []uint64) error {
+// addRun adds r, whose keys have these hashes, to its segment and, by insertHashes, to the index.
+func (t *Table) addRun(r *run, hashes []uint64, insertHashes func([]uint64, groupNumber)) error {
 	t.mutex.Lock()
 	g := r.segment.getOpenGroup()
 	if g == nil {
@@ -110,6 +110,6 @@ func (t *Table) addRun(r *run, hashes []uint64) error {
 	if g.number > groupMask {
 		return fmt.Errorf("the token table has reached its limit of %d runs", groupMask)
 	}
-	t.index.insertHashes(hashes, g.number)
+	insertHashes(hashes, g.number)
 	return nil
 }

@@ -49,12 +49,17 @@ type shard struct {
 
 func newIndex() *index { return &index{multiplier: rand.Uint64() | 1} }
 
+func (x *index) splitHash(hash uint64) (shardIndex int, fingerprint entry) {
+	hash *= x.multiplier
+	return int(hash >> (64 - shardBits)), entry(hash<<shardBits) &^ groupMask
+}
+
 // lockShard returns the locked shard of hash, and its fingerprint.
 func (x *index) lockShard(hash uint64) (*shard, entry) {
-	hash *= x.multiplier
-	s := &x.shards[hash>>(64-shardBits)]
+	shardIndex, fingerprint := x.splitHash(hash)
+	s := &x.shards[shardIndex]
 	s.mutex.Lock()
-	return s, entry(hash<<shardBits) &^ groupMask
+	return s, fingerprint
 }
 
 // getHomeIndex is monotonic in the fingerprint, so a rebuild accesses memory sequentially.
@@ -104,9 +109,7 @@ func (x *index) insertHashes(hashes []uint64, number groupNumber) {
 	for hashIndex, hash := range hashes {
 		x.prefetchHash(hashes[min(hashIndex+prefetchDistance, len(hashes)-1)])
 		s, fingerprint := x.lockShard(hash)
-		if 8*(s.entryCount+1) > maxLoadEighths*len(s.entries) {
-			x.rebuildShard(s, s.entryCount+1)
-		}
+		x.growShard(s, 1)
 		s.insertEntry(fingerprint | entry(number))
 		s.mutex.Unlock()
 	}
@@ -122,9 +125,11 @@ func (x *index) updateShards(update func(*shard)) {
 	}
 }
 
-// reserveEntries sizes an empty index for entryCount entries.
-func (x *index) reserveEntries(entryCount int) {
-	x.updateShards(func(s *shard) { x.rebuildShard(s, entryCount/len(x.shards)) })
+// growShard gives s the capacity for addedCount more entries.
+func (x *index) growShard(s *shard, addedCount int) {
+	if 8*(s.entryCount+addedCount) > maxLoadEighths*len(s.entries) {
+		x.rebuildShard(s, s.entryCount+addedCount)
+	}
 }
 
 // removeGroups removes the entries of the groups that isRemoved selects, and shrinks the shards.
@@ -137,6 +142,14 @@ func (x *index) removeGroups(isRemoved func(groupNumber) bool) {
 			}
 		}
 		x.rebuildShard(s, s.entryCount)
+	})
+}
+
+func (x *index) freeShards() {
+	x.updateShards(func(s *shard) {
+		x.sizeBytes.Add(-entrySize * int64(len(s.entries)))
+		freeEntries(s.entries)
+		s.entries, s.entryCount = nil, 0
 	})
 }
 
@@ -162,6 +175,7 @@ func allocateEntries(count int) []entry {
 	if err != nil {
 		panic(fmt.Sprintf("tokentable: map %d bytes: %v", count*entrySize, err))
 	}
+	clear(memory) // A first access that reads would map the zero page, and cost a second fault and a TLB shootdown.
 	return unsafe.Slice((*entry)(unsafe.Pointer(&memory[0])), count)
 }
 

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/command"
@@ -25,9 +24,6 @@ const (
 	segmentKeySize = 1 + 8
 	maxChunkSize   = 4000
 )
-
-// loaderCount is the number of files that Open loads at a time.
-const loaderCount = 4
 
 // segmentState is the durable description of a segment.
 type segmentState struct {
@@ -116,36 +112,32 @@ func (t *Table) loadManifest(scanRows ScanFunc) (memoryRuns []*run, err error) {
 }
 
 func (t *Table) loadRuns(memoryRuns []*run) error {
-	t.index.reserveEntries(int(t.countRecords()))
-	var loaders errgroup.Group
-	loaders.SetLimit(loaderCount)
-	for _, s := range t.segments {
-		loaders.Go(func() error { return t.loadFile(s) })
-	}
-	err := loaders.Wait()
-	for _, r := range memoryRuns {
-		err = cmp.Or(err, t.loadRun(r, uint64(len(r.data)), nil))
-	}
-	return err
-}
-
-func (t *Table) loadFile(s *segment) (err error) {
+	load := t.index.startBulkLoad(int(t.countRecords()))
+	defer load.finishLoad()
 	var buffer []byte
-	for end := s.fileSize; end > 0 && err == nil; {
-		r := &run{segment: s, sequence: end}
-		err = t.loadRun(r, end, &buffer)
-		end = r.fileOffset
+	loadRun := func(r *run, end uint64) error {
+		hashes, err := r.loadTrailer(end, &buffer)
+		if err != nil {
+			return err
+		}
+		return t.addRun(r, hashes, load.addHashes)
 	}
-	slices.Reverse(s.groups)
-	return err
-}
-
-func (t *Table) loadRun(r *run, end uint64, buffer *[]byte) error {
-	hashes, err := r.loadTrailer(end, buffer)
-	if err != nil {
-		return err
+	for _, s := range t.segments {
+		for end := s.fileSize; end > 0; {
+			r := &run{segment: s, sequence: end}
+			if err := loadRun(r, end); err != nil {
+				return err
+			}
+			end = r.fileOffset
+		}
+		slices.Reverse(s.groups)
 	}
-	return t.addRun(r, hashes)
+	for _, r := range memoryRuns {
+		if err := loadRun(r, uint64(len(r.data))); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (t *Table) removeUnlistedFiles() error {

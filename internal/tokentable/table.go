@@ -66,7 +66,7 @@ func New(fileSystem vfs.FS, directory string) *Table {
 }
 
 // Close frees the index, after which every key is absent. Views stay valid.
-func (t *Table) Close() { t.index.removeGroups(func(groupNumber) bool { return true }) }
+func (t *Table) Close() { t.index.freeShards() }
 
 // GetIndexSize returns the bytes of the index, which is all but a few percent of the table's memory.
 func (t *Table) GetIndexSize() int64 { return t.index.sizeBytes.Load() }
