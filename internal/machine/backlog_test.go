@@ -2,11 +2,15 @@ package machine
 
 import (
 	"fmt"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 const evictedValueCount = 40
@@ -96,5 +100,64 @@ func TestRewriteLimitAppliesExceptInLogOfRelease(t *testing.T) {
 		if count := d.GetJournalBytes() / command.MaxValueBytes; count != test.expectedCount || isRefused != (count == 0) {
 			t.Errorf("%+v: rewrote %d values and replied %.60q", test, count, reply)
 		}
+	}
+}
+
+// streamedValueCount values of command.MaxValueBytes make a batch too large to build in memory.
+const streamedValueCount = maxQueuedChangeBytes/command.MaxValueBytes + 8
+
+func (d *driver) executeInBatches(lines []string, batchLength int) {
+	for group := range slices.Chunk(lines, batchLength) {
+		for _, line := range group {
+			d.executeOperation(compileLine(d.t, strings.Replace(line, "LONG", longValue, 1)))
+		}
+		d.Checkpoint(d.position, nil)
+		d.waitUntilApplied()
+	}
+}
+
+var longValue = strings.Repeat("v", command.MaxValueBytes-1)
+
+func TestOversizedBatchHoldsFewValuesAtOnce(t *testing.T) {
+	d, hooked := newHookedDriver(t, memoryLimits{1, 1 << 20})
+	d.executeInBatches(formatLines("SET {k}%d LONG", streamedValueCount), 8)
+	d.executeOperation(compileLines(t, formatLines("EXPIRE {k}%d 1000", streamedValueCount)...))
+	var heapSizes []uint64
+	hooked.beforeGet = func() {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		heapSizes = append(heapSizes, statistics.HeapAlloc)
+	}
+	d.Checkpoint(d.position, nil)
+	d.waitUntilApplied()
+	if growth := slices.Max(heapSizes) - heapSizes[0]; growth > maxQueuedChangeBytes/4 {
+		t.Fatalf("the heap grew by %d bytes while the writer joined %d values", growth, len(heapSizes))
+	}
+}
+
+func TestStreamedBatchEqualsSeparateBatches(t *testing.T) {
+	lines := append(formatLines("APPEND {k}%d x", streamedValueCount), "SET {k}0 short", "DEL {k}1", "ONCE t INCR counter", "EXPIRE {k}2 1000")
+	var digests []uint64
+	recordDigest := func(m *Machine) {
+		snapshot := takeSnapshot(m)
+		digest, _ := snapshot.ComputeRangeDigest(nil, func(int) bool { return true })
+		snapshot.Close()
+		digests = append(digests, digest)
+		testutil.RequireNoError(t, m.Close())
+	}
+	for _, batchLength := range []int{8, len(lines)} {
+		disk := disktest.New(0)
+		m, _ := openMachine(t, disk, largeLimits)
+		d := &driver{m, t, order.Position{Epoch: 1, Timestamp: 1e18}}
+		d.executeInBatches(append(formatLines("SET {k}%d LONG", streamedValueCount), "SET counter 1"), 8)
+		d.executeInBatches(lines, batchLength)
+		d.requireReply("GET counter", "2")
+		recordDigest(m)
+		m, _ = openMachine(t, disk, smallLimits)
+		recordDigest(m)
+	}
+	if len(slices.Compact(slices.Clone(digests))) != 1 {
+		t.Fatalf("the digests before and after reopening are %x, expected equal ones", digests)
 	}
 }

@@ -52,6 +52,21 @@ func (b *batch) countChange(c *change, sign int) {
 
 // buildWrites returns the last write of each key, sorted. It runs on the writer, after the previous batch is applied.
 func (b *batch) buildWrites(rows store.Store) []store.Write {
+	return b.collectWrites(func(c *change, key string) []byte { return c.getVersion().joinRow(rows, key) })
+}
+
+// applyStreamed applies the batch with one joined row in memory at a time. It returns the writes without their values.
+func (b *batch) applyStreamed(rows tokenStore, header []byte) []store.Write {
+	lastChanges := map[string]*change{}
+	writes := b.collectWrites(func(c *change, key string) []byte {
+		lastChanges[key] = c
+		return nil
+	})
+	rows.ApplyStreamed(writes, header, func(write store.Write) []byte { return lastChanges[write.Key].getVersion().joinRow(rows, write.Key) })
+	return writes
+}
+
+func (b *batch) collectWrites(buildValue func(c *change, key string) []byte) []store.Write {
 	var keys strings.Builder
 	keys.Grow(b.keyBytes)
 	writes := make([]store.Write, 0, len(b.changes))
@@ -59,7 +74,7 @@ func (b *batch) buildWrites(rows store.Store) []store.Write {
 		if c.data != nil {
 			keys.Write(c.getKey())
 			key := keys.String()[keys.Len()-int(c.keyLength):]
-			writes = append(writes, store.Write{Key: key, Value: c.getVersion().joinRow(rows, key), IsDeleted: !c.exists})
+			writes = append(writes, store.Write{Key: key, Value: buildValue(c, key), IsDeleted: !c.exists})
 		}
 	}
 	return store.SortWrites(writes)

@@ -86,10 +86,10 @@ func (m *Machine) publishBatch(b changeBatch, byteCount int) {
 	m.changeQueues = slices.DeleteFunc(m.changeQueues, func(q *changeQueue) bool { return !q.addBatch(b, byteCount) })
 }
 
-// failChangeQueues runs on the writer, before the rows are replaced.
-func (m *Machine) failChangeQueues() {
+// failChangeQueues runs on the writer.
+func (m *Machine) failChangeQueues(cause error) {
 	for _, q := range m.changeQueues {
-		q.failQueue(errRowsReplaced)
+		q.failQueue(cause)
 	}
 	m.changeQueues = nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/store"
 )
 
 const (
@@ -65,14 +66,24 @@ func (m *Machine) submitBatch() {
 	}
 	m.batch, m.submitted = nil, append(m.submitted, b)
 	m.jobs <- func() {
-		writes := b.buildWrites(m.store)
-		applied := changeBatch{checkpoint.encodeFields(), writes}
-		m.waitForReaders()
-		m.store.Apply(applied.writes, applied.header)
-		m.publishBatch(applied, b.byteCount)
-		m.sweep.observeWrites(writes)
+		m.sweep.observeWrites(m.applyBatch(b, checkpoint.encodeFields()))
 		close(b.applied)
 	}
+}
+
+// applyBatch runs on the writer. A batch that no transfer can queue is not built in memory. It comes from a proposal
+// that command.MaxRewrittenBytes does not limit, such as a transaction in a log of release 358d835.
+func (m *Machine) applyBatch(b *batch, header []byte) []store.Write {
+	if b.bodyBytes > maxQueuedChangeBytes {
+		m.waitForReaders()
+		m.failChangeQueues(errTransferTooSlow)
+		return b.applyStreamed(m.store, header)
+	}
+	applied := changeBatch{header, b.buildWrites(m.store)}
+	m.waitForReaders()
+	m.store.Apply(applied.writes, applied.header)
+	m.publishBatch(applied, b.byteCount)
+	return applied.writes
 }
 
 // collectApplied releases the changes of applied batches. It waits for the writer while the store lacks

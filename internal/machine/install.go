@@ -61,7 +61,7 @@ func (m *Machine) Install(staged *Staged) (Checkpoint, error) {
 	m.submitBatch()
 	installed := make(chan error)
 	m.jobs <- func() {
-		m.failChangeQueues()
+		m.failChangeQueues(errRowsReplaced)
 		m.waitForReaders()
 		installed <- staged.loader.Install()
 	}

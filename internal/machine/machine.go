@@ -51,6 +51,7 @@ type Options struct {
 // tokenStore is the interface of store.TokenStore.
 type tokenStore interface {
 	store.Store
+	ApplyStreamed(writes []store.Write, header []byte, buildValue func(store.Write) []byte)
 	ListTokenSummaries() []command.TokenSummary
 }
 

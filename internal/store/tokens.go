@@ -158,6 +158,10 @@ func (s *TokenStore) splitBatch(writes, otherRows []Write) (batch tokenBatch, ex
 
 // Apply implements Store.
 func (s *TokenStore) Apply(writes []Write, header []byte) {
+	s.applyBatch(writes, header, s.pebbleStore.Apply)
+}
+
+func (s *TokenStore) applyBatch(writes []Write, header []byte, applyOtherRows func([]Write, []byte)) {
 	s.applyMutex.Lock()
 	tokens := s.tokens.Load()
 	batch, otherRows := s.splitBatch(writes, s.otherRows[:0])
@@ -168,7 +172,7 @@ func (s *TokenStore) Apply(writes []Write, header []byte) {
 	// Sorted writes stay sorted.
 	index, _ := slices.BinarySearchFunc(otherRows, string(command.RowTokenManifest), func(write Write, key string) int { return strings.Compare(write.Key, key) })
 	s.otherRows, s.header = slices.Insert(otherRows, index, manifest...), append(s.header[:0], header...)
-	s.pebbleStore.Apply(s.otherRows, header)
+	applyOtherRows(s.otherRows, header)
 	clear(s.otherRows)
 	s.applyMutex.Unlock()
 	if tokens.NeedsSpill() {
