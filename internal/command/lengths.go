@@ -85,7 +85,7 @@ func (t *LengthTable) EstimateRecord(storageKey []byte) (head []byte, body *Body
 
 // EstimateReplyBytes returns the length of the long values in the reply to operation.
 func (t *LengthTable) EstimateReplyBytes(operation *Operation) (byteCount int) {
-	if !operation.ReturnsValues {
+	if t.IsEmpty() || !operation.ReturnsValues && operation.Kind != KindStaleRead {
 		return 0
 	}
 	maxLength := 0

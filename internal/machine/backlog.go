@@ -45,10 +45,13 @@ func (m *Machine) countSubmittedBodyBytes() (byteCount int) {
 	return byteCount
 }
 
+// GetLengthTable returns the node's estimates of the lengths of long values.
+func (m *Machine) GetLengthTable() *command.LengthTable { return m.options.Cache.GetLengthTable() }
+
 // LoadLongRows caches the heads of payload's long records from the index cursor on, until it has read maxLoadedBytes.
 // It returns the index at which to continue, or 0 after the last record. It affects only latency.
 func (m *Machine) LoadLongRows(keys []order.KeyHash, payload []byte, cursor int) (nextCursor int) {
-	lengths := m.options.Cache.GetLengthTable()
+	lengths := m.GetLengthTable()
 	if lengths.IsEmpty() || !slices.ContainsFunc(keys, func(key order.KeyHash) bool { return lengths.GetLength(key) > 0 }) {
 		return 0
 	}

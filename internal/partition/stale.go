@@ -10,6 +10,8 @@ const (
 	// A stale read with a payload of minCheckpointReadBytes takes longer than waking another thread, so it is
 	// evaluated there, on the last checkpoint.
 	minCheckpointReadBytes = 2 << 10
+	// minCheckpointReplyBytes is the same threshold for the long values in the reply.
+	minCheckpointReplyBytes = 256 << 10
 	// maxCheckpointReads bounds those in progress, for which the store's writer waits.
 	maxCheckpointReads = 16
 )
@@ -23,7 +25,8 @@ type checkpointReads struct {
 // takeStaleRead answers or queues a stale read. It returns false if that must run as a linearizable read.
 func (p *Partition) takeStaleRead(submitted *submission) bool {
 	switch queue := &p.checkpointReads.queue; {
-	case len(submitted.operation.Payload) < minCheckpointReadBytes:
+	case len(submitted.operation.Payload) < minCheckpointReadBytes &&
+		p.options.Machine.GetLengthTable().EstimateReplyBytes(&submitted.operation) < minCheckpointReplyBytes:
 		return p.readOnLoop(submitted)
 	case queue.hasCapacity(submitted.session, maxWaitingCount):
 		submitted.arrivalTime, submitted.cost = p.now.Monotonic, submitted.operation.GetCost()

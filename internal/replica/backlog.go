@@ -16,6 +16,8 @@ const (
 	checkpointBytes = maxJournalBytes / 2
 	// A command with more than maxUnloadedKeys keys loads their rows over several steps.
 	maxUnloadedKeys = 16
+	// After replies of maxStepReplyBytes, further reads wait for the next step.
+	maxStepReplyBytes = 2 << 20
 )
 
 // Backlog is the part of a StateMachine that paces execution.
@@ -36,6 +38,8 @@ type backlogState struct {
 	checkpointJournalBytes int
 	// loadCursor belongs to the first element of runnable.
 	loadCursor int
+	// replyBytes is the size of the replies that the current step has built for reads.
+	replyBytes int
 }
 
 // deferByJournalSize reports whether p, which could otherwise execute, must wait. drainJournal offers it again.

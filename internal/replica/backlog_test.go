@@ -86,3 +86,21 @@ func TestCommandWithManyLongRowsLoadsThemOverSeveralSteps(t *testing.T) {
 		requireCondition(t, !a.IsPaused() && isExecuted, "the command executes after its last row")
 	}
 }
+
+func TestStepBuildsOneLongReply(t *testing.T) {
+	const readCount = 100
+	a, b, c := startNodes(t, buildTestPlan(false))
+	a.state.value = string(make([]byte, maxStepReplyBytes))
+	replyCount := 0
+	for index := range byte(readCount) {
+		a.Submit(a.getClock(), Request{IsRead: true, Keys: []order.KeyHash{1}, Payload: []byte{index}, Done: func(result Result) {
+			replyCount += len(result.Reply) / maxStepReplyBytes
+		}})
+	}
+	exchangeMessages(a, b, c)
+	requireCondition(t, a.IsPaused(), "reads are left")
+	for expectedCount := replyCount + 1; expectedCount <= readCount; expectedCount++ {
+		a.processInputs(a.now)
+		requireCondition(t, replyCount == expectedCount, "each step answers one read")
+	}
+}

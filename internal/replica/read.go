@@ -149,7 +149,7 @@ func (b *barrier) getCeiling() order.Position {
 // completeReads answers the reads for which every proposal that their barrier names on their keys is
 // executed or aborted.
 func (r *Replica) completeReads() {
-	r.isReadLoading = false
+	r.isReadLoading, r.replyBytes = false, 0
 	r.retryWaitingReads()
 	r.areReadsPaused = false
 	for sliceEnd := r.startTimeSlice(); len(r.barriers) > 0 && !r.areReadsPaused; {
@@ -278,7 +278,7 @@ func (r *Replica) tryRead(w waitingRead) bool {
 	if q.hasUnfinishedPredecessor() || !r.hasReachedReadLimit(w) {
 		return false
 	}
-	if !r.loadLongRows(q.Keys, q.Payload, &q.loadCursor) {
+	if r.replyBytes >= maxStepReplyBytes || !r.loadLongRows(q.Keys, q.Payload, &q.loadCursor) {
 		r.isReadLoading = true
 		return false
 	}
@@ -316,6 +316,7 @@ func (r *Replica) evaluateRead(payload []byte) (reply []byte, ok bool) {
 	}
 	if reply, ok = r.machine.Read(payload); ok {
 		r.evaluatedPayload, r.evaluatedReply = payload, slices.Clip(reply)
+		r.replyBytes += len(reply)
 	}
 	return slices.Clip(reply), ok
 }

@@ -10,7 +10,7 @@ type pauseState struct {
 	readMonotonic func() time.Duration
 	// While execution is paused the frontier stands still, so later proposals cannot starve the queue of a hot key.
 	isExecutionPaused, areReadsPaused bool
-	// isReadLoading means that a waiting read has long rows left to load.
+	// isReadLoading means that a waiting read has long rows left to load or copy.
 	isReadLoading bool
 }
 
