@@ -36,6 +36,8 @@ shed more writes, so its fixed traffic weighed more. A run with the table under 
 The loop no longer merges the writes of a key: the writer drops repeats while it sorts. Large changes are still merged, because each would rewrite a long value.
 The row cache is now separate, and needs no pins.
 
+Bare `SET`s neither gained nor lost clearly from the table and the journal: `BenchmarkFullLoad` went from 9.0, 8.3 and 8.0 CPU µs a write to 8.1, 8.5 and 7.5.
+
 Slabs are never reused. Snapshots and transfers keep slices of them, and the garbage collector already knows when those end. A log without pointers, addressed by
 offsets, would save one miss for each hit, but needs a second representation for long values. It was not built.
 
