@@ -22,7 +22,8 @@ func (t *Table) reclaimSegments() {
 	// Get may set usedBit again at any time, so the segments opened from here on get no second chance.
 	lastSequence := t.arena.openedCount
 	for {
-		isAtLimit, ratio := t.GetSize() > t.limitBytes, int64(liveToDeadRatio)
+		// The index and the fingerprints never shrink, so the segments keep half of a lowered limit.
+		isAtLimit, ratio := t.GetSize() > t.limitBytes && t.arena.mappedBytes > t.limitBytes/2, int64(liveToDeadRatio)
 		if isAtLimit && t.arena.hasEvictedSegment {
 			ratio = liveToDeadRatioAtLimit
 		} else if isAtLimit {

@@ -38,19 +38,20 @@ type Table struct {
 	isComplete atomic.Bool
 	evicted    fingerprintSet
 
-	limitBytes     int64
-	hasDroppedKeys bool
-	hasEvicted     atomic.Bool
-	liveSize       atomic.Int64
-	arena          arena
+	limitBytes, fingerprintLimitBytes int64
+	hasDroppedKeys                    bool
+	hasEvicted                        atomic.Bool
+	liveSize                          atomic.Int64
+	arena                             arena
 }
 
 // maxOverwrittenValueSize bounds a value that is overwritten in place, under the mutex.
 const maxOverwrittenValueSize = 512
 
-// New returns an empty, incomplete Table. Its memory grows with its rows, to about limitBytes.
+// New returns an empty, incomplete Table. Its memory grows with its rows, to about limitBytes, of which
+// fingerprints may take half.
 func New(limitBytes int64) *Table {
-	return &Table{seed: maphash.MakeSeed(), index: newIndex(), limitBytes: min(limitBytes, maxLimitBytes)}
+	return &Table{seed: maphash.MakeSeed(), index: newIndex(), limitBytes: min(limitBytes, maxLimitBytes), fingerprintLimitBytes: limitBytes / 2}
 }
 
 // Get appends the value of key to buffer. If isKnown is false, the table lacks the key and the store
@@ -79,7 +80,7 @@ func (t *Table) HasAllKeys() bool { return t.hasAllKeys.Load() }
 // HasEvicted reports whether a row was evicted since New or Clear.
 func (t *Table) HasEvicted() bool { return t.hasEvicted.Load() }
 
-// HasDroppedKeys reports whether the fingerprints outgrew half of the limit since New or Clear. The table is then only a cache.
+// HasDroppedKeys reports whether the fingerprints outgrew their limit since New or Clear. The table is then only a cache.
 func (t *Table) HasDroppedKeys() bool { return t.hasDroppedKeys }
 
 // MarkComplete declares that every row was passed to Apply or LoadRows.
@@ -91,7 +92,7 @@ func (t *Table) MarkComplete() {
 
 // addFingerprint precedes the removal of an evicted row.
 func (t *Table) addFingerprint(hash keyHash) {
-	if t.evicted.byteCount > t.limitBytes/2 {
+	if t.evicted.byteCount > t.fingerprintLimitBytes {
 		t.dropKeys()
 	}
 	if !t.hasDroppedKeys {
@@ -127,11 +128,11 @@ func (t *Table) publishStatistics() {
 	t.isComplete.Store(t.hasAllKeys.Load() && t.evicted.count == 0)
 }
 
-// SetLimit changes the size limit, and evicts the rows above it. A limit that the table cannot meet
-// drops the fingerprints.
-func (t *Table) SetLimit(limitBytes int64) {
-	t.limitBytes = min(limitBytes, maxLimitBytes)
-	if t.reclaimSegments(); t.GetSize() > t.limitBytes {
+// SetLimit changes the size limit, and evicts the rows above it. Fingerprints count toward limitBytes, but are
+// dropped only above fingerprintLimitBytes.
+func (t *Table) SetLimit(limitBytes, fingerprintLimitBytes int64) {
+	t.limitBytes, t.fingerprintLimitBytes = min(limitBytes, maxLimitBytes), fingerprintLimitBytes
+	if t.reclaimSegments(); t.evicted.byteCount >= fingerprintLimitBytes {
 		t.dropKeys()
 	}
 	t.publishStatistics()

@@ -124,9 +124,12 @@ func TestLoweringTheLimitEvicts(t *testing.T) {
 	for index := range 4000 {
 		applyWrites(table, []Write{{Key: strconv.Itoa(index), Value: make([]byte, 8000)}})
 	}
-	table.SetLimit(8 << 20)
+	table.SetLimit(8<<20, 4<<20)
 	if checkAccounting(t, table); table.GetSize() > 8<<20 || table.IsComplete() {
 		t.Fatalf("the table has %d bytes (complete: %t)", table.GetSize(), table.IsComplete())
+	}
+	if table.SetLimit(pageBytes, 4<<20); !table.HasAllKeys() {
+		t.Fatal("the table dropped fingerprints that are within their own limit")
 	}
 }
 

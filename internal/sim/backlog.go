@@ -1,5 +1,7 @@
 package sim
 
+import "github.com/vurelia/onetrip/internal/replica"
+
 // longRowBytes is the size of each written row under Options.HasLongRows. Three of them fill a replica's journal.
 const longRowBytes = 6 << 20
 
@@ -22,3 +24,9 @@ func (m *machine) WaitForStore() bool {
 
 // LoadLongRows implements replica.Backlog.
 func (m *machine) LoadLongRows([]Key, []byte, int) int { return 0 }
+
+// Prefetch implements replica.StateMachine.
+func (m *machine) Prefetch([]byte) replica.PrefetchTicket { return 1 }
+
+// HasPrefetched implements replica.StateMachine. It fails as often as WaitForStore.
+func (m *machine) HasPrefetched(replica.PrefetchTicket) bool { return m.WaitForStore() }

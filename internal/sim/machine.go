@@ -74,10 +74,6 @@ func (m *machine) encodeReply(operation *Operation) []byte {
 	return reply
 }
 
-func (m *machine) Prefetch([]byte) replica.PrefetchTicket { return 0 }
-
-func (m *machine) HasPrefetched(replica.PrefetchTicket) bool { return true }
-
 func (m *machine) PrefetchMemory([][]byte) {}
 
 func (m *machine) Checkpoint(position order.Position, metadata []byte) {

@@ -21,8 +21,8 @@ const (
 	warmUpTimeout = 20 * time.Second
 )
 
-// Cache is the memory budget of a node's stores. Pebble's block cache, to which memtables are
-// charged, takes a part, and the row tables of the open stores divide the rest equally. Memory is
+// Cache is the memory budget of a node's stores. Pebble's block cache
+// takes a part, and the row tables of the open stores divide the rest equally. Memory is
 // allocated only as data arrives.
 type Cache struct {
 	lengths        command.LengthTable

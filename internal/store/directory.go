@@ -224,7 +224,7 @@ func (s *pebbleStore) Close() error {
 		s.clearTableLocked()
 		s.writeMutex.Unlock()
 		s.background.Wait()
-		s.Flush() // closing drops the runs and the memtables
+		s.Flush() // closing drops the runs
 		s.flushMutex.Lock()
 		defer s.flushMutex.Unlock()
 		if previous := s.replaceCurrent(nil); previous != nil {

@@ -55,7 +55,7 @@ func (s *pebbleStore) updateTableLimit() {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	limit := s.options.Cache.getTableLimit()
-	s.table.SetLimit(max(limit-s.tokenIndexBytes.Load(), limit/4))
+	s.table.SetLimit(max(limit-s.tokenIndexBytes.Load(), limit/4), limit/2)
 }
 
 // updateTableLocked applies the writes outside the index to the table. It needs writeMutex.

@@ -12,8 +12,8 @@ import (
 	"github.com/vurelia/onetrip/internal/testutil"
 )
 
-// largeValueSize makes the rowCount rows take two steps of a warm-up.
-const largeValueSize = warmUpStepBytes / rowCount * 3 / 2
+// largeValueSize makes the rowCount rows take 12 MiB, which is several steps of a warm-up.
+const largeValueSize = 12 << 20 / rowCount
 
 func openCachedStore(t *testing.T, disk *disktest.Disk, directory string, cache *Cache) Store {
 	s, _, err := Open(directory, Options{FileSystem: disk, Cache: cache})

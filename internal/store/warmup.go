@@ -14,7 +14,7 @@ const (
 	// warmUpReaderCount goroutines read key ranges, and one writes the table.
 	warmUpReaderCount = 3
 	// warmUpStepBytes is the amount of rows that each reader loads before the warm-up lets Apply run.
-	warmUpStepBytes = 8 << 20
+	warmUpStepBytes = 2 << 20
 	// warmUpChunkBytes is the amount of rows that a reader passes to the writer at a time.
 	warmUpChunkBytes = 256 << 10
 	warmUpChunkCount = 4 * warmUpReaderCount
