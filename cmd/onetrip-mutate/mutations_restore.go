@@ -11,7 +11,4 @@ var restoreMutations = []mutation{
 	{"rule 18: stale reads see a partial restore", "partition/stale.go",
 		"p.replica.CheckRestore() != replica.ClaimValid", "false",
 		"partition.TestRestoringPartitionRefusesClients"},
-	{"rule 18: reads of a checkpoint see a partial restore", "replica/ownership.go",
-		"r.checkRestoreFrom(r.checkpointed.Epoch) == ClaimValid", "true",
-		"partition.TestRestoringPartitionRefusesClients"},
 }

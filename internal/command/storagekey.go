@@ -86,3 +86,11 @@ func appendExpiryKey(buffer []byte, deadline milliseconds, storageKey []byte) []
 	}
 	return append(binary.BigEndian.AppendUint64(append(buffer, rowExpiry), sortKey), storageKey...)
 }
+
+// GetRecordSlot returns the slot of a client key's row, and -1 for any other row.
+func GetRecordSlot(storageKey []byte) int32 {
+	if storageKey[0] != rowRecord || len(storageKey) < slotPrefixBytes {
+		return -1
+	}
+	return int32(decodeSlot(storageKey))
+}

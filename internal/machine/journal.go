@@ -45,6 +45,7 @@ type journalEntry struct {
 	position      order.Position
 	change        *change
 	keyCountDelta int64
+	slot          int32 // of change; see command.GetRecordSlot
 }
 
 // journal holds the writes that the store lacks.
@@ -72,7 +73,7 @@ func (j *journal) appendChange(position order.Position, key []byte, v version) *
 	c.data = j.dataSlabs.AllocateSlice(len(key)+len(v.value), bytesPerSlab)
 	copy(c.data[copy(c.data, key):], v.value)
 	c.body, c.keyLength, c.exists = v.body, int32(len(key)), v.exists
-	j.entries = append(j.entries, journalEntry{position: position, change: c})
+	j.entries = append(j.entries, journalEntry{position: position, change: c, slot: command.GetRecordSlot(key)})
 	if size := c.getRowSize(); size >= minCountedBytes {
 		c.isCounted, j.countedBytes = true, j.countedBytes+size
 	}

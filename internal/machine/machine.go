@@ -75,7 +75,7 @@ type Machine struct {
 	jobs          chan func()
 	flushRequests chan flushRequest
 	prefetchKey   func(storageKey []byte)
-	readers       errgroup.Group // of ReadCheckpoint; owned by the writer
+	readers       errgroup.Group // of ReadInBackground; owned by the writer
 	workers       sync.WaitGroup
 	isClosed      bool
 }

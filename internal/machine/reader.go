@@ -5,37 +5,74 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/store"
 )
 
-// ReadCheckpoint evaluates the payload of a STALEGET on exactly the rows of the last checkpoint, and calls done with
-// the reply, on another goroutine. Later checkpoints wait for it, so the caller must bound the reads in progress.
-func (m *Machine) ReadCheckpoint(now order.Interval, payload []byte, done func(reply []byte)) {
+// payloadBytesPerChange is the size of a payload that takes longer to evaluate than one change takes to copy.
+const payloadBytesPerChange = 8
+
+// ReadInBackground is Read for a STALEGET of slots, but calls done with the reply on another goroutine. That reads the store at
+// the last checkpoint, under a copy of the slots' later changes. It returns false, and does nothing, if Read is cheaper than
+// that copy. Later checkpoints wait for the reads in progress, so the caller must bound them.
+func (m *Machine) ReadInBackground(now order.Interval, payload []byte, slots slotmap.Table, done func(reply []byte)) bool {
+	changes, isComplete := m.overlay.journal.copySlotChanges(slots, len(payload)/payloadBytesPerChange)
+	if !isComplete {
+		return false
+	}
 	m.SubmitRows()
 	m.jobs <- func() {
 		m.readers.Go(func() error {
-			reply, _ := command.Read(&checkpointState{store: m.store, payload: payload}, now, payload)
+			state := &readerState{store: m.store, payload: payload, changedRows: make(map[string]version, len(changes))}
+			for index := range changes {
+				state.changedRows[string(changes[index].getKey())] = changes[index].getVersion()
+			}
+			reply, _ := command.Read(state, now, payload)
 			done(reply)
 			return nil
 		})
 	}
+	return true
+}
+
+// copySlotChanges returns the changes of the client keys from the first to the last of slots, in order, unless there are more than maxCount.
+func (j *journal) copySlotChanges(slots slotmap.Table, maxCount int) (changes []change, isComplete bool) {
+	if len(slots) == 0 {
+		return nil, false
+	}
+	first, last := int32(slots[0].First), int32(slots[len(slots)-1].Last)
+	for index := range j.entries {
+		entry := &j.entries[index]
+		if uint32(entry.slot-first) <= uint32(last-first) && entry.change != nil {
+			if len(changes) == maxCount {
+				return nil, false
+			}
+			changes = append(changes, *entry.change)
+		}
+	}
+	return changes, true
 }
 
 // waitForReaders runs on the writer, before it changes or closes the store.
 func (m *Machine) waitForReaders() { _ = m.readers.Wait() } // No reader returns an error.
 
-// checkpointState is the command.State of one STALEGET, which calls only Get.
-type checkpointState struct {
+// readerState is the command.State of one STALEGET, which calls only Get.
+type readerState struct {
 	command.State
 	store   store.Store
 	payload []byte
+	// changedRows are newer than the store's.
+	changedRows map[string]version
 	// value is the last resident row. A STALEGET has copied it to its reply before the next Get.
 	value []byte
 	// diskRows is filled at the first row that is not resident. An absent row is nil.
 	diskRows map[string][]byte
 }
 
-func (s *checkpointState) Get(storageKey []byte) (value []byte, exists bool) {
+func (s *readerState) Get(storageKey []byte) (value []byte, exists bool) {
+	if changed, isChanged := s.changedRows[string(storageKey)]; isChanged {
+		return changed.joinRow(s.store, string(storageKey)), changed.exists
+	}
 	var isKnown bool
 	if s.value, exists, isKnown = s.store.GetResident(s.value[:0], storageKey); isKnown {
 		return s.value, exists
@@ -50,7 +87,7 @@ func (s *checkpointState) Get(storageKey []byte) (value []byte, exists bool) {
 }
 
 // loadDiskRows reads up to maxPrefetchBatchBytes of the payload's other rows in one sorted pass.
-func (s *checkpointState) loadDiskRows() {
+func (s *readerState) loadDiskRows() {
 	var keys []string
 	command.VisitStorageKeys(s.payload, func(storageKey []byte) {
 		var isKnown bool

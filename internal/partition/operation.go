@@ -38,7 +38,7 @@ func (p *Partition) startOperations(arrived []submission) {
 		}
 		return submitted.operation.Kind == command.KindStaleRead && p.takeStaleRead(&submitted)
 	})
-	arrived = p.startCheckpointReads(arrived)
+	arrived = p.startBackgroundReads(arrived)
 	if len(arrived) > 1 {
 		p.prefetchWrites(arrived)
 	}

@@ -87,7 +87,7 @@ type Partition struct {
 	failedSources   knowledge.SiteSet // of snapshots
 	isFetching      bool
 	admission       admission
-	checkpointReads checkpointReads
+	backgroundReads backgroundReads
 	freeOperations  []*startedOperation
 
 	planner  plannerState

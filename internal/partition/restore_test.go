@@ -22,7 +22,7 @@ func TestRestoringPartitionRefusesClients(t *testing.T) {
 		})
 	}
 	setPhase(1)
-	for _, line := range []string{"SET seat ann", "GET seat", "STALEGET seat", "STALEGET " + strings.Repeat("k", minCheckpointReadBytes)} {
+	for _, line := range []string{"SET seat ann", "GET seat", "STALEGET seat", "STALEGET " + strings.Repeat("k", minBackgroundReadBytes)} {
 		waitForReply(t, replicas[1], strings.TrimSpace(string(router.ReplyRestoring)), strings.Fields(line)...)
 	}
 	setPhase(2)

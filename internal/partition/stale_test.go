@@ -10,9 +10,9 @@ import (
 
 func TestLargeStaleReadWaitsForAReaderThenIsCheckedOrRefused(t *testing.T) {
 	driver := newUnstartedPartition(t)
-	read := compileOperation(t, append([]string{"STALEGET"}, slices.Repeat([]string{"key"}, minCheckpointReadBytes)...)...)
+	read := compileOperation(t, append([]string{"STALEGET"}, slices.Repeat([]string{"key"}, minBackgroundReadBytes)...)...)
 	var replies [][]byte
-	driver.checkpointReads.runningCount.Store(maxCheckpointReads)
+	driver.backgroundReads.runningCount.Store(maxBackgroundReads)
 	for range 2 {
 		driver.startOperations([]submission{{operation: read, done: func(reply []byte) { replies = append(replies, reply) }}})
 		driver.now.Monotonic += maxAdmissionWait
@@ -20,7 +20,7 @@ func TestLargeStaleReadWaitsForAReaderThenIsCheckedOrRefused(t *testing.T) {
 	if len(replies) != 0 {
 		t.Fatalf("with every reader busy, the replies are %q; expected none", replies)
 	}
-	driver.checkpointReads.runningCount.Store(0)
+	driver.backgroundReads.runningCount.Store(0)
 	driver.startOperations(nil)
 	if expected := [][]byte{router.ReplyOverloaded, router.ReplyNoQuorum}; !slices.EqualFunc(replies, expected, bytes.Equal) {
 		t.Errorf("the replies are %q; expected %q", replies, expected)

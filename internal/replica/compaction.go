@@ -62,7 +62,7 @@ func (r *Replica) writeCheckpoint() {
 		r.machine.Checkpoint(r.stable, appendEncoded(nil, &r.outcomes, r.format.codeOutcomeTables))
 		r.checkpointed, r.checkpointJournalBytes = r.stable, r.machine.GetJournalBytes()
 	}
-	r.checkpointAt, r.checkpointCurrentAt = r.now.Monotonic, r.currentAt
+	r.checkpointAt = r.now.Monotonic
 }
 
 // checkpointStore moves stable results to the store, and reports whether the store should be flushed.

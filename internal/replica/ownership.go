@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/order"
@@ -44,12 +43,6 @@ func (r *Replica) CheckClaims(claims slotmap.Table, needsCheckpoint bool) ClaimS
 		}
 	}
 	return ClaimValid
-}
-
-// CanReadCheckpoint reports whether the last checkpoint has the rows of claims, and a staleness of at most maxStaleness.
-func (r *Replica) CanReadCheckpoint(now Clock, claims slotmap.Table, maxStaleness time.Duration) bool {
-	return !r.isHalted() && now.Monotonic-r.checkpointCurrentAt <= maxStaleness && r.checkRestoreFrom(r.checkpointed.Epoch) == ClaimValid &&
-		r.CheckClaims(claims, true) == ClaimValid && r.getSlotTableAt(r.checkpointed.Epoch).Includes(claims)
 }
 
 // GetSlotTable returns the table by which CheckClaims last found a claim moved, or a later one.

@@ -3,7 +3,6 @@ package replica
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/slotmap"
@@ -164,26 +163,4 @@ func TestRule6ReturningIncarnationCoversNoEpochOfItsReplacement(t *testing.T) {
 	joinPosition, _ := a.getJoinPosition()
 	requireCondition(t, joinPosition.Epoch == 3, "the durable store must cover the epochs before 3")
 	requireCondition(t, a.getBarrierEpoch() == 3, "a reader must finish the epochs before 3")
-}
-
-func TestCheckpointIsReadOnlyIfRecentAndPastTheImport(t *testing.T) {
-	a, b, c := startNodes(t, buildTestPlan(false))
-	canRead := func(claims slotmap.Table) bool { return a.CanReadCheckpoint(a.getClock(), claims, time.Second) }
-	a.writeCheckpoint()
-	requireCondition(t, canRead(nil), "a recent checkpoint is read")
-
-	next := a.buildNextConfiguration()
-	next.Ownership, next.SwitchTime = &slotmap.Ownership{Table: claimedSlots}, a.network.timestamp
-	a.checkpointAt, a.isFlushingStore = time.Hour, true // No checkpoint is due.
-	for _, n := range []*testNode{a, b, c} {
-		n.addConfiguration(next)
-	}
-	exchangeMessages(a, b, c)
-	requireCondition(t, a.CheckClaims(claimedSlots, true) == ClaimValid && !canRead(claimedSlots), "a checkpoint from before the import is not read")
-	a.writeCheckpoint()
-	requireCondition(t, canRead(claimedSlots), "a checkpoint after the import is read")
-
-	a.monotonic += 2 * time.Second
-	a.currentAt = a.monotonic
-	requireCondition(t, !canRead(claimedSlots), "an old checkpoint of a current replica is not read")
 }

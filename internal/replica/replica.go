@@ -67,7 +67,6 @@ type Replica struct {
 	prefetchedPayloads                                       [prefetchBatchSize][]byte // a buffer
 	outcomes                                                 outcomeTables
 	checkpointAt, storeFlushAt, currentAt                    time.Duration
-	checkpointCurrentAt                                      time.Duration // currentAt at the last checkpoint
 	isFlushingStore                                          bool
 
 	requestState
@@ -109,13 +108,12 @@ func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*
 		member:          Member{Incarnation: IncarnationID(options.Random()), Boot: BootID(options.Random())},
 		peers:           make([]peer, options.SiteCount),
 		heard:           self, connected: self, confirmed: self,
-		quorumAt:            now.Monotonic,
-		floor:               genesis,
-		currentAt:           now.Monotonic - time.Hour,
-		checkpointCurrentAt: now.Monotonic - time.Hour,
-		isMetadataChanged:   true,
-		pauseState:          pauseState{readMonotonic: options.ReadMonotonic},
-		dormancy:            dormancy{wokenAt: now.Monotonic},
+		quorumAt:          now.Monotonic,
+		floor:             genesis,
+		currentAt:         now.Monotonic - time.Hour,
+		isMetadataChanged: true,
+		pauseState:        pauseState{readMonotonic: options.ReadMonotonic},
+		dormancy:          dormancy{wokenAt: now.Monotonic},
 	}
 	r.keys.states, r.sessions = hashindex.New[keyState](uint64(r.member.Boot)), hashindex.New[request](uint64(r.member.Boot))
 	// Replicas that start together would otherwise flush their stores together.

@@ -1,10 +1,6 @@
 package replica
 
-import (
-	"slices"
-
-	"github.com/vurelia/onetrip/internal/order"
-)
+import "slices"
 
 // This file keeps clients' commands from the partial state of a restore (rule 18).
 
@@ -15,15 +11,13 @@ func (c *Configuration) IsRestoring() bool {
 
 // CheckRestore returns ClaimRestoring if the latest epoch is restoring, ClaimPending if an earlier one
 // that is unfinished here is, and otherwise ClaimValid.
-func (r *Replica) CheckRestore() ClaimStatus { return r.checkRestoreFrom(r.stable.Epoch) }
-
-func (r *Replica) checkRestoreFrom(first order.Epoch) ClaimStatus {
+func (r *Replica) CheckRestore() ClaimStatus {
 	status := ClaimRestoring
 	for _, e := range slices.Backward(r.epochs) {
 		if e.configuration.IsRestoring() {
 			return status
 		}
-		if status = ClaimPending; e.number <= first {
+		if status = ClaimPending; e.number <= r.stable.Epoch {
 			break
 		}
 	}
