@@ -37,10 +37,7 @@ func TestJobIsNotResumedAfterItsTokensExpire(t *testing.T) {
 
 	c.runExecutable(0, "backup", "--output", directory)
 	c.runCommands([]any{"DEL", "{a}hold0"})
-	c.interruptTransfer(hasKey, func(ctx context.Context, options Options) error {
-		_, err := RestoreBackup(ctx, options, directory)
-		return err
-	})
+	c.interruptRestore(directory, 0)
 	expireJob(restoreJobName)
 	requireContains(t, c.runExecutable(1, "restore", "--input", directory), "unfinished restore that cannot be resumed")
 

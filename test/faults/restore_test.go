@@ -55,8 +55,15 @@ func TestRestoredHoldIsRefundedAfterScanOmitsIt(t *testing.T) {
 	var readOnce sync.Once
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: target.getNode("tokyo").AdminAddress})
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if client.DBSize(request.Context()).Val() == 2 {
+		if keyCount, _ := target.getAdmin("tokyo").CountKeys(request.Context()); keyCount == 2 {
 			readOnce.Do(func() {
+				if scanned, err := readScannedKeys(request.Context()); err == nil {
+					t.Errorf("a client read %s during the restore; expected a refusal", scanned)
+				}
+				// The first sweep may follow the admission of clients. Admitting them now makes that order certain.
+				if _, err := target.getAdmin("tokyo").RaiseRestorePhase(request.Context(), 2); err != nil {
+					t.Error(err)
+				}
 				_ = pollUntil(request.Context(), func(ctx context.Context) (err error) { // An error leaves beforeSweep wrong.
 					beforeSweep, err = readScannedKeys(ctx)
 					return err
