@@ -63,7 +63,10 @@ func (a *admission) admitOperations(now time.Duration, arrived []submission, sta
 	}
 }
 
-func (a *admission) finishRequest(cost int) { a.inFlightCost -= cost }
+func (a *admission) finishRequest(cost int) {
+	a.peakCost = max(a.peakCost, a.inFlightCost)
+	a.inFlightCost -= cost
+}
 
 func (a *admission) recordShedding(now time.Duration) { a.sheddingEnd = now + sheddingDuration }
 

@@ -24,7 +24,7 @@ const (
 	// These are the largest changes of the limit in one window. They are small because their effect shows a
 	// round trip later. The additive part equalizes the limits of the sites.
 	fastGrowth, slowGrowth, maxDecrease = 0.12, 0.02, 0.06
-	saturationDecrease                  = 0.04 // below the work in flight
+	saturationDecrease                  = 0.015 // for each targetStepDelay of saturation
 	additiveGrowth                      = 16
 )
 
@@ -32,6 +32,7 @@ const (
 // to their queueing delays, not to latency, which also rises when a site fails. See journal/admission.md and slow-links.md.
 type limiter struct {
 	inFlightCost int
+	peakCost     int // the highest inFlightCost of the window
 	// limitOffset is the limit minus baselineLimit.
 	limitOffset int
 
@@ -75,10 +76,10 @@ func (l *limiter) adjustLimit(isShedding bool, shareStepDelay func(time.Duration
 	}
 	lowestLimit := min(limit+additiveGrowth, minLimit)
 	if pressure > 1 { // Halving at most, since a replica that has paused has little in flight.
-		limit = int(float64(max(min(limit, l.inFlightCost), limit/2)) * (1 - saturationDecrease))
+		limit = int(float64(max(min(limit, max(l.peakCost, l.inFlightCost)), limit/2)) * (1 - min(saturationDecrease*pressure, maxDecrease)))
 	}
 	pressure = max(min(pressure, 1), float64(linkDelay)/float64(targetLinkDelay))
-	l.windowStart = l.lastStepEnd
+	l.windowStart, l.peakCost = l.lastStepEnd, 0
 
 	growth := fastGrowth
 	if isShedding || pressure > 1 {
