@@ -50,9 +50,9 @@ linear search of the declared keys, and 0.39 s with a binary search. Linking a r
 - `APPEND` first extended the shared suffix at once. A transaction that was then discarded left the suffix without spare
   capacity, so 2,000 of them allocated 2.5 GB. Appended bytes now join the suffix at the commit.
 
-## Counterexamples that remain
+## Counterexamples
 
-These follow from the code, and were not run.
+These followed from the code. [Many long values](many-long-values.md) reproduces and addresses them.
 
 - A batch is atomic, so the writer holds every distinct value that one checkpoint rewrites. Admission cannot see the length of a value
   that is only on disk, so a burst of `EXPIRE`s on thousands of evicted long values is bounded only by their total size. So is
