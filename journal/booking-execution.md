@@ -54,8 +54,9 @@ the median of 480 short runs of a hold went from 2.80 to 2.72 µs, and the minim
 
 ## What is left
 
-With one share on a single show, at a load average of 48, the loop took 36.7 of the nodes' 77.2 CPU seconds, or 18 µs a write. The aim is therefore **not shown**,
-and no quiet measurement was possible. The profile is flat:
+**The aim is missed.** At one share the loop took 17 and 19 µs a write in two runs, at load averages of 23 and 29, and the release about 26 in one run between them.
+That includes the changes to tokens and reads. The loop is 48% of a node's CPU time in both builds. I first blamed the loaded machine, but a node's total was about the same on a quiet one.
+The roofline is too low for these machines: it allows 1.4 µs for cold lines and execution, which take 9. The profile is flat. With one share on a single show, at 18 µs:
 
 | Part of the loop | Share |
 | --- | --- |
@@ -68,6 +69,14 @@ and no quiet measurement was possible. The profile is flat:
 
 Executing different slots on different cores was not built. It divides only the first two rows, so four cores would shorten the loop by at most 37%. It adds a wake-up of
 20 to 30 µs for each core and step, while the main target is total CPU, and it does nothing for a single show. More partitions divide the whole loop.
+With 52,500 writes/s offered to seven nodes on 16 shared cores, one run each:
+
+| `--partitions` | Answered writes/s | CPU s per 1,000 | Load average |
+| --- | --- | --- | --- |
+| 1 | 30,931 | 0.304 | 53 |
+| 3 | 52,491 | 0.235 | 42 |
+
+Two shares on a single show would need more than the whole loop, and were not run.
 
 Smaller gains remain: keeping the decoded table from the prefetch (3%), and timestamps inside long key queues, whose search loads a proposal at each probe (2%).
 A transaction of 100,000 `INCR`s took 11 to 14 ms to execute on the same loaded machine.
