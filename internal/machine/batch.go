@@ -55,14 +55,16 @@ func (b *batch) buildWrites(rows store.Store) []store.Write {
 	return b.collectWrites(func(c *change, key string) []byte { return c.getVersion().joinRow(rows, key) })
 }
 
-// applyStreamed applies the batch with one joined row in memory at a time. It returns the writes without their values.
+// applyStreamed applies the batch with one joined row in memory at a time. It returns the writes without their bodies.
 func (b *batch) applyStreamed(rows tokenStore, header []byte) []store.Write {
-	lastChanges := map[string]*change{}
+	bodies := map[string]*command.Body{}
 	writes := b.collectWrites(func(c *change, key string) []byte {
-		lastChanges[key] = c
-		return nil
+		bodies[key] = c.body
+		return c.getVersion().value
 	})
-	rows.ApplyStreamed(writes, header, func(write store.Write) []byte { return lastChanges[write.Key].getVersion().joinRow(rows, write.Key) })
+	rows.ApplyStreamed(writes, header, func(write store.Write) []byte {
+		return version{write.Value, bodies[write.Key], !write.IsDeleted}.joinRow(rows, write.Key)
+	})
 	return writes
 }
 

@@ -344,3 +344,25 @@ func TestDamagedTokenFileIsReported(t *testing.T) {
 		}
 	}
 }
+
+func TestStreamedBatchWritesTokensAndTheBound(t *testing.T) {
+	d := newTokenDriver(t, largeLimits)
+	d.useTokens(0, 20)
+	for _, line := range formatLines("SET {k}%d LONG", streamedValueCount) {
+		d.proposeOperation(compileLine(t, strings.Replace(line, "LONG", longValue, 1)), nil)
+		d.applyBatch()
+	}
+	d.advanceTime(2 * time.Hour)
+	for range 2 {
+		d.advanceTime(2 * order.GlobalDelay)
+		d.sweepExpired()
+	}
+	for index, line := range formatLines("APPEND {k}%d x", streamedValueCount) {
+		d.proposeOperation(compileLine(t, line), nil)
+		d.useToken(index, time.Hour)
+	}
+	d.applyBatch()
+	d.useTokens(0, 10)
+	d.crashDuringFlush(-1, 0)
+	d.requireModelRows()
+}

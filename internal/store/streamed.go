@@ -1,7 +1,7 @@
 package store
 
 // ApplyStreamed is Apply for a batch that need not fit in memory. writes must be sorted. buildValue returns the value
-// to store for each write outside the token table, and may read the present row of its key.
+// to store for each write outside the token table, its manifest included, and may read the present row of its key.
 func (s *TokenStore) ApplyStreamed(writes []Write, header []byte, buildValue func(Write) []byte) {
 	s.applyBatch(writes, header, func(writes []Write, header []byte) { s.ingestBatch(writes, header, buildValue) })
 }
