@@ -35,6 +35,7 @@ the delay is no timeout that safety depends on. docs/safety.md has the proof. Th
 
 The cost is that the horizon is the partition's, not the slot's, so `forgotten` is more frequent where the horizon decides: with a retention
 below 30 s, in the last 30 s of any retention, and after the retention was raised. A backup gains a horizon row for each slot.
+[A review](review-of-storage-changes.md) later removed the first two cases.
 
 ## Where the records are
 

@@ -74,7 +74,7 @@ type RowScanner interface {
 // the horizons, the records and then the tokens, each by slot. A row is valid only during its visit.
 // The horizons include the partition's bound, so they account for every token that is omitted.
 func ScanRows(scanner RowScanner, firstSlot, lastSlot uint16, visit func(Row) bool) {
-	bound := scanBoundRecord(scanner).next
+	bound := scanBoundRecord(scanner).next.getDiscardBound()
 	shouldContinue := scanHorizons(scanner, firstSlot, lastSlot, milliseconds(bound.CreatedAt), visit)
 	scanner = omitCoveredTokens(scanner, bound)
 	for _, kind := range [...]byte{rowRecord, rowToken, RowCompactToken} {

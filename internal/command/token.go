@@ -68,12 +68,16 @@ func (x *executor) getToken(tokenKey []byte) (token tokenRecord, isStored bool) 
 	return token, isStored
 }
 
-// findToken returns the valid record of the program's token, from either kind of row.
+// findToken returns the valid record of the program's token, from either kind of row. If there is none,
+// token has only the creation time of an expired record that the store has not discarded.
 func (x *executor) findToken() (token tokenRecord, isStored bool) {
 	x.compactTokenKey = appendCompactTokenKey(x.compactTokenKey[:0], x.program.tokenKey)
 	token, isStored = x.getToken(x.compactTokenKey)
 	if !isStored || x.getTokenBound().Covers(TokenLifetime{int64(token.createdAt), int64(token.deadline)}) {
-		return x.getToken(x.program.tokenKey)
+		if other, isStored := x.getToken(x.program.tokenKey); isStored {
+			return other, true
+		}
+		return tokenRecord{createdAt: token.createdAt}, false
 	}
 	token.reply = unpackReply(token.reply)
 	return token, true
@@ -144,7 +148,7 @@ func (x *executor) resolveToken(token tokenRecord, isStored bool, ageSeconds int
 	case token.isCommitted:
 		x.reply.writeConstant("*2\r\n$9\r\ncommitted\r\n")
 		x.reply.writeEncoded(token.reply)
-	case !isStored && x.mayBeForgotten(ageSeconds):
+	case !isStored && x.mayBeForgotten(ageSeconds, token.createdAt):
 		x.reply.writeConstant("*1\r\n$9\r\nforgotten\r\n")
 	default:
 		if !isStored {
@@ -156,12 +160,13 @@ func (x *executor) resolveToken(token tokenRecord, isStored bool, ageSeconds int
 
 // mayBeForgotten reports whether a write sent ageSeconds ago may have had a record that is gone.
 // The horizon decides this even if the write ran under a shorter retention than the present one.
-func (x *executor) mayBeForgotten(ageSeconds int64) bool {
+func (x *executor) mayBeForgotten(ageSeconds int64, expiredCreatedAt milliseconds) bool {
 	if ageSeconds > int64(x.program.retention-1)/1000 {
 		return true
 	}
 	horizon, _ := x.getHorizon(buildHorizonKey(x.program.tokenKey))
-	horizon = max(horizon, milliseconds(x.getTokenBound().CreatedAt))
+	// If any replica has discarded the expired record, it is not above the discard bound, so the maximum is the same.
+	horizon = max(horizon, expiredCreatedAt, milliseconds(x.getTokenBound().getDiscardBound().CreatedAt))
 	return x.failure != nil || horizon != 0 && horizon >= x.now.earliest-milliseconds(ageSeconds*1000)-convertDuration(ageMargin)
 }
 

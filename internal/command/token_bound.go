@@ -8,9 +8,15 @@ import (
 // TokenLifetime is a creation time and a deadline in milliseconds: those of a token, or a bound on those of many.
 type TokenLifetime struct{ CreatedAt, Deadline int64 }
 
-// Covers reports whether the bound drops token. Its CreatedAt is therefore a horizon for every slot.
+// Covers reports whether token is below the bound in both times.
 func (l TokenLifetime) Covers(token TokenLifetime) bool {
 	return token.Deadline < l.Deadline && token.CreatedAt <= l.CreatedAt
+}
+
+// getDiscardBound returns the bound of the records that a store may discard, whose CreatedAt is a horizon for every slot.
+// An expired record stays for ageMargin, so that this horizon is too old to affect a RESOLVE within the retention.
+func (l TokenLifetime) getDiscardBound() TokenLifetime {
+	return TokenLifetime{max(l.CreatedAt-ageMargin.Milliseconds(), 0), max(l.Deadline-ageMargin.Milliseconds(), 0)}
 }
 
 // Merge returns the later of each time.
@@ -59,7 +65,7 @@ func CompileTokenBound(summaries []TokenSummary, now order.Timestamp) (operation
 	raise := instruction{opcode: opcodeRaiseTokenBound, options: optionAmount}
 	for _, s := range summaries {
 		if s.minDeadline < nowMilliseconds {
-			raise.amount, isDue = max(raise.amount, min(s.Latest.CreatedAt, nowMilliseconds-s.minRetention)), true
+			raise.amount, isDue = max(raise.amount, min(s.Latest.CreatedAt+ageMargin.Milliseconds(), nowMilliseconds-s.minRetention)), true
 		}
 	}
 	if !isDue {
@@ -88,7 +94,7 @@ func codeBoundRecord(c *codec.Coder, r *boundRecord) {
 func DecodeDroppedBound(value []byte) TokenLifetime {
 	var record boundRecord
 	codeBoundRecord(codec.NewDecoder(value), &record)
-	return record.dropped
+	return record.dropped.getDiscardBound()
 }
 
 func scanBoundRecord(scanner RowScanner) (record boundRecord) {
@@ -112,7 +118,7 @@ func OmitDroppedTokens(scanner RowScanner) ScanFunc {
 	return func(from, to []byte, visit func(storageKey, value []byte) bool) {
 		var bound TokenLifetime
 		if len(to) == 0 || to[0] >= RowCompactToken {
-			bound = scanBoundRecord(scanner).dropped
+			bound = scanBoundRecord(scanner).dropped.getDiscardBound()
 		}
 		omitCoveredTokens(scanner, bound).Scan(from, to, visit)
 	}

@@ -151,3 +151,39 @@ func TestRepeatGetsTheExactReplyFromACompactRow(t *testing.T) {
 		t.Fatalf("the rows are %q, expected one with a value of at most 28 bytes", database.state.Rows)
 	}
 }
+
+func TestExpiryOfOtherTokensDoesNotMakeATokenForgotten(t *testing.T) {
+	for _, retentionSeconds := range []int{2, 10, 60, 3600} {
+		source, target := newDatabase(t), newDatabase(t)
+		source.runScript(fmt.Sprintf("retention %ds", retentionSeconds))
+		target.options = source.options
+		for index := range 2 {
+			source.runScript(fmt.Sprintf("ONCE old%d INCR a\nadvance %ds\nsweep\nadvance 2s\nsweep", index, retentionSeconds+1))
+			target.now = source.now
+			for rows := range slices.Chunk(source.collectRows(), 256) {
+				target.writeRows(rows, command.RowOptions{}, ":0")
+			}
+			for _, database := range []*database{source, target} {
+				database.runScript(fmt.Sprintf(`
+					sweep
+					RESOLVE b fresh%[1]d 0 => *1 aborted
+					RESOLVE b aged%[1]d %[2]d => *1 aborted
+					RESOLVE a old%[1]d %[2]d => *1 forgotten`, index, retentionSeconds-1))
+			}
+		}
+	}
+}
+
+func TestResolveGivesOneReplyWithAndWithoutTheExpiredRecord(t *testing.T) {
+	database, discardedCount := newDatabase(t), 0
+	database.runScript("retention 1s\nONCE t INCR a\nretention 1h")
+	for ageSeconds := 2; ageSeconds <= 40; ageSeconds += 2 {
+		resolve := fmt.Sprintf("RESOLVE a t %d => *1 forgotten", ageSeconds)
+		database.runScript("advance 2s\nsweep\n" + resolve)
+		discardedCount += discardDroppedTokens(database.state)
+		database.runScript(resolve)
+	}
+	if discardedCount != 1 {
+		t.Fatalf("%d records were discarded within 40 s, expected 1", discardedCount)
+	}
+}

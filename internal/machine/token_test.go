@@ -261,7 +261,7 @@ func TestTokenFilesAreLevelAndNeedFewProposals(t *testing.T) {
 	d := newTokenDriver(t, largeLimits)
 	proposalCount := 0
 	passQuarter := func() (fileBytes int) {
-		proposalCount += d.sweepAfter(retention / 4)
+		proposalCount += d.sweepAfter((retention + 30*time.Second) / 4) // A record outlasts its token by 30 s.
 		flushAndWait(d.Machine)
 		for _, path := range d.listTokenFiles() {
 			fileBytes += len(d.disk.ReadFile(t, path))
