@@ -13,7 +13,7 @@ const (
 	// sweepInterval is the period of the scan for expired rows.
 	sweepInterval = 100 * time.Millisecond
 	// sweepRowLimit bounds the keys, and the tokens, of one scan. The rest wait for the next.
-	sweepRowLimit = 16384
+	sweepRowLimit = 12288
 	// maxPendingSweeps bounds the unanswered sweep proposals. At the bound the sweeper waits.
 	maxPendingSweeps = 2048
 )
