@@ -26,4 +26,7 @@ var bodyMutations = []mutation{
 	{"body: a snapshot holds only the head of a record", "machine/journal.go",
 		"new(*entry.change))", "new(*entry.change))\nb.changes[len(b.changes)-1].body = nil",
 		"machine.TestBodiesBehaveAsWholeRows"},
+	{"streamed batch: a fill overwrites one of its rows", "store/streamed.go",
+		"s.updateTableLocked(", "s.applyFillsLocked()\ns.updateTableLocked(",
+		"store.TestReadDuringStreamedBatchCachesNoStaleRow"},
 }

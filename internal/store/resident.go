@@ -60,7 +60,6 @@ func (s *pebbleStore) updateTableLimit() {
 
 // updateTableLocked applies the writes outside the index to the table. It needs writeMutex.
 func (s *pebbleStore) updateTableLocked(g *generation, writes []Write) {
-	s.applyFillsLocked()
 	reader := rowReader{generation: g}
 	defer reader.closeIterator()
 	for start, end := 0, 0; start < len(writes); start = end + 1 {

@@ -17,6 +17,7 @@ func (s *pebbleStore) Apply(writes []Write, header []byte) {
 	r := newRun(writes, encodeHeaderValue(g.batchCount.Load()+1, header))
 	s.options.Cache.recordLengths(writes)
 	s.writeMutex.Lock()
+	s.applyFillsLocked()
 	s.updateTableLocked(g, writes) // reads the rows as they are before the run
 	fillRatio := g.appendRun(r)
 	g.batchCount.Add(1)

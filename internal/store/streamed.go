@@ -7,7 +7,7 @@ func (s *TokenStore) ApplyStreamed(writes []Write, header []byte, buildValue fun
 }
 
 // ingestBatch writes one row at a time to sorted tables, and ingests them after the runs. Since the batch
-// is never a run, applyFillsLocked drops the fills that precede it.
+// is never a run, applyFillsLocked drops the fills that began before its end. None may be applied until then.
 func (s *pebbleStore) ingestBatch(writes []Write, header []byte, buildValue func(Write) []byte) {
 	g := s.acquireCurrent()
 	defer g.releaseReference()

@@ -1,0 +1,25 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/testutil"
+)
+
+func TestReadDuringStreamedBatchCachesNoStaleRow(t *testing.T) {
+	s, _, err := OpenWithTokens(testDirectory, Options{FileSystem: disktest.New(1), Cache: newTestCache(t, 64<<20)})
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, s.Close()) })
+	s.Apply([]Write{{Key: "k1", Value: []byte("old")}}, nil)
+	s.ApplyStreamed([]Write{{Key: "k1", Value: []byte("new")}, {Key: "k2"}}, nil, func(write Write) []byte {
+		s.GetMany([]string{"k1"}, func(int, []byte, bool) bool { return true }) // as a delayed prefetch does
+		return write.Value
+	})
+	for batchCount := range 2 {
+		if value, _ := s.Get("k1"); string(value) != "new" {
+			t.Fatalf("k1 is %q after %d further batches, expected \"new\"", value, batchCount)
+		}
+		s.Apply(nil, nil)
+	}
+}
