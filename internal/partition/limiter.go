@@ -5,8 +5,8 @@ import "time"
 const (
 	limiterWindow = 50 * time.Millisecond
 	// The loop has caught up at the end of a busy period of at most maxBusyPeriod, if no client connection has then waited
-	// longer than maxQueueDelay for a thread. Its step delay is the time since it last did.
-	maxBusyPeriod, maxQueueDelay = 4 * time.Millisecond, 16 * time.Millisecond
+	// longer than that for a thread. A lower delay does not justify refusals. The step delay is the time since it last caught up.
+	maxBusyPeriod = 25 * time.Millisecond
 	// The limiter regulates each delay to its target. A burst recurs each round trip, since its replies admit the next one,
 	// so only a longer step delay shows saturation. The slowest voter has a higher target than the others, so that it alone
 	// throttles the partition only when it would otherwise fall behind.
@@ -54,7 +54,7 @@ func (l *limiter) recordStep(start, end time.Duration, hasLeftWork bool, queueDe
 	if !l.isBusy {
 		l.busyPeriodStart = start
 	}
-	if !hasLeftWork && end-l.busyPeriodStart <= maxBusyPeriod && queueDelay <= maxQueueDelay {
+	if !hasLeftWork && max(end-l.busyPeriodStart, queueDelay) <= maxBusyPeriod {
 		l.catchUpTime = end
 	}
 	l.lastStepEnd, l.isBusy = end, hasLeftWork

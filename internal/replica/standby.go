@@ -30,7 +30,9 @@ const (
 type standbyState struct {
 	stallWindowStart time.Duration
 	wasActive        bool // at the last flush, so that the next was due within Limits.ActiveInterval
-	// stallSum is the integral, over the window, of the time until the next flush; in square seconds.
+	// stallStart is the last flush without paused work. Any other flush does not end a stall.
+	stallStart time.Duration
+	// stallSum is the integral, over the window, of the time until a stall ends; in square seconds.
 	stallSum float64
 	// stallDelay is its mean in the last window: what the replica added to a write that waited for it.
 	stallDelay time.Duration
@@ -48,12 +50,19 @@ func (r *Replica) IsStandingBy() bool { return r.isStandingBy }
 // isLeaving reports whether the replica asks to be outside the live sites.
 func (r *Replica) isLeaving() bool { return r.isDraining || r.isStandingBy }
 
+func (r *Replica) getStallSeconds(now time.Duration) float64 {
+	return max(now-r.stallStart-r.limits.ActiveInterval, 0).Seconds()
+}
+
 // updateStandby runs at each flush.
 func (r *Replica) updateStandby() {
 	now, previous := r.now.Monotonic, r.lastFlush.Monotonic
 	if r.wasActive {
-		stall := max(now-previous-r.limits.ActiveInterval, 0).Seconds()
-		r.stallSum += stall * stall / 2
+		stall, counted := r.getStallSeconds(now), r.getStallSeconds(previous)
+		r.stallSum += (stall*stall - counted*counted) / 2
+	}
+	if !r.wasActive || !r.IsPaused() {
+		r.stallStart = now
 	}
 	r.wasActive = now < r.activeUntil
 	elapsed := now - r.stallWindowStart

@@ -24,7 +24,7 @@ func (r *Replica) startTimeSlice() (end time.Duration) {
 	if r.readMonotonic == nil {
 		return 0
 	}
-	return r.readMonotonic() + r.limits.StatusInterval
+	return r.readMonotonic() + r.limits.ActiveInterval
 }
 
 func (r *Replica) shouldPause(sliceEnd time.Duration) bool {

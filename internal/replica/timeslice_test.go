@@ -36,6 +36,20 @@ func TestReplicaWithLongExecutionKeepsVotingAndSealsNothing(t *testing.T) {
 	requireCondition(t, a.getLatestEpochNumber() == 1, "the epoch continues")
 }
 
+func TestPausedExecutionCountsAsAStall(t *testing.T) {
+	a, b, c := startNodes(t, buildTestPlan(false))
+	b.pauseAfterEachProposal()
+	for range 20 * stallWindow / flushInterval {
+		a.submitRequest("x")
+	}
+	for b.monotonic < 2*stallWindow {
+		exchangeMessages(a, b, c)
+	}
+	if b.stallDelay <= minSlowDelay || c.stallDelay != 0 {
+		t.Errorf("the stall delays are %v and %v; expected over %v only at the busy replica", b.stallDelay, c.stallDelay, minSlowDelay)
+	}
+}
+
 func TestReadThatTimesOutBehindExecutionIsOverloaded(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
 	b.pauseAfterEachProposal()
