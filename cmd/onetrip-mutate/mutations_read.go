@@ -1,7 +1,10 @@
 package main
 
-// readMutations breaks each rule of shared read replies and of stale reads in the background.
+// readMutations breaks each rule of paused steps, of shared read replies and of stale reads in the background.
 var readMutations = []mutation{
+	{"pause: the stable position passes the frontier", "replica/execute.go",
+		" && e.number <= r.frontier.Epoch", "",
+		"replica.TestEpochLearnedDuringAPauseDoesNotBecomeStable"},
 	{"read: a shared reply outlives a write", "replica/read.go",
 		"r.evaluatedPayload, r.evaluatedReply = nil, nil", "",
 		"replica.TestEqualReadsShareAnEvaluationOnlyUntilTheNextWrite"},

@@ -141,10 +141,11 @@ func (r *Replica) resolveProposal(p *proposal, state proposalState) {
 	}
 }
 
-// advanceStable raises the position up to which every proposal is executed or aborted.
+// advanceStable raises the position up to which every proposal is executed or aborted. During a pause the frontier
+// can be at the end of an epoch that has a known successor.
 func (r *Replica) advanceStable() {
 	previous := r.stable
-	for e := r.getEpoch(r.stable.Epoch); e != nil; e = r.getEpoch(e.number + 1) {
+	for e := r.getEpoch(r.stable.Epoch); e != nil && e.number <= r.frontier.Epoch; e = r.getEpoch(e.number + 1) {
 		position := e.getEnd()
 		if r.frontier.Epoch == e.number {
 			position = r.frontier

@@ -3,7 +3,7 @@ package replica
 import "time"
 
 // A late site or a seal can make the work of a whole second executable at once. A step pauses such work after a time slice,
-// so that the replica keeps voting, and its peers do not take it for failed. None of this affects safety.
+// so that the replica keeps voting, and its peers do not take it for failed.
 
 // pauseState is the part of a Replica that divides its work among steps.
 type pauseState struct {

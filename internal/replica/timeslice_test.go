@@ -36,6 +36,15 @@ func TestReplicaWithLongExecutionKeepsVotingAndSealsNothing(t *testing.T) {
 	requireCondition(t, a.getLatestEpochNumber() == 1, "the epoch continues")
 }
 
+func TestEpochLearnedDuringAPauseDoesNotBecomeStable(t *testing.T) {
+	a, _, _ := startNodes(t, buildTestPlan(false))
+	a.frontier, a.isExecutionPaused = a.getEpoch(1).getEnd(), true
+	a.addConfiguration(a.buildNextConfiguration())
+	if a.Step(a.getClock()); a.frontier.IsBefore(a.stable) {
+		t.Errorf("the stable position %v is above the frontier %v", a.stable, a.frontier)
+	}
+}
+
 func TestPausedExecutionCountsAsAStall(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
 	b.pauseAfterEachProposal()
