@@ -15,7 +15,7 @@ import (
 )
 
 // generateBoundHistory executes short-lived tokens and bounds in position order. Stamps are up to 8 s out of order,
-// and timestamps step back between epochs.
+// sometimes jump past the margin of an expired record, and timestamps step back between epochs.
 func generateBoundHistory(t *testing.T, random *rand.Rand) *database {
 	d, position := newDatabase(t), order.Position{Epoch: 1, Timestamp: startTime}
 	d.options.TokenRetention = time.Second
@@ -24,7 +24,7 @@ func generateBoundHistory(t *testing.T, random *rand.Rand) *database {
 		if random.IntN(100) == 0 {
 			position = order.Position{Epoch: position.Epoch + 1, Timestamp: startTime}
 		}
-		d.now = startTime.Add(time.Duration(250*index-random.IntN(8000)) * time.Millisecond)
+		d.now = startTime.Add(time.Duration(250*index+index/40*60_000-random.IntN(8000)) * time.Millisecond)
 		operation, isDue := d.compileTokenBound()
 		if !isDue || random.IntN(4) > 0 {
 			line := fmt.Sprintf([]string{"ONCE t INCR key%d", "RESOLVE key%d t 0"}[random.IntN(2)], random.IntN(12))
@@ -75,6 +75,19 @@ func TestTokenBoundGivesOneResultInEveryAllowedOrder(t *testing.T) {
 	}
 	if overtakenCount == 0 || discardedCount == 0 {
 		t.Fatalf("%d overtaken bounds and %d discarded tokens, expected some of each", overtakenCount, discardedCount)
+	}
+}
+
+func TestStoreKeepsATokenUntilItsBoundHolds(t *testing.T) {
+	d := newDatabase(t)
+	d.runScript("ONCE t INCR a\nadvance 2h")
+	raise, _ := d.compileTokenBound()
+	command.Execute(d.state, order.Position{Epoch: 1, Timestamp: d.now}, raise.Keys, raise.Payload, false)
+	if discardDroppedTokens(d.state) != 0 {
+		t.Fatal("the token was discarded, although proposals within order.GlobalDelay must find it")
+	}
+	if d.runScript("advance 2s\nsweep"); discardDroppedTokens(d.state) != 1 {
+		t.Fatal("the token was not discarded after the second bound")
 	}
 }
 
