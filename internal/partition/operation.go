@@ -31,14 +31,26 @@ func (p *Partition) Submit(session router.Session, operation command.Operation, 
 
 // startOperations answers the stale reads among arrived, starts the handover steps, and passes the rest through admission.
 func (p *Partition) startOperations(arrived []submission) {
-	arrived = slices.DeleteFunc(arrived, func(submitted submission) bool {
+	remainingCount := 0
+	for index := range arrived {
+		submitted := &arrived[index]
 		if submitted.isHandoverStep {
-			p.startHandoverStep(submitted)
-			return true
+			p.startHandoverStep(*submitted)
+			continue
 		}
-		return submitted.operation.Kind == command.KindStaleRead && p.takeStaleRead(&submitted)
-	})
-	arrived = p.startBackgroundReads(arrived)
+		if p.wouldOvertakeStaleRead(submitted) {
+			p.admitOperations(p.startSessionReads(submitted.session, slices.Clip(arrived[:remainingCount])))
+			remainingCount = 0
+		}
+		if submitted.operation.Kind != command.KindStaleRead || !p.takeStaleRead(submitted) {
+			arrived[remainingCount] = *submitted
+			remainingCount++
+		}
+	}
+	p.admitOperations(p.startBackgroundReads(arrived[:remainingCount]))
+}
+
+func (p *Partition) admitOperations(arrived []submission) {
 	if len(arrived) > 1 {
 		p.prefetchWrites(arrived)
 	}

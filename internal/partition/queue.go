@@ -80,6 +80,15 @@ func (f *fairQueue) expireSubmissions(oldestTime time.Duration, shed func(*submi
 	})
 }
 
+// removeSession removes and returns the operations of session, which must have one.
+func (f *fairQueue) removeSession(session router.Session) []submission {
+	removed := f.sessions[session]
+	delete(f.sessions, session)
+	f.round = slices.DeleteFunc(f.round, func(q *sessionQueue) bool { return q == removed })
+	f.waitingCount -= len(removed.waiting)
+	return removed.waiting
+}
+
 // removeFirst passes the oldest operation of q to handle. The caller must remove an empty q from the round.
 func (f *fairQueue) removeFirst(q *sessionQueue, handle func(*submission)) (isEmpty bool) {
 	handle(&q.waiting[0])

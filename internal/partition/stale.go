@@ -5,6 +5,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/router"
 )
 
 const (
@@ -59,6 +60,22 @@ func (p *Partition) startStaleRead(submitted *submission) bool {
 		submitted.done(reply)
 	}
 	return true
+}
+
+// wouldOvertakeStaleRead reports whether the session of submitted has a queued stale read, and submitted does not queue behind it.
+func (p *Partition) wouldOvertakeStaleRead(submitted *submission) bool {
+	return p.backgroundReads.queue.sessions[submitted.session] != nil &&
+		(submitted.operation.Kind != command.KindStaleRead || !p.isLargeRead(&submitted.operation))
+}
+
+// startSessionReads is like startBackgroundReads for all queued reads of session. Those without a free reader run on the loop.
+func (p *Partition) startSessionReads(session router.Session, linearizable []submission) []submission {
+	for _, read := range p.backgroundReads.queue.removeSession(session) {
+		if !p.startStaleRead(&read) {
+			linearizable = append(linearizable, read)
+		}
+	}
+	return linearizable
 }
 
 // startBackgroundReads starts queued stale reads, and appends to linearizable those that must run as such.

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/router"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 func TestLargeStaleReadWaitsForAReaderThenIsCheckedOrRefused(t *testing.T) {
@@ -24,5 +27,50 @@ func TestLargeStaleReadWaitsForAReaderThenIsCheckedOrRefused(t *testing.T) {
 	driver.startOperations(nil)
 	if expected := [][]byte{router.ReplyOverloaded, router.ReplyNoQuorum}; !slices.EqualFunc(replies, expected, bytes.Equal) {
 		t.Errorf("the replies are %q; expected %q", replies, expected)
+	}
+}
+
+// The replica has no quorum, so it answers each operation as soon as that starts.
+func TestQueuedStaleReadStartsBeforeLaterOperationOfItsSession(t *testing.T) {
+	for _, words := range [][]string{{"SET", "key", "value"}, {"GET", "key"}, {"STALEGET", "key"}} {
+		driver := newUnstartedPartition(t)
+		driver.now.Monotonic = time.Minute
+		driver.backgroundReads.runningCount.Store(maxBackgroundReads)
+		var startedNames []string
+		buildSubmission := func(name string, sessionNumber uint64, words ...string) submission {
+			return submission{
+				session: router.Session{Number: sessionNumber}, operation: compileOperation(t, words...),
+				done: func([]byte) { startedNames = append(startedNames, name) },
+			}
+		}
+		largeRead := append([]string{"STALEGET"}, slices.Repeat([]string{"key"}, minBackgroundReadBytes)...)
+		driver.startOperations([]submission{
+			buildSubmission("other session", 2, largeRead...), buildSubmission("first", 1, largeRead...),
+			buildSubmission("second", 1, largeRead...), buildSubmission("third", 1, words...),
+		})
+		driver.backgroundReads.runningCount.Store(0)
+		driver.startOperations(nil)
+		if expected := []string{"first", "second", "third", "other session"}; !slices.Equal(startedNames, expected) {
+			t.Errorf("with %q third, the start order is %q; expected %q", words, startedNames, expected)
+		}
+	}
+}
+
+// The replica knows no epoch, so a claim is pending, and the stale read runs as a linearizable one.
+func TestLargeStaleReadKeepsSessionOrderAsLinearizableRead(t *testing.T) {
+	driver := newUnstartedPartition(t)
+	driver.now.Monotonic = time.Minute
+	write := compileOperation(t, "SET", "key", "value")
+	read := compileOperation(t, append([]string{"STALEGET"}, slices.Repeat([]string{"key"}, minBackgroundReadBytes)...)...)
+	read.Claims = slotmap.Table{{Version: 1}}
+	var arrived []submission
+	var startedIndexes []int
+	for index, operation := range []command.Operation{write, read, write} {
+		arrived = append(arrived, submission{
+			session: router.Session{Number: 1}, operation: operation, done: func([]byte) { startedIndexes = append(startedIndexes, index) },
+		})
+	}
+	if driver.startOperations(arrived); !slices.Equal(startedIndexes, []int{0, 1, 2}) {
+		t.Errorf("the start order is %v; expected [0 1 2]", startedIndexes)
 	}
 }
