@@ -5,6 +5,9 @@ import "github.com/vurelia/onetrip/internal/replica"
 // longRowBytes is the size of each written row under Options.HasLongRows. Three of them fill a replica's journal.
 const longRowBytes = 6 << 20
 
+// A command with paddingKeyCount further keys loads its rows in loadStepCount steps.
+const paddingKeyCount, loadStepCount = 16, 3
+
 // GetJournalBytes implements replica.Backlog.
 func (m *machine) GetJournalBytes() int {
 	if !m.node.cluster.options.HasLongRows {
@@ -22,8 +25,14 @@ func (m *machine) WaitForStore() bool {
 	return !m.node.cluster.options.HasLongRows || m.node.cluster.drawDuration(100) >= 25
 }
 
-// LoadLongRows implements replica.Backlog.
-func (m *machine) LoadLongRows([]Key, []byte, int) int { return 0 }
+// LoadLongRows implements replica.Backlog. Under Options.HasLongRows it takes loadStepCount calls.
+func (m *machine) LoadLongRows(_ []Key, _ []byte, cursor int) int {
+	if !m.node.cluster.options.HasLongRows {
+		return 0
+	}
+	m.node.cluster.counts["LongRowLoads"]++
+	return (cursor + 1) % loadStepCount
+}
 
 // Prefetch implements replica.StateMachine.
 func (m *machine) Prefetch([]byte) replica.PrefetchTicket { return 1 }

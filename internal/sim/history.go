@@ -28,13 +28,16 @@ type history struct {
 	latest map[sessionKey]*Operation
 	// departures has, for each key that another partition serves, the number of the first operation since then.
 	departures map[Key]int
+	// lastRead is the last read that differed from the read before it.
+	lastRead *Operation
 }
 
 func newHistory(c *Cluster, keyCount int) history {
 	return history{cluster: c, lists: make([][]*Operation, keyCount), latest: map[sessionKey]*Operation{}, departures: map[Key]int{}}
 }
 
-// addOperation registers a new operation and returns its payload.
+// addOperation registers a new operation and returns its payload. Equal consecutive reads get the
+// same payload, so that a replica can share their evaluation.
 func (h *history) addOperation(operation *Operation) []byte {
 	operation.number, operation.observedKeys = len(h.operations), operation.Keys
 	h.operations = append(h.operations, operation)
@@ -46,7 +49,14 @@ func (h *history) addOperation(operation *Operation) []byte {
 	for _, key := range operation.observedKeys {
 		operation.minLengths = append(operation.minLengths, len(h.lists[key]))
 	}
-	return binary.LittleEndian.AppendUint32(make([]byte, 0, 4+operation.PaddingBytes), uint32(operation.number))[:4+operation.PaddingBytes]
+	encoded := operation
+	if operation.IsRead {
+		if h.lastRead == nil || !slices.Equal(h.lastRead.Keys, operation.Keys) || h.lastRead.NeedsProposal != operation.NeedsProposal {
+			h.lastRead = operation
+		}
+		encoded = h.lastRead
+	}
+	return binary.LittleEndian.AppendUint32(make([]byte, 0, 4+operation.PaddingBytes), uint32(encoded.number))[:4+operation.PaddingBytes]
 }
 
 func (h *history) getOperation(payload []byte) *Operation {

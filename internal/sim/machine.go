@@ -24,6 +24,8 @@ type machine struct {
 	history    *history
 	lengths    []int
 	checkpoint checkpoint
+	// These cover the writes that were executed since the start or the last snapshot.
+	highestPosition, lastGlobalPosition order.Position
 }
 
 func newMachine(n *Node, restored checkpoint) *machine {
@@ -45,6 +47,7 @@ func (m *machine) Execute(position order.Position, keys []Key, payload []byte, n
 			}
 			written = slices.Concat(written, operation.HiddenKeys)
 		}
+		m.history.checkGlobalOrder(m, operation, position)
 		m.history.checkWrite(m, operation, position, written)
 		for _, key := range written {
 			m.lengths[key]++

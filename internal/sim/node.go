@@ -234,6 +234,7 @@ func (n *Node) deliverInput(input func()) {
 		n.cluster.failf("site %d has the expired deadline %v after Step", n.site, n.deadline)
 	}
 	if n.replica.IsPaused() {
+		n.cluster.counts["PausedSteps"]++
 		n.deadline = min(n.deadline, n.cluster.now+pausedStepInterval)
 	}
 	n.checkTimeouts()

@@ -25,6 +25,10 @@ type Command struct {
 	Claims slotmap.Table
 	// NeedsProposal makes StateMachine.Read return false.
 	NeedsProposal bool
+	// IsGlobal makes a write declare order.GlobalKey too (rule 17).
+	IsGlobal bool
+	// PaddingKeyCount is the number of further declared keys, which no other operation has.
+	PaddingKeyCount int
 	// PaddingBytes is added to the size of the payload.
 	PaddingBytes int
 }
@@ -88,11 +92,22 @@ func (n *Node) Submit(command Command) *Operation {
 		operation.submittedAt = c.now
 		n.operations = append(n.operations, operation)
 		n.replica.Submit(n.getClock(), replica.Request{
-			Session: operation.session, IsRead: command.IsRead, Keys: slices.Clone(command.Keys), Payload: payload,
+			Session: operation.session, IsRead: command.IsRead, Keys: operation.listDeclaredKeys(), Payload: payload,
 			Claims: command.Claims, Done: operation.recordAnswer,
 		})
 	})
 	return operation
+}
+
+func (o *Operation) listDeclaredKeys() []Key {
+	keys := slices.Clone(o.Keys)
+	if o.IsGlobal {
+		keys = append(keys, order.GlobalKey)
+	}
+	for index := range o.PaddingKeyCount {
+		keys = append(keys, Key(o.number+1)<<32|Key(index))
+	}
+	return keys
 }
 
 func (o *Operation) recordAnswer(result replica.Result) {

@@ -34,6 +34,7 @@ type scenario struct {
 	*Cluster
 	isHealed   bool
 	rebootRate float64 // the share of crashes that are power-offs
+	globalRate float64 // the share of writes that are global
 	firstKey   int     // of the window that commands draw their keys from
 }
 
@@ -44,9 +45,15 @@ const manyKeyCount = 64
 // RunSeed runs the random scenario of seed: a random cluster under load and faults, then the
 // convergence check on all sites or on a majority. trace may be nil.
 func RunSeed(seed uint64, trace io.Writer) Report {
-	options := drawOptions(rand.New(rand.NewPCG(seed, 0)))
+	random := rand.New(rand.NewPCG(seed, 0))
+	options := drawOptions(random)
 	options.Seed, options.Trace = seed, trace
-	s := &scenario{Cluster: NewCluster(options)}
+	var globalRate float64
+	if random.IntN(2) == 0 { // Half of the seeds delay execution, most of them in several ways.
+		options.PausesSteps, options.HasLongRows = random.IntN(4) > 0, random.IntN(4) > 0
+		globalRate = drawElement(random, 0, 0.02, 0.1, 0.5)
+	}
+	s := &scenario{Cluster: NewCluster(options), globalRate: globalRate}
 	s.tracef("round trips %v, limits %+v", options.RoundTrips, options.Limits)
 	err := s.runPhases()
 	report := Report{Counts: s.GetCounts(), Digest: s.GetDigest()}
@@ -198,6 +205,10 @@ func (s *scenario) submitCommands() {
 			command.NeedsProposal = s.drawBool(0.1)
 		case len(keys) > 1 && s.drawBool(0.3):
 			command.Keys, command.HiddenKeys = keys[:1], keys[1:]
+		}
+		command.IsGlobal = !command.IsRead && s.drawBool(s.globalRate)
+		if s.options.HasLongRows && len(command.Keys) > 0 && s.drawBool(0.2) {
+			command.PaddingKeyCount = paddingKeyCount
 		}
 		if s.hasHandovers() {
 			s.claimKeys(&command)

@@ -15,6 +15,7 @@ var requiredCounts = []string{
 	string(Wipe), string(LostLog), string(LostStore), string(Rollback), "ClockJumps", "InterruptedRecoveries",
 	"PowerOffs", "HiddenRollbacks", "SharedRollbacks", "TrustedDisks",
 	"ExecutedAnswers", "NoQuorumAnswers", "OverloadedAnswers", "UnknownAnswers", "UnknownWritesExecuted", "KeylessReads",
+	"PausedSteps", "LongRowLoads", "GlobalWrites",
 }
 
 func TestQuickSeeds(t *testing.T) {
