@@ -307,6 +307,9 @@ func (r *replica) checkCacheAccounting(t *rapid.T) {
 	isQueued := map[*row]bool{}
 	for row := o.oldestCached; row != nil; row = row.nextCached {
 		size, isQueued[row] = size+row.getSize(), true
+		if o.findRow([]byte(row.key), row.hash) != row && (row.countBytes() > 0 || row.isPending) {
+			t.Fatalf("row %s is not in the index, but has %d bytes and isPending %t", row.key, row.countBytes(), row.isPending)
+		}
 	}
 	for row := range o.rows.All() {
 		if !isQueued[row] || o.journal.findChange([]byte(row.key), row.hash) != nil {

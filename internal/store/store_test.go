@@ -142,16 +142,25 @@ func TestSecondOpenAndUnknownVersionAreNotDamage(t *testing.T) {
 
 // Batches of up to 1.2 MiB overflow the runs, so the store ingests them by itself.
 func TestFault01PowerLossDuringAutomaticFlushesLeavesWholeBatches(t *testing.T) {
-	runForEachCacheSize(t, checkPowerLossDuringAutomaticFlushes)
+	runForEachWritePath(t, checkPowerLossDuringAutomaticFlushes)
 }
 
-// runForEachCacheSize uses caches whose runs are limited to minRunBytes.
-func runForEachCacheSize(t *testing.T, check func(t *testing.T, cacheBytes int64)) {
-	t.Run("resident", func(t *testing.T) { check(t, minRunBytes*4/3) })
-	t.Run("evicted", func(t *testing.T) { check(t, 1) })
+// streamedStore applies each batch as ApplyStreamed does.
+type streamedStore struct{ *pebbleStore }
+
+func (s streamedStore) Apply(writes []Write, header []byte) {
+	s.ingestBatch(writes, header, func(write Write) []byte { return write.Value })
 }
 
-func checkPowerLossDuringAutomaticFlushes(t *testing.T, cacheBytes int64) {
+// runForEachWritePath uses caches whose runs are limited to minRunBytes. check writes to the result of wrapStore.
+func runForEachWritePath(t *testing.T, check func(t *testing.T, cacheBytes int64, wrapStore func(Store) Store)) {
+	keepStore := func(s Store) Store { return s }
+	t.Run("resident", func(t *testing.T) { check(t, minRunBytes*4/3, keepStore) })
+	t.Run("evicted", func(t *testing.T) { check(t, 1, keepStore) })
+	t.Run("streamed", func(t *testing.T) { check(t, 1, func(s Store) Store { return streamedStore{s.(*pebbleStore)} }) })
+}
+
+func checkPowerLossDuringAutomaticFlushes(t *testing.T, cacheBytes int64, wrapStore func(Store) Store) {
 	disk, images := disktest.New(1), make(chan *disktest.Disk, 4096)
 	disk.SetHook(func(operation errorfs.Op) error {
 		if operation.Kind != errorfs.OpFileWrite || strings.Contains(operation.Path, "MANIFEST") {
@@ -161,7 +170,7 @@ func checkPowerLossDuringAutomaticFlushes(t *testing.T, cacheBytes int64) {
 	})
 	testutil.RequireNoError(t, runWithCache(disk, cacheBytes, func(s Store, _ []byte) {
 		for version := range byte(16) {
-			applyVersion(s, version, []int{1000, 2000, 2000, 10000}[version%4])
+			applyVersion(wrapStore(s), version, []int{1000, 2000, 2000, 10000}[version%4])
 		}
 	}))
 	versions := map[string]bool{}
@@ -244,10 +253,10 @@ func TestFault04MissingOrTruncatedFileIsDamage(t *testing.T) {
 }
 
 func TestFault05IOErrorAtEveryStepOfFlushStopsTheStore(t *testing.T) {
-	runForEachCacheSize(t, checkIOErrorAtEveryStepOfFlush)
+	runForEachWritePath(t, checkIOErrorAtEveryStepOfFlush)
 }
 
-func checkIOErrorAtEveryStepOfFlush(t *testing.T, cacheBytes int64) {
+func checkIOErrorAtEveryStepOfFlush(t *testing.T, cacheBytes int64, wrapStore func(Store) Store) {
 	for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EIO} {
 		for failingStep, isFlushed := int64(1), false; !isFlushed; failingStep++ {
 			disk := buildFlushedStore(t)
@@ -261,7 +270,7 @@ func checkIOErrorAtEveryStepOfFlush(t *testing.T, cacheBytes int64) {
 					}
 					return nil
 				})
-				applyVersion(s, 3, 40)
+				applyVersion(wrapStore(s), 3, 40)
 				s.Flush()
 				disk.SetHook(nil)
 				flushed <- struct{}{}
