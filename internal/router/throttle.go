@@ -3,7 +3,6 @@ package router
 import (
 	"bytes"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/command"
@@ -39,13 +38,14 @@ type throttle struct {
 }
 
 // newThrottle returns the throttle for one tick. The quota is the limit for each session that would have passed passedShare
-// of the previous tick's commands.
+// of the previous tick's commands, or exemptCommandCount if that tick had no more than that.
 func newThrottle(passedShare float64, previousSessionCounts map[uint64]int) *throttle {
 	counts, totalCount := slices.Sorted(maps.Values(previousSessionCounts)), 0
 	for _, count := range counts {
 		totalCount += count
 	}
-	quota, remainder := math.Inf(1), max(passedShare*float64(totalCount), exemptCommandCount)
+	remainder := max(passedShare*float64(totalCount), exemptCommandCount)
+	quota := remainder
 	for index, count := range counts {
 		if equalPart := remainder / float64(len(counts)-index); float64(count) > equalPart {
 			quota = equalPart

@@ -88,3 +88,23 @@ func TestThrottleRefusesOnlyTheHeavySession(t *testing.T) {
 		t.Errorf("%d commands of the heavy session passed in %d steps; expected at most 200 in each", heavyCount, stepCount)
 	}
 }
+
+func TestThrottleRefusesPartOfABurstAfterATickWithoutCommands(t *testing.T) {
+	const burstCount, lightCount, passedShare = 2000, 10, 0.25
+	c := newSimulation(t).nodes[0].core
+	c.throttles[c.owners[testSlot].Owner] = newThrottle(passedShare, nil)
+	countPassed := func(session uint64, offeredCount int) (passedCount int) {
+		for range offeredCount {
+			if !c.shouldRefuse(session, testSlot) {
+				passedCount++
+			}
+		}
+		return passedCount
+	}
+	if count := countPassed(1, burstCount); count < passedShare*burstCount || count > burstCount/3 {
+		t.Errorf("%d of %d commands passed at a passedShare of %v", count, burstCount, passedShare)
+	}
+	if count := countPassed(2, lightCount); count != lightCount {
+		t.Errorf("%d commands of the light session passed; expected %d", count, lightCount)
+	}
+}
