@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A connection's pipeline stays far below the limits at which a node stops reading it.
+	// A pipeline writes about 24,000 keys, and a node stops reading a connection while 16,384 are in flight.
 	overloadConnectionCount = 8
 	overloadPipelineDepth   = 48
 	// overloadKeyCount is the number of absent keys that an expensive transaction deletes.
