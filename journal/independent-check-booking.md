@@ -84,8 +84,8 @@ The present supervisor writes a configuration that 358d835 rejects. To repeat th
 | 2 | a8586ef, 8ed5d18 | An extended hold of 1 s was still held 17 s later, with seven right clocks | `GT` stored the upper end as a lower bound of the deadline; after the first fix, only if two nodes were involved | Fixed in 364d6a6 |
 | 3 | 8ed5d18 | Five intact sites refused for 18 s after a power-off, until the others returned, in 1 of 4 rounds under `witness` | The census had no verdict | Narrowed in 58e3e0b to writes that collide at the power-off. It remains a limit. `auto` can select witnesses too; the check requires five there |
 | 4 | 6342183 | Partitions halted for different digests, one after 10 s without a fault, in all four earlier scenarios | Snapshots omitted long values that had just changed. Its author found that first | Fixed in 528c20d |
-| 5 | 688779d | A site rebooted and became ready; 0.3 s later three others were partitioned. The four committed nothing for over 10 s, and logged no cause | By the logs: the epoch before its return had not ended, and it is unverified for that one | **Open.** No wrong answer |
-| 6 | 688779d | 74 replies took over 4 s; those printed were in overload pipelines | Probably the machine, whose load average reached 180. Side by side afterwards, the slowest reply took 2.49 s on 358d835 and 2.45 s on 44805b4 | Not reproduced |
+| 5 | 688779d | A site rebooted and became ready; 0.3 s later three others were partitioned. The four committed nothing for over 10 s, and logged no cause | By the logs: the epoch before its return had not ended, and it is unverified for that one | Fixed in f473071 |
+| 6 | 688779d | 74 replies took over 4 s; those printed were in overload pipelines | Probably the machine, whose load average reached 180. Side by side afterwards, the slowest reply took 2.49 s on 358d835 and 2.45 s on 44805b4 | Not reproduced then; finding 9 is a probable cause |
 
 With finding 4, `slots` also reported 1,801 violations on lists. Failed final reads at a halted partition would cause those; that was
 not confirmed. The same seed showed none at 688779d.
@@ -114,3 +114,43 @@ On a shared 32-core virtual machine with a load average of 20 to 180. No run was
 | 688779d | All six | The same | 106 | 1,505,589 | **Findings 5 and 6**; no wrong answer |
 | 44805b4 | Both booking scenarios | `-long -seed 13` | 18 | 435,690 | Passed in 232 s |
 | 44805b4 | Both booking scenarios | `-long -seed 14`, one node | 18 | 207,547 | Passed in 213 s |
+| 3ed3169 | All six | `-long -seed 11 -duration 4m`, one node | 117 | 1,625,065 | **Finding 7**; no violation |
+| 3ed3169 | All six | `-long -seed 21 -duration 4m` | 97 | 2,145,543 | **Findings 8 and 9**; the other four scenarios passed |
+| 3ed3169, with counters in the router | `starved-overload` | `-long -seed 11 -schemes witness -secure`, one node | 3 | 211,187 | Passed; the diagnosis of finding 7 |
+| b031a93 | All six | `-long -seed 22 -duration 4m`, one node | | | Stopped after 20 s, to test the fix of finding 7 |
+| bddfbff | All six | `-long -seed 11 -duration 4m`, one node | 116 | 1,637,476 | Passed in 306 s |
+
+## Findings after the changes to storage, execution and admission
+
+A second model, which had written no product code, ran the last five rows. It then wrote the fix of finding 7, which no other has reviewed.
+No check was changed. Seed 21 was not run again, and can be expected to fail.
+
+### 7. No command was refused before compilation: fixed in bddfbff
+
+None of 1,014 malformed writes in `starved-overload` got `-OVERLOADED`, although their node refused 9,060 commands.
+The router's throttle derives a quota for each session from the previous tick. After a tick with at most 100 commands that quota was
+infinite, so a whole burst passed. Release 358d835 has the same code.
+
+The first guess was that the bursts had merely missed the throttle. Counters at the starved nodes showed 51 throttled ticks with over 100 commands.
+46 had an infinite quota, and 22 of those had a passed share below 1. The quota is now 100 after such a tick. The regression test passed 2,000 of 2,000
+commands at a share of 0.25 on the old code. With the fix, 21 of 1,132 malformed writes were refused. That count still depends on timing,
+and the effect on throughput was not measured.
+
+### 8. Late expiry when a site with a wrong clock restarts into a bare majority: open
+
+`faults` reported 22 violations of "no late expiry", by up to 2.27 s, in two `no-majority` rounds. In both, a site whose clock was two hours
+ahead restarted and became the fourth site. A restart discards a clock's known error, and fewer than four right clocks give an open interval, so new deadlines
+were provisional. The last overdue read was sent 0.3 s and 2.0 s after the paused sites resumed; in the second case a fourth right clock had returned
+2.03 s earlier, and the hold was placed after that return. That one hold is at the edge of the documented 2 s, and was not examined further.
+
+The other 21 are within the documented promise, which needs four right clocks. The check suspends its bound of 250 ms only after a kill of all nodes,
+so here it demands more than the documents. Either a known error must survive a restart, or the check must be replaced and reviewed.
+
+### 9. The tail of a pipeline waited 4.33 s: open
+
+18 replies, the last of one pipeline of 48 commands, took 4.33 s in `starved-overload`, at a node that was not the paused one.
+Since 28625a6 a node stops reading a connection that has writes of 16,384 keys in flight. Command 29 was the 17th transaction of 1,000 keys, and
+reached that limit. The replies up to it arrived by 2.9 s, the next at 3.4 s, and the rest at 4.33 s. The test's timers were up to 438 ms late in that round.
+
+The documents count 4 s from the reading, which a client cannot observe; the check counts from the sending. Removing the limit would again shed
+such a pipeline on an idle cluster. A timeout on each wait would not bound a longer pipeline. Neither was tried.
