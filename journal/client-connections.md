@@ -105,3 +105,9 @@ An idle connection takes 10.3 KiB of heap and stacks (9,000 connections, both en
 The guess was that go-redis and ioredis resend a transaction after a disconnect, as they do a single command. The test
 failed, and their sources agree: go-redis 9.24 does not retry a transaction once it is written, and ioredis 6.2 aborts
 one whose `+OK` or `+QUEUED` has arrived. With `TOKEN`, the application's own resend is safe.
+
+## Backpressure under overload
+
+The limit on a connection's write cost made replies late under overload: the first 17 transactions of a pipeline took 2.9 s to be refused, and the rest, read only
+then, 1.4 s more. Without the limit an idle cluster sheds such a pipeline. A healthy partition frees some cost every round trip, so a wait of 750 ms
+shows that backpressure no longer helps. The limit is then suspended until the cost falls below it, and admission refuses the excess.

@@ -72,10 +72,13 @@ type Cond struct {
 }
 
 // Wait unlocks mutex, suspends f until Signal, and locks mutex again.
-func (c *Cond) Wait(f *Fiber, mutex *sync.Mutex) {
+func (c *Cond) Wait(f *Fiber, mutex *sync.Mutex) { c.WaitUntil(f, mutex, time.Time{}) }
+
+// WaitUntil is like Wait, but also returns at deadline, unless that is zero.
+func (c *Cond) WaitUntil(f *Fiber, mutex *sync.Mutex, deadline time.Time) {
 	c.waiter.Store(f)
 	mutex.Unlock()
-	f.Suspend()
+	f.SuspendUntil(deadline)
 	mutex.Lock()
 }
 

@@ -127,7 +127,7 @@ func (c *connection) discardInput() {
 }
 
 func (c *connection) readRequests() {
-	for !c.isQuitting && (c.hasCapacity || c.pipeline.waitForCapacity()) {
+	for !c.isQuitting && (c.hasCapacity || c.pipeline.waitForCapacity(c.server.options.WriteCostTimeout)) {
 		c.hasCapacity = true
 		arguments, err := c.requests.ReadRequest()
 		switch {

@@ -29,7 +29,8 @@ func newTestOptions() Options {
 	}
 	partitions := placement.New(cluster)
 	return Options{
-		Backend: newMemoryBackend(), Cluster: cluster, Placement: partitions, Self: 3, Logger: slog.New(slog.DiscardHandler),
+		WriteCostTimeout: time.Hour,
+		Backend:          newMemoryBackend(), Cluster: cluster, Placement: partitions, Self: 3, Logger: slog.New(slog.DiscardHandler),
 	}
 }
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"sync"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/fiber"
@@ -25,6 +26,7 @@ type pipeline struct {
 	reservedBytes          int           // the sizes of the values that reads in flight are known to return
 	memory                 memoryAccount // bufferedBytes and reservedBytes
 	replyEstimate          int           // a decaying maximum of the sizes of replies to reads
+	isWriteCostUnlimited   bool          // see waitForCapacity
 	isInputClosed          bool          // no request will be appended
 	isAborted              bool          // no reply will be sent
 }
@@ -36,8 +38,24 @@ func newPipeline(budget *memoryBudget) *pipeline {
 }
 
 // waitForCapacity blocks until another request is within the limits. It returns false after abortRequests.
-func (p *pipeline) waitForCapacity() bool {
-	return p.waitUntil(p.hasCapacityLocked)
+// Writes that stay at maxWriteCost for writeCostTimeout show an overload or a failure. The limit is then suspended,
+// so that the rest of the pipeline is refused or answered within 4 s.
+func (p *pipeline) waitForCapacity(writeCostTimeout time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var deadline time.Time
+	if p.writeCost < maxWriteCost {
+		p.isWriteCostUnlimited = false
+	} else if !p.isWriteCostUnlimited {
+		deadline = time.Now().Add(writeCostTimeout)
+	}
+	for !p.isAborted && !p.hasCapacityLocked() {
+		p.readerWake.WaitUntil(p.reader, &p.mutex, deadline)
+		if !deadline.IsZero() && time.Until(deadline) <= 0 {
+			p.isWriteCostUnlimited, deadline = true, time.Time{}
+		}
+	}
+	return !p.isAborted
 }
 
 // waitForFanOut blocks until operations has all its replies. It returns false after abortRequests.
@@ -55,7 +73,7 @@ func (p *pipeline) waitUntil(isSatisfiedLocked func() bool) bool {
 }
 
 func (p *pipeline) hasCapacityLocked() bool {
-	return p.inFlightCount < maxInFlightCount && p.inFlightBytes < maxInFlightBytes && p.writeCost < maxWriteCost &&
+	return p.inFlightCount < maxInFlightCount && p.inFlightBytes < maxInFlightBytes && (p.writeCost < maxWriteCost || p.isWriteCostUnlimited) &&
 		p.bufferedBytes < maxBufferedBytes && p.memory.canHold(p.bufferedBytes+p.reservedBytes, 1)
 }
 

@@ -73,6 +73,14 @@ func TestCostOfWritesInFlightIsBounded(t *testing.T) {
 	waitUntil(t, "the last write is submitted", func() bool { return len(backend) == expectedCount })
 }
 
+func TestUnansweredWritesDoNotDelayTheRestOfTheirPipeline(t *testing.T) {
+	const commandCount = 6 // of which maxWriteCost admits two
+	backend, options := newManualBackend(), newTestOptions()
+	options.Backend, options.WriteCostTimeout = backend, time.Millisecond
+	startServer(t, options).connectClient().sendCommands(slices.Repeat([]string{"SET key " + strings.Repeat("v", 1<<20)}, commandCount)...)
+	waitUntil(t, "every write is submitted", func() bool { return len(backend) == commandCount })
+}
+
 func TestClientMayWriteALongPipelineBeforeReading(t *testing.T) {
 	const commandCount = 100_000
 	client := startServer(t, newTestOptions()).connectClient()

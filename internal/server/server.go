@@ -33,7 +33,9 @@ const (
 	acceptRetryInterval = 50 * time.Millisecond
 	defaultReadTimeout  = 30 * time.Second
 	defaultWriteTimeout = time.Minute
-	defaultLoginTimeout = 30 * time.Second
+	// defaultWriteCostTimeout exceeds a round trip, and leaves the router its 3.1 s of the 4 s for a reply.
+	defaultWriteCostTimeout = 750 * time.Millisecond
+	defaultLoginTimeout     = 30 * time.Second
 	// maxHandshakeCount bounds the TLS handshakes in progress.
 	maxHandshakeCount = 4096
 )
@@ -70,6 +72,8 @@ type Options struct {
 	// WriteTimeout is how long a client may leave a batch of replies unread, with the socket
 	// buffers full, before it is disconnected. It defaults to one minute.
 	WriteTimeout time.Duration
+	// WriteCostTimeout is how long a connection is not read because of the cost of its writes in flight.
+	WriteCostTimeout time.Duration
 	// TLS is nil for clear text.
 	TLS *tls.Config
 	// Users is nil if no login is required.
@@ -108,6 +112,9 @@ func New(options Options) *Server {
 	}
 	if options.MaxConnectionCount == 0 {
 		options.MaxConnectionCount = limits.GetDescriptors().ClientConnections
+	}
+	if options.WriteCostTimeout == 0 {
+		options.WriteCostTimeout = defaultWriteCostTimeout
 	}
 	if options.WriteTimeout == 0 {
 		options.WriteTimeout = defaultWriteTimeout
