@@ -60,13 +60,9 @@ func (p *pipeline) waitForCapacity(writeCostTimeout time.Duration) bool {
 
 // waitForFanOut blocks until operations has all its replies. It returns false after abortRequests.
 func (p *pipeline) waitForFanOut(operations *fanOut) bool {
-	return p.waitUntil(func() bool { return operations.pendingCount == 0 })
-}
-
-func (p *pipeline) waitUntil(isSatisfiedLocked func() bool) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for !p.isAborted && !isSatisfiedLocked() {
+	for !p.isAborted && operations.pendingCount > 0 {
 		p.readerWake.Wait(p.reader, &p.mutex)
 	}
 	return !p.isAborted
