@@ -109,5 +109,6 @@ one whose `+OK` or `+QUEUED` has arrived. With `TOKEN`, the application's own re
 ## Backpressure under overload
 
 The limit on a connection's write cost made replies late under overload: the first 17 transactions of a pipeline took 2.9 s to be refused, and the rest, read only
-then, 1.4 s more. Without the limit an idle cluster sheds such a pipeline. A healthy partition frees some cost every round trip, so a wait of 750 ms
+then, 1.4 s more. Without the limit an idle cluster sheds such a pipeline. A healthy partition frees some cost every round trip, so a wait of 500 ms
 shows that backpressure no longer helps. The limit is then suspended until the cost falls below it, and admission refuses the excess.
+With 750 ms, the first value, two replies still took 4.04 and 4.08 s: on a saturated node a reply can follow its reading by 3.3 s.

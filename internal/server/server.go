@@ -33,8 +33,8 @@ const (
 	acceptRetryInterval = 50 * time.Millisecond
 	defaultReadTimeout  = 30 * time.Second
 	defaultWriteTimeout = time.Minute
-	// defaultWriteCostTimeout exceeds a round trip, and leaves the router its 3.1 s of the 4 s for a reply.
-	defaultWriteCostTimeout = 750 * time.Millisecond
+	// defaultWriteCostTimeout exceeds a round trip, and leaves the router its 3.1 s, and a margin for queueing, of the 4 s for a reply.
+	defaultWriteCostTimeout = 500 * time.Millisecond
 	defaultLoginTimeout     = 30 * time.Second
 	// maxHandshakeCount bounds the TLS handshakes in progress.
 	maxHandshakeCount = 4096
