@@ -122,8 +122,8 @@ On a shared 32-core virtual machine with a load average of 20 to 180. No run was
 
 ## Findings after the changes to storage, execution and admission
 
-A second model, which had written no product code, ran the last five rows. It then wrote the fix of finding 7, which no other has reviewed.
-No check was changed. Seed 21 was not run again, and can be expected to fail.
+A second model, which had written no product code, ran the last five rows. It then wrote the fix of finding 7.
+No check was changed. [The third check](#the-third-check) reviewed that fix and ran seed 21 on later code.
 
 ### 7. No command was refused before compilation: fixed in bddfbff
 
@@ -154,3 +154,49 @@ reached that limit. The replies up to it arrived by 2.9 s, the next at 3.4 s, an
 
 The documents count 4 s from the reading, which a client cannot observe; the check counts from the sending. Removing the limit would again shed
 such a pipeline on an idle cluster. A timeout on each wait would not bound a longer pipeline. Neither was tried.
+
+## The third check
+
+A third model, which wrote no product code and changed no check, ran all six scenarios at fde8b5c, once for each seed, with `-long -duration 4m`.
+The load average reached 147 during seed 21, with 25% steal in one sample. **Both runs failed.** They reported only the violations below.
+
+| Scenario | `-seed 21` | Operations | `-seed 31 -nodes-per-site 1` | Operations |
+| --- | --- | --- | --- | --- |
+| `faults` | **23 late expiries** | 364,478 | **4 late expiries** | 218,606 |
+| `replicas` | **2 replies after over 4 s** | 542,212 | Passed | 319,605 |
+| `slots` | Passed | 385,842 | Passed | 373,540 |
+| `maintenance` | Passed | 492,607 | Passed | 483,191 |
+| `booking-disks` | Passed | 264,410 | Passed | 136,155 |
+| `booking-clocks` | Passed | 210,197 | Passed | 119,042 |
+
+### Finding 8 recurred, and is wider: open
+
+Seed 21 failed in the same two rounds, by up to 1.79 s. Seed 31 failed in one `no-majority` round, by up to 0.81 s. There the restarted site had a
+right clock; the site that was two hours ahead kept running, and its clock had stepped 1.6 s before the majority was lost. So a restart of the
+wrong site is not necessary, and persisting its known error may not suffice. The common condition is a bare majority with three right clocks.
+Every overdue read was sent at most 0.86 s after a fourth right clock resumed, so all 27 are within the documented 2 s. The check still fails.
+
+### Finding 9 recurred, smaller: no fix is confirmed
+
+1a56527 suspends the limit on write cost after a wait of 750 ms. The last two replies of one pipeline of 48 still took 4.04 and 4.08 s, in
+`starved-overload`, at a node that was not stalled. Its 14th command got `-NOQUORUM` at 3.08 s, and the 13 commands after the 17th transaction
+then succeeded from 3.45 s on. The test's timers were up to 183 ms late. The probable cause is that the router's 3.1 s count from the submission and
+are checked every 100 ms, which left 50 ms for reading and replying. The history has no times of reading, so that is not confirmed.
+02a04e2 then lowered the wait to 500 ms. The whole check has not run on it.
+
+### Review
+
+- **1a56527:** no safety fault was found; the limits on count, bytes and memory still apply. The timeout starts again at each wait, and the suspension
+  ends once the cost is below the limit, so a longer pipeline can still exceed 4 s from the sending. docs/clients.md says so; the comment on
+  `waitForCapacity` promises more. The commit tests neither the default timeout nor the end of the suspension.
+- **bddfbff:** no fault was found. The quota changes only where it was infinite, and at a passed share of 1 every command still passes.
+- **The two tests changed with 0133e43 and 57203d6** have the same assertions, and detect the same mutations. The second allows the 30 s for which a
+  record now outlasts its token. Between those commits the first missed the third mutation, by the message of 57203d6.
+
+| Test | Mutation | Before 0133e43 | At fde8b5c |
+| --- | --- | --- | --- |
+| `command.TestTokenBoundGivesOneResultInEveryAllowedOrder` | The bound holds at once | 30 of 30 seeds fail | 30 |
+| | It is raised before the previous one holds | 28 | 30 |
+| | A store discards by the next bound | 30 | 29 |
+| `machine.TestTokenFilesAreLevelAndNeedFewProposals` | A store discards 10 or 20 s late | Passes | Passes |
+| | 30, 240 or 1,000 s late | Fails | Fails |
