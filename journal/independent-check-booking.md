@@ -182,7 +182,8 @@ Every overdue read was sent at most 0.86 s after a fourth right clock resumed, s
 `starved-overload`, at a node that was not stalled. Its 14th command got `-NOQUORUM` at 3.08 s, and the 13 commands after the 17th transaction
 then succeeded from 3.45 s on. The test's timers were up to 183 ms late. The probable cause is that the router's 3.1 s count from the submission and
 are checked every 100 ms, which left 50 ms for reading and replying. The history has no times of reading, so that is not confirmed.
-02a04e2 then lowered the wait to 500 ms. The whole check has not run on it.
+02a04e2 then lowered the wait to 500 ms. The whole check has not run on it. `replicas` alone passed there with `-long -seed 21 -duration 100s`
+(11 rounds, that one included; 370,388 operations). Its timers were at most 19 ms late, so it did not reproduce the saturation.
 
 ### Review
 
