@@ -77,6 +77,7 @@ phase, and six of its seeds stayed refused until it made the same call.
 Seven virtual machines of two cores with ring7's delays ran the booking workload at scale 0.01 for 160 s (58e3e0b, one run). Canada lost power and came back from a copy
 of its directory between two 4/3 partitions: both sides refused, and all resumed within 2 s of the healing. Then Mumbai's clock was set back two hours and
 Ireland's ahead, all seven lost power, and five returned and resumed by themselves. 967,483 calls had no wrong answer, and the seven digests agreed.
+The same faults at 02a04e2, on machines of four cores at scale 0.02, had the same result.
 
 The run showed one fault. While the sites connected one after another, each node saw a bare majority for a moment and logged the advice to run `trust-disk`.
 The advice now waits until further sites have had time to start.

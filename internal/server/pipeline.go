@@ -39,7 +39,7 @@ func newPipeline(budget *memoryBudget) *pipeline {
 
 // waitForCapacity blocks until another request is within the limits. It returns false after abortRequests.
 // Writes that stay at maxWriteCost for writeCostTimeout show an overload or a failure. The limit is then suspended,
-// so that the rest of the pipeline is refused or answered within 4 s.
+// so that the rest of the pipeline does not wait for their timeouts before its own begin.
 func (p *pipeline) waitForCapacity(writeCostTimeout time.Duration) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
