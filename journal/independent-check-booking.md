@@ -201,3 +201,5 @@ are checked every 100 ms, which left 50 ms for reading and replying. The history
 | | A store discards by the next bound | 30 | 29 |
 | `machine.TestTokenFilesAreLevelAndNeedFewProposals` | A store discards 10 or 20 s late | Passes | Passes |
 | | 30, 240 or 1,000 s late | Fails | Fails |
+
+At ba56d28, with the wait of 500 ms, the whole check with seed 21 passed five scenarios, `replicas` included. `faults` again failed only on failure 8, with 20 late expiries.
