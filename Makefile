@@ -6,18 +6,29 @@ DEMO_DURATION ?= 15s
 # The number of packages that are tested at the same time: one for every 8 cores, from 1 to 4.
 TEST_JOBS ?= $(shell cores=$$(nproc); echo $$((cores < 8 ? 1 : cores > 32 ? 4 : cores / 8)))
 
-.PHONY: build test mutations lint etcd-bench demo clean
+.PHONY: build profile test simulation mutations lint etcd-bench demo clean
 
 # Builds bin/onetrip.
 build:
 	go build -o bin/onetrip ./cmd/onetrip
 
+# Records cmd/onetrip/default.pgo on about 12 cores, with which later builds are optimized. It saves about 1% of a node's
+# CPU, but compiles every dependency again, so it is not committed. Use it for a release. See journal/fiber-stacks.md.
+profile: build
+	sh scripts/record-profile.sh cmd/onetrip/default.pgo $(DEMO_PORT) 0.2
+
 # Runs every test uncached, TEST_JOBS packages at a time, since several packages build the binary and start clusters.
 # On 2 cores test/faults runs one cluster at a time and takes about 10 minutes, the default -timeout of go test.
 # Pass options in TEST_FLAGS, for example TEST_FLAGS=-race.
-test:
-	go test -count=1 -p $(TEST_JOBS) -timeout 30m $(TEST_FLAGS) ./...
+test: $(if $(filter Linux,$(shell uname)),simulation)
+	go test -count=1 -p $(TEST_JOBS) -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -v '/nodesim$$')
 	go -C tools/etcd-bench test -count=1 $(TEST_FLAGS) ./...
+
+# Runs whole nodes in simulated time, on a runtime that replays a seed exactly. It needs Linux.
+# Pass options in SIMULATION_FLAGS, for example SIMULATION_FLAGS='-v -run RandomFaults -seed 7'.
+simulation:
+	overlay=$$(sh scripts/deterministic-runtime.sh) && \
+		CGO_ENABLED=0 go test -count=1 -timeout 30m -vet=off -overlay "$$overlay" ./internal/nodesim -deterministic $(SIMULATION_FLAGS)
 
 # Breaks each safety rule in a build overlay, and checks that a named test fails.
 mutations:

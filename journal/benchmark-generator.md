@@ -36,3 +36,16 @@ Wrong guess: that garbage collection caused the p99 on 4 cores. GOGC=400 did not
 The batch interval rises from 0.1 ms to 1 ms with the rate, because at full rate the longer interval is less late as
 well as cheaper. The collector keeps its default. The preload sorts keys by slot and sends `MSET`s: 670,000 keys/s into
 one Redis 8.8 process.
+
+## Fibers
+
+At one share of the booking workload the generator took 23% of the CPU of a local run. A quarter of that was the Go scheduler, which woke a thread for most replies and sends.
+Senders and readers now run on [fibers](wakeups.md), and the sites send at the same instants. Two generators ran at once against one cluster, each at scale 0.1, in one run at a load average of 257:
+
+| Generator | CPU in 9 s | Own lateness, mean / p99 |
+| --- | --- | --- |
+| Goroutines | 8.8 s | 12 / 155 ms |
+| Fibers | 4.9 s | 19 / 185 ms |
+
+At a load average of 22, 424,000 plain operations a second took 1.7 cores, with a lateness of 0.53 / 1.96 ms. The price is that a reply waits
+for the next poll, up to 0.5 ms, which the reported latency includes. TLS and simulated connections keep their goroutines.

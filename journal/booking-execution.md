@@ -54,6 +54,8 @@ the median of 480 short runs of a hold went from 2.80 to 2.72 µs, and the minim
 
 ## What is left
 
+[execution-batches.md](execution-batches.md) continues from here.
+
 **The aim is missed.** At one share the loop took 17 and 19 µs a write in two runs, at load averages of 23 and 29, and the release about 26 in one run between them.
 That includes the changes to tokens and reads. The loop is 48% of a node's CPU time in both builds. I first blamed the loaded machine, but a node's total was about the same on a quiet one.
 The roofline is too low for these machines: it allows 1.4 µs for cold lines and execution, which take 9. The profile is flat. With one share on a single show, at 18 µs:

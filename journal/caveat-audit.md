@@ -14,7 +14,7 @@ The verdicts are from reading, unless they name a test. Rolled-back disks, repli
 | Import: resumes while a file's size and time are the same | Old values | Fixed: the content decides. `TestFileImportChecksTheFile` |
 | Import: "deadlines are exact from Redis 7 on" | They are on the source's clock, so a late one ended holds early | Refused above 2 s. `TestRedisImportChecksTheServer` |
 | Import: a Onetrip node is a Redis cluster too | Its refunds were dropped | Refused. The same test |
-| "A failed export leaves valid lines" | `export \| import` lost keys, with status 0 | Fixed: the last line is incomplete, unless it is killed before any output. `TestFileImportChecksTheFile` |
+| "A failed export leaves valid lines" | `export \| import` lost keys, with status 0 | Fixed: the last line is incomplete after every write, and each write to a pipe is atomic. An empty input is refused. A trailer line would not survive `grep` or `head`, and white space for no keys breaks readers that parse each line. `TestFileImportChecksTheFile` |
 | A transfer resumes "within 24 hours" | A run that lasted beyond them could repeat a chunk without its token | Fixed: it stops then. `TestJobIsNotResumedAfterItsTokensExpire` |
 | Replacing the CA: "concatenated" certificates | One was skipped | Fixed. `TestConcatenatedPEMFilesAreUsedWhole` |
 | "An acceptor that loses its disk forgets its vote" | Two memberships with one version | Narrowed; see below |
@@ -42,6 +42,7 @@ common acceptor loses its disk between them. The cost: with three sites, other c
 | Caveat | Why it stays |
 | --- | --- |
 | Clients see a partial state during a restore, and can sell a seat that is not restored yet | [Fixed later](restore-phase.md). A new cluster still answers as an empty one before the restore starts |
+| A client that writes an imported key before the import ends is overwritten, and can find a sold seat absent | An import is a series of `SET`s beside live traffic. Refusing clients, as a restore does, would stop every other sale |
 | A library resends a `DECRBY` without a token | The server cannot tell it from a second command, as in Redis |
 | A token is new again after the retention, also one that `RESOLVE` aborted | An attempt would have to be delayed for an hour. Bounded space needs some retention |
 | "Never start two processes as the same node" | A copy of the disk has no local proof, and counts as rolled back. A copy of the memory is outside the model |

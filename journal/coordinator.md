@@ -32,6 +32,29 @@ The successor is the next suitable site in cyclic order, and not the fastest: ot
 A sweep that blocks in a disk read never fails. The loop therefore counts its maintenance intervals since the sweep last began a scan or got an answer, and resigns after 20.
 A timer would also fire after a pause of the whole process. In a test with three replicas and one read that never returns, no refund came within 20 s without this count.
 
+## One watchdog for every job
+
+At first only the sweep had that count. A handover that blocked, as in a call to its own node whose disk read never returns, kept its coordinator, and with it any
+fenced slots. The planner and the comparisons never resigned. Now each job registers a `Watchdog`, reports progress and the results of attempts, and the loop counts for all of them.
+
+| Job | Progress | Blocked after | Why |
+| --- | --- | --- | --- |
+| Sweep | A scan or an answer | 2 s | Refunds wait for it |
+| Planner | An evaluation | 6 s | Three times its longest pause |
+| Handover | A scanned row, a sent step, the end of a call | 16 s | A call to a silent node takes that long, and the next replica may then answer |
+| Comparison | A keep-alive or an answer | 30 s | Such a call, and the pause of 10 s |
+
+| Option | Outcome |
+| --- | --- |
+| 2 s for every job | Not built. A change of coordinator cancels a handover's attempt, so a step that takes 3 s at every site would never finish |
+| A deadline on each attempt's context | Not built. A disk read ignores it, and one slot can be arbitrarily large |
+| A failure is only a lack of progress | Not built. After a failed sweep the next scans skip its rows and find nothing, which is progress |
+| The job's timeout for failures too | My first version. It delayed the replacement for a failing handover from 2 s to 16 s, and the test of a failing comparison took 54 s instead of 36 s |
+
+A comparison that the end of its epoch interrupts is no failure, or comparisons would interrupt handovers.
+With three replicas in one process, the tests of a blocked planner, a planner with an invalid scheme and a blocked handover took 6.3, 6.3 and 19.6 s, start included, in one run each.
+My first test blocked the planner by holding its mutex. The loop takes that mutex for metrics, so the test stopped the whole replica.
+
 ## Measurements
 
 Real processes on ring7, on a shared 32-core virtual machine, at a load of about 40 in the later runs. The table has the longest time after a deadline at which a read lacked the refund.
@@ -54,5 +77,7 @@ Before the last change, a new coordinator waited for two timers of 100 ms. With 
 
 - A replaced coordinator works on until it learns of the new epoch or loses its majority, so it can still cancel an attempt. Every step remains safe to run twice.
 - While the destination of a handover is down, the source's sites resign in turn, which costs a planned switch every few seconds.
-- A sweep that fails for a cause that headers do not show is late by the request timeout and the 2 s. A handover that blocks without ever failing is not detected.
-- The planner and the comparisons never resign. A comparison fails whenever an epoch changes, so it would interrupt handovers.
+- A sweep that fails for a cause that headers do not show is late by the request timeout and the 2 s.
+- Slots that are fenced when their handover blocks are refused for the 16 s.
+- A scan that skips tombstones for 16 s without finding a row counts as blocked.
+- While a majority cannot compute digests, the sites resign in turn, about every 20 s.

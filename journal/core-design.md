@@ -2,7 +2,7 @@
 
 ## Problem
 
-One engine must run every scheme, and later recover, compact and switch without a rewrite. The starting design
+One engine must run every scheme, and later recover, compact and switch without a rewrite. The initial design
 fixed the condition and nine rules, and left the representation open. The choices below were made by reasoning
 before any code ran; only the last section was measured.
 

@@ -59,6 +59,10 @@ That rule also recognizes a Redis at a new address.
 | Refuse while the cluster has a hold that the source replaces, or whose counter it replaces | Kept |
 | Refuse an expired hold whose counter is in the cluster and not in the source | Kept: nothing records whether it was refunded |
 
+That check ran only once, so a hold placed after it lost its refund, or refunded to a replaced counter, with status 0. A resumed import could be a day later.
+The write now keeps a key with a pending refund, and the scan is repeated before resuming and at the end. A counter does not know its holds,
+so an atomic refusal would need every old value, and thus a download of the cluster.
+
 Two imports that start together both pass that check. The record of a job is written under a token that names its predecessor, so only
 one of them starts. The sweep is paused only in slots where a counter has a deadline or a refund, so an interrupted import
 of booking data delays no refund of a live sale.
@@ -85,7 +89,7 @@ a Redis 8.8 cluster node exits when it loads a second database.
 - A key that changes and changes back between the scans is not noticed. The result is still the source's final state.
 - A chunk of an abandoned import that waits at a paused node can take effect after a later import, as any write with an unknown outcome can.
 - Two imports with different content and common keys that run at once overwrite each other, as two clients do.
-- The check for refunds reads a snapshot. A client that places a hold during the import, on a counter that the import replaces, is not seen.
+- A hold on an imported counter is not seen if it begins after the first check and ends before the last. The import overwrites its decrement, as a client's `SET` would.
 - After a *finished* import, a key that the source loses stays in the cluster. An import adds keys, and says so when the cluster has some.
 - A source that has moved is recognized only if no other import has started since the interrupted one.
 

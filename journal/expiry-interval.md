@@ -73,8 +73,8 @@ that executed it before and after the upgrade have equal rows. A loose bound mak
 - A majority is suspended, and one node's wall clock stands still with it. That node has no evidence until probes arrive, and its
   peers' protocol clocks stood still too, so they accept its proposal. A relative deadline from that time is early. Only
   a sample that is taken after the request arrived excludes this, which costs each hold a second round trip. The alternative is
-  for acceptors to reject a proposal whose upper end is far behind their lower end. Neither was built.
-- After a restart of every node, a bare majority expires keys late if a clock is behind by less than the outage plus a minute.
+  for acceptors to reject a proposal whose upper end is far behind their lower end. [A later change](frozen-clocks.md) combines the two.
+- After a [reboot](clock-holdover.md) of every node, a bare majority expires keys late if a clock is behind by less than the outage plus a minute.
   One that is further behind is [refuted by a stored bound](review-of-replaced-tests.md#a-stored-bound).
 - If f+1 wall clocks step ahead together, a running cluster follows them and expires keys. The first release did so only at a
   restart. It cannot be told from the repair of a majority that was behind.

@@ -30,7 +30,7 @@ The backend replies at once. A hold has two seats, and a seat map 5,000.
 | Compiling while queueing, f54a304 | 18, 11, 11 | 4 | 2.1, 1.7, 1.1 | 26 |
 | Pooled large buffers and argument lists, c5e73f7 | 19, 9.9, 7.4 | 4 | 1.7, 1.1, 1.0 | 6 |
 
-The rise to 137 is from the payload's key table, which landed in between, and which validation built for each command.
+The rise to 137 is from the payload's key table, which was added in between, and which validation built for each command.
 The sockets and the parser show no gain above the noise here; in the cluster's profile, parsing fell from 1.2 to 0.4 s.
 A pipelined `GET` took 1.2 to 3.5 µs throughout, with no clear change. Its three allocations were left.
 
@@ -96,5 +96,5 @@ the kernel's tuning. The transaction also executes for 7.5 ms at each replica in
 
 The limit of 2 MiB applies to payloads of 64 KiB or more, and costs one connection a third of their throughput. Pacing did about as well at a higher
 rate in one run, but needs a rate that suits the links, and was tried only in the client. Several connections still add up. The real fix is to send a large payload to the replicas before it is
-proposed, so that only a reference is ordered. It was not built. Pooled send buffers landed with the limit and were not measured apart; allocating them had been
+proposed, so that only a reference is ordered. It was not built. Pooled send buffers were added with the limit and were not measured apart; allocating them had been
 0.56 of the origin's 1.82 s on fibers.

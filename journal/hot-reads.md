@@ -10,7 +10,7 @@ trip after the read. On a hot key the read then waits for those, about 1.7 floor
 1. **Run the read as a proposal** when its key has two or more pending writes (2893741, removed in b6fc2a0). It
    costs a proposal at seven replicas for each hot read. It also misses the keys of medium heat, where a read
    finds fewer than two pending writes and then meets one at the barrier.
-2. **Share one proposal among the reads of a flush**, as the starting design suggested. Not built: it has the same
+2. **Share one proposal among the reads of a flush**, as the initial design suggested. Not built: it has the same
    gap, and reads on a pipelined connection each have their own predecessors.
 3. **A ceiling** (b6fc2a0). No replica can execute above this site's own close unless the others exclude its
    stream. The barrier's replies already show their closes, so they prove that this had not happened. The read then

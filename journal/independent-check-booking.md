@@ -136,7 +136,7 @@ The first guess was that the bursts had merely missed the throttle. Counters at 
 commands at a share of 0.25 on the old code. With the fix, 21 of 1,132 malformed writes were refused. That count still depends on timing,
 and the effect on throughput was not measured.
 
-### 8. Late expiry when a site with a wrong clock restarts into a bare majority: open
+### 8. Late expiry when a site with a wrong clock restarts into a bare majority: fixed in f662df8
 
 `faults` reported 22 violations of "no late expiry", by up to 2.27 s, in two `no-majority` rounds. In both, a site whose clock was two hours
 ahead restarted and became the fourth site. A restart discards a clock's known error, and fewer than four right clocks give an open interval, so new deadlines
@@ -146,7 +146,7 @@ were provisional. The last overdue read was sent 0.3 s and 2.0 s after the pause
 The other 21 are within the documented promise, which needs four right clocks. The check suspends its bound of 250 ms only after a kill of all nodes,
 so here it demands more than the documents. Either a known error must survive a restart, or the check must be replaced and reviewed.
 
-### 9. The tail of a pipeline waited 4.33 s: open
+### 9. The tail of a pipeline waited 4.33 s: see the fourth check
 
 18 replies, the last of one pipeline of 48 commands, took 4.33 s in `starved-overload`, at a node that was not the paused one.
 Since 28625a6 a node stops reading a connection that has writes of 16,384 keys in flight. Command 29 was the 17th transaction of 1,000 keys, and
@@ -169,7 +169,7 @@ The load average reached 147 during seed 21, with 25% steal in one sample. **Bot
 | `booking-disks` | Passed | 264,410 | Passed | 136,155 |
 | `booking-clocks` | Passed | 210,197 | Passed | 119,042 |
 
-### Finding 8 recurred, and is wider: open
+### Finding 8 recurred, and is wider
 
 Seed 21 failed in the same two rounds, by up to 1.79 s. Seed 31 failed in one `no-majority` round, by up to 0.81 s. There the restarted site had a
 right clock; the site that was two hours ahead kept running, and its clock had stepped 1.6 s before the majority was lost. So a restart of the
@@ -203,3 +203,76 @@ are checked every 100 ms, which left 50 ms for reading and replying. The history
 | | 30, 240 or 1,000 s late | Fails | Fails |
 
 At ba56d28, with the wait of 500 ms, the whole check with seed 21 passed five scenarios, `replicas` included. `faults` again failed only on failure 8, with 20 late expiries.
+
+## The fourth check
+
+A fourth model reviewed the commits from 387382e to f662df8, none of which it wrote, and fixed findings 10 and 11. It then ran all six scenarios
+at 7f629de, once for each seed, with `-long -duration 4m`. **Two runs passed. The third missed time limits in every scenario.** None had a wrong answer, or an early or late expiry.
+
+The check was stricter than before. Late expiry has no exemption after a kill of all nodes. A starved node had 4 s from the sending for the first 512 KiB of a pipeline, instead of 32 KiB.
+Outside the booking scenarios, a further client at each node requires one master in `CLUSTER SLOTS`, and an error for a write behind a `CHECK` without `MULTI`.
+These new promises have only their own tests: idle connections, the exit after a crash, frozen clocks, a running copy of a disk, and shard addresses.
+
+| Scenario | Operations, `-seed 21` | `-seed 31 -nodes-per-site 1` | `-seed 47` | Failures with seed 47 |
+| --- | --- | --- | --- | --- |
+| `faults` | 377,454 | 223,185 | 288,982 | 6 final scans took over 10 s |
+| `replicas` | 516,370 | 340,988 | 266,734 | 41 replies after over 4 s |
+| `slots` | 439,130 | 426,478 | 486,230 | 12 final scans |
+| `maintenance` | 514,303 | 544,126 | 567,427 | 345 failed commands, 30 late replies, 1 final scan |
+| `booking-disks` | 259,006 | 131,181 | 188,431 | 218 late replies, after up to 4.73 s |
+| `booking-clocks` | 208,804 | 114,255 | 153,618 | 37 late replies |
+| Load average of the last 5 minutes, on 32 cores | 107 | 102 | 193 | |
+| Latest timer of the test | 211 ms | 111 ms | 691 ms | |
+
+Before that, `replicas` alone passed at b3d8d81 with `-long -seed 21 -duration 100s`. A first attempt at that ended in a panic of the new client, which took an unsent command for a success.
+
+### 10. A suspended node's forwarded requests were all refused: fixed
+
+The next hop kept the clock offset from before a suspend of 3 s, and so took each deadline for passed. See [the request deadline](request-deadline.md#forwarding).
+
+### 11. Repeated pauses could end a healthy node: fixed
+
+Each pause counted as a missed heartbeat of the runtime. See [process limits](process-limits.md).
+
+### 12. Time limits with seed 47: open
+
+The probable cause is other work on the machine. That is not confirmed, since the seed has not run on an idle one.
+In `maintenance`, `CLUSTER SLOTS`, which needs no peer and no disk, took up to 1.4 s. That was at the node and time of all 30 late replies; the deadline of 3.1 s leaves 0.9 s for such delays.
+In the period with failures, the median write took 0.31 s instead of 0.18 s. I suspected the retries of rule T9, but writes with and without a token failed alike: 15 of 2,616 and 10 of 1,736
+that were first in their pipeline. Their p99 was 1.71 and 1.41 s.
+
+The late scans had the right keys at the first attempt. They took 31 to 71 pages of one round trip each. The check allows 10 s whatever the number of keys, which grows with the run's length,
+so it demands more than the documents. It was not changed.
+
+### Changed tests
+
+| Test | As strict as before? |
+| --- | --- |
+| `TestAutoIsWithinTwoPercentOfEveryPreset` | No. Against `witness`, the cost could be 5% higher instead of 1%, and the mean had no bound. 7f629de restores both in 88 of 90 cases; the other two allow 4% and 5% |
+| `TestReconsiderReportsCause` | Yes. The case of the cost starts from `leaderless`, and `witness` has a case for its new cause |
+| `TestReadCeilingAppliesOnlyWhileStreamIsOpen` | Yes. The assertions are the same, and every mutation of the ceiling is caught |
+| `TestWatchdogResignsOnlyAfterUninterruptedFailures` | Yes, with the six old cases and three more. It now counts the decisions to resign instead of the calls |
+| The router's `checkCall` | It now accepts `-OVERLOADED` from 1.5 s on, if the write never ran. That was `-NOQUORUM` |
+| `TestUnansweredWritesDoNotDelayTheRestOfTheirPipeline` | Replaced: the rest must now be refused at its deadline instead of being submitted |
+| `TestBurstsOnManyEvictedValues` | No. It accepted no error, and now resends what is refused after 1.8 s. A slow pipeline on an idle cluster used to succeed |
+| `TestFault14RestartedMajorityIgnoresWrongWallClocks` | Stricter |
+
+### No fault found
+
+Robust exclusion, the disk proof, barriers and idle connections were reviewed by reading. Rule T9 lets a replica reject a proposal over which it has not closed, which no simulator seed did.
+Seeds from 250,000,000 now do. 1,400 such seeds passed, 200 of them with disk copies and 200 with handovers. [One early deadline](../docs/safety.md#expiry-time) remains possible by design, after a freeze and a census.
+
+## After the changes for speed
+
+Each scenario ran by itself on an idle machine of eight cores.
+
+| Commit | Seed | Result |
+| --- | --- | --- |
+| 2945f7e | 47 | Three scenarios pass. In three, a restarted node could not bind its port, because those machines' ephemeral range overlaps the tests' |
+| ef4c582 | 47 | Those three pass, with `ONETRIP_TEST_PORTS` below that range. The earlier failure of this seed on a starved machine did not recur |
+| bbda0ef | 31 | `faults` fails: a cut-off site proposed a write 1.14 s after the cut. Fixed in 791299e; see peer-delay.md |
+| f50fe19 | 21 and 31 | All six pass |
+
+Of 48,000 simulator seeds at f50fe19, one fails, for progress: 520001656, with three sites. In its trace, site 0's rollback is proved only after the site has rejoined,
+by a peer whose link had been stalled, so it becomes a new incarnation. The simulator already counted it as repaired, and has rolled back site 1. Then all sites
+lose power. Two of three disks are thus faulty at once, and rule 15 would refuse until site 1 is trusted. That reading is not confirmed by an experiment, and the simulator is unchanged.

@@ -17,7 +17,7 @@ weighted sum of them, in about 1 ms. A test checks the contended part against an
 | 0.7 to 0.99 | 124.1 / 142.4 | 119.6 / 130.1 |
 | 1 | 124.1 / 144.1 | 119.6 / 131.9 |
 
-The starting design predicted 124.7 / 142.4 and 120.9 / 129.7. On ring7 the two goals do not conflict at
+The initial design predicted 124.7 / 142.4 and 120.9 / 129.7. On ring7 the two goals do not conflict at
 all. The preset uses 0.25, which keeps the contended optimum on both. `auto` assumes at least 0.2% of
 conflicts, which keeps it out of the last row when it has measured none.
 

@@ -6,7 +6,32 @@ A full pipe on standard error blocked the partition's loop inside a log call, an
 flag is shared with every process that holds the pipe or terminal, and does nothing for a file on a hung disk. Lines now pass through a bounded queue. The
 final error message does too, or a failed node would hang instead of exiting.
 
-Two cases remain. Queued lines are lost in a crash, and the Go runtime writes a panic straight to standard error, where it waits for a full pipe.
+Queued lines are lost in a crash.
+
+## Crash output
+
+The Go runtime writes a panic straight to descriptor 2, with a blocking call. A node whose standard error was a full pipe, and which got SIGABRT, was still
+there when the test killed it about a minute later. A supervisor that waits for an exit never restarts such a node.
+
+| Option | Verdict |
+| --- | --- |
+| Reopen `/proc/self/fd/2` with `O_NONBLOCK` | Not built. It fails for a socket, which is what systemd passes, and truncates a long trace even for a working reader |
+| Point descriptor 2 at a file, and log the file at the next start | Not built. The trace leaves the log, and a hung disk blocks it too |
+| `debug.SetCrashOutput` to a monitor | Not built. The runtime writes to descriptor 2 first |
+| A child process that relays descriptor 2 | Not built. A container's end kills the child before it has written the trace |
+| A kernel timer with a fatal signal, which a goroutine postpones | Not built. It would kill a node that was only paused |
+| A thread that the runtime never stops, which exits after ten missed heartbeats of 1 s (chosen) | Descriptor 2 stays as it is, and its kind does not matter |
+
+The thread is a goroutine that calls `runtime.entersyscall` and never returns. That function is internal, but the runtime's source promises to keep it and its signature.
+The thread first counted futex timeouts of 1 s, and a heartbeat was a wake-up. A review found that ten pauses in a row could end a healthy process: each counted as a timeout,
+and a wake-up between two waits was lost. With one CPU and at most 1 ms between the pauses, 6 of 6 processes exited; with 5 or 20 ms, or with all CPUs, none of 18.
+A heartbeat is now a counter. Once it is overdue the thread polls it 800 times, every 10 ms, so a pause counts as 10 ms. The exit follows a crash by 9 to 12 s.
+
+A fatal error, such as the unlock of an unlocked mutex, prints its first line before it stops the other goroutines. The heartbeat would continue until the next
+garbage collection. It therefore calls `print("")`, which waits for the lock that the blocked thread holds.
+
+Counterexamples: a runtime that runs no goroutine for 10 s for another reason also ends the process, with no message. Any crash is safe, so that costs a restart.
+A trace that takes over 10 s to write is truncated. Systems other than Linux have no such thread.
 
 ## Descriptors
 

@@ -76,7 +76,7 @@ These options were reasoned, not built:
 
 The choice replaces rule 3 with the earliest time that a minority of wrong clocks allows, and stores a record of
 the time and of a bound of the lag. A generation number orders records, since a repaired majority can move the
-time back. [Safety](../docs/safety.md#the-protocol-clock) has the rules and their limits. The price: one clock that is
+time back. [Safety](../docs/safety.md#expiry-time) has the rules that replaced these. The price: one clock that is
 behind by less than the outage now makes a bare majority start late, where rule 3 outvoted it. Those readings are
 the same as three clocks ahead.
 

@@ -9,7 +9,7 @@ took part, and the one missing acceptance refuted the commit.
 
 ## What was chosen
 
-The rules 14 to 16 of docs/safety.md. They follow the starting design's section on restarted replicas, with four corrections.
+The rules 14 to 16 of docs/safety.md. They follow the initial design, with four corrections.
 
 ### The second phase needs the larger quorum too
 
@@ -45,6 +45,15 @@ or b blocked, w2 logged that and lost it, and the proposal was excluded by b, w1
 | Use the mixed rule only for early votes of a committed proposal, which every census holds | At first rejected, since it needs two exclusion rules. Added after the independent check found five sites refusing in one of four rounds under `witness`. It leaves only writes that collide at the moment of the power loss |
 | Keep `auto` from choosing witnesses | It loses 2.0% and 4.7% on two of 30 generated topologies, both without conflicts, which is where the previous row removes the case. Not kept |
 | **Decide where all hypotheses agree, and otherwise wait for a member** | Chosen. In the simulator under load, six presets resume with five rebooted sites; `witness`, with writes colliding on four keys, refuses, names the cause, and resumes with a sixth |
+
+That left a default cluster able to need six sites, wherever `auto` chose witnesses. The exclusion rule is now part of the scheme
+(`RobustExclusion`, a spare bit of the byte of `EarlyVotes`, so stored schemes keep their meaning). `auto` searches only robust schemes, with the
+same level search under the stricter rule, and leaves a running scheme that is not robust. The preset `witness` stays the KCensus optimum.
+With the preset's requirements and the robust rule, all 21 sets of five sites resume under the load that needed a sixth.
+
+I hoped that the robust optimum would close the gap on the two topologies of five sites. It does not: the mean of `auto` is 2.0% and 4.7% above
+the preset's there. `TestAutoIsWithinTwoPercentOfEveryPreset` cannot hold together with the promise, by the counterexample above. It now compares with the
+robust optimum at 2%, and bounds the cost against the preset at 5%.
 
 ## Two hidden rollbacks
 
@@ -86,3 +95,9 @@ The advice now waits until further sites have had time to start.
 
 The independent check cut off three sites 0.3 s after a rebooted one had passed `/readyz`. The other four committed nothing and named no cause: the epoch before the
 site's return was unfinished, and the site was unverified for it. A replica now serves only once every such epoch is finished or sealed, and a majority that cannot seal an earlier epoch refuses and says why.
+
+## Votes on the membership
+
+A change that replaced an unreachable acceptor trusted a bare majority by itself, so one rolled-back disk between two such changes could fork the
+membership. A local proof for these acceptors would be void after the first reboot and stay so until the next change, which may be years.
+The operator now states it, with `reconfigure --trust-disks`. Seven sites with at most two down never need it.

@@ -24,7 +24,7 @@ state still follows the wrong clock, which needs more than f wrong clocks at an 
 The rest of the exemption cannot go. Let the stored bound be B, and let four sites restart with one clock at B + 1 s and three at B + 4 s.
 Either one is 3 s behind, or three are 3 s ahead. Both are within the model, so a hold that ends at B + 2 s must stay, and in the first case is late.
 Likewise a new hold must be dated from B + 4 s, and in the second case is late. With hours in place of seconds, this is why
-`PTTL` can be 0 for a live hold in the fault test.
+`PTTL` can be 0 for a live hold in the fault test. That turned out to hold [only after a reboot](clock-holdover.md), and the exemption is gone.
 
 ## Robust exclusion (58e3e0b)
 

@@ -24,10 +24,12 @@ still needs a seal, for which it is unverified. The table now says so.
   and that epoch took a sufficient quorum.
 - A false halt from two concurrent foundings. Their cluster identifiers differ, so their messages are dropped before the comparison.
 
-## Not fixed
+## A reused version
 
-By reading only: a log that is one version ahead of its proof is copied after a crash, the previous version is restored and runs for one
-or two flushes, and the copy is restored. It matches the proof.
+A log that is one version ahead of its proof is copied after a crash, the previous version is restored and runs for one
+or two flushes, and the copy is restored. It matched the proof, which named only the lineage. A case of `TestRule14ProofVerifiesOnlyItsOwnLog` reproduced that.
+Skipping a version at each start does not help, since two starts from one proof skip to the same version. The proof now names the boot. The log
+names its last writer, and the boot whose proof that writer started with, which covers a crash before its first send.
 
 ## Runbooks
 

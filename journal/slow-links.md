@@ -114,7 +114,7 @@ The [independent check](independent-check.md) found two faults of these changes.
 
 - **One slow frame kept its site live for as long as it took**, and the healthy sites stalled for up to 4.5 s (finding 25). A bound of 500 ms on that wait (77a0986) cut their slowest write to 631 ms in four runs, but made another case worse (finding 28).
   With every link at 125 kB/s, one write of 900 kB then stopped all sites for 7 to 9 s instead of 0.8. The likely cause is that the others relay a dropped site's value to each other. Waiting whenever two peers had slow frames still gave 8 s in three runs.
-  The bound is removed, so **finding 25 stays open** as the smaller outage.
+  The bound is removed, so finding 25 stayed open as the smaller outage, until [both were fixed](peer-delay.md#a-slow-message).
 - **Refusing every old aborted attempt also refused large values** (finding 26). On the TUN network that happened even without a rate limit, because a megabyte in slow start is excluded once. Only attempts that end with their epoch are refused now.
 
 Four writes of 1 MB in a row, beside a light load, with their times in seconds:
@@ -124,7 +124,7 @@ Four writes of 1 MB in a row, beside a light load, with their times in seconds:
 | Unlimited | 1.9 with five new epochs, then 0.2 | Refused, then 0.2 to 0.3 | 1.1 to 1.3, then 0.2 to 0.4 |
 | 100 Mbit/s | All four failed, with 18 new epochs | Three refused, then 1.4 | 1.4 to 2.3; one of eight refused |
 
-A value is still one frame, and is sent again when it is excluded. Splitting it across messages would let headers pass it, and is the next step for slow links.
+A value was then still one frame. It now [travels in chunks](large-payloads.md).
 
 ## Cost
 

@@ -31,7 +31,7 @@ compared with that scheme, so I kept the second. The third was a two-line experi
 
 ## A missed figure
 
-The starting design gave a mean of 125.1 ms on atlantic7, and this model gives 125.2. Oregon to Ireland is 124 ms, but
+The initial design gave a mean of 125.1 ms on atlantic7, and this model gives 125.2. Oregon to Ireland is 124 ms, but
 the cycle through Virginia is 123.5. That figure is reproduced if Oregon can count Ireland's acceptance
 when Virginia reports it (a test shows this). A `know` fact is only an index into Ireland's log, so Oregon
 needs Ireland's own message. I guessed that the third option would recover the difference, and it did

@@ -11,6 +11,7 @@ or the one that ONETRIP names.
 """
 
 import argparse
+import contextlib
 import dataclasses
 import json
 import math
@@ -166,22 +167,26 @@ def run_load(experiment: Experiment, directory: pathlib.Path, scale: int) -> Doc
     return {"name": experiment.name, "wide_area_bytes_per_second": bytes_per_second, "partitions": partitions, **report}
 
 
+@contextlib.contextmanager
+def start_cluster(flags: list[str | pathlib.Path]) -> Iterator[int]:
+    """Runs 'onetrip local' with flags, and yields its process ID once it is ready."""
+    with subprocess.Popen([ONETRIP, "local", *flags], stdout=subprocess.PIPE, text=True) as supervisor:
+        try:
+            assert supervisor.stdout is not None
+            if not any(line.startswith("ready") for line in supervisor.stdout):
+                raise RuntimeError(f"the cluster with the flags {flags} did not start")
+            yield supervisor.pid
+        finally:
+            supervisor.terminate()
+
+
 def run_experiment(experiment: Experiment, nodes_per_site: int, local_flags: list[str]) -> Document:
     with tempfile.TemporaryDirectory() as name:
         directory = pathlib.Path(name)
         (directory / "workload.json").write_text(json.dumps(experiment.workload))
-        with subprocess.Popen(
-            [ONETRIP, "local", "--topology", directory / "workload.json", "--data-dir", directory / "cluster", "--scheme", experiment.scheme,
-             "--nodes-per-site", str(nodes_per_site), *local_flags],
-            stdout=subprocess.PIPE, text=True,
-        ) as supervisor:
-            try:
-                assert supervisor.stdout is not None
-                if not any(line.startswith("ready") for line in supervisor.stdout):
-                    raise RuntimeError(f"the cluster of {experiment.name} did not start")
-                return run_load(experiment, directory, nodes_per_site if experiment.is_per_node else 1)
-            finally:
-                supervisor.terminate()
+        with start_cluster(["--topology", directory / "workload.json", "--data-dir", directory / "cluster", "--scheme", experiment.scheme,
+                            "--nodes-per-site", str(nodes_per_site), *local_flags]):
+            return run_load(experiment, directory, nodes_per_site if experiment.is_per_node else 1)
 
 
 def compute_switch_penalty(result: Document) -> float:

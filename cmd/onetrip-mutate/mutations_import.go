@@ -2,6 +2,9 @@ package main
 
 // importMutations breaks the checks that make a successful import equal to its source, and a PEM file whole.
 var importMutations = []mutation{
+	{"import: a later hold loses its refund", "transfer/import_plan.go",
+		"RowModeKeepRefunds", "RowModeOverwrite",
+		"transfer.TestImportReportsHoldsThatClientsPlaceAfterItsCheck"},
 	{"import: a SCAN cursor is used in another process", "transfer/redis_server.go",
 		`case s.info != nil && info["Server"]`, `case false && info["Server"]`,
 		"transfer.TestRedisImportDetectsAnotherProcess"},
@@ -14,6 +17,12 @@ var importMutations = []mutation{
 	{"import: the source is not compared after the writes", "transfer/import.go",
 		"source.checkUnchanged(ctx, c, rows); err != nil", "ctx.Err(); err != nil",
 		"transfer.TestFileImportChecksTheFile"},
+	{"import: an empty input is accepted", "transfer/import_file.go",
+		"case s.readBytes == 0:", "case false:",
+		"transfer.TestFileImportChecksTheFile"},
+	{"export: a write ends at the end of a line", "transfer/export.go",
+		`e.withheld[size-1] == '\n' || `, "",
+		"transfer.TestExportIsInvalidAfterEachAtomicWrite"},
 	{"import: a pending refund is replaced", "transfer/import_target.go",
 		"case t.conflictCount > 0:", "case false:",
 		"transfer.TestJobIsNotResumedAfterItsTokensExpire"},

@@ -1,6 +1,12 @@
 package main
 
 var journalMutations = []mutation{
+	{"journal: a search ends at a full bucket", "machine/changelog.go",
+		"b.lastOverflow = number", "",
+		"machine.TestChangeLogFindsTheLatestRetainedChange"},
+	{"journal: a resolved row hides an applied write", "machine/journal.go",
+		"j.lookahead.Clear()", "",
+		"machine.TestPrefetchedRowDoesNotHideAnAppliedWrite"},
 	{"journal: a checkpoint takes a change above its position", "machine/journal.go",
 		"through.IsBefore(entry.position) {\n\t\t\tremaining", "false {\n\t\t\tremaining",
 		"machine.TestMachineMatchesModel"},
@@ -8,6 +14,6 @@ var journalMutations = []mutation{
 		"o.findRow(key, c.hash); r != nil", "o.findRow(key, c.hash); false",
 		"machine.TestMachineMatchesModel"},
 	{"journal: an applied change releases a later one", "machine/journal.go",
-		"if c.isLatest {", "if c := j.latest.Find(c.hash, nil); c != nil {",
+		"releaseBelow(applied.firstRemaining)", "releaseBelow(j.log.next)",
 		"machine.TestMachineMatchesModel"},
 }

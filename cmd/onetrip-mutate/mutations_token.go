@@ -3,13 +3,13 @@ package main
 // tokenMutations breaks the order of global proposals, the token bound and the token table.
 var tokenMutations = []mutation{
 	{"rule 17: a global proposal overtakes earlier ones", "replica/global.go",
-		"return !r.isNextAfterStable(p)", "return false",
+		"!s.positions.isNextAfterStable(p)", "false",
 		"replica.TestRule17GlobalProposalWaitsForEarlierOnes"},
 	{"rule 17: a delayed proposal overtakes a global one", "replica/global.go",
-		"return isDeferred", "return false",
+		"return global != nil &&", "return false &&",
 		"replica.TestRule17OnlyDelayedProposalWaitsForGlobalOne"},
-	{"rule 17: early votes exclude a global proposal", "replica/execute.go",
-		"!r.frontier.AddGlobalDelay().IsBefore(p.getPosition())", "p.stream.epoch.number == r.frontier.Epoch",
+	{"rule 17: early votes exclude a global proposal", "replica/candidates.go",
+		"!s.positions.frontier.AddGlobalDelay().IsBefore(p.getPosition())", "p.stream.epoch.number == s.positions.frontier.Epoch",
 		"replica.TestRule17EarlyVotesDoNotExcludeGlobalProposal"},
 	{"token bound: it holds at once", "command/token_bound.go",
 		"switchPosition: x.position.AddGlobalDelay()", "switchPosition: x.position",

@@ -46,3 +46,14 @@ func TestMemoryLimitSetsOnlyOmittedValues(t *testing.T) {
 		t.Errorf("a cache of %d and a heap of %d do not fit %d bytes", cluster.CacheBytes, limits.GetHeapLimit(), memoryBytes)
 	}
 }
+
+func TestPrefaulterFollowsOnlyGrowth(t *testing.T) {
+	prefaulter := heapPrefaulter{size: 1024 << 20, retainedBytes: 1024 << 20}
+	for _, step := range []struct{ retained, offset, end uintptr }{
+		{8, 0, 0}, {8, 0, 0}, {20, 20, 30}, {200, 200, 248}, {201, 200, 209}, {150, 0, 0}, {1000, 1000, 1024},
+	} {
+		if offset, end := prefaulter.selectRange(step.retained << 20); offset != step.offset<<20 || end != step.end<<20 {
+			t.Errorf("the range at %d MiB is %d to %d MiB, expected %d to %d", step.retained, offset>>20, end>>20, step.offset, step.end)
+		}
+	}
+}

@@ -60,7 +60,7 @@ their previous values.`,
 	flags.StringVar(&topologyPath, "topology", "", "topology `file` (default: the embedded ring7)")
 	flags.IntVar(&options.NodesPerSite, "nodes-per-site", 0, "nodes at each site (default 1)")
 	flags.IntVar(&options.PartitionCount, "partitions", 0, "number of partitions (default: nodes per site)")
-	flags.IntVar(&options.BasePort, "base-port", 0, fmt.Sprintf("first of 3 x nodes + 1 consecutive ports (default %d)", localcluster.DefaultBasePort))
+	flags.IntVar(&options.BasePort, "base-port", 0, fmt.Sprintf("first of 4 x nodes + 1 consecutive ports (default %d)", localcluster.DefaultBasePort))
 	flags.StringVar(&options.Scheme, "scheme", "", fmt.Sprintf("commit scheme: %s (default %s)", strings.Join(synthesis.Names, ", "), config.DefaultScheme))
 	flags.DurationVar(&options.StatusInterval, "status-interval", 0, fmt.Sprintf("time between log flushes under load (default %s)", config.DefaultStatusInterval))
 	flags.DurationVar(&options.TokenRetention, "token-retention", 0, fmt.Sprintf("how long the result of a write with a token is kept (default %s)", config.DefaultTokenRetention))

@@ -40,6 +40,7 @@ func newServeCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			// A node outlives its terminal and the reader of its log.
 			signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE, syscall.SIGTTOU)
+			startRuntimeWatchdog(time.Second)
 			logOutput := newLogQueue(command.ErrOrStderr())
 			command.Root().SetErr(logOutput)
 			cluster, err := config.Load(configPath)
@@ -55,6 +56,7 @@ func newServeCommand() *cobra.Command {
 				return err
 			}
 			applyMemoryLimit(cluster, limits.GetMemoryLimit(), logger)
+			boundGarbage(cluster.CacheBytes)
 			adviseHugeHeap()
 			startTime := time.Now()
 			err = runNode(command.Context(), cluster, self, logger, logOutput.droppedLines)
@@ -80,7 +82,7 @@ func newServeCommand() *cobra.Command {
 // runNode abandons a node that has not stopped stopTimeout after ctx ends, as on a disk that hangs.
 func runNode(ctx context.Context, cluster *config.Cluster, self config.NodeID, logger *slog.Logger, collectors ...prometheus.Collector) error {
 	result := make(chan error, 1)
-	go func() { result <- node.Run(ctx, cluster, self, logger, collectors...) }()
+	go func() { result <- node.Run(ctx, node.Host{}, cluster, self, logger, collectors...) }()
 	select {
 	case err := <-result:
 		return err

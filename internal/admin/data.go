@@ -86,7 +86,7 @@ type RowWrite struct {
 
 // RowWriteResult answers a RowWrite. While the node works, white space precedes it.
 type RowWriteResult struct {
-	// KeptCount is the number of existing keys that command.RowModeInsert kept.
+	// KeptCount is the number of existing keys that the mode kept.
 	KeptCount int64  `json:"kept_count"`
 	Error     string `json:"error,omitempty"`
 	// IsInvalid is set if a repetition would fail too.

@@ -21,6 +21,8 @@ type ReconfigurationRequest struct {
 	Target membership.Target `json:"target"`
 	// IsDryRun asks for the plan only.
 	IsDryRun bool `json:"dry_run"`
+	// AreDisksTrusted is the operator's statement that no running node has lost a vote on an unfinished step.
+	AreDisksTrusted bool `json:"trust_disks"`
 }
 
 // ReconfigurationProgress answers a ReconfigurationRequest.

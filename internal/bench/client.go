@@ -1,11 +1,9 @@
 package bench
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"net"
-	"syscall"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/resp"
@@ -15,7 +13,6 @@ import (
 type client struct {
 	address     string
 	socket      net.Conn
-	rawSocket   syscall.RawConn // nil unless socket is plain TCP
 	replies     *resp.ReplyReader
 	timeout     time.Duration
 	stopWatcher func() bool
@@ -26,14 +23,11 @@ type client struct {
 func (r *run) dialClient(ctx context.Context, address string) (*client, error) {
 	dialContext, cancel := context.WithTimeout(ctx, r.ReplyTimeout)
 	defer cancel()
-	socket, err := r.system.dialAddress(dialContext, address)
+	socket, err := r.Credentials.DialContext(dialContext, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	c := &client{address: address, socket: socket, replies: resp.NewReplyReader(socket), timeout: r.ReplyTimeout}
-	if plain, isPlain := socket.(*net.TCPConn); isPlain {
-		c.rawSocket, _ = plain.SyscallConn() // It fails only for a nil connection.
-	}
 	c.stopWatcher = context.AfterFunc(ctx, func() { _ = socket.Close() })
 	if r.Credentials.Password != "" {
 		err = c.expectReply("+OK\r\n", "AUTH", r.Credentials.GetUser(), string(r.Credentials.Password))
@@ -76,37 +70,6 @@ func (c *client) exchangeCommands(commands []byte, replyCount int, visit func(re
 		}
 	}
 	return c.socket.SetDeadline(time.Time{})
-}
-
-// readTransactionReply continues after reply, the one to MULTI. It returns the reply to EXEC, or the first
-// unexpected reply before it.
-func (c *client) readTransactionReply(reply []byte, queuedCount int) (_ []byte, err error) {
-	var unexpected []byte
-	expected := resp.OK
-	for range 1 + queuedCount {
-		if unexpected == nil && string(reply) != expected {
-			unexpected = bytes.Clone(reply)
-		}
-		if reply, err = c.replies.ReadEncoded(); err != nil {
-			return nil, err
-		}
-		expected = "+QUEUED\r\n"
-	}
-	if unexpected != nil {
-		return unexpected, nil
-	}
-	return reply, nil
-}
-
-// tryWrite returns how much of commands the socket took without waiting. That is nothing under TLS, or after an error.
-func (c *client) tryWrite(commands []byte) (writtenSize int) {
-	if c.rawSocket != nil {
-		_ = c.rawSocket.Write(func(descriptor uintptr) bool {
-			writtenSize, _ = syscall.Write(int(descriptor), commands)
-			return true
-		})
-	}
-	return max(writtenSize, 0)
 }
 
 func (c *client) closeSocket() {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/history"
+	"github.com/vurelia/onetrip/internal/resp"
 	"github.com/vurelia/onetrip/internal/timer"
 )
 
@@ -31,7 +33,7 @@ type connection struct {
 	isConnected atomic.Bool // changes under mutex
 
 	mutex       sync.Mutex
-	client      *client
+	client      loadSocket
 	hasTimedOut bool
 	isWriting   bool // the writer has taken commands that the socket has not
 	output      []byte
@@ -112,11 +114,11 @@ func (c *connection) maintainSocket(ctx context.Context) {
 }
 
 // dialNode retries until the node answers, or returns nil once ctx ends.
-func (c *connection) dialNode(ctx context.Context) *client {
+func (c *connection) dialNode(ctx context.Context) loadSocket {
 	c.node.dialSemaphore <- struct{}{}
 	defer func() { <-c.node.dialSemaphore }()
 	for {
-		dialed, err := c.run.dialClient(ctx, c.node.address)
+		dialed, err := c.run.dialLoadSocket(ctx, c.node.address)
 		c.node.isDown.Store(err != nil)
 		if err == nil || timer.SleepFor(ctx, redialInterval) != nil {
 			return dialed
@@ -125,7 +127,7 @@ func (c *connection) dialNode(ctx context.Context) *client {
 }
 
 // serveSocket returns after the socket has failed and every request on it has been recorded.
-func (c *connection) serveSocket(dialed *client) {
+func (c *connection) serveSocket(dialed loadSocket) {
 	c.mutex.Lock()
 	c.client, c.hasTimedOut = dialed, false
 	c.isConnected.Store(true)
@@ -156,7 +158,7 @@ func (c *connection) serveSocket(dialed *client) {
 	}
 }
 
-func (c *connection) writeCommands(dialed *client) {
+func (c *connection) writeCommands(dialed loadSocket) {
 	var buffer []byte
 	for range c.wakeups {
 		c.mutex.Lock()
@@ -168,7 +170,7 @@ func (c *connection) writeCommands(dialed *client) {
 		if !isConnected {
 			return
 		}
-		_, err := dialed.socket.Write(buffer)
+		err := dialed.writeAll(buffer)
 		c.mutex.Lock()
 		c.isWriting = false
 		c.mutex.Unlock()
@@ -179,27 +181,43 @@ func (c *connection) writeCommands(dialed *client) {
 	}
 }
 
-func (c *connection) readReplies(dialed *client) error {
-	for {
-		reply, err := dialed.replies.ReadEncoded()
-		if err != nil {
-			return err
-		}
-		c.mutex.Lock()
-		if c.head == c.unsent {
-			c.mutex.Unlock()
-			return errors.New("received a reply without a request")
-		}
-		completed := c.requests[c.head]
-		if completed.queuedCount > 0 {
-			c.mutex.Unlock()
-			if reply, err = dialed.readTransactionReply(reply, completed.queuedCount); err != nil {
-				return err
+// readReplies completes a transaction with the reply to EXEC, or with the first unexpected reply before it.
+func (c *connection) readReplies(dialed loadSocket) error {
+	var oldest struct {
+		request
+		replyCount int
+		unexpected []byte
+	}
+	return dialed.visitReplies(func(reply []byte) error {
+		expected := "+QUEUED\r\n"
+		if oldest.replyCount++; oldest.replyCount == 1 {
+			if expected = resp.OK; !c.copyOldestRequest(&oldest.request) {
+				return errors.New("received a reply without a request")
 			}
-			c.mutex.Lock()
 		}
+		if oldest.queuedCount > 0 && oldest.replyCount <= 1+oldest.queuedCount {
+			if oldest.unexpected == nil && string(reply) != expected {
+				oldest.unexpected = bytes.Clone(reply)
+			}
+			return nil
+		}
+		if oldest.unexpected != nil {
+			reply = oldest.unexpected
+		}
+		oldest.replyCount, oldest.unexpected = 0, nil
+		c.mutex.Lock()
 		c.head++
 		c.mutex.Unlock()
-		c.run.completeRequest(&completed, reply)
+		c.run.completeRequest(&oldest.request, reply)
+		return nil
+	})
+}
+
+func (c *connection) copyOldestRequest(oldest *request) (isFound bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isFound = c.head < c.unsent; isFound {
+		*oldest = c.requests[c.head]
 	}
+	return isFound
 }

@@ -51,7 +51,7 @@ func startFakeCluster(t testing.TB, sites []string, delay time.Duration) *fakeCl
 	cluster := &fakeCluster{file: &clusterfile.File{Sites: sites}, delay: delay, values: map[string]string{}}
 	for _, site := range sites {
 		for index := range fakeNodesPerSite {
-			// No socket has this address: dialAddress returns a pipe.
+			// No socket has this address: DialContext returns a pipe.
 			address := fmt.Sprintf("127.0.0.1:%d", 1+len(cluster.nodes))
 			member := &fakeNode{Node: clusterfile.Node{Site: site, ClientAddress: address}, index: index, sockets: map[net.Conn]bool{}}
 			if len(cluster.nodes) == 0 {

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"slices"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,9 +24,12 @@ func runSimulated(t *testing.T, body func(ctx context.Context)) {
 	})
 }
 
-func (c *fakeCluster) dialAddress(_ context.Context, address string) (net.Conn, error) {
+func (c *fakeCluster) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
 	address = resolveAddress(address)
 	index := slices.IndexFunc(c.nodes, func(member *fakeNode) bool { return member.ClientAddress == address })
+	if index < 0 { // The admin address has a real listener.
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
 	dialed, accepted := net.Pipe()
 	go c.serveSocket(c.nodes[index], accepted)
 	return pipeSocket{dialed}, nil
@@ -43,21 +45,3 @@ func (s pipeSocket) Read(buffer []byte) (int, error) {
 	}
 	return size, err
 }
-
-func (*fakeCluster) newSleeper() sleeper { return &runtimeSleeper{closed: make(chan struct{})} }
-
-type runtimeSleeper struct {
-	closed    chan struct{}
-	closeOnce sync.Once
-}
-
-func (s *runtimeSleeper) SleepUntil(deadline time.Time) bool {
-	select {
-	case <-time.After(time.Until(deadline)):
-		return true
-	case <-s.closed:
-		return false
-	}
-}
-
-func (s *runtimeSleeper) Close() { s.closeOnce.Do(func() { close(s.closed) }) }

@@ -24,15 +24,17 @@ func (r *run) getBatchInterval() time.Duration {
 
 // generateLoad sends the operations of one site when they are due, whatever replies are outstanding.
 func (r *run) generateLoad(ctx context.Context, origin *site) error {
-	sleeper := r.system.newSleeper()
-	defer sleeper.Close()
-	defer context.AfterFunc(ctx, sleeper.Close)()
+	r.runWithSleeper(ctx, func(sleepUntil func(time.Time) bool) { r.sendOperations(ctx, origin, sleepUntil) })
+	return ctx.Err()
+}
+
+func (r *run) sendOperations(ctx context.Context, origin *site, sleepUntil func(time.Time) bool) {
 	generator := workload.NewGenerator(r.Workload, origin.index, r.Seed)
 	queueOperation := r.newOperationQueue(origin)
 	start, batchInterval := r.epoch.Add(r.loadStart), r.getBatchInterval()
 	var earliestSend time.Duration
 	for operation, hasNext := generator.GenerateOperation(); hasNext && ctx.Err() == nil; {
-		if !sleeper.SleepUntil(start.Add(max(operation.Due, earliestSend))) {
+		if !sleepUntil(start.Add(max(operation.Due, earliestSend))) {
 			break
 		}
 		now := time.Since(start)
@@ -43,10 +45,9 @@ func (r *run) generateLoad(ctx context.Context, origin *site) error {
 		}
 		origin.flushConnections()
 		if batchSize < maxBatchSize {
-			earliestSend = now + batchInterval
+			earliestSend = now.Truncate(batchInterval) + batchInterval // The sites share a wake-up.
 		}
 	}
-	return ctx.Err()
 }
 
 // newOperationQueue returns the function that encodes an operation of origin and queues it on a connection.

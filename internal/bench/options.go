@@ -32,8 +32,10 @@ type Options struct {
 	Credentials security.Credentials
 	// ApplyFault executes one action of `onetrip fault`.
 	ApplyFault func(ctx context.Context, action string, arguments []string) error
-	Progress   io.Writer
-	Seed       uint64
+	// RunBesideLoad is optional. It starts with the load, and the run waits for it.
+	RunBesideLoad func(ctx context.Context) error
+	Progress      io.Writer
+	Seed          uint64
 	// Site and StartAt are for RunSite: the one site whose load this process generates, and when every
 	// generator starts. Seed and StartAt together identify the run's keys.
 	Site    string
@@ -58,8 +60,8 @@ type Options struct {
 	ReplyTimeout time.Duration
 	// RecoveryTimeout is how long the preload and the final reads retry without success.
 	RecoveryTimeout time.Duration
-
-	system system // nil outside tests
+	// HasSimulatedClock must be set under testing/synctest, whose clock no kernel timer follows.
+	HasSimulatedClock bool
 }
 
 func (o *Options) validateSettings() error {

@@ -20,6 +20,8 @@ type Report struct {
 	Sites           []GroupReport     `json:"sites"`
 	OneRoundTrip    OneRoundTripShare `json:"one_round_trip"`
 	Cluster         *ClusterReport    `json:"cluster"` // nil if no node served its metrics
+	// Surviving has the sites that no fault stops or cuts off. It is nil if those are all or none.
+	Surviving *GroupReport `json:"surviving,omitempty"`
 	// SlowestSurvivingWriteMilliseconds is nil if faults affect every site.
 	SlowestSurvivingWriteMilliseconds *float64        `json:"slowest_surviving_write_ms"`
 	Faults                            []FaultReport   `json:"faults"`
@@ -144,9 +146,12 @@ func (r *run) buildReport(checks *CheckReport) *Report {
 		report.Sites = append(report.Sites, group)
 		writeCount += origin.statistics.measured.writeCount
 		argumentBytes += origin.statistics.writeArgumentBytes
-		slowest := report.SlowestSurvivingWriteMilliseconds
-		if r.Workload.IsSurvivingSite(origin.name) && (slowest == nil || *slowest < group.SlowestWriteMilliseconds) {
-			report.SlowestSurvivingWriteMilliseconds = &group.SlowestWriteMilliseconds
+	}
+	if sites := slices.DeleteFunc(slices.Clone(r.sites), func(origin *site) bool { return !r.Workload.IsSurvivingSite(origin.name) }); len(sites) > 0 {
+		surviving := r.summarizeSites("surviving", sites...)
+		report.SlowestSurvivingWriteMilliseconds = &surviving.SlowestWriteMilliseconds
+		if len(sites) < len(r.sites) {
+			report.Surviving = &surviving
 		}
 	}
 	fastShare, counters := report.Overall.FastWriteShare, r.metrics.increase

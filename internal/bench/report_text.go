@@ -28,7 +28,13 @@ func (r *Report) FormatText(showsTimeline bool) string {
 	return text.String()
 }
 
-func (r *Report) listGroups() []GroupReport { return append(slices.Clone(r.Sites), r.Overall) }
+func (r *Report) listGroups() []GroupReport {
+	groups := slices.Clone(r.Sites)
+	if r.Surviving != nil {
+		groups = append(groups, *r.Surviving)
+	}
+	return append(groups, r.Overall)
+}
 
 func (r *Report) writeLatencies(table *tabwriter.Writer) {
 	for current, name := range categoryNames {

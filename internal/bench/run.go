@@ -72,9 +72,6 @@ func newRun(options Options) *run {
 	if isDistributed {
 		runID = xxhash.Sum64String(fmt.Sprint(options.Seed, options.StartAt.UnixMicro()))
 	}
-	if options.system == nil {
-		options.system = operatingSystem{options.Credentials}
-	}
 	load := options.Workload
 	r := &run{
 		Options:    options,
@@ -168,6 +165,9 @@ func (r *run) runLoad(ctx context.Context) error {
 	}
 	group.Go(func() error { return r.injectFaults(groupContext) })
 	group.Go(func() error { return r.showLoadProgress(groupContext) })
+	if r.RunBesideLoad != nil {
+		group.Go(func() error { return r.RunBesideLoad(groupContext) })
+	}
 	if !scrapesAtStart {
 		group.Go(func() error {
 			defer r.metrics.scrapeNodes(groupContext)

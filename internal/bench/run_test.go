@@ -14,6 +14,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/history"
 	"github.com/vurelia/onetrip/internal/resp"
+	"github.com/vurelia/onetrip/internal/security"
 	"github.com/vurelia/onetrip/internal/workload"
 )
 
@@ -38,7 +39,7 @@ func newTestOptions(t testing.TB, overrides string) (Options, *fakeCluster) {
 	return Options{
 		Cluster: cluster.file, Workload: load, ApplyFault: cluster.applyFault, Progress: io.Discard, Seed: 1,
 		MaxConnections: 4, HistoryLimit: DefaultHistoryLimit, ReplyTimeout: DefaultReplyTimeout, RecoveryTimeout: DefaultRecoveryTimeout,
-		system: cluster,
+		Credentials: security.Credentials{Dialer: cluster}, HasSimulatedClock: true,
 	}, cluster
 }
 
@@ -228,6 +229,16 @@ func TestRestartOfEverySitePasses(t *testing.T) {
 	report := runWithVerdict(t, options, history.VerdictPassed)
 	if counts := report.Overall.Errors; counts.ClosedConnections == 0 || counts.NotSent == 0 || len(report.Faults) != 2 || report.SlowestSurvivingWriteMilliseconds != nil {
 		t.Errorf("the outage is not reported:\n%s", report.FormatText(true))
+	}
+}
+
+func TestStutterReportsOtherSitesSeparately(t *testing.T) {
+	t.Parallel()
+	options, _ := newTestOptions(t, `, "duration_s": 1.5, "faults": [{"kind": "stutter", "targets": ["b"], "pause_s": 0.1, "period_s": 0.5}]`)
+	report := runWithVerdict(t, options, history.VerdictPassed)
+	expectedRate := report.Sites[0].WritesPerSecond + report.Sites[2].WritesPerSecond
+	if len(report.Faults) != 6 || report.Surviving == nil || math.Abs(report.Surviving.WritesPerSecond-expectedRate) > 0.01 {
+		t.Errorf("expected 6 fault actions, and %.1f writes per second at the surviving sites:\n%s", expectedRate, report.FormatText(true))
 	}
 }
 

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -61,7 +62,11 @@ func (r *run) discoverSites(ctx context.Context) error {
 		group.Go(func() error {
 			needsSlots := len(current.nodes) > 1 && !r.ShouldSpreadRandomly
 			for _, member := range current.nodes {
-				connection, err := r.dialClient(ctx, member.address)
+				address := member.address
+				if needsSlots { // Only a shard address shows the owners of the slots.
+					address = cmp.Or(member.shardAddress, address)
+				}
+				connection, err := r.dialClient(ctx, address)
 				if err != nil {
 					member.isDown.Store(true)
 					r.printProgress("warning: a node of site %s is unreachable: %v", current.name, err)
@@ -73,7 +78,7 @@ func (r *run) discoverSites(ctx context.Context) error {
 				}
 				connection.closeSocket()
 				if err != nil {
-					return fmt.Errorf("CLUSTER SLOTS at %s: %w; --spread-randomly does not need it", member.address, err)
+					return fmt.Errorf("CLUSTER SLOTS at %s: %w; --spread-randomly does not need it", address, err)
 				}
 			}
 			return nil

@@ -23,9 +23,9 @@ const (
 
 // LoadStartBound reads a lower bound of this process's start time from path, if that exists (rule T8). It must
 // precede Run and the transport's Serve.
-func (m *Monitor) LoadStartBound(path string, logger *slog.Logger) error {
+func (m *Monitor) LoadStartBound(fileSystem vfs.FS, path string, logger *slog.Logger) error {
 	var bound order.Timestamp
-	err := readOptionalFile(path, boundFileVersion, logger, func(c *codec.Coder) { codec.Signed(c, &bound, 0) })
+	err := readOptionalFile(fileSystem, path, boundFileVersion, logger, func(c *codec.Coder) { codec.Signed(c, &bound, 0) })
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.estimator.interval.startBound = time.Duration(bound)
@@ -33,13 +33,13 @@ func (m *Monitor) LoadStartBound(path string, logger *slog.Logger) error {
 }
 
 // SaveStartBound periodically writes the lower end of a closed interval to path. It returns when ctx ends or a write fails.
-func (m *Monitor) SaveStartBound(ctx context.Context, path string) error {
+func (m *Monitor) SaveStartBound(ctx context.Context, fileSystem vfs.FS, path string) error {
 	for delay := probeInterval; timer.SleepFor(ctx, delay) == nil; {
 		now := m.ReadInterval()
 		if delay = probeInterval; !now.IsClosed() {
 			continue
 		}
-		if err := diskfile.Write(vfs.Default, path, boundFileVersion, func(c *codec.Coder) { codec.Signed(c, &now.Earliest, 0) }); err != nil {
+		if err := diskfile.Write(fileSystem, path, boundFileVersion, func(c *codec.Coder) { codec.Signed(c, &now.Earliest, 0) }); err != nil {
 			return fmt.Errorf("saving the time bound: %w", err)
 		}
 		delay = boundSaveInterval
@@ -48,8 +48,8 @@ func (m *Monitor) SaveStartBound(ctx context.Context, path string) error {
 }
 
 // readOptionalFile treats a damaged file as absent.
-func readOptionalFile(path string, version uint8, logger *slog.Logger, decode func(*codec.Coder)) error {
-	_, err := diskfile.Read(vfs.Default, path, version, decode)
+func readOptionalFile(fileSystem vfs.FS, path string, version uint8, logger *slog.Logger, decode func(*codec.Coder)) error {
+	_, err := diskfile.Read(fileSystem, path, version, decode)
 	if errors.Is(err, diskfile.ErrDamaged) {
 		logger.Warn("ignoring a damaged clock file", "error", err)
 		return nil

@@ -10,6 +10,8 @@ import (
 
 const (
 	probeInterval = 250 * time.Millisecond
+	// minRequestedProbeInterval spaces the probes of Monitor.RequestSamples.
+	minRequestedProbeInterval = probeInterval / 5
 	// ticksPerQuietProbe spaces the probes on a link that has little other traffic and a steady delay.
 	ticksPerQuietProbe = 4
 	// observationLifetime is how long after its last probe a peer's clocks are still counted.
@@ -76,19 +78,21 @@ func (e *estimator) runTick(now reading, isQuiet func(config.NodeID) bool) (dueP
 	return duePeers
 }
 
-// buildProbe returns the next probe for a peer. isPeriodic is set for those of runTick.
-func (e *estimator) buildProbe(to config.NodeID, now reading, isPeriodic bool) probe {
+// buildProbe returns the next probe for a peer.
+func (e *estimator) buildProbe(to config.NodeID, now reading, needsReply bool) probe {
 	peer := e.peersByID[to]
 	return probe{
-		boot:         e.boot,
-		sendTime:     now,
-		protocolTime: e.clock.readTime(now.monotonic),
-		legacyDelay:  e.legacyDelay,
-		needsReply:   !peer.hasEnoughSamples() || isPeriodic && !e.interval.isAgreed,
-		echoedBoot:   peer.lastProbe.boot,
-		echoedTime:   peer.lastProbe.sendTime.monotonic,
-		holdDuration: now.monotonic - peer.receiveTime,
-		delays:       e.matrix.rows[e.ownSite],
+		boot:            e.boot,
+		sendTime:        now,
+		protocolTime:    e.clock.readTime(now.monotonic),
+		legacyDelay:     e.legacyDelay,
+		needsReply:      !peer.hasEnoughSamples() || needsReply,
+		holdover:        e.interval.readHoldover(now),
+		isReceiverWrong: peer.isWrong,
+		echoedBoot:      peer.lastProbe.boot,
+		echoedTime:      peer.lastProbe.sendTime.monotonic,
+		holdDuration:    now.monotonic - peer.receiveTime,
+		delays:          e.matrix.rows[e.ownSite],
 	}
 }
 
@@ -105,6 +109,10 @@ func (e *estimator) observeProbe(from config.NodeID, received *probe, now readin
 	e.detectSuspend(now, e.clock.stepToPeer(now.monotonic, peer))
 	if received.echoedBoot == e.boot && received.echoedTime >= e.interval.resetTime {
 		peer.sampleWallClock()
+		// A right clock takes no holdover from a peer, since that peer's freeze would make it a further wrong one.
+		if received.isReceiverWrong {
+			e.interval.holdover.mergePeer(received.holdover, peer.wallSamples.getNewest().bounds)
+		}
 	}
 	e.updateInterval(now)
 	if !e.clock.isSynchronized {
@@ -124,13 +132,17 @@ func (e *estimator) detectSuspend(now reading, isBehindPeer bool) {
 }
 
 func (e *estimator) updateInterval(now reading) {
+	e.interval.updateInterval(now, e.collectSamples(now))
+}
+
+func (e *estimator) collectSamples(now reading) []wallHistory {
 	otherSites := make([]wallHistory, 0, knowledge.MaxSites)
 	for _, peer := range e.selectPeers(now) {
 		if peer != nil && len(peer.wallSamples) > 0 {
 			otherSites = append(otherSites, peer.wallSamples)
 		}
 	}
-	e.interval.updateInterval(now, otherSites)
+	return otherSites
 }
 
 func (e *estimator) readInterval(now reading) order.Interval {
@@ -140,25 +152,6 @@ func (e *estimator) readInterval(now reading) order.Interval {
 		interval.Uptime = order.Uptime{Process: uint64(e.boot), Elapsed: now.monotonic}
 	}
 	return interval
-}
-
-// boundTime subtracts from the interval's upper end the time that has certainly passed since instant.
-func (e *estimator) boundTime(instant order.Uptime, now reading) order.Timestamp {
-	interval := e.readInterval(now)
-	if !interval.IsClosed() {
-		return 0
-	}
-	var uptime time.Duration
-	if instant.Process == uint64(e.boot) {
-		uptime = now.monotonic
-	}
-	for _, peer := range e.peers {
-		if instant.Process == uint64(peer.lastProbe.boot) {
-			uptime = peer.lastProbe.sendTime.monotonic + now.monotonic - peer.receiveTime
-		}
-	}
-	age := max(uptime-instant.Elapsed, 0)
-	return interval.Latest.Add(age/driftDivisor - age)
 }
 
 func (e *estimator) adjustClock(now reading) {

@@ -20,15 +20,18 @@ const (
 )
 
 type simulatedNode struct {
-	*estimator // nil while the node is down
-	startTime  time.Duration
-	wallSkew   time.Duration
-	// isPaused stops the process, and isSuspended its monotonic clock too.
-	isPaused, isSuspended bool
-	isCutOff              bool
-	inbox                 [siteCount][]probeInFlight
-	lastTime              order.Timestamp
-	storedBound           order.Timestamp // survives a restart
+	*estimator    // nil while the node is down
+	startTime     time.Duration
+	wallSkew      time.Duration
+	suspendedTime time.Duration
+	// isPaused stops the process, isSuspended its monotonic clock too, and isFrozen all of its clocks.
+	isPaused, isSuspended, isFrozen bool
+	// resumeTime is the end of the last freeze, or zero. After one, the upper end bounds only the instants that it confirms.
+	resumeTime  time.Duration
+	isCutOff    bool
+	inbox       [siteCount][]probeInFlight
+	lastTime    order.Timestamp
+	storedBound order.Timestamp // survives a restart
 }
 
 type probeInFlight struct {
@@ -47,7 +50,9 @@ type simulation struct {
 	probeCount int
 	// isMajorityWrong disables the check of the intervals.
 	isMajorityWrong bool
-	getExtra        func(from, to config.NodeID) time.Duration
+	// prepareNode, unless nil, runs before the first step of a started node.
+	prepareNode func(config.NodeID)
+	getExtra    func(from, to config.NodeID) time.Duration
 }
 
 func getBaseRoundTrip(from, to config.NodeID) time.Duration {
@@ -68,7 +73,11 @@ func (s *simulation) startNodes(ids ...config.NodeID) {
 		}
 		node := &s.nodes[id]
 		node.estimator = newEstimator(transporttest.NewConfig(siteCount, 1), id, peers, bootID(s.random.Uint64()))
+		node.suspendedTime = 0
 		node.startTime, node.lastTime, node.interval.startBound = s.now, 0, time.Duration(node.storedBound)
+		if s.prepareNode != nil {
+			s.prepareNode(id)
+		}
 		s.runFor(simulatedStep)
 		for _, peer := range peers { // both ends probe a new connection
 			s.sendProbe(id, peer, false)
@@ -80,15 +89,15 @@ func (s *simulation) startNodes(ids ...config.NodeID) {
 func (s *simulation) startAllNodes() { s.startNodes(0, 1, 2, 3, 4, 5, 6) }
 
 func (s *simulation) readClocks(id config.NodeID) reading {
-	return reading{monotonic: s.now - s.nodes[id].startTime, wall: initialWall.Add(s.now + s.nodes[id].wallSkew)}
+	return reading{monotonic: s.now - s.nodes[id].startTime, wall: initialWall.Add(s.now + s.nodes[id].wallSkew), suspendedTime: s.nodes[id].suspendedTime}
 }
 
-func (s *simulation) sendProbe(from, to config.NodeID, isPeriodic bool) {
+func (s *simulation) sendProbe(from, to config.NodeID, needsReply bool) {
 	if s.nodes[from].estimator == nil || s.nodes[to].estimator == nil || s.nodes[from].isCutOff != s.nodes[to].isCutOff {
 		return
 	}
 	s.probeCount++
-	outgoing, encoder := s.nodes[from].buildProbe(to, s.readClocks(from), isPeriodic), codec.NewEncoder(nil)
+	outgoing, encoder := s.nodes[from].buildProbe(to, s.readClocks(from), needsReply), codec.NewEncoder(nil)
 	codeProbe(encoder, &outgoing)
 	dueTime := s.now + getBaseRoundTrip(from, to)/2 + s.getExtra(from, to)
 	s.nodes[to].inbox[from] = append(s.nodes[to].inbox[from], probeInFlight{encoded: encoder.GetBytes(), dueTime: dueTime})
@@ -98,9 +107,12 @@ func (s *simulation) runFor(duration time.Duration) {
 	for end := s.now + duration; s.now < end; {
 		s.now += simulatedStep
 		for id := range config.NodeID(siteCount) {
-			if node := &s.nodes[id]; node.isSuspended {
-				node.startTime += simulatedStep
-			} else if node.estimator != nil && !node.isPaused {
+			switch node := &s.nodes[id]; {
+			case node.isSuspended:
+				node.startTime, node.suspendedTime = node.startTime+simulatedStep, node.suspendedTime+simulatedStep
+			case node.isFrozen:
+				node.startTime, node.wallSkew, node.resumeTime = node.startTime+simulatedStep, node.wallSkew-simulatedStep, s.now
+			case node.estimator != nil && !node.isPaused:
 				s.stepNode(id, node)
 			}
 		}
@@ -109,7 +121,17 @@ func (s *simulation) runFor(duration time.Duration) {
 
 func (s *simulation) stepNode(id config.NodeID, node *simulatedNode) {
 	now := s.readClocks(id)
-	if interval, trueTime := node.readInterval(now), initialWall.Add(s.now); !s.isMajorityWrong && (interval.Earliest > trueTime || interval.Latest != 0 && interval.Latest < trueTime) {
+	interval, trueTime := node.readInterval(now), initialWall.Add(s.now)
+	minLatest := trueTime
+	if node.resumeTime != 0 {
+		if minLatest = trueTime.Add(-interval.SampleAge); interval.SampleAge >= s.now-node.resumeTime {
+			minLatest = 0
+		}
+	}
+	if !s.isMajorityWrong && node.resumeTime == 0 && node.wallSkew == 0 && interval.WallTime != trueTime {
+		s.t.Fatalf("at %v node %d corrects its right wall clock by %v", s.now, id, interval.WallTime.Sub(trueTime))
+	}
+	if !s.isMajorityWrong && (interval.Earliest > trueTime || interval.Latest != 0 && interval.Latest < minLatest) {
 		s.t.Fatalf("at %v the interval of node %d is from %v to %v after the true time", s.now, id, interval.Earliest.Sub(trueTime), interval.Latest.Sub(trueTime))
 	}
 	for from := range config.NodeID(siteCount) {
@@ -129,7 +151,7 @@ func (s *simulation) stepNode(id config.NodeID, node *simulatedNode) {
 			node.storedBound = interval.Earliest
 		}
 		for _, peer := range node.runTick(now, func(config.NodeID) bool { return s.isQuiet }) {
-			s.sendProbe(id, peer, true)
+			s.sendProbe(id, peer, !node.interval.isAgreed)
 		}
 	}
 	if node.clock.isSynchronized {

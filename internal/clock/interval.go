@@ -19,19 +19,23 @@ const (
 	wallStepTolerance = 20 * time.Millisecond
 )
 
-// intervalClock bounds the true time by the sites' wall clocks. docs/safety.md has its rules, T1 to T3 and T8.
+// intervalClock bounds the true time by the sites' wall clocks. docs/safety.md has its rules, T1 to T3, T8 and T9.
 type intervalClock struct {
 	siteCount  int
 	ownSamples wallHistory
 	// resetTime is when the samples were last discarded.
 	resetTime time.Duration
-	// startBound is a time that had passed when the process started, or zero. Once the wall clocks agree, their corrections replace it.
+	// startBound is a time that had passed when the process started, or zero. Once the wall clocks agree, holdover replaces it.
 	startBound time.Duration
+	// holdover is as of updateTime.
+	holdover holdover
 
 	// current is as of updateTime. Its low end is valid if hasEarliest, and its high end if hasLatest.
 	current                bounds
 	updateTime             reading
 	hasEarliest, hasLatest bool
+	// After confirmedTime, a majority of the wall clocks were read, and had not passed current (rule T9).
+	confirmedTime time.Duration
 	// isAgreed is set while a majority of the wall clocks agree.
 	isAgreed bool
 	// withheldSince is the last time at which hasLatest was set, or no majority had samples.
@@ -47,7 +51,15 @@ func (c *intervalClock) getBounds(now time.Duration) bounds {
 	return c.current.widenBy((now - c.updateTime.monotonic) / driftDivisor)
 }
 
-func (c *intervalClock) readInterval(now reading) (interval order.Interval) {
+// readHoldover returns offsets from now.wall. Until the next update, a forward step counts as a suspend.
+func (c *intervalClock) readHoldover(now reading) holdover {
+	result := c.holdover.advanceBy(now.monotonic-c.updateTime.monotonic, now.getWallOffset()-c.updateTime.getWallOffset())
+	result.bounds = result.bounds.shiftBy(-now.getWallOffset())
+	return result
+}
+
+func (c *intervalClock) readInterval(now reading) order.Interval {
+	interval := order.Interval{WallTime: now.wall.Add(c.readHoldover(now).getCorrection(0)), SampleAge: now.monotonic - c.confirmedTime}
 	current := c.getBounds(now.monotonic).shiftBy(now.monotonic)
 	if c.hasEarliest {
 		interval.Earliest = order.Timestamp(current.low)
@@ -61,7 +73,11 @@ func (c *intervalClock) readInterval(now reading) (interval order.Interval) {
 // updateInterval samples the own wall clock, and combines it with sites, which has one history of each other site.
 func (c *intervalClock) updateInterval(now reading, sites []wallHistory) {
 	offset := now.getWallOffset()
-	c.ownSamples.addSample(wallSample{notBefore: now.monotonic, receiveTime: now.monotonic, bounds: bounds{offset, offset}, sourceOffset: offset})
+	c.holdover = c.holdover.advanceBy(now.monotonic-c.updateTime.monotonic, now.suspendedTime-c.updateTime.suspendedTime)
+	c.ownSamples.addSample(wallSample{
+		echoedTime: now.monotonic, notBefore: now.monotonic, receiveTime: now.monotonic, sourceOffset: offset,
+		bounds: bounds{offset, offset}, measuredHigh: offset, correction: c.holdover.getCorrection(offset),
+	})
 	sites = append(sites, c.ownSamples)
 	previous := c.getBounds(now.monotonic)
 	next, corrected, hasMajority := c.combineSites(sites, now.monotonic)
@@ -70,21 +86,55 @@ func (c *intervalClock) updateInterval(now reading, sites []wallHistory) {
 	case !hasMajority:
 		next, c.hasLatest = previous, false
 	case c.isAgreed:
-		c.hasLatest, c.startBound = true, 0
-		for _, history := range sites {
-			newest := history.getNewest()
-			newest.correction = newest.getBounds(now.monotonic).getGapTo(next)
-		}
+		c.holdover.mergeAgreement(next)
+		next, c.hasLatest, c.startBound = next.narrowTo(corrected), true, 0
 	default:
+		c.holdover.isKnown = c.holdover.isKnown && c.holdover.bounds.getGapTo(next) == 0
 		next = next.narrowTo(corrected)
 		next = next.narrowTo(bounds{previous.low, next.high})
-		c.hasLatest = next.getWidth() <= agreementWidth || c.hasLatest && next.high-previous.high <= agreementWidth ||
-			now.monotonic-c.withheldSince >= disagreementTimeout
+		// After a reset, further sites are awaited, because startBound and the holdovers may be from a wrong majority.
+		isClosed := next.getWidth() <= agreementWidth && now.monotonic-c.resetTime >= disagreementTimeout
+		c.hasLatest = isClosed || c.hasLatest && next.high-previous.high <= agreementWidth || now.monotonic-c.withheldSince >= disagreementTimeout
 	}
 	if c.hasLatest || !hasMajority {
 		c.withheldSince = now.monotonic
 	}
 	c.current, c.updateTime, c.hasEarliest = next, now, c.hasEarliest || c.hasLatest
+	c.confirmedTime = c.findConfirmedTime(sites, now.monotonic)
+}
+
+// findConfirmedTime returns zero unless the newest samples of a majority have not passed current.
+func (c *intervalClock) findConfirmedTime(sites []wallHistory, now time.Duration) time.Duration {
+	var instants [knowledge.MaxSites]time.Duration
+	for index, history := range sites {
+		if newest := history.getNewest(); newest.getBounds(now).low+newest.correction <= c.current.high {
+			instants[index] = newest.echoedTime
+		}
+	}
+	slices.Sort(instants[:])
+	return instants[len(instants)-knowledge.GetMajority(c.siteCount)]
+}
+
+// boundOffsetAt returns an upper bound of the true time at instant, as an offset, from later samples only.
+func (c *intervalClock) boundOffsetAt(instant time.Duration, otherSites []wallHistory) (high time.Duration, isConfirmed bool) {
+	var highs []time.Duration
+	for _, history := range append(otherSites, c.ownSamples) {
+		var siteHighs []time.Duration
+		for _, sample := range history {
+			if sample.echoedTime > instant {
+				siteHighs = append(siteHighs, sample.measuredHigh+sample.correction+(sample.notBefore-instant)/driftDivisor)
+			}
+		}
+		if len(siteHighs) > 0 {
+			highs = append(highs, slices.Min(siteHighs))
+		}
+	}
+	majority := knowledge.GetMajority(c.siteCount)
+	if len(highs) < majority || c.confirmedTime <= instant { // The first replies may include a clock that is far ahead.
+		return 0, false
+	}
+	slices.Sort(highs)
+	return highs[majority-1], true
 }
 
 // combineSites intersects the bounds of each instant that the samples of a majority cover, the latest instant first.
@@ -117,11 +167,9 @@ func (c *intervalClock) combineSites(sites []wallHistory, now time.Duration) (me
 }
 
 // isRefuted reports whether startBound proves a wall clock wrong. The right clock of any majority is then another
-// one, so this one need not limit the lower end (rule T8). Further sites are awaited first, because a wrong majority may
-// have stored the bound.
+// one, so this one need not limit the lower end (rule T8).
 func (c *intervalClock) isRefuted(measured bounds, now time.Duration) bool {
-	hasWaited := c.hasLatest || now-c.withheldSince >= disagreementTimeout
-	return hasWaited && c.startBound != 0 && measured.high+agreementWidth < c.startBound-now/driftDivisor
+	return c.startBound != 0 && measured.high+agreementWidth < c.startBound-now/driftDivisor
 }
 
 // selectBounds returns the highest time that a majority of the clocks have reached, and the lowest that a majority

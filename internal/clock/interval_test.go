@@ -303,14 +303,14 @@ func TestInstantOfAnOpenIntervalIsBoundedOnceItCloses(t *testing.T) {
 	s.runFor(startDuration)
 	uptime, trueTime := s.nodes[1].readInterval(s.readClocks(1)).Uptime, initialWall.Add(s.now)
 	s.runFor(10 * time.Second)
-	if bound := s.nodes[0].boundTime(uptime, s.readClocks(0)); bound != 0 {
+	if bound := s.nodes[0].takeSnapshot(s.readClocks(0)).boundTime(uptime); bound != 0 {
 		t.Errorf("an open interval gave a bound %v after the true time; expected none", bound.Sub(trueTime))
 	}
 	s.startNodes(4, 5, 6)
 	s.runFor(closingTime)
 	expectBounds := func(maxExcess time.Duration) {
 		for id := range config.NodeID(siteCount) {
-			if excess := s.nodes[id].boundTime(uptime, s.readClocks(id)).Sub(trueTime); excess < 0 || excess > maxExcess {
+			if excess := s.nodes[id].takeSnapshot(s.readClocks(id)).boundTime(uptime).Sub(trueTime); excess < 0 || excess > maxExcess {
 				t.Errorf("the bound of node %d is %v after the true time; expected 0 to %v", id, excess, maxExcess)
 			}
 		}

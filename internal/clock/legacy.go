@@ -24,9 +24,9 @@ func codeLegacyFile(c *codec.Coder, delay *time.Duration) {
 
 // LoadLegacyDelay reads order.Interval.LegacyDelay from path, if that exists. The peers supply the value of a
 // damaged file. It must precede Run and the transport's Serve.
-func (m *Monitor) LoadLegacyDelay(path string, logger *slog.Logger) error {
+func (m *Monitor) LoadLegacyDelay(fileSystem vfs.FS, path string, logger *slog.Logger) error {
 	var delay time.Duration
-	err := readOptionalFile(path, legacyFileVersion, logger, func(c *codec.Coder) { codeLegacyFile(c, &delay) })
+	err := readOptionalFile(fileSystem, path, legacyFileVersion, logger, func(c *codec.Coder) { codeLegacyFile(c, &delay) })
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.estimator.legacyDelay = delay.Truncate(time.Millisecond)
@@ -35,7 +35,7 @@ func (m *Monitor) LoadLegacyDelay(path string, logger *slog.Logger) error {
 
 // SaveLegacyDelay writes each higher delay that a peer reports to path, so that it outlasts the replacement of
 // every node. It returns when ctx ends or a write fails.
-func (m *Monitor) SaveLegacyDelay(ctx context.Context, path string) error {
+func (m *Monitor) SaveLegacyDelay(ctx context.Context, fileSystem vfs.FS, path string) error {
 	for {
 		select {
 		case <-ctx.Done():
@@ -43,7 +43,7 @@ func (m *Monitor) SaveLegacyDelay(ctx context.Context, path string) error {
 		case <-m.legacyDelayRaised:
 		}
 		delay := m.ReadInterval().LegacyDelay
-		if err := diskfile.Write(vfs.Default, path, legacyFileVersion, func(c *codec.Coder) { codeLegacyFile(c, &delay) }); err != nil {
+		if err := diskfile.Write(fileSystem, path, legacyFileVersion, func(c *codec.Coder) { codeLegacyFile(c, &delay) }); err != nil {
 			return fmt.Errorf("saving the clock file: %w", err)
 		}
 	}

@@ -18,19 +18,26 @@ import (
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/linkfault"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/timer"
 	"github.com/vurelia/onetrip/internal/transport"
 )
 
 // Monitor probes a node's peers. It is safe for concurrent use.
 type Monitor struct {
 	transport *transport.Transport
-	injector  *linkfault.Injector
+	host      HostClocks
 	startTime time.Time
+	// startBootTime is the boot clock as of startTime.
+	startBootTime time.Duration
 	// legacyDelayRaised signals SaveLegacyDelay.
 	legacyDelayRaised chan struct{}
+	// sampleRequests signals serveSampleRequests.
+	sampleRequests chan struct{}
 
 	mutex     sync.Mutex
 	estimator *estimator
+	// holdoverStore may be nil.
+	holdoverStore HoldoverStore
 }
 
 // NewMonitor returns a Monitor whose handlers are registered with peerTransport, which must not be
@@ -40,11 +47,11 @@ func NewMonitor(peerTransport *transport.Transport, cluster *config.Cluster, sel
 ) *Monitor {
 	m := &Monitor{
 		transport:         peerTransport,
-		injector:          injector,
-		startTime:         time.Now(),
 		legacyDelayRaised: make(chan struct{}, 1),
+		sampleRequests:    make(chan struct{}, 1),
 		estimator:         newEstimator(cluster, self, peers, bootID(rand.Uint64()|1)),
 	}
+	m.SetHostClocks(systemClocks{injector})
 	peerTransport.Handle(transport.ChannelProbe, m.handleProbe)
 	peerTransport.HandleConnectionChange(func(peer config.NodeID, isConnected bool) {
 		if isConnected {
@@ -66,19 +73,51 @@ func (m *Monitor) Reconfigure(cluster *config.Cluster, peers []config.NodeID) {
 
 // Run sends probes and adjusts the clocks until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {
+	var sampler sync.WaitGroup
+	defer sampler.Wait()
+	sampler.Go(func() { m.serveSampleRequests(ctx) })
 	ticker := time.NewTicker(probeInterval)
 	defer ticker.Stop()
 	for {
 		m.mutex.Lock()
-		duePeers := m.estimator.runTick(m.readClocks(), m.transport.IsQuiet)
+		duePeers := m.estimator.runTick(m.readAllClocks(), m.transport.IsQuiet)
+		needsReply := !m.estimator.interval.isAgreed
+		if m.holdoverStore != nil {
+			now, bootTime := m.bracketClocks()
+			m.estimator.interval.saveHoldover(m.holdoverStore, now, bootTime)
+		}
 		m.mutex.Unlock()
 		for _, peer := range duePeers {
-			m.sendProbe(peer, true)
+			m.sendProbe(peer, needsReply)
 		}
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
 			return
+		}
+	}
+}
+
+// RequestSamples has every peer probed for an immediate reply, which lowers order.Interval.SampleAge. It never blocks.
+func (m *Monitor) RequestSamples() {
+	select {
+	case m.sampleRequests <- struct{}{}:
+	default:
+	}
+}
+
+func (m *Monitor) serveSampleRequests(ctx context.Context) {
+	for timer.SleepFor(ctx, minRequestedProbeInterval) == nil {
+		select {
+		case <-m.sampleRequests:
+		case <-ctx.Done():
+			return
+		}
+		m.mutex.Lock()
+		peers := m.estimator.peers
+		m.mutex.Unlock()
+		for _, peer := range peers {
+			m.sendProbe(peer.id, true)
 		}
 	}
 }
@@ -107,14 +146,6 @@ func (m *Monitor) ReadInterval() order.Interval {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.estimator.readInterval(m.readClocks())
-}
-
-// BoundTime returns a time that is not before a past instant, or zero unless the interval is closed. It is within
-// about a round trip of the instant if this node has probed its process, and otherwise the present.
-func (m *Monitor) BoundTime(instant order.Uptime) order.Timestamp {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.estimator.boundTime(instant, m.readClocks())
 }
 
 // GetWallClockError returns how far this node's wall clock is ahead of the interval, or behind it if negative.
@@ -150,17 +181,24 @@ func (m *Monitor) readClocks() reading {
 	now := time.Now()
 	return reading{
 		monotonic: now.Sub(m.startTime),
-		wall:      order.Timestamp(now.UnixNano()).Add(m.injector.GetClockSkew()),
+		wall:      order.Timestamp(now.UnixNano()).Add(m.host.GetClockSkew()),
 	}
 }
 
-func (m *Monitor) sendProbe(peer config.NodeID, isPeriodic bool) {
+// readAllClocks also sets suspendedTime, which takes a system call.
+func (m *Monitor) readAllClocks() reading {
+	bootTime, now := m.host.ReadBootClock(), m.readClocks()
+	now.suspendedTime = bootTime - m.startBootTime - now.monotonic
+	return now
+}
+
+func (m *Monitor) sendProbe(peer config.NodeID, needsReply bool) {
 	m.mutex.Lock()
 	if !m.estimator.hasPeer(peer) {
 		m.mutex.Unlock()
 		return
 	}
-	outgoing := m.estimator.buildProbe(peer, m.readClocks(), isPeriodic)
+	outgoing := m.estimator.buildProbe(peer, m.readClocks(), needsReply)
 	m.mutex.Unlock()
 	encoder := codec.NewEncoder(make([]byte, 0, 128))
 	codeProbe(encoder, &outgoing)
@@ -181,7 +219,7 @@ func (m *Monitor) handleProbe(from config.NodeID, payload []byte) {
 		if received.legacyDelay > m.estimator.legacyDelay && len(m.legacyDelayRaised) == 0 {
 			m.legacyDelayRaised <- struct{}{}
 		}
-		m.estimator.observeProbe(from, &received, m.readClocks())
+		m.estimator.observeProbe(from, &received, m.readAllClocks())
 	}
 	m.mutex.Unlock()
 	if received.needsReply {

@@ -37,6 +37,8 @@ type peerState struct {
 	offsets     []time.Duration
 
 	wallSamples wallHistory
+	// isWrong means that the peer's wall clock was outside the last holdover that it reported, in any boot.
+	isWrong bool
 
 	delay delay
 	// monotonicOffset is the peer's monotonic clock minus this node's. It is valid if offsets is
@@ -46,7 +48,10 @@ type peerState struct {
 
 func (p *peerState) observeProbe(received *probe, ownBoot bootID, now time.Duration) {
 	if received.boot != p.lastProbe.boot {
-		*p = peerState{id: p.id, site: p.site, delay: p.delay}
+		*p = peerState{id: p.id, site: p.site, delay: p.delay, isWrong: p.isWrong}
+	}
+	if received.holdover.isKnown {
+		p.isWrong = received.holdover.getCorrection(0) != 0
 	}
 	p.lastProbe, p.receiveTime = *received, now
 	roundTrip := now - received.echoedTime - received.holdDuration
@@ -79,9 +84,10 @@ func (p *peerState) sampleWallClock() {
 	received := &p.lastProbe
 	wall := time.Duration(received.sendTime.wall)
 	notBefore := min(received.echoedTime+received.holdDuration-2*received.holdDuration/driftDivisor, p.receiveTime)
+	high := wall - notBefore + (p.receiveTime-notBefore)/driftDivisor
 	p.wallSamples.addSample(wallSample{
-		notBefore: notBefore, receiveTime: p.receiveTime, sourceOffset: received.sendTime.getWallOffset(),
-		bounds: bounds{wall - p.receiveTime, wall - notBefore + (p.receiveTime-notBefore)/driftDivisor},
+		echoedTime: received.echoedTime, notBefore: notBefore, receiveTime: p.receiveTime, sourceOffset: received.sendTime.getWallOffset(),
+		bounds: bounds{wall - p.receiveTime, high}, measuredHigh: high, correction: received.holdover.getCorrection(0),
 	})
 }
 

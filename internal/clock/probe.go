@@ -13,10 +13,12 @@ const probeVersion = 3
 // bootID identifies one run of a process, and with it the origin of its monotonic clock.
 type bootID uint64
 
-// reading is a simultaneous reading of a node's two clocks.
+// reading is a simultaneous reading of a node's clocks.
 type reading struct {
 	monotonic time.Duration
 	wall      order.Timestamp
+	// suspendedTime is how long the system reports that monotonic has stood still. Only an update of the interval needs it.
+	suspendedTime time.Duration
 }
 
 func (r reading) getWallOffset() time.Duration { return time.Duration(r.wall) - r.monotonic }
@@ -27,8 +29,12 @@ type probe struct {
 	// protocolTime is as of sendTime, or zero until the sender's protocol clock runs.
 	protocolTime order.Timestamp
 	legacyDelay  time.Duration
-	// needsReply asks for a probe in return at once, since the sender has too few samples, or its interval is not closed.
+	// needsReply asks for a probe in return at once, since the sender needs a new sample.
 	needsReply bool
+	// holdover has offsets from sendTime.wall.
+	holdover holdover
+	// isReceiverWrong is the sender's peerState.isWrong.
+	isReceiverWrong bool
 
 	// The last probe from the receiver had echoedBoot and echoedTime, and arrived holdDuration ago.
 	echoedBoot   bootID
@@ -47,6 +53,8 @@ func codeProbe(c *codec.Coder, p *probe) {
 	codec.Signed(c, &p.protocolTime, p.sendTime.wall)
 	codec.Signed(c, &p.legacyDelay, 0)
 	codec.Bool(c, &p.needsReply)
+	codeHoldover(c, &p.holdover)
+	codec.Bool(c, &p.isReceiverWrong)
 	codec.Fixed(c, &p.echoedBoot)
 	codec.Signed(c, &p.echoedTime, 0)
 	codec.Signed(c, &p.holdDuration, 0)

@@ -38,11 +38,15 @@ func (b bounds) narrowTo(other bounds) bounds {
 type wallSample struct {
 	// The clock was read between these two times of this node's monotonic clock.
 	notBefore, receiveTime time.Duration
+	// echoedTime precedes the reading even if this node froze in between, which notBefore does not.
+	echoedTime time.Duration
 	// bounds contains the wall clock as of receiveTime, whatever the delays in each direction were.
 	bounds bounds
+	// measuredHigh is bounds.high as of notBefore. It is not narrowed by earlier samples, which a freeze makes too low.
+	measuredHigh time.Duration
 	// sourceOffset is the source's wall clock minus its own monotonic clock, which changes only by a step.
 	sourceOffset time.Duration
-	// correction is an amount by which the clock is known to be behind, or ahead if negative. It is 0 for a right clock.
+	// correction is an amount by which the source knows its clock to be behind, or ahead if negative. It is 0 for a right clock.
 	correction time.Duration
 }
 
@@ -60,10 +64,7 @@ func (h *wallHistory) addSample(sample wallSample) {
 	if len(*h) > 0 {
 		previous := h.getNewest()
 		change := (sample.sourceOffset - previous.sourceOffset).Abs() + (sample.receiveTime-previous.receiveTime)/driftDivisor
-		if expected := previous.bounds.widenBy(change); expected.getGapTo(sample.bounds) == 0 {
-			sample.bounds = sample.bounds.narrowTo(expected)
-			sample.correction = previous.correction - min(max(previous.correction, -change), change)
-		}
+		sample.bounds = sample.bounds.narrowTo(previous.bounds.widenBy(change))
 	}
 	*h = append(*h, sample)
 	for len(*h) > 1 && sample.receiveTime-(*h)[1].receiveTime > observationLifetime {

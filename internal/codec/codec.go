@@ -96,14 +96,21 @@ func Fixed[T ~uint64](c *Coder, value *T) {
 }
 
 // Bool codes value in one byte.
-func Bool(c *Coder, value *bool) {
+func Bool(c *Coder, value *bool) { Flags(c, value) }
+
+// Flags codes up to seven values in one byte, the first in the lowest bit.
+func Flags(c *Coder, values ...*bool) {
 	var encoded uint8
-	if *value {
-		encoded = 1
+	for index, value := range values {
+		if *value {
+			encoded |= 1 << index
+		}
 	}
 	Unsigned(c, &encoded)
 	if c.isDecoding {
-		*value = encoded != 0
+		for index, value := range values {
+			*value = encoded&(1<<index) != 0
+		}
 	}
 }
 
@@ -119,7 +126,19 @@ func Length(c *Coder, length int) int {
 }
 
 // Bytes codes value with a length prefix.
-func Bytes(c *Coder, value *[]byte) { RawBytes(c, value, Length(c, len(*value))) }
+func Bytes(c *Coder, value *[]byte) {
+	if !c.isDecoding {
+		c.buffer = append(binary.AppendUvarint(c.buffer, uint64(len(*value))), *value...)
+		return
+	}
+	if start := c.offset + 1; start <= len(c.buffer) && c.buffer[c.offset] < 0x80 {
+		if end := start + int(c.buffer[c.offset]); end <= len(c.buffer) {
+			*value, c.offset = c.buffer[start:end:end], end
+			return
+		}
+	}
+	RawBytes(c, value, Length(c, 0))
+}
 
 // RawBytes codes value, whose length the caller has coded. It returns those bytes of the input or output.
 func RawBytes(c *Coder, value *[]byte, length int) []byte {

@@ -65,7 +65,7 @@ func BenchmarkCompile(b *testing.B) {
 			var err error
 			for b.Loop() {
 				if isTransaction {
-					_, err = command.CompileTransaction(nil, commands, command.Options{})
+					_, err = commandtest.CompileTransaction(nil, commands, command.Options{})
 				} else {
 					_, err = command.Compile(commands[0], command.Options{})
 				}

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"github.com/vurelia/onetrip/internal/rowkey"
 )
 
 const (
@@ -33,11 +35,12 @@ func (b *Body) GetLength() int {
 // BodyState is a State that can hold a record as a Body and a head, which is the record with an empty value.
 type BodyState interface {
 	// GetRecord returns a head and its Body, or else a whole row.
-	GetRecord(storageKey []byte) (encoded []byte, body *Body, isStored bool)
-	// SetRecord takes ownership of head and body. body must extend the value that GetRecord returned.
-	SetRecord(storageKey, head []byte, body *Body)
+	GetRecord(row *rowkey.Lookup) (encoded []byte, body *Body, isStored bool)
+	// SetRecord copies a head or a whole row, or deletes the row if encoded is nil. It takes ownership of body, which must extend the value that GetRecord returned.
+	SetRecord(row *rowkey.Lookup, encoded []byte, body *Body)
 	// GetStoredRow returns the row to which Body.StoredLength refers. It is valid until the next call.
 	GetStoredRow(storageKey []byte) []byte
+	GetLookahead() *Lookahead
 }
 
 // SplitRow returns the head and the Body of a row of the store, neither of which aliases encoded.
@@ -85,15 +88,29 @@ func decodeValuePrefix(storedRow []byte, length int) ([]byte, error) {
 	return stored.value[:length], nil
 }
 
+func (x *executor) getRow(row *rowkey.Lookup) (encoded []byte, body *Body, isStored bool) {
+	if x.bodies != nil {
+		return x.bodies.GetRecord(row)
+	}
+	encoded, isStored = x.state.Get(row.Key)
+	return encoded, nil, isStored
+}
+
+// putRow deletes the row if encoded is nil.
+func (x *executor) putRow(row *rowkey.Lookup, encoded []byte) {
+	switch {
+	case x.bodies != nil:
+		x.bodies.SetRecord(row, encoded, nil)
+	case encoded == nil:
+		x.state.Delete(row.Key)
+	default:
+		x.state.Set(row.Key, encoded)
+	}
+}
+
 // fetchRecord fills the zeroed record of e, and reports whether the State has one.
 func (x *executor) fetchRecord(e *entry) (isStored bool) {
-	var encoded []byte
-	var body *Body
-	if x.bodies == nil {
-		encoded, isStored = x.state.Get(e.storageKey)
-	} else {
-		encoded, body, isStored = x.bodies.GetRecord(e.storageKey)
-	}
+	encoded, body, isStored := x.getRow(&e.row)
 	if !isStored {
 		return false
 	}
@@ -109,9 +126,13 @@ func (x *executor) fetchRecord(e *entry) (isStored bool) {
 }
 
 func (x *executor) storeRecord(e *entry) {
+	if e.isEmpty() {
+		x.putRow(&e.row, nil)
+		return
+	}
 	if e.body == nil {
 		x.encoded = e.appendTo(x.encoded[:0])
-		x.state.Set(e.storageKey, x.encoded)
+		x.putRow(&e.row, x.encoded)
 		return
 	}
 	suffix := e.body.Suffix
@@ -120,7 +141,7 @@ func (x *executor) storeRecord(e *entry) {
 	}
 	head := e.record
 	head.value = nil
-	x.bodies.SetRecord(e.storageKey, head.appendTo(nil), &Body{e.body.StoredLength, append(suffix, e.value...)})
+	x.bodies.SetRecord(&e.row, head.appendTo(nil), &Body{e.body.StoredLength, append(suffix, e.value...)})
 }
 
 // exceedsRewriteLimit checks MaxRewrittenBytes, because a checkpoint holds all the rows of one proposal in memory.
@@ -149,7 +170,7 @@ func (x *executor) loadValue(e *entry) []byte {
 	if e.body.StoredLength == 0 {
 		return suffix
 	}
-	prefix, err := decodeValuePrefix(x.bodies.GetStoredRow(e.storageKey), e.body.StoredLength)
+	prefix, err := decodeValuePrefix(x.bodies.GetStoredRow(e.row.Key), e.body.StoredLength)
 	x.failure = cmp.Or(x.failure, err)
 	return concatenateBytes(prefix, suffix)
 }

@@ -69,6 +69,8 @@ type Operation struct {
 	// versions at which Partition owns them. It is empty in a step of a handover.
 	Partition slotmap.PartitionID
 	Claims    slotmap.Table
+	// Deadline is when the reply is due. The router sets a zero one. It is not coded.
+	Deadline time.Time
 }
 
 // CodeOperation codes an Operation. A decoded Payload aliases the input.

@@ -110,21 +110,6 @@ func (t *Transaction) Compile(watches []Watch) (Operation, error) {
 	return compiled.buildOperation(KindStaleRead, 0, nil), nil
 }
 
-// CompileTransaction adds commands to a new Transaction, and compiles it.
-func CompileTransaction(watches []Watch, commands [][][]byte, options Options) (Operation, error) {
-	t := NewTransaction(options)
-	for _, arguments := range commands {
-		spec, err := FindSpec(arguments)
-		if err == nil {
-			err = t.AddCommand(spec, arguments)
-		}
-		if err != nil {
-			return Operation{}, err
-		}
-	}
-	return t.Compile(watches)
-}
-
 // addCommand appends one instruction for a queued command.
 func (p *program) addCommand(spec *Spec, arguments [][]byte, options Options) error {
 	switch {

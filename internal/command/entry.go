@@ -2,19 +2,16 @@ package command
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/vurelia/onetrip/internal/hashindex"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/rowkey"
 )
 
 // entry is the working copy of a key's record.
 type entry struct {
 	record
-	key  []byte
-	hash order.KeyHash
-	// storageKey has the entry's own capacity, which survives clearEntries.
-	storageKey []byte
+	*locatedKey
 
 	// hadValue, wasProvisional and storedDeadline describe the record in the State.
 	hadValue       bool
@@ -87,30 +84,36 @@ type entrySet struct {
 	list []*entry
 	// index is empty unless list is longer than maxLinearEntries.
 	index hashindex.Index[entry]
-	// byKeyIndex is parallel to the program's keyTable after loadTableEntries, and otherwise empty.
+	// hashMask has the bit for each hash of list, so that most searches for a new key end at once.
+	hashMask uint64
+	// byKeyIndex is parallel to program.located after fetchProgramEntries, and otherwise empty.
 	byKeyIndex []*entry
+	// nextKeyIndex is the element of program.located that fetchEntry expects.
+	nextKeyIndex int
+	// otherKeys are those that fetchEntry did not expect. It has reusable elements beyond its length.
+	otherKeys []*locatedKey
 }
 
 func (s *entrySet) findEntry(key []byte, hash order.KeyHash) *entry {
+	if s.hashMask>>(hash%64)&1 == 0 {
+		return nil
+	}
 	if len(s.list) > maxLinearEntries {
-		return s.index.Find(uint64(hash), func(e *entry) bool { return bytes.Equal(e.key, key) })
+		return s.index.Find(uint64(hash), func(e *entry) bool { return bytes.Equal(e.getKey(), key) })
 	}
 	for _, e := range s.list {
-		if e.hash == hash && bytes.Equal(e.key, key) {
+		if e.hash == hash && bytes.Equal(e.getKey(), key) {
 			return e
 		}
 	}
 	return nil
 }
 
-func (s *entrySet) addEntry(key []byte, hash order.KeyHash) *entry {
+func (s *entrySet) addEntry(key *locatedKey) *entry {
 	last := len(s.list)
-	s.list = slices.Grow(s.list, 1)[:last+1]
-	if s.list[last] == nil {
-		s.list[last] = new(entry)
-	}
-	added := s.list[last]
-	added.key, added.hash = key, hash
+	added := appendReused(&s.list)
+	added.locatedKey = key
+	s.hashMask |= 1 << (key.hash % 64)
 	if last < maxLinearEntries {
 		return added
 	}
@@ -126,14 +129,12 @@ func (s *entrySet) addEntry(key []byte, hash order.KeyHash) *entry {
 
 func (s *entrySet) clearEntries() {
 	for _, e := range s.list {
-		storageKey := e.storageKey[:0]
 		*e = entry{}
-		e.storageKey = storageKey
 	}
 	if len(s.list) > maxLinearEntries {
 		s.index.Clear()
 	}
-	s.list, s.byKeyIndex = s.list[:0], s.byKeyIndex[:0]
+	s.list, s.byKeyIndex, s.otherKeys, s.hashMask = s.list[:0], s.byKeyIndex[:0], s.otherKeys[:0], 0
 }
 
 func (x *executor) buildRecordKey(key []byte, hash order.KeyHash) []byte {
@@ -143,43 +144,52 @@ func (x *executor) buildRecordKey(key []byte, hash order.KeyHash) []byte {
 
 // fetchEntry returns the entry of key, expired or not, with one Get at its first access.
 func (x *executor) fetchEntry(key []byte) *entry {
-	hash := order.HashKey(key)
+	if located, index := x.program.located, x.entries.nextKeyIndex; index < len(located) && bytes.Equal(located[index].getKey(), key) {
+		x.entries.nextKeyIndex++
+		return x.fetchLocatedEntry(&located[index])
+	}
+	return x.fetchHashedEntry(key, order.HashKey(key))
+}
+
+func (x *executor) fetchHashedEntry(key []byte, hash order.KeyHash) *entry {
 	if e := x.entries.findEntry(key, hash); e != nil {
 		return e
 	}
-	e := x.entries.addEntry(key, hash)
-	e.storageKey = appendRecordKey(e.storageKey, key, hash)
-	x.fillEntry(e)
-	return e
+	located := appendReused(&x.entries.otherKeys)
+	*located = locatedKey{hash, rowkey.NewLookup(appendRecordKey(located.row.Key[:0], key, hash))}
+	return x.createEntry(located)
 }
 
-func (x *executor) fillEntry(e *entry) {
+func (x *executor) fetchLocatedEntry(key *locatedKey) *entry {
+	if e := x.entries.findEntry(key.getKey(), key.hash); e != nil {
+		return e
+	}
+	return x.createEntry(key)
+}
+
+func (x *executor) createEntry(key *locatedKey) *entry {
+	e := x.entries.addEntry(key)
 	e.refunds = e.inlineRefunds[:0]
 	if x.fetchRecord(e) {
 		e.hadValue, e.wasProvisional, e.storedDeadline = e.hasValue, e.isProvisional(), e.deadline
 		e.isDirty = e.delayLegacyDeadline(x.now.legacyDelay)
 	}
+	return e
 }
 
-// loadTableEntries is loadEntry for each key of the program's keyTable.
-func (x *executor) loadTableEntries() {
-	table := &x.program.table
-	for index := range table.keys {
-		key, hash := table.getKey(index), table.keys[index].hash
-		e := x.entries.findEntry(key, hash)
-		if e == nil {
-			e = x.entries.addEntry(key, hash)
-			e.storageKey = append(e.storageKey, table.getStorageKey(index)...)
-			x.fillEntry(e)
-		}
-		x.entries.byKeyIndex = append(x.entries.byKeyIndex, x.applyExpiry(e))
+// fetchProgramEntries is fetchEntry for each key from iterateKeys.
+func (x *executor) fetchProgramEntries() []*entry {
+	x.program.locateKeys()
+	for index := len(x.entries.byKeyIndex); index < len(x.program.located); index++ {
+		x.entries.byKeyIndex = append(x.entries.byKeyIndex, x.fetchLocatedEntry(&x.program.located[index]))
 	}
+	return x.entries.byKeyIndex
 }
 
 // loadOnlyEntry is loadEntry for an instruction with one key.
 func (x *executor) loadOnlyEntry(i *instruction) *entry {
-	if len(x.entries.byKeyIndex) > 0 {
-		return x.applyExpiry(x.entries.byKeyIndex[i.keyIndex])
+	if x.program.hasTable && len(x.entries.byKeyIndex) > 0 {
+		return x.applyExpiry(x.entries.byKeyIndex[len(x.program.watches)/2+int(i.keyIndex)])
 	}
 	return x.loadEntry(i.words[0])
 }
@@ -211,12 +221,8 @@ func (x *executor) commitEntries() {
 		if !e.isDirty {
 			continue
 		}
-		if e.isEmpty() {
-			x.state.Delete(e.storageKey)
-		} else {
-			x.storeRecord(e)
-		}
-		x.moveExpiryRow(e.storageKey, e.storedDeadline, e.deadline)
+		x.storeRecord(e)
+		x.moveExpiryRow(e.row.Key, e.storedDeadline, e.deadline)
 		x.updateProvisionalRow(e)
 		if e.hasValue != e.hadValue {
 			keyCountDelta += selectByPresence[int64](e, 1, -1)

@@ -20,7 +20,8 @@ type executor struct {
 	position order.Position
 	now      interval
 	declared []order.KeyHash
-	program  program
+	program  *program // decoded, or one of a Lookahead
+	decoded  program
 	reply    replyWriter
 
 	// isReading is set by Read, which loads every key into one entry and modifies nothing.
@@ -36,8 +37,6 @@ type executor struct {
 	sortedDeclared []order.KeyHash
 	// Reusable buffers. digits holds the values of modified counters until commitEntries.
 	storageKey, expiryKey, encoded, digits []byte
-	// compactTokenKey is set by findToken.
-	compactTokenKey []byte
 	// decoder is a field so that decodeRow does not allocate it.
 	decoder codec.Coder
 }
@@ -49,8 +48,13 @@ var executorPool = sync.Pool{New: func() any {
 // acquireExecutor returns an executor with payload decoded, whose stamp replaces now. The caller releases it, on error too.
 func acquireExecutor(state State, now order.Interval, payload []byte) (*executor, error) {
 	x := executorPool.Get().(*executor)
-	err := x.program.decodePayload(payload)
-	x.bodies, _ = state.(BodyState)
+	if x.bodies, _ = state.(BodyState); x.bodies != nil {
+		x.program = x.bodies.GetLookahead().findProgram(payload)
+	}
+	var err error
+	if x.program == nil {
+		x.program, err = &x.decoded, x.decoded.decodePayload(payload)
+	}
 	if x.state, x.now = state, x.program.stamp; !x.program.isStamped {
 		x.now = convertInterval(now)
 	}
@@ -58,12 +62,15 @@ func acquireExecutor(state State, now order.Interval, payload []byte) (*executor
 }
 
 func (x *executor) returnToPool() {
-	x.program.clearProgram()
+	if x.program == &x.decoded {
+		x.decoded.clearProgram()
+	}
 	x.entries.clearEntries()
+	x.entries.nextKeyIndex = 0
 	x.reply = replyWriter{buffer: x.reply.buffer[:0]}
 	x.state, x.declared, x.undeclared, x.failure = nil, nil, nil, nil
 	x.isReading, x.hasSeenExpired, x.digits = false, false, x.digits[:0]
-	x.bodies, x.sortedDeclared = nil, x.sortedDeclared[:0]
+	x.program, x.bodies, x.sortedDeclared = nil, nil, x.sortedDeclared[:0]
 	executorPool.Put(x)
 }
 
@@ -154,12 +161,8 @@ func (x *executor) loadKeys() {
 	if !x.program.isTransaction && !shapes[x.program.instructions[0].opcode].isVariadic {
 		return // one key, which the instruction loads before anything else
 	}
-	if x.program.hasOnlyTableKeys() {
-		x.loadTableEntries()
-		return
-	}
-	for key := range x.program.iterateKeys() {
-		x.loadEntry(key)
+	for _, e := range x.fetchProgramEntries() {
+		x.applyExpiry(e)
 	}
 }
 

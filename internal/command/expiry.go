@@ -24,11 +24,12 @@ func (x *executor) expireEntry(e *entry) {
 	e.record = record{}
 	e.markModified()
 	for _, refund := range refunds {
-		if hash := order.HashKey(refund.counter); !x.isDeclared(hash) {
+		hash := order.HashKey(refund.counter)
+		if !x.isDeclared(hash) {
 			x.undeclared = append(x.undeclared, hash)
 			continue
 		}
-		counter := x.fetchEntry(refund.counter)
+		counter := x.fetchHashedEntry(refund.counter, hash)
 		if counter.isExpired(deadline) {
 			x.expireEntry(counter)
 		}
@@ -63,8 +64,8 @@ func (x *executor) findHiddenKeys() []order.KeyHash {
 // findCounters returns the counters of the program's keys that are past their deadline at x.now, or
 // that an instruction would expire at once.
 func (x *executor) findCounters() (counters []order.KeyHash) {
-	for key := range x.program.iterateKeys() {
-		if e := x.fetchEntry(key); e.isExpired(x.now.earliest) {
+	for _, e := range x.fetchProgramEntries() {
+		if e.isExpired(x.now.earliest) {
 			counters = x.appendCounters(counters, e, e.deadline)
 		}
 	}
@@ -108,7 +109,11 @@ func CollectExpired(rows RowReader, now order.Timestamp, limit int) []Operation 
 		return nil
 	}
 	var operations []Operation
-	for batch := range slices.Chunk(omitPausedSlots(rows, scanExpiryIndex(rows, rowRecord, now, limit)), maxSweepRows) {
+	recordKeys := omitPausedSlots(rows, scanExpiryIndex(rows, rowRecord, now, limit))
+	// A write on one counter of a proposal waits for the earlier writes on all of them, so a proposal should span few slots.
+	// Within a slot, a refund depends on the order of the deadlines.
+	slices.SortStableFunc(recordKeys, func(a, b []byte) int { return int(decodeSlot(a)) - int(decodeSlot(b)) })
+	for batch := range slices.Chunk(recordKeys, maxSweepRows) {
 		operations = append(operations, buildKeySweep(rows, batch))
 	}
 	for batch := range slices.Chunk(scanExpiryIndex(rows, rowToken, now, limit), maxSweepRows) {
@@ -133,17 +138,27 @@ func scanExpiryIndex(rows RowReader, kind byte, now order.Timestamp, limit int) 
 	return storageKeys
 }
 
+// HasRefunds reports whether expiryKey, a row of the expiry index, names a key with refunds.
+func HasRefunds(rows RowReader, expiryKey []byte) bool {
+	return len(expiryKey) > expiryPrefixBytes && expiryKey[expiryPrefixBytes] == rowRecord && len(readRefunds(rows, expiryKey[expiryPrefixBytes:])) > 0
+}
+
+func readRefunds(rows RowReader, recordKey []byte) []refund {
+	var stored record
+	if encoded, isStored := rows.Get(recordKey); !isStored || stored.decodeRecord(encoded) != nil {
+		return nil
+	}
+	return stored.refunds
+}
+
 // buildKeySweep lists the counters among the proposal's keys, which declares them and makes every
 // replica prefetch them.
 func buildKeySweep(rows RowReader, recordKeys [][]byte) Operation {
 	var keys, counters [][]byte
 	for _, recordKey := range recordKeys {
 		keys = append(keys, recordKey[min(recordPrefixBytes, len(recordKey)):])
-		var stored record
-		if encoded, isStored := rows.Get(recordKey); isStored && stored.decodeRecord(encoded) == nil {
-			for _, refund := range stored.refunds {
-				counters = append(counters, bytes.Clone(refund.counter))
-			}
+		for _, refund := range readRefunds(rows, recordKey) {
+			counters = append(counters, bytes.Clone(refund.counter))
 		}
 	}
 	slices.SortFunc(counters, bytes.Compare)

@@ -150,3 +150,14 @@ func TestSweepRefundsOnceAndFreesEveryRow(t *testing.T) {
 		t.Fatalf("%d rows and %d retries, expected 3 and 0", len(database.state.Rows), database.retryCount)
 	}
 }
+
+func TestSweepGroupsKeysBySlot(t *testing.T) {
+	database := newDatabase(t)
+	for index := range 64 {
+		database.runScript(fmt.Sprintf("MULTI SET {%[1]d}%[2]d 1 EX %[2]d; ONEXPIRE {%[1]d}%[2]d {%[1]d}stock 1", index%2, 60+index))
+	}
+	database.runScript("advance 2h")
+	if operations := command.CollectExpired(database.state, database.now, 100); len(operations) != 2 || len(operations[0].Keys) != 33 || len(operations[1].Keys) != 33 {
+		t.Errorf("CollectExpired returns %v; expected two proposals, each with 32 keys and one counter", operations)
+	}
+}

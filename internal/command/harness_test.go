@@ -145,7 +145,7 @@ func (d *database) watchKey(key []byte) {
 func (d *database) runTransaction(commands [][][]byte) string {
 	watches := d.watches
 	d.watches = nil
-	return d.submitOperation(command.CompileTransaction(watches, commands, d.options))
+	return d.submitOperation(commandtest.CompileTransaction(watches, commands, d.options))
 }
 
 func (d *database) sweepExpired() {
@@ -254,7 +254,7 @@ func compileLine(t testing.TB, line string) command.Operation {
 	t.Helper()
 	operation, err := command.Compile(commandtest.SplitArguments(line), command.Options{})
 	if rest, isTransaction := strings.CutPrefix(line, "MULTI "); isTransaction {
-		operation, err = command.CompileTransaction(nil, splitTransaction(rest), command.Options{})
+		operation, err = commandtest.CompileTransaction(nil, splitTransaction(rest), command.Options{})
 	}
 	if err != nil {
 		t.Fatalf("%s: %v", line, err)

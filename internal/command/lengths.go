@@ -68,7 +68,7 @@ func (t *LengthTable) GetLength(key order.KeyHash) int { return t.findLength(uin
 
 // GetRowLength is GetLength for a storage key of any kind.
 func (t *LengthTable) GetRowLength(storageKey []byte) int {
-	if storageKey[0] != rowRecord {
+	if len(storageKey) < recordPrefixBytes || storageKey[0] != rowRecord {
 		return 0
 	}
 	return t.findLength(decodeHashPrefix(storageKey))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/rowkey"
 )
 
 // The format versions of stored rows and of compiled payloads.
@@ -51,6 +52,12 @@ type program struct {
 	table    keyTable
 	// added replaces instructions while a transaction is compiled.
 	added encodedInstructions
+
+	// These are set by locateKeys. located is parallel to iterateKeys.
+	isLocated                 bool
+	located                   []locatedKey
+	compactTokenRow, tokenRow rowkey.Lookup
+	storageKeys               []byte
 }
 
 // encodedInstructions holds the results of addInstruction.
@@ -195,7 +202,9 @@ func (p *program) clearProgram() {
 	clear(p.instructions)
 	clear(p.words)
 	instructions, words, keys, buffer, encoded := p.instructions[:0], p.words[:0], p.table.keys[:0], p.table.buffer[:0], p.added.encoded[:0]
+	located, storageKeys := p.located[:0], p.storageKeys[:0]
 	*p = program{}
+	p.located, p.storageKeys = located, storageKeys
 	p.instructions, p.words, p.table.keys, p.table.buffer, p.added.encoded = instructions, words, keys, buffer, encoded
 }
 

@@ -94,7 +94,7 @@ func (x *executor) updateProvisionalRow(e *entry) {
 	if e.isProvisional() == e.wasProvisional {
 		return
 	}
-	if x.expiryKey = appendExpiryKey(x.expiryKey[:0], provisionalIndexTime, e.storageKey); e.wasProvisional {
+	if x.expiryKey = appendExpiryKey(x.expiryKey[:0], provisionalIndexTime, e.row.Key); e.wasProvisional {
 		x.state.Delete(x.expiryKey)
 	} else {
 		x.state.Set(x.expiryKey, expiryRowValue)

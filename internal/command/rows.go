@@ -116,6 +116,8 @@ const (
 	RowModeOverwrite
 	// RowModeInsert is RowModeOverwrite for absent keys, and keeps the others.
 	RowModeInsert
+	// RowModeKeepRefunds is RowModeOverwrite, but keeps a key that has a pending refund.
+	RowModeKeepRefunds
 )
 
 // RowOptions configures CompileRows.
@@ -130,11 +132,11 @@ type RowOptions struct {
 // CompileRows returns an internal write that stores rows atomically, with their expiry index and key
 // count. The rows may be of any slots of one partition, and need distinct storage keys. Repeating the
 // write changes nothing unless another write came between. The reply is an integer: the number of
-// existing keys that RowModeInsert kept.
+// existing keys that the mode kept.
 func CompileRows(rows []Row, options RowOptions) (Operation, error) {
-	if len(rows) == 0 || len(rows) > MaxWriteKeys || options.Mode > RowModeInsert {
+	if len(rows) == 0 || len(rows) > MaxWriteKeys || options.Mode > RowModeKeepRefunds {
 		return Operation{}, fmt.Errorf("ERR a row write has %d rows and mode %d; it needs 1 to %d rows and a mode up to %d",
-			len(rows), options.Mode, MaxWriteKeys, RowModeInsert)
+			len(rows), options.Mode, MaxWriteKeys, RowModeKeepRefunds)
 	}
 	write := instruction{opcode: opcodeWriteRows, options: optionAmount, amount: int64(options.Mode), words: make([][]byte, 0, 2*len(rows))}
 	for _, row := range rows {

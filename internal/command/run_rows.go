@@ -30,7 +30,7 @@ func (x *executor) executeWriteRows(i *instruction) (isApplied bool) {
 	var keptCount int64
 	for row := range i.iterateRows(true) {
 		e := x.fetchEntry(row.StorageKey[recordPrefixBytes:])
-		if mode == RowModeInsert && e.hasValue {
+		if mode == RowModeInsert && e.hasValue || mode == RowModeKeepRefunds && len(e.refunds) > 0 {
 			keptCount++
 			continue
 		}

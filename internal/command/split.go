@@ -45,9 +45,7 @@ func splitRead(operation Operation, s splitter) (parts []Operation, partIndexes 
 	case opcodeScan:
 		run := s.table.FindRun(operation.Slot)
 		run.First = operation.Slot
-		if end := (int64(run.Last) + 1) << 32; !read.hasOption(optionLowerBound) || end < read.lowerBound {
-			read.options, read.lowerBound = read.options|optionLowerBound, end
-		}
+		read.options, read.lowerBound = read.options|optionLowerBound, (int64(run.Last)+1)<<32
 		return []Operation{buildPart(operation.Kind, read, slotmap.Table{run})}, nil, nil
 	case opcodeCountKeys:
 		parts, err = s.splitKeyCount(read)

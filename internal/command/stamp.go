@@ -10,6 +10,9 @@ import (
 // stampedPayloadVersion is the format of a proposal's payload: an interval, followed by a compiled payload.
 const stampedPayloadVersion = 3
 
+// stampFlagUnconfirmed, in the first byte of a stamp, asks each acceptor to compare the upper end with its clock.
+const stampFlagUnconfirmed = 1
+
 // interval is an order.Interval in milliseconds.
 type interval struct {
 	earliest, latest, legacyDelay milliseconds
@@ -36,7 +39,7 @@ func codeStamp(c *codec.Coder, stamp *interval) {
 // ok is false if the payload needs now.Latest and that is unknown.
 func StampPayload(now order.Interval, payload []byte) (stamped []byte, ok bool) {
 	const maxStampBytes = 32
-	if now.Latest == 0 && needsLatest(payload) {
+	if now.Latest == 0 && NeedsLatest(payload) {
 		return nil, false
 	}
 	stamp, encoder := convertInterval(now), codec.NewEncoder(make([]byte, 0, maxStampBytes+len(payload)))
@@ -44,7 +47,21 @@ func StampPayload(now order.Interval, payload []byte) (stamped []byte, ok bool) 
 	return append(encoder.GetBytes(), payload...), true
 }
 
-func needsLatest(payload []byte) bool {
+// MarkStampUnconfirmed subjects a result of StampPayload to IsStampOutdated.
+func MarkStampUnconfirmed(stamped []byte) { stamped[0] |= stampFlagUnconfirmed }
+
+// IsStampOutdated reports whether a payload depends on an unconfirmed upper end that is before wallTime (rule T9).
+func IsStampOutdated(wallTime order.Timestamp, stamped []byte) bool {
+	if !hasStamp(stamped) || stamped[0]&stampFlagUnconfirmed == 0 {
+		return false
+	}
+	var stamp interval
+	codeStamp(codec.NewDecoder(stamped), &stamp)
+	return stamp.latest < convertTimestamp(wallTime) && NeedsLatest(stamped)
+}
+
+// NeedsLatest reports whether the result of a payload depends on the interval's upper end.
+func NeedsLatest(payload []byte) bool {
 	x, err := acquireExecutor(nil, order.Interval{}, payload)
 	defer x.returnToPool()
 	return err == nil && x.program.needsLatest()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/rowkey"
 )
 
 // ageMargin is added to the age that a client gives RESOLVE. It covers the age's rounding, the time
@@ -64,17 +65,26 @@ func (x *executor) decodeRow(storageKey []byte, code func(*codec.Coder)) (isStor
 }
 
 func (x *executor) getToken(tokenKey []byte) (token tokenRecord, isStored bool) {
-	isStored = x.decodeRow(tokenKey, func(c *codec.Coder) { codeTokenRecord(c, &token) })
+	return x.getTokenRow(new(rowkey.NewLookup(tokenKey)))
+}
+
+func (x *executor) getTokenRow(row *rowkey.Lookup) (token tokenRecord, isStored bool) {
+	encoded, _, isStored := x.getRow(row)
+	if isStored {
+		decoder := codec.NewDecoder(encoded)
+		codeTokenRecord(decoder, &token)
+		x.failure = cmp.Or(x.failure, decoder.Finish())
+	}
 	return token, isStored
 }
 
 // findToken returns the valid record of the program's token, from either kind of row. If there is none,
 // token has only the creation time of an expired record that the store has not discarded.
 func (x *executor) findToken() (token tokenRecord, isStored bool) {
-	x.compactTokenKey = appendCompactTokenKey(x.compactTokenKey[:0], x.program.tokenKey)
-	token, isStored = x.getToken(x.compactTokenKey)
+	x.program.locateKeys()
+	token, isStored = x.getTokenRow(&x.program.compactTokenRow)
 	if !isStored || x.getTokenBound().Covers(TokenLifetime{int64(token.createdAt), int64(token.deadline)}) {
-		if other, isStored := x.getToken(x.program.tokenKey); isStored {
+		if other, isStored := x.getTokenRow(&x.program.tokenRow); isStored {
 			return other, true
 		}
 		return tokenRecord{createdAt: token.createdAt}, false
@@ -87,8 +97,8 @@ func (x *executor) findToken() (token tokenRecord, isStored bool) {
 func (x *executor) visitTokenReads(visit func(storageKey []byte)) {
 	x.program.visitTokenRows(visit)
 	if x.program.tokenKey != nil {
-		x.compactTokenKey = appendCompactTokenKey(x.compactTokenKey[:0], x.program.tokenKey)
-		visit(x.compactTokenKey)
+		x.storageKey = appendCompactTokenKey(x.storageKey[:0], x.program.tokenKey)
+		visit(x.storageKey)
 	}
 	if x.program.isSingle(opcodeResolve) || x.program.isSingle(opcodeRaiseTokenBound) {
 		visit([]byte(TokenBoundKey))
@@ -113,7 +123,7 @@ func (x *executor) storeToken(token tokenRecord) {
 	start, encoder := len(x.encoded), codec.NewEncoder(x.encoded)
 	codeTokenRecord(encoder, &token)
 	if x.encoded = encoder.GetBytes(); isCompact {
-		x.state.Set(x.compactTokenKey, x.encoded[start:])
+		x.putRow(&x.program.compactTokenRow, x.encoded[start:])
 		return
 	}
 	x.state.Set(x.program.tokenKey, x.encoded[start:])

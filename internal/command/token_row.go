@@ -44,7 +44,11 @@ const firstOKCode = 0xf0
 
 func appendPackedReply(packed, reply []byte) []byte {
 	for isAfterOK := false; len(reply) > 0; isAfterOK = true {
-		literal, rest, hasOK := bytes.Cut(reply, []byte(replyOK))
+		var literal []byte
+		rest, hasOK := bytes.CutPrefix(reply, []byte(replyOK))
+		if !hasOK {
+			literal, rest, hasOK = bytes.Cut(reply, []byte(replyOK))
+		}
 		for chunk := range slices.Chunk(literal, firstOKCode-1) {
 			packed = append(append(packed, byte(len(chunk))), chunk...)
 		}

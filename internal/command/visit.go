@@ -20,7 +20,7 @@ func VisitKeys(payload []byte, visit func(key []byte)) {
 func VisitStorageKeys(payload []byte, visit func(storageKey []byte)) {
 	x := executorPool.Get().(*executor)
 	defer x.returnToPool()
-	if x.program.decodeParts(payload, false) != nil {
+	if x.program = &x.decoded; x.program.decodeParts(payload, false) != nil {
 		return
 	}
 	if x.program.hasOnlyTableKeys() {

@@ -37,7 +37,7 @@ type Node struct {
 	ClientAddress string
 	PeerAddress   string
 	AdminAddress  string
-	// ShardAddress is optional. Cluster clients are directed to it.
+	// ShardAddress is optional. A cluster client that connects to it is shown the owners of the slots.
 	ShardAddress  string
 	DataDirectory string
 	// The addresses that the node binds. An empty one is the advertised address.

@@ -1,5 +1,6 @@
 // Package diskproof keeps a replica's proof that its disk is intact in a mapped file outside the data
-// directory. The proof survives a crash of the process, and is void after a reboot.
+// directory. The proof survives a crash of the process, and is void after a reboot. So is a node's
+// holdover, which is kept in the same way.
 package diskproof
 
 import (
@@ -27,33 +28,48 @@ const formatVersion = 1
 // content is the layout of a file.
 type content struct {
 	// stamp is a hash of the format version and of the kernel's boot identifier.
-	stamp, incarnation, lineage, version atomic.Uint64
+	stamp, incarnation, boot, version atomic.Uint64
 }
 
-// File holds the proof of one replica. It is unmapped once it is unreachable.
-type File struct {
-	content *content
+// mappedFile is unmapped once it is unreachable.
+type mappedFile[Content any] struct {
+	content *Content
 	stamp   uint64
 }
 
+// File holds the proof of one replica.
+type File mappedFile[content]
+
 // Open maps the file for the replica whose store is in storeDirectory, and creates it if necessary.
-func Open(storeDirectory string) (*File, error) {
-	absolute, pathErr := filepath.Abs(storeDirectory)
+func Open(storeDirectory string) (*File, error) { return (*Memory)(nil).Open(storeDirectory) }
+
+// Open is the function Open for a file in m.
+func (m *Memory) Open(storeDirectory string) (*File, error) {
+	file, err := openMappedFile[content](m, storeDirectory, "proof")
+	return (*File)(file), err
+}
+
+func openMappedFile[Content any](memory *Memory, ownerDirectory, extension string) (*mappedFile[Content], error) {
+	size := int(unsafe.Sizeof(*new(Content)))
+	if memory != nil {
+		return &mappedFile[Content]{content: (*Content)(unsafe.Pointer(&memory.mapFile(ownerDirectory+"."+extension, size)[0])), stamp: formatVersion}, nil
+	}
+	absolute, pathErr := filepath.Abs(ownerDirectory)
 	bootID, err := readBootID()
 	if err := errors.Join(pathErr, err); err != nil {
 		return nil, err
 	}
-	path := filepath.Join(cmp.Or(os.Getenv(DirectoryVariable), defaultDirectory), fmt.Sprintf("onetrip-%016x.proof", xxhash.Sum64String(absolute)))
-	mapping, err := mapFile(path)
+	path := filepath.Join(cmp.Or(os.Getenv(DirectoryVariable), defaultDirectory), fmt.Sprintf("onetrip-%016x.%s", xxhash.Sum64String(absolute), extension))
+	mapping, err := mapFile(path, size)
 	if err != nil {
 		return nil, fmt.Errorf("map %s: %w; set %s to a writable directory in memory", path, err, DirectoryVariable)
 	}
-	file := &File{content: (*content)(unsafe.Pointer(&mapping[0])), stamp: xxhash.Sum64String(fmt.Sprintln(formatVersion, bootID))}
+	file := &mappedFile[Content]{content: (*Content)(unsafe.Pointer(&mapping[0])), stamp: xxhash.Sum64String(fmt.Sprintln(formatVersion, bootID))}
 	runtime.AddCleanup(file, func(mapping []byte) { _ = unix.Munmap(mapping) }, mapping)
 	return file, nil
 }
 
-func mapFile(path string) ([]byte, error) {
+func mapFile(path string, size int) ([]byte, error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, err
 	}
@@ -69,7 +85,6 @@ func mapFile(path string) ([]byte, error) {
 	if int(status.Uid) != os.Geteuid() { // The default directory is writable by all.
 		return nil, fmt.Errorf("it belongs to user %d", status.Uid)
 	}
-	size := int(unsafe.Sizeof(content{}))
 	if status.Size < int64(size) { // A write allocates the page, so a full file system is an error and not a signal.
 		if _, err := file.Write(make([]byte, size)); err != nil {
 			return nil, err
@@ -86,19 +101,19 @@ func (f *File) LoadProof() replica.DiskProof {
 		return replica.DiskProof{}
 	}
 	return replica.DiskProof{
-		Incarnation: replica.IncarnationID(c.incarnation.Load()), Lineage: replica.BootID(c.lineage.Load()), Version: replica.DiskVersion(c.version.Load()),
+		Incarnation: replica.IncarnationID(c.incarnation.Load()), Boot: replica.BootID(c.boot.Load()), Version: replica.DiskVersion(c.version.Load()),
 	}
 }
 
-// StoreProof replaces the proof. A crash in between leaves the previous proof, or none.
+// StoreProof replaces the proof. A crash in between leaves the previous version, or no proof.
 func (f *File) StoreProof(proof replica.DiskProof) {
 	defer runtime.KeepAlive(f)
 	c := f.content
-	if previous := f.LoadProof(); previous.Incarnation != proof.Incarnation || previous.Lineage != proof.Lineage {
+	if f.LoadProof().Incarnation != proof.Incarnation {
 		c.stamp.Store(0)
 		c.incarnation.Store(uint64(proof.Incarnation))
-		c.lineage.Store(uint64(proof.Lineage))
 	}
+	c.boot.Store(uint64(proof.Boot))
 	c.version.Store(uint64(proof.Version))
 	c.stamp.Store(f.stamp)
 }

@@ -17,7 +17,7 @@ func TestProofHoldsForOneStoreUntilReboot(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		return file
 	}
-	stored := replica.DiskProof{Incarnation: 1, Lineage: 2, Version: 3}
+	stored := replica.DiskProof{Incarnation: 1, Boot: 2, Version: 3}
 	openFile("first").StoreProof(stored)
 	rebooted := openFile("first")
 	rebooted.stamp++

@@ -18,7 +18,7 @@ import (
 )
 
 // PollInterval is the period at which a busy scheduler reads its sockets and expires coalesced
-// deadlines. It bounds the latency that the batching adds to one input.
+// deadlines. It bounds the latency that the batching adds to one input, unless SetBatchingInterval allows more.
 const PollInterval = 500 * time.Microsecond
 
 // Fiber runs one function. Any goroutine may call Start, Run, Wait and Resume; only the fiber itself
@@ -26,7 +26,9 @@ const PollInterval = 500 * time.Microsecond
 type Fiber struct {
 	schedulingState
 	isUrgent, isPrioritized bool
+	shouldRestart           bool
 	finished                chan struct{}
+	isNextRunUrgent         atomic.Bool
 }
 
 // New returns a fiber that is not started.
@@ -54,16 +56,26 @@ func (f *Fiber) Run(body func()) {
 	f.Wait()
 }
 
-// Wait blocks until the fiber's function returns. It must not be called from a fiber.
+// Wait blocks until the fiber finishes. It must not be called from a fiber.
 func (f *Fiber) Wait() { <-f.finished }
+
+// ResumeUrgently is like Resume, but the fiber's next run is that of an urgent one, unless a prioritized fiber is overdue.
+func (f *Fiber) ResumeUrgently() {
+	f.isNextRunUrgent.Store(true)
+	f.Resume()
+}
 
 // Suspend waits for Resume.
 func (f *Fiber) Suspend() { f.suspend(time.Time{}, false) }
 
+// RestartAtResume must precede a return of the fiber's function. The fiber then does not finish, but waits
+// for Resume without a stack, and calls the function again on one that is in the processor's cache.
+func (f *Fiber) RestartAtResume() { f.shouldRestart = true }
+
 // SuspendUntil waits for Resume or for deadline, with sub-millisecond precision. A zero deadline never expires.
 func (f *Fiber) SuspendUntil(deadline time.Time) { f.suspend(deadline, false) }
 
-// SuspendUntilCoalesced is like SuspendUntil, but may be up to PollInterval late, to share a wake-up.
+// SuspendUntilCoalesced is like SuspendUntil, but may be up to one poll late, to share a wake-up.
 func (f *Fiber) SuspendUntilCoalesced(deadline time.Time) { f.suspend(deadline, true) }
 
 // Cond is a condition variable for one waiting fiber. Its zero value is ready for use.

@@ -1,7 +1,6 @@
 package fiber
 
 import (
-	"iter"
 	"sync/atomic"
 	"time"
 )
@@ -9,6 +8,8 @@ import (
 type schedulingState struct {
 	// isResumed is set by Resume, and cleared before the fiber runs.
 	isResumed atomic.Bool
+	// simulated is nil in a server.
+	simulated *SimulatedThread
 
 	// Guarded by scheduler.mutex.
 	isSuspended bool
@@ -18,13 +19,14 @@ type schedulingState struct {
 	deadline    time.Duration
 	// queueTime is when the fiber became runnable, and ordinaryWork is that of the run queue then.
 	queueTime, ordinaryWork time.Duration
-	// expectedDuration is a decaying maximum of the durations of its runs, up to workPerWorker.
+	// expectedDuration is a decaying maximum of busyDuration, up to workPerWorker.
 	expectedDuration time.Duration
+	// busyDuration is its run time since it last had nothing to do. excessDuration is its recent run time less its idle time.
+	busyDuration, excessDuration, runEndTime time.Duration
 
 	// Owned by the worker that runs the fiber.
-	body          func()
-	switchToFiber func() (suspension, bool)
-	switchBack    func(suspension) bool
+	body      func()
+	coroutine *coroutine // nil unless a call of body is in progress
 }
 
 // suspension is what a fiber waits for, besides Resume.
@@ -33,10 +35,12 @@ type suspension struct {
 	isCoalesced bool
 }
 
-func newSchedulingState() schedulingState { return schedulingState{} }
-
 // Start runs body on the fiber. It may be called once.
 func (f *Fiber) Start(body func()) {
+	if f.simulated != nil {
+		f.simulated.resumeFiber(f, body)
+		return
+	}
 	s := getScheduler()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -49,21 +53,28 @@ func (f *Fiber) Resume() {
 	if f.isResumed.Swap(true) {
 		return
 	}
+	if f.simulated != nil {
+		f.simulated.resumeFiber(f, nil)
+		return
+	}
 	s := getScheduler()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if !f.isOrdinary() {
+		s.readClockLocked() // The caller may have run since the last reading, which limits the rate of wake-ups.
+	}
 	s.resumeLocked(f)
 }
 
 // GetQueueDelay returns how long the oldest runnable ordinary fiber has waited for a thread.
 func GetQueueDelay() time.Duration {
+	if getSimulatedThread != nil {
+		return getSimulatedThread().getQueueDelay()
+	}
 	s := getScheduler()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if oldest := s.runnable.ordinary.head; oldest != nil {
-		return s.readClockLocked() - oldest.queueTime
-	}
-	return 0
+	return s.runnable.ordinary.getDelay(s.readClockLocked())
 }
 
 // Yield lets the other runnable fibers run.
@@ -86,19 +97,5 @@ func (f *Fiber) RunBlocking(operation func()) {
 }
 
 func (f *Fiber) suspend(deadline time.Time, isCoalesced bool) {
-	f.switchBack(suspension{deadline, isCoalesced})
-}
-
-// runUntilSuspended returns false if the fiber's function has returned. The coroutine is created here,
-// on a worker, because one that is created on a locked thread can be resumed only on that thread.
-func (f *Fiber) runUntilSuspended() (suspension, bool) {
-	if f.switchToFiber == nil {
-		f.switchToFiber, _ = iter.Pull(func(yield func(suspension) bool) {
-			defer close(f.finished)
-			f.switchBack = yield
-			f.body()
-		})
-	}
-	f.isResumed.Swap(false) // A swap, to observe the writes before a Resume that took no lock.
-	return f.switchToFiber()
+	f.coroutine.switchBack(suspension{deadline, isCoalesced})
 }

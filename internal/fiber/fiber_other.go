@@ -18,7 +18,10 @@ func newSchedulingState() schedulingState { return schedulingState{resumed: make
 func (f *Fiber) Start(body func()) {
 	go func() {
 		defer close(f.finished)
-		body()
+		for body(); f.shouldRestart; body() {
+			f.shouldRestart = false
+			f.Suspend()
+		}
 	}()
 }
 
@@ -54,3 +57,9 @@ func NewSocket(connection net.Conn) (Socket, error) {
 
 // GetQueueDelay returns zero, since the Go scheduler queues the fibers.
 func GetQueueDelay() time.Duration { return 0 }
+
+// MeasureBatchingInterval returns zero, since the Go scheduler wakes the fibers.
+func MeasureBatchingInterval() time.Duration { return 0 }
+
+// SetBatchingInterval has no effect.
+func SetBatchingInterval(time.Duration) {}

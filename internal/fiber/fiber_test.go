@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -179,4 +181,36 @@ func BenchmarkHandOff(b *testing.B) {
 	first.Start(func() { alternate(first, second) })
 	second.Run(func() { alternate(second, first) })
 	first.Wait()
+}
+
+// BenchmarkSaturatedLoop reports how long a loop with unlimited work waits between two steps, beside busy client fibers.
+func BenchmarkSaturatedLoop(b *testing.B) {
+	spinFor := func(duration time.Duration) {
+		for start := time.Now(); time.Since(start) < duration; { //nolint:revive // The loop is the work.
+		}
+	}
+	var isStopped atomic.Bool
+	defer isStopped.Store(true)
+	for range 400 {
+		client := New()
+		client.Start(func() {
+			for ; !isStopped.Load(); spinFor(20 * time.Microsecond) {
+				client.SuspendUntilCoalesced(time.Now().Add(rand.N(20 * time.Millisecond)))
+			}
+		})
+	}
+	var waits []time.Duration
+	loop := NewPrioritized()
+	loop.Run(func() {
+		for range b.N {
+			spinFor(2 * time.Millisecond)
+			start := time.Now()
+			loop.Yield()
+			loop.Yield()
+			waits = append(waits, time.Since(start))
+		}
+	})
+	slices.Sort(waits)
+	b.ReportMetric(float64(waits[len(waits)/2].Microseconds()), "p50-wait-us")
+	b.ReportMetric(float64(waits[len(waits)*9/10].Microseconds()), "p90-wait-us")
 }

@@ -37,7 +37,7 @@ func newPoller() *poller {
 	var errs [4]error
 	p.outer, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.inner, errs[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	p.timer, errs[2] = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	p.timer, errs[2] = createTimerDescriptor()
 	p.interrupt, errs[3] = createEventDescriptor()
 	requireSuccess(errs[:]...)
 	requireSuccess(
@@ -66,6 +66,9 @@ func (p *poller) pollEvents(shouldSleep bool, now, wakeTime time.Duration, shoul
 			p.isInnerArmed = false
 		}
 	}
+	if p.isInnerArmed && len(p.events) > 0 { // A ready socket would be among them. An interrupted wait has none.
+		return p.events, nil
+	}
 	p.socketEvents = readEpoll(p.inner, p.socketEvents, 0)
 	return p.events, p.socketEvents
 }
@@ -76,8 +79,13 @@ func (p *poller) setTimer(now, deadline time.Duration) {
 		return
 	}
 	p.timerDeadline = deadline
-	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(deadline - now))}
-	_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+	armTimer(p.timer, deadline-now, 0)
+}
+
+// armTimer makes a timerfd expire after delay, and then once each period unless that is zero.
+func armTimer(descriptor int, delay, period time.Duration) {
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay)), Interval: unix.NsecToTimespec(int64(period))}
+	_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(descriptor), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 	requireSuccess(convertErrno("timerfd_settime", errno))
 }
 
@@ -86,6 +94,10 @@ func (p *poller) interruptWait() {
 	increment := uint64(1)
 	_, _, errno := unix.RawSyscall(unix.SYS_WRITE, uintptr(p.interrupt), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
 	requireSuccess(convertErrno("write to eventfd", errno))
+}
+
+func createTimerDescriptor() (int, error) {
+	return unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 }
 
 func createEventDescriptor() (int, error) { return unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC) }

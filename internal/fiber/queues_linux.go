@@ -4,6 +4,8 @@ import (
 	"container/heap"
 	"math"
 	"time"
+
+	"github.com/vurelia/onetrip/internal/cacheline"
 )
 
 // noDeadline is later than any deadline.
@@ -15,6 +17,14 @@ type fiberList struct {
 }
 
 func (q *fiberList) isEmpty() bool { return q.head == nil }
+
+// getDelay returns how long the first fiber has waited.
+func (q *fiberList) getDelay(now time.Duration) time.Duration {
+	if q.head == nil {
+		return 0
+	}
+	return now - q.head.queueTime
+}
 
 func (q *fiberList) pushBack(f *Fiber) {
 	if q.head == nil {
@@ -28,12 +38,16 @@ func (q *fiberList) pushBack(f *Fiber) {
 func (q *fiberList) popFront() *Fiber {
 	f := q.head
 	q.head, f.next = f.next, nil
+	cacheline.Prefetch(q.head)
 	return f
 }
 
 // maxPrioritizedDelay is the run time of ordinary fibers after which a prioritized one overtakes the rest. With strict
 // priority it would run more often, on smaller batches.
 const maxPrioritizedDelay = 2 * time.Millisecond
+
+// saturationDuration is the excessDuration of a saturated fiber, and the queue delay of saturated workers.
+const saturationDuration = 2 * maxPrioritizedDelay
 
 // runQueue holds the runnable fibers. It is first in, first out, except for urgent and delayed prioritized ones.
 type runQueue struct {
@@ -46,14 +60,21 @@ func (q *runQueue) isEmpty() bool {
 	return q.urgent.isEmpty() && q.prioritized.isEmpty() && q.ordinary.isEmpty()
 }
 
-// pushFiber queues f. An urgent fiber that has yielded counts as prioritized.
+// pushFiber queues f. An urgent fiber that has yielded counts as prioritized. A saturated fiber
+// bounds the node's throughput, so it counts as urgent while other workers keep up with the rest.
 func (q *runQueue) pushFiber(f *Fiber, now time.Duration, hasYielded bool) {
 	f.queueTime, f.ordinaryWork = now, q.ordinaryWork
+	if !hasYielded {
+		f.busyDuration, f.excessDuration = 0, max(f.excessDuration-(now-f.runEndTime), 0)
+	}
 	switch {
-	case f.isUrgent && !hasYielded:
+	case f.isNextRunUrgent.Load() && f.isNextRunUrgent.Swap(false) && q.prioritized.getDelay(now) < maxPrioritizedDelay:
 		q.urgent.pushBack(f)
 	case f.isOrdinary():
 		q.ordinary.pushBack(f)
+	case f.isUrgent && !hasYielded,
+		f.excessDuration >= saturationDuration && q.ordinary.getDelay(now) < saturationDuration && q.prioritized.getDelay(now) < workPerWorker:
+		q.urgent.pushBack(f)
 	default:
 		q.prioritized.pushBack(f)
 	}
@@ -72,7 +93,8 @@ func (q *runQueue) popFiber() *Fiber {
 }
 
 func (q *runQueue) recordRun(f *Fiber, duration time.Duration) {
-	if f.isOrdinary() {
+	f.excessDuration = min(f.excessDuration+duration, 2*saturationDuration)
+	if f.busyDuration += duration; f.isOrdinary() {
 		q.ordinaryWork += duration
 	}
 }

@@ -27,3 +27,16 @@ func TestPrioritizedFiberWaitsBrieflyAndStarvesNoOrdinaryOne(t *testing.T) {
 		t.Errorf("the ordinary and prioritized fibers ran as %s; expected %s", actual, expected)
 	}
 }
+
+func TestSaturatedFiberContinuesUntilOthersAreDelayed(t *testing.T) {
+	var queue runQueue
+	saturated, ordinary := NewPrioritized(), New()
+	queue.recordRun(saturated, saturationDuration)
+	queue.pushFiber(ordinary, 0, false)
+	if queue.pushFiber(saturated, saturationDuration-1, true); queue.popFiber() != saturated {
+		t.Fatal("the saturated fiber waits for an ordinary one that is not delayed")
+	}
+	if queue.pushFiber(saturated, saturationDuration, true); queue.popFiber() != ordinary {
+		t.Error("the saturated fiber overtakes a delayed ordinary one")
+	}
+}

@@ -8,12 +8,8 @@ import (
 )
 
 const (
-	// watchdogInterval is the period of the check for blocked workers.
-	watchdogInterval = 40 * time.Millisecond
 	// workPerWorker is the expected work for each running worker at which another one is woken. It is about 30 times the cost of that.
 	workPerWorker = 2 * PollInterval
-	// moderationWindow is the longest sleep between two inputs that counts as frequent input.
-	moderationWindow = 5 * PollInterval / 2
 )
 
 // scheduler runs fibers on worker goroutines, normally one. A worker without a runnable fiber polls,
@@ -39,6 +35,9 @@ type scheduler struct {
 	// frequent, sockets cause no wake-up.
 	sleepSinceInput time.Duration
 	isInputFrequent bool
+	// idlePollInterval replaces PollInterval while no fiber is runnable. See SetBatchingInterval.
+	idlePollInterval time.Duration
+	contention       contentionMeter
 
 	// expectedWork is the sum of the expected durations of the runnable and running fibers.
 	expectedWork time.Duration
@@ -46,14 +45,13 @@ type scheduler struct {
 	requestTime                                                   time.Duration // of the last wake-up of a worker
 	workerCount, runningCount, idleWorkerCount, targetWorkerCount int
 	hasWork                                                       sync.Cond
-	// hasPolled records progress since the watchdog's last check.
-	hasPolled bool
+	watchdog                                                      watchdog
 }
 
 var getScheduler = sync.OnceValue(func() *scheduler {
 	s := &scheduler{
-		poller: newPoller(), startTime: time.Now(), workerCount: 1, maxBusyWorkerCount: runtime.GOMAXPROCS(0),
-		sockets: map[int32]*polledSocket{}, eventFibers: map[int32]*Fiber{},
+		poller: newPoller(), watchdog: newWatchdog(), startTime: time.Now(), workerCount: 1, maxBusyWorkerCount: runtime.GOMAXPROCS(0),
+		sockets: map[int32]*polledSocket{}, eventFibers: map[int32]*Fiber{}, idlePollInterval: PollInterval,
 	}
 	s.hasWork.L, s.targetWorkerCount = &s.mutex, s.maxBusyWorkerCount
 	runtime.GOMAXPROCS(s.maxBusyWorkerCount + 1) // The polling worker keeps a processor while it sleeps.
@@ -122,16 +120,18 @@ func (s *scheduler) interruptSleepLocked() {
 }
 
 func (s *scheduler) runWorker() {
+	var pool coroutinePool
+	defer pool.stopCoroutines()
 	s.mutex.Lock()
 	for {
 		switch {
 		case !s.isPolling && (s.runnable.isEmpty() || s.now-s.pollTime > PollInterval):
 			s.pollLocked()
 			if !s.runnable.isEmpty() {
-				s.runNextLocked()
+				s.runNextLocked(&pool)
 			}
 		case !s.runnable.isEmpty():
-			s.runNextLocked()
+			s.runNextLocked(&pool)
 		case s.workerCount <= s.targetWorkerCount:
 			s.idleWorkerCount++
 			s.hasWork.Wait()
@@ -145,18 +145,19 @@ func (s *scheduler) runWorker() {
 }
 
 // runNextLocked runs the first runnable fiber until it suspends, with the mutex unlocked.
-func (s *scheduler) runNextLocked() {
+func (s *scheduler) runNextLocked(pool *coroutinePool) {
 	f, startTime := s.runnable.popFiber(), s.readClockLocked()
 	if s.runningCount++; !s.runnable.isEmpty() || !s.isPolling {
 		s.requestWorkerLocked()
 	}
 	s.mutex.Unlock()
-	awaited, isAlive := f.runUntilSuspended()
+	awaited, isAlive := f.runUntilSuspended(pool)
 	s.mutex.Lock()
 	duration := s.readClockLocked() - startTime
 	s.runnable.recordRun(f, duration)
+	f.runEndTime = s.now
 	s.expectedWork -= f.expectedDuration
-	f.expectedDuration = min(max(duration, f.expectedDuration/2), workPerWorker)
+	f.expectedDuration = min(max(f.busyDuration, f.expectedDuration/2, f.excessDuration-saturationDuration+workPerWorker), workPerWorker)
 	s.runningCount--
 	if !isAlive {
 		return
@@ -184,8 +185,9 @@ func (s *scheduler) runNextLocked() {
 // first waits, with the mutex unlocked.
 func (s *scheduler) pollLocked() {
 	now := s.readClockLocked()
+	moderationWindow := 5 * s.idlePollInterval / 2 // the longest sleep between two inputs that counts as frequent input
 	isModerating := s.isInputFrequent && s.sleepSinceInput < moderationWindow
-	batchTime := s.pollTime + PollInterval
+	batchTime := s.pollTime + s.idlePollInterval
 	if !isModerating {
 		batchTime = max(batchTime, s.coalescedTimers.getEarliestDeadline())
 	}
@@ -197,7 +199,11 @@ func (s *scheduler) pollLocked() {
 	events, socketEvents := s.poller.pollEvents(shouldSleep, now, wakeTime, !isModerating)
 	s.mutex.Lock()
 	s.isPolling, s.isSleeping = false, false
-	s.pollTime, s.hasPolled = s.readClockLocked(), true
+	s.pollTime = s.readClockLocked()
+	s.postponeWatchdogLocked()
+	if shouldSleep && s.pollTime >= wakeTime {
+		s.contention.addWakeDelay(s.pollTime - wakeTime)
+	}
 
 	if s.sleepSinceInput += s.pollTime - now; len(socketEvents) > 0 {
 		s.isInputFrequent, s.sleepSinceInput = s.sleepSinceInput < moderationWindow, 0
@@ -214,19 +220,5 @@ func (s *scheduler) pollLocked() {
 		for timers.getEarliestDeadline() <= s.pollTime {
 			s.resumeLocked((*timers)[0])
 		}
-	}
-}
-
-// runWatchdog adds a worker when all are blocked.
-func (s *scheduler) runWatchdog() {
-	for range time.Tick(watchdogInterval) {
-		s.mutex.Lock()
-		s.targetWorkerCount = s.maxBusyWorkerCount
-		if !s.hasPolled && !s.isPolling {
-			s.targetWorkerCount = max(s.targetWorkerCount, s.runningCount+1)
-			s.addWorkerLocked()
-		}
-		s.hasPolled = false
-		s.mutex.Unlock()
 	}
 }

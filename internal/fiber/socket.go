@@ -3,8 +3,12 @@ package fiber
 import (
 	"errors"
 	"net"
+	"syscall"
 	"time"
 )
+
+// ErrNoInput is the result of TryRead instead of a wait. crypto/tls can continue after it, since it is temporary.
+var ErrNoInput error = syscall.EAGAIN
 
 // Socket is a connection whose operations suspend the calling fiber f. One fiber at a time may read,
 // and one may write. An operation that still has to wait at its deadline returns
@@ -12,8 +16,14 @@ import (
 type Socket interface {
 	// Read reads at least one byte, or returns an error.
 	Read(f *Fiber, buffer []byte, deadline time.Time) (int, error)
+	// TryRead is Read without a deadline, but it may return ErrNoInput. f is then resumed when input arrives,
+	// and the read counts as waiting until then.
+	TryRead(f *Fiber, buffer []byte) (int, error)
 	// SetReadWaitCallback makes each Read call callback, on its fiber, before it waits for input.
 	SetReadWaitCallback(callback func())
+	// GetBacklogStart returns when input began to arrive after the kernel last had none, as of the latest Read.
+	// Only the reading fiber may call it.
+	GetBacklogStart() time.Time
 	// Write writes all of buffer, or returns an error.
 	Write(f *Fiber, buffer []byte, deadline time.Time) error
 	// TryWrite writes as much of buffer as is possible without waiting, and returns that size; 0 after
@@ -47,6 +57,12 @@ func (s *blockingSocket) Read(f *Fiber, buffer []byte, deadline time.Time) (size
 	}
 	return size, err
 }
+
+func (s *blockingSocket) TryRead(f *Fiber, buffer []byte) (int, error) {
+	return s.Read(f, buffer, time.Time{})
+}
+
+func (s *blockingSocket) GetBacklogStart() time.Time { return time.Now() }
 
 func (s *blockingSocket) Write(f *Fiber, buffer []byte, deadline time.Time) (err error) {
 	if err = s.connection.SetWriteDeadline(deadline); err == nil {

@@ -2,6 +2,7 @@ package fiber
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -36,11 +37,20 @@ type polledSocket struct {
 	input, output direction
 	// hasShortReads is set by shortReadEvents. Until then, a read that does not fill its buffer has emptied the socket.
 	hasShortReads atomic.Bool
+	// inputEventTime is the scheduler's time of the first input event since the last recvfrom, or 0.
+	inputEventTime atomic.Int64
+	// isInputUnwatched is set when interest in the input is dropped.
+	isInputUnwatched atomic.Bool
 
 	// Owned by the reading fiber. readAhead is borrowed while it has unread bytes, so never during a wait for input.
 	readAhead  *[readAheadBytes]byte
 	unread     []byte
 	beforeWait func()
+	// hasBacklog is set unless the last recvfrom emptied the socket.
+	hasBacklog   bool
+	backlogStart time.Time
+	// needsBacklogStart is set by the first GetBacklogStart.
+	needsBacklogStart bool
 }
 
 // direction is the state of reading or of writing.
@@ -57,6 +67,9 @@ type direction struct {
 func NewSocket(connection net.Conn) (Socket, error) {
 	if secured, isSecured := connection.(*TLSConn); isSecured {
 		return secured.newSocket()
+	}
+	if simulated, isSimulated := connection.(interface{ GetSocket() Socket }); isSimulated {
+		return simulated.GetSocket(), nil
 	}
 	tcpConnection, isTCP := connection.(*net.TCPConn)
 	if !isTCP {
@@ -82,22 +95,33 @@ func NewSocket(connection net.Conn) (Socket, error) {
 
 func (s *polledSocket) SetReadWaitCallback(callback func()) { s.beforeWait = callback }
 
-// Read waits for an event before it reads, which saves the system call that would find no data.
 func (s *polledSocket) Read(f *Fiber, buffer []byte, deadline time.Time) (int, error) {
+	size, err := s.TryRead(f, buffer)
+	for errors.Is(err, ErrNoInput) {
+		f.SuspendUntilCoalesced(deadline)
+		size, err = s.readOrRegister(f, buffer, deadline)
+	}
+	return size, err
+}
+
+func (s *polledSocket) TryRead(f *Fiber, buffer []byte) (int, error) {
+	return s.readOrRegister(f, buffer, time.Time{})
+}
+
+// readOrRegister reads only after an event, which saves the system call that would find no data.
+func (s *polledSocket) readOrRegister(f *Fiber, buffer []byte, deadline time.Time) (int, error) {
 	if len(s.unread) > 0 && !s.isClosed.Load() {
 		return s.copyUnread(buffer), nil
 	}
-	for {
-		if s.beforeWait != nil && !s.input.isReady.Load() {
-			s.beforeWait()
-		}
-		if err := s.waitUntilReady(f, &s.input, deadline); err != nil {
-			return 0, err
-		}
+	for s.input.isReady.Swap(false) {
 		if size, err := s.receiveWithReadAhead(f, buffer); err != unix.EAGAIN { //nolint:errorlint // transferBytes does not wrap.
 			return size, err
 		}
 	}
+	if s.beforeWait != nil {
+		s.beforeWait()
+	}
+	return 0, cmp.Or(s.registerWaiter(f, &s.input, deadline), ErrNoInput)
 }
 
 func (s *polledSocket) receiveWithReadAhead(f *Fiber, buffer []byte) (int, error) {
@@ -121,9 +145,18 @@ func (s *polledSocket) copyUnread(buffer []byte) int {
 
 // receiveBytes leaves the input ready unless it has emptied the socket, since no event reports what remains.
 func (s *polledSocket) receiveBytes(f *Fiber, buffer []byte) (int, error) {
+	if eventTime := s.inputEventTime.Swap(0); eventTime != 0 && !s.hasBacklog {
+		s.backlogStart = s.scheduler.startTime.Add(time.Duration(eventTime))
+	} else if !s.hasBacklog {
+		s.backlogStart = time.Now()
+	}
 	size, err := s.transferBytes(unix.SYS_RECVFROM, buffer)
-	if err != unix.EAGAIN && (size == len(buffer) || s.hasShortReads.Load()) { //nolint:errorlint // transferBytes does not wrap.
+	s.hasBacklog = err != unix.EAGAIN && (size == len(buffer) || s.hasShortReads.Load()) //nolint:errorlint // transferBytes does not wrap.
+	// A reader that pauses probably finds more input next time, which saves a wake-up and two epoll_ctl calls.
+	if s.hasBacklog || size > 0 && !s.needsBacklogStart && s.isInputUnwatched.Load() {
 		s.input.isReady.Store(true)
+	} else if s.isInputUnwatched.Load() {
+		s.watchInput()
 	}
 	if err == nil && size == 0 {
 		return 0, io.EOF
@@ -134,11 +167,25 @@ func (s *polledSocket) receiveBytes(f *Fiber, buffer []byte) (int, error) {
 	return size, err
 }
 
+// watchInput registers interest, so that the next input gets an inputEventTime even if the reader does not wait for it.
+func (s *polledSocket) watchInput() {
+	s.scheduler.mutex.Lock()
+	defer s.scheduler.mutex.Unlock()
+	if s.isInputUnwatched.Store(false); !s.isClosed.Load() {
+		_ = s.setInterestLocked(s.interest | s.input.event) // The next wait for input reports a failure.
+	}
+}
+
+func (s *polledSocket) GetBacklogStart() time.Time {
+	s.needsBacklogStart = true
+	return s.backlogStart
+}
+
 func (s *polledSocket) Write(f *Fiber, buffer []byte, deadline time.Time) error {
 	for {
 		size, err := s.transferBytes(unix.SYS_SENDTO, buffer)
 		if err == unix.EAGAIN { //nolint:errorlint // transferBytes does not wrap.
-			err = s.waitUntilReady(f, &s.output, deadline)
+			err = s.waitUntilWritable(f, deadline)
 		}
 		if buffer = buffer[size:]; err != nil || len(buffer) == 0 {
 			return err
@@ -177,11 +224,9 @@ func (s *polledSocket) transferBytes(call uintptr, buffer []byte) (int, error) {
 	return int(size), nil
 }
 
-// waitUntilReady consumes the readiness of d. The deadline counts only after a poll that followed it,
-// so a process that was paused does not time out on data that has arrived.
-func (s *polledSocket) waitUntilReady(f *Fiber, d *direction, deadline time.Time) error {
-	for hasSuspended := false; !d.isReady.Swap(false); hasSuspended = true {
-		if err := s.registerWaiter(f, d, deadline, hasSuspended); err != nil {
+func (s *polledSocket) waitUntilWritable(f *Fiber, deadline time.Time) error {
+	for appliedDeadline := (time.Time{}); !s.output.isReady.Swap(false); appliedDeadline = deadline {
+		if err := s.registerWaiter(f, &s.output, appliedDeadline); err != nil {
 			return err
 		}
 		f.SuspendUntilCoalesced(deadline)
@@ -189,7 +234,9 @@ func (s *polledSocket) waitUntilReady(f *Fiber, d *direction, deadline time.Time
 	return nil
 }
 
-func (s *polledSocket) registerWaiter(f *Fiber, d *direction, deadline time.Time, hasSuspended bool) error {
+// registerWaiter gets a deadline only after a suspension, and that counts only after a poll that followed it.
+// So a process that was paused does not time out on data that has arrived.
+func (s *polledSocket) registerWaiter(f *Fiber, d *direction, deadline time.Time) error {
 	scheduler := s.scheduler
 	scheduler.mutex.Lock()
 	defer scheduler.mutex.Unlock()
@@ -199,7 +246,7 @@ func (s *polledSocket) registerWaiter(f *Fiber, d *direction, deadline time.Time
 	case d.isReady.Load():
 		scheduler.resumeLocked(f)
 		return nil
-	case hasSuspended && !deadline.IsZero() && deadline.Sub(scheduler.startTime) <= scheduler.pollTime:
+	case !deadline.IsZero() && deadline.Sub(scheduler.startTime) <= scheduler.pollTime:
 		return os.ErrDeadlineExceeded
 	}
 	d.waiter, d.lastWaiter = f, f
@@ -215,12 +262,18 @@ func (s *polledSocket) handleEventsLocked(events uint32) {
 		if events&(d.event|unix.EPOLLERR|unix.EPOLLHUP) == 0 {
 			continue
 		}
+		if d == &s.input {
+			s.inputEventTime.CompareAndSwap(0, int64(s.scheduler.pollTime))
+		}
 		if d.waiter == nil && d.lastWaiter != nil && d.lastWaiter.isSuspended {
 			interest &^= d.event
 		}
 		d.isReady.Store(true)
 		s.scheduler.resumeLocked(d.waiter)
 		d.waiter = nil
+	}
+	if interest&s.input.event == 0 {
+		s.isInputUnwatched.Store(true)
 	}
 	requireSuccess(s.setInterestLocked(interest))
 }

@@ -53,6 +53,7 @@ type recordStream struct {
 	// The arguments of the current tlsSocket.Read.
 	reader       *Fiber
 	readDeadline time.Time
+	isTryRead    bool
 
 	// mutex is needed because the reader writes too: it answers key updates.
 	mutex  sync.Mutex
@@ -62,6 +63,9 @@ type recordStream struct {
 func (r *recordStream) Read(buffer []byte) (int, error) {
 	if r.socket == nil {
 		return r.Conn.Read(buffer)
+	}
+	if r.isTryRead {
+		return r.socket.TryRead(r.reader, buffer)
 	}
 	return r.socket.Read(r.reader, buffer, r.readDeadline)
 }
@@ -105,7 +109,12 @@ type tlsSocket struct {
 }
 
 func (s *tlsSocket) Read(f *Fiber, buffer []byte, deadline time.Time) (int, error) {
-	s.records.reader, s.records.readDeadline = f, deadline
+	s.records.reader, s.records.readDeadline, s.records.isTryRead = f, deadline, false
+	return s.session.Read(buffer)
+}
+
+func (s *tlsSocket) TryRead(f *Fiber, buffer []byte) (int, error) {
+	s.records.reader, s.records.isTryRead = f, true
 	return s.session.Read(buffer)
 }
 
@@ -158,6 +167,8 @@ func (s *tlsSocket) releaseUnsent() int {
 func (s *tlsSocket) SetReadWaitCallback(callback func()) {
 	s.records.socket.SetReadWaitCallback(callback)
 }
+
+func (s *tlsSocket) GetBacklogStart() time.Time { return s.records.socket.GetBacklogStart() }
 
 func (s *tlsSocket) IsInputEmpty() bool { return s.records.socket.IsInputEmpty() }
 

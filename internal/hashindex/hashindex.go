@@ -37,10 +37,13 @@ func New[T any](seed uint64) Index[T] {
 // GetCount returns the number of values.
 func (x *Index[T]) GetCount() int { return x.valueCount }
 
-func (x *Index[T]) getHomeIndex(hash uint64) int {
-	high, low := bits.Mul64(hash^x.seed, mixingFactor)
-	return int(high^low) & (len(x.slots) - 1)
+// SelectSlot maps hash to one of slotCount slots, which must be a power of two.
+func SelectSlot(hash, seed uint64, slotCount int) int {
+	high, low := bits.Mul64(hash^seed, mixingFactor)
+	return int(high^low) & (slotCount - 1)
 }
+
+func (x *Index[T]) getHomeIndex(hash uint64) int { return SelectSlot(hash, x.seed, len(x.slots)) }
 
 func (x *Index[T]) getNextIndex(index int) int { return (index + 1) & (len(x.slots) - 1) }
 
@@ -64,19 +67,6 @@ func (x *Index[T]) findSlot(hash uint64, isMatch func(*T) bool) *slot[T] {
 // Insert adds value, which must not be nil.
 func (x *Index[T]) Insert(hash uint64, value *T) {
 	x.fillSlot(slot[T]{hash, value})
-	x.countInsertion()
-}
-
-// Replace is like Insert, but removes and returns a value with hash that satisfies isMatch, if there is one.
-func (x *Index[T]) Replace(hash uint64, value *T, isMatch func(*T) bool) (previous *T) {
-	s := x.findSlot(hash, isMatch)
-	if previous, *s = s.value, (slot[T]{hash, value}); previous == nil {
-		x.countInsertion()
-	}
-	return previous
-}
-
-func (x *Index[T]) countInsertion() {
 	if x.valueCount++; x.valueCount > len(x.slots)/growthDivisor {
 		x.resizeSlots(2 * len(x.slots))
 	}

@@ -44,22 +44,6 @@ func TestIndexMatchesModelWhileItGrowsAndShrinks(t *testing.T) {
 	}
 }
 
-func TestReplaceRemovesOnlyTheMatchingValue(t *testing.T) {
-	const keyCount, hashCount = 500, 100
-	index, latest := New[item](0), make([]*item, keyCount)
-	for step := range uint64(3 * keyCount) {
-		key := step % keyCount
-		added := &item{hash: key}
-		if previous := index.Replace(key%hashCount, added, func(other *item) bool { return other.hash == key }); previous != latest[key] {
-			t.Fatalf("step %d replaced %v; expected %v", step, previous, latest[key])
-		}
-		latest[key] = added
-	}
-	if count := len(slices.Collect(index.All())); count != keyCount || index.GetCount() != keyCount {
-		t.Fatalf("the index yields %d values and counts %d; expected %d", count, index.GetCount(), keyCount)
-	}
-}
-
 func TestClearRemovesAllValuesAndUnusedSlots(t *testing.T) {
 	index := New[item](0)
 	for _, valueCount := range []uint64{1000, 1} {

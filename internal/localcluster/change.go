@@ -158,7 +158,7 @@ func (c *Cluster) startMissingNodes() (started []*node, err error) {
 func (c *Cluster) buildReconfiguration() (*admin.Reconfiguration, error) {
 	credentials, err := LoadCredentials(c.directory)
 	return &admin.Reconfiguration{
-		ReconfigurationRequest: admin.ReconfigurationRequest{Target: *membership.NewTarget(c.manifest.buildConfig(&c.manifest.roster))},
+		ReconfigurationRequest: admin.ReconfigurationRequest{Target: *membership.NewTarget(c.manifest.buildConfig(&c.manifest.roster)), AreDisksTrusted: true},
 		Client:                 admin.Client{Credentials: credentials},
 		Timeout:                changeTimeout,
 		OnProgress:             admin.NewProgressPrinter(c.progress.Writer()),

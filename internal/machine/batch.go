@@ -13,6 +13,8 @@ type batch struct {
 	changes      []*change
 	largeChanges map[string]*change // the last of each key
 	byteCount    int
+	// firstRemaining is the first change that is neither in the batch nor in an earlier one.
+	firstRemaining changeNumber
 	// keyBytes and bodyBytes are parts of byteCount. The latter includes long token replies, which no payload carried either.
 	keyBytes, bodyBytes int
 	applied             chan struct{}
@@ -76,7 +78,7 @@ func (b *batch) collectWrites(buildValue func(c *change, key string) []byte) []s
 		if c.data != nil {
 			keys.Write(c.getKey())
 			key := keys.String()[keys.Len()-int(c.keyLength):]
-			writes = append(writes, store.Write{Key: key, Value: buildValue(c, key), IsDeleted: !c.exists})
+			writes = append(writes, store.Write{Key: key, Value: buildValue(c, key), IsDeleted: !c.exists, IsOverwrite: version{body: c.body}.hasStoredBody()})
 		}
 	}
 	return store.SortWrites(writes)

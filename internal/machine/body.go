@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/rowkey"
 	"github.com/vurelia/onetrip/internal/store"
 )
 
@@ -55,14 +56,19 @@ func (v version) joinRow(rows store.Store, key string) []byte {
 	return joined
 }
 
-func (s state) GetRecord(storageKey []byte) ([]byte, *command.Body, bool) {
-	v := s.machine.overlay.getVersion(storageKey)
+func (s state) GetRecord(row *rowkey.Lookup) ([]byte, *command.Body, bool) {
+	if encoded, body, exists, isFound := s.machine.overlay.findPrepared(row); isFound {
+		return encoded, body, exists
+	}
+	v := s.machine.overlay.getVersion(row.Key)
 	return v.value, v.body, v.exists
 }
 
-func (s state) SetRecord(storageKey, head []byte, body *command.Body) {
-	s.machine.overlay.putRow(storageKey, version{head, body, true})
+func (s state) SetRecord(row *rowkey.Lookup, encoded []byte, body *command.Body) {
+	s.machine.overlay.putHashedRow(row.Key, row.Hash, version{encoded, body, encoded != nil})
 }
+
+func (s state) GetLookahead() *command.Lookahead { return &s.machine.overlay.journal.lookahead }
 
 func (s state) GetStoredRow(storageKey []byte) []byte {
 	o := s.machine.overlay

@@ -28,7 +28,7 @@ func compileLines(t testing.TB, lines ...string) command.Operation {
 	for _, line := range lines {
 		commands = append(commands, commandtest.SplitArguments(line))
 	}
-	operation, err := command.CompileTransaction(nil, commands, command.Options{})
+	operation, err := commandtest.CompileTransaction(nil, commands, command.Options{})
 	testutil.RequireNoError(t, err)
 	return operation
 }
@@ -160,4 +160,25 @@ func TestBodyDoesNotAliasLookupBuffer(t *testing.T) {
 	d.requireReply("EXPIRE {k}a 1000", ":1")
 	d.requireReply("GET {k}b", second)
 	d.requireReply("GET {k}a", first)
+}
+
+func TestOnlyRowsThatExtendStoredOnesAreOverwrites(t *testing.T) {
+	d, _ := newHookedDriver(t, memoryLimits{1, 1 << 16})
+	value := strings.Repeat("v", 2*command.LongValueBytes)
+	d.requireReply("SET stored "+value, "OK")
+	d.Checkpoint(d.position, nil)
+	d.waitUntilApplied()
+	for _, line := range []string{"APPEND stored x", "APPEND added " + value, "APPEND added x"} {
+		d.requireReply(line, ":")
+	}
+	d.Checkpoint(d.position, nil)
+	var overwrittenKeys []string
+	for _, write := range d.batch.buildWrites(d.store) {
+		if write.IsOverwrite {
+			overwrittenKeys = append(overwrittenKeys, write.Key)
+		}
+	}
+	if len(overwrittenKeys) != 1 || !strings.HasSuffix(overwrittenKeys[0], "stored") {
+		t.Errorf("the overwrites are %q, expected only the key \"stored\"", overwrittenKeys)
+	}
 }

@@ -11,8 +11,11 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
+
+const writeInterval = time.Second / 30_000
 
 // formatPurchase returns a hold, its confirmation and its order record, as in docs/booking.md.
 func formatPurchase(index int, show string) (hold, confirmation, record []string) {
@@ -24,16 +27,16 @@ func formatPurchase(index int, show string) (hold, confirmation, record []string
 	confirmation = []string{fmt.Sprint("CHECK ", show, "seat:", 4*index, " NE sold:", token), fmt.Sprint("DECRBY ", show, "unsold ", seatCount)}
 	for offset := range seatCount {
 		seat := fmt.Sprint(show, "seat:", 4*index+offset)
-		hold = append(hold, "CHECK "+seat+" ABSENT", "SET "+seat+" held:"+token+" PX 600000",
+		hold = append(hold, "CHECK "+seat+" ABSENT", "SET "+seat+" held:"+token+" PX 3000",
 			"ONEXPIRE "+seat+" "+show+"available 1", "ONEXPIRE "+seat+" "+customer+" -1")
 		confirmation = append(confirmation, "CHECK "+seat+" EQ held:"+token, "SET "+seat+" sold:"+token)
 	}
 	return hold, confirmation, []string{fmt.Sprintf("ONCE %s SET order:%d %s NX", token, index, strings.Repeat("v", 192))}
 }
 
-// compileBookings returns at least writeCount stamped writes. Every other hold is confirmed 50,000 holds later.
-func compileBookings(b *testing.B, now order.Timestamp, writeCount int) (operations []command.Operation) {
-	const showCount, zipfTheta, confirmationDistance = 600, 0.8, 50_000
+// compileBookings returns writeCount stamped writes, writeInterval apart. Every other hold is confirmed 10,000 holds later, and the rest are swept.
+func compileBookings(b *testing.B, writeCount int) (operations []command.Operation) {
+	const showCount, zipfTheta, confirmationDistance = 600, 0.8, 10_000
 	random, shows := rand.New(rand.NewPCG(1, 1)), []string{}
 	for index := 0; len(operations) < writeCount; index++ {
 		shows = append(shows, fmt.Sprintf("{0123456789:s%d}:", int(showCount*math.Pow(random.Float64(), 1/(1-zipfTheta)))))
@@ -44,20 +47,34 @@ func compileBookings(b *testing.B, now order.Timestamp, writeCount int) (operati
 			operations = append(operations, compileLines(b, confirmation...), compileLines(b, record...))
 		}
 	}
-	for index := range operations {
-		operations[index].Payload, _ = command.StampPayload(order.NewInstant(now), operations[index].Payload)
+	return insertSweeps(b, operations[:writeCount])
+}
+
+// insertSweeps executes writes to find their sweeps, and stamps both.
+func insertSweeps(b *testing.B, writes []command.Operation) (operations []command.Operation) {
+	d := openLoadMachine(b, b.TempDir())
+	for group := range slices.Chunk(writes, 3000) {
+		d.Checkpoint(d.position, nil)
+		d.waitUntilApplied()
+		for _, operation := range append(d.CollectExpired(d.position.Timestamp, slotmap.Table{{Last: slotmap.SlotCount - 1, Version: 1}}, 1<<20), group...) {
+			d.position.Timestamp = d.position.Timestamp.Add(writeInterval)
+			operation.Payload, _ = command.StampPayload(order.NewInstant(d.position.Timestamp), operation.Payload)
+			d.Execute(d.position, operation.Keys, operation.Payload, false)
+			operations = append(operations, operation)
+		}
 	}
 	return operations
 }
 
-// BenchmarkBookingWrites is the work of a replica that does not reply. A step has 30 writes, and checkpoints lag by
-// 3,000. cpu-ns/op includes the writer and the garbage collector. Use -benchtime=300000x.
+// BenchmarkBookingWrites is the work of a replica that does not reply. A step has 15 writes, and checkpoints lag by
+// 3,000. cpu-ns/op includes the writer and the garbage collector, and median-ns/op excludes preemptions. Use -benchtime=300000x.
 func BenchmarkBookingWrites(b *testing.B) {
-	const writesPerStep, stepsPerCheckpoint, checkpointLag = 30, 4, 3000
+	const writesPerStep, stepsPerCheckpoint, checkpointLag = 15, 40, 3000
 	d := openLoadMachine(b, b.TempDir())
 	start := d.position
-	operations := compileBookings(b, start.Timestamp, b.N)[:b.N]
+	operations := compileBookings(b, b.N)
 	var payloads [][]byte
+	cycleDurations, cycleStart := []time.Duration{0}, time.Now()
 	payloadBytes, stepCount, startCPU := 0, 0, testutil.GetCPUTime(b)
 	b.ReportAllocs()
 	b.ResetTimer()
@@ -73,10 +90,13 @@ func BenchmarkBookingWrites(b *testing.B) {
 		}
 		if stepCount++; stepCount%stepsPerCheckpoint == 0 {
 			d.Checkpoint(order.Position{Epoch: start.Epoch, Timestamp: max(start.Timestamp, d.position.Timestamp-checkpointLag)}, nil)
+			cycleDurations, cycleStart = append(cycleDurations, time.Since(cycleStart)), time.Now()
 		}
 	}
 	b.StopTimer()
 	d.waitUntilApplied()
 	b.ReportMetric(float64((testutil.GetCPUTime(b)-startCPU)/time.Duration(b.N)), "cpu-ns/op")
+	slices.Sort(cycleDurations)
+	b.ReportMetric(float64(cycleDurations[len(cycleDurations)/2]/writesPerStep/stepsPerCheckpoint), "median-ns/op")
 	b.ReportMetric(float64(payloadBytes/b.N), "payload-B")
 }

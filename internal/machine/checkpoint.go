@@ -92,7 +92,7 @@ func (m *Machine) collectApplied(maxBytes int) {
 	for len(m.submitted) > 0 && (m.unappliedBytes > maxBytes || m.submitted[0].isApplied()) {
 		b := m.submitted[0]
 		<-b.applied
-		m.overlay.journal.releaseChanges(b.changes)
+		m.overlay.journal.releaseChanges(b)
 		clear(b.changes)
 		m.spareChanges = b.changes[:0]
 		m.unappliedBytes -= b.byteCount

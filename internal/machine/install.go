@@ -70,7 +70,7 @@ func (m *Machine) Install(staged *Staged) (Checkpoint, error) {
 	}
 	m.overlay.dropRows()
 	m.checkpoint, m.submitted, m.unappliedBytes = staged.header, nil, 0
-	m.sweep.clearEmptyRanges()
+	m.sweep.resetScans()
 	m.settleSnapshotRequests()
 	return m.checkpoint.Checkpoint, nil
 }

@@ -1,23 +1,17 @@
 package machine
 
 import (
-	"bytes"
-
-	"github.com/vurelia/onetrip/internal/cacheline"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/hashindex"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/slab"
 )
 
 const (
-	changesPerSlab, bytesPerSlab = 1024, 32 << 10
+	bytesPerSlab = 32 << 10
 	// largeChangeBytes is the size from which a change costs more to retain than to track by its key.
 	largeChangeBytes = bytesPerSlab / 8
 	// minCountedBytes is the size from which a change takes more memory than the proposal that wrote it.
 	minCountedBytes = 512
-	// journalLookahead is how many changes ahead a pass prefetches.
-	journalLookahead = 16
 )
 
 // change is one write of a row. The writer may read it, except for its last three fields.
@@ -27,9 +21,9 @@ type change struct {
 	body      *command.Body
 	keyLength int32
 	exists    bool
-	// isLatest means that journal.latest has the change.
+	// isLatest means that the key has no later change, and is outside the expiry index.
 	isLatest bool
-	// isBodyRequested means that prefetchBody has queued the row since it entered journal.latest.
+	// isBodyRequested means that prefetchBody has queued the row since it entered the journal.
 	isBodyRequested bool
 	// isCounted means that journal.countedBytes includes the change.
 	isCounted bool
@@ -40,40 +34,43 @@ func (c *change) getVersion() version { return version{c.data[c.keyLength:], c.b
 func (c *change) getRowSize() int     { return len(c.data) + c.body.GetLength() }
 func (c *change) isLarge() bool       { return c.body != nil || len(c.data) >= largeChangeBytes }
 
-// journalEntry is a change or, if that is nil, a change of the key count.
+// journalEntry names a change. Those of a proposal share its effect on the key count.
 type journalEntry struct {
 	position      order.Position
-	change        *change
-	keyCountDelta int64
+	number        changeNumber
+	keyCountDelta int32
 	slot          int32 // of change; see command.GetRecordSlot
 }
 
 // journal holds the writes that the store lacks.
 type journal struct {
 	// entries are above the last checkpoint, in execution order. For one row that is position order.
-	entries []journalEntry
-	// latest has the last change of each row outside the expiry index, until the store has it.
-	latest hashindex.Index[change]
+	entries           []journalEntry
+	nextKeyCountDelta int32
+	// log retains each change at least until the store has it.
+	log changeLog
 	// countedBytes is the size of the rows of at least minCountedBytes in entries. Versions that share a body count once.
 	countedBytes int
+	// lookahead has rows of the store, which are current for a key only until log releases a later change of it.
+	lookahead command.Lookahead
 
-	changeSlabs slab.Allocator[change]
-	dataSlabs   slab.Allocator[byte]
+	dataSlabs slab.Allocator[byte]
 }
 
-func newJournal() journal { return journal{latest: hashindex.New[change](0)} }
+func newJournal() journal { return journal{log: newChangeLog(0)} }
 
 func (j *journal) findChange(key []byte, hash uint64) *change {
-	return j.latest.Find(hash, func(c *change) bool { return bytes.Equal(c.getKey(), key) })
+	c, _ := j.log.findLatest(key, hash)
+	return c
 }
 
 // appendChange copies key and v.value.
 func (j *journal) appendChange(position order.Position, key []byte, v version) *change {
-	c := &j.changeSlabs.AllocateSlice(1, changesPerSlab)[0]
-	c.data = j.dataSlabs.AllocateSlice(len(key)+len(v.value), bytesPerSlab)
+	j.entries = append(j.entries, journalEntry{position: position, number: j.log.next, keyCountDelta: j.nextKeyCountDelta, slot: command.GetRecordSlot(key)})
+	j.nextKeyCountDelta = 0
+	c := j.log.allocateChange()
+	*c = change{data: j.dataSlabs.AllocateSlice(len(key)+len(v.value), bytesPerSlab), body: v.body, keyLength: int32(len(key)), exists: v.exists}
 	copy(c.data[copy(c.data, key):], v.value)
-	c.body, c.keyLength, c.exists = v.body, int32(len(key)), v.exists
-	j.entries = append(j.entries, journalEntry{position: position, change: c, slot: command.GetRecordSlot(key)})
 	if size := c.getRowSize(); size >= minCountedBytes {
 		c.isCounted, j.countedBytes = true, j.countedBytes+size
 	}
@@ -86,11 +83,10 @@ func (j *journal) uncountChange(c *change) {
 	}
 }
 
-// indexChange makes c the result of findChange for its key, which has hash.
+// indexChange makes c, the last change, the result of findChange for its key, which has hash.
 func (j *journal) indexChange(c *change, hash uint64) {
-	c.hash, c.isLatest = hash, true
-	if previous := j.latest.Replace(hash, c, func(other *change) bool { return bytes.Equal(other.getKey(), c.getKey()) }); previous != nil {
-		previous.isLatest, c.isBodyRequested = false, previous.isBodyRequested
+	if previous := j.log.indexLast(hash); previous != nil {
+		c.isBodyRequested = previous.isBodyRequested
 		if c.body != nil && len(previous.data) < minCountedBytes {
 			j.uncountChange(previous)
 		}
@@ -103,12 +99,14 @@ func (j *journal) moveChanges(through order.Position, b *batch) (keyCountDelta i
 	for _, entry := range j.entries {
 		if through.IsBefore(entry.position) {
 			remaining = append(remaining, entry)
-		} else if keyCountDelta += entry.keyCountDelta; entry.change != nil {
-			b.changes = append(b.changes, entry.change)
+		} else {
+			keyCountDelta += int64(entry.keyCountDelta)
+			b.changes = append(b.changes, j.log.getChange(entry.number))
 		}
 	}
-	clear(j.entries[len(remaining):])
-	j.entries = remaining
+	if j.entries, b.firstRemaining = remaining, j.log.next; len(remaining) > 0 {
+		b.firstRemaining = remaining[0].number
+	}
 	for index := start; index < len(b.changes) && j.countedBytes > 0; index++ {
 		j.uncountChange(b.changes[index])
 	}
@@ -122,26 +120,20 @@ func (j *journal) copyChanges(through order.Position, b *batch) (keyCountDelta i
 		if through.IsBefore(entry.position) {
 			continue
 		}
-		if keyCountDelta += entry.keyCountDelta; entry.change != nil {
-			b.changes = append(b.changes, new(*entry.change))
-		}
+		keyCountDelta += int64(entry.keyCountDelta)
+		b.changes = append(b.changes, new(*j.log.getChange(entry.number)))
 	}
 	b.countChangesFrom(0)
 	return keyCountDelta
 }
 
-// releaseChanges forgets changes that the store has.
-func (j *journal) releaseChanges(changes []*change) {
-	for index, c := range changes {
-		cacheline.Prefetch(changes[min(index+2*journalLookahead, len(changes)-1)])
-		if later := changes[min(index+journalLookahead, len(changes)-1)]; later.isLatest {
-			j.latest.Prefetch(later.hash)
-		}
-		if c.isLatest {
-			j.latest.Remove(c.hash, c)
-		}
-		if c.isLarge() {
-			*c = change{} // Its slab may stay reachable.
-		}
+// releaseChanges must be called for each batch, in order, once the store has it.
+func (j *journal) releaseChanges(applied *batch) {
+	j.lookahead.Clear()
+	for _, c := range applied.largeChanges {
+		*c = change{} // Its slab may stay reachable.
+	}
+	if len(applied.changes) > 0 {
+		j.log.releaseBelow(applied.firstRemaining)
 	}
 }

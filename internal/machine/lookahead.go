@@ -6,19 +6,18 @@ import (
 )
 
 const (
-	// maxLookaheadKeys is the number of keys whose rows are prefetched together.
+	// maxLookaheadKeys bounds the keys of collectKeys.
 	maxLookaheadKeys = 512
 	// A payload above maxLookaheadPayloadSize is skipped, since its rows would displace those of the others.
 	maxLookaheadPayloadSize = 4 << 10
 )
 
-// lookahead holds the storage keys of the next commands.
+// lookahead has the buffers of PrefetchMemory, changes and values, and those of collectKeys. The two may run concurrently.
 type lookahead struct {
-	keys       [][]byte // alias buffer
-	buffer     []byte
-	hashes     [maxLookaheadKeys]uint64 // parallel to keys
-	changes    []*change                // a buffer
-	storedKeys [][]byte                 // a buffer
+	keys    [][]byte // alias buffer
+	buffer  []byte
+	changes []*change // a buffer
+	values  []byte    // of the resolved rows
 	// visitKey is addKey, bound once.
 	visitKey func(storageKey []byte)
 }
@@ -40,41 +39,31 @@ func (l *lookahead) collectKeys(payload []byte) bool {
 	return len(l.keys) < maxLookaheadKeys
 }
 
-// PrefetchMemory starts to load the resident rows of payloads into the processor's cache. It affects only speed.
-func (m *Machine) PrefetchMemory(payloads [][]byte) {
-	l := &m.lookahead
-	l.keys, l.buffer = l.keys[:0], l.buffer[:0]
-	for _, payload := range payloads {
-		if len(payload) <= maxLookaheadPayloadSize {
-			command.VisitStorageKeys(payload, l.visitKey)
-		}
-	}
-	m.prefetchLookaheadKeys()
+// NeedsPrefetch reports whether Prefetch could read anything. The loop may call it while another goroutine executes.
+func (m *Machine) NeedsPrefetch(payload []byte) bool {
+	return !m.store.IsResident() && (!m.lookahead.collectKeys(payload) || len(m.store.SelectEvicted(m.lookahead.keys)) > 0)
 }
 
-func (m *Machine) prefetchLookaheadKeys() {
-	l, latest := &m.lookahead, &m.overlay.journal.latest
-	hasCachedRows := m.overlay.rows.GetCount() > 0
-	for index, key := range l.keys {
-		l.hashes[index] = m.overlay.hashKey(key)
-		latest.Prefetch(l.hashes[index])
-		if hasCachedRows {
-			m.overlay.rows.Prefetch(l.hashes[index])
-		}
+// PrefetchMemory decodes the payloads of the next commands, and looks up their rows in memory together. It affects only speed.
+func (m *Machine) PrefetchMemory(payloads [][]byte) {
+	l, j := &m.lookahead, &m.overlay.journal
+	rows := j.lookahead.DecodePayloads(payloads)
+	for _, row := range rows {
+		j.log.prefetchBucket(row.Hash)
 	}
-	storedKeys, changes := l.storedKeys[:0], l.changes[:0]
-	for index, key := range l.keys {
-		if c := latest.Find(l.hashes[index], nil); c != nil {
+	storedRows, changes := rows[:0], l.changes[:0]
+	for _, row := range rows {
+		if c := j.log.guessChange(row.Hash); c != nil {
 			cacheline.Prefetch(c)
 			changes = append(changes, c)
-		} else {
-			storedKeys = append(storedKeys, key)
+		} else if storedRows = append(storedRows, row); m.overlay.rows.GetCount() > 0 {
+			m.overlay.rows.Prefetch(row.Hash)
 		}
 	}
-	m.store.PrefetchResident(storedKeys)
+	l.values = m.store.ResolveResident(l.values[:0], storedRows)
 	for _, c := range changes {
 		cacheline.PrefetchSlice(c.data)
 	}
 	clear(changes)
-	l.storedKeys, l.changes = storedKeys, changes
+	l.changes = changes
 }

@@ -63,6 +63,7 @@ type Machine struct {
 	overlay   *overlay
 	sweep     sweepState
 	lookahead lookahead
+	previewer storePreviewer
 
 	checkpoint       header // the last one
 	batch            *batch // checkpointed, but not yet passed to the writer
@@ -111,7 +112,7 @@ func newMachine(rows tokenStore, checkpoint header, options Options) *Machine {
 		jobs:          make(chan func(), maxQueuedJobs),
 		flushRequests: make(chan flushRequest, maxQueuedJobs),
 	}
-	m.sweep = sweepState{store: rows, collectedAt: map[string]order.Timestamp{}, emptyRanges: map[string]string{}}
+	m.sweep = sweepState{store: rows, collectedAt: map[string]order.Timestamp{}, refundSearches: map[string]*refundSearch{}, emptyRanges: map[string]string{}}
 	m.prefetchKey, m.lookahead.visitKey = m.overlay.prefetch, m.lookahead.addKey
 	m.readers.SetLimit(max(runtime.GOMAXPROCS(0)/2, 1))
 	m.workers.Go(m.runWriter)

@@ -126,7 +126,7 @@ func TestSweepDeletesExpiredKeysIncludingThoseBelowItsLastScan(t *testing.T) {
 }
 
 func (d *driver) countOverlayRows() int {
-	return d.overlay.rows.GetCount() + d.overlay.journal.latest.GetCount()
+	return d.overlay.rows.GetCount() + int(d.overlay.journal.log.next-d.overlay.journal.log.first)
 }
 
 func TestResidentRowsNeedNoPrefetchAndLeaveTheOverlay(t *testing.T) {

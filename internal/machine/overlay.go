@@ -2,12 +2,12 @@ package machine
 
 import (
 	"bytes"
-	"hash/maphash"
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/hashindex"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/rowkey"
 	"github.com/vurelia/onetrip/internal/store"
 )
 
@@ -42,14 +42,13 @@ func (r *row) getSize() int { return rowOverhead + len(r.key) + r.countBytes() }
 // overlay holds the writes that are newer than the store's rows, and caches the rows that it had to read from Pebble.
 //
 // Invariants:
-//  1. A key outside the expiry index that journal.latest lacks has its latest value in the store.
-//  2. No key is both in journal.latest and in rows.
+//  1. A key outside the expiry index that the journal lacks has its latest value in the store.
+//  2. No key is both in the journal and in rows.
 //  3. Every element of rows is in the eviction queue, and cachedBytes is the size of that queue.
 type overlay struct {
 	store      store.Store
 	prefetcher *prefetcher
-	rows       hashindex.Index[row] // needs no seed of its own, since hashKey has one
-	seed       maphash.Seed
+	rows       hashindex.Index[row] // needs no seed of its own, since rowkey.HashKey has one
 	journal    journal
 	position   order.Position // of the executing proposal
 	// residentValues holds the short rows that the current command got from the store's row table.
@@ -67,10 +66,8 @@ type overlay struct {
 }
 
 func newOverlay(rows store.Store, maxCachedBytes int) *overlay {
-	return &overlay{store: rows, prefetcher: newPrefetcher(rows), rows: hashindex.New[row](0), journal: newJournal(), seed: maphash.MakeSeed(), maxCachedBytes: maxCachedBytes}
+	return &overlay{store: rows, prefetcher: newPrefetcher(rows), rows: hashindex.New[row](0), journal: newJournal(), maxCachedBytes: maxCachedBytes}
 }
-
-func (o *overlay) hashKey(key []byte) uint64 { return maphash.Bytes(o.seed, key) }
 
 func (o *overlay) findRow(key []byte, hash uint64) *row {
 	if o.rows.GetCount() == 0 {
@@ -81,14 +78,14 @@ func (o *overlay) findRow(key []byte, hash uint64) *row {
 
 // findKey returns the latest change of key, or its cached row, or neither.
 func (o *overlay) findKey(key []byte) (*change, *row) {
-	hash := o.hashKey(key)
+	hash := rowkey.HashKey(key)
 	if c := o.journal.findChange(key, hash); c != nil {
 		return c, nil
 	}
 	return nil, o.findRow(key, hash)
 }
 
-func (o *overlay) newRow(key []byte) *row { return &row{key: string(key), hash: o.hashKey(key)} }
+func (o *overlay) newRow(key []byte) *row { return &row{key: string(key), hash: rowkey.HashKey(key)} }
 
 func (o *overlay) addRow(key []byte) *row {
 	r := o.newRow(key)
@@ -147,6 +144,14 @@ func (o *overlay) getVersion(key []byte) version {
 	return r.version
 }
 
+// findPrepared is getVersion for a row that is in the journal or resolved.
+func (o *overlay) findPrepared(row *rowkey.Lookup) (encoded []byte, body *command.Body, exists, isFound bool) {
+	if c := o.journal.findChange(row.Key, row.Hash); c != nil {
+		return c.data[c.keyLength:], c.body, c.exists, true
+	}
+	return row.Value, nil, row.Exists, row.IsResolved
+}
+
 // loadReadRows caches the missing rows of readPayload with one sorted pass over the store.
 func (o *overlay) loadReadRows() {
 	var missing []*row
@@ -167,19 +172,29 @@ func (o *overlay) loadReadRows() {
 
 // putRow copies key and v.value.
 func (o *overlay) putRow(key []byte, v version) {
-	c := o.journal.appendChange(o.position, key, v)
 	if key[0] == command.IndexPrefix {
-		return
+		o.journal.appendChange(o.position, key, v)
+	} else {
+		o.putHashedRow(key, rowkey.HashKey(key), v)
 	}
-	o.journal.indexChange(c, o.hashKey(key))
+}
+
+func (o *overlay) putHashedRow(key []byte, hash uint64, v version) {
+	c := o.journal.appendChange(o.position, key, v)
+	o.journal.indexChange(c, hash)
 	if r := o.findRow(key, c.hash); r != nil {
 		o.setVersion(r, version{})
 		o.rows.Remove(r.hash, r)
 	}
 }
 
+// addKeyCount attaches delta to the previous write of the executing proposal, or else to its next.
 func (o *overlay) addKeyCount(delta int64) {
-	o.journal.entries = append(o.journal.entries, journalEntry{position: o.position, keyCountDelta: delta})
+	if entries := o.journal.entries; len(entries) > 0 && entries[len(entries)-1].position == o.position {
+		entries[len(entries)-1].keyCountDelta += int32(delta)
+	} else {
+		o.journal.nextKeyCountDelta += int32(delta)
+	}
 }
 
 // setVersion needs a row in the eviction queue.
@@ -293,12 +308,15 @@ func (o *overlay) dropRows() {
 // read from disk would delay every command of the partition.
 type memoryState struct{ state }
 
-func (s memoryState) GetRecord(storageKey []byte) ([]byte, *command.Body, bool) {
-	o := s.machine.overlay
+func (s memoryState) GetRecord(row *rowkey.Lookup) ([]byte, *command.Body, bool) {
+	o, storageKey := s.machine.overlay, row.Key
+	if encoded, body, exists, isFound := o.findPrepared(row); isFound {
+		return encoded, body, exists
+	}
 	if c, r := o.findKey(storageKey); r != nil && r.isPending || c == nil && r == nil && !o.store.IsResident() && !o.isResident(storageKey) {
 		return s.machine.options.Cache.GetLengthTable().EstimateRecord(storageKey)
 	}
-	return s.state.GetRecord(storageKey)
+	return s.state.GetRecord(row)
 }
 
 // beginMemoryCommand is like beginCommand, but its State avoids the disk.

@@ -43,8 +43,7 @@ func (m *Machine) Prefetch(payload []byte) (ticket int64) {
 	o := m.overlay
 	o.hasFoundStoredBody, o.hasFoundPendingRow = false, false
 	if l := &m.lookahead; l.collectKeys(payload) {
-		m.prefetchLookaheadKeys()
-		for _, key := range l.keys {
+		for _, key := range m.store.SelectEvicted(l.keys) {
 			o.prefetch(key)
 		}
 	} else {

@@ -23,7 +23,7 @@ func (m *Machine) ReadInBackground(now order.Interval, payload []byte, slots slo
 	m.SubmitRows()
 	m.jobs <- func() {
 		m.readers.Go(func() error {
-			state := &readerState{store: m.store, payload: payload, changedRows: make(map[string]version, len(changes))}
+			state := &readerState{store: m.store, lengths: m.GetLengthTable(), payload: payload, changedRows: make(map[string]version, len(changes))}
 			for index := range changes {
 				state.changedRows[string(changes[index].getKey())] = changes[index].getVersion()
 			}
@@ -43,11 +43,11 @@ func (j *journal) copySlotChanges(slots slotmap.Table, maxCount int) (changes []
 	first, last := int32(slots[0].First), int32(slots[len(slots)-1].Last)
 	for index := range j.entries {
 		entry := &j.entries[index]
-		if uint32(entry.slot-first) <= uint32(last-first) && entry.change != nil {
+		if uint32(entry.slot-first) <= uint32(last-first) {
 			if len(changes) == maxCount {
 				return nil, false
 			}
-			changes = append(changes, *entry.change)
+			changes = append(changes, *j.log.getChange(entry.number))
 		}
 	}
 	return changes, true
@@ -60,6 +60,7 @@ func (m *Machine) waitForReaders() { _ = m.readers.Wait() } // No reader returns
 type readerState struct {
 	command.State
 	store   store.Store
+	lengths *command.LengthTable
 	payload []byte
 	// changedRows are newer than the store's.
 	changedRows map[string]version
@@ -87,9 +88,13 @@ func (s *readerState) Get(storageKey []byte) (value []byte, exists bool) {
 }
 
 // loadDiskRows reads up to maxPrefetchBatchBytes of the payload's other rows in one sorted pass.
+// Long rows share no block, so Get reads them one at a time.
 func (s *readerState) loadDiskRows() {
 	var keys []string
 	command.VisitStorageKeys(s.payload, func(storageKey []byte) {
+		if s.lengths.GetRowLength(storageKey) > 0 {
+			return
+		}
 		var isKnown bool
 		if s.value, _, isKnown = s.store.GetResident(s.value[:0], storageKey); !isKnown {
 			keys = append(keys, string(storageKey))

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"bytes"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -38,7 +39,9 @@ func (m *Machine) CollectExpired(now order.Timestamp, slots slotmap.Table, limit
 	maps.DeleteFunc(s.collectedAt, func(_ string, collectedAt order.Timestamp) bool {
 		return now < collectedAt || now >= collectedAt.Add(sweepRetryDelay)
 	})
-	return append(command.CollectExpired(s, now, limit), m.collectTokenBound(now)...)
+	refunds := refundReader{sweepState: s}
+	operations := command.CollectExpired(&refunds, now, limit)
+	return slices.Concat(operations, command.CollectExpired(s, now, limit-refunds.collectedCount), m.collectTokenBound(now))
 }
 
 // collectTokenBound returns the proposal that drops the expired tokens, at most once in tokenBoundInterval.
@@ -71,22 +74,40 @@ type sweepState struct {
 	// emptyRanges maps from to to. The store has no row in [from, to), apart from a batch that the
 	// writer is about to pass to observeWrites.
 	emptyRanges map[string]string
+	// refundSearches has an entry for the from of each scan that ended at its limit.
+	refundSearches map[string]*refundSearch
 }
 
 func (s *sweepState) Get(storageKey []byte) ([]byte, bool) { return s.store.Get(string(storageKey)) }
 
-// Scan omits the rows of other slots and those in collectedAt, and adds those for which visit returns true.
+// Scan collects the rows for which visit returns true.
 func (s *sweepState) Scan(from, to []byte, visit func(storageKey, value []byte) bool) {
-	s.store.Scan(s.skipEmptyRange(from, to), to, func(key, value []byte) bool {
-		if _, isCollected := s.collectedAt[string(key)]; isCollected || command.IsForeignExpiryRow(key, s.slots) {
-			return true
+	firstRemainingRow := ""
+	s.scanUncollected(s.skipEmptyRange(from, to), to, func(key, value []byte) bool {
+		isCollected := s.collectRow(key, value, visit)
+		if !isCollected {
+			firstRemainingRow = string(key)
 		}
-		if !visit(key, value) {
-			return false
-		}
-		s.collectedAt[string(key)] = s.now
-		return true
+		return isCollected
 	})
+	s.recordBacklog(string(from), firstRemainingRow)
+}
+
+// isCollectable is false for the rows of other slots and those in collectedAt.
+func (s *sweepState) isCollectable(key []byte) bool {
+	_, isCollected := s.collectedAt[string(key)]
+	return !isCollected && !command.IsForeignExpiryRow(key, s.slots)
+}
+
+func (s *sweepState) scanUncollected(from, to []byte, visit func(storageKey, value []byte) bool) {
+	s.store.Scan(from, to, func(key, value []byte) bool { return !s.isCollectable(key) || visit(key, value) })
+}
+
+func (s *sweepState) collectRow(key, value []byte, visit func(storageKey, value []byte) bool) (isCollected bool) {
+	if isCollected = visit(key, value); isCollected {
+		s.collectedAt[string(key)] = s.now
+	}
+	return isCollected
 }
 
 // skipEmptyRange returns the key of the first row in [from, to), or else a key that is at least to.
@@ -103,24 +124,40 @@ func (s *sweepState) skipEmptyRange(from, to []byte) []byte {
 	return first
 }
 
-// observeWrites shrinks the empty ranges to exclude the rows of an applied batch. writes is sorted.
+// observeWrites shrinks the empty ranges to exclude the rows of an applied batch, and passes
+// to each refund search the rows that it may have missed. writes is sorted.
 func (s *sweepState) observeWrites(writes []store.Write) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for from, to := range s.emptyRanges {
+		for row := range iterateStoredRows(writes, from, to) {
+			s.emptyRanges[from] = row
+			break
+		}
+	}
+	for from, search := range s.refundSearches {
+		for row := range iterateStoredRows(writes, from, search.end) {
+			search.pendingRows[row] = struct{}{}
+		}
+	}
+}
+
+// iterateStoredRows yields the keys in [from, to) of the sorted writes, other than deletions.
+func iterateStoredRows(writes []store.Write, from, to string) iter.Seq[string] {
+	return func(yield func(string) bool) {
 		index, _ := slices.BinarySearchFunc(writes, from, func(write store.Write, key string) int { return strings.Compare(write.Key, key) })
 		for ; index < len(writes) && writes[index].Key < to; index++ {
-			if !writes[index].IsDeleted {
-				s.emptyRanges[from] = writes[index].Key
-				break
+			if !writes[index].IsDeleted && !yield(writes[index].Key) {
+				return
 			}
 		}
 	}
 }
 
-// clearEmptyRanges must follow a replacement of the store's content.
-func (s *sweepState) clearEmptyRanges() {
+// resetScans must follow a replacement of the store's content.
+func (s *sweepState) resetScans() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	clear(s.emptyRanges)
+	clear(s.refundSearches)
 }

@@ -366,3 +366,21 @@ func TestStreamedBatchWritesTokensAndTheBound(t *testing.T) {
 	d.crashDuringFlush(-1, 0)
 	d.requireModelRows()
 }
+
+func TestTokenIndexOfAReceivedSnapshotCountsTowardTheCache(t *testing.T) {
+	source, receiver, snapshots := newTokenDriver(t, largeLimits), newTokenDriver(t, largeLimits), make(chan *Snapshot)
+	source.useTokens(0, 1000)
+	source.TakeSnapshot(func(snapshot *Snapshot) { snapshots <- snapshot })
+	snapshot := <-snapshots
+	defer snapshot.Close()
+	var stream bytes.Buffer
+	testutil.RequireNoError(t, writeSnapshot(snapshot, &stream))
+	initialBytes := receiver.GetStoreStatistics().MemoryBytes
+	staged, err := receiver.ReceiveSnapshot(&stream)
+	testutil.RequireNoError(t, err)
+	stagedBytes := receiver.GetStoreStatistics().MemoryBytes
+	staged.Discard()
+	if finalBytes := receiver.GetStoreStatistics().MemoryBytes; stagedBytes < initialBytes+8*1000 || finalBytes != initialBytes {
+		t.Fatalf("the store counts %d bytes, then %d with the snapshot, and %d after discarding it", initialBytes, stagedBytes, finalBytes)
+	}
+}

@@ -4,24 +4,29 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/store"
 )
 
 func TestPayloadOfUnknownVersionStopsTheMachine(t *testing.T) {
-	results := make(chan error)
-	m, _, err := Open(t.TempDir(), Options{OnFailure: func(err error) { results <- err }})
-	if err != nil {
-		t.Fatal(err)
-	}
-	go func() {
-		m.Execute(order.Position{Epoch: 1, Timestamp: 1}, nil, []byte{7 << 4, 0}, true)
-		results <- nil
-	}()
-	if err := <-results; !errors.Is(err, store.ErrVersion) || errors.Is(err, store.ErrDamaged) {
-		t.Errorf("the failure is %v, expected ErrVersion", err)
-	}
-	if err := m.Close(); err != nil {
-		t.Error(err)
+	unknown := []byte{7 << 4, 0}
+	stamped, _ := command.StampPayload(order.NewInstant(1), unknown)
+	for _, payload := range [][]byte{unknown, stamped} {
+		results := make(chan error)
+		m, _, err := Open(t.TempDir(), Options{OnFailure: func(err error) { results <- err }})
+		if err != nil {
+			t.Fatal(err)
+		}
+		go func() {
+			m.Execute(order.Position{Epoch: 1, Timestamp: 1}, nil, payload, true)
+			results <- nil
+		}()
+		if err := <-results; !errors.Is(err, store.ErrVersion) || errors.Is(err, store.ErrDamaged) {
+			t.Errorf("the failure for payload %x is %v, expected ErrVersion", payload, err)
+		}
+		if err := m.Close(); err != nil {
+			t.Error(err)
+		}
 	}
 }

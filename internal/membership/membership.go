@@ -57,8 +57,6 @@ type Node struct {
 	Addresses Addresses `json:"addresses"`
 	// IsLeaving marks a removed node. It holds no replica, and forwards its clients' commands until it stops.
 	IsLeaving bool `json:"leaving,omitempty"`
-	// JoinVersion is the version that added the node, or 0 for a founding node.
-	JoinVersion Version `json:"join_version,omitempty"`
 }
 
 // Partition places the replicas of one partition.
@@ -99,22 +97,6 @@ func (r *Roster) FindNode(name string) *Node {
 		return &r.Nodes[index]
 	}
 	return nil
-}
-
-// ListOldestNodes returns the names of the nodes of site that have its lowest JoinVersion, ignoring leaving nodes.
-// The result changes only when one of them is removed.
-func (r *Roster) ListOldestNodes(site knowledge.Site) (names []string) {
-	var lowest Version
-	for _, node := range r.Nodes {
-		switch {
-		case node.Site != site || node.IsLeaving:
-		case names == nil || node.JoinVersion < lowest:
-			names, lowest = []string{node.Name}, node.JoinVersion
-		case node.JoinVersion == lowest:
-			names = append(names, node.Name)
-		}
-	}
-	return names
 }
 
 // Membership is one version of a cluster's nodes and partitions. It is immutable.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
@@ -22,8 +23,10 @@ import (
 const (
 	callFormatVersion = 3
 	maxCallBytes      = 16 << 20
-	// dialTimeout bounds the opening of a stream, and so the wait for a paused or cut-off node.
-	dialTimeout = time.Second
+	// Opening a stream takes a round trip each for TCP, TLS and the handshake. One more is slack.
+	dialRoundTripCount = 4
+	// The range of getDialTimeout. Its upper end is for the longest supported round trip.
+	minDialTimeout, maxDialTimeout = time.Second, dialRoundTripCount * 600 * time.Millisecond
 	// callTimeout bounds the handler of a call, within the stream's idle timeout.
 	callTimeout = transport.StreamIdleTimeout - 3*time.Second
 )
@@ -52,6 +55,18 @@ func (e remoteError) Error() string { return e.message }
 
 func (e remoteError) Is(target error) bool { return target.Error() == e.sentinel }
 
+// getDialTimeout bounds the opening of a stream, and so the wait for a paused or cut-off node.
+func (n *node) getDialTimeout() time.Duration {
+	if n.monitor == nil { // A starting node asks its peers for the membership first.
+		return maxDialTimeout
+	}
+	roundTrips, _, _ := n.monitor.GetRoundTrips()
+	if longest := slices.Max(slices.Concat(roundTrips...)); longest > 0 {
+		return min(max(dialRoundTripCount*longest, minDialTimeout), maxDialTimeout)
+	}
+	return maxDialTimeout
+}
+
 // openStream starts a method at any node, this one included. The connection closes when ctx ends.
 func (n *node) openStream(ctx context.Context, target config.NodeID, name method, arguments any) (net.Conn, error) {
 	encoded, err := json.Marshal(arguments)
@@ -64,7 +79,7 @@ func (n *node) openStream(ctx context.Context, target config.NodeID, name method
 		connection, served = net.Pipe()
 		go n.serveCall(ctx, served)
 	} else {
-		dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
+		dialContext, cancel := context.WithTimeout(ctx, n.getDialTimeout())
 		defer cancel()
 		if connection, err = n.transport.OpenStream(dialContext, target); err != nil {
 			return nil, err

@@ -78,5 +78,8 @@ func tryReplicas[Result any](n *node, id placement.PartitionID, attempt func(con
 
 // callPartition is tryReplicas for an idempotent method of addMethod.
 func callPartition[Result any](ctx context.Context, n *node, id placement.PartitionID, name method, arguments any) (Result, error) {
-	return tryReplicas(n, id, func(target config.NodeID) (Result, error) { return callNode[Result](ctx, n, target, name, arguments) })
+	return tryReplicas(n, id, func(target config.NodeID) (Result, error) {
+		defer getProgressCallback(ctx)()
+		return callNode[Result](ctx, n, target, name, arguments)
+	})
 }

@@ -4,17 +4,28 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// setUpClockFiles loads and maintains the time bound, and the clock file that release 358d835 left in the data directory.
+// setUpClockFiles loads and maintains the holdover, the time bound, and the clock file that release 358d835 left in the data directory.
 func (n *node) setUpClockFiles() error {
+	if n.host.Clocks != nil {
+		n.monitor.SetHostClocks(n.host.Clocks)
+	}
+	holdoverFile, err := n.host.Memory.OpenHoldover(n.storage.directory)
+	if err != nil {
+		return err
+	}
+	n.monitor.SetHoldoverStore(holdoverFile)
+	fileSystem := n.host.getFileSystem()
 	legacyPath, boundPath := filepath.Join(n.storage.directory, "clock"), filepath.Join(n.storage.directory, "time-bound")
-	for path, saveFile := range map[string]func(context.Context, string) error{legacyPath: n.monitor.SaveLegacyDelay, boundPath: n.monitor.SaveStartBound} {
+	for path, saveFile := range map[string]func(context.Context, vfs.FS, string) error{legacyPath: n.monitor.SaveLegacyDelay, boundPath: n.monitor.SaveStartBound} {
 		n.addTask(func(ctx context.Context) {
-			if err := saveFile(ctx, path); err != nil {
+			if err := saveFile(ctx, fileSystem, path); err != nil {
 				n.reportFailure(err)
 			}
 		})
 	}
-	return errors.Join(n.monitor.LoadLegacyDelay(legacyPath, n.logger), n.monitor.LoadStartBound(boundPath, n.logger))
+	return errors.Join(n.monitor.LoadLegacyDelay(fileSystem, legacyPath, n.logger), n.monitor.LoadStartBound(fileSystem, boundPath, n.logger))
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/machine"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/timer"
 	"github.com/vurelia/onetrip/internal/transport"
@@ -35,11 +36,12 @@ const (
 	// pauses for comparisonInterval. That is about 80,000 small rows.
 	comparisonInterval = 10 * time.Second
 	comparisonCost     = 20 << 20
+	// comparisonTimeout is that of the comparisons' Watchdog. It exceeds a call to a silent node plus comparisonInterval.
+	comparisonTimeout = 3 * comparisonInterval
 	// comparisonSpeed spreads the scan over about a third of a second.
 	comparisonSpeed = 0.25
-	// positionLead is how far ahead the position of a comparison lies, so that every replica receives the query in
-	// time. It exceeds dialTimeout.
-	positionLead = 1200 * time.Millisecond
+	// The position of a comparison lies the dial timeout plus positionMargin ahead, so that every replica receives the query in time.
+	positionMargin = 200 * time.Millisecond
 	// maxVerifyAttempts bounds the comparisons of a partition whose epoch ends before that position.
 	maxVerifyAttempts = 5
 )
@@ -74,6 +76,11 @@ type digestAnswer struct {
 	admin.ReplicaDigest
 	NextKey  []byte `json:"next_key,omitempty"`
 	IsPassed bool   `json:"is_passed,omitempty"`
+}
+
+// hasPassedPosition reports whether a replica was beyond the query's position, as after the end of its epoch.
+func hasPassedPosition(answers []digestAnswer) bool {
+	return slices.ContainsFunc(answers, func(answer digestAnswer) bool { return answer.IsPassed })
 }
 
 func (n *node) setUpComparison(scanLimiter *rate.Limiter) {
@@ -143,9 +150,13 @@ func (c *comparator) sendDigest(ctx context.Context, query digestQuery, stream i
 
 // idleTimeoutReader applies transport.StreamIdleTimeout, which a stream from this node to itself would lack.
 // The scan behind it may block on the disk.
-type idleTimeoutReader struct{ connection net.Conn }
+type idleTimeoutReader struct {
+	connection     net.Conn
+	recordProgress func()
+}
 
 func (r idleTimeoutReader) Read(buffer []byte) (int, error) {
+	defer r.recordProgress()
 	if err := r.connection.SetReadDeadline(time.Now().Add(transport.StreamIdleTimeout)); err != nil {
 		return 0, err
 	}
@@ -156,7 +167,7 @@ func (r idleTimeoutReader) Read(buffer []byte) (int, error) {
 func (n *node) requestDigest(ctx context.Context, target config.NodeID, query digestQuery) (answer digestAnswer) {
 	connection, err := n.openStream(ctx, target, methodComputeDigest, query)
 	if err == nil {
-		if err = json.NewDecoder(idleTimeoutReader{connection}).Decode(&answer); errors.Is(err, os.ErrDeadlineExceeded) {
+		if err = json.NewDecoder(idleTimeoutReader{connection, getProgressCallback(ctx)}).Decode(&answer); errors.Is(err, os.ErrDeadlineExceeded) {
 			err = fmt.Errorf("node %s sent nothing for %v", n.getCluster().Nodes[target].Name, transport.StreamIdleTimeout)
 		}
 	}
@@ -172,7 +183,7 @@ func (n *node) queryDigests(ctx context.Context, query digestQuery, epoch order.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sites := n.getCluster().Sites
-	query.Position = order.Position{Epoch: epoch, Timestamp: n.monitor.Now().Add(positionLead)}
+	query.Position = order.Position{Epoch: epoch, Timestamp: n.monitor.Now().Add(n.getDialTimeout() + positionMargin)}
 	answers := make([]digestAnswer, len(sites))
 	targets := n.getPlacement().GetReplicaNodes(query.Partition)
 	copy(answers, mapConcurrently(targets, maxConcurrentNodes, func(target config.NodeID) digestAnswer {
@@ -204,7 +215,7 @@ func (n *node) Verify(ctx context.Context) admin.Verification {
 func (n *node) verifyPartition(ctx context.Context, id placement.PartitionID) admin.PartitionDigests {
 	for attempt := 1; ; attempt++ {
 		digests, answers := n.queryDigests(ctx, digestQuery{Partition: id, Speed: 1}, n.getPartitionStatus(ctx, id).Epoch)
-		if attempt == maxVerifyAttempts || !slices.ContainsFunc(answers, func(answer digestAnswer) bool { return answer.IsPassed }) {
+		if attempt == maxVerifyAttempts || !hasPassedPosition(answers) {
 			return digests
 		}
 	}
@@ -212,22 +223,32 @@ func (n *node) verifyPartition(ctx context.Context, id placement.PartitionID) ad
 
 // runComparisons compares the next rows of each partition that this node coordinates, until ctx ends.
 func (c *comparator) runComparisons(ctx context.Context) {
+	watchdogs := map[*partition.Partition]*partition.Watchdog{}
 	// The random delay keeps nodes that start together from scanning together.
 	for delay := comparisonInterval/2 + rand.N(comparisonInterval); timer.SleepFor(ctx, delay) == nil; delay = comparisonInterval {
 		var comparisons sync.WaitGroup
+		previous := watchdogs
+		watchdogs = map[*partition.Partition]*partition.Watchdog{}
 		for id, local := range c.node.getPartitions() {
+			watchdog := previous[local]
+			if watchdog == nil {
+				watchdog = local.StartWatchdog("comparison", comparisonTimeout) // It ends with the replica.
+			}
+			watchdogs[local] = watchdog
 			if status := local.GetStatus(); status.IsCoordinator {
-				comparisons.Go(func() { c.compareNextRows(ctx, c.node.getComparisonRecord(id), status.Configuration.Epoch) })
+				comparisons.Go(func() { c.compareNextRows(ctx, c.node.getComparisonRecord(id), status.Configuration.Epoch, watchdog) })
 			}
 		}
 		comparisons.Wait()
 	}
 }
 
-func (c *comparator) compareNextRows(ctx context.Context, record comparisonRecord, epoch order.Epoch) {
+func (c *comparator) compareNextRows(ctx context.Context, record comparisonRecord, epoch order.Epoch, watchdog *partition.Watchdog) {
 	query := digestQuery{Partition: record.Partition, From: record.NextKey, MaxCost: comparisonCost, Speed: comparisonSpeed}
-	digests, answers := c.node.queryDigests(ctx, query, epoch)
+	digests, answers := c.node.queryDigests(withProgressCallback(ctx, watchdog.RecordProgress), query, epoch)
 	commonIndex, differingSites, hasMajority := digests.CompareReplicas()
+	// The end of the epoch is no failure of the coordinator: each handover causes several.
+	watchdog.RecordAttempt(hasMajority || hasPassedPosition(answers))
 	if len(differingSites) == 0 && !hasMajority {
 		return // The same rows are compared next time.
 	}

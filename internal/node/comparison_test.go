@@ -29,8 +29,13 @@ func TestLocalDigestTimesOutOnlyWithoutProgress(t *testing.T) {
 				_, err := fmt.Fprintln(stream, `{"digest": "aa"}`)
 				return err
 			})
-			if answer := n.requestDigest(t.Context(), n.self, digestQuery{}); answer.Error != expectedError || (answer.Digest == "") != isBlocked {
+			progressCount := 0
+			ctx := withProgressCallback(t.Context(), func() { progressCount++ })
+			if answer := n.requestDigest(ctx, n.self, digestQuery{}); answer.Error != expectedError || (answer.Digest == "") != isBlocked {
 				t.Errorf("the answer is %+v, expected the error %q", answer, expectedError)
+			}
+			if progressCount < 600 {
+				t.Errorf("progress was reported %d times, expected once for each of 600 keep-alives", progressCount)
 			}
 		})
 	}

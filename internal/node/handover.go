@@ -18,6 +18,7 @@ import (
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/timer"
+	"github.com/vurelia/onetrip/internal/transport"
 )
 
 // This file moves the departing slots of each partition whose coordinator is on this node. Every step is
@@ -29,6 +30,8 @@ const (
 
 	// handoverRetryDelay follows a failed attempt.
 	handoverRetryDelay = 500 * time.Millisecond
+	// handoverTimeout is that of a handover's Watchdog. The longest step is a call to a silent node.
+	handoverTimeout = maxDialTimeout + transport.StreamIdleTimeout
 	// A copy of unfenced slots is repeated for the rows that changed meanwhile, until a pass takes less than
 	// maxFinalPassTime or there have been maxCopyPasses.
 	maxFinalPassTime = 2 * time.Second
@@ -64,18 +67,22 @@ func (s handoverSupervisor) updateMovers(ctx context.Context, n *node, running *
 }
 
 func (n *node) moveDepartingSlots(ctx context.Context, source *partition.Partition) {
-	watchdog := source.NewWatchdog("handover")
+	watchdog := source.StartWatchdog("handover", handoverTimeout)
+	// A blocked attempt outlives ctx, and must not end a later term of this coordinator.
+	context.AfterFunc(ctx, func() { source.StopWatchdog(watchdog) })
+	ctx = withProgressCallback(ctx, watchdog.RecordProgress)
 	for ctx.Err() == nil {
+		watchdog.RecordProgress()
 		ownership, err := source.GetOwnership(ctx)
 		if err == nil && len(ownership.Departing) > 0 && (!ownership.RestorePhase.IsRestoring() || len(ownership.GetFencedSlots()) > 0) {
 			if err = n.moveBatch(ctx, source, ownership); err == nil {
-				watchdog.RecordAttempt(time.Now(), true)
+				watchdog.RecordAttempt(true)
 				continue
 			}
 		}
 		if err != nil && ctx.Err() == nil {
 			n.logger.Warn("a handover of slots failed; it will be repeated", "partition", source.GetStatus().Configuration.Ownership.Self, "error", err)
-			watchdog.RecordAttempt(time.Now(), false)
+			watchdog.RecordAttempt(false)
 		}
 		_ = timer.SleepFor(ctx, handoverRetryDelay) // The loop checks ctx.
 	}
@@ -98,7 +105,7 @@ func (n *node) moveBatch(ctx context.Context, source *partition.Partition, owner
 	}
 	defer snapshot.Close()
 	if !isFenced {
-		batch = handover.SelectBatch(snapshot, ownership.Departing, int(ownership.BatchSize))
+		batch = handover.SelectBatch(watchScans(ctx, snapshot), ownership.Departing, int(ownership.BatchSize))
 	}
 	destination := batch[0].Owner
 	step, err := callSlotMethod[*command.HandoverStep](ctx, n, methodClearSlots, slotArguments{Partition: destination, Slots: batch, IsImport: !isFenced})
@@ -122,8 +129,8 @@ func (n *node) moveBatch(ctx context.Context, source *partition.Partition, owner
 // importSlots copies the rows of snapshot to the destination. Unless they are fenced already, it then fences
 // the slots and copies what has changed. Its last step lets the destination serve the slots.
 func (n *node) importSlots(ctx context.Context, source *partition.Partition, snapshot *machine.Snapshot, step command.HandoverStep, isFenced bool) error {
-	writer, start := n.newRowWriter(step.Slots[0].Owner, step), time.Now()
-	if err := writer.WriteDifference(ctx, nil, snapshot); err != nil {
+	writer, start := n.newRowWriter(ctx, step.Slots[0].Owner, step), time.Now()
+	if err := writer.WriteDifference(ctx, nil, watchScans(ctx, snapshot)); err != nil {
 		return err
 	}
 	for passCount := 1; !isFenced; passCount++ {
@@ -141,7 +148,7 @@ func (n *node) importSlots(ctx context.Context, source *partition.Partition, sna
 			return err
 		}
 		defer newer.Close() // at most maxCopyPasses times
-		if err := writer.WriteDifference(ctx, snapshot, newer); err != nil {
+		if err := writer.WriteDifference(ctx, watchScans(ctx, snapshot), watchScans(ctx, newer)); err != nil {
 			return err
 		}
 		snapshot = newer
@@ -180,7 +187,7 @@ func (n *node) finishBatch(ctx context.Context, source *partition.Partition, bat
 	}()
 	step, err := n.clearSlots(ctx, source, batch)
 	if step != nil {
-		err = n.newRowWriter(batch.Partition, *step).Finish(ctx, command.SlotPurged)
+		err = n.newRowWriter(ctx, batch.Partition, *step).Finish(ctx, command.SlotPurged)
 	}
 	if err = errors.Join(err, <-adopted); err != nil {
 		return err
@@ -214,7 +221,7 @@ func (n *node) clearSlots(ctx context.Context, local *partition.Partition, argum
 	if _, err := local.GetOwnership(ctx); err != nil { // A replica that does not serve could not finish.
 		return nil, err
 	}
-	writer := n.newRowWriter(arguments.Partition, command.HandoverStep{Slots: arguments.Slots, Attempt: rand.Uint64() | 1})
+	writer := n.newRowWriter(ctx, arguments.Partition, command.HandoverStep{Slots: arguments.Slots, Attempt: rand.Uint64() | 1})
 	if isStarted, err := writer.Start(ctx); !isStarted {
 		return nil, err
 	}
@@ -225,7 +232,9 @@ func (n *node) clearSlots(ctx context.Context, local *partition.Partition, argum
 	if ownership.IsClosed && arguments.IsImport {
 		return nil, fmt.Errorf("%w: partition %d is being retired", admin.ErrInvalid, arguments.Partition)
 	}
-	err = local.UseSnapshot(ctx, order.Position{}, func(snapshot *machine.Snapshot) error { return writer.WriteDifference(ctx, snapshot, nil) })
+	err = local.UseSnapshot(ctx, order.Position{}, func(snapshot *machine.Snapshot) error {
+		return writer.WriteDifference(ctx, watchScans(ctx, snapshot), nil)
+	})
 	if err == nil {
 		err = writer.Flush(ctx)
 	}
@@ -244,9 +253,10 @@ func serveAdoptSlots(ctx context.Context, local *partition.Partition, arguments 
 	return struct{}{}, err
 }
 
-func (n *node) newRowWriter(target placement.PartitionID, last command.HandoverStep) *handover.Writer {
+func (n *node) newRowWriter(ctx context.Context, target placement.PartitionID, last command.HandoverStep) *handover.Writer {
 	session := rand.Uint64() | 1<<63 // Client connections count from 1.
 	return handover.NewWriter(last, func(operation command.Operation, done func(reply []byte)) {
+		getProgressCallback(ctx)()
 		n.router.SubmitTo(target, session, operation, done)
 	})
 }

@@ -7,13 +7,13 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/paxos"
+	"github.com/vurelia/onetrip/internal/timer"
 	"github.com/vurelia/onetrip/internal/transport"
 )
 
@@ -36,8 +36,10 @@ var (
 
 // membershipState is the part of a node that changes its view.
 type membershipState struct {
+	// replicasOpened is closed when openReplicas returns. Until then only that changes the view and the storage's partitions.
+	replicasOpened chan struct{}
 	// viewMutex serializes changes of the view, and guards the fields below and the storage's partitions.
-	viewMutex sync.Mutex
+	viewMutex timer.Mutex
 	// acceptor votes on the successor of the current membership.
 	acceptor  paxos.Acceptor
 	isStopped bool
@@ -79,6 +81,7 @@ func checkMembership(checked *membership.Membership, cluster *config.Cluster, se
 
 // adoptMembership stores an agreed membership and acts on it, unless the node has it or a newer one.
 func (n *node) adoptMembership(next *membership.Membership) error {
+	<-n.replicasOpened
 	n.viewMutex.Lock()
 	defer n.viewMutex.Unlock()
 	previous := n.view.Load()

@@ -33,9 +33,13 @@ func storeVote(t *testing.T, c *clustertest.Cluster, changeSuccessor func(*membe
 
 // runUnrelatedStep attempts to change the first node's client address, and returns the membership afterwards.
 func runUnrelatedStep(t *testing.T, client admin.Client, current *membership.Membership) (waitReason string, adopted membership.Membership) {
+	return runStepOnFirstNode(t, client, current, func(first *membership.Node) { first.Addresses.Client = "localhost:1" })
+}
+
+func runStepOnFirstNode(t *testing.T, client admin.Client, current *membership.Membership, changeNode func(*membership.Node)) (waitReason string, adopted membership.Membership) {
 	request := admin.ReconfigurationRequest{Target: membership.Target{Roster: current.Roster, PartitionCount: len(current.Partitions)}}
 	request.Target.Nodes = slices.Clone(current.Nodes)
-	request.Target.Nodes[0].Addresses.Client = "localhost:1"
+	changeNode(&request.Target.Nodes[0])
 	var progress admin.ReconfigurationProgress
 	testutil.WaitUntil(t, "a step is attempted", func() bool {
 		return client.Call(t.Context(), http.MethodPost, "/reconfigure", request, &progress) == nil
@@ -77,9 +81,14 @@ func TestBareMajorityChoosesNoSecondSuccessor(t *testing.T) {
 	c := clustertest.Start(t, localcluster.Options{})
 	current := storeVote(t, c, func(next *membership.Membership) { next.Nodes[2].Addresses.Client = "localhost:2" })
 	client := admin.Client{Address: c.GetFile().Nodes[1].AdminAddress}
-	if waitReason, adopted := runUnrelatedStep(t, client, current); adopted.Version != current.Version || !strings.Contains(waitReason, "lost vote") {
-		t.Fatalf("the membership has version %d, and the step waits for %q; expected version %d and a possible lost vote", adopted.Version, waitReason, current.Version)
+	requireRefusal := func(waitReason string, adopted membership.Membership) {
+		t.Helper()
+		if adopted.Version != current.Version || !strings.Contains(waitReason, "lost vote") {
+			t.Fatalf("the membership has version %d, and the step waits for %q; expected version %d and a possible lost vote", adopted.Version, waitReason, current.Version)
+		}
 	}
+	requireRefusal(runUnrelatedStep(t, client, current))
+	requireRefusal(runStepOnFirstNode(t, client, current, func(unreachable *membership.Node) { unreachable.Addresses.Peer = "localhost:1" }))
 
 	c.ApplyFault("start", "site0/0")
 	testutil.WaitUntil(t, "the accepted successor is chosen", func() bool {

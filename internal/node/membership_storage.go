@@ -5,8 +5,6 @@ import (
 	"errors"
 	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/diskfile"
 	"github.com/vurelia/onetrip/internal/membership"
@@ -23,13 +21,13 @@ func (s *storage) saveMembership(saved *membership.Membership, acceptor paxos.Ac
 	if err != nil {
 		return err
 	}
-	return diskfile.Write(vfs.Default, s.getMembershipPath(), membershipFormatVersion, codeMembership(&encoded, &acceptor))
+	return diskfile.Write(s.host.getFileSystem(), s.getMembershipPath(), membershipFormatVersion, codeMembership(&encoded, &acceptor))
 }
 
 // loadMembership returns nil if the file is missing or corrupted. The node then learns it from its peers.
 func (s *storage) loadMembership() (loaded *membership.Membership, acceptor paxos.Acceptor, err error) {
 	var encoded []byte
-	exists, err := diskfile.Read(vfs.Default, s.getMembershipPath(), membershipFormatVersion, codeMembership(&encoded, &acceptor))
+	exists, err := diskfile.Read(s.host.getFileSystem(), s.getMembershipPath(), membershipFormatVersion, codeMembership(&encoded, &acceptor))
 	if errors.Is(err, diskfile.ErrDamaged) && !errors.Is(err, diskfile.ErrUnreadable) {
 		s.logger.Warn("ignoring a damaged membership file", "error", err)
 		return nil, paxos.Acceptor{}, nil

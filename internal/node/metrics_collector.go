@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
@@ -151,7 +150,7 @@ func (n *node) collectStorage(s scrape) {
 	}
 	s.addGauge("onetrip_cached_rows_bytes", "Memory of the rows that are read without the disk.", float64(tableBytes))
 	s.addGauge("onetrip_cached_rows_limit_bytes", "The share of cache_bytes for those rows. Eviction starts at about 95% of it.", float64(tableLimitBytes))
-	usage, err := vfs.Default.GetDiskUsage(n.storage.directory)
+	usage, err := n.host.getFileSystem().GetDiskUsage(n.storage.directory)
 	if err != nil {
 		n.logger.Warn("reading the disk usage failed", "error", err)
 		return

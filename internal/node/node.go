@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 
@@ -30,6 +29,7 @@ type node struct {
 	membershipState
 	view       atomic.Pointer[view]
 	self       config.NodeID
+	host       Host
 	access     accessControl
 	logger     *slog.Logger
 	injector   *linkfault.Injector
@@ -47,42 +47,43 @@ type node struct {
 
 // Run serves as the given node of cluster until ctx ends or the node fails. After a failure the
 // process must exit, because goroutines of the node may still be running. collectors are added to its metrics.
-func Run(ctx context.Context, cluster *config.Cluster, self config.NodeID, logger *slog.Logger, collectors ...prometheus.Collector) error {
-	n := &node{self: self, logger: logger, metrics: newMetrics(), failures: make(chan error, 1)}
-	n.newerPeers = make(chan config.NodeID, 1)
-	var err error
+func Run(ctx context.Context, host Host, cluster *config.Cluster, self config.NodeID, logger *slog.Logger, collectors ...prometheus.Collector) error {
 	own := cluster.Nodes[self]
-	if n.access, err = loadAccessControl(cluster, own.Name); err != nil {
+	access, err := loadAccessControl(cluster, own.Name)
+	if err != nil {
 		return err
 	}
 	var listeners [3]net.Listener
 	listenConfigs := [len(listeners)]net.ListenConfig{transport.NewListenConfig()} // peer, client and admin
 	for index, address := range own.GetListenAddresses() {
-		if listeners[index], err = listenConfigs[index].Listen(ctx, selectNetwork(address), address); err != nil {
+		if listeners[index], err = host.openListener(ctx, listenConfigs[index], address); err != nil {
 			return err
 		}
 	}
-	if n.storage, err = openStorage(cluster, self, logger, n.reportFailure, n.checkRedundancy); err != nil {
+	n, err := openNode(host, cluster, self, access, logger)
+	if err != nil {
 		return err
 	}
-	if err := n.runUntilFailure(func() error { return n.assembleParts(cluster) }); err != nil {
-		return err
-	}
-	n.metrics.registerCollector(n)
 	n.metrics.registry.MustRegister(collectors...)
-	n.setUpFeatures()
 	return n.serveListeners(ctx, listeners[0], listeners[1], listeners[2])
 }
 
-// selectNetwork restricts an IPv4 address to IPv4. The network "tcp" would bind 0.0.0.0 on IPv6 too.
-func selectNetwork(address string) string {
-	if parsed, err := netip.ParseAddrPort(address); err == nil && parsed.Addr().Is4() {
-		return "tcp4"
+// openNode returns a node that is ready for serveListeners.
+func openNode(host Host, cluster *config.Cluster, self config.NodeID, access accessControl, logger *slog.Logger) (_ *node, err error) {
+	n := &node{self: self, host: host, access: access, logger: logger, metrics: newMetrics(), failures: make(chan error, 1)}
+	n.newerPeers, n.replicasOpened = make(chan config.NodeID, 1), make(chan struct{})
+	if n.storage, err = openStorage(host, cluster, self, logger, n.reportFailure, n.checkRedundancy); err != nil {
+		return nil, err
 	}
-	return "tcp"
+	if err := n.runUntilFailure(func() error { return n.assembleParts(cluster) }); err != nil {
+		return nil, err
+	}
+	n.metrics.registerCollector(n)
+	n.setUpFeatures()
+	return n, nil
 }
 
-// assembleParts creates the node's parts for the stored membership, or else for the one that file describes.
+// assembleParts creates all parts but the replicas, for the stored membership, or else for the one that file describes.
 func (n *node) assembleParts(file *config.Cluster) (err error) {
 	current, acceptor, loadError := n.storage.loadMembership()
 	if loadError != nil && !errors.Is(loadError, diskfile.ErrUnreadable) {
@@ -100,36 +101,25 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 		return err
 	}
 	n.transport = transport.New(transport.Options{
-		Cluster: cluster, Self: n.self, Peers: peers, Injector: n.injector, Logger: n.logger, Identity: n.access.identity,
+		Cluster: cluster, Self: n.self, Peers: peers, Injector: n.injector, Logger: n.logger, Identity: n.access.identity, DialAddress: n.host.Dial,
 	})
 	n.transport.SetFounding(transport.FoundingID(current.Founding))
-	initial := &view{membership: current, cluster: cluster, placement: layout}
-	n.view.Store(initial) // checkRedundancy needs it.
+	n.view.Store(&view{membership: current, cluster: cluster, placement: layout})
 	if loadError != nil {
 		if err := n.checkMembershipRedundancy(loadError); err != nil {
 			return err
 		}
 	}
-	if err := n.storage.openLog(); err != nil {
-		return err
-	}
 	n.monitor = clock.NewMonitor(n.transport, cluster, n.self, peers, n.injector)
 	if err := n.setUpClockFiles(); err != nil {
 		return err
 	}
-	v, err := n.buildView(initial, current)
-	if err != nil {
-		return err
-	}
-	n.view.Store(v)
-	n.router = router.New(router.Options{
-		Cluster: cluster, Placement: layout, Self: n.self, Transport: n.transport, Monitor: n.monitor, Locals: v.getLocals(),
-	})
+	n.router = router.New(router.Options{Cluster: cluster, Placement: layout, Self: n.self, Transport: n.transport, Monitor: n.monitor})
 	n.server = server.New(server.Options{
 		Backend: n.router, Cluster: cluster, Placement: layout, Self: n.self, Logger: n.logger,
 		TLS: n.access.serverTLS, Users: n.access.users, StoredLengths: n.storage.cache.GetLengthTable(),
 	})
-	return n.removeUnusedData(v)
+	return nil
 }
 
 func (n *node) serveListeners(stopRequest context.Context, peerListener, clientListener, adminListener net.Listener) error {
@@ -139,15 +129,19 @@ func (n *node) serveListeners(stopRequest context.Context, peerListener, clientL
 	n.transport.HandleStream(func(_ config.NodeID, connection net.Conn) { n.serveCall(ctx, connection) })
 	adminServer := n.newAdminServer()
 
-	startReplicas(n.view.Load())
 	var running sync.WaitGroup
 	running.Go(func() { n.monitor.Run(ctx) })
 	running.Go(func() { n.router.Run(ctx) })
+	running.Go(func() { n.maintainSlots(ctx) })
+	go func() { n.reportFailure(fmt.Errorf("peer listener: %w", n.transport.Serve(peerListener))) }()
+	go func() { n.reportFailure(fmt.Errorf("client listener: %w", n.server.Serve(clientListener))) }()
+	// Clients are routed to other sites meanwhile.
+	if err := n.runUntilFailure(n.openReplicas); err != nil {
+		return err
+	}
 	for _, task := range n.tasks {
 		running.Go(func() { task(ctx) })
 	}
-	go func() { n.reportFailure(fmt.Errorf("peer listener: %w", n.transport.Serve(peerListener))) }()
-	go func() { n.reportFailure(fmt.Errorf("client listener: %w", n.server.Serve(clientListener))) }()
 	go func() {
 		n.reportFailure(fmt.Errorf("admin listener: %w", adminServer.Serve(adminListener, n.access.serverTLS)))
 	}()

@@ -4,11 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/diskfile"
@@ -53,16 +50,16 @@ func (s *storage) quarantineDirectory(directory string, cause error) error {
 		target = fmt.Sprintf("%s.%d%s", directory, number, damagedSuffix)
 	}
 	s.logger.Error("quarantining damaged data; it will be copied from peers", "moved_to", target, "error", cause)
-	if err := os.Rename(directory, target); err != nil {
+	if err := s.host.getFileSystem().Rename(directory, target); err != nil {
 		return err
 	}
-	return diskfile.SyncDirectory(vfs.Default, s.directory)
+	return diskfile.SyncDirectory(s.host.getFileSystem(), s.directory)
 }
 
 func (s *storage) listQuarantinedCopies(directory string) (paths []string) {
-	names, _ := vfs.Default.List(s.directory) // An unlisted copy is kept, because os.Rename replaces no directory.
+	names, _ := s.host.getFileSystem().List(s.directory) // An unlisted copy is kept, because Rename replaces no directory.
 	for _, name := range names {
-		if path := vfs.Default.PathJoin(s.directory, name); strings.HasPrefix(path, directory+".") && strings.HasSuffix(path, damagedSuffix) {
+		if path := s.host.getFileSystem().PathJoin(s.directory, name); strings.HasPrefix(path, directory+".") && strings.HasSuffix(path, damagedSuffix) {
 			paths = append(paths, path)
 		}
 	}
@@ -72,7 +69,7 @@ func (s *storage) listQuarantinedCopies(directory string) (paths []string) {
 // deleteQuarantinedCopies only logs a failure, because the damage itself can prevent the deletion.
 func (s *storage) deleteQuarantinedCopies(directory string) {
 	for _, path := range s.listQuarantinedCopies(directory) {
-		if err := os.RemoveAll(path); err != nil {
+		if err := s.host.getFileSystem().RemoveAll(path); err != nil {
 			s.logger.Warn("cannot delete quarantined data", "error", err)
 		}
 	}

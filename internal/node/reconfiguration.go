@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/timer"
 )
 
 // This file runs the steps of 'onetrip reconfigure', one for each request.
@@ -30,7 +30,7 @@ const (
 // coordinator runs steps at this node.
 type coordinator struct {
 	*node
-	mutex sync.Mutex // held during a step
+	mutex timer.Mutex // held during a step
 }
 
 // stepRun is one attempt at a step.
@@ -85,7 +85,7 @@ func (c *coordinator) serveStep(ctx context.Context, request admin.Reconfigurati
 		return progress, nil
 	}
 	run.Step = steps[0]
-	if err := run.runStep(ctx, target); err != nil {
+	if err := run.runStep(ctx, request.AreDisksTrusted && run.isReplacingAcceptor(target)); err != nil {
 		progress.WaitReason = err.Error()
 	}
 	return progress, nil
@@ -141,10 +141,10 @@ func (r *stepRun) isReplacingAcceptor(target *membership.Target) bool {
 	})
 }
 
-func (r *stepRun) runStep(ctx context.Context, target *membership.Target) error {
-	acceptors, areDisksTrusted := r.view.membership.Partitions[0].Nodes, r.isReplacingAcceptor(target)
+func (r *stepRun) runStep(ctx context.Context, areDisksTrusted bool) error {
+	acceptors := r.view.membership.Partitions[0].Nodes
 	if !areDisksTrusted && r.countConfirmedNodes(acceptors) <= knowledge.GetMajority(len(acceptors)) {
-		return fmt.Errorf("a bare majority of the nodes %q cannot rule out a lost vote; start another, or replace it in this change: %w", acceptors, r.requireNodes(acceptors...))
+		return fmt.Errorf("a bare majority of the nodes %q cannot rule out a lost vote; start another, or replace it with --trust-disks: %w", acceptors, r.requireNodes(acceptors...))
 	}
 	if err := r.requireNodes(r.RequiredNodes...); err != nil {
 		return err

@@ -10,14 +10,14 @@ import (
 type registry struct {
 	routes  []admin.Route
 	methods map[method]callHandler
-	// tasks run in goroutines of their own, and return when their context ends.
+	// tasks run in goroutines of their own once the replicas are open, and return when their context ends.
 	tasks []func(context.Context)
 }
 
 func (r *registry) addRoutes(routes ...admin.Route)    { r.routes = append(r.routes, routes...) }
 func (r *registry) addTask(task func(context.Context)) { r.tasks = append(r.tasks, task) }
 
-// setUpFeatures runs once the partitions are open, before any listener accepts a connection.
+// setUpFeatures runs before any listener accepts a connection.
 func (n *node) setUpFeatures() {
 	n.methods = map[method]callHandler{}
 	n.setUpAdminCalls()

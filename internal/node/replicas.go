@@ -44,6 +44,30 @@ type hostedReplica struct {
 	assignment *membership.Partition
 }
 
+// openReplicas replays the log, opens the stores and starts the replicas of the first view. A large store takes many seconds.
+func (n *node) openReplicas() (err error) {
+	defer func() {
+		n.viewMutex.Lock()
+		defer n.viewMutex.Unlock()
+		n.isStopped = err != nil
+		close(n.replicasOpened)
+	}()
+	if err := n.storage.openLog(); err != nil {
+		return err
+	}
+	v, err := n.buildView(n.view.Load(), n.getMembership())
+	if err != nil {
+		return err
+	}
+	if err := n.removeUnusedData(v); err != nil {
+		return err
+	}
+	n.view.Store(v)
+	startReplicas(v)
+	n.router.Reconfigure(v.cluster, v.placement, v.getLocals())
+	return nil
+}
+
 // buildView opens those replicas of next that previous lacks.
 func (n *node) buildView(previous *view, next *membership.Membership) (*view, error) {
 	v := &view{membership: next, replicas: map[placement.PartitionID]hostedReplica{}, partitions: map[placement.PartitionID]*partition.Partition{}}
@@ -80,7 +104,7 @@ func (n *node) checkStoresUnlocked(previous *view, next *membership.Membership) 
 }
 
 func (n *node) openReplica(v *view, id placement.PartitionID) (*replicaProcess, error) {
-	proofFile, err := diskproof.Open(n.storage.getStoreDirectory(id))
+	proofFile, err := n.host.Memory.Open(n.storage.getStoreDirectory(id))
 	if err != nil {
 		return nil, err
 	}
@@ -107,6 +131,7 @@ func (n *node) buildPartitionOptions(cluster *config.Cluster, id placement.Parti
 		Logger:         n.logger.With("partition", id),
 		Metrics:        n.metrics.answers,
 		OnFailure:      n.reportFailure,
+		WrapMachine:    n.host.WrapMachine,
 		Send:           n.newFrameSender(id),
 		GetSendBudget:  func(to knowledge.Site) int { return n.getSendBudget(id, to) },
 		HasSlowMessage: func(from knowledge.Site, period time.Duration) bool { return n.hasSlowFrame(id, from, period) },

@@ -13,7 +13,7 @@ func (n *node) serveShardAddress(ctx context.Context) {
 		return
 	}
 	go func() {
-		listener, err := new(net.ListenConfig).Listen(ctx, selectNetwork(address), address)
+		listener, err := n.host.openListener(ctx, net.ListenConfig{}, address)
 		if err == nil {
 			err = n.server.ServeShard(listener)
 		}

@@ -38,7 +38,6 @@ func (n *node) setUpSlots() {
 	n.addRoutes(
 		admin.NewJSONRoute(http.MethodGet+" "+admin.SlotsPath, admin.AccessReadOnly, n.describeSlots),
 		admin.NewJSONRoute(http.MethodPost+" "+admin.RebalancePath, admin.AccessAdmin, n.startRebalancing))
-	n.addTask(n.maintainSlots)
 	n.addTask(n.serveShardAddress)
 }
 

@@ -43,8 +43,7 @@ func (n *node) maintainSlots(ctx context.Context) {
 			n.router.LearnSlots(local.GetStatus().SlotTable)
 		}
 		current := server.Layout{Placement: n.getPlacement(), Slots: n.router.GetSlotTable(), Unserved: n.router.ListInterruptedPartitions()}
-		current.IsReconfigured = n.getMembership().Version > 1
-		if current.Cluster, current.CountingNodes = n.getCluster(), n.listCountingNodes(); !current.IsEqual(published) {
+		if current.Cluster = n.getCluster(); !current.IsEqual(published) {
 			n.server.Reconfigure(current)
 			published, exchange.urgentInterval = current, 0
 		}
@@ -58,21 +57,6 @@ func (n *node) maintainSlots(ctx context.Context) {
 		case <-ticker.C:
 		}
 	}
-}
-
-// listCountingNodes returns the value of server.Layout.CountingNodes. A cluster client may not know a node that
-// was added later than these.
-func (n *node) listCountingNodes() (ids []config.NodeID) {
-	v := n.view.Load()
-	own := v.membership.FindNode(v.cluster.Nodes[n.self].Name)
-	if own == nil || own.IsLeaving || v.membership.Version == 0 {
-		return nil
-	}
-	for _, name := range v.membership.ListOldestNodes(own.Site) {
-		id, _ := v.cluster.FindNode(name) // Resolve has added every member.
-		ids = append(ids, id)
-	}
-	return ids
 }
 
 // hintExchange schedules the exchanges of hints. A refused operation updates a hint sooner, but only if the
@@ -106,7 +90,7 @@ func (n *node) exchangeHintsWith(ctx context.Context, member config.NodeID) erro
 	if n.getMembership().Version == 0 { // The answer could be from another founding.
 		return errNoFounding
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*dialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 2*n.getDialTimeout())
 	defer cancel()
 	encoded, err := callNode[[]byte](ctx, n, member, methodExchangeHints, n.router.GetSlotTable().AppendEncoding(nil))
 	if err == nil {

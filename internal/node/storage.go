@@ -7,11 +7,8 @@ import (
 	"io"
 	"log/slog"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/config"
@@ -35,6 +32,7 @@ var dropRecord = []byte{0}
 
 // storage is a node's data directory.
 type storage struct {
+	host      Host
 	directory string
 	logger    *slog.Logger
 	onFailure func(error)
@@ -50,13 +48,13 @@ type storage struct {
 }
 
 // openStorage locks the data directory. The caller then calls openLog.
-func openStorage(cluster *config.Cluster, self config.NodeID, logger *slog.Logger, onFailure func(error), checkRedundancy func([]placement.PartitionID) error) (*storage, error) {
-	s := &storage{directory: cluster.Nodes[self].DataDirectory, logger: logger, onFailure: onFailure, checkRedundancy: checkRedundancy, cache: store.NewCache(cluster.CacheBytes)}
+func openStorage(host Host, cluster *config.Cluster, self config.NodeID, logger *slog.Logger, onFailure func(error), checkRedundancy func([]placement.PartitionID) error) (*storage, error) {
+	s := &storage{host: host, directory: cluster.Nodes[self].DataDirectory, logger: logger, onFailure: onFailure, checkRedundancy: checkRedundancy, cache: store.NewCache(cluster.CacheBytes)}
 	var err error
-	if s.lock, err = diskfile.LockDirectory(vfs.Default, s.directory); err != nil {
+	if s.lock, err = diskfile.LockDirectory(s.host.getFileSystem(), s.directory); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(s.checkLayout(describeLayout(cluster, self)), os.RemoveAll(filepath.Join(s.directory, deletedName))); err != nil {
+	if err := errors.Join(s.checkLayout(describeLayout(cluster, self)), s.host.getFileSystem().RemoveAll(filepath.Join(s.directory, deletedName))); err != nil {
 		return nil, err
 	}
 	return s, nil
@@ -65,7 +63,7 @@ func openStorage(cluster *config.Cluster, self config.NodeID, logger *slog.Logge
 // openLog replays the log. Like openMachine, it replaces damaged files with empty ones.
 func (s *storage) openLog() error {
 	s.logFailed = make(chan struct{})
-	options := wal.Options{OnFailure: func(err error) {
+	options := wal.Options{FileSystem: s.host.FileSystem, OnFailure: func(err error) {
 		s.onFailure(err)
 		close(s.logFailed)
 	}}
@@ -99,7 +97,7 @@ func (s *storage) getStoreDirectory(id placement.PartitionID) string {
 }
 
 func (s *storage) openMachine(id placement.PartitionID) (opened *machine.Machine, checkpoint machine.Checkpoint, err error) {
-	options := machine.Options{Partition: id, Cache: s.cache, OnFailure: s.onFailure}
+	options := machine.Options{Partition: id, Cache: s.cache, FileSystem: s.host.FileSystem, OnFailure: s.onFailure}
 	err = s.openOrReplace(s.getStoreDirectory(id), func(directory string) (err error) {
 		opened, checkpoint, err = machine.Open(directory, options)
 		return err
@@ -117,10 +115,10 @@ func (s *storage) takeRecords(id placement.PartitionID) []replica.Record {
 // listPartitions returns the partitions that have a store or log records. One may appear twice.
 func (s *storage) listPartitions() ([]placement.PartitionID, error) {
 	ids := slices.Collect(maps.Keys(s.records))
-	entries, err := os.ReadDir(s.directory)
-	for _, entry := range entries {
+	names, err := s.host.getFileSystem().List(s.directory)
+	for _, name := range names {
 		var id placement.PartitionID
-		if _, err := fmt.Sscanf(entry.Name(), storeFormat, &id); err == nil {
+		if _, err := fmt.Sscanf(name, storeFormat, &id); err == nil {
 			ids = append(ids, id)
 		}
 	}
@@ -146,7 +144,7 @@ func (s *storage) dropRecords(id placement.PartitionID) error {
 
 // checkUnlocked returns an error while a store, or a snapshot of it, is open. It creates a missing directory.
 func (s *storage) checkUnlocked(id placement.PartitionID) error {
-	lock, err := diskfile.LockDirectory(vfs.Default, s.getStoreDirectory(id))
+	lock, err := diskfile.LockDirectory(s.host.getFileSystem(), s.getStoreDirectory(id))
 	if err != nil {
 		return err
 	}
@@ -162,14 +160,14 @@ func (s *storage) deleteStore(id placement.PartitionID) error {
 		return nil
 	}
 	s.logger.Info("deleting the store of a replica that has left this node", "partition", id)
-	if err := os.Rename(directory, deleted); err != nil {
+	if err := s.host.getFileSystem().Rename(directory, deleted); err != nil {
 		return err
 	}
-	if err := diskfile.SyncDirectory(vfs.Default, s.directory); err != nil {
+	if err := diskfile.SyncDirectory(s.host.getFileSystem(), s.directory); err != nil {
 		return err
 	}
 	s.deleteQuarantinedCopies(directory)
-	return os.RemoveAll(deleted)
+	return s.host.getFileSystem().RemoveAll(deleted)
 }
 
 // describeLayout returns the part of the configuration that cannot change for a data directory.
@@ -182,7 +180,7 @@ func describeLayout(cluster *config.Cluster, self config.NodeID) string {
 func (s *storage) checkLayout(expected string) error {
 	path := filepath.Join(s.directory, "layout")
 	var stored string
-	exists, err := diskfile.Read(vfs.Default, path, layoutFormatVersion, func(c *codec.Coder) { codec.String(c, &stored) })
+	exists, err := diskfile.Read(s.host.getFileSystem(), path, layoutFormatVersion, func(c *codec.Coder) { codec.String(c, &stored) })
 	switch {
 	case errors.Is(err, diskfile.ErrDamaged):
 		s.logger.Warn("rewriting a damaged layout file", "error", err)
@@ -193,7 +191,7 @@ func (s *storage) checkLayout(expected string) error {
 	case exists:
 		return nil
 	}
-	return diskfile.Write(vfs.Default, path, layoutFormatVersion, func(c *codec.Coder) { codec.String(c, &expected) })
+	return diskfile.Write(s.host.getFileSystem(), path, layoutFormatVersion, func(c *codec.Coder) { codec.String(c, &expected) })
 }
 
 // close follows the closing of all machines.

@@ -33,7 +33,7 @@ func openNodeStorage(t *testing.T, cluster *config.Cluster) (*storage, error) {
 // openStorageWithRedundancy opens the first node's storage, whose checkRedundancy returns redundancyError.
 func openStorageWithRedundancy(t *testing.T, cluster *config.Cluster, redundancyError error) (*storage, error) {
 	checkRedundancy := func([]placement.PartitionID) error { return redundancyError }
-	opened, err := openStorage(cluster, 0, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }, checkRedundancy)
+	opened, err := openStorage(Host{}, cluster, 0, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }, checkRedundancy)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,10 @@ import "time"
 type Interval struct {
 	// Each bound is zero while it is unknown.
 	Earliest, Latest Timestamp
+	// WallTime is the node's wall clock with its known error removed.
+	WallTime Timestamp
+	// Latest is not before any instant that is over SampleAge old, even if all of the node's clocks have stood still.
+	SampleAge time.Duration
 	// Uptime is when the interval was read, if it is open: much wider than a round trip. Otherwise it is zero.
 	Uptime Uptime
 	// BoundTime, unless nil, returns a time that is not before a past instant, or zero if it has no close bound.

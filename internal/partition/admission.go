@@ -4,15 +4,15 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/router"
 )
 
 // An operation above the limit waits, which slows a bulk load down without errors. After maxAdmissionWait,
-// or behind maxWaitingCount others, it gets -OVERLOADED. Its client evidently does not slow down, so for
-// the next sheddingDuration only a short queue is kept, and the admitted operations stay fast.
+// or behind maxWaitingCount others, it gets -OVERLOADED. Its client evidently does not slow down, so only a
+// short queue is kept, until none has waited for router.SheddingDuration. The admitted operations then stay fast.
 const (
 	maxAdmissionWait = time.Second
 	maxWaitingCount  = 1 << 14
-	sheddingDuration = 500 * time.Millisecond
 	// expiryInterval is the period of the check of maxAdmissionWait, which visits every waiting session.
 	expiryInterval = 20 * time.Millisecond
 	// shortQueueDivisor relates the short queue to the limit, and so its delay to one round trip.
@@ -26,6 +26,8 @@ type admission struct {
 	limiter
 	queue                       fairQueue
 	sheddingEnd, nextExpiryTime time.Duration
+	// peakDemand is about the highest cost in flight and waiting since the queue was last empty.
+	peakDemand int
 	// rewrittenKeys and previewCost hold the results of chargePreview for the writes in flight.
 	rewrittenKeys command.ChargedKeys
 	previewCost   int
@@ -42,9 +44,12 @@ func (a *admission) admitOperations(now time.Duration, arrived []submission, sta
 		a.recordShedding(now)
 		shed(refused)
 	}
+	if a.queue.waitingCount > 0 && a.isShedding(a.lastStepEnd) {
+		a.recordShedding(now)
+	}
 	if now >= a.nextExpiryTime {
 		a.nextExpiryTime = now + expiryInterval
-		a.queue.expireSubmissions(now-a.getMaxWait(now), recordAndShed)
+		a.queue.expireSubmissions(now, a.getMaxWait(now, a.recordDemand()), recordAndShed)
 	}
 	for a.queue.waitingCount > 0 && a.getAvailableCost() > 0 {
 		a.queue.serveNext(chargeAndStart)
@@ -68,14 +73,27 @@ func (a *admission) finishRequest(cost int) {
 	a.inFlightCost -= cost
 }
 
-func (a *admission) recordShedding(now time.Duration) { a.sheddingEnd = now + sheddingDuration }
+func (a *admission) recordShedding(now time.Duration) { a.sheddingEnd = now + router.SheddingDuration }
 
 func (a *admission) isShedding(now time.Duration) bool { return now < a.sheddingEnd }
 
+// recordDemand reports whether the demand has risen clearly above its peak. That of clients which wait for their replies stays level.
+func (a *admission) recordDemand() (isRising bool) {
+	demand := a.inFlightCost + a.queue.waitingCost
+	if isRising = demand > a.peakDemand+a.peakDemand/shortQueueDivisor; isRising || a.queue.waitingCount == 0 {
+		a.peakDemand = demand
+	}
+	return isRising
+}
+
 // getMaxWait is short while a saturated loop sheds: an operation then needs its timeout for the replica's backlog.
-func (a *admission) getMaxWait(now time.Duration) time.Duration {
-	if a.isShedding(now) && a.getStepDelay() > targetStepDelay {
+// Nor does a long wait help overloaded replicas whose clients do not slow down.
+func (a *admission) getMaxWait(now time.Duration, isDemandRising bool) time.Duration {
+	switch {
+	case a.isShedding(now) && a.getStepDelay() > targetStepDelay:
 		return targetStepDelay
+	case isDemandRising && a.isOverloaded():
+		return maxAdmissionWait / 3
 	}
 	return maxAdmissionWait
 }

@@ -110,7 +110,8 @@ func TestSlowLinksLowerTheLimitBelowItsMinimum(t *testing.T) {
 
 func TestAdmissionDelaysThenShedsWhileSaturated(t *testing.T) {
 	var d admissionDriver
-	d.runSteps(900*time.Millisecond, 30*time.Millisecond, 300)
+	d.runSteps(time.Millisecond, 30*time.Millisecond, 2*baselineLimit) // The client then waits for its replies.
+	d.runSteps(870*time.Millisecond, 30*time.Millisecond, 0)
 	if d.queue.waitingCount == 0 || len(d.shed) != 0 {
 		t.Fatalf("after 900 ms, %d operations wait and %d are shed; expected some and none", d.queue.waitingCount, len(d.shed))
 	}
@@ -126,6 +127,20 @@ func TestAdmissionDelaysThenShedsWhileSaturated(t *testing.T) {
 	if d.queue.waitingCount != 0 || uint64(len(d.started)+len(d.shed)) != d.lastNumber || !slices.IsSorted(d.started) {
 		t.Errorf("%d operations wait, %d started and %d were shed, of %d; expected each once and in order",
 			d.queue.waitingCount, len(d.started), len(d.shed), d.lastNumber)
+	}
+}
+
+func TestRisingDemandWaitsAThirdOfASecondBeforeItIsShed(t *testing.T) {
+	const stepDuration, arrivalCount = 30 * time.Millisecond, 300
+	var d admissionDriver
+	for d.queue.waitingCount == 0 {
+		d.runSteps(time.Millisecond, stepDuration, arrivalCount)
+	}
+	if d.runSteps(300*time.Millisecond, stepDuration, arrivalCount); len(d.shed) != 0 {
+		t.Fatalf("%d operations are shed after a wait of 300 ms; expected none", len(d.shed))
+	}
+	if d.runSteps(100*time.Millisecond, stepDuration, arrivalCount); len(d.shed) == 0 {
+		t.Error("no operation is shed after a wait of 400 ms; expected some")
 	}
 }
 

@@ -1,27 +1,74 @@
 package partition
 
 import (
+	"context"
+	"sync"
+	"time"
+
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/machine"
 	"github.com/vurelia/onetrip/internal/order"
 )
 
+// Monitor is the part of clock.Monitor that a partition uses.
+type Monitor interface {
+	Now() order.Timestamp
+	IsSynchronized() bool
+	ReadInterval() order.Interval
+	RequestSamples()
+	BoundTime(instant order.Uptime) order.Timestamp
+	ConfirmBounds(ctx context.Context) func(order.Uptime) order.Timestamp
+	GetRoundTrips() (matrix, jitter [][]time.Duration, measured knowledge.SiteSet)
+}
+
 // timedMachine is the replica's state machine: a Machine, and the interval of the loop's current step. That is read
-// after the step's requests arrived, so its Latest is not before any of them was sent.
+// after the step's requests and proposals arrived (rules T4 and T9).
 type timedMachine struct {
 	*machine.Machine
-	now       *order.Interval
-	boundTime func(order.Uptime) order.Timestamp
+	now            *order.Interval
+	readTime       *order.Interval // now, or during a batch that of the step which started it
+	boundTime      func(order.Uptime) order.Timestamp
+	requestSamples func()
 }
 
 // Read implements replica.StateMachine.
 func (m timedMachine) Read(payload []byte) (reply []byte, ok bool) {
-	now := *m.now
+	now := *m.readTime
 	now.BoundTime = m.boundTime
 	return m.Machine.Read(now, payload)
 }
 
 // StampPayload implements replica.StateMachine.
-func (m timedMachine) StampPayload(payload []byte) (stamped []byte, ok bool) {
-	return command.StampPayload(*m.now, payload)
+func (m timedMachine) StampPayload(payload []byte, requestAge time.Duration, isTransitSlow bool) (stamped []byte, ok bool) {
+	isConfirmed := requestAge > m.now.SampleAge
+	if !isConfirmed && isTransitSlow && command.NeedsLatest(payload) {
+		m.requestSamples()
+		return nil, false
+	}
+	if stamped, ok = command.StampPayload(*m.now, payload); ok && !isConfirmed {
+		command.MarkStampUnconfirmed(stamped)
+	}
+	return stamped, ok
+}
+
+// IsStampOutdated implements replica.StateMachine.
+func (m timedMachine) IsStampOutdated(stamped []byte) bool {
+	return command.IsStampOutdated(m.now.WallTime, stamped)
+}
+
+// collectSettlements waits a round trip if it finds a provisional deadline, since only later samples bound its start (rule T9).
+func (p *Partition) collectSettlements(ctx context.Context) []command.Operation {
+	confirmBounds := sync.OnceValue(func() func(order.Uptime) order.Timestamp { return p.options.Monitor.ConfirmBounds(ctx) })
+	return p.options.Machine.CollectProvisional(func(start order.Uptime) order.Timestamp { return confirmBounds()(start) }, sweepRowLimit)
+}
+
+// readInterval raises the upper end, so that it has not passed when a proposal reaches its acceptors. Reads
+// use the same end, or a TTL would exceed the duration that was set.
+func (p *Partition) readInterval() order.Interval {
+	interval := p.options.Monitor.ReadInterval()
+	if interval.Latest != 0 {
+		interval.Latest = interval.Latest.Add(p.replica.GetStampMargin())
+	}
+	return interval
 }

@@ -6,8 +6,6 @@ import (
 	"time"
 )
 
-const drainPollInterval = 20 * time.Millisecond
-
 // Drain makes IsServing false permanently, so that routers choose other replicas, and leaves the live sites by
 // a planned switch. Operations that arrive before the switch, at least 500 ms later, still run. Drain returns
 // once they are answered and the other replicas no longer need this one, or with replica.ErrNeeded if
@@ -16,7 +14,7 @@ func (p *Partition) Drain(ctx context.Context) error { return p.DrainFor(ctx, ma
 
 // DrainFor is Drain, but the replica asks to vote and serve again once duration has passed after the return.
 func (p *Partition) DrainFor(ctx context.Context, duration time.Duration) error {
-	return p.pollOnLoop(ctx, drainPollInterval, func() (isDrained bool, err error) {
+	return p.pollOnLoop(ctx, func() (isDrained bool, err error) {
 		p.isDraining.Store(true)
 		p.drainEnd = max(p.drainEnd, p.now.Monotonic+duration)
 		return p.replica.Drain()

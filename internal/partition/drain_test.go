@@ -15,7 +15,7 @@ func TestOnlyTemporaryDrainExpires(t *testing.T) {
 		go func() { result <- call() }()
 		for ; len(result) == 0; runtime.Gosched() {
 			var batch inputs
-			driver.inbox.swapInputs(&batch, maxCatchUpStepBytes)
+			driver.inbox.swapInputs(&batch, maxCatchUpStepBytes, true)
 			for _, queued := range batch.calls {
 				queued()
 			}

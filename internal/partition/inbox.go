@@ -87,13 +87,17 @@ func (i *inbox) finishStep(isDeferring bool) {
 }
 
 // swapInputs replaces batch, which the loop has processed, with the queued inputs. The messages that start
-// after the first maxMessageBytes stay queued, and the result reports whether there are any.
-func (i *inbox) swapInputs(batch *inputs, maxMessageBytes int) (hasRemainder bool) {
+// after the first maxMessageBytes stay queued, and the result reports whether there are any. So do the calls,
+// unless the loop hasMachine.
+func (i *inbox) swapInputs(batch *inputs, maxMessageBytes int, hasMachine bool) (hasRemainder bool) {
 	clear(batch.messages)
 	clear(batch.submissions)
 	emptied := inputs{messages: batch.messages[:0], submissions: batch.submissions[:0]}
 	i.mutex.Lock()
 	*batch, i.queued, i.isDeferring = i.queued, emptied, true
+	if !hasMachine {
+		batch.calls, i.queued.calls = nil, batch.calls
+	}
 	takenCount := 0
 	for byteCount := 0; takenCount < len(batch.messages) && byteCount < maxMessageBytes; takenCount++ {
 		byteCount += batch.messages[takenCount].byteCount

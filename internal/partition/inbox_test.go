@@ -16,12 +16,12 @@ func TestInboxBoundsItsQueues(t *testing.T) {
 		}
 	}
 	var batch inputs
-	queue.swapInputs(&batch, maxCatchUpStepBytes)
+	queue.swapInputs(&batch, maxCatchUpStepBytes, true)
 	if len(batch.messages) != maxQueuedMessages || len(batch.submissions) != maxQueuedSubmissions {
 		t.Errorf("the batch has %d messages and %d submissions", len(batch.messages), len(batch.submissions))
 	}
 	queue.addSubmission(submission{})
-	if queue.swapInputs(&batch, maxCatchUpStepBytes); len(batch.messages) != 0 || len(batch.submissions) != 1 {
+	if queue.swapInputs(&batch, maxCatchUpStepBytes, true); len(batch.messages) != 0 || len(batch.submissions) != 1 {
 		t.Errorf("the next batch has %d messages and %d submissions, expected 0 and 1", len(batch.messages), len(batch.submissions))
 	}
 }
@@ -44,7 +44,7 @@ func TestInboxDefersOnlyWakeupsThatAwaitFlush(t *testing.T) {
 	} {
 		isWoken := false
 		queue := &inbox{wakeLoop: func() { isWoken = true }}
-		queue.swapInputs(&inputs{}, maxCatchUpStepBytes)
+		queue.swapInputs(&inputs{}, maxCatchUpStepBytes, true)
 		test.addInput(queue)
 		if isWoken != test.shouldWake {
 			t.Errorf("%s: wakeup is %v, expected %v", name, isWoken, test.shouldWake)
@@ -61,7 +61,7 @@ func TestMessagesBeyondTheByteLimitStayQueuedInOrder(t *testing.T) {
 	var batch inputs
 	for step, expected := range [][]receivedMessage{{{byteCount: 60}, {byteCount: 50}}, {{byteCount: 300}}, {{byteCount: 10}}} {
 		isWoken = false
-		hasRemainder, isLast := queue.swapInputs(&batch, 100), step == 2
+		hasRemainder, isLast := queue.swapInputs(&batch, 100, true), step == 2
 		if !slices.Equal(batch.messages, expected) || hasRemainder == isLast || isWoken == isLast {
 			t.Errorf("step %d took %v, with hasRemainder %t and isWoken %t; expected %v and %t", step, batch.messages, hasRemainder, isWoken, expected, !isLast)
 		}

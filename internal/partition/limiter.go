@@ -1,6 +1,12 @@
 package partition
 
-import "time"
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/replica"
+
+	"github.com/vurelia/onetrip/internal/router"
+)
 
 const (
 	limiterWindow = 50 * time.Millisecond
@@ -13,9 +19,13 @@ const (
 	targetStepDelay        = 200 * time.Millisecond
 	targetSlowestStepDelay = 2 * targetStepDelay
 	targetLinkDelay        = 30 * time.Millisecond
+	// lagWeight makes an excess lag of 80 ms count as targetStepDelay.
+	lagWeight = 2.5
+	// A write that started behind more than maxExcessLag would often time out, with an unknown outcome.
+	maxExcessLag = router.MinExecutionTime / 2
 	// Above maxLinkDelay, each window cuts the limit to linkDecrease below the work in flight. What the links do not
 	// carry in time is excluded and sent again, which would sustain the backlog.
-	maxLinkDelay, linkDecrease = 100 * time.Millisecond, 0.2
+	maxLinkDelay, linkDecrease = replica.MaxLinkDelay, 0.2
 
 	// An unused limit returns to baselineLimit, a burst that takes a replica a few tens of milliseconds.
 	baselineLimit = 8192
@@ -26,6 +36,9 @@ const (
 	fastGrowth, slowGrowth, maxDecrease = 0.12, 0.02, 0.06
 	saturationDecrease                  = 0.015 // for each targetStepDelay of saturation
 	additiveGrowth                      = 16
+	// The slowest voter's backlog delays no reply here, so it can be long. While its pressure falls by minPressureDrop
+	// a window, a further decrease would only idle that voter later.
+	minPressureDrop = 0.05
 )
 
 // limiter bounds a partition's work in flight to what the processors and links of its replicas can serve. It reacts
@@ -35,6 +48,10 @@ type limiter struct {
 	peakCost     int // the highest inFlightCost of the window
 	// limitOffset is the limit minus baselineLimit.
 	limitOffset int
+	// probeGrowth rises with each window in a row that has no delay, so a limit far below the capacity recovers quickly.
+	probeGrowth float64
+	// overloadEnd is the latest deadline of a request that was in flight while the processors were saturated.
+	overloadEnd time.Duration
 
 	windowStart time.Duration
 	lastStepEnd time.Duration
@@ -42,22 +59,52 @@ type limiter struct {
 	isBusy          bool
 	busyPeriodStart time.Duration
 	catchUpTime     time.Duration
+	// isBehind is set beyond maxBusyPeriod. provenCost is inFlightCost at the end of the last shorter busy period.
+	isBehind   bool
+	provenCost int
+	// baseLag is the lag of a loop without a backlog, and excessLag the last one above that.
+	baseLag, excessLag time.Duration
+	// drainingPressure is the pressure below which a backlog drains fast enough.
+	drainingPressure float64
 }
 
-func (l *limiter) getLimit() int         { return baselineLimit + l.limitOffset }
-func (l *limiter) getAvailableCost() int { return l.getLimit() - l.inFlightCost }
+func (l *limiter) getLimit() int { return baselineLimit + l.limitOffset }
+
+// getAvailableCost lets a loop that is behind only double its work, since an unused limit may be far above its capacity.
+func (l *limiter) getAvailableCost() int {
+	switch {
+	case !l.isBehind:
+		return l.getLimit() - l.inFlightCost
+	case l.excessLag > maxExcessLag:
+		return 0
+	}
+	return min(l.getLimit(), max(2*l.provenCost, minLimit)) - l.inFlightCost
+}
 
 func (l *limiter) getStepDelay() time.Duration { return l.lastStepEnd - l.catchUpTime }
+
+func (l *limiter) isOverloaded() bool { return l.lastStepEnd < l.overloadEnd }
 
 // recordStep notes one step of the loop, and the wait of client connections at its end.
 func (l *limiter) recordStep(start, end time.Duration, hasLeftWork bool, queueDelay time.Duration) {
 	if !l.isBusy {
 		l.busyPeriodStart = start
 	}
-	if !hasLeftWork && max(end-l.busyPeriodStart, queueDelay) <= maxBusyPeriod {
-		l.catchUpTime = end
+	if l.isBehind = max(end-l.busyPeriodStart, queueDelay) > maxBusyPeriod; !l.isBehind && !hasLeftWork {
+		l.catchUpTime, l.provenCost = end, l.inFlightCost
 	}
 	l.lastStepEnd, l.isBusy = end, hasLeftWork
+}
+
+// recordLag follows recordStep, and takes Replica.GetLag plus the step and the wait of client connections. It bounds
+// the step delay by the excess lag. A busy loop with a level lag runs at its capacity, which a lower limit would waste.
+func (l *limiter) recordLag(lag time.Duration) {
+	if lag < l.baseLag || !l.isBusy && !l.isBehind && !l.isOverloaded() {
+		l.baseLag = lag
+	}
+	if l.excessLag = lag - l.baseLag; l.excessLag < l.getStepDelay() {
+		l.catchUpTime = max(l.catchUpTime, l.lastStepEnd-time.Duration(lagWeight*float64(l.excessLag)))
+	}
 }
 
 // adjustLimit ends a window that is complete. Its functions are Replica.ShareStepDelay and Replica.GetLinkDelay.
@@ -75,7 +122,13 @@ func (l *limiter) adjustLimit(isShedding bool, shareStepDelay func(time.Duration
 		limit = int(float64(min(limit, l.inFlightCost)) * (1 - linkDecrease))
 	}
 	lowestLimit := min(limit+additiveGrowth, minLimit)
-	if pressure > 1 { // Halving at most, since a replica that has paused has little in flight.
+	if pressure > 1 {
+		l.overloadEnd = l.lastStepEnd + router.RequestTimeout
+	}
+	isDraining := pressure < l.drainingPressure && max(stepDelay, secondHighest) <= targetStepDelay
+	if l.drainingPressure = max(l.drainingPressure, pressure) - minPressureDrop; pressure <= 1 {
+		l.drainingPressure = 0
+	} else if !isDraining { // Halving at most, since a replica that has paused has little in flight.
 		limit = int(float64(max(min(limit, max(l.peakCost, l.inFlightCost)), limit/2)) * (1 - min(saturationDecrease*pressure, maxDecrease)))
 	}
 	pressure = max(min(pressure, 1), float64(linkDelay)/float64(targetLinkDelay))
@@ -85,6 +138,9 @@ func (l *limiter) adjustLimit(isShedding bool, shareStepDelay func(time.Duration
 	if isShedding || pressure > 1 {
 		growth = slowGrowth
 	}
-	limit = int(float64(limit)*(1+max(growth*(1-pressure), -maxDecrease))) + additiveGrowth
+	if l.probeGrowth = min(l.probeGrowth+slowGrowth/2, 2*fastGrowth); pressure > 0 {
+		l.probeGrowth = 0
+	}
+	limit = int(float64(limit)*(1+max(max(growth, l.probeGrowth)*(1-pressure), -maxDecrease))) + additiveGrowth
 	l.limitOffset = max(min(limit, max(2*l.inFlightCost, baselineLimit)), lowestLimit) - baselineLimit
 }

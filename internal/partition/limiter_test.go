@@ -72,3 +72,22 @@ func TestOverloadUsesTheCapacityAndCausesNoTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestLoopThatIsBehindAdmitsOnlyWhatItCanFinish(t *testing.T) {
+	const provenCost, baseLag = 1000, 100 * time.Millisecond
+	l := limiter{inFlightCost: provenCost}
+	for _, step := range []struct {
+		duration, excessLag time.Duration
+		expectedCost        int
+	}{
+		{time.Millisecond, 0, baselineLimit - provenCost},
+		{2 * maxBusyPeriod, 2 * maxBusyPeriod, provenCost},
+		{time.Second, time.Second, 0},
+		{time.Millisecond, time.Second, baselineLimit - provenCost}, // The loop waits for a failed site.
+	} {
+		l.recordStep(l.lastStepEnd, l.lastStepEnd+step.duration, false, 0)
+		if l.recordLag(baseLag + step.excessLag); l.getAvailableCost() != step.expectedCost {
+			t.Errorf("after the step %+v the available cost is %d", step, l.getAvailableCost())
+		}
+	}
+}

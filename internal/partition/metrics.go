@@ -14,9 +14,6 @@ import (
 	"github.com/vurelia/onetrip/internal/telemetry"
 )
 
-// floorInterval is the period at which the floor is derived from the measured delays.
-const floorInterval = time.Second
-
 // eventMetrics are the Prometheus counters that follow a replica's own.
 var eventMetrics = [...]struct {
 	name, help string
@@ -158,7 +155,7 @@ func (p *Partition) updateFloor(configuration *replica.Configuration) {
 		return
 	}
 	if input, err := p.GetSynthesisInput(configuration.Scheme.Live.With(p.options.Site)); err == nil {
-		o.floor, o.nextFloorTime = synthesis.GetFloor(input, p.options.Site), p.now.Monotonic+floorInterval
+		o.floor, o.nextFloorTime = synthesis.GetFloor(input, p.options.Site), p.now.Monotonic+plannerInterval
 		o.recorder.SetFloor(o.floor)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/cacheline"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/router"
@@ -13,17 +14,36 @@ import (
 type submission struct {
 	session     router.Session
 	operation   command.Operation
-	done        func(reply []byte)
+	done        func(router.Reply)
 	arrivalTime time.Duration // at the loop
+	deadline    time.Duration // zero if the operation has none
 	cost        int           // set at the loop
 	// isHandoverStep exempts it from admission. Commands on fenced slots use up the limit until the steps have
 	// run, and a handover.Writer bounds its steps in flight.
 	isHandoverStep bool
+	isPreviewed    bool // by previewEarly
 }
 
-// Submit runs an operation, and calls done once with its RESP reply. It never blocks.
-func (p *Partition) Submit(session router.Session, operation command.Operation, done func(reply []byte)) {
+func (s *submission) needsPreview() bool {
+	return s.operation.Kind == command.KindWrite && !s.isPreviewed
+}
+
+func (s *submission) declareHiddenKeys(preview *command.Preview) {
+	// The replica sorts the result in place, and the router may submit the original Keys again.
+	s.operation.Keys = append(slices.Clip(s.operation.Keys), preview.HiddenKeys...)
+}
+
+func (s *submission) isTooLateToStart(now time.Duration) bool {
+	return s.deadline != 0 && now >= s.deadline-router.MinExecutionTime
+}
+
+// Submit runs an operation, and calls done once with its reply. It never blocks.
+func (p *Partition) Submit(session router.Session, operation command.Operation, done func(router.Reply)) {
 	submitted := submission{session: session, operation: operation, done: done, isHandoverStep: len(operation.Claims) == 0}
+	if !operation.Deadline.IsZero() {
+		submitted.deadline = operation.Deadline.Sub(p.start)
+	}
+	p.previewEarly(&submitted)
 	if !p.inbox.addSubmission(submitted) {
 		done(p.getRefusal(replica.OutcomeOverloaded))
 	}
@@ -51,22 +71,11 @@ func (p *Partition) startOperations(arrived []submission) {
 }
 
 func (p *Partition) admitOperations(arrived []submission) {
-	if len(arrived) > 1 {
-		p.prefetchWrites(arrived)
-	}
-	p.admission.admitOperations(p.now.Monotonic, arrived, p.startOperation, p.shedOperation)
-}
-
-// prefetchWrites prepares for PreviewWrite.
-func (p *Partition) prefetchWrites(arrived []submission) {
-	var storage [64][]byte
-	payloads := storage[:0]
-	for index := 0; index < len(arrived) && len(payloads) < len(storage); index++ {
-		if operation := &arrived[index].operation; operation.Kind == command.KindWrite {
-			payloads = append(payloads, operation.Payload)
-		}
-	}
-	p.options.Machine.PrefetchMemory(payloads)
+	p.admission.admitOperations(p.now.Monotonic, arrived, p.addToGroup, func(refused *submission) {
+		p.startGroup() // Refusals stay in order.
+		p.shedOperation(refused)
+	})
+	p.startGroup()
 }
 
 func (p *Partition) startHandoverStep(submitted submission) {
@@ -82,35 +91,34 @@ func (p *Partition) shedOperation(submitted *submission) {
 func (p *Partition) startOperation(submitted *submission) {
 	operation := &submitted.operation
 	isWrite := operation.Kind == command.KindWrite
-	if isWrite && p.options.Machine.IsBacklogged() {
+	if submitted.isTooLateToStart(p.now.Monotonic) || isWrite && p.getPreviewer().IsBacklogged() {
 		p.admission.finishRequest(submitted.cost)
 		p.shedOperation(submitted)
 		return
 	}
 	var preview command.Preview
-	if isWrite {
-		preview = p.options.Machine.PreviewWrite(p.interval.Earliest, operation.Payload)
-		// The replica sorts the result in place, and the router may submit the original Keys again.
-		operation.Keys = append(slices.Clip(operation.Keys), preview.HiddenKeys...)
+	if submitted.needsPreview() {
+		preview = p.getPreviewer().PreviewWrite(p.interval.Earliest, operation.Payload)
+		submitted.declareHiddenKeys(&preview)
 	}
 	started := p.allocateOperation()
 	started.charge = p.admission.chargePreview(submitted, preview)
 	started.done, started.arrivalTime, started.cost, started.isWrite = submitted.done, submitted.arrivalTime, submitted.cost, isWrite
 	p.recordStart(operation)
-	// The request's timeout counts from its arrival.
-	p.replica.Submit(replica.Clock{Monotonic: submitted.arrivalTime, Timestamp: p.now.Timestamp}, replica.Request{
-		Session: replica.SessionID{Source: submitted.session.Origin, Connection: submitted.session.Number},
-		IsRead:  !isWrite,
-		Keys:    operation.Keys,
-		Payload: operation.Payload,
-		Claims:  operation.Claims,
-		Done:    started.finish,
+	p.replica.Submit(p.now, replica.Request{
+		Session:  replica.SessionID{Source: submitted.session.Origin, Connection: submitted.session.Number},
+		IsRead:   !isWrite,
+		Keys:     operation.Keys,
+		Payload:  operation.Payload,
+		Claims:   operation.Claims,
+		Deadline: submitted.deadline,
+		Done:     started.finish,
 	})
 }
 
 // startedOperation is an operation that the replica has not answered yet.
 type startedOperation struct {
-	done        func(reply []byte)
+	done        func(router.Reply)
 	arrivalTime time.Duration
 	cost        int
 	charge      previewCharge
@@ -122,11 +130,12 @@ type startedOperation struct {
 func (p *Partition) allocateOperation() *startedOperation {
 	if last := len(p.freeOperations) - 1; last >= 0 {
 		reused := p.freeOperations[last]
+		cacheline.Prefetch(p.freeOperations[max(last-2, 0)])
 		p.freeOperations = p.freeOperations[:last]
 		return reused
 	}
 	created := &startedOperation{}
-	created.finish = func(result replica.Result) { p.finishOperation(created, result) }
+	created.finish = func(result replica.Result) { p.receiveResult(created, result) }
 	return created
 }
 
@@ -134,19 +143,23 @@ func (p *Partition) finishOperation(started *startedOperation, result replica.Re
 	p.admission.finishRequest(started.cost)
 	p.admission.releaseCharge(started.charge)
 	if result.Outcome != replica.OutcomeExecuted {
-		result.Reply = p.getRefusal(result.Outcome)
+		started.done(p.getRefusal(result.Outcome))
 	} else {
 		p.recordExecution(started.isWrite, result.HasConflict, result.AttemptCount, p.now.Monotonic-started.arrivalTime)
+		started.done(router.NewExecutedReply(result.Reply))
 	}
-	started.done(result.Reply)
 	started.done, started.charge, p.freeOperations = nil, previewCharge{}, append(p.freeOperations, started)
 }
 
 // getRefusal counts an outcome other than OutcomeExecuted and returns its error reply.
-func (p *Partition) getRefusal(outcome replica.Outcome) []byte {
+func (p *Partition) getRefusal(outcome replica.Outcome) router.Reply {
+	// Saturated replicas miss each other's timeouts although the network is intact.
+	if outcome == replica.OutcomeNoQuorum && p.admission.isOverloaded() && p.replica.IsReceivingFromMajority(p.now) {
+		outcome = replica.OutcomeOverloaded
+	}
 	switch outcome {
 	case replica.OutcomeMoved:
-		return router.EncodeMovedReply(p.replica.GetSlotTable())
+		return router.NewMovedReply(p.replica.GetSlotTable())
 	case replica.OutcomeRestoring:
 		return router.ReplyRestoring
 	case replica.OutcomeNoQuorum:

@@ -54,7 +54,7 @@ func TestStartOperationDoesNotModifyKeysOfCaller(t *testing.T) {
 			t.Fatalf("key %s has the hidden keys %x; expected its counter", key, hidden)
 		}
 		expected := slices.Clone(operation.Keys)
-		driver.startOperation(&submission{operation: operation, done: func([]byte) {}})
+		driver.startOperation(&submission{operation: operation, done: func(router.Reply) {}})
 		if !slices.Equal(operation.Keys, expected) {
 			t.Errorf("the caller's Keys for %s are %x; expected %x", key, operation.Keys, expected)
 		}
@@ -72,12 +72,12 @@ func TestHandoverStepBypassesFullAdmissionQueue(t *testing.T) {
 	queueLength := driver.admission.getQueueLength(driver.now.Monotonic)
 	var replies []string
 	for _, operation := range append(slices.Repeat([]command.Operation{write}, queueLength+1), command.CompileHandoverStep(command.HandoverStep{Slots: slots, Attempt: 1}, nil)) {
-		driver.Submit(router.Session{}, operation, func(reply []byte) { replies = append(replies, string(reply)) })
+		driver.Submit(router.Session{}, operation, func(reply router.Reply) { replies = append(replies, string(reply.Data)) })
 	}
 	var batch inputs
-	driver.inbox.swapInputs(&batch, maxCatchUpStepBytes)
+	driver.inbox.swapInputs(&batch, maxCatchUpStepBytes, true)
 	driver.startOperations(batch.submissions)
-	if expected := []string{string(router.ReplyOverloaded)}; !slices.Equal(replies, expected) {
+	if expected := []string{string(router.ReplyOverloaded.Data)}; !slices.Equal(replies, expected) {
 		t.Errorf("the replies are %q; expected only that of the last write, %q", replies, expected)
 	}
 	if waitingCount, availableCost := driver.admission.queue.waitingCount, driver.admission.getAvailableCost(); waitingCount != queueLength || availableCost >= 0 {
@@ -92,8 +92,8 @@ func TestStaleReadAtOutdatedReplicaIsRefusedOnlyIfNotServing(t *testing.T) {
 		driver.isServing.Store(isServing)
 		read := compileOperation(t, "STALEGET", "key")
 		var reply string
-		driver.startOperations([]submission{{operation: read, done: func(received []byte) { reply = string(received) }}})
-		isRefused, isStarted := reply == string(router.ReplyNoQuorum), reply == "" && driver.admission.inFlightCost > 0
+		driver.startOperations([]submission{{operation: read, done: func(received router.Reply) { reply = string(received.Data) }}})
+		isRefused, isStarted := reply == string(router.ReplyNoQuorum.Data), reply == "" && driver.admission.inFlightCost > 0
 		if isRefused == isServing || isStarted != isServing {
 			t.Errorf("with isServing %t, the reply is %q and isStarted is %t", isServing, reply, isStarted)
 		}
@@ -106,12 +106,12 @@ func TestRequestTimesOutAlthoughALaterOneStartedFirst(t *testing.T) {
 	timeout, answeredCount := replica.NewLimits(time.Millisecond).RequestTimeout, 0
 	submitWrites := func(session uint64, count int) {
 		arrivalTime := driver.now.Monotonic
-		done := func([]byte) {
+		done := func(router.Reply) {
 			if answeredCount++; driver.now.Monotonic > arrivalTime+timeout+stepGap {
 				t.Errorf("a write of session %d was answered after %v; expected %v", session, driver.now.Monotonic-arrivalTime, timeout)
 			}
 		}
-		driver.startOperations(slices.Repeat([]submission{{session: router.Session{Number: session}, operation: write, done: done}}, count))
+		driver.startOperations(slices.Repeat([]submission{{session: router.Session{Number: session}, operation: write, deadline: arrivalTime + timeout, done: done}}, count))
 	}
 	write.Claims, driver.admission.inFlightCost = slotmap.Table{{Version: 1}}, driver.admission.getLimit()
 	submitWrites(1, quantum+1)
@@ -129,11 +129,26 @@ func TestRequestTimesOutAlthoughALaterOneStartedFirst(t *testing.T) {
 	}
 }
 
+func TestWriteIsRefusedOnceItIsTooLateToStart(t *testing.T) {
+	for _, inFlightCost := range []int{0, baselineLimit} {
+		driver, write := newUnstartedPartition(t), compileOperation(t, "SET", "key", "value")
+		write.Claims, write.Deadline = slotmap.Table{{Version: 1}}, driver.start.Add(router.MinExecutionTime)
+		driver.admission.inFlightCost = inFlightCost
+		var reply string
+		driver.Submit(router.Session{}, write, func(received router.Reply) { reply = string(received.Data) })
+		driver.startOperations(driver.inbox.queued.submissions)
+		driver.now.Monotonic += expiryInterval
+		if driver.startOperations(nil); reply != string(router.ReplyOverloaded.Data) || driver.admission.inFlightCost != inFlightCost {
+			t.Errorf("with a cost of %d in flight, the reply is %q and the cost is %d", inFlightCost, reply, driver.admission.inFlightCost)
+		}
+	}
+}
+
 func TestStaleReadBypassesFullAdmissionQueue(t *testing.T) {
 	driver := newUnstartedPartition(t)
 	driver.admission.inFlightCost = driver.admission.getLimit()
 	read, isAnswered := compileOperation(t, "STALEGET", "key"), false
-	driver.startOperations([]submission{{operation: read, done: func([]byte) { isAnswered = true }}})
+	driver.startOperations([]submission{{operation: read, done: func(router.Reply) { isAnswered = true }}})
 	if !isAnswered || driver.admission.queue.waitingCount != 0 {
 		t.Errorf("isAnswered is %t, and %d operations wait; expected true and none", isAnswered, driver.admission.queue.waitingCount)
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/machine"
@@ -13,12 +12,9 @@ import (
 	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
-// ownershipPollInterval is how often a handover checks the replica. Half of it adds to the pause of fenced slots.
-const ownershipPollInterval = 10 * time.Millisecond
-
 // pollConfiguration runs poll on the loop, with the latest configuration, until it is done or fails.
 func (p *Partition) pollConfiguration(ctx context.Context, poll func(*replica.Configuration) (isDone bool, err error)) error {
-	return p.pollOnLoop(ctx, ownershipPollInterval, func() (bool, error) {
+	return p.pollOnLoop(ctx, func() (bool, error) {
 		status := p.replica.GetStatus()
 		if !status.IsServing || status.Stable.Epoch > status.Configuration.Epoch {
 			return false, fmt.Errorf("%w: partition %d is not serving at this node", replica.ErrNotReady, p.options.ID)

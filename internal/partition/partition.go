@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/clock"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/diskproof"
@@ -22,6 +21,7 @@ import (
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/synthesis"
 	"github.com/vurelia/onetrip/internal/timer"
 	"github.com/vurelia/onetrip/internal/wal"
 )
@@ -41,7 +41,7 @@ type Options struct {
 	Machine   *machine.Machine
 	Log       *wal.Log
 	ProofFile *diskproof.File
-	Monitor   *clock.Monitor
+	Monitor   Monitor
 	Logger    *slog.Logger
 	Metrics   Metrics
 	// Send passes a message to the partition's replica at a site. It neither blocks nor retains message.
@@ -53,6 +53,8 @@ type Options struct {
 	FetchSnapshot func(ctx context.Context, source knowledge.Site) (*machine.Staged, error)
 	// OnFailure stops the node.
 	OnFailure func(error)
+	// WrapMachine is nil in a server. A simulation uses it to make execution take time.
+	WrapMachine func(replica.StateMachine) replica.StateMachine
 }
 
 // Partition is a running replica. Its methods are safe for concurrent use.
@@ -63,8 +65,8 @@ type Partition struct {
 	loop    *fiber.Fiber
 	// sweepRequests starts a sweep before the next sweepInterval.
 	sweepRequests chan struct{}
-	// sweepStallCount is the number of maintenance intervals since the sweep last began a scan or got an answer.
-	sweepStallCount atomic.Int64
+	// watchdogs has the *Watchdog of each running background job as a key.
+	watchdogs sync.Map
 
 	// Published by the loop.
 	isServing atomic.Bool
@@ -82,11 +84,16 @@ type Partition struct {
 	syncingOffset   wal.Offset
 	releaseBelow    wal.Offset
 	isSyncing       bool
+	hasOnlyFlushed  bool // in the last step
+	shouldSweep     bool // as last reported to the sweeper
 	isStandingBy    bool
 	drainEnd        time.Duration
 	failedSources   knowledge.SiteSet // of snapshots
 	isFetching      bool
 	admission       admission
+	executor        executor
+	group           operationGroup
+	overlap         overlapState
 	backgroundReads backgroundReads
 	freeOperations  []*startedOperation
 
@@ -96,24 +103,29 @@ type Partition struct {
 
 // New restores a partition from its machine's checkpoint and its log records. The errors are those of replica.New.
 func New(options Options, checkpoint machine.Checkpoint, records []replica.Record) (*Partition, error) {
-	p := &Partition{options: options, start: time.Now()}
+	p := &Partition{options: options, start: time.Now(), planner: plannerState{searchScheme: synthesis.Reconsider}}
 	p.loop, p.sweepRequests = fiber.NewPrioritized(), make(chan struct{}, 1)
 	p.inbox.wakeLoop = p.loop.Resume
 	limits := replica.NewLimits(options.Cluster.StatusInterval)
 	fitRetention(&limits, int(options.Machine.GetStoreStatistics().MemoryLimitBytes), options.getHeapShare())
 	// A dormant partition must stay fresh enough for STALEGET.
 	limits.DormantInterval = max(limits.IdleInterval, min(limits.DormantInterval, options.Cluster.StaleReadLimit/4))
+	var stateMachine replica.StateMachine = timedMachine{options.Machine, &p.interval, &p.overlap.machineInterval, options.Monitor.BoundTime, options.Monitor.RequestSamples}
+	if options.WrapMachine != nil {
+		stateMachine = options.WrapMachine(stateMachine)
+	}
 	var err error
 	p.replica, err = replica.New(replica.Options{
 		Site:            options.Site,
 		SiteCount:       len(options.Cluster.Sites),
-		Machine:         timedMachine{options.Machine, &p.interval, options.Monitor.BoundTime},
+		Machine:         stateMachine,
 		Limits:          limits,
 		DiskProof:       options.ProofFile.LoadProof(),
 		Random:          func() uint64 { return rand.Uint64() | 1 },
 		GetSendBudget:   options.GetSendBudget,
 		HasSlowMessage:  options.HasSlowMessage,
 		IsClientCommand: command.IsClientCommand,
+		StartBatch:      p.executor.startBatch,
 		ReadMonotonic:   func() time.Duration { return time.Since(p.start) },
 	}, p.readClock(), replica.Checkpoint(checkpoint), records)
 	if err != nil {
@@ -129,10 +141,13 @@ func (p *Partition) Run(ctx context.Context) {
 	var sweeper sync.WaitGroup
 	sweeper.Go(func() { p.runSweeper(ctx) })
 	defer sweeper.Wait() // It reads the machine, which the caller closes.
+	p.executor.startFiber(p.replica.RunBatch, p.loop.ResumeUrgently)
+	defer p.executor.stopFiber()
 	p.loop.Run(func() { p.runLoop(ctx) })
 }
 
 func (p *Partition) runLoop(ctx context.Context) {
+	defer fiber.SetBatchingInterval(0)
 	var batch inputs
 	p.replica.ExecuteLog(p.readClock())
 	for maintenanceTime := maintenanceInterval; ; {
@@ -142,19 +157,25 @@ func (p *Partition) runLoop(ctx context.Context) {
 				return
 			}
 			maintenanceTime = now.Monotonic + maintenanceInterval
+			fiber.SetBatchingInterval(p.replica.SetBatchingInterval(fiber.MeasureBatchingInterval()))
 			p.expireDrain()
-			p.detectBlockedSweep()
+			p.checkWatchdogs()
 			p.publishStatus()
 			p.publishMetrics()
 			p.fetchSnapshotIfNeeded(ctx)
 		}
-		if !p.replica.IsPaused() {
+		if !p.replica.IsPaused() || p.executor.isBusy {
 			deadline := p.replica.GetDeadline()
 			isFlushImminent := deadline-now.Monotonic <= p.options.Cluster.StatusInterval
 			p.inbox.finishStep(p.isSyncing || isFlushImminent)
 			p.loop.SuspendUntil(p.start.Add(min(deadline, now.Monotonic+maintenanceInterval)))
 		}
-		p.loop.Yield() // The fibers that the same poll resumed add their inputs first.
+		for p.executor.isOverdue() {
+			p.loop.Suspend()
+		}
+		if !p.executor.isBusy {
+			p.loop.Yield() // The fibers that the same poll resumed add their inputs first.
+		}
 	}
 }
 
@@ -164,9 +185,10 @@ func (p *Partition) runStep(batch *inputs) replica.Clock {
 	if !p.isServing.Load() {
 		maxMessageBytes = maxCatchUpStepBytes
 	}
-	p.replica.SetQueuedMessages(p.inbox.swapInputs(batch, maxMessageBytes))
+	hasExecuted := p.executor.collectBatch()
+	p.replica.SetQueuedMessages(p.inbox.swapInputs(batch, maxMessageBytes, !p.executor.isBusy))
 	now := p.readClock()
-	p.now, p.interval = now, p.options.Monitor.ReadInterval()
+	p.now, p.interval = now, p.readInterval()
 	if batch.hasOverflowed {
 		p.admission.recordShedding(now.Monotonic)
 	}
@@ -177,40 +199,71 @@ func (p *Partition) runStep(batch *inputs) replica.Clock {
 			p.options.Log.Release(uint16(p.options.ID), p.releaseBelow)
 		}
 	}
+	if !p.executor.isBusy {
+		p.takeMachine(hasExecuted, len(batch.calls) > 0)
+	}
 	for _, call := range batch.calls {
 		call()
 	}
 	for _, received := range batch.messages {
 		p.replica.Receive(now, received.from, received.message)
 	}
-	p.startOperations(batch.submissions)
-	if output := p.replica.Step(now); output != nil {
+	p.startArrivals(batch.submissions, hasExecuted)
+	if output := p.stepReplica(); output != nil {
 		p.startFlush(output)
 	}
 	p.publishServing()
 	p.publishCoordination()
-	p.admission.recordStep(now.Monotonic, time.Since(p.start), p.replica.IsPaused(), fiber.GetQueueDelay())
+	queueDelay := fiber.GetQueueDelay()
+	p.admission.recordStep(now.Monotonic, time.Since(p.start), p.replica.IsPaused(), queueDelay)
+	if lag, isKnown := p.replica.GetLag(); isKnown {
+		p.admission.recordLag(lag + queueDelay + p.admission.lastStepEnd - now.Monotonic)
+	}
 	p.admission.adjustLimit(p.admission.isShedding(now.Monotonic), p.replica.ShareStepDelay, p.replica.GetLinkDelay)
 	return now
 }
 
+// stepReplica puts a due flush before execution, but not twice in a row, which could starve execution.
+func (p *Partition) stepReplica() (output *replica.Output) {
+	if !p.hasOnlyFlushed && !p.executor.isBusy {
+		output = p.replica.FlushIfDue(p.now)
+	}
+	if p.hasOnlyFlushed = output != nil; p.hasOnlyFlushed {
+		p.inbox.wakeLoop()
+		return output
+	}
+	return p.replica.Step(p.now)
+}
+
 func (p *Partition) startFlush(output *replica.Output) {
 	p.isSyncing, p.releaseBelow = true, wal.Offset(output.ReleaseBelow)
+	if len(output.Record) == 0 {
+		p.finishFlush(output)
+		return
+	}
 	p.syncingOffset = p.options.Log.Append(uint16(p.options.ID), output.Record, func() {
 		p.options.ProofFile.StoreProof(output.DiskProof)
-		for site, message := range output.Messages {
-			if len(message) > 0 {
-				p.options.Send(knowledge.Site(site), message)
-			}
-		}
-		p.isSynced.Store(true)
-		p.inbox.wakeLoop()
+		p.finishFlush(output)
 	})
 	if output.ShouldFlushStore {
-		p.options.Machine.Flush(func(position order.Position) {
-			p.inbox.addCall(func() { p.replica.NotifyDurable(position) })
-		})
+		p.inbox.addCall(p.flushStore) // The executor may have the machine.
 	}
+}
+
+func (p *Partition) finishFlush(output *replica.Output) {
+	for site, message := range output.Messages {
+		if len(message) > 0 {
+			p.options.Send(knowledge.Site(site), message)
+		}
+	}
+	p.isSynced.Store(true)
+	p.inbox.wakeLoop()
+}
+
+func (p *Partition) flushStore() {
+	p.options.Machine.Flush(func(position order.Position) {
+		p.inbox.addCall(func() { p.replica.NotifyDurable(position) })
+	})
 }
 
 func (p *Partition) readClock() replica.Clock {
@@ -243,9 +296,12 @@ func (p *Partition) callOnLoop(ctx context.Context, call func() error) error {
 	}
 }
 
-// pollOnLoop runs poll on the loop once each interval, until it is done or fails, or ctx ends.
-func (p *Partition) pollOnLoop(ctx context.Context, interval time.Duration, poll func() (isDone bool, err error)) error {
-	return timer.PollUntil(ctx, interval, func() (bool, error) {
+// pollInterval is short, because half of it adds to the pause of fenced slots.
+const pollInterval = 10 * time.Millisecond
+
+// pollOnLoop runs poll on the loop once each pollInterval, until it is done or fails, or ctx ends.
+func (p *Partition) pollOnLoop(ctx context.Context, poll func() (isDone bool, err error)) error {
+	return timer.PollUntil(ctx, pollInterval, func() (bool, error) {
 		var isDone bool
 		if err := p.callOnLoop(ctx, func() (err error) { isDone, err = poll(); return err }); err != nil {
 			return false, err // poll may still run, so isDone must not be read.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/scheme"
 	"github.com/vurelia/onetrip/internal/synthesis"
 )
 
@@ -18,18 +19,24 @@ const (
 	// confirmationCount is how many evaluations in a row must recommend a switch, so that a transient
 	// delay causes none.
 	confirmationCount = 2
+	// plannerTimeout is that of the planner's Watchdog. It reports at least once in confirmationCount intervals.
+	plannerTimeout = 3 * confirmationCount * plannerInterval
 )
 
 // plannerState is shared by the planner's goroutine and administrative requests.
 type plannerState struct {
 	mutex   sync.Mutex
 	traffic trafficEstimator
+	// searchScheme is synthesis.Reconsider, unless a test injects a fault.
+	searchScheme func(policy string, current *scheme.Scheme, input synthesis.Input) (_ scheme.Scheme, reason string, shouldSwitch bool)
 }
 
 // runPlanner has the coordinator replace the scheme when a clearly better one exists.
 func (p *Partition) runPlanner(ctx context.Context) {
 	ticker := time.NewTicker(plannerInterval)
 	defer ticker.Stop()
+	watchdog := p.StartWatchdog("planner", plannerTimeout)
+	defer p.StopWatchdog(watchdog)
 	switchEvaluationCount := 0
 	var evaluated lastEvaluation
 	for {
@@ -44,6 +51,7 @@ func (p *Partition) runPlanner(ctx context.Context) {
 		p.planner.mutex.Unlock()
 		plan, shouldSwitch := p.reconsiderScheme(status, &evaluated)
 		if !shouldSwitch {
+			watchdog.RecordAttempt(true)
 			switchEvaluationCount = 0
 			continue
 		}
@@ -51,7 +59,9 @@ func (p *Partition) runPlanner(ctx context.Context) {
 			continue
 		}
 		switchEvaluationCount = 0
-		if err := p.requestSwitch(ctx, status.Configuration, plan); err != nil && !errors.Is(err, replica.ErrNotReady) && ctx.Err() == nil {
+		err := p.requestSwitch(ctx, status.Configuration, plan)
+		isRefused := err != nil && !errors.Is(err, replica.ErrNotReady) && ctx.Err() == nil
+		if watchdog.RecordAttempt(!isRefused); isRefused {
 			p.options.Logger.Error("scheme switch refused", "error", err)
 		}
 	}
@@ -74,7 +84,7 @@ func (p *Partition) reconsiderScheme(status *replica.Status, evaluated *lastEval
 		return plan, false
 	}
 	plan.Policy = current.Policy
-	plan.Scheme, plan.Reason, shouldSwitch = synthesis.Reconsider(current.Policy, &current.Scheme, input)
+	plan.Scheme, plan.Reason, shouldSwitch = p.planner.searchScheme(current.Policy, &current.Scheme, input)
 	if !shouldSwitch {
 		*evaluated = lastEvaluation{current, input}
 	}
@@ -99,6 +109,7 @@ func (p *Partition) GetSynthesisInput(live knowledge.SiteSet) (synthesis.Input, 
 	return synthesis.Input{
 		RoundTrips:   roundTrips,
 		Jitter:       jitter,
+		Stalls:       p.GetStatus().Stalls,
 		Weights:      p.planner.traffic.getWeights(p.options.Cluster.Sites),
 		Live:         live,
 		ConflictRate: p.planner.traffic.getConflictRate(),

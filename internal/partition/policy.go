@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/replica"
@@ -13,8 +12,8 @@ import (
 	"github.com/vurelia/onetrip/internal/timer"
 )
 
-// policyPollInterval is how often Found and SetPolicy check for their effect.
-const policyPollInterval = 50 * time.Millisecond
+// policyPollInterval is how often Found and SetPolicy check GetStatus for their effect.
+const policyPollInterval = maintenanceInterval / 2
 
 // Found creates the partition's first epoch with the configured policy and the slots that table gives it,
 // and returns once every site has it on disk. It can return the errors of replica.Found.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/router"
 )
 
 func TestWritesAreChargedForTheStoredBytesThatTheyTouch(t *testing.T) {
@@ -22,7 +23,7 @@ func TestWritesAreChargedForTheStoredBytesThatTheyTouch(t *testing.T) {
 		write := compileOperation(t, "SET", "big", strings.Repeat("v", command.MaxValueBytes))
 		driver.options.Machine.Execute(order.Position{Epoch: 1, Timestamp: 1}, write.Keys, write.Payload, false)
 		for range repeatCount {
-			driver.startOperation(&submission{operation: compileOperation(t, strings.Fields(line)...), done: func([]byte) {}})
+			driver.startOperation(&submission{operation: compileOperation(t, strings.Fields(line)...), done: func(router.Reply) {}})
 		}
 		if cost := driver.admission.inFlightCost; cost != expectedCost {
 			t.Errorf("%d times %s cost %d units, expected %d", repeatCount, line, cost, expectedCost)

@@ -26,6 +26,7 @@ type fairQueue struct {
 	sessions     map[router.Session]*sessionQueue
 	round        []*sessionQueue // in order of service
 	waitingCount int
+	waitingCost  int
 }
 
 // hasCapacity reports whether an operation of session may wait in a queue of the nominal length. Beyond that
@@ -52,6 +53,7 @@ func (f *fairQueue) pushSubmission(submitted *submission) {
 	}
 	q.waiting = append(q.waiting, *submitted)
 	f.waitingCount++
+	f.waitingCost += submitted.cost
 }
 
 // serveNext removes the next operation, which must exist, and passes it to serve, which may raise its cost.
@@ -70,10 +72,10 @@ func (f *fairQueue) serveNext(serve func(*submission)) {
 	}
 }
 
-// expireSubmissions removes the operations that arrived before oldestTime, and passes them to shed.
-func (f *fairQueue) expireSubmissions(oldestTime time.Duration, shed func(*submission)) {
+// expireSubmissions removes the operations that have waited longer than maxWait or are too late to start, and passes them to shed.
+func (f *fairQueue) expireSubmissions(now, maxWait time.Duration, shed func(*submission)) {
 	f.round = slices.DeleteFunc(f.round, func(q *sessionQueue) (isEmpty bool) {
-		for !isEmpty && q.waiting[0].arrivalTime < oldestTime {
+		for !isEmpty && (now-q.waiting[0].arrivalTime > maxWait || q.waiting[0].isTooLateToStart(now)) {
 			isEmpty = f.removeFirst(q, shed)
 		}
 		return isEmpty
@@ -86,11 +88,15 @@ func (f *fairQueue) removeSession(session router.Session) []submission {
 	delete(f.sessions, session)
 	f.round = slices.DeleteFunc(f.round, func(q *sessionQueue) bool { return q == removed })
 	f.waitingCount -= len(removed.waiting)
+	for index := range removed.waiting {
+		f.waitingCost -= removed.waiting[index].cost
+	}
 	return removed.waiting
 }
 
 // removeFirst passes the oldest operation of q to handle. The caller must remove an empty q from the round.
 func (f *fairQueue) removeFirst(q *sessionQueue, handle func(*submission)) (isEmpty bool) {
+	f.waitingCost -= q.waiting[0].cost
 	handle(&q.waiting[0])
 	q.waiting[0], q.waiting = submission{}, q.waiting[1:]
 	f.waitingCount--

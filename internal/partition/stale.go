@@ -29,16 +29,20 @@ func (p *Partition) isLargeRead(operation *command.Operation) bool {
 
 // takeStaleRead answers or queues a stale read. It returns false if that must run as a linearizable read.
 func (p *Partition) takeStaleRead(submitted *submission) bool {
-	switch queue := &p.backgroundReads.queue; {
-	case !p.isLargeRead(&submitted.operation):
+	if !p.isLargeRead(&submitted.operation) {
 		return p.startStaleRead(submitted)
-	case queue.hasCapacity(submitted.session, maxWaitingCount):
+	}
+	p.queueStaleRead(submitted)
+	return true
+}
+
+func (p *Partition) queueStaleRead(submitted *submission) {
+	if queue := &p.backgroundReads.queue; queue.hasCapacity(submitted.session, maxWaitingCount) {
 		submitted.arrivalTime, submitted.cost = p.now.Monotonic, submitted.operation.GetCost()
 		queue.pushSubmission(submitted)
-	default:
+	} else {
 		p.shedOperation(submitted)
 	}
-	return true
 }
 
 // startStaleRead returns false for a slot that has left or is arriving, during a restore, and at a replica that serves but
@@ -57,7 +61,7 @@ func (p *Partition) startStaleRead(submitted *submission) bool {
 		!p.startBackgroundRead(submitted.operation, sampleWeight, submitted.done):
 		p.sampleKeys(&submitted.operation, sampleWeight)
 		reply, _ := p.options.Machine.Read(p.interval, submitted.operation.Payload)
-		submitted.done(reply)
+		submitted.done(router.NewExecutedReply(reply))
 	}
 	return true
 }
@@ -81,7 +85,7 @@ func (p *Partition) startSessionReads(session router.Session, linearizable []sub
 // startBackgroundReads starts queued stale reads, and appends to linearizable those that must run as such.
 func (p *Partition) startBackgroundReads(linearizable []submission) []submission {
 	reads := &p.backgroundReads
-	reads.queue.expireSubmissions(p.now.Monotonic-maxAdmissionWait, p.shedOperation)
+	reads.queue.expireSubmissions(p.now.Monotonic, maxAdmissionWait, p.shedOperation)
 	for startedCount := 0; reads.queue.waitingCount > 0 && reads.runningCount.Load() < maxBackgroundReads; startedCount++ {
 		if startedCount == maxBackgroundReads { // Some ran on the loop.
 			p.inbox.wakeLoop()
@@ -96,7 +100,7 @@ func (p *Partition) startBackgroundReads(linearizable []submission) []submission
 	return linearizable
 }
 
-func (p *Partition) startBackgroundRead(operation command.Operation, sampleWeight int, done func(reply []byte)) (isStarted bool) {
+func (p *Partition) startBackgroundRead(operation command.Operation, sampleWeight int, done func(router.Reply)) (isStarted bool) {
 	runningCount := &p.backgroundReads.runningCount
 	runningCount.Add(1)
 	isStarted = p.options.Machine.ReadInBackground(p.interval, operation.Payload, operation.Claims, func(reply []byte) {
@@ -104,7 +108,7 @@ func (p *Partition) startBackgroundRead(operation command.Operation, sampleWeigh
 		if runningCount.Add(-1) == maxBackgroundReads-1 {
 			p.inbox.wakeLoop()
 		}
-		done(reply)
+		done(router.NewExecutedReply(reply))
 	})
 	if !isStarted {
 		runningCount.Add(-1)

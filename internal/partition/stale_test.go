@@ -17,7 +17,7 @@ func TestLargeStaleReadWaitsForAReaderThenIsCheckedOrRefused(t *testing.T) {
 	var replies [][]byte
 	driver.backgroundReads.runningCount.Store(maxBackgroundReads)
 	for range 2 {
-		driver.startOperations([]submission{{operation: read, done: func(reply []byte) { replies = append(replies, reply) }}})
+		driver.startOperations([]submission{{operation: read, done: func(reply router.Reply) { replies = append(replies, reply.Data) }}})
 		driver.now.Monotonic += maxAdmissionWait
 	}
 	if len(replies) != 0 {
@@ -25,7 +25,7 @@ func TestLargeStaleReadWaitsForAReaderThenIsCheckedOrRefused(t *testing.T) {
 	}
 	driver.backgroundReads.runningCount.Store(0)
 	driver.startOperations(nil)
-	if expected := [][]byte{router.ReplyOverloaded, router.ReplyNoQuorum}; !slices.EqualFunc(replies, expected, bytes.Equal) {
+	if expected := [][]byte{router.ReplyOverloaded.Data, router.ReplyNoQuorum.Data}; !slices.EqualFunc(replies, expected, bytes.Equal) {
 		t.Errorf("the replies are %q; expected %q", replies, expected)
 	}
 }
@@ -40,7 +40,7 @@ func TestQueuedStaleReadStartsBeforeLaterOperationOfItsSession(t *testing.T) {
 		buildSubmission := func(name string, sessionNumber uint64, words ...string) submission {
 			return submission{
 				session: router.Session{Number: sessionNumber}, operation: compileOperation(t, words...),
-				done: func([]byte) { startedNames = append(startedNames, name) },
+				done: func(router.Reply) { startedNames = append(startedNames, name) },
 			}
 		}
 		largeRead := append([]string{"STALEGET"}, slices.Repeat([]string{"key"}, minBackgroundReadBytes)...)
@@ -67,7 +67,7 @@ func TestLargeStaleReadKeepsSessionOrderAsLinearizableRead(t *testing.T) {
 	var startedIndexes []int
 	for index, operation := range []command.Operation{write, read, write} {
 		arrived = append(arrived, submission{
-			session: router.Session{Number: 1}, operation: operation, done: func([]byte) { startedIndexes = append(startedIndexes, index) },
+			session: router.Session{Number: 1}, operation: operation, done: func(router.Reply) { startedIndexes = append(startedIndexes, index) },
 		})
 	}
 	if driver.startOperations(arrived); !slices.Equal(startedIndexes, []int{0, 1, 2}) {

@@ -17,7 +17,8 @@ func (p *Partition) publishServing() {
 
 // publishCoordination makes a new coordinator sweep at once, since refunds became overdue while its predecessor was replaced.
 func (p *Partition) publishCoordination() {
-	if p.replica.IsCoordinator() != p.GetStatus().IsCoordinator {
+	if p.replica.ShouldSweep() != p.shouldSweep {
+		p.shouldSweep = !p.shouldSweep
 		p.publishStatus()
 		select {
 		case p.sweepRequests <- struct{}{}:

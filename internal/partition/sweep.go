@@ -18,27 +18,33 @@ const (
 	maxPendingSweeps = 2048
 )
 
-// runSweeper proposes the removal of expired keys and tokens until ctx ends, at the coordinator only.
+// runSweeper proposes the removal of expired keys and tokens until ctx ends, while Status.ShouldSweep is set.
 // It reads the store on its own goroutine, while another proposes the previous scan's rows. A row whose
 // proposal fails is collected again by a later scan.
 func (p *Partition) runSweeper(ctx context.Context) {
 	ticker := time.NewTicker(sweepInterval)
 	defer ticker.Stop()
+	watchdog := p.StartWatchdog("sweep", jobFailureTimeout)
+	defer p.StopWatchdog(watchdog)
 	scans := make(chan []command.Operation)
 	var proposer sync.WaitGroup
 	defer proposer.Wait()
 	defer close(scans)
-	proposer.Go(func() { p.proposeSweeps(ctx, scans) })
+	proposer.Go(func() { p.proposeSweeps(ctx, scans, watchdog) })
 	for {
+		ticks := ticker.C
+		if !p.GetStatus().ShouldSweep {
+			ticks = nil // A ticker without a receiver wakes no thread.
+		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-ticks:
 		case <-p.sweepRequests:
 		}
-		p.sweepStallCount.Store(0)
+		watchdog.RecordProgress()
 		status := p.GetStatus()
-		if !status.IsCoordinator {
+		if !status.ShouldSweep {
 			continue
 		}
 		if p.callOnLoop(ctx, func() error { p.options.Machine.SubmitRows(); return nil }) != nil {
@@ -47,8 +53,8 @@ func (p *Partition) runSweeper(ctx context.Context) {
 		owned := status.Configuration.Ownership.GetOwnedSlots()
 		now := p.options.Monitor.ReadInterval()
 		operations := p.options.Machine.CollectExpired(now.Earliest, owned, sweepRowLimit)
-		if now.IsClosed() {
-			operations = append(operations, p.options.Machine.CollectProvisional(p.options.Monitor.BoundTime, sweepRowLimit)...)
+		if now.IsClosed() && status.IsCoordinator {
+			operations = append(operations, p.collectSettlements(ctx)...)
 		}
 		if len(operations) == 0 {
 			continue
@@ -65,13 +71,11 @@ func (p *Partition) runSweeper(ctx context.Context) {
 }
 
 // proposeSweeps spreads the proposals of each scan over sweepInterval, so that no replica's loop executes them in one burst.
-func (p *Partition) proposeSweeps(ctx context.Context, scans <-chan []command.Operation) {
+func (p *Partition) proposeSweeps(ctx context.Context, scans <-chan []command.Operation, watchdog *Watchdog) {
 	pending := make(chan struct{}, maxPendingSweeps)
-	watchdog := p.NewWatchdog("sweep")
 	recordResult := func(result replica.Result) {
 		<-pending
-		p.sweepStallCount.Store(0)
-		watchdog.RecordAttempt(time.Now(), result.Outcome == replica.OutcomeExecuted || result.Outcome == replica.OutcomeMoved)
+		watchdog.RecordAttempt(result.Outcome == replica.OutcomeExecuted || result.Outcome == replica.OutcomeMoved)
 	}
 	for operations := range scans {
 		start := time.Now()

@@ -32,6 +32,10 @@ import (
 
 // startReplicas runs and founds a partition that owns every slot, with one replica for each of storeDisks.
 func startReplicas(t *testing.T, storeDisks ...*disktest.Disk) []*Partition {
+	return runReplicas(t, newReplicas(t, storeDisks...))
+}
+
+func newReplicas(t *testing.T, storeDisks ...*disktest.Disk) []*Partition {
 	network, logger := transporttest.NewNetwork(t, len(storeDisks), 1, 2*time.Millisecond), slog.New(slog.DiscardHandler)
 	network.Cluster.Scheme, network.Cluster.StaleReadLimit = "advance-close", time.Second
 	replicas := make([]*Partition, len(storeDisks))
@@ -46,7 +50,7 @@ func startReplicas(t *testing.T, storeDisks ...*disktest.Disk) []*Partition {
 		testutil.RequireNoError(t, err)
 		replicas[index], err = New(Options{
 			Site: site, Cluster: network.Cluster, Machine: stateMachine, Log: log, ProofFile: openProofFile(t), Logger: logger,
-			Monitor: clock.NewMonitor(probes, network.Cluster, self, peers, nil), Metrics: NewMetrics(prometheus.NewRegistry()),
+			Monitor: &freezableMonitor{Monitor: clock.NewMonitor(probes, network.Cluster, self, peers, nil)}, Metrics: NewMetrics(prometheus.NewRegistry()),
 			Send: func(to knowledge.Site, message []byte) {
 				if err := replicas[to].Receive(site, bytes.Clone(message)); err != nil {
 					t.Error(err)
@@ -57,10 +61,14 @@ func startReplicas(t *testing.T, storeDisks ...*disktest.Disk) []*Partition {
 		go func() { _ = probes.Serve(network.Listeners[index]) }()
 		t.Cleanup(func() { testutil.RequireNoError(t, errors.Join(probes.Close(), log.Close(), stateMachine.Close())) })
 	}
+	return replicas
+}
+
+func runReplicas(t *testing.T, replicas []*Partition) []*Partition {
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	for _, p := range replicas {
-		for _, run := range []func(context.Context){p.Run, p.options.Monitor.Run} {
+		for _, run := range []func(context.Context){p.Run, p.options.Monitor.(*freezableMonitor).Run} {
 			running.Go(func() { run(t.Context()) })
 		}
 	}
@@ -79,7 +87,7 @@ func waitForReply(t *testing.T, p *Partition, expected string, words ...string) 
 	testutil.WaitUntil(t, strings.Join(words, " ")+" replies "+expected, func() bool {
 		operation, replies := compileOperation(t, words...), make(chan string, 1)
 		operation.Claims = slotmap.DivideEvenly([]slotmap.PartitionID{0})
-		p.Submit(router.Session{Number: 1}, operation, func(reply []byte) { replies <- string(reply) })
+		p.Submit(router.Session{Number: 1}, operation, func(reply router.Reply) { replies <- string(reply.Data) })
 		return testutil.ReceiveValue(t, replies) == expected+"\r\n"
 	})
 }

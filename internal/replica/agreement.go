@@ -62,26 +62,26 @@ func (r *Replica) isDecided(e *epoch, topic topic) bool {
 	if topic == topicSeal {
 		return e.seal != nil
 	}
-	return e != r.getLatestEpoch()
+	return e != r.epochs.getLatest()
 }
 
 // isAcceptor reports whether this replica may act in the Paxos instances of e (rule 6).
 func (r *Replica) isAcceptor(e *epoch) bool {
-	return e.configuration.Members[r.site].Incarnation == r.member.Incarnation && r.isChecked()
+	return e.configuration.Members[r.site].Incarnation == r.identity.member.Incarnation && r.links.isChecked()
 }
 
 func (r *Replica) sendPaxosMessage(sites knowledge.SiteSet, message paxosMessage) {
 	for site := range sites.All() {
 		r.peers[site].outbox = append(r.peers[site].outbox, message)
 	}
-	r.isUrgent = true
+	r.cadence.isUrgent = true
 }
 
 // deliverOwnPaxosMessages delivers what the replica sent to itself. Like any other message, those wait
 // for the sync, so that the replica never counts an acceptance of its own that a crash could undo.
 func (r *Replica) deliverOwnPaxosMessages() {
-	messages := r.syncingPaxosMessages
-	r.syncingPaxosMessages = nil
+	messages := r.flush.ownPaxosMessages
+	r.flush.ownPaxosMessages = nil
 	for index := range messages {
 		r.handlePaxosMessage(r.site, &messages[index])
 	}
@@ -91,7 +91,7 @@ func (r *Replica) deliverOwnPaxosMessages() {
 func (r *Replica) startBallot(e *epoch, topic topic) {
 	in := &e.instances[topic]
 	in.highestRound = max(in.highestRound, in.acceptor.Promised.Round) + 1
-	in.proposer = &paxos.Proposer{Ballot: paxos.Ballot{Round: in.highestRound, Proposer: uint64(r.member.Boot)}}
+	in.proposer = &paxos.Proposer{Ballot: paxos.Ballot{Round: in.highestRound, Proposer: uint64(r.identity.member.Boot)}}
 	in.isActive, in.activeAt = true, r.now.Monotonic
 	in.ballotCount++
 	r.counters.Ballots++
@@ -102,7 +102,7 @@ func (r *Replica) startBallot(e *epoch, topic topic) {
 // handlePaxosMessage ignores a decided or discarded instance (rule 5): replication sends the decision
 // or the floor to whoever lacks it.
 func (r *Replica) handlePaxosMessage(from knowledge.Site, message *paxosMessage) {
-	e := r.getEpoch(message.epoch)
+	e := r.epochs.getEpoch(message.epoch)
 	if e == nil || r.isDecided(e, message.topic) {
 		return
 	}
@@ -170,7 +170,7 @@ func (r *Replica) learnValue(e *epoch, topic topic, value []byte) {
 
 // advanceInstances continues the ballots and acceptances that wait for promises or for data.
 func (r *Replica) advanceInstances() {
-	for _, e := range r.epochs {
+	for _, e := range r.epochs.retained {
 		for topic := range topicCount {
 			in := &e.instances[topic]
 			if in.deferred != nil {

@@ -4,8 +4,8 @@
 //
 // A driver passes inputs to Submit, Receive, NotifySynced and NotifyDurable, and calls Step after each
 // batch of inputs and at GetDeadline. When Step returns an Output, the driver appends its record to
-// the log, syncs it, stores its proof, sends its messages and calls NotifySynced, in that order (rule 3). No method may
-// be called concurrently with another, or from a callback.
+// the log, syncs it, stores its proof, sends its messages and calls NotifySynced, in that order (rule 3). No method but
+// RunBatch may be called concurrently with another, or from a callback.
 package replica
 
 import (
@@ -19,15 +19,16 @@ import (
 // StateMachine is the deterministic executor that a replica orders commands for.
 type StateMachine interface {
 	Backlog
+	Stamper
 	// Execute applies a committed proposal. Proposals that share a key arrive in position order. If the
 	// payload needs keys that are not among keys, Execute changes nothing and returns them (rule 9).
 	Execute(position order.Position, keys []order.KeyHash, payload []byte, needsReply bool) (reply []byte, undeclared []order.KeyHash)
 	// Read evaluates a read-only payload. It returns false if the payload must run as a proposal.
 	Read(payload []byte) (reply []byte, ok bool)
-	// StampPayload returns what an attempt that starts now proposes for a request's payload, or false if it must wait.
-	StampPayload(payload []byte) (stamped []byte, ok bool)
 	// Prefetch announces a payload that is likely to be passed to Execute or Read soon.
 	Prefetch(payload []byte) PrefetchTicket
+	// NeedsPrefetch is false if Prefetch would do nothing. It may run during RunBatch.
+	NeedsPrefetch(payload []byte) bool
 	// HasPrefetched reports whether the payload of a nonzero ticket should execute now. It must become true.
 	HasPrefetched(ticket PrefetchTicket) bool
 	// PrefetchMemory announces the payloads of the very next calls of Execute or Read. It does not retain them.
@@ -49,21 +50,21 @@ type Clock struct {
 
 // Limits are a replica's timeouts and bounds. None of them affects safety.
 type Limits struct {
-	// StatusInterval is the least time between two flushes. ActiveInterval is the most while the
-	// partition has recent traffic, and IdleInterval the most otherwise.
+	// StatusInterval is the least time between two flushes. ActiveInterval is the interval of a link with little
+	// slack while the partition has recent traffic, and IdleInterval that of all links otherwise.
 	StatusInterval, ActiveInterval, IdleInterval time.Duration
 	// DormantInterval replaces IdleInterval once no site has had a request, and no epoch or link has changed,
-	// for DormancyDelay. It then extends SilenceTimeout and StallTimeout.
+	// for DormancyDelay. It then extends the silence and stall timeouts.
 	DormantInterval, DormancyDelay time.Duration
-	// SilenceTimeout is how long a peer may be silent before it counts as disconnected.
+	// SilenceTimeout is how long a peer without a known cause of delay may be silent before it counts as disconnected.
 	SilenceTimeout time.Duration
-	// StallTimeout is how long the stable position may stand still before its epoch is sealed.
-	StallTimeout time.Duration
-	// SwitchLead is how far ahead a planned switch is scheduled, so that all sites learn of it in time.
-	SwitchLead time.Duration
+	// StallRounds is how long the stable position may stand still before its epoch is sealed, in measured round timeouts.
+	StallRounds float64
+	// SwitchRounds is how many round timeouts ahead a planned switch is scheduled, so that all sites learn of it in time.
+	SwitchRounds float64
 	// RequestTimeout is the longest that a request waits for its answer.
 	RequestTimeout time.Duration
-	// StoreFlushInterval is the time between requests to make the store durable.
+	// StoreFlushInterval is the most time between requests to make the store durable.
 	StoreFlushInterval time.Duration
 	// MaxRequests and MaxRequestBytes bound unfinished requests. Further ones are OutcomeOverloaded.
 	MaxRequests, MaxRequestBytes int
@@ -74,7 +75,7 @@ type Limits struct {
 	RetainedBytes int
 }
 
-// NewLimits returns the limits for wide-area round trips of up to about 300 ms.
+// NewLimits returns the limits for round trips of up to 600 ms.
 func NewLimits(statusInterval time.Duration) Limits {
 	return Limits{
 		StatusInterval:     statusInterval,
@@ -83,10 +84,10 @@ func NewLimits(statusInterval time.Duration) Limits {
 		DormantInterval:    200 * time.Millisecond,
 		DormancyDelay:      10 * time.Second,
 		SilenceTimeout:     200 * time.Millisecond,
-		StallTimeout:       400 * time.Millisecond,
-		SwitchLead:         500 * time.Millisecond,
+		StallRounds:        2,
+		SwitchRounds:       2,
 		RequestTimeout:     2500 * time.Millisecond,
-		StoreFlushInterval: 4 * time.Second,
+		StoreFlushInterval: 8 * time.Second,
 		MaxRequests:        1 << 16,
 		MaxRequestBytes:    64 << 20,
 		WindowBytes:        6 << 20,
@@ -113,6 +114,9 @@ type Options struct {
 	IsClientCommand func(payload []byte) bool
 	// ReadMonotonic returns Clock.Monotonic during a step, which then pauses long work; see IsPaused. It may be nil.
 	ReadMonotonic func() time.Duration
+	// StartBatch may be nil. If it returns true, the driver calls RunBatch on any thread, and then NotifyExecuted. Until then it
+	// must not use Machine's rows or call SettleOwnership or InstallSnapshot, and the other methods do not either.
+	StartBatch func(cost int) bool // See MinOffloadedCost.
 }
 
 // LogOffset is the driver's address of a log record. Offsets rise with each record.
@@ -132,7 +136,7 @@ type Checkpoint struct {
 
 // Output is the work of one flush. Its buffers belong to the driver until NotifySynced.
 type Output struct {
-	// Record is appended to the log and synced first.
+	// Record is appended to the log and synced first. If it is empty, the messages leave at once.
 	Record []byte
 	// DiskProof is stored next.
 	DiskProof DiskProof
@@ -163,6 +167,8 @@ type Request struct {
 	// Claims has the slots that the request accesses, at the versions at which its sender believes that this
 	// partition owns them. A request without claims is not checked.
 	Claims slotmap.Table
+	// Deadline, by Clock.Monotonic, shortens Limits.RequestTimeout unless it is zero.
+	Deadline time.Duration
 	// Done is called exactly once, within Limits.RequestTimeout and one interval.
 	Done func(Result)
 }

@@ -34,28 +34,29 @@ type archiveChunk struct {
 	bodies  []byte
 }
 
-// archivedHeader is the part of a proposal that is not its body. Only tally still changes.
+// archivedHeader is the part of a proposal that is not its body. Only voteExceptions still change.
 type archivedHeader struct {
 	timestamp order.Timestamp
 	offset    LogOffset
 	bodyStart uint32
 	size      uint32 // of proposal.getSize
-	tally
+	voteExceptions
 	state proposalState
 }
 
-// archiveProposals runs within a flush, before the record is encoded, and borrows that buffer.
-func (r *Replica) archiveProposals() {
-	for _, e := range r.epochs {
+// archiveProposals archives every stream up to stable. It returns buffer for reuse.
+func (l *epochLog) archiveProposals(stable order.Position, buffer []byte) []byte {
+	for _, e := range l.retained {
 		for index := range e.streams {
 			s := &e.streams[index]
 			previousCount := s.archivedCount
-			r.output.Record = s.archiveProposals(r.stable, r.output.Record)
+			buffer = s.archiveProposals(stable, buffer)
 			if addedCount := int(s.archivedCount - previousCount); addedCount > 0 {
-				r.retainedBytes += chunkOverheadBytes - addedCount*archiveSaving
+				l.retainedBytes += chunkOverheadBytes - addedCount*archiveSaving
 			}
 		}
 	}
+	return buffer
 }
 
 // archiveProposals moves the proposals of s that are at or below stable to its archive, except the last
@@ -79,7 +80,7 @@ func (s *stream) archiveProposals(stable order.Position, buffer []byte) []byte {
 	chunk := archiveChunk{last: s.getLastArchived() + sequence(count), headers: make([]archivedHeader, count)}
 	encoder := codec.NewEncoder(buffer[:0])
 	for index, p := range s.proposals[:count] {
-		chunk.headers[index] = archivedHeader{p.timestamp, p.offset, uint32(len(encoder.GetBytes())), uint32(p.getSize()), p.tally, p.state}
+		chunk.headers[index] = archivedHeader{p.timestamp, p.offset, uint32(len(encoder.GetBytes())), uint32(p.getSize()), p.voteExceptions, p.state}
 		s.getFormat().codeProposalBody(encoder, p, nil, 0)
 	}
 	chunk.bodies = slices.Clone(encoder.GetBytes())
@@ -99,7 +100,7 @@ func (s *stream) findArchived(number sequence) (*archiveChunk, *archivedHeader) 
 
 func (s *stream) copyArchivedProposal(number sequence) *proposal {
 	chunk, h := s.findArchived(number)
-	p := &proposal{timestamp: h.timestamp, stream: s, sequence: number, offset: h.offset, tally: h.tally, state: h.state}
+	p := &proposal{timestamp: h.timestamp, stream: s, sequence: number, offset: h.offset, voteExceptions: h.voteExceptions, state: h.state}
 	s.getFormat().codeProposalBody(codec.NewDecoder(chunk.bodies[h.bodyStart:]), p, &slab.Allocator[order.KeyHash]{}, 0)
 	if p.getSize() != int(h.size) {
 		panic(fmt.Sprintf("archived proposal %v has size %d; expected %d", p.getID(), p.getSize(), h.size))
@@ -107,13 +108,13 @@ func (s *stream) copyArchivedProposal(number sequence) *proposal {
 	return p
 }
 
-// getTally returns the votes on a held proposal above base, for modification.
-func (s *stream) getTally(number sequence) *tally {
+// getVoteExceptions returns those of a held proposal above base, for modification.
+func (s *stream) getVoteExceptions(number sequence) *voteExceptions {
 	if number > s.getLastArchived() {
-		return &s.getProposal(number).tally
+		return &s.getProposal(number).voteExceptions
 	}
 	_, h := s.findArchived(number)
-	return &h.tally
+	return &h.voteExceptions
 }
 
 // getState returns the timestamp and state of a proposal without decoding it, or zeros if it is not retained.

@@ -1,10 +1,6 @@
 package replica
 
-import (
-	"time"
-
-	"github.com/vurelia/onetrip/internal/order"
-)
+import "github.com/vurelia/onetrip/internal/order"
 
 // A short proposal can rewrite long values or store a long reply. This file bounds the results that the store
 // lacks by delaying execution, while the replica keeps voting. None of it affects a result.
@@ -30,60 +26,31 @@ type Backlog interface {
 	LoadLongRows(keys []order.KeyHash, payload []byte, cursor int) int
 }
 
-// backlogState is the part of a Replica that waits for its Backlog.
-type backlogState struct {
-	// outOfOrder holds the candidates that found the journal full. Some may have been executed since.
-	outOfOrder []*proposal
-	// checkpointJournalBytes is the size of the journal after the last checkpoint.
-	checkpointJournalBytes int
-	// loadCursor belongs to the first element of runnable.
-	loadCursor int
-	// replyBytes is the size of the replies that the current step has built for reads.
-	replyBytes int
-}
-
-// deferByJournalSize reports whether p, which could otherwise execute, must wait. drainJournal offers it again.
-func (r *Replica) deferByJournalSize(p *proposal) bool {
-	isDeferred := r.machine.GetJournalBytes() > maxJournalBytes && !r.isNextAfterStable(p)
-	if isDeferred {
-		r.outOfOrder = append(r.outOfOrder, p)
+// getJournalBytes omits the results of a running batch.
+func (x *executor) getJournalBytes() int {
+	if x.isBatchRunning {
+		return x.startJournalBytes
 	}
-	return isDeferred
+	return x.machine.GetJournalBytes()
 }
 
-// prepareExecution reports whether p can execute without a long wait for the disk. Waiting proposals take memory too,
-// so behind a store that hangs, execution resumes once the log is full, and a checkpoint then blocks.
-func (r *Replica) prepareExecution(p *proposal) bool {
-	return (r.machine.WaitForStore() || r.retainedBytes > 2*r.limits.GetConnectedRetentionBytes()) &&
-		r.loadLongRows(p.keys, p.payload, &r.loadCursor)
+// wouldOverfillJournal reports whether the journal is full, and a checkpoint could not take the result of p.
+func (r *Replica) wouldOverfillJournal(p *proposal) bool {
+	return r.executor.getJournalBytes() > maxJournalBytes && !r.positions.isNextAfterStable(p)
 }
 
 // loadLongRows advances cursor, and reports whether the last row is loaded.
-func (r *Replica) loadLongRows(keys []order.KeyHash, payload []byte, cursor *int) bool {
+func (x *executor) loadLongRows(keys []order.KeyHash, payload []byte, cursor *int) bool {
 	if len(keys) <= maxUnloadedKeys {
 		return true
 	}
-	*cursor = r.machine.LoadLongRows(keys, payload, *cursor)
+	*cursor = x.machine.LoadLongRows(keys, payload, *cursor)
 	return *cursor == 0
 }
 
-// drainJournal follows advanceStable. It checkpoints a grown journal, and offers the deferred proposals that may execute.
-func (r *Replica) drainJournal(sliceEnd time.Duration) {
-	if r.machine.GetJournalBytes() > r.checkpointJournalBytes+checkpointBytes {
+// checkpointGrownJournal follows advanceStable.
+func (r *Replica) checkpointGrownJournal() {
+	if r.executor.getJournalBytes() > r.checkpoints.journalBytes+checkpointBytes {
 		r.writeCheckpoint()
 	}
-	if len(r.outOfOrder) == 0 {
-		return
-	}
-	if r.machine.GetJournalBytes() <= maxJournalBytes {
-		for _, p := range r.outOfOrder {
-			r.runnable = appendCandidate(r.runnable, p)
-		}
-		r.outOfOrder = nil
-	} else if e := r.getEpoch(r.stable.Epoch); e != nil {
-		for index := range e.streams {
-			r.offerIfNextAfterStable(e.streams[index].findFirstPending())
-		}
-	}
-	r.isExecutionPaused = r.isExecutionPaused || len(r.runnable) > 0 && r.shouldPause(sliceEnd)
 }

@@ -21,7 +21,7 @@ type longRowMachine struct {
 
 func (n *testNode) useLongRowMachine() *longRowMachine {
 	m := &longRowMachine{logMachine: n.state}
-	n.machine = m
+	n.executor.machine = m
 	return m
 }
 
@@ -52,14 +52,14 @@ func TestExecutionWaitsForStoreAndBoundsJournal(t *testing.T) {
 		n := nodes[index%len(nodes)]
 		n.Submit(n.getClock(), Request{Keys: []order.KeyHash{order.KeyHash(index + 2)}, Payload: []byte("x"), Done: func(Result) {}})
 	}
-	for range 2 * b.limits.StallTimeout / flushInterval / 10 {
+	for range 2 * b.getStallTimeout() / flushInterval / 10 {
 		exchangeMessages(a, b, c)
 	}
 	requireCondition(t, b.state.value == "" && len(a.state.value) == writeCount, "only the replica with the full store waits")
 	machine.isStoreFull = false
 	exchangeMessages(a, b, c)
 	b.requireValue(a.state.value)
-	requireCondition(t, a.getLatestEpochNumber() == 1, "the epoch continues")
+	requireCondition(t, a.epochs.getLatestNumber() == 1, "the epoch continues")
 	b.startReplica(b.site)
 	replayed := b.useLongRowMachine()
 	b.ExecuteLog(b.getClock())

@@ -51,8 +51,8 @@ func (r *Replica) getReportLength(e *epoch) logIndex {
 // nil if a proposal needs another member.
 func (r *Replica) takeCensus(e *epoch, members knowledge.Quorum) *seal {
 	result := &seal{epoch: e.number}
-	if r.floor.Epoch == e.number {
-		result.floor = r.floor.Timestamp
+	if r.positions.floor.Epoch == e.number {
+		result.floor = r.positions.floor.Timestamp
 	}
 	keyCloses := e.collectKeyCloses()
 	undecided := map[order.KeyHash]order.Timestamp{} // the first such proposal on each key
@@ -77,7 +77,7 @@ func (r *Replica) takeCensus(e *epoch, members knowledge.Quorum) *seal {
 			decided.count = p.sequence
 		}
 	}
-	if len(undecided) > 0 && e.configuration.Scheme.EarlyVotes && e.commitsSuccessor(result, undecided) {
+	if len(undecided) > 0 && e.configuration.Scheme.AllowsNonRobustExclusion() && e.commitsSuccessor(result, undecided) {
 		return nil
 	}
 	r.counters.Censuses++
@@ -108,7 +108,8 @@ func (e *epoch) collectKeyCloses() keyCloses {
 	}
 	for index := range e.streams {
 		for _, p := range e.streams[index].getProposalsAfter(0) {
-			if p.early == 0 {
+			early := p.countVotes().early
+			if early == 0 {
 				continue
 			}
 			for _, key := range p.keys {
@@ -117,7 +118,7 @@ func (e *epoch) collectKeyCloses() keyCloses {
 					bySite = new([knowledge.MaxSites]order.Timestamp)
 					closes[key] = bySite
 				}
-				for site := range p.early.All() {
+				for site := range early.All() {
 					bySite[site] = max(bySite[site], p.timestamp)
 				}
 			}
@@ -136,7 +137,7 @@ func (p *proposal) findBlockers(closes keyCloses) knowledge.SiteSet {
 			}
 		}
 	}
-	return p.rejected | closers&^p.accepted
+	return p.rejected | closers&^p.countVotes().accepted
 }
 
 // holdsSealedProposals reports whether this replica holds every proposal that sealed commits (rule 4).
@@ -156,7 +157,7 @@ func (r *Replica) addSeal(e *epoch, chosen *seal) {
 	e.seal, e.hasNewEntry = chosen, true
 	e.instances[topicSeal] = instance{}
 	e.cursors[r.site].isSealed = true
-	r.progressAt = r.now.Monotonic
+	r.progress.restartTimeout(r.now.Monotonic)
 	r.markMetadataChanged()
 }
 

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// checkpointInterval is the time between checkpoints while proposals execute.
-	checkpointInterval = 20 * time.Millisecond
 	// connectedRetentionFactor multiplies Limits.RetainedBytes for a connected site that lags.
 	connectedRetentionFactor = 8
 	// maxConnectedExtraBytes bounds what that factor adds.
@@ -39,7 +37,7 @@ func (r *Replica) getNeededPosition(p *peer) order.Position {
 		return p.header.durable
 	}
 	if r.now.Monotonic >= w.advanceAt {
-		*w = retentionWindow{w.nextStart, r.durable, r.now.Monotonic + snapshotWindow}
+		*w = retentionWindow{w.nextStart, r.positions.durable, r.now.Monotonic + snapshotWindow}
 	}
 	return w.start
 }
@@ -57,53 +55,20 @@ type logBase struct {
 	entry entry
 }
 
-func (r *Replica) writeCheckpoint() {
-	if r.checkpointed.IsBefore(r.stable) {
-		r.machine.Checkpoint(r.stable, appendEncoded(nil, &r.outcomes, r.format.codeOutcomeTables))
-		r.checkpointed, r.checkpointJournalBytes = r.stable, r.machine.GetJournalBytes()
-	}
-	r.checkpointAt = r.now.Monotonic
-}
-
-// checkpointStore moves stable results to the store, and reports whether the store should be flushed.
-func (r *Replica) checkpointStore() bool {
-	joinPosition, _ := r.getJoinPosition()
-	isFlushDue := r.now.Monotonic-r.storeFlushAt >= r.limits.StoreFlushInterval ||
-		r.durable.IsBefore(joinPosition) && !r.stable.IsBefore(joinPosition)
-	shouldFlush := isFlushDue && !r.isFlushingStore && r.durable.IsBefore(r.stable)
-	if shouldFlush || r.now.Monotonic-r.checkpointAt >= checkpointInterval && r.now.Monotonic < r.activeUntil ||
-		r.now.Monotonic-r.checkpointAt >= 10*checkpointInterval {
-		r.writeCheckpoint()
-		r.keys.dropLingeringStates(r.stable, r.now.Monotonic)
-		r.archiveProposals()
-	}
-	if shouldFlush {
-		r.isFlushingStore, r.storeFlushAt = true, r.now.Monotonic
-	}
-	return shouldFlush
-}
-
-// NotifyDurable answers Output.ShouldFlushStore: the checkpoint at position now survives a power loss.
-func (r *Replica) NotifyDurable(position order.Position) {
-	r.isFlushingStore = false
-	if r.durable.IsBefore(position) {
-		r.durable = position
-	}
-}
-
 // chooseFloor returns the highest position that this replica and a majority hold durably (rule 5),
 // lowered for the sites that could still catch up from the log.
 func (r *Replica) chooseFloor() order.Position {
 	var storage [knowledge.MaxSites]order.Position
-	durable := append(storage[:0], r.durable)
-	floor := r.durable
+	durable := append(storage[:0], r.positions.durable)
+	floor := r.positions.durable
 	for site := range r.getOtherSites().All() {
 		h := &r.peers[site].header
 		durable = append(durable, h.durable)
-		isWaitedFor := r.retainedBytes < r.limits.RetainedBytes && (h.member.Boot == 0 || !h.durable.IsBefore(r.floor))
-		needed := h.durable
-		if r.connected.Has(site) {
-			isWaitedFor, needed = r.retainedBytes < r.limits.GetConnectedRetentionBytes(), r.getNeededPosition(&r.peers[site])
+		// A site that fetches or installs a snapshot is often silent for a moment, and must not lose its window by that.
+		needed := r.getNeededPosition(&r.peers[site])
+		isWaitedFor := r.epochs.retainedBytes < r.limits.RetainedBytes && (h.member.Boot == 0 || h.isBelowFloor || !needed.IsBefore(r.positions.floor))
+		if r.links.connected.Has(site) {
+			isWaitedFor = r.epochs.retainedBytes < r.limits.GetConnectedRetentionBytes()
 		}
 		if isWaitedFor && needed.IsBefore(floor) {
 			floor = needed
@@ -119,8 +84,8 @@ func (r *Replica) chooseFloor() order.Position {
 // compactLog raises the floor, and discards what lies below it.
 func (r *Replica) compactLog() {
 	floor := r.chooseFloor()
-	e := r.getEpoch(floor.Epoch)
-	if e == nil || !r.floor.IsBefore(floor) {
+	e := r.epochs.getEpoch(floor.Epoch)
+	if e == nil || !r.positions.floor.IsBefore(floor) {
 		return
 	}
 	r.raiseFloor(floor)
@@ -134,7 +99,7 @@ func (r *Replica) compactLog() {
 		for index < log.integrated && e.isDiscardable(log.getEntry(index+1), floor.Timestamp) {
 			index++
 		}
-		r.discardEntries(log, index, log.getEntry(index))
+		r.epochs.discardEntries(log, index, log.getEntry(index))
 	}
 	r.counters.Compactions++
 }
@@ -152,18 +117,14 @@ func (e *epoch) isDiscardable(candidate *entry, floor order.Timestamp) bool {
 
 // raiseFloor sets the floor, and discards the epochs before it.
 func (r *Replica) raiseFloor(floor order.Position) {
-	r.floor, r.isMetadataChanged = floor, true
-	for len(r.epochs) > 0 && r.epochs[0].number < floor.Epoch {
-		e := r.epochs[0]
+	r.positions.raiseFloor(floor)
+	r.flush.isMetadataChanged = true
+	for len(r.epochs.retained) > 0 && r.epochs.retained[0].number < floor.Epoch {
+		e := r.epochs.retained[0]
 		for index := range e.streams {
 			r.abandonBacklog(&e.streams[index], stateRestored)
-			r.discardProposals(&e.streams[index], e.streams[index].getCount())
 		}
-		for site := range e.logs {
-			r.discardEntries(&e.logs[site], e.logs[site].getCount(), emptyEntry)
-		}
-		r.addPastDecision(e)
-		r.epochs[0], r.epochs = nil, r.epochs[1:]
+		r.epochs.discardOldest()
 	}
 }
 
@@ -178,24 +139,15 @@ func (r *Replica) discardProposals(s *stream, count sequence) {
 		r.resolveAttempts(s.backlog[:skippedCount], stateRestored)
 		s.backlog = s.backlog[skippedCount:]
 	}
-	r.retainedBytes -= s.discardPrefix(count)
+	r.epochs.discardProposals(s, count)
 }
 
-// discardEntries raises the base of log to index, which may lie beyond the held entries.
-func (r *Replica) discardEntries(log *voteLog, index logIndex, baseEntry *entry) {
-	if index <= log.base {
-		return
+func (l *epochLog) buildBase(floor order.Position) *base {
+	e := l.retained[0]
+	if e.number != floor.Epoch {
+		failInvariant("the first retained epoch is %d, but the floor is %v", e.number, floor)
 	}
-	discarded := log.entries[:min(index, log.getCount())-log.base]
-	r.retainedBytes -= len(discarded) * entryBytes
-	clear(discarded)
-	log.base, log.baseEntry, log.entries = index, baseEntry, log.entries[len(discarded):]
-	log.integrated = max(log.integrated, index)
-}
-
-func (r *Replica) buildBase() *base {
-	e := r.epochs[0]
-	built := &base{floor: r.floor, configuration: *e.configuration}
+	built := &base{floor: floor, configuration: *e.configuration}
 	for index := range e.streams {
 		built.proposals[index] = e.streams[index].base
 	}
@@ -207,10 +159,10 @@ func (r *Replica) buildBase() *base {
 
 // adoptBase skips what a peer has discarded. It returns false if this replica needs a snapshot first.
 func (r *Replica) adoptBase(adopted *base) bool {
-	if r.stable.IsBefore(adopted.floor) {
+	if r.positions.stable.IsBefore(adopted.floor) {
 		return false
 	}
-	if adopted.floor.Epoch >= r.floor.Epoch {
+	if adopted.floor.Epoch >= r.positions.floor.Epoch {
 		r.applyBase(adopted)
 		r.counters.AdoptedBases++
 	}
@@ -218,15 +170,15 @@ func (r *Replica) adoptBase(adopted *base) bool {
 }
 
 func (r *Replica) applyBase(applied *base) {
-	if r.floor.IsBefore(applied.floor) {
+	if r.positions.floor.IsBefore(applied.floor) {
 		r.raiseFloor(applied.floor)
 	}
-	e := r.getEpoch(applied.floor.Epoch)
+	e := r.epochs.getEpoch(applied.floor.Epoch)
 	if e == nil {
 		e = r.appendEpoch(&applied.configuration)
 	}
 	for site := range e.logs {
-		r.discardEntries(&e.logs[site], applied.logs[site].index, &applied.logs[site].entry)
+		r.epochs.discardEntries(&e.logs[site], applied.logs[site].index, &applied.logs[site].entry)
 	}
 	for index := range e.streams {
 		s := &e.streams[index]

@@ -101,7 +101,7 @@ func (f format) codeFallbackAndCoordinator(c *codec.Coder, configuration *Config
 func (f format) codeScheme(c *codec.Coder, s *scheme.Scheme) {
 	codec.String(c, &s.Name)
 	codec.Unsigned(c, &s.Live)
-	codec.Bool(c, &s.EarlyVotes)
+	codec.Flags(c, &s.EarlyVotes, &s.RobustExclusion)
 	codec.Signed(c, &s.CloseSlack, 0)
 	codec.Signed(c, &s.RetryLead, 0)
 	codec.Slice(c, &s.Roles, func(c *codec.Coder, role *scheme.Role) {

@@ -18,7 +18,7 @@ func (r *Replica) decideProposals(e *epoch) {
 		s := &e.streams[index]
 		if e.seal != nil {
 			r.applySeal(s)
-		} else if !r.isFinished(e) {
+		} else if !r.positions.isFinished(e) {
 			r.decideStream(s)
 			if s.horizon != order.MaxTimestamp && s.findClosers(s.horizon+1) != 0 {
 				r.excludeUnknownProposals(s)
@@ -35,10 +35,12 @@ func (r *Replica) decideProposals(e *epoch) {
 func (r *Replica) decideStream(s *stream) {
 	for _, p := range s.getProposalsAfter(s.decided) {
 		if p.state == stateUndecided {
-			switch {
-			case r.isCommitted(p):
-				r.commitProposal(p)
-			case p.rejected|s.findClosers(p.timestamp)&^p.accepted != 0 && s.isExcluded(s.getBlocks(p.sequence, p.timestamp, p.accepted)):
+			switch accepted := p.countVotes().accepted; {
+			case r.isCommitted(p, accepted):
+				if r.commitProposal(p); !s.hasWitnesses {
+					s.committers = accepted
+				}
+			case p.rejected|s.findClosers(p.timestamp)&^accepted != 0 && s.isExcluded(s.getBlocks(p.sequence, p.timestamp, accepted)):
 				r.resolveProposal(p, stateAborted)
 				r.counters.Exclusions++
 			case p.rejected == 0:
@@ -53,9 +55,12 @@ func (r *Replica) decideStream(s *stream) {
 	}
 }
 
-func (r *Replica) isCommitted(p *proposal) bool {
-	if p.accepted.Count() < r.getMajority() {
+func (r *Replica) isCommitted(p *proposal, accepted knowledge.SiteSet) bool {
+	if accepted.Count() < r.getMajority() {
 		return false
+	}
+	if accepted == p.stream.committers {
+		return true
 	}
 	acceptances := p.getAcceptances()
 	return p.stream.role.Requirement.IsCommitted(&acceptances)
@@ -63,9 +68,9 @@ func (r *Replica) isCommitted(p *proposal) bool {
 
 func (r *Replica) commitProposal(p *proposal) {
 	p.state = stateCommitted
-	r.runnable = appendCandidate(r.runnable, p)
-	if p.request != nil && p.early != 0 {
-		r.uncleared = append(r.uncleared, p)
+	r.scheduler.offerCandidate(p)
+	if p.request != nil && p.countVotes().early != 0 {
+		r.scheduler.uncleared = append(r.scheduler.uncleared, p)
 	}
 }
 
@@ -92,16 +97,16 @@ func (r *Replica) excludeUnknownProposals(s *stream) {
 // isClearedByEarlyVotes reports whether the early votes on p, with the stream closes, exclude every
 // unknown proposal of p's epoch that conflicts with p and precedes it.
 func (p *proposal) isClearedByEarlyVotes() bool {
-	e := p.stream.epoch
+	e, early := p.stream.epoch, p.countVotes().early
 	for index := range e.streams {
 		s := &e.streams[index]
-		if s.horizon >= p.timestamp || p.early.Has(s.origin) {
+		if s.horizon >= p.timestamp || early.Has(s.origin) {
 			continue
 		}
 		blocks := e.buildMatrix(knowledge.NewFullSiteSet(len(e.logs)), func(subject knowledge.Site, view *entry) bool {
-			return view.closed[s.id] >= p.timestamp || p.early.Has(subject) && view.voted[p.stream.id] >= p.sequence
+			return view.closed[s.id] >= p.timestamp || early.Has(subject) && view.voted[p.stream.id] >= p.sequence
 		})
-		if !s.role.Requirement.IsExcluded(&blocks, len(e.logs)) { // A census sees p, and allows for this exclusion.
+		if !e.configuration.Scheme.IsExcludedByEarlyVotes(s.role.Requirement, &blocks) { // A census sees p, and allows for this exclusion.
 			return false
 		}
 	}

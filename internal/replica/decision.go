@@ -42,29 +42,29 @@ func (c *Configuration) computeDigest() epochDigest {
 func (e *epoch) getDecision() decision { return decision{e.number, e.digest, e.seal} }
 
 // findDecision returns the zero decision for an epoch that is unknown or forgotten.
-func (r *Replica) findDecision(number order.Epoch) decision {
-	if e := r.getEpoch(number); e != nil {
+func (l *epochLog) findDecision(number order.Epoch) decision {
+	if e := l.getEpoch(number); e != nil {
 		return e.getDecision()
 	}
-	index, isFound := slices.BinarySearchFunc(r.pastDecisions, number, func(d decision, number order.Epoch) int { return cmp.Compare(d.epoch, number) })
+	index, isFound := slices.BinarySearchFunc(l.pastDecisions, number, func(d decision, number order.Epoch) int { return cmp.Compare(d.epoch, number) })
 	if !isFound {
 		return decision{}
 	}
-	return r.pastDecisions[index]
+	return l.pastDecisions[index]
 }
 
-func (r *Replica) addPastDecision(discarded *epoch) {
-	r.pastDecisions = append(r.pastDecisions[max(len(r.pastDecisions)+1-maxPastDecisions, 0):], discarded.getDecision())
+func (l *epochLog) addPastDecision(discarded *epoch) {
+	l.pastDecisions = append(l.pastDecisions[max(len(l.pastDecisions)+1-maxPastDecisions, 0):], discarded.getDecision())
 }
 
 // collectSeals returns the known seals of the epochs that the sender of h retains.
-func (r *Replica) collectSeals(h *header) (seals []seal) {
+func (l *epochLog) collectSeals(h *header) (seals []seal) {
 	for offset := range order.Epoch(maxPastDecisions) {
 		number := h.floor.Epoch + offset
 		if number > h.latestEpoch {
 			break
 		}
-		if chosen := r.findDecision(number).seal; chosen != nil {
+		if chosen := l.findDecision(number).seal; chosen != nil {
 			seals = append(seals, *chosen)
 		}
 	}

@@ -19,7 +19,7 @@ func (r *Replica) findDelegateLinks(s *scheme.Scheme) (linked, cut knowledge.Sit
 			linked = linked.With(site)
 		case r.hasReportedCut(site, origin) || r.hasReportedCut(origin, site):
 			cut = cut.With(site)
-		case r.connected.Has(site) || r.connected.Has(origin):
+		case r.links.connected.Has(site) || r.links.connected.Has(origin):
 			linked = linked.With(site)
 		}
 	}
@@ -29,9 +29,9 @@ func (r *Replica) findDelegateLinks(s *scheme.Scheme) (linked, cut knowledge.Sit
 // hasReportedCut reports whether reporter is connected to this replica, or is this replica, and is not connected to other.
 func (r *Replica) hasReportedCut(reporter, other knowledge.Site) bool {
 	if reporter == r.site {
-		return !r.connected.Has(other)
+		return !r.links.connected.Has(other)
 	}
-	return r.connected.Has(reporter) && !r.peers[reporter].header.connected.Has(other)
+	return r.links.connected.Has(reporter) && !r.peers[reporter].header.connected.Has(other)
 }
 
 // hasUnlinkedNewDelegate reports whether next gives a site another origin than current does, without a known link to it.

@@ -45,7 +45,7 @@ func (r *Replica) checkHistory(from knowledge.Site, message *Message) {
 	switch {
 	case *disputed == h.member.Incarnation:
 		return
-	case h.divergence.disputed[r.site] == r.member.Incarnation || r.isContradictedBy(message):
+	case h.divergence.disputed[r.site] == r.identity.member.Incarnation || r.isContradictedBy(message):
 		*disputed = h.member.Incarnation
 	case *disputed != 0:
 		*disputed = 0
@@ -56,17 +56,17 @@ func (r *Replica) checkHistory(from knowledge.Site, message *Message) {
 }
 
 func (r *Replica) isContradictedBy(message *Message) bool {
-	if own := r.findDecision(message.header.latestEpoch); own.digest != 0 && own.digest != message.header.epochDigest {
+	if own := r.epochs.findDecision(message.header.latestEpoch); own.digest != 0 && own.digest != message.header.epochDigest {
 		return true
 	}
 	return slices.ContainsFunc(message.seals, func(received seal) bool { return r.isContradictedBySeal(&received) })
 }
 
 func (r *Replica) isContradictedBySeal(received *seal) bool {
-	if own := r.findDecision(received.epoch).seal; own != nil {
+	if own := r.epochs.findDecision(received.epoch).seal; own != nil {
 		return !own.isEqual(received)
 	}
-	e := r.getEpoch(received.epoch)
+	e := r.epochs.getEpoch(received.epoch)
 	if e == nil {
 		return false
 	}
@@ -96,7 +96,7 @@ func (s *stream) isContradictedBy(sealed *seal, outcomes *streamOutcomes) bool {
 // findDisputingSites returns the sites that this replica or a peer that it hears has a dispute with.
 func (r *Replica) findDisputingSites() knowledge.SiteSet {
 	sites := r.divergence.getDisputedSites()
-	for site := range r.heard.All() {
+	for site := range r.links.heard.All() {
 		sites |= r.peers[site].header.divergence.getDisputedSites()
 	}
 	return sites

@@ -4,7 +4,7 @@ import (
 	"time"
 )
 
-// dormancy is the part of a Replica that decides when its partition is unused. None of it affects safety.
+// dormancy decides when a partition is unused. None of it affects safety.
 //
 // A dormant replica flushes, and so closes its streams, only every Limits.DormantInterval. The first write
 // then waits until every origin has received it and closed past it. See journal/idle-cost.md.
@@ -13,30 +13,22 @@ type dormancy struct {
 	isDormant bool // as announced by the last flush
 }
 
-// postponeDormancy restarts Limits.DormancyDelay. A peer that is merely awake must not cause it, or two would keep each other awake.
-func (r *Replica) postponeDormancy(now Clock) { r.wokenAt = now.Monotonic }
+// restartDelay restarts Limits.DormancyDelay. A peer that is merely awake must not cause it, or two would keep each other awake.
+func (d *dormancy) restartDelay(now Clock) { d.wokenAt = now.Monotonic }
 
 func (r *Replica) updateDormancy() {
-	isChangingEpoch := r.isWaiting || r.stable.Epoch < r.getLatestEpochNumber()
-	if r.requestCount > 0 || isChangingEpoch || r.isBelowFloor() {
-		r.postponeDormancy(r.now)
+	isChangingEpoch := r.reconfiguration.isWaiting || r.positions.stable.Epoch < r.epochs.getLatestNumber()
+	if r.requests.count > 0 || isChangingEpoch || r.isBelowFloor() {
+		r.dormancy.restartDelay(r.now)
 	}
-	proposedAt := r.activeUntil - activityWindow
-	r.isDormant = r.now.Monotonic-max(r.wokenAt, proposedAt) > r.limits.DormancyDelay
-}
-
-// getSilenceTimeout returns how long a replica that has announced isDormant may be silent.
-func (r *Replica) getSilenceTimeout(isDormant bool) time.Duration {
-	if isDormant {
-		return r.limits.SilenceTimeout + r.limits.DormantInterval
-	}
-	return r.limits.SilenceTimeout
+	proposedAt := r.cadence.activeUntil - activityWindow
+	r.dormancy.isDormant = r.now.Monotonic-max(r.dormancy.wokenAt, proposedAt) > r.limits.DormancyDelay
 }
 
 // getDormantAllowance returns how much longer the stable position may stand still because of dormant replicas.
 func (r *Replica) getDormantAllowance() time.Duration {
-	hasDormantSite := r.isDormant
-	for site := range r.heard.Without(r.site).All() {
+	hasDormantSite := r.dormancy.isDormant
+	for site := range r.links.heard.Without(r.site).All() {
 		hasDormantSite = hasDormantSite || r.peers[site].header.isDormant
 	}
 	if hasDormantSite {
@@ -46,4 +38,4 @@ func (r *Replica) getDormantAllowance() time.Duration {
 }
 
 // IsDormant reports whether the last flush announced dormancy.
-func (r *Replica) IsDormant() bool { return r.isDormant }
+func (r *Replica) IsDormant() bool { return r.dormancy.isDormant }

@@ -13,9 +13,9 @@ var ErrNeeded = errors.New("the other live sites are no majority")
 // whether that is complete: no request is unfinished, and no connected voter needs its facts. The
 // driver calls it until then.
 func (r *Replica) Drain() (bool, error) {
-	r.isUrgent, r.isDraining = r.isUrgent || !r.isDraining, true
+	r.cadence.isUrgent, r.reconfiguration.isDraining = r.cadence.isUrgent || !r.reconfiguration.isDraining, true
 	var lastVoted *epoch
-	for _, e := range r.epochs {
+	for _, e := range r.epochs.retained {
 		if r.isVoter(e) {
 			lastVoted = e
 		}
@@ -23,8 +23,8 @@ func (r *Replica) Drain() (bool, error) {
 	if lastVoted == nil {
 		return true, nil
 	}
-	voters := r.getLatestEpoch().configuration.Scheme.Live & r.getConnectedPeers()
-	if lastVoted == r.getLatestEpoch() {
+	voters := r.epochs.getLatest().configuration.Scheme.Live & r.links.getConnectedPeers()
+	if lastVoted == r.epochs.getLatest() {
 		if (voters &^ r.getDrainingSites()).Count() < r.getMajority() {
 			return false, ErrNeeded
 		}
@@ -35,15 +35,15 @@ func (r *Replica) Drain() (bool, error) {
 			return false, nil
 		}
 	}
-	return r.requestCount == 0, nil
+	return r.requests.count == 0, nil
 }
 
 // CancelDrain withdraws the request of Drain, so that the replica is made a voter again.
-func (r *Replica) CancelDrain() { r.isUrgent, r.isDraining = true, false }
+func (r *Replica) CancelDrain() { r.cadence.isUrgent, r.reconfiguration.isDraining = true, false }
 
 func (r *Replica) getDrainingSites() knowledge.SiteSet {
 	var draining knowledge.SiteSet
-	for site := range r.connected.All() {
+	for site := range r.links.connected.All() {
 		if site == r.site && r.isLeaving() || r.peers[site].header.isDraining {
 			draining = draining.With(site)
 		}

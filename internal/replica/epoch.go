@@ -81,70 +81,41 @@ func (e *epoch) isFrozen() bool {
 	return e.seal != nil || e.instances[topicSeal].acceptor.Promised.Round > 0
 }
 
-// getEpoch returns a retained epoch, or nil.
-func (r *Replica) getEpoch(number order.Epoch) *epoch {
-	if len(r.epochs) == 0 || number < r.epochs[0].number || number > r.getLatestEpochNumber() {
-		return nil
-	}
-	return r.epochs[number-r.epochs[0].number]
-}
-
-// getLatestEpoch returns the highest known epoch, or nil before the replica knows any.
-func (r *Replica) getLatestEpoch() *epoch {
-	if len(r.epochs) == 0 {
-		return nil
-	}
-	return r.epochs[len(r.epochs)-1]
-}
-
-func (r *Replica) getLatestEpochNumber() order.Epoch {
-	if latest := r.getLatestEpoch(); latest != nil {
-		return latest.number
-	}
-	return 0
-}
-
-// getIssuingEpoch returns the epoch that this site's new proposals belong to, or nil.
-func (r *Replica) getIssuingEpoch() *epoch { return r.getEpoch(r.issuingEpoch) }
-
 // updateIssuingEpoch moves on to the highest epoch whose switch time has come or whose predecessor
-// this replica can no longer propose in. A clock error delays that by at most Limits.SwitchLead.
+// this replica can no longer propose in. A clock error delays that by at most the switch lead.
 func (r *Replica) updateIssuingEpoch() {
-	for _, e := range r.epochs {
-		previous := r.getEpoch(e.number - 1)
+	for _, e := range r.epochs.retained {
+		previous := r.epochs.getEpoch(e.number - 1)
 		// With the offset, the end of a stream reaches each site as early as a close in e would.
 		timestamp := r.now.Timestamp.Add(e.configuration.Scheme.Roles[r.site].Offset)
-		isDue := e.configuration.SwitchTime <= timestamp || r.now.Monotonic-e.learnedAt >= r.limits.SwitchLead
-		if e.number > r.issuingEpoch && (isDue || previous == nil || previous.isFrozen()) {
-			r.issuingEpoch = e.number
-			r.isUrgent = true
+		isDue := e.configuration.SwitchTime <= timestamp || r.now.Monotonic-e.learnedAt >= r.getSwitchLead()
+		if e.number > r.epochs.issuing && (isDue || previous == nil || previous.isFrozen()) {
+			r.epochs.issuing = e.number
+			r.cadence.isUrgent = true
 		}
 	}
 }
 
 // isOverdue reports whether every site should have switched from e to its successor more than grace ago.
 func (r *Replica) isOverdue(e *epoch, grace time.Duration) bool {
-	next := r.getEpoch(e.number + 1)
-	return next != nil && r.now.Monotonic-next.learnedAt > r.limits.SwitchLead+grace+r.getSlowLinksAllowance()
+	next := r.epochs.getEpoch(e.number + 1)
+	return next != nil && r.now.Monotonic-next.learnedAt > r.getSwitchLead()+grace+r.getSlowLinksAllowance()
 }
 
-// isFinished reports whether every proposal of e is executed or aborted here.
-func (r *Replica) isFinished(e *epoch) bool { return !r.stable.IsBefore(e.getEnd()) }
-
 // isVoter reports whether e names this run of the replica as a voter (rule 6).
-func (r *Replica) isVoter(e *epoch) bool { return e.configuration.hasVoter(r.site, r.member) }
+func (r *Replica) isVoter(e *epoch) bool { return e.configuration.hasVoter(r.site, r.identity.member) }
 
 // canVote reports whether this replica may add facts to e now.
 func (r *Replica) canVote(e *epoch) bool {
-	return r.isVoter(e) && !e.isFrozen() && r.isChecked() && r.now.Timestamp != 0 && !r.isHalted()
+	return r.isVoter(e) && !e.isFrozen() && r.links.isChecked() && r.now.Timestamp != 0 && !r.isHalted()
 }
 
 // addConfiguration appends the epoch that follows the latest one, and ignores any other.
 func (r *Replica) addConfiguration(configuration *Configuration) {
-	if configuration.Epoch != r.getLatestEpochNumber()+1 {
+	if configuration.Epoch != r.epochs.getLatestNumber()+1 {
 		return
 	}
-	if previous := r.getLatestEpoch(); previous != nil {
+	if previous := r.epochs.getLatest(); previous != nil {
 		previous.instances[topicNext] = instance{}
 		r.recordFailures(previous.configuration, configuration)
 	}
@@ -154,11 +125,11 @@ func (r *Replica) addConfiguration(configuration *Configuration) {
 func (r *Replica) appendEpoch(configuration *Configuration) *epoch {
 	e := newEpoch(configuration)
 	e.learnedAt = r.now.Monotonic
-	r.epochs = append(r.epochs, e)
-	r.cluster = configuration.Cluster
-	r.verifyEpoch(e)
-	r.requestedPlan, r.hasTimedOutRequest = nil, false
-	r.progressAt = r.now.Monotonic
+	r.epochs.appendEpoch(e)
+	r.identity.cluster = configuration.Cluster
+	r.identity.verifyEpoch(e, r.site)
+	r.reconfiguration.dropRequests()
+	r.progress.restartTimeout(r.now.Monotonic)
 	r.counters.Epochs++
 	r.markMetadataChanged()
 	return e

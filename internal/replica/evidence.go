@@ -16,7 +16,7 @@ func (r *Replica) integrateEntries(e *epoch) {
 		site, log := knowledge.Site(index), &e.logs[index]
 		for log.integrated < log.getCount() && e.seal == nil {
 			next := log.getEntry(log.integrated + 1)
-			if r.isSyncing && next == e.syncingEntry || !e.holdsProposals(&next.voted) {
+			if r.flush.isSyncing && next == e.syncingEntry || !e.holdsProposals(&next.voted) {
 				break
 			}
 			r.integrateEntry(e, site, log.getLatest(), next)
@@ -37,37 +37,45 @@ func (e *epoch) holdsProposals(counts *[maxStreams]sequence) bool {
 func (r *Replica) integrateEntry(e *epoch, site knowledge.Site, previous, next *entry) {
 	for index := range e.streams {
 		s := &e.streams[index]
-		s.setVotes(site, sequenceRange{previous.voted[index] + 1, next.voted[index]}, e.getDefaultVote(s))
+		s.voted[site] = next.voted[index]
 		if s.origin == site {
 			s.horizon = max(s.horizon, next.closed[index])
 		}
 	}
 	hasRejection := false
 	for _, exception := range next.exceptions {
-		e.streams[exception.stream].setVotes(site, exception.sequenceRange, exception.kind)
+		e.streams[exception.stream].recordException(site, exception)
 		hasRejection = hasRejection || exception.kind == voteReject
 	}
 	e.hasNewEntry, e.areViewsSet = true, false
 	if site != r.site {
 		hasVotes := next.voted != previous.voted
 		e.hasNewFacts = e.hasNewFacts || hasVotes || next.closed != previous.closed
-		r.isUrgent = r.isUrgent || hasRejection || hasVotes && e.usesEvidence
+		r.cadence.isUrgent = r.cadence.isUrgent || hasRejection || hasVotes && e.usesEvidence
 	}
 }
 
-func (s *stream) setVotes(site knowledge.Site, votes sequenceRange, kind voteKind) {
-	for number := max(votes.first, s.base+1); number <= min(votes.last, s.getCount()); number++ {
-		p := s.getTally(number)
-		p.accepted, p.early = p.accepted.Without(site), p.early.Without(site)
-		switch kind {
-		case voteReject:
-			p.rejected = p.rejected.With(site)
-		case voteEarly:
-			p.accepted, p.early = p.accepted.With(site), p.early.With(site)
-		case voteAccept:
-			p.accepted = p.accepted.With(site)
+func (s *stream) recordException(site knowledge.Site, exception voteException) {
+	for number := max(exception.first, s.base+1); number <= min(exception.last, s.getCount()); number++ {
+		recorded := s.getVoteExceptions(number)
+		if recorded.exceptional = recorded.exceptional.With(site); exception.kind == voteReject {
+			recorded.rejected = recorded.rejected.With(site)
 		}
 	}
+}
+
+// countVotes derives the votes on p from the cumulative counters, so that integrating an entry loads no proposal.
+func (p *proposal) countVotes() (votes tally) {
+	s := p.stream
+	for site, voted := range s.voted[:len(s.epoch.logs)] {
+		if voted >= p.sequence {
+			votes.accepted = votes.accepted.With(knowledge.Site(site))
+		}
+	}
+	if votes.accepted &^= p.rejected; s.epoch.getDefaultVote(s) == voteEarly {
+		votes.early = votes.accepted &^ p.exceptional
+	}
+	return votes
 }
 
 // buildMatrix returns, for each witness, the subjects whose vote log satisfies hasFact as far as that
@@ -97,12 +105,12 @@ func (e *epoch) buildMatrix(subjects knowledge.SiteSet, hasFact func(subject kno
 
 // getAcceptances returns who has logged whose acceptance of p, as far as p's requirement asks.
 func (p *proposal) getAcceptances() knowledge.Matrix {
-	s := p.stream
+	s, accepted := p.stream, p.countVotes().accepted
 	if s.hasWitnesses {
-		return s.epoch.buildMatrix(p.accepted, func(_ knowledge.Site, view *entry) bool { return view.voted[s.id] >= p.sequence })
+		return s.epoch.buildMatrix(accepted, func(_ knowledge.Site, view *entry) bool { return view.voted[s.id] >= p.sequence })
 	}
 	var matrix knowledge.Matrix
-	for site := range p.accepted.All() {
+	for site := range accepted.All() {
 		matrix[site] = knowledge.NewSiteSet(site)
 	}
 	return matrix

@@ -53,7 +53,7 @@ func runRecordedHistory(t testing.TB) (*testNode, diskImage) {
 		c.Submit(c.getClock(), Request{Session: SessionID{1, 1}, Keys: []order.KeyHash{1, 2}, Payload: []byte(payload), Done: func(Result) {}})
 	}
 	c.sendTo(a, b)
-	a.startBallot(a.getEpoch(1), topicSeal)
+	a.startBallot(a.epochs.getEpoch(1), topicSeal)
 	exchangeMessages(a, b, c)
 	startSecondPhase(a, b, topicSeal)
 	b.sendTo()
@@ -99,9 +99,9 @@ func TestVersion2DiskOpensWhole(t *testing.T) {
 	if machine.value != "yzw" {
 		t.Errorf("the replay executes %q; expected yzw", machine.value)
 	}
-	first, second := r.getEpoch(1), r.getEpoch(2)
-	requireCondition(t, r.member.Incarnation == 3 && r.version == r.bootVersion && r.version > 0, "the incarnation and its version are restored")
-	requireCondition(t, r.floor == image.Checkpoint.Position && first.streams[4].base == 1, "the floor is restored, with x below it")
+	first, second := r.epochs.getEpoch(1), r.epochs.getEpoch(2)
+	requireCondition(t, r.identity.member.Incarnation == 3 && r.identity.version == r.identity.bootVersion && r.identity.version > 0, "the incarnation and its version are restored")
+	requireCondition(t, r.positions.floor == image.Checkpoint.Position && first.streams[4].base == 1, "the floor is restored, with x below it")
 	requireCondition(t, first.seal != nil && first.seal.streams[4].count == 3, "the seal of epoch 1 is restored")
 	requireCondition(t, len(first.streams[4].getProposal(3).predecessors) == 1 && len(first.streams[4].getProposal(3).keys) == 2, "w has two keys and names z")
 	requireCondition(t, second.configuration.Reason == "reason" && second.configuration.Scheme.Roles[0].Requirement[0].Witnesses[2] == 0b010, "the plan of epoch 2 is restored")

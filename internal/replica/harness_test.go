@@ -33,7 +33,11 @@ func (m *logMachine) Execute(_ order.Position, _ []order.KeyHash, payload []byte
 
 func (m *logMachine) Read([]byte) ([]byte, bool) { return []byte(m.value), true }
 
-func (m *logMachine) StampPayload(payload []byte) ([]byte, bool) { return payload, true }
+func (m *logMachine) StampPayload(payload []byte, _ time.Duration, _ bool) ([]byte, bool) {
+	return payload, true
+}
+
+func (m *logMachine) IsStampOutdated([]byte) bool { return false }
 
 // unloadedPayload needs rows that are being read until hasLoadedRows is set.
 const unloadedPayload = "unloaded"

@@ -12,16 +12,20 @@ func (r *Replica) ingestData(now Clock, from knowledge.Site, message *Message) b
 	for index := range message.configurations {
 		configuration := &message.configurations[index]
 		r.addConfiguration(configuration)
-		isComplete = isComplete && configuration.Epoch <= r.getLatestEpochNumber()
+		isComplete = isComplete && configuration.Epoch <= r.epochs.getLatestNumber()
 	}
 	for index := range message.seals {
-		if e := r.getEpoch(message.seals[index].epoch); e != nil {
+		if e := r.epochs.getEpoch(message.seals[index].epoch); e != nil {
 			r.addSeal(e, &message.seals[index])
 		}
 	}
 	for _, run := range message.entryRuns {
-		if run.site != from && run.epoch == r.getLatestEpochNumber() && len(run.entries) > 0 && !r.connected.Has(run.site) {
-			r.peers[run.site].lateness.addSample(now, run.entries[len(run.entries)-1].time, 0)
+		if run.site != from && run.epoch == r.epochs.getLatestNumber() && len(run.entries) > 0 && !r.links.connected.Has(run.site) {
+			// The last entries of a site that has stopped arrive late, and must not hold back the closes over it.
+			p, sent := &r.peers[run.site], run.entries[len(run.entries)-1].time
+			if sent.Sub(p.header.time) > r.limits.SilenceTimeout/2 {
+				p.addTransit(now, sent, 0)
+			}
 		}
 	}
 	isComplete = r.ingestRuns(&message.data) && isComplete
@@ -53,16 +57,16 @@ func getUnheldSuffix[T any, N ~uint64](run []T, first, heldCount N) ([]T, bool) 
 }
 
 func (r *Replica) ingestProposals(run proposalRun) bool {
-	e := r.getEpoch(run.first.epoch)
+	e := r.epochs.getEpoch(run.first.epoch)
 	if e == nil {
-		return run.first.epoch < r.floor.Epoch
+		return run.first.epoch < r.positions.floor.Epoch
 	}
 	s := &e.streams[run.first.stream]
 	if e.seal != nil && s.getCount() >= e.seal.streams[s.id].count {
 		return true
 	}
 	proposals, isContiguous := getUnheldSuffix(run.proposals, run.first.sequence, s.getCount())
-	r.prefetchArrivals(proposals)
+	r.scheduler.prefetchArrivals(proposals)
 	for _, p := range proposals {
 		if len(s.backlog) > 0 {
 			s.backlog[0].moveRequestTo(p)
@@ -74,16 +78,16 @@ func (r *Replica) ingestProposals(run proposalRun) bool {
 }
 
 func (r *Replica) ingestEntries(run entryRun) bool {
-	e := r.getEpoch(run.epoch)
+	e := r.epochs.getEpoch(run.epoch)
 	if e == nil {
-		return run.epoch < r.floor.Epoch
+		return run.epoch < r.positions.floor.Epoch
 	}
 	if e.seal != nil {
 		return true
 	}
 	entries, isContiguous := getUnheldSuffix(run.entries, run.first, e.logs[run.site].getCount())
 	for _, received := range entries {
-		r.addEntry(&e.logs[run.site], received)
+		r.epochs.appendEntry(&e.logs[run.site], received, r.flush.syncedOffset)
 	}
 	return isContiguous
 }
@@ -91,7 +95,7 @@ func (r *Replica) ingestEntries(run entryRun) bool {
 // ingestForwards queues the proposals that another site asks this one, its delegate, to issue. They are
 // taken only in sequence order, so a duplicate is never issued twice.
 func (r *Replica) ingestForwards(run proposalRun) bool {
-	e := r.getEpoch(run.first.epoch)
+	e := r.epochs.getEpoch(run.first.epoch)
 	if e == nil || !r.isVoter(e) || e.isFrozen() {
 		return true
 	}
@@ -101,31 +105,26 @@ func (r *Replica) ingestForwards(run proposalRun) bool {
 	}
 	proposals, isContiguous := getUnheldSuffix(run.proposals, run.first.sequence, s.getCount()+sequence(len(s.backlog)))
 	s.backlog = append(s.backlog, proposals...)
-	r.isUrgent = true
+	r.cadence.isUrgent = true
 	return isContiguous
-}
-
-func (r *Replica) addEntry(log *voteLog, added *entry) {
-	added.offset = r.syncedOffset
-	log.entries = append(log.entries, added)
-	r.retainedBytes += entryBytes
 }
 
 // addProposal appends p to s, and queues it on its keys unless its outcome is known already.
 func (r *Replica) addProposal(s *stream, p *proposal) {
-	p.stream, p.sequence, p.offset = s, s.getCount()+1, r.syncedOffset
-	s.proposals = append(s.proposals, p)
-	r.retainedBytes += p.getSize()
-	r.isUrgent, r.activeUntil = true, r.now.Monotonic+activityWindow
+	r.epochs.appendProposal(s, p, r.flush.syncedOffset)
+	r.checkpoints.unflushedBytes += len(p.payload)
+	r.cadence.activeUntil = r.now.Monotonic + activityWindow
+	r.cadence.scheduleMessages(s.origin)
+	r.scheduleVote(s.origin)
 	switch position := p.getPosition(); {
-	case !r.restored.IsBefore(position):
+	case !r.positions.restored.IsBefore(position):
 		r.resolveProposal(p, stateRestored)
-	case p.timestamp <= s.horizon || !r.stable.IsBefore(position):
+	case p.timestamp <= s.horizon || !r.positions.stable.IsBefore(position):
 		r.resolveProposal(p, stateAborted) // It was excluded while it was merely possible.
 	default:
 		s.horizon = p.timestamp
-		r.keys.enqueue(p, r.now.Monotonic)
-		p.prefetchTicket = r.machine.Prefetch(p.payload)
+		r.scheduler.keys.enqueue(p, r.now.Monotonic)
+		r.executor.prefetchFromDisk(p)
 		s.epoch.hasNewEntry = s.epoch.hasNewEntry || s.epoch.seal != nil
 	}
 }

@@ -8,8 +8,8 @@ import (
 // currentWindowCount windows in a row show that a replica keeps up, and is not merely near the end of a catch-up.
 const currentWindowCount = 3
 
-// lagState compares the stable position with those that the replicas had one stallWindow earlier. None of it affects safety.
-type lagState struct {
+// lagMeter compares the stable position with those that the replicas had one peerdelay.Window earlier. None of it affects safety.
+type lagMeter struct {
 	previousStables [knowledge.MaxSites]order.Position
 	// aheadSites had then passed this replica's present position.
 	aheadSites knowledge.SiteSet
@@ -17,21 +17,20 @@ type lagState struct {
 	windowCount int
 }
 
-// measureLag runs at the end of each window.
-func (r *Replica) measureLag() {
-	l := &r.lag
+// recordWindow runs at the end of each window.
+func (l *lagMeter) recordWindow(self knowledge.Site, stable order.Position, peers []peer) {
 	l.aheadSites = 0
-	for site := range r.getOtherSites().All() {
-		if r.stable.IsBefore(l.previousStables[site]) {
+	for site := range knowledge.NewFullSiteSet(len(peers)).Without(self).All() {
+		if stable.IsBefore(l.previousStables[site]) {
 			l.aheadSites = l.aheadSites.With(site)
 		}
-		l.previousStables[site] = r.peers[site].header.stable
+		l.previousStables[site] = peers[site].header.stable
 	}
-	if l.windowCount++; l.aheadSites != 0 || !l.previousStables[r.site].IsBefore(r.stable) {
+	if l.windowCount++; l.aheadSites != 0 || !l.previousStables[self].IsBefore(stable) {
 		l.windowCount = 0
 	}
-	l.previousStables[r.site] = r.stable
+	l.previousStables[self] = stable
 }
 
 // isKeepingUp is true even on saturated links, where some peer always has a backlog.
-func (r *Replica) isKeepingUp() bool { return r.lag.windowCount >= currentWindowCount }
+func (r *Replica) isKeepingUp() bool { return r.standby.lag.windowCount >= currentWindowCount }

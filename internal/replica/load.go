@@ -5,14 +5,15 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/order"
 )
 
 const (
-	// Beyond maxDirectSendDelay, a relay over other links is likely to be faster.
-	maxDirectSendDelay = 100 * time.Millisecond
+	// MaxLinkDelay is the longest that proposals wait for a link before they are relayed, and no more are issued.
+	MaxLinkDelay = 100 * time.Millisecond
 	// The links are slow for slowLinksMemory after a link delay above slowLinksDelay. Flushes are then rarer, since the headers
 	// and votes of one every 2 ms take about 1 Mbit/s.
-	slowLinksDelay, slowLinksMemory = 50 * time.Millisecond, time.Second
+	slowLinksDelay, slowLinksMemory = MaxLinkDelay / 2, time.Second
 	// slowLinksAllowance is then added before late proposals are closed over or sealed. Aborted ones would be sent again.
 	slowLinksAllowance = 3 * time.Second
 )
@@ -22,18 +23,35 @@ const (
 // admit no more than the others can execute.
 func (r *Replica) ShareStepDelay(delay time.Duration) (highest, secondHighest time.Duration) {
 	r.peers[r.site].header.stepDelay = delay
-	latest := r.getLatestEpoch()
+	latest := r.epochs.getLatest()
 	if latest == nil {
 		return 0, 0
 	}
-	for site := range (r.connected & latest.configuration.Scheme.Live).All() {
+	for site := range (r.links.connected & latest.configuration.Scheme.Live).All() {
 		reported := r.peers[site].header.stepDelay
 		highest, secondHighest = max(highest, reported), max(secondHighest, min(highest, reported))
 	}
 	return highest, secondHighest
 }
 
-func (r *Replica) hasSlowLinks() bool { return r.now.Monotonic < r.slowLinksUntil }
+// GetLag returns how far execution was behind the clock at the last step. It is unknown while reads are left, which have no position.
+func (r *Replica) GetLag() (lag time.Duration, isKnown bool) {
+	executed := r.positions.stable.Timestamp
+	return r.now.Timestamp.Sub(executed), r.now.Timestamp != 0 && executed != 0 && executed != order.MaxTimestamp && !r.reads.isPaused && !r.reads.isLoading
+}
+
+// IsReceivingFromMajority reports whether this site and those that sent a message within refusalDelay are a majority.
+func (r *Replica) IsReceivingFromMajority(now Clock) bool {
+	count := 1
+	for site := range r.getOtherSites().All() {
+		if p := &r.peers[site]; p.header.member.Boot != 0 && now.Monotonic-p.receivedAt <= refusalDelay {
+			count++
+		}
+	}
+	return count >= r.getMajority() && !r.isHalted()
+}
+
+func (r *Replica) hasSlowLinks() bool { return r.now.Monotonic < r.cadence.slowLinksUntil }
 
 func (r *Replica) getSlowLinksAllowance() time.Duration {
 	if r.hasSlowLinks() {
@@ -48,7 +66,7 @@ func (r *Replica) getSendDelay(site knowledge.Site) (delay time.Duration) {
 	if !r.peers[site].hasUnsentData {
 		return 0
 	}
-	for _, e := range r.epochs {
+	for _, e := range r.epochs.retained {
 		c := &e.cursors[site]
 		for index := range e.streams {
 			s := &e.streams[index]
@@ -68,18 +86,18 @@ func (r *Replica) getSendDelay(site knowledge.Site) (delay time.Duration) {
 
 // GetLinkDelay returns how long proposals wait for the limiting link, in either direction. A driver must admit no more than it carries.
 func (r *Replica) GetLinkDelay() time.Duration {
-	return findLimitingLoad(r, r.deferral.getDelay(r.now.Monotonic), func(p *peer, _ bool) time.Duration { return max(p.sendDelay, p.header.sendDelay) })
+	return findLimitingLoad(r, r.requests.deferral.getDelay(r.now.Monotonic), func(p *peer, _ bool) time.Duration { return max(p.sendDelay, p.header.sendDelay) })
 }
 
 // findLimitingLoad returns the second highest load among the links to the connected voters, and at least minimum. So one slow link, or
 // one site with slow links, throttles no other site. The only link counts by itself, and so does that to the site's delegate.
 func findLimitingLoad[T cmp.Ordered](r *Replica, minimum T, getLoad func(p *peer, isDelegate bool) T) T {
-	latest := r.getLatestEpoch()
+	latest := r.epochs.getLatest()
 	if latest == nil {
 		return minimum
 	}
 	highest, limiting := minimum, minimum
-	voters, delegate := r.getConnectedPeers()&latest.configuration.Scheme.Live, latest.getStream(r.site, mainLane).origin
+	voters, delegate := r.links.getConnectedPeers()&latest.configuration.Scheme.Live, latest.getStream(r.site, mainLane).origin
 	for site := range voters.All() {
 		load := getLoad(&r.peers[site], site == delegate)
 		if site == delegate || voters.Count() == 1 {

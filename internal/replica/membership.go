@@ -42,7 +42,7 @@ func (r *Replica) Found(plan Plan) error {
 		configuration.Members[index] = h.member
 	}
 	for site := range knowledge.NewFullSiteSet(r.siteCount).All() {
-		if count := (r.getHeader(site).connected & r.connected).Count(); count != r.siteCount {
+		if count := (r.getHeader(site).connected & r.links.connected).Count(); count != r.siteCount {
 			return fmt.Errorf("%w: site %d is connected to %d of %d sites", ErrNotReady, site, count, r.siteCount)
 		}
 	}
@@ -59,12 +59,12 @@ func (r *Replica) RequestSwitch(current order.Epoch, plan Plan) error {
 	if err := r.validatePlan(&plan); err != nil {
 		return err
 	}
-	latest := r.getLatestEpoch()
+	latest := r.epochs.getLatest()
 	if latest == nil || latest.number != current || latest.configuration.Scheme.Live != plan.Scheme.Live {
 		return fmt.Errorf("%w: epoch %d with live sites %b is not the latest", ErrNotReady, current, plan.Scheme.Live)
 	}
-	if current >= r.stable.Epoch+maxUnfinishedEpochs {
-		return fmt.Errorf("%w: epochs %d to %d are unfinished", ErrNotReady, r.stable.Epoch, current)
+	if current >= r.positions.stable.Epoch+maxUnfinishedEpochs {
+		return fmt.Errorf("%w: epochs %d to %d are unfinished", ErrNotReady, r.positions.stable.Epoch, current)
 	}
 	if r.hasUnlinkedNewDelegate(&latest.configuration.Scheme, &plan.Scheme) {
 		if plan.Policy == latest.configuration.Policy {
@@ -72,7 +72,7 @@ func (r *Replica) RequestSwitch(current order.Epoch, plan Plan) error {
 		}
 		plan.applyFallback(plan.Scheme.Live, reasonCutDelegate)
 	}
-	r.requestedPlan, r.isUrgent = &plan, true
+	r.reconfiguration.requestedPlan, r.cadence.isUrgent = &plan, true
 	return nil
 }
 
@@ -95,8 +95,8 @@ func (r *Replica) getHeader(site knowledge.Site) *header {
 // getJoinPosition returns the position that the durable store must reach before this incarnation may
 // vote: the start of the epoch since which all name it. It returns false if the latest one does not.
 func (r *Replica) getJoinPosition() (joinPosition order.Position, isMember bool) {
-	for _, e := range slices.Backward(r.epochs) {
-		if e.configuration.Members[r.site].Incarnation != r.member.Incarnation {
+	for _, e := range slices.Backward(r.epochs.retained) {
+		if e.configuration.Members[r.site].Incarnation != r.identity.member.Incarnation {
 			break
 		}
 		joinPosition, isMember = order.Position{Epoch: e.number}, true
@@ -107,13 +107,13 @@ func (r *Replica) getJoinPosition() (joinPosition order.Position, isMember bool)
 // isReady reports whether this replica has caught up, so that it can be made a voter.
 func (r *Replica) isReady() bool {
 	joinPosition, isMember := r.getJoinPosition()
-	return isMember && !r.durable.IsBefore(joinPosition) && r.isChecked() && r.hasQuorum() &&
+	return isMember && !r.positions.durable.IsBefore(joinPosition) && r.links.isChecked() && r.links.hasQuorum() &&
 		r.now.Timestamp != 0 && !r.isBelowFloor() && (!r.hasBacklog() || r.isKeepingUp())
 }
 
 // hasBacklog reports whether data for this replica waits at a peer or in the driver.
 func (r *Replica) hasBacklog() bool {
-	for site := range r.getConnectedPeers().All() {
+	for site := range r.links.getConnectedPeers().All() {
 		if r.peers[site].header.hasBacklog {
 			return true
 		}
@@ -133,14 +133,14 @@ type membership struct {
 }
 
 func (r *Replica) planMembership() membership {
-	configuration := r.getLatestEpoch().configuration
+	configuration := r.epochs.getLatest().configuration
 	var planned membership
 	var ready, pastHoldDown knowledge.SiteSet
 	for index, member := range configuration.Members {
 		site := knowledge.Site(index)
 		isUsable, isSameBoot := r.isReachable(site), true
 		planned.members[site] = member
-		if r.connected.Has(site) {
+		if r.links.connected.Has(site) {
 			h := r.getHeader(site)
 			isUsable, isSameBoot = isUsable && !h.isBelowFloor, h.member == member
 			// A delayed header of a replaced incarnation cannot know the latest epoch, so it replaces nobody.
@@ -184,12 +184,12 @@ func (r *Replica) planMembership() membership {
 
 // getQuorateSites returns the connected sites that are themselves connected to a majority.
 func (r *Replica) getQuorateSites() (quorate knowledge.SiteSet) {
-	for site := range r.getConnectedPeers().All() {
+	for site := range r.links.getConnectedPeers().All() {
 		if r.peers[site].header.connected.Count() >= r.getMajority() {
 			quorate = quorate.With(site)
 		}
 	}
-	if r.hasQuorum() {
+	if r.links.hasQuorum() {
 		quorate = quorate.With(r.site)
 	}
 	return quorate
@@ -199,12 +199,12 @@ func (r *Replica) getQuorateSites() (quorate knowledge.SiteSet) {
 // learns this from site or from a common peer. All such replicas therefore agree once the links stop changing,
 // and none drops a site that another admits. See journal/static-cuts.md.
 func (r *Replica) isReachable(site knowledge.Site) bool {
-	if r.connected.Has(site) {
+	if r.links.connected.Has(site) {
 		return site == r.site || r.peers[site].header.quorate.Has(site)
 	}
 	// The upper bound on the links of site shows its failure before the farthest peer has reported that.
 	isReported, maxLinkCount := false, r.siteCount-1
-	for peerSite := range r.getConnectedPeers().All() {
+	for peerSite := range r.links.getConnectedPeers().All() {
 		h := &r.peers[peerSite].header
 		isReported = isReported || h.quorate.Has(site)
 		if !h.connected.Has(site) {
@@ -235,7 +235,7 @@ func (r *Replica) recordFailures(previous, next *Configuration) {
 
 // buildNextConfiguration returns the successor that this replica proposes, or nil if too few sites can vote.
 func (r *Replica) buildNextConfiguration() *Configuration {
-	latest, planned := r.getLatestEpoch(), r.planMembership()
+	latest, planned := r.epochs.getLatest(), r.planMembership()
 	if !planned.isViable {
 		return nil
 	}
@@ -243,8 +243,8 @@ func (r *Replica) buildNextConfiguration() *Configuration {
 	next.Epoch++
 	next.Members = slices.Clone(planned.members[:r.siteCount])
 	next.Coordinator = planned.coordinator
-	if r.requestedPlan != nil {
-		next.Plan = *r.requestedPlan
+	if r.reconfiguration.requestedPlan != nil {
+		next.Plan = *r.reconfiguration.requestedPlan
 	}
 	if planned.live != next.Scheme.Live {
 		next.applyFallback(planned.live, "the live sites changed")
@@ -254,7 +254,7 @@ func (r *Replica) buildNextConfiguration() *Configuration {
 	next.Novices = latest.configuration.findNovices(&next)
 	next.SwitchTime = 0
 	if planned.failed|planned.cutOff == 0 && !latest.isFrozen() {
-		next.SwitchTime = r.now.Timestamp.Add(r.limits.SwitchLead)
+		next.SwitchTime = r.now.Timestamp.Add(r.getSwitchLead())
 	}
 	return &next
 }

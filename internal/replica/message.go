@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/paxos"
 )
@@ -15,8 +17,9 @@ type Message struct {
 	configurations []Configuration
 	seals          []seal
 	data
-	forwards []proposalRun
-	paxos    []paxosMessage
+	forwards  []proposalRun
+	transfers *transferSection
+	paxos     []paxosMessage
 }
 
 // DecodeMessage decodes an element of Output.Messages. The result aliases encoded. It is safe to call
@@ -37,6 +40,7 @@ func (f format) codeMessage(c *codec.Coder, message *Message) {
 	codec.Slice(c, &message.seals, f.codeSeal)
 	f.codeData(c, &message.data)
 	codec.Slice(c, &message.forwards, f.codeProposalRun)
+	codec.Optional(c, &message.transfers, f.codeTransferSection)
 	codec.Slice(c, &message.paxos, f.codePaxosMessage)
 }
 
@@ -50,7 +54,6 @@ func (f format) codeHeader(c *codec.Coder, h *header) {
 	codec.Unsigned(c, &h.heard)
 	codec.Unsigned(c, &h.connected)
 	codec.Unsigned(c, &h.quorate)
-	codec.Unsigned(c, &h.critical)
 	codec.Unsigned(c, &h.latestEpoch)
 	codec.Unsigned(c, &h.issuingEpoch)
 	codec.Unsigned(c, &h.verifiedEpoch)
@@ -65,11 +68,16 @@ func (f format) codeHeader(c *codec.Coder, h *header) {
 	codec.Bool(c, &h.isDraining)
 	codec.Bool(c, &h.isDormant)
 	codec.Signed(c, &h.stepDelay, 0)
-	codec.Signed(c, &h.stallDelay, 0)
 	codec.Signed(c, &h.quorumDelay, 0)
 	codec.Slice(c, &h.holdings, f.codeHolding)
+	hasClose := h.closed != 0
+	if codec.Bool(c, &hasClose); hasClose {
+		codeCoarseTimestamp(c, &h.closed, h.time)
+	}
+	codec.Unsigned(c, &h.relayed)
 	codec.Unsigned(c, &h.resendRequest)
 	codec.Unsigned(c, &h.barrierRequest)
+	codeCoarseDelay(c, &h.nextMessageDelay)
 	codec.Unsigned(c, &h.rejectedBoot)
 	codec.Fixed(c, &h.echoedBoot)
 	codec.Unsigned(c, &h.echoedNumber)
@@ -78,7 +86,22 @@ func (f format) codeHeader(c *codec.Coder, h *header) {
 	codec.Unsigned(c, &h.barrierEpoch)
 	codec.Bool(c, &h.hasBacklog)
 	codec.Signed(c, &h.sendDelay, 0)
-	codec.Signed(c, &h.lateness, 0)
+	for site := range f.siteCount {
+		codeCoarseDelay(c, &h.delayReport.Transits[site])
+	}
+	codeCoarseDelay(c, &h.delayReport.Stalls.Mean)
+	codeCoarseDelay(c, &h.delayReport.Stalls.Tail)
+	codeCoarseDelay(c, &h.delayReport.Stalls.Longest)
+}
+
+// codeCoarseDelay rounds delay down to a multiple of 2^17 ns, so that a second takes two bytes.
+func codeCoarseDelay(c *codec.Coder, delay *time.Duration) {
+	const unitBits = 17
+	units := *delay >> unitBits
+	codec.Signed(c, &units, 0)
+	if c.IsDecoding() {
+		*delay = units << unitBits
+	}
 }
 
 func (f format) codeHolding(c *codec.Coder, held *holding) {

@@ -53,9 +53,9 @@ func (o *streamOutcomes) provesExecution(number sequence) bool {
 // findOutcomes returns the outcomes of an epoch, which are empty unless the tables cover it.
 func (r *Replica) findOutcomes(number order.Epoch) *epochOutcomes {
 	switch number {
-	case r.stable.Epoch:
+	case r.positions.stable.Epoch:
 		return &r.outcomes.current
-	case r.stable.Epoch - 1:
+	case r.positions.stable.Epoch - 1:
 		return &r.outcomes.previous
 	}
 	return &epochOutcomes{}
@@ -64,12 +64,12 @@ func (r *Replica) findOutcomes(number order.Epoch) *epochOutcomes {
 // hasTakenEffect reports whether a predecessor of the proposal that is about to execute was executed.
 // It shares a key with that proposal and precedes it, so if it was not executed it never will be.
 func (r *Replica) hasTakenEffect(id proposalID) bool {
-	if id.epoch <= r.stable.Epoch {
+	if id.epoch <= r.positions.stable.Epoch {
 		if outcomes := &r.findOutcomes(id.epoch)[id.stream]; id.sequence <= outcomes.count {
 			return !outcomes.void.hasSequence(id.sequence)
 		}
 	}
-	e := r.getEpoch(id.epoch)
+	e := r.epochs.getEpoch(id.epoch)
 	if e == nil {
 		return false
 	}

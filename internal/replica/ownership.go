@@ -29,16 +29,16 @@ func (r *Replica) CheckClaims(claims slotmap.Table, needsCheckpoint bool) ClaimS
 	if len(claims) == 0 {
 		return ClaimValid
 	}
-	r.fenceEpoch = max(r.fenceEpoch, r.issuingEpoch, r.frontier.Epoch)
-	if r.getEpoch(r.fenceEpoch) == nil {
+	r.epochs.fenced = max(r.epochs.fenced, r.epochs.issuing, r.positions.frontier.Epoch)
+	if r.epochs.getEpoch(r.epochs.fenced) == nil {
 		return ClaimPending
 	}
 	if r.GetSlotTable().Supersedes(claims) {
 		return ClaimMoved
 	}
-	stable := r.getSlotTableAt(r.stable.Epoch)
+	stable := r.epochs.getSlotTableAt(r.positions.stable.Epoch)
 	for index, claim := range claims {
-		if !stable.Includes(claims[index:index+1]) && (needsCheckpoint || !r.machine.HasImported(claim)) {
+		if !stable.Includes(claims[index:index+1]) && (needsCheckpoint || !r.executor.hasImported(claim, r.now.Monotonic)) {
 			return ClaimPending
 		}
 	}
@@ -46,10 +46,10 @@ func (r *Replica) CheckClaims(claims slotmap.Table, needsCheckpoint bool) ClaimS
 }
 
 // GetSlotTable returns the table by which CheckClaims last found a claim moved, or a later one.
-func (r *Replica) GetSlotTable() slotmap.Table { return r.getSlotTableAt(r.fenceEpoch) }
+func (r *Replica) GetSlotTable() slotmap.Table { return r.epochs.getSlotTableAt(r.epochs.fenced) }
 
-func (r *Replica) getSlotTableAt(number order.Epoch) slotmap.Table {
-	if e := r.getEpoch(number); e != nil && e.configuration.Ownership != nil {
+func (l *epochLog) getSlotTableAt(number order.Epoch) slotmap.Table {
+	if e := l.getEpoch(number); e != nil && e.configuration.Ownership != nil {
 		return e.configuration.Ownership.Table
 	}
 	return nil
@@ -66,9 +66,11 @@ func (r *Replica) checkRequest(q *request) ClaimStatus {
 // predecessors are finished here (rule 11), or nil. It writes a checkpoint, which therefore holds the
 // final rows of the slots that the result has fenced.
 func (r *Replica) SettleOwnership() *slotmap.Ownership {
-	for _, e := range slices.Backward(r.epochs) {
-		issuers := r.selectEstablishedSites(func(h *header) bool { return h.issuingEpoch >= e.number })
-		if issuers.Count() >= r.getMajority() && !r.stable.IsBefore(order.Position{Epoch: e.number - 1, Timestamp: order.MaxTimestamp}) {
+	for _, e := range slices.Backward(r.epochs.retained) {
+		issuers := r.selectEstablishedSites(func(h *header) bool {
+			return h.issuingEpoch >= e.number && slices.Contains(r.epochs.getLatest().configuration.Members, h.member)
+		})
+		if issuers.Count() >= r.getMajority() && !r.positions.stable.IsBefore(order.Position{Epoch: e.number - 1, Timestamp: order.MaxTimestamp}) {
 			r.writeCheckpoint()
 			return e.configuration.Ownership
 		}
@@ -79,11 +81,11 @@ func (r *Replica) SettleOwnership() *slotmap.Ownership {
 // selectEstablishedSites returns the sites whose last header satisfies isSelected, and is from the
 // incarnation that the latest epoch names, which is not a novice.
 func (r *Replica) selectEstablishedSites(isSelected func(*header) bool) (selected knowledge.SiteSet) {
-	configuration := r.getLatestEpoch().configuration
+	configuration := r.epochs.getLatest().configuration
 	for site := range (knowledge.NewFullSiteSet(r.siteCount) &^ configuration.Novices).All() {
 		h := &r.peers[site].header
 		if site == r.site {
-			h = &header{member: r.member, latestEpoch: configuration.Epoch, issuingEpoch: r.issuingEpoch}
+			h = &header{member: r.identity.member, latestEpoch: configuration.Epoch, issuingEpoch: r.epochs.issuing}
 		}
 		if h.member.Incarnation == configuration.Members[site].Incarnation && isSelected(h) {
 			selected = selected.With(site)
@@ -95,7 +97,7 @@ func (r *Replica) selectEstablishedSites(isSelected func(*header) bool) (selecte
 // getBlockedNovices returns the sites that must not vote in the next epoch, because the incarnations that
 // they replace could still complete a barrier (rule 6).
 func (r *Replica) getBlockedNovices() knowledge.SiteSet {
-	configuration := r.getLatestEpoch().configuration
+	configuration := r.epochs.getLatest().configuration
 	if configuration.Novices == 0 ||
 		r.selectEstablishedSites(func(h *header) bool { return h.latestEpoch >= configuration.Epoch }).Count() >= r.getMajority() {
 		return 0

@@ -42,11 +42,11 @@ func TestRule11BarrierRevealsFence(t *testing.T) {
 	b.sendTo(a)
 	requireCondition(t, before.Outcome == OutcomeExecuted, "a read is served until a replier has switched")
 
-	b.issuingEpoch = 2
+	b.epochs.issuing = 2
 	after := a.submitClaimed("")
 	a.sendTo(b)
 	b.sendTo(a)
-	requireCondition(t, after.Outcome == OutcomeMoved && a.issuingEpoch == 1, "a read is refused at a replica that has not switched")
+	requireCondition(t, after.Outcome == OutcomeMoved && a.epochs.issuing == 1, "a read is refused at a replica that has not switched")
 	requireCondition(t, a.submitClaimed("x").Outcome == OutcomeMoved, "a later write is refused too")
 }
 
@@ -54,10 +54,11 @@ func TestRule11BarrierRevealsFence(t *testing.T) {
 func TestRule11FenceIsSettledOnlyWhenMajorityHasSwitchedAndRowsAreFinal(t *testing.T) {
 	a, b, _ := startFence(t)
 	isSettled := func() bool { return a.SettleOwnership().Table.Supersedes(claimedSlots) }
-	unfinished := a.stable
-	a.issuingEpoch, a.peers[b.site].header.issuingEpoch = 2, 2
+	unfinished := a.positions.stable
+	a.epochs.issuing, a.peers[b.site].header.issuingEpoch = 2, 2
 	requireCondition(t, !isSettled(), "the fence is not settled while epoch 1 is unfinished")
-	a.stable, a.peers[b.site].header.issuingEpoch = a.getEpoch(1).getEnd(), 1
+	a.positions.raiseFrontier(a.epochs.getEpoch(1).getEnd())
+	a.positions.stable, a.peers[b.site].header.issuingEpoch = a.epochs.getEpoch(1).getEnd(), 1
 	requireCondition(t, !isSettled(), "the fence is not settled while only one site has switched")
 	a.peers[b.site].header.issuingEpoch = 2
 	requireCondition(t, isSettled() && unfinished.IsBefore(a.state.checkpoint.Position), "the fence is settled, with a checkpoint")
@@ -83,11 +84,16 @@ func startReplacedNodes(t *testing.T) (a, b, c *testNode) {
 		successor.makeDurable()
 	}
 	requireCondition(t, successor.IsServing(), "the successor votes")
-	c.submitRequest("x")
-	exchangeMessages(successor, c)
-	passCloseDeadline(successor, c)
-	c.requireValue("x")
+	executeWithPeer(c, successor, "x")
 	return a, b, c
+}
+
+// executeWithPeer has origin execute its first write, of value, with the messages of peer alone.
+func executeWithPeer(origin, peer *testNode, value string) {
+	origin.submitRequest(value)
+	exchangeMessages(peer, origin)
+	passCloseDeadline(peer, origin)
+	origin.requireValue(value)
 }
 
 func TestRule6ReplyOfReplacedIncarnationDoesNotCount(t *testing.T) {
@@ -107,7 +113,7 @@ func TestRule6ReplyFromBeforeReplacementDoesNotCount(t *testing.T) {
 	b.sendTo()
 	requireCondition(t, a.getBarrierEpoch() != 0, "the replaced incarnation answers barriers")
 	b.peers[a.site].header = a.buildHeader()
-	b.addBarrierReply(a.site, b.lastBarrier, a.getBarrierEpoch(), a.collectHoldings())
+	b.addBarrierReply(a.site, b.reads.lastBarrier, a.getBarrierEpoch(), a.collectHoldings())
 	b.sendTo()
 	requireCondition(t, read.Reply == nil, "the read waits for a current member")
 }
@@ -121,7 +127,7 @@ func TestRule6SuccessorVotesOnlyOnceOtherMembersKnowIt(t *testing.T) {
 	exchangeMessages(successor, c)
 	c.peers[successor.site].header.isReady = true
 	requireCondition(t, !c.planMembership().live.Has(successor.site), "the successor is not made a voter")
-	c.peers[b.site].header.latestEpoch = c.getLatestEpochNumber()
+	c.peers[b.site].header.latestEpoch = c.epochs.getLatestNumber()
 	requireCondition(t, c.planMembership().live.Has(successor.site), "the successor is made a voter")
 	requireCondition(t, c.buildNextConfiguration().Novices == 0, "a voter is no novice")
 }
@@ -132,8 +138,8 @@ func TestRule6ReplyCountsOnlyOnceItsEpochIsKnown(t *testing.T) {
 	a.submitRequest("")
 	a.sendTo()
 	a.peers[b.site].header.latestEpoch = 2
-	a.addBarrierReply(b.site, a.lastBarrier, 1, b.collectHoldings())
-	requireCondition(t, a.getRepliers(a.barriers[0]).Count() == 1, "only the reader's own reply counts")
+	a.addBarrierReply(b.site, a.reads.lastBarrier, 1, b.collectHoldings())
+	requireCondition(t, a.getRepliers(a.reads.barriers[0]).Count() == 1, "only the reader's own reply counts")
 }
 
 // Only the replaced incarnation and site c hold x, so the successor's holdings are no evidence of epoch 1.
@@ -148,14 +154,14 @@ func TestRule6ReplyOfSuccessorCoversNoEarlierEpoch(t *testing.T) {
 	b.addConfiguration(b.buildNextConfiguration())
 	read := b.submitRequest("")
 	exchangeMessages(successor, b)
-	requireCondition(t, read.Reply == nil && b.getRepliers(b.barriers[0]).Has(successor.site), "the successor's reply counts, and the read waits for x")
+	requireCondition(t, read.Reply == nil && b.getRepliers(b.reads.barriers[0]).Has(successor.site), "the successor's reply counts, and the read waits for x")
 }
 
 // A node runs with an empty disk for a while, and then with its original disk again.
 func TestRule6ReturningIncarnationCoversNoEpochOfItsReplacement(t *testing.T) {
 	a, _, _ := startNodes(t, buildTestPlan(false))
-	for _, member := range []Member{{Incarnation: 1 << 40, Boot: 1 << 41}, a.member} {
-		next := *a.getLatestEpoch().configuration
+	for _, member := range []Member{{Incarnation: 1 << 40, Boot: 1 << 41}, a.identity.member} {
+		next := *a.epochs.getLatest().configuration
 		next.Epoch, next.Members = next.Epoch+1, slices.Clone(next.Members)
 		next.Members[a.site] = member
 		a.addConfiguration(&next)

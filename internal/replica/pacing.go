@@ -12,8 +12,10 @@ import (
 const (
 	// On slow links, a request whose attempt ends with its epoch after maxSlowAttemptAge is refused instead of being proposed again.
 	maxSlowAttemptAge = 500 * time.Millisecond
-	// A flush may issue minIssueBudget bytes even on full links, so that an excess shows as a link delay, but nothing beyond maxIssueDelay.
-	minIssueBudget, maxIssueDelay = 4 << 10, 100 * time.Millisecond
+	// A flush may issue minIssueBudget bytes even on full links, so that an excess shows as a link delay, but nothing beyond MaxLinkDelay.
+	minIssueBudget = 4 << 10
+	// A payload without a timestamp gets this fraction of a link's budget, which keeps the queue ahead of votes and closes short.
+	spreadBudgetDivisor = 4
 )
 
 // getIssueBudget returns the bytes that one flush may propose. Only requests wait for the site's delegate: if forwarded
@@ -24,11 +26,65 @@ func (r *Replica) getIssueBudget(isForRequests bool) int {
 		return highestBudget
 	}
 	return -findLimitingLoad(r, -highestBudget, func(p *peer, isDelegate bool) int {
-		if p.sendDelay > maxIssueDelay || isForRequests && isDelegate && p.header.sendDelay > maxIssueDelay {
+		if p.sendDelay > MaxLinkDelay || isForRequests && isDelegate && p.header.sendDelay > MaxLinkDelay {
 			return 0
 		}
 		return -max(p.linkBudget, minIssueBudget)
 	})
+}
+
+// spreadPayload starts or continues the transfers of a large payload to origin, or from there to every voter. Every site's
+// later writes wait for a proposal, so it is issued only when the links can take the rest at once.
+// isSlow is set once the transfers have outlasted the growth of an idle link's budget.
+func (r *Replica) spreadPayload(payload []byte, origin knowledge.Site) (isSpread, isSlow bool) {
+	if len(payload) <= maxUnsplitBytes || r.getSendBudget == nil {
+		return true, false
+	}
+	for site := range r.links.getConnectedPeers().All() {
+		r.peers[site].linkBudget = r.getSendBudget(site)
+	}
+	wait := findLimitingLoad(r, -1, func(p *peer, isDelegate bool) time.Duration {
+		if origin != r.site && !isDelegate {
+			return -1
+		}
+		budget := p.linkBudget / spreadBudgetDivisor
+		if t := p.transfers.requireTransfer(payload, budget, r.now.Monotonic); t != nil && t.getUnsentBytes() > budget {
+			p.hasUnsentData = true
+			return r.now.Monotonic - t.startedAt
+		}
+		return -1
+	})
+	r.cadence.isUrgent = r.cadence.isUrgent || wait >= 0
+	return wait < 0, wait > r.getStallTimeout()
+}
+
+// requestPacer selects the requests that one flush proposes. Large payloads are spread one at a time, and other requests pass them.
+type requestPacer struct {
+	budget                int
+	isSpreading           bool
+	isSpreadSlow          bool
+	isPaused, hasDeferred bool
+}
+
+func (r *Replica) newRequestPacer() requestPacer {
+	budget := r.getIssueBudget(true)
+	return requestPacer{budget: budget, isPaused: budget == 0}
+}
+
+// paceRequest reports whether the links can take q now. It refuses q if its payload is still being spread a round before its deadline.
+func (r *Replica) paceRequest(pacer *requestPacer, q *request, e *epoch) bool {
+	if pacer.isSpreading && len(q.Payload) > maxUnsplitBytes {
+		pacer.hasDeferred, pacer.isPaused = true, pacer.isSpreadSlow
+		return false
+	}
+	isSpread, isSlow := r.spreadPayload(q.Payload, e.getStream(r.site, mainLane).origin)
+	if !isSpread {
+		pacer.isSpreading, pacer.isSpreadSlow = true, isSlow
+		if q.deadline-r.now.Monotonic < r.roundTimeout {
+			q.deliverResult(OutcomeOverloaded, nil)
+		}
+	}
+	return isSpread
 }
 
 // issueBacklogs issues this site's proposals, and as many forwarded ones as the links take. The streams take turns at being first.
@@ -40,8 +96,14 @@ func (r *Replica) issueBacklogs(e *epoch, next *entry, mayVoteEarly bool) {
 		if s.origin != r.site || next.closed[s.id] == order.MaxTimestamp {
 			continue
 		}
-		isForwarded := s.id.getSite() != r.site
+		isForwarded, isStreamPaused := s.id.getSite() != r.site, isPaused
 		for ; len(s.backlog) > 0 && (!isForwarded || budget > 0); s.backlog = s.backlog[1:] {
+			if isForwarded {
+				if isSpread, isSlow := r.spreadPayload(s.backlog[0].payload, r.site); !isSpread {
+					isStreamPaused = isPaused || isSlow
+					break
+				}
+			}
 			r.issueProposal(s, s.backlog[0], next.closed[s.id])
 			r.voteOnStream(s, next, mayVoteEarly)
 			if isForwarded {
@@ -49,15 +111,15 @@ func (r *Replica) issueBacklogs(e *epoch, next *entry, mayVoteEarly bool) {
 				r.firstIssuedStream = s.id + 1
 			}
 		}
-		s.deferral.recordFlush(r.now.Monotonic, len(s.backlog) > 0, isPaused)
-		r.isUrgent = r.isUrgent || len(s.backlog) > 0
+		s.deferral.recordFlush(r.now.Monotonic, len(s.backlog) > 0, isStreamPaused)
+		r.cadence.isUrgent = r.cadence.isUrgent || len(s.backlog) > 0
 	}
 }
 
 // isSealedBacklog reports whether q is refused because a seal returns a whole backlog at once, which admission does not see.
 // An attempt that was merely excluded is repeated: a large value on a connection in slow start needs a second one.
 func (r *Replica) isSealedBacklog(q *request) bool {
-	return q.attemptCount > 0 && r.hasSlowLinks() && q.excludedEpoch != r.getLatestEpochNumber() && r.now.Monotonic-q.assignedAt > maxSlowAttemptAge
+	return q.attemptCount > 0 && r.hasSlowLinks() && q.excludedEpoch != r.epochs.getLatestNumber() && r.now.Monotonic-q.assignedAt > maxSlowAttemptAge
 }
 
 // deferral measures a queue that has not been empty since slow links paused it.
@@ -67,7 +129,7 @@ func (d *deferral) recordFlush(now time.Duration, isWaiting, isPaused bool) {
 	if !isWaiting {
 		d.start = 0
 	} else if isPaused && d.start == 0 {
-		d.start = now - maxIssueDelay
+		d.start = now - MaxLinkDelay
 	}
 }
 
@@ -80,7 +142,7 @@ func (d *deferral) getDelay(now time.Duration) time.Duration {
 
 // getForwardDelay returns how long proposals that site has forwarded to this replica have waited for the issue budget.
 func (r *Replica) getForwardDelay(site knowledge.Site) (delay time.Duration) {
-	if latest := r.getLatestEpoch(); latest != nil {
+	if latest := r.epochs.getLatest(); latest != nil {
 		for lane := range lane(laneCount) {
 			delay = max(delay, latest.getStream(site, lane).deferral.getDelay(r.now.Monotonic))
 		}

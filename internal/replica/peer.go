@@ -6,6 +6,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/peerdelay"
 )
 
 // messageNumber counts the messages on one link in one boot, so that the receiver notices a loss.
@@ -25,7 +26,6 @@ type header struct {
 
 	heard, connected          knowledge.SiteSet
 	quorate                   knowledge.SiteSet // those of connected that are connected to a majority
-	critical                  knowledge.SiteSet // the peers that should send to the sender at every flush
 	latestEpoch, issuingEpoch order.Epoch
 	verifiedEpoch             order.Epoch // see verification.firstEpoch
 	inconclusiveEpoch         order.Epoch // see findInconclusiveEpoch
@@ -37,14 +37,20 @@ type header struct {
 	isDraining                bool          // the sender asks to leave the live sites
 	isDormant                 bool          // the sender's next flush may take Limits.DormantInterval
 	stepDelay                 time.Duration // see ShareStepDelay
-	stallDelay                time.Duration // see standbyState
 	quorumDelay               time.Duration // see measureQuorumDelay
+	delayReport               peerdelay.Report
 	// holdings describe the epochs of which the sender still takes data.
 	holdings []holding
+	// closed, unless zero, closes the sender's streams in latestEpoch, after the proposals in holdings.
+	closed order.Timestamp
+	// relayed are the sites that must put each close in an entry, because the sender gets their data from a relay.
+	relayed knowledge.SiteSet
 
 	// resendRequest rises when the sender has missed data. The receiver then continues from holdings.
 	resendRequest  uint64
 	barrierRequest barrierNumber
+	// nextMessageDelay bounds the sender's silence while there are proposals.
+	nextMessageDelay time.Duration
 	// rejectedBoot is a boot of the receiver's site that started below a version which the sender saw.
 	rejectedBoot BootID
 
@@ -58,7 +64,6 @@ type header struct {
 	barrierEpoch  order.Epoch
 	hasBacklog    bool          // the sender holds data for the receiver that it has not sent yet
 	sendDelay     time.Duration // see getSendDelay and getForwardDelay
-	lateness      time.Duration // the lowest recent one of the receiver's messages at the sender
 }
 
 // observedVersion is the highest version seen from an incarnation, and the boot that showed it.
@@ -72,14 +77,18 @@ const maxObservedVersions = 4
 
 // peer is a replica's state for the link to one other site.
 type peer struct {
-	retention retentionWindow // while the site fetches a snapshot
+	retention     retentionWindow // while the site fetches a snapshot
+	receiveWindow receiveWindow
+	transfers     transferLink
 
 	header           header // the last one received; its member is zero if there was none
 	receivedAt       time.Duration
 	connectedAt      time.Duration
 	observedVersions []observedVersion // most recent last
 	rejectedBoot     BootID
-	lateness         latenessEstimator
+	delay            peerdelay.Estimator
+	shortcutSources  knowledge.SiteSet // see updateShortcuts
+	requestedSources knowledge.SiteSet // of the latest epoch, in the last message
 
 	resendRequest uint64
 	sentAt        time.Duration
@@ -117,10 +126,10 @@ func (p *peer) recordObservedVersion(seen observedVersion, bootVersion DiskVersi
 // Receive takes a message from another site's replica. The replica keeps references into it.
 func (r *Replica) Receive(now Clock, from knowledge.Site, message *Message) {
 	p, h := &r.peers[from], &message.header
-	if h.cluster != 0 && r.cluster != 0 && h.cluster != r.cluster {
+	if h.cluster != 0 && r.identity.cluster != 0 && h.cluster != r.identity.cluster {
 		return
 	}
-	if h.rejectedBoot == r.member.Boot {
+	if h.rejectedBoot == r.identity.member.Boot {
 		r.startIncarnation()
 	}
 	if !p.recordObservedVersion(observedVersion{h.member, h.version}, h.bootVersion) {
@@ -134,17 +143,24 @@ func (r *Replica) Receive(now Clock, from knowledge.Site, message *Message) {
 	hasGap := isNewBoot || h.number != p.header.number+1
 	shouldRewind := isNewBoot || h.resendRequest != p.header.resendRequest
 	if shouldRewind || h.barrierRequest != p.header.barrierRequest {
-		r.isUrgent = true
-		r.postponeDormancy(now)
+		r.cadence.isUrgent = r.cadence.isUrgent || shouldRewind
+		r.cadence.scheduleMessages(from)
+		r.dormancy.restartDelay(now)
 	}
 	p.header, p.receivedAt = *h, now.Monotonic
-	p.lateness.addSample(now, h.time, h.sendDelay)
+	p.addTransit(now, h.time, h.sendDelay)
+	p.delay.SetReport(&h.delayReport, r.site)
 
+	hasPayloads := p.transfers.completePayloads(message, isNewBoot)
+	r.countReceivedProposals(p, message, isNewBoot)
 	r.checkHistory(from, message)
 	isHalted := r.isHalted() || h.divergence != divergence{}
-	isComplete := !isHalted && r.ingestData(now, from, message)
+	isComplete := !isHalted && r.ingestData(now, from, message) && hasPayloads
 	r.updateCursors(from, shouldRewind)
-	isAnswer := h.echoedBoot == r.member.Boot
+	if shouldRewind {
+		p.transfers.rewindTransfers(message.transfers)
+	}
+	isAnswer := h.echoedBoot == r.identity.member.Boot
 	if isNewBoot || isAnswer && h.echoedResend == p.resendRequest && (hasGap || !isComplete) {
 		p.resendRequest++
 		r.counters.Resends++
@@ -153,8 +169,9 @@ func (r *Replica) Receive(now Clock, from knowledge.Site, message *Message) {
 		r.updateConnectivity()
 		return
 	}
+	r.applyOriginClose(from, h)
 	if isAnswer {
-		r.confirmed = r.confirmed.With(from)
+		r.links.addConfirmation(from)
 		p.acknowledgeMessages(h.echoedNumber)
 		r.addBarrierReply(from, h.echoedBarrier, h.barrierEpoch, h.holdings)
 	}
@@ -169,18 +186,16 @@ func (r *Replica) SetQueuedMessages(hasQueuedMessages bool) { r.hasQueuedMessage
 // startIncarnation ends this replica's membership of every known epoch, because its disk has lost
 // state (rule 6). What the disk still holds is true, so the replica keeps it as a learner.
 func (r *Replica) startIncarnation() {
-	r.member = Member{Incarnation: IncarnationID(r.random()), Boot: BootID(r.random())}
-	r.confirmed, r.syncingPaxosMessages = knowledge.NewSiteSet(r.site), nil
-	r.verifyNewIncarnation()
+	r.identity.member = Member{Incarnation: IncarnationID(r.random()), Boot: BootID(r.random())}
+	r.links.resetConfirmations()
+	r.flush.ownPaxosMessages = nil
+	r.identity.verifyNewIncarnation()
 	for site := range r.peers {
 		r.peers[site].outbox = nil
 	}
 	r.counters.Rollbacks++
 	r.markMetadataChanged()
 }
-
-// isChecked reports whether a majority has compared this boot with what it saw of the disk before.
-func (r *Replica) isChecked() bool { return r.confirmed.Count() >= r.getMajority() }
 
 // updateConnectivity recomputes the sites that this replica receives from, and those that also receive from it.
 func (r *Replica) updateConnectivity() {
@@ -192,39 +207,26 @@ func (r *Replica) updateConnectivity() {
 			continue
 		}
 		heard = heard.With(site)
-		if p.header.echoedBoot == r.member.Boot && p.header.heard.Has(r.site) && !isHalted {
+		if p.header.echoedBoot == r.identity.member.Boot && p.header.heard.Has(r.site) && !isHalted {
 			connected = connected.With(site)
-			if !r.connected.Has(site) {
+			if !r.links.connected.Has(site) {
 				p.connectedAt = r.now.Monotonic
 			}
 		}
 	}
-	if heard != r.heard || connected != r.connected {
-		r.isUrgent = true
-		r.postponeDormancy(r.now)
+	if r.links.setSites(heard, connected, r.now.Monotonic) {
+		r.cadence.isUrgent = true
+		r.dormancy.restartDelay(r.now)
 	}
-	r.heard, r.connected = heard, connected
-	if r.hasQuorum() {
-		r.quorumAt = r.now.Monotonic
-	} else {
-		r.progressAt, r.quorumLostAt = r.now.Monotonic, r.now.Monotonic
+	if !r.links.hasQuorum() {
+		r.progress.restartTimeout(r.now.Monotonic)
 	}
 }
-
-// isSilent waits for a slow message without a bound. If its sender were dropped, the others would relay it to each other,
-// which blocks all of their links. See journal/slow-links.md.
-func (r *Replica) isSilent(site knowledge.Site) bool {
-	p := &r.peers[site]
-	timeout := r.getSilenceTimeout(p.header.isDormant)
-	return r.now.Monotonic-p.receivedAt > timeout && (!r.heard.Has(site) || r.hasSlowMessage == nil || !r.hasSlowMessage(site, timeout))
-}
-
-func (r *Replica) hasQuorum() bool { return r.connected.Count() >= r.getMajority() }
 
 // getMember returns the replica that site last showed, or this one.
 func (r *Replica) getMember(site knowledge.Site) Member {
 	if site == r.site {
-		return r.member
+		return r.identity.member
 	}
 	return r.peers[site].header.member
 }
@@ -232,8 +234,8 @@ func (r *Replica) getMember(site knowledge.Site) Member {
 // reachesVoters reports whether a majority of voters of e may run within reach of this replica or of a relay.
 func (r *Replica) reachesVoters(e *epoch) bool {
 	var voters knowledge.SiteSet
-	for site := range r.connected.All() {
-		voters |= r.peers[site].header.connected & e.configuration.Scheme.Live &^ r.connected
+	for site := range r.links.connected.All() {
+		voters |= r.peers[site].header.connected & e.configuration.Scheme.Live &^ r.links.connected
 		if e.configuration.hasVoter(site, r.getMember(site)) {
 			voters = voters.With(site)
 		}
@@ -241,72 +243,70 @@ func (r *Replica) reachesVoters(e *epoch) bool {
 	return voters.Count() >= r.getMajority()
 }
 
-func (r *Replica) getConnectedPeers() knowledge.SiteSet { return r.connected.Without(r.site) }
-
 // buildHeader returns the fields of a header that are the same for every peer.
 func (r *Replica) buildHeader() header {
-	heard := r.heard
+	heard := r.links.heard
 	if r.isHalted() {
 		heard = 0 // No peer then counts as connected to it.
 	}
 	return header{
-		cluster:           r.cluster,
-		member:            r.member,
-		version:           r.version,
-		bootVersion:       r.bootVersion,
+		cluster:           r.identity.cluster,
+		member:            r.identity.member,
+		version:           r.identity.version,
+		bootVersion:       r.identity.bootVersion,
 		time:              truncateTimestamp(r.now.Timestamp),
 		heard:             heard,
-		connected:         r.connected,
+		connected:         r.links.connected,
 		quorate:           r.getQuorateSites(),
-		quorumDelay:       r.quorumDelay,
-		latestEpoch:       r.getLatestEpochNumber(),
-		issuingEpoch:      r.issuingEpoch,
-		verifiedEpoch:     r.verification.firstEpoch,
+		delayReport:       r.buildDelayReport(),
+		quorumDelay:       r.reconfiguration.quorumDelay,
+		latestEpoch:       r.epochs.getLatestNumber(),
+		issuingEpoch:      r.epochs.issuing,
+		verifiedEpoch:     r.identity.verification.firstEpoch,
 		inconclusiveEpoch: r.findInconclusiveEpoch(),
-		epochDigest:       r.findDecision(r.getLatestEpochNumber()).digest,
+		epochDigest:       r.epochs.findDecision(r.epochs.getLatestNumber()).digest,
 		divergence:        r.divergence,
-		stable:            r.stable,
-		durable:           r.durable,
-		floor:             r.floor,
+		stable:            r.positions.stable,
+		durable:           r.positions.durable,
+		floor:             r.positions.floor,
 		isReady:           r.isReady(),
 		isBelowFloor:      r.isBelowFloor(),
 		isDraining:        r.isLeaving(),
-		stallDelay:        r.stallDelay.Truncate(time.Millisecond),
-		isDormant:         r.isDormant,
+		isDormant:         r.dormancy.isDormant,
 		stepDelay:         r.peers[r.site].header.stepDelay,
-		barrierRequest:    r.lastBarrier,
+		barrierRequest:    r.reads.lastBarrier,
 		barrierEpoch:      r.getBarrierEpoch(),
 	}
 }
 
 // encodeMessages builds this flush's message for each peer.
-func (r *Replica) encodeMessages() {
+func (r *Replica) encodeMessages(closed order.Timestamp) {
 	common := r.buildHeader()
-	common.holdings, common.critical = r.collectHoldings(), r.findCriticalPeers()
-	r.hasDeferredMessage = false
+	common.holdings, common.closed, common.relayed = r.collectHoldings(), closed, r.findRelayedSources()
 	for site := range r.getOtherSites().All() {
 		p := &r.peers[site]
-		budget, isDue := r.planMessage(site, common.critical)
+		budget, isDue := r.planMessage(site)
 		if !isDue {
-			r.output.Messages[site], r.hasDeferredMessage = r.output.Messages[site][:0], true
+			r.flush.output.Messages[site] = r.flush.output.Messages[site][:0]
 			continue
 		}
 		p.sentNumber++
 		message := Message{header: common, paxos: p.outbox}
 		h := &message.header
 		h.number, h.resendRequest, h.rejectedBoot = p.sentNumber, p.resendRequest, p.rejectedBoot
-		h.echoedBoot, h.echoedNumber = p.header.member.Boot, p.header.number
+		h.echoedBoot, h.echoedNumber = p.header.member.Boot, r.chooseAcknowledgement(p)
 		h.echoedResend, h.echoedBarrier = p.header.resendRequest, p.header.barrierRequest
+		h.nextMessageDelay = r.cadence.activeIntervals[site] + r.cadence.activeFlushInterval
 		for index := range h.holdings {
-			h.holdings[index].sources = r.selectSources(r.getEpoch(h.holdings[index].epoch), site)
+			h.holdings[index].sources = r.selectSources(r.epochs.getEpoch(h.holdings[index].epoch), site)
+			p.requestedSources = h.holdings[index].sources
 		}
-		h.lateness = p.lateness.getUncappedRange().lowest
 		p.sendDelay = r.getSendDelay(site)
 		h.sendDelay, h.hasBacklog = max(p.sendDelay, r.getForwardDelay(site)), !r.collectMessageData(site, &message, budget)
-		r.output.Messages[site] = appendEncoded(r.output.Messages[site][:0], &message, r.format.codeMessage)
+		r.flush.output.Messages[site] = appendEncoded(r.flush.output.Messages[site][:0], &message, r.format.codeMessage)
 		p.outbox, p.rejectedBoot = nil, 0
-		p.sentAt, p.hasUnsentData = r.now.Monotonic, h.hasBacklog && r.connected.Has(site)
+		p.sentAt, p.hasUnsentData = r.now.Monotonic, h.hasBacklog && r.links.connected.Has(site)
 	}
 	own := &r.peers[r.site]
-	r.syncingPaxosMessages, own.outbox = own.outbox, nil
+	r.flush.ownPaxosMessages, own.outbox = own.outbox, nil
 }

@@ -11,43 +11,55 @@ import (
 // prefetchBatchSize bounds the commands whose memory is prefetched together, so that it fits the processor's cache.
 const prefetchBatchSize = 64
 
-func (r *Replica) prefetchArrivals(proposals []*proposal) {
+// prefetchArrivals prepares for addProposal, the vote and the log record.
+func (s *scheduler) prefetchArrivals(proposals []*proposal) {
 	for _, p := range proposals {
-		r.keys.prefetchSlots(p.keys)
+		s.keys.prefetchSlots(p.keys)
+		cacheline.PrefetchSlice(p.payload)
+	}
+	var storage [prefetchBatchSize]*keyState
+	states := storage[:0]
+	for _, p := range proposals[:min(len(proposals), prefetchBatchSize)] {
+		for _, hash := range p.keys[:min(len(p.keys), len(storage)-len(states))] {
+			if state := s.keys.findState(s.keys.owners.getBucket(hash), hash); state != nil {
+				cacheline.Prefetch(state)
+				states = append(states, state)
+			}
+		}
+	}
+	for _, state := range states {
+		cacheline.PrefetchSlice(state.queue[max(len(state.queue)-maxShiftedLength, 0):])
 	}
 }
 
-func (r *Replica) prefetchCandidates(candidates []*proposal) {
+// prefetchCandidates prepares for keyTable.dequeue.
+func (s *scheduler) prefetchCandidates(limit int) {
+	candidates := s.candidates[:min(len(s.candidates), limit)]
 	for _, p := range candidates {
-		cacheline.Prefetch(p)
+		cacheline.PrefetchSlice(p.keyStates)
 	}
-	var storage [prefetchBatchSize]*proposal
-	executable, payloads := storage[:0], r.prefetchedPayloads[:0]
 	for _, p := range candidates {
-		if p.prefetchedAt != r.now.Monotonic && r.isExecutable(p) {
-			executable = append(executable, p)
-			cacheline.PrefetchSlice(p.payload)
-			cacheline.Prefetch(p.request)
-			cacheline.PrefetchSlice(p.keys)
-			cacheline.PrefetchSlice(p.keyStates)
-		}
-	}
-	for _, p := range executable {
 		for _, state := range p.keyStates[:min(len(p.keyStates), prefetchBatchSize)] {
 			cacheline.Prefetch(state)
 		}
 	}
-	for _, p := range executable {
-		if slices.ContainsFunc(p.keyStates, func(state *keyState) bool { return !r.isExecutable(state.queue[0]) }) {
-			continue // It cannot execute in this step.
-		}
-		p.prefetchedAt, payloads = r.now.Monotonic, append(payloads, p.payload)
-		r.keys.prefetchSlots(p.keys)
-		if p.request != nil {
-			r.prefetchSessionSlots(p.request)
+	for _, p := range candidates {
+		for _, state := range p.keyStates[:min(len(p.keyStates), prefetchBatchSize)] {
+			cacheline.PrefetchSlice(state.queue)
 		}
 	}
-	r.prefetchRows(payloads)
+}
+
+// prefetchRequests prepares for finishTask.
+func (t *requestTable) prefetchRequests(tasks []task) {
+	for index := range tasks {
+		cacheline.Prefetch(tasks[index].proposal.request)
+	}
+	for index := range tasks {
+		if q := tasks[index].proposal.request; q != nil {
+			t.prefetchSessionSlots(q)
+		}
+	}
 }
 
 // prefetchReads prepares for findReadLimit and tryRead.
@@ -55,31 +67,35 @@ func (r *Replica) prefetchReads(reads []*request) {
 	for _, q := range reads {
 		cacheline.Prefetch(q)
 	}
-	payloads := r.prefetchedPayloads[:0]
+	payloads := r.executor.prefetchedPayloads[:0]
 	for _, q := range reads {
 		cacheline.PrefetchSlice(q.Keys)
 		cacheline.PrefetchSlice(q.Claims)
-		cacheline.PrefetchSlice(q.Payload)
-		if !q.isProposal {
+		if !q.isProposal && !r.executor.isBatchRunning {
+			cacheline.PrefetchSlice(q.Payload)
 			payloads = append(payloads, q.Payload)
 		}
 	}
 	for _, q := range reads {
-		r.keys.prefetchSlots(q.Keys)
-		r.prefetchSessionSlots(q)
+		r.scheduler.keys.prefetchSlots(q.Keys)
+		r.requests.prefetchSessionSlots(q)
 	}
-	r.prefetchRows(slices.CompactFunc(payloads, func(a, b []byte) bool { return string(a) == string(b) }))
+	r.executor.prefetchDistinctRows(payloads)
 }
 
-func (r *Replica) prefetchRows(payloads [][]byte) {
+func (x *executor) prefetchDistinctRows(payloads [][]byte) {
+	x.prefetchRows(slices.CompactFunc(payloads, func(a, b []byte) bool { return string(a) == string(b) }))
+}
+
+func (x *executor) prefetchRows(payloads [][]byte) {
 	if len(payloads) > 0 {
-		r.machine.PrefetchMemory(payloads)
+		x.machine.PrefetchMemory(payloads)
 	}
 	clear(payloads)
 }
 
-func (r *Replica) prefetchSessionSlots(q *request) {
+func (t *requestTable) prefetchSessionSlots(q *request) {
 	for _, key := range q.Keys[:min(len(q.Keys), prefetchBatchSize)] {
-		r.sessions.Prefetch(hashSessionKey(q.Session, key))
+		t.sessions.Prefetch(hashSessionKey(q.Session, key))
 	}
 }

@@ -3,7 +3,6 @@ package replica
 import (
 	"math"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
@@ -18,8 +17,8 @@ type barrier struct {
 	number   barrierNumber
 	deadline time.Duration
 	reads    []*request
-	// incarnations has the sender of each site's reply. See getRepliers.
-	incarnations [knowledge.MaxSites]IncarnationID
+	// senders has the sender of each site's reply. See getRepliers.
+	senders [knowledge.MaxSites]Member
 	// The replies name every proposal of the epochs below firstEpoch, and those that named covers.
 	firstEpoch order.Epoch
 	named      []holding
@@ -31,31 +30,55 @@ type barrier struct {
 	openers knowledge.SiteSet
 }
 
-// readState is the part of a Replica that tracks barrier reads.
-type readState struct {
-	unsentReads  []*request
-	barriers     []*barrier
-	waitingReads []waitingRead // past their barrier, and waiting for a proposal or a predecessor
-	lastBarrier  barrierNumber
-	// evaluatedPayload is the last read of the current completeReads, during which nothing executes. Equal ones share evaluatedReply.
-	evaluatedPayload, evaluatedReply []byte
+// readQueue has the barrier reads. Each moves from unsent to a barrier, and then to waiting unless it can be answered.
+//
+// Invariant: the numbers of barriers are consecutive, and end with lastBarrier.
+type readQueue struct {
+	unsent      []*request
+	barriers    []*barrier
+	waiting     []waitingRead // for a proposal or a predecessor
+	lastBarrier barrierNumber
+
+	isPaused  bool // the time slice of completeReads has ended
+	isLoading bool // a waiting read has long rows left to load or copy
+}
+
+// addBarrier moves the unsent reads to a new barrier.
+func (q *readQueue) addBarrier(deadline time.Duration) *barrier {
+	q.lastBarrier++
+	b := &barrier{number: q.lastBarrier, deadline: deadline, reads: q.unsent}
+	q.barriers, q.unsent = append(q.barriers, b), make([]*request, 0, len(q.unsent))
+	return b
+}
+
+func (q *readQueue) removeFirstBarrier() {
+	if first := q.barriers[0].number; first+barrierNumber(len(q.barriers)-1) != q.lastBarrier {
+		failInvariant("%d barriers from number %d do not end with lastBarrier %d", len(q.barriers), first, q.lastBarrier)
+	}
+	q.barriers[0], q.barriers = nil, q.barriers[1:]
 }
 
 type waitingRead struct {
 	request *request
 	// limit is the last proposal that the read must wait for.
 	limit order.Position
+	// batchLimit covers the proposals that limit omits because they were in a batch. It applies once a batch is canceled.
+	batchLimit order.Position
 }
 
 // getBarrierEpoch returns the epoch from which this replica's holdings are evidence for a barrier, or
 // zero if there is none. Another run or incarnation of the replica may have held more of the epochs before it.
+// A frozen latest epoch may have a successor in which a copy of another replier's disk votes.
 func (r *Replica) getBarrierEpoch() (first order.Epoch) {
-	unfinished := r.stable.Epoch
-	if r.stable.Timestamp == order.MaxTimestamp {
+	if latest := r.epochs.getLatest(); latest == nil || latest.isFrozen() {
+		return 0
+	}
+	unfinished := r.positions.stable.Epoch
+	if r.positions.stable.Timestamp == order.MaxTimestamp {
 		unfinished++
 	}
-	for _, e := range slices.Backward(r.epochs) {
-		if e.configuration.Members[r.site] != r.member {
+	for _, e := range slices.Backward(r.epochs.retained) {
+		if e.configuration.Members[r.site] != r.identity.member {
 			break
 		}
 		first = max(e.number, unfinished)
@@ -63,41 +86,46 @@ func (r *Replica) getBarrierEpoch() (first order.Epoch) {
 	return first
 }
 
-// startBarrier starts one barrier for all reads that arrived since the last flush.
-func (r *Replica) startBarrier() {
-	if len(r.unsentReads) == 0 {
-		return
+// updateBarriers starts one barrier for all reads that arrived since the last flush, and adds this replica's missing replies.
+func (r *Replica) updateBarriers() {
+	if len(r.reads.unsent) > 0 {
+		r.startBarrier()
 	}
-	r.lastBarrier++
-	b := &barrier{number: r.lastBarrier, deadline: r.now.Monotonic + r.limits.RequestTimeout, reads: r.unsentReads}
-	if e := r.getIssuingEpoch(); e != nil && r.canVote(e) && !e.configuration.Scheme.EarlyVotes {
+	if count := len(r.reads.barriers); count > 0 && r.reads.barriers[count-1].senders[r.site] != r.identity.member {
+		r.addBarrierReply(r.site, r.reads.lastBarrier, r.getBarrierEpoch(), r.collectHoldings())
+	}
+}
+
+func (r *Replica) startBarrier() {
+	b := r.reads.addBarrier(r.now.Monotonic + r.limits.RequestTimeout)
+	if e := r.epochs.getIssuing(); e != nil && r.canVote(e) && !e.configuration.Scheme.EarlyVotes {
 		if s := e.getStream(r.site, mainLane); s.origin == r.site && s.horizon != order.MaxTimestamp {
 			b.stream, b.ceiling = s, max(s.horizon, e.logs[r.site].getLast().closed[s.id])
 		}
 	}
-	r.barriers = append(r.barriers, b)
-	r.unsentReads = make([]*request, 0, len(r.unsentReads))
-	r.addBarrierReply(r.site, r.lastBarrier, r.getBarrierEpoch(), r.collectHoldings())
 }
 
 // addBarrierReply counts the reply of site for each barrier through number that still needs one.
 func (r *Replica) addBarrierReply(site knowledge.Site, number barrierNumber, firstEpoch order.Epoch, holdings []holding) {
-	h, incarnation := &r.peers[site].header, r.member.Incarnation
+	h, sender := &r.peers[site].header, r.identity.member
 	if site != r.site {
-		incarnation = h.member.Incarnation
+		sender = h.member
 	}
-	if h.latestEpoch > r.getLatestEpochNumber() {
+	if h.latestEpoch > r.epochs.getLatestNumber() {
 		return
 	}
-	for _, b := range r.barriers {
+	if site != r.site && firstEpoch > h.issuingEpoch { // This reply of a joining site would make the reads wait for its switch time.
+		return
+	}
+	for _, b := range r.reads.barriers {
 		if b.number > number || firstEpoch == 0 {
 			return
 		}
-		if b.incarnations[site] == incarnation || r.getRepliers(b).Count() >= r.getMajority() {
+		if b.senders[site] == sender || r.getRepliers(b).Count() >= r.getMajority() {
 			continue
 		}
-		b.incarnations[site], b.openers = incarnation, b.openers.Without(site)
-		r.fenceEpoch = max(r.fenceEpoch, h.issuingEpoch)
+		b.senders[site], b.openers = sender, b.openers.Without(site)
+		r.epochs.fenced = max(r.epochs.fenced, h.issuingEpoch)
 		b.firstEpoch = max(b.firstEpoch, firstEpoch)
 		if b.isOpenAt(site, firstEpoch, holdings) {
 			b.openers = b.openers.With(site)
@@ -112,12 +140,12 @@ func (r *Replica) addBarrierReply(site knowledge.Site, number barrierNumber, fir
 	}
 }
 
-// getRepliers returns the sites whose reply to b is from the incarnation that the latest epoch names. A
-// replaced incarnation may still run, and lacks what its successor has accepted.
+// getRepliers returns the sites whose reply to b is from the boot that the latest epoch names. A
+// replaced incarnation or boot may still run, and lacks what its successor has accepted.
 func (r *Replica) getRepliers(b *barrier) (repliers knowledge.SiteSet) {
-	if latest := r.getLatestEpoch(); latest != nil {
+	if latest := r.epochs.getLatest(); latest != nil {
 		for site, member := range latest.configuration.Members {
-			if b.incarnations[site] == member.Incarnation {
+			if b.senders[site] == member {
 				repliers = repliers.With(knowledge.Site(site))
 			}
 		}
@@ -149,26 +177,28 @@ func (b *barrier) getCeiling() order.Position {
 // completeReads answers the reads for which every proposal that their barrier names on their keys is
 // executed or aborted.
 func (r *Replica) completeReads() {
-	r.isReadLoading, r.replyBytes = false, 0
+	r.reads.isLoading = false
 	r.retryWaitingReads()
-	r.areReadsPaused = false
-	for sliceEnd := r.startTimeSlice(); len(r.barriers) > 0 && !r.areReadsPaused; {
-		b := r.barriers[0]
+	r.reads.isPaused = false
+	for sliceEnd := r.executor.slicer.startTimeSlice(); len(r.reads.barriers) > 0 && !r.reads.isPaused; {
+		b := r.reads.barriers[0]
 		if r.getRepliers(b).Count() >= r.getMajority() && r.holdsNamedProposals(b) {
 			r.completeBarrier(b)
 		} else if r.now.Monotonic <= b.deadline {
 			break
 		}
-		r.barriers[0], r.barriers = nil, r.barriers[1:]
-		r.areReadsPaused = r.shouldPause(sliceEnd)
+		r.reads.removeFirstBarrier()
+		r.reads.isPaused = r.executor.slicer.shouldPause(sliceEnd)
 	}
-	r.evaluatedPayload, r.evaluatedReply = nil, nil
+	if !r.executor.isBatchRunning {
+		r.executor.endEvaluations()
+	}
 }
 
 // retryWaitingReads examines only the first of consecutive reads that wait for one proposal.
 func (r *Replica) retryWaitingReads() {
 	blockingLimit := order.Position{Epoch: math.MaxUint64}
-	r.waitingReads = slices.DeleteFunc(r.waitingReads, func(w waitingRead) bool {
+	r.reads.waiting = slices.DeleteFunc(r.reads.waiting, func(w waitingRead) bool {
 		if w.limit == blockingLimit {
 			return false
 		}
@@ -182,8 +212,11 @@ func (r *Replica) retryWaitingReads() {
 
 func (r *Replica) completeBarrier(b *barrier) {
 	ceiling := b.getCeiling()
-	var limit order.Position
+	var limit, batchLimit order.Position
 	var limitKeys []order.KeyHash
+	if r.executor.isBatchRunning {
+		batchLimit = r.executor.highestBatched
+	}
 	for group := range slices.Chunk(b.reads, prefetchBatchSize) {
 		r.prefetchReads(group)
 		for _, q := range group {
@@ -193,33 +226,33 @@ func (r *Replica) completeBarrier(b *barrier) {
 			if len(q.Keys) == 0 || !slices.Equal(q.Keys, limitKeys) {
 				limit, limitKeys = r.findReadLimit(b, ceiling, q.Keys), q.Keys
 			}
-			if w := (waitingRead{q, limit}); !r.tryRead(w) {
-				r.waitingReads = append(r.waitingReads, w)
+			if w := (waitingRead{q, limit, batchLimit}); !r.tryRead(w) {
+				r.reads.waiting = append(r.reads.waiting, w)
 			}
 		}
 	}
 }
 
 // restartWaitingReads gives them a new barrier.
-func (r *Replica) restartWaitingReads() {
-	for _, w := range r.waitingReads {
-		r.unsentReads = append(r.unsentReads, w.request)
+func (q *readQueue) restartWaitingReads() {
+	for _, w := range q.waiting {
+		q.unsent = append(q.unsent, w.request)
 	}
-	r.waitingReads = nil
+	q.waiting = nil
 }
 
 // holdsNamedProposals reports whether this replica knows the keys of every proposal that b names and
 // that may commit.
 func (r *Replica) holdsNamedProposals(b *barrier) bool {
-	if r.frontier.IsBefore(order.Position{Epoch: b.firstEpoch - 1, Timestamp: order.MaxTimestamp}) {
+	if r.positions.frontier.IsBefore(order.Position{Epoch: b.firstEpoch - 1, Timestamp: order.MaxTimestamp}) {
 		return false
 	}
 	for index := range b.named {
 		named := &b.named[index]
-		if named.epoch < r.frontier.Epoch {
+		if named.epoch < r.positions.frontier.Epoch {
 			continue
 		}
-		e := r.getEpoch(named.epoch)
+		e := r.epochs.getEpoch(named.epoch)
 		if e == nil {
 			return false
 		}
@@ -245,88 +278,108 @@ func (b *barrier) namesProposal(p *proposal) bool {
 // With no keys, it returns the position of the last such proposal on any key, pending or not.
 func (r *Replica) findReadLimit(b *barrier, ceiling order.Position, keys []order.KeyHash) order.Position {
 	var limit order.Position
-	raiseLimit := func(proposals []*proposal) {
-		count := sort.Search(len(proposals), func(index int) bool { return ceiling.IsBefore(proposals[index].getPosition()) })
-		for _, p := range slices.Backward(proposals[:count]) {
-			if (p.isPending() || len(keys) == 0) && b.namesProposal(p) {
-				if limit.IsBefore(p.getPosition()) {
-					limit = p.getPosition()
-				}
-				return
+	raiseLimit := func(p *proposal) (isNamed bool) {
+		if isNamed = b.namesProposal(p); isNamed && limit.IsBefore(p.getPosition()) {
+			limit = p.getPosition()
+		}
+		return isNamed
+	}
+	for _, key := range keys {
+		queue := r.scheduler.keys.getQueue(key)
+		for _, p := range slices.Backward(queue[:countThrough(queue, ceiling)]) {
+			if p.isPending() && raiseLimit(p.proposal) {
+				break
 			}
 		}
 	}
-	for _, key := range keys {
-		raiseLimit(r.keys.getQueue(key))
+	if len(keys) > 0 {
+		return limit
 	}
-	if len(keys) == 0 {
-		for _, e := range r.epochs {
-			for index := range e.streams {
-				raiseLimit(e.streams[index].proposals)
+	for _, e := range r.epochs.retained {
+		for index := range e.streams {
+			for _, p := range slices.Backward(e.streams[index].proposals) {
+				if !ceiling.IsBefore(p.getPosition()) && raiseLimit(p) {
+					break
+				}
 			}
 		}
 	}
 	return limit
 }
 
-// tryRead evaluates w unless it must wait, and reports whether it has stopped being a waiting read.
+// tryRead evaluates w or adds it to the next batch, unless it must wait. It reports whether w has stopped being a waiting read.
 func (r *Replica) tryRead(w waitingRead) bool {
 	q := w.request
 	if q.isProposal {
 		return true
 	}
+	if r.executor.isBatchRunning {
+		return r.addReadTask(w)
+	}
 	if q.hasUnfinishedPredecessor() || !r.hasReachedReadLimit(w) {
 		return false
 	}
-	if r.replyBytes >= maxStepReplyBytes || !r.loadLongRows(q.Keys, q.Payload, &q.loadCursor) {
-		r.isReadLoading = true
+	if r.executor.replyBytes >= maxStepReplyBytes || !r.executor.loadLongRows(q.Keys, q.Payload, &q.loadCursor) {
+		r.reads.isLoading = true
 		return false
 	}
-	switch r.checkRequest(q) {
-	case ClaimPending:
-		return false
-	case ClaimMoved:
-		q.deliverResult(OutcomeMoved, nil)
-		r.finishRequest(q)
-		return true
-	case ClaimRestoring:
-		q.deliverResult(OutcomeRestoring, nil)
-		r.finishRequest(q)
-		return true
-	case ClaimValid:
+	if !q.wasOffloaded && q.isLarge() {
+		return r.offloadRead(w)
+	}
+	if status := r.checkRequest(q); status != ClaimValid {
+		return r.refuseRead(q, status)
 	}
 	if len(q.Keys) == 0 {
 		r.writeCheckpoint()
 	}
-	reply, ok := r.evaluateRead(q.Payload)
+	reply, ok := r.executor.evaluateRead(q.Payload)
+	r.answerRead(q, reply, ok)
+	return true
+}
+
+// refuseRead finishes q if status is final, and reports whether it is.
+func (r *Replica) refuseRead(q *request, status ClaimStatus) bool {
+	switch status {
+	case ClaimMoved:
+		q.deliverResult(OutcomeMoved, nil)
+	case ClaimRestoring:
+		q.deliverResult(OutcomeRestoring, nil)
+	case ClaimPending, ClaimValid:
+		return false
+	}
+	r.finishRequest(q)
+	return true
+}
+
+// answerRead takes the results of evaluateRead.
+func (r *Replica) answerRead(q *request, reply []byte, ok bool) {
 	if !ok {
-		r.convertToProposal(q)
-		return true
+		r.repeatRead(q)
+		return
 	}
 	r.counters.BarrierReads++
 	q.deliverResult(OutcomeExecuted, reply)
 	q.isReusable = q.unlinkSuccessors()
 	r.finishRequest(q)
-	return true
 }
 
-func (r *Replica) evaluateRead(payload []byte) (reply []byte, ok bool) {
-	if r.evaluatedReply != nil && string(payload) == string(r.evaluatedPayload) {
-		return r.evaluatedReply, true
+// repeatRead is for a read that has found an expired key. Every replica would queue and execute each key of its
+// proposal, so a large one first takes new barriers for a quarter of its timeout, while the sweep removes such keys.
+func (r *Replica) repeatRead(q *request) {
+	if !q.isLarge() || q.deadline-r.now.Monotonic < r.limits.RequestTimeout*3/4 {
+		r.convertToProposal(q)
+		return
 	}
-	if reply, ok = r.machine.Read(payload); ok {
-		r.evaluatedPayload, r.evaluatedReply = payload, slices.Clip(reply)
-		r.replyBytes += len(reply)
-	}
-	return slices.Clip(reply), ok
+	q.wasOffloaded, r.reads.unsent = false, append(r.reads.unsent, q)
+	r.cadence.scheduleMessages(r.site)
 }
 
 func (r *Replica) hasReachedReadLimit(w waitingRead) bool {
-	if !r.stable.IsBefore(w.limit) {
+	if !r.positions.stable.IsBefore(w.limit) {
 		return true
 	}
 	return len(w.request.Keys) > 0 && !slices.ContainsFunc(w.request.Keys, func(key order.KeyHash) bool {
-		queue := r.keys.getQueue(key)
-		return len(queue) > 0 && !w.limit.IsBefore(queue[0].getPosition())
+		queue := r.scheduler.keys.getQueue(key)
+		return len(queue) > 0 && !w.limit.IsBefore(queue[0].position)
 	})
 }

@@ -18,10 +18,12 @@ func TestReadCeilingAppliesOnlyWhileStreamIsOpen(t *testing.T) {
 			passCloseDeadline(b, c)
 			b.dropMessagesTo(a)
 		}},
-		{"frozen at the replier", false, func(_, b, c *testNode) {
+		{"frozen at the replier", false, func(a, b, c *testNode) {
+			next := a.buildNextConfiguration()
 			startSecondPhase(c, b, topicSeal)
 			b.sendTo(c)
 			c.sendTo()
+			b.addConfiguration(next) // A replica whose latest epoch is frozen does not reply.
 		}},
 		{"excluded by early votes", true, func(_, b, c *testNode) { exchangeMessages(b, c) }},
 	} {
@@ -35,7 +37,7 @@ func TestReadCeilingAppliesOnlyWhileStreamIsOpen(t *testing.T) {
 			read := a.submitRequest("")
 			a.sendTo(b)
 			b.sendTo(a)
-			requireCondition(t, len(a.barriers) == 0, "the barrier is complete")
+			requireCondition(t, len(a.reads.barriers) == 0, "the barrier is complete")
 			exchangeMessages(a, b, c)
 			if string(read.Reply) != "x" {
 				t.Errorf("the read returns %q; expected x", read.Reply)
@@ -51,7 +53,7 @@ func TestReadIgnoresWriteAboveCeiling(t *testing.T) {
 	read := a.submitRequest("")
 	a.sendTo(b)
 	b.sendTo(a)
-	requireCondition(t, len(a.keys.getQueue(1)) == 1 && read.Reply != nil, "the read is answered while x is pending")
+	requireCondition(t, len(a.scheduler.keys.getQueue(1)) == 1 && read.Reply != nil, "the read is answered while x is pending")
 }
 
 // A replier that has finished the epoch, or has restarted since, does not report all of its closes.
@@ -59,7 +61,7 @@ func TestReplyWithoutEvidenceOfEpochIsNotOpen(t *testing.T) {
 	a, b, _ := startNodes(t, buildTestPlan(false))
 	a.submitRequest("")
 	a.sendTo()
-	sent, holdings := a.barriers[0], b.collectHoldings()
+	sent, holdings := a.reads.barriers[0], b.collectHoldings()
 	requireCondition(t, sent.isOpenAt(b.site, 1, holdings), "a reply with evidence of epoch 1 is open")
 	requireCondition(t, !sent.isOpenAt(b.site, 2, holdings), "a reply with evidence from epoch 2 is not open")
 	requireCondition(t, !sent.isOpenAt(b.site, 1, nil), "a reply without a holding is not open")
@@ -82,7 +84,7 @@ func TestReadWaitsForEpochThatReplierFinished(t *testing.T) {
 			b.sendTo()
 			delayed := b.outboxes[a.site] // x and the end of its stream, which arrive after the barrier is sent
 			exchangeMessages(b, c)
-			b.startBallot(b.getEpoch(1), topicSeal)
+			b.startBallot(b.epochs.getEpoch(1), topicSeal)
 			exchangeMessages(b, c)
 			b.requireValue("x")
 
@@ -104,14 +106,14 @@ func TestReplicaWithQueuedMessagesIsNeitherCurrentNorReady(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
 	a.makeDurable()
 	a.SetQueuedMessages(true)
-	currentAt := a.currentAt
+	currentAt := a.progress.currentAt
 	b.submitRequest("x")
 	exchangeMessages(a, b, c)
 	a.requireValue("x")
-	requireCondition(t, a.currentAt == currentAt && !a.isReady(), "site a lags while its driver holds messages")
+	requireCondition(t, a.progress.currentAt == currentAt && !a.isReady(), "site a lags while its driver holds messages")
 	a.SetQueuedMessages(false)
 	exchangeMessages(a, b, c)
-	requireCondition(t, a.currentAt > currentAt && a.isReady(), "site a has caught up")
+	requireCondition(t, a.progress.currentAt > currentAt && a.isReady(), "site a has caught up")
 }
 
 // The messages wait in the sockets of site a while it is paused.
@@ -122,7 +124,7 @@ func TestDelayedMessagesDoNotMakeReplicaCurrent(t *testing.T) {
 	exchangeMessages(b, c)
 	passCloseDeadline(b, c)
 	b.requireValue("x")
-	stable, resumed := a.stable, a.getClock()
+	stable, resumed := a.positions.stable, a.getClock()
 	resumed.Monotonic, resumed.Timestamp = resumed.Monotonic+pauseDuration, resumed.Timestamp.Add(pauseDuration)
 	for _, sender := range []*testNode{b, c} {
 		for _, encoded := range sender.outboxes[a.site] {
@@ -132,6 +134,6 @@ func TestDelayedMessagesDoNotMakeReplicaCurrent(t *testing.T) {
 		}
 	}
 	a.Step(resumed)
-	requireCondition(t, stable.IsBefore(a.stable) && a.hasQuorum(), "site a advances, and has a majority")
+	requireCondition(t, stable.IsBefore(a.positions.stable) && a.links.hasQuorum(), "site a advances, and has a majority")
 	requireCondition(t, a.GetStaleness(resumed) > pauseDuration-time.Second, "site a is as stale as the messages")
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // Log records are written in recordFormatVersion, and read from oldestRecordFormatVersion on.
-const oldestRecordFormatVersion, recordFormatVersion = 2, 3
+const oldestRecordFormatVersion, recordFormatVersion = 2, 4
 
 // ErrIncompleteLog means that the log lacks a record that the replica had not released.
 var ErrIncompleteLog = errors.New("the log is incomplete")
@@ -46,24 +46,24 @@ type epochMetadata struct {
 
 // encodeRecord builds this flush's log record.
 func (r *Replica) encodeRecord() {
-	built := record{formatVersion: recordFormatVersion, version: r.version, observedVersions: make([][]observedVersion, r.siteCount), data: r.collectUnstoredData()}
+	built := record{formatVersion: recordFormatVersion, version: r.identity.version, observedVersions: make([][]observedVersion, r.siteCount), data: r.collectUnstoredData()}
 	for site := range r.peers {
 		built.observedVersions[site] = r.peers[site].observedVersions
 	}
-	r.output.ReleaseBelow = 0
-	if r.isMetadataChanged {
-		built.metadata, r.isMetadataChanged = r.buildMetadata(), false
-		r.output.ReleaseBelow = r.findOldestNeededOffset()
+	r.flush.output.ReleaseBelow = 0
+	if r.flush.isMetadataChanged {
+		built.metadata, r.flush.isMetadataChanged = r.buildMetadata(), false
+		r.flush.output.ReleaseBelow = r.epochs.findOldestNeededOffset(r.flush.syncedOffset)
 	}
-	r.output.Record = appendEncoded(r.output.Record[:0], &built, r.format.codeRecord)
+	r.flush.output.Record = appendEncoded(r.flush.output.Record[:0], &built, r.format.codeRecord)
 }
 
 func (r *Replica) buildMetadata() *metadata {
-	built := &metadata{incarnation: r.member.Incarnation, verification: r.verification, divergence: r.divergence, pastDecisions: r.pastDecisions}
-	if len(r.epochs) > 0 {
-		built.base = r.buildBase()
+	built := &metadata{incarnation: r.identity.member.Incarnation, verification: r.identity.verification, divergence: r.divergence, pastDecisions: r.epochs.pastDecisions}
+	if len(r.epochs.retained) > 0 {
+		built.base = r.epochs.buildBase(r.positions.floor)
 	}
-	for _, e := range r.epochs {
+	for _, e := range r.epochs.retained {
 		built.epochs = append(built.epochs, epochMetadata{
 			configuration: *e.configuration,
 			seal:          e.seal,
@@ -74,9 +74,9 @@ func (r *Replica) buildMetadata() *metadata {
 }
 
 // findOldestNeededOffset returns an offset no later than any record that holds retained data.
-func (r *Replica) findOldestNeededOffset() LogOffset {
-	oldest := r.syncedOffset
-	for _, e := range r.epochs {
+func (l *epochLog) findOldestNeededOffset(synced LogOffset) LogOffset {
+	oldest := synced
+	for _, e := range l.retained {
 		for index := range e.streams {
 			if s := &e.streams[index]; s.getCount() > s.base {
 				oldest = min(oldest, s.getProposal(s.base+1).offset)
@@ -111,16 +111,16 @@ func (r *Replica) replayRecords(records []Record) error {
 	}
 	r.restoreMetadata(latest)
 	for index := range decoded {
-		r.syncedOffset = records[index].Offset
+		r.flush.syncedOffset = records[index].Offset
 		if !r.ingestRuns(&decoded[index].data) {
-			return fmt.Errorf("%w: the record at offset %d follows a gap", ErrIncompleteLog, r.syncedOffset)
+			return fmt.Errorf("%w: the record at offset %d follows a gap", ErrIncompleteLog, r.flush.syncedOffset)
 		}
 	}
-	for _, e := range r.epochs {
+	for _, e := range r.epochs.retained {
 		e.cursors[r.site].holding = e.getHolding()
 	}
 	last := &decoded[len(decoded)-1]
-	r.version, r.bootVersion = last.version, last.version
+	r.identity.version, r.identity.bootVersion = last.version, last.version
 	for site := range r.peers {
 		r.peers[site].observedVersions = slices.Clone(last.observedVersions[site])
 	}
@@ -128,15 +128,15 @@ func (r *Replica) replayRecords(records []Record) error {
 }
 
 func (r *Replica) restoreMetadata(restored *metadata) {
-	r.member.Incarnation = restored.incarnation
-	r.divergence, r.pastDecisions = restored.divergence, restored.pastDecisions
+	r.identity.member.Incarnation = restored.incarnation
+	r.divergence, r.epochs.pastDecisions = restored.divergence, restored.pastDecisions
 	if restored.base != nil {
 		r.applyBase(restored.base)
 	}
 	for index := range restored.epochs {
 		saved := &restored.epochs[index]
 		r.addConfiguration(&saved.configuration)
-		e := r.getEpoch(saved.configuration.Epoch)
+		e := r.epochs.getEpoch(saved.configuration.Epoch)
 		for topic := range topicCount {
 			e.instances[topic].acceptor = saved.acceptors[topic]
 		}
@@ -144,7 +144,7 @@ func (r *Replica) restoreMetadata(restored *metadata) {
 			r.addSeal(e, saved.seal)
 		}
 	}
-	r.verification = restored.verification // It already accounts for these epochs.
+	r.identity.verification = restored.verification // It already accounts for these epochs.
 }
 
 func (f format) codeRecord(c *codec.Coder, coded *record) {
@@ -164,7 +164,7 @@ func (f format) codeRecord(c *codec.Coder, coded *record) {
 	}
 	codec.Optional(c, &coded.metadata, f.codeMetadata)
 	if coded.metadata != nil && coded.formatVersion >= 3 {
-		codeVerification(c, &coded.metadata.verification)
+		codeVerification(c, &coded.metadata.verification, coded.formatVersion)
 		f.codeDivergence(c, &coded.metadata.divergence)
 		codec.Slice(c, &coded.metadata.pastDecisions, f.codeDecision)
 	}

@@ -5,62 +5,57 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/order"
 )
 
-const (
-	// rankDelay separates the turns of successive proposers.
-	rankDelay = 250 * time.Millisecond
-	// ballotTimeout is how long a silent ballot is left alone. It doubles with each own ballot.
-	ballotTimeout = 500 * time.Millisecond
-	// stallBackoffWindow is how long a seal for a stall with no failure doubles the stall timeout, so
-	// that an overloaded cluster does not spend its time on recovery.
-	stallBackoffWindow = 10 * time.Second
-	maxDoublings       = 3
-)
-
-// recoveryState is the part of a Replica that decides when to change or seal an epoch. None of it
-// affects safety.
-type recoveryState struct {
-	standbyState
-	coordinatorState
-	advancedAt time.Duration // when the stable position last moved
-	progressAt time.Duration // the same, or a later event that restarts the stall timeout
-	// isWaiting is set while an instance is needed, since waitingAt.
+// reconfiguration has this replica's own reasons to change or seal the latest epoch. None of it affects safety.
+type reconfiguration struct {
+	requestedPlan      *Plan
+	hasTimedOutRequest bool
+	isDraining         bool
+	quorumDelay        time.Duration // at the last flush; see selectCoordinator
+	resignedEpoch      order.Epoch   // the last epoch whose coordination this replica gave up
+	// isWaiting is set while a Paxos instance is needed, since waitingAt.
 	isWaiting bool
 	waitingAt time.Duration
-
-	stallCount         int
-	stalledAt          time.Duration
-	hasTimedOutRequest bool
-	requestedPlan      *Plan
-	isDraining         bool
-
-	syncingPaxosMessages []paxosMessage // to this replica itself
 }
+
+// measureWait starts the wait for a Paxos instance if there is none, and returns its duration.
+func (c *reconfiguration) measureWait(now time.Duration) time.Duration {
+	if !c.isWaiting {
+		c.isWaiting, c.waitingAt = true, now
+	}
+	return now - c.waitingAt
+}
+
+func (c *reconfiguration) endWait() { c.isWaiting = false }
+
+// dropRequests follows the learning of any new epoch.
+func (c *reconfiguration) dropRequests() { c.requestedPlan, c.hasTimedOutRequest = nil, false }
 
 // startNeededBallots starts the Paxos instances that are needed, when it is this replica's turn. It acts only
 // while a majority answers, so a replica that is cut off freezes nothing.
 func (r *Replica) startNeededBallots() {
-	r.updateStandby()
+	r.roundTimeout = r.computeRoundTimeout()
 	r.updateQuorumDelay()
-	latest := r.getLatestEpoch()
-	if latest == nil || !r.hasQuorum() || !r.isChecked() || r.now.Timestamp == 0 || !r.mayRecoverWith(latest, r.getConnectedAcceptors(latest)) {
-		r.isWaiting = false
+	latest := r.epochs.getLatest()
+	if latest == nil || !r.links.hasQuorum() || !r.links.isChecked() || r.now.Timestamp == 0 || !r.mayRecoverWith(latest, r.getConnectedAcceptors(latest)) {
+		r.reconfiguration.endWait()
 		return
 	}
 	membership := r.planMembership()
 	unsealed := r.selectEpochsToSeal(membership)
 	needsNext := membership.isViable &&
-		(membership.isChanged || r.requestedPlan != nil || latest.isFrozen() || slices.Contains(unsealed, latest))
+		(membership.isChanged || r.reconfiguration.requestedPlan != nil || latest.isFrozen() || slices.Contains(unsealed, latest))
+	if !membership.isViable { // An accepted successor may have been chosen, and may have made a novice a voter.
+		needsNext = len(latest.instances[topicNext].acceptor.Accepted.Value) > 0
+	}
 	if len(unsealed) == 0 && !needsNext {
-		r.isWaiting = false
+		r.reconfiguration.endWait()
 		return
 	}
-	if !r.isWaiting {
-		r.isWaiting, r.waitingAt = true, r.now.Monotonic
-	}
-	delay := time.Duration(r.getRank()) * rankDelay
-	if r.now.Monotonic-r.waitingAt < delay && r.requestedPlan == nil {
+	delay := time.Duration(r.getRank()) * r.roundTimeout
+	if r.reconfiguration.measureWait(r.now.Monotonic) < delay && r.reconfiguration.requestedPlan == nil {
 		return
 	}
 	for index, e := range unsealed {
@@ -68,7 +63,7 @@ func (r *Replica) startNeededBallots() {
 			continue
 		}
 		if index == 0 && membership.failed == 0 && !e.isFrozen() {
-			r.stallCount, r.stalledAt = r.getStallDoublings()+1, r.now.Monotonic
+			r.progress.recordStall(r.now.Monotonic)
 		}
 		r.startBallot(e, topicSeal)
 	}
@@ -77,20 +72,14 @@ func (r *Replica) startNeededBallots() {
 	}
 }
 
-// mayStartBallot leaves a running ballot alone, and starts none that the connected acceptors cannot finish.
+// mayStartBallot leaves a ballot alone until it has been silent for two round timeouts, which double with each own ballot.
+// It starts none that the connected acceptors cannot finish.
 func (r *Replica) mayStartBallot(e *epoch, topic topic, delay time.Duration) bool {
 	in := &e.instances[topic]
 	if !r.mayRecoverWith(e, r.getConnectedAcceptors(e)) {
 		return false
 	}
-	return !in.isActive || r.now.Monotonic-in.activeAt >= ballotTimeout<<min(in.ballotCount, maxDoublings)+delay
-}
-
-func (r *Replica) getStallDoublings() int {
-	if r.now.Monotonic-r.stalledAt > stallBackoffWindow {
-		return 0
-	}
-	return min(r.stallCount, maxDoublings)
+	return !in.isActive || r.now.Monotonic-in.activeAt >= 2*r.roundTimeout<<min(in.ballotCount, maxDoublings)+delay
 }
 
 // selectEpochsToSeal returns the epochs that cannot finish without a seal. A failed origin alone needs
@@ -100,32 +89,62 @@ func (r *Replica) selectEpochsToSeal(planned membership) []*epoch {
 	if r.isBelowFloor() {
 		return nil
 	}
-	latest, hasFailure := r.getLatestEpoch(), planned.failed != 0
-	timeout := r.limits.StallTimeout << r.getStallDoublings()
+	latest, hasFailure := r.epochs.getLatest(), planned.failed != 0
+	timeout := r.getStallTimeout() << r.progress.getStallDoublings(r.now.Monotonic)
 	// While only the frontier stands still, the failed origin is about to be excluded.
 	// Without a viable successor, an early seal would freeze an epoch that resumes by itself when the
 	// silence ends. See journal/failure-policy.md.
-	if hasFailure && planned.isViable && (r.stable.IsBefore(r.frontier) || !latest.canCommitWithout(planned.failed)) {
-		timeout = r.limits.StallTimeout / 3
+	if hasFailure && planned.isViable && (r.positions.stable.IsBefore(r.positions.frontier) || !latest.canCommitWithout(planned.failed)) {
+		timeout = r.getStallTimeout() / 3
 	}
 	if !hasFailure {
 		timeout += r.getSlowLinksAllowance()
 	}
-	isStalled := r.now.Monotonic-r.progressAt > timeout+r.getDormantAllowance()
+	// A voter that has returned as a new boot no longer counts as failed, but never finishes its part of the old epoch.
+	if oldest := r.epochs.getEpoch(r.positions.stable.Epoch); oldest != nil && oldest != latest && r.isVoter(oldest) && r.hasRestartedVoter(oldest) {
+		timeout = r.getStallTimeout() / 3
+	}
+	isStalled := r.now.Monotonic-r.progress.restartedAt > timeout+r.getDormantAllowance()
 	var selected []*epoch
-	for _, e := range r.epochs {
-		if e.seal != nil || r.isFinished(e) {
+	for _, e := range r.epochs.retained {
+		if e.seal != nil || r.positions.isFinished(e) {
 			continue
 		}
-		isOldest := e.number == r.stable.Epoch
-		isBlocking := isStalled && (e.number < r.issuingEpoch || isOldest && (e != latest || hasFailure || r.isVoter(e)))
+		isOldest := e.number == r.positions.stable.Epoch
+		isBlocking := isStalled && (e.number < r.epochs.issuing || isOldest && (e != latest || hasFailure || r.isVoter(e)))
 		// An origin that never learns of the successor keeps the stable position moving within e.
-		isBlocking = isBlocking || r.isOverdue(e, 3*r.limits.StallTimeout)
-		if isBlocking || e.isFrozen() || isOldest && e == latest && r.hasTimedOutRequest && r.isVoter(e) {
+		isBlocking = isBlocking || r.isOverdue(e, 3*r.getStallTimeout())
+		if isBlocking || e.isFrozen() || isOldest && e == latest && (r.reconfiguration.hasTimedOutRequest || r.hasFutureProposal(e)) && r.isVoter(e) {
 			selected = append(selected, e)
 		}
 	}
 	return selected
+}
+
+// hasFutureProposal reports whether a clock error has left a pending proposal of this site, for which no client waits any
+// more, over a request timeout ahead of both the clock and the frontier. It blocks its keys until that time or a seal.
+func (r *Replica) hasFutureProposal(e *epoch) bool {
+	for lane := range lane(laneCount) {
+		s := e.getStream(r.site, lane)
+		for _, p := range slices.Backward(s.proposals) {
+			if p.timestamp.Add(-r.limits.RequestTimeout) <= max(r.now.Timestamp, r.positions.frontier.Timestamp) {
+				break
+			}
+			if p.isPending() && (p.request == nil || p.request.isAnswered) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (r *Replica) hasRestartedVoter(e *epoch) bool {
+	for site := range (e.configuration.Scheme.Live & r.links.getConnectedPeers()).All() {
+		if !e.configuration.hasVoter(site, r.peers[site].header.member) {
+			return true
+		}
+	}
+	return false
 }
 
 // canCommitWithout reports whether some voters of e are not in failed, and each of those has an
@@ -145,8 +164,8 @@ func (e *epoch) canCommitWithout(failed knowledge.SiteSet) bool {
 // getRank returns the number of connected sites whose turn to start a ballot comes before this replica's:
 // voters of the latest epoch first, then in the order of succession.
 func (r *Replica) getRank() int {
-	configuration := r.getLatestEpoch().configuration
-	isVoter, rank := configuration.hasVoter(r.site, r.member), 0
+	configuration := r.epochs.getLatest().configuration
+	isVoter, rank := configuration.hasVoter(r.site, r.identity.member), 0
 	for site := range r.getQuorateSites().Without(r.site).All() {
 		isPeerVoter := configuration.hasVoter(site, r.peers[site].header.member)
 		if isPeerVoter && !isVoter || isPeerVoter == isVoter && configuration.getSuccessionIndex(site) < configuration.getSuccessionIndex(r.site) {

@@ -1,12 +1,9 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
-	"sort"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/hashindex"
 	"github.com/vurelia/onetrip/internal/order"
 )
 
@@ -15,15 +12,14 @@ const (
 	refusalDelay = time.Second
 	// maxLeadDoublings caps the timestamp lead of a retry.
 	maxLeadDoublings = 3
-	// maxFreeRequests bounds the requests kept for reuse.
-	maxFreeRequests = 1 << 12
 )
 
 // request is a submitted Request until it is finished: answered, and unable to take effect later.
 type request struct {
 	Request
-	number   uint64 // order of submission
-	deadline time.Duration
+	number      uint64        // order of submission
+	arrivalTime time.Duration // not before the client sent it (rule T9)
+	deadline    time.Duration
 	// predecessors are the session's latest earlier requests on the same keys that were unfinished at
 	// submission. successors is the inverse relation.
 	predecessors, successors []*request
@@ -39,26 +35,11 @@ type request struct {
 	excludedEpoch          order.Epoch
 	isAnswered, isFinished bool
 	hasConflict            bool
+	isInBatch              bool // as a readTask
+	// wasOffloaded marks a large read that has had a batch of its own. If that is interrupted, Step evaluates the read.
+	wasOffloaded bool
 	// isReusable marks a finished barrier read to which only timeouts refers.
 	isReusable bool
-}
-
-// hashSessionKey is distinct for the keys of one session.
-func hashSessionKey(session SessionID, key order.KeyHash) uint64 {
-	return uint64(key) + session.Source*(2*session.Connection+1)
-}
-
-// requestState is the part of a Replica that tracks requests.
-type requestState struct {
-	sessions           hashindex.Index[request] // each session's latest unfinished request on each key
-	timeouts           []*request               // in deadline order
-	unassigned         []*request               // need a proposal
-	freeRequests       []*request
-	isUnassignedSorted bool
-	deferral           deferral // of unassigned
-	lastRequestNumber  uint64
-	requestCount       int
-	requestBytes       int
 }
 
 // Submit starts a request. The replica keeps its Keys and Payload.
@@ -67,37 +48,21 @@ func (r *Replica) Submit(now Clock, submitted Request) {
 	case r.GetSlotTable().Supersedes(submitted.Claims):
 		submitted.Done(Result{Outcome: OutcomeMoved})
 		return
-	case now.Monotonic-r.quorumAt > refusalDelay && !r.hasQuorum():
+	case now.Monotonic-r.links.quorumAt > refusalDelay && !r.links.hasQuorum():
 		submitted.Done(Result{Outcome: OutcomeNoQuorum})
 		return
-	case r.requestCount >= r.limits.MaxRequests || r.requestBytes >= r.limits.MaxRequestBytes:
+	case r.requests.count >= r.limits.MaxRequests || r.requests.byteCount >= r.limits.MaxRequestBytes:
 		submitted.Done(Result{Outcome: OutcomeOverloaded})
 		return
 	}
-	r.lastRequestNumber++
-	q := r.allocateRequest()
-	*q = request{Request: submitted, number: r.lastRequestNumber, deadline: now.Monotonic + r.limits.RequestTimeout}
-	q.Keys, q.predecessors, q.successors = normalizeKeys(q.Keys), q.inlinePredecessor[:0], q.inlineSuccessor[:0]
-	r.requestCount++
-	r.requestBytes += len(q.Payload)
-	r.addTimeout(q)
-	r.isUrgent = true
-	r.linkPredecessors(q)
+	q := r.requests.addRequest(&submitted, now.Monotonic, r.limits.RequestTimeout)
+	r.cadence.scheduleMessages(r.site)
 	if !q.IsRead || slices.ContainsFunc(q.predecessors, func(p *request) bool { return p.isProposal }) {
 		r.convertToProposal(q)
 		return
 	}
-	r.unsentReads = append(r.unsentReads, q)
-	r.machine.Prefetch(q.Payload)
-}
-
-func (r *Replica) allocateRequest() (q *request) {
-	last := len(r.freeRequests) - 1
-	if last < 0 {
-		return new(request)
-	}
-	q, r.freeRequests[last], r.freeRequests = r.freeRequests[last], nil, r.freeRequests[:last]
-	return q
+	r.reads.unsent = append(r.reads.unsent, q)
+	r.executor.prefetchRead(q.Payload)
 }
 
 // unlinkSuccessors removes q from the successors that have no other predecessor, and reports whether those are all.
@@ -111,38 +76,10 @@ func (q *request) unlinkSuccessors() bool {
 	return true
 }
 
-// addTimeout keeps the deadlines in order, although admission may start a later request first.
-func (r *Replica) addTimeout(q *request) {
-	index := len(r.timeouts)
-	if index > 0 && r.timeouts[index-1].deadline > q.deadline {
-		index = sort.Search(index, func(index int) bool { return r.timeouts[index].deadline > q.deadline })
-	}
-	r.timeouts = slices.Insert(r.timeouts, index, q)
-}
-
 // normalizeKeys returns keys without duplicates. It may reorder its argument.
 func normalizeKeys(keys []order.KeyHash) []order.KeyHash {
 	slices.Sort(keys)
 	return slices.Compact(keys)
-}
-
-func (r *Replica) linkPredecessors(q *request) {
-	if q.Session == (SessionID{}) {
-		return
-	}
-	for _, key := range q.Keys {
-		hash := hashSessionKey(q.Session, key)
-		predecessor := r.sessions.Find(hash, func(other *request) bool { return other.Session == q.Session })
-		r.sessions.Insert(hash, q)
-		if predecessor == nil {
-			continue
-		}
-		r.sessions.Remove(hash, predecessor)
-		if count := len(predecessor.successors); count == 0 || predecessor.successors[count-1] != q {
-			q.predecessors = append(q.predecessors, predecessor)
-			predecessor.successors = append(predecessor.successors, q)
-		}
-	}
 }
 
 // convertToProposal queues q for a proposal, with the barrier reads that must precede it (rule 8).
@@ -158,26 +95,19 @@ func (r *Replica) convertToProposal(q *request) {
 }
 
 func (r *Replica) queueForAssignment(q *request) {
-	if count := len(r.unassigned); count > 0 && r.unassigned[count-1].number > q.number {
-		r.isUnassignedSorted = false
-	}
-	r.unassigned = append(r.unassigned, q)
-	r.isUrgent = true
+	r.requests.addUnassigned(q)
+	r.cadence.scheduleMessages(r.site)
 }
 
 // assignRequests gives each request that is ready a sequence number in one of this site's streams.
 func (r *Replica) assignRequests() {
-	if !r.isUnassignedSorted {
-		slices.SortFunc(r.unassigned, func(a, b *request) int { return cmp.Compare(a.number, b.number) })
-		r.isUnassignedSorted = true
-	}
-	e := r.getIssuingEpoch()
-	canAssign := r.IsServing() && r.canVote(e) && !r.isFinished(e)
+	r.requests.sortUnassigned()
+	e := r.epochs.getIssuing()
+	canAssign := r.IsServing() && r.canVote(e) && !r.positions.isFinished(e) && r.hasResponsiveMajority()
 	// A replica that has left on purpose does not return soon, and its router waits for these answers.
 	hasLeft := r.isLeaving() && e != nil && !r.isVoter(e)
-	budget := r.getIssueBudget(true)
-	isPaused, hasDeferred := budget == 0, false
-	r.unassigned = slices.DeleteFunc(r.unassigned, func(q *request) bool {
+	pacer := r.newRequestPacer()
+	r.requests.unassigned = slices.DeleteFunc(r.requests.unassigned, func(q *request) bool {
 		claimStatus := r.checkRequest(q)
 		if claimStatus == ClaimMoved {
 			q.deliverResult(OutcomeMoved, nil)
@@ -195,15 +125,15 @@ func (r *Replica) assignRequests() {
 			r.finishRequest(q)
 			return true
 		}
-		hasDeferred = hasDeferred || budget <= 0
-		if !canAssign || claimStatus != ClaimValid || budget <= 0 || !r.assignRequest(q, e) {
+		pacer.hasDeferred = pacer.hasDeferred || pacer.budget <= 0
+		if !canAssign || claimStatus != ClaimValid || pacer.budget <= 0 || !r.paceRequest(&pacer, q, e) || !r.assignRequest(q, e) {
 			return false
 		}
-		budget -= getWireSize(q.Keys, q.Payload)
+		pacer.budget -= getWireSize(q.Keys, q.Payload)
 		return true
 	})
-	r.deferral.recordFlush(r.now.Monotonic, hasDeferred, isPaused)
-	r.isUrgent = r.isUrgent || hasDeferred
+	r.requests.deferral.recordFlush(r.now.Monotonic, pacer.hasDeferred, pacer.isPaused)
+	r.cadence.isUrgent = r.cadence.isUrgent || pacer.hasDeferred
 }
 
 // assignRequest appends a proposal for q to the backlog of a stream of e, unless q has a predecessor
@@ -228,10 +158,11 @@ func (r *Replica) assignRequest(q *request, e *epoch) bool {
 		}
 		names = append(names, named.getID())
 	}
-	payload, ok := r.machine.StampPayload(q.Payload)
+	payload, ok := r.executor.machine.StampPayload(q.Payload, r.now.Monotonic-q.arrivalTime, q.excludedEpoch == e.number || r.hasSlowLinks())
 	if !ok {
 		return false
 	}
+	r.scheduler.keys.prefetchSlots(q.Keys)
 	s.assigned++
 	q.attempt = &proposal{
 		timestamp: order.Timestamp(lead), isRead: q.IsRead, predecessors: names, keys: q.Keys, payload: payload,
@@ -317,41 +248,27 @@ func (q *request) getTimeoutOutcome() Outcome {
 }
 
 func (r *Replica) finishRequest(q *request) {
-	if q.Session != (SessionID{}) {
-		for _, key := range q.Keys {
-			r.sessions.Remove(hashSessionKey(q.Session, key), q)
-		}
+	r.requests.removeRequest(q)
+	if len(r.requests.unassigned) > 0 {
+		r.cadence.scheduleMessages(r.site)
 	}
-	r.requestCount--
-	r.requestBytes -= len(q.Payload)
-	r.isUrgent = r.isUrgent || len(r.unassigned) > 0
-	q.isFinished, q.Request, q.predecessors, q.successors = true, Request{}, nil, nil
-	q.inlinePredecessor[0], q.inlineSuccessor[0] = nil, nil
 }
 
 // expireRequests answers the requests whose deadline has passed.
 func (r *Replica) expireRequests() {
-	for len(r.timeouts) > 0 && (r.timeouts[0].isAnswered || r.timeouts[0].deadline <= r.now.Monotonic) {
-		q := r.timeouts[0]
-		r.timeouts[0], r.timeouts = nil, r.timeouts[1:]
-		if q.isReusable && len(r.freeRequests) < maxFreeRequests {
-			r.freeRequests = append(r.freeRequests, q)
-		}
-		if q.isAnswered {
-			continue
-		}
+	for q := r.requests.popExpired(r.now.Monotonic); q != nil; q = r.requests.popExpired(r.now.Monotonic) {
 		outcome := q.getTimeoutOutcome()
-		if outcome == OutcomeNoQuorum && (r.hasSlowLinks() || r.IsPaused()) && r.hasQuorum() {
+		if outcome == OutcomeNoQuorum && (r.hasSlowLinks() || r.IsPaused()) && r.links.hasQuorum() {
 			outcome = OutcomeOverloaded
 		}
 		q.deliverResult(outcome, nil)
 		r.convertToProposal(q) // assignRequests finishes it.
 		// Closes never move back, so after a clock error only a new epoch lets this site commit again.
 		// A request that is older than the epoch may have spent its timeout on the previous seal.
-		latest := r.getLatestEpoch()
+		latest := r.epochs.getLatest()
 		hasAttemptInLatest := q.attempt != nil && q.attempt.stream.epoch == latest || q.exclusionCount > 0 && q.excludedEpoch == latest.number
 		if hasAttemptInLatest && r.now.Monotonic-latest.learnedAt >= r.limits.RequestTimeout && !r.IsPaused() {
-			r.hasTimedOutRequest = true
+			r.reconfiguration.hasTimedOutRequest = true
 		}
 	}
 }

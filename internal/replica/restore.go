@@ -13,11 +13,11 @@ func (c *Configuration) IsRestoring() bool {
 // that is unfinished here is, and otherwise ClaimValid.
 func (r *Replica) CheckRestore() ClaimStatus {
 	status := ClaimRestoring
-	for _, e := range slices.Backward(r.epochs) {
+	for _, e := range slices.Backward(r.epochs.retained) {
 		if e.configuration.IsRestoring() {
 			return status
 		}
-		if status = ClaimPending; e.number <= r.stable.Epoch {
+		if status = ClaimPending; e.number <= r.positions.stable.Epoch {
 			break
 		}
 	}

@@ -21,10 +21,10 @@ func TestClientsWaitUntilEveryRestoringEpochIsFinished(t *testing.T) {
 		{[]slotmap.RestorePhase{0, 1, 2}, 3, ClaimValid},
 	} {
 		var r Replica
-		r.stable.Epoch = test.stableEpoch
+		r.positions.stable.Epoch = test.stableEpoch
 		for index, phase := range test.phases {
 			plan := Plan{Ownership: &slotmap.Ownership{RestorePhase: phase}}
-			r.epochs = append(r.epochs, &epoch{number: order.Epoch(index + 1), configuration: &Configuration{Plan: plan}})
+			r.epochs.retained = append(r.epochs.retained, &epoch{number: order.Epoch(index + 1), configuration: &Configuration{Plan: plan}})
 		}
 		if actual := r.CheckRestore(); actual != test.expected {
 			t.Errorf("%+v: CheckRestore returned %d", test, actual)

@@ -34,9 +34,9 @@ func TestRule2CensusInterpretsClosesOfAbsentSite(t *testing.T) {
 			}
 			c.requireValue("x")
 
-			a.startBallot(a.getEpoch(1), topicSeal)
+			a.startBallot(a.epochs.getEpoch(1), topicSeal)
 			exchangeMessages(a, c)
-			requireCondition(t, a.counters.Censuses == 1 && a.getEpoch(1).seal.streams[0].count == 0, "the seal aborts y")
+			requireCondition(t, a.counters.Censuses == 1 && a.epochs.getEpoch(1).seal.streams[0].count == 0, "the seal aborts y")
 			requireCondition(t, a.state.value == "x" || a.state.value == "xy", "site a executes x first")
 		})
 	}
@@ -55,9 +55,9 @@ func TestRule2CensusWaitsForLogOfEachMember(t *testing.T) {
 
 	windowBytes := b.limits.WindowBytes
 	b.limits.WindowBytes = 0
-	c.startBallot(c.getEpoch(1), topicSeal)
+	c.startBallot(c.epochs.getEpoch(1), topicSeal)
 	exchangeMessages(b, c)
-	requireCondition(t, b.getEpoch(1).isFrozen() && c.counters.Censuses == 0, "site b has promised, and the census waits for x")
+	requireCondition(t, b.epochs.getEpoch(1).isFrozen() && c.counters.Censuses == 0, "site b has promised, and the census waits for x")
 	b.limits.WindowBytes = windowBytes
 	exchangeMessages(b, c)
 	c.requireValue("x")
@@ -72,14 +72,14 @@ func TestRule3OwnEntryCountsOnlyAfterSync(t *testing.T) {
 	c.sendTo(b)
 	b.startFlush()
 	b.requireValue("")
-	b.NotifySynced(b.syncedOffset + 1)
+	b.NotifySynced(b.flush.syncedOffset + 1)
 	b.Step(b.getClock())
 	b.requireValue("x")
 }
 
 // startSecondPhase has a and b complete the first phase of a ballot, and delivers the proposed value to b.
 func startSecondPhase(a, b *testNode, topic topic) {
-	a.startBallot(a.getLatestEpoch(), topic)
+	a.startBallot(a.epochs.getLatest(), topic)
 	a.sendTo(b)
 	b.sendTo(a)
 	a.sendTo() // syncs the promise of a itself
@@ -91,9 +91,9 @@ func TestRule3OwnPaxosAcceptanceCountsOnlyAfterSync(t *testing.T) {
 	startSecondPhase(a, b, topicSeal)
 	a.sendTo(b)
 	b.startFlush()
-	requireCondition(t, b.getEpoch(1).seal == nil, "one synced acceptance chooses no seal")
-	b.NotifySynced(b.syncedOffset + 1)
-	requireCondition(t, b.getEpoch(1).seal != nil, "two synced acceptances choose the seal")
+	requireCondition(t, b.epochs.getEpoch(1).seal == nil, "one synced acceptance chooses no seal")
+	b.NotifySynced(b.flush.syncedOffset + 1)
+	requireCondition(t, b.epochs.getEpoch(1).seal != nil, "two synced acceptances choose the seal")
 }
 
 func TestRule3PaxosRepliesSurviveRestart(t *testing.T) {
@@ -105,7 +105,7 @@ func TestRule3PaxosRepliesSurviveRestart(t *testing.T) {
 			b.handlePaxosMessage(a.site, &paxosMessage{epoch: 1, topic: topicSeal, kind: kind, ballot: ballot, vote: vote})
 			b.sendTo()
 			b.startReplica(b.site)
-			restored := b.getEpoch(1).instances[topicSeal].acceptor
+			restored := b.epochs.getEpoch(1).instances[topicSeal].acceptor
 			requireCondition(t, restored.Promised == ballot, "the promised ballot is restored")
 			requireCondition(t, kind == kindPrepare || reflect.DeepEqual(restored.Accepted, vote), "the accepted vote is restored")
 		})
@@ -120,13 +120,13 @@ func TestRule4SealIsAcceptedOnlyWithItsProposals(t *testing.T) {
 	a.sendTo()
 	a.dropMessagesTo(b)
 	a.limits.WindowBytes = 0
-	a.startBallot(a.getEpoch(1), topicSeal)
+	a.startBallot(a.epochs.getEpoch(1), topicSeal)
 	exchangeMessages(a, b)
 	requireCondition(t, a.counters.Censuses == 1, "site a proposes a seal")
 
-	b.startBallot(b.getEpoch(1), topicSeal)
+	b.startBallot(b.epochs.getEpoch(1), topicSeal)
 	exchangeMessages(b, c)
-	requireCondition(t, b.isFinished(b.getEpoch(1)) && c.isFinished(c.getEpoch(1)), "sites b and c finish the epoch without x")
+	requireCondition(t, b.positions.isFinished(b.epochs.getEpoch(1)) && c.positions.isFinished(c.epochs.getEpoch(1)), "sites b and c finish the epoch without x")
 	requireCondition(t, b.counters.DeferredAccepts == 1, "site b deferred the first seal")
 }
 
@@ -135,11 +135,11 @@ func TestRule5FloorNeedsDurableStoresOfMajorityAndSelf(t *testing.T) {
 	a.limits.RetainedBytes, c.limits.RetainedBytes = 0, 0
 	a.makeDurable()
 	exchangeMessages(a, b, c)
-	requireCondition(t, a.floor == genesis, "one durable store raises no floor")
+	requireCondition(t, a.positions.floor == genesis, "one durable store raises no floor")
 	b.makeDurable()
 	exchangeMessages(a, b, c)
-	requireCondition(t, genesis.IsBefore(a.floor), "two durable stores raise the floor")
-	requireCondition(t, c.floor == genesis, "site c keeps its log while its own store is not durable")
+	requireCondition(t, genesis.IsBefore(a.positions.floor), "two durable stores raise the floor")
+	requireCondition(t, c.positions.floor == genesis, "site c keeps its log while its own store is not durable")
 }
 
 // Sites a and b abort y and discard it. Their seal cannot list y as aborted, and c still holds it undecided.
@@ -155,15 +155,15 @@ func TestRule5SealDecidesOnlyAboveFloor(t *testing.T) {
 		n.makeDurable()
 	}
 	exchangeMessages(a, b)
-	requireCondition(t, a.getEpoch(1).getStream(c.site, mainLane).base == 1, "site a has discarded y")
+	requireCondition(t, a.epochs.getEpoch(1).getStream(c.site, mainLane).base == 1, "site a has discarded y")
 
 	a.dropMessagesTo(c)
 	b.dropMessagesTo(c)
-	a.startBallot(a.getEpoch(1), topicSeal)
+	a.startBallot(a.epochs.getEpoch(1), topicSeal)
 	exchangeMessages(a, b)
 	a.sendTo(c)
 	b.sendTo(c)
-	requireCondition(t, c.getEpoch(1).seal != nil && c.isBelowFloor(), "site c has the seal, and needs a snapshot")
+	requireCondition(t, c.epochs.getEpoch(1).seal != nil && c.isBelowFloor(), "site c has the seal, and needs a snapshot")
 	requireCondition(t, c.counters.SealCommits == 0, "the seal does not commit y")
 	c.requireValue("")
 }
@@ -177,49 +177,49 @@ func hasPromised(from, to *testNode) bool {
 
 func TestRule5DecidedOrDiscardedEpochHasNoAcceptor(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
-	a.startBallot(a.getEpoch(1), topicSeal)
+	a.startBallot(a.epochs.getEpoch(1), topicSeal)
 	exchangeMessages(a, b, c)
-	requireCondition(t, b.getEpoch(1).seal != nil && !hasPromised(c, b), "a sealed epoch promises nothing")
+	requireCondition(t, b.epochs.getEpoch(1).seal != nil && !hasPromised(c, b), "a sealed epoch promises nothing")
 	for _, n := range []*testNode{a, b, c} {
 		n.makeDurable()
 	}
 	exchangeMessages(a, b, c)
-	requireCondition(t, b.getEpoch(1) == nil && !hasPromised(c, b), "a discarded epoch promises nothing")
+	requireCondition(t, b.epochs.getEpoch(1) == nil && !hasPromised(c, b), "a discarded epoch promises nothing")
 }
 
 func TestRule6RestartedReplicaWaitsForCheckAndNewEpoch(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
-	entryCount := b.getEpoch(1).logs[b.site].getCount()
+	entryCount := b.epochs.getEpoch(1).logs[b.site].getCount()
 	b.startReplica(b.site)
 	requireCondition(t, !hasPromised(c, b), "site b is no acceptor until a majority has checked its disk")
 	exchangeMessages(a, b, c)
-	requireCondition(t, b.getLatestEpochNumber() > 1 && b.isVoter(b.getLatestEpoch()), "site b votes in a later epoch")
-	requireCondition(t, b.getEpoch(1).logs[b.site].getCount() == entryCount, "site b adds no fact to epoch 1")
+	requireCondition(t, b.epochs.getLatestNumber() > 1 && b.isVoter(b.epochs.getLatest()), "site b votes in a later epoch")
+	requireCondition(t, b.epochs.getEpoch(1).logs[b.site].getCount() == entryCount, "site b adds no fact to epoch 1")
 }
 
 func TestPaxosBallotNeedsMajorityOfPromises(t *testing.T) {
 	a, b, _ := startNodes(t, buildTestPlan(false))
-	a.startBallot(a.getEpoch(1), topicNext)
+	a.startBallot(a.epochs.getEpoch(1), topicNext)
 	exchangeMessages(a)
-	requireCondition(t, a.getEpoch(1).instances[topicNext].acceptor.Accepted.Value == nil, "one promise starts no second phase")
+	requireCondition(t, a.epochs.getEpoch(1).instances[topicNext].acceptor.Accepted.Value == nil, "one promise starts no second phase")
 	exchangeMessages(a, b)
-	requireCondition(t, a.getEpoch(2) != nil, "two promises lead to a successor")
+	requireCondition(t, a.epochs.getEpoch(2) != nil, "two promises lead to a successor")
 }
 
 // Sites b and c choose a successor, which only c learns. The higher ballot of a must adopt it.
 func TestPaxosBallotAdoptsChosenValue(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
-	c.requestedPlan = &Plan{Reason: "chosen", Scheme: buildTestPlan(true).Scheme}
+	c.reconfiguration.requestedPlan = &Plan{Reason: "chosen", Scheme: buildTestPlan(true).Scheme}
 	startSecondPhase(c, b, topicNext)
 	b.sendTo(c)
 	c.sendTo()
-	requireCondition(t, c.getEpoch(2) != nil && b.getEpoch(2) == nil, "only site c has learned epoch 2")
+	requireCondition(t, c.epochs.getEpoch(2) != nil && b.epochs.getEpoch(2) == nil, "only site c has learned epoch 2")
 
 	b.dropMessagesTo(a)
-	a.getEpoch(1).instances[topicNext].highestRound = 5
-	a.startBallot(a.getEpoch(1), topicNext)
+	a.epochs.getEpoch(1).instances[topicNext].highestRound = 5
+	a.startBallot(a.epochs.getEpoch(1), topicNext)
 	exchangeMessages(a, b)
-	requireCondition(t, a.getEpoch(2) != nil && a.getEpoch(2).configuration.Reason == "chosen", "site a learns the same epoch 2")
+	requireCondition(t, a.epochs.getEpoch(2) != nil && a.epochs.getEpoch(2).configuration.Reason == "chosen", "site a learns the same epoch 2")
 }
 
 // Site b closes over y before y arrives. Its acceptance would commit y, which c may have excluded.
@@ -257,7 +257,7 @@ func TestExclusionNeedsMajorityOfRefuters(t *testing.T) {
 	for range 3 {
 		b.sendTo()
 	}
-	a.startBallot(a.getEpoch(1), topicSeal)
+	a.startBallot(a.epochs.getEpoch(1), topicSeal)
 	exchangeMessages(a, c)
 	c.requireValue("yx")
 	exchangeMessages(a, b, c)

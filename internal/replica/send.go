@@ -3,6 +3,7 @@ package replica
 import (
 	"math"
 	"sort"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/order"
@@ -32,6 +33,7 @@ type sentMessage struct {
 }
 
 func (p *peer) acknowledgeMessages(number messageNumber) {
+	p.transfers.acknowledgeReferences(number)
 	for len(p.inFlight) > 0 && p.inFlight[0].number <= number {
 		p.inFlightBytes -= p.inFlight[0].size
 		p.inFlight = p.inFlight[1:]
@@ -72,57 +74,13 @@ func findHolding(holdings []holding, number order.Epoch) *holding {
 // collectHoldings returns a holding for each epoch that is not both sealed and finished. An epoch
 // that finished without a seal may still need one, for a replica that saw less of it.
 func (r *Replica) collectHoldings() []holding {
-	holdings := make([]holding, 0, len(r.epochs))
-	for _, e := range r.epochs {
-		if e.seal == nil || !r.isFinished(e) {
+	holdings := make([]holding, 0, len(r.epochs.retained))
+	for _, e := range r.epochs.retained {
+		if e.seal == nil || !r.positions.isFinished(e) {
 			holdings = append(holdings, e.getHolding())
 		}
 	}
 	return holdings
-}
-
-// selectSources returns the sites whose data in e this replica asks relay to send on: those that are
-// late or have restarted since. One relay is enough for a source that is running. Otherwise each peer
-// may hold a different amount, so all are asked.
-func (r *Replica) selectSources(e *epoch, relay knowledge.Site) knowledge.SiteSet {
-	var sources knowledge.SiteSet
-	for source := range e.configuration.Scheme.Live.All() {
-		member := e.configuration.Members[source]
-		if source == r.site && member == r.member {
-			continue
-		}
-		hasRestarted := r.connected.Has(source) && r.peers[source].header.member != member
-		if !hasRestarted && !r.isLate(source) {
-			continue
-		}
-		nearest, isFound := r.findRelay(source)
-		if hasRestarted || isFound && nearest == relay || !isFound && !r.connected.Has(source) {
-			sources = sources.With(source)
-		}
-	}
-	return sources
-}
-
-// isLate reports whether source is disconnected or has missed several messages under load. After a lost
-// packet its connection stalls for a round trip, which is longer than one to the nearest relay.
-// Recent jitter does not count: a stalled processor is the likely cause, and relays would add to its work.
-func (r *Replica) isLate(source knowledge.Site) bool {
-	p := &r.peers[source]
-	lateness := p.lateness.getRange()
-	return !r.connected.Has(source) || p.header.sendDelay > maxDirectSendDelay ||
-		r.now.Monotonic < r.activeUntil && r.now.Monotonic-p.receivedAt > 3*r.limits.ActiveInterval+lateness.highest-lateness.lowest
-}
-
-// findRelay returns the nearest peer that is connected to source, and whose own data does not wait for its link.
-func (r *Replica) findRelay(source knowledge.Site) (nearest knowledge.Site, isFound bool) {
-	for site := range r.getConnectedPeers().All() {
-		p := &r.peers[site]
-		if site != source && p.header.connected.Has(source) && p.header.sendDelay == 0 &&
-			(!isFound || p.lateness.getRange().lowest < r.peers[nearest].lateness.getRange().lowest) {
-			nearest, isFound = site, true
-		}
-	}
-	return nearest, isFound
 }
 
 // updateCursors applies the last header of site. With shouldRewind, all that was sent beyond it is
@@ -133,7 +91,7 @@ func (r *Replica) updateCursors(site knowledge.Site, shouldRewind bool) {
 		p.sentEpoch = 0
 	}
 	p.sentEpoch = max(p.sentEpoch, p.header.latestEpoch)
-	for _, e := range r.epochs {
+	for _, e := range r.epochs.retained {
 		c := &e.cursors[site]
 		if shouldRewind {
 			*c = cursor{}
@@ -150,18 +108,19 @@ func (r *Replica) updateCursors(site knowledge.Site, shouldRewind bool) {
 // collectMessageData adds to message what site lacks, and reports whether that was all of it.
 func (r *Replica) collectMessageData(site knowledge.Site, message *Message, initialBudget int) bool {
 	p := &r.peers[site]
-	if !r.connected.Has(site) || p.header.stable.IsBefore(r.floor) {
-		if r.heard.Has(site) {
-			message.seals = r.collectSeals(&p.header) // It compares them with its history before it takes a snapshot.
+	defer func() { message.transfers = p.transfers.finishSection(r.now.Monotonic - r.limits.RequestTimeout) }()
+	if !r.links.connected.Has(site) || p.header.stable.IsBefore(r.positions.floor) {
+		if r.links.heard.Has(site) {
+			message.seals = r.epochs.collectSeals(&p.header) // It compares them with its history before it takes a snapshot.
 		}
 		return false
 	}
-	if len(r.epochs) == 0 {
+	if len(r.epochs.retained) == 0 {
 		return true
 	}
-	collector := collector{data: &message.data, budget: initialBudget, author: r.site}
-	collector.needsBase = p.sentEpoch+1 < r.epochs[0].number
-	for _, e := range r.epochs {
+	collector := collector{data: &message.data, budget: initialBudget, author: r.site, receiver: p, now: r.now.Monotonic}
+	collector.needsBase = p.sentEpoch+1 < r.epochs.retained[0].number
+	for _, e := range r.epochs.retained {
 		if e.number > p.sentEpoch {
 			message.configurations = append(message.configurations, *e.configuration)
 			p.sentEpoch = e.number
@@ -178,17 +137,18 @@ func (r *Replica) collectMessageData(site knowledge.Site, message *Message, init
 		if own := e.getStream(r.site, mainLane); own.origin == site {
 			message.forwards = collector.appendForwards(message.forwards, e, c, r.site)
 		}
-		collector.collectRuns(e, c, c.sources.Without(r.site)) // Relays get what is left.
+		collector.collectRuns(e, c, c.sources.Without(r.site)|r.findStoppedSources(e).Without(site)) // Relays get what is left.
 	}
 	if collector.needsBase {
-		message.base = r.buildBase()
+		message.base = r.epochs.buildBase(r.positions.floor)
 	}
+	collector.budget -= p.transfers.addWaitingChunks(min(collector.budget, p.linkBudget/spreadBudgetDivisor), r.now.Monotonic)
 	if size := initialBudget - collector.budget; size > 0 {
 		p.inFlight = append(p.inFlight, sentMessage{p.sentNumber, size})
 		p.inFlightBytes += size
 	}
 	r.counters.RelayedRuns += collector.relayedCount
-	r.isUrgent = r.isUrgent || collector.isTruncated && initialBudget > 0
+	r.cadence.isUrgent = r.cadence.isUrgent || collector.isTruncated && initialBudget > 0
 	return !collector.isTruncated
 }
 
@@ -196,7 +156,7 @@ func (r *Replica) collectMessageData(site knowledge.Site, message *Message, init
 func (r *Replica) collectUnstoredData() data {
 	var unstored data
 	collector := collector{data: &unstored, budget: math.MaxInt}
-	for _, e := range r.epochs {
+	for _, e := range r.epochs.retained {
 		collector.collectRuns(e, &e.cursors[r.site], knowledge.NewFullSiteSet(r.siteCount))
 	}
 	return unstored
@@ -207,6 +167,8 @@ type collector struct {
 	data         *data
 	budget       int
 	author       knowledge.Site
+	receiver     *peer // nil for the log
+	now          time.Duration
 	relayedCount uint64
 	isTruncated  bool
 	needsBase    bool // a cursor was below what is retained
@@ -263,7 +225,7 @@ const entryWireBytes = 96
 // getWireSize approximates the encoded size of a proposal.
 func getWireSize(keys []order.KeyHash, payload []byte) int { return len(payload) + 16*len(keys) }
 
-// takeProposals returns as many of the proposals from first to last as the budget allows. The last one may exceed it.
+// takeProposals returns as many of the proposals from first to last as the budget allows. The last one may exceed it, unless its payload is large.
 func (k *collector) takeProposals(first, last sequence, getProposal func(sequence) *proposal) []*proposal {
 	proposals := make([]*proposal, 0, min(last+1-first, 256))
 	for number := first; number <= last; number++ {
@@ -272,8 +234,15 @@ func (k *collector) takeProposals(first, last sequence, getProposal func(sequenc
 			break
 		}
 		p := getProposal(number)
+		size := getWireSize(p.keys, p.payload)
+		if len(p.payload) > maxUnsplitBytes && k.receiver != nil {
+			p, size = k.receiver.transfers.splitProposal(p, k.budget, k.receiver.sentNumber, k.now)
+		}
+		if k.budget -= size; p == nil {
+			k.isTruncated = true
+			break
+		}
 		proposals = append(proposals, p)
-		k.budget -= getWireSize(p.keys, p.payload)
 	}
 	return proposals
 }

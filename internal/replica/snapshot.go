@@ -14,16 +14,16 @@ const snapshotDelay = 8 * time.Second
 
 // getHighestFloor returns the position that this replica must reach to continue from the log.
 func (r *Replica) getHighestFloor() order.Position {
-	highest := r.floor
+	highest := r.positions.floor
 	raiseHighest := func(floor order.Position) {
 		if highest.IsBefore(floor) {
 			highest = floor
 		}
 	}
-	for site := range r.getConnectedPeers().All() {
+	for site := range r.links.getConnectedPeers().All() {
 		raiseHighest(r.peers[site].header.floor)
 	}
-	for _, e := range r.epochs {
+	for _, e := range r.epochs.retained {
 		if e.seal != nil && e.seal.floor != 0 {
 			raiseHighest(order.Position{Epoch: e.number, Timestamp: e.seal.floor})
 		}
@@ -31,18 +31,18 @@ func (r *Replica) getHighestFloor() order.Position {
 	return highest
 }
 
-func (r *Replica) isBelowFloor() bool { return r.stable.IsBefore(r.getHighestFloor()) }
+func (r *Replica) isBelowFloor() bool { return r.positions.stable.IsBefore(r.getHighestFloor()) }
 
 // GetSnapshotSources returns the sites from which the driver should fetch a snapshot of the store, for
 // InstallSnapshot. It is empty unless the replica needs one.
 func (r *Replica) GetSnapshotSources() knowledge.SiteSet {
 	floor := r.getHighestFloor()
-	if !r.stable.IsBefore(floor) && r.now.Monotonic-max(r.advancedAt, r.quorumLostAt) < snapshotDelay {
+	if !r.positions.stable.IsBefore(floor) && r.now.Monotonic-max(r.progress.advancedAt, r.links.quorumLostAt) < snapshotDelay {
 		return 0
 	}
 	var sources knowledge.SiteSet
-	for site := range r.getConnectedPeers().All() {
-		if durable := r.peers[site].header.durable; r.stable.IsBefore(durable) && !durable.IsBefore(floor) {
+	for site := range r.links.getConnectedPeers().All() {
+		if durable := r.peers[site].header.durable; r.positions.stable.IsBefore(durable) && !durable.IsBefore(floor) {
 			sources = sources.With(site)
 		}
 	}
@@ -52,13 +52,15 @@ func (r *Replica) GetSnapshotSources() knowledge.SiteSet {
 // InstallSnapshot continues from a peer's checkpoint, which must be after Status.Stable. The driver has
 // replaced the state machine's whole state with it, durably, since the last call to Step.
 func (r *Replica) InstallSnapshot(checkpoint Checkpoint) error {
-	if !r.stable.IsBefore(checkpoint.Position) {
-		return fmt.Errorf("snapshot at %v is not after the stable position %v", checkpoint.Position, r.stable)
+	r.executor.assertIdle("InstallSnapshot")
+	if !r.positions.stable.IsBefore(checkpoint.Position) {
+		return fmt.Errorf("snapshot at %v is not after the stable position %v", checkpoint.Position, r.positions.stable)
 	}
+	r.cancelWork(&r.executor.nextWork)
 	if err := r.restoreCheckpoint(checkpoint); err != nil {
 		return err
 	}
-	for _, e := range r.epochs {
+	for _, e := range r.epochs.retained {
 		for index := range e.streams {
 			s := &e.streams[index]
 			for _, p := range s.proposals {
@@ -66,27 +68,26 @@ func (r *Replica) InstallSnapshot(checkpoint Checkpoint) error {
 			}
 			// The snapshot may include forwarded proposals. In an unfinished epoch they may also be issued
 			// later, so they stay attempts until they arrive or a base skips them.
-			if r.isFinished(e) && s.origin != r.site {
+			if r.positions.isFinished(e) && s.origin != r.site {
 				r.abandonBacklog(s, stateRestored)
 			}
 			s.cleared, s.resolved = 0, 0
 		}
 	}
 	// Results above the checkpoint are gone until they are executed again, so reads start over.
-	r.restartWaitingReads()
-	r.isUrgent = true
+	r.reads.restartWaitingReads()
+	r.cadence.isUrgent = true
 	r.counters.Snapshots++
 	return nil
 }
 
 // restoreProposal adjusts a held proposal to a state machine that is exactly at the stable position.
 func (r *Replica) restoreProposal(p *proposal) {
-	switch isAbove := r.stable.IsBefore(p.getPosition()); {
+	switch isAbove := r.positions.stable.IsBefore(p.getPosition()); {
 	case !isAbove && p.isPending():
 		r.resolveProposal(p, stateRestored)
 	case isAbove && (p.state == stateExecuted || p.state == stateNoEffect):
-		p.state = stateCommitted
-		r.keys.enqueue(p, r.now.Monotonic)
+		r.revertExecution(p)
 	}
 }
 
@@ -99,7 +100,7 @@ func (r *Replica) restoreCheckpoint(checkpoint Checkpoint) error {
 		return err
 	}
 	r.outcomes = outcomes
-	r.frontier, r.stable, r.checkpointed, r.durable, r.restored = position, position, position, position, position
-	r.progressAt, r.advancedAt = r.now.Monotonic, r.now.Monotonic
+	r.positions.resetToCheckpoint(position)
+	r.progress.recordAdvance(r.now.Monotonic)
 	return nil
 }

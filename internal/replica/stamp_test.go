@@ -2,23 +2,51 @@ package replica
 
 import (
 	"slices"
+	"strings"
 	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
 )
 
 // stampingMachine appends stamp to each proposed payload, and defers it while stamp is empty.
 type stampingMachine struct {
 	StateMachine
 	stamp string
+	// outdatedStamp, unless empty, is rejected.
+	outdatedStamp string
 }
 
-func (m *stampingMachine) StampPayload(payload []byte) ([]byte, bool) {
+func (m *stampingMachine) StampPayload(payload []byte, _ time.Duration, _ bool) ([]byte, bool) {
 	return slices.Concat(payload, []byte(m.stamp)), m.stamp != ""
+}
+
+func (m *stampingMachine) IsStampOutdated(stamped []byte) bool {
+	return m.outdatedStamp != "" && strings.HasSuffix(string(stamped), m.outdatedStamp)
+}
+
+// Site 0 commits with site 1, whose clock is the only right one of the two.
+func TestOutdatedStampIsReplaced(t *testing.T) {
+	for origin := range knowledge.Site(2) {
+		plan := buildTestPlan(false, knowledge.NewSiteSet(0, 1))
+		plan.Scheme.Roles[0].Origin = origin
+		a, b, c := startNodes(t, plan)
+		machine := &stampingMachine{StateMachine: a.executor.machine, stamp: "1"}
+		a.executor.machine, b.executor.machine = machine, &stampingMachine{StateMachine: b.executor.machine, outdatedStamp: "1"}
+		result := a.submitRequest("x")
+		a.sendTo()
+		machine.stamp = "2"
+		exchangeMessages(a, b, c)
+		passCloseDeadline(a, b, c)
+		b.requireValue("x2")
+		requireCondition(t, result.AttemptCount == 2, "the second attempt executed")
+	}
 }
 
 func TestEachAttemptWaitsForItsOwnStamp(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
-	machine := &stampingMachine{StateMachine: a.machine}
-	a.machine = machine
+	machine := &stampingMachine{StateMachine: a.executor.machine}
+	a.executor.machine = machine
 	a.submitRequest("x")
 	exchangeMessages(a, b, c)
 	b.requireValue("")

@@ -5,14 +5,16 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/peerdelay"
+	"github.com/vurelia/onetrip/internal/scheme"
 )
 
 // Every write waits for the closes of every origin, so a replica whose processor or disk stalls delays all
 // sites. One that keeps stalling far more than its peers stands by: it leaves the live sites as a draining
-// one does, and its clients use another site. So does one whose inbound links do not carry the load, or that
-// stays a window behind the other voters. See journal/slow-replica.md.
+// one does, and its clients use another site. So does one whose links in one direction do not carry the load, or that
+// stays a window behind the other voters. Under scheme.AutoPolicy a replica that runs most of the time gets a delegate
+// instead, and keeps voting. See journal/slow-replica.md and journal/peer-delay.md.
 const (
-	stallWindow = 500 * time.Millisecond
 	// A window is slow if the stall delay exceeds minSlowDelay, about what standing by costs the mean write,
 	// and slowFactor times the median of the voters. slowWindowCount of them in a row start a standby, and as many others end it.
 	minSlowDelay    = 12 * time.Millisecond
@@ -20,95 +22,90 @@ const (
 	slowWindowCount = 4
 	// A window is also slow if the clock is more than maxClockLead ahead of most peers'. See journal/liveness-findings.md.
 	maxClockLead = time.Second
-	// A standby lasts at least minStandby, and standbyBackoff times the previous one, up to maxStandby, if that
+	// A standby lasts at least minStandby, and standbyBackoff times the previous one, up to flapWindow, if that
 	// ended within flapWindow. Without its clients a replica can look healthy.
-	minStandby, maxStandby = 4 * time.Second, time.Minute
-	standbyBackoff         = 4
+	minStandby     = 4 * time.Second
+	standbyBackoff = 4
 )
 
-// standbyState is the part of a Replica that measures its stalls. None of it affects safety.
-type standbyState struct {
-	stallWindowStart time.Duration
-	wasActive        bool // at the last flush, so that the next was due within Limits.ActiveInterval
-	// stallStart is the last flush without paused work. Any other flush does not end a stall.
-	stallStart time.Duration
-	// stallSum is the integral, over the window, of the time until a stall ends; in square seconds.
-	stallSum float64
-	// stallDelay is its mean in the last window: what the replica added to a write that waited for it.
-	stallDelay time.Duration
-	lag        lagState
-	// transitionWindowCount is the number of windows in a row whose slowness disagrees with isStandingBy.
+// standby decides when a slow replica leaves the live sites, and when it returns. None of it affects safety.
+type standby struct {
+	lag lagMeter
+	// transitionWindowCount is the number of windows in a row whose slowness disagrees with isActive.
 	transitionWindowCount int
-	isStandingBy          bool
-	standbyChangedAt      time.Duration
-	standbyDuration       time.Duration
+	neededWindowCount     int // in a row
+	isActive              bool
+	changedAt, duration   time.Duration
 }
 
 // IsStandingBy reports whether the replica is too slow to vote, so that new requests should go elsewhere.
-func (r *Replica) IsStandingBy() bool { return r.isStandingBy }
+func (r *Replica) IsStandingBy() bool { return r.standby.isActive }
 
 // isLeaving reports whether the replica asks to be outside the live sites.
-func (r *Replica) isLeaving() bool { return r.isDraining || r.isStandingBy }
+func (r *Replica) isLeaving() bool { return r.reconfiguration.isDraining || r.standby.isActive }
 
-func (r *Replica) getStallSeconds(now time.Duration) float64 {
-	return max(now-r.stallStart-r.limits.ActiveInterval, 0).Seconds()
-}
-
-// updateStandby runs at each flush.
-func (r *Replica) updateStandby() {
-	now, previous := r.now.Monotonic, r.lastFlush.Monotonic
-	if r.wasActive {
-		stall, counted := r.getStallSeconds(now), r.getStallSeconds(previous)
-		r.stallSum += (stall*stall - counted*counted) / 2
+// recordWindow runs at the end of each peerdelay.Window. A replica that is needed returns after returnRank others
+// have had their turn. Otherwise all would return where one suffices, and then leave again.
+func (s *standby) recordWindow(now time.Duration, isSlow, isNeeded bool, returnRank int) {
+	if s.transitionWindowCount++; isSlow == s.isActive {
+		s.transitionWindowCount = 0
 	}
-	if !r.wasActive || !r.IsPaused() {
-		r.stallStart = now
+	if s.neededWindowCount++; !isNeeded {
+		s.neededWindowCount = 0
 	}
-	r.wasActive = now < r.activeUntil
-	elapsed := now - r.stallWindowStart
-	if elapsed < stallWindow {
-		return
-	}
-	r.stallDelay = time.Duration(r.stallSum / elapsed.Seconds() * float64(time.Second))
-	r.stallWindowStart, r.stallSum = now, 0
-	r.measureLag()
-	isSlow, isNeeded := r.compareWithVoters()
-	if r.transitionWindowCount++; isSlow == r.isStandingBy {
-		r.transitionWindowCount = 0
-	}
-	sinceChange := now - r.standbyChangedAt
+	sinceChange := now - s.changedAt
 	switch {
-	case r.isStandingBy && (isNeeded || r.transitionWindowCount >= slowWindowCount && sinceChange >= r.standbyDuration):
-	case !r.isStandingBy && !isNeeded && r.transitionWindowCount >= slowWindowCount:
+	case s.isActive && (s.neededWindowCount > slowWindowCount*returnRank || s.transitionWindowCount >= slowWindowCount && sinceChange >= s.duration):
+	case !s.isActive && !isNeeded && s.transitionWindowCount >= slowWindowCount:
 		if sinceChange > flapWindow {
-			r.standbyDuration = 0
+			s.duration = 0
 		}
-		r.standbyDuration = min(max(standbyBackoff*r.standbyDuration, minStandby), maxStandby)
+		s.duration = min(max(standbyBackoff*s.duration, minStandby), flapWindow)
 	default:
 		return
 	}
-	r.isStandingBy, r.standbyChangedAt, r.transitionWindowCount = !r.isStandingBy, now, 0
+	s.isActive, s.changedAt, s.transitionWindowCount = !s.isActive, now, 0
+}
+
+// getOtherVoters returns those that the latest epoch names and that stay, since a slow replica often loses contact with a peer.
+func (r *Replica) getOtherVoters() knowledge.SiteSet {
+	latest := r.epochs.getLatest()
+	if latest == nil {
+		return 0
+	}
+	return latest.configuration.Scheme.Live.Without(r.site) &^ r.getDrainingSites()
+}
+
+func (r *Replica) getReturnRank() int {
+	return (r.links.connected & knowledge.NewFullSiteSet(int(r.site)) &^ r.getOtherVoters()).Count()
+}
+
+// hasLateAttempt reports whether a proposal of q was excluded, or q has taken a window longer than a round trip.
+// A large payload is expected to, since it is spread first.
+func (r *Replica) hasLateAttempt(q *request) bool {
+	return q.exclusionCount > 0 ||
+		q.attempt != nil && len(q.Payload) <= maxUnsplitBytes && (r.now.Monotonic-q.arrivalTime-peerdelay.Window)/2 > r.reconfiguration.quorumDelay
 }
 
 // compareWithVoters reports whether the last window was slow, and whether the other voters would be at most
 // a bare majority without this replica.
 func (r *Replica) compareWithVoters() (isSlow, isNeeded bool) {
-	latest := r.getLatestEpoch()
-	if latest == nil {
-		return false, true
-	}
-	// A slow replica often loses contact with a peer, so it counts the voters that the epoch names.
-	voters := latest.configuration.Scheme.Live.Without(r.site) &^ r.getDrainingSites()
+	latest, voters := r.epochs.getLatest(), r.getOtherVoters()
 	if voters.Count() <= r.getMajority() {
 		return false, true
 	}
-	stallDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.header.stallDelay })
+	stallDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.delay.GetStalls().Mean })
 	inboundDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.header.sendDelay })
 	outboundDelay := r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.sendDelay })
 	// A replica that is no voter is expected to lag, and does not return before it has caught up.
-	isLagging := r.isVoter(latest) && (r.lag.aheadSites&voters).Count() >= r.getMajority()
-	isClockAhead := r.computeCommonLateness() > max(maxClockLead, slowFactor*outboundDelay)
-	return r.stallDelay > max(minSlowDelay, slowFactor*stallDelay) || inboundDelay > max(maxLateness, slowFactor*outboundDelay) || isLagging || isClockAhead, false
+	isLagging := r.isVoter(latest) && (r.standby.lag.aheadSites&voters).Count() >= r.getMajority()
+	isClockAhead := r.computeCommonTransit() > max(maxClockLead, slowFactor*outboundDelay)
+	isStalling := r.stallMeter.GetStalls().Mean > max(minSlowDelay, slowFactor*stallDelay) &&
+		(latest.configuration.Policy != scheme.AutoPolicy || r.stallMeter.IsMostlyStalled())
+	isInboundSlow := inboundDelay > max(peerdelay.Window, slowFactor*outboundDelay)
+	// Pacing keeps outboundDelay low, so late attempts show that the links do not even carry the paced load.
+	isOutboundSlow := r.hasSlowLinks() && inboundDelay == 0 && slices.ContainsFunc(r.requests.timeouts, r.hasLateAttempt)
+	return isStalling || isInboundSlow || isOutboundSlow || isLagging || isClockAhead, false
 }
 
 func (r *Replica) computeMedianDelay(sites knowledge.SiteSet, getDelay func(*peer) time.Duration) time.Duration {

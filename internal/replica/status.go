@@ -38,6 +38,12 @@ type Counters struct {
 	Rollbacks          uint64 // times that this replica's disk was proven to be rolled back
 }
 
+// clientTraffic counts the executed writes, other than this site's background requests.
+type clientTraffic struct {
+	siteWrites      [knowledge.MaxSites]uint64
+	clientConflicts uint64
+}
+
 // Status describes a replica to operators and to the driver.
 type Status struct {
 	// Configuration is that of the latest known epoch, or nil. It must not be modified.
@@ -47,10 +53,12 @@ type Status struct {
 	Member    Member
 	// IsServing is the value of Replica.IsServing.
 	IsServing bool
-	// IsCoordinator is the value of Replica.IsCoordinator.
-	IsCoordinator bool
+	// These are the values of Replica.IsCoordinator and Replica.ShouldSweep.
+	IsCoordinator, ShouldSweep bool
 	// HasSlowLinks is set while the links have recently carried less than the load.
 	HasSlowLinks bool
+	// Stalls has peerdelay.Stalls.Tail of each site.
+	Stalls [knowledge.MaxSites]time.Duration
 	// IsFounded is set once every peer has reported that it knows an epoch, which it has then synced.
 	IsFounded bool
 	Connected knowledge.SiteSet
@@ -76,30 +84,32 @@ type Status struct {
 // GetStatus returns the replica's current status.
 func (r *Replica) GetStatus() Status {
 	status := Status{
-		Member:             r.member,
-		SlotTable:          r.getSlotTableAt(r.issuingEpoch),
+		Member:             r.identity.member,
+		SlotTable:          r.epochs.getSlotTableAt(r.epochs.issuing),
 		IsServing:          r.IsServing(),
 		HasSlowLinks:       r.hasSlowLinks(),
-		Connected:          r.connected,
+		Connected:          r.links.connected,
 		UnverifiedSites:    r.findBlockingUnverifiedSites(),
 		IsHalted:           r.isHalted(),
 		HasWrongRows:       r.divergence.hasWrongRows,
 		DisputedSites:      r.divergence.getDisputedSites(),
-		Stable:             r.stable,
-		Durable:            r.durable,
-		Floor:              r.floor,
-		RetainedBytes:      r.retainedBytes,
-		RetainedEpochCount: len(r.epochs),
-		RequestCount:       r.requestCount,
+		Stable:             r.positions.stable,
+		Durable:            r.positions.durable,
+		Floor:              r.positions.floor,
+		RetainedBytes:      r.epochs.retainedBytes,
+		RetainedEpochCount: len(r.epochs.retained),
+		RequestCount:       r.requests.count,
 		Counters:           r.counters,
-		SiteWrites:         r.siteWrites,
-		ClientConflicts:    r.clientConflicts,
+		SiteWrites:         r.traffic.siteWrites,
+		ClientConflicts:    r.traffic.clientConflicts,
 	}
-	if latest := r.getLatestEpoch(); latest != nil {
+	if latest := r.epochs.getLatest(); latest != nil {
 		status.Configuration = latest.configuration
-		status.IsCoordinator = r.IsCoordinator()
+		status.IsCoordinator, status.ShouldSweep = r.IsCoordinator(), r.ShouldSweep()
 		status.IsFounded = true
+		status.Stalls[r.site] = r.stallMeter.GetStalls().Tail
 		for site := range r.getOtherSites().All() {
+			status.Stalls[site] = r.peers[site].delay.GetStalls().Tail
 			status.IsFounded = status.IsFounded && r.peers[site].header.latestEpoch != 0
 		}
 	}
@@ -109,9 +119,9 @@ func (r *Replica) GetStatus() Status {
 // IsServing reports whether the replica takes writes: it is live in the current epoch and reaches
 // both a majority of its voters and its origin. A replica that is not serving holds requests until they time out.
 func (r *Replica) IsServing() bool {
-	current := r.getIssuingEpoch()
-	return current != nil && r.isVoter(current) && r.hasQuorum() && r.reachesVoters(current) && !r.isBelowFloor() && !r.dependsOnUnverifiedDisk() &&
-		r.connected.Has(current.getStream(r.site, mainLane).origin)
+	current := r.epochs.getIssuing()
+	return current != nil && r.isVoter(current) && r.links.hasQuorum() && r.reachesVoters(current) && !r.isBelowFloor() && !r.dependsOnUnverifiedDisk() &&
+		r.links.connected.Has(current.getStream(r.site, mainLane).origin)
 }
 
 // GetStaleness returns how long the replica's state has not been following the cluster's.
@@ -119,5 +129,5 @@ func (r *Replica) GetStaleness(now Clock) time.Duration {
 	if r.isHalted() {
 		return math.MaxInt64
 	}
-	return now.Monotonic - r.currentAt
+	return now.Monotonic - r.progress.currentAt
 }

@@ -3,7 +3,6 @@ package replica
 import (
 	"iter"
 	"sort"
-	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/order"
@@ -41,7 +40,7 @@ type proposalID struct {
 	sequence sequence
 }
 
-// proposalState only moves forward, except that a snapshot returns executed proposals to committed.
+// proposalState only moves forward, except that a snapshot or the end of a batch returns executed proposals to committed.
 type proposalState uint8
 
 const (
@@ -56,32 +55,40 @@ const (
 // proposalOverheadBytes approximates the memory of a proposal apart from its payload.
 const proposalOverheadBytes = 256
 
-// tally is the sites whose integrated vote logs accept a proposal, reject it, and accept it with an early vote.
+// tally is the sites whose integrated vote logs accept a proposal, and those that do so with an early vote.
 type tally struct {
-	accepted, rejected, early knowledge.SiteSet
+	accepted, early knowledge.SiteSet
 }
 
-// proposal is one attempt to order a request.
-type proposal struct {
-	// Encoded fields. Until the origin issues the proposal, timestamp holds its retry lead.
-	timestamp    order.Timestamp
-	isRead       bool
-	predecessors []proposalID
-	keys         []order.KeyHash
-	payload      []byte
+// voteExceptions has the sites whose integrated vote on a proposal is not its stream's default, and those of them that reject it.
+type voteExceptions struct {
+	exceptional, rejected knowledge.SiteSet
+}
 
-	stream   *stream
-	sequence sequence
-	offset   LogOffset // no later than the record that stores the proposal
-	tally
-	state          proposalState
-	isCleared      bool // early votes exclude every unknown conflicting proposal before it
-	isCandidate    bool // it is in Replica.runnable or Replica.postponed
-	hasConflict    bool
-	prefetchedAt   time.Duration // the last step in which its rows were prefetched
+// proposal is one attempt to order a request. Several passes read only the fields through request, which share a cache line.
+type proposal struct {
+	// Until the origin issues the proposal, timestamp holds its retry lead.
+	timestamp order.Timestamp
+	stream    *stream
+	sequence  sequence
+	voteExceptions
+	state         proposalState
+	isRead        bool
+	isCleared     bool // early votes exclude every unknown conflicting proposal before it
+	isCandidate   bool // it is in scheduler.candidates
+	isInBatch     bool // it is stateExecuted, but its batch has not ended
+	hasConflict   bool
+	isEnqueued    bool // it is in scheduler.keys, with arrivalNumber
+	arrivalNumber arrivalNumber
+	blockedCount  int32    // of its queues that it does not lead
+	request       *request // set at the client's site while this is the request's attempt
+
+	predecessors   []proposalID
+	keys           []order.KeyHash
+	payload        []byte
+	keyStates      []*keyState // of the keys that it does not own, while it is pending
+	offset         LogOffset   // no later than the record that stores the proposal
 	prefetchTicket PrefetchTicket
-	keyStates      []*keyState // the queues that hold it while it is pending
-	request        *request    // set at the client's site while this is the request's attempt
 }
 
 func (p *proposal) getPosition() order.Position {
@@ -111,6 +118,10 @@ type stream struct {
 	proposals     []*proposal
 	// Every proposal at or below horizon is held, or excluded, or was never issued.
 	horizon order.Timestamp
+	// voted has the last sequence on which each site's integrated vote log votes.
+	voted [knowledge.MaxSites]sequence
+	// committers is the last set of acceptors that committed a proposal without witnesses, or empty.
+	committers knowledge.SiteSet
 	// Through these sequences, proposals are decided, are at or below the frontier, and are not pending.
 	decided, cleared, resolved sequence
 

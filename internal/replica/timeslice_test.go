@@ -6,18 +6,19 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/peerdelay"
 )
 
 // pauseAfterEachProposal makes every time slice of n end at once.
 func (n *testNode) pauseAfterEachProposal() {
 	var now time.Duration
-	n.readMonotonic = func() time.Duration { now += time.Second; return now }
+	n.executor.slicer.readMonotonic = func() time.Duration { now += time.Second; return now }
 }
 
 func TestReplicaWithLongExecutionKeepsVotingAndSealsNothing(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
 	b.pauseAfterEachProposal()
-	writeCount := 10 * int(b.limits.StallTimeout/flushInterval)
+	writeCount := 10 * int(b.getStallTimeout()/flushInterval)
 	for range writeCount {
 		a.submitRequest("x")
 	}
@@ -33,29 +34,29 @@ func TestReplicaWithLongExecutionKeepsVotingAndSealsNothing(t *testing.T) {
 	}
 	exchangeMessages(a, b, c)
 	b.requireValue(strings.Repeat("x", writeCount) + "y")
-	requireCondition(t, a.getLatestEpochNumber() == 1, "the epoch continues")
+	requireCondition(t, a.epochs.getLatestNumber() == 1, "the epoch continues")
 }
 
 func TestEpochLearnedDuringAPauseDoesNotBecomeStable(t *testing.T) {
 	a, _, _ := startNodes(t, buildTestPlan(false))
-	a.frontier, a.isExecutionPaused = a.getEpoch(1).getEnd(), true
+	a.positions.frontier, a.executor.isPaused = a.epochs.getEpoch(1).getEnd(), true
 	a.addConfiguration(a.buildNextConfiguration())
-	if a.Step(a.getClock()); a.frontier.IsBefore(a.stable) {
-		t.Errorf("the stable position %v is above the frontier %v", a.stable, a.frontier)
+	if a.Step(a.getClock()); a.positions.frontier.IsBefore(a.positions.stable) {
+		t.Errorf("the stable position %v is above the frontier %v", a.positions.stable, a.positions.frontier)
 	}
 }
 
 func TestPausedExecutionCountsAsAStall(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
 	b.pauseAfterEachProposal()
-	for range 20 * stallWindow / flushInterval {
+	for range 20 * peerdelay.Window / flushInterval {
 		a.submitRequest("x")
 	}
-	for b.monotonic < 2*stallWindow {
+	for b.monotonic < 2*peerdelay.Window {
 		exchangeMessages(a, b, c)
 	}
-	if b.stallDelay <= minSlowDelay || c.stallDelay != 0 {
-		t.Errorf("the stall delays are %v and %v; expected over %v only at the busy replica", b.stallDelay, c.stallDelay, minSlowDelay)
+	if busy, idle := b.stallMeter.GetStalls().Mean, c.stallMeter.GetStalls().Mean; busy <= minSlowDelay || idle != 0 {
+		t.Errorf("the stall delays are %v and %v; expected over %v only at the busy replica", busy, idle, minSlowDelay)
 	}
 }
 
@@ -86,7 +87,7 @@ func (m *echoMachine) Read(payload []byte) ([]byte, bool) {
 func TestEqualReadsShareAnEvaluationOnlyUntilTheNextWrite(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
 	machine := &echoMachine{logMachine: a.state}
-	a.machine = machine
+	a.executor.machine = machine
 	var replies []string
 	for range 2 {
 		for _, payload := range []string{"p", "p", "q", "p"} {
@@ -120,4 +121,23 @@ func BenchmarkHotKeyRead(b *testing.B) {
 			}
 		}
 	}
+}
+
+func TestFlushIfDueLeavesExecutionToNextStep(t *testing.T) {
+	a, b, c := startNodes(t, buildTestPlan(false))
+	a.submitRequest("x")
+	exchangeMessages(a, c)
+	passCloseDeadline(a, c)
+	for _, sender := range []*testNode{a, c} {
+		for _, encoded := range sender.outboxes[b.site] {
+			message, _ := DecodeMessage(encoded, testSiteCount)
+			b.Receive(b.getClock(), sender.site, message)
+		}
+	}
+	requireCondition(t, b.FlushIfDue(b.getClock()) == nil, "no flush starts before its deadline")
+	b.monotonic += flushInterval
+	requireCondition(t, b.FlushIfDue(b.getClock()) != nil, "a due flush starts")
+	b.requireValue("")
+	b.Step(b.getClock())
+	b.requireValue("x")
 }

@@ -16,7 +16,7 @@ import (
 // The zero value proves nothing.
 type DiskProof struct {
 	Incarnation IncarnationID
-	Lineage     BootID
+	Boot        BootID
 	Version     DiskVersion
 }
 
@@ -34,65 +34,96 @@ const (
 
 // verification is durable. It holds for a log that the DiskProof confirms.
 type verification struct {
-	// lineage is the last boot that started without a proof. Within a lineage, no version is used twice.
+	// lineage is the last boot that started without a proof.
 	lineage BootID
+	// writer is the boot that wrote the last record, and predecessor the boot whose proof it started with.
+	writer, predecessor BootID
 	// firstEpoch is the first epoch for which the replica is verified.
 	firstEpoch order.Epoch
 }
 
-func codeVerification(c *codec.Coder, coded *verification) {
+func codeVerification(c *codec.Coder, coded *verification, formatVersion uint8) {
 	codec.Fixed(c, &coded.lineage)
+	if formatVersion >= 4 {
+		codec.Fixed(c, &coded.writer)
+		codec.Fixed(c, &coded.predecessor)
+	}
 	codec.Unsigned(c, &coded.firstEpoch)
 }
 
-// verifyNewIncarnation verifies an incarnation that has not acted yet for every epoch.
-func (r *Replica) verifyNewIncarnation() {
-	r.verification = verification{lineage: r.member.Boot, firstEpoch: genesis.Epoch}
+// identity names this replica, and states how far its disk can be trusted.
+//
+// Invariants:
+//  1. member.Boot belongs to verification.lineage, and is verification.writer.
+//  2. bootVersion <= version.
+type identity struct {
+	cluster ClusterID
+	member  Member
+	// version counts this incarnation's flushes, and was bootVersion when this run began.
+	version, bootVersion DiskVersion
+	verification         verification
 }
 
-// applyDiskProof compares the replayed log with proof. The log is one version ahead after a crash between a sync and its messages.
-func (r *Replica) applyDiskProof(proof DiskProof) {
-	isSameIncarnation := proof.Incarnation == r.member.Incarnation
-	isIntact := isSameIncarnation && proof.Lineage == r.verification.lineage && (r.version == proof.Version || r.version == proof.Version+1)
+// getDiskProof returns the proof for the record of the current flush.
+func (id *identity) getDiskProof() DiskProof {
+	boot := id.member.Boot
+	if (boot^id.verification.lineage)&lineageMask != 0 || boot != id.verification.writer || id.version < id.bootVersion {
+		failInvariant("identity %+v has a boot of another lineage or writer, or a version below bootVersion", *id)
+	}
+	return DiskProof{id.member.Incarnation, boot, id.version}
+}
+
+// verifyNewIncarnation verifies an incarnation that has not acted yet for every epoch.
+func (id *identity) verifyNewIncarnation() {
+	id.verification = verification{lineage: id.member.Boot, writer: id.member.Boot, firstEpoch: genesis.Epoch}
+}
+
+// applyDiskProof compares the replayed log with proof. After a crash between a sync and its messages, the log is one
+// record ahead, and that can be the first record of its writer.
+func (id *identity) applyDiskProof(proof DiskProof) (isRolledBack bool) {
+	isSameIncarnation := proof.Incarnation == id.member.Incarnation
+	isSameWriter := proof.Boot == id.verification.writer || proof.Boot == id.verification.predecessor
+	isIntact := isSameIncarnation && isSameWriter && (id.version == proof.Version || id.version == proof.Version+1)
 	if !isIntact {
-		r.verification = verification{lineage: r.member.Boot, firstEpoch: noEpoch}
+		id.verification = verification{lineage: id.member.Boot, firstEpoch: noEpoch}
 	}
-	r.member.Boot = r.member.Boot<<lineageBitCount | r.verification.lineage&lineageMask
-	if isSameIncarnation && r.version < proof.Version {
-		r.startIncarnation()
-	}
+	id.member.Boot = id.member.Boot<<lineageBitCount | id.verification.lineage&lineageMask
+	id.verification.writer, id.verification.predecessor = id.member.Boot, proof.Boot
+	return isSameIncarnation && id.version < proof.Version
 }
 
 // verifyEpoch follows the learning of e. No earlier boot has acted in an epoch that names this one.
 // A boot of another lineage may have run on a copy of the disk, whose actions the local proof does not cover.
-func (r *Replica) verifyEpoch(e *epoch) {
-	named := e.configuration.Members[r.site]
-	isOtherLineage := named.Incarnation == r.member.Incarnation && named.Boot&lineageMask != r.member.Boot&lineageMask
+func (id *identity) verifyEpoch(e *epoch, site knowledge.Site) {
+	named := e.configuration.Members[site]
+	isOtherLineage := named.Incarnation == id.member.Incarnation && named.Boot&lineageMask != id.member.Boot&lineageMask
 	switch {
-	case named == r.member:
-		r.verification.firstEpoch = max(min(r.verification.firstEpoch, e.number), genesis.Epoch)
-	case isOtherLineage && r.verification.firstEpoch != trustedEpoch && r.isVerified(r.site, e):
-		r.verification.firstEpoch = noEpoch
+	case named == id.member:
+		id.verification.firstEpoch = max(min(id.verification.firstEpoch, e.number), genesis.Epoch)
+	case isOtherLineage && id.verification.firstEpoch != trustedEpoch && id.isVerified(e):
+		id.verification.firstEpoch = noEpoch
 	}
 }
 
+func (id *identity) isVerified(e *epoch) bool { return id.verification.firstEpoch <= e.number }
+
 // TrustDisk records the operator's statement that the disk of this incarnation was never rolled back.
 func (r *Replica) TrustDisk() {
-	r.verification.firstEpoch = trustedEpoch
+	r.identity.verification.firstEpoch = trustedEpoch
 	r.markMetadataChanged()
 }
 
 // isVerified reports whether the replica that site last showed is verified for e.
 func (r *Replica) isVerified(site knowledge.Site, e *epoch) bool {
 	if site == r.site {
-		return r.verification.firstEpoch <= e.number
+		return r.identity.isVerified(e)
 	}
 	return r.peers[site].header.verifiedEpoch <= e.number
 }
 
 // getConnectedAcceptors returns the connected replicas that are Paxos acceptors of e.
 func (r *Replica) getConnectedAcceptors(e *epoch) (acceptors knowledge.Quorum) {
-	for site := range r.connected.All() {
+	for site := range r.links.connected.All() {
 		if r.getMember(site).Incarnation == e.configuration.Members[site].Incarnation {
 			acceptors = acceptors.With(site, r.isVerified(site, e))
 		}
@@ -119,13 +150,13 @@ func (r *Replica) mayRecoverWith(e *epoch, members knowledge.Quorum) bool {
 }
 
 func (r *Replica) maySitesBeStarting() bool {
-	return r.now.Monotonic-r.quorumLostAt < r.limits.RequestTimeout
+	return r.now.Monotonic-r.links.quorumLostAt < r.limits.RequestTimeout
 }
 
 // findInconclusiveEpoch returns the oldest unfinished epoch in which this replica's census reached no verdict, or zero.
 func (r *Replica) findInconclusiveEpoch() order.Epoch {
-	for _, e := range r.epochs {
-		if e.instances[topicSeal].inconclusive.Sites != 0 && !r.isFinished(e) {
+	for _, e := range r.epochs.retained {
+		if e.instances[topicSeal].inconclusive.Sites != 0 && !r.positions.isFinished(e) {
 			return e.number
 		}
 	}
@@ -137,7 +168,7 @@ func (r *Replica) hasInconclusiveCensus(e *epoch) bool {
 	if !e.isFrozen() || e.seal != nil {
 		return false
 	}
-	for site := range r.getConnectedPeers().All() {
+	for site := range r.links.getConnectedPeers().All() {
 		if r.peers[site].header.inconclusiveEpoch == e.number {
 			return true
 		}
@@ -148,9 +179,9 @@ func (r *Replica) hasInconclusiveCensus(e *epoch) bool {
 // dependsOnUnverifiedDisk reports whether an unfinished epoch may lack the members for its seal: a census had no verdict,
 // the connected majority is not sufficient, or this replica would not count in a bare one.
 func (r *Replica) dependsOnUnverifiedDisk() bool {
-	return slices.ContainsFunc(r.epochs, func(e *epoch) bool {
-		return e.seal == nil && !r.isFinished(e) &&
-			(r.hasInconclusiveCensus(e) || e != r.getLatestEpoch() && (!r.isVerified(r.site, e) || r.lacksVerifiedAcceptors(e)))
+	return slices.ContainsFunc(r.epochs.retained, func(e *epoch) bool {
+		return e.seal == nil && !r.positions.isFinished(e) &&
+			(r.hasInconclusiveCensus(e) || e != r.epochs.getLatest() && (!r.isVerified(r.site, e) || r.lacksVerifiedAcceptors(e)))
 	})
 }
 
@@ -164,9 +195,9 @@ func (r *Replica) findBlockingUnverifiedSites() (unverified knowledge.SiteSet) {
 	if r.maySitesBeStarting() {
 		return 0 // An operator must not be asked to trust a disk during an ordinary start.
 	}
-	for _, e := range r.epochs {
+	for _, e := range r.epochs.retained {
 		acceptors := r.getConnectedAcceptors(e)
-		isOpen := e == r.getLatestEpoch() || e.seal == nil && !r.isFinished(e)
+		isOpen := e == r.epochs.getLatest() || e.seal == nil && !r.positions.isFinished(e)
 		if isOpen && (r.lacksVerifiedAcceptors(e) || r.hasInconclusiveCensus(e)) {
 			unverified |= acceptors.Sites &^ acceptors.Verified
 		}

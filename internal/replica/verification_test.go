@@ -16,6 +16,21 @@ func TestRule14ProofVerifiesOnlyItsOwnLog(t *testing.T) {
 		"lost last record":       {applyFault: func(n *testNode) { n.records = n.records[:len(n.records)-1] }, isRolledBack: true},
 		"reboot":                 {applyFault: func(n *testNode) { n.proof = DiskProof{} }},
 		"restart after a reboot": {applyFault: rebootNode},
+		"copy whose last version a later boot has reused": {applyFault: func(n *testNode) {
+			image, version := slices.Clone(n.records), n.proof.Version
+			n.records, n.proof.Version = n.records[:len(n.records)-1], version-1
+			n.startReplica(n.site)
+			n.sendTo()
+			n.records, n.proof.Version = image, version
+		}},
+		"two crashes before the first send": {isVerified: true, applyFault: func(n *testNode) {
+			proof := n.proof
+			for range 2 {
+				n.startReplica(n.site)
+				n.sendTo()
+				n.proof = proof
+			}
+		}},
 		"copy from before a reboot": {applyFault: func(n *testNode) {
 			image := slices.Clone(n.records)
 			rebootNode(n)
@@ -24,11 +39,11 @@ func TestRule14ProofVerifiesOnlyItsOwnLog(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, b, _ := startNodes(t, buildTestPlan(false))
-			incarnation := b.member.Incarnation
+			incarnation := b.identity.member.Incarnation
 			test.applyFault(b)
 			b.startReplica(b.site)
-			isRolledBack := b.member.Incarnation != incarnation
-			if isVerified := !isRolledBack && b.isVerified(b.site, b.getEpoch(1)); isVerified != test.isVerified || isRolledBack != test.isRolledBack {
+			isRolledBack := b.identity.member.Incarnation != incarnation
+			if isVerified := !isRolledBack && b.isVerified(b.site, b.epochs.getEpoch(1)); isVerified != test.isVerified || isRolledBack != test.isRolledBack {
 				t.Errorf("isVerified is %t and isRolledBack is %t; expected %t and %t", isVerified, isRolledBack, test.isVerified, test.isRolledBack)
 			}
 		})
@@ -46,8 +61,8 @@ func TestRule14RebootedReplicaIsVerifiedFromItsNextEpoch(t *testing.T) {
 	rebootNode(b)
 	exchangeMessages(a, b, c)
 	b.startReplica(b.site)
-	requireCondition(t, !b.isVerified(b.site, b.getEpoch(1)), "site b stays unverified for the epoch before its reboot")
-	requireCondition(t, b.isVerified(b.site, b.getLatestEpoch()), "site b is verified for the epoch that named it afterwards")
+	requireCondition(t, !b.isVerified(b.site, b.epochs.getEpoch(1)), "site b stays unverified for the epoch before its reboot")
+	requireCondition(t, b.isVerified(b.site, b.epochs.getLatest()), "site b is verified for the epoch that named it afterwards")
 }
 
 func TestRule6PeerRetiresIncarnationOfRolledBackDisk(t *testing.T) {
@@ -55,18 +70,18 @@ func TestRule6PeerRetiresIncarnationOfRolledBackDisk(t *testing.T) {
 	b.records = b.records[:len(b.records)-1]
 	rebootNode(b)
 	exchangeMessages(a, b)
-	requireCondition(t, b.counters.Rollbacks == 1 && b.isChecked(), "site b is a new incarnation that a majority has checked")
-	a.startBallot(a.getEpoch(1), topicSeal)
+	requireCondition(t, b.counters.Rollbacks == 1 && b.links.isChecked(), "site b is a new incarnation that a majority has checked")
+	a.startBallot(a.epochs.getEpoch(1), topicSeal)
 	exchangeMessages(a, b)
-	requireCondition(t, a.getEpoch(1).isFrozen() && !b.getEpoch(1).isFrozen(), "only site a promises")
+	requireCondition(t, a.epochs.getEpoch(1).isFrozen() && !b.epochs.getEpoch(1).isFrozen(), "only site a promises")
 }
 
 func TestRule6RetiredIncarnationDoesNotCountItsSyncingPromise(t *testing.T) {
 	_, b, _ := startNodes(t, buildTestPlan(false))
-	b.startBallot(b.getEpoch(1), topicSeal)
+	b.startBallot(b.epochs.getEpoch(1), topicSeal)
 	b.sendTo()
 	b.startFlush()
 	b.startIncarnation()
 	b.NotifySynced(LogOffset(len(b.records) + 1))
-	requireCondition(t, b.getEpoch(1).instances[topicSeal].proposer.Promisers.Sites == 0, "the promise of the rolled-back disk is not counted")
+	requireCondition(t, b.epochs.getEpoch(1).instances[topicSeal].proposer.Promisers.Sites == 0, "the promise of the rolled-back disk is not counted")
 }

@@ -6,23 +6,19 @@ import (
 	"github.com/vurelia/onetrip/internal/order"
 )
 
-// maxEarlyVoteLead bounds how far ahead of its clock a replica closes a key with an early vote, since
-// its own later proposals on that key must follow the close.
-const maxEarlyVoteLead = 200 * time.Millisecond
-
 // appendEntry adds this flush's facts to the replica's vote log of e: votes on what has arrived, then
 // its own proposals, then closes and knowledge.
 func (r *Replica) appendEntry(e *epoch) {
 	log := &e.logs[r.site]
 	previous := log.getLast()
 	next := &entry{time: truncateTimestamp(r.now.Timestamp), voted: previous.voted, closed: previous.closed}
-	mayVoteEarly, latenessLimit := r.mayVoteEarly(e), r.computeLatenessLimit()
+	mayVoteEarly, transitLimit := r.mayVoteEarly(e), r.computeTransitLimit()
 	for index := range e.streams {
 		r.voteOnStream(&e.streams[index], next, mayVoteEarly)
 	}
 	r.issueBacklogs(e, next, mayVoteEarly)
 	for index := range e.streams {
-		next.closed[index] = max(next.closed[index], r.chooseClose(&e.streams[index], latenessLimit))
+		next.closed[index] = max(next.closed[index], r.chooseClose(&e.streams[index], transitLimit))
 	}
 	if next.voted == previous.voted && next.closed == previous.closed && !e.hasNewFacts {
 		return
@@ -31,13 +27,13 @@ func (r *Replica) appendEntry(e *epoch) {
 		next.known[site] = e.logs[site].integrated
 	}
 	e.hasNewFacts, e.syncingEntry = false, next
-	r.addEntry(log, next)
+	r.epochs.appendEntry(log, next, r.flush.syncedOffset)
 }
 
 // mayVoteEarly reports whether early votes in e leave this replica free to issue its proposals. They
 // also close over all earlier epochs, so its streams in those must have ended.
 func (r *Replica) mayVoteEarly(e *epoch) bool {
-	for _, earlier := range r.epochs[:e.number-r.epochs[0].number] {
+	for _, earlier := range r.epochs.retained[:e.number-r.epochs.retained[0].number] {
 		for index := range earlier.streams {
 			if s := &earlier.streams[index]; s.origin == r.site && s.horizon != order.MaxTimestamp && r.canVote(earlier) {
 				return false
@@ -47,7 +43,8 @@ func (r *Replica) mayVoteEarly(e *epoch) bool {
 	return true
 }
 
-// voteOnStream votes on the held proposals of s that next does not cover yet.
+// voteOnStream votes on the held proposals of s that next does not cover yet. An early vote is at most a round timeout
+// ahead of the clock, since this replica's later proposals on its keys must follow it.
 func (r *Replica) voteOnStream(s *stream, next *entry, mayVoteEarly bool) {
 	if next.voted[s.id] < s.base {
 		next.addException(s.id, sequenceRange{next.voted[s.id] + 1, s.base}, voteReject)
@@ -56,13 +53,13 @@ func (r *Replica) voteOnStream(s *stream, next *entry, mayVoteEarly bool) {
 	for _, p := range s.getProposalsAfter(next.voted[s.id]) {
 		vote := voteAccept
 		switch {
-		case r.hasClosedOver(p, next):
+		case r.hasClosedOver(p, next) || r.hasOutdatedStamp(p):
 			vote = voteReject
 			r.counters.Rejections++
 		case defaultVote == voteEarly && mayVoteEarly && p.isPending() &&
-			p.timestamp <= r.now.Timestamp.Add(maxEarlyVoteLead) && !r.keys.isContended(p, r.now.Monotonic):
+			p.timestamp <= r.now.Timestamp.Add(r.roundTimeout) && !r.scheduler.keys.isContended(p, r.now.Monotonic):
 			vote = voteEarly
-			r.keys.closeKeys(p)
+			r.scheduler.keys.closeKeys(p)
 		}
 		if vote != defaultVote {
 			next.addException(s.id, sequenceRange{p.sequence, p.sequence}, vote)
@@ -74,8 +71,8 @@ func (r *Replica) voteOnStream(s *stream, next *entry, mayVoteEarly bool) {
 // hasClosedOver reports whether this replica has promised not to accept p.
 func (r *Replica) hasClosedOver(p *proposal, next *entry) bool {
 	position := p.getPosition()
-	return p.timestamp <= next.closed[p.stream.id] || !r.stable.IsBefore(position) ||
-		!r.keys.getClose(p, r.stable).IsBefore(position)
+	return p.timestamp <= next.closed[p.stream.id] || !r.positions.stable.IsBefore(position) ||
+		!r.scheduler.keys.getClose(p, r.positions.stable).IsBefore(position)
 }
 
 func (e *entry) addException(stream streamID, votes sequenceRange, kind voteKind) {
@@ -98,7 +95,7 @@ func (r *Replica) issueProposal(s *stream, p *proposal, closed order.Timestamp) 
 	if count := len(s.proposals); count > 0 {
 		timestamp = max(timestamp, s.proposals[count-1].timestamp)
 	}
-	for _, bound := range [...]order.Position{r.keys.getClose(p, r.stable), r.stable} {
+	for _, bound := range [...]order.Position{r.scheduler.keys.getClose(p, r.positions.stable), r.positions.stable} {
 		if bound.Epoch == s.epoch.number && bound.Timestamp != order.MaxTimestamp {
 			timestamp = max(timestamp, bound.Timestamp)
 		}
@@ -110,29 +107,29 @@ func (r *Replica) issueProposal(s *stream, p *proposal, closed order.Timestamp) 
 
 // chooseClose returns how far this replica closes s now. Any choice is safe. An origin closes in
 // advance, and the other replicas behind the time at which the stream's proposals arrive.
-func (r *Replica) chooseClose(s *stream, latenessLimit time.Duration) order.Timestamp {
+func (r *Replica) chooseClose(s *stream, transitLimit time.Duration) order.Timestamp {
 	configuration := s.epoch.configuration
 	switch {
-	case s.horizon == order.MaxTimestamp || r.isOverdue(s.epoch, r.limits.StallTimeout):
+	case s.horizon == order.MaxTimestamp || r.isOverdue(s.epoch, r.getStallTimeout()):
 		return order.MaxTimestamp
 	case s.origin == r.site:
 		// A delegate waits for the clients' site to switch too, so that it drops no forwarded proposal.
 		site := s.id.getSite()
-		hasSiteSwitched := !r.getConnectedPeers().Has(site) || r.peers[site].header.issuingEpoch > s.epoch.number
-		if r.issuingEpoch > s.epoch.number && hasSiteSwitched && len(s.backlog) == 0 {
+		hasSiteSwitched := !r.links.getConnectedPeers().Has(site) || r.peers[site].header.issuingEpoch > s.epoch.number
+		if r.epochs.issuing > s.epoch.number && hasSiteSwitched && len(s.backlog) == 0 {
 			return order.MaxTimestamp
 		}
 		return truncateTimestamp(r.now.Timestamp.Add(s.role.Offset))
-	case !r.getLatestEpoch().configuration.hasVoter(s.origin, configuration.Members[s.origin]) && !r.getDrainingSites().Has(s.origin):
+	case !r.epochs.getLatest().configuration.hasVoter(s.origin, configuration.Members[s.origin]) && !r.getDrainingSites().Has(s.origin):
 		// A draining origin ends its own streams at the switch time, and may propose until then.
 		return order.MaxTimestamp
 	default:
 		// The previous flush's time is used, because after a pause of this process the proposals that
 		// arrived in time are still in its input queues.
-		lag := min(r.peers[s.origin].lateness.getUncappedRange().highest, latenessLimit) + configuration.Scheme.CloseSlack
-		if r.connected.Has(s.origin) {
+		lag := min(r.peers[s.origin].delay.GetTransit().Highest, transitLimit) + configuration.Scheme.CloseSlack
+		if r.links.connected.Has(s.origin) {
 			lag += r.getSlowLinksAllowance()
 		}
-		return truncateTimestamp(min(r.lastFlush.Timestamp, r.now.Timestamp).Add(s.role.Offset - lag))
+		return truncateTimestamp(min(r.flush.startedAt.Timestamp, r.now.Timestamp).Add(s.role.Offset - lag))
 	}
 }

@@ -74,7 +74,8 @@ func NewRequestReader(source io.Reader) *RequestReader {
 
 // ReadRequest returns the arguments of the next non-empty request. They are valid until the next
 // call. The error is a LimitError, a ProtocolError, or the source's. A LimitError comes with the
-// arguments that precede the excess, so the caller can identify the refused command.
+// arguments that precede the excess, so the caller can identify the refused command. The reader stays usable
+// after an error of the source between two requests.
 func (r *RequestReader) ReadRequest() ([][]byte, error) {
 	clear(r.arguments)
 	r.arguments, r.spans = r.arguments[:0], r.spans[:0]

@@ -21,7 +21,9 @@ type congestion struct {
 	isCongested   bool
 	budget        int
 	saturationEnd time.Duration
-	// excessBytes were queued without a budget, and are not paid for by lightBytesPerTick yet.
+	// shareBytesPerTick, half of the link's rate, needs no budget either: a replica that catches up uses all of that.
+	shareBytesPerTick int
+	// excessBytes were queued without a budget, and are not paid for by a tick yet.
 	excessBytes int
 }
 
@@ -31,6 +33,7 @@ func (g *congestion) recordCapacity(now time.Duration, capacity transport.Capaci
 		g.saturationEnd = now + saturationPause
 	}
 	g.isCongested, g.budget = capacity.WasSaturated, capacity.Budget-sentBytes
+	g.shareBytesPerTick = capacity.BytesPerSecond / int(2*time.Second/tickInterval)
 	if now < g.saturationEnd {
 		g.budget = 0
 	}
@@ -45,12 +48,14 @@ func (g *congestion) chargeEntry(byteCount int) {
 	g.budget -= byteCount
 }
 
-func (g *congestion) runTick() { g.excessBytes = max(g.excessBytes-lightBytesPerTick, 0) }
+func (g *congestion) runTick() {
+	g.excessBytes = max(g.excessBytes-max(g.shareBytesPerTick, lightBytesPerTick), 0)
+}
 
 // canUseLink reports whether l takes operation or its reply. The link is nil for a local one, and f for a new flow.
 func canUseLink(l *link, f *flow, operation *command.Operation) bool {
-	if l == nil || l.congestion.hasBudget() {
+	if l == nil || l.congestion.hasBudget() || l.congestion.excessBytes < l.congestion.shareBytesPerTick {
 		return true
 	}
-	return l.congestion.excessBytes < lightBytesPerTick && (f == nil || f.outstandingCount*len(operation.Payload) < lightFlowBytes)
+	return l.congestion.excessBytes < l.congestion.shareBytesPerTick+lightBytesPerTick && (f == nil || f.outstandingCount*len(operation.Payload) < lightFlowBytes)
 }

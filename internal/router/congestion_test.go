@@ -38,8 +38,8 @@ func (s *simulation) countSuccesses(count, sessionCount int) (successCount int) 
 	for _, write := range writes {
 		if write.isSuccessful() {
 			successCount++
-		} else if !bytes.Equal(write.reply, ReplyOverloaded) || len(write.replicas) > 0 {
-			s.t.Fatalf("a write got %q and reached the replicas %v; expected a success, or %q and none", write.reply, write.replicas, ReplyOverloaded)
+		} else if !bytes.Equal(write.reply, ReplyOverloaded.Data) || len(write.replicas) > 0 {
+			s.t.Fatalf("a write got %q and reached the replicas %v; expected a success, or %q and none", write.reply, write.replicas, ReplyOverloaded.Data)
 		}
 	}
 	return successCount
@@ -76,5 +76,43 @@ func TestCongestedLinkCarriesItsBudget(t *testing.T) {
 	s.setCapacity(0, transport.Capacity{Budget: 100_000, WasSaturated: true})
 	if count := s.countSuccesses(10_000, 1); count < 1000 || count > 9000 {
 		t.Errorf("%d of 10000 writes succeeded; expected those that fit 100 kB", count)
+	}
+}
+
+func TestSaturatedLinkCarriesHalfOfItsRate(t *testing.T) {
+	for _, end := range []config.NodeID{0, 4} {
+		s := startDetour(t)
+		s.setCapacity(end, transport.Capacity{IsSaturated: true, WasSaturated: true, BytesPerSecond: 1_000_000})
+		if count := s.countSuccesses(500, 1); count != 500 {
+			t.Errorf("node %d: %d of 500 writes succeeded; expected all, since they fit 50 kB", end, count)
+		}
+	}
+}
+
+func TestBusyDetourSpreadsToASiteThatServesLater(t *testing.T) {
+	const sessionCount = 50
+	s := newSimulation(t)
+	s.nodes[1].isServing, s.nodes[3].isServing = false, false
+	s.runFor(300 * time.Millisecond)
+	var writes []*call
+	for step := range 400 {
+		s.nodes[3].isServing = step >= 50
+		for session := range uint64(sessionCount) {
+			writes = append(writes, s.submitOperation(s.nodes[0], session, command.KindWrite, 1))
+		}
+		s.runFor(simulatedStep)
+	}
+	s.runFor(time.Second)
+	lateCounts := map[config.NodeID]int{}
+	for index, write := range writes {
+		if !write.isSuccessful() || index >= sessionCount && write.arrivalIndex < writes[index-sessionCount].arrivalIndex {
+			t.Fatalf("write %d got %q, or overtook the previous one of its session", index, write.reply)
+		}
+		if index >= len(writes)*3/4 {
+			lateCounts[write.replicas[0]]++
+		}
+	}
+	if lateCounts[5] > 2*lateCounts[3] || lateCounts[3] > 2*lateCounts[5] {
+		t.Errorf("the last writes by replica are %v; expected at least a third at each", lateCounts)
 	}
 }

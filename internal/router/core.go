@@ -17,13 +17,15 @@ const (
 // core is the state machine of a Router. Its driver sets now before each call, and afterwards
 // performs submissions and completions, and flushes if needsFlush is set.
 type core struct {
+	// Times are relative to startTime.
+	startTime   time.Time
 	now         time.Duration
 	submissions []submission
 	completions []completion
 	needsFlush  bool
 
 	placement        *placement.Map
-	newLocalCallback func(pending *request) func(reply []byte)
+	newLocalCallback func(pending *request) func(Reply)
 
 	routing
 	slotRouting
@@ -47,7 +49,7 @@ type submission struct {
 	local     Local
 	session   Session
 	operation command.Operation
-	done      func(reply []byte)
+	done      func(Reply)
 }
 
 // completion is a pending call of a client's callback.
@@ -57,7 +59,7 @@ type completion struct {
 }
 
 func newCore(options Options, getRoundTrip func(config.NodeID) (time.Duration, bool), connect func(config.NodeID),
-	newLocalCallback func(*request) func(reply []byte),
+	newLocalCallback func(*request) func(Reply),
 ) *core {
 	c := &core{
 		routing: routing{

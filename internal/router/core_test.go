@@ -54,10 +54,10 @@ func TestKilledNodeMakesWritesUnknownAndReadsMove(t *testing.T) {
 	s.runFor(2 * simulatedStep)
 	unsentWrite, unsentWriteAfterWrite := s.submitWrite(2), s.submitWrite(1)
 	s.killNode(s.nodes[1])
-	s.expectOutcome(write, ReplyUnknown, 3*simulatedStep, 1)
-	s.expectOutcome(overtakenRead, ReplyNoQuorum, 3*simulatedStep, 1)
-	s.expectOutcome(readAfterWrite, replyBehindUnknown, time.Second, 1)
-	s.expectOutcome(unsentWriteAfterWrite, replyBehindUnknown, time.Second)
+	s.expectOutcome(write, ReplyUnknown.Data, 3*simulatedStep, 1)
+	s.expectOutcome(overtakenRead, ReplyNoQuorum.Data, 3*simulatedStep, 1)
+	s.expectOutcome(readAfterWrite, replyBehindUnknown.Data, time.Second, 1)
+	s.expectOutcome(unsentWriteAfterWrite, replyBehindUnknown.Data, time.Second)
 	s.expectOutcome(otherRead, nil, time.Second, 1, 5)
 	s.expectOutcome(unsentWrite, nil, time.Second, 5)
 	s.expectOutcome(s.submitWrite(1), nil, time.Second, 5)
@@ -69,12 +69,12 @@ func TestUnknownWriteBlocksItsKeyUntilTheConnectionReleasesIt(t *testing.T) {
 	write := s.submitWrite(1)
 	s.runFor(2 * simulatedStep)
 	s.killNode(s.nodes[1])
-	s.expectOutcome(write, ReplyUnknown, 3*simulatedStep, 1)
+	s.expectOutcome(write, ReplyUnknown.Data, 3*simulatedStep, 1)
 	s.expectOutcome(s.submitWrite(2), nil, time.Second, 5)
 	s.connection.ReleaseKeys(0, func() bool { return true })
-	s.expectOutcome(s.submitRead(1), replyBehindUnknown, time.Second)
+	s.expectOutcome(s.submitRead(1), replyBehindUnknown.Data, time.Second)
 	s.connection.ReleaseKeys(1, func() bool { return false })
-	s.expectOutcome(s.submitWrite(1), replyBehindUnknown, time.Second)
+	s.expectOutcome(s.submitWrite(1), replyBehindUnknown.Data, time.Second)
 	s.connection.ReleaseKeys(0, func() bool { return true })
 	s.expectOutcome(s.submitWrite(1), nil, time.Second, 5)
 }
@@ -86,12 +86,12 @@ func TestPausedNodeIsAvoidedAndDropsAbandonedRequests(t *testing.T) {
 	s.runFor(350 * time.Millisecond)
 	sameKey, otherKey := s.submitWrite(1), s.submitWrite(2)
 	s.expectOutcome(s.submitOperation(s.nodes[0], 2, command.KindWrite, 1), nil, 300*time.Millisecond, 5)
-	s.expectOutcome(abandoned, ReplyUnknown, time.Second)
-	s.expectOutcome(sameKey, replyBehindUnknown, time.Second)
+	s.expectOutcome(abandoned, ReplyUnknown.Data, time.Second)
+	s.expectOutcome(sameKey, replyBehindUnknown.Data, time.Second)
 	s.expectOutcome(otherKey, nil, time.Second, 5)
 	s.nodes[1].isPaused = false
 	s.runFor(time.Second)
-	s.expectOutcome(abandoned, ReplyUnknown, 0)
+	s.expectOutcome(abandoned, ReplyUnknown.Data, 0)
 	s.expectOutcome(s.submitWrite(1), nil, time.Second, 1)
 }
 
@@ -103,9 +103,9 @@ func TestOneWayCutInEitherDirectionMovesTheRoute(t *testing.T) {
 		s.runFor(400 * time.Millisecond)
 		sameKey := s.submitWrite(1)
 		s.expectOutcome(s.submitWrite(2), nil, 1200*time.Millisecond, 5)
-		s.expectOutcome(sameKey, replyBehindUnknown, 0)
-		if !bytes.Equal(lost.reply, ReplyUnknown) {
-			t.Errorf("cut %v: reply is %q; expected %q", direction, lost.reply, ReplyUnknown)
+		s.expectOutcome(sameKey, replyBehindUnknown.Data, 0)
+		if !bytes.Equal(lost.reply, ReplyUnknown.Data) {
+			t.Errorf("cut %v: reply is %q; expected %q", direction, lost.reply, ReplyUnknown.Data)
 		}
 	}
 }
@@ -116,8 +116,8 @@ func TestRequestBehindLostMessageIsNotRun(t *testing.T) {
 	lost := s.submitWrite(1)
 	s.runFor(simulatedStep)
 	s.nodes[1].inbound[0].isCut = false
-	s.expectOutcome(s.submitWrite(1), ReplyUnknown, 4*simulatedStep)
-	s.expectOutcome(lost, ReplyUnknown, 0)
+	s.expectOutcome(s.submitWrite(1), ReplyUnknown.Data, 4*simulatedStep)
+	s.expectOutcome(lost, ReplyUnknown.Data, 0)
 	s.runFor(4 * simulatedStep)
 	s.expectOutcome(s.submitWrite(1), nil, time.Second, 1)
 }
@@ -152,7 +152,7 @@ func TestNoReachableReplicaWaitsBrieflyThenRefuses(t *testing.T) {
 	refused := s.submitWrite(1)
 	s.runFor(noRouteTimeout / 2)
 	rerouted := s.submitWrite(1)
-	s.expectOutcome(refused, ReplyNoQuorum, noRouteTimeout+tickInterval)
+	s.expectOutcome(refused, ReplyNoQuorum.Data, noRouteTimeout+tickInterval)
 	s.startNode(s.nodes[1])
 	s.expectOutcome(rerouted, nil, time.Second, 1)
 }
@@ -161,8 +161,8 @@ func TestSilentReplicaTimesOutAndItsLateReplyIsIgnored(t *testing.T) {
 	s := newSimulation(t)
 	s.nodes[1].isSilent = true
 	write, read := s.submitOperation(s.nodes[1], 1, command.KindWrite, 1), s.submitRead(1)
-	s.expectOutcome(write, ReplyUnknown, replyLimit, 1)
-	s.expectOutcome(read, ReplyNoQuorum, replyLimit, 1)
+	s.expectOutcome(write, ReplyUnknown.Data, replyLimit, 1)
+	s.expectOutcome(read, ReplyNoQuorum.Data, replyLimit, 1)
 	next := s.submitOperation(s.nodes[1], 1, command.KindWrite, 1)
 	s.nodes[1].isSilent = false
 	s.expectOutcome(next, nil, time.Second, 1)
@@ -175,7 +175,7 @@ func TestRequestsPastMemoryBoundAreOverloaded(t *testing.T) {
 	for range maxRequestBytes / len(operation.Payload) {
 		c.submitOperation(Session{}, operation, requester{})
 	}
-	if len(c.completions) != 1 || !bytes.Equal(c.completions[0].reply, ReplyOverloaded) || c.requestBytes > maxRequestBytes {
+	if len(c.completions) != 1 || !bytes.Equal(c.completions[0].reply, ReplyOverloaded.Data) || c.requestBytes > maxRequestBytes {
 		t.Errorf("%d requests were refused with %d bytes held; expected the last one to be overloaded", len(c.completions), c.requestBytes)
 	}
 }
@@ -247,11 +247,13 @@ func checkCall(t *testing.T, seed uint64, checked *call) {
 		violation = "was not answered in time"
 	case isWrite && len(checked.replicas) > 1:
 		violation = "ran twice"
-	case bytes.Equal(checked.reply, ReplyNoQuorum) || bytes.Equal(checked.reply, replyBehindUnknown):
+	case bytes.Equal(checked.reply, ReplyOverloaded.Data) && checked.replyTime-checked.submitTime < RequestTimeout-MinExecutionTime-forwardingAllowance:
+		violation = "was shed before its deadline"
+	case bytes.Equal(checked.reply, ReplyNoQuorum.Data) || bytes.Equal(checked.reply, replyBehindUnknown.Data) || bytes.Equal(checked.reply, ReplyOverloaded.Data):
 		if isWrite && len(checked.replicas) > 0 {
 			violation = "was refused but ran"
 		}
-	case !checked.isSuccessful() && (!isWrite || !bytes.Equal(checked.reply, ReplyUnknown)):
+	case !checked.isSuccessful() && (!isWrite || !bytes.Equal(checked.reply, ReplyUnknown.Data)):
 		violation = "got a wrong reply"
 	}
 	if violation != "" {
@@ -320,6 +322,7 @@ func checkRandomFaults(t *testing.T, isOnDemand bool, expectedReplicaCount int, 
 		}
 	}
 	t.Log(outcomeCounts)
+	delete(outcomeCounts, string(ReplyOverloaded.Data)) // Few runs have a route that drains for so long.
 	if len(outcomeCounts) != expectedReplicaCount+4 {
 		t.Errorf("expected successes at %d replicas, retried reads, both kinds of refusal and unknown outcomes", expectedReplicaCount)
 	}
@@ -328,7 +331,7 @@ func checkRandomFaults(t *testing.T, isOnDemand bool, expectedReplicaCount int, 
 func FuzzMessageDecoder(f *testing.F) {
 	encoder := codec.NewEncoder(nil)
 	codeHeader(encoder, &header{entryCount: 2, served: partitionSet{3}})
-	codeEntry(encoder, &entry{isReply: true, reply: []byte("+OK\r\n")})
+	codeEntry(encoder, &entry{isReply: true, reply: NewExecutedReply([]byte("+OK\r\n"))})
 	codeEntry(encoder, &entry{operation: command.Operation{Slot: testSlot, Keys: []order.KeyHash{1}, Payload: []byte("payload")}})
 	f.Add(encoder.GetBytes())
 	f.Fuzz(func(t *testing.T, input []byte) {

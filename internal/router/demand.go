@@ -15,8 +15,8 @@ const (
 	// linkIdleTimeout is how long a link stays in use, and a partition requested, after the last need.
 	linkIdleTimeout = 10 * time.Second
 	// openTimeout is how long requests wait for a link to open, and then for the other sites to open
-	// theirs. Twice as much must be below noRouteTimeout.
-	openTimeout = 400 * time.Millisecond
+	// theirs.
+	openTimeout = startupGrace / 2
 
 	// A heartbeat is sent when a link has carried nothing for one of these intervals. The first applies
 	// to a permanent link whose peer has sent requests lately.

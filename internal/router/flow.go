@@ -1,7 +1,6 @@
 package router
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"time"
@@ -9,19 +8,14 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/replica"
 )
 
-// The timeouts count from submission, and are checked every tickInterval.
-const (
-	// noRouteTimeout refuses a request for which no replica is reachable.
-	noRouteTimeout = time.Second
-	// handOverTimeout refuses a request that still waits for its flow's old route to drain.
-	handOverTimeout = 2500 * time.Millisecond
-	replyTimeout    = 3100 * time.Millisecond
-)
+// noRouteTimeout refuses a request for which no replica is reachable. It counts from the submission.
+const noRouteTimeout = time.Second
 
 // replyBehindUnknown refuses an operation that an earlier write of its connection could still overtake.
-var replyBehindUnknown = encodeRefusal("NOQUORUM an earlier write of this connection on the same key has an unknown outcome")
+var replyBehindUnknown = newRefusal(replica.OutcomeNoQuorum, "NOQUORUM an earlier write of this connection on the same key has an unknown outcome")
 
 type flowKey struct {
 	session   Session
@@ -39,6 +33,8 @@ type flow struct {
 	// route is where the outstanding requests are.
 	route            route
 	outstandingCount int
+	// isRebalancing is set while the flow drains for a cheaper detour.
+	isRebalancing bool
 	// unknownTimes holds when a write on a key was last answered with ReplyUnknown. That write may still
 	// run on its route, so a request that was submitted behind it is refused instead of being handed over.
 	unknownTimes map[order.KeyHash]time.Duration
@@ -54,9 +50,9 @@ func (f *flow) isBehindUnknownWrite(r *request) bool {
 // submitOperation routes a client's operation by its slots, and any other to operation.Partition.
 func (c *core) submitOperation(session Session, operation command.Operation, from requester) {
 	c.taskCount++
-	submitted := task{operation: operation, requester: from, submitTime: c.now, index: c.taskCount}
+	submitted := task{operation: operation, requester: from, submitTime: c.now, deadline: c.convertDeadline(&operation), index: c.taskCount}
 	switch {
-	case c.requestBytes+getChargedBytes(&operation) > c.maxHeldBytes,
+	case c.isTooLateToStart(&submitted), c.requestBytes+getChargedBytes(&operation) > c.maxHeldBytes,
 		from.link != nil && !canUseLink(from.link, c.flows[flowKey{session, operation.Partition}], &operation):
 		c.sendReply(from, ReplyOverloaded)
 	case from.connection.IsBlocked(operation.Keys):
@@ -80,6 +76,7 @@ func (c *core) startRequest(session Session, t *task) {
 	created := c.freeRequests.takeItem()
 	created.task = *t
 	f.appendRequest(created)
+	c.takeCredit(created)
 	if created.hasSeveralSlots() {
 		c.addMultiSlotRead(created)
 	}
@@ -145,14 +142,14 @@ func (c *core) handOverRequest(r *request) {
 	if r.localCallback == nil {
 		r.localCallback = c.newLocalCallback(r)
 	}
-	r.isHeldByLocal = true
+	r.isHeldByLocal, r.operation.Deadline = true, c.startTime.Add(r.getNextHopDeadline())
 	c.submissions = append(c.submissions,
 		submission{local: f.route.local, session: f.key.session, operation: r.operation, done: r.localCallback})
 }
 
 // answerRequest sends the only reply to a request. A waiting request must be its flow's first
 // waiting one. The caller must advance the flow afterwards.
-func (c *core) answerRequest(r *request, reply []byte) {
+func (c *core) answerRequest(r *request, reply Reply) {
 	f := r.flow
 	if r.state == stateWaiting {
 		f.firstWaiting = r.next
@@ -162,7 +159,7 @@ func (c *core) answerRequest(r *request, reply []byte) {
 			delete(f.route.link.outstanding, r.number)
 		}
 	}
-	if r.isWrite() && bytes.Equal(reply, ReplyUnknown) {
+	if r.isWrite() && reply.Outcome == replica.OutcomeUnknown {
 		if f.unknownTimes == nil {
 			f.unknownTimes = map[order.KeyHash]time.Duration{}
 		}
@@ -174,6 +171,7 @@ func (c *core) answerRequest(r *request, reply []byte) {
 		}
 	}
 	r.state = stateAnswered
+	c.returnCredit(r)
 	if r.hold != nil {
 		c.finishAwaitedRequest(r, reply)
 	}
@@ -186,15 +184,15 @@ func (c *core) answerRequest(r *request, reply []byte) {
 	c.sendReply(r.requester, reply)
 }
 
-func (c *core) sendReply(to requester, reply []byte) {
+func (c *core) sendReply(to requester, reply Reply) {
 	if to.link != nil {
 		c.forwardReply(to, reply)
 	} else {
-		c.completions = append(c.completions, completion{done: to.done, reply: reply})
+		c.completions = append(c.completions, completion{done: to.done, reply: reply.Data})
 	}
 }
 
-func (c *core) receiveLocalReply(r *request, reply []byte) {
+func (c *core) receiveLocalReply(r *request, reply Reply) {
 	r.isHeldByLocal = false
 	switch {
 	case r.state == stateOutstanding:
@@ -204,12 +202,12 @@ func (c *core) receiveLocalReply(r *request, reply []byte) {
 	}
 }
 
-func (c *core) receiveReply(r *request, reply []byte) {
-	c.countReply(r, reply)
-	if r.requester.link != nil && c.outboxBytes+len(reply) > c.maxHeldBytes && !r.isWrite() {
+func (c *core) receiveReply(r *request, reply Reply) {
+	c.adjustCredits(r, reply)
+	if r.requester.link != nil && c.outboxBytes+len(reply.Data) > c.maxHeldBytes && !r.isWrite() {
 		reply = ReplyOverloaded
 	}
-	if r.requester.link == nil && isMovedReply(reply) {
+	if r.requester.link == nil && reply.Outcome == replica.OutcomeMoved {
 		reply = c.handleMovedReply(r, reply)
 	}
 	h := r.hold
@@ -221,19 +219,19 @@ func (c *core) receiveReply(r *request, reply []byte) {
 }
 
 func (c *core) expireRequests(f *flow) {
-	maps.DeleteFunc(f.unknownTimes, func(_ order.KeyHash, unknownTime time.Duration) bool { return c.now-unknownTime > replyTimeout })
-	for r := f.first; r != f.firstWaiting && c.now-r.submitTime >= replyTimeout; r = r.next {
+	maps.DeleteFunc(f.unknownTimes, func(_ order.KeyHash, unknownTime time.Duration) bool { return c.now-unknownTime > RequestTimeout })
+	for r := f.first; r != f.firstWaiting && c.now >= r.deadline; r = r.next {
 		if r.state == stateOutstanding {
-			c.answerRequest(r, r.getLostReply())
+			c.answerRequest(r, c.getLostReply(r))
 		}
 	}
 	if f.firstWaiting != nil {
-		timeout := handOverTimeout
-		if !c.selectRoute(f).isReachable() {
-			timeout = noRouteTimeout
+		selected, reply := c.selectRoute(f), ReplyNoQuorum
+		if selected.isServing(f.key.partition) { // The old route has not drained.
+			reply = ReplyOverloaded
 		}
-		for f.firstWaiting != nil && c.now-f.firstWaiting.submitTime >= timeout {
-			c.answerRequest(f.firstWaiting, ReplyNoQuorum)
+		for r := f.firstWaiting; r != nil && (c.isTooLateToStart(&r.task) || !selected.isReachable() && c.now-r.submitTime >= noRouteTimeout); r = r.next {
+			c.answerRequest(r, reply)
 		}
 	}
 	c.advanceFlow(f)
@@ -252,7 +250,7 @@ func (c *core) recoverFlow(f *flow, firstUnsentNumber requestNumber) {
 		if r.state == stateOutstanding {
 			isOvertaken := slices.ContainsFunc(r.operation.Keys, func(key order.KeyHash) bool { return laterKeys[key] })
 			if r.number < firstUnsentNumber && (r.isWrite() || isOvertaken) {
-				c.answerRequest(r, r.getLostReply())
+				c.answerRequest(r, c.getLostReply(r))
 			} else {
 				delete(f.route.link.outstanding, r.number)
 				f.outstandingCount--

@@ -1,16 +1,16 @@
 package router
 
 import (
-	"bytes"
 	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/replica"
 )
 
 // replyOvertaken refuses an operation that could run again only out of its connection's order.
-var replyOvertaken = encodeRefusal("NOQUORUM the command's hash slot moved while its connection used the same key")
+var replyOvertaken = newRefusal(replica.OutcomeNoQuorum, "NOQUORUM the command's hash slot moved while its connection used the same key")
 
 // hold keeps the operations of one session in order while their slots change owner.
 //
@@ -68,8 +68,8 @@ func (c *core) awaitRequest(r *request) {
 
 // finishAwaitedRequest refuses the held tasks on the keys of r that r has overtaken, or that r, with an
 // unknown outcome, could still overtake.
-func (c *core) finishAwaitedRequest(r *request, reply []byte) {
-	h, isUnknown := r.hold, bytes.Equal(reply, ReplyUnknown)
+func (c *core) finishAwaitedRequest(r *request, reply Reply) {
+	h, isUnknown := r.hold, reply.Outcome == replica.OutcomeUnknown
 	r.hold = nil
 	h.awaitedCount--
 	if !r.isMoved {
@@ -79,7 +79,7 @@ func (c *core) finishAwaitedRequest(r *request, reply []byte) {
 	}
 }
 
-func (c *core) refuseHeldTasks(h *hold, reply []byte, isRefused func(*task) bool) {
+func (c *core) refuseHeldTasks(h *hold, reply Reply, isRefused func(*task) bool) {
 	remaining := h.tasks[:0]
 	for index := range h.tasks {
 		if t := &h.tasks[index]; isRefused(t) {
@@ -113,7 +113,7 @@ func (c *core) advanceHolds() {
 
 func (c *core) expireHolds() {
 	for _, h := range c.holds {
-		c.refuseHeldTasks(h, ReplyNoQuorum, func(t *task) bool { return c.now-t.submitTime >= handOverTimeout })
+		c.refuseHeldTasks(h, ReplyNoQuorum, c.isTooLateToStart)
 	}
 	c.advanceHolds()
 }

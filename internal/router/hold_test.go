@@ -1,7 +1,6 @@
 package router
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -30,8 +29,8 @@ func newSlotScript(t *testing.T) *slotScript {
 	cluster.PartitionCount = 2
 	s := &slotScript{t: t, replies: map[string]string{}}
 	options := Options{Cluster: cluster, Placement: placement.New(cluster), Locals: map[placement.PartitionID]Local{0: &echoLocal{}, 1: &echoLocal{}}}
-	s.core = newCore(options, nil, func(config.NodeID) {}, func(pending *request) func([]byte) {
-		return func(reply []byte) { s.receiveLocalReply(pending, reply) }
+	s.core = newCore(options, nil, func(config.NodeID) {}, func(pending *request) func(Reply) {
+		return func(reply Reply) { s.receiveLocalReply(pending, reply) }
 	})
 	s.mergeTable(slotmap.DivideEvenly(options.Placement.GetPartitionIDs()))
 	return s
@@ -67,9 +66,11 @@ func (s *slotScript) expectSent(expected ...string) {
 	}
 }
 
-func (s *slotScript) answerSent(index int, reply string) { s.sent[index].done([]byte(reply)) }
+func (s *slotScript) answerSent(index int, reply string) {
+	s.sent[index].done(NewExecutedReply([]byte(reply)))
+}
 
-func (s *slotScript) refuseAsMoved(index int) { s.sent[index].done(EncodeMovedReply(moveKey("a", 0))) }
+func (s *slotScript) refuseAsMoved(index int) { s.sent[index].done(NewMovedReply(moveKey("a", 0))) }
 
 func (s *slotScript) expectReply(line, prefix string) {
 	s.t.Helper()
@@ -108,13 +109,13 @@ func TestMovedOperationsFollowEarlierOnesInOrder(t *testing.T) {
 }
 
 func TestNewHintWaitsForOperationsAtFormerOwner(t *testing.T) {
-	for _, reply := range [][]byte{[]byte("+OK\r\n"), ReplyUnknown} {
+	for _, reply := range []Reply{NewExecutedReply([]byte("+OK\r\n")), ReplyUnknown} {
 		s := newSlotScript(t)
 		s.submitLines("SET a 1")
 		s.mergeTable(moveKey("a", 0))
 		s.submitLines("SET a 2")
 		s.expectSent("1:a=1")
-		if s.answerSent(0, string(reply)); bytes.Equal(reply, ReplyUnknown) {
+		if s.sent[0].done(reply); reply.Outcome == ReplyUnknown.Outcome {
 			s.expectReply("SET a 2", "-NOQUORUM")
 			s.expectIdle()
 		} else {
@@ -185,7 +186,7 @@ func TestRepliesOfPartsAreMerged(t *testing.T) {
 	for _, test := range []struct{ line, first, second, expected string }{
 		{"EXISTS b a", ":1\r\n", ":1\r\n", ":2\r\n"},
 		{"DBSIZE", ":3\r\n", ":4\r\n", ":7\r\n"},
-		{"MGET b a", "*1\r\n$-1\r\n", string(ReplyNoQuorum), "-NOQUORUM"},
+		{"MGET b a", "*1\r\n$-1\r\n", string(ReplyNoQuorum.Data), "-NOQUORUM"},
 		{"MGET a b a b a b", largeArray, largeArray, "-ERR reply exceeds the limit"},
 	} {
 		s := newSlotScript(t)
@@ -207,7 +208,7 @@ func TestOperationWaitsForKnownOwnerThenIsRefused(t *testing.T) {
 	s.mergeTable(returned)
 	s.advanceHolds()
 	s.expectSent("1:a=1", "1:a")
-	s.now += handOverTimeout
+	s.now += RequestTimeout - MinExecutionTime
 	s.expireHolds()
 	s.expectReply("SET d 2", "-NOQUORUM")
 }

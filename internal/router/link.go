@@ -59,6 +59,10 @@ type link struct {
 	// peerLeaseExpiry is by the peer's clock. By this node's, that lease is over at abandonTime.
 	peerLeaseExpiry time.Duration
 	abandonTime     time.Duration
+	// clockOffset is this node's clock at the receipt of the peer's fastest message, minus the peer's at its sending.
+	clockOffset time.Duration
+	// peerSendTime is the peer's clock at the sending of its latest message.
+	peerSendTime time.Duration
 
 	outstanding                   map[requestNumber]*request
 	nextNumber, firstUnsentNumber requestNumber
@@ -157,8 +161,10 @@ func (c *core) receiveMessage(from config.NodeID, payload []byte) error {
 }
 
 func (c *core) observeHeader(l *link, received *header) {
+	l.peerSendTime = received.leaseExpiry - received.leaseDuration
+	clockOffset := c.now - l.peerSendTime
 	if received.senderToken != l.peerToken {
-		l.peerToken, l.receiveSequence, l.served = received.senderToken, 0, nil
+		l.peerToken, l.receiveSequence, l.served, l.clockOffset = received.senderToken, 0, nil, clockOffset
 		c.abandonEntries(l)
 	}
 	if received.sequence != l.receiveSequence {
@@ -169,6 +175,8 @@ func (c *core) observeHeader(l *link, received *header) {
 		l.isReceiving = true
 		c.scheduleHeartbeat(l)
 	}
+	// The message was sent after the one that it echoes. That bound raises the offset after a suspend of the peer.
+	l.clockOffset = min(max(l.clockOffset, received.echoedSendTime-l.peerSendTime), clockOffset)
 	l.isUsedByPeer = received.isInUse
 	l.suspicionTime = c.now + received.heartbeatInterval + suspicionMargin
 	if received.isReceiving { // otherwise the lease runs out, as it should when only this end's messages are lost
@@ -189,6 +197,7 @@ func (c *core) receiveEntry(l *link, received *entry) {
 	if c.now >= l.activeUntil {
 		l.heartbeatDueTime = c.now // The next tick announces the shorter interval.
 	}
-	l.activeUntil = c.now + replyTimeout
+	l.activeUntil = c.now + RequestTimeout
+	received.operation.Deadline = c.startTime.Add(received.deadline + l.clockOffset - l.roundTrip)
 	c.submitOperation(received.session, received.operation, requester{link: l, peerToken: l.peerToken, number: received.number})
 }

@@ -60,7 +60,7 @@ func TestRequestOutstandingAtFormerPeerIsAnswered(t *testing.T) {
 func TestNodesThatEachNameTheOtherDoNotForwardInLoop(t *testing.T) {
 	s := newSimulation(t)
 	s.placePartition(s.nodes[1], 0, 3, 5)
-	s.expectOutcome(s.submitWrite(1), ReplyNoQuorum, 3*simulatedStep)
+	s.expectOutcome(s.submitWrite(1), ReplyNoQuorum.Data, 3*simulatedStep)
 	s.expectOutcome(s.submitWrite(1), nil, time.Second, 5)
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/placement"
 )
 
-const messageVersion = 2
+const messageVersion = 3
 
 // token identifies one incarnation of one end of a link. It is drawn at random.
 type token uint64
@@ -55,6 +55,8 @@ type header struct {
 	leaseExpiry       time.Duration
 	leaseDuration     time.Duration
 	echoedLeaseExpiry time.Duration
+	// echoedSendTime is the sender's link.peerSendTime.
+	echoedSendTime time.Duration
 
 	// served holds the partitions that the receiver may send to the sender. It is empty if unchanged.
 	served partitionSet
@@ -74,6 +76,7 @@ func codeHeader(c *codec.Coder, h *header) {
 	codec.Signed(c, &h.leaseExpiry, 0)
 	codec.Signed(c, &h.leaseDuration, 0)
 	codec.Signed(c, &h.echoedLeaseExpiry, 0)
+	codec.Signed(c, &h.echoedSendTime, h.echoedLeaseExpiry)
 	codec.Bytes(c, (*[]byte)(&h.served))
 	codec.Bytes(c, (*[]byte)(&h.requested))
 	codec.Unsigned(c, &h.entryCount)
@@ -83,21 +86,23 @@ func codeHeader(c *codec.Coder, h *header) {
 type entry struct {
 	isReply bool
 	number  requestNumber
-	reply   []byte
+	reply   Reply
 
 	session   Session
 	operation command.Operation
+	deadline  time.Duration // by the sender's clock
 }
 
 func codeEntry(c *codec.Coder, e *entry) {
 	codec.Bool(c, &e.isReply)
 	codec.Unsigned(c, &e.number)
 	if e.isReply {
-		codec.Bytes(c, &e.reply)
+		codeReply(c, &e.reply)
 		return
 	}
 	codec.Fixed(c, &e.session.Origin)
 	codec.Unsigned(c, &e.session.Number)
+	codec.Signed(c, &e.deadline, 0)
 	command.CodeOperation(c, &e.operation)
 }
 

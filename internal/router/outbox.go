@@ -32,11 +32,11 @@ func (c *core) forwardRequest(l *link, r *request) {
 	r.number = l.nextNumber
 	l.nextNumber++
 	l.outstanding[r.number] = r
-	c.appendEntry(l, &entry{number: r.number, session: r.flow.key.session, operation: r.operation})
+	c.appendEntry(l, &entry{number: r.number, session: r.flow.key.session, operation: r.operation, deadline: r.getNextHopDeadline()})
 }
 
 // forwardReply drops a reply whose requester has restarted or given the request up.
-func (c *core) forwardReply(to requester, reply []byte) {
+func (c *core) forwardReply(to requester, reply Reply) {
 	if l := to.link; l.isConnected && l.peerToken == to.peerToken && c.outboxBytes < 2*c.maxHeldBytes {
 		c.appendEntry(l, &entry{isReply: true, number: to.number, reply: reply})
 	}
@@ -117,6 +117,7 @@ func (c *core) buildHeader(l *link) header {
 		senderToken: l.ownToken, receiverToken: l.peerToken, sequence: l.sendSequence,
 		isReceiving: l.isReceiving, isInUse: c.isInUse(l), heartbeatInterval: heartbeatInterval,
 		leaseExpiry: l.grantedLeaseExpiry, leaseDuration: l.grantedLeaseExpiry - c.now, echoedLeaseExpiry: l.peerLeaseExpiry,
+		echoedSendTime: l.peerSendTime,
 	}
 	l.sendSequence++
 	if l.needsHeartbeat {

@@ -44,6 +44,7 @@ type task struct {
 	operation  command.Operation
 	requester  requester
 	submitTime time.Duration
+	deadline   time.Duration
 	// index orders the tasks that started at this node. The parts of a split read share one.
 	index uint64
 }
@@ -62,15 +63,18 @@ type request struct {
 	isMoved bool
 	// isHeldByLocal keeps a request from being reused until its replica has called localCallback.
 	isHeldByLocal bool
-	localCallback func(reply []byte)
+	localCallback func(Reply)
 }
 
 func (r *request) isWrite() bool { return r.operation.Kind == command.KindWrite }
 
 // getLostReply returns the reply to a request that was handed over and will get no answer.
-func (r *request) getLostReply() []byte {
+func (c *core) getLostReply(r *request) Reply {
 	if r.isWrite() {
 		return ReplyUnknown
+	}
+	if c.findThrottle(r) != nil {
+		return ReplyOverloaded
 	}
 	return ReplyNoQuorum
 }

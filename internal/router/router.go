@@ -1,7 +1,7 @@
 // Package router sends each operation to a replica of its partition, and returns the reply.
 //
 // The preferred replica is the one at this site: a local call, or one hop to another node. If that
-// replica is unreachable or not serving, the operation goes to a peer at the nearest site whose
+// replica is unreachable or not serving, the operation goes to a peer at a near site whose
 // replica serves, and that peer passes it on inside its own site only. Three invariants hold:
 //
 //  1. A write that was handed over is never sent again. If its reply does not come, the reply is
@@ -17,7 +17,6 @@ package router
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,21 +26,8 @@ import (
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/fiber"
 	"github.com/vurelia/onetrip/internal/placement"
-	"github.com/vurelia/onetrip/internal/resp"
 	"github.com/vurelia/onetrip/internal/transport"
 )
-
-// The error replies of the router and the replicas, in RESP. They must not be modified.
-var (
-	ReplyNoQuorum   = encodeRefusal("NOQUORUM no majority of sites is reachable")
-	ReplyUnknown    = []byte("-UNKNOWN the write may or may not take effect\r\n")
-	ReplyOverloaded = encodeRefusal("OVERLOADED the server is shedding load")
-	ReplyRestoring  = encodeRefusal("NOQUORUM a restore of the cluster is unfinished")
-)
-
-func encodeRefusal(message string) []byte {
-	return slices.Clip(resp.AppendError(nil, message+resp.RefusalSuffix))
-}
 
 // Session identifies a client connection in the whole cluster, across restarts too.
 type Session struct {
@@ -54,9 +40,9 @@ type Session struct {
 // Local is the replica of a partition on this node. Neither method may block, and either may be
 // called from inside a done callback. Its dynamic type must be comparable.
 type Local interface {
-	// Submit runs an operation and calls done exactly once, from any goroutine, within 2.6 s. Calls
+	// Submit runs an operation and calls done exactly once, from any goroutine, by its Deadline. Calls
 	// of one session are made in order.
-	Submit(session Session, operation command.Operation, done func(reply []byte))
+	Submit(session Session, operation command.Operation, done func(Reply))
 	// IsServing reports whether the replica expects to complete operations. It is called for every
 	// operation, with the router's lock held, so it should be an atomic load.
 	IsServing() bool
@@ -78,10 +64,10 @@ type Options struct {
 type Router struct {
 	transport     *transport.Transport
 	origin        uint64
-	startTime     time.Time
 	flushInterval time.Duration
 	flusher       *fiber.Fiber
-	// hasThrottles is updated at each tick, and saves ShouldRefuse the lock.
+	replies       replyQueue
+	// hasThrottles saves ShouldRefuse the lock.
 	hasThrottles atomic.Bool
 
 	mutex sync.Mutex
@@ -96,11 +82,13 @@ func New(options Options) *Router {
 	r := &Router{
 		transport:     options.Transport,
 		origin:        rand.Uint64(),
-		startTime:     time.Now(),
 		flushInterval: min(options.Cluster.StatusInterval/2, maxFlushInterval),
 		flusher:       fiber.NewPrioritized(),
 	}
 	r.core = newCore(options, options.Monitor.GetPeerRoundTrip, options.Transport.Connect, r.newLocalCallback)
+	r.core.startTime = time.Now()
+	r.replies.fiber = fiber.NewUrgent()
+	r.replies.fiber.Start(r.deliverLocalReplies)
 	r.transport.Handle(transport.ChannelRouter, r.handleFrame)
 	r.transport.HandleConnectionChange(func(peer config.NodeID, isConnected bool) {
 		r.lockCore().changeConnection(peer, isConnected)
@@ -109,8 +97,8 @@ func New(options Options) *Router {
 	return r
 }
 
-// Submit routes an operation, and never blocks. While Run runs, done is called exactly once within
-// 3.3 s, from any goroutine, possibly before Submit returns.
+// Submit routes an operation, and never blocks. While Run runs, done is called exactly once, at most
+// tickInterval after the Deadline, from any goroutine, possibly before Submit returns.
 func (r *Router) Submit(session uint64, operation command.Operation, done func(reply []byte)) {
 	r.lockCore().submitOperation(Session{Origin: r.origin, Number: session}, operation, requester{done: done})
 	r.unlockCore()
@@ -134,18 +122,17 @@ func (r *Router) Run(ctx context.Context) {
 	r.flusher.Start(func() { r.flushMessages(ctx) })
 	defer r.flusher.Wait()
 	defer r.flusher.Resume()
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
-	for {
-		r.lockCore().runTick()
-		r.hasThrottles.Store(len(r.core.throttles) > 0)
-		r.unlockCore()
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
+	ticker := fiber.NewPrioritized() // A runtime timer would wake two more threads.
+	defer context.AfterFunc(ctx, ticker.Resume)()
+	ticker.Run(func() {
+		for tickTime := time.Now(); ctx.Err() == nil; ticker.SuspendUntilCoalesced(tickTime) {
+			if lateness := time.Since(tickTime); lateness >= 0 {
+				tickTime = tickTime.Add(lateness.Truncate(tickInterval) + tickInterval)
+				r.lockCore().runTick()
+				r.unlockCore()
+			}
 		}
-	}
+	})
 }
 
 // flushMessages sends what the links have queued: at once when the node is idle, and once each
@@ -183,16 +170,9 @@ func (r *Router) flushMessages(ctx context.Context) {
 	}
 }
 
-func (r *Router) newLocalCallback(pending *request) func(reply []byte) {
-	return func(reply []byte) {
-		r.lockCore().receiveLocalReply(pending, reply)
-		r.unlockCore()
-	}
-}
-
 func (r *Router) lockCore() *core {
 	r.mutex.Lock()
-	r.core.now = time.Since(r.startTime)
+	r.core.now = time.Since(r.core.startTime)
 	return r.core
 }
 
@@ -200,14 +180,19 @@ func (r *Router) lockCore() *core {
 // without the lock, so they may call the router.
 func (r *Router) unlockCore() {
 	c := r.core
+	if hasThrottles := len(c.throttles) > 0; hasThrottles != r.hasThrottles.Load() {
+		r.hasThrottles.Store(hasThrottles)
+	}
 	if c.needsFlush {
 		c.needsFlush = false
 		r.flusher.Resume()
 	}
-	var buffer [8]completion
-	completions := append(buffer[:0], c.completions...)
-	clear(c.completions)
-	c.completions = c.completions[:0]
+	var completions []completion
+	if len(c.completions) > 0 {
+		completions = append(make([]completion, 0, replyBatchSize), c.completions...)
+		clear(c.completions)
+		c.completions = c.completions[:0]
+	}
 	if !r.isSubmitting {
 		r.submitToLocalsLocked()
 	}

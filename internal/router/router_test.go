@@ -31,11 +31,11 @@ type echoLocal struct {
 
 func (*echoLocal) IsServing() bool { return true }
 
-func (l *echoLocal) Submit(session Session, operation command.Operation, done func([]byte)) {
+func (l *echoLocal) Submit(session Session, operation command.Operation, done func(Reply)) {
 	if l.observe != nil {
 		l.observe(session, operation)
 	}
-	done(operation.Payload)
+	done(NewExecutedReply(operation.Payload))
 }
 
 // startRouters runs a router, a monitor and a transport for each node, until every link is reachable.

@@ -2,14 +2,19 @@ package router
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/placement"
 )
 
-// startupGrace is the time that a new router allows its links to open.
-const startupGrace = 700 * time.Millisecond
+// startupGrace is the time that a new router allows its links to open. It ends before a waiting request is refused.
+const startupGrace = noRouteTimeout - 2*tickInterval
+
+// detourCostPerRequest spreads a busy site's clients over several sites. The nearest alone would get twice its load.
+// See journal/returning-site.md.
+const detourCostPerRequest = 200 * time.Microsecond
 
 // route leads to a replica. One field is set, or neither if there is no route.
 type route struct {
@@ -51,14 +56,13 @@ func (c *core) selectRoute(f *flow) route {
 			return route{}
 		}
 		isRequestPending := c.requestPartition(partition)
-		// Two sites at nearly the same distance must not make a flow drain again and again.
-		if f.outstandingCount > 0 && f.route.isRemote() && f.route.isServing(partition) {
+		// Two links of nearly the same cost must not make a flow drain again and again.
+		if f.outstandingCount > 0 && !f.isRebalancing && f.route.isRemote() && f.route.isServing(partition) {
 			return f.route
 		}
-		for _, remoteLink := range c.remoteLinks {
-			if remote := (route{link: remoteLink}); remote.isServing(partition) {
-				return remote
-			}
+		if cheapest := c.findCheapestDetour(partition); cheapest != nil {
+			f.isRebalancing = f.isRebalancing && f.outstandingCount > 0 && cheapest != f.route.link
+			return route{link: cheapest}
 		}
 		// A replica holds requests until it serves, which takes longer than opening the links for a detour.
 		if isRequestPending || c.now < startupGrace {
@@ -69,6 +73,33 @@ func (c *core) selectRoute(f *flow) route {
 		return ownSite
 	}
 	return route{}
+}
+
+func (l *link) getDetourCost() time.Duration {
+	return l.roundTrip + time.Duration(len(l.outstanding))*detourCostPerRequest
+}
+
+// findCheapestDetour returns a link to another site that serves partition, or nil.
+func (c *core) findCheapestDetour(partition placement.PartitionID) (cheapest *link) {
+	for _, l := range c.remoteLinks {
+		if (route{link: l}).isServing(partition) && (cheapest == nil || l.getDetourCost() < cheapest.getDetourCost()) {
+			cheapest = l
+		}
+	}
+	return cheapest
+}
+
+// rebalanceDetour lets a few of the flows on a clearly costlier link drain in each tick. All at once would overload the next link.
+func (c *core) rebalanceDetour(f *flow) {
+	const flowsPerMove = 8
+	if f.outstandingCount > 0 && f.route.isRemote() && rand.IntN(flowsPerMove) == 0 {
+		cheapest := c.findCheapestDetour(f.key.partition)
+		// The flow's own requests would move with it.
+		costWithoutFlow := f.route.link.getDetourCost() - time.Duration(f.outstandingCount)*detourCostPerRequest
+		// The margin covers the jitter of the round trip, or the load of the other flows that move in this tick.
+		margin := max(f.route.link.roundTrip/4, (costWithoutFlow-f.route.link.roundTrip)/flowsPerMove)
+		f.isRebalancing = cheapest != nil && cheapest.getDetourCost() < costWithoutFlow-margin
+	}
 }
 
 func (c *core) advanceFlows() {
@@ -84,14 +115,16 @@ func (c *core) runTick() {
 		c.checkSilence(l)
 		c.maintainLink(l)
 		l.congestion.runTick()
+		l.clockOffset += maxDriftPerTick
 	}
 	c.expirePartitionRequests()
 	c.updateAdvertisements()
 	for _, f := range c.flows {
+		c.rebalanceDetour(f)
 		c.expireRequests(f)
 	}
 	c.expireHolds()
-	c.adjustThrottles()
+	c.expireThrottles()
 }
 
 func (c *core) sortRemoteLinks() {

@@ -23,6 +23,8 @@ const (
 	simulatedStep  = 5 * time.Millisecond
 	replicaLatency = 100 * time.Millisecond
 	replyLimit     = 3300 * time.Millisecond
+	// forwardingAllowance is what two hops and the delay of a reply subtract from a deadline.
+	forwardingAllowance = 4 * tickInterval
 )
 
 // call records what happened to one operation.
@@ -52,7 +54,8 @@ type channel struct {
 }
 
 type pendingReply struct {
-	completion
+	done    func(Reply)
+	reply   Reply
 	dueTime time.Duration
 }
 
@@ -72,7 +75,7 @@ type simulatedNode struct {
 
 func (n *simulatedNode) IsServing() bool { return n.isServing }
 
-func (n *simulatedNode) Submit(_ Session, operation command.Operation, done func([]byte)) {
+func (n *simulatedNode) Submit(_ Session, operation command.Operation, done func(Reply)) {
 	if n.shouldRefuse != nil && n.shouldRefuse() {
 		done(ReplyOverloaded)
 		return
@@ -81,7 +84,7 @@ func (n *simulatedNode) Submit(_ Session, operation command.Operation, done func
 	received := s.calls[string(operation.Payload)]
 	s.arrivalCount++
 	received.replicas, received.arrivalTime, received.arrivalIndex = append(received.replicas, n.id), s.now, s.arrivalCount
-	n.pendingReplies = append(n.pendingReplies, pendingReply{completion{done, operation.Payload}, s.now + replicaLatency})
+	n.pendingReplies = append(n.pendingReplies, pendingReply{done, NewExecutedReply(operation.Payload), s.now + replicaLatency})
 }
 
 type simulation struct {
@@ -93,6 +96,8 @@ type simulation struct {
 	arrivalCount int
 	// connection, if not nil, is the client connection of every operation.
 	connection *Connection
+	// timeout, if not zero, is the time from the submission of each operation to its deadline.
+	timeout time.Duration
 	// If isOnDemand, the links inside a site behave as those of a large one.
 	isOnDemand    bool
 	messageCounts [nodeCount][nodeCount]int // by sender and receiver
@@ -128,8 +133,8 @@ func (s *simulation) startNode(node *simulatedNode) {
 	node.core = newCore(options,
 		func(peer config.NodeID) (time.Duration, bool) { return 2 * getDelay(node.id, peer), true },
 		func(peer config.NodeID) { node.dialRequests = append(node.dialRequests, peer) },
-		func(pending *request) func([]byte) {
-			return func(reply []byte) { node.core.receiveLocalReply(pending, reply) }
+		func(pending *request) func(Reply) {
+			return func(reply Reply) { node.core.receiveLocalReply(pending, reply) }
 		})
 	s.applyOnDemand(node.core)
 	node.core.mergeTable(slotmap.DivideEvenly(options.Placement.GetPartitionIDs()))
@@ -164,6 +169,9 @@ func (s *simulation) submitOperation(node *simulatedNode, session uint64, kind c
 	submitted := &call{
 		operation:  command.Operation{Kind: kind, Slot: testSlot, Keys: []order.KeyHash{key}, Payload: []byte(payload)},
 		submitTime: s.now,
+	}
+	if s.timeout != 0 {
+		submitted.operation.Deadline = node.core.startTime.Add(node.core.now + s.timeout)
 	}
 	s.calls[payload] = submitted
 	origin := uint64(node.startTime) + uint64(node.id)

@@ -1,22 +1,9 @@
 package router
 
 import (
-	"bytes"
-
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/slotmap"
 )
-
-// movedReplyPrefix starts a reply that is a slot table. No RESP reply starts with it.
-const movedReplyPrefix = "\x00moved"
-
-// EncodeMovedReply returns the reply of a Local to an operation that had no effect, because table
-// supersedes one of its claims. The router that the operation started at consumes it.
-func EncodeMovedReply(table slotmap.Table) []byte {
-	return table.AppendEncoding([]byte(movedReplyPrefix))
-}
-
-func isMovedReply(reply []byte) bool { return bytes.HasPrefix(reply, []byte(movedReplyPrefix)) }
 
 // slotRouting is the part of a core that maps slots to partitions.
 type slotRouting struct {
@@ -102,11 +89,13 @@ func (c *core) routeTask(session Session, t *task) {
 func (c *core) startParts(session Session, t *task, split func(command.Operation, slotmap.Table) ([]command.Operation, []uint16, error), table slotmap.Table) {
 	parts, partIndexes, err := split(t.operation, table)
 	if err != nil {
-		c.sendReply(t.requester, formatMergeError(err))
+		c.sendReply(t.requester, NewExecutedReply(formatMergeError(err)))
 		return
 	}
 	for index, done := range newPartCallbacks(len(parts), partIndexes, t.requester.done) {
-		c.startOrHoldTask(session, &task{operation: parts[index], requester: requester{done: done}, submitTime: t.submitTime, index: t.index})
+		c.startOrHoldTask(session, &task{
+			operation: parts[index], requester: requester{done: done}, submitTime: t.submitTime, deadline: t.deadline, index: t.index,
+		})
 	}
 }
 
@@ -123,9 +112,9 @@ func (c *core) startOrHoldTask(session Session, t *task) {
 }
 
 // handleMovedReply moves the task of r to its session's hold, or else returns the reply to send instead.
-func (c *core) handleMovedReply(r *request, reply []byte) []byte {
+func (c *core) handleMovedReply(r *request, reply Reply) Reply {
 	if !c.table.Supersedes(r.operation.Claims) {
-		if table, err := slotmap.DecodeTable(reply[len(movedReplyPrefix):]); err == nil {
+		if table, err := slotmap.DecodeTable(reply.Data); err == nil {
 			c.mergeTable(table)
 		}
 	}

@@ -1,63 +1,39 @@
 package router
 
 import (
-	"bytes"
 	"maps"
-	"slices"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/replica"
 )
 
 // A refusal by a replica costs several times as much as one before the command is compiled, and more if the
-// replica is at another node. So while a partition refuses a node's commands, that node passes on only a share
-// of them, and spares the connections that send few. See journal/admission.md.
+// replica is at another node. So while a partition refuses a node's commands, each needs a credit, which its
+// reply returns. A replica that does not answer therefore gets no further commands. See journal/credit-throttle.md.
 const (
-	// exemptCommandCount commands of each tick always pass, so a node with few commands is not throttled.
-	exemptCommandCount = 100
-	// passedPerAccepted is the steady-state ratio of passed to accepted commands. The excess keeps the replica busy.
-	passedPerAccepted = 1.25
-	// These bound the factor on the share in one tick. Replies from another site are up to two ticks late.
-	minShareFactor, maxShareFactor = 0.7, 2.0
-	// From minPassedShare a throttle opens before the replica stops shedding, which would lengthen its queue again.
-	minPassedShare = 1.0 / 16
-	// A session is protected up to this share of an equal quota. Equal quotas would refuse mostly reads, which are cheap.
-	protectedShare = 0.5
+	// minCreditCount keeps a node with few commands from being throttled.
+	minCreditCount = 100
+	// A refusal removes its credit, and any other reply adds creditsPerReply. That is the steady-state
+	// ratio of refused to accepted commands, and keeps the replica busy.
+	creditsPerReply = 0.125
+	// SheddingDuration is how long a throttle, and a partition's short queue, outlast their last use.
+	SheddingDuration = 500 * time.Millisecond
 )
 
 // throttle is the state of a partition that has refused this node's commands lately.
 type throttle struct {
-	passedShare float64
-	// protectedCount commands of each session pass in a tick, even if that exceeds passedShare.
-	protectedCount float64
-	// credit accumulates the sessions' shares, and pays 1 for each command that passes.
-	credit float64
-	// The counts are those of the current tick.
-	commandCount, replyCount, refusalCount int
-	// These count the commands of each session.
-	sessionCounts, previousSessionCounts map[uint64]int
-}
-
-// newThrottle returns the throttle for one tick. The quota is the limit for each session that would have passed passedShare
-// of the previous tick's commands, or exemptCommandCount if that tick had no more than that.
-func newThrottle(passedShare float64, previousSessionCounts map[uint64]int) *throttle {
-	counts, totalCount := slices.Sorted(maps.Values(previousSessionCounts)), 0
-	for _, count := range counts {
-		totalCount += count
-	}
-	remainder := max(passedShare*float64(totalCount), exemptCommandCount)
-	quota := remainder
-	for index, count := range counts {
-		if equalPart := remainder / float64(len(counts)-index); float64(count) > equalPart {
-			quota = equalPart
-			break
-		}
-		remainder -= float64(count)
-	}
-	return &throttle{passedShare: passedShare, protectedCount: protectedShare * quota, previousSessionCounts: previousSessionCounts, sessionCounts: map[uint64]int{}}
+	creditCount float64
+	// usedCount is the sum of sessionCounts, which has the unanswered commands of each session that has any.
+	usedCount     int
+	sessionCounts map[uint64]int
+	// lastRefusalTime is that of the replica. endTime follows the throttle's own refusals too.
+	lastRefusalTime, endTime time.Duration
 }
 
 // ShouldRefuse reports whether the caller should answer a read or write of session on slot with ReplyOverloaded,
-// instead of submitting it. Each call counts as one command.
+// instead of submitting it.
 func (r *Router) ShouldRefuse(session uint64, slot uint16) bool {
 	if !r.hasThrottles.Load() {
 		return false
@@ -67,50 +43,80 @@ func (r *Router) ShouldRefuse(session uint64, slot uint16) bool {
 	return r.core.shouldRefuse(session, slot)
 }
 
+// shouldRefuse lets the sessions below half of an equal share overdraw the credits, up to twice their number.
 func (c *core) shouldRefuse(session uint64, slot uint16) bool {
 	t := c.throttles[c.owners[slot].Owner]
 	if t == nil {
 		return false
 	}
-	t.sessionCounts[session]++
-	if t.commandCount++; t.commandCount <= exemptCommandCount {
+	creditCount := int(t.creditCount)
+	if t.usedCount < creditCount || t.usedCount < 2*creditCount && 2*t.sessionCounts[session]*len(t.sessionCounts) < creditCount {
 		return false
 	}
-	offeredCount := max(t.sessionCounts[session], t.previousSessionCounts[session])
-	if t.credit += min(max(t.passedShare, t.protectedCount/float64(offeredCount)), 1); t.credit < 1 {
-		return true
-	}
-	t.credit--
-	return false
+	t.endTime = c.now + SheddingDuration
+	return true
 }
 
-// countReply records a replica's reply to a command of this node's clients.
-func (c *core) countReply(r *request, reply []byte) {
-	if r.requester.link != nil || r.requester.isAddressed || r.operation.Kind == command.KindStaleRead {
-		return
+func (r *request) needsCredit() bool {
+	return r.requester.link == nil && !r.requester.isAddressed && r.operation.Kind != command.KindStaleRead
+}
+
+// findThrottle returns nil unless r uses a credit.
+func (c *core) findThrottle(r *request) *throttle {
+	if len(c.throttles) == 0 || !r.needsCredit() {
+		return nil
 	}
-	t, isRefusal := c.throttles[r.operation.Partition], bytes.Equal(reply, ReplyOverloaded)
-	if t == nil && isRefusal {
-		t = newThrottle(1, nil)
-		c.throttles[r.operation.Partition] = t
+	return c.throttles[r.operation.Partition]
+}
+
+func (c *core) takeCredit(r *request) {
+	if t := c.findThrottle(r); t != nil {
+		t.usedCount++
+		t.sessionCounts[r.flow.key.session.Number]++
 	}
-	if t != nil {
-		t.replyCount++
-		if isRefusal {
-			t.refusalCount++
+}
+
+func (c *core) returnCredit(r *request) {
+	if t := c.findThrottle(r); t != nil {
+		session := r.flow.key.session.Number
+		t.usedCount--
+		if t.sessionCounts[session]--; t.sessionCounts[session] == 0 {
+			delete(t.sessionCounts, session)
 		}
 	}
 }
 
-// adjustThrottles runs once each tick. It deletes a throttle that passes every command and saw no refusal.
-func (c *core) adjustThrottles() {
-	for partition, t := range c.throttles {
-		factor := maxShareFactor
-		if t.refusalCount > 0 {
-			factor = max(passedPerAccepted*(1-float64(t.refusalCount)/float64(t.replyCount)), minShareFactor)
-		} else if t.passedShare == 1 {
-			delete(c.throttles, partition)
+// adjustCredits takes a replica's reply to r. The credits double in each round trip once the refusals have stopped.
+func (c *core) adjustCredits(r *request, reply Reply) {
+	t := c.findThrottle(r)
+	switch {
+	case reply.Outcome == replica.OutcomeOverloaded && r.needsCredit():
+		if t == nil {
+			t = c.startThrottle(r.operation.Partition)
 		}
-		*t = *newThrottle(min(max(t.passedShare*factor, minPassedShare), 1), t.sessionCounts)
+		t.creditCount, t.lastRefusalTime, t.endTime = max(t.creditCount-1, minCreditCount), c.now, c.now+SheddingDuration
+	case t == nil || 2*t.usedCount < int(t.creditCount):
+	case c.now-t.lastRefusalTime > SheddingDuration/2:
+		t.creditCount++
+	default:
+		t.creditCount += creditsPerReply
 	}
+}
+
+func (c *core) startThrottle(partition placement.PartitionID) *throttle {
+	t := &throttle{sessionCounts: map[uint64]int{}}
+	c.throttles[partition] = t
+	for _, f := range c.flows {
+		for r := f.first; r != nil && f.key.partition == partition; r = r.next {
+			if r.state != stateAnswered {
+				c.takeCredit(r)
+			}
+		}
+	}
+	t.creditCount = (1 + creditsPerReply) * float64(t.usedCount)
+	return t
+}
+
+func (c *core) expireThrottles() {
+	maps.DeleteFunc(c.throttles, func(_ placement.PartitionID, t *throttle) bool { return c.now >= t.endTime })
 }

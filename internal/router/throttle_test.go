@@ -20,13 +20,9 @@ func (s *simulation) offerWrites(countPerStep int, duration time.Duration) (pass
 	return passed
 }
 
-// limitRate makes the replica accept countPerStep operations in each step.
+// limitRate limits the replica's operations in flight, as admission does, to a rate of countPerStep.
 func (n *simulatedNode) limitRate(countPerStep int) {
-	acceptedCounts := map[time.Duration]int{}
-	n.shouldRefuse = func() bool {
-		acceptedCounts[n.simulation.now]++
-		return acceptedCounts[n.simulation.now] > countPerStep
-	}
+	n.shouldRefuse = func() bool { return len(n.pendingReplies) >= countPerStep*int(replicaLatency/simulatedStep) }
 }
 
 func TestThrottlePassesLittleMoreThanTheReplicaAccepts(t *testing.T) {
@@ -44,6 +40,10 @@ func TestThrottlePassesLittleMoreThanTheReplicaAccepts(t *testing.T) {
 			}
 			s.nodes[replica].shouldRefuse = nil
 			s.offerWrites(offeredPerStep, 600*time.Millisecond)
+			const removalDelay = SheddingDuration + tickInterval
+			if count := len(s.offerWrites(offeredPerStep, removalDelay)); count != offeredPerStep*int(removalDelay/simulatedStep) {
+				t.Errorf("only %d writes passed from 600 ms after the overload; expected all", count)
+			}
 
 			successCount, capacity := 0, acceptedPerStep*stepsPerSecond
 			for _, write := range passed {
@@ -62,7 +62,7 @@ func TestThrottlePassesLittleMoreThanTheReplicaAccepts(t *testing.T) {
 }
 
 func TestFewCommandsAreNeverThrottled(t *testing.T) {
-	const countPerStep = exemptCommandCount / int(tickInterval/simulatedStep)
+	const countPerStep = minCreditCount / int(tickInterval/simulatedStep)
 	s := newSimulation(t)
 	s.nodes[1].limitRate(0)
 	if passed := s.offerWrites(countPerStep, time.Second); len(passed) != countPerStep*int(time.Second/simulatedStep) {
@@ -89,22 +89,28 @@ func TestThrottleRefusesOnlyTheHeavySession(t *testing.T) {
 	}
 }
 
-func TestThrottleRefusesPartOfABurstAfterATickWithoutCommands(t *testing.T) {
-	const burstCount, lightCount, passedShare = 2000, 10, 0.25
-	c := newSimulation(t).nodes[0].core
-	c.throttles[c.owners[testSlot].Owner] = newThrottle(passedShare, nil)
-	countPassed := func(session uint64, offeredCount int) (passedCount int) {
-		for range offeredCount {
-			if !c.shouldRefuse(session, testSlot) {
-				passedCount++
-			}
-		}
-		return passedCount
+func TestThrottlePassesNothingMoreToAReplicaThatStopsAnswering(t *testing.T) {
+	const acceptedPerStep = 40
+	s := newSimulation(t)
+	s.nodes[1].limitRate(acceptedPerStep)
+	s.offerWrites(5*acceptedPerStep, time.Second)
+	s.nodes[1].shouldRefuse, s.nodes[1].isSilent = nil, true
+	read := s.submitRead(2)
+	s.offerWrites(5*acceptedPerStep, replicaLatency) // This uses the credits that the last replies returned.
+	if count := len(s.offerWrites(5*acceptedPerStep, 2*time.Second)); count != 0 {
+		t.Errorf("%d writes passed in 2 s without a reply; expected 0", count)
 	}
-	if count := countPassed(1, burstCount); count < passedShare*burstCount || count > burstCount/3 {
-		t.Errorf("%d of %d commands passed at a passedShare of %v", count, burstCount, passedShare)
-	}
-	if count := countPassed(2, lightCount); count != lightCount {
-		t.Errorf("%d commands of the light session passed; expected %d", count, lightCount)
+	s.nodes[0].inbound[1].isStalled = true
+	s.offerWrites(1, RequestTimeout-2*time.Second)
+	s.expectOutcome(read, ReplyOverloaded.Data, replyLimit, 1)
+}
+
+func TestThrottleRefusesPartOfABurstAfterAPause(t *testing.T) {
+	s := newSimulation(t)
+	s.nodes[1].limitRate(0)
+	s.offerWrites(1, simulatedStep)
+	s.runFor(2 * tickInterval)
+	if count := len(s.offerWrites(2000, simulatedStep)); count != minCreditCount || s.nodes[0].core.shouldRefuse(2, testSlot) {
+		t.Errorf("%d commands of the burst passed; expected %d, and the next one of another session", count, minCreditCount)
 	}
 }

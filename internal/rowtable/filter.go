@@ -1,14 +1,14 @@
 package rowtable
 
 import (
-	"hash/maphash"
 	"sync"
+
+	"github.com/vurelia/onetrip/internal/rowkey"
 )
 
 // Filter holds the fingerprints of a superset of a store's keys. It lets a Table answer for absent keys while its
 // rows are being loaded. It must be passed to Table.SetFilter or cleared, or its memory leaks.
 type Filter struct {
-	seed   maphash.Seed
 	mutex  sync.Mutex
 	hashes fingerprintSet
 	// A filter above limitBytes takes no more keys, and matches all.
@@ -17,7 +17,7 @@ type Filter struct {
 
 // NewFilter returns an empty Filter for t. Any goroutine may call it.
 func (t *Table) NewFilter(limitBytes int64) *Filter {
-	return &Filter{seed: t.seed, limitBytes: limitBytes}
+	return &Filter{limitBytes: limitBytes}
 }
 
 // excludesHash reports whether no key with hash was passed to AddKey.
@@ -27,7 +27,7 @@ func (f *Filter) excludesHash(hash keyHash) bool {
 
 // AddKey adds key, unless the filter matches it already.
 func (f *Filter) AddKey(key []byte) {
-	if hash := keyHash(maphash.Bytes(f.seed, key)); f.excludesHash(hash) {
+	if hash := keyHash(rowkey.HashKey(key)); f.excludesHash(hash) {
 		f.hashes.addHash(hash, &f.mutex)
 	}
 }

@@ -7,11 +7,12 @@ package rowtable
 
 import (
 	"bytes"
-	"hash/maphash"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/vurelia/onetrip/internal/rowkey"
 )
 
 // Write sets or deletes one row.
@@ -19,16 +20,17 @@ type Write struct {
 	Key       string
 	Value     []byte
 	IsDeleted bool
+	// IsOverwrite may be set if the store has a row of Key. It saves reading that row.
+	IsOverwrite bool
 }
 
-// Table has one writer at a time. Get, PrefetchKeys, IsComplete, HasAllKeys, HasEvicted and GetLiveSize may
+// Table has one writer at a time. Get, ResolveRows, IsComplete, HasEvicted and GetLiveSize may
 // run concurrently with it; every other method is the writer's.
 //
 // The writer appends rows, splits index pages and maps memory without the mutex, and locks it only to
 // publish the result. Get therefore never waits for growth, compaction or eviction.
 type Table struct {
-	seed maphash.Seed
-	// mutex is held to change what Get and PrefetchKeys read, and by them.
+	// mutex is held to change what Get and ResolveRows read, and by them.
 	mutex    sync.Mutex
 	index    index
 	segments []*segment // by segment number; nil if unused
@@ -51,7 +53,7 @@ const maxOverwrittenValueSize = 512
 // New returns an empty, incomplete Table. Its memory grows with its rows, to about limitBytes, of which
 // fingerprints may take half.
 func New(limitBytes int64) *Table {
-	return &Table{seed: maphash.MakeSeed(), index: newIndex(), limitBytes: min(limitBytes, maxLimitBytes), fingerprintLimitBytes: limitBytes / 2}
+	return &Table{index: newIndex(), limitBytes: min(limitBytes, maxLimitBytes), fingerprintLimitBytes: limitBytes / 2}
 }
 
 // Get appends the value of key to buffer. If isKnown is false, the table lacks the key and the store
@@ -60,22 +62,25 @@ func (t *Table) Get(buffer, key []byte) (extended []byte, exists, isKnown bool) 
 	hash := t.hashKey(key)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	value, exists, isKnown := t.findValueLocked(hash, key)
+	return append(buffer, value...), exists, isKnown
+}
+
+// findValueLocked returns a value that is valid while the caller holds the mutex.
+func (t *Table) findValueLocked(hash keyHash, key []byte) (value []byte, exists, isKnown bool) {
 	p, slotIndex, r := t.findRow(hash, key)
 	if r == nil {
 		isCovered := t.hasAllKeys.Load() || t.filter != nil && t.filter.excludesHash(hash)
-		return buffer, false, isCovered && !t.evicted.containsHash(hash)
+		return nil, false, isCovered && !t.evicted.containsHash(hash)
 	}
 	if s := p.getSlot(slotIndex); !s.wasUsed() {
 		p.setSlot(slotIndex, s|usedBit)
 	}
-	return append(buffer, r.getValue()...), true, true
+	return r.getValue(), true, true
 }
 
 // IsComplete reports whether the table holds every row, as of the last change.
 func (t *Table) IsComplete() bool { return t.isComplete.Load() }
-
-// HasAllKeys reports whether the table holds every row or its fingerprint.
-func (t *Table) HasAllKeys() bool { return t.hasAllKeys.Load() }
 
 // HasEvicted reports whether a row was evicted since New or Clear.
 func (t *Table) HasEvicted() bool { return t.hasEvicted.Load() }
@@ -103,8 +108,8 @@ func (t *Table) addFingerprint(hash keyHash) {
 
 // removeFingerprint removes a fingerprint that matches key, which had no row in the table. It may be
 // another key's, unless the store has this key and the table has seen all of them.
-func (t *Table) removeFingerprint(hash keyHash, key string, isStored func(key string) bool) {
-	if t.hasAllKeys.Load() && isStored(key) {
+func (t *Table) removeFingerprint(hash keyHash, write *Write, isStored func(key string) bool) {
+	if t.hasAllKeys.Load() && (write.IsOverwrite || isStored(write.Key)) {
 		t.evicted.removeHash(hash, &t.mutex)
 	}
 }
@@ -192,7 +197,7 @@ func (t *Table) applyWrite(hash keyHash, write *Write, isStored func(key string)
 		t.addFingerprint(hash)
 	}
 	if hadFingerprint {
-		t.removeFingerprint(hash, write.Key, isStored)
+		t.removeFingerprint(hash, write, isStored)
 	}
 	if previous != nil && !isResident {
 		t.removeRow(p, slotIndex)
@@ -254,7 +259,7 @@ func (t *Table) Clear() {
 	}()
 }
 
-func (t *Table) hashKey(key []byte) keyHash { return keyHash(maphash.Bytes(t.seed, key)) }
+func (t *Table) hashKey(key []byte) keyHash { return keyHash(rowkey.HashKey(key)) }
 
 // findRow returns the slot and the row of key, or the empty slot for it and nil.
 func (t *Table) findRow(hash keyHash, key []byte) (p *page, slotIndex int, found row) {

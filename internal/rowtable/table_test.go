@@ -59,7 +59,7 @@ func TestTableMatchesMap(t *testing.T) {
 				firstIndex := random.IntN(keyCount)
 				for index := range writes {
 					key := strconv.Itoa((firstIndex + index*271) % keyCount)
-					writes[index] = Write{key, formatValue(key, random.IntN(200)), random.IntN(4) == 0}
+					writes[index] = Write{Key: key, Value: formatValue(key, random.IntN(200)), IsDeleted: random.IntN(4) == 0}
 					_, wasStored[key] = model[key]
 					if model[key] = writes[index].Value; writes[index].IsDeleted {
 						delete(model, key)
@@ -77,10 +77,10 @@ func TestTableMatchesMap(t *testing.T) {
 					t.Fatalf("the table has %d bytes, expected at most %d", size, bound)
 				}
 			}
-			if rowCount := checkAccounting(t, table); table.HasAllKeys() && rowCount+table.evicted.count != len(model) {
+			if rowCount := checkAccounting(t, table); table.hasAllKeys.Load() && rowCount+table.evicted.count != len(model) {
 				t.Fatalf("the table has %d rows and %d fingerprints for %d keys", rowCount, table.evicted.count, len(model))
 			}
-			if table.HasAllKeys() != (testCase.limitBytes >= 1<<20) || table.IsComplete() != testCase.expectsToHold {
+			if table.hasAllKeys.Load() != (testCase.limitBytes >= 1<<20) || table.IsComplete() != testCase.expectsToHold {
 				t.Fatalf("IsComplete is %t with %d live bytes", table.IsComplete(), table.arena.liveBytes)
 			}
 			if bound := table.arena.liveBytes*3/2 + 4*maxSegmentSize; table.GetSize() > bound {
@@ -128,7 +128,7 @@ func TestLoweringTheLimitEvicts(t *testing.T) {
 	if checkAccounting(t, table); table.GetSize() > 8<<20 || table.IsComplete() {
 		t.Fatalf("the table has %d bytes (complete: %t)", table.GetSize(), table.IsComplete())
 	}
-	if table.SetLimit(pageBytes, 4<<20); !table.HasAllKeys() {
+	if table.SetLimit(pageBytes, 4<<20); !table.hasAllKeys.Load() {
 		t.Fatal("the table dropped fingerprints that are within their own limit")
 	}
 }

@@ -10,6 +10,13 @@ import (
 	"github.com/vurelia/onetrip/internal/knowledge"
 )
 
+// AutoPolicy names the policy under which the synthesizer may choose any role for each site.
+const AutoPolicy = "auto"
+
+// MinRelayGain is how much sooner than on its own link a site's proposals and facts must arrive through a third site for a
+// replica to have them relayed. It exceeds the flush and the sync that a relay adds.
+const MinRelayGain = 10 * time.Millisecond
+
 // Role is what a scheme assigns to one site.
 type Role struct {
 	// Origin issues the proposals of this site's clients: the site itself, or its delegate.
@@ -31,6 +38,9 @@ type Scheme struct {
 	Roles []Role
 	// EarlyVotes makes a replica close an uncontended key when it accepts a proposal on that key.
 	EarlyVotes bool
+	// RobustExclusion lets early votes exclude a proposal only robustly, so that any f+2 rebooted sites can take a census.
+	// It matters only with witnesses, where it can require more of them.
+	RobustExclusion bool
 	// CloseSlack is how far behind a stream's observed arrival time the other replicas close it.
 	CloseSlack time.Duration
 	// RetryLead is added to the timestamp of a first retry, and doubles with each further exclusion.
@@ -56,6 +66,20 @@ func (s *Scheme) Validate() error {
 		}
 	}
 	return nil
+}
+
+// IsExcludedByEarlyVotes reports whether blocks, which count the early votes on a committed proposal as closes,
+// exclude the earlier conflicting proposals that have the given requirement.
+func (s *Scheme) IsExcludedByEarlyVotes(requirement knowledge.Requirement, blocks *knowledge.Matrix) bool {
+	if s.RobustExclusion {
+		return requirement.IsRobustlyExcluded(blocks, len(s.Roles))
+	}
+	return requirement.IsExcluded(blocks, len(s.Roles))
+}
+
+// AllowsNonRobustExclusion reports whether a census of f+2 rebooted sites can need another member.
+func (s *Scheme) AllowsNonRobustExclusion() bool {
+	return s.EarlyVotes && !s.RobustExclusion && slices.ContainsFunc(s.Roles, func(role Role) bool { return role.Requirement.HasWitnesses() })
 }
 
 // DeriveFallback returns a scheme for the sites in live that needs no synthesis: each proposes for

@@ -64,3 +64,15 @@ func TestDeriveFallbackSupportsEveryMajority(t *testing.T) {
 		t.Errorf("DeriveFallback modified its receiver to %+v", original)
 	}
 }
+
+func TestRobustExclusionRejectsMajorityOfMixedRefuters(t *testing.T) {
+	// Site 4 is a blocker, site 2 must know its acceptance, and site 1 has logged that it is a blocker.
+	requirement := knowledge.Requirement{{Acceptors: 0b10011, Witnesses: knowledge.Matrix{2: 0b10000}}}
+	blocks := knowledge.Matrix{1: 0b10000, 4: 0b10000}
+	for _, isRobust := range []bool{false, true} {
+		s := Scheme{Roles: make([]Role, 5), RobustExclusion: isRobust}
+		if isExcluded := s.IsExcludedByEarlyVotes(requirement, &blocks); isExcluded == isRobust {
+			t.Errorf("RobustExclusion %v: excluded = %v, expected %v", isRobust, isExcluded, !isRobust)
+		}
+	}
+}

@@ -27,6 +27,10 @@ type Credentials struct {
 	Password Password
 	// IsInsecure permits sending Password in clear text beyond loopback.
 	IsInsecure bool
+	// Dialer replaces the network and TLS in a simulation. It is otherwise nil.
+	Dialer interface {
+		DialContext(ctx context.Context, network, address string) (net.Conn, error)
+	}
 }
 
 // NewClientConfig returns a TLS configuration that trusts only the CAs in a PEM file.
@@ -43,6 +47,9 @@ func (c Credentials) GetUser() string { return cmp.Or(c.User, DefaultUserName) }
 
 // DialContext connects to address, and completes the TLS handshake if there is one.
 func (c Credentials) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	if c.Dialer != nil {
+		return c.Dialer.DialContext(ctx, network, address)
+	}
 	dialer := &net.Dialer{Timeout: connectTimeout}
 	if strings.HasPrefix(address, ":") { // As in the configuration file.
 		address = "127.0.0.1" + address

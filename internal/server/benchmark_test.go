@@ -78,7 +78,7 @@ func BenchmarkStaleGet5000Keys(b *testing.B) {
 	}
 }
 
-// BenchmarkIdleConnection opens b.N connections; run it with -benchtime 9000x.
+// BenchmarkIdleConnection opens b.N connections; run it with -benchtime 7000x.
 func BenchmarkIdleConnection(b *testing.B) {
 	b.ReportMetric(float64(measureIdleBytes(b, min(b.N, limits.GetDescriptors().ClientConnections/2))), "B/connection")
 }

@@ -44,8 +44,7 @@ func TestConnectionCommands(t *testing.T) {
 }
 
 func TestClusterCommandsShowThisSite(t *testing.T) {
-	server := startServer(t, newTestOptions())
-	server.Reconfigure(newShardedLayout(newTestOptions().Cluster, 2, 3))
+	_, server := startShardServer(t)
 	server.connectClient().runScript(
 		"CLUSTER SLOTS => [[0 4095 [127.0.0.1 8002 ... []]] [8192 12287 [127.0.0.1 8002 ... []]] "+
 			"[4096 8191 [127.0.0.1 8003 ... []]] [12288 16383 [127.0.0.1 8003 ... []]]]",

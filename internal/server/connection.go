@@ -39,8 +39,6 @@ type connection struct {
 	startTime time.Time
 	// isShard is set for a connection to the shard address.
 	isShard bool
-	// countedSlots is the value of siteView.countedSlots at the connection's start, or at its last DBSIZE or SCAN.
-	countedSlots *command.SlotRange
 	// masterSeed is random, so that the clients that are shown a single master spread over the site.
 	masterSeed int
 
@@ -50,6 +48,11 @@ type connection struct {
 	hasPartialRequest     atomic.Bool
 	routing               router.Connection
 	inputWait, outputWait clientWait
+	// lastReplyAge is the connection's age when its latest batch of replies was ready.
+	lastReplyAge atomic.Int64
+	// hasTransaction is set if the reader's latest read of the socket follows WATCH or MULTI, and precedes their end.
+	hasTransaction   atomic.Bool
+	isWriterFinished atomic.Bool
 	// inputMemory has the buffer of requests, and transaction.
 	inputMemory memoryAccount
 
@@ -62,10 +65,9 @@ type connection struct {
 	transaction    transaction
 	deferred       deferredReplies
 	unqueuedGuards unqueuedGuards
-	// watchWait is how long the reader has waited for WATCH replies since it last ran out of input.
-	watchWait  time.Duration
-	isQuitting bool
-	// hasCapacity is set from a successful waitForCapacity until the next request enters the pipeline.
+	arrivals       arrivalTracker
+	isQuitting     bool
+	// hasCapacity is set if the pipeline has been within every limit since the last request entered it.
 	hasCapacity bool
 }
 
@@ -78,8 +80,7 @@ func newConnection(server *Server, session uint64, accepted net.Conn, isShard bo
 	c := &connection{
 		server: server, routing: router.Connection{Session: session}, socket: socket, startTime: time.Now(),
 		localAddress: accepted.LocalAddr(), remoteAddress: accepted.RemoteAddr(), isShard: isShard, masterSeed: rand.Int(),
-		countedSlots: server.view.Load().countedSlots,
-		pipeline:     newPipeline(&server.memory), inputMemory: memoryAccount{budget: &server.memory}, identity: identity{protocol: resp.RESP2},
+		pipeline: newPipeline(&server.memory), inputMemory: memoryAccount{budget: &server.memory}, identity: identity{protocol: resp.RESP2},
 	}
 	c.outputWait.endWait()
 	c.requests = resp.NewRequestReader(stoppableInput{&clientInput{connection: c}, &c.inputState})
@@ -88,24 +89,36 @@ func newConnection(server *Server, session uint64, accepted net.Conn, isShard bo
 	return c, nil
 }
 
-// serveRequests runs the connection, on its reader fiber, until it is closed. A client that only closes its
-// sending side still gets every reply.
-func (c *connection) serveRequests() {
-	reader := c.pipeline.reader
-	var isWriterFinished atomic.Bool
-	c.pipeline.writer.Start(func() {
-		c.writeReplies()
+// startFibers serves the connection, and calls onClose at its end. Neither fiber keeps a stack while it is idle.
+func (c *connection) startFibers(onClose func()) {
+	reader, writer := c.pipeline.reader, c.pipeline.writer
+	writer.Start(func() {
+		if !c.writeReplies() {
+			writer.RestartAtResume()
+			return
+		}
 		_ = c.socket.CloseWrite() // After a failure, discardInput ends at the error or its deadline.
-		isWriterFinished.Store(true)
+		c.isWriterFinished.Store(true)
 		reader.Resume()
 	})
-	c.readRequests()
+	reader.Start(func() {
+		if !c.readRequests() {
+			reader.RestartAtResume()
+			return
+		}
+		c.closeAfterReplies()
+		onClose()
+	})
+}
+
+// closeAfterReplies follows the last request. A client that only closes its sending side still gets every reply.
+func (c *connection) closeAfterReplies() {
 	c.flushDeferredReplies()
 	c.requests, c.transaction = nil, transaction{}
 	c.inputMemory.setHeldBytes(0)
 	c.pipeline.closeInput()
-	for !isWriterFinished.Load() {
-		reader.Suspend()
+	for !c.isWriterFinished.Load() {
+		c.pipeline.reader.Suspend()
 	}
 	c.discardInput()
 	c.abortConnection()
@@ -126,28 +139,48 @@ func (c *connection) discardInput() {
 	}
 }
 
-func (c *connection) readRequests() {
-	for !c.isQuitting && (c.hasCapacity || c.pipeline.waitForCapacity(c.server.options.WriteCostTimeout)) {
-		c.hasCapacity = true
+// readRequests returns false when it waits for a new request.
+func (c *connection) readRequests() (isFinished bool) {
+	for !c.isQuitting && (c.hasCapacity || c.waitForReplyMemory()) {
 		arguments, err := c.requests.ReadRequest()
 		switch {
 		case err == nil:
 			c.dispatchCommand(arguments)
-			if !c.requests.HasBufferedInput() {
-				c.watchWait = 0
-			}
+		case errors.Is(err, fiber.ErrNoInput):
+			return false
 		case errors.As(err, new(resp.LimitError)):
 			c.rejectCommand(arguments, err)
 		case errors.As(err, new(resp.ProtocolError)):
 			c.queueError(err)
-			return
+			return true
 		default:
-			return
+			return true
 		}
 		if !c.transaction.isLarge() {
 			c.inputWait.endWait()
 		}
 	}
+	return true
+}
+
+// waitForReplyMemory returns false if the connection is aborted. The time for which a client does not read its
+// replies does not count against its later requests.
+func (c *connection) waitForReplyMemory() bool {
+	hasWaited, hasCapacity, isAborted := c.pipeline.waitForReplyMemory()
+	if c.hasCapacity = hasCapacity; hasWaited {
+		c.arrivals.startBacklog(time.Now())
+	}
+	return !isAborted
+}
+
+// getDeadline returns when the reply to the current request is due.
+func (c *connection) getDeadline() time.Time {
+	return c.arrivals.arrivalTime.Add(c.server.options.RequestTimeout)
+}
+
+// getStartDeadline returns when the current request is refused, unless it has been submitted.
+func (c *connection) getStartDeadline() time.Time {
+	return c.getDeadline().Add(-router.MinExecutionTime)
 }
 
 func (c *connection) dispatchCommand(arguments [][]byte) {
@@ -167,7 +200,7 @@ func (c *connection) dispatchCommand(arguments [][]byte) {
 	case spec.Class == command.ClassConnection:
 		c.queueResult(connectionHandlers[spec.Name](c, arguments))
 	case spec.Class == command.ClassPartitionRead && c.isShard:
-		c.queueError(c.submitShardRead(spec, arguments))
+		c.queueError(errKeyspaceReadAtShard)
 	case spec.Class == command.ClassQueuedOnly:
 		c.rejectCommand(arguments, c.submitCommand(spec, arguments)) // Compile always rejects it.
 	default:
@@ -198,11 +231,12 @@ func (c *connection) queueResult(reply []byte, err error) {
 	}
 }
 
-func (c *connection) writeReplies() {
+// writeReplies returns false when it waits for a reply.
+func (c *connection) writeReplies() (isFinished bool) {
 	for batchBytes := 0; ; {
 		var batch *request
-		if batch, batchBytes = c.pipeline.takeBatch(batchBytes, maxBatchBytes); batch == nil {
-			return
+		if batch, batchBytes, isFinished = c.pipeline.takeBatch(batchBytes, maxBatchBytes); batch == nil {
+			return isFinished
 		}
 		if err := c.writeBatch(batch); err != nil {
 			if errors.Is(err, os.ErrDeadlineExceeded) {
@@ -210,7 +244,7 @@ func (c *connection) writeReplies() {
 					"client", c.remoteAddress, "timeout", c.server.options.WriteTimeout)
 			}
 			c.abortConnection()
-			return
+			return true
 		}
 	}
 }
@@ -234,7 +268,9 @@ func (c *connection) writeBatch(batch *request) error {
 	}
 	c.routing.ReleaseKeys(unknownCount, func() bool { return c.socket.IsInputEmpty() && !c.hasPartialRequest.Load() })
 	now := time.Now()
-	c.outputWait.beginWait(now.Sub(c.startTime))
+	age := now.Sub(c.startTime)
+	c.lastReplyAge.Store(int64(age))
+	c.outputWait.beginWait(age)
 	defer c.outputWait.endWait()
 	return c.socket.Write(c.pipeline.writer, buffer, now.Add(c.server.options.WriteTimeout))
 }

@@ -54,6 +54,7 @@ func (s *Server) runEviction(ctx context.Context) {
 			return
 		case <-ticker.C:
 			s.evictStalledClients()
+			s.idleClients.clearCandidates()
 		}
 	}
 }

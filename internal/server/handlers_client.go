@@ -111,3 +111,8 @@ func (c *connection) formatDescription() string {
 		c.routing.Session, c.remoteAddress, c.localAddress, c.identity.name, time.Since(c.startTime)/time.Second,
 		c.identity.getUserName(), c.identity.protocol, c.identity.libraryName, c.identity.libraryVersion)
 }
+
+// hasLibraryName reports whether CLIENT SETINFO has named the library, which may append a suffix in parentheses.
+func (c *connection) hasLibraryName(name string) bool {
+	return strings.HasPrefix(c.identity.libraryName, name)
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/resp"
+	"github.com/vurelia/onetrip/internal/router"
 )
 
 const testTimeout = time.Minute
@@ -29,8 +30,8 @@ func newTestOptions() Options {
 	}
 	partitions := placement.New(cluster)
 	return Options{
-		WriteCostTimeout: time.Hour,
-		Backend:          newMemoryBackend(), Cluster: cluster, Placement: partitions, Self: 3, Logger: slog.New(slog.DiscardHandler),
+		RequestTimeout: time.Hour,
+		Backend:        newMemoryBackend(), Cluster: cluster, Placement: partitions, Self: 3, Logger: slog.New(slog.DiscardHandler),
 	}
 }
 
@@ -181,4 +182,12 @@ func waitUntil(t testing.TB, description string, isSatisfied func() bool) {
 			t.Fatalf("timeout while waiting until %s", description)
 		}
 	}
+}
+
+// startServerWithMaxWait returns a server that refuses a request which is not submitted within maxWait of its arrival.
+func startServerWithMaxWait(t testing.TB, backend Backend, maxWait time.Duration) *testServer {
+	t.Helper()
+	options := newTestOptions()
+	options.Backend, options.RequestTimeout = backend, router.MinExecutionTime+maxWait
+	return startServer(t, options)
 }

@@ -1,12 +1,16 @@
 package server
 
 import (
+	"errors"
 	"io"
 	"sync/atomic"
 	"time"
+
+	"github.com/vurelia/onetrip/internal/fiber"
+	"github.com/vurelia/onetrip/internal/router"
 )
 
-// clientInput reads a connection's socket, and maintains its hasPartialRequest, inputWait and inputMemory. It applies
+// clientInput reads a connection's socket, and maintains its hasPartialRequest, hasTransaction, inputWait and inputMemory. It applies
 // maxLoginBytes and LoginTimeout until the login, and then ReadTimeout.
 type clientInput struct {
 	connection *connection
@@ -18,6 +22,9 @@ type clientInput struct {
 func (i *clientInput) Read(buffer []byte) (int, error) {
 	c := i.connection
 	c.hasPartialRequest.Store(c.requests.HasBufferedInput())
+	if isActive := c.transaction.isOpen || len(c.transaction.watchedKeys) > 0 || c.transaction.failure != nil; isActive != c.hasTransaction.Load() {
+		c.hasTransaction.Store(isActive)
+	}
 	c.inputMemory.setHeldBytes(c.requests.GetBufferSize() + c.transaction.heldBytes)
 	var deadline time.Time
 	if c.requests.HasBufferedInput() || c.requests.IsSkipping() || c.transaction.isLarge() {
@@ -27,7 +34,7 @@ func (i *clientInput) Read(buffer []byte) (int, error) {
 	}
 	if c.server.options.Users == nil || c.identity.account != nil {
 		i.loginBytes, i.loginDeadline = 0, time.Time{}
-		return c.socket.Read(c.pipeline.reader, buffer, deadline)
+		return c.readSocket(buffer, deadline)
 	}
 	if i.loginBytes == maxLoginBytes {
 		return 0, errLoginSize
@@ -35,8 +42,19 @@ func (i *clientInput) Read(buffer []byte) (int, error) {
 	if i.loginDeadline.IsZero() {
 		i.loginDeadline = time.Now().Add(c.server.options.LoginTimeout)
 	}
-	size, err := c.socket.Read(c.pipeline.reader, buffer[:min(len(buffer), maxLoginBytes-i.loginBytes)], i.loginDeadline)
+	size, err := c.readSocket(buffer[:min(len(buffer), maxLoginBytes-i.loginBytes)], i.loginDeadline)
 	i.loginBytes += size
+	return size, err
+}
+
+// readSocket may return fiber.ErrNoInput if deadline is zero, which it is only between two requests.
+func (c *connection) readSocket(buffer []byte, deadline time.Time) (size int, err error) {
+	if !deadline.IsZero() {
+		size, err = c.socket.Read(c.pipeline.reader, buffer, deadline)
+	} else if size, err = c.socket.TryRead(c.pipeline.reader, buffer); size == 0 {
+		return 0, err
+	}
+	c.arrivals.recordRead(size, c.socket.GetBacklogStart(), c.server.options.RequestTimeout-router.MinExecutionTime, time.Now)
 	return size, err
 }
 
@@ -61,12 +79,16 @@ type stoppableInput struct {
 	state  *atomic.Int32
 }
 
-// Read returns io.EOF after stopInput, and drops what arrived meanwhile.
+// Read returns io.EOF after stopInput, and drops what arrived meanwhile. The state inputReading lasts from
+// a result of fiber.ErrNoInput to the next call.
 func (i stoppableInput) Read(buffer []byte) (int, error) {
-	if !i.state.CompareAndSwap(inputDispatching, inputReading) {
+	if i.state.Load() != inputReading && !i.state.CompareAndSwap(inputDispatching, inputReading) {
 		return 0, io.EOF
 	}
 	size, err := i.source.Read(buffer)
+	if size == 0 && errors.Is(err, fiber.ErrNoInput) {
+		return 0, err
+	}
 	if !i.state.CompareAndSwap(inputReading, inputDispatching) {
 		return 0, io.EOF
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/placement"
@@ -20,34 +19,20 @@ type Layout struct {
 	Slots slotmap.Table
 	// Unserved lists partitions whose node clients should leave.
 	Unserved []placement.PartitionID
-	// CountingNodes divide the slots evenly for DBSIZE and SCAN at their shard addresses. Every node of a site
-	// must have the same list. It is nil if this node is not a member, and its shard address then refuses both.
-	CountingNodes []config.NodeID
-	// IsReconfigured is set once the membership differs from the founding one.
-	IsReconfigured bool
 }
 
 // IsEqual compares Cluster and Placement by identity.
 func (l Layout) IsEqual(other Layout) bool {
 	return l.Cluster == other.Cluster && l.Placement == other.Placement && slices.Equal(l.Slots, other.Slots) &&
-		slices.Equal(l.Unserved, other.Unserved) && slices.Equal(l.CountingNodes, other.CountingNodes) && l.IsReconfigured == other.IsReconfigured
+		slices.Equal(l.Unserved, other.Unserved)
 }
 
 // siteView is this node's site as cluster clients see it. It is immutable.
-//
-// A client adds up DBSIZE and SCAN over the masters of a topology that it may have cached long ago. So the slots
-// that an address counts do not depend on the owners of slots or on failures, and every topology that is shown counts
-// each slot once. See journal/cluster-key-counts.md.
 type siteView struct {
-	// masters are the nodes at their shard addresses. It is nil if one lacks that address, if their counted slots do not
-	// cover all slots, or if clients should leave one for the others.
+	// masters are the serving nodes that have a shard address, at that address. If there are any, they have all slots.
 	masters []shard
-	// servingNodes are at their client addresses, which count all slots. It is not empty.
+	// servingNodes are at their client addresses. It is not empty.
 	servingNodes []shard
-	// countedSlots is nil if Layout.CountingNodes is.
-	countedSlots *command.SlotRange
-	// foreignSlots have never left another node, so no cached topology shows them on this one.
-	foreignSlots slotmap.Table
 }
 
 // Reconfigure replaces the layout.
@@ -56,39 +41,32 @@ func (s *Server) Reconfigure(layout Layout) { s.view.Store(layout.buildView(s.op
 func (l Layout) buildView(self config.NodeID) *siteView {
 	site := l.Cluster.GetSite(self)
 	ownedSlots := l.groupSlotsByNode(site)
-	view := &siteView{foreignSlots: l.findForeignSlots(self)}
-	isSharded := len(l.CountingNodes) > 0 && len(ownedSlots) > 1
+	view := &siteView{}
+	var unassignedSlots slotmap.Table
 	for _, id := range l.Placement.GetSiteNodes(site) {
-		node, hasSlots := &l.Cluster.Nodes[id], len(ownedSlots[id]) > 0
-		if hasSlots && node.ShardAddress != "" {
-			view.masters = append(view.masters, l.buildShard(id, node.ShardAddress, ownedSlots[id]))
-		} else if hasSlots || slices.Contains(l.CountingNodes, id) { // CLUSTER SLOTS cannot list a master without slots.
-			isSharded = false
-		}
-		if hasSlots && slices.ContainsFunc(l.Placement.GetPartitions(id), func(id placement.PartitionID) bool { return !slices.Contains(l.Unserved, id) }) {
+		node := &l.Cluster.Nodes[id]
+		isServing := len(ownedSlots[id]) > 0 &&
+			slices.ContainsFunc(l.Placement.GetPartitions(id), func(id placement.PartitionID) bool { return !slices.Contains(l.Unserved, id) })
+		if isServing {
 			view.servingNodes = append(view.servingNodes, l.buildShard(id, node.ClientAddress, nil))
 		}
+		if isServing && node.ShardAddress != "" {
+			view.masters = append(view.masters, l.buildShard(id, node.ShardAddress, ownedSlots[id]))
+		} else {
+			unassignedSlots = unassignedSlots.Merge(ownedSlots[id])
+		}
 	}
-	if servingCount := len(view.servingNodes); !isSharded || servingCount > 0 && servingCount < len(ownedSlots) {
-		view.masters = nil
+	if len(view.masters) > 0 {
+		substitute := &view.masters[max(0, slices.IndexFunc(view.masters, func(master shard) bool { return master.node == self }))]
+		substitute.slotRanges = substitute.slotRanges.Merge(unassignedSlots)
 	}
 	if len(view.servingNodes) == 0 {
 		view.servingNodes = []shard{l.buildShard(self, l.Cluster.Nodes[self].ClientAddress, nil)}
 	}
-	if count := len(l.CountingNodes); count > 0 {
-		view.countedSlots = &command.SlotRange{}
-		if index := slices.Index(l.CountingNodes, self); index >= 0 {
-			run := slotmap.DivideEvenly(make([]slotmap.PartitionID, count))[index]
-			view.countedSlots = &command.SlotRange{First: run.First, End: run.Last + 1}
-		}
+	if address := l.Cluster.Nodes[self].ShardAddress; len(view.masters) == 0 && address != "" {
+		view.masters = []shard{l.buildShard(self, address, unassignedSlots)}
 	}
 	return view
-}
-
-func (l Layout) findForeignSlots(self config.NodeID) slotmap.Table {
-	return slices.DeleteFunc(slices.Clone(l.Slots), func(run slotmap.Run) bool {
-		return l.IsReconfigured || run.Version != 1 || slices.Contains(l.Placement.GetPartitions(self), run.Owner)
-	})
 }
 
 // groupSlotsByNode gives the slots of an unknown partition to the node of the first partition.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"slices"
 	"sync/atomic"
 
 	"github.com/vurelia/onetrip/internal/resp"
@@ -15,18 +16,18 @@ type RefusalCounts [len(RefusalCodes)]atomic.Uint64
 
 // countReply counts reply, which is in RESP2, if it is a refusal.
 func (r *RefusalCounts) countReply(reply []byte) {
-	if len(reply) > 0 && resp.Type(reply[0]) == resp.TypeError {
-		r.countError(reply[1:])
+	if index := findRefusalCode(reply); index >= 0 {
+		r[index].Add(1)
 	}
 }
 
-func (r *RefusalCounts) countError(message []byte) {
-	code, _, _ := bytes.Cut(message, []byte(" "))
-	for index, refusalCode := range RefusalCodes {
-		if string(code) == refusalCode {
-			r[index].Add(1)
-		}
+// findRefusalCode returns an index of RefusalCodes, or -1.
+func findRefusalCode(reply []byte) int {
+	if len(reply) == 0 || resp.Type(reply[0]) != resp.TypeError {
+		return -1
 	}
+	code, _, _ := bytes.Cut(reply[1:], []byte(" "))
+	return slices.Index(RefusalCodes[:], string(code))
 }
 
 // GetConnectionLimit returns the number of client connections from which further ones are refused.

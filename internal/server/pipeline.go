@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/cacheline"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/fiber"
 	"github.com/vurelia/onetrip/internal/order"
@@ -14,21 +15,22 @@ import (
 // prefix. The mutex is never held across I/O, because the Backend's callers are latency-critical.
 type pipeline struct {
 	reader, writer *fiber.Fiber
+	pacer          writePacer
 
-	mutex                  sync.Mutex
-	readerWake, writerWake fiber.Cond
-	head, tail             *request
-	inFlightCount          int
-	writeCost              int // of the writes in flight
-	inFlightBytes          int
-	chargedKeys            command.ChargedKeys
-	bufferedBytes          int
-	reservedBytes          int           // the sizes of the values that reads in flight are known to return
-	memory                 memoryAccount // bufferedBytes and reservedBytes
-	replyEstimate          int           // a decaying maximum of the sizes of replies to reads
-	isWriteCostUnlimited   bool          // see waitForCapacity
-	isInputClosed          bool          // no request will be appended
-	isAborted              bool          // no reply will be sent
+	mutex               sync.Mutex
+	readerWake          fiber.Cond
+	head, tail          *request
+	inFlightCount       int
+	writeCost           int // of the writes in flight
+	inFlightBytes       int
+	chargedKeys         command.ChargedKeys
+	bufferedBytes       int
+	reservedBytes       int           // the sizes of the values that reads in flight are known to return
+	memory              memoryAccount // bufferedBytes and reservedBytes
+	replyEstimate       int           // a decaying maximum of the sizes of replies to reads
+	answeredArrivalTime time.Time     // of the last request that was answered without a refusal
+	isInputClosed       bool          // no request will be appended
+	isAborted           bool          // no reply will be sent
 }
 
 func newPipeline(budget *memoryBudget) *pipeline {
@@ -37,40 +39,37 @@ func newPipeline(budget *memoryBudget) *pipeline {
 	}
 }
 
-// waitForCapacity blocks until another request is within the limits. It returns false after abortRequests.
-// Writes that stay at maxWriteCost for writeCostTimeout show an overload or a failure. The limit is then suspended,
-// so that the rest of the pipeline does not wait for their timeouts before its own begin.
-func (p *pipeline) waitForCapacity(writeCostTimeout time.Duration) bool {
+// waitForReplyMemory blocks while the unsent replies are at their limit. hasCapacity covers the other limits too.
+func (p *pipeline) waitForReplyMemory() (hasWaited, hasCapacity, isAborted bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	var deadline time.Time
-	if p.writeCost < maxWriteCost {
-		p.isWriteCostUnlimited = false
-	} else if !p.isWriteCostUnlimited {
-		deadline = time.Now().Add(writeCostTimeout)
-	}
-	for !p.isAborted && !p.hasCapacityLocked() {
-		p.readerWake.WaitUntil(p.reader, &p.mutex, deadline)
-		if !deadline.IsZero() && time.Until(deadline) <= 0 {
-			p.isWriteCostUnlimited, deadline = true, time.Time{}
-		}
-	}
-	return !p.isAborted
-}
-
-// waitForFanOut blocks until operations has all its replies. It returns false after abortRequests.
-func (p *pipeline) waitForFanOut(operations *fanOut) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for !p.isAborted && operations.pendingCount > 0 {
+	for ; !p.isAborted && !p.hasReplyMemoryLocked(); hasWaited = true {
 		p.readerWake.Wait(p.reader, &p.mutex)
 	}
+	return hasWaited, p.canSubmitLocked(), p.isAborted
+}
+
+// waitUntil blocks the reader until isReadyLocked holds. It returns false at deadline, and after abortRequests.
+func (p *pipeline) waitUntil(deadline time.Time, isReadyLocked func() bool) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for !p.isAborted && !isReadyLocked() {
+		if time.Until(deadline) <= 0 {
+			return false
+		}
+		p.readerWake.WaitUntil(p.reader, &p.mutex, deadline)
+	}
 	return !p.isAborted
 }
 
-func (p *pipeline) hasCapacityLocked() bool {
-	return p.inFlightCount < maxInFlightCount && p.inFlightBytes < maxInFlightBytes && (p.writeCost < maxWriteCost || p.isWriteCostUnlimited) &&
-		p.bufferedBytes < maxBufferedBytes && p.memory.canHold(p.bufferedBytes+p.reservedBytes, 1)
+// canSubmitLocked reports whether the operations in flight are within their limits.
+func (p *pipeline) canSubmitLocked() bool {
+	return p.inFlightCount < maxInFlightCount && p.inFlightBytes < maxInFlightBytes && p.writeCost < maxWriteCost &&
+		(p.reservedBytes == 0 || p.memory.canHold(p.bufferedBytes+p.reservedBytes, 1))
+}
+
+func (p *pipeline) hasReplyMemoryLocked() bool {
+	return p.bufferedBytes < maxBufferedBytes && p.memory.canHold(p.bufferedBytes, 1)
 }
 
 func (p *pipeline) canBufferLocked(replyBytes int) bool {
@@ -127,7 +126,7 @@ func (p *pipeline) appendComplete(r *request, reply []byte) {
 	isHead := p.head == r
 	p.mutex.Unlock()
 	if isHead {
-		p.writerWake.Signal()
+		p.writer.Resume()
 	}
 }
 
@@ -145,7 +144,11 @@ func (p *pipeline) linkLocked(r *request) {
 
 // completeOperation stores the reply to the operation of r with this index.
 func (p *pipeline) completeOperation(r *request, index int, reply []byte) {
+	cacheline.Prefetch(r)
+	cacheline.Prefetch(p)
+	cacheline.Prefetch(p.writer)
 	p.mutex.Lock()
+	cacheline.Prefetch(r.next)
 	if r.returnsValues {
 		p.replyEstimate = max(len(reply), p.replyEstimate-p.replyEstimate/replyEstimateDecay)
 	}
@@ -157,6 +160,12 @@ func (p *pipeline) completeOperation(r *request, index int, reply []byte) {
 	}
 	p.bufferReplyLocked(r, len(reply))
 	p.inFlightCount--
+	if findRefusalCode(reply) < 0 {
+		p.answeredArrivalTime = r.arrivalTime
+		if !r.sampleStart.IsZero() {
+			p.pacer.recordLatency(time.Since(r.sampleStart))
+		}
+	}
 	if r.fanOut == nil {
 		r.reply, r.isComplete = reply, true
 	} else {
@@ -170,10 +179,10 @@ func (p *pipeline) completeOperation(r *request, index int, reply []byte) {
 		p.chargedKeys.ReleaseKeys(r.chargedKeys)
 	}
 	shouldWakeWriter := r.isComplete && p.head == r
-	shouldWakeReader := r.fanOut != nil || p.hasCapacityLocked()
+	shouldWakeReader := r.fanOut != nil || p.canSubmitLocked()
 	p.mutex.Unlock()
 	if shouldWakeWriter {
-		p.writerWake.Signal()
+		p.writer.Resume()
 	}
 	if shouldWakeReader {
 		p.readerWake.Signal()
@@ -193,21 +202,17 @@ func (p *pipeline) setBufferedBytesLocked(byteCount int) {
 	p.memory.setHeldBytes(p.bufferedBytes + p.reservedBytes)
 }
 
-// takeBatch releases sentBytes, the size of the previous batch, and blocks until the oldest request
-// is complete. It returns a list of complete requests of about maxBytes at most, with its size, or
-// nil when nothing more will be sent.
-func (p *pipeline) takeBatch(sentBytes, maxBytes int) (first *request, batchBytes int) {
+// takeBatch releases sentBytes, the size of the previous batch. It returns the oldest requests if they are
+// complete, as a list of about maxBytes at most. isFinished means that nothing more will be sent.
+func (p *pipeline) takeBatch(sentBytes, maxBytes int) (first *request, batchBytes int, isFinished bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.setBufferedBytesLocked(p.bufferedBytes - sentBytes)
-	if p.hasCapacityLocked() {
+	if p.hasReplyMemoryLocked() {
 		p.readerWake.Signal()
 	}
-	for p.isAborted || p.head == nil || !p.head.isComplete {
-		if p.isAborted || p.head == nil && p.isInputClosed {
-			return nil, 0
-		}
-		p.writerWake.Wait(p.writer, &p.mutex)
+	if p.isAborted || p.head == nil || !p.head.isComplete {
+		return nil, 0, p.isAborted || p.head == nil && p.isInputClosed
 	}
 	first = p.head
 	last := first
@@ -217,7 +222,7 @@ func (p *pipeline) takeBatch(sentBytes, maxBytes int) (first *request, batchByte
 		batchBytes += last.bufferedBytes
 	}
 	p.head, last.next = last.next, nil
-	return first, batchBytes
+	return first, batchBytes, false
 }
 
 // closeInput lets the writer finish after the requests that are queued.
@@ -225,7 +230,7 @@ func (p *pipeline) closeInput() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isInputClosed = true
-	p.writerWake.Signal()
+	p.writer.Resume()
 }
 
 // abortRequests stops the reader and the writer. Operations that are in flight still complete.
@@ -235,5 +240,5 @@ func (p *pipeline) abortRequests() {
 	p.memory.setHeldBytes(0)
 	p.isAborted = true
 	p.readerWake.Signal()
-	p.writerWake.Signal()
+	p.writer.Resume()
 }

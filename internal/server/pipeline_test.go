@@ -30,7 +30,7 @@ func (s *testServer) waitUntilBlocked(hasSettledLocked func(*pipeline) bool) {
 		}
 		client.pipeline.mutex.Lock()
 		defer client.pipeline.mutex.Unlock()
-		return !client.pipeline.hasCapacityLocked() && hasSettledLocked(client.pipeline)
+		return (!client.pipeline.canSubmitLocked() || !client.pipeline.hasReplyMemoryLocked()) && hasSettledLocked(client.pipeline)
 	})
 }
 
@@ -71,14 +71,6 @@ func TestCostOfWritesInFlightIsBounded(t *testing.T) {
 	}
 	(<-backend)(replyOK)
 	waitUntil(t, "the last write is submitted", func() bool { return len(backend) == expectedCount })
-}
-
-func TestUnansweredWritesDoNotDelayTheRestOfTheirPipeline(t *testing.T) {
-	const commandCount = 6 // of which maxWriteCost admits two
-	backend, options := newManualBackend(), newTestOptions()
-	options.Backend, options.WriteCostTimeout = backend, time.Millisecond
-	startServer(t, options).connectClient().sendCommands(slices.Repeat([]string{"SET key " + strings.Repeat("v", 1<<20)}, commandCount)...)
-	waitUntil(t, "every write is submitted", func() bool { return len(backend) == commandCount })
 }
 
 func TestClientMayWriteALongPipelineBeforeReading(t *testing.T) {

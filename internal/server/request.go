@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"sync"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/resp"
@@ -21,6 +22,8 @@ type request struct {
 	inFlightBytes int
 	reservedBytes int
 	writeCost     int
+	arrivalTime   time.Time
+	sampleStart   time.Time // zero unless the writePacer samples its latency
 	chargedKeys   []order.KeyHash
 	fanOut        *fanOut // nil for at most one operation
 
@@ -85,7 +88,7 @@ func (r *request) countUnknownWrites() (count int) {
 		replies = r.fanOut.replies
 	}
 	for _, reply := range replies {
-		if bytes.Equal(reply, router.ReplyUnknown) {
+		if bytes.Equal(reply, router.ReplyUnknown.Data) {
 			count++
 		}
 	}

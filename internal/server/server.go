@@ -33,16 +33,14 @@ const (
 	acceptRetryInterval = 50 * time.Millisecond
 	defaultReadTimeout  = 30 * time.Second
 	defaultWriteTimeout = time.Minute
-	// defaultWriteCostTimeout exceeds a round trip, and leaves the router its 3.1 s, and a margin for queueing, of the 4 s for a reply.
-	defaultWriteCostTimeout = 500 * time.Millisecond
-	defaultLoginTimeout     = 30 * time.Second
+	defaultLoginTimeout = 30 * time.Second
 	// maxHandshakeCount bounds the TLS handshakes in progress.
 	maxHandshakeCount = 4096
 )
 
 // Backend runs compiled commands.
 type Backend interface {
-	// SubmitFrom never blocks. It calls done exactly once within 4 s, from any goroutine, with a RESP2
+	// SubmitFrom never blocks. It calls done exactly once, by the Deadline, from any goroutine, with a RESP2
 	// reply that nobody modifies afterwards. connection.Session is unique on this node. Calls
 	// of one connection are made in order, and the backend orders those that share a key.
 	SubmitFrom(connection *router.Connection, operation command.Operation, done func(reply []byte))
@@ -60,20 +58,20 @@ type Options struct {
 	StoredLengths *command.LengthTable
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
-	// MaxConnectionCount bounds the open connections; a further one gets an error and is closed.
+	// MaxConnectionCount bounds the open connections; a further one replaces an idle one, or gets an error and is closed.
 	// It defaults to what the process's descriptor limit allows.
 	MaxConnectionCount int
 	// MaxClientBytes limits the memory of all partial requests, queued transactions and unsent replies. It defaults to
 	// 256 MiB, or to a quarter of the Go runtime's memory limit if that is less.
 	MaxClientBytes int
 	// ReadTimeout is how long a client may send nothing inside a request or a large transaction before it is
-	// disconnected. It defaults to 30 s.
+	// disconnected, and how long it may be idle before a new connection can replace it. It defaults to 30 s.
 	ReadTimeout time.Duration
 	// WriteTimeout is how long a client may leave a batch of replies unread, with the socket
 	// buffers full, before it is disconnected. It defaults to one minute.
 	WriteTimeout time.Duration
-	// WriteCostTimeout is how long a connection is not read because of the cost of its writes in flight.
-	WriteCostTimeout time.Duration
+	// RequestTimeout is the time from a request's arrival to its deadline. It defaults to router.RequestTimeout.
+	RequestTimeout time.Duration
 	// TLS is nil for clear text.
 	TLS *tls.Config
 	// Users is nil if no login is required.
@@ -93,6 +91,7 @@ type Server struct {
 	view              atomic.Pointer[siteView]
 	replySizes        replySizeTable
 	memory            memoryBudget
+	idleClients       idleQueue
 	goroutines        sync.WaitGroup
 	backgroundContext context.Context // ends at Close
 	cancelBackground  context.CancelFunc
@@ -113,15 +112,13 @@ func New(options Options) *Server {
 	if options.MaxConnectionCount == 0 {
 		options.MaxConnectionCount = limits.GetDescriptors().ClientConnections
 	}
-	if options.WriteCostTimeout == 0 {
-		options.WriteCostTimeout = defaultWriteCostTimeout
-	}
 	if options.WriteTimeout == 0 {
 		options.WriteTimeout = defaultWriteTimeout
 	}
 	if options.LoginTimeout == 0 {
 		options.LoginTimeout = defaultLoginTimeout
 	}
+	options.RequestTimeout = cmp.Or(options.RequestTimeout, router.RequestTimeout)
 	options.ReadTimeout = cmp.Or(options.ReadTimeout, defaultReadTimeout)
 	s := &Server{
 		memory:         memoryBudget{limitBytes: cmp.Or(options.MaxClientBytes, computeClientMemoryLimit())},
@@ -139,7 +136,7 @@ func New(options Options) *Server {
 // Serve accepts connections to the client address. It returns nil after Close, which closes listener.
 func (s *Server) Serve(listener net.Listener) error { return s.acceptConnections(listener, false) }
 
-// ServeShard is Serve for the shard address, at which DBSIZE and SCAN cover only this node's part of the slots.
+// ServeShard is Serve for the shard address, which shows the owners of the slots and refuses DBSIZE and SCAN.
 func (s *Server) ServeShard(listener net.Listener) error { return s.acceptConnections(listener, true) }
 
 func (s *Server) acceptConnections(listener net.Listener, isShard bool) error {
@@ -152,6 +149,12 @@ func (s *Server) acceptConnections(listener net.Listener, isShard bool) error {
 	}
 	for {
 		socket, err := listener.Accept()
+		if tcpSocket, isTCP := socket.(*net.TCPConn); isTCP {
+			_ = tcpSocket.SetReadBuffer(maxUnreadBytes / 2) // Linux doubles the value. It fails only for a closed socket.
+		}
+		if err == nil {
+			s.evictIdleClientIfFull()
+		}
 		switch {
 		case err == nil && s.options.TLS != nil:
 			s.startTLS(socket, isShard)
@@ -187,13 +190,16 @@ func (s *Server) startConnection(socket net.Conn, isShard bool) {
 	}
 	s.connections[client.routing.Session] = client
 	s.goroutines.Add(1)
-	client.pipeline.reader.Start(func() {
+	client.startFibers(func() {
 		defer s.goroutines.Done()
-		client.serveRequests()
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		delete(s.connections, client.routing.Session)
+		s.removeConnection(client)
 	})
+}
+
+func (s *Server) removeConnection(client *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.connections, client.routing.Session)
 }
 
 func refuseConnection(socket net.Conn, message string) {

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"time"
+
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/router"
 )
@@ -23,23 +25,47 @@ func (c *connection) submitCommand(spec *command.Spec, arguments [][]byte) error
 
 // refuseIfOverloaded queues the reply to a command on slot that the backend sheds, and reports whether it did.
 func (c *connection) refuseIfOverloaded(slot uint16) bool {
-	isRefused := c.server.options.Backend.ShouldRefuse(c.routing.Session, slot)
+	isRefused := c.arrivals.isExpired || c.server.options.Backend.ShouldRefuse(c.routing.Session, slot)
 	if isRefused {
-		c.queueReply(router.ReplyOverloaded)
+		c.queueReply(router.ReplyOverloaded.Data)
 	}
 	return isRefused
 }
 
+// waitForCapacity reports whether the current request may be submitted. It blocks until its start deadline at most.
+func (c *connection) waitForCapacity() bool {
+	return c.hasCapacity || c.pipeline.waitUntil(c.getStartDeadline(), func() bool {
+		c.arrivals.recordProgress(c.pipeline.answeredArrivalTime, time.Now())
+		return c.pipeline.canSubmitLocked()
+	})
+}
+
 func (c *connection) submitOperation(operation command.Operation) {
-	c.server.options.Backend.SubmitFrom(&c.routing, operation, c.queueOperations(nil, operation).done)
+	if !c.waitForCapacity() {
+		c.queueReply(router.ReplyOverloaded.Data)
+		return
+	}
+	var sampleStart time.Time
+	if operation.Kind == command.KindWrite {
+		sampleStart = c.paceWrite(computeWriteCost(&operation))
+	}
+	operation.Deadline = c.getDeadline()
+	r := c.queueOperations(nil, operation)
+	r.sampleStart = sampleStart
+	c.server.options.Backend.SubmitFrom(&c.routing, operation, r.done)
 }
 
 // submitFanOut submits operations as one request, whose reply is their first error or else the
 // result of merge.
 func (c *connection) submitFanOut(operations []command.Operation, merge func(replies [][]byte) []byte) *fanOut {
+	if !c.waitForCapacity() {
+		c.queueReply(router.ReplyOverloaded.Data)
+		return &fanOut{replies: [][]byte{router.ReplyOverloaded.Data}}
+	}
 	results := &fanOut{merge: merge, replies: make([][]byte, len(operations)), pendingCount: len(operations)}
 	r := c.queueOperations(results, operations...)
 	for index, operation := range operations {
+		operation.Deadline = c.getDeadline()
 		c.server.options.Backend.SubmitFrom(&c.routing, operation, func(reply []byte) {
 			c.pipeline.completeOperation(r, index, reply)
 		})
@@ -50,6 +76,7 @@ func (c *connection) submitFanOut(operations []command.Operation, merge func(rep
 // queueOperations appends the request for operations to the pipeline.
 func (c *connection) queueOperations(results *fanOut, operations ...command.Operation) *request {
 	r := c.startRequest()
+	r.arrivalTime = c.arrivals.arrivalTime
 	r.fanOut, r.isRead = results, operations[0].Kind != command.KindWrite
 	r.returnsValues = r.isRead || operations[0].ReturnsValues
 	if keys := operations[0].Keys; len(keys) > 0 {

@@ -7,15 +7,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/resp"
 )
-
-// maxWatchWait is how long the EXECs of one pipeline may wait for their WATCHes in all. After a
-// longer wait, a reply could come later than the timeout at which clients resend.
-const maxWatchWait = 650 * time.Millisecond
 
 // argumentOverheadBytes is the size of an empty argument on the wire. Counting it bounds the number
 // of queued arguments too.
@@ -34,7 +29,8 @@ var (
 	errTransactionSize = fmt.Errorf("ERR transaction exceeds the limit of 4 MiB (%d bytes)", command.MaxRequestBytes)
 	errWatchCount      = fmt.Errorf("ERR WATCH exceeds the limit of %d keys", command.MaxWriteKeys)
 	errWatchKeySize    = fmt.Errorf("ERR key exceeds the limit of %d bytes", command.MaxKeyBytes)
-	errWatchTimeout    = fmt.Errorf("OVERLOADED the pipeline waited for WATCH for longer than %v"+resp.RefusalSuffix, maxWatchWait)
+	errReadTooLate     = errors.New("OVERLOADED the deadline of the transaction passed before it was read" + resp.RefusalSuffix)
+	errWatchTimeout    = errors.New("OVERLOADED the deadline of EXEC passed while it waited for WATCH" + resp.RefusalSuffix)
 )
 
 // transaction is a connection's MULTI and WATCH state. Nothing but WATCH reaches the Backend before
@@ -106,9 +102,12 @@ func (c *connection) rejectCommand(arguments [][]byte, err error) {
 
 func (c *connection) queueInTransaction(spec *command.Spec, arguments [][]byte) {
 	var err error
-	if c.transaction.failure == nil {
+	switch {
+	case c.arrivals.isExpired:
+		c.transaction.setFailure(cmp.Or(c.transaction.failure, errReadTooLate))
+	case c.transaction.failure == nil:
 		err = c.appendCommand(spec, arguments)
-	} else {
+	default:
 		err = command.CheckQueued(arguments)
 	}
 	if err != nil {
@@ -226,11 +225,7 @@ func (c *connection) submitTransaction() error {
 func (c *connection) waitForWatches() ([]command.Watch, error) {
 	var watches []command.Watch
 	for _, watch := range c.transaction.watches {
-		startTime := time.Now()
-		if c.watchWait <= maxWatchWait && !c.pipeline.waitForFanOut(watch.results) {
-			return nil, newExecAbortError("the connection is closed")
-		}
-		if c.watchWait += time.Since(startTime); c.watchWait > maxWatchWait {
+		if !c.pipeline.waitUntil(c.getStartDeadline(), func() bool { return watch.results.pendingCount == 0 }) {
 			return nil, errWatchTimeout
 		}
 		if failure := watch.results.findError(); failure != nil {

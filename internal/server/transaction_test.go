@@ -62,18 +62,14 @@ func TestFailedPipelinedWatchFailsExec(t *testing.T) {
 }
 
 func TestSlowPipelinedWatchRefusesExec(t *testing.T) {
-	options := newTestOptions()
-	memory := newMemoryBackend()
-	isReleased := make(chan struct{})
-	options.Backend = backendFunc(func(operation command.Operation, done func([]byte)) {
-		go func() {
-			<-isReleased
-			memory.SubmitFrom(nil, operation, done)
-		}()
-	})
-	client := startServer(t, options).connectClient()
-	time.AfterFunc(2*maxWatchWait, func() { close(isReleased) })
-	client.runScript("WATCH a => OK", "MULTI => OK", "INCR a => QUEUED", "EXEC => OVERLOADED ...", "GET a => nil")
+	backend := newManualBackend()
+	server := startServerWithMaxWait(t, backend, time.Millisecond)
+	client := server.connectClient()
+	client.sendCommands("WATCH a", "MULTI", "INCR a", "EXEC", "GET a")
+	answerWatch, answerRead := <-backend, <-backend
+	answerWatch(replyOK)
+	answerRead(replyPong)
+	client.expectReplies("OK", "OK", "QUEUED", "OVERLOADED ...", "PONG")
 }
 
 func TestWatchSeesAnotherConnection(t *testing.T) {
@@ -85,12 +81,12 @@ func TestWatchSeesAnotherConnection(t *testing.T) {
 }
 
 func TestPipelineSharesOneWatchTimeout(t *testing.T) {
-	options := newTestOptions()
+	const maxWait = 900 * time.Millisecond
 	memory := newMemoryBackend()
-	options.Backend = backendFunc(func(operation command.Operation, done func([]byte)) {
-		time.AfterFunc(maxWatchWait*2/3, func() { memory.SubmitFrom(nil, operation, done) })
+	backend := backendFunc(func(operation command.Operation, done func([]byte)) {
+		time.AfterFunc(maxWait*2/3, func() { memory.SubmitFrom(nil, operation, done) })
 	})
-	client := startServer(t, options).connectClient()
+	client := startServerWithMaxWait(t, backend, maxWait).connectClient()
 	client.sendCommands("WATCH a", "MULTI", "INCR a", "EXEC", "WATCH b", "MULTI", "INCR b", "EXEC")
 	client.expectReplies("OK", "OK", "QUEUED", "...", "OK", "OK", "QUEUED", "OVERLOADED ...")
 	client.runScript("WATCH b => OK")

@@ -14,12 +14,12 @@ type unknownBackend chan func()
 
 func (b unknownBackend) SubmitFrom(connection *router.Connection, operation command.Operation, done func(reply []byte)) {
 	if connection.IsBlocked(operation.Keys) {
-		done(router.ReplyNoQuorum)
+		done(router.ReplyNoQuorum.Data)
 		return
 	}
 	b <- func() {
 		connection.BlockKeys(operation.Keys)
-		done(router.ReplyUnknown)
+		done(router.ReplyUnknown.Data)
 	}
 }
 

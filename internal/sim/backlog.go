@@ -10,6 +10,7 @@ const paddingKeyCount, loadStepCount = 16, 3
 
 // GetJournalBytes implements replica.Backlog.
 func (m *machine) GetJournalBytes() int {
+	m.checkAccess()
 	if !m.node.cluster.options.HasLongRows {
 		return 0
 	}
@@ -22,11 +23,13 @@ func (m *machine) GetJournalBytes() int {
 
 // WaitForStore implements replica.Backlog. Under Options.HasLongRows it fails a quarter of the calls.
 func (m *machine) WaitForStore() bool {
+	m.checkAccess()
 	return !m.node.cluster.options.HasLongRows || m.node.cluster.drawDuration(100) >= 25
 }
 
 // LoadLongRows implements replica.Backlog. Under Options.HasLongRows it takes loadStepCount calls.
 func (m *machine) LoadLongRows(_ []Key, _ []byte, cursor int) int {
+	m.checkAccess()
 	if !m.node.cluster.options.HasLongRows {
 		return 0
 	}
@@ -35,7 +38,12 @@ func (m *machine) LoadLongRows(_ []Key, _ []byte, cursor int) int {
 }
 
 // Prefetch implements replica.StateMachine.
-func (m *machine) Prefetch([]byte) replica.PrefetchTicket { return 1 }
+func (m *machine) Prefetch([]byte) replica.PrefetchTicket {
+	m.checkAccess()
+	return 1
+}
 
 // HasPrefetched implements replica.StateMachine. It fails as often as WaitForStore.
 func (m *machine) HasPrefetched(replica.PrefetchTicket) bool { return m.WaitForStore() }
+
+func (m *machine) NeedsPrefetch([]byte) bool { return true }

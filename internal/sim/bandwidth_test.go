@@ -113,16 +113,20 @@ func TestReplicaWithSlowInboundLinksStandsByAndReturns(t *testing.T) {
 }
 
 func TestSiteIsNotSilentDuringItsLargeMessage(t *testing.T) {
-	c := startRing(t, synthesis.AdvanceClose)
-	c.SetBandwidth(c.GetSites(), c.GetSites(), limitedBandwidth)
-	write := c.GetNode(0).Submit(Command{Keys: []Key{0}, PaddingBytes: limitedBandwidth * 3 / 10})
-	for range 200 {
-		testutil.RequireNoError(t, c.RunFor(10*time.Millisecond))
-		if connected := c.GetNode(1).replica.GetStatus().Connected; connected != c.GetSites() {
-			t.Fatalf("site 1 is connected to %b; expected all", connected)
+	const messageBytes = limitedBandwidth * 3 / 10
+	// A payload is sent in chunks, and key hashes are not.
+	for _, large := range []Command{{Keys: []Key{0}, PaddingBytes: messageBytes}, {Keys: []Key{0}, PaddingKeyCount: messageBytes / 8}} {
+		c := startRing(t, synthesis.AdvanceClose)
+		c.SetBandwidth(c.GetSites(), c.GetSites(), limitedBandwidth)
+		write := c.GetNode(0).Submit(large)
+		for range 200 {
+			testutil.RequireNoError(t, c.RunFor(10*time.Millisecond))
+			if connected := c.GetNode(1).replica.GetStatus().Connected; connected != c.GetSites() {
+				t.Fatalf("site 1 is connected to %b during %+v; expected all", connected, large)
+			}
 		}
+		getLatencies(t, c, []*Operation{write})
 	}
-	getLatencies(t, c, []*Operation{write})
 }
 
 // The burst needs 8 s of each link, or 56 s of a leader's.
@@ -188,9 +192,19 @@ func TestSitesThatDelegateToEachOtherResumeAfterSlowLinks(t *testing.T) {
 func TestExcludedLargeWriteIsRepeatedOnSlowLinks(t *testing.T) {
 	c := startRing(t, synthesis.AdvanceClose)
 	c.SetBandwidth(knowledge.NewSiteSet(0), c.GetSites(), limitedBandwidth)
-	write := c.GetNode(0).Submit(Command{Keys: []Key{0}, PaddingBytes: limitedBandwidth / 2})
+	write := c.GetNode(0).Submit(Command{Keys: []Key{0}, PaddingKeyCount: limitedBandwidth / 2 / 8}) // Key hashes are not sent in chunks.
 	submitWrites(t, c, c.GetSites(), 3*time.Second)
 	if write.Result.AttemptCount < 2 {
 		t.Errorf("the write has the result %+v; expected a second attempt", write.Result)
+	}
+}
+
+func TestLargePayloadOnSlowLinksNeedsOneAttempt(t *testing.T) {
+	c := startRing(t, synthesis.AdvanceClose)
+	c.SetBandwidth(knowledge.NewSiteSet(0), c.GetSites(), limitedBandwidth)
+	write := c.GetNode(0).Submit(Command{Keys: []Key{0}, PaddingBytes: limitedBandwidth / 2})
+	submitWrites(t, c, c.GetSites(), 3*time.Second)
+	if !write.IsAcknowledged() || write.Result.AttemptCount != 1 {
+		t.Errorf("the write has the result %+v; expected a success at the first attempt", write.Result)
 	}
 }

@@ -72,6 +72,9 @@ type Cluster struct {
 	err     error
 
 	configurations map[order.Epoch]*replica.Configuration
+	superseded     supersededNode
+	// outdatedStampRate is the probability that a replica rejects a proposal over which it has not closed (rule T9).
+	outdatedStampRate float64
 
 	// schedule, unless nil, chooses a deviation for each message and flush.
 	schedule *schedule
@@ -180,8 +183,9 @@ func (c *Cluster) runNextEvent(end time.Duration) bool {
 	}
 	next := c.events.getNextTime()
 	var expired *Node
-	for _, n := range c.nodes {
-		if n.deadline < next && n.IsRunning() && !n.isPaused {
+	var storage [knowledge.MaxSites + 1]*Node
+	for _, n := range append(append(storage[:0], c.nodes...), c.superseded.node) {
+		if n != nil && n.deadline < next && n.IsRunning() && !n.isPaused {
 			next, expired = n.deadline, n
 		}
 	}

@@ -23,6 +23,9 @@ type disk struct {
 }
 
 func (d *disk) appendRecord(synced *flush) replica.LogOffset {
+	if len(synced.output.Record) == 0 {
+		return d.lastOffset
+	}
 	d.lastOffset++
 	d.records = append(d.records, replica.Record{Offset: d.lastOffset, Data: slices.Clone(synced.output.Record)})
 	d.floor, d.proof = synced.floor, synced.output.DiskProof
@@ -54,6 +57,8 @@ type diskLoss struct {
 	latestEpoch        order.Epoch
 	durable            order.Position        // of the store before the fault
 	retiredIncarnation replica.IncarnationID // zero if the log is intact
+	// uncheckedPeers may have seen a later version of the disk, and then retire the incarnation when they connect.
+	uncheckedPeers knowledge.SiteSet
 }
 
 // SaveDiskImage saves the disk's current content for a later Rollback.
@@ -67,7 +72,7 @@ func (n *Node) SaveDiskImage() {
 func (n *Node) DamageDisk(fault DiskFault) {
 	n.Crash(false)
 	n.cluster.recordEvent(string(fault), n.site)
-	loss := &diskLoss{isRollback: fault == Rollback, latestEpoch: slices.Max(slices.Collect(maps.Keys(n.cluster.configurations))), durable: n.disk.store.Position, retiredIncarnation: n.incarnation}
+	loss := &diskLoss{isRollback: fault == Rollback, latestEpoch: n.cluster.getLatestEpoch(), durable: n.disk.store.Position, retiredIncarnation: n.incarnation}
 	if n.diskLoss != nil && loss.durable.IsBefore(n.diskLoss.durable) {
 		loss.durable = n.diskLoss.durable
 	}
@@ -85,6 +90,10 @@ func (n *Node) DamageDisk(fault DiskFault) {
 		n.disk, loss.isHidden = *n.image, !n.provesRollback()
 	}
 	n.image, n.diskLoss = nil, loss
+}
+
+func (c *Cluster) getLatestEpoch() order.Epoch {
+	return slices.Max(slices.Collect(maps.Keys(c.configurations)))
 }
 
 // provesRollback reports whether the node's proof would reveal a Rollback.
@@ -108,7 +117,10 @@ func (n *Node) mayHideRollback() bool {
 // serves again, its store is no older than the one that it lost, and it is no acceptor of an epoch in which it lost facts.
 func (c *Cluster) GetDamagedSites() knowledge.SiteSet {
 	return c.selectSites(func(n *Node) bool {
-		if loss := n.diskLoss; loss != nil && n.GetStatus().IsServing && !n.disk.store.Position.IsBefore(loss.durable) &&
+		if n.diskLoss != nil {
+			n.diskLoss.uncheckedPeers &^= n.GetStatus().Connected
+		}
+		if loss := n.diskLoss; loss != nil && loss.uncheckedPeers == 0 && n.GetStatus().IsServing && !n.disk.store.Position.IsBefore(loss.durable) &&
 			(!loss.isHidden || n.disk.floor.Epoch > loss.latestEpoch) {
 			n.diskLoss = nil
 		}

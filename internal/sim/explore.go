@@ -157,7 +157,7 @@ func (s *schedule) applyToFlush(n *Node) time.Duration {
 // first executed. It returns the deviations that can extend the schedule.
 func runSchedule(plan replica.Plan, roundCount int, deviations []deviation, trace io.Writer) (*Cluster, []deviation, error) {
 	limits := replica.NewLimits(roundDuration)
-	limits.SilenceTimeout, limits.StallTimeout, limits.SwitchLead = 3*roundDuration, 5*roundDuration, 2*roundDuration
+	limits.SilenceTimeout, limits.StallRounds, limits.SwitchRounds = 3*roundDuration, 1.25, 0.5 // A round timeout is 4*roundDuration.
 	limits.StoreFlushInterval = 4 * roundDuration
 	roundTrips := buildRoundTrips(exploredSiteCount, func(int, int) time.Duration { return roundDuration / 2 })
 	c := NewCluster(Options{RoundTrips: roundTrips, Limits: limits, KeyCount: 1, Trace: trace})

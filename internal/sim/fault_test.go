@@ -149,7 +149,7 @@ func TestFault02OldBarrierRepliesGiveNoStaleRead(t *testing.T) {
 }
 
 // sealEagerly makes a census start before the next epoch can end a failed origin's streams without one.
-func sealEagerly(limits *replica.Limits) { limits.StallTimeout /= 3 }
+func sealEagerly(limits *replica.Limits) { limits.StallRounds /= 3 }
 
 func TestFault03PowerLossKeepsAcknowledgedWrites(t *testing.T) {
 	// Power fails at the moment of an acknowledgement, with syncs in progress. One site is paused, so
@@ -406,7 +406,7 @@ func TestFault16OriginCrashWithTenThousandProposalsSpreadUnevenly(t *testing.T) 
 
 func TestFault17ContinuousSwitchesWithCrashes(t *testing.T) {
 	// A switch is requested every 150 ms under load. Every eighth time, a site crashes within the switch.
-	s := startScript(t, buildMajorityPlan(5), func(limits *replica.Limits) { limits.SwitchLead = 100 * time.Millisecond })
+	s := startScript(t, buildMajorityPlan(5), func(limits *replica.Limits) { limits.SwitchRounds = 0.5 })
 	schemeNames := map[string]bool{}
 	for step := range 100 {
 		n, target := s.nodes[step%5], s.nodes[step/8%5]

@@ -79,6 +79,9 @@ func (s *scenario) cutPower() {
 }
 
 func (s *scenario) applyDiskFault(n *Node, fault DiskFault) {
+	if original := s.superseded.node; original != nil && original.site == n.site {
+		return
+	}
 	if n.IsDiskFaultTolerated() && (fault != Rollback || n.image != nil && (n.provesRollback() || n.mayHideRollback())) {
 		n.DamageDisk(fault)
 		if s.drawBool(0.7) {

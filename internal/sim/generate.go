@@ -99,6 +99,7 @@ func drawPlan(random *rand.Rand, siteCount int, live knowledge.SiteSet) replica.
 		Name: "random", Live: live, Roles: make([]scheme.Role, siteCount), EarlyVotes: random.IntN(2) == 0,
 		CloseSlack: drawMilliseconds(random, 0, 0, 5, 30, 100), RetryLead: drawMilliseconds(random, 20, 60, 150),
 	}
+	drawn.RobustExclusion = drawn.RetryLead < 150*time.Millisecond // A further draw would change every seed's schedule.
 	maxOffset, delegatePercent := drawMilliseconds(random, 0, 30, 120), drawElement(random, 0, 0, 30, 100)
 	for site := range live.All() {
 		role := &drawn.Roles[site]
@@ -136,8 +137,8 @@ func drawLimits(random *rand.Rand, siteCount int) replica.Limits {
 	limits.ActiveInterval = limits.StatusInterval + drawMilliseconds(random, 20, 40)
 	limits.IdleInterval = limits.ActiveInterval + drawMilliseconds(random, 10, 30)
 	limits.SilenceTimeout = 2*limits.IdleInterval + drawMilliseconds(random, 30, 100, 300)
-	limits.StallTimeout = 2*limits.IdleInterval + drawMilliseconds(random, 200, 400)
-	limits.SwitchLead = drawMilliseconds(random, 0, 100, 500)
+	limits.StallRounds = drawElement(random, 1.25, 2)
+	limits.SwitchRounds = drawElement(random, 0, 0.4, 2)
 	limits.RequestTimeout = drawMilliseconds(random, 1500, 3000)
 	limits.StoreFlushInterval = drawMilliseconds(random, 20, 100, 400, 1500)
 	limits.MaxRequests = drawElement(random, 8, limits.MaxRequests, limits.MaxRequests)

@@ -32,7 +32,10 @@ func buildClaims(keys ...Key) (claims slotmap.Table) {
 	return claims
 }
 
-func (m *machine) HasImported(slots slotmap.Run) bool { return m.lengths[slots.First] > 0 }
+func (m *machine) HasImported(slots slotmap.Run) bool {
+	m.checkAccess()
+	return m.lengths[slots.First] > 0
+}
 
 // RequestSlots asks the replica for a planned switch that merges slots into the partition's table.
 func (n *Node) RequestSlots(slots slotmap.Table) {
@@ -54,6 +57,7 @@ func (n *Node) RequestFence(key Key) {
 // settled fence from the checkpoint, and lets the other partition serve them.
 func (n *Node) SettleFences() {
 	n.deliverInput(func() {
+		n.finishBatch()
 		settled := n.replica.SettleOwnership()
 		for key := Key(0); settled != nil && int(key) < n.cluster.options.KeyCount; key++ {
 			if settled.Table.Supersedes(buildClaims(key)) {

@@ -35,7 +35,7 @@ func (s script) runUntilDeparture(site knowledge.Site, key Key) {
 
 // Site 2 knows of the fence, but its clock is too slow for it to switch, and it cannot finish the old epoch.
 func TestRule11LaggingReplicaLearnsFenceFromBarrier(t *testing.T) {
-	s := startHandoverScript(t, 3, func(limits *replica.Limits) { limits.SwitchLead = 20 * time.Second })
+	s := startHandoverScript(t, 3, func(limits *replica.Limits) { limits.SwitchRounds = 100 })
 	s.nodes[0].RequestFence(0)
 	s.runFor(time.Second)
 	s.nodes[0].ClockSkew, s.nodes[1].ClockSkew = time.Minute, time.Minute

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"slices"
 	"sort"
 
@@ -56,10 +57,24 @@ func (h *history) addOperation(operation *Operation) []byte {
 		}
 		encoded = h.lastRead
 	}
-	return binary.LittleEndian.AppendUint32(make([]byte, 0, 4+operation.PaddingBytes), uint32(encoded.number))[:4+operation.PaddingBytes]
+	payload := binary.LittleEndian.AppendUint32(make([]byte, 0, 4+operation.PaddingBytes), uint32(encoded.number))[:4+operation.PaddingBytes]
+	if operation.PaddingBytes >= crc32.Size {
+		for offset := 4; offset+4 <= len(payload); offset += 4 {
+			binary.LittleEndian.PutUint32(payload[offset:], uint32(encoded.number)+uint32(offset))
+		}
+		body := payload[:len(payload)-crc32.Size]
+		payload = binary.LittleEndian.AppendUint32(body, crc32.ChecksumIEEE(body))
+	}
+	return payload
 }
 
+// checksumResidue is the CRC-32 of any bytes that end with their own.
+const checksumResidue = 0x2144df1c
+
 func (h *history) getOperation(payload []byte) *Operation {
+	if len(payload) >= 4+crc32.Size && crc32.ChecksumIEEE(payload) != checksumResidue {
+		h.cluster.failf("a payload of %d bytes has a wrong checksum", len(payload))
+	}
 	return h.operations[binary.LittleEndian.Uint32(payload)]
 }
 

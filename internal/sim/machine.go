@@ -3,6 +3,7 @@ package sim
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/replica"
@@ -35,6 +36,7 @@ func newMachine(n *Node, restored checkpoint) *machine {
 }
 
 func (m *machine) Execute(position order.Position, keys []Key, payload []byte, needsReply bool) (reply []byte, undeclared []Key) {
+	m.checkAccess()
 	operation := m.history.getOperation(payload)
 	if !m.checkpoint.Position.IsBefore(position) {
 		m.node.cluster.failf("site %d executes %v at %s, which is not after its checkpoint", m.node.site, operation, formatPosition(position))
@@ -59,7 +61,15 @@ func (m *machine) Execute(position order.Position, keys []Key, payload []byte, n
 	return m.encodeReply(operation), nil
 }
 
+// checkAccess fails for a call that would race with RunBatch.
+func (m *machine) checkAccess() {
+	if m.node.hasBatch {
+		panic("the replica uses the state machine during a batch")
+	}
+}
+
 func (m *machine) Read(payload []byte) (reply []byte, ok bool) {
+	m.checkAccess()
 	operation := m.history.getOperation(payload)
 	return m.encodeReply(operation), !operation.NeedsProposal
 }
@@ -80,6 +90,7 @@ func (m *machine) encodeReply(operation *Operation) []byte {
 func (m *machine) PrefetchMemory([][]byte) {}
 
 func (m *machine) Checkpoint(position order.Position, metadata []byte) {
+	m.checkAccess()
 	if position.IsBefore(m.checkpoint.Position) {
 		m.node.cluster.failf("site %d moves its checkpoint back to %s", m.node.site, formatPosition(position))
 	}
@@ -87,4 +98,16 @@ func (m *machine) Checkpoint(position order.Position, metadata []byte) {
 }
 
 // StampPayload implements replica.StateMachine. No simulated command depends on the time.
-func (m *machine) StampPayload(payload []byte) ([]byte, bool) { return payload, true }
+func (m *machine) StampPayload(payload []byte, _ time.Duration, _ bool) ([]byte, bool) {
+	return payload, true
+}
+
+// IsStampOutdated implements replica.StateMachine.
+func (m *machine) IsStampOutdated([]byte) bool {
+	c := m.node.cluster
+	isOutdated := c.drawBool(c.outdatedStampRate)
+	if isOutdated {
+		c.recordEvent("OutdatedStamps", m.node.site)
+	}
+	return isOutdated
+}

@@ -102,6 +102,7 @@ func (c *Cluster) resetConnections(site knowledge.Site) {
 // sendMessage transmits a copy of encoded. image is the sender's disk image that the message
 // postdates, or nil.
 func (c *Cluster) sendMessage(from, to knowledge.Site, encoded []byte) {
+	c.counts["Messages"]++
 	link := &c.links[from][to]
 	if link.IsCut || c.schedule.applyToMessage(from, to) {
 		return
@@ -111,7 +112,7 @@ func (c *Cluster) sendMessage(from, to knowledge.Site, encoded []byte) {
 		return
 	}
 	encoded = slices.Clone(encoded)
-	deliver := func() { c.nodes[to].receiveMessage(from, encoded) }
+	deliver := func() { c.getLinkedNode(to, from).receiveMessage(from, encoded) }
 	delay := link.Delay + c.drawDuration(link.Jitter)
 	if link.BytesPerSecond > 0 {
 		start := max(link.busyUntil, c.now)

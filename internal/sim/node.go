@@ -48,6 +48,7 @@ type process struct {
 	deadline           time.Duration // of the replica's timer
 	syncing            *flush
 	isFetchingSnapshot bool
+	hasBatch           bool
 	operations         []*Operation // submitted, from the first unanswered one
 
 	isPaused     bool
@@ -95,6 +96,7 @@ func (n *Node) Start() {
 	}
 	if c.options.PausesSteps {
 		options.ReadMonotonic = func() time.Duration { return c.drawDuration(time.Second) }
+		options.StartBatch = n.startBatch
 	}
 	var err error
 	if n.replica, err = replica.New(options, n.getClock(), n.disk.store.Checkpoint, n.disk.records); err != nil {
@@ -243,13 +245,39 @@ func (n *Node) deliverInput(input func()) {
 	}
 }
 
+// startBatch takes half of the batches, and runs them after other inputs.
+func (n *Node) startBatch(int) bool {
+	if n.hasBatch = n.cluster.drawBool(0.5); n.hasBatch {
+		n.scheduleInRun(n.cluster.drawDuration(2*pausedStepInterval), func() { n.deliverInput(func() { n.runBatch(true) }) })
+	}
+	return n.hasBatch
+}
+
+// finishBatch must precede an input that needs the state machine.
+func (n *Node) finishBatch() { n.runBatch(false) }
+
+func (n *Node) runBatch(mayContinue bool) {
+	if n.hasBatch {
+		n.hasBatch = false
+		n.replica.RunBatch()
+		n.replica.NotifyExecuted(mayContinue)
+	}
+}
+
 func (n *Node) startFlush(output *replica.Output) {
 	c := n.cluster
 	c.digest = (c.digest+uint64(c.now))*31 + xxhash.Sum64(output.Record)
+	c.counts["Flushes"]++
 	status := n.GetStatus()
 	n.checkMembership(&status)
 	n.syncing = &flush{output: output, floor: status.Floor}
-	n.scheduleInRun(n.SyncLatency+c.drawDuration(n.SyncJitter)+c.schedule.applyToFlush(n), n.finishFlush)
+	var latency time.Duration
+	if len(output.Record) > 0 {
+		latency = n.SyncLatency + c.drawDuration(n.SyncJitter)
+	} else {
+		c.counts["UnsyncedFlushes"]++
+	}
+	n.scheduleInRun(latency+c.schedule.applyToFlush(n), n.finishFlush)
 	if output.ShouldFlushStore {
 		n.flushStore()
 	}
@@ -285,7 +313,7 @@ func (n *Node) finishFlush() {
 		offset := n.disk.appendRecord(synced)
 		n.proof = synced.output.DiskProof
 		for to := range n.cluster.GetSites().Without(n.site).All() {
-			if message := synced.output.Messages[to]; len(message) > 0 {
+			if message := synced.output.Messages[to]; len(message) > 0 && n.cluster.getLinkedNode(n.site, to) == n {
 				n.cluster.sendMessage(n.site, to, message)
 			}
 		}
@@ -320,6 +348,7 @@ func (n *Node) fetchSnapshot() {
 	n.scheduleInRun(request.Delay+response.Delay+n.TransferLatency, func() {
 		n.deliverInput(func() {
 			n.isFetchingSnapshot = false
+			n.finishBatch()
 			if !response.IsCut && n.GetStatus().Stable.IsBefore(snapshot.Position) {
 				c.tracef("site %d installs the snapshot of site %d at %s", n.site, source.site, formatPosition(snapshot.Position))
 				n.disk.store = snapshot

@@ -17,7 +17,7 @@ func TestRule5CheckpointKeepsOutcomesOfPredecessors(t *testing.T) {
 	// Under a pipelined load, each checkpoint lies between a write and its successor. Site 2 restarts from
 	// each checkpoint around a switch in turn, so that one of them has the predecessor in the earlier epoch.
 	for crashStep := 5; crashStep < 25; crashStep++ {
-		s := startScript(t, buildMajorityPlan(3), func(limits *replica.Limits) { limits.SwitchLead = 5 * linkDelay })
+		s := startScript(t, buildMajorityPlan(3), func(limits *replica.Limits) { limits.SwitchRounds = 0.5 })
 		s.nodes[1].RequestSwitch(buildMajorityPlan(3))
 		for step := range 30 {
 			s.nodes[0].Submit(Command{Session: 1, Keys: []Key{0}})
@@ -48,7 +48,7 @@ func TestRule7WriteInsideSnapshotIsNotProposedAgain(t *testing.T) {
 				limitRetention(limits)
 				limits.RequestTimeout = scriptTimeout
 				if test.hasLongTimeouts {
-					limits.SilenceTimeout, limits.StallTimeout = scriptTimeout, scriptTimeout
+					limits.SilenceTimeout, limits.StallRounds = scriptTimeout, 150
 				}
 			})
 			site := (plan.Scheme.Roles[0].Origin + 1) % 3

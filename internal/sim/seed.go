@@ -11,8 +11,13 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
-	"github.com/vurelia/onetrip/internal/scheme"
 )
+
+// firstOutdatedStampSeed starts the second half of each range of FirstDiskCopySeed seeds, in which replicas reject stamps.
+const firstOutdatedStampSeed = FirstDiskCopySeed / 2
+
+// firstLargePayloadSeed starts the second half of each range of firstOutdatedStampSeed seeds, in which some payloads need chunks.
+const firstLargePayloadSeed = firstOutdatedStampSeed / 2
 
 // Report is the result of one or more seeds.
 type Report struct {
@@ -102,13 +107,20 @@ func (s *scenario) runPhases() error {
 	if s.hasHandovers() {
 		s.startHandovers()
 	}
+	if s.options.Seed%FirstDiskCopySeed >= firstOutdatedStampSeed {
+		s.outdatedStampRate = drawElement(s.random, 0.02, 0.1, 0.4)
+	}
+	if s.hasDiskCopies() {
+		s.repeatAction(200*time.Millisecond, s.copyDisk)
+	}
 	if interval := drawMilliseconds(s.random, 0, 0, 0, 1500, 500, 50); interval > 0 {
 		s.repeatAction(interval, s.requestRandomSwitch)
 	}
 	if err := s.RunFor(drawMilliseconds(s.random, 1000, 2000, 2000, 3000, 3000, 4000, 8000)); err != nil {
 		return err
 	}
-	s.isHealed = true
+	s.isHealed, s.outdatedStampRate = true, 0
+	s.stopSupersededNode()
 	healed := s.drawHealedSites()
 	s.Heal(healed)
 	s.trustDisksIfNeeded(healed)
@@ -141,7 +153,7 @@ func (s *scenario) trustDisksIfNeeded(healed knowledge.SiteSet) {
 	// The counts restate the promise without knowledge.Quorum, which is under test.
 	majority := len(s.nodes)/2 + 1
 	requiredCount := majority + 1
-	if s.hasUsedWitnesses() {
+	if s.hasAllowedNonRobustExclusion() {
 		requiredCount = min(majority+2, len(s.nodes))
 	}
 	if verified.Count() >= majority || intact.Count() >= requiredCount {
@@ -152,9 +164,9 @@ func (s *scenario) trustDisksIfNeeded(healed knowledge.SiteSet) {
 	}
 }
 
-func (s *scenario) hasUsedWitnesses() bool {
+func (s *scenario) hasAllowedNonRobustExclusion() bool {
 	for _, configuration := range s.configurations {
-		if slices.ContainsFunc(configuration.Scheme.Roles, func(role scheme.Role) bool { return role.Requirement.HasWitnesses() }) {
+		if configuration.Scheme.AllowsNonRobustExclusion() {
 			return true
 		}
 	}
@@ -209,6 +221,10 @@ func (s *scenario) submitCommands() {
 		command.IsGlobal = !command.IsRead && s.drawBool(s.globalRate)
 		if s.options.HasLongRows && len(command.Keys) > 0 && s.drawBool(0.2) {
 			command.PaddingKeyCount = paddingKeyCount
+		}
+		if s.options.Seed%firstOutdatedStampSeed >= firstLargePayloadSeed && s.drawBool(0.02) {
+			command.PaddingBytes = 17_000 + s.random.IntN(10_000)
+			s.recordEvent("LargePayloads", n.site)
 		}
 		if s.hasHandovers() {
 			s.claimKeys(&command)

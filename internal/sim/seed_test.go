@@ -11,7 +11,7 @@ import (
 var requiredCounts = []string{
 	"ClustersOf3", "ClustersOf5", "ClustersOf7", "ClustersOf9", "MajorityHeals", "RequestedSwitches",
 	"LostMessages", "DuplicatedMessages", "ReorderedMessages", "StalledLinks", "LimitedLinks", "Cuts", "Partitions", "Flaps",
-	"Crashes", "KeptUnsyncedRecords", "LostUnsyncedRecords", "PowerLosses", "Pauses", "Resumes", "SlowDisks",
+	"Crashes", "KeptUnsyncedRecords", "LostUnsyncedRecords", "UnsyncedFlushes", "PowerLosses", "Pauses", "Resumes", "SlowDisks",
 	string(Wipe), string(LostLog), string(LostStore), string(Rollback), "ClockJumps", "InterruptedRecoveries",
 	"PowerOffs", "HiddenRollbacks", "SharedRollbacks", "TrustedDisks",
 	"ExecutedAnswers", "NoQuorumAnswers", "OverloadedAnswers", "UnknownAnswers", "UnknownWritesExecuted", "KeylessReads",

@@ -60,3 +60,17 @@ func TestStandingByReplicaRefusesWritesAtOnce(t *testing.T) {
 		t.Errorf("the outcome is %d; expected OutcomeOverloaded", write.Result.Outcome)
 	}
 }
+
+func TestOneOfThreeSlowReplicasReturnsAsTheSpare(t *testing.T) {
+	c, clients := startRing(t, synthesis.AdvanceClose), knowledge.NewSiteSet(ringSiteCount-1)
+	for site := range knowledge.Site(3) {
+		c.GetNode(site).SyncLatency = 120 * time.Millisecond
+	}
+	submitWrites(t, c, clients, 4*time.Second)
+	for range 8 {
+		submitWrites(t, c, clients, 500*time.Millisecond)
+		if standingBy := c.selectSites(func(n *Node) bool { return n.replica.IsStandingBy() }); standingBy.Count() != 2 {
+			t.Fatalf("sites %b stand by; expected two", standingBy)
+		}
+	}
+}

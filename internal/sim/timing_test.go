@@ -22,7 +22,12 @@ const (
 // startRing returns a serving ring7 cluster with the product's limits and a log sync of 0.2 ms.
 func startRing(t testing.TB, preset string) *Cluster {
 	t.Helper()
-	c := NewCluster(Options{RoundTrips: GetRing7().RoundTrips, Limits: replica.NewLimits(2 * time.Millisecond), KeyCount: ringKeyCount})
+	return startRingWithKeys(t, preset, ringKeyCount)
+}
+
+func startRingWithKeys(t testing.TB, preset string, keyCount int) *Cluster {
+	t.Helper()
+	c := NewCluster(Options{RoundTrips: GetRing7().RoundTrips, Limits: replica.NewLimits(2 * time.Millisecond), KeyCount: keyCount})
 	for _, n := range c.nodes {
 		n.SyncLatency = 200 * time.Microsecond
 	}

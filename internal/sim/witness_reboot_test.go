@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/synthesis"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
 
@@ -28,6 +29,20 @@ func TestFault03WitnessesNeedNoFurtherSiteWithoutCollision(t *testing.T) {
 		} else {
 			testutil.RequireNoError(t, s.CheckConvergence(0b01111, 0))
 		}
+		s.requireConvergence("Censuses")
+	}
+}
+
+// With the same requirements and load, the witness preset needs a sixth site.
+func TestFault03AnyFiveSitesResumeWithRobustExclusion(t *testing.T) {
+	plan := buildFullPreset(synthesis.Witness, 7)
+	plan.Scheme.RobustExclusion = true
+	for started := range knowledge.NewFullSiteSet(7).AllSubsets(5) {
+		s := startScript(t, plan, nil)
+		s.runLoad(s.GetSites(), 300*time.Millisecond)
+		s.applyToNodes(s.GetSites(), (*Node).PowerOff)
+		s.Heal(started)
+		testutil.RequireNoError(t, s.CheckConvergence(started, 0))
 		s.requireConvergence("Censuses")
 	}
 }

@@ -36,6 +36,16 @@ func buildEvictingWrites(firstIndex, count int) (writes []Write) {
 	return writes
 }
 
+// deletedKey matches the filter of an installed snapshot, so only a complete warm-up proves that it is absent.
+const deletedKey = "deleted"
+
+func waitUntilWarm(t *testing.T, s Store) {
+	testutil.WaitUntil(t, "the warm-up ends", func() bool {
+		_, _, isKnown := s.GetResident(nil, []byte(deletedKey))
+		return isKnown
+	})
+}
+
 func TestAbsentRowsNeedNoDiskAfterEvictionAndRestart(t *testing.T) {
 	disk := disktest.New(1)
 	s := openCachedStore(t, disk, testDirectory, newTestCache(t, evictingCacheBytes))
@@ -47,7 +57,7 @@ func TestAbsentRowsNeedNoDiskAfterEvictionAndRestart(t *testing.T) {
 	}
 	s.Flush()
 	s = openCachedStore(t, disk.Clone(0), testDirectory, newTestCache(t, evictingCacheBytes))
-	testutil.WaitUntil(t, "the warm-up ends", s.(*pebbleStore).table.HasAllKeys)
+	waitUntilWarm(t, s)
 	requireOnlyStoredKeysUnknown(t, s, "the restart")
 	for index := range writes {
 		writes[index].IsDeleted = true
@@ -66,13 +76,15 @@ func TestAbsentRowsNeedNoDiskFromTheInstallationOn(t *testing.T) {
 	}
 	changes := buildEvictingWrites(evictingRowCount-100, 100)
 	testutil.RequireNoError(t, loader.AddChanges(changes))
+	testutil.RequireNoError(t, loader.AddChanges([]Write{{Key: deletedKey}}))
+	testutil.RequireNoError(t, loader.AddChanges([]Write{{Key: deletedKey, IsDeleted: true}}))
 	testutil.RequireNoError(t, loader.Finish(nil))
 	testutil.RequireNoError(t, loader.Install())
 	if _, exists := s.Get(changes[0].Key); !exists { // the warm-up reaches it last
 		t.Fatal("a row of the snapshot's changes is absent")
 	}
 	requireOnlyStoredKeysUnknown(t, s, "the installation")
-	testutil.WaitUntil(t, "the warm-up ends", s.(*pebbleStore).table.HasAllKeys)
+	waitUntilWarm(t, s)
 	requireOnlyStoredKeysUnknown(t, s, "the warm-up")
 }
 

@@ -26,7 +26,7 @@ var (
 const (
 	batchInterval                                                   = 40 * time.Millisecond
 	commandsPerBatch, ordersPerBatch, seatsPerBatch, readsPerBatch  = 1200, 240, 1380, 92
-	batchesPerFlush, batchesPerHold, batchesPerSale, showCount      = 100, 75, 500, 600
+	batchesPerFlush, batchesPerHold, batchesPerSale, showCount      = 200, 75, 500, 600
 	orderSize, heldSeatSize, soldSeatSize, counterSize, indexPrefix = 192, 110, 30, 4, 'x'
 )
 

@@ -102,11 +102,13 @@ func (c *Cache) getTableLimit() int64 {
 }
 
 // getRunLimit returns the bytes of the runs of one store, which are in the Go heap. Each ingestion adds a
-// sublevel, so a lower limit causes more compactions.
-func (c *Cache) getRunLimit() int64 {
+// sublevel, so a lower limit causes more compactions. A compaction or a scan holds a block of each sublevel,
+// which can have longestValueBytes, so a limit below maxDeferredSublevels of those would cost more memory than it saves.
+func (c *Cache) getRunLimit(longestValueBytes int) int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	share := min(c.tableBytes, int64(limits.GetHeapLimit()/8)) / int64(max(len(c.stores), 1))
+	blockBytes := int64(maxDeferredSublevels * min(longestValueBytes, command.MaxValueBytes))
+	share := min(max(c.tableBytes, blockBytes), int64(limits.GetHeapLimit()/8)) / int64(max(len(c.stores), 1))
 	return min(max(share, minRunBytes), maxRunBytes)
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -22,6 +23,9 @@ const (
 	maxSublevels = 4 * maxDeferredSublevels
 )
 
+// yieldInterval bounds the yields of a compaction, since each can wake a thread.
+const yieldInterval = 500 * time.Microsecond
+
 // compactionScheduler grants one compaction at a time to one database, and paces it. It is its own grant handle.
 type compactionScheduler struct {
 	store    *pebbleStore
@@ -33,6 +37,7 @@ type compactionScheduler struct {
 
 	writePacer, deletionPacer pacer
 	writtenBytes              uint64 // by the running compaction
+	yieldTime                 time.Time
 }
 
 func newCompactionScheduler(s *pebbleStore) *compactionScheduler {
@@ -124,6 +129,11 @@ func (c *compactionScheduler) CumulativeStats(statistics pebble.CompactionGrantH
 	}
 }
 
-// MeasureCPU is called throughout a compaction. Yielding lets a partition loop that shares the
+// MeasureCPU is called throughout a compaction, by each of its goroutines. Yielding lets a partition loop that shares the
 // processor run before Go's preemption at 10 ms.
-func (c *compactionScheduler) MeasureCPU(pebble.CompactionGoroutineKind) { runtime.Gosched() }
+func (c *compactionScheduler) MeasureCPU(kind pebble.CompactionGoroutineKind) {
+	if kind == pebble.CompactionGoroutinePrimary && time.Since(c.yieldTime) >= yieldInterval {
+		runtime.Gosched()
+		c.yieldTime = time.Now()
+	}
+}

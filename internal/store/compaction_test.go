@@ -13,7 +13,7 @@ import (
 func countSublevels(s Store) int {
 	g := s.(*pebbleStore).acquireCurrent()
 	defer g.releaseReference()
-	return int(g.database.Metrics().Levels[0].Sublevels)
+	return g.countSublevels()
 }
 
 func TestCompactionIsDeferredUntilLevel0IsDeepOrRowsAreEvicted(t *testing.T) {

@@ -18,8 +18,11 @@ const (
 	minMemTableSize = 1 << 20
 	maxMemTableSize = 32 << 20
 	bloomBitsPerKey = 10
-	blockSize       = 16 << 10
-	tableSuffix     = ".sst"
+	blockSize       = 8 << 10
+	// A store of up to three times the cache, or minTwoLevelBytes, has no level between 0 and the last. Such a level
+	// keeps the tombstone of every short-lived row, and each compaction of level 0 rewrites them.
+	minTwoLevelBytes = 8 << 30
+	tableSuffix      = ".sst"
 )
 
 // generationNumber numbers the Pebble databases of a store, from 1.
@@ -37,10 +40,12 @@ type generation struct {
 	isObsolete     atomic.Bool // its files are deleted when it closes
 	scheduler      *compactionScheduler
 
-	ingestMutex sync.Mutex // is locked before runMutex
-	runMutex    sync.Mutex
-	runs        []*run // oldest first; its elements never change
-	runBytes    int
+	ingestMutex       sync.Mutex // is locked before runMutex
+	runMutex          sync.Mutex
+	runs              []*run // oldest first; its elements never change
+	runBytes          int
+	longestValueBytes int         // of runs
+	ingestions        []ingestion // oldest first; replaced under both mutexes
 }
 
 func (s *pebbleStore) getMemTableSize() int {
@@ -67,11 +72,10 @@ func (s *pebbleStore) buildPebbleOptions() *pebble.Options {
 	}
 	// Few large tables, each with a single index block, make a lookup touch fewer blocks.
 	options.TargetFileSizes[0] = int64(options.MemTableSize / 2)
-	// Rows that fit the cache, and their deferred level 0, need no level between that and the last.
-	options.LBaseMaxBytes = max(s.options.Cache.sizeBytes*3/2, 2*deferrableBytes)
+	options.LBaseMaxBytes = max(3*s.options.Cache.sizeBytes, minTwoLevelBytes)
 	// The lower levels inherit these.
 	options.Levels[0].BlockSize = blockSize
-	options.Levels[0].IndexBlockSize = int(options.MemTableSize / 128)
+	options.Levels[0].IndexBlockSize = int(options.MemTableSize / 32)
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.Experimental.ReadSamplingMultiplier = -1 // reads trigger no compaction

@@ -30,6 +30,8 @@ type tableWriter struct {
 	generation *generation
 	// batchNumber distinguishes the files of the writers that exist together.
 	batchNumber int
+	// ingestionID, unless it is empty, becomes a property of the tables.
+	ingestionID ingestionID
 	paths       []string
 	table       *sstable.Writer
 	tableSize   int
@@ -72,6 +74,9 @@ func (w *tableWriter) startTable(firstKey []byte) error {
 	}
 	file = vfs.NewSyncingFile(newBufferedFile(file), vfs.SyncingFileOptions{BytesPerSync: ingestedBytesPerSync})
 	options := g.store.buildPebbleOptions()
+	if w.ingestionID != "" {
+		options.BlockPropertyCollectors = append(options.BlockPropertyCollectors, func() sstable.BlockPropertyCollector { return w.ingestionID })
+	}
 	options.EnsureDefaults()
 	// The options of the last level would mark tombstones as obsolete, and iterators would skip them.
 	w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options.MakeWriterOptions(0, g.database.TableFormat()))
@@ -112,26 +117,32 @@ func (g *generation) getRuns(openView func()) []*run {
 // appendRun applies a batch without Pebble's memtable, whose skip list costs more than a merge. It returns
 // the fraction of their bounds that the runs have reached.
 func (g *generation) appendRun(r *run) (fillRatio float64) {
-	limitBytes := g.store.options.Cache.getRunLimit()
 	g.runMutex.Lock()
 	defer g.runMutex.Unlock()
 	g.runs = append(g.runs, r)
-	g.runBytes += len(r.data)
+	g.countRunLocked(r)
+	limitBytes := g.store.options.Cache.getRunLimit(g.longestValueBytes)
 	return max(float64(len(g.runs))/maxRunCount, float64(g.runBytes)/float64(limitBytes))
 }
 
-// boundRuns ingests the runs in the background from half of their bounds, so that the writer waits only at a bound.
+func (g *generation) countRunLocked(r *run) {
+	g.runBytes, g.longestValueBytes = g.runBytes+len(r.data), max(g.longestValueBytes, r.longestValueBytes)
+}
+
+// boundRuns ingests the runs in the background from half of their bounds, so that the writer waits only at a bound,
+// and only for the ingestion in progress.
 func (g *generation) boundRuns(fillRatio float64) {
 	if fillRatio >= 1 {
-		g.store.stopOnError(g.ingestRuns())
-	} else if fillRatio >= 0.5 && g.ingestMutex.TryLock() {
-		g.referenceCount.Add(1)
-		g.store.background.Go(func() {
-			defer g.releaseReference()
-			defer g.ingestMutex.Unlock()
-			g.store.stopOnError(g.ingestRunsLocked())
-		})
+		g.ingestMutex.Lock()
+	} else if fillRatio < 0.5 || !g.ingestMutex.TryLock() {
+		return
 	}
+	g.referenceCount.Add(1)
+	g.store.background.Go(func() {
+		defer g.releaseReference()
+		defer g.ingestMutex.Unlock()
+		g.store.stopOnError(g.ingestRunsLocked())
+	})
 }
 
 // ingestRuns moves the runs to Pebble, durably. Their last header is in the same ingestion.
@@ -141,26 +152,33 @@ func (g *generation) ingestRuns() error {
 	return g.ingestRunsLocked()
 }
 
+func (g *generation) countSublevels() int { return int(g.database.Metrics().Levels[0].Sublevels) }
+
 func (g *generation) ingestRunsLocked() error {
 	runs := g.getRuns(nil)
 	if len(runs) == 0 {
 		return nil
 	}
-	for g.database.Metrics().Levels[0].Sublevels >= maxSublevels {
+	for g.countSublevels() >= maxSublevels {
 		time.Sleep(stallPollInterval)
 	}
-	writer := tableWriter{generation: g}
-	if err := writer.addRuns(runs); err != nil {
+	writer := flush{tableWriter: tableWriter{generation: g}}
+	if g.store.table.HasEvicted() {
+		writer.ingestionID = newIngestionID()
+	}
+	if err := writer.writeRuns(runs); err != nil {
 		return err
 	}
 	if err := writer.ingestTables(); err != nil {
 		return err
 	}
+	ingestions := writer.appendIngestion(g.ingestions, min(g.countSublevels(), maxDeferredSublevels))
 	g.runMutex.Lock()
 	defer g.runMutex.Unlock()
-	g.runs = slices.Clone(g.runs[len(runs):])
-	for _, r := range runs {
-		g.runBytes -= len(r.data)
+	g.runs, g.ingestions = slices.Clone(g.runs[len(runs):]), ingestions
+	g.runBytes, g.longestValueBytes = 0, 0
+	for _, r := range g.runs {
+		g.countRunLocked(r)
 	}
 	return nil
 }

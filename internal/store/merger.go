@@ -59,6 +59,8 @@ type runMerger struct {
 	winner int
 	// nextKey is the key that popRow returns next, or nil after the last.
 	nextKey []byte
+	// hasHiddenVersion means that an older run also had the last result of popRow.
+	hasHiddenVersion bool
 }
 
 func newRunMerger(runs []*run, from []byte) *runMerger {
@@ -124,7 +126,9 @@ func (m *runMerger) hasKeyBelow(limit []byte) bool {
 func (m *runMerger) popRow() (key, value []byte, exists bool) {
 	key, cursor := m.nextKey, m.cursors[m.winner]
 	value, exists = cursor.run.getValue(cursor.index)
+	m.hasHiddenVersion = false
 	for m.advanceWinner(); m.cursors[m.winner].prefix == cursor.prefix && bytes.Equal(m.nextKey, key); {
+		m.hasHiddenVersion = true
 		m.advanceWinner()
 	}
 	return key, value, exists

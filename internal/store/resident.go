@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/vurelia/onetrip/internal/rowkey"
 	"github.com/vurelia/onetrip/internal/rowtable"
 )
 
@@ -49,7 +50,11 @@ func isIndexKey[Key string | []byte](s *pebbleStore, key Key) bool {
 	return len(key) > 0 && key[0] != 0 && (key[0] == s.options.IndexPrefix || key[0] == s.options.manifestPrefix)
 }
 
-func (s *pebbleStore) PrefetchResident(keys [][]byte) { s.table.PrefetchKeys(keys) }
+func (s *pebbleStore) ResolveResident(buffer []byte, rows []*rowkey.Lookup) []byte {
+	return s.table.ResolveRows(buffer, rows)
+}
+
+func (s *pebbleStore) SelectEvicted(keys [][]byte) [][]byte { return s.table.SelectEvicted(keys) }
 
 func (s *pebbleStore) updateTableLimit() {
 	s.writeMutex.Lock()
@@ -70,6 +75,7 @@ func (s *pebbleStore) updateTableLocked(g *generation, writes []Write) {
 			s.table.Apply(writes[start:end], reader.hasRow)
 		}
 	}
+	s.options.Cache.recordLengths(writes) // after the reader, which needs the previous lengths
 	if s.table.HasEvicted() {
 		s.options.Cache.growBlockCache()
 	}

@@ -15,7 +15,6 @@ func (s *pebbleStore) Apply(writes []Write, header []byte) {
 	g := s.acquireCurrent()
 	defer g.releaseReference()
 	r := newRun(writes, encodeHeaderValue(g.batchCount.Load()+1, header))
-	s.options.Cache.recordLengths(writes)
 	s.writeMutex.Lock()
 	s.applyFillsLocked()
 	s.updateTableLocked(g, writes) // reads the rows as they are before the run

@@ -10,20 +10,16 @@ import (
 	"github.com/vurelia/onetrip/internal/cacheline"
 )
 
-const (
-	// keysPerFilterWord gives a run's bloom filter about 0.5% of false positives.
-	keysPerFilterWord = 4
-	// copyLookahead is how many writes ahead newRun prefetches their values.
-	copyLookahead = 8
-)
-
-var filterSeed = maphash.MakeSeed()
+// copyLookahead is how many writes ahead newRun prefetches their values.
+const copyLookahead = 8
 
 // run is an applied batch that Pebble does not have yet. It is sorted, immutable and pointer-free.
 type run struct {
 	data   []byte // Pebble keys and values
 	rows   []runRow
-	filter []uint64 // a bloom filter of the keys, with the bits of each in one word
+	filter keyFilter
+
+	longestValueBytes int
 }
 
 // runRow locates a key and its value, which ends where the next key starts. The last one is a sentinel.
@@ -44,24 +40,20 @@ func newRun(writes []Write, headerValue []byte) *run {
 	for index := range writes {
 		size += 1 + len(writes[index].Key) + len(writes[index].Value)
 	}
-	r := &run{filter: make([]uint64, 1+len(writes)/keysPerFilterWord)}
+	r := &run{filter: newKeyFilter(len(writes))}
 	data, rows := make([]byte, 0, size), make([]runRow, 0, len(writes)+2)
 	for index := range writes {
 		cacheline.PrefetchSlice(writes[min(index+copyLookahead, len(writes)-1)].Value)
 		write := &writes[index]
 		rows = append(rows, runRow{len(data), uint32(1 + len(write.Key)), write.IsDeleted})
 		data = append(appendRowKey(data, write.Key), write.Value...)
-		word, bits := r.locateFilterBits(maphash.String(filterSeed, write.Key))
-		*word |= bits
+		r.longestValueBytes = max(r.longestValueBytes, len(write.Value))
+		r.filter.addHash(maphash.String(filterSeed, write.Key))
 	}
 	rows = append(rows, runRow{keyOffset: len(data), keySize: uint32(len(headerKey))}, runRow{keyOffset: size})
 	data = append(append(data, headerKey...), headerValue...)
 	r.data, r.rows = data, rows
 	return r
-}
-
-func (r *run) locateFilterBits(hash uint64) (word *uint64, bits uint64) {
-	return &r.filter[hash>>32*uint64(len(r.filter))>>32], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63)
 }
 
 func (r *run) getRowCount() int { return len(r.rows) - 1 }
@@ -80,18 +72,18 @@ func (r *run) seekKey(key []byte) int {
 	return sort.Search(r.getRowCount(), func(index int) bool { return bytes.Compare(r.getKey(index), key) >= 0 })
 }
 
-// findInRuns returns a copy of the newest value of rowKey. runs is ordered from the oldest.
+// findInRuns returns the newest value of rowKey, which aliases its run. runs is ordered from the oldest.
 func findInRuns(runs []*run, rowKey []byte) (value []byte, exists, isFound bool) {
-	hash := maphash.Bytes(filterSeed, rowKey[1:])
+	probe := newFilterProbe(maphash.Bytes(filterSeed, rowKey[1:]))
 	for _, r := range slices.Backward(runs) {
-		if word, bits := r.locateFilterBits(hash); *word&bits != bits {
+		if r.filter.excludesAll(probe) {
 			continue
 		}
 		if index := r.seekKey(rowKey); bytes.Equal(r.getKey(index), rowKey) {
 			if value, exists = r.getValue(index); !exists {
 				return nil, false, true
 			}
-			return bytes.Clone(value), true, true
+			return value, true, true
 		}
 	}
 	return nil, false, false

@@ -9,6 +9,8 @@ package store
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vurelia/onetrip/internal/rowkey"
+
 	"github.com/vurelia/onetrip/internal/diskfile"
 	"github.com/vurelia/onetrip/internal/rowtable"
 )
@@ -41,8 +43,10 @@ type Store interface {
 	// GetResident appends the value of key to buffer, without I/O or waiting for Apply. If isKnown is
 	// false, the answer is not in memory and the caller must use Get or GetMany.
 	GetResident(buffer, key []byte) (extended []byte, exists, isKnown bool)
-	// PrefetchResident starts to load the rows of keys into the processor's cache, for GetResident.
-	PrefetchResident(keys [][]byte)
+	// ResolveResident is GetResident for many rows outside the index, but may skip any. It overwrites elements of rows.
+	ResolveResident(buffer []byte, rows []*rowkey.Lookup) (extended []byte)
+	// SelectEvicted returns those of keys that the row table may not know, in place. It is faster than GetResident.
+	SelectEvicted(keys [][]byte) [][]byte
 	// IsResident reports whether GetResident knows every key outside the index at present.
 	IsResident() bool
 	// GetStatistics does no I/O and does not wait for Apply.

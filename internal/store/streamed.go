@@ -17,7 +17,6 @@ func (s *pebbleStore) ingestBatch(writes []Write, header []byte, buildValue func
 	writer := tableWriter{generation: g}
 	for _, write := range writes {
 		write.Value = buildValue(write)
-		s.options.Cache.lengths.RecordRow(write.Key, len(write.Value))
 		s.updateTableLocked(g, []Write{write})
 		s.stopOnError(writer.addRow(appendRowKey(nil, write.Key), write.Value, !write.IsDeleted))
 	}

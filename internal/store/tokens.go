@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/rowkey"
 	"github.com/vurelia/onetrip/internal/tokentable"
 )
 
@@ -19,6 +20,8 @@ import (
 type TokenStore struct {
 	*pebbleStore
 	tokens atomic.Pointer[tokentable.Table]
+	// loaderIndexBytes is the size of the index of a snapshot that is being received.
+	loaderIndexBytes atomic.Int64
 	// mayHaveLegacyTokens is false while the other rows have no client's token, which saves a lookup for each new one.
 	mayHaveLegacyTokens atomic.Bool
 
@@ -57,7 +60,7 @@ func OpenWithTokens(directory string, options Options) (*TokenStore, []byte, err
 }
 
 func (s *TokenStore) chargeIndexToCache() {
-	if size := s.tokens.Load().GetIndexSize(); s.tokenIndexBytes.Swap(size) != size {
+	if size := s.tokens.Load().GetIndexSize() + s.loaderIndexBytes.Load(); s.tokenIndexBytes.Swap(size) != size {
 		s.updateTableLimit()
 	}
 }
@@ -87,17 +90,23 @@ func (s *TokenStore) isAbsentLegacyToken(key []byte) bool {
 	return command.IsLegacyToken(key) && !s.mayHaveLegacyTokens.Load()
 }
 
-// PrefetchResident implements Store. It overwrites elements of keys.
-func (s *TokenStore) PrefetchResident(keys [][]byte) {
-	otherKeys := keys[:0]
-	for _, key := range keys {
-		if isCompactToken(key) {
-			s.tokens.Load().PrefetchKey(key)
-		} else if !s.isAbsentLegacyToken(key) {
-			otherKeys = append(otherKeys, key)
+// ResolveResident implements Store.
+func (s *TokenStore) ResolveResident(buffer []byte, rows []*rowkey.Lookup) []byte {
+	tokens, tokenRows, otherRows := s.tokens.Load(), make([]*rowkey.Lookup, 0, 64), rows[:0]
+	for _, row := range rows {
+		if isCompactToken(row.Key) {
+			tokens.PrefetchKey(row.Key)
+			tokenRows = append(tokenRows, row)
+		} else if row.IsResolved = s.isAbsentLegacyToken(row.Key); !row.IsResolved {
+			otherRows = append(otherRows, row)
 		}
 	}
-	s.pebbleStore.PrefetchResident(otherKeys)
+	buffer = s.pebbleStore.ResolveResident(buffer, otherRows)
+	for _, row := range tokenRows {
+		value, isKnown := tokens.GetResident(row.Key)
+		row.IsResolved = isKnown && value == nil
+	}
+	return buffer
 }
 
 // Get implements Store.
@@ -175,7 +184,7 @@ func (s *TokenStore) applyBatch(writes []Write, header []byte, applyOtherRows fu
 	applyOtherRows(s.otherRows, header)
 	clear(s.otherRows)
 	s.applyMutex.Unlock()
-	if tokens.NeedsSpill() {
+	if tokens.NeedsSpill(int(s.options.Cache.getRunLimit(0) / 4)) { // The runs hold a copy, and a spill builds another.
 		s.spillMutex.Lock()
 		defer s.spillMutex.Unlock()
 		s.spillTokensLocked()

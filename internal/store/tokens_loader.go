@@ -91,7 +91,13 @@ func (l *tokenLoader) writeTokens(writes []Write) error {
 		return err
 	}
 	l.updateManifest(append(manifest, spill.Commit()...))
+	l.chargeIndexToCache(l.tokens.GetIndexSize())
 	return nil
+}
+
+func (l *tokenLoader) chargeIndexToCache(byteCount int64) {
+	l.store.loaderIndexBytes.Store(byteCount)
+	l.store.chargeIndexToCache()
 }
 
 func (l *tokenLoader) updateManifest(writes []Write) {
@@ -131,12 +137,14 @@ func (l *tokenLoader) Install() error {
 	}
 	s.background.Go(s.tokens.Swap(l.tokens).Close)
 	s.header, l.tokens = l.header, nil
+	l.chargeIndexToCache(0)
 	return nil
 }
 
 func (l *tokenLoader) Discard() {
 	if l.tokens != nil {
 		l.tokens.Close()
+		l.chargeIndexToCache(0)
 	}
 	l.Loader.Discard()
 }

@@ -15,6 +15,8 @@ const (
 	warmUpReaderCount = 3
 	// warmUpStepBytes is the amount of rows that each reader loads before the warm-up lets Apply run.
 	warmUpStepBytes = 2 << 20
+	// A step also has minWarmUpStepRows, because it starts with a block of each sublevel, which can be a long value.
+	minWarmUpStepRows = eagerSublevels
 	// warmUpChunkBytes is the amount of rows that a reader passes to the writer at a time.
 	warmUpChunkBytes = 256 << 10
 	warmUpChunkCount = 4 * warmUpReaderCount
@@ -115,16 +117,16 @@ func (w *warmUp) runStep() error {
 	return nil
 }
 
-// readChunks reads about warmUpStepBytes of rows, and removes them from r.
+// readChunks reads the rows of one step, and removes them from r.
 func (w *warmUp) readChunks(r *keyRange, fullChunks chan<- *rowChunk) error {
-	chunk, byteCount := <-w.emptyChunks, 0
+	chunk, byteCount, rowCount := <-w.emptyChunks, 0, 0
 	r.isLoaded = true
 	err := w.store.scanCurrent(r.from, r.to, func(key, value []byte) bool {
 		if isIndexKey(w.store, key) {
 			r.from, r.isLoaded = []byte{key[0] + 1}, key[0] == math.MaxUint8
 			return false
 		}
-		if byteCount >= warmUpStepBytes {
+		if byteCount >= warmUpStepBytes && rowCount >= minWarmUpStepRows {
 			r.from, r.isLoaded = bytes.Clone(key), false
 			return false
 		}
@@ -133,7 +135,7 @@ func (w *warmUp) readChunks(r *keyRange, fullChunks chan<- *rowChunk) error {
 			chunk = <-w.emptyChunks
 		}
 		chunk.appendRow(key, value)
-		byteCount += len(key) + len(value)
+		byteCount, rowCount = byteCount+len(key)+len(value), rowCount+1
 		return true
 	})
 	fullChunks <- chunk

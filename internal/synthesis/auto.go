@@ -53,7 +53,7 @@ func (m *model) buildAuto() scheme.Scheme {
 		earlyVoting := advanceClose.scheme
 		earlyVoting.Name, earlyVoting.EarlyVotes = Mixture, true
 		searchFrom(earlyVoting)
-		searchFrom(m.selectLowestMean([]scheme.Scheme{m.buildWitness(), m.buildLeaderless(), m.buildFixedQuorum(), m.buildFastQuorum()}))
+		searchFrom(m.selectLowestMean([]scheme.Scheme{m.buildRobustWitness(), m.buildLeaderless(), m.buildFixedQuorum(), m.buildFastQuorum()}))
 	}
 	final := m.newCandidate(best.scheme, finalPrecision).scheme
 	if !final.EarlyVotes {

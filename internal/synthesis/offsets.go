@@ -25,14 +25,15 @@ const (
 
 // closeLatenesses are the delays of advance closes for which the offsets leave a margin where they
 // can: that of a busy partition, the mean and the maximum of an idle one, and a delay spike.
-var closeLatenesses = []time.Duration{3 * time.Millisecond, idleStatusInterval / 2, idleStatusInterval, baseCloseSlack}
+var closeLatenesses = []time.Duration{3 * time.Millisecond, idleStatusInterval / 2, idleStatusInterval, closeSlack}
 
 // latencyTerm is one kind of latency as a function of the offsets. The latency of site p is the
 // maximum of commits[p] and, over streams q, of min(offset[p] - offset[q] + waits[p][q], limits[p][q]).
 type latencyTerm struct {
-	weight  float64
-	commits siteTimes
-	waits   [knowledge.MaxSites]siteTimes
+	weight      float64
+	siteWeights *siteWeights
+	commits     siteTimes
+	waits       [knowledge.MaxSites]siteTimes
 	// limits holds when early votes alone rule a stream out.
 	limits [knowledge.MaxSites]siteTimes
 	// floors, unless nil, makes the term the latency times its cube in floors, which penalizes the tail.
@@ -41,8 +42,9 @@ type latencyTerm struct {
 
 // newLatencyTerms returns the cold and contended latencies of s, as getLatencies computes them but
 // without deadline closes, which are slower than the origin's close on a working link.
-func (n *network) newLatencyTerms(s *scheme.Scheme, coldWeight, contendedWeight float64) (cold, contended latencyTerm) {
+func (n *network) newLatencyTerms(s *scheme.Scheme, weights *siteWeights, coldWeight, contendedWeight float64) (cold, contended latencyTerm) {
 	cold.weight, contended.weight = coldWeight, contendedWeight
+	cold.siteWeights, contended.siteWeights = weights, weights
 	for site := range n.live.All() {
 		arrivals := n.getArrivalTimes(s, site)
 		issue := arrivals[s.Roles[site].Origin]
@@ -53,7 +55,7 @@ func (n *network) newLatencyTerms(s *scheme.Scheme, coldWeight, contendedWeight 
 			contended.waits[site][stream] = issue + n.getCommitDelay(other, site)
 			cold.limits[site][stream], contended.limits[site][stream] = never, never
 			if s.EarlyVotes {
-				cold.limits[site][stream] = n.getRuleOutTime(other, &arrivals, site, cold.commits[site])
+				cold.limits[site][stream] = n.getRuleOutTime(s, other, &arrivals, site, cold.commits[site])
 			}
 		}
 	}
@@ -73,24 +75,25 @@ func newMarginTerm(cold latencyTerm, lateness time.Duration) latencyTerm {
 
 // offsetObjective is a weighted sum of latency terms over the live sites.
 type offsetObjective struct {
-	sites   []knowledge.Site
-	weights *siteWeights
-	terms   []latencyTerm
+	sites []knowledge.Site
+	terms []latencyTerm
 }
 
 func (m *model) newOffsetObjective(s *scheme.Scheme, weights costWeights, hasMargins bool) *offsetObjective {
-	objective := &offsetObjective{weights: &m.searchWeights}
+	objective := &offsetObjective{}
 	for site := range m.live.All() {
 		objective.sites = append(objective.sites, site)
 	}
-	if m.maxJitter == 0 {
+	if !m.hasTail() {
 		weights = costWeights{cold: weights.cold + weights.tailCold, contended: weights.contended + weights.tailContended}
 	}
-	cold, contended := m.newLatencyTerms(s, weights.cold, weights.contended)
+	cold, contended := m.newLatencyTerms(s, &m.searchWeights, weights.cold, weights.contended)
 	objective.terms = append(objective.terms, cold, contended)
 	if weights.tailCold+weights.tailContended > 0 {
-		tailCold, tailContended := m.tail.newLatencyTerms(s, weights.tailCold, weights.tailContended)
-		objective.terms = append(objective.terms, tailCold, tailContended)
+		tailCold, tailContended := m.tail.newLatencyTerms(s, &m.searchWeights, weights.tailCold, weights.tailContended)
+		isolation := tailCold
+		isolation.weight, isolation.siteWeights = weights.isolation, &m.isolationWeights
+		objective.terms = append(objective.terms, tailCold, tailContended, isolation)
 	}
 	if hasMargins {
 		fairness := contended
@@ -124,7 +127,7 @@ func (o *offsetObjective) evaluateOffsets(offsets *siteTimes) float64 {
 				ratio := value / float64(term.floors[site]+time.Millisecond)
 				value *= ratio * ratio * ratio
 			}
-			sum += term.weight * o.weights[site] * value
+			sum += term.weight * term.siteWeights[site] * value
 		}
 	}
 	return sum

@@ -19,7 +19,7 @@ const (
 	collisionFloors = 3
 )
 
-// Prediction is the write latency of a scheme with direct links and no processing time.
+// Prediction is the write latency of a scheme with no processing time.
 type Prediction struct {
 	// SiteLatencies holds each site's latency without conflicts, and 0 for a site that is not live.
 	SiteLatencies []time.Duration
@@ -29,7 +29,7 @@ type Prediction struct {
 	// Mean and ContendedMean are the means of those latencies by site weight.
 	Mean, ContendedMean time.Duration
 	// Cost is what Auto minimizes: a weighted mean of the mean and tail latencies at the input's
-	// conflict rate and jitter, collisions included.
+	// conflict rate, jitter and stalls, collisions included.
 	Cost time.Duration
 }
 
@@ -43,7 +43,7 @@ func Predict(s *scheme.Scheme, input Input) Prediction {
 func (m *model) predictLatency(s *scheme.Scheme) Prediction {
 	cold, contended := m.getLatencies(s)
 	tailCold, tailContended := cold, contended
-	if m.maxJitter > 0 {
+	if m.hasTail() {
 		tailCold, tailContended = m.tail.getLatencies(s)
 	}
 	return Prediction{
@@ -55,9 +55,12 @@ func (m *model) predictLatency(s *scheme.Scheme) Prediction {
 	}
 }
 
-// costWeights are the coefficients of the latencies in the cost. They sum to 1.
+// costWeights are the coefficients of the latencies in the cost.
 type costWeights struct {
-	cold, contended, tailCold, tailContended, collision float64
+	cold, contended, tailCold, tailContended, collision float64 // These sum to 1.
+	// isolation is a penalty for what one site's stalls add to the others' cold writes. Without it a search spreads
+	// the stalls over all sites to save that one a delegate.
+	isolation float64
 }
 
 // getTailWeight returns how far a slow case with the given share of the writes determines the tail.
@@ -73,6 +76,7 @@ func (m *model) getCostWeights(hasEarlyVotes bool) costWeights {
 	}
 	conflictTail, collisionTail := getTailWeight(conflictRate), getTailWeight(collisionRate)
 	return costWeights{
+		isolation:     1,
 		cold:          (1 - tailWeight) * (1 - conflictRate),
 		contended:     (1 - tailWeight) * (conflictRate - collisionRate),
 		tailCold:      tailWeight * (1 - conflictTail),
@@ -83,19 +87,20 @@ func (m *model) getCostWeights(hasEarlyVotes bool) costWeights {
 
 func (m *model) getCost(hasEarlyVotes bool, cold, contended, tailCold, tailContended *siteTimes) time.Duration {
 	weights := m.getCostWeights(hasEarlyVotes)
-	var costs siteTimes
+	var costs, penalties siteTimes
 	for site := range m.live.All() {
+		penalties[site] = time.Duration(weights.isolation * float64(tailCold[site]-m.tailFloors[site]))
 		collision := max(collisionFloors*m.floors[site], tailContended[site])
 		costs[site] = time.Duration(weights.cold*float64(cold[site]) + weights.contended*float64(contended[site]) +
 			weights.tailCold*float64(tailCold[site]) + weights.tailContended*float64(tailContended[site]) +
 			weights.collision*float64(collision))
 	}
-	return m.searchWeights.getMean(&costs)
+	return m.searchWeights.getMean(&costs) + m.isolationWeights.getMean(&penalties)
 }
 
 // getFloorCost returns a lower bound on the cost of any scheme: every write that does not collide
 // takes one floor over the shortest paths, which a delegate can follow.
 func (m *model) getFloorCost(hasEarlyVotes bool) time.Duration {
-	floors, tailFloors := m.getShortestPaths().getFloors(), m.tail.getShortestPaths().getFloors()
-	return m.getCost(hasEarlyVotes, &floors, &floors, &tailFloors, &tailFloors)
+	floors := m.computeLowestFloors()
+	return m.getCost(hasEarlyVotes, &floors, &floors, &m.tailFloors, &m.tailFloors)
 }

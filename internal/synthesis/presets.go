@@ -14,7 +14,7 @@ func (m *model) newScheme(name string, hasEarlyVotes bool, getRole func(knowledg
 			roles[site] = getRole(site)
 		}
 	}
-	return scheme.Scheme{Name: name, Live: m.live, Roles: roles, EarlyVotes: hasEarlyVotes, CloseSlack: m.getCloseSlack()}
+	return scheme.Scheme{Name: name, Live: m.live, Roles: roles, EarlyVotes: hasEarlyVotes, RobustExclusion: true, CloseSlack: closeSlack}
 }
 
 // newThresholdRole returns the role that commits on origin and any acceptorCount-1 other live sites.

@@ -26,7 +26,7 @@ func Reconsider(policy string, current *scheme.Scheme, input Input) (next scheme
 		return *current, fmt.Sprintf("kept %s: %v", current.Name, err), false
 	}
 	m := newModel(input)
-	if cause := m.findMismatch(current); cause != "" {
+	if cause := m.findMismatch(policy, current); cause != "" {
 		next = m.buildScheme(policy)
 		return next, fmt.Sprintf("chose %s: %s", next.Name, cause), true
 	}
@@ -37,28 +37,32 @@ func Reconsider(policy string, current *scheme.Scheme, input Input) (next scheme
 }
 
 // findMismatch describes why current must be replaced whatever its cost, or returns "".
-func (m *model) findMismatch(current *scheme.Scheme) string {
+func (m *model) findMismatch(policy string, current *scheme.Scheme) string {
 	if current.Live != m.live || len(current.Roles) != m.siteCount {
 		return fmt.Sprintf("the set of live sites changed (%d live, previously %d)", m.live.Count(), current.Live.Count())
 	}
-	// Too little slack excludes proposals that are merely late. Too much prolongs a silent site's stall.
-	if slack := m.getCloseSlack(); slack > current.CloseSlack+baseCloseSlack/2 || 2*slack < current.CloseSlack {
-		return fmt.Sprintf("jitter of %s needs a close slack of %s instead of %s",
-			formatDuration(m.maxJitter), formatDuration(slack), formatDuration(current.CloseSlack))
+	if policy == Auto && current.AllowsNonRobustExclusion() {
+		return fmt.Sprintf("%s can need a further site after a power loss", current.Name)
 	}
 	return ""
 }
 
 func (m *model) reconsiderAuto(current *scheme.Scheme) (next scheme.Scheme, reason string, shouldSwitch bool) {
-	currentCost := m.predictLatency(current).Cost
+	previous := candidate{*current, m.predictLatency(current).Cost}
 	// This is the common case, and it needs no search.
-	if floorCost := m.getFloorCost(false); !isClearGain(currentCost, floorCost, autoSwitchGain) {
+	if floorCost := m.getFloorCost(false); current.Name == AdvanceClose && !isClearGain(previous.cost, floorCost, autoSwitchGain) {
 		return *current, fmt.Sprintf("kept %s: predicted cost %s, against a floor of %s",
-			current.Name, formatDuration(currentCost), formatDuration(floorCost)), false
+			current.Name, formatDuration(previous.cost), formatDuration(floorCost)), false
 	}
 	next = m.buildScheme(Auto)
+	best := candidate{next, m.predictLatency(&next).Cost}
+	// A delegate that has outlasted its cause costs too little for a clear gain, but one site bears all of that.
+	isSimpler := next.Name == AdvanceClose && current.Name != AdvanceClose && previous.isImprovedBy(best.cost)
 	metric := fmt.Sprintf("cost at %.1f%% conflicts", 100*m.conflictRate)
-	return selectScheme(candidate{*current, currentCost}, candidate{next, m.predictLatency(&next).Cost}, autoSwitchGain, metric)
+	if m.longestStall >= minSwitchGain {
+		metric += " and stalls of " + formatDuration(m.longestStall)
+	}
+	return selectScheme(previous, best, isSimpler || isClearGain(previous.cost, best.cost, autoSwitchGain), metric)
 }
 
 func (m *model) reconsiderPinned(policy string, current *scheme.Scheme) (next scheme.Scheme, reason string, shouldSwitch bool) {
@@ -75,12 +79,13 @@ func (m *model) reconsiderPinned(policy string, current *scheme.Scheme) (next sc
 		}
 		return candidate{*s, prediction.Mean}
 	}
-	return selectScheme(measureScheme(current), measureScheme(&next), pinnedSwitchGain, "mean")
+	previous, best := measureScheme(current), measureScheme(&next)
+	return selectScheme(previous, best, isClearGain(previous.cost, best.cost, pinnedSwitchGain), "mean")
 }
 
 // selectScheme returns the result of Reconsider for two candidates whose costs are of the named metric.
-func selectScheme(current, best candidate, minGain float64, metric string) (next scheme.Scheme, reason string, shouldSwitch bool) {
-	if isClearGain(current.cost, best.cost, minGain) {
+func selectScheme(current, best candidate, isBetter bool, metric string) (next scheme.Scheme, reason string, shouldSwitch bool) {
+	if isBetter {
 		return best.scheme, fmt.Sprintf("chose %s: predicted %s is %s, against %s for the previous %s",
 			best.scheme.Name, metric, formatDuration(best.cost), formatDuration(current.cost), current.scheme.Name), true
 	}
@@ -114,6 +119,7 @@ func (i *Input) IsCloseTo(other *Input) bool {
 	return i.Live == other.Live && math.Abs(i.ConflictRate-other.ConflictRate) <= conflictTolerance &&
 		areMatricesClose(i.RoundTrips, other.RoundTrips, roundTripTolerance) &&
 		areMatricesClose(i.Jitter, other.Jitter, jitterTolerance) &&
+		slices.EqualFunc(i.Stalls[:], other.Stalls[:], func(a, b time.Duration) bool { return (a - b).Abs() <= jitterTolerance+b/8 }) &&
 		slices.EqualFunc(i.Weights, other.Weights, func(a, b float64) bool {
 			return math.Abs(a*otherTotal-b*total) <= shareTolerance*total*otherTotal
 		})

@@ -63,6 +63,8 @@ func TestReconsiderReportsCause(t *testing.T) {
 	ring := parseInput(t, topologies.Ring7)
 	degraded, noisy, contended, invalid := ring, ring, ring, ring
 	degraded.Live, noisy.Jitter, contended.ConflictRate, invalid.Live = 0b0111111, newSiteJitter(7, 0, 80*time.Millisecond), 0.05, 1
+	stalling := ring
+	stalling.Stalls[2] = 190 * time.Millisecond
 	deriveFallback := func(name string) *scheme.Scheme {
 		fallback := mustBuild(t, name, degraded).DeriveFallback(ring.Live)
 		return &fallback
@@ -75,10 +77,12 @@ func TestReconsiderReportsCause(t *testing.T) {
 	}{
 		{Auto, mustBuild(t, Auto, ring), ring, "kept advance-close: predicted cost 124.3 ms"},
 		{Auto, mustBuild(t, Auto, ring), degraded, "chose advance-close: the set of live sites changed (6 live, previously 7)"},
-		{Auto, mustBuild(t, Witness, ring), contended, "chose advance-close: predicted cost at 5.0% conflicts"},
+		{Auto, mustBuild(t, Witness, ring), ring, "chose advance-close: witness can need a further site"},
+		{Auto, mustBuild(t, Leaderless, ring), contended, "chose advance-close: predicted cost at 5.0% conflicts"},
 		{Auto, mustBuild(t, Auto, ring), invalid, "kept advance-close: live sites 1 must be a majority"},
-		{Witness, mustBuild(t, Witness, ring), noisy, "chose witness: jitter of 80.0 ms needs a close slack of 130.0 ms"},
-		{Witness, mustBuild(t, Witness, noisy), ring, "chose witness: jitter of 0.0 ms needs a close slack of 50.0 ms"},
+		{Witness, mustBuild(t, Witness, ring), noisy, "kept witness"},
+		{Auto, mustBuild(t, Auto, ring), stalling, "chose mixture: predicted cost at 0.0% conflicts and stalls of 190.0 ms"},
+		{Auto, mustBuild(t, Auto, stalling), ring, "chose advance-close: predicted cost"},
 		{Witness, mustBuild(t, Witness, ring), contended, "kept witness"},
 		{Witness, deriveFallback(Witness), ring, "chose witness: the scheme is pinned"},
 		{Leader, deriveFallback(Leader), ring, "chose leader: the scheme is pinned"},

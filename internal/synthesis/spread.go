@@ -77,7 +77,7 @@ func (m *model) traceWrite(s *scheme.Scheme, site knowledge.Site) Spread {
 			Arrival:    convertToMilliseconds(arrivals[other]),
 			Vote:       getKnownTime(knowledge.Alternative{Acceptors: knowledge.NewSiteSet(other)}),
 			Witnessed:  []int{},
-			Close:      convertToMilliseconds(m.getRuleOutTime(&s.Roles[other], &closeTimes, site, 0)),
+			Close:      convertToMilliseconds(m.getRuleOutTime(s, &s.Roles[other], &closeTimes, site, 0)),
 		}
 		if subjects := fastest.Witnesses[other]; subjects != 0 {
 			var confirmation knowledge.Alternative

@@ -16,7 +16,7 @@ import (
 
 // The policies that Build and Reconsider accept. All but Auto are presets.
 const (
-	Auto         = "auto"
+	Auto         = scheme.AutoPolicy
 	Leader       = "leader"
 	FastQuorum   = "fast-quorum"
 	FixedQuorum  = "fixed-quorum"
@@ -37,6 +37,8 @@ type Input struct {
 	RoundTrips [][]time.Duration
 	// Jitter holds how much longer than RoundTrips a slow round trip takes. It may be nil.
 	Jitter [][]time.Duration
+	// Stalls holds the tail of the time that a message waits for each site's stalled processor or disk.
+	Stalls [knowledge.MaxSites]time.Duration
 	// Weights holds each site's share of the writes, in any unit. Nil or all zero means equal shares.
 	Weights []float64
 	// Live is the set of sites that the scheme may use. It must be at least a majority.
@@ -59,6 +61,9 @@ func (i *Input) Validate() error {
 	}
 	if i.Jitter != nil && !isDelayMatrix(i.Jitter, siteCount) {
 		return fmt.Errorf("jitter %v must be a non-negative square matrix of %d sites", i.Jitter, siteCount)
+	}
+	if slices.Min(i.Stalls[:]) < 0 {
+		return fmt.Errorf("stalls %v must be non-negative", i.Stalls)
 	}
 	isInvalidWeight := func(weight float64) bool { return weight < 0 || math.IsNaN(weight) || math.IsInf(weight, 0) }
 	if i.Weights != nil && (len(i.Weights) != siteCount || slices.ContainsFunc(i.Weights, isInvalidWeight)) {

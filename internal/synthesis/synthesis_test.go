@@ -76,7 +76,7 @@ func TestBuildSupportsEveryLiveMajority(t *testing.T) {
 func checkSchemeInvariants(t *testing.T, name string, input Input) {
 	t.Helper()
 	built := mustBuild(t, name, input)
-	if built.Live != input.Live || built.CloseSlack < baseCloseSlack || built.RetryLead <= 0 {
+	if built.Live != input.Live || built.CloseSlack < closeSlack || built.RetryLead <= 0 {
 		t.Fatalf("%s for live sites %b: %+v", name, input.Live, built)
 	}
 	latencies, floors, lowestOffset := Predict(built, input).SiteLatencies, newModel(input).floors, never
@@ -135,7 +135,13 @@ func TestRetryLeadCoversLongestLink(t *testing.T) {
 	input.Jitter = newSiteJitter(7, 1, 10*time.Millisecond)
 	built := mustBuild(t, Witness, input)
 	// The longest link is mumbai to oregon, with a round trip of 230 ms.
-	checkMilliseconds(t, "retry lead and close slack", []time.Duration{built.RetryLead, built.CloseSlack}, 115+5+20, 50+10)
+	checkMilliseconds(t, "retry lead and close slack", []time.Duration{built.RetryLead, built.CloseSlack}, 115+5+20, 50)
+}
+
+func TestRetryLeadIgnoresStalls(t *testing.T) {
+	input := parseInput(t, topologies.Ring7)
+	input.Stalls[1] = 2 * time.Second
+	checkMilliseconds(t, "retry lead", []time.Duration{mustBuild(t, Leaderless, input).RetryLead}, 115+20)
 }
 
 func TestDeadlineClosesBoundTheWaitForASlowLink(t *testing.T) {
@@ -144,7 +150,11 @@ func TestDeadlineClosesBoundTheWaitForASlowLink(t *testing.T) {
 	input.RoundTrips[0][1], input.RoundTrips[1][0] = 2*time.Second, 2*time.Second
 	// The other five close the stream after 50 ms plus the slack, and their closes take 50 ms. Each
 	// alternative contains one of them, whose close the others report after another 50 ms.
-	checkMilliseconds(t, "latencies", Predict(built, input).SiteLatencies, 200, 200, 100, 100, 100, 100, 100)
+	direct := newModel(input).network
+	direct.delays = direct.linkDelays
+	latencies, _ := direct.getLatencies(built)
+	checkMilliseconds(t, "latencies without relays", latencies[:7], 200, 200, 100, 100, 100, 100, 100)
+	checkMilliseconds(t, "latencies", Predict(built, input).SiteLatencies, 100, 100, 100, 100, 100, 100, 100)
 }
 
 func BenchmarkBuild(b *testing.B) {

@@ -62,11 +62,11 @@ func (n *network) getEventTimes(logTimes *siteTimes, learner knowledge.Site, fro
 // getRuleOutTime returns the earliest time, from notBefore on, at which the learner rules out a
 // possible proposal of role, if each site closes over it at closeTimes[site]: either the origin's
 // own close arrives, or the proposal is excluded.
-func (n *network) getRuleOutTime(role *scheme.Role, closeTimes *siteTimes, learner knowledge.Site, notBefore time.Duration) time.Duration {
+func (n *network) getRuleOutTime(s *scheme.Scheme, role *scheme.Role, closeTimes *siteTimes, learner knowledge.Site, notBefore time.Duration) time.Duration {
 	originClose := closeTimes[role.Origin] + n.delays[role.Origin][learner]
 	isExcludedAt := func(now time.Duration) bool {
 		blocks := n.getKnownFacts(closeTimes, learner, now)
-		return role.Requirement.IsExcluded(&blocks, n.siteCount)
+		return s.IsExcludedByEarlyVotes(role.Requirement, &blocks)
 	}
 	if originClose <= notBefore || !isExcludedAt(originClose) {
 		return max(notBefore, originClose)
@@ -80,7 +80,7 @@ func (n *network) getArrivalTimes(s *scheme.Scheme, site knowledge.Site) siteTim
 	origin := s.Roles[site].Origin
 	var arrivals siteTimes
 	for acceptor := range n.live.All() {
-		arrivals[acceptor] = n.delays[site][origin] + n.delays[origin][acceptor]
+		arrivals[acceptor] = n.linkDelays[site][origin] + n.delays[origin][acceptor]
 	}
 	return arrivals
 }
@@ -112,7 +112,7 @@ func (n *network) getLatencies(s *scheme.Scheme) (cold, contended siteTimes) {
 			other := &s.Roles[stream]
 			closeTimes, lastIssue := n.getCloseTimes(s, role, other, &arrivals)
 			contended[site] = max(contended[site], lastIssue+n.getCommitDelay(other, site))
-			cold[site] = n.getRuleOutTime(other, &closeTimes, site, cold[site])
+			cold[site] = n.getRuleOutTime(s, other, &closeTimes, site, cold[site])
 		}
 	}
 	return cold, contended

@@ -21,7 +21,7 @@ type level struct {
 // getLevels returns the levels of origin from its floor on, by ascending latency.
 func (m *model) getLevels(origin knowledge.Site) []level {
 	var levels []level
-	for _, latency := range m.getEventTimes(&m.delays[origin], origin, m.floors[origin]) {
+	for _, latency := range m.getEventTimes(&m.delays[origin], origin, m.computeFloors(&m.delays)[origin]) {
 		levels = append(levels, level{latency, m.getKnownFacts(&m.delays[origin], origin, latency)})
 	}
 	return levels
@@ -50,8 +50,8 @@ type levelSearch struct {
 }
 
 // findOptimalLevels returns the level of each live site in the optimum under the KCensus condition:
-// for any two origins, a majority of witnesses knows of an acceptance by an acceptor of both.
-func (m *model) findOptimalLevels() [knowledge.MaxSites]level {
+// for any two origins, a majority of witnesses knows of an acceptance by an acceptor of both. s gives the exclusion rule.
+func (m *model) findOptimalLevels(s *scheme.Scheme) [knowledge.MaxSites]level {
 	search := levelSearch{weights: &m.weights, bestMean: math.Inf(1)}
 	sites := slices.SortedStableFunc(m.live.All(), func(a, b knowledge.Site) int { return cmp.Compare(m.weights[b], m.weights[a]) })
 	for _, site := range sites {
@@ -64,7 +64,7 @@ func (m *model) findOptimalLevels() [knowledge.MaxSites]level {
 			var minimums levelIndexes
 			for other := range m.live.Without(site).All() {
 				minimums[other] = sort.Search(len(search.levels[other]), func(otherIndex int) bool {
-					return requirement.IsExcluded(&search.levels[other][otherIndex].acceptances, m.siteCount)
+					return s.IsExcludedByEarlyVotes(requirement, &search.levels[other][otherIndex].acceptances)
 				})
 			}
 			search.minimums[site] = append(search.minimums[site], minimums)
@@ -107,24 +107,37 @@ func (s *levelSearch) getMean(sites []knowledge.Site, indexes *levelIndexes) flo
 
 // buildWitness returns the KCensus optimum without the facts that no other origin needs.
 func (m *model) buildWitness() scheme.Scheme {
-	levels := m.findOptimalLevels()
-	return m.newScheme(Witness, true, func(site knowledge.Site) scheme.Role {
-		return scheme.Role{Origin: site, Requirement: m.pruneRequirement(site, &levels)}
-	})
+	built := m.newScheme(Witness, true, m.newMajorityRole)
+	built.RobustExclusion = false
+	return m.assignWitnesses(built)
+}
+
+// buildRobustWitness is buildWitness among the schemes from which any f+2 rebooted sites resume.
+func (m *model) buildRobustWitness() scheme.Scheme {
+	return m.assignWitnesses(m.newScheme(Mixture, true, m.newMajorityRole))
+}
+
+// assignWitnesses returns s with the optimal requirements for its exclusion rule.
+func (m *model) assignWitnesses(s scheme.Scheme) scheme.Scheme {
+	levels := m.findOptimalLevels(&s)
+	for site := range m.live.All() {
+		s.Roles[site].Requirement = m.pruneRequirement(&s, site, &levels)
+	}
+	return s
 }
 
 // pruneRequirement returns a minimal subset of origin's level that every other origin still rules
 // out within its own level, by early votes alone. It removes witnesses before acceptors, because a
 // know fact costs an extra fsync and status interval, and late facts before early ones, so that the
 // remaining facts have the most slack.
-func (m *model) pruneRequirement(origin knowledge.Site, levels *[knowledge.MaxSites]level) knowledge.Requirement {
+func (m *model) pruneRequirement(s *scheme.Scheme, origin knowledge.Site, levels *[knowledge.MaxSites]level) knowledge.Requirement {
 	requirement := levels[origin].getRequirement()
 	alternative := &requirement[0]
 	replaceIfSufficient := func(candidate knowledge.Alternative) {
 		candidates := knowledge.Requirement{candidate}
 		for other := range m.live.Without(origin).All() {
 			blocks := &levels[other].acceptances
-			if !blocks[origin].Has(origin) && !candidates.IsExcluded(blocks, m.siteCount) {
+			if !blocks[origin].Has(origin) && !s.IsExcludedByEarlyVotes(candidates, blocks) {
 				return
 			}
 		}

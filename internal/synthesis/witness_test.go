@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/scheme"
 	"github.com/vurelia/onetrip/topologies"
 )
 
@@ -58,16 +59,31 @@ func enumerateLowestSum(input Input, latencies []time.Duration) float64 {
 	return lowest
 }
 
+// addRelays returns roundTrips with the path over one other site wherever a replica takes that.
+func addRelays(roundTrips [][]time.Duration) [][]time.Duration {
+	return newMatrix(len(roundTrips), func(from, to int) time.Duration {
+		direct, relayed := roundTrips[from][to], never
+		for relay := range roundTrips {
+			relayed = min(relayed, roundTrips[from][relay]+roundTrips[relay][to])
+		}
+		if direct-relayed > 2*scheme.MinRelayGain {
+			return relayed
+		}
+		return direct
+	})
+}
+
 func TestWitnessOptimumMatchesEnumeration(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(18) {
 		for _, siteCount := range []int{3, 5} {
 			input := generateInput(seed, siteCount)
-			levels := newModel(input).findOptimalLevels()
+			levels := newModel(input).findOptimalLevels(mustBuild(t, Witness, input))
 			var actual float64
 			for site, weight := range input.Weights {
 				actual += weight * float64(levels[site].latency)
 			}
+			input.RoundTrips = addRelays(input.RoundTrips)
 			if expected := enumerateLowestSum(input, nil); math.Abs(actual-expected) > 1 {
 				t.Errorf("seed %d, %d sites: weighted sum = %v, expected %v", seed, siteCount, actual, expected)
 			}
@@ -94,7 +110,8 @@ func TestPrunedWitnessSchemeNeedsOnlyEarlyVotes(t *testing.T) {
 	for seed := range uint64(24) {
 		input := generateInput(seed, 5+2*int(seed/8))
 		m := newModel(input)
-		levels, built := m.findOptimalLevels(), mustBuild(t, Witness, input)
+		built := mustBuild(t, Witness, input)
+		levels := m.findOptimalLevels(built)
 		for site := range m.live.All() {
 			// An offset this high postpones the other streams' advance and deadline closes past any vote.
 			built.Roles[site].Offset = time.Hour

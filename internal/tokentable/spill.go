@@ -3,15 +3,13 @@ package tokentable
 import (
 	"cmp"
 	"slices"
-
-	"github.com/vurelia/onetrip/internal/limits"
 )
 
 const (
 	// minSpillBytes is the memory in runs below which a spill writes nothing. That keeps the runs in files few.
 	minSpillBytes = 1 << 20
-	// maxUnspilledBytes is the memory in runs from which NeedsSpill holds, up to 1/32 of the heap limit.
-	maxUnspilledBytes = 24 << 20
+	// These bound the limit of NeedsSpill. Each spill makes the writer wait for syncs, and adds a run to every scan.
+	minUnspilledBytes, maxUnspilledBytes = 6 << 20, 24 << 20
 	// runOverhead is added to the size of a run in memory. It also bounds their count, and so the time of a lookup.
 	runOverhead = 4 << 10
 )
@@ -36,10 +34,10 @@ func (t *Table) listOpenGroups() (groups []*group, byteCount int) {
 	return groups, byteCount
 }
 
-// NeedsSpill reports whether the runs in memory have reached their bound.
-func (t *Table) NeedsSpill() bool {
+// NeedsSpill reports whether the runs in memory have reached limitBytes, which it keeps within minUnspilledBytes and maxUnspilledBytes.
+func (t *Table) NeedsSpill(limitBytes int) bool {
 	_, byteCount := t.listOpenGroups()
-	return byteCount >= min(maxUnspilledBytes, limits.GetHeapLimit()/32)
+	return byteCount >= min(maxUnspilledBytes, max(limitBytes, minUnspilledBytes))
 }
 
 // StartSpill selects the largest groups in memory, until less than minSpillBytes remains.

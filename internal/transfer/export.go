@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -14,8 +13,13 @@ import (
 	"github.com/vurelia/onetrip/internal/progress"
 )
 
-// exportBufferSize is the amount of whole lines that a part writes at once.
-const exportBufferSize = 256 << 10
+const (
+	// exportBufferSize is the amount of whole lines that a part writes at once.
+	exportBufferSize = 256 << 10
+	// atomicWriteBytes is PIPE_BUF on Linux. A signal can cut a longer write to a pipe at the end of a line.
+	atomicWriteBytes = 4096
+	lineEnd          = "}\n"
+)
 
 // export turns parts into lines. A part goes to a temporary file first, so that a failed read can be
 // repeated before any of its lines is out, and a slow consumer holds no snapshot open.
@@ -34,7 +38,7 @@ func Export(ctx context.Context, options Options, prefix []byte, output io.Write
 	e := &export{output: output}
 	defer func() {
 		if err != nil && e.withheld == nil {
-			_, _ = io.WriteString(output, "{") // Empty output is a valid export.
+			_, _ = io.WriteString(output, "{") // The output may be appended to that of another export.
 		}
 	}()
 	c, keyCount, err := prepareDownload(ctx, options)
@@ -109,10 +113,17 @@ func (e *export) writeLines(lines []byte) error {
 	if len(lines) == 0 {
 		return nil
 	}
-	end := len(lines) - len("}\n")
-	_, err := e.output.Write(append(e.withheld, lines[:end]...))
-	e.withheld = bytes.Clone(lines[end:])
-	return err
+	for e.withheld = append(e.withheld, lines...); len(e.withheld) > len(lineEnd); {
+		size := min(len(e.withheld)-len(lineEnd), atomicWriteBytes)
+		for e.withheld[size-1] == '\n' || e.withheld[size] == '\n' {
+			size--
+		}
+		if _, err := e.output.Write(e.withheld[:size]); err != nil {
+			return err
+		}
+		e.withheld = e.withheld[size:]
+	}
+	return nil
 }
 
 // isObsolete reports whether key is past its deadline and has no refund.

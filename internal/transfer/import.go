@@ -3,6 +3,7 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -112,7 +113,14 @@ func Import(ctx context.Context, options ImportOptions, source Source) (ImportCo
 	if err := source.checkUnchanged(ctx, c, rows); err != nil {
 		return ImportCounts{}, fmt.Errorf("the imported keys may differ from the source's; stop its writers, and run the same command again: %w", err)
 	}
-	return counts, finishImportJob(ctx, c, j)
+	// After a conflict the job ends too, so that the next import writes every key again.
+	if err = checkLaterHolds(ctx, c, options, plan, j.Progress.KeptCount); err == nil || errors.Is(err, errLaterHolds) {
+		err = errors.Join(err, finishImportJob(ctx, c, j))
+	}
+	if err != nil {
+		return ImportCounts{}, err
+	}
+	return counts, nil
 }
 
 // readSource does not wait for source after ctx ends, because a read of a pipe cannot be canceled.

@@ -95,6 +95,8 @@ func (s *fileSource) readEntries(ctx context.Context, c *cluster, sink *importSi
 	switch {
 	case !errors.Is(err, io.EOF):
 		return err
+	case s.readBytes == 0:
+		return fmt.Errorf("%s is empty, like the output of an export that was killed; an input without keys needs a blank line", s.Name())
 	case sink.RejectedCount > 0 && sink.ImportedCount+sink.ExpiredCount == 0:
 		return fmt.Errorf(`none of the %d lines of %s is valid; import reads JSON Lines such as {"key":"a","value":"1"}, so convert CSV and other formats first`, sink.RejectedCount, s.Name())
 	}

@@ -47,6 +47,13 @@ func TestFileImportChecksTheFile(t *testing.T) {
 		}
 	})
 
+	shared.runSubtest("it is the output of an export that was killed before its first line", func(t *testing.T, c *testCluster) {
+		_, err := importFile(t.Context(), c.getOptions(0), writeInput(t, ""), io.Discard)
+		testutil.RequireError(t, err, "is empty")
+		requireContains(t, c.runExecutable(1, "import", "--input", "-"), "is empty")
+		requireContains(t, c.runExecutable(0, "import", "--input", writeInput(t, "\n")), "imported 0 keys")
+	})
+
 	shared.runSubtest("it is modified during a run", func(t *testing.T, c *testCluster) {
 		path := writeInput(t, "invalid\n"+buildStockLine("modified"))
 		replaceContent := func(content string) { testutil.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600)) }
@@ -71,4 +78,34 @@ func TestFileImportChecksTheFile(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		requireContains(t, strings.Join(c.exportLines("edited"), ""), `"value":"new"`)
 	})
+}
+
+// writeRecorder keeps the argument of each Write.
+type writeRecorder []string
+
+func (r *writeRecorder) Write(data []byte) (int, error) {
+	*r = append(*r, string(data))
+	return len(data), nil
+}
+
+// A process that is killed while it waits for a full pipe has written a prefix of its atomic writes.
+func TestExportIsInvalidAfterEachAtomicWrite(t *testing.T) {
+	for valueSize := range 64 {
+		var writes writeRecorder
+		e := &export{output: &writes}
+		lines := strings.Repeat(`{"key":"k","value":"`+strings.Repeat("v", valueSize)+"\"}\n", 500)
+		testutil.RequireNoError(t, e.writeLines([]byte(lines)))
+		testutil.RequireNoError(t, e.writeLines([]byte(lines)))
+		output := ""
+		for _, written := range writes {
+			output += written
+			lastLine := output[strings.LastIndexByte(output, '\n')+1:]
+			if _, err := parseLine([]byte(lastLine)); err == nil || lastLine == "" || len(written) > 4096 {
+				t.Fatalf("a write of %d bytes ends in the line %q, expected at most 4096 bytes and an invalid line", len(written), lastLine)
+			}
+		}
+		if output+string(e.withheld) != lines+lines {
+			t.Fatalf("valueSize %d: the output differs from the lines", valueSize)
+		}
+	}
 }

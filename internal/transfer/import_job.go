@@ -34,7 +34,7 @@ func startImportJob(ctx context.Context, c *cluster, options ImportOptions, sour
 	}
 	if !previous.IsFinished && previous.Progress.Checksum == plan.checksum && !previous.isExpired() {
 		fmt.Fprintf(c.Progress, "resuming the import that began at %s\n", previous.StartTime.Format(time.RFC3339))
-		return previous, nil
+		return previous, checkLaterHolds(ctx, c, options, plan, 0)
 	}
 	check := targetCheck{cluster: c, options: options, plan: plan, earlierNames: earlierNames}
 	if err := check.prepareCluster(ctx); err != nil {

@@ -96,7 +96,7 @@ func (p *importPlan) newLoad(c *cluster, j *job) *load {
 		})
 	}
 	return &load{
-		cluster: c, job: j, mode: command.RowModeOverwrite, parts: p.parts[:], scanPart: scanPart, isSweepPaused: p.isSweepPaused[:],
+		cluster: c, job: j, mode: command.RowModeKeepRefunds, parts: p.parts[:], scanPart: scanPart, isSweepPaused: p.isSweepPaused[:],
 		bar: progress.StartBar(c.Progress, "import", int64(len(p.names)), "keys"),
 	}
 }

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -87,5 +88,38 @@ func TestImportAppliesEachRefundOnce(t *testing.T) {
 		_, err := importFile(t.Context(), c.interceptResponses("/data/write", func(*http.Response) { runOther() }), path, io.Discard)
 		testutil.RequireError(t, err, "another import of this source has started")
 		c.expectFinalStock("f", "100")
+	})
+}
+
+func TestImportReportsHoldsThatClientsPlaceAfterItsCheck(t *testing.T) {
+	shared := startCluster(t, 1)
+	placeHold := func(c *testCluster, tag string) {
+		c.runCommands([]any{"SET", tag + "stock", -1}, []any{"SET", tag + "seat", "held", "EX", 3600}, []any{"ONEXPIRE", tag + "seat", tag + "stock", 1})
+	}
+	importDuringHold := func(c *testCluster, tag, lines string) error {
+		placeOnce := sync.OnceFunc(func() { placeHold(c, tag) })
+		_, err := importFile(c.t.Context(), c.interceptResponses("/data/write", func(*http.Response) { placeOnce() }), writeInput(c.t, lines), io.Discard)
+		return err
+	}
+
+	shared.runSubtest("the source has the held key", func(t *testing.T, c *testCluster) {
+		testutil.RequireError(t, importDuringHold(c, "{a}", `{"key":"{a}seat","value":"sold"}`+"\n"), "1 keys")
+		c.runCommands([]any{"PEXPIRE", "{a}seat", 0})
+		c.expectReply("0", "GET", "{a}stock")
+	})
+
+	shared.runSubtest("the source has the counter", func(t *testing.T, c *testCluster) {
+		testutil.RequireError(t, importDuringHold(c, "{b}", buildStockLine("b")), "1 keys")
+	})
+
+	shared.runSubtest("the hold is placed before the import resumes", func(t *testing.T, c *testCluster) {
+		path, writeCount := writeInput(t, buildStockLine("c")), 0
+		c.interruptTransfer(func() bool { writeCount++; return writeCount == 2 }, func(ctx context.Context, options Options) error {
+			_, err := importFile(ctx, options, path, io.Discard)
+			return fmt.Errorf("run the same command again: %w", err)
+		})
+		placeHold(c, "{c}")
+		requireContains(t, c.runExecutable(1, "import", "--input", path), "resuming", `it has a pending refund to "{c}stock"`)
+		c.expectReply("-1", "GET", "{c}stock")
 	})
 }

@@ -44,6 +44,8 @@ type targetCheck struct {
 	plan    *importPlan
 	// earlierNames are the keys of an unfinished import of the same source.
 	earlierNames nameSet
+	// isStarted means that the source's keys may be in the cluster.
+	isStarted bool
 
 	mutex          sync.Mutex
 	staleDeletions []command.Row
@@ -76,11 +78,23 @@ func (t *targetCheck) prepareCluster(ctx context.Context) error {
 	return t.cluster.writeRows(ctx, rand.Text(), t.staleDeletions)
 }
 
+var errLaterHolds = errors.New("stop the sale, delete those holds or let them expire, and import again")
+
+// checkLaterHolds fails if clients have placed holds on the source's counters since prepareCluster, or on keptCount of its keys.
+func checkLaterHolds(ctx context.Context, c *cluster, options ImportOptions, plan *importPlan, keptCount int64) error {
+	t := targetCheck{cluster: c, options: options, plan: plan, isStarted: true}
+	err := t.scanCluster(ctx)
+	if holdCount := int64(t.conflictCount) + keptCount; err == nil && holdCount > 0 {
+		return fmt.Errorf("%d keys got a pending refund during the import, and they or their counters are in the source; %w", holdCount, errLaterHolds)
+	}
+	return err
+}
+
 // scanCluster transfers only the keys with refunds if no other can matter.
 func (t *targetCheck) scanCluster(ctx context.Context) error {
 	d := download{
 		cluster: t.cluster, createFile: createTemporaryFile, openStream: readFromCluster, bar: progress.StartBar(t.cluster.Progress, "check", 0, "keys"),
-		read:             admin.RowRead{IsKeysOnly: true, IsRefundsOnly: len(t.earlierNames) == 0 && len(t.plan.externalCounters) == 0},
+		read:             admin.RowRead{IsKeysOnly: true, IsRefundsOnly: t.isStarted || len(t.earlierNames) == 0 && len(t.plan.externalCounters) == 0},
 		isSegmentSkipped: func(segment int) bool { return len(t.earlierNames) == 0 && t.plan.parts[segment].KeyCount == 0 },
 		usePart: func(received part, file *os.File) error {
 			t.mutex.Lock()
@@ -98,7 +112,7 @@ func (t *targetCheck) checkRow(row command.Row, nowMilliseconds int64) error {
 	key, err := row.DecodeKey()
 	isReplaced := t.plan.names.hasName(key.Name)
 	switch {
-	case err != nil || isObsolete(key, nowMilliseconds):
+	case err != nil || isObsolete(key, nowMilliseconds) || isReplaced && t.isStarted:
 		return err
 	case !isReplaced && t.earlierNames.hasName(key.Name):
 		t.staleDeletions = append(t.staleDeletions, command.Row{StorageKey: row.StorageKey}.Clone())

@@ -20,6 +20,8 @@ const (
 	// saturated only with slowStartQueueFactor times the target queue.
 	slowStartDuration    = time.Second
 	slowStartQueueFactor = 10
+	// The rate of a new connection says nothing about its link, until it has had data for slowStartDuration.
+	newConnectionDuration = 2 * slowStartDuration
 )
 
 // Capacity describes how much more a link can take.
@@ -31,6 +33,8 @@ type Capacity struct {
 	IsSaturated bool
 	// WasSaturated is set if IsSaturated was within congestionMemory, so that a burst beyond Budget would take long.
 	WasSaturated bool
+	// BytesPerSecond is the recent rate of a link that WasSaturated.
+	BytesPerSecond int
 }
 
 // socketState describes a connection. unsentSize and unacknowledgedSize do not overlap.
@@ -38,6 +42,11 @@ type socketState struct {
 	unsentSize, unacknowledgedSize int
 	retransmittedSize              int64
 	roundTrip                      time.Duration // smoothed by TCP
+}
+
+// simulatedSocket has no descriptor from which to read a socketState.
+type simulatedSocket interface {
+	GetSendState() (unsentSize, unacknowledgedSize int, roundTrip time.Duration)
 }
 
 // rateEstimator sums the increases of a byte counter, decayed over rateWindow.
@@ -60,10 +69,20 @@ type capacityMeter struct {
 	saturationTime                 time.Time
 	// isPathCongested is set if the present congestion includes a queue in the network.
 	isPathCongested bool
+	// wasEmpty is set if the last sample, at sampledTotalSize, found no queue or congestion.
+	wasEmpty         bool
+	sampledTotalSize int64
 }
 
 func (m *capacityMeter) getDeliverableSize(duration time.Duration) int {
 	return int(max(m.delivered.recentSize/rateWindow.Seconds(), minBytesPerSecond) * duration.Seconds())
+}
+
+// extrapolateSample needs no new sample while the bytes since the last one could not even make a short queue.
+func (m *capacityMeter) extrapolateSample(now time.Time, totalSize int64) (capacity Capacity, isValid bool) {
+	addedSize := int(totalSize - m.sampledTotalSize)
+	return Capacity{Budget: m.getDeliverableSize(rateWindow) - addedSize},
+		m.wasEmpty && now.Sub(m.sampleTime) < targetQueueDelay && addedSize < m.getDeliverableSize(targetQueueDelay/2)
 }
 
 // addSample takes the bytes that the connection was ever given, and its state.
@@ -80,8 +99,9 @@ func (m *capacityMeter) addSample(now time.Time, totalSize int64, state socketSt
 	if m.isPathCongested {
 		queueSize += max(state.unacknowledgedSize-m.getDeliverableSize(m.path.getTargetRoundTrip()), 0)
 	}
+	m.wasEmpty, m.sampledTotalSize = queueSize == 0 && !isCongested, totalSize
 	switch {
-	case queueSize == 0 && !isCongested:
+	case m.wasEmpty:
 		return Capacity{Budget: m.getDeliverableSize(rateWindow)}
 	case queueSize <= targetSize/2: // Smaller messages would spend much of the link on headers.
 		return Capacity{Budget: targetSize - queueSize}
@@ -92,7 +112,7 @@ func (m *capacityMeter) addSample(now time.Time, totalSize int64, state socketSt
 	return Capacity{IsSaturated: m.isPathCongested || now.Sub(m.congestionStart) > slowStartDuration || queueSize > slowStartQueueFactor*targetSize}
 }
 
-// MeasureCapacity returns the capacity of the link to a peer, at the cost of two system calls.
+// MeasureCapacity returns the capacity of the link to a peer, at the cost of up to two system calls.
 func (t *Transport) MeasureCapacity(peer config.NodeID) Capacity {
 	s := t.getSender(peer)
 	if s == nil {
@@ -100,15 +120,26 @@ func (t *Transport) MeasureCapacity(peer config.NodeID) Capacity {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.measureCapacity(time.Now())
+}
+
+// measureCapacity needs the mutex.
+func (s *sender) measureCapacity(now time.Time) Capacity {
+	if capacity, isValid := s.meter.extrapolateSample(now, s.totalSize); isValid {
+		return capacity
+	}
 	var state socketState
+	if s.simulated != nil {
+		state.unsentSize, state.unacknowledgedSize, state.roundTrip = s.simulated.GetSendState()
+	}
 	s.socket.Control(func(descriptor uintptr) { state = readSocketState(descriptor) })
 	state.unsentSize += len(s.queue) + s.writingSize
-	now := time.Now()
 	capacity := s.meter.addSample(now, s.totalSize, state)
-	if capacity.IsSaturated {
+	if capacity.IsSaturated = capacity.IsSaturated && now.Sub(s.startTime) > newConnectionDuration; capacity.IsSaturated {
 		s.meter.saturationTime = now
 	}
 	capacity.WasSaturated = now.Sub(s.meter.saturationTime) < congestionMemory
+	capacity.BytesPerSecond = s.meter.getDeliverableSize(time.Second)
 	return capacity
 }
 

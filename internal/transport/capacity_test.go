@@ -3,6 +3,8 @@ package transport
 import (
 	"testing"
 	"time"
+
+	"github.com/vurelia/onetrip/internal/fiber"
 )
 
 // modelLink sends bytesPerStep in each step of a millisecond. With isQueuedInNetwork the socket takes everything,
@@ -121,4 +123,43 @@ func TestFirstBudgetIsSmallAndGrowsWithUse(t *testing.T) {
 	if later, _ := link.runSteps(8*time.Millisecond, largeSize, true); first.Budget > 32<<10 || later.Budget < largeSize {
 		t.Errorf("the budget is %d, and 8 steps later %d; expected at most 32 KiB, and then at least %d", first.Budget, later.Budget, largeSize)
 	}
+}
+
+func TestSampleIsExtrapolatedOnlyWhileNoQueueIsPossible(t *testing.T) {
+	for name, test := range map[string]struct {
+		unsentSize int
+		age        time.Duration
+		addedSize  int64
+		isValid    bool
+	}{
+		"a small frame": {addedSize: 100, isValid: true},
+		"a large frame": {addedSize: 10_000},
+		"an old sample": {age: targetQueueDelay},
+		"a queue":       {unsentSize: 1},
+	} {
+		var meter capacityMeter
+		start := time.Unix(1, 0)
+		sampled := meter.addSample(start, 0, socketState{unsentSize: test.unsentSize})
+		capacity, isValid := meter.extrapolateSample(start.Add(test.age), test.addedSize)
+		if isValid != test.isValid || isValid && capacity.Budget != sampled.Budget-int(test.addedSize) {
+			t.Errorf("%s: extrapolateSample returns %+v and %t after %+v; expected %t", name, capacity, isValid, sampled, test.isValid)
+		}
+	}
+}
+
+func TestBacklogOfNewConnectionIsNotSaturation(t *testing.T) {
+	s := newSender(backloggedSocket{})
+	for _, age := range []time.Duration{slowStartDuration, 2 * newConnectionDuration} {
+		if capacity, expected := s.measureCapacity(s.startTime.Add(age)), age > newConnectionDuration; capacity.WasSaturated != expected || capacity.Budget != 0 {
+			t.Errorf("the capacity at age %v is %+v; expected no budget, and saturation %t", age, capacity, expected)
+		}
+	}
+}
+
+type backloggedSocket struct{ fiber.Socket }
+
+func (backloggedSocket) Control(func(uintptr)) {}
+
+func (backloggedSocket) GetSendState() (unsentSize, unacknowledgedSize int, roundTrip time.Duration) {
+	return 1 << 20, 0, time.Millisecond
 }

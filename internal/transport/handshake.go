@@ -22,7 +22,7 @@ const (
 
 	maxHandshakeSize = 4096
 	connectTimeout   = time.Second
-	handshakeTimeout = 2 * time.Second
+	handshakeTimeout = 2 * connectTimeout // TLS and the hello each take a round trip.
 )
 
 // ErrIncompatible is wrapped by the error of a handshake with a process that is not the expected

@@ -15,8 +15,6 @@ const (
 	lossyQueueDelay    = 25 * time.Millisecond
 	// Without loss it takes twice the base plus roundTripSlack, which leaves room for a longer route and for delayed acknowledgements.
 	roundTripSlack = 50 * time.Millisecond
-	// A round trip that stays that long for rebaseFactor times its length, despite the budget, becomes the base.
-	rebaseFactor = 4
 	// minTargetExcess exceeds the time between two flushes.
 	minTargetExcess = 10 * time.Millisecond
 )
@@ -25,8 +23,9 @@ const (
 type pathMonitor struct {
 	previousBase, currentBase time.Duration
 	windowStart               time.Time
-	normalTime                time.Time // of the last round trip that was not long
-	queueTime                 time.Time // of the last round trip that was not near the base
+	normalTime                time.Time     // of the last round trip that was not long
+	peakRoundTrip             time.Duration // since normalTime
+	queueTime                 time.Time     // of the last round trip that was not near the base
 }
 
 func (p *pathMonitor) getBase() time.Duration { return min(p.previousBase, p.currentBase) }
@@ -46,11 +45,13 @@ func (p *pathMonitor) detectQueue(now time.Time, roundTrip time.Duration, isLoss
 		p.queueTime = now
 	}
 	if roundTrip > 2*p.getBase()+roundTripSlack {
-		if now.Sub(p.normalTime) < rebaseFactor*roundTrip {
+		// The budget drains the sender's own queue within its longest round trip, and half as much again covers TCP's smoothing.
+		// A delay that remains is that of the route.
+		if p.peakRoundTrip = max(p.peakRoundTrip, roundTrip); now.Sub(p.normalTime) < p.peakRoundTrip*3/2 {
 			return true
 		}
 		p.previousBase, p.currentBase = roundTrip, roundTrip
 	}
-	p.normalTime = now
+	p.normalTime, p.peakRoundTrip = now, 0
 	return isLossy && roundTrip > p.getBase()+lossyQueueDelay
 }

@@ -201,6 +201,9 @@ func (p *peer) deliverFrames(reader *fiber.Fiber, socket fiber.Socket) error {
 	t := p.transport
 	nodes := t.getCluster().Nodes
 	isDelayed := t.options.Injector != nil && nodes[p.id].Site != nodes[t.options.Self].Site
+	if isDelayed {
+		socket.Control(reserveDelayLine)
+	}
 	input := fiber.Reader{Socket: socket, Fiber: reader, GetDeadline: func() time.Time { return time.Now().Add(silenceTimeout) }}
 	decoder := frameDecoder{input: bufio.NewReaderSize(input, readBufferSize), maxPayloadSize: MaxPayloadSize}
 	decoder.notifySlowProgress = func(now time.Time) { p.slowProgressTime.Store(&now) }

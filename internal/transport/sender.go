@@ -21,7 +21,9 @@ var largeBufferPool sync.Pool // of *[]byte
 // directly, which saves a hand-off; otherwise writeQueuedFrames takes over until the
 // queue is empty.
 type sender struct {
-	socket fiber.Socket
+	socket    fiber.Socket
+	simulated simulatedSocket // socket, or nil
+	startTime time.Time
 	// frameCount counts the frames of the current keepalive period, and isQuiet describes the last one.
 	frameCount atomic.Uint32
 	isQuiet    atomic.Bool
@@ -35,7 +37,10 @@ type sender struct {
 	meter       capacityMeter
 }
 
-func newSender(socket fiber.Socket) *sender { return &sender{socket: socket} }
+func newSender(socket fiber.Socket) *sender {
+	simulated, _ := socket.(simulatedSocket)
+	return &sender{socket: socket, simulated: simulated, startTime: time.Now()}
+}
 
 func (s *sender) sendFrame(outgoing frame) bool {
 	s.mutex.Lock()

@@ -37,7 +37,6 @@ const (
 )
 
 const (
-	acceptRetryInterval = 50 * time.Millisecond
 	// keepaliveInterval is the period of the check for idle connections. An idle connection carries
 	// a keepalive every second period.
 	keepaliveInterval = 750 * time.Millisecond
@@ -64,7 +63,9 @@ type Options struct {
 	Identity *security.Identity
 	// Descriptors bounds handshakes and streams. It defaults to the process's limits.
 	Descriptors limits.Descriptors
-	// Dial connects to a node; the default is TCP to its PeerAddress.
+	// DialAddress defaults to the operating system's TCP.
+	DialAddress func(ctx context.Context, network, address string) (net.Conn, error)
+	// Dial connects to a node; the default is DialAddress with its PeerAddress.
 	Dial func(ctx context.Context, node config.NodeID) (net.Conn, error)
 }
 
@@ -89,7 +90,7 @@ type Transport struct {
 
 	ctx          context.Context // ends at Close
 	cancel       context.CancelFunc
-	servingMutex sync.Mutex // held while Serve runs
+	servingMutex timer.Mutex // held while Serve runs
 	goroutines   sync.WaitGroup
 	// incompatibilityLogTime is that of the last such log line, or nil.
 	incompatibilityLogTime atomic.Pointer[time.Time]
@@ -112,10 +113,12 @@ func New(options Options) *Transport {
 		inboundStreams:  semaphore.NewWeighted(int64(options.Descriptors.Streams)),
 		outboundStreams: semaphore.NewWeighted(int64(options.Descriptors.Streams)),
 	}
+	if options.DialAddress == nil {
+		options.DialAddress = (&net.Dialer{Control: selectCongestionControl}).DialContext
+	}
 	if options.Dial == nil {
 		t.options.Dial = func(ctx context.Context, node config.NodeID) (net.Conn, error) {
-			dialer := net.Dialer{Control: selectCongestionControl}
-			return dialer.DialContext(ctx, "tcp", t.getCluster().Nodes[node].PeerAddress)
+			return options.DialAddress(ctx, "tcp", t.getCluster().Nodes[node].PeerAddress)
 		}
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
@@ -217,7 +220,7 @@ func (t *Transport) acceptConnections(listener net.Listener) error {
 				return err
 			}
 			t.options.Logger.Warn("accepting a peer connection failed", "error", err)
-			_ = timer.SleepFor(t.ctx, acceptRetryInterval) // After Close the next Accept ends the loop.
+			_ = timer.SleepFor(t.ctx, redialInterval) // After Close the next Accept ends the loop.
 			continue
 		}
 		t.handshakes.AddConnection(connection)

@@ -18,6 +18,9 @@ type Fault struct {
 	Targets    []string `json:"targets"`
 	ForSeconds *float64 `json:"for_s"` // nil: the fault is not undone
 	Factor     float64  `json:"factor"`
+	// A stutter pauses its targets for the first PauseSeconds of every PeriodSeconds.
+	PauseSeconds  float64 `json:"pause_s"`
+	PeriodSeconds float64 `json:"period_s"`
 }
 
 // FaultStep is one action of `onetrip fault`, due at an offset from the start of the load.
@@ -36,9 +39,13 @@ type faultKind struct {
 const (
 	kindPartition = "partition_sites"
 	kindChangeRTT = "change_rtt"
+	kindStutter   = "stutter"
 	// KindChangeLoad multiplies every rate by the fault's factor. It has no targets and no action.
 	KindChangeLoad = "change_load"
 )
+
+// minStutterSeconds is the shortest pause, and the shortest run between two, that a fault action can time.
+const minStutterSeconds = 0.01
 
 var faultKinds = map[string]faultKind{
 	"kill_node":    {"kill", "start", true},
@@ -48,6 +55,7 @@ var faultKinds = map[string]faultKind{
 	"wipe_node":    {"wipe", "start", true},
 	kindPartition:  {"partition", "heal", false},
 	kindChangeRTT:  {"scale-rtt", "scale-rtt", false},
+	kindStutter:    {"pause", "resume", true},
 	KindChangeLoad: {},
 }
 
@@ -78,6 +86,10 @@ func (f Fault) validateAction(sites []string) error {
 	if f.Kind == kindChangeRTT || f.Kind == KindChangeLoad {
 		problems = append(problems, checkRange("factor", f.Factor, 0.001, 1000))
 	}
+	if f.Kind == kindStutter {
+		problems = append(problems, checkRange("pause_s", f.PauseSeconds, minStutterSeconds, maxSeconds),
+			checkRange("period_s", f.PeriodSeconds, f.PauseSeconds+minStutterSeconds, maxSeconds))
+	}
 	return errors.Join(problems...)
 }
 
@@ -106,6 +118,12 @@ func (w *Workload) PlanFaults() []FaultStep {
 		apply := FaultStep{start, kind.action, fault.Targets}
 		undo := []FaultStep{{end, kind.undoAction, fault.Targets}}
 		switch fault.Kind {
+		case kindStutter:
+			for end = min(end, w.GetDuration()); start < end; start += convertSeconds(fault.PeriodSeconds) {
+				resume := min(start+convertSeconds(fault.PauseSeconds), end)
+				steps = append(steps, FaultStep{start, kind.action, fault.Targets}, FaultStep{resume, kind.undoAction, fault.Targets})
+			}
+			continue
 		case kindChangeRTT:
 			apply.Arguments = append([]string{strconv.FormatFloat(fault.Factor, 'f', -1, 64)}, fault.Targets...)
 			undo[0].Arguments = append([]string{"1"}, fault.Targets...)

@@ -61,6 +61,8 @@ func TestParseNamesInvalidField(t *testing.T) {
 		`"faults": [{"kind": "flood", "targets": ["tokyo"]}]`:                  `faults[0]: kind is "flood"`,
 		`"faults": [{"kind": "kill_site", "targets": ["lima"]}]`:               `target "lima"`,
 		`"faults": [{"kind": "kill_site", "targets": ["tokyo/0"]}]`:            "takes sites",
+		`"faults": [{"kind": "stutter", "targets": ["tokyo"]}]`:                "pause_s is 0",
+		`"faults": [{"kind": "stutter", "targets": ["tokyo"], "pause_s": 1}]`:  "period_s is 0",
 		`"faults": [{"kind": "change_rtt", "targets": ["tokyo"]}]`:             "factor is 0",
 		`"faults": [{"kind": "kill_site", "targets": ["tokyo"], "for_s": -1}]`: "for_s is -1",
 	} {
@@ -99,6 +101,17 @@ func TestPlanFaults(t *testing.T) {
 		if workload.IsSurvivingSite(site) != expected {
 			t.Errorf("IsSurvivingSite(%s) is not %v", site, expected)
 		}
+	}
+}
+
+func TestStutterRepeatsAndEndsResumed(t *testing.T) {
+	workload := loadOnSale(t, `"faults": [
+		{"at_s": 1, "kind": "stutter", "targets": ["milan/1"], "pause_s": 0.25, "period_s": 1, "for_s": 1.125},
+		{"at_s": 55, "kind": "stutter", "targets": ["tokyo"], "pause_s": 2, "period_s": 4}]`)
+	const expected = "[{1s pause [milan/1]} {1.25s resume [milan/1]} {2s pause [milan/1]} {2.125s resume [milan/1]} " +
+		"{55s pause [tokyo]} {57s resume [tokyo]} {59s pause [tokyo]} {1m0s resume [tokyo]}]"
+	if actual := fmt.Sprint(workload.PlanFaults()); actual != expected || workload.IsSurvivingSite("milan") {
+		t.Errorf("got %s, expected %s with milan not surviving", actual, expected)
 	}
 }
 

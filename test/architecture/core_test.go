@@ -12,7 +12,7 @@ import (
 
 // The simulator can replay a seed only if the core and everything that it imports is deterministic.
 func TestCoreHasNoInputOutputClockOrGoroutine(t *testing.T) {
-	corePackages := []string{"replica", "paxos", "knowledge", "scheme", "order", "codec", "slotmap", "hashindex", "cacheline", "slab"}
+	corePackages := []string{"replica", "peerdelay", "paxos", "knowledge", "scheme", "order", "codec", "slotmap", "hashindex", "cacheline", "slab"}
 	allowedImports := []string{
 		"cmp", "encoding/binary", "errors", "fmt", "iter", "math", "math/bits", "slices", "sort", "time",
 		"github.com/cespare/xxhash/v2",

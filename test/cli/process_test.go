@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -53,6 +54,19 @@ func TestNodeServesAndExitsWithFullStandardError(t *testing.T) {
 		t.Errorf("a node whose addresses are in use ended with %v, expected status 1", err)
 	}
 	d.stopNodes(0)
+}
+
+func TestCrashedNodeExitsWithFullStandardError(t *testing.T) {
+	d := startDeployment(t)
+	_, writer := openFullPipe(t)
+	d.restartFirstNode(func(command *exec.Cmd) { command.Stderr = writer })
+	crashed := d.processes[0]
+	d.processes[0] = nil
+	defer time.AfterFunc(commandTimeout, func() { _ = crashed.Process.Kill() }).Stop()
+	testutil.RequireNoError(t, crashed.Process.Signal(syscall.SIGABRT))
+	if err := crashed.Wait(); crashed.ProcessState.ExitCode() != 2 {
+		t.Errorf("the node ended with %v, expected status 2", err)
+	}
 }
 
 func TestNodeServesAfterHangupWithClosedStandardError(t *testing.T) {

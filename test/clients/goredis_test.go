@@ -3,6 +3,7 @@ package clients
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -46,10 +47,11 @@ func testGoRedis(t *testing.T, address, remoteAddress string) {
 	}
 	t.Run("topology", func(t *testing.T) {
 		shards, err := remote.ClusterShards(t.Context()).Result()
-		if err != nil || len(shards) != 2 || shards[1].Nodes[0].ID != remote.ClusterMyID(t.Context()).Val() {
+		if err != nil || len(shards) != 1 || len(shards[0].Nodes) != 2 ||
+			!slices.ContainsFunc(shards[0].Nodes, func(node redis.Node) bool { return node.ID == remote.ClusterMyID(t.Context()).Val() }) {
 			t.Fatalf("CLUSTER SHARDS gave %+v with error %v, expected the site of %s", shards, err, remoteAddress)
 		}
-		shown := shards[1].Nodes[0]
+		shown := shards[0].Nodes[0]
 		expectResult(t, newPlainClient(t, &redis.Options{Addr: fmt.Sprint(shown.IP, ":", shown.Port)}).ClusterMyID(t.Context()), shown.ID)
 		if commands, err := remote.Command(t.Context()).Result(); err != nil || !commands["get"].ReadOnly {
 			t.Errorf("COMMAND gave %v with error %v, expected a read-only GET", commands, err)

@@ -52,45 +52,72 @@ func (c *testCluster) readRemainingTime(target, seat string) (remaining time.Dur
 // closingTime is the promised time from a majority of right clocks to timely expiry.
 const closingTime = 2 * time.Second
 
-func TestFault14RestartedMajorityIgnoresWrongWallClocks(t *testing.T) {
-	const (
-		holdDuration = time.Hour
-		// tolerance is far above the test's duration, and far below the skew.
-		tolerance = 20 * time.Minute
-	)
+const (
+	longHoldDuration = time.Hour
+	// longHoldTolerance is far above a test's duration, and far below the skew.
+	longHoldTolerance = 20 * time.Minute
+)
+
+func (c *testCluster) expectRemainingTime(site string, expected time.Duration, seats ...string) {
+	c.t.Helper()
+	for _, seat := range seats {
+		if remaining := c.readRemainingTime(site, seat); remaining < 0 || (remaining-expected).Abs() > longHoldTolerance {
+			c.t.Fatalf("the PTTL of %q at %s is %v; expected about %v", seat, site, remaining, expected)
+		}
+	}
+}
+
+// startClusterWithHold returns once every site has had a closed interval.
+func startClusterWithHold(t *testing.T, seat string) *testCluster {
 	c := startCluster(t, 7, localcluster.Options{})
+	c.holdSeat(c.sites[0], seat, longHoldDuration)
+	for _, site := range c.sites {
+		c.waitForFiles(site, "time-bound")
+	}
+	return c
+}
+
+func TestFault14RestartedMajorityIgnoresWrongWallClocks(t *testing.T) {
 	seats := []string{"before"}
-	c.holdSeat(c.sites[0], seats[0], holdDuration)
-	c.waitForFiles(c.sites[0], "time-bound")
+	c := startClusterWithHold(t, seats[0])
 	for _, test := range []struct {
 		skewMilliseconds string
 		skewedCount      int
-		minRemaining     time.Duration // until a majority of right clocks runs
-	}{
-		{"-7200000", 2, holdDuration - tolerance},
-		{"7200000", 3, 0}, // Four sites cannot distinguish this from an outage of two hours with one clock behind.
-	} {
+	}{{"-7200000", 2}, {"7200000", 3}} {
 		c.ApplyFault("kill", c.sites...)
 		c.ApplyFault("skew-clock", append([]string{test.skewMilliseconds}, c.sites[:test.skewedCount]...)...)
-		c.ApplyFault("start", c.sites[:4]...)
-		seats = append(seats, "during"+test.skewMilliseconds)
-		c.holdSeat(c.sites[0], seats[len(seats)-1], holdDuration)
-		checkHolds := func(site string, minRemaining time.Duration) {
-			for _, seat := range seats {
-				if remaining := c.readRemainingTime(site, seat); remaining < minRemaining || remaining > holdDuration+tolerance {
-					t.Fatalf("with %d wall clocks off by %s ms, the PTTL of %q at %s is %v; expected %v to about %v",
-						test.skewedCount, test.skewMilliseconds, seat, site, remaining, minRemaining, holdDuration)
-				}
-			}
+		for _, started := range [][]string{c.sites[:4], c.sites[4:]} {
+			c.ApplyFault("start", started...)
+			seats = append(seats, started[0]+test.skewMilliseconds)
+			c.holdSeat(started[0], seats[len(seats)-1], longHoldDuration)
+			c.expectRemainingTime(started[0], longHoldDuration, seats...)
 		}
-		checkHolds(c.sites[0], test.minRemaining)
-		c.ApplyFault("start", c.sites[4:]...)
-		checkHolds(c.sites[4], test.minRemaining)
-		c.waitUntilReady(c.sites...)
-		time.Sleep(closingTime)
-		checkHolds(c.sites[4], holdDuration-tolerance)
-		checkHolds(c.sites[0], holdDuration-tolerance)
+		c.expectRemainingTime(c.sites[0], longHoldDuration, seats...)
 	}
+}
+
+// Five rebooted sites cannot distinguish three clocks that are ahead from an outage of that length with two clocks
+// behind. PTTL must report the time that remains in both cases.
+func TestFault14RebootedMajorityReportsTheTimeThatCertainlyRemains(t *testing.T) {
+	c := startClusterWithHold(t, "before")
+	c.holdSeat(c.sites[0], "longer", 3*longHoldDuration)
+	c.ApplyFault("power-off", c.sites...)
+	c.ApplyFault("skew-clock", append([]string{"7200000"}, c.sites[:3]...)...)
+	c.ApplyFault("start", c.sites[:5]...)
+	c.expectRemainingTime(c.sites[0], 0, "before")
+	c.expectRemainingTime(c.sites[0], longHoldDuration, "longer")
+	c.holdSeat(c.sites[0], "during", longHoldDuration)
+	// This hold gets a deadline that is two hours late, until the other sites start and the sweep settles it.
+	c.runTransaction(c.sites[0], []any{"SET", "{s}seat", "held", "EX", 1}, []any{"ONEXPIRE", "{s}seat", "{s}stock", 1})
+	c.ApplyFault("start", c.sites[5:]...)
+	c.waitUntilReady(c.sites...)
+	time.Sleep(closingTime)
+	for _, site := range []string{c.sites[0], c.sites[5]} {
+		c.expectRemainingTime(site, longHoldDuration, "before", "during")
+		c.expectRemainingTime(site, 3*longHoldDuration, "longer")
+	}
+	client := c.connectClient(c.sites[5])
+	c.waitUntil("the refund", func(ctx context.Context) error { return client.Get(ctx, "{s}stock").Err() })
 }
 
 func TestFault14HoldOfARestartedMajorityOutlastsTheReturnOfARunningSite(t *testing.T) {
@@ -130,7 +157,6 @@ func TestFault14ExpiryIsOnTimeOnceAMajorityOfClocksIsRight(t *testing.T) {
 		t.Errorf("a hold of %v has outlasted an outage of %v", holdDuration, outage)
 	}
 
-	// This hold gets a deadline that is two hours late, until the other sites start.
 	c.ApplyFault("skew-clock", "7200000", "ireland")
 	c.runTransaction("ireland", []any{"SET", "{s}seat", "held", "EX", 1}, []any{"ONEXPIRE", "{s}seat", "{s}stock", 1})
 	c.ApplyFault("start", "tokyo", "mumbai", "singapore")

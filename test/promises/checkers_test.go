@@ -54,16 +54,10 @@ func TestCheckersReportEachViolation(t *testing.T) {
 		return setResult(newOperation(kindShowRead, "MGET", "stock", "seat"), sent, []any{fmt.Sprint(initialStock - takenCount), seat})
 	}
 	expectEmpty := func(o *operation) { o.condition = new("") }
-	const isolationStart, drainStart, maintenanceStart, starvationStart, clockOutageStart = 300, 200, 100, 400, 500
+	const isolationStart, drainStart, maintenanceStart = 300, 200, 100
 	closeConnection := func(o *operation) { o.connected, o.connectionError = o.sent, io.EOF }
 	getSize := func(sent, extraCount int) *operation {
 		return setResult(newOperation(kindSize, "DBSIZE"), sent, int64(staticKeyCount+showCount+extraCount))
-	}
-	getLate := func(sent, requestOffset int, silence time.Duration) []*operation {
-		o := get(sent, nil)
-		o.received = o.sent + 5*time.Second
-		o.requestOffset, o.previousReceived = requestOffset, o.received-silence
-		return []*operation{o}
 	}
 	for index, test := range []struct {
 		promise    string
@@ -95,19 +89,11 @@ func TestCheckersReportEachViolation(t *testing.T) {
 		{"ONEXPIRE exactly once", []*operation{hold("OK"), readShow(6, 1, nil)}},
 		{"expiry is final", []*operation{hold(unknown), readShow(5, 1, a), readShow(6, 0, nil), readShow(7, 1, a)}},
 		{"no early expiry", []*operation{hold("OK"), readShow(4, 0, nil)}},
-		{"", []*operation{hold("OK"), readShow(clockOutageStart+50, 1, a)}},
-		{"no late expiry", []*operation{hold("OK"), readShow(clockOutageStart+51, 1, a)}},
-		{"", []*operation{setResult(hold(nil), clockOutageStart, "OK"), readShow(clockOutageStart+55, 1, a)}},
-		{"no late expiry", []*operation{setResult(hold(nil), clockOutageStart, "OK"), readShow(clockOutageStart+56, 1, a)}},
 		{"no late expiry", []*operation{hold("OK"), readShow(6, 1, a)}},
 		{"catch-up before answering", []*operation{setResult(newOperation(kindStaticRead, "STALEGET", "static"), 0, []any{nil})}},
 		{"documented errors", []*operation{get(0, errorReply("LOADING"))}},
 		{"open connection", []*operation{change(get(0, nil), func(o *operation) { o.connectionError = io.EOF })}},
 		{"reply within 4 s", []*operation{change(get(0, nil), func(o *operation) { o.received = 5 * time.Second })}},
-		{"reply within 4 s", getLate(0, promptlyReadBytes, time.Second)},
-		{"reply within 4 s", getLate(starvationStart, 0, time.Second)},
-		{"reply within 4 s", getLate(starvationStart, promptlyReadBytes, 5*time.Second)},
-		{"", getLate(starvationStart, promptlyReadBytes, time.Second)},
 		{"no commit without a majority", []*operation{set(isolationStart, a, nil)}},
 		{"refusal without a majority", []*operation{set(isolationStart+2, a, unknown)}},
 		{"", []*operation{appendID(0, a, int64(8)), readStale(6, ""), readList(7, a)}},
@@ -129,8 +115,7 @@ func TestCheckersReportEachViolation(t *testing.T) {
 			return []interval{{0, start * time.Second, (start + 50) * time.Second}}
 		}
 		checkViolation(t, fmt.Sprint("history ", index), test.promise, &history{operations: test.operations,
-			isolations: getInterval(isolationStart), drains: getInterval(drainStart), maintenances: getInterval(maintenanceStart),
-			starvations: getInterval(starvationStart), clockOutages: getInterval(clockOutageStart)})
+			isolations: getInterval(isolationStart), drains: getInterval(drainStart), maintenances: getInterval(maintenanceStart)})
 	}
 
 	// Each case damages a correct history with a snapshot and a SCAN, both from 3 s to 4 s.

@@ -94,7 +94,6 @@ func (c *client) sendBatch(batch ...*operation) bool {
 	}
 	var request []byte
 	for _, o := range batch {
-		o.requestOffset = len(request)
 		for _, command := range o.commands {
 			request = fmt.Appendf(request, "*%d\r\n", len(command))
 			for _, argument := range command {
@@ -107,7 +106,7 @@ func (c *client) sendBatch(batch ...*operation) bool {
 	if err == nil {
 		_, err = c.connection.Write(request)
 	}
-	isSuccess, previousReceived := true, sent
+	isSuccess := true
 	for _, o := range batch {
 		for range o.commands {
 			if err == nil {
@@ -115,7 +114,6 @@ func (c *client) sendBatch(batch ...*operation) bool {
 			}
 		}
 		o.node, o.connected, o.sent, o.received, o.connectionError = c.node, c.connected, sent, c.recorder.getTime(), err
-		o.previousReceived, previousReceived = previousReceived, o.received
 		isSuccess = isSuccess && o.isSuccess()
 	}
 	if err != nil {

@@ -90,10 +90,6 @@ type operation struct {
 
 	node, batch, batchIndex   int
 	connected, sent, received time.Duration
-	// requestOffset is the size in bytes of the earlier requests of the batch.
-	requestOffset int
-	// previousReceived is the time of the batch's previous reply, or sent.
-	previousReceived time.Duration
 	// reply answers the last of commands. connectionError is set instead if there was no reply.
 	reply           any
 	connectionError error
@@ -163,10 +159,6 @@ type history struct {
 	crashes, pauses, isolations []interval
 	// drains contain a SIGTERM and the exit. In maintenances, planned changes run without any fault.
 	drains, maintenances []interval
-	// starvations contain the periods in which a node was paused most of the time.
-	starvations []interval
-	// clockOutages last from a crash of all nodes until expiryLimit after a majority of right clocks has started.
-	clockOutages []interval
 	// timelyExpiries are the periods in which expiry must be on time. In timelyRefunds the node also commits.
 	timelyExpiries, timelyRefunds []interval
 	clockSkews                    []clockSkew
@@ -205,7 +197,7 @@ func checkHistory(h *history, hasTimeLimits bool) violations {
 	checkSales(h, v, hasTimeLimits)
 	checkKeySpace(h, v)
 	checkSnapshots(h, v)
-	h = &history{operations: slices.Concat(h.operations, listSnapshotReads(h)), clockOutages: h.clockOutages}
+	h = &history{operations: slices.Concat(h.operations, listSnapshotReads(h))}
 	checkAtomicReads(h, v)
 	checkLists(h, v)
 	checkRegisters(h, v)

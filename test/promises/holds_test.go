@@ -44,7 +44,7 @@ func checkHolds(h *history, v violations) {
 	}
 	for seat, reads := range seatReads {
 		for _, hold := range seatHolds[seat] {
-			checkHoldLifetime(hold, reads, isReleased[hold.id], h.clockOutages, v)
+			checkHoldLifetime(hold, reads, isReleased[hold.id], v)
 		}
 	}
 }
@@ -55,8 +55,7 @@ type seatRead struct {
 }
 
 // checkHoldLifetime checks that hold is visible for one period, which ends at its deadline unless isReleased.
-// Within clockOutages it may be overdue, and a lifetime that starts in one may count from its end.
-func checkHoldLifetime(hold *operation, reads []seatRead, isReleased bool, clockOutages []interval, v violations) {
+func checkHoldLifetime(hold *operation, reads []seatRead, isReleased bool, v violations) {
 	committed := infiniteTime
 	if hold.isSuccess() {
 		committed = hold.received
@@ -81,15 +80,8 @@ func checkHoldLifetime(hold *operation, reads []seatRead, isReleased bool, clock
 	if firstAbsent != nil && !isReleased && firstAbsent.received < hold.sent+hold.lifetime-clockTolerance {
 		v.addViolation("no early expiry", "%v was absent at %v", hold, firstAbsent)
 	}
-	latestStart := committed
-	for _, outage := range clockOutages {
-		if outage.start <= committed && hold.sent <= outage.end {
-			latestStart = max(latestStart, outage.end)
-		}
-	}
 	if index := slices.IndexFunc(reads, func(read seatRead) bool {
-		return read.value == hold.id && read.sent > latestStart+hold.lifetime+clockTolerance &&
-			!slices.ContainsFunc(clockOutages, func(outage interval) bool { return outage.start <= read.sent && read.sent <= outage.end })
+		return read.value == hold.id && read.sent > committed+hold.lifetime+clockTolerance
 	}); index >= 0 {
 		v.addViolation("no late expiry", "%v was present at %v", hold, reads[index].operation)
 	}

@@ -107,6 +107,8 @@ func (r *run) startSessions(nodes []*node) {
 			s := &session{r.workload, r.newClient(n), random, map[string]string{}}
 			r.loadGroup.Go(func() { s.runSession(ctx, depth, r.meanDelay) })
 		}
+		probeClient := r.newClient(n)
+		r.loadGroup.Go(func() { r.runClusterClientProbes(ctx, probeClient) })
 		if *isLongMode {
 			s := &session{workload: r.workload, client: r.newClient(n)}
 			r.loadGroup.Go(func() { s.runStaleReadSession(ctx, staleReadInterval) })

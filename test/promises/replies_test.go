@@ -12,10 +12,6 @@ const (
 	detectionMargin = time.Second
 	// maxStaleness is the age from which every successful STALEGET must include an acknowledged write.
 	maxStaleness = staleReadLimit + detectionMargin
-	// replyLimit counts from when the node reads a command, which a client cannot observe. The checker counts from
-	// the sending, except that a starved node needs seconds to read the part of a pipeline after promptlyReadBytes.
-	// There it counts from the previous reply.
-	promptlyReadBytes = 32 << 10
 )
 
 // checkReplies checks that a running node answers every command, in time, with a documented reply.
@@ -41,10 +37,6 @@ func checkReplies(h *history, v violations, hasTimeLimits bool) {
 			v.addViolation("no failure during maintenance", "%v", o)
 		}
 		start := o.sent
-		overlapsOperation := func(i interval) bool { return i.node == o.node && i.start <= o.received && o.sent <= i.end }
-		if o.requestOffset >= promptlyReadBytes && slices.ContainsFunc(h.starvations, overlapsOperation) {
-			start = o.previousReceived
-		}
 		for _, pause := range h.pauses {
 			if pause.node == o.node && pause.start <= o.received {
 				start = max(start, pause.end)

@@ -146,9 +146,6 @@ func (r *run) runRound(kind, changingSite string) {
 
 	kind, isDormant := strings.CutPrefix(kind, "dormant-")
 	var undos []func()
-	// hasUnrefutedClock means that one of survivors has a wall clock that is wrong by more than clockTolerance, and
-	// is not behind the time of the crash.
-	hasUnrefutedClock := false
 	for _, fault := range [][3]string{
 		{"jitter", fmt.Sprint(5 + random.IntN(r.maxJitterMilliseconds)), "0"},
 		{"loss", fmt.Sprint(1 + random.IntN(3)), "0"},
@@ -159,9 +156,6 @@ func (r *run) runRound(kind, changingSite string) {
 		if targets := shuffleElements(random, sites)[:1+random.IntN(2)]; random.IntN(2) == 0 && !isDormant && kind != "skewed-restart" {
 			r.applyFault(fault[0], append([]string{fault[1]}, targets...)...)
 			undos = append(undos, func() { r.applyFault(fault[0], append([]string{fault[2]}, targets...)...) })
-			if fault[0] == "skew-clock" && fault[1] != "50" && fault[1] != "-7200000" {
-				hasUnrefutedClock = slices.ContainsFunc(targets, func(site string) bool { return slices.Contains(survivors, site) })
-			}
 		}
 	}
 	var switches sync.WaitGroup
@@ -196,11 +190,6 @@ func (r *run) runRound(kind, changingSite string) {
 		undos = append(undos, func() { r.applyFault("skew-clock", "0", survivors[0], survivors[1]) })
 		fallthrough
 	case "kill-all":
-		if start := r.getTime(); hasUnrefutedClock {
-			defer func() {
-				r.history.clockOutages = append(r.history.clockOutages, interval{start: start, end: r.getTime() + expiryLimit})
-			}()
-		}
 		startAll := r.stopTargets("kill", sites...)
 		r.applyFault("start", survivors...)
 		undos = append(undos, startAll)

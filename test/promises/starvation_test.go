@@ -41,9 +41,7 @@ func (r *run) runStarvedOverload(starvedSite string, otherSites ...string) {
 			group.Go(func() { s.runBurstSession(ctx) })
 		}
 	}
-	starvationStart := r.getTime()
 	r.stallTarget(target, starvationDuration, starvedPauseDuration, starvedRunDuration)
-	r.addIntervals(&r.history.starvations, starvationStart, []string{target})
 	cancel()
 	stopOverload()
 	group.Wait()

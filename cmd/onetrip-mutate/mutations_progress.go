@@ -1,0 +1,26 @@
+package main
+
+// progressMutations show that the simulations' time limits depend on the mechanisms that they are about.
+var progressMutations = []mutation{
+	{"progress: the dial timeout ignores the round trips", "node/call.go",
+		"max(dialRoundTripCount*longest, minDialTimeout)", "minDialTimeout",
+		"nodesim.TestCrashOnLongDelaysFailsNoCommandElsewhere"},
+	{"progress: a restarted voter shortens no stall timeout", "replica/recovery.go",
+		" && r.hasRestartedVoter(oldest)", " && false",
+		"sim.TestEpochOfRestartedVoterIsSealedEarly"},
+	{"progress: a proposal far ahead of the clock causes no seal", "replica/recovery.go",
+		" || r.hasFutureProposal(e)", "",
+		"sim.TestClockCorrectionAfterTimeoutUnblocksKey"},
+	{"progress: the planner keeps the first scheme", "partition/planner.go",
+		"switchEvaluationCount++; ", "",
+		"nodesim.TestPlannerMovesLeaderToNearestSite"},
+	{"progress: the sweep runs every two seconds", "partition/sweep.go",
+		"time.NewTicker(sweepInterval)", "time.NewTicker(2 * time.Second)",
+		"nodesim.TestHealthyClusterAnswersInOneRoundTrip"},
+	{"progress: the router takes no detour", "router/routes.go",
+		"!f.isForwarded && !ownSite.isServing(partition)", "false",
+		"nodesim.TestSiteRoutesAroundItsKilledNode"},
+	{"progress: admission has no limit", "partition/limiter.go",
+		"case !l.isBehind:\n\t\treturn l.getLimit() - l.inFlightCost", "case true:\n\t\treturn 1",
+		"partition.TestOverloadUsesTheCapacityAndCausesNoTimeout"},
+}

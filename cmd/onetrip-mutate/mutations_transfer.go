@@ -1,0 +1,17 @@
+package main
+
+// transferMutations breaks each rule by which a receiver assembles a payload from chunks, and that of a node's start.
+var transferMutations = []mutation{
+	{"transfer: a reference resolves to an incomplete payload", "replica/transfer.go",
+		" || l.incoming[index].received != reference.end", "",
+		"replica.TestPayloadIsWholeAfterLossOfAnyChunk"},
+	{"transfer: a proposal is kept without its payload", "replica/transfer.go",
+		"message.proposalRuns, message.forwards = nil, nil", "",
+		"replica.TestPayloadIsWholeAfterLossOfAnyChunk"},
+	{"transfer: the chunks of an earlier boot are used", "replica/transfer.go",
+		"section == nil || isNewBoot", "section == nil",
+		"replica.TestChunksOfAnEarlierBootAreDiscarded"},
+	{"start: a membership is adopted while the replicas open", "node/membership.go",
+		"<-n.replicasOpened", "",
+		"node.TestMembershipIsNotAdoptedWhileReplicasOpen"},
+}

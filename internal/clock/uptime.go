@@ -1,0 +1,82 @@
+package clock
+
+import (
+	"context"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/timer"
+)
+
+const confirmationPollInterval = 5 * time.Millisecond
+
+// uptimeSnapshot relates the monotonic clocks of the known processes to the true time, at one instant.
+type uptimeSnapshot struct {
+	instant time.Duration
+	// latest is the interval's upper end, or zero unless the interval was closed.
+	latest order.Timestamp
+	// uptimes had certainly been reached.
+	uptimes []order.Uptime
+}
+
+// boundTime subtracts from latest the time that had certainly passed since start, which precedes the snapshot.
+func (s uptimeSnapshot) boundTime(start order.Uptime) order.Timestamp {
+	for _, uptime := range s.uptimes {
+		if uptime.Process == start.Process && s.latest != 0 {
+			age := max(uptime.Elapsed-start.Elapsed, 0)
+			return s.latest.Add(age/driftDivisor - age)
+		}
+	}
+	return s.latest
+}
+
+func (e *estimator) takeSnapshot(now reading) uptimeSnapshot {
+	snapshot := uptimeSnapshot{instant: now.monotonic, uptimes: make([]order.Uptime, 0, len(e.peers)+1)}
+	if interval := e.readInterval(now); interval.IsClosed() {
+		snapshot.latest = interval.Latest
+	}
+	snapshot.uptimes = append(snapshot.uptimes, order.Uptime{Process: uint64(e.boot), Elapsed: now.monotonic})
+	for _, peer := range e.peers {
+		elapsed := peer.lastProbe.sendTime.monotonic + now.monotonic - peer.receiveTime
+		snapshot.uptimes = append(snapshot.uptimes, order.Uptime{Process: uint64(peer.lastProbe.boot), Elapsed: elapsed})
+	}
+	return snapshot
+}
+
+// confirmSnapshot raises snapshot.latest to the bound from the samples that were taken after it (rule T9). It
+// returns false until a majority has such samples.
+func (e *estimator) confirmSnapshot(snapshot *uptimeSnapshot, now reading) bool {
+	offset, hasMajority := e.interval.boundOffsetAt(snapshot.instant, e.collectSamples(now))
+	if hasMajority && snapshot.latest != 0 {
+		snapshot.latest = max(snapshot.latest, order.Timestamp(snapshot.instant+offset))
+	}
+	return hasMajority
+}
+
+// BoundTime returns a time that is not before a past instant, or zero unless the interval is closed. It is within
+// about a round trip of the instant if this node has probed its process, and otherwise the present. It does not
+// allow for a freeze of this node's clocks, so no deadline may be set from it.
+func (m *Monitor) BoundTime(instant order.Uptime) order.Timestamp {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.estimator.takeSnapshot(m.readClocks()).boundTime(instant)
+}
+
+// ConfirmBounds probes the peers, and returns a function like BoundTime for the instants before this call, which
+// holds after a freeze too. That function returns zero if no majority replied within disagreementTimeout.
+func (m *Monitor) ConfirmBounds(ctx context.Context) func(order.Uptime) order.Timestamp {
+	m.mutex.Lock()
+	snapshot := m.estimator.takeSnapshot(m.readClocks())
+	m.mutex.Unlock()
+	m.RequestSamples()
+	ctx, cancel := context.WithTimeout(ctx, disagreementTimeout)
+	defer cancel()
+	if err := timer.PollUntil(ctx, confirmationPollInterval, func() (bool, error) {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		return m.estimator.confirmSnapshot(&snapshot, m.readClocks()), nil
+	}); err != nil {
+		snapshot.latest = 0
+	}
+	return snapshot.boundTime
+}

@@ -1,0 +1,102 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/diskproof"
+	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/timer"
+	"github.com/vurelia/onetrip/internal/transport/transporttest"
+)
+
+// startNodes runs and founds three sites with two partitions, and returns the second site's node. Site 0 is the
+// first coordinator. While it coordinates partition 0, faultyHandler serves faultyMethod at every node.
+func startNodes(t *testing.T, faultyMethod method, faultyHandler callHandler) *node {
+	network := transporttest.NewNetwork(t, 3, 1, 2*time.Millisecond)
+	cluster := network.Cluster
+	cluster.Scheme, cluster.PartitionCount, cluster.CacheBytes, cluster.StaleReadLimit = "advance-close", 2, 8<<20, time.Second
+	nodes := make([]*node, len(cluster.Nodes))
+	listeners := make([][2]net.Listener, len(nodes))
+	for index := range nodes {
+		own := &cluster.Nodes[index]
+		own.Name, own.DataDirectory, cluster.Sites[index].Weight = own.Site, t.TempDir(), 1
+		for kind, address := range []*string{&own.ClientAddress, &own.AdminAddress} {
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			testutil.RequireNoError(t, err)
+			listeners[index][kind], *address = listener, listener.Addr().String()
+		}
+	}
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for index := range nodes {
+		n, err := openNode(Host{}, cluster, config.NodeID(index), accessControl{}, slog.New(slog.DiscardHandler))
+		testutil.RequireNoError(t, err)
+		handler := n.methods[faultyMethod]
+		n.methods[faultyMethod] = func(ctx context.Context, arguments json.RawMessage, stream io.ReadWriter) error {
+			if n.getPartitions()[0].GetStatus().Configuration.Coordinator == 0 {
+				return faultyHandler(ctx, arguments, stream)
+			}
+			return handler(ctx, arguments, stream)
+		}
+		nodes[index] = n
+		running.Go(func() {
+			if err := n.serveListeners(t.Context(), network.Listeners[index], listeners[index][0], listeners[index][1]); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	waitUntil(t, "the cluster is founded", func() bool {
+		err := nodes[0].Initialize(t.Context())
+		return err == nil || errors.Is(err, admin.ErrInitialized)
+	})
+	return nodes[1]
+}
+
+// waitUntil is testutil.WaitUntil with a timeout above those of the watchdogs.
+func waitUntil(t *testing.T, description string, isSatisfied func() bool) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*comparisonTimeout)
+	defer cancel()
+	if timer.PollUntil(ctx, 100*time.Millisecond, func() (bool, error) { return isSatisfied(), nil }) != nil {
+		t.Fatalf("timeout waiting until %s", description)
+	}
+}
+
+func TestJobFinishesAtNextCoordinator(t *testing.T) {
+	t.Setenv(diskproof.DirectoryVariable, t.TempDir())
+	t.Run("blocked handover", func(t *testing.T) {
+		t.Parallel()
+		// As in a disk read that never returns, the handler ignores its context. A node's call to itself has no timeout.
+		n := startNodes(t, methodClearSlots, func(context.Context, json.RawMessage, io.ReadWriter) error {
+			<-t.Context().Done()
+			return nil
+		})
+		var departingCount int
+		waitUntil(t, "slots are departing", func() bool {
+			_, _ = n.advanceRebalancing(t.Context(), []placement.PartitionID{1}) // It is repeated until it has taken effect.
+			owners, _ := n.getSlotOwners(t.Context())
+			departingCount = owners.countDepartingSlots()
+			return departingCount > 0
+		})
+		waitUntil(t, "a batch is handed over", func() bool {
+			owners, err := n.getSlotOwners(t.Context())
+			return err == nil && owners.countDepartingSlots() < departingCount
+		})
+	})
+	t.Run("failing comparison", func(t *testing.T) {
+		t.Parallel()
+		n := startNodes(t, methodComputeDigest, func(context.Context, json.RawMessage, io.ReadWriter) error { return io.ErrClosedPipe })
+		waitUntil(t, "partition 0 is compared", func() bool { return !n.getComparisonStatus(0).LastComparisonTime.IsZero() })
+	})
+}

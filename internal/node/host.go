@@ -1,0 +1,43 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"net/netip"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vurelia/onetrip/internal/clock"
+	"github.com/vurelia/onetrip/internal/diskproof"
+	"github.com/vurelia/onetrip/internal/replica"
+)
+
+// Host is the machine on which a node runs. Each nil field selects the operating system; package nodesim sets them all.
+type Host struct {
+	FileSystem vfs.FS
+	// Memory holds the files that outlive the process, but not a reboot.
+	Memory *diskproof.Memory
+	Clocks clock.HostClocks
+	Listen func(address string) (net.Listener, error)
+	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
+	// WrapMachine is that of partition.Options.
+	WrapMachine func(replica.StateMachine) replica.StateMachine
+}
+
+func (h Host) getFileSystem() vfs.FS { return cmp.Or(h.FileSystem, vfs.Default) }
+
+func (h Host) openListener(ctx context.Context, listenConfig net.ListenConfig, address string) (net.Listener, error) {
+	if h.Listen != nil {
+		return h.Listen(address)
+	}
+	return listenConfig.Listen(ctx, selectNetwork(address), address)
+}
+
+// selectNetwork restricts an IPv4 address to IPv4. The network "tcp" would bind 0.0.0.0 on IPv6 too.
+func selectNetwork(address string) string {
+	if parsed, err := netip.ParseAddrPort(address); err == nil && parsed.Addr().Is4() {
+		return "tcp4"
+	}
+	return "tcp"
+}

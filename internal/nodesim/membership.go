@@ -1,0 +1,31 @@
+//go:build linux
+
+package nodesim
+
+import (
+	"context"
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/membership"
+)
+
+// Reconfigure does what 'onetrip reconfigure' does with a file that lists every machine except removed. It then stops those.
+func (c *Cluster) Reconfigure(ctx context.Context, removed ...*Machine) error {
+	for site := range c.Sites {
+		c.Sites[site] = slices.DeleteFunc(c.Sites[site], func(m *Machine) bool { return slices.Contains(removed, m) })
+	}
+	change := admin.Reconfiguration{
+		Client: admin.Client{Credentials: c.getCredentials()}, Timeout: readinessTimeout, OnProgress: admin.NewProgressPrinter(c.scenario.Log),
+	}
+	change.Target = *membership.NewTarget(c.GetConfiguration())
+	if _, err := change.Run(ctx); err != nil {
+		return err
+	}
+	for _, m := range removed {
+		if m.IsRunning() {
+			m.Stop()
+		}
+	}
+	return nil
+}

@@ -1,0 +1,69 @@
+package partition
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/clock"
+	"github.com/vurelia/onetrip/internal/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+const freezeDuration = 2 * time.Hour
+
+// freezableMonitor has the interval of a node whose clocks all stood still for freezeDuration, until it takes new
+// samples. The protocol clocks agree, as they do if the other nodes were suspended for as long.
+type freezableMonitor struct {
+	*clock.Monitor
+	hasFrozen atomic.Bool
+}
+
+func (m *freezableMonitor) RequestSamples() {
+	m.hasFrozen.Store(false)
+	m.Monitor.RequestSamples()
+}
+
+func (m *freezableMonitor) ReadInterval() order.Interval {
+	now := m.Monitor.ReadInterval()
+	if m.hasFrozen.Load() && now.Latest != 0 {
+		now.Earliest, now.Latest, now.WallTime = now.Earliest.Add(-freezeDuration), now.Latest.Add(-freezeDuration), now.WallTime.Add(-freezeDuration)
+		now.SampleAge += freezeDuration
+	}
+	return now
+}
+
+func TestFrozenOriginSetsNoEarlyDeadline(t *testing.T) {
+	replicas := startReplicas(t, disktest.New(1), disktest.New(2), disktest.New(3))
+	waitForReply(t, replicas[1], "+OK", "SET", "before", "1", "EX", "3600")
+	replicas[1].options.Monitor.(*freezableMonitor).hasFrozen.Store(true)
+	waitForReply(t, replicas[1], "+OK", "SET", "hold", "1", "EX", "3600")
+	waitForReply(t, replicas[0], ":1", "EXISTS", "hold")
+}
+
+func TestStampBecomesOutdatedUnlessLaterSamplesConfirmIt(t *testing.T) {
+	const sampleAge = time.Second
+	origin := order.NewInstant(order.Timestamp(time.Hour))
+	origin.SampleAge = sampleAge
+	hold, plain := []string{"SET", "a", "1", "EX", "5"}, []string{"SET", "a", "1"}
+	for _, test := range []struct {
+		words                               []string
+		requestAge, transitTime             time.Duration
+		isTransitSlow, mustWait, isOutdated bool
+	}{
+		{words: hold},
+		{words: hold, requestAge: sampleAge, transitTime: time.Millisecond, isOutdated: true},
+		{words: hold, requestAge: sampleAge + 1, transitTime: time.Hour},
+		{words: hold, isTransitSlow: true, mustWait: true},
+		{words: hold, isTransitSlow: true, requestAge: sampleAge + 1, transitTime: time.Hour},
+		{words: plain, isTransitSlow: true, transitTime: time.Hour},
+	} {
+		hasRequestedSamples := false
+		stamper := timedMachine{now: &origin, requestSamples: func() { hasRequestedSamples = true }}
+		stamped, ok := stamper.StampPayload(compileOperation(t, test.words...).Payload, test.requestAge, test.isTransitSlow)
+		isOutdated := timedMachine{now: &order.Interval{WallTime: origin.Latest.Add(test.transitTime)}}.IsStampOutdated(stamped)
+		if ok == test.mustWait || isOutdated != test.isOutdated || hasRequestedSamples != test.mustWait {
+			t.Errorf("%+v: ok is %t, isOutdated %t, and hasRequestedSamples %t", test, ok, isOutdated, hasRequestedSamples)
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package partition
+
+import (
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/cacheline"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+const maxGroupLength = 32
+
+// operationGroup holds admitted operations, so that the cache misses of their previews overlap.
+type operationGroup struct {
+	admitted      []submission
+	writePayloads [][]byte
+}
+
+// addToGroup ends the group at a write whose preview is likely to raise its cost, so that admission sees that at once.
+func (p *Partition) addToGroup(admitted *submission) {
+	g, operation := &p.group, &admitted.operation
+	cacheline.PrefetchSlice(operation.Keys)
+	g.admitted = append(g.admitted, *admitted)
+	isCostly := false
+	if admitted.needsPreview() {
+		cacheline.PrefetchSlice(operation.Payload)
+		g.writePayloads = append(g.writePayloads, operation.Payload)
+		isCostly = p.mayTouchLongValues(operation)
+	}
+	if isCostly || len(g.admitted) == maxGroupLength {
+		p.startGroup()
+	}
+}
+
+func (p *Partition) mayTouchLongValues(write *command.Operation) bool {
+	lengths := p.options.Machine.GetLengthTable()
+	return write.ReturnsValues || !lengths.IsEmpty() && slices.ContainsFunc(write.Keys, func(key order.KeyHash) bool { return lengths.GetLength(key) > 0 })
+}
+
+func (p *Partition) startGroup() {
+	g := &p.group
+	if len(g.writePayloads) > 0 {
+		p.getPreviewer().PrefetchMemory(g.writePayloads)
+	}
+	for index := range g.admitted {
+		p.startOperation(&g.admitted[index])
+	}
+	clear(g.admitted)
+	clear(g.writePayloads)
+	g.admitted, g.writePayloads = g.admitted[:0], g.writePayloads[:0]
+}

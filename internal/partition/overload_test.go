@@ -1,0 +1,38 @@
+package partition
+
+import (
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/router"
+	"github.com/vurelia/onetrip/internal/testutil"
+)
+
+// The peer's message shows that it does not receive from this replica, which therefore has no quorum.
+func TestSaturatedReplicaReportsOverloadUnlessItsPeersAreSilent(t *testing.T) {
+	const now = time.Minute
+	for name, test := range map[string]struct {
+		stepDuration, silence time.Duration
+		expected              router.Reply
+	}{
+		"saturated":         {time.Second, 0, router.ReplyOverloaded},
+		"idle":              {0, 0, router.ReplyNoQuorum},
+		"saturated and cut": {time.Second, 2 * time.Second, router.ReplyNoQuorum},
+	} {
+		replicas := newReplicas(t, disktest.New(1), disktest.New(2), disktest.New(3))
+		p := replicas[0]
+		message, err := replica.DecodeMessage(replicas[1].replica.Step(replica.Clock{Monotonic: now}).Messages[0], len(replicas))
+		testutil.RequireNoError(t, err)
+		p.replica.Receive(replica.Clock{Monotonic: now - test.silence}, 1, message)
+		p.now.Monotonic = now
+		p.admission.recordStep(now-test.stepDuration, now, false, 0)
+		p.admission.adjustLimit(false, p.replica.ShareStepDelay, p.replica.GetLinkDelay)
+		var actual router.Reply
+		p.startOperations([]submission{{operation: compileOperation(t, "SET", "key", "value"), done: func(reply router.Reply) { actual = reply }}})
+		if actual.Outcome != test.expected.Outcome {
+			t.Errorf("%s: the outcome is %d; expected %d", name, actual.Outcome, test.expected.Outcome)
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package peerdelay
+
+import (
+	"testing"
+	"time"
+)
+
+const (
+	millisecond   = time.Millisecond
+	flushInterval = 5 * millisecond
+)
+
+// flusher drives a StallMeter.
+type flusher struct {
+	StallMeter
+	now time.Duration
+}
+
+func (f *flusher) runFor(duration time.Duration, hasBacklog bool) {
+	for end := f.now + duration; f.now < end; f.now += flushInterval {
+		f.RecordFlush(f.now, f.now+flushInterval, time.Hour, hasBacklog)
+	}
+}
+
+func runStutter(pause, period time.Duration, pauseCount int) *flusher {
+	f := &flusher{now: time.Hour}
+	f.runFor(time.Second, false)
+	for range pauseCount {
+		f.now += pause
+		f.runFor(period-pause, false)
+	}
+	return f
+}
+
+func TestStallMeterReportsRecurringStalls(t *testing.T) {
+	for name, test := range map[string]struct {
+		pause, period                 time.Duration
+		pauseCount                    int
+		expectedTail, expectedLongest time.Duration
+	}{
+		"none":                 {0, time.Second, 5, 0, 0},
+		"single":               {5 * time.Second, 6 * time.Second, 1, 0, 0},
+		"frequent":             {200 * millisecond, time.Second, 3, 190 * millisecond, 200 * millisecond},
+		"rare":                 {200 * millisecond, 10 * time.Second, 2, 120 * millisecond, 200 * millisecond},
+		"below the percentile": {20 * millisecond, 10 * time.Second, 3, 0, 20 * millisecond},
+		"longer than a window": {2 * time.Second, 3 * time.Second, 2, 1985 * millisecond, 2 * time.Second},
+		"beyond the horizon":   {time.Minute, 61 * time.Second, 2, 0, 0},
+	} {
+		f := runStutter(test.pause, test.period, test.pauseCount)
+		if stalls := f.GetStalls(); stalls.Tail != test.expectedTail || stalls.Longest != test.expectedLongest {
+			t.Errorf("%s: got %+v, expected the tail %v and the longest stall %v", name, stalls, test.expectedTail, test.expectedLongest)
+		}
+		if f.runFor((longHorizon+1)*Window, false); f.GetStalls() != (Stalls{}) {
+			t.Errorf("%s: got %+v after the long horizon, expected no stalls", name, f.GetStalls())
+		}
+	}
+}
+
+func TestBacklogCountsOnlyInMeanAndShare(t *testing.T) {
+	f := runStutter(100*millisecond, 300*millisecond, 10)
+	if f.IsMostlyStalled() {
+		t.Error("stalls for a third of the time count as most of it")
+	}
+	f = runStutter(0, time.Second, 1)
+	f.runFor(time.Second, true)
+	if stalls := f.GetStalls(); !f.IsMostlyStalled() || stalls != (Stalls{Mean: Window / 2}) {
+		t.Errorf("got %+v and IsMostlyStalled %t, expected only a mean of %v, and true", stalls, f.IsMostlyStalled(), Window/2)
+	}
+}
+
+func TestEstimatorForgetsTransitAfterTwoWindows(t *testing.T) {
+	var e Estimator
+	e.AddTransit(0, 300*millisecond)
+	for index, expectedHighest := range []time.Duration{300 * millisecond, 300 * millisecond, 40 * millisecond} {
+		e.AddTransit(time.Duration(index)*(Window+1), 40*millisecond)
+		if expected := (Range{40 * millisecond, expectedHighest}); e.GetTransit() != expected {
+			t.Errorf("window %d: got %v, expected %v", index, e.GetTransit(), expected)
+		}
+	}
+}
+
+func TestClockErrorCancelsInRoundTripAndRelay(t *testing.T) {
+	const ownSite, source, peerClockLead = 0, 2, time.Minute
+	var e Estimator
+	var report Report
+	report.Transits[ownSite], report.Transits[source] = 30*millisecond+peerClockLead, 10*millisecond+peerClockLead
+	e.AddTransit(0, 40*millisecond-peerClockLead)
+	e.SetReport(&report, ownSite)
+	if roundTrip, relayed := e.GetRoundTrip(), e.GetRelayedTransit(source); roundTrip != 70*millisecond || relayed != 50*millisecond {
+		t.Errorf("got the round trip %v and the relayed transit %v, expected 70ms and 50ms", roundTrip, relayed)
+	}
+}

@@ -1,0 +1,118 @@
+package replica
+
+import (
+	"slices"
+	"time"
+)
+
+// A proposal is stateExecuted, and leaves its keys' queues, as soon as it joins a batch, so that its successors can
+// join too. Until its batch has ended, the stable position stays below it, and a read is evaluated only at the end of
+// a later or the same batch. The next batch is built while one runs, and is canceled if that one is interrupted.
+
+// addTask appends p to the next batch, unless rule 8 voids it.
+func (r *Replica) addTask(p *proposal) {
+	for _, predecessor := range p.predecessors {
+		if !r.hasTakenEffect(predecessor) {
+			r.counters.VoidedSuccessors++
+			r.resolveProposal(p, stateNoEffect)
+			return
+		}
+	}
+	if r.executor.highestBatched.IsBefore(p.getPosition()) {
+		r.executor.highestBatched = p.getPosition()
+	}
+	r.executor.nextWork.tasks = append(r.executor.nextWork.tasks, task{proposal: p, position: p.getPosition(), keys: p.keys, payload: p.payload, needsReply: p.request != nil})
+	p.state, p.isInBatch = stateExecuted, true
+	r.scheduler.keys.dequeue(p, r.scheduler.offerCandidate)
+}
+
+func (r *Replica) offerBatch(sliceEnd time.Duration) bool {
+	return r.executor.offerBatch(r.now.Monotonic, sliceEnd, r.epochs.retainedBytes > 2*r.limits.GetConnectedRetentionBytes())
+}
+
+// RunBatch executes the batch that Options.StartBatch accepted.
+func (r *Replica) RunBatch() {
+	r.executor.batch.sliceEnd += (offloadedSliceCount - 1) * r.limits.ActiveInterval
+	r.executor.runTasks()
+}
+
+// endBatch moves the work that has run to endedWork, and returns the rest to its queues.
+func (r *Replica) endBatch() {
+	b := &r.executor.batch
+	if b.isInterrupted {
+		r.cancelWork(&r.executor.nextWork)
+		r.cancelWork(&workList{b.tasks[b.executedCount:], b.reads[b.evaluatedCount:]})
+	}
+	r.executor.resetBatch(len(r.scheduler.candidates) > 0)
+}
+
+// cancelWork empties a list that has not run.
+func (r *Replica) cancelWork(canceled *workList) {
+	for _, t := range slices.Backward(canceled.tasks) {
+		r.revertExecution(t.proposal)
+		r.scheduler.offerCandidate(t.proposal)
+	}
+	r.cancelReadTasks(canceled.reads)
+	canceled.clearWork()
+}
+
+// finishBatch delivers the results of endedWork. The next batch may be running.
+func (r *Replica) finishBatch() {
+	r.requests.prefetchRequests(r.executor.endedWork.tasks)
+	for index := range r.executor.endedWork.tasks {
+		r.finishTask(&r.executor.endedWork.tasks[index])
+	}
+	for index := range r.executor.endedWork.reads {
+		r.finishReadTask(&r.executor.endedWork.reads[index])
+	}
+	r.executor.endedWork.clearWork()
+	r.advanceStable()
+	r.checkpointGrownJournal()
+}
+
+// revertExecution is for a proposal whose result the state machine lacks.
+func (r *Replica) revertExecution(p *proposal) {
+	p.state, p.isInBatch = stateCommitted, false
+	r.scheduler.keys.enqueue(p, r.now.Monotonic)
+}
+
+func (r *Replica) finishTask(t *task) {
+	p, request := t.proposal, t.proposal.request
+	p.isInBatch = false
+	if len(t.undeclared) > 0 {
+		r.counters.UndeclaredKeys++
+		if p.state = stateNoEffect; request != nil {
+			request.Keys = normalizeKeys(slices.Concat(request.Keys, t.undeclared))
+			r.resolveAttempt(request, stateNoEffect)
+		}
+		return
+	}
+	if !p.isRead {
+		r.countExecution(p)
+	}
+	if request != nil {
+		request.hasConflict = p.hasConflict
+		request.deliverResult(OutcomeExecuted, t.reply)
+		r.resolveAttempt(request, stateExecuted)
+	}
+}
+
+// StartExecution is Step without a flush. It lets the driver start a batch before it submits the requests of a step.
+func (r *Replica) StartExecution(now Clock) { r.processInputs(now) }
+
+// NotifyExecuted reports that RunBatch has returned. With mayContinue it may start the next batch.
+func (r *Replica) NotifyExecuted(mayContinue bool) {
+	wasInterrupted := r.executor.batch.isInterrupted
+	r.executor.reclaimBatch()
+	r.endBatch()
+	r.executor.startDeferredPrefetches()
+	if mayContinue && !r.checkpoints.isDeferred && !r.offerBatch(r.executor.slicer.startTimeSlice()) {
+		r.executor.batch.workList, r.executor.nextWork = r.executor.nextWork, r.executor.batch.workList
+	}
+	if r.finishBatch(); r.checkpoints.isDeferred {
+		r.writeCheckpoint()
+	}
+	if wasInterrupted {
+		r.completeReads() // The next batch may not reach its reads either.
+	}
+}

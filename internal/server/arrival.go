@@ -1,0 +1,67 @@
+package server
+
+import "time"
+
+const (
+	// maxUnreadBytes bounds a connection's input in the kernel. The rest of a longer pipeline waits at the client, so
+	// a bulk load is slowed down without running into its deadlines.
+	maxUnreadBytes = 512 << 10
+	// arrivalMarkBytes is the least distance between two marks.
+	arrivalMarkBytes = maxUnreadBytes / 16
+	// progressAllowance exceeds the latency of a cluster without overload. With router.RequestTimeout it stays well below 4 s.
+	progressAllowance = 400 * time.Millisecond
+)
+
+// arrivalMark states that the input after offset was not at the node before time.
+type arrivalMark struct {
+	offset int
+	time   time.Time
+}
+
+// arrivalTracker computes the earliest time at which a connection's current request can have reached the node.
+// Offsets count from backlogStart, when the kernel last had no unread input.
+type arrivalTracker struct {
+	arrivalTime, backlogStart time.Time
+	offset, lastMarkedOffset  int
+	marks                     []arrivalMark
+	// isExpired is set once arrivalTime is known to be too early for a start. Requests are then refused without being compiled.
+	isExpired bool
+}
+
+// recordRead follows each read of size bytes. Input that has waited for maxWait is about to be refused, and does not
+// count as progress. So the rest of its backlog, which the client may have sent at the same time, is refused with it.
+func (a *arrivalTracker) recordRead(size int, backlogStart time.Time, maxWait time.Duration, readClock func() time.Time) {
+	if backlogStart.After(a.backlogStart) {
+		a.startBacklog(backlogStart)
+	}
+	for len(a.marks) > 0 && a.marks[0].offset <= a.offset {
+		a.postponeArrival(a.marks[0].time)
+		a.marks = a.marks[1:]
+	}
+	if a.offset += size; a.offset-a.lastMarkedOffset < arrivalMarkBytes {
+		return
+	}
+	a.lastMarkedOffset = a.offset
+	if now := readClock(); now.Sub(a.arrivalTime) < maxWait {
+		a.marks = append(a.marks, arrivalMark{offset: a.offset - size + maxUnreadBytes, time: now})
+	} else {
+		a.marks, a.isExpired = nil, true
+	}
+}
+
+// recordProgress lets a request that waits for capacity arrive progressAllowance after one that has been answered.
+// From the third round of replies that allowance doubles, so a pipeline that advances steadily never reaches its deadline.
+func (a *arrivalTracker) recordProgress(answeredArrivalTime, now time.Time) {
+	allowance := max(progressAllowance, answeredArrivalTime.Sub(a.backlogStart))
+	a.postponeArrival(answeredArrivalTime.Add(min(allowance, now.Sub(answeredArrivalTime))))
+}
+
+func (a *arrivalTracker) postponeArrival(arrivalTime time.Time) {
+	if arrivalTime.After(a.arrivalTime) {
+		a.arrivalTime, a.isExpired = arrivalTime, false
+	}
+}
+
+func (a *arrivalTracker) startBacklog(start time.Time) {
+	*a = arrivalTracker{arrivalTime: start, backlogStart: start}
+}

@@ -1,0 +1,51 @@
+package server
+
+import (
+	"testing"
+	"time"
+)
+
+func TestArrivalTimeFollowsABacklogUntilItsInputIsRefused(t *testing.T) {
+	const maxWait, readInterval, readsPerWindow = 2 * time.Second, 10 * time.Millisecond, maxUnreadBytes / arrivalMarkBytes
+	var tracker arrivalTracker
+	backlogStart := time.Unix(1, 0)
+	now := backlogStart
+	readInput := func(readCount int) (age time.Duration) {
+		for range readCount {
+			now = now.Add(readInterval)
+			tracker.recordRead(arrivalMarkBytes, backlogStart, maxWait, func() time.Time { return now })
+		}
+		return now.Sub(tracker.arrivalTime)
+	}
+	for _, readCount := range []int{readsPerWindow, 1000} {
+		if age, expected := readInput(readCount), readsPerWindow*readInterval; age != expected {
+			t.Errorf("after %d more reads, the input is %v old; expected %v", readCount, age, expected)
+		}
+	}
+	now = now.Add(maxWait)
+	if age := readInput(4 * readsPerWindow); age < maxWait {
+		t.Errorf("the input far behind a refused request is %v old; expected at least %v", age, maxWait)
+	}
+	backlogStart = now
+	if age := readInput(1); age != readInterval {
+		t.Errorf("the input of a new backlog is %v old; expected %v", age, readInterval)
+	}
+}
+
+func TestPipelineAgesOnlyDuringItsFirstSlowRounds(t *testing.T) {
+	for latency, expectedAges := range map[time.Duration][]time.Duration{
+		progressAllowance / 2: {0, 0, 0},
+		2 * progressAllowance: {progressAllowance, 2 * progressAllowance, 2 * progressAllowance, 0, 0},
+	} {
+		var tracker arrivalTracker
+		now := time.Unix(1, 0)
+		tracker.startBacklog(now)
+		for round, expected := range expectedAges {
+			now = now.Add(latency)
+			tracker.recordProgress(tracker.arrivalTime, now)
+			if age := now.Sub(tracker.arrivalTime); age != expected {
+				t.Errorf("after round %d at a latency of %v, a request is %v old; expected %v", round, latency, age, expected)
+			}
+		}
+	}
+}

@@ -1,0 +1,24 @@
+package sim
+
+import (
+	"runtime"
+	"testing"
+)
+
+func TestDiskCopySeeds(t *testing.T) { checkSeedRange(t, FirstDiskCopySeed, "DiskCopies") }
+
+func TestOutdatedStampSeeds(t *testing.T) {
+	checkSeedRange(t, firstOutdatedStampSeed, "OutdatedStamps")
+}
+
+func TestLargePayloadSeeds(t *testing.T) { checkSeedRange(t, firstLargePayloadSeed, "LargePayloads") }
+
+func checkSeedRange(t *testing.T, firstSeed uint64, expectedEvent string) {
+	report := RunSeeds(firstSeed, firstSeed+60, runtime.GOMAXPROCS(0))
+	for _, failure := range report.Failures {
+		t.Errorf("go run ./cmd/onetrip-sim --seed %d: %v", failure.Seed, failure.Err)
+	}
+	if report.Counts[expectedEvent] == 0 {
+		t.Errorf("no seed covers %s", expectedEvent)
+	}
+}
