@@ -24,6 +24,8 @@ type executor struct {
 	decoded  program
 	reply    replyWriter
 
+	// usesLegacyRules is set by Execute for a payload from the log of release 358d835 or 387382e.
+	usesLegacyRules bool
 	// isReading is set by Read, which loads every key into one entry and modifies nothing.
 	isReading bool
 	// hasSeenExpired is set when isReading and a key is past its deadline.
@@ -69,7 +71,7 @@ func (x *executor) returnToPool() {
 	x.entries.nextKeyIndex = 0
 	x.reply = replyWriter{buffer: x.reply.buffer[:0]}
 	x.state, x.declared, x.undeclared, x.failure = nil, nil, nil, nil
-	x.isReading, x.hasSeenExpired, x.digits = false, false, x.digits[:0]
+	x.usesLegacyRules, x.isReading, x.hasSeenExpired, x.digits = false, false, false, x.digits[:0]
 	x.program, x.bodies, x.sortedDeclared = nil, nil, x.sortedDeclared[:0]
 	executorPool.Put(x)
 }
@@ -84,7 +86,7 @@ func Execute(state State, position order.Position, declared []order.KeyHash, pay
 	x, err := acquireExecutor(state, order.NewInstant(position.Timestamp), payload)
 	defer x.returnToPool()
 	x.position, x.declared, x.failure = position, declared, err
-	x.reply.isDiscarding = !needsReply
+	x.usesLegacyRules, x.reply.isDiscarding = !hasVersion(payload, stampedPayloadVersion), !needsReply
 	switch {
 	case err != nil:
 	case x.program.step != nil:

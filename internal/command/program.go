@@ -139,9 +139,7 @@ func (p *program) codeInstructions(c *codec.Coder) {
 	}
 }
 
-func hasKeyTable(payload []byte) bool {
-	return len(payload) > 0 && payload[0]>>4 == tablePayloadVersion
-}
+func hasKeyTable(payload []byte) bool { return hasVersion(payload, tablePayloadVersion) }
 
 // decodePayload fills p, whose byte slices then alias payload or p's buffers.
 func (p *program) decodePayload(payload []byte) error { return p.decodeParts(payload, true) }

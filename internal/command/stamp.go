@@ -7,8 +7,13 @@ import (
 	"github.com/vurelia/onetrip/internal/order"
 )
 
-// stampedPayloadVersion is the format of a proposal's payload: an interval, followed by a compiled payload.
-const stampedPayloadVersion = 3
+// The versions of a proposal's payload: an interval, followed by a compiled payload. The version also selects the
+// rules of execution, so that a log replays to the rows that other replicas already have from it.
+const (
+	stampedPayloadVersion = 5
+	// legacyStampedPayloadVersion is that of release 387382e.
+	legacyStampedPayloadVersion = 3
+)
 
 // stampFlagUnconfirmed, in the first byte of a stamp, asks each acceptor to compare the upper end with its clock.
 const stampFlagUnconfirmed = 1
@@ -25,10 +30,20 @@ func convertInterval(now order.Interval) interval {
 	return interval{convertTimestamp(now.Earliest), convertTimestamp(now.Latest), convertDuration(now.LegacyDelay), now.Uptime, now.BoundTime}
 }
 
-func hasStamp(payload []byte) bool { return len(payload) > 0 && payload[0]>>4 == stampedPayloadVersion }
+func hasVersion(payload []byte, version uint8) bool {
+	return len(payload) > 0 && payload[0]>>4 == version
+}
+
+func hasStamp(payload []byte) bool {
+	return hasVersion(payload, stampedPayloadVersion) || hasVersion(payload, legacyStampedPayloadVersion)
+}
 
 func codeStamp(c *codec.Coder, stamp *interval) {
-	codeVersionAndFlags(c, "payload", stampedPayloadVersion, 0)
+	version := uint8(stampedPayloadVersion)
+	if c.IsDecoding() && hasVersion(c.GetBytes(), legacyStampedPayloadVersion) {
+		version = legacyStampedPayloadVersion
+	}
+	codeVersionAndFlags(c, "payload", version, 0)
 	codec.Signed(c, &stamp.earliest, 0)
 	codec.Signed(c, &stamp.latest, stamp.earliest)
 	codec.Signed(c, &stamp.legacyDelay, 0)
