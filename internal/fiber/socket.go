@@ -29,8 +29,8 @@ type Socket interface {
 	// TryWrite writes as much of buffer as is possible without waiting, and returns that size; 0 after
 	// an error. Any goroutine may call it. The next write must start with the rest of buffer.
 	TryWrite(buffer []byte) int
-	// IsInputEmpty reports whether a Read is waiting, and the kernel has no unread byte. Under TLS a partial record
-	// does not count. It is false if that is unknown, and undefined after a Read has timed out. Any goroutine may call it.
+	// IsInputEmpty reports whether a Read is waiting, the kernel has no unread byte, and no TLS record is
+	// incomplete. It is false if that is unknown, and undefined after a Read has timed out. Any goroutine may call it.
 	IsInputEmpty() bool
 	// Control calls use with the descriptor of an open TCP socket, if there is one. Any goroutine may call it.
 	Control(use func(descriptor uintptr))

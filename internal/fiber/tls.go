@@ -3,9 +3,11 @@ package fiber
 import (
 	"bytes"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,6 +16,8 @@ const (
 	maxEncryptedBytes = 128 << 10
 	// maxQueuedRecordBytes ends a connection whose peer requests key updates and does not read the answers.
 	maxQueuedRecordBytes = 2 * maxEncryptedBytes
+	// recordHeaderBytes is the size of a record's header, whose last two bytes are the size of its body.
+	recordHeaderBytes = 5
 )
 
 var (
@@ -55,19 +59,41 @@ type recordStream struct {
 	readDeadline time.Time
 	isTryRead    bool
 
+	// The incomplete record: either headerSize bytes of its header have been read, or its body lacks missingBodySize.
+	header                      [recordHeaderBytes]byte
+	headerSize, missingBodySize int
+	// hasPartialRecord is set if the latest Read continues a record. So it stays set until that record's plaintext is consumed.
+	hasPartialRecord atomic.Bool
+
 	// mutex is needed because the reader writes too: it answers key updates.
 	mutex  sync.Mutex
 	queued *bytes.Buffer
 }
 
-func (r *recordStream) Read(buffer []byte) (int, error) {
-	if r.socket == nil {
-		return r.Conn.Read(buffer)
+func (r *recordStream) Read(buffer []byte) (size int, err error) {
+	r.hasPartialRecord.Store(r.headerSize > 0 || r.missingBodySize > 0)
+	switch {
+	case r.socket == nil:
+		size, err = r.Conn.Read(buffer)
+	case r.isTryRead:
+		size, err = r.socket.TryRead(r.reader, buffer)
+	default:
+		size, err = r.socket.Read(r.reader, buffer, r.readDeadline)
 	}
-	if r.isTryRead {
-		return r.socket.TryRead(r.reader, buffer)
+	r.trackRecords(buffer[:size])
+	return size, err
+}
+
+// trackRecords follows the record boundaries in received, since crypto/tls does not report what it has buffered.
+func (r *recordStream) trackRecords(received []byte) {
+	for len(received) > r.missingBodySize {
+		received, r.missingBodySize = received[r.missingBodySize:], 0
+		size := copy(r.header[r.headerSize:], received)
+		if received, r.headerSize = received[size:], r.headerSize+size; r.headerSize == recordHeaderBytes {
+			r.headerSize, r.missingBodySize = 0, int(binary.BigEndian.Uint16(r.header[recordHeaderBytes-2:]))
+		}
 	}
-	return r.socket.Read(r.reader, buffer, r.readDeadline)
+	r.missingBodySize -= len(received)
 }
 
 func (r *recordStream) Write(buffer []byte) (int, error) {
@@ -170,7 +196,9 @@ func (s *tlsSocket) SetReadWaitCallback(callback func()) {
 
 func (s *tlsSocket) GetBacklogStart() time.Time { return s.records.socket.GetBacklogStart() }
 
-func (s *tlsSocket) IsInputEmpty() bool { return s.records.socket.IsInputEmpty() }
+func (s *tlsSocket) IsInputEmpty() bool {
+	return s.records.socket.IsInputEmpty() && !s.records.hasPartialRecord.Load()
+}
 
 func (s *tlsSocket) Control(use func(descriptor uintptr)) { s.records.socket.Control(use) }
 

@@ -33,6 +33,9 @@ type core struct {
 
 	throttles map[placement.PartitionID]*throttle
 
+	// unknownWrites has the value of taskCount when a session's write on a key last got ReplyUnknown.
+	unknownWrites map[sessionKey]uint64
+
 	entryBuffer  []entry
 	flows        map[flowKey]*flow
 	freeFlows    freeList[flow]
@@ -68,6 +71,7 @@ func newCore(options Options, getRoundTrip func(config.NodeID) (time.Duration, b
 		newLocalCallback: newLocalCallback,
 		maxHeldBytes:     computeMaxHeldBytes(),
 		throttles:        map[placement.PartitionID]*throttle{},
+		unknownWrites:    map[sessionKey]uint64{},
 		flows:            map[flowKey]*flow{},
 		slotRouting: slotRouting{
 			owners: listOwners(nil), holds: map[Session]*hold{}, multiSlotReads: map[sessionKey]*request{}, hasServed: map[placement.PartitionID]bool{},

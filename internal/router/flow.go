@@ -1,7 +1,6 @@
 package router
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -13,9 +12,6 @@ import (
 
 // noRouteTimeout refuses a request for which no replica is reachable. It counts from the submission.
 const noRouteTimeout = time.Second
-
-// replyBehindUnknown refuses an operation that an earlier write of its connection could still overtake.
-var replyBehindUnknown = newRefusal(replica.OutcomeNoQuorum, "NOQUORUM an earlier write of this connection on the same key has an unknown outcome")
 
 type flowKey struct {
 	session   Session
@@ -35,16 +31,6 @@ type flow struct {
 	outstandingCount int
 	// isRebalancing is set while the flow drains for a cheaper detour.
 	isRebalancing bool
-	// unknownTimes holds when a write on a key was last answered with ReplyUnknown. That write may still
-	// run on its route, so a request that was submitted behind it is refused instead of being handed over.
-	unknownTimes map[order.KeyHash]time.Duration
-}
-
-func (f *flow) isBehindUnknownWrite(r *request) bool {
-	return len(f.unknownTimes) > 0 && slices.ContainsFunc(r.operation.Keys, func(key order.KeyHash) bool {
-		unknownTime, isUnknown := f.unknownTimes[key]
-		return isUnknown && r.submitTime <= unknownTime
-	})
 }
 
 // submitOperation routes a client's operation by its slots, and any other to operation.Partition.
@@ -104,7 +90,7 @@ func (c *core) advanceFlow(f *flow) {
 			f.route = selected
 			for r := f.firstWaiting; r != nil; r = r.next {
 				switch {
-				case f.isBehindUnknownWrite(r):
+				case c.isBehindUnknownWrite(r):
 					c.answerRequest(r, replyBehindUnknown)
 				case !canUseLink(selected.link, f, &r.operation):
 					c.answerRequest(r, ReplyOverloaded)
@@ -160,20 +146,12 @@ func (c *core) answerRequest(r *request, reply Reply) {
 		}
 	}
 	if r.isWrite() && reply.Outcome == replica.OutcomeUnknown {
-		if f.unknownTimes == nil {
-			f.unknownTimes = map[order.KeyHash]time.Duration{}
-		}
-		for _, key := range r.operation.Keys {
-			f.unknownTimes[key] = c.now
-		}
-		if r.requester.connection != nil && !r.isMoved {
-			r.requester.connection.BlockKeys(r.operation.Keys)
-		}
+		c.recordUnknownWrite(r)
 	}
 	r.state = stateAnswered
 	c.returnCredit(r)
 	if r.hold != nil {
-		c.finishAwaitedRequest(r, reply)
+		c.finishAwaitedRequest(r)
 	}
 	if r.isMoved {
 		return
@@ -219,7 +197,6 @@ func (c *core) receiveReply(r *request, reply Reply) {
 }
 
 func (c *core) expireRequests(f *flow) {
-	maps.DeleteFunc(f.unknownTimes, func(_ order.KeyHash, unknownTime time.Duration) bool { return c.now-unknownTime > RequestTimeout })
 	for r := f.first; r != f.firstWaiting && c.now >= r.deadline; r = r.next {
 		if r.state == stateOutstanding {
 			c.answerRequest(r, c.getLostReply(r))

@@ -66,15 +66,14 @@ func (c *core) awaitRequest(r *request) {
 	}
 }
 
-// finishAwaitedRequest refuses the held tasks on the keys of r that r has overtaken, or that r, with an
-// unknown outcome, could still overtake.
-func (c *core) finishAwaitedRequest(r *request, reply Reply) {
-	h, isUnknown := r.hold, reply.Outcome == replica.OutcomeUnknown
+// finishAwaitedRequest refuses the held tasks on the keys of r that r has overtaken.
+func (c *core) finishAwaitedRequest(r *request) {
+	h := r.hold
 	r.hold = nil
 	h.awaitedCount--
 	if !r.isMoved {
 		c.refuseHeldTasks(h, replyOvertaken, func(t *task) bool {
-			return (isUnknown || t.index < r.index) && hasCommonKey(t.operation.Keys, r.operation.Keys)
+			return t.index < r.index && hasCommonKey(t.operation.Keys, r.operation.Keys)
 		})
 	}
 }

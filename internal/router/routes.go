@@ -124,6 +124,7 @@ func (c *core) runTick() {
 		c.expireRequests(f)
 	}
 	c.expireHolds()
+	c.pruneUnknownWrites()
 	c.expireThrottles()
 }
 

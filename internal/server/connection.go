@@ -44,7 +44,7 @@ type connection struct {
 
 	localAddress, remoteAddress net.Addr
 	inputState                  atomic.Int32 // see stoppableInput
-	// hasPartialRequest is set if the reader's latest read of the socket continues a request.
+	// hasPartialRequest is set if the reader's latest read of the socket continues a request, or follows MULTI.
 	hasPartialRequest     atomic.Bool
 	routing               router.Connection
 	inputWait, outputWait clientWait

@@ -21,7 +21,7 @@ type clientInput struct {
 
 func (i *clientInput) Read(buffer []byte) (int, error) {
 	c := i.connection
-	c.hasPartialRequest.Store(c.requests.HasBufferedInput())
+	c.hasPartialRequest.Store(c.requests.HasBufferedInput() || c.transaction.isOpen)
 	if isActive := c.transaction.isOpen || len(c.transaction.watchedKeys) > 0 || c.transaction.failure != nil; isActive != c.hasTransaction.Load() {
 		c.hasTransaction.Store(isActive)
 	}

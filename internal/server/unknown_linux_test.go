@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/router"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
@@ -64,4 +65,20 @@ func TestUnknownWriteBlocksItsKeyUntilTheInputIsEmpty(t *testing.T) {
 	client.sendCommands("INCR a")
 	answerWhenIdle(1)
 	client.expectReplies("UNKNOWN ...")
+}
+
+func TestUnknownWriteBlocksTransactionThatIsQueuedBehindIt(t *testing.T) {
+	backend := make(unknownBackend, 2)
+	server := startServerWithBackend(t, backend)
+	client := server.connectClient()
+	client.sendCommands("SET a 1", "MULTI", "SET a 2")
+	answer := testutil.ReceiveValue(t, backend)
+	accepted := server.listConnections()[0]
+	waitUntil(t, "the reader waits", accepted.socket.IsInputEmpty)
+	answer()
+	client.expectReplies("UNKNOWN ...", "OK", "QUEUED")
+	if !accepted.routing.IsBlocked([]order.KeyHash{order.HashKey([]byte("a"))}) {
+		t.Fatal("the key was released while a write on it was queued")
+	}
+	client.runScript("EXEC => NOQUORUM ...")
 }
