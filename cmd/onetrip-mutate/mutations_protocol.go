@@ -335,9 +335,9 @@ var protocolMutations = []mutation{
 		"cmp.Compare(a.index, b.index)", "cmp.Compare(a.index, a.index)",
 		"router.TestMovedOperationsFollowEarlierOnesInOrder"},
 	{"rule 13: an overtaken read is sent again", "router/hold.go",
-		"isUnknown || t.index < r.index", "isUnknown",
+		"t.index < r.index", "false",
 		"router.TestOvertakenReadIsRefused"},
-	{"rule 13: an operation is sent behind an unknown write", "router/hold.go",
-		"isUnknown || t.index < r.index", "!isUnknown && t.index < r.index",
+	{"rule 13: an operation is sent behind an unknown write", "router/unknown.go",
+		"key}] = c.taskCount", "key}] = r.index",
 		"router.TestNewHintWaitsForOperationsAtFormerOwner"},
 }
