@@ -86,9 +86,13 @@ func (s *testRedis) waitForReply(expected string, arguments ...any) {
 	})
 }
 
+// startReplica returns once both servers have finished the full synchronization. The replica reports its link as up
+// before the primary has reaped the child process that sent the snapshot, and until then the primary refuses SAVE.
 func startReplica(t *testing.T, certificateDirectory string, primary *testRedis) *testRedis {
 	replica := startRedis(t, certificateDirectory, "--replicaof", "127.0.0.1", fmt.Sprint(primary.port))
 	replica.waitForReply("master_link_status:up", "INFO")
+	primary.waitForReply(fmt.Sprintf("port=%d,state=online", replica.port), "INFO")
+	primary.waitForReply("rdb_bgsave_in_progress:0", "INFO")
 	return replica
 }
 
