@@ -23,6 +23,8 @@ type StateMachine interface {
 	// Execute applies a committed proposal. Proposals that share a key arrive in position order. If the
 	// payload needs keys that are not among keys, Execute changes nothing and returns them (rule 9).
 	Execute(position order.Position, keys []order.KeyHash, payload []byte, needsReply bool) (reply []byte, undeclared []order.KeyHash)
+	// GetChangeCount returns a value that differs after each call of Execute that changed the state.
+	GetChangeCount() uint32
 	// Read evaluates a read-only payload. It returns false if the payload must run as a proposal.
 	Read(payload []byte) (reply []byte, ok bool)
 	// Prefetch announces a payload that is likely to be passed to Execute or Read soon.
@@ -158,7 +160,7 @@ type SessionID struct {
 type Request struct {
 	Session SessionID
 	// IsRead marks a payload that StateMachine.Read can evaluate. A read with no keys sees a checkpoint
-	// that includes every write acknowledged before it.
+	// that includes every write acknowledged before it. One with several keys sees their state at one position.
 	IsRead  bool
 	Keys    []order.KeyHash
 	Payload []byte

@@ -79,6 +79,9 @@ func (r *Replica) revertExecution(p *proposal) {
 func (r *Replica) finishTask(t *task) {
 	p, request := t.proposal, t.proposal.request
 	p.isInBatch = false
+	if t.hasChangedRows {
+		r.reads.watches.recordChange(t.keys, r.reads.lastBarrier)
+	}
 	if len(t.undeclared) > 0 {
 		r.counters.UndeclaredKeys++
 		if p.state = stateNoEffect; request != nil {

@@ -30,6 +30,8 @@ type task struct {
 	needsReply bool
 	reply      []byte
 	undeclared []order.KeyHash
+	// hasChangedRows can be true for a read too, which removes expired keys.
+	hasChangedRows bool
 }
 
 // workList is the content of a batch.
@@ -153,7 +155,9 @@ func (x *executor) runTask(t *task) bool {
 	if b.needsPause = !x.machine.WaitForStore() && !b.ignoresStore || !x.loadLongRows(t.keys, t.payload, &b.loadCursor); b.needsPause {
 		return false
 	}
+	changeCount := x.machine.GetChangeCount()
 	t.reply, t.undeclared = x.machine.Execute(t.position, t.keys, t.payload, t.needsReply)
+	t.hasChangedRows = x.machine.GetChangeCount() != changeCount
 	b.executedCount++
 	b.needsPause = x.slicer.shouldPause(b.sliceEnd)
 	// A later task may name this one as its predecessor (rule 8).

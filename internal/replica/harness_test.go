@@ -31,6 +31,8 @@ func (m *logMachine) Execute(_ order.Position, _ []order.KeyHash, payload []byte
 	return []byte(m.value), nil
 }
 
+func (m *logMachine) GetChangeCount() uint32 { return uint32(len(m.value)) }
+
 func (m *logMachine) Read([]byte) ([]byte, bool) { return []byte(m.value), true }
 
 func (m *logMachine) StampPayload(payload []byte, _ time.Duration, _ bool) ([]byte, bool) {

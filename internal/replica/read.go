@@ -38,6 +38,7 @@ type readQueue struct {
 	barriers    []*barrier
 	waiting     []waitingRead // for a proposal or a predecessor
 	lastBarrier barrierNumber
+	watches     readWatches
 
 	isPaused  bool // the time slice of completeReads has ended
 	isLoading bool // a waiting read has long rows left to load or copy
@@ -98,6 +99,7 @@ func (r *Replica) updateBarriers() {
 
 func (r *Replica) startBarrier() {
 	b := r.reads.addBarrier(r.now.Monotonic + r.limits.RequestTimeout)
+	r.watchReads(b)
 	if e := r.epochs.getIssuing(); e != nil && r.canVote(e) && !e.configuration.Scheme.EarlyVotes {
 		if s := e.getStream(r.site, mainLane); s.origin == r.site && s.horizon != order.MaxTimestamp {
 			b.stream, b.ceiling = s, max(s.horizon, e.logs[r.site].getLast().closed[s.id])
@@ -226,15 +228,20 @@ func (r *Replica) completeBarrier(b *barrier) {
 			if len(q.Keys) == 0 || !slices.Equal(q.Keys, limitKeys) {
 				limit, limitKeys = r.findReadLimit(b, ceiling, q.Keys), q.Keys
 			}
-			if w := (waitingRead{q, limit, batchLimit}); !r.tryRead(w) {
+			w := waitingRead{q, limit, batchLimit}
+			if limit.IsBefore(q.snapshotPosition) {
+				w.limit = q.snapshotPosition
+			}
+			if !r.tryRead(w) {
 				r.reads.waiting = append(r.reads.waiting, w)
 			}
 		}
 	}
 }
 
-// restartWaitingReads gives them a new barrier.
+// restartWaitingReads gives them a new barrier, after a snapshot has replaced the state.
 func (q *readQueue) restartWaitingReads() {
+	q.watches.restoredAfter = q.lastBarrier
 	for _, w := range q.waiting {
 		q.unsent = append(q.unsent, w.request)
 	}
@@ -353,7 +360,7 @@ func (r *Replica) refuseRead(q *request, status ClaimStatus) bool {
 
 // answerRead takes the results of evaluateRead.
 func (r *Replica) answerRead(q *request, reply []byte, ok bool) {
-	if !ok {
+	if !ok || r.reads.watches.hasChanged(q) {
 		r.repeatRead(q)
 		return
 	}
@@ -363,8 +370,8 @@ func (r *Replica) answerRead(q *request, reply []byte, ok bool) {
 	r.finishRequest(q)
 }
 
-// repeatRead is for a read that has found an expired key. Every replica would queue and execute each key of its
-// proposal, so a large one first takes new barriers for a quarter of its timeout, while the sweep removes such keys.
+// repeatRead is for a read that has found an expired or changed key. Every replica would queue and execute each key of its
+// proposal, so a large one first takes new barriers for a quarter of its timeout, while the sweep removes expired keys.
 func (r *Replica) repeatRead(q *request) {
 	if !q.isLarge() || q.deadline-r.now.Monotonic < r.limits.RequestTimeout*3/4 {
 		r.convertToProposal(q)
@@ -375,6 +382,9 @@ func (r *Replica) repeatRead(q *request) {
 }
 
 func (r *Replica) hasReachedReadLimit(w waitingRead) bool {
+	if r.positions.frontier.IsBefore(w.request.snapshotPosition) {
+		return false
+	}
 	if !r.positions.stable.IsBefore(w.limit) {
 		return true
 	}

@@ -36,6 +36,9 @@ type request struct {
 	isAnswered, isFinished bool
 	hasConflict            bool
 	isInBatch              bool // as a readTask
+	// These two are set for a barrier read of several keys: its barrier, and the position whose state it returns.
+	watchedAfter     barrierNumber
+	snapshotPosition order.Position
 	// wasOffloaded marks a large read that has had a batch of its own. If that is interrupted, Step evaluates the read.
 	wasOffloaded bool
 	// isReusable marks a finished barrier read to which only timeouts refers.
@@ -57,7 +60,7 @@ func (r *Replica) Submit(now Clock, submitted Request) {
 	}
 	q := r.requests.addRequest(&submitted, now.Monotonic, r.limits.RequestTimeout)
 	r.cadence.scheduleMessages(r.site)
-	if !q.IsRead || slices.ContainsFunc(q.predecessors, func(p *request) bool { return p.isProposal }) {
+	if !q.IsRead || slices.ContainsFunc(q.predecessors, func(p *request) bool { return p.isProposal }) || r.expectsChange(q) {
 		r.convertToProposal(q)
 		return
 	}
@@ -87,6 +90,7 @@ func (r *Replica) convertToProposal(q *request) {
 	for pending := []*request{q}; len(pending) > 0; {
 		q, pending = pending[len(pending)-1], pending[:len(pending)-1]
 		if !q.isProposal && !q.isFinished {
+			r.reads.watches.endWatch(q)
 			q.isProposal = true
 			r.queueForAssignment(q)
 			pending = append(pending, q.predecessors...)
@@ -248,6 +252,7 @@ func (q *request) getTimeoutOutcome() Outcome {
 }
 
 func (r *Replica) finishRequest(q *request) {
+	r.reads.watches.endWatch(q)
 	r.requests.removeRequest(q)
 	if len(r.requests.unassigned) > 0 {
 		r.cadence.scheduleMessages(r.site)

@@ -29,12 +29,14 @@ type history struct {
 	latest map[sessionKey]*Operation
 	// departures has, for each key that another partition serves, the number of the first operation since then.
 	departures map[Key]int
+	// executionIndexes has the order in which the writes were first executed by any replica.
+	executionIndexes map[*Operation]int
 	// lastRead is the last read that differed from the read before it.
 	lastRead *Operation
 }
 
 func newHistory(c *Cluster, keyCount int) history {
-	return history{cluster: c, lists: make([][]*Operation, keyCount), latest: map[sessionKey]*Operation{}, departures: map[Key]int{}}
+	return history{cluster: c, lists: make([][]*Operation, keyCount), latest: map[sessionKey]*Operation{}, departures: map[Key]int{}, executionIndexes: map[*Operation]int{}}
 }
 
 // addOperation registers a new operation and returns its payload. Equal consecutive reads get the
@@ -115,6 +117,7 @@ func (h *history) appendWrite(write *Operation, position order.Position, keys []
 	if c.onFirstExecution != nil {
 		c.Schedule(0, c.onFirstExecution)
 	}
+	h.executionIndexes[write] = len(h.executionIndexes)
 	write.position, write.indexes = position, make(map[Key]int, len(keys))
 	for _, key := range keys {
 		list := h.lists[key]
@@ -168,6 +171,7 @@ func (h *history) checkAnswer(operation *Operation) {
 		c.failf("%v has the reply %v; expected %d lengths", operation, operation.Lengths, len(operation.observedKeys))
 	case operation.IsRead:
 		h.checkRead(operation)
+		h.checkSnapshot(operation)
 		h.checkClaimedRead(operation)
 	case !operation.HasTakenEffect():
 		c.failf("%v is acknowledged without effect", operation)
@@ -210,6 +214,26 @@ func (h *history) checkRead(read *Operation) {
 	}
 	for _, key := range read.Keys {
 		h.updateLatest(read, key)
+	}
+}
+
+// checkSnapshot checks that the writes which read saw are a prefix of those on its keys, by position and by first execution.
+// The latter order contains real time. A read without keys sees a checkpoint, which is a prefix only by position.
+func (h *history) checkSnapshot(read *Operation) {
+	for missedIndex, missedKey := range read.observedKeys {
+		if read.Lengths[missedIndex] == len(h.lists[missedKey]) {
+			continue
+		}
+		missed := h.lists[missedKey][read.Lengths[missedIndex]]
+		for seenIndex, seenKey := range read.observedKeys {
+			if read.Lengths[seenIndex] == 0 {
+				continue
+			}
+			seen := h.lists[seenKey][read.Lengths[seenIndex]-1]
+			if missed.position.IsBefore(seen.position) || len(read.Keys) > 0 && h.executionIndexes[missed] < h.executionIndexes[seen] {
+				h.cluster.failf("%v is no snapshot: it sees %v but not the earlier %v", read, seen, missed)
+			}
+		}
 	}
 }
 

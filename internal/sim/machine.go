@@ -25,6 +25,7 @@ type machine struct {
 	history    *history
 	lengths    []int
 	checkpoint checkpoint
+	writeCount uint32
 	// These cover the writes that were executed since the start or the last snapshot.
 	highestPosition, lastGlobalPosition order.Position
 }
@@ -54,12 +55,16 @@ func (m *machine) Execute(position order.Position, keys []Key, payload []byte, n
 		for _, key := range written {
 			m.lengths[key]++
 		}
+		m.writeCount++
 	}
 	if !needsReply {
 		return nil, nil
 	}
 	return m.encodeReply(operation), nil
 }
+
+// GetChangeCount implements replica.StateMachine.
+func (m *machine) GetChangeCount() uint32 { return m.writeCount }
 
 // checkAccess fails for a call that would race with RunBatch.
 func (m *machine) checkAccess() {
