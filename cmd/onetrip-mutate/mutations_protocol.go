@@ -79,7 +79,7 @@ var protocolMutations = []mutation{
 		"r.getMajority() && r.holdsNamedProposals(b)", "r.getMajority()-1 && r.holdsNamedProposals(b)",
 		"sim.TestExploration"},
 	{"barrier: a reply to an earlier barrier counts", "replica/read.go",
-		"b.number > number || ", "",
+		"b.number > number", "false",
 		"sim.TestFault02OldBarrierRepliesGiveNoStaleRead"},
 	{"barrier: a reply to an earlier boot counts", "replica/peer.go",
 		"isAnswer := h.echoedBoot == r.identity.member.Boot", "isAnswer := true",

@@ -113,9 +113,6 @@ func (r *Replica) advanceStable() {
 	}
 	if r.positions.stable != previous {
 		r.progress.recordAdvance(r.now.Monotonic)
-		if r.positions.stable.Epoch == r.epochs.getLatestNumber() && r.links.hasQuorum() && !r.hasBacklog() {
-			r.progress.updateCurrentAt(r.positions.stable, r.now)
-		}
 	}
 }
 

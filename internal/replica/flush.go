@@ -41,6 +41,7 @@ func (r *Replica) buildFlush() *Output {
 	r.cadence.isUrgent = false
 	r.startNeededBallots()
 	r.updateBarriers()
+	r.updateAgeProbes()
 	r.assignRequests()
 	hasRecord := isUrgent || r.needsRecord()
 	for _, e := range r.epochs.retained {

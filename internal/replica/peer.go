@@ -174,6 +174,7 @@ func (r *Replica) Receive(now Clock, from knowledge.Site, message *Message) {
 		r.links.addConfirmation(from)
 		p.acknowledgeMessages(h.echoedNumber)
 		r.addBarrierReply(from, h.echoedBarrier, h.barrierEpoch, h.holdings)
+		r.addAgeProbeReply(from, h)
 	}
 	for index := range message.paxos {
 		r.handlePaxosMessage(from, &message.paxos[index])

@@ -1,10 +1,6 @@
 package replica
 
-import (
-	"time"
-
-	"github.com/vurelia/onetrip/internal/order"
-)
+import "time"
 
 const (
 	// stallBackoffWindow is how long a seal for a stall with no failure doubles the stall timeout, so
@@ -13,14 +9,14 @@ const (
 	maxDoublings       = 3
 )
 
-// maxCurrentAge is the age of the stable position up to which a replica counts as current. It exceeds a wide-area round trip.
-const maxCurrentAge = 500 * time.Millisecond
-
-// progressMonitor measures for how long the stable position has stood still. None of it affects safety.
+// progressMonitor measures for how long the stable position has stood still, and its age. Only stale reads rely on it.
 type progressMonitor struct {
 	advancedAt  time.Duration // when the stable position last moved
 	restartedAt time.Duration // the same, or a later event that restarts the stall timeout
 	currentAt   time.Duration // when the state last followed the cluster's
+	// ageProbes are the incomplete ones, oldest first.
+	ageProbes     []*ageProbe
+	nextProbeTime time.Duration
 	// stallCount counts the recent seals for a stall with no failure. The last began at stalledAt.
 	stallCount int
 	stalledAt  time.Duration
@@ -44,12 +40,4 @@ func (m *progressMonitor) getStallDoublings(now time.Duration) int {
 		return 0
 	}
 	return min(m.stallCount, maxDoublings)
-}
-
-// updateCurrentAt deducts the excess age of the stable position, since the messages that raised it may have
-// waited for long in a socket. The start and the end of an epoch have no meaningful timestamp.
-func (m *progressMonitor) updateCurrentAt(stable order.Position, now Clock) {
-	if timestamp := stable.Timestamp; now.Timestamp != 0 && timestamp > 0 && timestamp != order.MaxTimestamp {
-		m.currentAt = max(m.currentAt, now.Monotonic-max(now.Timestamp.Sub(timestamp)-maxCurrentAge, 0))
-	}
 }

@@ -109,6 +109,15 @@ func (r *Replica) startBarrier() {
 
 // addBarrierReply counts the reply of site for each barrier through number that still needs one.
 func (r *Replica) addBarrierReply(site knowledge.Site, number barrierNumber, firstEpoch order.Epoch, holdings []holding) {
+	for _, b := range r.reads.barriers {
+		if b.number > number {
+			return
+		}
+		r.countReply(b, site, firstEpoch, holdings)
+	}
+}
+
+func (r *Replica) countReply(b *barrier, site knowledge.Site, firstEpoch order.Epoch, holdings []holding) {
 	h, sender := &r.peers[site].header, r.identity.member
 	if site != r.site {
 		sender = h.member
@@ -119,27 +128,27 @@ func (r *Replica) addBarrierReply(site knowledge.Site, number barrierNumber, fir
 	if site != r.site && firstEpoch > h.issuingEpoch { // This reply of a joining site would make the reads wait for its switch time.
 		return
 	}
-	for _, b := range r.reads.barriers {
-		if b.number > number || firstEpoch == 0 {
-			return
-		}
-		if b.senders[site] == sender || r.getRepliers(b).Count() >= r.getMajority() {
-			continue
-		}
-		b.senders[site], b.openers = sender, b.openers.Without(site)
-		r.epochs.fenced = max(r.epochs.fenced, h.issuingEpoch)
-		b.firstEpoch = max(b.firstEpoch, firstEpoch)
-		if b.isOpenAt(site, firstEpoch, holdings) {
-			b.openers = b.openers.With(site)
-		}
-		for index := range holdings {
-			if named := findHolding(b.named, holdings[index].epoch); named != nil {
-				named.mergeHolding(&holdings[index])
-			} else {
-				b.named = append(b.named, holdings[index])
-			}
+	if firstEpoch == 0 || b.senders[site] == sender || r.getRepliers(b).Count() >= r.getMajority() {
+		return
+	}
+	b.senders[site], b.openers = sender, b.openers.Without(site)
+	r.epochs.fenced = max(r.epochs.fenced, h.issuingEpoch)
+	b.firstEpoch = max(b.firstEpoch, firstEpoch)
+	if b.isOpenAt(site, firstEpoch, holdings) {
+		b.openers = b.openers.With(site)
+	}
+	for index := range holdings {
+		if named := findHolding(b.named, holdings[index].epoch); named != nil {
+			named.mergeHolding(&holdings[index])
+		} else {
+			b.named = append(b.named, holdings[index])
 		}
 	}
+}
+
+// isAnswered reports whether b names every proposal that was executed before it was sent, and this replica holds them.
+func (r *Replica) isAnswered(b *barrier) bool {
+	return r.getRepliers(b).Count() >= r.getMajority() && r.holdsNamedProposals(b)
 }
 
 // getRepliers returns the sites whose reply to b is from the boot that the latest epoch names. A
@@ -184,7 +193,7 @@ func (r *Replica) completeReads() {
 	r.reads.isPaused = false
 	for sliceEnd := r.executor.slicer.startTimeSlice(); len(r.reads.barriers) > 0 && !r.reads.isPaused; {
 		b := r.reads.barriers[0]
-		if r.getRepliers(b).Count() >= r.getMajority() && r.holdsNamedProposals(b) {
+		if r.isAnswered(b) {
 			r.completeBarrier(b)
 		} else if r.now.Monotonic <= b.deadline {
 			break

@@ -89,7 +89,7 @@ func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*
 		positions:       positions{floor: genesis},
 		requests:        requestTable{sessions: hashindex.New[request](seed)},
 		roundTimeout:    minRoundTimeout,
-		progress:        progressMonitor{currentAt: now.Monotonic - time.Hour},
+		progress:        progressMonitor{currentAt: neverCurrent},
 	}
 	r.cadence = cadence{site: r.site, peers: r.getOtherSites(), limits: &r.limits}
 	r.scheduler = scheduler{positions: &r.positions, keys: newKeyTable(seed)}
@@ -173,6 +173,7 @@ func (r *Replica) processInputs(now Clock) {
 		}
 		r.completeReads()
 	}
+	r.completeAgeProbes()
 	r.expireRequests()
 	r.advanceInstances()
 }
