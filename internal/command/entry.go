@@ -13,11 +13,12 @@ type entry struct {
 	record
 	*locatedKey
 
-	// hadValue, wasProvisional and storedDeadline describe the record in the State.
-	hadValue       bool
-	wasProvisional bool
-	storedDeadline milliseconds
-	isDirty        bool
+	// hadValue, wasProvisional, storedDeadline and storedTombstone describe the record in the State.
+	hadValue        bool
+	wasProvisional  bool
+	storedDeadline  milliseconds
+	storedTombstone milliseconds
+	isDirty         bool
 	// isBodyShared means that the State returned a Body, whose Suffix outlives the command.
 	isBodyShared bool
 	// inlineRefunds saves the allocation of refunds for most keys.
@@ -29,7 +30,7 @@ func (e *entry) markModified() { e.isDirty, e.watchMarker = true, nil }
 
 // overwriteValue replaces the value, and drops the deadline and the refunds.
 func (e *entry) overwriteValue(value []byte) {
-	e.record = record{hasValue: true, value: value}
+	e.record = record{hasValue: true, value: value, tombstone: e.tombstone}
 	e.markModified()
 }
 
@@ -60,7 +61,7 @@ func (x *executor) setDeadline(e *entry, deadline milliseconds) {
 // removeValue deletes the key, if it exists, and drops its refunds.
 func (e *entry) removeValue() {
 	if e.hasValue {
-		e.record = record{}
+		e.clearRecord()
 		e.markModified()
 	}
 }
@@ -70,7 +71,7 @@ func (e *entry) removeDeadline() bool {
 	if !e.hasValue || e.deadline == 0 && len(e.refunds) == 0 {
 		return false
 	}
-	e.record = record{hasValue: true, body: e.body, value: e.value}
+	e.record = record{hasValue: true, body: e.body, value: e.value, tombstone: e.tombstone}
 	e.markModified()
 	return true
 }
@@ -172,6 +173,7 @@ func (x *executor) createEntry(key *locatedKey) *entry {
 	e.refunds = e.inlineRefunds[:0]
 	if x.fetchRecord(e) {
 		e.hadValue, e.wasProvisional, e.storedDeadline = e.hasValue, e.isProvisional(), e.deadline
+		e.storedTombstone, x.latestTombstone = e.tombstone, max(x.latestTombstone, e.tombstone)
 		e.isDirty = e.delayLegacyDeadline(x.now.legacyDelay)
 	}
 	return e
@@ -199,14 +201,16 @@ func (x *executor) loadEntry(key []byte) *entry {
 	if x.isReading {
 		x.entries.clearEntries()
 	}
-	return x.applyExpiry(x.fetchEntry(key))
+	e := x.fetchEntry(key)
+	x.raiseInterval(e.tombstone)
+	return x.applyExpiry(e)
 }
 
 func (x *executor) applyExpiry(e *entry) *entry {
 	if e.isExpired(x.now.earliest) {
 		if x.isReading {
 			x.hasSeenExpired = x.hasSeenExpired || e.hasValue
-			e.record = record{}
+			e.clearRecord()
 		} else {
 			x.expireEntry(e)
 		}
@@ -223,6 +227,7 @@ func (x *executor) commitEntries() {
 		}
 		x.storeRecord(e)
 		x.moveExpiryRow(e.row.Key, e.storedDeadline, e.deadline)
+		x.moveExpiryRow(e.row.Key, convertToIndexTime(e.storedTombstone), convertToIndexTime(e.tombstone))
 		x.updateProvisionalRow(e)
 		if e.hasValue != e.hadValue {
 			keyCountDelta += selectByPresence[int64](e, 1, -1)

@@ -30,7 +30,11 @@ type executor struct {
 	isReading bool
 	// hasSeenExpired is set when isReading and a key is past its deadline.
 	hasSeenExpired bool
-	undeclared     []order.KeyHash
+	// latestTombstone is the latest of the records that were fetched.
+	latestTombstone milliseconds
+	// refundCount counts toward maxDueRefunds.
+	refundCount int
+	undeclared  []order.KeyHash
 	// failure is the error of the first row that could not be decoded.
 	failure error
 
@@ -73,6 +77,7 @@ func (x *executor) returnToPool() {
 	x.state, x.declared, x.undeclared, x.failure = nil, nil, nil, nil
 	x.usesLegacyRules, x.isReading, x.hasSeenExpired, x.digits = false, false, false, x.digits[:0]
 	x.program, x.bodies, x.sortedDeclared = nil, nil, x.sortedDeclared[:0]
+	x.latestTombstone, x.refundCount = 0, 0
 	executorPool.Put(x)
 }
 
@@ -95,13 +100,15 @@ func Execute(state State, position order.Position, declared []order.KeyHash, pay
 		x.sweepTokens(x.program.instructions[0].words)
 	case x.program.isSingle(opcodeRaiseTokenBound):
 		x.raiseTokenBound(x.program.instructions[0].amount)
+	case x.program.isSingle(opcodeClearTombstones):
+		x.clearTombstones(&x.program.instructions[0])
 	case x.program.tokenKey != nil:
 		x.executeWithToken()
 	default:
 		x.executeProgram()
 	}
-	if x.undeclared != nil {
-		return nil, sortDistinct(x.undeclared)
+	if x.undeclared != nil && x.refundCount <= maxDueRefunds {
+		return nil, x.listUndeclaredKeys()
 	}
 	if !needsReply {
 		return nil, nil
@@ -119,7 +126,11 @@ func Read(state State, now order.Interval, payload []byte) (reply []byte, ok boo
 		if !x.program.isReadOnly() || x.now.latest == 0 && x.program.needsLatest() {
 			return nil, false
 		}
-		x.runInstructions()
+		earliest := x.now.earliest
+		if x.runInstructions(); x.now.earliest != earliest { // A tombstone also applies to the keys before it.
+			x.reply.clearBuffer()
+			x.runInstructions()
+		}
 		if x.hasSeenExpired && !x.program.isSingle(opcodeStaleGet) {
 			return nil, false
 		}
@@ -128,6 +139,9 @@ func Read(state State, now order.Interval, payload []byte) (reply []byte, ok boo
 }
 
 func (x *executor) copyReply() []byte {
+	if errors.Is(x.failure, errRefundBacklog) {
+		return []byte(ReplyRefundBacklog)
+	}
 	if x.failure != nil {
 		return encodeError(fmt.Errorf("ERR %w", x.failure))
 	}
@@ -147,7 +161,7 @@ func (x *executor) executeProgram() (isApplied bool) {
 	x.loadKeys()
 	if isApplied = x.evaluateWatches() && x.evaluateChecks(); isApplied {
 		if isApplied = x.runInstructions(); !isApplied {
-			x.entries.clearEntries()
+			x.discardEntries()
 			x.loadKeys()
 		}
 	}
@@ -158,12 +172,25 @@ func (x *executor) executeProgram() (isApplied bool) {
 	return isApplied
 }
 
+// discardEntries undoes every modification.
+func (x *executor) discardEntries() {
+	x.entries.clearEntries()
+	x.latestTombstone, x.refundCount = 0, 0
+}
+
 // loadKeys removes the program's expired keys first, so that every check and instruction sees their refunds.
 func (x *executor) loadKeys() {
 	if !x.program.isTransaction && !shapes[x.program.instructions[0].opcode].isVariadic {
 		return // one key, which the instruction loads before anything else
 	}
-	for _, e := range x.fetchProgramEntries() {
+	entries := x.fetchProgramEntries()
+	if x.program.isSingle(opcodeSweepKeys) {
+		// Expiring a counter here could make the earliest key wait for a tree of later refunds.
+		entries = entries[:len(entries)-int(min(uint64(x.program.instructions[0].amount), uint64(len(entries))))]
+	} else {
+		x.raiseInterval(x.latestTombstone)
+	}
+	for _, e := range entries {
 		x.applyExpiry(e)
 	}
 }
@@ -239,7 +266,7 @@ func (x *executor) runInstruction(i *instruction) {
 		x.runPartitionRead(i)
 	case opcodeResolve, opcodeSweepTokens, opcodeRaiseTokenBound:
 		x.reply.writeError(errors.New("ERR malformed payload: token instruction without its token"))
-	case opcodeWriteRows:
+	case opcodeWriteRows, opcodeClearTombstones:
 		x.reply.writeError(errors.New("ERR malformed payload: row write inside a transaction"))
 	default:
 		x.runKeyInstruction(i, x.loadOnlyEntry(i))

@@ -118,10 +118,10 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	database := newDatabase(t)
 	database.runScript("SET a 1")
 	for _, value := range database.state.Rows {
-		value[0] += 2 << 4
+		value[0] += 3 << 4
 	}
 	before := database.state.Clone()
-	database.runScript("SET a 2 => -ERR malformed encoding: record has format version 3; this binary reads version 2")
+	database.runScript("SET a 2 => -ERR malformed encoding: record has format version 4; this binary reads version 3")
 	operation := compileLine(t, "SET b 1")
 	operation.Payload[0] += 3 << 4
 	if reply := database.proposeOperation(operation); !strings.Contains(reply, "payload has format version 5") {

@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"time"
 
@@ -14,30 +15,83 @@ const (
 	refundLookahead = time.Second
 	// maxSweepRows bounds the keys or tokens of one sweep proposal, and so its conflicts and its size.
 	maxSweepRows = 32
+	// maxDueRefunds bounds the refunds of the expired keys that one proposal removes, and so its work and its keys.
+	// Results depend on it, so it is part of the log's format.
+	maxDueRefunds = 2 * MaxReadKeys
 )
 
-// expireEntry removes a record that has reached its deadline, and applies each refund as of that deadline:
-// a counter with an earlier deadline expires first, with its own refunds, and restarts from 0.
-// Deadlines strictly decrease along such a chain, so it has no cycle.
+// ReplyRefundBacklog answers a proposal that had no effect, because it would exceed maxDueRefunds.
+const ReplyRefundBacklog = "-OVERLOADED the expired keys of this command have too many refunds; retry after the sweep\r\n"
+
+var errRefundBacklog = errors.New("the refunds exceed maxDueRefunds")
+
+// expireEntry removes a record that is past its deadline, and applies each refund as of that deadline. A counter that
+// has expired since then would have taken the refund with it (rule T10).
 func (x *executor) expireEntry(e *entry) {
 	refunds, deadline := e.refunds, e.deadline
-	e.record = record{}
+	if !x.usesLegacyRules && e.hasValue {
+		e.tombstone, x.refundCount = max(e.tombstone, deadline), x.refundCount+len(refunds)
+	}
+	e.clearRecord()
 	e.markModified()
+	if x.refundCount > maxDueRefunds {
+		x.failure = errRefundBacklog
+		return
+	}
 	for _, refund := range refunds {
-		hash := order.HashKey(refund.counter)
-		if !x.isDeclared(hash) {
-			x.undeclared = append(x.undeclared, hash)
-			continue
-		}
-		counter := x.fetchHashedEntry(refund.counter, hash)
-		if counter.isExpired(deadline) {
-			x.expireEntry(counter)
-		}
-		if current, isInteger := counter.getInteger(); isInteger {
-			sum, _ := addSaturating(current, refund.amount)
-			x.storeInteger(counter, sum)
+		if counter := x.loadCounter(refund.counter, deadline); counter != nil && counter.tombstone < deadline {
+			x.addRefund(counter, refund.amount)
 		}
 	}
+}
+
+// expireImmediately removes a record as DEL does, and applies its refunds to the present counters.
+func (x *executor) expireImmediately(e *entry) {
+	refunds := e.refunds
+	e.removeValue()
+	for _, refund := range refunds {
+		if counter := x.loadCounter(refund.counter, x.now.earliest); counter != nil {
+			x.addRefund(counter, refund.amount)
+		}
+	}
+	if !x.usesLegacyRules {
+		e.removeValue() // A counter that expired earlier may have refunded e.
+	}
+}
+
+// loadCounter returns nil if key is undeclared. A counter whose deadline is before refundTime expires first, with its own
+// refunds, and restarts from 0. Deadlines strictly decrease along such a chain, so it has no cycle.
+func (x *executor) loadCounter(key []byte, refundTime milliseconds) *entry {
+	hash := order.HashKey(key)
+	if !x.isDeclared(hash) {
+		x.undeclared = append(x.undeclared, hash)
+		return nil
+	}
+	counter := x.fetchHashedEntry(key, hash)
+	if counter.isExpired(refundTime) {
+		x.expireEntry(counter)
+	}
+	return counter
+}
+
+func (x *executor) addRefund(counter *entry, amount int64) {
+	if current, isInteger := counter.getInteger(); isInteger {
+		sum, _ := addSaturating(current, amount)
+		x.storeInteger(counter, sum)
+	}
+}
+
+// listUndeclaredKeys adds the counters that the next attempt may need as well, since that has a later stamp.
+func (x *executor) listUndeclaredKeys() []order.KeyHash {
+	x.discardEntries()
+	for _, e := range x.fetchProgramEntries() {
+		if e.isExpired(x.now.earliest+convertDuration(refundLookahead)) && len(x.undeclared) < 2*maxDueRefunds {
+			for _, refund := range e.refunds {
+				x.undeclared = append(x.undeclared, order.HashKey(refund.counter))
+			}
+		}
+	}
+	return slices.DeleteFunc(sortDistinct(x.undeclared), x.isDeclared)
 }
 
 func (x *executor) isDeclared(hash order.KeyHash) bool {
@@ -84,6 +138,9 @@ func (x *executor) findCounters() (counters []order.KeyHash) {
 func (x *executor) appendCounters(counters []order.KeyHash, e *entry, deadline milliseconds) []order.KeyHash {
 	refunds := e.refunds
 	e.refunds = nil // each entry is visited once
+	if x.refundCount += len(refunds); x.refundCount > maxDueRefunds {
+		return counters
+	}
 	for _, refund := range refunds {
 		counter := x.fetchEntry(refund.counter)
 		counters = append(counters, counter.hash)
@@ -140,15 +197,15 @@ func scanExpiryIndex(rows RowReader, kind byte, now order.Timestamp, limit int) 
 
 // HasRefunds reports whether expiryKey, a row of the expiry index, names a key with refunds.
 func HasRefunds(rows RowReader, expiryKey []byte) bool {
-	return len(expiryKey) > expiryPrefixBytes && expiryKey[expiryPrefixBytes] == rowRecord && len(readRefunds(rows, expiryKey[expiryPrefixBytes:])) > 0
+	return len(expiryKey) > expiryPrefixBytes && expiryKey[expiryPrefixBytes] == rowRecord && len(readRecord(rows, expiryKey[expiryPrefixBytes:]).refunds) > 0
 }
 
-func readRefunds(rows RowReader, recordKey []byte) []refund {
-	var stored record
+// readRecord returns the zero record for a row that is absent or malformed.
+func readRecord(rows RowReader, recordKey []byte) (stored record) {
 	if encoded, isStored := rows.Get(recordKey); !isStored || stored.decodeRecord(encoded) != nil {
-		return nil
+		return record{}
 	}
-	return stored.refunds
+	return stored
 }
 
 // buildKeySweep lists the counters among the proposal's keys, which declares them and makes every
@@ -157,12 +214,12 @@ func buildKeySweep(rows RowReader, recordKeys [][]byte) Operation {
 	var keys, counters [][]byte
 	for _, recordKey := range recordKeys {
 		keys = append(keys, recordKey[min(recordPrefixBytes, len(recordKey)):])
-		for _, refund := range readRefunds(rows, recordKey) {
+		for _, refund := range readRecord(rows, recordKey).refunds {
 			counters = append(counters, bytes.Clone(refund.counter))
 		}
 	}
 	slices.SortFunc(counters, bytes.Compare)
 	keys = append(keys, slices.CompactFunc(counters, bytes.Equal)...)
-	sweep := program{instructions: []instruction{{opcode: opcodeSweepKeys, words: keys}}}
+	sweep := program{instructions: []instruction{{opcode: opcodeSweepKeys, options: optionAmount, amount: int64(len(keys) - len(recordKeys)), words: keys}}}
 	return sweep.buildOperation(KindWrite, GetSlot(keys[0]), sweep.hashClientKeys())
 }

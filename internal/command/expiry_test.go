@@ -78,7 +78,7 @@ func TestRefunds(t *testing.T) {
 		"a cycle ends": holdScript + `
 			MULTI PEXPIRE {e}stock 1000; ONEXPIRE {e}stock {e}hold 1
 			advance 6s
-			MGET {e}hold {e}stock => *2 1 4`,
+			MGET {e}hold {e}stock => *2 nil 4`,
 		"misuse": `
 			ONEXPIRE {e}hold {e}stock 1 => -ERR no such key
 			ONEXPIRE a b 1 => -CROSSSLOT Keys in request don't hash to the same slot
@@ -144,6 +144,7 @@ func TestSweepRefundsOnceAndFreesEveryRow(t *testing.T) {
 	for _, operation := range slices.Concat(operations, operations) {
 		database.proposeOperation(operation)
 	}
+	database.sweepTombstones()
 	database.runScript(fmt.Sprintf("MGET {e}stock {e}0 => *2 %d again", holdCount))
 	// The counter, the rewritten key and the slot's token horizon remain.
 	if len(database.state.Rows) != 3 || database.retryCount != 0 {

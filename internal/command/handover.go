@@ -103,7 +103,7 @@ func decodeSlotMarker(encoded []byte) (marker slotMarker, err error) {
 }
 
 // getSlotMarker returns the zero marker for a slot that has none.
-func getSlotMarker(state State, slot uint16) (slotMarker, error) {
+func getSlotMarker(state RowReader, slot uint16) (slotMarker, error) {
 	if encoded, isStored := state.Get(appendSlotPrefix(nil, rowMarker, slot)); isStored {
 		return decodeSlotMarker(encoded)
 	}

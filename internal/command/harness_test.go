@@ -85,6 +85,8 @@ type database struct {
 	nodeIndex uint64
 	// isLegacy omits the stamps, as in a log of release 358d835.
 	isLegacy bool
+	// hasLegacyStamps gives the stamps the version of release 387382e.
+	hasLegacyStamps bool
 	// history lists the proposals that took effect; retryCount counts those with undeclared keys.
 	history    []proposal
 	retryCount int
@@ -107,6 +109,9 @@ func (d *database) proposeOperation(operation command.Operation) string {
 	if !d.isLegacy { // No result may depend on the timestamp, which is therefore a day ahead.
 		operation.Payload, _ = command.StampPayload(d.getInterval(), operation.Payload)
 		timestamp = timestamp.Add(24 * time.Hour)
+		if d.hasLegacyStamps {
+			operation.Payload[0] = 3 << 4
+		}
 	}
 	for {
 		// The epoch keeps positions unique when a test steps the time back.
@@ -152,7 +157,15 @@ func (d *database) sweepExpired() {
 	for _, operation := range command.CollectExpired(d.state, d.now, 1000) {
 		d.proposeOperation(operation)
 	}
+	d.sweepTombstones()
 	if operation, isDue := d.compileTokenBound(); isDue {
+		d.proposeOperation(operation)
+	}
+}
+
+func (d *database) sweepTombstones() {
+	future := command.CollectFutureTombstones(d.state, d.getInterval().Latest, 1000)
+	for _, operation := range append(future, command.CollectTombstones(d.state, d.state, d.now, 1000)...) {
 		d.proposeOperation(operation)
 	}
 }
@@ -177,7 +190,7 @@ func splitTransaction(text string) (commands [][][]byte) {
 }
 
 // runLine runs a command, "MULTI command; command", "WATCH key", or one of the directives
-// "advance DURATION", "retention DURATION", "below DURATION", "above DURATION", "legacy LINE", "settle" and "sweep". It returns the reply on one line, without
+// "advance DURATION", "retention DURATION", "below DURATION", "above DURATION", "legacy LINE", "settle", "sweep" and "tombstones". It returns the reply on one line, without
 // the lengths of bulk strings.
 func (d *database) runLine(line string) string {
 	d.t.Helper()
@@ -201,6 +214,8 @@ func (d *database) runLine(line string) string {
 		}
 	case "sweep":
 		d.sweepExpired()
+	case "tombstones":
+		d.sweepTombstones()
 	case "WATCH":
 		d.watchKey([]byte(rest))
 	case "MULTI":

@@ -34,12 +34,13 @@ const (
 	opcodeOnExpire          // words: key, counter
 	opcodeCheck
 	opcodeWatch
-	opcodeResolve // amount: age in seconds; the token is the program's
-	opcodeSweepKeys
+	opcodeResolve         // amount: age in seconds; the token is the program's
+	opcodeSweepKeys       // amount: the number of words at the end that are only counters
 	opcodeSweepTokens     // words: storage keys of tokens
 	opcodeWriteRows       // words: storage key, value, storage key, value...; amount: the RowMode
 	opcodeSettle          // amount, lowerBound: the start of a provisional deadline; upperBound: its latest time
 	opcodeRaiseTokenBound // amount: the horizon
+	opcodeClearTombstones // amount: the latest tombstone to clear
 	opcodeCount
 )
 
@@ -82,6 +83,7 @@ var shapes = [opcodeCount]shape{
 	opcodeRaiseTokenBound:   {},
 	opcodeSettle:            {wordCount: 1, hasKeys: true},
 	opcodeSweepKeys:         {wordCount: 1, hasKeys: true, isVariadic: true},
+	opcodeClearTombstones:   {wordCount: 1, hasKeys: true, isVariadic: true},
 	opcodeSweepTokens:       {wordCount: 1, isVariadic: true},
 	opcodeWriteRows:         {wordCount: 2, isVariadic: true},
 }

@@ -60,13 +60,13 @@ func NewSweepPauseRow(slot uint16, deadlineMilliseconds int64) Row {
 	return newInternalRow(slot, internalPause, nil, deadlineMilliseconds)
 }
 
+func isSweepPaused(rows RowReader, slot uint16) bool {
+	_, isPaused := rows.Get(buildInternalTokenKey(slot, internalPause))
+	return isPaused
+}
+
 func omitPausedSlots(rows RowReader, recordKeys [][]byte) [][]byte {
-	pauseKey := buildInternalTokenKey(0, internalPause)
-	return slices.DeleteFunc(recordKeys, func(recordKey []byte) bool {
-		appendSlotPrefix(pauseKey[:0], rowToken, decodeSlot(recordKey))
-		_, isPaused := rows.Get(pauseKey)
-		return isPaused
-	})
+	return slices.DeleteFunc(recordKeys, func(recordKey []byte) bool { return isSweepPaused(rows, decodeSlot(recordKey)) })
 }
 
 // IsTransient reports whether the row has meaning only in its own cluster: an internal token, or the

@@ -144,9 +144,14 @@ type provisionalGroup struct {
 	keys [][]byte
 }
 
+// getProvisionalRange returns the range of the expiry index that lists provisional deadlines. All deadlines follow it.
+func getProvisionalRange() (from, to []byte) {
+	return appendExpiryKey(nil, provisionalIndexTime, []byte{rowRecord}), appendExpiryKey(nil, provisionalIndexTime+1, []byte{rowRecord})
+}
+
 func groupProvisional(rows RowReader, limit int) (groups []provisionalGroup) {
 	var recordKeys [][]byte
-	from, to := appendExpiryKey(nil, provisionalIndexTime, []byte{rowRecord}), appendExpiryKey(nil, provisionalIndexTime+1, []byte{rowRecord})
+	from, to := getProvisionalRange()
 	rows.Scan(from, to, func(expiryKey, _ []byte) bool {
 		recordKey := expiryKey[expiryPrefixBytes:]
 		if count := len(recordKeys); count >= limit && decodeSlot(recordKey) != decodeSlot(recordKeys[count-1]) {
@@ -157,11 +162,7 @@ func groupProvisional(rows RowReader, limit int) (groups []provisionalGroup) {
 	})
 	indexes := map[provisionalGroupID]int{}
 	for _, recordKey := range recordKeys {
-		var stored record
-		if encoded, isStored := rows.Get(recordKey); !isStored || stored.decodeRecord(encoded) != nil {
-			continue
-		}
-		for _, term := range stored.provisional.terms {
+		for _, term := range readRecord(rows, recordKey).provisional.terms {
 			id := provisionalGroupID{decodeSlot(recordKey), term.start}
 			if _, exists := indexes[id]; !exists {
 				indexes[id], groups = len(groups), append(groups, provisionalGroup{provisionalGroupID: id})

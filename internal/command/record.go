@@ -28,8 +28,8 @@ type refund struct {
 	amount  int64
 }
 
-// record is the stored state of a client key. A record without a value exists only to hold the
-// watch marker of an absent key, until its deadline.
+// record is the stored state of a client key. A record without a value exists only to hold a
+// tombstone, or the watch marker of an absent key until its deadline.
 type record struct {
 	hasValue bool
 	// If body is not nil, value has only the bytes appended to it, and loadValue returns the whole value.
@@ -43,10 +43,16 @@ type record struct {
 	refunds           []refund
 	// watchMarker encodes the position of the first WATCH since the last modification, if any.
 	watchMarker []byte
+	// tombstone is the deadline at which the key last expired, or zero. See tombstone.go.
+	tombstone milliseconds
 }
 
-// deadlineRecordVersion replaces rowVersion in a record whose deadline is not a legacy one.
-const deadlineRecordVersion = 2
+const (
+	// deadlineRecordVersion replaces rowVersion in a record whose deadline is not a legacy one.
+	deadlineRecordVersion = 2
+	// tombstoneRecordVersion is deadlineRecordVersion with a tombstone after the first byte.
+	tombstoneRecordVersion = 3
+)
 
 // The flags in the first byte of a record.
 const (
@@ -59,7 +65,10 @@ const (
 // isExpired reports whether now is past the deadline. As in Redis, a key is alive at its deadline.
 func (r *record) isExpired(now milliseconds) bool { return r.deadline != 0 && r.deadline < now }
 
-func (r *record) isEmpty() bool { return !r.hasValue && r.watchMarker == nil }
+func (r *record) isEmpty() bool { return !r.hasValue && r.watchMarker == nil && r.tombstone == 0 }
+
+// clearRecord keeps only the tombstone.
+func (r *record) clearRecord() { *r = record{tombstone: r.tombstone} }
 
 func (r *record) getLength() int { return r.body.GetLength() + len(r.value) }
 
@@ -74,12 +83,20 @@ func (r *record) getInteger() (value int64, isInteger bool) {
 // codeRecord codes a record. A decoder needs a zeroed record.
 func codeRecord(c *codec.Coder, r *record) {
 	version := uint8(rowVersion)
-	if input := c.GetBytes(); r.deadline != 0 && !r.hasLegacyDeadline || c.IsDecoding() && len(input) > 0 && input[0]>>4 != rowVersion {
+	switch input := c.GetBytes(); {
+	case c.IsDecoding() && len(input) > 0:
+		version = min(max(input[0]>>4, rowVersion), tombstoneRecordVersion)
+	case r.tombstone != 0:
+		version = tombstoneRecordVersion
+	case r.deadline != 0 && !r.hasLegacyDeadline:
 		version = deadlineRecordVersion
 	}
 	flags := codeVersionAndFlags(c, "record", version, selectFlag(r.hasValue, recordHasValue)|
 		selectFlag(r.deadline != 0, recordHasDeadline)|selectFlag(len(r.refunds) > 0, recordHasRefunds)|
 		selectFlag(r.watchMarker != nil, recordHasWatchMarker))
+	if version == tombstoneRecordVersion {
+		codec.Signed(c, &r.tombstone, 0)
+	}
 	if flags&recordHasDeadline != 0 {
 		codec.Signed(c, &r.deadline, 0)
 		if r.hasLegacyDeadline = version == rowVersion; !r.hasLegacyDeadline {

@@ -156,5 +156,5 @@ func CompileRows(rows []Row, options RowOptions) (Operation, error) {
 func IsClientCommand(payload []byte) bool {
 	var decoded program
 	return decoded.decodePayload(payload) != nil || len(decoded.instructions) == 0 ||
-		!slices.Contains([]opcode{opcodeWriteRows, opcodeSweepKeys, opcodeSweepTokens, opcodeRaiseTokenBound, opcodeSettle}, decoded.instructions[0].opcode)
+		!slices.Contains([]opcode{opcodeWriteRows, opcodeSweepKeys, opcodeSweepTokens, opcodeRaiseTokenBound, opcodeSettle, opcodeClearTombstones}, decoded.instructions[0].opcode)
 }

@@ -62,8 +62,7 @@ func (x *executor) applyDeadlineOptions(i *instruction, e *entry) {
 	case i.hasOption(optionPersist):
 		e.removeDeadline()
 	case i.expiresBy(x.now):
-		e.deadline = x.now.earliest
-		x.expireEntry(e)
+		x.expireImmediately(e)
 	case i.hasOption(optionExpiry):
 		x.setDeadline(e, i.getDeadline(x.now.latest))
 		e.provisional = i.getProvisional(x.now)

@@ -82,9 +82,11 @@ func NeedsLatest(payload []byte) bool {
 	return err == nil && x.program.needsLatest()
 }
 
-// needsLatest reports whether the program may set a deadline from the present, or report the time until one.
+// needsLatest reports whether the program may set a deadline from the present, report the time until one, or
+// clear a tombstone that is in the future.
 func (p *program) needsLatest() bool {
 	return p.tokenKey != nil || slices.ContainsFunc(p.instructions, func(i instruction) bool {
-		return i.opcode == opcodeWatch || (i.opcode == opcodeGetDeadline || i.hasOption(optionExpiry)) && !i.hasOption(optionAbsolute)
+		return i.opcode == opcodeWatch || i.opcode == opcodeClearTombstones && i.hasOption(optionIfLater) ||
+			(i.opcode == opcodeGetDeadline || i.hasOption(optionExpiry)) && !i.hasOption(optionAbsolute)
 	})
 }

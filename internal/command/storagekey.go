@@ -48,6 +48,9 @@ const (
 // of the index, and a backlog of them does not delay refunds.
 const tokenDeadlineFlag = 1 << 63
 
+// tombstoneIndexStart is added to a tombstone in its index row. As an unsigned number it follows the tokens that can become due.
+const tombstoneIndexStart milliseconds = -1 << 48
+
 // expiryRowValue is the value of every row of the expiry index.
 var expiryRowValue = []byte{rowVersion << 4}
 

@@ -117,12 +117,12 @@ func (s *Snapshot) Scan(from, to []byte, visit func(storageKey, value []byte) bo
 
 // scanStoredRows is Scan with the dropped tokens that this replica has not discarded yet.
 func (s *Snapshot) scanStoredRows(from, to []byte, visit func(storageKey, value []byte) bool) {
-	newer, shouldContinue := s.newerWrites, true
+	newer, shouldContinue := skipWritesBelow(s.newerWrites, string(from)), true
 	// visitNewer visits the newer rows below limit, or all of them if limit is nil.
 	visitNewer := func(limit []byte) {
 		for ; shouldContinue && len(newer) > 0 && (limit == nil || newer[0].Key < string(limit)); newer = newer[1:] {
-			if key := []byte(newer[0].Key); !newer[0].IsDeleted && bytes.Compare(key, from) >= 0 {
-				shouldContinue = visit(key, newer[0].Value)
+			if !newer[0].IsDeleted {
+				shouldContinue = visit([]byte(newer[0].Key), newer[0].Value)
 			}
 		}
 	}

@@ -44,6 +44,17 @@ func (m *Machine) CollectExpired(now order.Timestamp, slots slotmap.Table, limit
 	return slices.Concat(operations, command.CollectExpired(s, now, limit-refunds.collectedCount), m.collectTokenBound(now))
 }
 
+// CollectTombstones returns proposals that clear up to limit tombstones that are no longer needed, and as many beyond
+// latest, the interval's upper end. It must follow CollectExpired, whose slots and restrictions apply.
+func (m *Machine) CollectTombstones(latest order.Timestamp, limit int) []command.Operation {
+	s := &m.sweep
+	// The start of this range moves, so emptyRanges does not list it.
+	scanFuture := command.ScanFunc(func(from, to []byte, visit func(storageKey, value []byte) bool) {
+		s.scanUncollected(from, to, func(key, value []byte) bool { return s.collectRow(key, value, visit) })
+	})
+	return append(command.CollectFutureTombstones(scanFuture, latest, limit), command.CollectTombstones(s, command.ScanFunc(s.scanOwned), s.now, limit)...)
+}
+
 // collectTokenBound returns the proposal that drops the expired tokens, at most once in tokenBoundInterval.
 func (m *Machine) collectTokenBound(now order.Timestamp) []command.Operation {
 	operation, isDue := command.CompileTokenBound(m.store.ListTokenSummaries(), now)
@@ -91,6 +102,11 @@ func (s *sweepState) Scan(from, to []byte, visit func(storageKey, value []byte) 
 		return isCollected
 	})
 	s.recordBacklog(string(from), firstRemainingRow)
+}
+
+// scanOwned visits the rows of slots, collected or not.
+func (s *sweepState) scanOwned(from, to []byte, visit func(storageKey, value []byte) bool) {
+	s.store.Scan(s.skipEmptyRange(from, to), to, func(key, value []byte) bool { return command.IsForeignExpiryRow(key, s.slots) || visit(key, value) })
 }
 
 // isCollectable is false for the rows of other slots and those in collectedAt.
@@ -145,13 +161,18 @@ func (s *sweepState) observeWrites(writes []store.Write) {
 // iterateStoredRows yields the keys in [from, to) of the sorted writes, other than deletions.
 func iterateStoredRows(writes []store.Write, from, to string) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		index, _ := slices.BinarySearchFunc(writes, from, func(write store.Write, key string) int { return strings.Compare(write.Key, key) })
-		for ; index < len(writes) && writes[index].Key < to; index++ {
-			if !writes[index].IsDeleted && !yield(writes[index].Key) {
+		for _, write := range skipWritesBelow(writes, from) {
+			if write.Key >= to || !write.IsDeleted && !yield(write.Key) {
 				return
 			}
 		}
 	}
+}
+
+// skipWritesBelow returns the sorted writes whose key is at least from.
+func skipWritesBelow(writes []store.Write, from string) []store.Write {
+	index, _ := slices.BinarySearchFunc(writes, from, func(write store.Write, key string) int { return strings.Compare(write.Key, key) })
+	return writes[index:]
 }
 
 // resetScans must follow a replacement of the store's content.

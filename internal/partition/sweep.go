@@ -53,6 +53,7 @@ func (p *Partition) runSweeper(ctx context.Context) {
 		owned := status.Configuration.Ownership.GetOwnedSlots()
 		now := p.options.Monitor.ReadInterval()
 		operations := p.options.Machine.CollectExpired(now.Earliest, owned, sweepRowLimit)
+		operations = append(operations, p.options.Machine.CollectTombstones(now.Latest, sweepRowLimit)...)
 		if now.IsClosed() && status.IsCoordinator {
 			operations = append(operations, p.collectSettlements(ctx)...)
 		}
