@@ -29,4 +29,13 @@ var clientMutations = []mutation{
 	{"clients: an open transaction counts as empty input", "server/input.go",
 		"HasBufferedInput() || c.transaction.isOpen)", "HasBufferedInput())",
 		"server.TestUnknownWriteBlocksTransactionThatIsQueuedBehindIt"},
+	{"clients: each connection is shown another master", "server/shards.go",
+		"Sum64String(host)", "Sum64String(host + client.String())",
+		"server.TestEachConnectionOfAClientIsShownOneTopology"},
+	{"clients: a socket is closed with undelivered replies", "server/closing.go",
+		" && fiber.CountUndeliveredBytes(c.socket) <= 1", "",
+		"server.TestDrainWaitsUntilSlowClientHasItsReplies"},
+	{"clients: a dropped reply looks like the end of the stream", "server/closing.go",
+		"fiber.EnableResetAtClose(c.socket)", "",
+		"server.TestConnectionThatLosesAReplyIsReset"},
 }

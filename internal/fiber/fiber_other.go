@@ -63,3 +63,6 @@ func MeasureBatchingInterval() time.Duration { return 0 }
 
 // SetBatchingInterval has no effect.
 func SetBatchingInterval(time.Duration) {}
+
+// CountUndeliveredBytes returns 0, because only Linux reports the bytes that the peer has not acknowledged.
+func CountUndeliveredBytes(Socket) int { return 0 }

@@ -102,3 +102,10 @@ func (r Reader) Read(buffer []byte) (int, error) {
 	}
 	return r.Socket.Read(r.Fiber, buffer, deadline)
 }
+
+// EnableResetAtClose makes Close reset the connection, so that the peer cannot take it for the end of the stream.
+func EnableResetAtClose(socket Socket) {
+	socket.Control(func(descriptor uintptr) {
+		_ = syscall.SetsockoptLinger(int(descriptor), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1}) // An open socket accepts it.
+	})
+}

@@ -331,3 +331,10 @@ func (s *polledSocket) Close() error {
 	defer s.descriptorMutex.Unlock()
 	return os.NewSyscallError("close", unix.Close(s.descriptor))
 }
+
+// CountUndeliveredBytes returns the written bytes that the peer has not acknowledged, or 0 if that is unknown.
+func CountUndeliveredBytes(socket Socket) int {
+	var byteCount uint32
+	socket.Control(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetUint32(int(descriptor), unix.SIOCOUTQ) })
+	return int(byteCount)
+}

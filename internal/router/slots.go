@@ -1,9 +1,15 @@
 package router
 
 import (
+	"time"
+
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/slotmap"
 )
+
+// For replicaStartTimeout, a new router assumes that a reachable replica which has not served yet is about to. Clients
+// keep their topology, so those that connect while a site starts would otherwise all stay at one node.
+const replicaStartTimeout = time.Minute
 
 // slotRouting is the part of a core that maps slots to partitions.
 type slotRouting struct {
@@ -14,8 +20,8 @@ type slotRouting struct {
 	taskCount uint64
 	// multiSlotReads has each key of the unanswered requests for which hasSeveralSlots holds and isMoved does not.
 	multiSlotReads map[sessionKey]*request
-	// hasServed has the partitions whose replica at this site ListInterruptedPartitions has seen serving.
-	hasServed map[slotmap.PartitionID]bool
+	// isInterrupted has the last known state of each partition's replica at this site.
+	isInterrupted map[slotmap.PartitionID]bool
 }
 
 func listOwners(table slotmap.Table) []slotmap.Run {
@@ -39,21 +45,41 @@ func (r *Router) LearnSlots(table slotmap.Table) slotmap.Table {
 // GetSlotTable returns the router's hints. A slot that is missing has no known owner yet.
 func (r *Router) GetSlotTable() slotmap.Table { return r.LearnSlots(nil) }
 
-// ListInterruptedPartitions returns the partitions whose replica at this site has stopped serving since an
-// earlier call. It omits those behind a link that is opened on demand.
-func (r *Router) ListInterruptedPartitions() (interrupted []slotmap.PartitionID) {
-	c := r.lockCore()
+// ListInterruptedPartitions returns the partitions whose replica at this site does not serve. Behind a link that is
+// opened on demand, it reports the state at the link's last use.
+func (r *Router) ListInterruptedPartitions() []slotmap.PartitionID {
 	defer r.unlockCore()
+	return r.lockCore().listInterruptedPartitions()
+}
+
+func (c *core) listInterruptedPartitions() (interrupted []slotmap.PartitionID) {
 	for index, ownSite := range c.ownSiteRoutes {
-		switch id := slotmap.PartitionID(index); {
-		case ownSite.link != nil && ownSite.link.isOnDemand:
+		id := slotmap.PartitionID(index)
+		_, isKnown := c.isInterrupted[id]
+		switch l := ownSite.link; {
+		case l != nil && (!c.isInUse(l) || c.isOpening(l)):
 		case ownSite.isServing(id) && (ownSite.local == nil || !c.isWithdrawn):
-			c.hasServed[id] = true
-		case c.hasServed[id]:
+			c.isInterrupted[id] = false
+		case isKnown, c.now >= replicaStartTimeout, l != nil && !l.isReachable && c.now >= startupGrace:
+			c.isInterrupted[id] = true
+		}
+		if c.isInterrupted[id] {
 			interrupted = append(interrupted, id)
 		}
 	}
 	return interrupted
+}
+
+// ProbeSite opens the links to the other nodes of this site, so that ListInterruptedPartitions learns of their failures.
+func (r *Router) ProbeSite() {
+	defer r.unlockCore()
+	r.lockCore().probeSite()
+}
+
+func (c *core) probeSite() {
+	for _, ownSite := range c.ownSiteRoutes {
+		c.useLink(ownSite.link)
+	}
 }
 
 // mergeTable reports whether table had a newer hint.

@@ -3,8 +3,6 @@ package server
 import (
 	"bytes"
 	"errors"
-	"io"
-	"math/rand/v2"
 	"net"
 	"os"
 	"sync"
@@ -17,14 +15,8 @@ import (
 	"github.com/vurelia/onetrip/internal/router"
 )
 
-const (
-	// maxBatchBytes bounds the replies of one write system call, unless one reply is larger.
-	maxBatchBytes = 128 << 10
-	// lingerTimeout bounds the wait for a client to close its side after the last reply.
-	lingerTimeout = time.Second
-	// discardChunkBytes is the input between two checks of lingerTimeout, for a client that never pauses.
-	discardChunkBytes = 32 << 10
-)
+// maxBatchBytes bounds the replies of one write system call, unless one reply is larger.
+const maxBatchBytes = 128 << 10
 
 var (
 	replyOK         = []byte(resp.OK)
@@ -39,8 +31,8 @@ type connection struct {
 	startTime time.Time
 	// isShard is set for a connection to the shard address.
 	isShard bool
-	// masterSeed is random, so that the clients that are shown a single master spread over the site.
-	masterSeed int
+	// masterSeed selects the master that is shown at the client address.
+	masterSeed uint64
 
 	localAddress, remoteAddress net.Addr
 	inputState                  atomic.Int32 // see stoppableInput
@@ -50,6 +42,8 @@ type connection struct {
 	inputWait, outputWait clientWait
 	// lastReplyAge is the connection's age when its latest batch of replies was ready.
 	lastReplyAge atomic.Int64
+	// lastDiscardAge is its age when input last arrived after the last request.
+	lastDiscardAge atomic.Int64
 	// hasTransaction is set if the reader's latest read of the socket follows WATCH or MULTI, and precedes their end.
 	hasTransaction   atomic.Bool
 	isWriterFinished atomic.Bool
@@ -61,12 +55,13 @@ type connection struct {
 	identity      identity
 
 	// Owned by the reader fiber.
-	requests       *resp.RequestReader
-	transaction    transaction
-	deferred       deferredReplies
-	unqueuedGuards unqueuedGuards
-	arrivals       arrivalTracker
-	isQuitting     bool
+	requests        *resp.RequestReader
+	transaction     transaction
+	deferred        deferredReplies
+	unqueuedGuards  unqueuedGuards
+	arrivals        arrivalTracker
+	isQuitting      bool
+	hasReadTimedOut bool
 	// hasCapacity is set if the pipeline has been within every limit since the last request entered it.
 	hasCapacity bool
 }
@@ -79,7 +74,7 @@ func newConnection(server *Server, session uint64, accepted net.Conn, isShard bo
 	}
 	c := &connection{
 		server: server, routing: router.Connection{Session: session}, socket: socket, startTime: time.Now(),
-		localAddress: accepted.LocalAddr(), remoteAddress: accepted.RemoteAddr(), isShard: isShard, masterSeed: rand.Int(),
+		localAddress: accepted.LocalAddr(), remoteAddress: accepted.RemoteAddr(), isShard: isShard, masterSeed: computeMasterSeed(accepted.RemoteAddr()),
 		pipeline: newPipeline(&server.memory), inputMemory: memoryAccount{budget: &server.memory}, identity: identity{protocol: resp.RESP2},
 	}
 	c.outputWait.endWait()
@@ -97,7 +92,10 @@ func (c *connection) startFibers(onClose func()) {
 			writer.RestartAtResume()
 			return
 		}
-		_ = c.socket.CloseWrite() // After a failure, discardInput ends at the error or its deadline.
+		if !c.pipeline.hasUnsentReplies() {
+			_ = c.socket.CloseWrite() // After a failure, discardInput ends at the error or its deadline.
+		}
+		c.outputWait.beginWait(time.Since(c.startTime))
 		c.isWriterFinished.Store(true)
 		reader.Resume()
 	})
@@ -109,34 +107,6 @@ func (c *connection) startFibers(onClose func()) {
 		c.closeAfterReplies()
 		onClose()
 	})
-}
-
-// closeAfterReplies follows the last request. A client that only closes its sending side still gets every reply.
-func (c *connection) closeAfterReplies() {
-	c.flushDeferredReplies()
-	c.requests, c.transaction = nil, transaction{}
-	c.inputMemory.setHeldBytes(0)
-	c.pipeline.closeInput()
-	for !c.isWriterFinished.Load() {
-		c.pipeline.reader.Suspend()
-	}
-	c.discardInput()
-	c.abortConnection()
-}
-
-func (c *connection) abortConnection() {
-	c.pipeline.abortRequests()
-	_ = c.socket.Close()
-}
-
-// discardInput reads until the client closes. Closing a socket with unread input resets the
-// connection, which could destroy the last replies.
-func (c *connection) discardInput() {
-	deadline := time.Now().Add(lingerTimeout)
-	input := fiber.Reader{Socket: c.socket, Fiber: c.pipeline.reader, GetDeadline: func() time.Time { return deadline }}
-	for err := error(nil); err == nil && time.Until(deadline) > 0; {
-		_, err = io.CopyN(io.Discard, input, discardChunkBytes)
-	}
 }
 
 // readRequests returns false when it waits for a new request.
@@ -154,6 +124,7 @@ func (c *connection) readRequests() (isFinished bool) {
 			c.queueError(err)
 			return true
 		default:
+			c.hasReadTimedOut = errors.Is(err, os.ErrDeadlineExceeded)
 			return true
 		}
 		if !c.transaction.isLarge() {

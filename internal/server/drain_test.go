@@ -1,11 +1,15 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
 	"net"
+	"syscall"
 	"testing"
+
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 func TestDrainAnswersReadRequestsAndRunsNoOthers(t *testing.T) {
@@ -39,5 +43,45 @@ func TestDrainAnswersReadRequestsAndRunsNoOthers(t *testing.T) {
 	}
 	if err := server.Close(); err != nil || len(backend) != 0 {
 		t.Errorf("Close returned %v, and %d requests were submitted after Drain", err, len(backend))
+	}
+}
+
+// The replies and the discarded input each exceed the buffers of the sockets.
+func TestClientThatWritesBeforeReadingGetsRepliesAfterItsLastRequest(t *testing.T) {
+	const readCount = 24
+	for name, lastRequest := range map[string]string{"QUIT": "QUIT\r\n", "protocol error": "*1\r\n$x\r\n", "drain": ""} {
+		t.Run(name, func(t *testing.T) {
+			backend := newManualBackend()
+			server := startServerWithBackend(t, backend)
+			client := server.connectClient()
+			client.sendBytes(append(bytes.Repeat(encodeCommands("GET a"), readCount), lastRequest...))
+			for range readCount {
+				testutil.ReceiveValue(t, backend)(largeReply)
+			}
+			expectedCount := readCount + 1
+			if lastRequest == "" {
+				expectedCount = readCount
+				server.listConnections()[0].stopInput()
+			}
+			client.sendBytes(bytes.Repeat([]byte("INCR a\r\n"), 2<<20))
+			for range expectedCount {
+				client.readReply()
+			}
+			if reply, err := client.replies.ReadEncoded(); !errors.Is(err, io.EOF) || len(backend) > 0 {
+				t.Errorf("read %q with error %v after %d further requests ran, expected the end of the stream", reply, err, len(backend))
+			}
+		})
+	}
+}
+
+func TestConnectionThatLosesAReplyIsReset(t *testing.T) {
+	backend := newManualBackend()
+	server := startServerWithBackend(t, backend)
+	client := server.connectClient()
+	client.sendCommands("INCR a")
+	testutil.ReceiveValue(t, backend)
+	testutil.RequireNoError(t, server.Close())
+	if reply, err := client.replies.ReadEncoded(); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("read %q with error %v, expected ECONNRESET", reply, err)
 	}
 }

@@ -57,8 +57,7 @@ func (l Layout) buildView(self config.NodeID) *siteView {
 		}
 	}
 	if len(view.masters) > 0 {
-		substitute := &view.masters[max(0, slices.IndexFunc(view.masters, func(master shard) bool { return master.node == self }))]
-		substitute.slotRanges = substitute.slotRanges.Merge(unassignedSlots)
+		view.masters[0].slotRanges = view.masters[0].slotRanges.Merge(unassignedSlots) // Every node must name the same substitute.
 	}
 	if len(view.servingNodes) == 0 {
 		view.servingNodes = []shard{l.buildShard(self, l.Cluster.Nodes[self].ClientAddress, nil)}

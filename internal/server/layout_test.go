@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"net"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -33,7 +34,7 @@ func TestEverySlotIsShownOnOneServingNode(t *testing.T) {
 		"moved":                 {slotmap.Table{{Last: 95, Owner: 3, Version: 2}}, nil, []int{4000, 4096, 4096, 4192}, []config.NodeID{0, 1, 2, 3}},
 		"unknown partition":     {slotmap.Table{{First: 4096, Last: 4191, Owner: 9, Version: 2}}, nil, []int{4192, 4000, 4096, 4096}, []config.NodeID{0, 1, 2, 3}},
 		"node without slots":    {slotmap.Table{{Last: 4095, Owner: 3, Version: 2}}, nil, []int{4096, 4096, 8192}, []config.NodeID{1, 2, 3}},
-		"stopped adjacent node": {nil, []placement.PartitionID{0}, []int{4096, 8192, 4096}, []config.NodeID{1, 2, 3}},
+		"stopped adjacent node": {nil, []placement.PartitionID{0}, []int{8192, 4096, 4096}, []config.NodeID{1, 2, 3}},
 		"stopping itself":       {nil, []placement.PartitionID{0, 2}, []int{12288, 4096}, []config.NodeID{1, 3}},
 		"no node serving":       {nil, []placement.PartitionID{0, 1, 2, 3}, []int{16384}, []config.NodeID{2}},
 	} {
@@ -52,7 +53,7 @@ func TestEverySlotIsShownOnOneServingNode(t *testing.T) {
 		}
 		client := &connection{server: &Server{}}
 		client.server.view.Store(view)
-		for client.masterSeed = range 5 {
+		for client.masterSeed = range uint64(5) {
 			client.isShard = client.masterSeed == 4
 			var shown slotmap.Table
 			slotCount := 0
@@ -104,4 +105,44 @@ func TestShardAddressShowsNoClientAddress(t *testing.T) {
 	layout.Cluster.Nodes[2].ShardAddress = ""
 	sharded.Reconfigure(layout)
 	sharded.connectClient().runScript("CLUSTER SLOTS => [[0 16383 [127.0.0.1 8003 ... []]]]", "CLUSTER INFO => ...cluster_known_nodes:1\r\n...")
+}
+
+func TestEachConnectionOfAClientIsShownOneTopology(t *testing.T) {
+	plain, _ := startShardServer(t)
+	first := plain.connectClient()
+	first.sendCommands("CLUSTER SLOTS")
+	expected := first.readReply()
+	for range 32 {
+		plain.connectClient().runScript("CLUSTER SLOTS => " + expected)
+	}
+}
+
+func TestEveryNodeShowsOneTopologyAndAFailureMovesOnlyItsClients(t *testing.T) {
+	const nodeCount, stoppedNode = 4, 1
+	layout := newShardedLayout(transporttest.NewConfig(1, nodeCount))
+	listMasters := func(seed uint64, isShard bool, unserved ...placement.PartitionID) (masters []shard) {
+		layout.Unserved = unserved
+		for self := range config.NodeID(nodeCount) {
+			client := &connection{server: &Server{}, masterSeed: seed, isShard: isShard}
+			client.server.view.Store(layout.buildView(self))
+			shown := client.listMasters()
+			if masters != nil && !reflect.DeepEqual(shown, masters) {
+				t.Fatalf("node %d shows %v, and node %d shows %v", self, shown, self-1, masters)
+			}
+			masters = shown
+		}
+		return masters
+	}
+	listMasters(0, true, stoppedNode)
+	clientCounts := map[config.NodeID]int{}
+	for index := range byte(64) {
+		seed := computeMasterSeed(&net.TCPAddr{IP: net.IPv4(10, 0, 0, index)})
+		before, after := listMasters(seed, false)[0].node, listMasters(seed, false, stoppedNode)[0].node
+		if clientCounts[before]++; (before != after) != (before == stoppedNode) {
+			t.Errorf("the master of client %d is node %d, and node %d once node %d has stopped", index, before, after, stoppedNode)
+		}
+	}
+	if len(clientCounts) != nodeCount {
+		t.Errorf("the nodes are the masters of %v clients; expected some at each of %d", clientCounts, nodeCount)
+	}
 }

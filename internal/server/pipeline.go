@@ -225,6 +225,13 @@ func (p *pipeline) takeBatch(sentBytes, maxBytes int) (first *request, batchByte
 	return first, batchBytes, false
 }
 
+// hasUnsentReplies reports whether a request has entered the pipeline whose reply the socket has not taken.
+func (p *pipeline) hasUnsentReplies() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.head != nil || p.bufferedBytes > 0
+}
+
 // closeInput lets the writer finish after the requests that are queued.
 func (p *pipeline) closeInput() {
 	p.mutex.Lock()

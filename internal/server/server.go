@@ -54,6 +54,8 @@ type Options struct {
 	Cluster   *config.Cluster
 	Placement *placement.Map
 	Self      config.NodeID
+	// ProbeSite, unless nil, is called for each request for the topology, and never blocks. It keeps Layout.Unserved current.
+	ProbeSite func()
 	// StoredLengths describes the values of this node's replicas. It may be nil.
 	StoredLengths *command.LengthTable
 	// Logger defaults to slog.Default().

@@ -1,8 +1,13 @@
 package server
 
 import (
+	"cmp"
+	"encoding/binary"
 	"errors"
+	"net"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/vurelia/onetrip/internal/slotmap"
 )
@@ -12,16 +17,27 @@ import (
 
 var errKeyspaceReadAtShard = errors.New("ERR DBSIZE and SCAN are not available at a shard_address; connect to a client_address")
 
+// computeMasterSeed depends only on the client's host, so each of its connections to any node is shown one master. A
+// library that is shown another one sends EXEC to a node without its WATCH.
+func computeMasterSeed(client net.Addr) uint64 {
+	host, _, _ := net.SplitHostPort(client.String()) // Clients without a host share a seed.
+	return xxhash.Sum64String(host)
+}
+
 // listMasters returns the topology for this connection. At the shard address it has the owners of the slots. At the
 // client address it has one master, with the other serving nodes as its replicas.
 func (c *connection) listMasters() []shard {
+	if probeSite := c.server.options.ProbeSite; probeSite != nil {
+		probeSite()
+	}
 	view := c.server.view.Load()
 	if c.isShard && len(view.masters) > 0 {
 		return view.masters
 	}
-	index := c.masterSeed % len(view.servingNodes)
-	master := view.servingNodes[index]
+	// With rendezvous hashing, a node that leaves or joins changes the master of its own clients only.
+	computeRank := func(s shard) uint64 { return xxhash.Sum64(binary.BigEndian.AppendUint64([]byte(s.id), c.masterSeed)) }
+	master := slices.MaxFunc(view.servingNodes, func(a, b shard) int { return cmp.Compare(computeRank(a), computeRank(b)) })
 	master.slotRanges = slotmap.Table{{Last: slotmap.SlotCount - 1}}
-	master.replicas = slices.Concat(view.servingNodes[:index], view.servingNodes[index+1:])
+	master.replicas = slices.DeleteFunc(slices.Clone(view.servingNodes), func(s shard) bool { return s.node == master.node })
 	return []shard{master}
 }
