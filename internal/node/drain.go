@@ -10,8 +10,13 @@ import (
 	"github.com/vurelia/onetrip/internal/replica"
 )
 
-// drainStepTimeout bounds each step of a drain. It exceeds the 4 s within which a command is answered.
-const drainStepTimeout = 5 * time.Second
+const (
+	// drainStepTimeout bounds each step of a drain but the last. It exceeds the 4 s within which a command is answered.
+	drainStepTimeout = 5 * time.Second
+	// replyDeliveryTimeout bounds the wait for clients that read slowly. The flush of the stores must fit between it and the
+	// process's timeout of 45 s.
+	replyDeliveryTimeout = 20 * time.Second
+)
 
 // drainNode takes the running node out of service without failing a request. A step that fails is skipped,
 // which costs at most what a crash costs.
@@ -19,22 +24,23 @@ func (n *node) drainNode(ctx context.Context) {
 	start := time.Now()
 	n.isDraining.Store(true)
 	n.logger.Info("draining; a second signal stops the node at once")
-	n.runDrainStep(ctx, "withdraw the routes", n.router.Withdraw)
+	n.runDrainStep(ctx, "withdraw the routes", drainStepTimeout, n.router.Withdraw)
 	// Load balancers and cluster clients have been told to leave, and need time to notice.
 	time.Sleep(time.Until(start.Add(n.getCluster().DrainDelay)))
-	n.runDrainStep(ctx, "answer the clients", n.server.Drain)
-	n.runDrainStep(ctx, "leave the partitions", func(ctx context.Context) error {
+	n.runDrainStep(ctx, "answer the clients", drainStepTimeout, n.server.Drain)
+	n.runDrainStep(ctx, "leave the partitions", drainStepTimeout, func(ctx context.Context) error {
 		// Requests that are still forwarded here need the replicas, and so does a request that waits for its route.
 		return errors.Join(n.router.WaitUntilIdle(ctx), n.drainPartitions(ctx), n.router.WaitUntilIdle(ctx))
 	})
+	n.runDrainStep(ctx, "deliver the replies", replyDeliveryTimeout, n.server.WaitUntilDelivered)
 	n.logger.Info("drained", "duration", time.Since(start).Round(time.Millisecond))
 }
 
-func (n *node) runDrainStep(ctx context.Context, name string, step func(context.Context) error) {
-	ctx, cancel := context.WithTimeout(ctx, drainStepTimeout)
+func (n *node) runDrainStep(ctx context.Context, name string, timeout time.Duration, step func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if err := step(ctx); err != nil {
-		n.logger.Warn("a step of the drain did not finish", "step", name, "timeout", drainStepTimeout, "error", err)
+		n.logger.Warn("a step of the drain did not finish", "step", name, "timeout", timeout, "error", err)
 	}
 }
 

@@ -116,7 +116,7 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 	}
 	n.router = router.New(router.Options{Cluster: cluster, Placement: layout, Self: n.self, Transport: n.transport, Monitor: n.monitor})
 	n.server = server.New(server.Options{
-		Backend: n.router, Cluster: cluster, Placement: layout, Self: n.self, Logger: n.logger,
+		Backend: n.router, ProbeSite: n.router.ProbeSite, Cluster: cluster, Placement: layout, Self: n.self, Logger: n.logger,
 		TLS: n.access.serverTLS, Users: n.access.users, StoredLengths: n.storage.cache.GetLengthTable(),
 	})
 	return nil
