@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 )
 
 // errSurvived means that the mutation's test passes on the mutant.
@@ -18,6 +19,9 @@ var errSurvived = errors.New("the mutant survives")
 
 // failurePattern matches the first line that a failing test logs, or its panic.
 var failurePattern = regexp.MustCompile(`(?m)(\w+_test\.go:\d+: .*|^panic: .*)$`)
+
+// originalRuns maps each test to a function that runs it once on the original source.
+var originalRuns sync.Map
 
 // mutation replaces the only occurrence of original in file, after which test must fail.
 type mutation struct {
@@ -56,10 +60,10 @@ func (m mutation) writeOverlay(root, directory string) (string, error) {
 // and an error if it has no result: it does not compile, does not exist or times out.
 func (m mutation) runTest(ctx context.Context, root string, flags ...string) (failure string, err error) {
 	packageName, testName, _ := strings.Cut(m.test, ".")
-	arguments := append([]string{"test", "./internal/" + packageName, "-v", "-vet=off", "-timeout=5m", "-run=^" + testName + "$"}, flags...)
+	arguments := append([]string{"test", "./internal/" + packageName, "-v", "-count=1", "-vet=off", "-timeout=5m", "-run=^" + testName + "$"}, flags...)
 	command := exec.CommandContext(ctx, "go", arguments...)
-	// Property tests would otherwise save the mutant's counterexamples in the source tree.
-	command.Dir, command.Env = root, append(os.Environ(), "GOMAXPROCS=1", "RAPID_NOFAILFILE=true")
+	// Property tests would otherwise save the mutant's counterexamples in the source tree, and draw other cases in each run.
+	command.Dir, command.Env = root, append(os.Environ(), "GOMAXPROCS=1", "RAPID_NOFAILFILE=true", "RAPID_SEED=1")
 	output, err := command.CombinedOutput()
 	switch text := string(output); {
 	case strings.Contains(text, "--- PASS: "+testName+" "):
@@ -83,7 +87,8 @@ func (m mutation) runNamedTest(ctx context.Context, root string) (failure string
 	if err != nil {
 		return "", err
 	}
-	if failure, err = m.runTest(ctx, root); err != nil {
+	runOriginal, _ := originalRuns.LoadOrStore(m.test, sync.OnceValues(func() (string, error) { return m.runTest(ctx, root) }))
+	if failure, err = runOriginal.(func() (string, error))(); err != nil {
 		return "", err
 	} else if failure != "" {
 		return "", fmt.Errorf("%s fails without the mutation: %s", m.test, failure)

@@ -22,7 +22,7 @@ var bodyMutations = []mutation{
 		"machine.TestRewriteLimitAppliesExceptInLogOfRelease"},
 	{"body: older runs hide a streamed batch", "store/streamed.go",
 		"s.stopOnError(g.ingestRuns())", "g.ingestMutex.Lock(); defer g.ingestMutex.Unlock()",
-		"machine.TestStreamedBatchEqualsSeparateBatches"},
+		"store.TestStreamedBatchOverridesPendingRun"},
 	{"body: a snapshot holds only the head of a record", "machine/journal.go",
 		"new(*j.log.getChange(entry.number)))", "new(*j.log.getChange(entry.number)))\nb.changes[len(b.changes)-1].body = nil",
 		"machine.TestBodiesBehaveAsWholeRows"},

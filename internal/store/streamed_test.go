@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/diskfile/disktest"
@@ -21,5 +22,21 @@ func TestReadDuringStreamedBatchCachesNoStaleRow(t *testing.T) {
 			t.Fatalf("k1 is %q after %d further batches, expected \"new\"", value, batchCount)
 		}
 		s.Apply(nil, nil)
+	}
+}
+
+func TestStreamedBatchOverridesPendingRun(t *testing.T) {
+	s, _, err := Open(testDirectory, Options{FileSystem: disktest.New(1), Cache: newTestCache(t, 64<<20)})
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, s.Close()) })
+	s.Apply([]Write{{Key: "k", Value: []byte("old")}}, nil)
+	g := s.(*pebbleStore).acquireCurrent()
+	defer g.releaseReference()
+	if runCount := len(g.getRuns(nil)); runCount != 1 {
+		t.Fatalf("%d runs are pending before the streamed batch, expected 1", runCount)
+	}
+	g.store.ingestBatch([]Write{{Key: "k"}}, nil, func(Write) []byte { return []byte("new") })
+	if actual, expected := listRows(s, "k", "l"), listModelRows(map[string]string{"k": "new"}, "k", "l"); !slices.Equal(actual, expected) {
+		t.Fatalf("the rows are %v, expected %v", actual, expected)
 	}
 }
