@@ -16,8 +16,9 @@ const (
 	maxScanCount = 1024
 	// maxScannedKeys ends a page early. It counts the deleted keys that no compaction has dropped yet.
 	maxScannedKeys = 8192
-	// maxScanCost ends a page early. A key costs its length, times that of the pattern if there is one.
-	maxScanCost = MaxReplyBytes / 2
+	// maxScanCost ends a page early. A key costs its length, times that of the pattern if there is one,
+	// plus 1 for each valueBytesPerScanCost of its row, which the store reads too.
+	maxScanCost, valueBytesPerScanCost = MaxReplyBytes / 2, 4
 	// firstCountRowLimit bounds the first pair of scans of countKeys.
 	firstCountRowLimit = 1024
 )
@@ -150,7 +151,7 @@ func (x *executor) runScan(i *instruction) {
 			next = current
 			return false
 		}
-		previous, rowCount, cost = current, rowCount+1, cost+len(key)*max(1, len(i.operand))
+		previous, rowCount, cost = current, rowCount+1, cost+len(key)*max(1, len(i.operand))+len(encoded)/valueBytesPerScanCost
 		var stored record
 		if x.failure = stored.decodeRecord(encoded); x.failure != nil {
 			return false

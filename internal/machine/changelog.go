@@ -111,6 +111,7 @@ func (l *changeLog) indexLast(hash uint64) (previous *change) {
 	c := l.getChange(l.next - 1)
 	previous, slot := l.findLatest(c.getKey(), hash)
 	if previous != nil {
+		c.previousDistance = l.next - 1 - *slot
 		previous.isLatest, *slot = false, l.first-1
 	}
 	c.hash, c.isLatest = hash, true

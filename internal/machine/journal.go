@@ -16,11 +16,14 @@ const (
 
 // change is one write of a row. The writer may read it, except for its last three fields.
 type change struct {
-	hash      uint64
-	data      []byte // the storage key, then the value
-	body      *command.Body
-	keyLength int32
-	exists    bool
+	hash     uint64
+	data     []byte // the storage key, then the value
+	body     *command.Body
+	position order.Position
+	// previousDistance is the number of changes since the previous one of the key, or 0 if the store had that.
+	previousDistance changeNumber
+	keyLength        int32
+	exists           bool
 	// isLatest means that the key has no later change, and is outside the expiry index.
 	isLatest bool
 	// isBodyRequested means that prefetchBody has queued the row since it entered the journal.
@@ -72,7 +75,7 @@ func (j *journal) appendChange(position order.Position, key []byte, v version) *
 	j.entries = append(j.entries, journalEntry{position: position, number: j.log.next, keyCountDelta: j.nextKeyCountDelta, slot: command.GetRecordSlot(key)})
 	j.nextKeyCountDelta = 0
 	c := j.log.allocateChange()
-	*c = change{data: j.dataSlabs.AllocateSlice(len(key)+len(v.value), bytesPerSlab), body: v.body, keyLength: int32(len(key)), exists: v.exists}
+	*c = change{data: j.dataSlabs.AllocateSlice(len(key)+len(v.value), bytesPerSlab), body: v.body, position: position, keyLength: int32(len(key)), exists: v.exists}
 	copy(c.data[copy(c.data, key):], v.value)
 	if size := c.getRowSize(); size >= minCountedBytes {
 		c.isCounted, j.countedBytes = true, j.countedBytes+size

@@ -164,7 +164,9 @@ func (o *overlay) loadReadRows() {
 		}
 	})
 	for _, result := range o.prefetcher.readRows(missing) {
-		o.setVersion(result.row, result.version)
+		if result.row.isPending { // isResident may have evicted it.
+			o.setVersion(result.row, result.version)
+		}
 	}
 	o.readPayload = nil
 	o.evictRows()

@@ -12,11 +12,11 @@ import (
 // payloadBytesPerChange is the size of a payload that takes longer to evaluate than one change takes to copy.
 const payloadBytesPerChange = 8
 
-// ReadInBackground is Read for a STALEGET of slots, but calls done with the reply on another goroutine. That reads the store at
-// the last checkpoint, under a copy of the slots' later changes. It returns false, and does nothing, if Read is cheaper than
+// ReadInBackground is ReadThrough for a STALEGET of slots, but calls done with the reply on another goroutine. That reads the store at
+// the last checkpoint, under a copy of the slots' later changes. It returns false, and does nothing, if ReadThrough is cheaper than
 // that copy. Later checkpoints wait for the reads in progress, so the caller must bound them.
-func (m *Machine) ReadInBackground(now order.Interval, payload []byte, slots slotmap.Table, done func(reply []byte)) bool {
-	changes, isComplete := m.overlay.journal.copySlotChanges(slots, len(payload)/payloadBytesPerChange)
+func (m *Machine) ReadInBackground(through order.Position, now order.Interval, payload []byte, slots slotmap.Table, done func(reply []byte)) bool {
+	changes, isComplete := m.overlay.journal.copySlotChanges(through, slots, len(payload)/payloadBytesPerChange)
 	if !isComplete {
 		return false
 	}
@@ -35,15 +35,15 @@ func (m *Machine) ReadInBackground(now order.Interval, payload []byte, slots slo
 	return true
 }
 
-// copySlotChanges returns the changes of the client keys from the first to the last of slots, in order, unless there are more than maxCount.
-func (j *journal) copySlotChanges(slots slotmap.Table, maxCount int) (changes []change, isComplete bool) {
+// copySlotChanges returns the changes at or below through of the client keys from the first to the last of slots, in order, unless there are more than maxCount.
+func (j *journal) copySlotChanges(through order.Position, slots slotmap.Table, maxCount int) (changes []change, isComplete bool) {
 	if len(slots) == 0 {
 		return nil, false
 	}
 	first, last := int32(slots[0].First), int32(slots[len(slots)-1].Last)
 	for index := range j.entries {
 		entry := &j.entries[index]
-		if uint32(entry.slot-first) <= uint32(last-first) {
+		if uint32(entry.slot-first) <= uint32(last-first) && !through.IsBefore(entry.position) {
 			if len(changes) == maxCount {
 				return nil, false
 			}

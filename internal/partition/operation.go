@@ -51,18 +51,18 @@ func (p *Partition) Submit(session router.Session, operation command.Operation, 
 
 // startOperations answers the stale reads among arrived, starts the handover steps, and passes the rest through admission.
 func (p *Partition) startOperations(arrived []submission) {
-	remainingCount := 0
+	remainingCount, sliceStart, hasSliceEnded := 0, time.Now(), false
 	for index := range arrived {
 		submitted := &arrived[index]
-		if submitted.isHandoverStep {
+		isStaleRead := submitted.operation.Kind == command.KindStaleRead
+		switch {
+		case submitted.isHandoverStep:
 			p.startHandoverStep(*submitted)
-			continue
-		}
-		if p.wouldOvertakeStaleRead(submitted) {
-			p.admitOperations(p.startSessionReads(submitted.session, slices.Clip(arrived[:remainingCount])))
-			remainingCount = 0
-		}
-		if submitted.operation.Kind != command.KindStaleRead || !p.takeStaleRead(submitted) {
+		case p.wouldOvertakeStaleRead(submitted), isStaleRead && (hasSliceEnded || p.isLargeRead(&submitted.operation)):
+			p.queueStaleRead(submitted)
+		case isStaleRead && p.startStaleRead(submitted):
+			hasSliceEnded = time.Since(sliceStart) >= staleReadSlice
+		default:
 			arrived[remainingCount] = *submitted
 			remainingCount++
 		}

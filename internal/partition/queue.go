@@ -82,18 +82,6 @@ func (f *fairQueue) expireSubmissions(now, maxWait time.Duration, shed func(*sub
 	})
 }
 
-// removeSession removes and returns the operations of session, which must have one.
-func (f *fairQueue) removeSession(session router.Session) []submission {
-	removed := f.sessions[session]
-	delete(f.sessions, session)
-	f.round = slices.DeleteFunc(f.round, func(q *sessionQueue) bool { return q == removed })
-	f.waitingCount -= len(removed.waiting)
-	for index := range removed.waiting {
-		f.waitingCost -= removed.waiting[index].cost
-	}
-	return removed.waiting
-}
-
 // removeFirst passes the oldest operation of q to handle. The caller must remove an empty q from the round.
 func (f *fairQueue) removeFirst(q *sessionQueue, handle func(*submission)) (isEmpty bool) {
 	f.waitingCost -= q.waiting[0].cost

@@ -1,9 +1,12 @@
 package partition
 
 import (
+	"math"
 	"sync/atomic"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/router"
 )
@@ -15,9 +18,11 @@ const (
 	minBackgroundReplyBytes = 256 << 10
 	// maxBackgroundReads bounds those in progress, for which the store's writer waits.
 	maxBackgroundReads = 16
+	// staleReadSlice is the time after which the stale reads on the loop wait for the next step.
+	staleReadSlice = 5 * time.Millisecond
 )
 
-// backgroundReads holds the large stale reads.
+// backgroundReads holds the stale reads that wait, and the later operations of their sessions.
 type backgroundReads struct {
 	queue        fairQueue
 	runningCount atomic.Int32
@@ -25,15 +30,6 @@ type backgroundReads struct {
 
 func (p *Partition) isLargeRead(operation *command.Operation) bool {
 	return len(operation.Payload) >= minBackgroundReadBytes || p.options.Machine.GetLengthTable().EstimateReplyBytes(operation) >= minBackgroundReplyBytes
-}
-
-// takeStaleRead answers or queues a stale read. It returns false if that must run as a linearizable read.
-func (p *Partition) takeStaleRead(submitted *submission) bool {
-	if !p.isLargeRead(&submitted.operation) {
-		return p.startStaleRead(submitted)
-	}
-	p.queueStaleRead(submitted)
-	return true
 }
 
 func (p *Partition) queueStaleRead(submitted *submission) {
@@ -48,62 +44,55 @@ func (p *Partition) queueStaleRead(submitted *submission) {
 // startStaleRead returns false for a slot that has left or is arriving, during a restore, and at a replica that serves but
 // is too stale, as shortly after a restart. The read must then run as a linearizable one.
 func (p *Partition) startStaleRead(submitted *submission) bool {
+	operation := &submitted.operation
+	// Only the stable position has a state of several keys on which all replicas agree.
+	through, hasSeveralKeys := order.Position{Epoch: math.MaxUint64}, len(operation.Keys) > 1
+	if hasSeveralKeys {
+		through = p.replica.GetStablePosition()
+	}
 	isTooStale := p.replica.GetStaleness(p.now) > p.options.Cluster.StaleReadLimit
-	if p.replica.CheckClaims(submitted.operation.Claims, false) != replica.ClaimValid || p.replica.CheckRestore() != replica.ClaimValid ||
+	if p.replica.CheckClaims(operation.Claims, hasSeveralKeys) != replica.ClaimValid || p.replica.CheckRestore() != replica.ClaimValid ||
 		isTooStale && p.isServing.Load() {
 		return false
 	}
-	sampleWeight := p.countStart(&submitted.operation)
+	sampleWeight := p.countStart(operation)
 	switch {
 	case isTooStale:
 		submitted.done(p.getRefusal(replica.OutcomeNoQuorum))
-	case !p.isLargeRead(&submitted.operation) || p.backgroundReads.runningCount.Load() >= maxBackgroundReads ||
-		!p.startBackgroundRead(submitted.operation, sampleWeight, submitted.done):
-		p.sampleKeys(&submitted.operation, sampleWeight)
-		reply, _ := p.options.Machine.Read(p.interval, submitted.operation.Payload)
-		submitted.done(router.NewExecutedReply(reply))
+	case !p.isLargeRead(operation) || !p.startBackgroundRead(*operation, through, sampleWeight, submitted.done):
+		p.sampleKeys(operation, sampleWeight)
+		submitted.done(router.NewExecutedReply(p.options.Machine.ReadThrough(through, p.interval, operation.Payload)))
 	}
 	return true
 }
 
-// wouldOvertakeStaleRead reports whether the session of submitted has a queued stale read, and submitted does not queue behind it.
+// wouldOvertakeStaleRead reports whether the session of submitted has a queued stale read, or an operation behind one.
 func (p *Partition) wouldOvertakeStaleRead(submitted *submission) bool {
-	return p.backgroundReads.queue.sessions[submitted.session] != nil &&
-		(submitted.operation.Kind != command.KindStaleRead || !p.isLargeRead(&submitted.operation))
+	return p.backgroundReads.queue.sessions[submitted.session] != nil
 }
 
-// startSessionReads is like startBackgroundReads for all queued reads of session. Those without a free reader run on the loop.
-func (p *Partition) startSessionReads(session router.Session, linearizable []submission) []submission {
-	for _, read := range p.backgroundReads.queue.removeSession(session) {
-		if !p.startStaleRead(&read) {
-			linearizable = append(linearizable, read)
-		}
-	}
-	return linearizable
-}
-
-// startBackgroundReads starts queued stale reads, and appends to linearizable those that must run as such.
+// startBackgroundReads starts queued stale reads, and appends to linearizable the operations that must run as such.
 func (p *Partition) startBackgroundReads(linearizable []submission) []submission {
 	reads := &p.backgroundReads
 	reads.queue.expireSubmissions(p.now.Monotonic, maxAdmissionWait, p.shedOperation)
-	for startedCount := 0; reads.queue.waitingCount > 0 && reads.runningCount.Load() < maxBackgroundReads; startedCount++ {
-		if startedCount == maxBackgroundReads { // Some ran on the loop.
-			p.inbox.wakeLoop()
-			break
-		}
+	for sliceStart := time.Now(); reads.queue.waitingCount > 0 && reads.runningCount.Load() < maxBackgroundReads; {
 		reads.queue.serveNext(func(next *submission) {
-			if !p.startStaleRead(next) {
+			if next.operation.Kind != command.KindStaleRead || !p.startStaleRead(next) {
 				linearizable = append(linearizable, *next)
 			}
 		})
+		if time.Since(sliceStart) >= staleReadSlice {
+			p.inbox.wakeLoop()
+			break
+		}
 	}
 	return linearizable
 }
 
-func (p *Partition) startBackgroundRead(operation command.Operation, sampleWeight int, done func(router.Reply)) (isStarted bool) {
+func (p *Partition) startBackgroundRead(operation command.Operation, through order.Position, sampleWeight int, done func(router.Reply)) (isStarted bool) {
 	runningCount := &p.backgroundReads.runningCount
 	runningCount.Add(1)
-	isStarted = p.options.Machine.ReadInBackground(p.interval, operation.Payload, operation.Claims, func(reply []byte) {
+	isStarted = p.options.Machine.ReadInBackground(through, p.interval, operation.Payload, operation.Claims, func(reply []byte) {
 		p.sampleKeys(&operation, sampleWeight)
 		if runningCount.Add(-1) == maxBackgroundReads-1 {
 			p.inbox.wakeLoop()

@@ -48,9 +48,12 @@ func TestQueuedStaleReadStartsBeforeLaterOperationOfItsSession(t *testing.T) {
 			buildSubmission("other session", 2, largeRead...), buildSubmission("first", 1, largeRead...),
 			buildSubmission("second", 1, largeRead...), buildSubmission("third", 1, words...),
 		})
+		if len(startedNames) > 0 {
+			t.Errorf("with %q third, %q started while every reader was busy", words, startedNames)
+		}
 		driver.backgroundReads.runningCount.Store(0)
 		driver.startOperations(nil)
-		if expected := []string{"first", "second", "third", "other session"}; !slices.Equal(startedNames, expected) {
+		if expected := []string{"other session", "first", "second", "third"}; !slices.Equal(startedNames, expected) {
 			t.Errorf("with %q third, the start order is %q; expected %q", words, startedNames, expected)
 		}
 	}

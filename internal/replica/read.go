@@ -42,6 +42,9 @@ type readQueue struct {
 
 	isPaused  bool // the time slice of completeReads has ended
 	isLoading bool // a waiting read has long rows left to load or copy
+	// scanSliceEnd ends the evaluation of reads without keys in one step, once hasScanned is set.
+	scanSliceEnd time.Duration
+	hasScanned   bool
 }
 
 // addBarrier moves the unsent reads to a new barrier.
@@ -188,7 +191,7 @@ func (b *barrier) getCeiling() order.Position {
 // completeReads answers the reads for which every proposal that their barrier names on their keys is
 // executed or aborted.
 func (r *Replica) completeReads() {
-	r.reads.isLoading = false
+	r.reads.isLoading, r.reads.hasScanned = false, false
 	r.retryWaitingReads()
 	r.reads.isPaused = false
 	for sliceEnd := r.executor.slicer.startTimeSlice(); len(r.reads.barriers) > 0 && !r.reads.isPaused; {
@@ -346,10 +349,23 @@ func (r *Replica) tryRead(w waitingRead) bool {
 		return r.refuseRead(q, status)
 	}
 	if len(q.Keys) == 0 {
+		if !r.hasTimeToScan() {
+			r.reads.isLoading = true
+			return false
+		}
 		r.writeCheckpoint()
 	}
 	reply, ok := r.executor.evaluateRead(q.Payload)
 	r.answerRead(q, reply, ok)
+	return true
+}
+
+// hasTimeToScan precedes each evaluation of a read without keys. The first of a step starts a time slice.
+func (r *Replica) hasTimeToScan() bool {
+	if r.reads.hasScanned {
+		return !r.executor.slicer.shouldPause(r.reads.scanSliceEnd)
+	}
+	r.reads.hasScanned, r.reads.scanSliceEnd = true, r.executor.slicer.startTimeSlice()
 	return true
 }
 

@@ -71,3 +71,6 @@ func (r *Replica) completeAgeProbes() {
 		}
 	}
 }
+
+// GetStablePosition returns the position through which every proposal is executed or aborted.
+func (r *Replica) GetStablePosition() order.Position { return r.positions.stable }

@@ -141,3 +141,20 @@ func TestFlushIfDueLeavesExecutionToNextStep(t *testing.T) {
 	b.Step(b.getClock())
 	b.requireValue("x")
 }
+
+func TestReadsWithoutKeysAreDividedAmongSteps(t *testing.T) {
+	const readCount = 10
+	a, b, _ := startNodes(t, buildTestPlan(false))
+	a.pauseAfterEachProposal()
+	for range readCount {
+		a.submitOnKeys(true, "")
+	}
+	a.sendTo(b)
+	b.sendTo(a)
+	for expected := uint64(1); expected <= readCount; expected++ {
+		if actual := a.counters.BarrierReads; actual != expected || expected < readCount && !a.IsPaused() {
+			t.Fatalf("%d reads are answered after %d steps, and IsPaused is %t", actual, expected, a.IsPaused())
+		}
+		a.Step(a.getClock())
+	}
+}
