@@ -60,7 +60,7 @@ robust optimum at 2%, and bounds the cost against the preset at 5%.
 Five rebooted sites must resume, and cannot tell whether two of their disks are old. If the two other holders of a write are the two
 unreachable sites, no protocol can keep both promises. Requiring six members whenever two are unverified was rejected for that reason.
 Instead the census allows for as many rollbacks as its members cover, waits for every connected acceptor, and five members wait one request
-timeout for further sites. Without that wait, the simulator lost the write when two sites started one second late.
+timeout for further sites. Without that wait, the simulator lost the write when two sites started one second late. That choice [lost a sale](two-old-disks-lose-a-sale.md), and was reversed.
 
 ## Disagreement
 

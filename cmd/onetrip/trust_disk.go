@@ -10,8 +10,8 @@ func newTrustDiskCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "trust-disk --address ADMIN",
 		Short: "State that a rebooted node's disk was not rolled back",
-		Long: "State that the disk of the node at ADMIN was not rolled back, so that a bare majority of sites resumes after a reboot.\n" +
-			"If the disk was restored from a snapshot or a copy, this can lose acknowledged writes. Starting one more site is always safe.",
+		Long: "State that the disk of the node at ADMIN was not rolled back, so that any majority of sites resumes after a reboot.\n" +
+			"If the disk was restored from a snapshot or a copy, this can lose acknowledged writes. Starting more sites is always safe.",
 		Args: cobra.NoArgs,
 	}
 	client := addAddressFlag(command)

@@ -14,13 +14,14 @@ const (
 // DecideByCensus is the recovery rule for members of which the unverified ones may have lost facts. It
 // considers each set of members that may be the intact ones. It aborts a proposal that is committed under no
 // such set, and commits one that is excluded under none. It allows for as many rolled-back members as still
-// give a verdict, and for at least one. The arguments are those of IsUnrefuted.
+// give a verdict, and for at least
+// the limit of members. The arguments are those of IsUnrefuted.
 func (r Requirement) DecideByCensus(members Quorum, acceptances *Matrix, blockers SiteSet, siteCount int) Verdict {
 	if r.IsCommitted(acceptances) {
 		return VerdictCommit
 	}
 	verifiedCount, unverified := members.Verified.Count(), members.Sites&^members.Verified
-	for count := max(verifiedCount, GetMajority(siteCount)); count <= max(verifiedCount, members.Sites.Count()-1); count++ {
+	for count := max(verifiedCount, GetMajority(siteCount)); count <= max(verifiedCount, members.Sites.Count()-members.getRollbackLimit(siteCount)); count++ {
 		mayBeCommitted, mayBeExcluded := false, false
 		for subset := range unverified.AllSubsets(count - verifiedCount) {
 			intact := members.Verified | subset

@@ -132,13 +132,13 @@ func (r Requirement) IsExcluded(blocks *Matrix, siteCount int) bool {
 	return true
 }
 
-// IsRobustlyExcluded is IsExcluded with refuters that every census recognizes despite a rolled-back disk: for each
-// alternative, a majority that lacks a fact, a majority that has logged a blocker, or one more of both kinds.
+// IsRobustlyExcluded is IsExcluded with refuters that every census recognizes despite rolled-back disks: for each
+// alternative, a majority that lacks a fact, a majority that has logged a blocker, or GetUnverifiedQuorumSize of both kinds.
 func (r Requirement) IsRobustlyExcluded(blocks *Matrix, siteCount int) bool {
 	blockers, majority := blocks.GetSubjects(), GetMajority(siteCount)
 	return !slices.ContainsFunc(r, func(a Alternative) bool {
 		return a.getRefuters(0, blocks).Count() < majority && a.getRefuters(blockers, &Matrix{}).Count() < majority &&
-			a.getRefuters(blockers, blocks).Count() <= majority
+			a.getRefuters(blockers, blocks).Count() < GetUnverifiedQuorumSize(siteCount)
 	})
 }
 

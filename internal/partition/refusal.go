@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/replica"
 )
 
@@ -20,8 +21,11 @@ func (p *Partition) DescribeRefusal(status *replica.Status) string {
 	case status.IsHalted:
 		return "the histories of other replicas contradict each other" + runbook
 	case status.UnverifiedSites != 0 && !status.IsServing:
-		return fmt.Sprintf("a rollback of the disks of %v cannot be ruled out after their reboot; start another site, or run 'onetrip trust-disk' at each of them",
-			cluster.GetSiteNames(status.UnverifiedSites))
+		remedy := "run 'onetrip trust-disk' at each rebooted site whose disk was not restored from a copy"
+		if absent := knowledge.NewFullSiteSet(len(cluster.Sites)) &^ status.Connected; absent.Count() >= status.MissingSiteCount {
+			remedy = fmt.Sprintf("start or reconnect %d of the sites %v, or %s", status.MissingSiteCount, cluster.GetSiteNames(absent), remedy)
+		}
+		return fmt.Sprintf("a rollback of the disks of %v cannot be ruled out after their reboot; %s", cluster.GetSiteNames(status.UnverifiedSites), remedy)
 	}
 	return ""
 }

@@ -93,6 +93,9 @@ func (l *Learner) AddAcceptance(site knowledge.Site, isVerified bool, ballot Bal
 	}
 }
 
+// SetLostSites sets knowledge.Quorum.Lost for the ballot that the learner counts.
+func (l *Learner) SetLostSites(lost knowledge.SiteSet) { l.acceptors.Lost = lost }
+
 // GetChosen returns the chosen value, or nil if the learner does not know of one.
 func (l *Learner) GetChosen(siteCount int) []byte {
 	if !l.acceptors.IsSufficient(siteCount) {

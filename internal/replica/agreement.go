@@ -138,6 +138,7 @@ func (r *Replica) handlePaxosMessage(from knowledge.Site, message *paxosMessage)
 		in.learner.AddAcceptance(from, r.isVerified(from, e), message.ballot)
 	case kindRefusal:
 	}
+	in.learner.SetLostSites(r.findLostSites(e))
 	if value := in.learner.GetChosen(r.siteCount); value != nil {
 		r.learnValue(e, message.topic, value)
 	}
@@ -194,6 +195,7 @@ func (r *Replica) advanceInstances() {
 func (r *Replica) chooseValue(e *epoch, topic topic) []byte {
 	in := &e.instances[topic]
 	members := in.proposer.Promisers
+	members.Lost = r.findLostSites(e)
 	if !r.mayRecoverWith(e, members) {
 		return nil
 	}

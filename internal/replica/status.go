@@ -62,8 +62,9 @@ type Status struct {
 	// IsFounded is set once every peer has reported that it knows an epoch, which it has then synced.
 	IsFounded bool
 	Connected knowledge.SiteSet
-	// UnverifiedSites keep a connected majority from resuming, until another site answers or their disks are trusted.
-	UnverifiedSites knowledge.SiteSet
+	// UnverifiedSites keep a connected majority from resuming, until MissingSiteCount further sites answer or their disks are trusted.
+	UnverifiedSites  knowledge.SiteSet
+	MissingSiteCount int
 	// IsHalted is set while the replica refuses service because replicas disagree. DisputedSites have another
 	// history than this one, and HasWrongRows is the effect of HaltForWrongRows.
 	IsHalted, HasWrongRows bool
@@ -89,7 +90,6 @@ func (r *Replica) GetStatus() Status {
 		IsServing:          r.IsServing(),
 		HasSlowLinks:       r.hasSlowLinks(),
 		Connected:          r.links.connected,
-		UnverifiedSites:    r.findBlockingUnverifiedSites(),
 		IsHalted:           r.isHalted(),
 		HasWrongRows:       r.divergence.hasWrongRows,
 		DisputedSites:      r.divergence.getDisputedSites(),
@@ -103,6 +103,7 @@ func (r *Replica) GetStatus() Status {
 		SiteWrites:         r.traffic.siteWrites,
 		ClientConflicts:    r.traffic.clientConflicts,
 	}
+	status.UnverifiedSites, status.MissingSiteCount = r.findBlockingUnverifiedSites()
 	if latest := r.epochs.getLatest(); latest != nil {
 		status.Configuration = latest.configuration
 		status.IsCoordinator, status.ShouldSweep = r.IsCoordinator(), r.ShouldSweep()

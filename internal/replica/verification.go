@@ -128,12 +128,28 @@ func (r *Replica) getConnectedAcceptors(e *epoch) (acceptors knowledge.Quorum) {
 			acceptors = acceptors.With(site, r.isVerified(site, e))
 		}
 	}
+	acceptors.Lost = r.findLostSites(e)
 	return acceptors
+}
+
+// findLostSites returns the connected sites at which another incarnation has replaced the member of e, and has not caught up.
+// A delayed header of an earlier incarnation cannot know e.
+func (r *Replica) findLostSites(e *epoch) (lost knowledge.SiteSet) {
+	for site := range r.links.connected.All() {
+		latestEpoch, durable := r.peers[site].header.latestEpoch, r.peers[site].header.durable
+		if site == r.site {
+			latestEpoch, durable = r.epochs.getLatestNumber(), r.positions.durable
+		}
+		if r.getMember(site).Incarnation != e.configuration.Members[site].Incarnation && durable.Epoch <= e.number && e.number <= latestEpoch {
+			lost = lost.With(site)
+		}
+	}
+	return lost
 }
 
 // mayRecoverWith reports whether the first phase of a ballot in e may end with members. Each member beyond a
 // sufficient quorum covers one more rolled-back disk. So a quorum that depends on unverified disks waits for every
-// acceptor that can answer, and, unless it covers two such disks, for the sites that may still be starting.
+// acceptor that can answer.
 func (r *Replica) mayRecoverWith(e *epoch, members knowledge.Quorum) bool {
 	if !members.IsSufficient(r.siteCount) {
 		return false
@@ -146,7 +162,7 @@ func (r *Replica) mayRecoverWith(e *epoch, members knowledge.Quorum) bool {
 			return false
 		}
 	}
-	return members.Sites.Count() >= min(r.getMajority()+2, r.siteCount) || !r.maySitesBeStarting()
+	return true
 }
 
 func (r *Replica) maySitesBeStarting() bool {
@@ -190,17 +206,19 @@ func (r *Replica) lacksVerifiedAcceptors(e *epoch) bool {
 	return acceptors.Sites.Count() >= r.getMajority() && !acceptors.IsSufficient(r.siteCount)
 }
 
-// findBlockingUnverifiedSites returns the unverified replicas that keep a connected majority from recovering.
-func (r *Replica) findBlockingUnverifiedSites() (unverified knowledge.SiteSet) {
+// findBlockingUnverifiedSites returns the unverified replicas that keep a connected majority from recovering, and the
+// least number of further rebooted sites with which it can.
+func (r *Replica) findBlockingUnverifiedSites() (unverified knowledge.SiteSet, missingCount int) {
 	if r.maySitesBeStarting() {
-		return 0 // An operator must not be asked to trust a disk during an ordinary start.
+		return 0, 0 // An operator must not be asked to trust a disk during an ordinary start.
 	}
 	for _, e := range r.epochs.retained {
 		acceptors := r.getConnectedAcceptors(e)
 		isOpen := e == r.epochs.getLatest() || e.seal == nil && !r.positions.isFinished(e)
 		if isOpen && (r.lacksVerifiedAcceptors(e) || r.hasInconclusiveCensus(e)) {
 			unverified |= acceptors.Sites &^ acceptors.Verified
+			missingCount = max(missingCount, acceptors.CountMissingMembers(r.siteCount), 1)
 		}
 	}
-	return unverified
+	return unverified, missingCount
 }

@@ -85,3 +85,15 @@ func TestRule6RetiredIncarnationDoesNotCountItsSyncingPromise(t *testing.T) {
 	b.NotifySynced(LogOffset(len(b.records) + 1))
 	requireCondition(t, b.epochs.getEpoch(1).instances[topicSeal].proposer.Promisers.Sites == 0, "the promise of the rolled-back disk is not counted")
 }
+
+func TestRule15SiteIsLostUntilItHasCaughtUp(t *testing.T) {
+	a, b, _ := startNodes(t, buildTestPlan(false))
+	e, h := a.epochs.getEpoch(1), &a.peers[b.site].header
+	requireCondition(t, a.findLostSites(e) == 0, "no member is lost")
+	h.member.Incarnation++
+	requireCondition(t, a.findLostSites(e).Has(b.site), "a site with a later incarnation is lost")
+	h.latestEpoch = 0
+	requireCondition(t, a.findLostSites(e) == 0, "the header of an earlier incarnation shows no loss")
+	h.latestEpoch, h.durable.Epoch = 2, 2
+	requireCondition(t, a.findLostSites(e) == 0, "a site whose store covers the epoch has recovered")
+}

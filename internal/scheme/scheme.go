@@ -38,7 +38,7 @@ type Scheme struct {
 	Roles []Role
 	// EarlyVotes makes a replica close an uncontended key when it accepts a proposal on that key.
 	EarlyVotes bool
-	// RobustExclusion lets early votes exclude a proposal only robustly, so that any f+2 rebooted sites can take a census.
+	// RobustExclusion lets early votes exclude a proposal only robustly, so that every sufficient knowledge.Quorum can take a census.
 	// It matters only with witnesses, where it can require more of them.
 	RobustExclusion bool
 	// CloseSlack is how far behind a stream's observed arrival time the other replicas close it.
@@ -77,7 +77,7 @@ func (s *Scheme) IsExcludedByEarlyVotes(requirement knowledge.Requirement, block
 	return requirement.IsExcluded(blocks, len(s.Roles))
 }
 
-// AllowsNonRobustExclusion reports whether a census of f+2 rebooted sites can need another member.
+// AllowsNonRobustExclusion reports whether the census of a sufficient knowledge.Quorum can need another member.
 func (s *Scheme) AllowsNonRobustExclusion() bool {
 	return s.EarlyVotes && !s.RobustExclusion && slices.ContainsFunc(s.Roles, func(role Role) bool { return role.Requirement.HasWitnesses() })
 }

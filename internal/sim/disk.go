@@ -101,16 +101,23 @@ func (n *Node) provesRollback() bool {
 	return n.proof.Incarnation == n.image.proof.Incarnation && n.proof.Version > n.image.proof.Version
 }
 
-// IsDiskFaultTolerated reports whether a DiskFault at this node is within the assumption of docs/safety.md
-// that at most f disks are not recovered.
+// IsDiskFaultTolerated reports whether a DiskFault at this node that is not hidden is within the assumptions of docs/safety.md.
 func (n *Node) IsDiskFaultTolerated() bool {
-	return n.cluster.GetDamagedSites().With(n.site).Count() <= len(n.cluster.nodes)/2
+	return n.cluster.areDiskFaultsTolerated(n.cluster.GetDamagedSites().With(n.site), n.cluster.getHiddenRollbackSites())
 }
 
-// mayHideRollback reports whether no other site has a rollback without a proof, of which the model allows one.
+// mayHideRollback is IsDiskFaultTolerated for a rollback without a proof.
 func (n *Node) mayHideRollback() bool {
-	hidden := n.cluster.selectSites(func(other *Node) bool { return other.diskLoss != nil && other.diskLoss.isHidden })
-	return hidden.Without(n.site)&n.cluster.GetDamagedSites() == 0
+	return n.cluster.areDiskFaultsTolerated(n.cluster.GetDamagedSites().With(n.site), n.cluster.getHiddenRollbackSites().With(n.site))
+}
+
+// areDiskFaultsTolerated allows f damaged disks of which one is hidden, and any two from seven sites on.
+func (c *Cluster) areDiskFaultsTolerated(damaged, hidden knowledge.SiteSet) bool {
+	return damaged.Count() <= len(c.nodes)/2 && hidden.Count() <= 1 || damaged.Count() <= 2 && len(c.nodes) >= 7
+}
+
+func (c *Cluster) getHiddenRollbackSites() knowledge.SiteSet {
+	return c.GetDamagedSites() & c.selectSites(func(n *Node) bool { return n.diskLoss != nil && n.diskLoss.isHidden })
 }
 
 // GetDamagedSites returns the sites that have not recovered from a DiskFault. A site has recovered when it

@@ -150,7 +150,7 @@ func drawLimits(random *rand.Rand, siteCount int) replica.Limits {
 
 // drawOptions returns the options of a random cluster. Most are small, since cost grows with the cube
 // of the site count.
-func drawOptions(random *rand.Rand) Options {
+func drawOptions(random *rand.Rand, minSiteCount int) Options {
 	siteCount := 3
 	switch percentile := random.IntN(100); {
 	case percentile < 1:
@@ -160,6 +160,7 @@ func drawOptions(random *rand.Rand) Options {
 	case percentile < 35:
 		siteCount = 5
 	}
+	siteCount = max(siteCount, minSiteCount)
 	options := Options{RoundTrips: GetRingRoundTrips(siteCount), Limits: drawLimits(random, siteCount), KeyCount: drawElement(random, 1, 2, 4, 8, manyKeyCount, manyKeyCount, manyKeyCount)}
 	if limit := drawMilliseconds(random, 0, 2, 60, 240); limit > 0 {
 		options.RoundTrips = buildRoundTrips(siteCount, func(int, int) time.Duration { return time.Duration(random.Int64N(int64(limit))) })

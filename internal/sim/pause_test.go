@@ -10,7 +10,7 @@ func TestRandomFaultsWithLongRows(t *testing.T)    { runWithPausedSteps(t, true)
 
 func runWithPausedSteps(t *testing.T, hasLongRows bool) {
 	for seed := range uint64(100) {
-		options := drawOptions(rand.New(rand.NewPCG(seed, 0)))
+		options := drawOptions(rand.New(rand.NewPCG(seed, 0)), 3)
 		options.Seed, options.PausesSteps, options.HasLongRows = seed, true, hasLongRows
 		s := &scenario{Cluster: NewCluster(options)}
 		if err := s.runPhases(); err != nil {

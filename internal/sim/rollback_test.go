@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/synthesis"
 	"github.com/vurelia/onetrip/internal/testutil"
@@ -69,8 +70,9 @@ func TestFault06RollbackBetweenPartitionsLosesNoWrite(t *testing.T) {
 
 // The write's only alternative includes every rolled-back site, so a missing fact of one would refute it.
 func TestFault06RollbackAfterPowerLossLosesNoWrite(t *testing.T) {
-	for name, test := range map[string]struct{ rolledBack, started, startedLater knowledge.SiteSet }{
-		"one rolled back and two down":        {rolledBack: 0b0001000, started: 0b1111100},
+	for name, test := range map[string]struct{ rolledBack, started, startedLater, trusted knowledge.SiteSet }{
+		"one rolled back and two down":        {rolledBack: 0b0001000, started: 0b1111100, trusted: 0b1110100},
+		"one rolled back and one down":        {rolledBack: 0b0001000, started: 0b1111110},
 		"two rolled back and one down":        {rolledBack: 0b0001100, started: 0b1111110},
 		"two rolled back and two start later": {rolledBack: 0b0001100, started: 0b1111100, startedLater: 0b0000011},
 	} {
@@ -85,6 +87,7 @@ func TestFault06RollbackAfterPowerLossLosesNoWrite(t *testing.T) {
 			s.Heal(test.started)
 			s.runFor(time.Second)
 			s.Heal(test.started | test.startedLater)
+			s.applyToNodes(test.trusted, (*Node).TrustDisk)
 			testutil.RequireNoError(t, s.CheckConvergence(test.started|test.startedLater, 0))
 			s.requireConvergence("Censuses")
 		})
@@ -94,34 +97,100 @@ func TestFault06RollbackAfterPowerLossLosesNoWrite(t *testing.T) {
 func TestFault03SitesResumeAfterEveryNodeStops(t *testing.T) {
 	for _, preset := range synthesis.Names {
 		for name, test := range map[string]struct {
-			stop       func(*Node)
-			started    knowledge.SiteSet
-			needsTrust bool
+			stop    func(*Node)
+			started knowledge.SiteSet
+			// started must refuse if missingCount is not zero. added then start, or else the disks are trusted.
+			missingCount int
+			added        knowledge.SiteSet
 		}{
-			"crash":                  {crashNode, secondSide, false},
-			"power loss":             {(*Node).PowerOff, secondSide.With(0), false},
-			"power loss, four sites": {(*Node).PowerOff, secondSide, true},
+			"crash":                              {crashNode, secondSide, 0, 0},
+			"power loss, six sites":              {(*Node).PowerOff, secondSide | 0b11, 0, 0},
+			"power loss, five sites and a sixth": {(*Node).PowerOff, secondSide | 0b01, 1, 0b10},
+			"power loss, five trusted sites":     {(*Node).PowerOff, secondSide | 0b01, 1, 0},
+			"power loss, four trusted sites":     {(*Node).PowerOff, secondSide, 2, 0},
 		} {
 			t.Run(preset+"/"+name, func(t *testing.T) {
 				s := startScript(t, buildFullPreset(preset, 7), nil)
 				s.runLoad(s.GetSites(), 300*time.Millisecond)
 				s.applyToNodes(s.GetSites(), test.stop)
 				s.Heal(test.started)
-				if preset == synthesis.Witness && test.started != secondSide {
-					// One member lacks a witnessed fact. It may have lost that, or another member a blocker.
-					s.runFor(5 * time.Second)
+				if test.missingCount > 0 {
 					s.requireRefusals(test.started)
-					test.started = test.started.With(1)
-					s.Heal(test.started)
+					s.requireUnverifiedSites(test.started, test.started, test.missingCount)
+					if s.Heal(test.started | test.added); test.added == 0 {
+						s.applyToNodes(test.started, (*Node).TrustDisk)
+					}
 				}
-				if test.needsTrust {
-					s.requireRefusals(test.started)
-					s.applyToNodes(test.started, (*Node).TrustDisk)
-				}
-				testutil.RequireNoError(t, s.CheckConvergence(test.started, 0))
+				testutil.RequireNoError(t, s.CheckConvergence(test.started|test.added, 0))
 			})
 		}
 	}
+}
+
+func (s script) requireUnverifiedSites(reporters, expected knowledge.SiteSet, expectedMissingCount int) {
+	s.t.Helper()
+	for site := range reporters.All() {
+		if status := s.nodes[site].GetStatus(); status.UnverifiedSites != expected || status.MissingSiteCount != expectedMissingCount {
+			s.t.Errorf("site %d reports the unverified sites %07b and %d missing ones; expected %07b and %d",
+				site, status.UnverifiedSites, status.MissingSiteCount, expected, expectedMissingCount)
+		}
+	}
+}
+
+// Sites 0 and 1 have the only copies of a write, and stay away for longer than any timeout.
+func TestFault06TwoRollbacksAndTwoLateSitesLoseNoWrite(t *testing.T) {
+	const rolledBack, started knowledge.SiteSet = 0b0001100, 0b1111100
+	for _, rebooted := range []knowledge.SiteSet{rolledBack, started} {
+		s := startScript(t, buildMajorityPlan(7), nil)
+		s.SetPartition(firstSide, true)
+		s.runFor(2 * time.Second)
+		s.loseWriteAt(rolledBack)
+		s.applyToNodes(rebooted|0b11, (*Node).PowerOff)
+		s.runFor(2 * linkDelay) // A message in flight would reveal the rollbacks.
+		s.Heal(started)
+		s.runFor(10 * time.Second)
+		s.requireRefusals(started)
+		s.requireUnverifiedSites(started, rebooted, 1)
+		s.requireConvergence()
+	}
+}
+
+// A site that is known to have lost its disk is one of the two disk faults, so only one other can be hidden.
+func TestFault06SixSitesResumeWithOneEmptyAndOneOldDisk(t *testing.T) {
+	s := startScript(t, buildMajorityPlan(7), nil)
+	s.SetCut(firstSide, s.GetSites()&^firstSide, true)
+	s.SetCut(knowledge.NewSiteSet(sharedSite), s.GetSites().Without(0), true)
+	s.loseWriteAt(knowledge.NewSiteSet(sharedSite))
+	s.nodes[2].DamageDisk(Wipe)
+	s.applyToNodes(s.GetSites(), (*Node).PowerOff)
+	s.Heal(s.GetSites().Without(0))
+	testutil.RequireNoError(t, s.CheckConvergence(s.GetSites().Without(0), 0))
+	s.requireConvergence()
+}
+
+// No disk is rolled back, but the sites cannot distinguish this run from one in which they lack a write.
+func TestRebootedMajorityCommitsWithoutOperator(t *testing.T) {
+	s := startScript(t, buildMajorityPlan(7), nil)
+	s.applyToNodes(s.GetSites(), (*Node).PowerOff)
+	s.Heal(secondSide)
+	s.runFor(10 * time.Second)
+	write := s.submitWrite(sharedSite)
+	s.runFor(5 * time.Second)
+	knownissue.ExpectFailure(t, func() error {
+		if !write.IsAcknowledged() {
+			return fmt.Errorf("a connected majority answers %v with outcome %d", write, write.Result.Outcome)
+		}
+		return nil
+	})
+}
+
+func TestWronglyTrustedDiskLosesNoWrite(t *testing.T) {
+	s := startScript(t, buildMajorityPlan(7), nil)
+	s.loseWriteAtSharedSite()
+	s.Heal(secondSide)
+	s.requireRefusals(secondSide)
+	s.nodes[sharedSite].TrustDisk()
+	knownissue.ExpectFailure(t, func() error { return s.RunFor(10 * time.Second) })
 }
 
 // An operator trusts a disk that was rolled back, so secondSide seals the epoch without an acknowledged write.

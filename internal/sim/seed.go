@@ -51,7 +51,11 @@ const manyKeyCount = 64
 // convergence check on all sites or on a majority. trace may be nil.
 func RunSeed(seed uint64, trace io.Writer) Report {
 	random := rand.New(rand.NewPCG(seed, 0))
-	options := drawOptions(random)
+	minSiteCount := 3
+	if hasDoubleRollback(seed) {
+		minSiteCount = drawElement(random, 7, 7, 7, 7, 9)
+	}
+	options := drawOptions(random, minSiteCount)
 	options.Seed, options.Trace = seed, trace
 	var globalRate float64
 	if random.IntN(2) == 0 { // Half of the seeds delay execution, most of them in several ways.
@@ -116,6 +120,11 @@ func (s *scenario) runPhases() error {
 	if interval := drawMilliseconds(s.random, 0, 0, 0, 1500, 500, 50); interval > 0 {
 		s.repeatAction(interval, s.requestRandomSwitch)
 	}
+	if hasDoubleRollback(s.options.Seed) {
+		if err := s.rollBackTwoDisks(); err != nil {
+			return err
+		}
+	}
 	if err := s.RunFor(drawMilliseconds(s.random, 1000, 2000, 2000, 3000, 3000, 4000, 8000)); err != nil {
 		return err
 	}
@@ -137,7 +146,11 @@ func (s *scenario) drawHealedSites() knowledge.SiteSet {
 		return s.GetSites()
 	}
 	s.counts["MajorityHeals"]++
-	healed := drawSuperset(s.random, 0, s.GetSites()&^s.GetDamagedSites(), knowledge.GetMajority(len(s.nodes))+drawElement(s.random, 0, 0, 1))
+	healedCount := knowledge.GetMajority(len(s.nodes)) + drawElement(s.random, 0, 0, 1)
+	if hasDoubleRollback(s.options.Seed) {
+		healedCount++
+	}
+	healed := drawSuperset(s.random, 0, s.GetSites()&^s.GetDamagedSites(), healedCount)
 	for site := range (s.GetSites() &^ healed).All() {
 		if s.drawBool(0.8) {
 			s.nodes[site].Crash(false)
@@ -151,10 +164,16 @@ func (s *scenario) trustDisksIfNeeded(healed knowledge.SiteSet) {
 	intact := healed &^ s.GetDamagedSites()
 	verified := intact & s.selectSites(func(n *Node) bool { return n.rejoinEpoch <= n.disk.floor.Epoch })
 	// The counts restate the promise without knowledge.Quorum, which is under test.
-	majority := len(s.nodes)/2 + 1
-	requiredCount := majority + 1
+	majority, rollbackCount := len(s.nodes)/2+1, 1
+	if len(s.nodes) >= 7 {
+		rollbackCount = 2
+	}
+	requiredCount := majority + rollbackCount
 	if s.hasAllowedNonRobustExclusion() {
-		requiredCount = min(majority+2, len(s.nodes))
+		requiredCount = min(majority+2*rollbackCount, len(s.nodes))
+	}
+	if healed != intact { // From seven sites on, one of those may have a damaged disk.
+		requiredCount -= rollbackCount - 1
 	}
 	if verified.Count() >= majority || intact.Count() >= requiredCount {
 		return

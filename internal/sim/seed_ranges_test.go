@@ -13,6 +13,10 @@ func TestOutdatedStampSeeds(t *testing.T) {
 
 func TestLargePayloadSeeds(t *testing.T) { checkSeedRange(t, firstLargePayloadSeed, "LargePayloads") }
 
+func TestDoubleRollbackSeeds(t *testing.T) {
+	checkSeedRange(t, firstDoubleRollbackSeed, "DoubleRollbacks")
+}
+
 func checkSeedRange(t *testing.T, firstSeed uint64, expectedEvent string) {
 	report := RunSeeds(firstSeed, firstSeed+60, runtime.GOMAXPROCS(0))
 	for _, failure := range report.Failures {

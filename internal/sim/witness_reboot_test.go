@@ -33,11 +33,11 @@ func TestFault03WitnessesNeedNoFurtherSiteWithoutCollision(t *testing.T) {
 	}
 }
 
-// With the same requirements and load, the witness preset needs a sixth site.
-func TestFault03AnyFiveSitesResumeWithRobustExclusion(t *testing.T) {
+// With the same requirements and load, the witness preset can need a further site.
+func TestFault03AnySixSitesResumeWithRobustExclusion(t *testing.T) {
 	plan := buildFullPreset(synthesis.Witness, 7)
 	plan.Scheme.RobustExclusion = true
-	for started := range knowledge.NewFullSiteSet(7).AllSubsets(5) {
+	for started := range knowledge.NewFullSiteSet(7).AllSubsets(6) {
 		s := startScript(t, plan, nil)
 		s.runLoad(s.GetSites(), 300*time.Millisecond)
 		s.applyToNodes(s.GetSites(), (*Node).PowerOff)

@@ -112,7 +112,7 @@ func (m *model) buildWitness() scheme.Scheme {
 	return m.assignWitnesses(built)
 }
 
-// buildRobustWitness is buildWitness among the schemes from which any f+2 rebooted sites resume.
+// buildRobustWitness is buildWitness among the schemes from which every sufficient knowledge.Quorum resumes.
 func (m *model) buildRobustWitness() scheme.Scheme {
 	return m.assignWitnesses(m.newScheme(Mixture, true, m.newMajorityRole))
 }

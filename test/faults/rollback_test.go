@@ -40,6 +40,13 @@ func (c *testCluster) waitForRefusalCause(site, expected string) {
 	})
 }
 
+func (c *testCluster) trustDisks(sites ...string) {
+	c.t.Helper()
+	for _, site := range sites {
+		c.waitUntil("trust-disk at "+site, func(ctx context.Context) error { return c.getAdmin(site).TrustDisk(ctx) })
+	}
+}
+
 func TestFault06RolledBackDiskChangesNoAnswer(t *testing.T) {
 	t.Parallel()
 	for _, stopAction := range []string{"kill", "power-off"} {
@@ -76,6 +83,13 @@ func TestFault03BareMajorityNeedsTrustOnlyAfterReboot(t *testing.T) {
 	}
 	c.waitForCommits(c.sites...)
 	restartSites("power-off", c.sites[:5])
+	c.waitForRefusalCause(c.sites[0], "start or reconnect 1 of the sites")
+	c.checkRefusals(c.sites[:5]...)
+	c.ApplyFault("start", c.sites[5])
+	c.waitUntilReady(c.sites[:6]...)
+	c.waitForCommits(c.sites[:6]...)
+	restartSites("power-off", c.sites[:5])
+	c.trustDisks(c.sites[:5]...)
 	c.waitUntilReady(c.sites[:5]...)
 	c.waitForCommits(c.sites[:5]...)
 	majority := c.sites[:4]
@@ -84,9 +98,7 @@ func TestFault03BareMajorityNeedsTrustOnlyAfterReboot(t *testing.T) {
 	restartSites("power-off", majority)
 	c.waitForRefusalCause(majority[0], "trust-disk")
 	c.checkRefusals(majority...)
-	for _, site := range majority {
-		testutil.RequireNoError(t, c.getAdmin(site).TrustDisk(t.Context()))
-	}
+	c.trustDisks(majority...)
 	c.waitForCommits(majority...)
 	c.checkWrites(majority...)
 }

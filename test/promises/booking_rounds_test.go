@@ -8,8 +8,8 @@ import (
 
 const (
 	majoritySize, maxWrongClockCount = 4, 3
-	// rebootQuorumSize is the number of sites that resume by themselves after a power-off, unless the scheme has witnesses.
-	rebootQuorumSize = 5
+	// rebootQuorumSize is the number of sites that resume by themselves after a power-off, except under the scheme witness.
+	rebootQuorumSize = 6
 	// unsafeWindow is how long sites that may lack a write stay apart from those that have it. It exceeds replyLimit,
 	// so a command that they hold back is answered within it.
 	unsafeWindow = replyLimit + time.Second
@@ -23,9 +23,10 @@ var bookingRounds = map[string]func(*bookingRun, []string){
 	"rollback-one":    (*bookingRun).rollBackOneSite,
 	"rollback-two":    (*bookingRun).rollBackWithSecondFault,
 	"rollback-unseen": (*bookingRun).rollBackUnseenVotes,
-	"five":            (*bookingRun).restartFiveSites,
-	"four":            func(r *bookingRun, sites []string) { r.restartFourSites(sites, false) },
-	"four-trusted":    func(r *bookingRun, sites []string) { r.restartFourSites(sites, true) },
+	"five":            func(r *bookingRun, sites []string) { r.restartMajority(sites, 5, false) },
+	"five-trusted":    func(r *bookingRun, sites []string) { r.restartMajority(sites, 5, true) },
+	"four":            func(r *bookingRun, sites []string) { r.restartMajority(sites, 4, false) },
+	"four-trusted":    func(r *bookingRun, sites []string) { r.restartMajority(sites, 4, true) },
 	"clocks-behind":   func(r *bookingRun, sites []string) { r.restartWithWrongClocks(sites, false, -1) },
 	"clocks-ahead":    func(r *bookingRun, sites []string) { r.restartWithWrongClocks(sites, false, 1) },
 	"clocks-survivor": func(r *bookingRun, sites []string) { r.restartWithWrongClocks(sites, true, -1, -1, 1) },
@@ -61,13 +62,27 @@ func (r *bookingRun) getOutageDuration() time.Duration { return 3 * r.faultDurat
 
 // getRestartQuorumSize returns the number of sites that must resume by themselves after a crash of all nodes.
 func (r *bookingRun) getRestartQuorumSize() int {
-	switch {
-	case r.crashAction == "kill":
+	if r.crashAction == "kill" {
 		return majoritySize
-	case r.scheme == "witness":
-		return rebootQuorumSize + 1
 	}
 	return rebootQuorumSize
+}
+
+func (r *bookingRun) trustDisks(sites []string) {
+	for _, n := range r.getNodes(sites...) {
+		r.logEvent("trust-disk at %s", n.Name)
+		if _, err := r.runAdminCommand(n.AdminAddress, "trust-disk"); err != nil {
+			r.t.Error(err)
+		}
+	}
+}
+
+// trustDisksUnderWitness acts as the operator where six rebooted sites need not resume by themselves.
+func (r *bookingRun) trustDisksUnderWitness(intactSites []string) {
+	if r.crashAction == "power-off" && r.scheme == "witness" {
+		time.Sleep(unsafeWindow)
+		r.trustDisks(intactSites)
+	}
 }
 
 // runBookingRound runs the faults of kind under a new scheme, and then requires every replica to vote again.
@@ -152,15 +167,14 @@ func (r *bookingRun) rollBackWithSecondFault(sites []string) {
 	for _, applyDiskFault := range diskFaults {
 		applyDiskFault()
 	}
-	// Five rebooted sites must resume, and cannot detect that two of them were rolled back. Only in that case
-	// are informedSites reachable from the start.
-	if secondFault != "rollback" || r.crashAction == "kill" {
-		r.moveCuts(informedSites)
-		r.startSites(returningSites...)
-		time.Sleep(unsafeWindow)
-	}
+	r.moveCuts(informedSites)
+	r.startSites(returningSites...)
+	time.Sleep(unsafeWindow)
 	r.applyFault("heal")
 	r.startSites(returningSites...)
+	if secondFault == "down" {
+		r.trustDisksUnderWitness(sites[2:])
+	}
 	r.checkService(returningSites, r.faultDuration)
 }
 
@@ -182,6 +196,7 @@ func (r *bookingRun) rollBackUnseenVotes(sites []string) {
 	restore()
 	r.applyFault("heal")
 	r.startSites(sites[1:]...)
+	r.trustDisksUnderWitness(sites[2:])
 	r.checkService(sites[1:], r.faultDuration)
 }
 
@@ -214,36 +229,21 @@ func (r *bookingRun) connectOnly(sites []string) {
 	r.startSites(sites...)
 }
 
-func (r *bookingRun) restartFiveSites(sites []string) {
+// restartMajority requires the first siteCount sites, which are fewer than rebootQuorumSize, to resume after a kill. After
+// a power-off they must refuse until an operator trusts their disks if isTrusted, and otherwise until further sites start.
+func (r *bookingRun) restartMajority(sites []string, siteCount int, isTrusted bool) {
 	r.crashDuringNetworkFault()
-	r.startOnly(sites[:rebootQuorumSize])
-	servingSites := sites[:max(rebootQuorumSize, r.getRestartQuorumSize())]
-	if len(servingSites) > rebootQuorumSize {
-		time.Sleep(unsafeWindow)
-		r.connectOnly(servingSites)
-	}
-	r.checkService(servingSites, 2*r.faultDuration)
-}
-
-// restartFourSites requires a bare majority to resume after a kill. After a power-off it must refuse
-// until an operator trusts its disks if isTrusted, and otherwise until a fifth site starts.
-func (r *bookingRun) restartFourSites(sites []string, isTrusted bool) {
-	r.crashDuringNetworkFault()
-	servingSites := sites[:majoritySize]
+	servingSites := sites[:siteCount]
 	r.startOnly(servingSites)
 	if r.crashAction == "power-off" {
 		r.checkRefusal(sites, unsafeWindow)
 	}
 	if isTrusted {
-		for _, n := range r.getNodes(servingSites...) {
-			r.logEvent("trust-disk at %s", n.Name)
-			if _, err := r.runAdminCommand(n.AdminAddress, "trust-disk"); err != nil {
-				r.t.Error(err)
-			}
-		}
+		r.trustDisks(servingSites)
 	} else if r.crashAction == "power-off" {
 		servingSites = sites[:r.getRestartQuorumSize()]
 		r.connectOnly(servingSites)
+		r.trustDisksUnderWitness(servingSites)
 	}
 	r.checkService(servingSites, 2*r.faultDuration)
 }
@@ -262,11 +262,13 @@ func (r *bookingRun) restartWithWrongClocks(sites []string, hasSurvivor bool, si
 	r.skewClocks(sites[:1+r.random.IntN(maxWrongClockCount)], signs...)
 	firstSites := sites[:r.getRestartQuorumSize()]
 	r.startSites(firstSites...)
+	r.trustDisksUnderWitness(firstSites)
 	r.checkService(firstSites, r.faultDuration)
 	if r.random.IntN(3) == 0 { // The second start reads what the first has stored about the time.
 		r.crashSites(firstSites...)
 		firstSites = shuffleElements(r.random, sites)[:len(firstSites)]
 		r.startSites(firstSites...)
+		r.trustDisksUnderWitness(firstSites)
 		r.checkService(firstSites, r.faultDuration)
 	}
 	r.startSites(sites...)
@@ -285,5 +287,6 @@ func (r *bookingRun) partitionWithWrongClocks(sites []string) {
 	r.applyFault("heal")
 	connectedSites := sites[len(sites)-r.getRestartQuorumSize():]
 	r.separateSites(connectedSites)
+	r.trustDisksUnderWitness(connectedSites)
 	r.checkService(connectedSites, 2*r.faultDuration)
 }

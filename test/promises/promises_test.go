@@ -65,7 +65,7 @@ func listScenarios() []scenario {
 		{"slots", strings.Fields("grow shrink"), true, true, *nodesPerSite},
 		{"replicas", strings.Fields("replace-node replace-site remove-node stop stall overload starved-overload long-pause skewed-restart dormant-partition dormant-kill"), false, true, *nodesPerSite},
 		{"maintenance", strings.Fields("planned-grow rolling-restart planned-replace-node planned-replace-site planned-shrink"), true, false, 1},
-		{"booking-disks", append(listBookingKinds("rollback-one rollback-two rollback-unseen four"), "power-off-four-trusted", "power-off-five"), false, false, *nodesPerSite},
+		{"booking-disks", append(listBookingKinds("rollback-one rollback-two rollback-unseen four"), "power-off-four-trusted", "power-off-five", "power-off-five-trusted"), false, false, *nodesPerSite},
 		{"booking-clocks", listBookingKinds("clocks-behind clocks-ahead clocks-survivor clocks-split"), false, false, *nodesPerSite},
 	}
 }
