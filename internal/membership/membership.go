@@ -72,6 +72,8 @@ type Partition struct {
 	OldNode string `json:"old_node,omitempty"`
 	// MinimumVersion is the oldest membership that the sender of a replica message may have.
 	MinimumVersion Version `json:"minimum_version,omitempty"`
+	// Founders holds the incarnation that each site's replica had before the first membership. Later ones omit it.
+	Founders []uint64 `json:"founders,omitempty"`
 }
 
 // IsStopped reports whether the partition has no running replica at site.
@@ -197,7 +199,7 @@ func (m *Membership) newSuccessor() *Membership {
 	next.Version++
 	next.Sites, next.Nodes, next.Partitions = slices.Clone(m.Sites), slices.Clone(m.Nodes), slices.Clone(m.Partitions)
 	for index := range next.Partitions {
-		next.Partitions[index].Nodes = slices.Clone(m.Partitions[index].Nodes)
+		next.Partitions[index].Nodes, next.Partitions[index].Founders = slices.Clone(m.Partitions[index].Nodes), nil
 	}
 	return &next
 }

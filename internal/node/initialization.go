@@ -4,58 +4,155 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/timer"
 )
 
 // This file founds partitions.
 
-const methodFound method = "found"
+const (
+	methodFound        method = "found"
+	methodListReplicas method = "list-replicas"
 
-// Initialize founds each partition that does not exist yet, at the first site.
+	servicePollInterval = 50 * time.Millisecond
+)
+
+type foundingArguments struct {
+	Partition placement.PartitionID `json:"partition"`
+	// Policy defaults to that of the founding node's configuration.
+	Policy string `json:"policy,omitempty"`
+}
+
+// listedReplica is an element of the result of methodListReplicas.
+type listedReplica struct {
+	Incarnation replica.IncarnationID `json:"incarnation"`
+	HasEpoch    bool                  `json:"has_epoch"`
+}
+
+type replicaList map[placement.PartitionID]listedReplica
+
+func (n *node) setUpInitialization() {
+	addMethod(n, methodFound, n.serveFound)
+	addMethod(n, methodListReplicas, func(context.Context, struct{}) (replicaList, error) {
+		listed := replicaList{}
+		for id, local := range n.getPartitions() {
+			status := local.GetStatus()
+			listed[id] = listedReplica{status.Member.Incarnation, status.Configuration != nil}
+		}
+		return listed, nil
+	})
+}
+
+// Initialize founds each partition that has never existed, at the first site, and returns nil once all serve.
 func (n *node) Initialize(ctx context.Context) error {
 	if err := n.foundMembership(ctx); err != nil {
 		return err
 	}
 	var hasFoundedAny atomic.Bool
-	table := slotmap.DivideEvenly(n.getPlacement().GetPartitionIDs())
 	err := n.forEachPartition(func(id placement.PartitionID) error {
-		isNew, err := n.foundPartition(ctx, id, table)
+		isNew, err := n.foundPartition(ctx, foundingArguments{Partition: id})
 		if isNew {
 			hasFoundedAny.Store(true)
 		}
 		return err
 	})
 	switch {
+	case errors.Is(err, admin.ErrInitialized):
+		return fmt.Errorf("%w; the nodes %q have data; start the others with their data directories, or, for a new cluster, empty all nodes before starting any",
+			err, n.listNodesWithData(ctx))
 	case err != nil:
 		return fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
 	case !hasFoundedAny.Load():
 		return admin.ErrInitialized
 	}
+	return n.forEachPartition(func(id placement.PartitionID) error { return n.waitForService(ctx, id) })
+}
+
+// waitForService returns once a replica of the partition serves.
+func (n *node) waitForService(ctx context.Context, id placement.PartitionID) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if timer.PollUntil(ctx, servicePollInterval, func() (bool, error) { return n.getPartitionStatus(ctx, id).IsServing, nil }) != nil {
+		return fmt.Errorf("%w: partition %d is founded, but does not serve after %v", admin.ErrUnavailable, id, callTimeout)
+	}
 	return nil
 }
 
-// foundPartition creates a partition at the first site, and reports false if it exists already. table is the
-// division of the slots in a new cluster, and nil for a partition that is added later and owns none.
-func (n *node) foundPartition(ctx context.Context, id placement.PartitionID, table slotmap.Table) (isNew bool, err error) {
-	target, err := n.findReplicaNode(id, 0)
+// listNodesWithData returns the reachable members that know an epoch of some partition.
+func (n *node) listNodesWithData(ctx context.Context) (names []string) {
+	v := n.view.Load()
+	members := v.placement.GetNodes()
+	for index, outcome := range callNodes[replicaList](ctx, n, members, methodListReplicas, struct{}{}) {
+		for _, listed := range outcome.result {
+			if listed.HasEpoch {
+				names = append(names, v.cluster.Nodes[members[index]].Name)
+			}
+		}
+	}
+	return slices.Compact(names)
+}
+
+// recordFounders sets the Founders of each partition of first, the membership that the provisional v is about to get.
+func (n *node) recordFounders(ctx context.Context, v *view, first *membership.Membership) error {
+	members := v.placement.GetNodes()
+	outcomes := callNodes[replicaList](ctx, n, members, methodListReplicas, struct{}{})
+	for index := range first.Partitions {
+		assignment := &first.Partitions[index]
+		for site, member := range v.placement.GetReplicaNodes(assignment.ID) {
+			outcome := outcomes[slices.Index(members, member)]
+			listed, exists := outcome.result[assignment.ID]
+			if outcome.err != nil {
+				return fmt.Errorf("%w: node %s: %w", admin.ErrUnavailable, assignment.Nodes[site], outcome.err)
+			} else if !exists {
+				return fmt.Errorf("%w: node %s has no replica of partition %d; it is still starting, or its file has other nodes or another partition_count",
+					admin.ErrUnavailable, assignment.Nodes[site], assignment.ID)
+			}
+			assignment.Founders = append(assignment.Founders, uint64(listed.Incarnation))
+		}
+	}
+	return nil
+}
+
+// foundPartition creates a partition at the first site, and reports false if it exists already.
+func (n *node) foundPartition(ctx context.Context, arguments foundingArguments) (isNew bool, err error) {
+	target, err := n.findReplicaNode(arguments.Partition, 0)
 	if err != nil {
 		return false, err
 	}
-	if isNew, err = callNode[bool](ctx, n, target, methodFound, slotArguments{Partition: id, Slots: table}); err != nil {
-		err = fmt.Errorf("partition %d at %s: %w", id, n.getCluster().Nodes[target].Name, err)
+	if isNew, err = callNode[bool](ctx, n, target, methodFound, arguments); err != nil {
+		err = fmt.Errorf("partition %d at %s: %w", arguments.Partition, n.getCluster().Nodes[target].Name, err)
 	}
 	return isNew, err
 }
 
-func serveFound(ctx context.Context, local *partition.Partition, arguments slotArguments) (isNew bool, err error) {
-	if err = local.Found(ctx, arguments.Slots); errors.Is(err, replica.ErrFounded) {
+// serveFound gives slots only to a partition of the first membership, and only while it has its founders.
+func (n *node) serveFound(ctx context.Context, arguments foundingArguments) (isNew bool, err error) {
+	v := n.view.Load()
+	hosted, isHosted := v.replicas[arguments.Partition]
+	if !isHosted || v.membership.Version == 0 {
+		return false, fmt.Errorf("membership %d has no agreed replica of it on this node", v.membership.Version)
+	}
+	founding := partition.Founding{Policy: arguments.Policy}
+	if hosted.assignment.State != membership.StateFounding {
+		founding.Table = slotmap.DivideEvenly(v.placement.GetPartitionIDs())
+		for _, incarnation := range hosted.assignment.Founders {
+			founding.Founders = append(founding.Founders, replica.IncarnationID(incarnation))
+		}
+	}
+	switch err = hosted.partition.Found(ctx, founding); {
+	case errors.Is(err, replica.ErrFounded):
 		return false, nil
+	case errors.Is(err, replica.ErrFoundersLost):
+		return false, fmt.Errorf("%w, and the partition may have had data: %w", admin.ErrInitialized, err)
 	}
 	return err == nil, err
 }

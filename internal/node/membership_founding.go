@@ -27,6 +27,7 @@ const (
 )
 
 func (n *node) setUpFounding() {
+	n.setUpInitialization()
 	addMethod(n, methodFoundMembership, n.serveFounding)
 	addMethod(n, methodGetFounding, func(context.Context, struct{}) (membership.FoundingID, error) {
 		return n.getMembership().Founding, nil
@@ -139,6 +140,9 @@ func (n *node) serveFounding(ctx context.Context, _ struct{}) (none struct{}, _ 
 		}
 		first := membership.New(v.cluster, 1)
 		first.Founding = membership.FoundingID(rand.Uint64() | 1)
+		if err := n.recordFounders(ctx, v, first); err != nil {
+			return none, err
+		}
 		if err := n.adoptMembership(first); err != nil {
 			return none, err
 		}

@@ -268,7 +268,12 @@ func (r *stepRun) foundEmptyPartition(ctx context.Context, p *membership.Partiti
 	if err := r.requireNodes(p.Nodes...); err != nil {
 		return err
 	}
-	if _, err := r.foundPartition(ctx, p.ID, nil); err != nil {
+	firstID := r.view.membership.Partitions[0].ID
+	first := r.getPartitionStatus(ctx, firstID)
+	if !first.IsServing {
+		return fmt.Errorf("it takes the scheme of partition %d, which does not serve", firstID)
+	}
+	if _, err := r.foundPartition(ctx, foundingArguments{p.ID, first.Policy}); err != nil {
 		return err
 	}
 	return errors.New("no majority serves it yet")

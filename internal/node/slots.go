@@ -27,7 +27,6 @@ type slotArguments struct {
 
 // setUpSlots registers the routes, call methods and tasks that concern slots.
 func (n *node) setUpSlots() {
-	addSlotMethod(n, methodFound, serveFound)
 	addSlotMethod(n, methodReadOwnership, serveReadOwnership)
 	addSlotMethod(n, methodPlanDepartures, servePlanDepartures)
 	addSlotMethod(n, methodClose, serveClose)

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,19 +16,35 @@ import (
 // policyPollInterval is how often Found and SetPolicy check GetStatus for their effect.
 const policyPollInterval = maintenanceInterval / 2
 
-// Found creates the partition's first epoch with the configured policy and the slots that table gives it,
-// and returns once every site has it on disk. It can return the errors of replica.Found.
-func (p *Partition) Found(ctx context.Context, table slotmap.Table) error {
+// Founding has the parameters of Found.
+type Founding struct {
+	// Policy defaults to the configured one.
+	Policy string
+	// Table divides the slots of a new cluster. It is nil for a partition that is added later, and owns none.
+	Table slotmap.Table
+	// Founders is the argument of replica.CheckFounders, which a partition must pass to get slots.
+	Founders []replica.IncarnationID
+}
+
+// Found creates the partition's first epoch, and returns once every site has it on disk. It can return the errors
+// of replica.CheckFounders and replica.Found.
+func (p *Partition) Found(ctx context.Context, founding Founding) error {
 	if p.GetStatus().Configuration != nil {
 		return replica.ErrFounded
 	}
 	cluster := p.options.Cluster
-	plan, err := p.buildPlan(cluster.Scheme, "built for the delays measured at initialization", knowledge.NewFullSiteSet(len(cluster.Sites)))
+	plan, err := p.buildPlan(cmp.Or(founding.Policy, cluster.Scheme), "built for the delays measured at initialization", knowledge.NewFullSiteSet(len(cluster.Sites)))
 	if err != nil {
 		return err
 	}
-	plan.Ownership = &slotmap.Ownership{Self: p.options.ID, Table: table}
-	if err := p.callOnLoop(ctx, func() error { return p.replica.Found(plan) }); err != nil {
+	plan.Ownership = &slotmap.Ownership{Self: p.options.ID, Table: founding.Table}
+	err = p.callOnLoop(ctx, func() error {
+		if err := p.replica.CheckFounders(founding.Founders); err != nil && founding.Table != nil {
+			return err
+		}
+		return p.replica.Found(plan)
+	})
+	if err != nil {
 		return err
 	}
 	for !p.GetStatus().IsFounded {

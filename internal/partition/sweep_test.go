@@ -72,9 +72,13 @@ func runReplicas(t *testing.T, replicas []*Partition) []*Partition {
 			running.Go(func() { run(t.Context()) })
 		}
 	}
+	founding := Founding{Table: slotmap.DivideEvenly([]slotmap.PartitionID{0})}
+	for _, p := range replicas {
+		founding.Founders = append(founding.Founders, p.GetStatus().Member.Incarnation)
+	}
 	var err error
 	testutil.WaitUntil(t, "the partition is founded", func() bool {
-		err = replicas[0].Found(t.Context(), slotmap.DivideEvenly([]slotmap.PartitionID{0}))
+		err = replicas[0].Found(t.Context(), founding)
 		return !errors.Is(err, replica.ErrNotReady)
 	})
 	testutil.RequireNoError(t, err)

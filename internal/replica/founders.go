@@ -1,0 +1,30 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+)
+
+// ErrFoundersLost means that the partition's replicas are empty, but earlier ones may have acknowledged writes.
+var ErrFoundersLost = errors.New("its replicas are empty, and most are not those with which the cluster was founded")
+
+// CheckFounders precedes Found in the same step. founders has the incarnation of each site from before the partition could
+// be founded. An acknowledged write is on a majority, so there is none if a majority of founders are still empty.
+// It returns ErrFoundersLost if all replicas are connected and empty, and no majority of them is in founders.
+func (r *Replica) CheckFounders(founders []IncarnationID) error {
+	founderCount := 0
+	for site := range knowledge.NewFullSiteSet(r.siteCount).All() {
+		h := r.getHeader(site)
+		if !r.links.connected.Has(site) || h.latestEpoch != 0 {
+			return nil // Found refuses, and names the cause.
+		}
+		if int(site) < len(founders) && h.member.Incarnation == founders[site] {
+			founderCount++
+		}
+	}
+	if founderCount < r.getMajority() {
+		return ErrFoundersLost
+	}
+	return nil
+}
