@@ -1,10 +1,8 @@
 package command
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
-	"slices"
 	"strconv"
 
 	"github.com/vurelia/onetrip/internal/slotmap"
@@ -19,8 +17,6 @@ const (
 	// maxScanCost ends a page early. A key costs its length, times that of the pattern if there is one,
 	// plus 1 for each valueBytesPerScanCost of its row, which the store reads too.
 	maxScanCost, valueBytesPerScanCost = MaxReplyBytes / 2, 4
-	// firstCountRowLimit bounds the first pair of scans of countKeys.
-	firstCountRowLimit = 1024
 )
 
 // cursor is a SCAN position: a slot above the 32-bit hash prefix of a record's storage key. It stays
@@ -75,61 +71,10 @@ func (x *executor) runPartitionRead(i *instruction) {
 	case !x.isReading:
 		x.reply.writeError(errors.New("ERR SCAN and DBSIZE cannot run as a proposal"))
 	case i.opcode == opcodeCountKeys:
-		x.reply.writeInteger(x.countKeys(i))
+		x.runCountKeys(i, x.state, firstCountRowLimit)
 	default:
 		x.runScan(i)
 	}
-}
-
-// countKeys returns the number of keys in the slots that a DBSIZE names. The partition has others only during
-// a handover, or if the router's hints are old. It scans the named slots or the others, whichever have fewer
-// rows, and skips purged slots, where a scan would step over tombstones.
-func (x *executor) countKeys(i *instruction) int64 {
-	if !i.hasOption(optionPattern) {
-		return x.state.GetKeyCount()
-	}
-	counted, err := slotmap.DecodeTable(i.operand)
-	x.failure = err
-	foreign := x.listUnpurgedGaps(counted)
-	for rowLimit := firstCountRowLimit; ; rowLimit *= 2 {
-		if keyCount, isComplete := x.scanKeyCount(foreign, rowLimit); isComplete {
-			return x.state.GetKeyCount() - keyCount
-		}
-		if keyCount, isComplete := x.scanKeyCount(counted, rowLimit); isComplete {
-			return keyCount
-		}
-	}
-}
-
-// listUnpurgedGaps returns the slots outside counted that are not purged.
-func (x *executor) listUnpurgedGaps(counted slotmap.Table) slotmap.Table {
-	gaps := slices.DeleteFunc(counted.FillGaps(), func(run slotmap.Run) bool { return run.Version != 0 })
-	if len(gaps) == 0 {
-		return nil
-	}
-	markers, err := scanSlotMarkers(x.state)
-	if x.failure = cmp.Or(x.failure, err); len(markers) == 0 {
-		return gaps
-	}
-	return gaps.SelectSlots(func(slot slotmap.Run) bool { return markers[slot.First].state != SlotPurged })
-}
-
-// scanKeyCount counts the keys of slots, unless they have more than rowLimit rows.
-func (x *executor) scanKeyCount(slots slotmap.Table, rowLimit int) (keyCount int64, isComplete bool) {
-	for _, run := range slots {
-		x.state.Scan(appendSlotPrefix(nil, rowRecord, run.First), appendSlotPrefix(nil, rowRecord, run.Last+1), func(_, encoded []byte) bool {
-			var stored record
-			if x.failure = cmp.Or(x.failure, stored.decodeRecord(encoded)); stored.hasValue {
-				keyCount++
-			}
-			rowLimit--
-			return rowLimit >= 0
-		})
-		if rowLimit < 0 {
-			return 0, false
-		}
-	}
-	return keyCount, true
 }
 
 // runScan replies with one page. A page ends only between hash prefixes, so that a full iteration

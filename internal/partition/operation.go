@@ -104,6 +104,9 @@ func (p *Partition) startOperation(submitted *submission) {
 	started := p.allocateOperation()
 	started.charge = p.admission.chargePreview(submitted, preview)
 	started.done, started.arrivalTime, started.cost, started.isWrite = submitted.done, submitted.arrivalTime, submitted.cost, isWrite
+	if operation.Kind == command.KindPartitionRead {
+		started.done = p.interceptLongCount(*submitted)
+	}
 	p.recordStart(operation)
 	p.replica.Submit(p.now, replica.Request{
 		Session:  replica.SessionID{Source: submitted.session.Origin, Connection: submitted.session.Number},

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 type backgroundReads struct {
 	queue        fairQueue
 	runningCount atomic.Int32
+	// countMutex lets one DBSIZE at a time scan a snapshot.
+	countMutex sync.Mutex
 }
 
 func (p *Partition) isLargeRead(operation *command.Operation) bool {

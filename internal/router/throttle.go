@@ -44,13 +44,15 @@ func (r *Router) ShouldRefuse(session uint64, slot uint16) bool {
 }
 
 // shouldRefuse lets the sessions below half of an equal share overdraw the credits, up to twice their number.
+// A pipeline that preceded the throttle can hold more than that, so a session's only command counts against the sessions instead.
 func (c *core) shouldRefuse(session uint64, slot uint16) bool {
 	t := c.throttles[c.owners[slot].Owner]
 	if t == nil {
 		return false
 	}
 	creditCount := int(t.creditCount)
-	if t.usedCount < creditCount || t.usedCount < 2*creditCount && 2*t.sessionCounts[session]*len(t.sessionCounts) < creditCount {
+	if t.usedCount < creditCount || t.usedCount < 2*creditCount && 2*t.sessionCounts[session]*len(t.sessionCounts) < creditCount ||
+		t.sessionCounts[session] == 0 && len(t.sessionCounts) < creditCount {
 		return false
 	}
 	t.endTime = c.now + SheddingDuration

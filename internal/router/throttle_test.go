@@ -114,3 +114,12 @@ func TestThrottleRefusesPartOfABurstAfterAPause(t *testing.T) {
 		t.Errorf("%d commands of the burst passed; expected %d, and the next one of another session", count, minCreditCount)
 	}
 }
+
+func TestThrottlePassesLightSessionBehindEarlierPipeline(t *testing.T) {
+	const pipelineLength = 10 * minCreditCount
+	c := newSimulation(t).nodes[0].core
+	c.throttles[c.owners[testSlot].Owner] = &throttle{creditCount: minCreditCount, usedCount: pipelineLength, sessionCounts: map[uint64]int{1: pipelineLength}}
+	if isHeavyRefused, isLightRefused := c.shouldRefuse(1, testSlot), c.shouldRefuse(2, testSlot); !isHeavyRefused || isLightRefused {
+		t.Errorf("isHeavyRefused is %t and isLightRefused is %t; expected true and false", isHeavyRefused, isLightRefused)
+	}
+}

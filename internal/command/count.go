@@ -1,0 +1,87 @@
+package command
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/slotmap"
+)
+
+// firstCountRowLimit bounds the first pair of scans of a DBSIZE. A row counts once more for each LongValueBytes.
+const firstCountRowLimit = 1024
+
+// ReplyLongCount is the reply of Read to a DBSIZE that needs further scans. CountKeys then has the reply.
+const ReplyLongCount = "-OVERLOADED DBSIZE could not count the keys of moving slots in time\r\n"
+
+// KeyCounter has the rows and the number of client keys at one checkpoint.
+type KeyCounter interface {
+	RowScanner
+	GetKeyCount() int64
+}
+
+// CountKeys returns the reply to the DBSIZE in payload, however many rows that takes.
+func CountKeys(rows KeyCounter, payload []byte) (reply []byte) {
+	x, err := acquireExecutor(nil, order.Interval{}, payload)
+	defer x.returnToPool()
+	if x.failure = err; err == nil {
+		x.runCountKeys(&x.program.instructions[0], rows, math.MaxInt)
+	}
+	return x.copyReply()
+}
+
+// runCountKeys replies with the number of keys in the slots that a DBSIZE names. The partition has others only during
+// a handover, or if the router's hints are old. It scans the named slots or the others, whichever have fewer
+// rows, and skips purged slots, where a scan would step over tombstones.
+func (x *executor) runCountKeys(i *instruction, rows KeyCounter, maxRowLimit int) {
+	if !i.hasOption(optionPattern) {
+		x.reply.writeInteger(rows.GetKeyCount())
+		return
+	}
+	counted, err := slotmap.DecodeTable(i.operand)
+	x.failure = err
+	foreign := x.listUnpurgedGaps(rows, counted)
+	for rowLimit := firstCountRowLimit; rowLimit <= maxRowLimit; rowLimit *= 2 {
+		if keyCount, isComplete := x.scanKeyCount(rows, foreign, rowLimit); isComplete {
+			x.reply.writeInteger(rows.GetKeyCount() - keyCount)
+			return
+		}
+		if keyCount, isComplete := x.scanKeyCount(rows, counted, rowLimit); isComplete {
+			x.reply.writeInteger(keyCount)
+			return
+		}
+	}
+	x.reply.writeConstant(ReplyLongCount)
+}
+
+// listUnpurgedGaps returns the slots outside counted that are not purged.
+func (x *executor) listUnpurgedGaps(rows RowScanner, counted slotmap.Table) slotmap.Table {
+	gaps := slices.DeleteFunc(counted.FillGaps(), func(run slotmap.Run) bool { return run.Version != 0 })
+	if len(gaps) == 0 {
+		return nil
+	}
+	markers, err := scanSlotMarkers(rows)
+	if x.failure = cmp.Or(x.failure, err); len(markers) == 0 {
+		return gaps
+	}
+	return gaps.SelectSlots(func(slot slotmap.Run) bool { return markers[slot.First].state != SlotPurged })
+}
+
+// scanKeyCount counts the keys of slots, unless they have more than rowLimit rows.
+func (x *executor) scanKeyCount(rows RowScanner, slots slotmap.Table, rowLimit int) (keyCount int64, isComplete bool) {
+	for _, run := range slots {
+		rows.Scan(appendSlotPrefix(nil, rowRecord, run.First), appendSlotPrefix(nil, rowRecord, run.Last+1), func(_, encoded []byte) bool {
+			var stored record
+			if x.failure = cmp.Or(x.failure, stored.decodeRecord(encoded)); stored.hasValue {
+				keyCount++
+			}
+			rowLimit -= 1 + len(encoded)/LongValueBytes
+			return rowLimit >= 0
+		})
+		if rowLimit < 0 {
+			return 0, false
+		}
+	}
+	return keyCount, true
+}
