@@ -1,0 +1,9 @@
+# A mutation survives now and then
+
+**Found** by CI, in which "body: older runs hide a streamed batch" survived once.
+
+**Cause.** Its test reached the store through the machine, and asserted neither that a run was pending nor that the batch was streamed. A background
+ingestion could take the runs first. The runner also used cached test results, which hid such cases in repeated runs, and property tests drew new cases in each run.
+
+**Fix.** `store.TestStreamedBatchOverridesPendingRun` calls the streamed path directly, and asserts that one run is pending. The runner passes `-count=1` and a fixed seed,
+and runs each test once on the original source.

@@ -1,0 +1,38 @@
+# `MGET` and `STALEGET` return a state that never existed
+
+**Found** by two models, one that checked a record of clients' requests and one that tested the commands.
+
+**Symptom.** With no fault, Tokyo sets one seat while Milan sets another of the same slot. Ireland's `MGET` replies `[sold, nil]` and Oregon's
+`[nil, sold]`, in 14 of 20 trials. `STALEGET` and `EXISTS` took the same state.
+
+**Cause.** Proposals on different keys execute in different orders at different replicas. A barrier gives only a lower bound, and the
+read then saw whatever else had executed locally. The design's claim, "never shows half of an atomic write", was true and too weak.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Propose every read of several keys | Right, but every seat map would travel to all sites, also on a quiet show |
+| Evaluate at the stable position | Not linearizable. x precedes y by position, but only two sites hold it. y is acknowledged, a later `GET` misses x, and an `MGET` between the two positions then shows x without y |
+| Accept a read if only one of its keys changed | Wrong: each of the two readers above saw exactly one change |
+| Execute a slot in position order | Every write would wait as if it conflicted |
+| Accept a barrier read only if none of its keys changed, and otherwise propose it | Chosen |
+
+The first four were rejected by reasoning and not built.
+
+**Fix.** `replica/readwatch.go` watches the keys from the barrier to the evaluation; docs/safety.md has the proof. A proposed read counts as a change only if it
+removed an expired key. Otherwise one proposed read would turn all concurrent ones into proposals, without end. A read that finds a pending write is proposed at once.
+My first version proposed a large read at its first change, and waited for the stable position. That broke the two tests in which a large read waits for the sweep,
+so it now repeats its barrier as it does for an expired key, and waits only on its own keys.
+
+`STALEGET` cannot ask anyone. With several keys it reads at the stable position, through the chain of a key's changes in the journal (`machine/past.go`).
+Waiting until that position passes the site's last write would have kept read-your-writes, which was never promised, and would have blocked the read during every failure.
+
+**Cost.** An `MGET` or `EXISTS` of keys that are being written costs as much as a write of its size, and two round trips if the write arrives during its barrier.
+`STALEGET` of several keys can lack a write that its own site acknowledged a moment ago. A change in the journal takes 24 bytes more.
+
+**What remains.** The stable position is a prefix of the log, as a backup is. Log order and real time can differ for writes on different keys: in the second row above, and
+under early votes with protocol clocks that differ by more than a commit takes. So `STALEGET` is a snapshot, and still not linearizable.
+
+**Tests.** `sim.TestReadsOfTwoKeysAgreeOnOrderOfIndependentWrites` fails without the fix, and `checkSnapshot` now checks every read of every seed. With only the watch removed,
+1 of 400 seeds failed. `replica/readwatch_test.go`, `machine.TestStaleReadIgnoresChangesAbovePosition` and `partition.TestStaleReadOfSeveralKeysSeesTheStablePosition` cover the parts.
