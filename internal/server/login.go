@@ -67,8 +67,9 @@ func (c *connection) authorizeCommand(spec *command.Spec) error {
 	return nil
 }
 
+// isWriteCommand includes WATCH, which stores a marker at every site.
 func isWriteCommand(spec *command.Spec) bool {
-	return spec.Class == command.ClassWrite || slices.Contains(spec.Flags, "write")
+	return spec.Class == command.ClassWrite || spec.Name == "watch" || slices.Contains(spec.Flags, "write")
 }
 
 func (c *connection) newPermissionError(commandName string) error {

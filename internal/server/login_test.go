@@ -71,7 +71,8 @@ func TestEveryCommandRequiresItsRole(t *testing.T) {
 			reader.runScript(refusal, "MULTI => OK", refusal, "EXEC => EXECABORT...")
 		}
 	}
-	reader.runScript("ONCE token SET key 1 => NOPERM...", "WATCH key => OK", "MULTI => OK", "GET key => QUEUED", "EXEC => [nil]", "DBSIZE => 0")
+	reader.runScript("ONCE token SET key 1 => NOPERM...", "MULTI => OK", "GET key => QUEUED", "EXEC => [nil]", "DBSIZE => 0")
+	reader.runScript("WATCH key => NOPERM User reader has no permissions to run the 'watch' command")
 }
 
 func TestReloadAppliesToOpenConnections(t *testing.T) {
