@@ -237,6 +237,8 @@ func (x *executor) runInstructions() bool {
 	switch {
 	case x.reply.isOversized():
 		err = errReplySize
+	case x.program.tokenKey != nil && !x.usesLegacyRules && len(x.reply.buffer) > maxRecordedReplyBytes:
+		err = errReplySize
 	case hasCheck && failedIndex >= 0:
 		cause := bytes.TrimSuffix(x.reply.firstError[1:], []byte(lineEnd))
 		err = fmt.Errorf("EXECABORT Transaction discarded because command %d failed: %s", failedIndex, cause)
@@ -284,6 +286,7 @@ func (x *executor) runKeyInstruction(i *instruction, e *entry) {
 		x.reply.writeConstant(selectByPresence(e, "+string\r\n", "+none\r\n"))
 	case opcodeLiteralByPresence:
 		x.reply.writeEncoded(selectByPresence(e, i.words[1], i.words[2]))
+		x.reply.hasRefusal = x.reply.hasRefusal || e.hasValue
 	case opcodeGetDeadline:
 		x.runGetDeadline(i, e)
 	case opcodeSet:

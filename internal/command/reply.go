@@ -1,6 +1,7 @@
 package command
 
 import (
+	"errors"
 	"strconv"
 
 	"github.com/vurelia/onetrip/internal/resp"
@@ -23,6 +24,8 @@ type replyWriter struct {
 	bulkBytes int
 	// firstError is the first error reply, with its RESP framing.
 	firstError []byte
+	// hasRefusal is set by an error for a limit or a bad argument.
+	hasRefusal bool
 }
 
 func (w *replyWriter) clearBuffer() {
@@ -48,7 +51,10 @@ func (w *replyWriter) writeEncoded(reply []byte) {
 	}
 }
 
-func (w *replyWriter) writeError(err error) { w.writeEncoded(encodeError(err)) }
+func (w *replyWriter) writeError(err error) {
+	w.hasRefusal = w.hasRefusal || errors.As(err, new(refusal))
+	w.writeEncoded(encodeError(err))
+}
 
 func (w *replyWriter) writeNumberLine(prefix byte, number int64) {
 	if !w.isDiscarding {

@@ -2,6 +2,8 @@ package command
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"time"
 
@@ -12,6 +14,9 @@ import (
 // ageMargin is added to the age that a client gives RESOLVE. It covers the age's rounding, the time
 // until RESOLVE executes, a client library's resends, and the clock differences between sites.
 const ageMargin = 30 * time.Second
+
+// maxRecordedReplyBytes bounds the encoded reply in a token's record, errors included, so that a backup can hold its row.
+const maxRecordedReplyBytes = 2*MaxReplyBytes - 64<<10
 
 var (
 	errAborted       = errors.New("ABORTED RESOLVE has settled this token as aborted; the write did not run")
@@ -29,10 +34,34 @@ type tokenRecord struct {
 	// fingerprint and reply describe the write, if isCommitted. A RowCompactToken has the reply packed.
 	fingerprint uint64
 	reply       []byte
+	// hasDigest selects the function of fingerprint. Releases 358d835 and 387382e used one that has known collisions.
+	hasDigest bool
+}
+
+// digestTokenVersion replaces rowVersion in a tokenRecord with hasDigest.
+const digestTokenVersion = 2
+
+// computeFingerprint includes the creation time in a digest, so that no pair of commands collides for every token.
+func (r *tokenRecord) computeFingerprint(p *program) uint64 {
+	if !r.hasDigest {
+		return p.computeFingerprint()
+	}
+	digest := sha256.Sum256(p.body)
+	input := binary.BigEndian.AppendUint64(append(make([]byte, 0, 2*sha256.Size), digest[:]...), uint64(r.createdAt))
+	digest = sha256.Sum256(append(input, selectFlag[uint8](p.isTransaction, 1)))
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+func (r *tokenRecord) matchesProgram(p *program) bool {
+	return r.fingerprint == r.computeFingerprint(p) || !r.hasDigest && r.fingerprint == p.computeLegacyFingerprint()
 }
 
 func codeTokenRecord(c *codec.Coder, r *tokenRecord) {
-	r.isCommitted = codeHeader(c, "token", selectFlag(r.isCommitted, tokenIsCommitted))&tokenIsCommitted != 0
+	if c.IsDecoding() {
+		r.hasDigest = !hasVersion(c.GetBytes(), rowVersion)
+	}
+	version := max(rowVersion, selectFlag[uint8](r.hasDigest, digestTokenVersion))
+	r.isCommitted = codeVersionAndFlags(c, "token", version, selectFlag(r.isCommitted, tokenIsCommitted))&tokenIsCommitted != 0
 	codec.Signed(c, &r.createdAt, 0)
 	codec.Signed(c, &r.deadline, r.createdAt)
 	if r.isCommitted {
@@ -115,6 +144,9 @@ func (x *executor) getHorizon(horizonKey []byte) (horizon milliseconds, isStored
 func (x *executor) storeToken(token tokenRecord) {
 	token.createdAt = x.now.latest + x.program.legacyTokenDelay
 	token.deadline = token.createdAt + x.program.retention
+	if token.isCommitted {
+		token.fingerprint = token.computeFingerprint(x.program)
+	}
 	isCompact := x.program.isStamped && !isInternalToken(x.program.tokenKey)
 	if x.encoded = x.encoded[:0]; isCompact {
 		x.encoded = appendPackedReply(x.encoded, token.reply)
@@ -134,23 +166,27 @@ func (x *executor) storeToken(token tokenRecord) {
 // watches and checks, which the first execution has usually made false.
 func (x *executor) executeWithToken() {
 	token, isStored := x.findToken()
-	fingerprint := x.program.computeFingerprint()
 	switch {
 	case x.failure != nil:
 	case x.program.isSingle(opcodeResolve):
 		x.resolveToken(token, isStored, x.program.instructions[0].amount)
 	case !isStored:
 		x.reply.isDiscarding = false
-		if x.executeProgram() {
-			x.storeToken(tokenRecord{isCommitted: true, fingerprint: fingerprint, reply: x.reply.buffer})
+		if x.executeProgram() && !x.isCommandRefused() {
+			x.storeToken(tokenRecord{isCommitted: true, hasDigest: !x.usesLegacyRules, reply: x.reply.buffer})
 		}
 	case !token.isCommitted:
 		x.reply.writeError(errAborted)
-	case token.fingerprint != fingerprint && token.fingerprint != x.program.computeLegacyFingerprint():
+	case !token.matchesProgram(x.program):
 		x.reply.writeError(errTokenMismatch)
 	default:
 		x.reply.writeEncoded(token.reply)
 	}
+}
+
+// isCommandRefused reports whether the program is one command, which a limit or a bad argument has kept from running.
+func (x *executor) isCommandRefused() bool {
+	return x.reply.hasRefusal && !x.program.isTransaction && !x.usesLegacyRules
 }
 
 func (x *executor) resolveToken(token tokenRecord, isStored bool, ageSeconds int64) {

@@ -1,8 +1,15 @@
 package command_test
 
 import (
+	"encoding/binary"
+	"math/big"
+	"math/bits"
 	"strings"
 	"testing"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/vurelia/onetrip/internal/command"
 )
 
 func TestTokens(t *testing.T) { runScripts(t, tokenScripts) }
@@ -137,4 +144,61 @@ var tokenScripts = map[string]string{
 			MULTI TOKEN a t; INCR b => -CROSSSLOT Keys in request don't hash to the same slot
 			MULTI ONCE t INCR a => -ERR ONCE is not allowed inside MULTI; queue TOKEN instead
 			MULTI RESOLVE a t 1 => -ERR RESOLVE is not allowed inside MULTI`,
+}
+
+func TestRefusedCommandLeavesNoRecord(t *testing.T) {
+	for name, test := range map[string]struct{ setup, refused, corrected string }{
+		"long value":   {"SET {e}a " + strings.Repeat("v", command.MaxValueBytes), "APPEND {e}a x", "APPEND {e}a x => :2"},
+		"many refunds": {"SET {e}a v" + repeatFormat("\nONEXPIRE {e}a {e}%d 1", 16), "ONEXPIRE {e}a {e}b 1", "ONEXPIRE {e}a {e}b 1 => +OK"},
+		"bad duration": {"SET {e}a v", "GETEX {e}a EX 0", "GETEX {e}a EX 1 => v"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			database := newDatabase(t)
+			database.runScript(test.setup)
+			refusal := database.runLine(test.refused)
+			database.runScript("ONCE t " + test.refused + " => " + refusal + "\nONCE u " + test.refused + " => " + refusal)
+			database.hasLegacyStamps = true
+			database.runLine("ONCE logged " + test.refused)
+			database.hasLegacyStamps = false
+			database.runScript("RESOLVE {e} u 1 => *1 aborted\nRESOLVE {e} logged 1 => *2 committed " + refusal + "\nSET {e}a v\nONCE t " + test.corrected)
+		})
+	}
+}
+
+func TestCommandsWithEqualHashesDoNotShareAToken(t *testing.T) {
+	// One round of XXH64 on its first lane, which takes the first word of every 32 bytes.
+	prime1, prime2 := uint64(11400714785074694791), uint64(14029467366897019727)
+	mixWord := func(lane uint64, word []byte) uint64 {
+		return bits.RotateLeft64(lane+binary.LittleEndian.Uint64(word)*prime2, 31) * prime1
+	}
+	inverse := new(big.Int).ModInverse(new(big.Int).SetUint64(prime2), new(big.Int).Lsh(big.NewInt(1), 64)).Uint64()
+	line := "SET a " + strings.Repeat("v", 100)
+	first, second := compileLine(t, "ONCE t "+line), compileLine(t, "ONCE t "+line)
+	start := len(first.Payload) - len(compileLine(t, line).Payload) + 1
+	original, altered := first.Payload[start:], second.Payload[start:]
+	lane := mixWord(prime1+prime2, original)
+	altered[32]++
+	binary.LittleEndian.PutUint64(altered[64:], binary.LittleEndian.Uint64(original[64:])+(mixWord(lane, original[32:])-mixWord(lane, altered[32:]))*inverse)
+	if xxhash.Sum64(original) != xxhash.Sum64(altered) {
+		t.Fatal("the two commands have different hashes")
+	}
+	database := newDatabase(t)
+	database.proposeOperation(first)
+	if reply := database.proposeOperation(second); !strings.Contains(reply, "different command") {
+		t.Errorf("SET of another value replied %q; expected a token mismatch", reply)
+	}
+}
+
+func TestRetryMatchesATokenOfTheSecondRelease(t *testing.T) {
+	database := newDatabase(t)
+	database.hasLegacyStamps = true
+	database.runScript("ONCE t INCR a => :1")
+	database.hasLegacyStamps = false
+	database.runScript("ONCE t INCR a => :1\nONCE t DECR a => -ERR this token was already used for a different command")
+}
+
+func TestTokenRecordsNoReplyThatABackupCannotHold(t *testing.T) {
+	database := newDatabase(t)
+	database.runScript("SET a text\nMULTI TOKEN a t; SET {a}b 1" + strings.Repeat("; INCR a", 200_000) +
+		" => -ERR reply exceeds the limit of 4194304 bytes (4 MiB)\nGET {a}b => nil\nRESOLVE a t 1 => *1 aborted")
 }
