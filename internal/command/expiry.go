@@ -81,19 +81,6 @@ func (x *executor) addRefund(counter *entry, amount int64) {
 	}
 }
 
-// listUndeclaredKeys adds the counters that the next attempt may need as well, since that has a later stamp.
-func (x *executor) listUndeclaredKeys() []order.KeyHash {
-	x.discardEntries()
-	for _, e := range x.fetchProgramEntries() {
-		if e.isExpired(x.now.earliest+convertDuration(refundLookahead)) && len(x.undeclared) < 2*maxDueRefunds {
-			for _, refund := range e.refunds {
-				x.undeclared = append(x.undeclared, order.HashKey(refund.counter))
-			}
-		}
-	}
-	return slices.DeleteFunc(sortDistinct(x.undeclared), x.isDeclared)
-}
-
 func (x *executor) isDeclared(hash order.KeyHash) bool {
 	if len(x.sortedDeclared) == 0 {
 		x.sortedDeclared = sortDistinct(append(x.sortedDeclared, x.declared...))
@@ -124,11 +111,8 @@ func (x *executor) findCounters() (counters []order.KeyHash) {
 		}
 	}
 	for index := range x.program.instructions {
-		i := &x.program.instructions[index]
-		if i.opcode != opcodeSet && i.opcode != opcodeSetMany && i.expiresBy(x.now) {
-			for key := range i.iterateKeys() {
-				counters = x.appendCounters(counters, x.fetchEntry(key), x.now.earliest)
-			}
+		if i := &x.program.instructions[index]; i.refundsImmediately(x.now) {
+			counters = x.appendCounters(counters, x.fetchEntry(i.words[0]), x.now.earliest)
 		}
 	}
 	return counters
@@ -222,4 +206,11 @@ func buildKeySweep(rows RowReader, recordKeys [][]byte) Operation {
 	keys = append(keys, slices.CompactFunc(counters, bytes.Equal)...)
 	sweep := program{instructions: []instruction{{opcode: opcodeSweepKeys, options: optionAmount, amount: int64(len(keys) - len(recordKeys)), words: keys}}}
 	return sweep.buildOperation(KindWrite, GetSlot(keys[0]), sweep.hashClientKeys())
+}
+
+// IsTokenSweep reports whether an Operation from CollectExpired removes tokens.
+func IsTokenSweep(operation Operation) bool {
+	x, err := acquireExecutor(nil, order.Interval{}, operation.Payload)
+	defer x.returnToPool()
+	return err == nil && x.program.isSingle(opcodeSweepTokens)
 }

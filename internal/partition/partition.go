@@ -125,6 +125,7 @@ func New(options Options, checkpoint machine.Checkpoint, records []replica.Recor
 		GetSendBudget:   options.GetSendBudget,
 		HasSlowMessage:  options.HasSlowMessage,
 		IsClientCommand: command.IsClientCommand,
+		FindHiddenKeys:  p.findHiddenKeys,
 		StartBatch:      p.executor.startBatch,
 		ReadMonotonic:   func() time.Duration { return time.Since(p.start) },
 	}, p.readClock(), replica.Checkpoint(checkpoint), records)

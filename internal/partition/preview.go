@@ -40,3 +40,12 @@ func (a *admission) releaseCharge(charge previewCharge) {
 func (a *admission) getAvailableCost() int {
 	return a.limiter.getAvailableCost() + min(a.previewCost, maxExemptCost)
 }
+
+// findHiddenKeys implements replica.Options.FindHiddenKeys.
+func (p *Partition) findHiddenKeys(payloads [][]byte) [][]order.KeyHash {
+	hiddenKeys, pending, now := make([][]order.KeyHash, len(payloads)), command.PendingRefunds{}, p.interval.Earliest
+	for index, payload := range payloads {
+		hiddenKeys[index] = append(p.getPreviewer().PreviewWrite(now, payload).HiddenKeys, pending.AddPayload(now, payload)...)
+	}
+	return hiddenKeys
+}

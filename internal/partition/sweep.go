@@ -2,6 +2,7 @@ package partition
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,6 +17,10 @@ const (
 	sweepRowLimit = 12288
 	// maxPendingSweeps bounds the unanswered sweep proposals. At the bound the sweeper waits.
 	maxPendingSweeps = 2048
+	// maxSweepCost bounds their cost, so that a replica executes them well within the timeout of the requests behind them.
+	maxSweepCost = 32768
+	// minSweepRowLimit is the lowest result of adjustRowLimit.
+	minSweepRowLimit = sweepRowLimit / 64
 )
 
 // runSweeper proposes the removal of expired keys and tokens until ctx ends, while Status.ShouldSweep is set.
@@ -31,7 +36,7 @@ func (p *Partition) runSweeper(ctx context.Context) {
 	defer proposer.Wait()
 	defer close(scans)
 	proposer.Go(func() { p.proposeSweeps(ctx, scans, watchdog) })
-	for {
+	for rowLimit, proposedLimit := sweepRowLimit, sweepRowLimit; ; {
 		ticks := ticker.C
 		if !p.GetStatus().ShouldSweep {
 			ticks = nil // A ticker without a receiver wakes no thread.
@@ -52,8 +57,11 @@ func (p *Partition) runSweeper(ctx context.Context) {
 		}
 		owned := status.Configuration.Ownership.GetOwnedSlots()
 		now := p.options.Monitor.ReadInterval()
-		operations := p.options.Machine.CollectExpired(now.Earliest, owned, sweepRowLimit)
-		operations = append(operations, p.options.Machine.CollectTombstones(now.Latest, sweepRowLimit)...)
+		operations := p.options.Machine.CollectExpired(now.Earliest, owned, rowLimit)
+		operations = append(operations, p.options.Machine.CollectTombstones(now.Latest, rowLimit)...)
+		if p.GetStatus().Configuration.IsRestoring() { // A restore resumes from its tokens, however old they are.
+			operations = slices.DeleteFunc(operations, command.IsTokenSweep)
+		}
 		if now.IsClosed() && status.IsCoordinator {
 			operations = append(operations, p.collectSettlements(ctx)...)
 		}
@@ -63,33 +71,68 @@ func (p *Partition) runSweeper(ctx context.Context) {
 		for index := range operations {
 			operations[index].Claims = owned
 		}
+		waitStart := time.Now()
 		select {
 		case <-ctx.Done():
 			return
 		case scans <- operations:
 		}
+		proposedLimit, rowLimit = rowLimit, adjustRowLimit(proposedLimit, time.Since(waitStart))
 	}
+}
+
+// adjustRowLimit returns the limit of the next scan, after a wait for the proposals of one with rowLimit. Rows that are
+// not proposed soon after their scan would be collected again.
+func adjustRowLimit(rowLimit int, waitTime time.Duration) int {
+	return min(max(int(time.Duration(rowLimit)*2*sweepInterval/max(waitTime, sweepInterval)), minSweepRowLimit), sweepRowLimit)
 }
 
 // proposeSweeps spreads the proposals of each scan over sweepInterval, so that no replica's loop executes them in one burst.
 func (p *Partition) proposeSweeps(ctx context.Context, scans <-chan []command.Operation, watchdog *Watchdog) {
-	pending := make(chan struct{}, maxPendingSweeps)
-	recordResult := func(result replica.Result) {
-		<-pending
-		watchdog.RecordAttempt(result.Outcome == replica.OutcomeExecuted || result.Outcome == replica.OutcomeMoved)
-	}
+	window := sweepWindow{answers: make(chan sweepAnswer, maxPendingSweeps), costLimit: maxSweepCost}
 	for operations := range scans {
 		start := time.Now()
 		for index, operation := range operations {
 			time.Sleep(sweepInterval*time.Duration(index)/time.Duration(len(operations)) - time.Since(start))
-			select {
-			case <-ctx.Done():
+			cost := operation.GetCost()
+			if !window.acquireCost(ctx, cost) {
 				return
-			case pending <- struct{}{}:
-				p.proposeSweep(operation, recordResult)
 			}
+			p.proposeSweep(operation, func(result replica.Result) {
+				window.answers <- sweepAnswer{cost, p.getSweepCostLimit()}
+				watchdog.RecordAttempt(result.Outcome == replica.OutcomeExecuted || result.Outcome == replica.OutcomeMoved)
+			})
 		}
 	}
+}
+
+// getSweepCostLimit follows the limit on clients. It lets the sweep remove the keys of every site, and then their
+// tombstones, as fast as that limit admits them.
+func (p *Partition) getSweepCostLimit() int {
+	return min(2*len(p.options.Cluster.Sites)*p.admission.getLimit(), maxSweepCost)
+}
+
+// sweepWindow bounds the unanswered sweep proposals. One goroutine owns it, and the loop sends to answers.
+type sweepWindow struct {
+	answers                              chan sweepAnswer
+	pendingCount, pendingCost, costLimit int
+}
+
+// sweepAnswer has the cost of an answered proposal, and the limit at that time.
+type sweepAnswer struct{ cost, costLimit int }
+
+// acquireCost waits until the window has room for a proposal. It returns false if ctx ends first.
+func (w *sweepWindow) acquireCost(ctx context.Context, cost int) bool {
+	for len(w.answers) > 0 || w.pendingCount == cap(w.answers) || w.pendingCount > 0 && w.pendingCost+cost > w.costLimit {
+		select {
+		case <-ctx.Done():
+			return false
+		case answer := <-w.answers:
+			w.pendingCount, w.pendingCost, w.costLimit = w.pendingCount-1, w.pendingCost-answer.cost, answer.costLimit
+		}
+	}
+	w.pendingCount, w.pendingCost = w.pendingCount+1, w.pendingCost+cost
+	return true
 }
 
 func (p *Partition) proposeSweep(operation command.Operation, done func(replica.Result)) {

@@ -114,6 +114,9 @@ type Options struct {
 	HasSlowMessage func(from knowledge.Site, period time.Duration) bool
 	// IsClientCommand reports whether a restore refuses a payload. It is called only during one.
 	IsClientCommand func(payload []byte) bool
+	// FindHiddenKeys returns, for each of payloads, the further keys that Execute would need if they ran now, in that order.
+	// It is only a hint, may be nil, and may be called during RunBatch.
+	FindHiddenKeys func(payloads [][]byte) [][]order.KeyHash
 	// ReadMonotonic returns Clock.Monotonic during a step, which then pauses long work; see IsPaused. It may be nil.
 	ReadMonotonic func() time.Duration
 	// StartBatch may be nil. If it returns true, the driver calls RunBatch on any thread, and then NotifyExecuted. Until then it

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/hashindex"
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/peerdelay"
 )
 
@@ -20,6 +21,7 @@ type Replica struct {
 	getSendBudget   func(knowledge.Site) int
 	hasSlowMessage  func(knowledge.Site, time.Duration) bool
 	isClientCommand func([]byte) bool
+	findHiddenKeys  func([][]byte) [][]order.KeyHash
 	format          format
 
 	now Clock
@@ -79,6 +81,7 @@ func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*
 		getSendBudget:   options.GetSendBudget,
 		hasSlowMessage:  options.HasSlowMessage,
 		isClientCommand: options.IsClientCommand,
+		findHiddenKeys:  options.FindHiddenKeys,
 		format:          format{siteCount: options.SiteCount},
 		now:             now,
 		identity:        identity{member: member},

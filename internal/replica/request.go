@@ -35,6 +35,7 @@ type request struct {
 	excludedEpoch          order.Epoch
 	isAnswered, isFinished bool
 	hasConflict            bool
+	needsHiddenKeys        bool // see declareHiddenKeys
 	isInBatch              bool // as a readTask
 	// These two are set for a barrier read of several keys: its barrier, and the position whose state it returns.
 	watchedAfter     barrierNumber
@@ -91,7 +92,7 @@ func (r *Replica) convertToProposal(q *request) {
 		q, pending = pending[len(pending)-1], pending[:len(pending)-1]
 		if !q.isProposal && !q.isFinished {
 			r.reads.watches.endWatch(q)
-			q.isProposal = true
+			q.isProposal, q.needsHiddenKeys = true, q.IsRead
 			r.queueForAssignment(q)
 			pending = append(pending, q.predecessors...)
 		}
@@ -106,6 +107,7 @@ func (r *Replica) queueForAssignment(q *request) {
 // assignRequests gives each request that is ready a sequence number in one of this site's streams.
 func (r *Replica) assignRequests() {
 	r.requests.sortUnassigned()
+	r.declareHiddenKeys()
 	e := r.epochs.getIssuing()
 	canAssign := r.IsServing() && r.canVote(e) && !r.positions.isFinished(e) && r.hasResponsiveMajority()
 	// A replica that has left on purpose does not return soon, and its router waits for these answers.
@@ -225,6 +227,7 @@ func (r *Replica) resolveAttempt(q *request, state proposalState) {
 		if voided := pending[0]; voided.attempt != nil {
 			voided.attempt.request, voided.attempt = nil, nil
 			voided.excludedEpoch, voided.exclusionCount = q.excludedEpoch, q.exclusionCount
+			voided.needsHiddenKeys = state == stateNoEffect
 			r.queueForAssignment(voided)
 			pending = append(pending, voided.successors...)
 		}

@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// refundingMachine needs the hash of each payload as a further key, and evaluates no read.
+type refundingMachine struct{ StateMachine }
+
+func (m refundingMachine) Read([]byte) ([]byte, bool) { return nil, false }
+
+func (m refundingMachine) Execute(position order.Position, keys []order.KeyHash, payload []byte, needsReply bool) ([]byte, []order.KeyHash) {
+	if counter := order.HashKey(payload); !slices.Contains(keys, counter) {
+		return nil, []order.KeyHash{counter}
+	}
+	return m.StateMachine.Execute(position, keys, payload, needsReply)
+}
+
+func TestHiddenKeysCostAPipelineOneRetryAndAReadNone(t *testing.T) {
+	for _, isRead := range []bool{false, true} {
+		a, b, c := startNodes(t, buildTestPlan(false))
+		for _, n := range []*testNode{a, b, c} {
+			n.executor.machine = refundingMachine{n.executor.machine}
+		}
+		a.findHiddenKeys = func(payloads [][]byte) (keys [][]order.KeyHash) {
+			for _, payload := range payloads {
+				keys = append(keys, []order.KeyHash{order.HashKey(payload)})
+			}
+			return keys
+		}
+		var attemptCounts []int
+		for _, payload := range []byte("uvwxyz") {
+			a.Submit(a.getClock(), Request{
+				Session: SessionID{Connection: 1}, IsRead: isRead, Keys: []order.KeyHash{1}, Payload: []byte{payload},
+				Done: func(result Result) { attemptCounts = append(attemptCounts, result.AttemptCount) },
+			})
+		}
+		for range 8 {
+			passCloseDeadline(a, b, c)
+		}
+		expected := slices.Repeat([]int{map[bool]int{false: 2, true: 1}[isRead]}, 6)
+		if b.requireValue("uvwxyz"); !slices.Equal(attemptCounts, expected) {
+			t.Errorf("isRead=%t: the requests took %v attempts; expected %v", isRead, attemptCounts, expected)
+		}
+	}
+}
