@@ -35,4 +35,4 @@ Waiting until that position passes the site's last write would have kept read-yo
 under early votes with protocol clocks that differ by more than a commit takes. So `STALEGET` is a snapshot, and still not linearizable.
 
 **Tests.** `sim.TestReadsOfTwoKeysAgreeOnOrderOfIndependentWrites` fails without the fix, and `checkSnapshot` now checks every read of every seed. With only the watch removed,
-1 of 400 seeds failed. `replica/readwatch_test.go`, `machine.TestStaleReadIgnoresChangesAbovePosition` and `partition.TestStaleReadOfSeveralKeysSeesTheStablePosition` cover the parts.
+1 of 400 seeds failed. `TestReadsOfOneSlotAgreeOnOrderOfWrites` in test/promises failed 3 of 3 runs on the old code. `replica/readwatch_test.go`, `machine.TestStaleReadIgnoresChangesAbovePosition` and `partition.TestStaleReadOfSeveralKeysSeesTheStablePosition` cover the parts.
