@@ -39,7 +39,7 @@ run it again to resume.`,
 	addRequiredFlag(command, &configPath, "config", "configuration `file` that describes the desired cluster")
 	command.Flags().BoolVar(&change.IsDryRun, "dry-run", false, "print the steps and change nothing")
 	command.Flags().BoolVar(&change.AreDisksTrusted, "trust-disks", false,
-		"let a bare majority replace a node; only if no running node's disk was lost or restored since the last reconfigure began")
+		"let a majority with rebooted nodes replace a node; only if no running node's disk was lost or restored since the last reconfigure began")
 	command.Flags().StringVar(&change.Client.Address, "address", "", "admin address of a node that stays, as `host:port` (default: those of the file, in turn)")
 	command.Flags().DurationVar(&change.Timeout, "timeout", 10*time.Minute, "how long to wait for a step that makes no progress")
 	addCredentialFlags(command, &change.Client.Credentials)

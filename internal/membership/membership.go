@@ -3,7 +3,10 @@
 package membership
 
 import (
+	"encoding/json"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/knowledge"
@@ -111,6 +114,31 @@ type Membership struct {
 	NextPartition placement.PartitionID `json:"next_partition"`
 	// IsBalanced is set once the active partitions own equal shares of the slots.
 	IsBalanced bool `json:"balanced"`
+	// Lineages holds, by site, the lineage that the first partition's node had before this version was proposed, or zero. A node
+	// that still has it has lost no vote on the successor.
+	Lineages []uint64 `json:"lineages,omitempty"`
+	// Ancestors holds the digests of the preceding versions, the latest last.
+	Ancestors []uint64 `json:"ancestors,omitempty"`
+}
+
+// maxAncestorCount bounds Membership.Ancestors.
+const maxAncestorCount = 256
+
+// ComputeDigest returns a hash of the content of m.
+func (m *Membership) ComputeDigest() uint64 {
+	encoded, _ := json.Marshal(m) // No field can fail to encode.
+	return xxhash.Sum64(encoded)
+}
+
+// ContradictsDigest reports whether m, or its ancestor, has the given version with another digest.
+func (m *Membership) ContradictsDigest(version Version, digest uint64) bool {
+	if version == 0 || version > m.Version {
+		return false
+	} else if version == m.Version {
+		return m.ComputeDigest() != digest
+	}
+	index := len(m.Ancestors) - int(m.Version-version)
+	return index >= 0 && m.Ancestors[index] != digest
 }
 
 // New returns the membership with which cluster is founded, under the given version.
@@ -197,6 +225,7 @@ func (m *Membership) WithoutNodes(names []string) *Membership {
 func (m *Membership) newSuccessor() *Membership {
 	next := *m
 	next.Version++
+	next.Lineages, next.Ancestors = nil, append(slices.Clone(m.Ancestors[max(len(m.Ancestors)+1-maxAncestorCount, 0):]), m.ComputeDigest())
 	next.Sites, next.Nodes, next.Partitions = slices.Clone(m.Sites), slices.Clone(m.Nodes), slices.Clone(m.Partitions)
 	for index := range next.Partitions {
 		next.Partitions[index].Nodes, next.Partitions[index].Founders = slices.Clone(m.Partitions[index].Nodes), nil

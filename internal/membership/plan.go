@@ -18,7 +18,8 @@ const (
 	ActionNone Action = iota
 	// ActionDrain checks that enough other sites serve, and drains the replicas at the step's site.
 	ActionDrain
-	// ActionConfirmFence checks that a majority of the replicas at other sites have the current membership.
+	// ActionConfirmFence checks that a majority of the replicas' nodes have the current membership, and passes the
+	// stopped replicas' logs to their next nodes.
 	ActionConfirmFence
 	// ActionAwaitReplicas waits until the replicas at the step's site serve.
 	ActionAwaitReplicas

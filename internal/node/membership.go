@@ -11,6 +11,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/diskproof"
 	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/paxos"
 	"github.com/vurelia/onetrip/internal/timer"
@@ -32,6 +33,7 @@ const (
 var (
 	errStopping      = fmt.Errorf("%w: the node is stopping", admin.ErrUnavailable)
 	errOtherFounding = errors.New("the peer belongs to another founding of the cluster; stop the node of the abandoned one, and empty its data directory")
+	errForked        = errors.New(`the nodes have different memberships of one version; follow "A forked membership" in docs/scaling.md`)
 )
 
 // membershipState is the part of a node that changes its view.
@@ -42,6 +44,7 @@ type membershipState struct {
 	viewMutex timer.Mutex
 	// acceptor votes on the successor of the current membership.
 	acceptor  paxos.Acceptor
+	voteProof *diskproof.VoteFile
 	isStopped bool
 	// newerPeers holds one node that has shown a newer membership. Further ones are dropped.
 	newerPeers chan config.NodeID
@@ -51,17 +54,20 @@ type membershipState struct {
 type membershipExchange struct {
 	Version    membership.Version     `json:"version"`
 	Membership *membership.Membership `json:"membership,omitempty"`
+	// Digest is that of the responder's membership.
+	Digest uint64 `json:"digest,omitempty"`
 }
 
 // setUpMembership registers the routes, call methods and tasks that change the cluster's nodes.
 func (n *node) setUpMembership() {
 	addMethod(n, methodExchangeMembership, n.serveExchange)
-	addMethod(n, methodVoteOnMembership, n.serveMembershipVote)
+	n.setUpAgreement()
 	n.addRoutes(admin.NewJSONRoute("GET /membership", admin.AccessReadOnly, func(context.Context, struct{}) (*membership.Membership, error) {
 		return n.getMembership(), nil
 	}))
 	n.setUpFounding()
 	n.setUpReconfiguration()
+	n.setUpLogTransfer()
 	n.addTask(n.followMembership)
 	n.addTask(n.retryDeletions)
 }
@@ -91,22 +97,31 @@ func (n *node) adoptMembership(next *membership.Membership) error {
 		return nil
 	} else if next.Founding.ConflictsWith(previous.membership.Founding) {
 		return errOtherFounding
+	} else if next.ContradictsDigest(previous.membership.Version, previous.membership.ComputeDigest()) {
+		return errForked
 	} else if err := checkMembership(next, previous.cluster, n.self); err != nil {
 		return err
 	} else if err := n.checkStoresUnlocked(previous, next); err != nil {
 		return err
 	}
-	err := n.replaceView(previous, next)
+	if err := n.replaceView(previous, next); err != nil {
+		return n.stopOnError(fmt.Errorf("adopt membership %d: %w", next.Version, err))
+	}
+	return nil
+}
+
+// stopOnError ends the node unless err is nil, and returns err. The caller holds viewMutex.
+func (n *node) stopOnError(err error) error {
 	if err != nil {
 		n.isStopped = true
-		n.reportFailure(fmt.Errorf("adopt membership %d: %w", next.Version, err))
+		n.reportFailure(err)
 	}
 	return err
 }
 
 func (n *node) replaceView(previous *view, next *membership.Membership) error {
 	n.acceptor = paxos.Acceptor{}
-	if err := n.storage.saveMembership(next, n.acceptor); err != nil {
+	if err := n.saveVote(next); err != nil {
 		return err
 	}
 	v, err := n.buildView(previous, next)
@@ -140,7 +155,7 @@ func (n *node) serveExchange(ctx context.Context, request membershipExchange) (m
 		}
 	}
 	current := n.getMembership()
-	response := membershipExchange{Version: current.Version}
+	response := membershipExchange{Version: current.Version, Digest: current.ComputeDigest()}
 	if current.Version > request.Version {
 		response.Membership = current
 	}
@@ -151,8 +166,10 @@ func (n *node) serveExchange(ctx context.Context, request membershipExchange) (m
 func (n *node) exchangeMembership(ctx context.Context, peer config.NodeID) error {
 	current := n.getMembership()
 	response, err := callNode[membershipExchange](ctx, n, peer, methodExchangeMembership, membershipExchange{Version: current.Version})
-	if err == nil && response.Version < current.Version {
-		response, err = callNode[membershipExchange](ctx, n, peer, methodExchangeMembership, membershipExchange{current.Version, current})
+	if err == nil && current.ContradictsDigest(response.Version, response.Digest) {
+		return errForked
+	} else if err == nil && response.Version < current.Version {
+		response, err = callNode[membershipExchange](ctx, n, peer, methodExchangeMembership, membershipExchange{Version: current.Version, Membership: current})
 	}
 	if err != nil || response.Membership == nil {
 		return err
@@ -218,7 +235,10 @@ func (n *node) removeStoppedNodes(ctx context.Context) {
 		return !v.membership.FindNode(v.cluster.Nodes[id].Name).IsLeaving
 	})
 	stopped := slices.Collect(maps.Keys(n.exchangeWithNodes(ctx, v, leaving)))
-	if len(stopped) > 0 && n.proposeMembership(ctx, v, v.membership.WithoutNodes(stopped), false) == nil {
+	if len(stopped) == 0 {
+		return
+	}
+	if ballot, err := n.readAcceptors(ctx, v, repairOptions{}); err == nil && n.proposeMembership(ctx, v, ballot, v.membership.WithoutNodes(stopped), repairOptions{}) == nil {
 		n.exchangeWithMembers(ctx, n.view.Load())
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/localcluster"
@@ -76,10 +77,34 @@ func TestUnfinishedStopIsCompletedOnlyWithRedundancy(t *testing.T) {
 	})
 }
 
-// Two acceptors have accepted a successor. One is down, and the other has lost its vote with its disk.
+// One acceptor has accepted the stop of a replica, and another replica's node is then lost. Its replacement must follow that stop.
+func TestUnfinishedStopDoesNotBlockRepair(t *testing.T) {
+	c := clustertest.Start(t, localcluster.Options{NodesPerSite: 2})
+	storeVote(t, c, func(stop *membership.Membership) {
+		stop.Partitions[1].State, stop.Partitions[1].MovingSite, stop.Partitions[1].OldNode = membership.StateStopped, 1, "site1-1"
+	})
+	c.ApplyFault("start", "site0/0")
+	c.ApplyFault("kill", "site2/1")
+	client := admin.Client{Address: c.GetFile().Nodes[0].AdminAddress}
+	current, err := client.GetMembership(t.Context())
+	testutil.RequireNoError(t, err)
+	change := admin.Reconfiguration{Client: client, Timeout: time.Minute, OnProgress: func(progress admin.ReconfigurationProgress) {
+		if strings.Contains(progress.WaitReason, "an unfinished earlier step") {
+			t.Fatal(progress.WaitReason)
+		}
+	}}
+	change.Target = membership.Target{Roster: current.WithoutNodes([]string{"site2-1"}).Roster, PartitionCount: 2}
+	_, err = change.Run(t.Context())
+	testutil.RequireNoError(t, err)
+}
+
+// Two acceptors have accepted a successor. One is down, and the other restarts with a file that it did not write last.
 func TestBareMajorityChoosesNoSecondSuccessor(t *testing.T) {
 	c := clustertest.Start(t, localcluster.Options{})
 	current := storeVote(t, c, func(next *membership.Membership) { next.Nodes[2].Addresses.Client = "localhost:2" })
+	c.ApplyFault("kill", "site1/0")
+	testutil.RequireNoError(t, (&storage{directory: c.GetFile().Nodes[1].DataDirectory}).saveMembership(current, paxos.Acceptor{Promised: paxos.Ballot{Round: 1}}))
+	c.ApplyFault("start", "site1/0")
 	client := admin.Client{Address: c.GetFile().Nodes[1].AdminAddress}
 	requireRefusal := func(waitReason string, adopted membership.Membership) {
 		t.Helper()

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"path/filepath"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/diskfile"
 	"github.com/vurelia/onetrip/internal/membership"
@@ -43,4 +45,27 @@ func codeMembership(encoded *[]byte, acceptor *paxos.Acceptor) func(*codec.Coder
 		codec.Bytes(c, encoded)
 		paxos.CodeAcceptor(c, acceptor)
 	}
+}
+
+// computeVoteDigest identifies the content of a membership file.
+func computeVoteDigest(current *membership.Membership, acceptor paxos.Acceptor) uint64 {
+	encoder := codec.NewEncoder(nil)
+	codec.Fixed(encoder, new(current.ComputeDigest()))
+	paxos.CodeAcceptor(encoder, &acceptor)
+	return xxhash.Sum64(encoder.GetBytes())
+}
+
+// openVoteProof compares the proof with the loaded membership and vote.
+func (n *node) openVoteProof() (err error) {
+	n.voteProof, err = n.host.Memory.OpenVote(n.storage.directory, computeVoteDigest(n.getMembership(), n.acceptor))
+	return err
+}
+
+// saveVote stores current with the node's vote on its successor, and then their proof.
+func (n *node) saveVote(current *membership.Membership) error {
+	if err := n.storage.saveMembership(current, n.acceptor); err != nil {
+		return err
+	}
+	n.voteProof.StoreDigest(computeVoteDigest(current, n.acceptor))
+	return nil
 }

@@ -105,6 +105,9 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 	})
 	n.transport.SetFounding(transport.FoundingID(current.Founding))
 	n.view.Store(&view{membership: current, cluster: cluster, placement: layout})
+	if err := n.openVoteProof(); err != nil {
+		return err
+	}
 	if loadError != nil {
 		if err := n.checkMembershipRedundancy(loadError); err != nil {
 			return err

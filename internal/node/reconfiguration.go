@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -85,7 +86,7 @@ func (c *coordinator) serveStep(ctx context.Context, request admin.Reconfigurati
 		return progress, nil
 	}
 	run.Step = steps[0]
-	if err := run.runStep(ctx, request.AreDisksTrusted && run.isReplacingAcceptor(target)); err != nil {
+	if err := run.runStep(ctx, repairOptions{request.AreDisksTrusted && run.isReplacingAcceptor(target), run.listAbandonedNodes(target)}); err != nil {
 		progress.WaitReason = err.Error()
 	}
 	return progress, nil
@@ -96,6 +97,11 @@ func (r *stepRun) checkCoordinator(target *membership.Target) error {
 	current, name := r.view.membership, r.view.cluster.Nodes[r.self].Name
 	if current.Version == 0 || current.FindNode(name) == nil {
 		return fmt.Errorf("%w: node %q is not a member of an initialized cluster", admin.ErrUnavailable, name)
+	}
+	for _, err := range r.failures {
+		if errors.Is(err, errForked) {
+			return err
+		}
 	}
 	// A node that is cut off may have an old membership, which must not be reported as the result.
 	acceptors := current.Partitions[0].Nodes
@@ -141,10 +147,14 @@ func (r *stepRun) isReplacingAcceptor(target *membership.Target) bool {
 	})
 }
 
-func (r *stepRun) runStep(ctx context.Context, areDisksTrusted bool) error {
-	acceptors := r.view.membership.Partitions[0].Nodes
-	if !areDisksTrusted && r.countConfirmedNodes(acceptors) <= knowledge.GetMajority(len(acceptors)) {
-		return fmt.Errorf("a bare majority of the nodes %q cannot rule out a lost vote; start another, or replace it with --trust-disks: %w", acceptors, r.requireNodes(acceptors...))
+func (r *stepRun) listAbandonedNodes(target *membership.Target) []string {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(r.failures)), func(name string) bool { return target.FindNode(name) != nil })
+}
+
+func (r *stepRun) runStep(ctx context.Context, repair repairOptions) error {
+	ballot, err := r.readAcceptors(ctx, r.view, repair)
+	if err != nil {
+		return err
 	}
 	if err := r.requireNodes(r.RequiredNodes...); err != nil {
 		return err
@@ -152,7 +162,7 @@ func (r *stepRun) runStep(ctx context.Context, areDisksTrusted bool) error {
 	if err := r.runAction(ctx); err != nil {
 		return err
 	}
-	if err := r.proposeMembership(ctx, r.view, r.Next, areDisksTrusted); err != nil {
+	if err := r.proposeMembership(ctx, r.view, ballot, r.Next, repair); err != nil {
 		return err
 	}
 	r.logger.Info("completed a step of a reconfiguration", "step", r.Description, "version", r.Next.Version)
@@ -169,7 +179,10 @@ func (r *stepRun) runAction(ctx context.Context) error {
 		}
 		return r.forEachStepPartition(ctx, r.drainReplica)
 	case membership.ActionConfirmFence:
-		return r.forEachStepPartition(ctx, r.confirmFence)
+		if err := r.forEachStepPartition(ctx, r.confirmFence); err != nil {
+			return err
+		}
+		return r.forEachStepPartition(ctx, r.transferStoppedLog)
 	case membership.ActionAwaitReplicas:
 		return r.forEachStepPartition(ctx, r.checkReplicaServes)
 	case membership.ActionFound:
@@ -187,15 +200,21 @@ func (r *stepRun) runAction(ctx context.Context) error {
 }
 
 // repeatDrain runs ActionDrain for the replicas that next, the step of an earlier ballot, stops. The other actions
-// establish facts that stay true, but the redundancy that this one checked may be gone.
-func (n *node) repeatDrain(ctx context.Context, v *view, next *membership.Membership) error {
+// establish facts that stay true, but the redundancy that this one checked may be gone. It cannot return to a partition with
+// another replica on one of abandonedNodes, whose replacement has to follow next. That partition pauses until the
+// stopped replica continues from its log.
+func (n *node) repeatDrain(ctx context.Context, v *view, next *membership.Membership, abandonedNodes []string) error {
 	step := &membership.Step{Action: membership.ActionDrain}
+	run := stepRun{node: n, Step: step, view: v, failures: n.exchangeWithMembers(ctx, v)}
 	for _, assignment := range next.Partitions {
-		if assignment.State == membership.StateStopped && !v.membership.FindPartition(assignment.ID).IsStopped(assignment.MovingSite) {
+		if assignment.State != membership.StateStopped || v.membership.FindPartition(assignment.ID).IsStopped(assignment.MovingSite) {
+			continue
+		}
+		isAbandoned := slices.ContainsFunc(assignment.Nodes, func(name string) bool { return slices.Contains(abandonedNodes, name) })
+		if !isAbandoned || run.failures[assignment.Nodes[assignment.MovingSite]] != nil {
 			step.Site, step.Partitions = assignment.MovingSite, append(step.Partitions, assignment.ID)
 		}
 	}
-	run := stepRun{node: n, Step: step, view: v, failures: n.exchangeWithMembers(ctx, v)}
 	return run.runAction(ctx)
 }
 
@@ -240,13 +259,27 @@ func (r *stepRun) drainReplica(ctx context.Context, p *membership.Partition) err
 	return err
 }
 
-// confirmFence ensures that the old replica, and those that may still accept its messages, are no majority.
+// confirmFence ensures that the old replica, and those that may still accept its messages, are no majority. The old
+// replica's own node counts, since it has then stopped that replica.
 func (r *stepRun) confirmFence(_ context.Context, p *membership.Partition) error {
-	others := slices.Concat(p.Nodes[:r.Site], p.Nodes[r.Site+1:])
-	if r.countConfirmedNodes(others) < knowledge.GetMajority(len(p.Nodes)) {
-		return fmt.Errorf("no majority of its replicas has confirmed the fence: %w", r.requireNodes(others...))
+	if r.countConfirmedNodes(p.Nodes) < knowledge.GetMajority(len(p.Nodes)) {
+		return fmt.Errorf("no majority of its replicas has confirmed the fence: %w", r.requireNodes(p.Nodes...))
 	}
 	return nil
+}
+
+// transferStoppedLog has the replica's next node fetch its log. An interrupted step may have left that at any node of the site.
+func (r *stepRun) transferStoppedLog(ctx context.Context, p *membership.Partition) error {
+	destination := r.Next.FindPartition(p.ID).Nodes[r.Site]
+	sources := []string{p.Nodes[r.Site], destination}
+	for _, member := range r.view.membership.Nodes {
+		if member.Site == r.Site && !slices.Contains(sources, member.Name) {
+			sources = append(sources, member.Name)
+		}
+	}
+	sources = slices.DeleteFunc(sources, func(name string) bool { return r.failures[name] != nil })
+	_, err := callNamedNode[struct{}](ctx, r.node, destination, methodFetchStoppedLog, logTransfer{p.ID, r.view.membership.Version, sources})
+	return err
 }
 
 // checkReplicaServes succeeds once the new replica votes, which it does only with a durable store.

@@ -112,7 +112,19 @@ func (n *node) openReplica(v *view, id placement.PartitionID) (*replicaProcess, 
 	if err != nil {
 		return nil, err
 	}
-	driver, err := partition.New(n.buildPartitionOptions(v.cluster, id, opened, proofFile), checkpoint, n.storage.takeRecords(id))
+	hasMoved, err := n.storage.restoreStoppedLog(id)
+	if err != nil {
+		return nil, err
+	}
+	options := n.buildPartitionOptions(v.cluster, id, opened, proofFile)
+	driver, err := partition.New(options, checkpoint, n.storage.takeRecords(id))
+	if hasMoved && err == nil && driver.GetStatus().IsHalted {
+		// A halt ends only with a new incarnation, which the replacement of its node must therefore give.
+		if err := n.storage.dropRecords(id); err != nil {
+			return nil, err
+		}
+		driver, err = partition.New(options, checkpoint, n.storage.takeRecords(id))
+	}
 	if errors.Is(err, replica.ErrIncompleteLog) {
 		return nil, errors.Join(ErrRepairable, n.storage.discardLog(err))
 	}
@@ -196,8 +208,8 @@ func (n *node) retryDeletions(ctx context.Context) {
 	}
 }
 
-// removeUnusedData drops the log records of each replica that does not run here, so that it can return
-// only as a new incarnation. Its store is deleted once its successor votes, or its partition is retired.
+// removeUnusedData drops the log records of each replica that does not run here. While it moves, it keeps its store and
+// a stopped log. Those are deleted once its successor votes, or its partition is retired.
 func (n *node) removeUnusedData(v *view) error {
 	if v.membership.Version == 0 {
 		return nil
@@ -207,10 +219,17 @@ func (n *node) removeUnusedData(v *view) error {
 		if v.partitions[id] != nil {
 			continue
 		}
+		assignment := v.membership.FindPartition(id)
+		isMoving := assignment != nil && assignment.IsMoving(v.cluster.GetSite(n.self))
+		if isMoving {
+			if err := n.storage.saveStoppedLog(id); err != nil {
+				return err
+			}
+		}
 		if err := n.storage.dropRecords(id); err != nil {
 			return err
 		}
-		if assignment := v.membership.FindPartition(id); assignment == nil || !assignment.IsMoving(v.cluster.GetSite(n.self)) {
+		if !isMoving {
 			err = errors.Join(err, n.storage.deleteStore(id))
 		}
 	}

@@ -130,6 +130,12 @@ func (s *storage) dropRecords(id placement.PartitionID) error {
 	if _, hasRecords := s.records[id]; !hasRecords {
 		return nil
 	}
+	delete(s.records, id)
+	return s.appendDropRecord(id)
+}
+
+// appendDropRecord returns once the record is synced.
+func (s *storage) appendDropRecord(id placement.PartitionID) error {
 	synced := make(chan struct{})
 	offset := s.log.Append(uint16(id), dropRecord, func() { close(synced) })
 	select {
@@ -138,7 +144,6 @@ func (s *storage) dropRecords(id placement.PartitionID) error {
 		return errors.New("the write-ahead log has failed")
 	}
 	s.log.Release(uint16(id), offset+1)
-	delete(s.records, id)
 	return nil
 }
 
@@ -163,7 +168,7 @@ func (s *storage) deleteStore(id placement.PartitionID) error {
 	if err := s.host.getFileSystem().Rename(directory, deleted); err != nil {
 		return err
 	}
-	if err := diskfile.SyncDirectory(s.host.getFileSystem(), s.directory); err != nil {
+	if err := s.deleteStoppedLog(id); err != nil { // It syncs the rename too.
 		return err
 	}
 	s.deleteQuarantinedCopies(directory)

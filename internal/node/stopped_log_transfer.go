@@ -1,0 +1,169 @@
+package node
+
+import (
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/diskfile"
+	"github.com/vurelia/onetrip/internal/diskproof"
+	"github.com/vurelia/onetrip/internal/membership"
+	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/replica"
+)
+
+// This file passes a stopped log, and its proof, to the node on which the replica continues. The source deletes both
+// before the destination stores them, so an incarnation is never on two nodes.
+
+const (
+	methodFetchStoppedLog method = "fetch-stopped-log"
+	// On the stream of methodSendStoppedLog the source sends the record count and the records, the destination their checksum,
+	// and the source sends the proof.
+	methodSendStoppedLog method = "send-stopped-log"
+)
+
+type logTransfer struct {
+	Partition placement.PartitionID `json:"partition"`
+	// Version is that of the membership in which the replica is stopped.
+	Version membership.Version `json:"version"`
+	// Sources are asked in turn, until one has the log.
+	Sources []string `json:"sources"`
+}
+
+func (n *node) setUpLogTransfer() {
+	addStreamMethod(n, methodSendStoppedLog, n.sendStoppedLog)
+	// A transfer outlives the call that started it, and a repeated call waits for the same one.
+	var transfers singleflight.Group
+	addMethod(n, methodFetchStoppedLog, func(ctx context.Context, transfer logTransfer) (none struct{}, _ error) {
+		select {
+		case result := <-transfers.DoChan(fmt.Sprint(transfer.Partition, transfer.Version), func() (any, error) {
+			return nil, n.fetchStoppedLog(context.WithoutCancel(ctx), transfer)
+		}):
+			return none, result.Err
+		case <-ctx.Done():
+			return none, errors.New("its log is being copied")
+		}
+	})
+}
+
+// useStoppedLog runs operation while the node has the membership of transfer, so that no replica uses the log.
+func (n *node) useStoppedLog(transfer logTransfer, operation func(*diskproof.File) error) error {
+	<-n.replicasOpened
+	n.viewMutex.Lock()
+	defer n.viewMutex.Unlock()
+	if n.isStopped {
+		return errStopping
+	} else if n.getMembership().Version != transfer.Version {
+		return errMembershipChanged
+	}
+	proofFile, err := n.host.Memory.Open(n.storage.getStoreDirectory(transfer.Partition))
+	if err != nil {
+		return err
+	}
+	return operation(proofFile)
+}
+
+func (n *node) sendStoppedLog(_ context.Context, transfer logTransfer, stream io.ReadWriter) error {
+	var records [][]byte
+	err := n.useStoppedLog(transfer, func(*diskproof.File) (err error) {
+		records, err = n.storage.readStoppedLog(transfer.Partition)
+		return err
+	})
+	encoder := gob.NewEncoder(stream)
+	if err == nil {
+		err = encoder.Encode(len(records))
+	}
+	for index := 0; index < len(records) && err == nil; index++ {
+		err = encoder.Encode(records[index])
+	}
+	if err != nil || len(records) == 0 {
+		return err
+	}
+	var checksum uint32
+	if err := gob.NewDecoder(stream).Decode(&checksum); err != nil {
+		return err
+	} else if expected := computeLogChecksum(records); checksum != expected {
+		return fmt.Errorf("the destination's copy has the checksum %08x, expected %08x", checksum, expected)
+	}
+	var proof replica.DiskProof
+	if err := n.useStoppedLog(transfer, func(proofFile *diskproof.File) error {
+		if _, err := n.host.getFileSystem().Stat(n.storage.getStoppedLogPath(transfer.Partition)); err != nil {
+			return err // Another destination has taken it.
+		}
+		proof = proofFile.LoadProof()
+		proofFile.StoreProof(replica.DiskProof{})
+		return n.stopOnError(n.storage.deleteStoppedLog(transfer.Partition))
+	}); err != nil {
+		return err
+	}
+	return encoder.Encode(proof)
+}
+
+func (n *node) fetchStoppedLog(ctx context.Context, transfer logTransfer) error {
+	for _, name := range transfer.Sources {
+		source, err := n.getCluster().FindNode(name)
+		if err != nil {
+			return err
+		}
+		var isFound bool
+		if source == n.self {
+			_, err := n.host.getFileSystem().Stat(n.storage.getStoppedLogPath(transfer.Partition))
+			isFound = err == nil
+		} else if isFound, err = n.receiveStoppedLog(ctx, source, transfer); err != nil {
+			return fmt.Errorf("copy its log from node %s, which must be stopped if it cannot send it: %w", name, err)
+		}
+		if isFound {
+			break
+		}
+	}
+	return nil
+}
+
+func (n *node) receiveStoppedLog(ctx context.Context, source config.NodeID, transfer logTransfer) (isFound bool, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := n.openStream(ctx, source, methodSendStoppedLog, transfer)
+	if err != nil {
+		return false, err
+	}
+	decoder := gob.NewDecoder(stream)
+	var recordCount int
+	if err := decoder.Decode(&recordCount); err != nil || recordCount == 0 {
+		return false, err
+	}
+	var records [][]byte
+	for range recordCount {
+		var record []byte
+		if err := decoder.Decode(&record); err != nil {
+			return false, err
+		}
+		records = append(records, record)
+	}
+	if err := gob.NewEncoder(stream).Encode(computeLogChecksum(records)); err != nil {
+		return false, err
+	}
+	var proof replica.DiskProof
+	if err := decoder.Decode(&proof); err != nil {
+		return false, err
+	}
+	return true, n.useStoppedLog(transfer, func(proofFile *diskproof.File) error {
+		if err := n.storage.writeStoppedLog(transfer.Partition, records); err != nil {
+			return n.stopOnError(err)
+		}
+		proofFile.StoreProof(proof)
+		return nil
+	})
+}
+
+func computeLogChecksum(records [][]byte) (checksum uint32) {
+	for _, record := range records {
+		checksum = crc32.Update(checksum, diskfile.ChecksumTable, record)
+	}
+	return checksum
+}

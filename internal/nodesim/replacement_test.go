@@ -1,0 +1,125 @@
+//go:build linux
+
+package nodesim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/testutil"
+)
+
+// storeFlushDuration lets every store be flushed, so that the logs no longer have the stored keys.
+const storeFlushDuration = 20 * time.Second
+
+// beginReplacement starts to replace the node of the last of three sites, through the step whose description starts with prefix.
+func (p procedure) beginReplacement(prefix string) (old, successor *Machine) {
+	p.t.Helper()
+	testutil.RequireNoError(p.t, WaitUntilReady(p.t.Context(), p.ListMachines()...))
+	old, successor = p.Sites[2][0], p.AddMachine(2)
+	successor.Start()
+	p.runThroughStep(p.buildChange(old), prefix)
+	return old, successor
+}
+
+func TestReplacementSurvivesDiskLossAfterEachStep(t *testing.T) {
+	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		time.Sleep(storeFlushDuration)
+		for _, step := range []string{"drain and stop", "fence", "start"} {
+			for _, isUndone := range []bool{false, true} {
+				removed, kept := p.beginReplacement(step)
+				if isUndone {
+					removed, kept = kept, removed
+				}
+				p.waitForReply(p.Sites[0][0], "OK", "SET", "latest", kept.Name+step)
+				restartEmpty(p.Sites[1][0])
+				testutil.RequireNoError(t, p.Reconfigure(t.Context(), removed))
+				p.requireStoredKeys(kept)
+				p.waitForReply(kept, kept.Name+step, "GET", "latest")
+				if names, err := removed.disk.List("/data"); err != nil || strings.Contains(fmt.Sprint(names), "partition-") {
+					t.Errorf("the removed node has the files %q with error %v, expected none of a partition", names, err)
+				}
+			}
+		}
+		testutil.RequireNoError(t, p.verifyReplicas(t.Context()))
+	})
+}
+
+func TestStoppedLogSurvivesCrashes(t *testing.T) {
+	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		old, successor := p.beginReplacement("fence")
+		old.Kill()
+		old.Start()
+		testutil.RequireNoError(t, retryUntilSuccess(t.Context(), old.GetAdminClient().CheckHealth))
+		p.runThroughStep(p.buildChange(old), "start")
+		successor.Kill()
+		restartEmpty(p.Sites[1][0])
+		successor.Start()
+		testutil.RequireNoError(t, p.Reconfigure(t.Context(), old))
+		p.requireStoredKeys(successor)
+	})
+}
+
+func TestReplacementSurvivesLossOfAnotherNode(t *testing.T) {
+	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		old, successor := p.beginReplacement("drain and stop")
+		lost := p.Sites[1][0]
+		lost.PowerOff()
+		p.AddMachine(1).Start()
+		testutil.RequireNoError(t, p.Reconfigure(t.Context(), old, lost))
+		p.requireStoredKeys(successor)
+		testutil.RequireNoError(t, p.verifyReplicas(t.Context()))
+	})
+}
+
+// forgetChosenMembership has the first two of three sites add a node without the third. The second then returns with its
+// earlier disk and no reboot, while the first is cut off. The result is another change at the third site.
+func (p procedure) forgetChosenMembership() (runChange func(areDisksTrusted bool) error) {
+	p.t.Helper()
+	first, second, third := p.Sites[0][0], p.Sites[1][0], p.Sites[2][0]
+	image, err := second.disk.cloneAfterCrash(100, second.random)
+	testutil.RequireNoError(p.t, err)
+	p.AddMachine(2)
+	p.SetPartitioned(true, 2)
+	p.runThroughStep(p.buildChange(third), "add node")
+	p.Sites[2] = slices.Delete(p.Sites[2], 1, 2)
+
+	second.Kill()
+	second.disk = image
+	p.SetPartitioned(false, 2)
+	p.SetPartitioned(true, 0)
+	second.Start()
+	time.Sleep(settlingDuration)
+	p.AddMachine(0)
+	return func(areDisksTrusted bool) error {
+		change := p.buildChange(first)
+		change.Client.Address, change.AreDisksTrusted, change.Timeout = third.AdminAddress, areDisksTrusted, time.Second
+		_, err := change.Run(p.t.Context())
+		return err
+	}
+}
+
+func TestRolledBackAcceptorCompletesNoBareMajority(t *testing.T) {
+	runFoundedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
+		p.requireError(p.forgetChosenMembership()(false), `["mumbai"] cannot rule out a lost vote`)
+	})
+}
+
+func TestForkAfterWrongTrustIsDetected(t *testing.T) {
+	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		runChange := p.forgetChosenMembership()
+		p.requireError(runChange(true), "waiting for node")
+		p.SetPartitioned(false, 0)
+		p.requireError(runChange(false), "different memberships")
+
+		p.Sites[0] = p.Sites[0][:1]
+		testutil.RequireNoError(t, WaitUntilReady(t.Context(), p.ListMachines()...))
+		restartEmpty(p.Sites[0][0])
+		p.waitForSuccess(func(ctx context.Context) error { return p.Reconfigure(ctx) })
+		p.requireStoredKeys(p.Sites[0][0])
+	})
+}
