@@ -65,7 +65,7 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore --input DIR --address ADMIN",
 		Short: "Restore a backup into an empty cluster",
 		Long: "Check a whole backup, then write it into an empty cluster of any size. Clients are refused until it has finished.\n" +
-			"The same command resumes an interrupted restore within 24 hours of its start.",
+			"The same command resumes an interrupted restore.",
 		Args: cobra.NoArgs,
 	}
 	var directory string
@@ -131,11 +131,12 @@ func newImportCommand() *cobra.Command {
 	getOptions := addTransferFlags(command)
 	path := command.Flags().String("input", "", "JSON Lines `file`, or - for standard input")
 	staleKeys := command.Flags().String("stale-keys", "refuse", "`policy` for the keys that the source has lost since an unfinished import: refuse, delete or keep")
+	continuedID := command.Flags().String("continues", "", "`ID` of an unfinished import of the same source at another path or address")
 	redisSource := addRedisFlags(command)
 	command.MarkFlagsOneRequired("input", "from-redis")
 	command.MarkFlagsMutuallyExclusive("input", "from-redis")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		options := transfer.ImportOptions{Options: getOptions(), Rejections: command.OutOrStdout()}
+		options := transfer.ImportOptions{Options: getOptions(), Continues: *continuedID, Rejections: command.OutOrStdout()}
 		if options.StaleKeys, err = transfer.ParseStaleKeyPolicy(*staleKeys); err != nil {
 			return fmt.Errorf("--stale-keys: %w", err)
 		}
@@ -143,7 +144,7 @@ func newImportCommand() *cobra.Command {
 		if command.Flags().Changed("input") {
 			source, err = transfer.OpenFileSource(*path)
 		} else {
-			source, err = redisSource.openSource(command.Context())
+			source, err = redisSource.openSource(command.Context(), options.Client.IsInsecure)
 		}
 		if err != nil {
 			return err

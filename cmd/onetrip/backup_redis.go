@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"net/url"
 	"os"
 	"strings"
@@ -37,7 +38,7 @@ func addRedisFlags(command *cobra.Command) *redisFlags {
 	return f
 }
 
-func (f *redisFlags) openSource(ctx context.Context) (transfer.Source, error) {
+func (f *redisFlags) openSource(ctx context.Context, isInsecure bool) (transfer.Source, error) {
 	address := f.address
 	if !strings.Contains(address, "://") {
 		address = "redis://" + address
@@ -61,8 +62,23 @@ func (f *redisFlags) openSource(ctx context.Context) (transfer.Source, error) {
 			return nil, err
 		}
 	}
+	if options.Password != "" && options.TLSConfig == nil && !isInsecure {
+		options.Dialer = newLoopbackDialer(options)
+	}
 	logging.Disable() // The client's errors are returned too.
 	return transfer.OpenRedisSource(ctx, options, len(parsed.Path) > 1)
+}
+
+// newLoopbackDialer returns a dialer that refuses every other host, also for the primaries that a Redis cluster names.
+func newLoopbackDialer(options *redis.Options) func(ctx context.Context, network, address string) (net.Conn, error) {
+	credentials := security.Credentials{Password: security.Password(options.Password)}
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := credentials.DialContext(ctx, network, address)
+		if security.IsPermanentError(err) { // Its text names the flags of the admin address.
+			return nil, errors.New("refusing to send the Redis password without TLS; use rediss:// or --redis-ca, or pass --insecure")
+		}
+		return connection, err
+	}
 }
 
 // buildTLSConfig sets no server name, so each node of a cluster is verified against its own address.

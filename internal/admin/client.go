@@ -33,6 +33,8 @@ type Client struct {
 	// Address has the form host:port.
 	Address string
 	security.Credentials
+	// Founding, unless empty, is a DataTarget.Founding. A node of any other founding refuses the requests.
+	Founding string
 	// requestTimeout defaults to defaultRequestTimeout, and for Verify to IdleTimeout.
 	requestTimeout time.Duration
 }
@@ -175,6 +177,9 @@ func (c Client) SendRequest(ctx context.Context, method, path string, body io.Re
 	if c.Password != "" {
 		request.SetBasicAuth(c.GetUser(), string(c.Password))
 	}
+	if c.Founding != "" {
+		request.Header.Set(foundingHeader, c.Founding)
+	}
 	// RoundTrip follows no redirect and uses no proxy, so the login goes only to Address.
 	transport := &http.Transport{DialContext: c.DialContext, DialTLSContext: c.DialContext, DisableKeepAlives: true}
 	response, err := transport.RoundTrip(request)
@@ -183,6 +188,9 @@ func (c Client) SendRequest(ctx context.Context, method, path string, body io.Re
 		return nil, fmt.Errorf("admin address %s: %w", c.Address, err)
 	case err != nil:
 		return nil, fmt.Errorf("%w: %s %s%s: %w", ErrUnavailable, method, c.Address, path, err)
+	case response.Header.Get(foundingHeader) != c.Founding && response.StatusCode < http.StatusInternalServerError:
+		_ = response.Body.Close() // A node of an earlier release ignores the header.
+		return nil, fmt.Errorf("%s: %w", c.Address, errOtherFounding)
 	case response.StatusCode == http.StatusOK:
 		return response, nil
 	}

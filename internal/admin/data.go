@@ -27,12 +27,21 @@ func ValidateSpeed(speed float64) error {
 	return nil
 }
 
-// JobLifetime is how long a restore or an import can be resumed, and how long the tokens of its writes are kept.
+// JobLifetime is how long an import can be resumed, and how long the tokens of row writes are kept outside a restore.
 const JobLifetime = 24 * time.Hour
+
+// DataAPIVersion is the version of the routes in this file. Releases 358d835 and 387382e report none.
+const DataAPIVersion = 1
+
+// MaxFencedSlots bounds the slots of one FenceWrite.
+const MaxFencedSlots = 256
 
 // DataTarget is what a transfer needs to know about a cluster.
 type DataTarget struct {
-	Name string `json:"name"`
+	Version int    `json:"version"`
+	Name    string `json:"name"`
+	// Founding tells the cluster from every other. It is empty until the node has learned it.
+	Founding string `json:"founding"`
 	// If IsClockRunning, the true time is between Time and Time plus Uncertainty. Otherwise Time may be a wrong wall clock.
 	Time           time.Time     `json:"time"`
 	Uncertainty    time.Duration `json:"uncertainty_ns"`
@@ -69,28 +78,51 @@ type RowRead struct {
 	Prefix     []byte `json:"prefix,omitempty"`
 	// IsRefundsOnly omits all rows but the keys with refunds.
 	IsRefundsOnly bool `json:"is_refunds_only,omitempty"`
+	// WholeSlots are exempt from IsRefundsOnly.
+	WholeSlots slotmap.Set `json:"whole_slots,omitempty"`
 	// Speed multiplies the node's rate limit.
 	Speed float64 `json:"speed"`
 }
 
 // RowWrite describes a chunk of rows. Repeating it with the same rows has no further effect.
 type RowWrite struct {
-	// ID is unique to the chunk.
-	ID   string          `json:"id"`
+	// ID is unique to the chunk. Its JSON name differs from that in the releases without fences, so that
+	// their commands and nodes exchange no write with this one's.
+	ID   string          `json:"chunk_id"`
 	Mode command.RowMode `json:"mode"`
+	command.RowConditions
 	// FirstSlot is the slot of the first row. It selects the node that does the work.
 	FirstSlot uint16 `json:"first_slot"`
 	// Speed multiplies the bounds of each partition's rate.
 	Speed float64 `json:"speed"`
 }
 
-// RowWriteResult answers a RowWrite. While the node works, white space precedes it.
+// FenceWrite stores a fence in the fence rows of some slots.
+type FenceWrite struct {
+	Fence command.Fence `json:"fence"`
+	Slots []uint16      `json:"slots"`
+}
+
+// RowWriteResult answers a RowWrite or a FenceWrite. While the node works, white space precedes it.
 type RowWriteResult struct {
 	// KeptCount is the number of existing keys that the mode kept.
 	KeptCount int64  `json:"kept_count"`
 	Error     string `json:"error,omitempty"`
 	// IsInvalid is set if a repetition would fail too.
 	IsInvalid bool `json:"is_invalid,omitempty"`
+}
+
+// getError returns an error that wraps ErrInvalid or ErrUnavailable, and command.ErrRunSuperseded if that is the cause.
+func (r RowWriteResult) getError() error {
+	switch {
+	case r.Error == command.ErrRunSuperseded.Error():
+		return fmt.Errorf("%w: %w", ErrInvalid, command.ErrRunSuperseded)
+	case r.IsInvalid:
+		return fmt.Errorf("%w: %s", ErrInvalid, r.Error)
+	case r.Error != "":
+		return fmt.Errorf("%w: %s", ErrUnavailable, r.Error)
+	}
+	return nil
 }
 
 // DataServer is the part of a node that backup, restore, export and import call.
@@ -101,6 +133,11 @@ type DataServer interface {
 	FindSurvivors(ctx context.Context, _ struct{}) ([]Survivor, error)
 	// GetJobState returns nil for an unknown job.
 	GetJobState(ctx context.Context, name string) ([]byte, error)
+	// ListJobStates returns the content of each job row whose name starts with prefix.
+	ListJobStates(ctx context.Context, prefix string) ([][]byte, error)
+	WriteFence(ctx context.Context, write FenceWrite) (RowWriteResult, error)
+	// GetRestorePhase returns the highest phase of any partition.
+	GetRestorePhase(ctx context.Context, _ struct{}) (slotmap.RestorePhase, error)
 	// RaiseRestorePhase settles every partition at phase, or at the highest phase of any, and returns that.
 	RaiseRestorePhase(ctx context.Context, phase slotmap.RestorePhase) (slotmap.RestorePhase, error)
 	OpenRows(ctx context.Context, read RowRead) (io.Reader, error)
@@ -125,7 +162,7 @@ func NewDataRoutes(server DataServer) []Route {
 	}
 	writeRows := func(writer http.ResponseWriter, request *http.Request) {
 		var write RowWrite
-		body, err := io.ReadAll(request.Body)
+		body, err := io.ReadAll(newAcknowledgingReader(request.Body, writer))
 		header, stream, _ := bytes.Cut(body, []byte("\n"))
 		if err != nil {
 			writeResponse(writer, nil, err)
@@ -140,6 +177,9 @@ func NewDataRoutes(server DataServer) []Route {
 		NewJSONRoute("GET /data/key-count", AccessAdmin, server.CountKeys),
 		NewJSONRoute("GET /data/survivors", AccessAdmin, server.FindSurvivors),
 		NewJSONRoute("POST /data/job", AccessAdmin, server.GetJobState),
+		NewJSONRoute("POST /data/jobs", AccessAdmin, server.ListJobStates),
+		NewJSONRoute("POST /data/fence", AccessAdmin, server.WriteFence),
+		NewJSONRoute("GET /data/restore-phase", AccessAdmin, server.GetRestorePhase),
 		NewJSONRoute("POST /data/restore-phase", AccessAdmin, server.RaiseRestorePhase),
 		{Pattern: "POST /data/read", Handler: http.HandlerFunc(readRows)},
 		{Pattern: "POST /data/write", Handler: http.HandlerFunc(writeRows), MaxBodyBytes: maxRowWriteBytes},
@@ -170,6 +210,27 @@ func (c Client) GetJobState(ctx context.Context, name string) (state []byte, err
 	return state, err
 }
 
+// ListJobStates calls DataServer.ListJobStates.
+func (c Client) ListJobStates(ctx context.Context, prefix string) (states [][]byte, err error) {
+	err = c.Call(ctx, http.MethodPost, "/data/jobs", prefix, &states)
+	return states, err
+}
+
+// WriteFence calls DataServer.WriteFence.
+func (c Client) WriteFence(ctx context.Context, write FenceWrite) error {
+	var result RowWriteResult
+	if err := c.Call(ctx, http.MethodPost, "/data/fence", write, &result); err != nil {
+		return err
+	}
+	return result.getError()
+}
+
+// GetRestorePhase calls DataServer.GetRestorePhase.
+func (c Client) GetRestorePhase(ctx context.Context) (phase slotmap.RestorePhase, err error) {
+	err = c.Call(ctx, http.MethodGet, "/data/restore-phase", nil, &phase)
+	return phase, err
+}
+
 // RaiseRestorePhase calls DataServer.RaiseRestorePhase.
 func (c Client) RaiseRestorePhase(ctx context.Context, phase slotmap.RestorePhase) (raised slotmap.RestorePhase, err error) {
 	err = c.Call(ctx, http.MethodPost, "/data/restore-phase", phase, &raised)
@@ -189,8 +250,8 @@ func (c Client) ReadRows(ctx context.Context, read RowRead) (io.ReadCloser, erro
 	return response.Body, nil
 }
 
-// WriteRows stores the rows of stream, and returns the number of existing keys that were kept. It copies
-// the response to activity, which thus gets a write each second while the node works.
+// WriteRows stores the rows of stream, and returns the number of existing keys that were kept. activity gets
+// a write each second while the node receives or stores the rows.
 func (c Client) WriteRows(ctx context.Context, write RowWrite, stream []byte, activity io.Writer) (keptCount int64, err error) {
 	header, err := json.Marshal(write)
 	if err != nil {
@@ -198,17 +259,12 @@ func (c Client) WriteRows(ctx context.Context, write RowWrite, stream []byte, ac
 	}
 	var response bytes.Buffer
 	body := io.MultiReader(bytes.NewReader(append(header, '\n')), bytes.NewReader(stream))
-	if err := c.Call(ctx, http.MethodPost, "/data/write", body, io.MultiWriter(&response, activity)); err != nil {
+	if err := c.Call(traceAcknowledgements(ctx, activity), http.MethodPost, "/data/write", body, io.MultiWriter(&response, activity)); err != nil {
 		return 0, err
 	}
 	var result RowWriteResult
-	switch err := json.Unmarshal(response.Bytes(), &result); {
-	case err != nil:
+	if err := json.Unmarshal(response.Bytes(), &result); err != nil {
 		return 0, fmt.Errorf("%w: the response to a row write ended without a result", ErrUnavailable)
-	case result.IsInvalid:
-		return 0, fmt.Errorf("%w: %s", ErrInvalid, result.Error)
-	case result.Error != "":
-		return 0, fmt.Errorf("%w: %s", ErrUnavailable, result.Error)
 	}
-	return result.KeptCount, nil
+	return result.KeptCount, result.getError()
 }

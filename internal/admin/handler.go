@@ -35,6 +35,11 @@ var errorStatuses = map[error]int{
 
 const maxRequestBytes = 1 << 16
 
+// foundingHeader names the founding for which a request is meant. A node of that founding repeats it in the response.
+const foundingHeader = "Onetrip-Founding"
+
+var errOtherFounding = fmt.Errorf("%w: the node is not a member of the cluster at which the command began", ErrUnavailable)
+
 // Node is the server behind the API.
 type Node interface {
 	IsReady() bool
@@ -56,6 +61,8 @@ type Handler struct {
 	// RefusesHostNames keeps a web page from reaching a loopback address by pointing its own host name at
 	// it, which would make its requests same-origin. TLS prevents that too.
 	RefusesHostNames bool
+	// GetFounding returns the node's DataTarget.Founding. If it is nil, the node has none.
+	GetFounding func() string
 
 	mux http.ServeMux
 }
@@ -79,6 +86,13 @@ func NewHandler(node Node, metrics prometheus.Gatherer, routes ...Route) *Handle
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	writer.Header().Set("X-Frame-Options", "DENY")
+	if founding := request.Header.Get(foundingHeader); founding != "" {
+		if h.GetFounding == nil || founding != h.GetFounding() {
+			writeResponse(writer, nil, errOtherFounding)
+			return
+		}
+		writer.Header().Set(foundingHeader, founding)
+	}
 	h.mux.ServeHTTP(writer, request)
 }
 

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"time"
 )
 
@@ -61,4 +63,34 @@ func (w flushingWriter) Write(data []byte) (int, error) {
 		err = http.NewResponseController(w.response).Flush()
 	}
 	return size, err
+}
+
+// acknowledgingReader reads the body of a request. While bytes arrive, it sends the status 102 every keepAliveInterval
+// and extends the read deadline, so that a slow upload does not count as a stall at either end.
+type acknowledgingReader struct {
+	body     io.Reader
+	response http.ResponseWriter
+	lastTime time.Time
+}
+
+func newAcknowledgingReader(body io.Reader, response http.ResponseWriter) io.Reader {
+	return &acknowledgingReader{body, response, time.Now()}
+}
+
+func (r *acknowledgingReader) Read(buffer []byte) (int, error) {
+	size, err := r.body.Read(buffer)
+	if err == nil && time.Since(r.lastTime) >= keepAliveInterval {
+		r.lastTime = time.Now()
+		r.response.WriteHeader(http.StatusProcessing)
+		err = http.NewResponseController(r.response).SetReadDeadline(r.lastTime.Add(stallTimeout))
+	}
+	return size, err
+}
+
+// traceAcknowledgements returns the context of a request, which writes to activity for each status 102.
+func traceAcknowledgements(ctx context.Context, activity io.Writer) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+		_, err := activity.Write(nil)
+		return err
+	}})
 }

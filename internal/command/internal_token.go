@@ -42,16 +42,28 @@ func NewJobRow(name string, state []byte, deadlineMilliseconds int64) Row {
 }
 
 // FindJobState returns a copy of the state in the named job's row, or nil if there is no such row.
-func FindJobState(scanner RowScanner, name string) (state []byte, err error) {
-	storageKey := buildInternalTokenKey(JobSlot, internalJob+name)
-	scanner.Scan(storageKey, append(slices.Clip(storageKey), 0), func(_, value []byte) bool {
+func FindJobState(scanner RowScanner, name string) ([]byte, error) {
+	states, err := scanJobStates(scanner, name, name+"\x00")
+	if len(states) == 0 {
+		return nil, err
+	}
+	return states[0], err
+}
+
+// ListJobStates returns copies of the states in the job rows whose names, which are UTF-8, start with prefix.
+func ListJobStates(scanner RowScanner, prefix string) ([][]byte, error) {
+	return scanJobStates(scanner, prefix, prefix+"\xff")
+}
+
+func scanJobStates(scanner RowScanner, fromName, toName string) (states [][]byte, err error) {
+	scanner.Scan(buildInternalTokenKey(JobSlot, internalJob+fromName), buildInternalTokenKey(JobSlot, internalJob+toName), func(_, value []byte) bool {
 		var token tokenRecord
 		decoder := codec.NewDecoder(value)
 		codeTokenRecord(decoder, &token)
-		state, err = bytes.Clone(token.reply), decoder.Finish()
-		return false
+		states, err = append(states, bytes.Clone(token.reply)), decoder.Finish()
+		return err == nil
 	})
-	return state, err
+	return states, err
 }
 
 // NewSweepPauseRow returns a row that keeps CollectExpired from removing the keys of slot, until the

@@ -16,6 +16,15 @@ func (r *record) delayLegacyDeadline(delay milliseconds) bool {
 // DelayLegacyDeadline returns the row with its key's deadline later by delayMilliseconds, if release 358d835 set
 // that deadline. It returns any other row, and a malformed one, unchanged.
 func (r Row) DelayLegacyDeadline(delayMilliseconds int64) Row {
+	return r.delayDeadline(delayMilliseconds, false)
+}
+
+// DelayDeadlineInLegacyFormat is DelayLegacyDeadline with the result that release 358d835 encoded.
+func (r Row) DelayDeadlineInLegacyFormat(delayMilliseconds int64) Row {
+	return r.delayDeadline(delayMilliseconds, true)
+}
+
+func (r Row) delayDeadline(delayMilliseconds int64, isLegacyResult bool) Row {
 	if delayMilliseconds <= 0 || !r.hasRecordFlag(recordHasDeadline) {
 		return r
 	}
@@ -23,5 +32,6 @@ func (r Row) DelayLegacyDeadline(delayMilliseconds int64) Row {
 	if stored.decodeRecord(r.Value) != nil || !stored.delayLegacyDeadline(milliseconds(delayMilliseconds)) {
 		return r
 	}
+	stored.hasLegacyDeadline = isLegacyResult
 	return Row{StorageKey: r.StorageKey, Value: stored.appendTo(nil)}
 }

@@ -206,9 +206,17 @@ func (p *program) clearProgram() {
 	p.instructions, p.words, p.table.keys, p.table.buffer, p.added.encoded = instructions, words, keys, buffer, encoded
 }
 
+// getIdentifyingBytes returns the encoding of a decoded program that its repetitions share.
+func (p *program) getIdentifyingBytes() []byte {
+	if p.isSingle(opcodeWriteRows) && p.instructions[0].hasRowConditions() {
+		return p.instructions[0].encodeWithoutRowConditions()
+	}
+	return p.body
+}
+
 // computeFingerprint identifies the instructions of a decoded program.
 func (p *program) computeFingerprint() uint64 {
-	return xxhash.Sum64(p.body) ^ uint64(selectFlag[uint8](p.isTransaction, 1))
+	return xxhash.Sum64(p.getIdentifyingBytes()) ^ uint64(selectFlag[uint8](p.isTransaction, 1))
 }
 
 // computeLegacyFingerprint returns the fingerprint that release 358d835 stored for the same instructions.
@@ -288,6 +296,9 @@ func (p *program) visitTokenRows(visit func(storageKey []byte)) {
 	if p.isSingle(opcodeWriteRows) {
 		for row := range p.instructions[0].iterateRows(false) {
 			visit(convertToTokenKey(row.StorageKey))
+		}
+		if _, fenceKey, _ := p.instructions[0].decodeRowConditions(); fenceKey != nil { // Execution reports the error.
+			visit(fenceKey)
 		}
 	}
 }

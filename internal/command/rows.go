@@ -118,6 +118,8 @@ const (
 	RowModeInsert
 	// RowModeKeepRefunds is RowModeOverwrite, but keeps a key that has a pending refund.
 	RowModeKeepRefunds
+	// RowModeDeleteEqual deletes a key that has the row's value and deadline, and keeps any other.
+	RowModeDeleteEqual
 )
 
 // RowOptions configures CompileRows.
@@ -125,7 +127,8 @@ type RowOptions struct {
 	Mode RowMode
 	// Token, unless empty, makes the Operation take effect at most once, as ONCE does. It belongs to the
 	// slot of the first row, and is kept for the retention in Options.
-	Token []byte
+	Token      []byte
+	Conditions RowConditions
 	Options
 }
 
@@ -134,9 +137,9 @@ type RowOptions struct {
 // write changes nothing unless another write came between. The reply is an integer: the number of
 // existing keys that the mode kept.
 func CompileRows(rows []Row, options RowOptions) (Operation, error) {
-	if len(rows) == 0 || len(rows) > MaxWriteKeys || options.Mode > RowModeKeepRefunds {
+	if len(rows) == 0 || len(rows) > MaxWriteKeys || options.Mode > RowModeDeleteEqual {
 		return Operation{}, fmt.Errorf("ERR a row write has %d rows and mode %d; it needs 1 to %d rows and a mode up to %d",
-			len(rows), options.Mode, MaxWriteKeys, RowModeKeepRefunds)
+			len(rows), options.Mode, MaxWriteKeys, RowModeDeleteEqual)
 	}
 	write := instruction{opcode: opcodeWriteRows, options: optionAmount, amount: int64(options.Mode), words: make([][]byte, 0, 2*len(rows))}
 	for _, row := range rows {
@@ -145,11 +148,17 @@ func CompileRows(rows []Row, options RowOptions) (Operation, error) {
 		}
 		write.words = append(write.words, row.StorageKey, row.Value)
 	}
+	conditions := options.Conditions.selectCounters(rows)
+	write.setRowConditions(conditions)
 	compiled, slot := program{instructions: []instruction{write}}, rows[0].GetSlot()
 	if len(options.Token) > 0 {
 		compiled.tokenKey, compiled.retention = buildInternalTokenKey(slot, internalBatch+string(options.Token)), options.getRetention()
 	}
-	return compiled.buildOperation(KindWrite, slot, compiled.hashClientKeys()), nil
+	keys := compiled.hashClientKeys()
+	for _, listed := range conditions.CounterDeadlines {
+		keys = append(keys, order.HashKey(listed.Counter))
+	}
+	return compiled.buildOperation(KindWrite, slot, keys), nil
 }
 
 // IsClientCommand is false for a row write and for the proposals of the sweep, which run during a restore.

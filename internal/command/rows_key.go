@@ -22,6 +22,9 @@ type Refund struct {
 	Amount  int64
 }
 
+// GetInteger returns the value as a refund reads it.
+func (k Key) GetInteger() (value int64, isInteger bool) { return parseInteger(k.Value) }
+
 func (r Row) hasRecordFlag(flag uint8) bool {
 	return r.StorageKey[0] == rowRecord && len(r.Value) > 0 && r.Value[0]&flag != 0
 }

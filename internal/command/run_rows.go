@@ -21,6 +21,14 @@ func (i *instruction) iterateRows(isRecord bool) iter.Seq[Row] {
 
 // executeWriteRows runs and commits the Operation of CompileRows, and reports whether it took effect.
 func (x *executor) executeWriteRows(i *instruction) (isApplied bool) {
+	conditions, fenceKey, err := i.decodeRowConditions()
+	if err == nil && fenceKey != nil {
+		if refusal := x.checkFence(conditions.Fence, fenceKey); refusal != nil {
+			x.reply.writeError(refusal)
+			return false
+		}
+	}
+	x.failure = cmp.Or(x.failure, err)
 	mode := RowMode(i.amount)
 	if mode != RowModeCopy { // Every refund is applied first, so that none changes a written counter.
 		for key := range x.program.iterateKeys() {
@@ -30,12 +38,13 @@ func (x *executor) executeWriteRows(i *instruction) (isApplied bool) {
 	var keptCount int64
 	for row := range i.iterateRows(true) {
 		e := x.fetchEntry(row.StorageKey[recordPrefixBytes:])
-		if mode == RowModeInsert && e.hasValue || mode == RowModeKeepRefunds && len(e.refunds) > 0 {
+		if mode == RowModeInsert && e.hasValue || mode == RowModeKeepRefunds && len(e.refunds) > 0 || mode == RowModeDeleteEqual && !x.hasContent(e, row) {
 			keptCount++
 			continue
 		}
-		if e.record, e.isDirty = (record{}), true; len(row.Value) > 0 {
+		if e.record, e.isDirty = (record{}), true; len(row.Value) > 0 && mode != RowModeDeleteEqual {
 			x.failure = cmp.Or(x.failure, e.decodeRecord(row.Value))
+			x.dropVoidRefunds(&e.record, &conditions)
 		}
 		if mode != RowModeCopy {
 			e.markModified()
@@ -56,6 +65,12 @@ func (x *executor) executeWriteRows(i *instruction) (isApplied bool) {
 	}
 	x.reply.writeInteger(keptCount)
 	return true
+}
+
+// hasContent reports whether e has the value and the deadline of the record in row.
+func (x *executor) hasContent(e *entry, row Row) bool {
+	var expected record
+	return expected.decodeRecord(row.Value) == nil && e.hasValue && e.deadline == expected.deadline && bytes.Equal(x.loadValue(e), expected.value)
 }
 
 // isBehindHorizon reports whether row is a horizon that a sweep has already advanced further.

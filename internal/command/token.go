@@ -46,7 +46,7 @@ func (r *tokenRecord) computeFingerprint(p *program) uint64 {
 	if !r.hasDigest {
 		return p.computeFingerprint()
 	}
-	digest := sha256.Sum256(p.body)
+	digest := sha256.Sum256(p.getIdentifyingBytes())
 	input := binary.BigEndian.AppendUint64(append(make([]byte, 0, 2*sha256.Size), digest[:]...), uint64(r.createdAt))
 	digest = sha256.Sum256(append(input, selectFlag[uint8](p.isTransaction, 1)))
 	return binary.BigEndian.Uint64(digest[:])

@@ -100,7 +100,7 @@ func SyncDirectory(fileSystem vfs.FS, directory string) error {
 // LockDirectory creates directory durably if it is missing, and excludes other processes from it
 // until the result is closed. It also syncs the entries that a killed process may have left unsynced.
 func LockDirectory(fileSystem vfs.FS, directory string) (io.Closer, error) {
-	if err := createDirectory(fileSystem, directory); err != nil {
+	if err := CreateDirectory(fileSystem, directory); err != nil {
 		return nil, err
 	}
 	lock, err := fileSystem.Lock(fileSystem.PathJoin(directory, "LOCK"))
@@ -113,11 +113,11 @@ func LockDirectory(fileSystem vfs.FS, directory string) (io.Closer, error) {
 	return lock, nil
 }
 
-// createDirectory creates directory and its missing ancestors, and syncs the parent of each.
-func createDirectory(fileSystem vfs.FS, directory string) error {
+// CreateDirectory creates directory and its missing ancestors, and syncs the parent of each.
+func CreateDirectory(fileSystem vfs.FS, directory string) error {
 	parent := fileSystem.PathDir(directory)
 	if _, err := fileSystem.Stat(parent); errors.Is(err, fs.ErrNotExist) && parent != directory {
-		if err := createDirectory(fileSystem, parent); err != nil {
+		if err := CreateDirectory(fileSystem, parent); err != nil {
 			return err
 		}
 	}

@@ -14,5 +14,6 @@ func (n *node) setUpAdminCalls() {
 func (n *node) newAdminServer() *admin.Server {
 	handler := admin.NewHandler(n, n.metrics.registry, n.routes...)
 	handler.Users, handler.RefusesHostNames = n.access.users, n.access.identity == nil && !n.access.isInsecure
+	handler.GetFounding = n.formatFounding
 	return admin.NewServer(handler, limits.GetDescriptors().AdminConnections, n.logger)
 }

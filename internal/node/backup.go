@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -42,7 +43,10 @@ func (n *node) setUpBackup() {
 func (s *dataServer) GetTarget(context.Context, struct{}) (admin.DataTarget, error) {
 	current, cluster := s.node.getPlacement(), s.node.getCluster()
 	now := s.node.monitor.ReadInterval()
-	target := admin.DataTarget{Name: cluster.Name, IsClockRunning: now.Latest != 0, PartitionCount: len(current.GetPartitionIDs())}
+	target := admin.DataTarget{
+		Version: admin.DataAPIVersion, Name: cluster.Name, Founding: s.node.formatFounding(),
+		IsClockRunning: now.Latest != 0, PartitionCount: len(current.GetPartitionIDs()),
+	}
 	target.Time, target.Uncertainty = time.Unix(0, int64(cmp.Or(now.Earliest, s.node.monitor.Now()))), max(now.Latest.Sub(now.Earliest), 0)
 	for index := 0; len(target.AdminAddresses) < len(current.GetNodes()); index++ {
 		for _, site := range s.node.listSites() {
@@ -52,6 +56,14 @@ func (s *dataServer) GetTarget(context.Context, struct{}) (admin.DataTarget, err
 		}
 	}
 	return target, nil
+}
+
+// formatFounding returns the node's admin.DataTarget.Founding.
+func (n *node) formatFounding() string {
+	if founding := n.getMembership().Founding; founding != 0 {
+		return fmt.Sprintf("%016x", uint64(founding))
+	}
+	return ""
 }
 
 // findSlotOwner returns the partition that owns slot as far as this node knows.

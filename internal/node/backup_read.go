@@ -29,13 +29,16 @@ type snapshotQuery struct {
 	IsSalvage bool                  `json:"is_salvage,omitempty"`
 	Partition placement.PartitionID `json:"partition"`
 	JobName   string                `json:"job_name,omitempty"`
+	// IsJobPrefix selects every job row whose name starts with JobName.
+	IsJobPrefix bool `json:"is_job_prefix,omitempty"`
 }
 
 type snapshotSummary struct {
-	Position order.Position `json:"position"`
-	KeyCount int64          `json:"key_count"`
-	Slots    slotmap.Table  `json:"slots,omitempty"`
-	JobState []byte         `json:"job_state,omitempty"`
+	Position  order.Position `json:"position"`
+	KeyCount  int64          `json:"key_count"`
+	Slots     slotmap.Table  `json:"slots,omitempty"`
+	JobState  []byte         `json:"job_state,omitempty"`
+	JobStates [][]byte       `json:"job_states,omitempty"`
 }
 
 type replicaRowRead struct {
@@ -75,7 +78,11 @@ func (s *dataServer) inspectSnapshot(ctx context.Context, query snapshotQuery) (
 		if query.JobName == "" {
 			return nil
 		}
-		summary.JobState, err = command.FindJobState(snapshot, query.JobName)
+		if query.IsJobPrefix {
+			summary.JobStates, err = command.ListJobStates(snapshot, query.JobName)
+		} else {
+			summary.JobState, err = command.FindJobState(snapshot, query.JobName)
+		}
 		return cmp.Or(checkOwnership(owned, command.JobSlot), err)
 	})
 	return summary, err
@@ -92,12 +99,23 @@ func (s *dataServer) CountKeys(ctx context.Context, _ struct{}) (int64, error) {
 	return keyCount.Load(), err
 }
 
+func (s *dataServer) inspectJobSlot(ctx context.Context, query snapshotQuery) (snapshotSummary, error) {
+	return trySlotOwner(ctx, s.node, command.JobSlot, func(id placement.PartitionID) (snapshotSummary, error) {
+		query.Partition = id
+		return callPartition[snapshotSummary](ctx, s.node, id, methodInspectSnapshot, query)
+	})
+}
+
 // GetJobState implements admin.DataServer.
 func (s *dataServer) GetJobState(ctx context.Context, name string) ([]byte, error) {
-	summary, err := trySlotOwner(ctx, s.node, command.JobSlot, func(id placement.PartitionID) (snapshotSummary, error) {
-		return callPartition[snapshotSummary](ctx, s.node, id, methodInspectSnapshot, snapshotQuery{Partition: id, JobName: name})
-	})
+	summary, err := s.inspectJobSlot(ctx, snapshotQuery{JobName: name})
 	return summary.JobState, err
+}
+
+// ListJobStates implements admin.DataServer.
+func (s *dataServer) ListJobStates(ctx context.Context, prefix string) ([][]byte, error) {
+	summary, err := s.inspectJobSlot(ctx, snapshotQuery{JobName: prefix, IsJobPrefix: true})
+	return summary.JobStates, err
 }
 
 // OpenRows implements admin.DataServer. The result can be read until ctx ends.
@@ -152,7 +170,7 @@ func (s *dataServer) streamRows(ctx context.Context, snapshot *machine.Snapshot,
 	writer := rowstream.NewWriter(output, rowstream.Header{SlotRange: read.SlotRange, ClockMilliseconds: time.Duration(now.Earliest).Milliseconds()})
 	pacer := scanPacer{limiter: s.scanLimiter, speed: read.Speed, sendKeepAlive: writer.SendKeepAlive}
 	command.ScanRows(command.ApplyTombstones(snapshot, now.LegacyDelay), read.FirstSlot, read.LastSlot, func(row command.Row) bool {
-		if !row.IsTransient() && (!read.IsRefundsOnly || row.HasRefunds()) && (!read.IsKeysOnly || row.IsKey() && bytes.HasPrefix(row.GetKeyName(), read.Prefix)) {
+		if !row.IsTransient() && (!read.IsRefundsOnly || row.HasRefunds() || read.WholeSlots.HasSlot(row.GetSlot())) && (!read.IsKeysOnly || row.IsKey() && bytes.HasPrefix(row.GetKeyName(), read.Prefix)) {
 			err = writer.WriteRow(row.DelayLegacyDeadline(now.LegacyDelay.Milliseconds()))
 		}
 		if err == nil {

@@ -64,17 +64,32 @@ func (s *dataServer) answerChunk(ctx context.Context, write admin.RowWrite, chun
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	result, err := admin.RunWithKeepAlive(output, func() admin.RowWriteResult { return s.runOperations(ctx, operations, write.Speed) })
+	pacer, _ := s.writePacers.LoadOrStore(s.node.findSlotOwner(write.FirstSlot%slotmap.SlotCount), newWritePacer())
+	result, err := admin.RunWithKeepAlive(output, func() admin.RowWriteResult { return s.runOperations(ctx, pacer.(*writePacer), operations, write.Speed) })
 	if err != nil {
 		return err
 	}
 	return json.NewEncoder(output).Encode(result)
 }
 
+// WriteFence implements admin.DataServer. It has its own pacer, so that it does not wait for the chunks that it supersedes.
+func (s *dataServer) WriteFence(ctx context.Context, write admin.FenceWrite) (result admin.RowWriteResult, err error) {
+	if write.Fence.Job == "" || len(write.Slots) > admin.MaxFencedSlots {
+		return result, fmt.Errorf("%w: a fence needs a job, and at most %d slots", admin.ErrInvalid, admin.MaxFencedSlots)
+	}
+	operations := make([]command.Operation, len(write.Slots))
+	for index, slot := range write.Slots {
+		if operations[index], err = command.CompileFence(write.Fence, slot); err != nil {
+			return result, fmt.Errorf("%w: %w", admin.ErrInvalid, err)
+		}
+	}
+	return s.runOperations(ctx, newWritePacer(), operations, 1), nil
+}
+
 // runOperations submits operations, and then again those that failed.
-func (s *dataServer) runOperations(ctx context.Context, operations []command.Operation, speed float64) (result admin.RowWriteResult) {
+func (s *dataServer) runOperations(ctx context.Context, pacer *writePacer, operations []command.Operation, speed float64) (result admin.RowWriteResult) {
 	for retryDeadline := (time.Time{}); len(operations) > 0; {
-		replies, err := s.submitOperations(ctx, operations, speed)
+		replies, err := s.submitOperations(ctx, pacer, operations, speed)
 		var failed []command.Operation
 		for index, reply := range replies {
 			keptCount, replyErr := parseIntegerReply(reply)
@@ -95,10 +110,8 @@ func (s *dataServer) runOperations(ctx context.Context, operations []command.Ope
 	return result
 }
 
-// submitOperations returns the replies to operations, which it submits at the rate of their partition's pacer.
-func (s *dataServer) submitOperations(ctx context.Context, operations []command.Operation, speed float64) ([][]byte, error) {
-	stored, _ := s.writePacers.LoadOrStore(s.node.findSlotOwner(operations[0].Slot), newWritePacer())
-	pacer := stored.(*writePacer)
+// submitOperations returns the replies to operations, which it submits at the rate of pacer.
+func (s *dataServer) submitOperations(ctx context.Context, pacer *writePacer, operations []command.Operation, speed float64) ([][]byte, error) {
 	if err := pacer.permit.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -133,7 +146,7 @@ func (s *dataServer) submitOperations(ctx context.Context, operations []command.
 // routed like a client's write, and a token from the chunk's ID, so it can be repeated at any node.
 func compileChunk(write admin.RowWrite, stream io.Reader, retention time.Duration) ([]command.Operation, error) {
 	if write.ID == "" || write.Mode == command.RowModeCopy {
-		return nil, errors.New("it needs an ID, and a mode other than copy")
+		return nil, errors.New("a chunk needs a chunk_id, and a mode other than copy; use the binary of the cluster's release")
 	}
 	var rows []command.Row
 	if _, err := rowstream.Read(stream, func(row command.Row) error { rows = append(rows, row.Clone()); return nil }); err != nil {
@@ -147,7 +160,8 @@ func compileChunk(write admin.RowWrite, stream io.Reader, retention time.Duratio
 			continue
 		}
 		token := fmt.Appendf(nil, "%s/%d", write.ID, len(operations))
-		operation, err := command.CompileRows(batch.Rows, command.RowOptions{Mode: write.Mode, Token: token, Options: command.Options{TokenRetention: retention}})
+		options := command.RowOptions{Mode: write.Mode, Token: token, Conditions: write.RowConditions, Options: command.Options{TokenRetention: retention}}
+		operation, err := command.CompileRows(batch.Rows, options)
 		if err != nil {
 			return nil, err
 		}

@@ -19,6 +19,19 @@ const methodRaiseRestorePhase method = "raise-restore-phase"
 
 var errRestoring = errors.New("no slot moves until the restore has finished")
 
+func findHighestPhase(owners slotOwners) (phase slotmap.RestorePhase) {
+	for _, ownership := range owners {
+		phase = max(phase, ownership.RestorePhase)
+	}
+	return phase
+}
+
+// GetRestorePhase implements admin.DataServer.
+func (s *dataServer) GetRestorePhase(ctx context.Context, _ struct{}) (slotmap.RestorePhase, error) {
+	owners, err := s.node.getSlotOwners(ctx)
+	return findHighestPhase(owners), err
+}
+
 // RaiseRestorePhase implements admin.DataServer. A restoring partition fences no slot, so once the
 // owners of all slots are restoring, no slot can reach a partition that is not.
 func (s *dataServer) RaiseRestorePhase(ctx context.Context, phase slotmap.RestorePhase) (slotmap.RestorePhase, error) {
@@ -26,9 +39,7 @@ func (s *dataServer) RaiseRestorePhase(ctx context.Context, phase slotmap.Restor
 	if err != nil {
 		return 0, err
 	}
-	for _, ownership := range before {
-		phase = max(phase, ownership.RestorePhase)
-	}
+	phase = max(phase, findHighestPhase(before))
 	err = runForPartitions(slices.Sorted(maps.Keys(before)), func(id placement.PartitionID) error {
 		_, err := callSlotMethod[struct{}](ctx, s.node, methodRaiseRestorePhase, slotArguments{Partition: id, RestorePhase: phase})
 		return err

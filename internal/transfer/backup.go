@@ -22,11 +22,11 @@ func CreateBackup(ctx context.Context, options Options, directory string) (*Mani
 	if err := checkOutputDirectory(directory); err != nil {
 		return nil, err
 	}
-	c, keyCount, err := prepareDownload(ctx, options)
+	d, keyCount, err := prepareDownload(ctx, options)
 	if err != nil {
 		return nil, err
 	}
-	return writeBackup(ctx, download{cluster: c, openStream: readFromCluster}, directory, keyCount, false)
+	return writeBackup(ctx, d, directory, keyCount, false)
 }
 
 func checkOutputDirectory(directory string) error {
@@ -37,7 +37,8 @@ func checkOutputDirectory(directory string) error {
 }
 
 func writeBackup(ctx context.Context, d download, directory string, keyCount int64, isSalvage bool) (*Manifest, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	fileSystem := cmp.Or(d.cluster.directories, vfs.Default)
+	if err := diskfile.CreateDirectory(fileSystem, filepath.Clean(directory)); err != nil {
 		return nil, err
 	}
 	target := d.cluster.target
@@ -45,28 +46,34 @@ func writeBackup(ctx context.Context, d download, directory string, keyCount int
 	d.createFile, d.usePart, d.bar = b.createFile, b.addFile, progress.StartBar(d.cluster.Progress, "backup", keyCount, "keys")
 	err := d.readSegments(ctx)
 	if err == nil {
-		err = b.writeManifest()
+		err = b.writeManifest(fileSystem)
 	}
 	if d.bar.Finish(err); err != nil {
-		for _, path := range b.createdPaths {
-			_ = os.Remove(path) // A restore refuses what remains.
+		for _, path := range slices.Backward(b.createdPaths) {
+			_ = os.Remove(path) // A restore refuses what remains without the manifest.
 		}
 		return nil, err
 	}
 	return &b.manifest, nil
 }
 
-// prepareDownload connects, refuses a half-restored cluster, and returns the number of keys.
-func prepareDownload(ctx context.Context, options Options) (*cluster, int64, error) {
+// prepareDownload returns a download that fails if it overlaps a restore, and the number of keys.
+func prepareDownload(ctx context.Context, options Options) (_ download, keyCount int64, _ error) {
 	c, err := connectCluster(ctx, options)
 	if err != nil {
-		return nil, 0, err
+		return download{}, 0, err
 	}
-	if j, err := c.loadJob(ctx, restoreJobName); err != nil || !j.IsFinished && !j.isExpired() {
-		return nil, 0, cmp.Or(err, errors.New("a restore into this cluster has not finished; run it again to complete it"))
+	initialPhase, err := c.checkNoRestore(ctx)
+	if err == nil {
+		keyCount, err = c.countKeys(ctx)
 	}
-	keyCount, err := c.countKeys(ctx)
-	return c, keyCount, err
+	return download{cluster: c, openStream: readFromCluster, checkResult: func(ctx context.Context) error {
+		phase, err := c.checkNoRestore(ctx)
+		if err == nil && phase != initialPhase {
+			return errors.New("a restore into this cluster ran meanwhile; repeat the command")
+		}
+		return err
+	}}, keyCount, err
 }
 
 // backup collects the files of a backup in progress.
@@ -78,7 +85,11 @@ type backup struct {
 }
 
 func (b *backup) createFile(firstSlot uint16) (*os.File, error) {
-	file, err := os.OpenFile(getPartPath(b.directory, firstSlot), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	return b.createPrivateFile(getPartPath(b.directory, firstSlot))
+}
+
+func (b *backup) createPrivateFile(path string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err == nil {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
@@ -101,13 +112,20 @@ func (b *backup) addFile(received part, file *os.File) (err error) {
 	return nil
 }
 
-func (b *backup) writeManifest() error {
+// writeManifest makes the manifest appear atomically, after the other files are durable.
+func (b *backup) writeManifest(fileSystem vfs.FS) error {
 	slices.SortFunc(b.manifest.Files, func(x, y backupFile) int { return cmp.Compare(x.FirstSlot, y.FirstSlot) })
-	if err := diskfile.SyncDirectory(vfs.Default, b.directory); err != nil {
+	path := filepath.Join(b.directory, manifestName)
+	file, err := b.createPrivateFile(path + ".tmp")
+	if err != nil {
 		return err
 	}
-	if err := b.manifest.writeFile(b.directory); err != nil {
+	if err := cmp.Or(b.manifest.writeJSON(file), file.Sync(), file.Close(), diskfile.SyncDirectory(fileSystem, b.directory)); err != nil {
 		return err
 	}
-	return diskfile.SyncDirectory(vfs.Default, filepath.Join(b.directory, ".."))
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	b.createdPaths = append(b.createdPaths, path)
+	return diskfile.SyncDirectory(fileSystem, b.directory)
 }

@@ -22,8 +22,8 @@ const maxConcurrentChecks = 8
 type storedBackup struct {
 	*Manifest
 	directory string
-	// hasRefunds, set by checkFiles, marks the slots in which a key has a refund.
-	hasRefunds [slotmap.SlotCount]bool
+	// checkFiles marks the slots that have a row, and those in which a key has a refund.
+	hasRows, hasRefunds [slotmap.SlotCount]bool
 }
 
 // scanFile visits the rows of one of the backup's files.
@@ -84,8 +84,9 @@ func (b *storedBackup) checkFile(listed backupFile) error {
 	}
 	var found part
 	found.Header, err = scanPart(file, func(row command.Row) error {
+		b.hasRows[row.GetSlot()] = true // No two files share a slot.
 		if found.countRow(row); row.HasRefunds() {
-			b.hasRefunds[row.GetSlot()] = true // No two files share a slot.
+			b.hasRefunds[row.GetSlot()] = true
 		}
 		return nil
 	})

@@ -127,14 +127,19 @@ func TestTransfersIgnoreTheWallClockOfAStartingNode(t *testing.T) {
 	target.expectReply("1", "GET", "restored")
 }
 
-// Release 358d835 wrote this backup while its clock was five years late. It has one key with EXAT 7000000000.
-func TestRestoreDelaysDeadlinesByTheLagOfTheFirstRelease(t *testing.T) {
-	const expectedDeadline = 7_000_000_000 + 5*365*24*3600
+// extractLateClockBackup returns a backup that release 358d835 wrote while its clock was five years late. It has one key with EXAT 7000000000.
+func extractLateClockBackup(t *testing.T) (directory string) {
 	archive, err := zip.OpenReader("testdata/release-1-late-clock.zip")
 	testutil.RequireNoError(t, err)
-	target, directory := startCluster(t, 1), t.TempDir()
+	directory = t.TempDir()
 	testutil.RequireNoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
-	_, err = RestoreBackup(t.Context(), target.getOptions(0), directory)
+	return directory
+}
+
+func TestRestoreDelaysDeadlinesByTheLagOfTheFirstRelease(t *testing.T) {
+	const expectedDeadline = 7_000_000_000 + 5*365*24*3600
+	target := startCluster(t, 1)
+	_, err := RestoreBackup(t.Context(), target.getOptions(0), extractLateClockBackup(t))
 	testutil.RequireNoError(t, err)
 	target.expectReply(fmt.Sprint(expectedDeadline), "EXPIRETIME", "absolute")
 }

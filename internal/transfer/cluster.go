@@ -12,8 +12,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/vurelia/onetrip/internal/admin"
-	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 const (
@@ -33,6 +34,8 @@ type Options struct {
 	Progress io.Writer
 	// runCost defaults to defaultRunCost.
 	runCost int
+	// directories creates and syncs the directories of a backup. It defaults to vfs.Default.
+	directories vfs.FS
 }
 
 // cluster sends requests to one node at a time.
@@ -43,23 +46,44 @@ type cluster struct {
 	clockRequestTime, clockResponseTime time.Time
 	// failoverCount selects the current node among target.AdminAddresses.
 	failoverCount atomic.Int64
-	// restorePhase is the last one that setRestoring saw.
-	restorePhase slotmap.RestorePhase
 }
 
+// connectCluster binds all later requests to the founding of the node in options, or to that of the first
+// node of the same cluster name if it has none.
 func connectCluster(ctx context.Context, options Options) (*cluster, error) {
 	if err := admin.ValidateSpeed(options.Speed); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, admin.IdleTimeout)
+	firstContext, cancel := context.WithTimeout(ctx, admin.IdleTimeout)
 	defer cancel()
-	target, err := options.Client.GetDataTarget(ctx)
+	target, err := options.Client.GetDataTarget(firstContext)
 	if err != nil {
 		return nil, err
 	}
-	others := slices.DeleteFunc(target.AdminAddresses, func(address string) bool { return address == options.Client.Address })
+	// The nodes of an earlier release do not prove their founding, so a transfer stays at the first.
+	others := slices.DeleteFunc(target.AdminAddresses, func(address string) bool { return address == options.Client.Address || target.Version == 0 })
 	target.AdminAddresses = append([]string{options.Client.Address}, others...)
-	return &cluster{Options: options, target: target}, nil
+	c := &cluster{Options: options, target: target}
+	if c.Client.Founding = target.Founding; target.Founding != "" || target.Version == 0 {
+		return c, nil
+	}
+	return c, c.retryRequest(ctx, func(ctx context.Context, client admin.Client, _ io.Writer) error {
+		other, err := client.GetDataTarget(ctx)
+		if err != nil || other.Founding == "" || other.Name != target.Name {
+			return cmp.Or(err, fmt.Errorf("the node is not a member of a founded cluster %q", target.Name))
+		}
+		c.Client.Founding = other.Founding
+		return nil
+	})
+}
+
+// connectForWrites is connectCluster for a restore or an import, which need nodes that check fences.
+func connectForWrites(ctx context.Context, options Options) (*cluster, error) {
+	c, err := connectCluster(ctx, options)
+	if err == nil && c.target.Version != admin.DataAPIVersion {
+		return nil, fmt.Errorf("the node has version %d of the data API, and this binary writes with version %d; use the binary of the cluster's release", c.target.Version, admin.DataAPIVersion)
+	}
+	return c, err
 }
 
 // readClock replaces target.Time. It waits for a node whose clock runs, because the wall clock of a
@@ -127,10 +151,15 @@ func runAttempt(ctx context.Context, client admin.Client, attempt attemptFunc) e
 	return attempt(ctx, client, activity)
 }
 
-func (c *cluster) countKeys(ctx context.Context) (keyCount int64, err error) {
+// queryCluster is retryRequest for a request with a result and without keep-alive bytes.
+func queryCluster[Result any](ctx context.Context, c *cluster, query func(admin.Client, context.Context) (Result, error)) (result Result, err error) {
 	err = c.retryRequest(ctx, func(ctx context.Context, client admin.Client, _ io.Writer) (err error) {
-		keyCount, err = client.CountKeys(ctx)
+		result, err = query(client, ctx)
 		return err
 	})
-	return keyCount, err
+	return result, err
+}
+
+func (c *cluster) countKeys(ctx context.Context) (int64, error) {
+	return queryCluster(ctx, c, admin.Client.CountKeys)
 }

@@ -37,14 +37,16 @@ type download struct {
 	createFile func(firstSlot uint16) (*os.File, error)
 	// usePart is called concurrently, with the file of a complete and checked part. The file is closed afterwards.
 	usePart func(part, *os.File) error
+	// checkResult, unless nil, follows the last part.
+	checkResult func(context.Context) error
 }
 
 func readFromCluster(ctx context.Context, client admin.Client, read admin.RowRead) (io.ReadCloser, error) {
 	return client.ReadRows(ctx, read)
 }
 
-func (d *download) readSegments(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
+func (d *download) readSegments(parent context.Context) error {
+	group, ctx := errgroup.WithContext(parent)
 	group.SetLimit(maxConcurrentSegments)
 	for _, index := range getInterleavedOrder(segmentCount) {
 		if d.isSegmentSkipped != nil && d.isSegmentSkipped(index) {
@@ -64,7 +66,10 @@ func (d *download) readSegments(ctx context.Context) error {
 			return context.Cause(ctx)
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil || d.checkResult == nil {
+		return err
+	}
+	return d.checkResult(parent)
 }
 
 func (d *download) readPart(ctx context.Context, read admin.RowRead) (lastSlot uint16, err error) {

@@ -41,17 +41,20 @@ func Export(ctx context.Context, options Options, prefix []byte, output io.Write
 			_, _ = io.WriteString(output, "{") // The output may be appended to that of another export.
 		}
 	}()
-	c, keyCount, err := prepareDownload(ctx, options)
+	d, keyCount, err := prepareDownload(ctx, options)
 	if err != nil {
 		return 0, err
 	}
+	restoreFlags, err := suspendAppendMode(output)
+	if err != nil {
+		return 0, err
+	}
+	defer restoreFlags()
 	if len(prefix) > 0 {
 		keyCount = 0
 	}
-	d := download{
-		cluster: c, read: admin.RowRead{IsKeysOnly: true, Prefix: prefix}, createFile: createTemporaryFile, usePart: e.writePart,
-		openStream: readFromCluster, bar: progress.StartBar(c.Progress, "export", keyCount, "keys"),
-	}
+	d.read, d.createFile, d.usePart = admin.RowRead{IsKeysOnly: true, Prefix: prefix}, createTemporaryFile, e.writePart
+	d.bar = progress.StartBar(options.Progress, "export", keyCount, "keys")
 	if err = d.readSegments(ctx); err == nil {
 		_, err = output.Write(e.withheld)
 	}
@@ -91,7 +94,7 @@ func (e *export) writeKeys(received part, file *os.File, hasRefunds bool) error 
 		if row.HasRefunds() != hasRefunds {
 			return nil
 		}
-		key, err := row.DecodeKey()
+		key, err := row.DelayLegacyDeadline(received.LegacyDelayMilliseconds).DecodeKey()
 		if err != nil || isObsolete(key, received.ClockMilliseconds) {
 			return err
 		}
@@ -112,6 +115,9 @@ func (e *export) writeLines(lines []byte) error {
 	defer e.mutex.Unlock()
 	if len(lines) == 0 {
 		return nil
+	}
+	if err := extendFile(e.output, len(e.withheld)+len(lines)-len(lineEnd)); err != nil {
+		return err
 	}
 	for e.withheld = append(e.withheld, lines...); len(e.withheld) > len(lineEnd); {
 		size := min(len(e.withheld)-len(lineEnd), atomicWriteBytes)

@@ -24,6 +24,8 @@ type ImportCounts struct {
 type ImportOptions struct {
 	Options
 	StaleKeys StaleKeyPolicy
+	// Continues, unless empty, is the ID of an unfinished import of the same source at another location.
+	Continues string
 	// Rejections receives a line for each entry that cannot be imported, and for each key that prevents the import.
 	Rejections io.Writer
 }
@@ -85,7 +87,18 @@ func formatKeyLocation[Name string | []byte](name Name) string {
 // Import reads all of source, stores its keys as SET would, and then checks that source has not changed. It
 // resumes an interrupted import of the same keys.
 func Import(ctx context.Context, options ImportOptions, source Source) (ImportCounts, error) {
-	c, err := connectCluster(ctx, options.Options)
+	counts, err := runImport(ctx, options, source)
+	if errors.Is(err, command.ErrRunSuperseded) {
+		err = errors.New("another import of this source has started meanwhile, or one with some of its keys; this one has stopped")
+	}
+	return counts, err
+}
+
+func runImport(ctx context.Context, options ImportOptions, source Source) (ImportCounts, error) {
+	c, err := connectForWrites(ctx, options.Options)
+	if err == nil {
+		_, err = c.checkNoRestore(ctx)
+	}
 	if err != nil {
 		return ImportCounts{}, err
 	}
@@ -103,7 +116,7 @@ func Import(ctx context.Context, options ImportOptions, source Source) (ImportCo
 	if err != nil {
 		return ImportCounts{}, err
 	}
-	j, err := startImportJob(ctx, c, options, source.describeSource(), plan)
+	j, isResumed, err := startImportJob(ctx, c, options, source.describeSource(), plan)
 	if err != nil {
 		return ImportCounts{}, fmt.Errorf("no key was imported: %w", err)
 	}
@@ -114,7 +127,7 @@ func Import(ctx context.Context, options ImportOptions, source Source) (ImportCo
 		return ImportCounts{}, fmt.Errorf("the imported keys may differ from the source's; stop its writers, and run the same command again: %w", err)
 	}
 	// After a conflict the job ends too, so that the next import writes every key again.
-	if err = checkLaterHolds(ctx, c, options, plan, j.Progress.KeptCount); err == nil || errors.Is(err, errLaterHolds) {
+	if err = checkResult(ctx, c, options, plan, j, isResumed); err == nil || errors.Is(err, errLaterHolds) || errors.Is(err, errKeysDiffer) {
 		err = errors.Join(err, finishImportJob(ctx, c, j))
 	}
 	if err != nil {

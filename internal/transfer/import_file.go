@@ -64,10 +64,13 @@ func (s *fileSource) Read(buffer []byte) (int, error) {
 }
 
 func (s *fileSource) checkUnchanged(context.Context, *cluster, *spool) error {
-	if s.description.location == "" {
+	if !s.openedInfo.Mode().IsRegular() {
 		return nil
 	}
-	info, err := os.Stat(s.description.location)
+	info, err := s.Stat()
+	if s.description.location != "" { // Another file may have replaced it.
+		info, err = os.Stat(s.description.location)
+	}
 	if err == nil && (!os.SameFile(info, s.openedInfo) || info.Size() != s.openedInfo.Size() || !info.ModTime().Equal(s.openedInfo.ModTime())) {
 		return fmt.Errorf("%s was modified during the import", s.Name())
 	}

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -108,4 +109,18 @@ func TestExportIsInvalidAfterEachAtomicWrite(t *testing.T) {
 			t.Fatalf("valueSize %d: the output differs from the lines", valueSize)
 		}
 	}
+}
+
+func TestFileOnStandardInputIsCheckedForChanges(t *testing.T) {
+	path, original := writeInput(t, buildStockLine("a")), os.Stdin
+	file, err := os.Open(path)
+	testutil.RequireNoError(t, err)
+	os.Stdin = file
+	source, err := OpenFileSource("-")
+	os.Stdin = original
+	testutil.RequireNoError(t, err)
+	defer func() { _ = source.Close() }()
+	_, err = io.Copy(io.Discard, file)
+	testutil.RequireNoError(t, errors.Join(err, source.checkUnchanged(t.Context(), nil, nil), os.WriteFile(path, nil, 0o600)))
+	testutil.RequireError(t, source.checkUnchanged(t.Context(), nil, nil), "was modified")
 }

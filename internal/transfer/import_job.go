@@ -3,123 +3,177 @@ package transfer
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/command"
 )
 
 const (
-	// latestImportRow holds the job name of the import that started last.
-	latestImportRow = "import:latest"
-	// namesPerPage is the number of hashes of a nameSet in one job row, which fill one proposal.
-	namesPerPage  = 16 << 10
-	nameHashBytes = 8
+	importJobPrefix = "import:"
+	// openImportPrefix and a job's name form the name of a job row that holds that name while the job can be resumed.
+	openImportPrefix = "open-"
 )
 
+// earlierImport is the stored job of an import.
+type earlierImport struct {
+	*job
+	// names is empty if the job is finished. contents, set by loadContents, holds the results of hashContent.
+	names, contents nameSet
+	// sharedCount is the number of names that the present source has too.
+	sharedCount int
+}
+
+// getImportID returns the argument of --continues.
+func (e *earlierImport) getImportID() string { return strings.TrimPrefix(e.name, importJobPrefix) }
+
+func (e *earlierImport) describeImport() string {
+	return fmt.Sprintf("the unfinished import %s of %q", e.getImportID(), cmp.Or(e.Progress.Location, "-"))
+}
+
+func (e *earlierImport) loadContents(ctx context.Context, c *cluster) (err error) {
+	e.contents, err = e.readPages(ctx, c, e.Progress.NamePageCount, e.Progress.ContentPageCount)
+	return err
+}
+
+// hasStored reports whether key is as the import stored it. A job of unfencedJobVersion has recorded only names.
+func (e *earlierImport) hasStored(key command.Key) bool {
+	return e.names.hasName(key.Name) && (e.Version == unfencedJobVersion || e.contents.hasHash(hashContent(key)))
+}
+
 // startImportJob returns the unfinished job that imports the same keys. If there is none, it checks the cluster's
-// keys, and stores a new job.
-func startImportJob(ctx context.Context, c *cluster, options ImportOptions, source sourceDescription, plan *importPlan) (*job, error) {
-	previous, earlierNames, err := findPreviousImport(ctx, c, source, plan)
+// keys, and stores a new job. In both cases it first ends the runs that could still write the source's keys.
+func startImportJob(ctx context.Context, c *cluster, options ImportOptions, source sourceDescription, plan *importPlan) (_ *job, isResumed bool, _ error) {
+	previous, others, err := findEarlierImports(ctx, c, options.Continues, source, plan)
+	if err == nil {
+		previous, err = supersedeImport(ctx, c, previous, plan)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	check := targetCheck{cluster: c, options: options, plan: plan, fence: previous.fence}
+	for _, other := range others {
+		if other, err = supersedeImport(ctx, c, other, plan); err != nil {
+			return nil, false, err
+		}
+		// The share only selects between a refusal and a notice. No key of another source is deleted in either case.
+		if other.sharedCount > 0 && 2*other.sharedCount >= len(other.names) {
+			check.similarImports = append(check.similarImports, other)
+		} else if other.sharedCount > 0 {
+			fmt.Fprintf(c.Progress, "%s has %d of this source's keys; it counts as another source, so its other keys stay\n", other.describeImport(), other.sharedCount)
+		}
+	}
+	if !previous.IsFinished && previous.Progress.Checksum == plan.checksum && previous.Version == jobVersion && !previous.isExpired() {
+		fmt.Fprintf(c.Progress, "resuming the import that began at %s\n", previous.StartTime.Format(time.RFC3339))
+		return previous.job, true, checkLaterHolds(ctx, c, options, plan)
+	}
+	if !previous.IsFinished && (source.isDatabase || previous.sharedCount > 0 || options.Continues != "") {
+		check.previous = previous
+	}
+	if err := check.prepareCluster(ctx); err != nil {
+		return nil, false, err
+	}
+	j := c.newJob(previous.name, jobProgress{Checksum: plan.checksum, Slots: plan.slots, Location: source.location})
+	j.fence = previous.fence
+	return j, false, replaceImportJob(ctx, c, previous.job, j, plan)
+}
+
+// findEarlierImports returns the job that an import of plan succeeds or resumes: the one with continuedID, one with
+// the same content, or else that of the source's location. others are the remaining unfinished ones that share a key with plan.
+func findEarlierImports(ctx context.Context, c *cluster, continuedID string, source sourceDescription, plan *importPlan) (previous *earlierImport, others []*earlierImport, _ error) {
+	names := []string{fmt.Sprintf("%s%.16x", importJobPrefix, sha256.Sum256([]byte(cmp.Or(source.location, plan.checksum))))}
+	listed, err := queryCluster(ctx, c, func(client admin.Client, ctx context.Context) ([][]byte, error) {
+		return client.ListJobStates(ctx, openImportPrefix)
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	if continuedID != "" {
+		listed = append(listed, []byte(importJobPrefix+continuedID))
+	}
+	for _, name := range listed {
+		if !slices.Contains(names, string(name)) {
+			names = append(names, string(name))
+		}
+	}
+	for _, name := range names {
+		loaded, err := loadImport(ctx, c, name, plan)
+		if err != nil {
+			return nil, nil, err
+		}
+		isContinued := loaded.getImportID() == continuedID
+		if isContinued && loaded.StartTime.IsZero() {
+			return nil, nil, fmt.Errorf("the cluster has no import %q to continue", continuedID)
+		}
+		if previous == nil || isContinued || continuedID == "" && loaded.Progress.Checksum == plan.checksum && previous.Progress.Checksum != plan.checksum {
+			previous, loaded = loaded, previous
+		}
+		if loaded != nil && loaded.sharedCount > 0 {
+			others = append(others, loaded)
+		}
+	}
+	return previous, others, nil
+}
+
+func loadImport(ctx context.Context, c *cluster, name string, plan *importPlan) (*earlierImport, error) {
+	j, err := c.loadJob(ctx, name)
+	loaded := &earlierImport{job: j}
+	switch {
+	case err != nil || j.IsFinished:
+	case j.Progress.Checksum == plan.checksum:
+		loaded.names = plan.names
+	default:
+		loaded.names, err = j.readPages(ctx, c, 0, j.Progress.NamePageCount)
+	}
+	loaded.sharedCount = loaded.names.countShared(plan.names)
+	return loaded, err
+}
+
+// supersedeImport returns the job of earlier with a new fence, once none of its other runs can write.
+func supersedeImport(ctx context.Context, c *cluster, earlier *earlierImport, plan *importPlan) (*earlierImport, error) {
+	fence, err := c.acquireFence(ctx, earlier.name, 0, admin.JobLifetime)
 	if err != nil {
 		return nil, err
 	}
-	if !previous.IsFinished && previous.Progress.Checksum == plan.checksum && !previous.isExpired() {
-		fmt.Fprintf(c.Progress, "resuming the import that began at %s\n", previous.StartTime.Format(time.RFC3339))
-		return previous, checkLaterHolds(ctx, c, options, plan, 0)
-	}
-	check := targetCheck{cluster: c, options: options, plan: plan, earlierNames: earlierNames}
-	if err := check.prepareCluster(ctx); err != nil {
+	current, err := loadImport(ctx, c, earlier.name, plan)
+	if err != nil {
 		return nil, err
 	}
-	j := c.newJob(previous.name, jobProgress{Checksum: plan.checksum})
-	rows := []command.Row{j.newRow(latestImportRow, []byte(j.name))}
-	for page := range slices.Chunk([]uint64(plan.names), namesPerPage) {
-		content, _ := binary.Append(nil, binary.LittleEndian, page) // It fails only for a type without a fixed size.
-		rows = append(rows, j.newRow(j.getPageName(j.Progress.NamePageCount), content))
-		j.Progress.NamePageCount++
-	}
-	if err := c.writeRows(ctx, rand.Text(), rows); err != nil {
-		return nil, err
-	}
-	// The write ID admits one successor of previous. Two would each apply the refunds of an expired key.
-	if err := j.saveStateOnce(ctx, c, j.name+"/"+previous.getID()); errors.Is(err, admin.ErrInvalid) {
-		return nil, errors.Join(errors.New("another import of this source has started meanwhile"), j.deleteNames(ctx, c))
-	} else if err != nil {
-		return nil, err
-	}
-	return j, previous.deleteNames(ctx, c)
+	current.fence = fence
+	return current, current.fenceSlots(ctx, c)
 }
 
-// findPreviousImport returns the job that an import of plan succeeds or resumes. If that is an unfinished import of
-// the same source, it also returns the names of that import's keys. A source that has moved, as after a failover
-// or a renaming, is recognized by a key that it shares with the latest import.
-func findPreviousImport(ctx context.Context, c *cluster, source sourceDescription, plan *importPlan) (*job, nameSet, error) {
-	local, names, err := loadImportJob(ctx, c, fmt.Sprintf("import:%.16x", sha256.Sum256([]byte(cmp.Or(source.location, plan.checksum)))), plan)
-	if err != nil || !local.IsFinished && source.isDatabase || slices.ContainsFunc(names, plan.names.hasHash) {
-		return local, names, err
+// replaceImportJob stores j, and deletes the rows of previous.
+func replaceImportJob(ctx context.Context, c *cluster, previous, j *job, plan *importPlan) error {
+	err := j.writePages(ctx, c, plan)
+	if err == nil && previous.Version == unfencedJobVersion && !previous.IsFinished { // It may have paused the sweep of any slot.
+		err = resumeSweep(ctx, c, j, listAllSlots())
 	}
-	latestName, err := c.readJobRow(ctx, latestImportRow)
-	if err != nil || latestName == nil || string(latestName) == local.name {
-		return local, nil, err
+	if err == nil {
+		err = j.saveState(ctx, c)
 	}
-	latest, names, err := loadImportJob(ctx, c, string(latestName), plan)
-	if err != nil || slices.ContainsFunc(names, plan.names.hasHash) {
-		return latest, names, err
+	if err == nil {
+		return previous.deletePages(ctx, c)
 	}
-	return local, nil, nil
-}
-
-// loadImportJob returns a job, and the names of its keys if it is unfinished.
-func loadImportJob(ctx context.Context, c *cluster, name string, plan *importPlan) (*job, nameSet, error) {
-	j, err := c.loadJob(ctx, name)
-	switch {
-	case err != nil || j.IsFinished:
-		return j, nil, err
-	case j.Progress.Checksum == plan.checksum:
-		return j, plan.names, nil
+	if errors.Is(err, command.ErrRunSuperseded) { // A stored save would have replied from its token.
+		return errors.Join(err, j.deletePages(ctx, c))
 	}
-	pages := make([][]uint64, j.Progress.NamePageCount)
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentSegments)
-	for index := range pages {
-		group.Go(func() error {
-			content, err := c.readJobRow(ctx, j.getPageName(index))
-			if pages[index] = make([]uint64, len(content)/nameHashBytes); err == nil {
-				_, err = binary.Decode(content, binary.LittleEndian, pages[index])
-			}
-			return err
-		})
-	}
-	err = group.Wait()
-	return j, slices.Concat(pages...), err
+	return err
 }
 
 func finishImportJob(ctx context.Context, c *cluster, j *job) error {
-	finished := *j
-	finished.IsFinished, finished.Progress = true, jobProgress{}
-	if err := finished.saveState(ctx, c); err != nil {
+	if err := j.advanceFence(ctx, c); err != nil {
 		return err
 	}
-	return j.deleteNames(ctx, c)
-}
-
-func (j *job) getPageName(index int) string {
-	return fmt.Sprintf("import-names:%s/%d", j.getID(), index)
-}
-
-func (j *job) deleteNames(ctx context.Context, c *cluster) error {
-	deletions := make([]command.Row, j.Progress.NamePageCount)
-	for index := range deletions {
-		deletions[index].StorageKey = j.newRow(j.getPageName(index), nil).StorageKey
+	finished := *j
+	finished.IsFinished, finished.Progress = true, jobProgress{}
+	if err := finished.saveState(ctx, c, newJobRowDeletion(openImportPrefix+j.name)); err != nil {
+		return err
 	}
-	return c.writeRows(ctx, rand.Text(), deletions)
+	return j.deletePages(ctx, c)
 }

@@ -24,6 +24,25 @@ func (s nameSet) hasHash(hash uint64) bool {
 
 func (s nameSet) hasName(name []byte) bool { return s.hasHash(xxhash.Sum64(name)) }
 
+// countShared returns the number of hashes that other has too.
+func (s nameSet) countShared(other nameSet) (count int) {
+	for _, hash := range s {
+		if other.hasHash(hash) {
+			count++
+		}
+	}
+	return count
+}
+
+// hashContent identifies the name, the value and the deadline of a key.
+func hashContent(key command.Key) uint64 {
+	var buffer [24]byte
+	for index, field := range [...]uint64{xxhash.Sum64(key.Name), xxhash.Sum64(key.Value), uint64(key.DeadlineMilliseconds)} {
+		binary.LittleEndian.PutUint64(buffer[8*index:], field)
+	}
+	return xxhash.Sum64(buffer[:])
+}
+
 // importPlan describes the keys of a source.
 type importPlan struct {
 	rows *spool
@@ -32,15 +51,15 @@ type importPlan struct {
 	names    nameSet
 	// parts has one element for each segment.
 	parts [segmentCount]part
-	// isSweepPaused marks the slots in which a counter has a deadline or refunds of its own. In the others, the
-	// order of expiry cannot change a counter.
-	isSweepPaused [slotmap.SlotCount]bool
+	// slots have a key, and counterSlots one with an integer value or with refunds.
+	slots, counterSlots slotmap.Set
+	counters            counterPlan
 	// externalCounters maps each counter that the source lacks to the earliest deadline of a key that refunds to it.
 	externalCounters map[string]int64
 }
 
 func planImport(rows *spool) (*importPlan, error) {
-	p := &importPlan{rows: rows, externalCounters: map[string]int64{}}
+	p := &importPlan{rows: rows, counters: newCounterPlan(), externalCounters: map[string]int64{}}
 	digest := sha256.New()
 	var buffer []byte
 	for segment := range p.parts {
@@ -48,6 +67,10 @@ func planImport(rows *spool) (*importPlan, error) {
 		counters := map[string]int64{}
 		err := rows.scanKeys(segment, func(key command.Key, row command.Row) error {
 			p.parts[segment].countRow(row)
+			p.slots.AddSlot(row.GetSlot())
+			if _, isInteger := key.GetInteger(); isInteger || row.HasRefunds() {
+				p.counterSlots.AddSlot(row.GetSlot())
+			}
 			p.names = append(p.names, xxhash.Sum64(key.Name))
 			buffer = buffer[:0]
 			for _, field := range [...][]byte{row.StorageKey, row.Value} {
@@ -74,29 +97,35 @@ func planImport(rows *spool) (*importPlan, error) {
 }
 
 func (p *importPlan) classifyCounters(segment int, counters map[string]int64) error {
+	refunds := map[string][]command.Refund{}
 	err := p.rows.scanKeys(segment, func(key command.Key, row command.Row) error {
-		if _, isCounter := counters[string(key.Name)]; isCounter && (key.DeadlineMilliseconds != 0 || row.HasRefunds()) {
-			p.isSweepPaused[row.GetSlot()] = true
+		_, isCounter := counters[string(key.Name)]
+		if isCounter && key.DeadlineMilliseconds != 0 {
+			p.counters.deadlines[string(key.Name)] = key.DeadlineMilliseconds
+		}
+		if isCounter && row.HasRefunds() {
+			refunds[string(key.Name)] = key.Refunds
 		}
 		delete(counters, string(key.Name))
 		return nil
 	})
+	p.counters.assignHeights(p.parts[segment].FirstSlot, refunds)
 	maps.Copy(p.externalCounters, counters)
 	return err
 }
 
-// newLoad writes a key that had expired at the job's start as a deletion, unless the sweep must order its expiry.
+// newLoad writes a key that had expired at the job's start as a deletion, unless it is a counter.
 func (p *importPlan) newLoad(c *cluster, j *job) *load {
 	scanPart := func(segment int, visit func(command.Row) error) error {
 		return p.rows.scanKeys(segment, func(key command.Key, row command.Row) error {
-			if isObsolete(key, j.StartTime.UnixMilli()) && !p.isSweepPaused[row.GetSlot()] {
+			if isObsolete(key, j.StartTime.UnixMilli()) && p.counters.deadlines[string(key.Name)] == 0 {
 				row.Value = nil
 			}
 			return visit(row)
 		})
 	}
 	return &load{
-		cluster: c, job: j, mode: command.RowModeKeepRefunds, parts: p.parts[:], scanPart: scanPart, isSweepPaused: p.isSweepPaused[:],
+		cluster: c, job: j, mode: command.RowModeKeepRefunds, parts: p.parts[:], scanPart: scanPart, counters: p.counters,
 		bar: progress.StartBar(c.Progress, "import", int64(len(p.names)), "keys"),
 	}
 }

@@ -26,7 +26,7 @@ type redisSource struct {
 	options          redis.Options
 	isDatabaseChosen bool
 	description      sourceDescription
-	// replicationOffset is that of a replica when the source was opened.
+	// replicationOffset is that of a replica when the source was opened, and later when the writes had ended.
 	replicationOffset string
 	// primaryTimeout bounds the wait for a replica's primary.
 	primaryTimeout time.Duration
@@ -119,6 +119,7 @@ func (s *redisSource) checkUnchanged(ctx context.Context, c *cluster, rows *spoo
 	second := &secondScan{seed: maphash.MakeSeed()}
 	bar := progress.StartBar(c.Progress, "compare", s.description.totalAmount, "keys")
 	err := s.visitShards(ctx, func(server *redisServer) error {
+		s.replicationOffset = server.getReplicationOffset()
 		if err := s.scanServer(ctx, server, second, bar); err != nil {
 			return err
 		}

@@ -115,10 +115,15 @@ func TestRedisImportDetectsChanges(t *testing.T) {
 			}
 			server.runCommand("MSET", changed, "new", added, "new")
 			server.runCommand("DEL", deleted)
+			arguments, output := []string{"import", "--from-redis", server.Options().Addr}, ""
 			for range 2 {
-				requireContains(t, c.runExecutable(1, "import", "--from-redis", server.Options().Addr), fmt.Sprintf("key %q: it is stale", deleted), "--stale-keys delete")
+				output = c.runExecutable(1, arguments...)
+				requireContains(t, output, fmt.Sprintf("key %q: it is stale", deleted), "--stale-keys delete")
 			}
-			c.runExecutable(0, "import", "--from-redis", server.Options().Addr, "--stale-keys", policy)
+			if policy == "delete" {
+				arguments = append(arguments, "--continues", findContinuedID(t, output))
+			}
+			c.runExecutable(0, append(arguments, "--stale-keys", policy)...)
 			c.expectReply(expected, "MGET", changed, deleted, added, "unrelated")
 		})
 	}
@@ -146,6 +151,25 @@ func TestRedisImportChecksTheServer(t *testing.T) {
 		source.(*redisSource).primaryTimeout = retryDelay
 		_, err = Import(t.Context(), ImportOptions{Options: c.getOptions(0)}, source)
 		testutil.RequireError(t, err, "has received nothing from its primary")
+	})
+
+	shared.runSubtest("a replica that hears nothing after the first scan", func(t *testing.T, c *testCluster) {
+		primary := startRedis(t, directory, "--repl-ping-replica-period", "3600")
+		replica := startReplica(t, directory, primary)
+		source, err := OpenRedisSource(t.Context(), &redis.Options{Addr: replica.Options().Addr, Password: redisPassword}, false)
+		testutil.RequireNoError(t, err)
+		primary.runCommand("SET", "silent", "last message")
+		replica.waitForReply("last message", "GET", "silent")
+		source.(*redisSource).primaryTimeout = retryDelay
+		_, err = Import(t.Context(), ImportOptions{Options: c.getOptions(0)}, source)
+		testutil.RequireError(t, err, "the imported keys may differ")
+		testutil.RequireError(t, err, "has received nothing from its primary")
+	})
+
+	shared.runSubtest("a password without TLS beyond loopback", func(t *testing.T, c *testCluster) {
+		address := fmt.Sprint("0.0.0.0:", startRedis(t, directory).port) // Linux delivers it to the server on loopback.
+		requireContains(t, c.runExecutable(1, "import", "--from-redis", address), "refusing to send the Redis password without TLS")
+		c.runExecutable(0, "import", "--from-redis", address, "--insecure")
 	})
 
 	shared.runSubtest("a wrong clock", func(t *testing.T, c *testCluster) {

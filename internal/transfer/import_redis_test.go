@@ -57,10 +57,12 @@ func TestRedisImport(t *testing.T) {
 		var notices strings.Builder
 		options := c.getOptions(1)
 		options.Progress = &notices
-		if err := runImport(t.Context(), options); err != nil || counts.ImportedCount != keyCount {
-			t.Fatalf("the resumed import returned %+v, %v, with the notices %q", counts, err, notices.String())
-		}
+		testutil.RequireError(t, runImport(t.Context(), options), "1 keys, such as the listed ones, were changed or deleted")
 		requireContains(t, notices.String(), "resuming the import")
 		requireEqualLines(t, slices.Sorted(slices.Values(append(c.exportLines("sharded"), deletedLine))), expected)
+		if err := runImport(t.Context(), options); err != nil || counts.ImportedCount != keyCount {
+			t.Fatalf("the next import returned %+v, %v, with the notices %q", counts, err, notices.String())
+		}
+		requireEqualLines(t, c.exportLines("sharded"), expected)
 	})
 }

@@ -42,16 +42,33 @@ type targetCheck struct {
 	cluster *cluster
 	options ImportOptions
 	plan    *importPlan
-	// earlierNames are the keys of an unfinished import of the same source.
-	earlierNames nameSet
+	fence   command.Fence
+	// previous, unless nil, is an unfinished import of the same source.
+	previous *earlierImport
+	// similarImports are unfinished ones of other locations, from which the source may have moved.
+	similarImports []*earlierImport
 	// isStarted means that the source's keys may be in the cluster.
 	isStarted bool
+	// comparison is nil until all keys are written.
+	comparison *comparison
 
-	mutex          sync.Mutex
-	staleDeletions []command.Row
-	conflictCount  int
+	mutex     sync.Mutex
+	staleRows []command.Row
+	// modifiedCount is the number of keys that only previous has, and that are not as it stored them.
+	modifiedCount int
+	// ambiguous, unless nil, is one of similarImports that has stored a key which the source lacks.
+	ambiguous     *earlierImport
+	conflictCount int
 	// storedCounters are those of plan.externalCounters that the cluster has.
 	storedCounters []string
+}
+
+// listEarlierImports returns the imports that may have left stale keys.
+func (t *targetCheck) listEarlierImports() []*earlierImport {
+	if t.previous == nil {
+		return t.similarImports
+	}
+	return append([]*earlierImport{t.previous}, t.similarImports...)
 }
 
 // prepareCluster returns an error if the import must not start. Otherwise it applies the StaleKeyPolicy.
@@ -62,9 +79,14 @@ func (t *targetCheck) prepareCluster(ctx context.Context) error {
 	}
 	fmt.Fprintf(t.cluster.Progress, "the cluster already has %d keys, to which the import adds the source's\n", keyCount)
 	if t.options.StaleKeys == StaleKeysKeep {
-		t.earlierNames = nil
+		t.previous, t.similarImports = nil, nil
 	}
-	if err := t.scanCluster(ctx); err != nil {
+	for _, earlier := range t.listEarlierImports() {
+		if err := earlier.loadContents(ctx, t.cluster); err != nil {
+			return err
+		}
+	}
+	if err := t.scanCluster(ctx, admin.RowRead{IsRefundsOnly: len(t.listEarlierImports()) == 0 && len(t.plan.externalCounters) == 0}); err != nil {
 		return err
 	}
 	switch err := t.checkStoredCounters(ctx); {
@@ -72,40 +94,80 @@ func (t *targetCheck) prepareCluster(ctx context.Context) error {
 		return err
 	case t.conflictCount > 0:
 		return fmt.Errorf("%d keys of the cluster, such as the listed ones, could make a refund count twice or be lost; delete them first, or import into a cluster without them", t.conflictCount)
-	case len(t.staleDeletions) > 0 && t.options.StaleKeys == StaleKeysRefuse:
-		return fmt.Errorf("the cluster has %d keys that the source has lost since an unfinished import; pass --stale-keys delete or --stale-keys keep", len(t.staleDeletions))
+	case t.ambiguous != nil:
+		return fmt.Errorf("%s shares %d keys with this source, and has stored the listed ones too; if it is the same source, pass --continues %s --stale-keys delete; to keep them, pass --stale-keys keep",
+			t.ambiguous.describeImport(), t.ambiguous.sharedCount, t.ambiguous.getImportID())
+	case len(t.staleRows)+t.modifiedCount > 0 && t.options.StaleKeys == StaleKeysRefuse:
+		return fmt.Errorf("the cluster has %d keys that the source has lost since an unfinished import; pass --stale-keys delete or --stale-keys keep", len(t.staleRows)+t.modifiedCount)
 	}
-	return t.cluster.writeRows(ctx, rand.Text(), t.staleDeletions)
+	return t.cluster.writeRowsInMode(ctx, t.fence, command.RowModeDeleteEqual, rand.Text(), t.staleRows)
 }
 
 var errLaterHolds = errors.New("stop the sale, delete those holds or let them expire, and import again")
 
-// checkLaterHolds fails if clients have placed holds on the source's counters since prepareCluster, or on keptCount of its keys.
-func checkLaterHolds(ctx context.Context, c *cluster, options ImportOptions, plan *importPlan, keptCount int64) error {
+// checkLaterHolds fails if clients have placed holds on the source's counters since prepareCluster.
+func checkLaterHolds(ctx context.Context, c *cluster, options ImportOptions, plan *importPlan) error {
 	t := targetCheck{cluster: c, options: options, plan: plan, isStarted: true}
-	err := t.scanCluster(ctx)
-	if holdCount := int64(t.conflictCount) + keptCount; err == nil && holdCount > 0 {
-		return fmt.Errorf("%d keys got a pending refund during the import, and they or their counters are in the source; %w", holdCount, errLaterHolds)
+	if err := t.scanCluster(ctx, admin.RowRead{IsRefundsOnly: true}); err != nil {
+		return err
 	}
-	return err
+	return describeLaterHolds(int64(t.conflictCount))
 }
 
-// scanCluster transfers only the keys with refunds if no other can matter.
-func (t *targetCheck) scanCluster(ctx context.Context) error {
-	d := download{
-		cluster: t.cluster, createFile: createTemporaryFile, openStream: readFromCluster, bar: progress.StartBar(t.cluster.Progress, "check", 0, "keys"),
-		read:             admin.RowRead{IsKeysOnly: true, IsRefundsOnly: t.isStarted || len(t.earlierNames) == 0 && len(t.plan.externalCounters) == 0},
-		isSegmentSkipped: func(segment int) bool { return len(t.earlierNames) == 0 && t.plan.parts[segment].KeyCount == 0 },
-		usePart: func(received part, file *os.File) error {
-			t.mutex.Lock()
-			defer t.mutex.Unlock()
-			_, err := scanPart(file, func(row command.Row) error { return t.checkRow(row, received.ClockMilliseconds) })
+func describeLaterHolds(holdCount int64) error {
+	if holdCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d keys got a pending refund during the import, and they or their counters are in the source; %w", holdCount, errLaterHolds)
+}
+
+var errKeysDiffer = errors.New("stop their writers and import again, which writes every key anew")
+
+// checkResult follows the writes of j. It is checkLaterHolds, and also compares the cluster with the source: in every
+// slot if isResumed, and otherwise in those with counters, where a hold that has ended may have left a wrong count.
+func checkResult(ctx context.Context, c *cluster, options ImportOptions, plan *importPlan, j *job, isResumed bool) error {
+	t := targetCheck{cluster: c, options: options, plan: plan, isStarted: true, comparison: &comparison{plan: plan, slots: plan.counterSlots}}
+	if isResumed {
+		t.comparison.slots = plan.slots
+	}
+	if err := c.readClock(ctx); err != nil {
+		return err
+	}
+	if err := t.scanCluster(ctx, admin.RowRead{IsRefundsOnly: true, WholeSlots: t.comparison.slots}); err != nil {
+		return err
+	}
+	if err := describeLaterHolds(int64(t.conflictCount) + j.Progress.KeptCount); err != nil || t.comparison.differenceCount == 0 {
+		return err
+	}
+	for _, name := range t.comparison.differingNames {
+		if err := listEntry(options.Rejections, formatKeyLocation(name), errors.New("it has changed since the import stored it")); err != nil {
 			return err
-		},
+		}
+	}
+	return fmt.Errorf("%d keys, such as the listed ones, were changed or deleted during the import, and differ from the source; %w", t.comparison.differenceCount, errKeysDiffer)
+}
+
+// scanCluster checks the keys that read selects.
+func (t *targetCheck) scanCluster(ctx context.Context, read admin.RowRead) error {
+	read.IsKeysOnly = true
+	d := download{
+		cluster: t.cluster, read: read, createFile: createTemporaryFile, openStream: readFromCluster, usePart: t.checkPart,
+		bar:              progress.StartBar(t.cluster.Progress, "check", 0, "keys"),
+		isSegmentSkipped: func(segment int) bool { return len(t.listEarlierImports()) == 0 && t.plan.parts[segment].KeyCount == 0 },
 	}
 	err := d.readSegments(ctx)
 	d.bar.Finish(err)
 	return err
+}
+
+func (t *targetCheck) checkPart(received part, file *os.File) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	_, err := scanPart(file, func(row command.Row) error { return t.checkRow(row, received.ClockMilliseconds) })
+	if err != nil || t.comparison == nil {
+		return err
+	}
+	return t.comparison.comparePart(received, file, t.cluster.getLatestTime().UnixMilli())
 }
 
 func (t *targetCheck) checkRow(row command.Row, nowMilliseconds int64) error {
@@ -114,11 +176,12 @@ func (t *targetCheck) checkRow(row command.Row, nowMilliseconds int64) error {
 	switch {
 	case err != nil || isObsolete(key, nowMilliseconds) || isReplaced && t.isStarted:
 		return err
-	case !isReplaced && t.earlierNames.hasName(key.Name):
-		t.staleDeletions = append(t.staleDeletions, command.Row{StorageKey: row.StorageKey}.Clone())
-		return listEntry(t.options.Rejections, formatKeyLocation(key.Name), errors.New("it is stale: the source had it during an unfinished import, and no longer does"))
 	case isReplaced && row.HasRefunds():
 		return t.addConflict(key.Name, errors.New("it has a pending refund, and the import would replace it"))
+	case !isReplaced:
+		if isStale, err := t.checkStaleKey(key, row); isStale || err != nil {
+			return err
+		}
 	}
 	if _, isCounter := t.plan.externalCounters[string(key.Name)]; isCounter {
 		t.storedCounters = append(t.storedCounters, string(key.Name))
@@ -129,6 +192,26 @@ func (t *targetCheck) checkRow(row command.Row, nowMilliseconds int64) error {
 		}
 	}
 	return nil
+}
+
+// checkStaleKey lists a key that the source lacks if an earlier import had it. isStale means that the import
+// deletes the key or does not start.
+func (t *targetCheck) checkStaleKey(key command.Key, row command.Row) (isStale bool, _ error) {
+	var reason error
+	switch index := slices.IndexFunc(t.similarImports, func(e *earlierImport) bool { return e.hasStored(key) }); {
+	case t.previous != nil && t.previous.hasStored(key):
+		t.staleRows = append(t.staleRows, row.Clone())
+		isStale, reason = true, errors.New("it is stale: the source had it during an unfinished import, and no longer does")
+	case index >= 0:
+		t.ambiguous = t.similarImports[index]
+		isStale, reason = true, fmt.Errorf("it is stale if this source is that of import %s", t.ambiguous.getImportID())
+	case t.previous != nil && t.previous.names.hasName(key.Name):
+		t.modifiedCount++
+		reason = errors.New("the source has lost it since an unfinished import; it is not as that import stored it, so it is never deleted")
+	default:
+		return false, nil
+	}
+	return isStale, listEntry(t.options.Rejections, formatKeyLocation(key.Name), reason)
 }
 
 // checkStoredCounters reads the clock after the scan, because the scan misses a key that expired just before it.

@@ -104,7 +104,7 @@ func TestFileImport(t *testing.T) {
 		}
 		path, client := writeInput(t, strings.Join(lines, "")), c.connectClient()
 		const runCost = 100 * chunkRowCost
-		c.interruptTransfer(func() bool { return client.Exists(t.Context(), names[keyCount/2]).Val() == 1 }, func(ctx context.Context, options Options) error {
+		c.interruptTransfer(func() bool { return client.Exists(t.Context(), names[0], names[keyCount/2]).Val() == 2 }, func(ctx context.Context, options Options) error {
 			options.runCost = runCost
 			_, err := importFile(ctx, options, path, io.Discard)
 			return err
@@ -114,15 +114,16 @@ func TestFileImport(t *testing.T) {
 		var rejections strings.Builder
 		options := c.getOptions(1)
 		options.runCost = runCost
-		counts, err := importFile(t.Context(), options, path, &rejections)
-		if expected := (ImportCounts{ImportedCount: keyCount, RejectedCount: 1}); err != nil || counts != expected {
-			t.Fatalf("the resumed import returned %+v, %v; expected %+v", counts, err, expected)
-		}
-		requireContains(t, rejections.String(), "line 1: ")
+		_, err := importFile(t.Context(), options, path, &rejections)
+		testutil.RequireError(t, err, "2 keys, such as the listed ones, were changed or deleted")
+		requireContains(t, rejections.String(), "line 1: ", formatKeyLocation(names[0]), formatKeyLocation(names[keyCount/2]))
 		requireEqualLines(t, c.exportLines("resumed"), slices.Sorted(slices.Values(slices.Concat(lines[2:keyCount/2+1], lines[keyCount/2+2:]))))
 
 		c.runCommands([]any{"DEL", names[keyCount-1]})
-		c.runExecutable(1, "import", "--input", path) // A finished import starts from the beginning.
+		counts, err := importFile(t.Context(), options, path, io.Discard) // A finished import starts from the beginning.
+		if expected := (ImportCounts{ImportedCount: keyCount, RejectedCount: 1}); err != nil || counts != expected {
+			t.Fatalf("the next import returned %+v, %v; expected %+v", counts, err, expected)
+		}
 		c.expectReply("2", "EXISTS", names[0], names[keyCount/2])
 	})
 }

@@ -2,12 +2,14 @@ package transfer
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/progress"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
@@ -19,7 +21,9 @@ func TestJobIsNotResumedAfterItsTokensExpire(t *testing.T) {
 	expireJob := func(name string) {
 		j, err := target.loadJob(t.Context(), name)
 		testutil.RequireNoError(t, err)
-		j.StartTime = j.StartTime.Add(-admin.JobLifetime - time.Minute)
+		if j.StartTime = j.StartTime.Add(-admin.JobLifetime - time.Minute); name == restoreJobName {
+			j.Version = unfencedJobVersion // Only the earlier releases removed tokens during a restore.
+		}
 		testutil.RequireNoError(t, j.saveState(t.Context(), target))
 	}
 	client, path, directory := c.connectClient(), writeInput(t, buildHoldLines("a", 1, time.Now().Add(time.Hour))), filepath.Join(t.TempDir(), "backup")
@@ -29,9 +33,9 @@ func TestJobIsNotResumedAfterItsTokensExpire(t *testing.T) {
 		_, err := importFile(ctx, options, path, io.Discard)
 		return err
 	})
-	name, err := target.readJobRow(t.Context(), latestImportRow)
+	names, err := target.Client.ListJobStates(t.Context(), openImportPrefix)
 	testutil.RequireNoError(t, err)
-	expireJob(string(name))
+	expireJob(string(names[0]))
 	_, err = importFile(t.Context(), c.getOptions(0), path, io.Discard)
 	testutil.RequireError(t, err, "could make a refund count twice")
 
@@ -45,4 +49,67 @@ func TestJobIsNotResumedAfterItsTokensExpire(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	running := load{cluster: target, job: expired, bar: progress.StartBar(io.Discard, "restore", 0, "keys")}
 	testutil.RequireError(t, running.writeAllRows(t.Context()), errJobExpired.Error())
+}
+
+func TestRestoreResumesAfterSeveralDays(t *testing.T) {
+	c, directory := startCluster(t, 1), t.TempDir()
+	c.runCommands([]any{"SET", "{a}stock", 9}, []any{"SET", "{a}hold", "ann", "EX", 3600}, []any{"ONEXPIRE", "{a}hold", "{a}stock", 1}, []any{"SET", "swept", 1, "EX", 3600})
+	c.runExecutable(0, "backup", "--output", directory)
+	c.runCommands([]any{"DEL", "{a}hold", "{a}stock"}, []any{"DEL", "swept"})
+	c.interruptRestore(directory, 2)
+	c.ApplyFault("kill", "site0", "site1", "site2")
+	c.ApplyFault("skew-clock", fmt.Sprint(3*admin.JobLifetime.Milliseconds()), "site0", "site1", "site2")
+	c.ApplyFault("start", "site0", "site1", "site2")
+	testutil.WaitUntil(t, "the sweep runs at the later time", func() bool {
+		keyCount, err := c.getOptions(0).Client.CountKeys(t.Context())
+		return err == nil && keyCount < 3
+	})
+	requireContains(t, c.runExecutable(0, "restore", "--input", directory), "resuming")
+	c.expectFinalStock("a", "10")
+}
+
+// convertToUnfencedJob rewrites the record of a job as release 358d835 would have stored it.
+func (c *testCluster) convertToUnfencedJob(name string) (*cluster, *job) {
+	target, err := connectCluster(c.t.Context(), c.getOptions(0))
+	testutil.RequireNoError(c.t, err)
+	j, err := target.loadJob(c.t.Context(), name)
+	testutil.RequireNoError(c.t, err)
+	j.Version, j.Uncertainty, j.Progress.Slots = unfencedJobVersion, 0, nil
+	testutil.RequireNoError(c.t, j.saveState(c.t.Context(), target))
+	return target, j
+}
+
+func TestUnfinishedJobsOfEarlierReleasesComplete(t *testing.T) {
+	shared := startCluster(t, 1)
+
+	shared.runSubtest("a restore repeats the chunks of the first release", func(t *testing.T, c *testCluster) {
+		directory := extractLateClockBackup(t)
+		c.cancelBefore(recordedRequest.isChunk, bindRestore(directory))
+		target, j := c.convertToUnfencedJob(restoreJobName)
+		manifest, err := readManifest(directory)
+		testutil.RequireNoError(t, err)
+		for _, listed := range manifest.Files {
+			testutil.RequireNoError(t, (&storedBackup{directory: directory}).scanFile(listed, func(row command.Row) error {
+				row = row.DelayDeadlineInLegacyFormat(computeDeadlineDelay(listed.Header, j.StartTime))
+				write := admin.RowWrite{ID: fmt.Sprintf("%s/0/%d/1", j.getID(), listed.FirstSlot), Mode: command.RowModeInsert}
+				_, err := target.writeChunk(t.Context(), write, splitIntoChunks([]command.Row{row})[0])
+				return err
+			}))
+		}
+		requireContains(t, c.runExecutable(0, "restore", "--input", directory), "resuming")
+		c.expectReply(fmt.Sprint(7_000_000_000+5*365*24*3600), "EXPIRETIME", "absolute")
+	})
+
+	shared.runSubtest("an import restarts, and ends the pause of the sweep", func(t *testing.T, c *testCluster) {
+		path := c.interruptImport("{a}key")
+		names, err := c.getOptions(0).Client.ListJobStates(t.Context(), openImportPrefix)
+		testutil.RequireNoError(t, err)
+		target, j := c.convertToUnfencedJob(string(names[0]))
+		pause := command.NewSweepPauseRow(command.GetSlot([]byte("{a}")), j.StartTime.Add(admin.JobLifetime).UnixMilli())
+		testutil.RequireNoError(t, target.writeRows(t.Context(), command.Fence{}, "pause", []command.Row{pause}))
+		c.runCommands([]any{"DEL", "{a}key"}, []any{"SET", "{a}hold", "ann"}, []any{"ONEXPIRE", "{a}hold", "{a}stock", 1})
+		c.runCommands([]any{"PEXPIRE", "{a}hold", 500})
+		c.runExecutable(0, "import", "--input", path)
+		c.expectReply("[stored 1]", "MGET", "{a}key", "{a}stock")
+	})
 }

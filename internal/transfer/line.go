@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"math"
 	"strconv"
 	"strings"
@@ -15,8 +14,6 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/diskfile"
@@ -55,11 +52,6 @@ func (i *jsonInteger) UnmarshalJSON(encoded []byte) error {
 	}
 	*i = jsonInteger(value)
 	return err
-}
-
-// decodeText returns input as UTF-8, without a byte-order mark.
-func decodeText(input io.Reader) io.Reader {
-	return transform.NewReader(input, unicode.BOMOverride(transform.Nop))
 }
 
 // appendKeyChecksum appends a checksum of the key's content, which does not depend on how the JSON is written.

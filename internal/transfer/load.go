@@ -25,63 +25,42 @@ const (
 
 var errJobExpired = fmt.Errorf("it began more than %v ago, so the tokens that prevent repeated writes have expired", admin.JobLifetime)
 
-// loadPass selects rows. The keys with refunds come last, so that every other counter exists before
-// anything can be refunded to it.
-type loadPass int
-
-const (
-	passWithoutRefunds loadPass = iota
-	passWithRefunds
-)
-
-func selectPass(row command.Row) loadPass {
-	if row.HasRefunds() {
-		return passWithRefunds
-	}
-	return passWithoutRefunds
-}
-
-// load writes the rows of a restore or an import, each at most once in all runs of its job.
+// load writes the rows of a restore or an import, each at most once in all runs of its job. Pass 0 has the rows without
+// refunds, so that those counters exist before anything can be refunded to them.
 type load struct {
 	cluster *cluster
 	mode    command.RowMode
 	parts   []part
 	// scanPart visits the rows of parts[index], which must be the same in every run of the job.
 	scanPart func(index int, visit func(command.Row) error) error
-	// isSweepPaused is indexed by slot. The expired keys of a paused slot are removed after the load, in the
-	// order of their deadlines and with all counters present.
-	isSweepPaused []bool
-	bar           *progress.Bar
-	mutex         sync.Mutex // guards job.Progress
-	job           *job
+	// counters is empty in a restore, which pauses the sweep instead.
+	counters counterPlan
+	bar      *progress.Bar
+	mutex    sync.Mutex // guards job.Progress
+	job      *job
 }
 
 // writeAllRows does not mark the job as finished.
 func (l *load) writeAllRows(ctx context.Context) (err error) {
 	defer func() { l.bar.Finish(err) }()
-	ctx, cancel := context.WithDeadlineCause(ctx, l.job.expiryTime, errJobExpired)
-	defer cancel()
-	var pauses []command.Row
-	for slot, isPaused := range l.isSweepPaused {
-		if isPaused {
-			pauses = append(pauses, command.NewSweepPauseRow(uint16(slot), l.job.StartTime.Add(admin.JobLifetime).UnixMilli()))
+	if l.job.canExpire() {
+		var cancel func()
+		ctx, cancel = context.WithDeadlineCause(ctx, l.job.expiryTime, errJobExpired)
+		defer cancel()
+	}
+	for pass := range l.counters.getLastPass() + 1 {
+		if pass == len(l.job.Progress.WrittenParts) {
+			l.job.Progress.WrittenParts = append(l.job.Progress.WrittenParts, nil)
+		}
+		if err := l.runPass(ctx, pass); err != nil {
+			return cmp.Or(context.Cause(ctx), err)
 		}
 	}
-	err = l.cluster.writeRows(ctx, l.job.getID()+"/pause", pauses)
-	for pass := passWithoutRefunds; pass <= passWithRefunds && err == nil; pass++ {
-		err = l.runPass(ctx, pass)
-	}
-	if err != nil {
-		return cmp.Or(context.Cause(ctx), err)
-	}
-	for index := range pauses {
-		pauses[index].Value = nil
-	}
-	return l.cluster.writeRows(ctx, l.job.getID()+"/resume", pauses)
+	return nil
 }
 
 // runPass writes the rows of one pass, and stores the progress meanwhile.
-func (l *load) runPass(ctx context.Context, pass loadPass) error {
+func (l *load) runPass(ctx context.Context, pass int) error {
 	group, ctx := errgroup.WithContext(ctx)
 	finished := make(chan struct{})
 	group.Go(func() error {
@@ -96,7 +75,8 @@ func (l *load) runPass(ctx context.Context, pass loadPass) error {
 			case <-time.After(saveInterval):
 			}
 			l.mutex.Lock()
-			saved := *l.job // The slices only grow.
+			saved := *l.job
+			saved.Progress.WrittenParts = slices.Clone(saved.Progress.WrittenParts) // Its elements only grow.
 			l.mutex.Unlock()
 			if err := saved.saveState(ctx, l.cluster); err != nil {
 				return err
@@ -106,20 +86,18 @@ func (l *load) runPass(ctx context.Context, pass loadPass) error {
 	return group.Wait()
 }
 
-func (l *load) writeParts(ctx context.Context, pass loadPass) error {
+func (l *load) writeParts(ctx context.Context, pass int) error {
 	writtenSlots := l.job.Progress.WrittenParts[pass]
-	u := l.cluster.newUploader(ctx, l.mode)
+	u := l.cluster.newUploader(ctx, l.job.getWriteFence(), l.mode)
 	readers, readContext := errgroup.WithContext(u.ctx)
 	readers.SetLimit(min(2*l.cluster.target.PartitionCount, maxConcurrentParts))
 	for _, index := range getInterleavedOrder(len(l.parts)) {
-		switch listed := l.parts[index]; {
-		case pass == passWithRefunds && listed.RefundCount == 0 || readContext.Err() != nil:
-		case !slices.Contains(writtenSlots, listed.FirstSlot):
+		switch keyCount := l.counters.countPassKeys(l.parts[index], pass); {
+		case pass > 0 && keyCount == 0 || readContext.Err() != nil:
+		case !slices.Contains(writtenSlots, l.parts[index].FirstSlot):
 			readers.Go(func() error { return l.writePart(u, index, pass) })
-		case pass == passWithRefunds:
-			l.bar.AddSkipped(listed.RefundCount)
 		default:
-			l.bar.AddSkipped(listed.KeyCount - listed.RefundCount)
+			l.bar.AddSkipped(keyCount)
 		}
 	}
 	readErr := readers.Wait()
@@ -127,7 +105,7 @@ func (l *load) writeParts(ctx context.Context, pass loadPass) error {
 }
 
 // writePart starts the chunks of a part. The last one to be written records the part as finished.
-func (l *load) writePart(u *uploader, index int, pass loadPass) error {
+func (l *load) writePart(u *uploader, index int, pass int) error {
 	firstSlot := l.parts[index].FirstSlot
 	var pendingCount, keptCount atomic.Int64
 	pendingCount.Add(1) // for the scan
@@ -140,11 +118,13 @@ func (l *load) writePart(u *uploader, index int, pass loadPass) error {
 		}
 	}
 	var builder chunkBuilder
+	var counterDeadlines []command.CounterDeadline
 	chunkCount := 0
 	startChunk := func() error {
 		chunkCount++
 		pendingCount.Add(1)
 		written := builder.takeChunk()
+		written.counterDeadlines, counterDeadlines = sortCounterDeadlines(counterDeadlines), nil
 		return u.startChunk(fmt.Sprintf("%s/%d/%d/%d", l.job.getID(), pass, firstSlot, chunkCount), written, func(count int64) {
 			keptCount.Add(count)
 			l.bar.AddDone(int64(written.keyCount))
@@ -152,7 +132,10 @@ func (l *load) writePart(u *uploader, index int, pass loadPass) error {
 		})
 	}
 	err := l.scanPart(index, func(row command.Row) error {
-		if selectPass(row) == pass && builder.addRow(row) {
+		if l.counters.selectPass(row) != pass {
+			return nil
+		}
+		if counterDeadlines = l.counters.appendDeadlines(counterDeadlines, row); builder.addRow(row) {
 			return startChunk()
 		}
 		return nil

@@ -13,8 +13,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/vurelia/onetrip/internal/diskfile"
 	"github.com/vurelia/onetrip/internal/slotmap"
 )
@@ -67,15 +65,13 @@ func (m Manifest) computeChecksum() (string, error) {
 	return checksum, err
 }
 
-func (m *Manifest) writeFile(directory string) (err error) {
+func (m *Manifest) writeJSON(output io.Writer) (err error) {
 	if m.Checksum, err = m.computeChecksum(); err != nil {
 		return err
 	}
-	encoded, err := json.MarshalIndent(m, "", "  ")
-	if err != nil {
-		return err
-	}
-	return diskfile.Replace(vfs.Default, filepath.Join(directory, manifestName), append(encoded, '\n'))
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(m)
 }
 
 func readManifest(directory string) (*Manifest, error) {

@@ -3,17 +3,31 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"io"
+	"slices"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/progress"
 	"github.com/vurelia/onetrip/internal/rowstream"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 const restoreJobName = "restore"
+
+// restoreRun is one run of a restore. The generation of its fence is the restore phase that it sets, so
+// it can neither refuse nor admit clients after a later run has set its own.
+type restoreRun struct {
+	*storedBackup
+	cluster *cluster
+	job     *job
+	// stored is the record from which job was chosen, and initialPhase the cluster's phase at that time.
+	stored       job
+	initialPhase slotmap.RestorePhase
+	isResumed    bool
+}
 
 // RestoreBackup checks the backup in directory and writes it into an empty cluster, or resumes an
 // interrupted restore of it. Every row is written at most once. The cluster refuses clients until the restore has finished.
@@ -22,90 +36,203 @@ func RestoreBackup(ctx context.Context, options Options, directory string) (*Man
 	if err != nil {
 		return nil, err
 	}
-	b := &storedBackup{Manifest: manifest, directory: directory}
-	c, err := connectCluster(ctx, options)
+	c, err := connectForWrites(ctx, options)
 	if err != nil {
 		return nil, err
 	}
-	j, isNew, err := b.findJob(ctx, c)
-	if err != nil {
+	r := &restoreRun{storedBackup: &storedBackup{Manifest: manifest, directory: directory}, cluster: c}
+	if err = r.acquireJob(ctx); err == nil {
+		err = r.runJob(ctx)
+	}
+	switch {
+	case errors.Is(err, command.ErrRunSuperseded):
+		return nil, errors.New("another restore has started meanwhile; this one has stopped")
+	case err != nil:
 		return nil, err
-	}
-	// Clients are refused first, because the check of a large backup takes time.
-	if err = c.setRestoring(ctx, true); err == nil {
-		if err = b.checkFiles(ctx, c.Progress); err == nil {
-			err = b.runJob(ctx, c, j)
-		} else if isNew && c.setRestoring(ctx, false) == nil {
-			return nil, err
-		}
-	}
-	if err != nil {
-		return nil, fmt.Errorf("the restore is unfinished; run the same command again to resume it: %w", err)
-	}
-	if keptCount := j.Progress.KeptCount; keptCount > 0 {
-		return nil, fmt.Errorf("clients wrote %d of the backup's keys before the restore did; those keys keep the clients' values, and all others are restored", keptCount)
+	case r.job.Progress.KeptCount > 0:
+		return nil, fmt.Errorf("clients wrote %d of the backup's keys before the restore did; those keys keep the clients' values, and all others are restored", r.job.Progress.KeptCount)
 	}
 	return manifest, nil
 }
 
-// findJob returns the unfinished restore of the backup, or a job that is not stored yet. It refuses an unsuitable cluster.
-func (b *storedBackup) findJob(ctx context.Context, c *cluster) (_ *job, isNew bool, _ error) {
+// acquireJob checks the cluster before it takes the fence, so that a refused restore does not stop a running one.
+func (r *restoreRun) acquireJob(ctx context.Context) error {
+	if err := r.findJob(ctx); err != nil {
+		return err
+	}
+	fence, err := r.cluster.acquireFence(ctx, restoreJobName, uint32(r.initialPhase), jobRetention)
+	if err != nil {
+		return err
+	}
+	current, err := r.cluster.loadJob(ctx, restoreJobName)
+	if err == nil && (!current.IsFinished || !r.stored.IsFinished || !current.StartTime.Equal(r.stored.StartTime)) {
+		err = r.findJob(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if r.job.fence = fence; r.isResumed {
+		fmt.Fprintf(r.cluster.Progress, "resuming the restore that began at %s\n", r.job.StartTime.Format(time.RFC3339))
+	}
+	return nil
+}
+
+// findJob selects the unfinished restore of the backup, or a job that is not stored yet. It refuses an unsuitable cluster.
+func (r *restoreRun) findJob(ctx context.Context) error {
+	c := r.cluster
 	j, err := c.loadJob(ctx, restoreJobName)
+	if err == nil {
+		r.stored = *j
+		r.initialPhase, err = queryCluster(ctx, c, admin.Client.GetRestorePhase)
+	}
 	switch {
 	case err != nil:
-		return nil, false, err
+		return err
 	case j.IsFinished || j.isExpired():
 		keyCount, err := c.countKeys(ctx)
 		if keyCount > 0 && !j.IsFinished {
-			return nil, false, fmt.Errorf("the cluster has an unfinished restore that cannot be resumed: %w; restore into an empty cluster", errJobExpired)
-		} else if err != nil || keyCount > 0 {
-			return nil, false, cmp.Or(err, fmt.Errorf("the cluster is not empty: it has %d keys, and a restore needs an empty cluster", keyCount))
+			return fmt.Errorf("the cluster has an unfinished restore that cannot be resumed: %w; restore into an empty cluster", errJobExpired)
 		}
-		return c.newJob(restoreJobName, jobProgress{Checksum: b.Checksum, BackupStartTime: b.StartTime}), true, nil
-	case j.Progress.Checksum != b.Checksum:
-		return nil, false, fmt.Errorf("the cluster is not empty: it has an unfinished restore of another backup, taken at %s", j.Progress.BackupStartTime.Format(time.RFC3339))
+		// A restoring cluster without a job was empty when an interrupted run began.
+		if err != nil || keyCount > 0 && !r.initialPhase.IsRestoring() {
+			return cmp.Or(err, fmt.Errorf("the cluster is not empty: it has %d keys, and a restore needs an empty cluster", keyCount))
+		}
+		r.job, r.isResumed = c.newJob(restoreJobName, jobProgress{Checksum: r.Checksum, BackupStartTime: r.StartTime}), false
+	case j.Progress.Checksum != r.Checksum:
+		return fmt.Errorf("the cluster is not empty: it has an unfinished restore of another backup, taken at %s", j.Progress.BackupStartTime.Format(time.RFC3339))
 	default:
-		fmt.Fprintf(c.Progress, "resuming the restore that began at %s\n", j.StartTime.Format(time.RFC3339))
+		r.job, r.isResumed = j, true
 	}
-	return j, false, nil
+	return nil
 }
 
-// runJob marks the job as finished last, so that a repeated command never leaves the clients refused.
-func (b *storedBackup) runJob(ctx context.Context, c *cluster, j *job) error {
+func (r *restoreRun) runJob(ctx context.Context) (err error) {
+	if !r.job.Progress.IsLoaded {
+		// Clients are refused first, because the check of a large backup takes time.
+		if err = r.raisePhase(ctx); err == nil {
+			if err = r.checkFiles(ctx, r.cluster.Progress); err == nil {
+				err = r.writeRows(ctx)
+			} else if !r.isResumed && !r.initialPhase.IsRestoring() && r.job.advanceFence(ctx, r.cluster) == nil && r.raisePhase(ctx) == nil {
+				return err
+			}
+		}
+	}
+	if err == nil {
+		err = r.finishJob(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("the restore is unfinished; run the same command again to resume it: %w", err)
+	}
+	return nil
+}
+
+// writeRows pauses the sweep of each slot with refunds, whose expired keys are then removed with all counters present.
+func (r *restoreRun) writeRows(ctx context.Context) error {
+	c, j := r.cluster, r.job
+	if j.isExpired() { // From now on the cluster keeps the job's tokens.
+		return errJobExpired
+	}
+	if j.Version == unfencedJobVersion {
+		j.Version, j.Progress.HasLegacyRows = jobVersion, j.Uncertainty == 0 // Release 358d835 lacks the field.
+	}
+	j.Progress.Slots = nil
+	var pauses []command.Row
+	for _, slot := range listAllSlots() {
+		if r.hasRows[slot] {
+			j.Progress.Slots.AddSlot(slot)
+		}
+		if r.hasRefunds[slot] {
+			pauses = append(pauses, command.NewSweepPauseRow(slot, j.StartTime.Add(admin.JobLifetime).UnixMilli()))
+		}
+	}
 	if err := j.saveState(ctx, c); err != nil {
 		return err
 	}
-	if err := b.newLoad(c, j).writeAllRows(ctx); err != nil {
+	if err := c.writeRows(ctx, j.fence, j.getID()+"/pause", pauses); err != nil {
 		return err
 	}
-	if err := c.setRestoring(ctx, false); err != nil {
+	if err := r.newLoad().writeAllRows(ctx); err != nil {
+		return err
+	}
+	return resumeSweep(ctx, c, j, slices.DeleteFunc(listAllSlots(), func(slot uint16) bool { return !r.hasRefunds[slot] }))
+}
+
+// finishJob fences every chunk before it admits clients. It marks the job as finished last, so that a repeated command
+// never leaves the clients refused.
+func (r *restoreRun) finishJob(ctx context.Context) error {
+	c, j := r.cluster, r.job
+	if err := j.advanceFence(ctx, c); err != nil {
+		return err
+	}
+	if err := j.fenceSlots(ctx, c); err != nil {
+		return err
+	}
+	j.Progress.IsLoaded, j.Progress.Slots = true, nil
+	if err := j.saveState(ctx, c); err != nil {
+		return err
+	}
+	if err := r.raisePhase(ctx); err != nil {
 		return err
 	}
 	j.IsFinished = true
 	return j.saveState(ctx, c)
 }
 
-// setRestoring returns once every partition refuses clients, or once none does.
-func (c *cluster) setRestoring(ctx context.Context, isRestoring bool) (err error) {
-	for err == nil && c.restorePhase.IsRestoring() != isRestoring {
-		err = c.retryRequest(ctx, func(ctx context.Context, client admin.Client, _ io.Writer) error {
-			raised, err := client.RaiseRestorePhase(ctx, c.restorePhase+1)
-			c.restorePhase = max(c.restorePhase, raised)
-			return err
-		})
+// raisePhase returns once every partition refuses clients, if the run's generation is odd, or else once none does.
+func (r *restoreRun) raisePhase(ctx context.Context) error {
+	phase := slotmap.RestorePhase(r.job.fence.Generation)
+	raised, err := queryCluster(ctx, r.cluster, func(client admin.Client, ctx context.Context) (slotmap.RestorePhase, error) {
+		return client.RaiseRestorePhase(ctx, phase)
+	})
+	if err == nil && raised != phase {
+		return command.ErrRunSuperseded
 	}
 	return err
 }
 
-// newLoad pauses the sweep of each slot with refunds.
-func (b *storedBackup) newLoad(c *cluster, j *job) *load {
-	l := &load{cluster: c, job: j, mode: command.RowModeInsert, isSweepPaused: b.hasRefunds[:], bar: progress.StartBar(c.Progress, "restore", b.KeyCount, "keys")}
-	for _, listed := range b.Files {
+var errRestoreUnfinished = errors.New("a restore into this cluster has not finished; run it again to complete it")
+
+// checkNoRestore returns the restore phase, or an error if the cluster may hold a part of a backup.
+func (c *cluster) checkNoRestore(ctx context.Context) (phase slotmap.RestorePhase, _ error) {
+	j, err := c.loadJob(ctx, restoreJobName)
+	if err == nil && c.target.Version != 0 {
+		phase, err = queryCluster(ctx, c, admin.Client.GetRestorePhase)
+	}
+	if err == nil && (phase.IsRestoring() || !j.IsFinished && !j.Progress.IsLoaded && !j.isExpired()) {
+		err = errRestoreUnfinished
+	}
+	return phase, err
+}
+
+func listAllSlots() []uint16 {
+	slots := make([]uint16, slotmap.SlotCount)
+	for slot := range slots {
+		slots[slot] = uint16(slot)
+	}
+	return slots
+}
+
+// resumeSweep deletes the rows that pause the sweep of slots.
+func resumeSweep(ctx context.Context, c *cluster, j *job, slots []uint16) error {
+	deletions := make([]command.Row, len(slots))
+	for index, slot := range slots {
+		deletions[index].StorageKey = command.NewSweepPauseRow(slot, 0).StorageKey
+	}
+	return c.writeRows(ctx, j.fence, j.getID()+"/resume", deletions)
+}
+
+func (r *restoreRun) newLoad() *load {
+	l := &load{cluster: r.cluster, job: r.job, mode: command.RowModeInsert, bar: progress.StartBar(r.cluster.Progress, "restore", r.KeyCount, "keys")}
+	for _, listed := range r.Files {
 		l.parts = append(l.parts, listed.part)
 	}
+	delayDeadline := command.Row.DelayLegacyDeadline
+	if r.job.Progress.HasLegacyRows {
+		delayDeadline = command.Row.DelayDeadlineInLegacyFormat
+	}
 	l.scanPart = func(index int, visit func(command.Row) error) error {
-		delayMilliseconds := computeDeadlineDelay(b.Files[index].Header, j.StartTime.Add(j.Uncertainty))
-		return b.scanFile(b.Files[index], func(row command.Row) error { return visit(row.DelayLegacyDeadline(delayMilliseconds)) })
+		delayMilliseconds := computeDeadlineDelay(r.Files[index].Header, r.job.StartTime.Add(r.job.Uncertainty))
+		return r.scanFile(r.Files[index], func(row command.Row) error { return visit(delayDeadline(row, delayMilliseconds)) })
 	}
 	return l
 }

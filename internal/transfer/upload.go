@@ -30,9 +30,10 @@ const (
 
 // chunk is an encoded row stream.
 type chunk struct {
-	stream         []byte
-	cost, keyCount int
-	firstSlot      uint16
+	stream           []byte
+	cost, keyCount   int
+	firstSlot        uint16
+	counterDeadlines []command.CounterDeadline
 }
 
 // chunkBuilder encodes rows into chunks. The zero value is empty.
@@ -77,9 +78,9 @@ func splitIntoChunks(rows []command.Row) (chunks []chunk) {
 	return chunks
 }
 
-// writeChunk stores a chunk at most once for its id, and returns the number of existing keys that were kept.
-func (c *cluster) writeChunk(ctx context.Context, id string, mode command.RowMode, written chunk) (keptCount int64, err error) {
-	write := admin.RowWrite{ID: id, Mode: mode, FirstSlot: written.firstSlot, Speed: c.Speed}
+// writeChunk stores a chunk at most once for write.ID, and returns the number of existing keys that were kept.
+func (c *cluster) writeChunk(ctx context.Context, write admin.RowWrite, written chunk) (keptCount int64, err error) {
+	write.FirstSlot, write.CounterDeadlines, write.Speed = written.firstSlot, written.counterDeadlines, c.Speed
 	err = c.retryRequest(ctx, func(ctx context.Context, client admin.Client, activity io.Writer) (err error) {
 		keptCount, err = client.WriteRows(ctx, write, written.stream, activity)
 		return err
@@ -93,13 +94,14 @@ type uploader struct {
 	ctx      context.Context
 	cluster  *cluster
 	mode     command.RowMode
+	fence    command.Fence
 	capacity int64
 	inFlight *semaphore.Weighted
 }
 
-func (c *cluster) newUploader(ctx context.Context, mode command.RowMode) *uploader {
+func (c *cluster) newUploader(ctx context.Context, fence command.Fence, mode command.RowMode) *uploader {
 	capacity := min(int64(float64(c.target.PartitionCount*costPerPartition)*max(c.Speed, 1)), maxChunksInFlight*chunkCost)
-	u := &uploader{cluster: c, mode: mode, capacity: capacity, inFlight: semaphore.NewWeighted(capacity)}
+	u := &uploader{cluster: c, mode: mode, fence: fence, capacity: capacity, inFlight: semaphore.NewWeighted(capacity)}
 	u.Group, u.ctx = errgroup.WithContext(ctx)
 	return u
 }
@@ -112,7 +114,8 @@ func (u *uploader) startChunk(id string, written chunk, onWritten func(keptCount
 	}
 	u.Go(func() error {
 		defer u.inFlight.Release(weight)
-		keptCount, err := u.cluster.writeChunk(u.ctx, id, u.mode, written)
+		write := admin.RowWrite{ID: id, Mode: u.mode, RowConditions: command.RowConditions{Fence: u.fence}}
+		keptCount, err := u.cluster.writeChunk(u.ctx, write, written)
 		if err == nil {
 			onWritten(keptCount)
 		}
@@ -122,8 +125,12 @@ func (u *uploader) startChunk(id string, written chunk, onWritten func(keptCount
 }
 
 // writeRows stores rows, which have distinct storage keys, in chunks whose IDs start with id.
-func (c *cluster) writeRows(ctx context.Context, id string, rows []command.Row) error {
-	u, chunks := c.newUploader(ctx, command.RowModeOverwrite), splitIntoChunks(rows)
+func (c *cluster) writeRows(ctx context.Context, fence command.Fence, id string, rows []command.Row) error {
+	return c.writeRowsInMode(ctx, fence, command.RowModeOverwrite, id, rows)
+}
+
+func (c *cluster) writeRowsInMode(ctx context.Context, fence command.Fence, mode command.RowMode, id string, rows []command.Row) error {
+	u, chunks := c.newUploader(ctx, fence, mode), splitIntoChunks(rows)
 	var err error
 	for _, index := range getInterleavedOrder(len(chunks)) {
 		if err = u.startChunk(fmt.Sprintf("%s/%d", id, index), chunks[index], func(int64) {}); err != nil {

@@ -1,0 +1,168 @@
+package command
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/codec"
+)
+
+// This file has the conditions that execution checks in the row writes of a restore or an import.
+
+// fenceRowMargin is the time for which a fence row outlasts the deadline of its Fence.
+const fenceRowMargin = 24 * time.Hour
+
+// The replies to a row write that its Fence does not admit.
+var (
+	ErrRunSuperseded = errors.New("ERR another run of the job has superseded this one")
+	errRunExpired    = errors.New("ERR the job is past its deadline")
+)
+
+// Fence identifies one run of a restore or an import. A slot's fence row for a job holds the highest Generation
+// that CompileFence has stored there, and the Run that stored it first. The slot refuses the row writes of a lower
+// Generation, and those of another Run with the same one.
+type Fence struct {
+	// Job is empty in a write without a fence.
+	Job        string `json:"job"`
+	Generation uint32 `json:"generation"`
+	// Run is random.
+	Run uint64 `json:"run"`
+	// DeadlineMilliseconds refuses a write that may be later, when its token or a fence row may have expired.
+	DeadlineMilliseconds int64 `json:"deadline_ms"`
+}
+
+func codeFence(c *codec.Coder, f *Fence) {
+	codec.String(c, &f.Job)
+	codec.Unsigned(c, &f.Generation)
+	codec.Fixed(c, &f.Run)
+	codec.Signed(c, &f.DeadlineMilliseconds, 0)
+}
+
+// GetFenceRowName returns the name under which FindJobState finds the fence row of job in JobSlot.
+func GetFenceRowName(job string) string { return "fence:" + job }
+
+// DecodeFence decodes the content of a fence row. It returns the zero Fence for nil.
+func DecodeFence(content []byte) (fence Fence, err error) {
+	if content == nil {
+		return fence, nil
+	}
+	decoder := codec.NewDecoder(content)
+	codeFence(decoder, &fence)
+	return fence, decoder.Finish()
+}
+
+// CompileFence returns the write that stores fence in the fence row of slot, if that admits it. It can be repeated.
+func CompileFence(fence Fence, slot uint16) (Operation, error) {
+	encoder := codec.NewEncoder(nil)
+	codeFence(encoder, &fence)
+	row := newInternalRow(slot, internalJob+GetFenceRowName(fence.Job), encoder.GetBytes(), fence.DeadlineMilliseconds+fenceRowMargin.Milliseconds())
+	return CompileRows([]Row{row}, RowOptions{Mode: RowModeOverwrite, Conditions: RowConditions{Fence: fence}})
+}
+
+// CounterDeadline is the deadline that a counter has in the source of an import.
+type CounterDeadline struct {
+	Counter              []byte `json:"counter"`
+	DeadlineMilliseconds int64  `json:"deadline_ms"`
+}
+
+// RowConditions restrict a write whose rows are all of one slot.
+type RowConditions struct {
+	Fence Fence `json:"fence"`
+	// CounterDeadlines is sorted, and lists counters that earlier writes have stored. A key that is written after such a
+	// counter has expired, and has no later deadline, loses its refund to it: the counter would have expired with that refund.
+	CounterDeadlines []CounterDeadline `json:"counter_deadlines,omitempty"`
+}
+
+func codeRowConditions(c *codec.Coder, conditions *RowConditions) {
+	codeFence(c, &conditions.Fence)
+	codec.Slice(c, &conditions.CounterDeadlines, func(c *codec.Coder, d *CounterDeadline) {
+		codec.Bytes(c, &d.Counter)
+		codec.Signed(c, &d.DeadlineMilliseconds, 0)
+	})
+}
+
+func (c *RowConditions) findCounter(counter []byte) (index int, isFound bool) {
+	return slices.BinarySearchFunc(c.CounterDeadlines, counter, func(d CounterDeadline, name []byte) int { return bytes.Compare(d.Counter, name) })
+}
+
+// selectCounters returns the conditions with only the counters to which rows, which must be valid, refund.
+func (c *RowConditions) selectCounters(rows []Row) RowConditions {
+	selected := RowConditions{Fence: c.Fence}
+	for _, row := range rows {
+		if len(c.CounterDeadlines) == 0 || !row.HasRefunds() {
+			continue
+		}
+		key, _ := row.DecodeKey()
+		for _, refund := range key.Refunds {
+			index, isListed := c.findCounter(refund.Counter)
+			if position, isSelected := selected.findCounter(refund.Counter); isListed && !isSelected {
+				selected.CounterDeadlines = slices.Insert(selected.CounterDeadlines, position, c.CounterDeadlines[index])
+			}
+		}
+	}
+	return selected
+}
+
+// setRowConditions stores conditions, unless they are empty, in the operand of an opcodeWriteRows instruction.
+func (i *instruction) setRowConditions(conditions RowConditions) {
+	if conditions.Fence.Job != "" || len(conditions.CounterDeadlines) > 0 {
+		encoder := codec.NewEncoder(nil)
+		codeRowConditions(encoder, &conditions)
+		i.options, i.operand = i.options|optionPattern, encoder.GetBytes()
+	}
+}
+
+func (i *instruction) hasRowConditions() bool {
+	return i.opcode == opcodeWriteRows && i.hasOption(optionPattern) && len(i.words) > 0
+}
+
+// decodeRowConditions also returns the storage key of the fence row that the instruction reads, or nil.
+func (i *instruction) decodeRowConditions() (conditions RowConditions, fenceKey []byte, err error) {
+	if !i.hasRowConditions() {
+		return conditions, nil, nil
+	}
+	decoder := codec.NewDecoder(i.operand)
+	if codeRowConditions(decoder, &conditions); conditions.Fence.Job != "" {
+		fenceKey = buildInternalTokenKey(decodeSlot(i.words[0]), internalJob+GetFenceRowName(conditions.Fence.Job))
+	}
+	return conditions, fenceKey, decoder.Finish()
+}
+
+// encodeWithoutRowConditions returns an encoding that is the same in every run of a job, and in every release.
+func (i *instruction) encodeWithoutRowConditions() []byte {
+	plain, encoder := *i, codec.NewEncoder(nil)
+	plain.options &^= optionPattern
+	new(program).codeInstruction(encoder, &plain)
+	return encoder.GetBytes()
+}
+
+// checkFence returns the reason why the fence row at fenceKey refuses a write under fence, or nil.
+func (x *executor) checkFence(fence Fence, fenceKey []byte) error {
+	if x.now.latest > milliseconds(fence.DeadlineMilliseconds) {
+		return errRunExpired
+	}
+	row, isStored := x.getToken(fenceKey)
+	if !isStored || row.deadline < x.now.earliest {
+		return nil
+	}
+	stored, err := DecodeFence(row.reply)
+	if x.failure = cmp.Or(x.failure, err); stored.Generation > fence.Generation || stored.Generation == fence.Generation && stored.Run != fence.Run {
+		return ErrRunSuperseded
+	}
+	return nil
+}
+
+// dropVoidRefunds applies conditions.CounterDeadlines to a written record. A counter that a refund has recreated has no deadline.
+func (x *executor) dropVoidRefunds(written *record, conditions *RowConditions) {
+	written.refunds = slices.DeleteFunc(written.refunds, func(r refund) bool {
+		index, isListed := conditions.findCounter(r.counter)
+		if !isListed || written.deadline == 0 || written.deadline > milliseconds(conditions.CounterDeadlines[index].DeadlineMilliseconds) {
+			return false
+		}
+		counter := x.fetchEntry(r.counter)
+		return !counter.hasValue || counter.deadline == 0
+	})
+}

@@ -1,0 +1,76 @@
+package command_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/testutil"
+)
+
+func (d *database) addMilliseconds(duration time.Duration) int64 {
+	return time.Duration(d.now.Add(duration)).Milliseconds()
+}
+
+func encodeKeyRows(t *testing.T, keys ...command.Key) (rows []command.Row) {
+	for _, key := range keys {
+		row, err := command.EncodeKey(key)
+		testutil.RequireNoError(t, err)
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+func TestFenceRefusesRowWritesOfEarlierRuns(t *testing.T) {
+	d, superseded := newDatabase(t), "-"+command.ErrRunSuperseded.Error()
+	deadline := d.addMilliseconds(time.Hour)
+	newFence := func(job string, generation uint32, run uint64) command.Fence {
+		return command.Fence{Job: job, Generation: generation, Run: run, DeadlineMilliseconds: deadline}
+	}
+	storeFence := func(fence command.Fence, expected string) {
+		t.Helper()
+		if reply := formatReply(d.submitOperation(command.CompileFence(fence, command.GetSlot([]byte("key"))))); reply != expected {
+			t.Fatalf("the fence %+v got %q; expected %q", fence, reply, expected)
+		}
+	}
+	writeKey := func(fence command.Fence, value, expected string) {
+		t.Helper()
+		options := command.RowOptions{Mode: command.RowModeOverwrite, Token: []byte(value), Conditions: command.RowConditions{Fence: fence}}
+		d.writeRows(encodeKeyRows(t, command.Key{Name: []byte("key"), Value: []byte(value)}), options, expected)
+	}
+	writeKey(command.Fence{}, "unfenced", ":0")
+	writeKey(newFence("job", 1, 7), "first", ":0")
+	storeFence(newFence("job", 3, 8), ":0")
+	storeFence(newFence("job", 3, 8), ":0")
+	storeFence(newFence("job", 3, 9), superseded)
+	storeFence(newFence("job", 1, 7), superseded)
+	writeKey(newFence("job", 1, 7), "earlier generation", superseded)
+	writeKey(newFence("job", 3, 9), "another run", superseded)
+	// A token holds in every run, also if a release without fences has recorded it.
+	writeKey(newFence("job", 3, 8), "first", ":0")
+	writeKey(newFence("job", 3, 8), "unfenced", ":0")
+	d.runScript("GET key => first")
+	writeKey(newFence("another job", 1, 7), "second", ":0")
+	d.runScript("advance 2h")
+	writeKey(newFence("job", 3, 8), "late", "-ERR the job is past its deadline")
+	d.runScript("GET key => second")
+}
+
+func TestRowWriteDropsRefundsThatExpiredWithTheirCounter(t *testing.T) {
+	d, stock := newDatabase(t), []byte("{e}stock")
+	deadline := d.addMilliseconds(time.Minute)
+	writeHold := func(name string, deadlineOffset, amount int64) {
+		hold := command.Key{Name: []byte(name), DeadlineMilliseconds: deadline + deadlineOffset, Refunds: []command.Refund{{Counter: stock, Amount: amount}}}
+		conditions := command.RowConditions{CounterDeadlines: []command.CounterDeadline{{Counter: stock, DeadlineMilliseconds: deadline}}}
+		d.writeRows(encodeKeyRows(t, hold), command.RowOptions{Mode: command.RowModeKeepRefunds, Conditions: conditions}, ":0")
+	}
+	d.writeRows(encodeKeyRows(t, command.Key{Name: stock, Value: []byte("0"), DeadlineMilliseconds: deadline}), command.RowOptions{Mode: command.RowModeKeepRefunds}, ":0")
+	writeHold("{e}early", -30_000, 1)
+	d.runScript("advance 40s\nsweep\nGET {e}stock => 1\nadvance 1h\nsweep\nadvance 1h\nsweep")
+	writeHold("{e}simultaneous", 0, 10)
+	d.runScript("sweep\nGET {e}stock => nil")
+	writeHold("{e}later", 1, 100)
+	d.runScript("sweep\nGET {e}stock => 100")
+	writeHold("{e}earlier", -1, 1000)
+	d.runScript("sweep\nGET {e}stock => 100")
+}

@@ -1,0 +1,58 @@
+package transfer
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
+	"github.com/vurelia/onetrip/internal/testutil"
+)
+
+func TestExportToFileIsWholeOrInvalid(t *testing.T) {
+	const lineBytes = 128 // so that every block ends with a line
+	c := startCluster(t, 1)
+	var commands [][]any
+	for index := range 100 {
+		name := fmt.Sprintf("{a}%03d", index)
+		commands = append(commands, []any{"SET", name, strings.Repeat("v", lineBytes-len(buildLines("", name)))})
+	}
+	c.runCommands(commands...)
+	runScript := func(script string) (path string, err error) {
+		path = filepath.Join(t.TempDir(), "keys.jsonl")
+		script = strings.ReplaceAll(script, "EXPORT", `"$0" export --address "$1"`)
+		return path, exec.CommandContext(t.Context(), "sh", "-c", script, clustertest.BuildExecutable(t), c.getOptions(0).Client.Address, path).Run()
+	}
+	for _, redirection := range []string{">", ">>"} {
+		path, err := runScript(`ulimit -f 4; EXPORT ` + redirection + ` "$2"`)
+		testutil.RequireError(t, err, "exit status 1")
+		c.runExecutable(1, "import", "--input", path)
+	}
+
+	path, err := runScript(`EXPORT > "$2" && (EXPORT && EXPORT >> "$2" && echo) >> "$2"`)
+	testutil.RequireNoError(t, err)
+	content, err := os.ReadFile(path)
+	testutil.RequireNoError(t, err)
+	expected := append(slices.Repeat(c.exportLines(""), 3), "\n")
+	requireEqualLines(t, slices.Sorted(strings.Lines(string(content))), slices.Sorted(slices.Values(expected)))
+}
+
+// A node of release 358d835 sends the same row streams as its backup holds.
+func TestExportDelaysDeadlinesByTheLagOfTheFirstRelease(t *testing.T) {
+	directory := extractLateClockBackup(t)
+	manifest, err := readManifest(directory)
+	testutil.RequireNoError(t, err)
+	var output strings.Builder
+	e := &export{output: &output}
+	for _, listed := range manifest.Files {
+		file, err := os.Open(getPartPath(directory, listed.FirstSlot))
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, errors.Join(e.writePart(listed.part, file), file.Close()))
+	}
+	requireContains(t, output.String(), fmt.Sprint(`"expires_at_ms":`, 7_000_000_000+5*365*24*3600))
+}

@@ -1,0 +1,77 @@
+package transfer
+
+import (
+	"io"
+	"os"
+	"regexp"
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/testutil"
+)
+
+// interruptImport leaves an import of keys with the value "stored" unfinished, after it has written all of them.
+func (c *testCluster) interruptImport(names ...string) (path string) {
+	c.t.Helper()
+	path, client := writeInput(c.t, buildLines("stored", names...)), c.connectClient()
+	c.interruptTransfer(func() bool {
+		var keyCount int64
+		waitUntil(c.t, func() (err error) {
+			keyCount, err = client.Exists(c.t.Context(), names...).Result()
+			return err
+		})
+		return keyCount == int64(len(names))
+	}, bindImport(path))
+	return path
+}
+
+// findContinuedID returns the argument of --continues that a refused import has suggested.
+func findContinuedID(t *testing.T, output string) string {
+	t.Helper()
+	requireContains(t, output, "--continues ")
+	return regexp.MustCompile(`--continues (\w+)`).FindStringSubmatch(output)[1]
+}
+
+func TestImportDeletesOnlyWhatItsSourceStored(t *testing.T) {
+	shared := startCluster(t, 1)
+
+	shared.runSubtest("another source shares one key", func(t *testing.T, c *testCluster) {
+		c.interruptImport("{a}schema", "{a}order1", "{a}order2")
+		c.runExecutable(0, "import", "--input", writeInput(t, buildLines("new", "{a}schema", "{a}price")), "--stale-keys", "delete")
+		requireEqualLines(t, c.exportLines("{a}order"), []string{buildLines("stored", "{a}order1"), buildLines("stored", "{a}order2")})
+	})
+
+	shared.runSubtest("another location shares most keys", func(t *testing.T, c *testCluster) {
+		c.interruptImport("{b}1", "{b}2", "{b}lost")
+		arguments := []string{"import", "--input", writeInput(t, buildLines("new", "{b}1", "{b}2")), "--stale-keys", "delete"}
+		id := findContinuedID(t, c.runExecutable(1, arguments...))
+		c.expectReply("[stored stored]", "MGET", "{b}1", "{b}lost")
+		requireContains(t, c.runExecutable(1, append(arguments, "--continues", "unknown")...), `no import "unknown"`)
+		c.runExecutable(0, append(arguments, "--continues", id)...)
+		c.expectReply("[new <nil>]", "MGET", "{b}1", "{b}lost")
+	})
+
+	shared.runSubtest("clients write lost keys before and after the check", func(t *testing.T, c *testCluster) {
+		path := c.interruptImport("{c}kept", "{c}lost:before", "{c}lost:later", "{c}lost:unchanged")
+		c.runCommands([]any{"SET", "{c}lost:before", "client"})
+		testutil.RequireNoError(t, os.WriteFile(path, []byte(buildLines("new", "{c}kept")), 0o600))
+		source, err := OpenFileSource(path)
+		testutil.RequireNoError(t, err)
+		defer func() { _ = source.Close() }()
+		isDeletion := func(r recordedRequest) bool { return r.hasMode(command.RowModeDeleteEqual) }
+		options := c.suspendBefore(isDeletion, func() { c.runCommands([]any{"SET", "{c}lost:later", "client"}) })
+		_, err = Import(t.Context(), ImportOptions{Options: options, StaleKeys: StaleKeysDelete, Rejections: io.Discard}, source)
+		testutil.RequireNoError(t, err)
+		requireEqualLines(t, c.exportLines("{c}lost"), []string{buildLines("client", "{c}lost:before"), buildLines("client", "{c}lost:later")})
+	})
+}
+
+func TestResumedImportReportsKeysThatChangedMeanwhile(t *testing.T) {
+	c := startCluster(t, 1)
+	path := c.interruptImport("{a}changed", "{a}deleted", "{a}intact")
+	c.runCommands([]any{"SET", "{a}changed", "client"}, []any{"DEL", "{a}deleted"})
+	requireContains(t, c.runExecutable(1, "import", "--input", path), `key "{a}changed"`, `key "{a}deleted"`, "2 keys, such as the listed ones")
+	c.expectReply("[client <nil>]", "MGET", "{a}changed", "{a}deleted")
+	c.runExecutable(0, "import", "--input", path)
+	c.expectReply("[stored stored]", "MGET", "{a}changed", "{a}deleted")
+}
