@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/order"
 )
 
@@ -56,4 +57,26 @@ func TestRightClockTakesNoHoldoverFromFrozenPeers(t *testing.T) {
 	s.startNodes(3)
 	s.runFor(observationLifetime + startDuration)
 	s.expectIntervals(duration + closedMargin)
+}
+
+func TestSuspendOfAPeerDoesNotAgeItsLaterInstants(t *testing.T) {
+	s := newRunningSimulation(t)
+	s.freezeNodes(10*time.Second, 0, 1)
+	start := order.Uptime{Process: uint64(s.nodes[0].boot), Elapsed: s.readClocks(0).monotonic + time.Nanosecond}
+	if excess := s.nodes[1].takeSnapshot(s.readClocks(1)).boundTime(start).Sub(initialWall.Add(s.now)); excess < 0 || excess > closedMargin {
+		t.Errorf("the bound is %v after the true time; expected 0 to %v", excess, closedMargin)
+	}
+}
+
+func TestStepOfMostWallClocksExpiresNothingEarly(t *testing.T) {
+	s := newRunningSimulation(t)
+	s.isMajorityWrong = true
+	s.setWallSkews(largeSkew, largeSkew, largeSkew, largeSkew)
+	s.runFor(2 * closingTime)
+	knownissue.ExpectFailure(t, func() error {
+		if lead := s.nodes[0].readInterval(s.readClocks(0)).Earliest.Sub(initialWall.Add(s.now)); lead > 0 {
+			return fmt.Errorf("the lower end is %v after the true time", lead)
+		}
+		return nil
+	})
 }

@@ -14,15 +14,21 @@ const confirmationPollInterval = 5 * time.Millisecond
 type uptimeSnapshot struct {
 	instant time.Duration
 	// latest is the interval's upper end, or zero unless the interval was closed.
-	latest order.Timestamp
-	// uptimes had certainly been reached.
-	uptimes []order.Uptime
+	latest  order.Timestamp
+	uptimes []knownUptime
+}
+
+// knownUptime is a process's monotonic clock, extrapolated to the snapshot from lastReading. That clock may have stood
+// still since, so it tells the age of no later instant.
+type knownUptime struct {
+	order.Uptime
+	lastReading time.Duration
 }
 
 // boundTime subtracts from latest the time that had certainly passed since start, which precedes the snapshot.
 func (s uptimeSnapshot) boundTime(start order.Uptime) order.Timestamp {
 	for _, uptime := range s.uptimes {
-		if uptime.Process == start.Process && s.latest != 0 {
+		if uptime.Process == start.Process && start.Elapsed <= uptime.lastReading && s.latest != 0 {
 			age := max(uptime.Elapsed-start.Elapsed, 0)
 			return s.latest.Add(age/driftDivisor - age)
 		}
@@ -31,16 +37,20 @@ func (s uptimeSnapshot) boundTime(start order.Uptime) order.Timestamp {
 }
 
 func (e *estimator) takeSnapshot(now reading) uptimeSnapshot {
-	snapshot := uptimeSnapshot{instant: now.monotonic, uptimes: make([]order.Uptime, 0, len(e.peers)+1)}
+	snapshot := uptimeSnapshot{instant: now.monotonic, uptimes: e.listUptimes(now.monotonic)}
 	if interval := e.readInterval(now); interval.IsClosed() {
 		snapshot.latest = interval.Latest
 	}
-	snapshot.uptimes = append(snapshot.uptimes, order.Uptime{Process: uint64(e.boot), Elapsed: now.monotonic})
-	for _, peer := range e.peers {
-		elapsed := peer.lastProbe.sendTime.monotonic + now.monotonic - peer.receiveTime
-		snapshot.uptimes = append(snapshot.uptimes, order.Uptime{Process: uint64(peer.lastProbe.boot), Elapsed: elapsed})
-	}
 	return snapshot
+}
+
+func (e *estimator) listUptimes(instant time.Duration) []knownUptime {
+	uptimes := append(make([]knownUptime, 0, len(e.peers)+1), knownUptime{order.Uptime{Process: uint64(e.boot), Elapsed: instant}, instant})
+	for _, peer := range e.peers {
+		sendTime := peer.lastProbe.sendTime.monotonic
+		uptimes = append(uptimes, knownUptime{order.Uptime{Process: uint64(peer.lastProbe.boot), Elapsed: sendTime + instant - peer.receiveTime}, sendTime})
+	}
+	return uptimes
 }
 
 // confirmSnapshot raises snapshot.latest to the bound from the samples that were taken after it (rule T9). It
@@ -49,6 +59,7 @@ func (e *estimator) confirmSnapshot(snapshot *uptimeSnapshot, now reading) bool 
 	offset, hasMajority := e.interval.boundOffsetAt(snapshot.instant, e.collectSamples(now))
 	if hasMajority && snapshot.latest != 0 {
 		snapshot.latest = max(snapshot.latest, order.Timestamp(snapshot.instant+offset))
+		snapshot.uptimes = e.listUptimes(snapshot.instant)
 	}
 	return hasMajority
 }

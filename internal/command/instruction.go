@@ -38,7 +38,7 @@ const (
 	opcodeSweepKeys       // amount: the number of words at the end that are only counters
 	opcodeSweepTokens     // words: storage keys of tokens
 	opcodeWriteRows       // words: storage key, value, storage key, value...; amount: the RowMode
-	opcodeSettle          // amount, lowerBound: the start of a provisional deadline; upperBound: its latest time
+	opcodeSettle          // amount, lowerBound: the start of a provisional deadline; upperBound: its latest time, or with optionIfEarlier its least age
 	opcodeRaiseTokenBound // amount: the horizon
 	opcodeClearTombstones // amount: the latest tombstone to clear
 	opcodeCount

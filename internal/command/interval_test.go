@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/order"
 )
 
@@ -110,18 +111,18 @@ func TestProvisionalDeadlineIsSettled(t *testing.T) {
 			above 0s
 			PTTL hold => :20000
 			PEXPIRETIME hold => :` + formatTime(30*time.Second),
-		"a refused extension is a minimum": `
+		"a later final deadline is a minimum": `
 			above 2h
 			SET hold ann EX 30
 			above 0s
-			EXPIRE hold 600 GT => :0
+			EXPIRE hold 600 GT => :1
 			settle
 			TTL hold => :600`,
 		"GT never shortens a final deadline": `
 			SET hold ann EX 600
 			above 2h
 			EXPIRE hold 0 GT => :0
-			EXPIRE hold 30 GT => :1
+			EXPIRE hold 30 GT => :0
 			above 0s
 			settle
 			TTL hold => :600`,
@@ -134,7 +135,7 @@ func TestProvisionalDeadlineIsSettled(t *testing.T) {
 			EXPIRE long 30 GT => :0
 			EXPIRE short 30 GT => :1
 			above 4h
-			EXPIRE long 30 GT => :1
+			EXPIRE long 30 GT => :0
 			above 0s
 			below 0s
 			settle
@@ -147,6 +148,57 @@ func TestProvisionalDeadlineIsSettled(t *testing.T) {
 			WATCH hold
 			settle
 			MULTI GET hold => *1 ann`,
+	})
+}
+
+func TestConditionalDeadlineInAnOpenInterval(t *testing.T) {
+	for _, width := range []string{"above 2h", "below 2h"} {
+		for _, test := range []struct{ lines, reply, remaining string }{
+			{"EXPIRE hold 2 LT", ":1", ":2"},
+			{"EXPIRE hold 900 LT", ":0", ":600"},
+			{"EXPIRE hold 900 GT", ":1", ":900"},
+			{"EXPIRE hold 100 LT \n EXPIRE hold 2 LT", ":1", ":2"},
+			{"EXPIRE hold 3 \n EXPIRE hold 100 LT", ":0", ":3"},
+			{"EXPIRE hold 3 \n PEXPIREAT hold " + formatTime(time.Hour) + " LT", ":0", ":3"},
+			{"EXPIRE hold 300 \n PEXPIREAT hold " + formatTime(time.Minute) + " LT", ":1", ":60"},
+			{"EXPIRE hold 18 \n PEXPIRE hold -9223372036854775808 GT", ":0", ":18"},
+		} {
+			if width == "above 2h" { // The lower end is right, so the reply is too.
+				test.lines += " => " + test.reply
+			}
+			newDatabase(t).runScript("SET hold ann EX 600\n" + width + "\n" + test.lines + "\nabove 0s\nbelow 0s\nsettle\nTTL hold => " + test.remaining)
+		}
+	}
+}
+
+func TestDurationEndsWhileTheIntervalStaysOpen(t *testing.T) {
+	database, search := newDatabase(t), command.ElapsedSearch{}
+	runSweeps := func(duration time.Duration) {
+		for end := database.now.Add(duration); database.now < end; database.now = database.now.Add(100 * time.Millisecond) {
+			for _, operation := range search.CollectSettlements(database.state, database.state, func() time.Duration { return database.now.Sub(startTime) }, 1) {
+				database.proposeOperation(operation)
+			}
+			database.sweepExpired()
+		}
+	}
+	database.runScript("above 2h \n below 2h \n SET other v EX 600 \n MULTI SET {s}hold ann EX 3; ONEXPIRE {s}hold {s}stock 1; SET {s}long bob EX 600")
+	runSweeps(3 * time.Second)
+	database.runScript("GET {s}hold => ann")
+	runSweeps(time.Second)
+	database.runScript("GET {s}stock => 1 \n above 0s \n below 0s \n settle \n TTL {s}long => :596")
+}
+
+func TestDeadlineIsExactWhileTheIntervalIsOpen(t *testing.T) {
+	database := newDatabase(t)
+	database.runScript("SET short ann EX 30 \n SET long bob EX 600 \n advance 1m \n below 1h")
+	short := database.runLine("GET short")
+	database.runScript("below 0s \n above 1h")
+	remaining := database.runLine("TTL long")
+	knownissue.ExpectFailure(t, func() error {
+		if short != "nil" || remaining != ":540" {
+			return fmt.Errorf("an overdue key is %s and a TTL is %s; expected nil and :540", short, remaining)
+		}
+		return nil
 	})
 }
 

@@ -15,7 +15,7 @@ const provisionalIndexTime milliseconds = 0
 // width. Once the interval has closed, the sweep settles it.
 type provisionalDeadline struct {
 	// The true deadline is the latest of minimum and the ends of terms, which has one element for each process at most.
-	// Without terms the deadline is final.
+	// It is never after the record's deadline. Without terms that deadline is final.
 	terms   []deadlineTerm
 	minimum milliseconds
 }
@@ -103,33 +103,31 @@ func (x *executor) updateProvisionalRow(e *entry) {
 
 // runSettle has no effect on a deadline that was replaced since the sweep read it. It invalidates no WATCH.
 func (x *executor) runSettle(i *instruction, e *entry) {
-	p, start := &e.provisional, order.Uptime{Process: uint64(i.amount), Elapsed: time.Duration(i.lowerBound)}
-	if index := slices.IndexFunc(p.terms, func(t deadlineTerm) bool { return t.start == start }); index >= 0 {
-		p.minimum, e.isDirty = max(milliseconds(i.upperBound)+p.terms[index].duration, p.minimum), true
-		if p.terms = slices.Delete(p.terms, index, index+1); len(p.terms) == 0 {
-			x.setDeadline(e, min(p.minimum, e.deadline))
-		}
-	}
 	x.reply.writeConstant(replyOK)
+	p, start := &e.provisional, order.Uptime{Process: uint64(i.amount), Elapsed: time.Duration(i.lowerBound)}
+	index := slices.IndexFunc(p.terms, func(t deadlineTerm) bool { return t.start == start })
+	switch {
+	case index < 0:
+		return
+	case !i.hasOption(optionIfEarlier):
+		p.minimum = max(milliseconds(i.upperBound)+p.terms[index].duration, p.minimum)
+	case p.terms[index].duration >= milliseconds(i.upperBound):
+		return
+	}
+	if p.terms, e.isDirty = slices.Delete(p.terms, index, index+1), true; len(p.terms) == 0 {
+		x.setDeadline(e, min(p.minimum, e.deadline))
+	}
 }
 
 // CollectProvisional returns proposals that settle the provisional deadlines of whole slots, until limit is reached.
 // The keys that one write set share a proposal, so they still expire together. boundTime returns a time that is not
 // before the given past instant, or zero if it has no close bound. Proposing one twice is safe.
 func CollectProvisional(rows RowReader, boundTime func(order.Uptime) order.Timestamp, limit int) (operations []Operation) {
-	for _, group := range groupProvisional(rows, limit) {
-		bound := convertTimestamp(boundTime(group.start))
-		if bound == 0 {
-			continue
+	groups, _ := groupProvisional(rows, rows, nil, limit)
+	for _, group := range groups {
+		if bound := convertTimestamp(boundTime(group.start)); bound != 0 {
+			operations = append(operations, group.buildSettlement(0, bound))
 		}
-		settle := program{isTransaction: true}
-		for _, key := range group.keys {
-			settle.instructions = append(settle.instructions, instruction{
-				opcode: opcodeSettle, options: optionAmount | optionLowerBound | optionUpperBound, words: [][]byte{key},
-				amount: int64(group.start.Process), lowerBound: int64(group.start.Elapsed), upperBound: int64(bound),
-			})
-		}
-		operations = append(operations, settle.buildOperation(KindWrite, group.slot, settle.hashClientKeys()))
 	}
 	return operations
 }
@@ -141,7 +139,19 @@ type provisionalGroupID struct {
 
 type provisionalGroup struct {
 	provisionalGroupID
-	keys [][]byte
+	keys        [][]byte
+	minDuration milliseconds
+}
+
+func (g provisionalGroup) buildSettlement(condition option, upperBound milliseconds) Operation {
+	settle := program{isTransaction: true}
+	for _, key := range g.keys {
+		settle.instructions = append(settle.instructions, instruction{
+			opcode: opcodeSettle, options: optionAmount | optionLowerBound | optionUpperBound | condition, words: [][]byte{key},
+			amount: int64(g.start.Process), lowerBound: int64(g.start.Elapsed), upperBound: int64(upperBound),
+		})
+	}
+	return settle.buildOperation(KindWrite, g.slot, settle.hashClientKeys())
 }
 
 // getProvisionalRange returns the range of the expiry index that lists provisional deadlines. All deadlines follow it.
@@ -149,12 +159,17 @@ func getProvisionalRange() (from, to []byte) {
 	return appendExpiryKey(nil, provisionalIndexTime, []byte{rowRecord}), appendExpiryKey(nil, provisionalIndexTime+1, []byte{rowRecord})
 }
 
-func groupProvisional(rows RowReader, limit int) (groups []provisionalGroup) {
+// groupProvisional scans index from cursor, unless that is nil. nextCursor is the first row that it left, or nil.
+func groupProvisional(rows RowReader, index RowScanner, cursor []byte, limit int) (groups []provisionalGroup, nextCursor []byte) {
 	var recordKeys [][]byte
 	from, to := getProvisionalRange()
-	rows.Scan(from, to, func(expiryKey, _ []byte) bool {
+	if cursor != nil {
+		from = cursor
+	}
+	index.Scan(from, to, func(expiryKey, _ []byte) bool {
 		recordKey := expiryKey[expiryPrefixBytes:]
 		if count := len(recordKeys); count >= limit && decodeSlot(recordKey) != decodeSlot(recordKeys[count-1]) {
+			nextCursor = slices.Clone(expiryKey)
 			return false
 		}
 		recordKeys = append(recordKeys, slices.Clone(recordKey))
@@ -165,10 +180,11 @@ func groupProvisional(rows RowReader, limit int) (groups []provisionalGroup) {
 		for _, term := range readRecord(rows, recordKey).provisional.terms {
 			id := provisionalGroupID{decodeSlot(recordKey), term.start}
 			if _, exists := indexes[id]; !exists {
-				indexes[id], groups = len(groups), append(groups, provisionalGroup{provisionalGroupID: id})
+				indexes[id], groups = len(groups), append(groups, provisionalGroup{provisionalGroupID: id, minDuration: term.duration})
 			}
-			groups[indexes[id]].keys = append(groups[indexes[id]].keys, recordKey[recordPrefixBytes:])
+			group := &groups[indexes[id]]
+			group.keys, group.minDuration = append(group.keys, recordKey[recordPrefixBytes:]), min(group.minDuration, term.duration)
 		}
 	}
-	return groups
+	return groups, nextCursor
 }

@@ -74,6 +74,9 @@ func (x *executor) runExpire(i *instruction, e *entry) {
 	deadline, hasDeadline := i.getDeadline(x.now.latest), e.deadline != 0
 	if i.expiresBy(x.now) {
 		deadline = i.getDeadline(x.now.earliest)
+	} else if e.hasValue && hasDeadline && i.hasOption(optionIfLater|optionIfEarlier) && !x.usesLegacyRules {
+		x.reply.writeBoolean(x.combineDeadlines(i, e))
+		return
 	}
 	isRefused := !e.hasValue ||
 		i.hasOption(optionIfNoDeadline) && hasDeadline ||
@@ -85,7 +88,7 @@ func (x *executor) runExpire(i *instruction, e *entry) {
 		otherDeadline, other = e.deadline, e.provisional
 		x.applyDeadlineOptions(i, e)
 	}
-	if i.hasOption(optionIfLater) { // An open interval does not tell which of the two deadlines is later.
+	if i.hasOption(optionIfLater) && x.usesLegacyRules {
 		e.extendProvisional(otherDeadline, other)
 	}
 	x.reply.writeBoolean(!isRefused)

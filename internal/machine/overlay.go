@@ -53,6 +53,8 @@ type overlay struct {
 	position   order.Position // of the executing proposal
 	// residentValues holds the short rows that the current command got from the store's row table.
 	residentValues []byte
+	// copiedLongBytes is the size of the long rows that it got from there.
+	copiedLongBytes int
 	// These are set by prefetch.
 	hasFoundStoredBody, hasFoundPendingRow bool
 	// storedRow is the buffer of GetStoredRow.
@@ -95,6 +97,7 @@ func (o *overlay) addRow(key []byte) *row {
 
 // releaseValues invalidates the results of getValue.
 func (o *overlay) releaseValues() {
+	o.copiedLongBytes = 0
 	if o.residentValues = o.residentValues[:0]; cap(o.residentValues) > maxRetainedBufferSize {
 		o.residentValues = nil
 	}
@@ -216,7 +219,7 @@ func (o *overlay) findResident(key []byte) (v version, isKnown bool) {
 		o.residentValues = values
 		return version{value: slices.Clip(values[start:]), exists: exists}, true
 	}
-	o.residentValues = values[:start]
+	o.residentValues, o.copiedLongBytes = values[:start], o.copiedLongBytes+len(values)-start
 	r := o.addRow(key)
 	r.version = newStoredVersion(r.key, values[start:], exists)
 	r.value = bytes.Clone(r.value)
@@ -307,7 +310,7 @@ func (o *overlay) dropRows() {
 
 // memoryState is a command.State in which a record that only the disk has is estimated. It serves
 // PreviewWrite, which precedes the prefetch: a key that it misses costs a second proposal, but a
-// read from disk would delay every command of the partition.
+// read from disk would delay every command of the partition. So would a copy of many long rows.
 type memoryState struct{ state }
 
 func (s memoryState) GetRecord(row *rowkey.Lookup) ([]byte, *command.Body, bool) {
@@ -315,8 +318,10 @@ func (s memoryState) GetRecord(row *rowkey.Lookup) ([]byte, *command.Body, bool)
 	if encoded, body, exists, isFound := o.findPrepared(row); isFound {
 		return encoded, body, exists
 	}
-	if c, r := o.findKey(storageKey); r != nil && r.isPending || c == nil && r == nil && !o.store.IsResident() && !o.isResident(storageKey) {
-		return s.machine.options.Cache.GetLengthTable().EstimateRecord(storageKey)
+	lengths := s.machine.GetLengthTable()
+	isTooLong := o.copiedLongBytes >= command.MaxValueBytes && lengths.GetRowLength(storageKey) > 0
+	if c, r := o.findKey(storageKey); r != nil && r.isPending || c == nil && r == nil && (isTooLong || !o.store.IsResident() && !o.isResident(storageKey)) {
+		return lengths.EstimateRecord(storageKey)
 	}
 	return s.state.GetRecord(row)
 }

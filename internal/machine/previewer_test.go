@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/store"
 )
 
 func TestStorePreviewerFindsRefundsAndLongValuesDuringExecution(t *testing.T) {
@@ -35,5 +37,35 @@ func TestStorePreviewerFindsRefundsAndLongValuesDuringExecution(t *testing.T) {
 	}
 	if preview := previewer.PreviewWrite(now, compileLine(t, "APPEND long x").Payload); len(preview.RewrittenBytes) != 1 {
 		t.Errorf("the rewritten values are %v, expected one", preview.RewrittenBytes)
+	}
+}
+
+// copyCountingStore counts the bytes that GetResident copies.
+type copyCountingStore struct {
+	store.Store
+	copiedBytes int
+}
+
+func (s *copyCountingStore) GetResident(buffer, key []byte) (extended []byte, exists, isKnown bool) {
+	extended, exists, isKnown = s.Store.GetResident(buffer, key)
+	s.copiedBytes += len(extended) - len(buffer)
+	return extended, exists, isKnown
+}
+
+func TestPreviewCopiesFewLongValues(t *testing.T) {
+	const keyCount, valueBytes = 64, command.MaxValueBytes / 8
+	d, _ := newHookedDriver(t, largeLimits)
+	line := "DEL"
+	for index := range keyCount {
+		d.requireReply(fmt.Sprintf("SET {e}%d %s", index, strings.Repeat("v", valueBytes)), "OK")
+		line += fmt.Sprintf(" {e}%d", index)
+	}
+	d.Checkpoint(d.position, nil)
+	d.waitUntilApplied()
+	d.overlay.dropRows()
+	counting := &copyCountingStore{Store: d.overlay.store}
+	d.overlay.store = counting
+	if d.PreviewWrite(d.position.Timestamp, compileLine(t, line).Payload); counting.copiedBytes == 0 || counting.copiedBytes > 2*command.MaxValueBytes {
+		t.Errorf("the preview copied %d of %d bytes; expected 1 to %d", counting.copiedBytes, keyCount*valueBytes, 2*command.MaxValueBytes)
 	}
 }

@@ -71,6 +71,11 @@ func (m *Machine) CollectProvisional(boundTime func(order.Uptime) order.Timestam
 	return command.CollectProvisional(&m.sweep, boundTime, limit)
 }
 
+// CollectElapsed replaces CollectProvisional while the interval is open, and settles only the deadlines that have passed.
+func (m *Machine) CollectElapsed(readMonotonic func() time.Duration, limit int) []command.Operation {
+	return m.sweep.elapsedSearch.CollectSettlements(&m.sweep, command.ScanFunc(m.sweep.scanUncollected), readMonotonic, limit)
+}
+
 // sweepState is the command.RowReader of the sweep, which scans indexes from their start and deletes
 // what it finds. It remembers the range at each start that has no row, so each tombstone is skipped
 // once rather than in every sweep until a compaction drops it.
@@ -80,6 +85,7 @@ type sweepState struct {
 	slots            slotmap.Table
 	collectedAt      map[string]order.Timestamp // by index row
 	boundCollectedAt order.Timestamp
+	elapsedSearch    command.ElapsedSearch
 
 	mutex sync.Mutex // shared with the writer
 	// emptyRanges maps from to to. The store has no row in [from, to), apart from a batch that the

@@ -17,6 +17,8 @@ const freezeDuration = 2 * time.Hour
 type freezableMonitor struct {
 	*clock.Monitor
 	hasFrozen atomic.Bool
+	// isOpen raises the upper end by freezeDuration.
+	isOpen atomic.Bool
 }
 
 func (m *freezableMonitor) RequestSamples() {
@@ -30,6 +32,9 @@ func (m *freezableMonitor) ReadInterval() order.Interval {
 		now.Earliest, now.Latest, now.WallTime = now.Earliest.Add(-freezeDuration), now.Latest.Add(-freezeDuration), now.WallTime.Add(-freezeDuration)
 		now.SampleAge += freezeDuration
 	}
+	if m.isOpen.Load() && now.Latest != 0 {
+		now.Latest, now.Uptime = now.Latest.Add(freezeDuration), order.Uptime{Process: 1, Elapsed: time.Duration(now.Earliest)}
+	}
 	return now
 }
 
@@ -39,6 +44,18 @@ func TestFrozenOriginSetsNoEarlyDeadline(t *testing.T) {
 	replicas[1].options.Monitor.(*freezableMonitor).hasFrozen.Store(true)
 	waitForReply(t, replicas[1], "+OK", "SET", "hold", "1", "EX", "3600")
 	waitForReply(t, replicas[0], ":1", "EXISTS", "hold")
+}
+
+func TestHoldIsRefundedWhileTheIntervalStaysOpen(t *testing.T) {
+	replicas := newReplicas(t, disktest.New(1), disktest.New(2), disktest.New(3))
+	for _, p := range replicas {
+		p.options.Monitor.(*freezableMonitor).isOpen.Store(true)
+	}
+	runReplicas(t, replicas)
+	waitForReply(t, replicas[1], "+OK", "SET", "{s}hold", "1")
+	waitForReply(t, replicas[1], "+OK", "ONEXPIRE", "{s}hold", "{s}stock", "1")
+	waitForReply(t, replicas[1], ":1", "ONCE", "token", "PEXPIRE", "{s}hold", "100")
+	waitForReply(t, replicas[1], "$1\r\n1", "GET", "{s}stock")
 }
 
 func TestStampBecomesOutdatedUnlessLaterSamplesConfirmIt(t *testing.T) {

@@ -145,6 +145,9 @@ func (p *Partition) allocateOperation() *startedOperation {
 func (p *Partition) finishOperation(started *startedOperation, result replica.Result) {
 	p.admission.finishRequest(started.cost)
 	p.admission.releaseCharge(started.charge)
+	if string(result.Reply) == command.ReplyRefundBacklog {
+		result.Outcome = replica.OutcomeOverloaded
+	}
 	if result.Outcome != replica.OutcomeExecuted {
 		started.done(p.getRefusal(result.Outcome))
 	} else {

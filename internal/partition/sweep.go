@@ -64,6 +64,8 @@ func (p *Partition) runSweeper(ctx context.Context) {
 		}
 		if now.IsClosed() && status.IsCoordinator {
 			operations = append(operations, p.collectSettlements(ctx)...)
+		} else if status.IsCoordinator {
+			operations = append(operations, p.options.Machine.CollectElapsed(func() time.Duration { return time.Since(p.start) }, rowLimit)...)
 		}
 		if len(operations) == 0 {
 			continue

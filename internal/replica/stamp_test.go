@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/knownissue"
 )
 
 // stampingMachine appends stamp to each proposed payload, and defers it while stamp is empty.
@@ -58,4 +60,25 @@ func TestEachAttemptWaitsForItsOwnStamp(t *testing.T) {
 	exchangeMessages(a, b, c)
 	passCloseDeadline(a, b, c)
 	b.requireValue("x2")
+}
+
+// Site 2 is silent, so the census cannot rule out that it has accepted the stamp that site 1 rejects.
+func TestSealCommitsNoOutdatedStamp(t *testing.T) {
+	a, b, _ := startNodes(t, buildTestPlan(false))
+	machine := &stampingMachine{StateMachine: a.executor.machine, stamp: "1"}
+	a.executor.machine, b.executor.machine = machine, &stampingMachine{StateMachine: b.executor.machine, outdatedStamp: "1"}
+	a.submitRequest("x")
+	a.sendTo()
+	machine.stamp = "2"
+	exchangeMessages(a, b)
+	sealed := a.epochs.getEpoch(1)
+	a.startBallot(sealed, topicSeal)
+	exchangeMessages(a, b)
+	requireCondition(t, sealed.seal != nil && b.counters.Rejections == 1, "the epoch is sealed after one rejection")
+	knownissue.ExpectFailure(t, func() error {
+		if b.state.value == "x1" {
+			return errors.New("the proposal executed with its outdated stamp")
+		}
+		return nil
+	})
 }
