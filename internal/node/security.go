@@ -68,7 +68,7 @@ func (a accessControl) reloadUsers() error {
 	return nil
 }
 
-// addReloadTask calls reload whenever one of the files has changed.
+// addReloadTask calls reload whenever one of the files has changed, until it succeeds.
 func (n *node) addReloadTask(subject string, reload func() error, paths ...string) {
 	hasFailed := prometheus.NewGauge(prometheus.GaugeOpts{
 		Name: "onetrip_reload_failed", Help: "1 if the last reload failed, so that the previous state is in use.",
@@ -83,10 +83,11 @@ func (n *node) addReloadTask(subject string, reload func() error, paths ...strin
 				return
 			case <-ticks:
 			}
-			if !watcher.PollChange() {
+			isNewResult, err := watcher.PollAndReload(reload)
+			if !isNewResult {
 				continue
 			}
-			if err := reload(); err != nil {
+			if err != nil {
 				hasFailed.Set(1)
 				n.logger.Error("reload failed; the previous state stays in use", "subject", subject, "error", err)
 			} else {

@@ -131,3 +131,28 @@ func TestWatcherReportsEachSettledChangeOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestFailedReloadIsRetriedUntilItSucceeds(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "watched")
+	watcher := NewFileWatcher(path)
+	for index, step := range []struct {
+		content                       string
+		result                        error
+		expectsCall, expectsNewResult bool
+	}{
+		{"a", nil, false, false}, {"", os.ErrPermission, true, true}, {"", os.ErrPermission, true, false},
+		{"ab", nil, false, false}, {"", os.ErrPermission, true, true}, {"", nil, true, true}, {"", nil, false, false},
+	} {
+		if step.content != "" {
+			testutil.RequireNoError(t, os.WriteFile(path, []byte(step.content), 0o600))
+		}
+		wasCalled := false
+		isNewResult, err := watcher.PollAndReload(func() error {
+			wasCalled = true
+			return step.result
+		})
+		if wasCalled != step.expectsCall || isNewResult != step.expectsNewResult || !errors.Is(err, step.result) {
+			t.Errorf("poll %d: wasCalled is %t, isNewResult %t and the error %v; expected %+v", index, wasCalled, isNewResult, err, step)
+		}
+	}
+}

@@ -10,6 +10,8 @@ type FileWatcher struct {
 	paths []string
 	// polled is the state at the last poll, and reported that at the last reported change.
 	polled, reported []os.FileInfo
+	// hasFailed is set while the last call of a reload function has failed.
+	hasFailed bool
 }
 
 // NewFileWatcher returns a watcher that also reports the files' first state, which may differ from what
@@ -29,6 +31,19 @@ func (w *FileWatcher) PollChange() bool {
 	}
 	w.reported = w.polled
 	return true
+}
+
+// PollAndReload calls reload after a change, and after a failure at each poll at which the files are unchanged: the cause
+// may lie outside their content, as with an owner or a certificate's validity. isNewResult is false for a repeated failure.
+func (w *FileWatcher) PollAndReload(reload func() error) (isNewResult bool, err error) {
+	hasChanged := w.PollChange()
+	shouldRetry := w.hasFailed && slices.EqualFunc(w.polled, w.reported, isSameVersion)
+	if !hasChanged && !shouldRetry {
+		return false, nil
+	}
+	err = reload()
+	w.hasFailed = err != nil
+	return hasChanged || err == nil, err
 }
 
 func isSameVersion(left, right os.FileInfo) bool {

@@ -121,7 +121,7 @@ func (c *connection) readRequests() (isFinished bool) {
 			return false
 		case errors.As(err, new(resp.LimitError)):
 			c.rejectCommand(arguments, err)
-		case errors.As(err, new(resp.ProtocolError)):
+		case errors.As(err, new(resp.ProtocolError)), errors.Is(err, errLoginRequired):
 			c.queueError(err)
 			return true
 		default:

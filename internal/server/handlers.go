@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/resp"
 	"github.com/vurelia/onetrip/internal/security"
 )
@@ -118,7 +119,8 @@ func (c *connection) handleHello(arguments [][]byte) ([]byte, error) {
 			return nil, err
 		}
 	}
-	if c.server.options.Users != nil && updated.account == nil {
+	if c.server.options.Users != nil && (updated.account == nil || updated.account.GetRole() == config.RoleNone) {
+		c.quitIfLoginIsRevoked()
 		return nil, errHelloLogin
 	}
 	c.setIdentity(updated)

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/fiber"
 	"github.com/vurelia/onetrip/internal/router"
 )
@@ -32,11 +33,14 @@ func (i *clientInput) Read(buffer []byte) (int, error) {
 		c.inputWait.beginWait(now.Sub(c.startTime))
 		deadline = now.Add(c.server.options.ReadTimeout)
 	}
-	if c.server.options.Users == nil || c.identity.account != nil {
+	if c.getRole() != config.RoleNone {
 		i.loginBytes, i.loginDeadline = 0, time.Time{}
 		return c.readSocket(buffer, deadline)
 	}
 	if i.loginBytes == maxLoginBytes {
+		if c.identity.account != nil {
+			return 0, errLoginRequired
+		}
 		return 0, errLoginSize
 	}
 	if i.loginDeadline.IsZero() {

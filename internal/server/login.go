@@ -51,8 +51,7 @@ func (c *connection) authorizeCommand(spec *command.Spec) error {
 	case role >= config.RoleReadWrite:
 		return nil
 	case role == config.RoleNone && !slices.Contains(spec.Flags, "no_auth"):
-		// A client whose user or password is gone must reconnect, since libraries log in only then.
-		c.isQuitting = c.identity.account != nil
+		c.quitIfLoginIsRevoked()
 		return errLoginRequired
 	case isWriteCommand(spec):
 		return c.newPermissionError(spec.Name)
@@ -66,6 +65,9 @@ func (c *connection) authorizeCommand(spec *command.Spec) error {
 	}
 	return nil
 }
+
+// quitIfLoginIsRevoked makes a client without a role reconnect if it had logged in, since libraries log in only then.
+func (c *connection) quitIfLoginIsRevoked() { c.isQuitting = c.identity.account != nil }
 
 // isWriteCommand includes WATCH, which stores a marker at every site.
 func isWriteCommand(spec *command.Spec) bool {

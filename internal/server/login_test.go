@@ -124,3 +124,15 @@ func TestTLSServesAPipelineAndRefusesClearText(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovedUserIsRefusedAndLimitedLikeOneWithoutLogin(t *testing.T) {
+	largeArgument := strings.Repeat("v", 16*maxLoginBytes)
+	for _, line := range []string{"HELLO", "HELLO 3", "AUTH a b " + largeArgument, "SET key " + largeArgument} {
+		options, users := newLoginOptions(t)
+		client := startServer(t, options).connectClient()
+		client.runScript("AUTH default-password => OK")
+		options.Users.Replace(users[1:])
+		client.runScript(line + " => NOAUTH ...")
+		client.expectClosed()
+	}
+}
