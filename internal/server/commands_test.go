@@ -119,3 +119,9 @@ func TestHTTPRequestBodyDoesNotRun(t *testing.T) {
 	client.expectClosed()
 	server.connectClient().runScript("GET a => nil")
 }
+
+func TestConfigGetLimitsItsPatterns(t *testing.T) {
+	pattern := strings.Repeat("*", command.MaxKeyBytes-len("bases")) + "bases"
+	startServer(t, newTestOptions()).connectClient().runScript("CONFIG GET "+pattern+" => [databases 1]",
+		"CONFIG GET *"+pattern+" => ERR ...limit of 4096 bytes...", "CONFIG GET save "+pattern+" => ERR ...limit of 4096 bytes...")
+}

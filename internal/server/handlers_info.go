@@ -42,6 +42,13 @@ func (c *connection) handleInfo(arguments [][]byte) ([]byte, error) {
 
 // handleConfigGet reports the Redis parameters that describe Onetrip's behavior too.
 func (c *connection) handleConfigGet(arguments [][]byte) ([]byte, error) {
+	patternBytes := 0
+	for _, pattern := range arguments[2:] {
+		patternBytes += max(len(pattern), 1)
+	}
+	if patternBytes > command.MaxKeyBytes {
+		return nil, fmt.Errorf("ERR the patterns exceed the limit of %d bytes in total", command.MaxKeyBytes)
+	}
 	parameters := []struct{ name, value string }{
 		{"appendfsync", "always"},
 		{"appendonly", "yes"},
