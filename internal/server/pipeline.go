@@ -89,7 +89,7 @@ func (p *pipeline) appendPending(r *request, operationCount, recordedReplyBytes 
 	} else {
 		r.inFlightBytes += recordedReplyBytes
 	}
-	p.inFlightCount += operationCount
+	p.inFlightCount += operationCount + r.extraPartCount
 	p.inFlightBytes += r.inFlightBytes
 	p.writeCost += r.writeCost
 	p.linkLocked(r)
@@ -174,6 +174,7 @@ func (p *pipeline) completeOperation(r *request, index int, reply []byte) {
 		r.isComplete = r.fanOut.pendingCount == 0
 	}
 	if r.isComplete {
+		p.inFlightCount -= r.extraPartCount
 		p.inFlightBytes -= r.inFlightBytes
 		p.writeCost -= r.writeCost
 		p.chargedKeys.ReleaseKeys(r.chargedKeys)

@@ -20,12 +20,14 @@ type request struct {
 	deferred      deferredReplies
 	firstKey      order.KeyHash
 	inFlightBytes int
-	reservedBytes int
-	writeCost     int
-	arrivalTime   time.Time
-	sampleStart   time.Time // zero unless the writePacer samples its latency
-	chargedKeys   []order.KeyHash
-	fanOut        *fanOut // nil for at most one operation
+	// extraPartCount is how many more operations the router may divide the request into.
+	extraPartCount int
+	reservedBytes  int
+	writeCost      int
+	arrivalTime    time.Time
+	sampleStart    time.Time // zero unless the writePacer samples its latency
+	chargedKeys    []order.KeyHash
+	fanOut         *fanOut // nil for at most one operation
 
 	// Guarded by pipeline.mutex.
 	next          *request

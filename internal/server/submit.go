@@ -86,6 +86,8 @@ func (c *connection) queueOperations(results *fanOut, operations ...command.Oper
 		r.inFlightBytes += len(operation.Payload)
 		if !r.isRead {
 			r.writeCost += computeWriteCost(&operation)
+		} else if len(operation.Keys) > 1 && operation.MaySpanSlots() {
+			r.extraPartCount += len(operation.Keys)
 		}
 	}
 	recordedBytes := c.server.replySizes.getSize(r.firstKey)
