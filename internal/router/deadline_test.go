@@ -44,3 +44,45 @@ func TestForwardedRequestRunsAfterSuspendOfEitherNode(t *testing.T) {
 		s.expectOutcome(s.submitWrite(1), nil, time.Second, 1)
 	}
 }
+
+func TestPartsOfSplitReadKeepItsDeadlineBehindNewerRequests(t *testing.T) {
+	s := newSlotScript(t)
+	s.submitLines("MGET a d")
+	s.now = time.Second
+	s.submitLines("GET {a}other", "GET a")
+	s.expectSent("1:ad", "1:{a}other", "1:d", "1:a", "1:a")
+	s.now = RequestTimeout
+	s.runTick()
+	s.expectReply("MGET a d", "-NOQUORUM")
+	s.answerSent(1, "+other\r\n")
+	s.expectReply("GET {a}other", "+other")
+}
+
+func TestReadIsNotSplitOnceItsPartsWouldBeRefused(t *testing.T) {
+	s := newSlotScript(t)
+	s.submitLines("MGET a d")
+	s.now = RequestTimeout - MinExecutionTime
+	s.submitLines("MGET d a")
+	s.expectSent("1:ad", "1:da")
+	s.answerSent(0, "*2\r\n+a\r\n+d\r\n")
+	s.expectReply("MGET a d", "*2")
+	s.submitLines("SET a 1")
+	s.expectSent("1:d", "1:a", "1:a=1")
+}
+
+func TestMovedRequestExpiresBehindNewerWaitingRequest(t *testing.T) {
+	s := newSlotScript(t)
+	s.ownSiteRoutes[0] = route{}
+	s.submitLines("SET a 1")
+	s.now = noRouteTimeout / 2
+	s.submitLines("SET b 2")
+	s.expectSent("1:a=1")
+	s.refuseAsMoved(0)
+	s.submitLines("SET b 3")
+	s.now = noRouteTimeout
+	s.runTick()
+	s.expectReply("SET a 1", "-NOQUORUM")
+	s.ownSiteRoutes[0].local = &echoLocal{}
+	s.runTick()
+	s.expectSent("0:b=2", "0:b=3")
+}

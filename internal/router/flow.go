@@ -19,7 +19,7 @@ type flowKey struct {
 }
 
 // flow holds the requests of one session and partition in submission order, from the oldest that is
-// unanswered. It exists only while it has one. Waiting requests are a suffix of the list.
+// unanswered. It exists only while it has one. No outstanding request follows a waiting one.
 type flow struct {
 	key flowKey
 	// isForwarded is set if the requests came from another node. They stay inside this site.
@@ -82,21 +82,27 @@ func (f *flow) appendRequest(r *request) {
 	}
 }
 
+func (f *flow) advanceFirstWaiting() {
+	for f.firstWaiting != nil && f.firstWaiting.state != stateWaiting {
+		f.firstWaiting = f.firstWaiting.next
+	}
+}
+
 // advanceFlow hands over a flow's waiting requests if it can, and releases its answered ones. It
 // deletes a flow that becomes empty.
 func (c *core) advanceFlow(f *flow) {
 	if f.firstWaiting != nil {
 		if selected := c.selectRoute(f); selected.isReachable() && (f.outstandingCount == 0 || selected == f.route) {
 			f.route = selected
-			for r := f.firstWaiting; r != nil; r = r.next {
-				switch {
+			for f.firstWaiting != nil {
+				switch r := f.firstWaiting; {
 				case c.isBehindUnknownWrite(r):
 					c.answerRequest(r, replyBehindUnknown)
 				case !canUseLink(selected.link, f, &r.operation):
 					c.answerRequest(r, ReplyOverloaded)
 				default:
 					c.handOverRequest(r)
-					f.firstWaiting = r.next
+					f.advanceFirstWaiting()
 				}
 			}
 		}
@@ -133,13 +139,10 @@ func (c *core) handOverRequest(r *request) {
 		submission{local: f.route.local, session: f.key.session, operation: r.operation, done: r.localCallback})
 }
 
-// answerRequest sends the only reply to a request. A waiting request must be its flow's first
-// waiting one. The caller must advance the flow afterwards.
+// answerRequest sends the only reply to a request. The caller must advance the flow afterwards.
 func (c *core) answerRequest(r *request, reply Reply) {
 	f := r.flow
-	if r.state == stateWaiting {
-		f.firstWaiting = r.next
-	} else {
+	if r.state == stateOutstanding {
 		f.outstandingCount--
 		if f.route.link != nil {
 			delete(f.route.link.outstanding, r.number)
@@ -149,6 +152,7 @@ func (c *core) answerRequest(r *request, reply Reply) {
 		c.recordUnknownWrite(r)
 	}
 	r.state = stateAnswered
+	f.advanceFirstWaiting()
 	c.returnCredit(r)
 	if r.hold != nil {
 		c.finishAwaitedRequest(r)
@@ -196,9 +200,10 @@ func (c *core) receiveReply(r *request, reply Reply) {
 	}
 }
 
+// expireRequests visits every request, since one that was held or split follows requests with later deadlines.
 func (c *core) expireRequests(f *flow) {
-	for r := f.first; r != f.firstWaiting && c.now >= r.deadline; r = r.next {
-		if r.state == stateOutstanding {
+	for r := f.first; r != f.firstWaiting; r = r.next {
+		if r.state == stateOutstanding && c.now >= r.deadline {
 			c.answerRequest(r, c.getLostReply(r))
 		}
 	}
@@ -207,8 +212,10 @@ func (c *core) expireRequests(f *flow) {
 		if selected.isServing(f.key.partition) { // The old route has not drained.
 			reply = ReplyOverloaded
 		}
-		for r := f.firstWaiting; r != nil && (c.isTooLateToStart(&r.task) || !selected.isReachable() && c.now-r.submitTime >= noRouteTimeout); r = r.next {
-			c.answerRequest(r, reply)
+		for r := f.firstWaiting; r != nil; r = r.next {
+			if r.state == stateWaiting && (c.isTooLateToStart(&r.task) || !selected.isReachable() && c.now-r.submitTime >= noRouteTimeout) {
+				c.answerRequest(r, reply)
+			}
 		}
 	}
 	c.advanceFlow(f)

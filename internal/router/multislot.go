@@ -27,12 +27,14 @@ func (c *core) addMultiSlotRead(r *request) {
 
 func (c *core) removeMultiSlotRead(r *request) {
 	for _, key := range r.operation.Keys {
-		delete(c.multiSlotReads, sessionKey{r.flow.key.session, key})
+		if entryKey := (sessionKey{r.flow.key.session, key}); c.multiSlotReads[entryKey] == r {
+			delete(c.multiSlotReads, entryKey)
+		}
 	}
 }
 
 // splitEarlierReads replaces the session's unanswered reads of several slots that have any of keys. One that a hold
-// awaits stays, since the hold keeps every later operation on its keys behind it.
+// awaits stays, since the hold keeps every later operation on its keys behind it. So does one whose parts would be refused as late.
 func (c *core) splitEarlierReads(session Session, keys []order.KeyHash) {
 	for _, key := range keys {
 		r := c.multiSlotReads[sessionKey{session, key}]
@@ -40,6 +42,9 @@ func (c *core) splitEarlierReads(session Session, keys []order.KeyHash) {
 			continue
 		}
 		c.removeMultiSlotRead(r)
+		if c.isTooLateToStart(&r.task) {
+			continue
+		}
 		r.isMoved = true
 		original := r.task
 		c.startParts(session, &original, command.SplitReadBySlot, original.operation.Claims)
