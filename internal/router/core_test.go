@@ -342,3 +342,15 @@ func FuzzMessageDecoder(f *testing.F) {
 		}
 	})
 }
+
+func TestSmallReplyDoesNotRetainItsFrame(t *testing.T) {
+	encoder := codec.NewEncoder(nil)
+	codeHeader(encoder, &header{entryCount: 2})
+	codeEntry(encoder, &entry{isReply: true, reply: NewExecutedReply([]byte("+OK\r\n"))})
+	codeEntry(encoder, &entry{isReply: true, reply: NewExecutedReply(make([]byte, batchSize))})
+	frame := encoder.GetBytes()
+	_, entries, err := decodeMessage(frame, nil)
+	if clear(frame); err != nil || string(entries[0].reply.Data) != "+OK\r\n" {
+		t.Errorf("after the frame was cleared, the reply is %q with error %v; expected a copy of +OK", entries[0].reply.Data, err)
+	}
+}

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/codec"
@@ -106,7 +107,8 @@ func codeEntry(c *codec.Coder, e *entry) {
 	command.CodeOperation(c, &e.operation)
 }
 
-// decodeMessage appends the entries of payload, which they alias, to entries.
+// decodeMessage appends the entries of payload, which they alias, to entries. A reply is copied unless it is nearly all of
+// payload, since a client that does not read it is charged only its length.
 func decodeMessage(payload []byte, entries []entry) (header, []entry, error) {
 	var decoded header
 	decoder := codec.NewDecoder(payload)
@@ -117,7 +119,10 @@ func decodeMessage(payload []byte, entries []entry) (header, []entry, error) {
 			break
 		}
 		entries = append(entries, entry{})
-		codeEntry(decoder, &entries[len(entries)-1])
+		last := &entries[len(entries)-1]
+		if codeEntry(decoder, last); len(last.reply.Data) < len(payload)-len(payload)/8 {
+			last.reply.Data = slices.Clone(last.reply.Data)
+		}
 	}
 	return decoded, entries, decoder.Finish()
 }

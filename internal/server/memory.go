@@ -13,12 +13,23 @@ const (
 	accountingUnitBytes = 16 << 10
 	// minShareCount caps an equal share. Otherwise the nth client to stall would add an nth of the limit.
 	minShareCount = 512
+	// An idle connection holds up to this much outside the memoryBudget. crypto/tls never shrinks its input buffer.
+	plainConnectionBytes = 8 << 10
+	tlsConnectionBytes   = 56 << 10
 )
 
 const errClientMemory = resp.LimitError("OVERLOADED the node's memory for client requests is full" + resp.RefusalSuffix)
 
 func computeClientMemoryLimit() int {
 	return int(min(defaultMaxClientBytes, debug.SetMemoryLimit(-1)/4))
+}
+
+// computeMaxConnectionCount lets idle connections hold half of heapLimit.
+func computeMaxConnectionCount(descriptorCount, heapLimit int, hasTLS bool) int {
+	if hasTLS {
+		return min(descriptorCount, heapLimit/2/tlsConnectionBytes)
+	}
+	return min(descriptorCount, heapLimit/2/plainConnectionBytes)
 }
 
 // memoryBudget sums the partial requests, queued transactions and unsent replies of all connections.

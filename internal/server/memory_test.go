@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"fmt"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -134,5 +135,23 @@ func TestStalledClientsGiveUpTheirDescriptors(t *testing.T) {
 		waitUntil(t, "a quarter of the connections is free", func() bool { return server.GetConnectionCount() <= 6 })
 		server.connectClient().runScript("PING => PONG")
 		idle.runScript("PING => PONG")
+	}
+}
+
+func TestLargeLocalReplyIsDiscardedAtFullNode(t *testing.T) {
+	options := newTestOptions()
+	options.MaxClientBytes = 256 << 10
+	startServer(t, options).connectClient().runScript("COMMAND INFO"+strings.Repeat(" auth", 10_000)+" => OVERLOADED ...unread replies...",
+		"COMMAND INFO auth => [[auth ...]]")
+}
+
+func TestHeapLimitBoundsTheConnections(t *testing.T) {
+	options := newTestOptions()
+	options.TLS, _ = securitytest.NewConfigPair(t)
+	previousLimit := debug.SetMemoryLimit(28 << 20)
+	server := startServer(t, options)
+	debug.SetMemoryLimit(previousLimit)
+	if actual := server.options.MaxConnectionCount; actual != 256 {
+		t.Errorf("MaxConnectionCount is %d with TLS and a heap limit of 28 MiB, expected 256", actual)
 	}
 }

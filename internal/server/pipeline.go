@@ -76,6 +76,10 @@ func (p *pipeline) canBufferLocked(replyBytes int) bool {
 	return !p.isAborted && p.bufferedBytes <= discardThresholdBytes && p.memory.canHold(p.bufferedBytes+replyBytes, discardLimitFactor)
 }
 
+func (p *pipeline) shouldDiscardLocked(reply []byte) bool {
+	return len(reply) >= minDiscardedBytes && !p.canBufferLocked(len(reply))
+}
+
 // appendPending queues a request whose operationCount operations are about to be submitted.
 // recordedReplyBytes is the size of its key's value, if that is known.
 func (p *pipeline) appendPending(r *request, operationCount, recordedReplyBytes int) {
@@ -120,6 +124,9 @@ func (p *pipeline) chargeKey(key order.KeyHash) bool {
 // appendComplete queues a request that the server answered itself.
 func (p *pipeline) appendComplete(r *request, reply []byte) {
 	p.mutex.Lock()
+	if p.shouldDiscardLocked(reply) {
+		reply = replyReadDiscarded
+	}
 	r.reply, r.isComplete = reply, true
 	p.linkLocked(r)
 	p.bufferReplyLocked(r, len(reply))
@@ -153,7 +160,7 @@ func (p *pipeline) completeOperation(r *request, index int, reply []byte) {
 		p.replyEstimate = max(len(reply), p.replyEstimate-p.replyEstimate/replyEstimateDecay)
 	}
 	p.reservedBytes, r.reservedBytes = p.reservedBytes-r.reservedBytes, 0
-	if len(reply) >= minDiscardedBytes && !p.canBufferLocked(len(reply)) {
+	if p.shouldDiscardLocked(reply) {
 		if reply = replyWriteDiscarded; r.isRead {
 			reply = replyReadDiscarded
 		}

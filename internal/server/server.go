@@ -61,7 +61,7 @@ type Options struct {
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// MaxConnectionCount bounds the open connections; a further one replaces an idle one, or gets an error and is closed.
-	// It defaults to what the process's descriptor limit allows.
+	// It defaults to what the process's descriptor and heap limits allow.
 	MaxConnectionCount int
 	// MaxClientBytes limits the memory of all partial requests, queued transactions and unsent replies. It defaults to
 	// 256 MiB, or to a quarter of the Go runtime's memory limit if that is less.
@@ -112,7 +112,7 @@ func New(options Options) *Server {
 		options.Logger = slog.Default()
 	}
 	if options.MaxConnectionCount == 0 {
-		options.MaxConnectionCount = limits.GetDescriptors().ClientConnections
+		options.MaxConnectionCount = computeMaxConnectionCount(limits.GetDescriptors().ClientConnections, limits.GetHeapLimit(), options.TLS != nil)
 	}
 	if options.WriteTimeout == 0 {
 		options.WriteTimeout = defaultWriteTimeout
