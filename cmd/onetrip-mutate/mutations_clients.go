@@ -38,4 +38,7 @@ var clientMutations = []mutation{
 	{"clients: a dropped reply looks like the end of the stream", "server/closing.go",
 		"fiber.EnableResetAtClose(c.socket)", "",
 		"server.TestConnectionThatLosesAReplyIsReset"},
+	{"clients: a transaction runs without its failed WATCH", "server/transaction.go",
+		"if hasFailed && command", "if !hasFailed && command",
+		"server.TestReportedWatchFailureRefusesOnlyTransactionsThatItCouldGuard"},
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/order"
@@ -43,6 +44,8 @@ type request struct {
 type fanOut struct {
 	// merge runs on the writer fiber, and only if no reply is an error.
 	merge func(replies [][]byte) []byte
+	// isErrorSent is set once the writer has taken an error as the request's reply.
+	isErrorSent atomic.Bool
 
 	// Guarded by pipeline.mutex until pendingCount is 0.
 	replies      [][]byte
@@ -97,12 +100,13 @@ func (r *request) countUnknownWrites() (count int) {
 	return count
 }
 
-// getReply returns the RESP2 reply of a complete request.
+// getReply returns the RESP2 reply of a complete request, for sending.
 func (r *request) getReply() []byte {
 	if r.fanOut == nil {
 		return r.reply
 	}
 	if failure := r.fanOut.findError(); failure != nil {
+		r.fanOut.isErrorSent.Store(true)
 		return failure
 	}
 	return r.fanOut.merge(r.fanOut.replies)

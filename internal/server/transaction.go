@@ -30,6 +30,7 @@ var (
 	errWatchCount      = fmt.Errorf("ERR WATCH exceeds the limit of %d keys", command.MaxWriteKeys)
 	errWatchKeySize    = fmt.Errorf("ERR key exceeds the limit of %d bytes", command.MaxKeyBytes)
 	errReadTooLate     = errors.New("OVERLOADED the deadline of the transaction passed before it was read" + resp.RefusalSuffix)
+	errEarlierWatch    = errors.New("OVERLOADED an earlier WATCH of this connection in the transaction's hash slot failed" + resp.RefusalSuffix)
 	errWatchTimeout    = errors.New("OVERLOADED the deadline of EXEC passed while it waited for WATCH" + resp.RefusalSuffix)
 )
 
@@ -45,7 +46,8 @@ type transaction struct {
 	// failure is the reply to the next EXEC, if a WATCH or a queued command was refused.
 	failure error
 
-	watchedKeys map[string]struct{}
+	// watchedKeys maps a key to whether its WATCH has failed, and was removed by removeFailedWatches.
+	watchedKeys map[string]bool
 	watches     []watchRequest
 }
 
@@ -66,6 +68,30 @@ func (c *connection) chargeTransaction(byteCount int) error {
 type watchRequest struct {
 	keys    [][]byte
 	results *fanOut
+}
+
+// removeFailedWatches removes the watches whose error has been sent, and marks their keys. A library then returns the
+// connection to its pool without UNWATCH, so the next transaction may be unrelated. See journal/failed-watch-aborts-next-transaction.md.
+func (t *transaction) removeFailedWatches() {
+	t.watches = slices.DeleteFunc(t.watches, func(watch watchRequest) bool {
+		if !watch.results.isErrorSent.Load() {
+			return false
+		}
+		for _, key := range watch.keys {
+			t.watchedKeys[string(key)] = true
+		}
+		return true
+	})
+}
+
+// hasFailedWatch reports whether a removed watch could have guarded a transaction on slot.
+func (t *transaction) hasFailedWatch(slot uint16) bool {
+	for key, hasFailed := range t.watchedKeys {
+		if hasFailed && command.GetSlot([]byte(key)) == slot {
+			return true
+		}
+	}
+	return false
 }
 
 // isImmediateInTransaction reports whether a command runs at once, not at EXEC.
@@ -138,6 +164,7 @@ func (c *connection) runTransactionCommand(spec *command.Spec, arguments [][]byt
 	case spec.Name == "multi" && isOpen:
 		c.queueError(errors.New("ERR MULTI calls can not be nested"))
 	case spec.Name == "multi":
+		c.transaction.removeFailedWatches()
 		c.transaction.isOpen, c.deferred.hasMultiReply = true, true
 		if c.transaction.failure == nil {
 			c.transaction.commands = command.NewTransaction(c.server.compileOptions)
@@ -167,25 +194,27 @@ func (c *connection) runTransactionCommand(spec *command.Spec, arguments [][]byt
 // submitWatch submits an operation for each key that is not watched yet.
 func (c *connection) submitWatch(keys [][]byte) error {
 	state := &c.transaction
+	state.removeFailedWatches()
 	if state.watchedKeys == nil {
-		state.watchedKeys = map[string]struct{}{}
+		state.watchedKeys = map[string]bool{}
 	}
 	var addedKeys [][]byte
 	var operations []command.Operation
 	for _, key := range keys {
-		if _, isWatched := state.watchedKeys[string(key)]; isWatched {
+		switch hasFailed, isPresent := state.watchedKeys[string(key)]; {
+		case hasFailed:
+		case isPresent:
 			continue
-		}
-		if len(key) > command.MaxKeyBytes {
+		case len(key) > command.MaxKeyBytes:
 			return errWatchKeySize
-		}
-		if len(state.watchedKeys) == command.MaxWriteKeys {
+		case len(state.watchedKeys) == command.MaxWriteKeys:
 			return errWatchCount
+		default:
+			if err := c.chargeTransaction(2 * (len(key) + itemOverheadBytes)); err != nil {
+				return err
+			}
 		}
-		if err := c.chargeTransaction(2 * (len(key) + itemOverheadBytes)); err != nil {
-			return err
-		}
-		state.watchedKeys[string(key)] = struct{}{}
+		state.watchedKeys[string(key)] = false
 		addedKeys = append(addedKeys, slices.Clone(key))
 		operations = append(operations, command.CompileWatch(key))
 	}
@@ -214,6 +243,9 @@ func (c *connection) submitTransaction() error {
 		return err
 	}
 	operation, err := c.transaction.commands.Compile(watches)
+	if err == nil && c.transaction.hasFailedWatch(operation.Slot) {
+		return errEarlierWatch
+	}
 	if err == nil && !c.refuseIfOverloaded(operation.Slot) {
 		c.submitOperation(operation)
 	}

@@ -101,3 +101,34 @@ func TestCommandsOnAThrottledSlotHaveNoEffect(t *testing.T) {
 		"MULTI => OK", "INCR a => QUEUED", "EXEC => OVERLOADED ...", "STALEGET a b => [nil 1]", "EXEC => ERR EXEC without MULTI",
 	)
 }
+
+func TestReportedWatchFailureRefusesOnlyTransactionsThatItCouldGuard(t *testing.T) {
+	memory, failures := newMemoryBackend(), make(chan []byte, 1)
+	server := startServerWithBackend(t, backendFunc(func(operation command.Operation, done func([]byte)) {
+		select {
+		case failure := <-failures:
+			done(failure)
+		default:
+			memory.SubmitFrom(nil, operation, done)
+		}
+	}))
+	client := server.connectClient()
+	failWatch := func(keys string) {
+		failures <- []byte("-NOQUORUM no majority\r\n")
+		client.runScript("WATCH " + keys + " => NOQUORUM ...")
+	}
+	failWatch("a")
+	client.runScript("MULTI => OK", "INCR b => QUEUED", "EXEC => [1]")
+	failWatch("a")
+	client.runScript("WATCH b => OK", "MULTI => OK", "INCR b => QUEUED", "EXEC => [2]")
+	failWatch("a")
+	client.runScript("MULTI => OK", "INCR {a}1 => QUEUED", "EXEC => OVERLOADED ...WATCH...", "MULTI => OK", "INCR {a}1 => QUEUED", "EXEC => [1]")
+	failWatch("a {a}1")
+	client.runScript("WATCH a => OK", "MULTI => OK", "INCR a => QUEUED", "EXEC => OVERLOADED ...WATCH...")
+	failWatch("a")
+	client.runScript("WATCH a => OK", "MULTI => OK", "INCR a => QUEUED", "EXEC => [1]")
+	failWatch("a")
+	client.runScript("WATCH a => OK")
+	server.connectClient().runScript("INCR a => 2")
+	client.runScript("MULTI => OK", "INCR a => QUEUED", "EXEC => nil")
+}
