@@ -81,7 +81,7 @@ func (s Show) OpenSale(ctx context.Context, quota int) error {
 	if s.Name == "" || strings.ContainsAny(s.Name, "{}") {
 		return fmt.Errorf("booking: show name %q is empty or contains a brace", s.Name)
 	}
-	_, err := sendUntilAnswered(ctx, func() error {
+	_, err := sendUntilAnswered(ctx, s.Client, func() error {
 		return s.Client.MSetNX(ctx, s.GetUnsoldKey(), quota, s.GetAvailableKey(), quota).Err()
 	})
 	return err

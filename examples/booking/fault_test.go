@@ -2,6 +2,7 @@ package booking_test
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -84,4 +85,22 @@ func TestSevenSitesUnderFaults(t *testing.T) {
 	if resolvedCount == 0 {
 		t.Error("no hold was resolved at another site")
 	}
+}
+
+// The periodic reload is disabled in effect, so only the example's own reload can leave the dead node.
+func TestClusterClientConfirmsHoldAfterItsMasterDies(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{NodesPerSite: 2})
+	nodes := cluster.GetFile().GetSiteNodes(cluster.GetFile().Sites[0])
+	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{nodes[0].ClientAddress, nodes[1].ClientAddress}, ClusterStateReloadInterval: time.Hour})
+	t.Cleanup(func() { _ = client.Close() })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	show, hold := booking.Show{Client: client, Name: "failover", SeatCount: 10, CustomerLimit: 6}, booking.NewHold("ann", 1, 2)
+	testutil.RequireNoError(t, show.OpenSale(ctx, 10))
+	testutil.RequireNoError(t, show.PlaceHold(ctx, hold, time.Hour))
+	master, err := client.MasterForKey(ctx, show.GetUnsoldKey())
+	testutil.RequireNoError(t, err)
+	masterIndex := slices.Index([]string{nodes[0].ClientAddress, nodes[1].ClientAddress}, master.Options().Addr)
+	cluster.ApplyFault("kill", nodes[masterIndex].Name)
+	testutil.RequireNoError(t, show.ConfirmHold(ctx, hold))
 }

@@ -25,7 +25,7 @@ const initialBackoff, maxBackoff = 20 * time.Millisecond, time.Second
 // sendUntilAnswered repeats an idempotent write until the cluster executes it or ctx ends. Any other result is
 // ErrUnknown: a refusal describes only the last attempt, and go-redis resends a single command without reporting it.
 // hasUnknownAttempt reports that an attempt without an answer may have taken effect, or still may.
-func sendUntilAnswered(ctx context.Context, send func() error) (hasUnknownAttempt bool, err error) {
+func sendUntilAnswered(ctx context.Context, client redis.UniversalClient, send func() error) (hasUnknownAttempt bool, err error) {
 	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		var reply redis.Error
 		switch err = send(); {
@@ -36,6 +36,10 @@ func sendUntilAnswered(ctx context.Context, send func() error) (hasUnknownAttemp
 			return true, fmt.Errorf("%w: %w", ErrUnknown, err)
 		default: // -UNKNOWN, a timeout or a lost connection
 			hasUnknownAttempt = true
+			// go-redis would otherwise send a transaction to a dead node until its periodic reload, for up to a minute.
+			if cluster, isCluster := client.(*redis.ClusterClient); isCluster && reply == nil {
+				cluster.ReloadState(ctx)
+			}
 		}
 		select {
 		case <-time.After(backoff/2 + rand.N(backoff/2)):
@@ -49,7 +53,7 @@ func sendUntilAnswered(ctx context.Context, send func() error) (hasUnknownAttemp
 // the hold was placed, ErrAborted, ErrForgotten, or ErrUnknown if ctx ends first.
 func (s Show) ResolveHold(ctx context.Context, hold Hold) error {
 	var reply []any
-	_, err := sendUntilAnswered(ctx, func() (err error) {
+	_, err := sendUntilAnswered(ctx, s.Client, func() (err error) {
 		ageSeconds := int(max(time.Since(hold.CreatedAt), 0)/time.Second) + 1
 		reply, err = s.Client.Do(ctx, "RESOLVE", s.GetAvailableKey(), hold.ID, ageSeconds).Slice()
 		return err

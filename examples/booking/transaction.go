@@ -26,7 +26,7 @@ func (t *transaction) addCheck(refusal error, key string, condition ...any) {
 
 // executeWithRetries sends the transaction with sendUntilAnswered, and converts -CHECKFAILED to its refusal.
 func (t *transaction) executeWithRetries(ctx context.Context, client redis.UniversalClient) (hasUnknownAttempt bool, err error) {
-	hasUnknownAttempt, err = sendUntilAnswered(ctx, func() error {
+	hasUnknownAttempt, err = sendUntilAnswered(ctx, client, func() error {
 		pipeline := client.TxPipeline()
 		for _, arguments := range t.commands {
 			pipeline.Do(ctx, arguments...)

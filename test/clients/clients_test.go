@@ -29,6 +29,11 @@ func TestStockClients(t *testing.T) {
 	t.Run("redis-benchmark", func(t *testing.T) { testRedisBenchmark(t, address) })
 }
 
+func TestRedisPyClusterSendsOnceToAnotherNodeAfterItsMasterDies(t *testing.T) {
+	address, _ := startCluster(t)
+	runPythonCheck(t, "cluster", "failover", address)
+}
+
 // runProgram returns the combined output of a program on PATH, or skips the test if there is none.
 func runProgram(t *testing.T, input, name string, arguments ...string) string {
 	t.Helper()

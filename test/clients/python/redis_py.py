@@ -1,9 +1,12 @@
 """Checks redis-py with its default settings.
 
-Usage: python3 redis_py.py plain|cluster HOST PORT (commands | ONCE KEY | TOKEN KEY | keyspace KEY_COUNT TAGGED_COUNT)
+Usage: python3 redis_py.py plain|cluster HOST PORT (commands | failover | ONCE KEY | TOKEN KEY | keyspace KEY_COUNT TAGGED_COUNT)
 """
 
+import os
+import signal
 import sys
+import time
 
 import redis
 
@@ -52,11 +55,26 @@ def check_resend(client: Client, method: str, key: str) -> None:
         assert client.pipeline().execute_command("TOKEN", key, f"{key}-token").decrby(key, 2).execute()[1] == 998
 
 
+def check_failover(client: redis.RedisCluster) -> None:
+    """Kills the client's master, and resends one write with its token until another node answers it."""
+    assert client.set("stock", 100)
+    os.kill(client.info(target_nodes=client.get_node_from_key("stock"))["process_id"], signal.SIGKILL)
+    while True:
+        time.sleep(0.1)
+        try:
+            assert client.execute_command("ONCE", "token", "DECRBY", "stock", 2) == 98
+            return
+        except redis.RedisError as error:
+            print(error, flush=True)
+
+
 def main() -> None:
     mode, host, port, check_name, *arguments = sys.argv[1:]
     client = (redis.RedisCluster if mode == "cluster" else redis.Redis)(host=host, port=int(port))
     if check_name == "keyspace":
         check_keyspace(client, *map(int, arguments))
+    elif check_name == "failover":
+        check_failover(client)
     elif check_name in ("ONCE", "TOKEN"):
         check_resend(client, check_name, *arguments)
     else:
