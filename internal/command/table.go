@@ -91,7 +91,7 @@ var specs = []*Spec{
 	newSpec("pexpireat", ClassWrite, -3, "write fast", 1, 1, 1, parseExpire(unitUnixMilliseconds)),
 	newSpec("persist", ClassWrite, 2, "write fast", 1, 1, 1, parseKeys(opcodePersist)),
 
-	newSpec("once", ClassWrite, -4, "write denyoom movablekeys", 3, 3, 1, nil),
+	newSpec("once", ClassWrite, -4, "write denyoom", 3, 3, 1, nil),
 	newSpec("resolve", ClassWrite, 4, "write denyoom fast", 1, 1, 1, nil),
 	newSpec("onexpire", ClassWrite, 4, "write denyoom fast", 1, 2, 1, parseOnExpire),
 	newSpec("token", ClassQueuedOnly, -3, "write denyoom fast", 1, 1, 1, nil),
