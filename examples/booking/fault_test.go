@@ -2,6 +2,7 @@ package booking_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -101,6 +102,6 @@ func TestClusterClientConfirmsHoldAfterItsMasterDies(t *testing.T) {
 	master, err := client.MasterForKey(ctx, show.GetUnsoldKey())
 	testutil.RequireNoError(t, err)
 	masterIndex := slices.Index([]string{nodes[0].ClientAddress, nodes[1].ClientAddress}, master.Options().Addr)
-	cluster.ApplyFault("kill", nodes[masterIndex].Name)
+	cluster.ApplyFault("kill", fmt.Sprintf("%s/%d", cluster.GetFile().Sites[0], masterIndex))
 	testutil.RequireNoError(t, show.ConfirmHold(ctx, hold))
 }
