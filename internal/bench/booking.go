@@ -63,11 +63,12 @@ func (f *bookingFlow) startShows() {
 	}
 }
 
-// finishSales returns once the remaining holds have expired and every sale is checked.
+// finishSales returns once the remaining holds have expired and every sale and order is checked.
 func (f *bookingFlow) finishSales() {
 	f.printProgress("waiting for the last holds to expire, and auditing their sales")
 	f.isLoadFinished.Store(true)
 	f.tasks.Wait()
+	f.reportMaintenanceError(f.auditOrders())
 	for _, orders := range f.orderLogs {
 		f.results.coverage.OrderCallCount += orders.checkedCount
 	}

@@ -2,10 +2,13 @@ package bench
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vurelia/onetrip/internal/history"
 	"github.com/vurelia/onetrip/internal/workload"
@@ -18,6 +21,9 @@ const (
 	orderPending // its write is in progress
 	orderUnknown // its write has an unknown outcome, or an earlier run may have deleted it
 )
+
+// orderAuditsPerNode bounds the concurrent reads of auditOrders.
+const orderAuditsPerNode = 32
 
 // orderLog is the window of one site's order records, which are numbered in sequence. It starts with the
 // site's share of the preloaded keys, and deletes its oldest block for each new one.
@@ -145,5 +151,35 @@ func (o orderReference) checkRead(value []byte) error {
 			*state = orderStored
 		}
 		return nil
+	})
+}
+
+// auditOrders reads each order that the run wrote and has not deleted, each block at the next site. Every call must have ended.
+func (f *bookingFlow) auditOrders() error {
+	group, ctx := errgroup.WithContext(f.ctx)
+	group.SetLimit(orderAuditsPerNode * len(f.loadNodes))
+	for _, l := range f.orderLogs {
+		for sequence := max(l.firstSequence, l.preloadedCount); sequence < l.firstSequence+len(l.states); sequence += workload.OrderBlockSize {
+			group.Go(func() error { return l.auditBlock(ctx, sequence) })
+		}
+	}
+	return group.Wait()
+}
+
+func (l *orderLog) auditBlock(ctx context.Context, firstSequence int) error {
+	states := l.states[firstSequence-l.firstSequence:]
+	var orders []orderReference
+	var keys [][]byte
+	for offset, state := range states[:min(len(states), workload.OrderBlockSize)] {
+		orders = append(orders, orderReference{l, firstSequence + offset, state == orderStored})
+		keys = append(keys, orders[offset].appendKey(nil))
+	}
+	return l.flow.executeMaintenance(ctx, firstSequence/workload.OrderBlockSize, "MGET", keys, func(_ *maintenanceResult, parser *replyParser) {
+		parser.expectArray(len(orders))
+		for index, order := range orders {
+			if err := order.checkRead(parser.readBulk()); err != nil {
+				parser.requireCondition(false, fmt.Errorf("%s: %w", keys[index], err))
+			}
+		}
 	})
 }

@@ -267,3 +267,19 @@ func TestBookingFindsEachDefect(t *testing.T) {
 		}
 	}
 }
+
+// With no reads of orders, and more keys than the load replaces, only the final audit can notice the loss.
+func TestBookingFindsOrdersThatAreLostAfterTheLoad(t *testing.T) {
+	t.Parallel()
+	options, store := newBookingOptions(t, `, "duration_s": 0.5, "key_count": 100000`)
+	options.ShouldPreload, options.Workload.Hot.ReadShare = false, 1
+	store.defect = func(_ *fakeBookingStore, arguments []string) string {
+		if arguments[0] == "SET" && strings.Contains(arguments[1], ":order:") {
+			return resp.OK
+		}
+		return ""
+	}
+	if violations := runWithVerdict(t, options, history.VerdictFailed).Checks.Violations; !strings.Contains(strings.Join(violations, "\n"), "lost order") {
+		t.Errorf("the violations are %q, expected a lost order", violations)
+	}
+}

@@ -49,6 +49,8 @@ func (c *saleChecker) checkSale(hasTimeLimits bool) {
 		case o.kind == kindSeatHold && o.getFailedCheck() != nil:
 			c.checkFailedHold(o)
 		case !o.isSuccess():
+		case o.booking != nil:
+			c.checkCounterReplies(o)
 		case o.kind == kindSeatMap && hasTimeLimits:
 			checkSeatMap(c.history, o, c.states, c.violations)
 		case !slices.Contains(bookingReadKinds, o.kind):
@@ -89,9 +91,17 @@ func (c *saleChecker) countSeats(counterIndex int, isSelected func(*holdState) b
 	return seatCount
 }
 
+func (s *holdState) mustBeCounted(o *operation, counterIndex int) bool {
+	return s.mustBeSold(o.sent) || counterIndex != unsoldIndex && s.mustOccupySeats(o.sent, o.received)
+}
+
+func (s *holdState) canBeCounted(o *operation, counterIndex int) bool {
+	return s.canOccupySeats(o) && (counterIndex != unsoldIndex || s.canBeSold(o))
+}
+
 // getMaxSeatCount bounds the seats that o can find in the counter at counterIndex, without and with the sweep's time limit.
 func (c *saleChecker) getMaxSeatCount(o *operation, counterIndex int) (maxCount, maxTimelyCount int) {
-	canCount := func(s *holdState) bool { return s.canOccupySeats(o) && (counterIndex != unsoldIndex || s.canBeSold(o)) }
+	canCount := func(s *holdState) bool { return s.canBeCounted(o, counterIndex) }
 	isSweepDue := containsOperation(c.timelyRefunds, o, c.refundLimit)
 	return c.countSeats(counterIndex, canCount), c.countSeats(counterIndex, func(s *holdState) bool {
 		return canCount(s) && (s.canBeSold(o) || !isSweepDue || o.sent <= s.latestDeadline+c.refundLimit)
@@ -108,9 +118,7 @@ func (c *saleChecker) checkCounters(o *operation) {
 		case unsoldIndex, availableIndex:
 			seatCount = c.sale.getQuota() - seatCount
 		}
-		minCount := c.countSeats(index, func(s *holdState) bool {
-			return s.mustBeSold(o.sent) || index != unsoldIndex && s.mustOccupySeats(o.sent, o.received)
-		})
+		minCount := c.countSeats(index, func(s *holdState) bool { return s.mustBeCounted(o, index) })
 		maxCount, maxTimelyCount := c.getMaxSeatCount(o, index)
 		if o.kind == kindSaleRead {
 			minCount = 0
@@ -132,13 +140,44 @@ func (c *saleChecker) checkCounters(o *operation) {
 	}
 }
 
-// checkSeatValues checks that each seat of a read is part of a whole booking, or of a hold that is expiring.
+// checkCounterReplies checks the values that a hold, a confirmation or a release returned for its counters.
+func (c *saleChecker) checkCounterReplies(o *operation) {
+	ownIndex := slices.IndexFunc(c.states, func(s *holdState) bool { return s.id == o.id })
+	if ownIndex < 0 {
+		return // checkBooking has reported it.
+	}
+	own, span := c.states[ownIndex], *o
+	if o.kind == kindSeatHold {
+		span.sent = min(o.sent, own.sent) // A repeat gets the first reply.
+	}
+	replies, _ := o.reply.([]any)
+	for replyIndex, reply := range replies {
+		command := o.commands[1+replyIndex]
+		if command[0] != "INCRBY" && command[0] != "DECRBY" {
+			continue
+		}
+		value, _ := reply.(int64)
+		index, seatCount := slices.Index(c.sale.listKeys(), command[1]), int(value)
+		if index < firstCustomerIndex {
+			seatCount = c.sale.getQuota() - seatCount
+		}
+		if o.kind != kindSeatRelease {
+			seatCount -= len(own.seatIndexes)
+		}
+		minCount := c.countSeats(index, func(s *holdState) bool { return s != own && s.mustBeCounted(&span, index) })
+		maxCount := c.countSeats(index, func(s *holdState) bool { return s != own && s.canBeCounted(&span, index) })
+		if seatCount < minCount || seatCount > maxCount {
+			c.addViolation("counters balance", "%s counts %d other seats, expected %d to %d: %v", command[1], seatCount, minCount, maxCount, o)
+		}
+	}
+}
+
+// checkSeatValues checks that each seat of a read is part of a whole booking.
 func (c *saleChecker) checkSeatValues(o *operation) {
 	for index := firstSeatIndex; index < len(o.keys); index++ {
 		value := o.getValue(index)
 		if value != "" && !slices.ContainsFunc(c.states, func(s *holdState) bool {
-			isExpiring := o.received >= s.earliestDeadline && value == s.getHeldValue() && s.firstSold == nil && s.canOccupySeats(o) && !s.isOverdue(c.history, o)
-			return slices.Contains(s.seatIndexes, index) && (value == s.getObservedValue(o) || isExpiring)
+			return slices.Contains(s.seatIndexes, index) && value == s.getObservedValue(o)
 		}) {
 			c.addViolation("atomicity", "%s is %q: %v", o.keys[index], value, o)
 		}
