@@ -216,3 +216,9 @@ func (s *tlsSocket) CloseWrite() error {
 }
 
 func (s *tlsSocket) Close() error { return s.records.socket.Close() }
+
+// HasPartialRecord reports whether the latest read of socket waited for the rest of a TLS record.
+func HasPartialRecord(socket Socket) bool {
+	secured, isSecured := socket.(*tlsSocket)
+	return isSecured && secured.records.hasPartialRecord.Load()
+}

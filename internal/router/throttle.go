@@ -63,6 +63,16 @@ func (r *request) needsCredit() bool {
 	return r.requester.link == nil && !r.requester.isAddressed && r.operation.Kind != command.KindStaleRead
 }
 
+// wasLateAtSubmission reports whether even an idle replica could refuse r for its deadline. That says nothing about the load.
+func (r *request) wasLateAtSubmission() bool {
+	const maxHopCount = 3
+	forwardingTime := maxHopCount * tickInterval
+	if l := r.flow.route.link; l != nil {
+		forwardingTime += l.roundTrip
+	}
+	return r.submitTime+forwardingTime >= r.deadline-MinExecutionTime
+}
+
 // findThrottle returns nil unless r uses a credit.
 func (c *core) findThrottle(r *request) *throttle {
 	if len(c.throttles) == 0 || !r.needsCredit() {
@@ -92,6 +102,7 @@ func (c *core) returnCredit(r *request) {
 func (c *core) adjustCredits(r *request, reply Reply) {
 	t := c.findThrottle(r)
 	switch {
+	case reply.Outcome == replica.OutcomeOverloaded && r.wasLateAtSubmission():
 	case reply.Outcome == replica.OutcomeOverloaded && r.needsCredit():
 		if t == nil {
 			t = c.startThrottle(r.operation.Partition)

@@ -123,3 +123,14 @@ func TestThrottlePassesLightSessionBehindEarlierPipeline(t *testing.T) {
 		t.Errorf("isHeavyRefused is %t and isLightRefused is %t; expected true and false", isHeavyRefused, isLightRefused)
 	}
 }
+
+func TestRefusalOfLateCommandStartsNoThrottle(t *testing.T) {
+	for timeout, expectedCount := range map[time.Duration]int{MinExecutionTime + tickInterval/2: 0, RequestTimeout: 1} {
+		s := newSimulation(t)
+		s.timeout, s.nodes[1].shouldRefuse = timeout, func() bool { return true }
+		s.expectOutcome(s.submitWrite(1), ReplyOverloaded.Data, tickInterval)
+		if count := len(s.nodes[0].core.throttles); count != expectedCount {
+			t.Errorf("the refusal of a command with a timeout of %v started %d throttles; expected %d", timeout, count, expectedCount)
+		}
+	}
+}

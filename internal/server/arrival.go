@@ -32,7 +32,9 @@ type arrivalTracker struct {
 // count as progress. So the rest of its backlog, which the client may have sent at the same time, is refused with it.
 func (a *arrivalTracker) recordRead(size int, backlogStart time.Time, maxWait time.Duration, readClock func() time.Time) {
 	if backlogStart.After(a.backlogStart) {
+		previousArrivalTime := a.arrivalTime // Input never counts as older than the input before it.
 		a.startBacklog(backlogStart)
+		a.postponeArrival(previousArrivalTime)
 	}
 	for len(a.marks) > 0 && a.marks[0].offset <= a.offset {
 		a.postponeArrival(a.marks[0].time)

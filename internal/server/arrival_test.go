@@ -49,3 +49,19 @@ func TestPipelineAgesOnlyDuringItsFirstSlowRounds(t *testing.T) {
 		}
 	}
 }
+
+func TestInputThatArrivedDuringProgressKeepsThatProgress(t *testing.T) {
+	const maxWait = 2 * time.Second
+	var tracker arrivalTracker
+	startTime := time.Unix(1, 0)
+	tracker.startBacklog(startTime)
+	now := startTime
+	for now.Sub(startTime) < 2*maxWait {
+		now = now.Add(progressAllowance / 2)
+		tracker.recordProgress(tracker.arrivalTime, now)
+	}
+	tracker.recordRead(arrivalMarkBytes, startTime.Add(time.Millisecond), maxWait, func() time.Time { return now })
+	if age := now.Sub(tracker.arrivalTime); age != 0 || tracker.isExpired {
+		t.Errorf("the rest of the pipeline is %v old and isExpired is %t; expected 0 and false", age, tracker.isExpired)
+	}
+}

@@ -62,6 +62,8 @@ type connection struct {
 	arrivals        arrivalTracker
 	isQuitting      bool
 	hasReadTimedOut bool
+	// loginDeadline is zero after the login.
+	loginDeadline time.Time
 	// hasCapacity is set if the pipeline has been within every limit since the last request entered it.
 	hasCapacity bool
 }

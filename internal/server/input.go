@@ -16,8 +16,6 @@ import (
 type clientInput struct {
 	connection *connection
 	loginBytes int
-	// loginDeadline is zero after the login.
-	loginDeadline time.Time
 }
 
 func (i *clientInput) Read(buffer []byte) (int, error) {
@@ -29,12 +27,10 @@ func (i *clientInput) Read(buffer []byte) (int, error) {
 	c.inputMemory.setHeldBytes(c.requests.GetBufferSize() + c.transaction.heldBytes)
 	var deadline time.Time
 	if c.requests.HasBufferedInput() || c.requests.IsSkipping() || c.transaction.isLarge() {
-		now := time.Now()
-		c.inputWait.beginWait(now.Sub(c.startTime))
-		deadline = now.Add(c.server.options.ReadTimeout)
+		deadline = c.beginInputWait()
 	}
 	if c.getRole() != config.RoleNone {
-		i.loginBytes, i.loginDeadline = 0, time.Time{}
+		i.loginBytes, c.loginDeadline = 0, time.Time{}
 		return c.readSocket(buffer, deadline)
 	}
 	if i.loginBytes == maxLoginBytes {
@@ -43,12 +39,19 @@ func (i *clientInput) Read(buffer []byte) (int, error) {
 		}
 		return 0, errLoginSize
 	}
-	if i.loginDeadline.IsZero() {
-		i.loginDeadline = time.Now().Add(c.server.options.LoginTimeout)
+	if c.loginDeadline.IsZero() {
+		c.loginDeadline = time.Now().Add(c.server.options.LoginTimeout)
 	}
-	size, err := c.readSocket(buffer[:min(len(buffer), maxLoginBytes-i.loginBytes)], i.loginDeadline)
+	size, err := c.readSocket(buffer[:min(len(buffer), maxLoginBytes-i.loginBytes)], c.loginDeadline)
 	i.loginBytes += size
 	return size, err
+}
+
+// beginInputWait records that the node waits for the rest of a request, and returns the deadline of the next read.
+func (c *connection) beginInputWait() time.Time {
+	now := time.Now()
+	c.inputWait.beginWait(now.Sub(c.startTime))
+	return now.Add(c.server.options.ReadTimeout)
 }
 
 // readSocket may return fiber.ErrNoInput if deadline is zero, which it is only between two requests.
@@ -56,6 +59,9 @@ func (c *connection) readSocket(buffer []byte, deadline time.Time) (size int, er
 	if !deadline.IsZero() {
 		size, err = c.socket.Read(c.pipeline.reader, buffer, deadline)
 	} else if size, err = c.socket.TryRead(c.pipeline.reader, buffer); size == 0 {
+		if errors.Is(err, fiber.ErrNoInput) && fiber.HasPartialRecord(c.socket) {
+			return c.readSocket(buffer, c.beginInputWait())
+		}
 		return 0, err
 	}
 	c.arrivals.recordRead(size, c.socket.GetBacklogStart(), c.server.options.RequestTimeout-router.MinExecutionTime, time.Now)

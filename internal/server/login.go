@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/config"
@@ -107,6 +108,9 @@ func (c *connection) authenticateUser(name string, password security.Password) (
 	}
 	if account = users.FindVerified(name, password); account == nil {
 		c.pipeline.reader.RunBlocking(func() { account, err = users.Authenticate(name, password) })
+		// Each failure takes time, so the logins that are already buffered could outlast the deadline, or delay a drain.
+		hasTimedOut := !c.loginDeadline.IsZero() && time.Until(c.loginDeadline) <= 0
+		c.isQuitting = err != nil && c.getRole() == config.RoleNone && (hasTimedOut || c.inputState.Load() == inputStopped)
 	}
 	switch {
 	case errors.Is(err, security.ErrWrongPassword):

@@ -136,3 +136,15 @@ func TestRemovedUserIsRefusedAndLimitedLikeOneWithoutLogin(t *testing.T) {
 		client.expectClosed()
 	}
 }
+
+func TestLoginTimeoutEndsAPipelineOfFailedLogins(t *testing.T) {
+	const attemptCount = 20
+	options, _ := newLoginOptions(t)
+	options.LoginTimeout = 100 * time.Millisecond // A failed login takes twice as long.
+	client := startServer(t, options).connectClient()
+	client.sendCommands(slices.Repeat([]string{"AUTH wrong"}, attemptCount)...)
+	replies, _ := io.ReadAll(client.socket) // On a slow machine the timeout precedes the input, which can cause a reset.
+	if count := strings.Count(string(replies), replyWrongPass); count > 1 {
+		t.Errorf("%d logins were answered, expected at most 1", count)
+	}
+}

@@ -2,6 +2,7 @@ package clients
 
 import (
 	"context"
+	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/localcluster"
 	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 const programTimeout = time.Minute
@@ -29,9 +31,18 @@ func TestStockClients(t *testing.T) {
 	t.Run("redis-benchmark", func(t *testing.T) { testRedisBenchmark(t, address) })
 }
 
-func TestRedisPyClusterSendsOnceToAnotherNodeAfterItsMasterDies(t *testing.T) {
+// checkRedisPyFailover returns an error unless redis-py's cluster client commits a write after its master has died.
+func checkRedisPyFailover(t *testing.T, arguments ...string) error {
 	address, _ := startCluster(t)
-	runPythonCheck(t, "cluster", "failover", address)
+	if output := runPythonCheck(t, "cluster", "failover", address, arguments...); !strings.HasSuffix(output, "committed\n") {
+		return fmt.Errorf("every attempt of %v went to the dead node: %s", arguments, output)
+	}
+	return nil
+}
+
+func TestRedisPyClusterLeavesItsDeadMaster(t *testing.T) {
+	t.Run("ONCE", func(t *testing.T) { testutil.RequireNoError(t, checkRedisPyFailover(t, "ONCE")) })
+	t.Run("TOKEN with reinitialize_steps=1", func(t *testing.T) { testutil.RequireNoError(t, checkRedisPyFailover(t, "TOKEN", "1")) })
 }
 
 // runProgram returns the combined output of a program on PATH, or skips the test if there is none.

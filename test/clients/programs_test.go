@@ -24,13 +24,13 @@ func runNodeClients(t *testing.T, script, address string, arguments ...string) {
 	}
 }
 
-func runPythonCheck(t *testing.T, mode, checkName, address string, arguments ...string) {
+func runPythonCheck(t *testing.T, mode, checkName, address string, arguments ...string) string {
 	t.Helper()
 	if err := exec.CommandContext(t.Context(), "python3", "-c", "import redis").Run(); err != nil {
 		t.Skipf("python3 on PATH cannot import redis: %v", err)
 	}
 	host, port, _ := net.SplitHostPort(address)
-	runProgram(t, "", "python3", append([]string{"python/redis_py.py", mode, host, port, checkName}, arguments...)...)
+	return runProgram(t, "", "python3", append([]string{"python/redis_py.py", mode, host, port, checkName}, arguments...)...)
 }
 
 // runPythonClients runs a check of python/redis_py.py with the plain and the cluster client.

@@ -1,6 +1,7 @@
 """Checks redis-py with its default settings.
 
-Usage: python3 redis_py.py plain|cluster HOST PORT (commands | failover | ONCE KEY | TOKEN KEY | keyspace KEY_COUNT TAGGED_COUNT)
+Usage: python3 redis_py.py plain|cluster HOST PORT (commands | failover ONCE|TOKEN [REINITIALIZE_STEPS]
+    | ONCE KEY | TOKEN KEY | keyspace KEY_COUNT TAGGED_COUNT)
 """
 
 import os
@@ -11,6 +12,8 @@ import time
 import redis
 
 Client = redis.Redis | redis.RedisCluster
+# More than the default of reinitialize_steps.
+MAX_CONNECTION_ERROR_COUNT = 6
 
 
 def hold_seat(client: Client, seat: str, is_transaction: bool | None) -> list[object]:
@@ -55,17 +58,38 @@ def check_resend(client: Client, method: str, key: str) -> None:
         assert client.pipeline().execute_command("TOKEN", key, f"{key}-token").decrby(key, 2).execute()[1] == 998
 
 
-def check_failover(client: redis.RedisCluster) -> None:
-    """Kills the client's master, and resends one write with its token until another node answers it."""
+def kill_master(client: redis.RedisCluster) -> None:
+    """Kills the client's master, and waits until the site's other node shows itself as the master."""
     assert client.set("stock", 100)
+    (survivor,) = client.get_replicas()
     os.kill(client.info(target_nodes=client.get_node_from_key("stock"))["process_id"], signal.SIGKILL)
-    while True:
+    observer = redis.Redis(survivor.host, survivor.port)
+    while observer.execute_command("CLUSTER", "SLOTS")[0][2][1] != survivor.port:
         time.sleep(0.1)
+
+
+def check_failover(client: redis.RedisCluster, method: str, reinitialize_steps: str = "") -> None:
+    """Resends one write with its token after the master's death, and prints whether it has committed."""
+    if reinitialize_steps:
+        node = client.get_default_node()
+        client = redis.RedisCluster(node.host, node.port, reinitialize_steps=int(reinitialize_steps))
+    kill_master(client)
+    connection_error_count = 0
+    while connection_error_count < MAX_CONNECTION_ERROR_COUNT:
         try:
-            assert client.execute_command("ONCE", "token", "DECRBY", "stock", 2) == 98
+            if method == "ONCE":
+                assert client.execute_command("ONCE", "token", "DECRBY", "stock", 2) == 98
+            else:
+                pipeline = client.pipeline(transaction=True)
+                pipeline.execute_command("TOKEN", "stock", "token")
+                assert pipeline.decrby("stock", 2).execute()[1] == 98
+            print("committed")
             return
-        except redis.RedisError as error:
-            print(error, flush=True)
+        except redis.ConnectionError as error:
+            connection_error_count += 1
+            print(error)
+        except redis.ResponseError as error:
+            assert str(error).startswith(("NOQUORUM", "OVERLOADED", "UNKNOWN")), error
 
 
 def main() -> None:
@@ -74,7 +98,7 @@ def main() -> None:
     if check_name == "keyspace":
         check_keyspace(client, *map(int, arguments))
     elif check_name == "failover":
-        check_failover(client)
+        check_failover(client, *arguments)
     elif check_name in ("ONCE", "TOKEN"):
         check_resend(client, check_name, *arguments)
     else:

@@ -1,0 +1,113 @@
+package clients
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/vurelia/onetrip/internal/knownissue"
+	"github.com/vurelia/onetrip/internal/localcluster"
+	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
+	"github.com/vurelia/onetrip/internal/testutil"
+)
+
+// checkValue returns an error unless key has the expected value.
+func checkValue(t *testing.T, client *redis.Client, key, expected string) error {
+	t.Helper()
+	var read *redis.StringCmd
+	testutil.WaitUntil(t, "GET "+key+" succeeds", func() bool {
+		read = client.Get(t.Context(), key)
+		return read.Err() == nil
+	})
+	if read.Val() != expected {
+		return fmt.Errorf("%s is %s, expected %s", key, read.Val(), expected)
+	}
+	return nil
+}
+
+func TestWriteWithoutTokenRunsOnceDespiteLostReply(t *testing.T) {
+	address := clustertest.Start(t, localcluster.Options{}).GetFile().Nodes[0].ClientAddress
+	direct := newPlainClient(t, &redis.Options{Addr: address})
+	expectResult(t, direct.Set(t.Context(), "stock", 1000, 0), "OK")
+	testutil.RequireNoError(t, newPlainClient(t, &redis.Options{Addr: startDroppingProxy(t, address)}).DecrBy(t.Context(), "stock", 2).Err())
+	knownissue.ExpectFailure(t, func() error { return checkValue(t, direct, "stock", "998") })
+}
+
+func TestGuardCoversWriteOnAnotherConnection(t *testing.T) {
+	nodes := clustertest.Start(t, localcluster.Options{NodesPerSite: 2}).GetFile().Nodes
+	direct := newPlainClient(t, &redis.Options{Addr: nodes[0].ClientAddress})
+	t.Run("WATCH before a reconnect of ioredis", func(t *testing.T) {
+		runNodeScript(t, "watch.js", "ioredis", nodes[0].ClientAddress, "stock")
+		knownissue.ExpectFailure(t, func() error { return checkValue(t, direct, "stock", "0") })
+	})
+	t.Run("CHECK outside MULTI in a cluster pipeline", func(t *testing.T) {
+		const checkedKey, writtenKey = "a", "b" // slots 15495 and 3300
+		client := redis.NewClusterClient(&redis.ClusterOptions{ClusterSlots: func(context.Context) ([]redis.ClusterSlot, error) {
+			return []redis.ClusterSlot{
+				{Start: 0, End: 8191, Nodes: []redis.ClusterNode{{Addr: nodes[0].ShardAddress}}},
+				{Start: 8192, End: 16383, Nodes: []redis.ClusterNode{{Addr: nodes[1].ShardAddress}}},
+			}, nil
+		}})
+		t.Cleanup(func() { _ = client.Close() })
+		expectResult(t, direct.Set(t.Context(), writtenKey, "sold", 0), "OK")
+		pipeline := client.Pipeline()
+		check := pipeline.Do(t.Context(), "CHECK", checkedKey, "ABSENT")
+		pipeline.Set(t.Context(), writtenKey, "held", 0)
+		if _, err := pipeline.Exec(t.Context()); !redis.HasErrorPrefix(check.Err(), "CHECK without MULTI") {
+			t.Fatalf("the pipeline gave error %v, expected the refusal of CHECK", err)
+		}
+		knownissue.ExpectFailure(t, func() error { return checkValue(t, direct, writtenKey, "sold") })
+	})
+}
+
+// The pause must catch a write that the replica's node has accepted and not yet proposed.
+func TestUnknownWriteDoesNotOverwriteLaterWrite(t *testing.T) {
+	const writerCount, roundCount = 64, 3
+	cluster := clustertest.Start(t, localcluster.Options{NodesPerSite: 2})
+	nodes := cluster.GetFile().Nodes
+	client := newPlainClient(t, &redis.Options{Addr: nodes[0].ClientAddress, PoolSize: writerCount, MaxRetries: -1})
+	resumed := newPlainClient(t, &redis.Options{Addr: nodes[1].ClientAddress})
+	knownissue.ExpectIntermittentFailure(t, func() error {
+		for roundIndex := range roundCount {
+			var writers sync.WaitGroup
+			var isPaused atomic.Bool
+			overwrittenKeys := make(chan string, writerCount)
+			for writerIndex := range writerCount {
+				writers.Go(func() {
+					key := fmt.Sprintf("{a}:%d:%d", roundIndex, writerIndex) // The second node has this slot.
+					var err error
+					for err == nil && !isPaused.Load() {
+						time.Sleep(rand.N(20 * time.Millisecond))
+						err = client.Set(t.Context(), key, "first", 0).Err()
+					}
+					if redis.HasErrorPrefix(err, "UNKNOWN") && client.Set(t.Context(), key, "second", 0).Err() == nil {
+						overwrittenKeys <- key
+					}
+				})
+			}
+			time.Sleep(300 * time.Millisecond)
+			cluster.ApplyFault("pause", nodes[1].Site+"/1")
+			isPaused.Store(true)
+			writers.Wait()
+			close(overwrittenKeys)
+			cluster.ApplyFault("resume", nodes[1].Site+"/1")
+			time.Sleep(time.Second)
+			for key := range overwrittenKeys {
+				if err := checkValue(t, resumed, key, "second"); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+func TestRedisPyTransactionLeavesDeadMasterWithDefaultSettings(t *testing.T) {
+	knownissue.ExpectFailure(t, func() error { return checkRedisPyFailover(t, "TOKEN") })
+}
