@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/server"
 )
 
 const (
@@ -27,7 +28,7 @@ func (n *node) drainNode(ctx context.Context) {
 	n.runDrainStep(ctx, "withdraw the routes", drainStepTimeout, n.router.Withdraw)
 	// Load balancers and cluster clients have been told to leave, and need time to notice.
 	time.Sleep(time.Until(start.Add(n.getCluster().DrainDelay)))
-	n.runDrainStep(ctx, "answer the clients", drainStepTimeout, n.server.Drain)
+	n.runDrainStep(ctx, "answer the clients", server.TransactionDrainTimeout+drainStepTimeout, n.server.Drain)
 	n.runDrainStep(ctx, "leave the partitions", drainStepTimeout, func(ctx context.Context) error {
 		// Requests that are still forwarded here need the replicas, and so does a request that waits for its route.
 		return errors.Join(n.router.WaitUntilIdle(ctx), n.drainPartitions(ctx), n.router.WaitUntilIdle(ctx))

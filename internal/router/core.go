@@ -74,7 +74,8 @@ func newCore(options Options, getRoundTrip func(config.NodeID) (time.Duration, b
 		unknownWrites:    map[sessionKey]uint64{},
 		flows:            map[flowKey]*flow{},
 		slotRouting: slotRouting{
-			owners: listOwners(nil), holds: map[Session]*hold{}, multiSlotReads: map[sessionKey]*request{}, isInterrupted: map[placement.PartitionID]bool{},
+			owners: listOwners(nil), holds: map[Session]*hold{}, multiSlotReads: map[sessionKey]*request{},
+			isInterrupted: map[placement.PartitionID]bool{}, hasServed: map[placement.PartitionID]bool{},
 		},
 	}
 	c.reconfigure(options.Cluster, options.Placement, options.Locals)

@@ -20,8 +20,8 @@ type slotRouting struct {
 	taskCount uint64
 	// multiSlotReads has each key of the unanswered requests for which hasSeveralSlots holds and isMoved does not.
 	multiSlotReads map[sessionKey]*request
-	// isInterrupted has the last known state of each partition's replica at this site.
-	isInterrupted map[slotmap.PartitionID]bool
+	// isInterrupted has the last known state of each partition's replica at this site, and hasServed those that were seen serving.
+	isInterrupted, hasServed map[slotmap.PartitionID]bool
 }
 
 func listOwners(table slotmap.Table) []slotmap.Run {
@@ -55,13 +55,12 @@ func (r *Router) ListInterruptedPartitions() []slotmap.PartitionID {
 func (c *core) listInterruptedPartitions() (interrupted []slotmap.PartitionID) {
 	for index, ownSite := range c.ownSiteRoutes {
 		id := slotmap.PartitionID(index)
-		_, isKnown := c.isInterrupted[id]
 		switch l := ownSite.link; {
 		case l != nil && (!c.isInUse(l) || c.isOpening(l)):
 		case ownSite.isServing(id) && (ownSite.local == nil || !c.isWithdrawn):
-			c.isInterrupted[id] = false
-		case isKnown, c.now >= replicaStartTimeout, l != nil && !l.isReachable && c.now >= startupGrace:
-			c.isInterrupted[id] = true
+			c.isInterrupted[id], c.hasServed[id] = false, true
+		default:
+			c.isInterrupted[id] = c.hasServed[id] || c.now >= replicaStartTimeout || l != nil && !l.isReachable && c.now >= startupGrace
 		}
 		if c.isInterrupted[id] {
 			interrupted = append(interrupted, id)

@@ -44,7 +44,7 @@ type connection struct {
 	lastReplyAge atomic.Int64
 	// lastDiscardAge is its age when input last arrived after the last request.
 	lastDiscardAge atomic.Int64
-	// hasTransaction is set if the reader's latest read of the socket follows WATCH or MULTI, and precedes their end.
+	// hasTransaction is set from the dispatch of WATCH or MULTI to that of their end.
 	hasTransaction   atomic.Bool
 	isWriterFinished atomic.Bool
 	// inputMemory has the buffer of requests, and transaction.
@@ -129,6 +129,9 @@ func (c *connection) readRequests() (isFinished bool) {
 		default:
 			c.hasReadTimedOut = errors.Is(err, os.ErrDeadlineExceeded)
 			return true
+		}
+		if isActive := c.transaction.isOpen || len(c.transaction.watchedKeys) > 0 || c.transaction.failure != nil; isActive != c.hasTransaction.Load() {
+			c.hasTransaction.Store(isActive)
 		}
 		if !c.transaction.isLarge() {
 			c.inputWait.endWait()

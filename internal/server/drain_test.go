@@ -8,6 +8,7 @@ import (
 	"net"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/testutil"
 )
@@ -84,4 +85,27 @@ func TestConnectionThatLosesAReplyIsReset(t *testing.T) {
 	if reply, err := client.replies.ReadEncoded(); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("read %q with error %v, expected ECONNRESET", reply, err)
 	}
+}
+
+func TestDrainLetsAWatchedTransactionFinish(t *testing.T) {
+	server := startServer(t, newTestOptions())
+	buyer, rival := server.connectClient(), server.connectClient()
+	buyer.runScript("WATCH seat => OK", "GET seat => nil")
+	rival.runScript("SET seat rival => OK")
+	server.startDrain()
+	rival.expectClosed()
+	buyer.runScript("MULTI => OK", "SET seat buyer => QUEUED")
+	buyer.runScript("EXEC => nil")
+	buyer.expectClosed()
+}
+
+func TestDrainEndsAnAbandonedTransaction(t *testing.T) {
+	server := startServer(t, newTestOptions())
+	client, startTime := server.connectClient(), time.Now()
+	client.runScript("WATCH seat => OK")
+	testutil.RequireNoError(t, server.Drain(t.Context()))
+	if duration := time.Since(startTime); duration < TransactionDrainTimeout {
+		t.Errorf("Drain returned after %v, expected at least %v", duration, TransactionDrainTimeout)
+	}
+	client.expectClosed()
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/router"
 )
 
-// clientInput reads a connection's socket, and maintains its hasPartialRequest, hasTransaction, inputWait and inputMemory. It applies
+// clientInput reads a connection's socket, and maintains its hasPartialRequest, inputWait and inputMemory. It applies
 // maxLoginBytes and LoginTimeout until the login, and then ReadTimeout.
 type clientInput struct {
 	connection *connection
@@ -21,8 +21,8 @@ type clientInput struct {
 func (i *clientInput) Read(buffer []byte) (int, error) {
 	c := i.connection
 	c.hasPartialRequest.Store(c.requests.HasBufferedInput() || c.transaction.isOpen)
-	if isActive := c.transaction.isOpen || len(c.transaction.watchedKeys) > 0 || c.transaction.failure != nil; isActive != c.hasTransaction.Load() {
-		c.hasTransaction.Store(isActive)
+	if c.server.isDraining.Load() && !c.hasTransaction.Load() {
+		return 0, io.EOF
 	}
 	c.inputMemory.setHeldBytes(c.requests.GetBufferSize() + c.transaction.heldBytes)
 	var deadline time.Time
@@ -109,5 +109,16 @@ func (i stoppableInput) Read(buffer []byte) (int, error) {
 func (c *connection) stopInput() {
 	if c.inputState.Swap(inputStopped) == inputReading {
 		c.pipeline.closeInput() // Otherwise the reader does so, at its next read.
+	}
+}
+
+// stopInputOutsideTransaction is stopInput for a waiting reader without WATCH or MULTI. The pipeline's mutex keeps the
+// reader from dispatching a WATCH and waiting again between the checks.
+func (c *connection) stopInputOutsideTransaction() {
+	c.pipeline.mutex.Lock()
+	isStopped := c.inputState.Load() == inputReading && !c.hasTransaction.Load() && c.inputState.CompareAndSwap(inputReading, inputStopped)
+	c.pipeline.mutex.Unlock()
+	if isStopped {
+		c.pipeline.closeInput()
 	}
 }

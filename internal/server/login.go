@@ -110,7 +110,7 @@ func (c *connection) authenticateUser(name string, password security.Password) (
 		c.pipeline.reader.RunBlocking(func() { account, err = users.Authenticate(name, password) })
 		// Each failure takes time, so the logins that are already buffered could outlast the deadline, or delay a drain.
 		hasTimedOut := !c.loginDeadline.IsZero() && time.Until(c.loginDeadline) <= 0
-		c.isQuitting = err != nil && c.getRole() == config.RoleNone && (hasTimedOut || c.inputState.Load() == inputStopped)
+		c.isQuitting = err != nil && c.getRole() == config.RoleNone && (hasTimedOut || c.server.isDraining.Load())
 	}
 	switch {
 	case errors.Is(err, security.ErrWrongPassword):

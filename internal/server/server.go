@@ -91,6 +91,7 @@ type Server struct {
 	compileOptions    command.Options
 	startTime         time.Time
 	view              atomic.Pointer[siteView]
+	isDraining        atomic.Bool
 	replySizes        replySizeTable
 	memory            memoryBudget
 	idleClients       idleQueue

@@ -12,8 +12,6 @@ import time
 import redis
 
 Client = redis.Redis | redis.RedisCluster
-# More than the default of reinitialize_steps.
-MAX_CONNECTION_ERROR_COUNT = 6
 
 
 def hold_seat(client: Client, seat: str, is_transaction: bool | None) -> list[object]:
@@ -61,6 +59,8 @@ def check_resend(client: Client, method: str, key: str) -> None:
 def kill_master(client: redis.RedisCluster) -> None:
     """Kills the client's master, and waits until the site's other node shows itself as the master."""
     assert client.set("stock", 100)
+    while not client.get_replicas():
+        client.nodes_manager.initialize()
     (survivor,) = client.get_replicas()
     os.kill(client.info(target_nodes=client.get_node_from_key("stock"))["process_id"], signal.SIGKILL)
     observer = redis.Redis(survivor.host, survivor.port)
@@ -70,12 +70,14 @@ def kill_master(client: redis.RedisCluster) -> None:
 
 def check_failover(client: redis.RedisCluster, method: str, reinitialize_steps: str = "") -> None:
     """Resends one write with its token after the master's death, and prints whether it has committed."""
+    # Two transactions make eight attempts, which is more than the default of reinitialize_steps.
+    max_error_count = 2 if method == "TOKEN" and not reinitialize_steps else 6
     if reinitialize_steps:
         node = client.get_default_node()
         client = redis.RedisCluster(node.host, node.port, reinitialize_steps=int(reinitialize_steps))
     kill_master(client)
     connection_error_count = 0
-    while connection_error_count < MAX_CONNECTION_ERROR_COUNT:
+    while connection_error_count < max_error_count:
         try:
             if method == "ONCE":
                 assert client.execute_command("ONCE", "token", "DECRBY", "stock", 2) == 98
