@@ -22,6 +22,7 @@ var mutations = slices.Concat(
 	refundMutations,
 	restoreMutations,
 	rollbackMutations,
+	retentionMutations,
 	storageMutations,
 	syncMutations,
 	tokenMutations,

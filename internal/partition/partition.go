@@ -138,6 +138,7 @@ func New(options Options, checkpoint machine.Checkpoint, records []replica.Recor
 
 // Run runs the loop until ctx ends.
 func (p *Partition) Run(ctx context.Context) {
+	defer p.options.Log.SetNeededBytes(uint16(p.options.ID), 0)
 	go p.runPlanner(ctx)
 	var sweeper sync.WaitGroup
 	sweeper.Go(func() { p.runSweeper(ctx) })
@@ -163,6 +164,7 @@ func (p *Partition) runLoop(ctx context.Context) {
 			p.checkWatchdogs()
 			p.publishStatus()
 			p.publishMetrics()
+			p.rewriteLogIfNeeded()
 			p.fetchSnapshotIfNeeded(ctx)
 		}
 		if !p.replica.IsPaused() || p.executor.isBusy {

@@ -26,3 +26,11 @@ func fitRetention(bounds *replica.Limits, cacheBytes, heapBytes int) {
 		bounds.RetainedBytes /= 2
 	}
 }
+
+// rewriteLogIfNeeded keeps this partition from retaining the other partitions' released records.
+func (p *Partition) rewriteLogIfNeeded() {
+	id := uint16(p.options.ID)
+	if p.options.Log.SetNeededBytes(id, p.GetStatus().RetainedBytes); p.options.Log.NeedsRewrite(id) {
+		p.replica.RewriteLog()
+	}
+}

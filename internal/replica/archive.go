@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"sort"
 
@@ -117,17 +118,24 @@ func (s *stream) getVoteExceptions(number sequence) *voteExceptions {
 	return &h.voteExceptions
 }
 
-// getState returns the timestamp and state of a proposal without decoding it, or zeros if it is not retained.
-func (s *stream) getState(number sequence) (order.Timestamp, proposalState) {
-	switch {
-	case number <= s.base || number > s.getCount():
-		return 0, stateUndecided
-	case number > s.getLastArchived():
-		p := s.getProposal(number)
-		return p.timestamp, p.state
+// getHeadersThrough returns the retained proposals through last without decoding them. Only the timestamp, the vote exceptions
+// and the state of each header are valid.
+func (s *stream) getHeadersThrough(last sequence) iter.Seq2[sequence, archivedHeader] {
+	return func(yield func(sequence, archivedHeader) bool) {
+		number := s.base
+		for index := range s.archive {
+			for _, h := range s.archive[index].headers {
+				if number++; number > last || !yield(number, h) {
+					return
+				}
+			}
+		}
+		for _, p := range s.proposals {
+			if number++; number > last || !yield(number, archivedHeader{timestamp: p.timestamp, voteExceptions: p.voteExceptions, state: p.state}) {
+				return
+			}
+		}
 	}
-	_, h := s.findArchived(number)
-	return h.timestamp, h.state
 }
 
 // discardPrefix raises the base to count, which may lie beyond the held proposals, and returns the

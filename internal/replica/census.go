@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/order"
@@ -20,6 +21,14 @@ type seal struct {
 type streamSeal struct {
 	count   sequence
 	aborted sequenceSet
+}
+
+// addCommit commits number, which is above count, and aborts the proposals between the two.
+func (s *streamSeal) addCommit(number sequence) {
+	if number > s.count+1 {
+		s.aborted.addRange(s.count+1, number-1)
+	}
+	s.count = number
 }
 
 // holdsReport reports whether this replica has integrated the frozen vote log of member, which has
@@ -54,14 +63,15 @@ func (r *Replica) takeCensus(e *epoch, members knowledge.Quorum) *seal {
 	if r.positions.floor.Epoch == e.number {
 		result.floor = r.positions.floor.Timestamp
 	}
-	keyCloses := e.collectKeyCloses()
+	stable := r.positions.stable
+	keyCloses := e.collectKeyCloses(stable)
 	undecided := map[order.KeyHash]order.Timestamp{} // the first such proposal on each key
 	for index := range e.streams {
 		s, decided := &e.streams[index], &result.streams[index]
-		decided.count = s.base
-		for _, p := range s.getProposalsAfter(0) {
-			if acceptances := p.getAcceptances(); p.timestamp > result.floor {
-				switch s.role.Requirement.DecideByCensus(members, &acceptances, p.findBlockers(keyCloses), r.siteCount) {
+		*decided = s.sealStableProposals(members, result.floor, stable)
+		for number, p := range s.getProposalsAfter(s.countStable(stable)) {
+			if p.timestamp > result.floor {
+				switch p.decideByCensus(members, keyCloses) {
 				case knowledge.VerdictUndecided:
 					for _, key := range p.keys {
 						undecided[key] = min(cmp.Or(undecided[key], p.timestamp), p.timestamp)
@@ -71,24 +81,60 @@ func (r *Replica) takeCensus(e *epoch, members knowledge.Quorum) *seal {
 				case knowledge.VerdictCommit:
 				}
 			}
-			if p.sequence > decided.count+1 {
-				decided.aborted.addRange(decided.count+1, p.sequence-1)
-			}
-			decided.count = p.sequence
+			decided.addCommit(number)
 		}
 	}
-	if len(undecided) > 0 && e.configuration.Scheme.AllowsNonRobustExclusion() && e.commitsSuccessor(result, undecided) {
+	if len(undecided) > 0 && e.configuration.Scheme.AllowsNonRobustExclusion() && e.commitsSuccessor(result, undecided, stable) {
 		return nil
 	}
 	r.counters.Censuses++
 	return result
 }
 
+func (p *proposal) decideByCensus(members knowledge.Quorum, closes keyCloses) knowledge.Verdict {
+	acceptances := p.getAcceptances()
+	return p.stream.role.Requirement.DecideByCensus(members, &acceptances, p.findBlockers(closes), len(p.stream.epoch.logs))
+}
+
+// sealStableProposals returns the seal of the proposals of s at or below stable, of which an absent site can retain millions.
+// Each was committed, or robustly excluded without early votes, so its verdict needs neither its keys nor another proposal.
+func (s *stream) sealStableProposals(members knowledge.Quorum, floor order.Timestamp, stable order.Position) streamSeal {
+	sealed, committedCounts := streamSeal{count: s.base}, map[knowledge.SiteSet]sequence{}
+	for number, h := range s.getHeadersThrough(s.countStable(stable)) {
+		isCommitted := h.state != stateAborted
+		if h.state == stateRestored { // A checkpoint does not distinguish an aborted proposal from one without effect.
+			count, isCounted := committedCounts[h.rejected]
+			if !isCounted {
+				count = s.countCommittedByVotes(h.voteExceptions)
+				committedCounts[h.rejected] = count
+			}
+			if number > count {
+				p := proposal{timestamp: h.timestamp, stream: s, sequence: number, voteExceptions: h.voteExceptions}
+				isCommitted = p.decideByCensus(members, nil) != knowledge.VerdictAbort
+			}
+		}
+		if isCommitted || h.timestamp <= floor {
+			sealed.addCommit(number)
+		}
+	}
+	return sealed
+}
+
+// countCommittedByVotes returns the sequence through which the cumulative votes commit every proposal with exceptions.
+func (s *stream) countCommittedByVotes(exceptions voteExceptions) sequence {
+	return s.base + sequence(sort.Search(int(s.getCount()-s.base), func(index int) bool {
+		p := proposal{stream: s, sequence: s.base + 1 + sequence(index), voteExceptions: exceptions}
+		acceptances := p.getAcceptances()
+		return !s.role.Requirement.IsCommitted(&acceptances)
+	}))
+}
+
 // commitsSuccessor reports whether sealed commits a proposal after the given timestamp of one of its keys. Its early
 // votes may have excluded the earlier proposal, which is the only exclusion that need not be robust.
-func (e *epoch) commitsSuccessor(sealed *seal, timestamps map[order.KeyHash]order.Timestamp) bool {
+func (e *epoch) commitsSuccessor(sealed *seal, timestamps map[order.KeyHash]order.Timestamp, stable order.Position) bool {
 	for index := range e.streams {
-		for number, p := range e.streams[index].getProposalsAfter(0) {
+		s := &e.streams[index]
+		for number, p := range s.getProposalsAfter(s.countStable(stable)) {
 			isCommitted, _ := sealed.getDecision(p.stream.id, number, p.timestamp)
 			if isCommitted && slices.ContainsFunc(p.keys, func(key order.KeyHash) bool { return cmp.Or(timestamps[key], p.timestamp) < p.timestamp }) {
 				return true
@@ -101,13 +147,15 @@ func (e *epoch) commitsSuccessor(sealed *seal, timestamps map[order.KeyHash]orde
 // keyCloses holds each site's highest early vote on each key.
 type keyCloses map[order.KeyHash]*[knowledge.MaxSites]order.Timestamp
 
-func (e *epoch) collectKeyCloses() keyCloses {
+// collectKeyCloses returns the early votes that can close over a proposal above stable.
+func (e *epoch) collectKeyCloses(stable order.Position) keyCloses {
 	closes := keyCloses{}
 	if !e.configuration.Scheme.EarlyVotes {
 		return closes
 	}
 	for index := range e.streams {
-		for _, p := range e.streams[index].getProposalsAfter(0) {
+		s := &e.streams[index]
+		for _, p := range s.getProposalsAfter(s.countStable(stable)) {
 			early := p.countVotes().early
 			if early == 0 {
 				continue
@@ -178,7 +226,7 @@ func (s *seal) getDecision(id streamID, number sequence, timestamp order.Timesta
 // applySeal decides the held proposals of s by the seal of its epoch.
 func (r *Replica) applySeal(s *stream) {
 	sealed := s.epoch.seal
-	for _, p := range s.getProposalsAfter(s.decided) {
+	for _, p := range s.getProposalsAfter(max(s.decided, s.getLastArchived())) {
 		s.decided = p.sequence
 		isCommitted, isDecided := sealed.getDecision(s.id, p.sequence, p.timestamp)
 		switch {

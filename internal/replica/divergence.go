@@ -5,6 +5,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/order"
 )
 
 // This file halts replicas that are known to disagree (rule 16). That takes a fault outside the model, such as
@@ -82,11 +83,18 @@ func (r *Replica) isContradictedBySeal(received *seal) bool {
 // isContradictedBy reports whether sealed reverses a decision on a proposal of s. outcomes cover
 // proposals that were executed before the last start, or are discarded.
 func (s *stream) isContradictedBy(sealed *seal, outcomes *streamOutcomes) bool {
-	for number := min(s.base, sealed.streams[s.id].count) + 1; number <= max(s.getCount(), outcomes.count); number++ {
-		timestamp, state := s.getState(number)
+	isReversed := func(number sequence, timestamp order.Timestamp, state proposalState) bool {
 		isCommitted, isDecided := sealed.getDecision(s.id, number, timestamp)
 		wasCommitted := state == stateCommitted || state == stateExecuted || state == stateNoEffect || outcomes.provesExecution(number)
-		if isDecided && (isCommitted && state == stateAborted || !isCommitted && wasCommitted) {
+		return isDecided && (isCommitted && state == stateAborted || !isCommitted && wasCommitted)
+	}
+	for number, h := range s.getHeadersThrough(s.getCount()) {
+		if isReversed(number, h.timestamp, h.state) {
+			return true
+		}
+	}
+	for number := sealed.streams[s.id].count + 1; number <= outcomes.count; number++ {
+		if isReversed(number, 0, stateUndecided) {
 			return true
 		}
 	}

@@ -19,6 +19,8 @@ type epoch struct {
 	instances     [topicCount]instance
 	// cursors[site] is what this replica has sent to that site. Its own element tracks its disk.
 	cursors []cursor
+	// rewriteCursor is what the last rewrite of the log has stored again.
+	rewriteCursor cursor
 	// syncingEntry is this replica's entry in the last flush, or nil.
 	syncingEntry *entry
 

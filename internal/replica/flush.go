@@ -10,6 +10,7 @@ type flushPipeline struct {
 	isSyncing    bool
 	startedAt    Clock // of the last flush
 	syncedOffset LogOffset
+	rewrite      logRewrite
 	// isMetadataChanged means that the next record must have metadata.
 	isMetadataChanged bool
 	// ownPaxosMessages are from this replica to itself, and wait for the sync.

@@ -8,7 +8,7 @@ import (
 )
 
 // messageFormatVersion versions the messages between replicas.
-const messageFormatVersion = 6
+const messageFormatVersion = 7
 
 // Message is what one replica sends to another in one flush. It can be received only once.
 type Message struct {
@@ -78,7 +78,9 @@ func (f format) codeHeader(c *codec.Coder, h *header) {
 	codec.Unsigned(c, &h.resendRequest)
 	codec.Unsigned(c, &h.barrierRequest)
 	codeCoarseDelay(c, &h.nextMessageDelay)
-	codec.Unsigned(c, &h.rejectedBoot)
+	if codec.Unsigned(c, &h.rejectedBoot); h.rejectedBoot != 0 {
+		codec.Unsigned(c, &h.rejectedEpoch)
+	}
 	codec.Fixed(c, &h.echoedBoot)
 	codec.Unsigned(c, &h.echoedNumber)
 	codec.Unsigned(c, &h.echoedResend)

@@ -51,8 +51,10 @@ type header struct {
 	barrierRequest barrierNumber
 	// nextMessageDelay bounds the sender's silence while there are proposals.
 	nextMessageDelay time.Duration
-	// rejectedBoot is a boot of the receiver's site that started below a version which the sender saw.
-	rejectedBoot BootID
+	// rejectedBoot is a boot of the receiver's site that started below a version which the sender saw, and
+	// rejectedEpoch the latest epoch of that version.
+	rejectedBoot  BootID
+	rejectedEpoch order.Epoch
 
 	// The remaining fields answer the receiver, and are valid only for its boot echoedBoot.
 	echoedBoot   BootID
@@ -66,10 +68,11 @@ type header struct {
 	sendDelay     time.Duration // see getSendDelay and getForwardDelay
 }
 
-// observedVersion is the highest version seen from an incarnation, and the boot that showed it.
+// observedVersion is the highest version seen from an incarnation, with the boot that showed it and its latest epoch.
 type observedVersion struct {
-	member  Member
-	version DiskVersion
+	member      Member
+	version     DiskVersion
+	latestEpoch order.Epoch
 }
 
 // maxObservedVersions bounds the incarnations remembered for one site. The oldest is forgotten.
@@ -86,6 +89,7 @@ type peer struct {
 	connectedAt      time.Duration
 	observedVersions []observedVersion // most recent last
 	rejectedBoot     BootID
+	rejectedEpoch    order.Epoch
 	delay            peerdelay.Estimator
 	shortcutSources  knowledge.SiteSet // see updateShortcuts
 	requestedSources knowledge.SiteSet // of the latest epoch, in the last message
@@ -105,16 +109,19 @@ type peer struct {
 	failedAt     time.Duration
 }
 
-// recordObservedVersion returns false if it proves that the boot which showed seen, and which started at
-// bootVersion, is superseded or runs on a rolled-back disk.
-func (p *peer) recordObservedVersion(seen observedVersion, bootVersion DiskVersion) bool {
+// recordObservedVersion returns false if it proves that the sender of h is superseded or runs on a rolled-back disk.
+// A sender that has discarded every epoch of the lost version has recovered, and retiring it would be a new disk loss.
+func (p *peer) recordObservedVersion(h *header) bool {
+	seen := observedVersion{h.member, h.version, max(h.latestEpoch, genesis.Epoch)}
 	index := slices.IndexFunc(p.observedVersions, func(s observedVersion) bool { return s.member.Incarnation == seen.member.Incarnation })
 	if index >= 0 {
-		previous := p.observedVersions[index]
-		if previous.member.Boot != seen.member.Boot && bootVersion < previous.version {
+		switch previous := p.observedVersions[index]; {
+		case previous.member.Boot == seen.member.Boot:
+			seen.version, seen.latestEpoch = max(seen.version, previous.version), max(seen.latestEpoch, previous.latestEpoch)
+		case h.bootVersion < previous.version && h.floor.Epoch <= previous.latestEpoch:
+			p.rejectedBoot, p.rejectedEpoch = h.member.Boot, previous.latestEpoch
 			return false
 		}
-		seen.version = max(seen.version, previous.version)
 		p.observedVersions = slices.Delete(p.observedVersions, index, index+1)
 	} else if len(p.observedVersions) == maxObservedVersions {
 		p.observedVersions = slices.Delete(p.observedVersions, 0, 1)
@@ -129,11 +136,10 @@ func (r *Replica) Receive(now Clock, from knowledge.Site, message *Message) {
 	if h.cluster != 0 && r.identity.cluster != 0 && h.cluster != r.identity.cluster {
 		return
 	}
-	if h.rejectedBoot == r.identity.member.Boot {
+	if h.rejectedBoot == r.identity.member.Boot && r.positions.floor.Epoch <= h.rejectedEpoch {
 		r.startIncarnation()
 	}
-	if !p.recordObservedVersion(observedVersion{h.member, h.version}, h.bootVersion) {
-		p.rejectedBoot = h.member.Boot
+	if !p.recordObservedVersion(h) {
 		return
 	}
 	isNewBoot := h.member != p.header.member
@@ -294,7 +300,7 @@ func (r *Replica) encodeMessages(closed order.Timestamp) {
 		p.sentNumber++
 		message := Message{header: common, paxos: p.outbox}
 		h := &message.header
-		h.number, h.resendRequest, h.rejectedBoot = p.sentNumber, p.resendRequest, p.rejectedBoot
+		h.number, h.resendRequest, h.rejectedBoot, h.rejectedEpoch = p.sentNumber, p.resendRequest, p.rejectedBoot, p.rejectedEpoch
 		h.echoedBoot, h.echoedNumber = p.header.member.Boot, r.chooseAcknowledgement(p)
 		h.echoedResend, h.echoedBarrier = p.header.resendRequest, p.header.barrierRequest
 		h.nextMessageDelay = r.cadence.activeIntervals[site] + r.cadence.activeFlushInterval
@@ -305,7 +311,7 @@ func (r *Replica) encodeMessages(closed order.Timestamp) {
 		p.sendDelay = r.getSendDelay(site)
 		h.sendDelay, h.hasBacklog = max(p.sendDelay, r.getForwardDelay(site)), !r.collectMessageData(site, &message, budget)
 		r.flush.output.Messages[site] = appendEncoded(r.flush.output.Messages[site][:0], &message, r.format.codeMessage)
-		p.outbox, p.rejectedBoot = nil, 0
+		p.outbox, p.rejectedBoot, p.rejectedEpoch = nil, 0, 0
 		p.sentAt, p.hasUnsentData = r.now.Monotonic, h.hasBacklog && r.links.connected.Has(site)
 	}
 	own := &r.peers[r.site]

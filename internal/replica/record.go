@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,7 +12,7 @@ import (
 )
 
 // Log records are written in recordFormatVersion, and read from oldestRecordFormatVersion on.
-const oldestRecordFormatVersion, recordFormatVersion = 2, 4
+const oldestRecordFormatVersion, recordFormatVersion = 2, 5
 
 // ErrIncompleteLog means that the log lacks a record that the replica had not released.
 var ErrIncompleteLog = errors.New("the log is incomplete")
@@ -46,14 +47,16 @@ type epochMetadata struct {
 
 // encodeRecord builds this flush's log record.
 func (r *Replica) encodeRecord() {
-	built := record{formatVersion: recordFormatVersion, version: r.identity.version, observedVersions: make([][]observedVersion, r.siteCount), data: r.collectUnstoredData()}
+	stored, newBytes := r.collectUnstoredData()
+	r.continueRewrite(&stored, newBytes)
+	built := record{formatVersion: recordFormatVersion, version: r.identity.version, observedVersions: make([][]observedVersion, r.siteCount), data: stored}
 	for site := range r.peers {
 		built.observedVersions[site] = r.peers[site].observedVersions
 	}
 	r.flush.output.ReleaseBelow = 0
 	if r.flush.isMetadataChanged {
 		built.metadata, r.flush.isMetadataChanged = r.buildMetadata(), false
-		r.flush.output.ReleaseBelow = r.epochs.findOldestNeededOffset(r.flush.syncedOffset)
+		r.flush.output.ReleaseBelow = max(r.epochs.findOldestNeededOffset(r.flush.syncedOffset), r.flush.rewrite.finishedOffset)
 	}
 	r.flush.output.Record = appendEncoded(r.flush.output.Record[:0], &built, r.format.codeRecord)
 }
@@ -96,30 +99,30 @@ func (r *Replica) replayRecords(records []Record) error {
 	if len(records) == 0 {
 		return nil
 	}
-	decoded := make([]record, len(records))
+	var last record
 	var latest *metadata
+	var runs data
 	for index := range records {
-		if err := decodeInto(records[index].Data, &decoded[index], r.format.codeRecord); err != nil {
+		last = record{}
+		if err := decodeInto(records[index].Data, &last, r.format.codeRecord); err != nil {
 			return fmt.Errorf("record at offset %d: %w", records[index].Offset, err)
 		}
-		if decoded[index].metadata != nil {
-			latest = decoded[index].metadata
-		}
+		latest = cmp.Or(last.metadata, latest)
+		runs.proposalRuns, runs.entryRuns = append(runs.proposalRuns, last.proposalRuns...), append(runs.entryRuns, last.entryRuns...)
 	}
 	if latest == nil {
 		return fmt.Errorf("%w: no record has metadata", ErrIncompleteLog)
 	}
 	r.restoreMetadata(latest)
-	for index := range decoded {
-		r.flush.syncedOffset = records[index].Offset
-		if !r.ingestRuns(&decoded[index].data) {
-			return fmt.Errorf("%w: the record at offset %d follows a gap", ErrIncompleteLog, r.flush.syncedOffset)
-		}
+	runs.sortRuns()
+	r.flush.syncedOffset = records[0].Offset // The offsets in a stream or vote log must not fall.
+	if !r.ingestRuns(&runs) {
+		return fmt.Errorf("%w: a stream or vote log has a gap", ErrIncompleteLog)
 	}
+	r.flush.syncedOffset = records[len(records)-1].Offset
 	for _, e := range r.epochs.retained {
 		e.cursors[r.site].holding = e.getHolding()
 	}
-	last := &decoded[len(decoded)-1]
 	r.identity.version, r.identity.bootVersion = last.version, last.version
 	for site := range r.peers {
 		r.peers[site].observedVersions = slices.Clone(last.observedVersions[site])
@@ -157,6 +160,11 @@ func (f format) codeRecord(c *codec.Coder, coded *record) {
 		codec.Slice(c, observedVersions, func(c *codec.Coder, seen *observedVersion) {
 			codeMember(c, &seen.member)
 			codec.Unsigned(c, &seen.version)
+			if coded.formatVersion >= 5 {
+				codec.Unsigned(c, &seen.latestEpoch)
+			} else {
+				seen.latestEpoch = noEpoch
+			}
 		})
 	})
 	if len(coded.observedVersions) != f.siteCount {

@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/paxos"
 )
 
@@ -38,6 +39,9 @@ func TestRule2CensusInterpretsClosesOfAbsentSite(t *testing.T) {
 			exchangeMessages(a, c)
 			requireCondition(t, a.counters.Censuses == 1 && a.epochs.getEpoch(1).seal.streams[0].count == 0, "the seal aborts y")
 			requireCondition(t, a.state.value == "x" || a.state.value == "xy", "site a executes x first")
+			e := a.epochs.getEpoch(1) // The coordinator may have aborted y by itself, so the verdict is checked too.
+			verdict := e.streams[0].getProposal(1).decideByCensus(knowledge.Quorum{Sites: 0b101, Verified: 0b101}, e.collectKeyCloses(genesis))
+			requireCondition(t, verdict == knowledge.VerdictAbort, "the reports of a and c refute y")
 		})
 	}
 }

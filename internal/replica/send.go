@@ -152,14 +152,13 @@ func (r *Replica) collectMessageData(site knowledge.Site, message *Message, init
 	return !collector.isTruncated
 }
 
-// collectUnstoredData returns the proposals and entries that are not in a log record yet.
-func (r *Replica) collectUnstoredData() data {
-	var unstored data
+// collectUnstoredData returns the proposals and entries that are not in a log record yet, and their approximate size.
+func (r *Replica) collectUnstoredData() (unstored data, size int) {
 	collector := collector{data: &unstored, budget: math.MaxInt}
 	for _, e := range r.epochs.retained {
 		collector.collectRuns(e, &e.cursors[r.site], knowledge.NewFullSiteSet(r.siteCount))
 	}
-	return unstored
+	return unstored, math.MaxInt - collector.budget
 }
 
 // collector gathers the data that lies beyond cursors, within a budget of bytes, and advances them.

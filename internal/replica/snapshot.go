@@ -71,7 +71,7 @@ func (r *Replica) InstallSnapshot(checkpoint Checkpoint) error {
 			if r.positions.isFinished(e) && s.origin != r.site {
 				r.abandonBacklog(s, stateRestored)
 			}
-			s.cleared, s.resolved = 0, 0
+			s.cleared, s.resolved = s.getLastArchived(), s.getLastArchived()
 		}
 	}
 	// Results above the checkpoint are gone until they are executed again, so reads start over.

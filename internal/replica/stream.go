@@ -164,6 +164,17 @@ func (s *stream) countThrough(timestamp order.Timestamp) sequence {
 	}))
 }
 
+// countStable is countThrough for a position in any epoch.
+func (s *stream) countStable(stable order.Position) sequence {
+	switch {
+	case stable.Epoch < s.epoch.number:
+		return s.base
+	case stable.Epoch > s.epoch.number:
+		return s.getCount()
+	}
+	return s.countThrough(stable.Timestamp)
+}
+
 // sequenceRange is the sequences from first to last, inclusive.
 type sequenceRange struct {
 	first, last sequence

@@ -17,8 +17,11 @@ func (r *Replica) appendEntry(e *epoch) {
 		r.voteOnStream(&e.streams[index], next, mayVoteEarly)
 	}
 	r.issueBacklogs(e, next, mayVoteEarly)
+	shouldSuspendCloses := r.shouldSuspendCloses()
 	for index := range e.streams {
-		next.closed[index] = max(next.closed[index], r.chooseClose(&e.streams[index], transitLimit))
+		if closed := r.chooseClose(&e.streams[index], transitLimit); closed == order.MaxTimestamp || !shouldSuspendCloses {
+			next.closed[index] = max(next.closed[index], closed)
+		}
 	}
 	if next.voted == previous.voted && next.closed == previous.closed && !e.hasNewFacts {
 		return
@@ -28,6 +31,12 @@ func (r *Replica) appendEntry(e *epoch) {
 	}
 	e.hasNewFacts, e.syncingEntry = false, next
 	r.epochs.appendEntry(log, next, r.flush.syncedOffset)
+}
+
+// shouldSuspendCloses reports whether the closes must stop following the clock, because no floor would discard their entries.
+// A proposal resumes them, since a site that serves may need them.
+func (r *Replica) shouldSuspendCloses() bool {
+	return r.now.Monotonic-r.progress.advancedAt > activityWindow && !r.cadence.isActive(r.now) && !r.IsServing()
 }
 
 // mayVoteEarly reports whether early votes in e leave this replica free to issue its proposals. They

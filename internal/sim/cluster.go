@@ -101,15 +101,7 @@ func NewCluster(options Options) *Cluster {
 // Found creates the first epoch with plan, and runs until every live site of its scheme serves.
 func (c *Cluster) Found(plan replica.Plan) error {
 	founder := c.nodes[0]
-	err := c.pollUntil("site 0 founds the cluster", c.GetSites(), func() bool {
-		var err error
-		founder.deliverInput(func() { err = founder.replica.Found(plan) })
-		if !errors.Is(err, replica.ErrNotReady) {
-			c.failOnError(err)
-		}
-		return err == nil
-	})
-	if err != nil {
+	if err := c.pollUntil("site 0 founds the cluster", c.GetSites(), func() bool { return c.attemptFounding(plan) }); err != nil {
 		return err
 	}
 	return c.RunUntil("all live sites serve", 10*time.Second, func() bool {

@@ -93,7 +93,7 @@ func (n *Node) DamageDisk(fault DiskFault) {
 }
 
 func (c *Cluster) getLatestEpoch() order.Epoch {
-	return slices.Max(slices.Collect(maps.Keys(c.configurations)))
+	return slices.Max(slices.AppendSeq([]order.Epoch{0}, maps.Keys(c.configurations)))
 }
 
 // provesRollback reports whether the node's proof would reveal a Rollback.

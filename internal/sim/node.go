@@ -149,6 +149,12 @@ func (n *Node) TrustDisk() {
 	n.deliverInput(func() { n.replica.TrustDisk() })
 }
 
+// RewriteLog makes the replica store its retained data again.
+func (n *Node) RewriteLog() {
+	n.cluster.recordEvent("LogRewrites", n.site)
+	n.deliverInput(func() { n.replica.RewriteLog() })
+}
+
 // Pause stops the replica from taking inputs, which are queued until Resume.
 func (n *Node) Pause() {
 	if n.IsRunning() {

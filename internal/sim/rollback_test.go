@@ -288,3 +288,28 @@ func TestFault03ReadyRebootedSiteCountsTowardMajority(t *testing.T) {
 		}
 	}
 }
+
+// Site 4 alone has seen the version that site 0 loses. Its rejection arrives, or is first sent, after site 0 has caught up.
+func TestRule6LateRejectionRetiresNoRecoveredIncarnation(t *testing.T) {
+	const others knowledge.SiteSet = 0b01110
+	for _, isRejectionDelayed := range []bool{false, true} {
+		s := startScript(t, buildMajorityPlan(5), limitRetention)
+		n := s.nodes[0]
+		s.SetCut(0b00001, others, true)
+		n.SaveDiskImage()
+		s.runFor(100 * time.Millisecond)
+		n.DamageDisk(Rollback)
+		n.PowerOff()
+		if s.Heal(others.With(0)); isRejectionDelayed {
+			s.SetCut(0b10001, 0b10001, false)
+			s.StallLink(4, 0, 8*time.Second)
+		}
+		if s.runFor(7 * time.Second); s.GetDamagedSites() != 0 {
+			t.Fatal("site 0 has not recovered")
+		}
+		s.runFor(2 * time.Second)
+		if s.requireConvergence(); s.GetCounts()["Rollbacks"] != 0 || n.GetStatus().Connected != s.GetSites() {
+			t.Errorf("isRejectionDelayed=%t: the recovered incarnation was retired, or is still rejected", isRejectionDelayed)
+		}
+	}
+}

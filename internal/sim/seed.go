@@ -37,6 +37,7 @@ type Failure struct {
 // scenario is a cluster under a random workload and random faults.
 type scenario struct {
 	*Cluster
+	isFounded  bool // init has succeeded
 	isHealed   bool
 	rebootRate float64 // the share of crashes that are power-offs
 	globalRate float64 // the share of writes that are global
@@ -102,7 +103,10 @@ func (s *scenario) runPhases() error {
 	if s.hasHandovers() {
 		plan.Ownership = buildOwnership(s.options.KeyCount)
 	}
-	if err := s.Found(plan); err != nil {
+	if s.isFounded = !s.hasFaultyFounding(); !s.isFounded {
+		s.startFoundings(plan)
+		s.repeatAction(drawMilliseconds(s.random, 50, 500), func() { s.drawNode().RewriteLog() })
+	} else if err := s.Found(plan); err != nil {
 		return err
 	}
 	s.degradeEnvironment()
@@ -130,6 +134,11 @@ func (s *scenario) runPhases() error {
 	}
 	s.isHealed, s.outdatedStampRate = true, 0
 	s.stopSupersededNode()
+	if !s.isFounded {
+		if err := s.finishFounding(plan); err != nil {
+			return err
+		}
+	}
 	healed := s.drawHealedSites()
 	s.Heal(healed)
 	s.trustDisksIfNeeded(healed)

@@ -17,6 +17,10 @@ func TestDoubleRollbackSeeds(t *testing.T) {
 	checkSeedRange(t, firstDoubleRollbackSeed, "DoubleRollbacks")
 }
 
+func TestFaultyFoundingSeeds(t *testing.T) {
+	checkSeedRange(t, firstFaultyFoundingSeed, "InterruptedFoundings")
+}
+
 func checkSeedRange(t *testing.T, firstSeed uint64, expectedEvent string) {
 	report := RunSeeds(firstSeed, firstSeed+60, runtime.GOMAXPROCS(0))
 	for _, failure := range report.Failures {

@@ -70,6 +70,7 @@ type Log struct {
 	queuedBytes     int
 	nextOffset      Offset
 	released        map[uint16]Offset
+	neededBytes     map[uint16]int64
 	// segments holds the full segments, the active one at activeIndex, then the spare ones. Each is
 	// listed in the durable manifest. activeIndex equals len(segments) if the spare ones ran out.
 	segments        []*segment
@@ -100,7 +101,7 @@ func Open(directory string, options Options, replay func(partition uint16, offse
 		return nil, fmt.Errorf("open write-ahead log: %w", diskfile.ClassifyReadError(err))
 	}
 	l := &Log{directory: directory, options: options, lock: lock, released: map[uint16]Offset{}, targetSize: options.minSegmentSize, rotationTime: time.Now()}
-	l.writer, l.maintenanceWake.L = fiber.NewUrgent(), &l.mutex
+	l.writer, l.maintenanceWake.L, l.neededBytes = fiber.NewUrgent(), &l.mutex, map[uint16]int64{}
 	if err := l.recoverState(replay); err != nil {
 		return nil, fmt.Errorf("open write-ahead log %s: %w", directory, errors.Join(diskfile.ClassifyReadError(err), l.closeFiles()))
 	}
@@ -133,7 +134,7 @@ func (l *Log) Append(partition uint16, record []byte, onSynced func()) Offset {
 }
 
 // Release declares that partition no longer needs its records below offset. Segments are reclaimed
-// oldest first, so a partition that releases nothing retains the log from its first record on.
+// oldest first, so a partition that releases nothing retains the log from its first record on; see NeedsRewrite.
 func (l *Log) Release(partition uint16, offset Offset) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
