@@ -84,34 +84,61 @@ func TestWriteImage(t *testing.T) {
 
 // Each release that changes a disk format adds an image, and keeps the earlier ones.
 func TestDataOfEveryReleaseOpensWhole(t *testing.T) {
+	forEachArchive(t, "testdata/*.zip", func(d *deployment) {
+		// With one node missing, neither of the others can be repaired from its peers.
+		d.startNodes(0, 1)
+		for index := range 2 { // They are a bare majority without proofs.
+			d.waitUntil(d.getAdmin(index).TrustDisk)
+		}
+		d.waitUntilReady(0, 1)
+		for _, prefix := range []string{"flushed", "logged"} {
+			for _, row := range imageScript {
+				d.expectReply(1, row.read, prefix, row.expected)
+			}
+		}
+		d.startNodes(2)
+		d.waitUntilReady(2)
+		d.expectOutput(0, "tokyo, milan, oregon", "verify", "--address", d.getAdminAddress(2))
+		d.expectOutput(0, `"policy": "witness"`, "status", "--json", "--address", d.getAdminAddress(2))
+		d.expectNothingQuarantined()
+	})
+}
+
+func TestBackupOfEveryReleaseRestoresWhole(t *testing.T) {
+	forEachArchive(t, "testdata/transfers/*.zip", func(d *deployment) { d.expectCopiedRows("restore", "backup", true) })
+}
+
+func TestExportOfEveryReleaseImportsWhole(t *testing.T) {
+	forEachArchive(t, "testdata/transfers/*.zip", func(d *deployment) { d.expectCopiedRows("import", "export.jsonl", false) })
+}
+
+// expectCopiedRows loads input, which has imageScript under the prefix "copied", into a new cluster.
+func (d *deployment) expectCopiedRows(subcommand, input string, hasTokens bool) {
+	d.foundCluster()
+	d.expectOutput(0, "", subcommand, "--input", input, "--address", d.getAdminAddress(0))
+	for _, row := range imageScript {
+		if strings.Contains(row.read, "TOKEN") && !hasTokens {
+			row.read, row.expected = "GET {%s}once", "1"
+		}
+		d.expectReply(1, row.read, "copied", row.expected)
+	}
+}
+
+// forEachArchive runs body in a subtest for each file that matches pattern, with its content in the deployment's directory.
+func forEachArchive(t *testing.T, pattern string, body func(*deployment)) {
 	t.Parallel()
-	paths, err := filepath.Glob("testdata/*.zip")
+	paths, err := filepath.Glob(pattern)
 	if len(paths) == 0 {
-		t.Fatalf("found no image: %v", err)
+		t.Fatalf("no file matches %s: %v", pattern, err)
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			d := newDeployment(t)
-			image, err := zip.OpenReader(path)
+			archive, err := zip.OpenReader(path)
 			testutil.RequireNoError(d.t, err)
-			defer func() { _ = image.Close() }()
-			testutil.RequireNoError(d.t, os.CopyFS(d.directory, image))
-			// With one node missing, neither of the others can be repaired from its peers.
-			d.startNodes(0, 1)
-			for index := range 2 { // They are a bare majority without proofs.
-				d.waitUntil(d.getAdmin(index).TrustDisk)
-			}
-			d.waitUntilReady(0, 1)
-			for _, prefix := range []string{"flushed", "logged"} {
-				for _, row := range imageScript {
-					d.expectReply(1, row.read, prefix, row.expected)
-				}
-			}
-			d.startNodes(2)
-			d.waitUntilReady(2)
-			d.expectOutput(0, "tokyo, milan, oregon", "verify", "--address", d.getAdminAddress(2))
-			d.expectOutput(0, `"policy": "witness"`, "status", "--json", "--address", d.getAdminAddress(2))
-			d.expectNothingQuarantined()
+			defer func() { _ = archive.Close() }()
+			testutil.RequireNoError(d.t, os.CopyFS(d.directory, archive))
+			body(d)
 		})
 	}
 }
