@@ -49,7 +49,7 @@ func newServeCommand() *cobra.Command {
 			}
 			self, err := cluster.FindNode(nodeName)
 			if err != nil {
-				return err
+				return fmt.Errorf("%w; a node that 'onetrip reconfigure' has yet to remove needs the earlier file, which lists it", err)
 			}
 			logger, err := buildLogger(nodeName)
 			if err != nil {

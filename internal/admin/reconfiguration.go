@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,8 @@ type ReconfigurationProgress struct {
 	Steps []string `json:"steps"`
 	// WaitReason says why that step is not complete, or is empty if it is.
 	WaitReason string `json:"wait_reason,omitempty"`
+	// RemainingSlotCount is the number of slots that the step has yet to move, or zero if that is unknown.
+	RemainingSlotCount int `json:"remaining_slots,omitempty"`
 	// LeavingNodes are removed and may be stopped.
 	LeavingNodes []string `json:"leaving_nodes,omitempty"`
 }
@@ -40,7 +43,7 @@ type Reconfiguration struct {
 	ReconfigurationRequest
 	// Client has the credentials. Its address, if any, is the only one used; otherwise those of Target are.
 	Client Client
-	// Timeout bounds the time in which nothing changes.
+	// Timeout bounds the time in which no step ends and no slot moves.
 	Timeout time.Duration
 	// OnProgress is called with each answer that has a step.
 	OnProgress func(ReconfigurationProgress)
@@ -50,6 +53,7 @@ type Reconfiguration struct {
 // changes to the next node when one is unavailable.
 func (r *Reconfiguration) Run(ctx context.Context) (ReconfigurationProgress, error) {
 	nodeIndex, lastWaitReason, deadline := 0, "", time.Now().Add(r.Timeout)
+	lastStep, lastSlotCount := "", 0
 	for {
 		progress, err := r.requestStep(ctx, r.Target.Nodes[nodeIndex%len(r.Target.Nodes)])
 		switch {
@@ -63,8 +67,9 @@ func (r *Reconfiguration) Run(ctx context.Context) (ReconfigurationProgress, err
 			return progress, err
 		default:
 			r.OnProgress(progress)
-			if waitReason := progress.Steps[0] + ": " + progress.WaitReason; waitReason != lastWaitReason {
-				lastWaitReason, deadline = waitReason, time.Now().Add(r.Timeout)
+			lastWaitReason = progress.Steps[0] + ": " + progress.WaitReason
+			if slotCount := cmp.Or(progress.RemainingSlotCount, lastSlotCount); progress.Steps[0] != lastStep || slotCount != lastSlotCount {
+				lastStep, lastSlotCount, deadline = progress.Steps[0], slotCount, time.Now().Add(r.Timeout)
 			}
 			if progress.WaitReason == "" {
 				continue
@@ -89,7 +94,7 @@ func (r *Reconfiguration) requestStep(ctx context.Context, node membership.Node)
 
 // GetMembership returns the newest membership that the node knows.
 func (c Client) GetMembership(ctx context.Context) (current membership.Membership, err error) {
-	err = c.Call(ctx, http.MethodGet, "/membership", nil, &current)
+	err = c.callWithTimeout(ctx, http.MethodGet, "/membership", nil, &current)
 	return current, err
 }
 

@@ -17,7 +17,7 @@ type StopCheckRequest struct {
 	Nodes []string `json:"nodes"`
 }
 
-// StopCheck describes what would remain of each partition that has a replica on Nodes.
+// StopCheck describes what would remain of each partition that has a replica on Nodes, or of all if none has.
 type StopCheck struct {
 	Nodes      []string          `json:"nodes"`
 	Partitions []PartitionMargin `json:"partitions"`
@@ -30,8 +30,19 @@ type PartitionMargin struct {
 	Voters []string `json:"voters"`
 	// Unusable holds the reason for each other node.
 	Unusable []UnusableReplica `json:"unusable"`
-	// Margin is the number of Voters beyond a majority. It is negative if they are no majority.
+	// Margin is the number of Voters that may fail, whichever they are, and leave a fully connected majority. It is negative if there is none.
 	Margin int `json:"margin"`
+	// HasCutLinks is set if Margin is below the number of Voters beyond a majority.
+	HasCutLinks bool `json:"cut_links,omitempty"`
+}
+
+// DescribeUnusable lists each node of Unusable with its reason.
+func (p *PartitionMargin) DescribeUnusable() string {
+	var reasons []string
+	for _, replica := range p.Unusable {
+		reasons = append(reasons, replica.Node+" "+replica.Reason)
+	}
+	return strings.Join(reasons, "; ")
 }
 
 // UnusableReplica is a replica that does not count towards a majority.
@@ -48,9 +59,15 @@ func (c Client) CheckStop(ctx context.Context, nodes ...string) (*StopCheck, err
 
 // Check returns an error for each partition whose margin is below minMargin.
 func (s *StopCheck) Check(minMargin int) error {
+	if len(s.Partitions) == 0 {
+		return fmt.Errorf("not safe to stop %s: the check covered no partition", strings.Join(s.Nodes, ", "))
+	}
 	var errs []error
 	for _, p := range s.Partitions {
-		if p.Margin < minMargin {
+		if p.Margin < minMargin && p.HasCutLinks {
+			errs = append(errs, fmt.Errorf("not safe to stop %s: cut links among the %d caught-up voters of partition %d leave a margin of %d, and it needs %d",
+				strings.Join(s.Nodes, ", "), len(p.Voters), p.ID, p.Margin, minMargin))
+		} else if p.Margin < minMargin {
 			errs = append(errs, fmt.Errorf("not safe to stop %s: partition %d would have %d caught-up voters, and needs %d",
 				strings.Join(s.Nodes, ", "), p.ID, len(p.Voters), len(p.Voters)-p.Margin+minMargin))
 		}
@@ -63,11 +80,7 @@ func (s *StopCheck) WriteTable(output io.Writer) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "Without %s:\n\nPartition\tCaught-up voters\tMargin\tNot counted\n", strings.Join(s.Nodes, ", "))
 	for _, p := range s.Partitions {
-		var reasons []string
-		for _, replica := range p.Unusable {
-			reasons = append(reasons, replica.Node+" "+replica.Reason)
-		}
-		fmt.Fprintf(&text, "%d\t%d\t%d\t%s\n", p.ID, len(p.Voters), p.Margin, strings.Join(reasons, "; "))
+		fmt.Fprintf(&text, "%d\t%d\t%d\t%s\n", p.ID, len(p.Voters), p.Margin, p.DescribeUnusable())
 	}
 	return writeAligned(output, text.String())
 }

@@ -60,6 +60,8 @@ type Node struct {
 	Addresses Addresses `json:"addresses"`
 	// IsLeaving marks a removed node. It holds no replica, and forwards its clients' commands until it stops.
 	IsLeaving bool `json:"leaving,omitempty"`
+	// JoinVersion is the version that added the node, or zero if it is a founding member or an earlier release added it.
+	JoinVersion Version `json:"join_version,omitempty"`
 }
 
 // Partition places the replicas of one partition.
@@ -218,6 +220,13 @@ func (m *Membership) Resolve(known *config.Cluster, previous *Membership) (*conf
 func (m *Membership) WithoutNodes(names []string) *Membership {
 	next := m.newSuccessor()
 	next.Nodes = slices.DeleteFunc(next.Nodes, func(node Node) bool { return slices.Contains(names, node.Name) })
+	return next
+}
+
+// WithNode returns the successor of m that also has node, which must be leaving.
+func (m *Membership) WithNode(node Node) *Membership {
+	next := m.newSuccessor()
+	next.Nodes = append(next.Nodes, node)
 	return next
 }
 

@@ -83,13 +83,14 @@ func (p *planner) addNodes() *Step {
 		}
 	}
 	for _, node := range p.target.Nodes {
+		node.JoinVersion = p.next.Version
 		switch member := p.next.FindNode(node.Name); {
 		case member == nil:
 			p.next.Nodes, added = append(p.next.Nodes, node), append(added, node.Name)
 		case member.IsLeaving:
 			*member, added = node, append(added, node.Name)
-		case *member != node:
-			*member, updated = node, append(updated, node.Name)
+		case member.Addresses != node.Addresses:
+			member.Addresses, updated = node.Addresses, append(updated, node.Name)
 		}
 	}
 	if len(added) > 0 {

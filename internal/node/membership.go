@@ -4,14 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/diskproof"
+	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/paxos"
 	"github.com/vurelia/onetrip/internal/timer"
@@ -48,6 +49,8 @@ type membershipState struct {
 	isStopped bool
 	// newerPeers holds one node that has shown a newer membership. Further ones are dropped.
 	newerPeers chan config.NodeID
+	// lastEntry is this node's in the latest membership of this process that had one, or nil.
+	lastEntry atomic.Pointer[membership.Node]
 }
 
 // membershipExchange carries the sender's version, and its membership if the receiver's is older.
@@ -61,6 +64,8 @@ type membershipExchange struct {
 // setUpMembership registers the routes, call methods and tasks that change the cluster's nodes.
 func (n *node) setUpMembership() {
 	addMethod(n, methodExchangeMembership, n.serveExchange)
+	addMethod(n, methodListSilentNodes, n.listSilentNodes)
+	n.publishIdentity(n.view.Load())
 	n.setUpAgreement()
 	n.addRoutes(admin.NewJSONRoute("GET /membership", admin.AccessReadOnly, func(context.Context, struct{}) (*membership.Membership, error) {
 		return n.getMembership(), nil
@@ -130,6 +135,7 @@ func (n *node) replaceView(previous *view, next *membership.Membership) error {
 	}
 	n.view.Store(v)
 	n.transport.SetFounding(transport.FoundingID(next.Founding))
+	n.publishIdentity(v)
 	startReplicas(v)
 	peers := v.placement.GetPeers(n.self)
 	n.injector.Reconfigure(v.cluster)
@@ -138,6 +144,18 @@ func (n *node) replaceView(previous *view, next *membership.Membership) error {
 	n.transport.Reconfigure(v.cluster, peers)
 	n.logger.Info("new membership", "version", next.Version, "node_count", len(next.Nodes), "partitions", v.placement.GetPartitions(n.self))
 	return n.removeReplicas(previous, v)
+}
+
+// publishIdentity records what the membership of v says about this node, and which peers it admits.
+func (n *node) publishIdentity(v *view) {
+	versions := transport.Versions{Own: uint64(v.membership.Version), Joined: map[string]uint64{}}
+	for _, member := range v.membership.Nodes {
+		versions.Joined[member.Name] = uint64(member.JoinVersion)
+	}
+	n.transport.SetVersions(versions)
+	if entry := v.membership.FindNode(v.cluster.Nodes[n.self].Name); entry != nil {
+		n.lastEntry.Store(entry)
+	}
 }
 
 // stopMembership ends all changes of the view, and closes the replicas.
@@ -192,6 +210,41 @@ func (n *node) exchangeWithNodes(ctx context.Context, v *view, ids []config.Node
 	return failures
 }
 
+// synchronizeView exchanges memberships with the nodes of selectNodes until none is newer. It returns the view and the
+// result of exchangeWithNodes for it.
+func (n *node) synchronizeView(ctx context.Context, selectNodes func(*view) []config.NodeID) (v *view, failures map[string]error) {
+	for v != n.view.Load() {
+		v = n.view.Load()
+		failures = n.exchangeWithNodes(ctx, v, selectNodes(v))
+	}
+	return v, failures
+}
+
+// getAcceptors returns, by site, the nodes that vote on the next membership.
+func (v *view) getAcceptors() []config.NodeID {
+	return v.placement.GetReplicaNodes(v.membership.Partitions[0].ID)
+}
+
+// hasConfirmedMajority reports whether most of names have no entry in failures.
+func hasConfirmedMajority(names []string, failures map[string]error) bool {
+	confirmed := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return failures[name] != nil })
+	return len(confirmed) >= knowledge.GetMajority(len(names))
+}
+
+// checkViewIsCurrent takes the results of synchronizeView, for nodes that include the acceptors. A node that is cut off
+// may have an old membership, on which no answer must be based.
+func (n *node) checkViewIsCurrent(v *view, failures map[string]error) error {
+	for _, err := range failures {
+		if errors.Is(err, errForked) {
+			return err
+		}
+	}
+	if acceptors := v.membership.Partitions[0].Nodes; !hasConfirmedMajority(acceptors, failures) {
+		return fmt.Errorf("%w: node %q reaches no majority of the nodes %q", admin.ErrUnavailable, v.cluster.Nodes[n.self].Name, acceptors)
+	}
+	return nil
+}
+
 // requestMembership has the node fetch the newer membership of peer. It never blocks.
 func (n *node) requestMembership(peer config.NodeID) {
 	select {
@@ -212,6 +265,7 @@ func (n *node) followMembership(ctx context.Context) {
 		case <-time.After(delay):
 			if delay == exchangeInterval {
 				n.removeStoppedNodes(ctx)
+				n.restoreLeavingEntry(ctx)
 			}
 		}
 		if err := n.exchangeMembership(ctx, peer); err != nil && !errors.Is(err, admin.ErrUnavailable) {
@@ -221,24 +275,5 @@ func (n *node) followMembership(ctx context.Context) {
 		if delay = exchangeInterval; n.getMembership().Version == 0 {
 			delay = provisionalExchangeInterval
 		}
-	}
-}
-
-// removeStoppedNodes removes from the membership the leaving nodes that no longer answer. Only the nodes
-// of the first partition do that.
-func (n *node) removeStoppedNodes(ctx context.Context) {
-	v := n.view.Load()
-	if v.placement.GetNode(v.membership.Partitions[0].ID, v.cluster.GetSite(n.self)) != n.self {
-		return
-	}
-	leaving := slices.DeleteFunc(v.placement.GetNodes(), func(id config.NodeID) bool {
-		return !v.membership.FindNode(v.cluster.Nodes[id].Name).IsLeaving
-	})
-	stopped := slices.Collect(maps.Keys(n.exchangeWithNodes(ctx, v, leaving)))
-	if len(stopped) == 0 {
-		return
-	}
-	if ballot, err := n.readAcceptors(ctx, v, repairOptions{}); err == nil && n.proposeMembership(ctx, v, ballot, v.membership.WithoutNodes(stopped), repairOptions{}) == nil {
-		n.exchangeWithMembers(ctx, n.view.Load())
 	}
 }

@@ -1,14 +1,15 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 
+	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/paxos"
@@ -37,8 +38,13 @@ type acceptorState struct {
 	IsVerified bool `json:"verified"`
 }
 
-// repairOptions relax a ballot for a change that replaces failed nodes.
-type repairOptions struct {
+// ballotRun is one attempt to choose the successor of the membership of view.
+type ballotRun struct {
+	*node
+	view *view
+	// failures has the members that are not known to have the membership of view, or have failed to vote. They are not called again.
+	failures map[string]error
+	ballot   paxos.Ballot
 	// areDisksTrusted makes every acceptor count as verified.
 	areDisksTrusted bool
 	// abandonedNodes are unreachable, and removed by the change.
@@ -74,60 +80,82 @@ func (n *node) serveMembershipVote(_ context.Context, request membershipVote) (a
 	return acceptorState{n.acceptor, isVerified}, nil
 }
 
-// collectVotes sends vote to the acceptors of v, and returns the states of those that answer, by site.
-func (n *node) collectVotes(ctx context.Context, v *view, vote paxos.Vote) map[knowledge.Site]acceptorState {
-	states, acceptors := map[knowledge.Site]acceptorState{}, v.placement.GetReplicaNodes(v.membership.Partitions[0].ID)
-	for site, outcome := range callNodes[acceptorState](ctx, n, acceptors, methodVoteOnMembership, membershipVote{v.membership.Version, vote}) {
-		if outcome.err == nil {
-			states[knowledge.Site(site)] = outcome.result
+// collectVotes sends vote to the acceptors, and returns the states of those that answer, by site.
+func (r *ballotRun) collectVotes(ctx context.Context, vote paxos.Vote) map[knowledge.Site]acceptorState {
+	states := map[knowledge.Site]acceptorState{}
+	acceptors := slices.DeleteFunc(slices.Clone(r.view.getAcceptors()), func(id config.NodeID) bool { return r.failures[r.view.cluster.Nodes[id].Name] != nil })
+	for index, outcome := range callNodes[acceptorState](ctx, r.node, acceptors, methodVoteOnMembership, membershipVote{r.view.membership.Version, vote}) {
+		if name := r.view.cluster.Nodes[acceptors[index]].Name; outcome.err != nil {
+			r.failures[name] = fmt.Errorf("node %s: %w", name, outcome.err)
+		} else {
+			states[r.view.cluster.GetSite(acceptors[index])] = outcome.result
 		}
 	}
 	return states
 }
 
-// addLineages returns a copy of next that names the lineages of its acceptors.
-func (n *node) addLineages(ctx context.Context, next *membership.Membership) *membership.Membership {
+// addLineages returns a copy of next that names the lineages of its acceptors, other than those in failures.
+func (n *node) addLineages(ctx context.Context, next *membership.Membership, failures map[string]error) *membership.Membership {
 	completed := *next
-	completed.Lineages = mapConcurrently(next.Partitions[0].Nodes, maxConcurrentNodes, func(name string) uint64 {
-		lineage, _ := callNamedNode[uint64](ctx, n, name, methodGetLineage, struct{}{}) // Zero leaves the node unverified.
+	completed.Lineages = mapConcurrently(next.Partitions[0].Nodes, maxConcurrentNodes, func(name string) (lineage uint64) {
+		if failures[name] == nil {
+			lineage, _ = callNamedNode[uint64](ctx, n, name, methodGetLineage, struct{}{}) // Zero leaves the node unverified.
+		}
 		return lineage
 	})
 	return &completed
 }
 
-// readAcceptors returns a ballot above those that the acceptors of v have promised, or an error if too few answer.
-func (n *node) readAcceptors(ctx context.Context, v *view, repair repairOptions) (paxos.Ballot, error) {
-	ballot, acceptors := paxos.Ballot{Round: 1, Proposer: rand.Uint64()}, v.membership.Partitions[0].Nodes
-	var quorum knowledge.Quorum
-	for site, state := range n.collectVotes(ctx, v, paxos.Vote{}) {
-		ballot.Round, quorum = max(ballot.Round, state.Promised.Round+1), quorum.With(site, state.IsVerified || repair.areDisksTrusted)
+// readAcceptors selects a ballot above those that the acceptors have promised, and returns the acceptors that answer.
+func (r *ballotRun) readAcceptors(ctx context.Context) (quorum knowledge.Quorum) {
+	r.ballot = paxos.Ballot{Round: 1, Proposer: rand.Uint64()}
+	for site, state := range r.collectVotes(ctx, paxos.Vote{}) {
+		r.ballot.Round, quorum = max(r.ballot.Round, state.Promised.Round+1), quorum.With(site, state.IsVerified)
 	}
-	if quorum.IsSufficient(len(acceptors)) {
-		return ballot, nil
-	}
-	err := fmt.Errorf("of the nodes %q, those at %q did not answer", acceptors, v.cluster.GetSiteNames(knowledge.NewFullSiteSet(len(acceptors))&^quorum.Sites))
-	if quorum.Sites.Count() >= knowledge.GetMajority(len(acceptors)) {
-		err = fmt.Errorf("%w, and those at %q cannot rule out a lost vote; start another, or replace it with --trust-disks", err, v.cluster.GetSiteNames(quorum.Sites&^quorum.Verified))
-	}
-	return ballot, err
+	return quorum
 }
 
-// proposeMembership runs a ballot of readAcceptors for the successor of v's membership, and adopts what is chosen. It
-// returns nil only if that is next.
-func (n *node) proposeMembership(ctx context.Context, v *view, ballot paxos.Ballot, next *membership.Membership, repair repairOptions) error {
-	var lineageCalls sync.WaitGroup
-	lineageCalls.Go(func() { next = n.addLineages(ctx, next) })
-	proposer := paxos.Proposer{Ballot: ballot}
-	for site, state := range n.collectVotes(ctx, v, paxos.Vote{Ballot: proposer.Ballot}) {
-		if state.Promised == proposer.Ballot {
-			proposer.AddPromise(site, state.IsVerified || repair.areDisksTrusted, state.Accepted)
+// checkQuorum returns an error that names the remedy if the result of readAcceptors cannot choose a membership.
+func (r *ballotRun) checkQuorum(quorum knowledge.Quorum) error {
+	if r.areDisksTrusted {
+		quorum.Verified = quorum.Sites
+	}
+	if siteCount := len(r.view.cluster.Sites); quorum.IsSufficient(siteCount) {
+		return nil
+	} else if quorum.Sites.Count() < knowledge.GetMajority(siteCount) {
+		return r.newQuorumError()
+	}
+	return fmt.Errorf("a lost vote at %q cannot be ruled out; start another node, or replace it with --trust-disks: %w",
+		r.view.cluster.GetSiteNames(quorum.Sites&^quorum.Verified), r.newQuorumError())
+}
+
+func (r *ballotRun) newQuorumError() error {
+	current := r.view.membership
+	return fmt.Errorf("no quorum of the nodes %q voted on membership %d: %w", current.Partitions[0].Nodes, current.Version+1,
+		cmp.Or(r.requireNodes(current.Partitions[0].Nodes...), errors.New("they have promised a higher ballot")))
+}
+
+func (r *ballotRun) requireNodes(names ...string) error {
+	for _, name := range names {
+		if err := r.failures[name]; err != nil {
+			return fmt.Errorf("waiting for %w", err)
 		}
 	}
-	lineageCalls.Wait()
-	siteCount := len(v.cluster.Sites)
-	errNoVoteQuorum := fmt.Errorf("no quorum of the nodes %q voted on membership %d", v.membership.Partitions[0].Nodes, next.Version)
+	return nil
+}
+
+// proposeMembership runs the ballot of readAcceptors, and adopts what is chosen. It returns nil only if that is next.
+func (r *ballotRun) proposeMembership(ctx context.Context, next *membership.Membership) error {
+	next = r.addLineages(ctx, next, r.failures)
+	proposer := paxos.Proposer{Ballot: r.ballot}
+	for site, state := range r.collectVotes(ctx, paxos.Vote{Ballot: proposer.Ballot}) {
+		if state.Promised == proposer.Ballot {
+			proposer.AddPromise(site, state.IsVerified || r.areDisksTrusted, state.Accepted)
+		}
+	}
+	siteCount := len(r.view.cluster.Sites)
 	if !proposer.Promisers.IsSufficient(siteCount) {
-		return errNoVoteQuorum
+		return r.newQuorumError()
 	}
 	proposed, err := json.Marshal(next)
 	if err != nil {
@@ -143,21 +171,21 @@ func (n *node) proposeMembership(ctx context.Context, v *view, ballot paxos.Ball
 	}
 	isOwn := string(vote.Value) == string(proposed)
 	if !isOwn {
-		if err := n.repeatDrain(ctx, v, &chosen, repair.abandonedNodes); err != nil {
+		if err := r.repeatDrain(ctx, &chosen); err != nil {
 			return fmt.Errorf("an unfinished earlier step must be completed first: %w", err)
 		}
 	}
 	var learner paxos.Learner
 	learner.AddProposal(vote)
-	for site, state := range n.collectVotes(ctx, v, vote) {
+	for site, state := range r.collectVotes(ctx, vote) {
 		if state.Accepted.Ballot == vote.Ballot {
-			learner.AddAcceptance(site, state.IsVerified || repair.areDisksTrusted, vote.Ballot)
+			learner.AddAcceptance(site, state.IsVerified || r.areDisksTrusted, vote.Ballot)
 		}
 	}
 	if learner.GetChosen(siteCount) == nil {
-		return errNoVoteQuorum
+		return r.newQuorumError()
 	}
-	if err := n.adoptMembership(&chosen); err != nil || isOwn {
+	if err := r.adoptMembership(&chosen); err != nil || isOwn {
 		return err
 	}
 	return errMembershipChanged

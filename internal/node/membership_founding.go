@@ -143,7 +143,7 @@ func (n *node) serveFounding(ctx context.Context, _ struct{}) (none struct{}, _ 
 		if err := n.recordFounders(ctx, v, first); err != nil {
 			return none, err
 		}
-		if err := n.adoptMembership(n.addLineages(ctx, first)); err != nil {
+		if err := n.adoptMembership(n.addLineages(ctx, first, nil)); err != nil {
 			return none, err
 		}
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/placement"
@@ -18,7 +20,6 @@ import (
 // This file runs the steps of 'onetrip reconfigure', one for each request.
 
 const (
-	methodIsServing    method = "is-serving"
 	methodDrainReplica method = "drain-replica"
 
 	maxTargetBytes = 16 << 20
@@ -36,21 +37,18 @@ type coordinator struct {
 
 // stepRun is one attempt at a step.
 type stepRun struct {
-	*node
+	ballotRun
 	*membership.Step
-	view *view
-	// failures has the members that are not known to have the membership of view.
-	failures map[string]error
+	remainingSlotCount int // set by moveSlots
 }
 
 func (n *node) setUpReconfiguration() {
-	addMethod(n, methodIsServing, func(_ context.Context, id placement.PartitionID) (bool, error) {
-		local := n.getPartitions()[id]
-		return local != nil && local.IsServing(), nil
-	})
 	addMethod(n, methodDrainReplica, func(ctx context.Context, id placement.PartitionID) (struct{}, error) {
 		if local := n.getPartitions()[id]; local != nil {
-			return struct{}{}, local.DrainFor(ctx, moveDrainDuration)
+			// A blocked replica never finishes a drain, and its stop costs no more than its blockage.
+			if err := local.DrainFor(ctx, moveDrainDuration); err != nil && !n.isBehind(local.GetStatus()) {
+				return struct{}{}, err
+			}
 		}
 		return struct{}{}, nil
 	})
@@ -64,17 +62,19 @@ func (c *coordinator) serveStep(ctx context.Context, request admin.Reconfigurati
 	ctx = context.WithoutCancel(ctx)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	run := stepRun{node: c.node}
-	for run.view != c.view.Load() {
-		run.view = c.view.Load()
-		run.failures = c.exchangeWithMembers(ctx, run.view)
-	}
+	run := stepRun{ballotRun: ballotRun{node: c.node}}
+	run.view, run.failures = c.synchronizeView(ctx, func(v *view) []config.NodeID { return v.placement.GetNodes() })
 	current, target := run.view.membership, &request.Target
 	if err := run.checkCoordinator(target); err != nil {
 		return progress, err
 	}
-	steps := current.PlanSteps(target, func(name string) bool { return run.failures[name] == nil })
-	for _, step := range steps {
+	isReachable := func(name string) bool { return run.failures[name] == nil }
+	verifiedTarget, addressError := run.withholdSilentAddresses(ctx, target)
+	steps, last := current.PlanSteps(verifiedTarget, isReachable), current
+	if len(steps) > 0 {
+		last = steps[len(steps)-1].Next
+	}
+	for _, step := range slices.Concat(steps, last.PlanSteps(target, isReachable)) {
 		progress.Steps = append(progress.Steps, step.Description)
 	}
 	for _, member := range current.Nodes {
@@ -82,14 +82,41 @@ func (c *coordinator) serveStep(ctx context.Context, request admin.Reconfigurati
 			progress.LeavingNodes = append(progress.LeavingNodes, member.Name)
 		}
 	}
-	if len(steps) == 0 || request.IsDryRun {
+	if len(progress.Steps) == 0 || request.IsDryRun {
+		return progress, nil
+	} else if len(steps) == 0 {
+		progress.WaitReason = addressError.Error()
 		return progress, nil
 	}
 	run.Step = steps[0]
-	if err := run.runStep(ctx, repairOptions{request.AreDisksTrusted && run.isReplacingAcceptor(target), run.listAbandonedNodes(target)}); err != nil {
-		progress.WaitReason = err.Error()
+	if err := run.runStep(ctx, request); err != nil {
+		progress.WaitReason, progress.RemainingSlotCount = err.Error(), run.remainingSlotCount
 	}
 	return progress, nil
+}
+
+// withholdSilentAddresses returns a copy of target in which a member keeps its addresses unless it answers at its new peer address,
+// and the error of the first that does not. A new peer address closes every link to its node, also those that an undo would need.
+func (r *stepRun) withholdSilentAddresses(ctx context.Context, target *membership.Target) (*membership.Target, error) {
+	verified := *target
+	verified.Nodes = slices.Clone(target.Nodes)
+	var firstError error
+	for index, err := range mapConcurrently(target.Nodes, maxConcurrentNodes, func(listed membership.Node) error {
+		if member := r.view.membership.FindNode(listed.Name); member == nil || member.IsLeaving || member.Addresses.Peer == listed.Addresses.Peer {
+			return nil
+		}
+		id, err := r.view.cluster.FindNode(listed.Name)
+		if err != nil {
+			return err
+		}
+		return r.transport.ProbeAddress(ctx, id, listed.Addresses.Peer)
+	}) {
+		if listed := &verified.Nodes[index]; err != nil {
+			firstError = cmp.Or(firstError, fmt.Errorf("waiting for node %s to restart with the peer address %s: %w", listed.Name, listed.Addresses.Peer, err))
+			listed.Addresses = r.view.membership.FindNode(listed.Name).Addresses
+		}
+	}
+	return &verified, firstError
 }
 
 // checkCoordinator returns admin.ErrUnavailable if another node may be able to run the step.
@@ -98,15 +125,8 @@ func (r *stepRun) checkCoordinator(target *membership.Target) error {
 	if current.Version == 0 || current.FindNode(name) == nil {
 		return fmt.Errorf("%w: node %q is not a member of an initialized cluster", admin.ErrUnavailable, name)
 	}
-	for _, err := range r.failures {
-		if errors.Is(err, errForked) {
-			return err
-		}
-	}
-	// A node that is cut off may have an old membership, which must not be reported as the result.
-	acceptors := current.Partitions[0].Nodes
-	if r.countConfirmedNodes(acceptors) < knowledge.GetMajority(len(acceptors)) {
-		return fmt.Errorf("%w: node %q reaches no majority of the nodes %q", admin.ErrUnavailable, name, acceptors)
+	if err := r.checkViewIsCurrent(r.view, r.failures); err != nil {
+		return err
 	}
 	err := current.CheckTarget(target)
 	if err == nil && target.FindNode(name) == nil {
@@ -114,25 +134,6 @@ func (r *stepRun) checkCoordinator(target *membership.Target) error {
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", admin.ErrInvalid, err)
-	}
-	return nil
-}
-
-// countConfirmedNodes counts those of names that have the membership of the view.
-func (r *stepRun) countConfirmedNodes(names []string) (count int) {
-	for _, name := range names {
-		if r.failures[name] == nil {
-			count++
-		}
-	}
-	return count
-}
-
-func (r *stepRun) requireNodes(names ...string) error {
-	for _, name := range names {
-		if err := r.failures[name]; err != nil {
-			return fmt.Errorf("waiting for %w", err)
-		}
 	}
 	return nil
 }
@@ -151,9 +152,10 @@ func (r *stepRun) listAbandonedNodes(target *membership.Target) []string {
 	return slices.DeleteFunc(slices.Collect(maps.Keys(r.failures)), func(name string) bool { return target.FindNode(name) != nil })
 }
 
-func (r *stepRun) runStep(ctx context.Context, repair repairOptions) error {
-	ballot, err := r.readAcceptors(ctx, r.view, repair)
-	if err != nil {
+func (r *stepRun) runStep(ctx context.Context, request admin.ReconfigurationRequest) error {
+	quorum := r.readAcceptors(ctx)
+	r.areDisksTrusted, r.abandonedNodes = request.AreDisksTrusted && r.isReplacingAcceptor(&request.Target), r.listAbandonedNodes(&request.Target)
+	if err := r.checkQuorum(quorum); err != nil {
 		return err
 	}
 	if err := r.requireNodes(r.RequiredNodes...); err != nil {
@@ -162,7 +164,7 @@ func (r *stepRun) runStep(ctx context.Context, repair repairOptions) error {
 	if err := r.runAction(ctx); err != nil {
 		return err
 	}
-	if err := r.proposeMembership(ctx, r.view, ballot, r.Next, repair); err != nil {
+	if err := r.proposeMembership(ctx, r.Next); err != nil {
 		return err
 	}
 	r.logger.Info("completed a step of a reconfiguration", "step", r.Description, "version", r.Next.Version)
@@ -203,14 +205,14 @@ func (r *stepRun) runAction(ctx context.Context) error {
 // establish facts that stay true, but the redundancy that this one checked may be gone. It cannot return to a partition with
 // another replica on one of abandonedNodes, whose replacement has to follow next. That partition pauses until the
 // stopped replica continues from its log.
-func (n *node) repeatDrain(ctx context.Context, v *view, next *membership.Membership, abandonedNodes []string) error {
+func (r *ballotRun) repeatDrain(ctx context.Context, next *membership.Membership) error {
 	step := &membership.Step{Action: membership.ActionDrain}
-	run := stepRun{node: n, Step: step, view: v, failures: n.exchangeWithMembers(ctx, v)}
+	run := stepRun{ballotRun: ballotRun{node: r.node, view: r.view, failures: r.exchangeWithMembers(ctx, r.view)}, Step: step}
 	for _, assignment := range next.Partitions {
-		if assignment.State != membership.StateStopped || v.membership.FindPartition(assignment.ID).IsStopped(assignment.MovingSite) {
+		if assignment.State != membership.StateStopped || r.view.membership.FindPartition(assignment.ID).IsStopped(assignment.MovingSite) {
 			continue
 		}
-		isAbandoned := slices.ContainsFunc(assignment.Nodes, func(name string) bool { return slices.Contains(abandonedNodes, name) })
+		isAbandoned := slices.ContainsFunc(assignment.Nodes, func(name string) bool { return slices.Contains(r.abandonedNodes, name) })
 		if !isAbandoned || run.failures[assignment.Nodes[assignment.MovingSite]] != nil {
 			step.Site, step.Partitions = assignment.MovingSite, append(step.Partitions, assignment.ID)
 		}
@@ -227,26 +229,23 @@ func (r *stepRun) forEachStepPartition(ctx context.Context, operation func(conte
 	})
 }
 
-func (r *stepRun) getServingSites(ctx context.Context, p *membership.Partition) (serving knowledge.SiteSet) {
-	for site := range knowledge.Site(len(p.Nodes)) {
-		if r.failures[p.Nodes[site]] != nil {
-			continue
-		}
-		if isServing, _ := callNode[bool](ctx, r.node, r.view.placement.GetNode(p.ID, site), methodIsServing, p.ID); isServing {
-			serving = serving.With(site)
-		}
-	}
-	return serving
+// describeReplicas returns the state of the partition's replica at each site.
+func (r *stepRun) describeReplicas(ctx context.Context, p *membership.Partition) []remainingReplica {
+	return r.collectVoters(ctx, r.view, []placement.PartitionID{p.ID}, r.failures)[0]
 }
 
-// checkRedundancy lets a replica that does not serve move whenever the others are a majority.
+// checkRedundancy lets a replica that does not serve move whenever the others are a connected majority.
 func (r *stepRun) checkRedundancy(ctx context.Context, p *membership.Partition) error {
-	serving, requiredCount := r.getServingSites(ctx, p), knowledge.GetMajority(len(p.Nodes))
-	if serving.Has(r.Site) {
+	replicas, majority := r.describeReplicas(ctx, p), knowledge.GetMajority(len(p.Nodes))
+	requiredCount := majority
+	if replicas[r.Site].IsServing {
 		requiredCount = max(requiredCount, len(p.Nodes)-maxAbsentSites)
 	}
-	if others := serving.Without(r.Site); others.Count() < requiredCount {
-		return fmt.Errorf("%d other sites must serve it, but only %q do", requiredCount, r.view.cluster.GetSiteNames(others))
+	margin := computeMargin(p.ID, slices.Delete(replicas, int(r.Site), int(r.Site)+1), majority)
+	if len(margin.Voters) < requiredCount {
+		return fmt.Errorf("%d other sites must serve it, but only the nodes %q do: %s", requiredCount, margin.Voters, margin.DescribeUnusable())
+	} else if margin.Margin < 0 {
+		return fmt.Errorf("cut links leave no fully connected majority among the nodes %q", margin.Voters)
 	}
 	return nil
 }
@@ -262,7 +261,7 @@ func (r *stepRun) drainReplica(ctx context.Context, p *membership.Partition) err
 // confirmFence ensures that the old replica, and those that may still accept its messages, are no majority. The old
 // replica's own node counts, since it has then stopped that replica.
 func (r *stepRun) confirmFence(_ context.Context, p *membership.Partition) error {
-	if r.countConfirmedNodes(p.Nodes) < knowledge.GetMajority(len(p.Nodes)) {
+	if !hasConfirmedMajority(p.Nodes, r.failures) {
 		return fmt.Errorf("no majority of its replicas has confirmed the fence: %w", r.requireNodes(p.Nodes...))
 	}
 	return nil
@@ -287,7 +286,7 @@ func (r *stepRun) checkReplicaServes(ctx context.Context, p *membership.Partitio
 	if err := r.requireNodes(p.Nodes[r.Site]); err != nil {
 		return err
 	}
-	if !r.getServingSites(ctx, p).Has(r.Site) {
+	if r.describeReplicas(ctx, p)[r.Site].UnusableReason != "" {
 		return fmt.Errorf("the replica on %s is catching up", p.Nodes[r.Site])
 	}
 	return nil
@@ -295,7 +294,7 @@ func (r *stepRun) checkReplicaServes(ctx context.Context, p *membership.Partitio
 
 // foundEmptyPartition succeeds once a majority serves the partition, so that its founding cannot be lost.
 func (r *stepRun) foundEmptyPartition(ctx context.Context, p *membership.Partition) error {
-	if r.getServingSites(ctx, p).Count() >= knowledge.GetMajority(len(p.Nodes)) {
+	if computeMargin(p.ID, r.describeReplicas(ctx, p), knowledge.GetMajority(len(p.Nodes))).Margin >= 0 {
 		return nil
 	}
 	if err := r.requireNodes(p.Nodes...); err != nil {
@@ -316,6 +315,7 @@ func (r *stepRun) foundEmptyPartition(ctx context.Context, p *membership.Partiti
 func (r *stepRun) moveSlots(ctx context.Context) error {
 	remainingCount, err := r.advanceRebalancing(ctx, r.view.membership.GetPartitionIDs(membership.StateActive))
 	if err == nil && remainingCount > 0 {
+		r.remainingSlotCount = remainingCount
 		err = fmt.Errorf("%d slots have yet to move", remainingCount)
 	}
 	return err

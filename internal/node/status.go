@@ -105,7 +105,7 @@ func (n *node) getPartitionStatus(ctx context.Context, id placement.PartitionID)
 	return admin.PartitionStatus{ID: int(id), LiveSites: []string{}, Error: err.Error()}
 }
 
-// IsReady reports whether the node is a member that stays, and each of its active partitions serves.
+// IsReady reports whether the node is a member that stays, each of its active partitions serves, and it has a route to one that does.
 func (n *node) IsReady() bool {
 	v := n.view.Load()
 	if own := v.membership.FindNode(v.cluster.Nodes[n.self].Name); own == nil || own.IsLeaving || v.membership.Version == 0 {
@@ -117,5 +117,5 @@ func (n *node) IsReady() bool {
 			return false
 		}
 	}
-	return !n.isDraining.Load()
+	return !n.isDraining.Load() && n.router.HasServingRoute()
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/replica"
 )
 
 const (
@@ -24,6 +25,8 @@ type voterState struct {
 	// UnusableReason says why the replica cannot be relied on. It is empty for a caught-up voter.
 	UnusableReason string            `json:"unusable_reason,omitempty"`
 	Connected      knowledge.SiteSet `json:"connected"`
+	// IsServing is the replica's own last report, which a blocked one keeps.
+	IsServing bool `json:"serving"`
 }
 
 // nodeVoters describes the replicas of one node.
@@ -39,13 +42,13 @@ func (n *node) describeVoters(context.Context, struct{}) (nodeVoters, error) {
 	voters := nodeVoters{}
 	for id, local := range n.getPartitions() {
 		status := local.GetStatus()
-		state := voterState{Connected: status.Connected}
-		switch lag := n.monitor.Now().Sub(status.Stable.Timestamp); {
+		state := voterState{Connected: status.Connected, IsServing: local.IsServing()}
+		switch {
 		case n.isDraining.Load():
 			state.UnusableReason = "is stopping"
-		case !local.IsServing():
+		case !state.IsServing:
 			state.UnusableReason = "does not vote, or reaches no majority"
-		case lag.Abs() > maxVoterLag: // It is negative at the end of an epoch, until the next makes progress.
+		case n.isBehind(status):
 			state.UnusableReason = fmt.Sprintf("is more than %v behind", maxVoterLag)
 		}
 		voters[id] = state
@@ -53,35 +56,61 @@ func (n *node) describeVoters(context.Context, struct{}) (nodeVoters, error) {
 	return voters, nil
 }
 
-// checkStop asks each node that shares a partition with the requested ones for its replicas' state.
+// isBehind also holds for a replica whose loop is blocked, since its status then ages. The lag is negative at the end of
+// an epoch, until the next makes progress.
+func (n *node) isBehind(status *replica.Status) bool {
+	return n.monitor.Now().Sub(status.Stable.Timestamp).Abs() > maxVoterLag
+}
+
+// checkStop covers the partitions of the requested nodes, or all if those hold no replica.
 func (n *node) checkStop(ctx context.Context, request admin.StopCheckRequest) (admin.StopCheck, error) {
-	v := n.view.Load()
-	cluster, layout := v.cluster, v.placement
-	check := admin.StopCheck{Nodes: request.Nodes, Partitions: []admin.PartitionMargin{}}
+	v, failures := n.synchronizeView(ctx, func(v *view) []config.NodeID {
+		return slices.DeleteFunc(v.placement.GetNodes(), func(id config.NodeID) bool {
+			return !slices.Contains(v.getAcceptors(), id) && !slices.Contains(request.Nodes, v.cluster.Nodes[id].Name)
+		})
+	})
+	check := admin.StopCheck{Nodes: request.Nodes}
 	if len(check.Nodes) == 0 {
-		check.Nodes = []string{cluster.Nodes[n.self].Name}
+		check.Nodes = []string{v.cluster.Nodes[n.self].Name}
 	}
 	var partitions []placement.PartitionID
 	for _, name := range check.Nodes {
-		id, err := cluster.FindNode(name)
+		id, err := v.cluster.FindNode(name)
 		if err != nil {
 			return check, fmt.Errorf("%w: %w", admin.ErrInvalid, err)
 		}
-		partitions = append(partitions, layout.GetPartitions(id)...)
+		partitions = append(partitions, v.placement.GetPartitions(id)...)
 	}
-	slices.Sort(partitions)
-	partitions = slices.Compact(partitions)
+	if partitions = slices.Compact(slices.Sorted(slices.Values(partitions))); len(partitions) == 0 {
+		partitions = v.placement.GetPartitionIDs()
+	}
+	for index, replicas := range n.collectVoters(ctx, v, partitions, failures) {
+		replicas = slices.DeleteFunc(replicas, func(stopping remainingReplica) bool { return slices.Contains(check.Nodes, stopping.node) })
+		check.Partitions = append(check.Partitions, computeMargin(partitions[index], replicas, knowledge.GetMajority(len(v.cluster.Sites))))
+	}
+	if check.Check(0) != nil {
+		return check, nil // A refusal is safe under any membership, and its table names the causes.
+	}
+	return check, n.checkViewIsCurrent(v, failures)
+}
 
+// collectVoters returns, for each of partitions, the state of its replica at each site. It does not call the nodes in failures.
+func (n *node) collectVoters(ctx context.Context, v *view, partitions []placement.PartitionID, failures map[string]error) [][]remainingReplica {
 	var targets []config.NodeID
 	for _, id := range partitions {
-		targets = append(targets, layout.GetReplicaNodes(id)...)
+		targets = append(targets, v.placement.GetReplicaNodes(id)...)
 	}
 	slices.Sort(targets)
 	targets = slices.Compact(targets)
-	outcomes := callNodes[nodeVoters](ctx, n, targets, methodDescribeVoters, struct{}{})
-	for _, id := range partitions {
-		var replicas []remainingReplica
-		for site, target := range layout.GetReplicaNodes(id) {
+	outcomes := mapConcurrently(targets, maxConcurrentNodes, func(target config.NodeID) (outcome callOutcome[nodeVoters]) {
+		if outcome.err = failures[v.cluster.Nodes[target].Name]; outcome.err == nil {
+			outcome.result, outcome.err = callNode[nodeVoters](ctx, n, target, methodDescribeVoters, struct{}{})
+		}
+		return outcome
+	})
+	replicas := make([][]remainingReplica, len(partitions))
+	for index, id := range partitions {
+		for site, target := range v.placement.GetReplicaNodes(id) {
 			outcome := outcomes[slices.Index(targets, target)]
 			state, exists := outcome.result[id]
 			if outcome.err != nil {
@@ -89,13 +118,10 @@ func (n *node) checkStop(ctx context.Context, request admin.StopCheckRequest) (a
 			} else if !exists {
 				state.UnusableReason = "has no replica yet"
 			}
-			if name := cluster.Nodes[target].Name; !slices.Contains(check.Nodes, name) {
-				replicas = append(replicas, remainingReplica{state, name, knowledge.Site(site)})
-			}
+			replicas[index] = append(replicas[index], remainingReplica{state, v.cluster.Nodes[target].Name, knowledge.Site(site)})
 		}
-		check.Partitions = append(check.Partitions, computeMargin(id, replicas, knowledge.GetMajority(len(cluster.Sites))))
 	}
-	return check, nil
+	return replicas
 }
 
 // remainingReplica is a replica on a node that would keep running.
@@ -108,7 +134,8 @@ type remainingReplica struct {
 // computeMargin counts the caught-up voters. If those are a majority, it leaves out any that reaches a
 // majority only through the stopping nodes or through replicas that do not count.
 func computeMargin(id placement.PartitionID, replicas []remainingReplica, majority int) admin.PartitionMargin {
-	var caughtUp knowledge.SiteSet
+	var caughtUp, voters knowledge.SiteSet
+	var links knowledge.Matrix
 	for _, remaining := range replicas {
 		if remaining.UnusableReason == "" {
 			caughtUp = caughtUp.With(remaining.site)
@@ -121,10 +148,30 @@ func computeMargin(id placement.PartitionID, replicas []remainingReplica, majori
 		}
 		if remaining.UnusableReason == "" {
 			margin.Voters = append(margin.Voters, remaining.node)
+			voters, links[remaining.site] = voters.With(remaining.site), remaining.Connected
 		} else {
 			margin.Unusable = append(margin.Unusable, admin.UnusableReplica{Node: remaining.node, Reason: remaining.UnusableReason})
 		}
 	}
-	margin.Margin = len(margin.Voters) - majority
+	margin.Margin = min(len(margin.Voters)-majority, countToleratedFailures(voters, &links, majority))
+	margin.HasCutLinks = margin.Margin < len(margin.Voters)-majority
 	return margin
+}
+
+// countToleratedFailures returns the largest number of failures among voters after which, whichever fail, a majority
+// remains in which each reaches each other. It returns -1 if there is none now.
+func countToleratedFailures(voters knowledge.SiteSet, links *knowledge.Matrix, majority int) int {
+	var quorums []knowledge.SiteSet
+	for quorum := range voters.AllSubsets(majority) {
+		if !slices.ContainsFunc(slices.Collect(quorum.All()), func(site knowledge.Site) bool { return !links[site].HasAll(quorum) }) {
+			quorums = append(quorums, quorum)
+		}
+	}
+	for failureCount := 0; ; failureCount++ {
+		for survivors := range voters.AllSubsets(voters.Count() - failureCount) {
+			if !slices.ContainsFunc(quorums, survivors.HasAll) {
+				return failureCount - 1
+			}
+		}
+	}
 }

@@ -12,11 +12,12 @@ func TestMarginCountsOnlyVotersThatReachAMajority(t *testing.T) {
 		states         [4]voterState
 		expectedMargin int
 	}{
-		"healthy":              {[4]voterState{{"", 0b11111}, {"", 0b11111}, {"", 0b11111}, {"", 0b11111}}, 1},
-		"one behind":           {[4]voterState{{"is behind", 0b11111}, {"", 0b11111}, {"", 0b11111}, {"", 0b11111}}, 0},
-		"two down":             {[4]voterState{{"is down", 0}, {"is down", 0}, {"", 0b11100}, {"", 0b11100}}, -1},
-		"one cut link":         {[4]voterState{{"", 0b11101}, {"", 0b11110}, {"", 0b11111}, {"", 0b11111}}, 1},
-		"only it joins halves": {[4]voterState{{"", 0b10011}, {"", 0b10011}, {"", 0b11100}, {"", 0b11100}}, -3},
+		"healthy":              {[4]voterState{{Connected: 0b11111}, {Connected: 0b11111}, {Connected: 0b11111}, {Connected: 0b11111}}, 1},
+		"one behind":           {[4]voterState{{UnusableReason: "is behind", Connected: 0b11111}, {Connected: 0b11111}, {Connected: 0b11111}, {Connected: 0b11111}}, 0},
+		"two down":             {[4]voterState{{UnusableReason: "is down"}, {UnusableReason: "is down"}, {Connected: 0b11100}, {Connected: 0b11100}}, -1},
+		"one cut link":         {[4]voterState{{Connected: 0b11101}, {Connected: 0b11110}, {Connected: 0b11111}, {Connected: 0b11111}}, 0},
+		"a ring":               {[4]voterState{{Connected: 0b11011}, {Connected: 0b10111}, {Connected: 0b11110}, {Connected: 0b11101}}, -1},
+		"only it joins halves": {[4]voterState{{Connected: 0b10011}, {Connected: 0b10011}, {Connected: 0b11100}, {Connected: 0b11100}}, -3},
 	} {
 		var replicas []remainingReplica
 		for site, state := range testCase.states {

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/nodesim/simnet"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
 
@@ -105,7 +106,7 @@ func (p procedure) forgetChosenMembership() (runChange func(areDisksTrusted bool
 
 func TestRolledBackAcceptorCompletesNoBareMajority(t *testing.T) {
 	runFoundedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
-		p.requireError(p.forgetChosenMembership()(false), `["mumbai"] cannot rule out a lost vote`)
+		p.requireError(p.forgetChosenMembership()(false), `a lost vote at ["mumbai"] cannot be ruled out`)
 	})
 }
 
@@ -121,5 +122,78 @@ func TestForkAfterWrongTrustIsDetected(t *testing.T) {
 		restartEmpty(p.Sites[0][0])
 		p.waitForSuccess(func(ctx context.Context) error { return p.Reconfigure(ctx) })
 		p.requireStoredKeys(p.Sites[0][0])
+	})
+}
+
+func TestBlockedReplicaIsNoRedundancyAndCanBeReplaced(t *testing.T) {
+	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		blocked, needed := p.Sites[1][0], p.Sites[2][0]
+		p.AddMachine(2).Start()
+		p.runThroughStep(p.buildChange(needed), "add node")
+		blocked.process.processor.setPaused(true) // It still answers calls.
+		time.Sleep(settlingDuration)
+		change := p.buildChange(needed)
+		change.Timeout = time.Second
+		_, err := change.Run(t.Context())
+		p.requireError(err, blocked.Name+" is more than 2s behind")
+		testutil.RequireNoError(t, needed.GetAdminClient().CheckReadiness(t.Context()))
+
+		p.AddMachine(1).Start()
+		p.runThroughStep(p.buildChange(blocked, p.Sites[2][1]), "drain and stop partition 0 on node "+blocked.Name)
+	})
+}
+
+func TestReplacedNodeIsIgnoredAfterReuseOfItsName(t *testing.T) {
+	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		failed, interim := p.Sites[1][0], p.AddMachine(1)
+		failed.PowerOff()
+		interim.Start()
+		testutil.RequireNoError(t, p.Reconfigure(t.Context(), failed))
+		successor := p.AddMachine(1)
+		successor.Name = failed.Name
+		successor.Start()
+		testutil.RequireNoError(t, p.Reconfigure(t.Context(), interim))
+		time.Sleep(settlingDuration)
+
+		p.Sites[1] = []*Machine{failed} // It starts with its old file.
+		failed.Start()
+		p.Sites[1] = append(p.Sites[1], successor)
+		for range 150 {
+			time.Sleep(100 * time.Millisecond)
+			testutil.RequireNoError(t, successor.GetAdminClient().CheckReadiness(t.Context()))
+		}
+		if current, err := failed.GetAdminClient().GetMembership(t.Context()); err != nil || current.Version != 1 {
+			t.Errorf("the replaced node has membership %d with error %v, expected 1", current.Version, err)
+		}
+	})
+}
+
+func TestRemovedNodeForwardsAfterCutLinks(t *testing.T) {
+	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		removed, _ := p.beginReplacement("remove node")
+		checkIsMember := func(expected bool) func(context.Context) error {
+			return func(ctx context.Context) error {
+				current, err := p.Sites[0][0].GetAdminClient().GetMembership(ctx)
+				if isMember := current.FindNode(removed.Name) != nil; err == nil && isMember != expected {
+					err = fmt.Errorf("the members are %+v; expected the presence of %s to be %t", current.Nodes, removed.Name, expected)
+				}
+				return err
+			}
+		}
+		p.ChangeLinks(func(from, to int) bool { return from+to == 3 }, func(link *simnet.Condition) { link.IsCut = true })
+		for range 150 {
+			time.Sleep(100 * time.Millisecond)
+			testutil.RequireNoError(t, checkIsMember(true)(t.Context()))
+		}
+
+		p.SetPartitioned(true, 2)
+		p.waitForSuccess(checkIsMember(false))
+		time.Sleep(10 * time.Second) // Its connections are closed meanwhile.
+		p.SetPartitioned(false, 2)
+		p.waitForSuccess(checkIsMember(true))
+		p.requireStoredKeys(removed)
+
+		removed.Stop()
+		p.waitForSuccess(checkIsMember(false))
 	})
 }

@@ -32,9 +32,10 @@ var ErrIncompatible = errors.New("incompatible peer")
 // hello states who the dialer is, and whom it expects. It names nodes by name and says nothing else about
 // the configuration, which differs between nodes while it changes.
 type hello struct {
-	clusterName      string
-	fromName, toName string
-	isStream         bool
+	clusterName       string
+	fromName, toName  string
+	isStream          bool
+	membershipVersion uint64 // see SetVersions
 }
 
 func codeHello(c *codec.Coder, h *hello) {
@@ -42,6 +43,7 @@ func codeHello(c *codec.Coder, h *hello) {
 	codec.String(c, &h.fromName)
 	codec.String(c, &h.toName)
 	codec.Bool(c, &h.isStream)
+	codec.Unsigned(c, &h.membershipVersion)
 }
 
 // caller is an accepted connection whose dialer has been identified.
@@ -93,9 +95,32 @@ func (t *Transport) dialNode(ctx context.Context, to config.NodeID, isStream boo
 	if err != nil {
 		return nil, err
 	}
-	request := hello{clusterName: t.getCluster().Name, fromName: t.getNodeName(t.options.Self), toName: t.getNodeName(to), isStream: isStream}
+	return t.greetNode(ctx, connection, to, isStream)
+}
+
+// ProbeAddress returns nil if the node accepts a handshake at address, which need not be its configured one.
+func (t *Transport) ProbeAddress(ctx context.Context, to config.NodeID, address string) error {
+	dialContext, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	connection, err := t.options.DialAddress(dialContext, "tcp", address)
+	if err == nil {
+		connection, err = t.greetNode(ctx, connection, to, true)
+	}
+	if err != nil {
+		return err
+	}
+	_ = connection.Close() // The handshake is the result.
+	return nil
+}
+
+// greetNode runs the dialer's side of the handshake, and closes connection if that fails.
+func (t *Transport) greetNode(ctx context.Context, connection net.Conn, to config.NodeID, isStream bool) (net.Conn, error) {
+	request := hello{
+		clusterName: t.getCluster().Name, fromName: t.getNodeName(t.options.Self), toName: t.getNodeName(to),
+		isStream: isStream, membershipVersion: t.versions.Load().Own,
+	}
 	var secured net.Conn
-	err = runHandshake(ctx, connection, func() (err error) {
+	err := runHandshake(ctx, connection, func() (err error) {
 		if secured, err = t.startTLS(tls.Client, connection); err != nil {
 			return err
 		}

@@ -78,6 +78,7 @@ type Transport struct {
 	membershipMutex sync.Mutex // serializes changes, and guards isServing
 	isServing       bool
 	founding        atomic.Uint64
+	versions        atomic.Pointer[Versions]
 
 	frameHandlers      [channelCount]func(from config.NodeID, payload []byte)
 	connectionHandlers []func(peer config.NodeID, isConnected bool)
@@ -123,6 +124,7 @@ func New(options Options) *Transport {
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.membership.Store(&membership{})
+	t.SetVersions(Versions{})
 	t.Reconfigure(options.Cluster, options.Peers)
 	return t
 }

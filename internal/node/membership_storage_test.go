@@ -1,0 +1,30 @@
+package node
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/vurelia/onetrip/internal/diskproof"
+	"github.com/vurelia/onetrip/internal/membership"
+	"github.com/vurelia/onetrip/internal/paxos"
+	"github.com/vurelia/onetrip/internal/testutil"
+)
+
+func TestFailedWriteOfVoteStopsNode(t *testing.T) {
+	host := Host{FileSystem: errorfs.Wrap(vfs.NewMem(), errorfs.ErrInjected), Memory: &diskproof.Memory{}}
+	n := &node{host: host, storage: &storage{host: host}, failures: make(chan error, 1)}
+	n.view.Store(&view{membership: membership.New(newCluster(t), 1)})
+	testutil.RequireNoError(t, n.openVoteProof())
+	if _, err := n.serveMembershipVote(t.Context(), membershipVote{Version: 1, Vote: paxos.Vote{Ballot: paxos.Ballot{Round: 1}}}); err == nil {
+		t.Fatal("the node promised a ballot without storing it")
+	}
+	if len(n.failures) == 0 || !errors.Is(<-n.failures, errorfs.ErrInjected) {
+		t.Error("the node did not stop with the error of the write")
+	}
+	if _, err := n.serveMembershipVote(t.Context(), membershipVote{Version: 1}); !errors.Is(err, errStopping) {
+		t.Errorf("a later read of the vote returned %v, expected %v", err, errStopping)
+	}
+}
