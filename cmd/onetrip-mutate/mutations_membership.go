@@ -17,4 +17,13 @@ var membershipMutations = []mutation{
 	{"membership: a fork is not detected", "membership/membership.go",
 		"return m.ComputeDigest() != digest", "return false",
 		"nodesim.TestForkAfterWrongTrustIsDetected"},
+	{"membership: an earlier node of a reused name is admitted", "transport/join_version.go",
+		"request.membershipVersion != 0 &&", "false &&",
+		"nodesim.TestReplacedNodeIsIgnoredAfterReuseOfItsName"},
+	{"membership: a stop is approved under an unconfirmed membership", "node/stopcheck.go",
+		"return check, n.checkViewIsCurrent(v, failures)", "return check, nil",
+		"nodesim.TestStopCheckNeedsConfirmedMembership"},
+	{"membership: a blocked replica counts as a voter", "node/stopcheck.go",
+		"case n.isBehind(status):", "case false:",
+		"nodesim.TestBlockedReplicaIsNoRedundancyAndCanBeReplaced"},
 }

@@ -126,6 +126,9 @@ func TestRequestToPausedNodeTimesOut(t *testing.T) {
 		"safe-to-stop": func() error { _, err := client.CheckStop(ctx); return err },
 		"slots":        func() error { _, err := client.GetSlots(ctx); return err },
 		"verify":       func() error { _, err := client.Verify(ctx); return err },
+		"trust-disk":   func() error { return client.TrustDisk(ctx) },
+		"readiness":    func() error { return client.CheckReadiness(ctx) },
+		"metrics":      func() error { _, err := client.GetMetrics(ctx); return err },
 		"rebalance":    func() error { _, err := client.AdvanceRebalancing(ctx, RebalanceRequest{}); return err },
 	} {
 		errs := make(chan error, 1)

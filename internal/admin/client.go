@@ -56,12 +56,12 @@ func (c Client) GetStatus(ctx context.Context) (status Status, err error) {
 
 // CheckHealth returns nil if the node's process answers.
 func (c Client) CheckHealth(ctx context.Context) error {
-	return c.Call(ctx, http.MethodGet, "/healthz", nil, nil)
+	return c.callWithTimeout(ctx, http.MethodGet, "/healthz", nil, nil)
 }
 
 // CheckReadiness returns nil if every partition of the node serves.
 func (c Client) CheckReadiness(ctx context.Context) error {
-	return c.Call(ctx, http.MethodGet, "/readyz", nil, nil)
+	return c.callWithTimeout(ctx, http.MethodGet, "/readyz", nil, nil)
 }
 
 // Initialize founds the cluster.
@@ -96,19 +96,19 @@ func (c Client) Verify(ctx context.Context) (verification Verification, err erro
 
 // TrustDisk states that the node's disk was not rolled back.
 func (c Client) TrustDisk(ctx context.Context) error {
-	return c.Call(ctx, http.MethodPost, "/trust-disk", struct{}{}, nil)
+	return c.callWithTimeout(ctx, http.MethodPost, "/trust-disk", struct{}{}, nil)
 }
 
 // ReloadFaults has the node read its fault file again.
 func (c Client) ReloadFaults(ctx context.Context) error {
-	return c.Call(ctx, http.MethodPost, "/faults/reload", nil, nil)
+	return c.callWithTimeout(ctx, http.MethodPost, "/faults/reload", nil, nil)
 }
 
 // GetMetrics returns the node's counters and gauges by name, each summed over its labels, and for each
 // label's value as `name{label="value"}`.
 func (c Client) GetMetrics(ctx context.Context) (map[string]float64, error) {
 	var text bytes.Buffer
-	if err := c.Call(ctx, http.MethodGet, "/metrics", nil, &text); err != nil {
+	if err := c.callWithTimeout(ctx, http.MethodGet, "/metrics", nil, &text); err != nil {
 		return nil, err
 	}
 	parser := expfmt.NewTextParser(model.UTF8Validation)

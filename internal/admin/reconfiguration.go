@@ -28,6 +28,8 @@ type ReconfigurationRequest struct {
 
 // ReconfigurationProgress answers a ReconfigurationRequest.
 type ReconfigurationProgress struct {
+	// Founding is the Client.Founding of later requests, which may reach another cluster at a reused address.
+	Founding string `json:"founding,omitempty"`
 	// Steps describes the steps that remained when the request arrived. The node attempted the first.
 	Steps []string `json:"steps"`
 	// WaitReason says why that step is not complete, or is empty if it is.
@@ -66,6 +68,7 @@ func (r *Reconfiguration) Run(ctx context.Context) (ReconfigurationProgress, err
 		case err != nil || r.IsDryRun || len(progress.Steps) == 0:
 			return progress, err
 		default:
+			r.Client.Founding = progress.Founding
 			r.OnProgress(progress)
 			lastWaitReason = progress.Steps[0] + ": " + progress.WaitReason
 			if slotCount := cmp.Or(progress.RemainingSlotCount, lastSlotCount); progress.Steps[0] != lastStep || slotCount != lastSlotCount {

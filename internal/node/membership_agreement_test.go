@@ -125,7 +125,7 @@ func TestBareMajorityChoosesNoSecondSuccessor(t *testing.T) {
 func TestOnlyTheRepairOfAnUnreachableAcceptorTrustsABareMajority(t *testing.T) {
 	current := &membership.Membership{Partitions: []membership.Partition{{Nodes: []string{"a", "b", "c"}}}}
 	current.Nodes = []membership.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}
-	run := stepRun{view: &view{membership: current}, failures: map[string]error{"c": errStopping}}
+	run := stepRun{ballotRun: ballotRun{view: &view{membership: current}, failures: map[string]error{"c": errStopping}}}
 	for name, test := range map[string]struct {
 		nodes    []membership.Node
 		expected bool

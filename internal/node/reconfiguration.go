@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,11 +64,12 @@ func (c *coordinator) serveStep(ctx context.Context, request admin.Reconfigurati
 	run := stepRun{ballotRun: ballotRun{node: c.node}}
 	run.view, run.failures = c.synchronizeView(ctx, func(v *view) []config.NodeID { return v.placement.GetNodes() })
 	current, target := run.view.membership, &request.Target
+	ctx, verifiedTarget, addressError := run.verifyAddresses(ctx, target)
 	if err := run.checkCoordinator(target); err != nil {
 		return progress, err
 	}
+	progress.Founding = c.formatFounding()
 	isReachable := func(name string) bool { return run.failures[name] == nil }
-	verifiedTarget, addressError := run.withholdSilentAddresses(ctx, target)
 	steps, last := current.PlanSteps(verifiedTarget, isReachable), current
 	if len(steps) > 0 {
 		last = steps[len(steps)-1].Next
@@ -93,30 +93,6 @@ func (c *coordinator) serveStep(ctx context.Context, request admin.Reconfigurati
 		progress.WaitReason, progress.RemainingSlotCount = err.Error(), run.remainingSlotCount
 	}
 	return progress, nil
-}
-
-// withholdSilentAddresses returns a copy of target in which a member keeps its addresses unless it answers at its new peer address,
-// and the error of the first that does not. A new peer address closes every link to its node, also those that an undo would need.
-func (r *stepRun) withholdSilentAddresses(ctx context.Context, target *membership.Target) (*membership.Target, error) {
-	verified := *target
-	verified.Nodes = slices.Clone(target.Nodes)
-	var firstError error
-	for index, err := range mapConcurrently(target.Nodes, maxConcurrentNodes, func(listed membership.Node) error {
-		if member := r.view.membership.FindNode(listed.Name); member == nil || member.IsLeaving || member.Addresses.Peer == listed.Addresses.Peer {
-			return nil
-		}
-		id, err := r.view.cluster.FindNode(listed.Name)
-		if err != nil {
-			return err
-		}
-		return r.transport.ProbeAddress(ctx, id, listed.Addresses.Peer)
-	}) {
-		if listed := &verified.Nodes[index]; err != nil {
-			firstError = cmp.Or(firstError, fmt.Errorf("waiting for node %s to restart with the peer address %s: %w", listed.Name, listed.Addresses.Peer, err))
-			listed.Addresses = r.view.membership.FindNode(listed.Name).Addresses
-		}
-	}
-	return &verified, firstError
 }
 
 // checkCoordinator returns admin.ErrUnavailable if another node may be able to run the step.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -90,5 +91,20 @@ func TestNewPartitionTakesSelectedScheme(t *testing.T) {
 			}
 			return err
 		})
+	})
+}
+
+func TestReconfigurationStaysWithItsCluster(t *testing.T) {
+	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		p.AddMachine(2)
+		change := p.buildChange(p.Sites[2][0])
+		p.Sites[2] = p.Sites[2][:1]
+		replaceCluster := sync.OnceFunc(func() {
+			restartEmpty(p.ListMachines()...)
+			testutil.RequireNoError(t, p.initializeCluster())
+		})
+		change.Timeout, change.OnProgress = time.Second, func(admin.ReconfigurationProgress) { replaceCluster() }
+		_, err := change.Run(t.Context())
+		p.requireError(err, "the cluster at which the command began")
 	})
 }

@@ -95,32 +95,10 @@ func (t *Transport) dialNode(ctx context.Context, to config.NodeID, isStream boo
 	if err != nil {
 		return nil, err
 	}
-	return t.greetNode(ctx, connection, to, isStream)
-}
-
-// ProbeAddress returns nil if the node accepts a handshake at address, which need not be its configured one.
-func (t *Transport) ProbeAddress(ctx context.Context, to config.NodeID, address string) error {
-	dialContext, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	connection, err := t.options.DialAddress(dialContext, "tcp", address)
-	if err == nil {
-		connection, err = t.greetNode(ctx, connection, to, true)
-	}
-	if err != nil {
-		return err
-	}
-	_ = connection.Close() // The handshake is the result.
-	return nil
-}
-
-// greetNode runs the dialer's side of the handshake, and closes connection if that fails.
-func (t *Transport) greetNode(ctx context.Context, connection net.Conn, to config.NodeID, isStream bool) (net.Conn, error) {
-	request := hello{
-		clusterName: t.getCluster().Name, fromName: t.getNodeName(t.options.Self), toName: t.getNodeName(to),
-		isStream: isStream, membershipVersion: t.versions.Load().Own,
-	}
+	request := hello{clusterName: t.getCluster().Name, fromName: t.getNodeName(t.options.Self), toName: t.getNodeName(to), isStream: isStream}
+	request.membershipVersion = t.versions.Load().Own
 	var secured net.Conn
-	err := runHandshake(ctx, connection, func() (err error) {
+	err = runHandshake(ctx, connection, func() (err error) {
 		if secured, err = t.startTLS(tls.Client, connection); err != nil {
 			return err
 		}
@@ -186,6 +164,9 @@ func (t *Transport) receiveHello(connection net.Conn) (caller, error) {
 		return caller{}, fmt.Errorf("the dialer expects node %q; the acceptor is node %q", request.toName, ownName)
 	}
 	if err := verifyNodeName(connection, request.fromName); err != nil {
+		return caller{}, err
+	}
+	if err := t.checkJoinVersion(request); err != nil {
 		return caller{}, err
 	}
 	id, err := t.findCaller(request.fromName, request.isStream)

@@ -119,7 +119,7 @@ func New(options Options) *Transport {
 	}
 	if options.Dial == nil {
 		t.options.Dial = func(ctx context.Context, node config.NodeID) (net.Conn, error) {
-			return options.DialAddress(ctx, "tcp", t.getCluster().Nodes[node].PeerAddress)
+			return options.DialAddress(ctx, "tcp", t.getPeerAddress(ctx, node))
 		}
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
