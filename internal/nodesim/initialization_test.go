@@ -98,7 +98,7 @@ func TestReconfigurationStaysWithItsCluster(t *testing.T) {
 	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		p.AddMachine(2)
 		change := p.buildChange(p.Sites[2][0])
-		p.Sites[2] = p.Sites[2][:1]
+		p.Sites[2], change.Client.Address = p.Sites[2][:1], p.Sites[0][0].AdminAddress
 		replaceCluster := sync.OnceFunc(func() {
 			restartEmpty(p.ListMachines()...)
 			testutil.RequireNoError(t, p.initializeCluster())
