@@ -113,7 +113,9 @@ func TestBareMajorityChoosesNoSecondSuccessor(t *testing.T) {
 		}
 	}
 	requireRefusal(runUnrelatedStep(t, client, current))
-	requireRefusal(runStepOnFirstNode(t, client, current, func(unreachable *membership.Node) { unreachable.Addresses.Peer = "localhost:1" }))
+	requireRefusal(runStepOnFirstNode(t, client, current, func(unreachable *membership.Node) {
+		unreachable.Name, unreachable.Addresses.Peer = "site0-1", "localhost:1"
+	}))
 
 	c.ApplyFault("start", "site0/0")
 	testutil.WaitUntil(t, "the accepted successor is chosen", func() bool {
