@@ -122,6 +122,7 @@ func TestErrorsNameTheirCause(t *testing.T) {
 	for expected, arguments := range map[string][]string{
 		"missing.toml":         {"serve", "--config", "missing.toml", "--node", "tokyo-0"},
 		`"paris-0"`:            {"serve", "--config", "cluster.toml", "--node", "paris-0"},
+		"the earlier file":     {"serve", "--config", "cluster.toml", "--node", "tokyo-1"},
 		`"node" not set`:       {"serve", "--config", "cluster.toml"},
 		`"rome-0"`:             {"init", "--config", "cluster.toml", "--node", "rome-0"},
 		`"address" not set`:    {"status"},
