@@ -245,12 +245,7 @@ func (n *node) clearSlots(ctx context.Context, local *partition.Partition, argum
 }
 
 func serveAdoptSlots(ctx context.Context, local *partition.Partition, arguments slotArguments) (struct{}, error) {
-	_, err := local.UpdateOwnership(ctx, func(o *slotmap.Ownership) (bool, error) {
-		isChanged := !o.Table.Includes(arguments.Slots)
-		o.Table = o.Table.Merge(arguments.Slots)
-		return isChanged, nil
-	})
-	return struct{}{}, err
+	return struct{}{}, local.AdoptSlots(ctx, arguments.Slots)
 }
 
 func (n *node) newRowWriter(ctx context.Context, target placement.PartitionID, last command.HandoverStep) *handover.Writer {

@@ -136,6 +136,9 @@ func (n *node) replaceView(previous *view, next *membership.Membership) error {
 	n.view.Store(v)
 	n.transport.SetFounding(transport.FoundingID(next.Founding))
 	n.publishIdentity(v)
+	for _, local := range v.partitions {
+		local.RenameSites(v.cluster)
+	}
 	startReplicas(v)
 	peers := v.placement.GetPeers(n.self)
 	n.injector.Reconfigure(v.cluster)

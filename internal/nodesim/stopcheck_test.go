@@ -4,6 +4,8 @@ package nodesim
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,5 +64,25 @@ func TestForwardingNodeIsReadyOnlyWithMajority(t *testing.T) {
 		p.SetPartitioned(false, 2)
 		p.Sites[2][0].Kill()
 		testutil.RequireNoError(t, WaitUntilReady(t.Context(), forwarder))
+	})
+}
+
+func TestStatusUsesNewNameOfReplacedSite(t *testing.T) {
+	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		p.scenario.Workload.Topology.Sites[2] = "paris"
+		old, successor := p.Sites[2][0], p.AddMachine(2)
+		p.Sites[2] = []*Machine{successor}
+		successor.Start()
+		testutil.RequireNoError(t, p.Reconfigure(t.Context(), old))
+		p.Sites[1][0].Kill()
+		successor.PowerOff()
+		successor.Start()
+		p.waitForSuccess(func(ctx context.Context) error {
+			status, err := p.Sites[0][0].GetAdminClient().GetStatus(ctx)
+			if err == nil && !strings.Contains(status.Partitions[0].Error, "[paris]") {
+				err = fmt.Errorf("the partition's error is %q, expected it to name paris", status.Partitions[0].Error)
+			}
+			return err
+		})
 	})
 }

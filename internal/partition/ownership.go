@@ -52,6 +52,23 @@ func (p *Partition) UpdateOwnership(ctx context.Context, change func(*slotmap.Ow
 	return latest, nil
 }
 
+// AdoptSlots adds imported slots to the partition's table. Concurrent calls share one switch, since the sweep and
+// reads without keys wait for it.
+func (p *Partition) AdoptSlots(ctx context.Context, slots slotmap.Table) error {
+	_, err := p.UpdateOwnership(ctx, func(o *slotmap.Ownership) (bool, error) { return p.addImportedSlots(o, slots), nil })
+	return err
+}
+
+// addImportedSlots reports whether o lacked any of slots. It then adds those of every pending adoption.
+func (p *Partition) addImportedSlots(o *slotmap.Ownership, slots slotmap.Table) bool {
+	if o.Table.Includes(slots) {
+		return false
+	}
+	p.importedSlots = p.importedSlots.Merge(slots).SelectSlots(func(slot slotmap.Run) bool { return !o.Table.Includes(slotmap.Table{slot}) })
+	o.Table = o.Table.Merge(p.importedSlots)
+	return true
+}
+
 // WaitUntilSettled returns once isExpected holds for a settled Ownership: one that every later barrier reveals,
 // and for whose fenced slots the last checkpoint has the final rows.
 func (p *Partition) WaitUntilSettled(ctx context.Context, isExpected func(*slotmap.Ownership) bool) error {

@@ -21,6 +21,7 @@ import (
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/synthesis"
 	"github.com/vurelia/onetrip/internal/timer"
 	"github.com/vurelia/onetrip/internal/wal"
@@ -67,6 +68,10 @@ type Partition struct {
 	sweepRequests chan struct{}
 	// watchdogs has the *Watchdog of each running background job as a key.
 	watchdogs sync.Map
+	// renamedCluster is the last argument of RenameSites, or nil.
+	renamedCluster atomic.Pointer[config.Cluster]
+	// importedSlots holds the arguments of AdoptSlots that are not adopted yet. Only the loop uses it.
+	importedSlots slotmap.Table
 
 	// Published by the loop.
 	isServing atomic.Bool

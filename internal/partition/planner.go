@@ -102,7 +102,7 @@ func (p *Partition) GetSynthesisInput(live knowledge.SiteSet) (synthesis.Input, 
 	roundTrips, jitter, measured := p.options.Monitor.GetRoundTrips()
 	if !measured.HasAll(live) {
 		return synthesis.Input{}, fmt.Errorf("%w: delays to %v are not measured yet",
-			replica.ErrNotReady, p.options.Cluster.GetSiteNames(live&^measured))
+			replica.ErrNotReady, p.getNamedCluster().GetSiteNames(live&^measured))
 	}
 	p.planner.mutex.Lock()
 	defer p.planner.mutex.Unlock()

@@ -13,7 +13,7 @@ import (
 // DescribeRefusal returns the cause of such a state and its remedy, or the empty string.
 func (p *Partition) DescribeRefusal(status *replica.Status) string {
 	const runbook = `; keep every data directory, and follow "Replicas differ" in docs/backup.md`
-	switch cluster := p.options.Cluster; {
+	switch cluster := p.getNamedCluster(); {
 	case status.HasWrongRows:
 		return "this replica's rows differ from the others'" + runbook
 	case status.DisputedSites != 0:

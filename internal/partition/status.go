@@ -1,6 +1,9 @@
 package partition
 
 import (
+	"cmp"
+
+	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/replica"
 )
 
@@ -27,6 +30,13 @@ func (p *Partition) publishCoordination() {
 	}
 }
 
+// RenameSites makes messages use the site names of cluster.
+func (p *Partition) RenameSites(cluster *config.Cluster) { p.renamedCluster.Store(cluster) }
+
+func (p *Partition) getNamedCluster() *config.Cluster {
+	return cmp.Or(p.renamedCluster.Load(), p.options.Cluster)
+}
+
 // GetStatus returns a recent status of the replica.
 func (p *Partition) GetStatus() *replica.Status { return p.status.Load() }
 
@@ -38,7 +48,7 @@ func (p *Partition) publishStatus() {
 	}
 	if c := status.Configuration; c != previous.Configuration {
 		p.options.Logger.Info("new epoch", "epoch", c.Epoch, "scheme", c.Scheme.Name,
-			"live_sites", p.options.Cluster.GetSiteNames(c.Scheme.Live), "coordinator", p.options.Cluster.Sites[c.Coordinator].Name, "reason", c.Reason)
+			"live_sites", p.getNamedCluster().GetSiteNames(c.Scheme.Live), "coordinator", p.getNamedCluster().Sites[c.Coordinator].Name, "reason", c.Reason)
 	}
 	if status.Counters.Censuses != previous.Counters.Censuses {
 		p.options.Logger.Info("took a census", "stable", status.Stable)
