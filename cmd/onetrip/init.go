@@ -18,6 +18,7 @@ func newInitCommand() *cobra.Command {
 	var configPath, nodeName string
 	var timeout time.Duration
 	var client admin.Client
+	var isForRestore bool
 	command := &cobra.Command{
 		Use:   "init --config FILE",
 		Short: "Found a new cluster on running, empty nodes",
@@ -34,7 +35,11 @@ func newInitCommand() *cobra.Command {
 				}
 			}
 			client.Address = cluster.Nodes[contact].AdminAddress
-			if err := initializeCluster(command.Context(), client, timeout); err != nil {
+			initialize := client.Initialize
+			if isForRestore {
+				initialize = client.InitializeForRestore
+			}
+			if err := initializeCluster(command.Context(), initialize, timeout); err != nil {
 				return err
 			}
 			_, err = fmt.Fprintf(command.OutOrStdout(), "initialized cluster %s\n", cluster.Name)
@@ -44,15 +49,16 @@ func newInitCommand() *cobra.Command {
 	addRequiredFlag(command, &configPath, "config", "configuration `file` of the cluster")
 	command.Flags().StringVar(&nodeName, "node", "", "`name` of the node whose admin address is used (default: the first)")
 	command.Flags().DurationVar(&timeout, "timeout", 30*time.Second, "how long to wait for all nodes to connect")
+	command.Flags().BoolVar(&isForRestore, "for-restore", false, "refuse clients until 'onetrip restore' has finished")
 	addCredentialFlags(command, &client.Credentials)
 	return command
 }
 
 // initializeCluster retries while some node is not up, for at most timeout.
-func initializeCluster(ctx context.Context, client admin.Client, timeout time.Duration) error {
+func initializeCluster(ctx context.Context, initialize func(context.Context) error, timeout time.Duration) error {
 	deadline := time.Now().Add(timeout)
 	for {
-		err := client.Initialize(ctx)
+		err := initialize(ctx)
 		if !errors.Is(err, admin.ErrUnavailable) || ctx.Err() != nil {
 			return err
 		}

@@ -136,6 +136,8 @@ type DataServer interface {
 	// ListJobStates returns the content of each job row whose name starts with prefix.
 	ListJobStates(ctx context.Context, prefix string) ([][]byte, error)
 	WriteFence(ctx context.Context, write FenceWrite) (RowWriteResult, error)
+	// InitializeForRestore is Node.Initialize for a cluster that refuses clients until a restore has finished.
+	InitializeForRestore(ctx context.Context, _ struct{}) (struct{}, error)
 	// GetRestorePhase returns the highest phase of any partition.
 	GetRestorePhase(ctx context.Context, _ struct{}) (slotmap.RestorePhase, error)
 	// RaiseRestorePhase settles every partition at phase, or at the highest phase of any, and returns that.
@@ -179,6 +181,7 @@ func NewDataRoutes(server DataServer) []Route {
 		NewJSONRoute("POST /data/job", AccessAdmin, server.GetJobState),
 		NewJSONRoute("POST /data/jobs", AccessAdmin, server.ListJobStates),
 		NewJSONRoute("POST /data/fence", AccessAdmin, server.WriteFence),
+		NewJSONRoute("POST /data/init", AccessAdmin, server.InitializeForRestore),
 		NewJSONRoute("GET /data/restore-phase", AccessAdmin, server.GetRestorePhase),
 		NewJSONRoute("POST /data/restore-phase", AccessAdmin, server.RaiseRestorePhase),
 		{Pattern: "POST /data/read", Handler: http.HandlerFunc(readRows)},
@@ -223,6 +226,11 @@ func (c Client) WriteFence(ctx context.Context, write FenceWrite) error {
 		return err
 	}
 	return result.getError()
+}
+
+// InitializeForRestore calls DataServer.InitializeForRestore.
+func (c Client) InitializeForRestore(ctx context.Context) error {
+	return c.callWithTimeout(ctx, http.MethodPost, "/data/init", nil, nil)
 }
 
 // GetRestorePhase calls DataServer.GetRestorePhase.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/order"
 )
 
@@ -36,6 +37,27 @@ func convertToTokenKey(storageKey []byte) []byte {
 		return storageKey
 	}
 	return buildTokenKey(decodeSlot(storageKey), storageKey[recordPrefixBytes:])
+}
+
+// replyNotKept replaces a reply in LimitRecordedReply.
+const replyNotKept = "-ERR the transaction with this token has run, but its reply was too large for a backup\r\n"
+
+// LimitRecordedReply returns the row unchanged, unless it is a token whose value exceeds maxBytes, which only releases
+// 358d835 and 387382e stored. That token keeps its outcome, with an error in place of its reply.
+func (r Row) LimitRecordedReply(maxBytes int) Row {
+	if len(r.Value) <= maxBytes || r.StorageKey[0] == rowRecord {
+		return r
+	}
+	var token tokenRecord
+	decoder, encoder := codec.NewDecoder(r.Value), codec.NewEncoder(nil)
+	if codeTokenRecord(decoder, &token); decoder.Finish() != nil {
+		return r
+	}
+	if token.reply = []byte(replyNotKept); r.StorageKey[0] == RowCompactToken {
+		token.reply = appendPackedReply(nil, token.reply)
+	}
+	codeTokenRecord(encoder, &token)
+	return Row{StorageKey: r.StorageKey, Value: encoder.GetBytes()}
 }
 
 // A packed reply is a sequence of codes. One below firstOKCode is followed by that many literal bytes. Any other

@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -32,6 +34,8 @@ type writePacer struct {
 	// permit admits one chunk at a time to limiter, in order of arrival.
 	permit  *semaphore.Weighted
 	limiter *rate.Limiter
+	// isFailing means that the latest answer was an error.
+	isFailing atomic.Bool
 
 	mutex        sync.Mutex
 	baseLatency  time.Duration
@@ -62,6 +66,7 @@ func (p *writePacer) startRound(now time.Time, limit rate.Limit) {
 
 // recordAnswer counts only the writes that started at the current rate. A failure is congestion.
 func (p *writePacer) recordAnswer(startTime, now time.Time, isFailed bool) {
+	p.isFailing.Store(isFailed)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if startTime.Before(p.roundStart) {
@@ -93,6 +98,20 @@ func (p *writePacer) recordAnswer(startTime, now time.Time, isFailed bool) {
 		limit *= 1.5
 	}
 	p.startRound(now, limit)
+}
+
+// keepAliveFilter discards keep-alive bytes while the writes of pacer fail. A chunk that waits behind failing ones, as at
+// a hung disk, then reaches the client's idle timeout.
+type keepAliveFilter struct {
+	pacer  *writePacer
+	output io.Writer
+}
+
+func (f keepAliveFilter) Write(data []byte) (int, error) {
+	if f.pacer.isFailing.Load() {
+		return len(data), nil
+	}
+	return f.output.Write(data)
 }
 
 // A scanned row costs its size plus scanRowCost. See journal/data-transfers.md for the rate.

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -31,5 +33,17 @@ func TestWritePacerFollowsTheCapacity(t *testing.T) {
 		if actual := runRounds(phase.baseLatency, phase.capacity); actual < 0.8*phase.expected || actual > 1.1*phase.expected {
 			t.Errorf("phase %+v has the mean rate %.0f", phase, actual)
 		}
+	}
+}
+
+func TestKeepAliveStopsWhileWritesFail(t *testing.T) {
+	var output strings.Builder
+	filter := keepAliveFilter{newWritePacer(), &output}
+	for index, isFailed := range []bool{false, true, true, false} {
+		filter.pacer.recordAnswer(time.Time{}, time.Now(), isFailed)
+		fmt.Fprint(filter, index)
+	}
+	if expected := "03"; output.String() != expected {
+		t.Fatalf("keep-alive bytes followed the answers %q; expected %q", output.String(), expected)
 	}
 }

@@ -64,8 +64,9 @@ func (s *dataServer) answerChunk(ctx context.Context, write admin.RowWrite, chun
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	pacer, _ := s.writePacers.LoadOrStore(s.node.findSlotOwner(write.FirstSlot%slotmap.SlotCount), newWritePacer())
-	result, err := admin.RunWithKeepAlive(output, func() admin.RowWriteResult { return s.runOperations(ctx, pacer.(*writePacer), operations, write.Speed) })
+	stored, _ := s.writePacers.LoadOrStore(s.node.findSlotOwner(write.FirstSlot%slotmap.SlotCount), newWritePacer())
+	pacer := stored.(*writePacer)
+	result, err := admin.RunWithKeepAlive(keepAliveFilter{pacer, output}, func() admin.RowWriteResult { return s.runOperations(ctx, pacer, operations, write.Speed) })
 	if err != nil {
 		return err
 	}

@@ -29,7 +29,8 @@ const (
 type foundingArguments struct {
 	Partition placement.PartitionID `json:"partition"`
 	// Policy defaults to that of the founding node's configuration.
-	Policy string `json:"policy,omitempty"`
+	Policy       string               `json:"policy,omitempty"`
+	RestorePhase slotmap.RestorePhase `json:"restore_phase,omitempty"`
 }
 
 // listedReplica is an element of the result of methodListReplicas.
@@ -53,13 +54,15 @@ func (n *node) setUpInitialization() {
 }
 
 // Initialize founds each partition that has never existed, at the first site, and returns nil once all serve.
-func (n *node) Initialize(ctx context.Context) error {
+func (n *node) Initialize(ctx context.Context) error { return n.foundCluster(ctx, 0) }
+
+func (n *node) foundCluster(ctx context.Context, phase slotmap.RestorePhase) error {
 	if err := n.foundMembership(ctx); err != nil {
 		return err
 	}
 	var hasFoundedAny atomic.Bool
 	err := n.forEachPartition(func(id placement.PartitionID) error {
-		isNew, err := n.foundPartition(ctx, foundingArguments{Partition: id})
+		isNew, err := n.foundPartition(ctx, foundingArguments{Partition: id, RestorePhase: phase})
 		if isNew {
 			hasFoundedAny.Store(true)
 		}
@@ -141,7 +144,7 @@ func (n *node) serveFound(ctx context.Context, arguments foundingArguments) (isN
 	if !isHosted || v.membership.Version == 0 {
 		return false, fmt.Errorf("membership %d has no agreed replica of it on this node", v.membership.Version)
 	}
-	founding := partition.Founding{Policy: arguments.Policy}
+	founding := partition.Founding{Policy: arguments.Policy, RestorePhase: arguments.RestorePhase}
 	if hosted.assignment.State != membership.StateFounding {
 		founding.Table = slotmap.DivideEvenly(v.placement.GetPartitionIDs())
 		for _, incarnation := range hosted.assignment.Founders {

@@ -17,6 +17,8 @@ import (
 
 const methodRaiseRestorePhase method = "raise-restore-phase"
 
+const firstRestoringPhase slotmap.RestorePhase = 1
+
 var errRestoring = errors.New("no slot moves until the restore has finished")
 
 func findHighestPhase(owners slotOwners) (phase slotmap.RestorePhase) {
@@ -24,6 +26,20 @@ func findHighestPhase(owners slotOwners) (phase slotmap.RestorePhase) {
 		phase = max(phase, ownership.RestorePhase)
 	}
 	return phase
+}
+
+// InitializeForRestore implements admin.DataServer.
+func (s *dataServer) InitializeForRestore(ctx context.Context, _ struct{}) (none struct{}, _ error) {
+	if err := s.node.foundCluster(ctx, firstRestoringPhase); err != nil {
+		return none, err
+	}
+	owners, err := s.node.getSlotOwners(ctx)
+	for id, ownership := range owners {
+		if ownership.RestorePhase == 0 {
+			return none, fmt.Errorf("%w: an earlier init has founded partition %d, which serves clients until the restore starts", admin.ErrInitialized, id)
+		}
+	}
+	return none, err
 }
 
 // GetRestorePhase implements admin.DataServer.

@@ -24,6 +24,8 @@ type Founding struct {
 	Table slotmap.Table
 	// Founders is the argument of replica.CheckFounders, which a partition must pass to get slots.
 	Founders []replica.IncarnationID
+	// RestorePhase is that of the first epoch.
+	RestorePhase slotmap.RestorePhase
 }
 
 // Found creates the partition's first epoch, and returns once every site has it on disk. It can return the errors
@@ -37,7 +39,7 @@ func (p *Partition) Found(ctx context.Context, founding Founding) error {
 	if err != nil {
 		return err
 	}
-	plan.Ownership = &slotmap.Ownership{Self: p.options.ID, Table: founding.Table}
+	plan.Ownership = &slotmap.Ownership{Self: p.options.ID, Table: founding.Table, RestorePhase: founding.RestorePhase}
 	err = p.callOnLoop(ctx, func() error {
 		if err := p.replica.CheckFounders(founding.Founders); err != nil && founding.Table != nil {
 			return err

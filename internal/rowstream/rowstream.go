@@ -23,8 +23,8 @@ const (
 	// No storage key is as short as the markers, which replace its length.
 	markerEnd       = 0
 	markerKeepAlive = 1
-	// maxRowBytes exceeds the size of the largest row, a token with the largest reply.
-	maxRowBytes = 2 * command.MaxReplyBytes
+	// MaxRowBytes exceeds the size of the largest row, a token with the largest reply.
+	MaxRowBytes = 2 * command.MaxReplyBytes
 	bufferSize  = 64 << 10
 )
 
@@ -182,8 +182,8 @@ func (r *reader) readRow(keySize uint64) (command.Row, error) {
 	if err != nil {
 		return command.Row{}, err
 	}
-	if max(keySize, valueSize) > maxRowBytes {
-		return command.Row{}, fmt.Errorf("a row has a key of %d bytes and a value of %d; the limit is %d", keySize, valueSize, maxRowBytes)
+	if max(keySize, valueSize) > MaxRowBytes {
+		return command.Row{}, fmt.Errorf("a row has a key of %d bytes and a value of %d; the limit is %d", keySize, valueSize, MaxRowBytes)
 	}
 	content, err := r.readBytes(int(keySize + valueSize))
 	if err != nil {

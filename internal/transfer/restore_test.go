@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -75,4 +76,18 @@ func TestUnfinishedRestoreRefusesClients(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	c.expectReply("ann", "SET", seat, "bob", "NX", "GET")
 	testutil.WaitUntil(t, "slots move", func() bool { return c.requestRebalance() < remainingCount })
+}
+
+func TestClusterFoundedForRestoreNeverAnswersAsEmpty(t *testing.T) {
+	c := startCluster(t, 2)
+	directory, damaged := c.createOrderBackup(), t.TempDir()
+	testutil.RequireNoError(t, errors.Join(os.CopyFS(damaged, os.DirFS(directory)), os.Remove(getPartPath(damaged, 0))))
+	c.ApplyFault("wipe", "site0", "site1", "site2")
+	c.ApplyFault("start", "site0", "site1", "site2")
+	waitUntil(t, func() error { return c.getOptions(0).Client.InitializeForRestore(t.Context()) })
+	c.requireRefusals("order")
+	requireContains(t, c.runExecutable(1, "restore", "--input", damaged), "incomplete or damaged")
+	c.requireRefusals("{b}")
+	c.runExecutable(0, "restore", "--input", directory)
+	c.expectReply("paid", "GET", "order")
 }

@@ -1,10 +1,12 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
@@ -16,10 +18,11 @@ import (
 
 // salvage reads each slot from the most advanced replica that has it, or else from an earlier backup.
 type salvage struct {
+	earlier *storedBackup
+
+	mutex    sync.Mutex // guards the remaining fields during the download
 	slots    slotmap.Table
 	replicas map[slotmap.PartitionID]admin.ReplicaName
-	keyCount int64
-	earlier  *storedBackup
 }
 
 // SalvageBackup is CreateBackup for a cluster in which a partition has lost its majority. The result may lack
@@ -33,7 +36,7 @@ func SalvageBackup(ctx context.Context, options Options, directory, earlierDirec
 	if err != nil {
 		return nil, err
 	}
-	s, err := planSalvage(ctx, c)
+	s, keyCount, err := planSalvage(ctx, c)
 	if err != nil {
 		return nil, err
 	}
@@ -47,18 +50,35 @@ func SalvageBackup(ctx context.Context, options Options, directory, earlierDirec
 		}
 		fmt.Fprintf(c.Progress, "%d hash slots come from the backup taken at %s\n", missingCount, s.earlier.StartTime.Format(time.RFC3339))
 	}
-	return writeBackup(ctx, download{cluster: c, openStream: s.openStream}, directory, s.keyCount, true)
+	return writeBackup(ctx, download{cluster: c, openStream: s.openStream}, directory, keyCount, true)
 }
 
-func planSalvage(ctx context.Context, c *cluster) (*salvage, error) {
-	var survivors []admin.Survivor
-	err := c.retryRequest(ctx, func(ctx context.Context, client admin.Client, _ io.Writer) (err error) {
-		survivors, err = client.FindSurvivors(ctx)
-		return err
-	})
-	s := &salvage{replicas: map[slotmap.PartitionID]admin.ReplicaName{}}
+// findSurvivors adds the slots of the present survivors to s. A slot that has moved gets its new owner.
+func (s *salvage) findSurvivors(ctx context.Context, client admin.Client) ([]admin.Survivor, error) {
+	survivors, err := client.FindSurvivors(ctx)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for _, survivor := range survivors {
-		s.slots, s.replicas[survivor.Partition], s.keyCount = s.slots.Merge(survivor.Slots), survivor.ReplicaName, s.keyCount+survivor.KeyCount
+		if s.replicas[survivor.Partition].Node == "" { // Any other replica may be behind the one that was reported.
+			s.replicas[survivor.Partition] = survivor.ReplicaName
+		}
+		s.slots = s.slots.Merge(survivor.Slots)
+	}
+	return survivors, err
+}
+
+func planSalvage(ctx context.Context, c *cluster) (s *salvage, keyCount int64, _ error) {
+	s = &salvage{replicas: map[slotmap.PartitionID]admin.ReplicaName{}}
+	findSurvivors := func(client admin.Client, ctx context.Context) ([]admin.Survivor, error) {
+		return s.findSurvivors(ctx, client)
+	}
+	survivors, err := queryCluster(ctx, c, findSurvivors)
+	// A moving slot is missed if its destination answers before the copy, and its source after the deletion.
+	if err == nil && s.slots.CountSlots() < slotmap.SlotCount {
+		survivors, err = queryCluster(ctx, c, findSurvivors)
+	}
+	for _, survivor := range survivors {
+		s.replicas[survivor.Partition], keyCount = survivor.ReplicaName, keyCount+survivor.KeyCount
 		state := fmt.Sprintf("%s is complete up to %s", survivor.Node, time.Unix(0, int64(survivor.Position.Timestamp)).UTC().Format(time.RFC3339Nano))
 		if survivor.Node == "" {
 			state = "no reachable replica has data"
@@ -67,10 +87,13 @@ func planSalvage(ctx context.Context, c *cluster) (*salvage, error) {
 		}
 		fmt.Fprintf(c.Progress, "partition %d: %s\n", survivor.Partition, state)
 	}
-	return s, err
+	return s, keyCount, err
 }
 
-func (s *salvage) openStream(ctx context.Context, client admin.Client, read admin.RowRead) (io.ReadCloser, error) {
+// selectSurvivor limits read to the slots that have the same source as its first. It sets no Survivor if that is the earlier backup.
+func (s *salvage) selectSurvivor(read admin.RowRead) admin.RowRead {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	first := s.slots.FindRun(read.FirstSlot)
 	lastSlot := read.FirstSlot
 	for ; lastSlot < read.LastSlot; lastSlot++ {
@@ -80,7 +103,18 @@ func (s *salvage) openStream(ctx context.Context, client admin.Client, read admi
 	}
 	if read.LastSlot = lastSlot; first.Version != 0 {
 		read.Survivor = new(s.replicas[first.Owner])
-		return client.ReadRows(ctx, read)
+	}
+	return read
+}
+
+func (s *salvage) openStream(ctx context.Context, client admin.Client, read admin.RowRead) (io.ReadCloser, error) {
+	if read = s.selectSurvivor(read); read.Survivor != nil {
+		stream, err := client.ReadRows(ctx, read)
+		if err != nil { // The slot may have moved since the plan. The caller repeats the read.
+			_, findErr := s.findSurvivors(ctx, client)
+			return nil, cmp.Or(findErr, err)
+		}
+		return stream, nil
 	}
 	stream, output := io.Pipe()
 	go func() {

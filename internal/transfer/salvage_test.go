@@ -1,0 +1,29 @@
+package transfer
+
+import (
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/testutil"
+)
+
+func TestSalvageFollowsSlotsThatMoveAfterItsPlan(t *testing.T) {
+	const keyCount = 2000
+	c := startCluster(t, 2)
+	c.runCommands(buildSetCommands("key", keyCount)...)
+	for index := range c.GetFile().Nodes { // Every replica has then executed the writes.
+		waitUntil(t, func() error {
+			_, err := c.getOptions(index).Client.CountKeys(t.Context())
+			return err
+		})
+	}
+	target, err := connectCluster(t.Context(), c.getOptions(0))
+	testutil.RequireNoError(t, err)
+	s, _, err := planSalvage(t.Context(), target)
+	testutil.RequireNoError(t, err)
+	testutil.WaitUntil(t, "slots have moved", func() bool { return c.requestRebalance() < slotmap.SlotCount/2-segmentSlots })
+	manifest, err := writeBackup(t.Context(), download{cluster: target, openStream: s.openStream}, t.TempDir(), 0, true)
+	if testutil.RequireNoError(t, err); manifest.KeyCount != keyCount {
+		t.Fatalf("the salvage has %d keys; expected %d", manifest.KeyCount, keyCount)
+	}
+}
