@@ -33,6 +33,9 @@ const JobLifetime = 24 * time.Hour
 // DataAPIVersion is the version of the routes in this file. Releases 358d835 and 387382e report none.
 const DataAPIVersion = 1
 
+// RestoreJobName names the job row of a restore.
+const RestoreJobName = "restore"
+
 // MaxFencedSlots bounds the slots of one FenceWrite.
 const MaxFencedSlots = 256
 

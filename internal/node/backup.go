@@ -36,6 +36,7 @@ func (n *node) setUpBackup() {
 	addMethod(n, methodInspectSnapshot, server.inspectSnapshot)
 	addStreamMethod(n, methodReadRows, server.sendRows)
 	addStreamMethod(n, methodWriteRows, server.receiveChunk)
+	n.addTask(server.adoptLegacyRestore)
 	n.setUpComparison(server.scanLimiter)
 }
 

@@ -29,7 +29,12 @@ const (
 type foundingArguments struct {
 	Partition placement.PartitionID `json:"partition"`
 	// Policy defaults to that of the founding node's configuration.
-	Policy       string               `json:"policy,omitempty"`
+	Policy string `json:"policy,omitempty"`
+}
+
+// foundingCall is the argument of methodFound.
+type foundingCall struct {
+	foundingArguments
 	RestorePhase slotmap.RestorePhase `json:"restore_phase,omitempty"`
 }
 
@@ -62,7 +67,7 @@ func (n *node) foundCluster(ctx context.Context, phase slotmap.RestorePhase) err
 	}
 	var hasFoundedAny atomic.Bool
 	err := n.forEachPartition(func(id placement.PartitionID) error {
-		isNew, err := n.foundPartition(ctx, foundingArguments{Partition: id, RestorePhase: phase})
+		isNew, err := n.callFounder(ctx, foundingCall{foundingArguments{Partition: id}, phase})
 		if isNew {
 			hasFoundedAny.Store(true)
 		}
@@ -127,6 +132,10 @@ func (n *node) recordFounders(ctx context.Context, v *view, first *membership.Me
 
 // foundPartition creates a partition at the first site, and reports false if it exists already.
 func (n *node) foundPartition(ctx context.Context, arguments foundingArguments) (isNew bool, err error) {
+	return n.callFounder(ctx, foundingCall{foundingArguments: arguments})
+}
+
+func (n *node) callFounder(ctx context.Context, arguments foundingCall) (isNew bool, err error) {
 	target, err := n.findReplicaNode(arguments.Partition, 0)
 	if err != nil {
 		return false, err
@@ -138,7 +147,7 @@ func (n *node) foundPartition(ctx context.Context, arguments foundingArguments) 
 }
 
 // serveFound gives slots only to a partition of the first membership, and only while it has its founders.
-func (n *node) serveFound(ctx context.Context, arguments foundingArguments) (isNew bool, err error) {
+func (n *node) serveFound(ctx context.Context, arguments foundingCall) (isNew bool, err error) {
 	v := n.view.Load()
 	hosted, isHosted := v.replicas[arguments.Partition]
 	if !isHosted || v.membership.Version == 0 {

@@ -2,14 +2,18 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/progress"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
@@ -111,5 +115,42 @@ func TestUnfinishedJobsOfEarlierReleasesComplete(t *testing.T) {
 		c.runCommands([]any{"PEXPIRE", "{a}hold", 500})
 		c.runExecutable(0, "import", "--input", path)
 		c.expectReply("[stored 1]", "MGET", "{a}key", "{a}stock")
+	})
+}
+
+// restartWithLegacyRestore leaves the cluster as an upgrade does after an interrupted restore of release 358d835. It
+// returns when the nodes have started.
+func (c *testCluster) restartWithLegacyRestore() {
+	target, err := connectCluster(c.t.Context(), c.getOptions(0))
+	testutil.RequireNoError(c.t, err)
+	testutil.RequireNoError(c.t, target.readClock(c.t.Context()))
+	testutil.RequireNoError(c.t, target.newJob(restoreJobName, jobProgress{}).saveState(c.t.Context(), target))
+	c.convertToUnfencedJob(restoreJobName)
+	c.ApplyFault("stop", "site0", "site1", "site2")
+	c.ApplyFault("start", "site0", "site1", "site2")
+}
+
+func TestUpgradedClusterStartsToRefuseClientsDuringRestore(t *testing.T) {
+	c := startCluster(t, 2)
+	c.restartWithLegacyRestore()
+	client := c.connectClient()
+	for _, key := range []string{"{a}", "{b}"} { // in partitions 1 and 0
+		testutil.WaitUntil(t, "the refusal of "+key, func() bool { return redis.HasErrorPrefix(client.Get(t.Context(), key).Err(), "NOQUORUM a restore") })
+	}
+}
+
+func TestUpgradedClusterNeverServesPartOfBackup(t *testing.T) {
+	c := startCluster(t, 1)
+	c.restartWithLegacyRestore()
+	knownissue.ExpectIntermittentFailure(t, func() (violation error) {
+		client := c.connectClient()
+		testutil.WaitUntil(t, "a reply or the refusal", func() bool {
+			err := client.Get(t.Context(), "seat").Err()
+			if errors.Is(err, redis.Nil) {
+				violation = errors.New("GET was served while the restore was unfinished")
+			}
+			return violation != nil || redis.HasErrorPrefix(err, "NOQUORUM a restore")
+		})
+		return violation
 	})
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
-const restoreJobName = "restore"
+const restoreJobName = admin.RestoreJobName
 
 // restoreRun is one run of a restore. The generation of its fence is the restore phase that it sets, so
 // it can neither refuse nor admit clients after a later run has set its own.
