@@ -86,6 +86,9 @@ a Redis 8.8 cluster node exits when it loads a second database.
 
 ## Counterexamples that remain
 
+Later changes closed those on [abandoned and simultaneous imports](superseded-transfer-overwrites-data.md), [ended holds](import-misses-ended-hold.md) and
+[moved sources](import-deletes-keys-of-another-source.md), and removed [the pause of the sweep](import-stops-refunds.md).
+
 - A key that changes and changes back between the scans is not noticed. The result is still the source's final state.
 - A chunk of an abandoned import that waits at a paused node can take effect after a later import, as any write with an unknown outcome can.
 - Two imports with different content and common keys that run at once overwrite each other, as two clients do.

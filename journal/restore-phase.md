@@ -31,6 +31,9 @@ added during a restore starts at phase 0.
 
 ## Counterexamples
 
+Each has a later entry: [the empty cluster](new-cluster-answers-before-restore.md), [24 hours](restore-cannot-resume-after-a-day.md),
+[the first release](upgrade-breaks-unfinished-transfer.md) and [two restores](superseded-transfer-overwrites-data.md).
+
 - A new cluster answers as an empty one until the restore begins. A key that is written between steps 1 and 2, or by a concurrent import, is kept, and the restore exits 1 if the backup has it too.
 - A restore that is abandoned for 24 hours cannot be resumed, and its cluster refuses clients until it is founded again.
 - A restore that the first release left unfinished refuses nothing until it is resumed.
