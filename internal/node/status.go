@@ -117,5 +117,5 @@ func (n *node) IsReady() bool {
 			return false
 		}
 	}
-	return !n.isDraining.Load() && n.router.HasServingRoute()
+	return !n.isDraining.Load() && !n.isAdoptingRestore.Load() && n.router.HasServingRoute()
 }
