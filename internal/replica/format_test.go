@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -11,7 +12,12 @@ import (
 	"github.com/vurelia/onetrip/internal/order"
 )
 
-const goldenPath = "testdata/disk-version-2.json"
+// goldenVersions are the record format versions of the releases.
+var goldenVersions = []int{2, 3, recordFormatVersion}
+
+func getGoldenPath(version int) string { return fmt.Sprintf("testdata/disk-version-%d.json", version) }
+
+var goldenPath = getGoldenPath(recordFormatVersion)
 
 var shouldWriteGolden = flag.Bool("write-golden", false, "create "+goldenPath+"; an existing file is never replaced")
 
@@ -63,9 +69,9 @@ func runRecordedHistory(t testing.TB) (*testNode, diskImage) {
 	return b, image
 }
 
-func loadGoldenImage(t testing.TB) (image diskImage) {
+func loadGoldenImage(t testing.TB, version int) (image diskImage) {
 	t.Helper()
-	encoded, err := os.ReadFile(goldenPath)
+	encoded, err := os.ReadFile(getGoldenPath(version))
 	if err == nil {
 		err = json.Unmarshal(encoded, &image)
 	}
@@ -81,7 +87,7 @@ func openImage(checkpoint Checkpoint, records []Record) (*Replica, *logMachine, 
 	return r, machine, err
 }
 
-func TestVersion2DiskOpensWhole(t *testing.T) {
+func TestDiskOfEveryVersionOpensWhole(t *testing.T) {
 	if _, err := os.Stat(goldenPath); *shouldWriteGolden && os.IsNotExist(err) {
 		_, image := runRecordedHistory(t)
 		encoded, _ := json.MarshalIndent(image, "", "\t")
@@ -89,7 +95,15 @@ func TestVersion2DiskOpensWhole(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	image := loadGoldenImage(t)
+	for _, version := range goldenVersions {
+		t.Run(fmt.Sprint(version), func(t *testing.T) {
+			checkImageContent(t, loadGoldenImage(t, version))
+			checkImageEncoding(t, loadGoldenImage(t, version))
+		})
+	}
+}
+
+func checkImageContent(t *testing.T, image diskImage) {
 	r, machine, err := openImage(image.Checkpoint, image.getRecords())
 	if err != nil {
 		t.Fatal(err)
@@ -109,9 +123,9 @@ func TestVersion2DiskOpensWhole(t *testing.T) {
 	requireCondition(t, len(r.peers[0].observedVersions) == 1, "the observed version of site 0 is restored")
 }
 
-// A release that writes other bytes must raise the format version, and still open the version 2 disk.
-func TestVersion2EncodingIsUnchanged(t *testing.T) {
-	image, f := loadGoldenImage(t), format{testSiteCount}
+// A release that writes other bytes must raise the format version, and still open the earlier disks.
+func checkImageEncoding(t *testing.T, image diskImage) {
+	f := format{testSiteCount}
 	for index, encoded := range image.Records {
 		var decoded record
 		if err := decodeInto(encoded, &decoded, f.codeRecord); err != nil || !bytes.Equal(appendEncoded(nil, &decoded, f.codeRecord), encoded) {
@@ -130,7 +144,7 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 		"replica log record":  func(image *diskImage) []byte { return image.Records[0] },
 		"checkpoint metadata": func(image *diskImage) []byte { return image.Checkpoint.Metadata },
 	} {
-		image := loadGoldenImage(t)
+		image := loadGoldenImage(t, oldestRecordFormatVersion)
 		selectBytes(&image)[0] = 99
 		if _, _, err := openImage(image.Checkpoint, image.getRecords()); err == nil || !strings.Contains(err.Error(), name+" has format version 99") {
 			t.Errorf("the error is %v; expected one that names version 99 of the %s", err, name)

@@ -62,7 +62,7 @@ func FuzzReceive(f *testing.F) {
 // FuzzReplayRecords replaces the checkpoint metadata and one record of a real disk. New must return an
 // error that names the cause, or a replica that can flush.
 func FuzzReplayRecords(f *testing.F) {
-	image := loadGoldenImage(f)
+	image := loadGoldenImage(f, oldestRecordFormatVersion)
 	for index, encoded := range image.Records {
 		f.Add(uint(index), encoded, image.Checkpoint.Metadata)
 	}

@@ -67,20 +67,24 @@ func TestRewriteReleasesRecordsOfUnfoundedReplica(t *testing.T) {
 	s.requireRewrite(s.nodes[0])
 }
 
-// requireRewrite checks that a rewrite releases the present records of n, and that n then restarts with its state.
+// requireRewrite checks that each of two rewrites releases the present records of n, and that n then restarts with its state.
 func (s script) requireRewrite(n *Node) {
 	s.t.Helper()
-	expectedOffset := n.disk.lastOffset - segmentRecordCount
-	if n.disk.records[0].Offset >= expectedOffset {
-		s.t.Fatal("the replica retains no old record")
+	for range 2 {
+		s.runFor(time.Second)
+		expectedOffset := n.disk.lastOffset - segmentRecordCount
+		if n.disk.records[0].Offset >= expectedOffset {
+			s.t.Fatal("the replica retains no old record")
+		}
+		n.RewriteLog()
+		s.runUntil("the old records are released", func() bool { return n.disk.records[0].Offset >= expectedOffset })
 	}
-	n.RewriteLog()
-	s.runUntil("the old records are released", func() bool { return n.disk.records[0].Offset >= expectedOffset })
 	before := n.GetStatus()
 	crashNode(n)
 	n.Start()
 	s.runFor(0)
-	if after := n.GetStatus(); after.Member.Incarnation != before.Member.Incarnation || after.Floor != before.Floor || after.IsHalted != before.IsHalted {
+	if after := n.GetStatus(); after.Member.Incarnation != before.Member.Incarnation || after.Floor != before.Floor || after.IsHalted != before.IsHalted ||
+		after.RetainedBytes < before.RetainedBytes/2 {
 		s.t.Errorf("the status after the restart is %+v; it was %+v", after, before)
 	}
 }

@@ -1,0 +1,9 @@
+# The simulator had no fault during the founding
+
+A review of the tests noted that every seed founded its cluster on healthy sites, so nothing covered an interrupted `init`.
+
+In the seeds from 31,250,000, load and faults start first. `init` is repeated until every site confirms it, and a crash, a wipe, a cut or a stall follows each founding within 300 ms.
+6,000 seeds had 6,574 foundings and no violation. `TestFaultyFoundingSeeds` runs the first 60.
+
+The first version reported two configurations of epoch 1 in over 3% of the seeds. The founder had lost the first one before any site learned it, so the fault was in the checker. It now
+forgets a founding once all sites have shown that they are empty, and still fails if a replica adopts the earlier one later.
