@@ -10,7 +10,7 @@ Each write failed after 4 s, but its repetition queued behind the other failing 
 
 ## Fix
 
-A node sends none while the latest row write to the partition has failed.
+A node sends none while the latest row write to the partition has failed. The same import then continued within 22 s, which includes the first write's timeout.
 
 ## Test
 

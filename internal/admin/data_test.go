@@ -3,8 +3,10 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net"
+	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
@@ -60,5 +62,22 @@ func TestSlowUploadRestartsTheIdleTimeout(t *testing.T) {
 	receivedBytes, err := client.WriteRows(ctx, RowWrite{}, make([]byte, chunkBytes), activityCounter{&link.activityCount})
 	if testutil.RequireNoError(t, err); receivedBytes != chunkBytes {
 		t.Fatalf("the node received %d bytes; expected %d", receivedBytes, chunkBytes)
+	}
+}
+
+func TestRequestReachesOnlyItsFounding(t *testing.T) {
+	handler := NewHandler(nil, nil)
+	handler.GetFounding = func() string { return "own" }
+	earlierRelease := http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
+	for _, test := range []struct {
+		handler  http.Handler
+		founding string
+		expected error
+	}{{handler, "", nil}, {handler, "own", nil}, {handler, "other", ErrUnavailable}, {earlierRelease, "own", ErrUnavailable}} {
+		server := httptest.NewServer(test.handler)
+		err := Client{Address: server.Listener.Addr().String(), Founding: test.founding}.CheckHealth(t.Context())
+		if server.Close(); !errors.Is(err, test.expected) {
+			t.Errorf("a request for the founding %q to a %T returned %v; expected %v", test.founding, test.handler, err, test.expected)
+		}
 	}
 }

@@ -74,3 +74,12 @@ func TestRowWriteDropsRefundsThatExpiredWithTheirCounter(t *testing.T) {
 	writeHold("{e}earlier", -1, 1000)
 	d.runScript("sweep\nGET {e}stock => 100")
 }
+
+func TestConditionalDeletionKeepsModifiedKeys(t *testing.T) {
+	d := newDatabase(t)
+	d.runScript("MSET {e}same 1 {e}value 1 {e}deadline 1")
+	rows := d.collectRows()
+	d.runScript("SET {e}value 2\nEXPIRE {e}deadline 60")
+	d.writeRows(rows, command.RowOptions{Mode: command.RowModeDeleteEqual}, ":2")
+	d.runScript("GET {e}same => nil\nGET {e}value => 2\nGET {e}deadline => 1")
+}

@@ -153,7 +153,7 @@ func TestSupersededImportWritesNothing(t *testing.T) {
 				path += ".corrected"
 			}
 			testutil.RequireNoError(t, os.WriteFile(path, []byte(buildLines("new", key)), 0o600))
-			c.runExecutable(0, "import", "--input", path)
+			testutil.RequireNoError(t, bindImport(path)(t.Context(), c.getOptions(1)))
 			requireContains(t, c.replayRequest(delayed), "superseded")
 			c.expectReply("[new <nil>]", "MGET", key, removedKey)
 		})

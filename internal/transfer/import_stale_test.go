@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
@@ -70,7 +71,10 @@ func TestResumedImportReportsKeysThatChangedMeanwhile(t *testing.T) {
 	c := startCluster(t, 1)
 	path := c.interruptImport("{a}changed", "{a}deleted", "{a}intact")
 	c.runCommands([]any{"SET", "{a}changed", "client"}, []any{"DEL", "{a}deleted"})
-	requireContains(t, c.runExecutable(1, "import", "--input", path), `key "{a}changed"`, `key "{a}deleted"`, "2 keys, such as the listed ones")
+	var listed strings.Builder
+	_, err := importFile(t.Context(), c.getOptions(1), path, &listed)
+	testutil.RequireError(t, err, "2 keys, such as the listed ones")
+	requireContains(t, listed.String(), `key "{a}changed"`, `key "{a}deleted"`)
 	c.expectReply("[client <nil>]", "MGET", "{a}changed", "{a}deleted")
 	c.runExecutable(0, "import", "--input", path)
 	c.expectReply("[stored stored]", "MGET", "{a}changed", "{a}deleted")
