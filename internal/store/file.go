@@ -39,3 +39,29 @@ func (f pacedFileSystem) Create(path string, category vfs.DiskWriteCategory) (vf
 	}
 	return file, err
 }
+
+// failStopFileSystem stops the store when the sync of a directory fails. Pebble would panic for that of a marker file.
+type failStopFileSystem struct {
+	vfs.FS
+	store *pebbleStore
+}
+
+func (f failStopFileSystem) Unwrap() vfs.FS { return f.FS }
+
+func (f failStopFileSystem) OpenDir(path string) (vfs.File, error) {
+	directory, err := f.FS.OpenDir(path)
+	if err != nil {
+		return nil, err
+	}
+	return failStopDirectory{directory, f.store}, nil
+}
+
+type failStopDirectory struct {
+	vfs.File
+	store *pebbleStore
+}
+
+func (d failStopDirectory) Sync() error {
+	d.store.stopOnError(d.File.Sync())
+	return nil
+}

@@ -85,7 +85,7 @@ func (s *pebbleStore) buildPebbleOptions() *pebble.Options {
 func (s *pebbleStore) openGeneration(number generationNumber) (*generation, error) {
 	options, scheduler := s.buildPebbleOptions(), newCompactionScheduler(s)
 	options.Experimental.CompactionScheduler, options.Experimental.SpanPolicyFunc = scheduler, scheduler.spans.getPolicy
-	options.FS = pacedFileSystem{options.FS, &scheduler.deletionPacer}
+	options.FS = pacedFileSystem{failStopFileSystem{options.FS, s}, &scheduler.deletionPacer}
 	database, err := pebble.Open(s.getPath(number.getName()), options)
 	if err != nil {
 		return nil, err

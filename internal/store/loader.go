@@ -6,6 +6,9 @@ import (
 	"github.com/vurelia/onetrip/internal/rowtable"
 )
 
+// maxLayerBytes bounds the changes that a loader writes at a time, since the transfer waits meanwhile.
+const maxLayerBytes = 24 << 20
+
 // pebbleLoader writes sorted tables and ingests them into a new generation.
 type pebbleLoader struct {
 	generation *generation // nil after Install or Discard
@@ -14,10 +17,10 @@ type pebbleLoader struct {
 	rowKey     []byte
 	filter     *rowtable.Filter // answers for absent keys from Install until the warm-up ends
 
-	// Changes wait in runs, and then in tables that are ingested after those of writer.
-	runs          []*run
-	runBytes      int
-	changeWriters []*tableWriter
+	// Changes wait in runs, and then in layers that are ingested after the tables of writer.
+	runs                        []*run
+	runBytes, longestValueBytes int
+	changes                     changeLayers
 }
 
 func (s *pebbleStore) NewLoader() (Loader, error) {
@@ -35,7 +38,8 @@ func (s *pebbleStore) NewLoader() (Loader, error) {
 	if err != nil {
 		return nil, errors.Join(err, s.options.FileSystem.RemoveAll(s.getPath(number.getName())), s.uncountGeneration())
 	}
-	return &pebbleLoader{generation: g, writer: tableWriter{generation: g}, filter: s.table.NewFilter(s.options.Cache.getTableLimit() / 2)}, nil
+	filter := s.table.NewFilter(s.options.Cache.getTableLimit() / 2)
+	return &pebbleLoader{generation: g, writer: tableWriter{generation: g}, changes: changeLayers{generation: g}, filter: filter}, nil
 }
 
 func (l *pebbleLoader) addFilterKey(key []byte) {
@@ -57,30 +61,31 @@ func (l *pebbleLoader) AddChanges(writes []Write) error {
 		}
 	}
 	r := newRun(writes, nil) // Finish overwrites the header
-	l.runs, l.runBytes = append(l.runs, r), l.runBytes+len(r.data)
-	// These tables cross the spans. Pebble merges many of them in one compaction only if each is small.
-	if len(l.runs) < maxRunCount && l.runBytes < l.generation.store.getMemTableSize()*3/4 {
+	l.runs, l.runBytes, l.longestValueBytes = append(l.runs, r), l.runBytes+len(r.data), max(l.longestValueBytes, r.longestValueBytes)
+	limitBytes := min(l.generation.store.options.Cache.getRunLimit(l.longestValueBytes)/2, maxLayerBytes)
+	if len(l.runs) < maxRunCount && int64(l.runBytes) < limitBytes {
 		return nil
 	}
 	return l.writeRuns()
 }
 
 func (l *pebbleLoader) writeRuns() error {
-	writer := &tableWriter{generation: l.generation, batchNumber: 1 + len(l.changeWriters)}
-	err := errors.Join(writer.addRuns(l.runs), writer.closeTable())
-	l.runs, l.runBytes, l.changeWriters = nil, 0, append(l.changeWriters, writer)
-	return err
+	runs := l.runs
+	l.runs, l.runBytes, l.longestValueBytes = nil, 0, 0
+	return l.changes.addRuns(runs)
 }
 
 func (l *pebbleLoader) Finish(header []byte) error {
 	l.generation.batchCount.Store(1)
 	headerValue := encodeHeaderValue(1, header)
 	err := l.writer.addRow(headerKey, headerValue, true)
-	if err == nil && len(l.runs)+len(l.changeWriters) > 0 {
+	if err == nil && len(l.runs)+len(l.changes.tiers) > 0 {
 		l.runs = append(l.runs, newRun(nil, headerValue))
 		err = l.writeRuns()
 	}
-	for _, writer := range append([]*tableWriter{&l.writer}, l.changeWriters...) {
+	layers, mergeErr := l.changes.stopMerges()
+	err = errors.Join(err, mergeErr)
+	for _, writer := range append([]*tableWriter{&l.writer}, layers...) {
 		if err == nil {
 			err = writer.ingestTables()
 		}
@@ -113,7 +118,9 @@ func (l *pebbleLoader) Install() error {
 
 func (l *pebbleLoader) Discard() {
 	if g := l.generation; g != nil {
-		_ = l.writer.closeTable() // the table is deleted whether or not it is complete
+		// The tables are deleted whether or not they are complete.
+		_ = l.writer.closeTable()
+		_, _ = l.changes.stopMerges()
 		l.filter.Clear()
 		g.isObsolete.Store(true)
 		g.releaseReference()
