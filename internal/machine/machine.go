@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -71,6 +72,7 @@ type Machine struct {
 	spareChanges     []*change // an empty buffer for the next batch
 	unappliedBytes   int       // of batch and submitted
 	snapshotRequests []snapshotRequest
+	received         atomic.Pointer[receivedPositions] // nil unless a snapshot is being received or is staged
 
 	changeQueues  []*changeQueue // of the running transfers; owned by the writer
 	jobs          chan func()

@@ -137,7 +137,8 @@ func (s *Snapshot) scanStoredRows(from, to []byte, visit func(storageKey, value 
 
 // ComputeRangeDigest returns a hash of the key count and of the rows that start at the storage key from, but not
 // of the position or metadata. It detects accidental divergence and is not cryptographic. It ends before the first
-// row whose size includeRow refuses, and returns that row's key, or nil after the last row.
+// row whose size includeRow refuses, and returns that row's key, or nil after the last row. A row that differs in the row table,
+// which answers the reads, changes the hash too.
 func (s *Snapshot) ComputeRangeDigest(from []byte, includeRow func(size int) bool) (sum uint64, nextKey []byte) {
 	digest := xxhash.New()
 	buffer := binary.AppendVarint(nil, s.header.keyCount)
@@ -147,7 +148,9 @@ func (s *Snapshot) ComputeRangeDigest(from []byte, includeRow func(size int) boo
 			nextKey = bytes.Clone(key)
 			return false
 		}
-		buffer = appendRow(buffer[:0], key, value)
+		if buffer = appendRow(buffer[:0], key, value); !s.rows.IsServedAsStored(key, value) {
+			buffer = appendRow(buffer, key, nil)
+		}
 		_, _ = digest.Write(buffer)
 		return true
 	})

@@ -93,8 +93,8 @@ type Partition struct {
 	shouldSweep     bool // as last reported to the sweeper
 	isStandingBy    bool
 	drainEnd        time.Duration
-	failedSources   knowledge.SiteSet // of snapshots
-	isFetching      bool
+	failedSources   knowledge.SiteSet  // of snapshots
+	cancelFetch     context.CancelFunc // nil unless a snapshot transfer is running
 	admission       admission
 	executor        executor
 	group           operationGroup
@@ -155,6 +155,8 @@ func (p *Partition) Run(ctx context.Context) {
 
 func (p *Partition) runLoop(ctx context.Context) {
 	defer fiber.SetBatchingInterval(0)
+	loopContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
 	var batch inputs
 	p.replica.ExecuteLog(p.readClock())
 	for maintenanceTime := maintenanceInterval; ; {
@@ -170,7 +172,7 @@ func (p *Partition) runLoop(ctx context.Context) {
 			p.publishStatus()
 			p.publishMetrics()
 			p.rewriteLogIfNeeded()
-			p.fetchSnapshotIfNeeded(ctx)
+			p.fetchSnapshotIfNeeded(loopContext)
 		}
 		if !p.replica.IsPaused() || p.executor.isBusy {
 			deadline := p.replica.GetDeadline()

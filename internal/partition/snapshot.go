@@ -17,26 +17,41 @@ import (
 // fetchRetryDelay follows a failed snapshot transfer.
 const fetchRetryDelay = 500 * time.Millisecond
 
-// fetchSnapshotIfNeeded starts a snapshot transfer if the replica needs one and none is running.
-func (p *Partition) fetchSnapshotIfNeeded(ctx context.Context) {
+// fetchSnapshotIfNeeded starts a snapshot transfer if the replica needs one and none is running. It cancels one whose start
+// the replica has reached from the log, since an installation empties the row table. loopContext ends after the loop's last step.
+func (p *Partition) fetchSnapshotIfNeeded(loopContext context.Context) {
 	sources := p.replica.GetSnapshotSources()
-	if sources == 0 || p.isFetching {
-		return
+	first, _ := p.options.Machine.GetReceivedPositions()
+	switch {
+	case p.cancelFetch == nil && sources != 0:
+		p.startFetch(loopContext, p.selectSnapshotSource(sources))
+	case p.cancelFetch != nil && sources == 0 && first != order.Position{} && !p.GetStatus().Stable.IsBefore(first):
+		p.cancelFetch()
 	}
-	source := p.selectSnapshotSource(sources)
-	p.isFetching = true
+}
+
+func (p *Partition) startFetch(loopContext context.Context, source knowledge.Site) {
+	ctx, cancel := context.WithCancel(loopContext)
+	p.cancelFetch = cancel
 	go func() {
+		defer cancel()
 		start := time.Now()
 		staged, err := p.options.FetchSnapshot(ctx, source)
-		if err != nil {
+		switch {
+		case err == nil:
+			_ = p.callOnLoop(loopContext, func() error { p.installSnapshot(staged, time.Since(start)); return nil })
+			staged.Discard() // It keeps the store locked, also if the loop has ended.
+		case ctx.Err() != nil:
+		case errors.Is(err, machine.ErrStaging):
+			p.options.OnFailure(fmt.Errorf("partition %d: %w", p.options.ID, err))
+			return
+		default:
 			p.options.Logger.Warn("snapshot transfer failed", "error", err)
 			time.Sleep(fetchRetryDelay)
 		}
 		p.inbox.addCall(func() {
-			p.isFetching, p.failedSources = false, p.failedSources.With(source)
-			if staged != nil {
+			if p.cancelFetch, p.failedSources = nil, p.failedSources.With(source); err == nil {
 				p.failedSources = 0
-				p.installSnapshot(staged, time.Since(start))
 			}
 		})
 	}()
@@ -55,7 +70,6 @@ func (p *Partition) selectSnapshotSource(sources knowledge.SiteSet) knowledge.Si
 }
 
 func (p *Partition) installSnapshot(staged *machine.Staged, transferTime time.Duration) {
-	defer staged.Discard()
 	if !p.replica.GetStatus().Stable.IsBefore(staged.GetCheckpoint().Position) {
 		return // The replica has caught up from the log meanwhile.
 	}

@@ -74,6 +74,9 @@ type Store interface {
 // Snapshot is an immutable view of a Store.
 type Snapshot interface {
 	Scanner
+	// IsServedAsStored reports false if a point read of key would now differ from the latest stored row.
+	// value is the row at any earlier time, which saves reading an unchanged one.
+	IsServedAsStored(key, value []byte) bool
 	Close()
 }
 

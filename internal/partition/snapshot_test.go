@@ -1,0 +1,89 @@
+package partition
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vurelia/onetrip/internal/clock"
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/diskfile"
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/machine"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/transport"
+	"github.com/vurelia/onetrip/internal/transport/transporttest"
+)
+
+var fetchedPosition = order.Position{Epoch: 1, Timestamp: 100}
+
+// newSnapshotReceiver returns a partition whose loop does not run, with a staged snapshot at fetchedPosition.
+func newSnapshotReceiver(t *testing.T, fileSystem vfs.FS) (*Partition, *machine.Staged) {
+	cluster := transporttest.NewConfig(3, 1)
+	cluster.StatusInterval = config.DefaultStatusInterval
+	stateMachine, checkpoint, err := machine.Open("store", machine.Options{FileSystem: fileSystem})
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, stateMachine.Close()) })
+	p, err := New(Options{
+		Cluster: cluster, Machine: stateMachine, Logger: slog.Default(), ProofFile: openProofFile(t),
+		Monitor: clock.NewMonitor(transport.New(transport.Options{Cluster: cluster}), cluster, 0, nil, nil),
+	}, checkpoint, nil)
+	testutil.RequireNoError(t, err)
+
+	snapshots := make(chan *machine.Snapshot)
+	stateMachine.Checkpoint(fetchedPosition, nil)
+	stateMachine.TakeSnapshot(func(snapshot *machine.Snapshot) { snapshots <- snapshot })
+	snapshot := <-snapshots
+	defer snapshot.Close()
+	var stream bytes.Buffer
+	testutil.RequireNoError(t, snapshot.WriteThrottled(&stream, func(int) {}))
+	staged, err := stateMachine.ReceiveSnapshot(&stream)
+	testutil.RequireNoError(t, err)
+	return p, staged
+}
+
+func TestSnapshotStagedAfterTheLoopEndedUnlocksTheStore(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	p, staged := newSnapshotReceiver(t, fileSystem)
+	p.options.FetchSnapshot = func(context.Context, knowledge.Site) (*machine.Staged, error) { return staged, nil }
+	loopContext, endLoop := context.WithCancel(t.Context())
+	p.startFetch(loopContext, 1)
+	endLoop()
+	testutil.RequireNoError(t, p.options.Machine.Close())
+	testutil.WaitUntil(t, "the store is unlocked", func() bool {
+		lock, err := diskfile.LockDirectory(fileSystem, "store")
+		return err == nil && lock.Close() == nil
+	})
+}
+
+func TestStagingErrorStopsTheNode(t *testing.T) {
+	p, staged := newSnapshotReceiver(t, vfs.NewMem())
+	staged.Discard()
+	failures := make(chan error, 1)
+	p.options.OnFailure = func(err error) { failures <- err }
+	p.options.FetchSnapshot = func(context.Context, knowledge.Site) (*machine.Staged, error) { return nil, machine.ErrStaging }
+	p.startFetch(t.Context(), 1)
+	testutil.WaitUntil(t, "OnFailure is called", func() bool { return len(failures) > 0 })
+	if err := <-failures; !errors.Is(err, machine.ErrStaging) {
+		t.Errorf("the failure is %v, expected ErrStaging", err)
+	}
+}
+
+func TestTransferIsCancelledOnceTheLogHasReachedItsStart(t *testing.T) {
+	p, staged := newSnapshotReceiver(t, vfs.NewMem())
+	defer staged.Discard()
+	var fetchContext context.Context
+	fetchContext, p.cancelFetch = context.WithCancel(t.Context())
+	for _, stable := range []order.Position{{Epoch: 1, Timestamp: fetchedPosition.Timestamp - 1}, fetchedPosition} {
+		p.status.Store(&replica.Status{Stable: stable})
+		if p.fetchSnapshotIfNeeded(t.Context()); (fetchContext.Err() != nil) != (stable == fetchedPosition) {
+			t.Errorf("at the stable position %v, the transfer from %v has the error %v", stable, fetchedPosition, fetchContext.Err())
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package store
+
+import (
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/testutil"
+)
+
+func listMismatchedKeys(snapshot Snapshot) (keys []string) {
+	snapshot.Scan(nil, nil, func(key, value []byte) bool {
+		if !snapshot.IsServedAsStored(key, value) {
+			keys = append(keys, string(key))
+		}
+		return true
+	})
+	return keys
+}
+
+func TestSnapshotFindsRowsThatDifferInTheRowTable(t *testing.T) {
+	s := openCachedStore(t, disktest.New(1), testDirectory, nil)
+	applyVersion(s, 1, 40)
+	snapshot := s.NewSnapshot()
+	defer snapshot.Close()
+	s.Apply([]Write{{Key: formatKey(1), Value: []byte("later")}, {Key: formatKey(2), IsDeleted: true}}, nil)
+	s.(*pebbleStore).table.Apply([]Write{{Key: formatKey(3), Value: []byte("corrupted")}, {Key: formatKey(4), IsDeleted: true}}, nil)
+	if keys, expected := listMismatchedKeys(snapshot), []string{formatKey(3), formatKey(4)}; !slices.Equal(keys, expected) {
+		t.Errorf("the rows %q are reported, expected %q", keys, expected)
+	}
+}
+
+func TestConcurrentWritesAndInstallationsAreNoMismatch(t *testing.T) {
+	runForEachWritePath(t, func(t *testing.T, cacheBytes int64, wrapStore func(Store) Store) {
+		s := openCachedStore(t, disktest.New(1), testDirectory, newTestCache(t, cacheBytes))
+		applyVersion(s, 0, 40)
+		snapshot := s.NewSnapshot()
+		defer snapshot.Close()
+		for version := range byte(30) {
+			var scanner sync.WaitGroup
+			scanner.Go(func() {
+				for range 5 {
+					if keys := listMismatchedKeys(snapshot); len(keys) > 0 {
+						t.Errorf("the rows %q are reported during batch %d", keys, version)
+					}
+				}
+			})
+			if applyVersion(wrapStore(s), version, 40); version%10 == 9 {
+				installEmptySnapshot(t, s)
+			}
+			scanner.Wait()
+		}
+	})
+}
+
+func installEmptySnapshot(t *testing.T, s Store) {
+	loader, err := s.NewLoader()
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, loader.Finish(nil))
+	testutil.RequireNoError(t, loader.Install())
+}
