@@ -175,5 +175,8 @@ func finishImportJob(ctx context.Context, c *cluster, j *job) error {
 	if err := finished.saveState(ctx, c, newJobRowDeletion(openImportPrefix+j.name)); err != nil {
 		return err
 	}
-	return j.deletePages(ctx, c)
+	if err := j.deletePages(ctx, c); err != nil {
+		return fmt.Errorf("the import has finished, and only the deletion of its records failed: %w", err)
+	}
+	return nil
 }
