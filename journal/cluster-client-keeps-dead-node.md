@@ -6,7 +6,8 @@ Found at 387382e by a model that tested the clients. Onetrip sends no `MOVED`, s
 
 `ConfirmHold` dialled a dead node for 61 s, by which time the hold had expired. go-redis 9.24 reloads after a failed single command, but not
 after a failed transaction. The example now calls `ReloadState` after each attempt without a reply, and the manual shortens the
-periodic reload. `booking.TestClusterClientConfirmsHoldAfterItsMasterDies` shows it.
+periodic reload. `booking.TestClusterClientConfirmsHoldAfterItsMasterDies` shows it. The finder's reproduction looks for the master among the shard addresses,
+where a client address no longer shows it. With that look-up corrected, `ConfirmHold` succeeds after 1.8 s.
 
 ## redis-py and `ONCE`
 

@@ -39,3 +39,6 @@ One length check for each request, as before, and a parse of each TLS record's h
 - `router.TestNoWriteIsHandedOverBehindUnknownWriteDuringRandomSlotMoves` simulates random pipelines, moves and outcomes. Without the fix its first seed fails.
 - `fiber.TestPartialTLSRecordCountsAsInput` splits two records at every offset.
 - `server.TestUnknownWriteBlocksTransactionThatIsQueuedBehindIt`.
+
+The finder's reproduction of the slot move reads the owners at a client address, which now shows one master, so it no longer finds a move. Changed to use shard addresses,
+it overwrote 20 writes in its first round at f111dd3, and none in 39 rounds with the fix.

@@ -6,6 +6,12 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/vurelia/onetrip/internal/localcluster"
+	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 // runNodeScript runs a script of the directory node with the arguments library, host and port.
@@ -73,5 +79,18 @@ func testRedisBenchmark(t *testing.T, address string) {
 	}
 	if count := runRedisProgram(t, "", "redis-cli", address, "GET", "counter:__rand_int__"); count != "1000\n" {
 		t.Errorf("the benchmark's counter is %q, expected 1000", count)
+	}
+}
+
+func TestRedisCLIClusterInfoCountsEachKeyOnce(t *testing.T) {
+	nodes := clustertest.Start(t, localcluster.Options{NodesPerSite: 2}).GetFile().Nodes
+	client := newPlainClient(t, &redis.Options{Addr: nodes[0].ClientAddress})
+	for _, key := range []string{"a", "b"} { // one in each partition
+		testutil.WaitUntil(t, "SET succeeds", func() bool { return client.Set(t.Context(), key, 1, 0).Err() == nil })
+	}
+	for _, node := range nodes[:2] {
+		if output := runProgram(t, "", "redis-cli", "--cluster", "info", node.ClientAddress); !strings.Contains(output, " 2 keys in 1 masters") {
+			t.Errorf("redis-cli printed %q at %s, expected 2 keys", output, node.Name)
+		}
 	}
 }
