@@ -26,4 +26,10 @@ var membershipMutations = []mutation{
 	{"membership: a blocked replica counts as a voter", "node/stopcheck.go",
 		"case n.isBehind(status):", "case false:",
 		"nodesim.TestBlockedReplicaIsNoRedundancyAndCanBeReplaced"},
+	{"rule 12: a kept bucket may have other values", "handover/summary.go",
+		"append(append(input, row.StorageKey...), row.Value...)", "append(input, row.StorageKey...)",
+		"handover.TestRule12SecondAttemptReplacesOnlyDifferingBuckets"},
+	{"rule 12: a deleted record does not count as changed", "machine/changed_keys.go",
+		"&& !q.changedKeys[write.Key] {", "&& !write.IsDeleted {",
+		"machine.TestTrackedSnapshotListsChangedRecords"},
 }

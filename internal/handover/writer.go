@@ -78,9 +78,13 @@ func (w *Writer) Start(ctx context.Context) (isStarted bool, err error) {
 // WriteDifference turns a copy of the attempt's slots as they are in older into one as they are in newer. A nil
 // scanner has no rows. The last rows are sent by Flush or Finish, one of which must precede another call.
 func (w *Writer) WriteDifference(ctx context.Context, older, newer command.RowScanner) error {
+	return w.writeSelectedRows(ctx, older, newer, func(command.Row) bool { return true })
+}
+
+func (w *Writer) writeSelectedRows(ctx context.Context, older, newer command.RowScanner, isSelected func(command.Row) bool) error {
 	for _, run := range w.last.Slots {
 		for row := range iterateDifference(iterateRows(older, run), iterateRows(newer, run)) {
-			if w.unsent.AddRow(row.Clone()) {
+			if isSelected(row) && w.unsent.AddRow(row.Clone()) {
 				if err := w.sendRows(ctx, command.SlotOpen); err != nil {
 					return err
 				}

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/store"
 )
 
@@ -40,16 +41,22 @@ type changeQueue struct {
 	batches   []changeBatch
 	byteCount int
 	err       error // once set, the queue lacks a batch and accepts no more
+	// With trackedSlots, the queue keeps the keys of their changed records instead of batches.
+	trackedSlots slotmap.Table
+	changedKeys  map[string]bool
 }
 
 // addBatch reports whether the queue still accepts batches.
 func (q *changeQueue) addBatch(b changeBatch, byteCount int) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.byteCount += byteCount + len(b.header); q.byteCount > maxQueuedChangeBytes {
+	if byteCount += len(b.header); q.trackedSlots != nil {
+		byteCount = q.addKeysLocked(b)
+	}
+	if q.byteCount += byteCount; q.byteCount > maxQueuedChangeBytes {
 		q.failLocked(errTransferTooSlow)
 	}
-	if q.err == nil {
+	if q.err == nil && q.trackedSlots == nil {
 		q.batches = append(q.batches, b)
 	}
 	return q.err == nil

@@ -104,19 +104,24 @@ func (n *node) moveBatch(ctx context.Context, source *partition.Partition, owner
 		return err
 	}
 	defer snapshot.Close()
-	if !isFenced {
+	var summary *handover.Summary
+	if isFenced {
+		summary = handover.SummarizeRows(watchScans(ctx, snapshot), batch, rand.Uint64())
+	} else {
 		batch = handover.SelectBatch(watchScans(ctx, snapshot), ownership.Departing, int(ownership.BatchSize))
 	}
 	destination := batch[0].Owner
-	step, err := callSlotMethod[*command.HandoverStep](ctx, n, methodClearSlots, slotArguments{Partition: destination, Slots: batch, IsImport: !isFenced})
+	cleared, err := callSlotMethod[*clearedSlots](ctx, n, methodClearSlots, slotArguments{Partition: destination, Slots: batch, IsImport: !isFenced, Summary: summary})
 	switch {
 	case !isFenced && (errors.Is(err, admin.ErrInvalid) || errors.Is(err, errNoPartition)):
 		n.logger.Warn("abandoning the handover of slots to a retired partition", "partition", ownership.Self, "destination", destination)
 		return abandonDepartures(ctx, source, destination)
 	case err != nil:
 		return err
-	case step != nil:
-		err = n.importSlots(ctx, source, snapshot, *step, isFenced)
+	case cleared != nil && isFenced:
+		err = n.resumeImport(ctx, snapshot, cleared)
+	case cleared != nil:
+		err = n.importSlots(ctx, source, cleared.Step)
 	case !isFenced:
 		err = errOwnershipChanged
 	}
@@ -126,14 +131,18 @@ func (n *node) moveBatch(ctx context.Context, source *partition.Partition, owner
 	return n.finishBatch(ctx, source, slotArguments{Partition: ownership.Self, Slots: batch})
 }
 
-// importSlots copies the rows of snapshot to the destination. Unless they are fenced already, it then fences
-// the slots and copies what has changed. Its last step lets the destination serve the slots.
-func (n *node) importSlots(ctx context.Context, source *partition.Partition, snapshot *machine.Snapshot, step command.HandoverStep, isFenced bool) error {
+// importSlots copies the rows of unfenced slots to the destination, fences them and copies what has changed.
+func (n *node) importSlots(ctx context.Context, source *partition.Partition, step command.HandoverStep) error {
+	snapshot, err := source.TakeTrackedSnapshot(ctx, step.Slots)
+	if err != nil {
+		return err
+	}
+	defer func() { snapshot.Close() }()
 	writer, start := n.newRowWriter(ctx, step.Slots[0].Owner, step), time.Now()
 	if err := writer.WriteDifference(ctx, nil, watchScans(ctx, snapshot)); err != nil {
 		return err
 	}
-	for passCount := 1; !isFenced; passCount++ {
+	for passCount, isFenced := 1, false; !isFenced; passCount++ {
 		if err := writer.Flush(ctx); err != nil {
 			return err
 		}
@@ -143,20 +152,43 @@ func (n *node) importSlots(ctx context.Context, source *partition.Partition, sna
 			}
 		}
 		start = time.Now()
-		newer, err := source.TakeSnapshot(ctx, order.Position{})
+		newer, err := source.TakeTrackedSnapshot(ctx, step.Slots)
 		if err != nil {
 			return err
 		}
-		defer newer.Close() // at most maxCopyPasses times
-		if err := writer.WriteDifference(ctx, watchScans(ctx, snapshot), watchScans(ctx, newer)); err != nil {
+		err = writeChanges(ctx, writer, snapshot, newer)
+		snapshot.Close()
+		if snapshot = newer; err != nil {
 			return err
 		}
-		snapshot = newer
 	}
+	return n.finishImport(ctx, writer, start)
+}
+
+// writeChanges reads only the records that older has seen change, so that the pause of a slot does not grow with its keys.
+func writeChanges(ctx context.Context, writer *handover.Writer, older, newer *machine.Snapshot) error {
+	olderRows, newerRows := watchScans(ctx, older), watchScans(ctx, newer)
+	if changedKeys, isComplete := older.ListChangedKeys(); isComplete {
+		olderRows, newerRows = command.SelectRecords(olderRows, changedKeys), command.SelectRecords(newerRows, changedKeys)
+	}
+	return writer.WriteDifference(ctx, olderRows, newerRows)
+}
+
+// resumeImport completes an earlier attempt's copy of fenced slots, whose final rows are in snapshot.
+func (n *node) resumeImport(ctx context.Context, snapshot *machine.Snapshot, cleared *clearedSlots) error {
+	writer, start := n.newRowWriter(ctx, cleared.Step.Slots[0].Owner, cleared.Step), time.Now()
+	if err := writer.WriteBuckets(ctx, nil, watchScans(ctx, snapshot), cleared.Buckets); err != nil {
+		return err
+	}
+	return n.finishImport(ctx, writer, start)
+}
+
+// finishImport sends the step that lets the destination serve the slots. Their last pass began at passStart.
+func (n *node) finishImport(ctx context.Context, writer *handover.Writer, passStart time.Time) error {
 	err := writer.Finish(ctx, command.SlotImported)
-	if err == nil {
-		n.logger.Info("handed slots over", "destination", step.Slots[0].Owner, "first_slot", step.Slots[0].First,
-			"slot_count", step.Slots.CountSlots(), "final_pass_time", time.Since(start))
+	if slots := writer.GetLastStep().Slots; err == nil {
+		n.logger.Info("handed slots over", "destination", slots[0].Owner, "first_slot", slots[0].First,
+			"slot_count", slots.CountSlots(), "final_pass_time", time.Since(passStart))
 	}
 	return err
 }
@@ -185,9 +217,9 @@ func (n *node) finishBatch(ctx context.Context, source *partition.Partition, bat
 		_, err := callSlotMethod[struct{}](ctx, n, methodAdoptSlots, slotArguments{Partition: batch.Slots[0].Owner, Slots: batch.Slots})
 		adopted <- err
 	}()
-	step, err := n.clearSlots(ctx, source, batch)
-	if step != nil {
-		err = n.newRowWriter(ctx, batch.Partition, *step).Finish(ctx, command.SlotPurged)
+	cleared, err := n.clearSlots(ctx, source, batch)
+	if cleared != nil {
+		err = n.newRowWriter(ctx, batch.Partition, cleared.Step).Finish(ctx, command.SlotPurged)
 	}
 	if err = errors.Join(err, <-adopted); err != nil {
 		return err
@@ -212,9 +244,17 @@ func abandonDepartures(ctx context.Context, source *partition.Partition, destina
 	return err
 }
 
-// clearSlots starts an attempt on slots at the local replica, deletes the rows that its partition has of them,
-// and returns the last step. It returns nil if an earlier attempt has finished.
-func (n *node) clearSlots(ctx context.Context, local *partition.Partition, arguments slotArguments) (*command.HandoverStep, error) {
+// clearedSlots is the result of clearSlots.
+type clearedSlots struct {
+	// Step is the attempt's last one.
+	Step command.HandoverStep `json:"step"`
+	// Buckets are those that differed from the call's summary, if it had one.
+	Buckets []handover.Bucket `json:"buckets,omitempty"`
+}
+
+// clearSlots starts an attempt on slots at the local replica, and deletes the rows that its partition has of them, other than
+// the buckets that match a summary. It returns nil if an earlier attempt has finished.
+func (n *node) clearSlots(ctx context.Context, local *partition.Partition, arguments slotArguments) (*clearedSlots, error) {
 	if len(arguments.Slots) == 0 {
 		return nil, fmt.Errorf("%w: no slots to clear", admin.ErrInvalid)
 	}
@@ -232,8 +272,14 @@ func (n *node) clearSlots(ctx context.Context, local *partition.Partition, argum
 	if ownership.IsClosed && arguments.IsImport {
 		return nil, fmt.Errorf("%w: partition %d is being retired", admin.ErrInvalid, arguments.Partition)
 	}
+	var buckets []handover.Bucket
 	err = local.UseSnapshot(ctx, order.Position{}, func(snapshot *machine.Snapshot) error {
-		return writer.WriteDifference(ctx, watchScans(ctx, snapshot), nil)
+		rows := watchScans(ctx, snapshot)
+		if arguments.Summary == nil {
+			return writer.WriteDifference(ctx, rows, nil)
+		}
+		buckets = arguments.Summary.FindDifferences(rows, arguments.Slots)
+		return writer.WriteBuckets(ctx, rows, nil, buckets)
 	})
 	if err == nil {
 		err = writer.Flush(ctx)
@@ -241,7 +287,7 @@ func (n *node) clearSlots(ctx context.Context, local *partition.Partition, argum
 	if err != nil {
 		return nil, err
 	}
-	return new(writer.GetLastStep()), nil
+	return &clearedSlots{writer.GetLastStep(), buckets}, nil
 }
 
 func serveAdoptSlots(ctx context.Context, local *partition.Partition, arguments slotArguments) (struct{}, error) {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/handover"
 	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/slotmap"
@@ -21,6 +22,8 @@ type slotArguments struct {
 	Revision  uint64 `json:"revision,omitempty"`
 	BatchSize uint16 `json:"batch_size,omitempty"`
 	IsImport  bool   `json:"is_import,omitempty"`
+	// Summary belongs to methodClearSlots. It describes the final rows of fenced slots.
+	Summary *handover.Summary `json:"summary,omitempty"`
 	// RestorePhase belongs to methodRaiseRestorePhase.
 	RestorePhase slotmap.RestorePhase `json:"restore_phase,omitempty"`
 }

@@ -1,0 +1,16 @@
+package partition
+
+import (
+	"context"
+
+	"github.com/vurelia/onetrip/internal/machine"
+	"github.com/vurelia/onetrip/internal/slotmap"
+)
+
+// TakeTrackedSnapshot returns a snapshot at the last checkpoint that notes which records of slots change after it.
+// The caller closes the snapshot.
+func (p *Partition) TakeTrackedSnapshot(ctx context.Context, slots slotmap.Table) (*machine.Snapshot, error) {
+	return p.waitForSnapshot(ctx, func(deliver func(*machine.Snapshot, error)) {
+		p.options.Machine.TakeTrackedSnapshot(slots, func(snapshot *machine.Snapshot) { deliver(snapshot, nil) })
+	})
+}
