@@ -11,7 +11,7 @@ var transferMutations = []mutation{
 	{"transfer: the chunks of an earlier boot are used", "replica/transfer.go",
 		"section == nil || isNewBoot", "section == nil",
 		"replica.TestChunksOfAnEarlierBootAreDiscarded"},
-	{"start: a membership is adopted while the replicas open", "node/membership.go",
-		"<-n.replicasOpened", "",
-		"node.TestMembershipIsNotAdoptedWhileReplicasOpen"},
+	{"start: an adoption uses the stores while they open", "node/membership.go",
+		"if n.isOpeningReplicas() {", "if false {",
+		"nodesim.TestOpeningNodeFollowsMembership"},
 }

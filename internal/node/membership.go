@@ -39,7 +39,7 @@ var (
 
 // membershipState is the part of a node that changes its view.
 type membershipState struct {
-	// replicasOpened is closed when openReplicas returns. Until then only that changes the view and the storage's partitions.
+	// replicasOpened is closed when openReplicas returns. Until then only that uses the storage's partitions, and the view has no replica.
 	replicasOpened chan struct{}
 	// viewMutex serializes changes of the view, and guards the fields below and the storage's partitions.
 	viewMutex timer.Mutex
@@ -73,7 +73,6 @@ func (n *node) setUpMembership() {
 	n.setUpFounding()
 	n.setUpReconfiguration()
 	n.setUpLogTransfer()
-	n.addTask(n.followMembership)
 	n.addTask(n.retryDeletions)
 }
 
@@ -92,7 +91,6 @@ func checkMembership(checked *membership.Membership, cluster *config.Cluster, se
 
 // adoptMembership stores an agreed membership and acts on it, unless the node has it or a newer one.
 func (n *node) adoptMembership(next *membership.Membership) error {
-	<-n.replicasOpened
 	n.viewMutex.Lock()
 	defer n.viewMutex.Unlock()
 	previous := n.view.Load()
@@ -129,16 +127,24 @@ func (n *node) replaceView(previous *view, next *membership.Membership) error {
 	if err := n.saveVote(next); err != nil {
 		return err
 	}
+	if n.isOpeningReplicas() {
+		cluster, layout := next.Resolve(previous.cluster, previous.membership)
+		n.publishView(&view{membership: next, cluster: cluster, placement: layout})
+		return nil
+	}
 	v, err := n.buildView(previous, next)
 	if err != nil {
 		return err
 	}
+	n.publishView(v)
+	return n.removeReplicas(previous, v)
+}
+
+func (n *node) publishView(v *view) {
+	next := v.membership
 	n.view.Store(v)
 	n.transport.SetFounding(transport.FoundingID(next.Founding))
 	n.publishIdentity(v)
-	for _, local := range v.partitions {
-		local.RenameSites(v.cluster)
-	}
 	startReplicas(v)
 	peers := v.placement.GetPeers(n.self)
 	n.injector.Reconfigure(v.cluster)
@@ -146,7 +152,6 @@ func (n *node) replaceView(previous *view, next *membership.Membership) error {
 	n.router.Reconfigure(v.cluster, v.placement, v.getLocals())
 	n.transport.Reconfigure(v.cluster, peers)
 	n.logger.Info("new membership", "version", next.Version, "node_count", len(next.Nodes), "partitions", v.placement.GetPartitions(n.self))
-	return n.removeReplicas(previous, v)
 }
 
 // publishIdentity records what the membership of v says about this node, and which peers it admits.

@@ -47,8 +47,8 @@ type node struct {
 	comparisons sync.Map
 }
 
-// Run serves as the given node of cluster until ctx ends or the node fails. After a failure the
-// process must exit, because goroutines of the node may still be running. collectors are added to its metrics.
+// Run serves as the given node of cluster until ctx ends or the node fails. After a failure, or a stop
+// while the stores open, the process must exit, because goroutines of the node may still be running. collectors are added to its metrics.
 func Run(ctx context.Context, host Host, cluster *config.Cluster, self config.NodeID, logger *slog.Logger, collectors ...prometheus.Collector) error {
 	own := cluster.Nodes[self]
 	access, err := loadAccessControl(cluster, own.Name)
@@ -138,11 +138,29 @@ func (n *node) serveListeners(stopRequest context.Context, peerListener, clientL
 	running.Go(func() { n.monitor.Run(ctx) })
 	running.Go(func() { n.router.Run(ctx) })
 	running.Go(func() { n.maintainSlots(ctx) })
+	running.Go(func() { n.followMembership(ctx) })
 	go func() { n.reportFailure(fmt.Errorf("peer listener: %w", n.transport.Serve(peerListener))) }()
 	go func() { n.reportFailure(fmt.Errorf("client listener: %w", n.server.Serve(clientListener))) }()
 	// Clients are routed to other sites meanwhile.
-	if err := n.runUntilFailure(n.openReplicas); err != nil {
-		return err
+	openErrors := make(chan error, 1)
+	go func() { openErrors <- n.runUntilFailure(n.openReplicas) }()
+	closeParts := func() error {
+		running.Wait()
+		return errors.Join(n.stopMembership(), n.transport.Close(), n.storage.close())
+	}
+	select {
+	case err := <-openErrors:
+		if err != nil {
+			return err
+		}
+	case <-stopRequest.Done():
+		n.drainNode(ctx)
+		go func() { // The opening survives a crash, so the process may exit before its end.
+			if <-openErrors == nil {
+				_ = closeParts()
+			}
+		}()
+		return n.server.Close()
 	}
 	for _, task := range n.tasks {
 		running.Go(func() { task(ctx) })
@@ -159,7 +177,5 @@ func (n *node) serveListeners(stopRequest context.Context, peerListener, clientL
 	}
 	n.drainNode(ctx)
 	cancel()
-	err := errors.Join(n.server.Close(), adminServer.Close())
-	running.Wait()
-	return errors.Join(err, n.stopMembership(), n.transport.Close(), n.storage.close())
+	return errors.Join(n.server.Close(), adminServer.Close(), closeParts())
 }

@@ -1,11 +1,9 @@
 package node
 
 import (
-	"errors"
 	"log/slog"
 	"strings"
 	"testing"
-	"testing/synctest"
 
 	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/testutil"
@@ -34,19 +32,4 @@ func TestMembershipIsDeferredWhileSnapshotLocksItsStore(t *testing.T) {
 	}
 	snapshot.Close()
 	testutil.RequireNoError(t, n.checkStoresUnlocked(previous, joining))
-}
-
-// An adoption would open the same stores, and drop the log records of the replicas that the view still lacks.
-func TestMembershipIsNotAdoptedWhileReplicasOpen(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n, result := &node{membershipState: membershipState{replicasOpened: make(chan struct{}), isStopped: true}}, make(chan error, 1)
-		go func() { result <- n.adoptMembership(nil) }()
-		if synctest.Wait(); len(result) > 0 {
-			t.Error("adoptMembership returned before replicasOpened was closed")
-		}
-		close(n.replicasOpened)
-		if err := <-result; !errors.Is(err, errStopping) {
-			t.Errorf("adoptMembership returned %v after a failed opening; expected %v", err, errStopping)
-		}
-	})
 }

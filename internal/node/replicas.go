@@ -44,28 +44,53 @@ type hostedReplica struct {
 	assignment *membership.Partition
 }
 
-// openReplicas replays the log, opens the stores and starts the replicas of the first view. A large store takes many seconds.
-func (n *node) openReplicas() (err error) {
-	defer func() {
-		n.viewMutex.Lock()
-		defer n.viewMutex.Unlock()
-		n.isStopped = err != nil
-		close(n.replicasOpened)
-	}()
-	if err := n.storage.openLog(); err != nil {
-		return err
+// openReplicas replays the log, opens the stores and starts the replicas. A large store takes many seconds, in which
+// the node adopts memberships only to route by them.
+func (n *node) openReplicas() error {
+	var opened *view
+	err := n.storage.openLog()
+	if initial := n.view.Load(); err == nil {
+		opened, err = n.buildView(initial, initial.membership)
 	}
-	v, err := n.buildView(n.view.Load(), n.getMembership())
+	n.viewMutex.Lock()
+	defer n.viewMutex.Unlock()
+	defer close(n.replicasOpened)
+	if err == nil {
+		err = n.startOpenedReplicas(opened)
+	}
+	n.isStopped = n.isStopped || err != nil
+	return err
+}
+
+// startOpenedReplicas runs the replicas of the current membership, and closes those of opened that it no longer has.
+func (n *node) startOpenedReplicas(opened *view) error {
+	current := *n.view.Load()
+	current.replicas = opened.replicas
+	v, err := n.buildView(&current, current.membership)
 	if err != nil {
 		return err
 	}
-	if err := n.removeUnusedData(v); err != nil {
+	for id, hosted := range opened.replicas {
+		if v.partitions[id] == nil {
+			err = errors.Join(err, hosted.machine.Close())
+		}
+	}
+	if err := errors.Join(err, n.removeUnusedData(v)); err != nil {
 		return err
 	}
 	n.view.Store(v)
 	startReplicas(v)
 	n.router.Reconfigure(v.cluster, v.placement, v.getLocals())
 	return nil
+}
+
+func (n *node) isOpeningReplicas() bool {
+	select {
+	case <-n.replicasOpened:
+		return false
+	default:
+		return true
+	}
 }
 
 // buildView opens those replicas of next that previous lacks.
@@ -91,6 +116,9 @@ func (n *node) buildView(previous *view, next *membership.Membership) (*view, er
 // checkStoresUnlocked returns an error if buildView would open a store of which an earlier replica still has a
 // snapshot. The node then keeps its membership, as if it had not yet received next.
 func (n *node) checkStoresUnlocked(previous *view, next *membership.Membership) error {
+	if n.isOpeningReplicas() {
+		return nil
+	}
 	name, site := previous.cluster.Nodes[n.self].Name, previous.cluster.GetSite(n.self)
 	for _, assignment := range next.Partitions {
 		if assignment.Nodes[site] != name || assignment.IsStopped(site) || previous.partitions[assignment.ID] != nil {
@@ -153,9 +181,10 @@ func (n *node) buildPartitionOptions(cluster *config.Cluster, id placement.Parti
 	}
 }
 
-// startReplicas starts those of v that are not running.
+// startReplicas gives those of v its site names, and starts those that are not running.
 func startReplicas(v *view) {
 	for _, hosted := range v.replicas {
+		hosted.partition.RenameSites(v.cluster)
 		if hosted.cancel == nil {
 			var ctx context.Context
 			ctx, hosted.cancel = context.WithCancel(context.Background())

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"io/fs"
 	"math"
 
 	"github.com/vurelia/onetrip/internal/codec"
@@ -58,6 +59,9 @@ func (s *storage) syncLog() error { return s.appendDropRecord(unusedPartitionID)
 func (s *storage) saveStoppedLog(id placement.PartitionID) error {
 	if _, hasRecords := s.records[id]; !hasRecords {
 		return nil
+	}
+	if _, err := s.host.getFileSystem().Stat(s.getStoppedLogPath(id)); !errors.Is(err, fs.ErrNotExist) {
+		return err // An existing file is complete, and the records may be those of an interrupted restoreStoppedLog.
 	}
 	if err := s.syncLog(); err != nil {
 		return err
