@@ -13,5 +13,5 @@ var transferMutations = []mutation{
 		"replica.TestChunksOfAnEarlierBootAreDiscarded"},
 	{"start: an adoption uses the stores while they open", "node/membership.go",
 		"if n.isOpeningReplicas() {", "if false {",
-		"nodesim.TestOpeningNodeFollowsMembership"},
+		"node.TestAdoptionUsesNoStoreWhileReplicasOpen"},
 }

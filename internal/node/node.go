@@ -47,8 +47,8 @@ type node struct {
 	comparisons sync.Map
 }
 
-// Run serves as the given node of cluster until ctx ends or the node fails. After a failure, or a stop
-// while the stores open, the process must exit, because goroutines of the node may still be running. collectors are added to its metrics.
+// Run serves as the given node of cluster until ctx ends or the node fails. After a failure the
+// process must exit, because goroutines of the node may still be running. collectors are added to its metrics.
 func Run(ctx context.Context, host Host, cluster *config.Cluster, self config.NodeID, logger *slog.Logger, collectors ...prometheus.Collector) error {
 	own := cluster.Nodes[self]
 	access, err := loadAccessControl(cluster, own.Name)
@@ -155,12 +155,11 @@ func (n *node) serveListeners(stopRequest context.Context, peerListener, clientL
 		}
 	case <-stopRequest.Done():
 		n.drainNode(ctx)
-		go func() { // The opening survives a crash, so the process may exit before its end.
-			if <-openErrors == nil {
-				_ = closeParts()
-			}
-		}()
-		return n.server.Close()
+		cancel()
+		if err := errors.Join(n.server.Close(), adminListener.Close(), <-openErrors); err != nil {
+			return err
+		}
+		return closeParts()
 	}
 	for _, task := range n.tasks {
 		running.Go(func() { task(ctx) })

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/vurelia/onetrip/internal/diskproof"
 	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
@@ -32,4 +33,21 @@ func TestMembershipIsDeferredWhileSnapshotLocksItsStore(t *testing.T) {
 	}
 	snapshot.Close()
 	testutil.RequireNoError(t, n.checkStoresUnlocked(previous, joining))
+}
+
+// An adoption would otherwise open the same stores, and drop the log records of the replicas that the view still lacks.
+func TestAdoptionUsesNoStoreWhileReplicasOpen(t *testing.T) {
+	cluster := newCluster(t)
+	n, err := openNode(Host{Memory: &diskproof.Memory{}}, cluster, 0, accessControl{}, slog.New(slog.DiscardHandler))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, n.storage.openLog())
+	defer func() { testutil.RequireNoError(t, n.storage.close()) }()
+	n.storage.takeRecords(0)
+
+	stopped := membership.New(cluster, 2)
+	stopped.Partitions[0].State = membership.StateStopped
+	testutil.RequireNoError(t, n.adoptMembership(stopped))
+	if _, hasRecords := n.storage.records[0]; !hasRecords || n.getMembership() != stopped || len(n.getPartitions()) > 0 {
+		t.Errorf("hasRecords is %t with membership %d and %d replicas; expected true, 2 and none", hasRecords, n.getMembership().Version, len(n.getPartitions()))
+	}
 }

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vurelia/onetrip/internal/timer"
 )
 
 const defaultSyncDuration = 300 * time.Microsecond
@@ -23,6 +25,8 @@ type disk struct {
 	syncDuration atomic.Int64
 	// openDuration delays the first lock of a store.
 	openDuration atomic.Int64
+	// membershipWrites is locked by a test to block each write of the membership file.
+	membershipWrites timer.Mutex
 
 	mutex        sync.Mutex
 	openSegments map[*logSegment]bool
@@ -39,6 +43,14 @@ func (d *disk) Lock(path string) (io.Closer, error) {
 		time.Sleep(time.Duration(d.openDuration.Swap(0)))
 	}
 	return d.MemFS.Lock(path)
+}
+
+func (d *disk) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.Contains(path, "/membership") {
+		d.membershipWrites.Lock()
+		defer d.membershipWrites.Unlock()
+	}
+	return d.MemFS.Create(path, category)
 }
 
 func (d *disk) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {

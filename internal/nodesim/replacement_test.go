@@ -197,3 +197,20 @@ func TestRemovedNodeForwardsAfterCutLinks(t *testing.T) {
 		p.waitForSuccess(checkIsMember(false))
 	})
 }
+
+func TestNodeWithHungDiskIsReplaced(t *testing.T) {
+	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		p.Sites[1][0].PowerOff()
+		p.Sites[1][0].Start()
+		testutil.RequireNoError(t, WaitUntilReady(t.Context(), p.ListMachines()...))
+		hung, successor := p.Sites[2][0], p.AddMachine(2)
+		hung.disk.membershipWrites.Lock()
+		defer hung.disk.membershipWrites.Unlock()
+		successor.Start()
+		change := p.buildChange(hung)
+		change.AreDisksTrusted, change.Timeout = true, time.Minute
+		_, err := change.Run(t.Context())
+		testutil.RequireNoError(t, err)
+		p.requireStoredKeys(successor)
+	})
+}
