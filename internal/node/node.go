@@ -140,7 +140,11 @@ func (n *node) serveListeners(stopRequest context.Context, peerListener, clientL
 	running.Go(func() { n.maintainSlots(ctx) })
 	running.Go(func() { n.followMembership(ctx) })
 	go func() { n.reportFailure(fmt.Errorf("peer listener: %w", n.transport.Serve(peerListener))) }()
-	go func() { n.reportFailure(fmt.Errorf("client listener: %w", n.server.Serve(clientListener))) }()
+	go func() {
+		if err := n.server.Serve(clientListener); err != nil { // It returns nil at a drain.
+			n.reportFailure(fmt.Errorf("client listener: %w", err))
+		}
+	}()
 	// Clients are routed to other sites meanwhile.
 	openErrors := make(chan error, 1)
 	go func() { openErrors <- n.runUntilFailure(n.openReplicas) }()
