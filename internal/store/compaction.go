@@ -1,8 +1,10 @@
 package store
 
 import (
+	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,6 +23,8 @@ const (
 	minSublevels = 4
 	// maxSublevels is the depth at which writes wait for a compaction.
 	maxSublevels = 4 * maxDeferredSublevels
+	// minGarbageBytes is the size of deleted rows that is deferred however small the store is.
+	minGarbageBytes = 64 << 20
 )
 
 // yieldInterval bounds the yields of a compaction, since each can wake a thread.
@@ -34,6 +38,8 @@ type compactionScheduler struct {
 	finished chan struct{}
 	stop     chan struct{}
 	worker   sync.WaitGroup
+	// isReclaiming is set during a compaction of all levels.
+	isReclaiming atomic.Bool
 
 	writePacer, deletionPacer pacer
 	writtenBytes              uint64 // by the running compaction
@@ -53,13 +59,20 @@ func (c *compactionScheduler) startWorker(database *pebble.DB) {
 }
 
 func (c *compactionScheduler) runWorker(database *pebble.DB) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
 	for isCompacting := false; ; {
-		debt := c.computeDebt(database)
+		metrics := database.Metrics()
+		debt := c.computeDebt(metrics)
 		c.writePacer.bytesPerSecond.Store(debt.computeRate())
 		c.deletionPacer.bytesPerSecond.Store(deletionSpeedup * debt.computeRate())
 		if !isCompacting {
 			c.spans.splitSpans(c.listTables(database)[lastLevel])
-			isCompacting = debt >= 1 && database.Schedule(c)
+			hasGarbage := hasExcessGarbage(metrics)
+			if hasGarbage && !c.isReclaiming.Swap(true) {
+				c.worker.Go(func() { c.reclaimGarbage(ctx, database) })
+			}
+			isCompacting = (debt >= 1 || hasGarbage || c.isReclaiming.Load()) && database.Schedule(c)
 		}
 		select {
 		case <-c.requests:
@@ -71,14 +84,30 @@ func (c *compactionScheduler) runWorker(database *pebble.DB) {
 	}
 }
 
+// hasExcessGarbage reports whether tombstones hide much of the store, which neither the depth nor the size of level 0 shows.
+// Pebble's estimate counts the tombstones as rows, so it can be a third of the lower levels when half of their rows are deleted.
+func hasExcessGarbage(metrics *pebble.Metrics) bool {
+	level0Bytes := metrics.Levels[0].TablesSize
+	lowerBytes := metrics.Total().TablesSize - level0Bytes
+	return int64(metrics.Table.Garbage.PointDeletionsBytesEstimate) >= max(lowerBytes/3, level0Bytes, minGarbageBytes)
+}
+
+// reclaimGarbage requests manual compactions, because Pebble picks none for a level 0 below minSublevels.
+func (c *compactionScheduler) reclaimGarbage(ctx context.Context, database *pebble.DB) {
+	defer c.isReclaiming.Store(false)
+	if err := database.Compact(ctx, []byte{rowPrefix}, headerKey, true); ctx.Err() == nil {
+		c.store.stopOnError(err)
+	}
+}
+
 func (c *compactionScheduler) listTables(database *pebble.DB) (levels [][]pebble.SSTableInfo) {
 	levels, err := database.SSTables()
 	c.store.stopOnError(err)
 	return levels
 }
 
-func (c *compactionScheduler) computeDebt(database *pebble.DB) compactionDebt {
-	levels := &database.Metrics().Levels
+func (c *compactionScheduler) computeDebt(metrics *pebble.Metrics) compactionDebt {
+	levels := &metrics.Levels
 	var lowerBytes int64
 	var debt compactionDebt
 	for level := 1; level <= lastLevel; level++ {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vurelia/onetrip/internal/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/testutil"
@@ -71,5 +72,32 @@ func TestRestoredSpansCrossNoTable(t *testing.T) {
 	spans.restoreSpans(levels)
 	if boundaries := string(slices.Concat(spans.getBoundaries()...)); boundaries != "gm" {
 		t.Fatalf("the boundaries are %q, expected g and m", boundaries)
+	}
+}
+
+func TestDeletedLongValuesReleaseTheirDiskSpace(t *testing.T) {
+	const valueCount, valueBytes = 160, 1 << 20
+	s, _, err := Open(testDirectory, Options{FileSystem: vfs.NewMem()})
+	testutil.RequireNoError(t, err)
+	defer func() { testutil.RequireNoError(t, s.Close()) }()
+	loader, err := s.NewLoader()
+	testutil.RequireNoError(t, err)
+	deletions, value := make([]Write, valueCount), make([]byte, valueBytes)
+	for index := range deletions {
+		deletions[index] = Write{Key: formatKey(index), IsDeleted: true}
+		testutil.RequireNoError(t, loader.Add([]byte(formatKey(index)), value))
+	}
+	testutil.RequireNoError(t, loader.Finish(nil))
+	testutil.RequireNoError(t, loader.Install())
+	s.Apply(deletions[1:], nil)
+	s.Flush()
+	g := s.(*pebbleStore).acquireCurrent()
+	defer g.releaseReference()
+	testutil.WaitUntil(t, "the tables hold one value", func() bool {
+		g.scheduler.requestCheck() // as a flush does
+		return g.database.Metrics().Total().TablesSize < 2*valueBytes
+	})
+	if keys := listKeys(s, nil, nil); !slices.Equal(keys, []string{formatKey(0)}) {
+		t.Errorf("the store has the keys %q, expected only the first", keys)
 	}
 }
