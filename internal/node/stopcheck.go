@@ -25,7 +25,7 @@ type voterState struct {
 	// UnusableReason says why the replica cannot be relied on. It is empty for a caught-up voter.
 	UnusableReason string            `json:"unusable_reason,omitempty"`
 	Connected      knowledge.SiteSet `json:"connected"`
-	// IsServing is the replica's own last report, which a blocked one keeps.
+	// IsServing is the replica's own report, which one that lags can keep.
 	IsServing bool `json:"serving"`
 }
 
@@ -41,15 +41,17 @@ func (n *node) setUpStopCheck() {
 func (n *node) describeVoters(context.Context, struct{}) (nodeVoters, error) {
 	voters := nodeVoters{}
 	for id, local := range n.getPartitions() {
-		status := local.GetStatus()
+		status, isBlocked := local.GetStatus(), local.IsBlocked()
 		state := voterState{Connected: status.Connected, IsServing: local.IsServing()}
 		switch {
 		case n.isDraining.Load():
 			state.UnusableReason = "is stopping"
-		case !state.IsServing:
+		case !state.IsServing && !isBlocked:
 			state.UnusableReason = "does not vote, or reaches no majority"
 		case n.isBehind(status):
 			state.UnusableReason = fmt.Sprintf("is more than %v behind", maxVoterLag)
+		case isBlocked:
+			state.UnusableReason = "is blocked"
 		}
 		voters[id] = state
 	}

@@ -52,7 +52,7 @@ func (a *admission) admitOperations(now time.Duration, arrived []submission, sta
 		a.queue.expireSubmissions(now, a.getMaxWait(now, a.recordDemand()), recordAndShed)
 	}
 	for a.queue.waitingCount > 0 && a.getAvailableCost() > 0 {
-		a.queue.serveNext(chargeAndStart)
+		a.queue.serveNext(now, chargeAndStart)
 	}
 	for index := range arrived {
 		next := &arrived[index]

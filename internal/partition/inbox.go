@@ -3,6 +3,7 @@ package partition
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/knowledge"
@@ -35,6 +36,8 @@ type inputs struct {
 // inbox passes inputs from other goroutines to the loop.
 type inbox struct {
 	wakeLoop func()
+	// isBlocked is set under mutex, and cleared by the loop.
+	isBlocked atomic.Bool
 
 	mutex  sync.Mutex
 	queued inputs
@@ -59,9 +62,13 @@ func (i *inbox) addCall(call func()) {
 	i.wakeLoop()
 }
 
-// addSubmission queues submitted, and returns false if the inbox is full.
+// addSubmission queues submitted, and returns false if the inbox is full or blocked.
 func (i *inbox) addSubmission(submitted submission) bool {
 	i.mutex.Lock()
+	if i.isBlocked.Load() {
+		i.mutex.Unlock()
+		return false
+	}
 	hasCapacity := len(i.queued.submissions) < maxQueuedSubmissions
 	if hasCapacity {
 		i.queued.submissions = append(i.queued.submissions, submitted)
@@ -74,6 +81,15 @@ func (i *inbox) addSubmission(submitted submission) bool {
 		i.wakeLoop()
 	}
 	return hasCapacity
+}
+
+// blockSubmissions sets isBlocked, and removes and returns the queued submissions.
+func (i *inbox) blockSubmissions() (submissions []submission) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.isBlocked.Store(true)
+	submissions, i.queued.submissions = i.queued.submissions, nil
+	return submissions
 }
 
 func (i *inbox) finishStep(isDeferring bool) {

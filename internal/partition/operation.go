@@ -43,8 +43,14 @@ func (p *Partition) Submit(session router.Session, operation command.Operation, 
 	if !operation.Deadline.IsZero() {
 		submitted.deadline = operation.Deadline.Sub(p.start)
 	}
-	p.previewEarly(&submitted)
-	if !p.inbox.addSubmission(submitted) {
+	if !p.IsBlocked() { // A preview reads the same disk.
+		p.previewEarly(&submitted)
+	}
+	switch {
+	case p.inbox.addSubmission(submitted):
+	case p.IsBlocked():
+		done(replyBlocked)
+	default:
 		done(p.getRefusal(replica.OutcomeOverloaded))
 	}
 }
@@ -116,6 +122,8 @@ func (p *Partition) startOperation(submitted *submission) {
 		Claims:   operation.Claims,
 		Deadline: submitted.deadline,
 		Done:     started.finish,
+
+		IsReturnable: true,
 	})
 }
 
@@ -166,6 +174,11 @@ func (p *Partition) getRefusal(outcome replica.Outcome) router.Reply {
 	switch outcome {
 	case replica.OutcomeMoved:
 		return router.NewMovedReply(p.replica.GetSlotTable())
+	case replica.OutcomeReturned:
+		if (p.admission.isOverloaded() || p.isStandingBy || p.isDraining.Load()) && p.replica.IsReceivingFromMajority(p.now) {
+			return router.NewReturnedReply(router.ReplyOverloaded)
+		}
+		return router.NewReturnedReply(router.ReplyNoQuorum)
 	case replica.OutcomeRestoring:
 		return router.ReplyRestoring
 	case replica.OutcomeNoQuorum:

@@ -95,6 +95,7 @@ type Partition struct {
 	drainEnd        time.Duration
 	failedSources   knowledge.SiteSet  // of snapshots
 	cancelFetch     context.CancelFunc // nil unless a snapshot transfer is running
+	upperEndTime    time.Duration      // of the last step whose interval had an upper end
 	admission       admission
 	executor        executor
 	group           operationGroup
@@ -159,6 +160,8 @@ func (p *Partition) runLoop(ctx context.Context) {
 	defer cancel()
 	var batch inputs
 	p.replica.ExecuteLog(p.readClock())
+	blockedTimer := time.AfterFunc(blockedTimeout, p.markBlocked)
+	defer blockedTimer.Stop()
 	for maintenanceTime := maintenanceInterval; ; {
 		now := p.runStep(&batch)
 		if now.Monotonic >= maintenanceTime {
@@ -166,6 +169,8 @@ func (p *Partition) runLoop(ctx context.Context) {
 				return
 			}
 			maintenanceTime = now.Monotonic + maintenanceInterval
+			blockedTimer.Reset(blockedTimeout)
+			p.inbox.isBlocked.Store(false)
 			fiber.SetBatchingInterval(p.replica.SetBatchingInterval(fiber.MeasureBatchingInterval()))
 			p.expireDrain()
 			p.checkWatchdogs()

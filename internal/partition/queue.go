@@ -12,6 +12,10 @@ const (
 	quantum = 8
 	// An operation starts once its session has saved up its cost or maxRequiredDeficit, so the largest do not starve.
 	maxRequiredDeficit = 8 * quantum
+	// While new sessions keep arriving, one round takes as long as the whole queue, so saving up would outlast maxAdmissionWait.
+	// After borrowingDelay, a session with at most maxBorrowerLength operations may therefore owe maxRequiredDeficit.
+	borrowingDelay    = maxAdmissionWait / 8
+	maxBorrowerLength = quantum / 2
 )
 
 // sessionQueue holds the waiting operations of one session, in order of arrival. It is never empty.
@@ -19,6 +23,13 @@ type sessionQueue struct {
 	session router.Session
 	waiting []submission
 	deficit int
+}
+
+func (q *sessionQueue) getRequiredDeficit(now time.Duration) int {
+	if now-q.waiting[0].arrivalTime >= borrowingDelay && len(q.waiting) <= maxBorrowerLength {
+		return -maxRequiredDeficit
+	}
+	return min(q.waiting[0].cost, maxRequiredDeficit)
 }
 
 // fairQueue serves sessions by deficit round robin, so a deep pipeline does not delay the other connections.
@@ -57,9 +68,9 @@ func (f *fairQueue) pushSubmission(submitted *submission) {
 }
 
 // serveNext removes the next operation, which must exist, and passes it to serve, which may raise its cost.
-func (f *fairQueue) serveNext(serve func(*submission)) {
+func (f *fairQueue) serveNext(now time.Duration, serve func(*submission)) {
 	q := f.round[0]
-	for ; q.deficit < min(q.waiting[0].cost, maxRequiredDeficit); q = f.round[0] {
+	for ; q.deficit < q.getRequiredDeficit(now); q = f.round[0] {
 		q.deficit += quantum
 		f.round = append(f.round[1:], q)
 	}

@@ -79,7 +79,7 @@ func (p *Partition) startBackgroundReads(linearizable []submission) []submission
 	reads := &p.backgroundReads
 	reads.queue.expireSubmissions(p.now.Monotonic, maxAdmissionWait, p.shedOperation)
 	for sliceStart := time.Now(); reads.queue.waitingCount > 0 && reads.runningCount.Load() < maxBackgroundReads; {
-		reads.queue.serveNext(func(next *submission) {
+		reads.queue.serveNext(p.now.Monotonic, func(next *submission) {
 			if next.operation.Kind != command.KindStaleRead || !p.startStaleRead(next) {
 				linearizable = append(linearizable, *next)
 			}

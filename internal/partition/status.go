@@ -1,21 +1,37 @@
 package partition
 
 import (
+	"time"
+
 	"cmp"
 
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/replica"
 )
 
+// upperEndTimeout is how long a replica serves without an upper end of its interval, which relative deadlines and tokens need.
+// It exceeds the probe interval and round trip that follow one step of the wall clock.
+const upperEndTimeout = time.Second
+
 // IsServing reports whether the replica takes writes.
-func (p *Partition) IsServing() bool { return p.isServing.Load() && !p.isDraining.Load() }
+func (p *Partition) IsServing() bool {
+	return p.isServing.Load() && !p.isDraining.Load() && !p.IsBlocked()
+}
 
 func (p *Partition) publishServing() {
 	if isStandingBy := p.replica.IsStandingBy(); isStandingBy != p.isStandingBy {
 		p.isStandingBy = isStandingBy
 		p.options.Logger.Warn("a replica stands by while its processor, disk or network is far slower than its peers'", "is_standing_by", isStandingBy)
 	}
-	p.isServing.Store(p.replica.IsServing() && !p.isStandingBy && p.now.Timestamp != 0)
+	if p.interval.Latest != 0 {
+		p.upperEndTime = p.now.Monotonic
+	}
+	hasUsableClocks := p.now.Monotonic-p.upperEndTime < upperEndTimeout && !p.replica.IsClockAhead()
+	isServing := p.replica.IsServing() && !p.isStandingBy && p.now.Timestamp != 0
+	if wasServing := p.isServing.Swap(isServing && hasUsableClocks); wasServing && isServing && !hasUsableClocks {
+		p.options.Logger.Warn("the replica does not serve while it cannot bound the time, or its protocol clock is far ahead", "is_clock_ahead", p.replica.IsClockAhead())
+	}
+	p.replica.SetReturningRequests(!p.isServing.Load())
 }
 
 // publishCoordination makes a new coordinator sweep at once, since refunds became overdue while its predecessor was replaced.
@@ -38,7 +54,14 @@ func (p *Partition) getNamedCluster() *config.Cluster {
 }
 
 // GetStatus returns a recent status of the replica.
-func (p *Partition) GetStatus() *replica.Status { return p.status.Load() }
+func (p *Partition) GetStatus() *replica.Status {
+	status := p.status.Load()
+	if p.IsBlocked() {
+		status = new(*status)
+		status.IsServing, status.IsCoordinator, status.ShouldSweep = false, false, false
+	}
+	return status
+}
 
 func (p *Partition) publishStatus() {
 	status := p.replica.GetStatus()

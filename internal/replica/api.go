@@ -169,6 +169,8 @@ type Request struct {
 	Payload []byte
 	// IsBackground marks a write for which no client waits, so its site does not count it as traffic.
 	IsBackground bool
+	// IsReturnable allows OutcomeReturned.
+	IsReturnable bool
 	// Claims has the slots that the request accesses, at the versions at which its sender believes that this
 	// partition owns them. A request without claims is not checked.
 	Claims slotmap.Table
@@ -195,6 +197,8 @@ const (
 	OutcomeMoved
 	// OutcomeRestoring is a refusal during a restore: the request never takes effect.
 	OutcomeRestoring
+	// OutcomeReturned is a refusal after SetReturningRequests: the request never takes effect here, and another replica may run it.
+	OutcomeReturned
 )
 
 // Result is the answer to a request.

@@ -14,7 +14,8 @@ type connectivity struct {
 	majority int
 	// This replica receives from heard, and connected also receive from it. confirmed have answered this boot.
 	heard, connected, confirmed knowledge.SiteSet
-	quorumAt, quorumLostAt      time.Duration // when connected last was, and last was not, a majority
+	delayed                     knowledge.SiteSet // see findDelayedSites
+	quorumAt, quorumLostAt      time.Duration     // when connected last was, and last was not, a majority
 }
 
 func newConnectivity(site knowledge.Site, siteCount int, now time.Duration) connectivity {

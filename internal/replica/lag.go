@@ -34,3 +34,10 @@ func (l *lagMeter) recordWindow(self knowledge.Site, stable order.Position, peer
 
 // isKeepingUp is true even on saturated links, where some peer always has a backlog.
 func (r *Replica) isKeepingUp() bool { return r.standby.lag.windowCount >= currentWindowCount }
+
+// isFarBehind reports whether the stable position of h is over getMaxSilence behind this replica's. Its sender cannot
+// tell: the headers that it has may be as old as its data.
+func (r *Replica) isFarBehind(h *header) bool {
+	stable := r.positions.stable
+	return h.stable.IsBefore(stable) && h.stable.Timestamp < stable.Timestamp.Add(-r.getMaxSilence())
+}

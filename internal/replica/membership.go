@@ -159,7 +159,7 @@ func (r *Replica) planMembership() membership {
 		case configuration.Scheme.Live.Has(site):
 			planned.failed = planned.failed.With(site)
 		}
-		if r.now.Monotonic-r.peers[site].connectedAt >= r.peers[site].getHoldDown() {
+		if r.now.Monotonic-r.peers[site].connectedAt >= r.peers[site].getHoldDown() && !r.isFarBehind(&r.peers[site].header) {
 			pastHoldDown = pastHoldDown.With(site)
 		}
 	}

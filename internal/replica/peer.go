@@ -216,10 +216,12 @@ func (r *Replica) updateConnectivity() {
 		heard = heard.With(site)
 		if p.header.echoedBoot == r.identity.member.Boot && p.header.heard.Has(r.site) && !isHalted {
 			connected = connected.With(site)
-			if !r.links.connected.Has(site) {
-				p.connectedAt = r.now.Monotonic
-			}
 		}
+	}
+	r.links.delayed = r.findDelayedSites(connected)
+	heard, connected = heard&^r.links.delayed, connected&^r.links.delayed
+	for site := range (connected &^ r.links.connected).All() {
+		r.peers[site].connectedAt = r.now.Monotonic
 	}
 	if r.links.setSites(heard, connected, r.now.Monotonic) {
 		r.cadence.isUrgent = true

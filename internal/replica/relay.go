@@ -49,12 +49,26 @@ func (r *Replica) isSending(source knowledge.Site) bool {
 	return r.hasSlowMessage != nil && r.hasSlowMessage(source, r.roundTimeout)
 }
 
-// findRelay returns the nearest peer, stalls included, that can relay source.
+// findRelay returns the nearest peer, stalls included, that can relay source. It prefers voters, since any other
+// replica may be catching up, and then has only old data.
 func (r *Replica) findRelay(source knowledge.Site) (nearest knowledge.Site, isFound bool) {
+	var voters knowledge.SiteSet
+	for site := range r.links.getConnectedPeers().All() {
+		if r.epochs.getLatest().configuration.hasVoter(site, r.getMember(site)) {
+			voters = voters.With(site)
+		}
+	}
+	if nearest, isFound = r.findNearestRelay(voters, source); isFound {
+		return nearest, true
+	}
+	return r.findNearestRelay(r.links.getConnectedPeers(), source)
+}
+
+func (r *Replica) findNearestRelay(candidates knowledge.SiteSet, source knowledge.Site) (nearest knowledge.Site, isFound bool) {
 	getDelay := func(site knowledge.Site) time.Duration {
 		return r.peers[site].delay.GetTransit().Lowest + r.peers[site].delay.GetStalls().Tail
 	}
-	for site := range r.links.getConnectedPeers().All() {
+	for site := range candidates.All() {
 		if r.canRelay(site, source) && (!isFound || getDelay(site) < getDelay(nearest)) {
 			nearest, isFound = site, true
 		}
@@ -62,10 +76,10 @@ func (r *Replica) findRelay(source knowledge.Site) (nearest knowledge.Site, isFo
 	return nearest, isFound
 }
 
-// canRelay reports whether relay is connected to source, and its own data does not wait for its link.
+// canRelay reports whether relay is connected to source, is sent its data, and its own data does not wait for its link.
 func (r *Replica) canRelay(relay, source knowledge.Site) bool {
 	h := &r.peers[relay].header
-	return relay != source && h.connected.Has(source) && h.sendDelay == 0
+	return relay != source && h.connected.Has(source) && !h.isBelowFloor && h.sendDelay == 0
 }
 
 // updateShortcuts gives each peer the relay, if any, through which its data arrives clearly sooner than on its own link.

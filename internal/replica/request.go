@@ -34,6 +34,7 @@ type request struct {
 	exclusionCount         int           // consecutive aborts in excludedEpoch
 	excludedEpoch          order.Epoch
 	isAnswered, isFinished bool
+	isReturned             bool // with OutcomeReturned
 	hasConflict            bool
 	needsHiddenKeys        bool // see declareHiddenKeys
 	isInBatch              bool // as a readTask
@@ -106,6 +107,7 @@ func (r *Replica) queueForAssignment(q *request) {
 
 // assignRequests gives each request that is ready a sequence number in one of this site's streams.
 func (r *Replica) assignRequests() {
+	r.returnBarrierReads()
 	r.requests.sortUnassigned()
 	r.declareHiddenKeys()
 	e := r.epochs.getIssuing()
@@ -121,6 +123,9 @@ func (r *Replica) assignRequests() {
 		if claimStatus == ClaimRestoring {
 			q.deliverResult(OutcomeRestoring, nil)
 		}
+		if hasLeft || q.hasReturnedPredecessor() {
+			q.returnRequest()
+		}
 		if hasLeft || r.isSealedBacklog(q) {
 			q.deliverResult(OutcomeOverloaded, nil)
 		}
@@ -133,6 +138,9 @@ func (r *Replica) assignRequests() {
 		}
 		pacer.hasDeferred = pacer.hasDeferred || pacer.budget <= 0
 		if !canAssign || claimStatus != ClaimValid || pacer.budget <= 0 || !r.paceRequest(&pacer, q, e) || !r.assignRequest(q, e) {
+			if r.standby.isReturningRequests {
+				q.returnRequest() // The next flush finishes it.
+			}
 			return false
 		}
 		pacer.budget -= getWireSize(q.Keys, q.Payload)

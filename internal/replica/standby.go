@@ -35,11 +35,24 @@ type standby struct {
 	transitionWindowCount int
 	neededWindowCount     int // in a row
 	isActive              bool
+	isReturningRequests   bool // see SetReturningRequests
 	changedAt, duration   time.Duration
 }
 
 // IsStandingBy reports whether the replica is too slow to vote, so that new requests should go elsewhere.
 func (r *Replica) IsStandingBy() bool { return r.standby.isActive }
+
+// IsClockAhead reports whether most peers receive this replica's messages over maxClockLead before their send time. Its
+// writes then wait for the peers' clocks, so new requests should go elsewhere even while the replica is needed as a voter.
+func (r *Replica) IsClockAhead() bool {
+	peers, behindCount := r.links.getConnectedPeers(), 0
+	for site := range peers.All() {
+		if r.peers[site].header.delayReport.Transits[r.site] < -maxClockLead {
+			behindCount++
+		}
+	}
+	return 2*behindCount > peers.Count()
+}
 
 // isLeaving reports whether the replica asks to be outside the live sites.
 func (r *Replica) isLeaving() bool { return r.reconfiguration.isDraining || r.standby.isActive }

@@ -71,6 +71,30 @@ func (r *Replica) isSilent(site knowledge.Site) bool {
 	return r.exceedsSilenceTimeout(site, r.peers[site].delay.GetStalls().Longest)
 }
 
+// findDelayedSites returns the sites of connected that count as silent although their messages arrive: these have queued for
+// over getMaxSilence, while a majority is slowFactor times faster. The round trip tells a queue from a clock error.
+func (r *Replica) findDelayedSites(connected knowledge.SiteSet) (delayed knowledge.SiteSet) {
+	getAge := func(site knowledge.Site) time.Duration {
+		return min(r.peers[site].delay.GetTransit().Lowest, r.peers[site].delay.GetRoundTrip())
+	}
+	peers := connected.Without(r.site)
+	for site := range peers.All() {
+		age, fasterCount := getAge(site), 1
+		if age <= r.getMaxSilence() {
+			continue
+		}
+		for other := range peers.All() {
+			if getAge(other) < age/slowFactor {
+				fasterCount++
+			}
+		}
+		if fasterCount >= r.getMajority() {
+			delayed = delayed.With(site)
+		}
+	}
+	return delayed
+}
+
 // hasResponsiveMajority reports whether the connected sites are a majority without the peers that may be in a stall.
 // Such a peer may also be partitioned, and a write proposed meanwhile would end with OutcomeUnknown instead of a refusal.
 func (r *Replica) hasResponsiveMajority() bool {
@@ -111,6 +135,9 @@ func (r *Replica) discountOwnStall(now time.Duration) {
 		return
 	}
 	r.progress.extendTimeout(overdue, now)
+	if r.links.hasQuorum() {
+		r.links.quorumAt = now
+	}
 	for site := range r.links.heard.All() {
 		r.peers[site].receivedAt = min(r.peers[site].receivedAt+overdue, now)
 	}

@@ -29,6 +29,7 @@ type flow struct {
 	// route is where the outstanding requests are.
 	route            route
 	outstandingCount int
+	returnedCount    int // of requests in stateReturned
 	// isRebalancing is set while the flow drains for a cheaper detour.
 	isRebalancing bool
 }
@@ -91,8 +92,11 @@ func (f *flow) advanceFirstWaiting() {
 // advanceFlow hands over a flow's waiting requests if it can, and releases its answered ones. It
 // deletes a flow that becomes empty.
 func (c *core) advanceFlow(f *flow) {
-	if f.firstWaiting != nil {
-		if selected := c.selectRoute(f); selected.isReachable() && (f.outstandingCount == 0 || selected == f.route) {
+	if f.returnedCount > 0 && f.outstandingCount == 0 {
+		c.requeueRequests(f, 0)
+	}
+	if f.firstWaiting != nil && f.returnedCount == 0 {
+		if selected := c.selectRoute(f); f.canUseRoute(selected) {
 			f.route = selected
 			for f.firstWaiting != nil {
 				switch r := f.firstWaiting; {
@@ -123,6 +127,25 @@ func (c *core) advanceFlow(f *flow) {
 	}
 }
 
+// canUseRoute keeps a returned request from a replica that would return it again.
+func (f *flow) canUseRoute(selected route) bool {
+	return selected.isReachable() && (f.outstandingCount == 0 || selected == f.route) &&
+		(!f.firstWaiting.wasReturned() || selected.isServing(f.key.partition))
+}
+
+// removeFromRoute precedes a change of r.state.
+func (f *flow) removeFromRoute(r *request) {
+	if r.state == stateReturned {
+		f.returnedCount--
+	}
+	if r.state == stateOutstanding {
+		f.outstandingCount--
+		if f.route.link != nil {
+			delete(f.route.link.outstanding, r.number)
+		}
+	}
+}
+
 func (c *core) handOverRequest(r *request) {
 	f := r.flow
 	r.state = stateOutstanding
@@ -142,12 +165,7 @@ func (c *core) handOverRequest(r *request) {
 // answerRequest sends the only reply to a request. The caller must advance the flow afterwards.
 func (c *core) answerRequest(r *request, reply Reply) {
 	f := r.flow
-	if r.state == stateOutstanding {
-		f.outstandingCount--
-		if f.route.link != nil {
-			delete(f.route.link.outstanding, r.number)
-		}
-	}
+	f.removeFromRoute(r)
 	if r.isWrite() && reply.Outcome == replica.OutcomeUnknown {
 		c.recordUnknownWrite(r)
 	}
@@ -185,6 +203,10 @@ func (c *core) receiveLocalReply(r *request, reply Reply) {
 }
 
 func (c *core) receiveReply(r *request, reply Reply) {
+	if r.requester.link == nil && reply.Outcome == replica.OutcomeReturned {
+		c.receiveReturnedRequest(r, reply)
+		return
+	}
 	c.adjustCredits(r, reply)
 	if r.requester.link != nil && c.outboxBytes+len(reply.Data) > c.maxHeldBytes && !r.isWrite() {
 		reply = ReplyOverloaded
@@ -205,6 +227,8 @@ func (c *core) expireRequests(f *flow) {
 	for r := f.first; r != f.firstWaiting; r = r.next {
 		if r.state == stateOutstanding && c.now >= r.deadline {
 			c.answerRequest(r, c.getLostReply(r))
+		} else if r.state == stateReturned && c.isTooLateToStart(&r.task) {
+			c.answerRequest(r, r.getReturnRefusal())
 		}
 	}
 	if f.firstWaiting != nil {
@@ -213,7 +237,13 @@ func (c *core) expireRequests(f *flow) {
 			reply = ReplyOverloaded
 		}
 		for r := f.firstWaiting; r != nil; r = r.next {
-			if r.state == stateWaiting && (c.isTooLateToStart(&r.task) || !selected.isReachable() && c.now-r.submitTime >= noRouteTimeout) {
+			switch isTooLate := c.isTooLateToStart(&r.task); {
+			case r.state != stateWaiting:
+			case r.wasReturned():
+				if isTooLate {
+					c.answerRequest(r, r.getReturnRefusal())
+				}
+			case isTooLate, !selected.isReachable() && c.now-r.submitTime >= noRouteTimeout:
 				c.answerRequest(r, reply)
 			}
 		}
@@ -221,25 +251,31 @@ func (c *core) expireRequests(f *flow) {
 	c.advanceFlow(f)
 }
 
-// recoverFlow settles a flow whose link has failed. Requests from firstUnsentNumber on never left
-// this node, and wait for a new route. So does a read that was sent, unless a later operation on
-// one of its keys was answered or may take effect: the repeated read would then run after it.
+// recoverFlow settles a flow whose link has failed.
 func (c *core) recoverFlow(f *flow, firstUnsentNumber requestNumber) {
+	c.requeueRequests(f, firstUnsentNumber)
+	c.advanceFlow(f)
+}
+
+// requeueRequests takes every request off the flow's route. Those from firstUnsentNumber on never left this node,
+// and wait for a new route. So does a returned request, or a read that was sent, unless a later operation on
+// one of its keys was answered or may take effect: the repeated request would then run after it.
+func (c *core) requeueRequests(f *flow, firstUnsentNumber requestNumber) {
 	var requests []*request
 	for r := f.first; r != nil; r = r.next {
 		requests = append(requests, r)
 	}
 	laterKeys := map[order.KeyHash]bool{}
 	for _, r := range slices.Backward(requests) {
-		if r.state == stateOutstanding {
-			isOvertaken := slices.ContainsFunc(r.operation.Keys, func(key order.KeyHash) bool { return laterKeys[key] })
-			if r.number < firstUnsentNumber && (r.isWrite() || isOvertaken) {
-				c.answerRequest(r, c.getLostReply(r))
-			} else {
-				delete(f.route.link.outstanding, r.number)
-				f.outstandingCount--
-				r.state = stateWaiting
-			}
+		isOvertaken := slices.ContainsFunc(r.operation.Keys, func(key order.KeyHash) bool { return laterKeys[key] })
+		switch {
+		case r.state == stateReturned && isOvertaken:
+			c.answerRequest(r, r.getReturnRefusal())
+		case r.state == stateOutstanding && r.number < firstUnsentNumber && (r.isWrite() || isOvertaken):
+			c.answerRequest(r, c.getLostReply(r))
+		case r.state != stateAnswered:
+			f.removeFromRoute(r)
+			r.state = stateWaiting
 		}
 		if r.state == stateAnswered {
 			for _, key := range r.operation.Keys {
@@ -256,5 +292,4 @@ func (c *core) recoverFlow(f *flow, firstUnsentNumber requestNumber) {
 			}
 		}
 	}
-	c.advanceFlow(f)
 }

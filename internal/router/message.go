@@ -9,7 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/placement"
 )
 
-const messageVersion = 3
+const messageVersion = 4
 
 // token identifies one incarnation of one end of a link. It is drawn at random.
 type token uint64

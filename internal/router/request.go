@@ -24,6 +24,7 @@ type requestState uint8
 const (
 	stateWaiting requestState = iota
 	stateOutstanding
+	stateReturned // by its replica, while other requests of its flow are outstanding
 	stateAnswered
 )
 
@@ -61,6 +62,8 @@ type request struct {
 	// replaced by splitEarlierReads; its reply is then ignored.
 	hold    *hold
 	isMoved bool
+	// refusalData is the Reply.Data with which a replica last returned the request, or empty.
+	refusalData string
 	// isHeldByLocal keeps a request from being reused until its replica has called localCallback.
 	isHeldByLocal bool
 	localCallback func(Reply)

@@ -1,0 +1,77 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/clock"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/machine"
+	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/router"
+	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/transport"
+	"github.com/vurelia/onetrip/internal/transport/transporttest"
+	"github.com/vurelia/onetrip/internal/wal"
+)
+
+// runWithoutPeers runs the loop of an empty replica until the test ends.
+func runWithoutPeers(t *testing.T) *Partition {
+	cluster := transporttest.NewConfig(3, 1)
+	cluster.StatusInterval = config.DefaultStatusInterval
+	log, err := wal.Open("wal", wal.Options{FileSystem: disktest.New(1)}, func(uint16, wal.Offset, []byte) error { return nil })
+	testutil.RequireNoError(t, err)
+	stateMachine, checkpoint, err := machine.Open("store", machine.Options{FileSystem: disktest.New(2)})
+	testutil.RequireNoError(t, err)
+	p, err := New(Options{
+		Cluster: cluster, Machine: stateMachine, Log: log, Logger: slog.New(slog.DiscardHandler), ProofFile: openProofFile(t),
+		Monitor: clock.NewMonitor(transport.New(transport.Options{Cluster: cluster}), cluster, 0, nil, nil),
+		Send:    func(knowledge.Site, []byte) {},
+	}, checkpoint, nil)
+	testutil.RequireNoError(t, err)
+	var running sync.WaitGroup
+	running.Go(func() { p.Run(t.Context()) })
+	t.Cleanup(func() {
+		running.Wait()
+		testutil.RequireNoError(t, errors.Join(log.Close(), stateMachine.Close()))
+	})
+	return p
+}
+
+func TestBlockedLoopStopsServingAndReturnsItsOperations(t *testing.T) {
+	p, isBlocking := runWithoutPeers(t), make(chan struct{})
+	blockContext, unblockLoop := context.WithCancel(t.Context())
+	defer unblockLoop()
+	replies := make(chan router.Reply, 1)
+	submitWrite := func() {
+		p.Submit(router.Session{}, command.Operation{Kind: command.KindWrite}, func(reply router.Reply) { replies <- reply })
+	}
+	requireReturned := func(description string) {
+		testutil.WaitUntil(t, description+" is answered", func() bool { return len(replies) > 0 })
+		if reply := <-replies; reply.Outcome != replica.OutcomeReturned {
+			t.Errorf("%s has the outcome %d; expected OutcomeReturned", description, reply.Outcome)
+		}
+	}
+	p.inbox.addCall(func() {
+		p.isServing.Store(true)
+		p.status.Store(&replica.Status{IsServing: true})
+		submitWrite()
+		close(isBlocking)
+		<-blockContext.Done()
+	})
+	<-isBlocking
+	requireReturned("the queued write")
+	submitWrite()
+	requireReturned("a later write")
+	if status := p.GetStatus(); p.IsServing() || status.IsServing {
+		t.Errorf("IsServing is %t, and Status.IsServing %t; expected both false", p.IsServing(), status.IsServing)
+	}
+	unblockLoop()
+	testutil.WaitUntil(t, "the loop is no longer blocked", func() bool { return !p.IsBlocked() })
+}

@@ -1,0 +1,106 @@
+package router
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// returnPending has node return the operation at index of those that it has not answered, which then has no effect there.
+func (s *simulation) returnPending(node *simulatedNode, index int) {
+	pending := &node.pendingReplies[index]
+	if returned := s.calls[string(pending.reply.Data)]; returned != nil && len(returned.replicas) == 1 && returned.replicas[0] == node.id {
+		returned.replicas, pending.reply = nil, NewReturnedReply(ReplyNoQuorum)
+	}
+}
+
+func TestReturnedRequestsRunAtAnotherSiteInOrder(t *testing.T) {
+	for origin := range 2 { // The replica is at node 1.
+		s := newSimulation(t)
+		first, second := s.submitOperation(s.nodes[origin], 1, command.KindWrite, 1), s.submitOperation(s.nodes[origin], 1, command.KindRead, 1)
+		s.runFor(replicaLatency / 2)
+		s.nodes[1].isServing = false
+		s.returnPending(s.nodes[1], 0)
+		s.returnPending(s.nodes[1], 1)
+		s.expectOutcome(first, nil, time.Second, 5)
+		s.expectOutcome(second, nil, time.Second, 5)
+		if second.arrivalIndex < first.arrivalIndex {
+			t.Errorf("origin %d: the read ran before the write that precedes it", origin)
+		}
+	}
+}
+
+func TestReturnedWriteIsRefusedOnceALaterWriteOfItsKeyHasRun(t *testing.T) {
+	s := newSimulation(t)
+	overtaken, otherKey, later := s.submitWrite(1), s.submitWrite(2), s.submitWrite(1)
+	s.runFor(replicaLatency / 2)
+	s.returnPending(s.nodes[1], 0)
+	s.returnPending(s.nodes[1], 1)
+	s.expectOutcome(overtaken, ReplyNoQuorum.Data, time.Second)
+	s.expectOutcome(otherKey, nil, time.Second, 1)
+	s.expectOutcome(later, nil, time.Second, 1)
+}
+
+func TestReturnedWriteIsRefusedBehindAnUnknownWrite(t *testing.T) {
+	s := newSimulation(t)
+	unknown, returned := s.submitWrite(1), s.submitWrite(1)
+	s.runFor(replicaLatency / 2)
+	s.nodes[1].pendingReplies[0].reply = ReplyUnknown
+	s.returnPending(s.nodes[1], 1)
+	s.expectOutcome(unknown, ReplyUnknown.Data, time.Second, 1)
+	s.expectOutcome(returned, replyBehindUnknown.Data, time.Second)
+}
+
+func TestReturnedWriteIsRefusedIfNoReplicaServes(t *testing.T) {
+	s := newSimulation(t)
+	write := s.submitWrite(1)
+	s.runFor(2 * simulatedStep)
+	for _, node := range s.nodes {
+		node.isServing = false
+	}
+	s.returnPending(s.nodes[1], 0)
+	s.nodes[1].pendingReplies[0].dueTime += 2 * tickInterval
+	s.expectOutcome(write, ReplyNoQuorum.Data, replyLimit)
+}
+
+func TestReturnedWritesRunOnceAndInOrderDuringRandomFaults(t *testing.T) {
+	reroutedCount := 0
+	for seed := range uint64(40) {
+		s, random := newSimulation(t), rand.New(rand.NewPCG(seed, 0))
+		var writes []*call
+		wasReturned := map[*call]bool{}
+		for range 2000 {
+			if random.IntN(16) == 0 {
+				s.injectRandomFault(random)
+			}
+			if node := s.nodes[random.IntN(nodeCount)]; len(node.pendingReplies) > 0 && random.IntN(4) == 0 {
+				for index := random.IntN(len(node.pendingReplies)); index < len(node.pendingReplies); index++ {
+					wasReturned[s.calls[string(node.pendingReplies[index].reply.Data)]] = true
+					s.returnPending(node, index)
+				}
+			}
+			writes = append(writes, s.submitWrite(order.KeyHash(random.IntN(8))))
+			s.runFor(simulatedStep)
+		}
+		s.runFor(replyLimit)
+		lastArrivalIndexes := map[order.KeyHash]int{}
+		for _, write := range writes {
+			if checkCall(t, seed, write); !write.isSuccessful() {
+				continue
+			}
+			key := write.operation.Keys[0]
+			if write.arrivalIndex < lastArrivalIndexes[key] {
+				t.Fatalf("seed %d: write %q ran before an earlier one on its key", seed, write.operation.Payload)
+			}
+			if lastArrivalIndexes[key] = write.arrivalIndex; wasReturned[write] {
+				reroutedCount++
+			}
+		}
+	}
+	if reroutedCount == 0 {
+		t.Error("no returned write succeeded")
+	}
+}
