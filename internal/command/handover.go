@@ -89,7 +89,7 @@ type slotMarker struct {
 }
 
 func codeSlotMarker(c *codec.Coder, m *slotMarker) {
-	codeHeader(c, "slot marker", 0)
+	codeHeader(c, "slot marker")
 	codec.Unsigned(c, &m.version)
 	codec.Unsigned(c, &m.state)
 	codec.Fixed(c, &m.attempt)

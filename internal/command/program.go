@@ -78,8 +78,8 @@ func (p *program) addInstruction(i *instruction) {
 }
 
 // codeHeader codes the first byte of a row.
-func codeHeader(c *codec.Coder, formatName string, flags uint8) uint8 {
-	return codeVersionAndFlags(c, formatName, rowVersion, flags)
+func codeHeader(c *codec.Coder, formatName string) {
+	codeVersionAndFlags(c, formatName, rowVersion, 0)
 }
 
 // codeVersionAndFlags codes the byte that starts every payload and row: the format version above four flags.

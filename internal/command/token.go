@@ -72,7 +72,7 @@ func codeTokenRecord(c *codec.Coder, r *tokenRecord) {
 
 // codeHorizon codes a slot's horizon: the latest creation time of a token that was removed from it.
 func codeHorizon(c *codec.Coder, horizon *milliseconds) {
-	codeHeader(c, "token horizon", 0)
+	codeHeader(c, "token horizon")
 	codec.Signed(c, horizon, 0)
 }
 

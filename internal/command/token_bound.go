@@ -83,7 +83,7 @@ type boundRecord struct {
 }
 
 func codeBoundRecord(c *codec.Coder, r *boundRecord) {
-	codeHeader(c, "token bound", 0)
+	codeHeader(c, "token bound")
 	codeTokenLifetime(c, &r.dropped)
 	codeTokenLifetime(c, &r.next)
 	codec.Unsigned(c, &r.switchPosition.Epoch)

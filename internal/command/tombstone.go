@@ -24,12 +24,10 @@ const (
 )
 
 // raiseInterval moves the interval past a deadline that another proposal has found to be in the past.
-func (x *executor) raiseInterval(tombstone milliseconds) (isRaised bool) {
-	if tombstone == 0 || tombstone < x.now.earliest {
-		return false
+func (x *executor) raiseInterval(tombstone milliseconds) {
+	if tombstone != 0 && tombstone >= x.now.earliest {
+		x.now.earliest, x.now.latest = tombstone+1, max(x.now.latest, tombstone+1)
 	}
-	x.now.earliest, x.now.latest = tombstone+1, max(x.now.latest, tombstone+1)
-	return true
 }
 
 // clearTombstones removes the tombstones up to i.amount; with optionIfLater, only those beyond the upper end.

@@ -1,15 +1,14 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
 )
 
 const (
-	// maxStampMargin bounds how much later a key expires because of rule T9, unless the one-way delay is nearly as long.
-	maxStampMargin = 200 * time.Millisecond
+	// These bound how much later a key expires because of rule T9, without and with queueing.
+	baseStampMargin, maxStampMargin = 50 * time.Millisecond, 200 * time.Millisecond
 	// Above busyRequestCount unfinished requests, the margin covers queueing, because retries would add to it.
 	busyRequestCount = 64
 )
@@ -23,27 +22,34 @@ type Stamper interface {
 	IsStampOutdated(stamped []byte) bool
 }
 
-// GetStampMargin returns how long a proposal of this site is expected to take at most to reach its acceptors.
-// Any value is safe: a lower one causes retries, and a higher one delays expiry.
-func (r *Replica) GetStampMargin() time.Duration {
+// GetStampMargin returns how long a proposal of this site is expected to travel to the last acceptor that it needs, and
+// a margin for its sync and its queueing. Any values are safe: lower ones cause retries, and higher ones delay expiry.
+func (r *Replica) GetStampMargin() (transitTime, margin time.Duration) {
 	e, peers := r.epochs.getLatest(), r.links.getConnectedPeers()
 	if e == nil || peers == 0 {
-		return 0
+		return 0, 0
 	}
-	roundTrips := make([]time.Duration, 0, knowledge.MaxSites)
-	for site := range peers.All() {
-		roundTrips = append(roundTrips, r.peers[site].delay.GetRoundTrip())
+	s, roundTrip := e.getStream(r.site, mainLane), r.getLongestRoundTrip(peers)
+	for _, alternative := range s.role.Requirement {
+		if acceptors := alternative.Acceptors.Without(r.site); peers.HasAll(acceptors) {
+			roundTrip = min(roundTrip, r.getLongestRoundTrip(acceptors))
+		}
 	}
-	slices.Sort(roundTrips)
-	roundTrip := roundTrips[len(roundTrips)/2]
-	if delegate := e.getStream(r.site, mainLane).origin; delegate != r.site {
-		roundTrip += r.peers[delegate].delay.GetRoundTrip()
+	if s.origin != r.site { // The delegate's path to an acceptor is at most that through this site.
+		roundTrip += 2 * r.peers[s.origin].delay.GetRoundTrip()
 	}
-	margin := roundTrip + r.limits.StatusInterval
+	margin = min(roundTrip, baseStampMargin) + r.limits.StatusInterval
 	if r.requests.count > busyRequestCount && len(r.requests.timeouts) > 0 {
-		margin = max(margin, r.now.Monotonic-r.requests.timeouts[0].arrivalTime)
+		margin = max(margin, r.now.Monotonic-r.requests.timeouts[0].arrivalTime-max(roundTrip-margin, 0))
 	}
-	return min(margin, max(maxStampMargin, min(roundTrip, r.roundTimeout)*3/4))
+	return min(roundTrip/2, r.roundTimeout), min(margin, maxStampMargin)
+}
+
+func (r *Replica) getLongestRoundTrip(peers knowledge.SiteSet) (longest time.Duration) {
+	for site := range peers.All() {
+		longest = max(longest, r.peers[site].delay.GetRoundTrip())
+	}
+	return longest
 }
 
 // hasOutdatedStamp is false at the site that stamped p, whose clock had not passed the stamp at that time.

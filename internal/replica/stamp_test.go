@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/knownissue"
+	"github.com/vurelia/onetrip/internal/peerdelay"
 )
 
 // stampingMachine appends stamp to each proposed payload, and defers it while stamp is empty.
@@ -78,6 +80,39 @@ func TestSealCommitsNoOutdatedStamp(t *testing.T) {
 	knownissue.ExpectFailure(t, func() error {
 		if b.state.value == "x1" {
 			return errors.New("the proposal executed with its outdated stamp")
+		}
+		return nil
+	})
+}
+
+// getStampMargin returns that of site 0, whose round trips to the other sites are 200 and 400 ms.
+func getStampMargin(t *testing.T, plan Plan) (transitTime, margin time.Duration) {
+	a, _, _ := startNodes(t, plan)
+	a.roundTimeout = time.Second
+	for site := 1; site < testSiteCount; site++ {
+		a.peers[site].delay = peerdelay.Estimator{}
+		a.peers[site].delay.AddTransit(0, time.Duration(site)*200*time.Millisecond)
+	}
+	return a.GetStampMargin()
+}
+
+func TestStampCoversTheAcceptorsThatItsSchemeNeeds(t *testing.T) {
+	for expected, plan := range map[time.Duration]Plan{
+		100 * time.Millisecond: buildTestPlan(false),
+		200 * time.Millisecond: buildTestPlan(false, knowledge.NewFullSiteSet(testSiteCount)),
+	} {
+		if transitTime, margin := getStampMargin(t, plan); transitTime != expected || margin > 60*time.Millisecond {
+			t.Errorf("the transit is %v and the margin %v; expected %v and at most 60 ms", transitTime, margin, expected)
+		}
+	}
+}
+
+// The two ends of the interval already make a deadline a round trip late.
+func TestRelativeDeadlineIsAtMostOneRoundTripLate(t *testing.T) {
+	_, margin := getStampMargin(t, buildTestPlan(false))
+	knownissue.ExpectFailure(t, func() error {
+		if margin > 0 {
+			return fmt.Errorf("a relative deadline passes %v more than a round trip late", margin)
 		}
 		return nil
 	})
