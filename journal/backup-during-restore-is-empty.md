@@ -14,7 +14,7 @@ They also read the restore phase. A backup or export reads it again at its end, 
 
 ## Cost
 
-Three more round trips for a backup or an export.
+Three more round trips for a backup or an export: 1.3 s instead of 0.9 s for 1,000 keys on ring7.
 
 ## Test
 

@@ -32,7 +32,8 @@ A chunk's fingerprint excludes the fence. Its token therefore holds in every run
 
 ## Cost
 
-Each run has about six more round trips. A restore, and an import after an interrupted one, write one more row in each of their slots, up to 16,384. Those of a restore stay for a year.
+Each run has more round trips. On ring7 with 1,000 keys, in three alternating runs against 387382e and with the other fixes of transfers,
+an import took 2.6 s instead of 1.2 s, and a restore 3.7 s instead of 2.8 s. A restore, and an import after an interrupted one, write one more row in each of their slots, up to 16,384. Those of a restore stay for a year.
 Row writes of one job and slot now conflict with each other. Clients' commands read no fence. The earlier releases' `restore` and `import` cannot write to this one.
 
 ## Test
