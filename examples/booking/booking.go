@@ -22,7 +22,8 @@ const MaxHoldSeats = 100
 // The refusals of the recipes. The write had no effect.
 var (
 	ErrNotOpen       = errors.New("booking: the sale is not open")
-	ErrSoldOut       = errors.New("booking: the quota has too few unsold seats")
+	ErrSoldOut       = errors.New("booking: the whole quota is sold")
+	ErrTooFewUnsold  = errors.New("booking: the quota has fewer unsold seats than the hold")
 	ErrSeatTaken     = errors.New("booking: a seat is held or sold")
 	ErrCustomerLimit = errors.New("booking: the customer's held and sold seats would exceed the limit")
 	ErrQuotaHeld     = errors.New("booking: the rest of the quota is held, and may be returned")
@@ -96,7 +97,7 @@ func (s Show) PlaceHold(ctx context.Context, hold Hold, duration time.Duration) 
 	count, available, customer := len(hold.Seats), s.GetAvailableKey(), s.GetCustomerKey(hold.Customer)
 	var t transaction
 	t.addCheck(ErrNotOpen, s.GetUnsoldKey(), "EXISTS")
-	t.addCheck(ErrSoldOut, s.GetUnsoldKey(), "GE", count)
+	t.addCheck(ErrTooFewUnsold, s.GetUnsoldKey(), "GE", count)
 	for _, seat := range hold.Seats {
 		t.addCheck(ErrSeatTaken, s.GetSeatKey(seat), "ABSENT")
 	}
@@ -113,6 +114,9 @@ func (s Show) PlaceHold(ctx context.Context, hold Hold, duration time.Duration) 
 		t.addCommand("ONEXPIRE", key, customer, -1)
 	}
 	hasUnknownAttempt, err := t.executeWithRetries(ctx, s.Client)
+	if errors.Is(err, ErrTooFewUnsold) && (count == 1 || s.isSoldOut(ctx)) {
+		err = ErrSoldOut
+	}
 	if err == nil || !hasUnknownAttempt || errors.Is(err, ErrUnknown) {
 		return err
 	}
@@ -122,6 +126,11 @@ func (s Show) PlaceHold(ctx context.Context, hold Hold, duration time.Duration) 
 		return resolveErr
 	}
 	return err
+}
+
+// isSoldOut reports whether the unsold counter is 0, which is final. It returns false if the read fails.
+func (s Show) isSoldOut(ctx context.Context) bool {
+	return s.Client.Get(ctx, s.GetUnsoldKey()).Val() == "0"
 }
 
 // ExtendHold makes the hold last for at least duration from now. It never revives an expired hold.

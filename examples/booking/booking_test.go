@@ -111,7 +111,7 @@ var recipeTests = map[string]func(ctx context.Context, s testShow){
 		s.placeHold(time.Hour, booking.ErrCustomerLimit, "ann", 4, 5, 6)
 		s.placeHold(time.Hour, booking.ErrQuotaHeld, "bob", 4, 5, 6, 7, 8)
 		s.requireResult(s.ConfirmHold(ctx, first), nil)
-		s.placeHold(time.Hour, booking.ErrSoldOut, "bob", 4, 5, 6, 7, 8)
+		s.placeHold(time.Hour, booking.ErrTooFewUnsold, "bob", 4, 5, 6, 7, 8)
 		s.requireResult(s.OpenSale(ctx, 8), nil)
 		s.requireCounters("[4 4 4]")
 		s.placeHold(time.Hour, nil, "bob", 4, 5, 6, 4999)
@@ -122,6 +122,13 @@ var recipeTests = map[string]func(ctx context.Context, s testShow){
 		if expected[4999] = booking.SeatHeld; !slices.Equal(seats, expected) {
 			s.t.Fatalf("the seat map starts with %v, expected %v", seats[:10], expected[:10])
 		}
+	},
+	"a show is sold out only without unsold seats": func(ctx context.Context, s testShow) {
+		s.requireResult(s.ConfirmHold(ctx, s.placeHold(time.Hour, nil, "ann", 0, 1, 2, 3, 4, 5)), nil)
+		s.placeHold(time.Hour, booking.ErrTooFewUnsold, "bob", 6, 7, 8)
+		s.requireResult(s.ConfirmHold(ctx, s.placeHold(time.Hour, nil, "bob", 6, 7)), nil)
+		s.placeHold(time.Hour, booking.ErrSoldOut, "cai", 8, 9)
+		s.placeHold(time.Hour, booking.ErrSoldOut, "cai", 8)
 	},
 	"a sale that is not open is not sold out": func(_ context.Context, s testShow) {
 		s.Name += " (not open)"

@@ -30,6 +30,7 @@ var answers = map[error]history.Answer{
 	nil:                      history.AnswerInEffect,
 	booking.ErrAborted:       history.AnswerAborted,
 	booking.ErrSoldOut:       history.AnswerSoldOut,
+	booking.ErrTooFewUnsold:  history.AnswerSoldOut,
 	booking.ErrSeatTaken:     history.AnswerSeatTaken,
 	booking.ErrCustomerLimit: history.AnswerCustomerLimit,
 	booking.ErrQuotaHeld:     history.AnswerQuotaHeld,

@@ -55,7 +55,7 @@ func runDemo(address string) error {
 		{"cai holds seats 8 and 9", nil, placeHold(cai, time.Minute)},
 		{"bob confirms too late", booking.ErrHoldEnded, func() error { return show.ConfirmHold(ctx, bob) }},
 		{"cai releases", nil, func() error { return show.ReleaseHold(ctx, cai) }},
-		{"cai asks for five seats", booking.ErrSoldOut, placeHold(booking.NewHold("cai", 4, 5, 6, 7, 8), time.Minute)},
+		{"cai asks for five seats", booking.ErrTooFewUnsold, placeHold(booking.NewHold("cai", 4, 5, 6, 7, 8), time.Minute)},
 		{"read the map of 5,000 seats", nil, func() error { _, err := show.GetSeatMap(ctx); return err }},
 	} {
 		start := time.Now()
