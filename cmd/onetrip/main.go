@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -11,13 +12,18 @@ import (
 	"github.com/spf13/cobra"
 )
 
+// errLogged is returned by a command that has written the cause of its failure as a log record.
+var errLogged = errors.New("the cause is in the log")
+
 func main() {
 	// The first signal cancels the command's context; a second one terminates the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	root, exitStatus := newRootCommand(), 0
 	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(root.ErrOrStderr(), "onetrip:", err)
+		if !errors.Is(err, errLogged) {
+			fmt.Fprintln(root.ErrOrStderr(), "onetrip:", err)
+		}
 		exitStatus = 1
 	}
 	if logOutput, isQueued := root.ErrOrStderr().(*logQueue); isQueued {

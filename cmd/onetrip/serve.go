@@ -43,40 +43,46 @@ func newServeCommand() *cobra.Command {
 			startRuntimeWatchdog(time.Second)
 			logOutput := newLogQueue(command.ErrOrStderr())
 			command.Root().SetErr(logOutput)
-			cluster, err := config.Load(configPath)
-			if err != nil {
-				return err
-			}
-			self, err := cluster.FindNode(nodeName)
-			if err != nil {
-				return fmt.Errorf("%w; a node that 'onetrip reconfigure' has yet to remove needs the earlier file, which lists it", err)
-			}
 			logger, err := buildLogger(nodeName)
 			if err != nil {
 				return err
 			}
-			applyMemoryLimit(cluster, limits.GetMemoryLimit(), logger)
-			boundGarbage(cluster.CacheBytes)
-			adviseHugeHeap()
-			startTime := time.Now()
-			err = runNode(command.Context(), cluster, self, logger, logOutput.droppedLines)
-			if errors.Is(err, node.ErrRepairable) && command.Context().Err() == nil {
-				logger.Error("restarting", "error", err)
-				if timer.SleepFor(command.Context(), minRestartInterval-time.Since(startTime)) == nil {
-					logOutput.flushLines()
-					return restartProcess()
-				}
-			}
-			if err != nil {
+			if err := serveNode(command.Context(), configPath, nodeName, logger, logOutput); err != nil {
 				logger.Error("stopped", "error", err)
+				return errLogged
 			}
-			return err
+			return nil
 		},
 	}
 	addRequiredFlag(command, &configPath, "config", "configuration `file` of the cluster")
 	addRequiredFlag(command, &nodeName, "node", "`name` of this node in the configuration")
 	buildLogger = addLogFlags(command)
 	return command
+}
+
+// serveNode runs the named node of a configuration file, and replaces the process if a restart can repair its data.
+func serveNode(ctx context.Context, configPath, nodeName string, logger *slog.Logger, logOutput *logQueue) error {
+	cluster, err := config.Load(configPath)
+	if err != nil {
+		return err
+	}
+	self, err := cluster.FindNode(nodeName)
+	if err != nil {
+		return fmt.Errorf("%w; a node that 'onetrip reconfigure' has yet to remove needs the earlier file, which lists it", err)
+	}
+	applyMemoryLimit(cluster, limits.GetMemoryLimit(), logger)
+	boundGarbage(cluster.CacheBytes)
+	adviseHugeHeap()
+	startTime := time.Now()
+	err = runNode(ctx, cluster, self, logger, logOutput.droppedLines)
+	if errors.Is(err, node.ErrRepairable) && ctx.Err() == nil {
+		logger.Error("restarting", "error", err)
+		if timer.SleepFor(ctx, minRestartInterval-time.Since(startTime)) == nil {
+			logOutput.flushLines()
+			return restartProcess()
+		}
+	}
+	return err
 }
 
 // runNode abandons a node that has not stopped stopTimeout after ctx ends, as on a disk that hangs.

@@ -1,12 +1,19 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+)
 
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status --address ADMIN",
 		Short: "Show health, measured delays, and each partition's epoch and scheme",
-		Args:  cobra.NoArgs,
+		Long: `Show health, measured delays, and each partition's epoch and scheme.
+
+The exit status is 0 only if every partition serves clients, and no replicas differ.`,
+		Args: cobra.NoArgs,
 	}
 	client, printReport := addAddressFlag(command), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -14,7 +21,7 @@ func newStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printReport(&status)
+		return errors.Join(printReport(&status), status.Check())
 	}
 	return command
 }

@@ -1,5 +1,5 @@
-# Example alert rules for Onetrip. They assume one Prometheus job for each cluster, and OnetripNodeDown
-# assumes that it is named "onetrip". docs/operations.md has a runbook under the name of each alert.
+# Example alert rules for Onetrip. They assume one Prometheus job for each cluster. OnetripNodeDown and
+# OnetripClusterDown assume that it is named "onetrip". docs/operations.md has a runbook under the name of each alert.
 # After a change, run: promtool test rules alerts_test.yml
 groups:
   - name: onetrip
@@ -10,6 +10,25 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes."
+
+      - alert: OnetripClusterDown
+        expr: label_replace(absent(onetrip_ready{job="onetrip"} == 1), "job", "onetrip", "", "")
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node is known to be ready."
+
+      # A serving partition has one coordinator. The second condition, that a whole partition's number of replicas
+      # is missing, excludes a coordinator that merely fails its scrapes.
+      - alert: OnetripPartitionDown
+        expr: |
+          max by (job) (onetrip_cluster_partitions and onetrip_ready == 1) - sum by (job) (onetrip_coordinated_partitions) > 0
+            and sum by (job) (onetrip_serving_partitions)
+              <= max by (job) ((onetrip_cluster_partitions - 1) * onetrip_sites and onetrip_ready == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Partitions that are not known to serve: {{ $value }}."
 
       - alert: OnetripNodeNotReady
         expr: onetrip_ready == 0

@@ -299,3 +299,50 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "The replicas on a have not been compared for over 10 minutes."}
+
+  # One node is ready, then none is, and then none answers.
+  - interval: 1m
+    input_series:
+      - {series: 'onetrip_ready{job="onetrip",instance="a"}', values: 1x10 0x10 stale}
+      - {series: 'onetrip_ready{job="onetrip",instance="b"}', values: 0x21 stale}
+    alert_rule_test:
+      - alertname: OnetripClusterDown
+        eval_time: 10m
+      - alertname: OnetripClusterDown
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: onetrip}
+            exp_annotations: {summary: "No node is known to be ready."}
+      - alertname: OnetripClusterDown
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: onetrip}
+            exp_annotations: {summary: "No node is known to be ready."}
+
+  # In x a partition is dead. In y a coordinator is not scraped, and a new node has a file with more partitions.
+  - interval: 1m
+    input_series:
+      - {series: 'onetrip_ready{job="x",instance="a"}', values: 1x40}
+      - {series: 'onetrip_sites{job="x",instance="a"}', values: 3x40}
+      - {series: 'onetrip_cluster_partitions{job="x",instance="a"}', values: 2x40}
+      - {series: 'onetrip_coordinated_partitions{job="x",instance="a"}', values: 1x40}
+      - {series: 'onetrip_serving_partitions{job="x",instance="a"}', values: 1x40}
+      - {series: 'onetrip_serving_partitions{job="x",instance="b"}', values: 1x40}
+      - {series: 'onetrip_serving_partitions{job="x",instance="c"}', values: 1x40}
+      - {series: 'onetrip_ready{job="y",instance="a"}', values: 1x40}
+      - {series: 'onetrip_sites{job="y",instance="a"}', values: 3x40}
+      - {series: 'onetrip_cluster_partitions{job="y",instance="a"}', values: 2x40}
+      - {series: 'onetrip_coordinated_partitions{job="y",instance="a"}', values: 1x40}
+      - {series: 'onetrip_serving_partitions{job="y",instance="a"}', values: 2x40}
+      - {series: 'onetrip_serving_partitions{job="y",instance="b"}', values: 2x40}
+      - {series: 'onetrip_ready{job="y",instance="new"}', values: 0x40}
+      - {series: 'onetrip_sites{job="y",instance="new"}', values: 3x40}
+      - {series: 'onetrip_cluster_partitions{job="y",instance="new"}', values: 4x40}
+      - {series: 'onetrip_coordinated_partitions{job="y",instance="new"}', values: 0x40}
+      - {series: 'onetrip_serving_partitions{job="y",instance="new"}', values: 0x40}
+    alert_rule_test:
+      - alertname: OnetripPartitionDown
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: x}
+            exp_annotations: {summary: "Partitions that are not known to serve: 1."}

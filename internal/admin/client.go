@@ -54,9 +54,9 @@ func (c Client) GetStatus(ctx context.Context) (status Status, err error) {
 	return status, err
 }
 
-// CheckHealth returns nil if the node's process answers.
+// CheckHealth returns nil if the node's process answers. It waits until the node has opened its data.
 func (c Client) CheckHealth(ctx context.Context) error {
-	return c.callWithTimeout(ctx, http.MethodGet, "/healthz", nil, nil)
+	return c.callWithTimeout(ctx, http.MethodGet, "/healthz?"+openedParameter, nil, nil)
 }
 
 // CheckReadiness returns nil if every partition of the node serves.

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -16,7 +18,7 @@ type Status struct {
 	Site    string   `json:"site"`
 	IsReady bool     `json:"ready"`
 	Sites   []string `json:"sites"`
-	// RoundTrips are measured, in milliseconds, with 0 for unknown.
+	// RoundTrips are measured, in milliseconds, with 0 for a link that is cut or unknown.
 	RoundTrips [][]float64       `json:"rtt_ms"`
 	Partitions []PartitionStatus `json:"partitions"`
 }
@@ -43,6 +45,28 @@ type PartitionStatus struct {
 	Error            string           `json:"error,omitempty"`
 }
 
+// describeFailure returns "" for a partition that serves clients, and whose replicas agree.
+func (p *PartitionStatus) describeFailure() string {
+	switch {
+	case len(p.Comparison.DifferingSites) > 0:
+		return "THE DATA DIFFERS at " + strings.Join(p.Comparison.DifferingSites, ", ")
+	case !p.IsServing:
+		return cmp.Or(p.Error, "no replica is serving")
+	}
+	return p.Error
+}
+
+// Check returns an error for each partition that is not known to serve clients, or whose replicas differ.
+func (s *Status) Check() error {
+	var errs []error
+	for _, p := range s.Partitions {
+		if failure := p.describeFailure(); failure != "" {
+			errs = append(errs, fmt.Errorf("partition %d: %s", p.ID, failure))
+		}
+	}
+	return errors.Join(errs...)
+}
+
 // WriteTable writes the status as aligned text.
 func (s *Status) WriteTable(output io.Writer) error {
 	var text strings.Builder
@@ -60,15 +84,7 @@ func (s *Status) WriteTable(output io.Writer) error {
 	}
 	text.WriteString("\nPartition\tNode\tEpoch\tPolicy\tScheme\tLive sites\tPredicted (ms)\tMeasured (ms)\tReason\n")
 	for _, p := range s.Partitions {
-		reason := p.Reason
-		switch {
-		case len(p.Comparison.DifferingSites) > 0:
-			reason = "THE DATA DIFFERS at " + strings.Join(p.Comparison.DifferingSites, ", ")
-		case p.Error != "":
-			reason = p.Error
-		case !p.IsServing:
-			reason = "no replica is serving"
-		}
+		reason := cmp.Or(p.describeFailure(), p.Reason)
 		fmt.Fprintf(&text, "%d\t%s\t%d\t%s\t%s\t%d of %d\t%s\t%s\t%s\n", p.ID, p.Node, p.Epoch, p.Policy, p.Scheme,
 			len(p.LiveSites), len(s.Sites), formatMilliseconds(p.PredictedLatency), formatMilliseconds(p.MeasuredLatency), reason)
 	}

@@ -93,6 +93,7 @@ func (e *estimator) buildProbe(to config.NodeID, now reading, needsReply bool) p
 		echoedTime:      peer.lastProbe.sendTime.monotonic,
 		holdDuration:    now.monotonic - peer.receiveTime,
 		delays:          e.matrix.rows[e.ownSite],
+		heardSites:      e.getHeardSites(now),
 	}
 }
 

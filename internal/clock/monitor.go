@@ -148,15 +148,6 @@ func (m *Monitor) ReadInterval() order.Interval {
 	return m.estimator.readInterval(m.readClocks())
 }
 
-// GetWallClockError returns how far this node's wall clock is ahead of the interval, or behind it if negative.
-// It needs IsSynchronized.
-func (m *Monitor) GetWallClockError() time.Duration {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	now := m.readClocks()
-	return m.estimator.interval.getBounds(now.monotonic).getGapTo(bounds{now.getWallOffset(), now.getWallOffset()})
-}
-
 // GetRoundTrips returns symmetric site-by-site matrices: the median round trip, and how much longer
 // a slow round trip takes. Unknown entries are 0, and a silent site keeps its last values. measured
 // is a largest set of sites, this one included, whose mutual round trips are all known.

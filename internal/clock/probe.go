@@ -8,7 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/order"
 )
 
-const probeVersion = 3
+const probeVersion = 4
 
 // bootID identifies one run of a process, and with it the origin of its monotonic clock.
 type bootID uint64
@@ -43,6 +43,8 @@ type probe struct {
 
 	// delays is the sender's row of the delay matrix.
 	delays delayRow
+	// heardSites are those whose probes the sender has received within observationLifetime.
+	heardSites knowledge.SiteSet
 }
 
 func codeProbe(c *codec.Coder, p *probe) {
@@ -58,6 +60,7 @@ func codeProbe(c *codec.Coder, p *probe) {
 	codec.Fixed(c, &p.echoedBoot)
 	codec.Signed(c, &p.echoedTime, 0)
 	codec.Signed(c, &p.holdDuration, 0)
+	codec.Unsigned(c, &p.heardSites)
 	for site := range knowledge.MaxSites {
 		delay := &p.delays[site]
 		codec.Signed(c, &delay.roundTrip, 0)

@@ -1,6 +1,10 @@
 package node
 
 import (
+	"context"
+	"log/slog"
+	"net"
+
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/limits"
 )
@@ -11,9 +15,29 @@ func (n *node) setUpAdminCalls() {
 	addMethod(n, methodSetPolicy, n.serveSetPolicy)
 }
 
-func (n *node) newAdminServer() *admin.Server {
+// adminServer runs before the node exists, so that a liveness probe does not end a node that is opening its data.
+type adminServer struct {
+	*admin.Server
+	address net.Addr
+	gate    *admin.StartupGate
+	// result receives the error of Serve.
+	result chan error
+}
+
+func startAdminServer(listener net.Listener, access accessControl, logger *slog.Logger) adminServer {
+	ctx, cancel := context.WithCancel(context.Background())
+	gate := admin.NewStartupGate(ctx)
+	s := adminServer{admin.NewServer(gate, limits.GetDescriptors().AdminConnections, logger), listener.Addr(), gate, make(chan error, 1)}
+	go func() {
+		defer cancel()
+		s.result <- s.Serve(listener, access.serverTLS)
+	}()
+	return s
+}
+
+func (n *node) newAdminHandler() *admin.Handler {
 	handler := admin.NewHandler(n, n.metrics.registry, n.routes...)
 	handler.Users, handler.RefusesHostNames = n.access.users, n.access.identity == nil && !n.access.isInsecure
 	handler.GetFounding = n.formatFounding
-	return admin.NewServer(handler, limits.GetDescriptors().AdminConnections, n.logger)
+	return handler
 }

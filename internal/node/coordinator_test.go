@@ -51,7 +51,7 @@ func startNodes(t *testing.T, faultyMethod method, faultyHandler callHandler) *n
 		}
 		nodes[index] = n
 		running.Go(func() {
-			if err := n.serveListeners(t.Context(), network.Listeners[index], listeners[index][0], listeners[index][1]); err != nil {
+			if err := n.serveListeners(t.Context(), network.Listeners[index], listeners[index][0], startAdminServer(listeners[index][1], n.access, n.logger)); err != nil {
 				t.Error(err)
 			}
 		})

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/server"
 	"github.com/vurelia/onetrip/internal/telemetry"
@@ -39,10 +40,20 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	s.addGauge("onetrip_info", "The identity of this node.", 1, "cluster", n.getCluster().Name, "node", n.getCluster().Nodes[n.self].Name, "version", version)
 	s.addGauge("onetrip_ready", "1 while /readyz succeeds.", convertBool(n.IsReady()))
 	s.addGauge("onetrip_sites", "Sites of the cluster.", float64(len(n.getCluster().Sites)))
+	s.addGauge("onetrip_cluster_partitions", "Founded partitions of the cluster.", float64(n.countFoundedPartitions()))
 	n.collectOperations(s)
 	n.collectReplicas(s)
 	n.collectNetwork(s)
 	n.collectStorage(s)
+}
+
+func (n *node) countFoundedPartitions() (count int) {
+	for _, assignment := range n.view.Load().membership.Partitions {
+		if assignment.State != membership.StateFounding {
+			count++
+		}
+	}
+	return count
 }
 
 func (n *node) collectOperations(s scrape) {
@@ -69,7 +80,7 @@ func (n *node) collectOperations(s scrape) {
 // collectReplicas reports sums over the node's replicas, or the worst value of any.
 func (n *node) collectReplicas(s scrape) {
 	var epoch order.Epoch
-	var servingCount, haltedCount, requestCount, retainedBytes int
+	var servingCount, coordinatedCount, haltedCount, requestCount, retainedBytes int
 	var keyCount int64
 	var floor, lag, durableLag, linkDelay time.Duration
 	siteCount := len(n.getCluster().Sites)
@@ -78,19 +89,22 @@ func (n *node) collectReplicas(s scrape) {
 	partitions := n.getPartitions()
 	for _, local := range partitions {
 		status, gauges := local.GetStatus(), local.GetGauges()
-		if status.IsServing {
+		if local.IsServing() {
 			servingCount++
+			if status.IsCoordinator {
+				coordinatedCount++
+			}
 		}
 		if status.IsHalted {
 			haltedCount++
 		}
 		if configuration := status.Configuration; configuration != nil {
-			liveCount = min(liveCount, configuration.Scheme.Live.Count())
+			liveCount = min(liveCount, getLiveSites(status, local.IsServing()).Count())
 			schemeCounts[configuration.Scheme.Name]++
 		}
 		connected &= status.Connected
 		epoch, floor = max(epoch, status.Stable.Epoch), max(floor, gauges.Floor)
-		lag, durableLag = max(lag, gauges.Lag), max(durableLag, gauges.DurableLag)
+		lag, durableLag = max(lag, gauges.KnownLag), max(durableLag, gauges.DurableLag)
 		linkDelay = max(linkDelay, gauges.LinkDelay)
 		requestCount += status.RequestCount
 		retainedBytes += status.RetainedBytes
@@ -98,6 +112,7 @@ func (n *node) collectReplicas(s scrape) {
 	}
 	s.addGauge("onetrip_partitions", "Replicas on this node.", float64(len(partitions)))
 	s.addGauge("onetrip_serving_partitions", "Replicas on this node that take writes.", float64(servingCount))
+	s.addGauge("onetrip_coordinated_partitions", "Serving replicas on this node that coordinate their partition.", float64(coordinatedCount))
 	s.addGauge("onetrip_halted_partitions", "Replicas on this node that refuse service because replicas disagree.", float64(haltedCount))
 	s.addGauge("onetrip_epoch", "Highest epoch of a replica's stable position.", float64(epoch))
 	s.addGauge("onetrip_lag_seconds", "Greatest age of a replica's stable position.", lag.Seconds())
@@ -122,7 +137,7 @@ func (n *node) collectReplicas(s scrape) {
 }
 
 func (n *node) collectNetwork(s scrape) {
-	roundTrips, jitter, _ := n.monitor.GetRoundTrips()
+	roundTrips, jitter := n.monitor.GetCurrentRoundTrips()
 	own := n.getCluster().GetSite(n.self)
 	for site, roundTrip := range roundTrips[own] {
 		if name := n.getCluster().Sites[site].Name; roundTrip > 0 {
@@ -131,7 +146,7 @@ func (n *node) collectNetwork(s scrape) {
 		}
 	}
 	if n.monitor.IsSynchronized() {
-		s.addGauge("onetrip_clock_offset_seconds", "How far this node's wall clock is ahead of the cluster's interval, or behind it if negative.", n.monitor.GetWallClockError().Seconds())
+		s.addGauge("onetrip_clock_offset_seconds", "How far this node's wall clock is ahead of the sites' median, or behind it if negative.", n.monitor.GetWallClockError().Seconds())
 	}
 }
 

@@ -62,12 +62,14 @@ func Run(ctx context.Context, host Host, cluster *config.Cluster, self config.No
 			return err
 		}
 	}
+	adminServer := startAdminServer(listeners[2], access, logger)
+	defer func() { _ = adminServer.Close() }()
 	n, err := openNode(host, cluster, self, access, logger)
 	if err != nil {
 		return err
 	}
 	n.metrics.registry.MustRegister(collectors...)
-	return n.serveListeners(ctx, listeners[0], listeners[1], listeners[2])
+	return n.serveListeners(ctx, listeners[0], listeners[1], adminServer)
 }
 
 // openNode returns a node that is ready for serveListeners.
@@ -122,17 +124,16 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 	n.router = router.New(router.Options{Cluster: cluster, Placement: layout, Self: n.self, Transport: n.transport, Monitor: n.monitor})
 	n.server = server.New(server.Options{
 		Backend: n.router, ProbeSite: n.router.ProbeSite, Cluster: cluster, Placement: layout, Self: n.self, Logger: n.logger,
-		TLS: n.access.serverTLS, Users: n.access.users, StoredLengths: n.storage.cache.GetLengthTable(),
+		TLS: n.access.serverTLS, Users: n.access.users, StoredLengths: n.storage.cache.GetLengthTable(), CountUnavailableSlots: n.router.CountUnavailableSlots,
 	})
 	return nil
 }
 
-func (n *node) serveListeners(stopRequest context.Context, peerListener, clientListener, adminListener net.Listener) error {
+func (n *node) serveListeners(stopRequest context.Context, peerListener, clientListener net.Listener, adminServer adminServer) error {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stopRequest))
 	defer cancel()
 	n.transport.Handle(transport.ChannelReplica, n.receiveReplicaFrame)
 	n.transport.HandleStream(func(_ config.NodeID, connection net.Conn) { n.serveCall(ctx, connection) })
-	adminServer := n.newAdminServer()
 
 	var running sync.WaitGroup
 	running.Go(func() { n.monitor.Run(ctx) })
@@ -160,7 +161,7 @@ func (n *node) serveListeners(stopRequest context.Context, peerListener, clientL
 	case <-stopRequest.Done():
 		n.drainNode(ctx)
 		cancel()
-		if err := errors.Join(n.server.Close(), adminListener.Close(), <-openErrors); err != nil {
+		if err := errors.Join(n.server.Close(), adminServer.Close(), <-openErrors); err != nil {
 			return err
 		}
 		return closeParts()
@@ -168,10 +169,9 @@ func (n *node) serveListeners(stopRequest context.Context, peerListener, clientL
 	for _, task := range n.tasks {
 		running.Go(func() { task(ctx) })
 	}
-	go func() {
-		n.reportFailure(fmt.Errorf("admin listener: %w", adminServer.Serve(adminListener, n.access.serverTLS)))
-	}()
-	n.logger.Info("listening", "client_address", clientListener.Addr().String(), "admin_address", adminListener.Addr().String(), "partition_count", len(n.getPartitions()))
+	adminServer.gate.SetHandler(n.newAdminHandler())
+	go func() { n.reportFailure(fmt.Errorf("admin listener: %w", <-adminServer.result)) }()
+	n.logger.Info("listening", "client_address", clientListener.Addr().String(), "admin_address", adminServer.address.String(), "partition_count", len(n.getPartitions()))
 
 	select {
 	case err := <-n.failures:

@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/synthesis"
 )
 
@@ -31,9 +32,9 @@ func (n *node) GetStatus(ctx context.Context) admin.Status {
 	}
 }
 
-// getRoundTrips returns the measured round trips between the sites in milliseconds, with 0 for unknown.
+// getRoundTrips returns the measured round trips between the sites in milliseconds, with 0 for a link that is cut or unknown.
 func (n *node) getRoundTrips() [][]float64 {
-	roundTrips, _, _ := n.monitor.GetRoundTrips()
+	roundTrips, _ := n.monitor.GetCurrentRoundTrips()
 	matrix := make([][]float64, len(roundTrips))
 	for site, row := range roundTrips {
 		for _, roundTrip := range row {
@@ -49,14 +50,13 @@ func (n *node) describePartition(_ context.Context, id placement.PartitionID) (a
 	if err != nil {
 		return admin.PartitionStatus{}, err
 	}
-	status := local.GetStatus()
+	isServing, status := local.IsServing(), local.GetStatus() // The status can be older than the last change of isServing.
 	described := admin.PartitionStatus{
 		ID:              int(id),
 		Node:            n.getCluster().Nodes[n.self].Name,
-		IsServing:       status.IsServing,
+		IsServing:       isServing && status.Configuration != nil,
 		LiveSites:       []string{},
 		MeasuredLatency: convertToMilliseconds(local.GetWriteLatency()),
-		Error:           local.DescribeRefusal(status),
 		Comparison:      n.getComparisonStatus(id),
 	}
 	configuration := status.Configuration
@@ -64,13 +64,16 @@ func (n *node) describePartition(_ context.Context, id placement.PartitionID) (a
 		described.Error = "no epoch is known: the cluster is not initialized, or this replica is empty and has not caught up"
 		return described, nil
 	}
+	if !isServing {
+		described.Error = local.DescribeRefusal(status)
+	}
 	if configuration.IsRestoring() && described.Error == "" {
 		described.Error = "clients are refused until the restore has finished; if it is not running, run 'onetrip restore' again"
 	}
 	described.Epoch, described.Scheme = configuration.Epoch, configuration.Scheme.Name
 	described.Policy, described.Reason = configuration.Policy, configuration.Reason
 	described.IsFallback, described.Coordinator = configuration.IsFallback, n.getCluster().Sites[configuration.Coordinator].Name
-	described.LiveSites = n.getCluster().GetSiteNames(configuration.Scheme.Live)
+	described.LiveSites = n.getCluster().GetSiteNames(getLiveSites(status, isServing))
 	if input, err := local.GetSynthesisInput(configuration.Scheme.Live); err == nil {
 		prediction, site := synthesis.Predict(&configuration.Scheme, input), n.getCluster().GetSite(n.self)
 		cold, contended := prediction.SiteLatencies[site], prediction.ContendedSiteLatencies[site]
@@ -78,6 +81,15 @@ func (n *node) describePartition(_ context.Context, id placement.PartitionID) (a
 		described.PredictedLatency = convertToMilliseconds(cold + time.Duration(input.ConflictRate*float64(contended-cold)))
 	}
 	return described, nil
+}
+
+// getLiveSites returns the voters of the latest epoch, which status must know. Without a majority no epoch can remove a
+// failed site, so a replica that does not serve counts only the voters that it hears.
+func getLiveSites(status *replica.Status, isServing bool) knowledge.SiteSet {
+	if isServing {
+		return status.Configuration.Scheme.Live
+	}
+	return status.Configuration.Scheme.Live & status.Connected
 }
 
 // convertToMilliseconds rounds duration to 0.1 ms.

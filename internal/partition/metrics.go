@@ -65,6 +65,8 @@ type Gauges struct {
 	Floor time.Duration
 	// Lag and DurableLag are the ages of the stable and the durable position.
 	Lag, DurableLag time.Duration
+	// KnownLag is Lag for operators. Lag is unbounded until a replica is first current, and while it is halted.
+	KnownLag time.Duration
 	// LinkDelay is that of Replica.GetLinkDelay.
 	LinkDelay time.Duration
 	KeyCount  int64
@@ -140,9 +142,11 @@ func (p *Partition) publishMetrics() {
 		}
 		return max(0, p.now.Timestamp.Sub(timestamp))
 	}
+	stableAge, staleness := getAge(status.Stable.Timestamp), p.replica.GetStaleness(p.now)
 	o.gauges.Store(&Gauges{
 		Floor:      o.floor,
-		Lag:        max(getAge(status.Stable.Timestamp), p.replica.GetStaleness(p.now)),
+		Lag:        max(stableAge, staleness),
+		KnownLag:   max(stableAge, min(staleness, p.now.Monotonic)),
 		DurableLag: getAge(status.Durable.Timestamp),
 		LinkDelay:  p.replica.GetLinkDelay(),
 		KeyCount:   p.options.Machine.GetKeyCount(),

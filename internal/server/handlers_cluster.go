@@ -48,13 +48,21 @@ func (c *connection) handleClusterMyID([][]byte) ([]byte, error) {
 	return resp.AppendBulk(nil, computeShardID(c.server.options.Cluster, c.server.options.Self)), nil
 }
 
-// handleClusterInfo always reports the state "ok": clients that see another state queue and resend
-// commands, whereas each command's own error says whether it took effect.
+// handleClusterInfo reports an outage as "degraded". On Redis's "fail", ioredis disconnects and queues every
+// command without a time limit, those for the available slots too.
 func (c *connection) handleClusterInfo([][]byte) ([]byte, error) {
 	masters := c.listMasters()
-	text := fmt.Sprintf("cluster_state:ok\r\ncluster_slots_assigned:%[1]d\r\ncluster_slots_ok:%[1]d\r\n"+
-		"cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:%[2]d\r\ncluster_size:%[3]d\r\n"+
-		"cluster_current_epoch:1\r\ncluster_my_epoch:1\r\n", slotmap.SlotCount, len(masters)+len(masters[0].replicas), len(masters))
+	state, failedCount := "ok", 0
+	if countSlots := c.server.options.CountUnavailableSlots; countSlots != nil {
+		failedCount = countSlots()
+	}
+	if failedCount > 0 {
+		state = "degraded"
+	}
+	text := fmt.Sprintf("cluster_state:%s\r\ncluster_slots_assigned:%d\r\ncluster_slots_ok:%d\r\n"+
+		"cluster_slots_pfail:0\r\ncluster_slots_fail:%d\r\ncluster_known_nodes:%d\r\ncluster_size:%d\r\n"+
+		"cluster_current_epoch:1\r\ncluster_my_epoch:1\r\n",
+		state, slotmap.SlotCount, slotmap.SlotCount-failedCount, failedCount, len(masters)+len(masters[0].replicas), len(masters))
 	return c.identity.protocol.AppendVerbatim(nil, text), nil
 }
 

@@ -56,6 +56,8 @@ type Options struct {
 	Self      config.NodeID
 	// ProbeSite, unless nil, is called for each request for the topology, and never blocks. It keeps Layout.Unserved current.
 	ProbeSite func()
+	// CountUnavailableSlots, unless nil, returns the number of slots whose commands would be refused. It never blocks.
+	CountUnavailableSlots func() int
 	// StoredLengths describes the values of this node's replicas. It may be nil.
 	StoredLengths *command.LengthTable
 	// Logger defaults to slog.Default().

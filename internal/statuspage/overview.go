@@ -14,7 +14,7 @@ type Overview struct {
 	Cluster string `json:"cluster"`
 	Node    string `json:"node"`
 	Site    string `json:"site"`
-	// RoundTrips are measured, in milliseconds, with 0 for unknown.
+	// RoundTrips are measured, in milliseconds, with 0 for a link that is cut or unknown.
 	RoundTrips [][]float64 `json:"rtt_ms"`
 	Summary
 }
@@ -26,6 +26,8 @@ type Summary struct {
 	HotKeys    []telemetry.HotKey `json:"hot_keys"`
 	// PolledNodeCount is the number of nodes in the last round, which the rates are extrapolated from.
 	PolledNodeCount int `json:"polled_node_count"`
+	// UnpolledNodeCount is the number of nodes that no recent round has called.
+	UnpolledNodeCount int `json:"unpolled_node_count"`
 }
 
 // Site describes the recent operations at one site's replicas. Rates are per second.
@@ -55,6 +57,8 @@ type Partition struct {
 	Epoch     order.Epoch           `json:"epoch"`
 	Scheme    string                `json:"scheme"`
 	LiveSites []string              `json:"live_sites"`
+	// IsRestoring is set while an unfinished restore refuses clients.
+	IsRestoring bool `json:"restoring,omitempty"`
 	// DifferingSites have a replica whose digest differs from the majority's.
 	DifferingSites []string `json:"differing_sites,omitempty"`
 }
@@ -75,7 +79,10 @@ func summarizeResults(layout Layout, results map[string]pollResult, round int) S
 		site := Site{Name: name, NodeCount: len(layout.Nodes[index]), UnreachableNodes: []string{}}
 		var latest []pollResult
 		for _, node := range layout.Nodes[index] {
-			result := results[node]
+			result, isPolled := results[node]
+			if !isPolled {
+				summary.UnpolledNodeCount++
+			}
 			if result.round == round {
 				latest = append(latest, result)
 			}

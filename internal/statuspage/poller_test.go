@@ -66,6 +66,9 @@ func TestLoadDoesNotDependOnClusterSizeOrViewerCount(t *testing.T) {
 			if writes := summary.Sites[3].Latencies["write"]; math.Abs(writes.Rate-10*nodesPerSite) > 0.01 || writes.Median != 101 {
 				t.Fatalf("round %d: a site has the writes %+v; expected %d a second at 101 ms", round, writes, 10*nodesPerSite)
 			}
+			if expected := siteCount * max(0, nodesPerSite-round*maxCallsPerSite); summary.UnpolledNodeCount != expected {
+				t.Errorf("round %d left %d nodes unpolled; expected %d", round, summary.UnpolledNodeCount, expected)
+			}
 			if round == 5 && slices.ContainsFunc(summary.Partitions, func(p Partition) bool { return !p.IsServing }) {
 				t.Errorf("five rounds did not cover every partition: %+v", summary.Partitions)
 			}

@@ -22,7 +22,7 @@ func TestInitFoundsOnceAndOnlyWithEveryNode(t *testing.T) {
 	if err := d.connectClient(0).Set(t.Context(), "early", "value", 0).Err(); !redis.HasErrorPrefix(err, "NOQUORUM") {
 		t.Fatalf("SET before init returned %v, expected NOQUORUM", err)
 	}
-	d.expectOutput(0, "not initialized", "status", "--address", d.getAdminAddress(0))
+	d.expectOutput(1, "not initialized", "status", "--address", d.getAdminAddress(0))
 
 	d.expectOutput(0, "initialized cluster shop", "init", "--config", "cluster.toml", "--node", "oregon-0")
 	d.storeSeat(0)
@@ -52,7 +52,7 @@ func TestServeRefusesOtherClusterAndKeepsData(t *testing.T) {
 	d.expectOutput(1, "address already in use", getServeArguments(0)...)
 	d.stopNodes(0)
 	d.writeConfiguration(`name = "other"`)
-	d.expectOutput(1, `"other"`, getServeArguments(0)...)
+	d.expectOutput(1, `\"other\"`, getServeArguments(0)...)
 	d.writeConfiguration(`name = "shop"`)
 	d.startNodes(0)
 	d.expectSeat(0)
@@ -121,7 +121,7 @@ func TestErrorsNameTheirCause(t *testing.T) {
 	unused := d.getAdminAddress(0)
 	for expected, arguments := range map[string][]string{
 		"missing.toml":         {"serve", "--config", "missing.toml", "--node", "tokyo-0"},
-		`"paris-0"`:            {"serve", "--config", "cluster.toml", "--node", "paris-0"},
+		`\"paris-0\"`:          {"serve", "--config", "cluster.toml", "--node", "paris-0"},
 		"the earlier file":     {"serve", "--config", "cluster.toml", "--node", "tokyo-1"},
 		`"node" not set`:       {"serve", "--config", "cluster.toml"},
 		`"rome-0"`:             {"init", "--config", "cluster.toml", "--node", "rome-0"},

@@ -65,6 +65,8 @@ func TestScriptTypes(t *testing.T) {
 	runProgram(t, nil, "node", "node_modules/typescript/bin/tsc", "--project", ".")
 }
 
+func TestPageVerdict(t *testing.T) { runProgram(t, nil, "node", "verdict.js") }
+
 func TestPageOfARunningCluster(t *testing.T) {
 	c := startCluster(t, localcluster.Options{PartitionCount: 2, Scheme: "leader"})
 	c.startLoad(1, markupKeys...) // The page is that of another site.

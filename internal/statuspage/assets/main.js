@@ -93,7 +93,7 @@ function renderPage() {
   renderHotKeys(overview);
   renderDelays(overview);
   renderButtons("partitions", overview.partitions.map((partition) => {
-    const { colour, text } = classifyPartition(partition, overview.sites);
+    const { colour, text } = classifyPartition(partition, overview);
     return {
       label: String(partition.id),
       isSelected: partition.id === selection.partition,

@@ -32,8 +32,8 @@ function findShortestTour(roundTrips) {
   return best.tour;
 }
 
-/** The layout is kept while the same links are measured, so that noise does not reorder the sites. */
-let layout = { key: "", points: /** @type {Point[]} */ ([]) };
+/** The layout is kept until more links are measured, so that neither noise nor a cut reorders the sites. */
+let layout = { linkCount: -1, points: /** @type {Point[]} */ ([]) };
 
 /**
  * Spaces the sites half evenly, and half by their round trips.
@@ -41,12 +41,12 @@ let layout = { key: "", points: /** @type {Point[]} */ ([]) };
  * @returns {Point[]}
  */
 function getSitePoints(roundTrips) {
-  const key = roundTrips.map((row) => row.map((roundTrip) => roundTrip > 0)).join(";");
-  if (key === layout.key) return layout.points;
+  const linkCount = roundTrips.flat().filter((roundTrip) => roundTrip > 0).length;
+  if (linkCount <= layout.linkCount && roundTrips.length === layout.points.length) return layout.points;
   const tour = findShortestTour(roundTrips);
   const gaps = tour.map((site, index) => 1 + roundTrips[site][tour[(index + 1) % tour.length]]);
   const totalGap = sumValues(gaps, (gap) => gap);
-  layout = { key, points: [] };
+  layout = { linkCount, points: [] };
   let angle = -Math.PI / 2;
   tour.forEach((site, index) => {
     layout.points[site] = { x: centre.x + radius.x * Math.cos(angle), y: centre.y + radius.y * Math.sin(angle) };

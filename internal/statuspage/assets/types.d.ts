@@ -9,6 +9,7 @@ interface Overview {
   partitions: Partition[];
   hot_keys: HotKey[];
   polled_node_count: number;
+  unpolled_node_count: number;
 }
 
 type OperationClass = "read" | "write" | "contended_write";
@@ -36,6 +37,7 @@ interface Partition {
   epoch: number;
   scheme: string;
   live_sites: string[];
+  restoring?: boolean;
   differing_sites?: string[];
 }
 
