@@ -14,9 +14,10 @@ const (
 	// maxQueuedSubmissions bounds the operations that wait for the loop, stale reads included. Further
 	// ones get -OVERLOADED.
 	maxQueuedSubmissions = 1 << 16
-	// maxQueuedMessages bounds the messages that wait for the loop. Further ones are dropped, and the
-	// replica asks for their data again.
-	maxQueuedMessages = 1 << 14
+	// maxQueuedMessages and maxQueuedMessageBytes bound the messages that wait for the loop. Further ones are
+	// dropped, and the replica asks for their data again. The bytes exceed the windows of eight peers.
+	maxQueuedMessages     = 1 << 14
+	maxQueuedMessageBytes = 64 << 20
 )
 
 type receivedMessage struct {
@@ -39,8 +40,9 @@ type inbox struct {
 	// isBlocked is set under mutex, and cleared by the loop.
 	isBlocked atomic.Bool
 
-	mutex  sync.Mutex
-	queued inputs
+	mutex        sync.Mutex
+	queued       inputs
+	messageBytes int // of queued
 	// isDeferring is set while the loop is certain to run again before its next flush. An operation
 	// can go nowhere until that flush, so it need not wake the loop.
 	isDeferring bool
@@ -48,7 +50,8 @@ type inbox struct {
 
 func (i *inbox) addMessage(received receivedMessage) {
 	i.mutex.Lock()
-	if len(i.queued.messages) < maxQueuedMessages {
+	if len(i.queued.messages) < maxQueuedMessages && i.messageBytes < maxQueuedMessageBytes {
+		i.messageBytes += received.byteCount
 		i.queued.messages = append(i.queued.messages, received)
 	}
 	i.mutex.Unlock()
@@ -114,10 +117,11 @@ func (i *inbox) swapInputs(batch *inputs, maxMessageBytes int, hasMachine bool) 
 	if !hasMachine {
 		batch.calls, i.queued.calls = nil, batch.calls
 	}
-	takenCount := 0
-	for byteCount := 0; takenCount < len(batch.messages) && byteCount < maxMessageBytes; takenCount++ {
+	takenCount, byteCount := 0, 0
+	for ; takenCount < len(batch.messages) && byteCount < maxMessageBytes; takenCount++ {
 		byteCount += batch.messages[takenCount].byteCount
 	}
+	i.messageBytes -= byteCount
 	i.queued.messages = append(i.queued.messages, batch.messages[takenCount:]...)
 	batch.messages = slices.Delete(batch.messages, takenCount, len(batch.messages))
 	hasRemainder = len(i.queued.messages) > 0

@@ -67,3 +67,17 @@ func TestMessagesBeyondTheByteLimitStayQueuedInOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestInboxBoundsTheBytesOfItsMessages(t *testing.T) {
+	const expectedCount = 4
+	queue := &inbox{wakeLoop: func() {}}
+	for range 2 {
+		for range 2 * expectedCount {
+			queue.addMessage(receivedMessage{byteCount: maxQueuedMessageBytes / expectedCount})
+		}
+		if count := len(queue.queued.messages); count != expectedCount {
+			t.Errorf("%d messages are queued, expected %d", count, expectedCount)
+		}
+		queue.swapInputs(&inputs{}, 1, true)
+	}
+}

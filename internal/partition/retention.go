@@ -19,8 +19,9 @@ func (o *Options) getHeapShare() int {
 	return limits.GetHeapLimit() / max((o.Cluster.PartitionCount+nodeCount-1)/nodeCount, 1)
 }
 
-// fitRetention adapts bounds.RetainedBytes to the partition's shares of the cache and of the heap.
+// fitRetention adapts the bounds of the retained log to the partition's shares of the cache and of the heap.
 func fitRetention(bounds *replica.Limits, cacheBytes, heapBytes int) {
+	bounds.MaxRetainedBytes = min(bounds.MaxRetainedBytes, heapBytes/heapBytesPerRetainedByte)
 	bounds.RetainedBytes = max(bounds.RetainedBytes, cacheBytes/cacheBytesPerRetainedByte)
 	for bounds.GetConnectedRetentionBytes() > heapBytes/heapBytesPerRetainedByte {
 		bounds.RetainedBytes /= 2

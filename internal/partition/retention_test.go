@@ -11,7 +11,10 @@ import (
 func TestRetentionFitsSmallHeapAndIsWholeOnLargeOne(t *testing.T) {
 	for memoryBytes, expected := range map[int64]int{256 << 20: 6 << 20, 8 << 30: 384 << 20} {
 		bounds, cacheBytes := replica.NewLimits(config.DefaultStatusInterval), limits.ComputeDefaultCacheBytes(memoryBytes)
-		fitRetention(&bounds, int(cacheBytes), int(limits.ComputeHeapLimit(memoryBytes, cacheBytes)))
+		heapBytes := int(limits.ComputeHeapLimit(memoryBytes, cacheBytes))
+		if fitRetention(&bounds, int(cacheBytes), heapBytes); bounds.MaxRetainedBytes > heapBytes/heapBytesPerRetainedByte {
+			t.Errorf("MaxRetainedBytes is %d with a heap of %d bytes", bounds.MaxRetainedBytes, heapBytes)
+		}
 		if bounds.RetainedBytes != expected {
 			t.Errorf("a node with %d bytes retains %d, expected %d", memoryBytes, bounds.RetainedBytes, expected)
 		}

@@ -21,7 +21,8 @@ const fetchRetryDelay = 500 * time.Millisecond
 // the replica has reached from the log, since an installation empties the row table. loopContext ends after the loop's last step.
 func (p *Partition) fetchSnapshotIfNeeded(loopContext context.Context) {
 	sources := p.replica.GetSnapshotSources()
-	first, _ := p.options.Machine.GetReceivedPositions()
+	first, last := p.options.Machine.GetReceivedPositions()
+	p.replica.SetSnapshotPosition(last)
 	switch {
 	case p.cancelFetch == nil && sources != 0:
 		p.startFetch(loopContext, p.selectSnapshotSource(sources))

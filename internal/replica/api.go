@@ -75,6 +75,9 @@ type Limits struct {
 	// RetainedBytes bounds the log kept for a disconnected site, which then needs a snapshot. A
 	// connected site that lags is allowed GetConnectedRetentionBytes.
 	RetainedBytes int
+	// MaxRetainedBytes bounds the log kept for a connected site from its need of a snapshot until it is ready.
+	// Discarding that log only causes another snapshot, so this is as much as the memory allows.
+	MaxRetainedBytes int
 }
 
 // NewLimits returns the limits for round trips of up to 600 ms.
@@ -94,6 +97,7 @@ func NewLimits(statusInterval time.Duration) Limits {
 		MaxRequestBytes:    64 << 20,
 		WindowBytes:        6 << 20,
 		RetainedBytes:      96 << 20,
+		MaxRetainedBytes:   96<<20 + maxConnectedExtraBytes,
 	}
 }
 

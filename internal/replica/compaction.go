@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/order"
@@ -13,33 +12,27 @@ const (
 	connectedRetentionFactor = 8
 	// maxConnectedExtraBytes bounds what that factor adds.
 	maxConnectedExtraBytes = 192 << 20
-	// snapshotWindow is the least time of log that is kept for a site that fetches a snapshot. The snapshot
-	// ends at a recent checkpoint, so the window need only cover its installation.
-	snapshotWindow = 8 * time.Second
 )
 
-// GetConnectedRetentionBytes returns the most log that is kept for a connected site.
+// GetConnectedRetentionBytes returns the most log that is kept for a connected site before it must take a snapshot.
 func (l Limits) GetConnectedRetentionBytes() int {
 	return min(connectedRetentionFactor*l.RetainedBytes, l.RetainedBytes+maxConnectedExtraBytes)
 }
 
-// retentionWindow trails this replica's durable position by one to two times snapshotWindow.
-type retentionWindow struct {
-	start, nextStart order.Position
-	advanceAt        time.Duration
+// getNeededPosition returns the position above which the sender needs the log.
+func (h *header) getNeededPosition() order.Position {
+	if h.isBelowFloor && h.durable.IsBefore(h.snapshot) {
+		return h.snapshot
+	}
+	return h.durable
 }
 
-// getNeededPosition returns the position above which p needs the log.
-func (r *Replica) getNeededPosition(p *peer) order.Position {
-	w := &p.retention
-	if !p.header.isBelowFloor {
-		*w = retentionWindow{}
-		return p.header.durable
+// getRetentionBytes returns the most log that is kept for p while it is connected.
+func (p *peer) getRetentionBytes(limits *Limits) int {
+	if p.isRestoring {
+		return max(limits.MaxRetainedBytes, limits.GetConnectedRetentionBytes())
 	}
-	if r.now.Monotonic >= w.advanceAt {
-		*w = retentionWindow{w.nextStart, r.positions.durable, r.now.Monotonic + snapshotWindow}
-	}
-	return w.start
+	return limits.GetConnectedRetentionBytes()
 }
 
 // base is the state that replaces everything at or below a floor. Only the floor's epoch is cut.
@@ -62,13 +55,14 @@ func (r *Replica) chooseFloor() order.Position {
 	durable := append(storage[:0], r.positions.durable)
 	floor := r.positions.durable
 	for site := range r.getOtherSites().All() {
-		h := &r.peers[site].header
+		p, h := &r.peers[site], &r.peers[site].header
+		p.isRestoring = h.isBelowFloor || p.isRestoring && !h.isReady
 		durable = append(durable, h.durable)
-		// A site that fetches or installs a snapshot is often silent for a moment, and must not lose its window by that.
-		needed := r.getNeededPosition(&r.peers[site])
+		// A site that fetches or installs a snapshot is often silent for a moment, and must not lose its log by that.
+		needed := h.getNeededPosition()
 		isWaitedFor := r.epochs.retainedBytes < r.limits.RetainedBytes && (h.member.Boot == 0 || h.isBelowFloor || !needed.IsBefore(r.positions.floor))
 		if r.links.connected.Has(site) {
-			isWaitedFor = r.epochs.retainedBytes < r.limits.GetConnectedRetentionBytes()
+			isWaitedFor = r.epochs.retainedBytes < p.getRetentionBytes(&r.limits)
 		}
 		if isWaitedFor && needed.IsBefore(floor) {
 			floor = needed

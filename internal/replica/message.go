@@ -64,7 +64,9 @@ func (f format) codeHeader(c *codec.Coder, h *header) {
 	codePosition(c, &h.durable, h.time)
 	codePosition(c, &h.floor, h.time)
 	codec.Bool(c, &h.isReady)
-	codec.Bool(c, &h.isBelowFloor)
+	if codec.Bool(c, &h.isBelowFloor); h.isBelowFloor {
+		codePosition(c, &h.snapshot, h.time)
+	}
 	codec.Bool(c, &h.isDraining)
 	codec.Bool(c, &h.isDormant)
 	codec.Signed(c, &h.stepDelay, 0)

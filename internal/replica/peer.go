@@ -32,12 +32,13 @@ type header struct {
 	epochDigest               epochDigest // of latestEpoch
 	divergence                divergence
 	stable, durable, floor    order.Position
-	isReady                   bool          // the sender may be made a voter
-	isBelowFloor              bool          // the sender needs a snapshot
-	isDraining                bool          // the sender asks to leave the live sites
-	isDormant                 bool          // the sender's next flush may take Limits.DormantInterval
-	stepDelay                 time.Duration // see ShareStepDelay
-	quorumDelay               time.Duration // see measureQuorumDelay
+	snapshot                  order.Position // see SetSnapshotPosition; sent only with isBelowFloor
+	isReady                   bool           // the sender may be made a voter
+	isBelowFloor              bool           // the sender needs a snapshot
+	isDraining                bool           // the sender asks to leave the live sites
+	isDormant                 bool           // the sender's next flush may take Limits.DormantInterval
+	stepDelay                 time.Duration  // see ShareStepDelay
+	quorumDelay               time.Duration  // see measureQuorumDelay
 	delayReport               peerdelay.Report
 	// holdings describe the epochs of which the sender still takes data.
 	holdings []holding
@@ -80,7 +81,7 @@ const maxObservedVersions = 4
 
 // peer is a replica's state for the link to one other site.
 type peer struct {
-	retention     retentionWindow // while the site fetches a snapshot
+	isRestoring   bool // the site has needed a snapshot since it was last ready
 	receiveWindow receiveWindow
 	transfers     transferLink
 
@@ -278,6 +279,7 @@ func (r *Replica) buildHeader() header {
 		stable:            r.positions.stable,
 		durable:           r.positions.durable,
 		floor:             r.positions.floor,
+		snapshot:          r.peers[r.site].header.snapshot,
 		isReady:           r.isReady(),
 		isBelowFloor:      r.isBelowFloor(),
 		isDraining:        r.isLeaving(),

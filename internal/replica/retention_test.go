@@ -2,26 +2,28 @@ package replica
 
 import (
 	"testing"
-	"time"
 
 	"github.com/vurelia/onetrip/internal/order"
 )
 
-func TestLogForASnapshotReceiverTrailsTheDurablePosition(t *testing.T) {
-	var r Replica
-	var receiver peer
-	receiver.header.isBelowFloor = true
-	for now := time.Second; now < 10*snapshotWindow; now += time.Second {
-		r.now.Monotonic, r.positions.durable = now, order.Position{Epoch: 1, Timestamp: order.Timestamp(0).Add(now)}
-		age := r.positions.durable.Timestamp.Sub(r.getNeededPosition(&receiver).Timestamp)
-		if age < min(now, snapshotWindow) || age > 2*snapshotWindow {
-			t.Fatalf("after %v, the log is kept for %v, expected one to two times %v", now, age, snapshotWindow)
-		}
+func TestFloorFollowsThePositionOfASnapshotTransfer(t *testing.T) {
+	a, b, c := startNodes(t, buildTestPlan(false))
+	for a.links.connected.Has(c.site) {
+		exchangeMessages(a, b)
 	}
-	receiver.header.isBelowFloor, receiver.header.durable = false, order.Position{Epoch: 1, Timestamp: 7}
-	if needed := r.getNeededPosition(&receiver); needed != receiver.header.durable {
-		t.Fatalf("after the installation, the log is kept from %v, expected %v", needed, receiver.header.durable)
+	receiver := &a.peers[c.site].header
+	receiver.isBelowFloor, receiver.durable = true, order.Position{}
+	for range 3 {
+		receiver.snapshot = a.positions.stable
+		a.submitRequest("x")
+		passCloseDeadline(a, b)
+		a.makeDurable()
+		b.makeDurable()
+		exchangeMessages(a, b)
+		requireCondition(t, receiver.snapshot.IsBefore(a.positions.durable) && a.chooseFloor() == receiver.snapshot, "the log is kept exactly above the snapshot")
 	}
+	receiver.isBelowFloor, receiver.durable, receiver.snapshot = false, receiver.snapshot, order.Position{}
+	requireCondition(t, a.chooseFloor() == receiver.durable, "after the installation, the log is kept above the receiver's durable position")
 }
 
 func TestSilentSnapshotReceiverKeepsItsLog(t *testing.T) {

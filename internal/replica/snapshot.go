@@ -49,6 +49,12 @@ func (r *Replica) GetSnapshotSources() knowledge.SiteSet {
 	return sources
 }
 
+// SetSnapshotPosition states the position that a running transfer has reached, or zero. The peers keep the log above it,
+// however long the rest of the transfer and its installation take. It does not affect safety.
+func (r *Replica) SetSnapshotPosition(position order.Position) {
+	r.peers[r.site].header.snapshot = position
+}
+
 // InstallSnapshot continues from a peer's checkpoint, which must be after Status.Stable. The driver has
 // replaced the state machine's whole state with it, durably, since the last call to Step.
 func (r *Replica) InstallSnapshot(checkpoint Checkpoint) error {

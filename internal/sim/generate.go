@@ -143,8 +143,7 @@ func drawLimits(random *rand.Rand, siteCount int) replica.Limits {
 	limits.StoreFlushInterval = drawMilliseconds(random, 20, 100, 400, 1500)
 	limits.MaxRequests = drawElement(random, 8, limits.MaxRequests, limits.MaxRequests)
 	limits.WindowBytes = drawElement(random, 4<<10, 32<<10, limits.WindowBytes)
-	// The smallest value is the least with which an idle cluster's log outlasts a snapshot transfer.
-	limits.RetainedBytes = drawElement(random, siteCount*2<<10, siteCount*2<<10, siteCount*8<<10, limits.RetainedBytes)
+	limits.RetainedBytes = drawElement(random, 1, siteCount*2<<10, siteCount*8<<10, limits.RetainedBytes)
 	return limits
 }
 

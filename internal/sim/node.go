@@ -351,9 +351,11 @@ func (n *Node) fetchSnapshot() {
 		snapshot = source.machine.checkpoint
 	}
 	n.isFetchingSnapshot = true
+	n.replica.SetSnapshotPosition(snapshot.Position)
 	n.scheduleInRun(request.Delay+response.Delay+n.TransferLatency, func() {
 		n.deliverInput(func() {
 			n.isFetchingSnapshot = false
+			n.replica.SetSnapshotPosition(order.Position{})
 			n.finishBatch()
 			if !response.IsCut && n.GetStatus().Stable.IsBefore(snapshot.Position) {
 				c.tracef("site %d installs the snapshot of site %d at %s", n.site, source.site, formatPosition(snapshot.Position))
