@@ -2,7 +2,8 @@
 
 **Found by** a model that read the code.
 
-**Symptom.** In the node simulation, with the loop of one of three replicas blocked, `reconfigure` drained another.
+**Symptom.** In the node simulation, with the loop of one of three replicas blocked, `reconfigure` began to drain another. Only that
+replica's own refusal, which covers a bare majority and no margin, prevented its stop.
 
 **Cause.** It asked each node for a flag that the loop sets. A blocked loop leaves that flag as it was.
 

@@ -8,6 +8,6 @@
 
 **Fix.** An acceptor that fails a vote counts as unreachable for the rest of the request, and the error names it. Two [verified](membership-forks.md) sites need no flag.
 
-**Cost.** Each step still waits 15 s for the hung node, until it is stopped.
+**Cost.** Each step still waits 15 s for the hung node, until it is stopped. One replacement took under two minutes.
 
 **Test.** `nodesim.TestNodeWithHungDiskIsReplaced`.
