@@ -20,6 +20,7 @@ var mutations = slices.Concat(
 	progressMutations,
 	readMutations,
 	refundMutations,
+	rerouteMutations,
 	restoreMutations,
 	rollbackMutations,
 	retentionMutations,

@@ -95,7 +95,7 @@ type Partition struct {
 	drainEnd        time.Duration
 	failedSources   knowledge.SiteSet  // of snapshots
 	cancelFetch     context.CancelFunc // nil unless a snapshot transfer is running
-	upperEndTime    time.Duration      // of the last step whose interval had an upper end
+	impairments     impairments
 	admission       admission
 	executor        executor
 	group           operationGroup

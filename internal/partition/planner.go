@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -100,7 +101,8 @@ func (p *Partition) requestSwitch(ctx context.Context, current *replica.Configur
 // delay between live sites is unknown.
 func (p *Partition) GetSynthesisInput(live knowledge.SiteSet) (synthesis.Input, error) {
 	roundTrips, jitter, measured := p.options.Monitor.GetRoundTrips()
-	if !measured.HasAll(live) {
+	// A founding waits for every link, and so for its measurement.
+	if !measured.HasAll(live) && (p.GetStatus().Configuration == nil || !estimateRelayedRoundTrips(roundTrips, live)) {
 		return synthesis.Input{}, fmt.Errorf("%w: delays to %v are not measured yet",
 			replica.ErrNotReady, p.getNamedCluster().GetSiteNames(live&^measured))
 	}
@@ -114,6 +116,29 @@ func (p *Partition) GetSynthesisInput(live knowledge.SiteSet) (synthesis.Input, 
 		Live:         live,
 		ConflictRate: p.planner.traffic.getConflictRate(),
 	}, nil
+}
+
+// estimateRelayedRoundTrips gives each unmeasured link between sites, such as one that was cut before a restart, the
+// round trip through its best relay. It returns false if a link has none.
+func estimateRelayedRoundTrips(roundTrips [][]time.Duration, sites knowledge.SiteSet) bool {
+	for from := range sites.All() {
+		for to := range sites.Without(from).All() {
+			if roundTrips[from][to] != 0 {
+				continue
+			}
+			var relayed []time.Duration
+			for relay := range sites.All() {
+				if first, second := roundTrips[from][relay], roundTrips[relay][to]; first != 0 && second != 0 {
+					relayed = append(relayed, first+second)
+				}
+			}
+			if len(relayed) == 0 {
+				return false
+			}
+			roundTrips[from][to], roundTrips[to][from] = slices.Min(relayed), slices.Min(relayed)
+		}
+	}
+	return true
 }
 
 // GetWriteLatency returns the mean latency of the writes that this replica answered recently, or zero.

@@ -1,17 +1,11 @@
 package partition
 
 import (
-	"time"
-
 	"cmp"
 
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/replica"
 )
-
-// upperEndTimeout is how long a replica serves without an upper end of its interval, which relative deadlines and tokens need.
-// It exceeds the probe interval and round trip that follow one step of the wall clock.
-const upperEndTimeout = time.Second
 
 // IsServing reports whether the replica takes writes.
 func (p *Partition) IsServing() bool {
@@ -23,14 +17,8 @@ func (p *Partition) publishServing() {
 		p.isStandingBy = isStandingBy
 		p.options.Logger.Warn("a replica stands by while its processor, disk or network is far slower than its peers'", "is_standing_by", isStandingBy)
 	}
-	if p.interval.Latest != 0 {
-		p.upperEndTime = p.now.Monotonic
-	}
-	hasUsableClocks := p.now.Monotonic-p.upperEndTime < upperEndTimeout && !p.replica.IsClockAhead()
-	isServing := p.replica.IsServing() && !p.isStandingBy && p.now.Timestamp != 0
-	if wasServing := p.isServing.Swap(isServing && hasUsableClocks); wasServing && isServing && !hasUsableClocks {
-		p.options.Logger.Warn("the replica does not serve while it cannot bound the time, or its protocol clock is far ahead", "is_clock_ahead", p.replica.IsClockAhead())
-	}
+	isImpaired := p.checkImpairments()
+	p.isServing.Store(p.replica.IsServing() && !p.isStandingBy && p.now.Timestamp != 0 && !isImpaired)
 	p.replica.SetReturningRequests(!p.isServing.Load())
 }
 

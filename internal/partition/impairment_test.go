@@ -1,0 +1,80 @@
+package partition
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/vurelia/onetrip/internal/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/testutil"
+)
+
+// skewedMonitor adds skew to the protocol clock.
+type skewedMonitor struct {
+	Monitor
+	skew time.Duration
+}
+
+func (m skewedMonitor) Now() order.Timestamp { return m.Monitor.Now().Add(m.skew) }
+
+// waitForImpairment waits until p has stopped serving for a cause that contains expected, or serves if that is empty.
+func waitForImpairment(t *testing.T, p *Partition, expected string) {
+	t.Helper()
+	testutil.WaitUntil(t, fmt.Sprintf("the impairment is %q", expected), func() (isMet bool) {
+		testutil.RequireNoError(t, p.callOnLoop(t.Context(), func() error {
+			isMet = p.replica.IsServing() && p.IsServing() == (expected == "") && strings.Contains(p.impairments.loggedCause, expected)
+			return nil
+		}))
+		return isMet
+	})
+}
+
+func TestNeededVoterWithClockAheadDoesNotServe(t *testing.T) {
+	replicas := startReplicas(t, disktest.New(1), disktest.New(2), disktest.New(3))
+	ahead := replicas[2]
+	waitForImpairment(t, ahead, "")
+	testutil.RequireNoError(t, ahead.callOnLoop(t.Context(), func() error {
+		ahead.options.Monitor = skewedMonitor{ahead.options.Monitor, time.Minute}
+		return nil
+	}))
+	waitForImpairment(t, ahead, "protocol clock")
+	waitForImpairment(t, replicas[0], "")
+	waitForReply(t, replicas[0], "+OK", "SET", "key", "1")
+}
+
+func TestVoterWithBlockedStoreDoesNotServe(t *testing.T) {
+	disk := disktest.New(1)
+	replicas := startReplicas(t, disktest.New(2), disktest.New(3), disk)
+	blocked := replicas[2]
+	waitForImpairment(t, blocked, "")
+	isReleased := make(chan struct{})
+	releaseSyncs := sync.OnceFunc(func() { close(isReleased) })
+	defer releaseSyncs()
+	disk.SetHook(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSyncData || operation.Kind == errorfs.OpFileSync {
+			<-isReleased
+		}
+		return nil
+	})
+	var isBacklogged atomic.Bool
+	for batch := 0; !isBacklogged.Load(); batch++ {
+		if batch == 500 {
+			t.Fatalf("the store has no backlog after %d batches", batch)
+		}
+		words := []string{"MSET"}
+		for index := range 400 {
+			words = append(words, fmt.Sprint("{s}", batch, ":", index), strings.Repeat("x", 2000))
+		}
+		waitForReply(t, replicas[0], "+OK", words...)
+		blocked.inbox.addCall(func() { isBacklogged.Store(blocked.options.Machine.IsBacklogged()) })
+	}
+	waitForImpairment(t, blocked, "store")
+	releaseSyncs()
+	waitForImpairment(t, blocked, "")
+}

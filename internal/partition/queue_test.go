@@ -1,0 +1,32 @@
+package partition
+
+import (
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/router"
+)
+
+func TestNewSessionsDoNotStarveACostlyOperation(t *testing.T) {
+	// One cheap session arrives and one operation starts in each step, behind a queue of queueDelay.
+	const stepDuration, queueDelay = 5 * time.Millisecond, 300 * time.Millisecond
+	var queue fairQueue
+	startedCount := 0
+	for now := time.Duration(0); now < queueDelay+maxAdmissionWait/2; now += stepDuration {
+		queue.pushSubmission(&submission{session: router.Session{Number: 1 + uint64(now)}, arrivalTime: now, cost: 1})
+		if now == queueDelay {
+			queue.pushSubmission(&submission{arrivalTime: now, cost: 60})
+			queue.pushSubmission(&submission{arrivalTime: now, cost: 1})
+		}
+		if now >= queueDelay {
+			queue.serveNext(now, func(started *submission) {
+				if started.session.Number == 0 {
+					startedCount++
+				}
+			})
+		}
+	}
+	if startedCount != 2 {
+		t.Errorf("%d of the session's 2 operations start within %v", startedCount, maxAdmissionWait/2)
+	}
+}
