@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/router"
@@ -18,4 +19,18 @@ func TestSuddenOverloadAdmitsNoWriteThatTimesOut(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// The peer's delay is the one that it computes from steps of 100 ms, and not a multiple of the limiter's own target.
+func TestOnePeerWithLongStepsLowersTheLimit(t *testing.T) {
+	const stepDuration = 100 * time.Millisecond
+	var own, peer admissionDriver
+	for own.now < 20*time.Second {
+		peer.runSteps(stepDuration, stepDuration, 0)
+		own.peerDelays[0] = peer.getStepDelay()
+		own.runSteps(peer.now-own.now, 0, 0)
+	}
+	if own.getLimit() != minLimit {
+		t.Errorf("the limit is %d; expected %d", own.getLimit(), minLimit)
+	}
 }
