@@ -36,7 +36,11 @@ func (p *Partition) isLargeRead(operation *command.Operation) bool {
 }
 
 func (p *Partition) queueStaleRead(submitted *submission) {
-	if queue := &p.backgroundReads.queue; queue.hasCapacity(submitted.session, maxWaitingCount) {
+	maxCount := maxWaitingCount
+	if len(submitted.operation.Payload) < minBackgroundReadBytes { // The end of a time slice can leave nearly the whole inbox.
+		maxCount = maxQueuedSubmissions
+	}
+	if queue := &p.backgroundReads.queue; queue.hasCapacity(submitted.session, maxCount) {
 		submitted.arrivalTime, submitted.cost = p.now.Monotonic, submitted.operation.GetCost()
 		queue.pushSubmission(submitted)
 	} else {

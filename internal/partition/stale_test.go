@@ -77,3 +77,16 @@ func TestLargeStaleReadKeepsSessionOrderAsLinearizableRead(t *testing.T) {
 		t.Errorf("the start order is %v; expected [0 1 2]", startedIndexes)
 	}
 }
+
+// The large read waits for a reader, so the small ones queue behind it, as they do after the end of a time slice.
+func TestQueueTakesAsManySmallStaleReadsAsTheInbox(t *testing.T) {
+	driver := newUnstartedPartition(t)
+	driver.backgroundReads.runningCount.Store(maxBackgroundReads)
+	replyCount := 0
+	read := submission{operation: compileOperation(t, "STALEGET", "key"), done: func(router.Reply) { replyCount++ }}
+	arrived := slices.Repeat([]submission{read}, maxQueuedSubmissions+1)
+	arrived[0].operation = compileOperation(t, append([]string{"STALEGET"}, slices.Repeat([]string{"key"}, minBackgroundReadBytes)...)...)
+	if driver.startOperations(arrived); replyCount != 1 {
+		t.Errorf("%d of %d stale reads were refused; expected 1", replyCount, len(arrived))
+	}
+}

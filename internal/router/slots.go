@@ -46,7 +46,7 @@ func (r *Router) LearnSlots(table slotmap.Table) slotmap.Table {
 func (r *Router) GetSlotTable() slotmap.Table { return r.LearnSlots(nil) }
 
 // ListInterruptedPartitions returns the partitions whose replica at this site does not serve. Behind a link that is
-// opened on demand, it reports the state at the link's last use.
+// opened on demand, it reports the state at the link's last use, and keeps the link in use until the replica serves again.
 func (r *Router) ListInterruptedPartitions() []slotmap.PartitionID {
 	defer r.unlockCore()
 	return r.lockCore().listInterruptedPartitions()
@@ -64,6 +64,7 @@ func (c *core) listInterruptedPartitions() (interrupted []slotmap.PartitionID) {
 		}
 		if c.isInterrupted[id] {
 			interrupted = append(interrupted, id)
+			c.useLink(ownSite.link)
 		}
 	}
 	return interrupted

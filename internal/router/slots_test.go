@@ -27,3 +27,26 @@ func TestDeadNodeIsInterruptedForRouterThatNeverSawItServe(t *testing.T) {
 		expectInterrupted()
 	}
 }
+
+func TestReturnOfNodeBehindOnDemandLinkIsSeenWithoutRequests(t *testing.T) {
+	s := startSimulation(t, true)
+	expectInterrupted := func(expected ...slotmap.PartitionID) {
+		t.Helper()
+		var actual []slotmap.PartitionID
+		for range 2 * linkIdleTimeout / time.Second {
+			s.runFor(time.Second)
+			actual = s.nodes[0].core.listInterruptedPartitions()
+		}
+		if !slices.Equal(actual, expected) {
+			t.Errorf("partitions %v are interrupted; expected %v", actual, expected)
+		}
+	}
+	s.killNode(s.nodes[1])
+	s.nodes[0].core.probeSite()
+	expectInterrupted(1)
+	s.startNode(s.nodes[1])
+	expectInterrupted()
+	if c := s.nodes[0].core; c.isInUse(c.ownSiteRoutes[1].link) {
+		t.Error("the link stays in use although its partition serves")
+	}
+}

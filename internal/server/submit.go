@@ -59,8 +59,10 @@ func (c *connection) submitOperation(operation command.Operation) {
 // result of merge.
 func (c *connection) submitFanOut(operations []command.Operation, merge func(replies [][]byte) []byte) *fanOut {
 	if !c.waitForCapacity() {
-		c.queueReply(router.ReplyOverloaded.Data)
-		return &fanOut{replies: [][]byte{router.ReplyOverloaded.Data}}
+		refusal, r := &fanOut{replies: [][]byte{router.ReplyOverloaded.Data}}, c.startRequest()
+		r.fanOut = refusal
+		c.pipeline.appendComplete(r, router.ReplyOverloaded.Data)
+		return refusal
 	}
 	results := &fanOut{merge: merge, replies: make([][]byte, len(operations)), pendingCount: len(operations)}
 	r := c.queueOperations(results, operations...)

@@ -2,11 +2,13 @@ package server
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/router"
 )
 
 func TestTransactionState(t *testing.T) {
@@ -131,4 +133,31 @@ func TestReportedWatchFailureRefusesOnlyTransactionsThatItCouldGuard(t *testing.
 	client.runScript("WATCH a => OK")
 	server.connectClient().runScript("INCR a => 2")
 	client.runScript("MULTI => OK", "INCR a => QUEUED", "EXEC => nil")
+}
+
+// A new connection keeps fewer than readCount reads in flight, so the server itself refuses the WATCH.
+func TestWatchRefusedBehindFullPipelineDoesNotAbortTransactionInAnotherSlot(t *testing.T) {
+	const readCount = 300
+	memory, reads := newMemoryBackend(), newManualBackend()
+	server := startServerWithMaxWait(t, backendFunc(func(operation command.Operation, done func([]byte)) {
+		if operation.Kind == command.KindWrite {
+			memory.SubmitFrom(nil, operation, done)
+		} else {
+			reads <- done
+		}
+	}), 0)
+	client := server.connectClient()
+	client.sendCommands(append(slices.Repeat([]string{"GET a"}, readCount), "WATCH a")...)
+	server.waitUntilBlocked(func(p *pipeline) bool {
+		requestCount := 0
+		for r := p.head; r != nil; r = r.next {
+			requestCount++
+		}
+		return requestCount > readCount
+	})
+	for range len(reads) {
+		(<-reads)(router.ReplyOverloaded.Data)
+	}
+	client.expectReplies(slices.Repeat([]string{"OVERLOADED ..."}, readCount+1)...)
+	client.runScript("MULTI => OK", "INCR b => QUEUED", "EXEC => [1]")
 }
