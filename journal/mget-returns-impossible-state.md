@@ -31,6 +31,13 @@ Waiting until that position passes the site's last write would have kept read-yo
 **Cost.** An `MGET` or `EXISTS` of keys that are being written costs as much as a write of its size, and two round trips if the write arrives during its barrier.
 `STALEGET` of several keys can lack a write that its own site acknowledged a moment ago. A change in the journal takes 24 bytes more.
 
+Every site now executes such a read. A reviewer measured that with seven nodes on four cores, 14 writers, and `EXISTS` of keys that were being written, in runs of 6 s:
+
+| Readers | Second release | With the fix |
+| --- | --- | --- |
+| 28, of 5,000 keys, beside running tests | 1,196 reads; slowest write 0.26 s | 355 reads; slowest write 1.9 s, and 4 of 206 refused |
+| 2, of 16,000 values that exceed the cache | Median write 0.17 s, and 10 of 314 refused | Median write 0.61 s, and 16 of 120 refused. Beside another cluster, 9 got `-UNKNOWN` |
+
 **What remains.** The stable position is a prefix of the log, as a backup is. Log order and real time can differ for writes on different keys: in the second row above, and
 under early votes with protocol clocks that differ by more than a commit takes. So `STALEGET` is a snapshot, and still not linearizable.
 

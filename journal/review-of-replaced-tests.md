@@ -38,3 +38,13 @@ so `commitsSuccessor` sees it. Without witnesses the two rules are equal. The sa
 | --- | --- |
 | `transfer.TestRedisClusterImportDetectsChanges` | Redis's `MIGRATE` sends a relative TTL, so the test's own setup delayed a deadline by 1 to 2 ms. It now sets the deadline after the migration, and still compares exactly |
 | `cli.TestVerifyReportsAgreementAbsenceAndDifference` | The background comparison halted the wrong replica first. `verify` then listed it as not compared, and exited 0. A halted replica now fails `verify` |
+
+## The client front end and reads
+
+| Test | Verdict |
+| --- | --- |
+| `server.TestEverySlotIsShownOnOneServingNode` | A wrong rule was replaced: each node had named itself as the substitute. The counts are still exact |
+| `server.TestEveryCommandRequiresItsRole` | A wrong rule was replaced: a read-only user's `WATCH` must now be refused |
+| `partition.TestQueuedStaleReadStartsBeforeLaterOperationOfItsSession` | As strict on the session's order, and it now forbids a start without a free reader |
+| The booking checkers in `test/promises` | Stricter. Half of an expiring hold and a wrong counter reply are violations |
+| The mutations of an earlier barrier's reply, a queued stale read and a streamed batch | They remove the same rules as before |
