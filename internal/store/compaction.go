@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,8 +24,8 @@ const (
 	minSublevels = 4
 	// maxSublevels is the depth at which writes wait for a compaction.
 	maxSublevels = 4 * maxDeferredSublevels
-	// minGarbageBytes is the size of deleted rows that is deferred however small the store is.
-	minGarbageBytes = 64 << 20
+	// minReclaimedBytes is the size of the smallest store that is compacted for its tombstones.
+	minReclaimedBytes = 128 << 20
 )
 
 // yieldInterval bounds the yields of a compaction, since each can wake a thread.
@@ -62,17 +63,17 @@ func (c *compactionScheduler) runWorker(database *pebble.DB) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	for isCompacting := false; ; {
-		metrics := database.Metrics()
-		debt := c.computeDebt(metrics)
+		levels := c.listTables(database)
+		garbageDebt := computeGarbageDebt(slices.Concat(levels...))
+		debt := max(c.computeDebt(database), garbageDebt)
 		c.writePacer.bytesPerSecond.Store(debt.computeRate())
 		c.deletionPacer.bytesPerSecond.Store(deletionSpeedup * debt.computeRate())
 		if !isCompacting {
-			c.spans.splitSpans(c.listTables(database)[lastLevel])
-			hasGarbage := hasExcessGarbage(metrics)
-			if hasGarbage && !c.isReclaiming.Swap(true) {
+			c.spans.splitSpans(levels[lastLevel])
+			if garbageDebt >= 1 && !c.isReclaiming.Swap(true) {
 				c.worker.Go(func() { c.reclaimGarbage(ctx, database) })
 			}
-			isCompacting = (debt >= 1 || hasGarbage || c.isReclaiming.Load()) && database.Schedule(c)
+			isCompacting = (debt >= 1 || c.isReclaiming.Load()) && database.Schedule(c)
 		}
 		select {
 		case <-c.requests:
@@ -84,12 +85,20 @@ func (c *compactionScheduler) runWorker(database *pebble.DB) {
 	}
 }
 
-// hasExcessGarbage reports whether tombstones hide much of the store, which neither the depth nor the size of level 0 shows.
-// Pebble's estimate counts the tombstones as rows, so it can be a third of the lower levels when half of their rows are deleted.
-func hasExcessGarbage(metrics *pebble.Metrics) bool {
-	level0Bytes := metrics.Levels[0].TablesSize
-	lowerBytes := metrics.Total().TablesSize - level0Bytes
-	return int64(metrics.Table.Garbage.PointDeletionsBytesEstimate) >= max(lowerBytes/3, level0Bytes, minGarbageBytes)
+// computeGarbageDebt reaches 1 when tombstones hide half of the rows, which neither the depth nor the size of level 0 shows.
+func computeGarbageDebt(tables []pebble.SSTableInfo) compactionDebt {
+	if sumTableBytes(tables) < minReclaimedBytes {
+		return 0
+	}
+	var entryCount, tombstoneCount uint64
+	for index := range tables {
+		statistics := &tables[index].TableStats
+		if statistics.NumEntries == 0 { // Pebble loads them in the background.
+			return 0
+		}
+		entryCount, tombstoneCount = entryCount+statistics.NumEntries, tombstoneCount+statistics.NumDeletions
+	}
+	return 2 * compactionDebt(tombstoneCount) / compactionDebt(max(entryCount-tombstoneCount, tombstoneCount, 1))
 }
 
 // reclaimGarbage requests manual compactions, because Pebble picks none for a level 0 below minSublevels.
@@ -106,8 +115,8 @@ func (c *compactionScheduler) listTables(database *pebble.DB) (levels [][]pebble
 	return levels
 }
 
-func (c *compactionScheduler) computeDebt(metrics *pebble.Metrics) compactionDebt {
-	levels := &metrics.Levels
+func (c *compactionScheduler) computeDebt(database *pebble.DB) compactionDebt {
+	levels := &database.Metrics().Levels
 	var lowerBytes int64
 	var debt compactionDebt
 	for level := 1; level <= lastLevel; level++ {

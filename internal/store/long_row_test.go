@@ -2,10 +2,13 @@ package store
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/knownissue"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 func TestReadOfLongRowSkipsOlderVersions(t *testing.T) {
@@ -44,4 +47,26 @@ func TestReadOfLongRowPrefersTheRuns(t *testing.T) {
 		}
 		s.Flush()
 	}
+}
+
+func TestScanOfLongRowsHoldsFewBlocks(t *testing.T) {
+	const maxBlockBytes = 8 * command.MaxValueBytes
+	s, value := openEvictedStore(t, disktest.New(1)), make([]byte, command.MaxValueBytes)
+	for range eagerSublevels / 2 {
+		s.Apply([]Write{{Key: buildOrderKey(0), Value: value}}, nil)
+		s.Flush()
+	}
+	g := s.(*pebbleStore).acquireCurrent()
+	defer g.releaseReference()
+	iterator, _, err := g.openIterator(nil)
+	testutil.RequireNoError(t, err)
+	iterator.First()
+	blockBytes := iterator.Stats().InternalStats.BlockBytes
+	testutil.RequireNoError(t, iterator.Close())
+	knownissue.ExpectFailure(t, func() error {
+		if blockBytes > maxBlockBytes {
+			return fmt.Errorf("an iterator loads %d bytes for its first row, expected at most %d", blockBytes, maxBlockBytes)
+		}
+		return nil
+	})
 }
