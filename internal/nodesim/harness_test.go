@@ -89,7 +89,9 @@ func runChildProcess(t *testing.T, testName string, seed uint64) string {
 	if err != nil || !strings.Contains(string(output), "--- PASS: "+testName) {
 		t.Errorf("the simulation ended with error %v; repeat it with: make simulation SIMULATION_FLAGS='-run %s -seed %d'", err, testName, seed)
 	}
-	t.Logf("%s", output)
+	if t.Logf("%s", output); strings.Contains(string(output), ": known issue, ") {
+		t.Skip("known issue") // A skip inside a bubble leaves its test passing.
+	}
 	return string(output)
 }
 
