@@ -13,12 +13,13 @@ It also ignored which acceptors the scheme needs, and the distant ones rejected 
 
 ## Fix
 
-The upper end is raised to the expected arrival at the last acceptor of the nearest alternative, plus at most 50 ms and a flush interval, plus any queueing.
-No hold was then confirmed 320 ms late, and the writes took 243 to 261 ms.
+The upper end is raised to the expected arrival at the farthest connected site, plus at most 50 ms and a flush interval, plus any queueing.
 
-## Cost
+## Failed attempt
 
-A site that is not needed rejects more often. In two alternating runs of 12 s, with 3,000 booking writes a second on ring7, rejections rose from 319 and 231 to 5,544 and 4,919. Retried writes were 10 and 0 before, and 0 and 1 after.
+Covering only the nearest alternative's acceptors passed both cases, but the other sites then rejected, and a failover needs their votes.
+`TestFault11MinorityRefusesUntilPartitionHeals` failed with a write of over 1 s; it now passes 16 seeds. A run without faults had hidden that.
+In two alternating runs of 12 s, with 3,000 booking writes a second on ring7, rejections rose from 319 and 231 to 5,544 and 4,919. Retried writes were 10 and 0 before, and 0 and 1 after.
 
 ## What remains
 
@@ -26,4 +27,4 @@ The margin is beyond the promised round trip. Without it, any delay of a sync wo
 
 ## Tests
 
-`TestStampCoversTheAcceptorsThatItsSchemeNeeds`, `TestUpperEndCoversTheTransitOnce`. `TestRelativeDeadlineIsAtMostOneRoundTripLate` is expected to fail.
+`TestStampCoversTheTransitToTheFarthestPeer`, `TestUpperEndCoversTheTransitOnce`. `TestRelativeDeadlineIsAtMostOneRoundTripLate` is expected to fail.

@@ -1,10 +1,6 @@
 package replica
 
-import (
-	"time"
-
-	"github.com/vurelia/onetrip/internal/knowledge"
-)
+import "time"
 
 const (
 	// These bound how much later a key expires because of rule T9, without and with queueing.
@@ -22,34 +18,25 @@ type Stamper interface {
 	IsStampOutdated(stamped []byte) bool
 }
 
-// GetStampMargin returns how long a proposal of this site is expected to travel to the last acceptor that it needs, and
+// GetStampMargin returns how long a proposal of this site is expected to travel to the farthest peer, whose vote a failover may need, and
 // a margin for its sync and its queueing. Any values are safe: lower ones cause retries, and higher ones delay expiry.
 func (r *Replica) GetStampMargin() (transitTime, margin time.Duration) {
 	e, peers := r.epochs.getLatest(), r.links.getConnectedPeers()
 	if e == nil || peers == 0 {
 		return 0, 0
 	}
-	s, roundTrip := e.getStream(r.site, mainLane), r.getLongestRoundTrip(peers)
-	for _, alternative := range s.role.Requirement {
-		if acceptors := alternative.Acceptors.Without(r.site); peers.HasAll(acceptors) {
-			roundTrip = min(roundTrip, r.getLongestRoundTrip(acceptors))
-		}
+	var roundTrip time.Duration
+	for site := range peers.All() {
+		roundTrip = max(roundTrip, r.peers[site].delay.GetRoundTrip())
 	}
-	if s.origin != r.site { // The delegate's path to an acceptor is at most that through this site.
-		roundTrip += 2 * r.peers[s.origin].delay.GetRoundTrip()
+	if delegate := e.getStream(r.site, mainLane).origin; delegate != r.site { // Its path to an acceptor is at most that through this site.
+		roundTrip += 2 * r.peers[delegate].delay.GetRoundTrip()
 	}
 	margin = min(roundTrip, baseStampMargin) + r.limits.StatusInterval
 	if r.requests.count > busyRequestCount && len(r.requests.timeouts) > 0 {
 		margin = max(margin, r.now.Monotonic-r.requests.timeouts[0].arrivalTime-max(roundTrip-margin, 0))
 	}
 	return min(roundTrip/2, r.roundTimeout), min(margin, maxStampMargin)
-}
-
-func (r *Replica) getLongestRoundTrip(peers knowledge.SiteSet) (longest time.Duration) {
-	for site := range peers.All() {
-		longest = max(longest, r.peers[site].delay.GetRoundTrip())
-	}
-	return longest
 }
 
 // hasOutdatedStamp is false at the site that stamped p, whose clock had not passed the stamp at that time.

@@ -86,8 +86,8 @@ func TestSealCommitsNoOutdatedStamp(t *testing.T) {
 }
 
 // getStampMargin returns that of site 0, whose round trips to the other sites are 200 and 400 ms.
-func getStampMargin(t *testing.T, plan Plan) (transitTime, margin time.Duration) {
-	a, _, _ := startNodes(t, plan)
+func getStampMargin(t *testing.T) (transitTime, margin time.Duration) {
+	a, _, _ := startNodes(t, buildTestPlan(false))
 	a.roundTimeout = time.Second
 	for site := 1; site < testSiteCount; site++ {
 		a.peers[site].delay = peerdelay.Estimator{}
@@ -96,20 +96,15 @@ func getStampMargin(t *testing.T, plan Plan) (transitTime, margin time.Duration)
 	return a.GetStampMargin()
 }
 
-func TestStampCoversTheAcceptorsThatItsSchemeNeeds(t *testing.T) {
-	for expected, plan := range map[time.Duration]Plan{
-		100 * time.Millisecond: buildTestPlan(false),
-		200 * time.Millisecond: buildTestPlan(false, knowledge.NewFullSiteSet(testSiteCount)),
-	} {
-		if transitTime, margin := getStampMargin(t, plan); transitTime != expected || margin > 60*time.Millisecond {
-			t.Errorf("the transit is %v and the margin %v; expected %v and at most 60 ms", transitTime, margin, expected)
-		}
+func TestStampCoversTheTransitToTheFarthestPeer(t *testing.T) {
+	if transitTime, margin := getStampMargin(t); transitTime != 200*time.Millisecond || margin > 60*time.Millisecond {
+		t.Errorf("the transit is %v and the margin %v; expected 200 ms and at most 60 ms", transitTime, margin)
 	}
 }
 
 // The two ends of the interval already make a deadline a round trip late.
 func TestRelativeDeadlineIsAtMostOneRoundTripLate(t *testing.T) {
-	_, margin := getStampMargin(t, buildTestPlan(false))
+	_, margin := getStampMargin(t)
 	knownissue.ExpectFailure(t, func() error {
 		if margin > 0 {
 			return fmt.Errorf("a relative deadline passes %v more than a round trip late", margin)
