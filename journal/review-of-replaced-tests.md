@@ -48,3 +48,16 @@ so `commitsSuccessor` sees it. Without witnesses the two rules are equal. The sa
 | `partition.TestQueuedStaleReadStartsBeforeLaterOperationOfItsSession` | As strict on the session's order, and it now forbids a start without a free reader |
 | The booking checkers in `test/promises` | Stricter. Half of an expiring hold and a wrong counter reply are violations |
 | The mutations of an earlier barrier's reply, a queued stale read and a streamed batch | They remove the same rules as before |
+
+## Tests of transfers that changed after 387382e
+
+Checked by a model that wrote none of them.
+
+| Test | Verdict |
+| --- | --- |
+| `TestFileImport`, `TestRedisImport` | Stricter. They accepted exit 0 with a key missing. They still show that a resumed import skips work, and now require the error and a complete next run |
+| `TestRedisImportDetectsChanges` | As strict. It passes `--continues` for a changed address, and expects the same keys |
+| `TestJobIsNotResumedAfterItsTokensExpire` | As strict for the jobs that still expire. `TestRestoreResumesAfterSeveralDays` covers the others |
+| `startReplica` | It only waits for Redis to finish its synchronization |
+
+`TestOvertakenRestoreWritesNothing` fails without the fence, but passed without the second read of the job. It now has a case for that.

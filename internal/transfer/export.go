@@ -36,11 +36,16 @@ type export struct {
 // instant, and returns their number.
 func Export(ctx context.Context, options Options, prefix []byte, output io.Writer) (lineCount int64, err error) {
 	e := &export{output: output}
+	unlockFile, err := lockFile(ctx, output)
+	defer unlockFile()
 	defer func() {
 		if err != nil && e.withheld == nil {
 			_, _ = io.WriteString(output, "{") // The output may be appended to that of another export.
 		}
 	}()
+	if err != nil {
+		return 0, err
+	}
 	d, keyCount, err := prepareDownload(ctx, options)
 	if err != nil {
 		return 0, err

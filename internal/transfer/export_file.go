@@ -1,10 +1,14 @@
 package transfer
 
 import (
+	"context"
+	"errors"
 	"io"
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/vurelia/onetrip/internal/timer"
 )
 
 // A full disk or a fatal signal can cut a write to a regular file at any page, and so at the end of a line. An export
@@ -31,6 +35,26 @@ func extendFile(output io.Writer, byteCount int) error {
 		return err
 	}
 	return file.Truncate(offset + int64(byteCount))
+}
+
+// lockFile waits until no other export writes to output, if that is a regular file: without O_APPEND, two would write
+// at the same offset. Unlike flock, a record lock also excludes a process that has inherited the same descriptor.
+// unlockFile is never nil.
+func lockFile(ctx context.Context, output io.Writer) (unlockFile func(), _ error) {
+	file, _ := findRegularFile(output)
+	if file == nil {
+		return func() {}, nil
+	}
+	setLock := func(lockType int16) error {
+		return os.NewSyscallError("lock the output", unix.FcntlFlock(file.Fd(), unix.F_SETLK, &unix.Flock_t{Type: lockType}))
+	}
+	return func() { _ = setLock(unix.F_UNLCK) }, timer.PollUntil(ctx, retryDelay, func() (bool, error) {
+		err := setLock(unix.F_WRLCK)
+		if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EACCES) {
+			return false, nil
+		}
+		return true, err
+	})
 }
 
 // suspendAppendMode moves to the end of a regular file with O_APPEND and clears that flag, which would

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/testutil"
@@ -40,6 +41,31 @@ func TestExportToFileIsWholeOrInvalid(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	expected := append(slices.Repeat(c.exportLines(""), 3), "\n")
 	requireEqualLines(t, slices.Sorted(strings.Lines(string(content))), slices.Sorted(slices.Values(expected)))
+}
+
+func TestConcurrentExportsToOneFileKeepEveryLine(t *testing.T) {
+	c, path := startCluster(t, 1), filepath.Join(t.TempDir(), "keys.jsonl")
+	c.runCommands([]any{"SET", "a", "free"}, []any{"SET", "b", "free"})
+	output, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	testutil.RequireNoError(t, err)
+	second := exec.CommandContext(t.Context(), "sh", "-c", `exec "$0" export --address "$1" --prefix b >> "$2"`, clustertest.BuildExecutable(t), c.getOptions(0).Client.Address, path)
+	var secondErr error
+	finished := make(chan struct{})
+	_, err = Export(t.Context(), c.suspendBefore(func(r recordedRequest) bool { return r.isPostTo("/data/read") }, func() {
+		go func() {
+			secondErr = second.Run()
+			close(finished)
+		}()
+		select {
+		case <-finished:
+		case <-time.After(2 * time.Second): // The second export waits for the first. The result must not depend on this delay.
+		}
+	}), []byte("a"), output)
+	testutil.RequireNoError(t, err)
+	testutil.ReceiveValue(t, finished)
+	content, err := os.ReadFile(path)
+	testutil.RequireNoError(t, errors.Join(err, secondErr, output.Close()))
+	requireEqualLines(t, slices.Sorted(strings.Lines(string(content))), c.exportLines(""))
 }
 
 // A node of release 358d835 sends the same row streams as its backup holds.

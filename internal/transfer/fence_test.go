@@ -197,6 +197,18 @@ func TestOvertakenRestoreWritesNothing(t *testing.T) {
 			requireEqualLines(t, c.exportLines(""), nil) // An export also fails while clients are refused.
 		})
 	}
+
+	shared.runSubtest("between the check for keys and the read of the fence", func(t *testing.T, c *testCluster) {
+		isFenceRead := func(r recordedRequest) bool {
+			return bytes.Contains(r.body, []byte(command.GetFenceRowName(restoreJobName)))
+		}
+		_, err := RestoreBackup(t.Context(), c.suspendBefore(isFenceRead, func() {
+			c.runExecutable(0, "restore", "--input", directory)
+			c.runCommands([]any{"DEL", "order"}, []any{"SET", "refund", "paid"})
+		}), directory)
+		testutil.RequireError(t, err, "the cluster is not empty")
+		requireEqualLines(t, c.exportLines(""), []string{buildLines("paid", "refund")})
+	})
 }
 
 func TestDelayedRequestsOfFinishedRestoreHaveNoEffect(t *testing.T) {

@@ -68,9 +68,15 @@ func startImportJob(ctx context.Context, c *cluster, options ImportOptions, sour
 			fmt.Fprintf(c.Progress, "%s has %d of this source's keys; it counts as another source, so its other keys stay\n", other.describeImport(), other.sharedCount)
 		}
 	}
-	if !previous.IsFinished && previous.Progress.Checksum == plan.checksum && previous.Version == jobVersion && !previous.isExpired() {
+	// The final comparison omits the counters that the source lacks, so only a current targetCheck protects them.
+	hasExternalCounters := len(plan.externalCounters) > 0
+	needsRestart := previous.isExpired() || hasExternalCounters && previous.Progress.IsCheckOutdated
+	if !previous.IsFinished && previous.Progress.Checksum == plan.checksum && previous.Version == jobVersion && !needsRestart {
 		fmt.Fprintf(c.Progress, "resuming the import that began at %s\n", previous.StartTime.Format(time.RFC3339))
-		return previous.job, true, checkLaterHolds(ctx, c, options, plan)
+		if err := checkLaterHolds(ctx, c, options, plan); err != nil {
+			return nil, false, err
+		}
+		return previous.job, true, excludeOtherImports(ctx, c, previous.job, plan)
 	}
 	if !previous.IsFinished && (source.isDatabase || previous.sharedCount > 0 || options.Continues != "") {
 		check.previous = previous
@@ -78,18 +84,56 @@ func startImportJob(ctx context.Context, c *cluster, options ImportOptions, sour
 	if err := check.prepareCluster(ctx); err != nil {
 		return nil, false, err
 	}
-	j := c.newJob(previous.name, jobProgress{Checksum: plan.checksum, Slots: plan.slots, Location: source.location})
+	j := c.newJob(previous.name, jobProgress{Checksum: plan.checksum, Slots: plan.slots, Location: source.location, IsCheckOutdated: hasExternalCounters})
 	j.fence = previous.fence
-	return j, false, replaceImportJob(ctx, c, previous.job, j, plan)
+	if err := replaceImportJob(ctx, c, previous.job, j, plan, check.inheritedContents); err != nil {
+		return nil, false, err
+	}
+	if err := excludeOtherImports(ctx, c, j, plan); err != nil || !hasExternalCounters {
+		return j, false, err
+	}
+	// Another import may have run between the first check and the storing of j.
+	if err := (&targetCheck{cluster: c, options: options, plan: plan}).checkConflicts(ctx); err != nil {
+		return nil, false, err
+	}
+	j.Progress.IsCheckOutdated = false
+	return j, false, j.saveState(ctx, c)
+}
+
+// excludeOtherImports ends each other import that shares a key with plan, and marks its check as outdated. j must be
+// stored and have its fence, so that of two imports that start together, at least one finds the other.
+func excludeOtherImports(ctx context.Context, c *cluster, j *job, plan *importPlan) error {
+	names, err := listOpenImports(ctx, c)
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.DeleteFunc(names, func(name []byte) bool { return string(name) == j.name }) {
+		other, err := loadImport(ctx, c, string(name), plan)
+		if err == nil && other.sharedCount > 0 {
+			other, err = supersedeImport(ctx, c, other, plan)
+		}
+		if err == nil && other.sharedCount > 0 { // It is 0 if that import has finished meanwhile.
+			other.Progress.IsCheckOutdated = true
+			err = other.saveState(ctx, c)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func listOpenImports(ctx context.Context, c *cluster) (jobNames [][]byte, _ error) {
+	return queryCluster(ctx, c, func(client admin.Client, ctx context.Context) ([][]byte, error) {
+		return client.ListJobStates(ctx, openImportPrefix)
+	})
 }
 
 // findEarlierImports returns the job that an import of plan succeeds or resumes: the one with continuedID, one with
 // the same content, or else that of the source's location. others are the remaining unfinished ones that share a key with plan.
 func findEarlierImports(ctx context.Context, c *cluster, continuedID string, source sourceDescription, plan *importPlan) (previous *earlierImport, others []*earlierImport, _ error) {
 	names := []string{fmt.Sprintf("%s%.16x", importJobPrefix, sha256.Sum256([]byte(cmp.Or(source.location, plan.checksum))))}
-	listed, err := queryCluster(ctx, c, func(client admin.Client, ctx context.Context) ([][]byte, error) {
-		return client.ListJobStates(ctx, openImportPrefix)
-	})
+	listed, err := listOpenImports(ctx, c)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -149,8 +193,8 @@ func supersedeImport(ctx context.Context, c *cluster, earlier *earlierImport, pl
 }
 
 // replaceImportJob stores j, and deletes the rows of previous.
-func replaceImportJob(ctx context.Context, c *cluster, previous, j *job, plan *importPlan) error {
-	err := j.writePages(ctx, c, plan)
+func replaceImportJob(ctx context.Context, c *cluster, previous, j *job, plan *importPlan, inheritedContents []uint64) error {
+	err := j.writePages(ctx, c, plan, inheritedContents)
 	if err == nil && previous.Version == unfencedJobVersion && !previous.IsFinished { // It may have paused the sweep of any slot.
 		err = resumeSweep(ctx, c, j, listAllSlots())
 	}

@@ -29,8 +29,8 @@ func (j *job) getPageName(index int) string {
 
 func (j *job) countPages() int { return j.Progress.NamePageCount + j.Progress.ContentPageCount }
 
-// writePages stores the pages of plan and counts them in j. It also lists j under openImportPrefix.
-func (j *job) writePages(ctx context.Context, c *cluster, plan *importPlan) (err error) {
+// writePages stores the pages of plan and of inheritedContents, and counts them in j. It also lists j under openImportPrefix.
+func (j *job) writePages(ctx context.Context, c *cluster, plan *importPlan, inheritedContents []uint64) (err error) {
 	rows := []command.Row{command.NewJobRow(openImportPrefix+j.name, []byte(j.name), j.StartTime.Add(admin.JobLifetime).UnixMilli())}
 	flushRows := func() {
 		if err == nil {
@@ -47,6 +47,9 @@ func (j *job) writePages(ctx context.Context, c *cluster, plan *importPlan) (err
 	}
 	for page := range slices.Chunk([]uint64(plan.names), hashesPerPage) {
 		addPage(page, &j.Progress.NamePageCount)
+	}
+	for page := range slices.Chunk(inheritedContents, hashesPerPage) {
+		addPage(page, &j.Progress.ContentPageCount)
 	}
 	var contents []uint64
 	for segment := 0; segment < segmentCount && err == nil; segment++ {

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
 
@@ -88,6 +89,48 @@ func TestImportAppliesEachRefundOnce(t *testing.T) {
 		_, err := importFile(t.Context(), c.interceptResponses("/data/write", func(*http.Response) { runOther() }), path, io.Discard)
 		testutil.RequireError(t, err, "another import of this source has started")
 		c.expectFinalStock("f", "100")
+	})
+}
+
+func TestOverlappingImportsRefundExternalCounterOnce(t *testing.T) {
+	shared, past := startCluster(t, 1), time.Now().Add(-time.Hour)
+
+	shared.runSubtest("an import resumes if no other has run", func(t *testing.T, c *testCluster) {
+		path := writeInput(t, buildHoldLines("a", 1, past))
+		c.replayRequest(c.cancelBefore(recordedRequest.isChunk, bindImport(path)))
+		c.expectFinalStock("a", "1")
+		requireContains(t, c.runExecutable(0, "import", "--input", path), "resuming")
+		c.expectFinalStock("a", "1")
+	})
+
+	shared.runSubtest("another import stores the hold before the first resumes", func(t *testing.T, c *testCluster) {
+		hold := buildHoldLines("b", 1, past)
+		path := writeInput(t, hold+buildLines("paid", "{b}order"))
+		c.cancelBefore(recordedRequest.isChunk, bindImport(path))
+		testutil.RequireNoError(t, bindImport(writeInput(t, hold))(t.Context(), c.getOptions(0)))
+		c.expectFinalStock("b", "1")
+		testutil.RequireError(t, bindImport(path)(t.Context(), c.getOptions(0)), "could make a refund count twice")
+		c.expectFinalStock("b", "1")
+	})
+
+	isJobWrite := func(r recordedRequest) bool { return r.hasMode(command.RowModeOverwrite) }
+	shared.runSubtest("a copy is imported between the check and the job's record", func(t *testing.T, c *testCluster) {
+		hold := buildHoldLines("c", 1, past)
+		err := bindImport(writeInput(t, hold))(t.Context(), c.suspendBefore(isJobWrite, func() {
+			c.runExecutable(0, "import", "--input", writeInput(t, hold))
+			c.expectFinalStock("c", "1")
+		}))
+		testutil.RequireError(t, err, "could make a refund count twice")
+		c.expectFinalStock("c", "1")
+	})
+
+	shared.runSubtest("the import of a copy starts at that time, and its chunk is delayed", func(t *testing.T, c *testCluster) {
+		hold, delayed := buildHoldLines("d", 1, past), make(chan recordedRequest, 1)
+		testutil.RequireNoError(t, bindImport(writeInput(t, hold))(t.Context(), c.suspendBefore(isJobWrite, func() {
+			delayed <- c.cancelBefore(recordedRequest.isChunk, bindImport(writeInput(t, hold)))
+		})))
+		requireContains(t, c.replayRequest(testutil.ReceiveValue(t, delayed)), "superseded")
+		c.expectFinalStock("d", "1")
 	})
 }
 

@@ -52,6 +52,19 @@ func TestImportDeletesOnlyWhatItsSourceStored(t *testing.T) {
 		c.expectReply("[new <nil>]", "MGET", "{b}1", "{b}lost")
 	})
 
+	shared.runSubtest("a second interrupted import had another value for the lost key", func(t *testing.T, c *testCluster) {
+		path := c.interruptImport("{d}kept", "{d}lost")
+		testutil.RequireNoError(t, os.WriteFile(path, []byte(buildLines("new", "{d}kept", "{d}lost")), 0o600))
+		c.cancelBefore(recordedRequest.isChunk, bindImport(path))
+		testutil.RequireNoError(t, os.WriteFile(path, []byte(buildLines("new", "{d}kept")), 0o600))
+		source, err := OpenFileSource(path)
+		testutil.RequireNoError(t, err)
+		defer func() { _ = source.Close() }()
+		_, err = Import(t.Context(), ImportOptions{Options: c.getOptions(0), StaleKeys: StaleKeysDelete, Rejections: io.Discard}, source)
+		testutil.RequireNoError(t, err)
+		requireEqualLines(t, c.exportLines("{d}"), []string{buildLines("new", "{d}kept")})
+	})
+
 	shared.runSubtest("clients write lost keys before and after the check", func(t *testing.T, c *testCluster) {
 		path := c.interruptImport("{c}kept", "{c}lost:before", "{c}lost:later", "{c}lost:unchanged")
 		c.runCommands([]any{"SET", "{c}lost:before", "client"})

@@ -54,6 +54,9 @@ type targetCheck struct {
 
 	mutex     sync.Mutex
 	staleRows []command.Row
+	// inheritedContents has the hashContent of the source's keys that are as previous stored them. They stay so if
+	// this import is interrupted too.
+	inheritedContents []uint64
 	// modifiedCount is the number of keys that only previous has, and that are not as it stored them.
 	modifiedCount int
 	// ambiguous, unless nil, is one of similarImports that has stored a key which the source lacks.
@@ -86,6 +89,20 @@ func (t *targetCheck) prepareCluster(ctx context.Context) error {
 			return err
 		}
 	}
+	switch err := t.checkConflicts(ctx); {
+	case err != nil:
+		return err
+	case t.ambiguous != nil:
+		return fmt.Errorf("%s shares %d keys with this source, and has stored the listed ones too; if it is the same source, pass --continues %s --stale-keys delete; to keep them, pass --stale-keys keep",
+			t.ambiguous.describeImport(), t.ambiguous.sharedCount, t.ambiguous.getImportID())
+	case len(t.staleRows)+t.modifiedCount > 0 && t.options.StaleKeys == StaleKeysRefuse:
+		return fmt.Errorf("the cluster has %d keys that the source has lost since an unfinished import; pass --stale-keys delete or --stale-keys keep", len(t.staleRows)+t.modifiedCount)
+	}
+	return t.cluster.writeRowsInMode(ctx, t.fence, command.RowModeDeleteEqual, rand.Text(), t.staleRows)
+}
+
+// checkConflicts scans the cluster before the import's first chunk, and fails if that could repeat or lose a refund.
+func (t *targetCheck) checkConflicts(ctx context.Context) error {
 	if err := t.scanCluster(ctx, admin.RowRead{IsRefundsOnly: len(t.listEarlierImports()) == 0 && len(t.plan.externalCounters) == 0}); err != nil {
 		return err
 	}
@@ -94,13 +111,8 @@ func (t *targetCheck) prepareCluster(ctx context.Context) error {
 		return err
 	case t.conflictCount > 0:
 		return fmt.Errorf("%d keys of the cluster, such as the listed ones, could make a refund count twice or be lost; delete them first, or import into a cluster without them", t.conflictCount)
-	case t.ambiguous != nil:
-		return fmt.Errorf("%s shares %d keys with this source, and has stored the listed ones too; if it is the same source, pass --continues %s --stale-keys delete; to keep them, pass --stale-keys keep",
-			t.ambiguous.describeImport(), t.ambiguous.sharedCount, t.ambiguous.getImportID())
-	case len(t.staleRows)+t.modifiedCount > 0 && t.options.StaleKeys == StaleKeysRefuse:
-		return fmt.Errorf("the cluster has %d keys that the source has lost since an unfinished import; pass --stale-keys delete or --stale-keys keep", len(t.staleRows)+t.modifiedCount)
 	}
-	return t.cluster.writeRowsInMode(ctx, t.fence, command.RowModeDeleteEqual, rand.Text(), t.staleRows)
+	return nil
 }
 
 var errLaterHolds = errors.New("stop the sale, delete those holds or let them expire, and import again")
@@ -182,6 +194,8 @@ func (t *targetCheck) checkRow(row command.Row, nowMilliseconds int64) error {
 		if isStale, err := t.checkStaleKey(key, row); isStale || err != nil {
 			return err
 		}
+	case t.previous != nil && t.previous.hasStored(key):
+		t.inheritedContents = append(t.inheritedContents, hashContent(key))
 	}
 	if _, isCounter := t.plan.externalCounters[string(key.Name)]; isCounter {
 		t.storedCounters = append(t.storedCounters, string(key.Name))

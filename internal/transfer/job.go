@@ -55,6 +55,8 @@ type jobProgress struct {
 	NamePageCount int `json:"name_page_count,omitempty"`
 	// ContentPageCount is the number of further job rows, with the results of hashContent.
 	ContentPageCount int `json:"content_page_count,omitempty"`
+	// IsCheckOutdated means that another import may have written this one's keys since its targetCheck.
+	IsCheckOutdated bool `json:"is_check_outdated,omitempty"`
 	// Location is that of an import's source.
 	Location string `json:"location,omitempty"`
 }

@@ -1,0 +1,22 @@
+# A resumed import repeated the refund of another import
+
+## Symptom
+
+Found by a model that tested the fixes of transfers. An import was interrupted. Another file's import stored one of its holds, which expired and refunded a counter that was only in the cluster.
+The first import then resumed, stored the hold again and exited 0, with 101 of 100 seats.
+
+## Cause
+
+A resumed import relies on the check at its job's start, since it cannot tell its own refunds from others. The second import had outdated that check, and the final comparison covers only the source's counters.
+
+## Fix
+
+Before its first chunk, an import marks each unfinished import with which it shares a key. A marked import that refunds counters outside its source starts anew, with the whole check.
+
+## Cost
+
+That check also refuses the holds that the marked import has stored itself. Every other import still resumes.
+
+## Test
+
+`TestOverlappingImportsRefundExternalCounterOnce`.
