@@ -7,3 +7,6 @@ ingestion could take the runs first. The runner also used cached test results, w
 
 **Fix.** `store.TestStreamedBatchOverridesPendingRun` calls the streamed path directly, and asserts that one run is pending. The runner passes `-count=1` and a fixed seed,
 and runs each test once on the original source.
+
+A reviewer later saw "rule 10: a keyless read takes an import above the checkpoint" survive the 150 seeds of `sim.TestHandoverSeeds`.
+`replica.TestRule10KeylessReadWaitsUntilImportIsStable` now constructs that state.

@@ -297,7 +297,7 @@ var protocolMutations = []mutation{
 		"sim.TestRule10RequestsWaitForImportInSessionOrder"},
 	{"rule 10: a keyless read takes an import above the checkpoint", "replica/ownership.go",
 		"needsCheckpoint || ", "",
-		"sim.TestHandoverSeeds"},
+		"replica.TestRule10KeylessReadWaitsUntilImportIsStable"},
 	{"rule 10: the issuing epoch's fence is ignored", "replica/ownership.go",
 		"max(r.epochs.fenced, r.epochs.issuing, r.positions.frontier.Epoch)", "max(r.epochs.fenced, r.positions.frontier.Epoch)",
 		"sim.TestHandoverSeeds"},
