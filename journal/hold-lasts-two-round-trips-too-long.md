@@ -13,18 +13,19 @@ It also ignored which acceptors the scheme needs, and the distant ones rejected 
 
 ## Fix
 
-The upper end is raised to the expected arrival at the farthest connected site, plus at most 50 ms and a flush interval, plus any queueing.
+A scheme that needs more than a majority takes its margin from the last acceptor that it needs. The late confirmation stays open.
 
-## Failed attempt
+## Failed attempts
 
-Covering only the nearest alternative's acceptors passed both cases, but the other sites then rejected, and a failover needs their votes.
-`TestFault11MinorityRefusesUntilPartitionHeals` failed with a write of over 1 s; it now passes 16 seeds. A run without faults had hidden that.
-In two alternating runs of 12 s, with 3,000 booking writes a second on ring7, rejections rose from 319 and 231 to 5,544 and 4,919. Retried writes were 10 and 0 before, and 0 and 1 after.
+Both raised the upper end only to the expected arrival at an acceptor, plus about 50 ms. No hold was then confirmed 320 ms late. Both were undone.
 
-## What remains
+| Acceptor | Result |
+| --- | --- |
+| The last of the nearest alternative (c140579) | The other sites rejected, and a failover needs their votes. `TestFault11MinorityRefusesUntilPartitionHeals` failed with a write of over 1 s. Runs without faults had shown about 20 times the rejections, but no more retries |
+| The farthest connected site (8417530) | That test passed 16 seeds. `TestLeaderWithQueuedMessagesIsReplaced` failed 4 of 20 runs, against 0 of 20, with writes of about 700 ms as a site rejoined. The cause was not traced |
 
-The margin is beyond the promised round trip. Without it, any delay of a sync would reject the write. Dating the deadline without the margin, and checking it with one, would let a shorter freeze end a hold early.
+Some margin beyond the promised round trip would remain in any case. Without one, any delay of a sync would reject the write. Dating the deadline without the margin, and checking it with one, would let a shorter freeze end a hold early.
 
 ## Tests
 
-`TestStampCoversTheTransitToTheFarthestPeer`, `TestUpperEndCoversTheTransitOnce`. `TestRelativeDeadlineIsAtMostOneRoundTripLate` is expected to fail.
+`TestStampCoversAQuorumBeyondTheMedianPeer`. `TestRelativeDeadlineIsAtMostOneRoundTripLate` is expected to fail.

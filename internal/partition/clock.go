@@ -66,14 +66,9 @@ func (p *Partition) collectSettlements(ctx context.Context) []command.Operation 
 // readInterval raises the upper end, so that it has not passed when a proposal reaches its acceptors. Reads
 // use the same end, or a TTL would exceed the duration that was set.
 func (p *Partition) readInterval() order.Interval {
-	transitTime, margin := p.replica.GetStampMargin()
-	return extendInterval(p.options.Monitor.ReadInterval(), transitTime, margin)
-}
-
-// extendInterval counts transitTime from the wall clock, since the upper end already includes that of the probes.
-func extendInterval(interval order.Interval, transitTime, margin time.Duration) order.Interval {
+	interval := p.options.Monitor.ReadInterval()
 	if interval.Latest != 0 {
-		interval.Latest = max(interval.Latest, min(max(interval.WallTime, interval.Earliest), interval.Latest).Add(transitTime)).Add(margin)
+		interval.Latest = interval.Latest.Add(p.replica.GetStampMargin())
 	}
 	return interval
 }

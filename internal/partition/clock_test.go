@@ -84,14 +84,3 @@ func TestStampBecomesOutdatedUnlessLaterSamplesConfirmIt(t *testing.T) {
 		}
 	}
 }
-
-func TestUpperEndCoversTheTransitOnce(t *testing.T) {
-	const oneWayDelay, margin = 100 * time.Millisecond, time.Millisecond
-	now := order.Timestamp(time.Hour)
-	interval := order.Interval{Earliest: now.Add(-oneWayDelay), Latest: now.Add(oneWayDelay), WallTime: now}
-	for _, transitTime := range []time.Duration{0, oneWayDelay, 2 * oneWayDelay} {
-		if actual, expected := extendInterval(interval, transitTime, margin).Latest.Sub(now), max(transitTime, oneWayDelay)+margin; actual != expected {
-			t.Errorf("for a transit of %v the upper end is %v ahead; expected %v", transitTime, actual, expected)
-		}
-	}
-}

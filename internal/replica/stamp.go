@@ -1,10 +1,15 @@
 package replica
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/knowledge"
+)
 
 const (
-	// These bound how much later a key expires because of rule T9, without and with queueing.
-	baseStampMargin, maxStampMargin = 50 * time.Millisecond, 200 * time.Millisecond
+	// maxStampMargin bounds how much later a key expires because of rule T9, unless the one-way delay is nearly as long.
+	maxStampMargin = 200 * time.Millisecond
 	// Above busyRequestCount unfinished requests, the margin covers queueing, because retries would add to it.
 	busyRequestCount = 64
 )
@@ -18,25 +23,39 @@ type Stamper interface {
 	IsStampOutdated(stamped []byte) bool
 }
 
-// GetStampMargin returns how long a proposal of this site is expected to travel to the farthest peer, whose vote a failover may need, and
-// a margin for its sync and its queueing. Any values are safe: lower ones cause retries, and higher ones delay expiry.
-func (r *Replica) GetStampMargin() (transitTime, margin time.Duration) {
+// GetStampMargin returns how long a proposal of this site is expected to take at most to reach its acceptors.
+// Any value is safe: a lower one causes retries, and a higher one delays expiry.
+func (r *Replica) GetStampMargin() time.Duration {
 	e, peers := r.epochs.getLatest(), r.links.getConnectedPeers()
 	if e == nil || peers == 0 {
-		return 0, 0
+		return 0
 	}
-	var roundTrip time.Duration
+	roundTrips := make([]time.Duration, 0, knowledge.MaxSites)
 	for site := range peers.All() {
-		roundTrip = max(roundTrip, r.peers[site].delay.GetRoundTrip())
+		roundTrips = append(roundTrips, r.peers[site].delay.GetRoundTrip())
 	}
-	if delegate := e.getStream(r.site, mainLane).origin; delegate != r.site { // Its path to an acceptor is at most that through this site.
-		roundTrip += 2 * r.peers[delegate].delay.GetRoundTrip()
+	roundTrip := selectRoundTrip(roundTrips, e.getStream(r.site, mainLane).role.Requirement, r.getMajority())
+	if delegate := e.getStream(r.site, mainLane).origin; delegate != r.site {
+		roundTrip += r.peers[delegate].delay.GetRoundTrip()
 	}
-	margin = min(roundTrip, baseStampMargin) + r.limits.StatusInterval
+	margin := roundTrip + r.limits.StatusInterval
 	if r.requests.count > busyRequestCount && len(r.requests.timeouts) > 0 {
-		margin = max(margin, r.now.Monotonic-r.requests.timeouts[0].arrivalTime-max(roundTrip-margin, 0))
+		margin = max(margin, r.now.Monotonic-r.requests.timeouts[0].arrivalTime)
 	}
-	return min(roundTrip/2, r.roundTimeout), min(margin, maxStampMargin)
+	return min(margin, max(maxStampMargin, min(roundTrip, r.roundTimeout)*3/4))
+}
+
+// selectRoundTrip returns the median of the peers' roundTrips, or a longer one if requirement needs more than a majority.
+func selectRoundTrip(roundTrips []time.Duration, requirement knowledge.Requirement, majority int) time.Duration {
+	slices.Sort(roundTrips)
+	index, acceptorCount := len(roundTrips)/2, len(roundTrips)+1
+	for _, alternative := range requirement {
+		acceptorCount = min(acceptorCount, alternative.Acceptors.Count())
+	}
+	if len(requirement) > 0 && acceptorCount > majority {
+		index = max(index, acceptorCount-2)
+	}
+	return roundTrips[index]
 }
 
 // hasOutdatedStamp is false at the site that stamped p, whose clock had not passed the stamp at that time.

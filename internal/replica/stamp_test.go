@@ -86,7 +86,7 @@ func TestSealCommitsNoOutdatedStamp(t *testing.T) {
 }
 
 // getStampMargin returns that of site 0, whose round trips to the other sites are 200 and 400 ms.
-func getStampMargin(t *testing.T) (transitTime, margin time.Duration) {
+func getStampMargin(t *testing.T) time.Duration {
 	a, _, _ := startNodes(t, buildTestPlan(false))
 	a.roundTimeout = time.Second
 	for site := 1; site < testSiteCount; site++ {
@@ -96,15 +96,18 @@ func getStampMargin(t *testing.T) (transitTime, margin time.Duration) {
 	return a.GetStampMargin()
 }
 
-func TestStampCoversTheTransitToTheFarthestPeer(t *testing.T) {
-	if transitTime, margin := getStampMargin(t); transitTime != 200*time.Millisecond || margin > 60*time.Millisecond {
-		t.Errorf("the transit is %v and the margin %v; expected 200 ms and at most 60 ms", transitTime, margin)
+func TestStampCoversAQuorumBeyondTheMedianPeer(t *testing.T) {
+	for acceptorCount, expected := range map[int]time.Duration{4: 30, 5: 30, 6: 240} {
+		requirement := knowledge.Requirement{{Acceptors: knowledge.NewFullSiteSet(acceptorCount)}}
+		if actual := selectRoundTrip([]time.Duration{240, 30, 30, 240, 30, 30}, requirement, 4); actual != expected {
+			t.Errorf("the round trip for %d acceptors is %d; expected %d", acceptorCount, actual, expected)
+		}
 	}
 }
 
 // The two ends of the interval already make a deadline a round trip late.
 func TestRelativeDeadlineIsAtMostOneRoundTripLate(t *testing.T) {
-	_, margin := getStampMargin(t)
+	margin := getStampMargin(t)
 	knownissue.ExpectFailure(t, func() error {
 		if margin > 0 {
 			return fmt.Errorf("a relative deadline passes %v more than a round trip late", margin)
