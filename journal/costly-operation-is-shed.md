@@ -10,4 +10,7 @@ My first version let every connection borrow. Eight deep pipelines then delayed 
 
 A client that sends one costly command at a time can get more than an equal share, up to eight commands a second.
 
-Test: `partition.TestNewSessionsDoNotStarveACostlyOperation`.
+One seed in 16 still failed, and most had waits of 0.6 to 0.9 s. A larger loan changed nothing: the limit itself was too low. It counts keys, but links carry bytes, and
+a read sends none. Below 512, which only slow links cause, a read now counts nothing, and a write at most one unit for each 256 bytes. No wait then exceeded 0.3 s in eight seeds.
+
+Tests: `partition.TestNewSessionsDoNotStarveACostlyOperation` and `TestSlowLinksDoNotLimitWorkThatCrossesNoLink`.

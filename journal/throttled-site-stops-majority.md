@@ -15,6 +15,9 @@ The rules for cut links then apply unchanged: one such link is relayed, and a si
 That alone left the other sites waiting 2.3 s longer in the simulator. The old messages kept the stable position moving, so the old epoch never counted as stalled.
 It is now sealed at once.
 
+Meanwhile healthy sites stood by, because their writes were late and they lagged. Their return 4 s later caused two more switches, and writes of over 600 ms.
+Neither counts any more while a site's delegate is far slower than its other peers.
+
 The finder's script now shows 2.4 s without a commit. Writes in flight during that time can still get `-UNKNOWN`.
 
 Tests: `sim.TestSiteWithQueuedMessagesIsExcludedAndReturns` and `nodesim.TestLeaderWithQueuedMessagesIsReplaced`.

@@ -45,6 +45,7 @@ const (
 // to their queueing delays, not to latency, which also rises when a site fails. See journal/admission.md and slow-links.md.
 type limiter struct {
 	inFlightCost int
+	localCost    int // the part of inFlightCost that loads no link
 	peakCost     int // the highest inFlightCost of the window
 	// limitOffset is the limit minus baselineLimit.
 	limitOffset int
@@ -72,13 +73,15 @@ func (l *limiter) getLimit() int { return baselineLimit + l.limitOffset }
 
 // getAvailableCost lets a loop that is behind only double its work, since an unused limit may be far above its capacity.
 func (l *limiter) getAvailableCost() int {
+	// Only slow links lower the limit below minLimit, so that decrease does not apply to localCost.
+	limit := max(l.getLimit(), min(l.getLimit()+l.localCost, minLimit))
 	switch {
 	case !l.isBehind:
-		return l.getLimit() - l.inFlightCost
+		return limit - l.inFlightCost
 	case l.excessLag > maxExcessLag:
 		return 0
 	}
-	return min(l.getLimit(), max(2*l.provenCost, minLimit)) - l.inFlightCost
+	return min(limit, max(2*l.provenCost, minLimit)) - l.inFlightCost
 }
 
 func (l *limiter) getStepDelay() time.Duration { return l.lastStepEnd - l.catchUpTime }

@@ -33,6 +33,15 @@ func (s *submission) declareHiddenKeys(preview *command.Preview) {
 	s.operation.Keys = append(slices.Clip(s.operation.Keys), preview.HiddenKeys...)
 }
 
+// getLocalCost returns the part of the cost that loads no link: all of a read's, and what a write's size does not account for.
+func (s *submission) getLocalCost() int {
+	const wireBytesPerUnit, wireBytesPerKey = 256, 16
+	if s.operation.Kind != command.KindWrite {
+		return s.cost
+	}
+	return max(s.cost-max((len(s.operation.Payload)+wireBytesPerKey*len(s.operation.Keys))/wireBytesPerUnit, 1), 0)
+}
+
 func (s *submission) isTooLateToStart(now time.Duration) bool {
 	return s.deadline != 0 && now >= s.deadline-router.MinExecutionTime
 }
@@ -113,6 +122,8 @@ func (p *Partition) startOperation(submitted *submission) {
 	if operation.Kind == command.KindPartitionRead {
 		started.done = p.interceptLongCount(*submitted)
 	}
+	started.localCost = submitted.getLocalCost()
+	p.admission.localCost += started.localCost
 	p.recordStart(operation)
 	p.replica.Submit(p.now, replica.Request{
 		Session:  replica.SessionID{Source: submitted.session.Origin, Connection: submitted.session.Number},
@@ -132,6 +143,7 @@ type startedOperation struct {
 	done        func(router.Reply)
 	arrivalTime time.Duration
 	cost        int
+	localCost   int
 	charge      previewCharge
 	isWrite     bool
 	// finish is bound once, and reused with the startedOperation.
@@ -152,6 +164,7 @@ func (p *Partition) allocateOperation() *startedOperation {
 
 func (p *Partition) finishOperation(started *startedOperation, result replica.Result) {
 	p.admission.finishRequest(started.cost)
+	p.admission.localCost -= started.localCost
 	p.admission.releaseCharge(started.charge)
 	if string(result.Reply) == command.ReplyRefundBacklog {
 		result.Outcome = replica.OutcomeOverloaded

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/router"
 )
 
@@ -28,5 +29,19 @@ func TestNewSessionsDoNotStarveACostlyOperation(t *testing.T) {
 	}
 	if startedCount != 2 {
 		t.Errorf("%d of the session's 2 operations start within %v", startedCount, maxAdmissionWait/2)
+	}
+}
+
+func TestSlowLinksDoNotLimitWorkThatCrossesNoLink(t *testing.T) {
+	const linkLimit = 80
+	for _, test := range []struct {
+		kind                         command.Kind
+		cost, payloadBytes, expected int
+	}{{command.KindRead, 100, 2000, linkLimit}, {command.KindRead, minLimit, 2000, 0}, {command.KindWrite, 5, 200, linkLimit - 1}, {command.KindWrite, 51, 50 << 10, linkLimit - 51}} {
+		started := submission{operation: command.Operation{Kind: test.kind, Payload: make([]byte, test.payloadBytes)}, cost: test.cost}
+		l := limiter{limitOffset: linkLimit - baselineLimit, inFlightCost: test.cost, localCost: started.getLocalCost()}
+		if available := l.getAvailableCost(); available != test.expected {
+			t.Errorf("with %+v in flight, the available cost is %d", test, available)
+		}
 	}
 }

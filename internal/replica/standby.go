@@ -118,7 +118,14 @@ func (r *Replica) compareWithVoters() (isSlow, isNeeded bool) {
 	isInboundSlow := inboundDelay > max(peerdelay.Window, slowFactor*outboundDelay)
 	// Pacing keeps outboundDelay low, so late attempts show that the links do not even carry the paced load.
 	isOutboundSlow := r.hasSlowLinks() && inboundDelay == 0 && slices.ContainsFunc(r.requests.timeouts, r.hasLateAttempt)
-	return isStalling || isInboundSlow || isOutboundSlow || isLagging || isClockAhead, false
+	return isStalling || isInboundSlow || isClockAhead || (isOutboundSlow || isLagging) && !r.hasLateDelegate(latest, voters), false
+}
+
+// hasLateDelegate reports whether this site's delegate is far slower than its other peers, which explains late attempts and a lag.
+func (r *Replica) hasLateDelegate(e *epoch, voters knowledge.SiteSet) bool {
+	getRoundTrip := func(p *peer) time.Duration { return p.delay.GetRoundTrip() }
+	origin := e.getStream(r.site, mainLane).origin
+	return origin != r.site && isFarSlower(getRoundTrip(&r.peers[origin]), r.computeMedianDelay(voters, getRoundTrip))
 }
 
 func (r *Replica) computeMedianDelay(sites knowledge.SiteSet, getDelay func(*peer) time.Duration) time.Duration {
