@@ -21,6 +21,6 @@ var progressMutations = []mutation{
 		"!f.isForwarded && !ownSite.isServing(partition)", "false",
 		"nodesim.TestSiteRoutesAroundItsKilledNode"},
 	{"progress: admission has no limit", "partition/limiter.go",
-		"case !l.isBehind:\n\t\treturn l.getLimit() - l.inFlightCost", "case true:\n\t\treturn 1",
+		"case !l.isBehind:\n\t\treturn limit - l.inFlightCost", "case true:\n\t\treturn 1",
 		"partition.TestOverloadUsesTheCapacityAndCausesNoTimeout"},
 }
