@@ -19,6 +19,8 @@ planner. The verdict skipped a partition without a report, and ignored refusals.
 - The page is red for a partition without a report once every node has been polled, and grey before. Refusals and restores count too.
 - `OnetripClusterDown` fires on the absence of a ready node. `OnetripPartitionDown` compares the number of coordinators with that of partitions.
 - `CLUSTER INFO` counts the slots without a route, and then says `degraded`.
+- A replica that claims to serve, but whose stable position stands still for 5 s, counts as not serving in `/readyz`, `status`, the page and the metrics. A model that reviewed the replication code
+  found such a state: with the remaining links in a line, an epoch was sealed and got no successor. Routing and `CLUSTER INFO` do not use this rule.
 
 ## Rejected
 
@@ -32,4 +34,4 @@ One or two bytes a probe, and two series a node.
 
 ## Tests
 
-`TestReportsShowDeadPartitionAndDeadMajority`, `TestCutLinkHasNoRoundTripAtAnyNode`, `TestPageVerdict`, `TestStatusCheckFailsUnlessEveryPartitionServesClients` and `TestAlertRules`.
+`TestReportsShowDeadPartitionAndDeadMajority`, `TestCutLinkHasNoRoundTripAtAnyNode`, `TestPageVerdict`, `TestServingReplicaWithoutProgressIsStalled`, `TestStatusCheckFailsUnlessEveryPartitionServesClients` and `TestAlertRules`.

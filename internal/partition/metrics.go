@@ -70,6 +70,8 @@ type Gauges struct {
 	// LinkDelay is that of Replica.GetLinkDelay.
 	LinkDelay time.Duration
 	KeyCount  int64
+	// IsStalled is the result of stallDetector.checkStall.
+	IsStalled bool
 }
 
 // observer is the loop's state for metrics.
@@ -78,6 +80,7 @@ type observer struct {
 	counters      replica.Counters // as last published
 	floor         time.Duration
 	nextFloorTime time.Duration
+	stallDetector stallDetector
 	gauges        atomic.Pointer[Gauges]
 }
 
@@ -145,6 +148,7 @@ func (p *Partition) publishMetrics() {
 	stableAge, staleness := getAge(status.Stable.Timestamp), p.replica.GetStaleness(p.now)
 	o.gauges.Store(&Gauges{
 		Floor:      o.floor,
+		IsStalled:  o.stallDetector.checkStall(status, p.now.Monotonic),
 		Lag:        max(stableAge, staleness),
 		KnownLag:   max(stableAge, min(staleness, p.now.Monotonic)),
 		DurableLag: getAge(status.Durable.Timestamp),
