@@ -69,7 +69,12 @@ func (r *Replica) chooseFloor() order.Position {
 		}
 	}
 	slices.SortFunc(durable, order.Position.Compare)
-	if majority := durable[len(durable)-r.getMajority()]; majority.IsBefore(floor) {
+	majority := durable[len(durable)-r.getMajority()]
+	// Relays pass on proposals but no headers, so a peer's floor may be the only evidence of a majority's stores.
+	if highest := r.getHighestFloor(); majority.IsBefore(highest) {
+		majority = highest
+	}
+	if majority.IsBefore(floor) {
 		floor = majority
 	}
 	return floor

@@ -118,12 +118,16 @@ func (r *Replica) GetStatus() Status {
 }
 
 // IsServing reports whether the replica takes writes: it is live in the current epoch and reaches
-// both a majority of its voters and its origin. A replica that is not serving holds requests until they time out.
+// both a majority of its voters and its origin. If it is stalled, it must also reach the acceptors for a seal.
+// A replica that is not serving holds requests until they time out.
 func (r *Replica) IsServing() bool {
 	current := r.epochs.getIssuing()
 	return current != nil && r.isVoter(current) && r.links.hasQuorum() && r.reachesVoters(current) && !r.isBelowFloor() && !r.dependsOnUnverifiedDisk() &&
-		r.links.connected.Has(current.getStream(r.site, mainLane).origin)
+		r.links.connected.Has(current.getStream(r.site, mainLane).origin) && (!r.isStalled() || r.getConnectedAcceptors(current).IsSufficient(r.siteCount))
 }
+
+// isStalled reports whether the stable position has stood still for longer than activityWindow.
+func (r *Replica) isStalled() bool { return r.now.Monotonic-r.progress.advancedAt > activityWindow }
 
 // GetStaleness returns how long the replica's state has not been following the cluster's.
 func (r *Replica) GetStaleness(now Clock) time.Duration {

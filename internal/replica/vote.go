@@ -36,7 +36,7 @@ func (r *Replica) appendEntry(e *epoch) {
 // shouldSuspendCloses reports whether the closes must stop following the clock, because no floor would discard their entries.
 // A proposal resumes them, since a site that serves may need them.
 func (r *Replica) shouldSuspendCloses() bool {
-	return r.now.Monotonic-r.progress.advancedAt > activityWindow && !r.cadence.isActive(r.now) && !r.IsServing()
+	return r.isStalled() && !r.cadence.isActive(r.now) && !r.IsServing()
 }
 
 // mayVoteEarly reports whether early votes in e leave this replica free to issue its proposals. They

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/synthesis"
 )
 
 func TestLogDoesNotGrowWithoutService(t *testing.T) {
@@ -87,4 +89,38 @@ func (s script) requireRewrite(n *Node) {
 		after.RetainedBytes < before.RetainedBytes/2 {
 		s.t.Errorf("the status after the restart is %+v; it was %+v", after, before)
 	}
+}
+
+// Site 0 relays every proposal to site 1, which has no header of the other three.
+func TestPartlyConnectedSiteDiscardsItsLog(t *testing.T) {
+	const leaf, unreachable = 0b00010, 0b11100
+	s := startScript(t, buildMajorityPlan(5), limitRetention)
+	s.SetCut(leaf, unreachable, true)
+	s.SetCut(unreachable, leaf, true)
+	s.runLoad(s.GetSites()&^leaf, 10*time.Second)
+	if actual, limit := s.nodes[1].GetStatus().RetainedBytes, s.options.Limits.GetConnectedRetentionBytes(); actual > limit {
+		t.Errorf("RetainedBytes is %d; expected at most %d", actual, limit)
+	}
+	s.requireConvergence()
+}
+
+// The links form the chain 1-0-2-3, and site 2 has rebooted. Site 0 reaches three voters, but its quorum
+// includes a site that does not vote, and its three connected acceptors cannot change the epoch.
+func TestSiteThatCanNeitherCommitNorRecoverRefuses(t *testing.T) {
+	s := startScript(t, buildFullPreset(synthesis.FixedQuorum, 5), nil)
+	s.SetCut(s.GetSites(), s.GetSites(), true)
+	s.runFor(time.Second)
+	s.nodes[2].PowerOff()
+	s.nodes[2].Start()
+	for _, link := range []knowledge.SiteSet{0b0011, 0b0101, 0b1100} {
+		s.SetCut(link, link, false)
+	}
+	s.runLoad(0b1, 10*time.Second)
+	before := s.nodes[0].GetStatus().RetainedBytes
+	s.runLoad(0b1, 10*time.Second)
+	if after := s.nodes[0].GetStatus(); after.RetainedBytes != before || after.IsServing {
+		t.Errorf("RetainedBytes changes from %d to %d, and IsServing is %t", before, after.RetainedBytes, after.IsServing)
+	}
+	s.requireRefusals(0b1)
+	s.requireConvergence()
 }
