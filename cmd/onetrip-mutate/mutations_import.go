@@ -2,6 +2,9 @@ package main
 
 // importMutations breaks the checks that make a successful import equal to its source, and a PEM file whole.
 var importMutations = []mutation{
+	{"export: an overdue hold loses its expired counter", "transfer/export.go",
+		" && !dueCounters[string(key.Name)]", "",
+		"transfer.TestExportKeepsExpiredCounterOfAnOverdueHold"},
 	{"import: a later hold loses its refund", "transfer/import_plan.go",
 		"RowModeKeepRefunds", "RowModeOverwrite",
 		"transfer.TestImportReportsHoldsThatClientsPlaceAfterItsCheck"},

@@ -81,13 +81,39 @@ func createTemporaryFile(uint16) (*os.File, error) {
 
 // writePart writes the keys with refunds last, so that an import has their counters first.
 func (e *export) writePart(received part, file *os.File) error {
-	if err := e.writeKeys(received, file, false); err != nil || received.RefundCount == 0 {
+	dueCounters, err := findDueCounters(received, file)
+	if err != nil {
 		return err
 	}
-	return e.writeKeys(received, file, true)
+	if err := e.writeKeys(received, file, dueCounters, false); err != nil || received.RefundCount == 0 {
+		return err
+	}
+	return e.writeKeys(received, file, dueCounters, true)
 }
 
-func (e *export) writeKeys(received part, file *os.File, hasRefunds bool) error {
+// findDueCounters returns the names of the counters of a part's expired keys. An export keeps those counters even
+// if they have expired, because the refund would otherwise recreate them after an import (rule T10).
+func findDueCounters(received part, file *os.File) (map[string]bool, error) {
+	names := map[string]bool{}
+	if received.RefundCount == 0 {
+		return names, nil
+	}
+	_, err := scanPart(file, func(row command.Row) error {
+		if !row.HasRefunds() {
+			return nil
+		}
+		key, err := row.DelayLegacyDeadline(received.LegacyDelayMilliseconds).DecodeKey()
+		if isExpired(key, received.ClockMilliseconds) {
+			for _, refund := range key.Refunds {
+				names[string(refund.Counter)] = true
+			}
+		}
+		return err
+	})
+	return names, err
+}
+
+func (e *export) writeKeys(received part, file *os.File, dueCounters map[string]bool, hasRefunds bool) error {
 	var buffer []byte
 	var lineCount int64
 	flushBuffer := func() error {
@@ -100,7 +126,7 @@ func (e *export) writeKeys(received part, file *os.File, hasRefunds bool) error 
 			return nil
 		}
 		key, err := row.DelayLegacyDeadline(received.LegacyDelayMilliseconds).DecodeKey()
-		if err != nil || isObsolete(key, received.ClockMilliseconds) {
+		if err != nil || isObsolete(key, received.ClockMilliseconds) && !dueCounters[string(key.Name)] {
 			return err
 		}
 		lineCount++
@@ -139,5 +165,9 @@ func (e *export) writeLines(lines []byte) error {
 
 // isObsolete reports whether key is past its deadline and has no refund.
 func isObsolete(key command.Key, nowMilliseconds int64) bool {
-	return key.DeadlineMilliseconds != 0 && key.DeadlineMilliseconds < nowMilliseconds && len(key.Refunds) == 0
+	return isExpired(key, nowMilliseconds) && len(key.Refunds) == 0
+}
+
+func isExpired(key command.Key, nowMilliseconds int64) bool {
+	return key.DeadlineMilliseconds != 0 && key.DeadlineMilliseconds < nowMilliseconds
 }
