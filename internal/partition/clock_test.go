@@ -19,6 +19,12 @@ type freezableMonitor struct {
 	hasFrozen atomic.Bool
 	// isOpen raises the upper end by freezeDuration.
 	isOpen atomic.Bool
+	// protocolSkew is the time.Duration that Now adds.
+	protocolSkew atomic.Int64
+}
+
+func (m *freezableMonitor) Now() order.Timestamp {
+	return m.Monitor.Now().Add(time.Duration(m.protocolSkew.Load()))
 }
 
 func (m *freezableMonitor) RequestSamples() {

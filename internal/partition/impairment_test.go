@@ -11,17 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/vurelia/onetrip/internal/diskfile/disktest"
-	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
-
-// skewedMonitor adds skew to the protocol clock.
-type skewedMonitor struct {
-	Monitor
-	skew time.Duration
-}
-
-func (m skewedMonitor) Now() order.Timestamp { return m.Monitor.Now().Add(m.skew) }
 
 // waitForImpairment waits until p has stopped serving for a cause that contains expected, or serves if that is empty.
 func waitForImpairment(t *testing.T, p *Partition, expected string) {
@@ -39,10 +30,7 @@ func TestNeededVoterWithClockAheadDoesNotServe(t *testing.T) {
 	replicas := startReplicas(t, disktest.New(1), disktest.New(2), disktest.New(3))
 	ahead := replicas[2]
 	waitForImpairment(t, ahead, "")
-	testutil.RequireNoError(t, ahead.callOnLoop(t.Context(), func() error {
-		ahead.options.Monitor = skewedMonitor{ahead.options.Monitor, time.Minute}
-		return nil
-	}))
+	ahead.options.Monitor.(*freezableMonitor).protocolSkew.Store(int64(time.Minute))
 	waitForImpairment(t, ahead, "protocol clock")
 	waitForImpairment(t, replicas[0], "")
 	waitForReply(t, replicas[0], "+OK", "SET", "key", "1")
