@@ -60,7 +60,7 @@ type Node struct {
 	Addresses Addresses `json:"addresses"`
 	// IsLeaving marks a removed node. It holds no replica, and forwards its clients' commands until it stops.
 	IsLeaving bool `json:"leaving,omitempty"`
-	// JoinVersion is the version that added the node, or zero if it is a founding member or an earlier release added it.
+	// JoinVersion is the version that gave the node its peer address, or zero if that was the first or one of an earlier release.
 	JoinVersion Version `json:"join_version,omitempty"`
 }
 

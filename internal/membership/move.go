@@ -88,6 +88,17 @@ func (p *planner) stopReplicas(step *Step) *Step {
 	return step
 }
 
+// PlanContinuation returns the step that advances the moving replicas on their present nodes, even if target removes those, or
+// nil if none moves.
+func (m *Membership) PlanContinuation(target *Target) *Step {
+	p := &planner{current: m, next: m.newSuccessor(), target: target, isRestartDeferred: true}
+	step := p.continueMove()
+	if step != nil {
+		step.Next = p.next
+	}
+	return step
+}
+
 // continueMove advances the replicas that are moving, which are all at one site.
 func (p *planner) continueMove() *Step {
 	moving := p.current.GetPartitionIDs(StateStopped, StateFenced, StateJoining)
@@ -95,7 +106,7 @@ func (p *planner) continueMove() *Step {
 		return nil
 	}
 	step := &Step{Site: p.current.FindPartition(moving[0]).MovingSite}
-	if restart := p.selectMoves(step.Site, StateJoining); restart != nil {
+	if restart := p.selectMoves(step.Site, StateJoining); restart != nil && !p.isRestartDeferred {
 		return p.stopReplicas(restart)
 	}
 	if step.Partitions = p.changeState(StateStopped, StateFenced); len(step.Partitions) > 0 {

@@ -47,6 +47,8 @@ type planner struct {
 	current, next *Membership
 	target        *Target
 	isReachable   func(name string) bool
+	// isRestartDeferred keeps a joining replica on a removed node.
+	isRestartDeferred bool
 }
 
 // PlanStep returns the next step towards target, which has passed CheckTarget, or nil if m matches it.
@@ -90,6 +92,9 @@ func (p *planner) addNodes() *Step {
 		case member.IsLeaving:
 			*member, added = node, append(added, node.Name)
 		case member.Addresses != node.Addresses:
+			if member.Addresses.Peer != node.Addresses.Peer { // It may be another machine.
+				member.JoinVersion = node.JoinVersion
+			}
 			member.Addresses, updated = node.Addresses, append(updated, node.Name)
 		}
 	}

@@ -104,7 +104,7 @@ func (n *node) setUpComparison(scanLimiter *rate.Limiter) {
 	addMethod(n, methodHaltReplica, func(ctx context.Context, id placement.PartitionID) (struct{}, error) {
 		local, err := n.findLocalPartition(id)
 		if err == nil {
-			err = local.HaltForWrongRows(ctx)
+			err = errors.Join(local.HaltForWrongRows(ctx), n.storage.markWrongRows(id))
 		}
 		return struct{}{}, err
 	})

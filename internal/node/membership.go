@@ -200,7 +200,23 @@ func (n *node) exchangeMembership(ctx context.Context, peer config.NodeID) error
 	if err != nil || response.Membership == nil {
 		return err
 	}
+	if current.Version == 0 {
+		if err := n.checkOwnAddress(response.Membership); err != nil {
+			return err
+		}
+	}
 	return n.receiveMembership(ctx, response.Membership)
+}
+
+// checkOwnAddress returns an error if fetched has given this node's name to a node at another peer address. A node
+// without a membership then takes one only from a peer that dials it.
+func (n *node) checkOwnAddress(fetched *membership.Membership) error {
+	own := n.getCluster().Nodes[n.self]
+	if entry := fetched.FindNode(own.Name); entry != nil && entry.JoinVersion > 0 && entry.Addresses.Peer != own.PeerAddress {
+		return fmt.Errorf("node %q has the peer address %s in the cluster, and %s in this file; stop this node if it was replaced, or else run 'onetrip reconfigure'",
+			own.Name, entry.Addresses.Peer, own.PeerAddress)
+	}
+	return nil
 }
 
 // exchangeWithMembers returns, by name, the errors of the members that may lack the node's membership.

@@ -91,6 +91,11 @@ func (c *coordinator) serveStep(ctx context.Context, request admin.Reconfigurati
 	run.Step = steps[0]
 	if err := run.runStep(ctx, request); err != nil {
 		progress.WaitReason, progress.RemainingSlotCount = err.Error(), run.remainingSlotCount
+		// A joining replica that is needed cannot stop, and no other site's replica can move before its move has ended.
+		if continuation := current.PlanContinuation(verifiedTarget); continuation != nil && run.Action == membership.ActionDrain {
+			run.Step = continuation
+			_ = run.runStep(ctx, request) // The planned step remains, and so does its error.
+		}
 	}
 	return progress, nil
 }

@@ -136,6 +136,9 @@ func (n *node) openReplica(v *view, id placement.PartitionID) (*replicaProcess, 
 	if err != nil {
 		return nil, err
 	}
+	if err := n.storage.quarantineWrongRows(id); err != nil {
+		return nil, err
+	}
 	opened, checkpoint, err := n.storage.openMachine(id)
 	if err != nil {
 		return nil, err
@@ -152,6 +155,9 @@ func (n *node) openReplica(v *view, id placement.PartitionID) (*replicaProcess, 
 			return nil, err
 		}
 		driver, err = partition.New(options, checkpoint, n.storage.takeRecords(id))
+	}
+	if err == nil && driver.GetStatus().HasWrongRows { // Earlier releases wrote no marker.
+		err = n.storage.markWrongRows(id)
 	}
 	if errors.Is(err, replica.ErrIncompleteLog) {
 		return nil, errors.Join(ErrRepairable, n.storage.discardLog(err))

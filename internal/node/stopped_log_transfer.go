@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"os"
 
 	"golang.org/x/sync/singleflight"
 
@@ -115,7 +116,11 @@ func (n *node) fetchStoppedLog(ctx context.Context, transfer logTransfer) error 
 		if source == n.self {
 			_, err := n.host.getFileSystem().Stat(n.storage.getStoppedLogPath(transfer.Partition))
 			isFound = err == nil
-		} else if isFound, err = n.receiveStoppedLog(ctx, source, transfer); err != nil {
+		} else if isFound, err = n.receiveStoppedLog(ctx, source, transfer); errors.Is(err, os.ErrDeadlineExceeded) &&
+			n.checkRedundancy([]placement.PartitionID{transfer.Partition}) == nil {
+			// A node whose disk hangs still answers other calls, but is as useless as an unreachable one.
+			n.logger.Warn("continuing without the stopped log of a node that sends nothing", "partition", transfer.Partition, "peer", name, "error", err)
+		} else if err != nil {
 			return fmt.Errorf("copy its log from node %s, which must be stopped if it cannot send it: %w", name, err)
 		}
 		if isFound {

@@ -43,6 +43,20 @@ func TestOpeningNodeIsReplaced(t *testing.T) {
 	})
 }
 
+func TestOpeningNodeThatHangsIsReplaced(t *testing.T) {
+	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		old, successor := p.beginReplacement("add node")
+		old.Kill()
+		old.SetStoreOpenDuration(2 * time.Minute)
+		old.Start()
+		change := p.buildChange(old)
+		change.Timeout = time.Minute
+		_, err := change.Run(t.Context())
+		testutil.RequireNoError(t, err)
+		p.requireStoredKeys(successor)
+	})
+}
+
 func TestOpeningNodeDrainsAtOnce(t *testing.T) {
 	runFoundedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
 		opening := p.Sites[1][0]

@@ -10,6 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/nodesim/simnet"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
@@ -73,6 +76,18 @@ func TestReplacementSurvivesLossOfAnotherNode(t *testing.T) {
 		p.AddMachine(1).Start()
 		testutil.RequireNoError(t, p.Reconfigure(t.Context(), old, lost))
 		p.requireStoredKeys(successor)
+		testutil.RequireNoError(t, p.verifyReplicas(t.Context()))
+	})
+}
+
+func TestUndoneMoveDoesNotBlockRepair(t *testing.T) {
+	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		old, successor := p.beginReplacement("start")
+		lost := p.Sites[1][0]
+		lost.PowerOff()
+		p.AddMachine(1).Start()
+		testutil.RequireNoError(t, p.Reconfigure(t.Context(), successor, lost))
+		p.requireStoredKeys(old)
 		testutil.RequireNoError(t, p.verifyReplicas(t.Context()))
 	})
 }
@@ -143,28 +158,62 @@ func TestBlockedReplicaIsNoRedundancyAndCanBeReplaced(t *testing.T) {
 	})
 }
 
-func TestReplacedNodeIsIgnoredAfterReuseOfItsName(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
-		failed, interim := p.Sites[1][0], p.AddMachine(1)
-		failed.PowerOff()
-		interim.Start()
-		testutil.RequireNoError(t, p.Reconfigure(t.Context(), failed))
-		successor := p.AddMachine(1)
-		successor.Name = failed.Name
-		successor.Start()
-		testutil.RequireNoError(t, p.Reconfigure(t.Context(), interim))
-		time.Sleep(settlingDuration)
+// reuseName gives the name of a failed machine to a new one, directly or after its replacement by a node of another name.
+func (p procedure) reuseName(hasInterimNode bool) (failed, successor *Machine) {
+	p.t.Helper()
+	failed = p.Sites[1][0]
+	failed.PowerOff()
+	if hasInterimNode {
+		p.AddMachine(1).Start()
+		testutil.RequireNoError(p.t, p.Reconfigure(p.t.Context(), failed))
+	}
+	successor = p.AddMachine(1)
+	successor.Name = failed.Name
+	p.Sites[1] = slices.DeleteFunc(p.Sites[1], func(m *Machine) bool { return m == failed })
+	successor.Start()
+	testutil.RequireNoError(p.t, p.Reconfigure(p.t.Context(), slices.Clone(p.Sites[1][:len(p.Sites[1])-1])...))
+	time.Sleep(settlingDuration)
+	return failed, successor
+}
 
-		p.Sites[1] = []*Machine{failed} // It starts with its old file.
-		failed.Start()
-		p.Sites[1] = append(p.Sites[1], successor)
-		for range 150 {
-			time.Sleep(100 * time.Millisecond)
-			testutil.RequireNoError(t, successor.GetAdminClient().CheckReadiness(t.Context()))
-		}
-		if current, err := failed.GetAdminClient().GetMembership(t.Context()); err != nil || current.Version != 1 {
-			t.Errorf("the replaced node has membership %d with error %v, expected 1", current.Version, err)
-		}
+func (p procedure) requireIgnoredAfterStart(failed, successor *Machine, expectedVersion membership.Version) {
+	p.t.Helper()
+	p.Sites[1] = []*Machine{failed} // It starts with its old file.
+	failed.Start()
+	p.Sites[1] = append(p.Sites[1], successor)
+	for range 150 {
+		time.Sleep(100 * time.Millisecond)
+		testutil.RequireNoError(p.t, successor.GetAdminClient().CheckReadiness(p.t.Context()))
+	}
+	if current, err := failed.GetAdminClient().GetMembership(p.t.Context()); err != nil || current.Version != expectedVersion {
+		p.t.Errorf("the replaced node has membership %d with error %v, expected %d", current.Version, err, expectedVersion)
+	}
+}
+
+func TestReplacedNodeIsIgnoredAfterReuseOfItsName(t *testing.T) {
+	runFoundedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
+		failed, successor := p.reuseName(true)
+		p.requireIgnoredAfterStart(failed, successor, 1)
+	})
+}
+
+func TestReplacedNodeIsIgnoredAfterChangeOfAddresses(t *testing.T) {
+	runFoundedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
+		failed, successor := p.reuseName(false)
+		p.requireIgnoredAfterStart(failed, successor, 1)
+	})
+}
+
+func TestReplacedNodeIsIgnoredWithEmptyDisk(t *testing.T) {
+	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		failed, successor := p.reuseName(true)
+		failed.disk = newDisk(vfs.NewCrashableMem())
+		p.requireIgnoredAfterStart(failed, successor, 0)
+		p.Sites[1] = []*Machine{successor}
+		restartEmpty(successor)
+		p.Sites[1] = append(p.Sites[1], failed)
+		testutil.RequireNoError(t, WaitUntilReady(t.Context(), successor))
+		p.requireStoredKeys(successor)
 	})
 }
 

@@ -16,7 +16,7 @@ func TestReadRecordsReturnsUnreleasedRecordsOfOnePartition(t *testing.T) {
 	for index := range 12 {
 		l.Release(2, appendAndWait(l, 2, testSegmentSize/3).offset)
 		appended := appendAndWait(l, 1, 1+index*testSegmentSize/5)
-		if index == 5 {
+		if index == 1 || index == 5 { // The first release is inside a segment.
 			l.Release(1, appended.offset)
 			waitUntilReclaimed(l)
 			expected = nil

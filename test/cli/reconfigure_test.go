@@ -9,9 +9,12 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/timer"
 )
 
 // editConfiguration replaces text in the configuration file. replacements alternates old and new text.
@@ -69,6 +72,28 @@ func TestReconfigureSpreadsANewPeerAddress(t *testing.T) {
 	d.expectReconfiguration(0, "change the addresses of node tokyo-0")
 	d.waitUntilReady(0)
 	d.expectSeat(0)
+}
+
+func TestRemovedNodeRestartsWithNewFile(t *testing.T) {
+	d := startDeployment(t)
+	d.beginReplacement("add node")
+	d.stopNodes(2)
+	knownissue.ExpectFailure(t, func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), commandTimeout)
+		defer cancel()
+		var output []byte
+		var process sync.WaitGroup
+		process.Go(func() {
+			defer cancel()
+			output, _ = d.buildCommand(ctx, getServeArguments(2)...).CombinedOutput() // It fails, or is killed.
+		})
+		err := timer.PollUntil(ctx, 20*time.Millisecond, func() (bool, error) { return d.getAdmin(2).CheckReadiness(ctx) == nil, nil })
+		cancel()
+		if process.Wait(); err != nil {
+			return fmt.Errorf("oregon-0 still holds a replica, but did not become ready: %s", output)
+		}
+		return nil
+	})
 }
 
 func TestConcurrentReconfigurationsAgree(t *testing.T) {
