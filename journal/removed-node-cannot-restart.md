@@ -9,4 +9,5 @@
 **Fix.** The manual says to leave those nodes the earlier file, and the error says so too. Keeping a copy of the entry in the runtime directory was rejected: it would be gone
 after a reboot, when it matters most. The original script copies the new file everywhere, so it still fails; its control, which is now the documented procedure, passes.
 
-**Test.** `cli.TestErrorsNameTheirCause` for the error, and `nodesim.TestStoppedLogSurvivesCrashes` for the restart of a node during its removal.
+**Test.** `cli.TestRemovedNodeRestartsWithNewFile` is expected to fail.
+`cli.TestErrorsNameTheirCause` for the error, and `nodesim.TestStoppedLogSurvivesCrashes` for the restart of a node during its removal.

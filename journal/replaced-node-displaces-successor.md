@@ -9,6 +9,9 @@
 **Fix.** The membership records the version that added each node, and a handshake carries the dialer's version. A dialer from before that addition is refused. The real
 node gets the membership from those who dial its address.
 
-**Cost.** None measured. A machine that returns on an empty disk is not told from a replaced disk.
+A model that tested this fix repeated the symptom in two ways: the name had moved by a change of addresses, or the old machine returned on an empty disk. So a new peer
+address counts as an addition too. A dialer of such a name without a membership gets no link, and fetches no membership that gives it another address.
 
-**Test.** `nodesim.TestReplacedNodeIsIgnoredAfterReuseOfItsName`.
+**Cost.** Such a node on an empty disk connects up to 0.8 s later, the longest interval between refused dials.
+
+**Test.** The `TestReplacedNodeIsIgnored` tests in `internal/nodesim`.

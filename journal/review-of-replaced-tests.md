@@ -39,6 +39,16 @@ so `commitsSuccessor` sees it. Without witnesses the two rules are equal. The sa
 | `transfer.TestRedisClusterImportDetectsChanges` | Redis's `MIGRATE` sends a relative TTL, so the test's own setup delayed a deadline by 1 to 2 ms. It now sets the deadline after the migration, and still compares exactly |
 | `cli.TestVerifyReportsAgreementAbsenceAndDifference` | The background comparison halted the wrong replica first. `verify` then listed it as not compared, and exited 0. A halted replica now fails `verify` |
 
+## Membership
+
+| Test | Verdict |
+| --- | --- |
+| `node.TestMarginCountsOnlyVotersThatReachAMajority` | A wrong rule was replaced: with one cut link, one more failure can leave no fully connected majority |
+| `node.TestBareMajorityChoosesNoSecondSuccessor` | As strict. The acceptor now really loses its vote, and the test fails if every acceptor counts as verified |
+| `node.TestAdoptionUsesNoStoreWhileReplicasOpen` and its mutation | A wrong rule was replaced: the wait was the bug. It fails if an adoption touches the log |
+
+The new unit tests failed with their fixes removed, except `wal.TestReadRecordsReturnsUnreleasedRecordsOfOnePartition`. That one now also releases inside a segment, and fails.
+
 ## The client front end and reads
 
 | Test | Verdict |
