@@ -7,3 +7,6 @@ In the seeds from 31,250,000, load and faults start first. `init` is repeated un
 
 The first version reported two configurations of epoch 1 in over 3% of the seeds. The founder had lost the first one before any site learned it, so the fault was in the checker. It now
 forgets a founding once all sites have shown that they are empty, and still fails if a replica adopts the earlier one later.
+
+A later run of about 30,000 seeds failed once in that way, and seed 31405075 still does. The founder was wiped 75 ms after its founding, and a stalled link delivered that founding after the peers had told its successor that they were empty.
+The successor founded a second cluster alone, while the other two sites formed the first. No `init` had succeeded. It was not tried on real processes.

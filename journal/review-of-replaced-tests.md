@@ -71,3 +71,15 @@ Checked by a model that wrote none of them.
 | `startReplica` | It only waits for Redis to finish its synchronization |
 
 `TestOvertakenRestoreWritesNothing` fails without the fence, but passed without the second read of the job. It now has a case for that.
+
+## Two hidden rollbacks and the log rewrite (b1f5992, abdf446, 7debc75)
+
+| Test | Verdict |
+| --- | --- |
+| `sim.TestFault03SitesResumeAfterEveryNodeStops`, `faults.TestFault03BareMajorityNeedsTrustOnlyAfterReboot`, the round `five` | A wrong rule was replaced. Five rebooted sites must refuse, and resume with a sixth or with `trust-disk` |
+| `sim.TestFault06RollbackAfterPowerLossLosesNoWrite`, `TestFault03AnySixSitesResumeWithRobustExclusion`, `trustDisksIfNeeded` | The same rule. No rolled-back disk is trusted, and a new case keeps one hidden rollback without an operator |
+| `knowledge.TestCensusWithRolledBackMembersAgreesWithFastPath`, the round `rollback-two` | Stricter. Both now hide two rollbacks from the smallest quorum |
+| The rounds of `test/promises` under `witness` | Six rebooted sites now get `trust-disk`, as that preset can need seven. The simulator still requires six to resume unaided in one schedule |
+| `faults.TestFault14RebootedMajorityReportsTheTimeThatCertainlyRemains` | Only its set-up changed |
+| `replica.TestDiskOfEveryVersionOpensWhole`, `TestRule2CensusInterpretsClosesOfAbsentSite` | Stricter. They keep every assertion, and add formats 3 and 5, and the verdict |
+| The mutation "starting sites are not awaited" | It went with the wait. Five mutations cover the quorum that replaces it |
