@@ -12,7 +12,7 @@ Found by a model that tested the fixes of transfers. An import was interrupted, 
 ## Fix
 
 The scan for stale keys also collects the source's keys that are still as the previous job stored them, and the new job records their hashes too. That costs up to 8 more bytes a key.
-A run with `--stale-keys keep` makes no such scan, so it passes nothing on.
+A run with `--stale-keys keep` scans for them too. At first it did not, and an interrupted one passed nothing on.
 
 ## Test
 

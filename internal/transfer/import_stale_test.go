@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"context"
 	"io"
 	"os"
 	"regexp"
@@ -63,6 +64,23 @@ func TestImportDeletesOnlyWhatItsSourceStored(t *testing.T) {
 		_, err = Import(t.Context(), ImportOptions{Options: c.getOptions(0), StaleKeys: StaleKeysDelete, Rejections: io.Discard}, source)
 		testutil.RequireNoError(t, err)
 		requireEqualLines(t, c.exportLines("{d}"), []string{buildLines("new", "{d}kept")})
+	})
+
+	shared.runSubtest("a second interrupted import kept stale keys", func(t *testing.T, c *testCluster) {
+		path := c.interruptImport("{e}kept", "{e}lost:first", "{e}lost:second")
+		importKeys := func(ctx context.Context, options Options, policy StaleKeyPolicy, names ...string) error {
+			testutil.RequireNoError(t, os.WriteFile(path, []byte(buildLines("new", names...)), 0o600))
+			source, err := OpenFileSource(path)
+			testutil.RequireNoError(t, err)
+			defer func() { _ = source.Close() }()
+			_, err = Import(ctx, ImportOptions{Options: options, StaleKeys: policy, Rejections: io.Discard}, source)
+			return err
+		}
+		c.cancelBefore(recordedRequest.isChunk, func(ctx context.Context, options Options) error {
+			return importKeys(ctx, options, StaleKeysKeep, "{e}kept", "{e}lost:second")
+		})
+		testutil.RequireNoError(t, importKeys(t.Context(), c.getOptions(0), StaleKeysDelete, "{e}kept"))
+		requireEqualLines(t, c.exportLines("{e}"), []string{buildLines("new", "{e}kept"), buildLines("stored", "{e}lost:first")})
 	})
 
 	shared.runSubtest("clients write lost keys before and after the check", func(t *testing.T, c *testCluster) {

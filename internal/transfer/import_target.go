@@ -82,7 +82,7 @@ func (t *targetCheck) prepareCluster(ctx context.Context) error {
 	}
 	fmt.Fprintf(t.cluster.Progress, "the cluster already has %d keys, to which the import adds the source's\n", keyCount)
 	if t.options.StaleKeys == StaleKeysKeep {
-		t.previous, t.similarImports = nil, nil
+		t.similarImports = nil // previous stays for inheritedContents.
 	}
 	for _, earlier := range t.listEarlierImports() {
 		if err := earlier.loadContents(ctx, t.cluster); err != nil {
@@ -213,6 +213,8 @@ func (t *targetCheck) checkRow(row command.Row, nowMilliseconds int64) error {
 func (t *targetCheck) checkStaleKey(key command.Key, row command.Row) (isStale bool, _ error) {
 	var reason error
 	switch index := slices.IndexFunc(t.similarImports, func(e *earlierImport) bool { return e.hasStored(key) }); {
+	case t.options.StaleKeys == StaleKeysKeep:
+		return false, nil
 	case t.previous != nil && t.previous.hasStored(key):
 		t.staleRows = append(t.staleRows, row.Clone())
 		isStale, reason = true, errors.New("it is stale: the source had it during an unfinished import, and no longer does")
