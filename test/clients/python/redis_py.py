@@ -69,7 +69,7 @@ def kill_master(client: redis.RedisCluster) -> None:
 
 
 def check_failover(client: redis.RedisCluster, method: str, reinitialize_steps: str = "") -> None:
-    """Resends one write with its token after the master's death, and prints whether it has committed."""
+    """Resends one write after the master's death, and prints whether it has committed."""
     # Two transactions make eight attempts, which is more than the default of reinitialize_steps.
     max_error_count = 2 if method == "TOKEN" and not reinitialize_steps else 6
     if reinitialize_steps:
@@ -81,6 +81,8 @@ def check_failover(client: redis.RedisCluster, method: str, reinitialize_steps: 
         try:
             if method == "ONCE":
                 assert client.execute_command("ONCE", "token", "DECRBY", "stock", 2) == 98
+            elif method == "MSETEX":
+                assert client.execute_command("MSETEX", 1, "stock", 98, "EX", 60)
             else:
                 pipeline = client.pipeline(transaction=True)
                 pipeline.execute_command("TOKEN", "stock", "token")

@@ -1,0 +1,49 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/knownissue"
+)
+
+func TestSnapshotFindsRowThatIsOnlyInTheRowTable(t *testing.T) {
+	s, key := openCachedStore(t, disktest.New(1), testDirectory, nil), formatKey(rowCount)
+	applyVersion(s, 1, 40)
+	s.(*pebbleStore).table.Apply([]Write{{Key: key, Value: []byte("corrupted")}}, nil)
+	if _, exists := s.Get(key); !exists {
+		t.Fatalf("Get does not return the row %q of the row table", key)
+	}
+	snapshot := s.NewSnapshot()
+	defer snapshot.Close()
+	knownissue.ExpectFailure(t, func() error {
+		if len(listMismatchedKeys(snapshot)) == 0 {
+			return fmt.Errorf("no mismatch is reported, although Get returns the unstored row %q", key)
+		}
+		return nil
+	})
+}
+
+func TestOverwrittenLongValuesReleaseTheirDiskSpace(t *testing.T) {
+	const pollCount, pollInterval = 30, 100 * time.Millisecond
+	s, writes := openStoreOfLongValues(t)
+	for index := range writes {
+		writes[index] = Write{Key: writes[index].Key, Value: []byte("short")}
+	}
+	s.Apply(writes, nil)
+	s.Flush()
+	g := s.(*pebbleStore).acquireCurrent()
+	defer g.releaseReference()
+	knownissue.ExpectFailure(t, func() error {
+		for range pollCount {
+			g.scheduler.requestCheck() // as a flush does
+			time.Sleep(pollInterval)
+			if compactions := g.database.Metrics().Compact; compactions.Count+compactions.NumInProgress > 0 {
+				return nil
+			}
+		}
+		return fmt.Errorf("no compaction starts, although %d short rows take %d MiB", len(writes), g.database.Metrics().Total().TablesSize>>20)
+	})
+}
