@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/vurelia/onetrip/internal/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/knownissue"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 func TestSnapshotFindsRowThatIsOnlyInTheRowTable(t *testing.T) {
@@ -28,10 +31,18 @@ func TestSnapshotFindsRowThatIsOnlyInTheRowTable(t *testing.T) {
 
 func TestOverwrittenLongValuesReleaseTheirDiskSpace(t *testing.T) {
 	const pollCount, pollInterval = 30, 100 * time.Millisecond
-	s, writes := openStoreOfLongValues(t)
+	s, _, err := Open(testDirectory, Options{FileSystem: vfs.NewMem()})
+	testutil.RequireNoError(t, err)
+	defer func() { testutil.RequireNoError(t, s.Close()) }()
+	loader, err := s.NewLoader()
+	testutil.RequireNoError(t, err)
+	writes, longValue := make([]Write, 160), make([]byte, 1<<20)
 	for index := range writes {
-		writes[index] = Write{Key: writes[index].Key, Value: []byte("short")}
+		writes[index] = Write{Key: formatKey(index), Value: []byte("short")}
+		testutil.RequireNoError(t, loader.Add([]byte(formatKey(index)), longValue))
 	}
+	testutil.RequireNoError(t, loader.Finish(nil))
+	testutil.RequireNoError(t, loader.Install())
 	s.Apply(writes, nil)
 	s.Flush()
 	g := s.(*pebbleStore).acquireCurrent()
