@@ -10,3 +10,7 @@ forgets a founding once all sites have shown that they are empty, and still fail
 
 A later run of about 30,000 seeds failed once in that way, and seed 31405075 still does. The founder was wiped 75 ms after its founding, and a stalled link delivered that founding after the peers had told its successor that they were empty.
 The successor founded a second cluster alone, while the other two sites formed the first. No `init` had succeeded. It was not tried on real processes.
+
+By the code, a real `init` cannot reach that order. `Found` needs an empty header from every peer that echoes the successor's boot. The transport delivers a node's frames
+in order across reconnections, so such a peer has already processed all that it will get from the wiped founder. Only the simulator lets a new run overtake the earlier one.
+The argument does not cover an earlier founder that still runs under the same name.
