@@ -17,13 +17,52 @@ func (p PendingRefunds) AddPayload(now order.Timestamp, payload []byte) (counter
 	for index := 0; err == nil && index < len(x.program.instructions); index++ {
 		switch i := &x.program.instructions[index]; {
 		case i.opcode == opcodeOnExpire:
-			key, counter := order.HashKey(i.words[0]), order.HashKey(i.words[1])
-			others := slices.DeleteFunc(p[key], func(other order.KeyHash) bool { return other == counter })
-			p[key] = append(others[max(len(others)+1-maxRefunds, 0):], counter)
+			p.addCounter(i, maxRefunds)
 		case i.refundsImmediately(x.now):
 			counters = append(counters, p[order.HashKey(i.words[0])]...)
 		}
 	}
+	return sortDistinct(counters)
+}
+
+// addCounter adds the counter of an ONEXPIRE, and keeps the latest counterLimit of its key.
+func (p PendingRefunds) addCounter(i *instruction, counterLimit int) {
+	key, counter := order.HashKey(i.words[0]), order.HashKey(i.words[1])
+	others := slices.DeleteFunc(p[key], func(other order.KeyHash) bool { return other == counter })
+	p[key] = append(others[max(len(others)+1-counterLimit, 0):], counter)
+}
+
+// RetriedRefunds starts again once it has maxRetriedKeys, and keeps maxRetriedCounters for each.
+const maxRetriedKeys, maxRetriedCounters = 1024, 128
+
+// RetriedRefunds has the counters that payloads with undeclared keys attach when they are proposed again. One such retry
+// can execute just before another, and replace the counters that the other has declared. The zero value is ready for use.
+type RetriedRefunds struct{ counters PendingRefunds }
+
+// AddPayload records a payload for which Execute has returned undeclared keys.
+func (r *RetriedRefunds) AddPayload(payload []byte) {
+	if r.counters == nil || len(r.counters) >= maxRetriedKeys {
+		r.counters = PendingRefunds{}
+	}
+	x, err := acquireExecutor(nil, order.Interval{}, payload)
+	defer x.returnToPool()
+	for index := 0; err == nil && index < len(x.program.instructions); index++ {
+		if i := &x.program.instructions[index]; i.opcode == opcodeOnExpire {
+			r.counters.addCounter(i, maxRetriedCounters)
+		}
+	}
+}
+
+// FindCounters returns the recorded counters of the keys of payload, up to about maxDueRefunds.
+func (r *RetriedRefunds) FindCounters(payload []byte) (counters []order.KeyHash) {
+	if len(r.counters) == 0 {
+		return nil
+	}
+	VisitKeys(payload, func(key []byte) {
+		if len(counters) < maxDueRefunds {
+			counters = append(counters, r.counters[order.HashKey(key)]...)
+		}
+	})
 	return sortDistinct(counters)
 }
 

@@ -82,3 +82,38 @@ func TestLargeRefundTreeIsRefusedUntilTheSweepHasReducedIt(t *testing.T) {
 	}
 	database.runScript("DEL {e}0 => :0")
 }
+
+func TestConcurrentTakeoversOfAHoldNeedOneRetry(t *testing.T) {
+	database := newDatabase(t)
+	database.runScript("MULTI SET {e}seat held; ONEXPIRE {e}seat {e}first 1")
+	var retried command.RetriedRefunds
+	takeovers := make([]command.Operation, 60)
+	for index := range takeovers {
+		takeover := compileLine(t, fmt.Sprintf("MULTI EXPIRE {e}seat 0; SET {e}seat held EX 600; ONEXPIRE {e}seat {e}quota%d 1", index))
+		_, undeclared := database.executeAttempt(takeover)
+		takeover.Keys = append(takeover.Keys, undeclared...)
+		retried.AddPayload(takeover.Payload)
+		takeovers[index] = takeover
+	}
+	for index, takeover := range takeovers {
+		takeover.Keys = append(takeover.Keys, retried.FindCounters(takeover.Payload)...)
+		if _, undeclared := database.executeAttempt(takeover); undeclared != nil {
+			t.Fatalf("the retry of takeover %d lacks %d keys; expected none", index, len(undeclared))
+		}
+	}
+	database.runScript("MGET {e}first {e}quota0 {e}quota58 {e}quota59 => *4 1 1 1 nil")
+}
+
+func TestRetriedRefundsAreBounded(t *testing.T) {
+	const payloadCount = 3000
+	read := compileLine(t, "MGET {e}seat"+repeatFormat(" {e}%d", payloadCount))
+	for format, limit := range map[string]int{"ONEXPIRE {e}seat {e}quota%d 1": 128, "ONEXPIRE {e}%[1]d {e}quota%[1]d 1": 1024} {
+		var retried command.RetriedRefunds
+		for index := range payloadCount {
+			retried.AddPayload(compileLine(t, fmt.Sprintf(format, index)).Payload)
+		}
+		if count := len(retried.FindCounters(read.Payload)); count == 0 || count > limit {
+			t.Errorf("%q left %d counters; expected 1 to %d", format, count, limit)
+		}
+	}
+}

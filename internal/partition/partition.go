@@ -102,6 +102,7 @@ type Partition struct {
 	overlap         overlapState
 	backgroundReads backgroundReads
 	freeOperations  []*startedOperation
+	retriedRefunds  command.RetriedRefunds
 
 	planner  plannerState
 	observer observer
@@ -134,6 +135,8 @@ func New(options Options, checkpoint machine.Checkpoint, records []replica.Recor
 		FindHiddenKeys:  p.findHiddenKeys,
 		StartBatch:      p.executor.startBatch,
 		ReadMonotonic:   func() time.Duration { return time.Since(p.start) },
+
+		ObserveUndeclared: p.retriedRefunds.AddPayload,
 	}, p.readClock(), replica.Checkpoint(checkpoint), records)
 	if err != nil {
 		return nil, fmt.Errorf("partition %d: %w", options.ID, err)

@@ -1,6 +1,8 @@
 package partition
 
 import (
+	"slices"
+
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/order"
 )
@@ -45,7 +47,8 @@ func (a *admission) getAvailableCost() int {
 func (p *Partition) findHiddenKeys(payloads [][]byte) [][]order.KeyHash {
 	hiddenKeys, pending, now := make([][]order.KeyHash, len(payloads)), command.PendingRefunds{}, p.interval.Earliest
 	for index, payload := range payloads {
-		hiddenKeys[index] = append(p.getPreviewer().PreviewWrite(now, payload).HiddenKeys, pending.AddPayload(now, payload)...)
+		hiddenKeys[index] = slices.Concat(p.getPreviewer().PreviewWrite(now, payload).HiddenKeys, pending.AddPayload(now, payload),
+			p.retriedRefunds.FindCounters(payload))
 	}
 	return hiddenKeys
 }

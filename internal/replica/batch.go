@@ -84,6 +84,9 @@ func (r *Replica) finishTask(t *task) {
 	}
 	if len(t.undeclared) > 0 {
 		r.counters.UndeclaredKeys++
+		if r.observeUndeclared != nil {
+			r.observeUndeclared(t.payload)
+		}
 		if p.state = stateNoEffect; request != nil {
 			request.Keys = normalizeKeys(slices.Concat(request.Keys, t.undeclared))
 			r.resolveAttempt(request, stateNoEffect)

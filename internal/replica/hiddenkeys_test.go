@@ -47,3 +47,19 @@ func TestHiddenKeysCostAPipelineOneRetryAndAReadNone(t *testing.T) {
 		}
 	}
 }
+
+func TestEverySiteObservesAPayloadThatLackedKeys(t *testing.T) {
+	a, b, c := startNodes(t, buildTestPlan(false))
+	observed := ""
+	for _, n := range []*testNode{a, b, c} {
+		n.executor.machine = refundingMachine{n.executor.machine}
+		n.observeUndeclared = func(payload []byte) { observed += string(payload) }
+	}
+	a.submitRequest("x")
+	for range 8 {
+		passCloseDeadline(a, b, c)
+	}
+	if b.requireValue("x"); observed != "xxx" {
+		t.Errorf("the sites observed %q; expected the first attempt once each", observed)
+	}
+}

@@ -24,6 +24,8 @@ type Replica struct {
 	findHiddenKeys  func([][]byte) [][]order.KeyHash
 	format          format
 
+	observeUndeclared func([]byte)
+
 	now Clock
 
 	// The log stores these, or parts of them.
@@ -74,25 +76,26 @@ func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*
 	member := Member{Incarnation: IncarnationID(options.Random()), Boot: BootID(options.Random())}
 	seed := uint64(member.Boot)
 	r := &Replica{
-		site:            options.Site,
-		siteCount:       options.SiteCount,
-		limits:          options.Limits,
-		random:          options.Random,
-		getSendBudget:   options.GetSendBudget,
-		hasSlowMessage:  options.HasSlowMessage,
-		isClientCommand: options.IsClientCommand,
-		findHiddenKeys:  options.FindHiddenKeys,
-		format:          format{siteCount: options.SiteCount},
-		now:             now,
-		identity:        identity{member: member},
-		peers:           make([]peer, options.SiteCount),
-		links:           newConnectivity(options.Site, options.SiteCount, now.Monotonic),
-		flush:           flushPipeline{isMetadataChanged: true},
-		dormancy:        dormancy{wokenAt: now.Monotonic},
-		positions:       positions{floor: genesis},
-		requests:        requestTable{sessions: hashindex.New[request](seed)},
-		roundTimeout:    minRoundTimeout,
-		progress:        progressMonitor{currentAt: neverCurrent},
+		site:              options.Site,
+		siteCount:         options.SiteCount,
+		limits:            options.Limits,
+		random:            options.Random,
+		getSendBudget:     options.GetSendBudget,
+		hasSlowMessage:    options.HasSlowMessage,
+		isClientCommand:   options.IsClientCommand,
+		findHiddenKeys:    options.FindHiddenKeys,
+		observeUndeclared: options.ObserveUndeclared,
+		format:            format{siteCount: options.SiteCount},
+		now:               now,
+		identity:          identity{member: member},
+		peers:             make([]peer, options.SiteCount),
+		links:             newConnectivity(options.Site, options.SiteCount, now.Monotonic),
+		flush:             flushPipeline{isMetadataChanged: true},
+		dormancy:          dormancy{wokenAt: now.Monotonic},
+		positions:         positions{floor: genesis},
+		requests:          requestTable{sessions: hashindex.New[request](seed)},
+		roundTimeout:      minRoundTimeout,
+		progress:          progressMonitor{currentAt: neverCurrent},
 	}
 	r.cadence = cadence{site: r.site, peers: r.getOtherSites(), limits: &r.limits}
 	r.scheduler = scheduler{positions: &r.positions, keys: newKeyTable(seed)}
