@@ -2,6 +2,12 @@ package main
 
 // refundMutations breaks each rule that keeps a refund from waiting behind a backlog of expired keys.
 var refundMutations = []mutation{
+	{"concurrent retries: their counters are not declared", "partition/preview.go",
+		"p.retriedRefunds.FindCounters(payload)", "nil",
+		"partition.TestRetryDeclaresTheCountersOfOtherRetries"},
+	{"concurrent retries: those of other sites are not observed", "replica/batch.go",
+		"r.observeUndeclared != nil", "r.observeUndeclared != nil && request != nil",
+		"replica.TestEverySiteObservesAPayloadThatLackedKeys"},
 	{"refunds: the search does not retry a failed proposal", "machine/sweep_refunds.go",
 		"r.setPending(search, string(key), true)", "r.setPending(search, string(key), false)",
 		"machine.TestRefundBehindTheSearchCursorPassesTheBacklog"},
