@@ -1,7 +1,9 @@
 package store
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"runtime"
 	"slices"
 	"sync"
@@ -26,6 +28,8 @@ const (
 	maxSublevels = 4 * maxDeferredSublevels
 	// minReclaimedBytes is the size of the smallest store that is compacted for its tombstones.
 	minReclaimedBytes = 128 << 20
+	// garbageSampleCount rows are read to estimate the share of a store's bytes that are deleted.
+	garbageSampleCount = 16
 )
 
 // yieldInterval bounds the yields of a compaction, since each can wake a thread.
@@ -64,7 +68,7 @@ func (c *compactionScheduler) runWorker(database *pebble.DB) {
 	defer cancel()
 	for isCompacting := false; ; {
 		levels := c.listTables(database)
-		garbageDebt := computeGarbageDebt(slices.Concat(levels...))
+		garbageDebt := c.computeGarbageDebt(database, slices.Concat(levels...))
 		debt := max(c.computeDebt(database), garbageDebt)
 		c.writePacer.bytesPerSecond.Store(debt.computeRate())
 		c.deletionPacer.bytesPerSecond.Store(deletionSpeedup * debt.computeRate())
@@ -85,20 +89,55 @@ func (c *compactionScheduler) runWorker(database *pebble.DB) {
 	}
 }
 
-// computeGarbageDebt reaches 1 when tombstones hide half of the rows, which neither the depth nor the size of level 0 shows.
-func computeGarbageDebt(tables []pebble.SSTableInfo) compactionDebt {
+// computeGarbageDebt reaches 1 when tombstones hide half of the rows and a third of the bytes, which neither the depth
+// nor the size of level 0 shows. It omits the tombstones that are newer than a snapshot, since a compaction would keep their rows.
+func (c *compactionScheduler) computeGarbageDebt(database *pebble.DB, tables []pebble.SSTableInfo) compactionDebt {
 	if sumTableBytes(tables) < minReclaimedBytes {
 		return 0
 	}
 	var entryCount, tombstoneCount uint64
+	snapshots := database.Metrics().Snapshots
 	for index := range tables {
 		statistics := &tables[index].TableStats
 		if statistics.NumEntries == 0 { // Pebble loads them in the background.
 			return 0
 		}
-		entryCount, tombstoneCount = entryCount+statistics.NumEntries, tombstoneCount+statistics.NumDeletions
+		entryCount += statistics.NumEntries
+		if snapshots.Count == 0 || tables[index].LargestSeqNum < snapshots.EarliestSeqNum {
+			tombstoneCount += statistics.NumDeletions
+		}
 	}
-	return 2 * compactionDebt(tombstoneCount) / compactionDebt(max(entryCount-tombstoneCount, tombstoneCount, 1))
+	debt := 2 * compactionDebt(tombstoneCount) / compactionDebt(max(entryCount-tombstoneCount, tombstoneCount, 1))
+	if debt < 1 {
+		return debt
+	}
+	return min(debt, 3*compactionDebt(c.countDeletedSamples(database, tables))/garbageSampleCount)
+}
+
+// countDeletedSamples selects tables in proportion to their sizes, and reads the last row of each. That row filled
+// its table, so it too is selected in proportion to its size.
+func (c *compactionScheduler) countDeletedSamples(database *pebble.DB, tables []pebble.SSTableInfo) (deletedCount uint64) {
+	var offset uint64
+	stride := sumTableBytes(tables) / garbageSampleCount
+	for index := range tables {
+		table := &tables[index]
+		sampleCount := (offset+table.Size)/stride - offset/stride
+		if offset += table.Size; sampleCount == 0 {
+			continue
+		}
+		key := table.Largest.UserKey
+		if bytes.Equal(key, headerKey) {
+			key = table.Smallest.UserKey
+		}
+		_, closer, err := database.Get(key)
+		if errors.Is(err, pebble.ErrNotFound) {
+			deletedCount += sampleCount
+			continue
+		}
+		c.store.stopOnError(err)
+		c.store.stopOnError(closer.Close())
+	}
+	return deletedCount
 }
 
 // reclaimGarbage requests manual compactions, because Pebble picks none for a level 0 below minSublevels.

@@ -75,29 +75,67 @@ func TestRestoredSpansCrossNoTable(t *testing.T) {
 	}
 }
 
-func TestDeletedLongValuesReleaseTheirDiskSpace(t *testing.T) {
-	const valueCount, valueBytes = 160, 1 << 20
+const longValueCount, longValueBytes = 160, 1 << 20
+
+// openStoreOfLongValues returns a store above minReclaimedBytes, and the deletions of all its rows.
+func openStoreOfLongValues(t *testing.T) (Store, []Write) {
 	s, _, err := Open(testDirectory, Options{FileSystem: vfs.NewMem()})
 	testutil.RequireNoError(t, err)
-	defer func() { testutil.RequireNoError(t, s.Close()) }()
+	t.Cleanup(func() { testutil.RequireNoError(t, s.Close()) })
 	loader, err := s.NewLoader()
 	testutil.RequireNoError(t, err)
-	deletions, value := make([]Write, valueCount), make([]byte, valueBytes)
+	deletions, value := make([]Write, longValueCount), make([]byte, longValueBytes)
 	for index := range deletions {
 		deletions[index] = Write{Key: formatKey(index), IsDeleted: true}
 		testutil.RequireNoError(t, loader.Add([]byte(formatKey(index)), value))
 	}
 	testutil.RequireNoError(t, loader.Finish(nil))
 	testutil.RequireNoError(t, loader.Install())
+	return s, deletions
+}
+
+func TestDeletedLongValuesReleaseTheirDiskSpace(t *testing.T) {
+	s, deletions := openStoreOfLongValues(t)
 	s.Apply(deletions[1:], nil)
 	s.Flush()
 	g := s.(*pebbleStore).acquireCurrent()
 	defer g.releaseReference()
 	testutil.WaitUntil(t, "the tables hold one value", func() bool {
 		g.scheduler.requestCheck() // as a flush does
-		return g.database.Metrics().Total().TablesSize < 2*valueBytes
+		return g.database.Metrics().Total().TablesSize < 2*longValueBytes
 	})
 	if keys := listKeys(s, nil, nil); !slices.Equal(keys, []string{formatKey(0)}) {
 		t.Errorf("the store has the keys %q, expected only the first", keys)
 	}
+}
+
+// requireNoGarbageDebt flushes deletions, and fails if they make a compaction due.
+func requireNoGarbageDebt(t *testing.T, s Store, deletions []Write) {
+	s.Apply(deletions, nil)
+	s.Flush()
+	g := s.(*pebbleStore).acquireCurrent()
+	defer g.releaseReference()
+	var tables []pebble.SSTableInfo
+	testutil.WaitUntil(t, "every table has statistics", func() bool {
+		tables = slices.Concat(g.scheduler.listTables(g.database)...)
+		return !slices.ContainsFunc(tables, func(table pebble.SSTableInfo) bool { return table.TableStats.NumEntries == 0 })
+	})
+	if debt, count := g.scheduler.computeGarbageDebt(g.database, tables), g.database.Metrics().Compact.Count; debt >= 1 || count > 0 {
+		t.Errorf("the debt is %.2f after %d compactions, expected less than 1 and no compaction", debt, count)
+	}
+}
+
+func TestTombstonesOfShortLivedRowsDoNotRewriteLongValues(t *testing.T) {
+	s, deletions := openStoreOfLongValues(t)
+	for index := range deletions {
+		deletions[index].Key += ":hold"
+	}
+	requireNoGarbageDebt(t, s, deletions)
+}
+
+func TestRowsThatASnapshotRetainsAreNotRewritten(t *testing.T) {
+	s, deletions := openStoreOfLongValues(t)
+	snapshot := s.NewSnapshot()
+	defer snapshot.Close()
+	requireNoGarbageDebt(t, s, deletions)
 }
