@@ -56,7 +56,8 @@ func (r *Replica) chooseFloor() order.Position {
 	floor := r.positions.durable
 	for site := range r.getOtherSites().All() {
 		p, h := &r.peers[site], &r.peers[site].header
-		p.isRestoring = h.isBelowFloor || p.isRestoring && !h.isReady
+		// A site can be ready directly after its installation, when the ordinary bound would discard its log.
+		p.isRestoring = h.isBelowFloor || p.isRestoring && (!h.isReady || r.epochs.retainedBytes >= r.limits.GetConnectedRetentionBytes())
 		durable = append(durable, h.durable)
 		// A site that fetches or installs a snapshot is often silent for a moment, and must not lose its log by that.
 		needed := h.getNeededPosition()

@@ -81,7 +81,7 @@ const maxObservedVersions = 4
 
 // peer is a replica's state for the link to one other site.
 type peer struct {
-	isRestoring   bool // the site has needed a snapshot since it was last ready
+	isRestoring   bool // the site has needed a snapshot since it was last ready within the ordinary bound
 	receiveWindow receiveWindow
 	transfers     transferLink
 

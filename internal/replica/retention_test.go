@@ -41,3 +41,16 @@ func TestSilentSnapshotReceiverKeepsItsLog(t *testing.T) {
 	requireCondition(t, snapshotPosition.IsBefore(a.positions.durable) && snapshotPosition.IsBefore(b.positions.durable), "a majority is durable beyond the snapshot")
 	requireCondition(t, !snapshotPosition.IsBefore(a.positions.floor), "the log still continues the snapshot")
 }
+
+func TestReadinessOfASnapshotReceiverDiscardsNoLog(t *testing.T) {
+	a, b, c := startNodes(t, buildTestPlan(false))
+	a.limits.RetainedBytes = 1
+	a.submitRequest("x")
+	passCloseDeadline(a, b, c)
+	receiver, installed := &a.peers[c.site], a.positions.floor
+	a.positions.durable, a.peers[b.site].header.durable = a.positions.stable, a.positions.stable
+	receiver.isRestoring, receiver.header.isReady, receiver.header.durable = true, true, installed
+	requireCondition(t, installed.IsBefore(a.positions.durable) && a.chooseFloor() == installed, "the log is kept above the receiver's durable position")
+	a.limits.RetainedBytes = a.epochs.retainedBytes
+	requireCondition(t, a.chooseFloor() == installed && !receiver.isRestoring, "the ordinary bound applies once the log fits it")
+}
