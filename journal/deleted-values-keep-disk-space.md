@@ -12,6 +12,6 @@
 
 **Not covered.** The debt counts entries. Long values that are overwritten by short ones, or deleted among many more short rows, stay until later writes deepen their span.
 
-**Cost.** A store above 128 MiB whose rows are mostly short-lived is compacted earlier. It was not measured.
+**Cost.** A store above 128 MiB whose rows are mostly short-lived is compacted earlier. The first version [rewrote a store at each flush](tombstones-rewrite-the-store.md).
 
 **Test.** `store.TestDeletedLongValuesReleaseTheirDiskSpace`.

@@ -83,3 +83,14 @@ Checked by a model that wrote none of them.
 | `faults.TestFault14RebootedMajorityReportsTheTimeThatCertainlyRemains` | Only its set-up changed |
 | `replica.TestDiskOfEveryVersionOpensWhole`, `TestRule2CensusInterpretsClosesOfAbsentSite` | Stricter. They keep every assertion, and add formats 3 and 5, and the verdict |
 | The mutation "starting sites are not awaited" | It went with the wait. Five mutations cover the quorum that replaces it |
+
+## Tests of storage and health reports that changed after 387382e
+
+Checked by a model that wrote none of them.
+
+| Test | Verdict |
+| --- | --- |
+| `TestLogForASnapshotReceiverTrailsTheDurablePosition` | It encoded the wrong rule, a window of 8 to 16 s. `TestFloorFollowsThePositionOfASnapshotTransfer` requires the exact floor |
+| `TestRetentionFitsSmallHeapAndIsWholeOnLargeOne`, `TestLoadDoesNotDependOnClusterSizeOrViewerCount` | Stricter, by one assertion each |
+| The simulator's `RetainedBytes` of 1 | Stricter, and it found [another bug](ready-receiver-loses-its-log.md). No seed reaches `MaxRetainedBytes` |
+| `status` before `init`, and two errors of `serve`, in `test/cli` | As strict. Exit 0 without service was the wrong rule, and the names are now quoted inside a log record |

@@ -75,7 +75,7 @@ type Limits struct {
 	// RetainedBytes bounds the log kept for a disconnected site, which then needs a snapshot. A
 	// connected site that lags is allowed GetConnectedRetentionBytes.
 	RetainedBytes int
-	// MaxRetainedBytes bounds the log kept for a connected site from its need of a snapshot until it is ready.
+	// MaxRetainedBytes bounds the log kept for a connected site from its need of a snapshot until it has caught up.
 	// Discarding that log only causes another snapshot, so this is as much as the memory allows.
 	MaxRetainedBytes int
 }
