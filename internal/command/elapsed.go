@@ -33,9 +33,24 @@ func (s *ElapsedSearch) CollectSettlements(rows RowReader, index RowScanner, rea
 			seenAt = now
 		}
 		s.seenAt[group.start] = seenAt
-		if age := convertDuration(now - seenAt - (now-seenAt)/maxDriftDivisor); age > group.minDuration {
+		if age := convertDuration(now - seenAt - (now-seenAt)/maxDriftDivisor); age > group.minDuration && !mayDropRefund(rows, group.keys) {
 			operations = append(operations, group.buildSettlement(optionIfEarlier, age))
 		}
 	}
 	return operations
+}
+
+// mayDropRefund reports whether the lowest deadline of one of keys, which a settlement by its duration gives it, is not
+// after the tombstone of one of its counters. That tombstone can be older than the key (rule T6).
+func mayDropRefund(rows RowReader, keys [][]byte) bool {
+	readKey := func(key []byte) record { return readRecord(rows, appendRecordKey(nil, key, order.HashKey(key))) }
+	for _, key := range keys {
+		stored := readKey(key)
+		for _, refund := range stored.refunds {
+			if readKey(refund.counter).tombstone >= max(stored.getLowestDeadline(), 1) {
+				return true
+			}
+		}
+	}
+	return false
 }

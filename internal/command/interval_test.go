@@ -188,6 +188,22 @@ func TestDurationEndsWhileTheIntervalStaysOpen(t *testing.T) {
 	database.runScript("GET {s}stock => 1 \n above 0s \n below 0s \n settle \n TTL {s}long => :596")
 }
 
+func TestElapsedDurationIsNotDatedBeforeAnOlderTombstone(t *testing.T) {
+	database, search := newDatabase(t), command.ElapsedSearch{}
+	database.runScript(`SET {s}quota 1 PX 500
+		advance 1s
+		SET {s}quota 5
+		below 30s
+		MULTI SET {s}hold ann EX 1; ONEXPIRE {s}hold {s}quota 1`)
+	for range 40 {
+		for _, operation := range search.CollectSettlements(database.state, database.state, func() time.Duration { return database.now.Sub(startTime) }, 1) {
+			database.proposeOperation(operation)
+		}
+		database.runScript("sweep \n advance 1s")
+	}
+	database.runScript("MGET {s}hold {s}quota => *2 nil 6")
+}
+
 func TestDeadlineIsExactWhileTheIntervalIsOpen(t *testing.T) {
 	database := newDatabase(t)
 	database.runScript("SET short ann EX 30 \n SET long bob EX 600 \n advance 1m \n below 1h")
