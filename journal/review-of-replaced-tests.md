@@ -94,3 +94,15 @@ Checked by a model that wrote none of them.
 | `TestRetentionFitsSmallHeapAndIsWholeOnLargeOne`, `TestLoadDoesNotDependOnClusterSizeOrViewerCount` | Stricter, by one assertion each |
 | The simulator's `RetainedBytes` of 1 | Stricter, and it found [another bug](ready-receiver-loses-its-log.md). No seed reaches `MaxRetainedBytes` |
 | `status` before `init`, and two errors of `serve`, in `test/cli` | As strict. Exit 0 without service was the wrong rule, and the names are now quoted inside a log record |
+
+## Execution and expiry
+
+Checked by a model that wrote none of them.
+
+| Test | Verdict |
+| --- | --- |
+| `TestRefunds`, "a cycle ends" | A wrong rule was replaced: a refund had outlived its counter |
+| `TestProvisionalDeadlineIsSettled` | Three wrong replies to `GT` were replaced by those of Redis. The expected deadlines are the same |
+| `TestSweepRefundsOnceAndFreesEveryRow`, `TestUnknownFormatVersionIsRefused` | As strict. They count the same rows once the tombstones are cleared, and refuse the next unknown version |
+| The tests of the shorter stamp margin | Removed with that margin, which was undone |
+| The mutations of the legacy fingerprint and of `GT` | They remove the same rules as before |
