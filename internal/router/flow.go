@@ -102,6 +102,8 @@ func (c *core) advanceFlow(f *flow) {
 				switch r := f.firstWaiting; {
 				case c.isBehindUnknownWrite(r):
 					c.answerRequest(r, replyBehindUnknown)
+				case r.wasReturned() && c.isTooLateToStart(&r.task):
+					c.answerRequest(r, r.getReturnRefusal())
 				case !canUseLink(selected.link, f, &r.operation):
 					c.answerRequest(r, ReplyOverloaded)
 				default:
@@ -148,7 +150,7 @@ func (f *flow) removeFromRoute(r *request) {
 
 func (c *core) handOverRequest(r *request) {
 	f := r.flow
-	r.state = stateOutstanding
+	r.state, r.handoverTime = stateOutstanding, c.now
 	f.outstandingCount++
 	if f.route.link != nil {
 		c.forwardRequest(f.route.link, r)
@@ -208,6 +210,9 @@ func (c *core) receiveReply(r *request, reply Reply) {
 		return
 	}
 	c.adjustCredits(r, reply)
+	if reply.Outcome == replica.OutcomeOverloaded && r.wasReturned() && r.wasLateAtSubmission() {
+		reply = r.getReturnRefusal()
+	}
 	if r.requester.link != nil && c.outboxBytes+len(reply.Data) > c.maxHeldBytes && !r.isWrite() {
 		reply = ReplyOverloaded
 	}
@@ -235,6 +240,8 @@ func (c *core) expireRequests(f *flow) {
 		selected, reply := c.selectRoute(f), ReplyNoQuorum
 		if selected.isServing(f.key.partition) { // The old route has not drained.
 			reply = ReplyOverloaded
+		} else {
+			c.unblockStaleReads(f)
 		}
 		for r := f.firstWaiting; r != nil; r = r.next {
 			switch isTooLate := c.isTooLateToStart(&r.task); {

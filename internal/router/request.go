@@ -54,7 +54,8 @@ type request struct {
 	task
 	state requestState
 	// number identifies the request while it is outstanding on a link.
-	number requestNumber
+	number       requestNumber
+	handoverTime time.Duration // to its latest route
 
 	flow *flow // nil once the request has left its flow
 	next *request

@@ -1,6 +1,9 @@
 package router
 
-import "github.com/vurelia/onetrip/internal/replica"
+import (
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/replica"
+)
 
 // A replica that stops serving returns the requests of which no proposal can take effect. The node that they started at
 // waits until nothing else of their flow is outstanding, and then sends them to a replica that serves; see requeueRequests.
@@ -14,6 +17,22 @@ func (c *core) receiveReturnedRequest(r *request, reply Reply) {
 	r.state, r.refusalData = stateReturned, string(reply.Data)
 	r.flow.returnedCount++
 	c.advanceFlow(r.flow)
+}
+
+// unblockStaleReads refuses the returned requests ahead of a stale read that is about to expire, since that needs no serving replica.
+func (c *core) unblockStaleReads(f *flow) {
+	const margin = 4 * tickInterval // covers the period of this check, and the earlier deadline of each hop
+	earlier := f.first
+	for r := f.firstWaiting; r != nil; r = r.next {
+		if r.state != stateWaiting || r.operation.Kind != command.KindStaleRead || c.now+margin < r.deadline-MinExecutionTime {
+			continue
+		}
+		for ; earlier != r; earlier = earlier.next {
+			if earlier.state == stateReturned || earlier.state == stateWaiting && earlier.wasReturned() {
+				c.answerRequest(earlier, earlier.getReturnRefusal())
+			}
+		}
+	}
 }
 
 func (r *request) wasReturned() bool { return r.refusalData != "" }

@@ -104,3 +104,40 @@ func TestReturnedWritesRunOnceAndInOrderDuringRandomFaults(t *testing.T) {
 		t.Error("no returned write succeeded")
 	}
 }
+
+func TestLateReturnedWriteKeepsItsRefusalAndStartsNoThrottle(t *testing.T) {
+	const startTimeout = RequestTimeout - MinExecutionTime
+	for _, returnDelay := range []time.Duration{startTimeout - tickInterval, startTimeout + tickInterval, RequestTimeout - 2*tickInterval} {
+		s := newSimulation(t)
+		write := s.submitWrite(1)
+		s.runFor(replicaLatency / 2)
+		s.nodes[1].isServing = false
+		s.returnPending(s.nodes[1], 0)
+		s.nodes[1].pendingReplies[0].dueTime = write.submitTime + returnDelay
+		s.expectOutcome(write, ReplyNoQuorum.Data, replyLimit)
+		if len(s.nodes[0].core.throttles) > 0 {
+			t.Errorf("a write that is returned after %v starts a throttle", returnDelay)
+		}
+	}
+}
+
+func TestStaleReadBehindReturnedWriteRunsIfNoReplicaServes(t *testing.T) {
+	for _, hasUndecidedWrite := range []bool{false, true} {
+		s := newSimulation(t)
+		for _, node := range s.nodes {
+			node.isServing = false
+		}
+		s.runFor(time.Second)
+		write := s.submitWrite(1)
+		if hasUndecidedWrite {
+			s.submitWrite(2)
+		}
+		s.runFor(replicaLatency / 2)
+		s.returnPending(s.nodes[1], 0)
+		s.nodes[1].pendingReplies = s.nodes[1].pendingReplies[:1]
+		s.nodes[1].pendingReplies[0].dueTime = s.now
+		s.runFor(2 * simulatedStep)
+		s.expectOutcome(s.submitOperation(s.nodes[0], 1, command.KindStaleRead, 1), nil, replyLimit, 1)
+		s.expectOutcome(write, ReplyNoQuorum.Data, replyLimit)
+	}
+}

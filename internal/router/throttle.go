@@ -70,7 +70,7 @@ func (r *request) wasLateAtSubmission() bool {
 	if l := r.flow.route.link; l != nil {
 		forwardingTime += l.roundTrip
 	}
-	return r.submitTime+forwardingTime >= r.deadline-MinExecutionTime
+	return r.handoverTime+forwardingTime >= r.deadline-MinExecutionTime
 }
 
 // findThrottle returns nil unless r uses a credit.
