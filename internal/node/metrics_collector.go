@@ -89,7 +89,7 @@ func (n *node) collectReplicas(s scrape) {
 	partitions := n.getPartitions()
 	for _, local := range partitions {
 		status, gauges := local.GetStatus(), local.GetGauges()
-		if local.IsHealthy() {
+		if local.IsServing() {
 			servingCount++
 			if status.IsCoordinator {
 				coordinatedCount++
@@ -99,7 +99,7 @@ func (n *node) collectReplicas(s scrape) {
 			haltedCount++
 		}
 		if configuration := status.Configuration; configuration != nil {
-			liveCount = min(liveCount, getLiveSites(status, local.IsHealthy()).Count())
+			liveCount = min(liveCount, getLiveSites(status, local.IsServing()).Count())
 			schemeCounts[configuration.Scheme.Name]++
 		}
 		connected &= status.Connected

@@ -67,7 +67,7 @@ func (s *pageSource) buildReport(context.Context, struct{}) (statuspage.Report, 
 	report := statuspage.Report{Activity: s.window.GetActivity(), HotKeys: s.metrics.answers.Totals.HotKeys.GetHottest(statuspage.HotKeyLimit)}
 	for id, local := range s.getPartitions() {
 		status := local.GetStatus()
-		replica := statuspage.Partition{ID: id, Node: cluster.Nodes[s.self].Name, IsServing: local.IsHealthy()}
+		replica := statuspage.Partition{ID: id, Node: cluster.Nodes[s.self].Name, IsServing: local.IsServing()}
 		replica.DifferingSites = s.getComparisonStatus(id).DifferingSites
 		if configuration := status.Configuration; configuration != nil {
 			replica.Epoch, replica.Scheme = configuration.Epoch, configuration.Scheme.Name

@@ -50,7 +50,7 @@ func (n *node) describePartition(_ context.Context, id placement.PartitionID) (a
 	if err != nil {
 		return admin.PartitionStatus{}, err
 	}
-	isServing, status := local.IsHealthy(), local.GetStatus() // The status can be older than the last change of isServing.
+	isServing, status := local.IsServing(), local.GetStatus() // The status can be older than the last change of isServing.
 	described := admin.PartitionStatus{
 		ID:              int(id),
 		Node:            n.getCluster().Nodes[n.self].Name,
@@ -125,7 +125,7 @@ func (n *node) IsReady() bool {
 	}
 	for _, hosted := range v.replicas {
 		isNew := hosted.assignment.State == membership.StateFounding || hosted.assignment.IsMoving(v.cluster.GetSite(n.self))
-		if !isNew && !hosted.partition.IsHealthy() {
+		if !isNew && !hosted.partition.IsServing() {
 			return false
 		}
 	}

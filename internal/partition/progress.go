@@ -10,8 +10,11 @@ import (
 // progressTimeout exceeds the deadline of a command, so a replica without progress for that long has failed its clients.
 const progressTimeout = 5 * time.Second
 
-// IsHealthy is IsServing for health reports. It also requires that the stable position advances, as it does without load too.
-func (p *Partition) IsHealthy() bool { return p.IsServing() && !p.GetGauges().IsStalled }
+// isStalled reports whether the stable position, which advances without load too, has stood still for progressTimeout.
+func (p *Partition) isStalled() bool {
+	gauges := p.observer.gauges.Load()
+	return gauges != nil && gauges.IsStalled
+}
 
 // stallDetector finds a replica that claims to serve, but completes nothing.
 type stallDetector struct {

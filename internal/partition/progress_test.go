@@ -27,3 +27,13 @@ func TestServingReplicaWithoutProgressIsStalled(t *testing.T) {
 		}
 	}
 }
+
+func TestStalledReplicaDoesNotServe(t *testing.T) {
+	var p Partition
+	p.isServing.Store(true)
+	for _, isStalled := range []bool{true, false} {
+		if p.observer.gauges.Store(&Gauges{IsStalled: isStalled}); p.IsServing() == isStalled {
+			t.Errorf("with IsStalled %t, IsServing is %t", isStalled, p.IsServing())
+		}
+	}
+}

@@ -9,7 +9,7 @@ import (
 
 // IsServing reports whether the replica takes writes.
 func (p *Partition) IsServing() bool {
-	return p.isServing.Load() && !p.isDraining.Load() && !p.IsBlocked()
+	return p.isServing.Load() && !p.isDraining.Load() && !p.IsBlocked() && !p.isStalled()
 }
 
 func (p *Partition) publishServing() {
