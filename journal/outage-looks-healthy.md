@@ -20,7 +20,7 @@ planner. The verdict skipped a partition without a report, and ignored refusals.
 - `OnetripClusterDown` fires on the absence of a ready node. `OnetripPartitionDown` compares the number of coordinators with that of partitions.
 - `CLUSTER INFO` counts the slots without a route, and then says `degraded`.
 - A replica that claims to serve, but whose stable position stands still for 5 s, counts as not serving in `/readyz`, `status`, the page and the metrics. A model that reviewed the replication code
-  found such a state: with the remaining links in a line, an epoch was sealed and got no successor. Routing and `CLUSTER INFO` do not use this rule.
+  found such a state: with the remaining links in a line, an epoch was sealed and got no successor. Routing and `CLUSTER INFO` [use this rule too](stalled-replica-is-advertised.md).
 
 ## Rejected
 

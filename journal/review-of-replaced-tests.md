@@ -106,3 +106,8 @@ Checked by a model that wrote none of them.
 | `TestSweepRefundsOnceAndFreesEveryRow`, `TestUnknownFormatVersionIsRefused` | As strict. They count the same rows once the tombstones are cleared, and refuse the next unknown version |
 | The tests of the shorter stamp margin | Removed with that margin, which was undone |
 | The mutations of the legacy fingerprint and of `GT` | They remove the same rules as before |
+
+## Rerouting and admission (3d6ec32, 619d294, 0868c3e, bd57860)
+
+These commits changed no earlier test, checker or mutation. `partition.TestNeededVoterWithClockAheadDoesNotServe` only injects the same skew in another way.
+`partition.TestOnePeerWithLongStepsLowersTheLimit` is deterministic, and fails if the limiter ignores its slowest peer.
