@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
 
@@ -29,5 +30,26 @@ func TestPeerAddressChangesOnlyWhenItsNodeAnswersThere(t *testing.T) {
 		for _, m := range machines {
 			p.requireStoredKeys(m)
 		}
+	})
+}
+
+func TestEmptyNodeJoinsAfterPeerAddressChange(t *testing.T) {
+	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		old, readdressed, successor := p.Sites[2][0], p.Sites[1][0], p.AddMachine(2)
+		p.Sites[2] = []*Machine{successor} // Its file lacks the node that it replaces.
+		successor.Start()
+		p.Sites[2] = []*Machine{old, successor}
+		readdressed.Stop()
+		readdressed.PeerAddress = readdressed.address.String() + ":8001"
+		readdressed.Start()
+		change := p.buildChange(old)
+		change.Timeout = 30 * time.Second
+		_, err := change.Run(t.Context())
+
+		successor.Stop()
+		successor.Start()
+		testutil.RequireNoError(t, p.Reconfigure(t.Context(), old))
+		p.requireStoredKeys(successor)
+		knownissue.ExpectFailure(t, func() error { return err })
 	})
 }
