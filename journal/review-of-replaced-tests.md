@@ -111,3 +111,13 @@ Checked by a model that wrote none of them.
 
 These commits changed no earlier test, checker or mutation. `partition.TestNeededVoterWithClockAheadDoesNotServe` only injects the same skew in another way.
 `partition.TestOnePeerWithLongStepsLowersTheLimit` is deterministic, and fails if the limiter ignores its slowest peer.
+
+## Gaps in node replacement, and tombstone compaction (a183a35, 3d06629)
+
+Checked by a model that wrote none of them.
+
+| Test | Verdict |
+| --- | --- |
+| `TestReplacedNodeIsIgnoredAfterReuseOfItsName`, `TestDeletedLongValuesReleaseTheirDiskSpace` | As strict. Their steps moved into shared functions |
+| `TestReadRecordsReturnsUnreleasedRecordsOfOnePartition` | As strict, with one more release, inside a segment |
+| The mutation that admits an earlier node of a reused name | It removes the same rule as before |
