@@ -41,13 +41,10 @@ func (r *run) selectLinks(selection string, first, second int) (links []link) {
 }
 
 // runLimitedLinks overloads every site while links of faultySites[0] are limited. It applies the kind's fault to faultySites[2], which
-// restarts under the limit. Only a site whose own links are the limited ones is exempt from the checks of progress.
+// restarts under the limit. Every running site must commit in each phase.
 func (r *run) runLimitedLinks(kind string, faultySites []string) {
 	selection, action, hasFault := strings.Cut(strings.TrimPrefix(kind, bandwidthPrefix), "-")
 	links := r.selectLinks(selection, slices.Index(r.sites, faultySites[0]), slices.Index(r.sites, faultySites[1]))
-	sites := slices.DeleteFunc(slices.Clone(r.sites), func(site string) bool {
-		return site == faultySites[0] && strings.HasSuffix(selection, "bound") || site == faultySites[2] && hasFault
-	})
 	bytesPerSecond := cmp.Or(*linkRate, limitedBytesPerSecond[r.random.IntN(len(limitedBytesPerSecond))])
 	defer r.startOverload(limitedKeyCount, r.sites...)()
 	time.Sleep(time.Second)
@@ -56,18 +53,18 @@ func (r *run) runLimitedLinks(kind string, faultySites []string) {
 	r.proxy.setLimits(links, bytesPerSecond)
 	defer r.proxy.setLimits(nil, 0)
 	start := r.getTime()
-	runPhase := func() {
+	runPhase := func(sites []string) {
 		r.checkProgress(sites)
 		time.Sleep(limitedPhaseDuration)
 	}
-	runPhase()
+	runPhase(r.sites)
 	if hasFault {
 		r.stopTargets(action, faultySites[2])
-		runPhase()
+		runPhase(slices.DeleteFunc(slices.Clone(r.sites), func(site string) bool { return site == faultySites[2] }))
 		r.applyFault("start", faultySites[2])
 	}
-	runPhase()
-	r.checkProgress(sites)
+	runPhase(r.sites)
+	r.checkProgress(r.sites)
 	r.reportAppends(start, r.getTime())
 }
 
