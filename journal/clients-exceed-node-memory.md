@@ -10,3 +10,6 @@ heap limit of a 256 MiB machine.
 | 5,700 TLS connections are idle after one request of 60 kB | 281 MiB | `crypto/tls` keeps its grown buffer, and only descriptors limited the connections | Connections may hold half of the heap limit, at 56 KiB each with TLS and 8 KiB without | `server.TestHeapLimitBoundsTheConnections` |
 
 The costs are one allocation for each forwarded reply, and fewer connections on a small node: 1,334 with TLS in 256 MiB, and about 43,000 in 8 GiB.
+
+The second fix passed on 4 cores, but on 32 the node still reached 269 to 303 MiB: growing each reply allocated five times its size before it was discarded.
+It is now allocated once, and four runs peaked at 163 to 173 MiB. `server.TestLargeCommandInfoAllocatesItsReplyOnce` shows that.

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"bytes"
+
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/resp"
 )
@@ -46,11 +48,16 @@ func (c *connection) handleCommandInfo(arguments [][]byte) ([]byte, error) {
 			specs = append(specs, command.Lookup(name))
 		}
 	}
-	reply := resp.AppendArrayHeader(nil, len(specs))
+	// Repeated names make the reply far larger than the request. Growing it would allocate five times its size, outside the memoryBudget.
+	parts := append(make([][]byte, 0, 1+len(specs)), resp.AppendArrayHeader(nil, len(specs)))
+	encodedSpecs := map[*command.Spec][]byte{}
 	for _, spec := range specs {
-		reply = appendSpec(reply, c.identity.protocol, spec)
+		if encodedSpecs[spec] == nil {
+			encodedSpecs[spec] = appendSpec(nil, c.identity.protocol, spec)
+		}
+		parts = append(parts, encodedSpecs[spec])
 	}
-	return reply, nil
+	return bytes.Join(parts, nil), nil
 }
 
 func appendSpec(reply []byte, protocol resp.Protocol, spec *command.Spec) []byte {
