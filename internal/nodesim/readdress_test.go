@@ -34,22 +34,47 @@ func TestPeerAddressChangesOnlyWhenItsNodeAnswersThere(t *testing.T) {
 }
 
 func TestEmptyNodeJoinsAfterPeerAddressChange(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
-		old, readdressed, successor := p.Sites[2][0], p.Sites[1][0], p.AddMachine(2)
-		p.Sites[2] = []*Machine{successor} // Its file lacks the node that it replaces.
-		successor.Start()
-		p.Sites[2] = []*Machine{old, successor}
+	runFoundedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
+		old, successor := p.startEmptySuccessor()
+		readdressed := p.Sites[1][0]
 		readdressed.Stop()
 		readdressed.PeerAddress = readdressed.address.String() + ":8001"
 		readdressed.Start()
-		change := p.buildChange(old)
-		change.Timeout = 30 * time.Second
-		_, err := change.Run(t.Context())
-
-		successor.Stop()
-		successor.Start()
-		testutil.RequireNoError(t, p.Reconfigure(t.Context(), old))
-		p.requireStoredKeys(successor)
-		knownissue.ExpectFailure(t, func() error { return err })
+		p.checkJoinWithoutRestart(old, successor)
 	})
+}
+
+func TestEmptyNodeDoesNotBlockRepairOfAnotherSite(t *testing.T) {
+	runFoundedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
+		old, successor := p.startEmptySuccessor()
+		lost, replacement := p.Sites[1][0], p.AddMachine(1)
+		lost.PowerOff()
+		p.Sites[1], p.Sites[2] = []*Machine{replacement}, []*Machine{successor}
+		replacement.Start()
+		p.Sites[2] = []*Machine{old, successor}
+		p.checkJoinWithoutRestart(old, successor)
+	})
+}
+
+// startEmptySuccessor starts a node at the last of three sites, with a file that lacks the node that it replaces.
+func (p procedure) startEmptySuccessor() (old, successor *Machine) {
+	old, successor = p.Sites[2][0], p.AddMachine(2)
+	p.Sites[2] = []*Machine{successor}
+	successor.Start()
+	p.Sites[2] = []*Machine{old, successor}
+	return old, successor
+}
+
+// checkJoinWithoutRestart expects the removal of old to fail, and requires that it succeeds after a restart of successor.
+func (p procedure) checkJoinWithoutRestart(old, successor *Machine) {
+	p.t.Helper()
+	change := p.buildChange(old)
+	change.Timeout = 30 * time.Second
+	_, err := change.Run(p.t.Context())
+
+	successor.Stop()
+	successor.Start()
+	testutil.RequireNoError(p.t, p.Reconfigure(p.t.Context(), old))
+	p.requireStoredKeys(successor)
+	knownissue.ExpectFailure(p.t, func() error { return err })
 }
