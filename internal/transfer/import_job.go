@@ -68,9 +68,8 @@ func startImportJob(ctx context.Context, c *cluster, options ImportOptions, sour
 			fmt.Fprintf(c.Progress, "%s has %d of this source's keys; it counts as another source, so its other keys stay\n", other.describeImport(), other.sharedCount)
 		}
 	}
-	// The final comparison omits the counters that the source lacks, so only a current targetCheck protects them.
-	hasExternalCounters := len(plan.externalCounters) > 0
-	needsRestart := previous.isExpired() || hasExternalCounters && previous.Progress.IsCheckOutdated
+	// A resumed job skips the counters that it has written, to which another import may have refunded since.
+	needsRestart := previous.isExpired() || plan.hasRefunds && previous.Progress.IsCheckOutdated
 	if !previous.IsFinished && previous.Progress.Checksum == plan.checksum && previous.Version == jobVersion && !needsRestart {
 		fmt.Fprintf(c.Progress, "resuming the import that began at %s\n", previous.StartTime.Format(time.RFC3339))
 		if err := checkLaterHolds(ctx, c, options, plan); err != nil {
@@ -84,12 +83,12 @@ func startImportJob(ctx context.Context, c *cluster, options ImportOptions, sour
 	if err := check.prepareCluster(ctx); err != nil {
 		return nil, false, err
 	}
-	j := c.newJob(previous.name, jobProgress{Checksum: plan.checksum, Slots: plan.slots, Location: source.location, IsCheckOutdated: hasExternalCounters})
+	j := c.newJob(previous.name, jobProgress{Checksum: plan.checksum, Slots: plan.slots, Location: source.location, IsCheckOutdated: plan.hasRefunds})
 	j.fence = previous.fence
 	if err := replaceImportJob(ctx, c, previous.job, j, plan, check.inheritedContents); err != nil {
 		return nil, false, err
 	}
-	if err := excludeOtherImports(ctx, c, j, plan); err != nil || !hasExternalCounters {
+	if err := excludeOtherImports(ctx, c, j, plan); err != nil || !plan.hasRefunds {
 		return j, false, err
 	}
 	// Another import may have run between the first check and the storing of j.

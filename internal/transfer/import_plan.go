@@ -56,6 +56,8 @@ type importPlan struct {
 	counters            counterPlan
 	// externalCounters maps each counter that the source lacks to the earliest deadline of a key that refunds to it.
 	externalCounters map[string]int64
+	// hasRefunds means that a key has a deadline and a refund.
+	hasRefunds bool
 }
 
 func planImport(rows *spool) (*importPlan, error) {
@@ -85,7 +87,7 @@ func planImport(rows *spool) (*importPlan, error) {
 			return nil
 		})
 		if err == nil && len(counters) > 0 {
-			err = p.classifyCounters(segment, counters)
+			p.hasRefunds, err = true, p.classifyCounters(segment, counters)
 		}
 		if err != nil {
 			return nil, err

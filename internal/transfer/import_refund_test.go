@@ -134,6 +134,18 @@ func TestOverlappingImportsRefundExternalCounterOnce(t *testing.T) {
 	})
 }
 
+func TestOverlappingImportsRefundImportedCounterOnce(t *testing.T) {
+	c, lines := startCluster(t, 1), buildStockLine("a")+buildHoldLines("a", 1, time.Now().Add(-time.Hour))
+	path := writeInput(t, lines)
+	c.replayRequest(c.cancelBefore(recordedRequest.isChunk, bindImport(path)))
+	c.expectFinalStock("a", "0")
+	testutil.RequireNoError(t, bindImport(writeInput(t, lines+buildLines("paid", "{a}order")))(t.Context(), c.getOptions(0)))
+	c.expectFinalStock("a", "1")
+	err := bindImport(path)(t.Context(), c.getOptions(0))
+	c.expectFinalStock("a", "1")
+	testutil.RequireNoError(t, err)
+}
+
 func TestImportReportsHoldsThatClientsPlaceAfterItsCheck(t *testing.T) {
 	shared := startCluster(t, 1)
 	placeHold := func(c *testCluster, tag string) {
