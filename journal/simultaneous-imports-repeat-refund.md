@@ -11,7 +11,7 @@ Each import listed the unfinished ones before it stored its own job, so neither 
 ## Fix
 
 An import lists them again after it has stored its job and taken its fence, and stops those that share a key. Another may have finished by then,
-so a source that refunds counters outside itself also repeats its check of the cluster.
+so a source with refunds also repeats its check of the cluster.
 
 ## Cost
 
