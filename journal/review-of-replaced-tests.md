@@ -121,3 +121,12 @@ Checked by a model that wrote none of them.
 | `TestReplacedNodeIsIgnoredAfterReuseOfItsName`, `TestDeletedLongValuesReleaseTheirDiskSpace` | As strict. Their steps moved into shared functions |
 | `TestReadRecordsReturnsUnreleasedRecordsOfOnePartition` | As strict, with one more release, inside a segment |
 | The mutation that admits an earlier node of a reused name | It removes the same rule as before |
+
+## Later changes to the tests of transfers and reads
+
+Checked by a model that wrote none of them.
+
+| Test | Verdict |
+| --- | --- |
+| `transfer.TestOvertakenRestoreWritesNothing`, `TestImportDeletesOnlyWhatItsSourceStored` | Stricter. They only gained cases |
+| The mutation of a keyless read's claim | It removes the same rule, and a deterministic test now catches it. `sim.TestHandoverSeeds` is unchanged |
