@@ -1,0 +1,32 @@
+# The tests that CI leaves out
+
+Each ran once at 371792a, on 8 cores of a shared virtual machine, most beside another of these runs. None found a wrong answer or a lost write.
+
+## Failures
+
+| Run | Result |
+| --- | --- |
+| `test/faults -run ManyEvicted -large-value-count 2000` | A node had 567 MiB after the `STALEGET` burst, against a limit of 500. That is the symptom of an [open issue](scan-of-long-values-exceeds-memory.md) |
+| `test/faults -all-changes`, with the tests and the nodes built with `-race` | `TestSmallCommandsOnLargeValueTakeBoundedMemoryLiveAndInReplay` got `-OVERLOADED` in its pipeline of 8,000 commands. The other 54 tests passed, and no race was reported |
+| `test/promises`, seed 13, `limit-inbound-kill` | It passed, but its history shows [`-UNKNOWN` at sites with healthy links](slow-inbound-links-stall-other-sites.md), which is open |
+
+The failure under `-race` came while a cluster of at least ten instrumented nodes shared the cores. Alone under `-race` the test passed twice, and without `-race` it passed four times
+beside the instrumented clusters. That points to a shortage of processors, for which `-OVERLOADED` is the documented reply. The test is unchanged.
+
+## Passes
+
+The runs of `test/promises` used `-long -nodes-per-site 1`. Their checks of progress used to exempt the limited site and the restarted one. All these runs were without that exemption, and it is removed.
+
+| Run | Result |
+| --- | --- |
+| All twelve `limit-*` rounds, one for each of the seeds 1 to 6 and 11 to 16 | 1,745,988 operations. The slowest check of progress took 5.9 s of the permitted 10 |
+| `-seed 21 -rounds limit-inbound -link-rate 125000 -duration 100s` | Four rounds, 623,655 operations, 4.7 s |
+| The same with `-seed 22 -rounds limit-outbound,limit-all-wipe` | Four rounds, 511,452 operations, 2.4 s |
+| The two tests that `test/faults -all-changes` adds | Passed, with and without `-race` |
+| `test/faults -run Of35 -restart-scale 0.05` | 6,185,514 operations with no error reply. The restart took 105 s |
+| `scripts/soak.sh 6 7` | 2,132,074 operations. The peaks were 215 MiB of memory and 22 MiB of log |
+
+## Not run
+
+The limited links with several nodes per site, a soak of 30 minutes, `test/promises` under `-race`, its six `-long` scenarios, the recovery benchmarks,
+fuzzing, the deeper explorations and `scripts/walk-operations.sh`.
