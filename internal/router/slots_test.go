@@ -1,11 +1,14 @@
 package router
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 func TestDeadNodeIsInterruptedForRouterThatNeverSawItServe(t *testing.T) {
@@ -49,4 +52,23 @@ func TestReturnOfNodeBehindOnDemandLinkIsSeenWithoutRequests(t *testing.T) {
 	if c := s.nodes[0].core; c.isInUse(c.ownSiteRoutes[1].link) {
 		t.Error("the link stays in use although its partition serves")
 	}
+}
+
+func TestFirstTopologyOmitsDeadNodeBehindOnDemandLink(t *testing.T) {
+	checkFirstTopology := func(isOnDemand bool) error {
+		const downtime = 2 * linkIdleTimeout
+		s := startSimulation(t, isOnDemand)
+		s.killNode(s.nodes[1])
+		for range downtime / time.Second {
+			s.runFor(time.Second)
+			s.nodes[0].core.listInterruptedPartitions() // A node polls this without any request.
+		}
+		s.nodes[0].core.probeSite()
+		if actual := s.nodes[0].core.listInterruptedPartitions(); !slices.Contains(actual, 1) {
+			return fmt.Errorf("partitions %v are interrupted %v after node 1 was killed; expected [1]", actual, downtime)
+		}
+		return nil
+	}
+	testutil.RequireNoError(t, checkFirstTopology(false))
+	knownissue.ExpectFailure(t, func() error { return checkFirstTopology(true) })
 }
