@@ -30,3 +30,7 @@ The runs of `test/promises` used `-long -nodes-per-site 1`. Their checks of prog
 
 The limited links with several nodes per site, a soak of 30 minutes, `test/promises` under `-race`, its six `-long` scenarios, the recovery benchmarks,
 fuzzing, the deeper explorations and `scripts/walk-operations.sh`.
+
+## The long check
+
+With the code of e96a46a, `test/promises -long` passed all six scenarios with the seeds 21, 31 and 58. Each ran once, without `-duration`, on 10 or 16 cores.
