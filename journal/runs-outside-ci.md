@@ -34,3 +34,16 @@ fuzzing, the deeper explorations and `scripts/walk-operations.sh`.
 ## The long check
 
 With the code of e96a46a, `test/promises -long` passed all six scenarios with the seeds 21, 31 and 58. Each ran once, without `-duration`, on 10 or 16 cores.
+
+## The independent check
+
+A model that wrote none of the code checked a record of clients' requests at c774074, on seven sites that shared four cores. It ran faults, slot moves, replacements, interrupted restores,
+and an upgrade of a loaded, crashed cluster from each release. Among 230,000 acknowledged `SET`s and 113,000 model-checked operations it found no lost write and no wrong answer.
+Its checker caught 137 of 155 replies that were falsified on purpose. The record does not cover most promises on resources, security and monitoring.
+
+These were each seen once, and are not reproduced or explained:
+
+- Two `-OVERLOADED` during a rolling restart.
+- Six reads at a healthy site got `-NOQUORUM` when three other sites were killed during a switch of the scheme.
+- One `-UNKNOWN` at a healthy site, when a link to it was cut during a site's replacement.
+- At 3fd41bb, a `SCAN` had one key fewer than the next `DBSIZE`. A refund that created a counter between them would explain it.
