@@ -76,3 +76,32 @@ func TestDigestCoversTheRowTable(t *testing.T) {
 		t.Errorf("the digest stays %x although the row table differs", intact)
 	}
 }
+
+// unstoredRowSnapshot reports a row that is only in the row table.
+type unstoredRowSnapshot struct{ store.Snapshot }
+
+func (unstoredRowSnapshot) FindUnstoredKey(func() bool) []byte { return []byte("unstored") }
+
+func TestDigestCoversRowThatIsOnlyInTheRowTable(t *testing.T) {
+	source := newChangingSource(t, largeLimits)
+	source.changeRows(10, 1)
+	snapshot := source.takeSnapshotWithChanges(t)
+	intact := computeDigest(snapshot)
+	if snapshot.rows = (unstoredRowSnapshot{snapshot.rows}); computeDigest(snapshot) == intact {
+		t.Errorf("the digest stays %x although the row table has an unstored row", intact)
+	}
+}
+
+func TestEvictCachedRowsRemovesUnstoredRow(t *testing.T) {
+	source, key := newChangingSource(t, largeLimits), []byte("unstored")
+	cached := source.overlay.addRow(key)
+	cached.version = version{value: []byte("corrupted"), exists: true}
+	source.overlay.cacheRow(cached)
+	if _, exists := source.overlay.getValue(key); !exists {
+		t.Fatalf("the cached row %q is not read", key)
+	}
+	source.EvictCachedRows()
+	if value, exists := source.overlay.getValue(key); exists {
+		t.Errorf("the row %q is still %q, expected none", key, value)
+	}
+}

@@ -282,8 +282,13 @@ func (o *overlay) cacheRow(r *row) {
 }
 
 // evictRows enforces maxCachedBytes with the second-chance algorithm.
-func (o *overlay) evictRows() {
-	for o.cachedBytes > o.maxCachedBytes {
+func (o *overlay) evictRows() { o.evictRowsAbove(o.maxCachedBytes) }
+
+// EvictCachedRows empties the cache of stored rows, which no digest covers.
+func (m *Machine) EvictCachedRows() { m.overlay.evictRowsAbove(0) }
+
+func (o *overlay) evictRowsAbove(limitBytes int) {
+	for o.cachedBytes > limitBytes {
 		r := o.oldestCached
 		if o.oldestCached = r.nextCached; o.oldestCached == nil {
 			o.newestCached = nil

@@ -18,6 +18,9 @@ import (
 // maxSnapshotRequests bounds the waiting calls of TakeSnapshotAt. Overflow delivers an error.
 const maxSnapshotRequests = 64
 
+// pointReadBytes is the size for which a digest charges the read of a single row from disk.
+const pointReadBytes = 4 << 10
+
 var (
 	// ErrPositionPassed reports that the machine's checkpoint is already above a requested position.
 	ErrPositionPassed = errors.New("the checkpoint has passed the position")
@@ -138,11 +141,14 @@ func (s *Snapshot) scanStoredRows(from, to []byte, visit func(storageKey, value 
 // ComputeRangeDigest returns a hash of the key count and of the rows that start at the storage key from, but not
 // of the position or metadata. It detects accidental divergence and is not cryptographic. It ends before the first
 // row whose size includeRow refuses, and returns that row's key, or nil after the last row. A row that differs in the row table,
-// which answers the reads, changes the hash too.
+// which answers the reads, changes the hash too. So does, in the last range, a row that is only there.
 func (s *Snapshot) ComputeRangeDigest(from []byte, includeRow func(size int) bool) (sum uint64, nextKey []byte) {
 	digest := xxhash.New()
 	buffer := binary.AppendVarint(nil, s.header.keyCount)
 	_, _ = digest.Write(buffer) // never fails
+	if from == nil {
+		s.rows.StartComparison()
+	}
 	s.Scan(from, nil, func(key, value []byte) bool {
 		if !includeRow(len(key) + len(value)) {
 			nextKey = bytes.Clone(key)
@@ -154,6 +160,9 @@ func (s *Snapshot) ComputeRangeDigest(from []byte, includeRow func(size int) boo
 		_, _ = digest.Write(buffer)
 		return true
 	})
+	if nextKey == nil {
+		_, _ = digest.Write(s.rows.FindUnstoredKey(func() bool { return includeRow(pointReadBytes) }))
+	}
 	return digest.Sum64(), nextKey
 }
 

@@ -125,10 +125,13 @@ func (n *node) getComparisonRecord(id placement.PartitionID) comparisonRecord {
 func (c *comparator) sendDigest(ctx context.Context, query digestQuery, stream io.ReadWriter) error {
 	var answer digestAnswer
 	local, err := c.node.findLocalPartition(query.Partition)
+	waitContext, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if err == nil && query.MaxCost == 0 {
+		err = local.EvictCachedRows(waitContext)
+	}
 	if err == nil {
 		pacer := scanPacer{limiter: c.scanLimiter, speed: query.Speed, sendKeepAlive: func() error { _, err := fmt.Fprintln(stream); return err }}
-		waitContext, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
 		err = local.UseSnapshot(waitContext, query.Position, func(snapshot *machine.Snapshot) (err error) {
 			cost := 0
 			digest, nextKey := snapshot.ComputeRangeDigest(query.From, func(size int) bool {

@@ -143,3 +143,8 @@ func (p *Partition) waitForSnapshot(ctx context.Context, request func(deliver fu
 		return nil, ctx.Err()
 	}
 }
+
+// EvictCachedRows calls machine.Machine.EvictCachedRows.
+func (p *Partition) EvictCachedRows(ctx context.Context) error {
+	return p.callOnLoop(ctx, func() error { p.options.Machine.EvictCachedRows(); return nil })
+}

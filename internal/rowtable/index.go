@@ -43,6 +43,8 @@ type page struct {
 	slots    []uint64
 	depth    int
 	rowCount int
+	// matched has the slots whose rows passed MatchesRow since ResetMatches, or is nil. It needs the table's mutex.
+	matched *slotSet
 }
 
 func (p *page) getSlot(slotIndex int) slot    { return slot(atomic.LoadUint64(&p.slots[slotIndex])) }
@@ -62,10 +64,12 @@ func (p *page) removeSlot(vacantIndex int) {
 		s := p.getSlot(slotIndex)
 		if uint(slotIndex-s.getTag().getHomeIndex())%pageSlotCount >= uint(slotIndex-vacantIndex)%pageSlotCount {
 			p.setSlot(vacantIndex, s)
+			p.matched.removeSlot(vacantIndex)
 			vacantIndex = slotIndex
 		}
 	}
 	p.setSlot(vacantIndex, emptySlot)
+	p.matched.removeSlot(vacantIndex)
 	p.rowCount--
 }
 

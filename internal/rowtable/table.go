@@ -24,7 +24,7 @@ type Write struct {
 	IsOverwrite bool
 }
 
-// Table has one writer at a time. Get, ResolveRows, MatchesRow, IsComplete, HasEvicted and GetLiveSize may
+// Table has one writer at a time. Get, ResolveRows, IsComplete, HasEvicted, GetLiveSize and the methods in comparison.go may
 // run concurrently with it; every other method is the writer's.
 //
 // The writer appends rows, splits index pages and maps memory without the mutex, and locks it only to
@@ -82,17 +82,6 @@ func (t *Table) findValueLocked(hash keyHash, key []byte) (value []byte, exists,
 func (t *Table) isKnownAbsentLocked(hash keyHash) bool {
 	isCovered := t.hasAllKeys.Load() || t.filter != nil && t.filter.excludesHash(hash)
 	return isCovered && !t.evicted.containsHash(hash)
-}
-
-// MatchesRow reports whether Get would return value and exists, or would not know key. It does not delay the row's eviction.
-func (t *Table) MatchesRow(key, value []byte, exists bool) bool {
-	hash := t.hashKey(key)
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if _, _, r := t.findRow(hash, key); r != nil {
-		return exists && bytes.Equal(r.getValue(), value)
-	}
-	return !exists || !t.isKnownAbsentLocked(hash)
 }
 
 // IsComplete reports whether the table holds every row, as of the last change.

@@ -1,14 +1,36 @@
 package store
 
-// IsServedAsStored implements Snapshot. Only a row that seems to differ from its latest version takes writeMutex.
+// IsServedAsStored implements Snapshot.
 func (s *pebbleSnapshot) IsServedAsStored(key, value []byte) bool {
 	store := s.generation.store
-	if isIndexKey(store, key) || store.table.MatchesRow(key, value, true) || store.matchesLatestRow(key) {
+	return isIndexKey(store, key) || store.table.MatchesRow(key, value, true) || store.servesLatestRow(key)
+}
+
+// StartComparison implements Snapshot.
+func (s *pebbleSnapshot) StartComparison() { s.generation.store.table.ResetMatches() }
+
+// FindUnstoredKey implements Snapshot.
+func (s *pebbleSnapshot) FindUnstoredKey(shouldContinue func() bool) []byte {
+	store := s.generation.store
+	for key := range store.table.ListUnmatchedKeys() {
+		if !store.servesLatestRow(key) {
+			return key
+		}
+		if !shouldContinue() {
+			break
+		}
+	}
+	return nil
+}
+
+// servesLatestRow takes writeMutex only for a row that seems to differ from its latest version.
+func (s *pebbleStore) servesLatestRow(key []byte) bool {
+	if s.matchesLatestRow(key) {
 		return true
 	}
-	store.writeMutex.Lock()
-	defer store.writeMutex.Unlock()
-	return store.matchesLatestRow(key)
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	return s.matchesLatestRow(key)
 }
 
 // matchesLatestRow compares the row table with the current generation. A false result is certain only under writeMutex.
@@ -27,4 +49,12 @@ func (s *pebbleStore) matchesLatestRow(key []byte) (isMatch bool) {
 // IsServedAsStored implements Snapshot. A token has no copy in the row table.
 func (s *tokenSnapshot) IsServedAsStored(key, value []byte) bool {
 	return isCompactToken(key) || s.otherRows.IsServedAsStored(key, value)
+}
+
+// StartComparison implements Snapshot.
+func (s *tokenSnapshot) StartComparison() { s.otherRows.StartComparison() }
+
+// FindUnstoredKey implements Snapshot.
+func (s *tokenSnapshot) FindUnstoredKey(shouldContinue func() bool) []byte {
+	return s.otherRows.FindUnstoredKey(shouldContinue)
 }

@@ -7,27 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/vurelia/onetrip/internal/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
-
-func TestSnapshotFindsRowThatIsOnlyInTheRowTable(t *testing.T) {
-	s, key := openCachedStore(t, disktest.New(1), testDirectory, nil), formatKey(rowCount)
-	applyVersion(s, 1, 40)
-	s.(*pebbleStore).table.Apply([]Write{{Key: key, Value: []byte("corrupted")}}, nil)
-	if _, exists := s.Get(key); !exists {
-		t.Fatalf("Get does not return the row %q of the row table", key)
-	}
-	snapshot := s.NewSnapshot()
-	defer snapshot.Close()
-	knownissue.ExpectFailure(t, func() error {
-		if len(listMismatchedKeys(snapshot)) == 0 {
-			return fmt.Errorf("no mismatch is reported, although Get returns the unstored row %q", key)
-		}
-		return nil
-	})
-}
 
 func TestOverwrittenLongValuesReleaseTheirDiskSpace(t *testing.T) {
 	const pollCount, pollInterval = 30, 100 * time.Millisecond

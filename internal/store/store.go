@@ -77,6 +77,11 @@ type Snapshot interface {
 	// IsServedAsStored reports false if a point read of key would now differ from the latest stored row.
 	// value is the row at any earlier time, which saves reading an unchanged one.
 	IsServedAsStored(key, value []byte) bool
+	// StartComparison precedes a pass that calls IsServedAsStored for every row, on this snapshot or later ones.
+	StartComparison()
+	// FindUnstoredKey ends such a pass. It returns a key that a point read would find although no row has it, or nil.
+	// It calls shouldContinue after each read from disk, which only the rows that the pass has not seen need.
+	FindUnstoredKey(shouldContinue func() bool) []byte
 	Close()
 }
 
