@@ -15,14 +15,17 @@ import (
 // changingSource is a machine whose rows change at each of its checkpoints.
 type changingSource struct {
 	*Machine
+	disk   *disktest.Disk
 	random *rand.Rand
 	index  int // of the last checkpoint
 }
 
 func newChangingSource(t *testing.T, limits memoryLimits) *changingSource {
-	m, _ := openMachine(t, disktest.New(1), limits)
+	disk := disktest.New(1)
+	disk.SetAvailableBytes(1 << 40)
+	m, _ := openMachine(t, disk, limits)
 	t.Cleanup(func() { testutil.RequireNoError(t, m.Close()) })
-	return &changingSource{Machine: m, random: rand.New(rand.NewPCG(1, 1))}
+	return &changingSource{Machine: m, disk: disk, random: rand.New(rand.NewPCG(1, 1))}
 }
 
 // changeRows sets or deletes writeCount of 2,000 keys, and waits until the store has that checkpoint.
@@ -94,10 +97,9 @@ func TestStreamEndsAtTheSendersLastCheckpoint(t *testing.T) {
 
 func TestStalledTransferFailsInsteadOfBlockingTheWriter(t *testing.T) {
 	source := newChangingSource(t, largeLimits)
+	source.disk.SetAvailableBytes(maxQueuedChangeBytes)
 	snapshot := source.takeSnapshotWithChanges(t)
-	for range 3 * maxQueuedChangeBytes >> 23 { // about 3 MiB each
-		source.changeRows(64, 64<<10)
-	}
+	source.writeBurst()
 	if err := writeSnapshot(snapshot, io.Discard); !errors.Is(err, errTransferTooSlow) || len(source.changeQueues) > 0 {
 		t.Fatalf("writeSnapshot returned %v with %d queues, expected errTransferTooSlow and none", err, len(source.changeQueues))
 	}

@@ -76,13 +76,13 @@ func (m *Machine) submitBatch() {
 func (m *Machine) applyBatch(b *batch, header []byte) []store.Write {
 	if b.bodyBytes > maxQueuedChangeBytes {
 		m.waitForReaders()
-		m.failChangeQueues(errTransferTooSlow)
+		m.failChangeQueues(errBatchTooLarge)
 		return b.applyStreamed(m.store, header)
 	}
 	applied := changeBatch{header, b.buildWrites(m.store)}
 	m.waitForReaders()
 	m.store.Apply(applied.writes, applied.header)
-	m.publishBatch(applied, b.byteCount)
+	m.publishBatch(applied)
 	return applied.writes
 }
 

@@ -54,6 +54,7 @@ type tokenStore interface {
 	store.Store
 	ApplyStreamed(writes []store.Write, header []byte, buildValue func(store.Write) []byte)
 	ListTokenSummaries() []command.TokenSummary
+	GetSizeBytes() uint64
 }
 
 // Machine is the state machine of a partition. One goroutine, the partition loop, calls its
@@ -74,6 +75,9 @@ type Machine struct {
 	snapshotRequests []snapshotRequest
 	received         atomic.Pointer[receivedPositions] // nil unless a snapshot is being received or is staged
 
+	spillDirectory string
+	transferCount  int // names the files of each transfer
+
 	changeQueues  []*changeQueue // of the running transfers; owned by the writer
 	jobs          chan func()
 	flushRequests chan flushRequest
@@ -89,20 +93,29 @@ func Open(directory string, options Options) (*Machine, Checkpoint, error) {
 	if options.RowCacheBytes == 0 {
 		options.RowCacheBytes = min(DefaultRowCacheBytes, limits.GetHeapLimit()/16)
 	}
+	if options.FileSystem == nil {
+		options.FileSystem = vfs.Default
+	}
 	rows, encodedHeader, err := store.OpenWithTokens(directory, store.Options{
 		Cache: options.Cache, IndexPrefix: command.IndexPrefix, OnFailure: options.OnFailure, FileSystem: options.FileSystem,
 	})
 	if err != nil {
 		return nil, Checkpoint{}, err
 	}
-	checkpoint := header{partition: options.Partition}
+	checkpoint, spillDirectory := header{partition: options.Partition}, options.FileSystem.PathJoin(directory, spillDirectoryName)
 	if len(encodedHeader) > 0 {
-		if checkpoint, err = decodeHeader(encodedHeader, options); err != nil {
-			_ = rows.Close() // nothing was written
-			return nil, Checkpoint{}, fmt.Errorf("open store %s: %w", directory, err)
-		}
+		checkpoint, err = decodeHeader(encodedHeader, options)
 	}
-	return newMachine(rows, checkpoint, options), checkpoint.Checkpoint, nil
+	if err == nil {
+		err = options.FileSystem.RemoveAll(spillDirectory)
+	}
+	if err != nil {
+		_ = rows.Close() // nothing was written
+		return nil, Checkpoint{}, fmt.Errorf("open store %s: %w", directory, err)
+	}
+	m := newMachine(rows, checkpoint, options)
+	m.spillDirectory = spillDirectory
+	return m, checkpoint.Checkpoint, nil
 }
 
 func newMachine(rows tokenStore, checkpoint header, options Options) *Machine {

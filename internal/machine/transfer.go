@@ -43,14 +43,16 @@ func appendRow(buffer, key, value []byte) []byte {
 
 // frameWriter writes frames until its first error.
 type frameWriter struct {
-	output   io.Writer
-	checksum uint32
-	err      error
+	output    io.Writer
+	checksum  uint32
+	byteCount uint64
+	err       error
 }
 
 func (w *frameWriter) writeBytes(data []byte) {
 	if w.err == nil {
 		_, w.err = w.output.Write(data)
+		w.byteCount += uint64(len(data))
 	}
 }
 
@@ -63,13 +65,23 @@ func (w *frameWriter) writeFrame(frame []byte) []byte {
 	return frame[:frameHeaderSize]
 }
 
-// writeChanges writes the batches that are in queue now. queue may be nil.
+// writeChanges writes the files of queue until it has none, and then its batches in memory. queue may be nil.
 func (w *frameWriter) writeChanges(queue *changeQueue) {
-	if queue == nil || w.err != nil {
-		return
+	for queue != nil && w.err == nil {
+		path, batches, err := queue.takeOldest()
+		if w.err = err; path == "" {
+			w.writeBatches(batches)
+			return
+		}
+		fileSystem := queue.spill.fileSystem
+		if err := errors.Join(w.copyFrames(fileSystem, path), fileSystem.Remove(path)); err != nil {
+			w.err = fmt.Errorf("read unsent changes from %s: %w", path, err)
+		}
 	}
-	var batches []changeBatch
-	batches, w.err = queue.takeBatches()
+}
+
+// writeBatches clears each element of batches once it is written.
+func (w *frameWriter) writeBatches(batches []changeBatch) {
 	for index := range batches {
 		encoder := codec.NewEncoder(append(make([]byte, frameHeaderSize), frameOfChanges))
 		batches[index].codeFields(encoder)

@@ -14,3 +14,14 @@ type Statistics struct {
 func (s *pebbleStore) GetStatistics() Statistics {
 	return Statistics{s.IsResident(), s.table.GetLiveSize() + s.tokenIndexBytes.Load(), s.options.Cache.getTableLimit(), s.diskReadCount.Load()}
 }
+
+// GetSizeBytes returns the size of the store's tables, runs and token files, obsolete versions included.
+func (s *TokenStore) GetSizeBytes() uint64 {
+	g := s.acquireCurrent()
+	defer g.releaseReference()
+	byteCount := uint64(g.database.Metrics().Total().TablesSize) + s.tokens.Load().GetFileBytes()
+	for _, r := range g.getRuns(nil) {
+		byteCount += uint64(len(r.data))
+	}
+	return byteCount
+}

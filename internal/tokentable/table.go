@@ -71,6 +71,16 @@ func (t *Table) Close() { t.index.freeShards() }
 // GetIndexSize returns the bytes of the index, which is all but a few percent of the table's memory.
 func (t *Table) GetIndexSize() int64 { return t.index.sizeBytes.Load() }
 
+// GetFileBytes returns the size of the segments' files.
+func (t *Table) GetFileBytes() (byteCount uint64) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for _, s := range t.segments {
+		byteCount += s.fileSize
+	}
+	return byteCount
+}
+
 // ListSummaries returns a summary of each segment.
 func (t *Table) ListSummaries() (summaries []command.TokenSummary) {
 	t.mutex.RLock()

@@ -56,6 +56,11 @@ func (d *Disk) SetHook(hook func(errorfs.Op) error) {
 	d.hook = hook
 }
 
+// SetAvailableBytes sets the free space that GetDiskUsage reports, which fails until then. Writes do not change it.
+func (d *Disk) SetAvailableBytes(byteCount uint64) {
+	d.memory.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: byteCount, TotalBytes: byteCount})
+}
+
 // FailReads makes the reads that isUnreadable selects fail with EIO. A nil isUnreadable selects none.
 func (d *Disk) FailReads(isUnreadable func(errorfs.Op) bool) {
 	d.mutex.Lock()
