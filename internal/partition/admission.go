@@ -26,15 +26,13 @@ type admission struct {
 	limiter
 	queue                       fairQueue
 	sheddingEnd, nextExpiryTime time.Duration
-	// peakDemand is about the highest cost in flight and waiting since the queue was last empty.
-	peakDemand int
 	// rewrittenKeys and previewCost hold the results of chargePreview for the writes in flight.
 	rewrittenKeys command.ChargedKeys
 	previewCost   int
 }
 
 // admitOperations passes the waiting and arrived operations to start as far as the limit allows, each session's in order.
-// It passes to shed those that have waited too long or find the queue full. finishRequest must follow each start.
+// It passes to shed those that have waited too long or find the queue full. finishRequest or releaseCost must follow each start.
 func (a *admission) admitOperations(now time.Duration, arrived []submission, start, shed func(*submission)) {
 	chargeAndStart := func(started *submission) {
 		a.inFlightCost += started.cost
@@ -49,7 +47,7 @@ func (a *admission) admitOperations(now time.Duration, arrived []submission, sta
 	}
 	if now >= a.nextExpiryTime {
 		a.nextExpiryTime = now + expiryInterval
-		a.queue.expireSubmissions(now, a.getMaxWait(now, a.recordDemand()), recordAndShed)
+		a.queue.expireSubmissions(now, a.getMaxWait(now), recordAndShed)
 	}
 	for a.queue.waitingCount > 0 && a.getAvailableCost() > 0 {
 		a.queue.serveNext(now, chargeAndStart)
@@ -68,7 +66,14 @@ func (a *admission) admitOperations(now time.Duration, arrived []submission, sta
 	}
 }
 
+// finishRequest follows the execution of a request.
 func (a *admission) finishRequest(cost int) {
+	a.slowStart.recordExecution(cost)
+	a.releaseCost(cost)
+}
+
+// releaseCost follows a refusal or a timeout, which is no evidence of capacity.
+func (a *admission) releaseCost(cost int) {
 	a.peakCost = max(a.peakCost, a.inFlightCost)
 	a.inFlightCost -= cost
 }
@@ -77,23 +82,10 @@ func (a *admission) recordShedding(now time.Duration) { a.sheddingEnd = now + ro
 
 func (a *admission) isShedding(now time.Duration) bool { return now < a.sheddingEnd }
 
-// recordDemand reports whether the demand has risen clearly above its peak. That of clients which wait for their replies stays level.
-func (a *admission) recordDemand() (isRising bool) {
-	demand := a.inFlightCost + a.queue.waitingCost
-	if isRising = demand > a.peakDemand+a.peakDemand/shortQueueDivisor; isRising || a.queue.waitingCount == 0 {
-		a.peakDemand = demand
-	}
-	return isRising
-}
-
 // getMaxWait is short while a saturated loop sheds: an operation then needs its timeout for the replica's backlog.
-// Nor does a long wait help overloaded replicas whose clients do not slow down.
-func (a *admission) getMaxWait(now time.Duration, isDemandRising bool) time.Duration {
-	switch {
-	case a.isShedding(now) && a.getStepDelay() > targetStepDelay:
+func (a *admission) getMaxWait(now time.Duration) time.Duration {
+	if a.isShedding(now) && a.getStepDelay() > targetStepDelay {
 		return targetStepDelay
-	case isDemandRising && a.isOverloaded():
-		return maxAdmissionWait / 3
 	}
 	return maxAdmissionWait
 }

@@ -110,8 +110,7 @@ func TestSlowLinksLowerTheLimitBelowItsMinimum(t *testing.T) {
 
 func TestAdmissionDelaysThenShedsWhileSaturated(t *testing.T) {
 	var d admissionDriver
-	d.runSteps(time.Millisecond, 30*time.Millisecond, 2*baselineLimit) // The client then waits for its replies.
-	d.runSteps(870*time.Millisecond, 30*time.Millisecond, 0)
+	d.runSteps(900*time.Millisecond, 30*time.Millisecond, 300)
 	if d.queue.waitingCount == 0 || len(d.shed) != 0 {
 		t.Fatalf("after 900 ms, %d operations wait and %d are shed; expected some and none", d.queue.waitingCount, len(d.shed))
 	}
@@ -130,17 +129,17 @@ func TestAdmissionDelaysThenShedsWhileSaturated(t *testing.T) {
 	}
 }
 
-func TestRisingDemandWaitsAThirdOfASecondBeforeItIsShed(t *testing.T) {
+func TestRisingDemandWaitsOneSecondBeforeItIsShed(t *testing.T) {
 	const stepDuration, arrivalCount = 30 * time.Millisecond, 300
 	var d admissionDriver
 	for d.queue.waitingCount == 0 {
 		d.runSteps(time.Millisecond, stepDuration, arrivalCount)
 	}
-	if d.runSteps(300*time.Millisecond, stepDuration, arrivalCount); len(d.shed) != 0 {
-		t.Fatalf("%d operations are shed after a wait of 300 ms; expected none", len(d.shed))
+	if d.runSteps(950*time.Millisecond, stepDuration, arrivalCount); len(d.shed) != 0 {
+		t.Fatalf("%d operations are shed after a wait of 950 ms; expected none", len(d.shed))
 	}
 	if d.runSteps(100*time.Millisecond, stepDuration, arrivalCount); len(d.shed) == 0 {
-		t.Error("no operation is shed after a wait of 400 ms; expected some")
+		t.Error("no operation is shed after a wait of 1,050 ms; expected some")
 	}
 }
 
@@ -200,7 +199,7 @@ func TestOverloadingSessionsStartEqualCosts(t *testing.T) {
 }
 
 func TestAdmissionRefusesOperationsBeyondItsQueue(t *testing.T) {
-	const expected = baselineLimit + maxWaitingCount
+	const expected = initialLimit + maxWaitingCount
 	var d admissionDriver
 	if d.runSteps(time.Millisecond, 0, expected+1); len(d.started)+d.queue.waitingCount != expected || len(d.shed) != 1 || !d.isShedding(d.now) {
 		t.Errorf("%d operations started, %d wait and %d are shed; expected %d in all, and one shed", len(d.started), d.queue.waitingCount, len(d.shed), expected)
@@ -221,7 +220,7 @@ func TestManySessionsKeepTheQueueShort(t *testing.T) {
 
 func TestAdmissionCountsKeysAndBytes(t *testing.T) {
 	d := admissionDriver{operation: command.Operation{Keys: make([]order.KeyHash, 24), Payload: make([]byte, 1000*command.BytesPerCostUnit)}}
-	if d.runSteps(time.Millisecond, 0, 100); len(d.started) != baselineLimit/1024 {
-		t.Errorf("started %d operations of cost 1024; expected %d", len(d.started), baselineLimit/1024)
+	if d.runSteps(time.Millisecond, 0, 100); len(d.started) != initialLimit/1024 {
+		t.Errorf("started %d operations of cost 1024; expected %d", len(d.started), initialLimit/1024)
 	}
 }

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -29,6 +30,7 @@ type modelSite struct {
 	admission
 	stepEnd, nextStall                     time.Duration
 	offeredCount, receivedCount, doneCount int
+	firstRefusalTime                       time.Duration // zero before that refusal
 }
 
 // clusterModel has rates in operations a second at each site.
@@ -40,6 +42,8 @@ type clusterModel struct {
 	meanStall time.Duration
 	// The links are slow during the first slowLinksDuration, as in TCP's slow start.
 	slowLinksDuration time.Duration
+	// omitsInitialWait excludes admission's wait from the latency of an operation that arrived before its site's first refusal.
+	omitsInitialWait bool
 
 	sites     [modelSiteCount]modelSite
 	proposals []*modelProposal
@@ -69,7 +73,12 @@ func (m *clusterModel) runStep(index int, now time.Duration) {
 	for operation := (command.Operation{Keys: make([]order.KeyHash, modelCost)}); site.offeredCount < int(now.Seconds()*float64(m.offeredRate)); site.offeredCount++ {
 		arrived = append(arrived, submission{session: router.Session{Number: uint64(site.offeredCount % 32)}, operation: operation})
 	}
-	site.admitOperations(now, arrived, func(s *submission) { issued.arrivalTimes = append(issued.arrivalTimes, s.arrivalTime) }, func(*submission) {})
+	site.admitOperations(now, arrived, func(s *submission) {
+		if m.omitsInitialWait && s.arrivalTime < cmp.Or(site.firstRefusalTime, now) {
+			s.arrivalTime = now
+		}
+		issued.arrivalTimes = append(issued.arrivalTimes, s.arrivalTime)
+	}, func(*submission) { site.firstRefusalTime = cmp.Or(site.firstRefusalTime, now) })
 	// Receiving and executing take equally long, and only the latter has a time slice.
 	getWork := func(p *modelProposal) time.Duration {
 		return time.Duration(len(p.arrivalTimes)) * time.Second / time.Duration(2*modelSiteCount*m.capacity*(1+min(index, 1)*m.spareCapacity))
@@ -131,6 +140,7 @@ func TestOverloadedClusterUsesItsCapacityAtALowLatency(t *testing.T) {
 		"twice the capacity":  {offeredRate: 16_000, capacity: 8000, meanStall: 12 * time.Millisecond},
 		"slow links at first": {offeredRate: 31_000, capacity: 25_000, slowLinksDuration: 700 * time.Millisecond},
 	} {
+		m.omitsInitialWait = true // TestRisingDemandWaitsOneSecondBeforeItIsShed bounds that wait.
 		m.runModel()
 		_, overallLatency := m.summarizeSeconds(0)
 		if usedShare, latency := m.summarizeSeconds(3); usedShare < 0.85 || latency > 350*time.Millisecond || overallLatency > 700*time.Millisecond {

@@ -19,8 +19,8 @@ const (
 	targetStepDelay        = 200 * time.Millisecond
 	targetSlowestStepDelay = 2 * targetStepDelay
 	targetLinkDelay        = 30 * time.Millisecond
-	// lagWeight makes an excess lag of 80 ms count as targetStepDelay.
-	lagWeight = 2.5
+	// lagWeight makes an excess lag of 67 ms count as targetStepDelay.
+	lagWeight = 3
 	// A write that started behind more than maxExcessLag would often time out, with an unknown outcome.
 	maxExcessLag = router.MinExecutionTime / 2
 	// Above maxLinkDelay, each window cuts the limit to linkDecrease below the work in flight. What the links do not
@@ -49,6 +49,7 @@ type limiter struct {
 	peakCost     int // the highest inFlightCost of the window
 	// limitOffset is the limit minus baselineLimit.
 	limitOffset int
+	slowStart   slowStart
 	// probeGrowth rises with each window in a row that has no delay, so a limit far below the capacity recovers quickly.
 	probeGrowth float64
 	// overloadEnd is the latest deadline of a request that was in flight while the processors were saturated.
@@ -74,7 +75,7 @@ func (l *limiter) getLimit() int { return baselineLimit + l.limitOffset }
 // getAvailableCost lets a loop that is behind only double its work, since an unused limit may be far above its capacity.
 func (l *limiter) getAvailableCost() int {
 	// Only slow links lower the limit below minLimit, so that decrease does not apply to localCost.
-	limit := max(l.getLimit(), min(l.getLimit()+l.localCost, minLimit))
+	limit := min(max(l.getLimit(), min(l.getLimit()+l.localCost, minLimit)), l.slowStart.getLimit())
 	switch {
 	case !l.isBehind:
 		return limit - l.inFlightCost
@@ -120,6 +121,7 @@ func (l *limiter) adjustLimit(isShedding bool, shareStepDelay func(time.Duration
 	stepDelay := l.getStepDelay()
 	highest, secondHighest := shareStepDelay(stepDelay)
 	pressure := max(float64(max(stepDelay, secondHighest))/float64(targetStepDelay), float64(highest)/float64(targetSlowestStepDelay))
+	l.slowStart.finishWindow(max(l.peakCost, l.inFlightCost), pressure)
 	limit, linkDelay := l.getLimit(), getLinkDelay()
 	if linkDelay > maxLinkDelay {
 		limit = int(float64(min(limit, l.inFlightCost)) * (1 - linkDecrease))

@@ -75,7 +75,7 @@ func TestOverloadUsesTheCapacityAndCausesNoTimeout(t *testing.T) {
 
 func TestLoopThatIsBehindAdmitsOnlyWhatItCanFinish(t *testing.T) {
 	const provenCost, baseLag = 1000, 100 * time.Millisecond
-	l := limiter{inFlightCost: provenCost}
+	l := limiter{inFlightCost: provenCost, slowStart: slowStart{limitOffset: baselineLimit}}
 	for _, step := range []struct {
 		duration, excessLag time.Duration
 		expectedCost        int

@@ -107,7 +107,7 @@ func (p *Partition) startOperation(submitted *submission) {
 	operation := &submitted.operation
 	isWrite := operation.Kind == command.KindWrite
 	if submitted.isTooLateToStart(p.now.Monotonic) || isWrite && p.getPreviewer().IsBacklogged() {
-		p.admission.finishRequest(submitted.cost)
+		p.admission.releaseCost(submitted.cost)
 		p.shedOperation(submitted)
 		return
 	}
@@ -163,15 +163,16 @@ func (p *Partition) allocateOperation() *startedOperation {
 }
 
 func (p *Partition) finishOperation(started *startedOperation, result replica.Result) {
-	p.admission.finishRequest(started.cost)
 	p.admission.localCost -= started.localCost
 	p.admission.releaseCharge(started.charge)
 	if string(result.Reply) == command.ReplyRefundBacklog {
 		result.Outcome = replica.OutcomeOverloaded
 	}
 	if result.Outcome != replica.OutcomeExecuted {
+		p.admission.releaseCost(started.cost)
 		started.done(p.getRefusal(result.Outcome))
 	} else {
+		p.admission.finishRequest(started.cost)
 		p.recordExecution(started.isWrite, result.HasConflict, result.AttemptCount, p.now.Monotonic-started.arrivalTime)
 		started.done(router.NewExecutedReply(result.Reply))
 	}

@@ -37,7 +37,6 @@ type fairQueue struct {
 	sessions     map[router.Session]*sessionQueue
 	round        []*sessionQueue // in order of service
 	waitingCount int
-	waitingCost  int
 }
 
 // hasCapacity reports whether an operation of session may wait in a queue of the nominal length. Beyond that
@@ -64,7 +63,6 @@ func (f *fairQueue) pushSubmission(submitted *submission) {
 	}
 	q.waiting = append(q.waiting, *submitted)
 	f.waitingCount++
-	f.waitingCost += submitted.cost
 }
 
 // serveNext removes the next operation, which must exist, and passes it to serve, which may raise its cost.
@@ -95,7 +93,6 @@ func (f *fairQueue) expireSubmissions(now, maxWait time.Duration, shed func(*sub
 
 // removeFirst passes the oldest operation of q to handle. The caller must remove an empty q from the round.
 func (f *fairQueue) removeFirst(q *sessionQueue, handle func(*submission)) (isEmpty bool) {
-	f.waitingCost -= q.waiting[0].cost
 	handle(&q.waiting[0])
 	q.waiting[0], q.waiting = submission{}, q.waiting[1:]
 	f.waitingCount--

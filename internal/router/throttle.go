@@ -18,7 +18,7 @@ const (
 	// A refusal removes its credit, and any other reply adds creditsPerReply. That is the steady-state
 	// ratio of refused to accepted commands, and keeps the replica busy.
 	creditsPerReply = 0.125
-	// SheddingDuration is how long a throttle, and a partition's short queue, outlast their last use.
+	// SheddingDuration is how long a throttle, and a partition's short queue, outlast the overload.
 	SheddingDuration = 500 * time.Millisecond
 )
 
@@ -28,8 +28,8 @@ type throttle struct {
 	// usedCount is the sum of sessionCounts, which has the unanswered commands of each session that has any.
 	usedCount     int
 	sessionCounts map[uint64]int
-	// lastRefusalTime is that of the replica. endTime follows the throttle's own refusals too.
-	lastRefusalTime, endTime time.Duration
+	// lastRefusalTime and lastAcceptanceTime are those of the replica's replies.
+	lastRefusalTime, lastAcceptanceTime time.Duration
 }
 
 // ShouldRefuse reports whether the caller should answer a read or write of session on slot with ReplyOverloaded,
@@ -51,12 +51,9 @@ func (c *core) shouldRefuse(session uint64, slot uint16) bool {
 		return false
 	}
 	creditCount := int(t.creditCount)
-	if t.usedCount < creditCount || t.usedCount < 2*creditCount && 2*t.sessionCounts[session]*len(t.sessionCounts) < creditCount ||
-		t.sessionCounts[session] == 0 && len(t.sessionCounts) < creditCount {
-		return false
-	}
-	t.endTime = c.now + SheddingDuration
-	return true
+	hasCredit := t.usedCount < creditCount || t.usedCount < 2*creditCount && 2*t.sessionCounts[session]*len(t.sessionCounts) < creditCount ||
+		t.sessionCounts[session] == 0 && len(t.sessionCounts) < creditCount
+	return !hasCredit
 }
 
 func (r *request) needsCredit() bool {
@@ -101,13 +98,16 @@ func (c *core) returnCredit(r *request) {
 // adjustCredits takes a replica's reply to r. The credits double in each round trip once the refusals have stopped.
 func (c *core) adjustCredits(r *request, reply Reply) {
 	t := c.findThrottle(r)
+	if t != nil && reply.Outcome == replica.OutcomeExecuted {
+		t.lastAcceptanceTime = c.now
+	}
 	switch {
 	case reply.Outcome == replica.OutcomeOverloaded && r.wasLateAtSubmission():
 	case reply.Outcome == replica.OutcomeOverloaded && r.needsCredit():
 		if t == nil {
 			t = c.startThrottle(r.operation.Partition)
 		}
-		t.creditCount, t.lastRefusalTime, t.endTime = max(t.creditCount-1, minCreditCount), c.now, c.now+SheddingDuration
+		t.creditCount, t.lastRefusalTime = max(t.creditCount-1, minCreditCount), c.now
 	case t == nil || 2*t.usedCount < int(t.creditCount):
 	case c.now-t.lastRefusalTime > SheddingDuration/2:
 		t.creditCount++
@@ -130,6 +130,11 @@ func (c *core) startThrottle(partition placement.PartitionID) *throttle {
 	return t
 }
 
+// expireThrottles removes a throttle SheddingDuration after the last refusal, unless its credits are used up and the
+// replica has executed none of its commands for a tick. That replica may be too slow even to refuse.
 func (c *core) expireThrottles() {
-	maps.DeleteFunc(c.throttles, func(_ placement.PartitionID, t *throttle) bool { return c.now >= t.endTime })
+	maps.DeleteFunc(c.throttles, func(_ placement.PartitionID, t *throttle) bool {
+		isReplicaSilent := t.usedCount >= int(t.creditCount) && c.now-t.lastAcceptanceTime > tickInterval
+		return c.now-t.lastRefusalTime >= SheddingDuration && !isReplicaSilent
+	})
 }

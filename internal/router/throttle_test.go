@@ -40,6 +40,9 @@ func TestThrottlePassesLittleMoreThanTheReplicaAccepts(t *testing.T) {
 			}
 			s.nodes[replica].shouldRefuse = nil
 			s.offerWrites(offeredPerStep, 600*time.Millisecond)
+			if count := len(s.nodes[0].core.throttles); count != 0 {
+				t.Errorf("%d throttles remain 600 ms after the overload; expected 0", count)
+			}
 			const removalDelay = SheddingDuration + tickInterval
 			if count := len(s.offerWrites(offeredPerStep, removalDelay)); count != offeredPerStep*int(removalDelay/simulatedStep) {
 				t.Errorf("only %d writes passed from 600 ms after the overload; expected all", count)
@@ -53,9 +56,6 @@ func TestThrottlePassesLittleMoreThanTheReplicaAccepts(t *testing.T) {
 			}
 			if len(passed) > capacity*3/2 || successCount < capacity*9/10 {
 				t.Errorf("%d writes passed and %d succeeded, at a capacity of %d", len(passed), successCount, capacity)
-			}
-			if count := len(s.nodes[0].core.throttles); count != 0 {
-				t.Errorf("%d throttles remain after the overload; expected 0", count)
 			}
 		})
 	}
