@@ -14,7 +14,10 @@ A resumed import relies on the check at its job's start, since it cannot tell it
 
 ## Fix
 
-Before its first chunk, an import marks each unfinished import with which it shares a key. A marked import that has refunds starts anew, with the whole check.
+Before its first chunk, an import marks each unfinished import with which it shares a key that has refunds. A marked import that has refunds starts anew, with the whole check.
+
+At first any shared key marked it. A model that tested that fix imported a file with only the shared key `currency`, after which the interrupted import refused 1,560 of its own holds on every run.
+Only a hold that both store can refund twice; the final comparison reports any other change.
 
 ## Cost
 
@@ -22,4 +25,4 @@ That check also refuses the holds that the marked import has stored itself. Ever
 
 ## Test
 
-`TestOverlappingImportsRefundExternalCounterOnce` and `TestOverlappingImportsRefundImportedCounterOnce`.
+`TestImportWithLiveHoldsResumesAfterImportOfSharedPlainKey`, `TestOverlappingImportsRefundExternalCounterOnce` and `TestOverlappingImportsRefundImportedCounterOnce`.

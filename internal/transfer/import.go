@@ -55,6 +55,10 @@ type importSink struct {
 	rows            *spool
 	nowMilliseconds int64
 	rejections      io.Writer
+	// rejectedNames has those that invalid lines name.
+	rejectedNames nameSet
+	// hasRejectedObject is set if an invalid line has a part of a JSON object, and so may be any key.
+	hasRejectedObject bool
 	// bar counts in the unit of the sourceDescription.
 	bar *progress.Bar
 }
@@ -151,8 +155,11 @@ func readSource(ctx context.Context, c *cluster, source Source, sink *importSink
 		return counts, context.Cause(ctx)
 	case err = <-result:
 	}
-	if err != nil {
-		return counts, err
+	if err == nil {
+		err = sink.rows.flushRun()
 	}
-	return sink.ImportCounts, sink.rows.flushRun()
+	if err == nil {
+		err = sink.rejectDependentKeys()
+	}
+	return sink.ImportCounts, err
 }

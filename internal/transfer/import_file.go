@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/progress"
 )
@@ -95,6 +97,7 @@ func (s *fileSource) readEntries(ctx context.Context, c *cluster, sink *importSi
 			err = importLine(reader, lineNumber, sink)
 		}
 	}
+	sink.rejections = output
 	switch {
 	case !errors.Is(err, io.EOF):
 		return err
@@ -140,6 +143,10 @@ func importLine(reader *bufio.Reader, lineNumber int, sink *importSink) error {
 		}
 	}
 	if err != nil {
+		sink.hasRejectedObject = sink.hasRejectedObject || isTooLong || bytes.ContainsAny(text, `{}"`)
+		if name, isNamed := findLineName(text); isNamed {
+			sink.rejectedNames = append(sink.rejectedNames, xxhash.Sum64(name))
+		}
 		return sink.rejectEntry(fmt.Sprint("line ", lineNumber), err)
 	}
 	return sink.addKey(key, row)

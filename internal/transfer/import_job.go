@@ -99,8 +99,8 @@ func startImportJob(ctx context.Context, c *cluster, options ImportOptions, sour
 	return j, false, j.saveState(ctx, c)
 }
 
-// excludeOtherImports ends each other import that shares a key with plan, and marks its check as outdated. j must be
-// stored and have its fence, so that of two imports that start together, at least one finds the other.
+// excludeOtherImports ends each other import that shares a key with plan, and marks its check as outdated if such a key
+// has refunds. j must be stored and have its fence, so that of two imports that start together, at least one finds the other.
 func excludeOtherImports(ctx context.Context, c *cluster, j *job, plan *importPlan) error {
 	names, err := listOpenImports(ctx, c)
 	if err != nil {
@@ -111,7 +111,7 @@ func excludeOtherImports(ctx context.Context, c *cluster, j *job, plan *importPl
 		if err == nil && other.sharedCount > 0 {
 			other, err = supersedeImport(ctx, c, other, plan)
 		}
-		if err == nil && other.sharedCount > 0 { // It is 0 if that import has finished meanwhile.
+		if err == nil && other.names.countShared(plan.refundingNames) > 0 { // It is 0 if that import has finished meanwhile.
 			other.Progress.IsCheckOutdated = true
 			err = other.saveState(ctx, c)
 		}

@@ -48,7 +48,8 @@ type importPlan struct {
 	rows *spool
 	// checksum depends on the keys' content, and not on their order in the source.
 	checksum string
-	names    nameSet
+	// refundingNames has those of names whose keys have refunds.
+	names, refundingNames nameSet
 	// parts has one element for each segment.
 	parts [segmentCount]part
 	// slots have a key, and counterSlots one with an integer value or with refunds.
@@ -74,6 +75,9 @@ func planImport(rows *spool) (*importPlan, error) {
 				p.counterSlots.AddSlot(row.GetSlot())
 			}
 			p.names = append(p.names, xxhash.Sum64(key.Name))
+			if row.HasRefunds() {
+				p.refundingNames = append(p.refundingNames, xxhash.Sum64(key.Name))
+			}
 			buffer = buffer[:0]
 			for _, field := range [...][]byte{row.StorageKey, row.Value} {
 				buffer = append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
@@ -94,6 +98,7 @@ func planImport(rows *spool) (*importPlan, error) {
 		}
 	}
 	slices.Sort(p.names)
+	slices.Sort(p.refundingNames)
 	p.checksum = hex.EncodeToString(digest.Sum(nil))
 	return p, nil
 }

@@ -178,3 +178,29 @@ func TestImportReportsHoldsThatClientsPlaceAfterItsCheck(t *testing.T) {
 		c.expectReply("-1", "GET", "{c}stock")
 	})
 }
+
+func TestImportWithLiveHoldsResumesAfterImportOfSharedPlainKey(t *testing.T) {
+	c, plain := startCluster(t, 1), buildLines("EUR", "{a}currency")
+	path := writeInput(t, plain+buildHoldLines("a", 1, time.Now().Add(time.Hour)))
+	c.replayRequest(c.cancelBefore(recordedRequest.isChunk, bindImport(path)))
+	c.runExecutable(0, "import", "--input", writeInput(t, plain+buildLines("new", "{a}price")), "--stale-keys", "keep")
+	requireContains(t, c.runExecutable(0, "import", "--input", path), "resuming")
+}
+
+func TestImportOfCorrectedCounterLosesNoRefund(t *testing.T) {
+	shared := startCluster(t, 1)
+	for tag, counterLines := range map[string]string{
+		"number":    `{"key":"{number}stock","value":0}` + "\n",
+		"unnamed":   `{"kye":"{unnamed}stock","value":"0"}` + "\n",
+		"duplicate": buildLines("7", "{duplicate}stock") + `{"key":"{duplicate}stock","value":"0` + "\n",
+	} {
+		shared.runSubtest(tag, func(t *testing.T, c *testCluster) {
+			hold, plainKey := buildHoldLines(tag, 1, time.Now().Add(-time.Hour)), "{"+tag+"}currency"
+			output := c.runExecutable(1, "import", "--input", writeInput(t, counterLines+hold+buildLines("EUR", plainKey)))
+			c.expectReply("EUR", "GET", plainKey)
+			requireContains(t, output, `its counter "{`+tag+`}stock"`)
+			c.runExecutable(0, "import", "--input", writeInput(t, buildStockLine(tag)+hold))
+			c.expectFinalStock(tag, "1")
+		})
+	}
+}

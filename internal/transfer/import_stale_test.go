@@ -110,3 +110,14 @@ func TestResumedImportReportsKeysThatChangedMeanwhile(t *testing.T) {
 	c.runExecutable(0, "import", "--input", path)
 	c.expectReply("[stored stored]", "MGET", "{a}changed", "{a}deleted")
 }
+
+func TestAdvisedContinuationsEndAfterTwoUnfinishedImports(t *testing.T) {
+	c := startCluster(t, 1)
+	c.interruptImport("{a}1", "{a}2", "{a}lost:first")
+	c.interruptImport("{a}3", "{a}4", "{a}lost:second")
+	arguments := []string{"import", "--input", writeInput(t, buildLines("new", "{a}1", "{a}2", "{a}3", "{a}4")), "--stale-keys", "delete"}
+	firstID := findContinuedID(t, c.runExecutable(1, arguments...))
+	secondID := findContinuedID(t, c.runExecutable(1, append(arguments, "--continues", firstID)...))
+	c.runExecutable(0, append(arguments, "--continues", secondID)...)
+	c.expectReply("[new new <nil> <nil>]", "MGET", "{a}1", "{a}3", "{a}lost:first", "{a}lost:second")
+}

@@ -93,11 +93,21 @@ func (t *targetCheck) prepareCluster(ctx context.Context) error {
 	case err != nil:
 		return err
 	case t.ambiguous != nil:
+		// The command that continues t.ambiguous would otherwise find these rows ambiguous.
+		if t.options.Continues != "" && t.options.StaleKeys == StaleKeysDelete {
+			if err := t.deleteStaleRows(ctx); err != nil {
+				return err
+			}
+		}
 		return fmt.Errorf("%s shares %d keys with this source, and has stored the listed ones too; if it is the same source, pass --continues %s --stale-keys delete; to keep them, pass --stale-keys keep",
 			t.ambiguous.describeImport(), t.ambiguous.sharedCount, t.ambiguous.getImportID())
 	case len(t.staleRows)+t.modifiedCount > 0 && t.options.StaleKeys == StaleKeysRefuse:
 		return fmt.Errorf("the cluster has %d keys that the source has lost since an unfinished import; pass --stale-keys delete or --stale-keys keep", len(t.staleRows)+t.modifiedCount)
 	}
+	return t.deleteStaleRows(ctx)
+}
+
+func (t *targetCheck) deleteStaleRows(ctx context.Context) error {
 	return t.cluster.writeRowsInMode(ctx, t.fence, command.RowModeDeleteEqual, rand.Text(), t.staleRows)
 }
 

@@ -127,6 +127,17 @@ func parseLine(text []byte) (key command.Key, err error) {
 	return key, nil
 }
 
+// findLineName returns the key's name from a line whose other fields may be invalid.
+func findLineName(text []byte) (name []byte, isFound bool) {
+	var line struct {
+		Key       *string `json:"key"`
+		KeyBase64 []byte  `json:"key_base64"`
+	}
+	_ = json.Unmarshal(text, &line) // It keeps the fields that precede an error.
+	name, err := selectBytesField("key", line.Key, line.KeyBase64)
+	return name, err == nil
+}
+
 func selectBytesField(name string, text *string, decoded []byte) ([]byte, error) {
 	switch {
 	case (text == nil) == (decoded == nil):

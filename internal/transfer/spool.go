@@ -30,6 +30,8 @@ type spool struct {
 	runs             [segmentCount][]*io.SectionReader
 	pending          []pendingRow
 	cost, maxRunCost int
+	// omittedNames has the keys that scanKeys skips.
+	omittedNames map[string]bool
 }
 
 // pendingRow is a row that is being sorted or merged. Of two with one storage key, the later has the higher index.
@@ -135,7 +137,7 @@ func readSpooledRow(reader *bufio.Reader) (command.Row, error) {
 func (s *spool) scanKeys(segment int, visit func(command.Key, command.Row) error) error {
 	return s.scanSegment(segment, func(row command.Row) error {
 		key, err := row.DecodeKey()
-		if err != nil {
+		if err != nil || s.omittedNames[string(key.Name)] {
 			return err
 		}
 		return visit(key, row)

@@ -1,0 +1,61 @@
+package transfer
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/command"
+)
+
+// rejectDependentKeys rejects each key whose refund may go to a rejected entry. If it were stored and expired,
+// the import of the corrected entry would overwrite its refund. The rows must be flushed.
+func (s *importSink) rejectDependentKeys() error {
+	if !s.hasRejectedObject {
+		return nil
+	}
+	slices.Sort(s.rejectedNames)
+	s.rows.omittedNames = map[string]bool{}
+	for segment := range segmentCount {
+		if err := s.rejectDependentKeysOf(segment); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *importSink) rejectDependentKeysOf(segment int) error {
+	var missingCounters []string
+	dependents, isStored := map[string][]string{}, map[string]bool{}
+	err := s.rows.scanKeys(segment, func(key command.Key, _ command.Row) error {
+		for _, refund := range key.Refunds {
+			dependents[string(refund.Counter)] = append(dependents[string(refund.Counter)], string(key.Name))
+		}
+		return nil
+	})
+	if err != nil || len(dependents) == 0 {
+		return err
+	}
+	err = s.rows.scanKeys(segment, func(key command.Key, _ command.Row) error {
+		if dependents[string(key.Name)] != nil && !s.rejectedNames.hasName(key.Name) {
+			isStored[string(key.Name)] = true
+		}
+		return nil
+	})
+	for counter := range dependents {
+		if !isStored[counter] {
+			missingCounters = append(missingCounters, counter)
+		}
+	}
+	slices.Sort(missingCounters)
+	for ; len(missingCounters) > 0; missingCounters = missingCounters[1:] {
+		counter := missingCounters[0]
+		for _, name := range dependents[counter] {
+			if err == nil && !s.rows.omittedNames[name] {
+				s.rows.omittedNames[name], missingCounters = true, append(missingCounters, name)
+				s.ImportedCount--
+				err = s.rejectEntry(formatKeyLocation(name), fmt.Errorf("its counter %.256q may be among the listed entries; import them together", counter))
+			}
+		}
+	}
+	return err
+}
