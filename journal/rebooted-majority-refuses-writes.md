@@ -31,3 +31,11 @@ The command is the operator's statement that this is run 1. A check that accepts
 ## Tests
 
 `TestRebootedMajorityCommitsWithoutOperator` is run 1, and `TestWronglyTrustedDiskLosesNoWrite` is run 2. Both are expected to fail.
+
+## Three sites with a known old disk
+
+A model that tested the core powered three sites off, and restored one disk from a copy. The peers detected that, so only two acceptors remained, and writes were refused until `trust-disk`.
+The manual had said that three sites of any kind resume.
+
+Counting the detected disk as the one permitted rollback would let them resume. But the two cannot tell that run from one in which a second disk is old too, where the partition has lost a
+majority of its disks and must refuse. The refusal stays, and the manual's table now says which sites count.
