@@ -4,10 +4,15 @@
 
 **Symptom.** The manual said to copy the new file to all nodes. Two nodes that a shrink was about to remove then crashed, and exited at each start. Their partition had no majority.
 
-**Cause.** The instruction was wrong. A node's data directory and listen addresses are only in its own entry, so a file without that entry cannot start it.
+**Cause.** A node's data directory and listen addresses were only in its own entry, so a file without that entry could not start it.
 
-**Fix.** The manual says to leave those nodes the earlier file, and the error says so too. Keeping a copy of the entry in the runtime directory was rejected: it would be gone
-after a reboot, when it matters most. The original script copies the new file everywhere, so it still fails; its control, which is now the documented procedure, passes.
+**Rejected.** The first change only told the operator to leave those nodes the earlier file, which does not help a runbook that follows the released manual.
+A copy of the entry in the runtime directory would be gone after a reboot, when it matters most.
 
-**Test.** `cli.TestRemovedNodeRestartsWithNewFile` is expected to fail.
-`cli.TestErrorsNameTheirCause` for the error, and `nodesim.TestStoppedLogSurvivesCrashes` for the restart of a node during its removal.
+**Fix.** A node stores its entry in its data directory. If the file lacks it, `serve` and `check --node`, which the systemd unit runs first, search the siblings of the listed data directories,
+and those paths with the node's name in place of the listed one. The entry has its own path, so a copied directory does not match. Two matches are an error. The file is validated again with the entry.
+Nothing points to a directory that is unrelated to every listed one, so such a node still needs the earlier file.
+
+**Cost.** One small synced file at the first start, and when the entry changes.
+
+**Tests.** `cli.TestRemovedNodeRestartsWithNewFile`, `node.TestNodeOfReplacedSiteFindsItsStoredEntry` and `TestStoredEntryMustBeUniqueAndValid`.

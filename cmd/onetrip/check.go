@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/node"
 	"github.com/vurelia/onetrip/internal/security"
 )
 
@@ -39,7 +41,7 @@ func newCheckCommand() *cobra.Command {
 
 // describeCertificate returns a line about a node's valid certificate, or nothing if TLS is off.
 func describeCertificate(cluster *config.Cluster, nodeName string) (string, error) {
-	id, err := cluster.FindNode(nodeName)
+	cluster, id, err := node.FindEntry(vfs.Default, cluster, nodeName)
 	if err != nil || cluster.CertificateDirectory == "" {
 		return "", err
 	}

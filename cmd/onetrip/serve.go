@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
@@ -66,9 +67,9 @@ func serveNode(ctx context.Context, configPath, nodeName string, logger *slog.Lo
 	if err != nil {
 		return err
 	}
-	self, err := cluster.FindNode(nodeName)
+	cluster, self, err := node.FindEntry(vfs.Default, cluster, nodeName)
 	if err != nil {
-		return fmt.Errorf("%w; a node that 'onetrip reconfigure' has yet to remove needs the earlier file, which lists it", err)
+		return err
 	}
 	applyMemoryLimit(cluster, limits.GetMemoryLimit(), logger)
 	boundGarbage(cluster.CacheBytes)

@@ -57,7 +57,7 @@ func openStorage(host Host, cluster *config.Cluster, self config.NodeID, logger 
 	if err := errors.Join(s.checkLayout(describeLayout(cluster, self)), s.host.getFileSystem().RemoveAll(filepath.Join(s.directory, deletedName))); err != nil {
 		return nil, err
 	}
-	return s, nil
+	return s, saveEntry(s.host.getFileSystem(), cluster, self)
 }
 
 // openLog replays the log. Like openMachine, it replaces damaged files with empty ones.

@@ -9,12 +9,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
-	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/testutil"
-	"github.com/vurelia/onetrip/internal/timer"
 )
 
 // editConfiguration replaces text in the configuration file. replacements alternates old and new text.
@@ -76,24 +73,14 @@ func TestReconfigureSpreadsANewPeerAddress(t *testing.T) {
 
 func TestRemovedNodeRestartsWithNewFile(t *testing.T) {
 	d := startDeployment(t)
+	d.storeSeat(0)
 	d.beginReplacement("add node")
 	d.stopNodes(2)
-	knownissue.ExpectFailure(t, func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), commandTimeout)
-		defer cancel()
-		var output []byte
-		var process sync.WaitGroup
-		process.Go(func() {
-			defer cancel()
-			output, _ = d.buildCommand(ctx, getServeArguments(2)...).CombinedOutput() // It fails, or is killed.
-		})
-		err := timer.PollUntil(ctx, 20*time.Millisecond, func() (bool, error) { return d.getAdmin(2).CheckReadiness(ctx) == nil, nil })
-		cancel()
-		if process.Wait(); err != nil {
-			return fmt.Errorf("oregon-0 still holds a replica, but did not become ready: %s", output)
-		}
-		return nil
-	})
+	d.expectOutput(0, "valid: cluster shop", "check", "--config", "cluster.toml", "--node", "oregon-0") // The systemd unit runs this first.
+	d.startNodes(2)
+	d.waitUntilReady(2)
+	d.expectReconfiguration(0, "may be stopped: oregon-0")
+	d.expectSeat(2)
 }
 
 func TestConcurrentReconfigurationsAgree(t *testing.T) {
