@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/synthesis"
 )
@@ -34,7 +36,10 @@ func (n *node) serveSetPolicy(ctx context.Context, arguments policyArguments) (s
 	if err != nil {
 		return struct{}{}, err
 	}
-	return struct{}{}, local.SetPolicy(ctx, arguments.Policy)
+	if err = local.SetPolicy(ctx, arguments.Policy); errors.Is(err, partition.ErrSuperseded) {
+		err = fmt.Errorf("%w: %w", admin.ErrInvalid, err) // No other replica repeats the request.
+	}
+	return struct{}{}, err
 }
 
 // ReloadFaults reads the fault file again.

@@ -5,12 +5,14 @@ package nodesim
 import (
 	"context"
 	"fmt"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vurelia/onetrip/internal/knownissue"
+	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/synthesis"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
@@ -26,20 +28,23 @@ func TestConcurrentSchemeChangesReturn(t *testing.T) {
 		for site := range siteCount {
 			testutil.RequireNoError(t, setScheme(sequentialContext, site))
 		}
-		knownissue.ExpectIntermittentFailure(t, func() error {
-			ctx, cancel := context.WithTimeout(t.Context(), timeout)
-			defer cancel()
-			var group errgroup.Group
-			for site := range siteCount {
-				group.Go(func() error {
-					// A request that another one supersedes may fail before the timeout.
-					if err := setScheme(ctx, site); err != nil && ctx.Err() != nil {
-						return fmt.Errorf("SetScheme(%q) at site %d has not returned after %v", synthesis.Names[site], site, timeout)
-					}
-					return nil
-				})
-			}
-			return group.Wait()
-		})
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		var group errgroup.Group
+		var successCount atomic.Int32
+		for site := range siteCount {
+			group.Go(func() error {
+				if err := setScheme(ctx, site); err == nil {
+					successCount.Add(1)
+				} else if !strings.Contains(err.Error(), partition.ErrSuperseded.Error()) {
+					return fmt.Errorf("SetScheme(%q) at site %d, with a timeout of %v: %w", synthesis.Names[site], site, timeout, err)
+				}
+				return nil
+			})
+		}
+		testutil.RequireNoError(t, group.Wait())
+		if successCount.Load() == 0 {
+			t.Error("every request was superseded, expected the last one to succeed")
+		}
 	})
 }

@@ -57,10 +57,14 @@ func (p *Partition) Found(ctx context.Context, founding Founding) error {
 	return nil
 }
 
-// SetPolicy switches the partition to the named policy, and returns once that is in force.
+// ErrSuperseded is wrapped by the error of a SetPolicy whose policy another call has replaced.
+var ErrSuperseded = errors.New("a concurrent request selected another scheme")
+
+// SetPolicy switches the partition to the named policy, and returns once that is in force. It does not restore a policy that
+// was replaced meanwhile, so that concurrent calls end.
 func (p *Partition) SetPolicy(ctx context.Context, policy string) error {
 	var requestedFor *replica.Configuration
-	for {
+	for wasSelected := false; ; {
 		status := p.GetStatus()
 		current := status.Configuration
 		switch {
@@ -70,6 +74,9 @@ func (p *Partition) SetPolicy(ctx context.Context, policy string) error {
 			if status.Stable.Epoch == current.Epoch {
 				return nil
 			}
+			wasSelected = true
+		case wasSelected:
+			return fmt.Errorf("%w: partition %d has switched from %s to %s", ErrSuperseded, p.options.ID, policy, current.Policy)
 		case current != requestedFor:
 			plan, err := p.buildPlan(policy, "selected by the operator", current.Scheme.Live)
 			if err == nil {
