@@ -9,6 +9,12 @@ If that other node dies and is replaced instead, neither new node joins, so the 
 **Cause.** An empty node polls the other sites at the addresses that its file had when it started. One site supported the founding and one did not answer, which is not enough.
 It also refuses the poll of a later new node, whose name its file lacks.
 
-**Not fixed.** Polling the addresses of the offered membership would let a lost cluster's nodes vouch for their own founding. A restart of the empty node with the latest file ends the wait.
+**Rejected.** Polling the addresses of the offered membership would let a lost cluster's nodes vouch for their own founding. The node that runs the steps could pass the new file on,
+but the empty node refuses a caller that its own file lacks.
 
-**Test.** `nodesim.TestEmptyNodeJoinsAfterPeerAddressChange` and `TestEmptyNodeDoesNotBlockRepairOfAnotherSite` are expected to fail, and require that the restart helps.
+**Fix.** The `reconfigure` command sends its file's nodes to the admin address of each listed node that is not ready. A node without a membership polls those too, by the same rule,
+as it would after a restart with that file. When it joins, it takes the addresses on which that file and the membership agree. It used to keep those of its starting file, also where it could join.
+
+**Cost.** One request to each node. The command starts 3 s later if a listed node is silent.
+
+**Tests.** `nodesim.TestEmptyNodeJoinsAfterPeerAddressChange` and `TestEmptyNodeDoesNotBlockRepairOfAnotherSite`.

@@ -43,7 +43,7 @@ type ReconfigurationProgress struct {
 // Reconfiguration changes a running cluster's nodes.
 type Reconfiguration struct {
 	ReconfigurationRequest
-	// Client has the credentials. Its address, if any, is the only one used; otherwise those of Target are.
+	// Client has the credentials. Its address, if any, is the only one that runs steps; otherwise those of Target do.
 	Client Client
 	// Timeout bounds the time in which no step ends and no slot moves.
 	Timeout time.Duration
@@ -54,6 +54,9 @@ type Reconfiguration struct {
 // Run repeats the request until no step remains, or once for a dry run, and returns the last answer. It
 // changes to the next node when one is unavailable.
 func (r *Reconfiguration) Run(ctx context.Context) (ReconfigurationProgress, error) {
+	if !r.IsDryRun {
+		defer r.sendRoster(ctx)()
+	}
 	nodeIndex, lastWaitReason, deadline := 0, "", time.Now().Add(r.Timeout)
 	lastStep, lastSlotCount := "", 0
 	for {

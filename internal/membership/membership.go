@@ -51,6 +51,10 @@ type Addresses struct {
 	Shard  string `json:"shard,omitempty"`
 }
 
+func (a Addresses) copyToNode(node *config.Node) {
+	node.ClientAddress, node.PeerAddress, node.AdminAddress, node.ShardAddress = a.Client, a.Peer, a.Admin, a.Shard
+}
+
 // Node is a member of the cluster.
 type Node struct {
 	Name string         `json:"name"`
@@ -198,8 +202,7 @@ func (m *Membership) Resolve(known *config.Cluster, previous *Membership) (*conf
 		}
 		node, earlier := &cluster.Nodes[id], previous.FindNode(member.Name)
 		if !isKnown || previous.Version > 0 && (earlier == nil || earlier.Addresses != member.Addresses) {
-			node.ClientAddress, node.PeerAddress, node.AdminAddress = member.Addresses.Client, member.Addresses.Peer, member.Addresses.Admin
-			node.ShardAddress = member.Addresses.Shard
+			member.Addresses.copyToNode(node)
 		}
 		node.Site, members = m.Sites[member.Site], append(members, id)
 	}
@@ -214,6 +217,20 @@ func (m *Membership) Resolve(known *config.Cluster, previous *Membership) (*conf
 		}
 	}
 	return &cluster, placement.Build(&cluster, members, assignments)
+}
+
+// UpdateNodes returns a copy of known that has each of nodes with its addresses. Every node of known keeps its index.
+func UpdateNodes(known *config.Cluster, nodes []Node) *config.Cluster {
+	cluster := *known
+	cluster.Nodes = slices.Clone(known.Nodes)
+	for _, node := range nodes {
+		id, err := cluster.FindNode(node.Name)
+		if err != nil {
+			id, cluster.Nodes = config.NodeID(len(cluster.Nodes)), append(cluster.Nodes, config.Node{Name: node.Name, Site: known.Sites[node.Site].Name})
+		}
+		node.Addresses.copyToNode(&cluster.Nodes[id])
+	}
+	return &cluster
 }
 
 // WithoutNodes returns the successor of m that lacks the named nodes, which must be leaving.

@@ -31,6 +31,14 @@ func NewTarget(cluster *config.Cluster) *Target {
 
 // CheckTarget returns an error that names the reason if no steps may lead from m to target.
 func (m *Membership) CheckTarget(target *Target) error {
+	if err := m.CheckRoster(target); err != nil {
+		return err
+	}
+	return m.checkPeerAddresses(target)
+}
+
+// CheckRoster is the part of CheckTarget that does not depend on the placement of replicas.
+func (m *Membership) CheckRoster(target *Target) error {
 	switch {
 	case target.Cluster != m.Cluster:
 		return fmt.Errorf("the file describes cluster %q, but the nodes belong to cluster %q", target.Cluster, m.Cluster)
@@ -58,7 +66,7 @@ func (m *Membership) CheckTarget(target *Target) error {
 				node.Name, node.SiteName, member.SiteName)
 		}
 	}
-	return m.checkPeerAddresses(target)
+	return nil
 }
 
 // checkPeerAddresses refuses a node at the peer address of one that must still hand over its replicas.

@@ -127,6 +127,9 @@ func (n *node) replaceView(previous *view, next *membership.Membership) error {
 	if err := n.saveVote(next); err != nil {
 		return err
 	}
+	if previous.roster != nil {
+		previous = previous.updateStaleAddresses(next)
+	}
 	if n.isOpeningReplicas() {
 		cluster, layout := next.Resolve(previous.cluster, previous.membership)
 		n.publishView(&view{membership: next, cluster: cluster, placement: layout})

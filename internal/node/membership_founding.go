@@ -47,7 +47,11 @@ func (n *node) setUpFounding() {
 // receiveMembership is adoptMembership for a membership from a peer.
 func (n *node) receiveMembership(ctx context.Context, received *membership.Membership) error {
 	if v := n.view.Load(); v.membership.Version == 0 {
-		if err := n.pollFounding(ctx, v, received.Founding); err != nil {
+		err := n.pollFounding(ctx, v.cluster, v.placement.GetNodes(), received.Founding)
+		if err != nil && v.roster != nil {
+			err = n.pollRoster(ctx, v, received.Founding)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -84,17 +88,17 @@ func (t *foundingTally) checkSupport(siteCount int) error {
 		supportCount, t.conflicting.Count(), unansweredCount)
 }
 
-// pollFounding asks nodes of every site for their founding, and returns nil if this node may join offered.
-func (n *node) pollFounding(ctx context.Context, v *view, offered membership.FoundingID) error {
+// pollFounding asks some of candidates at every site for their founding, and returns nil if this node may join offered.
+func (n *node) pollFounding(ctx context.Context, cluster *config.Cluster, candidates []config.NodeID, offered membership.FoundingID) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	siteCount := len(v.cluster.Sites)
+	siteCount := len(cluster.Sites)
 	var targets []config.NodeID
 	for site := range knowledge.Site(siteCount) {
-		others := slices.DeleteFunc(slices.Clone(v.placement.GetSiteNodes(site)), func(id config.NodeID) bool { return id == n.self })
+		others := slices.DeleteFunc(slices.Clone(candidates), func(id config.NodeID) bool { return id == n.self || cluster.GetSite(id) != site })
 		targets = append(targets, others[:min(len(others), maxPolledNodesPerSite)]...)
 	}
-	tally := foundingTally{answered: knowledge.SiteSet(0).With(v.cluster.GetSite(n.self))}
+	tally := foundingTally{answered: knowledge.SiteSet(0).With(cluster.GetSite(n.self))}
 	var mutex sync.Mutex
 	mapConcurrently(targets, maxConcurrentNodes, func(target config.NodeID) error {
 		founding, err := callNode[membership.FoundingID](ctx, n, target, methodGetFounding, struct{}{})
@@ -103,7 +107,7 @@ func (n *node) pollFounding(ctx context.Context, v *view, offered membership.Fou
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		if tally.addAnswer(v.cluster.GetSite(target), founding, offered); tally.hasMajority(siteCount) {
+		if tally.addAnswer(cluster.GetSite(target), founding, offered); tally.hasMajority(siteCount) {
 			cancel() // The other answers cannot change the result.
 		}
 		return nil
@@ -138,7 +142,9 @@ func (n *node) serveFounding(ctx context.Context, _ struct{}) (none struct{}, _ 
 				return none, fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
 			}
 		}
-		first := membership.New(v.cluster, 1)
+		file := *v.cluster
+		file.Nodes = file.Nodes[:len(v.membership.Nodes)] // receiveRoster appends the others.
+		first := membership.New(&file, 1)
 		first.Founding = membership.FoundingID(rand.Uint64() | 1)
 		if err := n.recordFounders(ctx, v, first); err != nil {
 			return none, err

@@ -52,8 +52,9 @@ func (n *node) setUpReconfiguration() {
 		return struct{}{}, nil
 	})
 	route := admin.NewJSONRoute("POST /reconfigure", admin.AccessAdmin, (&coordinator{node: n}).serveStep)
-	route.MaxBodyBytes = maxTargetBytes
-	n.addRoutes(route)
+	rosterRoute := admin.NewJSONRoute("POST /roster", admin.AccessAdmin, n.receiveRoster)
+	route.MaxBodyBytes, rosterRoute.MaxBodyBytes = maxTargetBytes, maxTargetBytes
+	n.addRoutes(route, rosterRoute)
 }
 
 func (c *coordinator) serveStep(ctx context.Context, request admin.ReconfigurationRequest) (progress admin.ReconfigurationProgress, err error) {

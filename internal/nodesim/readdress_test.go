@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
 
@@ -65,16 +64,18 @@ func (p procedure) startEmptySuccessor() (old, successor *Machine) {
 	return old, successor
 }
 
-// checkJoinWithoutRestart expects the removal of old to fail, and requires that it succeeds after a restart of successor.
+// checkJoinWithoutRestart requires that successor replaces old, and then forms a majority with the second site.
 func (p procedure) checkJoinWithoutRestart(old, successor *Machine) {
 	p.t.Helper()
 	change := p.buildChange(old)
 	change.Timeout = 30 * time.Second
 	_, err := change.Run(p.t.Context())
-
-	successor.Stop()
-	successor.Start()
-	testutil.RequireNoError(p.t, p.Reconfigure(p.t.Context(), old))
+	testutil.RequireNoError(p.t, err)
 	p.requireStoredKeys(successor)
-	knownissue.ExpectFailure(p.t, func() error { return err })
+
+	p.Sites[0][0].Stop()
+	change.Client.Address = successor.AdminAddress
+	_, err = change.Run(p.t.Context()) // It calls the second site.
+	testutil.RequireNoError(p.t, err)
+	p.waitForReply(successor, "OK", "SET", "c", "sold")
 }
