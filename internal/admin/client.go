@@ -183,6 +183,7 @@ func (c Client) SendRequest(ctx context.Context, method, path string, body io.Re
 	// RoundTrip follows no redirect and uses no proxy, so the login goes only to Address.
 	transport := &http.Transport{DialContext: c.DialContext, DialTLSContext: c.DialContext, DisableKeepAlives: true}
 	response, err := transport.RoundTrip(request)
+	transport.CloseIdleConnections() // Only this ends a dial that has outlived ctx.
 	switch {
 	case security.IsPermanentError(err):
 		return nil, fmt.Errorf("admin address %s: %w", c.Address, err)
