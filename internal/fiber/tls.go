@@ -132,6 +132,8 @@ type tlsSocket struct {
 	// unsent is the rest of the records of unsentSize bytes of plaintext, or nil.
 	unsent     *bytes.Buffer
 	unsentSize int
+	// closeAlertSize is the part of close_notify that CloseWrite has written.
+	closeAlertSize atomic.Int32
 }
 
 func (s *tlsSocket) Read(f *Fiber, buffer []byte, deadline time.Time) (int, error) {
@@ -208,7 +210,7 @@ func (s *tlsSocket) CloseWrite() error {
 		defer s.writeMutex.Unlock()
 		if s.unsent == nil && s.session.CloseWrite() == nil {
 			if records := s.records.takeQueued(); records != nil {
-				s.records.socket.TryWrite(records.Bytes())
+				s.closeAlertSize.Store(int32(s.records.socket.TryWrite(records.Bytes())))
 			}
 		}
 	}
@@ -216,6 +218,14 @@ func (s *tlsSocket) CloseWrite() error {
 }
 
 func (s *tlsSocket) Close() error { return s.records.socket.Close() }
+
+// CountClosingBytes returns the share of CloseWrite in CountUndeliveredBytes: one byte for the end of the stream, and the alert of TLS.
+func CountClosingBytes(socket Socket) int {
+	if secured, isSecured := socket.(*tlsSocket); isSecured {
+		return 1 + int(secured.closeAlertSize.Load())
+	}
+	return 1
+}
 
 // HasPartialRecord reports whether the latest read of socket waited for the rest of a TLS record.
 func HasPartialRecord(socket Socket) bool {

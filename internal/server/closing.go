@@ -62,8 +62,8 @@ func (c *connection) discardInput() {
 // hasDeliveredReplies reports whether the socket can be closed without loss. Any goroutine may call it.
 func (c *connection) hasDeliveredReplies() bool {
 	silenceDuration := time.Since(c.startTime) - time.Duration(max(c.lastReplyAge.Load(), c.lastDiscardAge.Load()))
-	// The end of the stream counts as one byte, which an idle client that has vanished never acknowledges.
-	return c.isWriterFinished.Load() && silenceDuration >= lingerTimeout && fiber.CountUndeliveredBytes(c.socket) <= 1
+	// An idle client that has vanished never acknowledges the closing bytes.
+	return c.isWriterFinished.Load() && silenceDuration >= lingerTimeout && fiber.CountUndeliveredBytes(c.socket) <= fiber.CountClosingBytes(c.socket)
 }
 
 // abortConnection closes the socket. If that drops a reply, the client gets a reset instead of the end of the stream.
