@@ -15,10 +15,20 @@ All 296 attempts in 30 s went to the dead node. `ONCE` had the flag `movablekeys
 outside the code that handles a connection error. The flag is gone, which also saves a request. The fixed key position is wrong only for
 `ONCE token MSETEX`, where it costs a hop at most. `clients.TestRedisPyClusterLeavesItsDeadMaster` shows it.
 
-`MSETEX` itself keeps the flag, because its `COMMAND INFO` must equal that of Redis. By its source, redis-py has the same problem with it there.
+## redis-py and `MSETEX`
+
+It had the same flag and the same symptom. It kept the flag at first, so that its `COMMAND INFO` would equal that of Redis. But a client needs only the slot, and all keys of a write share one.
+So it now declares its first key, and `COMMAND GETKEYS` still returns all. Keys of several slots get the server's `-CROSSSLOT` instead of the library's exception.
+`clients.TestRedisPyMSetExLeavesDeadMaster` shows it.
 
 ## redis-py and transactions (open)
 
 The same model found at f111dd3 that redis-py never leaves a dead node if it sends only transactions. It reloads at every fifth error, but counts
 for each pipeline, and a pipeline makes four attempts. No running node receives a byte from that client, so the server cannot fix it.
 `reinitialize_steps=1` does, which the test above checks. `clients.TestRedisPyTransactionLeavesDeadMasterWithDefaultSettings` is expected to fail.
+
+In the source of redis-py 7.4, `RedisCluster.pipeline` creates a `ClusterPipeline` whose `reinitialize_counter` is 0. `TransactionStrategy` takes the slot's first node from the cached topology and never a replica,
+and `_reinitialize_on_error` is its only reload. The number of attempts and the step are arguments of the constructor, which no reply changes. So the server decides only the one address that is dialled, and any node's address can die.
+
+Redis 8.8 shows the same. With three masters and three replicas, a master was killed, and 7 s later a new client wrote to its successor. An older client's three transactions all went to the dead address,
+as did another's three `MSETEX` commands.

@@ -74,7 +74,8 @@ var specs = []*Spec{
 	newSpec("getex", ClassWrite, -2, "write fast", 1, 1, 1, parseGetEx),
 	newSpec("mset", ClassWrite, -3, "write denyoom", 1, -1, 2, parsePairs(0)),
 	newSpec("msetnx", ClassWrite, -3, "write denyoom", 1, -1, 2, parsePairs(optionIfAbsent|optionIntegerReply)),
-	newSpec("msetex", ClassWrite, -4, "write denyoom movablekeys", 0, 0, 0, parseMSetEx),
+	// Unlike Redis, it declares its first key, which determines the slot. For "movablekeys", redis-py asks one node for the keys, also after that node's failure.
+	newSpec("msetex", ClassWrite, -4, "write denyoom", 2, 2, 1, parseMSetEx),
 	newSpec("append", ClassWrite, 3, "write denyoom fast", 1, 1, 1, parseAppend),
 	newSpec("incr", ClassWrite, 2, "write denyoom fast", 1, 1, 1, parseIncrement(1)),
 	newSpec("decr", ClassWrite, 2, "write denyoom fast", 1, 1, 1, parseIncrement(-1)),

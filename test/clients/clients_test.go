@@ -45,6 +45,10 @@ func TestRedisPyClusterLeavesItsDeadMaster(t *testing.T) {
 	t.Run("TOKEN with reinitialize_steps=1", func(t *testing.T) { testutil.RequireNoError(t, checkRedisPyFailover(t, "TOKEN", "1")) })
 }
 
+func TestRedisPyMSetExLeavesDeadMaster(t *testing.T) {
+	testutil.RequireNoError(t, checkRedisPyFailover(t, "MSETEX", "1"))
+}
+
 // runProgram returns the combined output of a program on PATH, or skips the test if there is none.
 func runProgram(t *testing.T, input, name string, arguments ...string) string {
 	t.Helper()

@@ -111,7 +111,3 @@ func TestUnknownWriteDoesNotOverwriteLaterWrite(t *testing.T) {
 func TestRedisPyTransactionLeavesDeadMasterWithDefaultSettings(t *testing.T) {
 	knownissue.ExpectFailure(t, func() error { return checkRedisPyFailover(t, "TOKEN") })
 }
-
-func TestRedisPyMSetExLeavesDeadMaster(t *testing.T) {
-	knownissue.ExpectFailure(t, func() error { return checkRedisPyFailover(t, "MSETEX", "1") })
-}
