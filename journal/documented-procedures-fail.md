@@ -18,3 +18,10 @@ These ran once on real processes under a load of `ONCE` writes, on three, five a
 
 - The upgrade from 358d835 and from 387382e, after SIGTERM and after SIGKILL, with a pending refund.
 - Every operation of docs/scaling.md, and the rebuild. No command got an error reply.
+
+## Why the released commands cannot be made to work
+
+They failed on their own release too, so no working program depends on them. Without one of three or five sites, the margin is at most 0 or 1. An exit status of 0 for `--min-margin 2`
+would tell an operator that two more sites may fail, which is false. The restart in turn would need releases with different protocols to vote together, and the changelog that the page begins with says to stop all nodes.
+
+`safe-to-stop --wait` now refuses such a margin at once, and names the highest possible one. `cli.TestSafeToStopReportsTheMargin` shows it.

@@ -40,11 +40,11 @@ The exit status is 0 only if every margin is at least --min-margin.`,
 	return command
 }
 
-// waitUntilSafeToStop returns the first check with minMargin, or the last one within timeout.
+// waitUntilSafeToStop returns the first check that has minMargin or cannot reach it, or the last one within timeout.
 func waitUntilSafeToStop(ctx context.Context, client *admin.Client, nodes []string, minMargin int, timeout time.Duration) (*admin.StopCheck, error) {
 	for deadline := time.Now().Add(timeout); ; time.Sleep(stopCheckInterval) {
 		check, err := client.CheckStop(ctx, nodes...)
-		isTransient := errors.Is(err, admin.ErrUnavailable) || err == nil && check.Check(minMargin) != nil
+		isTransient := errors.Is(err, admin.ErrUnavailable) || err == nil && check.Check(minMargin) != nil && minMargin <= check.ComputeMaxMargin()
 		if !isTransient || ctx.Err() != nil || !time.Now().Before(deadline) {
 			return check, err
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"strings"
 )
@@ -72,7 +73,21 @@ func (s *StopCheck) Check(minMargin int) error {
 				strings.Join(s.Nodes, ", "), p.ID, len(p.Voters), len(p.Voters)-p.Margin+minMargin))
 		}
 	}
+	if maxMargin := s.ComputeMaxMargin(); len(errs) > 0 && minMargin > maxMargin {
+		errs = append(errs, fmt.Errorf("the margin cannot reach %d: it is %d if all other replicas vote", minMargin, maxMargin))
+	}
 	return errors.Join(errs...)
+}
+
+// ComputeMaxMargin returns the least margin of the partitions without cut links, once all their remaining replicas vote.
+func (s *StopCheck) ComputeMaxMargin() int {
+	margin := math.MaxInt
+	for _, p := range s.Partitions {
+		if !p.HasCutLinks {
+			margin = min(margin, p.Margin+len(p.Unusable))
+		}
+	}
+	return margin
 }
 
 // WriteTable writes the check as aligned text.

@@ -17,6 +17,7 @@ func TestSafeToStopReportsTheMargin(t *testing.T) {
 	d.expectOutput(0, "Without tokyo-0", ask("--wait", "1m")...)
 	d.expectOutput(0, `"margin": 0`, ask("--wait", "1m", "--json", "milan-0")...)
 	d.expectOutput(1, "caught-up voters, and needs 3", ask("--min-margin", "1")...)
+	d.expectOutput(1, "the margin cannot reach 1: it is 0", ask("--min-margin", "1", "--wait", "1h")...)
 	d.expectOutput(1, "not safe to stop milan-0, oregon-0", ask("milan-0", "oregon-0")...)
 	d.expectOutput(1, `"paris-0"`, ask("--wait", "1m", "paris-0")...)
 
