@@ -33,7 +33,7 @@ var clientMutations = []mutation{
 		"Sum64String(host)", "Sum64String(host + client.String())",
 		"server.TestEachConnectionOfAClientIsShownOneTopology"},
 	{"clients: a socket is closed with undelivered replies", "server/closing.go",
-		" && fiber.CountUndeliveredBytes(c.socket) <= 1", "",
+		" && fiber.CountUndeliveredBytes(c.socket) <= fiber.CountClosingBytes(c.socket)", "",
 		"server.TestDrainWaitsUntilSlowClientHasItsReplies"},
 	{"clients: a dropped reply looks like the end of the stream", "server/closing.go",
 		"fiber.EnableResetAtClose(c.socket)", "",
