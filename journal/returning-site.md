@@ -33,7 +33,7 @@ Local clusters on a busy machine showed another cause. In both runs that forward
 It had twice the clients of any other site. In one run with the spread, no other site stood by, and from 2 s after the start nothing was refused and no write elsewhere took over 403 ms.
 That is weak evidence: in one of the first two runs Tokyo also stood by, before any detour.
 
-The spread costs the site's own clients latency: their slowest write of a second takes 340 to 540 ms at a share, against 245 to 290 at a twentieth, where they stay with the nearest sites.
+The spread was [undone](detour-takes-three-round-trips.md) later. It costs the site's own clients latency: their slowest write of a second takes 340 to 540 ms at a share, against 245 to 290 at a twentieth, where they stay with the nearest sites.
 A pipelined flow never drains by itself, and would stay on the first link that opened. So each tick lets an eighth of the flows of a clearly costlier link drain and choose again.
 The margin was first a quarter of the link's whole cost. In the router's simulation the spread then stopped below a third of the flows in 9 of 40 runs.
 It is now the load that moves in a tick, after which the difference is within the margin in the other direction, and at least a quarter of the round trip.

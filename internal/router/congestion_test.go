@@ -89,14 +89,14 @@ func TestSaturatedLinkCarriesHalfOfItsRate(t *testing.T) {
 	}
 }
 
-func TestBusyDetourSpreadsToASiteThatServesLater(t *testing.T) {
+func TestBusyDetourMovesToANearerSiteThatServesLater(t *testing.T) {
 	const sessionCount = 50
 	s := newSimulation(t)
-	s.nodes[1].isServing, s.nodes[3].isServing = false, false
+	s.nodes[1].isServing, s.nodes[5].isServing = false, false
 	s.runFor(300 * time.Millisecond)
 	var writes []*call
 	for step := range 400 {
-		s.nodes[3].isServing = step >= 50
+		s.nodes[5].isServing = step >= 50
 		for session := range uint64(sessionCount) {
 			writes = append(writes, s.submitOperation(s.nodes[0], session, command.KindWrite, 1))
 		}
@@ -112,7 +112,7 @@ func TestBusyDetourSpreadsToASiteThatServesLater(t *testing.T) {
 			lateCounts[write.replicas[0]]++
 		}
 	}
-	if lateCounts[5] > 2*lateCounts[3] || lateCounts[3] > 2*lateCounts[5] {
-		t.Errorf("the last writes by replica are %v; expected at least a third at each", lateCounts)
+	if lateCounts[5] != len(writes)/4 {
+		t.Errorf("the last writes by replica are %v; expected all at node 5", lateCounts)
 	}
 }

@@ -247,9 +247,7 @@ func checkCall(t *testing.T, seed uint64, checked *call) {
 		violation = "was not answered in time"
 	case isWrite && len(checked.replicas) > 1:
 		violation = "ran twice"
-	case bytes.Equal(checked.reply, ReplyOverloaded.Data) && checked.replyTime-checked.submitTime < RequestTimeout-MinExecutionTime-forwardingAllowance:
-		violation = "was shed before its deadline"
-	case bytes.Equal(checked.reply, ReplyNoQuorum.Data) || bytes.Equal(checked.reply, replyBehindUnknown.Data) || bytes.Equal(checked.reply, ReplyOverloaded.Data):
+	case bytes.Equal(checked.reply, ReplyNoQuorum.Data) || bytes.Equal(checked.reply, replyBehindUnknown.Data):
 		if isWrite && len(checked.replicas) > 0 {
 			violation = "was refused but ran"
 		}
@@ -322,7 +320,6 @@ func checkRandomFaults(t *testing.T, isOnDemand bool, expectedReplicaCount int, 
 		}
 	}
 	t.Log(outcomeCounts)
-	delete(outcomeCounts, string(ReplyOverloaded.Data)) // Few runs have a route that drains for so long.
 	if len(outcomeCounts) != expectedReplicaCount+4 {
 		t.Errorf("expected successes at %d replicas, retried reads, both kinds of refusal and unknown outcomes", expectedReplicaCount)
 	}

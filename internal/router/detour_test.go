@@ -1,12 +1,10 @@
 package router
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/knownissue"
 )
 
 func TestBusyDetourUsesOnlyTheNearestSite(t *testing.T) {
@@ -19,15 +17,12 @@ func TestBusyDetourUsesOnlyTheNearestSite(t *testing.T) {
 		writes = append(writes, s.submitOperation(s.nodes[0], session, command.KindWrite, 1))
 	}
 	s.runFor(time.Second)
-	knownissue.ExpectFailure(t, func() error {
-		for index, write := range writes {
-			if !write.isSuccessful() {
-				t.Fatalf("write %d got %q", index, write.reply)
-			}
-			if write.replicas[0] != nearestNode {
-				return fmt.Errorf("write %d reached node %d, expected %d", index, write.replicas[0], nearestNode)
-			}
+	for index, write := range writes {
+		if !write.isSuccessful() {
+			t.Fatalf("write %d got %q", index, write.reply)
 		}
-		return nil
-	})
+		if write.replicas[0] != nearestNode {
+			t.Fatalf("write %d reached node %d, expected %d", index, write.replicas[0], nearestNode)
+		}
+	}
 }

@@ -30,8 +30,6 @@ type flow struct {
 	route            route
 	outstandingCount int
 	returnedCount    int // of requests in stateReturned
-	// isRebalancing is set while the flow drains for a cheaper detour.
-	isRebalancing bool
 }
 
 // submitOperation routes a client's operation by its slots, and any other to operation.Partition.
@@ -209,10 +207,12 @@ func (c *core) receiveReply(r *request, reply Reply) {
 		c.receiveReturnedRequest(r, reply)
 		return
 	}
-	c.adjustCredits(r, reply)
-	if reply.Outcome == replica.OutcomeOverloaded && r.wasReturned() && r.wasLateAtSubmission() {
-		reply = r.getReturnRefusal()
+	if reply.Outcome == replica.OutcomeOverloaded && c.isLateAfterWaiting(r) {
+		if reply = r.getRouteRefusal(); r.wasReturned() {
+			reply = r.getReturnRefusal()
+		}
 	}
+	c.adjustCredits(r, reply)
 	if r.requester.link != nil && c.outboxBytes+len(reply.Data) > c.maxHeldBytes && !r.isWrite() {
 		reply = ReplyOverloaded
 	}
@@ -237,10 +237,8 @@ func (c *core) expireRequests(f *flow) {
 		}
 	}
 	if f.firstWaiting != nil {
-		selected, reply := c.selectRoute(f), ReplyNoQuorum
-		if selected.isServing(f.key.partition) { // The old route has not drained.
-			reply = ReplyOverloaded
-		} else {
+		selected := c.selectRoute(f)
+		if !selected.isServing(f.key.partition) {
 			c.unblockStaleReads(f)
 		}
 		for r := f.firstWaiting; r != nil; r = r.next {
@@ -250,8 +248,10 @@ func (c *core) expireRequests(f *flow) {
 				if isTooLate {
 					c.answerRequest(r, r.getReturnRefusal())
 				}
+			case isTooLate && selected.isServing(f.key.partition): // The old route has not drained.
+				c.answerRequest(r, r.getRouteRefusal())
 			case isTooLate, !selected.isReachable() && c.now-r.submitTime >= noRouteTimeout:
-				c.answerRequest(r, reply)
+				c.answerRequest(r, ReplyNoQuorum)
 			}
 		}
 	}

@@ -56,6 +56,7 @@ type request struct {
 	// number identifies the request while it is outstanding on a link.
 	number       requestNumber
 	handoverTime time.Duration // to its latest route
+	wasThrottled bool          // it has taken a credit
 
 	flow *flow // nil once the request has left its flow
 	next *request
@@ -77,10 +78,21 @@ func (c *core) getLostReply(r *request) Reply {
 	if r.isWrite() {
 		return ReplyUnknown
 	}
-	if c.findThrottle(r) != nil {
+	return r.getRouteRefusal()
+}
+
+// getRouteRefusal returns the reply to a request that its route has lost, or that has waited too long for a route.
+// Only a throttle shows that load was the cause.
+func (r *request) getRouteRefusal() Reply {
+	if r.wasThrottled {
 		return ReplyOverloaded
 	}
 	return ReplyNoQuorum
+}
+
+// isLateAfterWaiting reports whether r waited for its route, and a replica may since have refused it for its deadline.
+func (c *core) isLateAfterWaiting(r *request) bool {
+	return r.handoverTime > r.submitTime && r.isLateForHandover(c.now)
 }
 
 func getChargedBytes(operation *command.Operation) int {

@@ -2,19 +2,13 @@ package router
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/vurelia/onetrip/internal/placement"
 )
 
 // startupGrace is the time that a new router allows its links to open. It ends before a waiting request is refused.
 const startupGrace = noRouteTimeout - 2*tickInterval
-
-// detourCostPerRequest spreads a busy site's clients over several sites. The nearest alone would get twice its load.
-// See journal/returning-site.md.
-const detourCostPerRequest = 200 * time.Microsecond
 
 // route leads to a replica. One field is set, or neither if there is no route.
 type route struct {
@@ -56,13 +50,12 @@ func (c *core) selectRoute(f *flow) route {
 			return route{}
 		}
 		isRequestPending := c.requestPartition(partition)
-		// Two links of nearly the same cost must not make a flow drain again and again.
-		if f.outstandingCount > 0 && !f.isRebalancing && f.route.isRemote() && f.route.isServing(partition) {
-			return f.route
-		}
-		if cheapest := c.findCheapestDetour(partition); cheapest != nil {
-			f.isRebalancing = f.isRebalancing && f.outstandingCount > 0 && cheapest != f.route.link
-			return route{link: cheapest}
+		if nearest := c.findNearestDetour(partition); nearest != nil {
+			// Two sites at nearly the same distance must not make a flow drain again and again.
+			if f.outstandingCount > 0 && f.route.isRemote() && f.route.isServing(partition) && 4*nearest.roundTrip >= 3*f.route.link.roundTrip {
+				return f.route
+			}
+			return route{link: nearest}
 		}
 		// A replica holds requests until it serves, which takes longer than opening the links for a detour.
 		if isRequestPending || c.now < startupGrace {
@@ -75,31 +68,14 @@ func (c *core) selectRoute(f *flow) route {
 	return route{}
 }
 
-func (l *link) getDetourCost() time.Duration {
-	return l.roundTrip + time.Duration(len(l.outstanding))*detourCostPerRequest
-}
-
-// findCheapestDetour returns a link to another site that serves partition, or nil.
-func (c *core) findCheapestDetour(partition placement.PartitionID) (cheapest *link) {
+// findNearestDetour returns the link to the nearest other site that serves partition, or nil.
+func (c *core) findNearestDetour(partition placement.PartitionID) *link {
 	for _, l := range c.remoteLinks {
-		if (route{link: l}).isServing(partition) && (cheapest == nil || l.getDetourCost() < cheapest.getDetourCost()) {
-			cheapest = l
+		if (route{link: l}).isServing(partition) {
+			return l
 		}
 	}
-	return cheapest
-}
-
-// rebalanceDetour lets a few of the flows on a clearly costlier link drain in each tick. All at once would overload the next link.
-func (c *core) rebalanceDetour(f *flow) {
-	const flowsPerMove = 8
-	if f.outstandingCount > 0 && f.route.isRemote() && rand.IntN(flowsPerMove) == 0 {
-		cheapest := c.findCheapestDetour(f.key.partition)
-		// The flow's own requests would move with it.
-		costWithoutFlow := f.route.link.getDetourCost() - time.Duration(f.outstandingCount)*detourCostPerRequest
-		// The margin covers the jitter of the round trip, or the load of the other flows that move in this tick.
-		margin := max(f.route.link.roundTrip/4, (costWithoutFlow-f.route.link.roundTrip)/flowsPerMove)
-		f.isRebalancing = cheapest != nil && cheapest.getDetourCost() < costWithoutFlow-margin
-	}
+	return nil
 }
 
 func (c *core) advanceFlows() {
@@ -120,7 +96,6 @@ func (c *core) runTick() {
 	c.expirePartitionRequests()
 	c.updateAdvertisements()
 	for _, f := range c.flows {
-		c.rebalanceDetour(f)
 		c.expireRequests(f)
 	}
 	c.expireHolds()

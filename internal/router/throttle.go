@@ -61,13 +61,15 @@ func (r *request) needsCredit() bool {
 }
 
 // wasLateAtSubmission reports whether even an idle replica could refuse r for its deadline. That says nothing about the load.
-func (r *request) wasLateAtSubmission() bool {
+func (r *request) wasLateAtSubmission() bool { return r.isLateForHandover(r.handoverTime) }
+
+func (r *request) isLateForHandover(handoverTime time.Duration) bool {
 	const maxHopCount = 3
 	forwardingTime := maxHopCount * tickInterval
 	if l := r.flow.route.link; l != nil {
 		forwardingTime += l.roundTrip
 	}
-	return r.handoverTime+forwardingTime >= r.deadline-MinExecutionTime
+	return handoverTime+forwardingTime >= r.deadline-MinExecutionTime
 }
 
 // findThrottle returns nil unless r uses a credit.
@@ -80,6 +82,7 @@ func (c *core) findThrottle(r *request) *throttle {
 
 func (c *core) takeCredit(r *request) {
 	if t := c.findThrottle(r); t != nil {
+		r.wasThrottled = true
 		t.usedCount++
 		t.sessionCounts[r.flow.key.session.Number]++
 	}
