@@ -28,3 +28,12 @@ func (r *Replica) CheckFounders(founders []IncarnationID) error {
 	}
 	return nil
 }
+
+// mayCarryLostFounding reports whether this replica is empty, and the last message of p names a cluster but does not answer
+// the latest resend request. Each change of the site's boot raises that. The sender may since have been wiped, and its
+// successor may found another cluster because this replica has shown itself empty.
+func (r *Replica) mayCarryLostFounding(p *peer, isNewBoot bool) bool {
+	h := &p.header
+	return r.identity.cluster == 0 && h.cluster != 0 &&
+		(isNewBoot || h.echoedBoot != r.identity.member.Boot || h.echoedResend != p.resendRequest)
+}

@@ -162,7 +162,7 @@ func (r *Replica) Receive(now Clock, from knowledge.Site, message *Message) {
 	r.countReceivedProposals(p, message, isNewBoot)
 	r.checkHistory(from, message)
 	isHalted := r.isHalted() || h.divergence != divergence{}
-	isComplete := !isHalted && r.ingestData(now, from, message) && hasPayloads
+	isComplete := !isHalted && !r.mayCarryLostFounding(p, isNewBoot) && r.ingestData(now, from, message) && hasPayloads
 	r.updateCursors(from, shouldRewind)
 	if shouldRewind {
 		p.transfers.rewindTransfers(message.transfers)
