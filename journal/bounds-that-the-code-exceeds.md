@@ -9,9 +9,6 @@ It states the promises again. The cases in the table are open, and no fix was at
 | `verify` misses a row that is only in the row table | The digest visits stored rows | The table has neither order nor snapshots | `store.TestSnapshotFindsRowThatIsOnlyInTheRowTable` |
 | 160 short rows keep the 160 MiB of their old values | Only tombstones count as garbage | Pebble's statistics do not show overwritten rows | `store.TestOverwrittenLongValuesReleaseTheirDiskSpace` |
 | redis-py sends every `MSETEX` to a dead node | The flag [`movablekeys`](cluster-client-keeps-dead-node.md) | `COMMAND INFO` must equal that of Redis | `clients.TestRedisPyMSetExLeavesDeadMaster` |
-| A crashed site counts as connected after 600 ms | Its recurring stalls extend its silence timeout | Otherwise each stall [starts an epoch](peer-delay.md) | `sim.TestRecurringStallsDoNotExtendSilenceTimeout` |
-| A replica that stalls for 40% of the time keeps serving | `auto` gives it a delegate instead | The others' latency targets count on its vote | `sim.TestStallingReplicaStandsByUnderAuto` |
-| A busy site's commands go to farther sites | The router spreads them | The nearest would get [twice its load](returning-site.md) | `router.TestBusyDetourUsesOnlyTheNearestSite` |
 
 ## Cases that break no promise
 

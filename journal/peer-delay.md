@@ -3,6 +3,8 @@
 Latencies are mean / p99 in floors on ring7. "Simulator" is `internal/sim`, with a sync of 0.2 ms and no CPU time.
 "Whole nodes" is `internal/nodesim` with the booking workload.
 
+The [longer silence timeout](silent-site-stays-live.md) and the [exemption from standby](stalling-replica-keeps-serving.md) broke promises, and were undone later.
+
 ## Problem
 
 With Singapore paused for 200 ms of each second, writes elsewhere took 1.16 / 2.23, and `auto` never reacted. Three measurements

@@ -56,15 +56,11 @@ func TestStallMeterReportsRecurringStalls(t *testing.T) {
 	}
 }
 
-func TestBacklogCountsOnlyInMeanAndShare(t *testing.T) {
-	f := runStutter(100*millisecond, 300*millisecond, 10)
-	if f.IsMostlyStalled() {
-		t.Error("stalls for a third of the time count as most of it")
-	}
-	f = runStutter(0, time.Second, 1)
+func TestBacklogCountsOnlyInMean(t *testing.T) {
+	f := runStutter(0, time.Second, 1)
 	f.runFor(time.Second, true)
-	if stalls := f.GetStalls(); !f.IsMostlyStalled() || stalls != (Stalls{Mean: Window / 2}) {
-		t.Errorf("got %+v and IsMostlyStalled %t, expected only a mean of %v, and true", stalls, f.IsMostlyStalled(), Window/2)
+	if stalls := f.GetStalls(); stalls != (Stalls{Mean: Window / 2}) {
+		t.Errorf("got %+v, expected only a mean of %v", stalls, Window/2)
 	}
 }
 

@@ -34,14 +34,12 @@ type StallMeter struct {
 	// backlogDeadline is the flushDeadline of the last flush without a backlog.
 	backlogDeadline time.Duration
 
-	windowStart     time.Duration
-	stalledDuration time.Duration
-	waitIntegral    float64 // in square seconds
+	windowStart  time.Duration
+	waitIntegral float64 // in square seconds
 	// longestStalls has the longest stall that ended in each window, newest first.
 	longestStalls [longHorizon]time.Duration
 
-	stalls          Stalls
-	isMostlyStalled bool
+	stalls Stalls
 }
 
 // RecordFlush records a flush at the monotonic time now, after which the next one is due by nextDeadline.
@@ -56,7 +54,6 @@ func (m *StallMeter) RecordFlush(now, nextDeadline, maxStall time.Duration, hasB
 		m.longestStalls[0] = max(m.longestStalls[0], overdue)
 	}
 	stall, counted := max(now-m.backlogDeadline, 0), max(m.flushedAt-m.backlogDeadline, 0)
-	m.stalledDuration += stall - counted
 	m.waitIntegral += (stall - counted).Seconds() * (stall + counted).Seconds() / 2
 	m.flushedAt, m.flushDeadline = now, max(nextDeadline, now)
 	if !hasBacklog {
@@ -66,7 +63,7 @@ func (m *StallMeter) RecordFlush(now, nextDeadline, maxStall time.Duration, hasB
 		return false
 	}
 	m.finishWindow(now - m.windowStart)
-	m.windowStart, m.stalledDuration, m.waitIntegral = now, 0, 0
+	m.windowStart, m.waitIntegral = now, 0
 	return true
 }
 
@@ -80,7 +77,6 @@ func (m *StallMeter) finishWindow(elapsed time.Duration) {
 	if m.stalls.Tail < 0 || m.stalls.Tail > longest {
 		panic(fmt.Sprintf("stall tail %v is outside 0 to the longest stall %v", m.stalls.Tail, longest))
 	}
-	m.isMostlyStalled = 2*m.stalledDuration > elapsed
 	shiftWindows(m.longestStalls[:], 1)
 }
 
@@ -107,6 +103,3 @@ func computeTail(stalls []time.Duration) (tail, longest time.Duration) {
 
 // GetStalls returns the stalls as of the last window.
 func (m *StallMeter) GetStalls() Stalls { return m.stalls }
-
-// IsMostlyStalled reports whether stalls and backlogs took more than half of the last window.
-func (m *StallMeter) IsMostlyStalled() bool { return m.isMostlyStalled }

@@ -6,14 +6,12 @@ import (
 
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/peerdelay"
-	"github.com/vurelia/onetrip/internal/scheme"
 )
 
 // Every write waits for the closes of every origin, so a replica whose processor or disk stalls delays all
 // sites. One that keeps stalling far more than its peers stands by: it leaves the live sites as a draining
 // one does, and its clients use another site. So does one whose links in one direction do not carry the load, or that
-// stays a window behind the other voters. Under scheme.AutoPolicy a replica that runs most of the time gets a delegate
-// instead, and keeps voting. See journal/slow-replica.md and journal/peer-delay.md.
+// stays a window behind the other voters. See journal/slow-replica.md.
 const (
 	// A window is slow if the stall delay exceeds minSlowDelay, about what standing by costs the mean write,
 	// and slowFactor times the median of the voters. slowWindowCount of them in a row start a standby, and as many others end it.
@@ -113,8 +111,7 @@ func (r *Replica) compareWithVoters() (isSlow, isNeeded bool) {
 	// A replica that is no voter is expected to lag, and does not return before it has caught up.
 	isLagging := r.isVoter(latest) && (r.standby.lag.aheadSites&voters).Count() >= r.getMajority()
 	isClockAhead := r.computeCommonTransit() > max(maxClockLead, slowFactor*outboundDelay)
-	isStalling := r.stallMeter.GetStalls().Mean > max(minSlowDelay, slowFactor*stallDelay) &&
-		(latest.configuration.Policy != scheme.AutoPolicy || r.stallMeter.IsMostlyStalled())
+	isStalling := r.stallMeter.GetStalls().Mean > max(minSlowDelay, slowFactor*stallDelay)
 	isInboundSlow := inboundDelay > max(peerdelay.Window, slowFactor*outboundDelay)
 	// Pacing keeps outboundDelay low, so late attempts show that the links do not even carry the paced load.
 	isOutboundSlow := r.hasSlowLinks() && inboundDelay == 0 && slices.ContainsFunc(r.requests.timeouts, r.hasLateAttempt)

@@ -66,11 +66,6 @@ func (r *Replica) getSwitchLead() time.Duration {
 // getMaxSilence returns the silence beyond which a site has failed, whatever the cause.
 func (r *Replica) getMaxSilence() time.Duration { return r.limits.RequestTimeout / 2 }
 
-// isSilent allows for the stalls that recur at site.
-func (r *Replica) isSilent(site knowledge.Site) bool {
-	return r.exceedsSilenceTimeout(site, r.peers[site].delay.GetStalls().Longest)
-}
-
 // findDelayedSites returns the sites of connected that count as silent although their messages arrive: these have queued for
 // over getMaxSilence, while a majority is slowFactor times faster. The round trip tells a queue from a clock error.
 func (r *Replica) findDelayedSites(connected knowledge.SiteSet) (delayed knowledge.SiteSet) {
@@ -95,20 +90,11 @@ func (r *Replica) findDelayedSites(connected knowledge.SiteSet) (delayed knowled
 	return delayed
 }
 
-// hasResponsiveMajority reports whether the connected sites are a majority without the peers that may be in a stall.
-// Such a peer may also be partitioned, and a write proposed meanwhile would end with OutcomeUnknown instead of a refusal.
-func (r *Replica) hasResponsiveMajority() bool {
-	responsiveCount := 1
-	for site := range r.links.getConnectedPeers().All() {
-		if !r.exceedsSilenceTimeout(site, 0) {
-			responsiveCount++
-		}
-	}
-	return responsiveCount >= r.getMajority()
-}
+func (r *Replica) hasResponsiveMajority() bool { return r.links.hasQuorum() }
 
-// exceedsSilenceTimeout allows for a retransmission, a stall of allowedStall, and a long message that is still arriving.
-func (r *Replica) exceedsSilenceTimeout(site knowledge.Site, allowedStall time.Duration) bool {
+// isSilent reports whether nothing of site has arrived for Limits.SilenceTimeout. The parts of a long message count until
+// it has delayed the site's closes for the stall timeout.
+func (r *Replica) isSilent(site knowledge.Site) bool {
 	p := &r.peers[site]
 	silence := r.now.Monotonic - p.receivedAt
 	if p.header.isDormant {
@@ -117,11 +103,8 @@ func (r *Replica) exceedsSilenceTimeout(site knowledge.Site, allowedStall time.D
 	if silence <= r.limits.SilenceTimeout {
 		return false
 	}
-	timeout := max(r.limits.SilenceTimeout, p.delay.GetRoundTrip()+r.limits.IdleInterval) + allowedStall
-	if silence > timeout && r.links.heard.Has(site) && r.isSending(site) {
-		timeout += r.getStallTimeout()
-	}
-	return silence > min(timeout, r.getMaxSilence())
+	isArriving := r.links.heard.Has(site) && r.hasSlowMessage != nil && r.hasSlowMessage(site, r.limits.SilenceTimeout)
+	return !isArriving || silence > min(r.roundTimeout+r.getStallTimeout(), r.getMaxSilence())
 }
 
 // discountOwnStall keeps the time for which a step at now is overdue from counting as a silence of the peers or a

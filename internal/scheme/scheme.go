@@ -10,9 +10,6 @@ import (
 	"github.com/vurelia/onetrip/internal/knowledge"
 )
 
-// AutoPolicy names the policy under which the synthesizer may choose any role for each site.
-const AutoPolicy = "auto"
-
 // MinRelayGain is how much sooner than on its own link a site's proposals and facts must arrive through a third site for a
 // replica to have them relayed. It exceeds the flush and the sync that a relay adds.
 const MinRelayGain = 10 * time.Millisecond

@@ -1,12 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
-	"github.com/vurelia/onetrip/internal/knownissue"
+	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/synthesis"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
@@ -18,26 +17,68 @@ func TestRecurringStallsDoNotExtendSilenceTimeout(t *testing.T) {
 	pauseSiteTwice(t, c, site, 1100*time.Millisecond)
 	c.GetNode(site).Crash(false)
 	testutil.RequireNoError(t, c.RunFor(silence))
-	knownissue.ExpectFailure(t, func() error {
-		if c.GetNode(0).GetStatus().Connected.Has(site) {
-			return fmt.Errorf("site %d counts as connected %v after its crash", site, silence)
-		}
-		return nil
-	})
+	if c.GetNode(0).GetStatus().Connected.Has(site) {
+		t.Errorf("site %d counts as connected %v after its crash", site, silence)
+	}
+}
+
+func TestLongRoundTripDoesNotExtendSilenceTimeout(t *testing.T) {
+	t.Parallel()
+	const siteCount, site, roundTrip = 3, 2, 600 * time.Millisecond
+	limits := replica.NewLimits(2 * time.Millisecond)
+	c := NewCluster(Options{RoundTrips: buildRoundTrips(siteCount, func(int, int) time.Duration { return roundTrip }), Limits: limits, KeyCount: 1})
+	testutil.RequireNoError(t, c.Found(buildScheme(siteCount, roundTrip/2)))
+	testutil.RequireNoError(t, c.RunFor(2*time.Second))
+	c.GetNode(site).Crash(false)
+	timeout := roundTrip/2 + limits.SilenceTimeout + limits.IdleInterval
+	testutil.RequireNoError(t, c.RunFor(timeout))
+	if c.GetNode(0).GetStatus().Connected.Has(site) {
+		t.Errorf("site %d counts as connected %v after its crash", site, timeout)
+	}
 }
 
 func TestStallingReplicaStandsByUnderAuto(t *testing.T) {
 	t.Parallel()
 	const duration = 4 * time.Second
-	checkStandby := func(c *Cluster) error {
-		s := stutter{4, 120 * time.Millisecond, 300 * time.Millisecond}
+	for _, policy := range []string{synthesis.AdvanceClose, synthesis.Auto} {
+		c, s := startRing(t, policy), stutter{4, 120 * time.Millisecond, 300 * time.Millisecond}
 		s.schedulePauses(c)
 		submitWrites(t, c, knowledge.NewSiteSet(0), duration)
 		if c.GetServingSites().Has(s.site) {
-			return fmt.Errorf("%v, and still serves after %v", s, duration)
+			t.Errorf("%v, and still serves after %v under %s", s, duration, policy)
 		}
-		return nil
 	}
-	testutil.RequireNoError(t, checkStandby(startRing(t, synthesis.AdvanceClose)))
-	knownissue.ExpectFailure(t, func() error { return checkStandby(startRing(t, synthesis.Auto)) })
+}
+
+// These pauses reach the silence timeout, or the threshold for standby. The bound is that of a crash.
+func TestSiteWithLongPausesLeavesAndCostsNoMoreThanCrash(t *testing.T) {
+	t.Parallel()
+	const millisecond, maxLatency = time.Millisecond, 400 * time.Millisecond
+	for _, s := range []stutter{
+		{0, 500 * millisecond, 2 * time.Second}, {2, 100 * millisecond, 300 * millisecond},
+		{5, 200 * millisecond, time.Second}, {6, time.Second, 4 * time.Second},
+	} {
+		t.Run(s.String(), func(t *testing.T) {
+			t.Parallel()
+			c := startRing(t, synthesis.Auto)
+			schedulePlanner(c, 0.05)
+			s.schedulePauses(c)
+			var operations []*Operation
+			hasLeft := false
+			for end := c.GetTime() + 14*time.Second; c.GetTime() < end; {
+				writes, reads := submitReadsAndWrites(t, c, ringKeyCount, 20*millisecond, 100*millisecond)
+				operations = append(operations, excludeSite(append(writes, reads...), s.site)...)
+				live := c.GetNode(1).GetStatus().Configuration.Scheme.Live
+				if hasLeft = hasLeft || !live.Has(s.site); live.With(s.site) != c.GetSites() {
+					t.Fatalf("sites %b are live; expected every other site", live)
+				}
+			}
+			_, highest := getLatencies(t, c, operations)
+			mean, p99 := computeFloors(operations, func(operation *Operation) time.Duration { return operation.Latency })
+			t.Logf("the other sites take %.3f / %.2f floors, and at most %v", mean, p99, highest)
+			if !hasLeft && s.pause != c.options.Limits.SilenceTimeout || highest > maxLatency {
+				t.Errorf("hasLeft is %t, and the slowest operation elsewhere takes %v; expected true and at most %v", hasLeft, highest, maxLatency)
+			}
+		})
+	}
 }

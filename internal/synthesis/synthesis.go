@@ -16,7 +16,7 @@ import (
 
 // The policies that Build and Reconsider accept. All but Auto are presets.
 const (
-	Auto         = scheme.AutoPolicy
+	Auto         = "auto"
 	Leader       = "leader"
 	FastQuorum   = "fast-quorum"
 	FixedQuorum  = "fixed-quorum"
