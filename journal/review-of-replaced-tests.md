@@ -130,3 +130,21 @@ Checked by a model that wrote none of them.
 | --- | --- |
 | `transfer.TestOvertakenRestoreWritesNothing`, `TestImportDeletesOnlyWhatItsSourceStored` | Stricter. They only gained cases |
 | The mutation of a keyless read's claim | It removes the same rule, and a deterministic test now catches it. `sim.TestHandoverSeeds` is unchanged |
+
+## The changes of f111dd3 to the simulator, the mutations and the build
+
+Checked by a model that wrote none of them.
+
+| Change | Verdict |
+| --- | --- |
+| Stall timeouts and switch leads in rounds, in the scripted tests and the explorer | As strict. An instrumented run used no round but 200 ms, which gives exactly the former durations |
+| The same in `generate.go` | As strict. Seeds 0 to 999 have 1,940 censuses and 27,126 epochs, against 1,798 and 26,082 at 387382e |
+| The seed ranges | Stricter. New ranges add faults, and the quick seeds must cover every earlier event. Fewer schemes get `trust-disk` |
+| The node model | Stricter. It adds execution in batches, and checks of payloads and of access. A flush without a record takes no sync, as in the product. Those seeds lose 724 unsynced records, against 737 |
+| `TestExcludedLargeWriteIsRepeatedOnSlowLinks` | As strict. The same bytes are now key hashes, since a payload is no longer excluded. `TestLargePayloadOnSlowLinksNeedsOneAttempt` keeps the old workload, and requires a success |
+| Three mutations on `DBSIZE` and `SCAN` | They went with the [fixed ranges](cluster-key-counts.md). Both rules of the new design have a mutation |
+| The mutation "an applied change releases a later one" | Weaker. It dropped the later changes of every key. A second mutation drops only that of the same key again, and is caught |
+| `make test TEST_FLAGS=-race` | It missed `internal/nodesim`. It now reaches it, and a seed still replays exactly |
+| `TestAutoIsWithinTwoPercentOfEveryPreset` | Stricter. The bound of 5% against `witness` had gone again with the relays, as had the exemption of seed 20 in 387382e |
+| `checkCall` in `internal/router` | Weaker, and it hid [a bug](idle-cluster-answers-overloaded.md). Restored |
+| `checkDigests` in `test/faults` | Weaker. An attempt has 15 s again instead of 45 |

@@ -49,6 +49,8 @@ END
 replace_text proc.go '^func retake(now int64) uint32 {' '& if gomaxprocs == 1 { return 0 };'
 replace_text proc.go 'if pp.schedtick%61 == 0 ' '& \&\& gomaxprocs > 1 '
 replace_text proc.go '^func runqput(pp \*p, gp \*g, next bool) {' '& next = next \&\& gp.bubble != nil;'
+# The race detector does not shuffle the run queue.
+replace_text proc.go '^const randomizeScheduler = raceenabled' 'const randomizeScheduler = false'
 # A context cancels its children in the order of their creation, not of their addresses.
 replace_text context.go 'children map\[canceler\]struct{}' 'childCount int; children map[canceler]int'
 replace_text context.go 'make(map\[canceler\]struct{})' 'make(map[canceler]int)'

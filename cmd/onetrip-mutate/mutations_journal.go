@@ -16,4 +16,8 @@ var journalMutations = []mutation{
 	{"journal: an applied change releases a later one", "machine/journal.go",
 		"releaseBelow(applied.firstRemaining)", "releaseBelow(j.log.next)",
 		"machine.TestMachineMatchesModel"},
+	{"journal: an applied change hides a later one of its key", "machine/journal.go",
+		"for _, c := range applied.largeChanges {",
+		"for _, c := range applied.changes { if later := j.findChange(c.getKey(), c.hash); later != nil && later != c { later.isLatest = false } }; for _, c := range applied.largeChanges {",
+		"machine.TestMachineMatchesModel"},
 }
