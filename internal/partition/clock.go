@@ -67,8 +67,12 @@ func (p *Partition) collectSettlements(ctx context.Context) []command.Operation 
 // use the same end, or a TTL would exceed the duration that was set.
 func (p *Partition) readInterval() order.Interval {
 	interval := p.options.Monitor.ReadInterval()
+	var lead time.Duration // In an open interval the right clocks can be at the upper end.
+	if interval.IsClosed() {
+		lead = interval.Latest.Sub(interval.Earliest) / 2
+	}
 	if interval.Latest != 0 {
-		interval.Latest = interval.Latest.Add(p.replica.GetStampMargin())
+		interval.Latest = interval.Latest.Add(p.replica.GetStampMargin(lead))
 	}
 	return interval
 }

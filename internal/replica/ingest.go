@@ -67,12 +67,14 @@ func (r *Replica) ingestProposals(run proposalRun) bool {
 	}
 	proposals, isContiguous := getUnheldSuffix(run.proposals, run.first.sequence, s.getCount())
 	r.scheduler.prefetchArrivals(proposals)
+	canVote := r.canVote(e)
 	for _, p := range proposals {
 		if len(s.backlog) > 0 {
 			s.backlog[0].moveRequestTo(p)
 			s.backlog = s.backlog[1:]
 		}
 		r.addProposal(s, p)
+		p.hasTimelyStamp = canVote && !r.hasOutdatedStamp(p)
 	}
 	return isContiguous
 }

@@ -10,6 +10,8 @@ import (
 const (
 	// maxStampMargin bounds how much later a key expires because of rule T9, unless the one-way delay is nearly as long.
 	maxStampMargin = 200 * time.Millisecond
+	// stampJitterAllowance covers the variation of a sync and a link that the last second has not shown.
+	stampJitterAllowance = 10 * time.Millisecond
 	// Above busyRequestCount unfinished requests, the margin covers queueing, because retries would add to it.
 	busyRequestCount = 64
 )
@@ -23,13 +25,48 @@ type Stamper interface {
 	IsStampOutdated(stamped []byte) bool
 }
 
-// GetStampMargin returns how long a proposal of this site is expected to take at most to reach its acceptors.
-// Any value is safe: a lower one causes retries, and a higher one delays expiry.
-func (r *Replica) GetStampMargin() time.Duration {
+// GetStampMargin returns how far to raise an upper end that is already lead ahead of the clocks, so that no voter's clock
+// has passed it when a proposal of this site arrives. Any value is safe: a lower one causes retries, and a higher one delays expiry.
+func (r *Replica) GetStampMargin(lead time.Duration) time.Duration {
 	e, peers := r.epochs.getLatest(), r.links.getConnectedPeers()
 	if e == nil || peers == 0 {
 		return 0
 	}
+	transit, tailDelay := r.estimateProposalTransit(e, peers)
+	tailDelay = max(tailDelay, r.getBusyRequestAge()-2*transit)
+	return min(max(transit-lead, 0)+tailDelay+stampJitterAllowance, r.computeStampMarginLimit(e, peers))
+}
+
+// estimateProposalTransit returns the usual delay of this site's proposals to the farthest voter among peers, and how much
+// longer they have recently taken. A majority needs that voter as soon as a nearer one fails.
+func (r *Replica) estimateProposalTransit(e *epoch, peers knowledge.SiteSet) (transit, tailDelay time.Duration) {
+	origin, tailDelay := e.getStream(r.site, mainLane).origin, r.stallMeter.GetStalls().Tail
+	for site := range (peers & e.configuration.Scheme.Live).All() {
+		delay := r.getOutboundTransit(site) + r.cadence.convertSlack(r.cadence.slacks[site].request)
+		if origin != r.site {
+			delay = r.getOutboundTransit(origin) + r.getTransit(origin, site)
+		}
+		transit, tailDelay = max(transit, delay), max(tailDelay, r.peers[site].delay.GetTailDelay())
+	}
+	return transit, tailDelay
+}
+
+// getOutboundTransit bounds the clock error in the transit to a peer by the round trip, which has none.
+func (r *Replica) getOutboundTransit(site knowledge.Site) time.Duration {
+	roundTrip := r.peers[site].delay.GetRoundTrip()
+	return min(max(r.getTransit(r.site, site), roundTrip/2), roundTrip)
+}
+
+// getBusyRequestAge returns the age of the oldest request, or zero for up to busyRequestCount requests.
+func (r *Replica) getBusyRequestAge() time.Duration {
+	if r.requests.count <= busyRequestCount || len(r.requests.timeouts) == 0 {
+		return 0
+	}
+	return r.now.Monotonic - r.requests.timeouts[0].arrivalTime
+}
+
+// computeStampMarginLimit keeps a minority of slow or distant peers from delaying expiry.
+func (r *Replica) computeStampMarginLimit(e *epoch, peers knowledge.SiteSet) time.Duration {
 	roundTrips := make([]time.Duration, 0, knowledge.MaxSites)
 	for site := range peers.All() {
 		roundTrips = append(roundTrips, r.peers[site].delay.GetRoundTrip())
@@ -38,10 +75,7 @@ func (r *Replica) GetStampMargin() time.Duration {
 	if delegate := e.getStream(r.site, mainLane).origin; delegate != r.site {
 		roundTrip += r.peers[delegate].delay.GetRoundTrip()
 	}
-	margin := roundTrip + r.limits.StatusInterval
-	if r.requests.count > busyRequestCount && len(r.requests.timeouts) > 0 {
-		margin = max(margin, r.now.Monotonic-r.requests.timeouts[0].arrivalTime)
-	}
+	margin := max(roundTrip+r.limits.StatusInterval, r.getBusyRequestAge())
 	return min(margin, max(maxStampMargin, min(roundTrip, r.roundTimeout)*3/4))
 }
 
@@ -60,5 +94,5 @@ func selectRoundTrip(roundTrips []time.Duration, requirement knowledge.Requireme
 
 // hasOutdatedStamp is false at the site that stamped p, whose clock had not passed the stamp at that time.
 func (r *Replica) hasOutdatedStamp(p *proposal) bool {
-	return p.stream.id.getSite() != r.site && r.executor.machine.IsStampOutdated(p.payload)
+	return p.stream.id.getSite() != r.site && !p.hasTimelyStamp && r.executor.machine.IsStampOutdated(p.payload)
 }

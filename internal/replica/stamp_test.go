@@ -93,7 +93,7 @@ func getStampMargin(t *testing.T) time.Duration {
 		a.peers[site].delay = peerdelay.Estimator{}
 		a.peers[site].delay.AddTransit(0, time.Duration(site)*200*time.Millisecond)
 	}
-	return a.GetStampMargin()
+	return a.GetStampMargin(100 * time.Millisecond)
 }
 
 func TestStampCoversAQuorumBeyondTheMedianPeer(t *testing.T) {
@@ -114,4 +114,26 @@ func TestRelativeDeadlineIsAtMostOneRoundTripLate(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestStampMarginCountsTheTransitOnce(t *testing.T) {
+	if margin, expected := getStampMargin(t), 100*time.Millisecond+stampJitterAllowance; margin < expected || margin > expected+5*flushInterval {
+		t.Errorf("the margin is %v for a transit of 200ms and a lead of 100ms; expected about %v", margin, expected)
+	}
+}
+
+func TestStampIsJudgedAtItsArrival(t *testing.T) {
+	a, b, _ := startNodes(t, buildTestPlan(false))
+	machine := &stampingMachine{StateMachine: b.executor.machine}
+	a.executor.machine, b.executor.machine = &stampingMachine{StateMachine: a.executor.machine, stamp: "1"}, machine
+	a.submitRequest("x")
+	a.sendTo()
+	message, err := DecodeMessage(a.outboxes[b.site][0], testSiteCount)
+	if err != nil {
+		t.Fatal(err)
+	}
+	b.Receive(b.getClock(), a.site, message)
+	machine.outdatedStamp = "1"
+	b.sendTo()
+	requireCondition(t, b.epochs.getLatest().getStream(a.site, mainLane).voted[b.site] == 1 && b.counters.Rejections == 0, "site 1 accepted the proposal")
 }

@@ -72,16 +72,17 @@ type proposal struct {
 	stream    *stream
 	sequence  sequence
 	voteExceptions
-	state         proposalState
-	isRead        bool
-	isCleared     bool // early votes exclude every unknown conflicting proposal before it
-	isCandidate   bool // it is in scheduler.candidates
-	isInBatch     bool // it is stateExecuted, but its batch has not ended
-	hasConflict   bool
-	isEnqueued    bool // it is in scheduler.keys, with arrivalNumber
-	arrivalNumber arrivalNumber
-	blockedCount  int32    // of its queues that it does not lead
-	request       *request // set at the client's site while this is the request's attempt
+	state          proposalState
+	isRead         bool
+	isCleared      bool // early votes exclude every unknown conflicting proposal before it
+	isCandidate    bool // it is in scheduler.candidates
+	isInBatch      bool // it is stateExecuted, but its batch has not ended
+	hasConflict    bool
+	hasTimelyStamp bool // this replica's clock had not passed its stamp when it arrived (rule T9)
+	isEnqueued     bool // it is in scheduler.keys, with arrivalNumber
+	arrivalNumber  arrivalNumber
+	blockedCount   int32    // of its queues that it does not lead
+	request        *request // set at the client's site while this is the request's attempt
 
 	predecessors   []proposalID
 	keys           []order.KeyHash
