@@ -91,7 +91,7 @@ func Execute(state State, position order.Position, declared []order.KeyHash, pay
 	x, err := acquireExecutor(state, order.NewInstant(position.Timestamp), payload)
 	defer x.returnToPool()
 	x.position, x.declared, x.failure = position, declared, err
-	x.usesLegacyRules, x.reply.isDiscarding = !hasVersion(payload, stampedPayloadVersion), !needsReply
+	x.usesLegacyRules, x.reply.isDiscarding = !hasCurrentRules(payload), !needsReply
 	switch {
 	case err != nil:
 	case x.program.step != nil:

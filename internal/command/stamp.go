@@ -10,7 +10,9 @@ import (
 // The versions of a proposal's payload: an interval, followed by a compiled payload. The version also selects the
 // rules of execution, so that a log replays to the rows that other replicas already have from it.
 const (
-	stampedPayloadVersion = 5
+	stampedPayloadVersion = 6
+	// unwitnessedPayloadVersion executes alike, but may have committed without the witnesses of rule T13.
+	unwitnessedPayloadVersion = 5
 	// legacyStampedPayloadVersion is that of release 387382e.
 	legacyStampedPayloadVersion = 3
 )
@@ -35,13 +37,17 @@ func hasVersion(payload []byte, version uint8) bool {
 }
 
 func hasStamp(payload []byte) bool {
-	return hasVersion(payload, stampedPayloadVersion) || hasVersion(payload, legacyStampedPayloadVersion)
+	return hasCurrentRules(payload) || hasVersion(payload, legacyStampedPayloadVersion)
+}
+
+func hasCurrentRules(payload []byte) bool {
+	return hasVersion(payload, stampedPayloadVersion) || hasVersion(payload, unwitnessedPayloadVersion)
 }
 
 func codeStamp(c *codec.Coder, stamp *interval) {
 	version := uint8(stampedPayloadVersion)
-	if c.IsDecoding() && hasVersion(c.GetBytes(), legacyStampedPayloadVersion) {
-		version = legacyStampedPayloadVersion
+	if c.IsDecoding() && hasStamp(c.GetBytes()) {
+		version = c.GetBytes()[0] >> 4
 	}
 	codeVersionAndFlags(c, "payload", version, 0)
 	codec.Signed(c, &stamp.earliest, 0)
@@ -65,14 +71,19 @@ func StampPayload(now order.Interval, payload []byte) (stamped []byte, ok bool) 
 // MarkStampUnconfirmed subjects a result of StampPayload to IsStampOutdated.
 func MarkStampUnconfirmed(stamped []byte) { stamped[0] |= stampFlagUnconfirmed }
 
-// IsStampOutdated reports whether a payload depends on an unconfirmed upper end that is before wallTime (rule T9).
+// IsStampUnconfirmed reports whether MarkStampUnconfirmed was applied to a payload of the present version.
+func IsStampUnconfirmed(stamped []byte) bool {
+	return hasVersion(stamped, stampedPayloadVersion) && stamped[0]&stampFlagUnconfirmed != 0
+}
+
+// IsStampOutdated reports whether a payload has an unconfirmed upper end that is before wallTime (rule T9).
 func IsStampOutdated(wallTime order.Timestamp, stamped []byte) bool {
-	if !hasStamp(stamped) || stamped[0]&stampFlagUnconfirmed == 0 {
+	if !IsStampUnconfirmed(stamped) {
 		return false
 	}
 	var stamp interval
 	codeStamp(codec.NewDecoder(stamped), &stamp)
-	return stamp.latest < convertTimestamp(wallTime) && NeedsLatest(stamped)
+	return stamp.latest < convertTimestamp(wallTime)
 }
 
 // NeedsLatest reports whether the result of a payload depends on the interval's upper end.

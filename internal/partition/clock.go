@@ -41,8 +41,8 @@ func (m timedMachine) Read(payload []byte) (reply []byte, ok bool) {
 
 // StampPayload implements replica.StateMachine.
 func (m timedMachine) StampPayload(payload []byte, requestAge time.Duration, isTransitSlow bool) (stamped []byte, ok bool) {
-	isConfirmed := requestAge > m.now.SampleAge
-	if !isConfirmed && isTransitSlow && command.NeedsLatest(payload) {
+	isConfirmed := requestAge > m.now.SampleAge || !command.NeedsLatest(payload)
+	if !isConfirmed && isTransitSlow {
 		m.requestSamples()
 		return nil, false
 	}
@@ -55,6 +55,11 @@ func (m timedMachine) StampPayload(payload []byte, requestAge time.Duration, isT
 // IsStampOutdated implements replica.StateMachine.
 func (m timedMachine) IsStampOutdated(stamped []byte) bool {
 	return command.IsStampOutdated(m.now.WallTime, stamped)
+}
+
+// NeedsStampWitnesses implements replica.StateMachine.
+func (m timedMachine) NeedsStampWitnesses(stamped []byte) bool {
+	return command.IsStampUnconfirmed(stamped)
 }
 
 // collectSettlements waits a round trip if it finds a provisional deadline, since only later samples bound its start (rule T9).

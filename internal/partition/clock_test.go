@@ -90,3 +90,23 @@ func TestStampBecomesOutdatedUnlessLaterSamplesConfirmIt(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyUnconfirmedStampsOfThisVersionNeedWitnesses(t *testing.T) {
+	stamper := timedMachine{now: new(order.NewInstant(order.Timestamp(time.Hour)))}
+	stampCommand := func(requestAge time.Duration, words ...string) []byte {
+		stamped, _ := stamper.StampPayload(compileOperation(t, words...).Payload, requestAge, false)
+		return stamped
+	}
+	unconfirmed := stampCommand(0, "EXPIRE", "a", "5")
+	if !stamper.NeedsStampWitnesses(unconfirmed) {
+		t.Error("an unconfirmed stamp needs no witnesses")
+	}
+	unconfirmed[0] = 5<<4 | unconfirmed[0]&0xf
+	for name, stamped := range map[string][]byte{
+		"version 5": unconfirmed, "confirmed": stampCommand(1, "EXPIRE", "a", "5"), "absolute": stampCommand(0, "EXPIREAT", "a", "5"),
+	} {
+		if stamper.NeedsStampWitnesses(stamped) {
+			t.Errorf("the stamp %q needs witnesses", name)
+		}
+	}
+}

@@ -92,6 +92,9 @@ func (r *Replica) takeCensus(e *epoch, members knowledge.Quorum) *seal {
 }
 
 func (p *proposal) decideByCensus(members knowledge.Quorum, closes keyCloses) knowledge.Verdict {
+	if p.hasUncheckedStamp() {
+		return knowledge.VerdictAbort
+	}
 	acceptances := p.getAcceptances()
 	return p.stream.role.Requirement.DecideByCensus(members, &acceptances, p.findBlockers(closes), len(p.stream.epoch.logs))
 }

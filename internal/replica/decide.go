@@ -59,6 +59,9 @@ func (r *Replica) isCommitted(p *proposal, accepted knowledge.SiteSet) bool {
 	if accepted.Count() < r.getMajority() {
 		return false
 	}
+	if p.needsStampWitnesses && !r.isStampWitnessed(p, accepted) {
+		return false
+	}
 	if accepted == p.stream.committers {
 		return true
 	}

@@ -38,6 +38,9 @@ func (r *Replica) integrateEntry(e *epoch, site knowledge.Site, previous, next *
 	for index := range e.streams {
 		s := &e.streams[index]
 		s.voted[site] = next.voted[index]
+		if site != r.site {
+			r.scheduleStampWitness(s, next.voted[index])
+		}
 		if s.origin == site {
 			s.horizon = max(s.horizon, next.closed[index])
 		}
@@ -107,13 +110,18 @@ func (e *epoch) buildMatrix(subjects knowledge.SiteSet, hasFact func(subject kno
 func (p *proposal) getAcceptances() knowledge.Matrix {
 	s, accepted := p.stream, p.countVotes().accepted
 	if s.hasWitnesses {
-		return s.epoch.buildMatrix(accepted, func(_ knowledge.Site, view *entry) bool { return view.voted[s.id] >= p.sequence })
+		return p.getLoggedAcceptances(accepted)
 	}
 	var matrix knowledge.Matrix
 	for site := range accepted.All() {
 		matrix[site] = knowledge.NewSiteSet(site)
 	}
 	return matrix
+}
+
+// getLoggedAcceptances returns who has logged the acceptance of p by each site of accepted.
+func (p *proposal) getLoggedAcceptances(accepted knowledge.SiteSet) knowledge.Matrix {
+	return p.stream.epoch.buildMatrix(accepted, func(_ knowledge.Site, view *entry) bool { return view.voted[p.stream.id] >= p.sequence })
 }
 
 // unknownSequence stands for the sequence of a proposal that this replica does not hold, and on which

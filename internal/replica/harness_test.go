@@ -41,6 +41,8 @@ func (m *logMachine) StampPayload(payload []byte, _ time.Duration, _ bool) ([]by
 
 func (m *logMachine) IsStampOutdated([]byte) bool { return false }
 
+func (m *logMachine) NeedsStampWitnesses([]byte) bool { return false }
+
 // unloadedPayload needs rows that are being read until hasLoadedRows is set.
 const unloadedPayload = "unloaded"
 

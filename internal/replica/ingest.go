@@ -125,6 +125,9 @@ func (r *Replica) addProposal(s *stream, p *proposal) {
 		r.resolveProposal(p, stateAborted) // It was excluded while it was merely possible.
 	default:
 		s.horizon = p.timestamp
+		if p.needsStampWitnesses = r.executor.machine.NeedsStampWitnesses(p.payload); p.needsStampWitnesses {
+			s.lastUnconfirmed = p.sequence
+		}
 		r.scheduler.keys.enqueue(p, r.now.Monotonic)
 		r.executor.prefetchFromDisk(p)
 		s.epoch.hasNewEntry = s.epoch.hasNewEntry || s.epoch.seal != nil

@@ -8,7 +8,7 @@ import (
 )
 
 // messageFormatVersion versions the messages between replicas.
-const messageFormatVersion = 7
+const messageFormatVersion = 8
 
 // Message is what one replica sends to another in one flush. It can be received only once.
 type Message struct {

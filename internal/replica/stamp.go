@@ -16,13 +16,15 @@ const (
 	busyRequestCount = 64
 )
 
-// Stamper is the part of a StateMachine that dates proposals (rules T4 and T9).
+// Stamper is the part of a StateMachine that dates proposals (rules T4, T9 and T13).
 type Stamper interface {
 	// StampPayload returns what an attempt that starts now proposes for the payload of a request that arrived requestAge
 	// ago, or false if it must wait. With isTransitSlow it waits until the result cannot become outdated.
 	StampPayload(payload []byte, requestAge time.Duration, isTransitSlow bool) (stamped []byte, ok bool)
 	// IsStampOutdated reports whether this replica's clock has passed a stamp, and so cannot confirm it.
 	IsStampOutdated(stamped []byte) bool
+	// NeedsStampWitnesses reports whether only its acceptors confirm a stamp (rule T13). Every replica has the same result.
+	NeedsStampWitnesses(stamped []byte) bool
 }
 
 // GetStampMargin returns how far to raise an upper end that is already lead ahead of the clocks, so that no voter's clock
@@ -95,4 +97,38 @@ func selectRoundTrip(roundTrips []time.Duration, requirement knowledge.Requireme
 // hasOutdatedStamp is false at the site that stamped p, whose clock had not passed the stamp at that time.
 func (r *Replica) hasOutdatedStamp(p *proposal) bool {
 	return p.stream.id.getSite() != r.site && !p.hasTimelyStamp && r.executor.machine.IsStampOutdated(p.payload)
+}
+
+// getStampCheckers returns the sites of accepted that have compared the stamp of p with their clocks.
+func (p *proposal) getStampCheckers(accepted knowledge.SiteSet) knowledge.SiteSet {
+	return accepted.Without(p.stream.id.getSite())
+}
+
+// isStampWitnessed reports whether a majority has logged a checker's acceptance of p, so that every census sees one (rule T13).
+func (r *Replica) isStampWitnessed(p *proposal, accepted knowledge.SiteSet) bool {
+	checkers := p.getStampCheckers(accepted)
+	if checkers.Count() >= r.getMajority() {
+		return true
+	}
+	witnessCount := 0
+	for _, logged := range p.getLoggedAcceptances(checkers) {
+		if logged != 0 {
+			witnessCount++
+		}
+	}
+	return witnessCount >= r.getMajority()
+}
+
+// hasUncheckedStamp reports whether a census must abort p by rule T13.
+func (p *proposal) hasUncheckedStamp() bool {
+	return p.needsStampWitnesses && p.getStampCheckers(p.countVotes().accepted) == 0
+}
+
+// scheduleStampWitness has this site log and send the first vote of a peer on its stamps in s. Its own entry then
+// completes the witnesses, usually before the last acceptor has answered.
+func (r *Replica) scheduleStampWitness(s *stream, voted sequence) {
+	if s.id.getSite() == r.site && s.witnessed < min(voted, s.lastUnconfirmed) {
+		s.witnessed, r.cadence.syncs.hasUnloggedStampCheck = voted, true
+		r.cadence.scheduleMessages(r.site)
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/peerdelay"
+	"github.com/vurelia/onetrip/internal/scheme"
 )
 
 // stampingMachine appends stamp to each proposed payload, and defers it while stamp is empty.
@@ -28,6 +29,8 @@ func (m *stampingMachine) StampPayload(payload []byte, _ time.Duration, _ bool) 
 func (m *stampingMachine) IsStampOutdated(stamped []byte) bool {
 	return m.outdatedStamp != "" && strings.HasSuffix(string(stamped), m.outdatedStamp)
 }
+
+func (m *stampingMachine) NeedsStampWitnesses([]byte) bool { return true }
 
 // Site 0 commits with site 1, whose clock is the only right one of the two.
 func TestOutdatedStampIsReplaced(t *testing.T) {
@@ -77,9 +80,48 @@ func TestSealCommitsNoOutdatedStamp(t *testing.T) {
 	a.startBallot(sealed, topicSeal)
 	exchangeMessages(a, b)
 	requireCondition(t, sealed.seal != nil && b.counters.Rejections == 1, "the epoch is sealed after one rejection")
+	requireCondition(t, b.state.value != "x1", "the proposal did not execute with its outdated stamp")
+}
+
+// Site 1 accepts a stamp and fails. A census of the other sites sees no check of it, and aborts it.
+func TestAcceptorWaitsForStampWitnesses(t *testing.T) {
+	for _, isWitnessed := range []bool{false, true} {
+		a, b, c := startNodes(t, buildTestPlan(false))
+		for _, n := range []*testNode{a, b, c} {
+			n.executor.machine = &stampingMachine{StateMachine: n.executor.machine, stamp: "1"}
+		}
+		c.executor.machine.(*stampingMachine).outdatedStamp = "1"
+		a.submitRequest("x")
+		a.sendTo(b)
+		if b.sendTo(); isWitnessed {
+			b.sendTo(a)
+			a.sendTo(b)
+		}
+		sealed := c.epochs.getEpoch(1)
+		c.startBallot(sealed, topicSeal)
+		exchangeMessages(a, c)
+		requireCondition(t, sealed.seal != nil, "the epoch is sealed")
+		p := b.epochs.getEpoch(1).getStream(a.site, mainLane).getProposal(1)
+		isSealed, _ := sealed.seal.getDecision(p.stream.id, p.sequence, p.timestamp)
+		if isCommitted := p.state != stateUndecided; isCommitted != isWitnessed || isSealed != isWitnessed {
+			t.Errorf("site 1 commits: %t, and the seal: %t; expected %t for both", isCommitted, isSealed, isWitnessed)
+		}
+	}
+}
+
+// Of seven sites, 0 and 1 have frozen, 2 and 3 reject the stamp of site 0, and the rest are silent.
+func TestSealCommitsNoStampOfTwoFrozenSites(t *testing.T) {
+	const siteCount = 7
+	template := scheme.Scheme{Roles: make([]scheme.Role, siteCount)}
+	s := newEpoch(&Configuration{Epoch: 1, Plan: Plan{Scheme: template.DeriveFallback(knowledge.NewFullSiteSet(siteCount))}}).getStream(0, mainLane)
+	members := knowledge.NewFullSiteSet(4)
+	for site := range members.All() {
+		s.voted[site] = 1
+	}
+	p := proposal{timestamp: 1, stream: s, sequence: 1, needsStampWitnesses: true, voteExceptions: voteExceptions{rejected: knowledge.NewSiteSet(2, 3)}}
 	knownissue.ExpectFailure(t, func() error {
-		if b.state.value == "x1" {
-			return errors.New("the proposal executed with its outdated stamp")
+		if p.decideByCensus(knowledge.Quorum{Sites: members, Verified: members}, nil) == knowledge.VerdictCommit {
+			return errors.New("the census commits the proposal with its outdated stamp")
 		}
 		return nil
 	})

@@ -72,17 +72,18 @@ type proposal struct {
 	stream    *stream
 	sequence  sequence
 	voteExceptions
-	state          proposalState
-	isRead         bool
-	isCleared      bool // early votes exclude every unknown conflicting proposal before it
-	isCandidate    bool // it is in scheduler.candidates
-	isInBatch      bool // it is stateExecuted, but its batch has not ended
-	hasConflict    bool
-	hasTimelyStamp bool // this replica's clock had not passed its stamp when it arrived (rule T9)
-	isEnqueued     bool // it is in scheduler.keys, with arrivalNumber
-	arrivalNumber  arrivalNumber
-	blockedCount   int32    // of its queues that it does not lead
-	request        *request // set at the client's site while this is the request's attempt
+	state               proposalState
+	isRead              bool
+	isCleared           bool // early votes exclude every unknown conflicting proposal before it
+	isCandidate         bool // it is in scheduler.candidates
+	isInBatch           bool // it is stateExecuted, but its batch has not ended
+	hasConflict         bool
+	needsStampWitnesses bool // see Stamper
+	hasTimelyStamp      bool // this replica's clock had not passed its stamp when it arrived (rule T9)
+	isEnqueued          bool // it is in scheduler.keys, with arrivalNumber
+	arrivalNumber       arrivalNumber
+	blockedCount        int32    // of its queues that it does not lead
+	request             *request // set at the client's site while this is the request's attempt
 
 	predecessors   []proposalID
 	keys           []order.KeyHash
@@ -123,6 +124,8 @@ type stream struct {
 	voted [knowledge.MaxSites]sequence
 	// committers is the last set of acceptors that committed a proposal without witnesses, or empty.
 	committers knowledge.SiteSet
+	// lastUnconfirmed is the last proposal that needs stamp witnesses. A peer has voted through witnessed, if the stream is this site's.
+	lastUnconfirmed, witnessed sequence
 	// Through these sequences, proposals are decided, are at or below the frontier, and are not pending.
 	decided, cleared, resolved sequence
 

@@ -17,9 +17,13 @@ type syncSchedule struct {
 	unvoted, unsent knowledge.SiteSet
 	// voteDeadlines has the time at which the slack of the oldest unsent vote ends, for each origin in unsent.
 	voteDeadlines [knowledge.MaxSites]time.Duration
+	// hasUnloggedStampCheck is set by scheduleStampWitness.
+	hasUnloggedStampCheck bool
 }
 
-func (s *syncSchedule) addRecord(now time.Duration) { s.recordAt, s.unvoted = now, 0 }
+func (s *syncSchedule) addRecord(now time.Duration) {
+	s.recordAt, s.unvoted, s.hasUnloggedStampCheck = now, 0, false
+}
 
 func (s *syncSchedule) addMessage(to knowledge.Site) {
 	if !s.unvoted.Has(to) {
@@ -68,7 +72,7 @@ func (r *Replica) needsRecord() bool {
 			return true
 		}
 	}
-	return false
+	return r.cadence.syncs.hasUnloggedStampCheck
 }
 
 // closeInMemory closes this site's streams in the latest epoch without an entry, and returns the timestamp.

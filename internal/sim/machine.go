@@ -42,6 +42,9 @@ func (m *machine) Execute(position order.Position, keys []Key, payload []byte, n
 	if !m.checkpoint.Position.IsBefore(position) {
 		m.node.cluster.failf("site %d executes %v at %s, which is not after its checkpoint", m.node.site, operation, formatPosition(position))
 	}
+	if m.NeedsStampWitnesses(payload) && !operation.hasCheckedStamp {
+		m.node.cluster.failf("site %d executes %v, whose stamp no other site has checked", m.node.site, operation)
+	}
 	if !operation.IsRead {
 		written := operation.Keys
 		if len(operation.HiddenKeys) > 0 && m.lengths[written[0]]%2 == 0 {
@@ -108,11 +111,18 @@ func (m *machine) StampPayload(payload []byte, _ time.Duration, _ bool) ([]byte,
 }
 
 // IsStampOutdated implements replica.StateMachine.
-func (m *machine) IsStampOutdated([]byte) bool {
+func (m *machine) IsStampOutdated(payload []byte) bool {
 	c := m.node.cluster
 	isOutdated := c.drawBool(c.outdatedStampRate)
 	if isOutdated {
 		c.recordEvent("OutdatedStamps", m.node.site)
+	} else {
+		m.history.getOperation(payload).hasCheckedStamp = true
 	}
 	return isOutdated
+}
+
+// NeedsStampWitnesses implements replica.StateMachine.
+func (m *machine) NeedsStampWitnesses(payload []byte) bool {
+	return m.node.cluster.hasOutdatedStamps() && m.history.getOperation(payload).number%4 != 0
 }

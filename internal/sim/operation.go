@@ -51,6 +51,8 @@ type Operation struct {
 	minLengths   []int          // of observedKeys, when the operation was submitted
 	position     order.Position // zero until a replica executes the write
 	indexes      map[Key]int    // of the write in each list that has it
+	// hasCheckedStamp is set once a replica has found the stamp of any attempt not to be outdated.
+	hasCheckedStamp bool
 }
 
 // IsAcknowledged reports whether the operation was answered with OutcomeExecuted.

@@ -96,6 +96,10 @@ func RunSeeds(first, end uint64, workerCount int) Report {
 	return total
 }
 
+func (c *Cluster) hasOutdatedStamps() bool {
+	return c.options.Seed%FirstDiskCopySeed >= firstOutdatedStampSeed
+}
+
 func (s *scenario) runPhases() error {
 	s.counts[fmt.Sprintf("ClustersOf%d", len(s.nodes))]++
 	plan := drawPlan(s.random, len(s.nodes), s.GetSites())
@@ -115,7 +119,7 @@ func (s *scenario) runPhases() error {
 	if s.hasHandovers() {
 		s.startHandovers()
 	}
-	if s.options.Seed%FirstDiskCopySeed >= firstOutdatedStampSeed {
+	if s.hasOutdatedStamps() {
 		s.outdatedStampRate = drawElement(s.random, 0.02, 0.1, 0.4)
 	}
 	if s.hasDiskCopies() {
