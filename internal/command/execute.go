@@ -30,6 +30,8 @@ type executor struct {
 	isReading bool
 	// hasSeenExpired is set when isReading and a key is past its deadline.
 	hasSeenExpired bool
+	// hasUnknownTime is set when the reply has a time that canReportDeadline refuses.
+	hasUnknownTime bool
 	// latestTombstone is the latest of the records that were fetched.
 	latestTombstone milliseconds
 	// refundCount counts toward maxDueRefunds.
@@ -77,7 +79,7 @@ func (x *executor) returnToPool() {
 	x.state, x.declared, x.undeclared, x.failure = nil, nil, nil, nil
 	x.usesLegacyRules, x.isReading, x.hasSeenExpired, x.digits = false, false, false, x.digits[:0]
 	x.program, x.bodies, x.sortedDeclared = nil, nil, x.sortedDeclared[:0]
-	x.latestTombstone, x.refundCount = 0, 0
+	x.latestTombstone, x.refundCount, x.hasUnknownTime = 0, 0, false
 	executorPool.Put(x)
 }
 
@@ -144,6 +146,9 @@ func (x *executor) copyReply() []byte {
 	}
 	if x.failure != nil {
 		return encodeError(fmt.Errorf("ERR %w", x.failure))
+	}
+	if x.hasUnknownTime && x.program.hasOnlyReads() {
+		return []byte(replyUnknownTime)
 	}
 	return bytes.Clone(x.reply.buffer)
 }

@@ -100,6 +100,8 @@ func (d *database) getInterval() order.Interval {
 	now := order.Interval{Earliest: d.now.Add(-d.below), Latest: d.now.Add(d.above), LegacyDelay: d.legacyDelay}
 	if now.Earliest != now.Latest {
 		now.Uptime = order.Uptime{Process: 1 + d.nodeIndex, Elapsed: d.now.Sub(startTime)}
+	} else {
+		now.BoundTime = func(start order.Uptime) order.Timestamp { return startTime.Add(start.Elapsed) }
 	}
 	return now
 }

@@ -8,7 +8,10 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/resp"
 )
+
+const unknownTimeReply = "-NOQUORUM no majority of sites has agreed on the time of this deadline" + resp.RefusalSuffix
 
 // collectProvisional returns the sweep's proposals for a closed interval.
 func (d *database) collectProvisional() []command.Operation {
@@ -42,7 +45,8 @@ func TestOpenIntervalExpiresNothingEarly(t *testing.T) {
 			STALEGET {s}hold => *1 ann
 			SCAN 0 => *2 0 *1 {s}hold
 			SET {s}hold bob NX => nil
-			PTTL {s}hold => :0
+			PTTL {s}hold => ` + unknownTimeReply + `
+			MULTI PTTL {s}hold; DEL {s}other => *2 :0 :0
 			GET {s}stock => nil`,
 		"an absolute deadline inside the interval has not passed": `
 			above 2h
@@ -216,6 +220,27 @@ func TestDeadlineIsExactWhileTheIntervalIsOpen(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestReadOfAnUnknownTimeIsRefused(t *testing.T) {
+	for _, width := range []string{"above 1h", "below 1h"} {
+		database := newDatabase(t)
+		database.runScript("SET {s}final ann EX 600 \n SET {s}permanent bob \n" + width + "\n SET {s}provisional eve EX 600 \n advance 1m")
+		database.runScript("TTL {s}provisional => :540 \n TTL {s}permanent => :-1 \n TTL {s}absent => :-2 \n PEXPIRETIME {s}final => :" + formatTime(10*time.Minute))
+		for _, lines := range []string{
+			"TTL {s}final", "MULTI GET {s}permanent; PTTL {s}final", "WATCH {s}final \n MULTI TTL {s}final", "EXPIRETIME {s}provisional",
+			"EXPIRE {s}final 30 GT \n TTL {s}final",
+		} {
+			database.runScript(lines + " => " + unknownTimeReply)
+		}
+		database.nodeIndex++
+		database.runScript("TTL {s}provisional => " + unknownTimeReply + "\n above 0s \n below 0s")
+		if reply := database.proposeOperation(compileLine(t, "TTL {s}provisional")); reply != unknownTimeReply+"\r\n" {
+			t.Errorf("a proposed TTL before the settlement replied %q; expected a refusal", reply)
+		}
+		database.runScript("settle \n TTL {s}provisional => :540 \n TTL {s}final => :540")
+	}
+	newDatabase(t).runScript("SET hold ann EX 600 \n above 750ms \n below 300ms \n PTTL hold => :599250")
 }
 
 func TestSettlementIgnoresAReplacedDeadline(t *testing.T) {

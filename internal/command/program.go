@@ -232,13 +232,16 @@ func (p *program) isSingle(opcode opcode) bool {
 	return !p.isTransaction && p.instructions[0].opcode == opcode
 }
 
-func (p *program) isReadOnly() bool {
+func (p *program) isReadOnly() bool { return p.hasOnlyReads() && len(p.watches) == 0 }
+
+// hasOnlyReads reports whether the program is read-only apart from its watches.
+func (p *program) hasOnlyReads() bool {
 	for index := range p.instructions {
 		if !shapes[p.instructions[index].opcode].isReadOnly {
 			return false
 		}
 	}
-	return p.tokenKey == nil && p.step == nil && len(p.watches) == 0
+	return p.tokenKey == nil && p.step == nil
 }
 
 // hasOnlyTableKeys reports whether the keys from iterateKeys are those of the table.

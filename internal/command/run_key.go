@@ -38,6 +38,7 @@ func (x *executor) runGetDeadline(i *instruction, e *entry) {
 		x.reply.writeInteger(selectByPresence[int64](e, -1, -2))
 		return
 	}
+	x.hasUnknownTime = x.hasUnknownTime || !e.canReportDeadline(i, x.now)
 	minimum := e.getReportedDeadline(x.now)
 	result := uint64(minimum)
 	if !i.hasOption(optionAbsolute) {

@@ -67,6 +67,24 @@ func (c *testCluster) expectRemainingTime(site string, expected time.Duration, s
 	}
 }
 
+// expectUnknownRemainingTime requires that seat is held, and that its PTTL is refused for lack of an agreed time.
+func (c *testCluster) expectUnknownRemainingTime(site, seat string) {
+	c.t.Helper()
+	if !c.isSeatHeld(site, seat) {
+		c.t.Fatalf("the hold %q has expired at %s", seat, site)
+	}
+	client := c.connectClient(site)
+	c.waitUntil("the refusal of the PTTL of "+seat, func(ctx context.Context) error {
+		remaining, err := client.PTTL(ctx, seat).Result()
+		if err == nil {
+			c.t.Errorf("the PTTL of %q at %s is %v; expected a refusal", seat, site, remaining)
+		} else if strings.HasPrefix(err.Error(), "NOQUORUM no majority of sites has agreed on the time") {
+			return nil
+		}
+		return err
+	})
+}
+
 // startClusterWithHold returns once every site has had a closed interval.
 func startClusterWithHold(t *testing.T, seat string) *testCluster {
 	c := startCluster(t, 7, localcluster.Options{})
@@ -97,16 +115,16 @@ func TestFault14RestartedMajorityIgnoresWrongWallClocks(t *testing.T) {
 }
 
 // Five rebooted sites cannot distinguish three clocks that are ahead from an outage of that length with two clocks
-// behind. PTTL must report the time that remains in both cases.
-func TestFault14RebootedMajorityReportsTheTimeThatCertainlyRemains(t *testing.T) {
+// behind. The holds must stay, and PTTL must refuse a result that differs between the two cases.
+func TestFault14RebootedMajorityRefusesAnUnknownRemainingTime(t *testing.T) {
 	c := startClusterWithHold(t, "before")
 	c.holdSeat(c.sites[0], "longer", 3*longHoldDuration)
 	c.ApplyFault("power-off", c.sites...)
 	c.ApplyFault("skew-clock", append([]string{"7200000"}, c.sites[:3]...)...)
 	c.ApplyFault("start", c.sites[:5]...)
 	c.trustDisks(c.sites[:5]...)
-	c.expectRemainingTime(c.sites[0], 0, "before")
-	c.expectRemainingTime(c.sites[0], longHoldDuration, "longer")
+	c.expectUnknownRemainingTime(c.sites[0], "before")
+	c.expectUnknownRemainingTime(c.sites[0], "longer")
 	c.holdSeat(c.sites[0], "during", longHoldDuration)
 	// This hold gets a deadline that is two hours late, until the other sites start and the sweep settles it.
 	c.runTransaction(c.sites[0], []any{"SET", "{s}seat", "held", "EX", 1}, []any{"ONEXPIRE", "{s}seat", "{s}stock", 1})
