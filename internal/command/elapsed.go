@@ -1,6 +1,7 @@
 package command
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/order"
@@ -8,6 +9,9 @@ import (
 
 // maxDriftDivisor bounds the rate error of a monotonic clock.
 const maxDriftDivisor = 1000
+
+// While over maxRefundSearchRows deadlines may precede an elapsed duration, the search settles nothing.
+const maxRefundSearchRows = 1 << 16
 
 // ElapsedSearch finds the provisional deadlines that have certainly passed while the interval is open. A duration
 // started before the search first saw it, so the monotonic clock alone shows when it has elapsed. The zero value is ready for use.
@@ -26,7 +30,7 @@ func (s *ElapsedSearch) CollectSettlements(rows RowReader, index RowScanner, rea
 	}
 	var groups []provisionalGroup
 	groups, s.cursor = groupProvisional(rows, index, s.cursor, limit)
-	now := readMonotonic()
+	now, ages := readMonotonic(), map[provisionalGroupID]milliseconds{}
 	for _, group := range groups {
 		seenAt, isKnown := s.previousSeenAt[group.start]
 		if !isKnown {
@@ -34,20 +38,69 @@ func (s *ElapsedSearch) CollectSettlements(rows RowReader, index RowScanner, rea
 		}
 		s.seenAt[group.start] = seenAt
 		if age := convertDuration(now - seenAt - (now-seenAt)/maxDriftDivisor); age > group.minDuration && !mayDropRefund(rows, group.keys) {
+			ages[group.provisionalGroupID] = age
+		}
+	}
+	omitRefundedGroups(rows, index, groups, ages)
+	for _, group := range groups {
+		if age, isDue := ages[group.provisionalGroupID]; isDue {
 			operations = append(operations, group.buildSettlement(optionIfEarlier, age))
 		}
 	}
 	return operations
 }
 
+// omitRefundedGroups deletes from ages each group with an elapsed counter that a key with a possibly earlier deadline
+// refunds. A tombstone at that counter's lowest deadline would not drop the refund (rule T6).
+func omitRefundedGroups(rows RowReader, index RowScanner, groups []provisionalGroup, ages map[provisionalGroupID]milliseconds) {
+	deadlines, slots, latest := map[string]milliseconds{}, map[uint16]bool{}, milliseconds(0)
+	for _, group := range groups {
+		age, isDue := ages[group.provisionalGroupID]
+		if !isDue {
+			continue
+		}
+		for _, key := range group.keys {
+			stored := readKeyRecord(rows, key)
+			if slices.ContainsFunc(stored.provisional.terms, func(t deadlineTerm) bool { return t.start == group.start && t.duration < age }) {
+				deadlines[string(key)], slots[group.slot], latest = stored.deadline, true, max(latest, stored.deadline)
+			}
+		}
+	}
+	if len(deadlines) == 0 {
+		return
+	}
+	from, _ := getProvisionalRange()
+	isRefunded, rowCount := map[string]bool{}, 0
+	index.Scan(from, appendExpiryKey(nil, latest+1, []byte{rowRecord}), func(indexKey, _ []byte) bool {
+		if recordKey := indexKey[expiryPrefixBytes:]; recordKey[0] == rowRecord && slots[decodeSlot(recordKey)] {
+			stored := readRecord(rows, recordKey)
+			for _, refund := range stored.refunds {
+				if stored.getLowestDeadline() <= deadlines[string(refund.counter)] {
+					isRefunded[string(refund.counter)] = true
+				}
+			}
+		}
+		rowCount++
+		return rowCount <= maxRefundSearchRows
+	})
+	for _, group := range groups {
+		if rowCount > maxRefundSearchRows || slices.ContainsFunc(group.keys, func(key []byte) bool { return isRefunded[string(key)] }) {
+			delete(ages, group.provisionalGroupID)
+		}
+	}
+}
+
+func readKeyRecord(rows RowReader, key []byte) record {
+	return readRecord(rows, appendRecordKey(nil, key, order.HashKey(key)))
+}
+
 // mayDropRefund reports whether the lowest deadline of one of keys, which a settlement by its duration gives it, is not
 // after the tombstone of one of its counters. That tombstone can be older than the key (rule T6).
 func mayDropRefund(rows RowReader, keys [][]byte) bool {
-	readKey := func(key []byte) record { return readRecord(rows, appendRecordKey(nil, key, order.HashKey(key))) }
 	for _, key := range keys {
-		stored := readKey(key)
+		stored := readKeyRecord(rows, key)
 		for _, refund := range stored.refunds {
-			if readKey(refund.counter).tombstone >= max(stored.getLowestDeadline(), 1) {
+			if readKeyRecord(rows, refund.counter).tombstone >= max(stored.getLowestDeadline(), 1) {
 				return true
 			}
 		}

@@ -208,6 +208,22 @@ func TestElapsedDurationIsNotDatedBeforeAnOlderTombstone(t *testing.T) {
 	database.runScript("MGET {s}hold {s}quota => *2 nil 6")
 }
 
+// Each hold has ended before its counter's duration starts, so its refund ends with that counter.
+func TestElapsedCounterIsNotDatedBeforeAnEarlierHold(t *testing.T) {
+	const hold = "MULTI SET {s}hold ann EX 5; ONEXPIRE {s}hold {s}stock 4"
+	for _, lines := range []string{hold + "\n below 30s", "below 20s \n" + hold + "\n below 30s"} {
+		database, search := newDatabase(t), command.ElapsedSearch{}
+		database.runScript("SET {s}stock 6 \n" + lines + "\n advance 6s \n EXPIRE {s}stock 1 => :1 \n advance 1ms \n SET {s}other 1 EX 1")
+		for range 3 {
+			for _, operation := range search.CollectSettlements(database.state, database.state, func() time.Duration { return database.now.Sub(startTime) }, 1) {
+				database.proposeOperation(operation)
+			}
+			database.runScript("advance 1s \n GET {s}stock")
+		}
+		database.runScript("GET {s}other => nil \n below 0s \n settle \n sweep \n MGET {s}hold {s}stock => *2 nil nil")
+	}
+}
+
 func TestDeadlineIsExactWhileTheIntervalIsOpen(t *testing.T) {
 	database := newDatabase(t)
 	database.runScript("SET short ann EX 30 \n SET long bob EX 600 \n advance 1m \n below 1h")

@@ -73,7 +73,7 @@ func (m *Machine) CollectProvisional(boundTime func(order.Uptime) order.Timestam
 
 // CollectElapsed replaces CollectProvisional while the interval is open, and settles only the deadlines that have passed.
 func (m *Machine) CollectElapsed(readMonotonic func() time.Duration, limit int) []command.Operation {
-	return m.sweep.elapsedSearch.CollectSettlements(&m.sweep, command.ScanFunc(m.sweep.scanUncollected), readMonotonic, limit)
+	return m.sweep.elapsedSearch.CollectSettlements(&m.sweep, command.ScanFunc(m.sweep.scanOwned), readMonotonic, limit)
 }
 
 // sweepState is the command.RowReader of the sweep, which scans indexes from their start and deletes
