@@ -224,6 +224,26 @@ func TestElapsedCounterIsNotDatedBeforeAnEarlierHold(t *testing.T) {
 	}
 }
 
+// The counter ends 100 ms after the hold, before the sweep has seen the hold's duration elapse.
+func TestUnsettledHoldDoesNotRecreateALaterCounter(t *testing.T) {
+	database, search := newDatabase(t), command.ElapsedSearch{}
+	database.runScript("SET {s}stock 6 PX 1100 \n above 30s \n MULTI SET {s}hold ann EX 1; ONEXPIRE {s}hold {s}stock 4")
+	for range 40 {
+		database.runScript("sweep")
+		for _, operation := range search.CollectSettlements(database.state, database.state, func() time.Duration { return database.now.Sub(startTime) }, 1) {
+			database.proposeOperation(operation)
+		}
+		database.runScript("advance 1s")
+	}
+	reply := database.runLine("MGET {s}hold {s}stock")
+	knownissue.ExpectFailure(t, func() error {
+		if reply == "*2 nil 4" {
+			return fmt.Errorf("the hold and its counter are %q; expected no refund", reply)
+		}
+		return nil
+	})
+}
+
 func TestDeadlineIsExactWhileTheIntervalIsOpen(t *testing.T) {
 	database := newDatabase(t)
 	database.runScript("SET short ann EX 30 \n SET long bob EX 600 \n advance 1m \n below 1h")
