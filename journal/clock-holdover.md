@@ -35,7 +35,7 @@ which measures the outage. The exemption is removed, and the fault test has its 
 
 After a reboot the argument holds. Let five sites start with two clocks at B and three at B + 2 h, where B is about the time of the power loss. Either three
 are ahead, or the outage took 2 h and two are behind. Both runs have at most f wrong clocks, and equal disks and messages. A hold that ends at B + 1 h must
-stay, because of the first run. No time certainly remains of it, because of the second. `TestFault14RebootedMajorityReportsTheTimeThatCertainlyRemains`
-asserts that, and that a hold which ends at B + 3 h reports 1 h.
+stay, because of the first run. No time certainly remains of it, because of the second. `TestFault14RebootedMajorityRefusesAnUnknownRemainingTime`
+asserts that it stays, and that its `PTTL` [is refused](ttl-is-wrong-in-open-interval.md).
 
 A holdover widens by 0.1% of its age at each end, so a bare majority with a wrong clock expires keys later by 1 ms for each second that it lasts.

@@ -55,7 +55,7 @@ The other load hides any smaller difference in latency. The effect at saturation
 A census commits a proposal that the f sites outside it may have accepted, even if every member but the origin rejected it. Take two runs in which
 those f sites are unreachable afterwards. In the first, the origin proposes, they accept and execute, and then the origin freezes while its other messages are
 delayed. In the second, it freezes, and then proposes. The members see the same messages and clocks. They must commit the same payload in both runs,
-and in the second its deadline is early. Any design that fixes a deadline within one round trip has this case.
+and in the second its deadline is early. [Rule T13](seal-commits-outdated-stamp.md) later removed this case, unless a second clock is wrong.
 
 A second write after such a seal could extend the deadline. It would have to precede every other access to the key, and would delay the holds
 in flight at every failover. It was not built.

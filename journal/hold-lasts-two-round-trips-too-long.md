@@ -13,7 +13,17 @@ It also ignored which acceptors the scheme needs, and the distant ones rejected 
 
 ## Fix
 
-A scheme that needs more than a majority takes its margin from the last acceptor that it needs. The late confirmation stays open.
+A scheme that needs more than a majority takes its margin from the last acceptor that it needs.
+
+The upper end is now raised only to the expected arrival at the farthest voter, plus 10 ms and the measured jitter. The earlier margin remains as a limit.
+The estimate includes two delays that the attempts below did not model. A link with slack sends up to 15 ms late. A distant voter also delays its redundant vote by up to 25 ms, so a stamp is now judged when it arrives.
+
+On ring7, no hold is confirmed one round trip to its site's farthest peer after its deadline: 0 of 560 over 20 seeds, against 28 of 28 before. The original case confirms 0 of 5 holds.
+
+## What remains
+
+With equal round trips R, a proposal arrives after R/2, and the lower end lags by R/2. So any allowance for a sync or for jitter is beyond the round trip, and without one about every first attempt is rejected.
+Dating the deadline without the margin, and checking it with one, would let a shorter freeze end a hold early.
 
 ## Failed attempts
 
@@ -24,8 +34,9 @@ Both raised the upper end only to the expected arrival at an acceptor, plus abou
 | The last of the nearest alternative (c140579) | The other sites rejected, and a failover needs their votes. `TestFault11MinorityRefusesUntilPartitionHeals` failed with a write of over 1 s. Runs without faults had shown about 20 times the rejections, but no more retries |
 | The farthest connected site (8417530) | That test passed 16 seeds. `TestLeaderWithQueuedMessagesIsReplaced` failed 4 of 20 runs, against 0 of 20, with writes of about 700 ms as a site rejoined. The cause was not traced |
 
-Some margin beyond the promised round trip would remain in any case. Without one, any delay of a sync would reject the write. Dating the deadline without the margin, and checking it with one, would let a shorter freeze end a hold early.
+With the present margin, the second test passes seeds 1 to 20.
 
 ## Tests
 
-`TestStampCoversAQuorumBeyondTheMedianPeer`. `TestRelativeDeadlineIsAtMostOneRoundTripLate` is expected to fail.
+`TestHoldIsNotConfirmedOneRoundTripAfterItsDeadline`, `TestStampMarginCountsTheTransitOnce`, `TestStampIsJudgedAtItsArrival` and `TestStampCoversAQuorumBeyondTheMedianPeer`.
+`TestRelativeDeadlineIsAtMostOneRoundTripLate` requires no margin at all, and is expected to fail.

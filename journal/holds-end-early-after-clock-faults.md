@@ -2,17 +2,32 @@
 
 Both were known from the design of [the interval](expiry-interval.md), and both stay open.
 
-## A frozen node
+## Two frozen sites
 
-[Rule T9](frozen-clocks.md) fixed the ordinary case: acceptors reject a stamp that their clocks have passed. It remains for a proposal that a census decides while f sites are silent.
+[Rule T9](frozen-clocks.md) fixed the ordinary case, and [rule T13](seal-commits-outdated-stamp.md) every case with one wrong clock. With two, these five promises conflict:
 
-Take two runs. In one, the origin proposes a hold, the f sites accept it, and the client is answered; then the origin freezes for an hour, with its other messages delayed. In the other it freezes first, and then proposes.
-The other f sites see the same in both, and the origin's clocks read the same. In the first run the hold is acknowledged, and its deadline may have been read, so the census must commit exactly that deadline.
-In the second run it is an hour early. So no protocol fixes a deadline in one round trip and also excludes this.
+1. A hold is acknowledged after one round trip to the nearest majority.
+2. An acknowledged write stays, with the results that it returned.
+3. Any connected majority serves.
+4. Expiry is on time once a majority with right clocks can talk.
+5. With at most f wrong clocks, nothing expires early.
 
-A fix exists outside that premise: probe before every relative deadline, as a retry already does. Every hold would take two round trips, which gives up the promise of one. It was not adopted.
+Take seven sites. The nearest majority of o is o, a, b and c. The others are d, e and g, and get no message about the write until the end.
+The write is a transaction with a token, which sets a hold of 30 minutes and returns its `PEXPIRETIME`.
 
-`TestSealCommitsNoOutdatedStamp` is expected to fail.
+- In run A all clocks are right. By 1, the write is acknowledged on replies that a, b and c sent when they had heard only from o. Then o, b and c fail, and their other messages are lost. Site a freezes for an hour.
+- In run B, o and a freeze for an hour at the instant before that write, and b and c fail. As they resume, the client sends the write. Site a receives the proposal, and o fails.
+
+In both, a's clock is then repaired, and a meets d, e and g. Site a has had the same messages at the same clock readings, and so have the other three. By 3 they answer, and they answer alike.
+In run A, the token is committed by 2, and the hold has expired by 4. In run B that hold was sent seconds ago, and only two clocks were ever wrong. That contradicts 5. The same runs exist with five or nine sites.
+
+| Promise to give up | Result |
+| --- | --- |
+| 1 | Built: a commit waits until every majority has logged f checks, and each replica logs them at once. In `TestHealthyClusterAnswersInOneRoundTrip`, seeds 1 to 4, the mean write took 1.32 to 1.33 times its floor instead of 1.04, and the p99 1.63 to 1.65 instead of 1.27. That test fails, so it was undone |
+| 2 and 4 | A seal that dates the hold anew makes it an hour late in run A, and changes a deadline that the client has read. Sites b and c may have executed it, so their rows would differ. Every ordinary failover would prolong its holds in flight |
+| 3 | A census that waits for f checks stops the whole partition whenever f sites fail with a hold in flight |
+
+`TestSealCommitsNoStampOfTwoFrozenSites` is expected to fail.
 
 ## Most wall clocks step ahead
 

@@ -1,0 +1,30 @@
+# An ended counter returned while the sites disagreed on the time
+
+Found by a model that tested the operator's tools. No release had it.
+
+## Symptom
+
+Six rebooted sites had three clocks 30 s behind. A hold of four seats was overdue when `PEXPIRE` ended its counter. Once the seventh site started, the counter existed with 4 units. One that had been set to 100 had 104.
+
+## Cause
+
+The sweep settled the counter's elapsed duration at its lowest deadline, which was before the hold's. Its tombstone therefore did not drop the refund. This is [an earlier bug](old-tombstone-drops-refund.md) with the roles swapped.
+
+## Fix
+
+Before it settles by a duration, the sweep searches the expiry index for keys of that slot that refund the key and may end before it. If it finds one, the counter waits for that key or for a closed interval.
+
+Holds are not delayed for their counters in the same way. Under clocks that are ahead, a delayed hold would end after its counter and recreate it.
+
+## Cost
+
+Such a counter passes late by up to the interval's width. So does every provisional deadline while the search would exceed 65,536 rows.
+
+## What remains
+
+Under clocks that are ahead, a counter can end just after a provisional hold, before the sweep has seen that hold's duration elapse. Its tombstone then looks like the older one of the earlier bug, whose refund must apply.
+The hold ends at its highest deadline, and recreates the counter, if the interval is still open by then. Keeping it until the interval closes would be exact, but would withhold its seats without a bound, and for good where long round trips keep the interval open.
+
+## Tests
+
+`TestElapsedCounterIsNotDatedBeforeAnEarlierHold`. `TestUnsettledHoldDoesNotRecreateALaterCounter` is expected to fail.
