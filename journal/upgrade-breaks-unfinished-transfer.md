@@ -14,9 +14,15 @@ A repeated chunk differed from the recorded one: in the format of a delayed dead
 A restore that 358d835 began repeats that release's encoding. An import of an earlier release restarts. A node that starts with an unfinished restore at phase 0
 raises the phase, and fails `/readyz` until then.
 
-That takes an epoch, and clients that connect meanwhile are served, as they were before the upgrade. This remains a known issue. Only the partition with slot 0 has the job's record,
-so closing the window would make every other partition wait for that one after each start.
+That takes an epoch, and in the first fix clients that connected meanwhile were served. Only the partition with slot 0 has the job's record, so the others cannot decide alone.
+Now a node whose directory has that release's `clock` file, and no `restore-checked` marker, hands its replicas no request until it has read the record and raised the phase. It then writes the marker.
+
+Founding new clusters at phase 2, and refusing clients at phase 0, would keep this state in the replicas. But a delayed raise to 2 could end a later restore's phase 1, and clusters of 387382e would wait too.
+
+## Cost
+
+Once, after the upgrade, all partitions of such a cluster wait for the one with slot 0. A node that starts with an empty disk in that period does not wait, but has to install a snapshot before it serves.
 
 ## Test
 
-`TestUnfinishedJobsOfEarlierReleasesComplete` and `TestUpgradedClusterStartsToRefuseClientsDuringRestore`. `TestUpgradedClusterNeverServesPartOfBackup` is expected to fail.
+`TestUnfinishedJobsOfEarlierReleasesComplete`, `TestUpgradedClusterStartsToRefuseClientsDuringRestore`, `TestUpgradedClusterNeverServesPartOfBackup` and `TestUpgradedPartitionServesNothingUntilTheRestoreJobIsKnown`.

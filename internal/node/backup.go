@@ -36,7 +36,7 @@ func (n *node) setUpBackup() {
 	addMethod(n, methodInspectSnapshot, server.inspectSnapshot)
 	addStreamMethod(n, methodReadRows, server.sendRows)
 	addStreamMethod(n, methodWriteRows, server.receiveChunk)
-	n.addTask(server.adoptLegacyRestore)
+	server.setUpLegacyRestore()
 	n.setUpComparison(server.scanLimiter)
 }
 

@@ -19,7 +19,7 @@ func (n *node) setUpClockFiles() error {
 	}
 	n.monitor.SetHoldoverStore(holdoverFile)
 	fileSystem := n.host.getFileSystem()
-	legacyPath, boundPath := filepath.Join(n.storage.directory, "clock"), filepath.Join(n.storage.directory, "time-bound")
+	legacyPath, boundPath := n.getLegacyClockPath(), filepath.Join(n.storage.directory, "time-bound")
 	for path, saveFile := range map[string]func(context.Context, vfs.FS, string) error{legacyPath: n.monitor.SaveLegacyDelay, boundPath: n.monitor.SaveStartBound} {
 		n.addTask(func(ctx context.Context) {
 			if err := saveFile(ctx, fileSystem, path); err != nil {
@@ -29,3 +29,5 @@ func (n *node) setUpClockFiles() error {
 	}
 	return errors.Join(n.monitor.LoadLegacyDelay(fileSystem, legacyPath, n.logger), n.monitor.LoadStartBound(fileSystem, boundPath, n.logger))
 }
+
+func (n *node) getLegacyClockPath() string { return filepath.Join(n.storage.directory, "clock") }

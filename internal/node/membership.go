@@ -152,7 +152,7 @@ func (n *node) publishView(v *view) {
 	peers := v.placement.GetPeers(n.self)
 	n.injector.Reconfigure(v.cluster)
 	n.monitor.Reconfigure(v.cluster, peers)
-	n.router.Reconfigure(v.cluster, v.placement, v.getLocals())
+	n.router.Reconfigure(v.cluster, v.placement, n.gateLocals(v.getLocals()))
 	n.transport.Reconfigure(v.cluster, peers)
 	n.logger.Info("new membership", "version", next.Version, "node_count", len(next.Nodes), "partitions", v.placement.GetPartitions(n.self))
 }

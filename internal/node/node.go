@@ -41,8 +41,8 @@ type node struct {
 	metrics    *metrics
 	failures   chan error // holds the first failure; later ones are dropped
 	isDraining atomic.Bool
-	// isAdoptingRestore is set by adoptLegacyRestore while clients could read a part of a backup.
-	isAdoptingRestore atomic.Bool
+	// isRestoreUnchecked is set by setUpLegacyRestore while clients could read a part of a backup.
+	isRestoreUnchecked atomic.Bool
 	// comparisons maps a partition to its last comparison of digests.
 	comparisons sync.Map
 }

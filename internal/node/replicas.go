@@ -80,7 +80,7 @@ func (n *node) startOpenedReplicas(opened *view) error {
 	}
 	n.view.Store(v)
 	startReplicas(v)
-	n.router.Reconfigure(v.cluster, v.placement, v.getLocals())
+	n.router.Reconfigure(v.cluster, v.placement, n.gateLocals(v.getLocals()))
 	return nil
 }
 

@@ -129,5 +129,5 @@ func (n *node) IsReady() bool {
 			return false
 		}
 	}
-	return !n.isDraining.Load() && !n.isAdoptingRestore.Load() && n.router.HasServingRoute()
+	return !n.isDraining.Load() && !n.isRestoreUnchecked.Load() && n.router.HasServingRoute()
 }

@@ -5,15 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/redis/go-redis/v9"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/knownissue"
+	"github.com/vurelia/onetrip/internal/diskfile"
 	"github.com/vurelia/onetrip/internal/progress"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
@@ -118,15 +121,27 @@ func TestUnfinishedJobsOfEarlierReleasesComplete(t *testing.T) {
 	})
 }
 
-// restartWithLegacyRestore leaves the cluster as an upgrade does after an interrupted restore of release 358d835. It
-// returns when the nodes have started.
-func (c *testCluster) restartWithLegacyRestore() {
+// stopWithLegacyRestore leaves the cluster as release 358d835 does after an interrupted restore.
+func (c *testCluster) stopWithLegacyRestore() {
 	target, err := connectCluster(c.t.Context(), c.getOptions(0))
 	testutil.RequireNoError(c.t, err)
 	testutil.RequireNoError(c.t, target.readClock(c.t.Context()))
 	testutil.RequireNoError(c.t, target.newJob(restoreJobName, jobProgress{}).saveState(c.t.Context(), target))
 	c.convertToUnfencedJob(restoreJobName)
 	c.ApplyFault("stop", "site0", "site1", "site2")
+	for _, node := range c.GetFile().Nodes {
+		testutil.RequireNoError(c.t, os.RemoveAll(filepath.Join(node.DataDirectory, "restore-checked")))
+		testutil.RequireNoError(c.t, diskfile.Write(vfs.Default, filepath.Join(node.DataDirectory, "clock"), 1, func(coder *codec.Coder) {
+			for range 3 { // a generation, a time and a lag
+				codec.Unsigned(coder, new(uint64))
+			}
+		}))
+	}
+}
+
+// restartWithLegacyRestore returns when the nodes have started.
+func (c *testCluster) restartWithLegacyRestore() {
+	c.stopWithLegacyRestore()
 	c.ApplyFault("start", "site0", "site1", "site2")
 }
 
@@ -140,17 +155,32 @@ func TestUpgradedClusterStartsToRefuseClientsDuringRestore(t *testing.T) {
 }
 
 func TestUpgradedClusterNeverServesPartOfBackup(t *testing.T) {
-	c := startCluster(t, 1)
+	c := startCluster(t, 2)
 	c.restartWithLegacyRestore()
-	knownissue.ExpectIntermittentFailure(t, func() (violation error) {
-		client := c.connectClient()
-		testutil.WaitUntil(t, "a reply or the refusal", func() bool {
-			err := client.Get(t.Context(), "seat").Err()
-			if errors.Is(err, redis.Nil) {
-				violation = errors.New("GET was served while the restore was unfinished")
+	client, refusedKeys := c.connectClient(), map[string]bool{}
+	testutil.WaitUntil(t, "the refusal in both partitions", func() bool {
+		for _, key := range []string{"{a}", "{b}"} { // in partitions 1 and 0
+			switch err := client.Get(t.Context(), key).Err(); {
+			case errors.Is(err, redis.Nil):
+				t.Fatalf("GET %s was served while the restore was unfinished", key)
+			case redis.HasErrorPrefix(err, "NOQUORUM a restore"):
+				refusedKeys[key] = true
 			}
-			return violation != nil || redis.HasErrorPrefix(err, "NOQUORUM a restore")
-		})
-		return violation
+		}
+		return len(refusedKeys) == 2
 	})
+}
+
+func TestUpgradedPartitionServesNothingUntilTheRestoreJobIsKnown(t *testing.T) {
+	c := startCluster(t, 2)
+	c.stopWithLegacyRestore()
+	c.ApplyFault("start", "site0/1", "site1/1", "site2/1")
+	client := c.connectClient()
+	for endTime := time.Now().Add(6 * time.Second); time.Now().Before(endTime); time.Sleep(50 * time.Millisecond) {
+		if err := client.Get(t.Context(), "{a}").Err(); errors.Is(err, redis.Nil) {
+			t.Fatal("partition 1 served a GET while partition 0, which has the unfinished job, was down")
+		}
+	}
+	c.ApplyFault("start", "site0/0", "site1/0", "site2/0")
+	testutil.WaitUntil(t, "the refusal", func() bool { return redis.HasErrorPrefix(client.Get(t.Context(), "{a}").Err(), "NOQUORUM a restore") })
 }
