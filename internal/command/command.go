@@ -71,6 +71,8 @@ type Operation struct {
 	Claims    slotmap.Table
 	// Deadline is when the reply is due. The router sets a zero one. It is not coded.
 	Deadline time.Time
+	// IsAbandoned reports whether the node that forwarded the operation may have given it up. It may be nil, and is not coded.
+	IsAbandoned func() bool
 }
 
 // CodeOperation codes an Operation. A decoded Payload aliases the input.

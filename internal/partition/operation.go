@@ -135,6 +135,7 @@ func (p *Partition) startOperation(submitted *submission) {
 		Done:     started.finish,
 
 		IsReturnable: true,
+		IsAbandoned:  operation.IsAbandoned,
 	})
 }
 

@@ -177,6 +177,8 @@ type Request struct {
 	IsBackground bool
 	// IsReturnable allows OutcomeReturned.
 	IsReturnable bool
+	// IsAbandoned, unless it is nil, is called before each attempt. If it reports true, the request gets OutcomeReturned.
+	IsAbandoned func() bool
 	// Claims has the slots that the request accesses, at the versions at which its sender believes that this
 	// partition owns them. A request without claims is not checked.
 	Claims slotmap.Table

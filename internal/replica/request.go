@@ -123,7 +123,7 @@ func (r *Replica) assignRequests() {
 		if claimStatus == ClaimRestoring {
 			q.deliverResult(OutcomeRestoring, nil)
 		}
-		if hasLeft || q.hasReturnedPredecessor() {
+		if hasLeft || q.hasReturnedPredecessor() || q.IsAbandoned != nil && q.IsAbandoned() {
 			q.returnRequest()
 		}
 		if hasLeft || r.isSealedBacklog(q) {

@@ -23,6 +23,8 @@ type core struct {
 	submissions []submission
 	completions []completion
 	needsFlush  bool
+	// readClock returns what now would be set to. It needs no lock.
+	readClock func() time.Duration
 
 	placement        *placement.Map
 	newLocalCallback func(pending *request) func(Reply)

@@ -26,7 +26,7 @@ const (
 // all entries in flight to it, and both ends abandon their outstanding requests. So no request is
 // accepted after an earlier one was lost.
 //
-// Each end also grants a lease, by its own clock, and refuses requests that arrive after it. The
+// Each end also grants a lease, by its own clock, after which it accepts no request and its replicas propose none. The
 // other end abandons its requests to a silent peer only once that lease is over. So a paused node
 // does not, on resuming, run requests that their sender has already abandoned.
 type link struct {
@@ -56,6 +56,7 @@ type link struct {
 	activeUntil time.Duration
 
 	grantedLeaseExpiry time.Duration
+	lease              *requestLease // nil until the peer has named ownToken
 	// peerLeaseExpiry is by the peer's clock. By this node's, that lease is over at abandonTime.
 	peerLeaseExpiry time.Duration
 	abandonTime     time.Duration
@@ -113,6 +114,7 @@ func (c *core) resetLink(l *link) {
 // abandonEntries drops what is queued for the peer, and settles the requests that are outstanding there.
 func (c *core) abandonEntries(l *link) {
 	l.isReachable = false
+	l.revokeLease()
 	c.clearOutbox(l)
 	for _, outstanding := range l.outstanding {
 		c.recoverFlow(outstanding.flow, l.firstUnsentNumber) // deletes all of the flow's requests from the map
@@ -148,6 +150,7 @@ func (c *core) receiveMessage(from config.NodeID, payload []byte) error {
 		c.resetLink(l)
 		return nil
 	}
+	c.renewLease(l, received.echoedLeaseExpiry)
 	l.isReachable = received.isReceiving
 	for index := range entries {
 		c.receiveEntry(l, &entries[index])
@@ -199,5 +202,6 @@ func (c *core) receiveEntry(l *link, received *entry) {
 	}
 	l.activeUntil = c.now + RequestTimeout
 	received.operation.Deadline = c.startTime.Add(received.deadline + l.clockOffset - l.roundTrip)
+	received.operation.IsAbandoned = l.lease.hasExpired
 	c.submitOperation(received.session, received.operation, requester{link: l, peerToken: l.peerToken, number: received.number})
 }

@@ -87,6 +87,7 @@ func New(options Options) *Router {
 	}
 	r.core = newCore(options, options.Monitor.GetPeerRoundTrip, options.Transport.Connect, r.newLocalCallback)
 	r.core.startTime = time.Now()
+	r.core.readClock = func() time.Duration { return time.Since(r.core.startTime) }
 	r.replies.fiber = fiber.NewUrgent()
 	r.replies.fiber.Start(r.deliverLocalReplies)
 	r.transport.Handle(transport.ChannelRouter, r.handleFrame)
@@ -172,7 +173,7 @@ func (r *Router) flushMessages(ctx context.Context) {
 
 func (r *Router) lockCore() *core {
 	r.mutex.Lock()
-	r.core.now = time.Since(r.core.startTime)
+	r.core.now = r.core.readClock()
 	return r.core
 }
 

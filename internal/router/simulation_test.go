@@ -37,6 +37,7 @@ type call struct {
 	replicas     []config.NodeID
 	arrivalTime  time.Duration
 	arrivalIndex int
+	isAbandoned  func() bool
 }
 
 func (c *call) isSuccessful() bool { return bytes.Equal(c.reply, c.operation.Payload) }
@@ -83,6 +84,7 @@ func (n *simulatedNode) Submit(_ Session, operation command.Operation, done func
 	s := n.simulation
 	received := s.calls[string(operation.Payload)]
 	s.arrivalCount++
+	received.isAbandoned = operation.IsAbandoned
 	received.replicas, received.arrivalTime, received.arrivalIndex = append(received.replicas, n.id), s.now, s.arrivalCount
 	n.pendingReplies = append(n.pendingReplies, pendingReply{done, NewExecutedReply(operation.Payload), s.now + replicaLatency})
 }
@@ -136,6 +138,7 @@ func (s *simulation) startNode(node *simulatedNode) {
 		func(pending *request) func(Reply) {
 			return func(reply Reply) { node.core.receiveLocalReply(pending, reply) }
 		})
+	node.core.readClock = func() time.Duration { return s.now - node.startTime }
 	s.applyOnDemand(node.core)
 	node.core.mergeTable(slotmap.DivideEvenly(options.Placement.GetPartitionIDs()))
 	node.startTime, node.isServing, node.isPaused, node.pendingReplies = s.now, true, false, nil
