@@ -90,8 +90,6 @@ func (r *Replica) findDelayedSites(connected knowledge.SiteSet) (delayed knowled
 	return delayed
 }
 
-func (r *Replica) hasResponsiveMajority() bool { return r.links.hasQuorum() }
-
 // isSilent reports whether nothing of site has arrived for Limits.SilenceTimeout. The parts of a long message count until
 // it has delayed the site's closes for the stall timeout.
 func (r *Replica) isSilent(site knowledge.Site) bool {
