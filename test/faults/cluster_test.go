@@ -145,10 +145,7 @@ func (c *testCluster) getStatus(target string) (partition admin.PartitionStatus)
 // checkDigests waits for a comparison in which all of sites take part. Any difference fails the test at once.
 func (c *testCluster) checkDigests(sites ...string) {
 	c.t.Helper()
-	// One attempt may take all of progressTimeout, since a node scans at most 256 MiB a second.
-	ctx, cancel := context.WithTimeout(c.t.Context(), progressTimeout)
-	defer cancel()
-	c.waitUntil("a digest from each of "+strings.Join(sites, ", "), func(context.Context) error {
+	c.waitUntil("a digest from each of "+strings.Join(sites, ", "), func(ctx context.Context) error {
 		verification, err := c.getAdmin(sites[0]).Verify(ctx)
 		for _, partition := range verification.Partitions {
 			digests := map[string]bool{}
