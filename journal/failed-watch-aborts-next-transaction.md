@@ -22,6 +22,9 @@ transaction in its own slot, since any other gets `-CROSSSLOT`. So if the error 
 
 A transaction whose `MULTI` was read before the error was sent still gets `-EXECABORT`.
 
+A model that tested the clients at c147650 then showed that the failed keys accumulated. After 1,024 of them a `WATCH` exceeded its limit, which aborted an unrelated hold again.
+They no longer count toward that limit, and from 16 KiB on only their slots are kept.
+
 ## Cost
 
 An unrelated transaction in the same slot still needs one retry, because it cannot be told from a guarded one.

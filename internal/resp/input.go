@@ -9,6 +9,8 @@ import (
 const (
 	smallBufferSize  = 1 << 10
 	pooledBufferSize = 32 << 10
+	// maxSmallInputBytes is the most unconsumed input with which a read uses the small buffer.
+	maxSmallInputBytes = smallBufferSize / 2
 	// The largest pool has buffers of 2 MiB, which hold a request with one value of the maximum size.
 	poolCount = 7
 )
@@ -41,6 +43,8 @@ type input struct {
 	start, end int     // buffer[start:end] is unconsumed
 	borrowed   *[]byte // buffer, unless that is small
 	small      [smallBufferSize]byte
+	// isMemoryFull, unless it is nil, keeps the small buffer although reads fill it.
+	isMemoryFull func() bool
 }
 
 func (i *input) getUnconsumed() []byte {
@@ -52,7 +56,7 @@ func (i *input) computeNextSize() int {
 	unconsumed := i.getUnconsumed()
 	wasFilled := i.end == len(i.buffer) && i.end > 0
 	size := smallBufferSize
-	if wasFilled || len(unconsumed) > smallBufferSize/2 {
+	if wasFilled && (i.isMemoryFull == nil || !i.isMemoryFull()) || len(unconsumed) > maxSmallInputBytes {
 		size = pooledBufferSize
 	}
 	for size <= len(unconsumed) {

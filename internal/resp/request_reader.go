@@ -55,7 +55,7 @@ var longListPool = sync.Pool{New: func() any { return new(argumentList) }}
 // RequestReader reads multibulk and inline requests from a stream. Its memory follows the bytes
 // received, never a declared length.
 type RequestReader struct {
-	// CheckBufferSize, if set, is called before an argument is read into a buffer of bufferSize bytes, if that is above 32 KiB.
+	// CheckBufferSize, if set, is called before an argument is read into a buffer of bufferSize bytes, if that is above 1 KiB.
 	// It returns a LimitError to refuse the request.
 	CheckBufferSize func(bufferSize int) error
 
@@ -69,7 +69,9 @@ type RequestReader struct {
 
 // NewRequestReader returns a buffered reader of the requests in source.
 func NewRequestReader(source io.Reader) *RequestReader {
-	return &RequestReader{input: input{source: source}}
+	r := &RequestReader{input: input{source: source}}
+	r.input.isMemoryFull = func() bool { return r.CheckBufferSize != nil && r.CheckBufferSize(pooledBufferSize) != nil }
+	return r
 }
 
 // ReadRequest returns the arguments of the next non-empty request. They are valid until the next
@@ -194,6 +196,12 @@ func (r *RequestReader) readBulk() error {
 		r.spans, r.offset = append(r.spans, span{int32(start), int32(end)}), end+len(lineEnd)
 		return nil
 	}
+	if bytes.IndexByte(r.input.getUnconsumed()[r.offset:], '\n') < 0 {
+		if err := r.checkNextBuffer(); err != nil {
+			r.skipArgumentCount++
+			return err
+		}
+	}
 	length, err := r.readBulkLength()
 	if err != nil {
 		return err
@@ -204,11 +212,9 @@ func (r *RequestReader) readBulk() error {
 		return errRequestSize
 	}
 	for len(r.input.getUnconsumed()) < end+len(lineEnd) {
-		if size := r.input.computeNextSize(); size > pooledBufferSize && r.CheckBufferSize != nil {
-			if err := r.CheckBufferSize(size); err != nil {
-				r.skipByteCount = length + len(lineEnd)
-				return err
-			}
+		if err := r.checkNextBuffer(); err != nil {
+			r.skipByteCount = length + len(lineEnd)
+			return err
 		}
 		if err := r.input.readMore(); err != nil {
 			return err
@@ -219,6 +225,14 @@ func (r *RequestReader) readBulk() error {
 	}
 	r.spans = append(r.spans, span{int32(r.offset), int32(end)})
 	r.offset = end + len(lineEnd)
+	return nil
+}
+
+// checkNextBuffer returns the error of CheckBufferSize for the next read. It passes the start of a request, so a refused one has its name.
+func (r *RequestReader) checkNextBuffer() error {
+	if len(r.input.getUnconsumed()) > maxSmallInputBytes && r.CheckBufferSize != nil {
+		return r.CheckBufferSize(r.input.computeNextSize())
+	}
 	return nil
 }
 

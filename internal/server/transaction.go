@@ -10,6 +10,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/resp"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 // argumentOverheadBytes is the size of an empty argument on the wire. Counting it bounds the number
@@ -49,6 +50,9 @@ type transaction struct {
 	// watchedKeys maps a key to whether its WATCH has failed, and was removed by removeFailedWatches.
 	watchedKeys map[string]bool
 	watches     []watchRequest
+	// failedKeyCount is the number of true values in watchedKeys. failedSlots has the slots of the keys that compactFailedWatches has deleted.
+	failedKeyCount int
+	failedSlots    slotmap.Set
 }
 
 func (t *transaction) isLarge() bool { return t.heldBytes >= minLargeTransactionBytes }
@@ -80,9 +84,27 @@ func (t *transaction) removeFailedWatches() {
 		for _, key := range watch.keys {
 			t.watchedKeys[string(key)] = true
 		}
+		t.failedKeyCount += len(watch.keys)
 		return true
 	})
 }
+
+// compactFailedWatches keeps only the slots of the failed keys once those would make the transaction large. A later WATCH cannot replace them.
+func (t *transaction) compactFailedWatches() {
+	if t.failedKeyCount == 0 || !t.isLarge() {
+		return
+	}
+	for key, hasFailed := range t.watchedKeys {
+		if hasFailed {
+			t.failedSlots.AddSlot(command.GetSlot([]byte(key)))
+			t.heldBytes -= getWatchedBytes(len(key))
+			delete(t.watchedKeys, key)
+		}
+	}
+	t.failedKeyCount = 0
+}
+
+func getWatchedBytes(keyLength int) int { return 2 * (keyLength + itemOverheadBytes) }
 
 // hasFailedWatch reports whether a removed watch could have guarded a transaction on slot.
 func (t *transaction) hasFailedWatch(slot uint16) bool {
@@ -91,7 +113,7 @@ func (t *transaction) hasFailedWatch(slot uint16) bool {
 			return true
 		}
 	}
-	return false
+	return t.failedSlots.HasSlot(slot)
 }
 
 // isImmediateInTransaction reports whether a command runs at once, not at EXEC.
@@ -202,15 +224,16 @@ func (c *connection) submitWatch(keys [][]byte) error {
 	var operations []command.Operation
 	for _, key := range keys {
 		switch hasFailed, isPresent := state.watchedKeys[string(key)]; {
-		case hasFailed:
-		case isPresent:
+		case hasFailed && len(state.watchedKeys)-state.failedKeyCount < command.MaxWriteKeys:
+			state.failedKeyCount--
+		case isPresent && !hasFailed:
 			continue
 		case len(key) > command.MaxKeyBytes:
 			return errWatchKeySize
-		case len(state.watchedKeys) == command.MaxWriteKeys:
+		case len(state.watchedKeys)-state.failedKeyCount == command.MaxWriteKeys:
 			return errWatchCount
 		default:
-			if err := c.chargeTransaction(2 * (len(key) + itemOverheadBytes)); err != nil {
+			if err := c.chargeTransaction(getWatchedBytes(len(key))); err != nil {
 				return err
 			}
 		}
@@ -218,6 +241,7 @@ func (c *connection) submitWatch(keys [][]byte) error {
 		addedKeys = append(addedKeys, slices.Clone(key))
 		operations = append(operations, command.CompileWatch(key))
 	}
+	state.compactFailedWatches()
 	if len(operations) == 0 {
 		c.queueReply(replyOK)
 		return nil

@@ -133,6 +133,14 @@ func TestReportedWatchFailureRefusesOnlyTransactionsThatItCouldGuard(t *testing.
 	client.runScript("WATCH a => OK")
 	server.connectClient().runScript("INCR a => 2")
 	client.runScript("MULTI => OK", "INCR a => QUEUED", "EXEC => nil")
+
+	for _, last := range [][]string{{"INCR b => QUEUED", "EXEC => [3]"}, {"INCR a => QUEUED", "EXEC => OVERLOADED ...WATCH..."}} {
+		failWatch("a")
+		for index := range 2 * command.MaxWriteKeys {
+			failWatch(fmt.Sprint("{c}", index))
+		}
+		client.runScript(append([]string{"MULTI => OK"}, last...)...)
+	}
 }
 
 // A new connection keeps fewer than readCount reads in flight, so the server itself refuses the WATCH.
