@@ -81,6 +81,8 @@ type RowRead struct {
 	Prefix     []byte `json:"prefix,omitempty"`
 	// IsRefundsOnly omits all rows but the keys with refunds.
 	IsRefundsOnly bool `json:"is_refunds_only,omitempty"`
+	// KeepsVoidRefunds includes the refunds that a counter's tombstone would drop. An import of that counter removes its tombstone.
+	KeepsVoidRefunds bool `json:"keeps_void_refunds,omitempty"`
 	// WholeSlots are exempt from IsRefundsOnly.
 	WholeSlots slotmap.Set `json:"whole_slots,omitempty"`
 	// Speed multiplies the node's rate limit.

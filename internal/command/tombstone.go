@@ -151,12 +151,12 @@ func buildTombstoneSweeps(indexKeys [][]byte, condition option) (operations []Op
 }
 
 // ApplyTombstones returns the rows of a snapshot in a form that needs no tombstones, for a backup or an export.
-// Its records have none, and lack the refunds that one would drop.
-func ApplyTombstones(snapshot RowScanner, legacyDelay time.Duration) ScanFunc {
+// Its records have none, and lack the refunds that one would drop, unless keepsVoidRefunds.
+func ApplyTombstones(snapshot RowScanner, legacyDelay time.Duration, keepsVoidRefunds bool) ScanFunc {
 	// No tombstone is at or after bound, so most refunds need no lookup of their counter.
 	bound := maxTombstone
 	isDropped := func(deadline milliseconds, counter []byte) bool {
-		if deadline == 0 || deadline >= bound {
+		if keepsVoidRefunds || deadline == 0 || deadline >= bound {
 			return false
 		}
 		if findFirstRow(snapshot, buildTombstoneBound(deadline), buildTombstoneBound(bound)) == nil {

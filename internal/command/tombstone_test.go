@@ -247,7 +247,7 @@ func TestResultOfExpiryIsIndependentOfTheOrderOfRemovals(t *testing.T) {
 				model.checkRandomRead(random, database)
 			}
 			if random.IntN(40) == 0 {
-				database.replaceState(command.ApplyTombstones(database.state, 0), command.RowModeInsert)
+				database.replaceState(command.ApplyTombstones(database.state, 0, false), command.RowModeInsert)
 				break
 			}
 		}

@@ -169,7 +169,7 @@ func (s *dataServer) streamRows(ctx context.Context, snapshot *machine.Snapshot,
 	now := s.node.monitor.ReadInterval()
 	writer := rowstream.NewWriter(output, rowstream.Header{SlotRange: read.SlotRange, ClockMilliseconds: time.Duration(now.Earliest).Milliseconds()})
 	pacer := scanPacer{limiter: s.scanLimiter, speed: read.Speed, sendKeepAlive: writer.SendKeepAlive}
-	command.ScanRows(command.ApplyTombstones(snapshot, now.LegacyDelay), read.FirstSlot, read.LastSlot, func(row command.Row) bool {
+	command.ScanRows(command.ApplyTombstones(snapshot, now.LegacyDelay, read.KeepsVoidRefunds), read.FirstSlot, read.LastSlot, func(row command.Row) bool {
 		if !row.IsTransient() && (!read.IsRefundsOnly || row.HasRefunds() || read.WholeSlots.HasSlot(row.GetSlot())) && (!read.IsKeysOnly || row.IsKey() && bytes.HasPrefix(row.GetKeyName(), read.Prefix)) {
 			err = writer.WriteRow(row.DelayLegacyDeadline(now.LegacyDelay.Milliseconds()).LimitRecordedReply(rowstream.MaxRowBytes))
 		}

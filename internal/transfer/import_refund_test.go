@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -9,6 +10,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/testutil"
@@ -203,4 +206,23 @@ func TestImportOfCorrectedCounterLosesNoRefund(t *testing.T) {
 			c.expectFinalStock(tag, "1")
 		})
 	}
+}
+
+func TestImportDoesNotReviveRefundOfEndedSale(t *testing.T) {
+	c := startCluster(t, 1)
+	target, err := connectCluster(t.Context(), c.getOptions(0))
+	testutil.RequireNoError(t, err)
+	pause := command.NewSweepPauseRow(command.GetSlot([]byte("{a}")), time.Now().Add(time.Hour).UnixMilli())
+	testutil.RequireNoError(t, target.writeRows(t.Context(), command.Fence{}, "pause", []command.Row{pause}))
+	c.runCommands([]any{"SET", "{a}stock", 6}, []any{"SET", "{a}hold", "ann"}, []any{"ONEXPIRE", "{a}hold", "{a}stock", 4})
+	c.runCommands([]any{"PEXPIRE", "{a}hold", 1000})
+	c.runCommands([]any{"PEXPIRE", "{a}stock", 2000})
+	client := c.connectClient()
+	testutil.WaitUntil(t, "the counter has expired", func() bool { return errors.Is(client.Get(t.Context(), "{a}stock").Err(), redis.Nil) })
+	path := writeInput(t, buildStockLine("a"))
+	requireContains(t, c.runExecutable(1, "import", "--input", path), "no key was imported", `key "{a}hold"`)
+	testutil.RequireNoError(t, target.writeRows(t.Context(), command.Fence{}, "resume", []command.Row{{StorageKey: pause.StorageKey}}))
+	c.expectReply("0", "EXISTS", "{a}hold")
+	c.runExecutable(0, "import", "--input", path)
+	c.expectFinalStock("a", "0")
 }

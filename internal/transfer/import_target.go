@@ -113,7 +113,7 @@ func (t *targetCheck) deleteStaleRows(ctx context.Context) error {
 
 // checkConflicts scans the cluster before the import's first chunk, and fails if that could repeat or lose a refund.
 func (t *targetCheck) checkConflicts(ctx context.Context) error {
-	if err := t.scanCluster(ctx, admin.RowRead{IsRefundsOnly: len(t.listEarlierImports()) == 0 && len(t.plan.externalCounters) == 0}); err != nil {
+	if err := t.scanCluster(ctx, admin.RowRead{KeepsVoidRefunds: true, IsRefundsOnly: len(t.listEarlierImports()) == 0 && len(t.plan.externalCounters) == 0}); err != nil {
 		return err
 	}
 	switch err := t.checkStoredCounters(ctx); {
