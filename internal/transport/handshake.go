@@ -18,7 +18,7 @@ import (
 // dialer's frame is a hello. The acceptor's is empty, or the text of its reason to refuse.
 const (
 	protocolMagic   = "ONETRIP"
-	protocolVersion = 5
+	protocolVersion = 6
 
 	maxHandshakeSize = 4096
 	connectTimeout   = time.Second
@@ -36,6 +36,8 @@ type hello struct {
 	fromName, toName  string
 	isStream          bool
 	membershipVersion uint64 // see SetVersions
+	// toProcess is zero if any process of the name toName may accept.
+	fromProcess, toProcess processID
 }
 
 func codeHello(c *codec.Coder, h *hello) {
@@ -44,12 +46,15 @@ func codeHello(c *codec.Coder, h *hello) {
 	codec.String(c, &h.toName)
 	codec.Bool(c, &h.isStream)
 	codec.Unsigned(c, &h.membershipVersion)
+	codec.Unsigned(c, &h.fromProcess)
+	codec.Unsigned(c, &h.toProcess)
 }
 
 // caller is an accepted connection whose dialer has been identified.
 type caller struct {
 	connection net.Conn
 	id         config.NodeID
+	process    processID
 	isStream   bool
 }
 
@@ -89,14 +94,19 @@ func runHandshake(ctx context.Context, connection net.Conn, exchange func() erro
 
 // dialNode returns a connection whose handshake the node has accepted.
 func (t *Transport) dialNode(ctx context.Context, to config.NodeID, isStream bool) (net.Conn, error) {
+	return t.dialWithHello(ctx, to, hello{isStream: isStream})
+}
+
+// dialWithHello sets the fields of request that describe this node, and toName.
+func (t *Transport) dialWithHello(ctx context.Context, to config.NodeID, request hello) (net.Conn, error) {
 	dialContext, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	connection, err := t.options.Dial(dialContext, to)
 	if err != nil {
 		return nil, err
 	}
-	request := hello{clusterName: t.getCluster().Name, fromName: t.getNodeName(t.options.Self), toName: t.getNodeName(to), isStream: isStream}
-	request.membershipVersion = t.versions.Load().Own
+	request.clusterName, request.fromName, request.toName = t.getCluster().Name, t.getNodeName(t.options.Self), t.getNodeName(to)
+	request.membershipVersion, request.fromProcess = t.versions.Load().Own, t.process
 	var secured net.Conn
 	err = runHandshake(ctx, connection, func() (err error) {
 		if secured, err = t.startTLS(tls.Client, connection); err != nil {
@@ -162,6 +172,8 @@ func (t *Transport) receiveHello(connection net.Conn) (caller, error) {
 		return caller{}, fmt.Errorf("the dialer is in cluster %q, the acceptor in cluster %q", request.clusterName, clusterName)
 	case request.toName != ownName:
 		return caller{}, fmt.Errorf("the dialer expects node %q; the acceptor is node %q", request.toName, ownName)
+	case request.toProcess != 0 && request.toProcess != t.process:
+		return caller{}, errOtherProcess
 	}
 	if err := verifyNodeName(connection, request.fromName); err != nil {
 		return caller{}, err
@@ -170,5 +182,8 @@ func (t *Transport) receiveHello(connection net.Conn) (caller, error) {
 		return caller{}, err
 	}
 	id, err := t.findCaller(request.fromName, request.isStream)
-	return caller{connection: connection, id: id, isStream: request.isStream}, err
+	if err == nil && !request.isStream && t.membership.Load().peers[id].processes.isRefused(request.fromProcess) {
+		err = errDuplicate
+	}
+	return caller{connection: connection, id: id, process: request.fromProcess, isStream: request.isStream}, err
 }

@@ -38,6 +38,7 @@ type peer struct {
 	accepted         chan net.Conn
 	// dialRequests holds at most one request, which stands for all that were made.
 	dialRequests chan struct{}
+	processes    peerProcesses
 
 	// Guarded by Transport.membershipMutex.
 	isStarted    bool
@@ -140,9 +141,14 @@ func describeDialFailure(err error) string {
 
 // admitConnection takes an accepted connection. If the peer is the one that dials, it has abandoned the
 // current connection.
-func (p *peer) admitConnection(connection net.Conn) {
+func (p *peer) admitConnection(connection net.Conn, process processID) {
 	if p.isDialed() {
 		p.requestDial()
+		_ = connection.Close()
+		return
+	}
+	if !p.admitProcess(process) {
+		p.transport.logIncompatibility("refused a peer connection", "peer", p.transport.getNodeName(p.id), "address", connection.RemoteAddr(), "error", errDuplicate)
 		_ = connection.Close()
 		return
 	}

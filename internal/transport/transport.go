@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -73,6 +74,7 @@ type Options struct {
 // methods are safe for concurrent use.
 type Transport struct {
 	options Options
+	process processID
 
 	membership      atomic.Pointer[membership]
 	membershipMutex sync.Mutex // serializes changes, and guards isServing
@@ -110,6 +112,7 @@ func New(options Options) *Transport {
 	}
 	t := &Transport{
 		options:         options,
+		process:         processID(rand.Uint64() | 1),
 		handshakes:      limits.NewConnectionSet(options.Descriptors.PeerHandshakes),
 		inboundStreams:  semaphore.NewWeighted(int64(options.Descriptors.Streams)),
 		outboundStreams: semaphore.NewWeighted(int64(options.Descriptors.Streams)),
@@ -244,7 +247,7 @@ func (t *Transport) admitConnection(connection net.Conn) {
 	case accepted.isStream:
 		t.admitStream(accepted)
 	default:
-		t.membership.Load().peers[accepted.id].admitConnection(accepted.connection)
+		t.membership.Load().peers[accepted.id].admitConnection(accepted.connection, accepted.process)
 	}
 }
 
