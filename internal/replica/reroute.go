@@ -4,7 +4,14 @@ import "slices"
 
 // SetReturningRequests states whether the driver sends new requests to other replicas. Meanwhile a request with
 // IsReturnable that cannot start gets OutcomeReturned, instead of waiting for its timeout.
-func (r *Replica) SetReturningRequests(isReturning bool) { r.standby.isReturningRequests = isReturning }
+func (r *Replica) SetReturningRequests(isReturning bool) {
+	if r.standby.isReturningRequests && !isReturning {
+		for _, q := range r.requests.unassigned {
+			q.isReturned = false // Its resent copy, which follows it, would be returned again at every flush.
+		}
+	}
+	r.standby.isReturningRequests = isReturning
+}
 
 // returnRequest takes a request without an attempt, which is therefore proven to have no effect (rule 7).
 func (q *request) returnRequest() {
