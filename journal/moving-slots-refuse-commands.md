@@ -10,11 +10,19 @@
 
 The last row is one run of each binary, on three sites with round trips of 10 ms. The second symptom depends on timing, and did not show here before the fix either.
 
-**Cost.** During a move the store's writer looks up the slot of each written key, and keeps the changed keys of the moving batch, up to 64 MiB.
+The fenced pass also read all of a slot's tokens, since a point scan of the token table merges all its runs. So a snapshot tracks written tokens with their values, exactly until its successor.
+A token that the source discards meanwhile stays at the destination until that partition's bound passes it, as the expired ones of the first pass do.
 
-**Open.** The fenced pass still reads all of a slot's tokens, since a point scan of the token table merges all its runs. A new coordinator has no tracked snapshot,
-so it reads every row of the batch. Either takes too long only for a slot with about a million such rows. Point reads from a snapshot of the token table, and tracking at every
-replica, might close them. Neither was tried.
+**Cost.** During a move the store's writer looks up the slot of each written key, and keeps the changed keys and tokens of the moving batch, up to 64 MiB. Beyond that, the pass reads every row.
 
-**Tests.** `partition.TestPendingAdoptionsShareOneSwitch`, `handover.TestRule12SecondAttemptReplacesOnlyDifferingBuckets` and `machine.TestTrackedSnapshotListsChangedRecords`.
+**Open.** A coordinator that takes over during the pause has no tracked snapshot, so it reads every row of the batch. That takes too long only for a slot with about a million rows. Three designs were worked out, and none was built:
+
+- Every replica tracks the batch. The successor then also needs proof that the destination holds a whole copy that is no older than its tracking, since a deposed coordinator can have begun to empty it. The marker has no such field.
+- The successor continues the same attempt. The old coordinator may still send other rows under the same step numbers, and a repeated step is acknowledged without effect.
+- The source takes the slots back under a further version, and copies them unfenced. Rules 10 to 12, backups and waiting requests all rely on a fence being final.
+
+The first is the most promising. It changes how a step executes, and a mistake in it loses rows, whereas the bug only refuses commands.
+
+**Tests.** `partition.TestPendingAdoptionsShareOneSwitch`, `handover.TestRule12SecondAttemptReplacesOnlyDifferingBuckets`, `TestFencedPassReadsNoUnchangedTokens`,
+`machine.TestTrackedSnapshotListsChangedRecords`, `TestTrackedSnapshotListsChangedTokens` and `nodesim.TestTokensWrittenDuringSlotMoveAreKept`.
 `handover.TestFencedPassReadsNoUnchangedRows` is the expected failure.

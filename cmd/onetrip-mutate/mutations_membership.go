@@ -41,4 +41,10 @@ var membershipMutations = []mutation{
 	{"rule 12: a deleted record does not count as changed", "machine/changed_keys.go",
 		"&& !q.changedKeys[write.Key] {", "&& !write.IsDeleted {",
 		"machine.TestTrackedSnapshotListsChangedRecords"},
+	{"rule 12: a token that is written during a copy is left behind", "command/selected_records.go",
+		"isRowOfSlots(storageKey, RowCompactToken, slots) || ", "",
+		"machine.TestTrackedSnapshotListsChangedTokens"},
+	{"membership: a second process of a node displaces the one at its address", "transport/duplicate.go",
+		"return !isDuplicate", "return true",
+		"transport.TestProcessAtPeerAddressKeepsItsConnection"},
 }

@@ -35,34 +35,34 @@ func TestRule12SecondAttemptReplacesOnlyDifferingBuckets(t *testing.T) {
 	}
 }
 
-// A slot's commands wait during the last pass of its copy, so the work of that pass must not grow with the slot.
-func TestFencedPassReadsNoUnchangedRows(t *testing.T) {
+// checkPassReadsNoUnchangedRows fills a slot with the writes of format. A slot's commands wait during the last pass of its
+// copy, so the work of that pass must not grow with the slot.
+func checkPassReadsNoUnchangedRows(t *testing.T, format string, runPass func(rows command.RowScanner, slot uint16)) error {
 	const storedCount = 1000
-	slot := command.GetSlot([]byte("show"))
-	slots := slotmap.Table{{First: slot, Last: slot}}
-	for name, test := range map[string]struct {
-		format  string
-		runPass func(command.RowScanner)
-	}{
-		"tokens": {"ONCE t%d INCR show", func(rows command.RowScanner) {
-			command.ScanRows(command.SelectRecords(rows, nil), slot, slot, func(command.Row) bool { return true })
-		}},
-		"keys after a failover": {"SET {show}%d 1", func(rows command.RowScanner) { SummarizeRows(rows, slots, 1) }},
-	} {
-		t.Run(name, func(t *testing.T) {
-			source, readCount := newTestPartition(t), 0
-			for index := range storedCount {
-				source.executeOperation(source.compileLine(fmt.Sprintf(test.format, index)))
-			}
-			test.runPass(command.ScanFunc(func(from, to []byte, visit func(storageKey, value []byte) bool) {
-				source.Scan(from, to, func(storageKey, value []byte) bool { readCount++; return visit(storageKey, value) })
-			}))
-			knownissue.ExpectFailure(t, func() error {
-				if readCount >= storedCount {
-					return fmt.Errorf("the pass read %d rows of a slot in which none had changed", readCount)
-				}
-				return nil
-			})
-		})
+	source, readCount := newTestPartition(t), 0
+	for index := range storedCount {
+		source.executeOperation(source.compileLine(fmt.Sprintf(format, index)))
 	}
+	runPass(command.ScanFunc(func(from, to []byte, visit func(storageKey, value []byte) bool) {
+		source.Scan(from, to, func(storageKey, value []byte) bool { readCount++; return visit(storageKey, value) })
+	}), command.GetSlot([]byte("show")))
+	if readCount >= storedCount {
+		return fmt.Errorf("the pass read %d rows of a slot in which none had changed", readCount)
+	}
+	return nil
+}
+
+func TestFencedPassReadsNoUnchangedTokens(t *testing.T) {
+	testutil.RequireNoError(t, checkPassReadsNoUnchangedRows(t, "ONCE t%d INCR show", func(rows command.RowScanner, slot uint16) {
+		command.ScanRows(command.SelectRecords(rows, nil), slot, slot, func(command.Row) bool { return true })
+	}))
+}
+
+// It runs the pass of a coordinator that takes over after the fence.
+func TestFencedPassReadsNoUnchangedRows(t *testing.T) {
+	knownissue.ExpectFailure(t, func() error {
+		return checkPassReadsNoUnchangedRows(t, "SET {show}%d 1", func(rows command.RowScanner, slot uint16) {
+			SummarizeRows(rows, slotmap.Table{{First: slot, Last: slot}}, 1)
+		})
+	})
 }

@@ -94,6 +94,18 @@ func (w *Writer) writeSelectedRows(ctx context.Context, older, newer command.Row
 	return nil
 }
 
+// WriteRows stores rows, or deletes those without a value. No other call may write the same rows before the next Flush.
+func (w *Writer) WriteRows(ctx context.Context, rows []command.Row) error {
+	for _, row := range rows {
+		if w.unsent.AddRow(row) {
+			if err := w.sendRows(ctx, command.SlotOpen); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // Flush returns once all rows have taken effect.
 func (w *Writer) Flush(ctx context.Context) error {
 	if len(w.unsent.Rows) == 0 {

@@ -9,13 +9,23 @@ import (
 	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
-// TakeTrackedSnapshot is like TakeSnapshot, but the snapshot notes which records of slots change after it.
-func (m *Machine) TakeTrackedSnapshot(slots slotmap.Table, deliver func(*Snapshot)) {
-	m.submitSnapshot(&Snapshot{header: m.checkpoint, changes: &changeQueue{trackedSlots: slots, changedKeys: map[string]bool{}}}, deliver)
+// tokenEntryBytes is about the memory of an entry of changedTokens, without its key and value.
+const tokenEntryBytes = 64
+
+// TakeTrackedSnapshot is like TakeSnapshot, but the snapshot notes which records and tokens of slots change after it. previous,
+// unless it is nil, notes no change after the new snapshot, its successor.
+func (m *Machine) TakeTrackedSnapshot(slots slotmap.Table, previous *Snapshot, deliver func(*Snapshot)) {
+	if m.SubmitRows(); previous != nil {
+		m.jobs <- func() {
+			m.changeQueues = slices.DeleteFunc(m.changeQueues, func(q *changeQueue) bool { return q == previous.changes })
+		}
+	}
+	changes := &changeQueue{trackedSlots: slots, changedKeys: map[string]bool{}, changedTokens: map[string][]byte{}}
+	m.submitSnapshot(&Snapshot{header: m.checkpoint, changes: changes}, deliver)
 }
 
-// ListChangedKeys returns, sorted, at least the storage keys of the tracked records that differ in any later snapshot which
-// was delivered before the call. isComplete is false if the tracking has ended, as it does after 64 MiB of keys.
+// ListChangedKeys returns, sorted, at least the storage keys of the tracked records that differ in the snapshot's
+// successor. isComplete is false if the tracking has ended before that, as it does after 64 MiB of keys and tokens.
 func (s *Snapshot) ListChangedKeys() (storageKeys []string, isComplete bool) {
 	q := s.changes
 	q.mutex.Lock()
@@ -25,11 +35,29 @@ func (s *Snapshot) ListChangedKeys() (storageKeys []string, isComplete bool) {
 	return storageKeys, isComplete
 }
 
-// addKeysLocked returns the bytes of the keys of b that it has added.
+// ListChangedTokens returns, sorted, the tracked tokens that were written or deleted, as they are in the snapshot's successor.
+// It is complete if ListChangedKeys is. It has their values because a point scan of the token table reads every run.
+func (s *Snapshot) ListChangedTokens() (rows []command.Row) {
+	q := s.changes
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, storageKey := range slices.Sorted(maps.Keys(q.changedTokens)) {
+		rows = append(rows, command.Row{StorageKey: []byte(storageKey), Value: q.changedTokens[storageKey]})
+	}
+	return rows
+}
+
+// addKeysLocked returns the bytes of the keys and tokens of b that it has added.
 func (q *changeQueue) addKeysLocked(b changeBatch) (byteCount int) {
 	for _, write := range b.writes {
 		if command.IsRecordOfSlots(write.Key, q.trackedSlots) && !q.changedKeys[write.Key] {
 			q.changedKeys[strings.Clone(write.Key)], byteCount = true, byteCount+len(write.Key)
+		} else if command.IsTokenOfSlots(write.Key, q.trackedSlots) {
+			var value []byte
+			if !write.IsDeleted {
+				value = slices.Clone(write.Value)
+			}
+			q.changedTokens[strings.Clone(write.Key)], byteCount = value, byteCount+len(write.Key)+len(value)+tokenEntryBytes
 		}
 	}
 	return byteCount

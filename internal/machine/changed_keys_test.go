@@ -1,29 +1,64 @@
 package machine
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
 
-func TestTrackedSnapshotListsChangedRecords(t *testing.T) {
-	source, slot := newChangingSource(t, memoryLimits{}), command.GetSlot([]byte("show"))
-	runAndTakeSnapshot := func(lines ...string) *Snapshot {
+// newTrackedSource returns a function that runs lines, and then returns the successor of its last snapshot of slot.
+func newTrackedSource(t *testing.T, slot uint16) func(lines ...string) *Snapshot {
+	source := newChangingSource(t, memoryLimits{})
+	var last *Snapshot
+	return func(lines ...string) *Snapshot {
 		for _, line := range lines {
 			source.index++
 			operation := compileLine(t, line)
+			operation.Payload, _ = command.StampPayload(order.NewInstant(getPosition(source.index).Timestamp), operation.Payload)
 			source.Execute(getPosition(source.index), operation.Keys, operation.Payload, false)
 		}
 		source.Checkpoint(getPosition(source.index), nil)
 		snapshots := make(chan *Snapshot, 1)
-		source.TakeTrackedSnapshot(slotmap.Table{{First: slot, Last: slot, Version: 2}}, func(snapshot *Snapshot) { snapshots <- snapshot })
-		snapshot := testutil.ReceiveValue(t, snapshots)
-		t.Cleanup(snapshot.Close)
-		return snapshot
+		source.TakeTrackedSnapshot(slotmap.Table{{First: slot, Last: slot, Version: 2}}, last, func(snapshot *Snapshot) { snapshots <- snapshot })
+		last = testutil.ReceiveValue(t, snapshots)
+		t.Cleanup(last.Close)
+		return last
 	}
+}
+
+func TestTrackedSnapshotListsChangedTokens(t *testing.T) {
+	slot := command.GetSlot([]byte("show"))
+	runAndTakeSnapshot := newTrackedSource(t, slot)
+	scanTokens := func(snapshot *Snapshot) map[string]string {
+		tokens := map[string]string{}
+		command.ScanRows(snapshot, slot, slot, func(row command.Row) bool {
+			if row.StorageKey[0] == command.RowCompactToken {
+				tokens[string(row.StorageKey)] = string(row.Value)
+			}
+			return true
+		})
+		return tokens
+	}
+	older := runAndTakeSnapshot("ONCE a INCR show")
+	newer := runAndTakeSnapshot("ONCE a INCR show", "ONCE b INCR show", "ONCE c INCR show", "ONCE d INCR other")
+	runAndTakeSnapshot("ONCE e INCR show")
+	copied, changed := scanTokens(older), older.ListChangedTokens()
+	for _, row := range changed {
+		copied[string(row.StorageKey)] = string(row.Value)
+	}
+	if expected := scanTokens(newer); len(changed) != 2 || !maps.Equal(copied, expected) {
+		t.Errorf("%d changed tokens give %q, expected 2 and %q", len(changed), copied, expected)
+	}
+}
+
+func TestTrackedSnapshotListsChangedRecords(t *testing.T) {
+	slot := command.GetSlot([]byte("show"))
+	runAndTakeSnapshot := newTrackedSource(t, slot)
 	older := runAndTakeSnapshot("MSET {show}a 1 {show}b 1 {show}c 1")
 	newer := runAndTakeSnapshot("INCR {show}a", "DEL {show}b", "SET {show}d 1", "SET {other}e 1")
 	changedKeys, isComplete := older.ListChangedKeys()

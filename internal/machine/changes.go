@@ -52,11 +52,12 @@ type changeQueue struct {
 	mutex     sync.Mutex
 	spill     changeSpill
 	batches   []changeBatch
-	byteCount int   // of batches or changedKeys
+	byteCount int   // of batches, or of changedKeys and changedTokens
 	err       error // once set, the queue lacks a batch and accepts no more
-	// With trackedSlots, the queue keeps the keys of their changed records instead of batches.
-	trackedSlots slotmap.Table
-	changedKeys  map[string]bool
+	// With trackedSlots, the queue keeps the keys of their changed records, and their changed tokens, instead of batches.
+	trackedSlots  slotmap.Table
+	changedKeys   map[string]bool
+	changedTokens map[string][]byte // nil for a deleted one
 }
 
 // addBatch reports whether the queue still accepts batches.

@@ -133,7 +133,7 @@ func (n *node) moveBatch(ctx context.Context, source *partition.Partition, owner
 
 // importSlots copies the rows of unfenced slots to the destination, fences them and copies what has changed.
 func (n *node) importSlots(ctx context.Context, source *partition.Partition, step command.HandoverStep) error {
-	snapshot, err := source.TakeTrackedSnapshot(ctx, step.Slots)
+	snapshot, err := source.TakeTrackedSnapshot(ctx, step.Slots, nil)
 	if err != nil {
 		return err
 	}
@@ -152,7 +152,7 @@ func (n *node) importSlots(ctx context.Context, source *partition.Partition, ste
 			}
 		}
 		start = time.Now()
-		newer, err := source.TakeTrackedSnapshot(ctx, step.Slots)
+		newer, err := source.TakeTrackedSnapshot(ctx, step.Slots, snapshot)
 		if err != nil {
 			return err
 		}
@@ -165,11 +165,14 @@ func (n *node) importSlots(ctx context.Context, source *partition.Partition, ste
 	return n.finishImport(ctx, writer, start)
 }
 
-// writeChanges reads only the records that older has seen change, so that the pause of a slot does not grow with its keys.
+// writeChanges reads only the rows that older has seen change, so that the pause of a slot does not grow with its keys or tokens.
 func writeChanges(ctx context.Context, writer *handover.Writer, older, newer *machine.Snapshot) error {
 	olderRows, newerRows := watchScans(ctx, older), watchScans(ctx, newer)
 	if changedKeys, isComplete := older.ListChangedKeys(); isComplete {
 		olderRows, newerRows = command.SelectRecords(olderRows, changedKeys), command.SelectRecords(newerRows, changedKeys)
+		if err := writer.WriteRows(ctx, older.ListChangedTokens()); err != nil {
+			return err
+		}
 	}
 	return writer.WriteDifference(ctx, olderRows, newerRows)
 }

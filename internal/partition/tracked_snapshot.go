@@ -7,10 +7,10 @@ import (
 	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
-// TakeTrackedSnapshot returns a snapshot at the last checkpoint that notes which records of slots change after it.
+// TakeTrackedSnapshot returns a snapshot at the last checkpoint from Machine.TakeTrackedSnapshot.
 // The caller closes the snapshot.
-func (p *Partition) TakeTrackedSnapshot(ctx context.Context, slots slotmap.Table) (*machine.Snapshot, error) {
+func (p *Partition) TakeTrackedSnapshot(ctx context.Context, slots slotmap.Table, previous *machine.Snapshot) (*machine.Snapshot, error) {
 	return p.waitForSnapshot(ctx, func(deliver func(*machine.Snapshot, error)) {
-		p.options.Machine.TakeTrackedSnapshot(slots, func(snapshot *machine.Snapshot) { deliver(snapshot, nil) })
+		p.options.Machine.TakeTrackedSnapshot(slots, previous, func(snapshot *machine.Snapshot) { deliver(snapshot, nil) })
 	})
 }
