@@ -11,6 +11,6 @@ still named another master. A client that reloads from such a node changes its m
 
 **Cost.** Those nodes keep dialling a dead neighbour, as the nodes of a small site do.
 
-**What remains.** A node that has not used that link since the failure [names the dead node](large-site-names-dead-master.md) in its first reply.
+A node that had not used that link since the failure also [named the dead node](large-site-names-dead-master.md) in its first reply.
 
 **Test.** `router.TestReturnOfNodeBehindOnDemandLinkIsSeenWithoutRequests`.

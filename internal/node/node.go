@@ -27,6 +27,7 @@ import (
 type node struct {
 	registry
 	membershipState
+	layoutState
 	view       atomic.Pointer[view]
 	self       config.NodeID
 	host       Host
@@ -123,7 +124,7 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 	}
 	n.router = router.New(router.Options{Cluster: cluster, Placement: layout, Self: n.self, Transport: n.transport, Monitor: n.monitor})
 	n.server = server.New(server.Options{
-		Backend: n.router, ProbeSite: n.router.ProbeSite, Cluster: cluster, Placement: layout, Self: n.self, Logger: n.logger,
+		Backend: n.router, ProbeSite: n.probeSite, Cluster: cluster, Placement: layout, Self: n.self, Logger: n.logger,
 		TLS: n.access.serverTLS, Users: n.access.users, StoredLengths: n.storage.cache.GetLengthTable(), CountUnavailableSlots: n.router.CountUnavailableSlots,
 	})
 	return nil

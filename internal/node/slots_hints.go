@@ -42,9 +42,8 @@ func (n *node) maintainSlots(ctx context.Context) {
 		for _, local := range n.getPartitions() {
 			n.router.LearnSlots(local.GetStatus().SlotTable)
 		}
-		current := server.Layout{Placement: n.getPlacement(), Slots: n.router.GetSlotTable(), Unserved: n.router.ListInterruptedPartitions()}
-		if current.Cluster = n.getCluster(); !current.IsEqual(published) {
-			n.server.Reconfigure(current)
+		current := n.publishLayout()
+		if !current.IsEqual(published) {
 			published, exchange.urgentInterval = current, 0
 		}
 		if member, isDue := exchange.selectMember(current, n.self); isDue {
@@ -57,6 +56,33 @@ func (n *node) maintainSlots(ctx context.Context) {
 		case <-ticker.C:
 		}
 	}
+}
+
+// layoutState is the view as the client server last received it.
+type layoutState struct {
+	layoutMutex     sync.Mutex
+	publishedLayout server.Layout
+}
+
+// publishLayout gives the client server the current layout, and returns it.
+func (n *node) publishLayout() server.Layout {
+	n.layoutMutex.Lock()
+	defer n.layoutMutex.Unlock()
+	v := n.view.Load()
+	current := server.Layout{Cluster: v.cluster, Placement: v.placement, Slots: n.router.GetSlotTable(), Unserved: n.router.ListInterruptedPartitions()}
+	if !current.IsEqual(n.publishedLayout) {
+		n.server.Reconfigure(current)
+		n.publishedLayout = current
+	}
+	return current
+}
+
+// probeSite implements server.Options.ProbeSite.
+func (n *node) probeSite() (isPending bool) {
+	if isPending = n.router.ProbeSite(); !isPending {
+		n.publishLayout()
+	}
+	return isPending
 }
 
 // hintExchange schedules the exchanges of hints. A refused operation updates a hint sooner, but only if the

@@ -71,15 +71,18 @@ func (c *core) listInterruptedPartitions() (interrupted []slotmap.PartitionID) {
 }
 
 // ProbeSite opens the links to the other nodes of this site, so that ListInterruptedPartitions learns of their failures.
-func (r *Router) ProbeSite() {
+// isPending holds until each link has opened or failed, which takes at most openTimeout.
+func (r *Router) ProbeSite() (isPending bool) {
 	defer r.unlockCore()
-	r.lockCore().probeSite()
+	return r.lockCore().probeSite()
 }
 
-func (c *core) probeSite() {
+func (c *core) probeSite() (isPending bool) {
 	for _, ownSite := range c.ownSiteRoutes {
 		c.useLink(ownSite.link)
+		isPending = isPending || c.isOpening(ownSite.link)
 	}
+	return isPending
 }
 
 // mergeTable reports whether table had a newer hint.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
@@ -63,12 +62,17 @@ func TestFirstTopologyOmitsDeadNodeBehindOnDemandLink(t *testing.T) {
 			s.runFor(time.Second)
 			s.nodes[0].core.listInterruptedPartitions() // A node polls this without any request.
 		}
-		s.nodes[0].core.probeSite()
+		for duration := time.Duration(0); s.nodes[0].core.probeSite(); duration += tickInterval { // The reply waits likewise.
+			if duration >= openTimeout {
+				return fmt.Errorf("the probe is pending after %v", duration)
+			}
+			s.runFor(tickInterval)
+		}
 		if actual := s.nodes[0].core.listInterruptedPartitions(); !slices.Contains(actual, 1) {
 			return fmt.Errorf("partitions %v are interrupted %v after node 1 was killed; expected [1]", actual, downtime)
 		}
 		return nil
 	}
 	testutil.RequireNoError(t, checkFirstTopology(false))
-	knownissue.ExpectFailure(t, func() error { return checkFirstTopology(true) })
+	testutil.RequireNoError(t, checkFirstTopology(true))
 }

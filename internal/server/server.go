@@ -54,8 +54,8 @@ type Options struct {
 	Cluster   *config.Cluster
 	Placement *placement.Map
 	Self      config.NodeID
-	// ProbeSite, unless nil, is called for each request for the topology, and never blocks. It keeps Layout.Unserved current.
-	ProbeSite func()
+	// ProbeSite, unless nil, never blocks. A request for the topology repeats it while isPending holds. Layout.Unserved is then current.
+	ProbeSite func() (isPending bool)
 	// CountUnavailableSlots, unless nil, returns the number of slots whose commands would be refused. It never blocks.
 	CountUnavailableSlots func() int
 	// StoredLengths describes the values of this node's replicas. It may be nil.

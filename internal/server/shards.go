@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -14,6 +15,8 @@ import (
 
 // A cluster client sends DBSIZE and SCAN to one master or to all, of a topology of any age, and a server cannot tell
 // which. So an address that answers them is only shown as the sole master. See journal/cluster-key-counts.md.
+
+const probePollInterval = 10 * time.Millisecond
 
 var errKeyspaceReadAtShard = errors.New("ERR DBSIZE and SCAN are not available at a shard_address; connect to a client_address")
 
@@ -27,8 +30,8 @@ func computeMasterSeed(client net.Addr) uint64 {
 // listMasters returns the topology for this connection. At the shard address it has the owners of the slots. At the
 // client address it has one master, with the other serving nodes as its replicas.
 func (c *connection) listMasters() []shard {
-	if probeSite := c.server.options.ProbeSite; probeSite != nil {
-		probeSite()
+	for probeSite := c.server.options.ProbeSite; probeSite != nil && probeSite(); {
+		c.pipeline.reader.SuspendUntil(time.Now().Add(probePollInterval))
 	}
 	view := c.server.view.Load()
 	if c.isShard && len(view.masters) > 0 {
