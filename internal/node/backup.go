@@ -27,11 +27,13 @@ type dataServer struct {
 	scanLimiter *rate.Limiter
 	// writePacers maps each placement.PartitionID to the *writePacer of this node's row writes to it.
 	writePacers sync.Map
+	stopped     stoppedSnapshots
 }
 
 // setUpBackup registers the routes, call methods and tasks of data transfers and digest comparisons.
 func (n *node) setUpBackup() {
 	server := &dataServer{node: n, scanLimiter: rate.NewLimiter(scanCostPerSecond, scanSliceCost)}
+	server.stopped.snapshots = map[placement.PartitionID]*stoppedSnapshot{}
 	n.addRoutes(admin.NewDataRoutes(server)...)
 	addMethod(n, methodInspectSnapshot, server.inspectSnapshot)
 	addStreamMethod(n, methodReadRows, server.sendRows)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -50,7 +49,9 @@ type replicaRowRead struct {
 // isSalvage is set, it has every write to those that was acknowledged before this call.
 func (s *dataServer) useCurrentSnapshot(ctx context.Context, id placement.PartitionID, isSalvage bool, use func(*machine.Snapshot, slotmap.Table) error) error {
 	local := s.node.getPartitions()[id]
-	if local == nil || !isSalvage && !local.IsServing() {
+	if local == nil && isSalvage {
+		return s.useStoppedStore(id, use)
+	} else if local == nil || !isSalvage && !local.IsServing() {
 		return errNotServing
 	}
 	if !isSalvage {
@@ -59,7 +60,7 @@ func (s *dataServer) useCurrentSnapshot(ctx context.Context, id placement.Partit
 	return local.UseSnapshot(ctx, order.Position{}, func(snapshot *machine.Snapshot) error {
 		configuration := local.GetStatus().Configuration
 		if snapshot.GetCheckpoint().Position == (order.Position{}) || configuration == nil {
-			return errors.New("the replica has no data")
+			return errNoData
 		}
 		return use(snapshot, command.SelectCompleteSlots(snapshot, configuration.Ownership))
 	})

@@ -22,6 +22,10 @@ func (s *dataServer) FindSurvivors(ctx context.Context, _ struct{}) ([]admin.Sur
 // findSurvivor prefers this site among equally advanced replicas.
 func (s *dataServer) findSurvivor(ctx context.Context, id placement.PartitionID) admin.Survivor {
 	best, targets := admin.Survivor{ReplicaName: admin.ReplicaName{Partition: id}}, s.node.listReplicaNodes(id)
+	v := s.node.view.Load()
+	if assignment := v.membership.FindPartition(id); assignment != nil && assignment.IsMoving(assignment.MovingSite) {
+		targets = append(targets, v.placement.GetSiteNodes(assignment.MovingSite)...) // A redirected move leaves stores on several.
+	}
 	for index, outcome := range callNodes[snapshotSummary](ctx, s.node, targets, methodInspectSnapshot, snapshotQuery{Partition: id, IsSalvage: true}) {
 		if summary := outcome.result; outcome.err == nil && best.Position.IsBefore(summary.Position) {
 			best.Node, best.Position, best.KeyCount, best.Slots = s.node.getCluster().Nodes[targets[index]].Name, summary.Position, summary.KeyCount, summary.Slots

@@ -257,7 +257,7 @@ func (n *node) removeUnusedData(v *view) error {
 		assignment := v.membership.FindPartition(id)
 		isMoving := assignment != nil && assignment.IsMoving(v.cluster.GetSite(n.self))
 		if isMoving {
-			if err := n.storage.saveStoppedLog(id); err != nil {
+			if err := n.storage.saveStoppedLog(id, len(v.cluster.Sites)); err != nil {
 				return err
 			}
 		}

@@ -56,7 +56,7 @@ func (s *storage) deleteStoppedLog(id placement.PartitionID) error {
 func (s *storage) syncLog() error { return s.appendDropRecord(unusedPartitionID) }
 
 // saveStoppedLog copies the records that the shared log has of a partition whose replica does not run.
-func (s *storage) saveStoppedLog(id placement.PartitionID) error {
+func (s *storage) saveStoppedLog(id placement.PartitionID, siteCount int) error {
 	if _, hasRecords := s.records[id]; !hasRecords {
 		return nil
 	}
@@ -68,6 +68,9 @@ func (s *storage) saveStoppedLog(id placement.PartitionID) error {
 	}
 	records, err := s.log.ReadRecords(uint16(id))
 	if err != nil || len(records) == 0 {
+		return err
+	}
+	if err := s.saveOwnership(id, replica.FindLoggedOwnership(records, siteCount)); err != nil {
 		return err
 	}
 	return s.writeStoppedLog(id, records)

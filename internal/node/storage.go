@@ -96,10 +96,13 @@ func (s *storage) getStoreDirectory(id placement.PartitionID) string {
 	return filepath.Join(s.directory, fmt.Sprintf(storeFormat, id))
 }
 
+func (s *storage) buildMachineOptions(id placement.PartitionID) machine.Options {
+	return machine.Options{Partition: id, Cache: s.cache, FileSystem: s.host.FileSystem, OnFailure: s.onFailure}
+}
+
 func (s *storage) openMachine(id placement.PartitionID) (opened *machine.Machine, checkpoint machine.Checkpoint, err error) {
-	options := machine.Options{Partition: id, Cache: s.cache, FileSystem: s.host.FileSystem, OnFailure: s.onFailure}
 	err = s.openOrReplace(s.getStoreDirectory(id), func(directory string) (err error) {
-		opened, checkpoint, err = machine.Open(directory, options)
+		opened, checkpoint, err = machine.Open(directory, s.buildMachineOptions(id))
 		return err
 	})
 	return opened, checkpoint, err
