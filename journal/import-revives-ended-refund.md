@@ -8,4 +8,4 @@
 
 **Fix.** That check reads such refunds too, so the import writes nothing until the hold is swept or read. Keeping the tombstone was rejected: it would drop the refunds of the source's own expired holds.
 
-**Test.** `transfer.TestImportDoesNotReviveRefundOfEndedSale`.
+**Test.** `transfer.TestImportDoesNotReviveRefundOfEndedSale`. The finder's script expects the import to succeed at once, so it still exits 1; it now shows the refusal, and no wrong count.
