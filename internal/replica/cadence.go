@@ -43,6 +43,10 @@ type cadence struct {
 	activeFlushInterval time.Duration
 	batchingInterval    time.Duration // see SetBatchingInterval
 	syncs               syncSchedule
+	// lastBudgets has the last positive send budget of each link, which is proportional to its rate.
+	lastBudgets [knowledge.MaxSites]int
+	// attemptDuration is a decaying maximum of measureAttemptDelay.
+	attemptDuration time.Duration
 }
 
 // SetBatchingInterval asks for at least interval between two flushes, to save processor time. It returns the part of
@@ -167,7 +171,9 @@ func (r *Replica) planMessage(site knowledge.Site) (budget int, isDue bool) {
 	// A flush takes a fraction of the window, so that a catch-up does not delay the other peers.
 	budget = min(r.limits.WindowBytes-p.inFlightBytes, r.limits.WindowBytes/8)
 	if r.getSendBudget != nil {
-		p.linkBudget = r.getSendBudget(site)
+		if p.linkBudget = r.getSendBudget(site); p.linkBudget > 0 {
+			r.cadence.lastBudgets[site] = p.linkBudget
+		}
 		budget, p.hasUnsentData = min(budget, p.linkBudget), p.hasUnsentData || p.linkBudget <= 0
 		if p.linkBudget <= 0 && !hasBallots && silence < r.limits.IdleInterval {
 			return 0, false

@@ -59,6 +59,7 @@ func (r *Replica) buildFlush() *Output {
 	r.encodeMessages(closed)
 	if r.GetLinkDelay() > slowLinksDelay {
 		r.cadence.slowLinksUntil = r.now.Monotonic + slowLinksMemory
+		r.standByForInboundBacklog()
 	}
 	r.flush.output.Record, r.flush.output.ReleaseBelow, r.flush.output.ShouldFlushStore = r.flush.output.Record[:0], 0, false
 	if hasRecord {

@@ -86,12 +86,14 @@ func (r *Replica) getSendDelay(site knowledge.Site) (delay time.Duration) {
 
 // GetLinkDelay returns how long proposals wait for the limiting link, in either direction. A driver must admit no more than it carries.
 func (r *Replica) GetLinkDelay() time.Duration {
-	return findLimitingLoad(r, r.requests.deferral.getDelay(r.now.Monotonic), func(p *peer, _ bool) time.Duration { return max(p.sendDelay, p.header.sendDelay) })
+	return findLimitingLoad(r, r.requests.deferral.getDelay(r.now.Monotonic), func(site knowledge.Site, _ bool) time.Duration {
+		return max(r.peers[site].sendDelay, r.peers[site].header.sendDelay)
+	})
 }
 
 // findLimitingLoad returns the second highest load among the links to the connected voters, and at least minimum. So one slow link, or
 // one site with slow links, throttles no other site. The only link counts by itself, and so does that to the site's delegate.
-func findLimitingLoad[T cmp.Ordered](r *Replica, minimum T, getLoad func(p *peer, isDelegate bool) T) T {
+func findLimitingLoad[T cmp.Ordered](r *Replica, minimum T, getLoad func(site knowledge.Site, isDelegate bool) T) T {
 	latest := r.epochs.getLatest()
 	if latest == nil {
 		return minimum
@@ -99,7 +101,7 @@ func findLimitingLoad[T cmp.Ordered](r *Replica, minimum T, getLoad func(p *peer
 	highest, limiting := minimum, minimum
 	voters, delegate := r.links.getConnectedPeers()&latest.configuration.Scheme.Live, latest.getStream(r.site, mainLane).origin
 	for site := range voters.All() {
-		load := getLoad(&r.peers[site], site == delegate)
+		load := getLoad(site, site == delegate)
 		if site == delegate || voters.Count() == 1 {
 			limiting = max(limiting, load)
 		}

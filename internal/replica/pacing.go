@@ -19,14 +19,18 @@ const (
 )
 
 // getIssueBudget returns the bytes that one flush may propose. Only requests wait for the site's delegate: if forwarded
-// proposals did, sites that are each other's delegates would wait for ever.
+// proposals did, sites that are each other's delegates would wait for ever. The result is negative beyond MaxLinkDelay.
 func (r *Replica) getIssueBudget(isForRequests bool) int {
 	highestBudget := r.limits.WindowBytes / 8
 	if r.getSendBudget == nil {
 		return highestBudget
 	}
-	return -findLimitingLoad(r, -highestBudget, func(p *peer, isDelegate bool) int {
+	return -findLimitingLoad(r, -highestBudget, func(site knowledge.Site, isDelegate bool) int {
+		p := &r.peers[site]
 		if p.sendDelay > MaxLinkDelay || isForRequests && isDelegate && p.header.sendDelay > MaxLinkDelay {
+			return 1
+		}
+		if r.isLinkFull(site) || isForRequests && r.hasUsedDelegateShare(site) {
 			return 0
 		}
 		return -max(p.linkBudget, minIssueBudget)
@@ -43,7 +47,8 @@ func (r *Replica) spreadPayload(payload []byte, origin knowledge.Site) (isSpread
 	for site := range r.links.getConnectedPeers().All() {
 		r.peers[site].linkBudget = r.getSendBudget(site)
 	}
-	wait := findLimitingLoad(r, -1, func(p *peer, isDelegate bool) time.Duration {
+	wait := findLimitingLoad(r, -1, func(site knowledge.Site, isDelegate bool) time.Duration {
+		p := &r.peers[site]
 		if origin != r.site && !isDelegate {
 			return -1
 		}
@@ -61,6 +66,7 @@ func (r *Replica) spreadPayload(payload []byte, origin knowledge.Site) (isSpread
 // requestPacer selects the requests that one flush proposes. Large payloads are spread one at a time, and other requests pass them.
 type requestPacer struct {
 	budget                int
+	minRemainingTime      time.Duration
 	isSpreading           bool
 	isSpreadSlow          bool
 	isPaused, hasDeferred bool
@@ -68,11 +74,22 @@ type requestPacer struct {
 
 func (r *Replica) newRequestPacer() requestPacer {
 	budget := r.getIssueBudget(true)
-	return requestPacer{budget: budget, isPaused: budget == 0}
+	if r.getForwardDelay(r.site) > 0 { // Forwarded proposals go first, since they can no longer be refused.
+		budget = min(budget, 0)
+	}
+	if budget == 0 && r.requests.deferral.start == 0 { // Requests now wait instead of proposals.
+		r.requests.deferral.start = r.now.Monotonic
+	}
+	return requestPacer{budget: budget, isPaused: budget < 0, minRemainingTime: r.updateMinRemainingTime()}
 }
 
 // paceRequest reports whether the links can take q now. It refuses q if its payload is still being spread a round before its deadline.
 func (r *Replica) paceRequest(pacer *requestPacer, q *request, e *epoch) bool {
+	// A large payload is exempt, since the links have carried it by the time of its attempt.
+	if pacer.minRemainingTime > 0 && !q.IsRead && len(q.Payload) <= maxUnsplitBytes && q.deadline-r.now.Monotonic < pacer.minRemainingTime {
+		q.deliverResult(OutcomeOverloaded, nil)
+		return false
+	}
 	if pacer.isSpreading && len(q.Payload) > maxUnsplitBytes {
 		pacer.hasDeferred, pacer.isPaused = true, pacer.isSpreadSlow
 		return false
@@ -90,7 +107,7 @@ func (r *Replica) paceRequest(pacer *requestPacer, q *request, e *epoch) bool {
 // issueBacklogs issues this site's proposals, and as many forwarded ones as the links take. The streams take turns at being first.
 func (r *Replica) issueBacklogs(e *epoch, next *entry, mayVoteEarly bool) {
 	budget, first := r.getIssueBudget(false), r.firstIssuedStream
-	isPaused := budget == 0
+	isPaused := budget < 0
 	for offset := range e.streams {
 		s := &e.streams[(int(first)+offset)%len(e.streams)]
 		if s.origin != r.site || next.closed[s.id] == order.MaxTimestamp {
@@ -140,12 +157,23 @@ func (d *deferral) getDelay(now time.Duration) time.Duration {
 	return (now - d.start).Truncate(time.Millisecond)
 }
 
-// getForwardDelay returns how long proposals that site has forwarded to this replica have waited for the issue budget.
+// getForwardDelay returns how long forwarded proposals have waited for the issue budget, if this replica is the origin of site.
+// If site is this one's delegate and has had no such queue lately, it returns how long requests have waited for the link to it.
 func (r *Replica) getForwardDelay(site knowledge.Site) (delay time.Duration) {
-	if latest := r.epochs.getLatest(); latest != nil {
-		for lane := range lane(laneCount) {
-			delay = max(delay, latest.getStream(site, lane).deferral.getDelay(r.now.Monotonic))
+	switch latest := r.epochs.getLatest(); {
+	case latest == nil:
+	case latest.getStream(site, mainLane).origin == r.site:
+		for index := range latest.streams {
+			delay = max(delay, latest.streams[index].deferral.getDelay(r.now.Monotonic))
 		}
+	case latest.getStream(r.site, mainLane).origin == site && !r.hasRecentQueue(site):
+		delay = r.requests.deferral.getDelay(r.now.Monotonic)
 	}
 	return delay
+}
+
+// hasRecentQueue reports whether data of site has lately arrived over MaxLinkDelay later than its fastest.
+func (r *Replica) hasRecentQueue(site knowledge.Site) bool {
+	p := &r.peers[site]
+	return site != r.site && max(p.header.sendDelay, p.delay.GetTailDelay()) > MaxLinkDelay
 }

@@ -112,8 +112,8 @@ func (r *Replica) selectEpochsToSeal(planned membership) []*epoch {
 		}
 		isOldest := e.number == r.positions.stable.Epoch
 		isBlocking := isStalled && (e.number < r.epochs.issuing || isOldest && (e != latest || hasFailure || r.isVoter(e)))
-		// The old messages of a dropped site keep the stable position moving, but far behind the clock.
-		isBlocking = isBlocking || planned.isViable && e.configuration.Scheme.Live&r.links.delayed&^planned.live != 0
+		// The old messages or late votes of a dropped site keep the stable position moving, but far behind the clock.
+		isBlocking = isBlocking || planned.isViable && e.configuration.Scheme.Live&(r.links.delayed|r.findBackloggedLeavers())&^planned.live != 0
 		// An origin that never learns of the successor keeps the stable position moving within e.
 		isBlocking = isBlocking || r.isOverdue(e, 3*r.getStallTimeout())
 		if isBlocking || e.isFrozen() || isOldest && e == latest && (r.reconfiguration.hasTimedOutRequest || r.hasFutureProposal(e)) && r.isVoter(e) {

@@ -67,15 +67,18 @@ func (s *standby) recordWindow(now time.Duration, isSlow, isNeeded bool, returnR
 	sinceChange := now - s.changedAt
 	switch {
 	case s.isActive && (s.neededWindowCount > slowWindowCount*returnRank || s.transitionWindowCount >= slowWindowCount && sinceChange >= s.duration):
+		s.isActive, s.changedAt, s.transitionWindowCount = false, now, 0
 	case !s.isActive && !isNeeded && s.transitionWindowCount >= slowWindowCount:
-		if sinceChange > flapWindow {
-			s.duration = 0
-		}
-		s.duration = min(max(standbyBackoff*s.duration, minStandby), flapWindow)
-	default:
-		return
+		s.startStandby(now)
 	}
-	s.isActive, s.changedAt, s.transitionWindowCount = !s.isActive, now, 0
+}
+
+func (s *standby) startStandby(now time.Duration) {
+	if now-s.changedAt > flapWindow {
+		s.duration = 0
+	}
+	s.duration = min(max(standbyBackoff*s.duration, minStandby), flapWindow)
+	s.isActive, s.changedAt, s.transitionWindowCount = true, now, 0
 }
 
 // getOtherVoters returns those that the latest epoch names and that stay, since a slow replica often loses contact with a peer.
@@ -114,7 +117,8 @@ func (r *Replica) compareWithVoters() (isSlow, isNeeded bool) {
 	isStalling := r.stallMeter.GetStalls().Mean > max(minSlowDelay, slowFactor*stallDelay)
 	isInboundSlow := inboundDelay > max(peerdelay.Window, slowFactor*outboundDelay)
 	// Pacing keeps outboundDelay low, so late attempts show that the links do not even carry the paced load.
-	isOutboundSlow := r.hasSlowLinks() && inboundDelay == 0 && slices.ContainsFunc(r.requests.timeouts, r.hasLateAttempt)
+	isOutboundSlow := r.hasSlowLinks() && inboundDelay == 0 && !r.hasRecentQueue(latest.getStream(r.site, mainLane).origin) &&
+		slices.ContainsFunc(r.requests.timeouts, r.hasLateAttempt)
 	return isStalling || isInboundSlow || isClockAhead || (isOutboundSlow || isLagging) && !r.hasLateDelegate(latest, voters), false
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
-	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/synthesis"
 	"github.com/vurelia/onetrip/internal/testutil"
@@ -19,7 +18,7 @@ func TestSuddenBandwidthLossGivesNoUnknownOutcome(t *testing.T) {
 	c.SetBandwidth(c.GetSites(), c.GetSites(), limitedBandwidth/10)
 	writes := submitLargeWrites(t, c, c.GetSites(), time.Second)
 	testutil.RequireNoError(t, c.RunFor(c.options.Limits.RequestTimeout))
-	knownissue.ExpectFailure(t, func() error { return checkNoUnknownOutcome(writes) })
+	testutil.RequireNoError(t, checkNoUnknownOutcome(writes))
 }
 
 // The slow site's late votes keep the stable position moving, so no stall timeout ends the epoch before the writes time out.
@@ -31,7 +30,31 @@ func TestSuddenInboundBandwidthLossGivesNoUnknownOutcomeElsewhere(t *testing.T) 
 	c.SetBandwidth(others, knowledge.NewSiteSet(slowSite), limitedBandwidth/4)
 	writes := submitLargeWrites(t, c, others, 2*time.Second)
 	testutil.RequireNoError(t, c.RunFor(c.options.Limits.RequestTimeout))
-	knownissue.ExpectFailure(t, func() error { return checkNoUnknownOutcome(writes) })
+	testutil.RequireNoError(t, checkNoUnknownOutcome(writes))
+}
+
+func TestLastingBandwidthLossGivesNoUnknownOutcome(t *testing.T) {
+	t.Parallel()
+	for _, preset := range []string{synthesis.Leader, synthesis.AdvanceClose} {
+		for _, bandwidth := range []int{limitedBandwidth / 10, limitedBandwidth} {
+			c := startRing(t, preset)
+			c.SetBandwidth(c.GetSites(), c.GetSites(), bandwidth)
+			writes := submitLargeWrites(t, c, c.GetSites(), 3*time.Second)
+			testutil.RequireNoError(t, c.RunFor(c.options.Limits.RequestTimeout))
+			if err := checkNoUnknownOutcome(writes); err != nil {
+				t.Errorf("%s at %d bytes/s: %v", preset, bandwidth, err)
+			}
+		}
+	}
+}
+
+func TestLeaderWithSlowInboundLinksIsReplacedWithoutAnError(t *testing.T) {
+	t.Parallel()
+	c := startRing(t, synthesis.Leader)
+	leader := BuildPreset(synthesis.Leader, ringSiteCount, c.GetSites()).Scheme.Roles[0].Origin
+	others := c.GetSites().Without(leader)
+	c.SetBandwidth(others, knowledge.NewSiteSet(leader), limitedBandwidth)
+	getLatencies(t, c, submitLargeWrites(t, c, others, 2*time.Second))
 }
 
 func checkNoUnknownOutcome(writes []*Operation) error {
