@@ -129,6 +129,7 @@ func (r *Replica) issueBacklogs(e *epoch, next *entry, mayVoteEarly bool) {
 			}
 		}
 		s.deferral.recordFlush(r.now.Monotonic, len(s.backlog) > 0, isStreamPaused)
+		s.deferral.isShared = budget <= 0
 		r.cadence.isUrgent = r.cadence.isUrgent || len(s.backlog) > 0
 	}
 }
@@ -140,7 +141,11 @@ func (r *Replica) isSealedBacklog(q *request) bool {
 }
 
 // deferral measures a queue that has not been empty since slow links paused it.
-type deferral struct{ start time.Duration }
+type deferral struct {
+	start time.Duration
+	// isShared is set if a stream waits for the budget of all streams, and not for its own large payload.
+	isShared bool
+}
 
 func (d *deferral) recordFlush(now time.Duration, isWaiting, isPaused bool) {
 	if !isWaiting {
@@ -164,7 +169,9 @@ func (r *Replica) getForwardDelay(site knowledge.Site) (delay time.Duration) {
 	case latest == nil:
 	case latest.getStream(site, mainLane).origin == r.site:
 		for index := range latest.streams {
-			delay = max(delay, latest.streams[index].deferral.getDelay(r.now.Monotonic))
+			if s := &latest.streams[index]; s.deferral.isShared || s.id.getSite() == site {
+				delay = max(delay, s.deferral.getDelay(r.now.Monotonic))
+			}
 		}
 	case latest.getStream(r.site, mainLane).origin == site && !r.hasRecentQueue(site):
 		delay = r.requests.deferral.getDelay(r.now.Monotonic)
