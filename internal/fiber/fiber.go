@@ -26,6 +26,7 @@ const PollInterval = 500 * time.Microsecond
 type Fiber struct {
 	schedulingState
 	isUrgent, isPrioritized bool
+	isBacklogged            bool
 	shouldRestart           bool
 	finished                chan struct{}
 	isNextRunUrgent         atomic.Bool
@@ -64,6 +65,10 @@ func (f *Fiber) ResumeUrgently() {
 	f.isNextRunUrgent.Store(true)
 	f.Resume()
 }
+
+// SetBacklogged states whether the work of an ordinary fiber is already late. When such fibers yield, they take turns in half of the
+// run time, so that the other ordinary fibers do not wait for a round of theirs.
+func (f *Fiber) SetBacklogged(isBacklogged bool) { f.isBacklogged = isBacklogged }
 
 // Suspend waits for Resume.
 func (f *Fiber) Suspend() { f.suspend(time.Time{}, false) }

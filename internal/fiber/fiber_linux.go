@@ -66,15 +66,15 @@ func (f *Fiber) Resume() {
 	s.resumeLocked(f)
 }
 
-// GetQueueDelay returns how long the oldest runnable ordinary fiber has waited for a thread.
-func GetQueueDelay() time.Duration {
+// GetQueueDelay returns how long the oldest runnable ordinary fiber, and the oldest backlogged one, have waited for a thread.
+func GetQueueDelay() (ordinary, backlogged time.Duration) {
 	if getSimulatedThread != nil {
 		return getSimulatedThread().getQueueDelay()
 	}
 	s := getScheduler()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.runnable.ordinary.getDelay(s.readClockLocked())
+	return s.runnable.getDelays(s.readClockLocked())
 }
 
 // Yield lets the other runnable fibers run.

@@ -56,7 +56,7 @@ func NewSocket(connection net.Conn) (Socket, error) {
 }
 
 // GetQueueDelay returns zero, since the Go scheduler queues the fibers.
-func GetQueueDelay() time.Duration { return 0 }
+func GetQueueDelay() (ordinary, backlogged time.Duration) { return 0, 0 }
 
 // MeasureBatchingInterval returns zero, since the Go scheduler wakes the fibers.
 func MeasureBatchingInterval() time.Duration { return 0 }

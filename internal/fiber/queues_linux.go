@@ -49,15 +49,21 @@ const maxPrioritizedDelay = 2 * time.Millisecond
 // saturationDuration is the excessDuration of a saturated fiber, and the queue delay of saturated workers.
 const saturationDuration = 2 * maxPrioritizedDelay
 
-// runQueue holds the runnable fibers. It is first in, first out, except for urgent and delayed prioritized ones.
+// runQueue holds the runnable fibers. It is first in, first out, except for urgent, delayed prioritized and backlogged ones.
 type runQueue struct {
-	urgent, prioritized, ordinary fiberList
+	urgent, prioritized, ordinary, backlogged fiberList
+	// backloggedLead is the run time of the backlogged fibers less that of the other ordinary ones, since both are runnable.
+	backloggedLead time.Duration
 	// ordinaryWork is the total run time of ordinary fibers. Only that counts as a delay, so they cannot starve.
 	ordinaryWork time.Duration
 }
 
 func (q *runQueue) isEmpty() bool {
-	return q.urgent.isEmpty() && q.prioritized.isEmpty() && q.ordinary.isEmpty()
+	return q.urgent.isEmpty() && q.prioritized.isEmpty() && q.ordinary.isEmpty() && q.backlogged.isEmpty()
+}
+
+func (q *runQueue) getDelays(now time.Duration) (ordinary, backlogged time.Duration) {
+	return q.ordinary.getDelay(now), q.backlogged.getDelay(now)
 }
 
 // pushFiber queues f. An urgent fiber that has yielded counts as prioritized. A saturated fiber
@@ -70,10 +76,13 @@ func (q *runQueue) pushFiber(f *Fiber, now time.Duration, hasYielded bool) {
 	switch {
 	case f.isNextRunUrgent.Load() && f.isNextRunUrgent.Swap(false) && q.prioritized.getDelay(now) < maxPrioritizedDelay:
 		q.urgent.pushBack(f)
+	case f.isBacklogged && hasYielded:
+		q.backlogged.pushBack(f)
 	case f.isOrdinary():
 		q.ordinary.pushBack(f)
 	case f.isUrgent && !hasYielded,
-		f.excessDuration >= saturationDuration && q.ordinary.getDelay(now) < saturationDuration && q.prioritized.getDelay(now) < workPerWorker:
+		f.excessDuration >= saturationDuration && max(q.ordinary.getDelay(now), q.backlogged.getDelay(now)) < saturationDuration &&
+			q.prioritized.getDelay(now) < workPerWorker:
 		q.urgent.pushBack(f)
 	default:
 		q.prioritized.pushBack(f)
@@ -81,14 +90,21 @@ func (q *runQueue) pushFiber(f *Fiber, now time.Duration, hasYielded bool) {
 }
 
 func (q *runQueue) popFiber() *Fiber {
-	switch prioritized, ordinary := q.prioritized.head, q.ordinary.head; {
+	list := &q.ordinary
+	if q.ordinary.isEmpty() || q.backlogged.isEmpty() {
+		q.backloggedLead = 0
+	}
+	if q.ordinary.isEmpty() || q.backloggedLead < 0 {
+		list = &q.backlogged
+	}
+	switch prioritized, ordinary := q.prioritized.head, list.head; {
 	case !q.urgent.isEmpty():
 		return q.urgent.popFront()
 	case ordinary == nil,
 		prioritized != nil && (prioritized.queueTime < ordinary.queueTime || q.ordinaryWork-prioritized.ordinaryWork >= maxPrioritizedDelay):
 		return q.prioritized.popFront()
 	default:
-		return q.ordinary.popFront()
+		return list.popFront()
 	}
 }
 
@@ -96,6 +112,11 @@ func (q *runQueue) recordRun(f *Fiber, duration time.Duration) {
 	f.excessDuration = min(f.excessDuration+duration, 2*saturationDuration)
 	if f.busyDuration += duration; f.isOrdinary() {
 		q.ordinaryWork += duration
+		if f.isBacklogged {
+			q.backloggedLead += duration
+		} else {
+			q.backloggedLead -= duration
+		}
 	}
 }
 

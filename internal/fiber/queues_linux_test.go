@@ -40,3 +40,26 @@ func TestSaturatedFiberContinuesUntilOthersAreDelayed(t *testing.T) {
 		t.Error("the saturated fiber overtakes a delayed ordinary one")
 	}
 }
+
+func TestBackloggedFibersShareHalfOfTheRunTime(t *testing.T) {
+	var queue runQueue
+	for range 100 {
+		f := New()
+		f.SetBacklogged(true)
+		queue.pushFiber(f, 0, true)
+	}
+	queue.pushFiber(New(), 0, false)
+	var actual string
+	for range 12 {
+		f, kind, duration := queue.popFiber(), "o", time.Millisecond
+		if f.isBacklogged {
+			kind, duration = "B", 3*time.Millisecond
+		}
+		actual += kind
+		queue.recordRun(f, duration)
+		queue.pushFiber(f, 0, true)
+	}
+	if expected := "oBoooBoooBoo"; actual != expected {
+		t.Errorf("the ordinary and backlogged fibers ran as %s; expected %s", actual, expected)
+	}
+}

@@ -116,11 +116,8 @@ func (t *SimulatedThread) wakeThread() {
 	}
 }
 
-func (t *SimulatedThread) getQueueDelay() time.Duration {
+func (t *SimulatedThread) getQueueDelay() (ordinary, backlogged time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if oldest := t.runnable.ordinary.head; oldest != nil {
-		return time.Since(t.start) - oldest.queueTime
-	}
-	return 0
+	return t.runnable.getDelays(time.Since(t.start))
 }

@@ -4,11 +4,8 @@ package nodesim
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/vurelia/onetrip/internal/knownissue"
 )
 
 func TestPausedSiteCatchesUpUnderOverload(t *testing.T) {
@@ -31,11 +28,8 @@ func TestPausedSiteCatchesUpUnderOverload(t *testing.T) {
 			c.applyAt(overloadEnd, func(m *Machine) { m.SetSlowdown(1) })
 			return nil
 		}})
-		knownissue.ExpectIntermittentFailure(t, func() error {
-			if readySeconds < minReadySeconds {
-				return fmt.Errorf("the node is not ready %v after a pause of %v", overloadEnd-pauseEnd, pauseEnd-pauseStart)
-			}
-			return nil
-		})
+		if readySeconds < minReadySeconds {
+			t.Errorf("the node is not ready %v after a pause of %v", overloadEnd-pauseEnd, pauseEnd-pauseStart)
+		}
 	})
 }

@@ -12,20 +12,36 @@ import (
 	"github.com/vurelia/onetrip/internal/knownissue"
 )
 
-// The commands arrive faster than a node can refuse them.
+const starvationDuration = 4 * time.Second
+
+// runStarvation sends commands faster than a node can read them.
+func runStarvation(t *testing.T, seed uint64) checkedResult {
+	load := addSurge(keepFirstSites(newBookingLoad(t, starvationDuration), 3), 30, surgeStart, starvationDuration)
+	return runWithoutReplyLimit(t, Scenario{Seed: seed, Workload: load, InjectFaults: func(_ context.Context, c *Cluster) error {
+		c.applyAt(0, func(m *Machine) { m.SetSlowdown(20) })
+		c.applyAt(starvationDuration+ReplyLimit, func(m *Machine) { m.SetSlowdown(1) })
+		return nil
+	}})
+}
+
 func TestStarvedProcessorsKeepCommitting(t *testing.T) {
 	forEachSeed(t, func(t *testing.T, seed uint64) {
-		const duration = 4 * time.Second
-		load := addSurge(keepFirstSites(newBookingLoad(t, duration), 3), 30, surgeStart, duration)
-		result := runWithoutReplyLimit(t, Scenario{Seed: seed, Workload: load, InjectFaults: func(_ context.Context, c *Cluster) error {
-			c.applyAt(0, func(m *Machine) { m.SetSlowdown(20) })
-			c.applyAt(duration+ReplyLimit, func(m *Machine) { m.SetSlowdown(1) })
-			return nil
-		}})
+		result := runStarvation(t, seed)
+		counts, last := result.Overall.Errors, result.Timeline[starvationDuration/time.Second-1]
+		// TestStarvedProcessorsReplyInTime covers the timeouts, after which the client closes its connection.
+		expected := bench.ErrorCounts{Overloaded: counts.Overloaded, TimedOut: counts.TimedOut, ClosedConnections: counts.ClosedConnections}
+		if counts != expected || last.WriteCount == 0 {
+			t.Errorf("the errors are %+v, and second %d has %d answered writes; expected no error reply but -OVERLOADED, and some writes", counts, last.Second, last.WriteCount)
+		}
+	})
+}
+
+func TestStarvedProcessorsReplyInTime(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		counts := runStarvation(t, seed).Overall.Errors
 		knownissue.ExpectFailure(t, func() error {
-			counts, last := result.Overall.Errors, result.Timeline[duration/time.Second-1]
-			if counts != (bench.ErrorCounts{Overloaded: counts.Overloaded}) || last.WriteCount == 0 {
-				return fmt.Errorf("the errors are %+v, and second %d has %d answered writes; expected only -OVERLOADED, and some writes", counts, last.Second, last.WriteCount)
+			if counts != (bench.ErrorCounts{Overloaded: counts.Overloaded}) {
+				return fmt.Errorf("the errors are %+v; expected only -OVERLOADED", counts)
 			}
 			return nil
 		})

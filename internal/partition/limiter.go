@@ -31,6 +31,11 @@ const (
 	baselineLimit = 8192
 	// Busy processors lower the limit to minLimit, since other partitions may be the cause. Slow links lower it further.
 	minLimit = 512
+	// A node whose backlogged connections wait over maxExcessLag for a turn needs its processors to refuse their commands.
+	// It admits only backlogLimit, so that the other connections still commit.
+	maxBacklogDelay, backlogLimit = maxExcessLag / 2, minLimit / 4
+	// reserveDivisor lowers the limit while a replica catches up. That replica also spends much of its processor on refusals.
+	reserveDivisor = 8
 	// These are the largest changes of the limit in one window. They are small because their effect shows a
 	// round trip later. The additive part equalizes the limits of the sites.
 	fastGrowth, slowGrowth, maxDecrease = 0.12, 0.02, 0.06
@@ -68,6 +73,9 @@ type limiter struct {
 	baseLag, excessLag time.Duration
 	// drainingPressure is the pressure below which a backlog drains fast enough.
 	drainingPressure float64
+	hasInputBacklog  bool
+	// catchUpLimit is zero, except while reserveCapacity lowers the limit.
+	catchUpLimit int
 }
 
 func (l *limiter) getLimit() int { return baselineLimit + l.limitOffset }
@@ -76,6 +84,12 @@ func (l *limiter) getLimit() int { return baselineLimit + l.limitOffset }
 func (l *limiter) getAvailableCost() int {
 	// Only slow links lower the limit below minLimit, so that decrease does not apply to localCost.
 	limit := min(max(l.getLimit(), min(l.getLimit()+l.localCost, minLimit)), l.slowStart.getLimit())
+	if l.hasInputBacklog {
+		limit = min(limit, backlogLimit)
+	}
+	if l.catchUpLimit > 0 {
+		limit = min(limit, l.catchUpLimit)
+	}
 	switch {
 	case !l.isBehind:
 		return limit - l.inFlightCost
@@ -88,6 +102,24 @@ func (l *limiter) getAvailableCost() int {
 func (l *limiter) getStepDelay() time.Duration { return l.lastStepEnd - l.catchUpTime }
 
 func (l *limiter) isOverloaded() bool { return l.lastStepEnd < l.overloadEnd }
+
+// recordInputBacklog takes the results of fiber.GetQueueDelay, and returns the wait of client connections. A backlog
+// delays no admitted write, so it counts only up to maxBacklogDelay.
+func (l *limiter) recordInputBacklog(queueDelay, backlogDelay time.Duration) time.Duration {
+	l.hasInputBacklog = backlogDelay > maxExcessLag
+	return max(queueDelay, min(backlogDelay, maxBacklogDelay))
+}
+
+// reserveCapacity lets a returning replica gain on saturated voters, whose processors are no slower than its own.
+// It affects only a partition that already refuses commands. See journal/replica-lags-under-overload.md.
+func (l *limiter) reserveCapacity(isShedding bool, state replica.ReturnState) {
+	switch {
+	case !isShedding || state == replica.ReturnNone:
+		l.catchUpLimit = 0
+	case l.catchUpLimit == 0 && state == replica.ReturnSaturated && l.isOverloaded():
+		l.catchUpLimit = max(l.getLimit(), minLimit) / reserveDivisor
+	}
+}
 
 // recordStep notes one step of the loop, and the wait of client connections at its end.
 func (l *limiter) recordStep(start, end time.Duration, hasLeftWork bool, queueDelay time.Duration) {

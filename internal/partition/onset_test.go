@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/router"
 )
 
@@ -13,6 +14,47 @@ func TestSuddenOverloadAdmitsNoWriteThatTimesOut(t *testing.T) {
 	m.runModel()
 	if highest := slices.Max(m.latencies[0]); highest > router.RequestTimeout {
 		t.Errorf("an admitted write takes %v, and so gets -UNKNOWN; expected at most %v", highest, router.RequestTimeout)
+	}
+}
+
+func TestOnlyPromptExecutionsRaiseTheInitialLimit(t *testing.T) {
+	for name, test := range map[string]struct {
+		peerDelay time.Duration
+		finish    func(*admission, int)
+		expected  int
+	}{
+		"executed":       {0, (*admission).finishRequest, baselineLimit},
+		"refused":        {0, (*admission).releaseCost, initialLimit},
+		"saturated peer": {targetSlowestStepDelay, (*admission).finishRequest, initialLimit},
+	} {
+		d := admissionDriver{peerDelays: [2]time.Duration{test.peerDelay, 0}}
+		d.runSteps(3*limiterWindow/2, 0, 0)
+		d.runSteps(time.Millisecond, 0, initialLimit)
+		if test.finish(&d.admission, initialLimit); d.getAvailableCost() != test.expected {
+			t.Errorf("%s: the available cost is %d; expected %d", name, d.getAvailableCost(), test.expected)
+		}
+		if d.runSteps(time.Minute, 0, 0); d.getAvailableCost() != initialLimit {
+			t.Errorf("%s: a minute later the available cost is %d; expected %d", name, d.getAvailableCost(), initialLimit)
+		}
+	}
+}
+
+func TestCapacityIsReservedOnlyWhileShedding(t *testing.T) {
+	l := limiter{overloadEnd: time.Second, limitOffset: minLimit - baselineLimit}
+	for _, step := range []struct {
+		isShedding bool
+		state      replica.ReturnState
+		expected   int
+	}{
+		{false, replica.ReturnSaturated, minLimit},
+		{true, replica.ReturnPending, minLimit},
+		{true, replica.ReturnSaturated, minLimit / reserveDivisor},
+		{true, replica.ReturnPending, minLimit / reserveDivisor},
+		{true, replica.ReturnNone, minLimit},
+	} {
+		if l.reserveCapacity(step.isShedding, step.state); l.getAvailableCost() != step.expected {
+			t.Errorf("after the step %+v the available cost is %d", step, l.getAvailableCost())
+		}
 	}
 }
 

@@ -175,6 +175,7 @@ func (p *Partition) runLoop(ctx context.Context) {
 			blockedTimer.Reset(blockedTimeout)
 			p.inbox.isBlocked.Store(false)
 			fiber.SetBatchingInterval(p.replica.SetBatchingInterval(fiber.MeasureBatchingInterval()))
+			p.admission.reserveCapacity(p.admission.isShedding(now.Monotonic), p.replica.GetReturnState())
 			p.expireDrain()
 			p.checkWatchdogs()
 			p.publishStatus()
@@ -232,7 +233,7 @@ func (p *Partition) runStep(batch *inputs) replica.Clock {
 	}
 	p.publishServing()
 	p.publishCoordination()
-	queueDelay := fiber.GetQueueDelay()
+	queueDelay := p.admission.recordInputBacklog(fiber.GetQueueDelay())
 	p.admission.recordStep(now.Monotonic, time.Since(p.start), p.replica.IsPaused(), queueDelay)
 	if lag, isKnown := p.replica.GetLag(); isKnown {
 		p.admission.recordLag(lag + queueDelay + p.admission.lastStepEnd - now.Monotonic)

@@ -31,7 +31,7 @@ func (s *slowStart) recordExecution(cost int) {
 // processors then wait for a failed site.
 func (s *slowStart) finishWindow(peakCost int, pressure float64) {
 	s.pressure = min(pressure, 1)
-	if highestOffset := float64(max(slowStartGain*peakCost-initialLimit, 0)); s.limitOffset > highestOffset {
+	if highestOffset := float64(max(slowStartGain*peakCost-initialLimit, 0)); s.limitOffset >= highestOffset {
 		s.limitOffset = max(highestOffset, s.previousOffset*(1-unusedDecrease))
 	} else {
 		s.limitOffset += fastGrowth * float64(s.getLimit()) * (1 - s.pressure)

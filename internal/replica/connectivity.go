@@ -16,6 +16,8 @@ type connectivity struct {
 	heard, connected, confirmed knowledge.SiteSet
 	delayed                     knowledge.SiteSet // see findDelayedSites
 	quorumAt, quorumLostAt      time.Duration     // when connected last was, and last was not, a majority
+	lastConnectedAt             [knowledge.MaxSites]time.Duration
+	returnDeadlines             [knowledge.MaxSites]time.Duration // see GetReturnState
 }
 
 func newConnectivity(site knowledge.Site, siteCount int, now time.Duration) connectivity {
@@ -26,6 +28,12 @@ func newConnectivity(site knowledge.Site, siteCount int, now time.Duration) conn
 func (c *connectivity) setSites(heard, connected knowledge.SiteSet, now time.Duration) (isChanged bool) {
 	if !connected.Has(c.site) || !heard.HasAll(connected) {
 		failInvariant("connected sites %b must include site %d, and be among the heard sites %b", connected, c.site, heard)
+	}
+	for site := range connected.All() {
+		if absence := now - c.lastConnectedAt[site]; !c.connected.Has(site) && absence > minReturnAbsence {
+			c.returnDeadlines[site] = max(c.returnDeadlines[site], now+min(returnFactor*absence, flapWindow))
+		}
+		c.lastConnectedAt[site] = now
 	}
 	isChanged = heard != c.heard || connected != c.connected
 	if c.heard, c.connected = heard, connected; c.hasQuorum() {

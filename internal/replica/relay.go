@@ -20,7 +20,7 @@ func (r *Replica) selectSources(e *epoch, relay knowledge.Site) knowledge.SiteSe
 			continue
 		}
 		hasRestarted := r.links.connected.Has(source) && r.peers[source].header.member != member
-		if !hasRestarted && !r.isLate(source) {
+		if !hasRestarted && (!r.isLate(source) || r.isDelayingInput(source)) {
 			continue
 		}
 		nearest, isFound := r.findRelay(source)
