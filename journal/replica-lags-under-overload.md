@@ -1,6 +1,6 @@
 # A returning replica does not catch up while its processor is overloaded
 
-**Found** by a model that tested the cluster under load. It is open.
+**Found** by a model that tested the cluster under load.
 
 **Symptom.** In the node simulation, five sites with one core each get about three times the load that they can serve. One is paused for 12 s.
 In two of two seeds it was not ready in the 54 s until the overload ended. No answer was wrong, but its clients timed out for the first 10 s or more.
@@ -16,6 +16,15 @@ A real snapshot takes minutes and empties the row table, so this was dropped. Th
 
 Letting its loop run for 100 ms between yields did not help either, in three of three seeds.
 
-**Untried.** The voters could leave some capacity while a connected replica catches up, but a slow site would then slow all others.
+**Second cause.** An account of the simulated processor explained the first 10 s: the node only read from its peers. They looked late or silent because it was slow,
+so it asked for relays, and got 14 MB of copies beside 8.5 MB of data. Its lag grew from 8 to 17 s.
 
-**Test.** `nodesim.TestPausedSiteCatchesUpUnderOverload` is expected to fail.
+**Fix.** A saturated replica that does not vote asks for no relay of a running site, unless that has been disconnected for 10 s. The lag then peaked at 11 s, and fell by 0.06 s a second.
+So saturated voters that already refuse commands now admit an eighth of their limit while such a replica is far behind, until it votes. It then voted 13 to 14 s after the pause, in four of four seeds.
+A site that is slow by itself must not throttle the others, so this lasts at most three times the replica's absence, and at most a minute.
+
+The first version ended the reserve whenever the saturated replica was briefly silent, and requested relays after 1.25 s. Two of four seeds then took 19 s.
+
+**Cost.** During the catch-up the cluster answered about 300 writes a second instead of 1,150. Without overload nothing changes.
+
+**Tests.** `nodesim.TestPausedSiteCatchesUpUnderOverload` and `partition.TestCapacityIsReservedOnlyWhileShedding`.

@@ -1,6 +1,6 @@
 # Severe CPU overload gives `-UNKNOWN`, and then no commits
 
-Open. A model that checked clients' records found it with seven nodes on two CPUs, each of which got 32,000 `SET`s a second.
+A model that checked clients' records found it with seven nodes on two CPUs, each of which got 32,000 `SET`s a second.
 Of 4.5 million replies, about 5,000 were `-UNKNOWN`, and 100 to 5,500 `-NOQUORUM`. No write is lost and no answer is wrong. There are two causes.
 
 ## The onset
@@ -10,18 +10,39 @@ Each site had admitted about 4,200 writes before the first of its peers' writes 
 
 | Limit at rest | The finder's script | A healthy model that steps to 47,000 writes a second |
 | --- | --- | --- |
-| 8,192 (kept) | Fails 2 of 2 | No refusal |
+| 8,192 | Fails 2 of 2 | No refusal |
 | 3,072, 2,560, 2,304 or 1,536 | Not run | Refuses about half of the first two seconds' writes |
 | 2,048 or 1,024 | Passes 3 of 3 each | Not run |
 
-A lower limit thus trades unknown outcomes on starved machines for refusals at the start of each sale on healthy ones. It also only moves the threshold.
-A fix needs the capacity before the load arrives, for example from the measured CPU time of a write and the CPU that the node gets. That was not built.
+A lower limit alone thus refuses the start of each sale on healthy machines, because it grows by at most a quarter in 50 ms.
 
-Test: `partition.TestSuddenOverloadAdmitsNoWriteThatTimesOut`.
+The fix is a second limit, as in TCP's slow start. It begins at 2,048, and each unit that is executed while no voter has a delay adds six. A healthy cluster is past 8,192 after one
+round trip, and a starved one stays near 2,048. The script passes. In the model with a capacity of 500 writes a second, the slowest write fell from 5.9 to 1.6 s.
 
-## More commands than a node can refuse
+A burst above 2,048 units on an idle partition takes one more round trip. The model's p99 at twice the capacity rose from 345 to 356 ms, above its test's bound, so the
+[weight of the lag](overload-lag.md#oscillation-under-overload) rose from 2.5 to 3. The model's tests have little margin: the seven other pairs of gain and weight that I ran
+each missed a bound by up to 7%.
 
-A connection's commands must be read and answered in order. If they arrive faster than that, each is too old to start when it is read.
-With processors 20 times slower, the simulator then commits nothing, and replies take over 4 s. Only closing connections would shed such load, which loses the replies to executed writes.
+Every site may still start 2,048 units at once, so replicas that execute fewer than about 6,000 a second can time those out. A lower start would refuse a moderate load during a failover, in which nothing finishes.
 
-Test: `nodesim.TestStarvedProcessorsKeepCommitting`.
+Tests: `partition.TestSuddenOverloadAdmitsNoWriteThatTimesOut` and `TestOnlyPromptExecutionsRaiseTheInitialLimit`.
+
+## More commands than a node can read
+
+With processors 20 times slower, the simulator committed nothing after the first second. A node spent 95% of its time reading, 32 KiB for each connection in turn, so a round took 1.4 to 1.8 s.
+Even a connection with a single command waited that long, and admission counted the wait as lag and started nothing.
+
+Connections whose input is over 400 ms old now take their turns in half of the run time. While they wait over 600 ms, admission allows 128 units instead of none.
+
+| Slowdown | Writes of the third second of overload, and timeouts in all: before | After, with 64 units |
+| --- | --- | --- |
+| 5 | 1,672; 0 | 1,702; 0 |
+| 8 | 531; 0 | 166; 0 |
+| 12 | 0; 4 | 146; 8 |
+| 14 | 0; 6,481 | 81; 2,010 |
+| 20 | 0; 63,324 | About 76; 17,800 |
+
+The second row is the cost. Test: `nodesim.TestStarvedProcessorsKeepCommitting`.
+
+The late replies remain. A connection's commands must be read in order, and at a slowdown of 20 a node that did little else had not read 3 s of input after 7 s.
+Only closing connections would shed such load, which loses the replies to executed writes. `nodesim.TestStarvedProcessorsReplyInTime` is expected to fail.
