@@ -15,13 +15,13 @@ import (
 )
 
 // runNodeScript runs a script of the directory node with the arguments library, host and port.
-func runNodeScript(t *testing.T, script, library, address string, arguments ...string) {
+func runNodeScript(t *testing.T, script, library, address string, arguments ...string) string {
 	t.Helper()
 	if _, err := os.Stat("node_modules"); err != nil {
 		t.Skip("ioredis and node-redis are not installed: run 'npm ci' in test/clients")
 	}
 	host, port, _ := net.SplitHostPort(address)
-	runProgram(t, "", "node", append([]string{"node/" + script, library, host, port}, arguments...)...)
+	return runProgram(t, "", "node", append([]string{"node/" + script, library, host, port}, arguments...)...)
 }
 
 func runNodeClients(t *testing.T, script, address string, arguments ...string) {
