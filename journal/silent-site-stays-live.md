@@ -9,13 +9,15 @@
 **Fix.** Both additions are undone. So is the rule that held back proposals while a majority depended on them. The parts of a long message still count as arrivals,
 as in 387382e, but each must again follow the previous one within 200 ms instead of a round.
 
-**Cost.** A site that keeps pausing for longer is excluded and admitted in turn, with the growing hold-down. A pause of 200 to 300 ms starts a ballot that
-ends after the site's return, so it causes an epoch with the same voters. Other sites' operations in the simulator, as mean / p99 in floors:
+A site that paused for 200 ms each second then caused an epoch with the same voters each second, since it returned during the ballot's first phase.
+Such a ballot is now withdrawn. `TestStutterAtSingaporeKeepsOtherSitesNearFloor` fails without that.
+
+**Cost.** A site that keeps pausing for longer is excluded and admitted in turn, with the growing hold-down. Other sites' operations in the simulator, as mean / p99 in floors:
 
 | Pauses | Before, writes once `auto` had switched | Now, the first 14 s | Slowest now |
 | --- | --- | --- | --- |
 | Tokyo, 500 ms in 2 s | 1.03 / 1.30 | 1.11 / 2.10 | 263 ms |
-| Ireland, 200 ms in 1 s | 1.04 / 1.54 | 1.06 / 1.77 | 284 ms |
+| Ireland, 200 ms in 1 s | 1.04 / 1.54 | 1.05 / 1.75 | 284 ms |
 | Oregon, 1 s in 4 s | 1.07 / 1.56 | 1.14 / 2.26 | 305 ms |
 
 A retransmission on a link with a round trip above 175 ms can again make that link count as cut for a moment.

@@ -58,6 +58,14 @@ type instance struct {
 	inconclusiveBallot paxos.Ballot
 }
 
+// withdrawBallot ends this replica's ballot if it is in its first phase. The next one may start at once.
+func (in *instance) withdrawBallot() {
+	if in.proposer != nil {
+		in.proposer, in.isActive = nil, false
+		in.ballotCount--
+	}
+}
+
 func (r *Replica) isDecided(e *epoch, topic topic) bool {
 	if topic == topicSeal {
 		return e.seal != nil
@@ -108,7 +116,9 @@ func (r *Replica) handlePaxosMessage(from knowledge.Site, message *paxosMessage)
 	}
 	in := &e.instances[message.topic]
 	in.highestRound = max(in.highestRound, message.ballot.Round)
-	in.isActive, in.activeAt = true, r.now.Monotonic
+	if message.kind != kindPromise || in.isActive { // A late promise does not revive a withdrawn ballot.
+		in.isActive, in.activeAt = true, r.now.Monotonic
+	}
 	reply := paxosMessage{epoch: e.number, topic: message.topic, kind: kindRefusal, ballot: in.acceptor.Promised}
 	switch message.kind {
 	case kindPrepare:

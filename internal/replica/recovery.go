@@ -51,6 +51,9 @@ func (r *Replica) startNeededBallots() {
 		needsNext = len(latest.instances[topicNext].acceptor.Accepted.Value) > 0
 	}
 	if len(unsealed) == 0 && !needsNext {
+		if r.reconfiguration.isWaiting { // A silent site has returned, so the successor would change nothing.
+			latest.instances[topicNext].withdrawBallot()
+		}
 		r.reconfiguration.endWait()
 		return
 	}
@@ -164,12 +167,12 @@ func (e *epoch) canCommitWithout(failed knowledge.SiteSet) bool {
 }
 
 // getRank returns the number of connected sites whose turn to start a ballot comes before this replica's:
-// voters of the latest epoch first, then in the order of succession.
+// voters of the latest epoch that stay first, then in the order of succession. A leaving site is often slow.
 func (r *Replica) getRank() int {
-	configuration := r.epochs.getLatest().configuration
-	isVoter, rank := configuration.hasVoter(r.site, r.identity.member), 0
+	configuration, leaving := r.epochs.getLatest().configuration, r.getDrainingSites()
+	isVoter, rank := configuration.hasVoter(r.site, r.identity.member) && !leaving.Has(r.site), 0
 	for site := range r.getQuorateSites().Without(r.site).All() {
-		isPeerVoter := configuration.hasVoter(site, r.peers[site].header.member)
+		isPeerVoter := configuration.hasVoter(site, r.peers[site].header.member) && !leaving.Has(site)
 		if isPeerVoter && !isVoter || isPeerVoter == isVoter && configuration.getSuccessionIndex(site) < configuration.getSuccessionIndex(r.site) {
 			rank++
 		}

@@ -108,10 +108,7 @@ func checkStutter(t testing.TB, s stutter) (highestMean, highestP99 float64) {
 		mean, p99 := s.checkLatencies(t, kind, excludeSite(operations, s.site))
 		highestMean, highestP99 = max(highestMean, mean), max(highestP99, p99)
 	}
-	// A pause that reaches the silence timeout can start a ballot, which ends after the site has returned.
-	if latest := c.GetNode(s.site).GetStatus().Configuration; latest.Scheme.Live != c.GetSites() {
-		t.Errorf("%v: sites %b are live; expected all", s, latest.Scheme.Live)
-	} else if s.pause < c.options.Limits.SilenceTimeout && latest.Epoch != epoch {
+	if latest := c.GetNode(s.site).GetStatus().Configuration; latest.Epoch != epoch {
 		t.Errorf("%v: epoch %d follows %d (%s); expected no further change", s, latest.Epoch, epoch, latest.Reason)
 	}
 	return highestMean, highestP99
