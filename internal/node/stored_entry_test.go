@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
 
@@ -71,4 +72,13 @@ func TestStoredEntryMustBeUniqueAndValid(t *testing.T) {
 
 	storeFirstEntry(t, fileSystem, buildSiteFile("/data/SITE", "tokyo", "milan", "oregon"))
 	expectResult("2 of its data directories")
+}
+
+func TestRemovedNodeFindsUnrelatedDataDirectory(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	storeFirstEntry(t, fileSystem, buildSiteFile("/mnt/disk/onetrip", "tokyo", "milan", "oregon"))
+	knownissue.ExpectFailure(t, func() error {
+		_, _, err := FindEntry(fileSystem, buildSiteFile("/data/NODE", "osaka", "milan", "oregon"), "tokyo-0")
+		return err
+	})
 }
