@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,23 +35,27 @@ func (r *Replica) GetStampMargin(lead time.Duration) time.Duration {
 	if e == nil || peers == 0 {
 		return 0
 	}
-	transit, tailDelay := r.estimateProposalTransit(e, peers)
-	tailDelay = max(tailDelay, r.getBusyRequestAge()-2*transit)
-	return min(max(transit-lead, 0)+tailDelay+stampJitterAllowance, r.computeStampMarginLimit(e, peers))
+	s, voters := e.getStream(r.site, mainLane), cmp.Or(peers&e.configuration.Scheme.Live, peers)
+	transits, tailDelay, longestRoundTrip := make([]time.Duration, 0, knowledge.MaxSites), r.stallMeter.GetStalls().Tail, time.Duration(0)
+	for site := range voters.All() {
+		delay := &r.peers[site].delay
+		transits = append(transits, r.estimateProposalTransit(s.origin, site))
+		tailDelay, longestRoundTrip = max(tailDelay, delay.GetTailDelay()), max(longestRoundTrip, delay.GetRoundTrip())
+	}
+	farthestTransit := slices.Max(transits)
+	allowance := max(tailDelay, r.getBusyRequestAge()-2*farthestTransit) + stampJitterAllowance
+	quorumMargin := max(selectRoundTrip(transits, s.role.Requirement, r.getMajority())-lead, 0) + allowance
+	// The farthest voter is needed only if nearer ones fail, so it must not make a deadline over a round trip late.
+	failoverMargin := min(farthestTransit-lead+allowance, longestRoundTrip-2*lead-stampJitterAllowance)
+	return min(max(quorumMargin, failoverMargin), r.computeStampMarginLimit(e, peers))
 }
 
-// estimateProposalTransit returns the usual delay of this site's proposals to the farthest voter among peers, and how much
-// longer they have recently taken. A majority needs that voter as soon as a nearer one fails.
-func (r *Replica) estimateProposalTransit(e *epoch, peers knowledge.SiteSet) (transit, tailDelay time.Duration) {
-	origin, tailDelay := e.getStream(r.site, mainLane).origin, r.stallMeter.GetStalls().Tail
-	for site := range (peers & e.configuration.Scheme.Live).All() {
-		delay := r.getOutboundTransit(site) + r.cadence.convertSlack(r.cadence.slacks[site].request)
-		if origin != r.site {
-			delay = r.getOutboundTransit(origin) + r.getTransit(origin, site)
-		}
-		transit, tailDelay = max(transit, delay), max(tailDelay, r.peers[site].delay.GetTailDelay())
+// estimateProposalTransit returns the usual delay to voter of a proposal that origin issues for this site.
+func (r *Replica) estimateProposalTransit(origin, voter knowledge.Site) time.Duration {
+	if origin != r.site {
+		return r.getOutboundTransit(origin) + r.getTransit(origin, voter)
 	}
-	return transit, tailDelay
+	return r.getOutboundTransit(voter) + r.cadence.convertSlack(r.cadence.slacks[voter].request)
 }
 
 // getOutboundTransit bounds the clock error in the transit to a peer by the round trip, which has none.

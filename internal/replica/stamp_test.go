@@ -164,6 +164,27 @@ func TestStampMarginCountsTheTransitOnce(t *testing.T) {
 	}
 }
 
+func TestJitterOfTheFarthestVoterKeepsADeadlineWithinOneRoundTrip(t *testing.T) {
+	const siteCount, lead, jitter, longestRoundTrip = 7, 76 * time.Millisecond, 30 * time.Millisecond, 224 * time.Millisecond
+	options := buildTestOptions(0, &logMachine{}, new(uint64))
+	options.SiteCount = siteCount
+	r, err := New(options, Clock{}, Checkpoint{}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	template := scheme.Scheme{Roles: make([]scheme.Role, siteCount)}
+	r.links.connected = knowledge.NewFullSiteSet(siteCount)
+	r.epochs.retained = []*epoch{newEpoch(&Configuration{Epoch: 1, Plan: Plan{Scheme: template.DeriveFallback(r.links.connected)}})}
+	for index, milliseconds := range []time.Duration{61, 68, 152, 160, 173, 224} {
+		r.peers[index+1].delay.AddTransit(0, milliseconds*time.Millisecond)
+		r.peers[index+1].delay.AddTransit(0, milliseconds*time.Millisecond+jitter)
+		r.peers[index+1].header.connected = r.links.connected
+	}
+	if margin := r.GetStampMargin(lead); margin <= jitter || 2*lead+margin >= longestRoundTrip {
+		t.Errorf("the margin is %v; expected between %v and %v", margin, jitter, longestRoundTrip-2*lead)
+	}
+}
+
 func TestStampIsJudgedAtItsArrival(t *testing.T) {
 	a, b, _ := startNodes(t, buildTestPlan(false))
 	machine := &stampingMachine{StateMachine: b.executor.machine}
