@@ -18,7 +18,9 @@ A scheme that needs more than a majority takes its margin from the last acceptor
 The upper end is now raised only to the expected arrival at the farthest voter, plus 10 ms and the measured jitter. The earlier margin remains as a limit.
 The estimate includes two delays that the attempts below did not model. A link with slack sends up to 15 ms late. A distant voter also delays its redundant vote by up to 25 ms, so a stamp is now judged when it arrives.
 
-On ring7, no hold is confirmed one round trip to its site's farthest peer after its deadline: 0 of 560 over 20 seeds, against 28 of 28 before. The original case confirms 0 of 5 holds.
+The first version let 12 ms of jitter push Singapore beyond its longest round trip, which one seed showed. The part for the farthest voter, which only a failover needs, is now capped below that.
+
+On ring7, no hold is confirmed one round trip to its site's farthest peer after its deadline: 0 of 1,120 over 40 seeds, against 28 of 28 before. The original case confirms 0 of 5 holds.
 
 ## What remains
 
@@ -34,9 +36,9 @@ Both raised the upper end only to the expected arrival at an acceptor, plus abou
 | The last of the nearest alternative (c140579) | The other sites rejected, and a failover needs their votes. `TestFault11MinorityRefusesUntilPartitionHeals` failed with a write of over 1 s. Runs without faults had shown about 20 times the rejections, but no more retries |
 | The farthest connected site (8417530) | That test passed 16 seeds. `TestLeaderWithQueuedMessagesIsReplaced` failed 4 of 20 runs, against 0 of 20, with writes of about 700 ms as a site rejoined. The cause was not traced |
 
-With the present margin, the second test passes seeds 1 to 20.
+With the present margin, the first test passes seeds 1 to 40, and the second 1 to 20. The first failed 2 of 60 seeds before any change of the margin.
 
 ## Tests
 
-`TestHoldIsNotConfirmedOneRoundTripAfterItsDeadline`, `TestStampMarginCountsTheTransitOnce`, `TestStampIsJudgedAtItsArrival` and `TestStampCoversAQuorumBeyondTheMedianPeer`.
+`TestHoldIsNotConfirmedOneRoundTripAfterItsDeadline`, `TestStampMarginCountsTheTransitOnce`, `TestJitterOfTheFarthestVoterKeepsADeadlineWithinOneRoundTrip`, `TestStampIsJudgedAtItsArrival` and `TestStampCoversAQuorumBeyondTheMedianPeer`.
 `TestRelativeDeadlineIsAtMostOneRoundTripLate` requires no margin at all, and is expected to fail.
