@@ -22,6 +22,7 @@ Founding new clusters at phase 2, and refusing clients at phase 0, would keep th
 ## Cost
 
 Once, after the upgrade, all partitions of such a cluster wait for the one with slot 0. A node that starts with an empty disk in that period does not wait, but has to install a snapshot before it serves.
+A restarted import refuses the pending holds that its first run stored, like any others, as a model that tested the operator's tools showed. Deleting them first would keep the counts right, but show their seats as free meanwhile.
 
 ## Test
 
