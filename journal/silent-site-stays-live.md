@@ -25,3 +25,7 @@ A retransmission on a link with a round trip above 175 ms can again make that li
 **Tests.** `sim.TestRecurringStallsDoNotExtendSilenceTimeout` and `TestLongRoundTripDoesNotExtendSilenceTimeout`.
 `TestStutterCostsNoMoreThanAnyMajority` had required that those three patterns cause no epoch. They moved to `TestSiteWithLongPausesLeavesAndCostsNoMoreThanCrash`, and
 pauses of 160 ms took their place under the same bounds.
+
+**Not solved.** In about a third of the seeds of `nodesim.TestStutterAtSingaporeKeepsBookingsElsewhereNearFloor`, the first pauses raise the probes' median round trip to Singapore.
+The first scheme then costs 5% more, until the next switch. The mean is up to 1.074 floors instead of 1.06, against a limit of 1.08. Neither subtracting stalls from the jitter
+nor counting a burst of replies once changed that.
