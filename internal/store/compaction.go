@@ -1,9 +1,7 @@
 package store
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"runtime"
 	"slices"
 	"sync"
@@ -26,10 +24,6 @@ const (
 	minSublevels = 4
 	// maxSublevels is the depth at which writes wait for a compaction.
 	maxSublevels = 4 * maxDeferredSublevels
-	// minReclaimedBytes is the size of the smallest store that is compacted for its tombstones.
-	minReclaimedBytes = 128 << 20
-	// garbageSampleCount rows are read to estimate the share of a store's bytes that are deleted.
-	garbageSampleCount = 16
 )
 
 // yieldInterval bounds the yields of a compaction, since each can wake a thread.
@@ -45,6 +39,8 @@ type compactionScheduler struct {
 	worker   sync.WaitGroup
 	// isReclaiming is set during a compaction of all levels.
 	isReclaiming atomic.Bool
+	// sample, unless it is nil, made no compaction due. Compactions add no garbage, so it serves until the next ingestion.
+	sample atomic.Pointer[garbageSample]
 
 	writePacer, deletionPacer pacer
 	writtenBytes              uint64 // by the running compaction
@@ -87,57 +83,6 @@ func (c *compactionScheduler) runWorker(database *pebble.DB) {
 			return
 		}
 	}
-}
-
-// computeGarbageDebt reaches 1 when tombstones hide half of the rows and a third of the bytes, which neither the depth
-// nor the size of level 0 shows. It omits the tombstones that are newer than a snapshot, since a compaction would keep their rows.
-func (c *compactionScheduler) computeGarbageDebt(database *pebble.DB, tables []pebble.SSTableInfo) compactionDebt {
-	if sumTableBytes(tables) < minReclaimedBytes {
-		return 0
-	}
-	var entryCount, tombstoneCount uint64
-	snapshots := database.Metrics().Snapshots
-	for index := range tables {
-		statistics := &tables[index].TableStats
-		if statistics.NumEntries == 0 { // Pebble loads them in the background.
-			return 0
-		}
-		entryCount += statistics.NumEntries
-		if snapshots.Count == 0 || tables[index].LargestSeqNum < snapshots.EarliestSeqNum {
-			tombstoneCount += statistics.NumDeletions
-		}
-	}
-	debt := 2 * compactionDebt(tombstoneCount) / compactionDebt(max(entryCount-tombstoneCount, tombstoneCount, 1))
-	if debt < 1 {
-		return debt
-	}
-	return min(debt, 3*compactionDebt(c.countDeletedSamples(database, tables))/garbageSampleCount)
-}
-
-// countDeletedSamples selects tables in proportion to their sizes, and reads the last row of each. That row filled
-// its table, so it too is selected in proportion to its size.
-func (c *compactionScheduler) countDeletedSamples(database *pebble.DB, tables []pebble.SSTableInfo) (deletedCount uint64) {
-	var offset uint64
-	stride := sumTableBytes(tables) / garbageSampleCount
-	for index := range tables {
-		table := &tables[index]
-		sampleCount := (offset+table.Size)/stride - offset/stride
-		if offset += table.Size; sampleCount == 0 {
-			continue
-		}
-		key := table.Largest.UserKey
-		if bytes.Equal(key, headerKey) {
-			key = table.Smallest.UserKey
-		}
-		_, closer, err := database.Get(key)
-		if errors.Is(err, pebble.ErrNotFound) {
-			deletedCount += sampleCount
-			continue
-		}
-		c.store.stopOnError(err)
-		c.store.stopOnError(closer.Close())
-	}
-	return deletedCount
 }
 
 // reclaimGarbage requests manual compactions, because Pebble picks none for a level 0 below minSublevels.

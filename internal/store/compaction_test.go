@@ -109,6 +109,54 @@ func TestDeletedLongValuesReleaseTheirDiskSpace(t *testing.T) {
 	}
 }
 
+// waitForReclamation requests no check, since no flush may follow.
+func waitForReclamation(t *testing.T, s Store) {
+	g := s.(*pebbleStore).acquireCurrent()
+	defer g.releaseReference()
+	testutil.WaitUntil(t, "the tables hold no long value", func() bool { return g.database.Metrics().Total().TablesSize < longValueBytes })
+}
+
+// buildOverwrites returns writes of value to the rows of openStoreOfLongValues.
+func buildOverwrites(value []byte) (writes []Write) {
+	for index := range longValueCount {
+		writes = append(writes, Write{Key: formatKey(index), Value: value})
+	}
+	return writes
+}
+
+func TestOverwrittenLongValuesReleaseTheirDiskSpace(t *testing.T) {
+	s, _ := openStoreOfLongValues(t)
+	s.Apply(buildOverwrites([]byte("short")), nil)
+	s.Flush()
+	waitForReclamation(t, s)
+	if keys := listKeys(s, nil, nil); len(keys) != longValueCount {
+		t.Errorf("the store has %d keys, expected %d", len(keys), longValueCount)
+	}
+}
+
+func TestLongValuesDeletedAmongShortRowsReleaseTheirDiskSpace(t *testing.T) {
+	s, writes := openStoreOfLongValues(t)
+	for index := range 20 * longValueCount {
+		writes = append(writes, Write{Key: formatKey(index) + ":short"})
+	}
+	s.Apply(writes, nil)
+	s.Flush()
+	waitForReclamation(t, s)
+}
+
+func TestClosedSnapshotReleasesTheDiskSpaceOfItsRows(t *testing.T) {
+	s, _ := openStoreOfLongValues(t)
+	snapshot := s.NewSnapshot()
+	requireNoGarbageDebt(t, s, buildOverwrites([]byte("short")))
+	snapshot.Close()
+	waitForReclamation(t, s)
+}
+
+func TestOverwritesOfTheSameLengthAreNoGarbageDebt(t *testing.T) {
+	s, _ := openStoreOfLongValues(t)
+	requireNoGarbageDebt(t, s, buildOverwrites(make([]byte, longValueBytes)))
+}
+
 // requireNoGarbageDebt flushes deletions, and fails if they make a compaction due.
 func requireNoGarbageDebt(t *testing.T, s Store, deletions []Write) {
 	s.Apply(deletions, nil)

@@ -49,5 +49,6 @@ func (s *pebbleSnapshot) Scan(from, to []byte, visit func(key, value []byte) boo
 
 func (s *pebbleSnapshot) Close() {
 	s.generation.store.stopOnError(s.snapshot.Close())
+	s.generation.scheduler.recheckGarbage()
 	s.generation.releaseReference()
 }
