@@ -64,13 +64,13 @@ func (c *compactionScheduler) runWorker(database *pebble.DB) {
 	defer cancel()
 	for isCompacting := false; ; {
 		levels := c.listTables(database)
-		garbageDebt := c.computeGarbageDebt(database, slices.Concat(levels...))
-		debt := max(c.computeDebt(database), garbageDebt)
+		manualDebt := max(c.computeGarbageDebt(database, slices.Concat(levels...)), c.store.options.Cache.computeIsolationDebt(levels[0]))
+		debt := max(c.computeDebt(database), manualDebt)
 		c.writePacer.bytesPerSecond.Store(debt.computeRate())
 		c.deletionPacer.bytesPerSecond.Store(deletionSpeedup * debt.computeRate())
 		if !isCompacting {
 			c.spans.splitSpans(levels[lastLevel])
-			if garbageDebt >= 1 && !c.isReclaiming.Swap(true) {
+			if manualDebt >= 1 && !c.isReclaiming.Swap(true) {
 				c.worker.Go(func() { c.reclaimGarbage(ctx, database) })
 			}
 			isCompacting = (debt >= 1 || c.isReclaiming.Load()) && database.Schedule(c)

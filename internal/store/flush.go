@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"hash/maphash"
 	"slices"
 
@@ -22,6 +23,7 @@ type flush struct {
 }
 
 func (f *flush) writeRuns(runs []*run) error {
+	isolatedLength := f.generation.store.options.Cache.getIsolatedLength()
 	for merger := newRunMerger(runs, nil); merger.nextKey != nil; {
 		key, value, exists := merger.popRow()
 		isIndexRow := isIndexKey(f.generation.store, key[1:])
@@ -31,11 +33,22 @@ func (f *flush) writeRuns(runs []*run) error {
 		if !isIndexRow && f.ingestionID != "" {
 			f.hashes = append(f.hashes, maphash.Bytes(filterSeed, key[1:]))
 		}
-		if err := f.addRow(key, value, exists); err != nil {
+		addRow := f.addRow
+		if len(value) >= isolatedLength {
+			addRow = f.addIsolatedRow
+		}
+		if err := addRow(key, value, exists); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (f *flush) addIsolatedRow(key, value []byte, exists bool) error {
+	if err := f.closeTable(); err != nil {
+		return err
+	}
+	return errors.Join(f.addRow(key, value, exists), f.closeTable())
 }
 
 // isKnownAbsent reports true only if Pebble has no row of key, whose tombstone is then needless. Keys must ascend.

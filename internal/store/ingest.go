@@ -159,7 +159,8 @@ func (g *generation) ingestRunsLocked() error {
 	if len(runs) == 0 {
 		return nil
 	}
-	for g.countSublevels() >= maxSublevels {
+	for g.countSublevels() >= maxSublevels || g.exceedsPinnedLimit(runs) {
+		g.scheduler.requestCheck()
 		time.Sleep(stallPollInterval)
 	}
 	writer := flush{tableWriter: tableWriter{generation: g}}

@@ -2,12 +2,15 @@ package store
 
 import (
 	"bytes"
-	"fmt"
+	"maps"
+	"math/rand/v2"
+	"strings"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/diskfile/disktest"
-	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
 
@@ -63,10 +66,51 @@ func TestScanOfLongRowsHoldsFewBlocks(t *testing.T) {
 	iterator.First()
 	blockBytes := iterator.Stats().InternalStats.BlockBytes
 	testutil.RequireNoError(t, iterator.Close())
-	knownissue.ExpectFailure(t, func() error {
-		if blockBytes > maxBlockBytes {
-			return fmt.Errorf("an iterator loads %d bytes for its first row, expected at most %d", blockBytes, maxBlockBytes)
+	if blockBytes > maxBlockBytes {
+		t.Errorf("an iterator loads %d bytes for its first row, expected at most %d", blockBytes, maxBlockBytes)
+	}
+}
+
+// The tables of the short rows put the long ones in different sublevels, although no long row has two versions there.
+func TestScanOfLongRowsAmongShortOnesHoldsFewBlocks(t *testing.T) {
+	s, model, random := openEvictedStore(t, disktest.New(1)), map[string][]byte{}, rand.New(rand.NewPCG(1, 1))
+	g := s.(*pebbleStore).acquireCurrent()
+	defer g.releaseReference()
+	for version := range byte(eagerSublevels) {
+		writes := make([]Write, 10)
+		for index, keyIndex := range random.Perm(100)[:len(writes)] {
+			writes[index] = Write{Key: buildOrderKey(keyIndex), Value: []byte{version}}
 		}
-		return nil
+		writes[0].Value = bytes.Repeat([]byte{version}, command.MaxValueBytes)
+		for _, write := range writes {
+			model[write.Key] = write.Value
+		}
+		s.Apply(writes, nil)
+		s.Flush()
+		if pinnedBytes, _ := g.store.options.Cache.measureIsolatedRows(g.scheduler.listTables(g.database)[0]); pinnedBytes > minPinnedLimitBytes {
+			t.Fatalf("an iterator can hold %d bytes after flush %d, expected at most %d", pinnedBytes, version, minPinnedLimitBytes)
+		}
+	}
+	actual := map[string][]byte{}
+	s.Scan(nil, nil, func(key, value []byte) bool {
+		actual[string(key)] = bytes.Clone(value)
+		return true
 	})
+	if !maps.EqualFunc(actual, model, bytes.Equal) {
+		t.Errorf("the %d stored rows differ from the %d written ones", len(actual), len(model))
+	}
+}
+
+func TestIsolatedRowsCountOnceForEachSublevel(t *testing.T) {
+	for keyRanges, expectedCount := range map[string]uint64{"": 0, "az az": 0, "bb aa cc": 1, "aa aa bb": 2, "aa ac bb": 2, "aa bd cc ee": 2, "cc ac bb bd dd": 3} {
+		var tables []pebble.SSTableInfo
+		for keyRange := range strings.FieldsSeq(keyRanges) {
+			var table pebble.SSTableInfo
+			table.Smallest.UserKey, table.Largest.UserKey, table.Size = []byte(keyRange[:1]), []byte(keyRange[1:]), command.MaxValueBytes
+			tables = append(tables, table)
+		}
+		if pinnedBytes, _ := newTestCache(t, 1).measureIsolatedRows(tables); pinnedBytes != expectedCount*command.MaxValueBytes {
+			t.Errorf("an iterator holds %d bytes of the tables %q, expected %d MiB", pinnedBytes, keyRanges, expectedCount)
+		}
+	}
 }
