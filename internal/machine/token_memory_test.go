@@ -1,11 +1,8 @@
 package machine
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/vurelia/onetrip/internal/knownissue"
 )
 
 func TestTokenIndexStaysWithinCacheBytes(t *testing.T) {
@@ -18,10 +15,18 @@ func TestTokenIndexStaysWithinCacheBytes(t *testing.T) {
 		d.applyBatch()
 	}
 	flushAndWait(d.Machine)
-	knownissue.ExpectFailure(t, func() error {
+	checkIndex := func(stage string) {
 		if usedBytes := d.GetStoreStatistics().MemoryBytes; usedBytes > cacheBytes {
-			return fmt.Errorf("%d tokens take %d bytes of memory; expected at most the cache's %d", batchCount*batchSize, usedBytes, cacheBytes)
+			t.Errorf("%d tokens take %d bytes of memory after %s; expected at most the cache's %d", batchCount*batchSize, usedBytes, stage, cacheBytes)
 		}
-		return nil
-	})
+		for index := 0; index < batchCount*batchSize; index += 17 {
+			d.useToken(index, time.Hour) // It must repeat the model's reply.
+		}
+		d.applyBatch()
+	}
+	checkIndex("a flush")
+	d.crashDuringFlush(0, 50)
+	checkIndex("a crash")
+	d.transferState(d.applyBatch)
+	checkIndex("a transfer")
 }

@@ -49,7 +49,7 @@ func OpenWithTokens(directory string, options Options) (*TokenStore, []byte, err
 	s.mayHaveLegacyTokens.Store(command.HasLegacyTokens(scanner))
 	var tokens *tokentable.Table
 	if err = scanErr; err == nil {
-		tokens, err = tokentable.Open(s.options.FileSystem, s.getPath(s.state.generation.getName()), s.scanCurrent)
+		tokens, err = tokentable.Open(s.options.FileSystem, s.getPath(s.state.generation.getName()), s.getIndexLimit(0), s.scanCurrent)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("open store %s: %w", directory, errors.Join(s.recordDamage(err), rows.Close()))
@@ -57,6 +57,17 @@ func OpenWithTokens(directory string, options Options) (*TokenStore, []byte, err
 	s.tokens.Store(tokens)
 	s.chargeIndexToCache()
 	return s, header, nil
+}
+
+// getIndexLimit returns the bytes of memory for the index of the current table or that of a loader, given those of the other.
+func (s *TokenStore) getIndexLimit(otherIndexBytes int64) int64 {
+	sharedBytes := s.options.Cache.getTableLimit() / 4 * 3
+	return max(sharedBytes-otherIndexBytes, sharedBytes/2)
+}
+
+// limitIndex needs one of the mutexes, so that the table's directory is not replaced.
+func (s *TokenStore) limitIndex() error {
+	return s.tokens.Load().LimitIndex(s.getIndexLimit(s.loaderIndexBytes.Load()))
 }
 
 func (s *TokenStore) chargeIndexToCache() {
@@ -177,6 +188,7 @@ func (s *TokenStore) applyBatch(writes []Write, header []byte, applyOtherRows fu
 	dropped := tokens.DropSegments(batch.bound)
 	manifest, err := tokens.Apply(batch.writes)
 	s.stopOnError(err)
+	s.stopOnError(s.limitIndex())
 	manifest = SortWrites(append(manifest, dropped...))
 	// Sorted writes stay sorted.
 	index, _ := slices.BinarySearchFunc(otherRows, string(command.RowTokenManifest), func(write Write, key string) int { return strings.Compare(write.Key, key) })
@@ -217,6 +229,7 @@ func (s *TokenStore) Flush() bool {
 	s.applyMutex.Unlock()
 	s.pebbleStore.Flush()
 	s.stopOnError(cleanup.Finish())
+	s.stopOnError(s.limitIndex())
 	s.chargeIndexToCache()
 	return true
 }

@@ -91,8 +91,18 @@ func (l *tokenLoader) writeTokens(writes []Write) error {
 		return err
 	}
 	l.updateManifest(append(manifest, spill.Commit()...))
+	return l.limitIndexes()
+}
+
+func (l *tokenLoader) limitIndexes() error {
+	s := l.store
+	if err := l.tokens.LimitIndex(s.getIndexLimit(s.tokens.Load().GetIndexSize())); err != nil {
+		return err
+	}
 	l.chargeIndexToCache(l.tokens.GetIndexSize())
-	return nil
+	s.readMutex.RLock()
+	defer s.readMutex.RUnlock()
+	return s.limitIndex()
 }
 
 func (l *tokenLoader) chargeIndexToCache(byteCount int64) {

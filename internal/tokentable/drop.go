@@ -72,7 +72,7 @@ func (c *Cleanup) Finish() (err error) {
 		isRetired[number] = true
 	}
 	t := c.table
-	t.index.removeGroups(func(number groupNumber) bool { return int(number) < len(isRetired) && isRetired[number] })
+	err = errors.Join(err, t.index.removeGroups(func(number groupNumber) bool { return int(number) < len(isRetired) && isRetired[number] }))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.freeNumbers, c.retiredNumbers, c.staleCount = append(t.freeNumbers, c.retiredNumbers...), nil, 0

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/vurelia/onetrip/internal/cacheline"
@@ -35,9 +37,10 @@ type entry uint64
 
 // index is a multimap from the hashes of keys to the groups that hold their records. It is safe for concurrent use.
 type index struct {
-	multiplier uint64 // random, so that clients cannot aim at one shard
-	sizeBytes  atomic.Int64
-	shards     [1 << shardBits]shard
+	multiplier    uint64        // random, so that clients cannot aim at one shard
+	sizeBytes     atomic.Int64  // of the entries in memory
+	evictionCount atomic.Uint32 // selects the next shard to evict
+	shards        [1 << shardBits]shard
 }
 
 // shard is a hash table with linear probing and any capacity. Unless that is zero, it has an empty slot.
@@ -45,9 +48,16 @@ type shard struct {
 	mutex      sync.Mutex
 	entries    []entry
 	entryCount int
+	file       shardFile
 }
 
-func newIndex() *index { return &index{multiplier: rand.Uint64() | 1} }
+func newIndex(fileSystem vfs.FS, directory string) *index {
+	x := &index{multiplier: rand.Uint64() | 1}
+	for shardIndex := range x.shards {
+		x.shards[shardIndex].file = shardFile{fileSystem: fileSystem, directory: directory, shardIndex: shardIndex}
+	}
+	return x
+}
 
 func (x *index) splitHash(hash uint64) (shardIndex int, fingerprint entry) {
 	hash *= x.multiplier
@@ -93,16 +103,22 @@ func (x *index) prefetchHash(hash uint64) {
 	s.mutex.Unlock()
 }
 
-// appendGroups appends the groups that may hold a key with this hash.
-func (x *index) appendGroups(numbers []groupNumber, hash uint64) []groupNumber {
+// findGroups returns the groups that may hold a key with this hash, each at least once.
+func (x *index) findGroups(hash uint64, canReadFile bool) (numbers []groupNumber, err error) {
 	s, fingerprint := x.lockShard(hash)
+	defer s.mutex.Unlock()
 	for slotIndex := s.getHomeIndex(fingerprint); s.entryCount > 0 && s.entries[slotIndex] != 0; slotIndex = s.getNextIndex(slotIndex) {
 		if e := s.entries[slotIndex]; e&^groupMask == fingerprint {
 			numbers = append(numbers, groupNumber(e&groupMask))
 		}
 	}
-	s.mutex.Unlock()
-	return numbers
+	switch {
+	case len(s.file.lastEntries) == 0:
+		return numbers, nil
+	case !canReadFile:
+		return nil, errNotResident
+	}
+	return s.file.appendGroups(numbers, fingerprint)
 }
 
 func (x *index) insertHashes(hashes []uint64, number groupNumber) {
@@ -133,24 +149,34 @@ func (x *index) growShard(s *shard, addedCount int) {
 }
 
 // removeGroups removes the entries of the groups that isRemoved selects, and shrinks the shards.
-func (x *index) removeGroups(isRemoved func(groupNumber) bool) {
+func (x *index) removeGroups(isRemoved func(groupNumber) bool) (err error) {
+	isRemovedEntry := func(e entry) bool { return isRemoved(groupNumber(e & groupMask)) }
 	x.updateShards(func(s *shard) {
 		for slotIndex, e := range s.entries {
-			if e != 0 && isRemoved(groupNumber(e&groupMask)) {
+			if e != 0 && isRemovedEntry(e) {
 				s.entries[slotIndex] = 0
 				s.entryCount--
 			}
 		}
 		x.rebuildShard(s, s.entryCount)
+		if err == nil && len(s.file.lastEntries) > 0 {
+			err = s.file.rewriteEntries(func(stored []entry) []entry { return slices.DeleteFunc(stored, isRemovedEntry) })
+		}
 	})
+	return err
 }
 
 func (x *index) freeShards() {
 	x.updateShards(func(s *shard) {
-		x.sizeBytes.Add(-entrySize * int64(len(s.entries)))
-		freeEntries(s.entries)
-		s.entries, s.entryCount = nil, 0
+		x.freeShard(s)
+		s.file.lastEntries = nil
 	})
+}
+
+func (x *index) freeShard(s *shard) {
+	x.sizeBytes.Add(-entrySize * int64(len(s.entries)))
+	freeEntries(s.entries)
+	s.entries, s.entryCount = nil, 0
 }
 
 // rebuildShard moves the entries of s to a table that is sized for entryCount.

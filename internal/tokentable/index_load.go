@@ -7,14 +7,16 @@ const bulkEntryCount = 2048
 
 // bulkLoad fills an index that no other goroutine uses yet. It inserts into one shard at a time, whose pages fit the TLB.
 type bulkLoad struct {
-	index   *index
-	buffers [1 << shardBits][]entry
+	index      *index
+	limitBytes int64
+	buffers    [1 << shardBits][]entry
 }
 
-// startBulkLoad sizes an empty index for entryCount entries.
-func (x *index) startBulkLoad(entryCount int) *bulkLoad {
+// startBulkLoad sizes an empty index for entryCount entries, or as many as fit limitBytes.
+func (x *index) startBulkLoad(entryCount int, limitBytes int64) *bulkLoad {
+	entryCount = min(entryCount, int(limitBytes/entrySize/8*minLoadEighths))
 	x.updateShards(func(s *shard) { x.growShard(s, entryCount/len(x.shards)) })
-	return &bulkLoad{index: x}
+	return &bulkLoad{index: x, limitBytes: limitBytes}
 }
 
 func (b *bulkLoad) addHashes(hashes []uint64, number groupNumber) {
@@ -37,8 +39,12 @@ func (b *bulkLoad) flushBuffer(shardIndex int) {
 	b.buffers[shardIndex] = entries[:0]
 }
 
-func (b *bulkLoad) finishLoad() {
+func (b *bulkLoad) finishLoad() error {
 	for shardIndex := range b.buffers {
 		b.flushBuffer(shardIndex)
+		if err := b.index.evictShards(b.limitBytes); err != nil {
+			return err
+		}
 	}
+	return nil
 }

@@ -3,6 +3,7 @@ package tokentable
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -69,14 +70,14 @@ type ScanFunc func(from, to []byte, visit func(key, value []byte) bool) error
 
 // Open returns the table whose manifest scanRows reads, which must be durable, and whose files are in directory.
 // It verifies the trailers of the runs; a block is verified when it is read.
-func Open(fileSystem vfs.FS, directory string, scanRows ScanFunc) (*Table, error) {
+func Open(fileSystem vfs.FS, directory string, indexLimitBytes int64, scanRows ScanFunc) (*Table, error) {
 	t := New(fileSystem, directory)
 	memoryRuns, err := t.loadManifest(scanRows)
 	if err == nil {
-		err = t.loadRuns(memoryRuns)
+		err = t.removeUnlistedFiles()
 	}
 	if err == nil {
-		err = t.removeUnlistedFiles()
+		err = t.loadRuns(memoryRuns, indexLimitBytes)
 	}
 	if err != nil {
 		t.Close()
@@ -111,16 +112,15 @@ func (t *Table) loadManifest(scanRows ScanFunc) (memoryRuns []*run, err error) {
 	return memoryRuns, cmp.Or(scanErr, err)
 }
 
-func (t *Table) loadRuns(memoryRuns []*run) error {
-	load := t.index.startBulkLoad(int(t.countRecords()))
-	defer load.finishLoad()
+func (t *Table) loadRuns(memoryRuns []*run, indexLimitBytes int64) error {
+	load := t.index.startBulkLoad(int(t.countRecords()), indexLimitBytes)
 	var buffer []byte
 	loadRun := func(r *run, end uint64) error {
 		hashes, err := r.loadTrailer(end, &buffer)
 		if err != nil {
 			return err
 		}
-		return t.addRun(r, hashes, load.addHashes)
+		return errors.Join(t.addRun(r, hashes, load.addHashes), t.LimitIndex(indexLimitBytes))
 	}
 	for _, s := range t.segments {
 		for end := s.fileSize; end > 0; {
@@ -137,7 +137,7 @@ func (t *Table) loadRuns(memoryRuns []*run) error {
 			return err
 		}
 	}
-	return nil
+	return load.finishLoad()
 }
 
 func (t *Table) removeUnlistedFiles() error {
@@ -147,7 +147,8 @@ func (t *Table) removeUnlistedFiles() error {
 	}
 	names, err := t.fileSystem.List(t.directory)
 	for _, name := range names {
-		if path := t.fileSystem.PathJoin(t.directory, name); err == nil && strings.HasPrefix(name, filePrefix) && !isListed[path] {
+		isOfTable := strings.HasPrefix(name, filePrefix) || strings.HasPrefix(name, indexFilePrefix)
+		if path := t.fileSystem.PathJoin(t.directory, name); err == nil && isOfTable && !isListed[path] {
 			err = t.fileSystem.Remove(path)
 		}
 	}

@@ -117,7 +117,7 @@ func (r *run) readBytes(start, end uint64, buffer *[]byte) ([]byte, error) {
 		*buffer = make([]byte, end-start+targetBlockSize/8)
 	}
 	content := (*buffer)[:end-start]
-	return content, r.segment.readFile(content, r.fileOffset+start)
+	return content, readFile(r.segment.fileSystem, r.segment.path, content, r.fileOffset+start)
 }
 
 // readVerified is readBytes for a range that ends with a checksum, which it removes.

@@ -59,14 +59,14 @@ func (s *segment) getOpenGroup() *group {
 	return s.groups[len(s.groups)-1]
 }
 
-// readFile opens the file for each read, so the segments need no share of the descriptors.
-func (s *segment) readFile(buffer []byte, offset uint64) error {
-	file, err := s.fileSystem.Open(s.path)
+// readFile opens the file for each read, so the table needs no share of the descriptors.
+func readFile(fileSystem vfs.FS, path string, buffer []byte, offset uint64) error {
+	file, err := fileSystem.Open(path)
 	if err != nil {
 		return err
 	}
 	if _, err = file.ReadAt(buffer, int64(offset)); err != nil {
-		err = fmt.Errorf("read %d bytes of %s at offset %d: %w", len(buffer), s.path, offset, err)
+		err = fmt.Errorf("read %d bytes of %s at offset %d: %w", len(buffer), path, offset, err)
 	}
 	return errors.Join(err, file.Close())
 }

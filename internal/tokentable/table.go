@@ -2,7 +2,7 @@
 //
 // A token is written once, is rarely read, and expires at about the same time as its neighbours. The table
 // therefore appends sorted runs to one file for each range of deadlines, never compacts them, and deletes whole
-// files. An index of fingerprints answers the lookup of an absent token from memory.
+// files. An index of fingerprints answers the lookup of an absent token from memory, or with one read once it exceeds its limit.
 //
 // The table has no log. Each change returns writes to its manifest, which includes the runs that are in no file
 // yet, and the caller applies those atomically with the partition's other rows.
@@ -58,7 +58,7 @@ type Table struct {
 // New returns an empty table whose files will be in directory.
 func New(fileSystem vfs.FS, directory string) *Table {
 	t := &Table{
-		fileSystem: fileSystem, directory: directory, index: newIndex(),
+		fileSystem: fileSystem, directory: directory, index: newIndex(fileSystem, directory),
 		segments: map[int64]*segment{}, groups: []*group{nil}, lastSequence: firstMemorySequence,
 	}
 	t.cleanup.table = t
@@ -70,6 +70,9 @@ func (t *Table) Close() { t.index.freeShards() }
 
 // GetIndexSize returns the bytes of the index, which is all but a few percent of the table's memory.
 func (t *Table) GetIndexSize() int64 { return t.index.sizeBytes.Load() }
+
+// LimitIndex moves entries of the index to files until its size is at most limitBytes. It is safe at any time.
+func (t *Table) LimitIndex(limitBytes int64) error { return t.index.evictShards(limitBytes) }
 
 // GetFileBytes returns the size of the segments' files.
 func (t *Table) GetFileBytes() (byteCount uint64) {
@@ -113,9 +116,9 @@ func (t *Table) Get(key []byte) ([]byte, error) { return t.findValue(key, true) 
 var errNotResident = errors.New("the key may be in a file")
 
 func (t *Table) findValue(key []byte, canReadFile bool) ([]byte, error) {
-	numbers := t.index.appendGroups(nil, xxhash.Sum64(key))
-	if len(numbers) == 0 {
-		return nil, nil
+	numbers, err := t.index.findGroups(xxhash.Sum64(key), canReadFile)
+	if err != nil || len(numbers) == 0 {
+		return nil, err
 	}
 	view := t.newGroupView(numbers)
 	defer view.Close()

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"flag"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"strings"
@@ -89,7 +90,7 @@ func (w *workload) runSecond() {
 func (w *workload) reopenTable() {
 	w.table.Close()
 	var err error
-	w.table, err = Open(vfs.Default, w.directory, func(from, to []byte, visit func(key, value []byte) bool) error {
+	w.table, err = Open(vfs.Default, w.directory, math.MaxInt64, func(from, to []byte, visit func(key, value []byte) bool) error {
 		w.manifest.Scan(from, to, visit)
 		return nil
 	})
@@ -157,7 +158,7 @@ func TestScanHoldsOneLargeRecordAtATime(t *testing.T) {
 }
 
 func TestUnknownVersionIsRefused(t *testing.T) {
-	_, err := Open(vfs.NewMem(), "", func(from, _ []byte, visit func(key, value []byte) bool) error {
+	_, err := Open(vfs.NewMem(), "", math.MaxInt64, func(from, _ []byte, visit func(key, value []byte) bool) error {
 		visit(binary.BigEndian.AppendUint64(from, 1), []byte{formatVersion + 1})
 		return nil
 	})
