@@ -54,24 +54,26 @@ func newCompactionScheduler(s *pebbleStore) *compactionScheduler {
 }
 
 // startWorker follows pebble.Open, and precedes the first write.
-func (c *compactionScheduler) startWorker(database *pebble.DB) {
-	c.spans.restoreSpans(c.listTables(database))
-	c.worker.Go(func() { c.runWorker(database) })
+func (c *compactionScheduler) startWorker(g *generation) {
+	c.spans.restoreSpans(c.listTables(g.database))
+	c.worker.Go(func() { c.runWorker(g) })
 }
 
-func (c *compactionScheduler) runWorker(database *pebble.DB) {
+func (c *compactionScheduler) runWorker(g *generation) {
+	database := g.database
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	for isCompacting := false; ; {
 		levels := c.listTables(database)
-		manualDebt := max(c.computeGarbageDebt(database, slices.Concat(levels...)), c.store.options.Cache.computeIsolationDebt(levels[0]))
+		garbageDebt := c.computeGarbageDebt(database, slices.Concat(levels...))
+		manualDebt := max(garbageDebt, c.store.options.Cache.computeIsolationDebt(levels[0]))
 		debt := max(c.computeDebt(database), manualDebt)
 		c.writePacer.bytesPerSecond.Store(debt.computeRate())
 		c.deletionPacer.bytesPerSecond.Store(deletionSpeedup * debt.computeRate())
 		if !isCompacting {
 			c.spans.splitSpans(levels[lastLevel])
 			if manualDebt >= 1 && !c.isReclaiming.Swap(true) {
-				c.worker.Go(func() { c.reclaimGarbage(ctx, database) })
+				c.worker.Go(func() { c.reclaimGarbage(ctx, g, garbageDebt >= 1) })
 			}
 			isCompacting = (debt >= 1 || c.isReclaiming.Load()) && database.Schedule(c)
 		}
@@ -86,9 +88,12 @@ func (c *compactionScheduler) runWorker(database *pebble.DB) {
 }
 
 // reclaimGarbage requests manual compactions, because Pebble picks none for a level 0 below minSublevels.
-func (c *compactionScheduler) reclaimGarbage(ctx context.Context, database *pebble.DB) {
+func (c *compactionScheduler) reclaimGarbage(ctx context.Context, g *generation, includesRetained bool) {
 	defer c.isReclaiming.Store(false)
-	if err := database.Compact(ctx, []byte{rowPrefix}, headerKey, true); ctx.Err() == nil {
+	if includesRetained {
+		c.store.stopOnError(g.requestRewrites())
+	}
+	if err := g.database.Compact(ctx, []byte{rowPrefix}, headerKey, true); ctx.Err() == nil {
 		c.store.stopOnError(err)
 	}
 }

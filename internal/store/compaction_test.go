@@ -152,6 +152,28 @@ func TestClosedSnapshotReleasesTheDiskSpaceOfItsRows(t *testing.T) {
 	waitForReclamation(t, s)
 }
 
+func TestValuesThatACompactionKeptForASnapshotReleaseTheirDiskSpace(t *testing.T) {
+	s, _ := openStoreOfLongValues(t)
+	g := s.(*pebbleStore).acquireCurrent()
+	defer g.releaseReference()
+	snapshot := s.NewSnapshot()
+	endedPacing := make(chan struct{})
+	close(endedPacing)
+	g.scheduler.writePacer.stop = endedPacing
+	requireNoGarbageDebt(t, s, buildOverwrites([]byte("short")))
+	g.scheduler.isReclaiming.Store(true)
+	g.scheduler.requestCheck()
+	g.scheduler.reclaimGarbage(t.Context(), g, false)
+	if size := g.database.Metrics().Total().TablesSize; size < longValueCount*longValueBytes || countSublevels(s) > 0 {
+		t.Errorf("the tables have %d bytes and %d sublevels, expected every long value and no sublevel", size, countSublevels(s))
+	}
+	snapshot.Close()
+	waitForReclamation(t, s)
+	if keys := listKeys(s, nil, nil); len(keys) != longValueCount {
+		t.Errorf("the store has %d keys, expected %d", len(keys), longValueCount)
+	}
+}
+
 func TestOverwritesOfTheSameLengthAreNoGarbageDebt(t *testing.T) {
 	s, _ := openStoreOfLongValues(t)
 	requireNoGarbageDebt(t, s, buildOverwrites(make([]byte, longValueBytes)))

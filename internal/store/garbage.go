@@ -99,7 +99,7 @@ func (c *compactionScheduler) sampleGarbage(database *pebble.DB, tables []pebble
 		if isDeleted {
 			sample.deletedCount += sampleCount
 		}
-		if isShrunk {
+		if isShrunk || len(c.listRetainingTables(database, pebble.WithKeyRangeFilter(key, buildSuccessor(key)))) > 0 {
 			sample.shrunkCount += sampleCount
 		}
 	}

@@ -90,9 +90,9 @@ func (s *pebbleStore) openGeneration(number generationNumber) (*generation, erro
 	if err != nil {
 		return nil, err
 	}
-	scheduler.startWorker(database)
 	g := &generation{store: s, number: number, database: database, scheduler: scheduler}
 	g.referenceCount.Store(1)
+	scheduler.startWorker(g)
 	return g, nil
 }
 

@@ -38,11 +38,17 @@ type tableWriter struct {
 	spanEnd     []byte // nil in the last span
 }
 
-func (w *tableWriter) addRow(key, value []byte, exists bool) error {
+// prepareTable starts a table unless the open one can take key.
+func (w *tableWriter) prepareTable(key []byte) error {
 	if w.table == nil || w.tableSize >= ingestedTableSize || w.spanEnd != nil && bytes.Compare(key, w.spanEnd) >= 0 {
-		if err := w.startTable(key); err != nil {
-			return err
-		}
+		return w.startTable(key)
+	}
+	return nil
+}
+
+func (w *tableWriter) addRow(key, value []byte, exists bool) error {
+	if err := w.prepareTable(key); err != nil {
+		return err
 	}
 	w.tableSize += len(key) + len(value)
 	if !exists {
