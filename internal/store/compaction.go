@@ -26,8 +26,14 @@ const (
 	maxSublevels = 4 * maxDeferredSublevels
 )
 
-// yieldInterval bounds the yields of a compaction, since each can wake a thread.
-const yieldInterval = 500 * time.Microsecond
+const (
+	// yieldInterval bounds the yields of a compaction, since each can wake a thread.
+	yieldInterval = 500 * time.Microsecond
+	// reclaimCheckInterval spaces the checks during a compaction of all levels, whose parts can each cost less than a check.
+	reclaimCheckInterval = 100 * time.Millisecond
+	// The next computeGarbageDebt is delayed by garbageDelayFactor times the duration of the last, up to maxGarbageDelay.
+	garbageDelayFactor, maxGarbageDelay = 50, 2 * time.Second
+)
 
 // compactionScheduler grants one compaction at a time to one database, and paces it. It is its own grant handle.
 type compactionScheduler struct {
@@ -63,17 +69,38 @@ func (c *compactionScheduler) runWorker(g *generation) {
 	database := g.database
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	garbageTimer := time.AfterFunc(0, c.requestCheck)
+	defer garbageTimer.Stop()
+	var garbageDebt compactionDebt // constant during a compaction of all levels
+	var checkTime, nextGarbageTime time.Time
 	for isCompacting := false; ; {
+		isReclaiming := c.isReclaiming.Load()
+		if isReclaiming && !isCompacting && time.Since(checkTime) < reclaimCheckInterval && database.Schedule(c) {
+			select {
+			case <-c.finished:
+				continue
+			case <-time.After(reclaimCheckInterval):
+				isCompacting = true
+			}
+		}
 		levels := c.listTables(database)
-		garbageDebt := c.computeGarbageDebt(database, slices.Concat(levels...))
+		switch checkTime = time.Now(); {
+		case isReclaiming:
+		case checkTime.Before(nextGarbageTime):
+			garbageDebt = 0
+			garbageTimer.Reset(nextGarbageTime.Sub(checkTime))
+		default:
+			garbageDebt = c.computeGarbageDebt(database, slices.Concat(levels...))
+			nextGarbageTime = checkTime.Add(min(garbageDelayFactor*time.Since(checkTime), maxGarbageDelay))
+		}
 		manualDebt := max(garbageDebt, c.store.options.Cache.computeIsolationDebt(levels[0]))
 		debt := max(c.computeDebt(database), manualDebt)
 		c.writePacer.bytesPerSecond.Store(debt.computeRate())
 		c.deletionPacer.bytesPerSecond.Store(deletionSpeedup * debt.computeRate())
 		if !isCompacting {
 			c.spans.splitSpans(levels[lastLevel])
-			if manualDebt >= 1 && !c.isReclaiming.Swap(true) {
-				c.worker.Go(func() { c.reclaimGarbage(ctx, g, garbageDebt >= 1) })
+			if includesRetained := garbageDebt >= 1; manualDebt >= 1 && !isReclaiming && !c.isReclaiming.Swap(true) {
+				c.worker.Go(func() { c.reclaimGarbage(ctx, g, includesRetained) })
 			}
 			isCompacting = (debt >= 1 || c.isReclaiming.Load()) && database.Schedule(c)
 		}
@@ -89,12 +116,15 @@ func (c *compactionScheduler) runWorker(g *generation) {
 
 // reclaimGarbage requests manual compactions, because Pebble picks none for a level 0 below minSublevels.
 func (c *compactionScheduler) reclaimGarbage(ctx context.Context, g *generation, includesRetained bool) {
-	defer c.isReclaiming.Store(false)
 	if includesRetained {
 		c.store.stopOnError(g.requestRewrites())
 	}
 	if err := g.database.Compact(ctx, []byte{rowPrefix}, headerKey, true); ctx.Err() == nil {
 		c.store.stopOnError(err)
+	}
+	// The worker has not measured the garbage meanwhile. Without new tables, a check could only repeat this compaction.
+	if c.isReclaiming.Store(false); !includesRetained || g.countSublevels() > 0 {
+		c.requestCheck()
 	}
 }
 
