@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"errors"
 	"hash/maphash"
 	"slices"
 
@@ -15,7 +14,8 @@ const tombstonesPerSearch = 1024
 // flush writes the newest version of each row of some runs. It needs ingestMutex.
 type flush struct {
 	tableWriter
-	hashes []uint64 // for the filter of the ingestion, if that has an identifier
+	hashes  []uint64 // for the filter of the ingestion, if that has an identifier
+	lastKey []byte   // of the last written row
 	// Pebble has no row from the key of the last search up to gapEnd.
 	gapEnd []byte
 	// searchDelay is the number of tombstones beyond gapEnd that are written before the next search.
@@ -40,15 +40,9 @@ func (f *flush) writeRuns(runs []*run) error {
 		if err := addRow(key, value, exists); err != nil {
 			return err
 		}
+		f.lastKey = key
 	}
 	return nil
-}
-
-func (f *flush) addIsolatedRow(key, value []byte, exists bool) error {
-	if err := f.closeTable(); err != nil {
-		return err
-	}
-	return errors.Join(f.addRow(key, value, exists), f.closeTable())
 }
 
 // isKnownAbsent reports true only if Pebble has no row of key, whose tombstone is then needless. Keys must ascend.

@@ -2,15 +2,19 @@ package store
 
 import (
 	"bytes"
-	"slices"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/vurelia/onetrip/internal/command"
 )
 
-// A scan or a compaction holds a block of each sublevel, and a block has a whole value. A flush therefore isolates each row
-// that is too long for eagerSublevels such blocks in a table of its own. That table overlaps no other long row, and its size is that of its block.
+// A scan or a compaction holds the block of the next key of each sublevel, and a block has a whole value. A flush therefore isolates each row that is
+// too long for eagerSublevels such blocks in a table of its own, behind a guard: a tombstone of an absent key, in a block of its own.
+// An iterator waits at the guard, so it holds the versions of only one isolated row at a time.
+
+// guardSuffix brings a guard close to the key of its row.
+const guardSuffix = "\xff\xff\xff\xff\xff\xff\xff\xff"
 
 // minPinnedLimitBytes is the lowest result of getPinnedLimit.
 const minPinnedLimitBytes = 8 * command.MaxValueBytes
@@ -21,42 +25,49 @@ func (c *Cache) getPinnedLimit() uint64 { return uint64(max(c.sizeBytes/4, minPi
 // getIsolatedLength returns the length of the shortest value that a flush isolates.
 func (c *Cache) getIsolatedLength() int { return int(c.getPinnedLimit() / eagerSublevels) }
 
-// sublevel has disjoint tables in key order.
-type sublevel struct {
-	tables      []*pebble.SSTableInfo
-	pinnedBytes uint64 // the size of its largest isolated row
+// buildGuardKey returns a key slightly below rowKey.
+func buildGuardKey(rowKey []byte) []byte {
+	guardKey := bytes.Clone(bytes.TrimRight(rowKey, "\x00"))
+	guardKey[len(guardKey)-1]--
+	return append(guardKey, guardSuffix...)
 }
 
-func (s *sublevel) searchTable(table *pebble.SSTableInfo) (index int, isOverlapped bool) {
-	index, _ = slices.BinarySearchFunc(s.tables, table.Smallest.UserKey, func(other *pebble.SSTableInfo, key []byte) int {
-		return bytes.Compare(other.Largest.UserKey, key)
-	})
-	return index, index < len(s.tables) && bytes.Compare(s.tables[index].Smallest.UserKey, table.Largest.UserKey) <= 0
-}
-
-// measureIsolatedRows returns the most bytes of isolated rows that an iterator holds, and those of all, given the tables
-// of level 0, oldest first. Like Pebble, it assigns a table to the sublevel above the highest one that it overlaps.
-func (c *Cache) measureIsolatedRows(tables []pebble.SSTableInfo) (pinnedBytes, totalBytes uint64) {
-	var sublevels []sublevel
-	for index := range tables {
-		table, depth := &tables[index], len(sublevels)
-		for ; depth > 0; depth-- {
-			if _, isOverlapped := sublevels[depth-1].searchTable(table); isOverlapped {
-				break
-			}
-		}
-		if depth == len(sublevels) {
-			sublevels = append(sublevels, sublevel{})
-		}
-		s := &sublevels[depth]
-		insertionIndex, _ := s.searchTable(table)
-		s.tables = slices.Insert(s.tables, insertionIndex, table)
-		if table.Size >= uint64(c.getIsolatedLength()) && bytes.Equal(table.Smallest.UserKey, table.Largest.UserKey) {
-			s.pinnedBytes, totalBytes = max(s.pinnedBytes, table.Size), totalBytes+table.Size
-		}
+// canAddGuard reports whether a tombstone of guardKey deletes no row of the flush or of Pebble, and is in the span of rowKey.
+func (f *flush) canAddGuard(guardKey, rowKey []byte) bool {
+	g := f.generation
+	boundaries := g.scheduler.spans.getBoundaries()
+	if guardKey[0] != rowPrefix || bytes.Compare(guardKey, f.lastKey) <= 0 || findSpan(boundaries, guardKey) != findSpan(boundaries, rowKey) {
+		return false
 	}
-	for _, s := range sublevels {
-		pinnedBytes += s.pinnedBytes
+	iterator, err := g.database.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	g.store.stopOnError(err)
+	exists := iterator.SeekPrefixGE(guardKey)
+	g.store.stopOnError(errors.Join(iterator.Error(), iterator.Close()))
+	return !exists
+}
+
+func (f *flush) addIsolatedRow(key, value []byte, exists bool) error {
+	err := f.closeTable()
+	f.hasBlockPerKey = true
+	defer func() { f.hasBlockPerKey = false }()
+	if guardKey := buildGuardKey(key); err == nil && f.canAddGuard(guardKey, key) {
+		err = f.addRow(guardKey, nil, false)
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.addRow(key, value, exists), f.closeTable())
+}
+
+// measureIsolatedRows returns the most bytes of the versions of one isolated row, and those of all, given the tables of level 0.
+func (c *Cache) measureIsolatedRows(tables []pebble.SSTableInfo) (pinnedBytes, totalBytes uint64) {
+	bytesByKey := map[string]uint64{}
+	for index := range tables {
+		size, firstKey, lastKey := tables[index].Size, tables[index].Smallest.UserKey, tables[index].Largest.UserKey
+		if size >= uint64(c.getIsolatedLength()) && (bytes.Equal(firstKey, lastKey) || bytes.Equal(firstKey, buildGuardKey(lastKey))) {
+			bytesByKey[string(lastKey)] += size
+			pinnedBytes, totalBytes = max(pinnedBytes, bytesByKey[string(lastKey)]), totalBytes+size
+		}
 	}
 	return pinnedBytes, totalBytes
 }

@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"maps"
 	"math/rand/v2"
-	"strings"
+	"slices"
 	"testing"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/diskfile/disktest"
@@ -52,13 +50,8 @@ func TestReadOfLongRowPrefersTheRuns(t *testing.T) {
 	}
 }
 
-func TestScanOfLongRowsHoldsFewBlocks(t *testing.T) {
-	const maxBlockBytes = 8 * command.MaxValueBytes
-	s, value := openEvictedStore(t, disktest.New(1)), make([]byte, command.MaxValueBytes)
-	for range eagerSublevels / 2 {
-		s.Apply([]Write{{Key: buildOrderKey(0), Value: value}}, nil)
-		s.Flush()
-	}
+// measureFirstBlocks returns the bytes that an iterator loads for its first row.
+func measureFirstBlocks(t *testing.T, s Store) uint64 {
 	g := s.(*pebbleStore).acquireCurrent()
 	defer g.releaseReference()
 	iterator, _, err := g.openIterator(nil)
@@ -66,16 +59,24 @@ func TestScanOfLongRowsHoldsFewBlocks(t *testing.T) {
 	iterator.First()
 	blockBytes := iterator.Stats().InternalStats.BlockBytes
 	testutil.RequireNoError(t, iterator.Close())
-	if blockBytes > maxBlockBytes {
+	return blockBytes
+}
+
+func TestScanOfLongRowsHoldsFewBlocks(t *testing.T) {
+	const maxBlockBytes = 8 * command.MaxValueBytes
+	s, value := openEvictedStore(t, disktest.New(1)), make([]byte, command.MaxValueBytes)
+	for range eagerSublevels / 2 {
+		s.Apply([]Write{{Key: buildOrderKey(0), Value: value}}, nil)
+		s.Flush()
+	}
+	if blockBytes := measureFirstBlocks(t, s); blockBytes > maxBlockBytes {
 		t.Errorf("an iterator loads %d bytes for its first row, expected at most %d", blockBytes, maxBlockBytes)
 	}
 }
 
-// The tables of the short rows put the long ones in different sublevels, although no long row has two versions there.
+// The tables of the short rows put the long ones in different sublevels.
 func TestScanOfLongRowsAmongShortOnesHoldsFewBlocks(t *testing.T) {
 	s, model, random := openEvictedStore(t, disktest.New(1)), map[string][]byte{}, rand.New(rand.NewPCG(1, 1))
-	g := s.(*pebbleStore).acquireCurrent()
-	defer g.releaseReference()
 	for version := range byte(eagerSublevels) {
 		writes := make([]Write, 10)
 		for index, keyIndex := range random.Perm(100)[:len(writes)] {
@@ -87,8 +88,8 @@ func TestScanOfLongRowsAmongShortOnesHoldsFewBlocks(t *testing.T) {
 		}
 		s.Apply(writes, nil)
 		s.Flush()
-		if pinnedBytes, _ := g.store.options.Cache.measureIsolatedRows(g.scheduler.listTables(g.database)[0]); pinnedBytes > minPinnedLimitBytes {
-			t.Fatalf("an iterator can hold %d bytes after flush %d, expected at most %d", pinnedBytes, version, minPinnedLimitBytes)
+		if blockBytes := measureFirstBlocks(t, s); blockBytes > minPinnedLimitBytes {
+			t.Fatalf("an iterator loads %d bytes after flush %d, expected at most %d", blockBytes, version, minPinnedLimitBytes)
 		}
 	}
 	actual := map[string][]byte{}
@@ -101,16 +102,19 @@ func TestScanOfLongRowsAmongShortOnesHoldsFewBlocks(t *testing.T) {
 	}
 }
 
-func TestIsolatedRowsCountOnceForEachSublevel(t *testing.T) {
-	for keyRanges, expectedCount := range map[string]uint64{"": 0, "az az": 0, "bb aa cc": 1, "aa aa bb": 2, "aa ac bb": 2, "aa bd cc ee": 2, "cc ac bb bd dd": 3} {
-		var tables []pebble.SSTableInfo
-		for keyRange := range strings.FieldsSeq(keyRanges) {
-			var table pebble.SSTableInfo
-			table.Smallest.UserKey, table.Largest.UserKey, table.Size = []byte(keyRange[:1]), []byte(keyRange[1:]), command.MaxValueBytes
-			tables = append(tables, table)
-		}
-		if pinnedBytes, _ := newTestCache(t, 1).measureIsolatedRows(tables); pinnedBytes != expectedCount*command.MaxValueBytes {
-			t.Errorf("an iterator holds %d bytes of the tables %q, expected %d MiB", pinnedBytes, keyRanges, expectedCount)
+func TestGuardDeletesNoRow(t *testing.T) {
+	for _, key := range []string{"b", "b\x00\x00"} {
+		for _, isFlushedEarlier := range []bool{false, true} {
+			s, otherKey := openEvictedStore(t, disktest.New(1)), string(buildGuardKey(appendRowKey(nil, key))[1:])
+			if s.Apply([]Write{{Key: otherKey}}, nil); isFlushedEarlier {
+				s.Flush()
+			}
+			longValue := make([]byte, command.MaxValueBytes)
+			s.Apply([]Write{{Key: "\x00", Value: longValue}, {Key: key, Value: longValue}}, nil)
+			s.Flush()
+			if actual, expected := listKeys(s, nil, nil), []string{"\x00", otherKey, key}; !slices.Equal(actual, expected) {
+				t.Errorf("the store has the keys %q, expected %q", actual, expected)
+			}
 		}
 	}
 }
