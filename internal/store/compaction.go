@@ -29,8 +29,6 @@ const (
 const (
 	// yieldInterval bounds the yields of a compaction, since each can wake a thread.
 	yieldInterval = 500 * time.Microsecond
-	// reclaimCheckInterval spaces the checks during a compaction of all levels, whose parts can each cost less than a check.
-	reclaimCheckInterval = 100 * time.Millisecond
 	// The next computeGarbageDebt is delayed by garbageDelayFactor times the duration of the last, up to maxGarbageDelay.
 	garbageDelayFactor, maxGarbageDelay = 50, 2 * time.Second
 )
@@ -72,19 +70,11 @@ func (c *compactionScheduler) runWorker(g *generation) {
 	garbageTimer := time.AfterFunc(0, c.requestCheck)
 	defer garbageTimer.Stop()
 	var garbageDebt compactionDebt // constant during a compaction of all levels
-	var checkTime, nextGarbageTime time.Time
+	var nextGarbageTime time.Time
 	for isCompacting := false; ; {
 		isReclaiming := c.isReclaiming.Load()
-		if isReclaiming && !isCompacting && time.Since(checkTime) < reclaimCheckInterval && database.Schedule(c) {
-			select {
-			case <-c.finished:
-				continue
-			case <-time.After(reclaimCheckInterval):
-				isCompacting = true
-			}
-		}
 		levels := c.listTables(database)
-		switch checkTime = time.Now(); {
+		switch checkTime := time.Now(); {
 		case isReclaiming:
 		case checkTime.Before(nextGarbageTime):
 			garbageDebt = 0
@@ -93,14 +83,13 @@ func (c *compactionScheduler) runWorker(g *generation) {
 			garbageDebt = c.computeGarbageDebt(database, slices.Concat(levels...))
 			nextGarbageTime = checkTime.Add(min(garbageDelayFactor*time.Since(checkTime), maxGarbageDelay))
 		}
-		manualDebt := max(garbageDebt, c.store.options.Cache.computeIsolationDebt(levels[0]))
-		debt := max(c.computeDebt(database), manualDebt)
+		debt := max(c.computeDebt(database), garbageDebt)
 		c.writePacer.bytesPerSecond.Store(debt.computeRate())
 		c.deletionPacer.bytesPerSecond.Store(deletionSpeedup * debt.computeRate())
 		if !isCompacting {
 			c.spans.splitSpans(levels[lastLevel])
-			if includesRetained := garbageDebt >= 1; manualDebt >= 1 && !isReclaiming && !c.isReclaiming.Swap(true) {
-				c.worker.Go(func() { c.reclaimGarbage(ctx, g, includesRetained) })
+			if garbageDebt >= 1 && !isReclaiming && !c.isReclaiming.Swap(true) {
+				c.worker.Go(func() { c.reclaimGarbage(ctx, g) })
 			}
 			isCompacting = (debt >= 1 || c.isReclaiming.Load()) && database.Schedule(c)
 		}
@@ -115,15 +104,13 @@ func (c *compactionScheduler) runWorker(g *generation) {
 }
 
 // reclaimGarbage requests manual compactions, because Pebble picks none for a level 0 below minSublevels.
-func (c *compactionScheduler) reclaimGarbage(ctx context.Context, g *generation, includesRetained bool) {
-	if includesRetained {
-		c.store.stopOnError(g.requestRewrites())
-	}
+func (c *compactionScheduler) reclaimGarbage(ctx context.Context, g *generation) {
+	c.store.stopOnError(g.requestRewrites())
 	if err := g.database.Compact(ctx, []byte{rowPrefix}, headerKey, true); ctx.Err() == nil {
 		c.store.stopOnError(err)
 	}
 	// The worker has not measured the garbage meanwhile. Without new tables, a check could only repeat this compaction.
-	if c.isReclaiming.Store(false); !includesRetained || g.countSublevels() > 0 {
+	if c.isReclaiming.Store(false); g.countSublevels() > 0 {
 		c.requestCheck()
 	}
 }

@@ -163,7 +163,7 @@ func TestValuesThatACompactionKeptForASnapshotReleaseTheirDiskSpace(t *testing.T
 	requireNoGarbageDebt(t, s, buildOverwrites([]byte("short")))
 	g.scheduler.isReclaiming.Store(true)
 	g.scheduler.requestCheck()
-	g.scheduler.reclaimGarbage(t.Context(), g, false)
+	g.scheduler.reclaimGarbage(t.Context(), g)
 	if size := g.database.Metrics().Total().TablesSize; size < longValueCount*longValueBytes || countSublevels(s) > 0 {
 		t.Errorf("the tables have %d bytes and %d sublevels, expected every long value and no sublevel", size, countSublevels(s))
 	}

@@ -14,8 +14,7 @@ const tombstonesPerSearch = 1024
 // flush writes the newest version of each row of some runs. It needs ingestMutex.
 type flush struct {
 	tableWriter
-	hashes  []uint64 // for the filter of the ingestion, if that has an identifier
-	lastKey []byte   // of the last written row
+	hashes []uint64 // for the filter of the ingestion, if that has an identifier
 	// Pebble has no row from the key of the last search up to gapEnd.
 	gapEnd []byte
 	// searchDelay is the number of tombstones beyond gapEnd that are written before the next search.
@@ -23,7 +22,6 @@ type flush struct {
 }
 
 func (f *flush) writeRuns(runs []*run) error {
-	isolatedLength := f.generation.store.options.Cache.getIsolatedLength()
 	for merger := newRunMerger(runs, nil); merger.nextKey != nil; {
 		key, value, exists := merger.popRow()
 		isIndexRow := isIndexKey(f.generation.store, key[1:])
@@ -33,14 +31,9 @@ func (f *flush) writeRuns(runs []*run) error {
 		if !isIndexRow && f.ingestionID != "" {
 			f.hashes = append(f.hashes, maphash.Bytes(filterSeed, key[1:]))
 		}
-		addRow := f.addRow
-		if len(value) >= isolatedLength {
-			addRow = f.addIsolatedRow
-		}
-		if err := addRow(key, value, exists); err != nil {
+		if err := f.addRow(key, value, exists); err != nil {
 			return err
 		}
-		f.lastKey = key
 	}
 	return nil
 }

@@ -31,12 +31,11 @@ type tableWriter struct {
 	// batchNumber distinguishes the files of the writers that exist together.
 	batchNumber int
 	// ingestionID, unless it is empty, becomes a property of the tables.
-	ingestionID    ingestionID
-	hasBlockPerKey bool // applies to the next table
-	paths          []string
-	table          *sstable.Writer
-	tableSize      int
-	spanEnd        []byte // nil in the last span
+	ingestionID ingestionID
+	paths       []string
+	table       *sstable.Writer
+	tableSize   int
+	spanEnd     []byte // nil in the last span
 }
 
 // prepareTable starts a table unless the open one can take key.
@@ -83,9 +82,6 @@ func (w *tableWriter) startTable(firstKey []byte) error {
 	options := g.store.buildPebbleOptions()
 	if w.ingestionID != "" {
 		options.BlockPropertyCollectors = append(options.BlockPropertyCollectors, func() sstable.BlockPropertyCollector { return w.ingestionID })
-	}
-	if w.hasBlockPerKey {
-		options.Levels[0].BlockSize = 1
 	}
 	options.EnsureDefaults()
 	// The options of the last level would mark tombstones as obsolete, and iterators would skip them.
@@ -169,8 +165,7 @@ func (g *generation) ingestRunsLocked() error {
 	if len(runs) == 0 {
 		return nil
 	}
-	for g.countSublevels() >= maxSublevels || g.exceedsPinnedLimit(runs) {
-		g.scheduler.requestCheck()
+	for g.countSublevels() >= maxSublevels {
 		time.Sleep(stallPollInterval)
 	}
 	writer := flush{tableWriter: tableWriter{generation: g}}
