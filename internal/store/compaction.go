@@ -67,18 +67,16 @@ func (c *compactionScheduler) runWorker(g *generation) {
 	database := g.database
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	garbageTimer := time.AfterFunc(0, c.requestCheck)
-	defer garbageTimer.Stop()
 	var garbageDebt compactionDebt // constant during a compaction of all levels
 	var nextGarbageTime time.Time
 	for isCompacting := false; ; {
 		isReclaiming := c.isReclaiming.Load()
 		levels := c.listTables(database)
+		var garbageChecks <-chan time.Time
 		switch checkTime := time.Now(); {
 		case isReclaiming:
 		case checkTime.Before(nextGarbageTime):
-			garbageDebt = 0
-			garbageTimer.Reset(nextGarbageTime.Sub(checkTime))
+			garbageDebt, garbageChecks = 0, time.After(nextGarbageTime.Sub(checkTime))
 		default:
 			garbageDebt = c.computeGarbageDebt(database, slices.Concat(levels...))
 			nextGarbageTime = checkTime.Add(min(garbageDelayFactor*time.Since(checkTime), maxGarbageDelay))
@@ -95,6 +93,7 @@ func (c *compactionScheduler) runWorker(g *generation) {
 		}
 		select {
 		case <-c.requests:
+		case <-garbageChecks:
 		case <-c.finished:
 			isCompacting = false
 		case <-c.stop:
