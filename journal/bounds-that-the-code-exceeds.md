@@ -7,7 +7,6 @@ It states the promises again. The cases in the table are open, and no fix was at
 | --- | --- | --- | --- |
 | 200,000 holds with two refunds each take at least 2.4 s to sweep. On saturated links, the node simulation saw a refund after 1.3 s | The sweep's window is bounded | Without the bound, [other writes fail](mass-expiry-fails-writes.md) | `partition.TestMassExpiryIsSweptWithinASecond` |
 | `verify` misses a row that is only in the row table | The digest visits stored rows | The table has neither order nor snapshots | `store.TestSnapshotFindsRowThatIsOnlyInTheRowTable` |
-| 160 short rows keep the 160 MiB of their old values | Only tombstones count as garbage | Pebble's statistics do not show overwritten rows | `store.TestOverwrittenLongValuesReleaseTheirDiskSpace` |
 
 ## Cases that break no promise
 

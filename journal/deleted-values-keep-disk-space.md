@@ -10,7 +10,7 @@
 
 **Failed attempt.** With Pebble's estimate of deleted bytes as the trigger, 2,230 of 2,407 MiB remained after 60 s. It ignores the rows in level 0, and the debt, and so the rate, stayed low.
 
-**Not covered.** The debt counts entries. Long values that are overwritten by short ones, or deleted among many more short rows, stay until later writes deepen their span.
+**Not covered** at first were long values that are [overwritten by short ones](overwritten-values-keep-disk-space.md), or deleted among many more short rows.
 
 **Cost.** A store above 128 MiB whose rows are mostly short-lived is compacted earlier. The first version [rewrote a store at each flush](tombstones-rewrite-the-store.md).
 

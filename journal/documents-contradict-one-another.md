@@ -18,9 +18,4 @@ Found by a model that listed the promises of 387382e. In eleven places, two page
 
 ## The token index exceeds `cache_bytes`
 
-The index has an entry for every retained token, and cannot be evicted. It displaces rows up to three quarters of a partition's share, and grows beyond that.
-With the default of 3 GiB that takes about 170 million tokens on one node.
-
-Dropping tokens early would let a retry run twice. Refusing new ones would stop holds while memory is free. The fix is an index that pages to disk, which makes a new token cost a read. It was not attempted.
-
-`TestTokenIndexStaysWithinCacheBytes` shows the issue, and is expected to fail.
+It now [moves to files](token-index-exceeds-cache.md).
