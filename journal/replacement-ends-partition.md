@@ -17,7 +17,7 @@ empty disk. The partition answered `-NOQUORUM` for good. Resuming, undoing and `
 | Pass on only the log and its proof | Built. The core already takes a replica with an intact log and an empty store as a lagging one |
 
 **Fix.** A stopped replica's records leave the shared log for a file. The step that starts the successor first has it fetch that file and its proof. The source
-deletes both before the destination stores them, so an incarnation is never on two nodes. A crash between the two gives a new incarnation, and is then the one fault.
+deleted both before the destination stored them, so that an incarnation was never on two nodes. A crash between the two [lost the log](crash-during-log-transfer.md), which a later fix prevents.
 A halted replica still becomes a new incarnation, since only that ends a halt. The old node's own confirmation now counts for the fence, so the move also finishes when another of three sites is gone.
 
 **Cost.** The log is copied once in each move. If a second site of three fails during a move, the partition pauses until the successor has its snapshot.

@@ -143,6 +143,9 @@ func (n *node) openReplica(v *view, id placement.PartitionID) (*replicaProcess, 
 	if err != nil {
 		return nil, err
 	}
+	if err := n.storage.resolveLogCopy(v.membership.FindPartition(id), v.cluster.GetSite(n.self), v.cluster.Nodes[n.self].Name); err != nil {
+		return nil, err
+	}
 	hasMoved, err := n.storage.restoreStoppedLog(id)
 	if err != nil {
 		return nil, err
@@ -257,6 +260,9 @@ func (n *node) removeUnusedData(v *view) error {
 		assignment := v.membership.FindPartition(id)
 		isMoving := assignment != nil && assignment.IsMoving(v.cluster.GetSite(n.self))
 		if isMoving {
+			if err := n.storage.resolveLogCopy(assignment, v.cluster.GetSite(n.self), v.cluster.Nodes[n.self].Name); err != nil {
+				return err
+			}
 			if err := n.storage.saveStoppedLog(id, len(v.cluster.Sites)); err != nil {
 				return err
 			}

@@ -48,7 +48,15 @@ func (s *storage) readStoppedLog(id placement.PartitionID) (records [][]byte, er
 }
 
 func (s *storage) deleteStoppedLog(id placement.PartitionID) error {
-	fileSystem, path := s.host.getFileSystem(), s.getStoppedLogPath(id)
+	if err := s.deleteFile(s.getStoppedLogPath(id)); err != nil {
+		return err
+	}
+	return s.deleteFile(s.getCopyMarkerPath(id))
+}
+
+// deleteFile durably deletes a file of diskfile.Write in the data directory.
+func (s *storage) deleteFile(path string) error {
+	fileSystem := s.host.getFileSystem()
 	return errors.Join(fileSystem.RemoveAll(path), fileSystem.RemoveAll(path+".tmp"), diskfile.SyncDirectory(fileSystem, s.directory))
 }
 

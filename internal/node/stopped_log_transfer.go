@@ -13,14 +13,13 @@ import (
 
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/diskfile"
-	"github.com/vurelia/onetrip/internal/diskproof"
 	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/replica"
 )
 
-// This file passes a stopped log, and its proof, to the node on which the replica continues. The source deletes both
-// before the destination stores them, so an incarnation is never on two nodes.
+// This file passes a stopped log, and its proof, to the node on which the replica continues. The source marks its log
+// as a copy before the destination stores it.
 
 const (
 	methodFetchStoppedLog method = "fetch-stopped-log"
@@ -54,7 +53,7 @@ func (n *node) setUpLogTransfer() {
 }
 
 // useStoppedLog runs operation while the node has the membership of transfer, so that no replica uses the log.
-func (n *node) useStoppedLog(transfer logTransfer, operation func(*diskproof.File) error) error {
+func (n *node) useStoppedLog(transfer logTransfer, operation func() error) error {
 	<-n.replicasOpened
 	n.viewMutex.Lock()
 	defer n.viewMutex.Unlock()
@@ -63,16 +62,12 @@ func (n *node) useStoppedLog(transfer logTransfer, operation func(*diskproof.Fil
 	} else if n.getMembership().Version != transfer.Version {
 		return errMembershipChanged
 	}
-	proofFile, err := n.host.Memory.Open(n.storage.getStoreDirectory(transfer.Partition))
-	if err != nil {
-		return err
-	}
-	return operation(proofFile)
+	return operation()
 }
 
 func (n *node) sendStoppedLog(_ context.Context, transfer logTransfer, stream io.ReadWriter) error {
 	var records [][]byte
-	err := n.useStoppedLog(transfer, func(*diskproof.File) (err error) {
+	err := n.useStoppedLog(transfer, func() (err error) {
 		records, err = n.storage.readStoppedLog(transfer.Partition)
 		return err
 	})
@@ -93,13 +88,9 @@ func (n *node) sendStoppedLog(_ context.Context, transfer logTransfer, stream io
 		return fmt.Errorf("the destination's copy has the checksum %08x, expected %08x", checksum, expected)
 	}
 	var proof replica.DiskProof
-	if err := n.useStoppedLog(transfer, func(proofFile *diskproof.File) error {
-		if _, err := n.host.getFileSystem().Stat(n.storage.getStoppedLogPath(transfer.Partition)); err != nil {
-			return err // Another destination has taken it.
-		}
-		proof = proofFile.LoadProof()
-		proofFile.StoreProof(replica.DiskProof{})
-		return n.stopOnError(n.storage.deleteStoppedLog(transfer.Partition))
+	if err := n.useStoppedLog(transfer, func() (err error) {
+		proof, err = n.storage.markLogCopy(n.getMembership().FindPartition(transfer.Partition))
+		return n.stopOnError(err)
 	}); err != nil {
 		return err
 	}
@@ -114,8 +105,7 @@ func (n *node) fetchStoppedLog(ctx context.Context, transfer logTransfer) error 
 		}
 		var isFound bool
 		if source == n.self {
-			_, err := n.host.getFileSystem().Stat(n.storage.getStoppedLogPath(transfer.Partition))
-			isFound = err == nil
+			isFound = n.storage.hasFile(n.storage.getStoppedLogPath(transfer.Partition))
 		} else if isFound, err = n.receiveStoppedLog(ctx, source, transfer); errors.Is(err, os.ErrDeadlineExceeded) &&
 			n.checkRedundancy([]placement.PartitionID{transfer.Partition}) == nil {
 			// A node whose disk hangs still answers other calls, but is as useless as an unreachable one.
@@ -157,12 +147,8 @@ func (n *node) receiveStoppedLog(ctx context.Context, source config.NodeID, tran
 	if err := decoder.Decode(&proof); err != nil {
 		return false, err
 	}
-	return true, n.useStoppedLog(transfer, func(proofFile *diskproof.File) error {
-		if err := n.storage.writeStoppedLog(transfer.Partition, records); err != nil {
-			return n.stopOnError(err)
-		}
-		proofFile.StoreProof(proof)
-		return nil
+	return true, n.useStoppedLog(transfer, func() error {
+		return n.stopOnError(n.storage.writeLogCopy(n.getMembership().FindPartition(transfer.Partition), records, proof))
 	})
 }
 

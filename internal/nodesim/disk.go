@@ -27,6 +27,8 @@ type disk struct {
 	openDuration atomic.Int64
 	// membershipWrites is locked by a test to block each write of the membership file.
 	membershipWrites timer.Mutex
+	// stoppedLogWrites does the same for the log of a moving replica.
+	stoppedLogWrites timer.Mutex
 
 	mutex        sync.Mutex
 	openSegments map[*logSegment]bool
@@ -49,6 +51,10 @@ func (d *disk) Create(path string, category vfs.DiskWriteCategory) (vfs.File, er
 	if strings.Contains(path, "/membership") {
 		d.membershipWrites.Lock()
 		defer d.membershipWrites.Unlock()
+	}
+	if strings.Contains(path, ".stopped-log") {
+		d.stoppedLogWrites.Lock()
+		defer d.stoppedLogWrites.Unlock()
 	}
 	return d.MemFS.Create(path, category)
 }
