@@ -18,8 +18,8 @@ Unknown outcomes and successes in the simulator, which has no admission, for 3 s
 
 | Each link | `advance-close` before | After | `leader` before | After |
 | --- | --- | --- | --- | --- |
-| 500 kB/s | 424; 1,419 | 0; 1,585 | 885; 103 | 0; 215 |
-| 125 kB/s | 233; 154 | 0; 369 | 201; 21 | 0; 51 |
+| 500 kB/s | 424; 1,419 | 0; 1,585 | 885; 103 | 0; 191 |
+| 125 kB/s | 233; 154 | 0; 369 | 201; 21 | 0; 53 |
 | 50 kB/s | 126; 0 | 0; 120 | 177; 7 | 0; 18 |
 | 30 kB/s | 99; 0 | 0; 49 | 149; 3 | 5; 7 |
 
@@ -30,6 +30,7 @@ The runs before already had a first version of the [standby for slow inbound lin
 - A seal once forwarded proposals had waited 700 ms gave up to 208 unknown outcomes where there had been none.
 - Requiring half of the timeout refused part of the burst in `TestBurstOnSlowLinksIsSentOnlyOnce`, which the links carry in time.
 - With the short queues, a leader's sites took its delay for their own and stood by, and the switch gave 288 unknown outcomes. A delegate's recent queue now rules that out.
+- A site's share first counted proposals in transit. A step to 21,000 writes a second under `leader`, with TCP's slow start, then refused 22,000 commands instead of 14,400. It now refuses 5,600.
 
 ## Cost and remainder
 

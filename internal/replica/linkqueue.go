@@ -63,8 +63,15 @@ func (r *Replica) isLinkFull(site knowledge.Site) bool {
 // hasUsedDelegateShare reports whether this site's proposals exceed its share of the delegate's links. Those count as no faster
 // than the link to site, since the delegate's own report takes a round trip.
 func (r *Replica) hasUsedDelegateShare(site knowledge.Site) bool {
-	if r.peers[site].linkBudget > 0 && !r.hasSlowLinks() {
-		return false
+	// While the link has a budget and attempts are short, the proposals that can still be in transit do not count.
+	transitStart := r.now.Monotonic
+	if p := &r.peers[site]; p.linkBudget > 0 {
+		if !r.hasSlowLinks() {
+			return false
+		}
+		if r.cadence.attemptDuration < r.limits.RequestTimeout/3 {
+			transitStart -= p.delay.GetRoundTrip()
+		}
 	}
 	byteCount := 0
 	for _, e := range r.epochs.retained {
@@ -78,6 +85,9 @@ func (r *Replica) hasUsedDelegateShare(site knowledge.Site) bool {
 		for _, p := range slices.Backward(queued) {
 			if s.origin == r.site && !p.isPending() {
 				break
+			}
+			if p.request != nil && p.request.assignedAt > transitStart {
+				continue
 			}
 			if byteCount += siteCount * getQueuedSize(p); byteCount/maxForwardedBudgets > r.cadence.lastBudgets[site] {
 				return true
