@@ -20,6 +20,8 @@ const (
 	// saturated only with slowStartQueueFactor times the target queue.
 	slowStartDuration    = time.Second
 	slowStartQueueFactor = 10
+	// The recent rate of an underused link is far below its capacity, so a queue says nothing until it has lasted minQueueDuration.
+	minQueueDuration = 2 * targetQueueDelay
 	// The rate of a new connection says nothing about its link, until it has had data for slowStartDuration.
 	newConnectionDuration = 2 * slowStartDuration
 )
@@ -67,6 +69,8 @@ type capacityMeter struct {
 	delivered, retransmitted       rateEstimator
 	congestionStart, congestionEnd time.Time
 	saturationTime                 time.Time
+	// queueStart is the first of the latest samples in a row that found a queue, or zero.
+	queueStart time.Time
 	// isPathCongested is set if the present congestion includes a queue in the network.
 	isPathCongested bool
 	// wasEmpty is set if the last sample, at sampledTotalSize, found no queue or congestion.
@@ -100,6 +104,11 @@ func (m *capacityMeter) addSample(now time.Time, totalSize int64, state socketSt
 		queueSize += max(state.unacknowledgedSize-m.getDeliverableSize(m.path.getTargetRoundTrip()), 0)
 	}
 	m.wasEmpty, m.sampledTotalSize = queueSize == 0 && !isCongested, totalSize
+	if queueSize == 0 {
+		m.queueStart = time.Time{}
+	} else if m.queueStart.IsZero() {
+		m.queueStart = now
+	}
 	switch {
 	case m.wasEmpty:
 		return Capacity{Budget: m.getDeliverableSize(rateWindow)}
@@ -109,7 +118,8 @@ func (m *capacityMeter) addSample(now time.Time, totalSize int64, state socketSt
 		m.congestionStart = now
 	}
 	m.congestionEnd = now.Add(congestionMemory)
-	return Capacity{IsSaturated: m.isPathCongested || now.Sub(m.congestionStart) > slowStartDuration || queueSize > slowStartQueueFactor*targetSize}
+	exceedsSlowStart := now.Sub(m.congestionStart) > slowStartDuration || queueSize > slowStartQueueFactor*targetSize
+	return Capacity{IsSaturated: m.isPathCongested || exceedsSlowStart && now.Sub(m.queueStart) >= minQueueDuration}
 }
 
 // MeasureCapacity returns the capacity of the link to a peer, at the cost of up to two system calls.

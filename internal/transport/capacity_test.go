@@ -116,6 +116,19 @@ func TestLinkIsSaturatedOnlyWhileItsQueuePersists(t *testing.T) {
 	}
 }
 
+func TestBurstsThatAFastLinkDrainsAreNotSaturation(t *testing.T) {
+	link := modelLink{bytesPerStep: 100_000}
+	link.runSteps(time.Second, 10, false)
+	for burstIndex := range 20 {
+		link.runSteps(time.Millisecond, 5_000_000, false)
+		for stepIndex := range 150 {
+			if actual, _ := link.runSteps(time.Millisecond, 10, false); actual.IsSaturated {
+				t.Fatalf("the link is saturated %d ms after burst %d, which takes 50 ms", stepIndex, burstIndex)
+			}
+		}
+	}
+}
+
 func TestFirstBudgetIsSmallAndGrowsWithUse(t *testing.T) {
 	const largeSize = 1 << 20
 	link := modelLink{bytesPerStep: 2 * largeSize}
