@@ -1,12 +1,17 @@
 # Promised bounds that the code exceeds
 
 **Found** by a model that compared the manual with that of 387382e, and read the journal's notes on what a fix does not cover. The manual had followed the code.
-It states the promises again. The cases in the table are open, and no fix was attempted.
+It states the promises again. The cases in the table are open.
 
 | Symptom | Cause | Why it has no small fix | Test, expected to fail |
 | --- | --- | --- | --- |
 | 200,000 holds with two refunds each take at least 2.4 s to sweep. On saturated links, the node simulation saw a refund after 1.3 s | The sweep's window is bounded | Without the bound, [other writes fail](mass-expiry-fails-writes.md) | `partition.TestMassExpiryIsSweptWithinASecond` |
 | `verify` misses a row that is only in the row table | The digest visits stored rows | The table has neither order nor snapshots | `store.TestSnapshotFindsRowThatIsOnlyInTheRowTable` |
+
+## A failed attempt on the sweep
+
+The sweep's window and its scans were made four times as large. On three nodes with round trips of 60 ms that shared four cores, 200,000 holds with two refunds each then took
+1.24 and 1.47 s, against 2.04 and 2.20 s. The slowest other write took 130 and 160 ms, against 70 and 100 ms. That still misses the second, and any window only moves the count that does, so it was not kept.
 
 ## Cases that break no promise
 

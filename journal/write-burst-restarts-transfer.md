@@ -10,6 +10,8 @@
 The files are limited to the size of the store, and at least 128 MiB. A link that can send a larger backlog between two bursts can send the whole store instead, so the restart then succeeds.
 They also take at most half of the free space, since a full disk would stop the log. Any error of such a file fails only its transfer.
 
+With three nodes, a receiver was paused during 150 MiB of writes. The transfer of 387382e failed and restarted; the fixed one finished, and `verify` passed.
+
 **Rejected.** Keeping only each row's last write would have passed the test, whose burst has 2,000 keys, but not a burst of new keys.
 
 **Cost.** The sender's writer writes the backlog once more, without a sync. A transfer holds less memory than before.
