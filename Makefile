@@ -24,11 +24,11 @@ test: $(if $(filter Linux,$(shell uname)),simulation)
 	go test -count=1 -p $(TEST_JOBS) -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -v '/nodesim$$')
 	go -C tools/etcd-bench test -count=1 $(TEST_FLAGS) ./...
 
-# Runs whole nodes in simulated time, on a runtime that replays a seed exactly. It needs Linux.
+# Runs whole nodes in simulated time, on a runtime that replays a seed exactly unless TEST_FLAGS has -race. It needs Linux.
 # Pass options in SIMULATION_FLAGS, for example SIMULATION_FLAGS='-v -run RandomFaults -seed 7'.
 simulation:
 	overlay=$$(sh scripts/deterministic-runtime.sh) && \
-		CGO_ENABLED=$(if $(filter -race,$(TEST_FLAGS)),1,0) go test -count=1 -timeout 30m -vet=off -overlay "$$overlay" $(TEST_FLAGS) ./internal/nodesim -deterministic $(SIMULATION_FLAGS)
+		CGO_ENABLED=$(if $(filter -race,$(TEST_FLAGS)),1,0) go test -count=1 -timeout 30m -vet=off -overlay "$$overlay" $(TEST_FLAGS) ./internal/nodesim $(if $(filter -race,$(TEST_FLAGS)),,-deterministic) $(SIMULATION_FLAGS)
 
 # Breaks each safety rule in a build overlay, and checks that a named test fails.
 mutations:

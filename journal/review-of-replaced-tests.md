@@ -144,7 +144,7 @@ Checked by a model that wrote none of them.
 | `TestExcludedLargeWriteIsRepeatedOnSlowLinks` | As strict. The same bytes are now key hashes, since a payload is no longer excluded. `TestLargePayloadOnSlowLinksNeedsOneAttempt` keeps the old workload, and requires a success |
 | Three mutations on `DBSIZE` and `SCAN` | They went with the [fixed ranges](cluster-key-counts.md). Both rules of the new design have a mutation |
 | The mutation "an applied change releases a later one" | Weaker. It dropped the later changes of every key. A second mutation drops only that of the same key again, and is caught |
-| `make test TEST_FLAGS=-race` | It missed `internal/nodesim`. It now reaches it, and a seed still replays exactly |
+| `make test TEST_FLAGS=-race` | It missed `internal/nodesim`. It now reaches it, and found a race in the simulated crash, in `diskproof.Memory.Clone`, which is fixed. Eight of its tests were run. A seed does not always replay exactly under the detector, so only the plain build checks that |
 | `TestAutoIsWithinTwoPercentOfEveryPreset` | Stricter. The bound of 5% against `witness` had gone again with the relays, as had the exemption of seed 20 in 387382e |
 | `checkCall` in `internal/router` | Weaker, and it hid [a bug](idle-cluster-answers-overloaded.md). Restored |
 | `checkDigests` in `test/faults` | Weaker. An attempt has 15 s again instead of 45 |

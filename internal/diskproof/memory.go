@@ -1,8 +1,10 @@
 package diskproof
 
 import (
-	"slices"
+	"encoding/binary"
 	"sync"
+	"sync/atomic"
+	"unsafe"
 )
 
 // Memory holds the files of a simulated machine, from its boot. A nil *Memory uses the operating system's files.
@@ -15,11 +17,16 @@ func (m *Memory) mapFile(name string, size int) []byte {
 	return mapping.([]byte)
 }
 
-// Clone returns a copy that the open files of m do not change.
+// Clone returns a copy that the open files of m do not change. Each file consists of 64-bit words, which its process may still store.
 func (m *Memory) Clone() *Memory {
 	clone := &Memory{}
 	for name, mapping := range m.files.Range {
-		clone.files.Store(name, slices.Clone(mapping.([]byte)))
+		source := mapping.([]byte)
+		copied := make([]byte, len(source))
+		for offset := 0; offset < len(source); offset += 8 {
+			binary.NativeEndian.PutUint64(copied[offset:], atomic.LoadUint64((*uint64)(unsafe.Pointer(&source[offset]))))
+		}
+		clone.files.Store(name, copied)
 	}
 	return clone
 }
