@@ -117,6 +117,9 @@ func (r *Replica) selectEpochsToSeal(planned membership) []*epoch {
 		isBlocking := isStalled && (e.number < r.epochs.issuing || isOldest && (e != latest || hasFailure || r.isVoter(e)))
 		// The old messages or late votes of a dropped site keep the stable position moving, but far behind the clock.
 		isBlocking = isBlocking || planned.isViable && e.configuration.Scheme.Live&(r.links.delayed|r.findBackloggedLeavers())&^planned.live != 0
+		// Voters that a successor has dropped no longer count as failed, but e may still need them.
+		dropped := e.configuration.Scheme.Live &^ latest.configuration.Scheme.Live &^ r.links.connected
+		isBlocking = isBlocking || dropped != 0 && r.isVoter(e) && !e.canCommitWithout(dropped)
 		// An origin that never learns of the successor keeps the stable position moving within e.
 		isBlocking = isBlocking || r.isOverdue(e, 3*r.getStallTimeout())
 		if isBlocking || e.isFrozen() || isOldest && e == latest && (r.reconfiguration.hasTimedOutRequest || r.hasFutureProposal(e)) && r.isVoter(e) {
