@@ -43,6 +43,8 @@ type PartitionStatus struct {
 	MeasuredLatency  float64          `json:"measured_ms"`
 	Comparison       ComparisonStatus `json:"comparison,omitzero"`
 	Error            string           `json:"error,omitempty"`
+	// ProtocolTime is Node's protocol clock, which only the nodes with a partition in common share.
+	ProtocolTime order.Timestamp `json:"protocol_time,omitempty"`
 }
 
 // describeFailure returns "" for a partition that serves clients, and whose replicas agree.

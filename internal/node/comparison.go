@@ -180,13 +180,13 @@ func (n *node) requestDigest(ctx context.Context, target config.NodeID, query di
 	return answer
 }
 
-// queryDigests sends query to every replica, for a position shortly ahead in epoch. The answers are by site.
+// queryDigests sends query to every replica, for a position shortly after now. The answers are by site.
 // It halts the replicas whose rows may be wrong. The next comparison repeats a call that fails.
-func (n *node) queryDigests(ctx context.Context, query digestQuery, epoch order.Epoch) (admin.PartitionDigests, []digestAnswer) {
+func (n *node) queryDigests(ctx context.Context, query digestQuery, now order.Position) (admin.PartitionDigests, []digestAnswer) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sites := n.getCluster().Sites
-	query.Position = order.Position{Epoch: epoch, Timestamp: n.monitor.Now().Add(n.getDialTimeout() + positionMargin)}
+	query.Position = order.Position{Epoch: now.Epoch, Timestamp: now.Timestamp.Add(n.getDialTimeout() + positionMargin)}
 	answers := make([]digestAnswer, len(sites))
 	targets := n.getPlacement().GetReplicaNodes(query.Partition)
 	copy(answers, mapConcurrently(targets, maxConcurrentNodes, func(target config.NodeID) digestAnswer {
@@ -217,7 +217,8 @@ func (n *node) Verify(ctx context.Context) admin.Verification {
 
 func (n *node) verifyPartition(ctx context.Context, id placement.PartitionID) admin.PartitionDigests {
 	for attempt := 1; ; attempt++ {
-		digests, answers := n.queryDigests(ctx, digestQuery{Partition: id, Speed: 1}, n.getPartitionStatus(ctx, id).Epoch)
+		status := n.getPartitionStatus(ctx, id)
+		digests, answers := n.queryDigests(ctx, digestQuery{Partition: id, Speed: 1}, order.Position{Epoch: status.Epoch, Timestamp: status.ProtocolTime})
 		if attempt == maxVerifyAttempts || !hasPassedPosition(answers) {
 			return digests
 		}
@@ -248,7 +249,7 @@ func (c *comparator) runComparisons(ctx context.Context) {
 
 func (c *comparator) compareNextRows(ctx context.Context, record comparisonRecord, epoch order.Epoch, watchdog *partition.Watchdog) {
 	query := digestQuery{Partition: record.Partition, From: record.NextKey, MaxCost: comparisonCost, Speed: comparisonSpeed}
-	digests, answers := c.node.queryDigests(withProgressCallback(ctx, watchdog.RecordProgress), query, epoch)
+	digests, answers := c.node.queryDigests(withProgressCallback(ctx, watchdog.RecordProgress), query, order.Position{Epoch: epoch, Timestamp: c.node.monitor.Now()})
 	commonIndex, differingSites, hasMajority := digests.CompareReplicas()
 	// The end of the epoch is no failure of the coordinator: each handover causes several.
 	watchdog.RecordAttempt(hasMajority || hasPassedPosition(answers))

@@ -58,6 +58,7 @@ func (n *node) describePartition(_ context.Context, id placement.PartitionID) (a
 		LiveSites:       []string{},
 		MeasuredLatency: convertToMilliseconds(local.GetWriteLatency()),
 		Comparison:      n.getComparisonStatus(id),
+		ProtocolTime:    n.monitor.Now(),
 	}
 	configuration := status.Configuration
 	if configuration == nil {

@@ -284,7 +284,7 @@ func (c *core) requeueRequests(f *flow, firstUnsentNumber requestNumber) {
 			f.removeFromRoute(r)
 			r.state = stateWaiting
 		}
-		if r.state == stateAnswered {
+		if r.state == stateAnswered && r.operation.Kind != command.KindStaleRead { // That never waits for earlier operations.
 			for _, key := range r.operation.Keys {
 				laterKeys[key] = true
 			}

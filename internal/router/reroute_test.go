@@ -44,6 +44,16 @@ func TestReturnedWriteIsRefusedOnceALaterWriteOfItsKeyHasRun(t *testing.T) {
 	s.expectOutcome(later, nil, time.Second, 1)
 }
 
+func TestReturnedWriteRunsAfterLaterStaleReadOfItsKey(t *testing.T) {
+	s := newSimulation(t)
+	write, staleRead := s.submitWrite(1), s.submitOperation(s.nodes[0], 1, command.KindStaleRead, 1)
+	s.runFor(replicaLatency / 2)
+	s.nodes[1].isServing = false
+	s.returnPending(s.nodes[1], 0)
+	s.expectOutcome(staleRead, nil, time.Second, 1)
+	s.expectOutcome(write, nil, time.Second, 5)
+}
+
 func TestReturnedWriteIsRefusedBehindAnUnknownWrite(t *testing.T) {
 	s := newSimulation(t)
 	unknown, returned := s.submitWrite(1), s.submitWrite(1)

@@ -65,3 +65,10 @@ func TestGuardCoversWriteOnAnotherConnection(t *testing.T) {
 func TestRedisPyTransactionLeavesDeadMasterWithDefaultSettings(t *testing.T) {
 	knownissue.ExpectFailure(t, func() error { return checkRedisPyFailover(t, "TOKEN") })
 }
+
+func TestCheckCoversKeyWithIoredisKeyPrefix(t *testing.T) {
+	address := clustertest.Start(t, localcluster.Options{}).GetFile().Nodes[0].ClientAddress
+	runNodeScript(t, "prefix.js", "ioredis", address, "app:", "{show}seat")
+	direct := newPlainClient(t, &redis.Options{Addr: address})
+	knownissue.ExpectFailure(t, func() error { return checkValue(t, direct, "app:{show}seat", "first") })
+}
