@@ -15,5 +15,6 @@ The sample finds such a table by its properties. The store then ingests the dele
 **Failed attempt.** The first version judged snapshots by the tables that it had listed before the sample. A flush in between started a useless compaction in 3 of 10 runs of its test.
 
 **Cost.** Up to 16 lookups after a flush of a store above 128 MiB. Under a load of 1 MiB values they took 14% of a node's CPU, so the next sample now waits 50 times the duration of the last, up to 2 s.
+A lookup briefly holds a block of each version of its row, [as a scan does](scan-of-long-values-exceeds-memory.md).
 
 **Tests.** `store.TestOverwrittenLongValuesReleaseTheirDiskSpace`, which now waits for the space and not only for a compaction, and the four after it.

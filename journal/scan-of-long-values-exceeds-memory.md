@@ -26,7 +26,7 @@ Three clients wrote 600 keys of 1 MiB, on four cores of a busy machine. Each att
 The tables of short rows span all keys, so in the first attempt each fourth flush made the whole store due. The writes that waited for it probably took the memory.
 In the second, the cause is probably the buffer pool of Pebble's compactions: it gives a short block the first free buffer, even one of 1 MiB, and then allocates another.
 
-`TestBurstsOnManyEvictedValues` stayed below 450 MiB with the first attempt, but had error replies in all of seven runs, at load averages of 50 to 85. So did one run of the unchanged code.
+`TestBurstsOnManyEvictedValues` stayed below 450 MiB with the first attempt, but had error replies in all of seven runs, at load averages of 50 to 85. So did both runs without it, one of which had 524 MiB after a burst.
 
 **Untried.** Long values need to leave the sorted tables, or be split into short rows. Pebble has separate files for them, but cannot ingest those. Either changes the store's format.
 
