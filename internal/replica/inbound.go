@@ -44,8 +44,9 @@ func (h *holding) countMissingProposals(issued *holding) (count sequence) {
 }
 
 // standByForInboundBacklog does not wait for slowWindowCount windows, since the age of a backlog already shows that it lasts.
+// A replica that does not vote is expected to have a backlog while it catches up.
 func (r *Replica) standByForInboundBacklog() {
-	if voters := r.getOtherVoters(); !r.standby.isActive && voters.Count() > r.getMajority() && r.hasInboundBacklog(voters) {
+	if voters := r.getOtherVoters(); !r.standby.isActive && voters.Count() > r.getMajority() && r.isVoter(r.epochs.getLatest()) && r.hasInboundBacklog(voters) {
 		r.standby.startStandby(r.now.Monotonic)
 		r.cadence.isUrgent = true
 	}
