@@ -16,5 +16,7 @@ func TestVerifyComparesPartitionsWhoseProtocolClocksDiffer(t *testing.T) {
 	c.waitUntilReady(sites[:2]...)
 	c.ApplyFault("skew-clock", "0", sites[0]+"/0")
 	c.ApplyFault("start", sites[2])
-	c.checkDigests(sites...)
+	for range 2 { // The first comparison makes the idle partitions write a checkpoint.
+		c.checkDigests(sites...)
+	}
 }
