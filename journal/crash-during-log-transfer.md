@@ -8,6 +8,7 @@
 
 **Fix.** The old node keeps the log, and both mark it with the fence under which it was copied. No replica runs during a fence, and the membership that ends it names one node. That node removes its marker.
 Any other deletes its copy, as does one that has missed that membership and sees a later fence. A failed transfer is simply repeated.
+A name [proved too weak](log-copy-runs-twice.md), so the membership now names the copy.
 
 **Failed and rejected.** The first attempt still gave the proof away once. The repeated transfer then brought an unverified log, and the test failed as before. The proof of a marked log is now kept apart,
 where it verifies no restored disk. A handover in two phases was rejected, since its copy stays unusable while the old node is down.

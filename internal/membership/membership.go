@@ -68,6 +68,9 @@ type Node struct {
 	JoinVersion Version `json:"join_version,omitempty"`
 }
 
+// LogCopyID is random for each stored copy of a moving replica's log, and not zero.
+type LogCopyID uint64
+
 // Partition places the replicas of one partition.
 type Partition struct {
 	ID placement.PartitionID `json:"id"`
@@ -81,6 +84,8 @@ type Partition struct {
 	OldNode string `json:"old_node,omitempty"`
 	// MinimumVersion is the oldest membership that the sender of a replica message may have.
 	MinimumVersion Version `json:"minimum_version,omitempty"`
+	// LogCopy is the ID of the copy of the stopped log with which the latest move continued, or zero if it had none.
+	LogCopy LogCopyID `json:"log_copy,omitempty,string"`
 	// Founders holds the incarnation that each site's replica had before the first membership. Later ones omit it.
 	Founders []uint64 `json:"founders,omitempty"`
 }

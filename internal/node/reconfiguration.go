@@ -249,9 +249,11 @@ func (r *stepRun) confirmFence(_ context.Context, p *membership.Partition) error
 	return nil
 }
 
-// transferStoppedLog has the replica's next node fetch its log. An interrupted step may have left that at any node of the site.
-func (r *stepRun) transferStoppedLog(ctx context.Context, p *membership.Partition) error {
-	destination := r.Next.FindPartition(p.ID).Nodes[r.Site]
+// transferStoppedLog has the replica's next node fetch its log, and names that copy in the next membership. An interrupted
+// step may have left the log at any node of the site.
+func (r *stepRun) transferStoppedLog(ctx context.Context, p *membership.Partition) (err error) {
+	next := r.Next.FindPartition(p.ID)
+	destination := next.Nodes[r.Site]
 	sources := []string{p.Nodes[r.Site], destination}
 	for _, member := range r.view.membership.Nodes {
 		if member.Site == r.Site && !slices.Contains(sources, member.Name) {
@@ -259,7 +261,7 @@ func (r *stepRun) transferStoppedLog(ctx context.Context, p *membership.Partitio
 		}
 	}
 	sources = slices.DeleteFunc(sources, func(name string) bool { return r.failures[name] != nil })
-	_, err := callNamedNode[struct{}](ctx, r.node, destination, methodFetchStoppedLog, logTransfer{p.ID, r.view.membership.Version, sources})
+	next.LogCopy, err = callNamedNode[membership.LogCopyID](ctx, r.node, destination, methodFetchStoppedLog, logTransfer{p.ID, r.view.membership.Version, sources})
 	return err
 }
 

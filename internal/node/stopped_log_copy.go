@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"math/rand/v2"
 
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/diskfile"
@@ -13,18 +14,34 @@ import (
 )
 
 // A stopped log that may be on two nodes has a copy marker on each, with the MinimumVersion of the fence under which it was
-// copied. The membership that ends this fence names one node, and only that one keeps its copy. So an incarnation never runs twice.
+// copied and an ID of its own. The membership that ends this fence names one ID, and only that copy is kept. So an incarnation
+// never runs twice, even if two machines have had one node's name.
 // The proof of a copy is kept apart until then, so that it does not verify a restored disk that lacks the marker.
 
 const copyMarkerFormatVersion = 1
+
+type copyMarker struct {
+	version membership.Version
+	id      membership.LogCopyID
+}
+
+func (m *copyMarker) codeFields(c *codec.Coder) {
+	codec.Unsigned(c, &m.version)
+	codec.Unsigned(c, &m.id)
+}
 
 func (s *storage) getCopyMarkerPath(id placement.PartitionID) string {
 	return s.getStoreDirectory(id) + ".log-copy"
 }
 
 func (s *storage) writeCopyMarker(assignment *membership.Partition) error {
-	version := assignment.MinimumVersion
-	return diskfile.Write(s.host.getFileSystem(), s.getCopyMarkerPath(assignment.ID), copyMarkerFormatVersion, func(c *codec.Coder) { codec.Unsigned(c, &version) })
+	marker := copyMarker{assignment.MinimumVersion, membership.LogCopyID(rand.Uint64() | 1)}
+	return diskfile.Write(s.host.getFileSystem(), s.getCopyMarkerPath(assignment.ID), copyMarkerFormatVersion, marker.codeFields)
+}
+
+func (s *storage) readCopyMarker(id placement.PartitionID) (marker copyMarker, exists bool, err error) {
+	exists, err = diskfile.Read(s.host.getFileSystem(), s.getCopyMarkerPath(id), copyMarkerFormatVersion, marker.codeFields)
+	return marker, exists, err
 }
 
 // openProofs returns the proof that a replica starts with, and that of a marked log.
@@ -73,16 +90,15 @@ func (s *storage) writeLogCopy(assignment *membership.Partition, records [][]byt
 
 // resolveLogCopy makes a marked log the only one if the named node, this one, continues it, and deletes it if another may have.
 func (s *storage) resolveLogCopy(assignment *membership.Partition, site knowledge.Site, name string) error {
-	var version membership.Version
-	exists, err := diskfile.Read(s.host.getFileSystem(), s.getCopyMarkerPath(assignment.ID), copyMarkerFormatVersion, func(c *codec.Coder) { codec.Unsigned(c, &version) })
+	marker, exists, err := s.readCopyMarker(assignment.ID)
 	isCorrupted := errors.Is(err, diskfile.ErrDamaged) && !errors.Is(err, diskfile.ErrUnreadable)
 	switch {
 	case !isCorrupted && (err != nil || !exists):
 		return err
-	case isCorrupted || version != assignment.MinimumVersion:
+	case isCorrupted || marker.version != assignment.MinimumVersion:
 	case assignment.State == membership.StateFenced:
 		return nil
-	case assignment.Nodes[site] == name:
+	case assignment.Nodes[site] == name && assignment.LogCopy == marker.id:
 		return s.activateLogCopy(assignment.ID)
 	}
 	return s.deleteStoppedLog(assignment.ID)

@@ -5,11 +5,45 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/diskproof"
 	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
+
+func newStorageWithLogCopy(t *testing.T, fenced *membership.Partition) (*storage, membership.LogCopyID) {
+	s := &storage{host: Host{FileSystem: vfs.NewMem(), Memory: &diskproof.Memory{}}, directory: "/"}
+	testutil.RequireNoError(t, s.writeLogCopy(fenced, [][]byte{{1}}, replica.DiskProof{}))
+	marker, _, err := s.readCopyMarker(fenced.ID)
+	testutil.RequireNoError(t, err)
+	return s, marker.id
+}
+
+func TestOneMachineOfReusedNameKeepsCopyOfStoppedLog(t *testing.T) {
+	fenced := &membership.Partition{State: membership.StateFenced, MinimumVersion: 3}
+	replaced, _ := newStorageWithLogCopy(t, fenced)
+	successor, copyID := newStorageWithLogCopy(t, fenced)
+	joining := &membership.Partition{State: membership.StateJoining, MinimumVersion: 3, Nodes: []string{"self"}, LogCopy: copyID}
+	for expectedCount, s := range []*storage{replaced, successor} {
+		testutil.RequireNoError(t, s.resolveLogCopy(joining, 0, "self"))
+		if records, err := s.readStoppedLog(0); err != nil || len(records) != expectedCount {
+			t.Errorf("the log has %d records with error %v, expected %d", len(records), err, expectedCount)
+		}
+	}
+}
+
+// The vote of an interrupted step may name the copy's ID.
+func TestRepeatedFetchKeepsLogCopyID(t *testing.T) {
+	fenced := &membership.Membership{Version: 4, Partitions: []membership.Partition{{State: membership.StateFenced, MinimumVersion: 3}}}
+	s, expected := newStorageWithLogCopy(t, &fenced.Partitions[0])
+	n := &node{storage: s, membershipState: membershipState{replicasOpened: make(chan struct{})}}
+	close(n.replicasOpened)
+	n.view.Store(&view{membership: fenced, cluster: &config.Cluster{}})
+	if actual, err := n.prepareLogCopy(t.Context(), logTransfer{Version: 4, Sources: []string{"old"}}); err != nil || actual != expected {
+		t.Errorf("prepareLogCopy returned %d with error %v, expected %d", actual, err, expected)
+	}
+}
 
 func TestOnlyChosenNodeKeepsCopyOfStoppedLog(t *testing.T) {
 	buildAssignment := func(state membership.State, minimumVersion membership.Version, name string) *membership.Partition {
@@ -26,9 +60,9 @@ func TestOnlyChosenNodeKeepsCopyOfStoppedLog(t *testing.T) {
 		"missed selection": {[]*membership.Partition{fencedAgain}, false},
 		"chosen later":     {[]*membership.Partition{buildAssignment(membership.StateJoining, 6, "self")}, false},
 	} {
-		s := &storage{host: Host{FileSystem: vfs.NewMem(), Memory: &diskproof.Memory{}}, directory: "/"}
-		testutil.RequireNoError(t, s.writeLogCopy(fenced, [][]byte{{1}}, replica.DiskProof{}))
+		s, copyID := newStorageWithLogCopy(t, fenced)
 		for _, assignment := range test.assignments {
+			assignment.LogCopy = copyID
 			testutil.RequireNoError(t, s.resolveLogCopy(assignment, 0, "self"))
 		}
 		if records, err := s.readStoppedLog(0); err != nil || len(records) > 0 != test.isKept {

@@ -40,14 +40,14 @@ func (n *node) setUpLogTransfer() {
 	addStreamMethod(n, methodSendStoppedLog, n.sendStoppedLog)
 	// A transfer outlives the call that started it, and a repeated call waits for the same one.
 	var transfers singleflight.Group
-	addMethod(n, methodFetchStoppedLog, func(ctx context.Context, transfer logTransfer) (none struct{}, _ error) {
+	addMethod(n, methodFetchStoppedLog, func(ctx context.Context, transfer logTransfer) (membership.LogCopyID, error) {
 		select {
 		case result := <-transfers.DoChan(fmt.Sprint(transfer.Partition, transfer.Version), func() (any, error) {
-			return nil, n.fetchStoppedLog(context.WithoutCancel(ctx), transfer)
+			return n.prepareLogCopy(context.WithoutCancel(ctx), transfer)
 		}):
-			return none, result.Err
+			return result.Val.(membership.LogCopyID), result.Err
 		case <-ctx.Done():
-			return none, errors.New("its log is being copied")
+			return 0, errors.New("its log is being copied")
 		}
 	})
 }
@@ -95,6 +95,33 @@ func (n *node) sendStoppedLog(_ context.Context, transfer logTransfer, stream io
 		return err
 	}
 	return encoder.Encode(proof)
+}
+
+// prepareLogCopy fetches the log unless this node has a copy under the same fence. It returns the copy's ID, or zero if no source has the log.
+func (n *node) prepareLogCopy(ctx context.Context, transfer logTransfer) (membership.LogCopyID, error) {
+	s, id := n.storage, transfer.Partition
+	var hasCopy bool
+	err := n.useStoppedLog(transfer, func() error {
+		hasCopy = s.hasFile(s.getCopyMarkerPath(id)) && s.hasFile(s.getStoppedLogPath(id)) // An unfinished vote may name its ID.
+		return nil
+	})
+	if err == nil && !hasCopy {
+		err = n.fetchStoppedLog(ctx, transfer)
+	}
+	if err != nil {
+		return 0, err
+	}
+	var marker copyMarker
+	err = n.useStoppedLog(transfer, func() (err error) {
+		if !s.hasFile(s.getStoppedLogPath(id)) {
+			return nil
+		}
+		if _, err = s.markLogCopy(n.getMembership().FindPartition(id)); err == nil {
+			marker, _, err = s.readCopyMarker(id)
+		}
+		return n.stopOnError(err)
+	})
+	return marker.id, err
 }
 
 func (n *node) fetchStoppedLog(ctx context.Context, transfer logTransfer) error {
