@@ -39,18 +39,18 @@ func (f *shardFile) computeChecksum(page []byte, writeCount uint32) uint32 {
 	return crc32.Update(writeCount<<shardBits|uint32(f.shardIndex), diskfile.ChecksumTable, page[:checksumOffset])
 }
 
-// readPages visits the entries of the pages in [startIndex, endIndex), in order.
+// readPages visits the entries of the pages in [startIndex, endIndex), in order. Its errors wrap no cause,
+// which the store would take for damage, although a restart repairs the file.
 func (f *shardFile) readPages(startIndex, endIndex int, visit func(entry)) error {
 	if startIndex >= endIndex {
 		return nil
 	}
 	data := make([]byte, (endIndex-startIndex)*pageSize)
 	if err := readFile(f.fileSystem, f.getPath(), data, uint64(startIndex)*pageSize); err != nil {
-		return err
+		return errors.New(err.Error())
 	}
 	for page := range slices.Chunk(data, pageSize) {
 		if binary.LittleEndian.Uint32(page[checksumOffset:]) != f.computeChecksum(page, f.writeCount) {
-			// This is not ErrCorrupted, since a restart repairs it.
 			return fmt.Errorf("%s has a checksum mismatch in pages %d to %d", f.getPath(), startIndex, endIndex-1)
 		}
 		for entryIndex := range entriesPerPage {

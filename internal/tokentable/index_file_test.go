@@ -1,13 +1,18 @@
 package tokentable
 
 import (
+	"errors"
+	"io"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/vurelia/onetrip/internal/diskfile"
 	"github.com/vurelia/onetrip/internal/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
@@ -85,6 +90,24 @@ func TestDamagedIndexFileIsNoAbsentToken(t *testing.T) {
 		disk.EditFile(t, path, func([]byte) []byte { return content })
 		if numbers, err := x.findGroups(hashes[0], true); err == nil {
 			t.Errorf("a lookup in the %s file returns the groups %v, expected an error", name, numbers)
+		}
+	}
+}
+
+// Package store discards a store for each of these causes.
+func TestFailedReadOfIndexFileIsNoDamage(t *testing.T) {
+	for cause, injectFault := range map[error]func(disk *disktest.Disk, path string){
+		fs.ErrNotExist:         func(disk *disktest.Disk, path string) { testutil.RequireNoError(t, disk.Remove(path)) },
+		io.EOF:                 func(disk *disktest.Disk, path string) { disk.EditFile(t, path, func([]byte) []byte { return nil }) },
+		diskfile.ErrUnreadable: func(disk *disktest.Disk, _ string) { disk.FailReads(func(errorfs.Op) bool { return true }) },
+	} {
+		disk := disktest.New(1)
+		x, hashes := newIndexOfFewShards(t, disk, 1)
+		x.insertHashes(hashes, 1)
+		testutil.RequireNoError(t, x.evictShards(0))
+		injectFault(disk, disk.ListFiles(t, "", indexFilePrefix)[0])
+		if _, err := x.findGroups(hashes[0], true); err == nil || errors.Is(diskfile.ClassifyReadError(err), cause) {
+			t.Errorf("findGroups returned %v, expected an error that does not wrap %q", err, cause)
 		}
 	}
 }
