@@ -14,11 +14,14 @@ The sweep settled the counter's elapsed duration at its lowest deadline, which w
 
 Before it settles by a duration, the sweep searches the expiry index for keys of that slot that refund the key and may end before it. If it finds one, the counter waits for that key or for a closed interval.
 
+The first version also waited for a hold that one transaction had set together with the counter's deadline. Both share a settlement, so neither expired until the interval closed.
+A model that tested the fix found this. Such a hold is now exempt, since one lower end dates both. `TestHoldThatSharesItsCountersSettlementExpires` shows it.
+
 Holds are not delayed for their counters in the same way. Under clocks that are ahead, a delayed hold would end after its counter and recreate it.
 
 ## Cost
 
-Such a counter passes late by up to the interval's width. So does every provisional deadline while the search would exceed 65,536 rows.
+Such a counter passes late by up to the interval's width, with the other keys of its write. So does every provisional deadline while the search would exceed 65,536 rows.
 
 ## What remains
 

@@ -51,9 +51,10 @@ func (s *ElapsedSearch) CollectSettlements(rows RowReader, index RowScanner, rea
 }
 
 // omitRefundedGroups deletes from ages each group with an elapsed counter that a key with a possibly earlier deadline
-// refunds. A tombstone at that counter's lowest deadline would not drop the refund (rule T6).
+// refunds. A tombstone at that counter's lowest deadline would not drop the refund (rule T6). A key that shares a group with
+// its counter is exempt: one proposal dates both by the same lower end, and the key would otherwise block its own settlement.
 func omitRefundedGroups(rows RowReader, index RowScanner, groups []provisionalGroup, ages map[provisionalGroupID]milliseconds) {
-	deadlines, slots, latest := map[string]milliseconds{}, map[uint16]bool{}, milliseconds(0)
+	counters, slots, latest := map[string]record{}, map[uint16]bool{}, milliseconds(0)
 	for _, group := range groups {
 		age, isDue := ages[group.provisionalGroupID]
 		if !isDue {
@@ -62,11 +63,11 @@ func omitRefundedGroups(rows RowReader, index RowScanner, groups []provisionalGr
 		for _, key := range group.keys {
 			stored := readKeyRecord(rows, key)
 			if slices.ContainsFunc(stored.provisional.terms, func(t deadlineTerm) bool { return t.start == group.start && t.duration < age }) {
-				deadlines[string(key)], slots[group.slot], latest = stored.deadline, true, max(latest, stored.deadline)
+				counters[string(key)], slots[group.slot], latest = record{deadline: stored.deadline, provisional: stored.provisional}, true, max(latest, stored.deadline)
 			}
 		}
 	}
-	if len(deadlines) == 0 {
+	if len(counters) == 0 {
 		return
 	}
 	from, _ := getProvisionalRange()
@@ -75,7 +76,7 @@ func omitRefundedGroups(rows RowReader, index RowScanner, groups []provisionalGr
 		if recordKey := indexKey[expiryPrefixBytes:]; recordKey[0] == rowRecord && slots[decodeSlot(recordKey)] {
 			stored := readRecord(rows, recordKey)
 			for _, refund := range stored.refunds {
-				if stored.getLowestDeadline() <= deadlines[string(refund.counter)] {
+				if counter := counters[string(refund.counter)]; stored.getLowestDeadline() <= counter.deadline && !stored.provisional.sharesStart(counter.provisional) {
 					isRefunded[string(refund.counter)] = true
 				}
 			}
@@ -88,6 +89,12 @@ func omitRefundedGroups(rows RowReader, index RowScanner, groups []provisionalGr
 			delete(ages, group.provisionalGroupID)
 		}
 	}
+}
+
+func (p provisionalDeadline) sharesStart(other provisionalDeadline) bool {
+	return slices.ContainsFunc(p.terms, func(term deadlineTerm) bool {
+		return slices.ContainsFunc(other.terms, func(t deadlineTerm) bool { return t.start == term.start })
+	})
 }
 
 func readKeyRecord(rows RowReader, key []byte) record {

@@ -244,6 +244,23 @@ func TestUnsettledHoldDoesNotRecreateALaterCounter(t *testing.T) {
 	})
 }
 
+func TestHoldThatSharesItsCountersSettlementExpires(t *testing.T) {
+	const transaction = "MULTI SET {s}hold%[1]d ann EX %[2]d; ONEXPIRE {s}hold%[1]d {s}quota -1; ONEXPIRE {s}hold%[1]d {s}stock 1; EXPIRE {s}quota 2 %[3]s"
+	for holdSeconds, expectedQuota := range map[int]string{1: "nil", 2: "nil", 3: "-2"} {
+		database, search := newDatabase(t), command.ElapsedSearch{}
+		database.runScript("SET {s}quota 2 \n below 1h \n" + fmt.Sprintf(transaction, 1, holdSeconds, "NX") + "\n advance 1ms")
+		database.nodeIndex++
+		database.runScript(fmt.Sprintf(transaction, 2, holdSeconds, "GT"))
+		for range 6 {
+			for _, operation := range search.CollectSettlements(database.state, database.state, func() time.Duration { return database.now.Sub(startTime) }, 1) {
+				database.proposeOperation(operation)
+			}
+			database.runScript("advance 1s \n sweep")
+		}
+		database.runScript("MGET {s}hold1 {s}hold2 {s}stock {s}quota => *4 nil nil 2 " + expectedQuota)
+	}
+}
+
 func TestDeadlineIsExactWhileTheIntervalIsOpen(t *testing.T) {
 	database := newDatabase(t)
 	database.runScript("SET short ann EX 30 \n SET long bob EX 600 \n advance 1m \n below 1h")
@@ -265,7 +282,7 @@ func TestReadOfAnUnknownTimeIsRefused(t *testing.T) {
 		database.runScript("TTL {s}provisional => :540 \n TTL {s}permanent => :-1 \n TTL {s}absent => :-2 \n PEXPIRETIME {s}final => :" + formatTime(10*time.Minute))
 		for _, lines := range []string{
 			"TTL {s}final", "MULTI GET {s}permanent; PTTL {s}final", "WATCH {s}final \n MULTI TTL {s}final", "EXPIRETIME {s}provisional",
-			"EXPIRE {s}final 30 GT \n TTL {s}final",
+			"MULTI CHECK {s}final EQ ann; TTL {s}final", "EXPIRE {s}final 30 GT \n TTL {s}final",
 		} {
 			database.runScript(lines + " => " + unknownTimeReply)
 		}

@@ -232,12 +232,15 @@ func (p *program) isSingle(opcode opcode) bool {
 	return !p.isTransaction && p.instructions[0].opcode == opcode
 }
 
-func (p *program) isReadOnly() bool { return p.hasOnlyReads() && len(p.watches) == 0 }
+func (p *program) isReadOnly() bool { return p.hasNoWrites(false) && len(p.watches) == 0 }
 
-// hasOnlyReads reports whether the program is read-only apart from its watches.
-func (p *program) hasOnlyReads() bool {
+// hasOnlyReads reports whether the program is read-only apart from its watches and checks.
+func (p *program) hasOnlyReads() bool { return p.hasNoWrites(true) }
+
+// hasNoWrites counts a CHECK as a write, unless allowsChecks is set.
+func (p *program) hasNoWrites(allowsChecks bool) bool {
 	for index := range p.instructions {
-		if !shapes[p.instructions[index].opcode].isReadOnly {
+		if opcode := p.instructions[index].opcode; !shapes[opcode].isReadOnly && (opcode != opcodeCheck || !allowsChecks) {
 			return false
 		}
 	}
