@@ -148,3 +148,19 @@ Checked by a model that wrote none of them.
 | `TestAutoIsWithinTwoPercentOfEveryPreset` | Stricter. The bound of 5% against `witness` had gone again with the relays, as had the exemption of seed 20 in 387382e |
 | `checkCall` in `internal/router` | Weaker, and it hid [a bug](idle-cluster-answers-overloaded.md). Restored |
 | `checkDigests` in `test/faults` | Weaker. An attempt has 15 s again instead of 45 |
+
+## The fixes of replica moves, slot moves and topology replies
+
+Checked by a model that wrote none of them. The new tests in `internal` failed when their fixes were disabled.
+
+| Change | Verdict |
+| --- | --- |
+| `handover.TestFencedPassReadsNoUnchangedRows` | As strict. Its case of tokens is now an ordinary test with the same bound |
+| `machine.TestTrackedSnapshotListsChangedRecords` | As strict. Only its setup moved |
+| `cli.TestRemovedNodeRestartsWithNewFile`, `TestSafeToStopReportsTheMargin` | Stricter. They gained assertions |
+| `checkJoinWithoutRestart` in `internal/nodesim` | Stricter. The node must join without a restart, and then form a majority |
+| `nodesim.TestConcurrentSchemeChangesReturn` | Stricter. Only a superseded request may fail, and one must succeed |
+| `router.TestFirstTopologyOmitsDeadNodeBehindOnDemandLink` | As strict. It waits as the reply now does, and bounds that wait. A test of whole nodes covers the reply |
+| `clients.TestRedisPyMSetExLeavesDeadMaster` | The same check, now required to pass |
+| `command.TestTableMatchesRedis` | It has one deliberate difference, the keys of `MSETEX`, and still compares that entry exactly |
+| The mutation "a socket is closed with undelivered replies" | It removes the same condition |
