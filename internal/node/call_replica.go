@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/placement"
 )
@@ -47,6 +49,14 @@ func (n *node) listReplicaNodes(id placement.PartitionID) (nodes []config.NodeID
 		}
 	}
 	return nodes
+}
+
+// isPartitionDeleted reports whether a reconfiguration has deleted the partition id. Its replicas may know that before this node.
+func (n *node) isPartitionDeleted(ctx context.Context, id placement.PartitionID) bool {
+	if v := n.view.Load(); slices.Contains(v.membership.GetPartitionIDs(membership.StateRetiring), id) {
+		n.exchangeWithNodes(ctx, v, v.placement.GetReplicaNodes(id))
+	}
+	return n.getMembership().FindPartition(id) == nil
 }
 
 // findReplicaNode returns the node of a partition's replica at site.

@@ -207,11 +207,15 @@ func (n *node) queryDigests(ctx context.Context, query digestQuery, now order.Po
 	return digests, answers
 }
 
-// Verify compares all rows of each partition's replicas at one position.
+// Verify compares all rows of each partition's replicas at one position. It omits a partition whose deletion prevented that.
 func (n *node) Verify(ctx context.Context) admin.Verification {
 	ids := n.getPlacement().GetPartitionIDs()
-	return admin.Verification{Partitions: mapConcurrently(ids, maxConcurrentPartitions, func(id placement.PartitionID) admin.PartitionDigests {
+	results := mapConcurrently(ids, maxConcurrentPartitions, func(id placement.PartitionID) admin.PartitionDigests {
 		return n.verifyPartition(ctx, id)
+	})
+	return admin.Verification{Partitions: slices.DeleteFunc(results, func(digests admin.PartitionDigests) bool {
+		_, differingSites, hasMajority := digests.CompareReplicas()
+		return len(differingSites) == 0 && !hasMajority && n.isPartitionDeleted(ctx, placement.PartitionID(digests.ID))
 	})}
 }
 

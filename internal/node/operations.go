@@ -27,6 +27,9 @@ func (n *node) SetScheme(ctx context.Context, name string) error {
 	}
 	return n.forEachPartition(func(id placement.PartitionID) error {
 		_, err := callPartition[struct{}](ctx, n, id, methodSetPolicy, policyArguments{id, name})
+		if err != nil && n.isPartitionDeleted(ctx, id) {
+			return nil
+		}
 		return err
 	})
 }

@@ -4,6 +4,7 @@ package nodesim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/synthesis"
 	"github.com/vurelia/onetrip/internal/testutil"
@@ -47,4 +49,32 @@ func TestConcurrentSchemeChangesReturn(t *testing.T) {
 			t.Error("every request was superseded, expected the last one to succeed")
 		}
 	})
+}
+
+func TestAdminRequestsIgnoreDeletedPartition(t *testing.T) {
+	for name, sendRequest := range map[string]func(context.Context, admin.Client, int) error{
+		"scheme set": func(ctx context.Context, client admin.Client, index int) error {
+			return client.SetScheme(ctx, []string{"leader", "leaderless"}[index%2])
+		},
+		"verify": func(ctx context.Context, client admin.Client, _ int) error {
+			verification, err := client.Verify(ctx)
+			return errors.Join(err, verification.Check())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFoundedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+				var group errgroup.Group
+				var isFinished atomic.Bool
+				group.Go(func() (err error) {
+					for index := 0; err == nil && !isFinished.Load(); index++ {
+						err = sendRequest(t.Context(), p.Sites[1][0].GetAdminClient(), index)
+					}
+					return err
+				})
+				_, err := p.buildChange(p.Sites[0][1], p.Sites[1][1], p.Sites[2][1]).Run(t.Context())
+				isFinished.Store(true)
+				testutil.RequireNoError(t, errors.Join(err, group.Wait()))
+			})
+		})
+	}
 }
