@@ -20,9 +20,20 @@ func (b *bufferRecorder) Read(buffer []byte) (int, error) {
 }
 
 func TestReaderWithoutMemoryKeepsItsSmallBuffer(t *testing.T) {
+	requireWatchRefusedInSmallBuffer(t, "*301\r\n$5\r\nWATCH\r\n"+strings.Repeat("$3\r\nkey\r\n", 300))
+}
+
+func TestReaderWithoutMemoryRefusesLongInlineRequest(t *testing.T) {
+	keys := strings.Repeat(" key", 600)
+	for _, request := range []string{"WATCH" + keys + "\r\n", ` "WATCH" "` + keys + "\"\n"} {
+		requireWatchRefusedInSmallBuffer(t, request)
+	}
+}
+
+func requireWatchRefusedInSmallBuffer(t *testing.T, watchRequest string) {
 	const errMemory, pingCount = LimitError("OVERLOADED"), 100
 	pings := strings.Repeat("*1\r\n$4\r\nPING\r\n", pingCount)
-	stream := pings + "*301\r\n$5\r\nWATCH\r\n" + strings.Repeat("$3\r\nkey\r\n", 300) + pings
+	stream := pings + watchRequest + pings
 	for splitOffset := range stream {
 		recorder := &bufferRecorder{source: io.MultiReader(strings.NewReader(stream[:splitOffset]), strings.NewReader(stream[splitOffset:]))}
 		recorder.reader = NewRequestReader(recorder)

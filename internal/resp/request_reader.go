@@ -55,7 +55,7 @@ var longListPool = sync.Pool{New: func() any { return new(argumentList) }}
 // RequestReader reads multibulk and inline requests from a stream. Its memory follows the bytes
 // received, never a declared length.
 type RequestReader struct {
-	// CheckBufferSize, if set, is called before an argument is read into a buffer of bufferSize bytes, if that is above 1 KiB.
+	// CheckBufferSize, if set, is called before an argument or inline request is read into a buffer of bufferSize bytes, if that is above 1 KiB.
 	// It returns a LimitError to refuse the request.
 	CheckBufferSize func(bufferSize int) error
 
@@ -65,6 +65,7 @@ type RequestReader struct {
 
 	// The remainder of a request that was refused with a LimitError.
 	skipByteCount, skipArgumentCount int
+	isSkippingLine                   bool
 }
 
 // NewRequestReader returns a buffered reader of the requests in source.
@@ -96,6 +97,9 @@ func (r *RequestReader) ReadRequest() ([][]byte, error) {
 		}
 		if r.parseBufferedRequest() {
 			break
+		}
+		if err := r.bufferInlineRequest(); err != nil {
+			return r.arguments, err
 		}
 		line, err := r.readLine()
 		if err != nil {
@@ -236,6 +240,27 @@ func (r *RequestReader) checkNextBuffer() error {
 	return nil
 }
 
+// bufferInlineRequest reads to the end of an inline request, or to MaxLineSize. With a LimitError, r.arguments has the command's name.
+func (r *RequestReader) bufferInlineRequest() error {
+	for searchedLength := 0; ; {
+		data := r.input.getUnconsumed()
+		if Type(data[0]) == TypeArray || len(data) >= MaxLineSize || bytes.IndexByte(data[searchedLength:], '\n') >= 0 {
+			return nil
+		}
+		searchedLength = len(data)
+		if err := r.checkNextBuffer(); err != nil {
+			words, quoteError := splitInline(nil, bytes.Clone(data[:maxSmallInputBytes]))
+			if isNameComplete := len(words) > 1 || len(words) == 1 && quoteError != nil; isNameComplete {
+				r.arguments, r.isSkippingLine = append(r.arguments, words[0]), true
+				return err
+			}
+		}
+		if err := r.input.readMore(); err != nil {
+			return err
+		}
+	}
+}
+
 func (r *RequestReader) readBulkLength() (int, error) {
 	line, err := r.readLine()
 	if err != nil {
@@ -277,12 +302,15 @@ func (r *RequestReader) skipRefusedRequest() error {
 	for r.IsSkipping() {
 		var err error
 		switch {
-		case r.skipByteCount == 0:
+		case r.skipByteCount == 0 && !r.isSkippingLine:
 			r.skipByteCount, err = r.readBulkLength()
 			r.skipByteCount += len(lineEnd)
 			r.skipArgumentCount--
 		case len(r.input.getUnconsumed()) == 0:
 			err = r.input.readMore()
+		case r.isSkippingLine:
+			_, remainder, hasLineEnd := bytes.Cut(r.input.getUnconsumed(), []byte{'\n'})
+			r.offset, r.isSkippingLine = len(r.input.getUnconsumed())-len(remainder), !hasLineEnd
 		default:
 			r.offset = min(r.skipByteCount, len(r.input.getUnconsumed()))
 			r.skipByteCount -= r.offset
@@ -299,7 +327,9 @@ func (r *RequestReader) skipRefusedRequest() error {
 func (r *RequestReader) HasBufferedInput() bool { return len(r.input.getUnconsumed()) > 0 }
 
 // IsSkipping reports whether part of a refused request has not been read from the source.
-func (r *RequestReader) IsSkipping() bool { return r.skipByteCount > 0 || r.skipArgumentCount > 0 }
+func (r *RequestReader) IsSkipping() bool {
+	return r.skipByteCount > 0 || r.skipArgumentCount > 0 || r.isSkippingLine
+}
 
 // GetBufferSize returns the size of the buffer in bytes.
 func (r *RequestReader) GetBufferSize() int { return len(r.input.buffer) }
