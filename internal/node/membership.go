@@ -123,6 +123,11 @@ func (n *node) stopOnError(err error) error {
 }
 
 func (n *node) replaceView(previous *view, next *membership.Membership) error {
+	if previous.membership.Version == 0 {
+		if err := n.requireRestoreCheck(next); err != nil {
+			return err
+		}
+	}
 	n.acceptor = paxos.Acceptor{}
 	if err := n.saveVote(next); err != nil {
 		return err

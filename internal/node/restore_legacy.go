@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,41 +14,76 @@ import (
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/diskfile"
+	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/router"
 	"github.com/vurelia/onetrip/internal/timer"
 )
 
 // Release 358d835 had no restore phase. So the replicas in one of its data directories serve no client until
-// the node has once read the restore's job, and has raised the phase if that is unfinished.
+// the node has once read the restore's job, and has raised the phase if that is unfinished. A node that joins
+// a cluster with an empty disk waits too, unless a peer has finished that check.
 
 const (
+	methodIsRestoreChecked method = "is-restore-checked"
+
 	legacyRestorePollInterval  = 100 * time.Millisecond
 	restoreMarkerFormatVersion = 1
+	// restoreCheckedMarker takes precedence over restoreUncheckedMarker.
+	restoreCheckedMarker, restoreUncheckedMarker = "restore-checked", "restore-unchecked"
 )
 
-// setUpLegacyRestore precedes the opening of the replicas. Every node writes the marker, because a new one
+// setUpLegacyRestore precedes the opening of the replicas. Every node writes restoreCheckedMarker, because a new one
 // can later get a clock file from its peers.
 func (s *dataServer) setUpLegacyRestore() {
 	n := s.node
-	fileSystem, markerPath := n.host.getFileSystem(), filepath.Join(n.storage.directory, "restore-checked")
-	if _, err := fileSystem.Stat(markerPath); err == nil {
+	addMethod(n, methodIsRestoreChecked, func(context.Context, struct{}) (bool, error) {
+		return n.getMembership().Version > 0 && !n.isRestoreUnchecked.Load(), nil
+	})
+	if n.hasRestoreMarker(restoreCheckedMarker) {
 		return
 	}
-	_, err := fileSystem.Stat(n.getLegacyClockPath())
-	n.isRestoreUnchecked.Store(!errors.Is(err, fs.ErrNotExist))
+	_, err := n.host.getFileSystem().Stat(n.getLegacyClockPath())
+	hasClockFile := !errors.Is(err, fs.ErrNotExist)
+	n.isRestoreUnchecked.Store(hasClockFile || n.hasRestoreMarker(restoreUncheckedMarker))
 	n.addTask(func(ctx context.Context) {
 		isChecked := func() (bool, error) {
-			return !n.isRestoreUnchecked.Load() || s.refuseClientsIfRestoring(ctx) == nil, nil
+			if n.getMembership().Version == 0 {
+				return false, nil
+			}
+			return !n.isRestoreUnchecked.Load() || s.refuseClientsIfRestoring(ctx) == nil || !hasClockFile && n.hasCheckedPeer(ctx), nil
 		}
 		if isStopped := timer.PollUntil(ctx, legacyRestorePollInterval, isChecked) != nil; isStopped {
 			return
 		}
-		if err := diskfile.Write(fileSystem, markerPath, restoreMarkerFormatVersion, func(*codec.Coder) {}); err != nil {
+		if err := n.writeRestoreMarker(restoreCheckedMarker); err != nil {
 			n.reportFailure(err)
 		}
 		n.isRestoreUnchecked.Store(false)
 	})
+}
+
+// requireRestoreCheck precedes the storing of first, the node's first membership. One of an earlier release has no Founders.
+func (n *node) requireRestoreCheck(first *membership.Membership) error {
+	if len(first.Partitions[0].Founders) > 0 || n.hasRestoreMarker(restoreCheckedMarker) {
+		return nil
+	}
+	n.isRestoreUnchecked.Store(true)
+	return n.writeRestoreMarker(restoreUncheckedMarker)
+}
+
+func (n *node) hasRestoreMarker(name string) bool {
+	_, err := n.host.getFileSystem().Stat(filepath.Join(n.storage.directory, name))
+	return err == nil
+}
+
+func (n *node) writeRestoreMarker(name string) error {
+	return diskfile.Write(n.host.getFileSystem(), filepath.Join(n.storage.directory, name), restoreMarkerFormatVersion, func(*codec.Coder) {})
+}
+
+func (n *node) hasCheckedPeer(ctx context.Context) bool {
+	outcomes := callNodes[bool](ctx, n, n.getPlacement().GetPeers(n.self), methodIsRestoreChecked, struct{}{})
+	return slices.ContainsFunc(outcomes, func(outcome callOutcome[bool]) bool { return outcome.result })
 }
 
 // refuseClientsIfRestoring has no effect after the restore has finished, which takes a higher phase.

@@ -184,3 +184,32 @@ func TestUpgradedPartitionServesNothingUntilTheRestoreJobIsKnown(t *testing.T) {
 	c.ApplyFault("start", "site0/0", "site1/0", "site2/0")
 	testutil.WaitUntil(t, "the refusal", func() bool { return redis.HasErrorPrefix(client.Get(t.Context(), "{a}").Err(), "NOQUORUM a restore") })
 }
+
+func TestEmptyNodeServesNothingUntilTheRestoreJobIsKnown(t *testing.T) {
+	c := startCluster(t, 2)
+	c.ApplyFault("replace-node", "site2/1") // The membership then has no Founders, like one of release 358d835.
+	c.stopWithLegacyRestore()
+	c.ApplyFault("wipe", "site2/1")
+	c.ApplyFault("start", "site0/1", "site1/1", "site2/1")
+	client := c.connectClient()
+	for restartCount := range 2 {
+		for endTime := time.Now().Add(5 * time.Second); time.Now().Before(endTime); time.Sleep(50 * time.Millisecond) {
+			if err := client.Get(t.Context(), "{a}").Err(); errors.Is(err, redis.Nil) {
+				t.Fatalf("after %d restarts, the wiped node served a GET while partition 0, which has the unfinished job, was down", restartCount)
+			}
+		}
+		c.ApplyFault("kill", "site2/1")
+		c.ApplyFault("start", "site2/1")
+	}
+	c.ApplyFault("start", "site0/0", "site1/0", "site2/0")
+	testutil.WaitUntil(t, "the refusal", func() bool { return redis.HasErrorPrefix(client.Get(t.Context(), "{a}").Err(), "NOQUORUM a restore") })
+}
+
+func TestEmptyNodeOfCheckedClusterDoesNotWaitForTheRestoreJob(t *testing.T) {
+	c := startCluster(t, 2)
+	c.ApplyFault("replace-node", "site2/1") // Only the first membership shows which release founded the cluster.
+	c.ApplyFault("kill", "site0/0", "site1/0", "site2/0")
+	c.ApplyFault("wipe", "site2/1")
+	c.ApplyFault("start", "site2/1")
+	waitUntil(t, func() error { return c.getOptions(5).Client.CheckReadiness(t.Context()) })
+}
