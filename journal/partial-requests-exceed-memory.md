@@ -9,6 +9,8 @@
 **Fix.** Every buffer above 1 KiB is checked. Without memory, a pipeline of short requests is read through the small buffer, and a longer request gets `-OVERLOADED`.
 The first 512 bytes are never refused, since the server must know whether a refused command was a `WATCH` or a `CHECK`. The same load then peaked at 162 MiB.
 
+A model that tested this fix sent the requests inline, and saw 327 and 344 MiB. They are now refused in the same way, and that load peaks at 133 MiB.
+
 **Cost.** While the client memory is full and the equal share is below 32 KiB, requests from 512 bytes on can be refused.
 
-**Test.** `resp.TestReaderWithoutMemoryKeepsItsSmallBuffer`.
+**Test.** `resp.TestReaderWithoutMemoryKeepsItsSmallBuffer` and `TestReaderWithoutMemoryRefusesLongInlineRequest`.

@@ -11,6 +11,8 @@ The documented next step, importing the corrected line, set it to 97 and exited 
 a damaged line may not show its true name. Refusing the whole file would be simpler, but import promises to store the rest.
 The first version applied the rule after any invalid line, even plain text, and failed `TestFileImport`.
 
+A model that tested this fix found a related case: a hold's line, and a later, invalid line that sold the same seat. The hold was stored and refunded a seat that the corrected line then sold. Such a hold is omitted too.
+
 **Cost.** Such a file takes two more passes over its sorted rows. A hold whose counter really is outside the source waits for the second import too.
 
-**Test.** `transfer.TestImportOfCorrectedCounterLosesNoRefund`.
+**Test.** `transfer.TestImportOfCorrectedCounterLosesNoRefund` and `TestImportOmitsHoldWhoseLaterLineIsInvalid`.

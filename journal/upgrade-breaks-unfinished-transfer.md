@@ -17,13 +17,17 @@ raises the phase, and fails `/readyz` until then.
 That takes an epoch, and in the first fix clients that connected meanwhile were served. Only the partition with slot 0 has the job's record, so the others cannot decide alone.
 Now a node whose directory has that release's `clock` file, and no `restore-checked` marker, hands its replicas no request until it has read the record and raised the phase. It then writes the marker.
 
+A model that tested this fix also wiped one node. It had no `clock` file, and served reads and writes while the partition with slot 0 was down. So a node that adopts its first membership
+writes `restore-unchecked` and waits too, until it has read the record or a peer has. A membership with `Founders` is exempt, since no earlier release wrote those.
+
 Founding new clusters at phase 2, and refusing clients at phase 0, would keep this state in the replicas. But a delayed raise to 2 could end a later restore's phase 1, and clusters of 387382e would wait too.
 
 ## Cost
 
-Once, after the upgrade, all partitions of such a cluster wait for the one with slot 0. A node that starts with an empty disk in that period does not wait, but has to install a snapshot before it serves.
+Once, after the upgrade, all partitions of such a cluster wait for the one with slot 0. A new or wiped node makes one such read while it catches up.
 A restarted import refuses the pending holds that its first run stored, like any others, as a model that tested the operator's tools showed. Deleting them first would keep the counts right, but show their seats as free meanwhile.
 
 ## Test
 
-`TestUnfinishedJobsOfEarlierReleasesComplete`, `TestUpgradedClusterStartsToRefuseClientsDuringRestore`, `TestUpgradedClusterNeverServesPartOfBackup` and `TestUpgradedPartitionServesNothingUntilTheRestoreJobIsKnown`.
+`TestUnfinishedJobsOfEarlierReleasesComplete`, `TestUpgradedClusterStartsToRefuseClientsDuringRestore`, `TestUpgradedClusterNeverServesPartOfBackup`, `TestUpgradedPartitionServesNothingUntilTheRestoreJobIsKnown`,
+`TestEmptyNodeServesNothingUntilTheRestoreJobIsKnown` and `TestEmptyNodeOfCheckedClusterDoesNotWaitForTheRestoreJob`.

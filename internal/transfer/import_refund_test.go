@@ -226,3 +226,14 @@ func TestImportDoesNotReviveRefundOfEndedSale(t *testing.T) {
 	c.runExecutable(0, "import", "--input", path)
 	c.expectFinalStock("a", "0")
 }
+
+func TestImportOmitsHoldWhoseLaterLineIsInvalid(t *testing.T) {
+	c := startCluster(t, 1)
+	lines := buildStockLine("a") + `{"key":"{a}seat","value":"held","expires_at_ms":1000000000000,"on_expire":[{"counter":"{a}stock","amount":1}]}
+{"key":"{a}seat","value":7}
+`
+	output := c.runExecutable(1, "import", "--input", writeInput(t, lines))
+	c.runExecutable(0, "import", "--input", writeInput(t, buildLines("7", "{a}seat")))
+	c.expectReply("[0 7]", "MGET", "{a}stock", "{a}seat")
+	requireContains(t, output, `key "{a}seat": it has a refund`)
+}

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -8,7 +9,8 @@ import (
 )
 
 // rejectDependentKeys rejects each key whose refund may go to a rejected entry. If it were stored and expired,
-// the import of the corrected entry would overwrite its refund. The rows must be flushed.
+// the import of the corrected entry would overwrite its refund. It also rejects a key with a refund that a rejected
+// entry of the same name may cancel. The rows must be flushed.
 func (s *importSink) rejectDependentKeys() error {
 	if !s.hasRejectedObject {
 		return nil
@@ -24,9 +26,12 @@ func (s *importSink) rejectDependentKeys() error {
 }
 
 func (s *importSink) rejectDependentKeysOf(segment int) error {
-	var missingCounters []string
+	var missingCounters, duplicateNames []string
 	dependents, isStored := map[string][]string{}, map[string]bool{}
 	err := s.rows.scanKeys(segment, func(key command.Key, _ command.Row) error {
+		if len(key.Refunds) > 0 && s.rejectedNames.hasName(key.Name) {
+			duplicateNames = append(duplicateNames, string(key.Name))
+		}
 		for _, refund := range key.Refunds {
 			dependents[string(refund.Counter)] = append(dependents[string(refund.Counter)], string(key.Name))
 		}
@@ -41,6 +46,9 @@ func (s *importSink) rejectDependentKeysOf(segment int) error {
 		}
 		return nil
 	})
+	for _, name := range duplicateNames {
+		err = errors.Join(err, s.omitKey(name, errors.New("it has a refund, and a listed line has the same key; import the later of the two")))
+	}
 	for counter := range dependents {
 		if !isStored[counter] {
 			missingCounters = append(missingCounters, counter)
@@ -51,11 +59,16 @@ func (s *importSink) rejectDependentKeysOf(segment int) error {
 		counter := missingCounters[0]
 		for _, name := range dependents[counter] {
 			if err == nil && !s.rows.omittedNames[name] {
-				s.rows.omittedNames[name], missingCounters = true, append(missingCounters, name)
-				s.ImportedCount--
-				err = s.rejectEntry(formatKeyLocation(name), fmt.Errorf("its counter %.256q may be among the listed entries; import them together", counter))
+				missingCounters = append(missingCounters, name)
+				err = s.omitKey(name, fmt.Errorf("its counter %.256q may be among the listed entries; import them together", counter))
 			}
 		}
 	}
 	return err
+}
+
+func (s *importSink) omitKey(name string, reason error) error {
+	s.rows.omittedNames[name] = true
+	s.ImportedCount--
+	return s.rejectEntry(formatKeyLocation(name), reason)
 }
