@@ -51,9 +51,15 @@ func (c *intervalClock) getBounds(now time.Duration) bounds {
 	return c.current.widenBy((now - c.updateTime.monotonic) / driftDivisor)
 }
 
+// getSuspendedDuration returns the suspend that the system reports since the last update.
+func (c *intervalClock) getSuspendedDuration(now reading) time.Duration {
+	return now.suspendedTime - c.updateTime.suspendedTime
+}
+
 // readHoldover returns offsets from now.wall. Until the next update, a forward step counts as a suspend.
 func (c *intervalClock) readHoldover(now reading) holdover {
-	result := c.holdover.advanceBy(now.monotonic-c.updateTime.monotonic, now.getWallOffset()-c.updateTime.getWallOffset())
+	suspended := max(now.getWallOffset()-c.updateTime.getWallOffset(), c.getSuspendedDuration(now))
+	result := c.holdover.advanceBy(now.monotonic-c.updateTime.monotonic, suspended)
 	result.bounds = result.bounds.shiftBy(-now.getWallOffset())
 	return result
 }
@@ -73,7 +79,7 @@ func (c *intervalClock) readInterval(now reading) order.Interval {
 // updateInterval samples the own wall clock, and combines it with sites, which has one history of each other site.
 func (c *intervalClock) updateInterval(now reading, sites []wallHistory) {
 	offset := now.getWallOffset()
-	c.holdover = c.holdover.advanceBy(now.monotonic-c.updateTime.monotonic, now.suspendedTime-c.updateTime.suspendedTime)
+	c.holdover = c.holdover.advanceBy(now.monotonic-c.updateTime.monotonic, c.getSuspendedDuration(now))
 	c.ownSamples.addSample(wallSample{
 		echoedTime: now.monotonic, notBefore: now.monotonic, receiveTime: now.monotonic, sourceOffset: offset,
 		bounds: bounds{offset, offset}, measuredHigh: offset, correction: c.holdover.getCorrection(offset),

@@ -338,3 +338,16 @@ func TestCorrectionEndsWithTheRepairOfItsClock(t *testing.T) {
 		s.expectIntervals(largeSkew + closedMargin)
 	}
 }
+
+func TestClockThatIsRepairedAfterASuspendIsNotCorrected(t *testing.T) {
+	s := newRunningSimulation(t)
+	s.setWallSkews(3 * time.Second)
+	s.runFor(closingTime)
+	s.suspendNodes(2*time.Second, 0)
+	s.setWallSkews()
+	node, now := &s.nodes[0], s.readClocks(0)
+	ownCorrection, sentCorrection := node.readInterval(now).WallTime.Sub(now.wall), node.buildProbe(1, now, false).holdover.getCorrection(0)
+	if ownCorrection != 0 || sentCorrection != 0 {
+		t.Errorf("the right clock is corrected by %v, and by %v in a probe; expected 0", ownCorrection, sentCorrection)
+	}
+}

@@ -145,7 +145,12 @@ func (m *Monitor) IsSynchronized() bool {
 func (m *Monitor) ReadInterval() order.Interval {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.estimator.readInterval(m.readClocks())
+	now := m.readClocks()
+	if interval := m.estimator.readInterval(now); interval.WallTime >= now.wall {
+		return interval
+	}
+	// A suspend could explain why the wall clock is ahead of the holdover, if the clock has also stepped back.
+	return m.estimator.readInterval(m.readAllClocks())
 }
 
 // GetRoundTrips returns symmetric site-by-site matrices: the median round trip, and how much longer
@@ -189,7 +194,7 @@ func (m *Monitor) sendProbe(peer config.NodeID, needsReply bool) {
 		m.mutex.Unlock()
 		return
 	}
-	outgoing := m.estimator.buildProbe(peer, m.readClocks(), needsReply)
+	outgoing := m.estimator.buildProbe(peer, m.readAllClocks(), needsReply)
 	m.mutex.Unlock()
 	encoder := codec.NewEncoder(make([]byte, 0, 128))
 	codeProbe(encoder, &outgoing)

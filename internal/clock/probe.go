@@ -17,7 +17,7 @@ type bootID uint64
 type reading struct {
 	monotonic time.Duration
 	wall      order.Timestamp
-	// suspendedTime is how long the system reports that monotonic has stood still. Only an update of the interval needs it.
+	// suspendedTime is how long the system reports that monotonic has stood still. Only the holdover needs it.
 	suspendedTime time.Duration
 }
 
