@@ -77,7 +77,7 @@ func (p *Partition) readInterval() order.Interval {
 		lead = interval.Latest.Sub(interval.Earliest) / 2
 	}
 	if interval.Latest != 0 {
-		interval.Latest = interval.Latest.Add(p.replica.GetStampMargin(lead))
+		interval.Latest = interval.Latest.Add(max(p.replica.GetStampMargin(lead), p.replica.GetBurstMargin()))
 	}
 	return interval
 }

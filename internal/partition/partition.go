@@ -228,6 +228,9 @@ func (p *Partition) runStep(batch *inputs) replica.Clock {
 		p.replica.Receive(now, received.from, received.message)
 	}
 	p.startArrivals(batch.submissions, hasExecuted)
+	if p.replica.DetectBurst(now) {
+		p.interval = p.readInterval()
+	}
 	if output := p.stepReplica(); output != nil {
 		p.startFlush(output)
 	}

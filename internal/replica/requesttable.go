@@ -24,7 +24,8 @@ type requestTable struct {
 	unassigned         []*request               // need a proposal
 	free               []*request
 	isUnassignedSorted bool
-	deferral           deferral // of unassigned
+	deferral           deferral      // of unassigned
+	burstEnd           time.Duration // see DetectBurst
 	lastNumber         uint64
 	count, byteCount   int
 }
