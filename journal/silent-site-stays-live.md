@@ -20,7 +20,7 @@ Such a ballot is now withdrawn. `TestStutterAtSingaporeKeepsOtherSitesNearFloor`
 | Ireland, 200 ms in 1 s | 1.04 / 1.54 | 1.05 / 1.75 | 284 ms |
 | Oregon, 1 s in 4 s | 1.07 / 1.56 | 1.14 / 2.26 | 305 ms |
 
-A retransmission on a link with a round trip above 175 ms can again make that link count as cut for a moment.
+A retransmission on a link with a round trip above 175 ms can again make that link [count as cut](retransmissions-exclude-distant-sites.md) for a moment.
 
 **Tests.** `sim.TestRecurringStallsDoNotExtendSilenceTimeout` and `TestLongRoundTripDoesNotExtendSilenceTimeout`.
 `TestStutterCostsNoMoreThanAnyMajority` had required that those three patterns cause no epoch. They moved to `TestSiteWithLongPausesLeavesAndCostsNoMoreThanCrash`, and

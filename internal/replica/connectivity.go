@@ -15,6 +15,7 @@ type connectivity struct {
 	// This replica receives from heard, and connected also receive from it. confirmed have answered this boot.
 	heard, connected, confirmed knowledge.SiteSet
 	delayed                     knowledge.SiteSet // see findDelayedSites
+	isResponsive                bool              // connected is a majority without its silent sites
 	quorumAt, quorumLostAt      time.Duration     // when connected last was, and last was not, a majority
 	lastConnectedAt             [knowledge.MaxSites]time.Duration
 	returnDeadlines             [knowledge.MaxSites]time.Duration // see GetReturnState

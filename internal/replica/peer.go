@@ -99,6 +99,7 @@ type peer struct {
 	sentAt        time.Duration
 	hasUnsentData bool          // the last flush left data unsent, or found no budget
 	sendDelay     time.Duration // of the last message
+	queuedUntil   time.Duration // slowLinksMemory after data last waited for the link, in either direction
 	linkBudget    int           // of the last message
 	sentNumber    messageNumber
 	sentEpoch     order.Epoch
@@ -209,15 +210,27 @@ func (r *Replica) startIncarnation() {
 func (r *Replica) updateConnectivity() {
 	self := knowledge.NewSiteSet(r.site)
 	heard, connected, isHalted := self, self, r.isHalted()
+	var silent knowledge.SiteSet
 	for site := range r.getOtherSites().All() {
 		p := &r.peers[site]
-		if p.header.member.Boot == 0 || r.isSilent(site) {
+		if p.header.member.Boot == 0 {
 			continue
+		}
+		if r.isSilent(site) {
+			if !r.mayAwaitRetransmission(site) {
+				continue
+			}
+			silent = silent.With(site)
 		}
 		heard = heard.With(site)
 		if p.header.echoedBoot == r.identity.member.Boot && p.header.heard.Has(r.site) && !isHalted {
 			connected = connected.With(site)
 		}
+	}
+	// Without a majority, no silent site can be excluded, so dropping them early would only refuse requests.
+	r.links.isResponsive = (connected &^ silent).Count() >= r.getMajority()
+	if r.links.isResponsive || connected.Count() < r.getMajority() {
+		heard, connected = heard&^silent, connected&^silent
 	}
 	r.links.delayed = r.findDelayedSites(connected)
 	heard, connected = heard&^r.links.delayed, connected&^r.links.delayed
@@ -312,7 +325,9 @@ func (r *Replica) encodeMessages(closed order.Timestamp) {
 			h.holdings[index].sources = r.selectSources(r.epochs.getEpoch(h.holdings[index].epoch), site)
 			p.requestedSources = h.holdings[index].sources
 		}
-		p.sendDelay = r.getSendDelay(site)
+		if p.sendDelay = r.getSendDelay(site); max(p.sendDelay, p.header.sendDelay) > 0 {
+			p.queuedUntil = r.now.Monotonic + slowLinksMemory
+		}
 		h.sendDelay, h.hasBacklog = max(p.sendDelay, r.getForwardDelay(site)), !r.collectMessageData(site, &message, budget)
 		r.flush.output.Messages[site] = appendEncoded(r.flush.output.Messages[site][:0], &message, r.format.codeMessage)
 		p.outbox, p.rejectedBoot, p.rejectedEpoch = nil, 0, 0

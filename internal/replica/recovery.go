@@ -97,7 +97,8 @@ func (r *Replica) selectEpochsToSeal(planned membership) []*epoch {
 	// While only the frontier stands still, the failed origin is about to be excluded.
 	// Without a viable successor, an early seal would freeze an epoch that resumes by itself when the
 	// silence ends. See journal/failure-policy.md.
-	if hasFailure && planned.isViable && (r.positions.stable.IsBefore(r.positions.frontier) || !latest.canCommitWithout(planned.failed)) {
+	if hasFailure && planned.isViable && (r.positions.stable.IsBefore(r.positions.frontier) || !latest.canCommitWithout(planned.failed) ||
+		latest.hasSplitVote(planned.failed)) {
 		timeout = r.getStallTimeout() / 3
 	}
 	if !hasFailure {
@@ -167,6 +168,29 @@ func (e *epoch) canCommitWithout(failed knowledge.SiteSet) bool {
 		}
 	}
 	return survivors != 0
+}
+
+// hasSplitVote reports whether a proposal of a failed origin is undecided although every other voter has voted on it.
+func (e *epoch) hasSplitVote(failed knowledge.SiteSet) bool {
+	for index := range e.streams {
+		s := &e.streams[index]
+		if !failed.Has(s.origin) {
+			continue
+		}
+		votedCount := s.getCount()
+		for site := range (e.configuration.Scheme.Live &^ failed).All() {
+			votedCount = min(votedCount, s.voted[site])
+		}
+		for number, p := range s.getProposalsAfter(max(s.decided, s.getLastArchived())) {
+			if number > votedCount {
+				break
+			}
+			if p.state == stateUndecided && p.rejected != 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // getRank returns the number of connected sites whose turn to start a ballot comes before this replica's:

@@ -107,10 +107,18 @@ func (r *Replica) updateShortcuts() {
 // stops has sent its last proposals only to some, and no other replica counts their later votes without those (rule 1).
 // A request would take a round trip longer than the deadline closes do.
 func (r *Replica) findStoppedSources(e *epoch) (stopped knowledge.SiteSet) {
+	timelyCount, hasQueue := 1, false
 	for source := range r.links.getConnectedPeers().All() {
-		if r.isLateBy(source, e.configuration.Scheme.CloseSlack) && !r.hasSlowLinks() && !r.hasLaterEntries(e, source) && !r.isSending(source) {
+		if !r.isLateBy(source, e.configuration.Scheme.CloseSlack) {
+			timelyCount++
+			hasQueue = hasQueue || r.now.Monotonic < r.peers[source].queuedUntil
+		} else if !r.hasLaterEntries(e, source) && !r.isSending(source) {
 			stopped = stopped.With(source)
 		}
+	}
+	// Copies would add to the queues of slow links. Data also waits for the links to stopped sites, which says nothing of the others.
+	if r.hasSlowLinks() && (hasQueue || timelyCount < r.getMajority()) {
+		return 0
 	}
 	return stopped
 }

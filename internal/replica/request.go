@@ -111,7 +111,7 @@ func (r *Replica) assignRequests() {
 	r.requests.sortUnassigned()
 	r.declareHiddenKeys()
 	e := r.epochs.getIssuing()
-	canAssign := r.IsServing() && r.canVote(e) && !r.positions.isFinished(e)
+	canAssign := r.IsServing() && r.canVote(e) && !r.positions.isFinished(e) && r.links.isResponsive
 	// A replica that has left on purpose does not return soon, and its router waits for these answers.
 	hasLeft := r.isLeaving() && e != nil && !r.isVoter(e)
 	pacer := r.newRequestPacer()

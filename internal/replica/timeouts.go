@@ -105,6 +105,12 @@ func (r *Replica) isSilent(site knowledge.Site) bool {
 	return !isArriving || silence > min(r.roundTimeout+r.getStallTimeout(), r.getMaxSilence())
 }
 
+// mayAwaitRetransmission reports whether one lost packet explains the silence of site, which is still heard.
+func (r *Replica) mayAwaitRetransmission(site knowledge.Site) bool {
+	p := &r.peers[site]
+	return r.links.heard.Has(site) && r.now.Monotonic-p.receivedAt <= min(p.delay.GetRoundTrip()+r.limits.IdleInterval, r.getMaxSilence())
+}
+
 // discountOwnStall keeps the time for which a step at now is overdue from counting as a silence of the peers or a
 // stall of the cluster. Their messages are then still in this process's sockets.
 func (r *Replica) discountOwnStall(now time.Duration) {

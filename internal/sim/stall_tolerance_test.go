@@ -50,13 +50,15 @@ func TestStallingReplicaStandsByUnderAuto(t *testing.T) {
 	}
 }
 
-// These pauses reach the silence timeout, or the threshold for standby. The bound is that of a crash.
+// These pauses reach the silence timeout, or the threshold for standby. maxLatency is that of a crash.
 func TestSiteWithLongPausesLeavesAndCostsNoMoreThanCrash(t *testing.T) {
 	t.Parallel()
 	const millisecond, maxLatency = time.Millisecond, 400 * time.Millisecond
-	for _, s := range []stutter{
-		{0, 500 * millisecond, 2 * time.Second}, {2, 100 * millisecond, 300 * millisecond},
-		{5, 200 * millisecond, time.Second}, {6, time.Second, 4 * time.Second},
+	for s, limits := range map[stutter]struct{ mean, p99 float64 }{
+		{0, 500 * millisecond, 2 * time.Second}:   {1.14, 2.25},
+		{2, 100 * millisecond, 300 * millisecond}: {1.09, 1.41},
+		{5, 200 * millisecond, time.Second}:       {1.09, 1.92},
+		{6, time.Second, 4 * time.Second}:         {1.17, 2.41},
 	} {
 		t.Run(s.String(), func(t *testing.T) {
 			t.Parallel()
@@ -76,9 +78,42 @@ func TestSiteWithLongPausesLeavesAndCostsNoMoreThanCrash(t *testing.T) {
 			_, highest := getLatencies(t, c, operations)
 			mean, p99 := computeFloors(operations, func(operation *Operation) time.Duration { return operation.Latency })
 			t.Logf("the other sites take %.3f / %.2f floors, and at most %v", mean, p99, highest)
+			if mean > limits.mean || p99 > limits.p99 {
+				t.Errorf("expected at most %.2f / %.2f floors", limits.mean, limits.p99)
+			}
 			if !hasLeft && s.pause != c.options.Limits.SilenceTimeout || highest > maxLatency {
 				t.Errorf("hasLeft is %t, and the slowest operation elsewhere takes %v; expected true and at most %v", hasLeft, highest, maxLatency)
 			}
 		})
+	}
+}
+
+func startEquidistantSites(t *testing.T, siteCount int, roundTrip time.Duration) *Cluster {
+	roundTrips := buildRoundTrips(siteCount, func(int, int) time.Duration { return roundTrip })
+	c := NewCluster(Options{RoundTrips: roundTrips, Limits: replica.NewLimits(2 * time.Millisecond), KeyCount: ringKeyCount})
+	testutil.RequireNoError(t, c.Found(buildScheme(siteCount, roundTrip/2)))
+	testutil.RequireNoError(t, c.RunFor(2*time.Second))
+	return c
+}
+
+func TestBareMajorityOutlastsRetransmissionWithoutProposing(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 600 * time.Millisecond
+	c := startEquidistantSites(t, 3, roundTrip)
+	c.GetNode(2).Crash(false)
+	testutil.RequireNoError(t, c.RunFor(5*time.Second))
+	c.GetLink(1, 0).IsCut = true
+	testutil.RequireNoError(t, c.RunFor(roundTrip/2+roundTrip*3/4))
+	if !c.GetServingSites().Has(0) {
+		t.Error("site 0 has stopped serving after a silence of less than a round trip")
+	}
+	write := c.GetNode(0).Submit(Command{Keys: []Key{0}})
+	testutil.RequireNoError(t, c.RunFor(roundTrip/2))
+	if c.GetServingSites().Has(0) {
+		t.Error("site 0 still serves after a silence of more than a round trip")
+	}
+	testutil.RequireNoError(t, c.RunFor(c.options.Limits.RequestTimeout))
+	if write.Result.Outcome != replica.OutcomeNoQuorum {
+		t.Errorf("the write during the silence has outcome %v; expected OutcomeNoQuorum", write.Result.Outcome)
 	}
 }
