@@ -164,3 +164,15 @@ Checked by a model that wrote none of them. The new tests in `internal` failed w
 | `clients.TestRedisPyMSetExLeavesDeadMaster` | The same check, now required to pass |
 | `command.TestTableMatchesRedis` | It has one deliberate difference, the keys of `MSETEX`, and still compares that entry exactly |
 | The mutation "a socket is closed with undelivered replies" | It removes the same condition |
+
+## Failure detection, standby and detours (b1ca371, cef3168, 0b38b8d, 85b885a, 465f3f4, 6a358c6)
+
+Checked by a model that wrote none of them.
+
+| Test | Verdict |
+| --- | --- |
+| `TestStutterCostsNoMoreThanAnyMajority` | A wrong rule was replaced: it required that a site keeps voting through pauses for which the manual promises exclusion or standby. The same holds for an epoch after a pause of exactly 200 ms |
+| `TestSiteWithLongPausesLeavesAndCostsNoMoreThanCrash`, which took four of its patterns | Weaker than necessary: it only logged the mean and p99. It now bounds them, at the former 0.03 / 0.15 floors above the [recorded cost](silent-site-stays-live.md) |
+| `TestBacklogCountsOnlyInMean` | As strict. The other assertions went with `IsMostlyStalled` |
+| `TestBusyDetourMovesToANearerSiteThatServesLater` | A wrong rule was replaced, with the same load and check of order |
+| `checkCall`, `checkDigests`, the journal's mutation, and three former known issues | Stricter |
