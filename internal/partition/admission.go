@@ -90,9 +90,10 @@ func (a *admission) getMaxWait(now time.Duration) time.Duration {
 	return maxAdmissionWait
 }
 
+// getQueueLength adds the part of baselineLimit that slowStart withholds, so slowStart delays a burst without refusing more of it.
 func (a *admission) getQueueLength(now time.Duration) int {
 	if a.isShedding(now) {
 		return max(a.getLimit()/shortQueueDivisor, minQueueLength)
 	}
-	return maxWaitingCount
+	return maxWaitingCount + max(baselineLimit-a.slowStart.getLimit(), 0)
 }

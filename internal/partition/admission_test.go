@@ -199,7 +199,7 @@ func TestOverloadingSessionsStartEqualCosts(t *testing.T) {
 }
 
 func TestAdmissionRefusesOperationsBeyondItsQueue(t *testing.T) {
-	const expected = initialLimit + maxWaitingCount
+	const expected = baselineLimit + maxWaitingCount
 	var d admissionDriver
 	if d.runSteps(time.Millisecond, 0, expected+1); len(d.started)+d.queue.waitingCount != expected || len(d.shed) != 1 || !d.isShedding(d.now) {
 		t.Errorf("%d operations started, %d wait and %d are shed; expected %d in all, and one shed", len(d.started), d.queue.waitingCount, len(d.shed), expected)

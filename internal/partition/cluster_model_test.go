@@ -50,6 +50,8 @@ type clusterModel struct {
 	random    *rand.Rand
 	// latencies has the answered operations by the second of their arrival.
 	latencies [12][]time.Duration
+	// highestOmittedWait is the longest wait that omitsInitialWait has excluded.
+	highestOmittedWait time.Duration
 }
 
 func (m *clusterModel) runModel() {
@@ -75,6 +77,7 @@ func (m *clusterModel) runStep(index int, now time.Duration) {
 	}
 	site.admitOperations(now, arrived, func(s *submission) {
 		if m.omitsInitialWait && s.arrivalTime < cmp.Or(site.firstRefusalTime, now) {
+			m.highestOmittedWait = max(m.highestOmittedWait, now-s.arrivalTime)
 			s.arrivalTime = now
 		}
 		issued.arrivalTimes = append(issued.arrivalTimes, s.arrivalTime)
@@ -140,8 +143,11 @@ func TestOverloadedClusterUsesItsCapacityAtALowLatency(t *testing.T) {
 		"twice the capacity":  {offeredRate: 16_000, capacity: 8000, meanStall: 12 * time.Millisecond},
 		"slow links at first": {offeredRate: 31_000, capacity: 25_000, slowLinksDuration: 700 * time.Millisecond},
 	} {
-		m.omitsInitialWait = true // TestRisingDemandWaitsOneSecondBeforeItIsShed bounds that wait.
+		m.omitsInitialWait = true
 		m.runModel()
+		if expected := time.Second + expiryInterval; m.highestOmittedWait > expected {
+			t.Errorf("%s: an operation of the onset waits %v for admission; expected at most %v", name, m.highestOmittedWait, expected)
+		}
 		_, overallLatency := m.summarizeSeconds(0)
 		if usedShare, latency := m.summarizeSeconds(3); usedShare < 0.85 || latency > 350*time.Millisecond || overallLatency > 700*time.Millisecond {
 			t.Errorf("%s: %.2f of the capacity is used at a p99 of %v, or %v with the onset; expected 0.85, 350 ms and 700 ms", name, usedShare, latency, overallLatency)

@@ -1,10 +1,12 @@
 package partition
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/router"
 )
@@ -15,6 +17,18 @@ func TestSuddenOverloadAdmitsNoWriteThatTimesOut(t *testing.T) {
 	if highest := slices.Max(m.latencies[0]); highest > router.RequestTimeout {
 		t.Errorf("an admitted write takes %v, and so gets -UNKNOWN; expected at most %v", highest, router.RequestTimeout)
 	}
+}
+
+// The replicas need longer than the timeout for the initialLimit of every site.
+func TestSuddenOverloadOfSlowProcessorsAdmitsNoWriteThatTimesOut(t *testing.T) {
+	m := clusterModel{offeredRate: 32_000, capacity: 200}
+	m.runModel()
+	knownissue.ExpectFailure(t, func() error {
+		if highest := slices.Max(m.latencies[0]); highest > router.RequestTimeout {
+			return fmt.Errorf("an admitted write takes %v, and so gets -UNKNOWN; expected at most %v", highest, router.RequestTimeout)
+		}
+		return nil
+	})
 }
 
 func TestOnlyPromptExecutionsRaiseTheInitialLimit(t *testing.T) {

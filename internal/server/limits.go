@@ -11,8 +11,8 @@ import (
 const (
 	// maxInFlightCount operations allow 63,000 requests/s at a latency of 130 ms.
 	maxInFlightCount = 8192
-	// maxWriteCost bounds the sum of Operation.GetCost over the writes in flight. An idle partition admits half
-	// of that, so the rest waits there for one round trip, and is not shed.
+	// maxWriteCost bounds the sum of Operation.GetCost over the writes in flight. An idle partition admits an
+	// eighth of that, and the rest waits there for up to two round trips.
 	maxWriteCost = 16384
 	// maxInFlightBytes bounds payloads plus the predicted sizes of their replies.
 	maxInFlightBytes = 32 << 20

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/synthesis"
 	"github.com/vurelia/onetrip/internal/testutil"
@@ -19,6 +20,16 @@ func TestSuddenBandwidthLossGivesNoUnknownOutcome(t *testing.T) {
 	writes := submitLargeWrites(t, c, c.GetSites(), time.Second)
 	testutil.RequireNoError(t, c.RunFor(c.options.Limits.RequestTimeout))
 	testutil.RequireNoError(t, checkNoUnknownOutcome(writes))
+}
+
+// The leader's links need longer than the timeout for one write of each site.
+func TestSevereBandwidthLossGivesNoUnknownOutcome(t *testing.T) {
+	t.Parallel()
+	c := startRing(t, synthesis.Leader)
+	c.SetBandwidth(c.GetSites(), c.GetSites(), limitedBandwidth/20)
+	writes := submitLargeWrites(t, c, c.GetSites(), time.Second)
+	testutil.RequireNoError(t, c.RunFor(c.options.Limits.RequestTimeout))
+	knownissue.ExpectFailure(t, func() error { return checkNoUnknownOutcome(writes) })
 }
 
 // The slow site's late votes keep the stable position moving, so no stall timeout ends the epoch before the writes time out.
