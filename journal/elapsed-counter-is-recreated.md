@@ -23,11 +23,18 @@ Holds are not delayed for their counters in the same way. Under clocks that are 
 
 Such a counter passes late by up to the interval's width, with the other keys of its write. So does every provisional deadline while the search would exceed 65,536 rows.
 
-## What remains
+## A hold that the sweep has yet to settle
 
 Under clocks that are ahead, a counter can end just after a provisional hold, before the sweep has seen that hold's duration elapse. Its tombstone then looks like the older one of the earlier bug, whose refund must apply.
-The hold ends at its highest deadline, and recreates the counter, if the interval is still open by then. Keeping it until the interval closes would be exact, but would withhold its seats without a bound, and for good where long round trips keep the interval open.
+The hold ended at its highest deadline, and recreated the counter, if the interval was still open by then.
+
+Each pass now records the refunds that no tombstone would drop. A tombstone that appears later is newer than the hold, and does not delay it. That costs a read of each provisional key and, once, of its counters.
+
+## What remains
+
+That record is in the coordinator's memory. If the counter ended before that node first saw the hold, the hold still recreates it. So does a hold whose highest deadline passes before its settlement, in a narrow interval.
+Storing the order in the rows would change execution. Keeping the hold until the interval closes would be exact, but would withhold its seats without a bound, and for good where long round trips keep the interval open.
 
 ## Tests
 
-`TestElapsedCounterIsNotDatedBeforeAnEarlierHold`. `TestUnsettledHoldDoesNotRecreateALaterCounter` is expected to fail.
+`TestElapsedCounterIsNotDatedBeforeAnEarlierHold` and `TestUnsettledHoldDoesNotRecreateALaterCounter`. `TestHoldFirstSeenAfterItsCounterEndedDoesNotRecreateIt` is expected to fail.

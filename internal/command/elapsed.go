@@ -20,6 +20,14 @@ type ElapsedSearch struct {
 	cursor []byte
 	// seenAt and previousSeenAt have the first sighting of each start that the present and the previous pass found.
 	seenAt, previousSeenAt map[order.Uptime]time.Duration
+	// unblocked and previousUnblocked have the refunds that a pass has seen without a tombstone that would drop them.
+	unblocked, previousUnblocked map[provisionalRefund]bool
+}
+
+// provisionalRefund is the refund of counter by key, whose provisional deadline has a term with start.
+type provisionalRefund struct {
+	start        order.Uptime
+	key, counter string
 }
 
 // CollectSettlements examines the provisional deadlines of the next slots until limit is reached, and returns
@@ -27,6 +35,7 @@ type ElapsedSearch struct {
 func (s *ElapsedSearch) CollectSettlements(rows RowReader, index RowScanner, readMonotonic func() time.Duration, limit int) (operations []Operation) {
 	if s.cursor == nil {
 		s.seenAt, s.previousSeenAt = map[order.Uptime]time.Duration{}, s.seenAt
+		s.unblocked, s.previousUnblocked = map[provisionalRefund]bool{}, s.unblocked
 	}
 	var groups []provisionalGroup
 	groups, s.cursor = groupProvisional(rows, index, s.cursor, limit)
@@ -37,7 +46,8 @@ func (s *ElapsedSearch) CollectSettlements(rows RowReader, index RowScanner, rea
 			seenAt = now
 		}
 		s.seenAt[group.start] = seenAt
-		if age := convertDuration(now - seenAt - (now-seenAt)/maxDriftDivisor); age > group.minDuration && !mayDropRefund(rows, group.keys) {
+		mayDropRefund := s.inspectRefunds(rows, group)
+		if age := convertDuration(now - seenAt - (now-seenAt)/maxDriftDivisor); age > group.minDuration && !mayDropRefund {
 			ages[group.provisionalGroupID] = age
 		}
 	}
@@ -101,16 +111,19 @@ func readKeyRecord(rows RowReader, key []byte) record {
 	return readRecord(rows, appendRecordKey(nil, key, order.HashKey(key)))
 }
 
-// mayDropRefund reports whether the lowest deadline of one of keys, which a settlement by its duration gives it, is not
-// after the tombstone of one of its counters. That tombstone can be older than the key (rule T6).
-func mayDropRefund(rows RowReader, keys [][]byte) bool {
-	for _, key := range keys {
+// inspectRefunds reports whether the lowest deadline of a key of group, which a settlement by its duration gives it, is not
+// after a counter's tombstone that can be older than the key (rule T6). One that has appeared since an earlier pass is newer.
+func (s *ElapsedSearch) inspectRefunds(rows RowReader, group provisionalGroup) (mayDropRefund bool) {
+	for _, key := range group.keys {
 		stored := readKeyRecord(rows, key)
 		for _, refund := range stored.refunds {
-			if readKeyRecord(rows, refund.counter).tombstone >= max(stored.getLowestDeadline(), 1) {
-				return true
+			id := provisionalRefund{group.start, string(key), string(refund.counter)}
+			if s.previousUnblocked[id] || readKeyRecord(rows, refund.counter).tombstone < max(stored.getLowestDeadline(), 1) {
+				s.unblocked[id] = true
+			} else {
+				mayDropRefund = true
 			}
 		}
 	}
-	return false
+	return mayDropRefund
 }

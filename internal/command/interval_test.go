@@ -224,10 +224,12 @@ func TestElapsedCounterIsNotDatedBeforeAnEarlierHold(t *testing.T) {
 	}
 }
 
-// The counter ends 100 ms after the hold, before the sweep has seen the hold's duration elapse.
-func TestUnsettledHoldDoesNotRecreateALaterCounter(t *testing.T) {
+// expireUnsettledHold returns the final values of a hold and its counter. The counter ends 100 ms after the hold, before
+// the sweep, which starts after sweepDelay, has seen the hold's duration elapse.
+func expireUnsettledHold(t *testing.T, sweepDelay time.Duration) string {
 	database, search := newDatabase(t), command.ElapsedSearch{}
 	database.runScript("SET {s}stock 6 PX 1100 \n above 30s \n MULTI SET {s}hold ann EX 1; ONEXPIRE {s}hold {s}stock 4")
+	database.runScript("advance " + sweepDelay.String())
 	for range 40 {
 		database.runScript("sweep")
 		for _, operation := range search.CollectSettlements(database.state, database.state, func() time.Duration { return database.now.Sub(startTime) }, 1) {
@@ -235,7 +237,17 @@ func TestUnsettledHoldDoesNotRecreateALaterCounter(t *testing.T) {
 		}
 		database.runScript("advance 1s")
 	}
-	reply := database.runLine("MGET {s}hold {s}stock")
+	return database.runLine("MGET {s}hold {s}stock")
+}
+
+func TestUnsettledHoldDoesNotRecreateALaterCounter(t *testing.T) {
+	if reply := expireUnsettledHold(t, 0); reply != "*2 nil nil" {
+		t.Errorf("the hold and its counter are %q; expected both to be absent", reply)
+	}
+}
+
+func TestHoldFirstSeenAfterItsCounterEndedDoesNotRecreateIt(t *testing.T) {
+	reply := expireUnsettledHold(t, 2*time.Second)
 	knownissue.ExpectFailure(t, func() error {
 		if reply == "*2 nil 4" {
 			return fmt.Errorf("the hold and its counter are %q; expected no refund", reply)
