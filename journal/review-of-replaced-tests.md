@@ -176,3 +176,13 @@ Checked by a model that wrote none of them.
 | `TestBacklogCountsOnlyInMean` | As strict. The other assertions went with `IsMostlyStalled` |
 | `TestBusyDetourMovesToANearerSiteThatServesLater` | A wrong rule was replaced, with the same load and check of order |
 | `checkCall`, `checkDigests`, the journal's mutation, and three former known issues | Stricter |
+
+## Known issues that became ordinary tests
+
+A model that did not write the fixes compared them with their expected-failure versions.
+
+| Test | Verdict |
+| --- | --- |
+| `TestSnapshotFindsRowThatIsOnlyInTheRowTable` | Stricter. It requires exactly that key, after an earlier comparison has matched it |
+| `TestUpgradedClusterNeverServesPartOfBackup` | Stricter. It reads two partitions. Its added `clock` file is one that the first release's binary does write |
+| `TestUnknownWriteDoesNotOverwriteLaterWrite` | The same workload and assertion. It passed 40 of 40 runs beside other load |
