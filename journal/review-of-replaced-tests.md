@@ -186,3 +186,13 @@ A model that did not write the fixes compared them with their expected-failure v
 | `TestSnapshotFindsRowThatIsOnlyInTheRowTable` | Stricter. It requires exactly that key, after an earlier comparison has matched it |
 | `TestUpgradedClusterNeverServesPartOfBackup` | Stricter. It reads two partitions. Its added `clock` file is one that the first release's binary does write |
 | `TestUnknownWriteDoesNotOverwriteLaterWrite` | The same workload and assertion. It passed 40 of 40 runs beside other load |
+
+## Snapshot transfers, compaction and the token index (49ce3f4, db9f5ff, 506c488, 38847aa)
+
+Checked by a model that wrote none of them.
+
+| Test | Verdict |
+| --- | --- |
+| `TestStalledTransferFailsInsteadOfBlockingTheWriter` | A wrong rule was replaced: it required a failure after the burst that a transfer must survive. Its burst and assertions are the same, on a disk with 64 MiB free |
+| `TestTransferSurvivesWriteBurst`, `TestOverwrittenLongValuesReleaseTheirDiskSpace` and `TestTokenIndexStaysWithinCacheBytes`, former known issues | Stricter |
+| `TestScanOfLongRowsHoldsFewBlocks` | Unchanged after the removal of the attempted fix |
