@@ -196,3 +196,17 @@ Checked by a model that wrote none of them.
 | `TestStalledTransferFailsInsteadOfBlockingTheWriter` | A wrong rule was replaced: it required a failure after the burst that a transfer must survive. Its burst and assertions are the same, on a disk with 64 MiB free |
 | `TestTransferSurvivesWriteBurst`, `TestOverwrittenLongValuesReleaseTheirDiskSpace` and `TestTokenIndexStaysWithinCacheBytes`, former known issues | Stricter |
 | `TestScanOfLongRowsHoldsFewBlocks` | Unchanged after the removal of the attempted fix |
+
+## The tests of admission and slow links
+
+Checked by a model that wrote none of them.
+
+| Test | Verdict |
+| --- | --- |
+| `TestAdmissionDelaysThenShedsWhileSaturated`, `TestThrottlePassesLittleMoreThanTheReplicaAccepts` | Stricter. The first has its released workload again, and the throttle must end earlier |
+| `TestRisingDemandWaitsOneSecondBeforeItIsShed` | As strict, for the released wait of 1 s instead of a third |
+| `TestOverloadedClusterUsesItsCapacityAtALowLatency` | Weaker. It omits the wait before a site's first refusal. With it, the p99 is 1.2 s in two of three cases, and at a small excess even after the third second. Its bounds came with the shorter wait, which the released `TestAdmissionDelaysThenShedsWhileSaturated` forbids. The released rule stays, and the test now bounds the omitted wait too |
+| `TestAdmissionRefusesOperationsBeyondItsQueue` | Weaker, and it hid [a bug](idle-partition-refuses-burst.md). Restored |
+| `TestAdmissionCountsKeysAndBytes`, `TestLoopThatIsBehindAdmitsOnlyWhatItCanFinish` | As strict. They follow the limit at rest |
+| `TestStarvedProcessorsKeepCommitting` | As strict together with `TestStarvedProcessorsReplyInTime`, which keeps the failing assertion |
+| Four other expected failures that became ordinary tests | They have the same workloads and assertions. Harsher overloads still give `-UNKNOWN`, so that remains a known issue, with two new tests |
