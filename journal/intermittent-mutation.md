@@ -10,3 +10,9 @@ and runs each test once on the original source.
 
 A reviewer later saw "rule 10: a keyless read takes an import above the checkpoint" survive the 150 seeds of `sim.TestHandoverSeeds`.
 `replica.TestRule10KeylessReadWaitsUntilImportIsStable` now constructs that state.
+
+## A second case
+
+"idle: a connection with a request in flight is replaced" survived once, on a busy machine. Its test did not wait until the connection's reader was back at its socket, and a reader that is still
+dispatching also prevents the replacement. The test now waits for that state, and checks the candidate directly.
+On two busy cores the mutant survived 2 of 74 runs of the old test. It survived none of 200 runs of the new one, on a busy machine.

@@ -58,6 +58,10 @@ func TestConnectionWithRequestSinceScanIsNotReplaced(t *testing.T) {
 	candidate := server.listIdleCandidates()[0]
 	client.sendCommands("SET a 1")
 	sendReply := <-backend
+	testutil.WaitUntil(t, "the reader waits for input", func() bool { return candidate.client.inputState.Load() == inputReading })
+	if candidate.stopInputIfIdle() {
+		t.Fatal("the input was stopped although a request is in flight")
+	}
 	server.connectClient().expectReplies("ERR max number of clients reached: the limit is 1")
 	sendReply(replyOK)
 	client.expectReplies("OK")
