@@ -36,3 +36,18 @@ func TestSplitVoteOnProposalOfFailedSiteShortensStallTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowLinksEndWithTheOnlySiteThatHadAQueue(t *testing.T) {
+	for _, hasOtherQueue := range []bool{false, true} {
+		a, b, c := startNodes(t, buildTestPlan(false))
+		queueEnd := a.now.Monotonic + slowLinksMemory
+		a.cadence.slowLinksUntil, a.peers[c.site].queuedUntil = queueEnd, queueEnd
+		if hasOtherQueue {
+			a.peers[b.site].queuedUntil = queueEnd
+		}
+		a.peers[c.site].receivedAt -= 2 * a.limits.SilenceTimeout
+		if a.updateConnectivity(); a.hasSlowLinks() != hasOtherQueue {
+			t.Errorf("with hasOtherQueue=%t, hasSlowLinks is %t", hasOtherQueue, a.hasSlowLinks())
+		}
+	}
+}

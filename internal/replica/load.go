@@ -53,6 +53,16 @@ func (r *Replica) IsReceivingFromMajority(now Clock) bool {
 
 func (r *Replica) hasSlowLinks() bool { return r.now.Monotonic < r.cadence.slowLinksUntil }
 
+// hasLinkQueue reports whether data has waited for a link to or from one of sites within slowLinksMemory.
+func (r *Replica) hasLinkQueue(sites knowledge.SiteSet) bool {
+	for site := range sites.All() {
+		if r.now.Monotonic < r.peers[site].queuedUntil {
+			return true
+		}
+	}
+	return false
+}
+
 func (r *Replica) getSlowLinksAllowance() time.Duration {
 	if r.hasSlowLinks() {
 		return slowLinksAllowance

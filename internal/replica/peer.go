@@ -237,6 +237,9 @@ func (r *Replica) updateConnectivity() {
 	for site := range (connected &^ r.links.connected).All() {
 		r.peers[site].connectedAt = r.now.Monotonic
 	}
+	if r.links.connected&^connected != 0 && r.links.isResponsive && !r.hasLinkQueue(connected) {
+		r.cadence.slowLinksUntil = 0 // Only the links to the dropped sites were slow.
+	}
 	if r.links.setSites(heard, connected, r.now.Monotonic) {
 		r.cadence.isUrgent = true
 		r.dormancy.restartDelay(r.now)
