@@ -135,7 +135,7 @@ var expiryMutations = []mutation{
 		" && other.isProvisional() && isApplied", "",
 		"command.TestConditionalDeadlineInAnOpenInterval"},
 	{"rule T6: an older tombstone drops the refund of an elapsed duration", "command/elapsed.go",
-		" && !mayDropRefund", "",
+		"mayDropRefund = true", "mayDropRefund = false",
 		"command.TestElapsedDurationIsNotDatedBeforeAnOlderTombstone"},
 	{"rule T6: a newer tombstone delays an elapsed hold", "command/elapsed.go",
 		"s.previousUnblocked[id] || ", "",
