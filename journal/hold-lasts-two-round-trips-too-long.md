@@ -22,6 +22,11 @@ The first version let 12 ms of jitter push Singapore beyond its longest round tr
 
 On ring7, no hold is confirmed one round trip to its site's farthest peer after its deadline: 0 of 1,120 over 40 seeds, against 28 of 28 before. The original case confirms 0 of 5 holds.
 
+## Cost
+
+A site whose clock is ahead now rejects more stamps. With clocks 5 s ahead on ring7, one run of 8 s each gave a median write of 219 instead of 152 ms with two wrong sites of five,
+and a p90 of 545 instead of 240 ms with three of seven under `fixed-quorum`. No write failed.
+
 ## What remains
 
 With equal round trips R, a proposal arrives after R/2, and the lower end lags by R/2. So any allowance for a sync or for jitter is beyond the round trip, and without one about every first attempt is rejected.

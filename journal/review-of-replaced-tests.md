@@ -210,3 +210,12 @@ Checked by a model that wrote none of them.
 | `TestAdmissionCountsKeysAndBytes`, `TestLoopThatIsBehindAdmitsOnlyWhatItCanFinish` | As strict. They follow the limit at rest |
 | `TestStarvedProcessorsKeepCommitting` | As strict together with `TestStarvedProcessorsReplyInTime`, which keeps the failing assertion |
 | Four other expected failures that became ordinary tests | They have the same workloads and assertions. Harsher overloads still give `-UNKNOWN`, so that remains a known issue, with two new tests |
+
+## Stamps, unknown times and ballots (d65cbbc, 9cfa73d, 8c4228f)
+
+Checked by a model that wrote none of them.
+
+| Test | Verdict |
+| --- | --- |
+| `TestFault14RebootedMajorityRefusesAnUnknownRemainingTime`, and one line of `TestOpenIntervalExpiresNothingEarly` | A wrong rule was replaced: they required a `PTTL` that was hours too low. Both still require that the holds stay |
+| `TestSealCommitsNoOutdatedStamp`, `checkStutter` and the simulator's check of stamps | Stricter. That check is per operation, so any checked attempt satisfies it |
