@@ -13,6 +13,9 @@ const maxDriftDivisor = 1000
 // While over maxRefundSearchRows deadlines may precede an elapsed duration, the search settles nothing.
 const maxRefundSearchRows = 1 << 16
 
+// sightingDelay is the allowance for the time from the start of a duration to its first sighting: a commit and a sweep interval.
+const sightingDelay = time.Second
+
 // ElapsedSearch finds the provisional deadlines that have certainly passed while the interval is open. A duration
 // started before the search first saw it, so the monotonic clock alone shows when it has elapsed. The zero value is ready for use.
 type ElapsedSearch struct {
@@ -46,7 +49,7 @@ func (s *ElapsedSearch) CollectSettlements(rows RowReader, index RowScanner, rea
 			seenAt = now
 		}
 		s.seenAt[group.start] = seenAt
-		mayDropRefund := s.inspectRefunds(rows, group)
+		mayDropRefund := s.inspectRefunds(rows, group, convertDuration(now-seenAt+sightingDelay))
 		if age := convertDuration(now - seenAt - (now-seenAt)/maxDriftDivisor); age > group.minDuration && !mayDropRefund {
 			ages[group.provisionalGroupID] = age
 		}
@@ -112,13 +115,15 @@ func readKeyRecord(rows RowReader, key []byte) record {
 }
 
 // inspectRefunds reports whether the lowest deadline of a key of group, which a settlement by its duration gives it, is not
-// after a counter's tombstone that can be older than the key (rule T6). One that has appeared since an earlier pass is newer.
-func (s *ElapsedSearch) inspectRefunds(rows RowReader, group provisionalGroup) (mayDropRefund bool) {
+// after a counter's tombstone that can be older than the key (rule T6). One that has appeared since an earlier pass follows
+// the key's end only if the duration is at most maxAge. Otherwise the lower end may have jumped forward.
+func (s *ElapsedSearch) inspectRefunds(rows RowReader, group provisionalGroup, maxAge milliseconds) (mayDropRefund bool) {
 	for _, key := range group.keys {
 		stored := readKeyRecord(rows, key)
+		mayHaveElapsed := slices.ContainsFunc(stored.provisional.terms, func(t deadlineTerm) bool { return t.start == group.start && t.duration <= maxAge })
 		for _, refund := range stored.refunds {
 			id := provisionalRefund{group.start, string(key), string(refund.counter)}
-			if s.previousUnblocked[id] || readKeyRecord(rows, refund.counter).tombstone < max(stored.getLowestDeadline(), 1) {
+			if mayHaveElapsed && s.previousUnblocked[id] || readKeyRecord(rows, refund.counter).tombstone < max(stored.getLowestDeadline(), 1) {
 				s.unblocked[id] = true
 			} else {
 				mayDropRefund = true

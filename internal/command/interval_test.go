@@ -208,6 +208,41 @@ func TestElapsedDurationIsNotDatedBeforeAnOlderTombstone(t *testing.T) {
 	database.runScript("MGET {s}hold {s}quota => *2 nil 6")
 }
 
+// expireHoldAfterCounter returns the final values of a 10 s hold and its counter. After counterSeconds the lower end of
+// the open interval jumps forward, the counter expires, and it is set to 96.
+func expireHoldAfterCounter(t *testing.T, counterSeconds int) string {
+	database, search := newDatabase(t), command.ElapsedSearch{}
+	database.runScript("SET {s}stock 6 PX 500 \n below 15s \n MULTI SET {s}hold ann EX 10; ONEXPIRE {s}hold {s}stock 4")
+	for second := range 20 {
+		if second == counterSeconds {
+			database.runScript("below 2s \n MGET {s}hold {s}stock => *2 ann nil \n SET {s}stock 96")
+		}
+		for _, operation := range search.CollectSettlements(database.state, database.state, func() time.Duration { return database.now.Sub(startTime) }, 1) {
+			database.proposeOperation(operation)
+		}
+		database.runScript("sweep \n advance 1s")
+	}
+	return database.runLine("MGET {s}hold {s}stock")
+}
+
+func TestTombstoneThatAppearsDuringAHoldDropsNoRefund(t *testing.T) {
+	for _, counterSeconds := range []int{3, 8} {
+		if reply := expireHoldAfterCounter(t, counterSeconds); reply != "*2 nil 100" {
+			t.Errorf("with counterSeconds=%d, the hold and its counter are %q; expected nil and 100", counterSeconds, reply)
+		}
+	}
+}
+
+func TestTombstoneInTheLastSecondOfAHoldDropsNoRefund(t *testing.T) {
+	reply := expireHoldAfterCounter(t, 9)
+	knownissue.ExpectFailure(t, func() error {
+		if reply != "*2 nil 100" {
+			return fmt.Errorf("the hold and its counter are %q; expected nil and 100", reply)
+		}
+		return nil
+	})
+}
+
 // Each hold has ended before its counter's duration starts, so its refund ends with that counter.
 func TestElapsedCounterIsNotDatedBeforeAnEarlierHold(t *testing.T) {
 	const hold = "MULTI SET {s}hold ann EX 5; ONEXPIRE {s}hold {s}stock 4"
