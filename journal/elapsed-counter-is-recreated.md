@@ -28,11 +28,11 @@ Such a counter passes late by up to the interval's width, with the other keys of
 Under clocks that are ahead, a counter can end just after a provisional hold, before the sweep has seen that hold's duration elapse. Its tombstone then looks like the older one of the earlier bug, whose refund must apply.
 The hold ended at its highest deadline, and recreated the counter, if the interval was still open by then.
 
-Each pass now records the refunds that no tombstone would drop. A tombstone that appears later is newer than the hold, and does not delay it. That costs a read of each provisional key and, once, of its counters.
+Each pass now records the refunds that no tombstone would drop. A tombstone that appears later, [at the hold's end](narrowing-interval-drops-refund.md), does not delay it. That costs a read of each provisional key and of its counters.
 
 ## What remains
 
-That record is in the coordinator's memory. If the counter ended before that node first saw the hold, the hold still recreates it. So does a hold whose highest deadline passes before its settlement, in a narrow interval.
+That record is in the coordinator's memory. If that node first saw the hold over a second late, the hold can still recreate its counter. So does a hold whose highest deadline passes before its settlement, in a narrow interval.
 Storing the order in the rows would change execution. Keeping the hold until the interval closes would be exact, but would withhold its seats without a bound, and for good where long round trips keep the interval open.
 
 ## Tests

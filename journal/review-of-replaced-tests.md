@@ -219,3 +219,13 @@ Checked by a model that wrote none of them.
 | --- | --- |
 | `TestFault14RebootedMajorityRefusesAnUnknownRemainingTime`, and one line of `TestOpenIntervalExpiresNothingEarly` | A wrong rule was replaced: they required a `PTTL` that was hours too low. Both still require that the holds stay |
 | `TestSealCommitsNoOutdatedStamp`, `checkStutter` and the simulator's check of stamps | Stricter. That check is per operation, so any checked attempt satisfies it |
+
+## Failover, bursts and elapsed holds (35fc47a, 8f224f1, 15a40bc, 9f055af, fa5218c)
+
+Checked by a model that wrote none of them.
+
+| Test | Verdict |
+| --- | --- |
+| `TestSiteWithLongPausesLeavesAndCostsNoMoreThanCrash`, `TestAdmissionRefusesOperationsBeyondItsQueue`, `TestOverloadedClusterUsesItsCapacityAtALowLatency`, `TestReadOfAnUnknownTimeIsRefused` | Stricter |
+| `TestUnsettledHoldDoesNotRecreateALaterCounter` | An ordinary test now, with the same workload |
+| The mutations of rules T2 and T6 | They disable the same rules in the changed code |
