@@ -229,3 +229,13 @@ Checked by a model that wrote none of them.
 | `TestSiteWithLongPausesLeavesAndCostsNoMoreThanCrash`, `TestAdmissionRefusesOperationsBeyondItsQueue`, `TestOverloadedClusterUsesItsCapacityAtALowLatency`, `TestReadOfAnUnknownTimeIsRefused` | Stricter |
 | `TestUnsettledHoldDoesNotRecreateALaterCounter` | An ordinary test now, with the same workload |
 | The mutations of rules T2 and T6 | They disable the same rules in the changed code |
+
+## Copied logs, inline requests and idle connections (7d5d499, f93dac7, 85ff88f, f0e2277)
+
+Checked by a model that wrote none of them.
+
+| Test | Verdict |
+| --- | --- |
+| `TestOnlyChosenNodeKeepsCopyOfStoppedLog` and its mutation | As strict. Each case names the right copy, so the fence and the node's name still decide it. The mutation is still caught |
+| `TestReaderWithoutMemoryKeepsItsSmallBuffer` | As strict. Its assertions moved into a function that the inline case shares |
+| `TestConnectionWithRequestSinceScanIsNotReplaced` | Stricter. It gained a wait and an assertion |
