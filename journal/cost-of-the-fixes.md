@@ -18,3 +18,20 @@ The second run of e96a46a waited 15 s for the host's processors, and the others 
 
 So the total shows no cost. It does not isolate the fixes, because f111dd3 lies between the two and has speed work. The workload has no `MGET` of keys that are being written,
 whose cost is in [its own entry](mget-returns-impossible-state.md). The peak rate was not measured again.
+
+## Stamp witnesses, slow start and the restored timeouts
+
+The same command and method, in two series. No run had a wrong answer.
+
+| | c147650 | f8c990d | 387382e | 0e5e6ab |
+| --- | --- | --- | --- | --- |
+| Write, mean floors | 1.125, 1.123, 1.120 | 1.148, 1.144, 1.147 | 1.139, 1.125, 1.123 | 1.147, 1.140, 1.145 |
+| Write, p99 floors | 1.354, 1.349, 1.345 | 1.399, 1.394, 1.398 | 1.377, 1.361, 1.356 | 1.396, 1.388, 1.393 |
+| CPU s per 1,000 writes | 0.275, 0.263, 0.261 | 0.250, 0.244, 0.273 | 0.292, 0.254, 0.249 | 0.285, 0.245, 0.231 |
+
+So these fixes cost a write about 3 ms together. They were not timed one by one.
+
+`scripts/booking_cases.py` also ran three times at 0e5e6ab, and docs/performance.md has its results. Against the figures there before, which were not measured alternately, a single show rose from 1.23 to 1.28 floors.
+Three shares, an overload, rose from between 1.69 and 1.89 to between 1.81 and 2.37, at the same goodput. Operations now wait up to 1 s before they are shed, instead of a third of that.
+
+In one run each on a busy machine, a restore and an import of 100,000 keys took about 30% longer than at 387382e on ring7, and 60 to 70% longer at round trips of 600 ms. The cause was not found.
