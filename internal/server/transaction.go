@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/resp"
@@ -276,12 +277,18 @@ func (c *connection) submitTransaction() error {
 	return err
 }
 
+// getWatchDeadline leaves a quarter of the time until the start deadline to the commands that arrived together with EXEC.
+func (c *connection) getWatchDeadline() time.Time {
+	startDeadline := c.getStartDeadline()
+	return startDeadline.Add(-startDeadline.Sub(c.arrivals.arrivalTime) / 4)
+}
+
 // waitForWatches blocks the reader until every WATCH has its replies, which also keeps the commands
 // after a pipelined EXEC behind it.
 func (c *connection) waitForWatches() ([]command.Watch, error) {
 	var watches []command.Watch
 	for _, watch := range c.transaction.watches {
-		if !c.pipeline.waitUntil(c.getStartDeadline(), func() bool { return watch.results.pendingCount == 0 }) {
+		if !c.pipeline.waitUntil(c.getWatchDeadline(), func() bool { return watch.results.pendingCount == 0 }) {
 			return nil, errWatchTimeout
 		}
 		if failure := watch.results.findError(); failure != nil {

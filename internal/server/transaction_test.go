@@ -95,6 +95,21 @@ func TestPipelineSharesOneWatchTimeout(t *testing.T) {
 	client.runScript("MULTI => OK", "INCR b => QUEUED", "EXEC => [1]")
 }
 
+func TestSlowWatchLeavesLaterCommandsTimeToStart(t *testing.T) {
+	const maxWait = 8 * time.Second
+	backend := newManualBackend()
+	client := startServerWithMaxWait(t, backend, maxWait).connectClient()
+	sendTime := time.Now()
+	client.sendCommands("WATCH a", "MULTI", "INCR a", "EXEC", "GET b")
+	answerWatch, answerRead := <-backend, <-backend
+	if wait, expected := time.Since(sendTime), maxWait-200*time.Millisecond; wait > expected {
+		t.Errorf("the command after EXEC was submitted after %v; expected at most %v", wait, expected)
+	}
+	answerWatch(replyOK)
+	answerRead(replyPong)
+	client.expectReplies("OK", "OK", "QUEUED", "OVERLOADED ...", "PONG")
+}
+
 func TestCommandsOnAThrottledSlotHaveNoEffect(t *testing.T) {
 	backend := newMemoryBackend()
 	backend.isRefused = func(slot uint16) bool { return slot == command.GetSlot([]byte("a")) }
