@@ -128,3 +128,10 @@ The assertions that need a random event were also checked for their margin, in t
 | `TestPromisesHoldUnderFaults`, `faults` | Import | The first ended after 10 or 11 s of about 33 |
 
 These counts bound the rate of failures only loosely. At 95% confidence, 72 passes allow one failure in 25 runs of the suite, and 134 allow one in 45 of `test/faults`.
+
+## A cut that missed the delegate
+
+`TestFault18CutFromDelegateStopsNeitherWritesNorRefunds` once timed out in its first epoch, on a machine so busy that its nodes took 1.5 s to listen. It assumed that Singapore leads, but the first scheme
+uses the delays measured at the start. The log does not name the leader. With Mumbai made the leader by longer delays, the old test timed out at the same wait. It now waits until Singapore is the delegate, and passes that case too.
+
+Three other tests of that run failed because the whole virtual machine stood still for 80 s.

@@ -16,3 +16,8 @@ A reviewer later saw "rule 10: a keyless read takes an import above the checkpoi
 "idle: a connection with a request in flight is replaced" survived once, on a busy machine. Its test did not wait until the connection's reader was back at its socket, and a reader that is still
 dispatching also prevents the replacement. The test now waits for that state, and checks the candidate directly.
 On two busy cores the mutant survived 2 of 74 runs of the old test. It survived none of 200 runs of the new one, on a busy machine.
+
+## A third case
+
+"coordinator: a blocked sweep is not detected" survived once on a busy machine. Its test passes whenever the coordinator changes, which by reading a silence of 200 ms can cause too.
+The mutation now names the watchdog's deterministic test. The other test still runs.

@@ -19,7 +19,7 @@ var coordinatorMutations = []mutation{
 		"sim.TestSlowCoordinatorIsReplacedPermanently"},
 	{"coordinator: a blocked sweep is not detected", "partition/watchdog.go",
 		"blockedCount.Add(1)", "blockedCount.Add(0)",
-		"partition.TestCoordinatorWithBlockedSweepIsReplaced"},
+		"partition.TestWatchdogResignsOnlyWhileCoordinatorIsBlocked"},
 	{"coordinator: a blocked planner is not detected", "partition/planner.go",
 		"defer p.StopWatchdog(watchdog)", "p.StopWatchdog(watchdog)",
 		"partition.TestCoordinatorWithFaultyPlannerIsReplaced"},

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/localcluster"
+	"github.com/vurelia/onetrip/internal/statuspage"
 )
 
 // waitForRefund sets a short hold through target, and waits for the sweep to refund it. It never names the
@@ -25,6 +27,21 @@ func (c *testCluster) waitForRefund(target, tag string) {
 	c.waitUntil("the refund of "+hold, func(ctx context.Context) error { return client.Get(ctx, counter).Err() })
 }
 
+// waitForDelegate waits until the first site's writes are issued by delegate. Delays that were measured during a stall can select another at first.
+func (c *testCluster) waitForDelegate(delegate string) {
+	c.t.Helper()
+	c.waitUntil(delegate+" to be the delegate", func(ctx context.Context) error {
+		var trace statuspage.SchemeTrace
+		if err := c.getAdmin(c.sites[0]).Call(ctx, http.MethodGet, "/spread?partition=0&node="+c.getNode(c.sites[0]).Name, nil, &trace); err != nil {
+			return err
+		}
+		if spread := trace.Spreads[0]; spread.Site != 0 || c.sites[spread.Origin] != delegate {
+			return fmt.Errorf("the delegate of %s is %s", c.sites[spread.Site], c.sites[spread.Origin])
+		}
+		return nil
+	})
+}
+
 func TestFault18CutFromDelegateStopsNeitherWritesNorRefunds(t *testing.T) {
 	// Tokyo is the first coordinator. Singapore lies between the other two sites, so it is the leader.
 	c := startCluster(t, 3, localcluster.Options{Scheme: "leader"})
@@ -39,6 +56,7 @@ func TestFault18CutFromDelegateStopsNeitherWritesNorRefunds(t *testing.T) {
 	}
 	c.runUnderLoad(6*time.Second, func() {
 		for name, links := range map[string][][]string{"to": {toDelegate}, "from": {fromDelegate}, "both": {toDelegate, fromDelegate}} {
+			c.waitForDelegate("singapore")
 			for _, link := range links {
 				c.ApplyFault("cut", link...)
 			}
