@@ -27,6 +27,9 @@ func parseInteger(text []byte) (value int64, isInteger bool) {
 	return int64(magnitude), magnitude <= math.MaxInt64
 }
 
+// ParseInteger is parseInteger for the arguments of connection commands.
+func ParseInteger(text []byte) (value int64, isInteger bool) { return parseInteger(text) }
+
 // addSaturating returns value + amount, or the int64 limit that the sum exceeds.
 func addSaturating(value, amount int64) (sum int64, isExact bool) {
 	switch sum = value + amount; {

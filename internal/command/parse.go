@@ -209,10 +209,23 @@ func parseEcho(spec *Spec, arguments [][]byte) (instruction, error) {
 	return instruction{}, NewArityError(spec.Name)
 }
 
-// parseSelect parses SELECT inside a transaction.
+// CheckDatabaseIndex returns the error of SELECT for any index but 0.
+func CheckDatabaseIndex(text []byte) error {
+	switch index, isInteger := parseInteger(text); {
+	case !isInteger:
+		return errNotInteger
+	case index < math.MinInt32 || index > math.MaxInt32:
+		return fmt.Errorf("ERR value is out of range, value must between %d and %d", math.MinInt32, math.MaxInt32) // the text of Redis
+	case index != 0:
+		return errors.New("ERR DB index is out of range")
+	}
+	return nil
+}
+
+// parseSelect parses SELECT inside a transaction. Its error discards the transaction, whose writes were meant for another database.
 func parseSelect(_ *Spec, arguments [][]byte) (instruction, error) {
-	if string(arguments[1]) != "0" {
-		return instruction{}, refusal{errors.New("ERR DB index is out of range")}
+	if err := CheckDatabaseIndex(arguments[1]); err != nil {
+		return instruction{}, refusal{err}
 	}
 	return newLiteral([]byte(replyOK)), nil
 }

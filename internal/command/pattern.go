@@ -25,6 +25,9 @@ func matchPattern(pattern, text []byte) bool {
 	return len(pattern) == 0
 }
 
+// MatchPattern is matchPattern for the arguments of connection commands.
+func MatchPattern(pattern, text []byte) bool { return matchPattern(pattern, text) }
+
 // matchElement matches character against the first element of pattern, and returns the others.
 func matchElement(pattern []byte, character byte) (rest []byte, isMatch bool) {
 	switch {

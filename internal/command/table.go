@@ -188,10 +188,15 @@ func FindSpec(arguments [][]byte) (*Spec, error) {
 	if spec == nil {
 		return nil, newUnknownCommandError(arguments)
 	}
-	if count := len(arguments); count != spec.Arity && (spec.Arity > 0 || count < -spec.Arity) {
+	if !MatchArity(spec.Arity, len(arguments)) {
 		return nil, NewArityError(spec.Name)
 	}
 	return spec, nil
+}
+
+// MatchArity reports whether arity, as in Spec, allows argumentCount.
+func MatchArity(arity, argumentCount int) bool {
+	return argumentCount == arity || arity < 0 && argumentCount >= -arity
 }
 
 // NewArityError returns the error of a command or subcommand that has a wrong number of arguments.
@@ -224,11 +229,19 @@ func quoteText(text []byte, maxBytes int) string {
 	return lineBreakReplacer.Replace(string(text[:min(len(text), maxBytes)]))
 }
 
-// GetKeys returns the keys among arguments, for COMMAND GETKEYS.
+// GetKeys returns the keys among arguments, for COMMAND GETKEYS. It checks no arguments of a command without keys.
 func GetKeys(arguments [][]byte) ([][]byte, error) {
-	spec, err := FindSpec(arguments)
-	if err != nil {
-		return nil, err
+	var spec *Spec
+	if len(arguments) > 0 {
+		spec = Lookup(arguments[0])
+	}
+	switch {
+	case spec == nil:
+		return nil, errors.New("ERR Invalid command specified")
+	case spec.KeyStep == 0:
+		return nil, nil
+	case !MatchArity(spec.Arity, len(arguments)):
+		return nil, errors.New("ERR Invalid number of arguments specified for command")
 	}
 	first, last, step := spec.FirstKey, spec.LastKey, spec.KeyStep
 	switch spec.Name {
@@ -240,7 +253,7 @@ func GetKeys(arguments [][]byte) ([][]byte, error) {
 	case "msetex":
 		pairCount, err := parsePairCount(arguments)
 		if err != nil {
-			return nil, err
+			return nil, errors.New("ERR Invalid arguments specified for command")
 		}
 		first, last, step = 2, 2*pairCount, 2
 	}
@@ -248,7 +261,7 @@ func GetKeys(arguments [][]byte) ([][]byte, error) {
 		last += len(arguments)
 	}
 	var keys [][]byte
-	for index := first; step > 0 && index <= last; index += step {
+	for index := first; index <= last; index += step {
 		keys = append(keys, arguments[index])
 	}
 	return keys, nil

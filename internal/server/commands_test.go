@@ -33,7 +33,7 @@ func TestConnectionCommands(t *testing.T) {
 		"CLIENT SETNAME => ERR wrong number of arguments for 'client|setname' command", "CLIENT HELP => [getname ...]",
 		"RESET => RESET", "CLIENT INFO => id=1 ...name= ...resp=2 ...",
 		"INFO => # Server\r\n...onetrip_site:west\r\n...loading:0\r\n...", "INFO cluster => # Cluster\r\ncluster_enabled:1\r\n",
-		"CONFIG GET append* DATABASES => [appendfsync always appendonly yes databases 1]", "CONFIG GET [ => []",
+		"CONFIG GET append* DATABASES => [appendfsync always appendonly yes DATABASES 1]", "CONFIG GET [ => []",
 		"CONFIG SET a b => ERR unknown subcommand 'SET'. Try CONFIG HELP.",
 		"COMMAND INFO get missing => [[get 2 [readonly fast] 1 1 1 [] [] [] []] nil]", "COMMAND => [[get 2 ...]",
 		"COMMAND LIST => [get ...]", fmt.Sprint("COMMAND COUNT => ", len(command.ListSpecs())), "COMMAND GETKEYS MSET a 1 b 2 => [a b]",
@@ -41,6 +41,33 @@ func TestConnectionCommands(t *testing.T) {
 		"QUIT => OK",
 	)
 	client.expectClosed()
+}
+
+// The expected replies are those of redis-server 8.8.0.
+func TestConnectionCommandsCheckArgumentsAsRedisDoes(t *testing.T) {
+	server := startServer(t, newTestOptions())
+	for _, line := range []string{
+		"SELECT 00 => ERR value is not an integer or out of range",
+		"SELECT +0 => ERR value is not an integer or out of range",
+		"SELECT 2147483648 => ERR value is out of range, value must between -2147483648 and 2147483647",
+		"HELLO 03 => ERR Protocol version is not an integer or out of range",
+		"HELLO 2 AUTH other secret x => ERR Syntax error in HELLO option 'x'",
+		"HELLO 2 AUTH other secret AUTH default secret => [server redis ...]",
+		"HELLO 2 \u017fetname a => ERR Syntax error in HELLO option '\u017fetname'",
+		"CLUSTER \u212aEYSLOT a => ERR unknown subcommand ...",
+		"CLIENT NO-EVICT x => ERR syntax error", "CLIENT NO-EVICT ON => OK",
+		"CLIENT NO-TOUCH x => ERR syntax error", "CLIENT NO-TOUCH off => OK",
+		"CLIENT LIST x => ERR syntax error", "COMMAND LIST x => ERR syntax error",
+		"CLIENT HELP x => ERR wrong number of arguments for 'client|help' command",
+		"COMMAND GETKEYS x y => ERR Invalid command specified",
+		"COMMAND GETKEYS PING => ERR The command has no key arguments",
+		"COMMAND GETKEYS ECHO => ERR The command has no key arguments",
+		"COMMAND GETKEYS GET a b => ERR Invalid number of arguments specified for command",
+		"COMMAND GETKEYS MSETEX 3 a b => ERR Invalid arguments specified for command",
+		"CONFIG GET TIMEOUT timeout => [TIMEOUT 0]", "CONFIG GET timeou[u-s] => [timeout 0]", `CONFIG GET time\out => []`,
+	} {
+		server.connectClient().runScript(line)
+	}
 }
 
 func TestClusterCommandsShowThisSite(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/vurelia/onetrip/internal/command"
@@ -48,25 +47,28 @@ type subcommand struct {
 }
 
 func newSubcommandHandler(name string, subcommands map[string]subcommand) handler {
+	help := subcommand{2, func(*connection, [][]byte) ([]byte, error) {
+		return resp.AppendRequest(nil, slices.Sorted(maps.Keys(subcommands))...), nil
+	}}
 	return func(c *connection, arguments [][]byte) ([]byte, error) {
 		subcommandName := strings.ToLower(string(arguments[1]))
-		if subcommandName == "help" {
-			return resp.AppendRequest(nil, slices.Sorted(maps.Keys(subcommands))...), nil
-		}
 		found, isKnown := subcommands[subcommandName]
-		if !isKnown {
+		if subcommandName == "help" {
+			found = help
+		} else if !isKnown || !isKeyword(arguments[1], subcommandName) {
 			return nil, fmt.Errorf("ERR unknown subcommand '%.128s'. Try %s HELP.", //nolint:revive,staticcheck // the text of Redis
 				arguments[1], strings.ToUpper(name))
 		}
-		if count := len(arguments); count != found.arity && (found.arity > 0 || count < -found.arity) {
+		if !command.MatchArity(found.arity, len(arguments)) {
 			return nil, command.NewArityError(name + "|" + subcommandName)
 		}
 		return found.handle(c, arguments)
 	}
 }
 
+// isKeyword ignores only the case of ASCII letters. The other characters that fold to those are longer.
 func isKeyword(argument []byte, keyword string) bool {
-	return strings.EqualFold(string(argument), keyword)
+	return len(argument) == len(keyword) && strings.EqualFold(string(argument), keyword)
 }
 
 // appendField appends one pair of a map whose value is a string.
@@ -88,15 +90,7 @@ func (c *connection) handlePing(arguments [][]byte) ([]byte, error) {
 }
 
 func (c *connection) handleSelect(arguments [][]byte) ([]byte, error) {
-	index, err := strconv.ParseInt(string(arguments[1]), 10, 64)
-	switch {
-	case err != nil:
-		return nil, errors.New("ERR value is not an integer or out of range")
-	case index != 0:
-		return nil, errors.New("ERR DB index is out of range")
-	default:
-		return replyOK, nil
-	}
+	return replyOK, command.CheckDatabaseIndex(arguments[1])
 }
 
 func (c *connection) handleQuit([][]byte) ([]byte, error) {
@@ -134,26 +128,29 @@ func (c *connection) handleHello(arguments [][]byte) ([]byte, error) {
 	return resp.AppendArrayHeader(resp.AppendBulk(reply, "modules"), 0), nil
 }
 
-func (c *connection) applyHelloArguments(updated *identity, versionText []byte, options [][]byte) error {
-	version, err := strconv.ParseInt(string(versionText), 10, 64)
-	if err != nil {
+func (c *connection) applyHelloArguments(updated *identity, versionText []byte, options [][]byte) (err error) {
+	version, isInteger := command.ParseInteger(versionText)
+	if !isInteger {
 		return errors.New("ERR Protocol version is not an integer or out of range")
 	}
 	if version != int64(resp.RESP2) && version != int64(resp.RESP3) {
 		return errors.New("NOPROTO unsupported protocol version")
 	}
 	updated.protocol = resp.Protocol(version)
+	var credentials [][]byte
 	for len(options) > 0 && err == nil {
 		switch {
 		case isKeyword(options[0], "auth") && len(options) >= 3:
-			updated.account, err = c.authenticateUser(string(options[1]), security.Password(options[2]))
-			options = options[3:]
+			credentials, options = options[1:3], options[3:]
 		case isKeyword(options[0], "setname") && len(options) >= 2:
 			updated.name, err = parseAttribute("Client names", options[1])
 			options = options[2:]
 		default:
 			err = fmt.Errorf("ERR Syntax error in HELLO option '%.128s'", options[0])
 		}
+	}
+	if err == nil && credentials != nil {
+		updated.account, err = c.authenticateUser(string(credentials[0]), security.Password(credentials[1]))
 	}
 	return err
 }

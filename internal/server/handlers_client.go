@@ -27,9 +27,9 @@ var clientSubcommands = map[string]subcommand{
 	"getname":  {2, (*connection).handleClientGetName},
 	"id":       {2, (*connection).handleClientID},
 	"info":     {2, (*connection).handleClientInfo},
-	"list":     {2, (*connection).handleClientList},
-	"no-evict": {3, (*connection).handleNoOperation},
-	"no-touch": {3, (*connection).handleNoOperation},
+	"list":     {-2, (*connection).handleClientList},
+	"no-evict": {3, (*connection).handleClientSwitch},
+	"no-touch": {3, (*connection).handleClientSwitch},
 	"setinfo":  {4, (*connection).handleClientSetInfo},
 	"setname":  {3, (*connection).handleClientSetName},
 }
@@ -49,6 +49,14 @@ func parseAttribute(description string, value []byte) (string, error) {
 		return "", fmt.Errorf("ERR %s cannot contain spaces, newlines or special characters.", description) //nolint:revive,staticcheck // the text of Redis
 	}
 	return string(value), nil
+}
+
+// handleClientSwitch accepts ON or OFF for a setting that has no effect.
+func (c *connection) handleClientSwitch(arguments [][]byte) ([]byte, error) {
+	if !isKeyword(arguments[2], "on") && !isKeyword(arguments[2], "off") {
+		return nil, errSyntax
+	}
+	return replyOK, nil
 }
 
 func (c *connection) handleClientID([][]byte) ([]byte, error) {
@@ -90,9 +98,12 @@ func (c *connection) handleClientInfo([][]byte) ([]byte, error) {
 	return c.identity.protocol.AppendVerbatim(nil, c.formatDescription()), nil
 }
 
-func (c *connection) handleClientList([][]byte) ([]byte, error) {
+func (c *connection) handleClientList(arguments [][]byte) ([]byte, error) {
 	if c.getRole() < config.RoleAdmin {
 		return nil, c.newPermissionError("client|list")
+	}
+	if len(arguments) > 2 {
+		return nil, errSyntax
 	}
 	clients := c.server.listConnections()
 	slices.SortFunc(clients, func(left, right *connection) int { return cmp.Compare(left.routing.Session, right.routing.Session) })

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"errors"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/resp"
@@ -12,7 +13,7 @@ var handleCommandSubcommand = newSubcommandHandler("command", map[string]subcomm
 	"count":   {2, (*connection).handleCommandCount},
 	"getkeys": {-3, (*connection).handleCommandGetKeys},
 	"info":    {-2, (*connection).handleCommandInfo},
-	"list":    {2, (*connection).handleCommandList},
+	"list":    {-2, (*connection).handleCommandList},
 })
 
 func (c *connection) handleCommand(arguments [][]byte) ([]byte, error) {
@@ -28,10 +29,16 @@ func (c *connection) handleCommandCount([][]byte) ([]byte, error) {
 
 func (c *connection) handleCommandGetKeys(arguments [][]byte) ([]byte, error) {
 	keys, err := command.GetKeys(arguments[2:])
+	if err == nil && len(keys) == 0 {
+		return nil, errors.New("ERR The command has no key arguments")
+	}
 	return resp.AppendRequest(nil, keys...), err
 }
 
-func (c *connection) handleCommandList([][]byte) ([]byte, error) {
+func (c *connection) handleCommandList(arguments [][]byte) ([]byte, error) {
+	if len(arguments) > 2 {
+		return nil, errSyntax
+	}
 	specs := command.ListSpecs()
 	reply := resp.AppendArrayHeader(nil, len(specs))
 	for _, spec := range specs {

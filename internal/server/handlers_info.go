@@ -1,9 +1,9 @@
 package server
 
 import (
+	"bytes"
 	"fmt"
 	"os"
-	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -64,13 +64,23 @@ func (c *connection) handleConfigGet(arguments [][]byte) ([]byte, error) {
 	var fields []byte
 	fieldCount := 0
 	for _, parameter := range parameters {
-		if slices.ContainsFunc(arguments[2:], func(pattern []byte) bool {
-			isMatch, _ := path.Match(strings.ToLower(string(pattern)), parameter.name) // a malformed pattern matches nothing
-			return isMatch
-		}) {
-			fields = appendField(fields, parameter.name, parameter.value)
+		if name, isMatch := matchParameter(arguments[2:], parameter.name); isMatch {
+			fields = appendField(fields, name, parameter.value)
 			fieldCount++
 		}
 	}
 	return append(c.identity.protocol.AppendMapHeader(nil, fieldCount), fields...), nil
+}
+
+// matchParameter returns the name for the reply of CONFIG GET. A pattern without wildcards keeps its letter case there.
+func matchParameter(patterns [][]byte, name string) (replyName string, isMatch bool) {
+	for _, pattern := range patterns {
+		if isKeyword(pattern, name) {
+			return string(pattern), true
+		}
+		if bytes.ContainsAny(pattern, "*?[") && command.MatchPattern(bytes.ToLower(pattern), []byte(name)) {
+			return name, true
+		}
+	}
+	return "", false
 }
