@@ -10,6 +10,8 @@ const (
 	arrivalMarkBytes = maxUnreadBytes / 16
 	// progressAllowance exceeds the latency of a cluster without overload. With router.RequestTimeout it stays well below 4 s.
 	progressAllowance = 400 * time.Millisecond
+	// defaultWatchTimeout, router.RequestTimeout and the router's tick add up to less than 4 s.
+	defaultWatchTimeout = 650 * time.Millisecond
 )
 
 // arrivalMark states that the input after offset was not at the node before time.
@@ -26,6 +28,8 @@ type arrivalTracker struct {
 	marks                     []arrivalMark
 	// isExpired is set once arrivalTime is known to be too early for a start. Requests are then refused without being compiled.
 	isExpired bool
+	// watchWait is how long the reader has waited for replies to WATCH in this backlog.
+	watchWait time.Duration
 }
 
 // recordRead follows each read of size bytes. Input that has waited for maxWait is about to be refused, and does not
@@ -56,6 +60,14 @@ func (a *arrivalTracker) recordRead(size int, backlogStart time.Time, maxWait ti
 func (a *arrivalTracker) recordProgress(answeredArrivalTime, now time.Time) {
 	allowance := max(progressAllowance, answeredArrivalTime.Sub(a.backlogStart))
 	a.postponeArrival(answeredArrivalTime.Add(min(allowance, now.Sub(answeredArrivalTime))))
+}
+
+// recordWatchWait counts a wait for WATCH against later requests only until their age is maxAge. Input that arrives during
+// one backlog's waits then also has those of its own, and their sum could leave an idle cluster no time to start it.
+func (a *arrivalTracker) recordWatchWait(startTime, now time.Time, maxAge time.Duration) {
+	wait, excessAge := now.Sub(startTime), max(now.Sub(a.arrivalTime)-maxAge, 0)
+	a.watchWait += wait
+	a.arrivalTime = a.arrivalTime.Add(min(wait, excessAge))
 }
 
 func (a *arrivalTracker) postponeArrival(arrivalTime time.Time) {

@@ -65,3 +65,18 @@ func TestInputThatArrivedDuringProgressKeepsThatProgress(t *testing.T) {
 		t.Errorf("the rest of the pipeline is %v old and isExpired is %t; expected 0 and false", age, tracker.isExpired)
 	}
 }
+
+func TestWatchWaitAgesInputOnlyUpToItsTimeout(t *testing.T) {
+	const timeout = defaultWatchTimeout
+	for _, test := range []struct{ age, wait, expectedAge time.Duration }{
+		{0, timeout / 2, timeout / 2}, {0, timeout, timeout}, {timeout / 2, timeout, timeout}, {2 * timeout, timeout, 2 * timeout},
+	} {
+		var tracker arrivalTracker
+		tracker.startBacklog(time.Unix(1, 0))
+		now := tracker.backlogStart.Add(test.age + test.wait)
+		tracker.recordWatchWait(now.Add(-test.wait), now, timeout)
+		if age := now.Sub(tracker.arrivalTime); age != test.expectedAge || tracker.watchWait != test.wait {
+			t.Errorf("%+v: the age is %v, and watchWait is %v", test, age, tracker.watchWait)
+		}
+	}
+}

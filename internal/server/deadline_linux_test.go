@@ -110,3 +110,22 @@ func TestInputPastItsDeadlineIsRefusedWithoutCompiling(t *testing.T) {
 	})
 	client.runScript("GET a => nil")
 }
+
+// The second pipeline arrives while the first waits for its WATCH, and then waits for its own.
+func TestWatchesOfTwoPipelinesDoNotAddUpAgainstALaterCommand(t *testing.T) {
+	deadlines, callbacks := make(chan time.Time, 8), newManualBackend()
+	server := startServerWithMaxWait(t, newDeadlineBackend(deadlines, callbacks), time.Hour)
+	client, sendTime := server.connectClient(), time.Now()
+	client.sendCommands("WATCH a", "MULTI", "INCR a", "EXEC")
+	testutil.ReceiveValue(t, deadlines)
+	client.sendCommands("WATCH b", "MULTI", "INCR b", "EXEC", "INCR c")
+	testutil.ReceiveValue(t, deadlines)
+	arrivalTime := testutil.ReceiveValue(t, deadlines).Add(-server.options.RequestTimeout)
+	if delay := arrivalTime.Sub(sendTime); delay < defaultWatchTimeout {
+		t.Errorf("INCR c counts as having arrived %v after the first pipeline; expected at least %v", delay, defaultWatchTimeout)
+	}
+	for range 3 {
+		(<-callbacks)(replyOK)
+	}
+	client.expectReplies("OK", "OK", "QUEUED", "OVERLOADED ...", "OK", "OK", "QUEUED", "OVERLOADED ...", "OK")
+}

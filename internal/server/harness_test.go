@@ -31,6 +31,7 @@ func newTestOptions() Options {
 	partitions := placement.New(cluster)
 	return Options{
 		RequestTimeout: time.Hour,
+		WatchTimeout:   time.Hour,
 		Backend:        newMemoryBackend(), Cluster: cluster, Placement: partitions, Self: 3, Logger: slog.New(slog.DiscardHandler),
 	}
 }
@@ -189,5 +190,6 @@ func startServerWithMaxWait(t testing.TB, backend Backend, maxWait time.Duration
 	t.Helper()
 	options := newTestOptions()
 	options.Backend, options.RequestTimeout = backend, router.MinExecutionTime+maxWait
+	options.WatchTimeout = 0 // the default
 	return startServer(t, options)
 }

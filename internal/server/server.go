@@ -76,6 +76,8 @@ type Options struct {
 	WriteTimeout time.Duration
 	// RequestTimeout is the time from a request's arrival to its deadline. It defaults to router.RequestTimeout.
 	RequestTimeout time.Duration
+	// WatchTimeout is how long the EXECs of one pipeline may wait for their WATCHes in all. It defaults to 650 ms.
+	WatchTimeout time.Duration
 	// TLS is nil for clear text.
 	TLS *tls.Config
 	// Users is nil if no login is required.
@@ -124,6 +126,7 @@ func New(options Options) *Server {
 		options.LoginTimeout = defaultLoginTimeout
 	}
 	options.RequestTimeout = cmp.Or(options.RequestTimeout, router.RequestTimeout)
+	options.WatchTimeout = cmp.Or(options.WatchTimeout, defaultWatchTimeout)
 	options.ReadTimeout = cmp.Or(options.ReadTimeout, defaultReadTimeout)
 	s := &Server{
 		memory:         memoryBudget{limitBytes: cmp.Or(options.MaxClientBytes, computeClientMemoryLimit())},

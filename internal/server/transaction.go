@@ -277,10 +277,16 @@ func (c *connection) submitTransaction() error {
 	return err
 }
 
-// getWatchDeadline leaves a quarter of the time until the start deadline to the commands that arrived together with EXEC.
-func (c *connection) getWatchDeadline() time.Time {
-	startDeadline := c.getStartDeadline()
-	return startDeadline.Add(-startDeadline.Sub(c.arrivals.arrivalTime) / 4)
+// waitForWatch reports whether watch has its replies before the connection's backlog has waited for WatchTimeout in all.
+func (c *connection) waitForWatch(watch watchRequest) bool {
+	startTime, timeout := time.Now(), c.server.options.WatchTimeout
+	if c.arrivals.watchWait >= timeout {
+		return false
+	}
+	deadline := startTime.Add(min(timeout-c.arrivals.watchWait, c.getStartDeadline().Sub(startTime)))
+	isAnswered := c.pipeline.waitUntil(deadline, func() bool { return watch.results.pendingCount == 0 })
+	c.arrivals.recordWatchWait(startTime, time.Now(), timeout)
+	return isAnswered
 }
 
 // waitForWatches blocks the reader until every WATCH has its replies, which also keeps the commands
@@ -288,7 +294,7 @@ func (c *connection) getWatchDeadline() time.Time {
 func (c *connection) waitForWatches() ([]command.Watch, error) {
 	var watches []command.Watch
 	for _, watch := range c.transaction.watches {
-		if !c.pipeline.waitUntil(c.getWatchDeadline(), func() bool { return watch.results.pendingCount == 0 }) {
+		if !c.waitForWatch(watch) {
 			return nil, errWatchTimeout
 		}
 		if failure := watch.results.findError(); failure != nil {

@@ -95,6 +95,19 @@ func TestPipelineSharesOneWatchTimeout(t *testing.T) {
 	client.runScript("MULTI => OK", "INCR b => QUEUED", "EXEC => [1]")
 }
 
+// No WATCH takes 0.65 s, but they do together.
+func TestWaitsForWatchesAddUpToTheWatchTimeout(t *testing.T) {
+	memory := newMemoryBackend()
+	backend := backendFunc(func(operation command.Operation, done func([]byte)) {
+		time.AfterFunc(400*time.Millisecond, func() { memory.SubmitFrom(nil, operation, done) })
+	})
+	client := startServerWithMaxWait(t, backend, time.Hour).connectClient()
+	const transactionCount = 20
+	client.sendCommands(slices.Repeat([]string{"WATCH a", "MULTI", "INCR a", "EXEC"}, transactionCount)...)
+	client.expectReplies(slices.Repeat([]string{"OK", "OK", "QUEUED", "..."}, transactionCount-1)...)
+	client.expectReplies("OK", "OK", "QUEUED", "OVERLOADED ...")
+}
+
 func TestSlowWatchLeavesLaterCommandsTimeToStart(t *testing.T) {
 	const maxWait = 8 * time.Second
 	backend := newManualBackend()
