@@ -15,7 +15,6 @@ The sweep's window and its scans were made four times as large. On three nodes w
 
 ## Cases that break no promise
 
-- `EXEC` waits 1.9 s for a pipelined `WATCH`, instead of 0.65 s. It still runs only with its guard, and answers within 4 s. Fewer transactions are refused.
 - `EXEC` gets `-EXECABORT` after a `WATCH` that was refused for the user's role or for lack of memory. The manual promises that reply.
 - A cluster answers as an empty one between a plain `init` and a restore, as the manual has always said.
 - An export that another program cuts at a line end is a valid file, and `import` stores exactly its keys.
