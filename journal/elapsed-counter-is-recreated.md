@@ -28,13 +28,20 @@ Such a counter passes late by up to the interval's width, with the other keys of
 Under clocks that are ahead, a counter can end just after a provisional hold, before the sweep has seen that hold's duration elapse. Its tombstone then looks like the older one of the earlier bug, whose refund must apply.
 The hold ended at its highest deadline, and recreated the counter, if the interval was still open by then.
 
-Each pass now records the refunds that no tombstone would drop. A tombstone that appears later, [at the hold's end](narrowing-interval-drops-refund.md), does not delay it. That costs a read of each provisional key and of its counters.
+The first fix recorded, in the coordinator's memory, the refunds that no tombstone would drop, and ignored a tombstone that appeared later. That [lost](narrowing-interval-drops-refund.md) [refunds](paused-coordinator-drops-refund.md), and did not help a new coordinator.
+
+The sweep now leaves an expired counter in place while a provisional key with a possibly earlier deadline refunds it. Commands still find it expired. This needs no memory, so it also covers a hold that the sweep first sees late.
+It costs a search of the provisional deadlines in each pass that finds expired keys, and `DBSIZE` counts the counter meanwhile.
 
 ## What remains
 
-That record is in the coordinator's memory. If that node first saw the hold over a second late, the hold can still recreate its counter. So does a hold whose highest deadline passes before its settlement, in a narrow interval.
-Storing the order in the rows would change execution. Keeping the hold until the interval closes would be exact, but would withhold its seats without a bound, and for good where long round trips keep the interval open.
+A command that names the expired counter removes it, as does the sweep if it has refunds of its own. The hold then waits. If the interval closes, the two are dated in their true order. If the lower end first passes the hold's highest deadline, its refund applies.
+
+No rule is right in every such case. Let a hold of 10 s be placed, all sites lose power 1 s later, and return with an open interval whose lower end is past the counter's deadline. The hold's start is known only to within the width of its own interval.
+If the counter's deadline is inside that range of ends, there is a run for each order, with at most f wrong clocks and equal disks and messages. One needs the refund, and the other its omission.
+Keeping the hold until the interval closes would withhold its seats without a bound, and for good where long round trips keep the interval open. It would not decide this case either, since the clock that recorded the start is gone.
 
 ## Tests
 
-`TestElapsedCounterIsNotDatedBeforeAnEarlierHold` and `TestUnsettledHoldDoesNotRecreateALaterCounter`. `TestHoldFirstSeenAfterItsCounterEndedDoesNotRecreateIt` is expected to fail.
+`TestElapsedCounterIsNotDatedBeforeAnEarlierHold`, `TestUnsettledHoldDoesNotRecreateALaterCounter`, `TestHoldFirstSeenAfterItsCounterEndedDoesNotRecreateIt` and `TestClosedIntervalOrdersALateHoldBeforeItsCounter`.
+`TestLateHoldDoesNotRecreateACounterThatAClientSawEnd` is expected to fail.

@@ -6,10 +6,11 @@
 
 **Cause.** The sweep took every tombstone that appeared after a hold's write for one after the hold's end. It settled the hold at its lowest deadline, which was before that tombstone.
 
-**Fix.** A tombstone that appears while over a second of the watched duration remains delays the hold, as an older one does. That second allows for the commit and the sweep's interval.
+**First fix.** A tombstone that appeared while over a second of the watched duration remained delayed the hold, as an older one does. That second allowed for the commit and the sweep's interval.
+A counter that ended within it still dropped the refund.
 
-**Cost.** Such a hold ends late by the interval's width. A hold that the sweep first saw late can again recreate a counter that ends after it. Each pass reads the counters.
+**Fix.** Every such tombstone delays the hold, and [execution checks that](paused-coordinator-drops-refund.md).
 
-**What remains.** The sweep does not know a duration's start exactly, so it cannot order the two ends within that second. Storing the order in the rows would change execution.
+**Cost.** Such a hold ends late by the interval's width.
 
-**Tests.** `TestTombstoneThatAppearsDuringAHoldDropsNoRefund`, with a mutation. `TestTombstoneInTheLastSecondOfAHoldDropsNoRefund` is expected to fail.
+**Tests.** `TestTombstoneThatAppearsDuringAHoldDropsNoRefund` and `TestTombstoneInTheLastSecondOfAHoldDropsNoRefund`.

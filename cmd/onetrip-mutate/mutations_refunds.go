@@ -33,7 +33,7 @@ var refundMutations = []mutation{
 		"x.now.earliest != earliest", "x.now.earliest < earliest",
 		"command.TestKeysWithOneDeadlineExpireTogether"},
 	{"rule T12: a collected key does not keep tombstones", "machine/sweep.go",
-		"command.ScanFunc(s.scanOwned)", "command.ScanFunc(s.scanUncollected)",
+		"command.ScanFunc(s.scanOwned), s.now", "command.ScanFunc(s.scanUncollected), s.now",
 		"machine.TestTombstoneOutlastsTheFailedSweepOfAnEarlierKey"},
 	{"rule T12: a provisional deadline does not keep tombstones", "command/tombstone.go",
 		"min(bound, stored.provisional.minimum)", "min(bound, stored.deadline)",

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -10,12 +11,6 @@ import (
 // maxDriftDivisor bounds the rate error of a monotonic clock.
 const maxDriftDivisor = 1000
 
-// While over maxRefundSearchRows deadlines may precede an elapsed duration, the search settles nothing.
-const maxRefundSearchRows = 1 << 16
-
-// sightingDelay is the allowance for the time from the start of a duration to its first sighting: a commit and a sweep interval.
-const sightingDelay = time.Second
-
 // ElapsedSearch finds the provisional deadlines that have certainly passed while the interval is open. A duration
 // started before the search first saw it, so the monotonic clock alone shows when it has elapsed. The zero value is ready for use.
 type ElapsedSearch struct {
@@ -23,14 +18,6 @@ type ElapsedSearch struct {
 	cursor []byte
 	// seenAt and previousSeenAt have the first sighting of each start that the present and the previous pass found.
 	seenAt, previousSeenAt map[order.Uptime]time.Duration
-	// unblocked and previousUnblocked have the refunds that a pass has seen without a tombstone that would drop them.
-	unblocked, previousUnblocked map[provisionalRefund]bool
-}
-
-// provisionalRefund is the refund of counter by key, whose provisional deadline has a term with start.
-type provisionalRefund struct {
-	start        order.Uptime
-	key, counter string
 }
 
 // CollectSettlements examines the provisional deadlines of the next slots until limit is reached, and returns
@@ -38,7 +25,6 @@ type provisionalRefund struct {
 func (s *ElapsedSearch) CollectSettlements(rows RowReader, index RowScanner, readMonotonic func() time.Duration, limit int) (operations []Operation) {
 	if s.cursor == nil {
 		s.seenAt, s.previousSeenAt = map[order.Uptime]time.Duration{}, s.seenAt
-		s.unblocked, s.previousUnblocked = map[provisionalRefund]bool{}, s.unblocked
 	}
 	var groups []provisionalGroup
 	groups, s.cursor = groupProvisional(rows, index, s.cursor, limit)
@@ -49,25 +35,75 @@ func (s *ElapsedSearch) CollectSettlements(rows RowReader, index RowScanner, rea
 			seenAt = now
 		}
 		s.seenAt[group.start] = seenAt
-		mayDropRefund := s.inspectRefunds(rows, group, convertDuration(now-seenAt+sightingDelay))
-		if age := convertDuration(now - seenAt - (now-seenAt)/maxDriftDivisor); age > group.minDuration && !mayDropRefund {
+		if age := convertDuration(now - seenAt - (now-seenAt)/maxDriftDivisor); age > group.minDuration {
 			ages[group.provisionalGroupID] = age
 		}
 	}
 	omitRefundedGroups(rows, index, groups, ages)
 	for _, group := range groups {
 		if age, isDue := ages[group.provisionalGroupID]; isDue {
-			operations = append(operations, group.buildSettlement(optionIfEarlier, age))
+			operations = group.appendElapsedSettlement(operations, rows, age)
 		}
 	}
 	return operations
 }
 
+// appendElapsedSettlement appends a proposal that declares the counters of the group, unless evaluateSettlement would refuse it.
+func (g provisionalGroup) appendElapsedSettlement(operations []Operation, rows RowReader, age milliseconds) []Operation {
+	var counters []order.KeyHash
+	readKey := func(key []byte) record { return readKeyRecord(rows, key) }
+	readTombstone := func(counter []byte) milliseconds {
+		counters = append(counters, order.HashKey(counter))
+		return readKey(counter).tombstone
+	}
+	if mayDropRefund(slices.Values(g.keys), readKey, readTombstone) {
+		return operations
+	}
+	return append(operations, g.buildSettlement(optionIfEarlier, age, counters))
+}
+
+// evaluateSettlement reports whether the program may run, and replies if not. A settlement by elapsed duration must drop
+// no refund: the sweep's rows may be of any age, so a counter can have ended since, and before that duration (rule T6).
+func (x *executor) evaluateSettlement() bool {
+	if !x.checksSettlements || len(x.program.instructions) == 0 {
+		return true
+	}
+	if first := &x.program.instructions[0]; first.opcode != opcodeSettle || !first.hasOption(optionIfEarlier) {
+		return true
+	}
+	readTombstone := func(key []byte) milliseconds {
+		if counter := x.loadCounter(key, 0); counter != nil {
+			return counter.tombstone
+		}
+		return 0
+	}
+	if mayDropRefund(x.program.iterateKeys(), func(key []byte) record { return x.fetchEntry(key).record }, readTombstone) {
+		x.reply.writeConstant(replyNullArray)
+		return false
+	}
+	return true
+}
+
+// mayDropRefund reports whether a counter's tombstone is at or after the lowest deadline of one of keys, which a settlement
+// by its duration gives it. It also returns true if they have over maxDueRefunds refunds.
+func mayDropRefund(keys iter.Seq[[]byte], readKey func(key []byte) record, readTombstone func(counter []byte) milliseconds) bool {
+	refundCount := 0
+	for key := range keys {
+		stored := readKey(key)
+		if refundCount += len(stored.refunds); refundCount > maxDueRefunds {
+			return true
+		}
+		if slices.ContainsFunc(stored.refunds, func(r refund) bool { return readTombstone(r.counter) >= max(stored.getLowestDeadline(), 1) }) {
+			return true
+		}
+	}
+	return false
+}
+
 // omitRefundedGroups deletes from ages each group with an elapsed counter that a key with a possibly earlier deadline
-// refunds. A tombstone at that counter's lowest deadline would not drop the refund (rule T6). A key that shares a group with
-// its counter is exempt: one proposal dates both by the same lower end, and the key would otherwise block its own settlement.
+// refunds, or every group if that is unknown. A tombstone at that counter's lowest deadline would not drop the refund (rule T6).
 func omitRefundedGroups(rows RowReader, index RowScanner, groups []provisionalGroup, ages map[provisionalGroupID]milliseconds) {
-	counters, slots, latest := map[string]record{}, map[uint16]bool{}, milliseconds(0)
+	var counters endedCounters
 	for _, group := range groups {
 		age, isDue := ages[group.provisionalGroupID]
 		if !isDue {
@@ -76,59 +112,18 @@ func omitRefundedGroups(rows RowReader, index RowScanner, groups []provisionalGr
 		for _, key := range group.keys {
 			stored := readKeyRecord(rows, key)
 			if slices.ContainsFunc(stored.provisional.terms, func(t deadlineTerm) bool { return t.start == group.start && t.duration < age }) {
-				counters[string(key)], slots[group.slot], latest = record{deadline: stored.deadline, provisional: stored.provisional}, true, max(latest, stored.deadline)
+				counters.addCounter(key, stored)
 			}
 		}
 	}
-	if len(counters) == 0 {
-		return
-	}
-	from, _ := getProvisionalRange()
-	isRefunded, rowCount := map[string]bool{}, 0
-	index.Scan(from, appendExpiryKey(nil, latest+1, []byte{rowRecord}), func(indexKey, _ []byte) bool {
-		if recordKey := indexKey[expiryPrefixBytes:]; recordKey[0] == rowRecord && slots[decodeSlot(recordKey)] {
-			stored := readRecord(rows, recordKey)
-			for _, refund := range stored.refunds {
-				if counter := counters[string(refund.counter)]; stored.getLowestDeadline() <= counter.deadline && !stored.provisional.sharesStart(counter.provisional) {
-					isRefunded[string(refund.counter)] = true
-				}
-			}
-		}
-		rowCount++
-		return rowCount <= maxRefundSearchRows
-	})
+	isRefunded, isComplete := counters.findRefunded(rows, index, appendExpiryKey(nil, counters.latestDeadline+1, []byte{rowRecord}))
 	for _, group := range groups {
-		if rowCount > maxRefundSearchRows || slices.ContainsFunc(group.keys, func(key []byte) bool { return isRefunded[string(key)] }) {
+		if !isComplete || slices.ContainsFunc(group.keys, func(key []byte) bool { return isRefunded[string(key)] }) {
 			delete(ages, group.provisionalGroupID)
 		}
 	}
 }
 
-func (p provisionalDeadline) sharesStart(other provisionalDeadline) bool {
-	return slices.ContainsFunc(p.terms, func(term deadlineTerm) bool {
-		return slices.ContainsFunc(other.terms, func(t deadlineTerm) bool { return t.start == term.start })
-	})
-}
-
 func readKeyRecord(rows RowReader, key []byte) record {
 	return readRecord(rows, appendRecordKey(nil, key, order.HashKey(key)))
-}
-
-// inspectRefunds reports whether the lowest deadline of a key of group, which a settlement by its duration gives it, is not
-// after a counter's tombstone that can be older than the key (rule T6). One that has appeared since an earlier pass follows
-// the key's end only if the duration is at most maxAge. Otherwise the lower end may have jumped forward.
-func (s *ElapsedSearch) inspectRefunds(rows RowReader, group provisionalGroup, maxAge milliseconds) (mayDropRefund bool) {
-	for _, key := range group.keys {
-		stored := readKeyRecord(rows, key)
-		mayHaveElapsed := slices.ContainsFunc(stored.provisional.terms, func(t deadlineTerm) bool { return t.start == group.start && t.duration <= maxAge })
-		for _, refund := range stored.refunds {
-			id := provisionalRefund{group.start, string(key), string(refund.counter)}
-			if mayHaveElapsed && s.previousUnblocked[id] || readKeyRecord(rows, refund.counter).tombstone < max(stored.getLowestDeadline(), 1) {
-				s.unblocked[id] = true
-			} else {
-				mayDropRefund = true
-			}
-		}
-	}
-	return mayDropRefund
 }

@@ -26,6 +26,8 @@ type executor struct {
 
 	// usesLegacyRules is set by Execute for a payload from the log of release 358d835 or 387382e.
 	usesLegacyRules bool
+	// checksSettlements is set by Execute for a payload whose version has evaluateSettlement.
+	checksSettlements bool
 	// isReading is set by Read, which loads every key into one entry and modifies nothing.
 	isReading bool
 	// hasSeenExpired is set when isReading and a key is past its deadline.
@@ -94,6 +96,7 @@ func Execute(state State, position order.Position, declared []order.KeyHash, pay
 	defer x.returnToPool()
 	x.position, x.declared, x.failure = position, declared, err
 	x.usesLegacyRules, x.reply.isDiscarding = !hasCurrentRules(payload), !needsReply
+	x.checksSettlements = hasVersion(payload, stampedPayloadVersion)
 	switch {
 	case err != nil:
 	case x.program.step != nil:
@@ -164,7 +167,7 @@ func (x *executor) executeProgram() (isApplied bool) {
 		return false
 	}
 	x.loadKeys()
-	if isApplied = x.evaluateWatches() && x.evaluateChecks(); isApplied {
+	if isApplied = x.evaluateWatches() && x.evaluateChecks() && x.evaluateSettlement(); isApplied {
 		if isApplied = x.runInstructions(); !isApplied {
 			x.discardEntries()
 			x.loadKeys()

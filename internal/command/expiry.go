@@ -144,13 +144,13 @@ type RowReader interface {
 // CollectExpired returns proposals that remove up to limit keys, and as many tokens, that are past
 // their deadline at now, the earliest first. A proposal covers several rows, from any slots of the
 // partition, and declares their counters. It has no effect on a row that was removed or extended
-// meanwhile, so proposing it twice, or from two sites, is safe.
-func CollectExpired(rows RowReader, now order.Timestamp, limit int) []Operation {
+// meanwhile, so proposing it twice, or from two sites, is safe. index is as for CollectTombstones.
+func CollectExpired(rows RowReader, index RowScanner, now order.Timestamp, limit int) []Operation {
 	if limit <= 0 || now <= 0 {
 		return nil
 	}
 	var operations []Operation
-	recordKeys := omitPausedSlots(rows, scanExpiryIndex(rows, rowRecord, now, limit))
+	recordKeys := omitRefundedCounters(rows, index, omitPausedSlots(rows, scanExpiryIndex(rows, rowRecord, now, limit)))
 	// A write on one counter of a proposal waits for the earlier writes on all of them, so a proposal should span few slots.
 	// Within a slot, a refund depends on the order of the deadlines.
 	slices.SortStableFunc(recordKeys, func(a, b []byte) int { return int(decodeSlot(a)) - int(decodeSlot(b)) })
@@ -192,12 +192,14 @@ func readRecord(rows RowReader, recordKey []byte) (stored record) {
 	return stored
 }
 
+func getClientKey(recordKey []byte) []byte { return recordKey[min(recordPrefixBytes, len(recordKey)):] }
+
 // buildKeySweep lists the counters among the proposal's keys, which declares them and makes every
 // replica prefetch them.
 func buildKeySweep(rows RowReader, recordKeys [][]byte) Operation {
 	var keys, counters [][]byte
 	for _, recordKey := range recordKeys {
-		keys = append(keys, recordKey[min(recordPrefixBytes, len(recordKey)):])
+		keys = append(keys, getClientKey(recordKey))
 		for _, refund := range readRecord(rows, recordKey).refunds {
 			counters = append(counters, bytes.Clone(refund.counter))
 		}

@@ -234,13 +234,9 @@ func TestTombstoneThatAppearsDuringAHoldDropsNoRefund(t *testing.T) {
 }
 
 func TestTombstoneInTheLastSecondOfAHoldDropsNoRefund(t *testing.T) {
-	reply := expireHoldAfterCounter(t, 9)
-	knownissue.ExpectFailure(t, func() error {
-		if reply != "*2 nil 100" {
-			return fmt.Errorf("the hold and its counter are %q; expected nil and 100", reply)
-		}
-		return nil
-	})
+	if reply := expireHoldAfterCounter(t, 9); reply != "*2 nil 100" {
+		t.Errorf("the hold and its counter are %q; expected nil and 100", reply)
+	}
 }
 
 // Each hold has ended before its counter's duration starts, so its refund ends with that counter.
@@ -282,13 +278,9 @@ func TestUnsettledHoldDoesNotRecreateALaterCounter(t *testing.T) {
 }
 
 func TestHoldFirstSeenAfterItsCounterEndedDoesNotRecreateIt(t *testing.T) {
-	reply := expireUnsettledHold(t, 2*time.Second)
-	knownissue.ExpectFailure(t, func() error {
-		if reply == "*2 nil 4" {
-			return fmt.Errorf("the hold and its counter are %q; expected no refund", reply)
-		}
-		return nil
-	})
+	if reply := expireUnsettledHold(t, 2*time.Second); reply != "*2 nil nil" {
+		t.Errorf("the hold and its counter are %q; expected both to be absent", reply)
+	}
 }
 
 func TestHoldThatSharesItsCountersSettlementExpires(t *testing.T) {

@@ -126,7 +126,7 @@ func CollectProvisional(rows RowReader, boundTime func(order.Uptime) order.Times
 	groups, _ := groupProvisional(rows, rows, nil, limit)
 	for _, group := range groups {
 		if bound := convertTimestamp(boundTime(group.start)); bound != 0 {
-			operations = append(operations, group.buildSettlement(0, bound))
+			operations = append(operations, group.buildSettlement(0, bound, nil))
 		}
 	}
 	return operations
@@ -143,7 +143,7 @@ type provisionalGroup struct {
 	minDuration milliseconds
 }
 
-func (g provisionalGroup) buildSettlement(condition option, upperBound milliseconds) Operation {
+func (g provisionalGroup) buildSettlement(condition option, upperBound milliseconds, counters []order.KeyHash) Operation {
 	settle := program{isTransaction: true}
 	for _, key := range g.keys {
 		settle.instructions = append(settle.instructions, instruction{
@@ -151,7 +151,7 @@ func (g provisionalGroup) buildSettlement(condition option, upperBound milliseco
 			amount: int64(g.start.Process), lowerBound: int64(g.start.Elapsed), upperBound: int64(upperBound),
 		})
 	}
-	return settle.buildOperation(KindWrite, g.slot, settle.hashClientKeys())
+	return settle.buildOperation(KindWrite, g.slot, append(settle.hashClientKeys(), counters...))
 }
 
 // getProvisionalRange returns the range of the expiry index that lists provisional deadlines. All deadlines follow it.

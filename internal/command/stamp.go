@@ -10,8 +10,10 @@ import (
 // The versions of a proposal's payload: an interval, followed by a compiled payload. The version also selects the
 // rules of execution, so that a log replays to the rows that other replicas already have from it.
 const (
-	stampedPayloadVersion = 6
-	// unwitnessedPayloadVersion executes alike, but may have committed without the witnesses of rule T13.
+	stampedPayloadVersion = 7
+	// uncheckedPayloadVersion executes without evaluateSettlement.
+	uncheckedPayloadVersion = 6
+	// unwitnessedPayloadVersion executes like uncheckedPayloadVersion, but may have committed without the witnesses of rule T13.
 	unwitnessedPayloadVersion = 5
 	// legacyStampedPayloadVersion is that of release 387382e.
 	legacyStampedPayloadVersion = 3
@@ -41,7 +43,11 @@ func hasStamp(payload []byte) bool {
 }
 
 func hasCurrentRules(payload []byte) bool {
-	return hasVersion(payload, stampedPayloadVersion) || hasVersion(payload, unwitnessedPayloadVersion)
+	return hasWitnessRule(payload) || hasVersion(payload, unwitnessedPayloadVersion)
+}
+
+func hasWitnessRule(payload []byte) bool {
+	return hasVersion(payload, stampedPayloadVersion) || hasVersion(payload, uncheckedPayloadVersion)
 }
 
 func codeStamp(c *codec.Coder, stamp *interval) {
@@ -71,9 +77,9 @@ func StampPayload(now order.Interval, payload []byte) (stamped []byte, ok bool) 
 // MarkStampUnconfirmed subjects a result of StampPayload to IsStampOutdated.
 func MarkStampUnconfirmed(stamped []byte) { stamped[0] |= stampFlagUnconfirmed }
 
-// IsStampUnconfirmed reports whether MarkStampUnconfirmed was applied to a payload of the present version.
+// IsStampUnconfirmed reports whether MarkStampUnconfirmed was applied to a payload that rule T13 covers.
 func IsStampUnconfirmed(stamped []byte) bool {
-	return hasVersion(stamped, stampedPayloadVersion) && stamped[0]&stampFlagUnconfirmed != 0
+	return hasWitnessRule(stamped) && stamped[0]&stampFlagUnconfirmed != 0
 }
 
 // IsStampOutdated reports whether a payload has an unconfirmed upper end that is before wallTime (rule T9).

@@ -10,7 +10,7 @@ import (
 )
 
 func TestPayloadOfUnknownVersionStopsTheMachine(t *testing.T) {
-	unknown := []byte{7 << 4, 0}
+	unknown := []byte{8 << 4, 0}
 	stamped, _ := command.StampPayload(order.NewInstant(1), unknown)
 	for _, payload := range [][]byte{unknown, stamped} {
 		results := make(chan error)

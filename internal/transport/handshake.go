@@ -18,7 +18,7 @@ import (
 // dialer's frame is a hello. The acceptor's is empty, or the text of its reason to refuse.
 const (
 	protocolMagic   = "ONETRIP"
-	protocolVersion = 6
+	protocolVersion = 7
 
 	maxHandshakeSize = 4096
 	connectTimeout   = time.Second

@@ -1,0 +1,94 @@
+package command_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/knownissue"
+	"github.com/vurelia/onetrip/internal/order"
+)
+
+// collectElapsed returns the settlements of a search that watches the present rows for duration. The database's time stands still.
+func (d *database) collectElapsed(duration time.Duration) []command.Operation {
+	var search command.ElapsedSearch
+	search.CollectSettlements(d.state, d.state, func() time.Duration { return 0 }, 1000)
+	return search.CollectSettlements(d.state, d.state, func() time.Duration { return duration }, 1000)
+}
+
+// collectOutdatedSettlement returns the settlement of a 10 s hold of two seats by a coordinator whose rows are from its
+// start. After 3 s the lines of laterScript run, the counter expires, and it is set to 96.
+func collectOutdatedSettlement(t *testing.T, transaction, laterScript string) (*database, command.Operation) {
+	database := newDatabase(t)
+	database.runScript("SET {s}stock 6 PX 500 \n below 15s \n MULTI MSETEX 2 {s}hold ann {s}seat ann EX 10;" + transaction)
+	operations := database.collectElapsed(11 * time.Second)
+	if len(operations) != 1 {
+		t.Fatalf("the search returned %d settlements; expected 1", len(operations))
+	}
+	database.runScript("advance 3s \n" + laterScript + "\n below 2s \n MGET {s}hold {s}stock => *2 ann nil \n SET {s}stock 96 \n advance 8s")
+	return database, operations[0]
+}
+
+func TestOutdatedSettlementDropsNoRefund(t *testing.T) {
+	const attachment, read = "ONEXPIRE {s}hold {s}stock 4", "GET {s}hold"
+	for expectedRetryCount, scripts := range [][2]string{{attachment, read}, {read, attachment}} {
+		database, settlement := collectOutdatedSettlement(t, scripts[0], scripts[1])
+		if database.proposeOperation(settlement); database.retryCount != expectedRetryCount {
+			t.Errorf("the settlement was retried %d times; expected %d", database.retryCount, expectedRetryCount)
+		}
+		if operations := database.collectElapsed(11 * time.Second); len(operations) != 0 {
+			t.Errorf("the search returned %d settlements that execution would refuse", len(operations))
+		}
+		database.runScript("MGET {s}hold {s}seat {s}stock => *3 ann ann 96 \n advance 2s \n MGET {s}hold {s}seat {s}stock => *3 nil nil 100")
+	}
+}
+
+func TestLoggedSettlementReplaysByItsOwnRules(t *testing.T) {
+	for _, version := range []byte{5, 6} {
+		database, settlement := collectOutdatedSettlement(t, "ONEXPIRE {s}hold {s}stock 4", "GET {s}hold")
+		payload, _ := command.StampPayload(database.getInterval(), settlement.Payload)
+		payload[0] = version << 4
+		command.Execute(database.state, order.Position{}, settlement.Keys, payload, false)
+		database.runScript("MGET {s}hold {s}stock => *2 nil 96")
+	}
+}
+
+func TestSweepRemovesCounterWithRefundsDespiteAnUnsettledHold(t *testing.T) {
+	newDatabase(t).runScript(`MULTI SET {s}quota 6 EX 2; ONEXPIRE {s}quota {s}stock 6
+		above 30s
+		MULTI SET {s}hold ann EX 1; ONEXPIRE {s}hold {s}quota 4
+		advance 3s
+		sweep
+		GET {s}stock => 6`)
+}
+
+// readCounterBeforeSettlement returns a database in which a read has removed a counter that ended after its unsettled hold.
+func readCounterBeforeSettlement(t *testing.T) *database {
+	database := newDatabase(t)
+	database.runScript(`SET {s}stock 6 PX 1100
+		above 30s
+		MULTI SET {s}hold ann EX 1; ONEXPIRE {s}hold {s}stock 4
+		advance 2s
+		GET {s}stock => nil`)
+	for _, operation := range database.collectElapsed(2 * time.Second) {
+		database.proposeOperation(operation)
+	}
+	return database
+}
+
+func TestClosedIntervalOrdersALateHoldBeforeItsCounter(t *testing.T) {
+	readCounterBeforeSettlement(t).runScript("advance 20s \n above 0s \n settle \n sweep \n MGET {s}hold {s}stock => *2 nil nil")
+}
+
+func TestLateHoldDoesNotRecreateACounterThatAClientSawEnd(t *testing.T) {
+	database := readCounterBeforeSettlement(t)
+	database.runScript("advance 40s \n sweep \n GET {s}hold => nil")
+	reply := database.runLine("GET {s}stock")
+	knownissue.ExpectFailure(t, func() error {
+		if reply != "nil" {
+			return fmt.Errorf("the counter is %s; expected nil", reply)
+		}
+		return nil
+	})
+}
