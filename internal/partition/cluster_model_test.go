@@ -139,11 +139,10 @@ func (m *clusterModel) summarizeSeconds(firstSecond int) (usedShare float64, lat
 
 func TestOverloadedClusterUsesItsCapacityAtALowLatency(t *testing.T) {
 	for name, m := range map[string]*clusterModel{
-		"small excess":        {offeredRate: 16_000, capacity: 13_000},
-		"twice the capacity":  {offeredRate: 16_000, capacity: 8000, meanStall: 12 * time.Millisecond},
+		"small excess":        {offeredRate: 16_000, capacity: 13_000, omitsInitialWait: true},
+		"twice the capacity":  {offeredRate: 16_000, capacity: 8000, meanStall: 12 * time.Millisecond, omitsInitialWait: true},
 		"slow links at first": {offeredRate: 31_000, capacity: 25_000, slowLinksDuration: 700 * time.Millisecond},
 	} {
-		m.omitsInitialWait = true
 		m.runModel()
 		if expected := time.Second + expiryInterval; m.highestOmittedWait > expected {
 			t.Errorf("%s: an operation of the onset waits %v for admission; expected at most %v", name, m.highestOmittedWait, expected)
@@ -152,6 +151,14 @@ func TestOverloadedClusterUsesItsCapacityAtALowLatency(t *testing.T) {
 		if usedShare, latency := m.summarizeSeconds(3); usedShare < 0.85 || latency > 350*time.Millisecond || overallLatency > 700*time.Millisecond {
 			t.Errorf("%s: %.2f of the capacity is used at a p99 of %v, or %v with the onset; expected 0.85, 350 ms and 700 ms", name, usedShare, latency, overallLatency)
 		}
+	}
+}
+
+func TestTwiceTheCapacityHasALowLatencyAfterItsOnset(t *testing.T) {
+	m := clusterModel{offeredRate: 16_000, capacity: 8000, meanStall: 12 * time.Millisecond}
+	m.runModel()
+	if usedShare, latency := m.summarizeSeconds(3); usedShare < 0.85 || latency > 350*time.Millisecond {
+		t.Errorf("%.2f of the capacity is used at a p99 of %v; expected 0.85 and 350 ms", usedShare, latency)
 	}
 }
 

@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 func TestServingReplicaWithoutProgressIsStalled(t *testing.T) {
@@ -35,5 +37,24 @@ func TestStalledReplicaDoesNotServe(t *testing.T) {
 		if p.observer.gauges.Store(&Gauges{IsStalled: isStalled}); p.IsServing() == isStalled {
 			t.Errorf("with IsStalled %t, IsServing is %t", isStalled, p.IsServing())
 		}
+	}
+}
+
+func TestMaintenanceEndsServiceOfStalledReplica(t *testing.T) {
+	p := startReplicas(t, disktest.New(1), disktest.New(2), disktest.New(3))[0]
+	var wasServing, isServing bool
+	testutil.WaitUntil(t, "the replica serves", func() bool {
+		testutil.RequireNoError(t, p.callOnLoop(t.Context(), func() error {
+			if wasServing = p.IsServing() && p.GetStatus().IsServing; wasServing {
+				p.observer.stallDetector = stallDetector{stable: p.GetStatus().Stable, progressTime: p.now.Monotonic - progressTimeout}
+				p.publishMetrics()
+				isServing = p.IsServing()
+			}
+			return nil
+		}))
+		return wasServing
+	})
+	if isServing {
+		t.Errorf("IsServing is true after %v at one stable position", progressTimeout)
 	}
 }

@@ -113,6 +113,13 @@ func TestThrottleRefusesPartOfABurstAfterAPause(t *testing.T) {
 	if count := len(s.offerWrites(2000, simulatedStep)); count != minCreditCount || s.nodes[0].core.shouldRefuse(2, testSlot) {
 		t.Errorf("%d commands of the burst passed; expected %d, and the next one of another session", count, minCreditCount)
 	}
+	const lightCount = 10
+	for index := range lightCount {
+		if s.nodes[0].core.shouldRefuse(2, testSlot) {
+			t.Fatalf("%d commands of the light session passed; expected %d", index, lightCount)
+		}
+		s.submitOperation(s.nodes[0], 2, command.KindWrite, 2)
+	}
 }
 
 func TestThrottlePassesLightSessionBehindEarlierPipeline(t *testing.T) {

@@ -135,6 +135,11 @@ func TestStutterCostsNoMoreThanAnyMajority(t *testing.T) {
 	}
 }
 
+func TestStutterAtTheSilenceTimeoutCostsNoMoreThanAnyMajority(t *testing.T) {
+	t.Parallel()
+	checkStutter(t, stutter{5, 200 * time.Millisecond, time.Second})
+}
+
 func TestWitnessesIsolateStutterOfBusiestSite(t *testing.T) {
 	t.Parallel()
 	c, s := startRing(t, synthesis.Auto), stutter{1, 200 * time.Millisecond, time.Second}

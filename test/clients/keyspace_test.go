@@ -159,10 +159,12 @@ func TestEachKeyIsCountedOnce(t *testing.T) {
 	waitForTopology(t, plain, 2)
 	t.Run("node down", testAddresses)
 	degraded := newStaleClient(t, waitForTopology(t, plain, 2))
+	reloading := newClusterClient(t, seed.ClientAddress)
+	testutil.RequireNoError(t, checkKeyspace(t.Context(), reloading))
 	cluster.ApplyFault("start", "site0/1")
 	waitForTopology(t, plain, 3)
 
-	checkDuringChange(t, func() { cluster.ApplyFault("add-node", "site0") }, checkKeyspace, stale, degraded)
+	checkDuringChange(t, func() { cluster.ApplyFault("add-node", "site0") }, checkKeyspace, stale, degraded, reloading)
 	t.Run("node added", testAddresses)
 
 	// A command to the removed node may fail. Each new client has new connections and the seed's latest topology.

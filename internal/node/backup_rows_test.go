@@ -1,0 +1,87 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/diskproof"
+	"github.com/vurelia/onetrip/internal/machine"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/rowstream"
+	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/testutil"
+)
+
+var everySlot = rowstream.SlotRange{LastSlot: slotmap.SlotCount - 1}
+
+// openDataServer returns the dataServer of a node that does not run.
+func openDataServer(t *testing.T) *dataServer {
+	n, err := openNode(Host{Memory: &diskproof.Memory{}}, newCluster(t), 0, accessControl{}, slog.New(slog.DiscardHandler))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, n.storage.openLog())
+	t.Cleanup(func() { testutil.RequireNoError(t, n.storage.close()) })
+	return &dataServer{node: n, scanLimiter: rate.NewLimiter(scanCostPerSecond, scanSliceCost)}
+}
+
+func TestChunkBehindFailingWritesSendsNoKeepAlive(t *testing.T) {
+	server, pacer := openDataServer(t), newWritePacer()
+	server.writePacers.Store(server.node.findSlotOwner(0), pacer)
+	pacer.recordAnswer(time.Time{}, time.Now(), true)
+	testutil.RequireNoError(t, pacer.permit.Acquire(t.Context(), 1))
+
+	var chunk, output bytes.Buffer
+	writer := rowstream.NewWriter(&chunk, rowstream.Header{SlotRange: everySlot})
+	row, err := command.EncodeKey(command.Key{Name: []byte("seat"), Value: []byte("sold")})
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, writer.WriteRow(row))
+	testutil.RequireNoError(t, writer.Close())
+	ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond) // A keep-alive byte is due after 1 s.
+	defer cancel()
+	testutil.RequireNoError(t, server.answerChunk(ctx, admin.RowWrite{ID: "chunk", Mode: command.RowModeInsert, Speed: 1}, &chunk, &output))
+	if response := output.String(); strings.HasPrefix(response, "\n") || !strings.Contains(response, context.DeadlineExceeded.Error()) {
+		t.Errorf("the response is %q; expected a timeout with no keep-alive byte before it", response)
+	}
+}
+
+func TestRowStreamIncludesOversizedTokenOfEarlierRelease(t *testing.T) {
+	stateMachine, _, err := machine.Open(t.TempDir(), machine.Options{})
+	testutil.RequireNoError(t, err)
+	defer func() { testutil.RequireNoError(t, stateMachine.Close()) }()
+	var commands [][][]byte
+	for _, line := range append([]string{"TOKEN {s} oversized", "SET {s} text"}, slices.Repeat([]string{"INCR {s}"}, 200_000)...) {
+		commands = append(commands, bytes.Fields([]byte(line)))
+	}
+	operation, err := commandtest.CompileTransaction(nil, commands, command.Options{TokenRetention: time.Hour})
+	testutil.RequireNoError(t, err)
+	// A payload without a stamp executes by the rules of the first release.
+	position := order.Position{Epoch: 1, Timestamp: order.Timestamp(time.Hour)}
+	if reply, _ := stateMachine.Execute(position, operation.Keys, operation.Payload, true); len(reply) <= rowstream.MaxRowBytes {
+		t.Fatalf("the reply is %.80q; expected more than %d bytes", reply, rowstream.MaxRowBytes)
+	}
+	stateMachine.Checkpoint(position, nil)
+	snapshots := make(chan *machine.Snapshot, 1)
+	stateMachine.TakeSnapshot(func(snapshot *machine.Snapshot) { snapshots <- snapshot })
+	snapshot := testutil.ReceiveValue(t, snapshots)
+	defer snapshot.Close()
+
+	var stream bytes.Buffer
+	testutil.RequireNoError(t, openDataServer(t).streamRows(t.Context(), snapshot, admin.RowRead{SlotRange: everySlot, Speed: 1}, &stream))
+	hasToken := false
+	_, err = rowstream.Read(&stream, func(row command.Row) error {
+		hasToken = hasToken || bytes.HasSuffix(row.StorageKey, []byte("oversized"))
+		return nil
+	})
+	if err != nil || !hasToken {
+		t.Errorf("reading the stream returned %v, and hasToken is %t; expected no error and true", err, hasToken)
+	}
+}
