@@ -3,6 +3,7 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -46,6 +47,8 @@ func CheckBackup(ctx context.Context, directory string, progressOutput io.Writer
 	return manifest, b.checkFiles(ctx, progressOutput)
 }
 
+var errUnreadableRows = errors.New("its checksum matches, but this binary cannot read its rows")
+
 func (b *storedBackup) checkFiles(ctx context.Context, progressOutput io.Writer) error {
 	bar := progress.StartBar(progressOutput, "check", b.KeyCount, "keys")
 	group, ctx := errgroup.WithContext(ctx)
@@ -55,7 +58,9 @@ func (b *storedBackup) checkFiles(ctx context.Context, progressOutput io.Writer)
 			if err := context.Cause(ctx); err != nil {
 				return err
 			}
-			if err := b.checkFile(listed); err != nil {
+			if err := b.checkFile(listed); errors.Is(err, errUnreadableRows) {
+				return err
+			} else if err != nil {
 				return fmt.Errorf("the backup is incomplete or damaged: %w", err)
 			}
 			bar.AddDone(listed.KeyCount)
@@ -91,7 +96,7 @@ func (b *storedBackup) checkFile(listed backupFile) error {
 		return nil
 	})
 	if err != nil {
-		return fmt.Errorf("%s: %w", file.Name(), err)
+		return fmt.Errorf("%s: %w: %w", file.Name(), errUnreadableRows, err)
 	}
 	if found != listed.part {
 		return fmt.Errorf("%s holds %+v; the manifest lists %+v", file.Name(), found, listed.part)

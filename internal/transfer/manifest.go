@@ -19,8 +19,10 @@ import (
 
 const (
 	// manifestName is written last, so a directory without it is an incomplete backup.
-	manifestName  = "manifest.json"
-	backupVersion = 2
+	manifestName = "manifest.json"
+	// backupVersion rises with each new format of a row, which releases 358d835 and 387382e would report as damage.
+	backupVersion       = 3
+	oldestBackupVersion = 2
 )
 
 // Manifest describes a backup.
@@ -88,8 +90,8 @@ func readManifest(directory string) (*Manifest, error) {
 	defer func() { _ = file.Close() }()
 	var m Manifest
 	err = json.NewDecoder(decodeText(file)).Decode(&m)
-	if m.Version != 0 && m.Version != backupVersion {
-		return nil, fmt.Errorf("%w: %s has version %d; this binary reads version %d", diskfile.ErrVersion, path, m.Version, backupVersion)
+	if m.Version != 0 && (m.Version < oldestBackupVersion || m.Version > backupVersion) {
+		return nil, fmt.Errorf("%w: %s has version %d; this binary reads versions %d to %d", diskfile.ErrVersion, path, m.Version, oldestBackupVersion, backupVersion)
 	}
 	if err == nil {
 		err = m.validateFields()
