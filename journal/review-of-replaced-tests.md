@@ -172,7 +172,7 @@ Checked by a model that wrote none of them.
 | Test | Verdict |
 | --- | --- |
 | `TestStutterCostsNoMoreThanAnyMajority` | A wrong rule was replaced: it required that a site keeps voting through pauses for which the manual promises exclusion or standby. The same holds for an epoch after a pause of exactly 200 ms |
-| `TestSiteWithLongPausesLeavesAndCostsNoMoreThanCrash`, which took four of its patterns | Weaker than necessary: it only logged the mean and p99. It now bounds them, at the former 0.03 / 0.15 floors above the [recorded cost](silent-site-stays-live.md) |
+| `TestSiteWithLongPausesLeavesAndCostsNoMoreThanCrash`, which took four of its patterns | Weaker than necessary: it only logged the mean and p99. It now bounds them, at 0.03 / 0.15 floors above the [recorded cost](silent-site-stays-live.md), and Ireland at 0.04 / 0.17 |
 | `TestBacklogCountsOnlyInMean` | As strict. The other assertions went with `IsMostlyStalled` |
 | `TestBusyDetourMovesToANearerSiteThatServesLater` | A wrong rule was replaced, with the same load and check of order |
 | `checkCall`, `checkDigests`, the journal's mutation, and three former known issues | Stricter |
@@ -239,3 +239,33 @@ Checked by a model that wrote none of them.
 | `TestOnlyChosenNodeKeepsCopyOfStoppedLog` and its mutation | As strict. Each case names the right copy, so the fence and the node's name still decide it. The mutation is still caught |
 | `TestReaderWithoutMemoryKeepsItsSmallBuffer` | As strict. Its assertions moved into a function that the inline case shares |
 | `TestConnectionWithRequestSinceScanIsNotReplaced` | Stricter. It gained a wait and an assertion |
+
+## Every other change from 387382e to c749b63
+
+A model that wrote none of them read each removed or changed line, and the insertions into existing functions, of the tests, checkers, simulators, mutations and the `Makefile`.
+`.ci/run` is unchanged. Changes without a row here or above only follow a new name or signature, or add cases.
+
+| Change | Verdict |
+| --- | --- |
+| The mutation "a correction outlasts a step of its clock" | Weaker: it was deleted, although its rule and test remained. Restored for the present code |
+| The mutation of a blocked sweep | As strict. Its former test remains, and fails if the sweep has no watchdog |
+| The mutations of rules 13 to 15, and the runner's `-count=1` and fixed seed | They break the same rules, and no result is cached |
+| `router.TestThrottleRefusesPartOfABurstAfterAPause` | Weaker: it checked one command of the light session instead of ten. Restored |
+| `limitRate` in `internal/router` | A changed workload, which the verdicts above missed. The fake refused by arrivals in each step, and now by operations in flight, as admission does. With the former fake, credits use 13% and 53% of its capacity, where the test requires 90%. It is not restored, since a real replica queues such bursts |
+| `router.TestOperationWaitsForKnownOwnerThenIsRefused` | Stricter: the refusal is due after 1.9 s instead of 2.5 |
+| `server.TestUnansweredWritesDoNotDelayTheRestOfTheirPipeline` | A wrong rule was replaced. `TestPipelineBehindUnansweredRequestsIsRefusedAtItsDeadline` requires a refusal instead of an unbounded submission |
+| `server.TestSlowPipelinedWatchRefusesExec`, `TestPipelineSharesOneWatchTimeout` | The same assertions, but with a wait of their own. The product's had grown from 0.65 to 1.4 s, which is [undone](watches-refuse-later-commands.md) |
+| Four tests of counting ranges in `server`, `membership.TestOldestNodesChangeOnlyByRemoval`, and the topology in `clients.testGoRedis` | They went with the [fixed ranges](cluster-key-counts.md). The new ones require an exact count or a refusal |
+| `clients.TestEachKeyIsCountedOnce` | Stricter, except that it had lost the client that reloads its topology during a growth. Restored |
+| `hashindex.TestReplaceRemovesOnlyTheMatchingValue` | It went with `Replace` |
+| The simulation in `internal/clock` | Stricter. Its weaker check of the upper end applies only after a freeze, which is a new fault |
+| The cases of jitter and close slack in `synthesis` | The slack no longer has the jitter. `sim.TestClosesAllowForMeasuredJitter` requires that jitter excludes no write |
+| The tests of distant sites and slow links in `synthesis` | Stricter. The former figures hold without relays, and relays must lower them |
+| `sim.TestOneSlowMessageDoesNotKeepItsSiteLive` | Restored with its bounds, and key hashes as the long message. It fails if parts of a message count without a limit |
+| `replica.TestReadCeilingAppliesOnlyWhileStreamIsOpen`, `partition.TestWatchdogResignsOnlyAfterUninterruptedFailures`, the tests of absent rows in `store`, `faults.TestFault18CutFromDelegateStopsNeitherWritesNorRefunds` | As strict. Only their set-up changed |
+| Three benchmarks in `machine`, `store` and `server` | Their loads changed, so their figures are not comparable with earlier ones |
+| `TestOverloadedClusterUsesItsCapacityAtALowLatency` | Weaker than necessary. The case of slow links omits no wait again, and neither does twice the capacity after its onset. The remaining omissions contradict the released wait of 1 s |
+| The four stutter patterns | Ireland's meets every former bound, and is back as `TestStutterAtTheSilenceTimeoutCostsNoMoreThanAnyMajority`. The other three sites must leave, so they refuse their own operations, and writes elsewhere take 0.07 to 0.27 floors more than with any majority |
+
+The checks that were loosened before 387382e are strict again: late expiry, the 4 s, limited links and half of a hold in `test/promises`, `PTTL` after a restart,
+the simulator's smallest retention and its faults during a founding, a peer with steps of 100 ms in admission, and the slow message.

@@ -17,6 +17,7 @@ Such a ballot is now withdrawn. `TestStutterAtSingaporeKeepsOtherSitesNearFloor`
 | Pauses | Before, writes once `auto` had switched | Now, the first 14 s | Slowest now |
 | --- | --- | --- | --- |
 | Tokyo, 500 ms in 2 s | 1.03 / 1.30 | 1.11 / 2.10 | 263 ms |
+| Singapore, 100 ms in 300 ms, which stands by | Not recorded | 1.06 / 1.26 | 200 ms |
 | Ireland, 200 ms in 1 s | 1.04 / 1.54 | 1.05 / 1.75 | 284 ms |
 | Oregon, 1 s in 4 s | 1.07 / 1.56 | 1.14 / 2.26 | 305 ms |
 
