@@ -59,6 +59,9 @@ type importSink struct {
 	rejectedNames nameSet
 	// hasRejectedObject is set if an invalid line has a part of a JSON object, and so may be any key.
 	hasRejectedObject bool
+	// hasUnidentifiedLine is set if such a line does not prove which key it has. laterNames has those of the valid lines after the last one.
+	hasUnidentifiedLine bool
+	laterNames          nameSet
 	// bar counts in the unit of the sourceDescription.
 	bar *progress.Bar
 }

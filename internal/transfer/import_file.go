@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/progress"
@@ -143,11 +144,21 @@ func importLine(reader *bufio.Reader, lineNumber int, sink *importSink) error {
 		}
 	}
 	if err != nil {
-		sink.hasRejectedObject = sink.hasRejectedObject || isTooLong || bytes.ContainsAny(text, `{}"`)
-		if name, isNamed := findLineName(text); isNamed {
+		name, isNamed := findLineName(text)
+		if isNamed {
 			sink.rejectedNames = append(sink.rejectedNames, xxhash.Sum64(name))
 		}
+		if isTooLong || bytes.ContainsAny(text, `{}"`) {
+			sink.hasRejectedObject = true
+			// A second object may follow a syntax error, and a wrong checksum may be due to the name.
+			if isTooLong || !isNamed || !jsontext.Value(text).IsValid() || errors.Is(err, errChecksumMismatch) {
+				sink.hasUnidentifiedLine, sink.laterNames = true, sink.laterNames[:0]
+			}
+		}
 		return sink.rejectEntry(fmt.Sprint("line ", lineNumber), err)
+	}
+	if sink.hasUnidentifiedLine {
+		sink.laterNames = append(sink.laterNames, xxhash.Sum64(key.Name))
 	}
 	return sink.addKey(key, row)
 }

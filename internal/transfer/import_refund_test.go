@@ -237,3 +237,32 @@ func TestImportOmitsHoldWhoseLaterLineIsInvalid(t *testing.T) {
 	c.expectReply("[0 7]", "MGET", "{a}stock", "{a}seat")
 	requireContains(t, output, `key "{a}seat": it has a refund`)
 }
+
+func TestImportOmitsHoldThatUnidentifiedLineMayReplace(t *testing.T) {
+	shared := startCluster(t, 1)
+	for tag, invalidLine := range map[string]string{
+		"field":     `{"kye":"{field}hold0","value":"sold"}`,
+		"syntax":    `{"value":sold,"key":"{syntax}hold0"}`,
+		"joined":    `{"key":"other","value":""}{"key":"{joined}hold0","value":"sold"}`,
+		"truncated": `{"key":"other","val{"key":"{truncated}hold0","value":"sold"}`,
+		"checksum":  `{"key":"{checksum}hole0","value":"sold","crc32c":"00000000"}`,
+		"length":    `{"key":"{length}hold0","value":"` + strings.Repeat("v", maxLineBytes) + `"}`,
+	} {
+		shared.runSubtest(tag, func(t *testing.T, c *testCluster) {
+			hold, name := buildHoldLines(tag, 1, time.Now().Add(-time.Hour)), "{"+tag+"}hold0"
+			output := c.runExecutable(1, "import", "--input", writeInput(t, "{\n"+hold+invalidLine+"\n"+buildStockLine(tag)))
+			c.runExecutable(0, "import", "--input", writeInput(t, buildLines("sold", name)))
+			c.expectReply("[0 sold]", "MGET", "{"+tag+"}stock", name)
+			requireContains(t, output, `key "`+name+`": it has a refund`)
+		})
+	}
+}
+
+func TestImportOmitsHoldWhoseCounterUnidentifiedLineMayReplace(t *testing.T) {
+	c, hold := startCluster(t, 1), buildHoldLines("a", 1, time.Now().Add(-time.Hour))
+	output := c.runExecutable(1, "import", "--input", writeInput(t, buildStockLine("a")+`{"kye":"{a}stock","value":"7"}`+"\n"+hold))
+	c.expectFinalStock("a", "0")
+	requireContains(t, output, `its counter "{a}stock"`)
+	c.runExecutable(0, "import", "--input", writeInput(t, buildLines("7", "{a}stock")+hold))
+	c.expectFinalStock("a", "8")
+}

@@ -10,12 +10,13 @@ import (
 
 // rejectDependentKeys rejects each key whose refund may go to a rejected entry. If it were stored and expired,
 // the import of the corrected entry would overwrite its refund. It also rejects a key with a refund that a rejected
-// entry of the same name may cancel. The rows must be flushed.
+// entry may cancel. The rows must be flushed.
 func (s *importSink) rejectDependentKeys() error {
 	if !s.hasRejectedObject {
 		return nil
 	}
 	slices.Sort(s.rejectedNames)
+	slices.Sort(s.laterNames)
 	s.rows.omittedNames = map[string]bool{}
 	for segment := range segmentCount {
 		if err := s.rejectDependentKeysOf(segment); err != nil {
@@ -25,11 +26,16 @@ func (s *importSink) rejectDependentKeys() error {
 	return nil
 }
 
+// mayBeReplaced reports whether the correction of a rejected line may replace the valid line of name.
+func (s *importSink) mayBeReplaced(name []byte) bool {
+	return s.rejectedNames.hasName(name) || s.hasUnidentifiedLine && !s.laterNames.hasName(name)
+}
+
 func (s *importSink) rejectDependentKeysOf(segment int) error {
 	var missingCounters, duplicateNames []string
 	dependents, isStored := map[string][]string{}, map[string]bool{}
 	err := s.rows.scanKeys(segment, func(key command.Key, _ command.Row) error {
-		if len(key.Refunds) > 0 && s.rejectedNames.hasName(key.Name) {
+		if len(key.Refunds) > 0 && s.mayBeReplaced(key.Name) {
 			duplicateNames = append(duplicateNames, string(key.Name))
 		}
 		for _, refund := range key.Refunds {
@@ -41,13 +47,13 @@ func (s *importSink) rejectDependentKeysOf(segment int) error {
 		return err
 	}
 	err = s.rows.scanKeys(segment, func(key command.Key, _ command.Row) error {
-		if dependents[string(key.Name)] != nil && !s.rejectedNames.hasName(key.Name) {
+		if dependents[string(key.Name)] != nil && !s.mayBeReplaced(key.Name) {
 			isStored[string(key.Name)] = true
 		}
 		return nil
 	})
 	for _, name := range duplicateNames {
-		err = errors.Join(err, s.omitKey(name, errors.New("it has a refund, and a listed line has the same key; import the later of the two")))
+		err = errors.Join(err, s.omitKey(name, errors.New("it has a refund, and a listed line may have the same key; import them together, in their order")))
 	}
 	for counter := range dependents {
 		if !isStored[counter] {

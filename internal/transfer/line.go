@@ -22,6 +22,8 @@ import (
 // minDeadline is in 1973. A smaller expires_at_ms is a duration or is in seconds, and would drop the key.
 const minDeadline = 100_000_000_000
 
+var errChecksumMismatch = errors.New("the content does not match crc32c; if the line was edited on purpose, remove that field")
+
 // jsonLine is one key of an export. Bytes that are not UTF-8 go in the field that ends in _base64.
 type jsonLine struct {
 	Key         *string      `json:"key"`
@@ -122,7 +124,7 @@ func parseLine(text []byte) (key command.Key, err error) {
 		key.Refunds = append(key.Refunds, command.Refund{Counter: counter, Amount: int64(*refund.Amount)})
 	}
 	if line.Checksum != nil && !strings.EqualFold(*line.Checksum, string(appendKeyChecksum(make([]byte, 0, len(text)), key))) {
-		return key, errors.New("the content does not match crc32c; if the line was edited on purpose, remove that field")
+		return key, errChecksumMismatch
 	}
 	return key, nil
 }
