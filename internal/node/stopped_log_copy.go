@@ -57,6 +57,21 @@ func (s *storage) hasFile(path string) bool {
 	return err == nil
 }
 
+func isCorruption(err error) bool {
+	return errors.Is(err, diskfile.ErrDamaged) && !errors.Is(err, diskfile.ErrUnreadable)
+}
+
+// checkLogCopy reports whether there is an intact marked log. It deletes a damaged one, which another node's copy can replace.
+func (s *storage) checkLogCopy(id placement.PartitionID) (isIntact bool, _ error) {
+	if _, exists, err := s.readCopyMarker(id); isCorruption(err) {
+		return false, s.deleteStoppedLog(id)
+	} else if err != nil || !exists {
+		return false, err
+	}
+	records, err := s.readStoppedLog(id)
+	return len(records) > 0, err
+}
+
 // markLogCopy lets another node store the stopped log, and returns its proof.
 func (s *storage) markLogCopy(assignment *membership.Partition) (proof replica.DiskProof, _ error) {
 	replicaProof, copyProof, err := s.openProofs(assignment.ID)
@@ -91,7 +106,7 @@ func (s *storage) writeLogCopy(assignment *membership.Partition, records [][]byt
 // resolveLogCopy makes a marked log the only one if the named node, this one, continues it, and deletes it if another may have.
 func (s *storage) resolveLogCopy(assignment *membership.Partition, site knowledge.Site, name string) error {
 	marker, exists, err := s.readCopyMarker(assignment.ID)
-	isCorrupted := errors.Is(err, diskfile.ErrDamaged) && !errors.Is(err, diskfile.ErrUnreadable)
+	isCorrupted := isCorruption(err)
 	switch {
 	case !isCorrupted && (err != nil || !exists):
 		return err

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"log/slog"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -8,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/diskproof"
 	"github.com/vurelia/onetrip/internal/membership"
+	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
@@ -92,4 +94,40 @@ func TestProofOfLogCopyVerifiesNoRestoredDisk(t *testing.T) {
 	expectProof(stopped, s.activateLogCopy(0))
 	replicaProof.StoreProof(later)
 	expectProof(later, s.activateLogCopy(0))
+}
+
+func TestDamagedLogCopyIsFetchedAgain(t *testing.T) {
+	fenced := &membership.Membership{Version: 4, Partitions: []membership.Partition{{State: membership.StateFenced, MinimumVersion: 3}}}
+	for _, getPath := range []func(*storage, placement.PartitionID) string{(*storage).getStoppedLogPath, (*storage).getCopyMarkerPath} {
+		s, _ := newStorageWithLogCopy(t, &fenced.Partitions[0])
+		s.logger = slog.New(slog.DiscardHandler)
+		truncated, err := s.host.FileSystem.Create(getPath(s, 0), vfs.WriteCategoryUnspecified)
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, truncated.Close())
+		n := &node{storage: s, membershipState: membershipState{replicasOpened: make(chan struct{})}}
+		close(n.replicasOpened)
+		n.view.Store(&view{membership: fenced, cluster: &config.Cluster{}})
+		_, err = n.prepareLogCopy(t.Context(), logTransfer{Version: 4, Sources: []string{"unknown-source"}})
+		testutil.RequireError(t, err, "unknown-source") // Only a fetch looks up the source.
+	}
+}
+
+// A clone has the copy's ID, so it runs too. The proof is not on the disk, so it is unverified, like any clone.
+func TestCloneOfLogCopyHasNoProof(t *testing.T) {
+	fileSystem, proof := vfs.NewMem(), replica.DiskProof{Incarnation: 1, Boot: 2, Version: 3}
+	original := &storage{host: Host{FileSystem: fileSystem, Memory: &diskproof.Memory{}}, directory: "/"}
+	clone := &storage{host: Host{FileSystem: vfs.NewMem(), Memory: &diskproof.Memory{}}, directory: "/"}
+	testutil.RequireNoError(t, original.writeLogCopy(&membership.Partition{MinimumVersion: 3}, [][]byte{{1}}, proof))
+	marker, _, err := original.readCopyMarker(0)
+	testutil.RequireNoError(t, err)
+	_, err = vfs.Clone(fileSystem, clone.host.FileSystem, "/", "/")
+	testutil.RequireNoError(t, err)
+	joining := &membership.Partition{State: membership.StateJoining, MinimumVersion: 3, Nodes: []string{"self"}, LogCopy: marker.id}
+	for s, expected := range map[*storage]replica.DiskProof{original: proof, clone: {}} {
+		testutil.RequireNoError(t, s.resolveLogCopy(joining, 0, "self"))
+		replicaProof, _, err := s.openProofs(0)
+		if testutil.RequireNoError(t, err); replicaProof.LoadProof() != expected {
+			t.Errorf("a replica would start with %+v, expected %+v", replicaProof.LoadProof(), expected)
+		}
+	}
 }

@@ -97,13 +97,13 @@ func (n *node) sendStoppedLog(_ context.Context, transfer logTransfer, stream io
 	return encoder.Encode(proof)
 }
 
-// prepareLogCopy fetches the log unless this node has a copy under the same fence. It returns the copy's ID, or zero if no source has the log.
+// prepareLogCopy fetches the log unless this node has an intact copy under the same fence. It returns the copy's ID, or zero if no source has the log.
 func (n *node) prepareLogCopy(ctx context.Context, transfer logTransfer) (membership.LogCopyID, error) {
 	s, id := n.storage, transfer.Partition
 	var hasCopy bool
-	err := n.useStoppedLog(transfer, func() error {
-		hasCopy = s.hasFile(s.getCopyMarkerPath(id)) && s.hasFile(s.getStoppedLogPath(id)) // An unfinished vote may name its ID.
-		return nil
+	err := n.useStoppedLog(transfer, func() (err error) {
+		hasCopy, err = s.checkLogCopy(id) // An unfinished vote may name its ID.
+		return err
 	})
 	if err == nil && !hasCopy {
 		err = n.fetchStoppedLog(ctx, transfer)
