@@ -44,7 +44,7 @@ The exit status is 0 only if every margin is at least --min-margin.`,
 func waitUntilSafeToStop(ctx context.Context, client *admin.Client, nodes []string, minMargin int, timeout time.Duration) (*admin.StopCheck, error) {
 	for deadline := time.Now().Add(timeout); ; time.Sleep(stopCheckInterval) {
 		check, err := client.CheckStop(ctx, nodes...)
-		isTransient := errors.Is(err, admin.ErrUnavailable) || err == nil && check.Check(minMargin) != nil && minMargin <= check.ComputeMaxMargin()
+		isTransient := errors.Is(err, admin.ErrUnavailable) || err == nil && check.Check(minMargin) != nil && check.CanReachMargin(minMargin)
 		if !isTransient || ctx.Err() != nil || !time.Now().Before(deadline) {
 			return check, err
 		}

@@ -22,6 +22,8 @@ type StopCheckRequest struct {
 type StopCheck struct {
 	Nodes      []string          `json:"nodes"`
 	Partitions []PartitionMargin `json:"partitions"`
+	// CanMoveReplicas is set if a site of Nodes has a further node, to which a reconfiguration may be moving their replicas.
+	CanMoveReplicas bool `json:"can_move_replicas,omitempty"`
 }
 
 // PartitionMargin lists a partition's replicas on other nodes than those that would stop.
@@ -73,10 +75,15 @@ func (s *StopCheck) Check(minMargin int) error {
 				strings.Join(s.Nodes, ", "), p.ID, len(p.Voters), len(p.Voters)-p.Margin+minMargin))
 		}
 	}
-	if maxMargin := s.ComputeMaxMargin(); len(errs) > 0 && minMargin > maxMargin {
-		errs = append(errs, fmt.Errorf("the margin cannot reach %d: it is %d if all other replicas vote", minMargin, maxMargin))
+	if len(errs) > 0 && !s.CanReachMargin(minMargin) {
+		errs = append(errs, fmt.Errorf("the margin cannot reach %d: it is %d if all other replicas vote", minMargin, s.ComputeMaxMargin()))
 	}
 	return errors.Join(errs...)
+}
+
+// CanReachMargin reports whether a later check may have minMargin without an added node.
+func (s *StopCheck) CanReachMargin(minMargin int) bool {
+	return s.CanMoveReplicas || minMargin <= s.ComputeMaxMargin()
 }
 
 // ComputeMaxMargin returns the least margin of the partitions without cut links, once all their remaining replicas vote.

@@ -10,6 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/replica"
 )
@@ -82,6 +83,9 @@ func (n *node) checkStop(ctx context.Context, request admin.StopCheckRequest) (a
 			return check, fmt.Errorf("%w: %w", admin.ErrInvalid, err)
 		}
 		partitions = append(partitions, v.placement.GetPartitions(id)...)
+		check.CanMoveReplicas = check.CanMoveReplicas || slices.ContainsFunc(v.membership.Nodes, func(other membership.Node) bool {
+			return other.Site == v.cluster.GetSite(id) && !other.IsLeaving && !slices.Contains(check.Nodes, other.Name)
+		})
 	}
 	if partitions = slices.Compact(slices.Sorted(slices.Values(partitions))); len(partitions) == 0 {
 		partitions = v.placement.GetPartitionIDs()
