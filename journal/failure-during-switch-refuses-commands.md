@@ -17,3 +17,21 @@ An epoch is sealed at once if it cannot commit without disconnected voters that 
 ## Test
 
 `TestPlannedEpochOfFailedVotersIsSealedEarly`. Its slowest operations take 411 to 660 ms, against 819 to 1,156 ms before.
+
+## Switches to and from `leader`
+
+A model that tested the fix saw `-UNKNOWN` once more, in a switch to `leader`. A sweep of the crash's time in the simulator showed three more ways in which seals ran one after another:
+
+| Case | Slowest operation | Now |
+| --- | --- | --- |
+| The planned epoch's leader is dead. Its seal waited for the failover's epoch, although the earlier epoch was being sealed | 2.12 s at 330 ms | 1.63 s |
+| The earlier epoch's leader is dead. The short timeout looked only at the latest epoch | 2.34 s at 330 ms | 1.68 s |
+| Only the planned epoch was sealed. That counted as a stall without a failure, so the earlier one waited for a doubled timeout | 1.33 s on ring7 | 0.41 s |
+
+An epoch that needs failed voters is now sealed at once if it has a successor, or if an earlier one is being sealed. Earlier epochs that have lost voters join a seal.
+The cost is a needless seal if those voters return within a round trip.
+
+On real processes with round trips of 420 ms, a switch from `leader` gave `-UNKNOWN` in 6 of 10 trials, and in none afterwards. A switch to `leader` gave none with either build.
+A leader's failure takes about five round trips without any switch, so from about 500 ms it still exceeds the request timeout.
+
+Tests: `TestFailureDuringSwitchSealsBothEpochsTogether` and `TestEarlierEpochJoinsTheSealOfAPlannedOne`.

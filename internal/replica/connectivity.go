@@ -16,6 +16,7 @@ type connectivity struct {
 	heard, connected, confirmed knowledge.SiteSet
 	delayed                     knowledge.SiteSet // see findDelayedSites
 	isResponsive                bool              // connected is a majority without its silent sites
+	hasLossyLink                bool              // from a site of heard; see retransmissionDetector
 	quorumAt, quorumLostAt      time.Duration     // when connected last was, and last was not, a majority
 	lastConnectedAt             [knowledge.MaxSites]time.Duration
 	returnDeadlines             [knowledge.MaxSites]time.Duration // see GetReturnState

@@ -138,7 +138,7 @@ func (r *Replica) planMembership() membership {
 	var ready, pastHoldDown knowledge.SiteSet
 	for index, member := range configuration.Members {
 		site := knowledge.Site(index)
-		isUsable, isSameBoot := r.isReachable(site), true
+		isUsable, isSameBoot := r.isReachable(site) || configuration.Scheme.Live.Has(site) && r.mayRegainMajority(site), true
 		planned.members[site] = member
 		if r.links.connected.Has(site) {
 			h := r.getHeader(site)

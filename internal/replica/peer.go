@@ -88,10 +88,12 @@ type peer struct {
 	header           header // the last one received; its member is zero if there was none
 	receivedAt       time.Duration
 	connectedAt      time.Duration
+	graceStart       time.Duration     // see mayRegainMajority
 	observedVersions []observedVersion // most recent last
 	rejectedBoot     BootID
 	rejectedEpoch    order.Epoch
 	delay            peerdelay.Estimator
+	retransmissions  retransmissionDetector
 	shortcutSources  knowledge.SiteSet // see updateShortcuts
 	requestedSources knowledge.SiteSet // of the latest epoch, in the last message
 
@@ -154,6 +156,9 @@ func (r *Replica) Receive(now Clock, from knowledge.Site, message *Message) {
 		r.cadence.isUrgent = r.cadence.isUrgent || shouldRewind
 		r.cadence.scheduleMessages(from)
 		r.dormancy.restartDelay(now)
+	}
+	if !hasGap { // The silence ends at the last step, so that it includes no stall of this replica.
+		p.retransmissions.recordMessage(now.Monotonic, max(r.now.Monotonic-p.receivedAt, 0), h.time.Sub(p.header.time), p.delay.GetRoundTrip())
 	}
 	p.header, p.receivedAt = *h, now.Monotonic
 	p.addTransit(now, h.time, h.sendDelay)
@@ -220,7 +225,9 @@ func (r *Replica) updateConnectivity() {
 			if !r.mayAwaitRetransmission(site) {
 				continue
 			}
-			silent = silent.With(site)
+			if !p.retransmissions.isLossy(r.now.Monotonic) {
+				silent = silent.With(site)
+			}
 		}
 		heard = heard.With(site)
 		if p.header.echoedBoot == r.identity.member.Boot && p.header.heard.Has(r.site) && !isHalted {
@@ -247,6 +254,7 @@ func (r *Replica) updateConnectivity() {
 	if !r.links.hasQuorum() {
 		r.progress.restartTimeout(r.now.Monotonic)
 	}
+	r.updateLossyLinks()
 }
 
 // getMember returns the replica that site last showed, or this one.

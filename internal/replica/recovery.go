@@ -65,7 +65,7 @@ func (r *Replica) startNeededBallots() {
 		if !r.mayStartBallot(e, topicSeal, delay) {
 			continue
 		}
-		if index == 0 && membership.failed == 0 && !e.isFrozen() {
+		if index == 0 && membership.failed|r.findDroppedVoters(e) == 0 && !e.isFrozen() {
 			r.progress.recordStall(r.now.Monotonic)
 		}
 		r.startBallot(e, topicSeal)
@@ -82,7 +82,20 @@ func (r *Replica) mayStartBallot(e *epoch, topic topic, delay time.Duration) boo
 	if !r.mayRecoverWith(e, r.getConnectedAcceptors(e)) {
 		return false
 	}
-	return !in.isActive || r.now.Monotonic-in.activeAt >= 2*r.roundTimeout<<min(in.ballotCount, maxDoublings)+delay
+	return !in.isActive || r.now.Monotonic-in.activeAt >= 2*r.roundTimeout<<min(in.ballotCount, maxDoublings)+delay ||
+		e.isFrozen() && r.hasFarSlowerProposer(in)
+}
+
+// hasFarSlowerProposer reports whether the highest ballot of in is that of a connected peer which needs far longer for it than
+// this replica would for a new one. Of two replicas at most one finds that, so they do not preempt each other in turn.
+func (r *Replica) hasFarSlowerProposer(in *instance) bool {
+	for site := range r.links.getConnectedPeers().All() {
+		h := &r.peers[site].header
+		if ballot := in.acceptor.Promised; ballot.Round == in.highestRound && ballot.Proposer == uint64(h.member.Boot) {
+			return h.quorumDelay != infiniteDelay && isFarSlower(h.quorumDelay, r.reconfiguration.quorumDelay)
+		}
+	}
+	return false
 }
 
 // selectEpochsToSeal returns the epochs that cannot finish without a seal. A failed origin alone needs
@@ -109,7 +122,8 @@ func (r *Replica) selectEpochsToSeal(planned membership) []*epoch {
 		timeout = r.getStallTimeout() / 3
 	}
 	isStalled := r.now.Monotonic-r.progress.restartedAt > timeout+r.getDormantAllowance()
-	var selected []*epoch
+	// An epoch that has lost voters may turn out to need a seal too, so it joins that of a later epoch.
+	var selected, degraded []*epoch
 	for _, e := range r.epochs.retained {
 		if e.seal != nil || r.positions.isFinished(e) {
 			continue
@@ -118,16 +132,26 @@ func (r *Replica) selectEpochsToSeal(planned membership) []*epoch {
 		isBlocking := isStalled && (e.number < r.epochs.issuing || isOldest && (e != latest || hasFailure || r.isVoter(e)))
 		// The old messages or late votes of a dropped site keep the stable position moving, but far behind the clock.
 		isBlocking = isBlocking || planned.isViable && e.configuration.Scheme.Live&(r.links.delayed|r.findBackloggedLeavers())&^planned.live != 0
-		// Voters that a successor has dropped no longer count as failed, but e may still need them.
-		dropped := e.configuration.Scheme.Live &^ latest.configuration.Scheme.Live &^ r.links.connected
+		dropped := r.findDroppedVoters(e)
 		isBlocking = isBlocking || dropped != 0 && r.isVoter(e) && !e.canCommitWithout(dropped)
+		// During a switch, an epoch that needs the failed voters waits neither for their exclusion nor for an earlier seal.
+		isSwitching := e != latest || len(selected) > 0
+		isBlocking = isBlocking || isSwitching && hasFailure && planned.isViable && r.isVoter(e) && !e.canCommitWithout(planned.failed)
 		// An origin that never learns of the successor keeps the stable position moving within e.
 		isBlocking = isBlocking || r.isOverdue(e, 3*r.getStallTimeout())
 		if isBlocking || e.isFrozen() || isOldest && e == latest && (r.reconfiguration.hasTimedOutRequest || r.hasFutureProposal(e)) && r.isVoter(e) {
-			selected = append(selected, e)
+			selected, degraded = append(append(selected, degraded...), e), nil
+		} else if dropped != 0 && planned.isViable && r.isVoter(e) {
+			degraded = append(degraded, e)
 		}
 	}
 	return selected
+}
+
+// findDroppedVoters returns the disconnected voters of e that a successor has dropped. They no longer count as failed,
+// but e may still need them.
+func (r *Replica) findDroppedVoters(e *epoch) knowledge.SiteSet {
+	return e.configuration.Scheme.Live &^ r.epochs.getLatest().configuration.Scheme.Live &^ r.links.connected
 }
 
 // hasFutureProposal reports whether a clock error has left a pending proposal of this site, for which no client waits any

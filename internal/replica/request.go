@@ -283,7 +283,8 @@ func (r *Replica) expireRequests() {
 		// A request that is older than the epoch may have spent its timeout on the previous seal.
 		latest := r.epochs.getLatest()
 		hasAttemptInLatest := q.attempt != nil && q.attempt.stream.epoch == latest || q.exclusionCount > 0 && q.excludedEpoch == latest.number
-		if hasAttemptInLatest && r.now.Monotonic-latest.learnedAt >= r.limits.RequestTimeout && !r.IsPaused() {
+		isExplainedByLoss := r.links.hasLossyLink && q.exclusionCount == 1 // A clock error excludes the retry too.
+		if hasAttemptInLatest && !isExplainedByLoss && r.now.Monotonic-latest.learnedAt >= r.limits.RequestTimeout && !r.IsPaused() {
 			r.reconfiguration.hasTimedOutRequest = true
 		}
 	}

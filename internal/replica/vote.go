@@ -135,7 +135,7 @@ func (r *Replica) chooseClose(s *stream, transitLimit time.Duration) order.Times
 	default:
 		// The previous flush's time is used, because after a pause of this process the proposals that
 		// arrived in time are still in its input queues.
-		lag := min(r.peers[s.origin].delay.GetTransit().Highest, transitLimit) + configuration.Scheme.CloseSlack
+		lag := min(r.getHighestTransit(s.origin), transitLimit) + configuration.Scheme.CloseSlack
 		if r.links.connected.Has(s.origin) {
 			lag += r.getSlowLinksAllowance()
 		}

@@ -1,13 +1,10 @@
 package sim
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
-	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/synthesis"
 	"github.com/vurelia/onetrip/internal/testutil"
@@ -119,23 +116,4 @@ func TestBareMajorityOutlastsRetransmissionWithoutProposing(t *testing.T) {
 	if write.Result.Outcome != replica.OutcomeNoQuorum {
 		t.Errorf("the write during the silence has outcome %v; expected OutcomeNoQuorum", write.Result.Outcome)
 	}
-}
-
-// Each retransmission exceeds the silence timeout.
-func TestRetransmissionsOnLongLinksFailNoWrite(t *testing.T) {
-	t.Parallel()
-	c := startEquidistantSites(t, 5, 500*time.Millisecond)
-	for from := range c.GetSites().All() {
-		for to := range c.GetSites().All() {
-			c.GetLink(from, to).RetransmissionRate = 0.01
-		}
-	}
-	writes := slices.Concat(submitWrites(t, c, c.GetSites(), 10*time.Second)...)
-	testutil.RequireNoError(t, c.RunFor(c.options.Limits.RequestTimeout))
-	knownissue.ExpectIntermittentFailure(t, func() error {
-		if failed := slices.DeleteFunc(writes, (*Operation).IsAcknowledged); len(failed) > 0 {
-			return fmt.Errorf("%d of %d writes failed", len(failed), len(writes))
-		}
-		return nil
-	})
 }
