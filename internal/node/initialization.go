@@ -130,11 +130,7 @@ func (n *node) recordFounders(ctx context.Context, v *view, first *membership.Me
 	return nil
 }
 
-// foundPartition creates a partition at the first site, and reports false if it exists already.
-func (n *node) foundPartition(ctx context.Context, arguments foundingArguments) (isNew bool, err error) {
-	return n.callFounder(ctx, foundingCall{foundingArguments: arguments})
-}
-
+// callFounder creates a partition at the first site, and reports false if it exists already.
 func (n *node) callFounder(ctx context.Context, arguments foundingCall) (isNew bool, err error) {
 	target, err := n.findReplicaNode(arguments.Partition, 0)
 	if err != nil {

@@ -289,7 +289,16 @@ func (r *stepRun) foundEmptyPartition(ctx context.Context, p *membership.Partiti
 	if !first.IsServing {
 		return fmt.Errorf("it takes the scheme of partition %d, which does not serve", firstID)
 	}
-	if _, err := r.foundPartition(ctx, foundingArguments{p.ID, first.Policy}); err != nil {
+	ownership, err := r.readOwnership(ctx, firstID)
+	if err != nil {
+		return err
+	}
+	// The phase must outlive the partitions that a restore saw. A running restore might not end the new partition's refusals.
+	phase := ownership.RestorePhase
+	if phase.IsRestoring() {
+		phase--
+	}
+	if _, err := r.callFounder(ctx, foundingCall{foundingArguments{p.ID, first.Policy}, phase}); err != nil {
 		return err
 	}
 	return errors.New("no majority serves it yet")

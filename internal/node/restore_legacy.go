@@ -95,12 +95,15 @@ func (s *dataServer) refuseClientsIfRestoring(ctx context.Context) error {
 	return err
 }
 
-// isUnfinishedJob reads one field of a job's record, which may be nil.
+// isUnfinishedJob reports whether a job's record, which may be nil, is of a restore that may have rows left to write.
 func isUnfinishedJob(state []byte) bool {
 	var job struct {
 		IsFinished bool `json:"is_finished"`
+		Progress   struct {
+			IsLoaded bool `json:"is_loaded"`
+		} `json:"progress"`
 	}
-	return json.Unmarshal(state, &job) == nil && !job.IsFinished
+	return json.Unmarshal(state, &job) == nil && !job.IsFinished && !job.Progress.IsLoaded
 }
 
 // gateLocals makes locals return their operations while isRestoreUnchecked is set.

@@ -213,3 +213,25 @@ func TestEmptyNodeOfCheckedClusterDoesNotWaitForTheRestoreJob(t *testing.T) {
 	c.ApplyFault("start", "site2/1")
 	waitUntil(t, func() error { return c.getOptions(5).Client.CheckReadiness(t.Context()) })
 }
+
+// The cluster is as after a restore that was killed once it had admitted clients, and whose partitions have all been retired.
+func TestJoiningNodeDoesNotReopenLoadedRestore(t *testing.T) {
+	c := startCluster(t, 1)
+	target, err := connectCluster(t.Context(), c.getOptions(0))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, target.readClock(t.Context()))
+	testutil.RequireNoError(t, target.newJob(restoreJobName, jobProgress{IsLoaded: true}).saveState(t.Context(), target))
+	c.ApplyFault("stop", "site0", "site1", "site2") // Every node must read the job, since a checked peer can end the check too.
+	for _, node := range c.GetFile().Nodes {
+		testutil.RequireNoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "restore-checked")))
+		testutil.RequireNoError(t, diskfile.Write(vfs.Default, filepath.Join(node.DataDirectory, "restore-unchecked"), 1, func(*codec.Coder) {}))
+	}
+	c.ApplyFault("start", "site0", "site1", "site2")
+	waitUntil(t, func() error {
+		_, err := os.Stat(filepath.Join(c.GetFile().Nodes[0].DataDirectory, "restore-checked"))
+		return err
+	})
+	_, err = target.checkNoRestore(t.Context())
+	testutil.RequireNoError(t, err)
+	c.expectReply("0", "EXISTS", "seat")
+}
