@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/membership"
@@ -34,6 +35,8 @@ type ReconfigurationProgress struct {
 	Steps []string `json:"steps"`
 	// WaitReason says why that step is not complete, or is empty if it is.
 	WaitReason string `json:"wait_reason,omitempty"`
+	// UnreachableNodes lists the members that the node cannot reach, if the step waits for one of them.
+	UnreachableNodes []string `json:"unreachable_nodes,omitempty"`
 	// RemainingSlotCount is the number of slots that the step has yet to move, or zero if that is unknown.
 	RemainingSlotCount int `json:"remaining_slots,omitempty"`
 	// LeavingNodes are removed and may be stopped.
@@ -52,15 +55,23 @@ type Reconfiguration struct {
 }
 
 // Run repeats the request until no step remains, or once for a dry run, and returns the last answer. It
-// changes to the next node when one is unavailable.
+// changes to the next node when one is unavailable, and to any that reaches a member for which the step waits.
 func (r *Reconfiguration) Run(ctx context.Context) (ReconfigurationProgress, error) {
 	if !r.IsDryRun {
 		defer r.sendRoster(ctx)()
 	}
 	nodeIndex, lastWaitReason, deadline := 0, "", time.Now().Add(r.Timeout)
-	lastStep, lastSlotCount := "", 0
+	lastStep, lastSlotCount, candidateIndex := "", 0, 0
 	for {
 		progress, err := r.requestStep(ctx, r.Target.Nodes[nodeIndex%len(r.Target.Nodes)])
+		if err == nil && len(progress.UnreachableNodes) > 0 && r.Client.Address == "" {
+			r.Client.Founding, candidateIndex = progress.Founding, (candidateIndex+1)%len(r.Target.Nodes)
+			if candidate := r.Target.Nodes[candidateIndex]; !slices.Contains(progress.UnreachableNodes, candidate.Name) {
+				if other, err := r.requestStep(ctx, candidate); err == nil && len(other.UnreachableNodes) == 0 {
+					progress, nodeIndex = other, candidateIndex
+				}
+			}
+		}
 		switch {
 		case ctx.Err() != nil:
 			return progress, ctx.Err()

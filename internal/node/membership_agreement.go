@@ -135,10 +135,15 @@ func (r *ballotRun) newQuorumError() error {
 		cmp.Or(r.requireNodes(current.Partitions[0].Nodes...), errors.New("they have promised a higher ballot")))
 }
 
+// unreachableNodeError marks a failure that a node with other links may not have.
+type unreachableNodeError struct{ error }
+
+func (e unreachableNodeError) Unwrap() error { return e.error }
+
 func (r *ballotRun) requireNodes(names ...string) error {
 	for _, name := range names {
 		if err := r.failures[name]; err != nil {
-			return fmt.Errorf("waiting for %w", err)
+			return unreachableNodeError{fmt.Errorf("waiting for %w", err)}
 		}
 	}
 	return nil

@@ -92,6 +92,9 @@ func (c *coordinator) serveStep(ctx context.Context, request admin.Reconfigurati
 	run.Step = steps[0]
 	if err := run.runStep(ctx, request); err != nil {
 		progress.WaitReason, progress.RemainingSlotCount = err.Error(), run.remainingSlotCount
+		if _, isUnreachable := errors.AsType[unreachableNodeError](err); isUnreachable {
+			progress.UnreachableNodes = slices.Sorted(maps.Keys(run.failures))
+		}
 		// A joining replica that is needed cannot stop, and no other site's replica can move before its move has ended.
 		if continuation := current.PlanContinuation(verifiedTarget); continuation != nil && run.Action == membership.ActionDrain {
 			run.Step = continuation
