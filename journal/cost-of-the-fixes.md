@@ -34,4 +34,22 @@ So these fixes cost a write about 3 ms together. They were not timed one by one.
 `scripts/booking_cases.py` also ran three times at 0e5e6ab, and docs/performance.md has its results. Against the figures there before, which were not measured alternately, a single show rose from 1.23 to 1.28 floors.
 Three shares, an overload, rose from between 1.69 and 1.89 to between 1.81 and 2.37, at the same goodput. Operations now wait up to 1 s before they are shed, instead of a third of that.
 
-In one run each on a busy machine, a restore and an import of 100,000 keys took about 30% longer than at 387382e on ring7, and 60 to 70% longer at round trips of 600 ms. The cause was not found.
+## Restores and imports
+
+In one run each on a busy machine, a restore and an import of 100,000 keys took about 30% longer than at 387382e on ring7, and 60 to 70% longer at round trips of 600 ms.
+387382e and c749b63 then ran alternately, with `onetrip local` on ring7 and values of 100 bytes. All seven nodes shared four cores with running tests, so the last two rows are noisy.
+
+| Seconds | 387382e | c749b63 |
+| --- | --- | --- |
+| Import, 1,000 keys | 1.3, 1.4, 1.3 | 2.9, 3.3, 3.0 |
+| Restore, 1,000 keys | 2.9, 3.2, 3.0 | 4.0, 4.1, 4.1 |
+| Import, 100,000 keys | 7.4, 5.6 | 10.1, 9.2 |
+| Restore, 100,000 keys | 6.7, 7.1 | 11.0, 12.3 |
+| Import, a million keys | 53, 43, 49 | 31, 48, 48 |
+| Restore, a million keys | 37, 40, 39 | 42, 41, 31 |
+
+A third pair of runs with 100,000 keys was lost to a port conflict of the harness.
+
+The extra time does not grow with the keys beyond the number of slots. A trace of the requests shows where it goes. An import makes about 15 requests in sequence, each of a round trip, to take its fence,
+exclude other imports and finish. Its final scan for clients' holds took 0.7 s. A restore takes a fence too, and fences every slot that it has written before it admits clients. That took 1.3 s for all slots, in eight round trips.
+Each step belongs to [a fix](superseded-transfer-overwrites-data.md), so the cost stays. It is in round trips, which fits the larger share at 600 ms.
