@@ -8,7 +8,7 @@ import (
 )
 
 // A burst on a congested link would outlast the lease, which makes its outcomes unknown, and would delay the replica that
-// needs the link to serve again. So requests to and from such a peer are refused. See journal/slow-links.md.
+// needs the link to serve again. So requests to and from such a peer are refused, unless shouldWaitForLink holds them. See journal/slow-links.md.
 const (
 	// saturationPause is how long a saturated link has no budget.
 	saturationPause = 50 * time.Millisecond
@@ -18,13 +18,18 @@ const (
 
 // congestion is what a link to another site may carry. The zero value is no limit.
 type congestion struct {
+	isMeasured    bool
 	isCongested   bool
 	budget        int
 	saturationEnd time.Duration
+	// budgetTime is that of the last measurement that found a budget.
+	budgetTime time.Duration
 	// shareBytesPerTick, half of the link's rate, needs no budget either: a replica that catches up uses all of that.
 	shareBytesPerTick int
 	// excessBytes were queued without a budget, and are not paid for by a tick yet.
 	excessBytes int
+	// sheddingEnd is SheddingDuration after the last refusal of a request for this link. Until then, no flow waits while it is congested.
+	sheddingEnd time.Duration
 }
 
 // recordCapacity takes what the transport measured before it was given sentBytes.
@@ -32,14 +37,18 @@ func (g *congestion) recordCapacity(now time.Duration, capacity transport.Capaci
 	if capacity.IsSaturated {
 		g.saturationEnd = now + saturationPause
 	}
-	g.isCongested, g.budget = capacity.WasSaturated, capacity.Budget-sentBytes
+	g.isMeasured, g.isCongested, g.budget = true, capacity.WasSaturated, capacity.Budget-sentBytes
 	g.shareBytesPerTick = capacity.BytesPerSecond / int(2*time.Second/tickInterval)
 	if now < g.saturationEnd {
 		g.budget = 0
+	} else if capacity.Budget > 0 {
+		g.budgetTime = now
 	}
 }
 
 func (g *congestion) hasBudget() bool { return !g.isCongested || g.budget > 0 }
+
+func (g *congestion) isBudgetUsed() bool { return g.isMeasured && g.budget <= 0 }
 
 func (g *congestion) chargeEntry(byteCount int) {
 	if !g.hasBudget() {
@@ -57,5 +66,6 @@ func canUseLink(l *link, f *flow, operation *command.Operation) bool {
 	if l == nil || l.congestion.hasBudget() || l.congestion.excessBytes < l.congestion.shareBytesPerTick {
 		return true
 	}
-	return l.congestion.excessBytes < l.congestion.shareBytesPerTick+lightBytesPerTick && (f == nil || f.outstandingCount*len(operation.Payload) < lightFlowBytes)
+	isLight := f == nil || f.awaitedLink != l && f.outstandingCount*len(operation.Payload) < lightFlowBytes
+	return isLight && l.congestion.excessBytes < l.congestion.shareBytesPerTick+lightBytesPerTick
 }

@@ -29,7 +29,10 @@ type flow struct {
 	// route is where the outstanding requests are.
 	route            route
 	outstandingCount int
+	outstandingBytes int // of their payloads
 	returnedCount    int // of requests in stateReturned
+	// awaitedLink is the link for whose budget requests have waited, until none waits or their route fails.
+	awaitedLink *link
 }
 
 // submitOperation routes a client's operation by its slots, and any other to operation.Partition.
@@ -59,7 +62,7 @@ func (c *core) startRequest(session Session, t *task) {
 		c.flows[key] = f
 	}
 	created := c.freeRequests.takeItem()
-	created.task = *t
+	created.task, created.wasThrottled = *t, f.awaitedLink != nil
 	f.appendRequest(created)
 	c.takeCredit(created)
 	if created.hasSeveralSlots() {
@@ -85,6 +88,9 @@ func (f *flow) advanceFirstWaiting() {
 	for f.firstWaiting != nil && f.firstWaiting.state != stateWaiting {
 		f.firstWaiting = f.firstWaiting.next
 	}
+	if f.firstWaiting == nil {
+		f.awaitedLink = nil
+	}
 }
 
 // advanceFlow hands over a flow's waiting requests if it can, and releases its answered ones. It
@@ -96,19 +102,25 @@ func (c *core) advanceFlow(f *flow) {
 	if f.firstWaiting != nil && f.returnedCount == 0 {
 		if selected := c.selectRoute(f); f.canUseRoute(selected) {
 			f.route = selected
-			for f.firstWaiting != nil {
+			for f.firstWaiting != nil && !c.shouldWaitForLink(f) {
 				switch r := f.firstWaiting; {
 				case c.isBehindUnknownWrite(r):
 					c.answerRequest(r, replyBehindUnknown)
 				case r.wasReturned() && c.isTooLateToStart(&r.task):
 					c.answerRequest(r, r.getReturnRefusal())
-				case !canUseLink(selected.link, f, &r.operation):
+				case !canUseLink(selected.link, f, &r.operation), c.hasWaitedTooLong(f):
+					selected.link.congestion.sheddingEnd = c.now + SheddingDuration
 					c.answerRequest(r, ReplyOverloaded)
 				default:
 					c.handOverRequest(r)
 					f.advanceFirstWaiting()
 				}
 			}
+			if f.firstWaiting != nil {
+				c.waitForLink(selected.link, f)
+			}
+		} else {
+			f.awaitedLink = nil
 		}
 	}
 	// A forwarded request does not wait for a route, since its sender may abandon it meanwhile.
@@ -140,6 +152,7 @@ func (f *flow) removeFromRoute(r *request) {
 	}
 	if r.state == stateOutstanding {
 		f.outstandingCount--
+		f.outstandingBytes -= len(r.operation.Payload)
 		if f.route.link != nil {
 			delete(f.route.link.outstanding, r.number)
 		}
@@ -150,6 +163,7 @@ func (c *core) handOverRequest(r *request) {
 	f := r.flow
 	r.state, r.handoverTime = stateOutstanding, c.now
 	f.outstandingCount++
+	f.outstandingBytes += len(r.operation.Payload)
 	if f.route.link != nil {
 		c.forwardRequest(f.route.link, r)
 		return

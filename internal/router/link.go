@@ -52,6 +52,8 @@ type link struct {
 	served                   partitionSet
 	suspicionTime            time.Duration
 	congestion               congestion
+	// waitingFlows has the flows whose awaitedLink this is or was, in order of service.
+	waitingFlows []flowKey
 	// activeUntil ends the period of frequent heartbeats that follows a request from the peer.
 	activeUntil time.Duration
 

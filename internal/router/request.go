@@ -56,7 +56,7 @@ type request struct {
 	// number identifies the request while it is outstanding on a link.
 	number       requestNumber
 	handoverTime time.Duration // to its latest route
-	wasThrottled bool          // it has taken a credit
+	wasThrottled bool          // it has taken a credit, or waited for the budget of a link
 
 	flow *flow // nil once the request has left its flow
 	next *request

@@ -154,7 +154,13 @@ func (r *Router) flushMessages(ctx context.Context) {
 			nextFlushTime = time.Now().Add(r.flushInterval - fiber.PollInterval/2)
 		}
 		for _, link := range links {
-			for hasMore := true; hasMore; {
+			hasMore := true
+			if len(link.waitingFlows) > 0 {
+				r.unlockCore()
+				capacity := r.transport.MeasureCapacity(link.peer)
+				hasMore = r.lockCore().resumeFlows(link, capacity)
+			}
+			for hasMore {
 				r.core.buildMessage(link, &message)
 				isRemote := link.isRemote
 				r.unlockCore()

@@ -12,6 +12,7 @@ import (
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/transport"
 	"github.com/vurelia/onetrip/internal/transport/transporttest"
 )
 
@@ -72,6 +73,8 @@ type simulatedNode struct {
 	dialRequests                  []config.NodeID
 	// shouldRefuse, if set, selects the operations that get ReplyOverloaded at once.
 	shouldRefuse func() bool
+	// measureCapacity, if set, is called by each flush of a link that has waiting flows.
+	measureCapacity func() transport.Capacity
 }
 
 func (n *simulatedNode) IsServing() bool { return n.isServing }
@@ -100,6 +103,8 @@ type simulation struct {
 	connection *Connection
 	// timeout, if not zero, is the time from the submission of each operation to its deadline.
 	timeout time.Duration
+	// payloadDigitCount is the least length of the number in each payload.
+	payloadDigitCount int
 	// If isOnDemand, the links inside a site behave as those of a large one.
 	isOnDemand    bool
 	messageCounts [nodeCount][nodeCount]int // by sender and receiver
@@ -168,7 +173,7 @@ func (s *simulation) changeConnections(node *simulatedNode, isConnected bool) {
 
 // submitOperation submits at node 0 or 1, whose Session.Origin changes with each restart.
 func (s *simulation) submitOperation(node *simulatedNode, session uint64, kind command.Kind, key order.KeyHash) *call {
-	payload := fmt.Sprintf("+%d\r\n", len(s.calls))
+	payload := fmt.Sprintf("+%0*d\r\n", s.payloadDigitCount, len(s.calls))
 	submitted := &call{
 		operation:  command.Operation{Kind: kind, Slot: testSlot, Keys: []order.KeyHash{key}, Payload: []byte(payload)},
 		submitTime: s.now,
@@ -231,7 +236,11 @@ func (s *simulation) stepNode(node *simulatedNode) {
 	c.submissions, c.completions = nil, nil
 	for _, l := range c.takeDirtyLinks(nil) {
 		outbound := &s.nodes[l.peer].inbound[node.id]
-		for hasMore := true; hasMore; {
+		hasMore := true
+		if len(l.waitingFlows) > 0 && node.measureCapacity != nil {
+			hasMore = c.resumeFlows(l, node.measureCapacity())
+		}
+		for hasMore {
 			var message outgoingMessage
 			c.buildMessage(l, &message)
 			wasSent := s.nodes[l.peer].core != nil && !outbound.isFull
