@@ -9,3 +9,6 @@ The queue is now longer by what slow start withholds. Operations in flight and w
 The cost is that up to 22,528 operations wait, where the manual said 16,384. Starting them instead would bring back the unknown outcomes on starved processors.
 
 `partition.TestAdmissionRefusesOperationsBeyondItsQueue` has its released bound again, and shows it.
+
+The promised 16,384 is thus exceeded, and `partition.TestBurstOnAnIdlePartitionKeepsTheNominalQueueLength` is expected to fail.
+Each of those 6,144 operations must start, wait or be refused, and waiting is the only choice that gives no client an error.

@@ -31,6 +31,18 @@ func TestSuddenOverloadOfSlowProcessorsAdmitsNoWriteThatTimesOut(t *testing.T) {
 	})
 }
 
+// The operations that slowStart withholds wait too.
+func TestBurstOnAnIdlePartitionKeepsTheNominalQueueLength(t *testing.T) {
+	var d admissionDriver
+	d.runSteps(time.Millisecond, 0, baselineLimit+maxWaitingCount)
+	knownissue.ExpectFailure(t, func() error {
+		if d.queue.waitingCount > maxWaitingCount {
+			return fmt.Errorf("%d operations wait; expected at most %d", d.queue.waitingCount, maxWaitingCount)
+		}
+		return nil
+	})
+}
+
 func TestOnlyPromptExecutionsRaiseTheInitialLimit(t *testing.T) {
 	for name, test := range map[string]struct {
 		peerDelay time.Duration
