@@ -2,6 +2,7 @@ package server
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cacheline"
@@ -31,6 +32,9 @@ type pipeline struct {
 	answeredArrivalTime time.Time     // of the last request that was answered without a refusal
 	isInputClosed       bool          // no request will be appended
 	isAborted           bool          // no reply will be sent
+	// multiSlotReads has the multiSlotKeys of every request. hasMultiSlotReads saves the lock while it is nil.
+	multiSlotReads    map[order.KeyHash]*request
+	hasMultiSlotReads atomic.Bool
 }
 
 func newPipeline(budget *memoryBudget) *pipeline {
@@ -92,6 +96,9 @@ func (p *pipeline) appendPending(r *request, operationCount, recordedReplyBytes 
 		p.setBufferedBytesLocked(p.bufferedBytes)
 	} else {
 		r.inFlightBytes += recordedReplyBytes
+	}
+	if r.multiSlotKeys != nil {
+		p.addMultiSlotReadLocked(r)
 	}
 	p.inFlightCount += operationCount + r.extraPartCount
 	p.inFlightBytes += r.inFlightBytes
@@ -181,6 +188,9 @@ func (p *pipeline) completeOperation(r *request, index int, reply []byte) {
 		r.isComplete = r.fanOut.pendingCount == 0
 	}
 	if r.isComplete {
+		if r.multiSlotKeys != nil {
+			p.removeMultiSlotReadLocked(r)
+		}
 		p.inFlightCount -= r.extraPartCount
 		p.inFlightBytes -= r.inFlightBytes
 		p.writeCost -= r.writeCost

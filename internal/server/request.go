@@ -21,20 +21,22 @@ type request struct {
 	deferred      deferredReplies
 	firstKey      order.KeyHash
 	inFlightBytes int
-	// extraPartCount is how many more operations the router may divide the request into.
-	extraPartCount int
-	reservedBytes  int
-	writeCost      int
-	arrivalTime    time.Time
-	sampleStart    time.Time // zero unless the writePacer samples its latency
-	chargedKeys    []order.KeyHash
-	fanOut         *fanOut // nil for at most one operation
+	reservedBytes int
+	writeCost     int
+	arrivalTime   time.Time
+	sampleStart   time.Time // zero unless the writePacer samples its latency
+	chargedKeys   []order.KeyHash
+	fanOut        *fanOut // nil for at most one operation
 
 	// Guarded by pipeline.mutex.
 	next          *request
 	isComplete    bool
 	reply         []byte
 	bufferedBytes int
+	// multiSlotKeys are the keys of an unanswered read of several slots, until a later operation shares one.
+	multiSlotKeys []order.KeyHash
+	// extraPartCount is how many more operations in flight such a read counts as.
+	extraPartCount int
 
 	// done is the Backend's callback. It survives reuse, so that a request allocates no closure.
 	done func(reply []byte)

@@ -41,6 +41,7 @@ func (c *connection) waitForCapacity() bool {
 }
 
 func (c *connection) submitOperation(operation command.Operation) {
+	c.chargeSplitReads(operation.Keys)
 	if !c.waitForCapacity() {
 		c.queueReply(router.ReplyOverloaded.Data)
 		return
@@ -58,6 +59,9 @@ func (c *connection) submitOperation(operation command.Operation) {
 // submitFanOut submits operations as one request, whose reply is their first error or else the
 // result of merge.
 func (c *connection) submitFanOut(operations []command.Operation, merge func(replies [][]byte) []byte) *fanOut {
+	for index := range operations {
+		c.chargeSplitReads(operations[index].Keys)
+	}
 	if !c.waitForCapacity() {
 		refusal, r := &fanOut{replies: [][]byte{router.ReplyOverloaded.Data}}, c.startRequest()
 		r.fanOut = refusal
@@ -89,7 +93,7 @@ func (c *connection) queueOperations(results *fanOut, operations ...command.Oper
 		if !r.isRead {
 			r.writeCost += computeWriteCost(&operation)
 		} else if len(operation.Keys) > 1 && operation.MaySpanSlots() {
-			r.extraPartCount += len(operation.Keys)
+			r.multiSlotKeys = append(r.multiSlotKeys, operation.Keys...)
 		}
 	}
 	recordedBytes := c.server.replySizes.getSize(r.firstKey)
