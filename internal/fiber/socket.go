@@ -24,7 +24,8 @@ type Socket interface {
 	// GetBacklogStart returns when input began to arrive after the kernel last had none, as of the latest Read.
 	// Only the reading fiber may call it.
 	GetBacklogStart() time.Time
-	// Write writes all of buffer, or returns an error.
+	// Write writes all of buffer, or returns an error. A socket with a descriptor on Linux waits for time.Until(deadline)
+	// anew whenever its peer acknowledges data, so only a stalled peer causes a timeout.
 	Write(f *Fiber, buffer []byte, deadline time.Time) error
 	// TryWrite writes as much of buffer as is possible without waiting, and returns that size; 0 after
 	// an error. Any goroutine may call it. The next write must start with the rest of buffer.

@@ -182,10 +182,15 @@ func (s *polledSocket) GetBacklogStart() time.Time {
 }
 
 func (s *polledSocket) Write(f *Fiber, buffer []byte, deadline time.Time) error {
-	for {
+	for stallTimeout := time.Duration(0); ; {
 		size, err := s.transferBytes(unix.SYS_SENDTO, buffer)
 		if err == unix.EAGAIN { //nolint:errorlint // transferBytes does not wrap.
-			err = s.waitUntilWritable(f, deadline)
+			if deadline.IsZero() {
+				err = s.waitUntilWritable(f, deadline)
+			} else {
+				stallTimeout = cmp.Or(stallTimeout, time.Until(deadline))
+				err = s.waitUntilWritableOrStalled(f, stallTimeout)
+			}
 		}
 		if buffer = buffer[size:]; err != nil || len(buffer) == 0 {
 			return err
@@ -222,6 +227,23 @@ func (s *polledSocket) transferBytes(call uintptr, buffer []byte) (int, error) {
 		return 0, errno
 	}
 	return int(size), nil
+}
+
+// waitUntilWritableOrStalled fails once the peer has acknowledged nothing for stallTimeout. It polls for that, since
+// Linux reports a socket as writable only when a third of its buffer is free.
+func (s *polledSocket) waitUntilWritableOrStalled(f *Fiber, stallTimeout time.Duration) error {
+	const pollsPerTimeout = 60
+	for previousBytes, progressTime := CountUndeliveredBytes(s), time.Now(); ; {
+		err := s.waitUntilWritable(f, time.Now().Add(stallTimeout/pollsPerTimeout))
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+		if undeliveredBytes := CountUndeliveredBytes(s); undeliveredBytes < previousBytes {
+			previousBytes, progressTime = undeliveredBytes, time.Now()
+		} else if time.Since(progressTime) >= stallTimeout {
+			return err
+		}
+	}
 }
 
 func (s *polledSocket) waitUntilWritable(f *Fiber, deadline time.Time) error {

@@ -149,6 +149,10 @@ func (s *tlsSocket) TryRead(f *Fiber, buffer []byte) (int, error) {
 func (s *tlsSocket) Write(f *Fiber, buffer []byte, deadline time.Time) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	var stallTimeout time.Duration
+	if len(buffer) > maxEncryptedBytes && !deadline.IsZero() {
+		stallTimeout = time.Until(deadline)
+	}
 	for len(buffer) > 0 {
 		if err := s.encryptPrefix(buffer); err != nil {
 			return err
@@ -156,7 +160,9 @@ func (s *tlsSocket) Write(f *Fiber, buffer []byte, deadline time.Time) error {
 		if err := s.records.socket.Write(f, s.unsent.Bytes(), deadline); err != nil {
 			return err
 		}
-		buffer = buffer[s.releaseUnsent():]
+		if buffer = buffer[s.releaseUnsent():]; stallTimeout > 0 {
+			deadline = time.Now().Add(stallTimeout)
+		}
 	}
 	return nil
 }

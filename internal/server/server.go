@@ -71,7 +71,7 @@ type Options struct {
 	// ReadTimeout is how long a client may send nothing inside a request or a large transaction before it is
 	// disconnected, and how long it may be idle before a new connection can replace it. It defaults to 30 s.
 	ReadTimeout time.Duration
-	// WriteTimeout is how long a client may leave a batch of replies unread, with the socket
+	// WriteTimeout is how long a client may read nothing, with the socket
 	// buffers full, before it is disconnected. It defaults to one minute.
 	WriteTimeout time.Duration
 	// RequestTimeout is the time from a request's arrival to its deadline. It defaults to router.RequestTimeout.
