@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/timer"
 )
 
@@ -16,9 +18,12 @@ const (
 	rosterRetryInterval = time.Second
 )
 
-// sendRoster gives the target to each of its nodes, since one that has yet to join may have started with an earlier file. It
-// returns after one attempt at each, and retries the unavailable ones until stop is called. A step that needs such a node waits for it.
-func (r *Reconfiguration) sendRoster(ctx context.Context) (stop func()) {
+// sendRoster gives removedNodes and the target to each node of the target, since one that has yet to join may have started with
+// an earlier file. It returns after one attempt at each, and retries the unavailable ones until stop is called.
+// A step that needs such a node waits for it.
+func (r *Reconfiguration) sendRoster(ctx context.Context, removedNodes []membership.Node) (stop func()) {
+	roster := r.Target
+	roster.Nodes = slices.Concat(removedNodes, r.Target.Nodes)
 	ctx, cancel := context.WithCancel(ctx)
 	var firstAttempts, senders sync.WaitGroup
 	firstAttempts.Add(len(r.Target.Nodes))
@@ -29,7 +34,7 @@ func (r *Reconfiguration) sendRoster(ctx context.Context) (stop func()) {
 			if err := client.CheckReadiness(ctx); !errors.As(err, new(*responseError)) {
 				return err
 			}
-			return client.callWithTimeout(ctx, http.MethodPost, "/roster", r.Target, nil)
+			return client.callWithTimeout(ctx, http.MethodPost, "/roster", roster, nil)
 		}
 		senders.Go(func() {
 			err := sendRequest()

@@ -43,8 +43,8 @@ func (n *node) receiveRoster(_ context.Context, target membership.Target) (none 
 // pollRoster is pollFounding for the nodes and addresses of v.roster.
 func (n *node) pollRoster(ctx context.Context, v *view, offered membership.FoundingID) error {
 	var ids []config.NodeID
-	for id := range config.NodeID(len(v.cluster.Nodes)) {
-		if listed := v.roster.FindNode(v.cluster.Nodes[id].Name); listed != nil {
+	for _, listed := range v.roster.Nodes {
+		if id, err := v.cluster.FindNode(listed.Name); err == nil {
 			ctx, ids = transport.WithPeerAddress(ctx, id, listed.Addresses.Peer), append(ids, id)
 		}
 	}
