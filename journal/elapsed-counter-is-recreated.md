@@ -39,7 +39,7 @@ A command that names the expired counter removes it, as does the sweep if it has
 
 No rule is right in every such case. Let a hold of 10 s be placed, all sites lose power 1 s later, and return with an open interval whose lower end is past the counter's deadline. The hold's start is known only to within the width of its own interval.
 If the counter's deadline is inside that range of ends, there is a run for each order, with at most f wrong clocks and equal disks and messages. One needs the refund, and the other its omission.
-Keeping the hold until the interval closes would withhold its seats without a bound, and for good where long round trips keep the interval open. It would not decide this case either, since the clock that recorded the start is gone.
+Keeping the hold until the interval closes would withhold its seats without a bound. It would not decide this case either, since the clock that recorded the start is gone.
 
 ## Tests
 

@@ -13,7 +13,7 @@ Five rebooted sites had three clocks 2 h ahead. A hold with an hour left had a `
 ## Fix
 
 Rule T14: a read gets `-NOQUORUM` if that result is uncertain by over 2 s. The process that set a provisional deadline still reports it, if its monotonic clock agrees with both ends of the interval.
-The limit is not the 500 ms of an open interval, because supported round trips of 600 ms keep an interval open. No row depends on the refusal.
+The limit is not the 500 ms of an open interval, because supported round trips of 600 ms make an interval wider. No row depends on the refusal.
 
 A model that tested the fix found that a transaction of a `CHECK` and a `TTL` still replied 0. It writes nothing, so it is now refused too.
 

@@ -149,7 +149,7 @@ func (e *estimator) collectSamples(now reading) []wallHistory {
 func (e *estimator) readInterval(now reading) order.Interval {
 	interval := e.interval.readInterval(now)
 	interval.LegacyDelay = e.legacyDelay
-	if interval.Latest.Sub(interval.Earliest) > agreementWidth {
+	if interval.Latest.Sub(interval.Earliest) > e.interval.getClosedWidth() {
 		interval.Uptime = order.Uptime{Process: uint64(e.boot), Elapsed: now.monotonic}
 	}
 	return interval

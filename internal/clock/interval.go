@@ -10,10 +10,12 @@ import (
 )
 
 const (
-	// agreementWidth is the width up to which an interval counts as closed. It exceeds a wide-area round trip.
+	// agreementWidth is the width up to which an interval always counts as closed.
 	agreementWidth = 500 * time.Millisecond
+	// maxRoundTrip is the longest supported round trip between sites.
+	maxRoundTrip = 600 * time.Millisecond
 	// disagreementTimeout is how long a wider interval is withheld, so that the samples of further sites can close it.
-	// Both constants affect only how late a key expires.
+	// These constants affect only how late a key expires.
 	disagreementTimeout = time.Second
 	// wallStepTolerance is the largest change of the wall clock against the monotonic one that is not taken for a suspend.
 	wallStepTolerance = 20 * time.Millisecond
@@ -40,6 +42,13 @@ type intervalClock struct {
 	isAgreed bool
 	// withheldSince is the last time at which hasLatest was set, or no majority had samples.
 	withheldSince time.Duration
+	// sampleWidth is that of the widest newest sample, which is about the longest round trip.
+	sampleWidth time.Duration
+}
+
+// getClosedWidth returns the width up to which the interval counts as closed. Right clocks alone give it that of a sample.
+func (c *intervalClock) getClosedWidth() time.Duration {
+	return max(agreementWidth, min(c.sampleWidth, maxRoundTrip)*5/4)
 }
 
 // hasStepped reports whether the wall clock has stepped since the last update, or the monotonic clock has stood still.
@@ -85,9 +94,13 @@ func (c *intervalClock) updateInterval(now reading, sites []wallHistory) {
 		bounds: bounds{offset, offset}, measuredHigh: offset, correction: c.holdover.getCorrection(offset),
 	})
 	sites = append(sites, c.ownSamples)
-	previous := c.getBounds(now.monotonic)
+	c.sampleWidth = 0
+	for _, history := range sites {
+		c.sampleWidth = max(c.sampleWidth, history.getNewest().bounds.getWidth())
+	}
+	previous, closedWidth := c.getBounds(now.monotonic), c.getClosedWidth()
 	next, corrected, hasMajority := c.combineSites(sites, now.monotonic)
-	c.isAgreed = hasMajority && next.getWidth() <= agreementWidth
+	c.isAgreed = hasMajority && next.getWidth() <= closedWidth
 	switch {
 	case !hasMajority:
 		next, c.hasLatest = previous, false
@@ -99,8 +112,8 @@ func (c *intervalClock) updateInterval(now reading, sites []wallHistory) {
 		next = next.narrowTo(corrected)
 		next = next.narrowTo(bounds{previous.low, next.high})
 		// After a reset, further sites are awaited, because startBound and the holdovers may be from a wrong majority.
-		isClosed := next.getWidth() <= agreementWidth && now.monotonic-c.resetTime >= disagreementTimeout
-		c.hasLatest = isClosed || c.hasLatest && next.high-previous.high <= agreementWidth || now.monotonic-c.withheldSince >= disagreementTimeout
+		isClosed := next.getWidth() <= closedWidth && now.monotonic-c.resetTime >= disagreementTimeout
+		c.hasLatest = isClosed || c.hasLatest && next.high-previous.high <= closedWidth || now.monotonic-c.withheldSince >= disagreementTimeout
 	}
 	if c.hasLatest || !hasMajority {
 		c.withheldSince = now.monotonic

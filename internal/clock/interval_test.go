@@ -351,3 +351,25 @@ func TestClockThatIsRepairedAfterASuspendIsNotCorrected(t *testing.T) {
 		t.Errorf("the right clock is corrected by %v, and by %v in a probe; expected 0", ownCorrection, sentCorrection)
 	}
 }
+
+func TestIntervalClosesAtTheLongestSupportedRoundTrip(t *testing.T) {
+	s := newSimulation(t)
+	s.getExtra = func(from, to config.NodeID) time.Duration {
+		return (600*time.Millisecond - getBaseRoundTrip(from, to)) / 2
+	}
+	s.isQuiet = true
+	s.startAllNodes()
+	s.runFor(5 * time.Second)
+	for range 50 {
+		s.runFor(100 * time.Millisecond)
+		for id := range config.NodeID(siteCount) {
+			if interval := s.nodes[id].readInterval(s.readClocks(id)); !interval.IsClosed() {
+				t.Fatalf("at %v node %d has an open interval of %v", s.now, id, interval.Latest.Sub(interval.Earliest))
+			}
+		}
+	}
+	s.setWallSkews(largeSkew)
+	s.stopNodes(4, 5, 6)
+	s.runFor(5 * time.Second)
+	s.expectIntervals(650 * time.Millisecond)
+}
