@@ -144,7 +144,7 @@ var expiryMutations = []mutation{
 		" && x.evaluateSettlement()", "",
 		"command.TestOutdatedSettlementDropsNoRefund"},
 	{"rule T6: a logged settlement replays by later rules", "command/execute.go",
-		"x.checksSettlements = hasVersion(payload, stampedPayloadVersion)", "x.checksSettlements = true",
+		"x.hasClockChecks = hasVersion(payload, stampedPayloadVersion)", "x.hasClockChecks = true",
 		"command.TestLoggedSettlementReplaysByItsOwnRules"},
 	{"rule T6: the sweep removes a counter before an unsettled hold", "command/ended_counters.go",
 		"findFirstRow(index, from, to) == nil", "findFirstRow(index, from, to) != nil",

@@ -68,4 +68,13 @@ var tokenMutations = []mutation{
 	{"token table: a file is deleted under a snapshot", "tokentable/drop.go",
 		"s.readerCount.Load() == 0", "true",
 		"machine.TestTokenFilesAreLevelAndNeedFewProposals"},
+	{"token bound: a future bound covers a new token", "command/token.go",
+		" && !x.isBoundAhead(token.deadline)", "",
+		"command.TestTokenLastsItsRetentionAfterClocksThatWereAheadAreRepaired"},
+	{"token bound: a future bound covers a moved token", "command/run_rows.go",
+		"row = x.convertCoveredToken(row)", "",
+		"command.TestMovedTokenLastsItsRetentionUnderAFutureBound"},
+	{"token bound: a logged token moves to another row", "command/token.go",
+		"x.hasClockChecks && ", "",
+		"command.TestLoggedTokenKeepsItsRowUnderAFutureBound"},
 }

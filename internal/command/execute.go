@@ -26,8 +26,8 @@ type executor struct {
 
 	// usesLegacyRules is set by Execute for a payload from the log of release 358d835 or 387382e.
 	usesLegacyRules bool
-	// checksSettlements is set by Execute for a payload whose version has evaluateSettlement.
-	checksSettlements bool
+	// hasClockChecks is set by Execute for a payload whose version has evaluateSettlement and isBoundAhead.
+	hasClockChecks bool
 	// isReading is set by Read, which loads every key into one entry and modifies nothing.
 	isReading bool
 	// hasSeenExpired is set when isReading and a key is past its deadline.
@@ -96,7 +96,7 @@ func Execute(state State, position order.Position, declared []order.KeyHash, pay
 	defer x.returnToPool()
 	x.position, x.declared, x.failure = position, declared, err
 	x.usesLegacyRules, x.reply.isDiscarding = !hasCurrentRules(payload), !needsReply
-	x.checksSettlements = hasVersion(payload, stampedPayloadVersion)
+	x.hasClockChecks = hasVersion(payload, stampedPayloadVersion)
 	switch {
 	case err != nil:
 	case x.program.step != nil:

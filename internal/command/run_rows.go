@@ -59,6 +59,7 @@ func (x *executor) executeWriteRows(i *instruction) (isApplied bool) {
 	x.commitEntries()
 	for row := range i.iterateRows(false) {
 		if mode == RowModeCopy || !x.isBehindHorizon(row) {
+			row = x.convertCoveredToken(row)
 			x.deleteOtherTokenRow(row)
 			x.writeTokenRow(row)
 		}
@@ -82,6 +83,21 @@ func (x *executor) isBehindHorizon(row Row) bool {
 	codeHorizon(codec.NewDecoder(row.Value), &written)
 	stored, isStored := x.getHorizon(row.StorageKey)
 	return isStored && stored > written
+}
+
+// convertCoveredToken returns row unchanged, unless it is an unexpired token that needs a row of kind rowToken by isBoundAhead.
+func (x *executor) convertCoveredToken(row Row) Row {
+	if row.StorageKey[0] != RowCompactToken || len(row.Value) == 0 {
+		return row
+	}
+	var token tokenRecord
+	if codeTokenRecord(codec.NewDecoder(row.Value), &token); token.deadline < x.now.earliest || !x.isBoundAhead(token.deadline) {
+		return row
+	}
+	token.reply = unpackReply(token.reply)
+	encoder := codec.NewEncoder(nil)
+	codeTokenRecord(encoder, &token)
+	return Row{StorageKey: convertToTokenKey(row.StorageKey), Value: encoder.GetBytes()}
 }
 
 // deleteOtherTokenRow deletes the record that row replaces, if that is in a row of the other kind.

@@ -11,7 +11,7 @@ import (
 // rules of execution, so that a log replays to the rows that other replicas already have from it.
 const (
 	stampedPayloadVersion = 7
-	// uncheckedPayloadVersion executes without evaluateSettlement.
+	// uncheckedPayloadVersion executes without evaluateSettlement and isBoundAhead.
 	uncheckedPayloadVersion = 6
 	// unwitnessedPayloadVersion executes like uncheckedPayloadVersion, but may have committed without the witnesses of rule T13.
 	unwitnessedPayloadVersion = 5

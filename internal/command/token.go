@@ -147,7 +147,7 @@ func (x *executor) storeToken(token tokenRecord) {
 	if token.isCommitted {
 		token.fingerprint = token.computeFingerprint(x.program)
 	}
-	isCompact := x.program.isStamped && !isInternalToken(x.program.tokenKey)
+	isCompact := x.program.isStamped && !isInternalToken(x.program.tokenKey) && !x.isBoundAhead(token.deadline)
 	if x.encoded = x.encoded[:0]; isCompact {
 		x.encoded = appendPackedReply(x.encoded, token.reply)
 		token.reply = x.encoded
@@ -160,6 +160,12 @@ func (x *executor) storeToken(token tokenRecord) {
 	}
 	x.state.Set(x.program.tokenKey, x.encoded[start:])
 	x.moveExpiryRow(x.program.tokenKey, 0, token.deadline)
+}
+
+// isBoundAhead reports whether the bound has passed the deadline of a new token, as after most wall clocks were ahead.
+// A bound never falls, so that token needs a row of kind rowToken, which no bound covers.
+func (x *executor) isBoundAhead(deadline milliseconds) bool {
+	return x.hasClockChecks && int64(deadline) < x.getTokenBound().Deadline
 }
 
 // executeWithToken runs ONCE, RESOLVE, or a transaction with TOKEN. The token takes precedence over

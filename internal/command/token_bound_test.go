@@ -10,6 +10,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
@@ -199,4 +200,49 @@ func TestResolveGivesOneReplyWithAndWithoutTheExpiredRecord(t *testing.T) {
 	if discardedCount != 1 {
 		t.Fatalf("%d records were discarded within 40 s, expected 1", discardedCount)
 	}
+}
+
+// newRepairedDatabase returns a database whose bound was raised while the clocks were a day ahead.
+func newRepairedDatabase(t *testing.T) *database {
+	database := newDatabase(t)
+	database.runScript("advance 22h \n ONCE during INCR other \n advance 2h \n sweep \n advance 2s \n sweep \n advance -24h")
+	return database
+}
+
+func TestTokenLastsItsRetentionAfterClocksThatWereAheadAreRepaired(t *testing.T) {
+	for _, delay := range []string{"0s", "22h30m", "23h30m"} {
+		database := newRepairedDatabase(t)
+		database.runScript("advance " + delay + "\n ONCE t INCR a => :1 \n advance 59m \n sweep \n advance 2s \n sweep")
+		discardDroppedTokens(database.state)
+		database.runScript("ONCE t INCR a => :1 \n RESOLVE a t 3550 => *2 committed :1 \n advance 1m \n sweep \n ONCE t INCR a => :2")
+	}
+}
+
+func TestMovedTokenLastsItsRetentionUnderAFutureBound(t *testing.T) {
+	source, target := newDatabase(t), newRepairedDatabase(t)
+	const transaction = "MULTI TOKEN a t; SET {a}b 1; INCR a"
+	source.runScript(transaction + " => *3 +OK +OK :1")
+	target.writeRows(source.collectRows(), command.RowOptions{}, ":0")
+	target.runScript("advance 59m \n sweep \n" + transaction + " => *3 +OK +OK :1 \n advance 1m \n sweep \n" + transaction + " => *3 +OK +OK :2")
+}
+
+func TestLoggedTokenKeepsItsRowUnderAFutureBound(t *testing.T) {
+	for _, version := range []byte{3, 5, 6} {
+		database, operation := newRepairedDatabase(t), compileLine(t, "ONCE t INCR a")
+		payload, _ := command.StampPayload(database.getInterval(), operation.Payload)
+		payload[0] = version << 4
+		if command.Execute(database.state, order.Position{Epoch: 100}, operation.Keys, payload, false); command.HasLegacyTokens(database.state) {
+			t.Errorf("a payload of version %d stored another row than at a replica that executed it before the upgrade", version)
+		}
+	}
+}
+
+func TestResolveAbortsANewTokenAfterClocksThatWereAheadAreRepaired(t *testing.T) {
+	reply := newRepairedDatabase(t).runLine("RESOLVE a t 1")
+	knownissue.ExpectFailure(t, func() error {
+		if reply != "*1 aborted" {
+			return fmt.Errorf("RESOLVE replied %q; expected aborted", reply)
+		}
+		return nil
+	})
 }

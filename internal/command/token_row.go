@@ -9,8 +9,9 @@ import (
 	"github.com/vurelia/onetrip/internal/order"
 )
 
-// A payload names a token by its storage key of kind rowToken. Internal tokens, and those that release 358d835
-// logged or stored, have their records there. Any other has its record at the key from appendCompactTokenKey.
+// A payload names a token by its storage key of kind rowToken. Internal tokens, those that release 358d835 logged or
+// stored, and those for which isBoundAhead held have their records there. Any other has its record at the key from
+// appendCompactTokenKey.
 
 // IsLegacyToken reports whether storageKey is that of a client's token in release 358d835.
 func IsLegacyToken[Key string | []byte](storageKey Key) bool {
