@@ -35,3 +35,4 @@ On real processes with round trips of 420 ms, a switch from `leader` gave `-UNKN
 A leader's failure takes about five round trips without any switch, so from about 500 ms it still exceeds the request timeout.
 
 Tests: `TestFailureDuringSwitchSealsBothEpochsTogether` and `TestEarlierEpochJoinsTheSealOfAPlannedOne`.
+The new rule also covers the case of `TestEpochOfRestartedVoterIsSealedEarly`, so the mutation of the short timeout after a restart survived it. `TestStalledEpochOfRestartedVotersIsSealedEarly` catches that one now.

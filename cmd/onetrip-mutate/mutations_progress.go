@@ -7,7 +7,7 @@ var progressMutations = []mutation{
 		"nodesim.TestCrashOnLongDelaysFailsNoCommandElsewhere"},
 	{"progress: a restarted voter shortens no stall timeout", "replica/recovery.go",
 		" && r.hasRestartedVoter(oldest)", " && false",
-		"sim.TestEpochOfRestartedVoterIsSealedEarly"},
+		"sim.TestStalledEpochOfRestartedVotersIsSealedEarly"},
 	{"progress: a proposal far ahead of the clock causes no seal", "replica/recovery.go",
 		" || r.hasFutureProposal(e)", "",
 		"sim.TestClockCorrectionAfterTimeoutUnblocksKey"},

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/knowledge"
 	"github.com/vurelia/onetrip/internal/synthesis"
 )
 
@@ -23,5 +24,23 @@ func TestEpochOfRestartedVoterIsSealedEarly(t *testing.T) {
 		if operation.Latency > latencyLimit {
 			t.Fatalf("%v takes %v; expected at most %v", operation, operation.Latency, latencyLimit)
 		}
+	}
+}
+
+// The other voters could commit in that epoch, so only its stall shows that it needs a seal.
+func TestStalledEpochOfRestartedVotersIsSealedEarly(t *testing.T) {
+	t.Parallel()
+	const latencyLimit = 600 * time.Millisecond
+	s, restarted := script{startRing(t, synthesis.AdvanceClose), t}, knowledge.NewSiteSet(4, 5, 6)
+	var operations []*Operation
+	for _, uptime := range []time.Duration{400 * time.Millisecond, time.Second} {
+		for site := range restarted.All() {
+			s.nodes[site].Crash(false)
+			s.nodes[site].Start()
+		}
+		operations = append(operations, s.runLoad(s.GetSites()&^restarted, uptime)...)
+	}
+	if _, highest := getLatencies(t, s.Cluster, operations); highest > latencyLimit {
+		t.Errorf("the slowest operation takes %v; expected at most %v", highest, latencyLimit)
 	}
 }
