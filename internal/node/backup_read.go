@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/machine"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/rowstream"
 	"github.com/vurelia/onetrip/internal/slotmap"
@@ -57,12 +59,19 @@ func (s *dataServer) useCurrentSnapshot(ctx context.Context, id placement.Partit
 	if !isSalvage {
 		return local.UseOwnedSnapshot(ctx, use)
 	}
+	err := local.CheckRestore(ctx)
+	isRestoring := errors.Is(err, partition.ErrRestoring)
+	if err != nil && !isRestoring {
+		return err
+	}
 	return local.UseSnapshot(ctx, order.Position{}, func(snapshot *machine.Snapshot) error {
 		configuration := local.GetStatus().Configuration
 		if snapshot.GetCheckpoint().Position == (order.Position{}) || configuration == nil {
 			return errNoData
+		} else if isRestoring { // The latest configuration may be ahead of the rows.
+			return use(snapshot, nil)
 		}
-		return use(snapshot, command.SelectCompleteSlots(snapshot, configuration.Ownership))
+		return use(snapshot, selectSalvagedSlots(snapshot, configuration.Ownership))
 	})
 }
 

@@ -5,7 +5,10 @@ import (
 	"fmt"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/machine"
 	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 // FindSurvivors implements admin.DataServer.
@@ -32,4 +35,12 @@ func (s *dataServer) findSurvivor(ctx context.Context, id placement.PartitionID)
 		}
 	}
 	return best
+}
+
+// selectSalvagedSlots returns none during a restore, since any slot may have only a part of its rows.
+func selectSalvagedSlots(snapshot *machine.Snapshot, ownership *slotmap.Ownership) slotmap.Table {
+	if ownership.RestorePhase.IsRestoring() {
+		return nil
+	}
+	return command.SelectCompleteSlots(snapshot, ownership)
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/codec"
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/diskfile"
 	"github.com/vurelia/onetrip/internal/machine"
 	"github.com/vurelia/onetrip/internal/order"
@@ -112,5 +111,5 @@ func (n *node) openStoppedStore(id placement.PartitionID) (*stoppedSnapshot, err
 		return nil, err
 	}
 	snapshot := <-snapshots
-	return &stoppedSnapshot{Snapshot: snapshot, slots: command.SelectCompleteSlots(snapshot, &ownership)}, nil
+	return &stoppedSnapshot{Snapshot: snapshot, slots: selectSalvagedSlots(snapshot, &ownership)}, nil
 }

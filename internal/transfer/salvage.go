@@ -82,6 +82,8 @@ func planSalvage(ctx context.Context, c *cluster) (s *salvage, keyCount int64, _
 		state := fmt.Sprintf("%s is complete up to %s", survivor.Node, time.Unix(0, int64(survivor.Position.Timestamp)).UTC().Format(time.RFC3339Nano))
 		if survivor.Node == "" {
 			state = "no reachable replica has data"
+		} else if len(survivor.Slots) == 0 {
+			state = survivor.Node + " has no complete slot, as during an unfinished restore"
 		} else if survivor.Position.Timestamp == order.MaxTimestamp {
 			state = fmt.Sprintf("%s is complete up to the end of epoch %d", survivor.Node, survivor.Position.Epoch)
 		}

@@ -27,3 +27,20 @@ func TestSalvageFollowsSlotsThatMoveAfterItsPlan(t *testing.T) {
 		t.Fatalf("the salvage has %d keys; expected %d", manifest.KeyCount, keyCount)
 	}
 }
+
+func TestSalvageTakesNoSlotOfUnfinishedRestore(t *testing.T) {
+	c := startCluster(t, 1)
+	directory := c.createOrderBackup()
+	c.cancelBefore(recordedRequest.isChunk, bindRestore(directory))
+	waitUntil(t, func() error { // The survivor then knows of the restore.
+		_, err := c.getOptions(0).Client.CountKeys(t.Context())
+		return err
+	})
+	c.ApplyFault("kill", "site1", "site2")
+	_, err := SalvageBackup(t.Context(), c.getOptions(0), t.TempDir(), "")
+	testutil.RequireError(t, err, "--fill-from")
+	manifest, err := SalvageBackup(t.Context(), c.getOptions(0), t.TempDir(), directory)
+	if testutil.RequireNoError(t, err); manifest.KeyCount != 1 {
+		t.Fatalf("the salvage has %d keys; expected the 1 of the backup", manifest.KeyCount)
+	}
+}
