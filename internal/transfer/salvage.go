@@ -80,11 +80,12 @@ func planSalvage(ctx context.Context, c *cluster) (s *salvage, keyCount int64, _
 	for _, survivor := range survivors {
 		s.replicas[survivor.Partition], keyCount = survivor.ReplicaName, keyCount+survivor.KeyCount
 		state := fmt.Sprintf("%s is complete up to %s", survivor.Node, time.Unix(0, int64(survivor.Position.Timestamp)).UTC().Format(time.RFC3339Nano))
-		if survivor.Node == "" {
+		switch {
+		case survivor.Node == "":
 			state = "no reachable replica has data"
-		} else if len(survivor.Slots) == 0 {
+		case len(survivor.Slots) == 0:
 			state = survivor.Node + " has no complete slot, as during an unfinished restore"
-		} else if survivor.Position.Timestamp == order.MaxTimestamp {
+		case survivor.Position.Timestamp == order.MaxTimestamp:
 			state = fmt.Sprintf("%s is complete up to the end of epoch %d", survivor.Node, survivor.Position.Epoch)
 		}
 		fmt.Fprintf(c.Progress, "partition %d: %s\n", survivor.Partition, state)
