@@ -39,7 +39,7 @@ const maxRetriedKeys, maxRetriedCounters = 1024, 128
 // can execute just before another, and replace the counters that the other has declared. The zero value is ready for use.
 type RetriedRefunds struct{ counters PendingRefunds }
 
-// AddPayload records a payload for which Execute has returned undeclared keys.
+// AddPayload records a payload for which Execute has returned undeclared keys, or that was voided with its predecessor.
 func (r *RetriedRefunds) AddPayload(payload []byte) {
 	if r.counters == nil || len(r.counters) >= maxRetriedKeys {
 		r.counters = PendingRefunds{}
@@ -63,6 +63,21 @@ func (r *RetriedRefunds) FindCounters(payload []byte) (counters []order.KeyHash)
 			counters = append(counters, r.counters[order.HashKey(key)]...)
 		}
 	})
+	return sortDistinct(counters)
+}
+
+// FindImmediateCounters is FindCounters for only the keys to which payload gives a past deadline.
+func (r *RetriedRefunds) FindImmediateCounters(now order.Timestamp, payload []byte) (counters []order.KeyHash) {
+	if len(r.counters) == 0 {
+		return nil
+	}
+	x, err := acquireExecutor(nil, order.NewInstant(now.Add(refundLookahead)), payload)
+	defer x.returnToPool()
+	for index := 0; err == nil && index < len(x.program.instructions) && len(counters) < maxDueRefunds; index++ {
+		if i := &x.program.instructions[index]; i.refundsImmediately(x.now) {
+			counters = append(counters, r.counters[order.HashKey(i.words[0])]...)
+		}
+	}
 	return sortDistinct(counters)
 }
 

@@ -103,6 +103,7 @@ type Partition struct {
 	backgroundReads backgroundReads
 	freeOperations  []*startedOperation
 	retriedRefunds  command.RetriedRefunds
+	voidedRefunds   command.RetriedRefunds
 
 	planner  plannerState
 	observer observer
@@ -137,6 +138,7 @@ func New(options Options, checkpoint machine.Checkpoint, records []replica.Recor
 		ReadMonotonic:   func() time.Duration { return time.Since(p.start) },
 
 		ObserveUndeclared: p.retriedRefunds.AddPayload,
+		ObserveVoided:     p.voidedRefunds.AddPayload,
 	}, p.readClock(), replica.Checkpoint(checkpoint), records)
 	if err != nil {
 		return nil, fmt.Errorf("partition %d: %w", options.ID, err)

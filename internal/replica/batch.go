@@ -14,6 +14,9 @@ func (r *Replica) addTask(p *proposal) {
 	for _, predecessor := range p.predecessors {
 		if !r.hasTakenEffect(predecessor) {
 			r.counters.VoidedSuccessors++
+			if r.observeVoided != nil && !p.isRead {
+				r.observeVoided(p.payload)
+			}
 			r.resolveProposal(p, stateNoEffect)
 			return
 		}

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
+	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/order"
 )
 
@@ -62,4 +64,41 @@ func TestEverySiteObservesAPayloadThatLackedKeys(t *testing.T) {
 	if b.requireValue("x"); observed != "xxx" {
 		t.Errorf("the sites observed %q; expected the first attempt once each", observed)
 	}
+}
+
+// runPipelineWithUnseenCounters executes one write for each byte of payloads, in one session. No preview finds their counters.
+func runPipelineWithUnseenCounters(t *testing.T, payloads string, observeVoided func([]byte)) (maxAttemptCount int) {
+	a, b, c := startNodes(t, buildTestPlan(false))
+	for _, n := range []*testNode{a, b, c} {
+		n.executor.machine, n.observeVoided = refundingMachine{n.executor.machine}, observeVoided
+	}
+	for _, payload := range []byte(payloads) {
+		a.Submit(a.getClock(), Request{
+			Session: SessionID{Connection: 1}, Keys: []order.KeyHash{1}, Payload: []byte{payload},
+			Done: func(result Result) { maxAttemptCount = max(maxAttemptCount, result.AttemptCount) },
+		})
+	}
+	for range 8 * len(payloads) {
+		passCloseDeadline(a, b, c)
+	}
+	b.requireValue(payloads)
+	return maxAttemptCount
+}
+
+func TestEverySiteObservesAVoidedWrite(t *testing.T) {
+	observed := ""
+	if runPipelineWithUnseenCounters(t, "xy", func(payload []byte) { observed += string(payload) }); observed != "yyy" {
+		t.Errorf("the sites observed %q; expected the voided attempt once each", observed)
+	}
+}
+
+// The counter of a hold that is still on its way from another site is such an unseen one.
+func TestUnseenCountersCostAPipelineOneRetry(t *testing.T) {
+	attemptCount := runPipelineWithUnseenCounters(t, "xyz", nil)
+	knownissue.ExpectFailure(t, func() error {
+		if attemptCount > 2 {
+			return fmt.Errorf("a write of the pipeline took %d attempts, expected at most 2", attemptCount)
+		}
+		return nil
+	})
 }

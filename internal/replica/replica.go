@@ -25,6 +25,7 @@ type Replica struct {
 	format          format
 
 	observeUndeclared func([]byte)
+	observeVoided     func([]byte)
 
 	now Clock
 
@@ -85,6 +86,7 @@ func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*
 		isClientCommand:   options.IsClientCommand,
 		findHiddenKeys:    options.FindHiddenKeys,
 		observeUndeclared: options.ObserveUndeclared,
+		observeVoided:     options.ObserveVoided,
 		format:            format{siteCount: options.SiteCount},
 		now:               now,
 		identity:          identity{member: member},
