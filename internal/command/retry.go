@@ -39,7 +39,7 @@ const maxRetriedKeys, maxRetriedCounters = 1024, 128
 // can execute just before another, and replace the counters that the other has declared. The zero value is ready for use.
 type RetriedRefunds struct{ counters PendingRefunds }
 
-// AddPayload records a payload for which Execute has returned undeclared keys, or that was voided with its predecessor.
+// AddPayload records a payload for which Execute has returned undeclared keys, or another that may precede a retry.
 func (r *RetriedRefunds) AddPayload(payload []byte) {
 	if r.counters == nil || len(r.counters) >= maxRetriedKeys {
 		r.counters = PendingRefunds{}

@@ -19,7 +19,7 @@ func TestRetryDeclaresTheCountersOfOtherRetries(t *testing.T) {
 
 func TestOnlyAnImmediateExpiryDeclaresTheCountersOfVoidedWrites(t *testing.T) {
 	p := newReplicas(t, disktest.New(1), disktest.New(2), disktest.New(3))[0]
-	p.voidedRefunds.AddPayload(compileOperation(t, "ONEXPIRE", "{s}seat", "{s}quota", "1").Payload)
+	p.concurrentRefunds.AddPayload(compileOperation(t, "ONEXPIRE", "{s}seat", "{s}quota", "1").Payload)
 	for seconds, expected := range map[string][]order.KeyHash{"0": {order.HashKey([]byte("{s}quota"))}, "600": nil} {
 		if actual := p.findHiddenKeys([][]byte{compileOperation(t, "EXPIRE", "{s}seat", seconds).Payload})[0]; !slices.Equal(actual, expected) {
 			t.Errorf("the retry of EXPIRE %s declares %v; expected %v", seconds, actual, expected)

@@ -83,27 +83,27 @@ type Partition struct {
 	isDraining atomic.Bool
 
 	// Owned by the loop.
-	replica         *replica.Replica
-	now             replica.Clock  // of the current step
-	interval        order.Interval // of the current step
-	syncingOffset   wal.Offset
-	releaseBelow    wal.Offset
-	isSyncing       bool
-	hasOnlyFlushed  bool // in the last step
-	shouldSweep     bool // as last reported to the sweeper
-	isStandingBy    bool
-	drainEnd        time.Duration
-	failedSources   knowledge.SiteSet  // of snapshots
-	cancelFetch     context.CancelFunc // nil unless a snapshot transfer is running
-	impairments     impairments
-	admission       admission
-	executor        executor
-	group           operationGroup
-	overlap         overlapState
-	backgroundReads backgroundReads
-	freeOperations  []*startedOperation
-	retriedRefunds  command.RetriedRefunds
-	voidedRefunds   command.RetriedRefunds
+	replica           *replica.Replica
+	now               replica.Clock  // of the current step
+	interval          order.Interval // of the current step
+	syncingOffset     wal.Offset
+	releaseBelow      wal.Offset
+	isSyncing         bool
+	hasOnlyFlushed    bool // in the last step
+	shouldSweep       bool // as last reported to the sweeper
+	isStandingBy      bool
+	drainEnd          time.Duration
+	failedSources     knowledge.SiteSet  // of snapshots
+	cancelFetch       context.CancelFunc // nil unless a snapshot transfer is running
+	impairments       impairments
+	admission         admission
+	executor          executor
+	group             operationGroup
+	overlap           overlapState
+	backgroundReads   backgroundReads
+	freeOperations    []*startedOperation
+	retriedRefunds    command.RetriedRefunds
+	concurrentRefunds command.RetriedRefunds
 
 	planner  plannerState
 	observer observer
@@ -138,7 +138,7 @@ func New(options Options, checkpoint machine.Checkpoint, records []replica.Recor
 		ReadMonotonic:   func() time.Duration { return time.Since(p.start) },
 
 		ObserveUndeclared: p.retriedRefunds.AddPayload,
-		ObserveVoided:     p.voidedRefunds.AddPayload,
+		ObserveConcurrent: p.concurrentRefunds.AddPayload,
 	}, p.readClock(), replica.Checkpoint(checkpoint), records)
 	if err != nil {
 		return nil, fmt.Errorf("partition %d: %w", options.ID, err)

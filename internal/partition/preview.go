@@ -48,7 +48,7 @@ func (p *Partition) findHiddenKeys(payloads [][]byte) [][]order.KeyHash {
 	hiddenKeys, pending, now := make([][]order.KeyHash, len(payloads)), command.PendingRefunds{}, p.interval.Earliest
 	for index, payload := range payloads {
 		hiddenKeys[index] = slices.Concat(p.getPreviewer().PreviewWrite(now, payload).HiddenKeys, pending.AddPayload(now, payload),
-			p.retriedRefunds.FindCounters(payload), p.voidedRefunds.FindImmediateCounters(now, payload))
+			p.retriedRefunds.FindCounters(payload), p.concurrentRefunds.FindImmediateCounters(now, payload))
 	}
 	return hiddenKeys
 }

@@ -123,8 +123,8 @@ type Options struct {
 	FindHiddenKeys func(payloads [][]byte) [][]order.KeyHash
 	// ObserveUndeclared receives, on the loop, each payload of any site that lacked keys, and so may be proposed again. It may be nil.
 	ObserveUndeclared func(payload []byte)
-	// ObserveVoided is the same for each write that rule 8 voids.
-	ObserveVoided func(payload []byte)
+	// ObserveConcurrent is the same for other writes that may precede a retry: voided ones (rule 8), and those queued on its keys.
+	ObserveConcurrent func(payload []byte)
 	// ReadMonotonic returns Clock.Monotonic during a step, which then pauses long work; see IsPaused. It may be nil.
 	ReadMonotonic func() time.Duration
 	// StartBatch may be nil. If it returns true, the driver calls RunBatch on any thread, and then NotifyExecuted. Until then it

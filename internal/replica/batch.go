@@ -14,8 +14,8 @@ func (r *Replica) addTask(p *proposal) {
 	for _, predecessor := range p.predecessors {
 		if !r.hasTakenEffect(predecessor) {
 			r.counters.VoidedSuccessors++
-			if r.observeVoided != nil && !p.isRead {
-				r.observeVoided(p.payload)
+			if r.observeConcurrent != nil && !p.isRead {
+				r.observeConcurrent(p.payload)
 			}
 			r.resolveProposal(p, stateNoEffect)
 			return

@@ -67,10 +67,10 @@ func TestEverySiteObservesAPayloadThatLackedKeys(t *testing.T) {
 }
 
 // runPipelineWithUnseenCounters executes one write for each byte of payloads, in one session. No preview finds their counters.
-func runPipelineWithUnseenCounters(t *testing.T, payloads string, observeVoided func([]byte)) (maxAttemptCount int) {
+func runPipelineWithUnseenCounters(t *testing.T, payloads string, observeConcurrent func([]byte)) (maxAttemptCount int) {
 	a, b, c := startNodes(t, buildTestPlan(false))
 	for _, n := range []*testNode{a, b, c} {
-		n.executor.machine, n.observeVoided = refundingMachine{n.executor.machine}, observeVoided
+		n.executor.machine, n.observeConcurrent = refundingMachine{n.executor.machine}, observeConcurrent
 	}
 	for _, payload := range []byte(payloads) {
 		a.Submit(a.getClock(), Request{
@@ -89,6 +89,23 @@ func TestEverySiteObservesAVoidedWrite(t *testing.T) {
 	observed := ""
 	if runPipelineWithUnseenCounters(t, "xy", func(payload []byte) { observed += string(payload) }); observed != "yyy" {
 		t.Errorf("the sites observed %q; expected the voided attempt once each", observed)
+	}
+}
+
+func TestRetryObservesThePendingWritesOnItsKeysOnce(t *testing.T) {
+	a, _, _ := startNodes(t, buildTestPlan(false))
+	observed := ""
+	a.observeConcurrent = func(payload []byte) { observed += string(payload) }
+	a.findHiddenKeys = func([][]byte) [][]order.KeyHash { return nil }
+	a.submitRequest("x")
+	a.submitRequest("y")
+	a.sendTo()
+	a.submitRequest("z")
+	for range 2 {
+		a.requests.unassigned[0].needsHiddenKeys = true
+		if a.declareHiddenKeys(); observed != "xy" {
+			t.Errorf("the retry observed %q; expected xy", observed)
+		}
 	}
 }
 

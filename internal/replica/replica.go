@@ -25,7 +25,7 @@ type Replica struct {
 	format          format
 
 	observeUndeclared func([]byte)
-	observeVoided     func([]byte)
+	observeConcurrent func([]byte)
 
 	now Clock
 
@@ -86,7 +86,7 @@ func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*
 		isClientCommand:   options.IsClientCommand,
 		findHiddenKeys:    options.FindHiddenKeys,
 		observeUndeclared: options.ObserveUndeclared,
-		observeVoided:     options.ObserveVoided,
+		observeConcurrent: options.ObserveConcurrent,
 		format:            format{siteCount: options.SiteCount},
 		now:               now,
 		identity:          identity{member: member},

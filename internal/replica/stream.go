@@ -81,6 +81,7 @@ type proposal struct {
 	needsStampWitnesses bool // see Stamper
 	hasTimelyStamp      bool // this replica's clock had not passed its stamp when it arrived (rule T9)
 	isEnqueued          bool // it is in scheduler.keys, with arrivalNumber
+	isObserved          bool // see observePendingWrites
 	arrivalNumber       arrivalNumber
 	blockedCount        int32    // of its queues that it does not lead
 	request             *request // set at the client's site while this is the request's attempt
