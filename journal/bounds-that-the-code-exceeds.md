@@ -13,6 +13,17 @@ It states the promises again. The cases in the table are open.
 The sweep's window and its scans were made four times as large. On three nodes with round trips of 60 ms that shared four cores, 200,000 holds with two refunds each then took
 1.24 and 1.47 s, against 2.04 and 2.20 s. The slowest other write took 130 and 160 ms, against 70 and 100 ms. That still misses the second, and any window only moves the count that does, so it was not kept.
 
+## Counts while the sweep lags
+
+100,000 holds with two refunds each expired at one instant, on seven nodes that shared four cores. The sweep took over 2 s. Meanwhile and for 10 s more, clients at all sites made about 4,200 checks, and none failed:
+
+- `MGET` and `MULTI` showed counters that matched their seats, also when they named a counter first.
+- The two counters of a show had a constant sum, in `STALEGET` too.
+- A seat that one site had shown free was refunded at the next, and no counter went back.
+- A transaction that took a freed seat left both counters balanced.
+
+A read of a counter alone still includes the holds that are not removed yet, as the manual says.
+
 ## Cases that break no promise
 
 - `EXEC` gets `-EXECABORT` after a `WATCH` that was refused for the user's role or for lack of memory. The manual promises that reply.

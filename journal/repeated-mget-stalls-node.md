@@ -21,7 +21,8 @@ Not splitting behind an equal read leaves the same problem for overlapping ones.
 
 ## Cost
 
-A connection reads about 8,192 keys of several slots in each round trip, as it does with `GET`. Reads of one slot are unaffected.
+A connection reads about 8,192 keys of several slots in each round trip, as it does with `GET`. Reads of one slot are unaffected,
+and [later](disjoint-reads-fall-behind.md) so were those whose keys no later command shares.
 
 ## Test
 

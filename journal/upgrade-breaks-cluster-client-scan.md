@@ -1,0 +1,12 @@
+# After an upgrade, a running cluster client cannot use `SCAN` or `DBSIZE`
+
+**Found** by a model that tested the clients.
+
+**Symptom.** Cluster clients of go-redis and node-redis kept running while nodes with a `shard_address` were upgraded from 387382e. Their writes recovered, but each `SCAN` and `DBSIZE` got the error that names the `client_address`.
+
+**Cause.** 387382e directed those clients to the shard addresses. They reload the topology from the nodes that they know, and a shard address shows only shard addresses.
+
+**Why the server is unchanged.** It cannot tell such a client from one that was given shard addresses on purpose. Answering there would bring back [wrong counts](cluster-key-counts.md), and showing client addresses there
+would remove their use. The error is explicit, and no answer is wrong.
+
+**Remedy.** The changelog has the upgrade step: restart those programs. No test covers that step.
