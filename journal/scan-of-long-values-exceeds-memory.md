@@ -28,6 +28,9 @@ In the second, the cause is probably the buffer pool of Pebble's compactions: it
 
 `TestBurstsOnManyEvictedValues` stayed below 450 MiB with the first attempt, but had error replies in all of seven runs, at load averages of 50 to 85. So did both runs without it, one of which had 524 MiB after a burst.
 
+A later run without either attempt, at a load average above 100, peaked below 500 MiB at each check, and had error replies in four bursts. Stacks at one peak showed a compaction, the comparison's scan and the garbage sample at once.
+Pebble's value blocks cannot help: it uses them only for a key with the same prefix as the previous one.
+
 **Untried.** Long values need to leave the sorted tables, or be split into short rows. Pebble has separate files for them, but cannot ingest those. Either changes the store's format.
 
 **Test.** `store.TestScanOfLongRowsHoldsFewBlocks` is expected to fail.

@@ -1,0 +1,28 @@
+# Releases by `EXPIRE seat 0` make pipelines time out
+
+**Found** by a model that tested the clients. It is partly fixed.
+
+**Symptom.** Each of seven sites sent 100 operations a second on 20 seats, over one connection. 70% were holds with a refund to the customer's own counter, and 30% were `EXPIRE seat 0`.
+Without a fault, a third got `-UNKNOWN` or `-NOQUORUM`.
+
+**Cause.** An `EXPIRE` must declare the counters of the hold that it will find. If it lacks one, it is proposed again, with every later write of its connection that depends on it.
+[A retry](takeovers-of-a-hold-time-out.md) knew only the holds that had executed or had lacked keys themselves. So it usually missed again, and a connection advanced by one collision in each round trip.
+
+**Fix.** A retry that expires a key at once also declares the counters that voided writes, and the pending writes on the retried keys, attach to that key. These are hints, so execution and the formats are unchanged.
+
+Seven nodes shared four cores of a busy machine. Each number is one run.
+
+| Build | `-UNKNOWN` and `-NOQUORUM` of 7,000 | Median, s | At three times the rate, of 21,000 | `-OVERLOADED` there |
+| --- | --- | --- | --- | --- |
+| 387382e | 5,734 | 2.5 | Not run | |
+| Before | 2,470 | 2.2 | Not run | |
+| Voided writes, for every key of every retry | 66 | 0.51 | 669 | 12,156 |
+| Voided writes, for immediate expiries | 3, 146, 0 | 0.43 to 0.53 | 398 | 10,073 |
+| **Pending writes too** | 0, 0, 0, 0 | 0.28 to 0.30 | 2,004 | 4,037 |
+
+**Cost.** A replica decodes each voided write, and before a retry it scans the queues of that retry's keys. A partition keeps a second table of up to 128 counters for each of about 1,024 keys. A first attempt is unchanged.
+
+**What remains.** No hint covers a hold that is still on its way from another site, and each such miss costs the connection a round trip. A retry that conflicts with its whole slot would always succeed, but that changes the protocol's conflict rule.
+
+**Tests.** `replica.TestEverySiteObservesAVoidedWrite`, `replica.TestRetryObservesThePendingWritesOnItsKeysOnce` and `partition.TestOnlyAnImmediateExpiryDeclaresTheCountersOfVoidedWrites`.
+`replica.TestUnseenCountersCostAPipelineOneRetry` is expected to fail.
