@@ -27,6 +27,7 @@ Three simulated sites had two nodes each, with one stopped at the client's site,
 | 300 kB/s | 300 of 10 kB | 71; 229; 0 | 32; 124; 144 | 60; 240; 0 |
 
 Of 36 such cases, 12 had unknown outcomes before, and none after. The cost is a measurement of the link in each flush while a flow waits, and the delay: the first row took 1.2 s instead of 0.8.
+Real processes behind proxies of 2 MB/s gave 72 to 126 unknown outcomes for 500 `SET`s of 10 kB before, and no error after, in three runs each.
 On loopback, three alternating runs of `redis-benchmark` through a detour showed no loss of throughput for values of 100 bytes to 1 MB.
 
 Two versions failed:

@@ -27,6 +27,19 @@ Every site may still start 2,048 units at once, so replicas that execute fewer t
 
 Tests: `partition.TestSuddenOverloadAdmitsNoWriteThatTimesOut` and `TestOnlyPromptExecutionsRaiseTheInitialLimit`.
 
+## Processors that are shared with other programs
+
+Four busy loops on the same two CPUs, on a host that was busy too, still gave unknown outcomes in 16 of 19 runs: 162 to 131,000 of about 4.4 million replies, and up to 202,000 `-NOQUORUM`s. They came in bursts, also long after the onset.
+387382e had 9,766 in one such run. This case is open.
+
+A sample of the unknown writes in five of those runs showed two main sources, neither of which admission bounds:
+
+- The router's deadline passed before the local replica answered. The router cannot tell whether that replica has started a write.
+- Writes on a detour were lost before their deadline, most likely with the link's lease. Their throttle had up to 32,000 credits, since it starts from the commands that are outstanding.
+
+A lower limit at rest is no fix. With 512, one of two runs had 44,800 unknown outcomes. With 1,280 or 1,024, `TestSuddenOverloadOfSlowProcessorsAdmitsNoWriteThatTimesOut` meets its bound, but three other tests of admission miss theirs.
+Two ideas are untried: withdrawing a write atomically from a replica that has not started it, and starting a throttle from the commands that were accepted lately.
+
 ## More commands than a node can read
 
 With processors 20 times slower, the simulator committed nothing after the first second. A node spent 95% of its time reading, 32 KiB for each connection in turn, so a round took 1.4 to 1.8 s.
