@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/order"
 )
 
@@ -21,6 +22,13 @@ type Connection struct {
 	// unsentCount is the number of calls of BlockKeys whose reply has not been sent to the client.
 	unsentCount int
 }
+
+// ComputeMaxConnectionBytes returns the sum of GetOperationBytes at which a connection must pause. One connection then
+// stays below the router's bound on the memory of requests, at which it would be refused.
+func ComputeMaxConnectionBytes() int { return computeMaxHeldBytes() / 2 }
+
+// GetOperationBytes returns what the router charges for operation while it is in flight.
+func GetOperationBytes(operation *command.Operation) int { return getChargedBytes(operation) }
 
 // BlockKeys records that a write on keys is about to be answered with ReplyUnknown.
 func (c *Connection) BlockKeys(keys []order.KeyHash) {

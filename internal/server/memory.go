@@ -38,6 +38,8 @@ type memoryBudget struct {
 	usedBytes  atomic.Int64
 	// holderCount is the number of accounts that are not empty.
 	holderCount atomic.Int64
+	// maxRoutedBytes bounds the routedBytes of each pipeline.
+	maxRoutedBytes int
 }
 
 // memoryAccount is the part of a memoryBudget that one direction of a connection holds. Any goroutine may load heldBytes.

@@ -24,6 +24,7 @@ type pipeline struct {
 	inFlightCount       int
 	writeCost           int // of the writes in flight
 	inFlightBytes       int
+	routedBytes         int // the router.GetOperationBytes of the operations in flight
 	chargedKeys         command.ChargedKeys
 	bufferedBytes       int
 	reservedBytes       int           // the sizes of the values that reads in flight are known to return
@@ -69,6 +70,7 @@ func (p *pipeline) waitUntil(deadline time.Time, isReadyLocked func() bool) bool
 // canSubmitLocked reports whether the operations in flight are within their limits.
 func (p *pipeline) canSubmitLocked() bool {
 	return p.inFlightCount < maxInFlightCount && p.inFlightBytes < maxInFlightBytes && p.writeCost < maxWriteCost &&
+		p.routedBytes <= p.memory.budget.maxRoutedBytes &&
 		(p.reservedBytes == 0 || p.memory.canHold(p.bufferedBytes+p.reservedBytes, 1))
 }
 
@@ -103,6 +105,7 @@ func (p *pipeline) appendPending(r *request, operationCount, recordedReplyBytes 
 	p.inFlightCount += operationCount + r.extraPartCount
 	p.inFlightBytes += r.inFlightBytes
 	p.writeCost += r.writeCost
+	p.routedBytes += r.routedBytes
 	p.linkLocked(r)
 }
 
@@ -194,6 +197,7 @@ func (p *pipeline) completeOperation(r *request, index int, reply []byte) {
 		p.inFlightCount -= r.extraPartCount
 		p.inFlightBytes -= r.inFlightBytes
 		p.writeCost -= r.writeCost
+		p.routedBytes -= r.routedBytes
 		p.chargedKeys.ReleaseKeys(r.chargedKeys)
 	}
 	shouldWakeWriter := r.isComplete && p.head == r

@@ -21,6 +21,7 @@ type request struct {
 	deferred      deferredReplies
 	firstKey      order.KeyHash
 	inFlightBytes int
+	routedBytes   int
 	reservedBytes int
 	writeCost     int
 	arrivalTime   time.Time

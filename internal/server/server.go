@@ -129,7 +129,7 @@ func New(options Options) *Server {
 	options.WatchTimeout = cmp.Or(options.WatchTimeout, defaultWatchTimeout)
 	options.ReadTimeout = cmp.Or(options.ReadTimeout, defaultReadTimeout)
 	s := &Server{
-		memory:         memoryBudget{limitBytes: cmp.Or(options.MaxClientBytes, computeClientMemoryLimit())},
+		memory:         memoryBudget{limitBytes: cmp.Or(options.MaxClientBytes, computeClientMemoryLimit()), maxRoutedBytes: router.ComputeMaxConnectionBytes()},
 		options:        options,
 		compileOptions: command.Options{TokenRetention: options.Cluster.TokenRetention},
 		startTime:      time.Now(),

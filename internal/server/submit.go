@@ -90,6 +90,7 @@ func (c *connection) queueOperations(results *fanOut, operations ...command.Oper
 	}
 	for _, operation := range operations {
 		r.inFlightBytes += len(operation.Payload)
+		r.routedBytes += router.GetOperationBytes(&operation)
 		if !r.isRead {
 			r.writeCost += computeWriteCost(&operation)
 		} else if len(operation.Keys) > 1 && operation.MaySpanSlots() {
