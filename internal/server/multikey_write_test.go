@@ -1,0 +1,25 @@
+package server
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/command"
+)
+
+func TestLongValueOfAnotherKeyDoesNotLimitWritesOfACounter(t *testing.T) {
+	for counter, other := range map[string]string{"{s}a": "{s}b", "{s}b": "{s}a"} {
+		backend := newManualBackend()
+		server := startServerWithBackend(t, backend)
+		client := server.connectClient()
+		client.sendCommands("MSET " + counter + " 1 " + other + " " + strings.Repeat("v", command.MaxValueBytes))
+		(<-backend)(replyOK)
+		client.expectReplies("OK")
+		client.sendCommands(slices.Repeat([]string{"DECR " + counter}, maxInFlightCount)...)
+		server.waitUntilBlocked(func(p *pipeline) bool { return len(backend) == p.inFlightCount })
+		if len(backend) != maxInFlightCount {
+			t.Errorf("%d writes of %s are in flight, expected %d", len(backend), counter, maxInFlightCount)
+		}
+	}
+}
