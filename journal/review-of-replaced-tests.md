@@ -269,3 +269,23 @@ A model that wrote none of them read each removed or changed line, and the inser
 
 The checks that were loosened before 387382e are strict again: late expiry, the 4 s, limited links and half of a hold in `test/promises`, `PTTL` after a restart,
 the simulator's smallest retention and its faults during a founding, a peer with steps of 100 ms in admission, and the slow message.
+
+## Tests that had not been seen to fail
+
+A model undid each fix in a copy of c749b63, or of a commit shortly after it. These then failed: the tests of the silence timeout, long pauses, a backlog's stalls, a nearer detour, returned requests, a blocked loop,
+a stalled replica, `COMMAND INFO`, a slow `WATCH`, an admin dial, "Sold out", the exit status of `status`, an impossible margin, overlapping imports, the alerts, redis-cli's key count, keep-alive bytes and an oversized token.
+
+Three of them tested a function, and still passed once the product no longer called it. These new tests fail then: `TestMaintenanceEndsServiceOfStalledReplica`,
+`TestChunkBehindFailingWritesSendsNoKeepAlive` and `TestRowStreamIncludesOversizedTokenOfEarlierRelease`.
+
+## Changes from c749b63 to 9d3a90a
+
+Read by a model that wrote none of these.
+
+| Change | Verdict |
+| --- | --- |
+| `TestTombstoneInTheLastSecondOfAHoldDropsNoRefund`, `TestHoldFirstSeenAfterItsCounterEndedDoesNotRecreateIt`, `TestPipelineWaitsForBrieflySaturatedDetour`, `TestRetransmissionsOnLongLinksFailNoWrite` | Ordinary tests now, with the same workloads, and equal or stricter assertions |
+| `server.TestConnectionCommands` | As strict. `CONFIG GET` now echoes the case of a name |
+| `TestPayloadOfUnknownVersionStopsTheMachine` | As strict. It uses the next unknown version |
+| Two mutations of rule T6 | They went with the sweep's record of sightings. Three cover the checks that replace it, and both tests remain |
+| The mutation of a restarted voter's seal | It breaks the same rule, and names another test |
