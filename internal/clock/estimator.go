@@ -30,6 +30,8 @@ type estimator struct {
 	// legacyDelay is the highest order.Interval.LegacyDelay that this node has stored or heard.
 	legacyDelay time.Duration
 	tickCount   int
+	// endedUptimes has the peers' earlier processes, extrapolated to instant 0, the oldest first.
+	endedUptimes []knownUptime
 }
 
 func newEstimator(cluster *config.Cluster, self config.NodeID, peers []config.NodeID, boot bootID) *estimator {
@@ -99,6 +101,7 @@ func (e *estimator) buildProbe(to config.NodeID, now reading, needsReply bool) p
 
 func (e *estimator) observeProbe(from config.NodeID, received *probe, now reading) {
 	peer := e.peersByID[from]
+	e.recordEndedProcess(peer, received.boot)
 	peer.observeProbe(received, e.boot, now.monotonic)
 	e.matrix.mergeRow(peer.site, &received.delays, now.monotonic)
 	if peer.hasEnoughSamples() {

@@ -10,6 +10,9 @@ import (
 
 const confirmationPollInterval = 5 * time.Millisecond
 
+// maxEndedProcesses bounds estimator.endedUptimes.
+const maxEndedProcesses = 64
+
 // uptimeSnapshot relates the monotonic clocks of the known processes to the true time, at one instant.
 type uptimeSnapshot struct {
 	instant time.Duration
@@ -47,10 +50,25 @@ func (e *estimator) takeSnapshot(now reading) uptimeSnapshot {
 func (e *estimator) listUptimes(instant time.Duration) []knownUptime {
 	uptimes := append(make([]knownUptime, 0, len(e.peers)+1), knownUptime{order.Uptime{Process: uint64(e.boot), Elapsed: instant}, instant})
 	for _, peer := range e.peers {
-		sendTime := peer.lastProbe.sendTime.monotonic
-		uptimes = append(uptimes, knownUptime{order.Uptime{Process: uint64(peer.lastProbe.boot), Elapsed: sendTime + instant - peer.receiveTime}, sendTime})
+		uptimes = append(uptimes, peer.extrapolateUptime(instant))
+	}
+	for _, ended := range e.endedUptimes {
+		ended.Elapsed += instant
+		uptimes = append(uptimes, ended)
 	}
 	return uptimes
+}
+
+func (p *peerState) extrapolateUptime(instant time.Duration) knownUptime {
+	sendTime := p.lastProbe.sendTime.monotonic
+	return knownUptime{order.Uptime{Process: uint64(p.lastProbe.boot), Elapsed: sendTime + instant - p.receiveTime}, sendTime}
+}
+
+// recordEndedProcess keeps the last reading of the peer's process if boot replaces it, since deadlines may start on its clock.
+func (e *estimator) recordEndedProcess(peer *peerState, boot bootID) {
+	if peer.lastProbe.boot != 0 && peer.lastProbe.boot != boot {
+		e.endedUptimes = append(e.endedUptimes[max(len(e.endedUptimes)+1-maxEndedProcesses, 0):], peer.extrapolateUptime(0))
+	}
 }
 
 // confirmSnapshot raises snapshot.latest to the bound from the samples that were taken after it (rule T9). It
