@@ -17,6 +17,7 @@ func measureStartExcess(t *testing.T, startedNodes ...config.NodeID) time.Durati
 	s.runFor(startDuration)
 	start, trueTime := s.nodes[1].readInterval(s.readClocks(1)).Uptime, initialWall.Add(s.now)
 	s.runFor(10 * time.Second)
+	s.stopNodes(startedNodes...)
 	s.startNodes(startedNodes...)
 	s.runFor(closingTime)
 	excess := s.nodes[0].takeSnapshot(s.readClocks(0)).boundTime(start).Sub(trueTime)
