@@ -21,3 +21,19 @@ An exact horizon needs the true time at which the last token was dropped early, 
 
 **Tests.** `TestTokenLastsItsRetentionAfterClocksThatWereAheadAreRepaired`, `TestMovedTokenLastsItsRetentionUnderAFutureBound` and `TestLoggedTokenKeepsItsRowUnderAFutureBound`, each with a mutation.
 `TestResolveAbortsANewTokenAfterClocksThatWereAheadAreRepaired` is expected to fail.
+
+## A copy replaced a reused token with its expired record
+
+**Found by** a model that tested this fix. No release had it.
+
+**Symptom.** Twenty tokens expired shortly before the repair, and were used again after it. After a restore or a slot move, each repeat got the error for a different command, and `RESOLVE` gave the earlier write's reply.
+
+**Cause.** A store keeps a covered record until the bound has risen 30 s further, so the token now had a row of each kind. Both were copied, the covered one last, and it replaced the other.
+
+**Fix.** A copy omits a covered record whose token has the other row. Execution and formats are unchanged.
+
+**Cost.** A lookup for each covered record, in a scan that has found a client's token of the other kind.
+
+**What remains.** A covered record from that period without a successor is valid again in the copy, until its wrong deadline, like the tokens that had not expired at the repair.
+
+**Test.** `TestCopiedTokenIsNotReplacedByItsCoveredRecord`, with a mutation.

@@ -77,4 +77,7 @@ var tokenMutations = []mutation{
 	{"token bound: a logged token moves to another row", "command/token.go",
 		"x.hasClockChecks && ", "",
 		"command.TestLoggedTokenKeepsItsRowUnderAFutureBound"},
+	{"token bound: a covered record is copied over a later one", "command/rows.go",
+		"hasLegacyTokens || IsLegacyToken(storageKey)", "false",
+		"command.TestCopiedTokenIsNotReplacedByItsCoveredRecord"},
 }

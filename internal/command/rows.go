@@ -72,9 +72,10 @@ type RowScanner interface {
 
 // ScanRows visits the rows of the slots from firstSlot through lastSlot until visit returns false:
 // the horizons, the records and then the tokens, each by slot. A row is valid only during its visit.
-// The horizons include the partition's bound, so they account for every token that is omitted.
+// The horizons include the partition's bound, so they account for every token that is omitted. No token has two rows.
 func ScanRows(scanner RowScanner, firstSlot, lastSlot uint16, visit func(Row) bool) {
-	bound := scanBoundRecord(scanner).next.getDiscardBound()
+	nextBound := scanBoundRecord(scanner).next
+	bound, hasLegacyTokens := nextBound.getDiscardBound(), false
 	shouldContinue := scanHorizons(scanner, firstSlot, lastSlot, milliseconds(bound.CreatedAt), visit)
 	scanner = omitCoveredTokens(scanner, bound)
 	for _, kind := range [...]byte{rowRecord, rowToken, RowCompactToken} {
@@ -82,6 +83,10 @@ func ScanRows(scanner RowScanner, firstSlot, lastSlot uint16, visit func(Row) bo
 			return
 		}
 		scanner.Scan(appendSlotPrefix(nil, kind, firstSlot), appendSlotPrefix(nil, kind, lastSlot+1), func(storageKey, value []byte) bool {
+			hasLegacyTokens = hasLegacyTokens || IsLegacyToken(storageKey)
+			if hasLegacyTokens && kind == RowCompactToken && isTokenSuperseded(scanner, nextBound, Row{storageKey, value}) {
+				return true
+			}
 			shouldContinue = visit(Row{StorageKey: storageKey, Value: value})
 			return shouldContinue
 		})

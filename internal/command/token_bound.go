@@ -1,6 +1,8 @@
 package command
 
 import (
+	"slices"
+
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/order"
 )
@@ -130,6 +132,15 @@ func omitCoveredTokens(scanner RowScanner, bound TokenLifetime) ScanFunc {
 			return storageKey[0] == RowCompactToken && bound.Covers(DecodeTokenLifetime(value)) || visit(storageKey, value)
 		})
 	}
+}
+
+// isTokenSuperseded reports whether bound covers compactRow, and its token has a later record in a row of kind rowToken.
+func isTokenSuperseded(scanner RowScanner, bound TokenLifetime, compactRow Row) bool {
+	if !bound.Covers(DecodeTokenLifetime(compactRow.Value)) {
+		return false
+	}
+	tokenKey := convertToTokenKey(compactRow.StorageKey)
+	return findFirstRow(scanner, tokenKey, append(slices.Clip(tokenKey), 0)) != nil
 }
 
 // scanHorizons visits the horizon of each slot from firstSlot through lastSlot, raised to minimum unless that is

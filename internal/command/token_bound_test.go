@@ -246,3 +246,14 @@ func TestResolveAbortsANewTokenAfterClocksThatWereAheadAreRepaired(t *testing.T)
 		return nil
 	})
 }
+
+func TestCopiedTokenIsNotReplacedByItsCoveredRecord(t *testing.T) {
+	source := newDatabase(t)
+	source.runScript("advance 23h \n ONCE t SET a 5 \n advance 1h1s \n sweep \n advance 2s \n sweep \n advance -24h \n ONCE t INCR a => :6")
+	for _, target := range []*database{newDatabase(t), newRepairedDatabase(t)} {
+		for rows := range slices.Chunk(source.collectRows(), command.MaxWriteKeys) {
+			target.writeRows(rows, command.RowOptions{}, ":0")
+		}
+		target.runScript("ONCE t INCR a => :6 \n RESOLVE a t 1 => *2 committed :6")
+	}
+}
