@@ -128,6 +128,10 @@ func (c *connection) readRequests() (isFinished bool) {
 			return true
 		default:
 			c.hasReadTimedOut = errors.Is(err, os.ErrDeadlineExceeded)
+			if c.hasReadTimedOut && c.loginDeadline.IsZero() {
+				c.server.options.Logger.Warn("closing a client connection that has stalled inside a request or transaction",
+					"client", c.remoteAddress, "timeout", c.server.options.ReadTimeout)
+			}
 			return true
 		}
 		if isActive := c.transaction.isOpen || len(c.transaction.watchedKeys) > 0 || c.transaction.failure != nil; isActive != c.hasTransaction.Load() {
