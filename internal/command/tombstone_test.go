@@ -55,6 +55,17 @@ func TestRefundDoesNotOutliveItsCounter(t *testing.T) {
 			settle
 			sweep
 			DBSIZE => :0`,
+		"the tombstone of a read stays while the hold may be settled before it": `
+			SET {e}stock 10 PX 6000
+			above 2h
+			MULTI SET {e}hold 1 PX 5000; ONEXPIRE {e}hold {e}stock 4
+			above 0s
+			advance 1m
+			GET {e}stock => nil
+			sweep
+			settle
+			sweep
+			DBSIZE => :0`,
 		"a refund that applies at once reaches the new counter": holdScript + `
 			PEXPIRE {e}stock 1000
 			advance 1001ms
