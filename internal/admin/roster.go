@@ -18,11 +18,18 @@ const (
 	rosterRetryInterval = time.Second
 )
 
+// RosterRequest tells a node without a membership which nodes to poll for their founding.
+type RosterRequest struct {
+	membership.Target
+	// RemovedCount is the number of Nodes, at their start, that the file lacks.
+	RemovedCount int `json:"removed_count,omitempty"`
+}
+
 // sendRoster gives removedNodes and the target to each node of the target, since one that has yet to join may have started with
 // an earlier file. It returns after one attempt at each, and retries the unavailable ones until stop is called.
 // A step that needs such a node waits for it.
 func (r *Reconfiguration) sendRoster(ctx context.Context, removedNodes []membership.Node) (stop func()) {
-	roster := r.Target
+	roster := RosterRequest{Target: r.Target, RemovedCount: len(removedNodes)}
 	roster.Nodes = slices.Concat(removedNodes, r.Target.Nodes)
 	ctx, cancel := context.WithCancel(ctx)
 	var firstAttempts, senders sync.WaitGroup

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/machine"
 	"github.com/vurelia/onetrip/internal/membership"
@@ -15,7 +16,7 @@ type view struct {
 	cluster    *config.Cluster
 	placement  *placement.Map
 	// roster is the last one of receiveRoster while membership is provisional, or nil.
-	roster *membership.Roster
+	roster *admin.RosterRequest
 	// replicas are those that run on this node, and partitions their drivers.
 	replicas   map[placement.PartitionID]hostedReplica
 	partitions map[placement.PartitionID]*partition.Partition

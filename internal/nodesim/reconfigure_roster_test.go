@@ -3,7 +3,9 @@
 package nodesim
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/testutil"
 )
@@ -19,5 +21,32 @@ func TestRemovedNodesConfirmFoundingToSuccessors(t *testing.T) {
 			p.Sites[site][0].Start() // Its file lists one running member.
 		}
 		testutil.RequireNoError(t, p.Reconfigure(t.Context()))
+	})
+}
+
+func TestRemovedNodesOfLostClusterDoNotOutvoteListedNodes(t *testing.T) {
+	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		lost := p.ListMachines()
+		for site, m := range lost {
+			m.Kill()
+			p.Sites[site] = []*Machine{p.AddMachine(site)}
+		}
+		testutil.RequireNoError(t, p.foundCluster(t.Context()))
+		for site, m := range lost[:2] {
+			p.Sites[site] = slices.Insert(p.Sites[site], 0, m)
+			m.Start()
+		}
+		defer lost[1].Kill()
+		p.Sites[1] = p.Sites[1][1:]
+		added := p.AddMachine(2)
+		added.Start()
+		time.Sleep(settlingDuration)
+		change := p.buildChange() // Its first node is lost[0].
+		_, err := change.Run(t.Context())
+		p.requireError(err, "no progress")
+		joined, err := added.GetAdminClient().GetMembership(t.Context())
+		if testutil.RequireNoError(t, err); joined.Version != 0 {
+			t.Errorf("the empty node has version %d of the lost cluster's membership, expected none", joined.Version)
+		}
 	})
 }
