@@ -40,6 +40,10 @@ type snapshotSummary struct {
 	Slots     slotmap.Table  `json:"slots,omitempty"`
 	JobState  []byte         `json:"job_state,omitempty"`
 	JobStates [][]byte       `json:"job_states,omitempty"`
+	// IsOpening is the only field that a salvage gets from a node that is opening its data.
+	IsOpening bool `json:"is_opening,omitempty"`
+	// IsRestoreUnchecked means that the rows may be of a restore that set no phase.
+	IsRestoreUnchecked bool `json:"is_restore_unchecked,omitempty"`
 }
 
 type replicaRowRead struct {
@@ -83,9 +87,13 @@ func checkOwnership(owned slotmap.Table, slot uint16) error {
 }
 
 func (s *dataServer) inspectSnapshot(ctx context.Context, query snapshotQuery) (summary snapshotSummary, err error) {
+	if query.IsSalvage && s.node.isOpeningReplicas() {
+		return snapshotSummary{IsOpening: true}, nil
+	}
+	isRestoreUnchecked := s.node.isRestoreUnchecked.Load() // The check raises the phase first.
 	err = s.useCurrentSnapshot(ctx, query.Partition, query.IsSalvage, func(snapshot *machine.Snapshot, owned slotmap.Table) (err error) {
-		summary = snapshotSummary{Position: snapshot.GetCheckpoint().Position, KeyCount: snapshot.GetKeyCount(), Slots: owned}
-		if query.JobName == "" {
+		summary = snapshotSummary{Position: snapshot.GetCheckpoint().Position, KeyCount: snapshot.GetKeyCount(), Slots: owned, IsRestoreUnchecked: isRestoreUnchecked}
+		if query.JobName == "" || query.IsSalvage && owned.FindRun(command.JobSlot).Version == 0 {
 			return nil
 		}
 		if query.IsJobPrefix {

@@ -106,6 +106,14 @@ func isUnfinishedJob(state []byte) bool {
 	return json.Unmarshal(state, &job) == nil && !job.IsFinished && !job.Progress.IsLoaded
 }
 
+// isUnfinishedLegacyJob is isUnfinishedJob for the records of release 358d835, which lack uncertainty_ns.
+func isUnfinishedLegacyJob(state []byte) bool {
+	var job struct {
+		Uncertainty time.Duration `json:"uncertainty_ns"`
+	}
+	return isUnfinishedJob(state) && json.Unmarshal(state, &job) == nil && job.Uncertainty == 0
+}
+
 // gateLocals makes locals return their operations while isRestoreUnchecked is set.
 func (n *node) gateLocals(locals map[placement.PartitionID]router.Local) map[placement.PartitionID]router.Local {
 	if n.isRestoreUnchecked.Load() {

@@ -78,7 +78,8 @@ func (s *storage) saveStoppedLog(id placement.PartitionID, siteCount int) error 
 	if err != nil || len(records) == 0 {
 		return err
 	}
-	if err := s.saveOwnership(id, replica.FindLoggedOwnership(records, siteCount)); err != nil {
+	ownership, restoringEpoch := replica.FindLoggedOwnership(records, siteCount)
+	if err := s.saveOwnership(id, ownership, restoringEpoch); err != nil {
 		return err
 	}
 	return s.writeStoppedLog(id, records)

@@ -30,10 +30,20 @@ func (s *storage) getOwnershipPath(id placement.PartitionID) string {
 	return filepath.Join(s.getStoreDirectory(id), "ownership")
 }
 
-// saveOwnership keeps ownership, which may be nil, with a store whose log is about to leave the node.
-func (s *storage) saveOwnership(id placement.PartitionID, ownership *slotmap.Ownership) error {
+func (s *storage) getRestoringEpochPath(id placement.PartitionID) string {
+	return filepath.Join(s.getStoreDirectory(id), "restoring-epoch")
+}
+
+// saveOwnership keeps ownership, which may be nil, and restoringEpoch, which may be zero, with a store whose log is about to leave the node.
+func (s *storage) saveOwnership(id placement.PartitionID, ownership *slotmap.Ownership, restoringEpoch order.Epoch) error {
 	if _, err := s.host.getFileSystem().Stat(s.getStoreDirectory(id)); ownership == nil || errors.Is(err, fs.ErrNotExist) {
 		return nil
+	}
+	if restoringEpoch != 0 {
+		codeEpoch := func(c *codec.Coder) { codec.Unsigned(c, &restoringEpoch) }
+		if err := diskfile.Write(s.host.getFileSystem(), s.getRestoringEpochPath(id), ownershipFormatVersion, codeEpoch); err != nil {
+			return err
+		}
 	}
 	return diskfile.Write(s.host.getFileSystem(), s.getOwnershipPath(id), ownershipFormatVersion, func(c *codec.Coder) { slotmap.CodeOwnership(c, ownership) })
 }
@@ -96,6 +106,10 @@ func (n *node) openStoppedStore(id placement.PartitionID) (*stoppedSnapshot, err
 	if !exists || err != nil {
 		return nil, errors.Join(errNoData, err)
 	}
+	var restoringEpoch order.Epoch
+	if _, err := diskfile.Read(fileSystem, s.getRestoringEpochPath(id), ownershipFormatVersion, func(c *codec.Coder) { codec.Unsigned(c, &restoringEpoch) }); err != nil {
+		return nil, err
+	}
 	if _, err := fileSystem.Stat(s.getWrongRowsMarkerPath(id)); !errors.Is(err, fs.ErrNotExist) {
 		return nil, errors.Join(fmt.Errorf("the store of partition %d may have wrong rows", id), err)
 	}
@@ -111,5 +125,8 @@ func (n *node) openStoppedStore(id placement.PartitionID) (*stoppedSnapshot, err
 		return nil, err
 	}
 	snapshot := <-snapshots
+	if checkpoint.Position.IsBefore(order.Position{Epoch: restoringEpoch, Timestamp: order.MaxTimestamp}) { // Only the log has the end of the restore.
+		return &stoppedSnapshot{Snapshot: snapshot}, nil
+	}
 	return &stoppedSnapshot{Snapshot: snapshot, slots: selectSalvagedSlots(snapshot, &ownership)}, nil
 }

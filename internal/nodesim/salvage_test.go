@@ -3,6 +3,7 @@
 package nodesim
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -63,5 +64,70 @@ func TestMoveIsUndoneAfterSalvageOfItsStore(t *testing.T) {
 		testutil.RequireNoError(t, WaitUntilReady(t.Context(), p.ListMachines(0, 1)...))
 		testutil.RequireNoError(t, p.Reconfigure(t.Context(), successor))
 		p.requireStoredKeys(old)
+	})
+}
+
+func TestSalvageWaitsForOpeningSurvivor(t *testing.T) {
+	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		time.Sleep(storeFlushDuration)
+		opening := p.Sites[1][0]
+		opening.Kill()
+		opening.SetStoreOpenDuration(longOpenDuration)
+		opening.Start()
+		time.Sleep(settlingDuration)
+		_, err := p.Sites[0][0].GetAdminClient().FindSurvivors(t.Context())
+		p.requireError(err, opening.Name+" is opening its data")
+		for _, m := range p.ListMachines(0, 2) {
+			m.Kill()
+		}
+		time.Sleep(longOpenDuration)
+		p.requireSalvage(opening)
+	})
+}
+
+// stopReplicaAfterRestore returns the only running node. It crashed crashDelay after a restore, and a move stopped its replica before the replay.
+func (p procedure) stopReplicaAfterRestore(crashDelay time.Duration) (old *Machine, restoringTime time.Time) {
+	old, _ = p.beginReplacement("add node")
+	raisePhase := func(phase slotmap.RestorePhase) {
+		p.waitForSuccess(func(ctx context.Context) error {
+			_, err := old.GetAdminClient().RaiseRestorePhase(ctx, phase)
+			return err
+		})
+	}
+	raisePhase(1)
+	time.Sleep(storeFlushDuration)
+	restoringTime = time.Now()
+	raisePhase(2)
+	p.requireStoredKeys(old)
+	time.Sleep(crashDelay)
+	old.Kill()
+	old.SetStoreOpenDuration(longOpenDuration)
+	old.Start()
+	p.runThroughStep(p.buildChange(old), "drain and stop")
+	time.Sleep(longOpenDuration + settlingDuration)
+	for _, m := range p.ListMachines() {
+		if m != old {
+			m.Kill()
+		}
+	}
+	return old, restoringTime
+}
+
+func TestSalvageReadsStoppedStoreWithEndOfRestore(t *testing.T) {
+	runFoundedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
+		old, _ := p.stopReplicaAfterRestore(storeFlushDuration)
+		p.requireSalvage(old)
+	})
+}
+
+func TestSalvageOmitsStoppedStoreWithoutEndOfRestore(t *testing.T) {
+	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		old, restoringTime := p.stopReplicaAfterRestore(0)
+		survivors, err := old.GetAdminClient().FindSurvivors(t.Context())
+		testutil.RequireNoError(t, err)
+		isRestoring := int64(survivors[0].Position.Timestamp) <= restoringTime.UnixNano() // With a few seeds, a flush just precedes the crash.
+		if survivors[0].Node != old.Name || isRestoring && len(survivors[0].Slots) > 0 {
+			t.Errorf("the survivors are %+v, expected %s without slots", survivors, old.Name)
+		}
 	})
 }

@@ -3,20 +3,26 @@ package replica
 import (
 	"slices"
 
+	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
-// FindLoggedOwnership returns the Ownership of the latest epoch in the records of a replica's log. It returns
-// nil if they have no epoch, or cannot be decoded.
-func FindLoggedOwnership(records [][]byte, siteCount int) *slotmap.Ownership {
+// FindLoggedOwnership returns the Ownership of the latest epoch in the records of a replica's log, and its last
+// restoring epoch or zero. The former is nil if they have no epoch, or cannot be decoded.
+func FindLoggedOwnership(records [][]byte, siteCount int) (_ *slotmap.Ownership, restoringEpoch order.Epoch) {
 	for _, encoded := range slices.Backward(records) {
 		var decoded record
 		if decodeInto(encoded, &decoded, format{siteCount}.codeRecord) != nil {
-			return nil
+			return nil, 0
 		}
 		if logged := decoded.metadata; logged != nil && len(logged.epochs) > 0 {
-			return logged.epochs[len(logged.epochs)-1].configuration.Ownership
+			for _, e := range logged.epochs {
+				if e.configuration.IsRestoring() {
+					restoringEpoch = e.configuration.Epoch
+				}
+			}
+			return logged.epochs[len(logged.epochs)-1].configuration.Ownership, restoringEpoch
 		}
 	}
-	return nil
+	return nil, 0
 }

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/slotmap"
@@ -43,4 +44,19 @@ func TestSalvageTakesNoSlotOfUnfinishedRestore(t *testing.T) {
 	if testutil.RequireNoError(t, err); manifest.KeyCount != 1 {
 		t.Fatalf("the salvage has %d keys; expected the 1 of the backup", manifest.KeyCount)
 	}
+}
+
+func TestSalvageTakesNoSlotOfUnfinishedLegacyRestore(t *testing.T) {
+	c := startCluster(t, 2)
+	c.stopWithLegacyRestore()
+	c.ApplyFault("start", "site0")
+	for index := range 2 {
+		waitUntil(t, func() error { return c.getOptions(index).Client.CheckHealth(t.Context()) })
+	}
+	var output strings.Builder
+	options := c.getOptions(0)
+	options.Progress = &output
+	_, err := SalvageBackup(t.Context(), options, t.TempDir(), "")
+	testutil.RequireError(t, err, "16384 of the 16384 hash slots")
+	requireContains(t, output.String(), "site0-1 has no complete slot")
 }
