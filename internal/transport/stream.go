@@ -31,6 +31,9 @@ func (t *Transport) HandleStream(handler func(from config.NodeID, connection net
 // The stream sets its own deadlines from StreamIdleTimeout, and adds no checksum. An injected cut
 // fails it, and injected delay does not apply to it.
 func (t *Transport) OpenStream(ctx context.Context, to config.NodeID) (net.Conn, error) {
+	if nodeCount := len(t.getCluster().Nodes); int(to) >= nodeCount { // A node publishes a membership before it calls Reconfigure.
+		return nil, fmt.Errorf("open stream to node %d: only %d nodes are configured yet", to, nodeCount)
+	}
 	if err := t.outboundStreams.Acquire(ctx, 1); err != nil {
 		return nil, fmt.Errorf("open stream to node %s, within the limit of %d streams: %w", t.getNodeName(to), t.options.Descriptors.Streams, err)
 	}
