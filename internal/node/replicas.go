@@ -180,6 +180,7 @@ func (n *node) buildPartitionOptions(cluster *config.Cluster, id placement.Parti
 		Logger:         n.logger.With("partition", id),
 		Metrics:        n.metrics.answers,
 		OnFailure:      n.reportFailure,
+		OnSilence:      func(site knowledge.Site) { n.suspectReplicaNode(id, site) },
 		WrapMachine:    n.host.WrapMachine,
 		Send:           n.newFrameSender(id),
 		GetSendBudget:  func(to knowledge.Site) int { return n.getSendBudget(id, to) },
@@ -187,6 +188,14 @@ func (n *node) buildPartitionOptions(cluster *config.Cluster, id placement.Parti
 		FetchSnapshot: func(ctx context.Context, source knowledge.Site) (*machine.Staged, error) {
 			return n.fetchSnapshot(ctx, id, source)
 		},
+	}
+}
+
+// suspectReplicaNode keeps a detour from the silent replica, whose failure may be the reason for that detour.
+func (n *node) suspectReplicaNode(id placement.PartitionID, site knowledge.Site) {
+	v := n.view.Load()
+	if _, isHosted := v.replicas[id]; isHosted {
+		n.router.SuspectPeer(v.placement.GetNode(id, site))
 	}
 }
 

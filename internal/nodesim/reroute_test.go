@@ -27,6 +27,25 @@ func TestRepeatedShortPausesRefuseNoCommand(t *testing.T) {
 	})
 }
 
+// The pauses begin at different times between two of the router's heartbeats.
+func TestPauseOfNearestLeaderFailsNoCommandElsewhere(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		const leader, pauseCount, pauseInterval = 0, 3, 9*time.Second + 170*time.Millisecond
+		result := runScenario(t, Scenario{
+			Seed: seed, Workload: keepFirstSites(newBookingLoad(t, pauseCount*pauseInterval+2*time.Second), 3), Scheme: "leader", ProbeSite: 1,
+			InjectFaults: func(_ context.Context, c *Cluster) error {
+				c.ChangeLinks(func(from, to int) bool { return from == leader || to == leader }, func(link *simnet.Condition) { link.Delay = 5 * time.Millisecond })
+				for index := range time.Duration(pauseCount) {
+					c.applyAt((index+1)*pauseInterval, func(m *Machine) { m.SetPaused(true) }, leader)
+					c.applyAt((index+1)*pauseInterval+1500*time.Millisecond, func(m *Machine) { m.SetPaused(false) }, leader)
+				}
+				return nil
+			},
+		})
+		result.requireNoErrors(leader)
+	})
+}
+
 func TestSteppingClockFailsNoCommand(t *testing.T) {
 	forEachSiteOrder(t, func(t *testing.T, seed uint64, sites []int) {
 		const duration, stepInterval = 6 * time.Second, 75 * time.Millisecond

@@ -52,6 +52,8 @@ type Options struct {
 	HasSlowMessage func(from knowledge.Site, period time.Duration) bool
 	// FetchSnapshot stages in Machine a snapshot from the replica at source.
 	FetchSnapshot func(ctx context.Context, source knowledge.Site) (*machine.Staged, error)
+	// OnSilence, if set, runs on the loop when the replica at site becomes silent, before IsServing shows the effect.
+	OnSilence func(site knowledge.Site)
 	// OnFailure stops the node.
 	OnFailure func(error)
 	// WrapMachine is nil in a server. A simulation uses it to make execution take time.
@@ -93,6 +95,7 @@ type Partition struct {
 	shouldSweep       bool // as last reported to the sweeper
 	isStandingBy      bool
 	drainEnd          time.Duration
+	heardSites        knowledge.SiteSet  // at the last step
 	failedSources     knowledge.SiteSet  // of snapshots
 	cancelFetch       context.CancelFunc // nil unless a snapshot transfer is running
 	impairments       impairments
@@ -236,6 +239,7 @@ func (p *Partition) runStep(batch *inputs) replica.Clock {
 	if output := p.stepReplica(); output != nil {
 		p.startFlush(output)
 	}
+	p.reportSilentSites()
 	p.publishServing()
 	p.publishCoordination()
 	queueDelay := p.admission.recordInputBacklog(fiber.GetQueueDelay())

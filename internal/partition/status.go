@@ -12,6 +12,16 @@ func (p *Partition) IsServing() bool {
 	return p.isServing.Load() && !p.isDraining.Load() && !p.IsBlocked() && !p.isStalled()
 }
 
+func (p *Partition) reportSilentSites() {
+	heard := p.replica.GetHeardSites()
+	if p.options.OnSilence != nil {
+		for site := range (p.heardSites &^ heard).All() {
+			p.options.OnSilence(site)
+		}
+	}
+	p.heardSites = heard
+}
+
 func (p *Partition) publishServing() {
 	if isStandingBy := p.replica.IsStandingBy(); isStandingBy != p.isStandingBy {
 		p.isStandingBy = isStandingBy

@@ -126,6 +126,9 @@ func (r *Replica) IsServing() bool {
 		r.links.connected.Has(current.getStream(r.site, mainLane).origin) && (!r.isStalled() || r.getConnectedAcceptors(current).IsSufficient(r.siteCount))
 }
 
+// GetHeardSites returns this site, and those whose replicas do not count as silent.
+func (r *Replica) GetHeardSites() knowledge.SiteSet { return r.links.heard }
+
 // isStalled reports whether the stable position has stood still for longer than activityWindow.
 func (r *Replica) isStalled() bool { return r.now.Monotonic-r.progress.advancedAt > activityWindow }
 

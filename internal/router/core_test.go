@@ -48,6 +48,22 @@ func TestRoutePrefersOwnSiteThenNearestServingSite(t *testing.T) {
 	}
 }
 
+func TestDetourAvoidsSuspectedPeerUntilItsNextMessage(t *testing.T) {
+	const nearest, farthest = 5, 3
+	s := newSimulation(t)
+	origin := s.nodes[1]
+	origin.isServing = false
+	for origin.core.now-origin.core.getLink(nearest).receiveTime != suspicionMargin {
+		s.runFor(simulatedStep)
+	}
+	origin.core.suspectPeer(nearest)
+	s.expectOutcome(s.submitOperation(origin, 1, command.KindWrite, 1), nil, time.Second, farthest)
+	s.runFor(remoteHeartbeatInterval)
+	s.expectOutcome(s.submitOperation(origin, 1, command.KindWrite, 1), nil, time.Second, nearest)
+	origin.core.suspectPeer(nearest) // Its reply has just arrived.
+	s.expectOutcome(s.submitOperation(origin, 1, command.KindWrite, 1), nil, time.Second, nearest)
+}
+
 func TestKilledNodeMakesWritesUnknownAndReadsMove(t *testing.T) {
 	s := newSimulation(t)
 	overtakenRead, write, readAfterWrite, otherRead := s.submitRead(1), s.submitWrite(1), s.submitRead(1), s.submitRead(2)

@@ -50,6 +50,7 @@ type link struct {
 	// isReceiving is set while the peer's heartbeats arrive, and isReachable while it also gets ours.
 	isReceiving, isReachable bool
 	served                   partitionSet
+	receiveTime              time.Duration // of the peer's latest message
 	suspicionTime            time.Duration
 	congestion               congestion
 	// waitingFlows has the flows whose awaitedLink this is or was, in order of service.
@@ -104,6 +105,19 @@ func (c *core) checkSilence(l *link) {
 	}
 	if c.now >= l.abandonTime && len(l.outstanding) > 0 {
 		c.resetLink(l)
+	}
+}
+
+// SuspectPeer makes new requests avoid peer until its next message, unless one has arrived within suspicionMargin.
+// A replica notices a silence before the router's heartbeats show it. SuspectPeer runs no callback.
+func (r *Router) SuspectPeer(peer config.NodeID) {
+	r.lockCore().suspectPeer(peer)
+	r.mutex.Unlock()
+}
+
+func (c *core) suspectPeer(peer config.NodeID) {
+	if l := c.getLink(peer); c.now-l.receiveTime >= suspicionMargin {
+		l.isReachable = false
 	}
 }
 
@@ -183,7 +197,7 @@ func (c *core) observeHeader(l *link, received *header) {
 	// The message was sent after the one that it echoes. That bound raises the offset after a suspend of the peer.
 	l.clockOffset = min(max(l.clockOffset, received.echoedSendTime-l.peerSendTime), clockOffset)
 	l.isUsedByPeer = received.isInUse
-	l.suspicionTime = c.now + received.heartbeatInterval + suspicionMargin
+	l.receiveTime, l.suspicionTime = c.now, c.now+received.heartbeatInterval+suspicionMargin
 	if received.isReceiving { // otherwise the lease runs out, as it should when only this end's messages are lost
 		l.peerLeaseExpiry, l.abandonTime = received.leaseExpiry, c.now+received.leaseDuration
 	}
