@@ -81,4 +81,4 @@ These suspicions from the testing of 387382e have no test and no known issue:
 | `redis-cli --pipe` exits during a long load | Not reproduced with 1.5 million small `SET`s, or 3,000 of 100 kB |
 | A rolling restart on busy cores gave 310 `-OVERLOADED` | Not investigated. [Saturated cores](runs-outside-ci.md#a-second-pass-at-c749b63) do fail commands |
 | `INFO` has no key count | So it is documented. `DBSIZE` has it |
-| [1,801 violations on lists](independent-check-booking.md), and [three `STALEGET` mismatches](review-of-storage-changes.md) | Their probable causes remain unconfirmed |
+| [1,801 violations on lists](independent-check-booking.md), and [three `STALEGET` mismatches](review-of-storage-changes.md) | [Neither showed a wrong answer](suspected-wrong-answers.md) when run again |

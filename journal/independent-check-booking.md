@@ -88,7 +88,7 @@ The present supervisor writes a configuration that 358d835 rejects. To repeat th
 | 6 | 688779d | 74 replies took over 4 s; those printed were in overload pipelines | Probably the machine, whose load average reached 180. Side by side afterwards, the slowest reply took 2.49 s on 358d835 and 2.45 s on 44805b4 | Not reproduced then; finding 9 is a probable cause |
 
 With finding 4, `slots` also reported 1,801 violations on lists. Failed final reads at a halted partition would cause those; that was
-not confirmed. The same seed showed none at 688779d.
+[confirmed later](suspected-wrong-answers.md). The same seed showed none at 688779d.
 
 Two failures were faults of the check. It first required the seats of a hold to expire in one instant, but a command that names one
 seat removes only that seat, and a node whose clock is slightly behind still shows the others. A partial hold now counts as

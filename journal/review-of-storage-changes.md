@@ -55,7 +55,7 @@ The `-race` cluster could not carry its load. Three replicas had not caught up a
 A slow replay is the likely cause, but it was not profiled. All seven agreed once an ordinary build had opened the same directories.
 
 Four `STALEGET`s of the model runs differed from their connection's last write. The one that was traced was one transaction behind, at the wiped site
-2 s after its snapshot, which the command allows. The other three, in the first run, were only counted.
+2 s after its snapshot, which the command allows. The other three, in the first run, were only counted; [a later run](suspected-wrong-answers.md) checked every mismatch.
 
 ## Tests adapted to the restore phase
 

@@ -18,7 +18,7 @@ Of 18,380 replies, 3,152 lacked the last write; all but one of those read two ke
 
 ## `DBSIZE` of 0
 
-The checker that reported it, with 18 nodes at each of three sites, converted error replies to 0. The router sums one count for each partition, and fails the whole command if one part fails or a slot has no known owner.
+The checker that reported it, with 18 nodes at each of three sites, converted error replies to 0. The router sums one count for each partition, waits for the owner of every slot, and fails the whole command if one part fails.
 
 All 54 nodes were then asked continuously on four saturated cores, during a kill, a wipe and a cut of one site, and a restart of all. All 18,851 counts were the right 2,000.
 The first 12 s, without a fault, had 29 `-NOQUORUM` and 31 `-OVERLOADED` among 2,122 replies, which fits the known issue of [starved processors](unknown-writes-under-cpu-overload.md). The last 12 s had none.
