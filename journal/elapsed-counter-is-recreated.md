@@ -33,6 +33,10 @@ The first fix recorded, in the coordinator's memory, the refunds that no tombsto
 The sweep now leaves an expired counter in place while a provisional key with a possibly earlier deadline refunds it. Commands still find it expired. This needs no memory, so it also covers a hold that the sweep first sees late.
 It costs a search of the provisional deadlines in each pass that finds expired keys, and `DBSIZE` counts the counter meanwhile.
 
+A model that tested this found that the sweep still removed the counter through the refund of a later hold. In 31 of 40 unread cases the earlier hold then ended late, and the counter was 5 instead of 1.
+The sweep now leaves such a later key too, so its refund waits until the earlier hold is settled or removed. While any deadline is provisional, that costs a read for each due refund.
+`TestSweepOfALaterHoldKeepsTheCounterOfAnUnsettledHold` shows it.
+
 ## What remains
 
 A command that names the expired counter removes it, as does the sweep if it has refunds of its own. The hold then waits. If the interval closes, the two are dated in their true order. If the lower end first passes the hold's highest deadline, its refund applies.

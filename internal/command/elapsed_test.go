@@ -92,3 +92,26 @@ func TestLateHoldDoesNotRecreateACounterThatAClientSawEnd(t *testing.T) {
 		return nil
 	})
 }
+
+// runTwoHolds returns a database after a sweep, in which an unsettled hold, its counter and a later hold have ended in that order.
+func runTwoHolds(t *testing.T) *database {
+	database := newDatabase(t)
+	database.runScript(`MULTI SET {s}stock 6 PX 1100; SET {s}later bob PX 1200; ONEXPIRE {s}later {s}stock 1
+		above 30s
+		MULTI SET {s}hold ann EX 1; ONEXPIRE {s}hold {s}stock 4
+		advance 2s
+		sweep`)
+	return database
+}
+
+func TestSweepOfALaterHoldKeepsTheCounterOfAnUnsettledHold(t *testing.T) {
+	database := runTwoHolds(t)
+	for _, operation := range database.collectElapsed(2 * time.Second) {
+		database.proposeOperation(operation)
+	}
+	database.runScript("sweep \n GET {s}stock => 1 \n EXISTS {s}hold {s}later => :0 \n advance 40s \n sweep \n GET {s}stock => 1")
+}
+
+func TestSweepRemovesAnUnsettledHoldAtItsHighestDeadline(t *testing.T) {
+	runTwoHolds(t).runScript("advance 40s \n sweep \n sweep \n DBSIZE => :1")
+}

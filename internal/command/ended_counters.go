@@ -51,17 +51,31 @@ func (p provisionalDeadline) sharesStart(other provisionalDeadline) bool {
 
 // omitRefundedCounters removes from the expired recordKeys each counter that a provisional key may precede, since its
 // tombstone would prevent that key's settlement (rule T6). A counter with refunds of its own does not wait.
+// It also removes each key with a later, final deadline whose refund would expire such a counter.
 func omitRefundedCounters(rows RowReader, index RowScanner, recordKeys [][]byte) [][]byte {
 	from, to := getProvisionalRange()
 	if len(recordKeys) == 0 || findFirstRow(index, from, to) == nil {
 		return recordKeys
 	}
 	var counters endedCounters
+	countersByRecord := map[string][][]byte{}
 	for _, recordKey := range recordKeys {
-		if stored := readRecord(rows, recordKey); stored.hasValue && len(stored.refunds) == 0 {
-			counters.addCounter(getClientKey(recordKey), stored)
+		addCounter := func(key []byte, counter record) {
+			if counter.hasValue && len(counter.refunds) == 0 {
+				counters.addCounter(key, counter)
+				countersByRecord[string(recordKey)] = append(countersByRecord[string(recordKey)], key)
+			}
+		}
+		stored := readRecord(rows, recordKey)
+		addCounter(getClientKey(recordKey), stored)
+		for _, refund := range stored.refunds {
+			if counter := readKeyRecord(rows, refund.counter); counter.isExpired(stored.deadline) && !stored.isProvisional() {
+				addCounter(refund.counter, counter)
+			}
 		}
 	}
 	isRefunded, _ := counters.findRefunded(rows, index, to)
-	return slices.DeleteFunc(recordKeys, func(recordKey []byte) bool { return isRefunded[string(getClientKey(recordKey))] })
+	return slices.DeleteFunc(recordKeys, func(recordKey []byte) bool {
+		return slices.ContainsFunc(countersByRecord[string(recordKey)], func(key []byte) bool { return isRefunded[string(key)] })
+	})
 }
