@@ -12,6 +12,9 @@ const (
 	connectedRetentionFactor = 8
 	// maxConnectedExtraBytes bounds what that factor adds.
 	maxConnectedExtraBytes = 192 << 20
+	// maxRetainedEpochCount bounds the epochs that are kept for a disconnected site, unless it fetches a snapshot.
+	// Their bytes are few, but every header and every step grows with their number.
+	maxRetainedEpochCount = 128
 )
 
 // GetConnectedRetentionBytes returns the most log that is kept for a connected site before it must take a snapshot.
@@ -61,7 +64,8 @@ func (r *Replica) chooseFloor() order.Position {
 		durable = append(durable, h.durable)
 		// A site that fetches or installs a snapshot is often silent for a moment, and must not lose its log by that.
 		needed := h.getNeededPosition()
-		isWaitedFor := r.epochs.retainedBytes < r.limits.RetainedBytes && (h.member.Boot == 0 || h.isBelowFloor || !needed.IsBefore(r.positions.floor))
+		isWaitedFor := r.epochs.retainedBytes < r.limits.RetainedBytes && (h.member.Boot == 0 || h.isBelowFloor || !needed.IsBefore(r.positions.floor)) &&
+			(len(r.epochs.retained) <= maxRetainedEpochCount || p.isRestoring)
 		if r.links.connected.Has(site) {
 			isWaitedFor = r.epochs.retainedBytes < p.getRetentionBytes(&r.limits)
 		}

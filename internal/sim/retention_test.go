@@ -124,3 +124,24 @@ func TestSiteThatCanNeitherCommitNorRecoverRefuses(t *testing.T) {
 	s.requireRefusals(0b1)
 	s.requireConvergence()
 }
+
+// Each header lists every retained epoch that has no seal.
+func TestAbsentSiteRetainsBoundedEpochs(t *testing.T) {
+	t.Parallel()
+	const switchCount, maxEpochCount = 150, 135
+	plan := buildMajorityPlan(3)
+	s := startScript(t, plan, nil)
+	crashNode(s.nodes[2])
+	s.runLoad(0b011, 2*time.Second)
+	n := s.nodes[0]
+	for range switchCount {
+		current := n.GetStatus().Configuration
+		n.RequestSwitch(current.Plan)
+		s.runUntil("the next epoch is stable", func() bool { return n.GetStatus().Stable.Epoch > current.Epoch })
+		s.requireExecuted(s.submitWrite(0))
+		if count := n.GetStatus().RetainedEpochCount; count > maxEpochCount {
+			t.Fatalf("RetainedEpochCount is %d; expected at most %d", count, maxEpochCount)
+		}
+	}
+	s.requireConvergence("Snapshots")
+}
