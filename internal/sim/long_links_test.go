@@ -87,6 +87,33 @@ func TestOnsetOfLossOnLongLinksFailsNoWrite(t *testing.T) {
 	knownissue.ExpectIntermittentFailure(t, func() error { return checkAcknowledgements(t, c, writes) })
 }
 
+// checkOtherSitesDuringCrash crashes site under reads and writes of a few keys.
+func checkOtherSitesDuringCrash(t *testing.T, c *Cluster, site knowledge.Site) error {
+	t.Helper()
+	earlierWrites, earlierReads := submitReadsAndWrites(t, c, 8, 30*time.Millisecond, time.Second)
+	c.GetNode(site).Crash(false)
+	writes, reads := submitReadsAndWrites(t, c, 8, 30*time.Millisecond, 3*time.Second)
+	return checkAcknowledgements(t, c, excludeSite(slices.Concat(earlierWrites, earlierReads, writes, reads), site))
+}
+
+func TestCrashDuringLossOnLongLinksFailsNoCommandElsewhere(t *testing.T) {
+	t.Parallel()
+	c := startPresetOnEquidistantSites(t, synthesis.Auto, 5, 600*time.Millisecond, 1)
+	submitWritesWithLoss(t, c, 5*time.Second)
+	knownissue.ExpectIntermittentFailure(t, func() error { return checkOtherSitesDuringCrash(t, c, 0) })
+}
+
+func TestCrashOfNeededSiteOnLongLinksFailsNoCommandElsewhere(t *testing.T) {
+	t.Parallel()
+	for _, preset := range []string{synthesis.Leader, synthesis.Leaderless} {
+		t.Run(preset, func(t *testing.T) {
+			c := startPresetOnEquidistantSites(t, preset, 5, 600*time.Millisecond, 1)
+			submitWrites(t, c, c.GetSites(), time.Second)
+			knownissue.ExpectIntermittentFailure(t, func() error { return checkOtherSitesDuringCrash(t, c, 0) })
+		})
+	}
+}
+
 func TestOnlyRecentLossOnItsOwnLinkExtendsSilenceTimeout(t *testing.T) {
 	t.Parallel()
 	const site = 4

@@ -1,0 +1,22 @@
+# A failover on long links fails commands at other sites
+
+**Found by** the model that fixed [retransmissions](retransmissions-exclude-distant-sites.md) and [failures during a switch](failure-during-switch-refuses-commands.md).
+
+**Symptom.** One of five sites crashes under reads and writes of eight keys. The others form a connected majority, but answer `-NOQUORUM` or `-UNKNOWN`. Runs with such a reply:
+
+| Preset and loss | Simulator, of 4 seeds at round trips of 300, 400, 500 and 600 ms | Real processes |
+| --- | --- | --- |
+| `auto` | 0, 0, 0, 0 | 0 of 1 at 600 ms |
+| `leader`, whose leader crashes | 0, 3, 4, 4 | 0 of 1 at 500 ms, with 2.36 s; 2 of 2 at 600 ms |
+| `leaderless` | 0, 0, 2, 3 | 0 of 1 at 600 ms, with 2.18 s |
+| `auto`, 1% | 0, 0, 2, 4 | 1 of 2 at 600 ms |
+| `leader`, 1% | 3, 2, 1, 4 | 0 of 1 at 300 ms, with 2.25 s |
+| `leaderless`, 1% | 3, 4, 4, 4 | 1 of 1 at 500 ms, where one write also failed before the crash |
+
+On real processes, the crashed site's round trips were a tenth shorter, so that it led.
+
+**Cause.** An epoch that cannot commit without the site needs a seal. Detection, the seal and the retry take about five round trips, and each retransmission adds one. The request timeout is a fixed 2.5 s.
+
+**Open.** No fix was tried. A longer timeout would break the reply within 4 s, and a shorter recovery is a change of the protocol.
+
+**Tests.** `sim.TestCrashOfNeededSiteOnLongLinksFailsNoCommandElsewhere` and `TestCrashDuringLossOnLongLinksFailsNoCommandElsewhere` are expected to fail.
