@@ -73,12 +73,12 @@ common acceptor loses its disk between them. The cost: with three sites, other c
 A model read the README and docs/ against the promises of 387382e; it only searched the pages on test clusters and the benchmark. Three caveats broke a promise, and are now known issues, with no fix tried:
 a provisional deadline whose node has restarted, one that is exported, and the fork after a wrong `--trust-disks`. The fix of replica moves had outdated one assumption of the safety page.
 
-These suspicions from the testing of 387382e have no test and no known issue:
+These suspicions remained from the testing of 387382e:
 
 | Suspicion | State |
 | --- | --- |
-| Headers grow with each retained epoch | Confirmed, at about 31 bytes an epoch while a site is down, until the retention limit. After 193 epochs, a real node sent 1.5 MB/s instead of about 0.35, used 50% more CPU, and sent no error. That limit would allow about six times as many epochs, which was not run |
-| `redis-cli --pipe` exits during a long load | Not reproduced with 1.5 million small `SET`s, or 3,000 of 100 kB |
-| A rolling restart on busy cores gave 310 `-OVERLOADED` | Not investigated. [Saturated cores](runs-outside-ci.md#a-second-pass-at-c749b63) do fail commands |
-| `INFO` has no key count | So it is documented. `DBSIZE` has it |
+| Headers grow with each retained epoch | [Confirmed and bounded](headers-grow-with-epochs.md) |
+| `redis-cli --pipe` exits during a long load | Not reproduced with 1.5 million small `SET`s, or 3,000 of 100 kB. [A pause of its input](pipe-mode-exits-silently.md) has that effect |
+| A rolling restart on busy cores gave 310 `-OVERLOADED` | Not reproduced. Six nodes at three sites restarted in turn on four fully busy cores, under 3,000 to 48,000 writes/s. No restart caused an error reply in four runs, or in two of 387382e. One run had 68,000 in its first seconds, before any restart, as [saturated cores](unknown-writes-under-cpu-overload.md) can cause. The original run's load is not recorded |
+| `INFO` has no key count | Documented, but it misleads `redis-cli --stat`, which is [a known issue](info-lacks-key-count.md) |
 | [1,801 violations on lists](independent-check-booking.md), and [three `STALEGET` mismatches](review-of-storage-changes.md) | [Neither showed a wrong answer](suspected-wrong-answers.md) when run again |

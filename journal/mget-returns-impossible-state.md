@@ -38,6 +38,18 @@ Every site now executes such a read. A reviewer measured that with seven nodes o
 | 28, of 5,000 keys, beside running tests | 1,196 reads; slowest write 0.26 s | 355 reads; slowest write 1.9 s, and 4 of 206 refused |
 | 2, of 16,000 values that exceed the cache | Median write 0.17 s, and 10 of 314 refused | Median write 0.61 s, and 16 of 120 refused. Beside another cluster, 9 got `-UNKNOWN` |
 
+In a later comparison, three sites 130 ms apart shared four busy cores, and 15 clients wrote one show. Reads of its 5,000 seats, in one run of 8 s each:
+
+| Reads a second | Refused reads | Median read | Refused writes |
+| --- | --- | --- | --- |
+| 100 `MGET`s, second release | 0 of 800 | 0.15 s | 0 of 800 |
+| 100 `MGET`s | 395 of 800 | 1.05 s | 50 of 300 |
+| 30 `MGET`s | 0 of 240 | 0.17 s | 0 of 768 |
+| 100 `MGET`s, while other keys of the slot are written | 0 of 800 | 0.15 s | 0 of 844 |
+| 100 `STALEGET`s | 0 of 800 | 0.01 s | 0 of 853 |
+
+The cost stays, and the changelog has an upgrade step.
+
 **What remains.** The stable position is a prefix of the log, as a backup is. Log order and real time can differ for writes on different keys: in the second row above, and
 under early votes with protocol clocks that differ by more than a commit takes. So `STALEGET` is a snapshot, and still not linearizable.
 

@@ -60,4 +60,18 @@ Each ran once on 4 cores, most beside other tests. None found a wrong answer, a 
 | `Of35 -restart-scale 0.05` | Failed with refusals and `-UNKNOWN`. A tenth of that load also kept the 4 cores 98% busy; that run failed commands too, and was cut off after 200 s. It passed on 8 cores before, and needs a run on more |
 | `test/faults` with the tests and the nodes built with `-race` | 52 passed, and the two below failed. Both passed without `-race` on the same cores |
 | `TestHandoverFailsNoCommandAndKeepsEveryKindOfRow` | Its 12 nodes stalled for about 300 ms at a time, and a handover took over 45 s |
-| `TestSmallCommandsOnLargeValueTakeBoundedMemoryLiveAndInReplay` | `-OVERLOADED` again, also in one of three further runs alone. Its nodes dropped each other as silent. In a profile, half of a node's CPU was outside Go code, probably in the detector; a plain node needs 0.6 s for that pipeline. The stall was not isolated |
+| `TestSmallCommandsOnLargeValueTakeBoundedMemoryLiveAndInReplay` | `-OVERLOADED` again, also in one of three further runs alone. Its nodes dropped each other as silent. In a profile, half of a node's CPU was outside Go code, probably in the detector; a plain node needs 0.6 s for that pipeline. |
+
+### Why those two fail under the race detector
+
+The instrumented nodes lack processor time. Both failures repeated on four shared cores, also with `-NOQUORUM`, which is the known issue of starved processors. With plain nodes, each test passed three times of three. Neither was changed.
+
+| | Plain nodes | With `-race` |
+| --- | --- | --- |
+| A node's CPU time for one `SET` of 1 MiB | 0.01 to 0.15 s | 0.10 to 0.51 s, against a silence timeout of 0.2 s |
+| Its page faults | 9 to 148 | 3,000 to 15,000 |
+| The receiving node's CPU time for 8,000 `EXPIRE`s | 0.07 to 0.17 s | 1.4 to 1.8 s, while a command may wait 1 s for admission |
+| The handover test | 18 to 23 s | About 200 s, with 550 to 810 s of CPU time |
+
+In a race build, Pebble records a stack trace for every table iterator (`fileCacheHandle.addReference`). That took 38% of the CPU time of the node that scanned the moving slots.
+The handover was slow and not stuck: its batches went from 3 s to 18 s each, and then its partition's replicas kept dropping each other as silent.
