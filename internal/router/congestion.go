@@ -24,6 +24,8 @@ type congestion struct {
 	saturationEnd time.Duration
 	// budgetTime is that of the last measurement that found a budget.
 	budgetTime time.Duration
+	// unbudgetedBytes were queued beyond that budget. It is negative while some of the budget is left.
+	unbudgetedBytes int
 	// shareBytesPerTick, half of the link's rate, needs no budget either: a replica that catches up uses all of that.
 	shareBytesPerTick int
 	// excessBytes were queued without a budget, and are not paid for by a tick yet.
@@ -42,7 +44,7 @@ func (g *congestion) recordCapacity(now time.Duration, capacity transport.Capaci
 	if now < g.saturationEnd {
 		g.budget = 0
 	} else if capacity.Budget > 0 {
-		g.budgetTime = now
+		g.budgetTime, g.unbudgetedBytes = now, -g.budget
 	}
 }
 
@@ -55,6 +57,7 @@ func (g *congestion) chargeEntry(byteCount int) {
 		g.excessBytes += byteCount
 	}
 	g.budget -= byteCount
+	g.unbudgetedBytes += byteCount
 }
 
 func (g *congestion) runTick() {

@@ -12,7 +12,8 @@ const (
 	// maxLinkWait is the longest wait for a link that has no budget at all. With the tick that ends it, it stays below 1 s.
 	maxLinkWait = time.Second - 2*tickInterval
 	// A flow with maxUnpacedBytes outstanding waits even for a link that is not congested yet. In the transport's queue,
-	// its requests would delay the renewals of the lease.
+	// its requests would delay the renewals of the lease. Once all flows together have exceeded the link's budget by as much,
+	// each waits unless it is light.
 	maxUnpacedBytes = 64 << 10
 )
 
@@ -24,7 +25,8 @@ func (c *core) shouldWaitForLink(f *flow) bool {
 		c.now-max(r.submitTime, l.congestion.budgetTime) >= maxLinkWait:
 		return false
 	case !l.congestion.isCongested:
-		return f.outstandingBytes >= maxUnpacedBytes
+		return f.outstandingBytes >= maxUnpacedBytes ||
+			l.congestion.unbudgetedBytes >= maxUnpacedBytes && f.outstandingBytes+len(r.operation.Payload) >= lightFlowBytes
 	}
 	hasPipeline := f.outstandingCount > 0 || len(l.waitingFlows) > 0
 	return hasPipeline && c.now >= l.congestion.sheddingEnd && !canUseLink(l, f, &r.operation)
