@@ -12,60 +12,71 @@ import (
 
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/vurelia/onetrip/internal/knownissue"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
+
+type detourBurst struct{ bytesPerSecond, connectionCount, pipelineLength, valueBytes int }
 
 // The link needs several leases for the half of the pipeline that takes the detour.
 func TestPipelineOnASlowDetourGivesNoUnknownOutcome(t *testing.T) {
-	const bytesPerSecond, connectionCount, pipelineLength = 2_000_000, 1, 1000
-	checkBurstOnSlowDetour(t, bytesPerSecond, connectionCount, pipelineLength)
+	burst := detourBurst{bytesPerSecond: 2_000_000, connectionCount: 1, pipelineLength: 1000, valueBytes: 10_000}
+	forEachSeed(t, func(t *testing.T, seed uint64) { testutil.RequireNoError(t, checkDetourBurst(t, seed, burst)) })
 }
 
-// Each connection sends one write, and the link needs several leases for their sum.
 func TestManyConnectionsOnASlowDetourGetNoUnknownOutcome(t *testing.T) {
-	const bytesPerSecond, connectionCount, pipelineLength = 1_000_000, 400, 1
-	checkBurstOnSlowDetour(t, bytesPerSecond, connectionCount, pipelineLength)
+	burst := detourBurst{bytesPerSecond: 1_000_000, connectionCount: 400, pipelineLength: 1, valueBytes: 10_000}
+	forEachSeed(t, func(t *testing.T, seed uint64) { testutil.RequireNoError(t, checkDetourBurst(t, seed, burst)) })
 }
 
-func checkBurstOnSlowDetour(t *testing.T, bytesPerSecond, connectionCount, pipelineLength int) {
-	t.Helper()
+func TestLightConnectionsOnASlowDetourGetNoUnknownOutcome(t *testing.T) {
+	burst := detourBurst{bytesPerSecond: 500_000, connectionCount: 2500, pipelineLength: 1, valueBytes: 900}
 	forEachSeed(t, func(t *testing.T, seed uint64) {
-		const valueBytes = 10_000
-		load := keepFirstSites(newBookingLoad(t, 7*time.Second), 3)
-		result := runScenario(t, Scenario{Seed: seed, Workload: load, NodesPerSite: 2, ProbeSite: 1, InjectFaults: func(ctx context.Context, c *Cluster) error {
-			c.enableSlowStart(bytesPerSecond)
-			c.Sites[0][1].Stop()
-			c.SleepUntil(4 * time.Second)
-			var group errgroup.Group
-			var successCount atomic.Int64
-			for connectionIndex := range connectionCount {
-				group.Go(func() error {
-					client := redis.NewClient(&redis.Options{Addr: c.Sites[0][0].ClientAddress, Dialer: c.clients.DialContext, Protocol: 2, MaxRetries: -1, ReadTimeout: time.Minute})
-					defer func() { _ = client.Close() }()
-					pipeline := client.Pipeline()
-					for index := range pipelineLength {
-						pipeline.Set(ctx, fmt.Sprint("bulk:", connectionIndex*pipelineLength+index), strings.Repeat("v", valueBytes), 0)
-					}
-					writes, _ := pipeline.Exec(ctx) // Each write has its own error.
-					for _, write := range writes {
-						if err := write.Err(); err == nil {
-							successCount.Add(1)
-						} else if !redis.HasErrorPrefix(err, "OVERLOADED") {
-							return err
-						}
-					}
-					return nil
-				})
-			}
-			if err := group.Wait(); err != nil {
-				return err
-			}
-			if expected := bytesPerSecond / valueBytes; int(successCount.Load()) < expected {
-				t.Errorf("%d writes succeeded; expected at least %d", successCount.Load(), expected)
-			}
-			return nil
-		}})
-		if counts := result.Overall.Errors; counts.Unknown > 0 || counts.NoQuorum > 0 {
-			t.Errorf("the errors of the other clients are %+v; expected no -UNKNOWN or -NOQUORUM", counts)
-		}
+		knownissue.ExpectIntermittentFailure(t, func() error { return checkDetourBurst(t, seed, burst) })
 	})
+}
+
+// checkDetourBurst returns an error if any client gets -UNKNOWN or -NOQUORUM, or less than a second of the link's rate succeeds.
+func checkDetourBurst(t *testing.T, seed uint64, burst detourBurst) (burstError error) {
+	t.Helper()
+	var successCount atomic.Int64
+	load := keepFirstSites(newBookingLoad(t, 7*time.Second), 3)
+	result := runScenario(t, Scenario{Seed: seed, Workload: load, NodesPerSite: 2, ProbeSite: 1, InjectFaults: func(ctx context.Context, c *Cluster) error {
+		c.enableSlowStart(burst.bytesPerSecond)
+		c.Sites[0][1].Stop()
+		c.SleepUntil(4 * time.Second)
+		var group errgroup.Group
+		for connectionIndex := range burst.connectionCount {
+			group.Go(func() error {
+				client := redis.NewClient(&redis.Options{Addr: c.Sites[0][0].ClientAddress, Dialer: c.clients.DialContext, Protocol: 2, MaxRetries: -1, ReadTimeout: time.Minute})
+				defer func() { _ = client.Close() }()
+				pipeline := client.Pipeline()
+				for index := range burst.pipelineLength {
+					pipeline.Set(ctx, fmt.Sprint("bulk:", connectionIndex*burst.pipelineLength+index), strings.Repeat("v", burst.valueBytes), 0)
+				}
+				writes, _ := pipeline.Exec(ctx) // Each write has its own error.
+				for _, write := range writes {
+					if err := write.Err(); err == nil {
+						successCount.Add(1)
+					} else if !redis.HasErrorPrefix(err, "OVERLOADED") {
+						return err
+					}
+				}
+				return nil
+			})
+		}
+		burstError = group.Wait()
+		return nil
+	}})
+	if burstError != nil {
+		return burstError
+	}
+	if expected := burst.bytesPerSecond / burst.valueBytes; int(successCount.Load()) < expected {
+		return fmt.Errorf("%d writes succeeded; expected at least %d", successCount.Load(), expected)
+	}
+	if counts := result.Overall.Errors; counts.Unknown > 0 || counts.NoQuorum > 0 {
+		return fmt.Errorf("the errors of the other clients are %+v; expected no -UNKNOWN or -NOQUORUM", counts)
+	}
+	return nil
 }
