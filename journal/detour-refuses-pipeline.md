@@ -42,4 +42,4 @@ The tests are `router.TestPipelineWaitsForBrieflySaturatedDetour`, the others in
 The far end refuses while its own link, which carries the replies, is saturated. A request cannot wait there, since its sender may abandon it, and the origin does not learn of that link's budget.
 `router.TestPipelineWaitsForBrieflySaturatedReplyLink` is expected to fail.
 
-Many connections with less than 64 KiB each are not paced until the link is saturated.
+Many connections with less than 64 KiB each needed [a second fix](connections-exceed-detour-lease.md).
