@@ -289,3 +289,5 @@ Read by a model that wrote none of these.
 | `TestPayloadOfUnknownVersionStopsTheMachine` | As strict. It uses the next unknown version |
 | Two mutations of rule T6 | They went with the sweep's record of sightings. Three cover the checks that replace it, and both tests remain |
 | The mutation of a restarted voter's seal | It breaks the same rule, and names another test |
+
+A model that tested the manifest's version 3 checked its change to `transfer.TestRestoreRefusesDamageAndKeepsWritesOfClients`. It is as strict: it still requires the refusal of the next version, now 4.

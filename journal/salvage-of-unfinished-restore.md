@@ -8,6 +8,6 @@
 
 **Fix.** A replica that has not finished a restore reports no complete slot. The salvage then refuses, or takes those slots from `--fill-from`.
 Refusing outright was rejected: one survivor that fell behind during a restore would block the salvage of all other partitions.
-A store that a move has stopped is judged only by its log's last configuration.
+It [missed two cases](salvage-misses-unfinished-restore.md).
 
 **Test.** `transfer.TestSalvageTakesNoSlotOfUnfinishedRestore`.
