@@ -291,3 +291,6 @@ Read by a model that wrote none of these.
 | The mutation of a restarted voter's seal | It breaks the same rule, and names another test |
 
 A model that tested the manifest's version 3 checked its change to `transfer.TestRestoreRefusesDamageAndKeepsWritesOfClients`. It is as strict: it still requires the refusal of the next version, now 4.
+
+The tests that changed with [the check of settlements](paused-coordinator-drops-refund.md) are as strict or stricter. Two expected failures became ordinary tests with exact replies, the unknown payload version is now 8,
+and the other edits add an argument. Two mutations went with their code, and the three that replace them are caught. `TestProvisionalDeadlineOfRestartedNodeIsSettledOnTime` became an ordinary test with its bounds.
