@@ -294,3 +294,8 @@ A model that tested the manifest's version 3 checked its change to `transfer.Tes
 
 The tests that changed with [the check of settlements](paused-coordinator-drops-refund.md) are as strict or stricter. Two expected failures became ordinary tests with exact replies, the unknown payload version is now 8,
 and the other edits add an argument. Two mutations went with their code, and the three that replace them are caught. `TestProvisionalDeadlineOfRestartedNodeIsSettledOnTime` became an ordinary test with its bounds.
+
+## Lossy links, WATCH waits and detours
+
+A model that wrote none of 63256c3, e4eaa35, 5981dd6 and cb75140 found no loosened test. The server's test harness sets the new `WatchTimeout` to an hour, as it does the request timeout.
+The simulator's random seeds draw no round trip above 240 ms and no retransmission. A temporary build with up to 600 ms and 8% loss passed 4,000 seeds.
