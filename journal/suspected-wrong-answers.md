@@ -7,7 +7,7 @@ Models that tested the product left these four unexplained. Each was run again o
 [The check at 6342183](independent-check-booking.md#findings) takes the longest linearizable read of a list as its final value. A halted partition answers no final read, so every later write looks lost.
 
 That commit, with `slots` and seed 11, halted again and reported 4,008 violations. A second run ended soon after the halt, and classified each of its 657 on lists.
-None had a successful linearizable read of its key after the accused reply, and each accused `STALEGET` extended the supposed final value. The halt was fixed in 528c20d.
+None had a successful linearizable read of its key after the accused reply, and each accused `STALEGET` extended the supposed final value. The halt was fixed in 528c20d, and the same command passes at b0dd454, with 455,957 operations.
 
 ## Three `STALEGET` mismatches
 
