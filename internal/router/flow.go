@@ -125,7 +125,12 @@ func (c *core) advanceFlow(f *flow) {
 	}
 	// A forwarded request does not wait for a route, since its sender may abandon it meanwhile.
 	for f.isForwarded && f.firstWaiting != nil {
-		c.answerRequest(f.firstWaiting, ReplyNoQuorum)
+		refusal := ReplyNoQuorum
+		// A detour may follow an outdated advertisement, while another site serves.
+		if from := f.firstWaiting.requester.link; from != nil && from.isRemote {
+			refusal = NewReturnedReply(refusal)
+		}
+		c.answerRequest(f.firstWaiting, refusal)
 	}
 	for f.first != nil && f.first.state == stateAnswered {
 		answered := f.first

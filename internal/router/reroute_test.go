@@ -33,6 +33,29 @@ func TestReturnedRequestsRunAtAnotherSiteInOrder(t *testing.T) {
 	}
 }
 
+// The requests arrive at relay after it has lost its site's replica, and before origin has learned of that.
+func TestDetourWithOutdatedAdvertisementRunsAtAnotherSite(t *testing.T) {
+	const relay, nearest, farthest = 4, 5, 3
+	for _, isKilled := range []bool{false, true} {
+		s := newSimulation(t)
+		s.nodes[1].isServing = false
+		s.runFor(2 * tickInterval)
+		s.expectOutcome(s.submitWrite(1), nil, time.Second, nearest)
+		if s.nodes[nearest].isPaused = true; isKilled {
+			s.killNode(s.nodes[nearest])
+		}
+		for s.nodes[relay].core.getLink(nearest).isReachable {
+			s.runFor(simulatedStep)
+		}
+		write, read := s.submitWrite(1), s.submitRead(1)
+		s.expectOutcome(write, nil, time.Second, farthest)
+		s.expectOutcome(read, nil, time.Second, farthest)
+		if read.arrivalIndex < write.arrivalIndex {
+			t.Errorf("isKilled is %t: the read ran before the write that precedes it", isKilled)
+		}
+	}
+}
+
 func TestReturnedWriteIsRefusedOnceALaterWriteOfItsKeyHasRun(t *testing.T) {
 	s := newSimulation(t)
 	overtaken, otherKey, later := s.submitWrite(1), s.submitWrite(2), s.submitWrite(1)
