@@ -20,9 +20,20 @@ Seven nodes shared four cores of a busy machine. Each number is one run.
 | Voided writes, for immediate expiries | 3, 146, 0 | 0.43 to 0.53 | 398 | 10,073 |
 | **Pending writes too** | 0, 0, 0, 0 | 0.28 to 0.30 | 2,004 | 4,037 |
 
+**A regression, and its fix.** At first every repeated release declared up to 128 such counters for each seat, so a retry could be many times the size of its pipeline. A model that tested the change
+sent bursts of up to 2,000 holds and releases from two of three idle sites, on four cores. Now only the first release of a key in a retry declares them, and a retry declares about 4,096 at most.
+The load above then had no error in two runs, at a median of 0.27 s.
+
+| Hints | Bursts with `-OVERLOADED` or `-UNKNOWN` |
+| --- | --- |
+| None | 3 of 18 |
+| For every release | 17 of 18 |
+| For the first release of a key | 9 of 27 |
+| **The same, up to 4,096** | 4 of 21, with no `-UNKNOWN` |
+
 **Cost.** A replica decodes each voided write, and before a retry it scans the queues of that retry's keys. A partition keeps a second table of up to 128 counters for each of about 1,024 keys. A first attempt is unchanged.
 
 **What remains.** No hint covers a hold that is still on its way from another site, and each such miss costs the connection a round trip. A retry that conflicts with its whole slot would always succeed, but that changes the protocol's conflict rule.
 
-**Tests.** `replica.TestEverySiteObservesAVoidedWrite`, `replica.TestRetryObservesThePendingWritesOnItsKeysOnce` and `partition.TestOnlyAnImmediateExpiryDeclaresTheCountersOfVoidedWrites`.
+**Tests.** `replica.TestEverySiteObservesAVoidedWrite`, `replica.TestRetryObservesThePendingWritesOnItsKeysOnce`, `partition.TestRetriedPipelineDeclaresABoundedNumberOfConcurrentCounters` and `partition.TestOnlyAnImmediateExpiryDeclaresTheCountersOfVoidedWrites`.
 `replica.TestUnseenCountersCostAPipelineOneRetry` is expected to fail.

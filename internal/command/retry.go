@@ -66,16 +66,33 @@ func (r *RetriedRefunds) FindCounters(payload []byte) (counters []order.KeyHash)
 	return sortDistinct(counters)
 }
 
+// maxImmediateCounters bounds the results of FindImmediateCounters for one sequence, since every replica enqueues each key.
+const maxImmediateCounters = 32 * maxRetriedCounters
+
+// ImmediateExpiries is the state of FindImmediateCounters for one sequence of payloads. The zero value is ready for use.
+type ImmediateExpiries struct {
+	keys         map[order.KeyHash]bool
+	counterCount int
+}
+
 // FindImmediateCounters is FindCounters for only the keys to which payload gives a past deadline.
-func (r *RetriedRefunds) FindImmediateCounters(now order.Timestamp, payload []byte) (counters []order.KeyHash) {
+// It skips the keys in earlier and adds the others: a later expiry in one sequence finds only its PendingRefunds.
+func (r *RetriedRefunds) FindImmediateCounters(now order.Timestamp, payload []byte, earlier *ImmediateExpiries) (counters []order.KeyHash) {
 	if len(r.counters) == 0 {
 		return nil
 	}
+	if earlier.keys == nil {
+		earlier.keys = map[order.KeyHash]bool{}
+	}
 	x, err := acquireExecutor(nil, order.NewInstant(now.Add(refundLookahead)), payload)
 	defer x.returnToPool()
-	for index := 0; err == nil && index < len(x.program.instructions) && len(counters) < maxDueRefunds; index++ {
+	for index := 0; err == nil && index < len(x.program.instructions) && earlier.counterCount < maxImmediateCounters; index++ {
 		if i := &x.program.instructions[index]; i.refundsImmediately(x.now) {
-			counters = append(counters, r.counters[order.HashKey(i.words[0])]...)
+			if key := order.HashKey(i.words[0]); !earlier.keys[key] {
+				earlier.keys[key] = true
+				earlier.counterCount += len(r.counters[key])
+				counters = append(counters, r.counters[key]...)
+			}
 		}
 	}
 	return sortDistinct(counters)

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -23,6 +24,24 @@ func TestOnlyAnImmediateExpiryDeclaresTheCountersOfVoidedWrites(t *testing.T) {
 	for seconds, expected := range map[string][]order.KeyHash{"0": {order.HashKey([]byte("{s}quota"))}, "600": nil} {
 		if actual := p.findHiddenKeys([][]byte{compileOperation(t, "EXPIRE", "{s}seat", seconds).Payload})[0]; !slices.Equal(actual, expected) {
 			t.Errorf("the retry of EXPIRE %s declares %v; expected %v", seconds, actual, expected)
+		}
+	}
+}
+
+func TestRetriedPipelineDeclaresABoundedNumberOfConcurrentCounters(t *testing.T) {
+	const releaseCount, countersPerSeat = 100, 128
+	for seatCount, expectedCount := range map[int]int{2: 2 * countersPerSeat, releaseCount: 4096} {
+		p := newReplicas(t, disktest.New(1), disktest.New(2), disktest.New(3))[0]
+		var payloads [][]byte
+		for index := range releaseCount {
+			seat := fmt.Sprint("{s}seat", index%seatCount)
+			for counterIndex := range countersPerSeat {
+				p.concurrentRefunds.AddPayload(compileOperation(t, "ONEXPIRE", seat, fmt.Sprint("{s}quota", counterIndex), "1").Payload)
+			}
+			payloads = append(payloads, compileOperation(t, "EXPIRE", seat, "0").Payload)
+		}
+		if actualCount := len(slices.Concat(p.findHiddenKeys(payloads)...)); actualCount != expectedCount {
+			t.Errorf("%d retries on %d seats declare %d counters; expected %d", releaseCount, seatCount, actualCount, expectedCount)
 		}
 	}
 }

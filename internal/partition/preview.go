@@ -46,9 +46,10 @@ func (a *admission) getAvailableCost() int {
 // findHiddenKeys implements replica.Options.FindHiddenKeys.
 func (p *Partition) findHiddenKeys(payloads [][]byte) [][]order.KeyHash {
 	hiddenKeys, pending, now := make([][]order.KeyHash, len(payloads)), command.PendingRefunds{}, p.interval.Earliest
+	var expiries command.ImmediateExpiries
 	for index, payload := range payloads {
 		hiddenKeys[index] = slices.Concat(p.getPreviewer().PreviewWrite(now, payload).HiddenKeys, pending.AddPayload(now, payload),
-			p.retriedRefunds.FindCounters(payload), p.concurrentRefunds.FindImmediateCounters(now, payload))
+			p.retriedRefunds.FindCounters(payload), p.concurrentRefunds.FindImmediateCounters(now, payload, &expiries))
 	}
 	return hiddenKeys
 }
