@@ -23,3 +23,20 @@ func TestLongValueOfAnotherKeyDoesNotLimitWritesOfACounter(t *testing.T) {
 		}
 	}
 }
+
+func TestEarlierLongValueDoesNotLimitWritesOfACounter(t *testing.T) {
+	for _, line := range []string{"MGET a b", "SET a " + strings.Repeat("v", command.MaxValueBytes)} {
+		backend := newManualBackend()
+		server := startServerWithBackend(t, backend)
+		client := server.connectClient()
+		client.sendCommands(line, "DEL a")
+		(<-backend)(largeReply)
+		(<-backend)(replyOK)
+		client.expectReplies("...", "OK")
+		client.sendCommands(slices.Repeat([]string{"DECR a", "DECR b"}, maxInFlightCount/2)...)
+		server.waitUntilBlocked(func(p *pipeline) bool { return len(backend) == p.inFlightCount })
+		if len(backend) != maxInFlightCount {
+			t.Errorf("%d writes are in flight after %.8q, expected %d", len(backend), line, maxInFlightCount)
+		}
+	}
+}

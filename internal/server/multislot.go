@@ -1,6 +1,10 @@
 package server
 
-import "github.com/vurelia/onetrip/internal/order"
+import (
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/router"
+)
 
 // unsplitKeysPerOperation keys of a read of several slots count as one operation in flight. That bounds their entries
 // in multiSlotReads and in the router.
@@ -41,6 +45,10 @@ func (c *connection) chargeSplitReads(keys []order.KeyHash) {
 		if r := p.multiSlotReads[key]; r != nil {
 			p.inFlightCount += len(r.multiSlotKeys) - r.extraPartCount
 			r.extraPartCount, c.hasCapacity = len(r.multiSlotKeys), false
+			// The router holds the parts in addition to the read, each with the overhead of an empty operation.
+			partBytes := r.routedBytes + len(r.multiSlotKeys)*router.GetOperationBytes(&command.Operation{})
+			r.routedBytes += partBytes
+			p.routedBytes += partBytes
 			p.removeMultiSlotReadLocked(r)
 		}
 	}

@@ -21,10 +21,11 @@ type pipeline struct {
 	mutex               sync.Mutex
 	readerWake          fiber.Cond
 	head, tail          *request
+	firstIncomplete     *request // nil if every request is complete
 	inFlightCount       int
 	writeCost           int // of the writes in flight
 	inFlightBytes       int
-	routedBytes         int // the router.GetOperationBytes of the operations in flight
+	routedBytes         int // the router.GetOperationBytes of the requests from firstIncomplete on
 	chargedKeys         command.ChargedKeys
 	bufferedBytes       int
 	reservedBytes       int           // the sizes of the values that reads in flight are known to return
@@ -96,8 +97,6 @@ func (p *pipeline) appendPending(r *request, operationCount, recordedReplyBytes 
 		r.reservedBytes = recordedReplyBytes
 		p.reservedBytes += r.reservedBytes
 		p.setBufferedBytesLocked(p.bufferedBytes)
-	} else {
-		r.inFlightBytes += recordedReplyBytes
 	}
 	if r.multiSlotKeys != nil {
 		p.addMultiSlotReadLocked(r)
@@ -106,6 +105,9 @@ func (p *pipeline) appendPending(r *request, operationCount, recordedReplyBytes 
 	p.inFlightBytes += r.inFlightBytes
 	p.writeCost += r.writeCost
 	p.routedBytes += r.routedBytes
+	if p.firstIncomplete == nil {
+		p.firstIncomplete = r
+	}
 	p.linkLocked(r)
 }
 
@@ -197,7 +199,7 @@ func (p *pipeline) completeOperation(r *request, index int, reply []byte) {
 		p.inFlightCount -= r.extraPartCount
 		p.inFlightBytes -= r.inFlightBytes
 		p.writeCost -= r.writeCost
-		p.routedBytes -= r.routedBytes
+		p.releaseRoutedBytesLocked()
 		p.chargedKeys.ReleaseKeys(r.chargedKeys)
 	}
 	shouldWakeWriter := r.isComplete && p.head == r
@@ -208,6 +210,13 @@ func (p *pipeline) completeOperation(r *request, index int, reply []byte) {
 	}
 	if shouldWakeReader {
 		p.readerWake.Signal()
+	}
+}
+
+// releaseRoutedBytesLocked releases in arrival order, since the router holds an answered request behind an unanswered one.
+func (p *pipeline) releaseRoutedBytesLocked() {
+	for ; p.firstIncomplete != nil && p.firstIncomplete.isComplete; p.firstIncomplete = p.firstIncomplete.next {
+		p.routedBytes -= p.firstIncomplete.routedBytes
 	}
 }
 
