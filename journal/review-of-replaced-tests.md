@@ -299,3 +299,8 @@ and the other edits add an argument. Two mutations went with their code, and the
 
 A model that wrote none of 63256c3, e4eaa35, 5981dd6 and cb75140 found no loosened test. The server's test harness sets the new `WatchTimeout` to an hour, as it does the request timeout.
 The simulator's random seeds draw no round trip above 240 ms and no retransmission. A temporary build with up to 600 ms and 8% loss passed 4,000 seeds.
+
+## Restored checks and connection commands
+
+A model that wrote none of ad8959a, 6619584, c3d8a7d and 5de29ba found no loosened test. ad8959a only adds checks and removes one case's exemption, 6619584 requires the refusal of the next version, and 5de29ba only renames.
+redis-server 8.8.0 gives the reply to `CONFIG GET DATABASES` that c3d8a7d expects.
