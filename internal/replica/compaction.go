@@ -93,6 +93,7 @@ func (r *Replica) compactLog() {
 		return
 	}
 	r.raiseFloor(floor)
+	r.trimPastDecisions()
 	for index := range e.streams {
 		s := &e.streams[index]
 		r.discardProposals(s, s.countThrough(floor.Timestamp))

@@ -10,8 +10,12 @@ import (
 	"github.com/vurelia/onetrip/internal/order"
 )
 
-// maxPastDecisions bounds the discarded epochs whose decisions a replica keeps.
-const maxPastDecisions = 256
+const (
+	// maxPastDecisions bounds the discarded epochs whose decisions a replica keeps once every site has reached its floor.
+	maxPastDecisions = 256
+	// maxPastDecisionsForAbsentSite is that bound otherwise. Each log record with metadata has all of them.
+	maxPastDecisionsForAbsentSite = 8192
+)
 
 // epochDigest distinguishes the configurations that different histories give one epoch number.
 type epochDigest uint64
@@ -54,7 +58,17 @@ func (l *epochLog) findDecision(number order.Epoch) decision {
 }
 
 func (l *epochLog) addPastDecision(discarded *epoch) {
-	l.pastDecisions = append(l.pastDecisions[max(len(l.pastDecisions)+1-maxPastDecisions, 0):], discarded.getDecision())
+	l.pastDecisions = append(l.pastDecisions[max(len(l.pastDecisions)+1-maxPastDecisionsForAbsentSite, 0):], discarded.getDecision())
+}
+
+// trimPastDecisions has no effect while a site is below the floor, or has not been heard since the start.
+func (r *Replica) trimPastDecisions() {
+	for site := range r.getOtherSites().All() {
+		if r.peers[site].header.stable.IsBefore(r.positions.floor) {
+			return
+		}
+	}
+	r.epochs.pastDecisions = r.epochs.pastDecisions[max(len(r.epochs.pastDecisions)-maxPastDecisions, 0):]
 }
 
 // collectSeals returns the known seals of the epochs that the sender of h retains.

@@ -54,3 +54,18 @@ func TestReadinessOfASnapshotReceiverDiscardsNoLog(t *testing.T) {
 	a.limits.RetainedBytes = a.epochs.retainedBytes
 	requireCondition(t, a.chooseFloor() == installed && !receiver.isRestoring, "the ordinary bound applies once the log fits it")
 }
+
+func TestPastDecisionsAreBounded(t *testing.T) {
+	a, b, c := startNodes(t, buildTestPlan(false))
+	for range maxPastDecisionsForAbsentSite + 1 {
+		a.epochs.addPastDecision(&epoch{})
+	}
+	requireCondition(t, len(a.epochs.pastDecisions) == maxPastDecisionsForAbsentSite, "maxPastDecisionsForAbsentSite applies before a compaction")
+	a.submitRequest("x")
+	passCloseDeadline(a, b, c)
+	a.makeDurable()
+	b.makeDurable()
+	c.makeDurable()
+	passCloseDeadline(a, b, c)
+	requireCondition(t, len(a.epochs.pastDecisions) == maxPastDecisions, "maxPastDecisions applies once every site has reached the floor")
+}

@@ -125,6 +125,12 @@ func TestSiteThatCanNeitherCommitNorRecoverRefuses(t *testing.T) {
 	s.requireConvergence()
 }
 
+func (s script) advanceEpoch(n *Node) {
+	current := n.GetStatus().Configuration
+	n.RequestSwitch(current.Plan)
+	s.runUntil("the next epoch is stable", func() bool { return n.GetStatus().Stable.Epoch > current.Epoch })
+}
+
 // Each header lists every retained epoch that has no seal.
 func TestAbsentSiteRetainsBoundedEpochs(t *testing.T) {
 	t.Parallel()
@@ -135,9 +141,7 @@ func TestAbsentSiteRetainsBoundedEpochs(t *testing.T) {
 	s.runLoad(0b011, 2*time.Second)
 	n := s.nodes[0]
 	for range switchCount {
-		current := n.GetStatus().Configuration
-		n.RequestSwitch(current.Plan)
-		s.runUntil("the next epoch is stable", func() bool { return n.GetStatus().Stable.Epoch > current.Epoch })
+		s.advanceEpoch(n)
 		s.requireExecuted(s.submitWrite(0))
 		if count := n.GetStatus().RetainedEpochCount; count > maxEpochCount {
 			t.Fatalf("RetainedEpochCount is %d; expected at most %d", count, maxEpochCount)

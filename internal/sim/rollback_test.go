@@ -313,3 +313,45 @@ func TestRule6LateRejectionRetiresNoRecoveredIncarnation(t *testing.T) {
 		}
 	}
 }
+
+// startForkedScript returns three sites, of which 1 and 2 serve without a write of site 0. That site crashed crashDelay after its reply.
+func startForkedScript(t *testing.T, crashDelay time.Duration) script {
+	s := startScript(t, buildMajorityPlan(3), nil)
+	crashNode(s.nodes[2])
+	s.runFor(2 * time.Second)
+	s.loseWriteAt(0b010)
+	s.runFor(crashDelay)
+	crashNode(s.nodes[0])
+	s.options.AllowsDivergence = true
+	s.Heal(0b110)
+	s.nodes[1].TrustDisk()
+	s.runFor(5 * time.Second)
+	return s
+}
+
+// More than 256 epochs are discarded after the contradicted one.
+func TestRule16HistoryIsComparedAfterManyEpochs(t *testing.T) {
+	t.Parallel()
+	const switchCount = 300
+	s := startForkedScript(t, time.Second)
+	for range switchCount {
+		s.advanceEpoch(s.nodes[1])
+	}
+	s.applyToNodes(0b110, crashNode)
+	s.Heal(0b110)
+	s.runFor(20 * time.Second)
+	s.Heal(s.GetSites())
+	s.requireRefusals(s.GetSites())
+}
+
+func TestContradictedWriteHaltsAfterCrashAtItsReply(t *testing.T) {
+	s := startForkedScript(t, 0)
+	s.Heal(s.GetSites())
+	s.runFor(5 * time.Second)
+	knownissue.ExpectFailure(t, func() error {
+		if serving := s.GetServingSites(); serving != 0 {
+			return fmt.Errorf("sites %03b serve; expected none", serving)
+		}
+		return nil
+	})
+}
