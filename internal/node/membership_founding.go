@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -90,20 +91,27 @@ func (t *foundingTally) checkSupport(siteCount int) error {
 
 // pollFounding asks some of candidates at every site for their founding, and returns nil if this node may join offered.
 // A lost cluster may have named removedIDs, so those are asked only at a site whose polled candidates all answer that they have none.
+// Their support counts only if no polled node has another founding, and no candidate refuses the handshake, as another cluster's member does.
 func (n *node) pollFounding(ctx context.Context, cluster *config.Cluster, candidates, removedIDs []config.NodeID, offered membership.FoundingID) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	siteCount := len(cluster.Sites)
 	tally := foundingTally{answered: knowledge.SiteSet(0).With(cluster.GetSite(n.self))}
 	var mutex sync.Mutex
+	var removedSupport knowledge.SiteSet
+	var hasRefusal bool
 	pollNode := func(target config.NodeID) (isEmpty bool) {
 		founding, err := callNode[membership.FoundingID](ctx, n, target, methodGetFounding, struct{}{})
-		if err != nil {
-			return false
-		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		if tally.addAnswer(cluster.GetSite(target), founding, offered); tally.hasMajority(siteCount) {
+		isRemoved := slices.Contains(removedIDs, target)
+		if err != nil {
+			hasRefusal = hasRefusal || !isRemoved && errors.Is(err, transport.ErrIncompatible)
+			return false
+		}
+		if founding == offered && isRemoved {
+			removedSupport = removedSupport.With(cluster.GetSite(target))
+		} else if tally.addAnswer(cluster.GetSite(target), founding, offered); tally.hasMajority(siteCount) {
 			cancel() // The other answers cannot change the result.
 		}
 		return founding != offered && !founding.ConflictsWith(offered)
@@ -115,6 +123,9 @@ func (n *node) pollFounding(ctx context.Context, cluster *config.Cluster, candid
 	mapConcurrently(slices.Collect(knowledge.NewFullSiteSet(siteCount).All()), siteCount, func(site knowledge.Site) bool {
 		return pollSite(site, candidates) && pollSite(site, removedIDs)
 	})
+	if tally.conflicting == 0 && !hasRefusal {
+		tally.supporting |= removedSupport
+	}
 	return tally.checkSupport(siteCount)
 }
 

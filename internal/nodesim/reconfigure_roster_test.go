@@ -25,6 +25,18 @@ func TestRemovedNodesConfirmFoundingToSuccessors(t *testing.T) {
 }
 
 func TestRemovedNodesOfLostClusterDoNotOutvoteListedNodes(t *testing.T) {
+	requireRefusalOfLostCluster(t, func(p procedure) *Machine { return p.AddMachine(2) })
+}
+
+func TestRemovedNodeOfLostClusterDoesNotRecruitReplacement(t *testing.T) {
+	requireRefusalOfLostCluster(t, func(p procedure) *Machine {
+		p.Sites[1] = []*Machine{p.AddMachine(1)}
+		return p.Sites[1][0]
+	})
+}
+
+// requireRefusalOfLostCluster lets a lost cluster's node run a change of the new cluster, which lists the result of addEmptyNode.
+func requireRefusalOfLostCluster(t *testing.T, addEmptyNode func(procedure) *Machine) {
 	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		lost := p.ListMachines()
 		for site, m := range lost {
@@ -38,7 +50,7 @@ func TestRemovedNodesOfLostClusterDoNotOutvoteListedNodes(t *testing.T) {
 		}
 		defer lost[1].Kill()
 		p.Sites[1] = p.Sites[1][1:]
-		added := p.AddMachine(2)
+		added := addEmptyNode(p)
 		added.Start()
 		time.Sleep(settlingDuration)
 		change := p.buildChange() // Its first node is lost[0].
