@@ -12,3 +12,12 @@ An added node joined the lost cluster and served its old values, although every 
 **Cost.** One more round trip for such a site.
 
 **Test.** `nodesim.TestRemovedNodesOfLostClusterDoNotOutvoteListedNodes`.
+
+## A replacement still joined
+
+Another model listed the empty node in place of its site's node. It then polled the lost cluster's node at that site, and joined in three runs of three. With 387382e it did in none of four.
+
+Ignoring removed members' support after an answer with another founding was not enough: the new cluster's members refuse the handshake of a node that they do not know. Such a refusal now has the same effect.
+The cost is that a poll which depends on removed members waits for every site's answer or timeout, and fails while a listed node refuses.
+
+**Test.** `nodesim.TestRemovedNodeOfLostClusterDoesNotRecruitReplacement`. The first fix's mutation now removes both guards, since either stops its scenario.

@@ -21,7 +21,7 @@ The only bound was on bytes. At 83 kB an epoch, the default of 380 MiB allows ov
 **Fix.** The same now happens beyond 128 epochs. Retention for an absent site only saves a snapshot, and rule 5 still bounds the floor.
 Omitting finished epochs from the header would remove the growth itself, but a replica that saw less of one can still need its seal. That change of the protocol was not tried.
 
-**Cost.** A site that misses 128 epochs returns by snapshot; a move of slots takes two for each batch. Its history can be compared for 256 epochs after the discard, as under load before.
+**Cost.** A site that misses 128 epochs returns by snapshot; a move of slots takes two for each batch. The bound at first [ended the comparison of its history](snapshot-replaces-contradicting-history.md) too.
 
 **What remains.** For a connected site that lags, and for one that was last seen fetching a snapshot, only the bytes count. A bound on epochs could restart a long transfer without end.
 

@@ -304,3 +304,7 @@ The simulator's random seeds draw no round trip above 240 ms and no retransmissi
 
 A model that wrote none of ad8959a, 6619584, c3d8a7d and 5de29ba found no loosened test. ad8959a only adds checks and removes one case's exemption, 6619584 requires the refusal of the next version, and 5de29ba only renames.
 redis-server 8.8.0 gives the reply to `CONFIG GET DATABASES` that c3d8a7d expects.
+
+## Salvage, founding polls and retained epochs
+
+A model that wrote none of 2a09a94, 5db4caf, 2b1455b, 9567e65, e66fcb4 and 3ddb2c2 found that they only add tests.

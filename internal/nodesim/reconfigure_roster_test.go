@@ -30,6 +30,7 @@ func TestRemovedNodesOfLostClusterDoNotOutvoteListedNodes(t *testing.T) {
 
 func TestRemovedNodeOfLostClusterDoesNotRecruitReplacement(t *testing.T) {
 	requireRefusalOfLostCluster(t, func(p procedure) *Machine {
+		p.Sites[1][0].Kill()
 		p.Sites[1] = []*Machine{p.AddMachine(1)}
 		return p.Sites[1][0]
 	})
