@@ -80,4 +80,7 @@ var tokenMutations = []mutation{
 	{"token bound: a covered record is copied over a later one", "command/rows.go",
 		"hasLegacyTokens || IsLegacyToken(storageKey)", "false",
 		"command.TestCopiedTokenIsNotReplacedByItsCoveredRecord"},
+	{"token bound: a covered record is among the changes of a moving slot", "machine/changed_keys.go",
+		"command.OmitSupersededTokens(rows)", "rows",
+		"machine.TestTrackedSnapshotOmitsSupersededToken"},
 }

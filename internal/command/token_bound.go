@@ -143,6 +143,20 @@ func isTokenSuperseded(scanner RowScanner, bound TokenLifetime, compactRow Row) 
 	return findFirstRow(scanner, tokenKey, append(slices.Clip(tokenKey), 0)) != nil
 }
 
+// OmitSupersededTokens removes from rows, which are tokens as of one position, each RowCompactToken whose token also has a
+// record of kind rowToken among them. That record is the later one, since no compact row is stored beside it.
+func OmitSupersededTokens(rows []Row) []Row {
+	isStored := map[string]bool{}
+	for _, row := range rows {
+		if IsLegacyToken(row.StorageKey) && len(row.Value) > 0 {
+			isStored[string(row.StorageKey)] = true
+		}
+	}
+	return slices.DeleteFunc(rows, func(row Row) bool {
+		return row.StorageKey[0] == RowCompactToken && isStored[string(convertToTokenKey(row.StorageKey))]
+	})
+}
+
 // scanHorizons visits the horizon of each slot from firstSlot through lastSlot, raised to minimum unless that is
 // zero. It reports false if visit did.
 func scanHorizons(scanner RowScanner, firstSlot, lastSlot uint16, minimum milliseconds, visit func(Row) bool) bool {

@@ -37,6 +37,7 @@ func (s *Snapshot) ListChangedKeys() (storageKeys []string, isComplete bool) {
 
 // ListChangedTokens returns, sorted, the tracked tokens that were written or deleted, as they are in the snapshot's successor.
 // It is complete if ListChangedKeys is. It has their values because a point scan of the token table reads every run.
+// No token has two records.
 func (s *Snapshot) ListChangedTokens() (rows []command.Row) {
 	q := s.changes
 	q.mutex.Lock()
@@ -44,7 +45,7 @@ func (s *Snapshot) ListChangedTokens() (rows []command.Row) {
 	for _, storageKey := range slices.Sorted(maps.Keys(q.changedTokens)) {
 		rows = append(rows, command.Row{StorageKey: []byte(storageKey), Value: q.changedTokens[storageKey]})
 	}
-	return rows
+	return command.OmitSupersededTokens(rows)
 }
 
 // addKeysLocked returns the bytes of the keys and tokens of b that it has added.

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/order"
@@ -53,6 +54,34 @@ func TestTrackedSnapshotListsChangedTokens(t *testing.T) {
 	}
 	if expected := scanTokens(newer); len(changed) != 2 || !maps.Equal(copied, expected) {
 		t.Errorf("%d changed tokens give %q, expected 2 and %q", len(changed), copied, expected)
+	}
+}
+
+func TestTrackedSnapshotOmitsSupersededToken(t *testing.T) {
+	slot, source := command.GetSlot([]byte("show")), newChangingSource(t, memoryLimits{})
+	position := getPosition(source.index + 1)
+	executeAt := func(wallTime time.Duration, operation command.Operation) {
+		position.Epoch++ // A raised bound holds from the next epoch.
+		payload, _ := command.StampPayload(order.NewInstant(order.Timestamp(wallTime)), operation.Payload)
+		source.Execute(position, operation.Keys, payload, false)
+		source.Checkpoint(position, nil)
+	}
+	takeSnapshot := func(previous *Snapshot) *Snapshot {
+		snapshots := make(chan *Snapshot, 1)
+		source.TakeTrackedSnapshot(slotmap.Table{{First: slot, Last: slot, Version: 2}}, previous, func(snapshot *Snapshot) { snapshots <- snapshot })
+		snapshot := testutil.ReceiveValue(t, snapshots)
+		t.Cleanup(snapshot.Close)
+		return snapshot
+	}
+	older := takeSnapshot(nil)
+	executeAt(24*time.Hour, compileLine(t, "ONCE reused SET show 5"))
+	expired := command.TokenLifetime{CreatedAt: (24 * time.Hour).Milliseconds(), Deadline: (25 * time.Hour).Milliseconds()}
+	raise, _ := command.CompileTokenBound([]command.TokenSummary{expired.GetSummary()}, order.Timestamp(26*time.Hour))
+	executeAt(26*time.Hour, raise)
+	executeAt(2*time.Hour, compileLine(t, "ONCE reused INCR show"))
+	takeSnapshot(older)
+	if changed := older.ListChangedTokens(); len(changed) != 1 || command.DecodeTokenLifetime(changed[0].Value).CreatedAt != (2*time.Hour).Milliseconds() {
+		t.Errorf("the changed tokens are %q; expected only the record of the second write", changed)
 	}
 }
 
