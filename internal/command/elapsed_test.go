@@ -115,3 +115,32 @@ func TestSweepOfALaterHoldKeepsTheCounterOfAnUnsettledHold(t *testing.T) {
 func TestSweepRemovesAnUnsettledHoldAtItsHighestDeadline(t *testing.T) {
 	runTwoHolds(t).runScript("advance 40s \n sweep \n sweep \n DBSIZE => :1")
 }
+
+// runUnsettledHold runs two transactions, the second under an open interval. It then sweeps until all deadlines have passed.
+func runUnsettledHold(t *testing.T, finalCommands, provisionalCommands string) *database {
+	database := newDatabase(t)
+	database.runScript("MULTI SET {s}stock 6 PX 1100; SET {s}later 0 PX 1200; ONEXPIRE {s}later {s}stock 1;" + finalCommands +
+		"\n above 30s \n MULTI SET {s}hold ann EX 1; ONEXPIRE {s}hold {s}stock 4;" + provisionalCommands)
+	for range 20 {
+		database.runScript("advance 2s \n sweep")
+		for _, operation := range database.collectElapsed(2 * time.Second) {
+			database.proposeOperation(operation)
+		}
+	}
+	return database
+}
+
+func TestSweepOfARefundChainKeepsTheCounterOfAnUnsettledHold(t *testing.T) {
+	const chain = "SET {s}second 0 PX 1300; ONEXPIRE {s}second {s}later 2; SET {s}third bob PX 1400; ONEXPIRE {s}third {s}second 3"
+	runUnsettledHold(t, chain, "").runScript("MGET {s}stock {s}later {s}second => *3 1 2 3")
+}
+
+func TestUnsettledHoldEndsBeforeALaterHoldThatRefundsItsTransaction(t *testing.T) {
+	reply := runUnsettledHold(t, "ONEXPIRE {s}later {s}quota -1", "SET {s}quota 2 EX 1").runLine("GET {s}stock")
+	knownissue.ExpectFailure(t, func() error {
+		if reply != "1" {
+			return fmt.Errorf("the counter is %s; expected 1", reply)
+		}
+		return nil
+	})
+}

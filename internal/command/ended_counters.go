@@ -1,8 +1,11 @@
 package command
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
-// maxRefundSearchRows bounds the rows of the expiry index that one call of findRefunded examines.
+// maxRefundSearchRows bounds the rows of the expiry index that one call of findRefunded examines, and the keys that findEndedCounters visits.
 const maxRefundSearchRows = 1 << 16
 
 // endedCounters is a set of keys that the sweep is about to end. The zero value is empty.
@@ -51,31 +54,48 @@ func (p provisionalDeadline) sharesStart(other provisionalDeadline) bool {
 
 // omitRefundedCounters removes from the expired recordKeys each counter that a provisional key may precede, since its
 // tombstone would prevent that key's settlement (rule T6). A counter with refunds of its own does not wait.
-// It also removes each key with a later, final deadline whose refund would expire such a counter.
+// It also removes each key with a later, final deadline whose refund would expire such a counter, or another such key.
 func omitRefundedCounters(rows RowReader, index RowScanner, recordKeys [][]byte) [][]byte {
 	from, to := getProvisionalRange()
 	if len(recordKeys) == 0 || findFirstRow(index, from, to) == nil {
 		return recordKeys
 	}
-	var counters endedCounters
-	countersByRecord := map[string][][]byte{}
-	for _, recordKey := range recordKeys {
-		addCounter := func(key []byte, counter record) {
-			if counter.hasValue && len(counter.refunds) == 0 {
-				counters.addCounter(key, counter)
-				countersByRecord[string(recordKey)] = append(countersByRecord[string(recordKey)], key)
-			}
-		}
-		stored := readRecord(rows, recordKey)
-		addCounter(getClientKey(recordKey), stored)
-		for _, refund := range stored.refunds {
-			if counter := readKeyRecord(rows, refund.counter); counter.isExpired(stored.deadline) && !stored.isProvisional() {
-				addCounter(refund.counter, counter)
+	counters, holdsByCounter := findEndedCounters(rows, recordKeys)
+	isOmitted, _ := counters.findRefunded(rows, index, to)
+	for queue := slices.Sorted(maps.Keys(isOmitted)); len(queue) > 0; queue = queue[1:] {
+		for _, hold := range holdsByCounter[queue[0]] {
+			if !isOmitted[hold] {
+				isOmitted[hold], queue = true, append(queue, hold)
 			}
 		}
 	}
-	isRefunded, _ := counters.findRefunded(rows, index, to)
-	return slices.DeleteFunc(recordKeys, func(recordKey []byte) bool {
-		return slices.ContainsFunc(countersByRecord[string(recordKey)], func(key []byte) bool { return isRefunded[string(key)] })
-	})
+	return slices.DeleteFunc(recordKeys, func(recordKey []byte) bool { return isOmitted[string(getClientKey(recordKey))] })
+}
+
+// findEndedCounters returns the keys without refunds that a sweep of recordKeys would expire, directly or by a chain of
+// refunds. holdsByCounter maps each key of such a chain to the keys with a later, final deadline that refund it.
+func findEndedCounters(rows RowReader, recordKeys [][]byte) (counters endedCounters, holdsByCounter map[string][]string) {
+	holdsByCounter = map[string][]string{}
+	queue, isVisited := make([]string, 0, len(recordKeys)), map[string]bool{}
+	for _, recordKey := range recordKeys {
+		queue = append(queue, string(getClientKey(recordKey)))
+	}
+	for ; len(queue) > 0 && len(isVisited) < maxRefundSearchRows; queue = queue[1:] {
+		key := queue[0]
+		if isVisited[key] {
+			continue
+		}
+		isVisited[key] = true
+		stored := readKeyRecord(rows, []byte(key))
+		if stored.hasValue && len(stored.refunds) == 0 {
+			counters.addCounter([]byte(key), stored)
+		}
+		for _, refund := range stored.refunds {
+			if counter := readKeyRecord(rows, refund.counter); counter.isExpired(stored.deadline) && !stored.isProvisional() {
+				counterKey := string(refund.counter)
+				holdsByCounter[counterKey], queue = append(holdsByCounter[counterKey], key), append(queue, counterKey)
+			}
+		}
+	}
+	return counters, holdsByCounter
 }
