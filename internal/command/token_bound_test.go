@@ -257,3 +257,20 @@ func TestCopiedTokenIsNotReplacedByItsCoveredRecord(t *testing.T) {
 		target.runScript("ONCE t INCR a => :6 \n RESOLVE a t 1 => *2 committed :6")
 	}
 }
+
+func TestCopiedTokenStaysExpiredAfterClocksThatWereAheadAreRepaired(t *testing.T) {
+	source, target := newDatabase(t), newDatabase(t)
+	source.runScript("advance 23h \n ONCE t SET a 5 \n advance 1h1s \n sweep \n advance 2s \n sweep \n advance -24h")
+	for rows := range slices.Chunk(source.collectRows(), command.MaxWriteKeys) {
+		target.writeRows(rows, command.RowOptions{}, ":0")
+	}
+	source.runScript("ONCE t INCR a => :6")
+	target.runScript("advance 2h \n sweep \n advance 2s \n sweep")
+	reply := target.runLine("ONCE t INCR a")
+	knownissue.ExpectFailure(t, func() error {
+		if reply != ":6" {
+			return fmt.Errorf("a write with the expired token replied %q; expected :6", reply)
+		}
+		return nil
+	})
+}
