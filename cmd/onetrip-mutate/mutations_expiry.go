@@ -150,7 +150,7 @@ var expiryMutations = []mutation{
 		"findFirstRow(index, from, to) == nil", "findFirstRow(index, from, to) != nil",
 		"command.TestUnsettledHoldDoesNotRecreateALaterCounter"},
 	{"rule T6: the sweep of a later hold removes a counter before an unsettled hold", "command/ended_counters.go",
-		"counter.isExpired(stored.deadline)", "false",
+		"counter.isExpired(stored.deadline)", "counter.isExpired(0)",
 		"command.TestSweepOfALaterHoldKeepsTheCounterOfAnUnsettledHold"},
 	{"rule T6: the sweep of a refund chain removes a counter before an unsettled hold", "command/ended_counters.go",
 		"isOmitted[hold], queue = true, append(queue, hold)", "isOmitted[hold] = true",
