@@ -37,9 +37,16 @@ A model that tested this found that the sweep still removed the counter through 
 The sweep now leaves such a later key too, so its refund waits until the earlier hold is settled or removed. While any deadline is provisional, that costs a read for each due refund.
 `TestSweepOfALaterHoldKeepsTheCounterOfAnUnsettledHold` shows it.
 
+The model that tested that change got the same result in 2 of 40 cases through a third key, which refunded the later hold. The sweep now follows such chains, for up to 65,536 keys in a pass.
+`TestSweepOfARefundChainKeepsTheCounterOfAnUnsettledHold` shows it.
+
 ## What remains
 
 A command that names the expired counter removes it, as does the sweep if it has refunds of its own. The hold then waits. If the interval closes, the two are dated in their true order. If the lower end first passes the hold's highest deadline, its refund applies.
+
+Two unread holds can also wait for each other. The later one refunds both the counter and a key that shares the earlier one's settlement, so it blocks that settlement, for which it waits itself.
+With three of six clocks 15 s ahead, they ended 16 and 17 s late, and the counter was 5 instead of 1 in 40 of 40 cases. The first fix was right here, and the later hold was on time before it had to wait.
+That wait stays, since without it the counter is as wrong, and in simpler cases too. Settling the hold alone would split keys that one write made expire together. Settling both could date the shared key before a refund that preceded it.
 
 No rule is right in every such case. Let a hold of 10 s be placed, all sites lose power 1 s later, and return with an open interval whose lower end is past the counter's deadline. The hold's start is known only to within the width of its own interval.
 If the counter's deadline is inside that range of ends, there is a run for each order, with at most f wrong clocks and equal disks and messages. One needs the refund, and the other its omission.
@@ -48,4 +55,4 @@ Keeping the hold until the interval closes would withhold its seats without a bo
 ## Tests
 
 `TestElapsedCounterIsNotDatedBeforeAnEarlierHold`, `TestUnsettledHoldDoesNotRecreateALaterCounter`, `TestHoldFirstSeenAfterItsCounterEndedDoesNotRecreateIt` and `TestClosedIntervalOrdersALateHoldBeforeItsCounter`.
-`TestLateHoldDoesNotRecreateACounterThatAClientSawEnd` is expected to fail.
+`TestLateHoldDoesNotRecreateACounterThatAClientSawEnd` and `TestUnsettledHoldEndsBeforeALaterHoldThatRefundsItsTransaction` are expected to fail.

@@ -11,5 +11,6 @@
 **What remains.** If every node has restarted, no clock relates the start to the present. Equal disks then fit any start within that interval, and only the latest is never early.
 The same lateness remains where another node than the coordinator has the reading, or the start follows the last probe. Passing readings on would need a new probe format, and was not built.
 An export has only absolute deadlines, so one from an open interval must give the highest.
+A backup keeps the start, but no node of a new cluster has probed its process, so the duration starts again at the restore. A hold that was 19 s old by then ended 18 s late.
 
-**Tests.** `TestProvisionalDeadlineOfRestartedNodeIsSettledOnTime`. `TestRestartedCoordinatorSettlesDeadlineOfRestartedNodeOnTime` and `TestExportedProvisionalDeadlineIsOnTime` are expected to fail.
+**Tests.** `TestProvisionalDeadlineOfRestartedNodeIsSettledOnTime`. `TestRestartedCoordinatorSettlesDeadlineOfRestartedNodeOnTime`, `TestExportedProvisionalDeadlineIsOnTime` and `TestRestoredProvisionalDeadlineIsOnTime` are expected to fail.

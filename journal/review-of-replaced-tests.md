@@ -308,3 +308,8 @@ redis-server 8.8.0 gives the reply to `CONFIG GET DATABASES` that c3d8a7d expect
 ## Salvage, founding polls and retained epochs
 
 A model that wrote none of 2a09a94, 5db4caf, 2b1455b, 9567e65, e66fcb4 and 3ddb2c2 found that they only add tests.
+
+## Copied tokens and later holds
+
+A model that wrote none of a6f0e1e, 4d42234 and 58f05d4 found that they only add tests and mutations, and that those mutations are caught.
+Its own next change replaced `false` with `counter.isExpired(0)` in one of them, which would no longer compile. The same test catches it.

@@ -31,9 +31,12 @@ An exact horizon needs the true time at which the last token was dropped early, 
 **Cause.** A store keeps a covered record until the bound has risen 30 s further, so the token now had a row of each kind. Both were copied, the covered one last, and it replaced the other.
 
 **Fix.** A copy omits a covered record whose token has the other row. Execution and formats are unchanged.
+The first version missed the list of tokens that change during a pass of a slot move. A model that tested it lost 20 of 20 new records that way, so that list omits the covered ones too.
 
 **Cost.** A lookup for each covered record, in a scan that has found a client's token of the other kind.
 
 **What remains.** A covered record from that period without a successor is valid again in the copy, until its wrong deadline, like the tokens that had not expired at the repair.
+A restore showed that for 20 of 20 tokens. Omitting every covered record would need a horizon 30 s later, which turns more replies of `RESOLVE` into `forgotten` with right clocks.
 
-**Test.** `TestCopiedTokenIsNotReplacedByItsCoveredRecord`, with a mutation.
+**Tests.** `TestCopiedTokenIsNotReplacedByItsCoveredRecord` and `TestTrackedSnapshotOmitsSupersededToken`, each with a mutation.
+`TestCopiedTokenStaysExpiredAfterClocksThatWereAheadAreRepaired` is expected to fail.
