@@ -98,13 +98,24 @@ func (c *connection) queueOperations(results *fanOut, operations ...command.Oper
 		}
 	}
 	recordedBytes := c.server.replySizes.getSize(r.firstKey)
-	if !r.isRead && r.inFlightBytes > recordedBytes {
-		c.server.replySizes.recordSize(r.firstKey, r.inFlightBytes)
+	if r.returnsValues {
+		recordedBytes = max(recordedBytes, c.server.multiKeyWriteSizes.getSize(r.firstKey))
+	}
+	sizes := &c.server.replySizes
+	if len(operations[0].Keys) > 1 {
+		sizes = &c.server.multiKeyWriteSizes
+	}
+	if !r.isRead && r.inFlightBytes > sizes.getSize(r.firstKey) {
+		sizes.recordSize(r.firstKey, r.inFlightBytes)
 	}
 	if lengths := c.server.options.StoredLengths; !lengths.IsEmpty() {
 		for index := range operations {
 			recordedBytes = max(recordedBytes, c.pipeline.chargeStoredValues(r, &operations[index], lengths))
 		}
+	}
+	// StoredLengths lacks the values of the site's other nodes.
+	if !r.returnsValues && recordedBytes > 0 && c.pipeline.chargeKey(r.firstKey) {
+		r.chargedKeys, r.inFlightBytes = append(r.chargedKeys, r.firstKey), r.inFlightBytes+recordedBytes
 	}
 	c.pipeline.appendPending(r, len(operations), recordedBytes)
 	return r
