@@ -20,4 +20,10 @@ Flows below 1 KiB never wait for a link that is not saturated yet, since a waiti
 `TestLightConnectionsOnASlowDetourGetNoUnknownOutcome` is expected to fail.
 
 On real processes, 1 of 8 of the bursts above still had unknown outcomes. So did 4 of 26 bursts of three long pipelines at a steady 300 kB/s, against 4 of 7.
-The cause was not found. The processors were shared with other load, and the simulator shows no such error for three pipelines at that rate.
+A later trace of the router explained both failures among 22 bursts at 1 MB/s. None of 14 bursts at 300 kB/s failed then, so those remain untraced.
+
+The backlog changed to a second detour after it had waited over 0.8 s. Only heartbeats had measured that link, and none had found a budget within `maxLinkWait`, so no request waited any longer.
+Nor had they found it saturated, so none was refused. One flush sent 0.8 to 1.3 MB, and the peer reset the link when the lease ended.
+Draining the first detour's site a second into a burst of 400 writes of 20 kB gave `-UNKNOWN` in 2 of 5 bursts, against 0 of 5 without the drain. Three with the drain had `-NOQUORUM`, which was not traced.
+
+`router.TestBacklogStaysPacedOnItsNextDetour` is expected to fail. Its check passes if `maxLinkWait` applies only to a congested link. That change had no other test, and was not kept.

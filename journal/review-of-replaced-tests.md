@@ -313,3 +313,8 @@ A model that wrote none of 2a09a94, 5db4caf, 2b1455b, 9567e65, e66fcb4 and 3ddb2
 
 A model that wrote none of a6f0e1e, 4d42234 and 58f05d4 found that they only add tests and mutations, and that those mutations are caught.
 Its own next change replaced `false` with `counter.isExpired(0)` in one of them, which would no longer compile. The same test catches it.
+
+## Bursts on a detour
+
+A model that wrote none of af6648b, fae0e90 and dd5aed9 found no loosened test. `TestPipelineOnASlowDetourGivesNoUnknownOutcome` moved onto a helper with the same rate, workload and three assertions.
+c714861 and ca30844 only add tests.
