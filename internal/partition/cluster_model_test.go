@@ -31,6 +31,8 @@ type modelSite struct {
 	stepEnd, nextStall                     time.Duration
 	offeredCount, receivedCount, doneCount int
 	firstRefusalTime                       time.Duration // zero before that refusal
+	// longestStartGap is the longest time in which the site started no operation.
+	lastStartTime, longestStartGap time.Duration
 }
 
 // clusterModel has rates in operations a second at each site.
@@ -111,8 +113,9 @@ func (m *clusterModel) runStep(index int, now time.Duration) {
 		slices.Sort(p.voteTimes)
 	}
 	if issued.sendTime = end; len(issued.arrivalTimes) > 0 {
-		m.proposals = append(m.proposals, issued)
+		m.proposals, site.lastStartTime = append(m.proposals, issued), now
 	}
+	site.longestStartGap = max(site.longestStartGap, now-site.lastStartTime)
 	site.recordStep(now, end, isExecutable(), 0)
 	if site.doneCount < len(m.proposals) {
 		site.recordLag(end - m.proposals[site.doneCount].sendTime)

@@ -31,6 +31,17 @@ func TestSuddenOverloadOfSlowProcessorsAdmitsNoWriteThatTimesOut(t *testing.T) {
 	})
 }
 
+func TestBulkLoadLeavesTheSlowestReplicaAShare(t *testing.T) {
+	m := clusterModel{offeredRate: 2400, capacity: 1200, spareCapacity: 1}
+	m.runModel()
+	knownissue.ExpectFailure(t, func() error {
+		if gap := m.sites[0].longestStartGap; gap > maxAdmissionWait {
+			return fmt.Errorf("the slowest site starts no operation for %v; expected at most %v", gap, maxAdmissionWait)
+		}
+		return nil
+	})
+}
+
 // The operations that slowStart withholds wait too.
 func TestBurstOnAnIdlePartitionKeepsTheNominalQueueLength(t *testing.T) {
 	var d admissionDriver
