@@ -21,3 +21,14 @@ Ignoring removed members' support after an answer with another founding was not 
 The cost is that a poll which depends on removed members waits for every site's answer or timeout, and fails while a listed node refuses.
 
 **Test.** `nodesim.TestRemovedNodeOfLostClusterDoesNotRecruitReplacement`. The first fix's mutation now removes both guards, since either stops its scenario.
+
+## What remains
+
+A third model repeated that replacement while both listed members of the new cluster were down. The empty node joined the lost cluster in three runs of three, and still served its values after they had returned.
+It joined nothing if either ran, or with 387382e, whose bare majority refused the change.
+
+**Cause.** An unreachable node refuses no handshake, so the removed node completes a majority with the listed node of the lost cluster.
+
+**Open.** No fix was tried. The poll gets the same answers in an ordinary replacement with a site down.
+
+**Test.** `nodesim.TestReplacementJoinsNoLostClusterWhileListedNodesAreDown` is expected to fail.

@@ -318,3 +318,13 @@ Its own next change replaced `false` with `counter.isExpired(0)` in one of them,
 
 A model that wrote none of af6648b, fae0e90 and dd5aed9 found no loosened test. `TestPipelineOnASlowDetourGivesNoUnknownOutcome` moved onto a helper with the same rate, workload and three assertions.
 c714861 and ca30844 only add tests.
+
+## Past decisions, removed members and the limiter's model
+
+A model that wrote none of ea25933, 375dce2, 328d923, e1b5f9f and 286d124 found no loosened test, and one weaker mutation.
+
+- ea25933 and 375dce2 move test code into helpers, with the same steps and assertions. 286d124 adds two measurements that the limiter's model never reads.
+- The condition in e1b5f9f's mutation is false for every deadline that is not negative, and the same test catches it.
+- Since 328d923, "removed nodes of a lost cluster outvote the listed ones" removes two guards at once. Its earlier form passed the three tests of removed nodes, although that guard alone matters while listed nodes are down.
+  That form is a mutation again, which the new `TestRemovedNodeOfLostClusterDoesNotOutvoteUnreachableNode` catches. The shared helper now returns its error, with the same check.
+- Those three tests also pass without the condition `tally.conflicting == 0` of 375dce2, which has no mutation.
