@@ -22,13 +22,13 @@ The cost is that a poll which depends on removed members waits for every site's 
 
 **Test.** `nodesim.TestRemovedNodeOfLostClusterDoesNotRecruitReplacement`. The first fix's mutation now removes both guards, since either stops its scenario.
 
-## What remains
+## A third case, and the undoing
 
 A third model repeated that replacement while both listed members of the new cluster were down. The empty node joined the lost cluster in three runs of three, and still served its values after they had returned.
 It joined nothing if either ran, or with 387382e, whose bare majority refused the change.
 
 **Cause.** An unreachable node refuses no handshake, so the removed node completes a majority with the listed node of the lost cluster.
 
-**Open.** No fix was tried. The poll gets the same answers in an ordinary replacement with a site down.
+**Fix.** The poll gets the same answers in an ordinary replacement with a site down, so no guard can tell the two apart. The poll of removed members is undone, with both guards and their three mutations.
 
-**Test.** `nodesim.TestReplacementJoinsNoLostClusterWhileListedNodesAreDown` is expected to fail.
+**Test.** `nodesim.TestReplacementJoinsNoLostClusterWhileListedNodesAreDown`. The tests of the earlier cases stay.

@@ -6,9 +6,7 @@
 
 **Cause.** An empty node polls [the nodes of the file](empty-node-misses-address-change.md), which lacks the removed ones. So one site supported the founding, and one did not answer.
 
-**Fix.** When a step waits for a node, its answer lists the reachable nodes of the first partition that the file removes. The command sends the roster again with those first. The rule of the poll is unchanged.
-The list comes from a node that the operator's file names, and whose membership a majority of the sites has just confirmed. So a few returning nodes of a lost cluster still cannot vouch for their founding.
+**Attempt, undone.** The node that ran the steps listed the reachable members that the file removes, and the command added them to the roster. That node can belong to a lost cluster, so an empty node [joined one](empty-node-joins-lost-cluster.md).
+Two further guards each left a case. Serving old values is worse than this wait, which smaller changes avoid.
 
-**Cost.** At most one more request to each node, and 3 s if a listed node is silent.
-
-**Test.** `nodesim.TestRemovedNodesConfirmFoundingToSuccessors`.
+**Test.** `nodesim.TestRemovedNodesConfirmFoundingToSuccessors` is expected to fail.

@@ -37,8 +37,6 @@ type ReconfigurationProgress struct {
 	WaitReason string `json:"wait_reason,omitempty"`
 	// UnreachableNodes lists the members that the node cannot reach, if the step waits for one of them.
 	UnreachableNodes []string `json:"unreachable_nodes,omitempty"`
-	// RemovedAcceptors accompanies UnreachableNodes. It has the first partition's reachable nodes that the target lacks.
-	RemovedAcceptors []membership.Node `json:"removed_acceptors,omitempty"`
 	// RemainingSlotCount is the number of slots that the step has yet to move, or zero if that is unknown.
 	RemainingSlotCount int `json:"remaining_slots,omitempty"`
 	// LeavingNodes are removed and may be stopped.
@@ -59,11 +57,9 @@ type Reconfiguration struct {
 // Run repeats the request until no step remains, or once for a dry run, and returns the last answer. It
 // changes to the next node when one is unavailable, and to any that reaches a member for which the step waits.
 func (r *Reconfiguration) Run(ctx context.Context) (ReconfigurationProgress, error) {
-	stopRoster, sentAcceptorCount := func() {}, 0
 	if !r.IsDryRun {
-		stopRoster = r.sendRoster(ctx, nil)
+		defer r.sendRoster(ctx)()
 	}
-	defer func() { stopRoster() }()
 	nodeIndex, lastWaitReason, deadline := 0, "", time.Now().Add(r.Timeout)
 	lastStep, lastSlotCount, candidateIndex := "", 0, 0
 	for {
@@ -88,10 +84,6 @@ func (r *Reconfiguration) Run(ctx context.Context) (ReconfigurationProgress, err
 		default:
 			r.Client.Founding = progress.Founding
 			r.OnProgress(progress)
-			if len(progress.RemovedAcceptors) > sentAcceptorCount { // A new node may need their answers to join.
-				stopRoster()
-				stopRoster, sentAcceptorCount = r.sendRoster(ctx, progress.RemovedAcceptors), len(progress.RemovedAcceptors)
-			}
 			lastWaitReason = progress.Steps[0] + ": " + progress.WaitReason
 			if slotCount := cmp.Or(progress.RemainingSlotCount, lastSlotCount); progress.Steps[0] != lastStep || slotCount != lastSlotCount {
 				lastStep, lastSlotCount, deadline = progress.Steps[0], slotCount, time.Now().Add(r.Timeout)

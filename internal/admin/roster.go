@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/timer"
 )
 
@@ -18,19 +16,9 @@ const (
 	rosterRetryInterval = time.Second
 )
 
-// RosterRequest tells a node without a membership which nodes to poll for their founding.
-type RosterRequest struct {
-	membership.Target
-	// RemovedCount is the number of Nodes, at their start, that the file lacks.
-	RemovedCount int `json:"removed_count,omitempty"`
-}
-
-// sendRoster gives removedNodes and the target to each node of the target, since one that has yet to join may have started with
-// an earlier file. It returns after one attempt at each, and retries the unavailable ones until stop is called.
-// A step that needs such a node waits for it.
-func (r *Reconfiguration) sendRoster(ctx context.Context, removedNodes []membership.Node) (stop func()) {
-	roster := RosterRequest{Target: r.Target, RemovedCount: len(removedNodes)}
-	roster.Nodes = slices.Concat(removedNodes, r.Target.Nodes)
+// sendRoster gives the target to each of its nodes, since one that has yet to join may have started with an earlier file. It
+// returns after one attempt at each, and retries the unavailable ones until stop is called. A step that needs such a node waits for it.
+func (r *Reconfiguration) sendRoster(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var firstAttempts, senders sync.WaitGroup
 	firstAttempts.Add(len(r.Target.Nodes))
@@ -41,7 +29,7 @@ func (r *Reconfiguration) sendRoster(ctx context.Context, removedNodes []members
 			if err := client.CheckReadiness(ctx); !errors.As(err, new(*responseError)) {
 				return err
 			}
-			return client.callWithTimeout(ctx, http.MethodPost, "/roster", roster, nil)
+			return client.callWithTimeout(ctx, http.MethodPost, "/roster", r.Target, nil)
 		}
 		senders.Go(func() {
 			err := sendRequest()

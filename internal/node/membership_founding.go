@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -48,7 +47,7 @@ func (n *node) setUpFounding() {
 // receiveMembership is adoptMembership for a membership from a peer.
 func (n *node) receiveMembership(ctx context.Context, received *membership.Membership) error {
 	if v := n.view.Load(); v.membership.Version == 0 {
-		err := n.pollFounding(ctx, v.cluster, v.placement.GetNodes(), nil, received.Founding)
+		err := n.pollFounding(ctx, v.cluster, v.placement.GetNodes(), received.Founding)
 		if err != nil && v.roster != nil {
 			err = n.pollRoster(ctx, v, received.Founding)
 		}
@@ -90,42 +89,29 @@ func (t *foundingTally) checkSupport(siteCount int) error {
 }
 
 // pollFounding asks some of candidates at every site for their founding, and returns nil if this node may join offered.
-// A lost cluster may have named removedIDs, so those are asked only at a site whose polled candidates all answer that they have none.
-// Their support counts only if no polled node has another founding, and no candidate refuses the handshake, as another cluster's member does.
-func (n *node) pollFounding(ctx context.Context, cluster *config.Cluster, candidates, removedIDs []config.NodeID, offered membership.FoundingID) error {
+func (n *node) pollFounding(ctx context.Context, cluster *config.Cluster, candidates []config.NodeID, offered membership.FoundingID) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	siteCount := len(cluster.Sites)
+	var targets []config.NodeID
+	for site := range knowledge.Site(siteCount) {
+		others := slices.DeleteFunc(slices.Clone(candidates), func(id config.NodeID) bool { return id == n.self || cluster.GetSite(id) != site })
+		targets = append(targets, others[:min(len(others), maxPolledNodesPerSite)]...)
+	}
 	tally := foundingTally{answered: knowledge.SiteSet(0).With(cluster.GetSite(n.self))}
 	var mutex sync.Mutex
-	var removedSupport knowledge.SiteSet
-	var hasRefusal bool
-	pollNode := func(target config.NodeID) (isEmpty bool) {
+	mapConcurrently(targets, maxConcurrentNodes, func(target config.NodeID) error {
 		founding, err := callNode[membership.FoundingID](ctx, n, target, methodGetFounding, struct{}{})
+		if err != nil {
+			return err
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		isRemoved := slices.Contains(removedIDs, target)
-		if err != nil {
-			hasRefusal = hasRefusal || !isRemoved && errors.Is(err, transport.ErrIncompatible)
-			return false
-		}
-		if founding == offered && isRemoved {
-			removedSupport = removedSupport.With(cluster.GetSite(target))
-		} else if tally.addAnswer(cluster.GetSite(target), founding, offered); tally.hasMajority(siteCount) {
+		if tally.addAnswer(cluster.GetSite(target), founding, offered); tally.hasMajority(siteCount) {
 			cancel() // The other answers cannot change the result.
 		}
-		return founding != offered && !founding.ConflictsWith(offered)
-	}
-	pollSite := func(site knowledge.Site, ids []config.NodeID) (areAllEmpty bool) {
-		others := slices.DeleteFunc(slices.Clone(ids), func(id config.NodeID) bool { return id == n.self || cluster.GetSite(id) != site })
-		return !slices.Contains(mapConcurrently(others[:min(len(others), maxPolledNodesPerSite)], maxPolledNodesPerSite, pollNode), false)
-	}
-	mapConcurrently(slices.Collect(knowledge.NewFullSiteSet(siteCount).All()), siteCount, func(site knowledge.Site) bool {
-		return pollSite(site, candidates) && pollSite(site, removedIDs)
+		return nil
 	})
-	if tally.conflicting == 0 && !hasRefusal {
-		tally.supporting |= removedSupport
-	}
 	return tally.checkSupport(siteCount)
 }
 

@@ -15,7 +15,7 @@ import (
 // give it those of a later file. No peer can do that, since a lost cluster's node would list those that share its founding.
 
 // receiveRoster has no effect on a node with a membership.
-func (n *node) receiveRoster(_ context.Context, target admin.RosterRequest) (none struct{}, _ error) {
+func (n *node) receiveRoster(_ context.Context, target membership.Target) (none struct{}, _ error) {
 	if n.getMembership().Version > 0 {
 		return none, nil
 	}
@@ -25,7 +25,7 @@ func (n *node) receiveRoster(_ context.Context, target admin.RosterRequest) (non
 	if v.membership.Version > 0 || n.isStopped {
 		return none, nil
 	}
-	if err := v.membership.CheckRoster(&target.Target); err != nil {
+	if err := v.membership.CheckRoster(&target); err != nil {
 		return none, fmt.Errorf("%w: %w", admin.ErrInvalid, err)
 	}
 	// The added nodes have no replica and no link. They can only call this one, and be called.
@@ -33,7 +33,7 @@ func (n *node) receiveRoster(_ context.Context, target admin.RosterRequest) (non
 		return v.membership.FindNode(listed.Name) != nil
 	}))
 	v.cluster, v.placement = v.membership.Resolve(v.cluster, v.membership)
-	v.roster = &target
+	v.roster = &target.Roster
 	n.injector.Reconfigure(v.cluster)
 	n.transport.Reconfigure(v.cluster, v.placement.GetPeers(n.self))
 	n.view.Store(&v)
@@ -42,19 +42,13 @@ func (n *node) receiveRoster(_ context.Context, target admin.RosterRequest) (non
 
 // pollRoster is pollFounding for the nodes and addresses of v.roster.
 func (n *node) pollRoster(ctx context.Context, v *view, offered membership.FoundingID) error {
-	var ids, removedIDs []config.NodeID
-	for index, listed := range v.roster.Nodes {
-		id, err := v.cluster.FindNode(listed.Name)
-		if err != nil {
-			continue
-		}
-		if ctx = transport.WithPeerAddress(ctx, id, listed.Addresses.Peer); index < v.roster.RemovedCount {
-			removedIDs = append(removedIDs, id)
-		} else {
-			ids = append(ids, id)
+	var ids []config.NodeID
+	for id := range config.NodeID(len(v.cluster.Nodes)) {
+		if listed := v.roster.FindNode(v.cluster.Nodes[id].Name); listed != nil {
+			ctx, ids = transport.WithPeerAddress(ctx, id, listed.Addresses.Peer), append(ids, id)
 		}
 	}
-	return n.pollFounding(ctx, v.cluster, ids, removedIDs, offered)
+	return n.pollFounding(ctx, v.cluster, ids, offered)
 }
 
 // updateStaleAddresses returns a copy of v, which has a roster, for the adoption of first. A node keeps its

@@ -94,11 +94,6 @@ func (c *coordinator) serveStep(ctx context.Context, request admin.Reconfigurati
 		progress.WaitReason, progress.RemainingSlotCount = err.Error(), run.remainingSlotCount
 		if _, isUnreachable := errors.AsType[unreachableNodeError](err); isUnreachable {
 			progress.UnreachableNodes = slices.Sorted(maps.Keys(run.failures))
-			for _, name := range current.Partitions[0].Nodes {
-				if target.FindNode(name) == nil && isReachable(name) {
-					progress.RemovedAcceptors = append(progress.RemovedAcceptors, *current.FindNode(name))
-				}
-			}
 		}
 		// A joining replica that is needed cannot stop, and no other site's replica can move before its move has ended.
 		if continuation := current.PlanContinuation(verifiedTarget); continuation != nil && run.Action == membership.ActionDrain {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/config"
 	"github.com/vurelia/onetrip/internal/machine"
 	"github.com/vurelia/onetrip/internal/membership"
@@ -16,7 +15,7 @@ type view struct {
 	cluster    *config.Cluster
 	placement  *placement.Map
 	// roster is the last one of receiveRoster while membership is provisional, or nil.
-	roster *admin.RosterRequest
+	roster *membership.Roster
 	// replicas are those that run on this node, and partitions their drivers.
 	replicas   map[placement.PartitionID]hostedReplica
 	partitions map[placement.PartitionID]*partition.Partition
