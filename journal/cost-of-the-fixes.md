@@ -34,6 +34,16 @@ So these fixes cost a write about 3 ms together. They were not timed one by one.
 `scripts/booking_cases.py` also ran three times at 0e5e6ab, and docs/performance.md has its results. Against the figures there before, which were not measured alternately, a single show rose from 1.23 to 1.28 floors.
 Three shares, an overload, rose from between 1.69 and 1.89 to between 1.81 and 2.37, at the same goodput. Operations now wait up to 1 s before they are shed, instead of a third of that.
 
+## The token bound, detours and the charges of a connection
+
+The same command and method. No run had a wrong answer. The latency is within 0.01 floors of that at 0e5e6ab.
+
+| | 387382e | 286d124 |
+| --- | --- | --- |
+| Write, mean floors | 1.134, 1.129, 1.132 | 1.149, 1.148, 1.148 |
+| Write, p99 floors | 1.375, 1.368, 1.368 | 1.399, 1.395, 1.398 |
+| CPU s per 1,000 writes | 0.277, 0.263, 0.277 | 0.263, 0.261, 0.299 |
+
 ## Restores and imports
 
 In one run each on a busy machine, a restore and an import of 100,000 keys took about 30% longer than at 387382e on ring7, and 60 to 70% longer at round trips of 600 ms.

@@ -57,7 +57,7 @@ Each ran once on 4 cores, most beside other tests. None found a wrong answer, a 
 | All twelve `limit-*` rounds, with one node a site and the seeds 41 to 44 | Passed, with 1,481,018 operations |
 | The two tests of `-all-changes` | Passed |
 | `scripts/soak.sh 12 41` | Passed, with 4,045,959 operations, and peaks of 216 MiB of memory and 19 MiB of log |
-| `Of35 -restart-scale 0.05` | Failed with refusals and `-UNKNOWN`. A tenth of that load also kept the 4 cores 98% busy; that run failed commands too, and was cut off after 200 s. It passed on 8 cores before, and needs a run on more |
+| `Of35 -restart-scale 0.05` | Failed with refusals and `-UNKNOWN`. A tenth of that load also kept the 4 cores 98% busy; that run failed commands too, and was cut off after 200 s. It passed on 8 cores before, and on 12 cores after the next fixes |
 | `test/faults` with the tests and the nodes built with `-race` | 52 passed, and the two below failed. Both passed without `-race` on the same cores |
 | `TestHandoverFailsNoCommandAndKeepsEveryKindOfRow` | Its 12 nodes stalled for about 300 ms at a time, and a handover took over 45 s |
 | `TestSmallCommandsOnLargeValueTakeBoundedMemoryLiveAndInReplay` | `-OVERLOADED` again, also in one of three further runs alone. Its nodes dropped each other as silent. In a profile, half of a node's CPU was outside Go code, probably in the detector; a plain node needs 0.6 s for that pipeline. |
