@@ -328,3 +328,9 @@ A model that wrote none of ea25933, 375dce2, 328d923, e1b5f9f and 286d124 found 
 - Since 328d923, "removed nodes of a lost cluster outvote the listed ones" removes two guards at once. Its earlier form passed the three tests of removed nodes, although that guard alone matters while listed nodes are down.
   That form is a mutation again, which the new `TestRemovedNodeOfLostClusterDoesNotOutvoteUnreachableNode` catches. The shared helper now returns its error, with the same check.
 - Those three tests also pass without the condition `tally.conflicting == 0` of 375dce2, which has no mutation.
+
+## Undoing the poll of removed members
+
+A model that did not write 4fd8e3f found that it restores the six product files exactly as they were before a5d29d1. Its three deleted mutations changed only deleted code.
+`TestRemovedNodesConfirmFoundingToSuccessors` keeps its scenario as a known issue, and fails on any other error. The four tests of a lost cluster keep their checks and pass eight seeds. So do the three scripts on real processes, once each.
+The wait that returns is also that of 387382e, and two smaller changes avoid it.
