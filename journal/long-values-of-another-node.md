@@ -18,3 +18,5 @@ In 4 of 4 pipelines, 22% to 54% got `-OVERLOADED` or `-UNKNOWN`. None did before
 A node has no size for a value that was written elsewhere, or that has left its table of 4,096 entries. When another site had written the values, 154 of 400 `APPEND`s got `-UNKNOWN`,
 and 322 of 400 `EXPIRE`s got `-OVERLOADED`, on four busy cores. A fix would send the stored lengths back with the replies, which changes the router's messages.
 `server.TestUnseenLongValuesOfAnotherNodeLimitWrites` is expected to fail.
+
+The size can also be [missing at the node that wrote the value](long-values-lose-their-recorded-size.md).

@@ -1,0 +1,35 @@
+package server
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/knownissue"
+)
+
+// checkWriteLimitAfterCommands runs each of formats with the index of every long value, and then checkLongValueWriteLimit.
+func checkWriteLimitAfterCommands(t *testing.T, formats ...string) error {
+	backend := newManualBackend()
+	server := startServerWithBackend(t, backend)
+	client := server.connectClient()
+	for index := range longValueCount {
+		for _, format := range formats {
+			client.sendCommands(fmt.Sprintf(format, index))
+			(<-backend)(replyOK)
+			client.expectReplies("OK")
+		}
+	}
+	return checkLongValueWriteLimit(server, client, backend)
+}
+
+func TestLongValuesFromMultiKeyWritesLimitWrites(t *testing.T) {
+	err := checkWriteLimitAfterCommands(t, "MSET {key%[1]d}:version 1 key%[1]d "+strings.Repeat("v", command.MaxValueBytes))
+	knownissue.ExpectFailure(t, func() error { return err })
+}
+
+func TestLongValuesLimitWritesAfterShortReplies(t *testing.T) {
+	err := checkWriteLimitAfterCommands(t, "SET key%d "+strings.Repeat("v", command.MaxValueBytes), "TTL key%d")
+	knownissue.ExpectFailure(t, func() error { return err })
+}
