@@ -241,7 +241,6 @@ func (c *connection) writeBatch(batch *request) error {
 		c.server.Refusals.countReply(reply)
 		if current.isRead {
 			c.server.replySizes.recordSize(current.firstKey, len(reply))
-			c.server.multiKeyWriteSizes.recordSize(current.firstKey, 0)
 		} else {
 			unknownCount += current.countUnknownWrites()
 		}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/knownissue"
+	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 // checkWriteLimitAfterCommands runs each of formats with the index of every long value, and then checkLongValueWriteLimit.
@@ -32,4 +34,21 @@ func TestLongValuesFromMultiKeyWritesLimitWrites(t *testing.T) {
 func TestLongValuesLimitWritesAfterShortReplies(t *testing.T) {
 	err := checkWriteLimitAfterCommands(t, "SET key%d "+strings.Repeat("v", command.MaxValueBytes), "TTL key%d")
 	knownissue.ExpectFailure(t, func() error { return err })
+}
+
+func TestLongValueOfTheFirstKeyOfAMultiKeyWriteLimitsWrites(t *testing.T) {
+	backend := newManualBackend()
+	server := startServerWithBackend(t, backend)
+	client := server.connectClient()
+	for index := range longValueCount {
+		key := fmt.Sprintf("key%d", index)
+		otherKey := key
+		for suffix := 0; order.HashKey([]byte(otherKey)) <= order.HashKey([]byte(key)); suffix++ {
+			otherKey = fmt.Sprintf("{%s}%d", key, suffix)
+		}
+		client.sendCommands(fmt.Sprintf("MSET %s 1 %s %s", otherKey, key, strings.Repeat("v", command.MaxValueBytes)))
+		(<-backend)(replyOK)
+		client.expectReplies("OK")
+	}
+	testutil.RequireNoError(t, checkLongValueWriteLimit(server, client, backend))
 }

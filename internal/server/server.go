@@ -91,19 +91,17 @@ type Server struct {
 	// Refusals counts the replies that were sent with an availability error.
 	Refusals RefusalCounts
 
-	options        Options
-	compileOptions command.Options
-	startTime      time.Time
-	view           atomic.Pointer[siteView]
-	isDraining     atomic.Bool
-	replySizes     replySizeTable
-	// multiKeyWriteSizes only predicts replies, since the long value of such a write may belong to another of its keys.
-	multiKeyWriteSizes replySizeTable
-	memory             memoryBudget
-	idleClients        idleQueue
-	goroutines         sync.WaitGroup
-	backgroundContext  context.Context // ends at Close
-	cancelBackground   context.CancelFunc
+	options           Options
+	compileOptions    command.Options
+	startTime         time.Time
+	view              atomic.Pointer[siteView]
+	isDraining        atomic.Bool
+	replySizes        replySizeTable
+	memory            memoryBudget
+	idleClients       idleQueue
+	goroutines        sync.WaitGroup
+	backgroundContext context.Context // ends at Close
+	cancelBackground  context.CancelFunc
 
 	mutex       sync.Mutex
 	isClosed    bool

@@ -98,15 +98,8 @@ func (c *connection) queueOperations(results *fanOut, operations ...command.Oper
 		}
 	}
 	recordedBytes := c.server.replySizes.getSize(r.firstKey)
-	if r.returnsValues {
-		recordedBytes = max(recordedBytes, c.server.multiKeyWriteSizes.getSize(r.firstKey))
-	}
-	sizes := &c.server.replySizes
-	if len(operations[0].Keys) > 1 {
-		sizes = &c.server.multiKeyWriteSizes
-	}
-	if !r.isRead && r.inFlightBytes > sizes.getSize(r.firstKey) {
-		sizes.recordSize(r.firstKey, r.inFlightBytes)
+	if !r.isRead && r.inFlightBytes > recordedBytes {
+		c.server.replySizes.recordSize(r.firstKey, r.inFlightBytes)
 	}
 	if lengths := c.server.options.StoredLengths; !lengths.IsEmpty() {
 		for index := range operations {
