@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"strings"
@@ -52,6 +53,43 @@ func (s testShow) requireCounters(expected string) {
 	s.t.Helper()
 	if actual := s.readCounters(); actual != expected {
 		s.t.Fatalf("the counters are %s, expected %s", actual, expected)
+	}
+}
+
+// requireSeatMap takes the seats that were not free after each write of the show, oldest first. MGET must return the
+// last state at once. GetSeatMap may return an earlier one only within maxStaleness, the documented limit of STALEGET.
+func (s testShow) requireSeatMap(ctx context.Context, states []map[int]booking.SeatState) {
+	s.t.Helper()
+	const maxStaleness = 5500 * time.Millisecond
+	deadline, expected := time.Now().Add(maxStaleness), states[len(states)-1]
+	keys := make([]string, s.SeatCount)
+	for seat := range keys {
+		keys[seat] = s.GetSeatKey(seat)
+	}
+	values, err := s.Client.MGet(ctx, keys...).Result()
+	s.requireResult(err, nil)
+	prefixes := map[booking.SeatState]string{booking.SeatFree: "<nil>", booking.SeatHeld: "held:", booking.SeatSold: "sold:"}
+	for seat, value := range values {
+		if prefix := prefixes[expected[seat]]; !strings.HasPrefix(fmt.Sprint(value), prefix) {
+			s.t.Fatalf("MGET returned %v for seat %d, expected the prefix %q", value, seat, prefix)
+		}
+	}
+	for ; ; time.Sleep(10 * time.Millisecond) {
+		isAfterDeadline := time.Now().After(deadline)
+		seats, err := s.GetSeatMap(ctx)
+		s.requireResult(err, nil)
+		if len(seats) != s.SeatCount {
+			s.t.Fatalf("the seat map has %d seats, expected %d", len(seats), s.SeatCount)
+		}
+		actual := maps.Collect(slices.All(seats))
+		maps.DeleteFunc(actual, func(_ int, state booking.SeatState) bool { return state == booking.SeatFree })
+		isActual := func(state map[int]booking.SeatState) bool { return maps.Equal(state, actual) }
+		if isActual(expected) {
+			return
+		}
+		if isAfterDeadline || !slices.ContainsFunc(states, isActual) {
+			s.t.Fatalf("the seat map is %v, expected %v or, for %v, an earlier one of %v", actual, expected, maxStaleness, states)
+		}
 	}
 }
 
@@ -115,13 +153,13 @@ var recipeTests = map[string]func(ctx context.Context, s testShow){
 		s.requireResult(s.OpenSale(ctx, 8), nil)
 		s.requireCounters("[4 4 4]")
 		s.placeHold(time.Hour, nil, "bob", 4, 5, 6, 4999)
-		seats, err := s.GetSeatMap(ctx)
-		s.requireResult(err, nil)
-		expected := make([]booking.SeatState, 5000)
-		copy(expected, []booking.SeatState{booking.SeatSold, booking.SeatSold, booking.SeatSold, booking.SeatSold, booking.SeatHeld, booking.SeatHeld, booking.SeatHeld})
-		if expected[4999] = booking.SeatHeld; !slices.Equal(seats, expected) {
-			s.t.Fatalf("the seat map starts with %v, expected %v", seats[:10], expected[:10])
-		}
+		held, sold := booking.SeatHeld, booking.SeatSold
+		s.requireSeatMap(ctx, []map[int]booking.SeatState{
+			{},
+			{0: held, 1: held, 2: held, 3: held},
+			{0: sold, 1: sold, 2: sold, 3: sold},
+			{0: sold, 1: sold, 2: sold, 3: sold, 4: held, 5: held, 6: held, 4999: held},
+		})
 	},
 	"a show is sold out only without unsold seats": func(ctx context.Context, s testShow) {
 		s.requireResult(s.ConfirmHold(ctx, s.placeHold(time.Hour, nil, "ann", 0, 1, 2, 3, 4, 5)), nil)
