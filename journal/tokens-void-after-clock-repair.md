@@ -16,11 +16,7 @@
 
 **Cost.** Part of payload version 7; logged payloads store their rows as before. Each new token reads the bound. While the bound is ahead, each token has a row in the expiry index and a share of a sweep, as in the first release.
 
-**What remains.** The wrong bound is also a horizon, so `RESOLVE` of a token without a record replies `forgotten` until the true time has passed it. That claims no outcome.
-An exact horizon needs the true time at which the last token was dropped early, which no row has. The dates of that period also enter the slots' own horizons.
-
 **Tests.** `TestTokenLastsItsRetentionAfterClocksThatWereAheadAreRepaired`, `TestMovedTokenLastsItsRetentionUnderAFutureBound` and `TestLoggedTokenKeepsItsRowUnderAFutureBound`, each with a mutation.
-`TestResolveAbortsANewTokenAfterClocksThatWereAheadAreRepaired` is expected to fail.
 
 ## A copy replaced a reused token with its expired record
 
@@ -35,8 +31,45 @@ The first version missed the list of tokens that change during a pass of a slot 
 
 **Cost.** A lookup for each covered record, in a scan that has found a client's token of the other kind.
 
-**What remains.** A covered record from that period without a successor is valid again in the copy, until its wrong deadline, like the tokens that had not expired at the repair.
-A restore showed that for 20 of 20 tokens. Omitting every covered record would need a horizon 30 s later, which turns more replies of `RESOLVE` into `forgotten` with right clocks.
-
 **Tests.** `TestCopiedTokenIsNotReplacedByItsCoveredRecord` and `TestTrackedSnapshotOmitsSupersededToken`, each with a mutation.
-`TestCopiedTokenStaysExpiredAfterClocksThatWereAheadAreRepaired` is expected to fail.
+
+## An expired token was valid again in a copy
+
+**Found by** the same model. A model that read the code suspected the case with right clocks.
+
+**Symptom.** 200 tokens expired shortly before the repair. On real processes, all 200 were valid again after a restore, and the 100 of the moved slots after a slot move, until their wrong deadlines.
+With right clocks, a record that was copied after its deadline was valid until the destination had raised its own bound, for up to 3 s. An executor test shows that; a restore on real processes did not.
+
+**Cause.** Only the source's bound said that the record had expired, and a copy carries only that bound's horizon.
+
+**Fix.** A copy sets a flag in each record that the bound covers, and the write of a row sets it in one that is past its deadline. Such a record counts as covered under any bound. None of the 200 was valid afterwards.
+
+| Option, not built | Why not |
+| --- | --- |
+| Omit the covered records | The horizon would be 30 s later, which turns more replies of `RESOLVE` into `forgotten` with right clocks |
+| Copy the bound into each slot | Each new token would read one more row, which it does not declare |
+
+**Cost.** One bit of the token's header, and a part of payload version 7. A copy allocates each covered record once. Ordinary writes read no further row.
+
+**Limit.** A record that a slot move has copied before its deadline expires by the destination's bound, which can be up to 3 s behind the source's. If the clocks are repaired within those seconds, it lasts
+until its wrong deadline, like every token that had not expired at the repair.
+
+**Tests.** `TestCopiedTokenStaysExpiredAfterClocksThatWereAheadAreRepaired`, `TestExpiredTokenStaysExpiredThroughSeveralCopies`, `TestCopiedTokenIsValidOnlyUntilItsDeadline` and
+`TestCopiedTokenIsNotReplacedByItsMarkedRecord`, each with a mutation.
+
+## RESOLVE after a step of most clocks
+
+**After the repair,** the wrong bound is also a horizon, so `RESOLVE` of a token without a record replies `forgotten` until the true time has passed it. That claims no outcome.
+
+**Failed attempt.** `RESOLVE` ignored a horizon beyond its upper end. It then aborted a new token, but also one whose write had run.
+
+**Counterexample.** Most clocks are 22 hours ahead, and `ONCE t INCR a` runs. They step 2 hours further, the sweep drops the record, and they are repaired, all within seconds. In a second run the token has another name.
+Both runs leave the same rows, byte for byte. `RESOLVE a t 3` must not reply `aborted` in the first, so it cannot in the second. `TestResolveDoesNotAbortATokenThatClocksAheadHaveDropped` runs both.
+
+**Not built.** The sweep could lower each horizon to its upper end, which would end `forgotten` 30 s after the repair. But a repair looks like a step back from the true time. After that step and its own repair, the lowered horizon is
+too early, and `RESOLVE` would abort a write whose record was dropped. That trades a reply without a claim for a wrong one.
+
+**During the step,** a record from before it is dropped early, with a horizon that looks a day old. `RESOLVE` then replies `aborted` although the write ran seconds ago. An executor test shows that; it was not run on real processes.
+The rows and the interval are those of a cluster that was idle for a day, in which `aborted` is right, so this is [the early expiry](holds-end-early-after-clock-faults.md) that no node can tell.
+
+**Tests.** `TestResolveAbortsANewTokenAfterClocksThatWereAheadAreRepaired` and `TestResolveDoesNotAbortAWriteThatRanBeforeClocksSteppedAhead` are expected to fail.

@@ -73,6 +73,7 @@ type RowScanner interface {
 // ScanRows visits the rows of the slots from firstSlot through lastSlot until visit returns false:
 // the horizons, the records and then the tokens, each by slot. A row is valid only during its visit.
 // The horizons include the partition's bound, so they account for every token that is omitted. No token has two rows.
+// A token that the bound covers is marked as expired, because the bound of the partition that receives it may be lower.
 func ScanRows(scanner RowScanner, firstSlot, lastSlot uint16, visit func(Row) bool) {
 	nextBound := scanBoundRecord(scanner).next
 	bound, hasLegacyTokens := nextBound.getDiscardBound(), false
@@ -84,8 +85,11 @@ func ScanRows(scanner RowScanner, firstSlot, lastSlot uint16, visit func(Row) bo
 		}
 		scanner.Scan(appendSlotPrefix(nil, kind, firstSlot), appendSlotPrefix(nil, kind, lastSlot+1), func(storageKey, value []byte) bool {
 			hasLegacyTokens = hasLegacyTokens || IsLegacyToken(storageKey)
-			if hasLegacyTokens && kind == RowCompactToken && isTokenSuperseded(scanner, nextBound, Row{storageKey, value}) {
-				return true
+			if kind == RowCompactToken && isTokenExpired(nextBound, value) {
+				if hasLegacyTokens && isTokenSuperseded(scanner, Row{storageKey, value}) {
+					return true
+				}
+				value = markTokenExpired(value)
 			}
 			shouldContinue = visit(Row{StorageKey: storageKey, Value: value})
 			return shouldContinue

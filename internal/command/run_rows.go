@@ -85,13 +85,17 @@ func (x *executor) isBehindHorizon(row Row) bool {
 	return isStored && stored > written
 }
 
-// convertCoveredToken returns row unchanged, unless it is an unexpired token that needs a row of kind rowToken by isBoundAhead.
+// convertCoveredToken returns row unchanged, unless it is a token that is past its deadline, which is marked as expired,
+// or an unexpired one that needs a row of kind rowToken by isBoundAhead.
 func (x *executor) convertCoveredToken(row Row) Row {
 	if row.StorageKey[0] != RowCompactToken || len(row.Value) == 0 {
 		return row
 	}
 	var token tokenRecord
-	if codeTokenRecord(codec.NewDecoder(row.Value), &token); token.deadline < x.now.earliest || !x.isBoundAhead(token.deadline) {
+	if codeTokenRecord(codec.NewDecoder(row.Value), &token); x.hasClockChecks && token.deadline < x.now.earliest {
+		return Row{StorageKey: row.StorageKey, Value: markTokenExpired(row.Value)}
+	}
+	if token.isExpired || !x.isBoundAhead(token.deadline) {
 		return row
 	}
 	token.reply = unpackReply(token.reply)

@@ -24,13 +24,18 @@ var (
 )
 
 // The flags in the first byte of a tokenRecord.
-const tokenIsCommitted uint8 = 1
+const (
+	tokenIsCommitted uint8 = 1 << iota
+	tokenIsExpired
+)
 
 // tokenRecord is the outcome of a token. It is valid until the bound covers it or the sweep removes it.
 type tokenRecord struct {
 	// createdAt is not before the true time at which the write was proposed.
 	createdAt, deadline milliseconds
 	isCommitted         bool
+	// isExpired marks a RowCompactToken that had expired when it was copied. It is covered whatever the bound is.
+	isExpired bool
 	// fingerprint and reply describe the write, if isCommitted. A RowCompactToken has the reply packed.
 	fingerprint uint64
 	reply       []byte
@@ -61,7 +66,8 @@ func codeTokenRecord(c *codec.Coder, r *tokenRecord) {
 		r.hasDigest = !hasVersion(c.GetBytes(), rowVersion)
 	}
 	version := max(rowVersion, selectFlag[uint8](r.hasDigest, digestTokenVersion))
-	r.isCommitted = codeVersionAndFlags(c, "token", version, selectFlag(r.isCommitted, tokenIsCommitted))&tokenIsCommitted != 0
+	flags := codeVersionAndFlags(c, "token", version, selectFlag(r.isCommitted, tokenIsCommitted)|selectFlag(r.isExpired, tokenIsExpired))
+	r.isCommitted, r.isExpired = flags&tokenIsCommitted != 0, flags&tokenIsExpired != 0
 	codec.Signed(c, &r.createdAt, 0)
 	codec.Signed(c, &r.deadline, r.createdAt)
 	if r.isCommitted {
@@ -112,7 +118,7 @@ func (x *executor) getTokenRow(row *rowkey.Lookup) (token tokenRecord, isStored 
 func (x *executor) findToken() (token tokenRecord, isStored bool) {
 	x.program.locateKeys()
 	token, isStored = x.getTokenRow(&x.program.compactTokenRow)
-	if !isStored || x.getTokenBound().Covers(TokenLifetime{int64(token.createdAt), int64(token.deadline)}) {
+	if !isStored || token.isExpired || x.getTokenBound().Covers(TokenLifetime{int64(token.createdAt), int64(token.deadline)}) {
 		if other, isStored := x.getTokenRow(&x.program.tokenRow); isStored {
 			return other, true
 		}

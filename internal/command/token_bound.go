@@ -134,11 +134,20 @@ func omitCoveredTokens(scanner RowScanner, bound TokenLifetime) ScanFunc {
 	}
 }
 
-// isTokenSuperseded reports whether bound covers compactRow, and its token has a later record in a row of kind rowToken.
-func isTokenSuperseded(scanner RowScanner, bound TokenLifetime, compactRow Row) bool {
-	if !bound.Covers(DecodeTokenLifetime(compactRow.Value)) {
-		return false
-	}
+// isTokenExpired reports whether the value of a RowCompactToken has tokenIsExpired, or bound covers it.
+func isTokenExpired(bound TokenLifetime, value []byte) bool {
+	return value[0]&tokenIsExpired != 0 || bound.Covers(DecodeTokenLifetime(value))
+}
+
+// markTokenExpired returns a copy of the value of a RowCompactToken with tokenIsExpired.
+func markTokenExpired(value []byte) []byte {
+	marked := slices.Clone(value)
+	marked[0] |= tokenIsExpired
+	return marked
+}
+
+// isTokenSuperseded reports whether the token of an expired compactRow has a later record in a row of kind rowToken.
+func isTokenSuperseded(scanner RowScanner, compactRow Row) bool {
 	tokenKey := convertToTokenKey(compactRow.StorageKey)
 	return findFirstRow(scanner, tokenKey, append(slices.Clip(tokenKey), 0)) != nil
 }

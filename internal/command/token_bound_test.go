@@ -266,10 +266,70 @@ func TestCopiedTokenStaysExpiredAfterClocksThatWereAheadAreRepaired(t *testing.T
 	}
 	source.runScript("ONCE t INCR a => :6")
 	target.runScript("advance 2h \n sweep \n advance 2s \n sweep")
-	reply := target.runLine("ONCE t INCR a")
+	target.runScript("ONCE t INCR a => :6")
+}
+
+// copyRows writes all rows of source to target, and returns target.
+func copyRows(source, target *database) *database {
+	for rows := range slices.Chunk(source.collectRows(), command.MaxWriteKeys) {
+		target.writeRows(rows, command.RowOptions{}, ":0")
+	}
+	return target
+}
+
+// The target's wall clock is before the deadline of the record, so only the source's bound shows that it has expired.
+func TestExpiredTokenStaysExpiredThroughSeveralCopies(t *testing.T) {
+	source := newDatabase(t)
+	source.runScript("advance 22h \n ONCE t SET a 5 \n advance 1h1s \n sweep \n advance 2s \n sweep")
+	for _, target := range []*database{newDatabase(t), newRepairedDatabase(t)} {
+		copyRows(copyRows(source, target), newDatabase(t)).runScript("RESOLVE a t 1 => *1 forgotten \n ONCE t INCR a => :6 \n ONCE t INCR a => :6")
+		target.runScript("RESOLVE a t 1 => *1 forgotten \n ONCE t INCR a => :6 \n ONCE t INCR a => :6")
+	}
+}
+
+// The target's bound is ahead, but does not cover the expired record.
+func TestCopiedTokenIsNotReplacedByItsMarkedRecord(t *testing.T) {
+	source := newDatabase(t)
+	source.runScript("advance 48h \n ONCE t SET a 5 \n advance 1h1s \n sweep \n advance 2s \n sweep")
+	target := copyRows(source, newRepairedDatabase(t))
+	target.runScript("ONCE t INCR a => :6")
+	copyRows(target, newDatabase(t)).runScript("ONCE t INCR a => :6 \n RESOLVE a t 1 => *2 committed :6")
+}
+
+func TestCopiedTokenIsValidOnlyUntilItsDeadline(t *testing.T) {
+	for delay, script := range map[string]string{
+		"59m59s": "RESOLVE a t 3599 => *2 committed :1 \n ONCE t INCR a => :1",
+		"1h1s":   "retention 2h \n RESOLVE a t 3601 => *1 forgotten \n ONCE t INCR a => :2",
+	} {
+		source, target := newDatabase(t), newDatabase(t)
+		source.runScript("ONCE t INCR a => :1")
+		target.runScript("above 1m \n advance " + delay)
+		copyRows(source, target).runScript(script)
+	}
+}
+
+// Both runs end with the same rows. In one of them, the write with token t ran seconds before RESOLVE.
+func TestResolveDoesNotAbortATokenThatClocksAheadHaveDropped(t *testing.T) {
+	var states []*commandtest.State
+	for _, token := range []string{"t", "other"} {
+		database := newDatabase(t)
+		database.runScript("advance 22h \n ONCE " + token + " INCR a \n advance 2h \n sweep \n advance 2s \n sweep \n advance -24h")
+		if discardDroppedTokens(database.state) != 1 {
+			t.Fatalf("the record of token %s was not discarded", token)
+		}
+		database.runScript("RESOLVE a t 3 => *1 forgotten")
+		states = append(states, database.state)
+	}
+	requireEqualStates(t, states[0], states[1])
+}
+
+func TestResolveDoesNotAbortAWriteThatRanBeforeClocksSteppedAhead(t *testing.T) {
+	database := newDatabase(t)
+	database.runScript("ONCE t INCR a => :1 \n advance 24h \n sweep \n advance 2s \n sweep")
+	reply := database.runLine("RESOLVE a t 3")
 	knownissue.ExpectFailure(t, func() error {
-		if reply != ":6" {
-			return fmt.Errorf("a write with the expired token replied %q; expected :6", reply)
+		if reply == "*1 aborted" {
+			return fmt.Errorf("RESOLVE replied %q for a write that has run; expected committed or forgotten", reply)
 		}
 		return nil
 	})
