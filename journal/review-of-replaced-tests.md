@@ -334,3 +334,12 @@ A model that wrote none of ea25933, 375dce2, 328d923, e1b5f9f and 286d124 found 
 A model that did not write 4fd8e3f found that it restores the six product files exactly as they were before a5d29d1. Its three deleted mutations changed only deleted code.
 `TestRemovedNodesConfirmFoundingToSuccessors` keeps its scenario as a known issue, and fails on any other error. The four tests of a lost cluster keep their checks and pass eight seeds. So do the three scripts on real processes, once each.
 The wait that returns is also that of 387382e, and two smaller changes avoid it.
+
+## The seat map of `TestRecipes` (d080a4f)
+
+Checked by a model that did not write the change. A wrong rule was replaced, and the new test is as strict as the documents allow.
+No release's documents promise that `STALEGET` shows a write that was just acknowledged, or that successive maps are monotonic. The test requires everything that they do promise: all 5,000 seats at once from `MGET`,
+each map at one position of the log, no error reply, and the last write within 5.5 s.
+
+It failed with each of four faults in `GetSeatMap`: a missing last seat, sold seats shown as held, one omitted seat of a hold, and holds that never appear. Only the last needs the 5.5 s.
+No other test expects `STALEGET` to show a write at once. `TestHandoverFailsNoCommandAndKeepsEveryKindOfRow` first waits for its keys at the reader's site.
