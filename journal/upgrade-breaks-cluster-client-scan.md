@@ -9,4 +9,14 @@
 **Why the server is unchanged.** It cannot tell such a client from one that was given shard addresses on purpose. Answering there would bring back [wrong counts](cluster-key-counts.md), and showing client addresses there
 would remove their use. The error is explicit, and no answer is wrong.
 
-**Remedy.** The changelog has the upgrade step: restart those programs. No test covers that step.
+**Remedy.** The changelog has the upgrade step: restart those programs.
+
+**Rejected by reasoning, and not built.** Each of these changes what a running client is shown or told, and the server knows a client only by its IP address.
+
+| Option | Counterexample |
+| --- | --- |
+| After the error, show that host the client addresses | Its other programs change their master, and a library then [sends `EXEC` without its `WATCH`](guard-on-another-connection.md) |
+| Answer with `-MOVED` to a client address | The client asks every master, so it sums the whole count once for each |
+| One shard address answers for all, the others with nothing | redis-py asks one node, and go-redis sends a tagged `SCAN` to the slot's master |
+
+**Test.** `clients.TestClusterClientFromBeforeTheUpgradeCountsKeys` is expected to fail. It gives go-redis the topology of the shard addresses, as 387382e did.

@@ -13,6 +13,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/localcluster"
 	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/testutil"
@@ -176,4 +177,20 @@ func TestEachKeyIsCountedOnce(t *testing.T) {
 		return nil
 	}, stale, degraded)
 	t.Run("node removed", testAddresses)
+}
+
+// Release 387382e showed the shard addresses at a client address, so a client that outlives the upgrade has that topology.
+func TestClusterClientFromBeforeTheUpgradeCountsKeys(t *testing.T) {
+	seed := clustertest.Start(t, localcluster.Options{NodesPerSite: 2}).GetFile().Nodes[0]
+	plain := newPlainClient(t, &redis.Options{Addr: seed.ClientAddress})
+	testutil.WaitUntil(t, "SET succeeds", func() bool { return plain.Set(t.Context(), "seat", 1, 0).Err() == nil })
+	client := newStaleClient(t, waitForTopology(t, newPlainClient(t, &redis.Options{Addr: seed.ShardAddress}), 2))
+	knownissue.ExpectFailure(t, func() error {
+		size, sizeErr := client.DBSize(t.Context()).Result()
+		keys, scanErr := scanEachMaster(t.Context(), client, "*")
+		if sizeErr == nil && size != 1 || scanErr == nil && len(keys) != 1 {
+			t.Fatalf("DBSIZE is %d and SCAN returned %q, expected one key or an error", size, keys)
+		}
+		return errors.Join(sizeErr, scanErr)
+	})
 }
