@@ -35,14 +35,15 @@ func (c *connection) closeAfterReplies() {
 }
 
 // discardInput reads until the client has its replies or closes, and at most for WriteTimeout after the writer has
-// finished. It runs beside the writer, since a client may write its whole pipeline before it reads. A client that has
-// stalled, or has not logged in, gets only lingerTimeout.
+// finished and the client last acknowledged a byte. It runs beside the writer, since a client may write its whole
+// pipeline before it reads. A client that has stalled, or has not logged in, gets only lingerTimeout.
 func (c *connection) discardInput() {
 	timeout := c.server.options.WriteTimeout
 	if c.hasReadTimedOut || c.server.options.Users != nil && c.identity.account == nil {
 		timeout = lingerTimeout
 	}
 	var pollTime time.Time
+	undeliveredBytes := 0
 	input := fiber.Reader{Socket: c.socket, Fiber: c.pipeline.reader, GetDeadline: func() time.Time { return pollTime }}
 	for deadline := time.Now().Add(timeout); time.Until(deadline) > 0; {
 		pollTime = time.Now().Add(deliveryPollInterval)
@@ -53,7 +54,8 @@ func (c *connection) discardInput() {
 		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) || c.hasDeliveredReplies() {
 			return
 		}
-		if !c.isWriterFinished.Load() {
+		previousBytes := undeliveredBytes
+		if undeliveredBytes = fiber.CountUndeliveredBytes(c.socket); undeliveredBytes != previousBytes || !c.isWriterFinished.Load() {
 			deadline = time.Now().Add(timeout)
 		}
 	}

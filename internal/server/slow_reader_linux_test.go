@@ -3,11 +3,16 @@ package server
 import (
 	"crypto/tls"
 	"io"
+	"net"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/resp"
 	"github.com/vurelia/onetrip/internal/security/securitytest"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
@@ -41,5 +46,38 @@ func TestSteadySlowReaderGetsEveryReply(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The reply fits into the node's send buffer, and the client needs more than WriteTimeout to read it.
+func TestSlowReaderThatSendsAfterQuitGetsEveryReply(t *testing.T) {
+	t.Parallel()
+	const valueBytes, chunkBytes, readInterval, writeTimeout = 200 << 10, 2 << 10, 100 * time.Millisecond, 6 * time.Second
+	backend, reply, options := newManualBackend(), resp.AppendBulk(nil, make([]byte, valueBytes)), newTestOptions()
+	options.Backend, options.WriteTimeout = backend, writeTimeout
+	server := startServer(t, options)
+	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(descriptor uintptr) {
+			testutil.RequireNoError(t, unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF, 2*chunkBytes))
+		})
+	}}
+	client, err := dialer.Dial("tcp", server.address)
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { _ = client.Close() })
+	testutil.RequireNoError(t, client.SetDeadline(time.Now().Add(testTimeout)))
+	_, err = client.Write(encodeCommands("GETDEL a", "QUIT"))
+	testutil.RequireNoError(t, err)
+	answer := testutil.ReceiveValue(t, backend)
+	server.listConnections()[0].socket.Control(func(descriptor uintptr) {
+		testutil.RequireNoError(t, unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF, valueBytes))
+	})
+	answer(reply)
+	for unreadBytes, startTime := len(reply)+len(replyOK), time.Now(); unreadBytes > 0; unreadBytes -= chunkBytes {
+		_, err := io.CopyN(io.Discard, client, int64(min(unreadBytes, chunkBytes)))
+		if testutil.RequireNoError(t, err); time.Since(startTime) < writeTimeout+time.Second {
+			time.Sleep(readInterval)
+			_, err = client.Write(encodeCommands("PING"))
+			testutil.RequireNoError(t, err)
+		}
 	}
 }
