@@ -10,6 +10,23 @@ Independently, `writeBatch` replaces a key's recorded size by the length of any 
 
 **Fix.** The second table is removed. Only one write in flight for each key is charged its size, so a counter no longer needs it.
 
-**What remains.** As at c749b63, the size is recorded only under the key with the lowest hash. Recording it under every key would slow the writes after an `MSET` of many short values. No fix was tried for the short reply.
+**Second fix.** The size was still recorded only under the key with the lowest hash, and only that key was charged, which can be a token.
+A write of several keys and at least 8 KiB is now decoded, and each value of at least 8 KiB is also recorded under its own key. Short values are not, so an `MSET` of many slows nothing.
+A write that returns no value is charged for all its keys.
 
-**Tests.** `TestLongValueOfTheFirstKeyOfAMultiKeyWriteLimitsWrites`. `TestLongValuesFromMultiKeyWritesLimitWrites` and `TestLongValuesLimitWritesAfterShortReplies` are expected to fail.
+Only a reply that contains the value lowers a size now, and only if the size was recorded before that read was submitted. A refusal, or the nil of a `GET` that was pipelined before the `SET`, erased it too.
+`TTL` and the like pay the size once for each key, as writes do. Otherwise a pipeline of them on one key would stay at 32 in flight.
+
+Three sites of two nodes, 100 ms apart, on three cores; 600 pipelined `APPEND`s on 300 values of 1 MB; one run each:
+
+| The values were | Before | After |
+| --- | --- | --- |
+| Read by `TTL` | 364 `-OVERLOADED` | No error, 6.0 s |
+| Written by an `MSET` with nine short values | 33 `-UNKNOWN` | No error, 3.9 s |
+
+On 30,000 short keys that were loaded by `MSET`s of 20 kB, pipelines of `MSET`, `TTL`, `EXISTS`, `EXPIRE`, `GET`, `ONCE` and `DEL` took 0.25 to 0.74 s before, and 0.32 to 0.65 s after, in two runs each.
+
+**Cost.** One table lookup for each key of a write. A key whose value has become short keeps its size until that node reads its value, so a connection has about 32 such keys of 1 MB in flight, also for `TTL` and `EXISTS`.
+That includes a short key that had the lowest hash in a long write.
+
+**Tests.** `TestLongValuesFromMultiKeyWritesLimitWrites`, `TestLongValuesLimitWritesAfterShortReplies` and the others in `internal/server/recorded_size_test.go`.

@@ -19,4 +19,4 @@ A node has no size for a value that was written elsewhere, or that has left its 
 and 322 of 400 `EXPIRE`s got `-OVERLOADED`, on four busy cores. A fix would send the stored lengths back with the replies, which changes the router's messages.
 `server.TestUnseenLongValuesOfAnotherNodeLimitWrites` is expected to fail.
 
-The size can also be [missing at the node that wrote the value](long-values-lose-their-recorded-size.md).
+The size could also be [missing at the node that wrote the value](long-values-lose-their-recorded-size.md).

@@ -239,9 +239,12 @@ func (c *connection) writeBatch(batch *request) error {
 		batch = batch.next
 		reply := current.getReply()
 		c.server.Refusals.countReply(reply)
-		if current.isRead {
+		switch {
+		case current.replacesRecordedSize && resp.Type(reply[0]) != resp.TypeError:
 			c.server.replySizes.recordSize(current.firstKey, len(reply))
-		} else {
+		case current.isRead:
+			c.server.replySizes.raiseSize(current.firstKey, len(reply))
+		default:
 			unknownCount += current.countUnknownWrites()
 		}
 		buffer = current.protocol.AppendReply(current.deferred.appendReplies(buffer), reply)

@@ -74,3 +74,10 @@ func (t *replySizeTable) recordSize(key order.KeyHash, size int) {
 		t.getEntry(key).Store(uint64(key)&^sizeMask | uint64(size))
 	}
 }
+
+// raiseSize is recordSize for a size that is only a lower bound.
+func (t *replySizeTable) raiseSize(key order.KeyHash, size int) {
+	if size >= minRecordedBytes && size > t.getSize(key) {
+		t.recordSize(key, size)
+	}
+}

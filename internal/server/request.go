@@ -28,6 +28,8 @@ type request struct {
 	sampleStart   time.Time // zero unless the writePacer samples its latency
 	chargedKeys   []order.KeyHash
 	fanOut        *fanOut // nil for at most one operation
+	// replacesRecordedSize is set for a read of values whose firstKey had a long recorded size at its submission.
+	replacesRecordedSize bool
 
 	// Guarded by pipeline.mutex.
 	next          *request

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/router"
 )
 
@@ -97,19 +98,36 @@ func (c *connection) queueOperations(results *fanOut, operations ...command.Oper
 			r.multiSlotKeys = append(r.multiSlotKeys, operation.Keys...)
 		}
 	}
-	recordedBytes := c.server.replySizes.getSize(r.firstKey)
-	if !r.isRead && r.inFlightBytes > recordedBytes {
-		c.server.replySizes.recordSize(r.firstKey, r.inFlightBytes)
+	payloadBytes, recordedBytes := r.inFlightBytes, c.server.replySizes.getSize(r.firstKey)
+	isMetadataRead := operations[0].Kind == command.KindRead && !operations[0].ReturnsValues // such as TTL
+	if isMetadataRead {
+		recordedBytes = 0
 	}
+	r.replacesRecordedSize = r.isRead && recordedBytes >= minRecordedBytes
 	if lengths := c.server.options.StoredLengths; !lengths.IsEmpty() {
 		for index := range operations {
 			recordedBytes = max(recordedBytes, c.pipeline.chargeStoredValues(r, &operations[index], lengths))
 		}
 	}
-	// StoredLengths lacks the values of the site's other nodes.
-	if !r.returnsValues && recordedBytes > 0 && c.pipeline.chargeKey(r.firstKey) {
-		r.chargedKeys, r.inFlightBytes = append(r.chargedKeys, r.firstKey), r.inFlightBytes+recordedBytes
+	if !r.returnsValues || isMetadataRead {
+		c.chargeRecordedSizes(r, operations[0].Keys)
+	}
+	if !r.isRead && payloadBytes >= minRecordedBytes {
+		c.server.replySizes.raiseSize(r.firstKey, payloadBytes)
+		if len(operations[0].Keys) > 1 {
+			operations[0].VisitWrittenValues(minRecordedBytes, c.server.replySizes.raiseSize)
+		}
 	}
 	c.pipeline.appendPending(r, len(operations), recordedBytes)
 	return r
+}
+
+// chargeRecordedSizes charges r for each of keys that no request in flight has paid for. StoredLengths lacks the values
+// of the site's other nodes.
+func (c *connection) chargeRecordedSizes(r *request, keys []order.KeyHash) {
+	for _, key := range keys {
+		if size := c.server.replySizes.getSize(key); size >= minRecordedBytes && c.pipeline.chargeKey(key) {
+			r.chargedKeys, r.inFlightBytes = append(r.chargedKeys, key), r.inFlightBytes+size
+		}
+	}
 }
