@@ -11,6 +11,15 @@
 **What remains.** If every node has restarted, no clock relates the start to the present. Equal disks then fit any start within that interval, and only the latest is never early.
 The same lateness remains where another node than the coordinator has the reading, or the start follows the last probe. Passing readings on would need a new probe format, and was not built.
 An export has only absolute deadlines, so one from an open interval must give the highest.
-A backup keeps the start, but no node of a new cluster has probed its process, so the duration starts again at the restore. A hold that was 19 s old by then ended 18 s late.
 
-**Tests.** `TestProvisionalDeadlineOfRestartedNodeIsSettledOnTime`. `TestRestartedCoordinatorSettlesDeadlineOfRestartedNodeOnTime`, `TestExportedProvisionalDeadlineIsOnTime` and `TestRestoredProvisionalDeadlineIsOnTime` are expected to fail.
+**Backups.** No node of a new cluster has probed the start's process, so the whole duration started again at the restore. That could also put a hold after a counter that should have outlived it.
+The node that streams the rows now advances each start by the age that its probes show, and shortens the duration by that age less the rate error. The term names the same end, and its start precedes the restore, so no deadline becomes early.
+The shift is in whole milliseconds. Moving all starts to one instant would have given a slot's holds one settlement, which any of them could block. No format changed, and a backup decodes each row that has a deadline.
+With three of six clocks 300 s ahead, a hold that was 15 s old at its backup ended 19.7 s late before, and 3.0 s late after. That rest is the time between the backup and its restore.
+
+No restore can recover that time. Let the source's interval be from t to t + 2 h at the backup, and the restore run at t + 20 s.
+In one run the backup was at t, and in another at t + 20 s. The files are equal, and ending the hold on time in the first run ends it 20 s early in the second.
+The age is also unknown, and counts as zero, if the streaming node has not probed the process since the start.
+
+**Tests.** `TestProvisionalDeadlineOfRestartedNodeIsSettledOnTime`, `TestRestoredProvisionalDeadlineKeepsItsAgeAtTheBackup`, `TestAdvancedStartsKeepTheirSettlements`, `TestAgeOfAStartIsKnownWhileTheIntervalIsOpen` and `TestBackupAdvancesTheStartOfAProvisionalDeadline`.
+`TestRestartedCoordinatorSettlesDeadlineOfRestartedNodeOnTime`, `TestExportedProvisionalDeadlineIsOnTime` and `TestRestoredProvisionalDeadlineIsOnTime` are expected to fail.

@@ -30,13 +30,21 @@ type knownUptime struct {
 
 // boundTime subtracts from latest the time that had certainly passed since start, which precedes the snapshot.
 func (s uptimeSnapshot) boundTime(start order.Uptime) order.Timestamp {
+	if s.latest == 0 {
+		return 0
+	}
+	age := s.measureAge(start)
+	return s.latest.Add(age/driftDivisor - age)
+}
+
+// measureAge returns how far the clock of start's process had advanced since start, or zero if that is unknown.
+func (s uptimeSnapshot) measureAge(start order.Uptime) time.Duration {
 	for _, uptime := range s.uptimes {
-		if uptime.Process == start.Process && start.Elapsed <= uptime.lastReading && s.latest != 0 {
-			age := max(uptime.Elapsed-start.Elapsed, 0)
-			return s.latest.Add(age/driftDivisor - age)
+		if uptime.Process == start.Process && start.Elapsed <= uptime.lastReading {
+			return max(uptime.Elapsed-start.Elapsed, 0)
 		}
 	}
-	return s.latest
+	return 0
 }
 
 func (e *estimator) takeSnapshot(now reading) uptimeSnapshot {
@@ -89,6 +97,14 @@ func (m *Monitor) BoundTime(instant order.Uptime) order.Timestamp {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.estimator.takeSnapshot(m.readClocks()).boundTime(instant)
+}
+
+// SnapshotAges returns a function that gives a lower bound on the age of an instant at this call, apart from the rate error of
+// the monotonic clocks. It needs no interval, and gives zero unless this node has probed the instant's process since.
+func (m *Monitor) SnapshotAges() func(order.Uptime) time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.estimator.takeSnapshot(m.readClocks()).measureAge
 }
 
 // ConfirmBounds probes the peers, and returns a function like BoundTime for the instants before this call, which

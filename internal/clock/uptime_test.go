@@ -44,3 +44,17 @@ func TestRestartedCoordinatorSettlesDeadlineOfRestartedNodeOnTime(t *testing.T) 
 		return nil
 	})
 }
+
+func TestAgeOfAStartIsKnownWhileTheIntervalIsOpen(t *testing.T) {
+	const trueAge = 10 * time.Second
+	s := newSimulation(t)
+	s.setWallSkews(largeSkew)
+	s.startNodes(0, 1, 2, 3)
+	s.runFor(startDuration)
+	start := s.nodes[1].readInterval(s.readClocks(1)).Uptime
+	s.runFor(trueAge)
+	snapshot := s.nodes[0].takeSnapshot(s.readClocks(0))
+	if age := snapshot.measureAge(start); snapshot.latest != 0 || age > trueAge || age < trueAge-closedMargin {
+		t.Errorf("the snapshot has latest=%d and the age %v; expected 0 and a little less than %v", snapshot.latest, age, trueAge)
+	}
+}

@@ -89,6 +89,24 @@ func (e *entry) extendProvisional(deadline milliseconds, other provisionalDeadli
 	p.minimum, e.isDirty = max(p.minimum, deadline), true
 }
 
+// AdvanceProvisionalStarts returns the row with each start of a provisional deadline later by its age, and each duration
+// shorter by as much. A cluster that has no reading of the start's process then counts only the rest of the duration (rule T6).
+// It returns any other row, and a malformed one, unchanged.
+func (r Row) AdvanceProvisionalStarts(measureAge func(order.Uptime) time.Duration) Row {
+	var stored record
+	if !r.hasRecordFlag(recordHasDeadline) || stored.decodeRecord(r.Value) != nil || !stored.isProvisional() {
+		return r
+	}
+	for index := range stored.provisional.terms {
+		// The starts of different writes keep their fractions of a millisecond, and so their separate settlements.
+		term := &stored.provisional.terms[index]
+		age := measureAge(term.start).Truncate(time.Millisecond)
+		term.start.Elapsed += age
+		term.duration -= convertDuration(age - age/maxDriftDivisor)
+	}
+	return Row{StorageKey: r.StorageKey, Value: stored.appendTo(nil)}
+}
+
 // updateProvisionalRow adds or removes the index row of the entry's provisional deadline.
 func (x *executor) updateProvisionalRow(e *entry) {
 	if e.isProvisional() == e.wasProvisional {

@@ -35,10 +35,7 @@ func TestRestoredProvisionalDeadlineIsOnTime(t *testing.T) {
 	source.runScript("above 2h \n MULTI SET {s}stock 6; SET {s}hold ann EX 30; ONEXPIRE {s}hold {s}stock 4")
 	target.runScript("advance 20s")
 	target.writeRows(source.collectRows(), command.RowOptions{Mode: command.RowModeInsert}, ":0")
-	// The clock monitor bounds an instant of an unknown process by the present upper end.
-	for _, operation := range command.CollectProvisional(target.state, func(order.Uptime) order.Timestamp { return target.now }, 1000) {
-		target.proposeOperation(operation)
-	}
+	target.settleUnknownStarts()
 	target.runScript("advance 9s \n sweep \n GET {s}stock => 6 \n advance 2s \n sweep")
 	reply := target.runLine("GET {s}stock")
 	target.runScript("advance 20s \n sweep \n GET {s}stock => 10")
@@ -48,4 +45,50 @@ func TestRestoredProvisionalDeadlineIsOnTime(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// restoreAtOnce returns a database that has restored a backup of source at the time of that backup.
+func restoreAtOnce(t *testing.T, source *database) *database {
+	rows, target := source.collectRows(), newDatabase(t)
+	for index, row := range rows {
+		rows[index] = row.AdvanceProvisionalStarts(func(start order.Uptime) time.Duration { return source.now.Sub(startTime) - start.Elapsed })
+	}
+	target.now = source.now
+	target.writeRows(rows, command.RowOptions{Mode: command.RowModeInsert}, ":0")
+	return target
+}
+
+// settleUnknownStarts bounds each start by the present, as the clock monitor does for an unknown process.
+func (d *database) settleUnknownStarts() {
+	for _, operation := range command.CollectProvisional(d.state, func(order.Uptime) order.Timestamp { return d.now }, 1000) {
+		d.proposeOperation(operation)
+	}
+}
+
+func TestRestoredProvisionalDeadlineKeepsItsAgeAtTheBackup(t *testing.T) {
+	for _, width := range []string{"above 2h", "above 1h \n below 1h"} {
+		source := newDatabase(t)
+		source.runScript(width + `
+			MULTI SET {s}hold ann EX 30; ONEXPIRE {s}hold {s}stock 4; SET {s}overdue bob EX 5; SET {s}extended eve EX 1
+			EXPIRE {s}extended 25 GT
+			advance 20s
+			SET {s}stock 6 EX 15`)
+		target := restoreAtOnce(t, source)
+		target.settleUnknownStarts()
+		target.runScript(`MULTI PTTL {s}hold; PTTL {s}overdue; PTTL {s}extended; PTTL {s}stock => *4 :10020 :-2 :5020 :15000
+			advance 11s
+			sweep
+			GET {s}stock => 10
+			advance 30s
+			sweep
+			GET {s}stock => nil`)
+	}
+}
+
+func TestAdvancedStartsKeepTheirSettlements(t *testing.T) {
+	source := newDatabase(t)
+	source.runScript("above 2h \n MSETEX 2 {s}a 1 {s}b 1 EX 30 \n advance 1001us \n SET {s}c 1 EX 30 \n advance 20s")
+	if operations := restoreAtOnce(t, source).collectProvisional(); len(operations) != 2 {
+		t.Errorf("the keys of two writes have %d settlements; expected 2", len(operations))
+	}
 }

@@ -12,6 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/localcluster"
+	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
+	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/rowstream"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
@@ -66,6 +70,40 @@ func TestTransfersFromAnOpenIntervalKeepEveryDeadline(t *testing.T) {
 			target.expectReply("100", "GET", "{e}stock")
 		})
 	}
+}
+
+// readBackupStart returns the start of the only provisional deadline in a new backup.
+func (c *testCluster) readBackupStart() (start order.Uptime) {
+	backup := storedBackup{directory: c.t.TempDir()}
+	manifest, err := CreateBackup(c.t.Context(), c.getOptions(len(c.GetFile().Nodes)-1), backup.directory)
+	testutil.RequireNoError(c.t, err)
+	for _, listed := range manifest.Files {
+		testutil.RequireNoError(c.t, backup.scanFile(listed, func(row command.Row) error {
+			row.AdvanceProvisionalStarts(func(stored order.Uptime) time.Duration { start = stored; return 0 })
+			return nil
+		}))
+	}
+	return start
+}
+
+func TestBackupAdvancesTheStartOfAProvisionalDeadline(t *testing.T) {
+	source := &testCluster{clustertest.Start(t, localcluster.Options{Topology: clustertest.NewTopology(5, 10*time.Millisecond)}), t}
+	source.runCommands([]any{"SET", "hold", 1})
+	// No holdover survives the reboot, and no three of the four clocks agree.
+	source.ApplyFault("power-off", "site0", "site1", "site2", "site3", "site4")
+	source.ApplyFault("skew-clock", "7200000", "site1", "site2")
+	source.ApplyFault("start", "site1", "site2", "site3", "site4")
+	source.runCommands([]any{"SET", "hold", 1, "EX", 3600})
+	first := source.readBackupStart()
+	if first.Process == 0 {
+		t.Fatal("the backup has no provisional deadline")
+	}
+	waitUntil(t, func() error {
+		if later := source.readBackupStart(); later.Elapsed <= first.Elapsed {
+			return fmt.Errorf("a later backup has the start %+v; expected one after %+v", later, first)
+		}
+		return nil
+	})
 }
 
 func TestSalvageAtAWrongWallClockKeepsEveryDeadline(t *testing.T) {
