@@ -92,4 +92,13 @@ var rollbackMutations = []mutation{
 	{"rule 16: epochs are not compared", "replica/divergence.go",
 		"own.digest != message.header.epochDigest", "false",
 		"sim.TestRule16DifferentEpochsHalt"},
+	{"rule 16: a crash loses the decision on an answered write", "replica/divergence.go",
+		" || number == acknowledged", "",
+		"sim.TestContradictedWriteHaltsAfterCrashAtItsReply"},
+	{"rule 16: an answered write that only a delegate logged is not compared", "replica/divergence.go",
+		"acknowledged > s.getCount() &&", "false &&",
+		"sim.TestContradictedForwardedWriteHaltsAfterCrashAtItsReply"},
+	{"rule 16: an acknowledgement applies to another site's stream", "replica/acknowledgement.go",
+		"s.id.getSite() != r.site || ", "",
+		"sim.TestCrashAtReplyHaltsNothingWithoutRollback"},
 }

@@ -29,6 +29,9 @@ const formatVersion = 1
 type content struct {
 	// stamp is a hash of the format version and of the kernel's boot identifier.
 	stamp, incarnation, boot, version atomic.Uint64
+	// acknowledgementStamp combines stamp with the incarnation of acknowledgements. Release 387382e has neither field.
+	acknowledgementStamp atomic.Uint64
+	acknowledgements     [len(replica.Acknowledgements{})]atomic.Uint64
 }
 
 // mappedFile is unmapped once it is unreachable.
@@ -86,7 +89,7 @@ func mapFile(path string, size int) ([]byte, error) {
 		return nil, fmt.Errorf("it belongs to user %d", status.Uid)
 	}
 	if status.Size < int64(size) { // A write allocates the page, so a full file system is an error and not a signal.
-		if _, err := file.Write(make([]byte, size)); err != nil {
+		if _, err := file.WriteAt(make([]byte, int64(size)-status.Size), status.Size); err != nil {
 			return nil, err
 		}
 	}

@@ -140,6 +140,7 @@ func New(options Options, checkpoint machine.Checkpoint, records []replica.Recor
 		StartBatch:      p.executor.startBatch,
 		ReadMonotonic:   func() time.Duration { return time.Since(p.start) },
 
+		Acknowledgements:  options.ProofFile,
 		ObserveUndeclared: p.retriedRefunds.AddPayload,
 		ObserveConcurrent: p.concurrentRefunds.AddPayload,
 	}, p.readClock(), replica.Checkpoint(checkpoint), records)

@@ -109,6 +109,8 @@ type Options struct {
 	Limits    Limits
 	// DiskProof is that of the last Output whose messages may have been sent, or zero if that is not known.
 	DiskProof DiskProof
+	// Acknowledgements is called on the loop, before the reply to a write. It may be nil.
+	Acknowledgements AcknowledgementStore
 	// Random returns identifiers that no replica has used before. It must not return zero.
 	Random func() uint64
 	// GetSendBudget returns the bytes of data that the link to a site can take now. The rest waits in the

@@ -100,6 +100,9 @@ func (r *Replica) finishTask(t *task) {
 		r.countExecution(p)
 	}
 	if request != nil {
+		if !p.isRead {
+			r.acknowledgements.recordWrite(r.identity.member.Incarnation, p)
+		}
 		request.hasConflict = p.hasConflict
 		request.deliverResult(OutcomeExecuted, t.reply)
 		r.resolveAttempt(request, stateExecuted)

@@ -73,7 +73,7 @@ func (r *Replica) isContradictedBySeal(received *seal) bool {
 	}
 	outcomes := r.findOutcomes(e.number)
 	for index := range e.streams {
-		if e.streams[index].isContradictedBy(received, &outcomes[index]) {
+		if s := &e.streams[index]; s.isContradictedBy(received, &outcomes[index], r.findRecoveredSequence(s)) {
 			return true
 		}
 	}
@@ -81,11 +81,11 @@ func (r *Replica) isContradictedBySeal(received *seal) bool {
 }
 
 // isContradictedBy reports whether sealed reverses a decision on a proposal of s. outcomes cover
-// proposals that were executed before the last start, or are discarded.
-func (s *stream) isContradictedBy(sealed *seal, outcomes *streamOutcomes) bool {
+// proposals that were executed before the last start, or are discarded. acknowledged, unless it is zero, was committed too.
+func (s *stream) isContradictedBy(sealed *seal, outcomes *streamOutcomes, acknowledged sequence) bool {
 	isReversed := func(number sequence, timestamp order.Timestamp, state proposalState) bool {
 		isCommitted, isDecided := sealed.getDecision(s.id, number, timestamp)
-		wasCommitted := state == stateCommitted || state == stateExecuted || state == stateNoEffect || outcomes.provesExecution(number)
+		wasCommitted := state == stateCommitted || state == stateExecuted || state == stateNoEffect || outcomes.provesExecution(number) || number == acknowledged
 		return isDecided && (isCommitted && state == stateAborted || !isCommitted && wasCommitted)
 	}
 	for number, h := range s.getHeadersThrough(s.getCount()) {
@@ -98,7 +98,7 @@ func (s *stream) isContradictedBy(sealed *seal, outcomes *streamOutcomes) bool {
 			return true
 		}
 	}
-	return false
+	return acknowledged > s.getCount() && isReversed(acknowledged, 0, stateUndecided) // Only its delegate has logged it.
 }
 
 // findDisputingSites returns the sites that this replica or a peer that it hears has a dispute with.

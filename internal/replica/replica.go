@@ -54,6 +54,8 @@ type Replica struct {
 	requests requestTable
 	reads    readQueue
 
+	acknowledgements acknowledgementTracker
+
 	// Failure detection.
 	roundTimeout    time.Duration // at the last flush
 	stallMeter      peerdelay.StallMeter
@@ -118,6 +120,7 @@ func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*
 	} else if r.identity.applyDiskProof(options.DiskProof) {
 		r.startIncarnation()
 	}
+	r.acknowledgements = newAcknowledgementTracker(options.Acknowledgements, r.identity.member.Incarnation)
 	return r, nil
 }
 

@@ -32,6 +32,8 @@ type Node struct {
 	disk    disk
 	image   *disk
 	proof   replica.DiskProof
+	// acknowledgements, like proof, survive a crash but not PowerOff.
+	acknowledgements acknowledgementStore
 	// rejoinEpoch is the first epoch that has named the node since its last reboot, or math.MaxUint64 if none has.
 	rejoinEpoch order.Epoch
 	diskLoss    *diskLoss
@@ -56,6 +58,23 @@ type process struct {
 
 	tracedStatus         string
 	checkedConfiguration *replica.Configuration
+}
+
+// acknowledgementStore implements replica.AcknowledgementStore.
+type acknowledgementStore struct {
+	incarnation replica.IncarnationID
+	stored      replica.Acknowledgements
+}
+
+func (s *acknowledgementStore) LoadAcknowledgements(incarnation replica.IncarnationID) replica.Acknowledgements {
+	if incarnation != s.incarnation {
+		return replica.Acknowledgements{}
+	}
+	return s.stored
+}
+
+func (s *acknowledgementStore) StoreAcknowledgements(incarnation replica.IncarnationID, acknowledgements replica.Acknowledgements) {
+	s.incarnation, s.stored = incarnation, acknowledgements
 }
 
 // flush is an Output whose record is being synced.
@@ -87,7 +106,7 @@ func (n *Node) Start() {
 	n.runNumber++
 	n.process = process{machine: newMachine(n, n.disk.store), startedAt: c.now, deadline: c.now}
 	options := replica.Options{
-		Site: n.site, SiteCount: len(c.nodes), Machine: n.machine, Limits: c.options.Limits, DiskProof: n.proof,
+		Site: n.site, SiteCount: len(c.nodes), Machine: n.machine, Limits: c.options.Limits, DiskProof: n.proof, Acknowledgements: &n.acknowledgements,
 		Random:        func() uint64 { return c.random.Uint64() | 1 },
 		GetSendBudget: func(to knowledge.Site) int { return c.GetLink(n.site, to).getSendBudget(c.now) },
 		HasSlowMessage: func(from knowledge.Site, period time.Duration) bool {
@@ -136,7 +155,7 @@ func (n *Node) crashPartially(keepsRecord, keepsCheckpoint bool) {
 func (n *Node) PowerOff() {
 	n.Crash(false)
 	n.cluster.recordEvent("PowerOffs", n.site)
-	n.proof, n.rejoinEpoch = replica.DiskProof{}, math.MaxUint64
+	n.proof, n.acknowledgements, n.rejoinEpoch = replica.DiskProof{}, acknowledgementStore{}, math.MaxUint64
 	if n.diskLoss != nil && n.diskLoss.isRollback {
 		n.cluster.recordEvent("HiddenRollbacks", n.site)
 		n.diskLoss.isHidden = true

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -314,26 +315,40 @@ func TestRule6LateRejectionRetiresNoRecoveredIncarnation(t *testing.T) {
 	}
 }
 
-// startForkedScript returns three sites, of which 1 and 2 serve without a write of site 0. That site crashed crashDelay after its reply.
-func startForkedScript(t *testing.T, crashDelay time.Duration) script {
+// startForkedScript returns three sites, of which 1 and 2 serve without a write of site 0. stopWriter stops that site after its reply.
+func startForkedScript(t *testing.T, stopWriter func(script)) script {
 	s := startScript(t, buildMajorityPlan(3), nil)
 	crashNode(s.nodes[2])
 	s.runFor(2 * time.Second)
 	s.loseWriteAt(0b010)
-	s.runFor(crashDelay)
-	crashNode(s.nodes[0])
-	s.options.AllowsDivergence = true
-	s.Heal(0b110)
-	s.nodes[1].TrustDisk()
-	s.runFor(5 * time.Second)
+	stopWriter(s)
+	s.serveWithoutWrite(0b110, 0b010)
 	return s
+}
+
+// stopAndDrainLinks stops a site, and waits for its messages in flight, which would reveal a rollback.
+func (s script) stopAndDrainLinks(site knowledge.Site, stop func(*Node)) {
+	stop(s.nodes[site])
+	s.runFor(2 * linkDelay)
+}
+
+// serveWithoutWrite starts sites, trusts the disks of rolledBack, and checks that they serve.
+func (s script) serveWithoutWrite(sites, rolledBack knowledge.SiteSet) {
+	s.t.Helper()
+	s.options.AllowsDivergence = true
+	s.Heal(sites)
+	s.applyToNodes(rolledBack, (*Node).TrustDisk)
+	s.runFor(5 * time.Second)
+	if serving := s.GetServingSites(); serving != sites {
+		s.t.Fatalf("sites %05b serve; expected %05b", serving, sites)
+	}
 }
 
 // More than 256 epochs are discarded after the contradicted one.
 func TestRule16HistoryIsComparedAfterManyEpochs(t *testing.T) {
 	t.Parallel()
 	const switchCount = 300
-	s := startForkedScript(t, time.Second)
+	s := startForkedScript(t, func(s script) { s.runFor(time.Second); crashNode(s.nodes[0]) })
 	for range switchCount {
 		s.advanceEpoch(s.nodes[1])
 	}
@@ -345,7 +360,59 @@ func TestRule16HistoryIsComparedAfterManyEpochs(t *testing.T) {
 }
 
 func TestContradictedWriteHaltsAfterCrashAtItsReply(t *testing.T) {
-	s := startForkedScript(t, 0)
+	for restartCount := range 2 {
+		s := startForkedScript(t, func(s script) { s.stopAndDrainLinks(0, crashNode) })
+		for range restartCount {
+			s.Heal(0b001)
+			s.runFor(time.Second)
+			crashNode(s.nodes[0])
+		}
+		s.Heal(s.GetSites())
+		s.requireRefusals(s.GetSites())
+	}
+}
+
+// The site of the write answers it before its own sync of the proposal has ended.
+func TestContradictedForwardedWriteHaltsAfterCrashAtItsReply(t *testing.T) {
+	plan := buildFullPreset("leader", 5)
+	others := slices.Collect(plan.Scheme.Live.Without(plan.Scheme.Roles[0].Origin).All())
+	writer, absent := others[0], others[1]
+	s := startScript(t, plan, nil)
+	rolledBack := s.GetSites().Without(writer).Without(absent)
+	s.isolateSite(absent)
+	s.applyToNodes(rolledBack, (*Node).SaveDiskImage)
+	write := s.submitWrite(writer)
+	s.runFor(linkDelay)
+	s.nodes[writer].SyncLatency = time.Second
+	s.requireExecuted(write)
+	s.applyToNodes(rolledBack, func(n *Node) { n.DamageDisk(Rollback); n.PowerOff() })
+	s.stopAndDrainLinks(writer, crashNode)
+	s.serveWithoutWrite(rolledBack.With(absent), rolledBack)
+	s.Heal(s.GetSites())
+	s.requireRefusals(s.GetSites())
+}
+
+// Site 1 has kept its disk, so the write survives.
+func TestCrashAtReplyHaltsNothingWithoutRollback(t *testing.T) {
+	for _, preset := range synthesis.Names {
+		s := startScript(t, buildFullPreset(preset, 3), nil)
+		s.requireExecuted(s.submitWrite(0))
+		crashNode(s.nodes[0])
+		s.nodes[1].PowerOff()
+		s.runFor(2 * linkDelay)
+		s.Heal(0b110)
+		s.nodes[1].TrustDisk()
+		s.runFor(5 * time.Second)
+		s.Heal(s.GetSites())
+		s.runFor(5 * time.Second)
+		s.requireWriteCount(0, 1)
+		s.requireConvergence()
+	}
+}
+
+// The disks are those of a run in which site 1 never received the write, and was rightly trusted.
+func TestContradictedWriteHaltsAfterPowerLossAtItsReply(t *testing.T) {
+	s := startForkedScript(t, func(s script) { s.stopAndDrainLinks(0, (*Node).PowerOff) })
 	s.Heal(s.GetSites())
 	s.runFor(5 * time.Second)
 	knownissue.ExpectFailure(t, func() error {
