@@ -21,3 +21,9 @@ On two busy cores the mutant survived 2 of 74 runs of the old test. It survived 
 
 "coordinator: a blocked sweep is not detected" survived once on a busy machine. Its test passes whenever the coordinator changes, which by reading a silence of 200 ms can cause too.
 The mutation now names the watchdog's deterministic test. The other test still runs.
+
+## Simulated nodes on the stock runtime
+
+Twelve mutations name a test of `internal/nodesim`, and four of those tests have latency limits. The runner built them with the stock runtime, on which a seed's schedule differs in each run, and
+[one such mutant](node-simulation.md) had already given three different results. A model that searched for intermittent tests saw no wrong verdict in 279 runs, only 24 of them of those four tests.
+The runner now builds these tests with the overlay of `make simulation`, so one commit has one verdict. `TestOnlyNodeSimulationGetsTheDeterministicRuntime` checks that.

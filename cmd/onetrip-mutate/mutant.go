@@ -23,6 +23,17 @@ var failurePattern = regexp.MustCompile(`(?m)(\w+_test\.go:\d+: .*|^panic: .*)$`
 // originalRuns maps each test to a function that runs it once on the original source.
 var originalRuns sync.Map
 
+// buildOverlay is the content of the file that go's flag -overlay names.
+type buildOverlay struct{ Replace map[string]string }
+
+// generateRuntimeOverlay returns the path of the overlay of "make simulation". It runs in the repository's root.
+var generateRuntimeOverlay = sync.OnceValues(func() (string, error) {
+	command := exec.CommandContext(context.Background(), "sh", "scripts/deterministic-runtime.sh")
+	command.Stderr = os.Stderr
+	output, err := command.Output()
+	return strings.TrimSpace(string(output)), err
+})
+
 // mutation replaces the only occurrence of original in file, after which test must fail.
 type mutation struct {
 	name                  string
@@ -32,6 +43,9 @@ type mutation struct {
 }
 
 func (m mutation) getPath(root string) string { return filepath.Join(root, "internal", m.file) }
+
+// isSimulated reports whether the test needs the deterministic runtime to have the same result in every run.
+func (m mutation) isSimulated() bool { return strings.HasPrefix(m.test, "nodesim.") }
 
 // applyToSource returns the mutated content of the file.
 func (m mutation) applyToSource(root string) ([]byte, error) {
@@ -45,25 +59,37 @@ func (m mutation) applyToSource(root string) ([]byte, error) {
 	return []byte(strings.Replace(string(source), m.original, m.replacement, 1)), nil
 }
 
-// writeOverlay writes the mutant and a build overlay to directory, and returns the overlay's path.
-func (m mutation) writeOverlay(root, directory string) (string, error) {
-	mutant, err := m.applyToSource(root)
-	if err != nil {
-		return "", err
+// writeOverlay writes a build overlay to path, with replacements and, for a simulated test, the deterministic runtime.
+func (m mutation) writeOverlay(path string, replacements map[string]string) error {
+	overlay := buildOverlay{replacements}
+	if m.isSimulated() {
+		runtimePath, err := generateRuntimeOverlay()
+		if err != nil {
+			return fmt.Errorf("generate the deterministic runtime: %w", err)
+		}
+		content, err := os.ReadFile(runtimePath)
+		if err != nil {
+			return err
+		}
+		if err := json.Unmarshal(content, &overlay); err != nil { // It keeps the entries of replacements.
+			return err
+		}
 	}
-	mutantPath, overlayPath := filepath.Join(directory, "mutant.go"), filepath.Join(directory, "overlay.json")
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{m.getPath("."): mutantPath}})
-	return overlayPath, errors.Join(err, os.WriteFile(mutantPath, mutant, 0o600), os.WriteFile(overlayPath, overlay, 0o600))
+	content, err := json.Marshal(overlay)
+	return errors.Join(err, os.WriteFile(path, content, 0o600))
 }
 
 // runTest runs the mutation's test on one core. It returns the test's first message if the test fails,
 // and an error if it has no result: it does not compile, does not exist or times out.
-func (m mutation) runTest(ctx context.Context, root string, flags ...string) (failure string, err error) {
+func (m mutation) runTest(ctx context.Context, root, overlayPath string) (failure string, err error) {
 	packageName, testName, _ := strings.Cut(m.test, ".")
-	arguments := append([]string{"test", "./internal/" + packageName, "-v", "-count=1", "-vet=off", "-timeout=5m", "-run=^" + testName + "$"}, flags...)
-	command := exec.CommandContext(ctx, "go", arguments...)
+	command := exec.CommandContext(ctx, "go", "test", "./internal/"+packageName, "-v", "-count=1", "-vet=off", "-timeout=5m", "-run=^"+testName+"$", "-overlay="+overlayPath)
 	// Property tests would otherwise save the mutant's counterexamples in the source tree, and draw other cases in each run.
 	command.Dir, command.Env = root, append(os.Environ(), "GOMAXPROCS=1", "RAPID_NOFAILFILE=true", "RAPID_SEED=1")
+	if m.isSimulated() {
+		// With one processor that runtime has no preemption, so a test could not read its child's output while it waits for the child.
+		command.Args, command.Env = append(command.Args, "-cpu=2"), append(command.Env, "CGO_ENABLED=0")
+	}
 	output, err := command.CombinedOutput()
 	switch text := string(output); {
 	case strings.Contains(text, "--- PASS: "+testName+" "):
@@ -83,17 +109,23 @@ func (m mutation) runNamedTest(ctx context.Context, root string) (failure string
 		return "", err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	overlayPath, err := m.writeOverlay(root, directory)
+	mutant, err := m.applyToSource(root)
 	if err != nil {
 		return "", err
 	}
-	runOriginal, _ := originalRuns.LoadOrStore(m.test, sync.OnceValues(func() (string, error) { return m.runTest(ctx, root) }))
+	mutantPath := filepath.Join(directory, "mutant.go")
+	originalOverlay, mutantOverlay := filepath.Join(directory, "original.json"), filepath.Join(directory, "mutant.json")
+	if err := errors.Join(os.WriteFile(mutantPath, mutant, 0o600), m.writeOverlay(originalOverlay, nil),
+		m.writeOverlay(mutantOverlay, map[string]string{m.getPath("."): mutantPath})); err != nil {
+		return "", err
+	}
+	runOriginal, _ := originalRuns.LoadOrStore(m.test, sync.OnceValues(func() (string, error) { return m.runTest(ctx, root, originalOverlay) }))
 	if failure, err = runOriginal.(func() (string, error))(); err != nil {
 		return "", err
 	} else if failure != "" {
 		return "", fmt.Errorf("%s fails without the mutation: %s", m.test, failure)
 	}
-	if failure, err = m.runTest(ctx, root, "-overlay="+overlayPath); err == nil && failure == "" {
+	if failure, err = m.runTest(ctx, root, mutantOverlay); err == nil && failure == "" {
 		err = fmt.Errorf("%w %s", errSurvived, m.test)
 	}
 	return failure, err
