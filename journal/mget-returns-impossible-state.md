@@ -48,7 +48,8 @@ In a later comparison, three sites 130 ms apart shared four busy cores, and 15 c
 | 100 `MGET`s, while other keys of the slot are written | 0 of 800 | 0.15 s | 0 of 844 |
 | 100 `STALEGET`s | 0 of 800 | 0.01 s | 0 of 853 |
 
-The cost stays, and the changelog has an upgrade step.
+The cost stays, and the changelog has an upgrade step. `nodesim.TestSeatMapReadsAreNotRefusedWhileSeatsAreWritten` is expected to fail. Its scarce resource is links of 1 MB/s, since the simulator charges
+no processor time for a key. About 110 of 200 reads are refused, and none if other keys of the slot are written. No fix was tried: one needs a new rule, and its proof, for when a local state is a snapshot.
 
 **What remains.** The stable position is a prefix of the log, as a backup is. Log order and real time can differ for writes on different keys: in the second row above, and
 under early votes with protocol clocks that differ by more than a commit takes. So `STALEGET` is a snapshot, and still not linearizable.

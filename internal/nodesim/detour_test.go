@@ -17,6 +17,11 @@ import (
 	"github.com/vurelia/onetrip/internal/testutil"
 )
 
+// newSiteClient returns a client of the first node of site, which repeats no command.
+func (c *Cluster) newSiteClient(site int) *redis.Client {
+	return redis.NewClient(&redis.Options{Addr: c.Sites[site][0].ClientAddress, Dialer: c.clients.DialContext, Protocol: 2, MaxRetries: -1, ReadTimeout: time.Minute})
+}
+
 type detourBurst struct{ bytesPerSecond, connectionCount, pipelineLength, valueBytes int }
 
 // The link needs several leases for the half of the pipeline that takes the detour.
@@ -49,7 +54,7 @@ func checkDetourBurst(t *testing.T, seed uint64, burst detourBurst) (burstError 
 		var group errgroup.Group
 		for connectionIndex := range burst.connectionCount {
 			group.Go(func() error {
-				client := redis.NewClient(&redis.Options{Addr: c.Sites[0][0].ClientAddress, Dialer: c.clients.DialContext, Protocol: 2, MaxRetries: -1, ReadTimeout: time.Minute})
+				client := c.newSiteClient(0)
 				defer func() { _ = client.Close() }()
 				pipeline := client.Pipeline()
 				for index := range burst.pipelineLength {
