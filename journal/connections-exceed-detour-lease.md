@@ -19,6 +19,8 @@
 Flows below 1 KiB never wait for a link that is not saturated yet, since a waiting flow loses the share of light connections. With 2,500 writes of 900 bytes at 500 kB/s, about 1,100 get an error other than `-OVERLOADED`.
 `TestLightConnectionsOnASlowDetourGetNoUnknownOutcome` is expected to fail.
 
+## A backlog was unpaced on its next detour
+
 On real processes, 1 of 8 of the bursts above still had unknown outcomes. So did 4 of 26 bursts of three long pipelines at a steady 300 kB/s, against 4 of 7.
 A later trace of the router explained both failures among 22 bursts at 1 MB/s. None of 14 bursts at 300 kB/s failed then, so those remain untraced.
 
@@ -26,4 +28,10 @@ The backlog changed to a second detour after it had waited over 0.8 s. Only hear
 Nor had they found it saturated, so none was refused. One flush sent 0.8 to 1.3 MB, and the peer reset the link when the lease ended.
 Draining the first detour's site a second into a burst of 400 writes of 20 kB gave `-UNKNOWN` in 2 of 5 bursts, against 0 of 5 without the drain. Three with the drain had `-NOQUORUM`, which was not traced.
 
-`router.TestBacklogStaysPacedOnItsNextDetour` is expected to fail. Its check passes if `maxLinkWait` applies only to a congested link. That change had no other test, and was not kept.
+**Fix.** `maxLinkWait` now counts from the start of the flow's wait for that link. Applying it only to a congested link also passes the test, but would refuse commands that are now only delayed
+while a replica uses the whole budget. A backlog that changed its detour within about 0.4 s of its start deadline skipped the wait too; what exceeds the budget is now refused.
+
+With one connection, 400 writes of 20 kB and that drain, 2 of 5 bursts had about 300 unknown outcomes before, and 0 of 5 after.
+The cost is a further wait of up to 0.8 s, within the start deadline, before a saturated second detour refuses.
+
+**Tests.** `router.TestBacklogStaysPacedOnItsNextDetour` and `TestLateBacklogIsNotSentAtOnceOnItsNextDetour`.

@@ -33,6 +33,8 @@ type flow struct {
 	returnedCount    int // of requests in stateReturned
 	// awaitedLink is the link for whose budget requests have waited, until none waits or their route fails.
 	awaitedLink *link
+	// linkWaitStart is when awaitedLink was set.
+	linkWaitStart time.Duration
 }
 
 // submitOperation routes a client's operation by its slots, and any other to operation.Partition.

@@ -22,7 +22,7 @@ func (c *core) shouldWaitForLink(f *flow) bool {
 	l, r := f.route.link, f.firstWaiting
 	switch {
 	case !f.route.isRemote(), !l.congestion.isBudgetUsed(), r.isLateForHandover(c.now),
-		c.now-max(r.submitTime, l.congestion.budgetTime) >= maxLinkWait:
+		f.awaitedLink == l && c.now-max(r.submitTime, f.linkWaitStart, l.congestion.budgetTime) >= maxLinkWait:
 		return false
 	case !l.congestion.isCongested:
 		return f.outstandingBytes >= maxUnpacedBytes ||
@@ -33,14 +33,16 @@ func (c *core) shouldWaitForLink(f *flow) bool {
 }
 
 // hasWaitedTooLong keeps the rest of a paced pipeline, which its replica might refuse as late, from being sent all at once.
+// That includes a pipeline that has waited for the link of an earlier route.
 func (c *core) hasWaitedTooLong(f *flow) bool {
-	return f.route.isRemote() && f.awaitedLink == f.route.link && f.firstWaiting.isLateForHandover(c.now)
+	l, r := f.route.link, f.firstWaiting
+	return f.route.isRemote() && r.isLateForHandover(c.now) && (f.awaitedLink == l || r.wasThrottled && l.congestion.isBudgetUsed())
 }
 
 func (c *core) waitForLink(l *link, f *flow) {
 	f.firstWaiting.wasThrottled = true
 	if f.awaitedLink != l {
-		f.awaitedLink, l.waitingFlows = l, append(l.waitingFlows, f.key)
+		f.awaitedLink, f.linkWaitStart, l.waitingFlows = l, c.now, append(l.waitingFlows, f.key)
 		c.markDirty(l)
 	}
 }
