@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -39,5 +40,28 @@ func TestBacklogStaysPacedOnItsNextDetour(t *testing.T) {
 func TestLateBacklogIsNotSentAtOnceOnItsNextDetour(t *testing.T) {
 	for waitDuration := time.Second; waitDuration < RequestTimeout-MinExecutionTime; waitDuration += tickInterval {
 		changeDetourOfBacklog(t, waitDuration)
+	}
+}
+
+// The pipeline is submitted while its flow waits for the reply of its previous route, and only then waits for a link.
+func TestBacklogFromARouteChangeGetsOnlyOverloaded(t *testing.T) {
+	for waitDuration := time.Second; waitDuration < RequestTimeout-MinExecutionTime; waitDuration += tickInterval {
+		s := startPacedDetour(t)
+		ownReplica := s.nodes[1]
+		ownReplica.isServing = true
+		s.runFor(300 * time.Millisecond)
+		s.submitPipeline(1, 1, 1)
+		ownReplica.isServing, ownReplica.isSilent = false, true
+		s.runFor(2 * tickInterval)
+		writes := s.submitPipeline(1, 1, 1000)
+		ownReplica.isSilent = false
+		s.runFor(waitDuration)
+		s.nodes[5].isServing = false
+		s.runFor(RequestTimeout)
+		for index, write := range writes {
+			if !write.isSuccessful() && !bytes.Equal(write.reply, ReplyOverloaded.Data) {
+				t.Fatalf("after a wait of %v, write %d got %.60q; expected a success or %q", waitDuration, index, write.reply, ReplyOverloaded.Data)
+			}
+		}
 	}
 }

@@ -40,8 +40,10 @@ func (c *core) hasWaitedTooLong(f *flow) bool {
 }
 
 func (c *core) waitForLink(l *link, f *flow) {
-	f.firstWaiting.wasThrottled = true
 	if f.awaitedLink != l {
+		for r := f.firstWaiting; r != nil; r = r.next { // startRequest marks the later ones.
+			r.wasThrottled = true
+		}
 		f.awaitedLink, f.linkWaitStart, l.waitingFlows = l, c.now, append(l.waitingFlows, f.key)
 		c.markDirty(l)
 	}
