@@ -59,7 +59,9 @@ func checkSeatMapReads(t *testing.T, seed uint64, writtenPrefix string) error {
 }
 
 func TestSeatMapReadsAreNotRefusedWhileOtherKeysAreWritten(t *testing.T) {
-	forEachSeed(t, func(t *testing.T, seed uint64) { testutil.RequireNoError(t, checkSeatMapReads(t, seed, "{map}:order:")) })
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		testutil.RequireNoError(t, checkSeatMapReads(t, seed, "{map}:order:"))
+	})
 }
 
 func TestSeatMapReadsAreNotRefusedWhileSeatsAreWritten(t *testing.T) {
