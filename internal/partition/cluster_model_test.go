@@ -31,15 +31,18 @@ type modelSite struct {
 	stepEnd, nextStall                     time.Duration
 	offeredCount, receivedCount, doneCount int
 	firstRefusalTime                       time.Duration // zero before that refusal
-	// longestStartGap is the longest time in which the site started no operation.
+	// longestStartGap is the longest time in which no operation of the site's clients started, at any site.
 	lastStartTime, longestStartGap time.Duration
+	// forwarded has the operations that other sites have sent here since the last step. forwardedCount counts the site's own.
+	forwarded      []submission
+	forwardedCount int
 }
 
 // clusterModel has rates in operations a second at each site.
 type clusterModel struct {
 	offeredRate, capacity int
-	// The sites other than the first have (1 + spareCapacity) times the capacity.
-	spareCapacity int
+	// The sites after the one with the index lastSlowSite have (1 + spareCapacity) times the capacity.
+	spareCapacity, lastSlowSite int
 	// meanStall is the mean length of a preemption, of which each loop has four a second.
 	meanStall time.Duration
 	// The links are slow during the first slowLinksDuration, as in TCP's slow start.
@@ -75,9 +78,15 @@ func (m *clusterModel) runStep(index int, now time.Duration) {
 	}
 	var arrived []submission
 	for operation := (command.Operation{Keys: make([]order.KeyHash, modelCost)}); site.offeredCount < int(now.Seconds()*float64(m.offeredRate)); site.offeredCount++ {
-		arrived = append(arrived, submission{session: router.Session{Number: uint64(site.offeredCount % 32)}, operation: operation})
+		arrived = append(arrived, submission{session: router.Session{Origin: uint64(index), Number: uint64(site.offeredCount % 32)}, operation: operation})
 	}
+	if next := &m.sites[(index+1)%modelSiteCount]; site.needsDetour {
+		site.forwardedCount += len(arrived)
+		next.forwarded, arrived = append(next.forwarded, arrived...), nil
+	}
+	arrived, site.forwarded = append(arrived, site.forwarded...), nil
 	site.admitOperations(now, arrived, func(s *submission) {
+		m.sites[s.session.Origin].lastStartTime = now
 		if m.omitsInitialWait && s.arrivalTime < cmp.Or(site.firstRefusalTime, now) {
 			m.highestOmittedWait = max(m.highestOmittedWait, now-s.arrivalTime)
 			s.arrivalTime = now
@@ -85,8 +94,12 @@ func (m *clusterModel) runStep(index int, now time.Duration) {
 		issued.arrivalTimes = append(issued.arrivalTimes, s.arrivalTime)
 	}, func(*submission) { site.firstRefusalTime = cmp.Or(site.firstRefusalTime, now) })
 	// Receiving and executing take equally long, and only the latter has a time slice.
+	capacity := m.capacity
+	if index > m.lastSlowSite {
+		capacity *= 1 + m.spareCapacity
+	}
 	getWork := func(p *modelProposal) time.Duration {
-		return time.Duration(len(p.arrivalTimes)) * time.Second / time.Duration(2*modelSiteCount*m.capacity*(1+min(index, 1)*m.spareCapacity))
+		return time.Duration(len(p.arrivalTimes)) * time.Second / time.Duration(2*modelSiteCount*capacity)
 	}
 	received := m.proposals[site.receivedCount:site.receivedCount]
 	for ; site.receivedCount < len(m.proposals) && m.proposals[site.receivedCount].sendTime+modelOneWay <= now; site.receivedCount++ {
@@ -113,7 +126,7 @@ func (m *clusterModel) runStep(index int, now time.Duration) {
 		slices.Sort(p.voteTimes)
 	}
 	if issued.sendTime = end; len(issued.arrivalTimes) > 0 {
-		m.proposals, site.lastStartTime = append(m.proposals, issued), now
+		m.proposals = append(m.proposals, issued)
 	}
 	site.longestStartGap = max(site.longestStartGap, now-site.lastStartTime)
 	site.recordStep(now, end, isExecutable(), 0)

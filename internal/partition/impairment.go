@@ -31,6 +31,8 @@ func (p *Partition) checkImpairments() bool {
 		cause = "it has no upper bound of the time; its wall clock may keep stepping"
 	case now-state.storeCapacityTime >= storeBacklogTimeout:
 		cause = "its store does not keep up with the writes"
+	case p.admission.needsDetour:
+		cause = "it executes the other sites' writes too slowly to admit its own"
 	case p.replica.IsClockAhead():
 		cause = "its protocol clock is far ahead"
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/router"
+	"github.com/vurelia/onetrip/internal/testutil"
 )
 
 func TestSuddenOverloadAdmitsNoWriteThatTimesOut(t *testing.T) {
@@ -32,14 +33,59 @@ func TestSuddenOverloadOfSlowProcessorsAdmitsNoWriteThatTimesOut(t *testing.T) {
 }
 
 func TestBulkLoadLeavesTheSlowestReplicaAShare(t *testing.T) {
-	m := clusterModel{offeredRate: 2400, capacity: 1200, spareCapacity: 1}
+	testutil.RequireNoError(t, checkShareOfSlowSite(0))
+}
+
+func TestBulkLoadLeavesTwoSlowReplicasAShare(t *testing.T) {
+	knownissue.ExpectFailure(t, func() error { return checkShareOfSlowSite(1) })
+}
+
+func checkShareOfSlowSite(lastSlowSite int) error {
+	m := clusterModel{offeredRate: 2400, capacity: 1200, spareCapacity: 1, lastSlowSite: lastSlowSite}
 	m.runModel()
-	knownissue.ExpectFailure(t, func() error {
-		if gap := m.sites[0].longestStartGap; gap > maxAdmissionWait {
-			return fmt.Errorf("the slowest site starts no operation for %v; expected at most %v", gap, maxAdmissionWait)
+	if gap := m.sites[0].longestStartGap; gap > maxAdmissionWait {
+		return fmt.Errorf("the slowest site starts no operation for %v; expected at most %v", gap, maxAdmissionWait)
+	}
+	return nil
+}
+
+func TestOverloadOfAllSitesCausesNoDetour(t *testing.T) {
+	for _, capacity := range []int{200, 500, 1200} {
+		m := clusterModel{offeredRate: 2400, capacity: capacity, meanStall: 12 * time.Millisecond}
+		m.runModel()
+		for index := range m.sites {
+			if count := m.sites[index].forwardedCount; count > 0 {
+				t.Errorf("with capacity %d, site %d forwards %d operations; expected none", capacity, index, count)
+			}
 		}
-		return nil
-	})
+	}
+}
+
+func TestDetourLastsAsLongAsTheLag(t *testing.T) {
+	var l limiter
+	for index, phase := range []struct {
+		windowCount   int
+		stepDuration  time.Duration
+		excessLag     time.Duration
+		expectsDetour bool
+	}{
+		{1, 5 * time.Second, 5 * time.Second, false}, // a pause
+		{1, limiterWindow, 0, false},
+		{detourWindowCount - 1, limiterWindow, time.Second, false},
+		{1, limiterWindow, time.Second, true},
+		{2 * detourWindowCount, limiterWindow, maxExcessLag, true},
+		{detourWindowCount - 1, limiterWindow, 0, true},
+		{1, limiterWindow, 0, false},
+	} {
+		for range phase.windowCount {
+			l.recordStep(l.lastStepEnd, l.lastStepEnd+phase.stepDuration, true, 0)
+			l.recordLag(phase.excessLag)
+			l.updateDetour(0)
+		}
+		if l.needsDetour != phase.expectsDetour {
+			t.Fatalf("after phase %d, %+v, needsDetour is %v", index, phase, l.needsDetour)
+		}
+	}
 }
 
 // The operations that slowStart withholds wait too.
