@@ -1,7 +1,9 @@
 package partition
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -11,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/vurelia/onetrip/internal/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/router"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
 
@@ -65,4 +69,31 @@ func TestVoterWithBlockedStoreDoesNotServe(t *testing.T) {
 	waitForImpairment(t, blocked, "store")
 	releaseSyncs()
 	waitForImpairment(t, blocked, "")
+}
+
+func TestLaggingReplicaReturnsItsWaitingOperationsInOrder(t *testing.T) {
+	lagging := startReplicas(t, disktest.New(1), disktest.New(2), disktest.New(3))[2]
+	waitForImpairment(t, lagging, "")
+	var returnedIndexes []int
+	arrived := make([]submission, 3)
+	for index := range arrived {
+		arrived[index].done = func(reply router.Reply) {
+			if reply.Outcome == replica.OutcomeReturned {
+				returnedIndexes = append(returnedIndexes, index)
+			}
+		}
+	}
+	testutil.RequireNoError(t, lagging.callOnLoop(t.Context(), func() error {
+		previous := lagging.admission.limiter
+		defer func() { lagging.admission.limiter = previous }()
+		lagging.admission.isBehind, lagging.admission.excessLag, lagging.admission.needsDetour = true, time.Second, true
+		if lagging.publishServing(); lagging.IsServing() {
+			return errors.New("the replica serves although needsDetour is set")
+		}
+		lagging.admitOperations(arrived)
+		if !slices.Equal(returnedIndexes, []int{0, 1, 2}) {
+			return fmt.Errorf("the returned operations are %v; expected [0 1 2]", returnedIndexes)
+		}
+		return nil
+	}))
 }

@@ -91,6 +91,13 @@ func (p *Partition) admitOperations(arrived []submission) {
 		p.shedOperation(refused)
 	})
 	p.startGroup()
+	// A waiting operation has had no effect, and would keep its connection from changing to the detour.
+	if p.admission.needsDetour && !p.isServing.Load() {
+		const maxWait = -1 // selects every operation
+		p.admission.queue.expireSubmissions(p.now.Monotonic, maxWait, func(returned *submission) {
+			returned.done(p.getRefusal(replica.OutcomeReturned))
+		})
+	}
 }
 
 func (p *Partition) startHandoverStep(submitted submission) {
