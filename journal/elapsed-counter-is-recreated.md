@@ -48,6 +48,20 @@ Two unread holds can also wait for each other. The later one refunds both the co
 With three of six clocks 15 s ahead, they ended 16 and 17 s late, and the counter was 5 instead of 1 in 40 of 40 cases. The first fix was right here, and the later hold was on time before it had to wait.
 That wait stays, since without it the counter is as wrong, and in simpler cases too. Settling the hold alone would split keys that one write made expire together. Settling both could date the shared key before a refund that preceded it.
 
+Each of these two cases has a second run with equal rows and stamps, in which the other three clocks are right. There the true time is the upper end, so the counter and the later hold had ended 29 s before the first hold was placed.
+Its refund must then apply, and the present results are right: 4 in the first case, and 5 in the second. Any rule that corrects one run breaks the other, as the first fix did.
+`TestIndistinguishableRunsNeedDifferentCounters` shows both runs of the second case.
+
+Three rules for the two waiting holds were built, and compared with the true deadlines in 20,000 random runs of two to six keys.
+
+| Rule | Result of the case | Runs corrected | Runs broken |
+| --- | --- | --- | --- |
+| A settlement does not wait for a hold that the sweep leaves in place | 1 | 4 | 6 |
+| The sweep does not leave the later hold in place | 5 | 9 | 10 |
+| A settlement omits each refunded key | 1 | 0 | 266 |
+
+None was kept. The present rule also leaves the order to a closed interval for the longest time. The comparison found [another bug](elapsed-counter-loses-later-refund.md).
+
 No rule is right in every such case. Let a hold of 10 s be placed, all sites lose power 1 s later, and return with an open interval whose lower end is past the counter's deadline. The hold's start is known only to within the width of its own interval.
 If the counter's deadline is inside that range of ends, there is a run for each order, with at most f wrong clocks and equal disks and messages. One needs the refund, and the other its omission.
 Keeping the hold until the interval closes would withhold its seats without a bound. It would not decide this case either, since the clock that recorded the start is gone.

@@ -1,6 +1,7 @@
 package command_test
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -140,6 +141,78 @@ func TestUnsettledHoldEndsBeforeALaterHoldThatRefundsItsTransaction(t *testing.T
 	knownissue.ExpectFailure(t, func() error {
 		if reply != "1" {
 			return fmt.Errorf("the counter is %s; expected 1", reply)
+		}
+		return nil
+	})
+}
+
+// The known issues with a late hold have a second run with the same rows and stamps, in which the sweep's result is right.
+func TestIndistinguishableRunsNeedDifferentCounters(t *testing.T) {
+	const finalWrites = "MULTI SET {s}stock 6 PX 1100; SET {s}later 0 PX 1200; ONEXPIRE {s}later {s}stock 1; ONEXPIRE {s}later {s}quota -1"
+	const holdWrites = "MULTI SET {s}hold ann EX 1; ONEXPIRE {s}hold {s}stock 4; SET {s}quota 2 EX 1"
+	var reference *database
+	for _, run := range []struct {
+		below, above  time.Duration
+		expectedStock string
+	}{{0, 30 * time.Second, "1"}, {30 * time.Second, 0, "5"}} {
+		exact, observed := newDatabase(t), newDatabase(t)
+		for _, database := range []*database{exact, observed} {
+			database.runScript(finalWrites + "\n advance " + run.below.String())
+		}
+		exact.runScript(holdWrites + "\n advance 40s \n sweep \n GET {s}stock => " + run.expectedStock)
+		observed.below, observed.above, observed.bootDelay = run.below, run.above, run.below
+		observed.runScript(holdWrites)
+		if reference == nil {
+			reference = observed
+		}
+		requireEqualStates(t, observed.state, reference.state)
+		if !bytes.Equal(observed.history[1].payload, reference.history[1].payload) {
+			t.Errorf("with below=%v, the hold has another payload than with below=0", run.below)
+		}
+	}
+}
+
+// runElapsedSweeps runs script, and then the coordinator's sweeps for duration.
+func (d *database) runElapsedSweeps(script string, duration time.Duration) {
+	var search command.ElapsedSearch
+	d.runScript(script)
+	for end := d.now.Add(duration); d.now < end; d.now = d.now.Add(time.Second) {
+		d.runCoordinatorSweep(&search)
+	}
+}
+
+const laterHold = "advance 1ms \n MULTI SET {s}hold ann EX 4; ONEXPIRE {s}hold {s}stock 4"
+
+func TestLaterHoldRefundsAfterItsElapsedCounter(t *testing.T) {
+	for _, width := range []string{"above 30s", "below 30s"} {
+		database := newDatabase(t)
+		database.runElapsedSweeps(width+"\n SET {s}stock 6 EX 1 \n"+laterHold, 8*time.Second)
+		database.runScript("MGET {s}hold {s}stock => *2 nil 4")
+	}
+}
+
+// Both ends of the interval date the hold after its counter, but it ends first.
+func TestElapsedCounterOutlivesAHoldThatItsNodeDatesEarlier(t *testing.T) {
+	database := newDatabase(t)
+	database.runElapsedSweeps(`below 20s
+		above 10s
+		SET {s}stock 6 PX 1500
+		advance 1ms
+		below 0s
+		above 30s
+		MULTI SET {s}hold ann PX 1200; ONEXPIRE {s}hold {s}stock 4`, 6*time.Second)
+	database.runScript("MGET {s}hold {s}stock => *2 nil nil")
+}
+
+func TestLaterHoldOfAnotherNodeRefundsAfterItsElapsedCounter(t *testing.T) {
+	database := newDatabase(t)
+	database.runScript("above 30s \n SET {s}stock 6 EX 1")
+	database.nodeIndex++
+	database.runElapsedSweeps(laterHold, 8*time.Second)
+	reply := database.runLine("GET {s}stock")
+	knownissue.ExpectFailure(t, func() error {
+		if reply != "4" {
+			return fmt.Errorf("the counter is %s; expected 4", reply)
 		}
 		return nil
 	})

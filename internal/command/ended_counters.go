@@ -23,27 +23,27 @@ func (c *endedCounters) addCounter(key []byte, stored record) {
 	c.slots[GetSlot(key)], c.latestDeadline = true, max(c.latestDeadline, stored.deadline)
 }
 
-// findRefunded returns the counters that a key with a possibly earlier deadline refunds, among the rows of index before to.
+// findRefunded maps counters to the keys with a possibly earlier deadline that refund them, among the rows of index before to.
 // A key that shares a start with its counter is exempt: one proposal settles both, which the key would otherwise block.
-func (c *endedCounters) findRefunded(rows RowReader, index RowScanner, to []byte) (isRefunded map[string]bool, isComplete bool) {
+func (c *endedCounters) findRefunded(rows RowReader, index RowScanner, to []byte) (earlierHolds map[string][]string, isComplete bool) {
 	if len(c.records) == 0 {
 		return nil, true
 	}
 	from, _ := getProvisionalRange()
-	isRefunded, rowCount := map[string]bool{}, 0
+	earlierHolds, rowCount := map[string][]string{}, 0
 	index.Scan(from, to, func(indexKey, _ []byte) bool {
 		if recordKey := indexKey[expiryPrefixBytes:]; recordKey[0] == rowRecord && c.slots[decodeSlot(recordKey)] {
-			stored := readRecord(rows, recordKey)
+			stored, hold := readRecord(rows, recordKey), string(getClientKey(recordKey))
 			for _, refund := range stored.refunds {
 				if counter := c.records[string(refund.counter)]; stored.getLowestDeadline() <= counter.deadline && !stored.provisional.sharesStart(counter.provisional) {
-					isRefunded[string(refund.counter)] = true
+					earlierHolds[string(refund.counter)] = append(earlierHolds[string(refund.counter)], hold)
 				}
 			}
 		}
 		rowCount++
 		return rowCount <= maxRefundSearchRows
 	})
-	return isRefunded, rowCount <= maxRefundSearchRows
+	return earlierHolds, rowCount <= maxRefundSearchRows
 }
 
 func (p provisionalDeadline) sharesStart(other provisionalDeadline) bool {
@@ -61,7 +61,11 @@ func omitRefundedCounters(rows RowReader, index RowScanner, recordKeys [][]byte)
 		return recordKeys
 	}
 	counters, holdsByCounter := findEndedCounters(rows, recordKeys)
-	isOmitted, _ := counters.findRefunded(rows, index, to)
+	earlierHolds, _ := counters.findRefunded(rows, index, to)
+	isOmitted := map[string]bool{}
+	for counter := range earlierHolds {
+		isOmitted[counter] = true
+	}
 	for queue := slices.Sorted(maps.Keys(isOmitted)); len(queue) > 0; queue = queue[1:] {
 		for _, hold := range holdsByCounter[queue[0]] {
 			if !isOmitted[hold] {

@@ -83,6 +83,8 @@ type database struct {
 	below, above, legacyDelay time.Duration
 	// nodeIndex selects the process that reads the interval.
 	nodeIndex uint64
+	// bootDelay is the time from startTime to the start of that process.
+	bootDelay time.Duration
 	// isLegacy omits the stamps, as in a log of release 358d835.
 	isLegacy bool
 	// hasLegacyStamps gives the stamps the version of release 387382e.
@@ -99,9 +101,9 @@ func newDatabase(t testing.TB) *database {
 func (d *database) getInterval() order.Interval {
 	now := order.Interval{Earliest: d.now.Add(-d.below), Latest: d.now.Add(d.above), LegacyDelay: d.legacyDelay}
 	if now.Earliest != now.Latest {
-		now.Uptime = order.Uptime{Process: 1 + d.nodeIndex, Elapsed: d.now.Sub(startTime)}
+		now.Uptime = order.Uptime{Process: 1 + d.nodeIndex, Elapsed: d.now.Sub(startTime) - d.bootDelay}
 	} else {
-		now.BoundTime = func(start order.Uptime) order.Timestamp { return startTime.Add(start.Elapsed) }
+		now.BoundTime = func(start order.Uptime) order.Timestamp { return startTime.Add(d.bootDelay + start.Elapsed) }
 	}
 	return now
 }
