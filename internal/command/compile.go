@@ -175,5 +175,7 @@ func compileResolve(arguments [][]byte, options Options) (Operation, error) {
 	if err := compiled.setToken(slot, arguments[2], options.getRetention()); err != nil {
 		return Operation{}, err
 	}
-	return compiled.buildOperation(KindWrite, slot, nil), nil
+	operation := compiled.buildOperation(KindWrite, slot, nil)
+	operation.ReturnsValues = true // The recorded reply may contain values.
+	return operation, nil
 }
