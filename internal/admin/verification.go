@@ -38,7 +38,8 @@ type ComparisonStatus struct {
 	// LastComparisonTime is the end of the last range of rows, and LastPassTime that of the last pass over all.
 	LastComparisonTime time.Time `json:"last_comparison_time,omitzero"`
 	LastPassTime       time.Time `json:"last_pass_time,omitzero"`
-	// DifferingSites disagreed with the most common digest. A whole pass without a difference clears it.
+	// DifferingSites disagreed with the most common digest. A whole pass without a difference clears it,
+	// except for a site whose replica is still halted.
 	DifferingSites []string `json:"differing_sites,omitempty"`
 }
 

@@ -31,6 +31,7 @@ const (
 	methodComputeDigest    method = "compute-digest"
 	methodRecordComparison method = "record-comparison"
 	methodHaltReplica      method = "halt-replica"
+	methodRecordHalts      method = "record-halts"
 
 	// A partition's coordinator compares rows of comparisonCost, as a scanPacer counts it, and then
 	// pauses for comparisonInterval. That is about 80,000 small rows.
@@ -61,6 +62,12 @@ type comparisonRecord struct {
 	NextKey   []byte                 `json:"next_key,omitempty"`
 	// HasPassMismatch is set once the pass that reached NextKey has found a difference.
 	HasPassMismatch bool `json:"has_pass_mismatch,omitempty"`
+}
+
+// haltRecord goes to the replicas that answered a comparison.
+type haltRecord struct {
+	Partition placement.PartitionID `json:"partition"`
+	Sites     []string              `json:"sites,omitempty"`
 }
 
 // digestQuery asks for the digest of the rows that start at From, up to MaxCost unless that is zero.
@@ -108,12 +115,21 @@ func (n *node) setUpComparison(scanLimiter *rate.Limiter) {
 		}
 		return struct{}{}, err
 	})
+	addMethod(n, methodRecordHalts, func(_ context.Context, record haltRecord) (struct{}, error) {
+		n.haltedSites.Store(record.Partition, record.Sites)
+		return struct{}{}, nil
+	})
 	n.addTask(c.runComparisons)
 }
 
 // getComparisonStatus returns the state of the background comparison of a partition on this node.
+// A replica that serves also lists the halted ones as differing. Any other reports its own cause.
 func (n *node) getComparisonStatus(id placement.PartitionID) admin.ComparisonStatus {
-	return n.getComparisonRecord(id).Status
+	status, local := n.getComparisonRecord(id).Status, n.getPartitions()[id]
+	if halted, exists := n.haltedSites.Load(id); exists && local != nil && local.IsServing() {
+		status.DifferingSites = slices.Compact(slices.Sorted(slices.Values(slices.Concat(status.DifferingSites, halted.([]string)))))
+	}
+	return status
 }
 
 func (n *node) getComparisonRecord(id placement.PartitionID) comparisonRecord {
@@ -181,7 +197,7 @@ func (n *node) requestDigest(ctx context.Context, target config.NodeID, query di
 }
 
 // queryDigests sends query to every replica, for a position shortly after now. The answers are by site.
-// It halts the replicas whose rows may be wrong. The next comparison repeats a call that fails.
+// It halts the replicas whose rows may be wrong, and tells the others. The next comparison repeats a call that fails.
 func (n *node) queryDigests(ctx context.Context, query digestQuery, now order.Position) (admin.PartitionDigests, []digestAnswer) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -199,11 +215,22 @@ func (n *node) queryDigests(ctx context.Context, query digestQuery, now order.Po
 		}
 		digests.Replicas = append(digests.Replicas, answer.ReplicaDigest)
 	}
-	var suspects []config.NodeID
-	for _, site := range digests.FindSuspects() {
-		suspects = append(suspects, targets[site])
+	var suspects, responders []config.NodeID
+	halts, suspectSites := haltRecord{Partition: query.Partition}, digests.FindSuspects()
+	for site, replica := range digests.Replicas {
+		isSuspect := slices.Contains(suspectSites, site)
+		if isSuspect {
+			suspects = append(suspects, targets[site])
+		}
+		if isSuspect || replica.IsHalted {
+			halts.Sites = append(halts.Sites, replica.Site)
+		}
+		if replica.Digest != "" || replica.IsHalted {
+			responders = append(responders, targets[site])
+		}
 	}
 	callNodes[struct{}](context.WithoutCancel(ctx), n, suspects, methodHaltReplica, query.Partition)
+	callNodes[struct{}](ctx, n, responders, methodRecordHalts, halts)
 	return digests, answers
 }
 

@@ -46,6 +46,8 @@ type node struct {
 	isRestoreUnchecked atomic.Bool
 	// comparisons maps a partition to its last comparison of digests.
 	comparisons sync.Map
+	// haltedSites maps a partition to the names of the sites whose replicas had halted at that comparison, or at a later Verify.
+	haltedSites sync.Map
 }
 
 // Run serves as the given node of cluster until ctx ends or the node fails. After a failure the
