@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/membership"
 	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/synthesis"
@@ -25,13 +27,25 @@ func (n *node) SetScheme(ctx context.Context, name string) error {
 	if err := synthesis.ValidateName(name); err != nil {
 		return fmt.Errorf("%w: %w", admin.ErrInvalid, err)
 	}
-	return n.forEachPartition(func(id placement.PartitionID) error {
+	setPolicy := func(id placement.PartitionID) error {
 		_, err := callPartition[struct{}](ctx, n, id, methodSetPolicy, policyArguments{id, name})
 		if err != nil && n.isPartitionDeleted(ctx, id) {
 			return nil
 		}
 		return err
+	}
+	ids := n.getPlacement().GetPartitionIDs()
+	if err := runForPartitions(ids, setPolicy); err != nil {
+		return err
+	}
+	// A partition that is being added may have copied the earlier policy. One that is added later copies this one.
+	addedIDs := slices.DeleteFunc(n.getMembership().GetPartitionIDs(membership.StateFounding, membership.StateActive), func(id placement.PartitionID) bool {
+		return slices.Contains(ids, id)
 	})
+	if err := runForPartitions(addedIDs, setPolicy); err != nil {
+		return fmt.Errorf("only the partitions %v run %s; repeat this command once 'onetrip reconfigure' has added the partitions %v: %w", ids, name, addedIDs, err)
+	}
+	return nil
 }
 
 func (n *node) serveSetPolicy(ctx context.Context, arguments policyArguments) (struct{}, error) {

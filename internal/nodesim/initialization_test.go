@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -91,6 +93,31 @@ func TestNewPartitionTakesSelectedScheme(t *testing.T) {
 			}
 			return err
 		})
+	})
+}
+
+func TestSchemeSetCoversPartitionThatIsBeingAdded(t *testing.T) {
+	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		client, change := p.Sites[0][0].GetAdminClient(), p.buildChange()
+		change.Target.PartitionCount = 2
+		p.runThroughStep(change, "start the replicas of new")
+		time.Sleep(settlingDuration)
+		p.requireError(client.SetScheme(t.Context(), "leaderless"), "once 'onetrip reconfigure' has added the partitions [1]")
+
+		// The first attempt of the next step founds the partition, and ends before a majority serves it.
+		var progress admin.ReconfigurationProgress
+		testutil.RequireNoError(t, client.Call(t.Context(), http.MethodPost, "/reconfigure", change.ReconfigurationRequest, &progress))
+		if !strings.Contains(progress.WaitReason, "no majority serves it yet") {
+			t.Fatalf("the progress is %+v, expected a wait for the new partition", progress)
+		}
+		time.Sleep(settlingDuration)
+		testutil.RequireNoError(t, client.SetScheme(t.Context(), "leader"))
+		p.runThroughStep(change, "found partition 1")
+		time.Sleep(settlingDuration)
+		status, err := client.GetStatus(t.Context())
+		if testutil.RequireNoError(t, err); status.Partitions[1].Policy != "leader" {
+			t.Errorf("partition 1 has the policy %q, expected leader", status.Partitions[1].Policy)
+		}
 	})
 }
 
