@@ -67,6 +67,8 @@ type Survivor struct {
 	KeyCount int64          `json:"key_count"`
 	// Slots are those of which the replica has every write up to Position.
 	Slots slotmap.Table `json:"slots"`
+	// CompleteTime is the true time of Position. It is zero at the end of an epoch, or if the clock's stored offset is unreadable.
+	CompleteTime time.Time `json:"complete_time,omitzero"`
 }
 
 // RowRead asks for the rows of some slots. The answer is a row stream of one snapshot. It starts at

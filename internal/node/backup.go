@@ -40,6 +40,7 @@ func (n *node) setUpBackup() {
 	addStreamMethod(n, methodWriteRows, server.receiveChunk)
 	server.setUpLegacyRestore()
 	n.setUpComparison(server.scanLimiter)
+	n.addTask(n.recordClockOffsets)
 }
 
 // GetTarget implements admin.DataServer.

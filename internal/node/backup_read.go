@@ -44,6 +44,8 @@ type snapshotSummary struct {
 	IsOpening bool `json:"is_opening,omitempty"`
 	// IsRestoreUnchecked means that the rows may be of a restore that set no phase.
 	IsRestoreUnchecked bool `json:"is_restore_unchecked,omitempty"`
+	// CompleteTime is set for a salvage, as in admin.Survivor.
+	CompleteTime time.Time `json:"complete_time,omitzero"`
 }
 
 type replicaRowRead struct {
@@ -93,6 +95,11 @@ func (s *dataServer) inspectSnapshot(ctx context.Context, query snapshotQuery) (
 	isRestoreUnchecked := s.node.isRestoreUnchecked.Load() // The check raises the phase first.
 	err = s.useCurrentSnapshot(ctx, query.Partition, query.IsSalvage, func(snapshot *machine.Snapshot, owned slotmap.Table) (err error) {
 		summary = snapshotSummary{Position: snapshot.GetCheckpoint().Position, KeyCount: snapshot.GetKeyCount(), Slots: owned, IsRestoreUnchecked: isRestoreUnchecked}
+		if query.IsSalvage && summary.Position.Timestamp != order.MaxTimestamp {
+			if offset, err := s.node.storage.readClockOffset(query.Partition); err == nil {
+				summary.CompleteTime = time.Unix(0, int64(summary.Position.Timestamp.Add(-offset))).UTC()
+			}
+		}
 		if query.JobName == "" || query.IsSalvage && owned.FindRun(command.JobSlot).Version == 0 {
 			return nil
 		}

@@ -29,7 +29,7 @@ func (s *dataServer) FindSurvivors(ctx context.Context, _ struct{}) ([]admin.Sur
 		} else if hasUnfinishedJob && found.IsRestoreUnchecked {
 			found.Slots = nil
 		}
-		survivors = append(survivors, admin.Survivor{ReplicaName: found.ReplicaName, Position: found.Position, KeyCount: found.KeyCount, Slots: found.Slots})
+		survivors = append(survivors, admin.Survivor{ReplicaName: found.ReplicaName, Position: found.Position, KeyCount: found.KeyCount, Slots: found.Slots, CompleteTime: found.CompleteTime})
 	}
 	return survivors, ctx.Err()
 }

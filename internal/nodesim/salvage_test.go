@@ -4,6 +4,7 @@ package nodesim
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -65,6 +66,56 @@ func TestMoveIsUndoneAfterSalvageOfItsStore(t *testing.T) {
 		testutil.RequireNoError(t, p.Reconfigure(t.Context(), successor))
 		p.requireStoredKeys(old)
 	})
+}
+
+func TestSalvageDatesSurvivorByTheTrueTime(t *testing.T) {
+	for _, skew := range []time.Duration{-time.Hour, 0, time.Hour} {
+		for _, isRestarted := range []bool{false, true} {
+			t.Run(fmt.Sprintf("skew=%v,isRestarted=%t", skew, isRestarted), func(t *testing.T) {
+				runProcedure(t, 5, 1, func(t *testing.T, p procedure) {
+					// The first majority starts the protocol clock at its median wall clock.
+					for _, m := range p.ListMachines(0, 1) {
+						m.SetClockSkew(skew)
+					}
+					for _, m := range p.ListMachines(0, 1, 2) {
+						m.Start()
+					}
+					time.Sleep(settlingDuration)
+					for _, m := range p.ListMachines(3, 4) {
+						m.Start()
+					}
+					testutil.RequireNoError(t, p.initializeCluster())
+					for _, m := range p.ListMachines(0, 1) {
+						m.SetClockSkew(0)
+					}
+					if time.Sleep(settlingDuration); isRestarted { // That starts the protocol clock again.
+						for _, m := range p.ListMachines() {
+							m.Kill()
+						}
+						for _, m := range p.ListMachines() {
+							m.Start()
+						}
+						time.Sleep(settlingDuration)
+					}
+					survivor, writeTime := p.Sites[4][0], time.Now()
+					p.waitForReply(survivor, "OK", "SET", "seat", "sold")
+					time.Sleep(settlingDuration)
+					survivor.Stop()
+					stopTime := time.Now()
+					time.Sleep(time.Minute)
+					restartEmpty(p.ListMachines(0, 1, 2, 3)...)
+					survivor.Start()
+					time.Sleep(settlingDuration)
+
+					survivors, err := survivor.GetAdminClient().FindSurvivors(t.Context())
+					testutil.RequireNoError(t, err)
+					if actual := survivors[0].CompleteTime; actual.Before(writeTime) || actual.After(stopTime.Add(time.Second)) {
+						t.Errorf("the survivor is complete up to %v, expected a time from %v to a second after %v", actual, writeTime, stopTime)
+					}
+				})
+			})
+		}
+	}
 }
 
 func TestSalvageWaitsForOpeningSurvivor(t *testing.T) {

@@ -79,7 +79,7 @@ func planSalvage(ctx context.Context, c *cluster) (s *salvage, keyCount int64, _
 	}
 	for _, survivor := range survivors {
 		s.replicas[survivor.Partition], keyCount = survivor.ReplicaName, keyCount+survivor.KeyCount
-		state := fmt.Sprintf("%s is complete up to %s", survivor.Node, time.Unix(0, int64(survivor.Position.Timestamp)).UTC().Format(time.RFC3339Nano))
+		state := fmt.Sprintf("%s is complete up to %s", survivor.Node, survivor.CompleteTime.Format(time.RFC3339Nano))
 		switch {
 		case survivor.Node == "":
 			state = "no reachable replica has data"
@@ -87,6 +87,8 @@ func planSalvage(ctx context.Context, c *cluster) (s *salvage, keyCount int64, _
 			state = survivor.Node + " has no complete slot, as during an unfinished restore"
 		case survivor.Position.Timestamp == order.MaxTimestamp:
 			state = fmt.Sprintf("%s is complete up to the end of epoch %d", survivor.Node, survivor.Position.Epoch)
+		case survivor.CompleteTime.IsZero():
+			state = fmt.Sprintf("%s is complete up to an unknown time in epoch %d", survivor.Node, survivor.Position.Epoch)
 		}
 		fmt.Fprintf(c.Progress, "partition %d: %s\n", survivor.Partition, state)
 	}

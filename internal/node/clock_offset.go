@@ -1,0 +1,64 @@
+package node
+
+import (
+	"context"
+	"path/filepath"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/diskfile"
+	"github.com/vurelia/onetrip/internal/partition"
+	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/timer"
+)
+
+// A position is on the protocol clock, which keeps the error of the wall clocks that started it. A salvage dates a position
+// without a majority, perhaps after a restart. So a store has a file with the offset of that clock from the true time,
+// as of the last time that its replica served. Without the file the offset is zero.
+
+const (
+	clockOffsetFormatVersion = 1
+	// clockOffsetResolution is both the interval between two measurements, and the largest change that is not stored.
+	clockOffsetResolution = time.Second
+)
+
+func (s *storage) getClockOffsetPath(id placement.PartitionID) string {
+	return filepath.Join(s.getStoreDirectory(id), "clock-offset")
+}
+
+func (s *storage) readClockOffset(id placement.PartitionID) (offset time.Duration, err error) {
+	_, err = diskfile.Read(s.host.getFileSystem(), s.getClockOffsetPath(id), clockOffsetFormatVersion, func(c *codec.Coder) { codec.Signed(c, &offset, 0) })
+	return offset, err
+}
+
+// updateClockOffset returns the offset that is stored afterwards. It replaces a file that cannot be read.
+func (s *storage) updateClockOffset(id placement.PartitionID, offset time.Duration) (time.Duration, error) {
+	if stored, err := s.readClockOffset(id); err == nil && (offset-stored).Abs() <= clockOffsetResolution {
+		return stored, nil
+	}
+	return offset, diskfile.Write(s.host.getFileSystem(), s.getClockOffsetPath(id), clockOffsetFormatVersion, func(c *codec.Coder) { codec.Signed(c, &offset, 0) })
+}
+
+// recordClockOffsets keeps the stored offset of each serving replica current, until ctx ends.
+func (n *node) recordClockOffsets(ctx context.Context) {
+	var storedOffsets map[*partition.Partition]time.Duration
+	for timer.SleepFor(ctx, clockOffsetResolution) == nil {
+		now := n.monitor.ReadInterval()
+		offset, previous := n.monitor.Now().Sub(now.Earliest)-now.Latest.Sub(now.Earliest)/2, storedOffsets
+		storedOffsets = map[*partition.Partition]time.Duration{}
+		for id, local := range n.getPartitions() {
+			if !now.IsClosed() || !local.IsServing() {
+				continue
+			}
+			stored, isKnown := previous[local]
+			if !isKnown || (offset-stored).Abs() > clockOffsetResolution {
+				var err error
+				if stored, err = n.storage.updateClockOffset(id, offset); err != nil {
+					n.logger.Warn("cannot store the offset of the protocol clock", "partition", id, "error", err)
+					continue
+				}
+			}
+			storedOffsets[local] = stored
+		}
+	}
+}
