@@ -91,15 +91,16 @@ func TestVerifyReportsAgreementAbsenceAndDifference(t *testing.T) {
 	d.stopNodes(1)
 	d.expectOutput(1, "of 3 replicas answered", verify...)
 
-	d.replaceStoredValue("oregon", seatValue, "carol")
+	d.replaceStoredValue("oregon")
 	d.startNodes(1, 2)
 	d.waitUntilReady(0, 1, 2)
 	d.expectOutput(1, "partition 0: replicas differ", verify...)
 	d.expectOutput(1, "oregon has halted", verify...)
 }
 
-// replaceStoredValue edits the store of a stopped node through its API, so that every checksum is valid.
-func (d *deployment) replaceStoredValue(site, old, replacement string) {
+// replaceStoredValue changes the seat in the store of a stopped node through its API, so that every checksum is valid.
+func (d *deployment) replaceStoredValue(site string) {
+	const old, replacement = seatValue, "carol"
 	rows, header, err := store.Open(filepath.Join(d.directory, site, "partition-0"), store.Options{})
 	testutil.RequireNoError(d.t, err)
 	var writes []store.Write

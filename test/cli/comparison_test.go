@@ -34,7 +34,7 @@ func TestBackgroundComparisonRaisesAnAlarmOnlyForADivergedReplica(t *testing.T) 
 		t.Fatal("equal replicas raised an alarm")
 	}
 	d.stopNodes(2)
-	d.replaceStoredValue("oregon", seatValue, "carol")
+	d.replaceStoredValue("oregon")
 	d.startNodes(2)
 	d.waitUntilReady(2)
 	d.waitForMetric("onetrip_digest_mismatches_total")

@@ -44,7 +44,7 @@ func TestUndoneMoveOfHaltedReplicaServesNoWrongRow(t *testing.T) {
 			d := startDeployment(t)
 			d.storeSeat(2)
 			d.stopNodes(2)
-			d.replaceStoredValue("oregon", seatValue, "carol")
+			d.replaceStoredValue("oregon")
 			d.startNodes(2)
 			d.waitUntilReady(2)
 			d.expectOutput(1, "differ", "verify", "--address", d.getAdminAddress(0))

@@ -25,22 +25,22 @@ func (d *deployment) waitForDifferingSites(index int, expected []string) {
 
 func TestStatusNamesHaltedReplicaUntilItIsRebuilt(t *testing.T) {
 	d := startDeployment(t)
-	d.storeSeat(2)
-	d.stopNodes(2)
-	d.replaceStoredValue("oregon", seatValue, "carol")
-	d.startNodes(2)
-	d.waitUntilReady(2)
-	for _, expected := range []string{"replicas differ", "oregon has halted"} {
+	d.storeSeat(1)
+	d.stopNodes(1)
+	d.replaceStoredValue("milan")
+	d.startNodes(1)
+	d.waitUntilReady(1)
+	for _, expected := range []string{"replicas differ", "milan has halted"} {
 		d.expectOutput(1, expected, "verify", "--address", d.getAdminAddress(0))
 		for index := range siteNames {
-			d.waitForDifferingSites(index, []string{"oregon"})
+			d.waitForDifferingSites(index, []string{"milan"})
 		}
 	}
-	d.expectOutput(1, "THE DATA DIFFERS at oregon", "status", "--address", d.getAdminAddress(2))
+	d.expectOutput(1, "THE DATA DIFFERS at milan", "status", "--address", d.getAdminAddress(1))
 
-	d.stopNodes(2)
-	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(d.directory, "oregon")))
-	d.startNodes(2)
-	d.expectSeat(2)
+	d.stopNodes(1)
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(d.directory, "milan")))
+	d.startNodes(1)
+	d.expectSeat(1)
 	d.waitForDifferingSites(0, nil)
 }
