@@ -172,9 +172,11 @@ func (m *Machine) PreviewWrite(now order.Timestamp, payload []byte) command.Prev
 	return command.PreviewWrite(m.beginMemoryCommand(), now, payload)
 }
 
-// HasImported reports whether the last step of the handover that gave slots their version was executed.
-func (m *Machine) HasImported(slots slotmap.Run) bool {
-	return command.HasImported(m.beginCommand(), slots)
+// HasImported reports whether the last step of the handover that gave slots their version was executed
+// at or below through, which must not be below the last checkpoint.
+func (m *Machine) HasImported(slots slotmap.Run, through order.Position) bool {
+	m.overlay.releaseValues()
+	return command.HasImported(pastState{state{m}, through}, slots)
 }
 
 // GetKeyCount returns the number of client keys at the last checkpoint.

@@ -52,8 +52,8 @@ func (p *Partition) UpdateOwnership(ctx context.Context, change func(*slotmap.Ow
 	return latest, nil
 }
 
-// AdoptSlots adds imported slots to the partition's table. Concurrent calls share one switch, since the sweep and
-// reads without keys wait for it.
+// AdoptSlots adds imported slots to the partition's table. Concurrent calls share one switch, since the sweep
+// waits for it.
 func (p *Partition) AdoptSlots(ctx context.Context, slots slotmap.Table) error {
 	_, err := p.UpdateOwnership(ctx, func(o *slotmap.Ownership) (bool, error) { return p.addImportedSlots(o, slots), nil })
 	return err

@@ -38,8 +38,9 @@ type StateMachine interface {
 	// Checkpoint states that every proposal at or below position is executed or aborted. The state
 	// machine stores exactly those results, atomically with position and metadata.
 	Checkpoint(position order.Position, metadata []byte)
-	// HasImported reports whether the last step of the handover that gave slots their version was executed.
-	HasImported(slots slotmap.Run) bool
+	// HasImported reports whether the last step of the handover that gave slots their version was executed
+	// at or below through, which is not below the last checkpoint.
+	HasImported(slots slotmap.Run, through order.Position) bool
 }
 
 // Clock is one reading of the driver's two clocks.

@@ -193,7 +193,7 @@ func (x *executor) startDeferredPrefetches() {
 }
 
 // hasImported may be false for a finished import, which only delays a request.
-func (x *executor) hasImported(slots slotmap.Run, now time.Duration) bool {
+func (x *executor) hasImported(slots slotmap.Run, through order.Position, now time.Duration) bool {
 	x.importingUntil = now + importWindow
-	return !x.isBatchRunning && x.machine.HasImported(slots)
+	return !x.isBatchRunning && x.machine.HasImported(slots, through)
 }

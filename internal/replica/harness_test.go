@@ -215,4 +215,4 @@ func requireCondition(t *testing.T, isMet bool, description string) {
 	}
 }
 
-func (m *logMachine) HasImported(slotmap.Run) bool { return false }
+func (m *logMachine) HasImported(slotmap.Run, order.Position) bool { return false }

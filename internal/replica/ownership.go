@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/knowledge"
@@ -24,7 +25,7 @@ const (
 )
 
 // CheckClaims applies rule 10 to claims, each of which names this partition as its owner. With
-// needsCheckpoint, an import counts only once it is below the stable position.
+// needsCheckpoint, an import counts only once it is at or below the stable position.
 func (r *Replica) CheckClaims(claims slotmap.Table, needsCheckpoint bool) ClaimStatus {
 	if len(claims) == 0 {
 		return ClaimValid
@@ -37,9 +38,18 @@ func (r *Replica) CheckClaims(claims slotmap.Table, needsCheckpoint bool) ClaimS
 		return ClaimMoved
 	}
 	stable := r.epochs.getSlotTableAt(r.positions.stable.Epoch)
-	for index, claim := range claims {
-		if !stable.Includes(claims[index:index+1]) && (needsCheckpoint || !r.executor.hasImported(claim, r.now.Monotonic)) {
-			return ClaimPending
+	through := order.Position{Epoch: math.MaxUint64}
+	if needsCheckpoint {
+		through = r.positions.stable
+	}
+	for _, claim := range claims {
+		// A claim can span thousands of adopted slots, whose markers need not be read.
+		for slots := claim; slots.First <= claim.Last; slots.First = slots.Last + 1 {
+			adopted := stable.FindRun(slots.First)
+			slots.Last = min(adopted.Last, claim.Last)
+			if adopted.Version < claim.Version && !r.executor.hasImported(slots, through, r.now.Monotonic) {
+				return ClaimPending
+			}
 		}
 	}
 	return ClaimValid

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/replica"
 	"github.com/vurelia/onetrip/internal/slotmap"
 )
@@ -32,9 +33,9 @@ func buildClaims(keys ...Key) (claims slotmap.Table) {
 	return claims
 }
 
-func (m *machine) HasImported(slots slotmap.Run) bool {
+func (m *machine) HasImported(slots slotmap.Run, through order.Position) bool {
 	m.checkAccess()
-	return m.lengths[slots.First] > 0
+	return m.lengths[slots.First] > 0 && !through.IsBefore(m.history.lists[slots.First][0].position)
 }
 
 // RequestSlots asks the replica for a planned switch that merges slots into the partition's table.
