@@ -143,6 +143,9 @@ func (c *comparator) sendDigest(ctx context.Context, query digestQuery, stream i
 	local, err := c.node.findLocalPartition(query.Partition)
 	waitContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	if err == nil && local.GetStatus().IsHalted { // It takes no data, so it would never reach the position.
+		err = errNotServing
+	}
 	if err == nil && query.MaxCost == 0 {
 		err = local.EvictCachedRows(waitContext)
 	}
