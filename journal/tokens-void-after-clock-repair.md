@@ -39,6 +39,7 @@ The first version missed the list of tokens that change during a pass of a slot 
 
 **Symptom.** 200 tokens expired shortly before the repair. On real processes, all 200 were valid again after a restore, and the 100 of the moved slots after a slot move, until their wrong deadlines.
 With right clocks, a record that was copied after its deadline was valid until the destination had raised its own bound, for up to 3 s. An executor test shows that; a restore on real processes did not.
+A model that tested the core then showed it there with a slot move and no fault: 57 of 600 reuses got a reply that had expired 14 s earlier, and did not run. With the fix none did, in two runs.
 
 **Cause.** Only the source's bound said that the record had expired, and a copy carries only that bound's horizon.
 
