@@ -16,6 +16,8 @@ import (
 type clientInput struct {
 	connection *connection
 	loginBytes int
+	// wasSkipping is set if the previous Read was for the rest of a refused request.
+	wasSkipping bool
 }
 
 func (i *clientInput) Read(buffer []byte) (int, error) {
@@ -25,6 +27,10 @@ func (i *clientInput) Read(buffer []byte) (int, error) {
 		return 0, io.EOF
 	}
 	c.inputMemory.setHeldBytes(c.requests.GetBufferSize() + c.transaction.heldBytes)
+	if i.wasSkipping && !c.requests.IsSkipping() && !c.transaction.isLarge() {
+		c.inputWait.endWait()
+	}
+	i.wasSkipping = c.requests.IsSkipping()
 	var deadline time.Time
 	if c.requests.HasBufferedInput() || c.requests.IsSkipping() || c.transaction.isLarge() {
 		deadline = c.beginInputWait()

@@ -155,3 +155,17 @@ func TestHeapLimitBoundsTheConnections(t *testing.T) {
 		t.Errorf("MaxConnectionCount is %d with TLS and a heap limit of 28 MiB, expected 256", actual)
 	}
 }
+
+func TestConnectionIsNotStalledAfterARefusedRequest(t *testing.T) {
+	server := startServer(t, newTestOptions())
+	client := server.connectClient()
+	client.sendBytes(fmt.Appendf(nil, "*1\r\n$%d\r\n", resp.MaxRequestSize))
+	client.expectReplies("ERR request exceeds ...")
+	session := server.listConnections()[0]
+	waitUntil(t, "the node waits for the rest of the request", func() bool {
+		return session.inputState.Load() == inputReading && session.inputWait.isWaiting()
+	})
+	client.sendBytes(append(make([]byte, resp.MaxRequestSize), "\r\n"...))
+	waitUntil(t, "the connection is not stalled", func() bool { return !session.inputWait.isWaiting() })
+	client.runScript("PING => PONG")
+}
