@@ -9,6 +9,8 @@
 **Why the server is unchanged.** It cannot tell such a client from one that was given shard addresses on purpose. Answering there would bring back [wrong counts](cluster-key-counts.md), and showing client addresses there
 would remove their use. The error is explicit, and no answer is wrong.
 
+**Later.** go-redis is now [shown the client addresses](cluster-client-reorders-once.md) for another reason, so its errors end at its next reload. node-redis still stays.
+
 **Remedy.** The changelog has the upgrade step: restart those programs.
 
 **Rejected by reasoning, and not built.** Each of these changes what a running client is shown or told, and the server knows a client only by its IP address.

@@ -146,3 +146,11 @@ func TestEveryNodeShowsOneTopologyAndAFailureMovesOnlyItsClients(t *testing.T) {
 		t.Errorf("the nodes are the masters of %v clients; expected some at each of %d", clientCounts, nodeCount)
 	}
 }
+
+func TestMisroutingLibraryIsShownOneMasterAtShardAddress(t *testing.T) {
+	_, sharded := startShardServer(t)
+	for _, name := range []string{"ioredis", "go-redis(,go1.25)"} {
+		sharded.connectClient().runScript("CLIENT SETINFO LIB-NAME "+name+" => OK", "CLUSTER SLOTS => [[0 16383 [127.0.0.1 700... []] [127.0.0.1 700... []]]]")
+	}
+	sharded.connectClient().runScript("CLIENT SETINFO LIB-NAME redis-py => OK", "CLUSTER INFO => ...cluster_size:2\r\n...")
+}

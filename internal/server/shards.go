@@ -27,14 +27,20 @@ func computeMasterSeed(client net.Addr) uint64 {
 	return xxhash.Sum64String(host)
 }
 
+// misroutesCommands reports whether the client's library ignores the key positions of COMMAND. Given several masters, it
+// sends a command such as ONCE to another one than the other commands of its key. See journal/cluster-client-reorders-once.md.
+func (c *connection) misroutesCommands() bool {
+	return c.hasLibraryName("go-redis") || c.hasLibraryName("ioredis")
+}
+
 // listMasters returns the topology for this connection. At the shard address it has the owners of the slots. At the
-// client address it has one master, with the other serving nodes as its replicas.
+// client address, or if misroutesCommands holds, it has one master, with the other serving nodes as its replicas.
 func (c *connection) listMasters() []shard {
 	for probeSite := c.server.options.ProbeSite; probeSite != nil && probeSite(); {
 		c.pipeline.reader.SuspendUntil(time.Now().Add(probePollInterval))
 	}
 	view := c.server.view.Load()
-	if c.isShard && len(view.masters) > 0 {
+	if c.isShard && len(view.masters) > 0 && !c.misroutesCommands() {
 		return view.masters
 	}
 	// With rendezvous hashing, a node that leaves or joins changes the master of its own clients only.

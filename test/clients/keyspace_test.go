@@ -130,8 +130,16 @@ func testKeyspace(t *testing.T, address string) {
 	testutil.RequireNoError(t, checkKeyspace(t.Context(), newClusterClient(t, address)))
 }
 
+// newUnnamedClusterClient returns a client that sends no library name, and so keeps a shard address's topology.
+func newUnnamedClusterClient(t *testing.T, address string) *redis.ClusterClient {
+	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{address}, DisableIdentity: true})
+	t.Cleanup(func() { _ = client.Close() })
+	return client
+}
+
 func testShardAddress(t *testing.T, address string) {
-	client := newClusterClient(t, address)
+	testutil.RequireNoError(t, checkKeyspace(t.Context(), newClusterClient(t, address)))
+	client := newUnnamedClusterClient(t, address)
 	expectResult(t, client.Get(t.Context(), "{tag}0"), "1")
 	if err := checkKeyspace(t.Context(), client); err == nil || errors.Is(err, errWrongAnswer) || !strings.Contains(err.Error(), "client_address") {
 		t.Errorf("DBSIZE and SCAN gave %v, expected only errors that name client_address", err)
@@ -180,11 +188,12 @@ func TestEachKeyIsCountedOnce(t *testing.T) {
 }
 
 // Release 387382e showed the shard addresses at a client address, so a client that outlives the upgrade has that topology.
+// A reload replaces it only for a library that names itself go-redis or ioredis.
 func TestClusterClientFromBeforeTheUpgradeCountsKeys(t *testing.T) {
 	seed := clustertest.Start(t, localcluster.Options{NodesPerSite: 2}).GetFile().Nodes[0]
 	plain := newPlainClient(t, &redis.Options{Addr: seed.ClientAddress})
 	testutil.WaitUntil(t, "SET succeeds", func() bool { return plain.Set(t.Context(), "seat", 1, 0).Err() == nil })
-	client := newStaleClient(t, waitForTopology(t, newPlainClient(t, &redis.Options{Addr: seed.ShardAddress}), 2))
+	client := newStaleClient(t, waitForTopology(t, newPlainClient(t, &redis.Options{Addr: seed.ShardAddress, DisableIdentity: true}), 2))
 	knownissue.ExpectFailure(t, func() error {
 		size, sizeErr := client.DBSize(t.Context()).Result()
 		keys, scanErr := scanEachMaster(t.Context(), client, "*")

@@ -14,9 +14,10 @@ import (
 
 // checkOnceOrder sends up to pipelineCount pipelines of two ONCE writes on one key to the shard addresses, and returns
 // an error if the first write takes effect last. A firstKeyPosition of 0 is the default of go-redis.
-func checkOnceOrder(t *testing.T, pipelineCount int, firstKeyPosition int8) error {
+func checkOnceOrder(t *testing.T, newClient func(*testing.T, string) *redis.ClusterClient, pipelineCount int, firstKeyPosition int8) error {
 	seed := clustertest.Start(t, localcluster.Options{NodesPerSite: 2}).GetFile().Nodes[0]
-	client := newStaleClient(t, waitForTopology(t, newPlainClient(t, &redis.Options{Addr: seed.ShardAddress}), 2))
+	waitForTopology(t, newPlainClient(t, &redis.Options{Addr: seed.ShardAddress}), 2)
+	client := newClient(t, seed.ShardAddress)
 	plain := newPlainClient(t, &redis.Options{Addr: seed.ClientAddress})
 	for index := range pipelineCount {
 		key := fmt.Sprint("seat", index)
@@ -40,9 +41,13 @@ func checkOnceOrder(t *testing.T, pipelineCount int, firstKeyPosition int8) erro
 }
 
 func TestClusterPipelineKeepsOrderOfOnceWithKeyPosition(t *testing.T) {
-	testutil.RequireNoError(t, checkOnceOrder(t, 20, 3))
+	testutil.RequireNoError(t, checkOnceOrder(t, newUnnamedClusterClient, 20, 3))
 }
 
 func TestClusterPipelineKeepsOrderOfOnceWithDefaultSettings(t *testing.T) {
-	knownissue.ExpectIntermittentFailure(t, func() error { return checkOnceOrder(t, 100, 0) })
+	testutil.RequireNoError(t, checkOnceOrder(t, newClusterClient, 100, 0))
+}
+
+func TestClusterPipelineKeepsOrderOfOnceWithoutLibraryName(t *testing.T) {
+	knownissue.ExpectIntermittentFailure(t, func() error { return checkOnceOrder(t, newUnnamedClusterClient, 100, 0) })
 }
