@@ -343,3 +343,14 @@ each map at one position of the log, no error reply, and the last write within 5
 
 It failed with each of four faults in `GetSeatMap`: a missing last seat, sold seats shown as held, one omitted seat of a hold, and holds that never appear. Only the last needs the 5.5 s.
 No other test expects `STALEGET` to show a write at once. `TestHandoverFailsNoCommandAndKeepsEveryKindOfRow` first waits for its keys at the reader's site.
+
+## A crash at the reply, and expired tokens in copies
+
+A model that wrote none of 417c204 and 3cc15e4 found no loosened test.
+
+- The earlier set-up of `TestContradictedWriteHaltsAfterCrashAtItsReply` was wrong. Run again, no site served before the writer returned, and then all three converged with the write, so nothing was lost.
+  The new one requires that the other sites serve first, and then that every site refuses a read and a write, also after a second restart. The earlier assertion remains for a power loss.
+- `TestRule16HistoryIsComparedAfterManyEpochs` keeps its steps, and gains the check that the other sites serve.
+- `TestCopiedTokenStaysExpiredAfterClocksThatWereAheadAreRepaired` requires the same reply, now as an ordinary test.
+
+The new tests pass 20 runs, and catch the seven new mutations.
