@@ -11,6 +11,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vurelia/onetrip/internal/bench"
 	"github.com/vurelia/onetrip/internal/nodesim/simnet"
 )
 
@@ -50,7 +51,11 @@ func TestSlowestSiteCommitsDuringABulkLoadElsewhere(t *testing.T) {
 			c.applyAt(bulkLoadDuration, func(m *Machine) { m.SetSlowdown(1) }, slowSite)
 			return group.Wait()
 		}})
-		// The slow site has a third of the commands. The first seconds have the onset, in which its admitted writes can time out.
+		if counts := result.Overall.Errors; counts != (bench.ErrorCounts{Overloaded: counts.Overloaded}) {
+			t.Errorf("the errors are %+v; expected only -OVERLOADED", counts)
+		}
+		result.requireServiceFrom(3 * time.Second)
+		// The slow site has a third of the commands. The first seconds have the onset, in which they can be refused.
 		for _, entry := range result.Timeline[4:] {
 			if maxRefusalCount := (entry.WriteCount + entry.ReadCount) / 10; entry.FailureCount > entry.RefusalCount || entry.RefusalCount > maxRefusalCount {
 				t.Errorf("second %d has %d failed commands, and %d of them are refusals; expected only refusals, and at most %d",
