@@ -354,3 +354,12 @@ A model that wrote none of 417c204 and 3cc15e4 found no loosened test.
 - `TestCopiedTokenStaysExpiredAfterClocksThatWereAheadAreRepaired` requires the same reply, now as an ordinary test.
 
 The new tests pass 20 runs, and catch the seven new mutations.
+
+## A bulk load and the slowest site
+
+A model that wrote none of 2046b4e and 2631245 found one loosened test.
+
+- `TestSlowestSiteCommitsDuringABulkLoadElsewhere` had stopped checking its first four seconds, and allowed 10% of refusals afterwards. Both earlier assertions are back:
+  no error but `-OVERLOADED` in the whole run, and no failure from the third second on. It passes 20 seeds, and fails without the detour.
+- `TestBulkLoadLeavesTheSlowestReplicaAShare` keeps its load and its bound of 1 s, and measures 11 s without the detour. It now counts a start at any site, which is what a client sees.
+  Its model forwards without delay and without the router, so only the simulation above covers those.
