@@ -20,3 +20,13 @@ A backup's time is from the bounds of the true time.
 **Precision.** About a second. An offset is known only once a replica has served under a closed interval, so a store that never has, or one that an earlier release wrote last, is dated as before.
 
 **Test.** `nodesim.TestSalvageDatesSurvivorByTheTrueTime`.
+
+## What remains
+
+A model that tested this fix found three cases in which the earlier code printed the right time.
+
+| Case | Printed time | Test, expected to fail |
+| --- | --- | --- |
+| A restart of all nodes corrects the protocol clock, and the replica fails before the next measurement | Wrong by the stored offset | `nodesim.TestSalvageTimeFollowsRestartAtOnce` |
+| After such a restart the replica serves only under an open interval | Wrong by the stored offset | `nodesim.TestSalvageTimeFollowsRestartUnderOpenInterval` |
+| The nodes run an earlier release, which reports only the position | None | `transfer.TestSalvageDatesSurvivorOfEarlierRelease` |

@@ -12,5 +12,6 @@ Asking every replica in `status` was rejected, since each silent site would then
 
 **Cost.** One more small call to each running replica in every comparison. A halted replica whose node is down is shown only as absent.
 After a rebuild the site stays listed until the next comparison, which `verify` runs at once.
+A node that restarts names no halted replica until then either, which took 10 s in two runs. A `verify` at a site that is cut off from the halted replica clears the entry until the next comparison.
 
 **Test.** `cli.TestStatusNamesHaltedReplicaUntilItIsRebuilt`.

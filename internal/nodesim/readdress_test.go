@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
 
@@ -29,6 +30,28 @@ func TestPeerAddressChangesOnlyWhenItsNodeAnswersThere(t *testing.T) {
 		for _, m := range machines {
 			p.requireStoredKeys(m)
 		}
+	})
+}
+
+func TestRestartWithEarlierFileKeepsChangedPeerAddress(t *testing.T) {
+	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		readdressed := p.Sites[0][0]
+		oldAddress, newAddress := readdressed.PeerAddress, readdressed.address.String()+":8001"
+		readdressed.Stop()
+		readdressed.PeerAddress = newAddress
+		readdressed.Start()
+		testutil.RequireNoError(t, p.Reconfigure(t.Context()))
+		time.Sleep(settlingDuration)
+		p.requireStoredKeys(readdressed)
+
+		readdressed.PeerAddress = oldAddress // Start takes its file from the machines.
+		for _, m := range p.ListMachines(1, 2) {
+			m.Kill()
+			m.Start()
+		}
+		readdressed.PeerAddress = newAddress
+		p.requireStoredKeys(p.Sites[1][0])
+		knownissue.ExpectFailure(t, func() error { return WaitUntilReady(t.Context(), readdressed) })
 	})
 }
 

@@ -11,6 +11,8 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/diskproof"
+	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/rowstream"
 	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/testutil"
@@ -116,6 +118,71 @@ func TestSalvageDatesSurvivorByTheTrueTime(t *testing.T) {
 			})
 		}
 	}
+}
+
+// killWithSkewedProtocolClock founds three sites whose protocol clock is an hour behind, and kills all nodes once they have stored that offset.
+func (p procedure) killWithSkewedProtocolClock() {
+	p.Sites[0][0].SetClockSkew(-time.Hour)
+	for _, m := range p.ListMachines(0, 1) {
+		m.Start()
+	}
+	time.Sleep(settlingDuration)
+	p.Sites[2][0].Start()
+	testutil.RequireNoError(p.t, p.initializeCluster())
+	p.Sites[0][0].SetClockSkew(0)
+	time.Sleep(settlingDuration)
+	for _, m := range p.ListMachines() {
+		m.Kill()
+	}
+}
+
+// checkSalvageTime kills all nodes, and returns an error unless a salvage dates the third site's replica within a minute of that.
+func (p procedure) checkSalvageTime() error {
+	survivor, stopTime := p.Sites[2][0], time.Now()
+	for _, m := range p.ListMachines() {
+		if m.IsRunning() {
+			m.Kill()
+		}
+	}
+	survivor.Start()
+	time.Sleep(settlingDuration)
+	survivors, err := survivor.GetAdminClient().FindSurvivors(p.t.Context())
+	testutil.RequireNoError(p.t, err)
+	if actual := survivors[0].CompleteTime; actual.Sub(stopTime).Abs() > time.Minute {
+		return fmt.Errorf("the survivor is complete up to %v, expected a time within a minute of %v", actual, stopTime)
+	}
+	return nil
+}
+
+func TestSalvageTimeFollowsRestartUnderOpenInterval(t *testing.T) {
+	runProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		p.killWithSkewedProtocolClock()
+		p.Sites[2][0].SetClockSkew(5 * time.Second)
+		for _, m := range p.ListMachines(1, 2) {
+			m.memory = &diskproof.Memory{} // As after a reboot, it has no holdover.
+			m.Start()
+		}
+		time.Sleep(settlingDuration)
+		for _, m := range p.ListMachines(1, 2) {
+			p.waitForSuccess(m.GetAdminClient().TrustDisk)
+		}
+		p.waitForReply(p.Sites[2][0], "OK", "SET", "seat", "sold")
+		time.Sleep(settlingDuration)
+		knownissue.ExpectFailure(t, p.checkSalvageTime)
+	})
+}
+
+func TestSalvageTimeFollowsRestartAtOnce(t *testing.T) {
+	runProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		p.killWithSkewedProtocolClock()
+		for _, m := range p.ListMachines() {
+			m.Start()
+		}
+		for range 3 { // A later write makes the execution of the first one durable.
+			p.waitForReply(p.Sites[2][0], "OK", "SET", "seat", "sold")
+		}
+		knownissue.ExpectIntermittentFailure(t, p.checkSalvageTime)
+	})
 }
 
 func TestSalvageWaitsForOpeningSurvivor(t *testing.T) {

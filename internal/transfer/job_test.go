@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -17,6 +19,7 @@ import (
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/diskfile"
+	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/progress"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
@@ -152,6 +155,32 @@ func TestUpgradedClusterStartsToRefuseClientsDuringRestore(t *testing.T) {
 	for _, key := range []string{"{a}", "{b}"} { // in partitions 1 and 0
 		testutil.WaitUntil(t, "the refusal of "+key, func() bool { return redis.HasErrorPrefix(client.Get(t.Context(), key).Err(), "NOQUORUM a restore") })
 	}
+}
+
+func TestUpgradedClusterWithAbandonedRestoreStaysReadable(t *testing.T) {
+	c := startCluster(t, 1)
+	directory := c.createOrderBackup()
+	// Release 358d835 served this write during the restore. The upgrade then raised the phase.
+	writeKey := sync.OnceFunc(func() { c.runCommands([]any{"SET", "seat", "sold"}) })
+	c.cancelBefore(func(request recordedRequest) bool {
+		if request.method == http.MethodPost && request.path == "/data/restore-phase" {
+			writeKey()
+		}
+		return request.isChunk()
+	}, bindRestore(directory))
+	target, j := c.convertToUnfencedJob(restoreJobName)
+	j.StartTime = j.StartTime.Add(-admin.JobLifetime - time.Minute)
+	testutil.RequireNoError(t, j.saveState(t.Context(), target))
+	knownissue.ExpectFailure(t, func() error {
+		_, restoreError := RestoreBackup(t.Context(), c.getOptions(0), directory)
+		if restoreError != nil && !errors.Is(restoreError, errJobExpired) {
+			t.Fatal(restoreError)
+		}
+		if _, err := SalvageBackup(t.Context(), c.getOptions(0), t.TempDir(), ""); err != nil {
+			return errors.Join(restoreError, err)
+		}
+		return nil
+	})
 }
 
 func TestUpgradedClusterNeverServesPartOfBackup(t *testing.T) {

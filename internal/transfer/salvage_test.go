@@ -1,9 +1,17 @@
 package transfer
 
 import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/knownissue"
+	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
@@ -27,6 +35,33 @@ func TestSalvageFollowsSlotsThatMoveAfterItsPlan(t *testing.T) {
 	if testutil.RequireNoError(t, err); manifest.KeyCount != keyCount {
 		t.Fatalf("the salvage has %d keys; expected %d", manifest.KeyCount, keyCount)
 	}
+}
+
+func TestSalvageDatesSurvivorOfEarlierRelease(t *testing.T) {
+	expected := time.Date(2030, 1, 2, 3, 4, 5, 0, time.UTC)
+	survivor := admin.Survivor{
+		ReplicaName: admin.ReplicaName{Node: "tokyo-0"}, Position: order.Position{Epoch: 1, Timestamp: order.Timestamp(expected.UnixNano())},
+		Slots: slotmap.Table{{Last: slotmap.SlotCount - 1, Version: 1}},
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(writer).Encode([]admin.Survivor{survivor}) // planSalvage reports a failure.
+	}))
+	defer server.Close()
+	getPlanOutput := func(version int) string {
+		var output strings.Builder
+		target := admin.DataTarget{Version: version, AdminAddresses: []string{server.Listener.Addr().String()}}
+		_, _, err := planSalvage(t.Context(), &cluster{Options: Options{Progress: &output}, target: target})
+		testutil.RequireNoError(t, err)
+		return output.String()
+	}
+	// A node of the current version omits CompleteTime if its stored offset is unreadable.
+	requireContains(t, getPlanOutput(admin.DataAPIVersion), "tokyo-0 is complete up to an unknown time")
+	knownissue.ExpectFailure(t, func() error {
+		if output := getPlanOutput(0); !strings.Contains(output, expected.Format(time.RFC3339)) {
+			return fmt.Errorf("the output is %q, expected the time %v", output, expected)
+		}
+		return nil
+	})
 }
 
 func TestSalvageTakesNoSlotOfUnfinishedRestore(t *testing.T) {
