@@ -363,3 +363,8 @@ A model that wrote none of 2046b4e and 2631245 found one loosened test.
   no error but `-OVERLOADED` in the whole run, and no failure from the third second on. It passes 20 seeds, and fails without the detour.
 - `TestBulkLoadLeavesTheSlowestReplicaAShare` keeps its load and its bound of 1 s, and measures 11 s without the detour. It now counts a start at any site, which is what a client sees.
   Its model forwards without delay and without the router, so only the simulation above covers those.
+
+## The parameters of `replaceStoredValue` (b8aed36)
+
+A model that wrote none of this change found it as strict as before. Every caller passed the two values that are now constants.
+`TestStatusNamesHaltedReplicaUntilItIsRebuilt` damages another site with the same assertions, and fails if no halt is recorded.
