@@ -55,14 +55,15 @@ func (c *Connection) IsBlocked(keys []order.KeyHash) bool {
 }
 
 // ReleaseKeys must precede each sending of replies, of which unknownCount answer a write with ReplyUnknown. It unblocks
-// all keys if no such reply remains unsent, and isInputEmpty reports that every received command has been submitted.
-func (c *Connection) ReleaseKeys(unknownCount int, isInputEmpty func() bool) {
+// all keys if no such reply remains unsent, and canRelease reports that every received command has been submitted
+// and that those replies have left without waiting. IsBlocked waits while canRelease runs.
+func (c *Connection) ReleaseKeys(unknownCount int, canRelease func() bool) {
 	if !c.hasBlockedKeys.Load() {
 		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.unsentCount -= unknownCount; c.unsentCount == 0 && isInputEmpty() {
+	if c.unsentCount -= unknownCount; c.unsentCount == 0 && canRelease() {
 		c.blockedKeys = nil
 		c.hasBlockedKeys.Store(false)
 	}

@@ -250,7 +250,14 @@ func (c *connection) writeBatch(batch *request) error {
 		buffer = current.protocol.AppendReply(current.deferred.appendReplies(buffer), reply)
 		current.returnToPool()
 	}
-	c.routing.ReleaseKeys(unknownCount, func() bool { return c.socket.IsInputEmpty() && !c.hasPartialRequest.Load() })
+	c.routing.ReleaseKeys(unknownCount, func() bool {
+		canRelease := c.socket.IsInputEmpty() && !c.hasPartialRequest.Load()
+		if canRelease && unknownCount > 0 { // Write could block before the -UNKNOWN, while further commands arrive.
+			buffer = buffer[c.socket.TryWrite(buffer):]
+			return len(buffer) == 0
+		}
+		return canRelease
+	})
 	now := time.Now()
 	age := now.Sub(c.startTime)
 	c.lastReplyAge.Store(int64(age))

@@ -1,10 +1,17 @@
 package server
 
 import (
+	"net"
+	"strings"
+	"syscall"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/resp"
 	"github.com/vurelia/onetrip/internal/router"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
@@ -81,4 +88,35 @@ func TestUnknownWriteBlocksTransactionThatIsQueuedBehindIt(t *testing.T) {
 		t.Fatal("the key was released while a write on it was queued")
 	}
 	client.runScript("EXEC => NOQUORUM ...")
+}
+
+// One socket write has the first three replies, and blocks inside the second.
+func TestUnknownWriteBlocksItsKeyWhileItsReplyIsUnsent(t *testing.T) {
+	const socketBufferBytes = 4 << 10
+	backend, message := make(unknownBackend, 3), strings.Repeat("m", maxBatchBytes*3/4)
+	server := startServerWithBackend(t, backend)
+	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(descriptor uintptr) {
+			testutil.RequireNoError(t, unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF, socketBufferBytes))
+		})
+	}}
+	socket, err := dialer.Dial("tcp", server.address)
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { _ = socket.Close() })
+	testutil.RequireNoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
+	client := &testClient{t, socket.(*net.TCPConn), resp.NewReplyReader(socket)}
+	client.sendCommands("SET b 1", "ECHO "+message, "SET a 1")
+	answerFirst, answerLast := testutil.ReceiveValue(t, backend), testutil.ReceiveValue(t, backend)
+	accepted := server.listConnections()[0]
+	accepted.socket.Control(func(descriptor uintptr) {
+		testutil.RequireNoError(t, unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF, socketBufferBytes))
+	})
+	waitUntil(t, "the reader waits", accepted.socket.IsInputEmpty)
+	answerLast()
+	answerFirst()
+	waitUntil(t, "the socket write has begun", func() bool { return accepted.lastReplyAge.Load() != 0 })
+	if !accepted.routing.IsBlocked([]order.KeyHash{order.HashKey([]byte("a"))}) {
+		t.Fatal("the key was released before its UNKNOWN was sent")
+	}
+	client.expectReplies("UNKNOWN ...", "...", "UNKNOWN ...")
 }
