@@ -13,7 +13,7 @@ where a client address no longer shows it. With that look-up corrected, `Confirm
 
 All 296 attempts in 30 s went to the dead node. `ONCE` had the flag `movablekeys`, for which redis-py sends `COMMAND GETKEYS` to its default node,
 outside the code that handles a connection error. The flag is gone, which also saves a request. The fixed key position is wrong only for
-`ONCE token MSETEX`, where it costs a hop at most. `clients.TestRedisPyClusterLeavesItsDeadMaster` shows it.
+`ONCE token MSETEX`, where it [could reorder a pipeline](redis-py-reorders-once-msetex.md). `clients.TestRedisPyClusterLeavesItsDeadMaster` shows it.
 
 ## redis-py and `MSETEX`
 

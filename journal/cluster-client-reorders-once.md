@@ -18,7 +18,7 @@ Each node then gets one of the writes, on its own connection.
 | `-MOVED` for a `ONCE` at a node that does not own its slot | If only the first write is misrouted, the second has run before the first is resent |
 | An error in that case | The same pipeline then runs only its second write. Released programs with random tokens would fail at most nodes |
 
-**Fix.** A connection whose `CLIENT SETINFO` names go-redis or ioredis is shown the topology of the client address, with one master, at a shard address too. No pipeline of 60 was then out of order.
+**Fix.** A connection whose `CLIENT SETINFO` names go-redis, ioredis or [redis-py](redis-py-reorders-once-msetex.md) is shown the topology of the client address, with one master, at a shard address too. No pipeline of 60 was then out of order.
 
 **Cost.** Those libraries take the hop inside the site, which is [not measured at full load](cluster-key-counts.md), and one client host uses one node. They must be able to reach the client addresses.
 

@@ -27,10 +27,10 @@ func computeMasterSeed(client net.Addr) uint64 {
 	return xxhash.Sum64String(host)
 }
 
-// misroutesCommands reports whether the client's library ignores the key positions of COMMAND. Given several masters, it
+// misroutesCommands reports whether the client's library misses the key of some commands. Given several masters, it
 // sends a command such as ONCE to another one than the other commands of its key. See journal/cluster-client-reorders-once.md.
 func (c *connection) misroutesCommands() bool {
-	return c.hasLibraryName("go-redis") || c.hasLibraryName("ioredis")
+	return c.hasLibraryName("go-redis") || c.hasLibraryName("ioredis") || c.hasLibraryName("redis-py")
 }
 
 // listMasters returns the topology for this connection. At the shard address it has the owners of the slots. At the

@@ -51,3 +51,9 @@ func TestClusterPipelineKeepsOrderOfOnceWithDefaultSettings(t *testing.T) {
 func TestClusterPipelineKeepsOrderOfOnceWithoutLibraryName(t *testing.T) {
 	knownissue.ExpectIntermittentFailure(t, func() error { return checkOnceOrder(t, newUnnamedClusterClient, 100, 0) })
 }
+
+func TestRedisPyPipelineKeepsOrderOfOnceMSetEx(t *testing.T) {
+	seed := clustertest.Start(t, localcluster.Options{NodesPerSite: 2}).GetFile().Nodes[0]
+	waitForTopology(t, newPlainClient(t, &redis.Options{Addr: seed.ShardAddress, DisableIdentity: true}), 2)
+	runPythonCheck(t, "cluster", "order", seed.ShardAddress)
+}

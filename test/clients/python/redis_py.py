@@ -1,10 +1,11 @@
 """Checks redis-py with its default settings.
 
 Usage: python3 redis_py.py plain|cluster HOST PORT (commands | failover ONCE|TOKEN [REINITIALIZE_STEPS]
-    | ONCE KEY | TOKEN KEY | keyspace KEY_COUNT TAGGED_COUNT)
+    | ONCE KEY | TOKEN KEY | keyspace KEY_COUNT TAGGED_COUNT | order)
 """
 
 import os
+import re
 import signal
 import sys
 import time
@@ -56,6 +57,22 @@ def check_resend(client: Client, method: str, key: str) -> None:
         assert client.pipeline().execute_command("TOKEN", key, f"{key}-token").decrby(key, 2).execute()[1] == 998
 
 
+def check_order(client: Client) -> None:
+    """Pipelines ONCE MSETEX and a later write of its key, for 40 keys. A key whose attempt fails is not counted."""
+    attempt_count = checked_count = 0
+    while checked_count < 40:
+        attempt_count += 1
+        key, pipeline = f"seat{attempt_count}", client.pipeline(transaction=False)
+        pipeline.execute_command("ONCE", f"{key}-held", "MSETEX", 1, key, "held", "EX", 600)
+        pipeline.execute_command("ONCE", f"{key}-sold", "SET", key, "sold")
+        try:
+            pipeline.execute()
+            assert (value := client.get(key)) == b"sold", (key, value)
+            checked_count += 1
+        except redis.ResponseError as error:
+            assert re.search("NOQUORUM|OVERLOADED|UNKNOWN", str(error)), error
+
+
 def kill_master(client: redis.RedisCluster) -> None:
     """Kills the client's master, and waits until the site's other node shows itself as the master."""
     assert client.set("stock", 100)
@@ -103,6 +120,8 @@ def main() -> None:
         check_keyspace(client, *map(int, arguments))
     elif check_name == "failover":
         check_failover(client, *arguments)
+    elif check_name == "order":
+        check_order(client)
     elif check_name in ("ONCE", "TOKEN"):
         check_resend(client, check_name, *arguments)
     else:
