@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/testutil"
@@ -153,4 +154,22 @@ func TestMisroutingLibraryIsShownOneMasterAtShardAddress(t *testing.T) {
 		sharded.connectClient().runScript("CLIENT SETINFO LIB-NAME "+name+" => OK", "CLUSTER SLOTS => [[0 16383 [127.0.0.1 700... []] [127.0.0.1 700... []]]]")
 	}
 	sharded.connectClient().runScript("CLIENT SETINFO LIB-NAME node-redis => OK", "CLUSTER INFO => ...cluster_size:2\r\n...")
+}
+
+func TestShardTopologyOfIoredisIsIndependentOfSourceAddress(t *testing.T) {
+	server := &Server{}
+	server.view.Store(newShardedLayout(transporttest.NewConfig(1, 4)).buildView(0))
+	listMasters := func(hostIndex byte) []shard {
+		client := &connection{server: server, masterSeed: computeMasterSeed(&net.TCPAddr{IP: net.IPv4(10, 0, 0, hostIndex)}), isShard: true}
+		client.identity.libraryName = "ioredis"
+		return client.listMasters()
+	}
+	knownissue.ExpectFailure(t, func() error {
+		for hostIndex := range byte(64) {
+			if shown, expected := listMasters(hostIndex), listMasters(0); !reflect.DeepEqual(shown, expected) {
+				return fmt.Errorf("host %d is shown node %d as the master, and host 0 node %d", hostIndex, shown[0].node, expected[0].node)
+			}
+		}
+		return nil
+	})
 }
