@@ -1,14 +1,22 @@
 package clients
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"fmt"
+	"io"
+	"net"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
 	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/localcluster"
 	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
+	"github.com/vurelia/onetrip/internal/resp"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
 
@@ -56,4 +64,66 @@ func TestRedisPyPipelineKeepsOrderOfOnceMSetEx(t *testing.T) {
 	seed := clustertest.Start(t, localcluster.Options{NodesPerSite: 2}).GetFile().Nodes[0]
 	waitForTopology(t, newPlainClient(t, &redis.Options{Addr: seed.ShardAddress, DisableIdentity: true}), 2)
 	runPythonCheck(t, "cluster", "order", seed.ShardAddress)
+}
+
+// interceptedConnection passes each request to interceptWrite, and sends it only if that returns nil.
+type interceptedConnection struct {
+	net.Conn
+	interceptWrite func(request []byte) error
+}
+
+func (c interceptedConnection) Write(request []byte) (int, error) {
+	if err := c.interceptWrite(request); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(request)
+}
+
+// The first write of a pipeline arrives during a partition and the second after it. Both replies are lost.
+func TestResentPipelineKeepsOrderAfterPartialRefusal(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Options{})
+	node := cluster.GetFile().Nodes[0]
+	direct := newPlainClient(t, &redis.Options{Addr: node.ClientAddress})
+	cluster.ApplyFault("partition", node.Site)
+	testutil.WaitUntil(t, "the site refuses writes", func() bool { return redis.HasErrorPrefix(direct.Incr(t.Context(), "probe").Err(), "NOQUORUM") })
+
+	firstWrite := resp.AppendRequest(nil, "ONCE", "first", "SET", "seat", "held")
+	hasDropped := false
+	client := newPlainClient(t, &redis.Options{Addr: node.ClientAddress, Dialer: func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, network, address)
+		return interceptedConnection{connection, func(request []byte) error {
+			secondWrite, isPipeline := bytes.CutPrefix(request, firstWrite)
+			if !isPipeline || hasDropped {
+				return nil
+			}
+			hasDropped = true
+			testutil.RequireNoError(t, connection.SetDeadline(time.Now().Add(programTimeout)))
+			replies := resp.NewReplyReader(connection)
+			exchangeRequest := func(request []byte) string {
+				_, err := connection.Write(request)
+				testutil.RequireNoError(t, err)
+				reply, err := replies.ReadEncoded()
+				testutil.RequireNoError(t, err)
+				return string(reply)
+			}
+			if reply := exchangeRequest(firstWrite); !strings.HasPrefix(reply, "-NOQUORUM") && !strings.HasPrefix(reply, "-OVERLOADED") {
+				t.Fatalf("the first write got %q, expected a refusal", reply)
+			}
+			cluster.ApplyFault("heal")
+			testutil.WaitUntil(t, "the second write succeeds", func() bool { return exchangeRequest(secondWrite) == "+OK\r\n" })
+			return io.EOF
+		}}, err
+	}})
+	// Only a refusal of the library's own resend makes this loop repeat.
+	testutil.WaitUntil(t, "both writes succeed", func() bool {
+		pipeline := client.Pipeline()
+		pipeline.Do(t.Context(), "ONCE", "first", "SET", "seat", "held")
+		pipeline.Do(t.Context(), "ONCE", "second", "SET", "seat", "sold")
+		_, err := pipeline.Exec(t.Context())
+		if errors.Is(err, io.EOF) {
+			t.Fatal("go-redis returned EOF, expected a resend")
+		}
+		return err == nil
+	})
+	knownissue.ExpectFailure(t, func() error { return checkValue(t, direct, "seat", "sold") })
 }
