@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/router"
 	"github.com/vurelia/onetrip/internal/testutil"
@@ -130,4 +131,18 @@ func TestRecordedSizesLimitWritesWithTokens(t *testing.T) {
 	if len(backend) > expectedCount {
 		t.Errorf("%d writes are in flight, expected at most %d", len(backend), expectedCount)
 	}
+}
+
+func TestDeletedLongValueLosesItsRecordedSize(t *testing.T) {
+	server := startServer(t, newTestOptions())
+	client := server.connectClient()
+	client.sendCommands("SET a " + strings.Repeat("v", command.MaxValueBytes))
+	client.expectReplies("OK")
+	client.runScript("DEL a => 1", "EXISTS a => 0")
+	knownissue.ExpectFailure(t, func() error {
+		if size := server.replySizes.getSize(order.HashKey([]byte("a"))); size >= minRecordedBytes {
+			return fmt.Errorf("each write of the deleted key is charged %d bytes, expected less than %d", size, minRecordedBytes)
+		}
+		return nil
+	})
 }
