@@ -25,8 +25,8 @@ A backup's time is from the bounds of the true time.
 
 A model that tested this fix found three cases in which the earlier code printed the right time.
 
-| Case | Printed time | Test, expected to fail |
+| Case | Printed time | State |
 | --- | --- | --- |
-| A restart of all nodes corrects the protocol clock, and the replica fails before the next measurement | Wrong by the stored offset | `nodesim.TestSalvageTimeFollowsRestartAtOnce` |
-| After such a restart the replica serves only under an open interval | Wrong by the stored offset | `nodesim.TestSalvageTimeFollowsRestartUnderOpenInterval` |
-| The nodes run an earlier release, which reports only the position | None | `transfer.TestSalvageDatesSurvivorOfEarlierRelease` |
+| A restart of all nodes corrects the protocol clock, and the replica fails before the next measurement | Wrong by the stored offset | Open. `nodesim.TestSalvageTimeFollowsRestartAtOnce` is expected to fail |
+| After such a restart the replica serves only under an open interval | Wrong by the stored offset | The stored offset is now limited to the interval's bounds, whose width remains as the error. `nodesim.TestSalvageTimeFollowsRestartUnderOpenInterval` |
+| The nodes run an earlier release, which reports only the position | None | Fixed: the position is printed. `transfer.TestSalvageDatesSurvivorOfEarlierRelease` |

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/diskfile"
+	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/timer"
@@ -31,9 +32,20 @@ func (s *storage) readClockOffset(id placement.PartitionID) (offset time.Duratio
 	return offset, err
 }
 
+// estimateClockOffset returns the offset of protocolTime from the middle of now, which must have both bounds. If now is open,
+// it returns the offset within those bounds that is nearest to stored: a restart may have started another protocol clock.
+func estimateClockOffset(protocolTime order.Timestamp, now order.Interval, stored time.Duration) time.Duration {
+	if now.IsClosed() {
+		return protocolTime.Sub(now.Earliest) - now.Latest.Sub(now.Earliest)/2
+	}
+	return min(max(stored, protocolTime.Sub(now.Latest)), protocolTime.Sub(now.Earliest))
+}
+
 // updateClockOffset returns the offset that is stored afterwards. It replaces a file that cannot be read.
-func (s *storage) updateClockOffset(id placement.PartitionID, offset time.Duration) (time.Duration, error) {
-	if stored, err := s.readClockOffset(id); err == nil && (offset-stored).Abs() <= clockOffsetResolution {
+func (s *storage) updateClockOffset(id placement.PartitionID, protocolTime order.Timestamp, now order.Interval) (time.Duration, error) {
+	stored, err := s.readClockOffset(id)
+	offset := estimateClockOffset(protocolTime, now, stored)
+	if err == nil && (offset-stored).Abs() <= clockOffsetResolution {
 		return stored, nil
 	}
 	return offset, diskfile.Write(s.host.getFileSystem(), s.getClockOffsetPath(id), clockOffsetFormatVersion, func(c *codec.Coder) { codec.Signed(c, &offset, 0) })
@@ -43,17 +55,16 @@ func (s *storage) updateClockOffset(id placement.PartitionID, offset time.Durati
 func (n *node) recordClockOffsets(ctx context.Context) {
 	var storedOffsets map[*partition.Partition]time.Duration
 	for timer.SleepFor(ctx, clockOffsetResolution) == nil {
-		now := n.monitor.ReadInterval()
-		offset, previous := n.monitor.Now().Sub(now.Earliest)-now.Latest.Sub(now.Earliest)/2, storedOffsets
+		now, protocolTime, previous := n.monitor.ReadInterval(), n.monitor.Now(), storedOffsets
 		storedOffsets = map[*partition.Partition]time.Duration{}
 		for id, local := range n.getPartitions() {
-			if !now.IsClosed() || !local.IsServing() {
+			if now.Earliest == 0 || now.Latest == 0 || !local.IsServing() {
 				continue
 			}
 			stored, isKnown := previous[local]
-			if !isKnown || (offset-stored).Abs() > clockOffsetResolution {
+			if !isKnown || (estimateClockOffset(protocolTime, now, stored)-stored).Abs() > clockOffsetResolution {
 				var err error
-				if stored, err = n.storage.updateClockOffset(id, offset); err != nil {
+				if stored, err = n.storage.updateClockOffset(id, protocolTime, now); err != nil {
 					n.logger.Warn("cannot store the offset of the protocol clock", "partition", id, "error", err)
 					continue
 				}

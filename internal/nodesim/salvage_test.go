@@ -168,7 +168,7 @@ func TestSalvageTimeFollowsRestartUnderOpenInterval(t *testing.T) {
 		}
 		p.waitForReply(p.Sites[2][0], "OK", "SET", "seat", "sold")
 		time.Sleep(settlingDuration)
-		knownissue.ExpectFailure(t, p.checkSalvageTime)
+		testutil.RequireNoError(t, p.checkSalvageTime())
 	})
 }
 

@@ -79,6 +79,9 @@ func planSalvage(ctx context.Context, c *cluster) (s *salvage, keyCount int64, _
 	}
 	for _, survivor := range survivors {
 		s.replicas[survivor.Partition], keyCount = survivor.ReplicaName, keyCount+survivor.KeyCount
+		if c.target.Version == 0 { // An earlier release reports only the position.
+			survivor.CompleteTime = time.Unix(0, int64(survivor.Position.Timestamp)).UTC()
+		}
 		state := fmt.Sprintf("%s is complete up to %s", survivor.Node, survivor.CompleteTime.Format(time.RFC3339Nano))
 		switch {
 		case survivor.Node == "":

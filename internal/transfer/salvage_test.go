@@ -2,7 +2,6 @@ package transfer
 
 import (
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
-	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/testutil"
@@ -56,12 +54,7 @@ func TestSalvageDatesSurvivorOfEarlierRelease(t *testing.T) {
 	}
 	// A node of the current version omits CompleteTime if its stored offset is unreadable.
 	requireContains(t, getPlanOutput(admin.DataAPIVersion), "tokyo-0 is complete up to an unknown time")
-	knownissue.ExpectFailure(t, func() error {
-		if output := getPlanOutput(0); !strings.Contains(output, expected.Format(time.RFC3339)) {
-			return fmt.Errorf("the output is %q, expected the time %v", output, expected)
-		}
-		return nil
-	})
+	requireContains(t, getPlanOutput(0), expected.Format(time.RFC3339))
 }
 
 func TestSalvageTakesNoSlotOfUnfinishedRestore(t *testing.T) {
