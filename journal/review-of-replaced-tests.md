@@ -368,3 +368,11 @@ A model that wrote none of 2046b4e and 2631245 found one loosened test.
 
 A model that wrote none of this change found it as strict as before. Every caller passed the two values that are now constants.
 `TestStatusNamesHaltedReplicaUntilItIsRebuilt` damages another site with the same assertions, and fails if no halt is recorded.
+
+## Keyless reads of a stable import (11f6c40, 3cc814b, 1345565 and 616767a)
+
+A model that wrote none of these commits found no loosened test.
+
+- The fake of `TestRule10KeylessReadWaitsUntilImportIsStable` now has its import just above the stable position, with the same assertions. The changed mutation still lets a keyless read take any executed import, and that test catches it.
+- The three new tests of a wait fail without their fixes. The four simulated ones give their expected result on 20 seeds. 1345565 moves `TestSlotMoveOnLongLinksRefusesNoKeyCount` into helpers, with the same 160 reads and 512 slots.
+- On real processes, no `DBSIZE`, `SCAN`, `STALEGET` or export was wrong during moves. That check failed a build without the import check, but not one that accepts an executed import above the stable position. Only the unit tests cover that difference.
