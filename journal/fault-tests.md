@@ -135,3 +135,27 @@ These counts bound the rate of failures only loosely. At 95% confidence, 72 pass
 uses the delays measured at the start. The log does not name the leader. With Mumbai made the leader by longer delays, the old test timed out at the same wait. It now waits until Singapore is the delegate, and passes that case too.
 
 Three other tests of that run failed because the whole virtual machine stood still for 80 s.
+
+## A second search
+
+After [a wrong test of the seat map](seat-map-test-reads-own-write.md) had failed CI, a model repeated the tests at a7a162a, ecf1307 and b7413be, on 7 cores that several runs shared.
+Most runs had 32 Go processors, as in CI. In about 700 runs of single tests, a patched node stalled its log for up to 90 ms about once a second.
+
+| What ran | Runs | Failed |
+| --- | --- | --- |
+| `test/faults` | 6 of the median test, 9 of `TestHandoverFailsNoCommandAndKeepsEveryKindOfRow` | 0 |
+| `test/cli`, `test/clients`, `test/promises`, `test/security`, `examples/booking`, `internal/transfer` | 9 to 17 of each package's median test | 1 |
+| `internal/bench` | 26 | 0 |
+| The other packages, except `sim`, `synthesis`, `clustertest`, `test/architecture` and `test/monitoring` | 3 to 101 of each test, most of them 26 or 101 | 0 |
+| Those five | 1, and more of the slow tests of monitoring | 1 |
+| The property tests | 1,500 to 100,000 cases each | 0 |
+| 409 mutants, and their tests without the mutation | 11,817 and 8,610; 42 slow mutants ran once | 0 |
+| `make simulation` | 2 at a7a162a, and 2 at 9c8dd3f | 0 |
+
+Both failures came from that search's own range of 8 port blocks; the default has 100. The counts exclude only frequent failures: a test that fails one run in fifty usually passes ten.
+
+Two things remain:
+
+- At a7a162a, `TestStepFromATwentiethOfTheLoadIsAnsweredPromptly` did not replay exactly on the deterministic runtime. It had one digest in 14 of 18 runs, and another in 4. The cause is unknown.
+  Both schedules take 1.03 / 1.26 floors, against limits of 1.3 / 2.0. The scenario of `TestSeedReplaysExactly` had one digest in 100 runs, and the two runs at 9c8dd3f agreed in all 40 digests.
+- The recipe "expired seats are refunded by the hold that takes them" waits 20 ms for a hold of 1 ms, which leaves about 8 ms. It failed 6 of 25 runs with 12 ms, none of 25 with 16 ms, and none of 160 with 20 ms. It is unchanged.
