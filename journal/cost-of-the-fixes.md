@@ -44,6 +44,18 @@ The same command and method. No run had a wrong answer. The latency is within 0.
 | Write, p99 floors | 1.375, 1.368, 1.368 | 1.399, 1.395, 1.398 |
 | CPU s per 1,000 writes | 0.277, 0.263, 0.277 | 0.263, 0.261, 0.299 |
 
+## The last answered write, recorded sizes and lagging replicas
+
+The same command and method, in two series. No run had a wrong answer. The second series compares the second release with the last fix.
+
+| | a7a162a | b8aed36 | 387382e | 0a2c690 |
+| --- | --- | --- | --- | --- |
+| Write, mean floors | 1.154, 1.148, 1.148 | 1.148, 1.150, 1.149 | 1.131, 1.127, 1.132 | 1.147, 1.146, 1.144 |
+| Write, p99 floors | 1.409, 1.399, 1.398 | 1.398, 1.402, 1.402 | 1.370, 1.363, 1.368 | 1.398, 1.398, 1.393 |
+| CPU s per 1,000 writes | 0.281, 0.257, 0.266 | 0.258, 0.267, 0.258 | 0.280, 0.258, 0.274 | 0.241, 0.274, 0.267 |
+
+The fixes since a7a162a have no cost that these runs can resolve. All fixes together add about 2 ms, or 0.016 floors, to a write.
+
 ## Restores and imports
 
 In one run each on a busy machine, a restore and an import of 100,000 keys took about 30% longer than at 387382e on ring7, and 60 to 70% longer at round trips of 600 ms.
