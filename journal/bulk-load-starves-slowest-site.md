@@ -23,7 +23,7 @@ Reporting such a wait as `-OVERLOADED` in the router failed its fault tests, sin
 | Longest series of refusals, in runs of the symptom on four busy cores | 7.0, 2.0, 7.3 and 3.1 s | 3.1, 1.0 and 0.8 s |
 | Refusals of the booking load at a simulated site that is six times slower, in 5 s of bulk load elsewhere | 1,085 | 0 |
 
-**Cost.** The node fails `/readyz` meanwhile, and its commands take a further round trip. Its own bulk load is then no longer refused, and can keep it behind until that load ends.
+**Cost.** The node fails `/readyz` meanwhile, `safe-to-stop` does not count it, and its commands take a further round trip. Its own bulk load is then no longer refused, and can keep it behind until that load ends.
 If the onset gives `-UNKNOWN`, as at a simulated site that is twelve times slower, the commands behind those writes on the same keys now get `-NOQUORUM` instead of `-OVERLOADED`: about 60 beside 55 unknown outcomes.
 
 **Tests.** `nodesim.TestSlowestSiteCommitsDuringABulkLoadElsewhere` and `partition.TestBulkLoadLeavesTheSlowestReplicaAShare` fail without the fix. The model of the latter now forwards a site's operations, and counts their start at any site.
