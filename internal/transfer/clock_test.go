@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -20,11 +21,38 @@ import (
 	"github.com/vurelia/onetrip/internal/testutil"
 )
 
-// restartWithSkew restarts site0 and site2, with the wall clock of site2 off by skewMilliseconds. site1 stays down, so the interval stays open.
-func (c *testCluster) restartWithSkew(skewMilliseconds string) {
-	c.ApplyFault("kill", "site0", "site1", "site2")
-	c.ApplyFault("skew-clock", skewMilliseconds, "site2")
-	c.ApplyFault("start", "site0", "site2")
+// startSkewedCluster returns a restarted cluster without site1, in which the wall clock of site2 is off by skewMilliseconds.
+// Without isOpen only the processes restart, so any holdovers that they have stored close the interval (rule T2).
+// With isOpen five sites reboot, site3 has that skew too, and no stored bound refutes a late clock (rule T8).
+func startSkewedCluster(t *testing.T, nodesPerSite int, skewMilliseconds string, isOpen bool) *testCluster {
+	if !isOpen {
+		c := startCluster(t, nodesPerSite)
+		c.ApplyFault("kill", "site0", "site1", "site2")
+		c.ApplyFault("skew-clock", skewMilliseconds, "site2")
+		c.ApplyFault("start", "site0", "site2")
+		return c
+	}
+	c := &testCluster{clustertest.Start(t, localcluster.Options{NodesPerSite: nodesPerSite, Topology: clustertest.NewTopology(5, 10*time.Millisecond)}), t}
+	c.runCommands([]any{"DEL", "{a}absent"}, []any{"DEL", "{b}absent"})
+	c.ApplyFault("power-off", "site0", "site1", "site2", "site3", "site4")
+	for _, node := range c.GetFile().Nodes {
+		testutil.RequireNoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "time-bound")))
+	}
+	c.ApplyFault("skew-clock", skewMilliseconds, "site2", "site3")
+	c.ApplyFault("start", "site0", "site2", "site3", "site4")
+	return c
+}
+
+// expectOpenInterval checks that the interval of the node at nodeIndex is over an hour wide.
+func (c *testCluster) expectOpenInterval(nodeIndex int) {
+	c.t.Helper()
+	waitUntil(c.t, func() error {
+		target, err := c.getOptions(nodeIndex).Client.GetDataTarget(c.t.Context())
+		if err == nil && (!target.IsClockRunning || target.Uncertainty <= time.Hour) {
+			return fmt.Errorf("the node has IsClockRunning=%v and Uncertainty=%v; expected true and over 1h", target.IsClockRunning, target.Uncertainty)
+		}
+		return err
+	})
 }
 
 // expectRemainingTime checks that key expires within maxRemaining, and not more than ten minutes before that.
@@ -42,16 +70,26 @@ func (c *testCluster) expectRemainingTime(key string, maxRemaining time.Duration
 }
 
 func TestTransfersFromAnOpenIntervalKeepEveryDeadline(t *testing.T) {
+	checkTransferredDeadlines(t, true)
+}
+
+func TestTransfersAfterARestartWithSkewKeepEveryDeadline(t *testing.T) {
+	checkTransferredDeadlines(t, false)
+}
+
+func checkTransferredDeadlines(t *testing.T, isOpen bool) {
 	for _, skew := range []string{"7200000", "-7200000"} {
 		t.Run(skew, func(t *testing.T) {
-			source, target := startCluster(t, 1), startCluster(t, 1)
-			source.restartWithSkew(skew)
+			source, target := startSkewedCluster(t, 1, skew, isOpen), startCluster(t, 1)
 			deadline := time.Now().Add(time.Hour).UnixMilli()
 			source.runCommands([]any{"SET", "absolute", 1, "PXAT", deadline}, []any{"SET", "relative", 1, "EX", 3600}, []any{"ONCE", "order", "INCR", "orders"})
 			source.runCommands([]any{"SET", "{e}stock", 97}, []any{"SET", "{e}long", 1, "PXAT", deadline}, []any{"ONEXPIRE", "{e}long", "{e}stock", 1},
 				[]any{"SET", "{e}short", 1, "PXAT", deadline}, []any{"ONEXPIRE", "{e}short", "{e}stock", 3})
 			source.runCommands([]any{"PEXPIREAT", "{e}short", time.Now().Add(2 * time.Second).UnixMilli()})
 			source.expectRemainingTime("relative", time.Hour)
+			if isOpen {
+				source.expectOpenInterval(2)
+			}
 			directory := t.TempDir()
 			_, err := CreateBackup(t.Context(), source.getOptions(2), directory)
 			testutil.RequireNoError(t, err)
@@ -107,10 +145,20 @@ func TestBackupAdvancesTheStartOfAProvisionalDeadline(t *testing.T) {
 }
 
 func TestSalvageAtAWrongWallClockKeepsEveryDeadline(t *testing.T) {
-	source := startCluster(t, 2)
-	source.restartWithSkew("-7200000")
+	checkSalvagedDeadlines(t, false)
+}
+
+func TestSalvageFromAnOpenIntervalKeepsEveryDeadline(t *testing.T) {
+	checkSalvagedDeadlines(t, true)
+}
+
+func checkSalvagedDeadlines(t *testing.T, isOpen bool) {
+	source := startSkewedCluster(t, 2, "-7200000", isOpen)
 	keys := []string{"{b}salvaged", "{a}filled"} // in partitions 0 and 1
 	source.runCommands([]any{"SET", keys[0], 1, "EX", 3600}, []any{"SET", keys[1], 1, "EX", 3600})
+	if isOpen {
+		source.expectOpenInterval(4)
+	}
 	earlier, directory := t.TempDir(), t.TempDir()
 	_, err := CreateBackup(t.Context(), source.getOptions(4), earlier)
 	testutil.RequireNoError(t, err)
@@ -118,6 +166,9 @@ func TestSalvageAtAWrongWallClockKeepsEveryDeadline(t *testing.T) {
 	source.runCommands([]any{"DEL", "{b}absent"})
 	source.ApplyFault("kill", "site2/0")
 	source.ApplyFault("wipe", "site0", "site1", "site2/1")
+	if isOpen {
+		source.ApplyFault("wipe", "site3", "site4")
+	}
 	source.ApplyFault("skew-clock", "7200000", "site2")
 	source.ApplyFault("start", "site2")
 	waitUntil(t, func() error {
