@@ -92,3 +92,27 @@ func TestAdvancedStartsKeepTheirSettlements(t *testing.T) {
 		t.Errorf("the keys of two writes have %d settlements; expected 2", len(operations))
 	}
 }
+
+// The node that streams the backup has probed only the process that set the hold.
+func TestBackupWithAnUnknownAgeKeepsTheOrderOfDeadlines(t *testing.T) {
+	const age = 15 * time.Second
+	source, target := newDatabase(t), newDatabase(t)
+	source.runScript("above 2h \n SET {s}stock 6 EX 24")
+	source.nodeIndex++
+	source.runScript("MULTI SET {s}hold ann EX 30; ONEXPIRE {s}hold {s}stock 4")
+	rows, knownAges := source.collectRows(), map[order.Uptime]time.Duration{source.getInterval().Uptime: age}
+	for index, row := range rows {
+		rows[index] = row.AdvanceProvisionalStarts(func(start order.Uptime) time.Duration { return knownAges[start] })
+	}
+	target.now = source.now.Add(age)
+	target.writeRows(rows, command.RowOptions{Mode: command.RowModeInsert}, ":0")
+	target.settleUnknownStarts()
+	target.runScript("advance 8s \n sweep \n MGET {s}hold {s}stock => *2 ann 6 \n advance 30s \n sweep \n GET {s}hold => nil")
+	reply := target.runLine("GET {s}stock")
+	knownissue.ExpectFailure(t, func() error {
+		if reply != "4" {
+			return fmt.Errorf("the counter is %s; expected 4", reply)
+		}
+		return nil
+	})
+}
