@@ -19,7 +19,7 @@ With three of six clocks 300 s ahead, a hold that was 15 s old at its backup end
 
 No restore can recover that time. Let the source's interval be from t to t + 2 h at the backup, and the restore run at t + 20 s.
 In one run the backup was at t, and in another at t + 20 s. The files are equal, and ending the hold on time in the first run ends it 20 s early in the second.
-The age is also unknown, and counts as zero, if the streaming node has not probed the process since the start.
+The age is also unknown, and counts as zero, if the streaming node has not probed the process since the start. That can [reorder deadlines](backup-reorders-deadlines.md).
 
 **Tests.** `TestProvisionalDeadlineOfRestartedNodeIsSettledOnTime`, `TestRestoredProvisionalDeadlineKeepsItsAgeAtTheBackup`, `TestAdvancedStartsKeepTheirSettlements`, `TestAgeOfAStartIsKnownWhileTheIntervalIsOpen` and `TestBackupAdvancesTheStartOfAProvisionalDeadline`.
 `TestRestartedCoordinatorSettlesDeadlineOfRestartedNodeOnTime`, `TestExportedProvisionalDeadlineIsOnTime` and `TestRestoredProvisionalDeadlineIsOnTime` are expected to fail.

@@ -376,3 +376,21 @@ A model that wrote none of these commits found no loosened test.
 - The fake of `TestRule10KeylessReadWaitsUntilImportIsStable` now has its import just above the stable position, with the same assertions. The changed mutation still lets a keyless read take any executed import, and that test catches it.
 - The three new tests of a wait fail without their fixes. The four simulated ones give their expected result on 20 seeds. 1345565 moves `TestSlotMoveOnLongLinksRefusesNoKeyCount` into helpers, with the same 160 reads and 512 slots.
 - On real processes, no `DBSIZE`, `SCAN`, `STALEGET` or export was wrong during moves. That check failed a build without the import check, but not one that accepts an executed import above the stable position. Only the unit tests cover that difference.
+
+## Elapsed counters, and deadlines in backups (7870d41 and 3c41c1d)
+
+A model that wrote neither these commits nor the change to the transfer tests below found no loosened test.
+
+| Change | Verdict |
+| --- | --- |
+| `command.TestRestoredProvisionalDeadlineIsOnTime` | As strict. Its loop moved into `settleUnknownStarts` with the same bound and limit, and its assertions are unchanged |
+| `bootDelay` in the harness of `command` | As strict. It is zero in every earlier test |
+| The mutation "an elapsed counter is dated before an earlier hold" | It still removes the wait for an earlier hold, and the same test catches it. The five new mutations are caught too |
+| `transfer.TestTransfersFromAnOpenIntervalKeepEveryDeadline` | Stricter. It keeps every assertion, and now requires an interval of over an hour. Its earlier set-up is `TestTransfersAfterARestartWithSkewKeepEveryDeadline` |
+| `transfer.TestSalvageAtAWrongWallClockKeepsEveryDeadline` | The same steps and assertions. `TestSalvageFromAnOpenIntervalKeepsEveryDeadline` adds the open interval |
+
+The four transfer tests passed 20 runs on three cores, and 20 on two loaded ones.
+
+On real processes, random holds under an open interval ran through random faults, restores and an upgrade. Logs and backups of both releases were checked with right clocks.
+No key ended early, no replicas differed, and each refund reached a counter without a deadline exactly once.
+Counters with a deadline [still lose refunds](elapsed-counter-loses-later-refund.md#what-remains) under an open interval: those of 81 of 219 holds in one run, against 116 before 7870d41. The review found [one new case](backup-reorders-deadlines.md).
