@@ -19,7 +19,6 @@ import (
 	"github.com/vurelia/onetrip/internal/codec"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/diskfile"
-	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/progress"
 	"github.com/vurelia/onetrip/internal/testutil"
 )
@@ -169,18 +168,21 @@ func TestUpgradedClusterWithAbandonedRestoreStaysReadable(t *testing.T) {
 		return request.isChunk()
 	}, bindRestore(directory))
 	target, j := c.convertToUnfencedJob(restoreJobName)
+	salvageDirectory := t.TempDir()
+	salvageArguments := []string{"backup", "--salvage", "--partial-restore", "--output", salvageDirectory}
+	requireContains(t, c.runExecutable(1, salvageArguments...), "--partial-restore needs a cluster") // The job can still be resumed.
 	j.StartTime = j.StartTime.Add(-admin.JobLifetime - time.Minute)
 	testutil.RequireNoError(t, j.saveState(t.Context(), target))
-	knownissue.ExpectFailure(t, func() error {
-		_, restoreError := RestoreBackup(t.Context(), c.getOptions(0), directory)
-		if restoreError != nil && !errors.Is(restoreError, errJobExpired) {
-			t.Fatal(restoreError)
-		}
-		if _, err := SalvageBackup(t.Context(), c.getOptions(0), t.TempDir(), ""); err != nil {
-			return errors.Join(restoreError, err)
-		}
-		return nil
-	})
+	requireContains(t, c.runExecutable(1, "restore", "--input", directory), "--salvage --partial-restore")
+	requireContains(t, c.runExecutable(1, "backup", "--output", salvageDirectory), "--salvage --partial-restore")
+	requireContains(t, c.runExecutable(1, "backup", "--salvage", "--output", salvageDirectory), "has no complete slot")
+	requireContains(t, c.runExecutable(0, salvageArguments...), "lacks the keys that it had not written")
+	testutil.RequireError(t, c.connectClient().Get(t.Context(), "seat").Err(), "NOQUORUM a restore")
+
+	c.ApplyFault("stop", "site0", "site1", "site2")
+	replacement := startCluster(t, 1)
+	replacement.runExecutable(0, "restore", "--input", salvageDirectory)
+	replacement.expectReply("sold", "GET", "seat")
 }
 
 func TestUpgradedClusterNeverServesPartOfBackup(t *testing.T) {

@@ -31,7 +31,7 @@ type Manifest struct {
 	Cluster string `json:"cluster"`
 	// StartTime precedes every snapshot of the backup.
 	StartTime time.Time `json:"start_time"`
-	// IsSalvage is set if the rows were read without a quorum.
+	// IsSalvage is set if the rows were read without a quorum, or from an unfinished restore.
 	IsSalvage bool  `json:"is_salvage,omitempty"`
 	KeyCount  int64 `json:"key_count"`
 	ByteCount int64 `json:"byte_count"`

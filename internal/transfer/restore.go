@@ -91,7 +91,7 @@ func (r *restoreRun) findJob(ctx context.Context) error {
 	case j.IsFinished || j.isExpired():
 		keyCount, err := c.countKeys(ctx)
 		if keyCount > 0 && !j.IsFinished {
-			return fmt.Errorf("the cluster has an unfinished restore that cannot be resumed: %w; restore into an empty cluster", errJobExpired)
+			return errRestoreExpired
 		}
 		// A restoring cluster without a job was empty when an interrupted run began.
 		if err != nil || keyCount > 0 && !r.initialPhase.IsRestoring() {
@@ -192,6 +192,8 @@ func (r *restoreRun) raisePhase(ctx context.Context) error {
 
 var errRestoreUnfinished = errors.New("a restore into this cluster has not finished; run it again to complete it")
 
+var errRestoreExpired = fmt.Errorf("the cluster has an unfinished restore that cannot be resumed: %w; restore into an empty cluster, and copy any data that clients wrote here with backup --salvage --partial-restore", errJobExpired)
+
 // checkNoRestore returns the restore phase, or an error if the cluster may hold a part of a backup.
 func (c *cluster) checkNoRestore(ctx context.Context) (phase slotmap.RestorePhase, _ error) {
 	j, err := c.loadJob(ctx, restoreJobName)
@@ -199,7 +201,9 @@ func (c *cluster) checkNoRestore(ctx context.Context) (phase slotmap.RestorePhas
 		phase, err = queryCluster(ctx, c, admin.Client.GetRestorePhase)
 	}
 	if err == nil && (phase.IsRestoring() || !j.IsFinished && !j.Progress.IsLoaded && !j.isExpired()) {
-		err = errRestoreUnfinished
+		if err = errRestoreUnfinished; !j.IsFinished && j.isExpired() {
+			err = errRestoreExpired
+		}
 	}
 	return phase, err
 }

@@ -3,6 +3,7 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -51,6 +52,36 @@ func SalvageBackup(ctx context.Context, options Options, directory, earlierDirec
 		fmt.Fprintf(c.Progress, "%d hash slots come from the backup taken at %s\n", missingCount, s.earlier.StartTime.Format(time.RFC3339))
 	}
 	return writeBackup(ctx, download{cluster: c, openStream: s.openStream}, directory, keyCount, true)
+}
+
+// SalvagePartialRestore is CreateBackup for a cluster with an unfinished restore that cannot be resumed. The result has
+// every acknowledged write, but only the restored part of that restore's backup. It needs a quorum, and writes nothing to the cluster.
+func SalvagePartialRestore(ctx context.Context, options Options, directory string) (*Manifest, error) {
+	if err := checkOutputDirectory(directory); err != nil {
+		return nil, err
+	}
+	c, err := connectCluster(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.checkRestoreExpired(ctx); err != nil {
+		return nil, err
+	}
+	keyCount, err := c.countKeys(ctx)
+	if err != nil {
+		return nil, err
+	}
+	fmt.Fprintln(c.Progress, "the cluster's restore is unfinished, so this salvage lacks the keys that it had not written")
+	// A later restore replaces the job before it writes a row, and its job never expires.
+	return writeBackup(ctx, download{cluster: c, openStream: readFromCluster, checkResult: c.checkRestoreExpired}, directory, keyCount, true)
+}
+
+func (c *cluster) checkRestoreExpired(ctx context.Context) error {
+	j, err := c.loadJob(ctx, restoreJobName)
+	if err == nil && (j.IsFinished || !j.isExpired()) {
+		return errors.New("--partial-restore needs a cluster with an unfinished restore that cannot be resumed")
+	}
+	return err
 }
 
 // findSurvivors adds the slots of the present survivors to s. A slot that has moved gets its new owner.
