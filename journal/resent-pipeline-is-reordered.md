@@ -8,8 +8,21 @@ In five runs without the proxy, pipelines of 80,000 to 200,000 writes that were 
 
 **Cause.** The first write was refused, which leaves no record, and the second ran. go-redis discarded the refusal and resent both. The first then ran, and the second returned its recorded reply.
 
-**Why the server is unchanged.** No fix was built. Each connection's order is kept, and the resent write looks like any retry of a refused one, which must run.
-Refusing a key on a connection after each refusal would fail the documented retry on that connection.
+**Why no server can fix it within the promises.** Call the writes W1 and W2. In the failing run, one connection carries W1, its refusal, and then W2. A second one carries W1 and then W2.
+The network may delay each W2 until W1 has been answered, so nothing shows that they were pipelined.
+
+Take a second run, in which two independent callers share a pool. One sends W1 and reads its refusal. The other gets that connection, sends W2, and loses the connection before the reply.
+Each then retries with its token on the pool's new connection, as the manual says. Every node receives the same bytes at the same times in both runs, so it acts alike.
+
+In the second run a majority can talk from W2 on, so W2 must commit. So must the retry of W1, whose refusal left no record. The repeat of W2 must not run again. That leaves `held`, and so it does in the first run.
+Ordering W1 before W2 afterwards is not linearizable if a reader saw `sold` before the retry.
+
+| Option, not built | What it breaks |
+| --- | --- |
+| Refuse the key on that connection until W1 is retried | The retry may use another connection, or never come. A healthy cluster then refuses a pool's other callers |
+| Record W1 as aborted when W2 runs | The documented retry gets `-ABORTED` |
+| Close the connection instead of running W2 | A running node leaves commands unanswered. Libraries then run earlier writes without a token twice, and ioredis loses its `WATCH`, on mere overload |
+| Refuse W2 only if it arrived before the refusal was sent, or the resent W1 only if a recorded W2 is already behind it | Neither covers the delayed W2 of this run |
 
 **Remedy.** One transaction with a `TOKEN` runs all of its writes or none.
 
