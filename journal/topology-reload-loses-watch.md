@@ -21,7 +21,7 @@ The master follows from the client's IP address, by rendezvous hashing over the 
 choice must not name a dead node, since a client no longer escapes by chance. So an unreachable node is never shown, and a request for the
 topology opens the site's on-demand links for 10 s.
 
-One master for all clients would also cover a client whose source address varies. It was not built: it would put a site's whole load on one node.
+One master for all clients would also cover a client whose source address varies. It was not built: it would put a site's whole load on one node. It was later [built for ioredis alone](varying-source-address-loses-watch.md).
 
 ## Cost
 

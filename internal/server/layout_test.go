@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/placement"
 	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/testutil"
@@ -159,17 +158,16 @@ func TestMisroutingLibraryIsShownOneMasterAtShardAddress(t *testing.T) {
 func TestShardTopologyOfIoredisIsIndependentOfSourceAddress(t *testing.T) {
 	server := &Server{}
 	server.view.Store(newShardedLayout(transporttest.NewConfig(1, 4)).buildView(0))
-	listMasters := func(hostIndex byte) []shard {
-		client := &connection{server: server, masterSeed: computeMasterSeed(&net.TCPAddr{IP: net.IPv4(10, 0, 0, hostIndex)}), isShard: true}
+	listMasters := func(hostIndex byte, isShard bool) []shard {
+		client := &connection{server: server, masterSeed: computeMasterSeed(&net.TCPAddr{IP: net.IPv4(10, 0, 0, hostIndex)}), isShard: isShard}
 		client.identity.libraryName = "ioredis"
 		return client.listMasters()
 	}
-	knownissue.ExpectFailure(t, func() error {
+	for _, isShard := range []bool{true, false} { // A reload goes to a client address of the first topology.
 		for hostIndex := range byte(64) {
-			if shown, expected := listMasters(hostIndex), listMasters(0); !reflect.DeepEqual(shown, expected) {
-				return fmt.Errorf("host %d is shown node %d as the master, and host 0 node %d", hostIndex, shown[0].node, expected[0].node)
+			if shown, expected := listMasters(hostIndex, isShard), listMasters(0, true); !reflect.DeepEqual(shown, expected) {
+				t.Fatalf("with isShard %v, host %d is shown node %d as the master, and host 0 node %d", isShard, hostIndex, shown[0].node, expected[0].node)
 			}
 		}
-		return nil
-	})
+	}
 }

@@ -27,6 +27,15 @@ func computeMasterSeed(client net.Addr) uint64 {
 	return xxhash.Sum64String(host)
 }
 
+// getMasterSeed gives all clients of ioredis one seed. It does not keep a transaction on the connection of its WATCH, and a
+// client's host may vary. This includes the client address, where it reloads a topology that a shard address has shown.
+func (c *connection) getMasterSeed() uint64 {
+	if c.hasLibraryName("ioredis") {
+		return 0
+	}
+	return c.masterSeed
+}
+
 // misroutesCommands reports whether the client's library misses the key of some commands. Given several masters, it
 // sends a command such as ONCE to another one than the other commands of its key. See journal/cluster-client-reorders-once.md.
 func (c *connection) misroutesCommands() bool {
@@ -44,7 +53,8 @@ func (c *connection) listMasters() []shard {
 		return view.masters
 	}
 	// With rendezvous hashing, a node that leaves or joins changes the master of its own clients only.
-	computeRank := func(s shard) uint64 { return xxhash.Sum64(binary.BigEndian.AppendUint64([]byte(s.id), c.masterSeed)) }
+	seed := c.getMasterSeed()
+	computeRank := func(s shard) uint64 { return xxhash.Sum64(binary.BigEndian.AppendUint64([]byte(s.id), seed)) }
 	master := slices.MaxFunc(view.servingNodes, func(a, b shard) int { return cmp.Compare(computeRank(a), computeRank(b)) })
 	master.slotRanges = slotmap.Table{{Last: slotmap.SlotCount - 1}}
 	master.replicas = slices.DeleteFunc(slices.Clone(view.servingNodes), func(s shard) bool { return s.node == master.node })
