@@ -394,3 +394,17 @@ The four transfer tests passed 20 runs on three cores, and 20 on two loaded ones
 On real processes, random holds under an open interval ran through random faults, restores and an upgrade. Logs and backups of both releases were checked with right clocks.
 No key ended early, no replicas differed, and each refund reached a counter without a deadline exactly once.
 Counters with a deadline [still lose refunds](elapsed-counter-loses-later-refund.md#what-remains) under an open interval: those of 81 of 219 holds in one run, against 116 before 7870d41. The review found [one new case](backup-reorders-deadlines.md).
+
+## One master at a shard address, unsent replies, salvage times and the mutation runner
+
+A model that wrote none of these commits found no loosened test. It also read 11f6c40 and 975bdb0, and agrees with the verdicts above.
+
+| Change | Verdict |
+| --- | --- |
+| b7413be, `testShardAddress` | Stricter. A client without a library name must get the same errors, and a default client the exact keys |
+| b7413be, `TestClusterClientFromBeforeTheUpgradeCountsKeys` | As strict. `DisableIdentity` gets it the same topology as before |
+| b7413be, `checkOnceOrder` | Stricter. The default client must now pass, and both earlier cases keep their pipeline counts, without a library name. Its wait now accepts a master and a replica, which implies two masters only because `buildView` derives both topologies from the serving nodes |
+| 1845022, `TestMisroutingLibraryIsShownOneMasterAtShardAddress` | A wrong rule was replaced. redis-py must be shown one master, and node-redis keeps the check of two |
+| 3639c3b | It only adds a test and a mutation, which is caught |
+| b1ade29 | Stricter. Two expected failures became ordinary tests, with the same steps and conditions |
+| badb853 | As strict. A test must still pass on the original and fail on the mutant, both on one runtime. One of the twelve simulated mutations was run for this review, and is caught |
