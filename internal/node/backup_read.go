@@ -71,10 +71,17 @@ func (s *dataServer) useCurrentSnapshot(ctx context.Context, id placement.Partit
 		return err
 	}
 	return local.UseSnapshot(ctx, order.Position{}, func(snapshot *machine.Snapshot) error {
-		configuration := local.GetStatus().Configuration
-		if snapshot.GetCheckpoint().Position == (order.Position{}) || configuration == nil {
+		configuration, position := local.GetStatus().Configuration, snapshot.GetCheckpoint().Position
+		switch {
+		case position == order.Position{}:
 			return errNoData
-		} else if isRestoring { // The latest configuration may be ahead of the rows.
+		case configuration == nil:
+			ownership, err := s.node.storage.readLoggedOwnership(id, position.Epoch)
+			if err != nil {
+				return err
+			}
+			return use(snapshot, selectSalvagedSlots(snapshot, ownership))
+		case isRestoring: // The latest configuration may be ahead of the rows.
 			return use(snapshot, nil)
 		}
 		return use(snapshot, selectSalvagedSlots(snapshot, configuration.Ownership))
@@ -93,6 +100,9 @@ func (s *dataServer) inspectSnapshot(ctx context.Context, query snapshotQuery) (
 		return snapshotSummary{IsOpening: true}, nil
 	}
 	isRestoreUnchecked := s.node.isRestoreUnchecked.Load() // The check raises the phase first.
+	if local := s.node.getPartitions()[query.Partition]; local != nil && local.GetStatus().Configuration == nil {
+		isRestoreUnchecked = true // The epoch that raised the phase may have been only in a quarantined log.
+	}
 	err = s.useCurrentSnapshot(ctx, query.Partition, query.IsSalvage, func(snapshot *machine.Snapshot, owned slotmap.Table) (err error) {
 		summary = snapshotSummary{Position: snapshot.GetCheckpoint().Position, KeyCount: snapshot.GetKeyCount(), Slots: owned, IsRestoreUnchecked: isRestoreUnchecked}
 		if query.IsSalvage && summary.Position.Timestamp != order.MaxTimestamp {

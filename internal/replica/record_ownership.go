@@ -26,3 +26,23 @@ func FindLoggedOwnership(records [][]byte, siteCount int) (_ *slotmap.Ownership,
 	}
 	return nil, 0
 }
+
+// LoggedEpoch is the Ownership of one epoch.
+type LoggedEpoch struct {
+	Epoch     order.Epoch
+	Ownership slotmap.Ownership
+}
+
+// AppendLoggedEpochs appends those epochs of one log record that epochs lacks. It ignores an undecodable record.
+func AppendLoggedEpochs(epochs []LoggedEpoch, encoded []byte, siteCount int) []LoggedEpoch {
+	var decoded record
+	if decodeInto(encoded, &decoded, format{siteCount}.codeRecord) != nil || decoded.metadata == nil {
+		return epochs
+	}
+	for _, e := range decoded.metadata.epochs {
+		if c := e.configuration; c.Ownership != nil && !slices.ContainsFunc(epochs, func(known LoggedEpoch) bool { return known.Epoch == c.Epoch }) {
+			epochs = append(epochs, LoggedEpoch{c.Epoch, *c.Ownership})
+		}
+	}
+	return epochs
+}

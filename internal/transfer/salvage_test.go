@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -87,4 +89,18 @@ func TestSalvageTakesNoSlotOfUnfinishedLegacyRestore(t *testing.T) {
 	_, err := SalvageBackup(t.Context(), options, t.TempDir(), "")
 	testutil.RequireError(t, err, "16384 of the 16384 hash slots")
 	requireContains(t, output.String(), "site0-1 has no complete slot")
+}
+
+// The store is as after a crash between the check of a legacy restore and the first flush in the restoring epoch.
+func TestSalvageTakesNoSlotOfLegacyRestoreWithDamagedLog(t *testing.T) {
+	c := startCluster(t, 1)
+	c.stopWithLegacyRestore()
+	directory := c.GetFile().Nodes[0].DataDirectory
+	testutil.RequireNoError(t, os.Remove(filepath.Join(directory, "clock"))) // The node then skips the check.
+	segments, err := filepath.Glob(filepath.Join(directory, "wal", "*.segment"))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, os.Remove(segments[len(segments)-1]))
+	c.ApplyFault("start", "site0")
+	waitUntil(t, func() error { return c.getOptions(0).Client.CheckHealth(t.Context()) })
+	requireContains(t, c.runExecutable(1, "backup", "--salvage", "--output", t.TempDir()), "site0-0 has no complete slot")
 }
