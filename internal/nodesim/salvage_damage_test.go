@@ -69,7 +69,7 @@ func (p procedure) readLogSegments(m *Machine) map[string][]byte {
 	testutil.RequireNoError(p.t, err)
 	for _, name := range names {
 		if path := filepath.Join(directory, name); strings.HasSuffix(name, ".segment") {
-			segment, err := m.disk.MemFS.Open(path)
+			segment, err := m.disk.Open(path)
 			testutil.RequireNoError(p.t, err)
 			contents[path], err = io.ReadAll(segment)
 			testutil.RequireNoError(p.t, errors.Join(err, segment.Close()))
