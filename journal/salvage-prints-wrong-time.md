@@ -31,7 +31,7 @@ A model that tested this fix found three cases in which the earlier code printed
 | After such a restart the replica serves only under an open interval | Wrong by the stored offset | The stored offset is now limited to the interval's bounds, whose width remains as the error. `nodesim.TestSalvageTimeFollowsRestartUnderOpenInterval` |
 | The nodes run an earlier release, which reports only the position | None | Fixed: the position is printed. `transfer.TestSalvageDatesSurvivorOfEarlierRelease` |
 
-A later tester found two cases on real processes in which the time is wrong by the protocol clock's error, as at 387382e. Both are open, and have no test yet.
+A later tester found two cases on real processes in which the time is wrong by the protocol clock's error, as at 387382e. Both are open, and their tests are expected to fail. No fix was tried.
 
-- The nodes run 387382e, whose position is printed without a correction.
-- The survivor caught up from a peer without serving, as in a bare majority with a rebooted site. It then has the peer's position but not its offset.
+- The nodes run 387382e, whose position is printed without a correction. Test: `transfer.TestSalvageDoesNotPrintProtocolTimeAsTrueTime`.
+- The survivor caught up from a peer without serving, as in a bare majority with a rebooted site. It then has the peer's position but not its offset. Test: `nodesim.TestSalvageTimeFollowsCatchUpWithoutService`.
