@@ -21,4 +21,8 @@ A connection that has just had short replies predicts short ones, and the stall 
 | Admission assumes 128 KiB, as for `ONCE GETEX` | It could then refuse the burst of short `RESOLVE`s that follows a node's crash |
 | A connection always has at most 256 in flight | 10,000 short ones would take 40 round trips, and exceed a library's timeout for one pipeline |
 
+**Attempt, not in the product.** A build gave `RESOLVE` a prediction of its own, which only its own replies lowered. After 1,000 short `GET`s, all 2,500 then succeeded in 6.6 s in 2 of 2 runs, where 1,698 had got `-UNKNOWN` in one run without it.
+20,000 short ones took 0.35 to 0.41 s instead of 0.30 to 0.34 s, with no refusal. But after 1,000 short `RESOLVE`s, 1,586 still got `-UNKNOWN`, and an unrelated write failed.
+So it only narrows the trigger, and it was finished too late for a review.
+
 **Tests.** `server.TestPredictedReplySizeLimitsResolves`. `TestResolvesStayLimitedAfterShortReplies` is expected to fail.
