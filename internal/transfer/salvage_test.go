@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/knownissue"
 	"github.com/vurelia/onetrip/internal/order"
 	"github.com/vurelia/onetrip/internal/slotmap"
 	"github.com/vurelia/onetrip/internal/testutil"
@@ -103,4 +105,31 @@ func TestSalvageTakesNoSlotOfLegacyRestoreWithDamagedLog(t *testing.T) {
 	c.ApplyFault("start", "site0")
 	waitUntil(t, func() error { return c.getOptions(0).Client.CheckHealth(t.Context()) })
 	requireContains(t, c.runExecutable(1, "backup", "--salvage", "--output", t.TempDir()), "site0-0 has no complete slot")
+}
+
+func TestSalvageWithoutSlotZeroOmitsLegacyRestore(t *testing.T) {
+	c := startCluster(t, 2)
+	c.runCommands(buildSetCommands("key", 100)...) // Both replicas of site0 then have rows.
+	waitUntil(t, func() error {
+		_, err := c.getOptions(1).Client.CountKeys(t.Context())
+		return err
+	})
+	c.stopWithLegacyRestore()
+	directory := c.GetFile().Nodes[1].DataDirectory
+	testutil.RequireNoError(t, os.Remove(filepath.Join(directory, "clock"))) // The node then skips the check.
+	segments, err := filepath.Glob(filepath.Join(directory, "wal", "*.segment"))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, os.Remove(segments[len(segments)-1]))
+	c.ApplyFault("start", "site0/1")
+	var survivors []admin.Survivor
+	waitUntil(t, func() (err error) {
+		survivors, err = c.getOptions(1).Client.FindSurvivors(t.Context())
+		return err
+	})
+	knownissue.ExpectFailure(t, func() error {
+		if slotCount := survivors[1].Slots.CountSlots(); slotCount > 0 {
+			return fmt.Errorf("the survivor of an unfinished restore reports %d slots; expected 0", slotCount)
+		}
+		return nil
+	})
 }
