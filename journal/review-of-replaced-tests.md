@@ -408,3 +408,14 @@ A model that wrote none of these commits found no loosened test. It also read 11
 | 3639c3b | It only adds a test and a mutation, which is caught |
 | b1ade29 | Stricter. Two expected failures became ordinary tests, with the same steps and conditions |
 | badb853 | As strict. A test must still pass on the original and fail on the mutant, both on one runtime. One of the twelve simulated mutations was run for this review, and is caught |
+
+## Salvages of an abandoned restore and of a damaged log (44853fd and 40468b8)
+
+A model that wrote neither commit found no loosened test.
+
+| Change | Verdict |
+| --- | --- |
+| `transfer.TestUpgradedClusterWithAbandonedRestoreStaysReadable` | One requirement changed: the salvage now needs `--partial-restore`, and must refuse without it. Otherwise stricter: it restores the result, reads the client's write, and checks that clients stay refused |
+| `nodesim.TestSalvageReadsIntactStoreWithDamagedLog` | Stricter. The expected failure became an ordinary test with the same damage, and repeats the salvage after a restart |
+
+The five new or changed tests gave their expected result in 20 runs on three cores, which other clusters loaded for part of that time. The review confirmed [one new bug](salvage-without-slot-zero.md).
