@@ -27,6 +27,6 @@ Three sites of two nodes, 100 ms apart, on three cores; 600 pipelined `APPEND`s 
 On 30,000 short keys that were loaded by `MSET`s of 20 kB, pipelines of `MSET`, `TTL`, `EXISTS`, `EXPIRE`, `GET`, `ONCE` and `DEL` took 0.25 to 0.74 s before, and 0.32 to 0.65 s after, in two runs each.
 
 **Cost.** One table lookup for each key of a write. A key whose value has become short keeps its size until that node reads its value, so a connection has about 32 such keys of 1 MB in flight, also for `TTL` and `EXISTS`.
-That includes a short key that had the lowest hash in a long write. [Other replies](deleted-long-values-slow-pipelines.md) later came to erase the size too.
+That includes a short key that had the lowest hash in a long write.
 
 **Tests.** `TestLongValuesFromMultiKeyWritesLimitWrites`, `TestLongValuesLimitWritesAfterShortReplies` and the others in `internal/server/recorded_size_test.go`.

@@ -1,10 +1,8 @@
 package server
 
 import (
-	"slices"
 	"sync/atomic"
 
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/order"
 )
 
@@ -81,55 +79,5 @@ func (t *replySizeTable) recordSize(key order.KeyHash, size int) {
 func (t *replySizeTable) raiseSize(key order.KeyHash, size int) {
 	if size >= minRecordedBytes && size > t.getSize(key) {
 		t.recordSize(key, size)
-	}
-}
-
-func (t *replySizeTable) hasLongSize(key order.KeyHash) bool {
-	return t.getSize(key) >= minRecordedBytes
-}
-
-// sizeUpdate is what the reply to an operation changes in table.
-type sizeUpdate struct {
-	table        *replySizeTable
-	probes       []command.LengthProbe
-	writtenSizes []writtenSize
-}
-
-type writtenSize struct {
-	key  order.KeyHash
-	size int
-}
-
-// startUpdate raises the sizes of the long values that operation writes. It returns nil if its reply cannot change t.
-func (t *replySizeTable) startUpdate(operation *command.Operation) *sizeUpdate {
-	isLongWrite := operation.Kind == command.KindWrite && len(operation.Payload) >= minRecordedBytes && len(operation.Keys) > 0
-	// writeBatch records the reply to a read of values.
-	mayLowerSize := (operation.Kind == command.KindWrite || !operation.ReturnsValues) && slices.ContainsFunc(operation.Keys, t.hasLongSize)
-	if !isLongWrite && !mayLowerSize {
-		return nil
-	}
-	update := &sizeUpdate{table: t}
-	if mayLowerSize {
-		update.probes = operation.ListLengthProbes(t.hasLongSize)
-	}
-	if isLongWrite {
-		update.addWrittenSize(operation.Keys[0], len(operation.Payload))
-		if len(operation.Keys) > 1 {
-			operation.VisitWrittenValues(minRecordedBytes, update.addWrittenSize)
-		}
-	}
-	return update
-}
-
-func (u *sizeUpdate) addWrittenSize(key order.KeyHash, size int) {
-	u.table.raiseSize(key, size)
-	u.writtenSizes = append(u.writtenSizes, writtenSize{key, size})
-}
-
-// applyReply raises writtenSizes again, because the reply to an earlier operation may have erased them.
-func (u *sizeUpdate) applyReply(reply []byte) {
-	command.VisitShortValues(u.probes, reply, minRecordedBytes, func(key order.KeyHash) { u.table.recordSize(key, 0) })
-	for _, written := range u.writtenSizes {
-		u.table.raiseSize(written.key, written.size)
 	}
 }

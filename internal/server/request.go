@@ -30,8 +30,6 @@ type request struct {
 	fanOut        *fanOut // nil for at most one operation
 	// replacesRecordedSize is set for a read of values whose firstKey had a long recorded size at its submission.
 	replacesRecordedSize bool
-	// sizeUpdate may be nil. done clears it, since the memory of an unsent reply does not count it.
-	sizeUpdate *sizeUpdate
 
 	// Guarded by pipeline.mutex.
 	next          *request
@@ -82,13 +80,7 @@ func newRequest(owner *pipeline, protocol resp.Protocol) *request {
 	r, isReused := requestPool.Get().(*request)
 	if !isReused {
 		r = new(request)
-		r.done = func(reply []byte) {
-			if r.sizeUpdate != nil {
-				r.sizeUpdate.applyReply(reply)
-				r.sizeUpdate = nil
-			}
-			r.pipeline.completeOperation(r, 0, reply)
-		}
+		r.done = func(reply []byte) { r.pipeline.completeOperation(r, 0, reply) }
 	}
 	r.pipeline, r.protocol = owner, protocol
 	return r

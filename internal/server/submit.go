@@ -98,7 +98,7 @@ func (c *connection) queueOperations(results *fanOut, operations ...command.Oper
 			r.multiSlotKeys = append(r.multiSlotKeys, operation.Keys...)
 		}
 	}
-	recordedBytes := c.server.replySizes.getSize(r.firstKey)
+	payloadBytes, recordedBytes := r.inFlightBytes, c.server.replySizes.getSize(r.firstKey)
 	isMetadataRead := operations[0].Kind == command.KindRead && !operations[0].ReturnsValues // such as TTL
 	if isMetadataRead {
 		recordedBytes = 0
@@ -112,8 +112,11 @@ func (c *connection) queueOperations(results *fanOut, operations ...command.Oper
 	if !r.returnsValues || isMetadataRead {
 		c.chargeRecordedSizes(r, operations[0].Keys)
 	}
-	if results == nil {
-		r.sizeUpdate = c.server.replySizes.startUpdate(&operations[0])
+	if !r.isRead && payloadBytes >= minRecordedBytes {
+		c.server.replySizes.raiseSize(r.firstKey, payloadBytes)
+		if len(operations[0].Keys) > 1 {
+			operations[0].VisitWrittenValues(minRecordedBytes, c.server.replySizes.raiseSize)
+		}
 	}
 	c.pipeline.appendPending(r, len(operations), recordedBytes)
 	return r
