@@ -56,6 +56,8 @@ The same command and method, in two series. No run had a wrong answer. The secon
 
 The fixes since a7a162a have no cost that these runs can resolve. All fixes together add about 2 ms, or 0.016 floors, to a write.
 
+A later series gave 1.140, 1.146 and 1.147 mean floors at efa3e36, against 1.126, 1.128 and 1.122 at 387382e. In another, efa3e36 took 1.149 to 1.155, and 93750eb 1.152 to 1.162.
+
 ## Restores and imports
 
 In one run each on a busy machine, a restore and an import of 100,000 keys took about 30% longer than at 387382e on ring7, and 60 to 70% longer at round trips of 600 ms.

@@ -75,3 +75,14 @@ The instrumented nodes lack processor time. Both failures repeated on four share
 
 In a race build, Pebble records a stack trace for every table iterator (`fileCacheHandle.addReference`). That took 38% of the CPU time of the node that scanned the moving slots.
 The handover was slow and not stuck: its batches went from 3 s to 18 s each, and then its partition's replicas kept dropping each other as silent.
+
+## Runs at efa3e36
+
+All shared one machine. None was repeated.
+
+- `test/promises -long` passed all six scenarios with seeds 31 and 8191, and five with seed 21. **Its `replicas` scenario failed:** two holds were present about 0.3 and 0.4 s after the end of their durations, counted from their replies.
+  They were placed while three killed sites were returning, and two of the other four had clocks two hours ahead. That resembles [a known issue](restart-delays-provisional-deadline.md); the cause was not traced.
+- An independent checker ran 11 profiles on three to nine sites. Ten had no violation. In one, two tokens with a retention of 16 s still deduplicated after 31 and 36 s, in the first replies after an outage of 24 s that `trust-disk` ended. That was not traced.
+  Five profiles had 17 failed commands at healthy sites in all, which were not traced either.
+- 109 of the 112 scripts for the bugs of 387382e passed. One follows the old manual, and two gave no result.
+- Loaded, crashed clusters, backups and exports of both releases opened with every acknowledged write.

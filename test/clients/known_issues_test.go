@@ -66,6 +66,10 @@ func TestRedisPyTransactionLeavesDeadMasterWithDefaultSettings(t *testing.T) {
 	knownissue.ExpectFailure(t, func() error { return checkRedisPyFailover(t, "TOKEN") })
 }
 
+func TestRedisPyAsyncioPipelineLeavesDeadMaster(t *testing.T) {
+	knownissue.ExpectIntermittentFailure(t, func() error { return checkRedisPyFailover(t, "ASYNCIO") })
+}
+
 func TestCheckCoversKeyWithIoredisKeyPrefix(t *testing.T) {
 	address := clustertest.Start(t, localcluster.Options{}).GetFile().Nodes[0].ClientAddress
 	runNodeScript(t, "prefix.js", "ioredis", address, "app:", "{show}seat")

@@ -4,6 +4,7 @@ Usage: python3 redis_py.py plain|cluster HOST PORT (commands | failover ONCE|TOK
     | ONCE KEY | TOKEN KEY | keyspace KEY_COUNT TAGGED_COUNT | order)
 """
 
+import asyncio
 import os
 import re
 import signal
@@ -11,6 +12,7 @@ import sys
 import time
 
 import redis
+import redis.asyncio
 
 Client = redis.Redis | redis.RedisCluster
 
@@ -85,8 +87,28 @@ def kill_master(client: redis.RedisCluster) -> None:
         time.sleep(0.1)
 
 
+async def check_asyncio_failover(client: redis.RedisCluster) -> None:
+    """Resends an asyncio pipeline after the master's death, and prints whether it has committed."""
+    node = client.get_default_node()
+    asyncio_client = await redis.asyncio.RedisCluster(node.host, node.port)
+    kill_master(client)
+    for _ in range(10):
+        try:
+            await asyncio_client.pipeline().set("stock", 98).execute()
+            outcome = "committed"
+            break
+        except (IndexError, redis.RedisError, redis.exceptions.RedisClusterException) as error:
+            outcome = repr(error)
+        await asyncio.sleep(0.2)
+    await asyncio_client.aclose()
+    print(outcome)
+
+
 def check_failover(client: redis.RedisCluster, method: str, reinitialize_steps: str = "") -> None:
     """Resends one write after the master's death, and prints whether it has committed."""
+    if method == "ASYNCIO":
+        asyncio.run(check_asyncio_failover(client))
+        return
     # Two transactions make eight attempts, which is more than the default of reinitialize_steps.
     max_error_count = 2 if method == "TOKEN" and not reinitialize_steps else 6
     if reinitialize_steps:
