@@ -28,7 +28,7 @@ test: $(if $(filter Linux,$(shell uname)),simulation)
 # Pass options in SIMULATION_FLAGS, for example SIMULATION_FLAGS='-v -run RandomFaults -seed 7'.
 simulation:
 	overlay=$$(sh scripts/deterministic-runtime.sh) && \
-		CGO_ENABLED=$(if $(filter -race,$(TEST_FLAGS)),1,0) go test -count=1 -timeout 30m -vet=off -overlay "$$overlay" $(TEST_FLAGS) ./internal/nodesim $(if $(filter -race,$(TEST_FLAGS)),,-deterministic) $(SIMULATION_FLAGS)
+		CGO_ENABLED=$(if $(filter -race,$(TEST_FLAGS)),1,0) go test -count=1 -timeout 30m -vet=off -overlay "$$overlay" $(TEST_FLAGS) ./internal/testing/nodesim $(if $(filter -race,$(TEST_FLAGS)),,-deterministic) $(SIMULATION_FLAGS)
 
 # Breaks each safety rule in a build overlay, and checks that a named test fails.
 mutations:

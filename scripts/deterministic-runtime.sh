@@ -1,8 +1,8 @@
 #!/bin/sh
 # Writes a build overlay that makes the Go runtime deterministic inside a synctest bubble when GOMAXPROCS is 1, and
-# prints its path. With it, a seed of internal/nodesim replays exactly. The Go installation is not changed.
+# prints its path. With it, a seed of internal/testing/nodesim replays exactly. The Go installation is not changed.
 #
-#   go test -overlay "$(scripts/deterministic-runtime.sh)" ./internal/nodesim
+#   go test -overlay "$(scripts/deterministic-runtime.sh)" ./internal/testing/nodesim
 set -eu
 source_directory="$(go env GOROOT)/src"
 output_directory="$(cd "$(dirname "$0")/.." && pwd)/bin/_deterministic-runtime" # The underscore hides it from ./...

@@ -45,7 +45,7 @@ type mutation struct {
 func (m mutation) getPath(root string) string { return filepath.Join(root, "internal", m.file) }
 
 // isSimulated reports whether the test needs the deterministic runtime to have the same result in every run.
-func (m mutation) isSimulated() bool { return strings.HasPrefix(m.test, "nodesim.") }
+func (m mutation) isSimulated() bool { return strings.HasPrefix(m.test, "testing/nodesim.") }
 
 // applyToSource returns the mutated content of the file.
 func (m mutation) applyToSource(root string) ([]byte, error) {

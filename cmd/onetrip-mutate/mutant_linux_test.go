@@ -6,12 +6,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestOnlyNodeSimulationGetsTheDeterministicRuntime(t *testing.T) {
 	t.Chdir(repositoryRoot)
-	for test, expected := range map[string]bool{"nodesim.TestAny": true, "sim.TestAny": false} {
+	for test, expected := range map[string]bool{"testing/nodesim.TestAny": true, "testing/sim.TestAny": false} {
 		path := filepath.Join(t.TempDir(), "overlay.json")
 		testutil.RequireNoError(t, mutation{test: test}.writeOverlay(path, map[string]string{"source.go": "mutant.go"}))
 		content, err := os.ReadFile(path)

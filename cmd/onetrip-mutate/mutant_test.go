@@ -34,15 +34,15 @@ func TestEveryMutationAppliesAndNamesExistingTest(t *testing.T) {
 }
 
 func TestCheckAcceptsOnlyFailureOfNamedTest(t *testing.T) {
-	const original, test = "return siteCount/2 + 1", "scheme.TestValidate"
+	const original, test = "return siteCount/2 + 1", "consensus/scheme.TestValidate"
 	for _, row := range []struct{ original, replacement, test, expectedError string }{
 		{original, "return siteCount / 2", test, ""},
 		{original, "return 1 + siteCount/2", test, errSurvived.Error()},
 		{original, "return undefined", test, "build failed"},
-		{original, "return siteCount / 2", "scheme.TestAbsent", "has no result"},
+		{original, "return siteCount / 2", "consensus/scheme.TestAbsent", "has no result"},
 		{"absent text", "", test, "has 0 occurrences"},
 	} {
-		_, err := mutation{"test", "knowledge/site.go", row.original, row.replacement, row.test}.runNamedTest(t.Context(), repositoryRoot)
+		_, err := mutation{"test", "consensus/knowledge/site.go", row.original, row.replacement, row.test}.runNamedTest(t.Context(), repositoryRoot)
 		if (err == nil) != (row.expectedError == "") || err != nil && !strings.Contains(err.Error(), row.expectedError) {
 			t.Errorf("%+v: the error is %v", row, err)
 		}

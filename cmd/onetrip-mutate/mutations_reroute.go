@@ -2,16 +2,16 @@ package main
 
 // rerouteMutations breaks the rules by which a replica that cannot serve loses its requests and roles.
 var rerouteMutations = []mutation{
-	{"reroute: a returned write runs after a later one of its key", "router/flow.go",
+	{"reroute: a returned write runs after a later one of its key", "frontend/router/flow.go",
 		"case r.state == stateReturned && isOvertaken:", "case false:",
-		"router.TestReturnedWriteIsRefusedOnceALaterWriteOfItsKeyHasRun"},
-	{"reroute: a returned write leaves before its flow has drained", "router/flow.go",
+		"frontend/router.TestReturnedWriteIsRefusedOnceALaterWriteOfItsKeyHasRun"},
+	{"reroute: a returned write leaves before its flow has drained", "frontend/router/flow.go",
 		"f.returnedCount > 0 && f.outstandingCount == 0", "f.returnedCount > 0",
-		"router.TestReturnedWritesRunOnceAndInOrderDuringRandomFaults"},
-	{"reroute: a site whose messages queue stays live", "replica/peer.go",
+		"frontend/router.TestReturnedWritesRunOnceAndInOrderDuringRandomFaults"},
+	{"reroute: a site whose messages queue stays live", "consensus/replica/peer.go",
 		"r.findDelayedSites(connected)", "0",
-		"sim.TestSiteWithQueuedMessagesIsExcludedAndReturns"},
-	{"reroute: a replica that is far behind is made a voter", "replica/membership.go",
+		"testing/sim.TestSiteWithQueuedMessagesIsExcludedAndReturns"},
+	{"reroute: a replica that is far behind is made a voter", "consensus/replica/membership.go",
 		" && !r.isFarBehind(&r.peers[site].header)", "",
-		"sim.TestReplicaThatIsFarBehindIsNotMadeAVoter"},
+		"testing/sim.TestReplicaThatIsFarBehindIsNotMadeAVoter"},
 }

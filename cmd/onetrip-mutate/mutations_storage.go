@@ -2,9 +2,9 @@ package main
 
 // storageMutations breaks each rule that keeps the log durable, or a repair from destroying data.
 var storageMutations = []mutation{
-	{"log: an asynchronous write is not synced", "wal/file_linux.go",
+	{"log: an asynchronous write is not synced", "storage/wal/file_linux.go",
 		"os.O_CREATE|unix.O_DSYNC", "os.O_CREATE",
-		"wal.TestLongLogHoldsFewDescriptorsAndEachIsSynchronous"},
+		"storage/wal.TestLongLogHoldsFewDescriptorsAndEachIsSynchronous"},
 	{"repair: unreadable data is quarantined without a majority", "node/quarantine.go",
 		"} else if errors.Is(cause, diskfile.ErrUnreadable) {", "} else if false {",
 		"node.TestUnreadableStoreIsKeptWithoutRedundancy"},

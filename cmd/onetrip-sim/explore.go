@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vurelia/onetrip/internal/sim"
+	"github.com/vurelia/onetrip/internal/testing/sim"
 )
 
 func newExploreCommand() *cobra.Command {

@@ -14,7 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vurelia/onetrip/internal/sim"
+	"github.com/vurelia/onetrip/internal/testing/sim"
 )
 
 // garbageCollectionPercent trades memory for speed: a seed allocates much and retains little.

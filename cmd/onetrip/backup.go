@@ -8,15 +8,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vurelia/onetrip/internal/transfer"
+	"github.com/vurelia/onetrip/internal/backup"
 )
 
 // addTransferFlags returns a function that returns the options in the command's flags.
-func addTransferFlags(command *cobra.Command) func() transfer.Options {
+func addTransferFlags(command *cobra.Command) func() backup.Options {
 	client := addAddressFlag(command)
 	speed := command.Flags().Float64("speed", 1, "multiply the rate limit that protects the latency of clients by this `factor`")
-	return func() transfer.Options {
-		return transfer.Options{Client: *client, Speed: *speed, Progress: command.ErrOrStderr()}
+	return func() backup.Options {
+		return backup.Options{Client: *client, Speed: *speed, Progress: command.ErrOrStderr()}
 	}
 }
 
@@ -36,18 +36,18 @@ func newBackupCommand() *cobra.Command {
 	isPartialRestore := command.Flags().Bool("partial-restore", false, "with --salvage: read a cluster whose unfinished restore cannot be resumed; the keys that it had not written are missing")
 	command.MarkFlagsMutuallyExclusive("fill-from", "partial-restore")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		var manifest *transfer.Manifest
+		var manifest *backup.Manifest
 		switch {
 		case *isSalvage && *isPartialRestore:
-			manifest, err = transfer.SalvagePartialRestore(command.Context(), getOptions(), directory)
+			manifest, err = backup.SalvagePartialRestore(command.Context(), getOptions(), directory)
 		case *isPartialRestore:
 			err = errors.New("--partial-restore needs --salvage")
 		case *isSalvage:
-			manifest, err = transfer.SalvageBackup(command.Context(), getOptions(), directory, *earlierDirectory)
+			manifest, err = backup.SalvageBackup(command.Context(), getOptions(), directory, *earlierDirectory)
 		case *earlierDirectory != "":
 			err = errors.New("--fill-from needs --salvage")
 		default:
-			manifest, err = transfer.CreateBackup(command.Context(), getOptions(), directory)
+			manifest, err = backup.CreateBackup(command.Context(), getOptions(), directory)
 		}
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "wrote %s to %s\n", describeBackup(manifest), directory)
@@ -57,7 +57,7 @@ func newBackupCommand() *cobra.Command {
 	return command
 }
 
-func describeBackup(manifest *transfer.Manifest) string {
+func describeBackup(manifest *backup.Manifest) string {
 	kind := "backup"
 	if manifest.IsSalvage {
 		kind = "salvage backup"
@@ -78,7 +78,7 @@ func newRestoreCommand() *cobra.Command {
 	getOptions := addTransferFlags(command)
 	addRequiredFlag(command, &directory, "input", "`directory` of the backup")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		manifest, err := transfer.RestoreBackup(command.Context(), getOptions(), directory)
+		manifest, err := backup.RestoreBackup(command.Context(), getOptions(), directory)
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "restored %s\n", describeBackup(manifest))
 		}
@@ -96,7 +96,7 @@ func newCheckBackupCommand() *cobra.Command {
 	var directory string
 	addRequiredFlag(command, &directory, "input", "`directory` of the backup")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		manifest, err := transfer.CheckBackup(command.Context(), directory, command.ErrOrStderr())
+		manifest, err := backup.CheckBackup(command.Context(), directory, command.ErrOrStderr())
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "%s is intact\n", describeBackup(manifest))
 		}
@@ -115,7 +115,7 @@ func newExportCommand() *cobra.Command {
 	getOptions := addTransferFlags(command)
 	prefix := command.Flags().String("prefix", "", "export only the keys that start with this `text`")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		keyCount, err := transfer.Export(command.Context(), getOptions(), []byte(*prefix), command.OutOrStdout())
+		keyCount, err := backup.Export(command.Context(), getOptions(), []byte(*prefix), command.OutOrStdout())
 		if err == nil {
 			fmt.Fprintf(command.ErrOrStderr(), "exported %d keys\n", keyCount)
 		}
@@ -142,13 +142,13 @@ func newImportCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("input", "from-redis")
 	command.MarkFlagsMutuallyExclusive("input", "from-redis")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		options := transfer.ImportOptions{Options: getOptions(), Continues: *continuedID, Rejections: command.OutOrStdout()}
-		if options.StaleKeys, err = transfer.ParseStaleKeyPolicy(*staleKeys); err != nil {
+		options := backup.ImportOptions{Options: getOptions(), Continues: *continuedID, Rejections: command.OutOrStdout()}
+		if options.StaleKeys, err = backup.ParseStaleKeyPolicy(*staleKeys); err != nil {
 			return fmt.Errorf("--stale-keys: %w", err)
 		}
-		var source transfer.Source
+		var source backup.Source
 		if command.Flags().Changed("input") {
-			source, err = transfer.OpenFileSource(*path)
+			source, err = backup.OpenFileSource(*path)
 		} else {
 			source, err = redisSource.openSource(command.Context(), options.Client.IsInsecure)
 		}
@@ -156,7 +156,7 @@ func newImportCommand() *cobra.Command {
 			return err
 		}
 		defer func() { _ = source.Close() }()
-		counts, err := transfer.Import(command.Context(), options, source)
+		counts, err := backup.Import(command.Context(), options, source)
 		if err == nil {
 			fmt.Fprintf(command.OutOrStdout(), "imported %d keys; %d had expired; %d entries were rejected\n", counts.ImportedCount, counts.ExpiredCount, counts.RejectedCount)
 		}

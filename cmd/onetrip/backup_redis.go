@@ -15,8 +15,8 @@ import (
 	"github.com/redis/go-redis/v9/logging"
 	"github.com/spf13/cobra"
 
-	"github.com/vurelia/onetrip/internal/security"
-	"github.com/vurelia/onetrip/internal/transfer"
+	"github.com/vurelia/onetrip/internal/backup"
+	"github.com/vurelia/onetrip/internal/network/security"
 )
 
 // redisPasswordVariable is the environment variable that redis-cli reads too.
@@ -38,7 +38,7 @@ func addRedisFlags(command *cobra.Command) *redisFlags {
 	return f
 }
 
-func (f *redisFlags) openSource(ctx context.Context, isInsecure bool) (transfer.Source, error) {
+func (f *redisFlags) openSource(ctx context.Context, isInsecure bool) (backup.Source, error) {
 	address := f.address
 	if !strings.Contains(address, "://") {
 		address = "redis://" + address
@@ -66,7 +66,7 @@ func (f *redisFlags) openSource(ctx context.Context, isInsecure bool) (transfer.
 		options.Dialer = newLoopbackDialer(options)
 	}
 	logging.Disable() // The client's errors are returned too.
-	return transfer.OpenRedisSource(ctx, options, len(parsed.Path) > 1)
+	return backup.OpenRedisSource(ctx, options, len(parsed.Path) > 1)
 }
 
 // newLoopbackDialer returns a dialer that refuses every other host, also for the primaries that a Redis cluster names.

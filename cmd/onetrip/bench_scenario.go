@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vurelia/onetrip/internal/bench/scenario"
-	"github.com/vurelia/onetrip/internal/clusterfile"
-	"github.com/vurelia/onetrip/internal/security"
+	"github.com/vurelia/onetrip/internal/cluster/clusterfile"
+	"github.com/vurelia/onetrip/internal/network/security"
+	"github.com/vurelia/onetrip/internal/testing/bench/scenario"
 )
 
 func newBenchExpiryCommand() *cobra.Command {

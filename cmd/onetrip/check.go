@@ -7,9 +7,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/network/security"
 	"github.com/vurelia/onetrip/internal/node"
-	"github.com/vurelia/onetrip/internal/security"
 )
 
 func newCheckCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vurelia/onetrip/internal/security"
+	"github.com/vurelia/onetrip/internal/network/security"
 )
 
 // addCredentialFlags adds the flags for TLS and the login, and fills credentials before the command

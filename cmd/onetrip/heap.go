@@ -6,8 +6,8 @@ import (
 	"os"
 	"runtime/debug"
 
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/limits"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/platform/limits"
 )
 
 // applyMemoryLimit derives from memoryBytes the defaults of cluster.CacheBytes and of GOMEMLIMIT.

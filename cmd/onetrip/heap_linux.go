@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/vurelia/onetrip/internal/limits"
+	"github.com/vurelia/onetrip/internal/platform/limits"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/limits"
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/platform/limits"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func getPeakResidentBytes(t *testing.T) int64 {

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vurelia/onetrip/internal/admin"
-	"github.com/vurelia/onetrip/internal/config"
+	"github.com/vurelia/onetrip/internal/cluster/config"
 )
 
 const initRetryInterval = 200 * time.Millisecond

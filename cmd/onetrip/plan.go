@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/vurelia/onetrip/internal/synthesis"
-	"github.com/vurelia/onetrip/internal/topology"
+	"github.com/vurelia/onetrip/internal/cluster/topology"
+	"github.com/vurelia/onetrip/internal/consensus/synthesis"
 )
 
 func newPlanCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/security"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/network/security"
 )
 
 func newCertificatesCommand() *cobra.Command {

@@ -15,10 +15,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/limits"
+	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/node"
-	"github.com/vurelia/onetrip/internal/timer"
+	"github.com/vurelia/onetrip/internal/platform/limits"
+	"github.com/vurelia/onetrip/internal/platform/timer"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 const (

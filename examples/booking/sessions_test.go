@@ -13,9 +13,9 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/vurelia/onetrip/examples/booking"
-	"github.com/vurelia/onetrip/internal/history"
-	"github.com/vurelia/onetrip/internal/knowledge"
-	"github.com/vurelia/onetrip/internal/workload"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/testing/history"
+	"github.com/vurelia/onetrip/internal/testing/workload"
 )
 
 const (

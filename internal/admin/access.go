@@ -8,8 +8,8 @@ import (
 	"net/url"
 	"strings"
 
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/security"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/network/security"
 )
 
 var (

@@ -13,9 +13,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/security"
-	"github.com/vurelia/onetrip/internal/security/securitytest"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/network/security"
+	"github.com/vurelia/onetrip/internal/network/security/securitytest"
 )
 
 func newProtectedHandler(t *testing.T) *Handler {

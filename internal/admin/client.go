@@ -16,7 +16,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
-	"github.com/vurelia/onetrip/internal/security"
+	"github.com/vurelia/onetrip/internal/network/security"
 )
 
 // maxErrorBytes bounds the text of an error response. The rest is dropped.

@@ -9,10 +9,10 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/backup/rowstream"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/order"
-	"github.com/vurelia/onetrip/internal/rowstream"
-	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
 // maxRowWriteBytes bounds the body of a row write. It exceeds a full chunk plus the largest row.

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // chunkCounter answers a row write with the size of its stream.

@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/vurelia/onetrip/internal/security"
+	"github.com/vurelia/onetrip/internal/network/security"
 )
 
 // The errors that cross the API, each with an HTTP status of its own.

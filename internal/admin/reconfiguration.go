@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/membership"
+	"github.com/vurelia/onetrip/internal/cluster/membership"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/timer"
+	"github.com/vurelia/onetrip/internal/platform/timer"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/limits"
+	"github.com/vurelia/onetrip/internal/platform/limits"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 )
 
 // The paths of the routes that concern slots.

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/knowledge"
-	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
 // Verification holds the digests of every replica of a cluster.

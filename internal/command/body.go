@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/vurelia/onetrip/internal/rowkey"
+	"github.com/vurelia/onetrip/internal/storage/rowkey"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 // A cluster can be lost at any step of a handover. Slots 0 to 9 move from partition 0 to partition 1.

@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/vurelia/onetrip/internal/order"
-	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
 // firstCountRowLimit bounds the first pair of scans of a DBSIZE. A row counts once more for each LongValueBytes.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
 // maxDriftDivisor bounds the rate error of a monotonic clock.

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/knownissue"
-	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 // collectElapsed returns the settlements of a search that watches the present rows for duration. The database's time stands still.

@@ -3,9 +3,9 @@ package command
 import (
 	"bytes"
 
-	"github.com/vurelia/onetrip/internal/hashindex"
-	"github.com/vurelia/onetrip/internal/order"
-	"github.com/vurelia/onetrip/internal/rowkey"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/hashindex"
+	"github.com/vurelia/onetrip/internal/storage/rowkey"
 )
 
 // entry is the working copy of a key's record.

@@ -7,9 +7,9 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"github.com/vurelia/onetrip/internal/codec"
-	"github.com/vurelia/onetrip/internal/hashindex"
-	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/hashindex"
 )
 
 // executor holds the state of one call of Execute or Read. Modifications stay in entries until

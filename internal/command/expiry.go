@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
 const (

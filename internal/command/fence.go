@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
 // This file has the conditions that execution checks in the row writes of a restore or an import.

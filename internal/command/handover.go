@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"errors"
 
-	"github.com/vurelia/onetrip/internal/codec"
-	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
 // The replies to a step of a handover, other than errors.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
-	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
 // startTime is 2,000,000,000 seconds after the Unix epoch.

@@ -3,7 +3,7 @@ package command
 import (
 	"iter"
 
-	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
 // opcode selects what an instruction does. The numbers are part of the wire and log formats.

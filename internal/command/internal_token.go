@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
 // A restore or an import keeps its state in tokens with reserved names. They are replicated, move with

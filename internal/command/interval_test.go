@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/knownissue"
-	"github.com/vurelia/onetrip/internal/order"
-	"github.com/vurelia/onetrip/internal/resp"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 const unknownTimeReply = "-NOQUORUM no majority of sites has agreed on the time of this deadline" + resp.RefusalSuffix

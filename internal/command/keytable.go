@@ -3,8 +3,8 @@ package command
 import (
 	"bytes"
 
-	"github.com/vurelia/onetrip/internal/codec"
-	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
 // A client's transaction lists its distinct keys once, after their common prefix, and its instructions name them by

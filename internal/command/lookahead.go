@@ -3,8 +3,8 @@ package command
 import (
 	"bytes"
 
-	"github.com/vurelia/onetrip/internal/order"
-	"github.com/vurelia/onetrip/internal/rowkey"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowkey"
 )
 
 const (

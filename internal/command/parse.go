@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
 // parser translates arguments, whose count satisfies spec.Arity, into an instruction that aliases them.

@@ -1,6 +1,6 @@
 package command
 
-import "github.com/vurelia/onetrip/internal/order"
+import "github.com/vurelia/onetrip/internal/consensus/order"
 
 // assumedTokenValueBytes is the least that Preview counts for a value in the reply that a token stores. Every replica
 // keeps that reply, and the value may be on disk or may grow before the write executes.

@@ -6,9 +6,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/vurelia/onetrip/internal/codec"
-	"github.com/vurelia/onetrip/internal/order"
-	"github.com/vurelia/onetrip/internal/rowkey"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/storage/rowkey"
 )
 
 // The format versions of stored rows and of compiled payloads.

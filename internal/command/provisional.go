@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/codec"
-	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
 // provisionalIndexTime replaces the deadline in a second row of the expiry index, which each provisional deadline has.

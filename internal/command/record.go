@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/codec"
-	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
 // milliseconds is a duration, or an instant counted from the Unix epoch.

@@ -5,7 +5,7 @@ import (
 	"math"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/knownissue"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 // runSaturatingRefunds returns a counter after two overdue holds have refunded it. A write names firstKey before the sweep.

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"strconv"
 
-	"github.com/vurelia/onetrip/internal/resp"
+	"github.com/vurelia/onetrip/internal/frontend/resp"
 )
 
 const (

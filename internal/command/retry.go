@@ -3,7 +3,7 @@ package command
 import (
 	"slices"
 
-	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
 // PendingRefunds maps each key to the counters that a sequence of unexecuted payloads attaches to it.

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/order"
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // executeAttempt runs one attempt of operation, without the checks of guardedState.

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/vurelia/onetrip/internal/codec"
-	"github.com/vurelia/onetrip/internal/order"
-	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
 // Row is a record, a token or a token horizon in its stored form. The rows of a slot are its whole
@@ -65,7 +65,7 @@ func validateStorageKey(storageKey []byte) error {
 	return fmt.Errorf("storage key %.64q names no record, token or horizon", storageKey)
 }
 
-// RowScanner is an ordered view of a partition's rows, such as a machine.Snapshot.
+// RowScanner is an ordered view of a partition's rows, such as a statemachine.Snapshot.
 type RowScanner interface {
 	Scan(from, to []byte, visit func(storageKey, value []byte) bool)
 }

@@ -4,9 +4,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
-	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 // newPopulatedDatabase has every kind of row: records with deadlines, refunds and watch markers, tokens and a horizon.

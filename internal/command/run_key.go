@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
 // watchLifetime is how long the marker of an absent key outlives its last WATCH. After that, EXEC

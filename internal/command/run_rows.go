@@ -5,7 +5,7 @@ import (
 	"cmp"
 	"iter"
 
-	"github.com/vurelia/onetrip/internal/codec"
+	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
 // iterateRows yields the rows of an opcodeWriteRows instruction that are records, or else all others.

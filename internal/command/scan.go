@@ -5,7 +5,7 @@ import (
 	"errors"
 	"strconv"
 
-	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 func TestScanVisitsEachKeyOnceAcrossPartitions(t *testing.T) {

@@ -3,7 +3,7 @@ package command
 import (
 	"slices"
 
-	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 )
 
 // IsRecordOfSlots reports whether storageKey is that of a record in one of slots.

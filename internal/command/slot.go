@@ -3,7 +3,7 @@ package command
 import (
 	"bytes"
 
-	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 )
 
 // crcTables drive CRC-16/XMODEM, the checksum of the Redis Cluster specification. Table n has the checksum of each

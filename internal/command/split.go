@@ -3,7 +3,7 @@ package command
 import (
 	"slices"
 
-	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 )
 
 var allSlots = slotmap.Table{{Last: slotmap.SlotCount - 1, Version: 1}}

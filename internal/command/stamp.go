@@ -3,8 +3,8 @@ package command
 import (
 	"slices"
 
-	"github.com/vurelia/onetrip/internal/codec"
-	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
 // The versions of a proposal's payload: an interval, followed by a compiled payload. The version also selects the

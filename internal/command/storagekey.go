@@ -3,8 +3,8 @@ package command
 import (
 	"encoding/binary"
 
-	"github.com/vurelia/onetrip/internal/order"
-	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
 // The first byte of a storage key is its kind. Integers are big-endian.

@@ -7,8 +7,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/codec"
-	"github.com/vurelia/onetrip/internal/rowkey"
+	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/storage/rowkey"
 )
 
 // ageMargin is added to the age that a client gives RESOLVE. It covers the age's rounding, the time

@@ -3,8 +3,8 @@ package command
 import (
 	"slices"
 
-	"github.com/vurelia/onetrip/internal/codec"
-	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
 // TokenLifetime is a creation time and a deadline in milliseconds: those of a token, or a bound on those of many.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/knownissue"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 func TestTokenFromAnOpenIntervalExpiresAfterItsRetention(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
 // A key that expires leaves its deadline in its record as a tombstone, which later writes of the key keep. Tombstones

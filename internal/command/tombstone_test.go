@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
-	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 // endedSaleScript removes a counter before a hold that refunds it and has an earlier deadline.

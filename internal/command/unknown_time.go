@@ -1,6 +1,6 @@
 package command
 
-import "github.com/vurelia/onetrip/internal/resp"
+import "github.com/vurelia/onetrip/internal/frontend/resp"
 
 // maxReportedTimeError bounds the uncertainty of a reported deadline or remaining time. It is about twice the width of an
 // interval, with its margin, at the longest supported round trip.

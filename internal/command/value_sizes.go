@@ -1,6 +1,6 @@
 package command
 
-import "github.com/vurelia/onetrip/internal/order"
+import "github.com/vurelia/onetrip/internal/consensus/order"
 
 // VisitWrittenValues visits each value or suffix of at least minLength bytes that a client's write may store. It decodes the payload.
 func (o *Operation) VisitWrittenValues(minLength int, visit func(key order.KeyHash, length int)) {

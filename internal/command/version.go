@@ -1,6 +1,6 @@
 package command
 
-import "github.com/vurelia/onetrip/internal/codec"
+import "github.com/vurelia/onetrip/internal/platform/codec"
 
 // CheckPayloadVersion returns an error for a payload in a format version that this binary does not read.
 func CheckPayloadVersion(payload []byte) error {

@@ -1,6 +1,6 @@
 package command
 
-import "github.com/vurelia/onetrip/internal/order"
+import "github.com/vurelia/onetrip/internal/consensus/order"
 
 // VisitKeys visits the client keys that payload watches or accesses, possibly with duplicates. key is valid
 // only during the call of visit. It visits nothing if payload is malformed.

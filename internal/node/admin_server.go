@@ -6,7 +6,7 @@ import (
 	"net"
 
 	"github.com/vurelia/onetrip/internal/admin"
-	"github.com/vurelia/onetrip/internal/limits"
+	"github.com/vurelia/onetrip/internal/platform/limits"
 )
 
 // setUpAdminCalls registers the call methods behind the routes that admin.NewHandler has built in.

@@ -11,14 +11,14 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/backup/rowstream"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/partition"
-	"github.com/vurelia/onetrip/internal/placement"
-	"github.com/vurelia/onetrip/internal/rowstream"
-	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
 const (
@@ -55,7 +55,7 @@ type replicaRowRead struct {
 
 // useCurrentSnapshot calls use with a snapshot of a local replica, and the slots that it holds whole. Unless
 // isSalvage is set, it has every write to those that was acknowledged before this call.
-func (s *dataServer) useCurrentSnapshot(ctx context.Context, id placement.PartitionID, isSalvage bool, use func(*machine.Snapshot, slotmap.Table) error) error {
+func (s *dataServer) useCurrentSnapshot(ctx context.Context, id placement.PartitionID, isSalvage bool, use func(*statemachine.Snapshot, slotmap.Table) error) error {
 	local := s.node.getPartitions()[id]
 	if local == nil && isSalvage {
 		return s.useStoppedStore(id, use)
@@ -70,7 +70,7 @@ func (s *dataServer) useCurrentSnapshot(ctx context.Context, id placement.Partit
 	if err != nil && !isRestoring {
 		return err
 	}
-	return local.UseSnapshot(ctx, order.Position{}, func(snapshot *machine.Snapshot) error {
+	return local.UseSnapshot(ctx, order.Position{}, func(snapshot *statemachine.Snapshot) error {
 		configuration, position := local.GetStatus().Configuration, snapshot.GetCheckpoint().Position
 		switch {
 		case position == order.Position{}:
@@ -103,7 +103,7 @@ func (s *dataServer) inspectSnapshot(ctx context.Context, query snapshotQuery) (
 	if local := s.node.getPartitions()[query.Partition]; local != nil && local.GetStatus().Configuration == nil {
 		isRestoreUnchecked = true // The epoch that raised the phase may have been only in a quarantined log.
 	}
-	err = s.useCurrentSnapshot(ctx, query.Partition, query.IsSalvage, func(snapshot *machine.Snapshot, owned slotmap.Table) (err error) {
+	err = s.useCurrentSnapshot(ctx, query.Partition, query.IsSalvage, func(snapshot *statemachine.Snapshot, owned slotmap.Table) (err error) {
 		summary = snapshotSummary{Position: snapshot.GetCheckpoint().Position, KeyCount: snapshot.GetKeyCount(), Slots: owned, IsRestoreUnchecked: isRestoreUnchecked}
 		if query.IsSalvage && summary.Position.Timestamp != order.MaxTimestamp {
 			if offset, err := s.node.storage.readClockOffset(query.Partition); err == nil {
@@ -180,7 +180,7 @@ func (s *dataServer) OpenRows(ctx context.Context, read admin.RowRead) (io.Reade
 // sendRows writes a callResponse and, unless that is a refusal, a row stream.
 func (s *dataServer) sendRows(ctx context.Context, read replicaRowRead, output io.ReadWriter) error {
 	var streamErr error
-	refusal := s.useCurrentSnapshot(ctx, read.Partition, read.Survivor != nil, func(snapshot *machine.Snapshot, slots slotmap.Table) error {
+	refusal := s.useCurrentSnapshot(ctx, read.Partition, read.Survivor != nil, func(snapshot *statemachine.Snapshot, slots slotmap.Table) error {
 		if err := checkOwnership(slots, read.FirstSlot); err != nil {
 			return err
 		}
@@ -200,7 +200,7 @@ func (s *dataServer) sendRows(ctx context.Context, read replicaRowRead, output i
 	return streamErr
 }
 
-func (s *dataServer) streamRows(ctx context.Context, snapshot *machine.Snapshot, read admin.RowRead, output io.Writer) (err error) {
+func (s *dataServer) streamRows(ctx context.Context, snapshot *statemachine.Snapshot, read admin.RowRead, output io.Writer) (err error) {
 	now, measureAge := s.node.monitor.ReadInterval(), s.node.monitor.SnapshotAges()
 	writer := rowstream.NewWriter(output, rowstream.Header{SlotRange: read.SlotRange, ClockMilliseconds: time.Duration(now.Earliest).Milliseconds()})
 	pacer := scanPacer{limiter: s.scanLimiter, speed: read.Speed, sendKeepAlive: writer.SendKeepAlive}

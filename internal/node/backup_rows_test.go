@@ -12,14 +12,14 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/backup/rowstream"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
-	"github.com/vurelia/onetrip/internal/diskproof"
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/order"
-	"github.com/vurelia/onetrip/internal/rowstream"
-	"github.com/vurelia/onetrip/internal/slotmap"
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/diskproof"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 var everySlot = rowstream.SlotRange{LastSlot: slotmap.SlotCount - 1}
@@ -54,7 +54,7 @@ func TestChunkBehindFailingWritesSendsNoKeepAlive(t *testing.T) {
 }
 
 func TestRowStreamIncludesOversizedTokenOfEarlierRelease(t *testing.T) {
-	stateMachine, _, err := machine.Open(t.TempDir(), machine.Options{})
+	stateMachine, _, err := statemachine.Open(t.TempDir(), statemachine.Options{})
 	testutil.RequireNoError(t, err)
 	defer func() { testutil.RequireNoError(t, stateMachine.Close()) }()
 	var commands [][][]byte
@@ -69,8 +69,8 @@ func TestRowStreamIncludesOversizedTokenOfEarlierRelease(t *testing.T) {
 		t.Fatalf("the reply is %.80q; expected more than %d bytes", reply, rowstream.MaxRowBytes)
 	}
 	stateMachine.Checkpoint(position, nil)
-	snapshots := make(chan *machine.Snapshot, 1)
-	stateMachine.TakeSnapshot(func(snapshot *machine.Snapshot) { snapshots <- snapshot })
+	snapshots := make(chan *statemachine.Snapshot, 1)
+	stateMachine.TakeSnapshot(func(snapshot *statemachine.Snapshot) { snapshots <- snapshot })
 	snapshot := testutil.ReceiveValue(t, snapshots)
 	defer snapshot.Close()
 

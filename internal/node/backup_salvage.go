@@ -6,10 +6,10 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/placement"
-	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
 // FindSurvivors implements admin.DataServer.
@@ -56,7 +56,7 @@ func (s *dataServer) findSurvivor(ctx context.Context, id placement.PartitionID)
 }
 
 // selectSalvagedSlots returns none during a restore, since any slot may have only a part of its rows.
-func selectSalvagedSlots(snapshot *machine.Snapshot, ownership *slotmap.Ownership) slotmap.Table {
+func selectSalvagedSlots(snapshot *statemachine.Snapshot, ownership *slotmap.Ownership) slotmap.Table {
 	if ownership.RestorePhase.IsRestoring() {
 		return nil
 	}

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/admin"
-	"github.com/vurelia/onetrip/internal/membership"
+	"github.com/vurelia/onetrip/internal/cluster/membership"
 )
 
 func TestNodeWithoutMembershipListsNoSurvivors(t *testing.T) {

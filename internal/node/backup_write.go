@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/backup/rowstream"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/rowstream"
-	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 const (

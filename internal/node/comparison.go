@@ -18,13 +18,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/vurelia/onetrip/internal/admin"
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/partition"
-	"github.com/vurelia/onetrip/internal/placement"
-	"github.com/vurelia/onetrip/internal/timer"
-	"github.com/vurelia/onetrip/internal/transport"
+	"github.com/vurelia/onetrip/internal/platform/timer"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
 const (
@@ -151,7 +151,7 @@ func (c *comparator) sendDigest(ctx context.Context, query digestQuery, stream i
 	}
 	if err == nil {
 		pacer := scanPacer{limiter: c.scanLimiter, speed: query.Speed, sendKeepAlive: func() error { _, err := fmt.Fprintln(stream); return err }}
-		err = local.UseSnapshot(waitContext, query.Position, func(snapshot *machine.Snapshot) (err error) {
+		err = local.UseSnapshot(waitContext, query.Position, func(snapshot *statemachine.Snapshot) (err error) {
 			cost := 0
 			digest, nextKey := snapshot.ComputeRangeDigest(query.From, func(size int) bool {
 				cost, err = cost+size+scanRowCost, pacer.chargeRow(ctx, size)
@@ -162,7 +162,7 @@ func (c *comparator) sendDigest(ctx context.Context, query digestQuery, stream i
 		})
 	}
 	if err != nil {
-		answer = digestAnswer{ReplicaDigest: admin.ReplicaDigest{Error: err.Error()}, IsPassed: errors.Is(err, machine.ErrPositionPassed)}
+		answer = digestAnswer{ReplicaDigest: admin.ReplicaDigest{Error: err.Error()}, IsPassed: errors.Is(err, statemachine.ErrPositionPassed)}
 		if local != nil && local.GetStatus().IsHalted {
 			answer.IsHalted, answer.Error = true, local.DescribeRefusal(local.GetStatus())
 		}

@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/membership"
+	"github.com/vurelia/onetrip/internal/cluster/membership"
 )
 
 func TestLocalDigestTimesOutOnlyWithoutProgress(t *testing.T) {

@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/diskproof"
-	"github.com/vurelia/onetrip/internal/placement"
-	"github.com/vurelia/onetrip/internal/testutil"
-	"github.com/vurelia/onetrip/internal/timer"
-	"github.com/vurelia/onetrip/internal/transport/transporttest"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
+	"github.com/vurelia/onetrip/internal/platform/timer"
+	"github.com/vurelia/onetrip/internal/storage/diskproof"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // startNodes runs and founds three sites with two partitions, and returns the second site's node. Site 0 is the

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/vurelia/onetrip/internal/diskfile"
+	"github.com/vurelia/onetrip/internal/platform/diskfile"
 )
 
 // ErrRepairable is wrapped by the error of Run when the node found damage on its disk. A new process

@@ -10,15 +10,15 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/cluster/migration"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/handover"
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/partition"
-	"github.com/vurelia/onetrip/internal/placement"
-	"github.com/vurelia/onetrip/internal/slotmap"
-	"github.com/vurelia/onetrip/internal/timer"
-	"github.com/vurelia/onetrip/internal/transport"
+	"github.com/vurelia/onetrip/internal/platform/timer"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
 // This file moves the departing slots of each partition whose coordinator is on this node. Every step is
@@ -104,11 +104,11 @@ func (n *node) moveBatch(ctx context.Context, source *partition.Partition, owner
 		return err
 	}
 	defer snapshot.Close()
-	var summary *handover.Summary
+	var summary *migration.Summary
 	if isFenced {
-		summary = handover.SummarizeRows(watchScans(ctx, snapshot), batch, rand.Uint64())
+		summary = migration.SummarizeRows(watchScans(ctx, snapshot), batch, rand.Uint64())
 	} else {
-		batch = handover.SelectBatch(watchScans(ctx, snapshot), ownership.Departing, int(ownership.BatchSize))
+		batch = migration.SelectBatch(watchScans(ctx, snapshot), ownership.Departing, int(ownership.BatchSize))
 	}
 	destination := batch[0].Owner
 	cleared, err := callSlotMethod[*clearedSlots](ctx, n, methodClearSlots, slotArguments{Partition: destination, Slots: batch, IsImport: !isFenced, Summary: summary})
@@ -166,7 +166,7 @@ func (n *node) importSlots(ctx context.Context, source *partition.Partition, ste
 }
 
 // writeChanges reads only the rows that older has seen change, so that the pause of a slot does not grow with its keys or tokens.
-func writeChanges(ctx context.Context, writer *handover.Writer, older, newer *machine.Snapshot) error {
+func writeChanges(ctx context.Context, writer *migration.Writer, older, newer *statemachine.Snapshot) error {
 	olderRows, newerRows := watchScans(ctx, older), watchScans(ctx, newer)
 	if changedKeys, isComplete := older.ListChangedKeys(); isComplete {
 		olderRows, newerRows = command.SelectRecords(olderRows, changedKeys), command.SelectRecords(newerRows, changedKeys)
@@ -178,7 +178,7 @@ func writeChanges(ctx context.Context, writer *handover.Writer, older, newer *ma
 }
 
 // resumeImport completes an earlier attempt's copy of fenced slots, whose final rows are in snapshot.
-func (n *node) resumeImport(ctx context.Context, snapshot *machine.Snapshot, cleared *clearedSlots) error {
+func (n *node) resumeImport(ctx context.Context, snapshot *statemachine.Snapshot, cleared *clearedSlots) error {
 	writer, start := n.newRowWriter(ctx, cleared.Step.Slots[0].Owner, cleared.Step), time.Now()
 	if err := writer.WriteBuckets(ctx, nil, watchScans(ctx, snapshot), cleared.Buckets); err != nil {
 		return err
@@ -187,7 +187,7 @@ func (n *node) resumeImport(ctx context.Context, snapshot *machine.Snapshot, cle
 }
 
 // finishImport sends the step that lets the destination serve the slots. Their last pass began at passStart.
-func (n *node) finishImport(ctx context.Context, writer *handover.Writer, passStart time.Time) error {
+func (n *node) finishImport(ctx context.Context, writer *migration.Writer, passStart time.Time) error {
 	err := writer.Finish(ctx, command.SlotImported)
 	if slots := writer.GetLastStep().Slots; err == nil {
 		n.logger.Info("handed slots over", "destination", slots[0].Owner, "first_slot", slots[0].First,
@@ -252,7 +252,7 @@ type clearedSlots struct {
 	// Step is the attempt's last one.
 	Step command.HandoverStep `json:"step"`
 	// Buckets are those that differed from the call's summary, if it had one.
-	Buckets []handover.Bucket `json:"buckets,omitempty"`
+	Buckets []migration.Bucket `json:"buckets,omitempty"`
 }
 
 // clearSlots starts an attempt on slots at the local replica, and deletes the rows that its partition has of them, other than
@@ -275,8 +275,8 @@ func (n *node) clearSlots(ctx context.Context, local *partition.Partition, argum
 	if ownership.IsClosed && arguments.IsImport {
 		return nil, fmt.Errorf("%w: partition %d is being retired", admin.ErrInvalid, arguments.Partition)
 	}
-	var buckets []handover.Bucket
-	err = local.UseSnapshot(ctx, order.Position{}, func(snapshot *machine.Snapshot) error {
+	var buckets []migration.Bucket
+	err = local.UseSnapshot(ctx, order.Position{}, func(snapshot *statemachine.Snapshot) error {
 		rows := watchScans(ctx, snapshot)
 		if arguments.Summary == nil {
 			return writer.WriteDifference(ctx, rows, nil)
@@ -297,9 +297,9 @@ func serveAdoptSlots(ctx context.Context, local *partition.Partition, arguments 
 	return struct{}{}, local.AdoptSlots(ctx, arguments.Slots)
 }
 
-func (n *node) newRowWriter(ctx context.Context, target placement.PartitionID, last command.HandoverStep) *handover.Writer {
+func (n *node) newRowWriter(ctx context.Context, target placement.PartitionID, last command.HandoverStep) *migration.Writer {
 	session := rand.Uint64() | 1<<63 // Client connections count from 1.
-	return handover.NewWriter(last, func(operation command.Operation, done func(reply []byte)) {
+	return migration.NewWriter(last, func(operation command.Operation, done func(reply []byte)) {
 		getProgressCallback(ctx)()
 		n.router.SubmitTo(target, session, operation, done)
 	})

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
-	"github.com/vurelia/onetrip/internal/localcluster"
-	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
-	"github.com/vurelia/onetrip/internal/membership"
-	"github.com/vurelia/onetrip/internal/paxos"
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/cluster/membership"
+	"github.com/vurelia/onetrip/internal/consensus/paxos"
+	"github.com/vurelia/onetrip/internal/testing/localcluster"
+	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // storeVote kills the first node, and stores in its directory a vote for a successor that changeSuccessor has

@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/membership"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/membership"
 )
 
 // This file keeps a removed node in the membership, and so its links open, for as long as it runs.

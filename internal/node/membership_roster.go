@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/admin"
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/membership"
-	"github.com/vurelia/onetrip/internal/transport"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/membership"
+	"github.com/vurelia/onetrip/internal/network/transport"
 )
 
 // A node without a membership knows only the nodes of the file with which it started. This file lets 'onetrip reconfigure'

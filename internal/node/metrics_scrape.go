@@ -3,7 +3,7 @@ package node
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/vurelia/onetrip/internal/telemetry"
+	"github.com/vurelia/onetrip/internal/admin/telemetry"
 )
 
 const millisecondsPerSecond = 1000

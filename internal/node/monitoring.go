@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
-	"github.com/vurelia/onetrip/internal/knowledge"
-	"github.com/vurelia/onetrip/internal/placement"
-	"github.com/vurelia/onetrip/internal/statuspage"
-	"github.com/vurelia/onetrip/internal/synthesis"
-	"github.com/vurelia/onetrip/internal/telemetry"
+	"github.com/vurelia/onetrip/internal/admin/statuspage"
+	"github.com/vurelia/onetrip/internal/admin/telemetry"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/consensus/synthesis"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/membership"
-	"github.com/vurelia/onetrip/internal/transport"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/membership"
+	"github.com/vurelia/onetrip/internal/network/transport"
 )
 
 // A new peer address closes every link to its node, also those that an undo would need. So it applies only

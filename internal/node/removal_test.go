@@ -6,16 +6,16 @@ import (
 	"os"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // takeSnapshotOfClosedStore returns a snapshot that is the only user of the store of partition 0.
-func takeSnapshotOfClosedStore(t *testing.T, opened *storage) *machine.Snapshot {
+func takeSnapshotOfClosedStore(t *testing.T, opened *storage) *statemachine.Snapshot {
 	stateMachine, _, err := opened.openMachine(0)
 	testutil.RequireNoError(t, err)
-	snapshots := make(chan *machine.Snapshot)
-	stateMachine.TakeSnapshot(func(snapshot *machine.Snapshot) { snapshots <- snapshot })
+	snapshots := make(chan *statemachine.Snapshot)
+	stateMachine.TakeSnapshot(func(snapshot *statemachine.Snapshot) { snapshots <- snapshot })
 	snapshot := <-snapshots
 	testutil.RequireNoError(t, stateMachine.Close())
 	return snapshot

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/diskproof"
-	"github.com/vurelia/onetrip/internal/membership"
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/cluster/membership"
+	"github.com/vurelia/onetrip/internal/storage/diskproof"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // A move is undone while a backup still reads the old replica, whose store the new one must open.

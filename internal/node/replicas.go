@@ -7,15 +7,15 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/diskproof"
-	"github.com/vurelia/onetrip/internal/knowledge"
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/membership"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/membership"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/partition"
-	"github.com/vurelia/onetrip/internal/placement"
-	"github.com/vurelia/onetrip/internal/replica"
-	"github.com/vurelia/onetrip/internal/timer"
+	"github.com/vurelia/onetrip/internal/platform/timer"
+	"github.com/vurelia/onetrip/internal/storage/diskproof"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
 // This file opens, runs and removes the replicas that a membership places on this node.
@@ -33,7 +33,7 @@ const (
 // replicaProcess is an open replica.
 type replicaProcess struct {
 	partition *partition.Partition
-	machine   *machine.Machine
+	machine   *statemachine.Machine
 	cancel    context.CancelFunc // nil until it is started
 	running   sync.WaitGroup
 }
@@ -168,7 +168,7 @@ func (n *node) openReplica(v *view, id placement.PartitionID) (*replicaProcess, 
 	return &replicaProcess{partition: driver, machine: opened}, err
 }
 
-func (n *node) buildPartitionOptions(cluster *config.Cluster, id placement.PartitionID, opened *machine.Machine, proofFile *diskproof.File) partition.Options {
+func (n *node) buildPartitionOptions(cluster *config.Cluster, id placement.PartitionID, opened *statemachine.Machine, proofFile *diskproof.File) partition.Options {
 	return partition.Options{
 		ID:             id,
 		Site:           cluster.GetSite(n.self),
@@ -185,7 +185,7 @@ func (n *node) buildPartitionOptions(cluster *config.Cluster, id placement.Parti
 		Send:           n.newFrameSender(id),
 		GetSendBudget:  func(to knowledge.Site) int { return n.getSendBudget(id, to) },
 		HasSlowMessage: func(from knowledge.Site, period time.Duration) bool { return n.hasSlowFrame(id, from, period) },
-		FetchSnapshot: func(ctx context.Context, source knowledge.Site) (*machine.Staged, error) {
+		FetchSnapshot: func(ctx context.Context, source knowledge.Site) (*statemachine.Staged, error) {
 			return n.fetchSnapshot(ctx, id, source)
 		},
 	}

@@ -6,10 +6,10 @@ import (
 	"net/http"
 
 	"github.com/vurelia/onetrip/internal/admin"
-	"github.com/vurelia/onetrip/internal/handover"
+	"github.com/vurelia/onetrip/internal/cluster/migration"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/partition"
-	"github.com/vurelia/onetrip/internal/placement"
-	"github.com/vurelia/onetrip/internal/slotmap"
 )
 
 // This file registers the calls that concern a partition's slots.
@@ -23,7 +23,7 @@ type slotArguments struct {
 	BatchSize uint16 `json:"batch_size,omitempty"`
 	IsImport  bool   `json:"is_import,omitempty"`
 	// Summary belongs to methodClearSlots. It describes the final rows of fenced slots.
-	Summary *handover.Summary `json:"summary,omitempty"`
+	Summary *migration.Summary `json:"summary,omitempty"`
 	// RestorePhase belongs to methodRaiseRestorePhase.
 	RestorePhase slotmap.RestorePhase `json:"restore_phase,omitempty"`
 }

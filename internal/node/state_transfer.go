@@ -7,9 +7,9 @@ import (
 	"io"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/knowledge"
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
 // snapshotBytesPerSecond throttles the rows of one snapshot transfer, to leave the sender's disk, processor
@@ -22,7 +22,7 @@ const methodSnapshot method = "snapshot"
 func (n *node) setUpStateTransfer() { addStreamMethod(n, methodSnapshot, n.sendSnapshot) }
 
 // fetchSnapshot stages a snapshot from the replica at source.
-func (n *node) fetchSnapshot(ctx context.Context, id placement.PartitionID, source knowledge.Site) (*machine.Staged, error) {
+func (n *node) fetchSnapshot(ctx context.Context, id placement.PartitionID, source knowledge.Site) (*statemachine.Staged, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	target, err := n.findReplicaNode(id, source)

@@ -3,7 +3,7 @@ package node
 import (
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/knowledge"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 )
 
 func TestMarginCountsOnlyVotersThatReachAMajority(t *testing.T) {

@@ -7,13 +7,13 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/codec"
-	"github.com/vurelia/onetrip/internal/diskfile"
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/order"
-	"github.com/vurelia/onetrip/internal/placement"
-	"github.com/vurelia/onetrip/internal/slotmap"
-	"github.com/vurelia/onetrip/internal/timer"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/platform/timer"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
 // This file lets a salvage read the store of a replica that a move has stopped. Until its successor has caught up, that is the site's only copy.
@@ -50,7 +50,7 @@ func (s *storage) saveOwnership(id placement.PartitionID, ownership *slotmap.Own
 
 // stoppedSnapshot keeps its store locked, which defers the store's deletion and the start of a replica on it.
 type stoppedSnapshot struct {
-	*machine.Snapshot
+	*statemachine.Snapshot
 	slots          slotmap.Table
 	referenceCount int
 }
@@ -62,7 +62,7 @@ type stoppedSnapshots struct {
 }
 
 // useStoppedStore is useCurrentSnapshot for a salvage of a partition without a running replica on this node.
-func (s *dataServer) useStoppedStore(id placement.PartitionID, use func(*machine.Snapshot, slotmap.Table) error) error {
+func (s *dataServer) useStoppedStore(id placement.PartitionID, use func(*statemachine.Snapshot, slotmap.Table) error) error {
 	snapshot, err := s.stopped.acquireSnapshot(s.node, id)
 	if err != nil {
 		return err
@@ -113,14 +113,14 @@ func (n *node) openStoppedStore(id placement.PartitionID) (*stoppedSnapshot, err
 	if _, err := fileSystem.Stat(s.getWrongRowsMarkerPath(id)); !errors.Is(err, fs.ErrNotExist) {
 		return nil, errors.Join(fmt.Errorf("the store of partition %d may have wrong rows", id), err)
 	}
-	opened, checkpoint, err := machine.Open(s.getStoreDirectory(id), s.buildMachineOptions(id))
+	opened, checkpoint, err := statemachine.Open(s.getStoreDirectory(id), s.buildMachineOptions(id))
 	if err != nil {
 		return nil, err
 	} else if checkpoint.Position == (order.Position{}) {
 		return nil, errors.Join(errNoData, opened.Close())
 	}
-	snapshots := make(chan *machine.Snapshot, 1)
-	opened.TakeSnapshot(func(snapshot *machine.Snapshot) { snapshots <- snapshot })
+	snapshots := make(chan *statemachine.Snapshot, 1)
+	opened.TakeSnapshot(func(snapshot *statemachine.Snapshot) { snapshots <- snapshot })
 	if err := opened.Close(); err != nil {
 		return nil, err
 	}

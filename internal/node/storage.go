@@ -10,14 +10,14 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/vurelia/onetrip/internal/codec"
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/diskfile"
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/placement"
-	"github.com/vurelia/onetrip/internal/replica"
-	"github.com/vurelia/onetrip/internal/store"
-	"github.com/vurelia/onetrip/internal/wal"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
+	"github.com/vurelia/onetrip/internal/storage/store"
+	"github.com/vurelia/onetrip/internal/storage/wal"
 )
 
 const (
@@ -100,13 +100,13 @@ func (s *storage) getStoreDirectory(id placement.PartitionID) string {
 	return filepath.Join(s.directory, fmt.Sprintf(storeFormat, id))
 }
 
-func (s *storage) buildMachineOptions(id placement.PartitionID) machine.Options {
-	return machine.Options{Partition: id, Cache: s.cache, FileSystem: s.host.FileSystem, OnFailure: s.onFailure}
+func (s *storage) buildMachineOptions(id placement.PartitionID) statemachine.Options {
+	return statemachine.Options{Partition: id, Cache: s.cache, FileSystem: s.host.FileSystem, OnFailure: s.onFailure}
 }
 
-func (s *storage) openMachine(id placement.PartitionID) (opened *machine.Machine, checkpoint machine.Checkpoint, err error) {
+func (s *storage) openMachine(id placement.PartitionID) (opened *statemachine.Machine, checkpoint statemachine.Checkpoint, err error) {
 	err = s.openOrReplace(s.getStoreDirectory(id), func(directory string) (err error) {
-		opened, checkpoint, err = machine.Open(directory, s.buildMachineOptions(id))
+		opened, checkpoint, err = statemachine.Open(directory, s.buildMachineOptions(id))
 		return err
 	})
 	return opened, checkpoint, err

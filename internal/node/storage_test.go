@@ -12,9 +12,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/diskfile"
-	"github.com/vurelia/onetrip/internal/placement"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/platform/diskfile"
 )
 
 func newCluster(t *testing.T) *config.Cluster {

@@ -1,12 +1,12 @@
 package node
 
 import (
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/membership"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/membership"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/partition"
-	"github.com/vurelia/onetrip/internal/placement"
-	"github.com/vurelia/onetrip/internal/router"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
 // view is what a node derives from one membership. It is immutable.
@@ -43,7 +43,7 @@ func (n *node) getPartitions() map[placement.PartitionID]*partition.Partition {
 }
 
 // getMachine returns the state machine of a replica that runs on this node now, or nil.
-func (n *node) getMachine(id placement.PartitionID) *machine.Machine {
+func (n *node) getMachine(id placement.PartitionID) *statemachine.Machine {
 	if hosted, exists := n.view.Load().replicas[id]; exists {
 		return hosted.machine
 	}

@@ -4,9 +4,9 @@ import (
 	"log/slog"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/placement"
-	"github.com/vurelia/onetrip/internal/replica"
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestMarkedStoreOpensOnlyWithItsLog(t *testing.T) {

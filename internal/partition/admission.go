@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/router"
+	"github.com/vurelia/onetrip/internal/frontend/router"
 )
 
 // An operation above the limit waits, which slows a bulk load down without errors. After maxAdmissionWait,

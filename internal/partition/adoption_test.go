@@ -3,7 +3,7 @@ package partition
 import (
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 )
 
 func TestPendingAdoptionsShareOneSwitch(t *testing.T) {

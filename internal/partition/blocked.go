@@ -3,7 +3,7 @@ package partition
 import (
 	"time"
 
-	"github.com/vurelia/onetrip/internal/router"
+	"github.com/vurelia/onetrip/internal/frontend/router"
 )
 
 // A loop that waits for a disk publishes nothing, so a timer observes it from outside. None of this affects safety.

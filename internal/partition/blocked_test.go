@@ -7,18 +7,18 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/clock"
+	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/diskfile/disktest"
-	"github.com/vurelia/onetrip/internal/knowledge"
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/replica"
-	"github.com/vurelia/onetrip/internal/router"
-	"github.com/vurelia/onetrip/internal/testutil"
-	"github.com/vurelia/onetrip/internal/transport"
-	"github.com/vurelia/onetrip/internal/transport/transporttest"
-	"github.com/vurelia/onetrip/internal/wal"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/network/clock"
+	"github.com/vurelia/onetrip/internal/network/transport"
+	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
+	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
+	"github.com/vurelia/onetrip/internal/storage/wal"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // runWithoutPeers runs the loop of an empty replica until the test ends.
@@ -27,7 +27,7 @@ func runWithoutPeers(t *testing.T) *Partition {
 	cluster.StatusInterval = config.DefaultStatusInterval
 	log, err := wal.Open("wal", wal.Options{FileSystem: disktest.New(1)}, func(uint16, wal.Offset, []byte) error { return nil })
 	testutil.RequireNoError(t, err)
-	stateMachine, checkpoint, err := machine.Open("store", machine.Options{FileSystem: disktest.New(2)})
+	stateMachine, checkpoint, err := statemachine.Open("store", statemachine.Options{FileSystem: disktest.New(2)})
 	testutil.RequireNoError(t, err)
 	p, err := New(Options{
 		Cluster: cluster, Machine: stateMachine, Log: log, Logger: slog.New(slog.DiscardHandler), ProofFile: openProofFile(t),

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/knowledge"
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
 // Monitor is the part of clock.Monitor that a partition uses.
@@ -25,7 +25,7 @@ type Monitor interface {
 // timedMachine is the replica's state machine: a Machine, and the interval of the loop's current step. That is read
 // after the step's requests and proposals arrived (rules T4 and T9).
 type timedMachine struct {
-	*machine.Machine
+	*statemachine.Machine
 	now            *order.Interval
 	readTime       *order.Interval // now, or during a batch that of the step which started it
 	boundTime      func(order.Uptime) order.Timestamp

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/clock"
-	"github.com/vurelia/onetrip/internal/diskfile/disktest"
-	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/network/clock"
+	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
 )
 
 const freezeDuration = 2 * time.Hour

@@ -7,13 +7,13 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/diskfile/disktest"
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/order"
-	"github.com/vurelia/onetrip/internal/replica"
-	"github.com/vurelia/onetrip/internal/router"
-	"github.com/vurelia/onetrip/internal/slotmap"
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // counterSession is the only writer of its counter.
@@ -90,7 +90,7 @@ func TestPipelinesStayOrderedWhileBatchesRunBesideTheLoop(t *testing.T) {
 				s.runPipeline(t, []string{fmt.Sprint("GET counter", s.number)}) // a barrier read
 			})
 		}
-		testutil.RequireNoError(t, replicas[0].UseSnapshot(t.Context(), order.Position{}, func(*machine.Snapshot) error { return nil }))
+		testutil.RequireNoError(t, replicas[0].UseSnapshot(t.Context(), order.Position{}, func(*statemachine.Snapshot) error { return nil }))
 		running.Wait()
 		testutil.RequireNoError(t, replicas[0].callOnLoop(t.Context(), func() error {
 			if replicas[0].executor.startTime.Sub(replicas[0].start) > roundStart {

@@ -4,14 +4,14 @@ import (
 	"context"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/replica"
-	"github.com/vurelia/onetrip/internal/router"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
 // cancelableSnapshot ends its scans once ctx has ended.
 type cancelableSnapshot struct {
-	*machine.Snapshot
+	*statemachine.Snapshot
 	ctx context.Context
 }
 
@@ -41,11 +41,11 @@ func (p *Partition) countKeysInSnapshot(read *submission) router.Reply {
 	p.backgroundReads.countMutex.Lock()
 	defer p.backgroundReads.countMutex.Unlock()
 	var movedReply *router.Reply
-	snapshot, err := p.waitForSnapshot(ctx, func(deliver func(*machine.Snapshot, error)) {
+	snapshot, err := p.waitForSnapshot(ctx, func(deliver func(*statemachine.Snapshot, error)) {
 		if p.replica.CheckClaims(read.operation.Claims, true) != replica.ClaimValid {
 			movedReply = new(p.getRefusal(replica.OutcomeMoved))
 		}
-		p.options.Machine.TakeSnapshot(func(snapshot *machine.Snapshot) { deliver(snapshot, nil) })
+		p.options.Machine.TakeSnapshot(func(snapshot *statemachine.Snapshot) { deliver(snapshot, nil) })
 	})
 	if err != nil {
 		return p.getRefusal(replica.OutcomeOverloaded)

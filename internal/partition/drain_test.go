@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestOnlyTemporaryDrainExpires(t *testing.T) {

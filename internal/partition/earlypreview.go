@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/order"
-	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
 // earlyPreviewer previews writes on the goroutine that submits them, if they are large or the loop is busy enough to use its executor.
@@ -18,7 +18,7 @@ type earlyPreviewer struct {
 	isLoopBusy atomic.Bool
 
 	mutex     sync.Mutex
-	previewer machine.Previewer
+	previewer statemachine.Previewer
 	payloads  [1][]byte
 }
 

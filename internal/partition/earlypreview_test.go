@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
 func TestEarlyPreviewDeclaresRefundsOnlyWhileTheLoopIsBusy(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/fiber"
-	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/platform/fiber"
 )
 
 // maxOverlap is how long the loop runs beside one batch. It then waits, so that a replica whose disk hangs falls silent.

@@ -3,8 +3,8 @@ package partition
 import (
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/replica"
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestExecutorRunsOnlyLargeBatches(t *testing.T) {

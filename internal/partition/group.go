@@ -3,9 +3,9 @@ package partition
 import (
 	"slices"
 
-	"github.com/vurelia/onetrip/internal/cacheline"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/cacheline"
 )
 
 const maxGroupLength = 32

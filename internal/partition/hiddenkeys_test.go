@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/diskfile/disktest"
-	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
 )
 
 func TestRetryDeclaresTheCountersOfOtherRetries(t *testing.T) {

@@ -3,9 +3,9 @@ package partition
 import (
 	"time"
 
-	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
 
-	"github.com/vurelia/onetrip/internal/router"
+	"github.com/vurelia/onetrip/internal/frontend/router"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/order"
-	"github.com/vurelia/onetrip/internal/router"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/frontend/router"
 )
 
 // modelRate is one site's operations in a millisecond at three shares of the booking workload.

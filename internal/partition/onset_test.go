@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/knownissue"
-	"github.com/vurelia/onetrip/internal/replica"
-	"github.com/vurelia/onetrip/internal/router"
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestSuddenOverloadAdmitsNoWriteThatTimesOut(t *testing.T) {

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/cacheline"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/replica"
-	"github.com/vurelia/onetrip/internal/router"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/platform/cacheline"
 )
 
 // submission is a client's operation on its way to the loop.
@@ -19,7 +19,7 @@ type submission struct {
 	deadline    time.Duration // zero if the operation has none
 	cost        int           // set at the loop
 	// isHandoverStep exempts it from admission. Commands on fenced slots use up the limit until the steps have
-	// run, and a handover.Writer bounds its steps in flight.
+	// run, and a migration.Writer bounds its steps in flight.
 	isHandoverStep bool
 	isPreviewed    bool // by previewEarly
 }

@@ -9,22 +9,22 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/vurelia/onetrip/internal/clock"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/diskfile/disktest"
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/order"
-	"github.com/vurelia/onetrip/internal/replica"
-	"github.com/vurelia/onetrip/internal/router"
-	"github.com/vurelia/onetrip/internal/slotmap"
-	"github.com/vurelia/onetrip/internal/testutil"
-	"github.com/vurelia/onetrip/internal/transport"
-	"github.com/vurelia/onetrip/internal/transport/transporttest"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/network/clock"
+	"github.com/vurelia/onetrip/internal/network/transport"
+	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
+	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func newUnstartedPartition(t *testing.T) *Partition {
 	cluster := transporttest.NewConfig(3, 1)
-	stateMachine, checkpoint, err := machine.Open("store", machine.Options{FileSystem: disktest.New(1)})
+	stateMachine, checkpoint, err := statemachine.Open("store", statemachine.Options{FileSystem: disktest.New(1)})
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { testutil.RequireNoError(t, stateMachine.Close()) })
 	driver, err := New(Options{

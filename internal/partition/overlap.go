@@ -1,16 +1,16 @@
 package partition
 
 import (
-	"github.com/vurelia/onetrip/internal/cacheline"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/order"
-	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/platform/cacheline"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
 // overlapState lets the loop start and answer operations while the executor has the machine.
 type overlapState struct {
-	previewer      machine.Previewer
+	previewer      statemachine.Previewer
 	earlyPreviewer earlyPreviewer
 	// machineInterval is that of the last step which began with the machine.
 	machineInterval order.Interval
@@ -43,7 +43,7 @@ func (p *Partition) releaseResults() {
 	p.overlap.results, p.overlap.isHoldingResults = p.overlap.results[:0], false
 }
 
-func (p *Partition) getPreviewer() machine.Previewer {
+func (p *Partition) getPreviewer() statemachine.Previewer {
 	if p.executor.isBusy {
 		return p.overlap.previewer
 	}

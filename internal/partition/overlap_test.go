@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/router"
+	"github.com/vurelia/onetrip/internal/frontend/router"
 )
 
 // The replica has no quorum, so it answers each operation as soon as that starts.

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/order"
-	"github.com/vurelia/onetrip/internal/replica"
-	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
 // pollConfiguration runs poll on the loop, with the latest configuration, until it is done or fails.
@@ -102,7 +102,7 @@ func (p *Partition) PassBarrier(ctx context.Context) error {
 
 // UseOwnedSnapshot calls use with a snapshot, and with the slots for which it has every write that was
 // acknowledged before the call. While a slot moves, no partition reports it.
-func (p *Partition) UseOwnedSnapshot(ctx context.Context, use func(snapshot *machine.Snapshot, owned slotmap.Table) error) error {
+func (p *Partition) UseOwnedSnapshot(ctx context.Context, use func(snapshot *statemachine.Snapshot, owned slotmap.Table) error) error {
 	before, err := p.GetOwnership(ctx)
 	if err == nil {
 		err = p.PassBarrier(ctx)
@@ -110,7 +110,7 @@ func (p *Partition) UseOwnedSnapshot(ctx context.Context, use func(snapshot *mac
 	if err != nil {
 		return err
 	}
-	return p.UseSnapshot(ctx, order.Position{}, func(snapshot *machine.Snapshot) error {
+	return p.UseSnapshot(ctx, order.Position{}, func(snapshot *statemachine.Snapshot) error {
 		after, err := p.GetOwnership(ctx)
 		if err != nil {
 			return err

@@ -12,19 +12,19 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/diskproof"
-	"github.com/vurelia/onetrip/internal/fiber"
-	"github.com/vurelia/onetrip/internal/knowledge"
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/order"
-	"github.com/vurelia/onetrip/internal/placement"
-	"github.com/vurelia/onetrip/internal/replica"
-	"github.com/vurelia/onetrip/internal/slotmap"
-	"github.com/vurelia/onetrip/internal/synthesis"
-	"github.com/vurelia/onetrip/internal/timer"
-	"github.com/vurelia/onetrip/internal/wal"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/consensus/synthesis"
+	"github.com/vurelia/onetrip/internal/platform/fiber"
+	"github.com/vurelia/onetrip/internal/platform/timer"
+	"github.com/vurelia/onetrip/internal/storage/diskproof"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
+	"github.com/vurelia/onetrip/internal/storage/wal"
 )
 
 // maintenanceInterval is the period of the loop's maintenance, and about the age of GetStatus at most.
@@ -39,7 +39,7 @@ type Options struct {
 	ID        placement.PartitionID
 	Site      knowledge.Site
 	Cluster   *config.Cluster
-	Machine   *machine.Machine
+	Machine   *statemachine.Machine
 	Log       *wal.Log
 	ProofFile *diskproof.File
 	Monitor   Monitor
@@ -51,7 +51,7 @@ type Options struct {
 	GetSendBudget  func(to knowledge.Site) int
 	HasSlowMessage func(from knowledge.Site, period time.Duration) bool
 	// FetchSnapshot stages in Machine a snapshot from the replica at source.
-	FetchSnapshot func(ctx context.Context, source knowledge.Site) (*machine.Staged, error)
+	FetchSnapshot func(ctx context.Context, source knowledge.Site) (*statemachine.Staged, error)
 	// OnSilence, if set, runs on the loop when the replica at site becomes silent, before IsServing shows the effect.
 	OnSilence func(site knowledge.Site)
 	// OnFailure stops the node.
@@ -113,7 +113,7 @@ type Partition struct {
 }
 
 // New restores a partition from its machine's checkpoint and its log records. The errors are those of replica.New.
-func New(options Options, checkpoint machine.Checkpoint, records []replica.Record) (*Partition, error) {
+func New(options Options, checkpoint statemachine.Checkpoint, records []replica.Record) (*Partition, error) {
 	p := &Partition{options: options, start: time.Now(), planner: plannerState{searchScheme: synthesis.Reconsider}}
 	p.loop, p.sweepRequests = fiber.NewPrioritized(), make(chan struct{}, 1)
 	p.inbox.wakeLoop = p.loop.Resume

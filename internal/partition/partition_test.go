@@ -10,16 +10,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/vurelia/onetrip/internal/clock"
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/diskfile/disktest"
-	"github.com/vurelia/onetrip/internal/diskproof"
-	"github.com/vurelia/onetrip/internal/knowledge"
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/testutil"
-	"github.com/vurelia/onetrip/internal/transport"
-	"github.com/vurelia/onetrip/internal/transport/transporttest"
-	"github.com/vurelia/onetrip/internal/wal"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/network/clock"
+	"github.com/vurelia/onetrip/internal/network/transport"
+	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
+	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/storage/diskproof"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
+	"github.com/vurelia/onetrip/internal/storage/wal"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestRule3MessagesWaitForSync(t *testing.T) {
@@ -28,7 +28,7 @@ func TestRule3MessagesWaitForSync(t *testing.T) {
 	logDisk := disktest.New(1)
 	log, err := wal.Open("wal", wal.Options{FileSystem: logDisk}, func(uint16, wal.Offset, []byte) error { return nil })
 	testutil.RequireNoError(t, err)
-	stateMachine, checkpoint, err := machine.Open("store", machine.Options{FileSystem: disktest.New(2)})
+	stateMachine, checkpoint, err := statemachine.Open("store", statemachine.Options{FileSystem: disktest.New(2)})
 	testutil.RequireNoError(t, err)
 	var sentCount, blockedSyncCount atomic.Int64
 	isReleased := make(chan struct{})

@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/knowledge"
-	"github.com/vurelia/onetrip/internal/replica"
-	"github.com/vurelia/onetrip/internal/scheme"
-	"github.com/vurelia/onetrip/internal/synthesis"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/consensus/scheme"
+	"github.com/vurelia/onetrip/internal/consensus/synthesis"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
 // maxExemptCost is the cost of stored bytes that may be in flight beyond the limit. It exceeds the 8 MiB that

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/order"
-	"github.com/vurelia/onetrip/internal/router"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/frontend/router"
 )
 
 func TestWritesAreChargedForTheStoredBytesThatTheyTouch(t *testing.T) {

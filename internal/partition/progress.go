@@ -3,8 +3,8 @@ package partition
 import (
 	"time"
 
-	"github.com/vurelia/onetrip/internal/order"
-	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
 )
 
 // progressTimeout exceeds the deadline of a command, so a replica without progress for that long has failed its clients.

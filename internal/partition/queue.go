@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/router"
+	"github.com/vurelia/onetrip/internal/frontend/router"
 )
 
 const (

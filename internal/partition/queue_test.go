@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/router"
+	"github.com/vurelia/onetrip/internal/frontend/router"
 )
 
 func TestNewSessionsDoNotStarveACostlyOperation(t *testing.T) {

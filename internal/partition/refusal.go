@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/vurelia/onetrip/internal/knowledge"
-	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
 )
 
 // This file has the states in which a replica refuses service until an operator acts.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
 )
 
 // ErrRestoring means that a replica's rows may be only a part of a backup.

@@ -1,8 +1,8 @@
 package partition
 
 import (
-	"github.com/vurelia/onetrip/internal/limits"
-	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/platform/limits"
 )
 
 const (

@@ -3,9 +3,9 @@ package partition
 import (
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/limits"
-	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/platform/limits"
 )
 
 func TestRetentionFitsSmallHeapAndIsWholeOnLargeOne(t *testing.T) {

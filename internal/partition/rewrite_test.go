@@ -9,14 +9,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/vurelia/onetrip/internal/clock"
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/knowledge"
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/testutil"
-	"github.com/vurelia/onetrip/internal/transport"
-	"github.com/vurelia/onetrip/internal/transport/transporttest"
-	"github.com/vurelia/onetrip/internal/wal"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/network/clock"
+	"github.com/vurelia/onetrip/internal/network/transport"
+	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
+	"github.com/vurelia/onetrip/internal/storage/wal"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestUnfoundedPartitionDoesNotRetainTheLog(t *testing.T) {
@@ -25,7 +25,7 @@ func TestUnfoundedPartitionDoesNotRetainTheLog(t *testing.T) {
 	cluster.StatusInterval = config.DefaultStatusInterval
 	log, err := wal.Open("wal", wal.Options{FileSystem: vfs.NewMem()}, func(uint16, wal.Offset, []byte) error { return nil })
 	testutil.RequireNoError(t, err)
-	stateMachine, checkpoint, err := machine.Open("store", machine.Options{FileSystem: vfs.NewMem()})
+	stateMachine, checkpoint, err := statemachine.Open("store", statemachine.Options{FileSystem: vfs.NewMem()})
 	testutil.RequireNoError(t, err)
 	var hasSent atomic.Bool
 	driver, err := New(Options{

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/knowledge"
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/order"
-	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
 // fetchRetryDelay follows a failed snapshot transfer.
@@ -43,7 +43,7 @@ func (p *Partition) startFetch(loopContext context.Context, source knowledge.Sit
 			_ = p.callOnLoop(loopContext, func() error { p.installSnapshot(staged, time.Since(start)); return nil })
 			staged.Discard() // It keeps the store locked, also if the loop has ended.
 		case ctx.Err() != nil:
-		case errors.Is(err, machine.ErrStaging):
+		case errors.Is(err, statemachine.ErrStaging):
 			p.options.OnFailure(fmt.Errorf("partition %d: %w", p.options.ID, err))
 			return
 		default:
@@ -70,7 +70,7 @@ func (p *Partition) selectSnapshotSource(sources knowledge.SiteSet) knowledge.Si
 	})
 }
 
-func (p *Partition) installSnapshot(staged *machine.Staged, transferTime time.Duration) {
+func (p *Partition) installSnapshot(staged *statemachine.Staged, transferTime time.Duration) {
 	if !p.replica.GetStatus().Stable.IsBefore(staged.GetCheckpoint().Position) {
 		return // The replica has caught up from the log meanwhile.
 	}
@@ -86,7 +86,7 @@ func (p *Partition) installSnapshot(staged *machine.Staged, transferTime time.Du
 }
 
 // UseSnapshot calls use with the result of TakeSnapshot, and closes that.
-func (p *Partition) UseSnapshot(ctx context.Context, position order.Position, use func(*machine.Snapshot) error) error {
+func (p *Partition) UseSnapshot(ctx context.Context, position order.Position, use func(*statemachine.Snapshot) error) error {
 	snapshot, err := p.TakeSnapshot(ctx, position)
 	if err != nil {
 		return err
@@ -97,10 +97,10 @@ func (p *Partition) UseSnapshot(ctx context.Context, position order.Position, us
 
 // TakeSnapshot returns a snapshot of the store exactly at position, once the replica gets there. The zero
 // position stands for the last checkpoint, with its metadata. The caller closes the snapshot.
-func (p *Partition) TakeSnapshot(ctx context.Context, position order.Position) (*machine.Snapshot, error) {
-	snapshot, err := p.waitForSnapshot(ctx, func(deliver func(*machine.Snapshot, error)) {
+func (p *Partition) TakeSnapshot(ctx context.Context, position order.Position) (*statemachine.Snapshot, error) {
+	snapshot, err := p.waitForSnapshot(ctx, func(deliver func(*statemachine.Snapshot, error)) {
 		if position == (order.Position{}) {
-			p.options.Machine.TakeSnapshot(func(snapshot *machine.Snapshot) { deliver(snapshot, nil) })
+			p.options.Machine.TakeSnapshot(func(snapshot *statemachine.Snapshot) { deliver(snapshot, nil) })
 		} else {
 			p.options.Machine.TakeSnapshotAt(position, deliver)
 		}
@@ -113,20 +113,20 @@ func (p *Partition) TakeSnapshot(ctx context.Context, position order.Position) (
 
 // TakeSnapshotWithChanges returns a snapshot at the last checkpoint whose stream ends at a recent one,
 // however long it takes. The caller closes the snapshot.
-func (p *Partition) TakeSnapshotWithChanges(ctx context.Context) (*machine.Snapshot, error) {
-	return p.waitForSnapshot(ctx, func(deliver func(*machine.Snapshot, error)) {
-		p.options.Machine.TakeSnapshotWithChanges(func(snapshot *machine.Snapshot) { deliver(snapshot, nil) })
+func (p *Partition) TakeSnapshotWithChanges(ctx context.Context) (*statemachine.Snapshot, error) {
+	return p.waitForSnapshot(ctx, func(deliver func(*statemachine.Snapshot, error)) {
+		p.options.Machine.TakeSnapshotWithChanges(func(snapshot *statemachine.Snapshot) { deliver(snapshot, nil) })
 	})
 }
 
 // waitForSnapshot calls request on the loop, and returns what it delivers.
-func (p *Partition) waitForSnapshot(ctx context.Context, request func(deliver func(*machine.Snapshot, error))) (*machine.Snapshot, error) {
+func (p *Partition) waitForSnapshot(ctx context.Context, request func(deliver func(*statemachine.Snapshot, error))) (*statemachine.Snapshot, error) {
 	type delivery struct {
-		snapshot *machine.Snapshot
+		snapshot *statemachine.Snapshot
 		err      error
 	}
 	deliveries := make(chan delivery)
-	deliver := func(snapshot *machine.Snapshot, err error) {
+	deliver := func(snapshot *statemachine.Snapshot, err error) {
 		select {
 		case deliveries <- delivery{snapshot, err}:
 		case <-ctx.Done():
@@ -144,7 +144,7 @@ func (p *Partition) waitForSnapshot(ctx context.Context, request func(deliver fu
 	}
 }
 
-// EvictCachedRows calls machine.Machine.EvictCachedRows.
+// EvictCachedRows calls statemachine.Machine.EvictCachedRows.
 func (p *Partition) EvictCachedRows(ctx context.Context) error {
 	return p.callOnLoop(ctx, func() error { p.options.Machine.EvictCachedRows(); return nil })
 }

@@ -9,25 +9,25 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/vurelia/onetrip/internal/clock"
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/diskfile"
-	"github.com/vurelia/onetrip/internal/knowledge"
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/order"
-	"github.com/vurelia/onetrip/internal/replica"
-	"github.com/vurelia/onetrip/internal/testutil"
-	"github.com/vurelia/onetrip/internal/transport"
-	"github.com/vurelia/onetrip/internal/transport/transporttest"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/network/clock"
+	"github.com/vurelia/onetrip/internal/network/transport"
+	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
+	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 var fetchedPosition = order.Position{Epoch: 1, Timestamp: 100}
 
 // newSnapshotReceiver returns a partition whose loop does not run, with a staged snapshot at fetchedPosition.
-func newSnapshotReceiver(t *testing.T, fileSystem vfs.FS) (*Partition, *machine.Staged) {
+func newSnapshotReceiver(t *testing.T, fileSystem vfs.FS) (*Partition, *statemachine.Staged) {
 	cluster := transporttest.NewConfig(3, 1)
 	cluster.StatusInterval = config.DefaultStatusInterval
-	stateMachine, checkpoint, err := machine.Open("store", machine.Options{FileSystem: fileSystem})
+	stateMachine, checkpoint, err := statemachine.Open("store", statemachine.Options{FileSystem: fileSystem})
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { testutil.RequireNoError(t, stateMachine.Close()) })
 	p, err := New(Options{
@@ -36,9 +36,9 @@ func newSnapshotReceiver(t *testing.T, fileSystem vfs.FS) (*Partition, *machine.
 	}, checkpoint, nil)
 	testutil.RequireNoError(t, err)
 
-	snapshots := make(chan *machine.Snapshot)
+	snapshots := make(chan *statemachine.Snapshot)
 	stateMachine.Checkpoint(fetchedPosition, nil)
-	stateMachine.TakeSnapshot(func(snapshot *machine.Snapshot) { snapshots <- snapshot })
+	stateMachine.TakeSnapshot(func(snapshot *statemachine.Snapshot) { snapshots <- snapshot })
 	snapshot := <-snapshots
 	defer snapshot.Close()
 	var stream bytes.Buffer
@@ -51,7 +51,7 @@ func newSnapshotReceiver(t *testing.T, fileSystem vfs.FS) (*Partition, *machine.
 func TestSnapshotStagedAfterTheLoopEndedUnlocksTheStore(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	p, staged := newSnapshotReceiver(t, fileSystem)
-	p.options.FetchSnapshot = func(context.Context, knowledge.Site) (*machine.Staged, error) { return staged, nil }
+	p.options.FetchSnapshot = func(context.Context, knowledge.Site) (*statemachine.Staged, error) { return staged, nil }
 	loopContext, endLoop := context.WithCancel(t.Context())
 	p.startFetch(loopContext, 1)
 	endLoop()
@@ -67,10 +67,12 @@ func TestStagingErrorStopsTheNode(t *testing.T) {
 	staged.Discard()
 	failures := make(chan error, 1)
 	p.options.OnFailure = func(err error) { failures <- err }
-	p.options.FetchSnapshot = func(context.Context, knowledge.Site) (*machine.Staged, error) { return nil, machine.ErrStaging }
+	p.options.FetchSnapshot = func(context.Context, knowledge.Site) (*statemachine.Staged, error) {
+		return nil, statemachine.ErrStaging
+	}
 	p.startFetch(t.Context(), 1)
 	testutil.WaitUntil(t, "OnFailure is called", func() bool { return len(failures) > 0 })
-	if err := <-failures; !errors.Is(err, machine.ErrStaging) {
+	if err := <-failures; !errors.Is(err, statemachine.ErrStaging) {
 		t.Errorf("the failure is %v, expected ErrStaging", err)
 	}
 }

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/router"
-	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/frontend/router"
 )
 
 func TestLargeStaleReadWaitsForAReaderThenIsCheckedOrRefused(t *testing.T) {

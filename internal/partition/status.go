@@ -3,8 +3,8 @@ package partition
 import (
 	"cmp"
 
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/replica"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
 )
 
 // IsServing reports whether the replica takes writes.

@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/knownissue"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 // The window has its highest limit and execution takes no time, so the result is a lower bound.

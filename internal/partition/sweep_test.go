@@ -15,19 +15,19 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/vurelia/onetrip/internal/clock"
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/diskfile/disktest"
-	"github.com/vurelia/onetrip/internal/knowledge"
-	"github.com/vurelia/onetrip/internal/machine"
-	"github.com/vurelia/onetrip/internal/placement"
-	"github.com/vurelia/onetrip/internal/replica"
-	"github.com/vurelia/onetrip/internal/router"
-	"github.com/vurelia/onetrip/internal/slotmap"
-	"github.com/vurelia/onetrip/internal/testutil"
-	"github.com/vurelia/onetrip/internal/transport"
-	"github.com/vurelia/onetrip/internal/transport/transporttest"
-	"github.com/vurelia/onetrip/internal/wal"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/network/clock"
+	"github.com/vurelia/onetrip/internal/network/transport"
+	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
+	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
+	"github.com/vurelia/onetrip/internal/storage/wal"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // startReplicas runs and founds a partition that owns every slot, with one replica for each of storeDisks.
@@ -46,7 +46,7 @@ func newReplicas(t *testing.T, storeDisks ...*disktest.Disk) []*Partition {
 		probes := transport.New(transport.Options{Cluster: network.Cluster, Self: self, Peers: peers, Injector: network.Injectors[index], Logger: logger})
 		log, err := wal.Open("wal", wal.Options{FileSystem: disktest.New(1)}, func(uint16, wal.Offset, []byte) error { return nil })
 		testutil.RequireNoError(t, err)
-		stateMachine, checkpoint, err := machine.Open("store", machine.Options{FileSystem: disk})
+		stateMachine, checkpoint, err := statemachine.Open("store", statemachine.Options{FileSystem: disk})
 		testutil.RequireNoError(t, err)
 		replicas[index], err = New(Options{
 			Site: site, Cluster: network.Cluster, Machine: stateMachine, Log: log, ProofFile: openProofFile(t), Logger: logger,

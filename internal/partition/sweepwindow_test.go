@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/order"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
 func TestUnansweredSweepsAreBoundedByTheirKeys(t *testing.T) {

@@ -3,10 +3,10 @@ package partition
 import (
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/diskfile/disktest"
-	"github.com/vurelia/onetrip/internal/scheme"
-	"github.com/vurelia/onetrip/internal/synthesis"
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/consensus/scheme"
+	"github.com/vurelia/onetrip/internal/consensus/synthesis"
+	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // checkResignationCounts takes strings with one character for each half of a timeout: a success (+), a failure (-),

@@ -12,7 +12,7 @@ import (
 
 // The simulator can replay a seed only if the core and everything that it imports is deterministic.
 func TestCoreHasNoInputOutputClockOrGoroutine(t *testing.T) {
-	corePackages := []string{"replica", "peerdelay", "paxos", "knowledge", "scheme", "order", "codec", "slotmap", "hashindex", "cacheline", "slab"}
+	corePackages := []string{"consensus/replica", "consensus/peerdelay", "consensus/paxos", "consensus/knowledge", "consensus/scheme", "consensus/order", "platform/codec", "cluster/slotmap", "platform/hashindex", "platform/cacheline", "platform/slab"}
 	allowedImports := []string{
 		"cmp", "encoding/binary", "errors", "fmt", "iter", "math", "math/bits", "slices", "sort", "time",
 		"github.com/cespare/xxhash/v2",
@@ -28,7 +28,7 @@ func TestCoreHasNoInputOutputClockOrGoroutine(t *testing.T) {
 				switch node := node.(type) {
 				case *ast.ImportSpec:
 					imported, _ := strconv.Unquote(node.Path.Value)
-					isAllowed := slices.Contains(allowedImports, imported) || name == "cacheline" && imported == "unsafe"
+					isAllowed := slices.Contains(allowedImports, imported) || name == "platform/cacheline" && imported == "unsafe"
 					if !isAllowed && !slices.Contains(corePackages, strings.TrimPrefix(imported, modulePrefix+"internal/")) {
 						t.Errorf("%s imports %s", path, imported)
 					}

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 const (

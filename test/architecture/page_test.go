@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // readTable returns the cells of the table in docs/architecture.md whose header starts with headerPrefix,

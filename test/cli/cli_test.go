@@ -10,8 +10,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/vurelia/onetrip/internal/store"
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/storage/store"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestInitFoundsOnceAndOnlyWithEveryNode(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // waitForMetric waits until the sum of a metric over all nodes is positive, and returns the sums of all metrics.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 var imagePath = flag.String("write-image", "", "create this archive of data directories; an existing file is never replaced")

@@ -16,8 +16,8 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/vurelia/onetrip/internal/admin"
-	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 const (

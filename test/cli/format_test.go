@@ -16,13 +16,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/vurelia/onetrip/internal/codec"
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/diskfile"
-	"github.com/vurelia/onetrip/internal/store"
-	"github.com/vurelia/onetrip/internal/testutil"
-	"github.com/vurelia/onetrip/internal/transport"
-	"github.com/vurelia/onetrip/internal/wal"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/network/transport"
+	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/storage/store"
+	"github.com/vurelia/onetrip/internal/storage/wal"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // unknownVersion is the format version of a later release.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // waitForDifferingSites waits until the status at the node with index shows a serving partition that differs at the expected sites.

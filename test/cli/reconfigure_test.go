@@ -10,8 +10,8 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // editConfiguration replaces text in the configuration file. replacements alternates old and new text.

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestSafeToStopWaitsForRunningReconfiguration(t *testing.T) {

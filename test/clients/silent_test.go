@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/knownissue"
-	"github.com/vurelia/onetrip/internal/localcluster"
-	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
+	"github.com/vurelia/onetrip/internal/testing/localcluster"
+	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // checkSilentMasterFailover returns an error unless ioredis commits a write within timeout of its master's pause.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/localcluster"
+	"github.com/vurelia/onetrip/internal/testing/localcluster"
 )
 
 // runTransaction repeats a transaction at site until it executes, and reports whether its checks held.

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
-	"github.com/vurelia/onetrip/internal/clusterfile"
-	"github.com/vurelia/onetrip/internal/localcluster"
-	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
-	"github.com/vurelia/onetrip/internal/workload"
+	"github.com/vurelia/onetrip/internal/cluster/clusterfile"
+	"github.com/vurelia/onetrip/internal/testing/localcluster"
+	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
+	"github.com/vurelia/onetrip/internal/testing/workload"
 )
 
 const (

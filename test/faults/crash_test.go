@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/localcluster"
+	"github.com/vurelia/onetrip/internal/testing/localcluster"
 )
 
 func TestFault03KillAndRestartOfEveryProcess(t *testing.T) {

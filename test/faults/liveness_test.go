@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/localcluster"
-	"github.com/vurelia/onetrip/internal/statuspage"
+	"github.com/vurelia/onetrip/internal/admin/statuspage"
+	"github.com/vurelia/onetrip/internal/testing/localcluster"
 )
 
 // waitForRefund sets a short hold through target, and waits for the sweep to refund it. It never names the

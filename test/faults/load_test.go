@@ -5,9 +5,9 @@ import (
 	"io"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/bench"
-	"github.com/vurelia/onetrip/internal/history"
-	"github.com/vurelia/onetrip/internal/workload"
+	"github.com/vurelia/onetrip/internal/testing/bench"
+	"github.com/vurelia/onetrip/internal/testing/history"
+	"github.com/vurelia/onetrip/internal/testing/workload"
 )
 
 // runUnderLoad runs the workload for duration and scenario from one second into it. The scenario must

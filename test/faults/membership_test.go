@@ -14,12 +14,12 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
-	"github.com/vurelia/onetrip/internal/bench"
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/localcluster"
-	"github.com/vurelia/onetrip/internal/membership"
-	"github.com/vurelia/onetrip/internal/placement"
-	"github.com/vurelia/onetrip/internal/slotmap"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/membership"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/testing/bench"
+	"github.com/vurelia/onetrip/internal/testing/localcluster"
 )
 
 var runsAllChanges = flag.Bool("all-changes", false, "also run the longer tests of changes of the nodes")

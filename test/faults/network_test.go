@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/localcluster"
+	"github.com/vurelia/onetrip/internal/testing/localcluster"
 )
 
 func TestFault11WritesRefusedInPartitionNeverAppear(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/vurelia/onetrip/internal/bench"
-	"github.com/vurelia/onetrip/internal/localcluster"
+	"github.com/vurelia/onetrip/internal/testing/bench"
+	"github.com/vurelia/onetrip/internal/testing/localcluster"
 )
 
 var restartScale = flag.Float64("restart-scale", 0, "run the rolling restart of 35 nodes under this share of the on-sale load")

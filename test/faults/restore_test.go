@@ -12,9 +12,9 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/admin"
-	"github.com/vurelia/onetrip/internal/localcluster"
-	"github.com/vurelia/onetrip/internal/testutil"
-	"github.com/vurelia/onetrip/internal/transfer"
+	"github.com/vurelia/onetrip/internal/backup"
+	"github.com/vurelia/onetrip/internal/testing/localcluster"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestRestoredHoldIsRefundedAfterScanOmitsIt(t *testing.T) {
@@ -30,8 +30,8 @@ func TestRestoredHoldIsRefundedAfterScanOmitsIt(t *testing.T) {
 		_, err := transaction.Exec(ctx)
 		return err
 	})
-	options := transfer.Options{Client: source.getAdmin("tokyo"), Speed: 1, Progress: io.Discard}
-	_, err := transfer.CreateBackup(t.Context(), options, directory)
+	options := backup.Options{Client: source.getAdmin("tokyo"), Speed: 1, Progress: io.Discard}
+	_, err := backup.CreateBackup(t.Context(), options, directory)
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, source.Stop())
 
@@ -73,7 +73,7 @@ func TestRestoredHoldIsRefundedAfterScanOmitsIt(t *testing.T) {
 		proxy.ServeHTTP(writer, request)
 	}))
 	options.Client = admin.Client{Address: server.Listener.Addr().String()}
-	_, err = transfer.RestoreBackup(t.Context(), options, directory)
+	_, err = backup.RestoreBackup(t.Context(), options, directory)
 	server.Close()
 	testutil.RequireNoError(t, err)
 	if expected := "[{show}stock] [9]"; beforeSweep != expected {

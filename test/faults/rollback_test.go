@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/localcluster"
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/testing/localcluster"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // loseWritesAt commits writes on the first four of seven sites alone. It then stops site with stopAction, and gives

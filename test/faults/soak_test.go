@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/localcluster"
-	"github.com/vurelia/onetrip/internal/synthesis"
+	"github.com/vurelia/onetrip/internal/consensus/synthesis"
+	"github.com/vurelia/onetrip/internal/testing/localcluster"
 )
 
 var (

@@ -9,7 +9,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/vurelia/onetrip/internal/localcluster"
+	"github.com/vurelia/onetrip/internal/testing/localcluster"
 )
 
 // tokenRepeater resends one write for each key, so that each token is looked up while the bound passes it.

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/diskfile/disktest"
-	"github.com/vurelia/onetrip/internal/localcluster"
-	"github.com/vurelia/onetrip/internal/testutil"
+	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/testing/localcluster"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func (c *testCluster) makeUnreadable(site, name string) (restore func()) {

@@ -3,7 +3,7 @@ package faults
 import (
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/localcluster"
+	"github.com/vurelia/onetrip/internal/testing/localcluster"
 )
 
 // The nodes of partition 0 start their protocol clock from the median of two wall clocks, one of which is wrong.

@@ -1,7 +1,7 @@
 // Checks the status page's verdict on overviews of three sites.
 
 import assert from "node:assert/strict";
-import { classifyCluster } from "../../internal/statuspage/assets/health.js";
+import { classifyCluster } from "../../internal/admin/statuspage/assets/health.js";
 
 const names = ["tokyo", "milan", "oregon"];
 

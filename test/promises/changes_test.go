@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/localcluster"
+	"github.com/vurelia/onetrip/internal/testing/localcluster"
 )
 
 // changeFaultLimit is the time after which a change gets no further round of faults, so that it can end.

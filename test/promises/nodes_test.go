@@ -11,8 +11,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/localcluster"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/testing/localcluster"
 )
 
 // node is a node that is or was in the cluster's configuration.

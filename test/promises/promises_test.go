@@ -15,9 +15,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/localcluster"
-	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
-	"github.com/vurelia/onetrip/internal/topology"
+	"github.com/vurelia/onetrip/internal/cluster/topology"
+	"github.com/vurelia/onetrip/internal/testing/localcluster"
+	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
 	"github.com/vurelia/onetrip/topologies"
 )
 

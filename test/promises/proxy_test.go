@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/config"
-	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/localcluster"
+	"github.com/vurelia/onetrip/internal/testing/localcluster"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/localcluster"
-	"github.com/vurelia/onetrip/internal/localcluster/clustertest"
+	"github.com/vurelia/onetrip/internal/testing/localcluster"
+	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
 )
 
 // restoredKeysPerRead keeps an MGET below the limit on a reply. A restored cluster has no writer, so the reads form a snapshot.

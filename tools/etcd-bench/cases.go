@@ -6,8 +6,8 @@ import (
 	"log"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/bench"
-	"github.com/vurelia/onetrip/internal/workload"
+	"github.com/vurelia/onetrip/internal/testing/bench"
+	"github.com/vurelia/onetrip/internal/testing/workload"
 )
 
 const (

@@ -19,8 +19,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vurelia/onetrip/internal/admin"
-	"github.com/vurelia/onetrip/internal/knowledge"
-	"github.com/vurelia/onetrip/internal/topology"
+	"github.com/vurelia/onetrip/internal/cluster/topology"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 )
 
 // The ports of a member, as offsets from its first one.

@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/topology"
+	"github.com/vurelia/onetrip/internal/cluster/topology"
 	"github.com/vurelia/onetrip/topologies"
 )
 

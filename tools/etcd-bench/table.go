@@ -5,7 +5,7 @@ import (
 	"io"
 	"text/tabwriter"
 
-	"github.com/vurelia/onetrip/internal/topology"
+	"github.com/vurelia/onetrip/internal/cluster/topology"
 )
 
 func writeTable(output io.Writer, sites *topology.Topology, results []systemResult) error {

@@ -1,0 +1,105 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vurelia/onetrip/internal/backup/progress"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command"
+)
+
+// maxConcurrentChecks bounds the files that are checked at once.
+const maxConcurrentChecks = 8
+
+// storedBackup is a backup in a directory.
+type storedBackup struct {
+	*Manifest
+	directory string
+	// checkFiles marks the slots that have a row, and those in which a key has a refund.
+	hasRows, hasRefunds [slotmap.SlotCount]bool
+}
+
+// scanFile visits the rows of one of the backup's files.
+func (b *storedBackup) scanFile(listed backupFile, visit func(command.Row) error) error {
+	file, err := os.Open(getPartPath(b.directory, listed.FirstSlot))
+	if err != nil {
+		return err
+	}
+	_, err = scanPart(file, visit)
+	return cmp.Or(err, file.Close())
+}
+
+// CheckBackup reads a whole backup, and refuses one that is incomplete, damaged or in an unknown format.
+func CheckBackup(ctx context.Context, directory string, progressOutput io.Writer) (*Manifest, error) {
+	manifest, err := readManifest(directory)
+	if err != nil {
+		return nil, err
+	}
+	b := &storedBackup{Manifest: manifest, directory: directory}
+	return manifest, b.checkFiles(ctx, progressOutput)
+}
+
+var errUnreadableRows = errors.New("its checksum matches, but this binary cannot read its rows")
+
+func (b *storedBackup) checkFiles(ctx context.Context, progressOutput io.Writer) error {
+	bar := progress.StartBar(progressOutput, "check", b.KeyCount, "keys")
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(min(runtime.GOMAXPROCS(0), maxConcurrentChecks))
+	for _, listed := range b.Files {
+		group.Go(func() error {
+			if err := context.Cause(ctx); err != nil {
+				return err
+			}
+			if err := b.checkFile(listed); errors.Is(err, errUnreadableRows) {
+				return err
+			} else if err != nil {
+				return fmt.Errorf("the backup is incomplete or damaged: %w", err)
+			}
+			bar.AddDone(listed.KeyCount)
+			return nil
+		})
+	}
+	err := group.Wait()
+	bar.Finish(err)
+	return err
+}
+
+func (b *storedBackup) checkFile(listed backupFile) error {
+	file, err := os.Open(getPartPath(b.directory, listed.FirstSlot))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	checksum, byteCount, err := computeChecksum(file)
+	switch {
+	case err != nil:
+		return err
+	case byteCount != listed.ByteCount:
+		return fmt.Errorf("%s has %d bytes; the manifest lists %d", file.Name(), byteCount, listed.ByteCount)
+	case checksum != listed.Checksum:
+		return fmt.Errorf("the checksum of %s differs from the one in the manifest", file.Name())
+	}
+	var found part
+	found.Header, err = scanPart(file, func(row command.Row) error {
+		b.hasRows[row.GetSlot()] = true // No two files share a slot.
+		if found.countRow(row); row.HasRefunds() {
+			b.hasRefunds[row.GetSlot()] = true
+		}
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("%s: %w: %w", file.Name(), errUnreadableRows, err)
+	}
+	if found != listed.part {
+		return fmt.Errorf("%s holds %+v; the manifest lists %+v", file.Name(), found, listed.part)
+	}
+	return nil
+}

@@ -1,0 +1,173 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/backup/progress"
+	"github.com/vurelia/onetrip/internal/command"
+)
+
+const (
+	// exportBufferSize is the amount of whole lines that a part writes at once.
+	exportBufferSize = 256 << 10
+	// atomicWriteBytes is PIPE_BUF on Linux. A signal can cut a longer write to a pipe at the end of a line.
+	atomicWriteBytes = 4096
+	lineEnd          = "}\n"
+)
+
+// export turns parts into lines. A part goes to a temporary file first, so that a failed read can be
+// repeated before any of its lines is out, and a slow consumer holds no snapshot open.
+type export struct {
+	lineCount atomic.Int64
+	mutex     sync.Mutex // guards output and withheld
+	output    io.Writer
+	// withheld is the end of the latest line. It is written with the next lines or after the last, so that the
+	// output of an export that failed or was killed ends in an invalid line, which an import reports.
+	withheld []byte
+}
+
+// Export writes the keys that start with prefix to output as JSON Lines, each hash slot as of one
+// instant, and returns their number.
+func Export(ctx context.Context, options Options, prefix []byte, output io.Writer) (lineCount int64, err error) {
+	e := &export{output: output}
+	unlockFile, err := lockFile(ctx, output)
+	defer unlockFile()
+	defer func() {
+		if err != nil && e.withheld == nil {
+			_, _ = io.WriteString(output, "{") // The output may be appended to that of another export.
+		}
+	}()
+	if err != nil {
+		return 0, err
+	}
+	d, keyCount, err := prepareDownload(ctx, options)
+	if err != nil {
+		return 0, err
+	}
+	restoreFlags, err := suspendAppendMode(output)
+	if err != nil {
+		return 0, err
+	}
+	defer restoreFlags()
+	if len(prefix) > 0 {
+		keyCount = 0
+	}
+	d.read, d.createFile, d.usePart = admin.RowRead{IsKeysOnly: true, Prefix: prefix}, createTemporaryFile, e.writePart
+	d.bar = progress.StartBar(options.Progress, "export", keyCount, "keys")
+	if err = d.readSegments(ctx); err == nil {
+		_, err = output.Write(e.withheld)
+	}
+	d.bar.Finish(err)
+	return e.lineCount.Load(), err
+}
+
+// createTemporaryFile returns a file without a name, which disappears however the process ends.
+func createTemporaryFile(uint16) (*os.File, error) {
+	file, err := os.CreateTemp("", "onetrip-export-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// writePart writes the keys with refunds last, so that an import has their counters first.
+func (e *export) writePart(received part, file *os.File) error {
+	dueCounters, err := findDueCounters(received, file)
+	if err != nil {
+		return err
+	}
+	if err := e.writeKeys(received, file, dueCounters, false); err != nil || received.RefundCount == 0 {
+		return err
+	}
+	return e.writeKeys(received, file, dueCounters, true)
+}
+
+// findDueCounters returns the names of the counters of a part's expired keys. An export keeps those counters even
+// if they have expired, because the refund would otherwise recreate them after an import (rule T10).
+func findDueCounters(received part, file *os.File) (map[string]bool, error) {
+	names := map[string]bool{}
+	if received.RefundCount == 0 {
+		return names, nil
+	}
+	_, err := scanPart(file, func(row command.Row) error {
+		if !row.HasRefunds() {
+			return nil
+		}
+		key, err := row.DelayLegacyDeadline(received.LegacyDelayMilliseconds).DecodeKey()
+		if isExpired(key, received.ClockMilliseconds) {
+			for _, refund := range key.Refunds {
+				names[string(refund.Counter)] = true
+			}
+		}
+		return err
+	})
+	return names, err
+}
+
+func (e *export) writeKeys(received part, file *os.File, dueCounters map[string]bool, hasRefunds bool) error {
+	var buffer []byte
+	var lineCount int64
+	flushBuffer := func() error {
+		err := e.writeLines(buffer)
+		buffer = buffer[:0]
+		return err
+	}
+	_, err := scanPart(file, func(row command.Row) error {
+		if row.HasRefunds() != hasRefunds {
+			return nil
+		}
+		key, err := row.DelayLegacyDeadline(received.LegacyDelayMilliseconds).DecodeKey()
+		if err != nil || isObsolete(key, received.ClockMilliseconds) && !dueCounters[string(key.Name)] {
+			return err
+		}
+		lineCount++
+		if buffer = appendLine(buffer, key); len(buffer) >= exportBufferSize {
+			return flushBuffer()
+		}
+		return nil
+	})
+	if e.lineCount.Add(lineCount); err != nil {
+		return err
+	}
+	return flushBuffer()
+}
+
+func (e *export) writeLines(lines []byte) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if len(lines) == 0 {
+		return nil
+	}
+	if err := extendFile(e.output, len(e.withheld)+len(lines)-len(lineEnd)); err != nil {
+		return err
+	}
+	for e.withheld = append(e.withheld, lines...); len(e.withheld) > len(lineEnd); {
+		size := min(len(e.withheld)-len(lineEnd), atomicWriteBytes)
+		for e.withheld[size-1] == '\n' || e.withheld[size] == '\n' {
+			size--
+		}
+		if _, err := e.output.Write(e.withheld[:size]); err != nil {
+			return err
+		}
+		e.withheld = e.withheld[size:]
+	}
+	return nil
+}
+
+// isObsolete reports whether key is past its deadline and has no refund.
+func isObsolete(key command.Key, nowMilliseconds int64) bool {
+	return isExpired(key, nowMilliseconds) && len(key.Refunds) == 0
+}
+
+func isExpired(key command.Key, nowMilliseconds int64) bool {
+	return key.DeadlineMilliseconds != 0 && key.DeadlineMilliseconds < nowMilliseconds
+}

@@ -1,0 +1,119 @@
+package backup
+
+import (
+	"io"
+	"math"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command"
+)
+
+// comparison finds the source's keys that differ in the cluster, other than by the expiry of the source's keys.
+type comparison struct {
+	plan *importPlan
+	// slots are those of which the parts have every key. Of the others they have the keys with refunds.
+	slots           slotmap.Set
+	differenceCount int
+	// differingNames has up to maxListedConflicts elements.
+	differingNames []string
+}
+
+// keySummary describes a key of the cluster.
+type keySummary struct {
+	contentHash                   uint64
+	deadlineMilliseconds, integer int64
+	isInteger                     bool
+	refundCount                   uint8
+}
+
+// appliedRefund is a refund of a source's key that has expired in the cluster.
+type appliedRefund struct{ deadlineMilliseconds, amount int64 }
+
+// partComparison compares one snapshot. Its maps are indexed by the hash of a key's name.
+type partComparison struct {
+	stored  map[uint64]keySummary
+	applied map[uint64][]appliedRefund
+	// latestMilliseconds is not before the snapshot.
+	latestMilliseconds int64
+}
+
+// comparePart compares a part, which was read before latestMilliseconds.
+func (c *comparison) comparePart(received part, file io.ReaderAt, latestMilliseconds int64) error {
+	p := partComparison{map[uint64]keySummary{}, map[uint64][]appliedRefund{}, max(latestMilliseconds, received.ClockMilliseconds)}
+	_, err := scanPart(file, func(row command.Row) error {
+		key, err := row.DecodeKey()
+		if hash := xxhash.Sum64(key.Name); c.plan.names.hasHash(hash) {
+			integer, isInteger := key.GetInteger()
+			p.stored[hash] = keySummary{hashContent(key), key.DeadlineMilliseconds, integer, isInteger, uint8(len(key.Refunds))}
+		}
+		return err
+	})
+	compareKey := func(key command.Key) {
+		_, isStored := p.stored[xxhash.Sum64(key.Name)]
+		if (isStored || c.slots.HasSlot(command.GetSlot(key.Name))) && !p.isExpected(key) {
+			if c.differenceCount++; c.differenceCount <= maxListedConflicts {
+				c.differingNames = append(c.differingNames, string(key.Name))
+			}
+		}
+	}
+	for _, visit := range []func(command.Key){p.addRefunds, compareKey} {
+		if err != nil {
+			break
+		}
+		err = c.plan.rows.scanKeys(int(received.FirstSlot/segmentSlots), func(key command.Key, row command.Row) error {
+			if slot := row.GetSlot(); slot >= received.FirstSlot && slot <= received.LastSlot {
+				visit(key)
+			}
+			return nil
+		})
+	}
+	return err
+}
+
+func (p *partComparison) isDue(key command.Key) bool {
+	return key.DeadlineMilliseconds != 0 && key.DeadlineMilliseconds <= p.latestMilliseconds
+}
+
+// hasExpired reports whether a key of the source is due and removed. A refund may have recreated it, without a deadline.
+func (p *partComparison) hasExpired(key command.Key) bool {
+	return p.isDue(key) && p.stored[xxhash.Sum64(key.Name)].deadlineMilliseconds != key.DeadlineMilliseconds
+}
+
+func (p *partComparison) addRefunds(key command.Key) {
+	if len(key.Refunds) == 0 || !p.hasExpired(key) {
+		return
+	}
+	for _, refund := range key.Refunds {
+		hash := xxhash.Sum64(refund.Counter)
+		p.applied[hash] = append(p.applied[hash], appliedRefund{key.DeadlineMilliseconds, refund.Amount})
+	}
+}
+
+// isExpected reports whether the cluster has a key of the source in the state that the applied refunds give it.
+func (p *partComparison) isExpected(key command.Key) bool {
+	hash, hasExpired := xxhash.Sum64(key.Name), p.hasExpired(key)
+	stored, isStored := p.stored[hash]
+	sum, isInteger := key.GetInteger()
+	expectedDeadline := key.DeadlineMilliseconds
+	if hasExpired {
+		sum, isInteger, expectedDeadline = 0, true, 0
+	}
+	refundCount, magnitude := 0, math.Abs(float64(sum))
+	for _, refund := range p.applied[hash] {
+		if isInteger && (!hasExpired || refund.deadlineMilliseconds > key.DeadlineMilliseconds) {
+			refundCount, sum, magnitude = refundCount+1, sum+refund.amount, magnitude+math.Abs(float64(refund.amount))
+		}
+	}
+	switch {
+	case hasExpired && refundCount == 0:
+		return !isStored
+	case !isStored || !p.isDue(key) && int(stored.refundCount) != len(key.Refunds):
+		return false
+	case refundCount == 0:
+		return stored.contentHash == hashContent(key)
+	}
+	maySaturate := magnitude >= math.MaxInt64/2 // The result then depends on the order of the refunds.
+	return stored.isInteger && stored.deadlineMilliseconds == expectedDeadline && (stored.integer == sum || maySaturate)
+}

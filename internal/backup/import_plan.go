@@ -1,0 +1,138 @@
+package backup
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/vurelia/onetrip/internal/backup/progress"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command"
+)
+
+// nameSet holds the sorted 64-bit hashes of key names.
+type nameSet []uint64
+
+func (s nameSet) hasHash(hash uint64) bool {
+	_, isFound := slices.BinarySearch(s, hash)
+	return isFound
+}
+
+func (s nameSet) hasName(name []byte) bool { return s.hasHash(xxhash.Sum64(name)) }
+
+// countShared returns the number of hashes that other has too.
+func (s nameSet) countShared(other nameSet) (count int) {
+	for _, hash := range s {
+		if other.hasHash(hash) {
+			count++
+		}
+	}
+	return count
+}
+
+// hashContent identifies the name, the value and the deadline of a key.
+func hashContent(key command.Key) uint64 {
+	var buffer [24]byte
+	for index, field := range [...]uint64{xxhash.Sum64(key.Name), xxhash.Sum64(key.Value), uint64(key.DeadlineMilliseconds)} {
+		binary.LittleEndian.PutUint64(buffer[8*index:], field)
+	}
+	return xxhash.Sum64(buffer[:])
+}
+
+// importPlan describes the keys of a source.
+type importPlan struct {
+	rows *spool
+	// checksum depends on the keys' content, and not on their order in the source.
+	checksum string
+	// refundingNames has those of names whose keys have refunds.
+	names, refundingNames nameSet
+	// parts has one element for each segment.
+	parts [segmentCount]part
+	// slots have a key, and counterSlots one with an integer value or with refunds.
+	slots, counterSlots slotmap.Set
+	counters            counterPlan
+	// externalCounters maps each counter that the source lacks to the earliest deadline of a key that refunds to it.
+	externalCounters map[string]int64
+	// hasRefunds means that a key has a deadline and a refund.
+	hasRefunds bool
+}
+
+func planImport(rows *spool) (*importPlan, error) {
+	p := &importPlan{rows: rows, counters: newCounterPlan(), externalCounters: map[string]int64{}}
+	digest := sha256.New()
+	var buffer []byte
+	for segment := range p.parts {
+		p.parts[segment].FirstSlot = uint16(segment * segmentSlots)
+		counters := map[string]int64{}
+		err := rows.scanKeys(segment, func(key command.Key, row command.Row) error {
+			p.parts[segment].countRow(row)
+			p.slots.AddSlot(row.GetSlot())
+			if _, isInteger := key.GetInteger(); isInteger || row.HasRefunds() {
+				p.counterSlots.AddSlot(row.GetSlot())
+			}
+			p.names = append(p.names, xxhash.Sum64(key.Name))
+			if row.HasRefunds() {
+				p.refundingNames = append(p.refundingNames, xxhash.Sum64(key.Name))
+			}
+			buffer = buffer[:0]
+			for _, field := range [...][]byte{row.StorageKey, row.Value} {
+				buffer = append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
+			}
+			digest.Write(buffer)
+			for _, refund := range key.Refunds {
+				if earliest, isKnown := counters[string(refund.Counter)]; key.DeadlineMilliseconds != 0 && (!isKnown || key.DeadlineMilliseconds < earliest) {
+					counters[string(refund.Counter)] = key.DeadlineMilliseconds
+				}
+			}
+			return nil
+		})
+		if err == nil && len(counters) > 0 {
+			p.hasRefunds, err = true, p.classifyCounters(segment, counters)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	slices.Sort(p.names)
+	slices.Sort(p.refundingNames)
+	p.checksum = hex.EncodeToString(digest.Sum(nil))
+	return p, nil
+}
+
+func (p *importPlan) classifyCounters(segment int, counters map[string]int64) error {
+	refunds := map[string][]command.Refund{}
+	err := p.rows.scanKeys(segment, func(key command.Key, row command.Row) error {
+		_, isCounter := counters[string(key.Name)]
+		if isCounter && key.DeadlineMilliseconds != 0 {
+			p.counters.deadlines[string(key.Name)] = key.DeadlineMilliseconds
+		}
+		if isCounter && row.HasRefunds() {
+			refunds[string(key.Name)] = key.Refunds
+		}
+		delete(counters, string(key.Name))
+		return nil
+	})
+	p.counters.assignHeights(p.parts[segment].FirstSlot, refunds)
+	maps.Copy(p.externalCounters, counters)
+	return err
+}
+
+// newLoad writes a key that had expired at the job's start as a deletion, unless it is a counter.
+func (p *importPlan) newLoad(c *cluster, j *job) *load {
+	scanPart := func(segment int, visit func(command.Row) error) error {
+		return p.rows.scanKeys(segment, func(key command.Key, row command.Row) error {
+			if isObsolete(key, j.StartTime.UnixMilli()) && p.counters.deadlines[string(key.Name)] == 0 {
+				row.Value = nil
+			}
+			return visit(row)
+		})
+	}
+	return &load{
+		cluster: c, job: j, mode: command.RowModeKeepRefunds, parts: p.parts[:], scanPart: scanPart, counters: p.counters,
+		bar: progress.StartBar(c.Progress, "import", int64(len(p.names)), "keys"),
+	}
+}

@@ -1,0 +1,120 @@
+package backup
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/platform/diskfile"
+)
+
+const (
+	// manifestName is written last, so a directory without it is an incomplete backup.
+	manifestName = "manifest.json"
+	// backupVersion rises with each new format of a row, which releases 358d835 and 387382e would report as damage.
+	backupVersion       = 3
+	oldestBackupVersion = 2
+)
+
+// Manifest describes a backup.
+type Manifest struct {
+	Version int    `json:"version"`
+	Cluster string `json:"cluster"`
+	// StartTime precedes every snapshot of the backup.
+	StartTime time.Time `json:"start_time"`
+	// IsSalvage is set if the rows were read without a quorum, or from an unfinished restore.
+	IsSalvage bool  `json:"is_salvage,omitempty"`
+	KeyCount  int64 `json:"key_count"`
+	ByteCount int64 `json:"byte_count"`
+	// Files cover every slot, in ascending order.
+	Files []backupFile `json:"files"`
+	// Checksum is the SHA-256 of the compact JSON of the other fields. It identifies the backup.
+	Checksum string `json:"sha256,omitempty"`
+}
+
+type backupFile struct {
+	part
+	ByteCount int64  `json:"byte_count"`
+	Checksum  string `json:"sha256"`
+}
+
+func getPartPath(directory string, firstSlot uint16) string {
+	return filepath.Join(directory, fmt.Sprintf("slots-%05d.rows.zst", firstSlot))
+}
+
+func computeChecksum(input io.Reader) (checksum string, byteCount int64, err error) {
+	digest := sha256.New()
+	byteCount, err = io.Copy(digest, input)
+	return hex.EncodeToString(digest.Sum(nil)), byteCount, err
+}
+
+func (m Manifest) computeChecksum() (string, error) {
+	m.Checksum = ""
+	encoded, err := json.Marshal(m)
+	if err != nil {
+		return "", err
+	}
+	checksum, _, err := computeChecksum(bytes.NewReader(encoded))
+	return checksum, err
+}
+
+func (m *Manifest) writeJSON(output io.Writer) (err error) {
+	if m.Checksum, err = m.computeChecksum(); err != nil {
+		return err
+	}
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(m)
+}
+
+func readManifest(directory string) (*Manifest, error) {
+	if _, err := os.Stat(directory); err != nil {
+		return nil, err
+	}
+	path := filepath.Join(directory, manifestName)
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s has no %s, so it is not a backup or the backup did not finish", directory, manifestName)
+	} else if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	var m Manifest
+	err = json.NewDecoder(decodeText(file)).Decode(&m)
+	if m.Version != 0 && (m.Version < oldestBackupVersion || m.Version > backupVersion) {
+		return nil, fmt.Errorf("%w: %s has version %d; this binary reads versions %d to %d", diskfile.ErrVersion, path, m.Version, oldestBackupVersion, backupVersion)
+	}
+	if err == nil {
+		err = m.validateFields()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	return &m, nil
+}
+
+func (m *Manifest) validateFields() error {
+	if checksum, err := m.computeChecksum(); err != nil || checksum != m.Checksum {
+		return errors.New("its checksum does not match its content")
+	}
+	nextSlot := uint16(0)
+	for _, file := range m.Files {
+		if file.FirstSlot != nextSlot {
+			break
+		}
+		nextSlot = file.LastSlot + 1
+	}
+	if nextSlot != slotmap.SlotCount {
+		return fmt.Errorf("no file has slot %d", nextSlot)
+	}
+	return nil
+}

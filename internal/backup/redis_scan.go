@@ -1,0 +1,131 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/vurelia/onetrip/internal/backup/progress"
+	"github.com/vurelia/onetrip/internal/command"
+)
+
+const (
+	redisScanCount = 4096
+	// maxRedisFetchBytes bounds the values that one pipeline fetches.
+	maxRedisFetchBytes = 16 << 20
+)
+
+// entrySink receives the entries of a scan. It may get a key more than once.
+type entrySink interface {
+	addKey(key command.Key, row command.Row) error
+	rejectEntry(location string, reason error) error
+}
+
+// scanKeys passes the keys of the selected database to sink. INFO follows each SCAN in one pipeline, and so on one
+// connection, which proves that the process that returned the cursor also interpreted it.
+func (s *redisServer) scanKeys(ctx context.Context, sink entrySink, bar *progress.Bar) error {
+	for cursor := uint64(0); ; {
+		pipeline := s.Pipeline()
+		page, info := pipeline.Scan(ctx, cursor, "", redisScanCount), redis.NewInfoCmd(ctx, "info")
+		_ = pipeline.Process(ctx, info) // It only queues the command.
+		_, err := pipeline.Exec(ctx)
+		if err = cmp.Or(err, s.updateInfo(info)); err != nil {
+			return err
+		}
+		var names []string
+		names, cursor = page.Val()
+		bar.AddDone(int64(len(names)))
+		if err := s.readKeys(ctx, names, sink); err != nil || cursor == 0 {
+			return err
+		}
+	}
+}
+
+// readKeys asks for the sizes first, so that no oversized value is transferred.
+func (s *redisServer) readKeys(ctx context.Context, names []string, sink entrySink) error {
+	pipeline := s.Pipeline()
+	sizes := make([]*redis.IntCmd, len(names))
+	for index, name := range names {
+		sizes[index] = pipeline.StrLen(ctx, name)
+	}
+	_, _ = pipeline.Exec(ctx) // Each command has its own error.
+	var accepted, otherTypes []string
+	byteCount := 0
+	for index, name := range names {
+		size, err := sizes[index].Result()
+		if redis.HasErrorPrefix(err, "WRONGTYPE") {
+			otherTypes, err = append(otherTypes, name), nil
+		} else if reason := command.CheckKeySize(len(name), int(size)); err == nil && reason != nil {
+			err = sink.rejectEntry(formatKeyLocation(name), reason)
+		} else {
+			accepted, byteCount = append(accepted, name), byteCount+int(size)
+		}
+		if err == nil && byteCount >= maxRedisFetchBytes {
+			err = s.fetchStrings(ctx, accepted, sink)
+			accepted, byteCount = accepted[:0], 0
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return cmp.Or(s.fetchStrings(ctx, accepted, sink), s.rejectOtherTypes(ctx, otherTypes, sink))
+}
+
+func (s *redisServer) rejectOtherTypes(ctx context.Context, names []string, sink entrySink) error {
+	pipeline := s.Pipeline()
+	for _, name := range names {
+		pipeline.Type(ctx, name)
+	}
+	types, err := pipeline.Exec(ctx)
+	for index := 0; index < len(names) && err == nil; index++ {
+		err = sink.rejectEntry(formatKeyLocation(names[index]), fmt.Errorf("its type is %s; Onetrip stores only strings", types[index].(*redis.StatusCmd).Val()))
+	}
+	return err
+}
+
+// fetchStrings passes to sink the values and deadlines of those keys that still exist. It adds a remaining time to
+// a later reading of the server's clock, so that no deadline is early.
+func (s *redisServer) fetchStrings(ctx context.Context, names []string, sink entrySink) error {
+	const deadlineAbsent, deadlinePersistent = -2, -1
+	deadlineCommand := "PEXPIRETIME"
+	if s.hasRelativeDeadlines() {
+		deadlineCommand = "PTTL"
+	}
+	pipeline := s.Pipeline()
+	values, deadlines := make([]*redis.StringCmd, len(names)), make([]*redis.Cmd, len(names))
+	for index, name := range names {
+		values[index], deadlines[index] = pipeline.Get(ctx, name), pipeline.Do(ctx, deadlineCommand, name)
+	}
+	baseTime := redis.NewTimeCmdResult(time.UnixMilli(0), nil)
+	if s.hasRelativeDeadlines() {
+		baseTime = pipeline.Time(ctx)
+	}
+	_, _ = pipeline.Exec(ctx) // Each command has its own error.
+	for index, name := range names {
+		value, err := values[index].Bytes()
+		deadline, deadlineErr := deadlines[index].Int64()
+		if errors.Is(err, redis.Nil) || deadline == deadlineAbsent {
+			continue
+		}
+		if err = cmp.Or(err, deadlineErr, baseTime.Err()); err != nil {
+			return fmt.Errorf("%s: %w", formatKeyLocation(name), err)
+		}
+		key := command.Key{Name: []byte(name), Value: value}
+		if deadline != deadlinePersistent {
+			key.DeadlineMilliseconds = baseTime.Val().UnixMilli() + deadline
+		}
+		if row, reason := command.EncodeKey(key); reason != nil {
+			err = sink.rejectEntry(formatKeyLocation(name), reason)
+		} else {
+			err = sink.addKey(key, row)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,65 @@
+package migration
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command"
+)
+
+// An attempt on fenced slots keeps what an earlier one has copied, since their commands wait meanwhile. The rows are divided
+// into buckets by their keys, and only the buckets whose digests differ are replaced.
+
+// bucketCount gives a full batch eight rows in each bucket.
+const bucketCount = maxBatchRows / 8
+
+// Bucket is the index of a bucket.
+type Bucket uint16
+
+// Summary has a digest of each bucket of the rows of some slots.
+type Summary struct {
+	// Seed is random, so that no two fixed rows collide in every summary.
+	Seed    uint64              `json:"seed"`
+	Digests [bucketCount]uint64 `json:"digests"`
+}
+
+func getBucket(row command.Row) Bucket { return Bucket(xxhash.Sum64(row.StorageKey) % bucketCount) }
+
+// SummarizeRows returns the summary of slots as they are in rows.
+func SummarizeRows(rows command.RowScanner, slots slotmap.Table, seed uint64) *Summary {
+	summary := &Summary{Seed: seed}
+	var input []byte
+	for _, run := range slots {
+		for row := range iterateRows(rows, run) {
+			digest := &summary.Digests[getBucket(row)]
+			input = binary.AppendUvarint(binary.LittleEndian.AppendUint64(input[:0], *digest^seed), uint64(len(row.StorageKey)))
+			input = append(append(input, row.StorageKey...), row.Value...)
+			sum := sha256.Sum256(input)
+			*digest = binary.LittleEndian.Uint64(sum[:])
+		}
+	}
+	return summary
+}
+
+// FindDifferences returns, in ascending order, the buckets in which rows differs from the summarized ones.
+func (s *Summary) FindDifferences(rows command.RowScanner, slots slotmap.Table) (buckets []Bucket) {
+	for index, digest := range SummarizeRows(rows, slots, s.Seed).Digests[:] {
+		if digest != s.Digests[index] {
+			buckets = append(buckets, Bucket(index))
+		}
+	}
+	return buckets
+}
+
+// WriteBuckets is WriteDifference for the rows of buckets, which are in ascending order.
+func (w *Writer) WriteBuckets(ctx context.Context, older, newer command.RowScanner, buckets []Bucket) error {
+	return w.writeSelectedRows(ctx, older, newer, func(row command.Row) bool {
+		_, isSelected := slices.BinarySearch(buckets, getBucket(row))
+		return isSelected
+	})
+}

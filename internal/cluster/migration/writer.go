@@ -1,0 +1,209 @@
+// Package migration copies the rows of hash slots into a partition, or deletes them, through its log.
+package migration
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"iter"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command"
+)
+
+const (
+	// A Writer waits while it has maxPendingSteps or maxPendingBytes unanswered, so that clients' writes keep
+	// most of the partition's window and processor.
+	maxPendingSteps = 32
+	maxPendingBytes = 1 << 20
+	// maxResendCount bounds how often in a row the pending steps are sent again after an error.
+	maxResendCount = 3
+
+	// A batch ends at the slot that takes it to maxBatchRows or maxBatchBytes. Its rows are compared while it is
+	// fenced, and copied again while it is fenced if the coordinator fails.
+	maxBatchRows  = 32 << 10
+	maxBatchBytes = 8 << 20
+)
+
+// SelectBatch returns the first slots of departing, which is not empty: from 1 to slotLimit, with one destination.
+func SelectBatch(rows command.RowScanner, departing slotmap.Table, slotLimit int) (batch slotmap.Table) {
+	var slotCount, rowCount, byteCount int
+	for slot := range departing.SelectOwner(departing[0].Owner).IterateSlots() {
+		command.ScanRows(rows, slot.First, slot.Last, func(row command.Row) bool {
+			rowCount, byteCount = rowCount+1, byteCount+row.GetSize()
+			return rowCount < maxBatchRows
+		})
+		batch = batch.Append(slot)
+		if slotCount++; slotCount >= slotLimit || rowCount >= maxBatchRows || byteCount >= maxBatchBytes {
+			break
+		}
+	}
+	return batch
+}
+
+// Writer sends the steps of one attempt. After an error it must not be used.
+type Writer struct {
+	submit       func(operation command.Operation, done func(reply []byte))
+	last         command.HandoverStep
+	unsent       command.RowBatch
+	pending      []pendingStep
+	pendingBytes int
+}
+
+type pendingStep struct {
+	step  command.HandoverStep
+	rows  command.RowBatch
+	reply chan []byte
+}
+
+// NewWriter returns a Writer that continues after last. submit passes operations to one partition, in order.
+func NewWriter(last command.HandoverStep, submit func(operation command.Operation, done func(reply []byte))) *Writer {
+	return &Writer{submit: submit, last: last}
+}
+
+// GetLastStep returns the step that was sent last.
+func (w *Writer) GetLastStep() command.HandoverStep { return w.last }
+
+// Start sends step 0. It returns false and no error if the handover has finished already.
+func (w *Writer) Start(ctx context.Context) (isStarted bool, err error) {
+	first := pendingStep{step: w.last}
+	w.sendStep(&first)
+	reply, err := first.waitForReply(ctx)
+	if err == nil && reply != command.ReplyStepApplied && reply != command.ReplyHandoverFinished {
+		err = fmt.Errorf("step 0 was answered with %q", reply)
+	}
+	return reply == command.ReplyStepApplied, err
+}
+
+// WriteDifference turns a copy of the attempt's slots as they are in older into one as they are in newer. A nil
+// scanner has no rows. The last rows are sent by Flush or Finish, one of which must precede another call.
+func (w *Writer) WriteDifference(ctx context.Context, older, newer command.RowScanner) error {
+	return w.writeSelectedRows(ctx, older, newer, func(command.Row) bool { return true })
+}
+
+func (w *Writer) writeSelectedRows(ctx context.Context, older, newer command.RowScanner, isSelected func(command.Row) bool) error {
+	for _, run := range w.last.Slots {
+		for row := range iterateDifference(iterateRows(older, run), iterateRows(newer, run)) {
+			if isSelected(row) && w.unsent.AddRow(row.Clone()) {
+				if err := w.sendRows(ctx, command.SlotOpen); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// WriteRows stores rows, or deletes those without a value. No other call may write the same rows before the next Flush.
+func (w *Writer) WriteRows(ctx context.Context, rows []command.Row) error {
+	for _, row := range rows {
+		if w.unsent.AddRow(row) {
+			if err := w.sendRows(ctx, command.SlotOpen); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Flush returns once all rows have taken effect.
+func (w *Writer) Flush(ctx context.Context) error {
+	if len(w.unsent.Rows) == 0 {
+		return w.waitForSteps(ctx, 0)
+	}
+	return w.Finish(ctx, command.SlotOpen)
+}
+
+// Finish is Flush with a last step, which gives the slots the state result.
+func (w *Writer) Finish(ctx context.Context, result command.SlotState) error {
+	if err := w.sendRows(ctx, result); err != nil {
+		return err
+	}
+	return w.waitForSteps(ctx, 0)
+}
+
+func (w *Writer) sendRows(ctx context.Context, result command.SlotState) error {
+	w.last.Sequence, w.last.Result = w.last.Sequence+1, result
+	w.pending, w.pendingBytes = append(w.pending, pendingStep{step: w.last, rows: w.unsent}), w.pendingBytes+w.unsent.ByteCount
+	w.unsent = command.RowBatch{}
+	w.sendStep(&w.pending[len(w.pending)-1])
+	return w.waitForSteps(ctx, maxPendingSteps)
+}
+
+func (w *Writer) sendStep(p *pendingStep) {
+	reply := make(chan []byte, 1)
+	p.reply = reply
+	w.submit(command.CompileHandoverStep(p.step, p.rows.Rows), func(received []byte) { reply <- bytes.Clone(received) })
+}
+
+func (p *pendingStep) waitForReply(ctx context.Context) (string, error) {
+	select {
+	case <-ctx.Done():
+		return "", ctx.Err()
+	case reply := <-p.reply:
+		return string(reply), nil
+	}
+}
+
+// waitForSteps returns once at most stepLimit steps and maxPendingBytes are pending.
+func (w *Writer) waitForSteps(ctx context.Context, stepLimit int) error {
+	for resendCount := 0; len(w.pending) > stepLimit || w.pendingBytes > maxPendingBytes; {
+		reply, err := w.pending[0].waitForReply(ctx)
+		switch {
+		case err != nil:
+			return err
+		case reply == command.ReplyStepApplied:
+			w.pendingBytes -= w.pending[0].rows.ByteCount
+			w.pending, resendCount = w.pending[1:], 0
+		case resendCount == maxResendCount:
+			return fmt.Errorf("step %d was answered with %q", w.pending[0].step.Sequence, reply)
+		default:
+			resendCount++
+			for index := range w.pending {
+				w.sendStep(&w.pending[index])
+			}
+		}
+	}
+	return nil
+}
+
+// iterateRows yields the rows of run in ascending order of storage key. A row is valid until the next one.
+func iterateRows(scanner command.RowScanner, run slotmap.Run) iter.Seq[command.Row] {
+	return func(yield func(command.Row) bool) {
+		if scanner != nil {
+			command.ScanRows(scanner, run.First, run.Last, yield)
+		}
+	}
+}
+
+// iterateDifference yields each row of newer that older lacks or has with another value, and each row that
+// only older has, without its value.
+func iterateDifference(older, newer iter.Seq[command.Row]) iter.Seq[command.Row] {
+	return func(yield func(command.Row) bool) {
+		getOld, stop := iter.Pull(older)
+		defer stop()
+		old, hasOld := getOld()
+		yieldDeletions := func(limit []byte) bool {
+			for ; hasOld && (limit == nil || bytes.Compare(old.StorageKey, limit) < 0); old, hasOld = getOld() {
+				if !yield(command.Row{StorageKey: old.StorageKey}) {
+					return false
+				}
+			}
+			return true
+		}
+		for row := range newer {
+			if !yieldDeletions(row.StorageKey) {
+				return
+			}
+			isUnchanged := false
+			if hasOld && bytes.Equal(old.StorageKey, row.StorageKey) {
+				isUnchanged = bytes.Equal(old.Value, row.Value)
+				old, hasOld = getOld()
+			}
+			if !isUnchanged && !yield(row) {
+				return
+			}
+		}
+		yieldDeletions(nil)
+	}
+}

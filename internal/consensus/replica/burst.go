@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+)
+
+// A burst of requests queues on the links. The measured delays show that only a round trip later, when the voters have
+// rejected its last stamps. None of this affects safety. See journal/burst-outdates-its-stamps.md.
+
+// A flush starts a burst if its requests take more than 1/burstBudgetDivisor of the links' budget.
+const burstBudgetDivisor = 4
+
+// DetectBurst runs between Submit and Step. It reports whether the submitted requests have raised GetBurstMargin.
+func (r *Replica) DetectBurst(now Clock) bool {
+	t := &r.requests
+	if t.count <= busyRequestCount || r.getSendBudget == nil || r.hasSlowLinks() { // On slow links, stamps are confirmed first.
+		return false
+	}
+	unassignedBytes := len(t.unassigned) * t.byteCount / t.count
+	excessBytes := findLimitingLoad(r, 0, func(site knowledge.Site, _ bool) int {
+		return unassignedBytes - r.peers[site].linkBudget/burstBudgetDivisor
+	})
+	if excessBytes > 0 {
+		t.burstEnd = now.Monotonic + MaxLinkDelay
+	}
+	return excessBytes > 0
+}
+
+// GetBurstMargin returns the limit of GetStampMargin during a burst, and otherwise zero.
+func (r *Replica) GetBurstMargin() time.Duration {
+	e, peers := r.epochs.getLatest(), r.links.getConnectedPeers()
+	if r.now.Monotonic >= r.requests.burstEnd || e == nil || peers == 0 {
+		return 0
+	}
+	return r.computeStampMarginLimit(e, peers)
+}

@@ -1,0 +1,127 @@
+package replica
+
+import "github.com/vurelia/onetrip/internal/consensus/order"
+
+// advanceFrontier raises the position up to which every proposal is held or aborted, and offers the
+// committed proposals that it passes for execution.
+func (r *Replica) advanceFrontier() {
+	for e := r.epochs.getEpoch(r.positions.frontier.Epoch); e != nil; e = r.epochs.getEpoch(e.number + 1) {
+		horizon := order.MaxTimestamp
+		for index := range e.streams {
+			horizon = min(horizon, e.streams[index].horizon)
+		}
+		r.positions.raiseFrontier(order.Position{Epoch: e.number, Timestamp: horizon})
+		for index := range e.streams {
+			s := &e.streams[index]
+			for _, p := range s.getProposalsAfter(s.cleared) {
+				if p.timestamp > r.positions.frontier.Timestamp {
+					break
+				}
+				s.cleared = p.sequence
+				r.scheduler.offerCandidate(p)
+			}
+		}
+		if r.positions.frontier != e.getEnd() {
+			break
+		}
+	}
+	r.counters.EarlyClearances += r.scheduler.clearByEarlyVotes()
+}
+
+// executeAndAdvance executes proposals and raises the stable position, until neither enables more of the other,
+// execution pauses, or the driver takes a batch.
+func (r *Replica) executeAndAdvance() {
+	for sliceEnd := r.executor.slicer.startTimeSlice(); ; {
+		r.buildBatch()
+		previous, taskCount := r.positions.stable, len(r.executor.nextWork.tasks)
+		if r.offerBatch(sliceEnd) {
+			return
+		}
+		r.executor.runTasks()
+		r.endBatch()
+		if r.finishBatch(); r.executor.isPaused || len(r.scheduler.candidates) == 0 || taskCount == 0 && r.positions.stable == previous {
+			return
+		}
+	}
+}
+
+// buildBatch adds each committed proposal that no conflicting proposal, known or possible, can still precede.
+func (r *Replica) buildBatch() {
+	var delayed []*proposal
+	r.scheduler.prefetchCandidates(r.executor.batchLimit)
+	for scope := delayNone; len(r.scheduler.candidates) > 0 && len(r.executor.nextWork.tasks) < r.executor.batchLimit && scope != delayLater; {
+		p := r.scheduler.candidates.popCandidate()
+		if isReady := r.scheduler.isExecutable(p) && p.leadsAllQueues(); !isReady {
+			continue
+		}
+		if scope = r.findDelay(p); scope == delayNone {
+			r.addTask(p)
+		} else {
+			delayed = append(delayed, p)
+		}
+	}
+	for _, p := range delayed {
+		r.scheduler.offerCandidate(p)
+	}
+}
+
+func (r *Replica) countExecution(p *proposal) {
+	var conflictCount uint64
+	if p.hasConflict {
+		conflictCount = 1
+	}
+	r.counters.Executions++
+	r.counters.ConflictExecutions += conflictCount
+	if p.request == nil || !p.request.IsBackground {
+		r.traffic.siteWrites[p.stream.id.getSite()]++
+		r.traffic.clientConflicts += conflictCount
+	}
+}
+
+// resolveProposal gives p its final state, and unblocks the proposals and the request that wait for it.
+func (r *Replica) resolveProposal(p *proposal, state proposalState) {
+	p.state = state
+	r.scheduler.keys.dequeue(p, r.scheduler.offerCandidate)
+	if p.request != nil {
+		r.resolveAttempt(p.request, state)
+	}
+}
+
+// advanceStable raises the position up to which every proposal is executed or aborted. During a pause the frontier
+// can be at the end of an epoch that has a known successor.
+func (r *Replica) advanceStable() {
+	previous := r.positions.stable
+	for e := r.epochs.getEpoch(r.positions.stable.Epoch); e != nil && e.number <= r.positions.frontier.Epoch; e = r.epochs.getEpoch(e.number + 1) {
+		position := e.getEnd()
+		if r.positions.frontier.Epoch == e.number {
+			position = r.positions.frontier
+		}
+		for index := range e.streams {
+			if p := e.streams[index].findFirstPending(); p != nil {
+				position.Timestamp = min(position.Timestamp, p.timestamp-1)
+			}
+		}
+		if r.positions.stable.Epoch < e.number {
+			r.outcomes = outcomeTables{previous: r.outcomes.current}
+		}
+		if r.positions.raiseStable(position) {
+			r.outcomes.current.extendThrough(e, position.Timestamp)
+		}
+		if r.positions.stable != e.getEnd() {
+			break
+		}
+	}
+	if r.positions.stable != previous {
+		r.progress.recordAdvance(r.now.Monotonic)
+	}
+}
+
+func (s *stream) findFirstPending() *proposal {
+	for _, p := range s.getProposalsAfter(s.resolved) {
+		if p.isPending() || p.isInBatch {
+			return p
+		}
+		s.resolved = p.sequence
+	}
+	return nil
+}

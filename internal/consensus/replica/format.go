@@ -1,0 +1,194 @@
+package replica
+
+import (
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/slab"
+)
+
+// keysPerSlab is the number of key hashes that the proposals of a decoded run allocate together.
+const keysPerSlab = 64
+
+// format codes the structures that messages and log records share, for a cluster of siteCount sites.
+type format struct {
+	siteCount int
+}
+
+// data is a set of runs of proposals and entries.
+type data struct {
+	proposalRuns []proposalRun
+	entryRuns    []entryRun
+}
+
+// proposalRun is consecutive proposals of one stream.
+type proposalRun struct {
+	first     proposalID
+	proposals []*proposal
+}
+
+// entryRun is consecutive entries of one vote log.
+type entryRun struct {
+	epoch   order.Epoch
+	site    knowledge.Site
+	first   logIndex
+	entries []*entry
+}
+
+func appendEncoded[T any](buffer []byte, value *T, code func(*codec.Coder, *T)) []byte {
+	encoder := codec.NewEncoder(buffer)
+	code(encoder, value)
+	return encoder.GetBytes()
+}
+
+func decodeInto[T any](encoded []byte, value *T, code func(*codec.Coder, *T)) error {
+	decoder := codec.NewDecoder(encoded)
+	code(decoder, value)
+	return decoder.Finish()
+}
+
+func (f format) getStreamCount() int { return laneCount * f.siteCount }
+
+// codeBounded codes a value that must be below limit.
+func codeBounded[T ~uint8](c *codec.Coder, value *T, limit int, name string) {
+	codec.Unsigned(c, value)
+	if int(*value) >= limit {
+		c.Fail("%s %d is not below %d", name, *value, limit)
+		*value = 0
+	}
+}
+
+func (f format) codeSite(c *codec.Coder, site *knowledge.Site) {
+	codeBounded(c, site, f.siteCount, "site")
+}
+
+func codeCounters[T ~uint64](c *codec.Coder, counters []T) {
+	for index := range counters {
+		codec.Unsigned(c, &counters[index])
+	}
+}
+
+func codePosition(c *codec.Coder, position *order.Position, base order.Timestamp) {
+	codec.Unsigned(c, &position.Epoch)
+	codec.Signed(c, &position.Timestamp, base)
+}
+
+// codeCoarseTimestamp codes MaxTimestamp or a result of truncateTimestamp, relative to base.
+func codeCoarseTimestamp(c *codec.Coder, timestamp *order.Timestamp, base order.Timestamp) {
+	coarse := *timestamp >> closeGranularityBits
+	codec.Signed(c, &coarse, base>>closeGranularityBits)
+	if !c.IsDecoding() {
+		return
+	}
+	*timestamp = coarse << closeGranularityBits
+	if *timestamp == truncateTimestamp(order.MaxTimestamp) {
+		*timestamp = order.MaxTimestamp
+	}
+}
+
+func codeSequenceRange(c *codec.Coder, coded *sequenceRange) {
+	codec.Unsigned(c, &coded.first)
+	extent := coded.last - coded.first
+	codec.Unsigned(c, &extent)
+	if c.IsDecoding() {
+		coded.last = coded.first + extent
+	}
+}
+
+func codeSequenceSet(c *codec.Coder, set *sequenceSet) {
+	codec.Slice(c, (*[]sequenceRange)(set), codeSequenceRange)
+}
+
+// codePointers codes a list of pointers. A decoder allocates all elements in one block.
+func codePointers[T any](c *codec.Coder, pointers *[]*T, codeElement func(*codec.Coder, *T)) {
+	length := codec.Length(c, len(*pointers))
+	if c.IsDecoding() {
+		block := make([]T, length)
+		*pointers = make([]*T, length)
+		for index := range block {
+			(*pointers)[index] = &block[index]
+		}
+	}
+	for _, pointer := range *pointers {
+		codeElement(c, pointer)
+	}
+}
+
+func (f format) codeData(c *codec.Coder, coded *data) {
+	codec.Slice(c, &coded.proposalRuns, f.codeProposalRun)
+	codec.Slice(c, &coded.entryRuns, func(c *codec.Coder, run *entryRun) {
+		codec.Unsigned(c, &run.epoch)
+		f.codeSite(c, &run.site)
+		codec.Unsigned(c, &run.first)
+		codePointers(c, &run.entries, f.codeEntry)
+	})
+}
+
+func (f format) codeProposalID(c *codec.Coder, id *proposalID) {
+	codec.Unsigned(c, &id.epoch)
+	codeBounded(c, &id.stream, f.getStreamCount(), "stream")
+	codec.Unsigned(c, &id.sequence)
+}
+
+func (f format) codeProposalRun(c *codec.Coder, run *proposalRun) {
+	f.codeProposalID(c, &run.first)
+	var previous order.Timestamp
+	var keySlabs slab.Allocator[order.KeyHash]
+	codePointers(c, &run.proposals, func(c *codec.Coder, p *proposal) {
+		codec.Signed(c, &p.timestamp, previous)
+		previous = p.timestamp
+		f.codeProposalBody(c, p, &keySlabs, keysPerSlab)
+	})
+}
+
+// codeProposalBody takes decoded keys from keySlabs, which an encoder ignores.
+func (f format) codeProposalBody(c *codec.Coder, p *proposal, keySlabs *slab.Allocator[order.KeyHash], slabLength int) {
+	codec.Bool(c, &p.isRead)
+	codec.Slice(c, &p.predecessors, f.codeProposalID)
+	keyCount := codec.Length(c, len(p.keys))
+	if c.IsDecoding() {
+		p.keys = keySlabs.AllocateSlice(keyCount, slabLength)
+	}
+	for index := range p.keys {
+		codec.Fixed(c, &p.keys[index])
+	}
+	codec.Bytes(c, &p.payload)
+}
+
+func (f format) codeEntry(c *codec.Coder, coded *entry) {
+	codeCoarseTimestamp(c, &coded.time, 0)
+	codeCounters(c, coded.voted[:f.getStreamCount()])
+	previous := coded.time
+	for index := range f.getStreamCount() {
+		codeCoarseTimestamp(c, &coded.closed[index], previous)
+		previous = coded.closed[index]
+	}
+	codeCounters(c, coded.known[:f.siteCount])
+	codec.Slice(c, &coded.exceptions, func(c *codec.Coder, exception *voteException) {
+		codeBounded(c, &exception.stream, f.getStreamCount(), "stream")
+		codeSequenceRange(c, &exception.sequenceRange)
+		codeBounded(c, &exception.kind, int(voteReject)+1, "vote kind")
+	})
+}
+
+func (f format) codeSeal(c *codec.Coder, coded *seal) {
+	codec.Unsigned(c, &coded.epoch)
+	codec.Signed(c, &coded.floor, 0)
+	for index := range f.getStreamCount() {
+		codec.Unsigned(c, &coded.streams[index].count)
+		codeSequenceSet(c, &coded.streams[index].aborted)
+	}
+}
+
+func (f format) codeBase(c *codec.Coder, coded *base) {
+	codePosition(c, &coded.floor, 0)
+	f.codeConfiguration(c, &coded.configuration)
+	if coded.configuration.Epoch != coded.floor.Epoch {
+		c.Fail("base at epoch %d has the configuration of epoch %d", coded.floor.Epoch, coded.configuration.Epoch)
+	}
+	codeCounters(c, coded.proposals[:f.getStreamCount()])
+	for site := range f.siteCount {
+		codec.Unsigned(c, &coded.logs[site].index)
+		f.codeEntry(c, &coded.logs[site].entry)
+	}
+}

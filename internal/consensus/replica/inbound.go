@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/consensus/peerdelay"
+)
+
+// A voter with slow inbound links is not silent, but a scheme that needs its votes advances at the rate of those links. It must
+// be out of the way well within a request's timeout. None of this affects safety. See journal/slow-inbound-links-stall-other-sites.md.
+
+// hasInboundBacklog reports whether the data of most voters has waited for this replica's links for over a window, and
+// the other links are faster: most voters lack far fewer proposals.
+func (r *Replica) hasInboundBacklog(voters knowledge.SiteSet) bool {
+	if r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.header.sendDelay }) <= peerdelay.Window {
+		return false
+	}
+	latest := r.epochs.getLatest()
+	if latest.countClientSites(r.site) >= r.getMajority() { // A delegate sends all that it receives.
+		return r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.sendDelay }) == 0
+	}
+	own := latest.getHolding()
+	issued, holdings := own, make([]*holding, 0, knowledge.MaxSites)
+	for site := range voters.All() {
+		if held := findHolding(r.peers[site].header.holdings, own.epoch); held != nil {
+			issued.mergeHolding(held)
+			holdings = append(holdings, held)
+		}
+	}
+	holdings = slices.DeleteFunc(holdings, func(held *holding) bool {
+		return slowFactor*held.countMissingProposals(&issued) >= own.countMissingProposals(&issued)
+	})
+	return 2*len(holdings) > voters.Count()
+}
+
+// countMissingProposals requires that issued covers h.
+func (h *holding) countMissingProposals(issued *holding) (count sequence) {
+	for index := range h.proposals {
+		count += issued.proposals[index] - h.proposals[index]
+	}
+	return count
+}
+
+// standByForInboundBacklog does not wait for slowWindowCount windows, since the age of a backlog already shows that it lasts.
+// A replica that does not vote is expected to have a backlog while it catches up.
+func (r *Replica) standByForInboundBacklog() {
+	if voters := r.getOtherVoters(); !r.standby.isActive && voters.Count() > r.getMajority() && r.isVoter(r.epochs.getLatest()) && r.hasInboundBacklog(voters) {
+		r.standby.startStandby(r.now.Monotonic)
+		r.cadence.isUrgent = true
+	}
+}
+
+// findBackloggedLeavers returns the leaving sites whose link has a backlog in either direction. An epoch in
+// which they vote could finish by itself only after that backlog.
+func (r *Replica) findBackloggedLeavers() (sites knowledge.SiteSet) {
+	for site := range r.getDrainingSites().Without(r.site).All() {
+		if p := &r.peers[site]; max(p.sendDelay, p.header.sendDelay) > MaxLinkDelay {
+			sites = sites.With(site)
+		}
+	}
+	return sites
+}

@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/consensus/paxos"
+	"github.com/vurelia/onetrip/internal/platform/codec"
+)
+
+// messageFormatVersion versions the messages between replicas.
+const messageFormatVersion = 8
+
+// Message is what one replica sends to another in one flush. It can be received only once.
+type Message struct {
+	header         header
+	base           *base
+	configurations []Configuration
+	seals          []seal
+	data
+	forwards  []proposalRun
+	transfers *transferSection
+	paxos     []paxosMessage
+}
+
+// DecodeMessage decodes an element of Output.Messages. The result aliases encoded. It is safe to call
+// from any goroutine.
+func DecodeMessage(encoded []byte, siteCount int) (*Message, error) {
+	message := &Message{}
+	if err := decodeInto(encoded, message, format{siteCount}.codeMessage); err != nil {
+		return nil, err
+	}
+	return message, nil
+}
+
+func (f format) codeMessage(c *codec.Coder, message *Message) {
+	codec.Version(c, "replica message", messageFormatVersion)
+	f.codeHeader(c, &message.header)
+	codec.Optional(c, &message.base, f.codeBase)
+	codec.Slice(c, &message.configurations, f.codeConfiguration)
+	codec.Slice(c, &message.seals, f.codeSeal)
+	f.codeData(c, &message.data)
+	codec.Slice(c, &message.forwards, f.codeProposalRun)
+	codec.Optional(c, &message.transfers, f.codeTransferSection)
+	codec.Slice(c, &message.paxos, f.codePaxosMessage)
+}
+
+func (f format) codeHeader(c *codec.Coder, h *header) {
+	codec.Fixed(c, &h.cluster)
+	codeMember(c, &h.member)
+	codec.Unsigned(c, &h.version)
+	codec.Unsigned(c, &h.bootVersion)
+	codec.Unsigned(c, &h.number)
+	codeCoarseTimestamp(c, &h.time, 0)
+	codec.Unsigned(c, &h.heard)
+	codec.Unsigned(c, &h.connected)
+	codec.Unsigned(c, &h.quorate)
+	codec.Unsigned(c, &h.latestEpoch)
+	codec.Unsigned(c, &h.issuingEpoch)
+	codec.Unsigned(c, &h.verifiedEpoch)
+	codec.Unsigned(c, &h.inconclusiveEpoch)
+	codec.Fixed(c, &h.epochDigest)
+	f.codeDivergence(c, &h.divergence)
+	codePosition(c, &h.stable, h.time)
+	codePosition(c, &h.durable, h.time)
+	codePosition(c, &h.floor, h.time)
+	codec.Bool(c, &h.isReady)
+	if codec.Bool(c, &h.isBelowFloor); h.isBelowFloor {
+		codePosition(c, &h.snapshot, h.time)
+	}
+	codec.Bool(c, &h.isDraining)
+	codec.Bool(c, &h.isDormant)
+	codec.Signed(c, &h.stepDelay, 0)
+	codec.Signed(c, &h.quorumDelay, 0)
+	codec.Slice(c, &h.holdings, f.codeHolding)
+	hasClose := h.closed != 0
+	if codec.Bool(c, &hasClose); hasClose {
+		codeCoarseTimestamp(c, &h.closed, h.time)
+	}
+	codec.Unsigned(c, &h.relayed)
+	codec.Unsigned(c, &h.resendRequest)
+	codec.Unsigned(c, &h.barrierRequest)
+	codeCoarseDelay(c, &h.nextMessageDelay)
+	if codec.Unsigned(c, &h.rejectedBoot); h.rejectedBoot != 0 {
+		codec.Unsigned(c, &h.rejectedEpoch)
+	}
+	codec.Fixed(c, &h.echoedBoot)
+	codec.Unsigned(c, &h.echoedNumber)
+	codec.Unsigned(c, &h.echoedResend)
+	codec.Unsigned(c, &h.echoedBarrier)
+	codec.Unsigned(c, &h.barrierEpoch)
+	codec.Bool(c, &h.hasBacklog)
+	codec.Signed(c, &h.sendDelay, 0)
+	for site := range f.siteCount {
+		codeCoarseDelay(c, &h.delayReport.Transits[site])
+	}
+	codeCoarseDelay(c, &h.delayReport.Stalls.Mean)
+	codeCoarseDelay(c, &h.delayReport.Stalls.Tail)
+	codeCoarseDelay(c, &h.delayReport.Stalls.Longest)
+}
+
+// codeCoarseDelay rounds delay down to a multiple of 2^17 ns, so that a second takes two bytes.
+func codeCoarseDelay(c *codec.Coder, delay *time.Duration) {
+	const unitBits = 17
+	units := *delay >> unitBits
+	codec.Signed(c, &units, 0)
+	if c.IsDecoding() {
+		*delay = units << unitBits
+	}
+}
+
+func (f format) codeHolding(c *codec.Coder, held *holding) {
+	codec.Unsigned(c, &held.epoch)
+	codeCounters(c, held.proposals[:f.getStreamCount()])
+	codeCounters(c, held.entries[:f.siteCount])
+	codec.Bool(c, &held.isFrozen)
+	codec.Bool(c, &held.isSealed)
+	codec.Unsigned(c, &held.sources)
+}
+
+func (f format) codePaxosMessage(c *codec.Coder, message *paxosMessage) {
+	codec.Unsigned(c, &message.epoch)
+	codeBounded(c, &message.topic, int(topicCount), "Paxos topic")
+	codeBounded(c, &message.kind, int(kindRefusal)+1, "Paxos message kind")
+	paxos.CodeBallot(c, &message.ballot)
+	paxos.CodeVote(c, &message.vote)
+	codec.Unsigned(c, &message.logLength)
+	if !c.IsDecoding() || message.kind != kindAccept && len(message.vote.Value) == 0 {
+		return
+	}
+	var err error
+	if message.topic == topicSeal {
+		err = decodeInto(message.vote.Value, &seal{}, f.codeSeal)
+	} else {
+		err = decodeInto(message.vote.Value, &Configuration{}, f.codeConfiguration)
+	}
+	if err != nil {
+		c.Fail("Paxos value of epoch %d: %v", message.epoch, err)
+	}
+}

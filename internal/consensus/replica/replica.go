@@ -1,0 +1,196 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/consensus/peerdelay"
+	"github.com/vurelia/onetrip/internal/platform/hashindex"
+)
+
+// Replica is one site's replica of one partition. Its components own the state and assert their invariants.
+// None of them refers to the Replica, whose methods are the protocol steps that involve several.
+type Replica struct {
+	// These are constant.
+	site            knowledge.Site
+	siteCount       int
+	limits          Limits
+	random          func() uint64
+	getSendBudget   func(knowledge.Site) int
+	hasSlowMessage  func(knowledge.Site, time.Duration) bool
+	isClientCommand func([]byte) bool
+	findHiddenKeys  func([][]byte) [][]order.KeyHash
+	format          format
+
+	observeUndeclared func([]byte)
+	observeConcurrent func([]byte)
+
+	now Clock
+
+	// The log stores these, or parts of them.
+	identity   identity
+	divergence divergence
+	epochs     epochLog
+
+	// Replication.
+	peers             []peer
+	links             connectivity
+	flush             flushPipeline
+	cadence           cadence
+	dormancy          dormancy
+	hasQueuedMessages bool     // see SetQueuedMessages
+	firstIssuedStream streamID // see issueBacklogs
+
+	// Execution.
+	positions   positions
+	outcomes    outcomeTables
+	scheduler   scheduler
+	executor    executor
+	checkpoints checkpointSchedule
+
+	// Clients.
+	requests requestTable
+	reads    readQueue
+
+	acknowledgements acknowledgementTracker
+
+	// Failure detection.
+	roundTimeout    time.Duration // at the last flush
+	stallMeter      peerdelay.StallMeter
+	progress        progressMonitor
+	standby         standby
+	reconfiguration reconfiguration
+
+	counters Counters
+	traffic  clientTraffic
+}
+
+// failInvariant stops the process, because a replica with inconsistent state must neither vote nor answer.
+func failInvariant(format string, arguments ...any) {
+	panic("replica invariant violated: " + fmt.Sprintf(format, arguments...))
+}
+
+// New returns a replica that continues from its store's checkpoint and its log's records, in the order
+// written. With no records it is a new incarnation. An error that wraps ErrIncompleteLog means that the
+// log is damaged; any other, that it has a format which this binary cannot read.
+func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*Replica, error) {
+	member := Member{Incarnation: IncarnationID(options.Random()), Boot: BootID(options.Random())}
+	seed := uint64(member.Boot)
+	r := &Replica{
+		site:              options.Site,
+		siteCount:         options.SiteCount,
+		limits:            options.Limits,
+		random:            options.Random,
+		getSendBudget:     options.GetSendBudget,
+		hasSlowMessage:    options.HasSlowMessage,
+		isClientCommand:   options.IsClientCommand,
+		findHiddenKeys:    options.FindHiddenKeys,
+		observeUndeclared: options.ObserveUndeclared,
+		observeConcurrent: options.ObserveConcurrent,
+		format:            format{siteCount: options.SiteCount},
+		now:               now,
+		identity:          identity{member: member},
+		peers:             make([]peer, options.SiteCount),
+		links:             newConnectivity(options.Site, options.SiteCount, now.Monotonic),
+		flush:             flushPipeline{isMetadataChanged: true},
+		dormancy:          dormancy{wokenAt: now.Monotonic},
+		positions:         positions{floor: genesis},
+		requests:          requestTable{sessions: hashindex.New[request](seed)},
+		roundTimeout:      minRoundTimeout,
+		progress:          progressMonitor{currentAt: neverCurrent},
+	}
+	r.cadence = cadence{site: r.site, peers: r.getOtherSites(), limits: &r.limits}
+	r.scheduler = scheduler{positions: &r.positions, keys: newKeyTable(seed)}
+	r.executor = executor{
+		machine: options.Machine, startBatch: options.StartBatch, batchLimit: maxBatchLength,
+		slicer: timeSlicer{options.ReadMonotonic, options.Limits.ActiveInterval},
+	}
+	// Replicas that start together would otherwise flush their stores together.
+	r.checkpoints.storeFlushAt = now.Monotonic - time.Duration(seed%uint64(r.limits.StoreFlushInterval))
+	if err := r.restoreCheckpoint(checkpoint); err != nil {
+		return nil, fmt.Errorf("restore checkpoint %v: %w", checkpoint.Position, err)
+	}
+	if err := r.replayRecords(records); err != nil {
+		return nil, fmt.Errorf("replay %d log records: %w", len(records), err)
+	}
+	if len(records) == 0 {
+		r.identity.verifyNewIncarnation()
+	} else if r.identity.applyDiskProof(options.DiskProof) {
+		r.startIncarnation()
+	}
+	r.acknowledgements = newAcknowledgementTracker(options.Acknowledgements, r.identity.member.Incarnation)
+	return r, nil
+}
+
+// Step processes the inputs so far: it decides, executes and answers what it can. If a
+// flush is due it returns that flush's work, and otherwise nil.
+func (r *Replica) Step(now Clock) *Output {
+	r.processInputs(now)
+	if !r.isFlushDue(now) {
+		return nil
+	}
+	return r.buildFlush()
+}
+
+// FlushIfDue returns nil unless a flush is due. It is then a Step that executes no proposal or read, so that
+// the next Step does that during the sync.
+func (r *Replica) FlushIfDue(now Clock) *Output {
+	if !r.isFlushDue(now) {
+		return nil
+	}
+	r.integrateInputs(now)
+	r.expireRequests()
+	r.advanceInstances()
+	return r.buildFlush()
+}
+
+// ExecuteLog executes and checkpoints what the records of New decide. The driver calls it once, before any
+// input, so that no snapshot of the store lacks a write that is stable in the log.
+func (r *Replica) ExecuteLog(now Clock) {
+	defer func(startBatch func(int) bool) { r.executor.startBatch = startBatch }(r.executor.startBatch)
+	r.executor.startBatch = nil
+	for r.processInputs(now); r.scheduler.cancelPrefetchWaits() || r.IsPaused(); {
+		r.processInputs(now)
+	}
+	r.writeCheckpoint()
+}
+
+func (r *Replica) integrateInputs(now Clock) {
+	if r.IsPaused() {
+		r.progress.extendTimeout(now.Monotonic-r.now.Monotonic, now.Monotonic)
+	}
+	r.discountOwnStall(now.Monotonic)
+	r.now = now
+	r.updateConnectivity()
+	r.updateIssuingEpoch()
+	for _, e := range r.epochs.retained {
+		r.integrateEntries(e)
+		r.decideProposals(e)
+	}
+}
+
+func (r *Replica) processInputs(now Clock) {
+	r.integrateInputs(now)
+	if r.positions.canExecute() {
+		if !r.executor.isPaused {
+			r.advanceFrontier()
+		}
+		if !r.executor.isBatchRunning {
+			r.executeAndAdvance()
+		} else if !r.executor.isPaused { // A full batch is likely to be interrupted.
+			r.buildBatch()
+		}
+		r.completeReads()
+	}
+	r.completeAgeProbes()
+	r.expireRequests()
+	r.advanceInstances()
+}
+
+func (r *Replica) getMajority() int { return knowledge.GetMajority(r.siteCount) }
+
+func (r *Replica) getOtherSites() knowledge.SiteSet {
+	return knowledge.NewFullSiteSet(r.siteCount).Without(r.site)
+}

@@ -1,0 +1,291 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/consensus/order"
+)
+
+const (
+	// refusalDelay is how long a replica has had no majority before it refuses requests at once.
+	refusalDelay = time.Second
+	// maxLeadDoublings caps the timestamp lead of a retry.
+	maxLeadDoublings = 3
+)
+
+// request is a submitted Request until it is finished: answered, and unable to take effect later.
+type request struct {
+	Request
+	number      uint64        // order of submission
+	arrivalTime time.Duration // not before the client sent it (rule T9)
+	deadline    time.Duration
+	// predecessors are the session's latest earlier requests on the same keys that were unfinished at
+	// submission. successors is the inverse relation.
+	predecessors, successors []*request
+	// These save most requests two allocations.
+	inlinePredecessor, inlineSuccessor [1]*request
+
+	isProposal             bool      // false for a read that uses a barrier
+	attempt                *proposal // nil unless a proposal for this request may still take effect
+	loadCursor             int       // of a barrier read; see loadLongRows
+	attemptCount           int
+	assignedAt             time.Duration // of the attempt
+	exclusionCount         int           // consecutive aborts in excludedEpoch
+	excludedEpoch          order.Epoch
+	isAnswered, isFinished bool
+	isReturned             bool // with OutcomeReturned
+	hasConflict            bool
+	needsHiddenKeys        bool // see declareHiddenKeys
+	isInBatch              bool // as a readTask
+	// These two are set for a barrier read of several keys: its barrier, and the position whose state it returns.
+	watchedAfter     barrierNumber
+	snapshotPosition order.Position
+	// wasOffloaded marks a large read that has had a batch of its own. If that is interrupted, Step evaluates the read.
+	wasOffloaded bool
+	// isReusable marks a finished barrier read to which only timeouts refers.
+	isReusable bool
+}
+
+// Submit starts a request. The replica keeps its Keys and Payload.
+func (r *Replica) Submit(now Clock, submitted Request) {
+	switch {
+	case r.GetSlotTable().Supersedes(submitted.Claims):
+		submitted.Done(Result{Outcome: OutcomeMoved})
+		return
+	case now.Monotonic-r.links.quorumAt > refusalDelay && !r.links.hasQuorum():
+		submitted.Done(Result{Outcome: OutcomeNoQuorum})
+		return
+	case r.requests.count >= r.limits.MaxRequests || r.requests.byteCount >= r.limits.MaxRequestBytes:
+		submitted.Done(Result{Outcome: OutcomeOverloaded})
+		return
+	}
+	q := r.requests.addRequest(&submitted, now.Monotonic, r.limits.RequestTimeout)
+	r.cadence.scheduleMessages(r.site)
+	if !q.IsRead || slices.ContainsFunc(q.predecessors, func(p *request) bool { return p.isProposal }) || r.expectsChange(q) {
+		r.convertToProposal(q)
+		return
+	}
+	r.reads.unsent = append(r.reads.unsent, q)
+	r.executor.prefetchRead(q.Payload)
+}
+
+// unlinkSuccessors removes q from the successors that have no other predecessor, and reports whether those are all.
+func (q *request) unlinkSuccessors() bool {
+	for _, successor := range q.successors {
+		if len(successor.predecessors) > 1 {
+			return false
+		}
+		successor.predecessors = nil
+	}
+	return true
+}
+
+// normalizeKeys returns keys without duplicates. It may reorder its argument.
+func normalizeKeys(keys []order.KeyHash) []order.KeyHash {
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
+// convertToProposal queues q for a proposal, with the barrier reads that must precede it (rule 8).
+func (r *Replica) convertToProposal(q *request) {
+	for pending := []*request{q}; len(pending) > 0; {
+		q, pending = pending[len(pending)-1], pending[:len(pending)-1]
+		if !q.isProposal && !q.isFinished {
+			r.reads.watches.endWatch(q)
+			q.isProposal, q.needsHiddenKeys = true, q.IsRead
+			r.queueForAssignment(q)
+			pending = append(pending, q.predecessors...)
+		}
+	}
+}
+
+func (r *Replica) queueForAssignment(q *request) {
+	r.requests.addUnassigned(q)
+	r.cadence.scheduleMessages(r.site)
+}
+
+// assignRequests gives each request that is ready a sequence number in one of this site's streams.
+func (r *Replica) assignRequests() {
+	r.returnBarrierReads()
+	r.requests.sortUnassigned()
+	r.declareHiddenKeys()
+	e := r.epochs.getIssuing()
+	canAssign := r.IsServing() && r.canVote(e) && !r.positions.isFinished(e) && r.links.isResponsive
+	// A replica that has left on purpose does not return soon, and its router waits for these answers.
+	hasLeft := r.isLeaving() && e != nil && !r.isVoter(e)
+	pacer := r.newRequestPacer()
+	r.requests.unassigned = slices.DeleteFunc(r.requests.unassigned, func(q *request) bool {
+		claimStatus := r.checkRequest(q)
+		if claimStatus == ClaimMoved {
+			q.deliverResult(OutcomeMoved, nil)
+		}
+		if claimStatus == ClaimRestoring {
+			q.deliverResult(OutcomeRestoring, nil)
+		}
+		if hasLeft || q.hasReturnedPredecessor() || q.IsAbandoned != nil && q.IsAbandoned() {
+			q.returnRequest()
+		}
+		if hasLeft || r.isSealedBacklog(q) {
+			q.deliverResult(OutcomeOverloaded, nil)
+		}
+		if q.isAnswered { // It is never proposed again (rule 7), but still orders its predecessors before its successors.
+			if q.hasUnfinishedPredecessor() {
+				return false
+			}
+			r.finishRequest(q)
+			return true
+		}
+		pacer.hasDeferred = pacer.hasDeferred || pacer.budget <= 0
+		if !canAssign || claimStatus != ClaimValid || pacer.budget <= 0 || !r.paceRequest(&pacer, q, e) || !r.assignRequest(q, e) {
+			if r.standby.isReturningRequests {
+				q.returnRequest() // The next flush finishes it.
+			}
+			return false
+		}
+		pacer.budget -= getWireSize(q.Keys, q.Payload)
+		return true
+	})
+	r.requests.deferral.recordFlush(r.now.Monotonic, pacer.hasDeferred, pacer.isPaused)
+	r.cadence.isUrgent = r.cadence.isUrgent || pacer.hasDeferred
+}
+
+// assignRequest appends a proposal for q to the backlog of a stream of e, unless q has a predecessor
+// that the proposal could not name and be certain to follow, or the state machine defers it.
+func (r *Replica) assignRequest(q *request, e *epoch) bool {
+	s, lead := e.getStream(r.site, mainLane), time.Duration(0)
+	if q.excludedEpoch == e.number {
+		s, lead = e.getStream(r.site, retryLane), e.configuration.Scheme.RetryLead<<min(q.exclusionCount-1, maxLeadDoublings)
+	}
+	if s.horizon == order.MaxTimestamp {
+		return false
+	}
+	var names []proposalID
+	for _, predecessor := range q.predecessors {
+		if predecessor.isFinished {
+			continue
+		}
+		named := predecessor.attempt
+		if named == nil || named.stream != s && named.stream.epoch.number+1 != e.number ||
+			named.stream.assigned-named.sequence >= namingWindow-1 {
+			return false
+		}
+		names = append(names, named.getID())
+	}
+	payload, ok := r.executor.machine.StampPayload(q.Payload, r.now.Monotonic-q.arrivalTime, q.excludedEpoch == e.number || r.hasSlowLinks())
+	if !ok {
+		return false
+	}
+	r.scheduler.keys.prefetchSlots(q.Keys)
+	s.assigned++
+	q.attempt = &proposal{
+		timestamp: order.Timestamp(lead), isRead: q.IsRead, predecessors: names, keys: q.Keys, payload: payload,
+		stream: s, sequence: s.assigned, request: q,
+	}
+	q.attemptCount++
+	q.assignedAt = r.now.Monotonic
+	s.backlog = append(s.backlog, q.attempt)
+	if s.origin != r.site {
+		r.counters.Forwards++
+	}
+	if q.IsRead {
+		r.counters.ProposedReads++
+	}
+	return true
+}
+
+// moveRequestTo makes issued, the delegate's version of the forwarded p, the attempt of p's request.
+func (p *proposal) moveRequestTo(issued *proposal) {
+	if p.request != nil {
+		issued.request, p.request.attempt = p.request, issued
+	}
+}
+
+// abandonBacklog ends the proposals of s that this replica has not seen issued. With stateAborted they
+// are known to have no effect; with stateRestored their outcome is unknown.
+func (r *Replica) abandonBacklog(s *stream, state proposalState) {
+	r.resolveAttempts(s.backlog, state)
+	s.backlog = nil
+}
+
+func (r *Replica) resolveAttempts(proposals []*proposal, state proposalState) {
+	for _, p := range proposals {
+		if p.request != nil {
+			r.resolveAttempt(p.request, state)
+		}
+	}
+}
+
+// resolveAttempt finishes q, or has it proposed again, now that its attempt has reached state.
+func (r *Replica) resolveAttempt(q *request, state proposalState) {
+	if state == stateExecuted || state == stateRestored {
+		q.deliverResult(q.getTimeoutOutcome(), nil)
+		q.attempt.request, q.attempt = nil, nil
+		r.finishRequest(q)
+		return
+	}
+	if number := q.attempt.stream.epoch.number; state == stateAborted {
+		if q.excludedEpoch != number {
+			q.excludedEpoch, q.exclusionCount = number, 0
+		}
+		q.exclusionCount++
+	}
+	// The attempts of its successors name this one, so they cannot take effect either (rule 8).
+	for pending := []*request{q}; len(pending) > 0; pending = pending[1:] {
+		if voided := pending[0]; voided.attempt != nil {
+			voided.attempt.request, voided.attempt = nil, nil
+			voided.excludedEpoch, voided.exclusionCount = q.excludedEpoch, q.exclusionCount
+			voided.needsHiddenKeys = state == stateNoEffect
+			r.queueForAssignment(voided)
+			pending = append(pending, voided.successors...)
+		}
+	}
+}
+
+func (q *request) hasUnfinishedPredecessor() bool {
+	return slices.ContainsFunc(q.predecessors, func(p *request) bool { return !p.isFinished })
+}
+
+// deliverResult calls Done, unless the request was answered before.
+func (q *request) deliverResult(outcome Outcome, reply []byte) {
+	if !q.isAnswered {
+		q.isAnswered = true
+		q.Done(Result{Outcome: outcome, Reply: reply, AttemptCount: q.attemptCount, HasConflict: q.hasConflict})
+	}
+}
+
+// getTimeoutOutcome returns the outcome of q if it has no result (rule 7).
+func (q *request) getTimeoutOutcome() Outcome {
+	if q.attempt != nil && !q.IsRead {
+		return OutcomeUnknown
+	}
+	return OutcomeNoQuorum
+}
+
+func (r *Replica) finishRequest(q *request) {
+	r.reads.watches.endWatch(q)
+	r.requests.removeRequest(q)
+	if len(r.requests.unassigned) > 0 {
+		r.cadence.scheduleMessages(r.site)
+	}
+}
+
+// expireRequests answers the requests whose deadline has passed.
+func (r *Replica) expireRequests() {
+	for q := r.requests.popExpired(r.now.Monotonic); q != nil; q = r.requests.popExpired(r.now.Monotonic) {
+		outcome := q.getTimeoutOutcome()
+		if outcome == OutcomeNoQuorum && (r.hasSlowLinks() || r.IsPaused()) && r.links.hasQuorum() {
+			outcome = OutcomeOverloaded
+		}
+		q.deliverResult(outcome, nil)
+		r.convertToProposal(q) // assignRequests finishes it.
+		// Closes never move back, so after a clock error only a new epoch lets this site commit again.
+		// A request that is older than the epoch may have spent its timeout on the previous seal.
+		latest := r.epochs.getLatest()
+		hasAttemptInLatest := q.attempt != nil && q.attempt.stream.epoch == latest || q.exclusionCount > 0 && q.excludedEpoch == latest.number
+		isExplainedByLoss := r.links.hasLossyLink && q.exclusionCount == 1 // A clock error excludes the retry too.
+		if hasAttemptInLatest && !isExplainedByLoss && r.now.Monotonic-latest.learnedAt >= r.limits.RequestTimeout && !r.IsPaused() {
+			r.reconfiguration.hasTimedOutRequest = true
+		}
+	}
+}

@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+)
+
+// A peer that was disconnected for over minReturnAbsence counts as returning for returnFactor times as long, up to flapWindow.
+// One that is still no voter then is slow by itself, and must not throttle the others.
+const minReturnAbsence, returnFactor = 2 * time.Second, 3
+
+// maxInputDelay bounds the time for which a replica's own backlog explains a disconnection. The link may be cut instead.
+const maxInputDelay = 10 * time.Second
+
+// ReturnState describes the peers that are back after an absence, and are not voters yet. Saturated ones are often briefly silent.
+type ReturnState int
+
+// The values of ReturnState.
+const (
+	// ReturnNone means that there is no such peer.
+	ReturnNone ReturnState = iota
+	// ReturnPending means that there is one, and ReturnSaturated does not apply.
+	ReturnPending
+	// ReturnSaturated means that one is far behind, and limited by its processor.
+	ReturnSaturated
+)
+
+// GetReturnState omits the peers that wait for a snapshot.
+func (r *Replica) GetReturnState() (state ReturnState) {
+	for site := range (r.getOtherSites() &^ r.getOtherVoters()).All() {
+		switch h := &r.peers[site].header; {
+		case h.isBelowFloor || r.now.Monotonic >= r.links.returnDeadlines[site] || r.now.Monotonic-r.links.lastConnectedAt[site] > minReturnAbsence:
+		case h.isSaturated() && r.isFarBehind(h):
+			return ReturnSaturated
+		default:
+			state = ReturnPending
+		}
+	}
+	return state
+}
+
+func (h *header) isSaturated() bool { return h.stepDelay > MaxLinkDelay }
+
+// isDelayingInput reports whether the running source may look late only because this replica catches up on a saturated
+// processor. Relayed copies of the backlog would multiply its work.
+func (r *Replica) isDelayingInput(source knowledge.Site) bool {
+	if !r.peers[r.site].header.isSaturated() || r.isVoter(r.epochs.getLatest()) || r.now.Monotonic-r.links.lastConnectedAt[source] > maxInputDelay {
+		return false
+	}
+	for site := range r.links.getConnectedPeers().All() {
+		if r.peers[site].header.connected.Has(source) {
+			return true
+		}
+	}
+	return false
+}

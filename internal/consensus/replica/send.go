@@ -1,0 +1,266 @@
+package replica
+
+import (
+	"math"
+	"sort"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+)
+
+// holding states how much of an epoch a replica holds, without gaps.
+type holding struct {
+	epoch              order.Epoch
+	proposals          [maxStreams]sequence
+	entries            [knowledge.MaxSites]logIndex
+	isFrozen, isSealed bool
+	// sources are the sites whose streams and vote logs the addressee should relay, besides its own.
+	sources knowledge.SiteSet
+}
+
+// cursor is what a peer will hold of an epoch once the messages in flight arrive.
+type cursor struct {
+	holding
+	forwarded  [laneCount]sequence
+	isComplete bool // the peer takes no more data of this epoch
+}
+
+// sentMessage is a message with data that its receiver has not acknowledged.
+type sentMessage struct {
+	number messageNumber
+	size   int
+}
+
+func (p *peer) acknowledgeMessages(number messageNumber) {
+	p.transfers.acknowledgeReferences(number)
+	for len(p.inFlight) > 0 && p.inFlight[0].number <= number {
+		p.inFlightBytes -= p.inFlight[0].size
+		p.inFlight = p.inFlight[1:]
+	}
+}
+
+func (e *epoch) getHolding() holding {
+	held := holding{epoch: e.number, isFrozen: e.isFrozen(), isSealed: e.seal != nil}
+	for index := range e.streams {
+		held.proposals[index] = e.streams[index].getCount()
+	}
+	for site := range e.logs {
+		held.entries[site] = e.logs[site].getCount()
+	}
+	return held
+}
+
+// mergeHolding raises h to cover other.
+func (h *holding) mergeHolding(other *holding) {
+	for index := range h.proposals {
+		h.proposals[index] = max(h.proposals[index], other.proposals[index])
+	}
+	for site := range h.entries {
+		h.entries[site] = max(h.entries[site], other.entries[site])
+	}
+	h.isSealed = h.isSealed || other.isSealed
+}
+
+func findHolding(holdings []holding, number order.Epoch) *holding {
+	for index := range holdings {
+		if holdings[index].epoch == number {
+			return &holdings[index]
+		}
+	}
+	return nil
+}
+
+// collectHoldings returns a holding for each epoch that is not both sealed and finished. An epoch
+// that finished without a seal may still need one, for a replica that saw less of it.
+func (r *Replica) collectHoldings() []holding {
+	holdings := make([]holding, 0, len(r.epochs.retained))
+	for _, e := range r.epochs.retained {
+		if e.seal == nil || !r.positions.isFinished(e) {
+			holdings = append(holdings, e.getHolding())
+		}
+	}
+	return holdings
+}
+
+// updateCursors applies the last header of site. With shouldRewind, all that was sent beyond it is
+// sent again.
+func (r *Replica) updateCursors(site knowledge.Site, shouldRewind bool) {
+	p := &r.peers[site]
+	if shouldRewind {
+		p.sentEpoch = 0
+	}
+	p.sentEpoch = max(p.sentEpoch, p.header.latestEpoch)
+	for _, e := range r.epochs.retained {
+		c := &e.cursors[site]
+		if shouldRewind {
+			*c = cursor{}
+		}
+		held := findHolding(p.header.holdings, e.number)
+		c.isComplete = held == nil && e.number <= p.header.latestEpoch
+		if held != nil {
+			c.mergeHolding(held)
+			c.sources = held.sources
+		}
+	}
+}
+
+// collectMessageData adds to message what site lacks, and reports whether that was all of it.
+func (r *Replica) collectMessageData(site knowledge.Site, message *Message, initialBudget int) bool {
+	p := &r.peers[site]
+	defer func() { message.transfers = p.transfers.finishSection(r.now.Monotonic - r.limits.RequestTimeout) }()
+	if !r.links.connected.Has(site) || p.header.stable.IsBefore(r.positions.floor) {
+		if r.links.heard.Has(site) {
+			message.seals = r.epochs.collectSeals(&p.header) // It compares them with its history before it takes a snapshot.
+		}
+		return false
+	}
+	if len(r.epochs.retained) == 0 {
+		return true
+	}
+	collector := collector{data: &message.data, budget: initialBudget, author: r.site, receiver: p, now: r.now.Monotonic}
+	collector.needsBase = p.sentEpoch+1 < r.epochs.retained[0].number
+	for _, e := range r.epochs.retained {
+		if e.number > p.sentEpoch {
+			message.configurations = append(message.configurations, *e.configuration)
+			p.sentEpoch = e.number
+		}
+		c := &e.cursors[site]
+		if c.isComplete {
+			continue
+		}
+		if e.seal != nil && !c.isSealed {
+			message.seals = append(message.seals, *e.seal)
+			c.isSealed = true
+		}
+		collector.collectRuns(e, c, knowledge.NewSiteSet(r.site))
+		if own := e.getStream(r.site, mainLane); own.origin == site {
+			message.forwards = collector.appendForwards(message.forwards, e, c, r.site)
+		}
+		collector.collectRuns(e, c, c.sources.Without(r.site)|r.findStoppedSources(e).Without(site)) // Relays get what is left.
+	}
+	if collector.needsBase {
+		message.base = r.epochs.buildBase(r.positions.floor)
+	}
+	collector.budget -= p.transfers.addWaitingChunks(min(collector.budget, p.linkBudget/spreadBudgetDivisor), r.now.Monotonic)
+	if size := initialBudget - collector.budget; size > 0 {
+		p.inFlight = append(p.inFlight, sentMessage{p.sentNumber, size})
+		p.inFlightBytes += size
+	}
+	r.counters.RelayedRuns += collector.relayedCount
+	r.cadence.isUrgent = r.cadence.isUrgent || collector.isTruncated && initialBudget > 0
+	return !collector.isTruncated
+}
+
+// collectUnstoredData returns the proposals and entries that are not in a log record yet, and their approximate size.
+func (r *Replica) collectUnstoredData() (unstored data, size int) {
+	collector := collector{data: &unstored, budget: math.MaxInt}
+	for _, e := range r.epochs.retained {
+		collector.collectRuns(e, &e.cursors[r.site], knowledge.NewFullSiteSet(r.siteCount))
+	}
+	return unstored, math.MaxInt - collector.budget
+}
+
+// collector gathers the data that lies beyond cursors, within a budget of bytes, and advances them.
+type collector struct {
+	data         *data
+	budget       int
+	author       knowledge.Site
+	receiver     *peer // nil for the log
+	now          time.Duration
+	relayedCount uint64
+	isTruncated  bool
+	needsBase    bool // a cursor was below what is retained
+}
+
+func (k *collector) collectRuns(e *epoch, c *cursor, sources knowledge.SiteSet) {
+	if !c.isSealed { // A seal replaces the vote logs.
+		k.collectEntries(e, c, sources)
+	}
+	k.collectProposals(e, c, sources)
+}
+
+func (k *collector) collectProposals(e *epoch, c *cursor, sources knowledge.SiteSet) {
+	for index := range e.streams {
+		s := &e.streams[index]
+		if !sources.Has(s.origin) || c.proposals[index] >= s.getCount() {
+			continue
+		}
+		k.needsBase = k.needsBase || c.proposals[index] < s.base
+		first := max(c.proposals[index], s.base) + 1
+		proposals := k.takeProposals(first, s.getCount(), s.getProposal)
+		c.proposals[index] = first - 1 + sequence(len(proposals))
+		if len(proposals) > 0 {
+			k.data.proposalRuns = append(k.data.proposalRuns, proposalRun{proposalID{e.number, s.id, first}, proposals})
+		}
+	}
+}
+
+func (k *collector) collectEntries(e *epoch, c *cursor, sources knowledge.SiteSet) {
+	for site := range sources.All() {
+		if int(site) >= len(e.logs) || c.entries[site] >= e.logs[site].getCount() {
+			continue
+		}
+		log := &e.logs[site]
+		k.needsBase = k.needsBase || c.entries[site] < log.base
+		first := max(c.entries[site], log.base) + 1
+		entries := log.entries[first-1-log.base:]
+		// Entries are small and unblock decisions, so they get up to half of the budget, and a few are sent even without one.
+		if limit := max(k.budget/2/entryWireBytes, 2); len(entries) > limit {
+			entries, k.isTruncated = entries[:limit], true
+		}
+		k.budget -= len(entries) * entryWireBytes
+		c.entries[site] = first - 1 + logIndex(len(entries))
+		k.data.entryRuns = append(k.data.entryRuns, entryRun{e.number, site, first, entries})
+		if site != k.author {
+			k.relayedCount++
+		}
+	}
+}
+
+// entryWireBytes approximates the encoded size of an entry.
+const entryWireBytes = 96
+
+// getWireSize approximates the encoded size of a proposal.
+func getWireSize(keys []order.KeyHash, payload []byte) int { return len(payload) + 16*len(keys) }
+
+// takeProposals returns as many of the proposals from first to last as the budget allows. The last one may exceed it, unless its payload is large.
+func (k *collector) takeProposals(first, last sequence, getProposal func(sequence) *proposal) []*proposal {
+	proposals := make([]*proposal, 0, min(last+1-first, 256))
+	for number := first; number <= last; number++ {
+		if k.budget <= 0 {
+			k.isTruncated = true
+			break
+		}
+		p := getProposal(number)
+		size := getWireSize(p.keys, p.payload)
+		if len(p.payload) > maxUnsplitBytes && k.receiver != nil {
+			p, size = k.receiver.transfers.splitProposal(p, k.budget, k.receiver.sentNumber, k.now)
+		}
+		if k.budget -= size; p == nil {
+			k.isTruncated = true
+			break
+		}
+		proposals = append(proposals, p)
+	}
+	return proposals
+}
+
+// getUnforwarded returns the part of the backlog after the sequence forwarded.
+func (s *stream) getUnforwarded(forwarded sequence) []*proposal {
+	index := sort.Search(len(s.backlog), func(index int) bool { return s.backlog[index].sequence > forwarded })
+	return s.backlog[index:]
+}
+
+// appendForwards appends the unissued proposals of site's streams that its delegate has not been sent.
+func (k *collector) appendForwards(runs []proposalRun, e *epoch, c *cursor, site knowledge.Site) []proposalRun {
+	for lane := range lane(laneCount) {
+		unsent := e.getStream(site, lane).getUnforwarded(c.forwarded[lane])
+		getUnsent := func(number sequence) *proposal { return unsent[number-1] }
+		if proposals := k.takeProposals(1, sequence(len(unsent)), getUnsent); len(proposals) > 0 {
+			runs = append(runs, proposalRun{proposals[0].getID(), proposals})
+			c.forwarded[lane] = proposals[len(proposals)-1].sequence
+		}
+	}
+	return runs
+}

@@ -1,0 +1,67 @@
+package router
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/network/transport"
+)
+
+// changeDetourOfBacklog makes a paced pipeline change to a second detour after waitDuration, and checks that it stays paced.
+// The last measurement that found a budget on that detour is older than maxLinkWait.
+func changeDetourOfBacklog(t *testing.T, waitDuration time.Duration) (maxOutstandingCount int) {
+	t.Helper()
+	const maxExpectedCount = 100 // writes of 10 kB; the budget allows one in each step
+	s := startPacedDetour(t)
+	s.submitPipeline(1, 1, 1000)
+	s.runFor(waitDuration)
+	origin := s.nodes[0].core
+	nextLink := origin.getLink(2)
+	nextLink.congestion.recordCapacity(origin.now, transport.Capacity{}, 0)
+	s.nodes[5].isServing = false
+	for range time.Second / simulatedStep {
+		s.runFor(simulatedStep)
+		maxOutstandingCount = max(maxOutstandingCount, len(nextLink.outstanding))
+	}
+	if maxOutstandingCount > maxExpectedCount {
+		t.Errorf("after a wait of %v, %d writes were outstanding on the second detour; expected at most %d", waitDuration, maxOutstandingCount, maxExpectedCount)
+	}
+	return maxOutstandingCount
+}
+
+func TestBacklogStaysPacedOnItsNextDetour(t *testing.T) {
+	if changeDetourOfBacklog(t, time.Second) == 0 {
+		t.Fatal("no write took the second detour")
+	}
+}
+
+// The backlog reaches the second detour shortly before its start deadline.
+func TestLateBacklogIsNotSentAtOnceOnItsNextDetour(t *testing.T) {
+	for waitDuration := time.Second; waitDuration < RequestTimeout-MinExecutionTime; waitDuration += tickInterval {
+		changeDetourOfBacklog(t, waitDuration)
+	}
+}
+
+// The pipeline is submitted while its flow waits for the reply of its previous route, and only then waits for a link.
+func TestBacklogFromARouteChangeGetsOnlyOverloaded(t *testing.T) {
+	for waitDuration := time.Second; waitDuration < RequestTimeout-MinExecutionTime; waitDuration += tickInterval {
+		s := startPacedDetour(t)
+		ownReplica := s.nodes[1]
+		ownReplica.isServing = true
+		s.runFor(300 * time.Millisecond)
+		s.submitPipeline(1, 1, 1)
+		ownReplica.isServing, ownReplica.isSilent = false, true
+		s.runFor(2 * tickInterval)
+		writes := s.submitPipeline(1, 1, 1000)
+		ownReplica.isSilent = false
+		s.runFor(waitDuration)
+		s.nodes[5].isServing = false
+		s.runFor(RequestTimeout)
+		for index, write := range writes {
+			if !write.isSuccessful() && !bytes.Equal(write.reply, ReplyOverloaded.Data) {
+				t.Fatalf("after a wait of %v, write %d got %.60q; expected a success or %q", waitDuration, index, write.reply, ReplyOverloaded.Data)
+			}
+		}
+	}
+}

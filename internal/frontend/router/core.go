@@ -1,0 +1,85 @@
+package router
+
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/command"
+)
+
+const (
+	tickInterval = 100 * time.Millisecond
+	// maxFlushInterval caps the batching delay, which is otherwise half the status interval.
+	maxFlushInterval = 5 * time.Millisecond
+)
+
+// core is the state machine of a Router. Its driver sets now before each call, and afterwards
+// performs submissions and completions, and flushes if needsFlush is set.
+type core struct {
+	// Times are relative to startTime.
+	startTime   time.Time
+	now         time.Duration
+	submissions []submission
+	completions []completion
+	needsFlush  bool
+	// readClock returns what now would be set to. It needs no lock.
+	readClock func() time.Duration
+
+	placement        *placement.Map
+	newLocalCallback func(pending *request) func(Reply)
+
+	routing
+	slotRouting
+	dirtyLinks []*link
+
+	throttles map[placement.PartitionID]*throttle
+
+	// unknownWrites has the value of taskCount when a session's write on a key last got ReplyUnknown.
+	unknownWrites map[sessionKey]uint64
+
+	entryBuffer  []entry
+	flows        map[flowKey]*flow
+	freeFlows    freeList[flow]
+	freeRequests freeList[request]
+	requestBytes int
+	outboxBytes  int
+	// maxHeldBytes bounds each of requestBytes and outboxBytes. Past it, a further request gets ReplyOverloaded, and so
+	// does a forwarded read in place of its reply. Past twice as much in the outbox, replies are dropped, and their requests time out.
+	maxHeldBytes int
+}
+
+// submission is a pending call of Local.Submit.
+type submission struct {
+	local     Local
+	session   Session
+	operation command.Operation
+	done      func(Reply)
+}
+
+// completion is a pending call of a client's callback.
+type completion struct {
+	done  func(reply []byte)
+	reply []byte
+}
+
+func newCore(options Options, getRoundTrip func(config.NodeID) (time.Duration, bool), connect func(config.NodeID),
+	newLocalCallback func(*request) func(Reply),
+) *core {
+	c := &core{
+		routing: routing{
+			self: options.Self, getRoundTrip: getRoundTrip, connect: connect, partitionDemands: map[placement.PartitionID]demand{},
+		},
+		newLocalCallback: newLocalCallback,
+		maxHeldBytes:     computeMaxHeldBytes(),
+		throttles:        map[placement.PartitionID]*throttle{},
+		unknownWrites:    map[sessionKey]uint64{},
+		flows:            map[flowKey]*flow{},
+		slotRouting: slotRouting{
+			owners: listOwners(nil), holds: map[Session]*hold{}, multiSlotReads: map[sessionKey]*request{},
+			isInterrupted: map[placement.PartitionID]bool{}, hasServed: map[placement.PartitionID]bool{},
+		},
+	}
+	c.reconfigure(options.Cluster, options.Placement, options.Locals)
+	return c
+}

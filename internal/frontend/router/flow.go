@@ -1,0 +1,323 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+)
+
+// noRouteTimeout refuses a request for which no replica is reachable. It counts from the submission.
+const noRouteTimeout = time.Second
+
+type flowKey struct {
+	session   Session
+	partition placement.PartitionID
+}
+
+// flow holds the requests of one session and partition in submission order, from the oldest that is
+// unanswered. It exists only while it has one. No outstanding request follows a waiting one.
+type flow struct {
+	key flowKey
+	// isForwarded is set if the requests came from another node. They stay inside this site.
+	isForwarded bool
+
+	first, last, firstWaiting *request
+	// route is where the outstanding requests are.
+	route            route
+	outstandingCount int
+	outstandingBytes int // of their payloads
+	returnedCount    int // of requests in stateReturned
+	// awaitedLink is the link for whose budget requests have waited, until none waits or their route fails.
+	awaitedLink *link
+	// linkWaitStart is when awaitedLink was set.
+	linkWaitStart time.Duration
+}
+
+// submitOperation routes a client's operation by its slots, and any other to operation.Partition.
+func (c *core) submitOperation(session Session, operation command.Operation, from requester) {
+	c.taskCount++
+	submitted := task{operation: operation, requester: from, submitTime: c.now, deadline: c.convertDeadline(&operation), index: c.taskCount}
+	switch {
+	case c.isTooLateToStart(&submitted), c.requestBytes+getChargedBytes(&operation) > c.maxHeldBytes,
+		from.link != nil && !canUseLink(from.link, c.flows[flowKey{session, operation.Partition}], &operation):
+		c.sendReply(from, ReplyOverloaded)
+	case from.connection.IsBlocked(operation.Keys):
+		c.sendReply(from, replyBehindUnknown)
+	case from.link != nil || from.isAddressed:
+		c.startRequest(session, &submitted)
+	default:
+		c.routeTask(session, &submitted)
+	}
+}
+
+func (c *core) startRequest(session Session, t *task) {
+	c.requestBytes += getChargedBytes(&t.operation)
+	key := flowKey{session: session, partition: t.operation.Partition}
+	f := c.flows[key]
+	if f == nil {
+		f = c.freeFlows.takeItem()
+		f.key, f.isForwarded = key, t.requester.link != nil
+		c.flows[key] = f
+	}
+	created := c.freeRequests.takeItem()
+	created.task, created.wasThrottled = *t, f.awaitedLink != nil
+	f.appendRequest(created)
+	c.takeCredit(created)
+	if created.hasSeveralSlots() {
+		c.addMultiSlotRead(created)
+	}
+	c.advanceFlow(f)
+}
+
+func (f *flow) appendRequest(r *request) {
+	r.flow, r.next = f, nil
+	if f.first == nil {
+		f.first = r
+	} else {
+		f.last.next = r
+	}
+	f.last = r
+	if f.firstWaiting == nil && r.state == stateWaiting {
+		f.firstWaiting = r
+	}
+}
+
+func (f *flow) advanceFirstWaiting() {
+	for f.firstWaiting != nil && f.firstWaiting.state != stateWaiting {
+		f.firstWaiting = f.firstWaiting.next
+	}
+	if f.firstWaiting == nil {
+		f.awaitedLink = nil
+	}
+}
+
+// advanceFlow hands over a flow's waiting requests if it can, and releases its answered ones. It
+// deletes a flow that becomes empty.
+func (c *core) advanceFlow(f *flow) {
+	if f.returnedCount > 0 && f.outstandingCount == 0 {
+		c.requeueRequests(f, 0)
+	}
+	if f.firstWaiting != nil && f.returnedCount == 0 {
+		if selected := c.selectRoute(f); f.canUseRoute(selected) {
+			f.route = selected
+			for f.firstWaiting != nil && !c.shouldWaitForLink(f) {
+				switch r := f.firstWaiting; {
+				case c.isBehindUnknownWrite(r):
+					c.answerRequest(r, replyBehindUnknown)
+				case r.wasReturned() && c.isTooLateToStart(&r.task):
+					c.answerRequest(r, r.getReturnRefusal())
+				case !canUseLink(selected.link, f, &r.operation), c.hasWaitedTooLong(f):
+					selected.link.congestion.sheddingEnd = c.now + SheddingDuration
+					c.answerRequest(r, ReplyOverloaded)
+				default:
+					c.handOverRequest(r)
+					f.advanceFirstWaiting()
+				}
+			}
+			if f.firstWaiting != nil {
+				c.waitForLink(selected.link, f)
+			}
+		} else {
+			f.awaitedLink = nil
+		}
+	}
+	// A forwarded request does not wait for a route, since its sender may abandon it meanwhile.
+	for f.isForwarded && f.firstWaiting != nil {
+		refusal := ReplyNoQuorum
+		// A detour may follow an outdated advertisement, while another site serves.
+		if from := f.firstWaiting.requester.link; from != nil && from.isRemote {
+			refusal = NewReturnedReply(refusal)
+		}
+		c.answerRequest(f.firstWaiting, refusal)
+	}
+	for f.first != nil && f.first.state == stateAnswered {
+		answered := f.first
+		f.first, answered.flow = answered.next, nil
+		c.releaseRequest(answered)
+	}
+	if f.first == nil {
+		delete(c.flows, f.key)
+		*f = flow{}
+		c.freeFlows.returnItem(f)
+	}
+}
+
+// canUseRoute keeps a returned request from a replica that would return it again.
+func (f *flow) canUseRoute(selected route) bool {
+	return selected.isReachable() && (f.outstandingCount == 0 || selected == f.route) &&
+		(!f.firstWaiting.wasReturned() || selected.isServing(f.key.partition))
+}
+
+// removeFromRoute precedes a change of r.state.
+func (f *flow) removeFromRoute(r *request) {
+	if r.state == stateReturned {
+		f.returnedCount--
+	}
+	if r.state == stateOutstanding {
+		f.outstandingCount--
+		f.outstandingBytes -= len(r.operation.Payload)
+		if f.route.link != nil {
+			delete(f.route.link.outstanding, r.number)
+		}
+	}
+}
+
+func (c *core) handOverRequest(r *request) {
+	f := r.flow
+	r.state, r.handoverTime = stateOutstanding, c.now
+	f.outstandingCount++
+	f.outstandingBytes += len(r.operation.Payload)
+	if f.route.link != nil {
+		c.forwardRequest(f.route.link, r)
+		return
+	}
+	if r.localCallback == nil {
+		r.localCallback = c.newLocalCallback(r)
+	}
+	r.isHeldByLocal, r.operation.Deadline = true, c.startTime.Add(r.getNextHopDeadline())
+	c.submissions = append(c.submissions,
+		submission{local: f.route.local, session: f.key.session, operation: r.operation, done: r.localCallback})
+}
+
+// answerRequest sends the only reply to a request. The caller must advance the flow afterwards.
+func (c *core) answerRequest(r *request, reply Reply) {
+	f := r.flow
+	f.removeFromRoute(r)
+	if r.isWrite() && reply.Outcome == replica.OutcomeUnknown {
+		c.recordUnknownWrite(r)
+	}
+	r.state = stateAnswered
+	f.advanceFirstWaiting()
+	c.returnCredit(r)
+	if r.hold != nil {
+		c.finishAwaitedRequest(r)
+	}
+	if r.isMoved {
+		return
+	}
+	if r.hasSeveralSlots() {
+		c.removeMultiSlotRead(r)
+	}
+	c.sendReply(r.requester, reply)
+}
+
+func (c *core) sendReply(to requester, reply Reply) {
+	if to.link != nil {
+		c.forwardReply(to, reply)
+	} else {
+		c.completions = append(c.completions, completion{done: to.done, reply: reply.Data})
+	}
+}
+
+func (c *core) receiveLocalReply(r *request, reply Reply) {
+	r.isHeldByLocal = false
+	switch {
+	case r.state == stateOutstanding:
+		c.receiveReply(r, reply)
+	case r.flow == nil:
+		c.releaseRequest(r)
+	}
+}
+
+func (c *core) receiveReply(r *request, reply Reply) {
+	if r.requester.link == nil && reply.Outcome == replica.OutcomeReturned {
+		c.receiveReturnedRequest(r, reply)
+		return
+	}
+	if reply.Outcome == replica.OutcomeOverloaded && c.isLateAfterWaiting(r) {
+		if reply = r.getRouteRefusal(); r.wasReturned() {
+			reply = r.getReturnRefusal()
+		}
+	}
+	c.adjustCredits(r, reply)
+	if r.requester.link != nil && c.outboxBytes+len(reply.Data) > c.maxHeldBytes && !r.isWrite() {
+		reply = ReplyOverloaded
+	}
+	if r.requester.link == nil && reply.Outcome == replica.OutcomeMoved {
+		reply = c.handleMovedReply(r, reply)
+	}
+	h := r.hold
+	c.answerRequest(r, reply)
+	c.advanceFlow(r.flow)
+	if h != nil {
+		c.advanceHold(h)
+	}
+}
+
+// expireRequests visits every request, since one that was held or split follows requests with later deadlines.
+func (c *core) expireRequests(f *flow) {
+	for r := f.first; r != f.firstWaiting; r = r.next {
+		if r.state == stateOutstanding && c.now >= r.deadline {
+			c.answerRequest(r, c.getLostReply(r))
+		} else if r.state == stateReturned && c.isTooLateToStart(&r.task) {
+			c.answerRequest(r, r.getReturnRefusal())
+		}
+	}
+	if f.firstWaiting != nil {
+		selected := c.selectRoute(f)
+		if !selected.isServing(f.key.partition) {
+			c.unblockStaleReads(f)
+		}
+		for r := f.firstWaiting; r != nil; r = r.next {
+			switch isTooLate := c.isTooLateToStart(&r.task); {
+			case r.state != stateWaiting:
+			case r.wasReturned():
+				if isTooLate {
+					c.answerRequest(r, r.getReturnRefusal())
+				}
+			case isTooLate && selected.isServing(f.key.partition): // The old route has not drained.
+				c.answerRequest(r, r.getRouteRefusal())
+			case isTooLate, !selected.isReachable() && c.now-r.submitTime >= noRouteTimeout:
+				c.answerRequest(r, ReplyNoQuorum)
+			}
+		}
+	}
+	c.advanceFlow(f)
+}
+
+// recoverFlow settles a flow whose link has failed.
+func (c *core) recoverFlow(f *flow, firstUnsentNumber requestNumber) {
+	c.requeueRequests(f, firstUnsentNumber)
+	c.advanceFlow(f)
+}
+
+// requeueRequests takes every request off the flow's route. Those from firstUnsentNumber on never left this node,
+// and wait for a new route. So does a returned request, or a read that was sent, unless a later operation on
+// one of its keys was answered or may take effect: the repeated request would then run after it.
+func (c *core) requeueRequests(f *flow, firstUnsentNumber requestNumber) {
+	var requests []*request
+	for r := f.first; r != nil; r = r.next {
+		requests = append(requests, r)
+	}
+	laterKeys := map[order.KeyHash]bool{}
+	for _, r := range slices.Backward(requests) {
+		isOvertaken := slices.ContainsFunc(r.operation.Keys, func(key order.KeyHash) bool { return laterKeys[key] })
+		switch {
+		case r.state == stateReturned && isOvertaken:
+			c.answerRequest(r, r.getReturnRefusal())
+		case r.state == stateOutstanding && r.number < firstUnsentNumber && (r.isWrite() || isOvertaken):
+			c.answerRequest(r, c.getLostReply(r))
+		case r.state != stateAnswered:
+			f.removeFromRoute(r)
+			r.state = stateWaiting
+		}
+		if r.state == stateAnswered && r.operation.Kind != command.KindStaleRead { // That never waits for earlier operations.
+			for _, key := range r.operation.Keys {
+				laterKeys[key] = true
+			}
+		}
+	}
+	// Answered requests move to the front, where advanceFlow releases them.
+	f.first, f.last, f.firstWaiting = nil, nil, nil
+	for _, state := range []requestState{stateAnswered, stateWaiting} {
+		for _, r := range requests {
+			if r.state == state {
+				f.appendRequest(r)
+			}
+		}
+	}
+}

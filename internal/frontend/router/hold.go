@@ -1,0 +1,118 @@
+package router
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+)
+
+// replyOvertaken refuses an operation that could run again only out of its connection's order.
+var replyOvertaken = newRefusal(replica.OutcomeNoQuorum, "NOQUORUM the command's hash slot moved while its connection used the same key")
+
+// hold keeps the operations of one session in order while their slots change owner.
+//
+// It awaits the session's requests that went to a former owner, each of which runs there or is refused
+// as moved. It holds the refused ones, those without a known owner, and every new one that shares a key
+// with any of these. Once nothing is awaited, it routes the held tasks again, in their original order.
+type hold struct {
+	session      Session
+	awaitedCount int
+	tasks        []task
+	keys         map[order.KeyHash]struct{}
+}
+
+// hasAnyKey is false for a nil hold.
+func (h *hold) hasAnyKey(keys []order.KeyHash) bool {
+	return h != nil && slices.ContainsFunc(keys, func(key order.KeyHash) bool {
+		_, isPresent := h.keys[key]
+		return isPresent
+	})
+}
+
+// hasCommonKey needs the keys of a compiled operation, which are sorted, as its second argument.
+func hasCommonKey(keys, sortedKeys []order.KeyHash) bool {
+	return slices.ContainsFunc(keys, func(key order.KeyHash) bool {
+		_, isPresent := slices.BinarySearch(sortedKeys, key)
+		return isPresent
+	})
+}
+
+// extendHold adds keys to the hold of session, which it creates if necessary.
+func (c *core) extendHold(session Session, keys []order.KeyHash) *hold {
+	h := c.holds[session]
+	if h == nil {
+		h = &hold{session: session, keys: map[order.KeyHash]struct{}{}}
+		c.holds[session] = h
+	}
+	for _, key := range keys {
+		h.keys[key] = struct{}{}
+	}
+	return h
+}
+
+func (c *core) holdTask(session Session, t *task) {
+	h := c.extendHold(session, t.operation.Keys)
+	h.tasks = append(h.tasks, *t)
+	c.requestBytes += getChargedBytes(&t.operation)
+}
+
+func (c *core) awaitRequest(r *request) {
+	if r.hold == nil {
+		r.hold = c.extendHold(r.flow.key.session, r.operation.Keys)
+		r.hold.awaitedCount++
+	}
+}
+
+// finishAwaitedRequest refuses the held tasks on the keys of r that r has overtaken.
+func (c *core) finishAwaitedRequest(r *request) {
+	h := r.hold
+	r.hold = nil
+	h.awaitedCount--
+	if !r.isMoved {
+		c.refuseHeldTasks(h, replyOvertaken, func(t *task) bool {
+			return t.index < r.index && hasCommonKey(t.operation.Keys, r.operation.Keys)
+		})
+	}
+}
+
+func (c *core) refuseHeldTasks(h *hold, reply Reply, isRefused func(*task) bool) {
+	remaining := h.tasks[:0]
+	for index := range h.tasks {
+		if t := &h.tasks[index]; isRefused(t) {
+			c.requestBytes -= getChargedBytes(&t.operation)
+			c.sendReply(t.requester, reply)
+		} else {
+			remaining = append(remaining, *t)
+		}
+	}
+	h.tasks = remaining
+}
+
+// advanceHold ends h unless it awaits a request. Tasks whose owner is still unknown form a new hold.
+func (c *core) advanceHold(h *hold) {
+	if h.awaitedCount > 0 {
+		return
+	}
+	delete(c.holds, h.session)
+	slices.SortStableFunc(h.tasks, func(a, b task) int { return cmp.Compare(a.index, b.index) })
+	for index := range h.tasks {
+		c.requestBytes -= getChargedBytes(&h.tasks[index].operation)
+		c.routeTask(h.session, &h.tasks[index])
+	}
+}
+
+func (c *core) advanceHolds() {
+	for _, h := range slices.Collect(maps.Values(c.holds)) {
+		c.advanceHold(h)
+	}
+}
+
+func (c *core) expireHolds() {
+	for _, h := range c.holds {
+		c.refuseHeldTasks(h, ReplyNoQuorum, c.isTooLateToStart)
+	}
+	c.advanceHolds()
+}

@@ -1,0 +1,214 @@
+package router
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
+)
+
+// slotScript is a core with two local partitions, whose every answer is one call of the test.
+// The keys "a" and "d" start in partition 1, and "b" in partition 0.
+type slotScript struct {
+	*core
+	t       *testing.T
+	sent    []submission
+	replies map[string]string // by command line
+}
+
+func newSlotScript(t *testing.T) *slotScript {
+	cluster := transporttest.NewConfig(1, 1)
+	cluster.PartitionCount = 2
+	s := &slotScript{t: t, replies: map[string]string{}}
+	options := Options{Cluster: cluster, Placement: placement.New(cluster), Locals: map[placement.PartitionID]Local{0: &echoLocal{}, 1: &echoLocal{}}}
+	s.core = newCore(options, nil, func(config.NodeID) {}, func(pending *request) func(Reply) {
+		return func(reply Reply) { s.receiveLocalReply(pending, reply) }
+	})
+	s.mergeTable(slotmap.DivideEvenly(options.Placement.GetPartitionIDs()))
+	return s
+}
+
+func moveKey(key string, owner placement.PartitionID) slotmap.Table {
+	slot := command.GetSlot([]byte(key))
+	return slotmap.Table{{First: slot, Last: slot, Owner: owner, Version: 2}}
+}
+
+func (s *slotScript) submitLines(lines ...string) {
+	for _, line := range lines {
+		operation, err := command.Compile(commandtest.SplitArguments(line), command.Options{})
+		testutil.RequireNoError(s.t, err)
+		s.submitOperation(Session{Number: 1}, operation, requester{done: func(reply []byte) { s.replies[line] = string(reply) }})
+	}
+}
+
+// expectSent checks the operations that were sent since the last call, as PARTITION:KEYS and the last payload byte.
+func (s *slotScript) expectSent(expected ...string) {
+	s.t.Helper()
+	var actual []string
+	for _, next := range s.submissions {
+		text := fmt.Sprint(next.operation.Partition, ":")
+		command.VisitKeys(next.operation.Payload, func(key []byte) { text += string(key) })
+		if payload := next.operation.Payload; next.operation.Kind == command.KindWrite {
+			text += "=" + string(payload[len(payload)-1:])
+		}
+		actual = append(actual, text)
+	}
+	if s.sent, s.submissions = append(s.sent, s.submissions...), nil; !slices.Equal(actual, expected) {
+		s.t.Fatalf("sent %v; expected %v", actual, expected)
+	}
+}
+
+func (s *slotScript) answerSent(index int, reply string) {
+	s.sent[index].done(NewExecutedReply([]byte(reply)))
+}
+
+func (s *slotScript) refuseAsMoved(index int) { s.sent[index].done(NewMovedReply(moveKey("a", 0))) }
+
+func (s *slotScript) expectReply(line, prefix string) {
+	s.t.Helper()
+	for len(s.completions) > 0 {
+		s.completions[0].done(s.completions[0].reply)
+		s.completions = s.completions[1:]
+	}
+	if !strings.HasPrefix(s.replies[line], prefix) {
+		s.t.Fatalf("%s has the reply %.80q; expected %q", line, s.replies[line], prefix)
+	}
+}
+
+func (s *slotScript) expectIdle() {
+	s.t.Helper()
+	if len(s.flows) > 0 || len(s.holds) > 0 || len(s.multiSlotReads) > 0 || s.requestBytes != 0 {
+		s.t.Errorf("%d flows, %d holds, %d keys of reads and %d bytes remain", len(s.flows), len(s.holds), len(s.multiSlotReads), s.requestBytes)
+	}
+}
+
+func TestMovedOperationsFollowEarlierOnesInOrder(t *testing.T) {
+	s := newSlotScript(t)
+	s.submitLines("SET a 1", "SET a 2", "SET a 3")
+	s.expectSent("1:a=1", "1:a=2", "1:a=3")
+	s.refuseAsMoved(2)
+	s.submitLines("SET a 4", "SET d 5")
+	s.refuseAsMoved(1)
+	s.expectSent("1:d=5")
+	s.answerSent(0, "+first\r\n")
+	s.expectSent("0:a=2", "0:a=3", "0:a=4")
+	for index := 3; index < len(s.sent); index++ {
+		s.answerSent(index, "+OK\r\n")
+	}
+	s.expectReply("SET a 1", "+first")
+	s.expectReply("SET a 2", "+OK")
+	s.expectIdle()
+}
+
+func TestNewHintWaitsForOperationsAtFormerOwner(t *testing.T) {
+	for _, reply := range []Reply{NewExecutedReply([]byte("+OK\r\n")), ReplyUnknown} {
+		s := newSlotScript(t)
+		s.submitLines("SET a 1")
+		s.mergeTable(moveKey("a", 0))
+		s.submitLines("SET a 2")
+		s.expectSent("1:a=1")
+		if s.sent[0].done(reply); reply.Outcome == ReplyUnknown.Outcome {
+			s.expectReply("SET a 2", "-NOQUORUM")
+			s.expectIdle()
+		} else {
+			s.expectSent("0:a=2")
+		}
+	}
+}
+
+func TestReadIsSplitAgainWhenOneOfItsSlotsMoves(t *testing.T) {
+	s := newSlotScript(t)
+	s.submitLines("MGET a b d a")
+	s.expectSent("0:b", "1:ada")
+	s.refuseAsMoved(1)
+	s.expectSent("1:d", "0:aa")
+	s.answerSent(3, "*2\r\n+a\r\n+a\r\n")
+	s.answerSent(0, "*1\r\n+b\r\n")
+	s.answerSent(2, "*1\r\n+d\r\n")
+	s.expectReply("MGET a b d a", "*4\r\n+a\r\n+b\r\n+d\r\n+a\r\n")
+	s.expectIdle()
+}
+
+func TestOvertakenReadIsRefused(t *testing.T) {
+	s := newSlotScript(t)
+	s.submitLines("GET a", "STRLEN a")
+	s.expectSent("1:a", "1:a")
+	s.refuseAsMoved(0)
+	s.answerSent(1, ":0\r\n")
+	s.expectSent()
+	s.expectReply("GET a", "-NOQUORUM")
+	s.expectIdle()
+}
+
+// The write of d runs at the former owner of a, so the read of d cannot be repeated after it.
+func TestReadOfSeveralSlotsSurvivesMoveBesideOtherCommands(t *testing.T) {
+	for _, answerOrder := range [][]int{{0, 1, 2, 3, 4}, {4, 2, 0, 1, 3}, {0, 4, 3, 2, 1}, {1, 2, 4, 3, 0}} {
+		s := newSlotScript(t)
+		s.submitLines("SET a 1", "MGET a d a", "SET d 2")
+		s.expectSent("1:a=1", "1:ada", "1:d", "1:aa", "1:d=2")
+		for _, index := range answerOrder {
+			if reply, isExecuted := map[int]string{2: "*1\r\n+d\r\n", 4: "+OK\r\n"}[index]; isExecuted {
+				s.answerSent(index, reply)
+			} else {
+				s.refuseAsMoved(index)
+			}
+		}
+		s.expectSent("0:a=1", "0:aa")
+		s.answerSent(5, "+OK\r\n")
+		s.answerSent(6, "*2\r\n+a\r\n+a\r\n")
+		s.expectReply("MGET a d a", "*3\r\n+a\r\n+d\r\n+a\r\n")
+		s.expectReply("SET a 1", "+OK")
+		s.expectReply("SET d 2", "+OK")
+		s.expectIdle()
+	}
+}
+
+func TestReadOfSeveralSlotsIsSentOnceWithoutLaterCommandOnItsKeys(t *testing.T) {
+	s := newSlotScript(t)
+	s.submitLines("MGET a d", "SET {a}other 1")
+	s.expectSent("1:ad", "1:{a}other=1")
+	s.answerSent(0, "*2\r\n+a\r\n+d\r\n")
+	s.submitLines("SET d 2")
+	s.expectSent("1:d=2")
+	s.expectReply("MGET a d", "*2")
+}
+
+func TestRepliesOfPartsAreMerged(t *testing.T) {
+	largeArray := "*3\r\n" + strings.Repeat(fmt.Sprintf("$%d\r\n%s\r\n", command.MaxValueBytes, strings.Repeat("v", command.MaxValueBytes)), 3)
+	for _, test := range []struct{ line, first, second, expected string }{
+		{"EXISTS b a", ":1\r\n", ":1\r\n", ":2\r\n"},
+		{"DBSIZE", ":3\r\n", ":4\r\n", ":7\r\n"},
+		{"MGET b a", "*1\r\n$-1\r\n", string(ReplyNoQuorum.Data), "-NOQUORUM"},
+		{"MGET a b a b a b", largeArray, largeArray, "-ERR reply exceeds the limit"},
+	} {
+		s := newSlotScript(t)
+		s.submitLines(test.line)
+		s.sent = s.submissions
+		s.answerSent(0, test.first)
+		s.answerSent(1, test.second)
+		s.expectReply(test.line, test.expected)
+	}
+}
+
+func TestOperationWaitsForKnownOwnerThenIsRefused(t *testing.T) {
+	s := newSlotScript(t)
+	s.mergeTable(moveKey("a", 7).Merge(moveKey("d", 7)))
+	s.submitLines("SET a 1", "MGET a b", "SET d 2")
+	s.expectSent("0:b")
+	returned := moveKey("a", 1)
+	returned[0].Version++
+	s.mergeTable(returned)
+	s.advanceHolds()
+	s.expectSent("1:a=1", "1:a")
+	s.now += RequestTimeout - MinExecutionTime
+	s.expireHolds()
+	s.expectReply("SET d 2", "-NOQUORUM")
+}

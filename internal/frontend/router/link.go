@@ -1,0 +1,223 @@
+package router
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/cluster/config"
+)
+
+const (
+	// suspicionMargin is how late a heartbeat may be before new requests avoid its sender.
+	suspicionMargin = 150 * time.Millisecond
+	// leaseMargin is how late it may be before outstanding requests are abandoned. It is longer,
+	// because a false suspicion costs a detour, and a false expiry costs unknown outcomes.
+	leaseMargin = 700 * time.Millisecond
+	// unmeasuredRoundTrip is assumed until the monitor has measured a link.
+	unmeasuredRoundTrip = 500 * time.Millisecond
+)
+
+// link is the state of the exchange with one peer, over a transport that is ordered but may lose
+// messages.
+//
+// Each end has a token, and entries count only if they name the receiver's current token. After a
+// gap in the sequence, a disconnection or an expired lease, an end draws a new token. That voids
+// all entries in flight to it, and both ends abandon their outstanding requests. So no request is
+// accepted after an earlier one was lost.
+//
+// Each end also grants a lease, by its own clock, after which it accepts no request and its replicas propose none. The
+// other end abandons its requests to a silent peer only once that lease is over. So a paused node
+// does not, on resuming, run requests that their sender has already abandoned.
+type link struct {
+	peer config.NodeID
+	// isPeer is not set for a node that only the transport, or an earlier placement, has as a peer. Such a
+	// link gets no new flows, and advertises no partitions.
+	isPeer     bool
+	isRemote   bool // the peer is at another site
+	isOnDemand bool
+	roundTrip  time.Duration
+
+	demand       demand
+	isUsedByPeer bool
+	// heartbeatDueTime is when the last message promised the next.
+	heartbeatDueTime time.Duration
+
+	ownToken, peerToken           token
+	sendSequence, receiveSequence uint64
+
+	isConnected bool
+	// isReceiving is set while the peer's heartbeats arrive, and isReachable while it also gets ours.
+	isReceiving, isReachable bool
+	served                   partitionSet
+	receiveTime              time.Duration // of the peer's latest message
+	suspicionTime            time.Duration
+	congestion               congestion
+	// waitingFlows has the flows whose awaitedLink this is or was, in order of service.
+	waitingFlows []flowKey
+	// activeUntil ends the period of frequent heartbeats that follows a request from the peer.
+	activeUntil time.Duration
+
+	grantedLeaseExpiry time.Duration
+	lease              *requestLease // nil until the peer has named ownToken
+	// peerLeaseExpiry is by the peer's clock. By this node's, that lease is over at abandonTime.
+	peerLeaseExpiry time.Duration
+	abandonTime     time.Duration
+	// clockOffset is this node's clock at the receipt of the peer's fastest message, minus the peer's at its sending.
+	clockOffset time.Duration
+	// peerSendTime is the peer's clock at the sending of its latest message.
+	peerSendTime time.Duration
+
+	outstanding                   map[requestNumber]*request
+	nextNumber, firstUnsentNumber requestNumber
+
+	outbox         []batch
+	spareBuffer    []byte
+	isDirty        bool
+	needsHeartbeat bool
+}
+
+func newLink(peer config.NodeID) *link {
+	return &link{
+		peer:        peer,
+		isRemote:    true,
+		roundTrip:   unmeasuredRoundTrip,
+		ownToken:    token(rand.Uint64()),
+		outstanding: map[requestNumber]*request{},
+	}
+}
+
+func (c *core) changeConnection(peer config.NodeID, isConnected bool) {
+	l := c.getLink(peer)
+	l.isConnected = isConnected
+	if isConnected {
+		c.scheduleHeartbeat(l)
+	} else {
+		l.isReceiving = false
+		c.resetLink(l)
+		c.abandonOpening(l)
+	}
+}
+
+func (c *core) checkSilence(l *link) {
+	if c.now >= l.suspicionTime {
+		l.isReceiving, l.isReachable = false, false
+	}
+	if c.now >= l.abandonTime && len(l.outstanding) > 0 {
+		c.resetLink(l)
+	}
+}
+
+// SuspectPeer makes new requests avoid peer until its next message, unless one has arrived within suspicionMargin.
+// A replica notices a silence before the router's heartbeats show it. SuspectPeer runs no callback.
+func (r *Router) SuspectPeer(peer config.NodeID) {
+	r.lockCore().suspectPeer(peer)
+	r.mutex.Unlock()
+}
+
+func (c *core) suspectPeer(peer config.NodeID) {
+	if l := c.getLink(peer); c.now-l.receiveTime >= suspicionMargin {
+		l.isReachable = false
+	}
+}
+
+// resetLink starts a new incarnation of this end of a link.
+func (c *core) resetLink(l *link) {
+	l.ownToken, l.sendSequence = token(rand.Uint64()), 0
+	c.abandonEntries(l)
+}
+
+// abandonEntries drops what is queued for the peer, and settles the requests that are outstanding there.
+func (c *core) abandonEntries(l *link) {
+	l.isReachable = false
+	l.revokeLease()
+	c.clearOutbox(l)
+	for _, outstanding := range l.outstanding {
+		c.recoverFlow(outstanding.flow, l.firstUnsentNumber) // deletes all of the flow's requests from the map
+	}
+	c.scheduleHeartbeat(l)
+}
+
+// handleFrame is the handler of transport.ChannelRouter.
+func (r *Router) handleFrame(from config.NodeID, payload []byte) {
+	err := r.lockCore().receiveMessage(from, payload)
+	r.unlockCore()
+	if err != nil {
+		r.transport.ReportInvalidFrame(from, err)
+	}
+}
+
+// receiveMessage treats a malformed message as a lost one, and returns its error.
+func (c *core) receiveMessage(from config.NodeID, payload []byte) error {
+	l := c.getLink(from)
+	received, entries, err := decodeMessage(payload, c.entryBuffer[:0])
+	c.entryBuffer = entries
+	defer clear(entries)
+	if err != nil {
+		c.resetLink(l)
+		return err
+	}
+	hasNewRoutes := len(received.served) > 0 && !slices.Equal(received.served, l.served) || received.isReceiving && !l.isReachable
+	c.observeHeader(l, &received)
+	if received.receiverToken != l.ownToken {
+		return nil
+	}
+	if c.now > received.echoedLeaseExpiry && slices.ContainsFunc(entries, func(e entry) bool { return !e.isReply }) {
+		c.resetLink(l)
+		return nil
+	}
+	c.renewLease(l, received.echoedLeaseExpiry)
+	l.isReachable = received.isReceiving
+	for index := range entries {
+		c.receiveEntry(l, &entries[index])
+	}
+	c.openRequestedLinks(received.requested)
+	if hasNewRoutes {
+		c.updateAdvertisements()
+		c.advanceFlows()
+	}
+	return nil
+}
+
+func (c *core) observeHeader(l *link, received *header) {
+	l.peerSendTime = received.leaseExpiry - received.leaseDuration
+	clockOffset := c.now - l.peerSendTime
+	if received.senderToken != l.peerToken {
+		l.peerToken, l.receiveSequence, l.served, l.clockOffset = received.senderToken, 0, nil, clockOffset
+		c.abandonEntries(l)
+	}
+	if received.sequence != l.receiveSequence {
+		c.resetLink(l)
+	}
+	l.receiveSequence = received.sequence + 1
+	if !l.isReceiving {
+		l.isReceiving = true
+		c.scheduleHeartbeat(l)
+	}
+	// The message was sent after the one that it echoes. That bound raises the offset after a suspend of the peer.
+	l.clockOffset = min(max(l.clockOffset, received.echoedSendTime-l.peerSendTime), clockOffset)
+	l.isUsedByPeer = received.isInUse
+	l.receiveTime, l.suspicionTime = c.now, c.now+received.heartbeatInterval+suspicionMargin
+	if received.isReceiving { // otherwise the lease runs out, as it should when only this end's messages are lost
+		l.peerLeaseExpiry, l.abandonTime = received.leaseExpiry, c.now+received.leaseDuration
+	}
+	if len(received.served) > 0 {
+		l.served = append(l.served[:0], received.served...)
+	}
+}
+
+func (c *core) receiveEntry(l *link, received *entry) {
+	if received.isReply {
+		if outstanding := l.outstanding[received.number]; outstanding != nil {
+			c.receiveReply(outstanding, received.reply)
+		}
+		return
+	}
+	if c.now >= l.activeUntil {
+		l.heartbeatDueTime = c.now // The next tick announces the shorter interval.
+	}
+	l.activeUntil = c.now + RequestTimeout
+	received.operation.Deadline = c.startTime.Add(received.deadline + l.clockOffset - l.roundTrip)
+	received.operation.IsAbandoned = l.lease.hasExpired
+	c.submitOperation(received.session, received.operation, requester{link: l, peerToken: l.peerToken, number: received.number})
+}

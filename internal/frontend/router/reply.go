@@ -1,0 +1,43 @@
+package router
+
+import (
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/platform/codec"
+)
+
+// Reply is the answer to an operation. Routing depends only on its Outcome.
+type Reply struct {
+	Outcome replica.Outcome
+	// Data is the RESP for the client, or for OutcomeMoved an encoded slot table. It must not be modified.
+	Data []byte
+}
+
+// The error replies of the router and the replicas.
+var (
+	ReplyNoQuorum   = newRefusal(replica.OutcomeNoQuorum, "NOQUORUM no majority of sites is reachable")
+	ReplyUnknown    = Reply{replica.OutcomeUnknown, []byte("-UNKNOWN the write may or may not take effect\r\n")}
+	ReplyOverloaded = newRefusal(replica.OutcomeOverloaded, "OVERLOADED the server is shedding load")
+	ReplyRestoring  = newRefusal(replica.OutcomeRestoring, "NOQUORUM a restore of the cluster is unfinished")
+)
+
+func newRefusal(outcome replica.Outcome, message string) Reply {
+	return Reply{outcome, slices.Clip(resp.AppendError(nil, message+resp.RefusalSuffix))}
+}
+
+// NewExecutedReply returns the reply to an operation whose result is the RESP in data.
+func NewExecutedReply(data []byte) Reply { return Reply{replica.OutcomeExecuted, data} }
+
+// NewMovedReply returns the reply of a Local to an operation that had no effect, because table
+// supersedes one of its claims. The router that the operation started at consumes it.
+func NewMovedReply(table slotmap.Table) Reply {
+	return Reply{replica.OutcomeMoved, table.AppendEncoding(nil)}
+}
+
+func codeReply(c *codec.Coder, reply *Reply) {
+	codec.Unsigned(c, &reply.Outcome)
+	codec.Bytes(c, &reply.Data)
+}

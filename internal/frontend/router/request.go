@@ -1,0 +1,109 @@
+package router
+
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/platform/limits"
+)
+
+const (
+	// The bound on the memory of requests is an eighth of the heap limit, within this range.
+	minRequestBytes = 8 << 20
+	maxRequestBytes = 256 << 20
+	// requestOverheadBytes is what a request is charged in addition to its payload and keys.
+	requestOverheadBytes = 512
+)
+
+func computeMaxHeldBytes() int {
+	return min(max(limits.GetHeapLimit()/8, minRequestBytes), maxRequestBytes)
+}
+
+type requestState uint8
+
+const (
+	stateWaiting requestState = iota
+	stateOutstanding
+	stateReturned // by its replica, while other requests of its flow are outstanding
+	stateAnswered
+)
+
+// requester is where a reply goes: to done, or else over link.
+type requester struct {
+	done      func(reply []byte)
+	link      *link
+	peerToken token
+	number    requestNumber
+	// isAddressed is set if the requester has chosen the partition.
+	isAddressed bool
+	// connection is nil unless a client of this node sent the operation.
+	connection *Connection
+}
+
+// task is an operation and its origin. It gets a new request each time that it is routed.
+type task struct {
+	operation  command.Operation
+	requester  requester
+	submitTime time.Duration
+	deadline   time.Duration
+	// index orders the tasks that started at this node. The parts of a split read share one.
+	index uint64
+}
+
+type request struct {
+	task
+	state requestState
+	// number identifies the request while it is outstanding on a link.
+	number       requestNumber
+	handoverTime time.Duration // to its latest route
+	wasThrottled bool          // it has taken a credit, or waited for the budget of a link
+
+	flow *flow // nil once the request has left its flow
+	next *request
+	// hold waits for this request, or is nil. isMoved is set once the request's task has gone there, or was
+	// replaced by splitEarlierReads; its reply is then ignored.
+	hold    *hold
+	isMoved bool
+	// refusalData is the Reply.Data with which a replica last returned the request, or empty.
+	refusalData string
+	// isHeldByLocal keeps a request from being reused until its replica has called localCallback.
+	isHeldByLocal bool
+	localCallback func(Reply)
+}
+
+func (r *request) isWrite() bool { return r.operation.Kind == command.KindWrite }
+
+// getLostReply returns the reply to a request that was handed over and will get no answer.
+func (c *core) getLostReply(r *request) Reply {
+	if r.isWrite() {
+		return ReplyUnknown
+	}
+	return r.getRouteRefusal()
+}
+
+// getRouteRefusal returns the reply to a request that its route has lost, or that has waited too long for a route.
+// Only a throttle shows that load was the cause.
+func (r *request) getRouteRefusal() Reply {
+	if r.wasThrottled {
+		return ReplyOverloaded
+	}
+	return ReplyNoQuorum
+}
+
+// isLateAfterWaiting reports whether r waited for its route, and a replica may since have refused it for its deadline.
+func (c *core) isLateAfterWaiting(r *request) bool {
+	return r.handoverTime > r.submitTime && r.isLateForHandover(c.now)
+}
+
+func getChargedBytes(operation *command.Operation) int {
+	return requestOverheadBytes + len(operation.Payload) + 8*len(operation.Keys)
+}
+
+// releaseRequest reuses a request that has left its flow, once its replica has finished with it too.
+func (c *core) releaseRequest(r *request) {
+	if !r.isHeldByLocal {
+		c.requestBytes -= getChargedBytes(&r.operation)
+		*r = request{localCallback: r.localCallback}
+		c.freeRequests.returnItem(r)
+	}
+}

@@ -1,0 +1,43 @@
+package router
+
+import (
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+)
+
+// A replica that stops serving returns the requests of which no proposal can take effect. The node that they started at
+// waits until nothing else of their flow is outstanding, and then sends them to a replica that serves; see requeueRequests.
+
+// NewReturnedReply returns the reply of a Local to an operation that had no effect, and that another replica may run.
+// The client gets refusal if none does.
+func NewReturnedReply(refusal Reply) Reply { return Reply{replica.OutcomeReturned, refusal.Data} }
+
+func (c *core) receiveReturnedRequest(r *request, reply Reply) {
+	r.flow.removeFromRoute(r)
+	r.state, r.refusalData = stateReturned, string(reply.Data)
+	r.flow.returnedCount++
+	c.advanceFlow(r.flow)
+}
+
+// unblockStaleReads refuses the returned requests ahead of a stale read that is about to expire, since that needs no serving replica.
+func (c *core) unblockStaleReads(f *flow) {
+	const margin = 4 * tickInterval // covers the period of this check, and the earlier deadline of each hop
+	earlier := f.first
+	for r := f.firstWaiting; r != nil; r = r.next {
+		if r.state != stateWaiting || r.operation.Kind != command.KindStaleRead || c.now+margin < r.deadline-MinExecutionTime {
+			continue
+		}
+		for ; earlier != r; earlier = earlier.next {
+			if earlier.state == stateReturned || earlier.state == stateWaiting && earlier.wasReturned() {
+				c.answerRequest(earlier, earlier.getReturnRefusal())
+			}
+		}
+	}
+}
+
+func (r *request) wasReturned() bool { return r.refusalData != "" }
+
+// getReturnRefusal returns the reply to a returned request that cannot run elsewhere.
+func (r *request) getReturnRefusal() Reply {
+	return Reply{replica.OutcomeNoQuorum, []byte(r.refusalData)}
+}

@@ -1,0 +1,228 @@
+// Package router sends each operation to a replica of its partition, and returns the reply.
+//
+// The preferred replica is the one at this site: a local call, or one hop to another node. If that
+// replica is unreachable or not serving, the operation goes to a peer at a near site whose
+// replica serves, and that peer passes it on inside its own site only. Three invariants hold:
+//
+//  1. A write that was handed over is sent again only if its replica replies that it had no effect. If its reply
+//     does not come, the reply is ReplyUnknown; a refusal by the router proves that the write has no effect.
+//  2. The operations of one session and partition, a flow, reach a replica in order and without
+//     gaps. A flow changes its route only when nothing is outstanding on the old one.
+//  3. A reply is delivered only to the request that caused it, across restarts too.
+//
+// A table of hints gives each slot's partition. A replica refuses an operation whose hint is outdated,
+// which proves that it had no effect, and replies with its own table. See hold for the order of such operations.
+package router
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/network/clock"
+	"github.com/vurelia/onetrip/internal/network/transport"
+	"github.com/vurelia/onetrip/internal/platform/fiber"
+)
+
+// Session identifies a client connection in the whole cluster, across restarts too.
+type Session struct {
+	// Origin is drawn at random by the process that accepted the connection.
+	Origin uint64
+	// Number is unique among that process's sessions.
+	Number uint64
+}
+
+// Local is the replica of a partition on this node. Neither method may block, and either may be
+// called from inside a done callback. Its dynamic type must be comparable.
+type Local interface {
+	// Submit runs an operation and calls done exactly once, from any goroutine, by its Deadline. Calls
+	// of one session are made in order.
+	Submit(session Session, operation command.Operation, done func(Reply))
+	// IsServing reports whether the replica expects to complete operations. It is called for every
+	// operation, with the router's lock held, so it should be an atomic load.
+	IsServing() bool
+}
+
+// Options configures a Router.
+type Options struct {
+	Cluster   *config.Cluster
+	Placement *placement.Map
+	Self      config.NodeID
+	// Transport must not be serving yet, and must have the peers that Placement gives Self.
+	Transport *transport.Transport
+	Monitor   *clock.Monitor
+	Locals    map[placement.PartitionID]Local
+}
+
+// Router implements server.Backend. It drives a core, which has no I/O, and performs the core's
+// effects outside the lock.
+type Router struct {
+	transport     *transport.Transport
+	origin        uint64
+	flushInterval time.Duration
+	flusher       *fiber.Fiber
+	replies       replyQueue
+	// hasThrottles saves ShouldRefuse the lock.
+	hasThrottles atomic.Bool
+
+	mutex sync.Mutex
+	core  *core
+	// isSubmitting is set while one goroutine passes the core's submissions to local replicas.
+	isSubmitting     bool
+	spareSubmissions []submission
+}
+
+// New returns a Router whose handlers are registered with options.Transport.
+func New(options Options) *Router {
+	r := &Router{
+		transport:     options.Transport,
+		origin:        rand.Uint64(),
+		flushInterval: min(options.Cluster.StatusInterval/2, maxFlushInterval),
+		flusher:       fiber.NewPrioritized(),
+	}
+	r.core = newCore(options, options.Monitor.GetPeerRoundTrip, options.Transport.Connect, r.newLocalCallback)
+	r.core.startTime = time.Now()
+	r.core.readClock = func() time.Duration { return time.Since(r.core.startTime) }
+	r.replies.fiber = fiber.NewUrgent()
+	r.replies.fiber.Start(r.deliverLocalReplies)
+	r.transport.Handle(transport.ChannelRouter, r.handleFrame)
+	r.transport.HandleConnectionChange(func(peer config.NodeID, isConnected bool) {
+		r.lockCore().changeConnection(peer, isConnected)
+		r.unlockCore()
+	})
+	return r
+}
+
+// Submit routes an operation, and never blocks. While Run runs, done is called exactly once, at most
+// tickInterval after the Deadline, from any goroutine, possibly before Submit returns.
+func (r *Router) Submit(session uint64, operation command.Operation, done func(reply []byte)) {
+	r.lockCore().submitOperation(Session{Origin: r.origin, Number: session}, operation, requester{done: done})
+	r.unlockCore()
+}
+
+// SubmitFrom is Submit for an operation of a client's connection.
+func (r *Router) SubmitFrom(connection *Connection, operation command.Operation, done func(reply []byte)) {
+	r.lockCore().submitOperation(Session{Origin: r.origin, Number: connection.Session}, operation, requester{done: done, connection: connection})
+	r.unlockCore()
+}
+
+// SubmitTo is Submit for an operation of the cluster's own, which goes to partition whatever slots that owns.
+func (r *Router) SubmitTo(partition placement.PartitionID, session uint64, operation command.Operation, done func(reply []byte)) {
+	operation.Partition = partition
+	r.lockCore().submitOperation(Session{Origin: r.origin, Number: session}, operation, requester{done: done, isAddressed: true})
+	r.unlockCore()
+}
+
+// Run sends forwarded operations, replies and heartbeats, and enforces timeouts, until ctx ends.
+func (r *Router) Run(ctx context.Context) {
+	r.flusher.Start(func() { r.flushMessages(ctx) })
+	defer r.flusher.Wait()
+	defer r.flusher.Resume()
+	ticker := fiber.NewPrioritized() // A runtime timer would wake two more threads.
+	defer context.AfterFunc(ctx, ticker.Resume)()
+	ticker.Run(func() {
+		for tickTime := time.Now(); ctx.Err() == nil; ticker.SuspendUntilCoalesced(tickTime) {
+			if lateness := time.Since(tickTime); lateness >= 0 {
+				tickTime = tickTime.Add(lateness.Truncate(tickInterval) + tickInterval)
+				r.lockCore().runTick()
+				r.unlockCore()
+			}
+		}
+	})
+}
+
+// flushMessages sends what the links have queued: at once when the node is idle, and once each
+// flushInterval under load, so that one system call carries many operations.
+func (r *Router) flushMessages(ctx context.Context) {
+	var links []*link
+	var message outgoingMessage
+	var nextFlushTime time.Time
+	for ; ; r.flusher.Suspend() {
+		for time.Until(nextFlushTime) > 0 {
+			r.flusher.SuspendUntilCoalesced(nextFlushTime)
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		if links = r.lockCore().takeDirtyLinks(links[:0]); len(links) > 0 {
+			// Coalescing lengthens the interval by half a poll interval on average.
+			nextFlushTime = time.Now().Add(r.flushInterval - fiber.PollInterval/2)
+		}
+		for _, link := range links {
+			hasMore := true
+			if len(link.waitingFlows) > 0 {
+				r.unlockCore()
+				capacity := r.transport.MeasureCapacity(link.peer)
+				hasMore = r.lockCore().resumeFlows(link, capacity)
+			}
+			for hasMore {
+				r.core.buildMessage(link, &message)
+				isRemote := link.isRemote
+				r.unlockCore()
+				var capacity transport.Capacity
+				if isRemote {
+					capacity = r.transport.MeasureCapacity(link.peer)
+				}
+				wasSent := r.transport.Send(link.peer, transport.ChannelRouter, message.payload)
+				hasMore = r.lockCore().finishMessage(link, &message, wasSent)
+				link.congestion.recordCapacity(r.core.now, capacity, len(message.payload))
+			}
+		}
+		r.unlockCore()
+	}
+}
+
+func (r *Router) lockCore() *core {
+	r.mutex.Lock()
+	r.core.now = r.core.readClock()
+	return r.core
+}
+
+// unlockCore releases the lock and performs the effects that the core has queued. Callbacks run
+// without the lock, so they may call the router.
+func (r *Router) unlockCore() {
+	c := r.core
+	if hasThrottles := len(c.throttles) > 0; hasThrottles != r.hasThrottles.Load() {
+		r.hasThrottles.Store(hasThrottles)
+	}
+	if c.needsFlush {
+		c.needsFlush = false
+		r.flusher.Resume()
+	}
+	var completions []completion
+	if len(c.completions) > 0 {
+		completions = append(make([]completion, 0, replyBatchSize), c.completions...)
+		clear(c.completions)
+		c.completions = c.completions[:0]
+	}
+	if !r.isSubmitting {
+		r.submitToLocalsLocked()
+	}
+	r.mutex.Unlock()
+	for _, completed := range completions {
+		completed.done(completed.reply)
+	}
+}
+
+// submitToLocalsLocked releases the lock during the calls. One goroutine at a time runs it, which
+// preserves the order of submissions.
+func (r *Router) submitToLocalsLocked() {
+	r.isSubmitting = true
+	for len(r.core.submissions) > 0 {
+		submissions := r.core.submissions
+		r.core.submissions = r.spareSubmissions
+		r.mutex.Unlock()
+		for _, next := range submissions {
+			next.local.Submit(next.session, next.operation, next.done)
+		}
+		clear(submissions)
+		r.mutex.Lock()
+		r.spareSubmissions = submissions[:0]
+	}
+	r.isSubmitting = false
+}

@@ -1,0 +1,161 @@
+package router
+
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command"
+)
+
+// For replicaStartTimeout, a new router assumes that a reachable replica which has not served yet is about to. Clients
+// keep their topology, so those that connect while a site starts would otherwise all stay at one node.
+const replicaStartTimeout = time.Minute
+
+// slotRouting is the part of a core that maps slots to partitions.
+type slotRouting struct {
+	table slotmap.Table
+	// owners has a run for each slot, so that the claims of most operations need no allocation.
+	owners    []slotmap.Run
+	holds     map[Session]*hold
+	taskCount uint64
+	// multiSlotReads has each key of the unanswered requests for which hasSeveralSlots holds and isMoved does not.
+	multiSlotReads map[sessionKey]*request
+	// isInterrupted has the last known state of each partition's replica at this site, and hasServed those that were seen serving.
+	isInterrupted, hasServed map[slotmap.PartitionID]bool
+}
+
+func listOwners(table slotmap.Table) []slotmap.Run {
+	owners := make([]slotmap.Run, slotmap.SlotCount)
+	for slot := range table.IterateSlots() {
+		owners[slot.First] = slot
+	}
+	return owners
+}
+
+// LearnSlots merges table into the router's hints, and returns them.
+func (r *Router) LearnSlots(table slotmap.Table) slotmap.Table {
+	c := r.lockCore()
+	defer r.unlockCore()
+	if c.mergeTable(table) {
+		c.advanceHolds()
+	}
+	return c.table
+}
+
+// GetSlotTable returns the router's hints. A slot that is missing has no known owner yet.
+func (r *Router) GetSlotTable() slotmap.Table { return r.LearnSlots(nil) }
+
+// ListInterruptedPartitions returns the partitions whose replica at this site does not serve. Behind a link that is
+// opened on demand, it reports the state at the link's last use, and keeps the link in use until the replica serves again.
+func (r *Router) ListInterruptedPartitions() []slotmap.PartitionID {
+	defer r.unlockCore()
+	return r.lockCore().listInterruptedPartitions()
+}
+
+func (c *core) listInterruptedPartitions() (interrupted []slotmap.PartitionID) {
+	for index, ownSite := range c.ownSiteRoutes {
+		id := slotmap.PartitionID(index)
+		switch l := ownSite.link; {
+		case l != nil && (!c.isInUse(l) || c.isOpening(l)):
+		case ownSite.isServing(id) && (ownSite.local == nil || !c.isWithdrawn):
+			c.isInterrupted[id], c.hasServed[id] = false, true
+		default:
+			c.isInterrupted[id] = c.hasServed[id] || c.now >= replicaStartTimeout || l != nil && !l.isReachable && c.now >= startupGrace
+		}
+		if c.isInterrupted[id] {
+			interrupted = append(interrupted, id)
+			c.useLink(ownSite.link)
+		}
+	}
+	return interrupted
+}
+
+// ProbeSite opens the links to the other nodes of this site, so that ListInterruptedPartitions learns of their failures.
+// isPending holds until each link has opened or failed, which takes at most openTimeout.
+func (r *Router) ProbeSite() (isPending bool) {
+	defer r.unlockCore()
+	return r.lockCore().probeSite()
+}
+
+func (c *core) probeSite() (isPending bool) {
+	for _, ownSite := range c.ownSiteRoutes {
+		c.useLink(ownSite.link)
+		isPending = isPending || c.isOpening(ownSite.link)
+	}
+	return isPending
+}
+
+// mergeTable reports whether table had a newer hint.
+func (c *core) mergeTable(table slotmap.Table) bool {
+	if c.table.Includes(table) {
+		return false
+	}
+	c.table = c.table.Merge(table)
+	c.owners = listOwners(c.table)
+	for _, f := range c.flows {
+		for r := f.first; r != nil && !f.isForwarded; r = r.next {
+			if r.state != stateAnswered && c.table.Supersedes(r.operation.Claims) {
+				c.awaitRequest(r)
+			}
+		}
+	}
+	return true
+}
+
+// routeTask sends a task of this node's client to the owners of its slots.
+func (c *core) routeTask(session Session, t *task) {
+	operation := &t.operation
+	if !operation.MaySpanSlots() {
+		operation.Claims = c.owners[operation.Slot : operation.Slot+1]
+		operation.Partition = operation.Claims[0].Owner
+		c.startOrHoldTask(session, t)
+		return
+	}
+	c.startParts(session, t, command.SplitRead, c.table)
+}
+
+// startParts divides the read of t by split, and answers it with the merged replies of the parts.
+func (c *core) startParts(session Session, t *task, split func(command.Operation, slotmap.Table) ([]command.Operation, []uint16, error), table slotmap.Table) {
+	parts, partIndexes, err := split(t.operation, table)
+	if err != nil {
+		c.sendReply(t.requester, NewExecutedReply(formatMergeError(err)))
+		return
+	}
+	for index, done := range newPartCallbacks(len(parts), partIndexes, t.requester.done) {
+		c.startOrHoldTask(session, &task{
+			operation: parts[index], requester: requester{done: done}, submitTime: t.submitTime, deadline: t.deadline, index: t.index,
+		})
+	}
+}
+
+func (c *core) startOrHoldTask(session Session, t *task) {
+	if len(c.multiSlotReads) > 0 {
+		c.splitEarlierReads(session, t.operation.Keys)
+	}
+	isOwnerKnown := t.operation.Claims[0].Version != 0 && c.placement.HasPartition(t.operation.Partition)
+	if isOwnerKnown && (len(c.holds) == 0 || !c.holds[session].hasAnyKey(t.operation.Keys)) {
+		c.startRequest(session, t)
+	} else {
+		c.holdTask(session, t)
+	}
+}
+
+// handleMovedReply moves the task of r to its session's hold, or else returns the reply to send instead.
+func (c *core) handleMovedReply(r *request, reply Reply) Reply {
+	if !c.table.Supersedes(r.operation.Claims) {
+		if table, err := slotmap.DecodeTable(reply.Data); err == nil {
+			c.mergeTable(table)
+		}
+	}
+	if r.hold == nil { // The table was malformed, or did not supersede the claims.
+		return ReplyNoQuorum
+	}
+	if !r.isMoved {
+		if r.hasSeveralSlots() {
+			c.removeMultiSlotRead(r)
+		}
+		r.isMoved = true
+		c.holdTask(r.flow.key.session, &r.task)
+	}
+	return reply
+}

@@ -1,0 +1,49 @@
+package router
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+)
+
+// A write that got ReplyUnknown may still run on its route, after anything that takes another route. So no task of its
+// session and keys that the router had by then is handed over, wherever it has waited. Connection covers later tasks.
+
+// replyBehindUnknown refuses an operation that an earlier write of its connection could still overtake.
+var replyBehindUnknown = newRefusal(replica.OutcomeNoQuorum, "NOQUORUM an earlier write of this connection on the same key has an unknown outcome")
+
+func (c *core) recordUnknownWrite(r *request) {
+	for _, key := range r.operation.Keys {
+		c.unknownWrites[sessionKey{r.flow.key.session, key}] = c.taskCount
+	}
+	if r.requester.connection != nil {
+		r.requester.connection.BlockKeys(r.operation.Keys)
+	}
+}
+
+func (c *core) isBehindUnknownWrite(r *request) bool {
+	return len(c.unknownWrites) > 0 && slices.ContainsFunc(r.operation.Keys, func(key order.KeyHash) bool {
+		return r.index <= c.unknownWrites[sessionKey{r.flow.key.session, key}]
+	})
+}
+
+// pruneUnknownWrites deletes the entries that precede every unanswered task.
+func (c *core) pruneUnknownWrites() {
+	if len(c.unknownWrites) == 0 {
+		return
+	}
+	oldestIndex := c.taskCount + 1
+	for _, f := range c.flows {
+		for r := f.first; r != nil; r = r.next {
+			oldestIndex = min(oldestIndex, r.index)
+		}
+	}
+	for _, h := range c.holds {
+		for index := range h.tasks {
+			oldestIndex = min(oldestIndex, h.tasks[index].index)
+		}
+	}
+	maps.DeleteFunc(c.unknownWrites, func(_ sessionKey, lastIndex uint64) bool { return lastIndex < oldestIndex })
+}

@@ -1,0 +1,87 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/frontend/resp"
+)
+
+// DOCS is absent on purpose: on its error, redis-cli uses its built-in help.
+var handleCommandSubcommand = newSubcommandHandler("command", map[string]subcommand{
+	"count":   {2, (*connection).handleCommandCount},
+	"getkeys": {-3, (*connection).handleCommandGetKeys},
+	"info":    {-2, (*connection).handleCommandInfo},
+	"list":    {-2, (*connection).handleCommandList},
+})
+
+func (c *connection) handleCommand(arguments [][]byte) ([]byte, error) {
+	if len(arguments) == 1 {
+		return c.handleCommandInfo(arguments)
+	}
+	return handleCommandSubcommand(c, arguments)
+}
+
+func (c *connection) handleCommandCount([][]byte) ([]byte, error) {
+	return resp.AppendInteger(nil, int64(len(command.ListSpecs()))), nil
+}
+
+func (c *connection) handleCommandGetKeys(arguments [][]byte) ([]byte, error) {
+	keys, err := command.GetKeys(arguments[2:])
+	if err == nil && len(keys) == 0 {
+		return nil, errors.New("ERR The command has no key arguments")
+	}
+	return resp.AppendRequest(nil, keys...), err
+}
+
+func (c *connection) handleCommandList(arguments [][]byte) ([]byte, error) {
+	if len(arguments) > 2 {
+		return nil, errSyntax
+	}
+	specs := command.ListSpecs()
+	reply := resp.AppendArrayHeader(nil, len(specs))
+	for _, spec := range specs {
+		reply = resp.AppendBulk(reply, spec.Name)
+	}
+	return reply, nil
+}
+
+func (c *connection) handleCommandInfo(arguments [][]byte) ([]byte, error) {
+	specs := command.ListSpecs()
+	if len(arguments) > 2 {
+		specs = specs[:0]
+		for _, name := range arguments[2:] {
+			specs = append(specs, command.Lookup(name))
+		}
+	}
+	// Repeated names make the reply far larger than the request. Growing it would allocate five times its size, outside the memoryBudget.
+	parts := append(make([][]byte, 0, 1+len(specs)), resp.AppendArrayHeader(nil, len(specs)))
+	encodedSpecs := map[*command.Spec][]byte{}
+	for _, spec := range specs {
+		if encodedSpecs[spec] == nil {
+			encodedSpecs[spec] = appendSpec(nil, c.identity.protocol, spec)
+		}
+		parts = append(parts, encodedSpecs[spec])
+	}
+	return bytes.Join(parts, nil), nil
+}
+
+func appendSpec(reply []byte, protocol resp.Protocol, spec *command.Spec) []byte {
+	if spec == nil {
+		return resp.AppendNull(reply)
+	}
+	reply = resp.AppendBulk(resp.AppendArrayHeader(reply, 10), spec.Name)
+	reply = resp.AppendInteger(reply, int64(spec.Arity))
+	reply = protocol.AppendSetHeader(reply, len(spec.Flags))
+	for _, flag := range spec.Flags {
+		reply = resp.AppendSimpleString(reply, flag)
+	}
+	for _, value := range []int{spec.FirstKey, spec.LastKey, spec.KeyStep} {
+		reply = resp.AppendInteger(reply, int64(value))
+	}
+	for range 4 { // ACL categories, tips, key specifications and subcommands
+		reply = protocol.AppendSetHeader(reply, 0)
+	}
+	return reply
+}

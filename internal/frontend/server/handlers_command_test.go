@@ -1,0 +1,28 @@
+package server
+
+import (
+	"bytes"
+	"math"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/testing/testutil"
+)
+
+// It takes the lowest of several samples, since other goroutines allocate too.
+func TestLargeCommandInfoAllocatesItsReplyOnce(t *testing.T) {
+	arguments := bytes.Fields([]byte("COMMAND INFO" + strings.Repeat(" auth", 12_000)))
+	replyBytes, allocatedBytes := 0, uint64(math.MaxUint64)
+	for range 20 {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		reply, err := new(connection).handleCommandInfo(arguments)
+		runtime.ReadMemStats(&after)
+		testutil.RequireNoError(t, err)
+		replyBytes, allocatedBytes = len(reply), min(allocatedBytes, after.TotalAlloc-before.TotalAlloc)
+	}
+	if allocatedBytes > 3*uint64(replyBytes) {
+		t.Errorf("a reply of %d bytes allocated %d; expected at most three times its size", replyBytes, allocatedBytes)
+	}
+}

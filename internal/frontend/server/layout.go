@@ -1,0 +1,88 @@
+package server
+
+import (
+	"net"
+	"slices"
+	"strconv"
+
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+)
+
+// Layout is the input of what CLUSTER commands show. Any node serves any slot, so an error in Slots costs only a hop.
+type Layout struct {
+	Cluster   *config.Cluster
+	Placement *placement.Map
+	// Slots may have gaps, which are shown as in a new cluster.
+	Slots slotmap.Table
+	// Unserved lists partitions whose node clients should leave.
+	Unserved []placement.PartitionID
+}
+
+// IsEqual compares Cluster and Placement by identity.
+func (l Layout) IsEqual(other Layout) bool {
+	return l.Cluster == other.Cluster && l.Placement == other.Placement && slices.Equal(l.Slots, other.Slots) &&
+		slices.Equal(l.Unserved, other.Unserved)
+}
+
+// siteView is this node's site as cluster clients see it. It is immutable.
+type siteView struct {
+	// masters are the serving nodes that have a shard address, at that address. If there are any, they have all slots.
+	masters []shard
+	// servingNodes are at their client addresses. It is not empty.
+	servingNodes []shard
+}
+
+// Reconfigure replaces the layout.
+func (s *Server) Reconfigure(layout Layout) { s.view.Store(layout.buildView(s.options.Self)) }
+
+func (l Layout) buildView(self config.NodeID) *siteView {
+	site := l.Cluster.GetSite(self)
+	ownedSlots := l.groupSlotsByNode(site)
+	view := &siteView{}
+	var unassignedSlots slotmap.Table
+	for _, id := range l.Placement.GetSiteNodes(site) {
+		node := &l.Cluster.Nodes[id]
+		isServing := len(ownedSlots[id]) > 0 &&
+			slices.ContainsFunc(l.Placement.GetPartitions(id), func(id placement.PartitionID) bool { return !slices.Contains(l.Unserved, id) })
+		if isServing {
+			view.servingNodes = append(view.servingNodes, l.buildShard(id, node.ClientAddress, nil))
+		}
+		if isServing && node.ShardAddress != "" {
+			view.masters = append(view.masters, l.buildShard(id, node.ShardAddress, ownedSlots[id]))
+		} else {
+			unassignedSlots = unassignedSlots.Merge(ownedSlots[id])
+		}
+	}
+	if len(view.masters) > 0 {
+		view.masters[0].slotRanges = view.masters[0].slotRanges.Merge(unassignedSlots) // Every node must name the same substitute.
+	}
+	if len(view.servingNodes) == 0 {
+		view.servingNodes = []shard{l.buildShard(self, l.Cluster.Nodes[self].ClientAddress, nil)}
+	}
+	if address := l.Cluster.Nodes[self].ShardAddress; len(view.masters) == 0 && address != "" {
+		view.masters = []shard{l.buildShard(self, address, unassignedSlots)}
+	}
+	return view
+}
+
+// groupSlotsByNode gives the slots of an unknown partition to the node of the first partition.
+func (l Layout) groupSlotsByNode(site knowledge.Site) map[config.NodeID]slotmap.Table {
+	partitionIDs, tables := l.Placement.GetPartitionIDs(), map[config.NodeID]slotmap.Table{}
+	for _, run := range l.Slots.Merge(slotmap.DivideEvenly(partitionIDs)) {
+		if !l.Placement.HasPartition(run.Owner) {
+			run.Owner = partitionIDs[0]
+		}
+		id := l.Placement.GetNode(run.Owner, site)
+		tables[id] = tables[id].Append(slotmap.Run{First: run.First, Last: run.Last, Version: 1})
+	}
+	return tables
+}
+
+func (l Layout) buildShard(id config.NodeID, address string, slots slotmap.Table) shard {
+	host, portText, _ := net.SplitHostPort(address) // Cluster.Validate has checked address.
+	port, _ := strconv.ParseInt(portText, 10, 64)
+	return shard{node: id, id: computeShardID(l.Cluster, id), host: host, port: port, slotRanges: slots}
+}

@@ -1,0 +1,34 @@
+package server
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+
+	"github.com/vurelia/onetrip/internal/frontend/resp"
+)
+
+// RefusalCodes are the error codes with which the cluster, not the command, fails.
+var RefusalCodes = [...]string{"NOQUORUM", "OVERLOADED", "UNKNOWN"}
+
+// RefusalCounts counts the replies with each of RefusalCodes. It is safe for concurrent use.
+type RefusalCounts [len(RefusalCodes)]atomic.Uint64
+
+// countReply counts reply, which is in RESP2, if it is a refusal.
+func (r *RefusalCounts) countReply(reply []byte) {
+	if index := findRefusalCode(reply); index >= 0 {
+		r[index].Add(1)
+	}
+}
+
+// findRefusalCode returns an index of RefusalCodes, or -1.
+func findRefusalCode(reply []byte) int {
+	if len(reply) == 0 || resp.Type(reply[0]) != resp.TypeError {
+		return -1
+	}
+	code, _, _ := bytes.Cut(reply[1:], []byte(" "))
+	return slices.Index(RefusalCodes[:], string(code))
+}
+
+// GetConnectionLimit returns the number of client connections from which further ones are refused.
+func (s *Server) GetConnectionLimit() int { return s.options.MaxConnectionCount }

@@ -1,0 +1,118 @@
+package server
+
+import (
+	"bytes"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/frontend/router"
+)
+
+// request is a command between its arrival and the sending of its reply.
+type request struct {
+	// Set by the reader before the request enters the pipeline.
+	pipeline      *pipeline
+	protocol      resp.Protocol
+	isRead        bool
+	returnsValues bool // true for every read
+	deferred      deferredReplies
+	firstKey      order.KeyHash
+	inFlightBytes int
+	routedBytes   int
+	reservedBytes int
+	writeCost     int
+	arrivalTime   time.Time
+	sampleStart   time.Time // zero unless the writePacer samples its latency
+	chargedKeys   []order.KeyHash
+	fanOut        *fanOut // nil for at most one operation
+	// replacesRecordedSize is set for a read of values whose firstKey had a long recorded size at its submission.
+	replacesRecordedSize bool
+
+	// Guarded by pipeline.mutex.
+	next          *request
+	isComplete    bool
+	reply         []byte
+	bufferedBytes int
+	// multiSlotKeys are the keys of an unanswered read of several slots, until a later operation shares one.
+	multiSlotKeys []order.KeyHash
+	// extraPartCount is how many more operations in flight such a read counts as.
+	extraPartCount int
+
+	// done is the Backend's callback. It survives reuse, so that a request allocates no closure.
+	done func(reply []byte)
+}
+
+// fanOut collects the replies of a request that consists of several operations.
+type fanOut struct {
+	// merge runs on the writer fiber, and only if no reply is an error.
+	merge func(replies [][]byte) []byte
+	// isErrorSent is set once the writer has taken an error as the request's reply.
+	isErrorSent atomic.Bool
+
+	// Guarded by pipeline.mutex until pendingCount is 0.
+	replies      [][]byte
+	pendingCount int
+}
+
+// findError returns the first error among the replies of a complete fanOut, or nil.
+func (f *fanOut) findError() []byte {
+	for _, reply := range f.replies {
+		if resp.Type(reply[0]) == resp.TypeError {
+			return reply
+		}
+	}
+	return nil
+}
+
+var requestPool sync.Pool
+
+// startRequest moves the deferred replies to a new request, which the caller must append to the pipeline.
+func (c *connection) startRequest() *request {
+	r := newRequest(c.pipeline, c.identity.protocol)
+	r.deferred, c.deferred, c.hasCapacity = c.deferred, deferredReplies{}, false
+	return r
+}
+
+func newRequest(owner *pipeline, protocol resp.Protocol) *request {
+	r, isReused := requestPool.Get().(*request)
+	if !isReused {
+		r = new(request)
+		r.done = func(reply []byte) { r.pipeline.completeOperation(r, 0, reply) }
+	}
+	r.pipeline, r.protocol = owner, protocol
+	return r
+}
+
+func (r *request) returnToPool() {
+	*r = request{done: r.done}
+	requestPool.Put(r)
+}
+
+// countUnknownWrites returns how many operations of a complete request got router.ReplyUnknown.
+func (r *request) countUnknownWrites() (count int) {
+	replies := [][]byte{r.reply}
+	if r.fanOut != nil {
+		replies = r.fanOut.replies
+	}
+	for _, reply := range replies {
+		if bytes.Equal(reply, router.ReplyUnknown.Data) {
+			count++
+		}
+	}
+	return count
+}
+
+// getReply returns the RESP2 reply of a complete request, for sending.
+func (r *request) getReply() []byte {
+	if r.fanOut == nil {
+		return r.reply
+	}
+	if failure := r.fanOut.findError(); failure != nil {
+		r.fanOut.isErrorSent.Store(true)
+		return failure
+	}
+	return r.fanOut.merge(r.fanOut.replies)
+}

@@ -1,0 +1,62 @@
+package server
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+)
+
+// A cluster client sends DBSIZE and SCAN to one master or to all, of a topology of any age, and a server cannot tell
+// which. So an address that answers them is only shown as the sole master. See journal/cluster-key-counts.md.
+
+const probePollInterval = 10 * time.Millisecond
+
+var errKeyspaceReadAtShard = errors.New("ERR DBSIZE and SCAN are not available at a shard_address; connect to a client_address")
+
+// computeMasterSeed depends only on the client's host, so each of its connections to any node is shown one master. A
+// library that is shown another one sends EXEC to a node without its WATCH.
+func computeMasterSeed(client net.Addr) uint64 {
+	host, _, _ := net.SplitHostPort(client.String()) // Clients without a host share a seed.
+	return xxhash.Sum64String(host)
+}
+
+// getMasterSeed gives all clients of ioredis one seed. It does not keep a transaction on the connection of its WATCH, and a
+// client's host may vary. This includes the client address, where it reloads a topology that a shard address has shown.
+func (c *connection) getMasterSeed() uint64 {
+	if c.hasLibraryName("ioredis") {
+		return 0
+	}
+	return c.masterSeed
+}
+
+// misroutesCommands reports whether the client's library misses the key of some commands. Given several masters, it
+// sends a command such as ONCE to another one than the other commands of its key. See journal/cluster-client-reorders-once.md.
+func (c *connection) misroutesCommands() bool {
+	return c.hasLibraryName("go-redis") || c.hasLibraryName("ioredis") || c.hasLibraryName("redis-py")
+}
+
+// listMasters returns the topology for this connection. At the shard address it has the owners of the slots. At the
+// client address, or if misroutesCommands holds, it has one master, with the other serving nodes as its replicas.
+func (c *connection) listMasters() []shard {
+	for probeSite := c.server.options.ProbeSite; probeSite != nil && probeSite(); {
+		c.pipeline.reader.SuspendUntil(time.Now().Add(probePollInterval))
+	}
+	view := c.server.view.Load()
+	if c.isShard && len(view.masters) > 0 && !c.misroutesCommands() {
+		return view.masters
+	}
+	// With rendezvous hashing, a node that leaves or joins changes the master of its own clients only.
+	seed := c.getMasterSeed()
+	computeRank := func(s shard) uint64 { return xxhash.Sum64(binary.BigEndian.AppendUint64([]byte(s.id), seed)) }
+	master := slices.MaxFunc(view.servingNodes, func(a, b shard) int { return cmp.Compare(computeRank(a), computeRank(b)) })
+	master.slotRanges = slotmap.Table{{Last: slotmap.SlotCount - 1}}
+	master.replicas = slices.DeleteFunc(slices.Clone(view.servingNodes), func(s shard) bool { return s.node == master.node })
+	return []shard{master}
+}

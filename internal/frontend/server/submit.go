@@ -1,0 +1,133 @@
+package server
+
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/frontend/router"
+)
+
+// submitCommand compiles and submits a data command. After an error nothing has been queued.
+func (c *connection) submitCommand(spec *command.Spec, arguments [][]byte) error {
+	if err := c.unqueuedGuards.checkCommands(spec); err != nil {
+		return err
+	}
+	isReplicated := spec.Class == command.ClassRead || spec.Class == command.ClassWrite
+	if isReplicated && spec.FirstKey > 0 && c.refuseIfOverloaded(command.GetSlot(arguments[spec.FirstKey])) {
+		return nil
+	}
+	operation, err := command.CompileWithSpec(spec, arguments, c.server.compileOptions)
+	if err == nil {
+		c.submitOperation(operation)
+	}
+	return err
+}
+
+// refuseIfOverloaded queues the reply to a command on slot that the backend sheds, and reports whether it did.
+func (c *connection) refuseIfOverloaded(slot uint16) bool {
+	isRefused := c.arrivals.isExpired || c.server.options.Backend.ShouldRefuse(c.routing.Session, slot)
+	if isRefused {
+		c.queueReply(router.ReplyOverloaded.Data)
+	}
+	return isRefused
+}
+
+// waitForCapacity reports whether the current request may be submitted. It blocks until its start deadline at most.
+func (c *connection) waitForCapacity() bool {
+	return c.hasCapacity || c.pipeline.waitUntil(c.getStartDeadline(), func() bool {
+		c.arrivals.recordProgress(c.pipeline.answeredArrivalTime, time.Now())
+		return c.pipeline.canSubmitLocked()
+	})
+}
+
+func (c *connection) submitOperation(operation command.Operation) {
+	c.chargeSplitReads(operation.Keys)
+	if !c.waitForCapacity() {
+		c.queueReply(router.ReplyOverloaded.Data)
+		return
+	}
+	var sampleStart time.Time
+	if operation.Kind == command.KindWrite {
+		sampleStart = c.paceWrite(computeWriteCost(&operation))
+	}
+	operation.Deadline = c.getDeadline()
+	r := c.queueOperations(nil, operation)
+	r.sampleStart = sampleStart
+	c.server.options.Backend.SubmitFrom(&c.routing, operation, r.done)
+}
+
+// submitFanOut submits operations as one request, whose reply is their first error or else the
+// result of merge.
+func (c *connection) submitFanOut(operations []command.Operation, merge func(replies [][]byte) []byte) *fanOut {
+	for index := range operations {
+		c.chargeSplitReads(operations[index].Keys)
+	}
+	if !c.waitForCapacity() {
+		refusal, r := &fanOut{replies: [][]byte{router.ReplyOverloaded.Data}}, c.startRequest()
+		r.fanOut = refusal
+		c.pipeline.appendComplete(r, router.ReplyOverloaded.Data)
+		return refusal
+	}
+	results := &fanOut{merge: merge, replies: make([][]byte, len(operations)), pendingCount: len(operations)}
+	r := c.queueOperations(results, operations...)
+	for index, operation := range operations {
+		operation.Deadline = c.getDeadline()
+		c.server.options.Backend.SubmitFrom(&c.routing, operation, func(reply []byte) {
+			c.pipeline.completeOperation(r, index, reply)
+		})
+	}
+	return results
+}
+
+// queueOperations appends the request for operations to the pipeline.
+func (c *connection) queueOperations(results *fanOut, operations ...command.Operation) *request {
+	r := c.startRequest()
+	r.arrivalTime = c.arrivals.arrivalTime
+	r.fanOut, r.isRead = results, operations[0].Kind != command.KindWrite
+	r.returnsValues = r.isRead || operations[0].ReturnsValues
+	if keys := operations[0].Keys; len(keys) > 0 {
+		r.firstKey = keys[0]
+	}
+	for _, operation := range operations {
+		r.inFlightBytes += len(operation.Payload)
+		r.routedBytes += router.GetOperationBytes(&operation)
+		if !r.isRead {
+			r.writeCost += computeWriteCost(&operation)
+		} else if len(operation.Keys) > 1 && operation.MaySpanSlots() {
+			r.multiSlotKeys = append(r.multiSlotKeys, operation.Keys...)
+		}
+	}
+	payloadBytes, recordedBytes := r.inFlightBytes, c.server.replySizes.getSize(r.firstKey)
+	isMetadataRead := operations[0].Kind == command.KindRead && !operations[0].ReturnsValues // such as TTL
+	if isMetadataRead {
+		recordedBytes = 0
+	}
+	r.replacesRecordedSize = r.isRead && recordedBytes >= minRecordedBytes
+	if lengths := c.server.options.StoredLengths; !lengths.IsEmpty() {
+		for index := range operations {
+			recordedBytes = max(recordedBytes, c.pipeline.chargeStoredValues(r, &operations[index], lengths))
+		}
+	}
+	if !r.returnsValues || isMetadataRead {
+		c.chargeRecordedSizes(r, operations[0].Keys)
+	}
+	if !r.isRead && payloadBytes >= minRecordedBytes {
+		c.server.replySizes.raiseSize(r.firstKey, payloadBytes)
+		if len(operations[0].Keys) > 1 {
+			operations[0].VisitWrittenValues(minRecordedBytes, c.server.replySizes.raiseSize)
+		}
+	}
+	c.pipeline.appendPending(r, len(operations), recordedBytes)
+	return r
+}
+
+// chargeRecordedSizes charges r for each of keys that no request in flight has paid for. StoredLengths lacks the values
+// of the site's other nodes.
+func (c *connection) chargeRecordedSizes(r *request, keys []order.KeyHash) {
+	for _, key := range keys {
+		if size := c.server.replySizes.getSize(key); size >= minRecordedBytes && c.pipeline.chargeKey(key) {
+			r.chargedKeys, r.inFlightBytes = append(r.chargedKeys, key), r.inFlightBytes+size
+		}
+	}
+}

@@ -1,6 +1,0 @@
-package machine
-
-func (s state) ScanBounded(from, to []byte, keyLimit int, visit func(storageKey, value []byte) bool) (nextKey []byte) {
-	s.machine.waitUntilApplied()
-	return s.machine.store.ScanBounded(from, to, keyLimit, visit)
-}

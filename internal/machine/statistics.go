@@ -1,6 +1,0 @@
-package machine
-
-import "github.com/vurelia/onetrip/internal/store"
-
-// GetStoreStatistics never waits for the store. Any goroutine may call it.
-func (m *Machine) GetStoreStatistics() store.Statistics { return m.store.GetStatistics() }

@@ -1,0 +1,147 @@
+package security
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/crypto/bcrypt"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/vurelia/onetrip/internal/cluster/config"
+)
+
+const (
+	// DefaultUserName is the user of a login that names none.
+	DefaultUserName = "default"
+	// failureDelay is the least duration of a failed login. It hides whether the user exists.
+	failureDelay = 200 * time.Millisecond
+	// hashQueueTimeout bounds the wait for other logins' hash computations.
+	hashQueueTimeout = 2500 * time.Millisecond
+)
+
+// The errors of Users.Authenticate.
+var (
+	ErrWrongPassword = errors.New("invalid user name or password")
+	ErrTooManyLogins = errors.New("too many logins are waiting for a password check")
+)
+
+// Account is a user with one password. A reload that keeps both keeps the Account, so its sessions
+// follow a change of role. Any other reload sets its role to config.RoleNone permanently.
+type Account struct {
+	Name string
+	hash config.PasswordHash
+	role atomic.Uint32
+
+	// accepted and rejected are digests of the right password and of the last wrong one. With them,
+	// neither a reconnection storm nor a client with an outdated password computes bcrypt repeatedly.
+	accepted, rejected atomic.Pointer[passwordDigest]
+	// hashPermit lets one login of this account wait for Users.hashPermit, which keeps that queue fair.
+	hashPermit *semaphore.Weighted
+}
+
+// GetRole returns the account's current role.
+func (a *Account) GetRole() config.Role { return config.Role(a.role.Load()) }
+
+type passwordDigest [sha256.Size]byte
+
+func (a *Account) computeDigest(password Password) *passwordDigest {
+	return new(passwordDigest(sha256.Sum256([]byte(string(a.hash) + string(password)))))
+}
+
+func (d *passwordDigest) isEqual(other *passwordDigest) bool {
+	return other != nil && subtle.ConstantTimeCompare(d[:], other[:]) == 1
+}
+
+// Users holds the accounts of a node. Only Replace must not be called concurrently with itself.
+type Users struct {
+	accounts     atomic.Pointer[map[string]*Account]
+	failureCount atomic.Uint64
+	// hashPermit limits bcrypt to one core.
+	hashPermit *semaphore.Weighted
+}
+
+// NewUsers returns the accounts of users, or nil if there are none, in which case no login is required.
+func NewUsers(users []config.User) *Users {
+	if len(users) == 0 {
+		return nil
+	}
+	u := &Users{hashPermit: semaphore.NewWeighted(1)}
+	u.accounts.Store(&map[string]*Account{})
+	u.Replace(users)
+	return u
+}
+
+// Replace applies a new list of users.
+func (u *Users) Replace(users []config.User) {
+	previous, accounts := *u.accounts.Load(), map[string]*Account{}
+	for _, user := range users {
+		account := previous[user.Name]
+		if account == nil || account.hash != user.PasswordHash {
+			account = &Account{Name: user.Name, hash: user.PasswordHash, hashPermit: semaphore.NewWeighted(1)}
+		}
+		account.role.Store(uint32(user.Role))
+		accounts[user.Name] = account
+	}
+	u.accounts.Store(&accounts)
+	for name, account := range previous {
+		if accounts[name] != account {
+			account.role.Store(uint32(config.RoleNone))
+		}
+	}
+}
+
+// GetFailureCount returns the number of logins that have failed.
+func (u *Users) GetFailureCount() uint64 { return u.failureCount.Load() }
+
+// FindVerified returns the account if Authenticate has accepted this password before, and otherwise nil.
+// It never blocks.
+func (u *Users) FindVerified(name string, password Password) *Account {
+	if account := (*u.accounts.Load())[name]; account != nil && account.computeDigest(password).isEqual(account.accepted.Load()) {
+		return account
+	}
+	return nil
+}
+
+// Authenticate returns the account that has this name and password. It blocks for up to 4 s.
+func (u *Users) Authenticate(name string, password Password) (*Account, error) {
+	failureTime := time.Now().Add(failureDelay)
+	account, err := (*u.accounts.Load())[name], ErrWrongPassword
+	if account != nil && password.isValid() {
+		err = u.verifyPassword(account, password)
+	}
+	if err != nil {
+		u.failureCount.Add(1)
+		time.Sleep(time.Until(failureTime))
+		return nil, err
+	}
+	return account, nil
+}
+
+func (u *Users) verifyPassword(account *Account, password Password) error {
+	ctx, cancel := context.WithTimeout(context.Background(), hashQueueTimeout)
+	defer cancel()
+	if account.hashPermit.Acquire(ctx, 1) != nil {
+		return ErrTooManyLogins
+	}
+	defer account.hashPermit.Release(1)
+	digest := account.computeDigest(password)
+	switch accepted := account.accepted.Load(); {
+	case digest.isEqual(accepted):
+		return nil
+	case accepted != nil || digest.isEqual(account.rejected.Load()):
+		return ErrWrongPassword
+	case u.hashPermit.Acquire(ctx, 1) != nil:
+		return ErrTooManyLogins
+	}
+	defer u.hashPermit.Release(1)
+	if bcrypt.CompareHashAndPassword([]byte(account.hash), []byte(password)) != nil {
+		account.rejected.Store(digest)
+		return ErrWrongPassword
+	}
+	account.accepted.Store(digest)
+	return nil
+}

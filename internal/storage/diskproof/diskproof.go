@@ -1,0 +1,122 @@
+// Package diskproof keeps a replica's proof that its disk is intact in a mapped file outside the data
+// directory. The proof survives a crash of the process, and is void after a reboot. So is a node's
+// holdover, which is kept in the same way.
+package diskproof
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/unix"
+
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+)
+
+// DirectoryVariable is the environment variable that names the directory of the files. systemd sets it.
+const DirectoryVariable = "RUNTIME_DIRECTORY"
+
+// formatVersion is part of a file's stamp, so a file of another version proves nothing.
+const formatVersion = 1
+
+// content is the layout of a file.
+type content struct {
+	// stamp is a hash of the format version and of the kernel's boot identifier.
+	stamp, incarnation, boot, version atomic.Uint64
+	// acknowledgementStamp combines stamp with the incarnation of acknowledgements. Release 387382e has neither field.
+	acknowledgementStamp atomic.Uint64
+	acknowledgements     [len(replica.Acknowledgements{})]atomic.Uint64
+}
+
+// mappedFile is unmapped once it is unreachable.
+type mappedFile[Content any] struct {
+	content *Content
+	stamp   uint64
+}
+
+// File holds the proof of one replica.
+type File mappedFile[content]
+
+// Open maps the file for the replica whose store is in storeDirectory, and creates it if necessary.
+func Open(storeDirectory string) (*File, error) { return (*Memory)(nil).Open(storeDirectory) }
+
+// Open is the function Open for a file in m.
+func (m *Memory) Open(storeDirectory string) (*File, error) {
+	file, err := openMappedFile[content](m, storeDirectory, "proof")
+	return (*File)(file), err
+}
+
+func openMappedFile[Content any](memory *Memory, ownerDirectory, extension string) (*mappedFile[Content], error) {
+	size := int(unsafe.Sizeof(*new(Content)))
+	if memory != nil {
+		return &mappedFile[Content]{content: (*Content)(unsafe.Pointer(&memory.mapFile(ownerDirectory+"."+extension, size)[0])), stamp: formatVersion}, nil
+	}
+	absolute, pathErr := filepath.Abs(ownerDirectory)
+	bootID, err := readBootID()
+	if err := errors.Join(pathErr, err); err != nil {
+		return nil, err
+	}
+	path := filepath.Join(cmp.Or(os.Getenv(DirectoryVariable), defaultDirectory), fmt.Sprintf("onetrip-%016x.%s", xxhash.Sum64String(absolute), extension))
+	mapping, err := mapFile(path, size)
+	if err != nil {
+		return nil, fmt.Errorf("map %s: %w; set %s to a writable directory in memory", path, err, DirectoryVariable)
+	}
+	file := &mappedFile[Content]{content: (*Content)(unsafe.Pointer(&mapping[0])), stamp: xxhash.Sum64String(fmt.Sprintln(formatVersion, bootID))}
+	runtime.AddCleanup(file, func(mapping []byte) { _ = unix.Munmap(mapping) }, mapping)
+	return file, nil
+}
+
+func mapFile(path string, size int) ([]byte, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	var status unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
+		return nil, err
+	}
+	if int(status.Uid) != os.Geteuid() { // The default directory is writable by all.
+		return nil, fmt.Errorf("it belongs to user %d", status.Uid)
+	}
+	if status.Size < int64(size) { // A write allocates the page, so a full file system is an error and not a signal.
+		if _, err := file.WriteAt(make([]byte, int64(size)-status.Size), status.Size); err != nil {
+			return nil, err
+		}
+	}
+	return unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+}
+
+// LoadProof returns the last stored proof, or the zero proof if none was stored since the machine booted.
+func (f *File) LoadProof() replica.DiskProof {
+	defer runtime.KeepAlive(f)
+	c := f.content
+	if c.stamp.Load() != f.stamp {
+		return replica.DiskProof{}
+	}
+	return replica.DiskProof{
+		Incarnation: replica.IncarnationID(c.incarnation.Load()), Boot: replica.BootID(c.boot.Load()), Version: replica.DiskVersion(c.version.Load()),
+	}
+}
+
+// StoreProof replaces the proof. A crash in between leaves the previous version, or no proof.
+func (f *File) StoreProof(proof replica.DiskProof) {
+	defer runtime.KeepAlive(f)
+	c := f.content
+	if f.LoadProof().Incarnation != proof.Incarnation {
+		c.stamp.Store(0)
+		c.incarnation.Store(uint64(proof.Incarnation))
+	}
+	c.boot.Store(uint64(proof.Boot))
+	c.version.Store(uint64(proof.Version))
+	c.stamp.Store(f.stamp)
+}

@@ -1,0 +1,156 @@
+package rowtable
+
+import (
+	"sync"
+	"unsafe"
+
+	"github.com/vurelia/onetrip/internal/platform/cacheline"
+)
+
+const (
+	shardBits = 8
+	// A shard grows when its load reaches maxLoadPercent, which lowers the load to minLoadPercent.
+	minLoadPercent, maxLoadPercent = 64, 85
+	// overflowSlotCount slots follow the last home slot of a shard, so that probing does not wrap around.
+	overflowSlotCount = 8
+	// minMappedShardBytes is the size from which a shard is outside the Go heap.
+	minMappedShardBytes = 8 << 10
+)
+
+// keyHash is the 64-bit hash of a key. Its high bits are the tag and select a shard, and its low bits are the fingerprint.
+type keyHash uint64
+
+func (h keyHash) getTag() tag                 { return tag(h >> (64 - tagBits)) }
+func (h keyHash) getFingerprint() fingerprint { return max(fingerprint(h), 1) }
+
+// fingerprint is 0 in an empty slot.
+type fingerprint uint32
+
+const fingerprintSize = int(unsafe.Sizeof(fingerprint(0)))
+
+// fingerprintShard is an ordered linear-probing table: its fingerprints descend, and each is at or after its home
+// slot. A lookup therefore ends at the first smaller value. The last slot is always empty.
+type fingerprintShard struct {
+	slots            []fingerprint
+	homeCount, count int
+	region           []byte // the mapping of slots, or nil if they are in the Go heap
+}
+
+func (s *fingerprintShard) getHomeIndex(f fingerprint) int {
+	return int(uint64(^f) * uint64(s.homeCount) >> 32)
+}
+
+// findSlot returns the first slot that holds f, or else the slot at which f would be inserted.
+func (s *fingerprintShard) findSlot(f fingerprint) (slotIndex int) {
+	for slotIndex = s.getHomeIndex(f); s.slots[slotIndex] > f; {
+		slotIndex++
+	}
+	return slotIndex
+}
+
+func (s *fingerprintShard) isFull() bool {
+	return s.count*100 >= s.homeCount*maxLoadPercent || s.slots[len(s.slots)-2] != 0
+}
+
+// placeFingerprints calls store with the slot in s of each fingerprint of source, in order.
+func (s *fingerprintShard) placeFingerprints(source []fingerprint, store func(slotIndex int, f fingerprint)) {
+	slotIndex := -1
+	for _, f := range source {
+		if f != 0 {
+			slotIndex = max(slotIndex+1, s.getHomeIndex(f))
+			store(slotIndex, f)
+		}
+	}
+}
+
+func (s *fingerprintShard) buildLargerCopy() fingerprintShard {
+	larger := fingerprintShard{homeCount: (s.count + 2) * 100 / minLoadPercent, count: s.count}
+	slotCount := larger.homeCount
+	larger.placeFingerprints(s.slots, func(slotIndex int, _ fingerprint) { slotCount = max(slotCount, slotIndex+1) })
+	if slotCount += overflowSlotCount; slotCount*fingerprintSize < minMappedShardBytes {
+		larger.slots = make([]fingerprint, slotCount)
+	} else {
+		larger.region = mapMemory(slotCount*fingerprintSize, false).region
+		larger.slots = unsafe.Slice((*fingerprint)(unsafe.Pointer(&larger.region[0])), slotCount)
+	}
+	larger.placeFingerprints(s.slots, func(slotIndex int, f fingerprint) { larger.slots[slotIndex] = f })
+	return larger
+}
+
+func (s *fingerprintShard) releaseMemory() {
+	if s.region != nil {
+		mapping{region: s.region}.unmapMemory()
+	}
+}
+
+// fingerprintSet is a multiset of 40 bits of key hashes, in 4.7 to 6.3 bytes each. Two keys with the same bits have
+// two elements, so the removal of one key never hides the other. It has one writer, which locks readerMutex for a change.
+type fingerprintSet struct {
+	count     int
+	byteCount int64
+	shards    [1 << shardBits]fingerprintShard
+}
+
+func (s *fingerprintSet) getShard(hash keyHash) *fingerprintShard {
+	return &s.shards[hash>>(64-shardBits)]
+}
+
+func (s *fingerprintSet) containsHash(hash keyHash) bool {
+	shard, f := s.getShard(hash), hash.getFingerprint()
+	return s.count > 0 && shard.count > 0 && shard.slots[shard.findSlot(f)] == f
+}
+
+func (s *fingerprintSet) prefetchSlots(hashes []keyHash) {
+	if s.count == 0 {
+		return
+	}
+	for _, hash := range hashes {
+		if shard := s.getShard(hash); shard.count > 0 {
+			cacheline.Prefetch(&shard.slots[shard.getHomeIndex(hash.getFingerprint())])
+		}
+	}
+}
+
+func (s *fingerprintSet) addHash(hash keyHash, readerMutex *sync.Mutex) {
+	shard, f := s.getShard(hash), hash.getFingerprint()
+	if shard.isFull() {
+		full, larger := *shard, shard.buildLargerCopy()
+		readerMutex.Lock()
+		*shard = larger
+		readerMutex.Unlock()
+		s.byteCount += int64((len(larger.slots) - len(full.slots)) * fingerprintSize)
+		full.releaseMemory()
+	}
+	slotIndex := shard.findSlot(f)
+	readerMutex.Lock()
+	for ; f != 0; slotIndex++ {
+		shard.slots[slotIndex], f = f, shard.slots[slotIndex]
+	}
+	shard.count++
+	s.count++
+	readerMutex.Unlock()
+}
+
+// removeHash removes one element, which must exist.
+func (s *fingerprintSet) removeHash(hash keyHash, readerMutex *sync.Mutex) {
+	shard := s.getShard(hash)
+	slotIndex := shard.findSlot(hash.getFingerprint())
+	readerMutex.Lock()
+	for ; shard.slots[slotIndex+1] != 0 && shard.getHomeIndex(shard.slots[slotIndex+1]) <= slotIndex; slotIndex++ {
+		shard.slots[slotIndex] = shard.slots[slotIndex+1]
+	}
+	shard.slots[slotIndex] = 0
+	shard.count--
+	s.count--
+	readerMutex.Unlock()
+}
+
+func (s *fingerprintSet) clearHashes(readerMutex *sync.Mutex) {
+	shards := s.shards
+	readerMutex.Lock()
+	*s = fingerprintSet{}
+	readerMutex.Unlock()
+	for index := range shards {
+		shards[index].releaseMemory()
+	}
+}

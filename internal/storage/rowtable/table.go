@@ -1,0 +1,284 @@
+// Package rowtable is a memory-resident hash table of rows with a size limit.
+//
+// Rows are appended to segments outside the Go heap, and the index holds no pointer to them, so the
+// garbage collector neither scans them nor reserves headroom for them. An evicted row leaves a
+// fingerprint of its key, so a table that has seen every row of its store answers for absent keys as well.
+package rowtable
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/vurelia/onetrip/internal/storage/rowkey"
+)
+
+// Write sets or deletes one row.
+type Write struct {
+	Key       string
+	Value     []byte
+	IsDeleted bool
+	// IsOverwrite may be set if the store has a row of Key. It saves reading that row.
+	IsOverwrite bool
+}
+
+// Table has one writer at a time. Get, ResolveRows, IsComplete, HasEvicted, GetLiveSize and the methods in comparison.go may
+// run concurrently with it; every other method is the writer's.
+//
+// The writer appends rows, splits index pages and maps memory without the mutex, and locks it only to
+// publish the result. Get therefore never waits for growth, compaction or eviction.
+type Table struct {
+	// mutex is held to change what Get and ResolveRows read, and by them.
+	mutex    sync.Mutex
+	index    index
+	segments []*segment // by segment number; nil if unused
+	filter   *Filter
+	// While hasAllKeys holds, each row of the store is in the table or has its own element of evicted.
+	hasAllKeys atomic.Bool
+	isComplete atomic.Bool
+	evicted    fingerprintSet
+
+	limitBytes, fingerprintLimitBytes int64
+	hasDroppedKeys                    bool
+	hasEvicted                        atomic.Bool
+	liveSize                          atomic.Int64
+	arena                             arena
+}
+
+// maxOverwrittenValueSize bounds a value that is overwritten in place, under the mutex.
+const maxOverwrittenValueSize = 512
+
+// New returns an empty, incomplete Table. Its memory grows with its rows, to about limitBytes, of which
+// fingerprints may take half.
+func New(limitBytes int64) *Table {
+	return &Table{index: newIndex(), limitBytes: min(limitBytes, maxLimitBytes), fingerprintLimitBytes: limitBytes / 2}
+}
+
+// Get appends the value of key to buffer. If isKnown is false, the table lacks the key and the store
+// may have it. After MarkComplete, that holds for an absent key with a probability of 2^-40 for each evicted one.
+func (t *Table) Get(buffer, key []byte) (extended []byte, exists, isKnown bool) {
+	hash := t.hashKey(key)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	value, exists, isKnown := t.findValueLocked(hash, key)
+	return append(buffer, value...), exists, isKnown
+}
+
+// findValueLocked returns a value that is valid while the caller holds the mutex.
+func (t *Table) findValueLocked(hash keyHash, key []byte) (value []byte, exists, isKnown bool) {
+	p, slotIndex, r := t.findRow(hash, key)
+	if r == nil {
+		return nil, false, t.isKnownAbsentLocked(hash)
+	}
+	if s := p.getSlot(slotIndex); !s.wasUsed() {
+		p.setSlot(slotIndex, s|usedBit)
+	}
+	return r.getValue(), true, true
+}
+
+// isKnownAbsentLocked reports whether the store lacks a key that has no row in the table.
+func (t *Table) isKnownAbsentLocked(hash keyHash) bool {
+	isCovered := t.hasAllKeys.Load() || t.filter != nil && t.filter.excludesHash(hash)
+	return isCovered && !t.evicted.containsHash(hash)
+}
+
+// IsComplete reports whether the table holds every row, as of the last change.
+func (t *Table) IsComplete() bool { return t.isComplete.Load() }
+
+// HasEvicted reports whether a row was evicted since New or Clear.
+func (t *Table) HasEvicted() bool { return t.hasEvicted.Load() }
+
+// HasDroppedKeys reports whether the fingerprints outgrew their limit since New or Clear. The table is then only a cache.
+func (t *Table) HasDroppedKeys() bool { return t.hasDroppedKeys }
+
+// MarkComplete declares that every row was passed to Apply or LoadRows.
+func (t *Table) MarkComplete() {
+	t.hasAllKeys.Store(!t.hasDroppedKeys)
+	t.SetFilter(nil)
+	t.publishStatistics()
+}
+
+// addFingerprint precedes the removal of an evicted row.
+func (t *Table) addFingerprint(hash keyHash) {
+	if t.evicted.byteCount > t.fingerprintLimitBytes {
+		t.dropKeys()
+	}
+	if !t.hasDroppedKeys {
+		t.hasEvicted.Store(true)
+		t.evicted.addHash(hash, &t.mutex)
+	}
+}
+
+// removeFingerprint removes a fingerprint that matches key, which had no row in the table. It may be
+// another key's, unless the store has this key and the table has seen all of them.
+func (t *Table) removeFingerprint(hash keyHash, write *Write, isStored func(key string) bool) {
+	if t.hasAllKeys.Load() && (write.IsOverwrite || isStored(write.Key)) {
+		t.evicted.removeHash(hash, &t.mutex)
+	}
+}
+
+func (t *Table) dropKeys() {
+	t.hasDroppedKeys = true
+	t.hasEvicted.Store(true)
+	t.hasAllKeys.Store(false)
+	t.SetFilter(nil)
+	t.evicted.clearHashes(&t.mutex)
+}
+
+// GetSize returns the bytes of the segments, the index and the fingerprints.
+func (t *Table) GetSize() int64 { return t.arena.mappedBytes + t.index.getSize() + t.evicted.byteCount }
+
+// GetLiveSize returns the bytes of the live rows, the index and the fingerprints, as of the last change.
+func (t *Table) GetLiveSize() int64 { return t.liveSize.Load() }
+
+func (t *Table) publishStatistics() {
+	t.liveSize.Store(t.arena.liveBytes + t.index.getSize() + t.evicted.byteCount)
+	t.isComplete.Store(t.hasAllKeys.Load() && t.evicted.count == 0)
+}
+
+// SetLimit changes the size limit, and evicts the rows above it. Fingerprints count toward limitBytes, but are
+// dropped only above fingerprintLimitBytes.
+func (t *Table) SetLimit(limitBytes, fingerprintLimitBytes int64) {
+	t.limitBytes, t.fingerprintLimitBytes = min(limitBytes, maxLimitBytes), fingerprintLimitBytes
+	if t.reclaimSegments(); t.evicted.byteCount >= fingerprintLimitBytes {
+		t.dropKeys()
+	}
+	t.publishStatistics()
+}
+
+// Apply applies writes, which have distinct keys, and retains none of their memory. A row that is larger than a
+// segment is evicted at once. isStored reports whether the store had a key before these writes. It is
+// called only for a key that matches the fingerprint of an evicted one.
+func (t *Table) Apply(writes []Write, isStored func(key string) bool) {
+	t.visitWrites(writes, func(hash keyHash, write *Write) { t.applyWrite(hash, write, isStored) })
+}
+
+// CacheRows adds current rows of the store, and may evict others.
+func (t *Table) CacheRows(rows []Write) { t.Apply(rows, isAlwaysStored) }
+
+func isAlwaysStored(string) bool { return true }
+
+// LoadRows adds current rows of the store before MarkComplete. Once the table is full, it adds only their fingerprints.
+func (t *Table) LoadRows(rows []Write) {
+	t.visitWrites(rows, func(hash keyHash, write *Write) {
+		if !t.arena.hasEvictedSegment {
+			t.applyWrite(hash, write, isAlwaysStored)
+		} else if _, _, r := t.findRow(hash, write.getKey()); r == nil {
+			t.addFingerprint(hash)
+		}
+	})
+}
+
+// visitWrites passes each write to visit with its hash, after a prefetch of its row.
+func (t *Table) visitWrites(writes []Write, visit func(hash keyHash, write *Write)) {
+	var hashes [prefetchCount]keyHash
+	for group := range slices.Chunk(writes, prefetchCount) {
+		for offset := range group {
+			hashes[offset] = t.hashKey(group[offset].getKey())
+		}
+		t.prefetchRows(hashes[:len(group)], rowHeaderSize+len(group[0].Key))
+		for offset := range group {
+			segmentCount, fingerprintBytes := t.arena.openedCount, t.evicted.byteCount
+			visit(hashes[offset], &group[offset])
+			if t.arena.openedCount != segmentCount || t.evicted.byteCount != fingerprintBytes {
+				t.reclaimSegments()
+			}
+		}
+	}
+	t.publishStatistics()
+}
+
+// getKey returns a slice that must not be modified.
+func (w *Write) getKey() []byte { return unsafe.Slice(unsafe.StringData(w.Key), len(w.Key)) }
+
+func (t *Table) applyWrite(hash keyHash, write *Write, isStored func(key string) bool) {
+	p, slotIndex, previous := t.findRow(hash, write.getKey())
+	isResident := !write.IsDeleted && t.setRow(hash.getTag(), p, slotIndex, previous, write)
+	isEvicted := !write.IsDeleted && !isResident
+	hadFingerprint := previous == nil && t.evicted.containsHash(hash)
+	if isEvicted {
+		t.addFingerprint(hash)
+	}
+	if hadFingerprint {
+		t.removeFingerprint(hash, write, isStored)
+	}
+	if previous != nil && !isResident {
+		t.removeRow(p, slotIndex)
+	}
+}
+
+// setRow stores write in a slot that findRow returned, and reports false if no segment can hold it.
+func (t *Table) setRow(tag tag, p *page, slotIndex int, previous row, write *Write) bool {
+	if previous != nil && previous.getValueSize() == len(write.Value) && len(write.Value) <= maxOverwrittenValueSize {
+		t.mutex.Lock()
+		copy(previous.getValue(), write.Value)
+		t.mutex.Unlock()
+		return true
+	}
+	address, isAppended := t.appendRow(write.getKey(), write.Value)
+	if !isAppended {
+		return false
+	}
+	t.mutex.Lock()
+	replaced := p.getSlot(slotIndex)
+	p.setSlot(slotIndex, newSlot(tag, address)|replaced&usedBit)
+	t.mutex.Unlock()
+	if previous != nil {
+		t.markDead(replaced.getAddress())
+	} else if p.rowCount++; p.rowCount >= maxPageRows {
+		t.index.splitPage(tag, &t.mutex)
+	}
+	return true
+}
+
+func (t *Table) removeRow(p *page, slotIndex int) {
+	address := p.getSlot(slotIndex).getAddress()
+	t.mutex.Lock()
+	p.removeSlot(slotIndex)
+	t.mutex.Unlock()
+	t.markDead(address)
+}
+
+// Clear makes the table empty and incomplete. It must be the last call, or the memory leaks.
+// It is unmapped in the background, which takes time proportional to its size.
+func (t *Table) Clear() {
+	t.dropKeys()
+	mappings, empty := t.index.slabs, newIndex()
+	for _, s := range append(slices.Clip(t.segments), t.arena.spare) {
+		if s != nil {
+			mappings = append(mappings, s.mapping)
+		}
+	}
+	t.mutex.Lock()
+	t.index, t.segments = empty, nil
+	t.mutex.Unlock()
+	t.arena, t.hasDroppedKeys = arena{}, false
+	t.hasEvicted.Store(false)
+	t.publishStatistics()
+	go func() {
+		for _, m := range mappings {
+			m.unmapMemory()
+		}
+	}()
+}
+
+func (t *Table) hashKey(key []byte) keyHash { return keyHash(rowkey.HashKey(key)) }
+
+// findRow returns the slot and the row of key, or the empty slot for it and nil.
+func (t *Table) findRow(hash keyHash, key []byte) (p *page, slotIndex int, found row) {
+	tag := hash.getTag()
+	p = t.index.getPage(tag)
+	for slotIndex = tag.getHomeIndex(); ; slotIndex = getNextIndex(slotIndex) {
+		s := p.getSlot(slotIndex)
+		if s == emptySlot {
+			return p, slotIndex, nil
+		}
+		if s.getTag() == tag {
+			if r := t.getRow(s.getAddress()); bytes.Equal(r.getKey(), key) {
+				return p, slotIndex, r
+			}
+		}
+	}
+}

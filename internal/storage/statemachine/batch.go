@@ -1,0 +1,85 @@
+package statemachine
+
+import (
+	"strings"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/store"
+)
+
+// batch is the changes of consecutive checkpoints, in execution order.
+type batch struct {
+	// changes has a zero element for each large change that a later one replaced.
+	changes      []*change
+	largeChanges map[string]*change // the last of each key
+	byteCount    int
+	// firstRemaining is the first change that is neither in the batch nor in an earlier one.
+	firstRemaining changeNumber
+	// keyBytes and bodyBytes are parts of byteCount. The latter includes long token replies, which no payload carried either.
+	keyBytes, bodyBytes int
+	applied             chan struct{}
+}
+
+// countChangesFrom must follow each append to changes, with its previous length.
+func (b *batch) countChangesFrom(start int) {
+	for _, c := range b.changes[start:] {
+		b.byteCount += rowOverhead
+		if b.countChange(c, 1); c.isLarge() {
+			b.replaceLargeChange(c)
+		}
+	}
+}
+
+func (b *batch) replaceLargeChange(c *change) {
+	if b.largeChanges == nil {
+		b.largeChanges = map[string]*change{}
+	}
+	if replaced := b.largeChanges[string(c.getKey())]; replaced != nil {
+		b.countChange(replaced, -1)
+		*replaced = change{}
+	}
+	b.largeChanges[string(c.getKey())] = c
+}
+
+// countChange adds or subtracts the content of c, as sign is 1 or -1.
+func (b *batch) countChange(c *change, sign int) {
+	bodyLength := c.getVersion().getBodyLength()
+	b.byteCount += sign * (len(c.data) + bodyLength)
+	b.keyBytes += sign * int(c.keyLength)
+	b.bodyBytes += sign * bodyLength
+	if c.isLarge() && (c.data[0] == command.RowCompactToken || command.IsLegacyToken(c.getKey())) {
+		b.bodyBytes += sign * len(c.data)
+	}
+}
+
+// buildWrites returns the last write of each key, sorted. It runs on the writer, after the previous batch is applied.
+func (b *batch) buildWrites(rows store.Store) []store.Write {
+	return b.collectWrites(func(c *change, key string) []byte { return c.getVersion().joinRow(rows, key) })
+}
+
+// applyStreamed applies the batch with one joined row in memory at a time. It returns the writes without their bodies.
+func (b *batch) applyStreamed(rows tokenStore, header []byte) []store.Write {
+	bodies := map[string]*command.Body{}
+	writes := b.collectWrites(func(c *change, key string) []byte {
+		bodies[key] = c.body
+		return c.getVersion().value
+	})
+	rows.ApplyStreamed(writes, header, func(write store.Write) []byte {
+		return version{write.Value, bodies[write.Key], !write.IsDeleted}.joinRow(rows, write.Key)
+	})
+	return writes
+}
+
+func (b *batch) collectWrites(buildValue func(c *change, key string) []byte) []store.Write {
+	var keys strings.Builder
+	keys.Grow(b.keyBytes)
+	writes := make([]store.Write, 0, len(b.changes))
+	for _, c := range b.changes {
+		if c.data != nil {
+			keys.Write(c.getKey())
+			key := keys.String()[keys.Len()-int(c.keyLength):]
+			writes = append(writes, store.Write{Key: key, Value: buildValue(c, key), IsDeleted: !c.exists, IsOverwrite: version{body: c.body}.hasStoredBody()})
+		}
+	}
+	return store.SortWrites(writes)
+}

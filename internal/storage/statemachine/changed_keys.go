@@ -1,0 +1,65 @@
+package statemachine
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command"
+)
+
+// tokenEntryBytes is about the memory of an entry of changedTokens, without its key and value.
+const tokenEntryBytes = 64
+
+// TakeTrackedSnapshot is like TakeSnapshot, but the snapshot notes which records and tokens of slots change after it. previous,
+// unless it is nil, notes no change after the new snapshot, its successor.
+func (m *Machine) TakeTrackedSnapshot(slots slotmap.Table, previous *Snapshot, deliver func(*Snapshot)) {
+	if m.SubmitRows(); previous != nil {
+		m.jobs <- func() {
+			m.changeQueues = slices.DeleteFunc(m.changeQueues, func(q *changeQueue) bool { return q == previous.changes })
+		}
+	}
+	changes := &changeQueue{trackedSlots: slots, changedKeys: map[string]bool{}, changedTokens: map[string][]byte{}}
+	m.submitSnapshot(&Snapshot{header: m.checkpoint, changes: changes}, deliver)
+}
+
+// ListChangedKeys returns, sorted, at least the storage keys of the tracked records that differ in the snapshot's
+// successor. isComplete is false if the tracking has ended before that, as it does after 64 MiB of keys and tokens.
+func (s *Snapshot) ListChangedKeys() (storageKeys []string, isComplete bool) {
+	q := s.changes
+	q.mutex.Lock()
+	storageKeys, isComplete = slices.Collect(maps.Keys(q.changedKeys)), q.err == nil
+	q.mutex.Unlock() // The writer must not wait for the sort.
+	slices.Sort(storageKeys)
+	return storageKeys, isComplete
+}
+
+// ListChangedTokens returns, sorted, the tracked tokens that were written or deleted, as they are in the snapshot's successor.
+// It is complete if ListChangedKeys is. It has their values because a point scan of the token table reads every run.
+// No token has two records.
+func (s *Snapshot) ListChangedTokens() (rows []command.Row) {
+	q := s.changes
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, storageKey := range slices.Sorted(maps.Keys(q.changedTokens)) {
+		rows = append(rows, command.Row{StorageKey: []byte(storageKey), Value: q.changedTokens[storageKey]})
+	}
+	return command.OmitSupersededTokens(rows)
+}
+
+// addKeysLocked returns the bytes of the keys and tokens of b that it has added.
+func (q *changeQueue) addKeysLocked(b changeBatch) (byteCount int) {
+	for _, write := range b.writes {
+		if command.IsRecordOfSlots(write.Key, q.trackedSlots) && !q.changedKeys[write.Key] {
+			q.changedKeys[strings.Clone(write.Key)], byteCount = true, byteCount+len(write.Key)
+		} else if command.IsTokenOfSlots(write.Key, q.trackedSlots) {
+			var value []byte
+			if !write.IsDeleted {
+				value = slices.Clone(write.Value)
+			}
+			q.changedTokens[strings.Clone(write.Key)], byteCount = value, byteCount+len(write.Key)+len(value)+tokenEntryBytes
+		}
+	}
+	return byteCount
+}

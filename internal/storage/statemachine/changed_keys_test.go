@@ -1,0 +1,111 @@
+package statemachine
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
+)
+
+// newTrackedSource returns a function that runs lines, and then returns the successor of its last snapshot of slot.
+func newTrackedSource(t *testing.T, slot uint16) func(lines ...string) *Snapshot {
+	source := newChangingSource(t, memoryLimits{})
+	var last *Snapshot
+	return func(lines ...string) *Snapshot {
+		for _, line := range lines {
+			source.index++
+			operation := compileLine(t, line)
+			operation.Payload, _ = command.StampPayload(order.NewInstant(getPosition(source.index).Timestamp), operation.Payload)
+			source.Execute(getPosition(source.index), operation.Keys, operation.Payload, false)
+		}
+		source.Checkpoint(getPosition(source.index), nil)
+		snapshots := make(chan *Snapshot, 1)
+		source.TakeTrackedSnapshot(slotmap.Table{{First: slot, Last: slot, Version: 2}}, last, func(snapshot *Snapshot) { snapshots <- snapshot })
+		last = testutil.ReceiveValue(t, snapshots)
+		t.Cleanup(last.Close)
+		return last
+	}
+}
+
+func TestTrackedSnapshotListsChangedTokens(t *testing.T) {
+	slot := command.GetSlot([]byte("show"))
+	runAndTakeSnapshot := newTrackedSource(t, slot)
+	scanTokens := func(snapshot *Snapshot) map[string]string {
+		tokens := map[string]string{}
+		command.ScanRows(snapshot, slot, slot, func(row command.Row) bool {
+			if row.StorageKey[0] == command.RowCompactToken {
+				tokens[string(row.StorageKey)] = string(row.Value)
+			}
+			return true
+		})
+		return tokens
+	}
+	older := runAndTakeSnapshot("ONCE a INCR show")
+	newer := runAndTakeSnapshot("ONCE a INCR show", "ONCE b INCR show", "ONCE c INCR show", "ONCE d INCR other")
+	runAndTakeSnapshot("ONCE e INCR show")
+	copied, changed := scanTokens(older), older.ListChangedTokens()
+	for _, row := range changed {
+		copied[string(row.StorageKey)] = string(row.Value)
+	}
+	if expected := scanTokens(newer); len(changed) != 2 || !maps.Equal(copied, expected) {
+		t.Errorf("%d changed tokens give %q, expected 2 and %q", len(changed), copied, expected)
+	}
+}
+
+func TestTrackedSnapshotOmitsSupersededToken(t *testing.T) {
+	slot, source := command.GetSlot([]byte("show")), newChangingSource(t, memoryLimits{})
+	position := getPosition(source.index + 1)
+	executeAt := func(wallTime time.Duration, operation command.Operation) {
+		position.Epoch++ // A raised bound holds from the next epoch.
+		payload, _ := command.StampPayload(order.NewInstant(order.Timestamp(wallTime)), operation.Payload)
+		source.Execute(position, operation.Keys, payload, false)
+		source.Checkpoint(position, nil)
+	}
+	takeSnapshot := func(previous *Snapshot) *Snapshot {
+		snapshots := make(chan *Snapshot, 1)
+		source.TakeTrackedSnapshot(slotmap.Table{{First: slot, Last: slot, Version: 2}}, previous, func(snapshot *Snapshot) { snapshots <- snapshot })
+		snapshot := testutil.ReceiveValue(t, snapshots)
+		t.Cleanup(snapshot.Close)
+		return snapshot
+	}
+	older := takeSnapshot(nil)
+	executeAt(24*time.Hour, compileLine(t, "ONCE reused SET show 5"))
+	expired := command.TokenLifetime{CreatedAt: (24 * time.Hour).Milliseconds(), Deadline: (25 * time.Hour).Milliseconds()}
+	raise, _ := command.CompileTokenBound([]command.TokenSummary{expired.GetSummary()}, order.Timestamp(26*time.Hour))
+	executeAt(26*time.Hour, raise)
+	executeAt(2*time.Hour, compileLine(t, "ONCE reused INCR show"))
+	takeSnapshot(older)
+	if changed := older.ListChangedTokens(); len(changed) != 1 || command.DecodeTokenLifetime(changed[0].Value).CreatedAt != (2*time.Hour).Milliseconds() {
+		t.Errorf("the changed tokens are %q; expected only the record of the second write", changed)
+	}
+}
+
+func TestTrackedSnapshotListsChangedRecords(t *testing.T) {
+	slot := command.GetSlot([]byte("show"))
+	runAndTakeSnapshot := newTrackedSource(t, slot)
+	older := runAndTakeSnapshot("MSET {show}a 1 {show}b 1 {show}c 1")
+	newer := runAndTakeSnapshot("INCR {show}a", "DEL {show}b", "SET {show}d 1", "SET {other}e 1")
+	changedKeys, isComplete := older.ListChangedKeys()
+	if len(changedKeys) != 3 || !isComplete {
+		t.Fatalf("the changed keys are %q and isComplete is %t, expected three and true", changedKeys, isComplete)
+	}
+	for snapshot, expected := range map[*Snapshot]string{older: "ab", newer: "ad"} {
+		var suffixes []byte
+		command.ScanRows(command.SelectRecords(snapshot, changedKeys), slot, slot, func(row command.Row) bool {
+			suffixes = append(suffixes, row.StorageKey[len(row.StorageKey)-1])
+			return true
+		})
+		if slices.Sort(suffixes); string(suffixes) != expected {
+			t.Errorf("the selected records end in %q, expected %q", suffixes, expected)
+		}
+	}
+	older.changes.failQueue(errRowsReplaced)
+	if _, isComplete := older.ListChangedKeys(); isComplete {
+		t.Error("the list counts as complete after its tracking has ended")
+	}
+}

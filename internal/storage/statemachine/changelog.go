@@ -1,0 +1,153 @@
+package statemachine
+
+import (
+	"bytes"
+	"math/bits"
+	"sync"
+
+	"github.com/vurelia/onetrip/internal/platform/cacheline"
+)
+
+const (
+	changesPerSlab = 1024
+	// A bucket fills a cache line. There is one for every changesPerBucket changes, or more.
+	slotsPerBucket, changesPerBucket = 12, 8
+	// maxBucketExcess is the factor of unneeded buckets at which they are rebuilt.
+	maxBucketExcess = 16
+	// rebuildPeriod ends before the number in an unused slot can wrap around.
+	rebuildPeriod = 1 << 30
+)
+
+// changeNumber counts the changes of a changeLog, and wraps around.
+type changeNumber uint32
+
+type changeSlab [changesPerSlab]change
+
+var changeSlabPool = sync.Pool{New: func() any { return new(changeSlab) }}
+
+// changeBucket has a free slot wherever the number is not retained.
+type changeBucket struct {
+	tags    [slotsPerBucket]byte
+	numbers [slotsPerBucket]changeNumber
+	// lastOverflow is the last change that found the bucket full, and went on to the next.
+	lastOverflow changeNumber
+}
+
+// changeLog retains the changes from first until next, and finds the latest of a key among them. Raising first
+// frees their slots without accessing them.
+type changeLog struct {
+	first, next changeNumber
+	slabs       []*changeSlab // the first has the change first
+	buckets     []changeBucket
+}
+
+func newChangeLog(first changeNumber) changeLog {
+	l := changeLog{first: first, next: first}
+	l.rebuildBuckets(1)
+	return l
+}
+
+func getTag(hash uint64) byte { return byte(hash >> 56) }
+
+func (l *changeLog) isRetained(number changeNumber) bool { return number-l.first < l.next-l.first }
+
+func (l *changeLog) getChange(number changeNumber) *change {
+	return &l.slabs[(number-l.first&^(changesPerSlab-1))/changesPerSlab][number%changesPerSlab]
+}
+
+func (l *changeLog) getBucket(hash uint64, probeCount int) *changeBucket {
+	return &l.buckets[(int(hash)+probeCount)&(len(l.buckets)-1)]
+}
+
+// allocateChange returns the change that had the number next. The caller must overwrite it.
+func (l *changeLog) allocateChange() *change {
+	if l.next%changesPerSlab == 0 {
+		l.slabs = append(l.slabs, changeSlabPool.Get().(*changeSlab))
+		bucketCount := 1 << bits.Len(uint(len(l.slabs)*changesPerSlab/changesPerBucket-1))
+		if bucketCount > len(l.buckets) || bucketCount*maxBucketExcess <= len(l.buckets) || l.next%rebuildPeriod == 0 {
+			l.rebuildBuckets(bucketCount)
+		}
+	}
+	l.next++
+	return l.getChange(l.next - 1)
+}
+
+func (l *changeLog) rebuildBuckets(bucketCount int) {
+	empty := changeBucket{lastOverflow: l.first - 1}
+	for slot := range empty.numbers {
+		empty.numbers[slot] = l.first - 1
+	}
+	l.buckets = make([]changeBucket, bucketCount)
+	for index := range l.buckets {
+		l.buckets[index] = empty
+	}
+	for number := l.first; number != l.next; number++ {
+		if c := l.getChange(number); c.isLatest {
+			l.insertNumber(c.hash, number)
+		}
+	}
+}
+
+// findLatest returns the latest change of key and its slot, or nil.
+func (l *changeLog) findLatest(key []byte, hash uint64) (*change, *changeNumber) {
+	for probeCount := range l.buckets {
+		b := l.getBucket(hash, probeCount)
+		for slot := bytes.IndexByte(b.tags[:], getTag(hash)); uint(slot) < slotsPerBucket; slot++ {
+			if b.tags[slot] == getTag(hash) && l.isRetained(b.numbers[slot]) {
+				if c := l.getChange(b.numbers[slot]); c.isLatest && c.hash == hash && bytes.Equal(c.getKey(), key) {
+					return c, &b.numbers[slot]
+				}
+			}
+		}
+		if !l.isRetained(b.lastOverflow) {
+			break
+		}
+	}
+	return nil, nil
+}
+
+// indexLast makes the last change the latest of its key, and returns the one that it replaces, or nil.
+func (l *changeLog) indexLast(hash uint64) (previous *change) {
+	c := l.getChange(l.next - 1)
+	previous, slot := l.findLatest(c.getKey(), hash)
+	if previous != nil {
+		c.previousDistance = l.next - 1 - *slot
+		previous.isLatest, *slot = false, l.first-1
+	}
+	c.hash, c.isLatest = hash, true
+	l.insertNumber(hash, l.next-1)
+	return previous
+}
+
+func (l *changeLog) insertNumber(hash uint64, number changeNumber) {
+	for probeCount := 0; ; probeCount++ {
+		b := l.getBucket(hash, probeCount)
+		for slot := range b.numbers {
+			if !l.isRetained(b.numbers[slot]) {
+				b.tags[slot], b.numbers[slot] = getTag(hash), number
+				return
+			}
+		}
+		b.lastOverflow = number
+	}
+}
+
+func (l *changeLog) prefetchBucket(hash uint64) { cacheline.Prefetch(l.getBucket(hash, 0)) }
+
+// guessChange returns a change that probably has hash, or nil. It does not access that change.
+func (l *changeLog) guessChange(hash uint64) *change {
+	b := l.getBucket(hash, 0)
+	if slot := bytes.IndexByte(b.tags[:], getTag(hash)); slot >= 0 && l.isRetained(b.numbers[slot]) {
+		return l.getChange(b.numbers[slot])
+	}
+	return nil
+}
+
+// releaseBelow raises first to number. No pointer to an earlier change may be used afterwards.
+func (l *changeLog) releaseBelow(number changeNumber) {
+	for range (number - l.first&^(changesPerSlab-1)) / changesPerSlab {
+		changeSlabPool.Put(l.slabs[0])
+		l.slabs[0], l.slabs = nil, l.slabs[1:]
+	}
+	l.first = number
+}

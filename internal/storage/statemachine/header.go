@@ -1,0 +1,46 @@
+package statemachine
+
+import (
+	"fmt"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/platform/codec"
+)
+
+const headerVersion = 2
+
+// header describes the rows of a store or a snapshot. It is written atomically with them.
+type header struct {
+	Checkpoint
+	keyCount  int64
+	partition slotmap.PartitionID
+}
+
+func (h *header) codeFields(c *codec.Coder) {
+	codec.Version(c, "checkpoint header", headerVersion)
+	codec.Unsigned(c, &h.Position.Epoch)
+	codec.Signed(c, &h.Position.Timestamp, 0)
+	codec.Signed(c, &h.keyCount, 0)
+	codec.Unsigned(c, &h.partition)
+	codec.Bytes(c, &h.Metadata)
+}
+
+func (h *header) encodeFields() []byte {
+	encoder := codec.NewEncoder(nil)
+	h.codeFields(encoder)
+	return encoder.GetBytes()
+}
+
+// decodeHeader returns a header that aliases encoded, and refuses that of another partition.
+func decodeHeader(encoded []byte, options Options) (header, error) {
+	var h header
+	decoder := codec.NewDecoder(encoded)
+	h.codeFields(decoder)
+	if err := decoder.Finish(); err != nil {
+		return header{}, err
+	}
+	if h.partition != options.Partition {
+		return header{}, fmt.Errorf("data is for partition %d, but this is partition %d", h.partition, options.Partition)
+	}
+	return h, nil
+}

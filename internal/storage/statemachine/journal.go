@@ -1,0 +1,145 @@
+package statemachine
+
+import (
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/slab"
+)
+
+const (
+	bytesPerSlab = 32 << 10
+	// largeChangeBytes is the size from which a change costs more to retain than to track by its key.
+	largeChangeBytes = bytesPerSlab / 8
+	// minCountedBytes is the size from which a change takes more memory than the proposal that wrote it.
+	minCountedBytes = 512
+)
+
+// change is one write of a row. The writer may read it, except for its last three fields.
+type change struct {
+	hash     uint64
+	data     []byte // the storage key, then the value
+	body     *command.Body
+	position order.Position
+	// previousDistance is the number of changes since the previous one of the key, or 0 if the store had that.
+	previousDistance changeNumber
+	keyLength        int32
+	exists           bool
+	// isLatest means that the key has no later change, and is outside the expiry index.
+	isLatest bool
+	// isBodyRequested means that prefetchBody has queued the row since it entered the journal.
+	isBodyRequested bool
+	// isCounted means that journal.countedBytes includes the change.
+	isCounted bool
+}
+
+func (c *change) getKey() []byte      { return c.data[:c.keyLength] }
+func (c *change) getVersion() version { return version{c.data[c.keyLength:], c.body, c.exists} }
+func (c *change) getRowSize() int     { return len(c.data) + c.body.GetLength() }
+func (c *change) isLarge() bool       { return c.body != nil || len(c.data) >= largeChangeBytes }
+
+// journalEntry names a change. Those of a proposal share its effect on the key count.
+type journalEntry struct {
+	position      order.Position
+	number        changeNumber
+	keyCountDelta int32
+	slot          int32 // of change; see command.GetRecordSlot
+}
+
+// journal holds the writes that the store lacks.
+type journal struct {
+	// entries are above the last checkpoint, in execution order. For one row that is position order.
+	entries           []journalEntry
+	nextKeyCountDelta int32
+	// log retains each change at least until the store has it.
+	log changeLog
+	// countedBytes is the size of the rows of at least minCountedBytes in entries. Versions that share a body count once.
+	countedBytes int
+	// lookahead has rows of the store, which are current for a key only until log releases a later change of it.
+	lookahead command.Lookahead
+
+	dataSlabs slab.Allocator[byte]
+}
+
+func newJournal() journal { return journal{log: newChangeLog(0)} }
+
+// GetChangeCount returns the number of rows that were written, modulo 2^32.
+func (m *Machine) GetChangeCount() uint32 { return uint32(m.overlay.journal.log.next) }
+
+func (j *journal) findChange(key []byte, hash uint64) *change {
+	c, _ := j.log.findLatest(key, hash)
+	return c
+}
+
+// appendChange copies key and v.value.
+func (j *journal) appendChange(position order.Position, key []byte, v version) *change {
+	j.entries = append(j.entries, journalEntry{position: position, number: j.log.next, keyCountDelta: j.nextKeyCountDelta, slot: command.GetRecordSlot(key)})
+	j.nextKeyCountDelta = 0
+	c := j.log.allocateChange()
+	*c = change{data: j.dataSlabs.AllocateSlice(len(key)+len(v.value), bytesPerSlab), body: v.body, position: position, keyLength: int32(len(key)), exists: v.exists}
+	copy(c.data[copy(c.data, key):], v.value)
+	if size := c.getRowSize(); size >= minCountedBytes {
+		c.isCounted, j.countedBytes = true, j.countedBytes+size
+	}
+	return c
+}
+
+func (j *journal) uncountChange(c *change) {
+	if c.isCounted {
+		c.isCounted, j.countedBytes = false, j.countedBytes-c.getRowSize()
+	}
+}
+
+// indexChange makes c, the last change, the result of findChange for its key, which has hash.
+func (j *journal) indexChange(c *change, hash uint64) {
+	if previous := j.log.indexLast(hash); previous != nil {
+		c.isBodyRequested = previous.isBodyRequested
+		if c.body != nil && len(previous.data) < minCountedBytes {
+			j.uncountChange(previous)
+		}
+	}
+}
+
+// moveChanges moves the changes at or below through to b, and returns their effect on the key count.
+func (j *journal) moveChanges(through order.Position, b *batch) (keyCountDelta int64) {
+	remaining, start := j.entries[:0], len(b.changes)
+	for _, entry := range j.entries {
+		if through.IsBefore(entry.position) {
+			remaining = append(remaining, entry)
+		} else {
+			keyCountDelta += int64(entry.keyCountDelta)
+			b.changes = append(b.changes, j.log.getChange(entry.number))
+		}
+	}
+	if j.entries, b.firstRemaining = remaining, j.log.next; len(remaining) > 0 {
+		b.firstRemaining = remaining[0].number
+	}
+	for index := start; index < len(b.changes) && j.countedBytes > 0; index++ {
+		j.uncountChange(b.changes[index])
+	}
+	b.countChangesFrom(start)
+	return keyCountDelta
+}
+
+// copyChanges is like moveChanges, but leaves the journal as it is. b must be empty.
+func (j *journal) copyChanges(through order.Position, b *batch) (keyCountDelta int64) {
+	for _, entry := range j.entries {
+		if through.IsBefore(entry.position) {
+			continue
+		}
+		keyCountDelta += int64(entry.keyCountDelta)
+		b.changes = append(b.changes, new(*j.log.getChange(entry.number)))
+	}
+	b.countChangesFrom(0)
+	return keyCountDelta
+}
+
+// releaseChanges must be called for each batch, in order, once the store has it.
+func (j *journal) releaseChanges(applied *batch) {
+	j.lookahead.Clear()
+	for _, c := range applied.largeChanges {
+		*c = change{} // Its slab may stay reachable.
+	}
+	if len(applied.changes) > 0 {
+		j.log.releaseBelow(applied.firstRemaining)
+	}
+}

@@ -1,0 +1,129 @@
+package statemachine
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+)
+
+func (d *driver) runSweeps(count, limit int) {
+	for range count {
+		d.Checkpoint(d.position, nil)
+		d.waitUntilApplied()
+		for _, operation := range d.CollectExpired(d.position.Timestamp, allSlots, limit) {
+			d.executeOperation(operation)
+		}
+	}
+	d.Checkpoint(d.position, nil)
+}
+
+func TestRefundsPassABacklogOfExpiredKeys(t *testing.T) {
+	const limit, sweepCount, holdCount = 4, 100, 10
+	d, _ := newHookedDriver(t, smallLimits)
+	for index := range limit*sweepCount - holdCount {
+		d.requireReply(fmt.Sprintf("SET session:%d x EX 10", index), "OK")
+	}
+	for index := range holdCount {
+		d.requireReply(fmt.Sprintf("SET {a}hold:%d x EX 20", index), "OK")
+		d.requireReply(fmt.Sprintf("ONEXPIRE {a}hold:%d {a}stock 1", index), "OK")
+	}
+	d.position.Timestamp = d.position.Timestamp.Add(time.Hour)
+	d.runSweeps(sweepCount/2, limit)
+	d.requireReply("GET {a}stock", fmt.Sprint(holdCount))
+	if actual, expected := d.GetKeyCount(), int64(limit*sweepCount/2+1); actual != expected {
+		t.Fatalf("%d keys remain after half of the sweeps; expected %d", actual, expected)
+	}
+	if d.runSweeps(sweepCount/2, limit); d.GetKeyCount() != 1 {
+		t.Fatalf("%d keys remain; expected only the counter", d.GetKeyCount())
+	}
+}
+
+func TestSecondSweeperRefundsNoHoldTwice(t *testing.T) {
+	d, _ := newHookedDriver(t, smallLimits)
+	placeHold := func(seat string) {
+		d.executeOperation(compileLines(t, "SET "+seat+" held EX 20", "ONEXPIRE "+seat+" {a}stock 1"))
+	}
+	placeHold("{a}seat:1")
+	placeHold("{a}seat:2")
+	d.position.Timestamp = d.position.Timestamp.Add(time.Hour)
+	d.Checkpoint(d.position, nil)
+	d.waitUntilApplied()
+	// Both scans read the same rows, as the stores of two sites do.
+	first := d.CollectExpired(d.position.Timestamp.Add(-sweepRetryDelay), allSlots, 10)
+	second := d.CollectExpired(d.position.Timestamp, allSlots, 10)
+	if len(first) != 1 || len(second) != 1 {
+		t.Fatalf("the scans returned %d and %d operations; expected 1 each", len(first), len(second))
+	}
+	d.executeOperation(first[0])
+	placeHold("{a}seat:1")
+	d.executeOperation(second[0])
+	d.requireReply("GET {a}stock", "$1\r\n2\r\n")
+	d.requireReply("GET {a}seat:1", "held")
+}
+
+func TestRefundBehindTheSearchCursorPassesTheBacklog(t *testing.T) {
+	const limit, backlogCount = 4, 400
+	for name, isProposalRefused := range map[string]bool{"refused proposal": true, "row stored after its deadline": false} {
+		t.Run(name, func(t *testing.T) {
+			d, _ := newHookedDriver(t, smallLimits)
+			for index := range backlogCount {
+				d.requireReply(fmt.Sprintf("SET session:%d x EX 10", index), "OK")
+			}
+			d.executeOperation(compileLines(t, "SET {a}seat:1 held EX 30", "ONEXPIRE {a}seat:1 {a}stock 1"))
+			secondHold := compileLines(t, "SET {a}seat:2 held EX 20", "ONEXPIRE {a}seat:2 {a}stock 1")
+			if isProposalRefused {
+				d.executeOperation(secondHold)
+			}
+			d.Checkpoint(d.position, nil)
+			d.waitUntilApplied()
+			now := d.position.Timestamp.Add(time.Minute)
+			var operations []command.Operation
+			for range 20 {
+				operations = append(operations, d.CollectExpired(now, allSlots, limit)...)
+			}
+			if isProposalRefused {
+				operations, now = nil, now.Add(sweepRetryDelay)
+			} else {
+				d.executeOperation(secondHold)
+			}
+			d.position.Timestamp = now
+			for _, operation := range operations {
+				d.executeOperation(operation)
+			}
+			d.runSweeps(20, limit)
+			d.requireReply("GET {a}stock", "$1\r\n2\r\n")
+			if actual := d.GetKeyCount(); actual < backlogCount/2 {
+				t.Fatalf("%d keys remain; expected a backlog of at least %d", actual, backlogCount/2)
+			}
+		})
+	}
+}
+
+func TestTombstoneOutlastsTheFailedSweepOfAnEarlierKey(t *testing.T) {
+	d, _ := newHookedDriver(t, smallLimits)
+	executeStamped := func(operations ...command.Operation) {
+		for _, operation := range operations {
+			operation.Payload, _ = command.StampPayload(order.NewInstant(d.position.Timestamp), operation.Payload)
+			d.executeOperation(operation)
+		}
+		d.Checkpoint(d.position, nil)
+		d.waitUntilApplied()
+	}
+	executeStamped(compileLines(t, "SET {a}stock 5 EX 30", "SET {a}seat held EX 20", "ONEXPIRE {a}seat {a}stock 1"))
+	d.position.Timestamp = d.position.Timestamp.Add(time.Hour)
+	executeStamped(compileLine(t, "GET {a}stock"))
+	for index := range 3 {
+		d.position.Timestamp = d.position.Timestamp.Add(sweepRetryDelay)
+		if operations := d.CollectExpired(d.position.Timestamp, allSlots, 10); index > 0 {
+			executeStamped(operations...)
+		}
+		executeStamped(d.CollectTombstones(d.position.Timestamp, 10)...)
+	}
+	d.store.Scan([]byte{'k'}, []byte{command.IndexPrefix + 1}, func(key, _ []byte) bool {
+		t.Errorf("row %q remains; expected no counter, tombstone or index row", key)
+		return true
+	})
+}

@@ -1,0 +1,218 @@
+package statemachine
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/storage/store"
+)
+
+// A snapshot stream is the magic, a version byte, a frame with the header, frames of content and an
+// empty frame. A frame is its length, a CRC-32C of every payload so far, and its payload.
+const (
+	streamMagic     = "onetrip-snapshot"
+	streamVersion   = 2
+	frameHeaderSize = 8
+	targetFrameSize = 256 << 10
+	maxFrameSize    = 256 << 20
+)
+
+// The first byte of a frame of content is its kind.
+const (
+	// frameOfRows continues the rows at the stream's header, in key order.
+	frameOfRows = 1 + iota
+	// frameOfChanges is a changeBatch. The batches apply in order, after all the rows.
+	frameOfChanges
+)
+
+// ErrInvalidSnapshot reports a corrupted snapshot stream. It says nothing about the local disk.
+var ErrInvalidSnapshot = errors.New("invalid snapshot stream")
+
+func appendRow(buffer, key, value []byte) []byte {
+	encoder := codec.NewEncoder(buffer)
+	codec.Bytes(encoder, &key)
+	codec.Bytes(encoder, &value)
+	return encoder.GetBytes()
+}
+
+// frameWriter writes frames until its first error.
+type frameWriter struct {
+	output    io.Writer
+	checksum  uint32
+	byteCount uint64
+	err       error
+}
+
+func (w *frameWriter) writeBytes(data []byte) {
+	if w.err == nil {
+		_, w.err = w.output.Write(data)
+		w.byteCount += uint64(len(data))
+	}
+}
+
+// writeFrame fills the first frameHeaderSize bytes of frame, writes it and returns it without a payload.
+func (w *frameWriter) writeFrame(frame []byte) []byte {
+	w.checksum = crc32.Update(w.checksum, diskfile.ChecksumTable, frame[frameHeaderSize:])
+	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderSize))
+	binary.LittleEndian.PutUint32(frame[4:], w.checksum)
+	w.writeBytes(frame)
+	return frame[:frameHeaderSize]
+}
+
+// writeChanges writes the files of queue until it has none, and then its batches in memory. queue may be nil.
+func (w *frameWriter) writeChanges(queue *changeQueue) {
+	for queue != nil && w.err == nil {
+		path, batches, err := queue.takeOldest()
+		if w.err = err; path == "" {
+			w.writeBatches(batches)
+			return
+		}
+		fileSystem := queue.spill.fileSystem
+		if err := errors.Join(w.copyFrames(fileSystem, path), fileSystem.Remove(path)); err != nil {
+			w.err = fmt.Errorf("read unsent changes from %s: %w", path, err)
+		}
+	}
+}
+
+// writeBatches clears each element of batches once it is written.
+func (w *frameWriter) writeBatches(batches []changeBatch) {
+	for index := range batches {
+		encoder := codec.NewEncoder(append(make([]byte, frameHeaderSize), frameOfChanges))
+		batches[index].codeFields(encoder)
+		w.writeFrame(encoder.GetBytes())
+		batches[index] = changeBatch{}
+	}
+}
+
+// WriteThrottled writes the snapshot in the format that ReceiveSnapshot reads, and calls throttle with the size
+// of each frame of rows. Changes are not throttled, because the transfer must keep up with them.
+func (s *Snapshot) WriteThrottled(output io.Writer, throttle func(byteCount int)) error {
+	writer := frameWriter{output: output}
+	writer.writeBytes(append([]byte(streamMagic), streamVersion))
+	frame := writer.writeFrame(append(make([]byte, frameHeaderSize), s.header.encodeFields()...))
+	s.Scan(nil, nil, func(key, value []byte) bool {
+		if len(frame) == frameHeaderSize {
+			frame = append(frame, frameOfRows)
+		}
+		if frame = appendRow(frame, key, value); len(frame) >= targetFrameSize {
+			throttle(len(frame))
+			frame = writer.writeFrame(frame)
+			writer.writeChanges(s.changes)
+		}
+		return writer.err == nil
+	})
+	if len(frame) > frameHeaderSize {
+		frame = writer.writeFrame(frame)
+	}
+	writer.writeChanges(s.changes)
+	writer.writeFrame(frame)
+	return writer.err
+}
+
+type frameReader struct {
+	input    io.Reader
+	checksum uint32
+	buffer   bytes.Buffer
+}
+
+// readBytes returns a slice that is valid until the next call. The buffer grows only as data arrives.
+func (r *frameReader) readBytes(size int64) ([]byte, error) {
+	r.buffer.Reset()
+	_, err := io.CopyN(&r.buffer, r.input, size)
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return r.buffer.Bytes(), err
+}
+
+func (r *frameReader) readFrame() ([]byte, error) {
+	frameHeader, err := r.readBytes(frameHeaderSize)
+	if err != nil {
+		return nil, err
+	}
+	size, expected := binary.LittleEndian.Uint32(frameHeader), binary.LittleEndian.Uint32(frameHeader[4:])
+	if size > maxFrameSize {
+		return nil, fmt.Errorf("%w: frame of %d bytes exceeds the limit of %d", ErrInvalidSnapshot, size, maxFrameSize)
+	}
+	payload, err := r.readBytes(int64(size))
+	if err != nil {
+		return nil, err
+	}
+	if r.checksum = crc32.Update(r.checksum, diskfile.ChecksumTable, payload); r.checksum != expected {
+		return nil, fmt.Errorf("%w: checksum mismatch", ErrInvalidSnapshot)
+	}
+	return payload, nil
+}
+
+func (r *frameReader) readHeader(options Options) (header, error) {
+	prefix, err := r.readBytes(int64(len(streamMagic)) + 1)
+	if err != nil {
+		return header{}, err
+	}
+	if !bytes.HasPrefix(prefix, []byte(streamMagic)) {
+		return header{}, fmt.Errorf("%w: it does not start with %q", ErrInvalidSnapshot, streamMagic)
+	}
+	if version := prefix[len(streamMagic)]; version != streamVersion {
+		return header{}, fmt.Errorf("%w: stream has version %d; this binary reads version %d", store.ErrVersion, version, streamVersion)
+	}
+	payload, err := r.readFrame()
+	if err != nil {
+		return header{}, err
+	}
+	return decodeHeader(bytes.Clone(payload), options)
+}
+
+// readContent reads the frames after the header. The arguments of the visitors are valid only during their calls.
+func (r *frameReader) readContent(visitRow func(key, value []byte) error, visitChanges func(changeBatch) error) error {
+	for {
+		payload, err := r.readFrame()
+		if err != nil || len(payload) == 0 {
+			return err
+		}
+		switch decoder := codec.NewDecoder(payload[1:]); payload[0] {
+		case frameOfRows:
+			err = decodeRows(decoder, visitRow)
+		case frameOfChanges:
+			var b changeBatch
+			b.codeFields(decoder)
+			if err = finishFrame(decoder); err == nil {
+				err = visitChanges(b)
+			}
+		default:
+			err = fmt.Errorf("%w: unknown frame kind %d", ErrInvalidSnapshot, payload[0])
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func finishFrame(decoder *codec.Coder) error {
+	if err := decoder.Finish(); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
+	}
+	return nil
+}
+
+func decodeRows(decoder *codec.Coder, visit func(key, value []byte) error) error {
+	for len(decoder.GetBytes()) > 0 {
+		var key, value []byte
+		codec.Bytes(decoder, &key)
+		codec.Bytes(decoder, &value)
+		if len(decoder.GetBytes()) == 0 {
+			if err := finishFrame(decoder); err != nil {
+				return err
+			}
+		}
+		if err := visit(key, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}

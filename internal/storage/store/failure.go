@@ -1,0 +1,122 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/storage/tokentable"
+)
+
+const (
+	// damageFileName records damage that a read or a compaction found, and that Open would not.
+	damageFileName = "DAMAGED"
+	// unreadableFileName is an empty file that records a failed read, which the next Open repeats.
+	unreadableFileName = "UNREADABLE"
+)
+
+// failure holds a store's first error, which is set before signal is closed.
+type failure struct {
+	once   sync.Once
+	err    error
+	signal chan struct{}
+}
+
+func (f *failure) getError() error {
+	select {
+	case <-f.signal:
+		return f.err
+	default:
+		return nil
+	}
+}
+
+func (s *pebbleStore) GetFailureSignal() <-chan struct{} { return s.failure.signal }
+
+// stopOnError never returns if err is not nil. Blocking also stops Pebble's goroutines, which
+// would otherwise retry a failed flush or compaction without backoff.
+func (s *pebbleStore) stopOnError(err error) {
+	if err == nil {
+		return
+	}
+	s.failure.once.Do(func() {
+		s.failure.err = fmt.Errorf("store %s: %w", s.directory, s.recordDamage(err))
+		close(s.failure.signal)
+		if s.options.OnFailure == nil {
+			panic(s.failure.err)
+		}
+		s.options.OnFailure(s.failure.err)
+	})
+	select {}
+}
+
+// recordDamage wraps an error that shows damage in ErrDamaged, and records it for the next Open.
+func (s *pebbleStore) recordDamage(err error) error {
+	if err := diskfile.ClassifyReadError(err); errors.Is(err, diskfile.ErrUnreadable) {
+		return errors.Join(err, diskfile.Replace(s.options.FileSystem, s.getPath(unreadableFileName), nil))
+	}
+	if !pebble.IsCorruptionError(err) && !errors.Is(err, tokentable.ErrCorrupted) &&
+		!errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+		return err
+	}
+	cause := err.Error()
+	writeErr := diskfile.Write(s.options.FileSystem, s.getPath(damageFileName), formatVersion, func(c *codec.Coder) { codec.String(c, &cause) })
+	return errors.Join(fmt.Errorf("%w: %w", ErrDamaged, err), writeErr)
+}
+
+func (s *pebbleStore) checkDamageFile() error {
+	var cause string
+	exists, err := diskfile.Read(s.options.FileSystem, s.getPath(damageFileName), formatVersion, func(c *codec.Coder) { codec.String(c, &cause) })
+	if exists && err == nil {
+		return fmt.Errorf("%w: %s", ErrDamaged, cause)
+	}
+	return err
+}
+
+// recheckUnreadableFiles reads every file of the current generation if a read failed in an earlier run. That tells
+// a transient error from a bad sector.
+func (s *pebbleStore) recheckUnreadableFiles() error {
+	fileSystem, directory := s.options.FileSystem, s.getPath(s.state.generation.getName())
+	if _, err := fileSystem.Stat(s.getPath(unreadableFileName)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	names, err := fileSystem.List(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // verifyGeneration reports a missing directory.
+		return err
+	}
+	for _, name := range names {
+		file, err := fileSystem.Open(fileSystem.PathJoin(directory, name))
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(io.Discard, file)
+		if err := errors.Join(err, file.Close()); err != nil {
+			return err
+		}
+	}
+	return fileSystem.Remove(s.getPath(unreadableFileName))
+}
+
+// fatalLogger is Pebble's logger. Pebble continues after Fatalf if it returns, and reports the
+// errors that it logs to the event listener as well.
+type fatalLogger struct{ store *pebbleStore }
+
+func (fatalLogger) Infof(string, ...any)  {}
+func (fatalLogger) Errorf(string, ...any) {}
+
+func (l fatalLogger) Fatalf(format string, arguments ...any) {
+	for _, argument := range arguments {
+		if err, isError := argument.(error); isError {
+			l.store.stopOnError(fmt.Errorf("fatal Pebble error: %w", err))
+		}
+	}
+	l.store.stopOnError(fmt.Errorf("fatal Pebble error: %s", fmt.Sprintf(format, arguments...)))
+}

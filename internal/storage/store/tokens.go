@@ -1,0 +1,252 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowkey"
+	"github.com/vurelia/onetrip/internal/storage/tokentable"
+)
+
+// TokenStore is a Store that keeps the rows of kind command.RowCompactToken in a token table, whose files are in the
+// current generation's directory and whose manifest is among the other rows, hidden. It discards tokens at any
+// time after the stored bound has dropped them. IsResident describes only the other rows.
+type TokenStore struct {
+	*pebbleStore
+	tokens atomic.Pointer[tokentable.Table]
+	// loaderIndexBytes is the size of the index of a snapshot that is being received.
+	loaderIndexBytes atomic.Int64
+	// mayHaveLegacyTokens is false while the other rows have no client's token, which saves a lookup for each new one.
+	mayHaveLegacyTokens atomic.Bool
+
+	// The mutexes are locked in this order. Replacing the table takes all three.
+	spillMutex sync.Mutex // held to write or delete the table's files
+	isClosed   bool
+	applyMutex sync.Mutex // held to change the table and its manifest together
+	header     []byte     // of the last batch
+	otherRows  []Write    // a reusable buffer
+	readMutex  sync.RWMutex
+}
+
+// OpenWithTokens is Open for the rows of package command.
+func OpenWithTokens(directory string, options Options) (*TokenStore, []byte, error) {
+	options.manifestPrefix = command.RowTokenManifest
+	rows, header, err := Open(directory, options)
+	if err != nil {
+		return nil, nil, err
+	}
+	s := &TokenStore{pebbleStore: rows.(*pebbleStore), header: bytes.Clone(header)}
+	var scanErr error
+	scanner := command.ScanFunc(func(from, to []byte, visit func(key, value []byte) bool) {
+		scanErr = errors.Join(scanErr, s.scanCurrent(from, to, visit))
+	})
+	s.mayHaveLegacyTokens.Store(command.HasLegacyTokens(scanner))
+	var tokens *tokentable.Table
+	if err = scanErr; err == nil {
+		tokens, err = tokentable.Open(s.options.FileSystem, s.getPath(s.state.generation.getName()), s.getIndexLimit(0), s.scanCurrent)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("open store %s: %w", directory, errors.Join(s.recordDamage(err), rows.Close()))
+	}
+	s.tokens.Store(tokens)
+	s.chargeIndexToCache()
+	return s, header, nil
+}
+
+// getIndexLimit returns the bytes of memory for the index of the current table or that of a loader, given those of the other.
+func (s *TokenStore) getIndexLimit(otherIndexBytes int64) int64 {
+	sharedBytes := s.options.Cache.getTableLimit() / 4 * 3
+	return max(sharedBytes-otherIndexBytes, sharedBytes/2)
+}
+
+// limitIndex needs one of the mutexes, so that the table's directory is not replaced.
+func (s *TokenStore) limitIndex() error {
+	return s.tokens.Load().LimitIndex(s.getIndexLimit(s.loaderIndexBytes.Load()))
+}
+
+func (s *TokenStore) chargeIndexToCache() {
+	if size := s.tokens.Load().GetIndexSize() + s.loaderIndexBytes.Load(); s.tokenIndexBytes.Swap(size) != size {
+		s.updateTableLimit()
+	}
+}
+
+func isCompactToken[Key string | []byte](key Key) bool {
+	return len(key) > 0 && key[0] == command.RowCompactToken
+}
+
+// ListTokenSummaries describes the tokens that the store has not discarded.
+func (s *TokenStore) ListTokenSummaries() []command.TokenSummary {
+	return s.tokens.Load().ListSummaries()
+}
+
+// GetResident implements Store.
+func (s *TokenStore) GetResident(buffer, key []byte) (extended []byte, exists, isKnown bool) {
+	switch {
+	case isCompactToken(key):
+		value, isKnown := s.tokens.Load().GetResident(key)
+		return append(buffer, value...), value != nil, isKnown
+	case s.isAbsentLegacyToken(key):
+		return buffer, false, true
+	}
+	return s.pebbleStore.GetResident(buffer, key)
+}
+
+func (s *TokenStore) isAbsentLegacyToken(key []byte) bool {
+	return command.IsLegacyToken(key) && !s.mayHaveLegacyTokens.Load()
+}
+
+// ResolveResident implements Store.
+func (s *TokenStore) ResolveResident(buffer []byte, rows []*rowkey.Lookup) []byte {
+	tokens, tokenRows, otherRows := s.tokens.Load(), make([]*rowkey.Lookup, 0, 64), rows[:0]
+	for _, row := range rows {
+		if isCompactToken(row.Key) {
+			tokens.PrefetchKey(row.Key)
+			tokenRows = append(tokenRows, row)
+		} else if row.IsResolved = s.isAbsentLegacyToken(row.Key); !row.IsResolved {
+			otherRows = append(otherRows, row)
+		}
+	}
+	buffer = s.pebbleStore.ResolveResident(buffer, otherRows)
+	for _, row := range tokenRows {
+		value, isKnown := tokens.GetResident(row.Key)
+		row.IsResolved = isKnown && value == nil
+	}
+	return buffer
+}
+
+// Get implements Store.
+func (s *TokenStore) Get(key string) (value []byte, exists bool) {
+	if !isCompactToken(key) {
+		return s.pebbleStore.Get(key)
+	}
+	s.readMutex.RLock()
+	defer s.readMutex.RUnlock()
+	value, err := s.tokens.Load().Get([]byte(key))
+	s.stopOnError(err)
+	return bytes.Clone(value), value != nil
+}
+
+// GetMany implements Store.
+func (s *TokenStore) GetMany(keys []string, visit func(index int, value []byte, exists bool) bool) {
+	for start, shouldContinue := 0, true; start < len(keys) && shouldContinue; {
+		end := start + 1
+		if isCompactToken(keys[start]) {
+			value, exists := s.Get(keys[start])
+			shouldContinue = visit(start, value, exists)
+		} else {
+			for end < len(keys) && !isCompactToken(keys[end]) {
+				end++
+			}
+			s.pebbleStore.GetMany(keys[start:end], func(index int, value []byte, exists bool) bool {
+				shouldContinue = visit(start+index, value, exists)
+				return shouldContinue
+			})
+		}
+		start = end
+	}
+}
+
+// tokenBatch is the part of a batch that concerns the token table.
+type tokenBatch struct {
+	writes []Write // sorted
+	bound  command.TokenLifetime
+}
+
+// splitBatch appends the writes that are not of the token table to otherRows.
+func (s *TokenStore) splitBatch(writes, otherRows []Write) (batch tokenBatch, extended []Write) {
+	for index := range writes {
+		switch write := &writes[index]; {
+		case isCompactToken(write.Key):
+			batch.writes = append(batch.writes, *write)
+			continue
+		case write.Key == command.TokenBoundKey:
+			batch.bound = command.DecodeDroppedBound(write.Value)
+		case command.IsLegacyToken(write.Key):
+			s.mayHaveLegacyTokens.Store(true)
+		}
+		otherRows = append(otherRows, writes[index])
+	}
+	slices.SortFunc(batch.writes, compareKeys)
+	return batch, otherRows
+}
+
+// Apply implements Store.
+func (s *TokenStore) Apply(writes []Write, header []byte) {
+	s.applyBatch(writes, header, s.pebbleStore.Apply)
+}
+
+func (s *TokenStore) applyBatch(writes []Write, header []byte, applyOtherRows func([]Write, []byte)) {
+	s.applyMutex.Lock()
+	tokens := s.tokens.Load()
+	batch, otherRows := s.splitBatch(writes, s.otherRows[:0])
+	dropped := tokens.DropSegments(batch.bound)
+	manifest, err := tokens.Apply(batch.writes)
+	s.stopOnError(err)
+	s.stopOnError(s.limitIndex())
+	manifest = SortWrites(append(manifest, dropped...))
+	// Sorted writes stay sorted.
+	index, _ := slices.BinarySearchFunc(otherRows, string(command.RowTokenManifest), func(write Write, key string) int { return strings.Compare(write.Key, key) })
+	s.otherRows, s.header = slices.Insert(otherRows, index, manifest...), append(s.header[:0], header...)
+	applyOtherRows(s.otherRows, header)
+	clear(s.otherRows)
+	s.applyMutex.Unlock()
+	if tokens.NeedsSpill(int(s.options.Cache.getRunLimit(0) / 4)) { // The runs hold a copy, and a spill builds another.
+		s.spillMutex.Lock()
+		defer s.spillMutex.Unlock()
+		s.spillTokensLocked()
+	}
+}
+
+// spillTokensLocked needs spillMutex. Apply continues while it writes.
+func (s *TokenStore) spillTokensLocked() {
+	s.applyMutex.Lock()
+	spill := s.tokens.Load().StartSpill()
+	s.applyMutex.Unlock()
+	s.stopOnError(spill.WriteFiles())
+	s.applyMutex.Lock()
+	defer s.applyMutex.Unlock()
+	if manifest := spill.Commit(); len(manifest) > 0 {
+		s.pebbleStore.Apply(manifest, s.header)
+	}
+}
+
+// Flush implements Store. It spills first, so that few runs reach Pebble as rows of the manifest.
+func (s *TokenStore) Flush() bool {
+	s.spillMutex.Lock()
+	defer s.spillMutex.Unlock()
+	if s.isClosed {
+		return false
+	}
+	s.spillTokensLocked()
+	s.applyMutex.Lock()
+	cleanup := s.tokens.Load().StartCleanup()
+	s.applyMutex.Unlock()
+	s.pebbleStore.Flush()
+	s.stopOnError(cleanup.Finish())
+	s.stopOnError(s.limitIndex())
+	s.chargeIndexToCache()
+	return true
+}
+
+// Close implements Store.
+func (s *TokenStore) Close() error {
+	closed := make(chan struct{})
+	go func() {
+		defer close(closed)
+		s.spillMutex.Lock() // A failed Flush never unlocks it.
+		defer s.spillMutex.Unlock()
+		s.isClosed = true
+		s.tokens.Load().Close()
+	}()
+	select {
+	case <-closed:
+	case <-s.GetFailureSignal():
+	}
+	return s.pebbleStore.Close()
+}

@@ -1,0 +1,156 @@
+package tokentable
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/diskfile"
+)
+
+// The manifest is the rows of kind command.RowTokenManifest. Integers in its keys are big-endian.
+//
+//	key after the kind                          value
+//	segment number                              formatVersion, segmentState
+//	segment number, run sequence, chunk index   up to maxChunkSize bytes of a run in memory
+const (
+	formatVersion  = 1
+	segmentKeySize = 1 + 8
+	maxChunkSize   = 4000
+)
+
+// segmentState is the durable description of a segment.
+type segmentState struct {
+	end         int64 // the last deadline
+	summary     command.TokenSummary
+	fileSize    uint64 // of the durable runs; the file may be longer
+	recordCount uint64
+}
+
+func (s *segmentState) codeFields(c *codec.Coder) {
+	codec.Signed(c, &s.end, 0)
+	command.CodeTokenSummary(c, &s.summary)
+	codec.Unsigned(c, &s.fileSize)
+	codec.Unsigned(c, &s.recordCount)
+}
+
+func (s *segment) buildKey() []byte {
+	return binary.BigEndian.AppendUint64([]byte{command.RowTokenManifest}, s.number)
+}
+
+func (s *segment) buildWrite() Write {
+	encoder := codec.NewEncoder([]byte{formatVersion})
+	s.codeFields(encoder)
+	return Write{Key: string(s.buildKey()), Value: encoder.GetBytes()}
+}
+
+// appendChunkWrites appends the writes that store or delete the rows of a run, if that is in memory.
+func (r *run) appendChunkWrites(manifest []Write, isDeleted bool) []Write {
+	runKey := binary.BigEndian.AppendUint64(r.segment.buildKey(), r.sequence)
+	var chunkIndex uint32
+	for chunk := range slices.Chunk(r.data, maxChunkSize) {
+		if isDeleted {
+			chunk = nil
+		}
+		manifest = append(manifest, Write{Key: string(binary.BigEndian.AppendUint32(runKey, chunkIndex)), Value: chunk, IsDeleted: isDeleted})
+		chunkIndex++
+	}
+	return manifest
+}
+
+// ScanFunc visits the rows in [from, to) in key order until visit returns false.
+type ScanFunc func(from, to []byte, visit func(key, value []byte) bool) error
+
+// Open returns the table whose manifest scanRows reads, which must be durable, and whose files are in directory.
+// It verifies the trailers of the runs; a block is verified when it is read.
+func Open(fileSystem vfs.FS, directory string, indexLimitBytes int64, scanRows ScanFunc) (*Table, error) {
+	t := New(fileSystem, directory)
+	memoryRuns, err := t.loadManifest(scanRows)
+	if err == nil {
+		err = t.removeUnlistedFiles()
+	}
+	if err == nil {
+		err = t.loadRuns(memoryRuns, indexLimitBytes)
+	}
+	if err != nil {
+		t.Close()
+		return nil, err
+	}
+	return t, nil
+}
+
+// loadManifest adds the segments, and returns their runs in memory without fences.
+func (t *Table) loadManifest(scanRows ScanFunc) (memoryRuns []*run, err error) {
+	var s *segment
+	scanErr := scanRows([]byte{command.RowTokenManifest}, []byte{command.RowTokenManifest + 1}, func(key, value []byte) bool {
+		if len(key) > segmentKeySize {
+			sequence := binary.BigEndian.Uint64(key[segmentKeySize:])
+			if len(memoryRuns) == 0 || memoryRuns[len(memoryRuns)-1].sequence != sequence {
+				memoryRuns = append(memoryRuns, &run{segment: s, sequence: sequence})
+			}
+			last := memoryRuns[len(memoryRuns)-1]
+			last.data, t.lastSequence = append(last.data, value...), max(t.lastSequence, sequence)
+			return true
+		}
+		if value[0] != formatVersion {
+			err = fmt.Errorf("%w: the token table has version %d; this binary reads version %d", diskfile.ErrVersion, value[0], formatVersion)
+			return false
+		}
+		s = t.newSegment(binary.BigEndian.Uint64(key[1:]))
+		decoder := codec.NewDecoder(value[1:])
+		s.codeFields(decoder)
+		t.segments[s.end], t.lastSegmentNumber, err = s, s.number, decoder.Finish()
+		return err == nil
+	})
+	return memoryRuns, cmp.Or(scanErr, err)
+}
+
+func (t *Table) loadRuns(memoryRuns []*run, indexLimitBytes int64) error {
+	load := t.index.startBulkLoad(int(t.countRecords()), indexLimitBytes)
+	var buffer []byte
+	loadRun := func(r *run, end uint64) error {
+		hashes, err := r.loadTrailer(end, &buffer)
+		if err != nil {
+			return err
+		}
+		return errors.Join(t.addRun(r, hashes, load.addHashes), t.LimitIndex(indexLimitBytes))
+	}
+	for _, s := range t.segments {
+		for end := s.fileSize; end > 0; {
+			r := &run{segment: s, sequence: end}
+			if err := loadRun(r, end); err != nil {
+				return err
+			}
+			end = r.fileOffset
+		}
+		slices.Reverse(s.groups)
+	}
+	for _, r := range memoryRuns {
+		if err := loadRun(r, uint64(len(r.data))); err != nil {
+			return err
+		}
+	}
+	return load.finishLoad()
+}
+
+func (t *Table) removeUnlistedFiles() error {
+	isListed := map[string]bool{}
+	for _, s := range t.segments {
+		isListed[s.path] = s.fileSize > 0
+	}
+	names, err := t.fileSystem.List(t.directory)
+	for _, name := range names {
+		isOfTable := strings.HasPrefix(name, filePrefix) || strings.HasPrefix(name, indexFilePrefix)
+		if path := t.fileSystem.PathJoin(t.directory, name); err == nil && isOfTable && !isListed[path] {
+			err = t.fileSystem.Remove(path)
+		}
+	}
+	return err
+}

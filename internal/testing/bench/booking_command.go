@@ -1,0 +1,247 @@
+package bench
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"strconv"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/testing/history"
+	"github.com/vurelia/onetrip/internal/testing/workload"
+)
+
+// The key names of a sale, after its keyPrefix. A number follows keySeat and keyCustomer.
+const (
+	keyUnsold    = "unsold"
+	keyAvailable = "available"
+	keyStock     = "stock"
+	keySeat      = "seat:"
+	keyCustomer  = "customer:"
+)
+
+// The value of a seat is its state, the token of its hold, a colon and the customer.
+const (
+	stateHeld = "held:"
+	stateSold = "sold:"
+	// A token is a hash and an ID in hexadecimal. The hash also covers the customer, and so validates the value.
+	tokenHashSize, tokenSize = 16, 24
+)
+
+var counterKeys = [...]string{workload.KindGetUnsold: keyUnsold, workload.KindGetAvailable: keyAvailable, workload.KindGetStock: keyStock}
+
+func hashIntegers(first, second uint64) uint64 {
+	var buffer [16]byte
+	return xxhash.Sum64(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer[:0], first), second))
+}
+
+func appendToken(buffer []byte, seed uint64, id, customer uint32) []byte {
+	var token [tokenSize / 2]byte
+	hash := hashIntegers(seed, uint64(customer)<<32|uint64(id))
+	return hex.AppendEncode(buffer, binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(token[:0], hash), id))
+}
+
+func (s *liveSale) appendSeatValue(buffer []byte, state string, hold history.HoldID, customer uint32) []byte {
+	return strconv.AppendUint(append(appendToken(append(buffer, state...), s.seed, uint32(hold), customer), ':'), uint64(customer), 10)
+}
+
+// parseSeatValue returns 0 unless text is a result of appendSeatValue.
+func (s *liveSale) parseSeatValue(text []byte) history.SeatValue {
+	const tokenEnd = len(stateHeld) + tokenSize
+	if len(text) <= tokenEnd {
+		return 0
+	}
+	state := stateHeld
+	if text[0] == stateSold[0] {
+		state = stateSold
+	}
+	// The comparison rejects a malformed number.
+	hold, _ := strconv.ParseUint(string(text[len(state)+tokenHashSize:tokenEnd]), 16, 32)
+	customer, _ := strconv.ParseUint(string(text[tokenEnd+1:]), 10, 32)
+	var buffer [64]byte
+	if !bytes.Equal(text, s.appendSeatValue(buffer[:0], state, history.HoldID(hold), uint32(customer))) {
+		return 0
+	}
+	return history.NewSeatValue(history.HoldID(hold), state == stateSold)
+}
+
+// appendSlotKey appends the key that names the slot of the call, for routing and for RESOLVE.
+func (c *bookingCall) appendSlotKey(buffer []byte) []byte {
+	if c.sale == nil {
+		return c.order.appendKey(buffer)
+	}
+	return append(append(buffer, c.sale.keyPrefix...), keyAvailable...)
+}
+
+// countCommands returns the number of commands between MULTI and EXEC, or 0 for a single command.
+func (c *bookingCall) countCommands() int {
+	switch seatCount := int(c.Amount); c.Kind {
+	case workload.KindHold:
+		return 7 + 4*seatCount
+	case workload.KindExtend:
+		return 1 + 2*seatCount
+	case workload.KindConfirm:
+		return 2 + 2*seatCount
+	case workload.KindRelease:
+		return 3 + 2*seatCount
+	}
+	return 0
+}
+
+// bookingEncoder encodes the recipes of docs/booking.md.
+type bookingEncoder struct {
+	commandEncoder
+	// arena holds the formatted arguments of the current request.
+	arena []byte
+}
+
+func newBookingEncoder(keys *dataset) *bookingEncoder {
+	return &bookingEncoder{commandEncoder: commandEncoder{dataset: keys}}
+}
+
+// storeArgument takes the result of appending to the arena, and returns the appended part.
+func (e *bookingEncoder) storeArgument(extended []byte) []byte {
+	argument := extended[len(e.arena):]
+	e.arena = extended
+	return argument
+}
+
+func (e *bookingEncoder) formatText(text string) []byte {
+	return e.storeArgument(append(e.arena, text...))
+}
+
+func (e *bookingEncoder) formatInteger(value int) []byte {
+	return e.storeArgument(strconv.AppendInt(e.arena, int64(value), 10))
+}
+
+func (e *bookingEncoder) formatKey(keyPrefix, name string) []byte {
+	return e.storeArgument(append(append(e.arena, keyPrefix...), name...))
+}
+
+func (e *bookingEncoder) formatNumberedKey(keyPrefix, name string, number uint32) []byte {
+	return e.storeArgument(strconv.AppendUint(append(append(e.arena, keyPrefix...), name...), uint64(number), 10))
+}
+
+func (e *bookingEncoder) addCommand(name string, arguments ...[]byte) {
+	e.command = resp.AppendArrayHeader(e.command, 1+len(arguments))
+	addArgument(&e.commandEncoder, name)
+	for _, argument := range arguments {
+		addArgument(&e.commandEncoder, argument)
+	}
+}
+
+// encodeCall completes next as the next attempt of c. The results are valid until the next call.
+func (e *bookingEncoder) encodeCall(c *bookingCall, next *request) (key, command []byte) {
+	e.command, e.arena, e.argumentBytes = e.command[:0], e.arena[:0], 0
+	key = e.storeArgument(c.appendSlotKey(e.arena))
+	switch {
+	case c.isResolving:
+		e.addCommand("RESOLVE", key, e.formatToken(c), e.formatInteger(1+int((c.client.getOffset()-c.Call)/time.Second)))
+	case c.countCommands() > 0:
+		e.encodeTransaction(c)
+		next.queuedCount = c.countCommands()
+	case c.Kind == workload.KindSetIfAbsent:
+		e.addCommand("ONCE", e.formatToken(c), e.formatText("SET"), key, e.encodeValue(c.order.getIndex(), history.ValuePreloaded), e.formatText("NX"))
+	case c.Kind == workload.KindGet:
+		e.addCommand("GET", key)
+	case c.Kind == workload.KindTakeStock:
+		e.addCommand("ONCE", e.formatToken(c), e.formatText("INCREX"), e.formatKey(c.sale.keyPrefix, keyStock),
+			e.formatText("BYINT"), e.formatInteger(-int(c.Amount)), e.formatText("LBOUND"), e.formatInteger(0))
+	case c.Kind == workload.KindGetSeat:
+		e.addCommand("GET", e.formatNumberedKey(c.sale.keyPrefix, keySeat, c.Seat))
+	case c.Kind == workload.KindGetCustomer:
+		e.addCommand("GET", e.formatNumberedKey(c.sale.keyPrefix, keyCustomer, c.Customer))
+	case c.Kind == workload.KindGetSeatMap:
+		e.addCommand("STALEGET", e.formatSeatKeys(c, make([][]byte, len(c.seatValues)))...)
+	default:
+		e.addCommand("GET", e.formatKey(c.sale.keyPrefix, counterKeys[c.Kind]))
+	}
+	next.Kind, next.caller, next.argumentBytes = c.Kind, c, e.argumentBytes
+	return key, e.command
+}
+
+func (e *bookingEncoder) formatToken(c *bookingCall) []byte {
+	if c.sale == nil {
+		return e.storeArgument(appendToken(e.arena, uint64(e.dataset.runTag), uint32(c.order.getIndex()), 0))
+	}
+	return e.storeArgument(appendToken(e.arena, c.sale.seed, uint32(c.Hold), c.Customer))
+}
+
+func (e *bookingEncoder) formatSeatKeys(c *bookingCall, keys [][]byte) [][]byte {
+	for offset := range keys {
+		keys[offset] = e.formatNumberedKey(c.sale.keyPrefix, keySeat, c.Seat+uint32(offset))
+	}
+	return keys
+}
+
+// holdArguments holds what the transactions on one hold have in common.
+type holdArguments struct {
+	unsold, available, customer, heldValue, seatCount, milliseconds []byte
+	seats                                                           [][]byte
+}
+
+func (e *bookingEncoder) encodeTransaction(c *bookingCall) {
+	var seats [workload.MaxAmount][]byte
+	arguments := holdArguments{
+		unsold:       e.formatKey(c.sale.keyPrefix, keyUnsold),
+		available:    e.formatKey(c.sale.keyPrefix, keyAvailable),
+		customer:     e.formatNumberedKey(c.sale.keyPrefix, keyCustomer, c.Customer),
+		heldValue:    e.storeArgument(c.sale.appendSeatValue(e.arena, stateHeld, c.Hold, c.Customer)),
+		seatCount:    e.formatInteger(int(c.Amount)),
+		milliseconds: e.formatInteger(int(c.sale.HoldDuration.Milliseconds())),
+		seats:        e.formatSeatKeys(c, seats[:c.Amount]),
+	}
+	e.addCommand("MULTI")
+	if c.Kind == workload.KindHold {
+		e.encodeHold(c, &arguments)
+	} else {
+		e.encodeUpdate(c, &arguments)
+	}
+	e.addCommand("EXEC")
+}
+
+func (e *bookingEncoder) encodeHold(c *bookingCall, a *holdArguments) {
+	e.addCommand("CHECK", a.unsold, e.formatText("EXISTS"))
+	e.addCommand("CHECK", a.unsold, e.formatText("GE"), a.seatCount)
+	for _, seat := range a.seats {
+		e.addCommand("CHECK", seat, e.formatText("ABSENT"))
+	}
+	e.addCommand("CHECK", a.customer, e.formatText("LE"), e.formatInteger(c.sale.CustomerLimit-len(a.seats)))
+	e.addCommand("CHECK", a.available, e.formatText("GE"), a.seatCount)
+	e.addCommand("TOKEN", a.available, e.formatToken(c))
+	e.addCommand("DECRBY", a.available, a.seatCount)
+	e.addCommand("INCRBY", a.customer, a.seatCount)
+	for _, seat := range a.seats {
+		e.addCommand("SET", seat, a.heldValue, e.formatText("PX"), a.milliseconds)
+		e.addCommand("ONEXPIRE", seat, a.available, e.formatText("1"))
+		e.addCommand("ONEXPIRE", seat, a.customer, e.formatText("-1"))
+	}
+}
+
+func (e *bookingEncoder) encodeUpdate(c *bookingCall, a *holdArguments) {
+	soldValue := e.storeArgument(c.sale.appendSeatValue(e.arena, stateSold, c.Hold, c.Customer))
+	e.addCommand("CHECK", a.seats[0], e.formatText("NE"), soldValue)
+	for _, seat := range a.seats {
+		e.addCommand("CHECK", seat, e.formatText("EQ"), a.heldValue)
+	}
+	switch c.Kind {
+	case workload.KindExtend:
+		for _, seat := range a.seats {
+			e.addCommand("PEXPIRE", seat, a.milliseconds, e.formatText("GT"))
+		}
+	case workload.KindConfirm:
+		e.addCommand("DECRBY", a.unsold, a.seatCount)
+		for _, seat := range a.seats {
+			e.addCommand("SET", seat, soldValue)
+		}
+	default:
+		e.addCommand("INCRBY", a.available, a.seatCount)
+		e.addCommand("DECRBY", a.customer, a.seatCount)
+		for _, seat := range a.seats {
+			e.addCommand("DEL", seat)
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package bench
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/testing/history"
+)
+
+const recordVersion = 3
+
+// siteRecord is what one generator measured. Its file is its encoding in gzip, which has a checksum.
+type siteRecord struct {
+	parameters  []byte // runParameters in JSON
+	siteName    string
+	setupMargin time.Duration
+	statistics  *siteStatistics
+	metrics     metricsSummary
+	faults      []FaultReport
+	findings    findingLists
+	operations  []history.Record // with times from the start of the load
+	booking     *bookingRecord   // nil for plain commands
+}
+
+// writeRecord drains the log. It runs after every goroutine of the load has ended.
+func (r *run) writeRecord(output io.Writer) error {
+	parameters, err := json.Marshal(runParameters{
+		r.Workload, r.Workload.Topology, r.Seed, r.StartAt.UTC(), r.Warmup, r.ShouldPreload, r.ReusedPrefix, r.HistoryLimit,
+	})
+	if err != nil {
+		return err
+	}
+	record := siteRecord{parameters, r.Site, r.setupMargin, r.loadSites[0].statistics, r.metrics.metricsSummary, r.faults, r.findings.findingLists, nil, nil}
+	if r.booking != nil {
+		record.booking = &r.booking.results.bookingRecord
+	}
+	for shardIndex := range history.ShardCount {
+		for _, operations := range r.log.DrainShard(shardIndex) {
+			record.operations = append(record.operations, operations...)
+		}
+	}
+	for index := range record.operations {
+		record.operations[index].RoundInterval(r.loadStart)
+	}
+	return record.writeCompressed(output)
+}
+
+func (s *siteRecord) writeCompressed(output io.Writer) error {
+	encoder := codec.NewEncoder(nil)
+	codeRecord(encoder, s)
+	compressor := gzip.NewWriter(output)
+	_, err := compressor.Write(encoder.GetBytes())
+	return errors.Join(err, compressor.Close())
+}
+
+func decodeRecord(content []byte) (*siteRecord, error) {
+	decompressor, err := gzip.NewReader(bytes.NewReader(content))
+	if err == nil {
+		content, err = io.ReadAll(decompressor)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("not a complete record of onetrip bench: %w", err)
+	}
+	record, decoder := &siteRecord{statistics: newSiteStatistics(0, 0, 0)}, codec.NewDecoder(content)
+	codeRecord(decoder, record)
+	return record, decoder.Finish()
+}
+
+// addRecord adds the measurements of one generator to the run.
+func (r *run) addRecord(record *siteRecord) error {
+	index := slices.Index(r.Workload.Topology.Sites, record.siteName)
+	if index < 0 || len(record.statistics.timeline) != len(r.sites[index].statistics.timeline) ||
+		len(record.statistics.latencies) != len(r.getCategoryNames()) || (record.booking == nil) != (r.booking == nil) {
+		return fmt.Errorf("site %q or its timeline of %d s does not fit the record's workload", record.siteName, len(record.statistics.timeline))
+	}
+	r.sites[index].statistics = record.statistics
+	if r.booking != nil {
+		r.booking.results.addRecord(record.booking)
+	}
+	r.metrics.addSummary(record.metrics)
+	r.faults = append(r.faults, record.faults...)
+	for verdict, reasons := range record.findings.reasons {
+		for _, reason := range reasons {
+			r.findings.addFinding(history.Verdict(verdict), reason)
+		}
+		r.findings.counts[verdict] += record.findings.counts[verdict] - len(reasons)
+	}
+	for _, operation := range record.operations {
+		if int(operation.Site) >= len(r.sites) {
+			return fmt.Errorf("an operation is at site %d of %d", operation.Site, len(r.sites))
+		}
+		r.log.AppendRecord(operation)
+	}
+	return nil
+}
+
+func codeRecord(c *codec.Coder, record *siteRecord) {
+	codec.Version(c, "benchmark record", recordVersion)
+	codec.Bytes(c, &record.parameters)
+	codec.String(c, &record.siteName)
+	history.CodeIntegers(c, &record.setupMargin)
+	codeStatistics(c, record.statistics)
+	metrics := &record.metrics
+	codeFloats(c, &metrics.increase.cpuSeconds, &metrics.increase.firstWriteCount, &metrics.increase.retriedWriteCount, &metrics.increase.sentBytes, &metrics.residentBytes)
+	history.CodeIntegers(c, &metrics.nodeCount, &metrics.measuredNodeCount)
+	codec.Slice(c, &record.faults, func(c *codec.Coder, fault *FaultReport) {
+		codeFloats(c, &fault.AtSeconds)
+		codec.String(c, &fault.Action)
+	})
+	for verdict := range record.findings.counts {
+		history.CodeIntegers(c, &record.findings.counts[verdict])
+		codec.Slice(c, &record.findings.reasons[verdict], codec.String)
+	}
+	history.CodeRecords(c, &record.operations)
+	codec.Optional(c, &record.booking, codeBookingRecord)
+}
+
+func codeStatistics(c *codec.Coder, s *siteStatistics) {
+	history.CodeIntegers(c, &s.floor)
+	history.CodeIntegers(c, &s.disconnectCount, &s.dueWriteCount, &s.fastWriteCount, &s.appliedWriteCount, &s.writeArgumentBytes)
+	for cause := range s.failureCounts {
+		history.CodeIntegers(c, &s.failureCounts[cause])
+	}
+	codeTotals(c, &s.whole)
+	codeTotals(c, &s.measured)
+	codeDistribution(c, &s.lateness)
+	codec.Slice(c, &s.latencies, codeDistribution)
+	for answer := range s.answerCounts {
+		history.CodeIntegers(c, &s.answerCounts[answer])
+	}
+	codec.Slice(c, &s.timeline, func(c *codec.Coder, second *secondStatistics) {
+		codeTotals(c, &second.totals)
+		history.CodeIntegers(c, &second.completionCount)
+		if c.IsDecoding() {
+			second.writeLatencies = sparseHistogram{}
+		}
+		buckets := slices.Sorted(maps.Keys(second.writeLatencies))
+		codec.Slice(c, &buckets, func(c *codec.Coder, bucket *uint16) {
+			count := second.writeLatencies[*bucket]
+			codec.Unsigned(c, bucket)
+			history.CodeIntegers(c, &count)
+			second.writeLatencies[*bucket] = count
+		})
+	})
+}
+
+func codeTotals(c *codec.Coder, t *totals) {
+	history.CodeIntegers(c, &t.writeCount, &t.readCount, &t.failureCount, &t.refusalCount)
+	history.CodeIntegers(c, &t.writeLatencySum, &t.slowestWrite, &t.maxLateness)
+}
+
+// codeDistribution codes the count of every bucket.
+func codeDistribution(c *codec.Coder, d *distribution) {
+	if c.IsDecoding() {
+		*d = newDistribution()
+	}
+	codeFloats(c, &d.sum, &d.maximum)
+	snapshot := d.histogram.Export()
+	for index := range snapshot.Counts {
+		history.CodeIntegers(c, &snapshot.Counts[index])
+	}
+	d.histogram = hdrhistogram.Import(snapshot)
+}
+
+func codeFloats(c *codec.Coder, values ...*float64) {
+	for _, value := range values {
+		bits := math.Float64bits(*value)
+		codec.Fixed(c, &bits)
+		*value = math.Float64frombits(bits)
+	}
+}

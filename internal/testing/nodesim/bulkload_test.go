@@ -1,0 +1,66 @@
+//go:build linux
+
+package nodesim
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vurelia/onetrip/internal/testing/bench"
+	"github.com/vurelia/onetrip/internal/testing/nodesim/simnet"
+)
+
+const bulkLoadDuration = 6 * time.Second
+
+// sendBulkLoad repeats a pipeline at site for bulkLoadDuration, and returns any error but -OVERLOADED.
+func (c *Cluster) sendBulkLoad(ctx context.Context, site int) error {
+	client := c.newSiteClient(site)
+	defer func() { _ = client.Close() }()
+	for time.Since(c.loadStart) < bulkLoadDuration {
+		pipeline := client.Pipeline()
+		for index := range 1000 {
+			pipeline.Set(ctx, fmt.Sprint("bulk:", site, ":", index), "v", 0)
+		}
+		writes, _ := pipeline.Exec(ctx) // Each write has its own error.
+		for _, write := range writes {
+			if err := write.Err(); err != nil && !redis.HasErrorPrefix(err, "OVERLOADED") {
+				return fmt.Errorf("a bulk write at site %d: %w", site, err)
+			}
+		}
+	}
+	return nil
+}
+
+// Three sites have no spare voter, so the slow replica cannot stand by.
+func TestSlowestSiteCommitsDuringABulkLoadElsewhere(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		const slowSite = 2
+		load := keepFirstSites(newBookingLoad(t, bulkLoadDuration), 3)
+		result := runScenario(t, Scenario{Seed: seed, Workload: load, InjectFaults: func(ctx context.Context, c *Cluster) error {
+			c.ChangeLinks(func(from, to int) bool { return from != to }, func(link *simnet.Condition) { link.Delay = 20 * time.Millisecond })
+			c.applyAt(0, func(m *Machine) { m.SetSlowdown(6) }, slowSite)
+			var group errgroup.Group
+			for site := range slowSite {
+				group.Go(func() error { return c.sendBulkLoad(ctx, site) })
+			}
+			c.applyAt(bulkLoadDuration, func(m *Machine) { m.SetSlowdown(1) }, slowSite)
+			return group.Wait()
+		}})
+		if counts := result.Overall.Errors; counts != (bench.ErrorCounts{Overloaded: counts.Overloaded}) {
+			t.Errorf("the errors are %+v; expected only -OVERLOADED", counts)
+		}
+		result.requireServiceFrom(3 * time.Second)
+		// The slow site has a third of the commands. The first seconds have the onset, in which they can be refused.
+		for _, entry := range result.Timeline[4:] {
+			if maxRefusalCount := (entry.WriteCount + entry.ReadCount) / 10; entry.FailureCount > entry.RefusalCount || entry.RefusalCount > maxRefusalCount {
+				t.Errorf("second %d has %d failed commands, and %d of them are refusals; expected only refusals, and at most %d",
+					entry.Second, entry.FailureCount, entry.RefusalCount, maxRefusalCount)
+			}
+		}
+	})
+}

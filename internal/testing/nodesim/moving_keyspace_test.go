@@ -1,0 +1,101 @@
+//go:build linux
+
+package nodesim
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/platform/fiber"
+	"github.com/vurelia/onetrip/internal/testing/knownissue"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
+)
+
+// runOnEquidistantSites runs body for each seed, on a ready cluster of three sites and two partitions.
+func runOnEquidistantSites(t *testing.T, roundTrip time.Duration, body func(*testing.T, procedure)) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		fiber.SetSimulator(getCurrentThread)
+		t.Cleanup(func() { time.Sleep(time.Hour) }) // A bubble must not end before its last timeouts.
+		load := keepFirstSites(newBookingLoad(t, time.Minute), 3)
+		load.Topology.RoundTrips = [][]time.Duration{{0, roundTrip, roundTrip}, {roundTrip, 0, roundTrip}, {roundTrip, roundTrip, 0}}
+		c := newCluster(Scenario{Seed: seed, Workload: load, NodesPerSite: 2, Log: t.Output()}, func(err error) { t.Error(err) })
+		defer c.killAll()
+		testutil.RequireNoError(t, c.foundCluster(t.Context()))
+		body(t, procedure{c, t})
+	})
+}
+
+// runDuringSlotMove moves slots to partition 1, from slot 0 upward, and starts sendCommand once an interval for duration.
+// It requires that at least minSlotCount slots have moved by then.
+func (p procedure) runDuringSlotMove(duration, interval time.Duration, minSlotCount int, sendCommand func(m *Machine, index int)) {
+	client := p.Sites[0][0].GetAdminClient()
+	p.waitForSuccess(func(ctx context.Context) error {
+		_, err := client.AdvanceRebalancing(ctx, admin.RebalanceRequest{Partitions: []slotmap.PartitionID{1}})
+		return err
+	})
+	var running sync.WaitGroup
+	for index := range int(duration / interval) {
+		running.Go(func() { sendCommand(p.Sites[index%len(p.Sites)][0], index) })
+		time.Sleep(interval)
+	}
+	running.Wait()
+	slots, err := client.GetSlots(p.t.Context())
+	testutil.RequireNoError(p.t, err)
+	if movedCount := slots.Partitions[1].Owned.CountSlots() - slotmap.SlotCount/2; movedCount < minSlotCount {
+		p.t.Fatalf("%d slots have moved, expected at least %d", movedCount, minSlotCount)
+	}
+}
+
+func TestSlotMoveOnLongLinksRefusesNoKeyCount(t *testing.T) {
+	runOnEquidistantSites(t, 600*time.Millisecond, func(t *testing.T, p procedure) {
+		const keyCount = 200
+		var running sync.WaitGroup
+		for key := range keyCount {
+			running.Go(func() { p.waitForReply(p.Sites[0][0], "OK", "SET", key, "sold") })
+		}
+		running.Wait()
+		p.runDuringSlotMove(32*time.Second, 200*time.Millisecond, 512, func(m *Machine, _ int) {
+			if reply := p.runCommand(m, "DBSIZE"); reply != fmt.Sprint(keyCount) {
+				t.Errorf("DBSIZE replies %q, expected %d", reply, keyCount)
+			}
+		})
+	})
+}
+
+func TestMovingSlotWithChangingLongValuesFailsNoCommand(t *testing.T) {
+	runOnEquidistantSites(t, 400*time.Millisecond, func(t *testing.T, p procedure) {
+		const keyCount, valueBytes = 120, 100_000
+		tag := 0
+		for command.GetSlot(fmt.Append(nil, tag)) != 0 {
+			tag++
+		}
+		formatKey := func(index int) string { return fmt.Sprintf("{%d}log:%d", tag, index%keyCount) }
+		for index := range keyCount {
+			p.waitForReply(p.Sites[0][0], "OK", "SET", formatKey(index), strings.Repeat("v", valueBytes))
+		}
+		var mutex sync.Mutex
+		var failures []string
+		p.runDuringSlotMove(45*time.Second, 25*time.Millisecond, 1, func(m *Machine, index int) {
+			reply := p.runCommand(m, "APPEND", formatKey(index), "x")
+			if _, err := strconv.Atoi(reply); err != nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				failures = append(failures, reply)
+			}
+		})
+		knownissue.ExpectFailure(t, func() error {
+			if len(failures) > 0 {
+				return fmt.Errorf("%d APPENDs failed, the first with %q", len(failures), failures[0])
+			}
+			return nil
+		})
+	})
+}

@@ -1,0 +1,40 @@
+//go:build linux
+
+package nodesim
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/testing/nodesim/simnet"
+)
+
+const surgeStart, surgeEnd = time.Second, 6 * time.Second
+
+// runSurge multiplies the load by factor, on a cluster whose capacity limitCapacity has lowered.
+func runSurge(t *testing.T, seed uint64, factor float64, limitCapacity func(*Cluster)) {
+	load := addSurge(newBookingLoad(t, 10*time.Second), factor, surgeStart, surgeEnd)
+	result := runScenario(t, Scenario{Seed: seed, Workload: load, InjectFaults: func(_ context.Context, c *Cluster) error {
+		limitCapacity(c)
+		return nil
+	}})
+	result.requireOnlyOverloadErrors()
+	result.requireWriteRate(int64(load.WritesPerSecond), surgeStart, surgeEnd)
+	result.requireServiceFrom(surgeEnd + resumptionLimit)
+	result.requireTimelyRefunds(surgeEnd + resumptionLimit)
+}
+
+func TestSaturatedProcessorsGiveOnlyOverloaded(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		runSurge(t, seed, 30, func(c *Cluster) { c.applyAt(0, func(m *Machine) { m.SetSlowdown(6) }) })
+	})
+}
+
+func TestSaturatedLinksGiveOnlyOverloaded(t *testing.T) {
+	forEachSeed(t, func(t *testing.T, seed uint64) {
+		runSurge(t, seed, 20, func(c *Cluster) {
+			c.ChangeLinks(func(_, _ int) bool { return true }, func(link *simnet.Condition) { link.BytesPerSecond = 125_000 })
+		})
+	})
+}

@@ -1,0 +1,128 @@
+package sim
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+)
+
+// Key is the index of a key of the model state machine.
+type Key = order.KeyHash
+
+// checkpoint is the content of a store. It is immutable, and the zero value is an empty store.
+type checkpoint struct {
+	replica.Checkpoint
+	lengths []int
+}
+
+// machine is the model state machine. A write appends its operation to a list for each of its keys.
+// Every replica's list must be a prefix of the one in history, so a machine stores only the lengths.
+type machine struct {
+	node       *Node
+	history    *history
+	lengths    []int
+	checkpoint checkpoint
+	writeCount uint32
+	// These cover the writes that were executed since the start or the last snapshot.
+	highestPosition, lastGlobalPosition order.Position
+}
+
+func newMachine(n *Node, restored checkpoint) *machine {
+	m := &machine{node: n, history: &n.cluster.history, lengths: make([]int, n.cluster.options.KeyCount), checkpoint: restored}
+	copy(m.lengths, restored.lengths)
+	return m
+}
+
+func (m *machine) Execute(position order.Position, keys []Key, payload []byte, needsReply bool) (reply []byte, undeclared []Key) {
+	m.checkAccess()
+	operation := m.history.getOperation(payload)
+	if !m.checkpoint.Position.IsBefore(position) {
+		m.node.cluster.failf("site %d executes %v at %s, which is not after its checkpoint", m.node.site, operation, formatPosition(position))
+	}
+	if m.NeedsStampWitnesses(payload) && !operation.hasCheckedStamp {
+		m.node.cluster.failf("site %d executes %v, whose stamp no other site has checked", m.node.site, operation)
+	}
+	if !operation.IsRead {
+		written := operation.Keys
+		if len(operation.HiddenKeys) > 0 && m.lengths[written[0]]%2 == 0 {
+			if slices.ContainsFunc(operation.HiddenKeys, func(key Key) bool { return !slices.Contains(keys, key) }) {
+				return nil, slices.Clone(operation.HiddenKeys)
+			}
+			written = slices.Concat(written, operation.HiddenKeys)
+		}
+		m.history.checkGlobalOrder(m, operation, position)
+		m.history.checkWrite(m, operation, position, written)
+		for _, key := range written {
+			m.lengths[key]++
+		}
+		m.writeCount++
+	}
+	if !needsReply {
+		return nil, nil
+	}
+	return m.encodeReply(operation), nil
+}
+
+// GetChangeCount implements replica.StateMachine.
+func (m *machine) GetChangeCount() uint32 { return m.writeCount }
+
+// checkAccess fails for a call that would race with RunBatch.
+func (m *machine) checkAccess() {
+	if m.node.hasBatch {
+		panic("the replica uses the state machine during a batch")
+	}
+}
+
+func (m *machine) Read(payload []byte) (reply []byte, ok bool) {
+	m.checkAccess()
+	operation := m.history.getOperation(payload)
+	return m.encodeReply(operation), !operation.NeedsProposal
+}
+
+// encodeReply encodes the length of each key that operation observes.
+func (m *machine) encodeReply(operation *Operation) []byte {
+	lengths := m.lengths
+	if len(operation.Keys) == 0 {
+		lengths = newMachine(m.node, m.checkpoint).lengths
+	}
+	var reply []byte
+	for _, key := range operation.observedKeys {
+		reply = binary.AppendUvarint(reply, uint64(lengths[key]))
+	}
+	return reply
+}
+
+func (m *machine) PrefetchMemory([][]byte) {}
+
+func (m *machine) Checkpoint(position order.Position, metadata []byte) {
+	m.checkAccess()
+	if position.IsBefore(m.checkpoint.Position) {
+		m.node.cluster.failf("site %d moves its checkpoint back to %s", m.node.site, formatPosition(position))
+	}
+	m.checkpoint = checkpoint{replica.Checkpoint{Position: position, Metadata: metadata}, m.history.checkCheckpoint(m, position)}
+}
+
+// StampPayload implements replica.StateMachine. No simulated command depends on the time.
+func (m *machine) StampPayload(payload []byte, _ time.Duration, _ bool) ([]byte, bool) {
+	return payload, true
+}
+
+// IsStampOutdated implements replica.StateMachine.
+func (m *machine) IsStampOutdated(payload []byte) bool {
+	c := m.node.cluster
+	isOutdated := c.drawBool(c.outdatedStampRate)
+	if isOutdated {
+		c.recordEvent("OutdatedStamps", m.node.site)
+	} else {
+		m.history.getOperation(payload).hasCheckedStamp = true
+	}
+	return isOutdated
+}
+
+// NeedsStampWitnesses implements replica.StateMachine.
+func (m *machine) NeedsStampWitnesses(payload []byte) bool {
+	return m.node.cluster.hasOutdatedStamps() && m.history.getOperation(payload).number%4 != 0
+}
