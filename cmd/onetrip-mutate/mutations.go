@@ -6,7 +6,7 @@ import "slices"
 var mutations = slices.Concat(
 	protocolMutations,
 	batchMutations,
-	bodyMutations,
+	largeValueMutations,
 	transferMutations,
 	clientMutations,
 	coordinatorMutations,

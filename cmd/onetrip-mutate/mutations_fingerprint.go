@@ -15,7 +15,7 @@ var fingerprintMutations = []mutation{
 		"return isStale", "return isStale && false",
 		"storage/store.TestGetManyCachesRowsButNeverStaleOnes"},
 	{"row table: a new long row counts as an overwrite", "storage/statemachine/batch.go",
-		"version{body: c.body}.hasStoredBody()", "c.exists",
+		"version{largeValue: c.largeValue}.hasStoredLargeValue()", "c.exists",
 		"storage/statemachine.TestOnlyRowsThatExtendStoredOnesAreOverwrites"},
 	{"row table: a digest ignores it", "storage/statemachine/snapshot.go",
 		"!s.rows.IsServedAsStored(key, value)", "false",

@@ -1,16 +1,16 @@
 package main
 
-// membershipMutations breaks the rules of foundings and of changes of the membership.
+// membershipMutations breaks the rules of bootstraps and of changes of the membership.
 var membershipMutations = []mutation{
 	{"membership: any removal of an acceptor trusts a bare majority", "node/reconfiguration.go",
 		"return r.failures[name] != nil && (kept == nil", "return (kept == nil",
 		"node.TestOnlyTheRepairOfAnUnreachableAcceptorTrustsABareMajority"},
-	{"membership: empty replicas are founded without their founders", "consensus/replica/founders.go",
-		"if founderCount < r.getMajority() {", "if founderCount < 0 {",
+	{"membership: empty replicas are bootstrapped without their bootstrap members", "consensus/replica/bootstrap_members.go",
+		"if bootstrapMemberCount < r.getMajority() {", "if bootstrapMemberCount < 0 {",
 		"testing/nodesim.TestInitRefusesLostPartition"},
-	{"membership: an empty replica adopts the founding of a wiped founder", "consensus/replica/founders.go",
+	{"membership: an empty replica adopts the bootstrap of a wiped bootstrap member", "consensus/replica/bootstrap_members.go",
 		"r.identity.cluster == 0 && h.cluster != 0", "false && h.cluster != 0",
-		"testing/sim.TestDelayedFoundingOfWipedFounderSplitsNoCluster"},
+		"testing/sim.TestDelayedBootstrapOfWipedBootstrapMemberSplitsNoCluster"},
 	{"membership: a move drops the replica's log", "node/replicas.go",
 		"if isMoving {", "if false {",
 		"testing/nodesim.TestStoppedLogSurvivesCrashes"},

@@ -17,7 +17,7 @@ var progressMutations = []mutation{
 	{"progress: the sweep runs every two seconds", "partition/sweep.go",
 		"time.NewTicker(sweepInterval)", "time.NewTicker(2 * time.Second)",
 		"testing/nodesim.TestHealthyClusterAnswersInOneRoundTrip"},
-	{"progress: the router takes no detour", "frontend/router/routes.go",
+	{"progress: the router takes no fallback route", "frontend/router/routes.go",
 		"!f.isForwarded && !ownSite.isServing(partition)", "false",
 		"testing/nodesim.TestSiteRoutesAroundItsKilledNode"},
 	{"progress: admission has no limit", "partition/limiter.go",

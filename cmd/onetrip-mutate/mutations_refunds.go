@@ -2,7 +2,7 @@ package main
 
 // refundMutations breaks each rule that keeps a refund from waiting behind a backlog of expired keys.
 var refundMutations = []mutation{
-	{"concurrent retries: their counters are not declared", "partition/preview.go",
+	{"concurrent retries: their counters are not declared", "partition/dry_run.go",
 		"p.retriedRefunds.FindCounters(payload)", "nil",
 		"partition.TestRetryDeclaresTheCountersOfOtherRetries"},
 	{"concurrent retries: those of other sites are not observed", "consensus/replica/batch.go",
@@ -48,8 +48,8 @@ var refundMutations = []mutation{
 		"x.now.earliest+convertDuration(refundLookahead)", "x.now.earliest",
 		"command.TestRetryOfASeatMapDeclaresTheHoldsThatExpireMeanwhile"},
 	{"refunds: a voided successor learns no counter", "consensus/replica/request.go",
-		"voided.needsHiddenKeys = state == stateNoEffect", "",
-		"consensus/replica.TestHiddenKeysCostAPipelineOneRetryAndAReadNone"},
+		"voided.needsUndeclaredKeys = state == stateNoEffect", "",
+		"consensus/replica.TestUndeclaredKeysCostAPipelineOneRetryAndAReadNone"},
 	{"refunds: a proposal follows a tree of any size", "command/expiry.go",
 		"x.refundCount+len(refunds)", "0",
 		"command.TestLargeRefundTreeIsRefusedUntilTheSweepHasReducedIt"},

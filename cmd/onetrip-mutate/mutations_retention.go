@@ -17,7 +17,7 @@ var retentionMutations = []mutation{
 	{"retention: closes follow the clock without service", "consensus/replica/vote.go",
 		"&& !r.IsServing()", "&& false",
 		"testing/sim.TestLogDoesNotGrowWithoutService"},
-	{"retention: the floor ignores the floors of peers", "consensus/replica/compaction.go",
+	{"retention: the truncation position ignores the truncation positions of peers", "consensus/replica/compaction.go",
 		"majority = highest", "",
 		"testing/sim.TestPartlyConnectedSiteDiscardsItsLog"},
 	{"retention: a stalled replica serves without acceptors", "consensus/replica/status.go",

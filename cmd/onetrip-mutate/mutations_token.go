@@ -42,7 +42,7 @@ var tokenMutations = []mutation{
 		"command.OmitDroppedTokens(", "(",
 		"storage/statemachine.TestTokensMatchModelAcrossCrashesAndTransfers"},
 	{"token table: a log of the first release writes other rows", "command/token.go",
-		"x.program.isStamped && !isInternalToken", "!isInternalToken",
+		"x.program.isTimeBounded && !isInternalToken", "!isInternalToken",
 		"command.TestLoggedTokensOfTheFirstRelease"},
 	{"token table: a stored token of the first release is not found", "storage/store/tokens.go",
 		"Store(command.HasLegacyTokens(scanner))", "Store(scanner == nil)",

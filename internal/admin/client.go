@@ -33,8 +33,8 @@ type Client struct {
 	// Address has the form host:port.
 	Address string
 	security.Credentials
-	// Founding, unless empty, is a DataTarget.Founding. A node of any other founding refuses the requests.
-	Founding string
+	// Bootstrap, unless empty, is a DataTarget.Bootstrap. A node of any other bootstrap refuses the requests.
+	Bootstrap string
 	// requestTimeout defaults to defaultRequestTimeout, and for Verify to IdleTimeout.
 	requestTimeout time.Duration
 }
@@ -64,7 +64,7 @@ func (c Client) CheckReadiness(ctx context.Context) error {
 	return c.callWithTimeout(ctx, http.MethodGet, "/readyz", nil, nil)
 }
 
-// Initialize founds the cluster.
+// Initialize bootstraps the cluster.
 func (c Client) Initialize(ctx context.Context) error {
 	return c.callWithTimeout(ctx, http.MethodPost, "/init", nil, nil)
 }
@@ -177,8 +177,8 @@ func (c Client) SendRequest(ctx context.Context, method, path string, body io.Re
 	if c.Password != "" {
 		request.SetBasicAuth(c.GetUser(), string(c.Password))
 	}
-	if c.Founding != "" {
-		request.Header.Set(foundingHeader, c.Founding)
+	if c.Bootstrap != "" {
+		request.Header.Set(bootstrapHeader, c.Bootstrap)
 	}
 	// RoundTrip follows no redirect and uses no proxy, so the login goes only to Address.
 	transport := &http.Transport{DialContext: c.DialContext, DialTLSContext: c.DialContext, DisableKeepAlives: true}
@@ -189,9 +189,9 @@ func (c Client) SendRequest(ctx context.Context, method, path string, body io.Re
 		return nil, fmt.Errorf("admin address %s: %w", c.Address, err)
 	case err != nil:
 		return nil, fmt.Errorf("%w: %s %s%s: %w", ErrUnavailable, method, c.Address, path, err)
-	case response.Header.Get(foundingHeader) != c.Founding && response.StatusCode < http.StatusInternalServerError:
+	case response.Header.Get(bootstrapHeader) != c.Bootstrap && response.StatusCode < http.StatusInternalServerError:
 		_ = response.Body.Close() // A node of an earlier release ignores the header.
-		return nil, fmt.Errorf("%s: %w", c.Address, errOtherFounding)
+		return nil, fmt.Errorf("%s: %w", c.Address, errOtherBootstrap)
 	case response.StatusCode == http.StatusOK:
 		return response, nil
 	}

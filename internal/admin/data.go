@@ -43,8 +43,8 @@ const MaxFencedSlots = 256
 type DataTarget struct {
 	Version int    `json:"version"`
 	Name    string `json:"name"`
-	// Founding tells the cluster from every other. It is empty until the node has learned it.
-	Founding string `json:"founding"`
+	// Bootstrap tells the cluster from every other. It is empty until the node has learned it.
+	Bootstrap string `json:"founding"`
 	// If IsClockRunning, the true time is between Time and Time plus Uncertainty. Otherwise Time may be a wrong wall clock.
 	Time           time.Time     `json:"time"`
 	Uncertainty    time.Duration `json:"uncertainty_ns"`

@@ -65,19 +65,19 @@ func TestSlowUploadRestartsTheIdleTimeout(t *testing.T) {
 	}
 }
 
-func TestRequestReachesOnlyItsFounding(t *testing.T) {
+func TestRequestReachesOnlyItsBootstrap(t *testing.T) {
 	handler := NewHandler(nil, nil)
-	handler.GetFounding = func() string { return "own" }
+	handler.GetBootstrap = func() string { return "own" }
 	earlierRelease := http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
 	for _, test := range []struct {
-		handler  http.Handler
-		founding string
-		expected error
+		handler   http.Handler
+		bootstrap string
+		expected  error
 	}{{handler, "", nil}, {handler, "own", nil}, {handler, "other", ErrUnavailable}, {earlierRelease, "own", ErrUnavailable}} {
 		server := httptest.NewServer(test.handler)
-		err := Client{Address: server.Listener.Addr().String(), Founding: test.founding}.CheckHealth(t.Context())
+		err := Client{Address: server.Listener.Addr().String(), Bootstrap: test.bootstrap}.CheckHealth(t.Context())
 		if server.Close(); !errors.Is(err, test.expected) {
-			t.Errorf("a request for the founding %q to a %T returned %v; expected %v", test.founding, test.handler, err, test.expected)
+			t.Errorf("a request for the founding %q to a %T returned %v; expected %v", test.bootstrap, test.handler, err, test.expected)
 		}
 	}
 }

@@ -35,10 +35,10 @@ var errorStatuses = map[error]int{
 
 const maxRequestBytes = 1 << 16
 
-// foundingHeader names the founding for which a request is meant. A node of that founding repeats it in the response.
-const foundingHeader = "Onetrip-Founding"
+// bootstrapHeader names the bootstrap for which a request is meant. A node of that bootstrap repeats it in the response.
+const bootstrapHeader = "Onetrip-Founding"
 
-var errOtherFounding = fmt.Errorf("%w: the node is not a member of the cluster at which the command began", ErrUnavailable)
+var errOtherBootstrap = fmt.Errorf("%w: the node is not a member of the cluster at which the command began", ErrUnavailable)
 
 // Node is the server behind the API.
 type Node interface {
@@ -61,8 +61,8 @@ type Handler struct {
 	// RefusesHostNames keeps a web page from reaching a loopback address by pointing its own host name at
 	// it, which would make its requests same-origin. TLS prevents that too.
 	RefusesHostNames bool
-	// GetFounding returns the node's DataTarget.Founding. If it is nil, the node has none.
-	GetFounding func() string
+	// GetBootstrap returns the node's DataTarget.Bootstrap. If it is nil, the node has none.
+	GetBootstrap func() string
 
 	mux http.ServeMux
 }
@@ -86,12 +86,12 @@ func NewHandler(node Node, metrics prometheus.Gatherer, routes ...Route) *Handle
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	writer.Header().Set("X-Frame-Options", "DENY")
-	if founding := request.Header.Get(foundingHeader); founding != "" {
-		if h.GetFounding == nil || founding != h.GetFounding() {
-			writeResponse(writer, nil, errOtherFounding)
+	if bootstrap := request.Header.Get(bootstrapHeader); bootstrap != "" {
+		if h.GetBootstrap == nil || bootstrap != h.GetBootstrap() {
+			writeResponse(writer, nil, errOtherBootstrap)
 			return
 		}
-		writer.Header().Set(foundingHeader, founding)
+		writer.Header().Set(bootstrapHeader, bootstrap)
 	}
 	h.mux.ServeHTTP(writer, request)
 }

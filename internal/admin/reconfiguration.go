@@ -29,8 +29,8 @@ type ReconfigurationRequest struct {
 
 // ReconfigurationProgress answers a ReconfigurationRequest.
 type ReconfigurationProgress struct {
-	// Founding is the Client.Founding of later requests, which may reach another cluster at a reused address.
-	Founding string `json:"founding,omitempty"`
+	// Bootstrap is the Client.Bootstrap of later requests, which may reach another cluster at a reused address.
+	Bootstrap string `json:"founding,omitempty"`
 	// Steps describes the steps that remained when the request arrived. The node attempted the first.
 	Steps []string `json:"steps"`
 	// WaitReason says why that step is not complete, or is empty if it is.
@@ -58,14 +58,14 @@ type Reconfiguration struct {
 // changes to the next node when one is unavailable, and to any that reaches a member for which the step waits.
 func (r *Reconfiguration) Run(ctx context.Context) (ReconfigurationProgress, error) {
 	if !r.IsDryRun {
-		defer r.sendRoster(ctx)()
+		defer r.sendMemberList(ctx)()
 	}
 	nodeIndex, lastWaitReason, deadline := 0, "", time.Now().Add(r.Timeout)
 	lastStep, lastSlotCount, candidateIndex := "", 0, 0
 	for {
 		progress, err := r.requestStep(ctx, r.Target.Nodes[nodeIndex%len(r.Target.Nodes)])
 		if err == nil && len(progress.UnreachableNodes) > 0 && r.Client.Address == "" {
-			r.Client.Founding, candidateIndex = progress.Founding, (candidateIndex+1)%len(r.Target.Nodes)
+			r.Client.Bootstrap, candidateIndex = progress.Bootstrap, (candidateIndex+1)%len(r.Target.Nodes)
 			if candidate := r.Target.Nodes[candidateIndex]; !slices.Contains(progress.UnreachableNodes, candidate.Name) {
 				if other, err := r.requestStep(ctx, candidate); err == nil && len(other.UnreachableNodes) == 0 {
 					progress, nodeIndex = other, candidateIndex
@@ -82,7 +82,7 @@ func (r *Reconfiguration) Run(ctx context.Context) (ReconfigurationProgress, err
 		case err != nil || r.IsDryRun || len(progress.Steps) == 0:
 			return progress, err
 		default:
-			r.Client.Founding = progress.Founding
+			r.Client.Bootstrap = progress.Bootstrap
 			r.OnProgress(progress)
 			lastWaitReason = progress.Steps[0] + ": " + progress.WaitReason
 			if slotCount := cmp.Or(progress.RemainingSlotCount, lastSlotCount); progress.Steps[0] != lastStep || slotCount != lastSlotCount {

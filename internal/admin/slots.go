@@ -25,7 +25,7 @@ type Slots struct {
 type PartitionSlots struct {
 	ID    slotmap.PartitionID `json:"id"`
 	Owned slotmap.Table       `json:"owned"`
-	// Departing has the slots whose handover from this partition is unfinished, each with its next owner.
+	// Departing has the slots whose slot migration from this partition is unfinished, each with its next owner.
 	Departing slotmap.Table `json:"departing"`
 }
 

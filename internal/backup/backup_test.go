@@ -252,7 +252,7 @@ func (c *testCluster) requestRebalance() int {
 func TestImportAndExportAreCompleteWhileSlotsMove(t *testing.T) {
 	c := startCluster(t, 2)
 	load := startAccountLoad(c)
-	// The rounds last until a quarter of the departing slots have moved, which takes several handovers.
+	// The rounds last until a quarter of the departing slots have moved, which takes several slot migrations.
 	for round := 0; c.requestRebalance() > slotmap.SlotCount/2*3/4; round++ {
 		var lines []string
 		for index := range 2000 {

@@ -48,7 +48,7 @@ type cluster struct {
 	failoverCount atomic.Int64
 }
 
-// connectCluster binds all later requests to the founding of the node in options, or to that of the first
+// connectCluster binds all later requests to the bootstrap of the node in options, or to that of the first
 // node of the same cluster name if it has none.
 func connectCluster(ctx context.Context, options Options) (*cluster, error) {
 	if err := admin.ValidateSpeed(options.Speed); err != nil {
@@ -60,19 +60,19 @@ func connectCluster(ctx context.Context, options Options) (*cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The nodes of an earlier release do not prove their founding, so a transfer stays at the first.
+	// The nodes of an earlier release do not prove their bootstrap, so a transfer stays at the first.
 	others := slices.DeleteFunc(target.AdminAddresses, func(address string) bool { return address == options.Client.Address || target.Version == 0 })
 	target.AdminAddresses = append([]string{options.Client.Address}, others...)
 	c := &cluster{Options: options, target: target}
-	if c.Client.Founding = target.Founding; target.Founding != "" || target.Version == 0 {
+	if c.Client.Bootstrap = target.Bootstrap; target.Bootstrap != "" || target.Version == 0 {
 		return c, nil
 	}
 	return c, c.retryRequest(ctx, func(ctx context.Context, client admin.Client, _ io.Writer) error {
 		other, err := client.GetDataTarget(ctx)
-		if err != nil || other.Founding == "" || other.Name != target.Name {
+		if err != nil || other.Bootstrap == "" || other.Name != target.Name {
 			return cmp.Or(err, fmt.Errorf("the node is not a member of a founded cluster %q", target.Name))
 		}
-		c.Client.Founding = other.Founding
+		c.Client.Bootstrap = other.Bootstrap
 		return nil
 	})
 }

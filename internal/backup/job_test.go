@@ -218,7 +218,7 @@ func TestUpgradedPartitionServesNothingUntilTheRestoreJobIsKnown(t *testing.T) {
 
 func TestEmptyNodeServesNothingUntilTheRestoreJobIsKnown(t *testing.T) {
 	c := startCluster(t, 2)
-	c.ApplyFault("replace-node", "site2/1") // The membership then has no Founders, like one of release 358d835.
+	c.ApplyFault("replace-node", "site2/1") // The membership then has no BootstrapMembers, like one of release 358d835.
 	c.stopWithLegacyRestore()
 	c.ApplyFault("wipe", "site2/1")
 	c.ApplyFault("start", "site0/1", "site1/1", "site2/1")
@@ -238,7 +238,7 @@ func TestEmptyNodeServesNothingUntilTheRestoreJobIsKnown(t *testing.T) {
 
 func TestEmptyNodeOfCheckedClusterDoesNotWaitForTheRestoreJob(t *testing.T) {
 	c := startCluster(t, 2)
-	c.ApplyFault("replace-node", "site2/1") // Only the first membership shows which release founded the cluster.
+	c.ApplyFault("replace-node", "site2/1") // Only the first membership shows which release bootstrapped the cluster.
 	c.ApplyFault("kill", "site0/0", "site1/0", "site2/0")
 	c.ApplyFault("wipe", "site2/1")
 	c.ApplyFault("start", "site2/1")

@@ -78,7 +78,7 @@ func TestUnfinishedRestoreRefusesClients(t *testing.T) {
 	testutil.WaitUntil(t, "slots move", func() bool { return c.requestRebalance() < remainingCount })
 }
 
-func TestClusterFoundedForRestoreNeverAnswersAsEmpty(t *testing.T) {
+func TestClusterBootstrappedForRestoreNeverAnswersAsEmpty(t *testing.T) {
 	c := startCluster(t, 2)
 	directory, damaged := c.createOrderBackup(), t.TempDir()
 	testutil.RequireNoError(t, errors.Join(os.CopyFS(damaged, os.DirFS(directory)), os.Remove(getPartPath(damaged, 0))))

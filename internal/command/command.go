@@ -66,7 +66,7 @@ type Operation struct {
 	// Payload is self-contained and owned by the Operation.
 	Payload []byte
 	// Partition and Claims are set by the router. Claims has the slots that the operation accesses, at the
-	// versions at which Partition owns them. It is empty in a step of a handover.
+	// versions at which Partition owns them. It is empty in a step of a slot migration.
 	Partition slotmap.PartitionID
 	Claims    slotmap.Table
 	// Deadline is when the reply is due. The router sets a zero one. It is not coded.
@@ -75,15 +75,15 @@ type Operation struct {
 	IsAbandoned func() bool
 }
 
-// CodeOperation codes an Operation. A decoded Payload aliases the input.
-func CodeOperation(c *codec.Coder, operation *Operation) {
+// SerializeOperation serializes an Operation. A decoded Payload aliases the input.
+func SerializeOperation(c *codec.Coder, operation *Operation) {
 	codec.Unsigned(c, &operation.Kind)
 	codec.Unsigned(c, &operation.Slot)
 	if operation.Kind > KindPartitionRead || operation.Slot >= slotmap.SlotCount {
 		c.Fail("operation has kind %d and slot %d, one of which is out of range", operation.Kind, operation.Slot)
 	}
 	codec.Unsigned(c, &operation.Partition)
-	slotmap.CodeTable(c, &operation.Claims)
+	slotmap.SerializeTable(c, &operation.Claims)
 	// codec.Slice would move the Coder to the heap, once for each operation.
 	if keyCount := codec.Length(c, len(operation.Keys)); c.IsDecoding() {
 		operation.Keys = make([]order.KeyHash, keyCount)

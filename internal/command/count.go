@@ -32,7 +32,7 @@ func CountKeys(rows KeyCounter, payload []byte) (reply []byte) {
 }
 
 // runCountKeys replies with the number of keys in the slots that a DBSIZE names. The partition has others only during
-// a handover, or if the router's hints are old. It scans the named slots or the others, whichever have fewer
+// a slot migration, or if the router's hints are old. It scans the named slots or the others, whichever have fewer
 // rows, and skips purged slots, where a scan would step over tombstones.
 func (x *executor) runCountKeys(i *instruction, rows KeyCounter, maxRowLimit int) {
 	if !i.hasOption(optionPattern) {

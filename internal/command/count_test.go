@@ -21,7 +21,7 @@ func (s *scanCountingState) Scan(from, to []byte, visit func(storageKey, value [
 	})
 }
 
-// After a handover, a router with old hints asks the destination for the moved slots alone.
+// After a slot migration, a router with old hints asks the destination for the moved slots alone.
 func TestPartialKeyCountScansOnlyTheSmallerPart(t *testing.T) {
 	const keyCount, lastMovedSlot, maxScannedRows = 20000, 255, 4000
 	database := newDatabase(t)

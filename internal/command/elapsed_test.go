@@ -48,7 +48,7 @@ func TestOutdatedSettlementDropsNoRefund(t *testing.T) {
 func TestLoggedSettlementReplaysByItsOwnRules(t *testing.T) {
 	for _, version := range []byte{5, 6} {
 		database, settlement := collectOutdatedSettlement(t, "ONEXPIRE {s}hold {s}stock 4", "GET {s}hold")
-		payload, _ := command.StampPayload(database.getInterval(), settlement.Payload)
+		payload, _ := command.AddTimeBounds(database.getInterval(), settlement.Payload)
 		payload[0] = version << 4
 		command.Execute(database.state, order.Position{}, settlement.Keys, payload, false)
 		database.runScript("MGET {s}hold {s}stock => *2 nil 96")
@@ -146,7 +146,7 @@ func TestUnsettledHoldEndsBeforeALaterHoldThatRefundsItsTransaction(t *testing.T
 	})
 }
 
-// The known issues with a late hold have a second run with the same rows and stamps, in which the sweep's result is right.
+// The known issues with a late hold have a second run with the same rows and time bounds, in which the sweep's result is right.
 func TestIndistinguishableRunsNeedDifferentCounters(t *testing.T) {
 	const finalWrites = "MULTI SET {s}stock 6 PX 1100; SET {s}later 0 PX 1200; ONEXPIRE {s}later {s}stock 1; ONEXPIRE {s}later {s}quota -1"
 	const holdWrites = "MULTI SET {s}hold ann EX 1; ONEXPIRE {s}hold {s}stock 4; SET {s}quota 2 EX 1"

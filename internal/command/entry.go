@@ -19,8 +19,8 @@ type entry struct {
 	storedDeadline  milliseconds
 	storedTombstone milliseconds
 	isDirty         bool
-	// isBodyShared means that the State returned a Body, whose Suffix outlives the command.
-	isBodyShared bool
+	// isLargeValueShared means that the State returned a LargeValue, whose Suffix outlives the command.
+	isLargeValueShared bool
 	// inlineRefunds saves the allocation of refunds for most keys.
 	inlineRefunds [2]refund
 }
@@ -40,7 +40,7 @@ func (e *entry) updateValue(value []byte) {
 		e.overwriteValue(value)
 		return
 	}
-	e.body, e.value = nil, value
+	e.largeValue, e.value = nil, value
 	e.markModified()
 }
 
@@ -55,7 +55,7 @@ func (e *entry) appendValue(suffix []byte) {
 
 // setDeadline replaces the deadline by a final one, and invalidates no WATCH.
 func (x *executor) setDeadline(e *entry, deadline milliseconds) {
-	e.deadline, e.provisional, e.hasLegacyDeadline, e.isDirty = deadline, provisionalDeadline{}, !x.program.isStamped, true
+	e.deadline, e.provisional, e.hasLegacyDeadline, e.isDirty = deadline, provisionalDeadline{}, !x.program.isTimeBounded, true
 }
 
 // removeValue deletes the key, if it exists, and drops its refunds.
@@ -71,7 +71,7 @@ func (e *entry) removeDeadline() bool {
 	if !e.hasValue || e.deadline == 0 && len(e.refunds) == 0 {
 		return false
 	}
-	e.record = record{hasValue: true, body: e.body, value: e.value, tombstone: e.tombstone}
+	e.record = record{hasValue: true, largeValue: e.largeValue, value: e.value, tombstone: e.tombstone}
 	e.markModified()
 	return true
 }

@@ -15,14 +15,14 @@ import (
 // executor holds the state of one call of Execute or Read. Modifications stay in entries until
 // commitEntries, so a proposal that fails or finds an undeclared key changes nothing.
 type executor struct {
-	state    State
-	bodies   BodyState // state, if it is one
-	position order.Position
-	now      interval
-	declared []order.KeyHash
-	program  *program // decoded, or one of a Lookahead
-	decoded  program
-	reply    replyWriter
+	state       State
+	largeValues LargeValueState // state, if it is one
+	position    order.Position
+	now         interval
+	declared    []order.KeyHash
+	program     *program // decoded, or one of a Lookahead
+	decoded     program
+	reply       replyWriter
 
 	// usesLegacyRules is set by Execute for a payload from the log of release 358d835 or 387382e.
 	usesLegacyRules bool
@@ -55,17 +55,17 @@ var executorPool = sync.Pool{New: func() any {
 	return &executor{entries: entrySet{index: hashindex.New[entry](rand.Uint64())}}
 }}
 
-// acquireExecutor returns an executor with payload decoded, whose stamp replaces now. The caller releases it, on error too.
+// acquireExecutor returns an executor with payload decoded, whose time bounds replaces now. The caller releases it, on error too.
 func acquireExecutor(state State, now order.Interval, payload []byte) (*executor, error) {
 	x := executorPool.Get().(*executor)
-	if x.bodies, _ = state.(BodyState); x.bodies != nil {
-		x.program = x.bodies.GetLookahead().findProgram(payload)
+	if x.largeValues, _ = state.(LargeValueState); x.largeValues != nil {
+		x.program = x.largeValues.GetLookahead().findProgram(payload)
 	}
 	var err error
 	if x.program == nil {
 		x.program, err = &x.decoded, x.decoded.decodePayload(payload)
 	}
-	if x.state, x.now = state, x.program.stamp; !x.program.isStamped {
+	if x.state, x.now = state, x.program.timeBounds; !x.program.isTimeBounded {
 		x.now = convertInterval(now)
 	}
 	return x, err
@@ -80,13 +80,13 @@ func (x *executor) returnToPool() {
 	x.reply = replyWriter{buffer: x.reply.buffer[:0]}
 	x.state, x.declared, x.undeclared, x.failure = nil, nil, nil, nil
 	x.usesLegacyRules, x.isReading, x.hasSeenExpired, x.digits = false, false, false, x.digits[:0]
-	x.program, x.bodies, x.sortedDeclared = nil, nil, x.sortedDeclared[:0]
+	x.program, x.largeValues, x.sortedDeclared = nil, nil, x.sortedDeclared[:0]
 	x.latestTombstone, x.refundCount, x.hasUnknownTime = 0, 0, false
 	executorPool.Put(x)
 }
 
 // Execute applies payload, of any Kind but KindPartitionRead, at position. Expiry is judged by the interval from
-// StampPayload, or by position.Timestamp in a payload that release 358d835 logged.
+// AddTimeBounds, or by position.Timestamp in a payload that release 358d835 logged.
 // declared holds the Operation's Keys, and any counters added to them since.
 //
 // If undeclared is not nil, a refund needs those keys: nothing was changed, and the payload must be
@@ -96,11 +96,11 @@ func Execute(state State, position order.Position, declared []order.KeyHash, pay
 	defer x.returnToPool()
 	x.position, x.declared, x.failure = position, declared, err
 	x.usesLegacyRules, x.reply.isDiscarding = !hasCurrentRules(payload), !needsReply
-	x.hasClockChecks = hasVersion(payload, stampedPayloadVersion)
+	x.hasClockChecks = hasVersion(payload, timeBoundedPayloadVersion)
 	switch {
 	case err != nil:
 	case x.program.step != nil:
-		x.executeHandoverStep(x.program.step)
+		x.executeSlotMigrationStep(x.program.step)
 	case x.program.isSingle(opcodeSweepTokens):
 		x.sweepTokens(x.program.instructions[0].words)
 	case x.program.isSingle(opcodeRaiseTokenBound):

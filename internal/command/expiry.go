@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// refundLookahead bounds the expected distance from PreviewWrite's now to the proposal's
-	// stamp. A longer distance costs a second proposal, never a wrong result.
+	// refundLookahead bounds the expected distance from DryRunWrite's now to the proposal's
+	// time bounds. A longer distance costs a second proposal, never a wrong result.
 	refundLookahead = time.Second
 	// maxSweepRows bounds the keys or tokens of one sweep proposal, and so its conflicts and its size.
 	maxSweepRows = 32
@@ -89,8 +89,8 @@ func (x *executor) isDeclared(hash order.KeyHash) bool {
 	return isFound
 }
 
-// findHiddenKeys returns Preview.HiddenKeys.
-func (x *executor) findHiddenKeys() []order.KeyHash {
+// findUndeclaredKeys returns DryRun.UndeclaredKeys.
+func (x *executor) findUndeclaredKeys() []order.KeyHash {
 	counters := x.findCounters()
 	if len(counters) == 0 {
 		return nil

@@ -114,7 +114,7 @@ func TestCounterIsDeclaredOnlyNearTheDeadline(t *testing.T) {
 		database := newDatabase(t)
 		database.runScript(holdScript + "\n" + test.preparation)
 		operation := compileLine(t, test.line)
-		hidden := command.PreviewWrite(database.state, database.now, operation.Payload).HiddenKeys
+		hidden := command.DryRunWrite(database.state, database.now, operation.Payload).UndeclaredKeys
 		operation.Keys = append(operation.Keys, hidden...)
 		if database.proposeOperation(operation); len(hidden) != test.expectedCount || database.retryCount != 0 {
 			t.Errorf("%s: %d hidden keys and %d retries, expected %d and 0", test.line, len(hidden), database.retryCount, test.expectedCount)

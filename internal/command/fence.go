@@ -34,7 +34,7 @@ type Fence struct {
 	DeadlineMilliseconds int64 `json:"deadline_ms"`
 }
 
-func codeFence(c *codec.Coder, f *Fence) {
+func serializeFence(c *codec.Coder, f *Fence) {
 	codec.String(c, &f.Job)
 	codec.Unsigned(c, &f.Generation)
 	codec.Fixed(c, &f.Run)
@@ -50,14 +50,14 @@ func DecodeFence(content []byte) (fence Fence, err error) {
 		return fence, nil
 	}
 	decoder := codec.NewDecoder(content)
-	codeFence(decoder, &fence)
+	serializeFence(decoder, &fence)
 	return fence, decoder.Finish()
 }
 
 // CompileFence returns the write that stores fence in the fence row of slot, if that admits it. It can be repeated.
 func CompileFence(fence Fence, slot uint16) (Operation, error) {
 	encoder := codec.NewEncoder(nil)
-	codeFence(encoder, &fence)
+	serializeFence(encoder, &fence)
 	row := newInternalRow(slot, internalJob+GetFenceRowName(fence.Job), encoder.GetBytes(), fence.DeadlineMilliseconds+fenceRowMargin.Milliseconds())
 	return CompileRows([]Row{row}, RowOptions{Mode: RowModeOverwrite, Conditions: RowConditions{Fence: fence}})
 }
@@ -76,8 +76,8 @@ type RowConditions struct {
 	CounterDeadlines []CounterDeadline `json:"counter_deadlines,omitempty"`
 }
 
-func codeRowConditions(c *codec.Coder, conditions *RowConditions) {
-	codeFence(c, &conditions.Fence)
+func serializeRowConditions(c *codec.Coder, conditions *RowConditions) {
+	serializeFence(c, &conditions.Fence)
 	codec.Slice(c, &conditions.CounterDeadlines, func(c *codec.Coder, d *CounterDeadline) {
 		codec.Bytes(c, &d.Counter)
 		codec.Signed(c, &d.DeadlineMilliseconds, 0)
@@ -110,7 +110,7 @@ func (c *RowConditions) selectCounters(rows []Row) RowConditions {
 func (i *instruction) setRowConditions(conditions RowConditions) {
 	if conditions.Fence.Job != "" || len(conditions.CounterDeadlines) > 0 {
 		encoder := codec.NewEncoder(nil)
-		codeRowConditions(encoder, &conditions)
+		serializeRowConditions(encoder, &conditions)
 		i.options, i.operand = i.options|optionPattern, encoder.GetBytes()
 	}
 }
@@ -125,7 +125,7 @@ func (i *instruction) decodeRowConditions() (conditions RowConditions, fenceKey 
 		return conditions, nil, nil
 	}
 	decoder := codec.NewDecoder(i.operand)
-	if codeRowConditions(decoder, &conditions); conditions.Fence.Job != "" {
+	if serializeRowConditions(decoder, &conditions); conditions.Fence.Job != "" {
 		fenceKey = buildInternalTokenKey(decodeSlot(i.words[0]), internalJob+GetFenceRowName(conditions.Fence.Job))
 	}
 	return conditions, fenceKey, decoder.Finish()
@@ -135,7 +135,7 @@ func (i *instruction) decodeRowConditions() (conditions RowConditions, fenceKey 
 func (i *instruction) encodeWithoutRowConditions() []byte {
 	plain, encoder := *i, codec.NewEncoder(nil)
 	plain.options &^= optionPattern
-	new(program).codeInstruction(encoder, &plain)
+	new(program).serializeInstruction(encoder, &plain)
 	return encoder.GetBytes()
 }
 

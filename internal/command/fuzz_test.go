@@ -44,7 +44,7 @@ func FuzzExecute(f *testing.F) {
 		original := bytes.Clone(payload)
 
 		command.VisitStorageKeys(payload, func([]byte) {})
-		command.PreviewWrite(state, position.Timestamp, payload)
+		command.DryRunWrite(state, position.Timestamp, payload)
 		command.CollectExpired(state, state, position.Timestamp, 100)
 		command.Read(state, order.NewInstant(position.Timestamp), payload)
 		requireEqualStates(t, state, before)

@@ -85,10 +85,10 @@ type database struct {
 	nodeIndex uint64
 	// bootDelay is the time from startTime to the start of that process.
 	bootDelay time.Duration
-	// isLegacy omits the stamps, as in a log of release 358d835.
+	// isLegacy omits the time bounds, as in a log of release 358d835.
 	isLegacy bool
-	// hasLegacyStamps gives the stamps the version of release 387382e.
-	hasLegacyStamps bool
+	// hasLegacyTimeBounds gives the time bounds the version of release 387382e.
+	hasLegacyTimeBounds bool
 	// history lists the proposals that took effect; retryCount counts those with undeclared keys.
 	history    []proposal
 	retryCount int
@@ -111,9 +111,9 @@ func (d *database) getInterval() order.Interval {
 func (d *database) proposeOperation(operation command.Operation) string {
 	keys, timestamp := slices.Clone(operation.Keys), d.now
 	if !d.isLegacy { // No result may depend on the timestamp, which is therefore a day ahead.
-		operation.Payload, _ = command.StampPayload(d.getInterval(), operation.Payload)
+		operation.Payload, _ = command.AddTimeBounds(d.getInterval(), operation.Payload)
 		timestamp = timestamp.Add(24 * time.Hour)
-		if d.hasLegacyStamps {
+		if d.hasLegacyTimeBounds {
 			operation.Payload[0] = 3 << 4
 		}
 	}

@@ -156,9 +156,9 @@ func (i *instruction) iterateKeys() iter.Seq[[]byte] {
 	}
 }
 
-// codeInstruction codes the opcode with a bit that says whether options follow, the options, the
+// serializeInstruction serializes the opcode with a bit that says whether options follow, the options, the
 // words, and the fields that the options name. A decoder needs a zeroed instruction.
-func (p *program) codeInstruction(c *codec.Coder, i *instruction) {
+func (p *program) serializeInstruction(c *codec.Coder, i *instruction) {
 	header := uint8(i.opcode)<<1 | selectFlag[uint8](i.options != 0, 1)
 	codec.Unsigned(c, &header)
 	if opcode(header>>1) >= opcodeCount {
@@ -179,9 +179,9 @@ func (p *program) codeInstruction(c *codec.Coder, i *instruction) {
 	}
 	for index, nextKeyIndex := 0, 0; index < wordCount; index++ {
 		if p.hasTable && shape.hasKeys && index == nextKeyIndex {
-			i.keyIndex, nextKeyIndex = p.table.codeKey(c, &i.words[index]), index+shape.wordCount
+			i.keyIndex, nextKeyIndex = p.table.serializeKey(c, &i.words[index]), index+shape.wordCount
 		} else {
-			p.codeWord(c, &i.words[index], i.opcode == opcodeOnExpire)
+			p.serializeWord(c, &i.words[index], i.opcode == opcodeOnExpire)
 		}
 	}
 	for index := 0; i.opcode == opcodeWriteRows && index < len(i.words); index += 2 {
@@ -190,7 +190,7 @@ func (p *program) codeInstruction(c *codec.Coder, i *instruction) {
 		}
 	}
 	if i.hasOption(optionIfEqual | optionIfNotEqual | optionPattern) {
-		p.codeWord(c, &i.operand, false)
+		p.serializeWord(c, &i.operand, false)
 	}
 	if i.hasOption(optionAmount) {
 		codec.Signed(c, &i.amount, 0)
@@ -206,9 +206,9 @@ func (p *program) codeInstruction(c *codec.Coder, i *instruction) {
 	}
 }
 
-func (p *program) codeWord(c *codec.Coder, word *[]byte, mayBeKey bool) {
+func (p *program) serializeWord(c *codec.Coder, word *[]byte, mayBeKey bool) {
 	if p.hasTable {
-		p.table.codeWord(c, word, mayBeKey)
+		p.table.serializeWord(c, word, mayBeKey)
 	} else {
 		codec.Bytes(c, word)
 	}

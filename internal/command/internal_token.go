@@ -32,7 +32,7 @@ func isInternalToken[Key string | []byte](storageKey Key) bool {
 // newInternalRow returns a token without a creation time, whose removal does not advance the horizon.
 func newInternalRow(slot uint16, name string, content []byte, deadlineMilliseconds int64) Row {
 	encoder := codec.NewEncoder(nil)
-	codeTokenRecord(encoder, &tokenRecord{deadline: milliseconds(deadlineMilliseconds), isCommitted: true, reply: content})
+	serializeTokenRecord(encoder, &tokenRecord{deadline: milliseconds(deadlineMilliseconds), isCommitted: true, reply: content})
 	return Row{StorageKey: buildInternalTokenKey(slot, name), Value: encoder.GetBytes()}
 }
 
@@ -59,7 +59,7 @@ func scanJobStates(scanner RowScanner, fromName, toName string) (states [][]byte
 	scanner.Scan(buildInternalTokenKey(JobSlot, internalJob+fromName), buildInternalTokenKey(JobSlot, internalJob+toName), func(_, value []byte) bool {
 		var token tokenRecord
 		decoder := codec.NewDecoder(value)
-		codeTokenRecord(decoder, &token)
+		serializeTokenRecord(decoder, &token)
 		states, err = append(states, bytes.Clone(token.reply)), decoder.Finish()
 		return err == nil
 	})

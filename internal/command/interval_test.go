@@ -390,7 +390,7 @@ func TestOnlyCommandsThatNeedTheUpperEndWaitForIt(t *testing.T) {
 		"SET a 1 EX 5": false, "MULTI INCR a; EXPIRE a 5": false, "ONCE t INCR a": false, "RESOLVE a t 1": false, "PTTL a": false,
 	} {
 		operation := compileLine(t, line)
-		if _, ok := command.StampPayload(now, operation.Payload); ok != expected {
+		if _, ok := command.AddTimeBounds(now, operation.Payload); ok != expected {
 			t.Errorf("%s: StampPayload returned %t; expected %t", line, ok, expected)
 		}
 		if _, ok := command.Read(newDatabase(t).state, now, operation.Payload); operation.Kind == command.KindRead && ok != expected {
@@ -423,12 +423,12 @@ func TestLegacyDeadlineIsDelayedOnce(t *testing.T) {
 		GET {s}stock => 1`)
 }
 
-func BenchmarkStampPayload(b *testing.B) {
+func BenchmarkAddTimeBounds(b *testing.B) {
 	payload := compileLine(b, "MULTI TOKEN {s}stock order; DECRBY {s}stock 1; SET {s}seat held EX 600; ONEXPIRE {s}seat {s}stock 1").Payload
 	now := order.Interval{Earliest: startTime, Latest: startTime.Add(130 * time.Millisecond)}
-	var stamped []byte
+	var timeBounded []byte
 	for b.Loop() {
-		stamped, _ = command.StampPayload(now, payload)
+		timeBounded, _ = command.AddTimeBounds(now, payload)
 	}
-	b.ReportMetric(float64(len(stamped)-len(payload)), "added-bytes")
+	b.ReportMetric(float64(len(timeBounded)-len(payload)), "added-bytes")
 }

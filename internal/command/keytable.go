@@ -90,8 +90,8 @@ func (t *keyTable) findCommonPrefix() []byte {
 	return prefix
 }
 
-// codeKeys codes the common prefix and the rest of each key. A decoder needs an empty table.
-func (t *keyTable) codeKeys(c *codec.Coder) {
+// serializeKeys serializes the common prefix and the rest of each key. A decoder needs an empty table.
+func (t *keyTable) serializeKeys(c *codec.Coder) {
 	prefix := t.findCommonPrefix()
 	if codec.Bytes(c, &prefix); len(prefix) > maxSharedBytes {
 		c.Fail("common key prefix of %d bytes exceeds the limit of %d", len(prefix), maxSharedBytes)
@@ -123,8 +123,8 @@ func (t *keyTable) completeStorageKeys() {
 	}
 }
 
-// codeKey codes key as its index, which it returns.
-func (t *keyTable) codeKey(c *codec.Coder, key *[]byte) (index uint32) {
+// serializeKey serializes key as its index, which it returns.
+func (t *keyTable) serializeKey(c *codec.Coder, key *[]byte) (index uint32) {
 	if !c.IsDecoding() {
 		index = uint32(t.internKey(*key))
 	}
@@ -142,9 +142,9 @@ func (t *keyTable) resolveIndex(c *codec.Coder, index uint32) []byte {
 	return t.getKey(int(index))
 }
 
-// codeWord codes a word that the instruction does not access as a key. Its code is an index into recentWords, or else
+// serializeWord serializes a word that the instruction does not access as a key. Its code is an index into recentWords, or else
 // recentWordCount plus either twice the length of a literal that follows, or twice the index of a key plus 1.
-func (t *keyTable) codeWord(c *codec.Coder, word *[]byte, mayBeKey bool) {
+func (t *keyTable) serializeWord(c *codec.Coder, word *[]byte, mayBeKey bool) {
 	var code uint32
 	if !c.IsDecoding() {
 		code = t.selectWordCode(*word, mayBeKey)

@@ -74,13 +74,13 @@ func (t *LengthTable) GetRowLength(storageKey []byte) int {
 	return t.findLength(decodeHashPrefix(storageKey))
 }
 
-// EstimateRecord is BodyState.GetRecord for PreviewWrite, of a record that is only on disk. A short one is absent.
-func (t *LengthTable) EstimateRecord(storageKey []byte) (head []byte, body *Body, isStored bool) {
+// EstimateRecord is LargeValueState.GetRecord for DryRunWrite, of a record that is only on disk. A short one is absent.
+func (t *LengthTable) EstimateRecord(storageKey []byte) (head []byte, largeValue *LargeValue, isStored bool) {
 	length := t.GetRowLength(storageKey)
 	if length == 0 {
 		return nil, nil, false
 	}
-	return (&record{hasValue: true}).appendTo(nil), &Body{StoredLength: length}, true
+	return (&record{hasValue: true}).appendTo(nil), &LargeValue{StoredLength: length}, true
 }
 
 // EstimateReplyBytes returns the length of the long values in the reply to operation.

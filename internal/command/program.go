@@ -29,9 +29,9 @@ const (
 
 // program is a decoded payload: one command, or a transaction.
 type program struct {
-	// stamp is valid if isStamped, which holds for every proposal but those in a log of release 358d835.
-	stamp         interval
-	isStamped     bool
+	// timeBounds is valid if isTimeBounded, which holds for every proposal but those in a log of release 358d835.
+	timeBounds    interval
+	isTimeBounded bool
 	isTransaction bool
 	// tokenKey is the storage key of the token, or nil.
 	tokenKey  []byte
@@ -41,10 +41,10 @@ type program struct {
 	// watches alternates keys and the markers that their records must still have.
 	watches      [][]byte
 	instructions []instruction
-	// step is nil unless the program is part of a handover.
-	step *HandoverStep
-	// body is the encoding of instructions, set by a decoder. It identifies a repeated write.
-	body []byte
+	// step is nil unless the program is part of a slot migration.
+	step *SlotMigrationStep
+	// instructionBytes is the encoding of instructions, set by a decoder. It identifies a repeated write.
+	instructionBytes []byte
 	// words backs the decoded watches and words of instructions.
 	words [][]byte
 
@@ -73,17 +73,17 @@ func (p *program) startTransaction() { p.isTransaction, p.hasTable = true, true 
 // addInstruction encodes the next instruction of a transaction, and keeps no reference to it.
 func (p *program) addInstruction(i *instruction) {
 	encoder := codec.NewEncoder(p.added.encoded)
-	p.codeInstruction(encoder, i)
+	p.serializeInstruction(encoder, i)
 	p.added = encodedInstructions{encoder.GetBytes(), p.added.count + 1, p.added.returnsValues || i.returnsValues()}
 }
 
-// codeHeader codes the first byte of a row.
-func codeHeader(c *codec.Coder, formatName string) {
-	codeVersionAndFlags(c, formatName, rowVersion, 0)
+// serializeHeader serializes the first byte of a row.
+func serializeHeader(c *codec.Coder, formatName string) {
+	serializeVersionAndFlags(c, formatName, rowVersion, 0)
 }
 
-// codeVersionAndFlags codes the byte that starts every payload and row: the format version above four flags.
-func codeVersionAndFlags(c *codec.Coder, formatName string, formatVersion, flags uint8) uint8 {
+// serializeVersionAndFlags serializes the byte that starts every payload and row: the format version above four flags.
+func serializeVersionAndFlags(c *codec.Coder, formatName string, formatVersion, flags uint8) uint8 {
 	header := formatVersion<<4 | flags
 	codec.Unsigned(c, &header)
 	if header>>4 != formatVersion {
@@ -92,13 +92,13 @@ func codeVersionAndFlags(c *codec.Coder, formatName string, formatVersion, flags
 	return header & 0xf
 }
 
-// codeKeys codes the part of a payload before its instructions. A decoder needs a program that is zero or was cleared.
-func (p *program) codeKeys(c *codec.Coder) {
+// serializeKeys serializes the part of a payload before its instructions. A decoder needs a program that is zero or was cleared.
+func (p *program) serializeKeys(c *codec.Coder) {
 	version := uint8(payloadVersion)
 	if p.hasTable {
 		version = tablePayloadVersion
 	}
-	flags := codeVersionAndFlags(c, "payload", version, selectFlag(p.isTransaction, payloadIsTransaction)|
+	flags := serializeVersionAndFlags(c, "payload", version, selectFlag(p.isTransaction, payloadIsTransaction)|
 		selectFlag(p.tokenKey != nil, payloadHasToken)|selectFlag(len(p.watches) > 0, payloadHasWatches)|
 		selectFlag(p.step != nil, payloadHasStep))
 	p.isTransaction = p.hasTable || flags&payloadIsTransaction != 0
@@ -116,17 +116,17 @@ func (p *program) codeKeys(c *codec.Coder) {
 		}
 	}
 	if flags&payloadHasStep != 0 {
-		codeHandoverStep(c, &p.step)
+		serializeSlotMigrationStep(c, &p.step)
 	}
 	if c.IsDecoding() {
-		p.body = c.GetBytes()
+		p.instructionBytes = c.GetBytes()
 	}
 	if p.hasTable {
-		p.table.codeKeys(c)
+		p.table.serializeKeys(c)
 	}
 }
 
-func (p *program) codeInstructions(c *codec.Coder) {
+func (p *program) serializeInstructions(c *codec.Coder) {
 	instructionCount := 1
 	if p.isTransaction {
 		instructionCount = codec.Length(c, len(p.instructions))
@@ -135,7 +135,7 @@ func (p *program) codeInstructions(c *codec.Coder) {
 		p.instructions = slices.Grow(p.instructions, instructionCount)[:instructionCount]
 	}
 	for index := range p.instructions {
-		p.codeInstruction(c, &p.instructions[index])
+		p.serializeInstruction(c, &p.instructions[index])
 	}
 }
 
@@ -147,12 +147,12 @@ func (p *program) decodePayload(payload []byte) error { return p.decodeParts(pay
 // decodeParts is like decodePayload. Unless needsInstructions, it may decode only what names keys and tokens.
 func (p *program) decodeParts(payload []byte, needsInstructions bool) error {
 	decoder := codec.NewDecoder(payload)
-	if p.isStamped = hasStamp(payload); p.isStamped {
-		codeStamp(decoder, &p.stamp)
+	if p.isTimeBounded = hasTimeBounds(payload); p.isTimeBounded {
+		serializeTimeBounds(decoder, &p.timeBounds)
 	}
 	p.hasTable = hasKeyTable(decoder.GetBytes())
-	if p.codeKeys(decoder); needsInstructions || !p.hasTable {
-		p.codeInstructions(decoder)
+	if p.serializeKeys(decoder); needsInstructions || !p.hasTable {
+		p.serializeInstructions(decoder)
 	} else {
 		codec.RawBytes(decoder, new([]byte), len(decoder.GetBytes()))
 	}
@@ -187,11 +187,11 @@ func (p *program) encodePayload() []byte {
 		}
 	}
 	encoder := codec.NewEncoder(make([]byte, 0, size))
-	if p.codeKeys(encoder); p.hasTable {
+	if p.serializeKeys(encoder); p.hasTable {
 		codec.Length(encoder, p.added.count)
 		return append(encoder.GetBytes(), p.added.encoded...)
 	}
-	p.codeInstructions(encoder)
+	p.serializeInstructions(encoder)
 	return encoder.GetBytes()
 }
 
@@ -211,7 +211,7 @@ func (p *program) getIdentifyingBytes() []byte {
 	if p.isSingle(opcodeWriteRows) && p.instructions[0].hasRowConditions() {
 		return p.instructions[0].encodeWithoutRowConditions()
 	}
-	return p.body
+	return p.instructionBytes
 }
 
 // computeFingerprint identifies the instructions of a decoded program.
@@ -222,8 +222,8 @@ func (p *program) computeFingerprint() uint64 {
 // computeLegacyFingerprint returns the fingerprint that release 358d835 stored for the same instructions.
 func (p *program) computeLegacyFingerprint() uint64 {
 	legacy, encoder := program{isTransaction: p.isTransaction, instructions: p.instructions}, codec.NewEncoder(nil)
-	legacy.codeInstructions(encoder)
-	legacy.body = encoder.GetBytes()
+	legacy.serializeInstructions(encoder)
+	legacy.instructionBytes = encoder.GetBytes()
 	return legacy.computeFingerprint()
 }
 

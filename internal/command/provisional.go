@@ -26,14 +26,14 @@ type deadlineTerm struct {
 	duration milliseconds
 }
 
-func codeUptime(c *codec.Coder, uptime *order.Uptime) {
+func serializeUptime(c *codec.Coder, uptime *order.Uptime) {
 	if codec.Unsigned(c, &uptime.Process); uptime.Process != 0 {
 		codec.Signed(c, &uptime.Elapsed, 0)
 	}
 }
 
-// codeProvisional codes the zero value, which means that the deadline is final, in one byte.
-func codeProvisional(c *codec.Coder, p *provisionalDeadline) {
+// serializeProvisional serializes the zero value, which means that the deadline is final, in one byte.
+func serializeProvisional(c *codec.Coder, p *provisionalDeadline) {
 	termCount := codec.Length(c, len(p.terms))
 	if termCount == 0 {
 		return
@@ -42,7 +42,7 @@ func codeProvisional(c *codec.Coder, p *provisionalDeadline) {
 		p.terms = make([]deadlineTerm, termCount)
 	}
 	for index := range p.terms {
-		codeUptime(c, &p.terms[index].start)
+		serializeUptime(c, &p.terms[index].start)
 		codec.Signed(c, &p.terms[index].duration, 0)
 	}
 	codec.Signed(c, &p.minimum, 0)

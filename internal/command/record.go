@@ -32,9 +32,9 @@ type refund struct {
 // tombstone, or the watch marker of an absent key until its deadline.
 type record struct {
 	hasValue bool
-	// If body is not nil, value has only the bytes appended to it, and loadValue returns the whole value.
-	body  *Body
-	value []byte
+	// If large value is not nil, value has only the bytes appended to it, and loadValue returns the whole value.
+	largeValue *LargeValue
+	value      []byte
 	// deadline is zero if there is none.
 	deadline milliseconds
 	// hasLegacyDeadline is explained in legacy_deadline.go.
@@ -70,18 +70,18 @@ func (r *record) isEmpty() bool { return !r.hasValue && r.watchMarker == nil && 
 // clearRecord keeps only the tombstone.
 func (r *record) clearRecord() { *r = record{tombstone: r.tombstone} }
 
-func (r *record) getLength() int { return r.body.GetLength() + len(r.value) }
+func (r *record) getLength() int { return r.largeValue.GetLength() + len(r.value) }
 
 // getInteger returns the value as an integer, or 0 for an absent key.
 func (r *record) getInteger() (value int64, isInteger bool) {
-	if !r.hasValue || r.body != nil {
+	if !r.hasValue || r.largeValue != nil {
 		return 0, !r.hasValue
 	}
 	return parseInteger(r.value)
 }
 
-// codeRecord codes a record. A decoder needs a zeroed record.
-func codeRecord(c *codec.Coder, r *record) {
+// serializeRecord serializes a record. A decoder needs a zeroed record.
+func serializeRecord(c *codec.Coder, r *record) {
 	version := uint8(rowVersion)
 	switch input := c.GetBytes(); {
 	case c.IsDecoding() && len(input) > 0:
@@ -91,7 +91,7 @@ func codeRecord(c *codec.Coder, r *record) {
 	case r.deadline != 0 && !r.hasLegacyDeadline:
 		version = deadlineRecordVersion
 	}
-	flags := codeVersionAndFlags(c, "record", version, selectFlag(r.hasValue, recordHasValue)|
+	flags := serializeVersionAndFlags(c, "record", version, selectFlag(r.hasValue, recordHasValue)|
 		selectFlag(r.deadline != 0, recordHasDeadline)|selectFlag(len(r.refunds) > 0, recordHasRefunds)|
 		selectFlag(r.watchMarker != nil, recordHasWatchMarker))
 	if version == tombstoneRecordVersion {
@@ -100,7 +100,7 @@ func codeRecord(c *codec.Coder, r *record) {
 	if flags&recordHasDeadline != 0 {
 		codec.Signed(c, &r.deadline, 0)
 		if r.hasLegacyDeadline = version == rowVersion; !r.hasLegacyDeadline {
-			codeProvisional(c, &r.provisional)
+			serializeProvisional(c, &r.provisional)
 		}
 	}
 	if flags&recordHasRefunds != 0 {
@@ -124,12 +124,12 @@ func codeRecord(c *codec.Coder, r *record) {
 // decodeRecord fills a zeroed record, whose byte slices then alias encoded.
 func (r *record) decodeRecord(encoded []byte) error {
 	decoder := codec.NewDecoder(encoded)
-	codeRecord(decoder, r)
+	serializeRecord(decoder, r)
 	return decoder.Finish()
 }
 
 func (r *record) appendTo(buffer []byte) []byte {
 	encoder := codec.NewEncoder(buffer)
-	codeRecord(encoder, r)
+	serializeRecord(encoder, r)
 	return encoder.GetBytes()
 }

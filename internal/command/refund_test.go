@@ -17,7 +17,7 @@ func TestLargestReadOfExpiredHoldsAppliesEveryRefund(t *testing.T) {
 	state, position := commandtest.NewState(), order.Position{Epoch: 1, Timestamp: startTime}
 	executeLine := func(line string) string {
 		operation := compileLine(t, line)
-		declared := slices.Concat(operation.Keys, command.PreviewWrite(state, position.Timestamp, operation.Payload).HiddenKeys)
+		declared := slices.Concat(operation.Keys, command.DryRunWrite(state, position.Timestamp, operation.Payload).UndeclaredKeys)
 		reply, undeclared := command.Execute(state, position, declared, operation.Payload, true)
 		if undeclared != nil {
 			t.Fatalf("%.20s has %d undeclared keys", line, len(undeclared))

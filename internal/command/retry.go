@@ -7,7 +7,7 @@ import (
 )
 
 // PendingRefunds maps each key to the counters that a sequence of unexecuted payloads attaches to it.
-// PreviewWrite cannot see those.
+// DryRunWrite cannot see those.
 type PendingRefunds map[order.KeyHash][]order.KeyHash
 
 // AddPayload appends payload to the sequence, and returns the pending counters of the keys that it expires at once.
@@ -103,7 +103,7 @@ func (i *instruction) refundsImmediately(now interval) bool {
 	return (i.opcode == opcodeExpire || i.opcode == opcodeGetExpire || i.opcode == opcodeBoundedIncrement) && i.expiresBy(now)
 }
 
-// listUndeclaredKeys adds the counters that the next attempt may need as well, since that has a later stamp.
+// listUndeclaredKeys adds the counters that the next attempt may need as well, since that has a later time bounds.
 func (x *executor) listUndeclaredKeys() []order.KeyHash {
 	x.discardEntries()
 	for _, e := range x.fetchProgramEntries() {

@@ -13,7 +13,7 @@ import (
 
 // executeAttempt runs one attempt of operation, without the checks of guardedState.
 func (d *database) executeAttempt(operation command.Operation) (reply string, undeclared []order.KeyHash) {
-	payload, _ := command.StampPayload(d.getInterval(), operation.Payload)
+	payload, _ := command.AddTimeBounds(d.getInterval(), operation.Payload)
 	encoded, undeclared := command.Execute(d.state, order.Position{Epoch: 1, Timestamp: d.now}, operation.Keys, payload, true)
 	return string(encoded), undeclared
 }
@@ -70,7 +70,7 @@ func TestLargeRefundTreeIsRefusedUntilTheSweepHasReducedIt(t *testing.T) {
 	}
 	database.runScript("advance 1s")
 	deletion, before := compileLine(t, "DEL {e}0"), database.state.Clone()
-	deletion.Keys = append(deletion.Keys, command.PreviewWrite(database.state, database.now, deletion.Payload).HiddenKeys...)
+	deletion.Keys = append(deletion.Keys, command.DryRunWrite(database.state, database.now, deletion.Payload).UndeclaredKeys...)
 	if reply, _ := database.executeAttempt(deletion); reply != command.ReplyRefundBacklog || len(deletion.Keys) > 1+2*command.MaxReadKeys {
 		t.Fatalf("DEL declares %d keys and replies %q; expected a bounded number and a refusal", len(deletion.Keys), reply)
 	}

@@ -42,16 +42,16 @@ func (r Row) Validate() error {
 		if key := r.StorageKey[recordPrefixBytes:]; !bytes.Equal(appendRecordKey(buffer[:0], key, order.HashKey(key)), r.StorageKey) {
 			return fmt.Errorf("storage key %.64q has the slot or hash prefix of another key", r.StorageKey)
 		}
-		codeRecord(decoder, new(record))
+		serializeRecord(decoder, new(record))
 	case RowCompactToken:
 		if !bytes.Equal(appendCompactTokenKey(nil, convertToTokenKey(r.StorageKey)), r.StorageKey) {
 			return fmt.Errorf("storage key %.64q has the hash prefix of another token", r.StorageKey)
 		}
 		fallthrough
 	case rowToken:
-		codeTokenRecord(decoder, new(tokenRecord))
+		serializeTokenRecord(decoder, new(tokenRecord))
 	default:
-		codeHorizon(decoder, new(milliseconds))
+		serializeHorizon(decoder, new(milliseconds))
 	}
 	return decoder.Finish()
 }

@@ -80,7 +80,7 @@ func (x *executor) isBehindHorizon(row Row) bool {
 		return false
 	}
 	var written milliseconds
-	codeHorizon(codec.NewDecoder(row.Value), &written)
+	serializeHorizon(codec.NewDecoder(row.Value), &written)
 	stored, isStored := x.getHorizon(row.StorageKey)
 	return isStored && stored > written
 }
@@ -92,7 +92,7 @@ func (x *executor) convertCoveredToken(row Row) Row {
 		return row
 	}
 	var token tokenRecord
-	if codeTokenRecord(codec.NewDecoder(row.Value), &token); x.hasClockChecks && token.deadline < x.now.earliest {
+	if serializeTokenRecord(codec.NewDecoder(row.Value), &token); x.hasClockChecks && token.deadline < x.now.earliest {
 		return Row{StorageKey: row.StorageKey, Value: markTokenExpired(row.Value)}
 	}
 	if token.isExpired || !x.isBoundAhead(token.deadline) {
@@ -100,7 +100,7 @@ func (x *executor) convertCoveredToken(row Row) Row {
 	}
 	token.reply = unpackReply(token.reply)
 	encoder := codec.NewEncoder(nil)
-	codeTokenRecord(encoder, &token)
+	serializeTokenRecord(encoder, &token)
 	return Row{StorageKey: convertToTokenKey(row.StorageKey), Value: encoder.GetBytes()}
 }
 
@@ -125,7 +125,7 @@ func (x *executor) writeTokenRow(row Row) {
 	if row.StorageKey[0] == rowToken {
 		var written tokenRecord
 		if len(row.Value) > 0 {
-			codeTokenRecord(codec.NewDecoder(row.Value), &written) // CompileRows has validated it.
+			serializeTokenRecord(codec.NewDecoder(row.Value), &written) // CompileRows has validated it.
 		}
 		stored, _ := x.getToken(row.StorageKey)
 		x.moveExpiryRow(row.StorageKey, stored.deadline, written.deadline)

@@ -76,7 +76,7 @@ func (x *executor) runSetMany(i *instruction) {
 }
 
 // runAppend relies on values that alias a payload or a row having no spare capacity, so that the
-// first append copies, and later ones of the same transaction, or to the same Body, take amortized constant time.
+// first append copies, and later ones of the same transaction, or to the same LargeValue, take amortized constant time.
 func (x *executor) runAppend(i *instruction, e *entry) {
 	if e.getLength()+len(i.words[1]) > MaxValueBytes {
 		x.reply.writeError(errValueTooLarge)

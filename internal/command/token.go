@@ -61,12 +61,12 @@ func (r *tokenRecord) matchesProgram(p *program) bool {
 	return r.fingerprint == r.computeFingerprint(p) || !r.hasDigest && r.fingerprint == p.computeLegacyFingerprint()
 }
 
-func codeTokenRecord(c *codec.Coder, r *tokenRecord) {
+func serializeTokenRecord(c *codec.Coder, r *tokenRecord) {
 	if c.IsDecoding() {
 		r.hasDigest = !hasVersion(c.GetBytes(), rowVersion)
 	}
 	version := max(rowVersion, selectFlag[uint8](r.hasDigest, digestTokenVersion))
-	flags := codeVersionAndFlags(c, "token", version, selectFlag(r.isCommitted, tokenIsCommitted)|selectFlag(r.isExpired, tokenIsExpired))
+	flags := serializeVersionAndFlags(c, "token", version, selectFlag(r.isCommitted, tokenIsCommitted)|selectFlag(r.isExpired, tokenIsExpired))
 	r.isCommitted, r.isExpired = flags&tokenIsCommitted != 0, flags&tokenIsExpired != 0
 	codec.Signed(c, &r.createdAt, 0)
 	codec.Signed(c, &r.deadline, r.createdAt)
@@ -76,15 +76,15 @@ func codeTokenRecord(c *codec.Coder, r *tokenRecord) {
 	}
 }
 
-// codeHorizon codes a slot's horizon: the latest creation time of a token that was removed from it.
-func codeHorizon(c *codec.Coder, horizon *milliseconds) {
-	codeHeader(c, "token horizon")
+// serializeHorizon serializes a slot's horizon: the latest creation time of a token that was removed from it.
+func serializeHorizon(c *codec.Coder, horizon *milliseconds) {
+	serializeHeader(c, "token horizon")
 	codec.Signed(c, horizon, 0)
 }
 
 func encodeHorizon(horizon milliseconds) []byte {
 	encoder := codec.NewEncoder(nil)
-	codeHorizon(encoder, &horizon)
+	serializeHorizon(encoder, &horizon)
 	return encoder.GetBytes()
 }
 
@@ -107,7 +107,7 @@ func (x *executor) getTokenRow(row *rowkey.Lookup) (token tokenRecord, isStored 
 	encoded, _, isStored := x.getRow(row)
 	if isStored {
 		decoder := codec.NewDecoder(encoded)
-		codeTokenRecord(decoder, &token)
+		serializeTokenRecord(decoder, &token)
 		x.failure = cmp.Or(x.failure, decoder.Finish())
 	}
 	return token, isStored
@@ -141,7 +141,7 @@ func (x *executor) visitTokenReads(visit func(storageKey []byte)) {
 }
 
 func (x *executor) getHorizon(horizonKey []byte) (horizon milliseconds, isStored bool) {
-	isStored = x.decodeRow(horizonKey, func(c *codec.Coder) { codeHorizon(c, &horizon) })
+	isStored = x.decodeRow(horizonKey, func(c *codec.Coder) { serializeHorizon(c, &horizon) })
 	return horizon, isStored
 }
 
@@ -153,13 +153,13 @@ func (x *executor) storeToken(token tokenRecord) {
 	if token.isCommitted {
 		token.fingerprint = token.computeFingerprint(x.program)
 	}
-	isCompact := x.program.isStamped && !isInternalToken(x.program.tokenKey) && !x.isBoundAhead(token.deadline)
+	isCompact := x.program.isTimeBounded && !isInternalToken(x.program.tokenKey) && !x.isBoundAhead(token.deadline)
 	if x.encoded = x.encoded[:0]; isCompact {
 		x.encoded = appendPackedReply(x.encoded, token.reply)
 		token.reply = x.encoded
 	}
 	start, encoder := len(x.encoded), codec.NewEncoder(x.encoded)
-	codeTokenRecord(encoder, &token)
+	serializeTokenRecord(encoder, &token)
 	if x.encoded = encoder.GetBytes(); isCompact {
 		x.putRow(&x.program.compactTokenRow, x.encoded[start:])
 		return

@@ -31,14 +31,14 @@ func (l TokenLifetime) GetSummary() TokenSummary {
 	return TokenSummary{Latest: l, minDeadline: l.Deadline, minRetention: l.Deadline - l.CreatedAt}
 }
 
-func codeTokenLifetime(c *codec.Coder, l *TokenLifetime) {
+func serializeTokenLifetime(c *codec.Coder, l *TokenLifetime) {
 	codec.Signed(c, &l.CreatedAt, 0)
 	codec.Signed(c, &l.Deadline, l.CreatedAt)
 }
 
 // DecodeTokenLifetime decodes the fields after the header of a valid token's row.
 func DecodeTokenLifetime(value []byte) (token TokenLifetime) {
-	codeTokenLifetime(codec.NewDecoder(value[1:]), &token)
+	serializeTokenLifetime(codec.NewDecoder(value[1:]), &token)
 	return token
 }
 
@@ -53,9 +53,9 @@ func (s TokenSummary) Merge(other TokenSummary) TokenSummary {
 	return TokenSummary{s.Latest.Merge(other.Latest), min(s.minDeadline, other.minDeadline), min(s.minRetention, other.minRetention)}
 }
 
-// CodeTokenSummary codes a TokenSummary.
-func CodeTokenSummary(c *codec.Coder, s *TokenSummary) {
-	codeTokenLifetime(c, &s.Latest)
+// SerializeTokenSummary serializes a TokenSummary.
+func SerializeTokenSummary(c *codec.Coder, s *TokenSummary) {
+	serializeTokenLifetime(c, &s.Latest)
 	codec.Signed(c, &s.minDeadline, s.Latest.Deadline)
 	codec.Signed(c, &s.minRetention, 0)
 }
@@ -84,10 +84,10 @@ type boundRecord struct {
 	switchPosition order.Position
 }
 
-func codeBoundRecord(c *codec.Coder, r *boundRecord) {
-	codeHeader(c, "token bound")
-	codeTokenLifetime(c, &r.dropped)
-	codeTokenLifetime(c, &r.next)
+func serializeBoundRecord(c *codec.Coder, r *boundRecord) {
+	serializeHeader(c, "token bound")
+	serializeTokenLifetime(c, &r.dropped)
+	serializeTokenLifetime(c, &r.next)
 	codec.Unsigned(c, &r.switchPosition.Epoch)
 	codec.Signed(c, &r.switchPosition.Timestamp, 0)
 }
@@ -95,13 +95,13 @@ func codeBoundRecord(c *codec.Coder, r *boundRecord) {
 // DecodeDroppedBound returns, of the row at TokenBoundKey, the bound whose tokens no later proposal can see.
 func DecodeDroppedBound(value []byte) TokenLifetime {
 	var record boundRecord
-	codeBoundRecord(codec.NewDecoder(value), &record)
+	serializeBoundRecord(codec.NewDecoder(value), &record)
 	return record.dropped.getDiscardBound()
 }
 
 func scanBoundRecord(scanner RowScanner) (record boundRecord) {
 	scanner.Scan([]byte(TokenBoundKey), []byte(TokenBoundKey+"\x00"), func(_, value []byte) bool {
-		codeBoundRecord(codec.NewDecoder(value), &record)
+		serializeBoundRecord(codec.NewDecoder(value), &record)
 		return false
 	})
 	return record
@@ -172,7 +172,7 @@ func scanHorizons(scanner RowScanner, firstSlot, lastSlot uint16, minimum millis
 	horizons := map[uint16]milliseconds{}
 	scanner.Scan(appendSlotPrefix(nil, rowHorizon, firstSlot), appendSlotPrefix(nil, rowHorizon, lastSlot+1), func(storageKey, value []byte) bool {
 		var horizon milliseconds
-		codeHorizon(codec.NewDecoder(value), &horizon)
+		serializeHorizon(codec.NewDecoder(value), &horizon)
 		horizons[decodeSlot(storageKey)] = horizon
 		return true
 	})
@@ -186,7 +186,7 @@ func scanHorizons(scanner RowScanner, firstSlot, lastSlot uint16, minimum millis
 }
 
 func (x *executor) getBoundRecord() (record boundRecord) {
-	x.decodeRow([]byte(TokenBoundKey), func(c *codec.Coder) { codeBoundRecord(c, &record) })
+	x.decodeRow([]byte(TokenBoundKey), func(c *codec.Coder) { serializeBoundRecord(c, &record) })
 	return record
 }
 
@@ -208,6 +208,6 @@ func (x *executor) raiseTokenBound(horizon int64) {
 	}
 	raised := record.next.Merge(TokenLifetime{CreatedAt: horizon, Deadline: int64(x.now.earliest)})
 	encoder := codec.NewEncoder(nil)
-	codeBoundRecord(encoder, &boundRecord{dropped: record.next, next: raised, switchPosition: x.position.AddGlobalDelay()})
+	serializeBoundRecord(encoder, &boundRecord{dropped: record.next, next: raised, switchPosition: x.position.AddGlobalDelay()})
 	x.state.Set([]byte(TokenBoundKey), encoder.GetBytes())
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-// generateBoundHistory executes short-lived tokens and bounds in position order. Stamps are up to 8 s out of order,
+// generateBoundHistory executes short-lived tokens and bounds in position order. Time bounds are up to 8 s out of order,
 // sometimes jump past the margin of an expired record, and timestamps step back between epochs.
 func generateBoundHistory(t *testing.T, random *rand.Rand) *database {
 	d, position := newDatabase(t), order.Position{Epoch: 1, Timestamp: startTime}
@@ -33,7 +33,7 @@ func generateBoundHistory(t *testing.T, random *rand.Rand) *database {
 			operation, err = command.Compile(commandtest.SplitArguments(line), d.options)
 			testutil.RequireNoError(t, err)
 		}
-		payload, _ := command.StampPayload(d.getInterval(), operation.Payload)
+		payload, _ := command.AddTimeBounds(d.getInterval(), operation.Payload)
 		reply, _ := command.Execute(d.state, position, operation.Keys, payload, true)
 		d.history = append(d.history, proposal{position, operation.Keys, payload, string(reply)})
 	}
@@ -229,7 +229,7 @@ func TestMovedTokenLastsItsRetentionUnderAFutureBound(t *testing.T) {
 func TestLoggedTokenKeepsItsRowUnderAFutureBound(t *testing.T) {
 	for _, version := range []byte{3, 5, 6} {
 		database, operation := newRepairedDatabase(t), compileLine(t, "ONCE t INCR a")
-		payload, _ := command.StampPayload(database.getInterval(), operation.Payload)
+		payload, _ := command.AddTimeBounds(database.getInterval(), operation.Payload)
 		payload[0] = version << 4
 		if command.Execute(database.state, order.Position{Epoch: 100}, operation.Keys, payload, false); command.HasLegacyTokens(database.state) {
 			t.Errorf("a payload of version %d stored another row than at a replica that executed it before the upgrade", version)

@@ -51,13 +51,13 @@ func (r Row) LimitRecordedReply(maxBytes int) Row {
 	}
 	var token tokenRecord
 	decoder, encoder := codec.NewDecoder(r.Value), codec.NewEncoder(nil)
-	if codeTokenRecord(decoder, &token); decoder.Finish() != nil {
+	if serializeTokenRecord(decoder, &token); decoder.Finish() != nil {
 		return r
 	}
 	if token.reply = []byte(replyNotKept); r.StorageKey[0] == RowCompactToken {
 		token.reply = appendPackedReply(nil, token.reply)
 	}
-	codeTokenRecord(encoder, &token)
+	serializeTokenRecord(encoder, &token)
 	return Row{StorageKey: r.StorageKey, Value: encoder.GetBytes()}
 }
 

@@ -157,9 +157,9 @@ func TestRefusedCommandLeavesNoRecord(t *testing.T) {
 			database.runScript(test.setup)
 			refusal := database.runLine(test.refused)
 			database.runScript("ONCE t " + test.refused + " => " + refusal + "\nONCE u " + test.refused + " => " + refusal)
-			database.hasLegacyStamps = true
+			database.hasLegacyTimeBounds = true
 			database.runLine("ONCE logged " + test.refused)
-			database.hasLegacyStamps = false
+			database.hasLegacyTimeBounds = false
 			database.runScript("RESOLVE {e} u 1 => *1 aborted\nRESOLVE {e} logged 1 => *2 committed " + refusal + "\nSET {e}a v\nONCE t " + test.corrected)
 		})
 	}
@@ -191,9 +191,9 @@ func TestCommandsWithEqualHashesDoNotShareAToken(t *testing.T) {
 
 func TestRetryMatchesATokenOfTheSecondRelease(t *testing.T) {
 	database := newDatabase(t)
-	database.hasLegacyStamps = true
+	database.hasLegacyTimeBounds = true
 	database.runScript("ONCE t INCR a => :1")
-	database.hasLegacyStamps = false
+	database.hasLegacyTimeBounds = false
 	database.runScript("ONCE t INCR a => :1\nONCE t DECR a => -ERR this token was already used for a different command")
 }
 

@@ -130,7 +130,7 @@ func findFirstDeadline(rows RowReader, index RowScanner, bound milliseconds) mil
 	return bound
 }
 
-// isSlotLoading reports whether a restore, an import or a handover may still add keys with past deadlines to slot.
+// isSlotLoading reports whether a restore, an import or a slot migration may still add keys with past deadlines to slot.
 func isSlotLoading(rows RowReader, slot uint16) bool {
 	marker, err := getSlotMarker(rows, slot)
 	return err != nil || marker.attempt != 0 && marker.state != SlotImported || isSweepPaused(rows, slot)

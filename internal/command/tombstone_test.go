@@ -89,7 +89,7 @@ func TestKeysWithOneDeadlineExpireTogether(t *testing.T) {
 	}
 }
 
-func TestWriteWithAnOldStampSetsDeadlinesAfterATombstone(t *testing.T) {
+func TestWriteWithAnOldTimeBoundsSetsDeadlinesAfterATombstone(t *testing.T) {
 	newDatabase(t).runScript(`
 		SET {e}stock 10 PX 1000
 		advance 1001ms
@@ -138,7 +138,7 @@ func TestTombstonesStayWhileTheirSlotIsLoaded(t *testing.T) {
 			d.writeRows([]command.Row{command.NewSweepPauseRow(slot, time.Duration(d.now.Add(time.Minute)).Milliseconds())}, command.RowOptions{}, ":0")
 		},
 		"handover": func(d *database) {
-			d.proposeOperation(command.CompileHandoverStep(command.HandoverStep{Slots: slotmap.Table{{First: slot, Last: slot, Version: 2}}, Attempt: 1}, nil))
+			d.proposeOperation(command.CompileSlotMigrationStep(command.SlotMigrationStep{Slots: slotmap.Table{{First: slot, Last: slot, Version: 2}}, Attempt: 1}, nil))
 		},
 	} {
 		database := newDatabase(t)
@@ -276,7 +276,7 @@ func TestResultOfExpiryIsIndependentOfTheOrderOfRemovals(t *testing.T) {
 
 func TestPayloadOfTheSecondReleaseLeavesNoTombstone(t *testing.T) {
 	database := newDatabase(t)
-	database.hasLegacyStamps = true
+	database.hasLegacyTimeBounds = true
 	database.runScript(endedSaleScript + "\nGET {e}hold => nil \n GET {e}stock => 4")
 	if rowCount := len(database.state.Rows); rowCount != 1 {
 		t.Errorf("%d rows remain; expected only the counter, as at a replica that executed the log before the upgrade", rowCount)

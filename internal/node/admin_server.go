@@ -38,6 +38,6 @@ func startAdminServer(listener net.Listener, access accessControl, logger *slog.
 func (n *node) newAdminHandler() *admin.Handler {
 	handler := admin.NewHandler(n, n.metrics.registry, n.routes...)
 	handler.Users, handler.RefusesHostNames = n.access.users, n.access.identity == nil && !n.access.isInsecure
-	handler.GetFounding = n.formatFounding
+	handler.GetBootstrap = n.formatBootstrap
 	return handler
 }

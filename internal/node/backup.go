@@ -48,7 +48,7 @@ func (s *dataServer) GetTarget(context.Context, struct{}) (admin.DataTarget, err
 	current, cluster := s.node.getPlacement(), s.node.getCluster()
 	now := s.node.monitor.ReadInterval()
 	target := admin.DataTarget{
-		Version: admin.DataAPIVersion, Name: cluster.Name, Founding: s.node.formatFounding(),
+		Version: admin.DataAPIVersion, Name: cluster.Name, Bootstrap: s.node.formatBootstrap(),
 		IsClockRunning: now.Latest != 0, PartitionCount: len(current.GetPartitionIDs()),
 	}
 	target.Time, target.Uncertainty = time.Unix(0, int64(cmp.Or(now.Earliest, s.node.monitor.Now()))), max(now.Latest.Sub(now.Earliest), 0)
@@ -62,10 +62,10 @@ func (s *dataServer) GetTarget(context.Context, struct{}) (admin.DataTarget, err
 	return target, nil
 }
 
-// formatFounding returns the node's admin.DataTarget.Founding.
-func (n *node) formatFounding() string {
-	if founding := n.getMembership().Founding; founding != 0 {
-		return fmt.Sprintf("%016x", uint64(founding))
+// formatBootstrap returns the node's admin.DataTarget.Bootstrap.
+func (n *node) formatBootstrap() string {
+	if bootstrap := n.getMembership().Bootstrap; bootstrap != 0 {
+		return fmt.Sprintf("%016x", uint64(bootstrap))
 	}
 	return ""
 }
@@ -82,7 +82,7 @@ func trySlotOwner[Result any](ctx context.Context, n *node, slot uint16, attempt
 		id := n.findSlotOwner(slot)
 		result, err := attempt(id)
 		isMoving := errors.Is(err, errSlotMoving) || err != nil && !n.getPlacement().HasPartition(id)
-		if !isMoving || time.Now().After(deadline) || timer.SleepFor(ctx, handoverRetryDelay) != nil {
+		if !isMoving || time.Now().After(deadline) || timer.SleepFor(ctx, slotMigrationRetryDelay) != nil {
 			return result, err
 		}
 		owners, _ := n.getSlotOwners(ctx) // After a failure, hints still arrive from other nodes.

@@ -63,7 +63,7 @@ func TestRowStreamIncludesOversizedTokenOfEarlierRelease(t *testing.T) {
 	}
 	operation, err := commandtest.CompileTransaction(nil, commands, command.Options{TokenRetention: time.Hour})
 	testutil.RequireNoError(t, err)
-	// A payload without a stamp executes by the rules of the first release.
+	// A payload without time bounds executes by the rules of the first release.
 	position := order.Position{Epoch: 1, Timestamp: order.Timestamp(time.Hour)}
 	if reply, _ := stateMachine.Execute(position, operation.Keys, operation.Payload, true); len(reply) <= rowstream.MaxRowBytes {
 		t.Fatalf("the reply is %.80q; expected more than %d bytes", reply, rowstream.MaxRowBytes)

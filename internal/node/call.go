@@ -36,9 +36,9 @@ type method string
 type callRequest struct {
 	Version int    `json:"version"`
 	Method  method `json:"method"`
-	// Founding is the caller's. Memberships, slot hints and snapshots must not pass between foundings.
-	Founding  membership.FoundingID `json:"founding,omitempty"`
-	Arguments json.RawMessage       `json:"arguments,omitempty"`
+	// Bootstrap is the caller's. Memberships, slot hints and snapshots must not pass between bootstraps.
+	Bootstrap membership.BootstrapID `json:"founding,omitempty"`
+	Arguments json.RawMessage        `json:"arguments,omitempty"`
 }
 
 type callResponse struct {
@@ -86,7 +86,7 @@ func (n *node) openStream(ctx context.Context, target config.NodeID, name method
 		}
 	}
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	request := callRequest{Version: callFormatVersion, Founding: n.getMembership().Founding, Method: name, Arguments: encoded}
+	request := callRequest{Version: callFormatVersion, Bootstrap: n.getMembership().Bootstrap, Method: name, Arguments: encoded}
 	return connection, json.NewEncoder(connection).Encode(request)
 }
 

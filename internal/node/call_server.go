@@ -77,8 +77,8 @@ func (n *node) serveCall(ctx context.Context, connection net.Conn) {
 	case err != nil:
 	case request.Version != callFormatVersion:
 		err = fmt.Errorf("call has format version %d; this binary reads version %d", request.Version, callFormatVersion)
-	case request.Founding.ConflictsWith(n.getMembership().Founding):
-		err = writeResponse(connection, nil, errOtherFounding)
+	case request.Bootstrap.ConflictsWith(n.getMembership().Bootstrap):
+		err = writeResponse(connection, nil, errOtherBootstrap)
 	case n.methods[request.Method] == nil:
 		err = writeResponse(connection, nil, fmt.Errorf("unknown method %q", request.Method))
 	default:

@@ -285,7 +285,7 @@ func (c *comparator) compareNextRows(ctx context.Context, record comparisonRecor
 	query := digestQuery{Partition: record.Partition, From: record.NextKey, MaxCost: comparisonCost, Speed: comparisonSpeed}
 	digests, answers := c.node.queryDigests(withProgressCallback(ctx, watchdog.RecordProgress), query, order.Position{Epoch: epoch, Timestamp: c.node.monitor.Now()})
 	commonIndex, differingSites, hasMajority := digests.CompareReplicas()
-	// The end of the epoch is no failure of the coordinator: each handover causes several.
+	// The end of the epoch is no failure of the coordinator: each slot migration causes several.
 	watchdog.RecordAttempt(hasMajority || hasPassedPosition(answers))
 	if len(differingSites) == 0 && !hasMajority {
 		return // The same rows are compared next time.

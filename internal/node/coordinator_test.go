@@ -20,7 +20,7 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-// startNodes runs and founds three sites with two partitions, and returns the second site's node. Site 0 is the
+// startNodes runs and bootstraps three sites with two partitions, and returns the second site's node. Site 0 is the
 // first coordinator. While it coordinates partition 0, faultyHandler serves faultyMethod at every node.
 func startNodes(t *testing.T, faultyMethod method, faultyHandler callHandler) *node {
 	network := transporttest.NewNetwork(t, 3, 1, 2*time.Millisecond)

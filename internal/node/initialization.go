@@ -17,24 +17,24 @@ import (
 	"github.com/vurelia/onetrip/internal/platform/timer"
 )
 
-// This file founds partitions.
+// This file bootstraps partitions.
 
 const (
-	methodFound        method = "found"
+	methodBootstrap    method = "found"
 	methodListReplicas method = "list-replicas"
 
 	servicePollInterval = 50 * time.Millisecond
 )
 
-type foundingArguments struct {
+type bootstrapArguments struct {
 	Partition placement.PartitionID `json:"partition"`
-	// Policy defaults to that of the founding node's configuration.
+	// Policy defaults to that of the bootstrap node's configuration.
 	Policy string `json:"policy,omitempty"`
 }
 
-// foundingCall is the argument of methodFound.
-type foundingCall struct {
-	foundingArguments
+// bootstrapCall is the argument of methodBootstrap.
+type bootstrapCall struct {
+	bootstrapArguments
 	RestorePhase slotmap.RestorePhase `json:"restore_phase,omitempty"`
 }
 
@@ -47,7 +47,7 @@ type listedReplica struct {
 type replicaList map[placement.PartitionID]listedReplica
 
 func (n *node) setUpInitialization() {
-	addMethod(n, methodFound, n.serveFound)
+	addMethod(n, methodBootstrap, n.serveBootstrap)
 	addMethod(n, methodListReplicas, func(context.Context, struct{}) (replicaList, error) {
 		listed := replicaList{}
 		for id, local := range n.getPartitions() {
@@ -58,18 +58,18 @@ func (n *node) setUpInitialization() {
 	})
 }
 
-// Initialize founds each partition that has never existed, at the first site, and returns nil once all serve.
-func (n *node) Initialize(ctx context.Context) error { return n.foundCluster(ctx, 0) }
+// Initialize bootstraps each partition that has never existed, at the first site, and returns nil once all serve.
+func (n *node) Initialize(ctx context.Context) error { return n.bootstrapCluster(ctx, 0) }
 
-func (n *node) foundCluster(ctx context.Context, phase slotmap.RestorePhase) error {
-	if err := n.foundMembership(ctx); err != nil {
+func (n *node) bootstrapCluster(ctx context.Context, phase slotmap.RestorePhase) error {
+	if err := n.bootstrapMembership(ctx); err != nil {
 		return err
 	}
-	var hasFoundedAny atomic.Bool
+	var hasBootstrappedAny atomic.Bool
 	err := n.forEachPartition(func(id placement.PartitionID) error {
-		isNew, err := n.callFounder(ctx, foundingCall{foundingArguments{Partition: id}, phase})
+		isNew, err := n.callBootstrapMember(ctx, bootstrapCall{bootstrapArguments{Partition: id}, phase})
 		if isNew {
-			hasFoundedAny.Store(true)
+			hasBootstrappedAny.Store(true)
 		}
 		return err
 	})
@@ -79,7 +79,7 @@ func (n *node) foundCluster(ctx context.Context, phase slotmap.RestorePhase) err
 			err, n.listNodesWithData(ctx))
 	case err != nil:
 		return fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
-	case !hasFoundedAny.Load():
+	case !hasBootstrappedAny.Load():
 		return admin.ErrInitialized
 	}
 	return n.forEachPartition(func(id placement.PartitionID) error { return n.waitForService(ctx, id) })
@@ -109,8 +109,8 @@ func (n *node) listNodesWithData(ctx context.Context) (names []string) {
 	return slices.Compact(names)
 }
 
-// recordFounders sets the Founders of each partition of first, the membership that the provisional v is about to get.
-func (n *node) recordFounders(ctx context.Context, v *view, first *membership.Membership) error {
+// recordBootstrapMembers sets the BootstrapMembers of each partition of first, the membership that the provisional v is about to get.
+func (n *node) recordBootstrapMembers(ctx context.Context, v *view, first *membership.Membership) error {
 	members := v.placement.GetNodes()
 	outcomes := callNodes[replicaList](ctx, n, members, methodListReplicas, struct{}{})
 	for index := range first.Partitions {
@@ -124,42 +124,42 @@ func (n *node) recordFounders(ctx context.Context, v *view, first *membership.Me
 				return fmt.Errorf("%w: node %s has no replica of partition %d; it is still starting, or its file has other nodes or another partition_count",
 					admin.ErrUnavailable, assignment.Nodes[site], assignment.ID)
 			}
-			assignment.Founders = append(assignment.Founders, uint64(listed.Incarnation))
+			assignment.BootstrapMembers = append(assignment.BootstrapMembers, uint64(listed.Incarnation))
 		}
 	}
 	return nil
 }
 
-// callFounder creates a partition at the first site, and reports false if it exists already.
-func (n *node) callFounder(ctx context.Context, arguments foundingCall) (isNew bool, err error) {
+// callBootstrapMember creates a partition at the first site, and reports false if it exists already.
+func (n *node) callBootstrapMember(ctx context.Context, arguments bootstrapCall) (isNew bool, err error) {
 	target, err := n.findReplicaNode(arguments.Partition, 0)
 	if err != nil {
 		return false, err
 	}
-	if isNew, err = callNode[bool](ctx, n, target, methodFound, arguments); err != nil {
+	if isNew, err = callNode[bool](ctx, n, target, methodBootstrap, arguments); err != nil {
 		err = fmt.Errorf("partition %d at %s: %w", arguments.Partition, n.getCluster().Nodes[target].Name, err)
 	}
 	return isNew, err
 }
 
-// serveFound gives slots only to a partition of the first membership, and only while it has its founders.
-func (n *node) serveFound(ctx context.Context, arguments foundingCall) (isNew bool, err error) {
+// serveBootstrap gives slots only to a partition of the first membership, and only while it has its bootstrap members.
+func (n *node) serveBootstrap(ctx context.Context, arguments bootstrapCall) (isNew bool, err error) {
 	v := n.view.Load()
 	hosted, isHosted := v.replicas[arguments.Partition]
 	if !isHosted || v.membership.Version == 0 {
 		return false, fmt.Errorf("membership %d has no agreed replica of it on this node", v.membership.Version)
 	}
-	founding := partition.Founding{Policy: arguments.Policy, RestorePhase: arguments.RestorePhase}
-	if hosted.assignment.State != membership.StateFounding {
-		founding.Table = slotmap.DivideEvenly(v.placement.GetPartitionIDs())
-		for _, incarnation := range hosted.assignment.Founders {
-			founding.Founders = append(founding.Founders, replica.IncarnationID(incarnation))
+	bootstrap := partition.Bootstrap{Policy: arguments.Policy, RestorePhase: arguments.RestorePhase}
+	if hosted.assignment.State != membership.StateBootstrap {
+		bootstrap.Table = slotmap.DivideEvenly(v.placement.GetPartitionIDs())
+		for _, incarnation := range hosted.assignment.BootstrapMembers {
+			bootstrap.BootstrapMembers = append(bootstrap.BootstrapMembers, replica.IncarnationID(incarnation))
 		}
 	}
-	switch err = hosted.partition.Found(ctx, founding); {
-	case errors.Is(err, replica.ErrFounded):
+	switch err = hosted.partition.Bootstrap(ctx, bootstrap); {
+	case errors.Is(err, replica.ErrBootstrapped):
 		return false, nil
-	case errors.Is(err, replica.ErrFoundersLost):
+	case errors.Is(err, replica.ErrBootstrapMembersLost):
 		return false, fmt.Errorf("%w, and the partition may have had data: %w", admin.ErrInitialized, err)
 	}
 	return err == nil, err

@@ -24,11 +24,11 @@ func (s *storage) getLoggedEpochsPath(id placement.PartitionID) string {
 	return filepath.Join(s.getStoreDirectory(id), "logged-epochs")
 }
 
-func codeLoggedEpochs(epochs *[]replica.LoggedEpoch) func(*codec.Coder) {
+func serializeLoggedEpochs(epochs *[]replica.LoggedEpoch) func(*codec.Coder) {
 	return func(c *codec.Coder) {
 		codec.Slice(c, epochs, func(c *codec.Coder, logged *replica.LoggedEpoch) {
 			codec.Unsigned(c, &logged.Epoch)
-			slotmap.CodeOwnership(c, &logged.Ownership)
+			slotmap.SerializeOwnership(c, &logged.Ownership)
 		})
 	}
 }
@@ -43,7 +43,7 @@ func (s *storage) saveLoggedEpochs() {
 	})
 	for _, id := range slices.Sorted(maps.Keys(epochs)) {
 		if _, statErr := fileSystem.Stat(s.getStoreDirectory(id)); statErr == nil && len(epochs[id]) > 0 {
-			err = errors.Join(err, diskfile.Write(fileSystem, s.getLoggedEpochsPath(id), loggedEpochsFormatVersion, codeLoggedEpochs(new(epochs[id]))))
+			err = errors.Join(err, diskfile.Write(fileSystem, s.getLoggedEpochsPath(id), loggedEpochsFormatVersion, serializeLoggedEpochs(new(epochs[id]))))
 		}
 	}
 	if err != nil {
@@ -54,7 +54,7 @@ func (s *storage) saveLoggedEpochs() {
 // readLoggedOwnership returns an error that wraps errNoData unless saveLoggedEpochs has stored epoch.
 func (s *storage) readLoggedOwnership(id placement.PartitionID, epoch order.Epoch) (*slotmap.Ownership, error) {
 	var epochs []replica.LoggedEpoch
-	_, err := diskfile.Read(s.host.getFileSystem(), s.getLoggedEpochsPath(id), loggedEpochsFormatVersion, codeLoggedEpochs(&epochs))
+	_, err := diskfile.Read(s.host.getFileSystem(), s.getLoggedEpochsPath(id), loggedEpochsFormatVersion, serializeLoggedEpochs(&epochs))
 	index := slices.IndexFunc(epochs, func(logged replica.LoggedEpoch) bool { return logged.Epoch == epoch })
 	if err != nil || index < 0 {
 		return nil, errors.Join(errNoData, err)

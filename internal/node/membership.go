@@ -20,7 +20,7 @@ import (
 )
 
 // This file keeps the node's membership current. Only agreed memberships are ever passed between
-// nodes, so within one founding the one with the highest version is always right.
+// nodes, so within one bootstrap the one with the highest version is always right.
 
 const (
 	methodExchangeMembership method = "exchange-membership"
@@ -32,9 +32,9 @@ const (
 )
 
 var (
-	errStopping      = fmt.Errorf("%w: the node is stopping", admin.ErrUnavailable)
-	errOtherFounding = errors.New("the peer belongs to another founding of the cluster; stop the node of the abandoned one, and empty its data directory")
-	errForked        = errors.New(`the nodes have different memberships of one version; follow "A forked membership" in docs/scaling.md`)
+	errStopping       = fmt.Errorf("%w: the node is stopping", admin.ErrUnavailable)
+	errOtherBootstrap = errors.New("the peer belongs to another founding of the cluster; stop the node of the abandoned one, and empty its data directory")
+	errForked         = errors.New(`the nodes have different memberships of one version; follow "A forked membership" in docs/scaling.md`)
 )
 
 // membershipState is the part of a node that changes its view.
@@ -70,7 +70,7 @@ func (n *node) setUpMembership() {
 	n.addRoutes(admin.NewJSONRoute("GET /membership", admin.AccessReadOnly, func(context.Context, struct{}) (*membership.Membership, error) {
 		return n.getMembership(), nil
 	}))
-	n.setUpFounding()
+	n.setUpBootstrap()
 	n.setUpReconfiguration()
 	n.setUpLogTransfer()
 	n.addTask(n.retryDeletions)
@@ -98,8 +98,8 @@ func (n *node) adoptMembership(next *membership.Membership) error {
 		return errStopping
 	} else if next.Version <= previous.membership.Version {
 		return nil
-	} else if next.Founding.ConflictsWith(previous.membership.Founding) {
-		return errOtherFounding
+	} else if next.Bootstrap.ConflictsWith(previous.membership.Bootstrap) {
+		return errOtherBootstrap
 	} else if next.ContradictsDigest(previous.membership.Version, previous.membership.ComputeDigest()) {
 		return errForked
 	} else if err := checkMembership(next, previous.cluster, n.self); err != nil {
@@ -132,7 +132,7 @@ func (n *node) replaceView(previous *view, next *membership.Membership) error {
 	if err := n.saveVote(next); err != nil {
 		return err
 	}
-	if previous.roster != nil {
+	if previous.memberList != nil {
 		previous = previous.updateStaleAddresses(next)
 	}
 	if n.isOpeningReplicas() {
@@ -151,7 +151,7 @@ func (n *node) replaceView(previous *view, next *membership.Membership) error {
 func (n *node) publishView(v *view) {
 	next := v.membership
 	n.view.Store(v)
-	n.transport.SetFounding(transport.FoundingID(next.Founding))
+	n.transport.SetBootstrap(transport.BootstrapID(next.Bootstrap))
 	n.publishIdentity(v)
 	startReplicas(v)
 	peers := v.placement.GetPeers(n.self)

@@ -38,7 +38,7 @@ func runUnrelatedStep(t *testing.T, client admin.Client, current *membership.Mem
 }
 
 func runStepOnFirstNode(t *testing.T, client admin.Client, current *membership.Membership, changeNode func(*membership.Node)) (waitReason string, adopted membership.Membership) {
-	request := admin.ReconfigurationRequest{Target: membership.Target{Roster: current.Roster, PartitionCount: len(current.Partitions)}}
+	request := admin.ReconfigurationRequest{Target: membership.Target{MemberList: current.MemberList, PartitionCount: len(current.Partitions)}}
 	request.Target.Nodes = slices.Clone(current.Nodes)
 	changeNode(&request.Target.Nodes[0])
 	var progress admin.ReconfigurationProgress
@@ -93,7 +93,7 @@ func TestUnfinishedStopDoesNotBlockRepair(t *testing.T) {
 			t.Fatal(progress.WaitReason)
 		}
 	}}
-	change.Target = membership.Target{Roster: current.WithoutNodes([]string{"site2-1"}).Roster, PartitionCount: 2}
+	change.Target = membership.Target{MemberList: current.WithoutNodes([]string{"site2-1"}).MemberList, PartitionCount: 2}
 	_, err = change.Run(t.Context())
 	testutil.RequireNoError(t, err)
 }
@@ -137,7 +137,7 @@ func TestOnlyTheRepairOfAnUnreachableAcceptorTrustsABareMajority(t *testing.T) {
 		"it is removed":              {current.Nodes[:2], true},
 		"its peer address changes":   {append(current.Nodes[:2:2], membership.Node{Name: "c", Addresses: membership.Addresses{Peer: ":1"}}), true},
 	} {
-		if actual := run.isReplacingAcceptor(&membership.Target{Roster: membership.Roster{Nodes: test.nodes}}); actual != test.expected {
+		if actual := run.isReplacingAcceptor(&membership.Target{MemberList: membership.MemberList{Nodes: test.nodes}}); actual != test.expected {
 			t.Errorf("%s: isReplacingAcceptor returned %v, expected %v", name, actual, test.expected)
 		}
 	}

@@ -23,13 +23,13 @@ func (s *storage) saveMembership(saved *membership.Membership, acceptor paxos.Ac
 	if err != nil {
 		return err
 	}
-	return diskfile.Write(s.host.getFileSystem(), s.getMembershipPath(), membershipFormatVersion, codeMembership(&encoded, &acceptor))
+	return diskfile.Write(s.host.getFileSystem(), s.getMembershipPath(), membershipFormatVersion, serializeMembership(&encoded, &acceptor))
 }
 
 // loadMembership returns nil if the file is missing or corrupted. The node then learns it from its peers.
 func (s *storage) loadMembership() (loaded *membership.Membership, acceptor paxos.Acceptor, err error) {
 	var encoded []byte
-	exists, err := diskfile.Read(s.host.getFileSystem(), s.getMembershipPath(), membershipFormatVersion, codeMembership(&encoded, &acceptor))
+	exists, err := diskfile.Read(s.host.getFileSystem(), s.getMembershipPath(), membershipFormatVersion, serializeMembership(&encoded, &acceptor))
 	if errors.Is(err, diskfile.ErrDamaged) && !errors.Is(err, diskfile.ErrUnreadable) {
 		s.logger.Warn("ignoring a damaged membership file", "error", err)
 		return nil, paxos.Acceptor{}, nil
@@ -40,10 +40,10 @@ func (s *storage) loadMembership() (loaded *membership.Membership, acceptor paxo
 	return loaded, acceptor, err
 }
 
-func codeMembership(encoded *[]byte, acceptor *paxos.Acceptor) func(*codec.Coder) {
+func serializeMembership(encoded *[]byte, acceptor *paxos.Acceptor) func(*codec.Coder) {
 	return func(c *codec.Coder) {
 		codec.Bytes(c, encoded)
-		paxos.CodeAcceptor(c, acceptor)
+		paxos.SerializeAcceptor(c, acceptor)
 	}
 }
 
@@ -51,7 +51,7 @@ func codeMembership(encoded *[]byte, acceptor *paxos.Acceptor) func(*codec.Coder
 func computeVoteDigest(current *membership.Membership, acceptor paxos.Acceptor) uint64 {
 	encoder := codec.NewEncoder(nil)
 	codec.Fixed(encoder, new(current.ComputeDigest()))
-	paxos.CodeAcceptor(encoder, &acceptor)
+	paxos.SerializeAcceptor(encoder, &acceptor)
 	return xxhash.Sum64(encoder.GetBytes())
 }
 

@@ -40,16 +40,16 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	s.addGauge("onetrip_info", "The identity of this node.", 1, "cluster", n.getCluster().Name, "node", n.getCluster().Nodes[n.self].Name, "version", version)
 	s.addGauge("onetrip_ready", "1 while /readyz succeeds.", convertBool(n.IsReady()))
 	s.addGauge("onetrip_sites", "Sites of the cluster.", float64(len(n.getCluster().Sites)))
-	s.addGauge("onetrip_cluster_partitions", "Founded partitions of the cluster.", float64(n.countFoundedPartitions()))
+	s.addGauge("onetrip_cluster_partitions", "Founded partitions of the cluster.", float64(n.countBootstrappedPartitions()))
 	n.collectOperations(s)
 	n.collectReplicas(s)
 	n.collectNetwork(s)
 	n.collectStorage(s)
 }
 
-func (n *node) countFoundedPartitions() (count int) {
+func (n *node) countBootstrappedPartitions() (count int) {
 	for _, assignment := range n.view.Load().membership.Partitions {
-		if assignment.State != membership.StateFounding {
+		if assignment.State != membership.StateBootstrap {
 			count++
 		}
 	}

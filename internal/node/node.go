@@ -110,7 +110,7 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 	n.transport = transport.New(transport.Options{
 		Cluster: cluster, Self: n.self, Peers: peers, Injector: n.injector, Logger: n.logger, Identity: n.access.identity, DialAddress: n.host.Dial,
 	})
-	n.transport.SetFounding(transport.FoundingID(current.Founding))
+	n.transport.SetBootstrap(transport.BootstrapID(current.Bootstrap))
 	n.view.Store(&view{membership: current, cluster: cluster, placement: layout})
 	if err := n.openVoteProof(); err != nil {
 		return err

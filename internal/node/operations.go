@@ -39,7 +39,7 @@ func (n *node) SetScheme(ctx context.Context, name string) error {
 		return err
 	}
 	// A partition that is being added may have copied the earlier policy. One that is added later copies this one.
-	addedIDs := slices.DeleteFunc(n.getMembership().GetPartitionIDs(membership.StateFounding, membership.StateActive), func(id placement.PartitionID) bool {
+	addedIDs := slices.DeleteFunc(n.getMembership().GetPartitionIDs(membership.StateBootstrap, membership.StateActive), func(id placement.PartitionID) bool {
 		return slices.Contains(ids, id)
 	})
 	if err := runForPartitions(addedIDs, setPolicy); err != nil {

@@ -22,7 +22,7 @@ const (
 	maxFencedSlots = 256
 )
 
-// advanceRebalancing plans the handovers after which partitions own equal shares of the slots and all others
+// advanceRebalancing plans the slot migrations after which partitions own equal shares of the slots and all others
 // none, unless some are unfinished. It returns the number of slots that have yet to move, and is repeated, at
 // any node, until that is zero. Then it sends the result to all members.
 func (n *node) advanceRebalancing(ctx context.Context, partitions []placement.PartitionID) (remaining int, err error) {

@@ -52,9 +52,9 @@ func (n *node) setUpReconfiguration() {
 		return struct{}{}, nil
 	})
 	route := admin.NewJSONRoute("POST /reconfigure", admin.AccessAdmin, (&coordinator{node: n}).serveStep)
-	rosterRoute := admin.NewJSONRoute("POST /roster", admin.AccessAdmin, n.receiveRoster)
-	route.MaxBodyBytes, rosterRoute.MaxBodyBytes = maxTargetBytes, maxTargetBytes
-	n.addRoutes(route, rosterRoute)
+	memberListRoute := admin.NewJSONRoute("POST /roster", admin.AccessAdmin, n.receiveMemberList)
+	route.MaxBodyBytes, memberListRoute.MaxBodyBytes = maxTargetBytes, maxTargetBytes
+	n.addRoutes(route, memberListRoute)
 }
 
 func (c *coordinator) serveStep(ctx context.Context, request admin.ReconfigurationRequest) (progress admin.ReconfigurationProgress, err error) {
@@ -69,7 +69,7 @@ func (c *coordinator) serveStep(ctx context.Context, request admin.Reconfigurati
 	if err := run.checkCoordinator(target); err != nil {
 		return progress, err
 	}
-	progress.Founding = c.formatFounding()
+	progress.Bootstrap = c.formatBootstrap()
 	isReachable := func(name string) bool { return run.failures[name] == nil }
 	steps, last := current.PlanSteps(verifiedTarget, isReachable), current
 	if len(steps) > 0 {
@@ -172,8 +172,8 @@ func (r *stepRun) runAction(ctx context.Context) error {
 		return r.forEachStepPartition(ctx, r.transferStoppedLog)
 	case membership.ActionAwaitReplicas:
 		return r.forEachStepPartition(ctx, r.checkReplicaServes)
-	case membership.ActionFound:
-		return r.forEachStepPartition(ctx, r.foundEmptyPartition)
+	case membership.ActionBootstrap:
+		return r.forEachStepPartition(ctx, r.bootstrapEmptyPartition)
 	case membership.ActionRebalance:
 		return r.moveSlots(ctx)
 	case membership.ActionClose:
@@ -279,8 +279,8 @@ func (r *stepRun) checkReplicaServes(ctx context.Context, p *membership.Partitio
 	return nil
 }
 
-// foundEmptyPartition succeeds once a majority serves the partition, so that its founding cannot be lost.
-func (r *stepRun) foundEmptyPartition(ctx context.Context, p *membership.Partition) error {
+// bootstrapEmptyPartition succeeds once a majority serves the partition, so that its bootstrap cannot be lost.
+func (r *stepRun) bootstrapEmptyPartition(ctx context.Context, p *membership.Partition) error {
 	if computeMargin(p.ID, r.describeReplicas(ctx, p), knowledge.GetMajority(len(p.Nodes))).Margin >= 0 {
 		return nil
 	}
@@ -301,7 +301,7 @@ func (r *stepRun) foundEmptyPartition(ctx context.Context, p *membership.Partiti
 	if phase.IsRestoring() {
 		phase--
 	}
-	if _, err := r.callFounder(ctx, foundingCall{foundingArguments{p.ID, first.Policy}, phase}); err != nil {
+	if _, err := r.callBootstrapMember(ctx, bootstrapCall{bootstrapArguments{p.ID, first.Policy}, phase}); err != nil {
 		return err
 	}
 	return errors.New("no majority serves it yet")

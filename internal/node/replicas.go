@@ -191,7 +191,7 @@ func (n *node) buildPartitionOptions(cluster *config.Cluster, id placement.Parti
 	}
 }
 
-// suspectReplicaNode keeps a detour from the silent replica, whose failure may be the reason for that detour.
+// suspectReplicaNode keeps a fallback route from the silent replica, whose failure may be the reason for that fallback route.
 func (n *node) suspectReplicaNode(id placement.PartitionID, site knowledge.Site) {
 	v := n.view.Load()
 	if _, isHosted := v.replicas[id]; isHosted {

@@ -30,7 +30,7 @@ func findHighestPhase(owners slotOwners) (phase slotmap.RestorePhase) {
 
 // InitializeForRestore implements admin.DataServer.
 func (s *dataServer) InitializeForRestore(ctx context.Context, _ struct{}) (none struct{}, _ error) {
-	if err := s.node.foundCluster(ctx, firstRestoringPhase); err != nil {
+	if err := s.node.bootstrapCluster(ctx, firstRestoringPhase); err != nil {
 		return none, err
 	}
 	owners, err := s.node.getSlotOwners(ctx)

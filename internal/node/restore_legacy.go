@@ -63,9 +63,9 @@ func (s *dataServer) setUpLegacyRestore() {
 	})
 }
 
-// requireRestoreCheck precedes the storing of first, the node's first membership. One of an earlier release has no Founders.
+// requireRestoreCheck precedes the storing of first, the node's first membership. One of an earlier release has no BootstrapMembers.
 func (n *node) requireRestoreCheck(first *membership.Membership) error {
-	if len(first.Partitions[0].Founders) > 0 || n.hasRestoreMarker(restoreCheckedMarker) {
+	if len(first.Partitions[0].BootstrapMembers) > 0 || n.hasRestoreMarker(restoreCheckedMarker) {
 		return nil
 	}
 	n.isRestoreUnchecked.Store(true)

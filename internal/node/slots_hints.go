@@ -27,7 +27,7 @@ const (
 	maxUrgentExchangeInterval = 2 * time.Second
 )
 
-var errNoFounding = fmt.Errorf("%w: the node belongs to no founding yet", admin.ErrUnavailable)
+var errNoBootstrap = fmt.Errorf("%w: the node belongs to no founding yet", admin.ErrUnavailable)
 
 // maintainSlots polls this node's replicas and its router until ctx ends.
 func (n *node) maintainSlots(ctx context.Context) {
@@ -36,7 +36,7 @@ func (n *node) maintainSlots(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	var published server.Layout
-	movers, exchange := handoverSupervisor{}, hintExchange{startedAt: time.Now()}
+	movers, exchange := slotMigrationSupervisor{}, hintExchange{startedAt: time.Now()}
 	for {
 		// A replica shows a fence only once it has switched. An earlier hint would pause the slots for longer.
 		for _, local := range n.getPartitions() {
@@ -113,8 +113,8 @@ func (e *hintExchange) selectMember(current server.Layout, self config.NodeID) (
 
 // exchangeHintsWith may fail without harm, since a later exchange repeats the hints.
 func (n *node) exchangeHintsWith(ctx context.Context, member config.NodeID) error {
-	if n.getMembership().Version == 0 { // The answer could be from another founding.
-		return errNoFounding
+	if n.getMembership().Version == 0 { // The answer could be from another bootstrap.
+		return errNoBootstrap
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*n.getDialTimeout())
 	defer cancel()
@@ -128,7 +128,7 @@ func (n *node) exchangeHintsWith(ctx context.Context, member config.NodeID) erro
 // mergeHints takes and returns an encoded table, since a fragmented one would exceed maxCallBytes as JSON.
 func (n *node) mergeHints(_ context.Context, encoded []byte) ([]byte, error) {
 	if n.getMembership().Version == 0 {
-		return nil, errNoFounding
+		return nil, errNoBootstrap
 	}
 	hints, err := slotmap.DecodeTable(encoded)
 	if err != nil {

@@ -15,7 +15,7 @@ import (
 const methodClose method = "close"
 
 // closePartition returns nil once the partition owns no slot and never will, so that it can be deleted.
-// It is idempotent. A failure can leave the partition closed, if a handover to it was planned meanwhile.
+// It is idempotent. A failure can leave the partition closed, if a slot migration to it was planned meanwhile.
 func (n *node) closePartition(ctx context.Context, id placement.PartitionID) error {
 	err := n.checkUnused(ctx, id)
 	if err == nil {
@@ -27,7 +27,7 @@ func (n *node) closePartition(ctx context.Context, id placement.PartitionID) err
 	return n.checkUnused(ctx, id)
 }
 
-// checkUnused reads the sources of handovers before the partition itself, since a handover ends in that order.
+// checkUnused reads the sources of slot migrations before the partition itself, since a slot migration ends in that order.
 func (n *node) checkUnused(ctx context.Context, id placement.PartitionID) error {
 	owners, err := n.getSlotOwners(ctx)
 	if err != nil {

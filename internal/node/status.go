@@ -125,7 +125,7 @@ func (n *node) IsReady() bool {
 		return false
 	}
 	for _, hosted := range v.replicas {
-		isNew := hosted.assignment.State == membership.StateFounding || hosted.assignment.IsMoving(v.cluster.GetSite(n.self))
+		isNew := hosted.assignment.State == membership.StateBootstrap || hosted.assignment.IsMoving(v.cluster.GetSite(n.self))
 		if !isNew && !hosted.partition.IsServing() {
 			return false
 		}

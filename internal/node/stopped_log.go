@@ -26,20 +26,20 @@ func (s *storage) getStoppedLogPath(id placement.PartitionID) string {
 	return s.getStoreDirectory(id) + ".stopped-log"
 }
 
-func codeStoppedLog(records *[][]byte) func(*codec.Coder) {
+func serializeStoppedLog(records *[][]byte) func(*codec.Coder) {
 	return func(c *codec.Coder) {
 		codec.Slice(c, records, func(c *codec.Coder, record *[]byte) { codec.Bytes(c, record) })
 	}
 }
 
 func (s *storage) writeStoppedLog(id placement.PartitionID, records [][]byte) error {
-	return diskfile.Write(s.host.getFileSystem(), s.getStoppedLogPath(id), stoppedLogFormatVersion, codeStoppedLog(&records))
+	return diskfile.Write(s.host.getFileSystem(), s.getStoppedLogPath(id), stoppedLogFormatVersion, serializeStoppedLog(&records))
 }
 
 // readStoppedLog returns no records if the file is missing or damaged, and the replica is then a new incarnation. An
 // unreadable file may be intact, so it is an error unless checkRedundancy succeeds.
 func (s *storage) readStoppedLog(id placement.PartitionID) (records [][]byte, err error) {
-	_, err = diskfile.Read(s.host.getFileSystem(), s.getStoppedLogPath(id), stoppedLogFormatVersion, codeStoppedLog(&records))
+	_, err = diskfile.Read(s.host.getFileSystem(), s.getStoppedLogPath(id), stoppedLogFormatVersion, serializeStoppedLog(&records))
 	if !errors.Is(err, diskfile.ErrDamaged) || errors.Is(err, diskfile.ErrUnreadable) && s.checkRedundancy([]placement.PartitionID{id}) != nil {
 		return records, err
 	}

@@ -25,7 +25,7 @@ type copyMarker struct {
 	id      membership.LogCopyID
 }
 
-func (m *copyMarker) codeFields(c *codec.Coder) {
+func (m *copyMarker) serializeFields(c *codec.Coder) {
 	codec.Unsigned(c, &m.version)
 	codec.Unsigned(c, &m.id)
 }
@@ -36,11 +36,11 @@ func (s *storage) getCopyMarkerPath(id placement.PartitionID) string {
 
 func (s *storage) writeCopyMarker(assignment *membership.Partition) error {
 	marker := copyMarker{assignment.MinimumVersion, membership.LogCopyID(rand.Uint64() | 1)}
-	return diskfile.Write(s.host.getFileSystem(), s.getCopyMarkerPath(assignment.ID), copyMarkerFormatVersion, marker.codeFields)
+	return diskfile.Write(s.host.getFileSystem(), s.getCopyMarkerPath(assignment.ID), copyMarkerFormatVersion, marker.serializeFields)
 }
 
 func (s *storage) readCopyMarker(id placement.PartitionID) (marker copyMarker, exists bool, err error) {
-	exists, err = diskfile.Read(s.host.getFileSystem(), s.getCopyMarkerPath(id), copyMarkerFormatVersion, marker.codeFields)
+	exists, err = diskfile.Read(s.host.getFileSystem(), s.getCopyMarkerPath(id), copyMarkerFormatVersion, marker.serializeFields)
 	return marker, exists, err
 }
 

@@ -40,12 +40,12 @@ func (s *storage) saveOwnership(id placement.PartitionID, ownership *slotmap.Own
 		return nil
 	}
 	if restoringEpoch != 0 {
-		codeEpoch := func(c *codec.Coder) { codec.Unsigned(c, &restoringEpoch) }
-		if err := diskfile.Write(s.host.getFileSystem(), s.getRestoringEpochPath(id), ownershipFormatVersion, codeEpoch); err != nil {
+		serializeEpoch := func(c *codec.Coder) { codec.Unsigned(c, &restoringEpoch) }
+		if err := diskfile.Write(s.host.getFileSystem(), s.getRestoringEpochPath(id), ownershipFormatVersion, serializeEpoch); err != nil {
 			return err
 		}
 	}
-	return diskfile.Write(s.host.getFileSystem(), s.getOwnershipPath(id), ownershipFormatVersion, func(c *codec.Coder) { slotmap.CodeOwnership(c, ownership) })
+	return diskfile.Write(s.host.getFileSystem(), s.getOwnershipPath(id), ownershipFormatVersion, func(c *codec.Coder) { slotmap.SerializeOwnership(c, ownership) })
 }
 
 // stoppedSnapshot keeps its store locked, which defers the store's deletion and the start of a replica on it.
@@ -102,7 +102,7 @@ func (n *node) openStoppedStore(id placement.PartitionID) (*stoppedSnapshot, err
 	}
 	var ownership slotmap.Ownership
 	s, fileSystem := n.storage, n.host.getFileSystem()
-	exists, err := diskfile.Read(fileSystem, s.getOwnershipPath(id), ownershipFormatVersion, func(c *codec.Coder) { slotmap.CodeOwnership(c, &ownership) })
+	exists, err := diskfile.Read(fileSystem, s.getOwnershipPath(id), ownershipFormatVersion, func(c *codec.Coder) { slotmap.SerializeOwnership(c, &ownership) })
 	if !exists || err != nil {
 		return nil, errors.Join(errNoData, err)
 	}

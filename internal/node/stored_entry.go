@@ -30,7 +30,7 @@ type storedEntry struct {
 	siteIndex   knowledge.Site
 }
 
-func (e *storedEntry) codeFields(c *codec.Coder) {
+func (e *storedEntry) serializeFields(c *codec.Coder) {
 	for _, field := range []*string{
 		&e.clusterName, &e.Name, &e.Site, &e.DataDirectory, &e.ClientAddress, &e.PeerAddress, &e.AdminAddress, &e.ShardAddress,
 		&e.ClientListenAddress, &e.PeerListenAddress, &e.AdminListenAddress, &e.ShardListenAddress,
@@ -42,7 +42,7 @@ func (e *storedEntry) codeFields(c *codec.Coder) {
 
 // loadEntry returns the zero entry if directory has none.
 func loadEntry(fileSystem vfs.FS, directory string) (entry storedEntry, err error) {
-	_, err = diskfile.Read(fileSystem, filepath.Join(directory, entryFileName), entryFormatVersion, entry.codeFields)
+	_, err = diskfile.Read(fileSystem, filepath.Join(directory, entryFileName), entryFormatVersion, entry.serializeFields)
 	return entry, err
 }
 
@@ -52,7 +52,7 @@ func saveEntry(fileSystem vfs.FS, cluster *config.Cluster, self config.NodeID) e
 	if stored, err := loadEntry(fileSystem, entry.DataDirectory); errors.Is(err, diskfile.ErrVersion) || err == nil && stored == entry {
 		return err
 	}
-	return diskfile.Write(fileSystem, filepath.Join(entry.DataDirectory, entryFileName), entryFormatVersion, entry.codeFields)
+	return diskfile.Write(fileSystem, filepath.Join(entry.DataDirectory, entryFileName), entryFormatVersion, entry.serializeFields)
 }
 
 // FindEntry returns file and the ID of the named node in it. If file does not list that node, the result is a copy with its stored entry.

@@ -14,8 +14,8 @@ type view struct {
 	membership *membership.Membership
 	cluster    *config.Cluster
 	placement  *placement.Map
-	// roster is the last one of receiveRoster while membership is provisional, or nil.
-	roster *membership.Roster
+	// memberList is the last one of receiveMemberList while membership is provisional, or nil.
+	memberList *membership.MemberList
 	// replicas are those that run on this node, and partitions their drivers.
 	replicas   map[placement.PartitionID]hostedReplica
 	partitions map[placement.PartitionID]*partition.Partition

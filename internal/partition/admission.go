@@ -26,9 +26,9 @@ type admission struct {
 	limiter
 	queue                       fairQueue
 	sheddingEnd, nextExpiryTime time.Duration
-	// rewrittenKeys and previewCost hold the results of chargePreview for the writes in flight.
+	// rewrittenKeys and dryRunCost hold the results of chargeDryRun for the writes in flight.
 	rewrittenKeys command.ChargedKeys
-	previewCost   int
+	dryRunCost    int
 }
 
 // admitOperations passes the waiting and arrived operations to start as far as the limit allows, each session's in order.

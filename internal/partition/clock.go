@@ -39,27 +39,27 @@ func (m timedMachine) Read(payload []byte) (reply []byte, ok bool) {
 	return m.Machine.Read(now, payload)
 }
 
-// StampPayload implements replica.StateMachine.
-func (m timedMachine) StampPayload(payload []byte, requestAge time.Duration, isTransitSlow bool) (stamped []byte, ok bool) {
+// AddTimeBounds implements replica.StateMachine.
+func (m timedMachine) AddTimeBounds(payload []byte, requestAge time.Duration, isTransitSlow bool) (timeBounded []byte, ok bool) {
 	isConfirmed := requestAge > m.now.SampleAge || !command.NeedsLatest(payload)
 	if !isConfirmed && isTransitSlow {
 		m.requestSamples()
 		return nil, false
 	}
-	if stamped, ok = command.StampPayload(*m.now, payload); ok && !isConfirmed {
-		command.MarkStampUnconfirmed(stamped)
+	if timeBounded, ok = command.AddTimeBounds(*m.now, payload); ok && !isConfirmed {
+		command.MarkTimeBoundsUnconfirmed(timeBounded)
 	}
-	return stamped, ok
+	return timeBounded, ok
 }
 
-// IsStampOutdated implements replica.StateMachine.
-func (m timedMachine) IsStampOutdated(stamped []byte) bool {
-	return command.IsStampOutdated(m.now.WallTime, stamped)
+// AreTimeBoundsOutdated implements replica.StateMachine.
+func (m timedMachine) AreTimeBoundsOutdated(timeBounded []byte) bool {
+	return command.AreTimeBoundsOutdated(m.now.WallTime, timeBounded)
 }
 
-// NeedsStampWitnesses implements replica.StateMachine.
-func (m timedMachine) NeedsStampWitnesses(stamped []byte) bool {
-	return command.IsStampUnconfirmed(stamped)
+// NeedsTimeBoundsWitnesses implements replica.StateMachine.
+func (m timedMachine) NeedsTimeBoundsWitnesses(timeBounded []byte) bool {
+	return command.AreTimeBoundsUnconfirmed(timeBounded)
 }
 
 // collectSettlements waits a round trip if it finds a provisional deadline, since only later samples bound its start (rule T9).
@@ -77,7 +77,7 @@ func (p *Partition) readInterval() order.Interval {
 		lead = interval.Latest.Sub(interval.Earliest) / 2
 	}
 	if interval.Latest != 0 {
-		interval.Latest = interval.Latest.Add(max(p.replica.GetStampMargin(lead), p.replica.GetBurstMargin()))
+		interval.Latest = interval.Latest.Add(max(p.replica.GetTimeBoundsMargin(lead), p.replica.GetBurstMargin()))
 	}
 	return interval
 }

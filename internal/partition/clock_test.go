@@ -64,7 +64,7 @@ func TestHoldIsRefundedWhileTheIntervalStaysOpen(t *testing.T) {
 	waitForReply(t, replicas[1], "$1\r\n1", "GET", "{s}stock")
 }
 
-func TestStampBecomesOutdatedUnlessLaterSamplesConfirmIt(t *testing.T) {
+func TestTimeBoundsBecomesOutdatedUnlessLaterSamplesConfirmIt(t *testing.T) {
 	const sampleAge = time.Second
 	origin := order.NewInstant(order.Timestamp(time.Hour))
 	origin.SampleAge = sampleAge
@@ -82,30 +82,30 @@ func TestStampBecomesOutdatedUnlessLaterSamplesConfirmIt(t *testing.T) {
 		{words: plain, isTransitSlow: true, transitTime: time.Hour},
 	} {
 		hasRequestedSamples := false
-		stamper := timedMachine{now: &origin, requestSamples: func() { hasRequestedSamples = true }}
-		stamped, ok := stamper.StampPayload(compileOperation(t, test.words...).Payload, test.requestAge, test.isTransitSlow)
-		isOutdated := timedMachine{now: &order.Interval{WallTime: origin.Latest.Add(test.transitTime)}}.IsStampOutdated(stamped)
+		timeBoundsWriter := timedMachine{now: &origin, requestSamples: func() { hasRequestedSamples = true }}
+		timeBounded, ok := timeBoundsWriter.AddTimeBounds(compileOperation(t, test.words...).Payload, test.requestAge, test.isTransitSlow)
+		isOutdated := timedMachine{now: &order.Interval{WallTime: origin.Latest.Add(test.transitTime)}}.AreTimeBoundsOutdated(timeBounded)
 		if ok == test.mustWait || isOutdated != test.isOutdated || hasRequestedSamples != test.mustWait {
 			t.Errorf("%+v: ok is %t, isOutdated %t, and hasRequestedSamples %t", test, ok, isOutdated, hasRequestedSamples)
 		}
 	}
 }
 
-func TestOnlyUnconfirmedStampsOfThisVersionNeedWitnesses(t *testing.T) {
-	stamper := timedMachine{now: new(order.NewInstant(order.Timestamp(time.Hour)))}
-	stampCommand := func(requestAge time.Duration, words ...string) []byte {
-		stamped, _ := stamper.StampPayload(compileOperation(t, words...).Payload, requestAge, false)
-		return stamped
+func TestOnlyUnconfirmedTimeBoundsOfThisVersionNeedWitnesses(t *testing.T) {
+	timeBoundsWriter := timedMachine{now: new(order.NewInstant(order.Timestamp(time.Hour)))}
+	addTimeBoundsToCommand := func(requestAge time.Duration, words ...string) []byte {
+		timeBounded, _ := timeBoundsWriter.AddTimeBounds(compileOperation(t, words...).Payload, requestAge, false)
+		return timeBounded
 	}
-	unconfirmed := stampCommand(0, "EXPIRE", "a", "5")
-	if !stamper.NeedsStampWitnesses(unconfirmed) {
+	unconfirmed := addTimeBoundsToCommand(0, "EXPIRE", "a", "5")
+	if !timeBoundsWriter.NeedsTimeBoundsWitnesses(unconfirmed) {
 		t.Error("an unconfirmed stamp needs no witnesses")
 	}
 	unconfirmed[0] = 5<<4 | unconfirmed[0]&0xf
-	for name, stamped := range map[string][]byte{
-		"version 5": unconfirmed, "confirmed": stampCommand(1, "EXPIRE", "a", "5"), "absolute": stampCommand(0, "EXPIREAT", "a", "5"),
+	for name, timeBounded := range map[string][]byte{
+		"version 5": unconfirmed, "confirmed": addTimeBoundsToCommand(1, "EXPIRE", "a", "5"), "absolute": addTimeBoundsToCommand(0, "EXPIREAT", "a", "5"),
 	} {
-		if stamper.NeedsStampWitnesses(stamped) {
+		if timeBoundsWriter.NeedsTimeBoundsWitnesses(timeBounded) {
 			t.Errorf("the stamp %q needs witnesses", name)
 		}
 	}

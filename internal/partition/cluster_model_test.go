@@ -80,7 +80,7 @@ func (m *clusterModel) runStep(index int, now time.Duration) {
 	for operation := (command.Operation{Keys: make([]order.KeyHash, modelCost)}); site.offeredCount < int(now.Seconds()*float64(m.offeredRate)); site.offeredCount++ {
 		arrived = append(arrived, submission{session: router.Session{Origin: uint64(index), Number: uint64(site.offeredCount % 32)}, operation: operation})
 	}
-	if next := &m.sites[(index+1)%modelSiteCount]; site.needsDetour {
+	if next := &m.sites[(index+1)%modelSiteCount]; site.needsFallbackRoute {
 		site.forwardedCount += len(arrived)
 		next.forwarded, arrived = append(next.forwarded, arrived...), nil
 	}

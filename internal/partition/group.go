@@ -10,19 +10,19 @@ import (
 
 const maxGroupLength = 32
 
-// operationGroup holds admitted operations, so that the cache misses of their previews overlap.
+// operationGroup holds admitted operations, so that the cache misses of their dry runs overlap.
 type operationGroup struct {
 	admitted      []submission
 	writePayloads [][]byte
 }
 
-// addToGroup ends the group at a write whose preview is likely to raise its cost, so that admission sees that at once.
+// addToGroup ends the group at a write whose dry run is likely to raise its cost, so that admission sees that at once.
 func (p *Partition) addToGroup(admitted *submission) {
 	g, operation := &p.group, &admitted.operation
 	cacheline.PrefetchSlice(operation.Keys)
 	g.admitted = append(g.admitted, *admitted)
 	isCostly := false
-	if admitted.needsPreview() {
+	if admitted.needsDryRun() {
 		cacheline.PrefetchSlice(operation.Payload)
 		g.writePayloads = append(g.writePayloads, operation.Payload)
 		isCostly = p.mayTouchLongValues(operation)
@@ -40,7 +40,7 @@ func (p *Partition) mayTouchLongValues(write *command.Operation) bool {
 func (p *Partition) startGroup() {
 	g := &p.group
 	if len(g.writePayloads) > 0 {
-		p.getPreviewer().PrefetchMemory(g.writePayloads)
+		p.getDryRunner().PrefetchMemory(g.writePayloads)
 	}
 	for index := range g.admitted {
 		p.startOperation(&g.admitted[index])

@@ -23,9 +23,9 @@ const (
 	lagWeight = 3
 	// A write that started behind more than maxExcessLag would often time out, with an unknown outcome.
 	maxExcessLag = router.MinExecutionTime / 2
-	// The only saturated voter stops serving after detourWindowCount windows above maxExcessLag, and serves again after
+	// The only saturated voter stops serving after fallbackRouteWindowCount windows above maxExcessLag, and serves again after
 	// as many below half of that. A pause of any length is one window.
-	detourWindowCount = 8
+	fallbackRouteWindowCount = 8
 	// Above maxLinkDelay, each window cuts the limit to linkDecrease below the work in flight. What the links do not
 	// carry in time is excluded and sent again, which would sustain the backlog.
 	maxLinkDelay, linkDecrease = replica.MaxLinkDelay, 0.2
@@ -79,8 +79,8 @@ type limiter struct {
 	hasInputBacklog  bool
 	// catchUpLimit is zero, except while reserveCapacity lowers the limit.
 	catchUpLimit int
-	// needsDetour keeps the replica from serving. transitionWindowCount is the number of windows in a row whose lag disagrees with it.
-	needsDetour           bool
+	// needsFallbackRoute keeps the replica from serving. transitionWindowCount is the number of windows in a row whose lag disagrees with it.
+	needsFallbackRoute    bool
 	transitionWindowCount int
 }
 
@@ -107,19 +107,19 @@ func (l *limiter) getAvailableCost() int {
 
 func (l *limiter) isLagging() bool { return l.isBehind && l.excessLag > maxExcessLag }
 
-// updateDetour sends this site's commands elsewhere while the other sites, at minLimit, keep its replica too far behind to
+// updateFallbackRoute sends this site's commands elsewhere while the other sites, at minLimit, keep its replica too far behind to
 // admit any. No second site follows while this one's step delay exceeds targetStepDelay.
 // See journal/bulk-load-starves-slowest-site.md.
-func (l *limiter) updateDetour(secondHighestDelay time.Duration) {
+func (l *limiter) updateFallbackRoute(secondHighestDelay time.Duration) {
 	shouldChange := l.isLagging() && secondHighestDelay <= targetStepDelay
-	if l.needsDetour {
+	if l.needsFallbackRoute {
 		shouldChange = min(l.excessLag, l.getStepDelay()) <= maxExcessLag/2
 	}
 	if l.transitionWindowCount++; !shouldChange {
 		l.transitionWindowCount = 0
 	}
-	if l.transitionWindowCount >= detourWindowCount {
-		l.needsDetour, l.transitionWindowCount = !l.needsDetour, 0
+	if l.transitionWindowCount >= fallbackRouteWindowCount {
+		l.needsFallbackRoute, l.transitionWindowCount = !l.needsFallbackRoute, 0
 	}
 }
 
@@ -176,7 +176,7 @@ func (l *limiter) adjustLimit(isShedding bool, shareStepDelay func(time.Duration
 	}
 	stepDelay := l.getStepDelay()
 	highest, secondHighest := shareStepDelay(stepDelay)
-	l.updateDetour(secondHighest)
+	l.updateFallbackRoute(secondHighest)
 	pressure := max(float64(max(stepDelay, secondHighest))/float64(targetStepDelay), float64(highest)/float64(targetSlowestStepDelay))
 	l.slowStart.finishWindow(max(l.peakCost, l.inFlightCost), pressure)
 	limit, linkDelay := l.getLimit(), getLinkDelay()

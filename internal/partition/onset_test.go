@@ -49,7 +49,7 @@ func checkShareOfSlowSite(lastSlowSite int) error {
 	return nil
 }
 
-func TestOverloadOfAllSitesCausesNoDetour(t *testing.T) {
+func TestOverloadOfAllSitesCausesNoFallbackRoute(t *testing.T) {
 	for _, capacity := range []int{200, 500, 1200} {
 		m := clusterModel{offeredRate: 2400, capacity: capacity, meanStall: 12 * time.Millisecond}
 		m.runModel()
@@ -61,29 +61,29 @@ func TestOverloadOfAllSitesCausesNoDetour(t *testing.T) {
 	}
 }
 
-func TestDetourLastsAsLongAsTheLag(t *testing.T) {
+func TestFallbackRouteLastsAsLongAsTheLag(t *testing.T) {
 	var l limiter
 	for index, phase := range []struct {
-		windowCount   int
-		stepDuration  time.Duration
-		excessLag     time.Duration
-		expectsDetour bool
+		windowCount          int
+		stepDuration         time.Duration
+		excessLag            time.Duration
+		expectsFallbackRoute bool
 	}{
 		{1, 5 * time.Second, 5 * time.Second, false}, // a pause
 		{1, limiterWindow, 0, false},
-		{detourWindowCount - 1, limiterWindow, time.Second, false},
+		{fallbackRouteWindowCount - 1, limiterWindow, time.Second, false},
 		{1, limiterWindow, time.Second, true},
-		{2 * detourWindowCount, limiterWindow, maxExcessLag, true},
-		{detourWindowCount - 1, limiterWindow, 0, true},
+		{2 * fallbackRouteWindowCount, limiterWindow, maxExcessLag, true},
+		{fallbackRouteWindowCount - 1, limiterWindow, 0, true},
 		{1, limiterWindow, 0, false},
 	} {
 		for range phase.windowCount {
 			l.recordStep(l.lastStepEnd, l.lastStepEnd+phase.stepDuration, true, 0)
 			l.recordLag(phase.excessLag)
-			l.updateDetour(0)
+			l.updateFallbackRoute(0)
 		}
-		if l.needsDetour != phase.expectsDetour {
-			t.Fatalf("after phase %d, %+v, needsDetour is %v", index, phase, l.needsDetour)
+		if l.needsFallbackRoute != phase.expectsFallbackRoute {
+			t.Fatalf("after phase %d, %+v, needsDetour is %v", index, phase, l.needsFallbackRoute)
 		}
 	}
 }

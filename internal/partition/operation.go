@@ -18,19 +18,19 @@ type submission struct {
 	arrivalTime time.Duration // at the loop
 	deadline    time.Duration // zero if the operation has none
 	cost        int           // set at the loop
-	// isHandoverStep exempts it from admission. Commands on fenced slots use up the limit until the steps have
+	// isSlotMigrationStep exempts it from admission. Commands on fenced slots use up the limit until the steps have
 	// run, and a migration.Writer bounds its steps in flight.
-	isHandoverStep bool
-	isPreviewed    bool // by previewEarly
+	isSlotMigrationStep bool
+	hasDryRun           bool // by dryRunEarly
 }
 
-func (s *submission) needsPreview() bool {
-	return s.operation.Kind == command.KindWrite && !s.isPreviewed
+func (s *submission) needsDryRun() bool {
+	return s.operation.Kind == command.KindWrite && !s.hasDryRun
 }
 
-func (s *submission) declareHiddenKeys(preview *command.Preview) {
+func (s *submission) declareUndeclaredKeys(dryRun *command.DryRun) {
 	// The replica sorts the result in place, and the router may submit the original Keys again.
-	s.operation.Keys = append(slices.Clip(s.operation.Keys), preview.HiddenKeys...)
+	s.operation.Keys = append(slices.Clip(s.operation.Keys), dryRun.UndeclaredKeys...)
 }
 
 // getLocalCost returns the part of the cost that loads no link: all of a read's, and what a write's size does not account for.
@@ -48,12 +48,12 @@ func (s *submission) isTooLateToStart(now time.Duration) bool {
 
 // Submit runs an operation, and calls done once with its reply. It never blocks.
 func (p *Partition) Submit(session router.Session, operation command.Operation, done func(router.Reply)) {
-	submitted := submission{session: session, operation: operation, done: done, isHandoverStep: len(operation.Claims) == 0}
+	submitted := submission{session: session, operation: operation, done: done, isSlotMigrationStep: len(operation.Claims) == 0}
 	if !operation.Deadline.IsZero() {
 		submitted.deadline = operation.Deadline.Sub(p.start)
 	}
-	if !p.IsBlocked() { // A preview reads the same disk.
-		p.previewEarly(&submitted)
+	if !p.IsBlocked() { // A dry run reads the same disk.
+		p.dryRunEarly(&submitted)
 	}
 	switch {
 	case p.inbox.addSubmission(submitted):
@@ -64,15 +64,15 @@ func (p *Partition) Submit(session router.Session, operation command.Operation, 
 	}
 }
 
-// startOperations answers the stale reads among arrived, starts the handover steps, and passes the rest through admission.
+// startOperations answers the stale reads among arrived, starts the slot migration steps, and passes the rest through admission.
 func (p *Partition) startOperations(arrived []submission) {
 	remainingCount, sliceStart, hasSliceEnded := 0, time.Now(), false
 	for index := range arrived {
 		submitted := &arrived[index]
 		isStaleRead := submitted.operation.Kind == command.KindStaleRead
 		switch {
-		case submitted.isHandoverStep:
-			p.startHandoverStep(*submitted)
+		case submitted.isSlotMigrationStep:
+			p.startSlotMigrationStep(*submitted)
 		case p.wouldOvertakeStaleRead(submitted), isStaleRead && (hasSliceEnded || p.isLargeRead(&submitted.operation)):
 			p.queueStaleRead(submitted)
 		case isStaleRead && p.startStaleRead(submitted):
@@ -91,8 +91,8 @@ func (p *Partition) admitOperations(arrived []submission) {
 		p.shedOperation(refused)
 	})
 	p.startGroup()
-	// A waiting operation has had no effect, and would keep its connection from changing to the detour.
-	if p.admission.needsDetour && !p.isServing.Load() {
+	// A waiting operation has had no effect, and would keep its connection from changing to the fallback route.
+	if p.admission.needsFallbackRoute && !p.isServing.Load() {
 		const maxWait = -1 // selects every operation
 		p.admission.queue.expireSubmissions(p.now.Monotonic, maxWait, func(returned *submission) {
 			returned.done(p.getRefusal(replica.OutcomeReturned))
@@ -100,7 +100,7 @@ func (p *Partition) admitOperations(arrived []submission) {
 	}
 }
 
-func (p *Partition) startHandoverStep(submitted submission) {
+func (p *Partition) startSlotMigrationStep(submitted submission) {
 	submitted.arrivalTime, submitted.cost = p.now.Monotonic, submitted.operation.GetCost()
 	p.admission.inFlightCost += submitted.cost
 	p.startOperation(&submitted)
@@ -113,18 +113,18 @@ func (p *Partition) shedOperation(submitted *submission) {
 func (p *Partition) startOperation(submitted *submission) {
 	operation := &submitted.operation
 	isWrite := operation.Kind == command.KindWrite
-	if submitted.isTooLateToStart(p.now.Monotonic) || isWrite && p.getPreviewer().IsBacklogged() {
+	if submitted.isTooLateToStart(p.now.Monotonic) || isWrite && p.getDryRunner().IsBacklogged() {
 		p.admission.releaseCost(submitted.cost)
 		p.shedOperation(submitted)
 		return
 	}
-	var preview command.Preview
-	if submitted.needsPreview() {
-		preview = p.getPreviewer().PreviewWrite(p.interval.Earliest, operation.Payload)
-		submitted.declareHiddenKeys(&preview)
+	var dryRun command.DryRun
+	if submitted.needsDryRun() {
+		dryRun = p.getDryRunner().DryRunWrite(p.interval.Earliest, operation.Payload)
+		submitted.declareUndeclaredKeys(&dryRun)
 	}
 	started := p.allocateOperation()
-	started.charge = p.admission.chargePreview(submitted, preview)
+	started.charge = p.admission.chargeDryRun(submitted, dryRun)
 	started.done, started.arrivalTime, started.cost, started.isWrite = submitted.done, submitted.arrivalTime, submitted.cost, isWrite
 	if operation.Kind == command.KindPartitionRead {
 		started.done = p.interceptLongCount(*submitted)
@@ -152,7 +152,7 @@ type startedOperation struct {
 	arrivalTime time.Duration
 	cost        int
 	localCost   int
-	charge      previewCharge
+	charge      dryRunCharge
 	isWrite     bool
 	// finish is bound once, and reused with the startedOperation.
 	finish func(replica.Result)
@@ -184,7 +184,7 @@ func (p *Partition) finishOperation(started *startedOperation, result replica.Re
 		p.recordExecution(started.isWrite, result.HasConflict, result.AttemptCount, p.now.Monotonic-started.arrivalTime)
 		started.done(router.NewExecutedReply(result.Reply))
 	}
-	started.done, started.charge, p.freeOperations = nil, previewCharge{}, append(p.freeOperations, started)
+	started.done, started.charge, p.freeOperations = nil, dryRunCharge{}, append(p.freeOperations, started)
 }
 
 // getRefusal counts an outcome other than OutcomeExecuted and returns its error reply.
@@ -197,7 +197,7 @@ func (p *Partition) getRefusal(outcome replica.Outcome) router.Reply {
 	case replica.OutcomeMoved:
 		return router.NewMovedReply(p.replica.GetSlotTable())
 	case replica.OutcomeReturned:
-		if (p.admission.isOverloaded() || p.isStandingBy || p.isDraining.Load()) && p.replica.IsReceivingFromMajority(p.now) {
+		if (p.admission.isOverloaded() || p.isLearner || p.isDraining.Load()) && p.replica.IsReceivingFromMajority(p.now) {
 			return router.NewReturnedReply(router.ReplyOverloaded)
 		}
 		return router.NewReturnedReply(router.ReplyNoQuorum)

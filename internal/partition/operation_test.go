@@ -50,7 +50,7 @@ func TestStartOperationDoesNotModifyKeysOfCaller(t *testing.T) {
 			stateMachine.Execute(position, operation.Keys, operation.Payload, false)
 		}
 		operation := compileOperation(t, "DEL", key, key) // A repeated key leaves spare capacity in Keys.
-		if hidden := stateMachine.PreviewWrite(driver.interval.Earliest, operation.Payload).HiddenKeys; len(hidden) != 1 {
+		if hidden := stateMachine.DryRunWrite(driver.interval.Earliest, operation.Payload).UndeclaredKeys; len(hidden) != 1 {
 			t.Fatalf("key %s has the hidden keys %x; expected its counter", key, hidden)
 		}
 		expected := slices.Clone(operation.Keys)
@@ -62,7 +62,7 @@ func TestStartOperationDoesNotModifyKeysOfCaller(t *testing.T) {
 }
 
 // Commands on fenced slots hold their share of the limit until the import ends, so its steps must not wait for them.
-func TestHandoverStepBypassesFullAdmissionQueue(t *testing.T) {
+func TestSlotMigrationStepBypassesFullAdmissionQueue(t *testing.T) {
 	driver := newUnstartedPartition(t)
 	slots := slotmap.Table{{Version: 1}}
 	write := compileOperation(t, "SET", "key", "value")
@@ -71,7 +71,7 @@ func TestHandoverStepBypassesFullAdmissionQueue(t *testing.T) {
 	driver.admission.recordShedding(driver.now.Monotonic)
 	queueLength := driver.admission.getQueueLength(driver.now.Monotonic)
 	var replies []string
-	for _, operation := range append(slices.Repeat([]command.Operation{write}, queueLength+1), command.CompileHandoverStep(command.HandoverStep{Slots: slots, Attempt: 1}, nil)) {
+	for _, operation := range append(slices.Repeat([]command.Operation{write}, queueLength+1), command.CompileSlotMigrationStep(command.SlotMigrationStep{Slots: slots, Attempt: 1}, nil)) {
 		driver.Submit(router.Session{}, operation, func(reply router.Reply) { replies = append(replies, string(reply.Data)) })
 	}
 	var batch inputs

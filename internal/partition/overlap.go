@@ -10,8 +10,8 @@ import (
 
 // overlapState lets the loop start and answer operations while the executor has the machine.
 type overlapState struct {
-	previewer      statemachine.Previewer
-	earlyPreviewer earlyPreviewer
+	dryRunner      statemachine.DryRunner
+	earlyDryRunner earlyDryRunner
 	// machineInterval is that of the last step which began with the machine.
 	machineInterval order.Interval
 	// waiting starts with an operation that needs the machine. The later ones must not overtake it.
@@ -43,9 +43,9 @@ func (p *Partition) releaseResults() {
 	p.overlap.results, p.overlap.isHoldingResults = p.overlap.results[:0], false
 }
 
-func (p *Partition) getPreviewer() statemachine.Previewer {
+func (p *Partition) getDryRunner() statemachine.DryRunner {
 	if p.executor.isBusy {
-		return p.overlap.previewer
+		return p.overlap.dryRunner
 	}
 	return p.options.Machine
 }
@@ -53,8 +53,8 @@ func (p *Partition) getPreviewer() statemachine.Previewer {
 // takeMachine begins a step while the executor is idle. After a batch it starts the next, unless the loop needs the machine.
 func (p *Partition) takeMachine(hasExecuted, hasCalls bool) {
 	o := &p.overlap
-	o.previewer, o.machineInterval = p.options.Machine.GetStorePreviewer(), p.interval
-	p.publishPreviewTime()
+	o.dryRunner, o.machineInterval = p.options.Machine.GetStoreDryRunner(), p.interval
+	p.publishDryRunTime()
 	if o.isHoldingResults = hasExecuted; hasExecuted {
 		p.replica.NotifyExecuted(!hasCalls && len(o.waiting) == 0 && p.backgroundReads.queue.waitingCount == 0)
 	}
@@ -92,6 +92,6 @@ func (p *Partition) startArrivals(arrived []submission, followsLargeBatch bool) 
 }
 
 func (p *Partition) needsMachine(submitted *submission) bool {
-	return submitted.isHandoverStep || submitted.operation.Kind == command.KindStaleRead && !p.isLargeRead(&submitted.operation) ||
+	return submitted.isSlotMigrationStep || submitted.operation.Kind == command.KindStaleRead && !p.isLargeRead(&submitted.operation) ||
 		p.wouldOvertakeStaleRead(submitted)
 }

@@ -93,12 +93,12 @@ type Partition struct {
 	isSyncing         bool
 	hasOnlyFlushed    bool // in the last step
 	shouldSweep       bool // as last reported to the sweeper
-	isStandingBy      bool
+	isLearner         bool
 	drainEnd          time.Duration
 	heardSites        knowledge.SiteSet  // at the last step
 	failedSources     knowledge.SiteSet  // of snapshots
 	cancelFetch       context.CancelFunc // nil unless a snapshot transfer is running
-	impairments       impairments
+	healthConditions  healthConditions
 	admission         admission
 	executor          executor
 	group             operationGroup
@@ -119,26 +119,26 @@ func New(options Options, checkpoint statemachine.Checkpoint, records []replica.
 	p.inbox.wakeLoop = p.loop.Resume
 	limits := replica.NewLimits(options.Cluster.StatusInterval)
 	fitRetention(&limits, int(options.Machine.GetStoreStatistics().MemoryLimitBytes), options.getHeapShare())
-	// A dormant partition must stay fresh enough for STALEGET.
-	limits.DormantInterval = max(limits.IdleInterval, min(limits.DormantInterval, options.Cluster.StaleReadLimit/4))
+	// A quiescent partition must stay fresh enough for STALEGET.
+	limits.QuiescentInterval = max(limits.IdleInterval, min(limits.QuiescentInterval, options.Cluster.StaleReadLimit/4))
 	var stateMachine replica.StateMachine = timedMachine{options.Machine, &p.interval, &p.overlap.machineInterval, options.Monitor.BoundTime, options.Monitor.RequestSamples}
 	if options.WrapMachine != nil {
 		stateMachine = options.WrapMachine(stateMachine)
 	}
 	var err error
 	p.replica, err = replica.New(replica.Options{
-		Site:            options.Site,
-		SiteCount:       len(options.Cluster.Sites),
-		Machine:         stateMachine,
-		Limits:          limits,
-		DiskProof:       options.ProofFile.LoadProof(),
-		Random:          func() uint64 { return rand.Uint64() | 1 },
-		GetSendBudget:   options.GetSendBudget,
-		HasSlowMessage:  options.HasSlowMessage,
-		IsClientCommand: command.IsClientCommand,
-		FindHiddenKeys:  p.findHiddenKeys,
-		StartBatch:      p.executor.startBatch,
-		ReadMonotonic:   func() time.Duration { return time.Since(p.start) },
+		Site:               options.Site,
+		SiteCount:          len(options.Cluster.Sites),
+		Machine:            stateMachine,
+		Limits:             limits,
+		DiskProof:          options.ProofFile.LoadProof(),
+		Random:             func() uint64 { return rand.Uint64() | 1 },
+		GetSendBudget:      options.GetSendBudget,
+		HasSlowMessage:     options.HasSlowMessage,
+		IsClientCommand:    command.IsClientCommand,
+		FindUndeclaredKeys: p.findUndeclaredKeys,
+		StartBatch:         p.executor.startBatch,
+		ReadMonotonic:      func() time.Duration { return time.Since(p.start) },
 
 		Acknowledgements:  options.ProofFile,
 		ObserveUndeclared: p.retriedRefunds.AddPayload,

@@ -101,7 +101,7 @@ func (p *Partition) requestSwitch(ctx context.Context, current *replica.Configur
 // delay between live sites is unknown.
 func (p *Partition) GetSynthesisInput(live knowledge.SiteSet) (synthesis.Input, error) {
 	roundTrips, jitter, measured := p.options.Monitor.GetRoundTrips()
-	// A founding waits for every link, and so for its measurement.
+	// A bootstrap waits for every link, and so for its measurement.
 	if !measured.HasAll(live) && (p.GetStatus().Configuration == nil || !estimateRelayedRoundTrips(roundTrips, live)) {
 		return synthesis.Input{}, fmt.Errorf("%w: delays to %v are not measured yet",
 			replica.ErrNotReady, p.getNamedCluster().GetSiteNames(live&^measured))

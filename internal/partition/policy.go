@@ -13,43 +13,43 @@ import (
 	"github.com/vurelia/onetrip/internal/platform/timer"
 )
 
-// policyPollInterval is how often Found and SetPolicy check GetStatus for their effect.
+// policyPollInterval is how often Bootstrap and SetPolicy check GetStatus for their effect.
 const policyPollInterval = maintenanceInterval / 2
 
-// Founding has the parameters of Found.
-type Founding struct {
+// Bootstrap has the parameters of Bootstrap.
+type Bootstrap struct {
 	// Policy defaults to the configured one.
 	Policy string
 	// Table divides the slots of a new cluster. It is nil for a partition that is added later, and owns none.
 	Table slotmap.Table
-	// Founders is the argument of replica.CheckFounders, which a partition must pass to get slots.
-	Founders []replica.IncarnationID
+	// BootstrapMembers is the argument of replica.CheckBootstrapMembers, which a partition must pass to get slots.
+	BootstrapMembers []replica.IncarnationID
 	// RestorePhase is that of the first epoch.
 	RestorePhase slotmap.RestorePhase
 }
 
-// Found creates the partition's first epoch, and returns once every site has it on disk. It can return the errors
-// of replica.CheckFounders and replica.Found.
-func (p *Partition) Found(ctx context.Context, founding Founding) error {
+// Bootstrap creates the partition's first epoch, and returns once every site has it on disk. It can return the errors
+// of replica.CheckBootstrapMembers and replica.Bootstrap.
+func (p *Partition) Bootstrap(ctx context.Context, bootstrap Bootstrap) error {
 	if p.GetStatus().Configuration != nil {
-		return replica.ErrFounded
+		return replica.ErrBootstrapped
 	}
 	cluster := p.options.Cluster
-	plan, err := p.buildPlan(cmp.Or(founding.Policy, cluster.Scheme), "built for the delays measured at initialization", knowledge.NewFullSiteSet(len(cluster.Sites)))
+	plan, err := p.buildPlan(cmp.Or(bootstrap.Policy, cluster.Scheme), "built for the delays measured at initialization", knowledge.NewFullSiteSet(len(cluster.Sites)))
 	if err != nil {
 		return err
 	}
-	plan.Ownership = &slotmap.Ownership{Self: p.options.ID, Table: founding.Table, RestorePhase: founding.RestorePhase}
+	plan.Ownership = &slotmap.Ownership{Self: p.options.ID, Table: bootstrap.Table, RestorePhase: bootstrap.RestorePhase}
 	err = p.callOnLoop(ctx, func() error {
-		if err := p.replica.CheckFounders(founding.Founders); err != nil && founding.Table != nil {
+		if err := p.replica.CheckBootstrapMembers(bootstrap.BootstrapMembers); err != nil && bootstrap.Table != nil {
 			return err
 		}
-		return p.replica.Found(plan)
+		return p.replica.Bootstrap(plan)
 	})
 	if err != nil {
 		return err
 	}
-	for !p.GetStatus().IsFounded {
+	for !p.GetStatus().IsBootstrapped {
 		if err := timer.SleepFor(ctx, policyPollInterval); err != nil {
 			return fmt.Errorf("partition %d was founded, but not every site has confirmed that: %w", p.options.ID, err)
 		}

@@ -23,12 +23,12 @@ func (p *Partition) reportSilentSites() {
 }
 
 func (p *Partition) publishServing() {
-	if isStandingBy := p.replica.IsStandingBy(); isStandingBy != p.isStandingBy {
-		p.isStandingBy = isStandingBy
-		p.options.Logger.Warn("a replica stands by while its processor, disk or network is far slower than its peers'", "is_standing_by", isStandingBy)
+	if isLearner := p.replica.IsLearner(); isLearner != p.isLearner {
+		p.isLearner = isLearner
+		p.options.Logger.Warn("a replica stands by while its processor, disk or network is far slower than its peers'", "is_standing_by", isLearner)
 	}
-	isImpaired := p.checkImpairments()
-	p.isServing.Store(p.replica.IsServing() && !p.isStandingBy && p.now.Timestamp != 0 && !isImpaired)
+	isUnhealthy := p.checkHealthConditions()
+	p.isServing.Store(p.replica.IsServing() && !p.isLearner && p.now.Timestamp != 0 && !isUnhealthy)
 	p.replica.SetReturningRequests(!p.isServing.Load())
 }
 

@@ -30,7 +30,7 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-// startReplicas runs and founds a partition that owns every slot, with one replica for each of storeDisks.
+// startReplicas runs and bootstraps a partition that owns every slot, with one replica for each of storeDisks.
 func startReplicas(t *testing.T, storeDisks ...*disktest.Disk) []*Partition {
 	return runReplicas(t, newReplicas(t, storeDisks...))
 }
@@ -72,13 +72,13 @@ func runReplicas(t *testing.T, replicas []*Partition) []*Partition {
 			running.Go(func() { run(t.Context()) })
 		}
 	}
-	founding := Founding{Table: slotmap.DivideEvenly([]slotmap.PartitionID{0})}
+	bootstrap := Bootstrap{Table: slotmap.DivideEvenly([]slotmap.PartitionID{0})}
 	for _, p := range replicas {
-		founding.Founders = append(founding.Founders, p.GetStatus().Member.Incarnation)
+		bootstrap.BootstrapMembers = append(bootstrap.BootstrapMembers, p.GetStatus().Member.Incarnation)
 	}
 	var err error
 	testutil.WaitUntil(t, "the partition is founded", func() bool {
-		err = replicas[0].Found(t.Context(), founding)
+		err = replicas[0].Bootstrap(t.Context(), bootstrap)
 		return !errors.Is(err, replica.ErrNotReady)
 	})
 	testutil.RequireNoError(t, err)

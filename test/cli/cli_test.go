@@ -14,7 +14,7 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-func TestInitFoundsOnceAndOnlyWithEveryNode(t *testing.T) {
+func TestInitBootstrapsOnceAndOnlyWithEveryNode(t *testing.T) {
 	d := newDeployment(t)
 	d.startNodes(0, 1)
 	d.expectOutput(1, "not every node was running within 1s", "init", "--config", "cluster.toml", "--timeout", "1s")
@@ -33,7 +33,7 @@ func TestInitFoundsOnceAndOnlyWithEveryNode(t *testing.T) {
 	d.expectOutput(1, "already initialized", "init", "--config", "cluster.toml")
 }
 
-func TestInitNeverFoundsOverExistingData(t *testing.T) {
+func TestInitNeverBootstrapsOverExistingData(t *testing.T) {
 	d := startDeployment(t)
 	d.storeSeat(1)
 	d.stopNodes(0, 1, 2)

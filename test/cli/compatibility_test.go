@@ -114,7 +114,7 @@ func TestExportOfEveryReleaseImportsWhole(t *testing.T) {
 
 // expectCopiedRows loads input, which has imageScript under the prefix "copied", into a new cluster.
 func (d *deployment) expectCopiedRows(subcommand, input string, hasTokens bool) {
-	d.foundCluster()
+	d.bootstrapCluster()
 	d.expectOutput(0, "", subcommand, "--input", input, "--address", d.getAdminAddress(0))
 	for _, row := range imageScript {
 		if strings.Contains(row.read, "TOKEN") && !hasTokens {

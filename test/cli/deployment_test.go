@@ -60,11 +60,11 @@ func newDeployment(t *testing.T) *deployment {
 // startDeployment returns an initialized deployment whose nodes serve.
 func startDeployment(t *testing.T) *deployment {
 	d := newDeployment(t)
-	d.foundCluster()
+	d.bootstrapCluster()
 	return d
 }
 
-func (d *deployment) foundCluster() {
+func (d *deployment) bootstrapCluster() {
 	d.startNodes(0, 1, 2)
 	d.expectOutput(0, "initialized cluster shop", "init", "--config", "cluster.toml")
 	d.waitUntilReady(0, 1, 2)

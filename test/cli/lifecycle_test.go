@@ -31,7 +31,7 @@ func TestSafeToStopReportsTheMargin(t *testing.T) {
 func TestReadinessFailsWhileTheNodeStillServesAndSecondSignalEndsIt(t *testing.T) {
 	d := newDeployment(t)
 	d.writeConfiguration("name = \"shop\"\ndrain_delay = \"1m\"")
-	d.foundCluster()
+	d.bootstrapCluster()
 	for _, command := range d.processes {
 		testutil.RequireNoError(d.t, command.Process.Signal(syscall.SIGTERM))
 	}

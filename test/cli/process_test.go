@@ -18,7 +18,7 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-// restartFirstNode makes a founded cluster depend on its first node, whose command prepare modifies.
+// restartFirstNode makes a bootstrapped cluster depend on its first node, whose command prepare modifies.
 func (d *deployment) restartFirstNode(prepare func(*exec.Cmd)) {
 	d.stopNodes(0)
 	d.processes[0] = d.buildCommand(context.Background(), getServeArguments(0)...)

@@ -87,7 +87,7 @@ func TestConcurrentReconfigurationsAgree(t *testing.T) {
 	const settings = "name = \"shop\"\npartition_count = %d"
 	d := newDeployment(t)
 	d.writeConfiguration(fmt.Sprintf(settings, 15)) // Few slots move between 15 and 16 partitions.
-	d.foundCluster()
+	d.bootstrapCluster()
 	d.storeSeat(0)
 	for _, partitionCount := range []int{16, 15} {
 		d.writeConfiguration(fmt.Sprintf(settings, partitionCount))

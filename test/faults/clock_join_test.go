@@ -46,9 +46,9 @@ func TestFault14JoinAndSlotMoveWithWrongClocksEndNoHoldEarly(t *testing.T) {
 	c.requestRebalancing("singapore", 1)
 	for movedCount := 256; movedCount <= 512; movedCount += 256 {
 		addAndCheckHolds("tokyo", "mumbai")
-		c.waitForHandovers("singapore", slotmap.SlotCount/2-movedCount)
+		c.waitForSlotMigrations("singapore", slotmap.SlotCount/2-movedCount)
 	}
-	if slots := c.waitForHandovers("singapore", slotmap.SlotCount); slots.Partitions[1].Owned.FindRun(command.GetSlot([]byte(tag))).Version == 0 {
+	if slots := c.waitForSlotMigrations("singapore", slotmap.SlotCount); slots.Partitions[1].Owned.FindRun(command.GetSlot([]byte(tag))).Version == 0 {
 		t.Fatalf("the slot of %s has not moved", tag)
 	}
 	for _, site := range []string{"mumbai", "tokyo"} {

@@ -18,7 +18,7 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-func TestFencedHandoverFinishesWithCutLink(t *testing.T) {
+func TestFencedSlotMigrationFinishesWithCutLink(t *testing.T) {
 	// Tokyo and Mumbai both have a majority through Singapore, and neither is connected to the other.
 	c := startCluster(t, 3, localcluster.Options{PartitionCount: 2})
 	const filledSlotCount, rowsPerSlot = 36, 3660
@@ -53,7 +53,7 @@ func TestFencedHandoverFinishesWithCutLink(t *testing.T) {
 		return nil
 	})
 	c.ApplyFault("cut", "tokyo", "mumbai")
-	c.waitForHandovers("singapore", remaining-filledSlotCount)
+	c.waitForSlotMigrations("singapore", remaining-filledSlotCount)
 	if err := checkPipelineOrder(ctx, client, keys, 1); err != nil {
 		t.Error(err)
 	}
@@ -85,7 +85,7 @@ func TestSlowSiteStopsCoordinatingRefunds(t *testing.T) {
 	}
 }
 
-func TestCoordinatorResignsWhileHandoverFails(t *testing.T) {
+func TestCoordinatorResignsWhileSlotMigrationFails(t *testing.T) {
 	// Partition 1, the destination, loses every replica. Partition 0 has no fault.
 	c := startCluster(t, 3, localcluster.Options{NodesPerSite: 2})
 	destinations := []string{"tokyo/1", "mumbai/1", "singapore/1"}
@@ -98,7 +98,7 @@ func TestCoordinatorResignsWhileHandoverFails(t *testing.T) {
 		return nil
 	})
 	c.ApplyFault("start", destinations...)
-	c.waitForHandovers("singapore", remaining-512)
+	c.waitForSlotMigrations("singapore", remaining-512)
 }
 
 func TestStaticCutsRefuseNothingInConnectedMajority(t *testing.T) {

@@ -19,7 +19,7 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
 )
 
-// requestRebalancing plans the handovers that leave slots only in partitions, and returns the slots left to move.
+// requestRebalancing plans the slot migrations that leave slots only in partitions, and returns the slots left to move.
 func (c *testCluster) requestRebalancing(target string, partitions ...slotmap.PartitionID) int {
 	c.t.Helper()
 	var progress admin.RebalanceProgress
@@ -29,8 +29,8 @@ func (c *testCluster) requestRebalancing(target string, partitions ...slotmap.Pa
 	return progress.RemainingSlots
 }
 
-// waitForHandovers only observes. It returns the slots once at most remainingLimit are departing.
-func (c *testCluster) waitForHandovers(target string, remainingLimit int) (slots admin.Slots) {
+// waitForSlotMigrations only observes. It returns the slots once at most remainingLimit are departing.
+func (c *testCluster) waitForSlotMigrations(target string, remainingLimit int) (slots admin.Slots) {
 	c.t.Helper()
 	for previous := slotmap.SlotCount + 1; previous > remainingLimit; {
 		c.waitUntil("the next handover", func(ctx context.Context) error {
@@ -160,7 +160,7 @@ func findTag(firstSlot uint16) string {
 	}
 }
 
-func TestHandoverFailsNoCommandAndKeepsEveryKindOfRow(t *testing.T) {
+func TestSlotMigrationFailsNoCommandAndKeepsEveryKindOfRow(t *testing.T) {
 	c := startCluster(t, 3, localcluster.Options{NodesPerSite: 4})
 	ctx, client := t.Context(), c.connectClient("mumbai/1")
 	expectReply := func(connection interface {
@@ -197,7 +197,7 @@ func TestHandoverFailsNoCommandAndKeepsEveryKindOfRow(t *testing.T) {
 		func(int) error { return checkScan(ctx, client, fixedKeys) },
 		func(int) error { return checkStaleRead(ctx, staleReader, fixedKeys) })
 	c.requestRebalancing("mumbai/2", 0, 1, 2)
-	c.checkSlotCounts(c.waitForHandovers("mumbai/2", 0), 5462, 5461, 5461, 0)
+	c.checkSlotCounts(c.waitForSlotMigrations("mumbai/2", 0), 5462, 5461, 5461, 0)
 	stop()
 
 	expectReply(client, "5", "ONCE", "token", "INCRBY", tag+"stock", 5)
@@ -233,8 +233,8 @@ func TestHandoverFailsNoCommandAndKeepsEveryKindOfRow(t *testing.T) {
 	})
 }
 
-// Nothing repeats the request, so the handovers must finish by themselves. Tokyo's nodes coordinate them.
-func TestHandoverFinishesDespiteKillsAndPauses(t *testing.T) {
+// Nothing repeats the request, so the slot migrations must finish by themselves. Tokyo's nodes coordinate them.
+func TestSlotMigrationFinishesDespiteKillsAndPauses(t *testing.T) {
 	c := startCluster(t, 3, localcluster.Options{NodesPerSite: 4})
 	c.runUnderLoad(25*time.Second, func() {
 		remaining := c.requestRebalancing("mumbai/2", 0, 1, 2)
@@ -250,12 +250,12 @@ func TestHandoverFinishesDespiteKillsAndPauses(t *testing.T) {
 			{"pause", "resume", []string{"tokyo"}},
 		} {
 			remaining -= 512
-			c.waitForHandovers("mumbai/2", remaining)
+			c.waitForSlotMigrations("mumbai/2", remaining)
 			time.Sleep(time.Duration(round) * 170 * time.Millisecond) // Each fault meets another step.
 			c.ApplyFault(fault.action, fault.targets...)
 			time.Sleep(1500 * time.Millisecond)
 			c.ApplyFault(fault.undo, fault.targets...)
 		}
-		c.checkSlotCounts(c.waitForHandovers("mumbai/2", 0), 5462, 5461, 5461, 0)
+		c.checkSlotCounts(c.waitForSlotMigrations("mumbai/2", 0), 5462, 5461, 5461, 0)
 	})
 }

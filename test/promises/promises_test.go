@@ -90,7 +90,7 @@ type run struct {
 	loadContext    context.Context
 	loadGroup      sync.WaitGroup
 	hasChangeEnded atomic.Bool
-	standbyCount   int
+	learnerCount   int
 
 	faultDuration, progressTimeout, meanDelay time.Duration
 	maxJitterMilliseconds                     int
@@ -314,7 +314,7 @@ func (r *run) reportCoverage() {
 		counts[s.source]++
 	}
 	counts["key of a moving slot"] = int(r.workload.movingKeyCount.Load())
-	counts["standby of a starved node"] = r.standbyCount
+	counts["standby of a starved node"] = r.learnerCount
 	counts["SCAN"] = len(r.history.scans)
 	expected := []string{"append: success", "conditional append: success", "resolve: success", "register write: success", "hold: success",
 		"show read: success", "stale read: success", "DBSIZE: success", "SCAN", "backup"}

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// idleDuration exceeds the longest hold plus the 13 s without a write after which a partition is dormant.
+// idleDuration exceeds the longest hold plus the 13 s without a write after which a partition is quiescent.
 const idleDuration = 17 * time.Second
 
 // partitionKeys have the slots 3300, 7365, 11298 and 15495, so every partition has one of them.
@@ -144,7 +144,7 @@ func (r *run) runRound(kind, changingSite string) {
 	faultySites, survivors := sites[:3], sites[3:]
 	r.logEvent("round %s, scheme %s; %s", kind, scheme, r.machine.takeReport())
 
-	kind, isDormant := strings.CutPrefix(kind, "dormant-")
+	kind, isQuiescent := strings.CutPrefix(kind, "dormant-")
 	var undos []func()
 	for _, fault := range [][3]string{
 		{"jitter", fmt.Sprint(5 + random.IntN(r.maxJitterMilliseconds)), "0"},
@@ -152,8 +152,8 @@ func (r *run) runRound(kind, changingSite string) {
 		{"scale-rtt", []string{"0.5", "1.5"}[random.IntN(2)], "1"},
 		{"skew-clock", []string{"-7200000", "-400", "50", "3000", "7200000"}[random.IntN(5)], "0"},
 	} {
-		// A degraded link causes new epochs, which prevent dormancy. skewed-restart selects its own wrong clocks.
-		if targets := shuffleElements(random, sites)[:1+random.IntN(2)]; random.IntN(2) == 0 && !isDormant && kind != "skewed-restart" {
+		// A degraded link causes new epochs, which prevent quiescence. skewed-restart selects its own wrong clocks.
+		if targets := shuffleElements(random, sites)[:1+random.IntN(2)]; random.IntN(2) == 0 && !isQuiescent && kind != "skewed-restart" {
 			r.applyFault(fault[0], append([]string{fault[1]}, targets...)...)
 			undos = append(undos, func() { r.applyFault(fault[0], append([]string{fault[2]}, targets...)...) })
 		}
@@ -163,7 +163,7 @@ func (r *run) runRound(kind, changingSite string) {
 	address := r.getStableNodes(survivors[0])[0].AdminAddress
 	switches.Go(func() { r.switchScheme(address, scheme) })
 	sleepUpTo(r.faultDuration)
-	if isDormant {
+	if isQuiescent {
 		switches.Wait()
 		r.workload.idleMutex.Lock()
 		time.Sleep(idleDuration)

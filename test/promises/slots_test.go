@@ -10,8 +10,8 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 )
 
-// handoverBatchSize is the documented maximum of slots that are paused at one time.
-const handoverBatchSize = 256
+// slotMigrationBatchSize is the documented maximum of slots that are paused at one time.
+const slotMigrationBatchSize = 256
 
 // getSlotTags returns a hash tag for each slot.
 var getSlotTags = sync.OnceValue(func() map[int]string {
@@ -23,7 +23,7 @@ var getSlotTags = sync.OnceValue(func() map[int]string {
 	return tags
 })
 
-// trackMovingSlots directs load at the slots that move next, until the change ends. Few random keys would meet a handover.
+// trackMovingSlots directs load at the slots that move next, until the change ends. Few random keys would meet a slot migration.
 func (r *run) trackMovingSlots() {
 	defer r.workload.movingTags.Store(nil)
 	for ; !r.hasChangeEnded.Load() && r.loadContext.Err() == nil; time.Sleep(500 * time.Millisecond) {
@@ -41,7 +41,7 @@ func (r *run) trackMovingSlots() {
 		var tags []string
 		for _, partition := range slots.Partitions {
 			for _, run := range partition.Departing[:min(1, len(partition.Departing))] {
-				tags = append(tags, getSlotTags()[run.First], getSlotTags()[min(run.First+handoverBatchSize, run.Last)])
+				tags = append(tags, getSlotTags()[run.First], getSlotTags()[min(run.First+slotMigrationBatchSize, run.Last)])
 			}
 		}
 		if len(tags) > 0 {

@@ -29,7 +29,7 @@ func (r *run) runStarvedOverload(starvedSite string, otherSites ...string) {
 	r.waitUntilReady(r.sites)
 	target := fmt.Sprint(starvedSite, "/", r.random.IntN(len(r.getNodes(starvedSite))))
 	starved := r.getNodes(target)[0]
-	previousStandbyCount := r.countStandbys(starved)
+	previousLearnerCount := r.countLearners(starved)
 
 	stopOverload := r.startOverload(overloadKeyCount, append(otherSites, starvedSite)...)
 	ctx, cancel := context.WithCancel(r.loadContext)
@@ -46,18 +46,18 @@ func (r *run) runStarvedOverload(starvedSite string, otherSites ...string) {
 	stopOverload()
 	group.Wait()
 
-	start, standbyCount := r.getTime(), r.countStandbys(starved)-previousStandbyCount
-	r.standbyCount += standbyCount
+	start, learnerCount := r.getTime(), r.countLearners(starved)-previousLearnerCount
+	r.learnerCount += learnerCount
 	r.checkProgress(r.sites)
 	r.waitUntilReady(r.sites)
-	r.logEvent("%s stood by %d times, and was ready %v after the overload", target, standbyCount, (r.getTime() - start).Round(time.Millisecond))
+	r.logEvent("%s stood by %d times, and was ready %v after the overload", target, learnerCount, (r.getTime() - start).Round(time.Millisecond))
 	if _, err := r.runAdminCommand(starved.AdminAddress, "verify"); err != nil {
 		r.t.Error(err)
 	}
 }
 
-// countStandbys returns the number of times that n has logged the start of a standby.
-func (r *run) countStandbys(n *node) int {
+// countLearners returns the number of times that n has logged the start of a learner period.
+func (r *run) countLearners(n *node) int {
 	content, err := os.ReadFile(localcluster.GetLogPath(r.cluster.GetDataDirectory(), n.Name))
 	if err != nil {
 		r.t.Fatal(err)

@@ -17,24 +17,24 @@ import (
 // Version 0 is provisional: a node derives it from its configuration file until it learns another.
 type Version uint64
 
-// FoundingID tells a cluster from an earlier one of the same name, whose versions are not comparable with its own.
+// BootstrapID tells a cluster from an earlier one of the same name, whose versions are not comparable with its own.
 // It is random, and zero in a provisional membership.
-type FoundingID uint64
+type BootstrapID uint64
 
 // ConflictsWith reports whether both IDs are known, and differ.
-func (id FoundingID) ConflictsWith(other FoundingID) bool {
+func (id BootstrapID) ConflictsWith(other BootstrapID) bool {
 	return id != 0 && other != 0 && id != other
 }
 
 // State is the phase of a partition's life cycle.
 type State string
 
-// A partition is founding, active, and finally retiring. While one site's replica moves to another
+// A partition is bootstrap, active, and finally retiring. While one site's replica moves to another
 // node, it passes from active through stopped, fenced and joining back to active.
 const (
-	StateFounding State = "founding"
-	StateActive   State = "active"
-	StateRetiring State = "retiring"
+	StateBootstrap State = "founding"
+	StateActive    State = "active"
+	StateRetiring  State = "retiring"
 	// StateStopped means that the old replica must not run, and that the others ignore it.
 	StateStopped State = "stopped"
 	// StateFenced also ignores the replicas that do not know of StateStopped.
@@ -86,8 +86,8 @@ type Partition struct {
 	MinimumVersion Version `json:"minimum_version,omitempty"`
 	// LogCopy is the ID of the copy of the stopped log with which the latest move continued, or zero if it had none.
 	LogCopy LogCopyID `json:"log_copy,omitempty,string"`
-	// Founders holds the incarnation that each site's replica had before the first membership. Later ones omit it.
-	Founders []uint64 `json:"founders,omitempty"`
+	// BootstrapMembers holds the incarnation that each site's replica had before the first membership. Later ones omit it.
+	BootstrapMembers []uint64 `json:"founders,omitempty"`
 }
 
 // IsStopped reports whether the partition has no running replica at site.
@@ -100,15 +100,15 @@ func (p *Partition) IsMoving(site knowledge.Site) bool {
 	return p.IsStopped(site) || p.MovingSite == site && p.State == StateJoining
 }
 
-// Roster is a cluster's name, sites and nodes.
-type Roster struct {
+// MemberList is a cluster's name, sites and nodes.
+type MemberList struct {
 	Cluster string   `json:"cluster"`
 	Sites   []string `json:"sites"`
 	Nodes   []Node   `json:"nodes"`
 }
 
 // FindNode returns the named node, or nil.
-func (r *Roster) FindNode(name string) *Node {
+func (r *MemberList) FindNode(name string) *Node {
 	if index := slices.IndexFunc(r.Nodes, func(node Node) bool { return node.Name == name }); index >= 0 {
 		return &r.Nodes[index]
 	}
@@ -117,10 +117,10 @@ func (r *Roster) FindNode(name string) *Node {
 
 // Membership is one version of a cluster's nodes and partitions. It is immutable.
 type Membership struct {
-	Version  Version    `json:"version"`
-	Founding FoundingID `json:"founding,omitempty,string"`
-	Roster
-	// Partitions are in ascending order of ID. The first is never founding.
+	Version   Version     `json:"version"`
+	Bootstrap BootstrapID `json:"founding,omitempty,string"`
+	MemberList
+	// Partitions are in ascending order of ID. The first is never in StateBootstrap.
 	Partitions    []Partition           `json:"partitions"`
 	NextPartition placement.PartitionID `json:"next_partition"`
 	// IsBalanced is set once the active partitions own equal shares of the slots.
@@ -152,9 +152,9 @@ func (m *Membership) ContradictsDigest(version Version, digest uint64) bool {
 	return index >= 0 && m.Ancestors[index] != digest
 }
 
-// New returns the membership with which cluster is founded, under the given version.
+// New returns the membership with which cluster is bootstrapped, under the given version.
 func New(cluster *config.Cluster, version Version) *Membership {
-	m := &Membership{Version: version, Roster: NewTarget(cluster).Roster, IsBalanced: true}
+	m := &Membership{Version: version, MemberList: NewTarget(cluster).MemberList, IsBalanced: true}
 	layout := placement.New(cluster)
 	for _, id := range layout.GetPartitionIDs() {
 		partition := Partition{ID: id, State: StateActive}
@@ -213,7 +213,7 @@ func (m *Membership) Resolve(known *config.Cluster, previous *Membership) (*conf
 	}
 	assignments := make([]placement.Assignment, len(m.Partitions))
 	for index, partition := range m.Partitions {
-		assignments[index] = placement.Assignment{ID: partition.ID, IsFounding: partition.State == StateFounding}
+		assignments[index] = placement.Assignment{ID: partition.ID, IsBootstrap: partition.State == StateBootstrap}
 		if partition.OldNode != "" {
 			assignments[index].Forwarders = []config.NodeID{ids[partition.OldNode]}
 		}
@@ -259,7 +259,7 @@ func (m *Membership) newSuccessor() *Membership {
 	next.Lineages, next.Ancestors = nil, append(slices.Clone(m.Ancestors[max(len(m.Ancestors)+1-maxAncestorCount, 0):]), m.ComputeDigest())
 	next.Sites, next.Nodes, next.Partitions = slices.Clone(m.Sites), slices.Clone(m.Nodes), slices.Clone(m.Partitions)
 	for index := range next.Partitions {
-		next.Partitions[index].Nodes, next.Partitions[index].Founders = slices.Clone(m.Partitions[index].Nodes), nil
+		next.Partitions[index].Nodes, next.Partitions[index].BootstrapMembers = slices.Clone(m.Partitions[index].Nodes), nil
 	}
 	return &next
 }

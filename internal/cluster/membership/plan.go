@@ -23,8 +23,8 @@ const (
 	ActionConfirmFence
 	// ActionAwaitReplicas waits until the replicas at the step's site serve.
 	ActionAwaitReplicas
-	// ActionFound creates the partitions' first epochs, with no slots.
-	ActionFound
+	// ActionBootstrap creates the partitions' first epochs, with no slots.
+	ActionBootstrap
 	// ActionRebalance divides all slots among the active partitions.
 	ActionRebalance
 	// ActionClose is ActionRebalance, after which it makes the partitions refuse slots permanently.
@@ -56,8 +56,8 @@ type planner struct {
 func (m *Membership) PlanStep(target *Target, isReachable func(name string) bool) *Step {
 	p := &planner{current: m, next: m.newSuccessor(), target: target, isReachable: isReachable}
 	for _, plan := range []func() *Step{
-		p.addNodes, p.abandonFounding, p.continueMove, p.finishRetirement, p.beginRetirement,
-		p.beginMove, p.finishFounding, p.beginFounding, p.rebalanceSlots, p.removeNodes,
+		p.addNodes, p.abandonBootstrap, p.continueMove, p.finishRetirement, p.beginRetirement,
+		p.beginMove, p.finishBootstrap, p.beginBootstrap, p.rebalanceSlots, p.removeNodes,
 	} {
 		if step := plan(); step != nil {
 			step.Next = p.next
@@ -123,10 +123,10 @@ func (p *planner) removeNodes() *Step {
 	return &Step{Description: "remove " + formatList("node", removed)}
 }
 
-func (p *planner) beginFounding() *Step {
+func (p *planner) beginBootstrap() *Step {
 	step := &Step{}
 	for len(p.next.Partitions) < p.target.PartitionCount {
-		partition := Partition{ID: p.next.NextPartition, State: StateFounding}
+		partition := Partition{ID: p.next.NextPartition, State: StateBootstrap}
 		for site := range p.getSites().All() {
 			partition.Nodes = append(partition.Nodes, p.countReplicas(site).findLeastLoaded())
 		}
@@ -136,16 +136,16 @@ func (p *planner) beginFounding() *Step {
 	return describeStep(step, "start the replicas of new %s")
 }
 
-func (p *planner) finishFounding() *Step {
-	step := &Step{Action: ActionFound, Partitions: p.changeState(StateFounding, StateActive)}
+func (p *planner) finishBootstrap() *Step {
+	step := &Step{Action: ActionBootstrap, Partitions: p.changeState(StateBootstrap, StateActive)}
 	p.next.IsBalanced = p.next.IsBalanced && len(step.Partitions) == 0
 	return describeStep(step, "found %s")
 }
 
-// abandonFounding drops the new partitions that target has no use or no node for. They own no slot.
-func (p *planner) abandonFounding() *Step {
+// abandonBootstrap drops the new partitions that target has no use or no node for. They own no slot.
+func (p *planner) abandonBootstrap() *Step {
 	step := &Step{}
-	for _, id := range slices.Backward(p.current.GetPartitionIDs(StateFounding)) {
+	for _, id := range slices.Backward(p.current.GetPartitionIDs(StateBootstrap)) {
 		if len(p.next.Partitions) > p.target.PartitionCount || p.countRemovedNodes(id) > 0 {
 			p.deletePartitions(id)
 			step.Partitions = append(step.Partitions, id)

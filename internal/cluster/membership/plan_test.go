@@ -148,7 +148,7 @@ func checkStep(t *testing.T, previous *Membership, step *Step) {
 	t.Helper()
 	next, movingSites := step.Next, knowledge.SiteSet(0)
 	for _, old := range previous.Partitions {
-		if next.FindPartition(old.ID) == nil && old.State != StateFounding && (old.State != StateRetiring || step.Action != ActionClose) {
+		if next.FindPartition(old.ID) == nil && old.State != StateBootstrap && (old.State != StateRetiring || step.Action != ActionClose) {
 			t.Fatalf("%q deletes %+v, which may own slots", step.Description, old)
 		}
 	}
@@ -173,7 +173,7 @@ func checkStep(t *testing.T, previous *Membership, step *Step) {
 			}
 		}
 	}
-	if movingSites.Count() > 1 || next.Partitions[0].State == StateFounding || next.Version != previous.Version+1 {
+	if movingSites.Count() > 1 || next.Partitions[0].State == StateBootstrap || next.Version != previous.Version+1 {
 		t.Fatalf("%q gives %+v", step.Description, next)
 	}
 }

@@ -12,7 +12,7 @@ import (
 
 // Target is the state of a cluster that a configuration file asks for.
 type Target struct {
-	Roster
+	MemberList
 	PartitionCount int `json:"partition_count"`
 }
 
@@ -31,14 +31,14 @@ func NewTarget(cluster *config.Cluster) *Target {
 
 // CheckTarget returns an error that names the reason if no steps may lead from m to target.
 func (m *Membership) CheckTarget(target *Target) error {
-	if err := m.CheckRoster(target); err != nil {
+	if err := m.CheckMemberList(target); err != nil {
 		return err
 	}
 	return m.checkPeerAddresses(target)
 }
 
-// CheckRoster is the part of CheckTarget that does not depend on the placement of replicas.
-func (m *Membership) CheckRoster(target *Target) error {
+// CheckMemberList is the part of CheckTarget that does not depend on the placement of replicas.
+func (m *Membership) CheckMemberList(target *Target) error {
 	switch {
 	case target.Cluster != m.Cluster:
 		return fmt.Errorf("the file describes cluster %q, but the nodes belong to cluster %q", target.Cluster, m.Cluster)

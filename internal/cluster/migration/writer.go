@@ -44,32 +44,32 @@ func SelectBatch(rows command.RowScanner, departing slotmap.Table, slotLimit int
 // Writer sends the steps of one attempt. After an error it must not be used.
 type Writer struct {
 	submit       func(operation command.Operation, done func(reply []byte))
-	last         command.HandoverStep
+	last         command.SlotMigrationStep
 	unsent       command.RowBatch
 	pending      []pendingStep
 	pendingBytes int
 }
 
 type pendingStep struct {
-	step  command.HandoverStep
+	step  command.SlotMigrationStep
 	rows  command.RowBatch
 	reply chan []byte
 }
 
 // NewWriter returns a Writer that continues after last. submit passes operations to one partition, in order.
-func NewWriter(last command.HandoverStep, submit func(operation command.Operation, done func(reply []byte))) *Writer {
+func NewWriter(last command.SlotMigrationStep, submit func(operation command.Operation, done func(reply []byte))) *Writer {
 	return &Writer{submit: submit, last: last}
 }
 
 // GetLastStep returns the step that was sent last.
-func (w *Writer) GetLastStep() command.HandoverStep { return w.last }
+func (w *Writer) GetLastStep() command.SlotMigrationStep { return w.last }
 
-// Start sends step 0. It returns false and no error if the handover has finished already.
+// Start sends step 0. It returns false and no error if the slot migration has finished already.
 func (w *Writer) Start(ctx context.Context) (isStarted bool, err error) {
 	first := pendingStep{step: w.last}
 	w.sendStep(&first)
 	reply, err := first.waitForReply(ctx)
-	if err == nil && reply != command.ReplyStepApplied && reply != command.ReplyHandoverFinished {
+	if err == nil && reply != command.ReplyStepApplied && reply != command.ReplySlotMigrationFinished {
 		err = fmt.Errorf("step 0 was answered with %q", reply)
 	}
 	return reply == command.ReplyStepApplied, err
@@ -133,7 +133,7 @@ func (w *Writer) sendRows(ctx context.Context, result command.SlotState) error {
 func (w *Writer) sendStep(p *pendingStep) {
 	reply := make(chan []byte, 1)
 	p.reply = reply
-	w.submit(command.CompileHandoverStep(p.step, p.rows.Rows), func(received []byte) { reply <- bytes.Clone(received) })
+	w.submit(command.CompileSlotMigrationStep(p.step, p.rows.Rows), func(received []byte) { reply <- bytes.Clone(received) })
 }
 
 func (p *pendingStep) waitForReply(ctx context.Context) (string, error) {

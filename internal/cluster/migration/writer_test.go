@@ -65,10 +65,10 @@ func (p *testPartition) runRandomWrites(random *rand.Rand, count int) {
 	}
 }
 
-// startAttempt returns nil if the handover has finished. deliver, unless nil, replaces the execution of later steps.
+// startAttempt returns nil if the slot migration has finished. deliver, unless nil, replaces the execution of later steps.
 func (p *testPartition) startAttempt(slots slotmap.Table, attempt uint64, deliver func(command.Operation) string) *Writer {
 	isStarted := false
-	writer := NewWriter(command.HandoverStep{Slots: slots, Attempt: attempt}, func(operation command.Operation, done func([]byte)) {
+	writer := NewWriter(command.SlotMigrationStep{Slots: slots, Attempt: attempt}, func(operation command.Operation, done func([]byte)) {
 		if p.steps = append(p.steps, operation); isStarted && deliver != nil {
 			done([]byte(deliver(operation)))
 		} else {

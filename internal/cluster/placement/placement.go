@@ -17,8 +17,8 @@ type Assignment struct {
 	ID PartitionID
 	// Nodes holds the node of each site's replica.
 	Nodes []config.NodeID
-	// IsFounding marks a partition that is being added to a running cluster, and owns no slot yet.
-	IsFounding bool
+	// IsBootstrap marks a partition that is being added to a running cluster, and owns no slot yet.
+	IsBootstrap bool
 	// Forwarders hold no replica of the partition, but are peers of its replicas at other sites.
 	Forwarders []config.NodeID
 }
@@ -68,7 +68,7 @@ func Build(cluster *config.Cluster, members []config.NodeID, assignments []Assig
 		for _, node := range assignment.Nodes {
 			m.nodePartitions[node] = append(m.nodePartitions[node], assignment.ID)
 		}
-		if !assignment.IsFounding {
+		if !assignment.IsBootstrap {
 			m.partitionIDs = append(m.partitionIDs, assignment.ID)
 		}
 	}
@@ -106,7 +106,7 @@ func (m *Map) addForwarders(assignments []Assignment) {
 }
 
 // GetPartitionIDs returns, in ascending order, the partitions that may own slots: all but those that
-// are being founded. The result must not be modified.
+// are being bootstrapped. The result must not be modified.
 func (m *Map) GetPartitionIDs() []PartitionID { return m.partitionIDs }
 
 // GetPartitionLimit returns the highest ID in use plus 1: the length of a slice that is indexed by ID.

@@ -57,7 +57,7 @@ func TestBuildOmitsRetiredPartitionsAndRemovedNodes(t *testing.T) {
 	m := Build(buildCluster(0, 3, 1, 1), []config.NodeID{0, 2, 3, 4}, []Assignment{
 		{ID: 0, Nodes: []config.NodeID{0, 3, 4}},
 		{ID: 2, Nodes: []config.NodeID{2, 3, 4}},
-		{ID: 3, Nodes: []config.NodeID{2, 3, 4}, IsFounding: true},
+		{ID: 3, Nodes: []config.NodeID{2, 3, 4}, IsBootstrap: true},
 	})
 	if actual := m.GetPartitionIDs(); !slices.Equal(actual, []PartitionID{0, 2}) || m.GetPartitionLimit() != 4 {
 		t.Errorf("GetPartitionIDs() = %v with limit %d, expected [0 2] with limit 4", actual, m.GetPartitionLimit())

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// PlanDepartures returns, by current owner, the fewest handovers after which partitions own equal shares
+// PlanDepartures returns, by current owner, the fewest slot migrations after which partitions own equal shares
 // of the slots in table, and all others none. partitions must be distinct and not empty.
 func PlanDepartures(table Table, partitions []PartitionID) map[PartitionID]Table {
 	surpluses := map[PartitionID]int{}

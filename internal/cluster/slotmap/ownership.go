@@ -14,12 +14,12 @@ type Ownership struct {
 	Revision uint64 `json:"revision"`
 	// Table has the slots of Self, and the last known owner of others.
 	Table Table `json:"table"`
-	// Departing has the slots whose handover is unfinished, each with its next owner and version. Those
+	// Departing has the slots whose slot migration is unfinished, each with its next owner and version. Those
 	// that Table has at that version too are fenced: the partition no longer serves them.
 	Departing Table `json:"departing,omitempty"`
 	// BatchSize bounds the slots that are fenced at one time.
 	BatchSize uint16 `json:"batch_size,omitempty"`
-	// IsClosed marks a partition that is being retired. No further handover to it starts.
+	// IsClosed marks a partition that is being retired. No further slot migration to it starts.
 	IsClosed     bool         `json:"is_closed,omitempty"`
 	RestorePhase RestorePhase `json:"restore_phase,omitempty"`
 }
@@ -43,12 +43,12 @@ func (o *Ownership) HasDepartures(slots Table) bool {
 	return !slices.ContainsFunc(slots, func(run Run) bool { return !o.Departing.SelectOwner(run.Owner).HasRun(run) })
 }
 
-// CodeOwnership codes an Ownership.
-func CodeOwnership(c *codec.Coder, o *Ownership) {
+// SerializeOwnership serializes an Ownership.
+func SerializeOwnership(c *codec.Coder, o *Ownership) {
 	codec.Unsigned(c, &o.Self)
 	codec.Unsigned(c, &o.Revision)
-	CodeTable(c, &o.Table)
-	CodeTable(c, &o.Departing)
+	SerializeTable(c, &o.Table)
+	SerializeTable(c, &o.Departing)
 	codec.Unsigned(c, &o.BatchSize)
 	packed := uint64(o.RestorePhase) << 1 // Replica record version 2 had only IsClosed in this field.
 	if o.IsClosed {

@@ -1,6 +1,6 @@
 // Package slotmap describes which partition owns each hash slot.
 //
-// A slot has a version, which each handover raises by one. A slot and a version determine the owner, so
+// A slot has a version, which each slot migration raises by one. A slot and a version determine the owner, so
 // tables from any sources merge by the highest version, in any order.
 package slotmap
 
@@ -179,8 +179,8 @@ func (t Table) IsValid() bool {
 	return true
 }
 
-// CodeTable codes a table, and fails a decoder that finds an invalid one.
-func CodeTable(c *codec.Coder, table *Table) {
+// SerializeTable serializes a table, and fails a decoder that finds an invalid one.
+func SerializeTable(c *codec.Coder, table *Table) {
 	// codec.Slice would move the Coder to the heap, once for each forwarded operation.
 	if count := codec.Length(c, len(*table)); c.IsDecoding() && count > 0 {
 		*table = make(Table, count)
@@ -202,16 +202,16 @@ func CodeTable(c *codec.Coder, table *Table) {
 	}
 }
 
-// AppendEncoding appends the output of CodeTable to buffer.
+// AppendEncoding appends the output of SerializeTable to buffer.
 func (t Table) AppendEncoding(buffer []byte) []byte {
 	encoder := codec.NewEncoder(buffer)
-	CodeTable(encoder, &t)
+	SerializeTable(encoder, &t)
 	return encoder.GetBytes()
 }
 
 // DecodeTable is the inverse of AppendEncoding.
 func DecodeTable(encoded []byte) (table Table, err error) {
 	decoder := codec.NewDecoder(encoded)
-	CodeTable(decoder, &table)
+	SerializeTable(decoder, &table)
 	return table, decoder.Finish()
 }

@@ -104,20 +104,20 @@ func (l *Learner) GetChosen(siteCount int) []byte {
 	return l.vote.Value
 }
 
-// CodeBallot encodes or decodes ballot.
-func CodeBallot(c *codec.Coder, ballot *Ballot) {
+// SerializeBallot encodes or decodes ballot.
+func SerializeBallot(c *codec.Coder, ballot *Ballot) {
 	codec.Unsigned(c, &ballot.Round)
 	codec.Unsigned(c, &ballot.Proposer)
 }
 
-// CodeVote encodes or decodes vote.
-func CodeVote(c *codec.Coder, vote *Vote) {
-	CodeBallot(c, &vote.Ballot)
+// SerializeVote encodes or decodes vote.
+func SerializeVote(c *codec.Coder, vote *Vote) {
+	SerializeBallot(c, &vote.Ballot)
 	codec.Bytes(c, &vote.Value)
 }
 
-// CodeAcceptor encodes or decodes acceptor.
-func CodeAcceptor(c *codec.Coder, acceptor *Acceptor) {
-	CodeBallot(c, &acceptor.Promised)
-	CodeVote(c, &acceptor.Accepted)
+// SerializeAcceptor encodes or decodes acceptor.
+func SerializeAcceptor(c *codec.Coder, acceptor *Acceptor) {
+	SerializeBallot(c, &acceptor.Promised)
+	SerializeVote(c, &acceptor.Accepted)
 }

@@ -14,9 +14,9 @@ import (
 // restartAcceptor returns what an acceptor reads back from its disk.
 func restartAcceptor(t rapid.TB, acceptor Acceptor) (restored Acceptor) {
 	encoder := codec.NewEncoder(nil)
-	CodeAcceptor(encoder, &acceptor)
+	SerializeAcceptor(encoder, &acceptor)
 	decoder := codec.NewDecoder(encoder.GetBytes())
-	CodeAcceptor(decoder, &restored)
+	SerializeAcceptor(decoder, &restored)
 	if err := decoder.Finish(); err != nil {
 		t.Fatal(err)
 	}

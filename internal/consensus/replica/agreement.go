@@ -108,7 +108,7 @@ func (r *Replica) startBallot(e *epoch, topic topic) {
 }
 
 // handlePaxosMessage ignores a decided or discarded instance (rule 5): replication sends the decision
-// or the floor to whoever lacks it.
+// or the truncation position to whoever lacks it.
 func (r *Replica) handlePaxosMessage(from knowledge.Site, message *paxosMessage) {
 	e := r.epochs.getEpoch(message.epoch)
 	if e == nil || r.isDecided(e, message.topic) {
@@ -158,7 +158,7 @@ func (r *Replica) handlePaxosMessage(from knowledge.Site, message *paxosMessage)
 func (r *Replica) tryAccept(e *epoch, topic topic) bool {
 	in := &e.instances[topic]
 	vote := *in.deferred
-	if topic == topicSeal && !e.holdsSealedProposals(decodeValue(vote.Value, r.format.codeSeal)) {
+	if topic == topicSeal && !e.holdsSealedProposals(decodeValue(vote.Value, r.format.serializeSeal)) {
 		return false
 	}
 	in.deferred = nil
@@ -173,8 +173,8 @@ func (r *Replica) tryAccept(e *epoch, topic topic) bool {
 // learnValue drops a seal that contradicts this replica. The peers that have learned it send it, which starts a dispute.
 func (r *Replica) learnValue(e *epoch, topic topic, value []byte) {
 	if topic == topicNext {
-		r.addConfiguration(decodeValue(value, r.format.codeConfiguration))
-	} else if chosen := decodeValue(value, r.format.codeSeal); !r.isContradictedBySeal(chosen) {
+		r.addConfiguration(decodeValue(value, r.format.serializeConfiguration))
+	} else if chosen := decodeValue(value, r.format.serializeSeal); !r.isContradictedBySeal(chosen) {
 		r.addSeal(e, chosen)
 	}
 }
@@ -215,7 +215,7 @@ func (r *Replica) chooseValue(e *epoch, topic topic) []byte {
 	}
 	if topic == topicNext {
 		if next := r.buildNextConfiguration(); next != nil {
-			return appendEncoded(nil, next, r.format.codeConfiguration)
+			return appendEncoded(nil, next, r.format.serializeConfiguration)
 		}
 		return nil
 	}
@@ -232,7 +232,7 @@ func (r *Replica) chooseValue(e *epoch, topic topic) []byte {
 		in.inconclusive, in.inconclusiveBallot = members, in.proposer.Ballot
 		return nil
 	}
-	return appendEncoded(nil, census, r.format.codeSeal)
+	return appendEncoded(nil, census, r.format.serializeSeal)
 }
 
 // decodeValue decodes a Paxos value, which was validated when its message was decoded.

@@ -19,7 +19,7 @@ import (
 // StateMachine is the deterministic executor that a replica orders commands for.
 type StateMachine interface {
 	Backlog
-	Stamper
+	TimeBoundsWriter
 	// Execute applies a committed proposal. Proposals that share a key arrive in position order. If the
 	// payload needs keys that are not among keys, Execute changes nothing and returns them (rule 9).
 	Execute(position order.Position, keys []order.KeyHash, payload []byte, needsReply bool) (reply []byte, undeclared []order.KeyHash)
@@ -38,7 +38,7 @@ type StateMachine interface {
 	// Checkpoint states that every proposal at or below position is executed or aborted. The state
 	// machine stores exactly those results, atomically with position and metadata.
 	Checkpoint(position order.Position, metadata []byte)
-	// HasImported reports whether the last step of the handover that gave slots their version was executed
+	// HasImported reports whether the last step of the slot migration that gave slots their version was executed
 	// at or below through, which is not below the last checkpoint.
 	HasImported(slots slotmap.Run, through order.Position) bool
 }
@@ -56,9 +56,9 @@ type Limits struct {
 	// StatusInterval is the least time between two flushes. ActiveInterval is the interval of a link with little
 	// slack while the partition has recent traffic, and IdleInterval that of all links otherwise.
 	StatusInterval, ActiveInterval, IdleInterval time.Duration
-	// DormantInterval replaces IdleInterval once no site has had a request, and no epoch or link has changed,
-	// for DormancyDelay. It then extends the silence and stall timeouts.
-	DormantInterval, DormancyDelay time.Duration
+	// QuiescentInterval replaces IdleInterval once no site has had a request, and no epoch or link has changed,
+	// for QuiescenceDelay. It then extends the silence and stall timeouts.
+	QuiescentInterval, QuiescenceDelay time.Duration
 	// SilenceTimeout is how long a peer without a known cause of delay may be silent before it counts as disconnected.
 	SilenceTimeout time.Duration
 	// StallRounds is how long the stable position may stand still before its epoch is sealed, in measured round timeouts.
@@ -87,8 +87,8 @@ func NewLimits(statusInterval time.Duration) Limits {
 		StatusInterval:     statusInterval,
 		ActiveInterval:     max(statusInterval, 5*time.Millisecond),
 		IdleInterval:       max(statusInterval, 25*time.Millisecond),
-		DormantInterval:    200 * time.Millisecond,
-		DormancyDelay:      10 * time.Second,
+		QuiescentInterval:  200 * time.Millisecond,
+		QuiescenceDelay:    10 * time.Second,
 		SilenceTimeout:     200 * time.Millisecond,
 		StallRounds:        2,
 		SwitchRounds:       2,
@@ -121,9 +121,9 @@ type Options struct {
 	HasSlowMessage func(from knowledge.Site, period time.Duration) bool
 	// IsClientCommand reports whether a restore refuses a payload. It is called only during one.
 	IsClientCommand func(payload []byte) bool
-	// FindHiddenKeys returns, for each of payloads, the further keys that Execute would need if they ran now, in that order.
+	// FindUndeclaredKeys returns, for each of payloads, the further keys that Execute would need if they ran now, in that order.
 	// It is only a hint, may be nil, and may be called during RunBatch.
-	FindHiddenKeys func(payloads [][]byte) [][]order.KeyHash
+	FindUndeclaredKeys func(payloads [][]byte) [][]order.KeyHash
 	// ObserveUndeclared receives, on the loop, each payload of any site that lacked keys, and so may be proposed again. It may be nil.
 	ObserveUndeclared func(payload []byte)
 	// ObserveConcurrent is the same for other writes that may precede a retry: voided ones (rule 8), and those queued on its keys.

@@ -12,7 +12,7 @@ import (
 	"github.com/vurelia/onetrip/internal/platform/slab"
 )
 
-// A stream's archive holds its stable proposals until the floor passes them, for a census or a lagging
+// A stream's archive holds its stable proposals until the truncation position passes them, for a census or a lagging
 // peer. That is several seconds of traffic, so it has no pointer for each proposal that the garbage
 // collector would have to follow. See journal/proposal-archive.md.
 
@@ -82,7 +82,7 @@ func (s *stream) archiveProposals(stable order.Position, buffer []byte) []byte {
 	encoder := codec.NewEncoder(buffer[:0])
 	for index, p := range s.proposals[:count] {
 		chunk.headers[index] = archivedHeader{p.timestamp, p.offset, uint32(len(encoder.GetBytes())), uint32(p.getSize()), p.voteExceptions, p.state}
-		s.getFormat().codeProposalBody(encoder, p, nil, 0)
+		s.getFormat().serializeProposalBody(encoder, p, nil, 0)
 	}
 	chunk.bodies = slices.Clone(encoder.GetBytes())
 	s.archive, s.archivedCount = append(s.archive, chunk), s.archivedCount+sequence(count)
@@ -102,7 +102,7 @@ func (s *stream) findArchived(number sequence) (*archiveChunk, *archivedHeader) 
 func (s *stream) copyArchivedProposal(number sequence) *proposal {
 	chunk, h := s.findArchived(number)
 	p := &proposal{timestamp: h.timestamp, stream: s, sequence: number, offset: h.offset, voteExceptions: h.voteExceptions, state: h.state}
-	s.getFormat().codeProposalBody(codec.NewDecoder(chunk.bodies[h.bodyStart:]), p, &slab.Allocator[order.KeyHash]{}, 0)
+	s.getFormat().serializeProposalBody(codec.NewDecoder(chunk.bodies[h.bodyStart:]), p, &slab.Allocator[order.KeyHash]{}, 0)
 	if p.getSize() != int(h.size) {
 		panic(fmt.Sprintf("archived proposal %v has size %d; expected %d", p.getID(), p.getSize(), h.size))
 	}

@@ -69,7 +69,7 @@ func BenchmarkBookingShare(b *testing.B) {
 		c.replicas[site], _ = New(options, c.now, Checkpoint{}, nil)
 	}
 	template := scheme.Scheme{Roles: make([]scheme.Role, benchmarkSiteCount), CloseSlack: 50 * time.Millisecond}
-	for c.replicas[0].Found(Plan{Scheme: template.DeriveFallback(knowledge.NewFullSiteSet(benchmarkSiteCount))}) != nil {
+	for c.replicas[0].Bootstrap(Plan{Scheme: template.DeriveFallback(knowledge.NewFullSiteSet(benchmarkSiteCount))}) != nil {
 		c.runRound(b)
 	}
 	random, payload := rand.New(rand.NewPCG(1, 1)), make([]byte, 220)

@@ -7,7 +7,7 @@ import (
 )
 
 // A burst of requests queues on the links. The measured delays show that only a round trip later, when the voters have
-// rejected its last stamps. None of this affects safety. See journal/burst-outdates-its-stamps.md.
+// rejected its last time bounds. None of this affects safety. See journal/burst-outdates-its-time bounds.md.
 
 // A flush starts a burst if its requests take more than 1/burstBudgetDivisor of the links' budget.
 const burstBudgetDivisor = 4
@@ -15,7 +15,7 @@ const burstBudgetDivisor = 4
 // DetectBurst runs between Submit and Step. It reports whether the submitted requests have raised GetBurstMargin.
 func (r *Replica) DetectBurst(now Clock) bool {
 	t := &r.requests
-	if t.count <= busyRequestCount || r.getSendBudget == nil || r.hasSlowLinks() { // On slow links, stamps are confirmed first.
+	if t.count <= busyRequestCount || r.getSendBudget == nil || r.hasSlowLinks() { // On slow links, time bounds are confirmed first.
 		return false
 	}
 	unassignedBytes := len(t.unassigned) * t.byteCount / t.count
@@ -28,11 +28,11 @@ func (r *Replica) DetectBurst(now Clock) bool {
 	return excessBytes > 0
 }
 
-// GetBurstMargin returns the limit of GetStampMargin during a burst, and otherwise zero.
+// GetBurstMargin returns the limit of GetTimeBoundsMargin during a burst, and otherwise zero.
 func (r *Replica) GetBurstMargin() time.Duration {
 	e, peers := r.epochs.getLatest(), r.links.getConnectedPeers()
 	if r.now.Monotonic >= r.requests.burstEnd || e == nil || peers == 0 {
 		return 0
 	}
-	return r.computeStampMarginLimit(e, peers)
+	return r.computeTimeBoundsMarginLimit(e, peers)
 }

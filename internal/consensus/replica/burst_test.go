@@ -6,7 +6,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 )
 
-func TestOnlyABurstThatQueuesRaisesTheStampMargin(t *testing.T) {
+func TestOnlyABurstThatQueuesRaisesTheTimeBoundsMargin(t *testing.T) {
 	for budget, isQueueExpected := range map[int]bool{1 << 10: true, 1 << 20: false} {
 		a, b, c := startNodes(t, buildTestPlan(false))
 		a.getSendBudget = func(knowledge.Site) int { return budget }

@@ -76,8 +76,8 @@ func (r *Replica) GetDeadline() time.Duration {
 		interval = 0
 	case r.cadence.isActive(r.now):
 		interval = r.cadence.activeFlushInterval
-	case r.dormancy.isDormant:
-		interval = r.limits.DormantInterval
+	case r.quiescence.isQuiescent:
+		interval = r.limits.QuiescentInterval
 	}
 	for site := range (r.cadence.uninformed | r.cadence.unanswered).All() {
 		interval = min(interval, r.cadence.getRequestInterval(site))

@@ -12,9 +12,9 @@ import (
 // seal is the final decision on the proposals of an epoch, and the value that seal(e) chooses.
 type seal struct {
 	epoch order.Epoch
-	// The seal says nothing of proposals through count that are at or below floor (rule 5).
-	floor   order.Timestamp
-	streams [maxStreams]streamSeal
+	// The seal says nothing of proposals through count that are at or below truncation position (rule 5).
+	truncationPosition order.Timestamp
+	streams            [maxStreams]streamSeal
 }
 
 // streamSeal commits the proposals through count that are not in aborted, and aborts all others.
@@ -60,17 +60,17 @@ func (r *Replica) getReportLength(e *epoch) logIndex {
 // nil if a proposal needs another member.
 func (r *Replica) takeCensus(e *epoch, members knowledge.Quorum) *seal {
 	result := &seal{epoch: e.number}
-	if r.positions.floor.Epoch == e.number {
-		result.floor = r.positions.floor.Timestamp
+	if r.positions.truncationPosition.Epoch == e.number {
+		result.truncationPosition = r.positions.truncationPosition.Timestamp
 	}
 	stable := r.positions.stable
 	keyCloses := e.collectKeyCloses(stable)
 	undecided := map[order.KeyHash]order.Timestamp{} // the first such proposal on each key
 	for index := range e.streams {
 		s, decided := &e.streams[index], &result.streams[index]
-		*decided = s.sealStableProposals(members, result.floor, stable)
+		*decided = s.sealStableProposals(members, result.truncationPosition, stable)
 		for number, p := range s.getProposalsAfter(s.countStable(stable)) {
-			if p.timestamp > result.floor {
+			if p.timestamp > result.truncationPosition {
 				switch p.decideByCensus(members, keyCloses) {
 				case knowledge.VerdictUndecided:
 					for _, key := range p.keys {
@@ -92,7 +92,7 @@ func (r *Replica) takeCensus(e *epoch, members knowledge.Quorum) *seal {
 }
 
 func (p *proposal) decideByCensus(members knowledge.Quorum, closes keyCloses) knowledge.Verdict {
-	if p.hasUncheckedStamp() {
+	if p.hasUncheckedTimeBounds() {
 		return knowledge.VerdictAbort
 	}
 	acceptances := p.getAcceptances()
@@ -101,7 +101,7 @@ func (p *proposal) decideByCensus(members knowledge.Quorum, closes keyCloses) kn
 
 // sealStableProposals returns the seal of the proposals of s at or below stable, of which an absent site can retain millions.
 // Each was committed, or robustly excluded without early votes, so its verdict needs neither its keys nor another proposal.
-func (s *stream) sealStableProposals(members knowledge.Quorum, floor order.Timestamp, stable order.Position) streamSeal {
+func (s *stream) sealStableProposals(members knowledge.Quorum, truncationPosition order.Timestamp, stable order.Position) streamSeal {
 	sealed, committedCounts := streamSeal{count: s.base}, map[knowledge.SiteSet]sequence{}
 	for number, h := range s.getHeadersThrough(s.countStable(stable)) {
 		isCommitted := h.state != stateAborted
@@ -116,7 +116,7 @@ func (s *stream) sealStableProposals(members knowledge.Quorum, floor order.Times
 				isCommitted = p.decideByCensus(members, nil) != knowledge.VerdictAbort
 			}
 		}
-		if isCommitted || h.timestamp <= floor {
+		if isCommitted || h.timestamp <= truncationPosition {
 			sealed.addCommit(number)
 		}
 	}
@@ -213,7 +213,7 @@ func (r *Replica) addSeal(e *epoch, chosen *seal) {
 }
 
 func (s *seal) isEqual(other *seal) bool {
-	return s.floor == other.floor && slices.EqualFunc(s.streams[:], other.streams[:], func(a, b streamSeal) bool {
+	return s.truncationPosition == other.truncationPosition && slices.EqualFunc(s.streams[:], other.streams[:], func(a, b streamSeal) bool {
 		return a.count == b.count && slices.Equal(a.aborted, b.aborted)
 	})
 }
@@ -223,7 +223,7 @@ func (s *seal) getDecision(id streamID, number sequence, timestamp order.Timesta
 	if number > decided.count {
 		return false, true
 	}
-	return !decided.aborted.hasSequence(number), timestamp > s.floor
+	return !decided.aborted.hasSequence(number), timestamp > s.truncationPosition
 }
 
 // applySeal decides the held proposals of s by the seal of its epoch.

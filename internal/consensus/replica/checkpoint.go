@@ -47,7 +47,7 @@ func (s *checkpointSchedule) finishStoreFlush() { s.isFlushingStore = false }
 
 func (r *Replica) writeCheckpoint() {
 	if r.checkpoints.isDeferred = r.executor.isBatchRunning; !r.executor.isBatchRunning && r.positions.raiseCheckpointed() {
-		r.executor.machine.Checkpoint(r.positions.stable, appendEncoded(nil, &r.outcomes, r.format.codeOutcomeTables))
+		r.executor.machine.Checkpoint(r.positions.stable, appendEncoded(nil, &r.outcomes, r.format.serializeOutcomeTables))
 		r.checkpoints.journalBytes = r.executor.machine.GetJournalBytes()
 	}
 	r.checkpoints.writtenAt = r.now.Monotonic

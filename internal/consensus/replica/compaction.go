@@ -24,7 +24,7 @@ func (l Limits) GetConnectedRetentionBytes() int {
 
 // getNeededPosition returns the position above which the sender needs the log.
 func (h *header) getNeededPosition() order.Position {
-	if h.isBelowFloor && h.durable.IsBefore(h.snapshot) {
+	if h.isBelowTruncationPosition && h.durable.IsBefore(h.snapshot) {
 		return h.snapshot
 	}
 	return h.durable
@@ -38,12 +38,12 @@ func (p *peer) getRetentionBytes(limits *Limits) int {
 	return limits.GetConnectedRetentionBytes()
 }
 
-// base is the state that replaces everything at or below a floor. Only the floor's epoch is cut.
+// base is the state that replaces everything at or below a truncation position. Only the truncation position's epoch is cut.
 type base struct {
-	floor         order.Position
-	configuration Configuration
-	proposals     [maxStreams]sequence
-	logs          [knowledge.MaxSites]logBase
+	truncationPosition order.Position
+	configuration      Configuration
+	proposals          [maxStreams]sequence
+	logs               [knowledge.MaxSites]logBase
 }
 
 type logBase struct {
@@ -51,57 +51,57 @@ type logBase struct {
 	entry entry
 }
 
-// chooseFloor returns the highest position that this replica and a majority hold durably (rule 5),
+// chooseTruncationPosition returns the highest position that this replica and a majority hold durably (rule 5),
 // lowered for the sites that could still catch up from the log.
-func (r *Replica) chooseFloor() order.Position {
+func (r *Replica) chooseTruncationPosition() order.Position {
 	var storage [knowledge.MaxSites]order.Position
 	durable := append(storage[:0], r.positions.durable)
-	floor := r.positions.durable
+	truncationPosition := r.positions.durable
 	for site := range r.getOtherSites().All() {
 		p, h := &r.peers[site], &r.peers[site].header
 		// A site can be ready directly after its installation, when the ordinary bound would discard its log.
-		p.isRestoring = h.isBelowFloor || p.isRestoring && (!h.isReady || r.epochs.retainedBytes >= r.limits.GetConnectedRetentionBytes())
+		p.isRestoring = h.isBelowTruncationPosition || p.isRestoring && (!h.isReady || r.epochs.retainedBytes >= r.limits.GetConnectedRetentionBytes())
 		durable = append(durable, h.durable)
 		// A site that fetches or installs a snapshot is often silent for a moment, and must not lose its log by that.
 		needed := h.getNeededPosition()
-		isWaitedFor := r.epochs.retainedBytes < r.limits.RetainedBytes && (h.member.Boot == 0 || h.isBelowFloor || !needed.IsBefore(r.positions.floor)) &&
+		isWaitedFor := r.epochs.retainedBytes < r.limits.RetainedBytes && (h.member.Boot == 0 || h.isBelowTruncationPosition || !needed.IsBefore(r.positions.truncationPosition)) &&
 			(len(r.epochs.retained) <= maxRetainedEpochCount || p.isRestoring)
 		if r.links.connected.Has(site) {
 			isWaitedFor = r.epochs.retainedBytes < p.getRetentionBytes(&r.limits)
 		}
-		if isWaitedFor && needed.IsBefore(floor) {
-			floor = needed
+		if isWaitedFor && needed.IsBefore(truncationPosition) {
+			truncationPosition = needed
 		}
 	}
 	slices.SortFunc(durable, order.Position.Compare)
 	majority := durable[len(durable)-r.getMajority()]
-	// Relays pass on proposals but no headers, so a peer's floor may be the only evidence of a majority's stores.
-	if highest := r.getHighestFloor(); majority.IsBefore(highest) {
+	// Relays pass on proposals but no headers, so a peer's truncation position may be the only evidence of a majority's stores.
+	if highest := r.getHighestTruncationPosition(); majority.IsBefore(highest) {
 		majority = highest
 	}
-	if majority.IsBefore(floor) {
-		floor = majority
+	if majority.IsBefore(truncationPosition) {
+		truncationPosition = majority
 	}
-	return floor
+	return truncationPosition
 }
 
-// compactLog raises the floor, and discards what lies below it.
+// compactLog raises the truncation position, and discards what lies below it.
 func (r *Replica) compactLog() {
-	floor := r.chooseFloor()
-	e := r.epochs.getEpoch(floor.Epoch)
-	if e == nil || !r.positions.floor.IsBefore(floor) {
+	truncationPosition := r.chooseTruncationPosition()
+	e := r.epochs.getEpoch(truncationPosition.Epoch)
+	if e == nil || !r.positions.truncationPosition.IsBefore(truncationPosition) {
 		return
 	}
-	r.raiseFloor(floor)
+	r.raiseTruncationPosition(truncationPosition)
 	r.trimPastDecisions()
 	for index := range e.streams {
 		s := &e.streams[index]
-		r.discardProposals(s, s.countThrough(floor.Timestamp))
+		r.discardProposals(s, s.countThrough(truncationPosition.Timestamp))
 	}
 	for site := range e.logs {
 		log := &e.logs[site]
 		index := log.base
-		for index < log.integrated && e.isDiscardable(log.getEntry(index+1), floor.Timestamp) {
+		for index < log.integrated && e.isDiscardable(log.getEntry(index+1), truncationPosition.Timestamp) {
 			index++
 		}
 		r.epochs.discardEntries(log, index, log.getEntry(index))
@@ -111,20 +111,20 @@ func (r *Replica) compactLog() {
 
 // isDiscardable reports whether candidate votes only on discarded proposals. Recent entries are kept
 // regardless, because other replicas' know facts still refer to them.
-func (e *epoch) isDiscardable(candidate *entry, floor order.Timestamp) bool {
+func (e *epoch) isDiscardable(candidate *entry, truncationPosition order.Timestamp) bool {
 	for index := range e.streams {
 		if candidate.voted[index] > e.streams[index].base {
 			return false
 		}
 	}
-	return candidate.time <= floor
+	return candidate.time <= truncationPosition
 }
 
-// raiseFloor sets the floor, and discards the epochs before it.
-func (r *Replica) raiseFloor(floor order.Position) {
-	r.positions.raiseFloor(floor)
+// raiseTruncationPosition sets the truncation position, and discards the epochs before it.
+func (r *Replica) raiseTruncationPosition(truncationPosition order.Position) {
+	r.positions.raiseTruncationPosition(truncationPosition)
 	r.flush.isMetadataChanged = true
-	for len(r.epochs.retained) > 0 && r.epochs.retained[0].number < floor.Epoch {
+	for len(r.epochs.retained) > 0 && r.epochs.retained[0].number < truncationPosition.Epoch {
 		e := r.epochs.retained[0]
 		for index := range e.streams {
 			r.abandonBacklog(&e.streams[index], stateRestored)
@@ -147,12 +147,12 @@ func (r *Replica) discardProposals(s *stream, count sequence) {
 	r.epochs.discardProposals(s, count)
 }
 
-func (l *epochLog) buildBase(floor order.Position) *base {
+func (l *epochLog) buildBase(truncationPosition order.Position) *base {
 	e := l.retained[0]
-	if e.number != floor.Epoch {
-		failInvariant("the first retained epoch is %d, but the floor is %v", e.number, floor)
+	if e.number != truncationPosition.Epoch {
+		failInvariant("the first retained epoch is %d, but the floor is %v", e.number, truncationPosition)
 	}
-	built := &base{floor: floor, configuration: *e.configuration}
+	built := &base{truncationPosition: truncationPosition, configuration: *e.configuration}
 	for index := range e.streams {
 		built.proposals[index] = e.streams[index].base
 	}
@@ -164,10 +164,10 @@ func (l *epochLog) buildBase(floor order.Position) *base {
 
 // adoptBase skips what a peer has discarded. It returns false if this replica needs a snapshot first.
 func (r *Replica) adoptBase(adopted *base) bool {
-	if r.positions.stable.IsBefore(adopted.floor) {
+	if r.positions.stable.IsBefore(adopted.truncationPosition) {
 		return false
 	}
-	if adopted.floor.Epoch >= r.positions.floor.Epoch {
+	if adopted.truncationPosition.Epoch >= r.positions.truncationPosition.Epoch {
 		r.applyBase(adopted)
 		r.counters.AdoptedBases++
 	}
@@ -175,10 +175,10 @@ func (r *Replica) adoptBase(adopted *base) bool {
 }
 
 func (r *Replica) applyBase(applied *base) {
-	if r.positions.floor.IsBefore(applied.floor) {
-		r.raiseFloor(applied.floor)
+	if r.positions.truncationPosition.IsBefore(applied.truncationPosition) {
+		r.raiseTruncationPosition(applied.truncationPosition)
 	}
-	e := r.epochs.getEpoch(applied.floor.Epoch)
+	e := r.epochs.getEpoch(applied.truncationPosition.Epoch)
 	if e == nil {
 		e = r.appendEpoch(&applied.configuration)
 	}

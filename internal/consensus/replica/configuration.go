@@ -8,7 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
-// ClusterID identifies one founding of a partition. It is zero at a replica that knows no epoch.
+// ClusterID identifies one bootstrap of a partition. It is zero at a replica that knows no epoch.
 type ClusterID uint64
 
 // IncarnationID identifies one unbroken history of a replica's disk.
@@ -46,8 +46,8 @@ type Configuration struct {
 	Cluster ClusterID
 	Epoch   order.Epoch
 	Members []Member
-	// Novices are the sites whose incarnation has replaced another one, and has not been a voter yet.
-	Novices knowledge.SiteSet
+	// JoiningMembers are the sites whose incarnation has replaced another one, and has not been a voter yet.
+	JoiningMembers knowledge.SiteSet
 	// Coordinator is the site that runs the partition's background jobs.
 	Coordinator knowledge.Site
 	// SwitchTime is when sites start to propose in this epoch, unless its predecessor freezes first.
@@ -59,22 +59,22 @@ func (c *Configuration) hasVoter(site knowledge.Site, member Member) bool {
 	return c.Scheme.Live.Has(site) && c.Members[site] == member
 }
 
-func codeMember(c *codec.Coder, member *Member) {
+func serializeMember(c *codec.Coder, member *Member) {
 	codec.Fixed(c, &member.Incarnation)
 	codec.Fixed(c, &member.Boot)
 }
 
-func (f format) codeConfiguration(c *codec.Coder, configuration *Configuration) {
+func (f format) serializeConfiguration(c *codec.Coder, configuration *Configuration) {
 	codec.Fixed(c, &configuration.Cluster)
 	codec.Unsigned(c, &configuration.Epoch)
-	codec.Slice(c, &configuration.Members, codeMember)
-	codec.Unsigned(c, &configuration.Novices)
-	codec.Optional(c, &configuration.Ownership, slotmap.CodeOwnership)
+	codec.Slice(c, &configuration.Members, serializeMember)
+	codec.Unsigned(c, &configuration.JoiningMembers)
+	codec.Optional(c, &configuration.Ownership, slotmap.SerializeOwnership)
 	codec.Signed(c, &configuration.SwitchTime, 0)
 	codec.String(c, &configuration.Policy)
 	codec.String(c, &configuration.Reason)
-	f.codeFallbackAndCoordinator(c, configuration)
-	f.codeScheme(c, &configuration.Scheme)
+	f.serializeFallbackAndCoordinator(c, configuration)
+	f.serializeScheme(c, &configuration.Scheme)
 	if !c.IsDecoding() {
 		return
 	}
@@ -85,33 +85,33 @@ func (f format) codeConfiguration(c *codec.Coder, configuration *Configuration) 
 	}
 }
 
-// codeFallbackAndCoordinator codes both in the byte that had only IsFallback in record version 2. A configuration
+// serializeFallbackAndCoordinator serializes both in the byte that had only IsFallback in record version 2. A configuration
 // of that version, also one inside an accepted Paxos value, which has no version of its own, thus names site 0.
-func (f format) codeFallbackAndCoordinator(c *codec.Coder, configuration *Configuration) {
+func (f format) serializeFallbackAndCoordinator(c *codec.Coder, configuration *Configuration) {
 	packed := configuration.Coordinator << 1
 	if configuration.IsFallback {
 		packed |= 1
 	}
-	codeBounded(c, &packed, f.siteCount<<1, "packed coordinator")
+	serializeBounded(c, &packed, f.siteCount<<1, "packed coordinator")
 	if c.IsDecoding() {
 		configuration.Coordinator, configuration.IsFallback = packed>>1, packed&1 != 0
 	}
 }
 
-func (f format) codeScheme(c *codec.Coder, s *scheme.Scheme) {
+func (f format) serializeScheme(c *codec.Coder, s *scheme.Scheme) {
 	codec.String(c, &s.Name)
 	codec.Unsigned(c, &s.Live)
 	codec.Flags(c, &s.EarlyVotes, &s.RobustExclusion)
 	codec.Signed(c, &s.CloseSlack, 0)
 	codec.Signed(c, &s.RetryLead, 0)
 	codec.Slice(c, &s.Roles, func(c *codec.Coder, role *scheme.Role) {
-		f.codeSite(c, &role.Origin)
+		f.serializeSite(c, &role.Origin)
 		codec.Signed(c, &role.Offset, 0)
-		codec.Slice(c, (*[]knowledge.Alternative)(&role.Requirement), f.codeAlternative)
+		codec.Slice(c, (*[]knowledge.Alternative)(&role.Requirement), f.serializeAlternative)
 	})
 }
 
-func (f format) codeAlternative(c *codec.Coder, alternative *knowledge.Alternative) {
+func (f format) serializeAlternative(c *codec.Coder, alternative *knowledge.Alternative) {
 	codec.Unsigned(c, &alternative.Acceptors)
 	hasWitnesses := alternative.Witnesses.GetSubjects() != 0
 	codec.Bool(c, &hasWitnesses)

@@ -59,7 +59,7 @@ func (r *Replica) isCommitted(p *proposal, accepted knowledge.SiteSet) bool {
 	if accepted.Count() < r.getMajority() {
 		return false
 	}
-	if p.needsStampWitnesses && !r.isStampWitnessed(p, accepted) {
+	if p.needsTimeBoundsWitnesses && !r.areTimeBoundsWitnessed(p, accepted) {
 		return false
 	}
 	if accepted == p.stream.committers {

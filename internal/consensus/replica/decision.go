@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxPastDecisions bounds the discarded epochs whose decisions a replica keeps once every site has reached its floor.
+	// maxPastDecisions bounds the discarded epochs whose decisions a replica keeps once every site has reached its truncation position.
 	maxPastDecisions = 256
 	// maxPastDecisionsForAbsentSite is that bound otherwise. Each log record with metadata has all of them.
 	maxPastDecisionsForAbsentSite = 8192
@@ -28,16 +28,16 @@ type decision struct {
 	seal   *seal
 }
 
-func (f format) codeDecision(c *codec.Coder, coded *decision) {
+func (f format) serializeDecision(c *codec.Coder, coded *decision) {
 	codec.Unsigned(c, &coded.epoch)
 	codec.Fixed(c, &coded.digest)
-	codec.Optional(c, &coded.seal, f.codeSeal)
+	codec.Optional(c, &coded.seal, f.serializeSeal)
 }
 
 // computeDigest is part of the disk format.
 func (c *Configuration) computeDigest() epochDigest {
 	encoder := codec.NewEncoder(nil)
-	codec.Slice(encoder, &c.Members, codeMember)
+	codec.Slice(encoder, &c.Members, serializeMember)
 	codec.Unsigned(encoder, &c.Scheme.Live)
 	codec.Signed(encoder, &c.SwitchTime, 0)
 	return epochDigest(xxhash.Sum64(encoder.GetBytes()))
@@ -61,10 +61,10 @@ func (l *epochLog) addPastDecision(discarded *epoch) {
 	l.pastDecisions = append(l.pastDecisions[max(len(l.pastDecisions)+1-maxPastDecisionsForAbsentSite, 0):], discarded.getDecision())
 }
 
-// trimPastDecisions has no effect while a site is below the floor, or has not been heard since the start.
+// trimPastDecisions has no effect while a site is below the truncation position, or has not been heard since the start.
 func (r *Replica) trimPastDecisions() {
 	for site := range r.getOtherSites().All() {
-		if r.peers[site].header.stable.IsBefore(r.positions.floor) {
+		if r.peers[site].header.stable.IsBefore(r.positions.truncationPosition) {
 			return
 		}
 	}
@@ -74,7 +74,7 @@ func (r *Replica) trimPastDecisions() {
 // collectSeals returns the known seals of the epochs that the sender of h retains.
 func (l *epochLog) collectSeals(h *header) (seals []seal) {
 	for offset := range order.Epoch(maxPastDecisions) {
-		number := h.floor.Epoch + offset
+		number := h.truncationPosition.Epoch + offset
 		if number > h.latestEpoch {
 			break
 		}

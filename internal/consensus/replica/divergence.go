@@ -19,8 +19,8 @@ type divergence struct {
 	hasWrongRows bool
 }
 
-func (f format) codeDivergence(c *codec.Coder, coded *divergence) {
-	codeCounters(c, coded.disputed[:f.siteCount])
+func (f format) serializeDivergence(c *codec.Coder, coded *divergence) {
+	serializeCounters(c, coded.disputed[:f.siteCount])
 	codec.Bool(c, &coded.hasWrongRows)
 }
 

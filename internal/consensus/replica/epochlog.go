@@ -2,7 +2,7 @@ package replica
 
 import "github.com/vurelia/onetrip/internal/consensus/order"
 
-// epochLog has the epochs from that of the floor on, with their proposals and vote logs.
+// epochLog has the epochs from that of the truncation position on, with their proposals and vote logs.
 //
 // Invariants:
 //  1. The numbers of retained are consecutive.

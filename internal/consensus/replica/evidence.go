@@ -39,7 +39,7 @@ func (r *Replica) integrateEntry(e *epoch, site knowledge.Site, previous, next *
 		s := &e.streams[index]
 		s.voted[site] = next.voted[index]
 		if site != r.site {
-			r.scheduleStampWitness(s, next.voted[index])
+			r.scheduleTimeBoundsWitness(s, next.voted[index])
 		}
 		if s.origin == site {
 			s.horizon = max(s.horizon, next.closed[index])

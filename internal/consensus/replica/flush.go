@@ -54,12 +54,12 @@ func (r *Replica) buildFlush() *Output {
 	} else {
 		closed = r.closeInMemory()
 	}
-	r.updateDormancy()
+	r.updateQuiescence()
 	r.updateCadence(isUrgent)
 	r.encodeMessages(closed)
 	if r.GetLinkDelay() > slowLinksDelay {
 		r.cadence.slowLinksUntil = r.now.Monotonic + slowLinksMemory
-		r.standByForInboundBacklog()
+		r.becomeLearnerForInboundBacklog()
 	}
 	r.flush.output.Record, r.flush.output.ReleaseBelow, r.flush.output.ShouldFlushStore = r.flush.output.Record[:0], 0, false
 	if hasRecord {

@@ -49,8 +49,8 @@ func decodeInto[T any](encoded []byte, value *T, code func(*codec.Coder, *T)) er
 
 func (f format) getStreamCount() int { return laneCount * f.siteCount }
 
-// codeBounded codes a value that must be below limit.
-func codeBounded[T ~uint8](c *codec.Coder, value *T, limit int, name string) {
+// serializeBounded serializes a value that must be below limit.
+func serializeBounded[T ~uint8](c *codec.Coder, value *T, limit int, name string) {
 	codec.Unsigned(c, value)
 	if int(*value) >= limit {
 		c.Fail("%s %d is not below %d", name, *value, limit)
@@ -58,23 +58,23 @@ func codeBounded[T ~uint8](c *codec.Coder, value *T, limit int, name string) {
 	}
 }
 
-func (f format) codeSite(c *codec.Coder, site *knowledge.Site) {
-	codeBounded(c, site, f.siteCount, "site")
+func (f format) serializeSite(c *codec.Coder, site *knowledge.Site) {
+	serializeBounded(c, site, f.siteCount, "site")
 }
 
-func codeCounters[T ~uint64](c *codec.Coder, counters []T) {
+func serializeCounters[T ~uint64](c *codec.Coder, counters []T) {
 	for index := range counters {
 		codec.Unsigned(c, &counters[index])
 	}
 }
 
-func codePosition(c *codec.Coder, position *order.Position, base order.Timestamp) {
+func serializePosition(c *codec.Coder, position *order.Position, base order.Timestamp) {
 	codec.Unsigned(c, &position.Epoch)
 	codec.Signed(c, &position.Timestamp, base)
 }
 
-// codeCoarseTimestamp codes MaxTimestamp or a result of truncateTimestamp, relative to base.
-func codeCoarseTimestamp(c *codec.Coder, timestamp *order.Timestamp, base order.Timestamp) {
+// serializeCoarseTimestamp serializes MaxTimestamp or a result of truncateTimestamp, relative to base.
+func serializeCoarseTimestamp(c *codec.Coder, timestamp *order.Timestamp, base order.Timestamp) {
 	coarse := *timestamp >> closeGranularityBits
 	codec.Signed(c, &coarse, base>>closeGranularityBits)
 	if !c.IsDecoding() {
@@ -86,7 +86,7 @@ func codeCoarseTimestamp(c *codec.Coder, timestamp *order.Timestamp, base order.
 	}
 }
 
-func codeSequenceRange(c *codec.Coder, coded *sequenceRange) {
+func serializeSequenceRange(c *codec.Coder, coded *sequenceRange) {
 	codec.Unsigned(c, &coded.first)
 	extent := coded.last - coded.first
 	codec.Unsigned(c, &extent)
@@ -95,12 +95,12 @@ func codeSequenceRange(c *codec.Coder, coded *sequenceRange) {
 	}
 }
 
-func codeSequenceSet(c *codec.Coder, set *sequenceSet) {
-	codec.Slice(c, (*[]sequenceRange)(set), codeSequenceRange)
+func serializeSequenceSet(c *codec.Coder, set *sequenceSet) {
+	codec.Slice(c, (*[]sequenceRange)(set), serializeSequenceRange)
 }
 
-// codePointers codes a list of pointers. A decoder allocates all elements in one block.
-func codePointers[T any](c *codec.Coder, pointers *[]*T, codeElement func(*codec.Coder, *T)) {
+// serializePointers serializes a list of pointers. A decoder allocates all elements in one block.
+func serializePointers[T any](c *codec.Coder, pointers *[]*T, serializeElement func(*codec.Coder, *T)) {
 	length := codec.Length(c, len(*pointers))
 	if c.IsDecoding() {
 		block := make([]T, length)
@@ -110,41 +110,41 @@ func codePointers[T any](c *codec.Coder, pointers *[]*T, codeElement func(*codec
 		}
 	}
 	for _, pointer := range *pointers {
-		codeElement(c, pointer)
+		serializeElement(c, pointer)
 	}
 }
 
-func (f format) codeData(c *codec.Coder, coded *data) {
-	codec.Slice(c, &coded.proposalRuns, f.codeProposalRun)
+func (f format) serializeData(c *codec.Coder, coded *data) {
+	codec.Slice(c, &coded.proposalRuns, f.serializeProposalRun)
 	codec.Slice(c, &coded.entryRuns, func(c *codec.Coder, run *entryRun) {
 		codec.Unsigned(c, &run.epoch)
-		f.codeSite(c, &run.site)
+		f.serializeSite(c, &run.site)
 		codec.Unsigned(c, &run.first)
-		codePointers(c, &run.entries, f.codeEntry)
+		serializePointers(c, &run.entries, f.serializeEntry)
 	})
 }
 
-func (f format) codeProposalID(c *codec.Coder, id *proposalID) {
+func (f format) serializeProposalID(c *codec.Coder, id *proposalID) {
 	codec.Unsigned(c, &id.epoch)
-	codeBounded(c, &id.stream, f.getStreamCount(), "stream")
+	serializeBounded(c, &id.stream, f.getStreamCount(), "stream")
 	codec.Unsigned(c, &id.sequence)
 }
 
-func (f format) codeProposalRun(c *codec.Coder, run *proposalRun) {
-	f.codeProposalID(c, &run.first)
+func (f format) serializeProposalRun(c *codec.Coder, run *proposalRun) {
+	f.serializeProposalID(c, &run.first)
 	var previous order.Timestamp
 	var keySlabs slab.Allocator[order.KeyHash]
-	codePointers(c, &run.proposals, func(c *codec.Coder, p *proposal) {
+	serializePointers(c, &run.proposals, func(c *codec.Coder, p *proposal) {
 		codec.Signed(c, &p.timestamp, previous)
 		previous = p.timestamp
-		f.codeProposalBody(c, p, &keySlabs, keysPerSlab)
+		f.serializeProposalBody(c, p, &keySlabs, keysPerSlab)
 	})
 }
 
-// codeProposalBody takes decoded keys from keySlabs, which an encoder ignores.
-func (f format) codeProposalBody(c *codec.Coder, p *proposal, keySlabs *slab.Allocator[order.KeyHash], slabLength int) {
+// serializeProposalBody takes decoded keys from keySlabs, which an encoder ignores.
+func (f format) serializeProposalBody(c *codec.Coder, p *proposal, keySlabs *slab.Allocator[order.KeyHash], slabLength int) {
 	codec.Bool(c, &p.isRead)
-	codec.Slice(c, &p.predecessors, f.codeProposalID)
+	codec.Slice(c, &p.predecessors, f.serializeProposalID)
 	keyCount := codec.Length(c, len(p.keys))
 	if c.IsDecoding() {
 		p.keys = keySlabs.AllocateSlice(keyCount, slabLength)
@@ -155,40 +155,40 @@ func (f format) codeProposalBody(c *codec.Coder, p *proposal, keySlabs *slab.All
 	codec.Bytes(c, &p.payload)
 }
 
-func (f format) codeEntry(c *codec.Coder, coded *entry) {
-	codeCoarseTimestamp(c, &coded.time, 0)
-	codeCounters(c, coded.voted[:f.getStreamCount()])
+func (f format) serializeEntry(c *codec.Coder, coded *entry) {
+	serializeCoarseTimestamp(c, &coded.time, 0)
+	serializeCounters(c, coded.voted[:f.getStreamCount()])
 	previous := coded.time
 	for index := range f.getStreamCount() {
-		codeCoarseTimestamp(c, &coded.closed[index], previous)
+		serializeCoarseTimestamp(c, &coded.closed[index], previous)
 		previous = coded.closed[index]
 	}
-	codeCounters(c, coded.known[:f.siteCount])
+	serializeCounters(c, coded.known[:f.siteCount])
 	codec.Slice(c, &coded.exceptions, func(c *codec.Coder, exception *voteException) {
-		codeBounded(c, &exception.stream, f.getStreamCount(), "stream")
-		codeSequenceRange(c, &exception.sequenceRange)
-		codeBounded(c, &exception.kind, int(voteReject)+1, "vote kind")
+		serializeBounded(c, &exception.stream, f.getStreamCount(), "stream")
+		serializeSequenceRange(c, &exception.sequenceRange)
+		serializeBounded(c, &exception.kind, int(voteReject)+1, "vote kind")
 	})
 }
 
-func (f format) codeSeal(c *codec.Coder, coded *seal) {
+func (f format) serializeSeal(c *codec.Coder, coded *seal) {
 	codec.Unsigned(c, &coded.epoch)
-	codec.Signed(c, &coded.floor, 0)
+	codec.Signed(c, &coded.truncationPosition, 0)
 	for index := range f.getStreamCount() {
 		codec.Unsigned(c, &coded.streams[index].count)
-		codeSequenceSet(c, &coded.streams[index].aborted)
+		serializeSequenceSet(c, &coded.streams[index].aborted)
 	}
 }
 
-func (f format) codeBase(c *codec.Coder, coded *base) {
-	codePosition(c, &coded.floor, 0)
-	f.codeConfiguration(c, &coded.configuration)
-	if coded.configuration.Epoch != coded.floor.Epoch {
-		c.Fail("base at epoch %d has the configuration of epoch %d", coded.floor.Epoch, coded.configuration.Epoch)
+func (f format) serializeBase(c *codec.Coder, coded *base) {
+	serializePosition(c, &coded.truncationPosition, 0)
+	f.serializeConfiguration(c, &coded.configuration)
+	if coded.configuration.Epoch != coded.truncationPosition.Epoch {
+		c.Fail("base at epoch %d has the configuration of epoch %d", coded.truncationPosition.Epoch, coded.configuration.Epoch)
 	}
-	codeCounters(c, coded.proposals[:f.getStreamCount()])
+	serializeCounters(c, coded.proposals[:f.getStreamCount()])
 	for site := range f.siteCount {
 		codec.Unsigned(c, &coded.logs[site].index)
-		f.codeEntry(c, &coded.logs[site].entry)
+		f.serializeEntry(c, &coded.logs[site].entry)
 	}
 }

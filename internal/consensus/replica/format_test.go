@@ -36,7 +36,7 @@ func (d *diskImage) getRecords() []Record {
 }
 
 // runRecordedHistory returns the nodes after a history that uses each structure of the formats: a witness,
-// a rejected and a pipelined proposal, a checkpoint, a floor, a seal, and a second epoch with Paxos state.
+// a rejected and a pipelined proposal, a checkpoint, a truncation position, a seal, and a second epoch with Paxos state.
 // Site 1 has executed "x" at its checkpoint, and "yzw" after it.
 func runRecordedHistory(t testing.TB) (*testNode, diskImage) {
 	plan := buildTestPlan(true, 0b011)
@@ -115,7 +115,7 @@ func checkImageContent(t *testing.T, image diskImage) {
 	}
 	first, second := r.epochs.getEpoch(1), r.epochs.getEpoch(2)
 	requireCondition(t, r.identity.member.Incarnation == 3 && r.identity.version == r.identity.bootVersion && r.identity.version > 0, "the incarnation and its version are restored")
-	requireCondition(t, r.positions.floor == image.Checkpoint.Position && first.streams[4].base == 1, "the floor is restored, with x below it")
+	requireCondition(t, r.positions.truncationPosition == image.Checkpoint.Position && first.streams[4].base == 1, "the floor is restored, with x below it")
 	requireCondition(t, first.seal != nil && first.seal.streams[4].count == 3, "the seal of epoch 1 is restored")
 	requireCondition(t, len(first.streams[4].getProposal(3).predecessors) == 1 && len(first.streams[4].getProposal(3).keys) == 2, "w has two keys and names z")
 	requireCondition(t, second.configuration.Reason == "reason" && second.configuration.Scheme.Roles[0].Requirement[0].Witnesses[2] == 0b010, "the plan of epoch 2 is restored")
@@ -128,13 +128,13 @@ func checkImageEncoding(t *testing.T, image diskImage) {
 	f := format{testSiteCount}
 	for index, encoded := range image.Records {
 		var decoded record
-		if err := decodeInto(encoded, &decoded, f.codeRecord); err != nil || !bytes.Equal(appendEncoded(nil, &decoded, f.codeRecord), encoded) {
+		if err := decodeInto(encoded, &decoded, f.serializeRecord); err != nil || !bytes.Equal(appendEncoded(nil, &decoded, f.serializeRecord), encoded) {
 			t.Errorf("record %d does not encode to the same bytes; its decoding error is %v", index, err)
 		}
 	}
 	var tables outcomeTables
 	metadata := image.Checkpoint.Metadata
-	if err := decodeInto(metadata, &tables, f.codeOutcomeTables); err != nil || !bytes.Equal(appendEncoded(nil, &tables, f.codeOutcomeTables), metadata) {
+	if err := decodeInto(metadata, &tables, f.serializeOutcomeTables); err != nil || !bytes.Equal(appendEncoded(nil, &tables, f.serializeOutcomeTables), metadata) {
 		t.Errorf("the checkpoint metadata does not encode to the same bytes; its decoding error is %v", err)
 	}
 }

@@ -23,7 +23,7 @@ func addMessageSeeds(f *testing.F) {
 // FuzzDecodeMessage checks that input is either refused as malformed, or has a stable encoding.
 func FuzzDecodeMessage(f *testing.F) {
 	addMessageSeeds(f)
-	code := format{testSiteCount}.codeMessage
+	code := format{testSiteCount}.serializeMessage
 	f.Fuzz(func(t *testing.T, input []byte) {
 		message, err := DecodeMessage(input, testSiteCount)
 		if err != nil {

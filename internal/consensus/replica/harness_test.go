@@ -35,13 +35,13 @@ func (m *logMachine) GetChangeCount() uint32 { return uint32(len(m.value)) }
 
 func (m *logMachine) Read([]byte) ([]byte, bool) { return []byte(m.value), true }
 
-func (m *logMachine) StampPayload(payload []byte, _ time.Duration, _ bool) ([]byte, bool) {
+func (m *logMachine) AddTimeBounds(payload []byte, _ time.Duration, _ bool) ([]byte, bool) {
 	return payload, true
 }
 
-func (m *logMachine) IsStampOutdated([]byte) bool { return false }
+func (m *logMachine) AreTimeBoundsOutdated([]byte) bool { return false }
 
-func (m *logMachine) NeedsStampWitnesses([]byte) bool { return false }
+func (m *logMachine) NeedsTimeBoundsWitnesses([]byte) bool { return false }
 
 // unloadedPayload needs rows that are being read until hasLoadedRows is set.
 const unloadedPayload = "unloaded"
@@ -112,7 +112,7 @@ func startNodes(t testing.TB, plan Plan) (a, b, c *testNode) {
 		nodes[site].startReplica(knowledge.Site(site))
 	}
 	exchangeMessages(nodes[:]...)
-	if err := nodes[0].Found(plan); err != nil {
+	if err := nodes[0].Bootstrap(plan); err != nil {
 		t.Fatal(err)
 	}
 	exchangeMessages(nodes[:]...)

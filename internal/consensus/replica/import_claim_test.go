@@ -7,7 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
-// importedMachine has executed the last step of the handover of imported at position.
+// importedMachine has executed the last step of the slot migration of imported at position.
 type importedMachine struct {
 	*logMachine
 	imported slotmap.Table

@@ -21,33 +21,33 @@ func (r *Replica) hasInboundBacklog(voters knowledge.SiteSet) bool {
 	if latest.countClientSites(r.site) >= r.getMajority() { // A delegate sends all that it receives.
 		return r.computeMedianDelay(voters, func(p *peer) time.Duration { return p.sendDelay }) == 0
 	}
-	own := latest.getHolding()
-	issued, holdings := own, make([]*holding, 0, knowledge.MaxSites)
+	own := latest.getReplicationProgress()
+	issued, progressReports := own, make([]*replicationProgress, 0, knowledge.MaxSites)
 	for site := range voters.All() {
-		if held := findHolding(r.peers[site].header.holdings, own.epoch); held != nil {
-			issued.mergeHolding(held)
-			holdings = append(holdings, held)
+		if held := findReplicationProgress(r.peers[site].header.progressReports, own.epoch); held != nil {
+			issued.mergeReplicationProgress(held)
+			progressReports = append(progressReports, held)
 		}
 	}
-	holdings = slices.DeleteFunc(holdings, func(held *holding) bool {
+	progressReports = slices.DeleteFunc(progressReports, func(held *replicationProgress) bool {
 		return slowFactor*held.countMissingProposals(&issued) >= own.countMissingProposals(&issued)
 	})
-	return 2*len(holdings) > voters.Count()
+	return 2*len(progressReports) > voters.Count()
 }
 
 // countMissingProposals requires that issued covers h.
-func (h *holding) countMissingProposals(issued *holding) (count sequence) {
+func (h *replicationProgress) countMissingProposals(issued *replicationProgress) (count sequence) {
 	for index := range h.proposals {
 		count += issued.proposals[index] - h.proposals[index]
 	}
 	return count
 }
 
-// standByForInboundBacklog does not wait for slowWindowCount windows, since the age of a backlog already shows that it lasts.
+// becomeLearnerForInboundBacklog does not wait for slowWindowCount windows, since the age of a backlog already shows that it lasts.
 // A replica that does not vote is expected to have a backlog while it catches up.
-func (r *Replica) standByForInboundBacklog() {
-	if voters := r.getOtherVoters(); !r.standby.isActive && voters.Count() > r.getMajority() && r.isVoter(r.epochs.getLatest()) && r.hasInboundBacklog(voters) {
-		r.standby.startStandby(r.now.Monotonic)
+func (r *Replica) becomeLearnerForInboundBacklog() {
+	if voters := r.getOtherVoters(); !r.learner.isActive && voters.Count() > r.getMajority() && r.isVoter(r.epochs.getLatest()) && r.hasInboundBacklog(voters) {
+		r.learner.becomeLearner(r.now.Monotonic)
 		r.cadence.isUrgent = true
 	}
 }

@@ -59,7 +59,7 @@ func getUnheldSuffix[T any, N ~uint64](run []T, first, heldCount N) ([]T, bool) 
 func (r *Replica) ingestProposals(run proposalRun) bool {
 	e := r.epochs.getEpoch(run.first.epoch)
 	if e == nil {
-		return run.first.epoch < r.positions.floor.Epoch
+		return run.first.epoch < r.positions.truncationPosition.Epoch
 	}
 	s := &e.streams[run.first.stream]
 	if e.seal != nil && s.getCount() >= e.seal.streams[s.id].count {
@@ -74,7 +74,7 @@ func (r *Replica) ingestProposals(run proposalRun) bool {
 			s.backlog = s.backlog[1:]
 		}
 		r.addProposal(s, p)
-		p.hasTimelyStamp = canVote && !r.hasOutdatedStamp(p)
+		p.hasTimelyTimeBounds = canVote && !r.hasOutdatedTimeBounds(p)
 	}
 	return isContiguous
 }
@@ -82,7 +82,7 @@ func (r *Replica) ingestProposals(run proposalRun) bool {
 func (r *Replica) ingestEntries(run entryRun) bool {
 	e := r.epochs.getEpoch(run.epoch)
 	if e == nil {
-		return run.epoch < r.positions.floor.Epoch
+		return run.epoch < r.positions.truncationPosition.Epoch
 	}
 	if e.seal != nil {
 		return true
@@ -125,7 +125,7 @@ func (r *Replica) addProposal(s *stream, p *proposal) {
 		r.resolveProposal(p, stateAborted) // It was excluded while it was merely possible.
 	default:
 		s.horizon = p.timestamp
-		if p.needsStampWitnesses = r.executor.machine.NeedsStampWitnesses(p.payload); p.needsStampWitnesses {
+		if p.needsTimeBoundsWitnesses = r.executor.machine.NeedsTimeBoundsWitnesses(p.payload); p.needsTimeBoundsWitnesses {
 			s.lastUnconfirmed = p.sequence
 		}
 		r.scheduler.keys.enqueue(p, r.now.Monotonic)

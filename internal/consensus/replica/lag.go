@@ -33,7 +33,7 @@ func (l *lagMeter) recordWindow(self knowledge.Site, stable order.Position, peer
 }
 
 // isKeepingUp is true even on saturated links, where some peer always has a backlog.
-func (r *Replica) isKeepingUp() bool { return r.standby.lag.windowCount >= currentWindowCount }
+func (r *Replica) isKeepingUp() bool { return r.learner.lag.windowCount >= currentWindowCount }
 
 // isFarBehind reports whether the stable position of h is over getMaxSilence behind this replica's. Its sender cannot
 // tell: the headers that it has may be as old as its data.

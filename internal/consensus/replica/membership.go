@@ -21,23 +21,23 @@ const (
 	maxUnfinishedEpochs = 2
 )
 
-// Errors of Found and RequestSwitch.
+// Errors of Bootstrap and RequestSwitch.
 var (
-	// ErrFounded means that this replica or a peer belongs to an existing cluster.
-	ErrFounded = errors.New("the cluster is already initialized")
+	// ErrBootstrapped means that this replica or a peer belongs to an existing cluster.
+	ErrBootstrapped = errors.New("the cluster is already initialized")
 	// ErrNotReady means that the call may succeed later.
 	ErrNotReady = errors.New("not ready")
 )
 
-// Found creates the first epoch. It succeeds only if every replica of the partition is empty and
-// connected to all others, and must be called at one site only. The founding survives a failure of
-// this replica only once Status.IsFounded is set.
-func (r *Replica) Found(plan Plan) error {
+// Bootstrap creates the first epoch. It succeeds only if every replica of the partition is empty and
+// connected to all others, and must be called at one site only. The bootstrap survives a failure of
+// this replica only once Status.IsBootstrapped is set.
+func (r *Replica) Bootstrap(plan Plan) error {
 	configuration := &Configuration{Plan: plan, Cluster: ClusterID(r.random()), Epoch: 1, Members: make([]Member, r.siteCount)}
 	for index := range configuration.Members {
 		h := r.getHeader(knowledge.Site(index))
 		if h.latestEpoch != 0 || genesis.IsBefore(h.stable) {
-			return ErrFounded
+			return ErrBootstrapped
 		}
 		configuration.Members[index] = h.member
 	}
@@ -108,7 +108,7 @@ func (r *Replica) getJoinPosition() (joinPosition order.Position, isMember bool)
 func (r *Replica) isReady() bool {
 	joinPosition, isMember := r.getJoinPosition()
 	return isMember && !r.positions.durable.IsBefore(joinPosition) && r.links.isChecked() && r.links.hasQuorum() &&
-		r.now.Timestamp != 0 && !r.isBelowFloor() && (!r.hasBacklog() || r.isKeepingUp())
+		r.now.Timestamp != 0 && !r.isBelowTruncationPosition() && (!r.hasBacklog() || r.isKeepingUp())
 }
 
 // hasBacklog reports whether data for this replica waits at a peer or in the driver.
@@ -142,7 +142,7 @@ func (r *Replica) planMembership() membership {
 		planned.members[site] = member
 		if r.links.connected.Has(site) {
 			h := r.getHeader(site)
-			isUsable, isSameBoot = isUsable && !h.isBelowFloor, h.member == member
+			isUsable, isSameBoot = isUsable && !h.isBelowTruncationPosition, h.member == member
 			// A delayed header of a replaced incarnation cannot know the latest epoch, so it replaces nobody.
 			if h.latestEpoch == configuration.Epoch {
 				planned.members[site] = h.member
@@ -163,7 +163,7 @@ func (r *Replica) planMembership() membership {
 			pastHoldDown = pastHoldDown.With(site)
 		}
 	}
-	ready &^= r.getBlockedNovices()
+	ready &^= r.getBlockedJoiningMembers()
 	// A replica outside the live set may have restarted and forgotten its own failures, so it admits
 	// sites only when the majority needs them.
 	if planned.live.Count() < r.getMajority() {
@@ -251,7 +251,7 @@ func (r *Replica) buildNextConfiguration() *Configuration {
 	} else if planned.cutOff != 0 {
 		next.applyFallback(planned.live, reasonCutDelegate)
 	}
-	next.Novices = latest.configuration.findNovices(&next)
+	next.JoiningMembers = latest.configuration.findJoiningMembers(&next)
 	next.SwitchTime = 0
 	if planned.failed|planned.cutOff == 0 && !latest.isFrozen() {
 		next.SwitchTime = r.now.Timestamp.Add(r.getSwitchLead())

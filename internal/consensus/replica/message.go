@@ -26,31 +26,31 @@ type Message struct {
 // from any goroutine.
 func DecodeMessage(encoded []byte, siteCount int) (*Message, error) {
 	message := &Message{}
-	if err := decodeInto(encoded, message, format{siteCount}.codeMessage); err != nil {
+	if err := decodeInto(encoded, message, format{siteCount}.serializeMessage); err != nil {
 		return nil, err
 	}
 	return message, nil
 }
 
-func (f format) codeMessage(c *codec.Coder, message *Message) {
+func (f format) serializeMessage(c *codec.Coder, message *Message) {
 	codec.Version(c, "replica message", messageFormatVersion)
-	f.codeHeader(c, &message.header)
-	codec.Optional(c, &message.base, f.codeBase)
-	codec.Slice(c, &message.configurations, f.codeConfiguration)
-	codec.Slice(c, &message.seals, f.codeSeal)
-	f.codeData(c, &message.data)
-	codec.Slice(c, &message.forwards, f.codeProposalRun)
-	codec.Optional(c, &message.transfers, f.codeTransferSection)
-	codec.Slice(c, &message.paxos, f.codePaxosMessage)
+	f.serializeHeader(c, &message.header)
+	codec.Optional(c, &message.base, f.serializeBase)
+	codec.Slice(c, &message.configurations, f.serializeConfiguration)
+	codec.Slice(c, &message.seals, f.serializeSeal)
+	f.serializeData(c, &message.data)
+	codec.Slice(c, &message.forwards, f.serializeProposalRun)
+	codec.Optional(c, &message.transfers, f.serializeTransferSection)
+	codec.Slice(c, &message.paxos, f.serializePaxosMessage)
 }
 
-func (f format) codeHeader(c *codec.Coder, h *header) {
+func (f format) serializeHeader(c *codec.Coder, h *header) {
 	codec.Fixed(c, &h.cluster)
-	codeMember(c, &h.member)
+	serializeMember(c, &h.member)
 	codec.Unsigned(c, &h.version)
 	codec.Unsigned(c, &h.bootVersion)
 	codec.Unsigned(c, &h.number)
-	codeCoarseTimestamp(c, &h.time, 0)
+	serializeCoarseTimestamp(c, &h.time, 0)
 	codec.Unsigned(c, &h.heard)
 	codec.Unsigned(c, &h.connected)
 	codec.Unsigned(c, &h.quorate)
@@ -59,27 +59,27 @@ func (f format) codeHeader(c *codec.Coder, h *header) {
 	codec.Unsigned(c, &h.verifiedEpoch)
 	codec.Unsigned(c, &h.inconclusiveEpoch)
 	codec.Fixed(c, &h.epochDigest)
-	f.codeDivergence(c, &h.divergence)
-	codePosition(c, &h.stable, h.time)
-	codePosition(c, &h.durable, h.time)
-	codePosition(c, &h.floor, h.time)
+	f.serializeDivergence(c, &h.divergence)
+	serializePosition(c, &h.stable, h.time)
+	serializePosition(c, &h.durable, h.time)
+	serializePosition(c, &h.truncationPosition, h.time)
 	codec.Bool(c, &h.isReady)
-	if codec.Bool(c, &h.isBelowFloor); h.isBelowFloor {
-		codePosition(c, &h.snapshot, h.time)
+	if codec.Bool(c, &h.isBelowTruncationPosition); h.isBelowTruncationPosition {
+		serializePosition(c, &h.snapshot, h.time)
 	}
 	codec.Bool(c, &h.isDraining)
-	codec.Bool(c, &h.isDormant)
+	codec.Bool(c, &h.isQuiescent)
 	codec.Signed(c, &h.stepDelay, 0)
 	codec.Signed(c, &h.quorumDelay, 0)
-	codec.Slice(c, &h.holdings, f.codeHolding)
+	codec.Slice(c, &h.progressReports, f.serializeReplicationProgress)
 	hasClose := h.closed != 0
 	if codec.Bool(c, &hasClose); hasClose {
-		codeCoarseTimestamp(c, &h.closed, h.time)
+		serializeCoarseTimestamp(c, &h.closed, h.time)
 	}
 	codec.Unsigned(c, &h.relayed)
 	codec.Unsigned(c, &h.resendRequest)
 	codec.Unsigned(c, &h.barrierRequest)
-	codeCoarseDelay(c, &h.nextMessageDelay)
+	serializeCoarseDelay(c, &h.nextMessageDelay)
 	if codec.Unsigned(c, &h.rejectedBoot); h.rejectedBoot != 0 {
 		codec.Unsigned(c, &h.rejectedEpoch)
 	}
@@ -91,15 +91,15 @@ func (f format) codeHeader(c *codec.Coder, h *header) {
 	codec.Bool(c, &h.hasBacklog)
 	codec.Signed(c, &h.sendDelay, 0)
 	for site := range f.siteCount {
-		codeCoarseDelay(c, &h.delayReport.Transits[site])
+		serializeCoarseDelay(c, &h.delayReport.Transits[site])
 	}
-	codeCoarseDelay(c, &h.delayReport.Stalls.Mean)
-	codeCoarseDelay(c, &h.delayReport.Stalls.Tail)
-	codeCoarseDelay(c, &h.delayReport.Stalls.Longest)
+	serializeCoarseDelay(c, &h.delayReport.Stalls.Mean)
+	serializeCoarseDelay(c, &h.delayReport.Stalls.Tail)
+	serializeCoarseDelay(c, &h.delayReport.Stalls.Longest)
 }
 
-// codeCoarseDelay rounds delay down to a multiple of 2^17 ns, so that a second takes two bytes.
-func codeCoarseDelay(c *codec.Coder, delay *time.Duration) {
+// serializeCoarseDelay rounds delay down to a multiple of 2^17 ns, so that a second takes two bytes.
+func serializeCoarseDelay(c *codec.Coder, delay *time.Duration) {
 	const unitBits = 17
 	units := *delay >> unitBits
 	codec.Signed(c, &units, 0)
@@ -108,30 +108,30 @@ func codeCoarseDelay(c *codec.Coder, delay *time.Duration) {
 	}
 }
 
-func (f format) codeHolding(c *codec.Coder, held *holding) {
+func (f format) serializeReplicationProgress(c *codec.Coder, held *replicationProgress) {
 	codec.Unsigned(c, &held.epoch)
-	codeCounters(c, held.proposals[:f.getStreamCount()])
-	codeCounters(c, held.entries[:f.siteCount])
+	serializeCounters(c, held.proposals[:f.getStreamCount()])
+	serializeCounters(c, held.entries[:f.siteCount])
 	codec.Bool(c, &held.isFrozen)
 	codec.Bool(c, &held.isSealed)
 	codec.Unsigned(c, &held.sources)
 }
 
-func (f format) codePaxosMessage(c *codec.Coder, message *paxosMessage) {
+func (f format) serializePaxosMessage(c *codec.Coder, message *paxosMessage) {
 	codec.Unsigned(c, &message.epoch)
-	codeBounded(c, &message.topic, int(topicCount), "Paxos topic")
-	codeBounded(c, &message.kind, int(kindRefusal)+1, "Paxos message kind")
-	paxos.CodeBallot(c, &message.ballot)
-	paxos.CodeVote(c, &message.vote)
+	serializeBounded(c, &message.topic, int(topicCount), "Paxos topic")
+	serializeBounded(c, &message.kind, int(kindRefusal)+1, "Paxos message kind")
+	paxos.SerializeBallot(c, &message.ballot)
+	paxos.SerializeVote(c, &message.vote)
 	codec.Unsigned(c, &message.logLength)
 	if !c.IsDecoding() || message.kind != kindAccept && len(message.vote.Value) == 0 {
 		return
 	}
 	var err error
 	if message.topic == topicSeal {
-		err = decodeInto(message.vote.Value, &seal{}, f.codeSeal)
+		err = decodeInto(message.vote.Value, &seal{}, f.serializeSeal)
 	} else {
-		err = decodeInto(message.vote.Value, &Configuration{}, f.codeConfiguration)
+		err = decodeInto(message.vote.Value, &Configuration{}, f.serializeConfiguration)
 	}
 	if err != nil {
 		c.Fail("Paxos value of epoch %d: %v", message.epoch, err)

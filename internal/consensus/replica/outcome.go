@@ -32,7 +32,7 @@ func (o *epochOutcomes) extendThrough(e *epoch, stable order.Timestamp) {
 				break
 			}
 			if p.sequence > outcomes.count+1 {
-				outcomes.void.addRange(outcomes.count+1, p.sequence-1) // Skipped below a peer's floor, so aborted.
+				outcomes.void.addRange(outcomes.count+1, p.sequence-1) // Skipped below a peer's truncation position, so aborted.
 			}
 			if p.state != stateExecuted {
 				outcomes.void.addRange(p.sequence, p.sequence)
@@ -80,12 +80,12 @@ func (r *Replica) hasTakenEffect(id proposalID) bool {
 // checkpointFormatVersion versions the metadata of a checkpoint.
 const checkpointFormatVersion = 1
 
-func (f format) codeOutcomeTables(c *codec.Coder, tables *outcomeTables) {
+func (f format) serializeOutcomeTables(c *codec.Coder, tables *outcomeTables) {
 	codec.Version(c, "checkpoint metadata", checkpointFormatVersion)
 	for _, outcomes := range [...]*epochOutcomes{&tables.current, &tables.previous} {
 		for index := range f.getStreamCount() {
 			codec.Unsigned(c, &outcomes[index].count)
-			codeSequenceSet(c, &outcomes[index].void)
+			serializeSequenceSet(c, &outcomes[index].void)
 		}
 	}
 }

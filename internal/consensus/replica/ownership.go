@@ -89,10 +89,10 @@ func (r *Replica) SettleOwnership() *slotmap.Ownership {
 }
 
 // selectEstablishedSites returns the sites whose last header satisfies isSelected, and is from the
-// incarnation that the latest epoch names, which is not a novice.
+// incarnation that the latest epoch names, which is not a joining member.
 func (r *Replica) selectEstablishedSites(isSelected func(*header) bool) (selected knowledge.SiteSet) {
 	configuration := r.epochs.getLatest().configuration
-	for site := range (knowledge.NewFullSiteSet(r.siteCount) &^ configuration.Novices).All() {
+	for site := range (knowledge.NewFullSiteSet(r.siteCount) &^ configuration.JoiningMembers).All() {
 		h := &r.peers[site].header
 		if site == r.site {
 			h = &header{member: r.identity.member, latestEpoch: configuration.Epoch, issuingEpoch: r.epochs.issuing}
@@ -104,24 +104,24 @@ func (r *Replica) selectEstablishedSites(isSelected func(*header) bool) (selecte
 	return selected
 }
 
-// getBlockedNovices returns the sites that must not vote in the next epoch, because the incarnations that
+// getBlockedJoiningMembers returns the sites that must not vote in the next epoch, because the incarnations that
 // they replace could still complete a barrier (rule 6).
-func (r *Replica) getBlockedNovices() knowledge.SiteSet {
+func (r *Replica) getBlockedJoiningMembers() knowledge.SiteSet {
 	configuration := r.epochs.getLatest().configuration
-	if configuration.Novices == 0 ||
+	if configuration.JoiningMembers == 0 ||
 		r.selectEstablishedSites(func(h *header) bool { return h.latestEpoch >= configuration.Epoch }).Count() >= r.getMajority() {
 		return 0
 	}
-	return configuration.Novices
+	return configuration.JoiningMembers
 }
 
-// findNovices returns the value of Novices for next, the successor of c.
-func (c *Configuration) findNovices(next *Configuration) knowledge.SiteSet {
-	novices := c.Novices
+// findJoiningMembers returns the value of JoiningMembers for next, the successor of c.
+func (c *Configuration) findJoiningMembers(next *Configuration) knowledge.SiteSet {
+	joiningMembers := c.JoiningMembers
 	for site := range next.Members {
 		if next.Members[site].Incarnation != c.Members[site].Incarnation {
-			novices = novices.With(knowledge.Site(site))
+			joiningMembers = joiningMembers.With(knowledge.Site(site))
 		}
 	}
-	return novices &^ next.Scheme.Live
+	return joiningMembers &^ next.Scheme.Live
 }

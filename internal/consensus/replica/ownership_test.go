@@ -113,7 +113,7 @@ func TestRule6ReplyFromBeforeReplacementDoesNotCount(t *testing.T) {
 	b.sendTo()
 	requireCondition(t, a.getBarrierEpoch() != 0, "the replaced incarnation answers barriers")
 	b.peers[a.site].header = a.buildHeader()
-	b.addBarrierReply(a.site, b.reads.lastBarrier, a.getBarrierEpoch(), a.collectHoldings())
+	b.addBarrierReply(a.site, b.reads.lastBarrier, a.getBarrierEpoch(), a.collectProgressReports())
 	b.sendTo()
 	requireCondition(t, read.Reply == nil, "the read waits for a current member")
 }
@@ -129,7 +129,7 @@ func TestRule6SuccessorVotesOnlyOnceOtherMembersKnowIt(t *testing.T) {
 	requireCondition(t, !c.planMembership().live.Has(successor.site), "the successor is not made a voter")
 	c.peers[b.site].header.latestEpoch = c.epochs.getLatestNumber()
 	requireCondition(t, c.planMembership().live.Has(successor.site), "the successor is made a voter")
-	requireCondition(t, c.buildNextConfiguration().Novices == 0, "a voter is no novice")
+	requireCondition(t, c.buildNextConfiguration().JoiningMembers == 0, "a voter is no novice")
 }
 
 // The reader would otherwise count replies by the members of an epoch that the replier knows to be outdated.
@@ -138,11 +138,11 @@ func TestRule6ReplyCountsOnlyOnceItsEpochIsKnown(t *testing.T) {
 	a.submitRequest("")
 	a.sendTo()
 	a.peers[b.site].header.latestEpoch = 2
-	a.addBarrierReply(b.site, a.reads.lastBarrier, 1, b.collectHoldings())
+	a.addBarrierReply(b.site, a.reads.lastBarrier, 1, b.collectProgressReports())
 	requireCondition(t, a.getRepliers(a.reads.barriers[0]).Count() == 1, "only the reader's own reply counts")
 }
 
-// Only the replaced incarnation and site c hold x, so the successor's holdings are no evidence of epoch 1.
+// Only the replaced incarnation and site c hold x, so the successor's progress reports are no evidence of epoch 1.
 func TestRule6ReplyOfSuccessorCoversNoEarlierEpoch(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
 	c.submitRequest("x")

@@ -24,30 +24,30 @@ type header struct {
 	number               messageNumber
 	time                 order.Timestamp
 
-	heard, connected          knowledge.SiteSet
-	quorate                   knowledge.SiteSet // those of connected that are connected to a majority
-	latestEpoch, issuingEpoch order.Epoch
-	verifiedEpoch             order.Epoch // see verification.firstEpoch
-	inconclusiveEpoch         order.Epoch // see findInconclusiveEpoch
-	epochDigest               epochDigest // of latestEpoch
-	divergence                divergence
-	stable, durable, floor    order.Position
-	snapshot                  order.Position // see SetSnapshotPosition; sent only with isBelowFloor
-	isReady                   bool           // the sender may be made a voter
-	isBelowFloor              bool           // the sender needs a snapshot
-	isDraining                bool           // the sender asks to leave the live sites
-	isDormant                 bool           // the sender's next flush may take Limits.DormantInterval
-	stepDelay                 time.Duration  // see ShareStepDelay
-	quorumDelay               time.Duration  // see measureQuorumDelay
-	delayReport               peerdelay.Report
-	// holdings describe the epochs of which the sender still takes data.
-	holdings []holding
-	// closed, unless zero, closes the sender's streams in latestEpoch, after the proposals in holdings.
+	heard, connected                    knowledge.SiteSet
+	quorate                             knowledge.SiteSet // those of connected that are connected to a majority
+	latestEpoch, issuingEpoch           order.Epoch
+	verifiedEpoch                       order.Epoch // see verification.firstEpoch
+	inconclusiveEpoch                   order.Epoch // see findInconclusiveEpoch
+	epochDigest                         epochDigest // of latestEpoch
+	divergence                          divergence
+	stable, durable, truncationPosition order.Position
+	snapshot                            order.Position // see SetSnapshotPosition; sent only with isBelowTruncationPosition
+	isReady                             bool           // the sender may be made a voter
+	isBelowTruncationPosition           bool           // the sender needs a snapshot
+	isDraining                          bool           // the sender asks to leave the live sites
+	isQuiescent                         bool           // the sender's next flush may take Limits.QuiescentInterval
+	stepDelay                           time.Duration  // see ShareStepDelay
+	quorumDelay                         time.Duration  // see measureQuorumDelay
+	delayReport                         peerdelay.Report
+	// progressReports describe the epochs of which the sender still takes data.
+	progressReports []replicationProgress
+	// closed, unless zero, closes the sender's streams in latestEpoch, after the proposals in progress reports.
 	closed order.Timestamp
 	// relayed are the sites that must put each close in an entry, because the sender gets their data from a relay.
 	relayed knowledge.SiteSet
 
-	// resendRequest rises when the sender has missed data. The receiver then continues from holdings.
+	// resendRequest rises when the sender has missed data. The receiver then continues from progress reports.
 	resendRequest  uint64
 	barrierRequest barrierNumber
 	// nextMessageDelay bounds the sender's silence while there are proposals.
@@ -61,7 +61,7 @@ type header struct {
 	echoedBoot   BootID
 	echoedNumber messageNumber
 	echoedResend uint64
-	// echoedBarrier is answered by holdings. The reader must finish all epochs below barrierEpoch, which
+	// echoedBarrier is answered by progress reports. The reader must finish all epochs below barrierEpoch, which
 	// is zero if the sender cannot answer barriers.
 	echoedBarrier barrierNumber
 	barrierEpoch  order.Epoch
@@ -122,7 +122,7 @@ func (p *peer) recordObservedVersion(h *header) bool {
 		switch previous := p.observedVersions[index]; {
 		case previous.member.Boot == seen.member.Boot:
 			seen.version, seen.latestEpoch = max(seen.version, previous.version), max(seen.latestEpoch, previous.latestEpoch)
-		case h.bootVersion < previous.version && h.floor.Epoch <= previous.latestEpoch:
+		case h.bootVersion < previous.version && h.truncationPosition.Epoch <= previous.latestEpoch:
 			p.rejectedBoot, p.rejectedEpoch = h.member.Boot, previous.latestEpoch
 			return false
 		}
@@ -140,7 +140,7 @@ func (r *Replica) Receive(now Clock, from knowledge.Site, message *Message) {
 	if h.cluster != 0 && r.identity.cluster != 0 && h.cluster != r.identity.cluster {
 		return
 	}
-	if h.rejectedBoot == r.identity.member.Boot && r.positions.floor.Epoch <= h.rejectedEpoch {
+	if h.rejectedBoot == r.identity.member.Boot && r.positions.truncationPosition.Epoch <= h.rejectedEpoch {
 		r.startIncarnation()
 	}
 	if !p.recordObservedVersion(h) {
@@ -155,7 +155,7 @@ func (r *Replica) Receive(now Clock, from knowledge.Site, message *Message) {
 	if shouldRewind || h.barrierRequest != p.header.barrierRequest {
 		r.cadence.isUrgent = r.cadence.isUrgent || shouldRewind
 		r.cadence.scheduleMessages(from)
-		r.dormancy.restartDelay(now)
+		r.quiescence.restartDelay(now)
 	}
 	if !hasGap { // The silence ends at the last step, so that it includes no stall of this replica.
 		p.retransmissions.recordMessage(now.Monotonic, max(r.now.Monotonic-p.receivedAt, 0), h.time.Sub(p.header.time), p.delay.GetRoundTrip())
@@ -168,7 +168,7 @@ func (r *Replica) Receive(now Clock, from knowledge.Site, message *Message) {
 	r.countReceivedProposals(p, message, isNewBoot)
 	r.checkHistory(from, message)
 	isHalted := r.isHalted() || h.divergence != divergence{}
-	isComplete := !isHalted && !r.mayCarryLostFounding(p, isNewBoot) && r.ingestData(now, from, message) && hasPayloads
+	isComplete := !isHalted && !r.mayCarryLostBootstrap(p, isNewBoot) && r.ingestData(now, from, message) && hasPayloads
 	r.updateCursors(from, shouldRewind)
 	if shouldRewind {
 		p.transfers.rewindTransfers(message.transfers)
@@ -186,7 +186,7 @@ func (r *Replica) Receive(now Clock, from knowledge.Site, message *Message) {
 	if isAnswer {
 		r.links.addConfirmation(from)
 		p.acknowledgeMessages(h.echoedNumber)
-		r.addBarrierReply(from, h.echoedBarrier, h.barrierEpoch, h.holdings)
+		r.addBarrierReply(from, h.echoedBarrier, h.barrierEpoch, h.progressReports)
 		r.addAgeProbeReply(from, h)
 	}
 	for index := range message.paxos {
@@ -249,7 +249,7 @@ func (r *Replica) updateConnectivity() {
 	}
 	if r.links.setSites(heard, connected, r.now.Monotonic) {
 		r.cadence.isUrgent = true
-		r.dormancy.restartDelay(r.now)
+		r.quiescence.restartDelay(r.now)
 	}
 	if !r.links.hasQuorum() {
 		r.progress.restartTimeout(r.now.Monotonic)
@@ -284,40 +284,40 @@ func (r *Replica) buildHeader() header {
 		heard = 0 // No peer then counts as connected to it.
 	}
 	return header{
-		cluster:           r.identity.cluster,
-		member:            r.identity.member,
-		version:           r.identity.version,
-		bootVersion:       r.identity.bootVersion,
-		time:              truncateTimestamp(r.now.Timestamp),
-		heard:             heard,
-		connected:         r.links.connected,
-		quorate:           r.getQuorateSites(),
-		delayReport:       r.buildDelayReport(),
-		quorumDelay:       r.reconfiguration.quorumDelay,
-		latestEpoch:       r.epochs.getLatestNumber(),
-		issuingEpoch:      r.epochs.issuing,
-		verifiedEpoch:     r.identity.verification.firstEpoch,
-		inconclusiveEpoch: r.findInconclusiveEpoch(),
-		epochDigest:       r.epochs.findDecision(r.epochs.getLatestNumber()).digest,
-		divergence:        r.divergence,
-		stable:            r.positions.stable,
-		durable:           r.positions.durable,
-		floor:             r.positions.floor,
-		snapshot:          r.peers[r.site].header.snapshot,
-		isReady:           r.isReady(),
-		isBelowFloor:      r.isBelowFloor(),
-		isDraining:        r.isLeaving(),
-		isDormant:         r.dormancy.isDormant,
-		stepDelay:         r.peers[r.site].header.stepDelay,
-		barrierRequest:    r.reads.lastBarrier,
-		barrierEpoch:      r.getBarrierEpoch(),
+		cluster:                   r.identity.cluster,
+		member:                    r.identity.member,
+		version:                   r.identity.version,
+		bootVersion:               r.identity.bootVersion,
+		time:                      truncateTimestamp(r.now.Timestamp),
+		heard:                     heard,
+		connected:                 r.links.connected,
+		quorate:                   r.getQuorateSites(),
+		delayReport:               r.buildDelayReport(),
+		quorumDelay:               r.reconfiguration.quorumDelay,
+		latestEpoch:               r.epochs.getLatestNumber(),
+		issuingEpoch:              r.epochs.issuing,
+		verifiedEpoch:             r.identity.verification.firstEpoch,
+		inconclusiveEpoch:         r.findInconclusiveEpoch(),
+		epochDigest:               r.epochs.findDecision(r.epochs.getLatestNumber()).digest,
+		divergence:                r.divergence,
+		stable:                    r.positions.stable,
+		durable:                   r.positions.durable,
+		truncationPosition:        r.positions.truncationPosition,
+		snapshot:                  r.peers[r.site].header.snapshot,
+		isReady:                   r.isReady(),
+		isBelowTruncationPosition: r.isBelowTruncationPosition(),
+		isDraining:                r.isLeaving(),
+		isQuiescent:               r.quiescence.isQuiescent,
+		stepDelay:                 r.peers[r.site].header.stepDelay,
+		barrierRequest:            r.reads.lastBarrier,
+		barrierEpoch:              r.getBarrierEpoch(),
 	}
 }
 
 // encodeMessages builds this flush's message for each peer.
 func (r *Replica) encodeMessages(closed order.Timestamp) {
 	common := r.buildHeader()
-	common.holdings, common.closed, common.relayed = r.collectHoldings(), closed, r.findRelayedSources()
+	common.progressReports, common.closed, common.relayed = r.collectProgressReports(), closed, r.findRelayedSources()
 	for site := range r.getOtherSites().All() {
 		p := &r.peers[site]
 		budget, isDue := r.planMessage(site)
@@ -332,15 +332,15 @@ func (r *Replica) encodeMessages(closed order.Timestamp) {
 		h.echoedBoot, h.echoedNumber = p.header.member.Boot, r.chooseAcknowledgement(p)
 		h.echoedResend, h.echoedBarrier = p.header.resendRequest, p.header.barrierRequest
 		h.nextMessageDelay = r.cadence.activeIntervals[site] + r.cadence.activeFlushInterval
-		for index := range h.holdings {
-			h.holdings[index].sources = r.selectSources(r.epochs.getEpoch(h.holdings[index].epoch), site)
-			p.requestedSources = h.holdings[index].sources
+		for index := range h.progressReports {
+			h.progressReports[index].sources = r.selectSources(r.epochs.getEpoch(h.progressReports[index].epoch), site)
+			p.requestedSources = h.progressReports[index].sources
 		}
 		if p.sendDelay = r.getSendDelay(site); max(p.sendDelay, p.header.sendDelay) > 0 {
 			p.queuedUntil = r.now.Monotonic + slowLinksMemory
 		}
 		h.sendDelay, h.hasBacklog = max(p.sendDelay, r.getForwardDelay(site)), !r.collectMessageData(site, &message, budget)
-		r.flush.output.Messages[site] = appendEncoded(r.flush.output.Messages[site][:0], &message, r.format.codeMessage)
+		r.flush.output.Messages[site] = appendEncoded(r.flush.output.Messages[site][:0], &message, r.format.serializeMessage)
 		p.outbox, p.rejectedBoot, p.rejectedEpoch = nil, 0, 0
 		p.sentAt, p.hasUnsentData = r.now.Monotonic, h.hasBacklog && r.links.connected.Has(site)
 	}

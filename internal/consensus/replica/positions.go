@@ -11,12 +11,12 @@ var genesis = order.Position{Epoch: 1}
 //  1. restored <= durable <= checkpointed <= stable <= frontier.
 //  2. Only resetToCheckpoint lowers a position, and only the frontier.
 type positions struct {
-	frontier     order.Position // every proposal at or below it is held or aborted
-	stable       order.Position // every proposal at or below it is executed or aborted
-	checkpointed order.Position // of the last checkpoint
-	durable      order.Position // of the last checkpoint that survives a power loss
-	restored     order.Position // of the checkpoint that the state machine started from
-	floor        order.Position // the log at or below it is discarded
+	frontier           order.Position // every proposal at or below it is held or aborted
+	stable             order.Position // every proposal at or below it is executed or aborted
+	checkpointed       order.Position // of the last checkpoint
+	durable            order.Position // of the last checkpoint that survives a power loss
+	restored           order.Position // of the checkpoint that the state machine started from
+	truncationPosition order.Position // the log at or below it is discarded
 }
 
 // raisePosition sets field, which is one of p, to position unless that is lower.
@@ -43,7 +43,9 @@ func (p *positions) raiseCheckpointed() (isRaised bool) {
 
 func (p *positions) raiseDurable(position order.Position) { p.raisePosition(&p.durable, position) }
 
-func (p *positions) raiseFloor(position order.Position) { p.raisePosition(&p.floor, position) }
+func (p *positions) raiseTruncationPosition(position order.Position) {
+	p.raisePosition(&p.truncationPosition, position)
+}
 
 func (p *positions) resetToCheckpoint(position order.Position) {
 	if position.IsBefore(p.stable) {
@@ -53,7 +55,7 @@ func (p *positions) resetToCheckpoint(position order.Position) {
 }
 
 // canExecute is false while the log lacks proposals above the stable position, which only a snapshot replaces.
-func (p *positions) canExecute() bool { return !p.stable.IsBefore(p.floor) }
+func (p *positions) canExecute() bool { return !p.stable.IsBefore(p.truncationPosition) }
 
 // isFinished reports whether every proposal of e is executed or aborted here.
 func (p *positions) isFinished(e *epoch) bool { return !p.stable.IsBefore(e.getEnd()) }

@@ -21,13 +21,13 @@ type barrier struct {
 	senders [knowledge.MaxSites]Member
 	// The replies name every proposal of the epochs below firstEpoch, and those that named covers.
 	firstEpoch order.Epoch
-	named      []holding
+	named      []replicationProgress
 
-	// While stream, this site's main stream, is open above ceiling, no replica can execute a proposal
-	// above ceiling. openers are the repliers that had not closed it further. See getCeiling.
-	stream  *stream
-	ceiling order.Timestamp
-	openers knowledge.SiteSet
+	// While stream, this site's main stream, is open above read upper bound, no replica can execute a proposal
+	// above read upper bound. openers are the repliers that had not closed it further. See getReadUpperBound.
+	stream         *stream
+	readUpperBound order.Timestamp
+	openers        knowledge.SiteSet
 }
 
 // readQueue has the barrier reads. Each moves from unsent to a barrier, and then to waiting unless it can be answered.
@@ -70,7 +70,7 @@ type waitingRead struct {
 	batchLimit order.Position
 }
 
-// getBarrierEpoch returns the epoch from which this replica's holdings are evidence for a barrier, or
+// getBarrierEpoch returns the epoch from which this replica's progress reports are evidence for a barrier, or
 // zero if there is none. Another run or incarnation of the replica may have held more of the epochs before it.
 // A frozen latest epoch may have a successor in which a copy of another replier's disk votes.
 func (r *Replica) getBarrierEpoch() (first order.Epoch) {
@@ -96,7 +96,7 @@ func (r *Replica) updateBarriers() {
 		r.startBarrier()
 	}
 	if count := len(r.reads.barriers); count > 0 && r.reads.barriers[count-1].senders[r.site] != r.identity.member {
-		r.addBarrierReply(r.site, r.reads.lastBarrier, r.getBarrierEpoch(), r.collectHoldings())
+		r.addBarrierReply(r.site, r.reads.lastBarrier, r.getBarrierEpoch(), r.collectProgressReports())
 	}
 }
 
@@ -105,22 +105,22 @@ func (r *Replica) startBarrier() {
 	r.watchReads(b)
 	if e := r.epochs.getIssuing(); e != nil && r.canVote(e) && !e.configuration.Scheme.EarlyVotes {
 		if s := e.getStream(r.site, mainLane); s.origin == r.site && s.horizon != order.MaxTimestamp {
-			b.stream, b.ceiling = s, max(s.horizon, e.logs[r.site].getLast().closed[s.id])
+			b.stream, b.readUpperBound = s, max(s.horizon, e.logs[r.site].getLast().closed[s.id])
 		}
 	}
 }
 
 // addBarrierReply counts the reply of site for each barrier through number that still needs one.
-func (r *Replica) addBarrierReply(site knowledge.Site, number barrierNumber, firstEpoch order.Epoch, holdings []holding) {
+func (r *Replica) addBarrierReply(site knowledge.Site, number barrierNumber, firstEpoch order.Epoch, progressReports []replicationProgress) {
 	for _, b := range r.reads.barriers {
 		if b.number > number {
 			return
 		}
-		r.countReply(b, site, firstEpoch, holdings)
+		r.countReply(b, site, firstEpoch, progressReports)
 	}
 }
 
-func (r *Replica) countReply(b *barrier, site knowledge.Site, firstEpoch order.Epoch, holdings []holding) {
+func (r *Replica) countReply(b *barrier, site knowledge.Site, firstEpoch order.Epoch, progressReports []replicationProgress) {
 	h, sender := &r.peers[site].header, r.identity.member
 	if site != r.site {
 		sender = h.member
@@ -137,14 +137,14 @@ func (r *Replica) countReply(b *barrier, site knowledge.Site, firstEpoch order.E
 	b.senders[site], b.openers = sender, b.openers.Without(site)
 	r.epochs.fenced = max(r.epochs.fenced, h.issuingEpoch)
 	b.firstEpoch = max(b.firstEpoch, firstEpoch)
-	if b.isOpenAt(site, firstEpoch, holdings) {
+	if b.isOpenAt(site, firstEpoch, progressReports) {
 		b.openers = b.openers.With(site)
 	}
-	for index := range holdings {
-		if named := findHolding(b.named, holdings[index].epoch); named != nil {
-			named.mergeHolding(&holdings[index])
+	for index := range progressReports {
+		if named := findReplicationProgress(b.named, progressReports[index].epoch); named != nil {
+			named.mergeReplicationProgress(&progressReports[index])
 		} else {
-			b.named = append(b.named, holdings[index])
+			b.named = append(b.named, progressReports[index])
 		}
 	}
 }
@@ -168,22 +168,22 @@ func (r *Replica) getRepliers(b *barrier) (repliers knowledge.SiteSet) {
 }
 
 // isOpenAt reports whether a reply proves that site had neither frozen the epoch of the barrier's stream
-// nor closed that stream above the ceiling.
-func (b *barrier) isOpenAt(site knowledge.Site, firstEpoch order.Epoch, holdings []holding) bool {
+// nor closed that stream above the read upper bound.
+func (b *barrier) isOpenAt(site knowledge.Site, firstEpoch order.Epoch, progressReports []replicationProgress) bool {
 	if b.stream == nil || firstEpoch > b.stream.epoch.number {
 		return false
 	}
-	held, log := findHolding(holdings, b.stream.epoch.number), &b.stream.epoch.logs[site]
-	return held != nil && !held.isFrozen && log.getCount() >= held.entries[site] && log.getLast().closed[b.stream.id] <= b.ceiling
+	held, log := findReplicationProgress(progressReports, b.stream.epoch.number), &b.stream.epoch.logs[site]
+	return held != nil && !held.isFrozen && log.getCount() >= held.entries[site] && log.getLast().closed[b.stream.id] <= b.readUpperBound
 }
 
-// getCeiling returns a position above which nothing had been executed anywhere when b was sent. That
+// getReadUpperBound returns a position above which nothing had been executed anywhere when b was sent. That
 // is known if the acceptors of one alternative of this site's stream were all still open: a proposal
-// just above the ceiling was then possible, on any key. It keeps a read of a hot key from waiting for
+// just above the read upper bound was then possible, on any key. It keeps a read of a hot key from waiting for
 // writes that were issued after it.
-func (b *barrier) getCeiling() order.Position {
+func (b *barrier) getReadUpperBound() order.Position {
 	if b.stream != nil && slices.ContainsFunc(b.stream.role.Requirement, func(a knowledge.Alternative) bool { return b.openers.HasAll(a.Acceptors) }) {
-		return order.Position{Epoch: b.stream.epoch.number, Timestamp: b.ceiling}
+		return order.Position{Epoch: b.stream.epoch.number, Timestamp: b.readUpperBound}
 	}
 	return order.Position{Epoch: math.MaxUint64}
 }
@@ -225,7 +225,7 @@ func (r *Replica) retryWaitingReads() {
 }
 
 func (r *Replica) completeBarrier(b *barrier) {
-	ceiling := b.getCeiling()
+	readUpperBound := b.getReadUpperBound()
 	var limit, batchLimit order.Position
 	var limitKeys []order.KeyHash
 	if r.executor.isBatchRunning {
@@ -238,7 +238,7 @@ func (r *Replica) completeBarrier(b *barrier) {
 				continue
 			}
 			if len(q.Keys) == 0 || !slices.Equal(q.Keys, limitKeys) {
-				limit, limitKeys = r.findReadLimit(b, ceiling, q.Keys), q.Keys
+				limit, limitKeys = r.findReadLimit(b, readUpperBound, q.Keys), q.Keys
 			}
 			w := waitingRead{q, limit, batchLimit}
 			if limit.IsBefore(q.snapshotPosition) {
@@ -289,13 +289,13 @@ func (b *barrier) namesProposal(p *proposal) bool {
 	if id.epoch < b.firstEpoch {
 		return true
 	}
-	named := findHolding(b.named, id.epoch)
+	named := findReplicationProgress(b.named, id.epoch)
 	return named != nil && id.sequence <= named.proposals[id.stream]
 }
 
-// findReadLimit returns the position of the last pending proposal on keys that b names, up to ceiling.
+// findReadLimit returns the position of the last pending proposal on keys that b names, up to read upper bound.
 // With no keys, it returns the position of the last such proposal on any key, pending or not.
-func (r *Replica) findReadLimit(b *barrier, ceiling order.Position, keys []order.KeyHash) order.Position {
+func (r *Replica) findReadLimit(b *barrier, readUpperBound order.Position, keys []order.KeyHash) order.Position {
 	var limit order.Position
 	raiseLimit := func(p *proposal) (isNamed bool) {
 		if isNamed = b.namesProposal(p); isNamed && limit.IsBefore(p.getPosition()) {
@@ -305,7 +305,7 @@ func (r *Replica) findReadLimit(b *barrier, ceiling order.Position, keys []order
 	}
 	for _, key := range keys {
 		queue := r.scheduler.keys.getQueue(key)
-		for _, p := range slices.Backward(queue[:countThrough(queue, ceiling)]) {
+		for _, p := range slices.Backward(queue[:countThrough(queue, readUpperBound)]) {
 			if p.isPending() && raiseLimit(p.proposal) {
 				break
 			}
@@ -317,7 +317,7 @@ func (r *Replica) findReadLimit(b *barrier, ceiling order.Position, keys []order
 	for _, e := range r.epochs.retained {
 		for index := range e.streams {
 			for _, p := range slices.Backward(e.streams[index].proposals) {
-				if !ceiling.IsBefore(p.getPosition()) && raiseLimit(p) {
+				if !readUpperBound.IsBefore(p.getPosition()) && raiseLimit(p) {
 					break
 				}
 			}

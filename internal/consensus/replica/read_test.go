@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// In each case b and c execute x above the ceiling of a. Site a then reads, with the reply of b alone,
-// while it holds x but cannot execute it. A read that applied the ceiling would miss x.
-func TestReadCeilingAppliesOnlyWhileStreamIsOpen(t *testing.T) {
+// In each case b and c execute x above the read upper bound of a. Site a then reads, with the reply of b alone,
+// while it holds x but cannot execute it. A read that applied the read upper bound would miss x.
+func TestReadReadUpperBoundAppliesOnlyWhileStreamIsOpen(t *testing.T) {
 	for _, test := range []struct {
 		name          string
 		hasEarlyVotes bool
@@ -46,7 +46,7 @@ func TestReadCeilingAppliesOnlyWhileStreamIsOpen(t *testing.T) {
 	}
 }
 
-func TestReadIgnoresWriteAboveCeiling(t *testing.T) {
+func TestReadIgnoresWriteAboveReadUpperBound(t *testing.T) {
 	a, b, _ := startNodes(t, buildTestPlan(false))
 	b.skew = time.Second
 	b.submitRequest("x")
@@ -61,13 +61,13 @@ func TestReplyWithoutEvidenceOfEpochIsNotOpen(t *testing.T) {
 	a, b, _ := startNodes(t, buildTestPlan(false))
 	a.submitRequest("")
 	a.sendTo()
-	sent, holdings := a.reads.barriers[0], b.collectHoldings()
-	requireCondition(t, sent.isOpenAt(b.site, 1, holdings), "a reply with evidence of epoch 1 is open")
-	requireCondition(t, !sent.isOpenAt(b.site, 2, holdings), "a reply with evidence from epoch 2 is not open")
+	sent, progressReports := a.reads.barriers[0], b.collectProgressReports()
+	requireCondition(t, sent.isOpenAt(b.site, 1, progressReports), "a reply with evidence of epoch 1 is open")
+	requireCondition(t, !sent.isOpenAt(b.site, 2, progressReports), "a reply with evidence from epoch 2 is not open")
 	requireCondition(t, !sent.isOpenAt(b.site, 1, nil), "a reply without a holding is not open")
 }
 
-// Sites b and c seal epoch 1 with x and finish it, so the reply of b has no holding that names x. Site a
+// Sites b and c seal epoch 1 with x and finish it, so the reply of b has no replication progress that names x. Site a
 // knows epoch 2, and either lacks x or has seen every stream of epoch 1 end with x undecided.
 func TestReadWaitsForEpochThatReplierFinished(t *testing.T) {
 	for name, holdsWrite := range map[string]bool{"held": true, "not held": false} {

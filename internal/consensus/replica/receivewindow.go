@@ -48,7 +48,7 @@ func (r *Replica) chooseAcknowledgement(p *peer) messageNumber {
 	for len(w.runs) > 0 && !r.positions.stable.IsBefore(w.runs[0].lastPosition) {
 		w.runs, w.byteCount = w.runs[1:], w.byteCount-w.runs[0].byteCount
 	}
-	if len(w.runs) > 0 && (r.IsPaused() || r.hasQueuedMessages || r.isBelowFloor()) {
+	if len(w.runs) > 0 && (r.IsPaused() || r.hasQueuedMessages || r.isBelowTruncationPosition()) {
 		w.busyUntil = r.now.Monotonic + r.limits.RequestTimeout
 	}
 	if w.byteCount <= r.limits.WindowBytes/2 || r.now.Monotonic >= w.busyUntil {

@@ -58,13 +58,13 @@ func (r *Replica) encodeRecord() {
 		built.metadata, r.flush.isMetadataChanged = r.buildMetadata(), false
 		r.flush.output.ReleaseBelow = max(r.epochs.findOldestNeededOffset(r.flush.syncedOffset), r.flush.rewrite.finishedOffset)
 	}
-	r.flush.output.Record = appendEncoded(r.flush.output.Record[:0], &built, r.format.codeRecord)
+	r.flush.output.Record = appendEncoded(r.flush.output.Record[:0], &built, r.format.serializeRecord)
 }
 
 func (r *Replica) buildMetadata() *metadata {
 	built := &metadata{incarnation: r.identity.member.Incarnation, verification: r.identity.verification, divergence: r.divergence, pastDecisions: r.epochs.pastDecisions}
 	if len(r.epochs.retained) > 0 {
-		built.base = r.epochs.buildBase(r.positions.floor)
+		built.base = r.epochs.buildBase(r.positions.truncationPosition)
 	}
 	for _, e := range r.epochs.retained {
 		built.epochs = append(built.epochs, epochMetadata{
@@ -104,7 +104,7 @@ func (r *Replica) replayRecords(records []Record) error {
 	var runs data
 	for index := range records {
 		last = record{}
-		if err := decodeInto(records[index].Data, &last, r.format.codeRecord); err != nil {
+		if err := decodeInto(records[index].Data, &last, r.format.serializeRecord); err != nil {
 			return fmt.Errorf("record at offset %d: %w", records[index].Offset, err)
 		}
 		latest = cmp.Or(last.metadata, latest)
@@ -121,7 +121,7 @@ func (r *Replica) replayRecords(records []Record) error {
 	}
 	r.flush.syncedOffset = records[len(records)-1].Offset
 	for _, e := range r.epochs.retained {
-		e.cursors[r.site].holding = e.getHolding()
+		e.cursors[r.site].replicationProgress = e.getReplicationProgress()
 	}
 	r.identity.version, r.identity.bootVersion = last.version, last.version
 	for site := range r.peers {
@@ -150,7 +150,7 @@ func (r *Replica) restoreMetadata(restored *metadata) {
 	r.identity.verification = restored.verification // It already accounts for these epochs.
 }
 
-func (f format) codeRecord(c *codec.Coder, coded *record) {
+func (f format) serializeRecord(c *codec.Coder, coded *record) {
 	codec.Unsigned(c, &coded.formatVersion)
 	if coded.formatVersion < oldestRecordFormatVersion || coded.formatVersion > recordFormatVersion {
 		c.Fail("replica log record has format version %d; this binary reads versions %d to %d", coded.formatVersion, oldestRecordFormatVersion, recordFormatVersion)
@@ -158,7 +158,7 @@ func (f format) codeRecord(c *codec.Coder, coded *record) {
 	codec.Unsigned(c, &coded.version)
 	codec.Slice(c, &coded.observedVersions, func(c *codec.Coder, observedVersions *[]observedVersion) {
 		codec.Slice(c, observedVersions, func(c *codec.Coder, seen *observedVersion) {
-			codeMember(c, &seen.member)
+			serializeMember(c, &seen.member)
 			codec.Unsigned(c, &seen.version)
 			if coded.formatVersion >= 5 {
 				codec.Unsigned(c, &seen.latestEpoch)
@@ -170,27 +170,27 @@ func (f format) codeRecord(c *codec.Coder, coded *record) {
 	if len(coded.observedVersions) != f.siteCount {
 		c.Fail("the log was written for %d sites; this cluster has %d", len(coded.observedVersions), f.siteCount)
 	}
-	codec.Optional(c, &coded.metadata, f.codeMetadata)
+	codec.Optional(c, &coded.metadata, f.serializeMetadata)
 	if coded.metadata != nil && coded.formatVersion >= 3 {
-		codeVerification(c, &coded.metadata.verification, coded.formatVersion)
-		f.codeDivergence(c, &coded.metadata.divergence)
-		codec.Slice(c, &coded.metadata.pastDecisions, f.codeDecision)
+		serializeVerification(c, &coded.metadata.verification, coded.formatVersion)
+		f.serializeDivergence(c, &coded.metadata.divergence)
+		codec.Slice(c, &coded.metadata.pastDecisions, f.serializeDecision)
 	}
-	f.codeData(c, &coded.data)
+	f.serializeData(c, &coded.data)
 }
 
-func (f format) codeMetadata(c *codec.Coder, coded *metadata) {
+func (f format) serializeMetadata(c *codec.Coder, coded *metadata) {
 	codec.Fixed(c, &coded.incarnation)
-	codec.Optional(c, &coded.base, f.codeBase)
+	codec.Optional(c, &coded.base, f.serializeBase)
 	codec.Slice(c, &coded.epochs, func(c *codec.Coder, saved *epochMetadata) {
-		f.codeConfiguration(c, &saved.configuration)
-		codec.Optional(c, &saved.seal, f.codeSeal)
+		f.serializeConfiguration(c, &saved.configuration)
+		codec.Optional(c, &saved.seal, f.serializeSeal)
 		for topic := range saved.acceptors {
-			paxos.CodeAcceptor(c, &saved.acceptors[topic])
+			paxos.SerializeAcceptor(c, &saved.acceptors[topic])
 		}
 	})
 	for index := range coded.epochs {
-		if number := coded.epochs[index].configuration.Epoch; coded.base == nil || number != coded.base.floor.Epoch+order.Epoch(index) {
+		if number := coded.epochs[index].configuration.Epoch; coded.base == nil || number != coded.base.truncationPosition.Epoch+order.Epoch(index) {
 			c.Fail("epoch %d does not follow the base", number)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 func FindLoggedOwnership(records [][]byte, siteCount int) (_ *slotmap.Ownership, restoringEpoch order.Epoch) {
 	for _, encoded := range slices.Backward(records) {
 		var decoded record
-		if decodeInto(encoded, &decoded, format{siteCount}.codeRecord) != nil {
+		if decodeInto(encoded, &decoded, format{siteCount}.serializeRecord) != nil {
 			return nil, 0
 		}
 		if logged := decoded.metadata; logged != nil && len(logged.epochs) > 0 {
@@ -36,7 +36,7 @@ type LoggedEpoch struct {
 // AppendLoggedEpochs appends those epochs of one log record that epochs lacks. It ignores an undecodable record.
 func AppendLoggedEpochs(epochs []LoggedEpoch, encoded []byte, siteCount int) []LoggedEpoch {
 	var decoded record
-	if decodeInto(encoded, &decoded, format{siteCount}.codeRecord) != nil || decoded.metadata == nil {
+	if decodeInto(encoded, &decoded, format{siteCount}.serializeRecord) != nil || decoded.metadata == nil {
 		return epochs
 	}
 	for _, e := range decoded.metadata.epochs {

@@ -47,7 +47,7 @@ func (r *Replica) startNeededBallots() {
 	unsealed := r.selectEpochsToSeal(membership)
 	needsNext := membership.isViable &&
 		(membership.isChanged || r.reconfiguration.requestedPlan != nil || latest.isFrozen() || slices.Contains(unsealed, latest))
-	if !membership.isViable { // An accepted successor may have been chosen, and may have made a novice a voter.
+	if !membership.isViable { // An accepted successor may have been chosen, and may have made a joining member a voter.
 		needsNext = len(latest.instances[topicNext].acceptor.Accepted.Value) > 0
 	}
 	if len(unsealed) == 0 && !needsNext {
@@ -102,7 +102,7 @@ func (r *Replica) hasFarSlowerProposer(in *instance) bool {
 // none: the others' closes exclude its stream, and the next epoch ends it. A stall seals every epoch
 // before the issuing one at once, since its cause is likely to block each of them in turn.
 func (r *Replica) selectEpochsToSeal(planned membership) []*epoch {
-	if r.isBelowFloor() {
+	if r.isBelowTruncationPosition() {
 		return nil
 	}
 	latest, hasFailure := r.epochs.getLatest(), planned.failed != 0
@@ -121,7 +121,7 @@ func (r *Replica) selectEpochsToSeal(planned membership) []*epoch {
 	if oldest := r.epochs.getEpoch(r.positions.stable.Epoch); oldest != nil && oldest != latest && r.isVoter(oldest) && r.hasRestartedVoter(oldest) {
 		timeout = r.getStallTimeout() / 3
 	}
-	isStalled := r.now.Monotonic-r.progress.restartedAt > timeout+r.getDormantAllowance()
+	isStalled := r.now.Monotonic-r.progress.restartedAt > timeout+r.getQuiescentAllowance()
 	// An epoch that has lost voters may turn out to need a seal too, so it joins that of a later epoch.
 	var selected, degraded []*epoch
 	for _, e := range r.epochs.retained {

@@ -79,7 +79,7 @@ func (r *Replica) findNearestRelay(candidates knowledge.SiteSet, source knowledg
 // canRelay reports whether relay is connected to source, is sent its data, and its own data does not wait for its link.
 func (r *Replica) canRelay(relay, source knowledge.Site) bool {
 	h := &r.peers[relay].header
-	return relay != source && h.connected.Has(source) && !h.isBelowFloor && h.sendDelay == 0
+	return relay != source && h.connected.Has(source) && !h.isBelowTruncationPosition && h.sendDelay == 0
 }
 
 // updateShortcuts gives each peer the relay, if any, through which its data arrives clearly sooner than on its own link.
@@ -125,9 +125,9 @@ func (r *Replica) findStoppedSources(e *epoch) (stopped knowledge.SiteSet) {
 
 // hasLaterEntries reports whether a peer holds more of the vote log of source than source had at its last message, so that only the link has stalled.
 func (r *Replica) hasLaterEntries(e *epoch, source knowledge.Site) bool {
-	own := findHolding(r.peers[source].header.holdings, e.number)
+	own := findReplicationProgress(r.peers[source].header.progressReports, e.number)
 	for site := range r.links.getConnectedPeers().All() {
-		if held := findHolding(r.peers[site].header.holdings, e.number); own == nil || held != nil && held.entries[source] > own.entries[source] {
+		if held := findReplicationProgress(r.peers[site].header.progressReports, e.number); own == nil || held != nil && held.entries[source] > own.entries[source] {
 			return true
 		}
 	}

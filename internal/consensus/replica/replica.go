@@ -14,15 +14,15 @@ import (
 // None of them refers to the Replica, whose methods are the protocol steps that involve several.
 type Replica struct {
 	// These are constant.
-	site            knowledge.Site
-	siteCount       int
-	limits          Limits
-	random          func() uint64
-	getSendBudget   func(knowledge.Site) int
-	hasSlowMessage  func(knowledge.Site, time.Duration) bool
-	isClientCommand func([]byte) bool
-	findHiddenKeys  func([][]byte) [][]order.KeyHash
-	format          format
+	site               knowledge.Site
+	siteCount          int
+	limits             Limits
+	random             func() uint64
+	getSendBudget      func(knowledge.Site) int
+	hasSlowMessage     func(knowledge.Site, time.Duration) bool
+	isClientCommand    func([]byte) bool
+	findUndeclaredKeys func([][]byte) [][]order.KeyHash
+	format             format
 
 	observeUndeclared func([]byte)
 	observeConcurrent func([]byte)
@@ -39,7 +39,7 @@ type Replica struct {
 	links             connectivity
 	flush             flushPipeline
 	cadence           cadence
-	dormancy          dormancy
+	quiescence        quiescence
 	hasQueuedMessages bool     // see SetQueuedMessages
 	firstIssuedStream streamID // see issueBacklogs
 
@@ -60,7 +60,7 @@ type Replica struct {
 	roundTimeout    time.Duration // at the last flush
 	stallMeter      peerdelay.StallMeter
 	progress        progressMonitor
-	standby         standby
+	learner         learner
 	reconfiguration reconfiguration
 
 	counters Counters
@@ -79,27 +79,27 @@ func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*
 	member := Member{Incarnation: IncarnationID(options.Random()), Boot: BootID(options.Random())}
 	seed := uint64(member.Boot)
 	r := &Replica{
-		site:              options.Site,
-		siteCount:         options.SiteCount,
-		limits:            options.Limits,
-		random:            options.Random,
-		getSendBudget:     options.GetSendBudget,
-		hasSlowMessage:    options.HasSlowMessage,
-		isClientCommand:   options.IsClientCommand,
-		findHiddenKeys:    options.FindHiddenKeys,
-		observeUndeclared: options.ObserveUndeclared,
-		observeConcurrent: options.ObserveConcurrent,
-		format:            format{siteCount: options.SiteCount},
-		now:               now,
-		identity:          identity{member: member},
-		peers:             make([]peer, options.SiteCount),
-		links:             newConnectivity(options.Site, options.SiteCount, now.Monotonic),
-		flush:             flushPipeline{isMetadataChanged: true},
-		dormancy:          dormancy{wokenAt: now.Monotonic},
-		positions:         positions{floor: genesis},
-		requests:          requestTable{sessions: hashindex.New[request](seed)},
-		roundTimeout:      minRoundTimeout,
-		progress:          progressMonitor{currentAt: neverCurrent},
+		site:               options.Site,
+		siteCount:          options.SiteCount,
+		limits:             options.Limits,
+		random:             options.Random,
+		getSendBudget:      options.GetSendBudget,
+		hasSlowMessage:     options.HasSlowMessage,
+		isClientCommand:    options.IsClientCommand,
+		findUndeclaredKeys: options.FindUndeclaredKeys,
+		observeUndeclared:  options.ObserveUndeclared,
+		observeConcurrent:  options.ObserveConcurrent,
+		format:             format{siteCount: options.SiteCount},
+		now:                now,
+		identity:           identity{member: member},
+		peers:              make([]peer, options.SiteCount),
+		links:              newConnectivity(options.Site, options.SiteCount, now.Monotonic),
+		flush:              flushPipeline{isMetadataChanged: true},
+		quiescence:         quiescence{wokenAt: now.Monotonic},
+		positions:          positions{truncationPosition: genesis},
+		requests:           requestTable{sessions: hashindex.New[request](seed)},
+		roundTimeout:       minRoundTimeout,
+		progress:           progressMonitor{currentAt: neverCurrent},
 	}
 	r.cadence = cadence{site: r.site, peers: r.getOtherSites(), limits: &r.limits}
 	r.scheduler = scheduler{positions: &r.positions, keys: newKeyTable(seed)}

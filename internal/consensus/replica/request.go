@@ -36,7 +36,7 @@ type request struct {
 	isAnswered, isFinished bool
 	isReturned             bool // with OutcomeReturned
 	hasConflict            bool
-	needsHiddenKeys        bool // see declareHiddenKeys
+	needsUndeclaredKeys    bool // see declareUndeclaredKeys
 	isInBatch              bool // as a readTask
 	// These two are set for a barrier read of several keys: its barrier, and the position whose state it returns.
 	watchedAfter     barrierNumber
@@ -93,7 +93,7 @@ func (r *Replica) convertToProposal(q *request) {
 		q, pending = pending[len(pending)-1], pending[:len(pending)-1]
 		if !q.isProposal && !q.isFinished {
 			r.reads.watches.endWatch(q)
-			q.isProposal, q.needsHiddenKeys = true, q.IsRead
+			q.isProposal, q.needsUndeclaredKeys = true, q.IsRead
 			r.queueForAssignment(q)
 			pending = append(pending, q.predecessors...)
 		}
@@ -109,7 +109,7 @@ func (r *Replica) queueForAssignment(q *request) {
 func (r *Replica) assignRequests() {
 	r.returnBarrierReads()
 	r.requests.sortUnassigned()
-	r.declareHiddenKeys()
+	r.declareUndeclaredKeys()
 	e := r.epochs.getIssuing()
 	canAssign := r.IsServing() && r.canVote(e) && !r.positions.isFinished(e) && r.links.isResponsive
 	// A replica that has left on purpose does not return soon, and its router waits for these answers.
@@ -138,7 +138,7 @@ func (r *Replica) assignRequests() {
 		}
 		pacer.hasDeferred = pacer.hasDeferred || pacer.budget <= 0
 		if !canAssign || claimStatus != ClaimValid || pacer.budget <= 0 || !r.paceRequest(&pacer, q, e) || !r.assignRequest(q, e) {
-			if r.standby.isReturningRequests {
+			if r.learner.isReturningRequests {
 				q.returnRequest() // The next flush finishes it.
 			}
 			return false
@@ -172,7 +172,7 @@ func (r *Replica) assignRequest(q *request, e *epoch) bool {
 		}
 		names = append(names, named.getID())
 	}
-	payload, ok := r.executor.machine.StampPayload(q.Payload, r.now.Monotonic-q.arrivalTime, q.excludedEpoch == e.number || r.hasSlowLinks())
+	payload, ok := r.executor.machine.AddTimeBounds(q.Payload, r.now.Monotonic-q.arrivalTime, q.excludedEpoch == e.number || r.hasSlowLinks())
 	if !ok {
 		return false
 	}
@@ -235,7 +235,7 @@ func (r *Replica) resolveAttempt(q *request, state proposalState) {
 		if voided := pending[0]; voided.attempt != nil {
 			voided.attempt.request, voided.attempt = nil, nil
 			voided.excludedEpoch, voided.exclusionCount = q.excludedEpoch, q.exclusionCount
-			voided.needsHiddenKeys = state == stateNoEffect
+			voided.needsUndeclaredKeys = state == stateNoEffect
 			r.queueForAssignment(voided)
 			pending = append(pending, voided.successors...)
 		}

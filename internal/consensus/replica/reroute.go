@@ -5,12 +5,12 @@ import "slices"
 // SetReturningRequests states whether the driver sends new requests to other replicas. Meanwhile a request with
 // IsReturnable that cannot start gets OutcomeReturned, instead of waiting for its timeout.
 func (r *Replica) SetReturningRequests(isReturning bool) {
-	if r.standby.isReturningRequests && !isReturning {
+	if r.learner.isReturningRequests && !isReturning {
 		for _, q := range r.requests.unassigned {
 			q.isReturned = false // Its resent copy, which follows it, would be returned again at every flush.
 		}
 	}
-	r.standby.isReturningRequests = isReturning
+	r.learner.isReturningRequests = isReturning
 }
 
 // returnRequest takes a request without an attempt, which is therefore proven to have no effect (rule 7).
@@ -28,7 +28,7 @@ func (q *request) hasReturnedPredecessor() bool {
 
 // returnBarrierReads returns the reads of a replica that may be too far behind to complete a barrier.
 func (r *Replica) returnBarrierReads() {
-	if !r.standby.isReturningRequests || r.IsServing() {
+	if !r.learner.isReturningRequests || r.IsServing() {
 		return
 	}
 	for _, q := range r.requests.timeouts {

@@ -6,13 +6,13 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
-func TestFloorFollowsThePositionOfASnapshotTransfer(t *testing.T) {
+func TestTruncationPositionFollowsThePositionOfASnapshotTransfer(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
 	for a.links.connected.Has(c.site) {
 		exchangeMessages(a, b)
 	}
 	receiver := &a.peers[c.site].header
-	receiver.isBelowFloor, receiver.durable = true, order.Position{}
+	receiver.isBelowTruncationPosition, receiver.durable = true, order.Position{}
 	for range 3 {
 		receiver.snapshot = a.positions.stable
 		a.submitRequest("x")
@@ -20,10 +20,10 @@ func TestFloorFollowsThePositionOfASnapshotTransfer(t *testing.T) {
 		a.makeDurable()
 		b.makeDurable()
 		exchangeMessages(a, b)
-		requireCondition(t, receiver.snapshot.IsBefore(a.positions.durable) && a.chooseFloor() == receiver.snapshot, "the log is kept exactly above the snapshot")
+		requireCondition(t, receiver.snapshot.IsBefore(a.positions.durable) && a.chooseTruncationPosition() == receiver.snapshot, "the log is kept exactly above the snapshot")
 	}
-	receiver.isBelowFloor, receiver.durable, receiver.snapshot = false, receiver.snapshot, order.Position{}
-	requireCondition(t, a.chooseFloor() == receiver.durable, "after the installation, the log is kept above the receiver's durable position")
+	receiver.isBelowTruncationPosition, receiver.durable, receiver.snapshot = false, receiver.snapshot, order.Position{}
+	requireCondition(t, a.chooseTruncationPosition() == receiver.durable, "after the installation, the log is kept above the receiver's durable position")
 }
 
 func TestSilentSnapshotReceiverKeepsItsLog(t *testing.T) {
@@ -31,7 +31,7 @@ func TestSilentSnapshotReceiverKeepsItsLog(t *testing.T) {
 	for a.links.connected.Has(c.site) {
 		exchangeMessages(a, b)
 	}
-	a.peers[c.site].header.isBelowFloor, a.peers[c.site].header.durable = true, order.Position{}
+	a.peers[c.site].header.isBelowTruncationPosition, a.peers[c.site].header.durable = true, order.Position{}
 	snapshotPosition := a.positions.stable
 	a.submitRequest("x")
 	passCloseDeadline(a, b)
@@ -39,7 +39,7 @@ func TestSilentSnapshotReceiverKeepsItsLog(t *testing.T) {
 	b.makeDurable()
 	exchangeMessages(a, b)
 	requireCondition(t, snapshotPosition.IsBefore(a.positions.durable) && snapshotPosition.IsBefore(b.positions.durable), "a majority is durable beyond the snapshot")
-	requireCondition(t, !snapshotPosition.IsBefore(a.positions.floor), "the log still continues the snapshot")
+	requireCondition(t, !snapshotPosition.IsBefore(a.positions.truncationPosition), "the log still continues the snapshot")
 }
 
 func TestReadinessOfASnapshotReceiverDiscardsNoLog(t *testing.T) {
@@ -47,12 +47,12 @@ func TestReadinessOfASnapshotReceiverDiscardsNoLog(t *testing.T) {
 	a.limits.RetainedBytes = 1
 	a.submitRequest("x")
 	passCloseDeadline(a, b, c)
-	receiver, installed := &a.peers[c.site], a.positions.floor
+	receiver, installed := &a.peers[c.site], a.positions.truncationPosition
 	a.positions.durable, a.peers[b.site].header.durable = a.positions.stable, a.positions.stable
 	receiver.isRestoring, receiver.header.isReady, receiver.header.durable = true, true, installed
-	requireCondition(t, installed.IsBefore(a.positions.durable) && a.chooseFloor() == installed, "the log is kept above the receiver's durable position")
+	requireCondition(t, installed.IsBefore(a.positions.durable) && a.chooseTruncationPosition() == installed, "the log is kept above the receiver's durable position")
 	a.limits.RetainedBytes = a.epochs.retainedBytes
-	requireCondition(t, a.chooseFloor() == installed && !receiver.isRestoring, "the ordinary bound applies once the log fits it")
+	requireCondition(t, a.chooseTruncationPosition() == installed && !receiver.isRestoring, "the ordinary bound applies once the log fits it")
 }
 
 func TestPastDecisionsAreBounded(t *testing.T) {

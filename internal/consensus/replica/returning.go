@@ -30,7 +30,7 @@ const (
 func (r *Replica) GetReturnState() (state ReturnState) {
 	for site := range (r.getOtherSites() &^ r.getOtherVoters()).All() {
 		switch h := &r.peers[site].header; {
-		case h.isBelowFloor || r.now.Monotonic >= r.links.returnDeadlines[site] || r.now.Monotonic-r.links.lastConnectedAt[site] > minReturnAbsence:
+		case h.isBelowTruncationPosition || r.now.Monotonic >= r.links.returnDeadlines[site] || r.now.Monotonic-r.links.lastConnectedAt[site] > minReturnAbsence:
 		case h.isSaturated() && r.isFarBehind(h):
 			return ReturnSaturated
 		default:

@@ -102,7 +102,7 @@ func TestRule3OwnPaxosAcceptanceCountsOnlyAfterSync(t *testing.T) {
 
 func TestRule3PaxosRepliesSurviveRestart(t *testing.T) {
 	ballot := paxos.Ballot{Round: 1, Proposer: 7}
-	vote := paxos.Vote{Ballot: ballot, Value: appendEncoded(nil, &seal{epoch: 1}, format{testSiteCount}.codeSeal)}
+	vote := paxos.Vote{Ballot: ballot, Value: appendEncoded(nil, &seal{epoch: 1}, format{testSiteCount}.serializeSeal)}
 	for name, kind := range map[string]paxosKind{"promise": kindPrepare, "acceptance": kindAccept} {
 		t.Run(name, func(t *testing.T) {
 			a, b, _ := startNodes(t, buildTestPlan(false))
@@ -134,20 +134,20 @@ func TestRule4SealIsAcceptedOnlyWithItsProposals(t *testing.T) {
 	requireCondition(t, b.counters.DeferredAccepts == 1, "site b deferred the first seal")
 }
 
-func TestRule5FloorNeedsDurableStoresOfMajorityAndSelf(t *testing.T) {
+func TestRule5TruncationPositionNeedsDurableStoresOfMajorityAndSelf(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
 	a.limits.RetainedBytes, c.limits.RetainedBytes = 0, 0
 	a.makeDurable()
 	exchangeMessages(a, b, c)
-	requireCondition(t, a.positions.floor == genesis, "one durable store raises no floor")
+	requireCondition(t, a.positions.truncationPosition == genesis, "one durable store raises no floor")
 	b.makeDurable()
 	exchangeMessages(a, b, c)
-	requireCondition(t, genesis.IsBefore(a.positions.floor), "two durable stores raise the floor")
-	requireCondition(t, c.positions.floor == genesis, "site c keeps its log while its own store is not durable")
+	requireCondition(t, genesis.IsBefore(a.positions.truncationPosition), "two durable stores raise the floor")
+	requireCondition(t, c.positions.truncationPosition == genesis, "site c keeps its log while its own store is not durable")
 }
 
 // Sites a and b abort y and discard it. Their seal cannot list y as aborted, and c still holds it undecided.
-func TestRule5SealDecidesOnlyAboveFloor(t *testing.T) {
+func TestRule5SealDecidesOnlyAboveTruncationPosition(t *testing.T) {
 	a, b, c := startNodes(t, buildTestPlan(false))
 	c.submitRequest("y")
 	c.sendTo()
@@ -167,7 +167,7 @@ func TestRule5SealDecidesOnlyAboveFloor(t *testing.T) {
 	exchangeMessages(a, b)
 	a.sendTo(c)
 	b.sendTo(c)
-	requireCondition(t, c.epochs.getEpoch(1).seal != nil && c.isBelowFloor(), "site c has the seal, and needs a snapshot")
+	requireCondition(t, c.epochs.getEpoch(1).seal != nil && c.isBelowTruncationPosition(), "site c has the seal, and needs a snapshot")
 	requireCondition(t, c.counters.SealCommits == 0, "the seal does not commit y")
 	c.requireValue("")
 }

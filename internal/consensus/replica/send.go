@@ -9,8 +9,8 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
-// holding states how much of an epoch a replica holds, without gaps.
-type holding struct {
+// replicationProgress states how much of an epoch a replica holds, without gaps.
+type replicationProgress struct {
 	epoch              order.Epoch
 	proposals          [maxStreams]sequence
 	entries            [knowledge.MaxSites]logIndex
@@ -21,7 +21,7 @@ type holding struct {
 
 // cursor is what a peer will hold of an epoch once the messages in flight arrive.
 type cursor struct {
-	holding
+	replicationProgress
 	forwarded  [laneCount]sequence
 	isComplete bool // the peer takes no more data of this epoch
 }
@@ -40,8 +40,8 @@ func (p *peer) acknowledgeMessages(number messageNumber) {
 	}
 }
 
-func (e *epoch) getHolding() holding {
-	held := holding{epoch: e.number, isFrozen: e.isFrozen(), isSealed: e.seal != nil}
+func (e *epoch) getReplicationProgress() replicationProgress {
+	held := replicationProgress{epoch: e.number, isFrozen: e.isFrozen(), isSealed: e.seal != nil}
 	for index := range e.streams {
 		held.proposals[index] = e.streams[index].getCount()
 	}
@@ -51,8 +51,8 @@ func (e *epoch) getHolding() holding {
 	return held
 }
 
-// mergeHolding raises h to cover other.
-func (h *holding) mergeHolding(other *holding) {
+// mergeReplicationProgress raises h to cover other.
+func (h *replicationProgress) mergeReplicationProgress(other *replicationProgress) {
 	for index := range h.proposals {
 		h.proposals[index] = max(h.proposals[index], other.proposals[index])
 	}
@@ -62,25 +62,25 @@ func (h *holding) mergeHolding(other *holding) {
 	h.isSealed = h.isSealed || other.isSealed
 }
 
-func findHolding(holdings []holding, number order.Epoch) *holding {
-	for index := range holdings {
-		if holdings[index].epoch == number {
-			return &holdings[index]
+func findReplicationProgress(progressReports []replicationProgress, number order.Epoch) *replicationProgress {
+	for index := range progressReports {
+		if progressReports[index].epoch == number {
+			return &progressReports[index]
 		}
 	}
 	return nil
 }
 
-// collectHoldings returns a holding for each epoch that is not both sealed and finished. An epoch
+// collectProgressReports returns a replication progress for each epoch that is not both sealed and finished. An epoch
 // that finished without a seal may still need one, for a replica that saw less of it.
-func (r *Replica) collectHoldings() []holding {
-	holdings := make([]holding, 0, len(r.epochs.retained))
+func (r *Replica) collectProgressReports() []replicationProgress {
+	progressReports := make([]replicationProgress, 0, len(r.epochs.retained))
 	for _, e := range r.epochs.retained {
 		if e.seal == nil || !r.positions.isFinished(e) {
-			holdings = append(holdings, e.getHolding())
+			progressReports = append(progressReports, e.getReplicationProgress())
 		}
 	}
-	return holdings
+	return progressReports
 }
 
 // updateCursors applies the last header of site. With shouldRewind, all that was sent beyond it is
@@ -96,10 +96,10 @@ func (r *Replica) updateCursors(site knowledge.Site, shouldRewind bool) {
 		if shouldRewind {
 			*c = cursor{}
 		}
-		held := findHolding(p.header.holdings, e.number)
+		held := findReplicationProgress(p.header.progressReports, e.number)
 		c.isComplete = held == nil && e.number <= p.header.latestEpoch
 		if held != nil {
-			c.mergeHolding(held)
+			c.mergeReplicationProgress(held)
 			c.sources = held.sources
 		}
 	}
@@ -109,7 +109,7 @@ func (r *Replica) updateCursors(site knowledge.Site, shouldRewind bool) {
 func (r *Replica) collectMessageData(site knowledge.Site, message *Message, initialBudget int) bool {
 	p := &r.peers[site]
 	defer func() { message.transfers = p.transfers.finishSection(r.now.Monotonic - r.limits.RequestTimeout) }()
-	if !r.links.connected.Has(site) || p.header.stable.IsBefore(r.positions.floor) {
+	if !r.links.connected.Has(site) || p.header.stable.IsBefore(r.positions.truncationPosition) {
 		if r.links.heard.Has(site) {
 			message.seals = r.epochs.collectSeals(&p.header) // It compares them with its history before it takes a snapshot.
 		}
@@ -140,7 +140,7 @@ func (r *Replica) collectMessageData(site knowledge.Site, message *Message, init
 		collector.collectRuns(e, c, c.sources.Without(r.site)|r.findStoppedSources(e).Without(site)) // Relays get what is left.
 	}
 	if collector.needsBase {
-		message.base = r.epochs.buildBase(r.positions.floor)
+		message.base = r.epochs.buildBase(r.positions.truncationPosition)
 	}
 	collector.budget -= p.transfers.addWaitingChunks(min(collector.budget, p.linkBudget/spreadBudgetDivisor), r.now.Monotonic)
 	if size := initialBudget - collector.budget; size > 0 {

@@ -12,37 +12,39 @@ import (
 // it takes a snapshot instead.
 const snapshotDelay = 8 * time.Second
 
-// getHighestFloor returns the position that this replica must reach to continue from the log.
-func (r *Replica) getHighestFloor() order.Position {
-	highest := r.positions.floor
-	raiseHighest := func(floor order.Position) {
-		if highest.IsBefore(floor) {
-			highest = floor
+// getHighestTruncationPosition returns the position that this replica must reach to continue from the log.
+func (r *Replica) getHighestTruncationPosition() order.Position {
+	highest := r.positions.truncationPosition
+	raiseHighest := func(truncationPosition order.Position) {
+		if highest.IsBefore(truncationPosition) {
+			highest = truncationPosition
 		}
 	}
 	for site := range r.links.getConnectedPeers().All() {
-		raiseHighest(r.peers[site].header.floor)
+		raiseHighest(r.peers[site].header.truncationPosition)
 	}
 	for _, e := range r.epochs.retained {
-		if e.seal != nil && e.seal.floor != 0 {
-			raiseHighest(order.Position{Epoch: e.number, Timestamp: e.seal.floor})
+		if e.seal != nil && e.seal.truncationPosition != 0 {
+			raiseHighest(order.Position{Epoch: e.number, Timestamp: e.seal.truncationPosition})
 		}
 	}
 	return highest
 }
 
-func (r *Replica) isBelowFloor() bool { return r.positions.stable.IsBefore(r.getHighestFloor()) }
+func (r *Replica) isBelowTruncationPosition() bool {
+	return r.positions.stable.IsBefore(r.getHighestTruncationPosition())
+}
 
 // GetSnapshotSources returns the sites from which the driver should fetch a snapshot of the store, for
 // InstallSnapshot. It is empty unless the replica needs one.
 func (r *Replica) GetSnapshotSources() knowledge.SiteSet {
-	floor := r.getHighestFloor()
-	if !r.positions.stable.IsBefore(floor) && r.now.Monotonic-max(r.progress.advancedAt, r.links.quorumLostAt) < snapshotDelay {
+	truncationPosition := r.getHighestTruncationPosition()
+	if !r.positions.stable.IsBefore(truncationPosition) && r.now.Monotonic-max(r.progress.advancedAt, r.links.quorumLostAt) < snapshotDelay {
 		return 0
 	}
 	var sources knowledge.SiteSet
 	for site := range r.links.getConnectedPeers().All() {
-		if durable := r.peers[site].header.durable; r.positions.stable.IsBefore(durable) && !durable.IsBefore(floor) {
+		if durable := r.peers[site].header.durable; r.positions.stable.IsBefore(durable) && !durable.IsBefore(truncationPosition) {
 			sources = sources.With(site)
 		}
 	}
@@ -102,7 +104,7 @@ func (r *Replica) restoreCheckpoint(checkpoint Checkpoint) error {
 	var outcomes outcomeTables
 	if position.IsBefore(genesis) {
 		position = genesis
-	} else if err := decodeInto(checkpoint.Metadata, &outcomes, r.format.codeOutcomeTables); err != nil {
+	} else if err := decodeInto(checkpoint.Metadata, &outcomes, r.format.serializeOutcomeTables); err != nil {
 		return err
 	}
 	r.outcomes = outcomes

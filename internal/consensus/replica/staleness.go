@@ -42,9 +42,9 @@ func (r *Replica) updateAgeProbes() {
 		probe.lastNumbers[site] = r.peers[site].sentNumber
 	}
 	m.ageProbes, m.nextProbeTime = append(m.ageProbes, probe), now+2*r.limits.IdleInterval
-	firstEpoch, holdings := r.getBarrierEpoch(), r.collectHoldings()
+	firstEpoch, progressReports := r.getBarrierEpoch(), r.collectProgressReports()
 	for _, probe := range m.ageProbes {
-		r.countReply(&probe.barrier, r.site, firstEpoch, holdings)
+		r.countReply(&probe.barrier, r.site, firstEpoch, progressReports)
 	}
 }
 
@@ -53,7 +53,7 @@ func (r *Replica) addAgeProbeReply(site knowledge.Site, h *header) {
 		if h.echoedNumber <= probe.lastNumbers[site] {
 			return
 		}
-		r.countReply(&probe.barrier, site, h.barrierEpoch, h.holdings)
+		r.countReply(&probe.barrier, site, h.barrierEpoch, h.progressReports)
 	}
 }
 
@@ -62,7 +62,7 @@ func (r *Replica) completeAgeProbes() {
 	for m := &r.progress; len(m.ageProbes) > 0; m.ageProbes[0], m.ageProbes = nil, m.ageProbes[1:] {
 		probe := m.ageProbes[0]
 		if !probe.hasLimit && r.isAnswered(&probe.barrier) {
-			probe.limit, probe.hasLimit = r.findReadLimit(&probe.barrier, probe.getCeiling(), nil), true
+			probe.limit, probe.hasLimit = r.findReadLimit(&probe.barrier, probe.getReadUpperBound(), nil), true
 		}
 		if probe.hasLimit && !r.positions.stable.IsBefore(probe.limit) && r.positions.canExecute() && !r.hasBacklog() {
 			m.currentAt = min(probe.sentAt+maxCurrentAge, r.now.Monotonic)

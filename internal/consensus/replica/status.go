@@ -59,9 +59,9 @@ type Status struct {
 	HasSlowLinks bool
 	// Stalls has peerdelay.Stalls.Tail of each site.
 	Stalls [knowledge.MaxSites]time.Duration
-	// IsFounded is set once every peer has reported that it knows an epoch, which it has then synced.
-	IsFounded bool
-	Connected knowledge.SiteSet
+	// IsBootstrapped is set once every peer has reported that it knows an epoch, which it has then synced.
+	IsBootstrapped bool
+	Connected      knowledge.SiteSet
 	// UnverifiedSites keep a connected majority from resuming, until MissingSiteCount further sites answer or their disks are trusted.
 	UnverifiedSites  knowledge.SiteSet
 	MissingSiteCount int
@@ -70,12 +70,12 @@ type Status struct {
 	IsHalted, HasWrongRows bool
 	DisputedSites          knowledge.SiteSet
 	// Everything at or below Stable is executed or aborted, at or below Durable is in the durable store,
-	// and at or below Floor is discarded from the log.
-	Stable, Durable, Floor order.Position
-	RetainedBytes          int
-	RetainedEpochCount     int
-	RequestCount           int
-	Counters               Counters
+	// and at or below TruncationPosition is discarded from the log.
+	Stable, Durable, TruncationPosition order.Position
+	RetainedBytes                       int
+	RetainedEpochCount                  int
+	RequestCount                        int
+	Counters                            Counters
 	// SiteWrites divides Counters.Executions by the site of the client, and ClientConflicts is
 	// Counters.ConflictExecutions. Both omit this site's background requests.
 	SiteWrites      [knowledge.MaxSites]uint64
@@ -95,7 +95,7 @@ func (r *Replica) GetStatus() Status {
 		DisputedSites:      r.divergence.getDisputedSites(),
 		Stable:             r.positions.stable,
 		Durable:            r.positions.durable,
-		Floor:              r.positions.floor,
+		TruncationPosition: r.positions.truncationPosition,
 		RetainedBytes:      r.epochs.retainedBytes,
 		RetainedEpochCount: len(r.epochs.retained),
 		RequestCount:       r.requests.count,
@@ -107,11 +107,11 @@ func (r *Replica) GetStatus() Status {
 	if latest := r.epochs.getLatest(); latest != nil {
 		status.Configuration = latest.configuration
 		status.IsCoordinator, status.ShouldSweep = r.IsCoordinator(), r.ShouldSweep()
-		status.IsFounded = true
+		status.IsBootstrapped = true
 		status.Stalls[r.site] = r.stallMeter.GetStalls().Tail
 		for site := range r.getOtherSites().All() {
 			status.Stalls[site] = r.peers[site].delay.GetStalls().Tail
-			status.IsFounded = status.IsFounded && r.peers[site].header.latestEpoch != 0
+			status.IsBootstrapped = status.IsBootstrapped && r.peers[site].header.latestEpoch != 0
 		}
 	}
 	return status
@@ -122,7 +122,7 @@ func (r *Replica) GetStatus() Status {
 // A replica that is not serving holds requests until they time out.
 func (r *Replica) IsServing() bool {
 	current := r.epochs.getIssuing()
-	return current != nil && r.isVoter(current) && r.links.hasQuorum() && r.reachesVoters(current) && !r.isBelowFloor() && !r.dependsOnUnverifiedDisk() &&
+	return current != nil && r.isVoter(current) && r.links.hasQuorum() && r.reachesVoters(current) && !r.isBelowTruncationPosition() && !r.dependsOnUnverifiedDisk() &&
 		r.links.connected.Has(current.getStream(r.site, mainLane).origin) && (!r.isStalled() || r.getConnectedAcceptors(current).IsSufficient(r.siteCount))
 }
 

@@ -72,19 +72,19 @@ type proposal struct {
 	stream    *stream
 	sequence  sequence
 	voteExceptions
-	state               proposalState
-	isRead              bool
-	isCleared           bool // early votes exclude every unknown conflicting proposal before it
-	isCandidate         bool // it is in scheduler.candidates
-	isInBatch           bool // it is stateExecuted, but its batch has not ended
-	hasConflict         bool
-	needsStampWitnesses bool // see Stamper
-	hasTimelyStamp      bool // this replica's clock had not passed its stamp when it arrived (rule T9)
-	isEnqueued          bool // it is in scheduler.keys, with arrivalNumber
-	isObserved          bool // see observePendingWrites
-	arrivalNumber       arrivalNumber
-	blockedCount        int32    // of its queues that it does not lead
-	request             *request // set at the client's site while this is the request's attempt
+	state                    proposalState
+	isRead                   bool
+	isCleared                bool // early votes exclude every unknown conflicting proposal before it
+	isCandidate              bool // it is in scheduler.candidates
+	isInBatch                bool // it is stateExecuted, but its batch has not ended
+	hasConflict              bool
+	needsTimeBoundsWitnesses bool // see TimeBoundsWriter
+	hasTimelyTimeBounds      bool // this replica's clock had not passed its time bounds when it arrived (rule T9)
+	isEnqueued               bool // it is in scheduler.keys, with arrivalNumber
+	isObserved               bool // see observePendingWrites
+	arrivalNumber            arrivalNumber
+	blockedCount             int32    // of its queues that it does not lead
+	request                  *request // set at the client's site while this is the request's attempt
 
 	predecessors   []proposalID
 	keys           []order.KeyHash
@@ -114,7 +114,7 @@ type stream struct {
 	role         *scheme.Role
 	hasWitnesses bool
 
-	// archive and then proposals hold sequences base+1 onwards, without gaps. Those up to base are below the floor.
+	// archive and then proposals hold sequences base+1 onwards, without gaps. Those up to base are below the truncation position.
 	base          sequence
 	archive       []archiveChunk
 	archivedCount sequence // in archive
@@ -125,7 +125,7 @@ type stream struct {
 	voted [knowledge.MaxSites]sequence
 	// committers is the last set of acceptors that committed a proposal without witnesses, or empty.
 	committers knowledge.SiteSet
-	// lastUnconfirmed is the last proposal that needs stamp witnesses. A peer has voted through witnessed, if the stream is this site's.
+	// lastUnconfirmed is the last proposal that needs time bounds witnesses. A peer has voted through witnessed, if the stream is this site's.
 	lastUnconfirmed, witnessed sequence
 	// Through these sequences, proposals are decided, are at or below the frontier, and are not pending.
 	decided, cleared, resolved sequence

@@ -17,12 +17,12 @@ type syncSchedule struct {
 	unvoted, unsent knowledge.SiteSet
 	// voteDeadlines has the time at which the slack of the oldest unsent vote ends, for each origin in unsent.
 	voteDeadlines [knowledge.MaxSites]time.Duration
-	// hasUnloggedStampCheck is set by scheduleStampWitness.
-	hasUnloggedStampCheck bool
+	// hasUnloggedTimeBoundsCheck is set by scheduleTimeBoundsWitness.
+	hasUnloggedTimeBoundsCheck bool
 }
 
 func (s *syncSchedule) addRecord(now time.Duration) {
-	s.recordAt, s.unvoted, s.hasUnloggedStampCheck = now, 0, false
+	s.recordAt, s.unvoted, s.hasUnloggedTimeBoundsCheck = now, 0, false
 }
 
 func (s *syncSchedule) addMessage(to knowledge.Site) {
@@ -72,7 +72,7 @@ func (r *Replica) needsRecord() bool {
 			return true
 		}
 	}
-	return r.cadence.syncs.hasUnloggedStampCheck
+	return r.cadence.syncs.hasUnloggedTimeBoundsCheck
 }
 
 // closeInMemory closes this site's streams in the latest epoch without an entry, and returns the timestamp.
@@ -88,7 +88,7 @@ func (r *Replica) closeInMemory() order.Timestamp {
 
 // applyOriginClose counts the close in h for each stream of origin whose earlier proposals are all held.
 func (r *Replica) applyOriginClose(origin knowledge.Site, h *header) {
-	e, issued := r.epochs.getEpoch(h.latestEpoch), findHolding(h.holdings, h.latestEpoch)
+	e, issued := r.epochs.getEpoch(h.latestEpoch), findReplicationProgress(h.progressReports, h.latestEpoch)
 	if h.closed == 0 || e == nil || issued == nil {
 		return
 	}

@@ -34,9 +34,9 @@ func (r *Replica) buildDelayReport() peerdelay.Report {
 func (r *Replica) recordFlush() {
 	if r.stallMeter.RecordFlush(r.now.Monotonic, r.GetDeadline(), r.getMaxSilence(), r.IsPaused() && r.cadence.isActive(r.now)) {
 		r.updateShortcuts()
-		r.standby.lag.recordWindow(r.site, r.positions.stable, r.peers)
+		r.learner.lag.recordWindow(r.site, r.positions.stable, r.peers)
 		isSlow, isNeeded := r.compareWithVoters()
-		r.standby.recordWindow(r.now.Monotonic, isSlow, isNeeded, r.getReturnRank())
+		r.learner.recordWindow(r.now.Monotonic, isSlow, isNeeded, r.getReturnRank())
 	}
 }
 
@@ -95,8 +95,8 @@ func (r *Replica) findDelayedSites(connected knowledge.SiteSet) (delayed knowled
 func (r *Replica) isSilent(site knowledge.Site) bool {
 	p := &r.peers[site]
 	silence := r.now.Monotonic - p.receivedAt
-	if p.header.isDormant {
-		silence -= r.limits.DormantInterval
+	if p.header.isQuiescent {
+		silence -= r.limits.QuiescentInterval
 	}
 	if silence <= r.limits.SilenceTimeout {
 		return false
@@ -115,8 +115,8 @@ func (r *Replica) mayAwaitRetransmission(site knowledge.Site) bool {
 // stall of the cluster. Their messages are then still in this process's sockets.
 func (r *Replica) discountOwnStall(now time.Duration) {
 	overdue := now - r.now.Monotonic - r.limits.IdleInterval
-	if r.dormancy.isDormant {
-		overdue -= r.limits.DormantInterval
+	if r.quiescence.isQuiescent {
+		overdue -= r.limits.QuiescentInterval
 	}
 	if overdue <= 0 {
 		return

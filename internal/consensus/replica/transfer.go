@@ -68,7 +68,7 @@ type transferLink struct {
 	section    transferSection // of the message that is being built
 }
 
-// findOutgoing returns the transfer without a reference that payload ends with, or nil. The stamp precedes a request's payload.
+// findOutgoing returns the transfer without a reference that payload ends with, or nil. The time bounds precedes a request's payload.
 func (l *transferLink) findOutgoing(payload []byte) *outgoingTransfer {
 	for _, t := range l.outgoing {
 		if start := len(payload) - len(t.payload); t.referringMessage == 0 && start >= 0 && string(payload[start:]) == string(t.payload) {
@@ -221,20 +221,20 @@ func (m *Message) findProposal(id proposalID) *proposal {
 	return nil
 }
 
-func codeTransferPosition(c *codec.Coder, position *transferPosition) {
+func serializeTransferPosition(c *codec.Coder, position *transferPosition) {
 	codec.Unsigned(c, &position.number)
 	codec.Unsigned(c, &position.offset)
 }
 
-func (f format) codeTransferSection(c *codec.Coder, section *transferSection) {
+func (f format) serializeTransferSection(c *codec.Coder, section *transferSection) {
 	codec.Slice(c, &section.open, codec.Unsigned[transferNumber])
 	codec.Slice(c, &section.chunks, func(c *codec.Coder, chunk *payloadChunk) {
-		codeTransferPosition(c, &chunk.start)
+		serializeTransferPosition(c, &chunk.start)
 		codec.Bytes(c, &chunk.data)
 	})
 	codec.Slice(c, &section.references, func(c *codec.Coder, reference *payloadReference) {
-		f.codeProposalID(c, &reference.proposal)
-		codeTransferPosition(c, &reference.end)
+		f.serializeProposalID(c, &reference.proposal)
+		serializeTransferPosition(c, &reference.end)
 	})
-	codec.Slice(c, &section.held, codeTransferPosition)
+	codec.Slice(c, &section.held, serializeTransferPosition)
 }

@@ -26,7 +26,7 @@ func sendChunk(t *testing.T, sender *transferLink, p *proposal) *Message {
 		message.proposalRuns = []proposalRun{{p.getID(), []*proposal{sent}}}
 	}
 	message.transfers = sender.finishSection(0)
-	decoded, err := DecodeMessage(appendEncoded(nil, &message, format{3}.codeMessage), 3)
+	decoded, err := DecodeMessage(appendEncoded(nil, &message, format{3}.serializeMessage), 3)
 	testutil.RequireNoError(t, err)
 	return decoded
 }
@@ -68,7 +68,7 @@ func TestChunksOfAnEarlierBootAreDiscarded(t *testing.T) {
 	deliverChunks(t, &sender, &receiver, p, testChunkCount-1)
 }
 
-func TestStampedProposalContinuesTheTransferOfItsRequest(t *testing.T) {
+func TestTimeBoundedProposalContinuesTheTransferOfItsRequest(t *testing.T) {
 	var sender, receiver transferLink
 	p := newLargeProposal()
 	receiver.completePayloads(sendChunk(t, &sender, p), true)

@@ -42,7 +42,7 @@ type verification struct {
 	firstEpoch order.Epoch
 }
 
-func codeVerification(c *codec.Coder, coded *verification, formatVersion uint8) {
+func serializeVerification(c *codec.Coder, coded *verification, formatVersion uint8) {
 	codec.Fixed(c, &coded.lineage)
 	if formatVersion >= 4 {
 		codec.Fixed(c, &coded.writer)

@@ -33,7 +33,7 @@ func (r *Replica) appendEntry(e *epoch) {
 	r.epochs.appendEntry(log, next, r.flush.syncedOffset)
 }
 
-// shouldSuspendCloses reports whether the closes must stop following the clock, because no floor would discard their entries.
+// shouldSuspendCloses reports whether the closes must stop following the clock, because no truncation position would discard their entries.
 // A proposal resumes them, since a site that serves may need them.
 func (r *Replica) shouldSuspendCloses() bool {
 	return r.isStalled() && !r.cadence.isActive(r.now) && !r.IsServing()
@@ -62,7 +62,7 @@ func (r *Replica) voteOnStream(s *stream, next *entry, mayVoteEarly bool) {
 	for _, p := range s.getProposalsAfter(next.voted[s.id]) {
 		vote := voteAccept
 		switch {
-		case r.hasClosedOver(p, next) || r.hasOutdatedStamp(p):
+		case r.hasClosedOver(p, next) || r.hasOutdatedTimeBounds(p):
 			vote = voteReject
 			r.counters.Rejections++
 		case defaultVote == voteEarly && mayVoteEarly && p.isPending() &&

@@ -52,7 +52,7 @@ var emptyEntry = &entry{}
 // voteLog is what a replica holds of one site's vote log.
 type voteLog struct {
 	// entries holds indexes base+1 onwards, without gaps. Entries up to base vote only on proposals below
-	// the floor, and baseEntry is the last of them.
+	// the truncation position, and baseEntry is the last of them.
 	base      logIndex
 	baseEntry *entry
 	entries   []*entry
@@ -64,7 +64,7 @@ type voteLog struct {
 func (l *voteLog) getCount() logIndex { return l.base + logIndex(len(l.entries)) }
 
 // getEntry returns the entry at a held index. A discarded index gives emptyEntry, which is exact for
-// votes above the floor and an underestimate for closes.
+// votes above the truncation position and an underestimate for closes.
 func (l *voteLog) getEntry(index logIndex) *entry {
 	switch {
 	case index > l.base:

@@ -23,9 +23,9 @@ const (
 	minImprovement = 1e-3
 )
 
-// closeLatenesses are the delays of advance closes for which the offsets leave a margin where they
+// closeArrivalDelays are the delays of advance closes for which the offsets leave a margin where they
 // can: that of a busy partition, the mean and the maximum of an idle one, and a delay spike.
-var closeLatenesses = []time.Duration{3 * time.Millisecond, idleStatusInterval / 2, idleStatusInterval, closeSlack}
+var closeArrivalDelays = []time.Duration{3 * time.Millisecond, idleStatusInterval / 2, idleStatusInterval, closeSlack}
 
 // latencyTerm is one kind of latency as a function of the offsets. The latency of site p is the
 // maximum of commits[p] and, over streams q, of min(offset[p] - offset[q] + waits[p][q], limits[p][q]).
@@ -62,12 +62,12 @@ func (n *network) newLatencyTerms(s *scheme.Scheme, weights *siteWeights, coldWe
 	return cold, contended
 }
 
-// newMarginTerm returns the cold term for advance closes that arrive late by lateness.
-func newMarginTerm(cold latencyTerm, lateness time.Duration) latencyTerm {
+// newMarginTerm returns the cold term for advance closes that arrive late by arrival delay.
+func newMarginTerm(cold latencyTerm, arrivalDelay time.Duration) latencyTerm {
 	cold.weight = marginWeight
 	for site := range cold.waits {
 		for stream := range cold.waits[site] {
-			cold.waits[site][stream] += lateness
+			cold.waits[site][stream] += arrivalDelay
 		}
 	}
 	return cold
@@ -99,8 +99,8 @@ func (m *model) newOffsetObjective(s *scheme.Scheme, weights costWeights, hasMar
 		fairness := contended
 		fairness.weight, fairness.floors = fairnessWeight, &cold.commits
 		objective.terms = append(objective.terms, fairness)
-		for _, lateness := range closeLatenesses {
-			objective.terms = append(objective.terms, newMarginTerm(cold, lateness))
+		for _, arrivalDelay := range closeArrivalDelays {
+			objective.terms = append(objective.terms, newMarginTerm(cold, arrivalDelay))
 		}
 	}
 	return objective

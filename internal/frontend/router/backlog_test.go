@@ -8,12 +8,12 @@ import (
 	"github.com/vurelia/onetrip/internal/network/transport"
 )
 
-// changeDetourOfBacklog makes a paced pipeline change to a second detour after waitDuration, and checks that it stays paced.
-// The last measurement that found a budget on that detour is older than maxLinkWait.
-func changeDetourOfBacklog(t *testing.T, waitDuration time.Duration) (maxOutstandingCount int) {
+// changeFallbackRouteOfBacklog makes a paced pipeline change to a second fallback route after waitDuration, and checks that it stays paced.
+// The last measurement that found a budget on that fallback route is older than maxLinkWait.
+func changeFallbackRouteOfBacklog(t *testing.T, waitDuration time.Duration) (maxOutstandingCount int) {
 	t.Helper()
 	const maxExpectedCount = 100 // writes of 10 kB; the budget allows one in each step
-	s := startPacedDetour(t)
+	s := startPacedFallbackRoute(t)
 	s.submitPipeline(1, 1, 1000)
 	s.runFor(waitDuration)
 	origin := s.nodes[0].core
@@ -30,23 +30,23 @@ func changeDetourOfBacklog(t *testing.T, waitDuration time.Duration) (maxOutstan
 	return maxOutstandingCount
 }
 
-func TestBacklogStaysPacedOnItsNextDetour(t *testing.T) {
-	if changeDetourOfBacklog(t, time.Second) == 0 {
+func TestBacklogStaysPacedOnItsNextFallbackRoute(t *testing.T) {
+	if changeFallbackRouteOfBacklog(t, time.Second) == 0 {
 		t.Fatal("no write took the second detour")
 	}
 }
 
-// The backlog reaches the second detour shortly before its start deadline.
-func TestLateBacklogIsNotSentAtOnceOnItsNextDetour(t *testing.T) {
+// The backlog reaches the second fallback route shortly before its start deadline.
+func TestLateBacklogIsNotSentAtOnceOnItsNextFallbackRoute(t *testing.T) {
 	for waitDuration := time.Second; waitDuration < RequestTimeout-MinExecutionTime; waitDuration += tickInterval {
-		changeDetourOfBacklog(t, waitDuration)
+		changeFallbackRouteOfBacklog(t, waitDuration)
 	}
 }
 
 // The pipeline is submitted while its flow waits for the reply of its previous route, and only then waits for a link.
 func TestBacklogFromARouteChangeGetsOnlyOverloaded(t *testing.T) {
 	for waitDuration := time.Second; waitDuration < RequestTimeout-MinExecutionTime; waitDuration += tickInterval {
-		s := startPacedDetour(t)
+		s := startPacedFallbackRoute(t)
 		ownReplica := s.nodes[1]
 		ownReplica.isServing = true
 		s.runFor(300 * time.Millisecond)

@@ -31,7 +31,7 @@ func checkOrderedSuccesses(writes []*call) error {
 }
 
 func runBriefSaturation(t *testing.T, end config.NodeID) []*call {
-	s := startDetour(t)
+	s := startFallbackRoute(t)
 	s.setCapacity(end, saturatedCapacity)
 	writes := s.submitPipeline(1, 1, 1000)
 	s.runFor(300 * time.Millisecond)
@@ -40,7 +40,7 @@ func runBriefSaturation(t *testing.T, end config.NodeID) []*call {
 	return writes
 }
 
-func TestPipelineWaitsForBrieflySaturatedDetour(t *testing.T) {
+func TestPipelineWaitsForBrieflySaturatedFallbackRoute(t *testing.T) {
 	testutil.RequireNoError(t, checkOrderedSuccesses(runBriefSaturation(t, 0)))
 }
 
@@ -49,18 +49,18 @@ func TestPipelineWaitsForBrieflySaturatedReplyLink(t *testing.T) {
 	knownissue.ExpectFailure(t, func() error { return checkOrderedSuccesses(writes) })
 }
 
-// startPacedDetour returns a simulation whose detour has a budget for one write of 10 kB in each step.
-func startPacedDetour(t *testing.T) *simulation {
-	s := startDetour(t)
+// startPacedFallbackRoute returns a simulation whose fallback route has a budget for one write of 10 kB in each step.
+func startPacedFallbackRoute(t *testing.T) *simulation {
+	s := startFallbackRoute(t)
 	s.payloadDigitCount = 10_000
 	s.nodes[0].measureCapacity = func() transport.Capacity { return transport.Capacity{Budget: 1} }
 	s.setCapacity(0, s.nodes[0].measureCapacity())
 	return s
 }
 
-func TestPipelinesTakeTurnsAtTheBudgetOfADetour(t *testing.T) {
+func TestPipelinesTakeTurnsAtTheBudgetOfAFallbackRoute(t *testing.T) {
 	const count = 100
-	s := startPacedDetour(t)
+	s := startPacedFallbackRoute(t)
 	first, second, light := s.submitPipeline(1, 1, count), s.submitPipeline(2, 2, count), s.submitPipeline(3, 3, 1)
 	s.runFor(2 * time.Second)
 	for _, writes := range [][]*call{first, second, light} {
@@ -73,7 +73,7 @@ func TestPipelinesTakeTurnsAtTheBudgetOfADetour(t *testing.T) {
 }
 
 func TestRestOfAPacedPipelineIsRefusedBeforeItIsSent(t *testing.T) {
-	s := startPacedDetour(t)
+	s := startPacedFallbackRoute(t)
 	writes := s.submitPipeline(1, 1, 1000)
 	s.runFor(RequestTimeout - MinExecutionTime)
 	successCount := 0
@@ -89,8 +89,8 @@ func TestRestOfAPacedPipelineIsRefusedBeforeItIsSent(t *testing.T) {
 	}
 }
 
-func TestPacedWritesTakeAnotherDetourUnlessTheyFollowAnUnknownWrite(t *testing.T) {
-	s := startPacedDetour(t)
+func TestPacedWritesTakeAnotherFallbackRouteUnlessTheyFollowAnUnknownWrite(t *testing.T) {
+	s := startPacedFallbackRoute(t)
 	sent, unsent := s.submitPipeline(1, 1, 50), s.submitPipeline(1, 2, 50)
 	s.runFor(4 * simulatedStep)
 	s.killNode(s.nodes[4])
@@ -102,7 +102,7 @@ func TestPacedWritesTakeAnotherDetourUnlessTheyFollowAnUnknownWrite(t *testing.T
 }
 
 func TestLastingSaturationRefusesWithoutAWait(t *testing.T) {
-	s := startDetour(t)
+	s := startFallbackRoute(t)
 	s.setCapacity(0, saturatedCapacity)
 	s.submitPipeline(1, 1, 1000)
 	s.runFor(time.Second)

@@ -12,8 +12,8 @@ import (
 
 var saturatedCapacity = transport.Capacity{IsSaturated: true, WasSaturated: true}
 
-// startDetour returns a simulation in which node 0 reaches the replica of node 5 through node 4.
-func startDetour(t *testing.T) *simulation {
+// startFallbackRoute returns a simulation in which node 0 reaches the replica of node 5 through node 4.
+func startFallbackRoute(t *testing.T) *simulation {
 	t.Helper()
 	s := newSimulation(t)
 	s.nodes[1].isServing = false
@@ -48,7 +48,7 @@ func (s *simulation) countSuccesses(count, sessionCount int) (successCount int) 
 func TestSaturatedLinkRefusesMostOfABurstAtEitherEnd(t *testing.T) {
 	const burstCount = 5000
 	for _, end := range []config.NodeID{0, 4} {
-		s := startDetour(t)
+		s := startFallbackRoute(t)
 		s.setCapacity(end, saturatedCapacity)
 		if count := s.countSuccesses(burstCount, 1); count == 0 || count > burstCount/10 {
 			t.Errorf("node %d: %d writes of a burst of %d succeeded; expected some, and at most a tenth", end, count, burstCount)
@@ -61,7 +61,7 @@ func TestSaturatedLinkRefusesMostOfABurstAtEitherEnd(t *testing.T) {
 }
 
 func TestLightFlowsShareALimitOnASaturatedLink(t *testing.T) {
-	s := startDetour(t)
+	s := startFallbackRoute(t)
 	s.setCapacity(0, saturatedCapacity)
 	if count := s.countSuccesses(5000, 5000); count == 0 || count > 500 {
 		t.Errorf("the writes of %d of 5000 sessions succeeded; expected some, and at most 500", count)
@@ -72,7 +72,7 @@ func TestLightFlowsShareALimitOnASaturatedLink(t *testing.T) {
 }
 
 func TestCongestedLinkCarriesItsBudget(t *testing.T) {
-	s := startDetour(t)
+	s := startFallbackRoute(t)
 	s.setCapacity(0, transport.Capacity{Budget: 100_000, WasSaturated: true})
 	if count := s.countSuccesses(10_000, 1); count < 1000 || count > 9000 {
 		t.Errorf("%d of 10000 writes succeeded; expected those that fit 100 kB", count)
@@ -81,7 +81,7 @@ func TestCongestedLinkCarriesItsBudget(t *testing.T) {
 
 func TestSaturatedLinkCarriesHalfOfItsRate(t *testing.T) {
 	for _, end := range []config.NodeID{0, 4} {
-		s := startDetour(t)
+		s := startFallbackRoute(t)
 		s.setCapacity(end, transport.Capacity{IsSaturated: true, WasSaturated: true, BytesPerSecond: 1_000_000})
 		if count := s.countSuccesses(500, 1); count != 500 {
 			t.Errorf("node %d: %d of 500 writes succeeded; expected all, since they fit 50 kB", end, count)
@@ -89,7 +89,7 @@ func TestSaturatedLinkCarriesHalfOfItsRate(t *testing.T) {
 	}
 }
 
-func TestBusyDetourMovesToANearerSiteThatServesLater(t *testing.T) {
+func TestBusyFallbackRouteMovesToANearerSiteThatServesLater(t *testing.T) {
 	const sessionCount = 50
 	s := newSimulation(t)
 	s.nodes[1].isServing, s.nodes[5].isServing = false, false

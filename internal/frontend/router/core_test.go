@@ -48,7 +48,7 @@ func TestRoutePrefersOwnSiteThenNearestServingSite(t *testing.T) {
 	}
 }
 
-func TestDetourAvoidsSuspectedPeerUntilItsNextMessage(t *testing.T) {
+func TestFallbackRouteAvoidsSuspectedPeerUntilItsNextMessage(t *testing.T) {
 	const nearest, farthest = 5, 3
 	s := newSimulation(t)
 	origin := s.nodes[1]
@@ -343,9 +343,9 @@ func checkRandomFaults(t *testing.T, isOnDemand bool, expectedReplicaCount int, 
 
 func FuzzMessageDecoder(f *testing.F) {
 	encoder := codec.NewEncoder(nil)
-	codeHeader(encoder, &header{entryCount: 2, served: partitionSet{3}})
-	codeEntry(encoder, &entry{isReply: true, reply: NewExecutedReply([]byte("+OK\r\n"))})
-	codeEntry(encoder, &entry{operation: command.Operation{Slot: testSlot, Keys: []order.KeyHash{1}, Payload: []byte("payload")}})
+	serializeHeader(encoder, &header{entryCount: 2, served: partitionSet{3}})
+	serializeEntry(encoder, &entry{isReply: true, reply: NewExecutedReply([]byte("+OK\r\n"))})
+	serializeEntry(encoder, &entry{operation: command.Operation{Slot: testSlot, Keys: []order.KeyHash{1}, Payload: []byte("payload")}})
 	f.Add(encoder.GetBytes())
 	f.Fuzz(func(t *testing.T, input []byte) {
 		decoded, entries, err := decodeMessage(input, nil)
@@ -358,9 +358,9 @@ func FuzzMessageDecoder(f *testing.F) {
 
 func TestSmallReplyDoesNotRetainItsFrame(t *testing.T) {
 	encoder := codec.NewEncoder(nil)
-	codeHeader(encoder, &header{entryCount: 2})
-	codeEntry(encoder, &entry{isReply: true, reply: NewExecutedReply([]byte("+OK\r\n"))})
-	codeEntry(encoder, &entry{isReply: true, reply: NewExecutedReply(make([]byte, batchSize))})
+	serializeHeader(encoder, &header{entryCount: 2})
+	serializeEntry(encoder, &entry{isReply: true, reply: NewExecutedReply([]byte("+OK\r\n"))})
+	serializeEntry(encoder, &entry{isReply: true, reply: NewExecutedReply(make([]byte, batchSize))})
 	frame := encoder.GetBytes()
 	_, entries, err := decodeMessage(frame, nil)
 	if clear(frame); err != nil || string(entries[0].reply.Data) != "+OK\r\n" {

@@ -9,7 +9,7 @@ import (
 
 // Inside a large site a link is opened on demand: it is connected, and carries heartbeats, only while
 // either end uses it. A node therefore advertises to other sites only the partitions behind its open
-// links, and a node that needs a detour requests the partition, which makes its peers open that link.
+// links, and a node that needs a fallback route requests the partition, which makes its peers open that link.
 
 const (
 	// linkIdleTimeout is how long a link stays in use, and a partition requested, after the last need.

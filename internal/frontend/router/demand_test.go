@@ -39,7 +39,7 @@ func TestRequestReachesOwnSiteAtAnyTimeAroundIdleTimeout(t *testing.T) {
 	}
 }
 
-func TestDetourOpensLinksAtOtherSitesAndSkipsFailedReplica(t *testing.T) {
+func TestFallbackRouteOpensLinksAtOtherSitesAndSkipsFailedReplica(t *testing.T) {
 	for name, stopReplica := range map[string]func(*simulation, *simulatedNode){
 		"killed":      (*simulation).killNode,
 		"paused":      func(_ *simulation, node *simulatedNode) { node.isPaused = true },

@@ -114,7 +114,7 @@ func (c *core) advanceFlow(f *flow) {
 					selected.link.congestion.sheddingEnd = c.now + SheddingDuration
 					c.answerRequest(r, ReplyOverloaded)
 				default:
-					c.handOverRequest(r)
+					c.dispatchRequest(r)
 					f.advanceFirstWaiting()
 				}
 			}
@@ -128,7 +128,7 @@ func (c *core) advanceFlow(f *flow) {
 	// A forwarded request does not wait for a route, since its sender may abandon it meanwhile.
 	for f.isForwarded && f.firstWaiting != nil {
 		refusal := ReplyNoQuorum
-		// A detour may follow an outdated advertisement, while another site serves.
+		// A fallback route may follow an outdated advertisement, while another site serves.
 		if from := f.firstWaiting.requester.link; from != nil && from.isRemote {
 			refusal = NewReturnedReply(refusal)
 		}
@@ -166,9 +166,9 @@ func (f *flow) removeFromRoute(r *request) {
 	}
 }
 
-func (c *core) handOverRequest(r *request) {
+func (c *core) dispatchRequest(r *request) {
 	f := r.flow
-	r.state, r.handoverTime = stateOutstanding, c.now
+	r.state, r.dispatchTime = stateOutstanding, c.now
 	f.outstandingCount++
 	f.outstandingBytes += len(r.operation.Payload)
 	if f.route.link != nil {

@@ -25,9 +25,9 @@ func (s *simulation) runUntilUnknown(write *call) {
 }
 
 func TestAwaitedWriteIsNeverAbandoned(t *testing.T) {
-	for _, isDetour := range []bool{false, true} {
+	for _, isFallbackRoute := range []bool{false, true} {
 		s := newSimulation(t)
-		s.nodes[1].isServing = !isDetour
+		s.nodes[1].isServing = !isFallbackRoute
 		s.runFor(time.Second)
 		for _, node := range s.nodes {
 			node.isSilent = true

@@ -12,7 +12,7 @@ const (
 	// suspicionMargin is how late a heartbeat may be before new requests avoid its sender.
 	suspicionMargin = 150 * time.Millisecond
 	// leaseMargin is how late it may be before outstanding requests are abandoned. It is longer,
-	// because a false suspicion costs a detour, and a false expiry costs unknown outcomes.
+	// because a false suspicion costs a fallback route, and a false expiry costs unknown outcomes.
 	leaseMargin = 700 * time.Millisecond
 	// unmeasuredRoundTrip is assumed until the monitor has measured a link.
 	unmeasuredRoundTrip = 500 * time.Millisecond

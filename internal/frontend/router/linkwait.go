@@ -7,7 +7,7 @@ import (
 )
 
 // A pipeline that exceeds the budget of a link to another site waits at its own node, where it can still be refused or
-// rerouted. The waiting flows take turns. See journal/detour-refuses-pipeline.md.
+// rerouted. The waiting flows take turns. See journal/fallback route-refuses-pipeline.md.
 const (
 	// maxLinkWait is the longest wait for a link that has no budget at all. With the tick that ends it, it stays below 1 s.
 	maxLinkWait = time.Second - 2*tickInterval
@@ -21,7 +21,7 @@ const (
 func (c *core) shouldWaitForLink(f *flow) bool {
 	l, r := f.route.link, f.firstWaiting
 	switch {
-	case !f.route.isRemote(), !l.congestion.isBudgetUsed(), r.isLateForHandover(c.now),
+	case !f.route.isRemote(), !l.congestion.isBudgetUsed(), r.isLateForDispatch(c.now),
 		f.awaitedLink == l && c.now-max(r.submitTime, f.linkWaitStart, l.congestion.budgetTime) >= maxLinkWait:
 		return false
 	case !l.congestion.isCongested:
@@ -36,7 +36,7 @@ func (c *core) shouldWaitForLink(f *flow) bool {
 // That includes a pipeline that has waited for the link of an earlier route.
 func (c *core) hasWaitedTooLong(f *flow) bool {
 	l, r := f.route.link, f.firstWaiting
-	return f.route.isRemote() && r.isLateForHandover(c.now) && (f.awaitedLink == l || r.wasThrottled && l.congestion.isBudgetUsed())
+	return f.route.isRemote() && r.isLateForDispatch(c.now) && (f.awaitedLink == l || r.wasThrottled && l.congestion.isBudgetUsed())
 }
 
 func (c *core) waitForLink(l *link, f *flow) {

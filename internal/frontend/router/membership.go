@@ -28,7 +28,7 @@ type routing struct {
 	servedByNode, servedBySite partitionSet
 	// isWithdrawn is set once the node is about to stop. It then advertises nothing.
 	isWithdrawn bool
-	// requestedPartitions holds the keys of partitionDemands, the partitions that need a detour.
+	// requestedPartitions holds the keys of partitionDemands, the partitions that need a fallback route.
 	requestedPartitions partitionSet
 	partitionDemands    map[placement.PartitionID]demand
 }

@@ -48,12 +48,12 @@ func TestRequestOutstandingAtFormerPeerIsAnswered(t *testing.T) {
 	s := newSimulation(t)
 	origin := s.nodes[1]
 	origin.isServing = false
-	detoured := s.submitOperation(origin, 1, command.KindWrite, 1)
+	rerouted := s.submitOperation(origin, 1, command.KindWrite, 1)
 	s.runFor(2 * simulatedStep)
 	for _, node := range s.nodes {
 		s.placePartition(node, 0, 3, 5)
 	}
-	s.expectOutcome(detoured, nil, time.Second, 5)
+	s.expectOutcome(rerouted, nil, time.Second, 5)
 	s.expectOutcome(s.submitOperation(origin, 1, command.KindWrite, 1), nil, time.Second, 0)
 }
 

@@ -66,7 +66,7 @@ type header struct {
 	entryCount uint32
 }
 
-func codeHeader(c *codec.Coder, h *header) {
+func serializeHeader(c *codec.Coder, h *header) {
 	codec.Version(c, "router message", messageVersion)
 	codec.Fixed(c, &h.senderToken)
 	codec.Fixed(c, &h.receiverToken)
@@ -94,17 +94,17 @@ type entry struct {
 	deadline  time.Duration // by the sender's clock
 }
 
-func codeEntry(c *codec.Coder, e *entry) {
+func serializeEntry(c *codec.Coder, e *entry) {
 	codec.Bool(c, &e.isReply)
 	codec.Unsigned(c, &e.number)
 	if e.isReply {
-		codeReply(c, &e.reply)
+		serializeReply(c, &e.reply)
 		return
 	}
 	codec.Fixed(c, &e.session.Origin)
 	codec.Unsigned(c, &e.session.Number)
 	codec.Signed(c, &e.deadline, 0)
-	command.CodeOperation(c, &e.operation)
+	command.SerializeOperation(c, &e.operation)
 }
 
 // decodeMessage appends the entries of payload, which they alias, to entries. A reply is copied unless it is nearly all of
@@ -112,7 +112,7 @@ func codeEntry(c *codec.Coder, e *entry) {
 func decodeMessage(payload []byte, entries []entry) (header, []entry, error) {
 	var decoded header
 	decoder := codec.NewDecoder(payload)
-	codeHeader(decoder, &decoded)
+	serializeHeader(decoder, &decoded)
 	for range decoded.entryCount {
 		if len(decoder.GetBytes()) == 0 {
 			decoder.Fail("message ends before its %d entries", decoded.entryCount)
@@ -120,7 +120,7 @@ func decodeMessage(payload []byte, entries []entry) (header, []entry, error) {
 		}
 		entries = append(entries, entry{})
 		last := &entries[len(entries)-1]
-		if codeEntry(decoder, last); len(last.reply.Data) < len(payload)-len(payload)/8 {
+		if serializeEntry(decoder, last); len(last.reply.Data) < len(payload)-len(payload)/8 {
 			last.reply.Data = slices.Clone(last.reply.Data)
 		}
 	}

@@ -49,7 +49,7 @@ func (c *core) appendEntry(l *link, appended *entry) {
 	}
 	last := &l.outbox[len(l.outbox)-1]
 	encoder := codec.NewEncoder(last.encoded)
-	codeEntry(encoder, appended)
+	serializeEntry(encoder, appended)
 	entryBytes := len(encoder.GetBytes()) - len(last.encoded)
 	c.outboxBytes += entryBytes
 	l.congestion.chargeEntry(entryBytes)
@@ -105,7 +105,7 @@ func (c *core) buildMessage(l *link, message *outgoingMessage) {
 	encoder := codec.NewEncoder(message.payload)
 	built := c.buildHeader(l)
 	built.entryCount = message.batch.entryCount
-	codeHeader(encoder, &built)
+	serializeHeader(encoder, &built)
 	message.payload = append(encoder.GetBytes(), message.batch.encoded...)
 }
 

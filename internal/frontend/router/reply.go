@@ -37,7 +37,7 @@ func NewMovedReply(table slotmap.Table) Reply {
 	return Reply{replica.OutcomeMoved, table.AppendEncoding(nil)}
 }
 
-func codeReply(c *codec.Coder, reply *Reply) {
+func serializeReply(c *codec.Coder, reply *Reply) {
 	codec.Unsigned(c, &reply.Outcome)
 	codec.Bytes(c, &reply.Data)
 }

@@ -55,7 +55,7 @@ type request struct {
 	state requestState
 	// number identifies the request while it is outstanding on a link.
 	number       requestNumber
-	handoverTime time.Duration // to its latest route
+	dispatchTime time.Duration // to its latest route
 	wasThrottled bool          // it has taken a credit, or waited for the budget of a link
 
 	flow *flow // nil once the request has left its flow
@@ -92,7 +92,7 @@ func (r *request) getRouteRefusal() Reply {
 
 // isLateAfterWaiting reports whether r waited for its route, and a replica may since have refused it for its deadline.
 func (c *core) isLateAfterWaiting(r *request) bool {
-	return r.handoverTime > r.submitTime && r.isLateForHandover(c.now)
+	return r.dispatchTime > r.submitTime && r.isLateForDispatch(c.now)
 }
 
 func getChargedBytes(operation *command.Operation) int {

@@ -34,7 +34,7 @@ func TestReturnedRequestsRunAtAnotherSiteInOrder(t *testing.T) {
 }
 
 // The requests arrive at relay after it has lost its site's replica, and before origin has learned of that.
-func TestDetourWithOutdatedAdvertisementRunsAtAnotherSite(t *testing.T) {
+func TestFallbackRouteWithOutdatedAdvertisementRunsAtAnotherSite(t *testing.T) {
 	const relay, nearest, farthest = 4, 5, 3
 	for _, isKilled := range []bool{false, true} {
 		s := newSimulation(t)

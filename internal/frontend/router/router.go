@@ -127,8 +127,8 @@ func (r *Router) Run(ctx context.Context) {
 	defer context.AfterFunc(ctx, ticker.Resume)()
 	ticker.Run(func() {
 		for tickTime := time.Now(); ctx.Err() == nil; ticker.SuspendUntilCoalesced(tickTime) {
-			if lateness := time.Since(tickTime); lateness >= 0 {
-				tickTime = tickTime.Add(lateness.Truncate(tickInterval) + tickInterval)
+			if arrivalDelay := time.Since(tickTime); arrivalDelay >= 0 {
+				tickTime = tickTime.Add(arrivalDelay.Truncate(tickInterval) + tickInterval)
 				r.lockCore().runTick()
 				r.unlockCore()
 			}

@@ -50,14 +50,14 @@ func (c *core) selectRoute(f *flow) route {
 			return route{}
 		}
 		isRequestPending := c.requestPartition(partition)
-		if nearest := c.findNearestDetour(partition); nearest != nil {
+		if nearest := c.findNearestFallbackRoute(partition); nearest != nil {
 			// Two sites at nearly the same distance must not make a flow drain again and again.
 			if f.outstandingCount > 0 && f.route.isRemote() && f.route.isServing(partition) && 4*nearest.roundTrip >= 3*f.route.link.roundTrip {
 				return f.route
 			}
 			return route{link: nearest}
 		}
-		// A replica holds requests until it serves, which takes longer than opening the links for a detour.
+		// A replica holds requests until it serves, which takes longer than opening the links for a fallback route.
 		if isRequestPending || c.now < startupGrace {
 			return route{}
 		}
@@ -68,8 +68,8 @@ func (c *core) selectRoute(f *flow) route {
 	return route{}
 }
 
-// findNearestDetour returns the link to the nearest other site that serves partition, or nil.
-func (c *core) findNearestDetour(partition placement.PartitionID) *link {
+// findNearestFallbackRoute returns the link to the nearest other site that serves partition, or nil.
+func (c *core) findNearestFallbackRoute(partition placement.PartitionID) *link {
 	for _, l := range c.remoteLinks {
 		if (route{link: l}).isServing(partition) {
 			return l

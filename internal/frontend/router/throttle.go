@@ -61,15 +61,15 @@ func (r *request) needsCredit() bool {
 }
 
 // wasLateAtSubmission reports whether even an idle replica could refuse r for its deadline. That says nothing about the load.
-func (r *request) wasLateAtSubmission() bool { return r.isLateForHandover(r.handoverTime) }
+func (r *request) wasLateAtSubmission() bool { return r.isLateForDispatch(r.dispatchTime) }
 
-func (r *request) isLateForHandover(handoverTime time.Duration) bool {
+func (r *request) isLateForDispatch(dispatchTime time.Duration) bool {
 	const maxHopCount = 3
 	forwardingTime := maxHopCount * tickInterval
 	if l := r.flow.route.link; l != nil {
 		forwardingTime += l.roundTrip
 	}
-	return handoverTime+forwardingTime >= r.deadline-MinExecutionTime
+	return dispatchTime+forwardingTime >= r.deadline-MinExecutionTime
 }
 
 // findThrottle returns nil unless r uses a credit.

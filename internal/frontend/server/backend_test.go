@@ -50,7 +50,7 @@ func (b *memoryBackend) executeOperation(operation command.Operation) []byte {
 			return reply
 		}
 	}
-	keys := slices.Concat(operation.Keys, command.PreviewWrite(state, b.now, operation.Payload).HiddenKeys)
+	keys := slices.Concat(operation.Keys, command.DryRunWrite(state, b.now, operation.Payload).UndeclaredKeys)
 	reply, undeclared := command.Execute(state, order.Position{Epoch: 1, Timestamp: b.now}, keys, operation.Payload, true)
 	if undeclared != nil {
 		panic(fmt.Sprintf("FindHiddenKeys missed the keys %v", undeclared))

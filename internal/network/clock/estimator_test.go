@@ -98,7 +98,7 @@ func (s *simulation) sendProbe(from, to config.NodeID, needsReply bool) {
 	}
 	s.probeCount++
 	outgoing, encoder := s.nodes[from].buildProbe(to, s.readClocks(from), needsReply), codec.NewEncoder(nil)
-	codeProbe(encoder, &outgoing)
+	serializeProbe(encoder, &outgoing)
 	dueTime := s.now + getBaseRoundTrip(from, to)/2 + s.getExtra(from, to)
 	s.nodes[to].inbox[from] = append(s.nodes[to].inbox[from], probeInFlight{encoded: encoder.GetBytes(), dueTime: dueTime})
 }
@@ -138,7 +138,7 @@ func (s *simulation) stepNode(id config.NodeID, node *simulatedNode) {
 		for inbox := &node.inbox[from]; len(*inbox) > 0 && (*inbox)[0].dueTime <= s.now; *inbox = (*inbox)[1:] {
 			var received probe
 			decoder := codec.NewDecoder((*inbox)[0].encoded)
-			codeProbe(decoder, &received)
+			serializeProbe(decoder, &received)
 			testutil.RequireNoError(s.t, decoder.Finish())
 			node.observeProbe(from, &received, now)
 			if received.needsReply {

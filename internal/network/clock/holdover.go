@@ -13,7 +13,7 @@ type holdover struct {
 	isKnown bool
 }
 
-func codeHoldover(c *codec.Coder, h *holdover) {
+func serializeHoldover(c *codec.Coder, h *holdover) {
 	if codec.Bool(c, &h.isKnown); h.isKnown {
 		codec.Signed(c, &h.bounds.low, 0)
 		codec.Signed(c, &h.bounds.high, h.bounds.low)

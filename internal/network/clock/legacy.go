@@ -15,8 +15,8 @@ import (
 
 const legacyFileVersion = 1
 
-// codeLegacyFile codes the clock file of release 358d835. Its last field bounds how late that release's clock was.
-func codeLegacyFile(c *codec.Coder, delay *time.Duration) {
+// serializeLegacyFile serializes the clock file of release 358d835. Its last field bounds how late that release's clock was.
+func serializeLegacyFile(c *codec.Coder, delay *time.Duration) {
 	codec.Unsigned(c, new(uint64))
 	codec.Signed(c, new(order.Timestamp), 0)
 	codec.Signed(c, delay, 0)
@@ -26,7 +26,7 @@ func codeLegacyFile(c *codec.Coder, delay *time.Duration) {
 // damaged file. It must precede Run and the transport's Serve.
 func (m *Monitor) LoadLegacyDelay(fileSystem vfs.FS, path string, logger *slog.Logger) error {
 	var delay time.Duration
-	err := readOptionalFile(fileSystem, path, legacyFileVersion, logger, func(c *codec.Coder) { codeLegacyFile(c, &delay) })
+	err := readOptionalFile(fileSystem, path, legacyFileVersion, logger, func(c *codec.Coder) { serializeLegacyFile(c, &delay) })
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.estimator.legacyDelay = delay.Truncate(time.Millisecond)
@@ -43,7 +43,7 @@ func (m *Monitor) SaveLegacyDelay(ctx context.Context, fileSystem vfs.FS, path s
 		case <-m.legacyDelayRaised:
 		}
 		delay := m.ReadInterval().LegacyDelay
-		if err := diskfile.Write(fileSystem, path, legacyFileVersion, func(c *codec.Coder) { codeLegacyFile(c, &delay) }); err != nil {
+		if err := diskfile.Write(fileSystem, path, legacyFileVersion, func(c *codec.Coder) { serializeLegacyFile(c, &delay) }); err != nil {
 			return fmt.Errorf("saving the clock file: %w", err)
 		}
 	}

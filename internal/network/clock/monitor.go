@@ -197,7 +197,7 @@ func (m *Monitor) sendProbe(peer config.NodeID, needsReply bool) {
 	outgoing := m.estimator.buildProbe(peer, m.readAllClocks(), needsReply)
 	m.mutex.Unlock()
 	encoder := codec.NewEncoder(make([]byte, 0, 128))
-	codeProbe(encoder, &outgoing)
+	serializeProbe(encoder, &outgoing)
 	m.transport.Send(peer, transport.ChannelProbe, encoder.GetBytes())
 }
 
@@ -205,7 +205,7 @@ func (m *Monitor) sendProbe(peer config.NodeID, needsReply bool) {
 func (m *Monitor) handleProbe(from config.NodeID, payload []byte) {
 	var received probe
 	decoder := codec.NewDecoder(payload)
-	codeProbe(decoder, &received)
+	serializeProbe(decoder, &received)
 	if err := decoder.Finish(); err != nil {
 		m.transport.ReportInvalidFrame(from, err)
 		return

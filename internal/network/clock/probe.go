@@ -47,7 +47,7 @@ type probe struct {
 	heardSites knowledge.SiteSet
 }
 
-func codeProbe(c *codec.Coder, p *probe) {
+func serializeProbe(c *codec.Coder, p *probe) {
 	codec.Version(c, "probe", probeVersion)
 	codec.Fixed(c, &p.boot)
 	codec.Signed(c, &p.sendTime.monotonic, 0)
@@ -55,7 +55,7 @@ func codeProbe(c *codec.Coder, p *probe) {
 	codec.Signed(c, &p.protocolTime, p.sendTime.wall)
 	codec.Signed(c, &p.legacyDelay, 0)
 	codec.Bool(c, &p.needsReply)
-	codeHoldover(c, &p.holdover)
+	serializeHoldover(c, &p.holdover)
 	codec.Bool(c, &p.isReceiverWrong)
 	codec.Fixed(c, &p.echoedBoot)
 	codec.Signed(c, &p.echoedTime, 0)

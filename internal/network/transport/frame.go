@@ -18,12 +18,12 @@ const slowFrameDuration = 50 * time.Millisecond
 // The header of a frame, with little-endian integers. The checksum is the CRC-32C of the rest of
 // the header and the payload.
 const (
-	checksumOffset = 0
-	lengthOffset   = 4
-	channelOffset  = 8
-	sendTimeOffset = 9
-	foundingOffset = 17
-	headerSize     = 25
+	checksumOffset  = 0
+	lengthOffset    = 4
+	channelOffset   = 8
+	sendTimeOffset  = 9
+	bootstrapOffset = 17
+	headerSize      = 25
 )
 
 var (
@@ -35,9 +35,9 @@ type frame struct {
 	channel Channel
 	// sendTime is the machine's clock in Unix nanoseconds if injection is on, and otherwise 0.
 	sendTime int64
-	// founding is the sender's, when it queued the frame.
-	founding FoundingID
-	payload  []byte
+	// bootstrap is the sender's, when it queued the frame.
+	bootstrap BootstrapID
+	payload   []byte
 }
 
 func (f frame) getSize() int { return headerSize + len(f.payload) }
@@ -48,7 +48,7 @@ func appendFrame(buffer []byte, f frame) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(f.payload)))
 	buffer = append(buffer, byte(f.channel))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(f.sendTime))
-	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(f.founding))
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(f.bootstrap))
 	buffer = append(buffer, f.payload...)
 	checksum := crc32.Checksum(buffer[start+lengthOffset:], castagnoliTable)
 	binary.LittleEndian.PutUint32(buffer[start+checksumOffset:], checksum)
@@ -84,8 +84,8 @@ func (d *frameDecoder) readFrame() (frame, error) {
 	if expected := binary.LittleEndian.Uint32(header[checksumOffset:]); checksum != expected {
 		return frame{}, fmt.Errorf("%w: checksum is %08x; expected %08x", errMalformedFrame, checksum, expected)
 	}
-	sendTime, founding := binary.LittleEndian.Uint64(header[sendTimeOffset:]), binary.LittleEndian.Uint64(header[foundingOffset:])
-	return frame{channel: channel, sendTime: int64(sendTime), founding: FoundingID(founding), payload: payload}, nil
+	sendTime, bootstrap := binary.LittleEndian.Uint64(header[sendTimeOffset:]), binary.LittleEndian.Uint64(header[bootstrapOffset:])
+	return frame{channel: channel, sendTime: int64(sendTime), bootstrap: BootstrapID(bootstrap), payload: payload}, nil
 }
 
 func (d *frameDecoder) readPayload(payload []byte) error {

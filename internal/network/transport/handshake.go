@@ -40,7 +40,7 @@ type hello struct {
 	fromProcess, toProcess processID
 }
 
-func codeHello(c *codec.Coder, h *hello) {
+func serializeHello(c *codec.Coder, h *hello) {
 	codec.String(c, &h.clusterName)
 	codec.String(c, &h.fromName)
 	codec.String(c, &h.toName)
@@ -130,7 +130,7 @@ func sendHello(connection net.Conn, request hello) error {
 		return err
 	}
 	encoder := codec.NewEncoder(nil)
-	codeHello(encoder, &request)
+	serializeHello(encoder, &request)
 	if err := writeHandshake(connection, encoder.GetBytes()); err != nil {
 		return err
 	}
@@ -163,7 +163,7 @@ func (t *Transport) receiveHello(connection net.Conn) (caller, error) {
 	}
 	var request hello
 	decoder := codec.NewDecoder(payload)
-	codeHello(decoder, &request)
+	serializeHello(decoder, &request)
 	if err := decoder.Finish(); err != nil {
 		return caller{}, err
 	}

@@ -220,10 +220,10 @@ func (p *peer) deliverFrames(reader *fiber.Fiber, socket fiber.Socket) error {
 		}
 		switch handler := t.frameHandlers[received.channel]; {
 		case handler == nil || isDelayed && !p.delayFrame(reader, received):
-		case received.founding == t.getFounding():
+		case received.bootstrap == t.getBootstrap():
 			handler(p.id, received.payload)
-		case t.foundingHandler != nil:
-			t.foundingHandler(p.id, received.founding)
+		case t.bootstrapHandler != nil:
+			t.bootstrapHandler(p.id, received.bootstrap)
 		}
 	}
 }

@@ -43,7 +43,7 @@ const (
 	keepaliveInterval = 750 * time.Millisecond
 	// keepalivesPerCongestionRestart gives 7.5 s, which must be less than the 10 s of restartCongestionControl.
 	keepalivesPerCongestionRestart = 10
-	// maxQuietFrameCount is the most frames in one such period on a connection whose replicas are dormant.
+	// maxQuietFrameCount is the most frames in one such period on a connection whose replicas are quiescent.
 	maxQuietFrameCount = 15
 	// incompatibilityLogInterval is the least time between two log lines about input that cannot be read.
 	incompatibilityLogInterval = 10 * time.Second
@@ -79,13 +79,13 @@ type Transport struct {
 	membership      atomic.Pointer[membership]
 	membershipMutex sync.Mutex // serializes changes, and guards isServing
 	isServing       bool
-	founding        atomic.Uint64
+	bootstrap       atomic.Uint64
 	versions        atomic.Pointer[Versions]
 
 	frameHandlers      [channelCount]func(from config.NodeID, payload []byte)
 	connectionHandlers []func(peer config.NodeID, isConnected bool)
 	streamHandler      func(from config.NodeID, connection net.Conn)
-	foundingHandler    func(from config.NodeID, founding FoundingID)
+	bootstrapHandler   func(from config.NodeID, bootstrap BootstrapID)
 
 	// handshakes holds the accepted connections that have not identified themselves.
 	handshakes                      *limits.ConnectionSet
@@ -152,7 +152,7 @@ func (t *Transport) Send(to config.NodeID, channel Channel, payload []byte) bool
 	if sender == nil || len(payload) > MaxPayloadSize {
 		return false
 	}
-	outgoing := frame{channel: channel, founding: t.getFounding(), payload: payload}
+	outgoing := frame{channel: channel, bootstrap: t.getBootstrap(), payload: payload}
 	if t.options.Injector != nil {
 		outgoing.sendTime = time.Now().UnixNano()
 	}

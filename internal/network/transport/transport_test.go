@@ -305,9 +305,9 @@ func BenchmarkDelivery(b *testing.B) {
 	}{{"direct", 0, nil}, {"queued", 0, []func(*testNode){wrapConnections}}, {"delayed", 120 * time.Millisecond, nil}} {
 		b.Run(benchmark.name, func(b *testing.B) {
 			_, sender, receiver := startPair(b, benchmark.roundTrip, benchmark.configure...)
-			start, latenesses := time.Now(), make(chan time.Duration, b.N)
+			start, arrivalDelays := time.Now(), make(chan time.Duration, b.N)
 			receiver.Handle(ChannelProbe, func(_ config.NodeID, payload []byte) {
-				latenesses <- time.Since(start) - time.Duration(binary.LittleEndian.Uint64(payload)) - benchmark.roundTrip/2
+				arrivalDelays <- time.Since(start) - time.Duration(binary.LittleEndian.Uint64(payload)) - benchmark.roundTrip/2
 			})
 			payload, startCPU := make([]byte, 2048), testutil.GetCPUTime(b)
 			for range b.N {
@@ -317,7 +317,7 @@ func BenchmarkDelivery(b *testing.B) {
 			}
 			var sorted []time.Duration
 			for range b.N {
-				sorted = append(sorted, testutil.ReceiveValue(b, latenesses))
+				sorted = append(sorted, testutil.ReceiveValue(b, arrivalDelays))
 			}
 			slices.Sort(sorted)
 			b.ReportMetric(float64(sorted[b.N/2].Microseconds()), "p50-late-us")

@@ -165,8 +165,8 @@ func String(c *Coder, value *string) {
 	}
 }
 
-// Slice codes the length of values, then each element with codeElement.
-func Slice[T any](c *Coder, values *[]T, codeElement func(*Coder, *T)) {
+// Slice codes the length of values, then each element with serializeElement.
+func Slice[T any](c *Coder, values *[]T, serializeElement func(*Coder, *T)) {
 	length := Length(c, len(*values))
 	if c.isDecoding {
 		*values = nil
@@ -175,12 +175,12 @@ func Slice[T any](c *Coder, values *[]T, codeElement func(*Coder, *T)) {
 		}
 	}
 	for index := 0; index < length && c.err == nil; index++ {
-		codeElement(c, &(*values)[index])
+		serializeElement(c, &(*values)[index])
 	}
 }
 
-// Optional codes whether *value is nil and, if it is not, the element with codeElement.
-func Optional[T any](c *Coder, value **T, codeElement func(*Coder, *T)) {
+// Optional codes whether *value is nil and, if it is not, the element with serializeElement.
+func Optional[T any](c *Coder, value **T, serializeElement func(*Coder, *T)) {
 	isPresent := *value != nil
 	Bool(c, &isPresent)
 	if !isPresent {
@@ -189,7 +189,7 @@ func Optional[T any](c *Coder, value **T, codeElement func(*Coder, *T)) {
 	if c.isDecoding {
 		*value = new(T)
 	}
-	codeElement(c, *value)
+	serializeElement(c, *value)
 }
 
 // Version codes a format version, and fails a decoder that finds any other than expected.

@@ -22,7 +22,7 @@ type record struct {
 	Optional *uint64
 }
 
-func codeRecord(c *Coder, r *record) {
+func serializeRecord(c *Coder, r *record) {
 	Version(c, "record", 2)
 	Unsigned(c, &r.Small)
 	Signed(c, &r.Time, 1000)
@@ -36,14 +36,14 @@ func codeRecord(c *Coder, r *record) {
 
 func encodeRecord(r record) []byte {
 	encoder := NewEncoder(nil)
-	codeRecord(encoder, &r)
+	serializeRecord(encoder, &r)
 	return encoder.GetBytes()
 }
 
 func decodeRecord(input []byte) (record, error) {
 	var r record
 	decoder := NewDecoder(input)
-	codeRecord(decoder, &r)
+	serializeRecord(decoder, &r)
 	return r, decoder.Finish()
 }
 

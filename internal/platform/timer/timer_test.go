@@ -18,7 +18,7 @@ func TestSleeperReachesDeadlineUnlessClosed(t *testing.T) {
 	}
 }
 
-func BenchmarkLateness(b *testing.B) {
+func BenchmarkWakeupDelay(b *testing.B) {
 	sleeper := NewSleeper()
 	defer sleeper.Close()
 	for name, sleep := range map[string]func(time.Duration){
@@ -26,16 +26,16 @@ func BenchmarkLateness(b *testing.B) {
 		"sleeper": func(duration time.Duration) { sleeper.SleepUntil(time.Now().Add(duration)) },
 	} {
 		b.Run(name, func(b *testing.B) {
-			var latenesses []time.Duration
+			var wakeupDelays []time.Duration
 			for b.Loop() {
-				duration := time.Duration(500+len(latenesses)*37%2000) * time.Microsecond
+				duration := time.Duration(500+len(wakeupDelays)*37%2000) * time.Microsecond
 				start := time.Now()
 				sleep(duration)
-				latenesses = append(latenesses, time.Since(start)-duration)
+				wakeupDelays = append(wakeupDelays, time.Since(start)-duration)
 			}
-			slices.Sort(latenesses)
-			b.ReportMetric(float64(latenesses[len(latenesses)/2].Microseconds()), "p50-late-us")
-			b.ReportMetric(float64(latenesses[len(latenesses)*99/100].Microseconds()), "p99-late-us")
+			slices.Sort(wakeupDelays)
+			b.ReportMetric(float64(wakeupDelays[len(wakeupDelays)/2].Microseconds()), "p50-late-us")
+			b.ReportMetric(float64(wakeupDelays[len(wakeupDelays)*99/100].Microseconds()), "p99-late-us")
 		})
 	}
 }

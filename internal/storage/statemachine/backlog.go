@@ -11,9 +11,9 @@ import (
 // This file implements replica.Backlog.
 
 const (
-	// maxSubmittedBodyBytes leaves room below maxUnappliedBytes for the largest checkpoint that a replica makes.
-	maxSubmittedBodyBytes = maxUnappliedBytes / 4
-	storeWaitTimeout      = time.Millisecond
+	// maxSubmittedLargeValueBytes leaves room below maxUnappliedBytes for the largest checkpoint that a replica makes.
+	maxSubmittedLargeValueBytes = maxUnappliedBytes / 4
+	storeWaitTimeout            = time.Millisecond
 	// maxLoadedBytes ends a call of LoadLongRows.
 	maxLoadedBytes = 4 << 20
 )
@@ -24,10 +24,10 @@ func (m *Machine) GetJournalBytes() int { return m.overlay.journal.countedBytes 
 // WaitForStore reports whether the values that the writer must still rewrite leave room for a checkpoint.
 // It waits for that for up to storeWaitTimeout.
 func (m *Machine) WaitForStore() bool {
-	if m.unappliedBytes <= maxSubmittedBodyBytes {
+	if m.unappliedBytes <= maxSubmittedLargeValueBytes {
 		return true
 	}
-	for m.countSubmittedBodyBytes() > maxSubmittedBodyBytes {
+	for m.countSubmittedLargeValueBytes() > maxSubmittedLargeValueBytes {
 		select {
 		case <-m.submitted[0].applied:
 			m.collectApplied(maxUnappliedBytes)
@@ -38,9 +38,9 @@ func (m *Machine) WaitForStore() bool {
 	return true
 }
 
-func (m *Machine) countSubmittedBodyBytes() (byteCount int) {
+func (m *Machine) countSubmittedLargeValueBytes() (byteCount int) {
 	for _, b := range m.submitted {
-		byteCount += b.bodyBytes
+		byteCount += b.largeValueBytes
 	}
 	return byteCount
 }

@@ -59,11 +59,11 @@ func TestBacklogCountsRewrittenValuesAndTokenReplies(t *testing.T) {
 	}
 }
 
-func TestPreviewSeesLengthOfEvictedValue(t *testing.T) {
+func TestDryRunSeesLengthOfEvictedValue(t *testing.T) {
 	d, hooked := newEvictedDriver(t)
 	hooked.beforeGet = func() { t.Error("PreviewWrite read the disk") }
 	operation := compileLine(t, "EXPIRE {k}7 1000")
-	if length := d.PreviewWrite(d.position.Timestamp, operation.Payload).RewrittenBytes[operation.Keys[0]]; length != command.MaxValueBytes {
+	if length := d.DryRunWrite(d.position.Timestamp, operation.Payload).RewrittenBytes[operation.Keys[0]]; length != command.MaxValueBytes {
 		t.Errorf("RewrittenBytes has %d, expected %d", length, command.MaxValueBytes)
 	}
 }
@@ -88,11 +88,11 @@ func TestRewriteLimitAppliesExceptInLogOfRelease(t *testing.T) {
 	d, _ := newEvictedDriver(t)
 	for _, test := range []struct {
 		keyCount, expectedCount int
-		isStamped               bool
+		isTimeBounded           bool
 	}{{maxCount + 1, 0, true}, {maxCount, maxCount, true}, {maxCount + 1, maxCount + 1, false}} {
 		operation := compileLines(t, append(formatLines("EXPIRE {k}%d 1000", test.keyCount), "PERSIST {k}0", "STRLEN {k}30")...)
-		if test.isStamped {
-			operation.Payload, _ = command.StampPayload(order.NewInstant(d.position.Timestamp), operation.Payload)
+		if test.isTimeBounded {
+			operation.Payload, _ = command.AddTimeBounds(order.NewInstant(d.position.Timestamp), operation.Payload)
 		}
 		d.position.Timestamp++
 		reply, _ := d.Execute(d.position, operation.Keys, operation.Payload, true)

@@ -15,9 +15,9 @@ type batch struct {
 	byteCount    int
 	// firstRemaining is the first change that is neither in the batch nor in an earlier one.
 	firstRemaining changeNumber
-	// keyBytes and bodyBytes are parts of byteCount. The latter includes long token replies, which no payload carried either.
-	keyBytes, bodyBytes int
-	applied             chan struct{}
+	// keyBytes and largeValueBytes are parts of byteCount. The latter includes long token replies, which no payload carried either.
+	keyBytes, largeValueBytes int
+	applied                   chan struct{}
 }
 
 // countChangesFrom must follow each append to changes, with its previous length.
@@ -43,12 +43,12 @@ func (b *batch) replaceLargeChange(c *change) {
 
 // countChange adds or subtracts the content of c, as sign is 1 or -1.
 func (b *batch) countChange(c *change, sign int) {
-	bodyLength := c.getVersion().getBodyLength()
-	b.byteCount += sign * (len(c.data) + bodyLength)
+	largeValueLength := c.getVersion().getLargeValueLength()
+	b.byteCount += sign * (len(c.data) + largeValueLength)
 	b.keyBytes += sign * int(c.keyLength)
-	b.bodyBytes += sign * bodyLength
+	b.largeValueBytes += sign * largeValueLength
 	if c.isLarge() && (c.data[0] == command.RowCompactToken || command.IsLegacyToken(c.getKey())) {
-		b.bodyBytes += sign * len(c.data)
+		b.largeValueBytes += sign * len(c.data)
 	}
 }
 
@@ -57,15 +57,15 @@ func (b *batch) buildWrites(rows store.Store) []store.Write {
 	return b.collectWrites(func(c *change, key string) []byte { return c.getVersion().joinRow(rows, key) })
 }
 
-// applyStreamed applies the batch with one joined row in memory at a time. It returns the writes without their bodies.
+// applyStreamed applies the batch with one joined row in memory at a time. It returns the writes without their large values.
 func (b *batch) applyStreamed(rows tokenStore, header []byte) []store.Write {
-	bodies := map[string]*command.Body{}
+	largeValues := map[string]*command.LargeValue{}
 	writes := b.collectWrites(func(c *change, key string) []byte {
-		bodies[key] = c.body
+		largeValues[key] = c.largeValue
 		return c.getVersion().value
 	})
 	rows.ApplyStreamed(writes, header, func(write store.Write) []byte {
-		return version{write.Value, bodies[write.Key], !write.IsDeleted}.joinRow(rows, write.Key)
+		return version{write.Value, largeValues[write.Key], !write.IsDeleted}.joinRow(rows, write.Key)
 	})
 	return writes
 }
@@ -78,7 +78,7 @@ func (b *batch) collectWrites(buildValue func(c *change, key string) []byte) []s
 		if c.data != nil {
 			keys.Write(c.getKey())
 			key := keys.String()[keys.Len()-int(c.keyLength):]
-			writes = append(writes, store.Write{Key: key, Value: buildValue(c, key), IsDeleted: !c.exists, IsOverwrite: version{body: c.body}.hasStoredBody()})
+			writes = append(writes, store.Write{Key: key, Value: buildValue(c, key), IsDeleted: !c.exists, IsOverwrite: version{largeValue: c.largeValue}.hasStoredLargeValue()})
 		}
 	}
 	return store.SortWrites(writes)

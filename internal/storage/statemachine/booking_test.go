@@ -34,7 +34,7 @@ func formatPurchase(index int, show string) (hold, confirmation, record []string
 	return hold, confirmation, []string{fmt.Sprintf("ONCE %s SET order:%d %s NX", token, index, strings.Repeat("v", 192))}
 }
 
-// compileBookings returns writeCount stamped writes, writeInterval apart. Every other hold is confirmed 10,000 holds later, and the rest are swept.
+// compileBookings returns writeCount time-bounded writes, writeInterval apart. Every other hold is confirmed 10,000 holds later, and the rest are swept.
 func compileBookings(b *testing.B, writeCount int) (operations []command.Operation) {
 	const showCount, zipfTheta, confirmationDistance = 600, 0.8, 10_000
 	random, shows := rand.New(rand.NewPCG(1, 1)), []string{}
@@ -50,7 +50,7 @@ func compileBookings(b *testing.B, writeCount int) (operations []command.Operati
 	return insertSweeps(b, operations[:writeCount])
 }
 
-// insertSweeps executes writes to find their sweeps, and stamps both.
+// insertSweeps executes writes to find their sweeps, and time bounds both.
 func insertSweeps(b *testing.B, writes []command.Operation) (operations []command.Operation) {
 	d := openLoadMachine(b, b.TempDir())
 	for group := range slices.Chunk(writes, 3000) {
@@ -58,7 +58,7 @@ func insertSweeps(b *testing.B, writes []command.Operation) (operations []comman
 		d.waitUntilApplied()
 		for _, operation := range append(d.CollectExpired(d.position.Timestamp, slotmap.Table{{Last: slotmap.SlotCount - 1, Version: 1}}, 1<<20), group...) {
 			d.position.Timestamp = d.position.Timestamp.Add(writeInterval)
-			operation.Payload, _ = command.StampPayload(order.NewInstant(d.position.Timestamp), operation.Payload)
+			operation.Payload, _ = command.AddTimeBounds(order.NewInstant(d.position.Timestamp), operation.Payload)
 			d.Execute(d.position, operation.Keys, operation.Payload, false)
 			operations = append(operations, operation)
 		}

@@ -20,7 +20,7 @@ func newTrackedSource(t *testing.T, slot uint16) func(lines ...string) *Snapshot
 		for _, line := range lines {
 			source.index++
 			operation := compileLine(t, line)
-			operation.Payload, _ = command.StampPayload(order.NewInstant(getPosition(source.index).Timestamp), operation.Payload)
+			operation.Payload, _ = command.AddTimeBounds(order.NewInstant(getPosition(source.index).Timestamp), operation.Payload)
 			source.Execute(getPosition(source.index), operation.Keys, operation.Payload, false)
 		}
 		source.Checkpoint(getPosition(source.index), nil)
@@ -62,7 +62,7 @@ func TestTrackedSnapshotOmitsSupersededToken(t *testing.T) {
 	position := getPosition(source.index + 1)
 	executeAt := func(wallTime time.Duration, operation command.Operation) {
 		position.Epoch++ // A raised bound holds from the next epoch.
-		payload, _ := command.StampPayload(order.NewInstant(order.Timestamp(wallTime)), operation.Payload)
+		payload, _ := command.AddTimeBounds(order.NewInstant(order.Timestamp(wallTime)), operation.Payload)
 		source.Execute(position, operation.Keys, payload, false)
 		source.Checkpoint(position, nil)
 	}

@@ -29,7 +29,7 @@ type changeBatch struct {
 	writes []store.Write
 }
 
-func (b *changeBatch) codeFields(c *codec.Coder) {
+func (b *changeBatch) serializeFields(c *codec.Coder) {
 	codec.Bytes(c, &b.header)
 	codec.Slice(c, &b.writes, func(c *codec.Coder, write *store.Write) {
 		codec.String(c, &write.Key)

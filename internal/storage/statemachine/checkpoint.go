@@ -14,8 +14,8 @@ const (
 	maxBatchBytes = 1 << 20
 	// backloggedBytes is the checkpointed data that the store may lack before IsBacklogged holds.
 	backloggedBytes = 32 << 20
-	// maxBatchBodyBytes is maxBatchBytes for bodies. It is higher because each batch rewrites them in the store.
-	maxBatchBodyBytes = backloggedBytes / 4
+	// maxBatchLargeValueBytes is maxBatchBytes for large values. It is higher because each batch rewrites them in the store.
+	maxBatchLargeValueBytes = backloggedBytes / 4
 	// maxUnappliedBytes is the checkpointed data that the store may lack before Checkpoint blocks.
 	maxUnappliedBytes = 128 << 20
 	// maxQueuedJobs bounds the batches, snapshots and flushes in progress. Overflow blocks the caller.
@@ -45,7 +45,7 @@ func (m *Machine) Checkpoint(position order.Position, metadata []byte) {
 		m.unappliedBytes += m.batch.byteCount
 	}
 	m.checkpoint.Checkpoint = Checkpoint{position, bytes.Clone(metadata)}
-	if m.batch.byteCount-m.batch.bodyBytes >= maxBatchBytes || m.batch.bodyBytes >= maxBatchBodyBytes {
+	if m.batch.byteCount-m.batch.largeValueBytes >= maxBatchBytes || m.batch.largeValueBytes >= maxBatchLargeValueBytes {
 		m.submitBatch()
 	}
 	m.overlay.collectPrefetched()
@@ -53,9 +53,9 @@ func (m *Machine) Checkpoint(position order.Position, metadata []byte) {
 }
 
 // IsBacklogged reports whether the store is slower than the writes. The caller should then shed
-// writes, before Checkpoint blocks. Bodies do not count, since WaitForStore bounds them.
+// writes, before Checkpoint blocks. Large values do not count, since WaitForStore bounds them.
 func (m *Machine) IsBacklogged() bool {
-	return m.unappliedBytes > backloggedBytes && m.unappliedBytes-m.countSubmittedBodyBytes() > backloggedBytes
+	return m.unappliedBytes > backloggedBytes && m.unappliedBytes-m.countSubmittedLargeValueBytes() > backloggedBytes
 }
 
 // submitBatch passes the open batch, if there is one, to the writer.
@@ -74,7 +74,7 @@ func (m *Machine) submitBatch() {
 // applyBatch runs on the writer. A batch that no transfer can queue is not built in memory. It comes from a proposal
 // that command.MaxRewrittenBytes does not limit, such as a transaction in a log of release 358d835.
 func (m *Machine) applyBatch(b *batch, header []byte) []store.Write {
-	if b.bodyBytes > maxQueuedChangeBytes {
+	if b.largeValueBytes > maxQueuedChangeBytes {
 		m.waitForReaders()
 		m.failChangeQueues(errBatchTooLarge)
 		return b.applyStreamed(m.store, header)

@@ -73,7 +73,7 @@ func generateProposals(t *testing.T, random *rand.Rand, count int) (proposals []
 		}
 		for _, operation := range operations {
 			position.Timestamp = position.Timestamp.Add(time.Millisecond)
-			operation.Payload, _ = command.StampPayload(order.NewInstant(position.Timestamp), operation.Payload)
+			operation.Payload, _ = command.AddTimeBounds(order.NewInstant(position.Timestamp), operation.Payload)
 			reply, undeclared := command.Execute(reference, position, operation.Keys, operation.Payload, true)
 			proposals = append(proposals, generatedProposal{operation, position, string(reply), undeclared})
 		}
@@ -123,7 +123,7 @@ func runSideEffect(t *testing.T, random *rand.Rand, m *Machine, reference *comma
 	case 2:
 		m.HasPrefetched(m.Prefetch(other.Payload))
 	case 3:
-		m.PreviewWrite(other.position.Timestamp, other.Payload)
+		m.DryRunWrite(other.position.Timestamp, other.Payload)
 	case 4:
 		read, now := compileLine(t, expandTemplate(random, random.IntN(8), "MGET @ @ &")), order.NewInstant(other.position.Timestamp)
 		actual, _ := m.Read(now, read.Payload)

@@ -16,7 +16,7 @@ type header struct {
 	partition slotmap.PartitionID
 }
 
-func (h *header) codeFields(c *codec.Coder) {
+func (h *header) serializeFields(c *codec.Coder) {
 	codec.Version(c, "checkpoint header", headerVersion)
 	codec.Unsigned(c, &h.Position.Epoch)
 	codec.Signed(c, &h.Position.Timestamp, 0)
@@ -27,7 +27,7 @@ func (h *header) codeFields(c *codec.Coder) {
 
 func (h *header) encodeFields() []byte {
 	encoder := codec.NewEncoder(nil)
-	h.codeFields(encoder)
+	h.serializeFields(encoder)
 	return encoder.GetBytes()
 }
 
@@ -35,7 +35,7 @@ func (h *header) encodeFields() []byte {
 func decodeHeader(encoded []byte, options Options) (header, error) {
 	var h header
 	decoder := codec.NewDecoder(encoded)
-	h.codeFields(decoder)
+	h.serializeFields(decoder)
 	if err := decoder.Finish(); err != nil {
 		return header{}, err
 	}

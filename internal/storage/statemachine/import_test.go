@@ -9,11 +9,11 @@ import (
 
 func TestHasImportedIgnoresStepAbovePosition(t *testing.T) {
 	d, _ := newHookedDriver(t, smallLimits)
-	step := command.HandoverStep{Slots: slotmap.Table{{First: 3, Last: 5, Version: 2}}, Attempt: 1}
-	d.executeOperation(command.CompileHandoverStep(step, nil))
+	step := command.SlotMigrationStep{Slots: slotmap.Table{{First: 3, Last: 5, Version: 2}}, Attempt: 1}
+	d.executeOperation(command.CompileSlotMigrationStep(step, nil))
 	firstPosition := d.position
 	step.Sequence, step.Result = 1, command.SlotImported
-	d.executeOperation(command.CompileHandoverStep(step, nil))
+	d.executeOperation(command.CompileSlotMigrationStep(step, nil))
 	requireImportAtLastStep := func() {
 		t.Helper()
 		if atFirst, atLast := d.HasImported(step.Slots[0], firstPosition), d.HasImported(step.Slots[0], d.position); atFirst || !atLast {

@@ -16,26 +16,26 @@ const (
 
 // change is one write of a row. The writer may read it, except for its last three fields.
 type change struct {
-	hash     uint64
-	data     []byte // the storage key, then the value
-	body     *command.Body
-	position order.Position
+	hash       uint64
+	data       []byte // the storage key, then the value
+	largeValue *command.LargeValue
+	position   order.Position
 	// previousDistance is the number of changes since the previous one of the key, or 0 if the store had that.
 	previousDistance changeNumber
 	keyLength        int32
 	exists           bool
 	// isLatest means that the key has no later change, and is outside the expiry index.
 	isLatest bool
-	// isBodyRequested means that prefetchBody has queued the row since it entered the journal.
-	isBodyRequested bool
+	// isLargeValueRequested means that prefetchLargeValue has queued the row since it entered the journal.
+	isLargeValueRequested bool
 	// isCounted means that journal.countedBytes includes the change.
 	isCounted bool
 }
 
 func (c *change) getKey() []byte      { return c.data[:c.keyLength] }
-func (c *change) getVersion() version { return version{c.data[c.keyLength:], c.body, c.exists} }
-func (c *change) getRowSize() int     { return len(c.data) + c.body.GetLength() }
-func (c *change) isLarge() bool       { return c.body != nil || len(c.data) >= largeChangeBytes }
+func (c *change) getVersion() version { return version{c.data[c.keyLength:], c.largeValue, c.exists} }
+func (c *change) getRowSize() int     { return len(c.data) + c.largeValue.GetLength() }
+func (c *change) isLarge() bool       { return c.largeValue != nil || len(c.data) >= largeChangeBytes }
 
 // journalEntry names a change. Those of a proposal share its effect on the key count.
 type journalEntry struct {
@@ -52,7 +52,7 @@ type journal struct {
 	nextKeyCountDelta int32
 	// log retains each change at least until the store has it.
 	log changeLog
-	// countedBytes is the size of the rows of at least minCountedBytes in entries. Versions that share a body count once.
+	// countedBytes is the size of the rows of at least minCountedBytes in entries. Versions that share a large value count once.
 	countedBytes int
 	// lookahead has rows of the store, which are current for a key only until log releases a later change of it.
 	lookahead command.Lookahead
@@ -75,7 +75,7 @@ func (j *journal) appendChange(position order.Position, key []byte, v version) *
 	j.entries = append(j.entries, journalEntry{position: position, number: j.log.next, keyCountDelta: j.nextKeyCountDelta, slot: command.GetRecordSlot(key)})
 	j.nextKeyCountDelta = 0
 	c := j.log.allocateChange()
-	*c = change{data: j.dataSlabs.AllocateSlice(len(key)+len(v.value), bytesPerSlab), body: v.body, position: position, keyLength: int32(len(key)), exists: v.exists}
+	*c = change{data: j.dataSlabs.AllocateSlice(len(key)+len(v.value), bytesPerSlab), largeValue: v.largeValue, position: position, keyLength: int32(len(key)), exists: v.exists}
 	copy(c.data[copy(c.data, key):], v.value)
 	if size := c.getRowSize(); size >= minCountedBytes {
 		c.isCounted, j.countedBytes = true, j.countedBytes+size
@@ -92,8 +92,8 @@ func (j *journal) uncountChange(c *change) {
 // indexChange makes c, the last change, the result of findChange for its key, which has hash.
 func (j *journal) indexChange(c *change, hash uint64) {
 	if previous := j.log.indexLast(hash); previous != nil {
-		c.isBodyRequested = previous.isBodyRequested
-		if c.body != nil && len(previous.data) < minCountedBytes {
+		c.isLargeValueRequested = previous.isLargeValueRequested
+		if c.largeValue != nil && len(previous.data) < minCountedBytes {
 			j.uncountChange(previous)
 		}
 	}

@@ -65,7 +65,7 @@ type Machine struct {
 	overlay   *overlay
 	sweep     sweepState
 	lookahead lookahead
-	previewer storePreviewer
+	dryRunner storeDryRunner
 
 	checkpoint       header // the last one
 	batch            *batch // checkpointed, but not yet passed to the writer
@@ -167,12 +167,12 @@ func (m *Machine) Read(now order.Interval, payload []byte) (reply []byte, ok boo
 	return reply, ok
 }
 
-// PreviewWrite returns what a proposal of payload would touch, as far as the rows in memory tell.
-func (m *Machine) PreviewWrite(now order.Timestamp, payload []byte) command.Preview {
-	return command.PreviewWrite(m.beginMemoryCommand(), now, payload)
+// DryRunWrite returns what a proposal of payload would touch, as far as the rows in memory tell.
+func (m *Machine) DryRunWrite(now order.Timestamp, payload []byte) command.DryRun {
+	return command.DryRunWrite(m.beginMemoryCommand(), now, payload)
 }
 
-// HasImported reports whether the last step of the handover that gave slots their version was executed
+// HasImported reports whether the last step of the slot migration that gave slots their version was executed
 // at or below through, which must not be below the last checkpoint.
 func (m *Machine) HasImported(slots slotmap.Run, through order.Position) bool {
 	m.overlay.releaseValues()
@@ -206,7 +206,7 @@ func (m *Machine) Close() error {
 	return m.store.Close()
 }
 
-// state implements command.State and command.BodyState.
+// state implements command.State and command.LargeValueState.
 type state struct{ machine *Machine }
 
 func (s state) Get(storageKey []byte) ([]byte, bool) { return s.machine.overlay.getValue(storageKey) }

@@ -33,8 +33,8 @@ type row struct {
 	// does eviction, so a prefetched value never replaces a newer one.
 	isPending bool
 	wasUsed   bool // since it entered the eviction queue
-	// isBodyRequested means that prefetchBody has queued the row.
-	isBodyRequested bool
+	// isLargeValueRequested means that prefetchLargeValue has queued the row.
+	isLargeValueRequested bool
 }
 
 func (r *row) getSize() int { return rowOverhead + len(r.key) + r.countBytes() }
@@ -56,7 +56,7 @@ type overlay struct {
 	// copiedLongBytes is the size of the long rows that it got from there.
 	copiedLongBytes int
 	// These are set by prefetch.
-	hasFoundStoredBody, hasFoundPendingRow bool
+	hasFoundStoredLargeValue, hasFoundPendingRow bool
 	// storedRow is the buffer of GetStoredRow.
 	storedRow []byte
 	// readPayload is the read in progress, or nil, and missCount the rows that it got from the store.
@@ -106,7 +106,7 @@ func (o *overlay) releaseValues() {
 // getValue returns a whole row that is valid until releaseValues.
 func (o *overlay) getValue(key []byte) ([]byte, bool) {
 	v := o.getVersion(key)
-	if v.body != nil {
+	if v.largeValue != nil {
 		return v.joinRow(o.store, string(key)), true
 	}
 	return v.value, v.exists
@@ -117,7 +117,7 @@ func (o *overlay) readVersion(key string) version {
 	return newStoredVersion(key, value, exists)
 }
 
-// getVersion returns the latest version. A value below command.MinBodyBytes is valid only until releaseValues.
+// getVersion returns the latest version. A value below command.MinLargeValueBytes is valid only until releaseValues.
 func (o *overlay) getVersion(key []byte) version {
 	c, r := o.findKey(key)
 	switch {
@@ -148,9 +148,9 @@ func (o *overlay) getVersion(key []byte) version {
 }
 
 // findPrepared is getVersion for a row that is in the journal or resolved.
-func (o *overlay) findPrepared(row *rowkey.Lookup) (encoded []byte, body *command.Body, exists, isFound bool) {
+func (o *overlay) findPrepared(row *rowkey.Lookup) (encoded []byte, largeValue *command.LargeValue, exists, isFound bool) {
 	if c := o.journal.findChange(row.Key, row.Hash); c != nil {
-		return c.data[c.keyLength:], c.body, c.exists, true
+		return c.data[c.keyLength:], c.largeValue, c.exists, true
 	}
 	return row.Value, nil, row.Exists, row.IsResolved
 }
@@ -238,10 +238,10 @@ func (o *overlay) isResident(key []byte) bool {
 // prefetch requests key's row, unless it is in memory or the prefetcher's queue is full.
 func (o *overlay) prefetch(key []byte) {
 	if c, r := o.findKey(key); c != nil {
-		o.hasFoundStoredBody = o.hasFoundStoredBody || c.getVersion().hasStoredBody()
+		o.hasFoundStoredLargeValue = o.hasFoundStoredLargeValue || c.getVersion().hasStoredLargeValue()
 		return
 	} else if r != nil {
-		r.wasUsed, o.hasFoundStoredBody = true, o.hasFoundStoredBody || r.hasStoredBody()
+		r.wasUsed, o.hasFoundStoredLargeValue = true, o.hasFoundStoredLargeValue || r.hasStoredLargeValue()
 		o.hasFoundPendingRow = o.hasFoundPendingRow || r.isPending
 		return
 	}
@@ -264,7 +264,7 @@ func (o *overlay) collectPrefetched() {
 		batch := <-o.prefetcher.results
 		o.prefetcher.collectedTicket = batch.ticket
 		for _, result := range batch.results {
-			if result.row.isBodyRequested = false; result.row.isPending {
+			if result.row.isLargeValueRequested = false; result.row.isPending {
 				o.setVersion(result.row, result.version)
 			}
 		}
@@ -314,14 +314,14 @@ func (o *overlay) dropRows() {
 }
 
 // memoryState is a command.State in which a record that only the disk has is estimated. It serves
-// PreviewWrite, which precedes the prefetch: a key that it misses costs a second proposal, but a
+// DryRunWrite, which precedes the prefetch: a key that it misses costs a second proposal, but a
 // read from disk would delay every command of the partition. So would a copy of many long rows.
 type memoryState struct{ state }
 
-func (s memoryState) GetRecord(row *rowkey.Lookup) ([]byte, *command.Body, bool) {
+func (s memoryState) GetRecord(row *rowkey.Lookup) ([]byte, *command.LargeValue, bool) {
 	o, storageKey := s.machine.overlay, row.Key
-	if encoded, body, exists, isFound := o.findPrepared(row); isFound {
-		return encoded, body, exists
+	if encoded, largeValue, exists, isFound := o.findPrepared(row); isFound {
+		return encoded, largeValue, exists
 	}
 	lengths := s.machine.GetLengthTable()
 	isTooLong := o.copiedLongBytes >= command.MaxValueBytes && lengths.GetRowLength(storageKey) > 0

@@ -26,9 +26,9 @@ func (s pastState) Get(storageKey []byte) ([]byte, bool) {
 	return v.joinRow(s.machine.store, string(storageKey)), v.exists
 }
 
-func (s pastState) GetRecord(row *rowkey.Lookup) ([]byte, *command.Body, bool) {
+func (s pastState) GetRecord(row *rowkey.Lookup) ([]byte, *command.LargeValue, bool) {
 	v := s.getVersion(row.Key)
-	return v.value, v.body, v.exists
+	return v.value, v.largeValue, v.exists
 }
 
 // getVersion follows the changes of key backward. The store has the first that is released.

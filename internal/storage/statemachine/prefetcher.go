@@ -41,7 +41,7 @@ func (m *Machine) Prefetch(payload []byte) (ticket int64) {
 		return 0
 	}
 	o := m.overlay
-	o.hasFoundStoredBody, o.hasFoundPendingRow = false, false
+	o.hasFoundStoredLargeValue, o.hasFoundPendingRow = false, false
 	if l := &m.lookahead; l.collectKeys(payload) {
 		for _, key := range m.store.SelectEvicted(l.keys) {
 			o.prefetch(key)
@@ -49,8 +49,8 @@ func (m *Machine) Prefetch(payload []byte) (ticket int64) {
 	} else {
 		command.VisitStorageKeys(payload, m.prefetchKey)
 	}
-	if o.hasFoundStoredBody {
-		command.VisitReturnedRows(payload, o.prefetchBody)
+	if o.hasFoundStoredLargeValue {
+		command.VisitReturnedRows(payload, o.prefetchLargeValue)
 	}
 	if !o.hasFoundPendingRow {
 		return 0

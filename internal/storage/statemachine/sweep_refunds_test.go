@@ -104,23 +104,23 @@ func TestRefundBehindTheSearchCursorPassesTheBacklog(t *testing.T) {
 
 func TestTombstoneOutlastsTheFailedSweepOfAnEarlierKey(t *testing.T) {
 	d, _ := newHookedDriver(t, smallLimits)
-	executeStamped := func(operations ...command.Operation) {
+	executeTimeBounded := func(operations ...command.Operation) {
 		for _, operation := range operations {
-			operation.Payload, _ = command.StampPayload(order.NewInstant(d.position.Timestamp), operation.Payload)
+			operation.Payload, _ = command.AddTimeBounds(order.NewInstant(d.position.Timestamp), operation.Payload)
 			d.executeOperation(operation)
 		}
 		d.Checkpoint(d.position, nil)
 		d.waitUntilApplied()
 	}
-	executeStamped(compileLines(t, "SET {a}stock 5 EX 30", "SET {a}seat held EX 20", "ONEXPIRE {a}seat {a}stock 1"))
+	executeTimeBounded(compileLines(t, "SET {a}stock 5 EX 30", "SET {a}seat held EX 20", "ONEXPIRE {a}seat {a}stock 1"))
 	d.position.Timestamp = d.position.Timestamp.Add(time.Hour)
-	executeStamped(compileLine(t, "GET {a}stock"))
+	executeTimeBounded(compileLine(t, "GET {a}stock"))
 	for index := range 3 {
 		d.position.Timestamp = d.position.Timestamp.Add(sweepRetryDelay)
 		if operations := d.CollectExpired(d.position.Timestamp, allSlots, 10); index > 0 {
-			executeStamped(operations...)
+			executeTimeBounded(operations...)
 		}
-		executeStamped(d.CollectTombstones(d.position.Timestamp, 10)...)
+		executeTimeBounded(d.CollectTombstones(d.position.Timestamp, 10)...)
 	}
 	d.store.Scan([]byte{'k'}, []byte{command.IndexPrefix + 1}, func(key, _ []byte) bool {
 		t.Errorf("row %q remains; expected no counter, tombstone or index row", key)

@@ -14,31 +14,31 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-// BenchmarkTokenStorage needs -benchtime 1x. It compares the token table with the ordinary rows that unstamped payloads write.
+// BenchmarkTokenStorage needs -benchtime 1x. It compares the token table with the ordinary rows that unbounded payloads write.
 func BenchmarkTokenStorage(b *testing.B) {
 	for _, cacheBytes := range []int64{1 << 30, 32 << 20} {
-		for _, isStamped := range []bool{false, true} {
-			b.Run(fmt.Sprintf("cache=%dMiB/table=%t", cacheBytes>>20, isStamped), func(b *testing.B) {
+		for _, isTimeBounded := range []bool{false, true} {
+			b.Run(fmt.Sprintf("cache=%dMiB/table=%t", cacheBytes>>20, isTimeBounded), func(b *testing.B) {
 				cache := store.NewCache(cacheBytes)
 				defer cache.Close()
 				m, _, err := Open(b.TempDir(), Options{Cache: cache})
 				testutil.RequireNoError(b, err)
-				measureTokenStorage(b, newDriver(b, m), isStamped)
+				measureTokenStorage(b, newDriver(b, m), isTimeBounded)
 			})
 		}
 	}
 }
 
 // measureTokenStorage simulates two minutes of 22,000 tokens a second, with a retention of 40 s.
-func measureTokenStorage(b *testing.B, d *driver, isStamped bool) {
+func measureTokenStorage(b *testing.B, d *driver, isTimeBounded bool) {
 	const tickCount, tokensPerTick, tickInterval, ticksPerFlush = 1200, 2200, 100 * time.Millisecond, 40
 	placeholder := strings.Repeat("#", 24)
 	template, err := command.Compile(commandtest.SplitArguments("ONCE "+placeholder+" INCR counter"), command.Options{TokenRetention: 40 * time.Second})
 	testutil.RequireNoError(b, err)
 	token := template.Payload[strings.Index(string(template.Payload), placeholder):]
 	execute := func(operation command.Operation) {
-		if d.position.Timestamp++; isStamped {
-			operation.Payload, _ = command.StampPayload(order.NewInstant(d.position.Timestamp), operation.Payload)
+		if d.position.Timestamp++; isTimeBounded {
+			operation.Payload, _ = command.AddTimeBounds(order.NewInstant(d.position.Timestamp), operation.Payload)
 		}
 		d.Execute(d.position, operation.Keys, operation.Payload, false)
 	}

@@ -24,7 +24,7 @@ import (
 
 const tokenFilePrefix = "tokens-"
 
-// loggedProposal is a stamped operation, with the model's reply.
+// loggedProposal is a time-bounded operation, with the model's reply.
 type loggedProposal struct {
 	position order.Position
 	command.Operation
@@ -56,7 +56,7 @@ func (d *tokenDriver) advanceTime(duration time.Duration) {
 func (d *tokenDriver) proposeOperation(operation command.Operation, err error) string {
 	testutil.RequireNoError(d.t, err)
 	d.advanceTime(time.Millisecond)
-	operation.Payload, _ = command.StampPayload(order.NewInstant(d.position.Timestamp), operation.Payload)
+	operation.Payload, _ = command.AddTimeBounds(order.NewInstant(d.position.Timestamp), operation.Payload)
 	reply, _ := command.Execute(d.model, d.position, operation.Keys, operation.Payload, true)
 	d.log = append(d.log, loggedProposal{d.position, operation, string(reply)})
 	d.executeProposal(d.log[len(d.log)-1])

@@ -84,7 +84,7 @@ func (w *frameWriter) writeChanges(queue *changeQueue) {
 func (w *frameWriter) writeBatches(batches []changeBatch) {
 	for index := range batches {
 		encoder := codec.NewEncoder(append(make([]byte, frameHeaderSize), frameOfChanges))
-		batches[index].codeFields(encoder)
+		batches[index].serializeFields(encoder)
 		w.writeFrame(encoder.GetBytes())
 		batches[index] = changeBatch{}
 	}
@@ -180,7 +180,7 @@ func (r *frameReader) readContent(visitRow func(key, value []byte) error, visitC
 			err = decodeRows(decoder, visitRow)
 		case frameOfChanges:
 			var b changeBatch
-			b.codeFields(decoder)
+			b.serializeFields(decoder)
 			if err = finishFrame(decoder); err == nil {
 				err = visitChanges(b)
 			}

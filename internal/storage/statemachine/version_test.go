@@ -11,8 +11,8 @@ import (
 
 func TestPayloadOfUnknownVersionStopsTheMachine(t *testing.T) {
 	unknown := []byte{8 << 4, 0}
-	stamped, _ := command.StampPayload(order.NewInstant(1), unknown)
-	for _, payload := range [][]byte{unknown, stamped} {
+	timeBounded, _ := command.AddTimeBounds(order.NewInstant(1), unknown)
+	for _, payload := range [][]byte{unknown, timeBounded} {
 		results := make(chan error)
 		m, _, err := Open(t.TempDir(), Options{OnFailure: func(err error) { results <- err }})
 		if err != nil {

@@ -31,7 +31,7 @@ type directoryState struct {
 	flushedBatchCount uint64
 }
 
-func (s *directoryState) codeFields(c *codec.Coder) {
+func (s *directoryState) serializeFields(c *codec.Coder) {
 	codec.Unsigned(c, &s.generation)
 	codec.Unsigned(c, &s.flushedBatchCount)
 }
@@ -126,7 +126,7 @@ func (s *pebbleStore) loadState() error {
 	if err := s.checkDamageFile(); err != nil {
 		return err
 	}
-	exists, err := diskfile.Read(fileSystem, s.getPath(stateFileName), formatVersion, s.state.codeFields)
+	exists, err := diskfile.Read(fileSystem, s.getPath(stateFileName), formatVersion, s.state.serializeFields)
 	if err != nil {
 		return err
 	}
@@ -152,7 +152,7 @@ func (s *pebbleStore) loadState() error {
 }
 
 func (s *pebbleStore) writeState(state directoryState) error {
-	err := diskfile.Write(s.options.FileSystem, s.getPath(stateFileName), formatVersion, state.codeFields)
+	err := diskfile.Write(s.options.FileSystem, s.getPath(stateFileName), formatVersion, state.serializeFields)
 	if err == nil {
 		s.state = state
 	}

@@ -34,9 +34,9 @@ type segmentState struct {
 	recordCount uint64
 }
 
-func (s *segmentState) codeFields(c *codec.Coder) {
+func (s *segmentState) serializeFields(c *codec.Coder) {
 	codec.Signed(c, &s.end, 0)
-	command.CodeTokenSummary(c, &s.summary)
+	command.SerializeTokenSummary(c, &s.summary)
 	codec.Unsigned(c, &s.fileSize)
 	codec.Unsigned(c, &s.recordCount)
 }
@@ -47,7 +47,7 @@ func (s *segment) buildKey() []byte {
 
 func (s *segment) buildWrite() Write {
 	encoder := codec.NewEncoder([]byte{formatVersion})
-	s.codeFields(encoder)
+	s.serializeFields(encoder)
 	return Write{Key: string(s.buildKey()), Value: encoder.GetBytes()}
 }
 
@@ -105,7 +105,7 @@ func (t *Table) loadManifest(scanRows ScanFunc) (memoryRuns []*run, err error) {
 		}
 		s = t.newSegment(binary.BigEndian.Uint64(key[1:]))
 		decoder := codec.NewDecoder(value[1:])
-		s.codeFields(decoder)
+		s.serializeFields(decoder)
 		t.segments[s.end], t.lastSegmentNumber, err = s, s.number, decoder.Finish()
 		return err == nil
 	})

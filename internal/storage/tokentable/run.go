@@ -52,7 +52,7 @@ type trailer struct {
 	hashes []uint64 // of the keys
 }
 
-func (t *trailer) codeFields(c *codec.Coder) {
+func (t *trailer) serializeFields(c *codec.Coder) {
 	codec.Slice(c, &t.fences, func(c *codec.Coder, f *fence) {
 		codec.Fixed(c, &f.prefix)
 		codec.Unsigned(c, &f.offset)
@@ -95,7 +95,7 @@ func (b *runBuilder) finishRun() {
 	trailerOffset := len(b.data)
 	b.fences = append(b.fences, fence{b.lastPrefix, uint64(trailerOffset)})
 	encoder := codec.NewEncoder(b.data)
-	b.codeFields(encoder)
+	b.serializeFields(encoder)
 	b.data = encoder.GetBytes()
 	b.finishBlock()
 	b.data = binary.LittleEndian.AppendUint32(b.data, uint32(len(b.data)-trailerOffset))
@@ -150,7 +150,7 @@ func (r *run) loadTrailer(end uint64, buffer *[]byte) (hashes []uint64, err erro
 	}
 	var loaded trailer
 	decoder := codec.NewDecoder(encoded)
-	loaded.codeFields(decoder)
+	loaded.serializeFields(decoder)
 	if err := decoder.Finish(); err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrCorrupted, r.segment.path, err)
 	}

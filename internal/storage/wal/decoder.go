@@ -55,7 +55,7 @@ func decodeFragments(payload []byte) ([]fragment, error) {
 	decoder := codec.NewDecoder(payload[:size])
 	for len(decoder.GetBytes()) > 0 {
 		var f fragment
-		codeFragment(decoder, &f)
+		serializeFragment(decoder, &f)
 		fragments = append(fragments, f)
 	}
 	return fragments, decoder.Finish()

@@ -44,7 +44,7 @@ type fragment struct {
 	data              []byte
 }
 
-func codeFragment(c *codec.Coder, f *fragment) {
+func serializeFragment(c *codec.Coder, f *fragment) {
 	codec.Unsigned(c, &f.partition)
 	codec.Unsigned(c, &f.offset)
 	codec.Unsigned(c, &f.recordSize)

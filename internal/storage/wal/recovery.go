@@ -91,7 +91,7 @@ func (l *Log) recoverState(replay func(partition uint16, offset Offset, record [
 func (l *Log) loadManifest() (manifest, error) {
 	fileSystem := l.options.FileSystem
 	listed := manifest{firstNumber: 1, nextOffset: 1}
-	exists, err := diskfile.Read(fileSystem, l.getPath(manifestName), formatVersion, listed.codeFields)
+	exists, err := diskfile.Read(fileSystem, l.getPath(manifestName), formatVersion, listed.serializeFields)
 	if err != nil {
 		return listed, err
 	}

@@ -123,7 +123,7 @@ type manifest struct {
 	files       []segmentFile
 }
 
-func (m *manifest) codeFields(c *codec.Coder) {
+func (m *manifest) serializeFields(c *codec.Coder) {
 	codec.Unsigned(c, &m.firstNumber)
 	codec.Unsigned(c, &m.nextOffset)
 	codec.Slice(c, &m.files, func(c *codec.Coder, file *segmentFile) {
@@ -136,5 +136,5 @@ func (m *manifest) codeFields(c *codec.Coder) {
 }
 
 func (l *Log) writeManifest(m manifest) error {
-	return diskfile.Write(l.options.FileSystem, l.getPath(manifestName), formatVersion, m.codeFields)
+	return diskfile.Write(l.options.FileSystem, l.getPath(manifestName), formatVersion, m.serializeFields)
 }

@@ -119,7 +119,7 @@ func (b *groupBuilder) buildGroup(active *segment, records []pendingRecord) (com
 		record := &records[index]
 		part := record.fragment
 		part.data = part.data[:min(len(part.data), available)]
-		codeFragment(encoder, &part)
+		serializeFragment(encoder, &part)
 		record.start += uint32(len(part.data))
 		if record.data = record.data[len(part.data):]; len(record.data) > 0 {
 			break

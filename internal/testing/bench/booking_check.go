@@ -35,10 +35,10 @@ type bookingResults struct {
 	bookingRecord
 }
 
-func codeBookingRecord(c *codec.Coder, record *bookingRecord) {
-	history.CodeIntegers(c, &record.coverage.CallCount, &record.coverage.SeatMapCount, &record.coverage.AuditCount, &record.coverage.OrderCallCount)
-	codec.Slice(c, &record.sampled, history.CodeSaleHistory)
-	codec.Slice(c, &record.balances, history.CodeBalance)
+func serializeBookingRecord(c *codec.Coder, record *bookingRecord) {
+	history.SerializeIntegers(c, &record.coverage.CallCount, &record.coverage.SeatMapCount, &record.coverage.AuditCount, &record.coverage.OrderCallCount)
+	codec.Slice(c, &record.sampled, history.SerializeSaleHistory)
+	codec.Slice(c, &record.balances, history.SerializeBalance)
 }
 
 func (b *bookingRecord) addRecord(other *bookingRecord) {

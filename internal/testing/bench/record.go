@@ -58,7 +58,7 @@ func (r *run) writeRecord(output io.Writer) error {
 
 func (s *siteRecord) writeCompressed(output io.Writer) error {
 	encoder := codec.NewEncoder(nil)
-	codeRecord(encoder, s)
+	serializeRecord(encoder, s)
 	compressor := gzip.NewWriter(output)
 	_, err := compressor.Write(encoder.GetBytes())
 	return errors.Join(err, compressor.Close())
@@ -73,7 +73,7 @@ func decodeRecord(content []byte) (*siteRecord, error) {
 		return nil, fmt.Errorf("not a complete record of onetrip bench: %w", err)
 	}
 	record, decoder := &siteRecord{statistics: newSiteStatistics(0, 0, 0)}, codec.NewDecoder(content)
-	codeRecord(decoder, record)
+	serializeRecord(decoder, record)
 	return record, decoder.Finish()
 }
 
@@ -105,43 +105,43 @@ func (r *run) addRecord(record *siteRecord) error {
 	return nil
 }
 
-func codeRecord(c *codec.Coder, record *siteRecord) {
+func serializeRecord(c *codec.Coder, record *siteRecord) {
 	codec.Version(c, "benchmark record", recordVersion)
 	codec.Bytes(c, &record.parameters)
 	codec.String(c, &record.siteName)
-	history.CodeIntegers(c, &record.setupMargin)
-	codeStatistics(c, record.statistics)
+	history.SerializeIntegers(c, &record.setupMargin)
+	serializeStatistics(c, record.statistics)
 	metrics := &record.metrics
-	codeFloats(c, &metrics.increase.cpuSeconds, &metrics.increase.firstWriteCount, &metrics.increase.retriedWriteCount, &metrics.increase.sentBytes, &metrics.residentBytes)
-	history.CodeIntegers(c, &metrics.nodeCount, &metrics.measuredNodeCount)
+	serializeFloats(c, &metrics.increase.cpuSeconds, &metrics.increase.firstWriteCount, &metrics.increase.retriedWriteCount, &metrics.increase.sentBytes, &metrics.residentBytes)
+	history.SerializeIntegers(c, &metrics.nodeCount, &metrics.measuredNodeCount)
 	codec.Slice(c, &record.faults, func(c *codec.Coder, fault *FaultReport) {
-		codeFloats(c, &fault.AtSeconds)
+		serializeFloats(c, &fault.AtSeconds)
 		codec.String(c, &fault.Action)
 	})
 	for verdict := range record.findings.counts {
-		history.CodeIntegers(c, &record.findings.counts[verdict])
+		history.SerializeIntegers(c, &record.findings.counts[verdict])
 		codec.Slice(c, &record.findings.reasons[verdict], codec.String)
 	}
-	history.CodeRecords(c, &record.operations)
-	codec.Optional(c, &record.booking, codeBookingRecord)
+	history.SerializeRecords(c, &record.operations)
+	codec.Optional(c, &record.booking, serializeBookingRecord)
 }
 
-func codeStatistics(c *codec.Coder, s *siteStatistics) {
-	history.CodeIntegers(c, &s.floor)
-	history.CodeIntegers(c, &s.disconnectCount, &s.dueWriteCount, &s.fastWriteCount, &s.appliedWriteCount, &s.writeArgumentBytes)
+func serializeStatistics(c *codec.Coder, s *siteStatistics) {
+	history.SerializeIntegers(c, &s.floor)
+	history.SerializeIntegers(c, &s.disconnectCount, &s.dueWriteCount, &s.fastWriteCount, &s.appliedWriteCount, &s.writeArgumentBytes)
 	for cause := range s.failureCounts {
-		history.CodeIntegers(c, &s.failureCounts[cause])
+		history.SerializeIntegers(c, &s.failureCounts[cause])
 	}
-	codeTotals(c, &s.whole)
-	codeTotals(c, &s.measured)
-	codeDistribution(c, &s.lateness)
-	codec.Slice(c, &s.latencies, codeDistribution)
+	serializeTotals(c, &s.whole)
+	serializeTotals(c, &s.measured)
+	serializeDistribution(c, &s.lateness)
+	codec.Slice(c, &s.latencies, serializeDistribution)
 	for answer := range s.answerCounts {
-		history.CodeIntegers(c, &s.answerCounts[answer])
+		history.SerializeIntegers(c, &s.answerCounts[answer])
 	}
 	codec.Slice(c, &s.timeline, func(c *codec.Coder, second *secondStatistics) {
-		codeTotals(c, &second.totals)
-		history.CodeIntegers(c, &second.completionCount)
+		serializeTotals(c, &second.totals)
+		history.SerializeIntegers(c, &second.completionCount)
 		if c.IsDecoding() {
 			second.writeLatencies = sparseHistogram{}
 		}
@@ -149,31 +149,31 @@ func codeStatistics(c *codec.Coder, s *siteStatistics) {
 		codec.Slice(c, &buckets, func(c *codec.Coder, bucket *uint16) {
 			count := second.writeLatencies[*bucket]
 			codec.Unsigned(c, bucket)
-			history.CodeIntegers(c, &count)
+			history.SerializeIntegers(c, &count)
 			second.writeLatencies[*bucket] = count
 		})
 	})
 }
 
-func codeTotals(c *codec.Coder, t *totals) {
-	history.CodeIntegers(c, &t.writeCount, &t.readCount, &t.failureCount, &t.refusalCount)
-	history.CodeIntegers(c, &t.writeLatencySum, &t.slowestWrite, &t.maxLateness)
+func serializeTotals(c *codec.Coder, t *totals) {
+	history.SerializeIntegers(c, &t.writeCount, &t.readCount, &t.failureCount, &t.refusalCount)
+	history.SerializeIntegers(c, &t.writeLatencySum, &t.slowestWrite, &t.maxLateness)
 }
 
-// codeDistribution codes the count of every bucket.
-func codeDistribution(c *codec.Coder, d *distribution) {
+// serializeDistribution serializes the count of every bucket.
+func serializeDistribution(c *codec.Coder, d *distribution) {
 	if c.IsDecoding() {
 		*d = newDistribution()
 	}
-	codeFloats(c, &d.sum, &d.maximum)
+	serializeFloats(c, &d.sum, &d.maximum)
 	snapshot := d.histogram.Export()
 	for index := range snapshot.Counts {
-		history.CodeIntegers(c, &snapshot.Counts[index])
+		history.SerializeIntegers(c, &snapshot.Counts[index])
 	}
 	d.histogram = hdrhistogram.Import(snapshot)
 }
 
-func codeFloats(c *codec.Coder, values ...*float64) {
+func serializeFloats(c *codec.Coder, values ...*float64) {
 	for _, value := range values {
 		bits := math.Float64bits(*value)
 		codec.Fixed(c, &bits)

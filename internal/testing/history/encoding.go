@@ -7,7 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/workload"
 )
 
-// TimeResolution is the unit of the times that CodeRecords stores.
+// TimeResolution is the unit of the times that SerializeRecords stores.
 const TimeResolution = time.Millisecond
 
 // RoundInterval makes the times of r, which must not precede origin, relative to origin and multiples
@@ -26,40 +26,40 @@ func WidenIntervals(records []Record, uncertainty time.Duration) {
 	}
 }
 
-// CodeRecords codes records whose intervals are rounded. It stores one field after another, each as
+// SerializeRecords serializes records whose intervals are rounded. It stores one field after another, each as
 // a difference from a likely value, which compresses well if the records are sorted by key and call time.
-func CodeRecords(c *codec.Coder, records *[]Record) {
+func SerializeRecords(c *codec.Coder, records *[]Record) {
 	if count := codec.Length(c, len(*records)); c.IsDecoding() {
 		*records = make([]Record, count)
 	}
-	// latest is the state that codeField keeps from one record to the next.
-	codeColumn := func(codeField func(current, latest *Record)) {
+	// latest is the state that serializeField keeps from one record to the next.
+	serializeColumn := func(serializeField func(current, latest *Record)) {
 		var latest Record
 		for index := range *records {
-			codeField(&(*records)[index], &latest)
+			serializeField(&(*records)[index], &latest)
 		}
 	}
-	codeColumn(func(current, _ *Record) { codeType(c, current) })
-	codeColumn(func(current, _ *Record) { codec.Unsigned(c, &current.Site) })
-	codeColumn(func(current, latest *Record) { codeDifference(c, &current.Key, &latest.Key) })
-	codeColumn(func(current, latest *Record) {
+	serializeColumn(func(current, _ *Record) { serializeType(c, current) })
+	serializeColumn(func(current, _ *Record) { codec.Unsigned(c, &current.Site) })
+	serializeColumn(func(current, latest *Record) { serializeDifference(c, &current.Key, &latest.Key) })
+	serializeColumn(func(current, latest *Record) {
 		if current.Key != latest.Key {
 			*latest = Record{Key: current.Key}
 		}
-		codeTime(c, &current.Call, latest.Call)
+		serializeTime(c, &current.Call, latest.Call)
 		latest.Call = current.Call
 	})
-	codeColumn(func(current, _ *Record) { codeTime(c, &current.Return, current.Call) })
-	codeColumn(func(current, latest *Record) {
+	serializeColumn(func(current, _ *Record) { serializeTime(c, &current.Return, current.Call) })
+	serializeColumn(func(current, latest *Record) {
 		if current.Key != latest.Key {
 			*latest = Record{Key: current.Key}
 		}
-		codeValues(c, current, &latest.Result)
+		serializeValues(c, current, &latest.Result)
 	})
 }
 
-// codeType codes the kind, outcome and amount as one number.
-func codeType(c *codec.Coder, record *Record) {
+// serializeType serializes the kind, outcome and amount as one number.
+func serializeType(c *codec.Coder, record *Record) {
 	const outcomeCount, amountCount = uint16(OutcomeRefused) + 1, workload.MaxAmount + 1
 	packed := (uint16(record.Amount)*outcomeCount+uint16(record.Outcome))*uint16(workload.KindCount) + uint16(record.Kind)
 	codec.Unsigned(c, &packed)
@@ -71,33 +71,33 @@ func codeType(c *codec.Coder, record *Record) {
 	}
 }
 
-// codeValues codes the value fields that the kind of record uses. latest is the key's last coded value.
-func codeValues(c *codec.Coder, record *Record, latest *int64) {
-	codeValueID := func(id *ValueID) {
+// serializeValues serializes the value fields that the kind of record uses. latest is the key's last coded value.
+func serializeValues(c *codec.Coder, record *Record, latest *int64) {
+	serializeValueID := func(id *ValueID) {
 		value := int64(*id)
-		codeDifference(c, &value, latest)
+		serializeDifference(c, &value, latest)
 		*id = ValueID(value)
 	}
 	if record.Kind == workload.KindSetIfEqual || record.Kind == workload.KindDeleteIfEqual {
-		codeValueID(&record.Expected)
+		serializeValueID(&record.Expected)
 	}
 	switch record.Kind {
 	case workload.KindSet, workload.KindSetIfAbsent, workload.KindSetIfEqual:
-		codeValueID(&record.Written)
+		serializeValueID(&record.Written)
 	case workload.KindDelete, workload.KindDeleteIfEqual:
 	default:
-		codeDifference(c, &record.Result, latest)
+		serializeDifference(c, &record.Result, latest)
 	}
 }
 
-// codeDifference codes value as its difference from previous, and then stores it in previous.
-func codeDifference[Number ~uint32 | ~int64](c *codec.Coder, value, previous *Number) {
+// serializeDifference serializes value as its difference from previous, and then stores it in previous.
+func serializeDifference[Number ~uint32 | ~int64](c *codec.Coder, value, previous *Number) {
 	widened := int64(*value)
 	codec.Signed(c, &widened, int64(*previous))
 	*value, *previous = Number(widened), Number(widened)
 }
 
-func codeTime(c *codec.Coder, value *time.Duration, base time.Duration) {
+func serializeTime(c *codec.Coder, value *time.Duration, base time.Duration) {
 	ticks := *value / TimeResolution
 	codec.Signed(c, &ticks, base/TimeResolution)
 	*value = ticks * TimeResolution

@@ -19,10 +19,10 @@ func TestRecordsSurviveCoding(t *testing.T) {
 		{Key: 2, Kind: workload.KindTakeStock, Result: -1 << 40, Amount: workload.MaxAmount},
 	}
 	encoded, encoder := slices.Clone(expected), codec.NewEncoder(nil)
-	CodeRecords(encoder, &encoded)
+	SerializeRecords(encoder, &encoded)
 	var actual []Record
 	decoder := codec.NewDecoder(encoder.GetBytes())
-	CodeRecords(decoder, &actual)
+	SerializeRecords(decoder, &actual)
 	if err := decoder.Finish(); err != nil || !slices.Equal(actual, expected) {
 		t.Errorf("got %v and error %v, expected %v", actual, err, expected)
 	}

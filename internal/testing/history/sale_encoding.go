@@ -5,28 +5,28 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/workload"
 )
 
-// CodeSaleHistory codes the SaleID of sale and what AddHistory uses.
-func CodeSaleHistory(c *codec.Coder, sale *SaleHistory) {
-	codeSaleID(c, &sale.SaleID)
+// SerializeSaleHistory serializes the SaleID of sale and what AddHistory uses.
+func SerializeSaleHistory(c *codec.Coder, sale *SaleHistory) {
+	serializeSaleID(c, &sale.SaleID)
 	codec.Bool(c, &sale.HasOutage)
-	codec.Slice(c, &sale.Records, codeSaleRecord)
+	codec.Slice(c, &sale.Records, serializeSaleRecord)
 	codec.Slice(c, &sale.SeatMaps, func(c *codec.Coder, seatMap *SeatMap) {
-		codeSaleRecord(c, &seatMap.SaleRecord)
+		serializeSaleRecord(c, &seatMap.SaleRecord)
 		codec.Slice(c, &seatMap.Values, codec.Unsigned)
 	})
-	codec.Slice(c, &sale.Audits, codeAudit)
+	codec.Slice(c, &sale.Audits, serializeAudit)
 }
 
-// CodeBalance codes balance.
-func CodeBalance(c *codec.Coder, balance *Balance) {
-	codeSaleID(c, &balance.SaleID)
-	CodeIntegers(c, &balance.sold.minimum, &balance.sold.maximum, &balance.taken.minimum, &balance.taken.maximum)
-	CodeIntegers(c, &balance.lastWrite)
-	codec.Slice(c, &balance.audits, codeAudit)
+// SerializeBalance serializes balance.
+func SerializeBalance(c *codec.Coder, balance *Balance) {
+	serializeSaleID(c, &balance.SaleID)
+	SerializeIntegers(c, &balance.sold.minimum, &balance.sold.maximum, &balance.taken.minimum, &balance.taken.maximum)
+	SerializeIntegers(c, &balance.lastWrite)
+	codec.Slice(c, &balance.audits, serializeAudit)
 }
 
-// CodeIntegers codes each of values as a signed number.
-func CodeIntegers[Integer ~int | ~int8 | ~int32 | ~int64](c *codec.Coder, values ...*Integer) {
+// SerializeIntegers serializes each of values as a signed number.
+func SerializeIntegers[Integer ~int | ~int8 | ~int32 | ~int64](c *codec.Coder, values ...*Integer) {
 	for _, value := range values {
 		widened := int64(*value)
 		codec.Signed(c, &widened, 0)
@@ -34,19 +34,19 @@ func CodeIntegers[Integer ~int | ~int8 | ~int32 | ~int64](c *codec.Coder, values
 	}
 }
 
-func codeSaleID(c *codec.Coder, id *workload.SaleID) {
+func serializeSaleID(c *codec.Coder, id *workload.SaleID) {
 	codec.Unsigned(c, &id.Show)
 	codec.Unsigned(c, &id.Sequence)
 }
 
-func codeSaleRecord(c *codec.Coder, record *SaleRecord) {
-	CodeIntegers(c, &record.Call)
+func serializeSaleRecord(c *codec.Coder, record *SaleRecord) {
+	SerializeIntegers(c, &record.Call)
 	codec.Signed(c, &record.Return, record.Call)
 	codec.Unsigned(c, &record.Hold)
 	codec.Unsigned(c, &record.Seat)
 	codec.Unsigned(c, &record.Customer)
-	CodeIntegers(c, &record.Value)
-	CodeIntegers(c, &record.CustomerValue)
+	SerializeIntegers(c, &record.Value)
+	SerializeIntegers(c, &record.CustomerValue)
 	codec.Unsigned(c, &record.Kind)
 	codec.Unsigned(c, &record.Answer)
 	codec.Unsigned(c, &record.Site)
@@ -56,8 +56,8 @@ func codeSaleRecord(c *codec.Coder, record *SaleRecord) {
 	}
 }
 
-func codeAudit(c *codec.Coder, audit *Audit) {
-	CodeIntegers(c, &audit.Call, &audit.Return)
-	CodeIntegers(c, &audit.Unsold, &audit.Available, &audit.Stock)
+func serializeAudit(c *codec.Coder, audit *Audit) {
+	SerializeIntegers(c, &audit.Call, &audit.Return)
+	SerializeIntegers(c, &audit.Unsold, &audit.Available, &audit.Stock)
 	codec.Unsigned(c, &audit.Site)
 }

@@ -137,9 +137,9 @@ func TestCheckBalances(t *testing.T) {
 func TestSaleHistoryEncoding(t *testing.T) {
 	original := newSaleHistory(newSecondHold(5, AnswerSoldOut, 3, 28, 4), newSaleRead(3, workload.KindGetSeatMap, 2)).setFlags(false, true).addAudit(3, 2, 1)
 	encoder, decoded := codec.NewEncoder(nil), &SaleHistory{}
-	CodeSaleHistory(encoder, original)
+	SerializeSaleHistory(encoder, original)
 	decoder := codec.NewDecoder(encoder.GetBytes())
-	CodeSaleHistory(decoder, decoded)
+	SerializeSaleHistory(decoder, decoded)
 	testutil.RequireNoError(t, decoder.Finish())
 	merged := &SaleHistory{Sale: testSale}
 	testutil.RequireNoError(t, merged.AddHistory(decoded, 0))

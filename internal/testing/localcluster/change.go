@@ -23,15 +23,15 @@ import (
 // changeTimeout bounds the time in which a change makes no progress.
 const changeTimeout = 5 * time.Minute
 
-// editFunc applies a change to next, a copy of the cluster's roster.
-type editFunc func(c *Cluster, next *roster, arguments []string) error
+// editFunc applies a change to next, a copy of the cluster's member list.
+type editFunc func(c *Cluster, next *memberList, arguments []string) error
 
-func resizeSites(_ *Cluster, next *roster, arguments []string) error {
+func resizeSites(_ *Cluster, next *memberList, arguments []string) error {
 	count, err := strconv.Atoi(arguments[0])
 	if err != nil || count < 1 || count > maxNodesPerSite {
 		return fmt.Errorf("the node count %q is not a number from 1 to %d", arguments[0], maxNodesPerSite)
 	}
-	var removed []rosterNode
+	var removed []memberListNode
 	for site := range knowledge.Site(len(next.Sites)) {
 		nodes := next.getSiteNodes(site)
 		for range count - len(nodes) {
@@ -45,7 +45,7 @@ func resizeSites(_ *Cluster, next *roster, arguments []string) error {
 	return nil
 }
 
-func addNodes(c *Cluster, next *roster, arguments []string) error {
+func addNodes(c *Cluster, next *memberList, arguments []string) error {
 	sites, err := c.findSites(arguments)
 	for _, site := range sites {
 		next.addNode(site)
@@ -53,7 +53,7 @@ func addNodes(c *Cluster, next *roster, arguments []string) error {
 	return err
 }
 
-func removeNodes(c *Cluster, next *roster, targets []string) error {
+func removeNodes(c *Cluster, next *memberList, targets []string) error {
 	nodes, err := c.findNodes(targets)
 	for _, n := range nodes {
 		next.removeNode(n.Name)
@@ -61,17 +61,17 @@ func removeNodes(c *Cluster, next *roster, targets []string) error {
 	return err
 }
 
-func replaceNodes(c *Cluster, next *roster, targets []string) error {
+func replaceNodes(c *Cluster, next *memberList, targets []string) error {
 	nodes, err := c.findNodes(targets)
-	var replaced []rosterNode
+	var replaced []memberListNode
 	for _, n := range nodes {
-		replaced = append(replaced, rosterNode{Name: n.Name, Site: n.site})
+		replaced = append(replaced, memberListNode{Name: n.Name, Site: n.site})
 	}
 	next.replaceNodes(replaced)
 	return err
 }
 
-func replaceSite(c *Cluster, next *roster, arguments []string) error {
+func replaceSite(c *Cluster, next *memberList, arguments []string) error {
 	sites, err := c.findSites(arguments[:1])
 	if err != nil {
 		return err
@@ -106,7 +106,7 @@ func (c *Cluster) applyChange(edit editFunc, arguments []string) error {
 	return c.runLocked(c.finishChange)
 }
 
-// beginChange saves the edited roster and starts its new nodes.
+// beginChange saves the edited member list and starts its new nodes.
 func (c *Cluster) beginChange(ctx context.Context, edit editFunc, arguments []string) error {
 	if c.manifest.Previous != nil {
 		return errors.New("the last change of the nodes is unfinished; run the action reconfigure first")
@@ -115,14 +115,14 @@ func (c *Cluster) beginChange(ctx context.Context, edit editFunc, arguments []st
 	if err := edit(c, next, arguments); err != nil {
 		return err
 	}
-	edited.roster, edited.Previous = *next, c.manifest.clone()
+	edited.memberList, edited.Previous = *next, c.manifest.clone()
 	if err := edited.validateSettings(); err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(next.Nodes, func(node rosterNode) bool { return edited.Previous.hasNode(node.Name) }) {
+	if !slices.ContainsFunc(next.Nodes, func(node memberListNode) bool { return edited.Previous.hasNode(node.Name) }) {
 		return errors.New("at least one node must stay, to run the change")
 	}
-	added := slices.DeleteFunc(slices.Clone(next.Nodes), func(node rosterNode) bool { return edited.Previous.hasNode(node.Name) })
+	added := slices.DeleteFunc(slices.Clone(next.Nodes), func(node memberListNode) bool { return edited.Previous.hasNode(node.Name) })
 	if err := checkPorts(ctx, &edited, edited.listPortOffsets(added)); err != nil {
 		return err
 	}
@@ -140,7 +140,7 @@ func (c *Cluster) beginChange(ctx context.Context, edit editFunc, arguments []st
 // startMissingNodes starts the nodes of the manifest, removed ones included, that the supervisor lacks.
 func (c *Cluster) startMissingNodes() (started []*node, err error) {
 	defer func() { slices.SortStableFunc(c.nodes, func(a, b *node) int { return cmp.Compare(a.site, b.site) }) }()
-	for _, listed := range c.manifest.listRosters() {
+	for _, listed := range c.manifest.listMemberLists() {
 		for index, description := range c.manifest.buildClusterFile(listed, c.directory).Nodes {
 			if slices.ContainsFunc(c.nodes, func(n *node) bool { return n.Name == description.Name }) {
 				continue
@@ -158,7 +158,7 @@ func (c *Cluster) startMissingNodes() (started []*node, err error) {
 func (c *Cluster) buildReconfiguration() (*admin.Reconfiguration, error) {
 	credentials, err := LoadCredentials(c.directory)
 	return &admin.Reconfiguration{
-		ReconfigurationRequest: admin.ReconfigurationRequest{Target: *membership.NewTarget(c.manifest.buildConfig(&c.manifest.roster)), AreDisksTrusted: true},
+		ReconfigurationRequest: admin.ReconfigurationRequest{Target: *membership.NewTarget(c.manifest.buildConfig(&c.manifest.memberList)), AreDisksTrusted: true},
 		Client:                 admin.Client{Credentials: credentials},
 		Timeout:                changeTimeout,
 		OnProgress:             admin.NewProgressPrinter(c.progress.Writer()),

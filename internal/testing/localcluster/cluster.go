@@ -146,18 +146,18 @@ func (c *Cluster) writeFiles() error {
 }
 
 func (c *Cluster) publishClusterFile() error {
-	c.file.Store(c.manifest.buildClusterFile(&c.manifest.roster, c.directory))
+	c.file.Store(c.manifest.buildClusterFile(&c.manifest.memberList, c.directory))
 	return clusterfile.Save(filepath.Join(c.directory, clusterfile.Name), c.GetFile())
 }
 
-// waitUntilReady founds the cluster unless it was ready before, finishes a change of its nodes, and
+// waitUntilReady bootstraps the cluster unless it was ready before, finishes a change of its nodes, and
 // waits until every node serves.
 func (c *Cluster) waitUntilReady(ctx context.Context) error {
 	if err := c.waitForNodes(ctx, c.nodes, healthRequest); err != nil {
 		return err
 	}
-	if !c.manifest.IsFounded {
-		// ErrInitialized means that an interrupted start has founded the cluster already.
+	if !c.manifest.IsBootstrapped {
+		// ErrInitialized means that an interrupted start has bootstrapped the cluster already.
 		err := c.retryRequest(ctx, c.nodes, c.nodes[0], initRequest)
 		if err != nil && !errors.Is(err, admin.ErrInitialized) {
 			return fmt.Errorf("found the cluster: %w", err)
@@ -178,7 +178,7 @@ func (c *Cluster) waitUntilReady(ctx context.Context) error {
 	if err := c.waitForNodes(ctx, c.nodes, readinessRequest); err != nil {
 		return err
 	}
-	c.manifest.IsFounded = true
+	c.manifest.IsBootstrapped = true
 	return c.manifest.saveToDirectory(c.directory)
 }
 

@@ -14,7 +14,7 @@ import (
 // This file derives the configuration files and cluster.json from the manifest.
 
 // buildConfig returns the nodes' configuration, with paths relative to the data directory.
-func (m *manifest) buildConfig(listed *roster) *config.Cluster {
+func (m *manifest) buildConfig(listed *memberList) *config.Cluster {
 	cluster := &config.Cluster{
 		Name:           "local",
 		Scheme:         m.Scheme,
@@ -29,7 +29,7 @@ func (m *manifest) buildConfig(listed *roster) *config.Cluster {
 		cluster.Sites = append(cluster.Sites, config.Site{Name: site, Weight: m.SiteWeights[index]})
 	}
 	for _, node := range listed.Nodes {
-		offsets := m.listPortOffsets([]rosterNode{node})
+		offsets := m.listPortOffsets([]memberListNode{node})
 		cluster.Nodes = append(cluster.Nodes, config.Node{
 			Name:          node.Name,
 			Site:          listed.Sites[node.Site],
@@ -44,7 +44,7 @@ func (m *manifest) buildConfig(listed *roster) *config.Cluster {
 }
 
 // buildClusterFile returns the content of cluster.json for the given absolute data directory.
-func (m *manifest) buildClusterFile(listed *roster, directory string) *clusterfile.File {
+func (m *manifest) buildClusterFile(listed *memberList, directory string) *clusterfile.File {
 	file := &clusterfile.File{Sites: listed.Sites}
 	for _, node := range m.buildConfig(listed).Nodes {
 		file.Nodes = append(file.Nodes, clusterfile.Node{
@@ -65,7 +65,7 @@ func (m *manifest) writeConfigs(directory string) error {
 		return err
 	}
 	const header = "# 'onetrip local' overwrites this file at every start. Copy it to describe a cluster of your own.\n\n"
-	for _, listed := range m.listRosters() {
+	for _, listed := range m.listMemberLists() {
 		name := configName
 		if listed == m.Previous {
 			name = previousConfigName

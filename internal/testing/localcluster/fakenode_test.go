@@ -21,12 +21,12 @@ import (
 
 // Files in the cluster's data directory through which tests control and observe the fake nodes.
 const (
-	foundedMarker = "fake-founded"  // written by POST /init
-	crashMarker   = "fake-crash-"   // followed by a node name: that node exits at start
-	unreadyMarker = "fake-unready"  // GET /readyz fails
-	noInitMarker  = "fake-no-init"  // POST /init fails with status 503
-	initRecord    = "fake-init-run" // written by every POST /init
-	schemeRecord  = "fake-scheme"   // the name of the last POST /scheme
+	bootstrappedMarker = "fake-founded"  // written by POST /init
+	crashMarker        = "fake-crash-"   // followed by a node name: that node exits at start
+	unreadyMarker      = "fake-unready"  // GET /readyz fails
+	noInitMarker       = "fake-no-init"  // POST /init fails with status 503
+	initRecord         = "fake-init-run" // written by every POST /init
+	schemeRecord       = "fake-scheme"   // the name of the last POST /scheme
 )
 
 // TestMain makes the test binary double as a node ("serve") and as a supervisor ("supervise").
@@ -102,7 +102,7 @@ func runFakeNode(configPath, name string) error {
 		switch request.Method + " " + request.URL.Path {
 		case "GET /healthz":
 		case "GET /readyz":
-			if !hasMarker(foundedMarker) || hasMarker(unreadyMarker) {
+			if !hasMarker(bootstrappedMarker) || hasMarker(unreadyMarker) {
 				writer.WriteHeader(http.StatusServiceUnavailable)
 			}
 		case "GET /status":
@@ -111,10 +111,10 @@ func runFakeNode(configPath, name string) error {
 			switch {
 			case hasMarker(noInitMarker):
 				writer.WriteHeader(http.StatusServiceUnavailable)
-			case hasMarker(foundedMarker):
+			case hasMarker(bootstrappedMarker):
 				writer.WriteHeader(http.StatusConflict)
 			default:
-				err = writeMarker(foundedMarker, "")
+				err = writeMarker(bootstrappedMarker, "")
 			}
 			err = errors.Join(err, writeMarker(initRecord, ""))
 		case "POST /scheme":

@@ -43,12 +43,12 @@ const (
 // manifest holds the settings of a local cluster between runs. Every other file is derived from it.
 type manifest struct {
 	Version int `json:"version"`
-	// IsFounded is set when the cluster is first ready. From then on it is never founded again,
-	// since founding nodes that lost their data would silently discard acknowledged writes.
-	IsFounded bool `json:"founded"`
-	roster
-	// Previous is the roster before an unfinished change of the nodes, or nil.
-	Previous *roster `json:"previous,omitempty"`
+	// IsBootstrapped is set when the cluster is first ready. From then on it is never bootstrapped again,
+	// since bootstrap nodes that lost their data would silently discard acknowledged writes.
+	IsBootstrapped bool `json:"founded"`
+	memberList
+	// Previous is the member list before an unfinished change of the nodes, or nil.
+	Previous *memberList `json:"previous,omitempty"`
 	// FirstNodeCount is the node count of the first start, which determines the ports.
 	FirstNodeCount int `json:"first_node_count"`
 	// PartitionCount is 0 for the node count of the largest site.
@@ -88,8 +88,8 @@ func loadManifest(directory string) (*manifest, error) {
 	if len(saved.SiteWeights) != len(saved.Sites) || len(saved.RoundTrips) != len(saved.Sites) {
 		return nil, fmt.Errorf("%s: site_weights and rtt_ns must have one entry for each site", path)
 	}
-	for _, listed := range saved.listRosters() {
-		isSiteUnknown := func(node rosterNode) bool { return int(node.Site) >= len(listed.Sites) }
+	for _, listed := range saved.listMemberLists() {
+		isSiteUnknown := func(node memberListNode) bool { return int(node.Site) >= len(listed.Sites) }
 		if len(listed.Sites) != len(saved.Sites) || listed.CreatedCounts == nil || slices.ContainsFunc(listed.Nodes, isSiteUnknown) {
 			return nil, fmt.Errorf("%s: the sites, nodes and created_counts do not match", path)
 		}
@@ -140,7 +140,7 @@ func (m *manifest) validateSettings() error {
 	if portCount := m.getPortCount(); m.BasePort < 1 || m.BasePort > math.MaxUint16+1-portCount {
 		return fmt.Errorf("--base-port is %d, but %d nodes need %d consecutive ports from 1 to %d", m.BasePort, len(m.Nodes), portCount, math.MaxUint16)
 	}
-	return m.buildConfig(&m.roster).Validate()
+	return m.buildConfig(&m.memberList).Validate()
 }
 
 // checkLayout returns an error if options contradict a setting on which the stored data depends.
@@ -150,22 +150,22 @@ func (m *manifest) checkLayout(options Options) error {
 		return fmt.Errorf("--topology has the sites %v, but the existing cluster has %v", options.Topology.Sites, m.Sites)
 	case options.NodesPerSite != 0 && options.NodesPerSite != m.getNodesPerSite():
 		return fmt.Errorf("--nodes-per-site is %d, but the existing cluster has %d", options.NodesPerSite, m.getNodesPerSite())
-	case options.PartitionCount != 0 && options.PartitionCount != m.getPartitionCount(&m.roster):
-		return fmt.Errorf("--partitions is %d, but the existing cluster has %d", options.PartitionCount, m.getPartitionCount(&m.roster))
+	case options.PartitionCount != 0 && options.PartitionCount != m.getPartitionCount(&m.memberList):
+		return fmt.Errorf("--partitions is %d, but the existing cluster has %d", options.PartitionCount, m.getPartitionCount(&m.memberList))
 	}
 	return nil
 }
 
-func (m *manifest) getPartitionCount(listed *roster) int {
+func (m *manifest) getPartitionCount(listed *memberList) int {
 	return cmp.Or(m.PartitionCount, listed.getNodesPerSite())
 }
 
-// listRosters returns the current roster, after the previous one if there is one.
-func (m *manifest) listRosters() []*roster {
+// listMemberLists returns the current member list, after the previous one if there is one.
+func (m *manifest) listMemberLists() []*memberList {
 	if m.Previous == nil {
-		return []*roster{&m.roster}
+		return []*memberList{&m.memberList}
 	}
-	return []*roster{m.Previous, &m.roster}
+	return []*memberList{m.Previous, &m.memberList}
 }
 
 func (m *manifest) saveToDirectory(directory string) error {

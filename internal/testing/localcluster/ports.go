@@ -20,7 +20,7 @@ const portTimeout = 500 * time.Millisecond
 func GetPortCount(nodeCount int) int { return 4*nodeCount + 1 }
 
 // listPortOffsets returns the offsets from BasePort of the client, peer, admin and shard port of each of nodes.
-func (m *manifest) listPortOffsets(nodes []rosterNode) []int {
+func (m *manifest) listPortOffsets(nodes []memberListNode) []int {
 	var offsets []int
 	for _, node := range nodes {
 		if index, stride := node.PortIndex, m.FirstNodeCount; index < stride {
@@ -36,7 +36,7 @@ func (m *manifest) listPortOffsets(nodes []rosterNode) []int {
 // listAllPortOffsets returns the offsets of all ports in use, in ascending order.
 func (m *manifest) listAllPortOffsets() []int {
 	offsets := []int{m.getControlOffset()}
-	for _, listed := range m.listRosters() {
+	for _, listed := range m.listMemberLists() {
 		offsets = append(offsets, m.listPortOffsets(listed.Nodes)...)
 	}
 	slices.Sort(offsets)

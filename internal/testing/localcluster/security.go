@@ -47,7 +47,7 @@ func createLogin(directory string) (config.PasswordHash, error) {
 
 // encodeConfig returns the configuration file. For a secure cluster it adds TLS and the admin user, and
 // creates the password and certificates that are missing.
-func (m *manifest) encodeConfig(listed *roster, directory string) ([]byte, error) {
+func (m *manifest) encodeConfig(listed *memberList, directory string) ([]byte, error) {
 	cluster := m.buildConfig(listed)
 	if !m.IsSecure {
 		return cluster.Encode()

@@ -36,7 +36,7 @@ func (c *Cluster) sendBulkLoad(ctx context.Context, site int) error {
 	return nil
 }
 
-// Three sites have no spare voter, so the slow replica cannot stand by.
+// Three sites have no spare voter, so the slow replica cannot become a learner.
 func TestSlowestSiteCommitsDuringABulkLoadElsewhere(t *testing.T) {
 	forEachSeed(t, func(t *testing.T, seed uint64) {
 		const slowSite = 2

@@ -173,7 +173,7 @@ func retryUntilSuccess(ctx context.Context, request func(context.Context) error)
 	}
 }
 
-func (c *Cluster) foundCluster(ctx context.Context) error {
+func (c *Cluster) bootstrapCluster(ctx context.Context) error {
 	machines := c.ListMachines()
 	for _, m := range machines {
 		time.Sleep(time.Duration(m.random.Int64N(int64(20 * time.Millisecond)))) // The nodes' periodic work gets distinct phases.

@@ -12,7 +12,7 @@ import (
 
 // A wrongly trusted copy of a disk lacks a write of the first site, whose return halts the partition.
 func TestVerifyDoesNotWaitForHaltedReplicas(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		first, second, third := p.Sites[0][0], p.Sites[1][0], p.Sites[2][0]
 		third.Kill()
 		p.waitForReply(first, "OK", "SET", "seat", "old")

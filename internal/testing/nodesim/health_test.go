@@ -65,7 +65,7 @@ func (p procedure) expectStoppedPartitions(stoppedCount int) healthReports {
 }
 
 func TestReportsShowDeadPartitionAndDeadMajority(t *testing.T) {
-	runFoundedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
 		p.expectStoppedPartitions(0)
 		p.Sites[0][1].Kill()
 		p.expectStoppedPartitions(0)
@@ -90,7 +90,7 @@ func TestReportsShowDeadPartitionAndDeadMajority(t *testing.T) {
 }
 
 func TestCutLinkHasNoRoundTripAtAnyNode(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		time.Sleep(settlingDuration)
 		for _, isCut := range []bool{true, false} {
 			p.ChangeLinks(func(from, to int) bool { return from+to == 1 }, func(condition *simnet.Condition) { condition.IsCut = isCut })
@@ -108,7 +108,7 @@ func TestCutLinkHasNoRoundTripAtAnyNode(t *testing.T) {
 }
 
 func TestCutOffNodeIsNotReadyAndReportsFiniteLag(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		m := p.Sites[2][0]
 		p.SetPartitioned(true, 2)
 		for range 2 { // After the restart, the replica has never been current.
@@ -125,7 +125,7 @@ func TestCutOffNodeIsNotReadyAndReportsFiniteLag(t *testing.T) {
 }
 
 func TestHealthChecksAreAnsweredWhileDataOpens(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		const openDuration = 10 * time.Second
 		m := p.Sites[2][0]
 		m.Kill()

@@ -30,7 +30,7 @@ func (p procedure) initializeCluster() (result error) {
 }
 
 func TestInitRefusesLostPartition(t *testing.T) {
-	runFoundedProcedure(t, 3, 2, func(_ *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 2, func(_ *testing.T, p procedure) {
 		restartEmpty(p.Sites[0][1], p.Sites[1][1], p.Sites[2][1])
 		p.requireError(p.initializeCluster(), "already initialized")
 		time.Sleep(settlingDuration)
@@ -39,7 +39,7 @@ func TestInitRefusesLostPartition(t *testing.T) {
 }
 
 func TestInitNamesNodeOfLostCluster(t *testing.T) {
-	runFoundedProcedure(t, 3, 2, func(_ *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 2, func(_ *testing.T, p procedure) {
 		machines := p.ListMachines()
 		restartEmpty(machines[:5]...)
 		p.requireError(p.initializeCluster(), machines[5].Name+`"] have data`)
@@ -80,7 +80,7 @@ func TestInterruptedInitResumesAfterRebootsAndDiskLoss(t *testing.T) {
 }
 
 func TestNewPartitionTakesSelectedScheme(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		client := p.Sites[0][0].GetAdminClient()
 		testutil.RequireNoError(t, client.SetScheme(t.Context(), "leader"))
 		change := p.buildChange()
@@ -97,14 +97,14 @@ func TestNewPartitionTakesSelectedScheme(t *testing.T) {
 }
 
 func TestSchemeSetCoversPartitionThatIsBeingAdded(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		client, change := p.Sites[0][0].GetAdminClient(), p.buildChange()
 		change.Target.PartitionCount = 2
 		p.runThroughStep(change, "start the replicas of new")
 		time.Sleep(settlingDuration)
 		p.requireError(client.SetScheme(t.Context(), "leaderless"), "once 'onetrip reconfigure' has added the partitions [1]")
 
-		// The first attempt of the next step founds the partition, and ends before a majority serves it.
+		// The first attempt of the next step bootstraps the partition, and ends before a majority serves it.
 		var progress admin.ReconfigurationProgress
 		testutil.RequireNoError(t, client.Call(t.Context(), http.MethodPost, "/reconfigure", change.ReconfigurationRequest, &progress))
 		if !strings.Contains(progress.WaitReason, "no majority serves it yet") {
@@ -122,7 +122,7 @@ func TestSchemeSetCoversPartitionThatIsBeingAdded(t *testing.T) {
 }
 
 func TestReconfigurationStaysWithItsCluster(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		p.AddMachine(2)
 		change := p.buildChange(p.Sites[2][0])
 		p.Sites[2], change.Client.Address = p.Sites[2][:1], p.Sites[0][0].AdminAddress

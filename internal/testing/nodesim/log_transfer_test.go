@@ -12,7 +12,7 @@ import (
 )
 
 func TestStoppedLogSurvivesPowerLossDuringItsTransfer(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		for _, isUndone := range []bool{false, true} {
 			removed, kept := p.beginReplacement("fence")
 			blockedWrites, request := &kept.disk.stoppedLogWrites, p.buildChange(removed).ReconfigurationRequest

@@ -28,7 +28,7 @@ func runOnEquidistantSites(t *testing.T, roundTrip time.Duration, body func(*tes
 		load.Topology.RoundTrips = [][]time.Duration{{0, roundTrip, roundTrip}, {roundTrip, 0, roundTrip}, {roundTrip, roundTrip, 0}}
 		c := newCluster(Scenario{Seed: seed, Workload: load, NodesPerSite: 2, Log: t.Output()}, func(err error) { t.Error(err) })
 		defer c.killAll()
-		testutil.RequireNoError(t, c.foundCluster(t.Context()))
+		testutil.RequireNoError(t, c.bootstrapCluster(t.Context()))
 		body(t, procedure{c, t})
 	})
 }

@@ -13,7 +13,7 @@ import (
 )
 
 func TestTokensWrittenDuringSlotMoveAreKept(t *testing.T) {
-	runFoundedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
 		runWrite := func(token int) string { return p.runCommand(p.Sites[0][0], "ONCE", token, "INCR", "{a}count") }
 		change := p.buildChange()
 		change.Target.PartitionCount = 1

@@ -13,7 +13,7 @@ import (
 const longOpenDuration = readinessTimeout + 2*ReplyLimit
 
 func TestOpeningNodeFollowsMembership(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		opening := p.Sites[1][0]
 		opening.Kill()
 		for _, added := range []*Machine{p.AddMachine(0), p.AddMachine(1), p.AddMachine(2)} {
@@ -31,7 +31,7 @@ func TestOpeningNodeFollowsMembership(t *testing.T) {
 }
 
 func TestOpeningNodeIsReplaced(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		old, successor := p.beginReplacement("add node")
 		old.Kill()
 		old.SetStoreOpenDuration(readinessTimeout / 2)
@@ -44,7 +44,7 @@ func TestOpeningNodeIsReplaced(t *testing.T) {
 }
 
 func TestOpeningNodeThatHangsIsReplaced(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		old, successor := p.beginReplacement("add node")
 		old.Kill()
 		old.SetStoreOpenDuration(2 * time.Minute)
@@ -58,7 +58,7 @@ func TestOpeningNodeThatHangsIsReplaced(t *testing.T) {
 }
 
 func TestOpeningNodeDrainsAtOnce(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
 		opening := p.Sites[1][0]
 		opening.Kill()
 		opening.SetStoreOpenDuration(longOpenDuration)

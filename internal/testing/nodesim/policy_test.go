@@ -20,7 +20,7 @@ import (
 )
 
 func TestConcurrentSchemeChangesReturn(t *testing.T) {
-	runFoundedProcedure(t, siteCount, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, siteCount, 1, func(t *testing.T, p procedure) {
 		const timeout = 20 * time.Second
 		setScheme := func(ctx context.Context, site int) error {
 			return p.Sites[site][0].GetAdminClient().SetScheme(ctx, synthesis.Names[site])
@@ -62,7 +62,7 @@ func TestAdminRequestsIgnoreDeletedPartition(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runFoundedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+			runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
 				var group errgroup.Group
 				var isFinished atomic.Bool
 				group.Go(func() (err error) {

@@ -38,10 +38,10 @@ func runProcedure(t *testing.T, siteCount, nodesPerSite int, body func(*testing.
 	})
 }
 
-// runFoundedProcedure is runProcedure on a ready cluster that has the keys of requireStoredKeys.
-func runFoundedProcedure(t *testing.T, siteCount, nodesPerSite int, body func(*testing.T, procedure)) {
+// runBootstrappedProcedure is runProcedure on a ready cluster that has the keys of requireStoredKeys.
+func runBootstrappedProcedure(t *testing.T, siteCount, nodesPerSite int, body func(*testing.T, procedure)) {
 	runProcedure(t, siteCount, nodesPerSite, func(t *testing.T, p procedure) {
-		testutil.RequireNoError(t, p.foundCluster(t.Context()))
+		testutil.RequireNoError(t, p.bootstrapCluster(t.Context()))
 		for _, key := range storedKeys {
 			p.waitForReply(p.Sites[0][0], "OK", "SET", key, "sold")
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 func TestPeerAddressChangesOnlyWhenItsNodeAnswersThere(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		change, machines := p.buildChange(), p.ListMachines()
 		for index, m := range machines {
 			change.Target.Nodes[index].Addresses.Peer = m.address.String() + ":8001"
@@ -34,7 +34,7 @@ func TestPeerAddressChangesOnlyWhenItsNodeAnswersThere(t *testing.T) {
 }
 
 func TestRestartWithEarlierFileKeepsChangedPeerAddress(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		readdressed := p.Sites[0][0]
 		oldAddress, newAddress := readdressed.PeerAddress, readdressed.address.String()+":8001"
 		readdressed.Stop()
@@ -56,7 +56,7 @@ func TestRestartWithEarlierFileKeepsChangedPeerAddress(t *testing.T) {
 }
 
 func TestEmptyNodeJoinsAfterPeerAddressChange(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
 		old, successor := p.startEmptySuccessor()
 		readdressed := p.Sites[1][0]
 		readdressed.Stop()
@@ -67,7 +67,7 @@ func TestEmptyNodeJoinsAfterPeerAddressChange(t *testing.T) {
 }
 
 func TestEmptyNodeDoesNotBlockRepairOfAnotherSite(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
 		old, successor := p.startEmptySuccessor()
 		lost, replacement := p.Sites[1][0], p.AddMachine(1)
 		lost.PowerOff()

@@ -10,7 +10,7 @@ import (
 )
 
 func TestReconfigurationLeavesNodeThatCannotReachSuccessor(t *testing.T) {
-	runFoundedProcedure(t, 5, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 5, 1, func(t *testing.T, p procedure) {
 		lost, successor := p.Sites[1][0], p.AddMachine(1)
 		p.ChangeLinks(func(from, to int) bool { return from+to == 1 }, func(link *simnet.Condition) { link.IsCut = true })
 		lost.Kill()

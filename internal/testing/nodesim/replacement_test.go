@@ -31,7 +31,7 @@ func (p procedure) beginReplacement(prefix string) (old, successor *Machine) {
 }
 
 func TestReplacementSurvivesDiskLossAfterEachStep(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		time.Sleep(storeFlushDuration)
 		for _, step := range []string{"drain and stop", "fence", "start"} {
 			for _, isUndone := range []bool{false, true} {
@@ -54,7 +54,7 @@ func TestReplacementSurvivesDiskLossAfterEachStep(t *testing.T) {
 }
 
 func TestStoppedLogSurvivesCrashes(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		old, successor := p.beginReplacement("fence")
 		old.Kill()
 		old.Start()
@@ -69,7 +69,7 @@ func TestStoppedLogSurvivesCrashes(t *testing.T) {
 }
 
 func TestReplacementSurvivesLossOfAnotherNode(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		old, successor := p.beginReplacement("drain and stop")
 		lost := p.Sites[1][0]
 		lost.PowerOff()
@@ -81,7 +81,7 @@ func TestReplacementSurvivesLossOfAnotherNode(t *testing.T) {
 }
 
 func TestUndoneMoveDoesNotBlockRepair(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		old, successor := p.beginReplacement("start")
 		lost := p.Sites[1][0]
 		lost.PowerOff()
@@ -120,13 +120,13 @@ func (p procedure) forgetChosenMembership() (runChange func(areDisksTrusted bool
 }
 
 func TestRolledBackAcceptorCompletesNoBareMajority(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
 		p.requireError(p.forgetChosenMembership()(false), `a lost vote at ["mumbai"] cannot be ruled out`)
 	})
 }
 
 func TestForkAfterWrongTrustIsDetected(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		runChange := p.forgetChosenMembership()
 		p.requireError(runChange(true), "waiting for node")
 		p.SetPartitioned(false, 0)
@@ -141,7 +141,7 @@ func TestForkAfterWrongTrustIsDetected(t *testing.T) {
 }
 
 func TestBlockedReplicaIsNoRedundancyAndCanBeReplaced(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		blocked, needed := p.Sites[1][0], p.Sites[2][0]
 		p.AddMachine(2).Start()
 		p.runThroughStep(p.buildChange(needed), "add node")
@@ -191,21 +191,21 @@ func (p procedure) requireIgnoredAfterStart(failed, successor *Machine, expected
 }
 
 func TestReplacedNodeIsIgnoredAfterReuseOfItsName(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
 		failed, successor := p.reuseName(true)
 		p.requireIgnoredAfterStart(failed, successor, 1)
 	})
 }
 
 func TestReplacedNodeIsIgnoredAfterChangeOfAddresses(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
 		failed, successor := p.reuseName(false)
 		p.requireIgnoredAfterStart(failed, successor, 1)
 	})
 }
 
 func TestReplacedNodeIsIgnoredWithEmptyDisk(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		failed, successor := p.reuseName(true)
 		failed.disk = newDisk(vfs.NewCrashableMem())
 		p.requireIgnoredAfterStart(failed, successor, 0)
@@ -218,7 +218,7 @@ func TestReplacedNodeIsIgnoredWithEmptyDisk(t *testing.T) {
 }
 
 func TestRemovedNodeForwardsAfterCutLinks(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		removed, _ := p.beginReplacement("remove node")
 		checkIsMember := func(expected bool) func(context.Context) error {
 			return func(ctx context.Context) error {
@@ -248,7 +248,7 @@ func TestRemovedNodeForwardsAfterCutLinks(t *testing.T) {
 }
 
 func TestNodeWithHungDiskIsReplaced(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		p.Sites[1][0].PowerOff()
 		p.Sites[1][0].Start()
 		testutil.RequireNoError(t, WaitUntilReady(t.Context(), p.ListMachines()...))

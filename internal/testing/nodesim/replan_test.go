@@ -13,7 +13,7 @@ import (
 )
 
 func TestRestartedCoordinatorPlansDespiteAnUnmeasuredLink(t *testing.T) {
-	runFoundedProcedure(t, 5, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 5, 1, func(t *testing.T, p procedure) {
 		testutil.RequireNoError(t, p.Sites[0][0].GetAdminClient().SetScheme(t.Context(), "fixed-quorum"))
 		time.Sleep(settlingDuration)
 		for _, m := range p.ListMachines() {

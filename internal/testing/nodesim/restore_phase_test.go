@@ -11,7 +11,7 @@ import (
 )
 
 func TestRestorePhaseOutlivesOriginalPartitions(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		raisePhase := func(machine *Machine, phase slotmap.RestorePhase) (raised slotmap.RestorePhase) {
 			p.waitForSuccess(func(ctx context.Context) (err error) {
 				raised, err = machine.GetAdminClient().RaiseRestorePhase(ctx, phase)

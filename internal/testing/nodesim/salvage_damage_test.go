@@ -43,7 +43,7 @@ func (p procedure) damageLog(m *Machine) {
 }
 
 func TestSalvageReadsIntactStoreWithDamagedLog(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		time.Sleep(storeFlushDuration)
 		for _, m := range p.ListMachines() {
 			m.Kill()
@@ -115,7 +115,7 @@ func (p procedure) flushRestorePhase(m *Machine, phase slotmap.RestorePhase) {
 func TestSalvageOmitsRestoringStoreWithDamagedLog(t *testing.T) {
 	for _, isRestoreLogged := range []bool{false, true} {
 		t.Run(fmt.Sprint("isRestoreLogged=", isRestoreLogged), func(t *testing.T) {
-			runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+			runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 				m := p.Sites[0][0]
 				intactSegments := p.readLogSegments(m)
 				if p.flushRestorePhase(m, 1); isRestoreLogged {
@@ -133,7 +133,7 @@ func TestSalvageOmitsRestoringStoreWithDamagedLog(t *testing.T) {
 }
 
 func TestSalvageReadsStoreWithoutIntactRecordOfItsEpoch(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		m := p.Sites[0][0]
 		intactSegments := p.readLogSegments(m)
 		p.flushRestorePhase(m, 2) // This starts an epoch that serves clients.

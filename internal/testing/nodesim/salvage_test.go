@@ -40,7 +40,7 @@ func (p procedure) requireSalvage(source *Machine) {
 }
 
 func TestSalvageReadsStoreOfMovingReplica(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
 		time.Sleep(storeFlushDuration)
 		old, _ := p.beginReplacement("start")
 		restartEmpty(p.ListMachines(0, 1)...)
@@ -54,7 +54,7 @@ func TestSalvageReadsStoreOfMovingReplica(t *testing.T) {
 }
 
 func TestMoveIsUndoneAfterSalvageOfItsStore(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		old, successor := p.beginReplacement("drain and stop")
 		time.Sleep(settlingDuration)
 		for _, m := range p.ListMachines(0, 1) {
@@ -120,7 +120,7 @@ func TestSalvageDatesSurvivorByTheTrueTime(t *testing.T) {
 	}
 }
 
-// killWithSkewedProtocolClock founds three sites whose protocol clock is an hour behind, and kills all nodes once they have stored that offset.
+// killWithSkewedProtocolClock bootstraps three sites whose protocol clock is an hour behind, and kills all nodes once they have stored that offset.
 func (p procedure) killWithSkewedProtocolClock() {
 	p.Sites[0][0].SetClockSkew(-time.Hour)
 	for _, m := range p.ListMachines(0, 1) {
@@ -186,7 +186,7 @@ func TestSalvageTimeFollowsRestartAtOnce(t *testing.T) {
 }
 
 func TestSalvageWaitsForOpeningSurvivor(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		time.Sleep(storeFlushDuration)
 		opening := p.Sites[1][0]
 		opening.Kill()
@@ -232,14 +232,14 @@ func (p procedure) stopReplicaAfterRestore(crashDelay time.Duration) (old *Machi
 }
 
 func TestSalvageReadsStoppedStoreWithEndOfRestore(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
 		old, _ := p.stopReplicaAfterRestore(storeFlushDuration)
 		p.requireSalvage(old)
 	})
 }
 
 func TestSalvageOmitsStoppedStoreWithoutEndOfRestore(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		old, restoringTime := p.stopReplicaAfterRestore(0)
 		survivors, err := old.GetAdminClient().FindSurvivors(t.Context())
 		testutil.RequireNoError(t, err)

@@ -63,7 +63,7 @@ func Run(ctx context.Context, scenario Scenario) (*Result, error) {
 }
 
 func (c *Cluster) runPhases(ctx context.Context) (*Result, error) {
-	if err := c.foundCluster(ctx); err != nil {
+	if err := c.bootstrapCluster(ctx); err != nil {
 		return nil, err
 	}
 	time.Sleep(settlingDuration)

@@ -22,7 +22,7 @@ func checkStop(ctx context.Context, asked, stopping *Machine) error {
 }
 
 func TestNodeWithOldMembershipApprovesNoNeededVoter(t *testing.T) {
-	runFoundedProcedure(t, 5, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 5, 1, func(t *testing.T, p procedure) {
 		stale, old, successor := p.Sites[1][0], p.Sites[4][0], p.AddMachine(4)
 		p.runThroughStep(p.buildChange(old), "add node")
 		p.waitForSuccess(func(ctx context.Context) error { return checkStop(ctx, stale, successor) })
@@ -42,7 +42,7 @@ func TestNodeWithOldMembershipApprovesNoNeededVoter(t *testing.T) {
 }
 
 func TestStopCheckNeedsConfirmedMembership(t *testing.T) {
-	runFoundedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 2, func(t *testing.T, p procedure) {
 		time.Sleep(settlingDuration)
 		p.Sites[1][0].Kill()
 		p.Sites[2][0].Kill()
@@ -51,7 +51,7 @@ func TestStopCheckNeedsConfirmedMembership(t *testing.T) {
 }
 
 func TestForwardingNodeIsReadyOnlyWithMajority(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		forwarder := p.AddMachine(2)
 		forwarder.Start()
 		p.runThroughStep(p.buildChange(), "add node")
@@ -68,7 +68,7 @@ func TestForwardingNodeIsReadyOnlyWithMajority(t *testing.T) {
 }
 
 func TestStatusUsesNewNameOfReplacedSite(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		p.scenario.Workload.Topology.Sites[2] = "paris"
 		old, successor := p.Sites[2][0], p.AddMachine(2)
 		p.Sites[2] = []*Machine{successor}

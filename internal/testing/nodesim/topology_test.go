@@ -10,7 +10,7 @@ import (
 
 func TestFirstTopologyOfLargeSiteOmitsDeadNode(t *testing.T) {
 	const nodesPerSite = 17 // The links inside a site open on demand.
-	runFoundedProcedure(t, 3, nodesPerSite, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, nodesPerSite, func(t *testing.T, p procedure) {
 		time.Sleep(15 * time.Second) // Unused links close.
 		dead, running := p.Sites[0][nodesPerSite-1], p.Sites[0][:nodesPerSite-1]
 		dead.PowerOff()

@@ -11,7 +11,7 @@ import (
 )
 
 func TestTrustDiskReportsStoppedReplica(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		old, successor := p.beginReplacement("fence")
 		time.Sleep(settlingDuration)
 		p.requireError(old.GetAdminClient().TrustDisk(t.Context()), "partitions [0]")
@@ -22,7 +22,7 @@ func TestTrustDiskReportsStoppedReplica(t *testing.T) {
 }
 
 func TestTrustDiskCoversStoppedReplica(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		old, successor := p.beginReplacement("fence")
 		time.Sleep(settlingDuration)
 		lost, replacement := p.Sites[1][0], p.AddMachine(1)

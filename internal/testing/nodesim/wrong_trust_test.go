@@ -10,7 +10,7 @@ import (
 )
 
 func TestWronglyTrustedAcceptorForksNoMembership(t *testing.T) {
-	runFoundedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		runChange := p.forgetChosenMembership()
 		p.requireError(runChange(true), "waiting for node")
 		p.SetPartitioned(false, 0)

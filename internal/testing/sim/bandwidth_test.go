@@ -96,7 +96,7 @@ func TestRelayBypassesOneSlowLink(t *testing.T) {
 	}
 }
 
-func TestReplicaWithSlowInboundLinksStandsByAndReturns(t *testing.T) {
+func TestReplicaWithSlowInboundLinksBecomesLearnerAndReturns(t *testing.T) {
 	const slowSite = knowledge.Site(4)
 	c := startRing(t, synthesis.AdvanceClose)
 	others := c.GetSites().Without(slowSite)
@@ -145,7 +145,7 @@ func TestBurstOnSlowLinksDoesNotBlockLaterWrites(t *testing.T) {
 	}
 }
 
-func TestReplicaThatStaysBehindStandsBy(t *testing.T) {
+func TestReplicaThatStaysBehindBecomesLearner(t *testing.T) {
 	const lateSite = knowledge.Site(4)
 	c := startRing(t, synthesis.Leader)
 	others := c.GetSites().Without(lateSite)

@@ -73,8 +73,8 @@ type Cluster struct {
 
 	configurations map[order.Epoch]*replica.Configuration
 	superseded     supersededNode
-	// outdatedStampRate is the probability that a replica rejects a proposal over which it has not closed (rule T9).
-	outdatedStampRate float64
+	// outdatedTimeBoundsRate is the probability that a replica rejects a proposal over which it has not closed (rule T9).
+	outdatedTimeBoundsRate float64
 
 	// schedule, unless nil, chooses a deviation for each message and flush.
 	schedule *schedule
@@ -82,7 +82,7 @@ type Cluster struct {
 	onFirstExecution func()
 }
 
-// NewCluster returns a cluster of running, empty replicas. Found initializes it.
+// NewCluster returns a cluster of running, empty replicas. Bootstrap initializes it.
 func NewCluster(options Options) *Cluster {
 	c := &Cluster{options: options, random: rand.New(rand.NewPCG(options.Seed, 1)), counts: Counts{}}
 	c.history, c.configurations = newHistory(c, options.KeyCount), map[order.Epoch]*replica.Configuration{}
@@ -98,14 +98,14 @@ func NewCluster(options Options) *Cluster {
 	return c
 }
 
-// Found creates the first epoch with plan, and runs until every live site of its scheme serves.
-func (c *Cluster) Found(plan replica.Plan) error {
-	founder := c.nodes[0]
-	if err := c.pollUntil("site 0 founds the cluster", c.GetSites(), func() bool { return c.attemptFounding(plan) }); err != nil {
+// Bootstrap creates the first epoch with plan, and runs until every live site of its scheme serves.
+func (c *Cluster) Bootstrap(plan replica.Plan) error {
+	bootstrapMember := c.nodes[0]
+	if err := c.pollUntil("site 0 founds the cluster", c.GetSites(), func() bool { return c.attemptBootstrap(plan) }); err != nil {
 		return err
 	}
 	return c.RunUntil("all live sites serve", 10*time.Second, func() bool {
-		return founder.GetStatus().IsFounded && c.GetServingSites().HasAll(plan.Scheme.Live)
+		return bootstrapMember.GetStatus().IsBootstrapped && c.GetServingSites().HasAll(plan.Scheme.Live)
 	})
 }
 

@@ -16,7 +16,7 @@ import (
 func startWithWrite(t *testing.T) *Cluster {
 	t.Helper()
 	c := NewCluster(Options{RoundTrips: GetRingRoundTrips(3), Limits: replica.NewLimits(10 * time.Millisecond), KeyCount: 2})
-	testutil.RequireNoError(t, c.Found(BuildPreset(synthesis.AdvanceClose, 3, c.GetSites())))
+	testutil.RequireNoError(t, c.Bootstrap(BuildPreset(synthesis.AdvanceClose, 3, c.GetSites())))
 	write := c.GetNode(0).Submit(Command{Keys: []Key{0, 1}})
 	testutil.RequireNoError(t, c.RunUntil("the write is acknowledged", time.Second, write.IsAcknowledged))
 	testutil.RequireNoError(t, c.RunFor(time.Second))

@@ -54,7 +54,7 @@ func (c *Cluster) CheckConvergence(sites knowledge.SiteSet, quietDuration time.D
 			n := c.nodes[site]
 			s := n.GetStatus()
 			count += s.Counters.Ballots + s.Counters.Epochs + s.Counters.Snapshots
-			isCompacted := !s.Floor.IsBefore(target) || sites != c.GetSites() && s.RetainedBytes < c.options.Limits.RetainedBytes
+			isCompacted := !s.TruncationPosition.IsBefore(target) || sites != c.GetSites() && s.RetainedBytes < c.options.Limits.RetainedBytes
 			isConverged = isConverged && s.IsServing && s.RequestCount == 0 && isCompacted &&
 				s.Stable.Epoch == s.Configuration.Epoch && c.history.isAppliedBy(n.machine)
 		}
@@ -94,7 +94,7 @@ func (c *Cluster) pollUntil(description string, sites knowledge.SiteSet, isMet f
 	for site := range sites.All() {
 		s := c.nodes[site].GetStatus()
 		fmt.Fprintf(&statuses, "\nsite %d: serving=%t stable=%s durable=%s floor=%s epochs=%d bytes=%d requests=%d", site, s.IsServing,
-			formatPosition(s.Stable), formatPosition(s.Durable), formatPosition(s.Floor), s.RetainedEpochCount, s.RetainedBytes, s.RequestCount)
+			formatPosition(s.Stable), formatPosition(s.Durable), formatPosition(s.TruncationPosition), s.RetainedEpochCount, s.RetainedBytes, s.RequestCount)
 	}
 	c.failf("%w within %v: %s%s", ErrTimeout, convergenceTimeout, description, &statuses)
 	return c.err

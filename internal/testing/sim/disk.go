@@ -18,8 +18,8 @@ type disk struct {
 	lastOffset replica.LogOffset
 	store      checkpoint
 	// These two describe the last record.
-	floor order.Position
-	proof replica.DiskProof
+	truncationPosition order.Position
+	proof              replica.DiskProof
 }
 
 func (d *disk) appendRecord(synced *flush) replica.LogOffset {
@@ -28,7 +28,7 @@ func (d *disk) appendRecord(synced *flush) replica.LogOffset {
 	}
 	d.lastOffset++
 	d.records = append(d.records, replica.Record{Offset: d.lastOffset, Data: slices.Clone(synced.output.Record)})
-	d.floor, d.proof = synced.floor, synced.output.DiskProof
+	d.truncationPosition, d.proof = synced.truncationPosition, synced.output.DiskProof
 	for d.records[0].Offset < synced.output.ReleaseBelow/segmentRecordCount*segmentRecordCount {
 		d.records = d.records[1:]
 	}
@@ -128,7 +128,7 @@ func (c *Cluster) GetDamagedSites() knowledge.SiteSet {
 			n.diskLoss.uncheckedPeers &^= n.GetStatus().Connected
 		}
 		if loss := n.diskLoss; loss != nil && loss.uncheckedPeers == 0 && n.GetStatus().IsServing && !n.disk.store.Position.IsBefore(loss.durable) &&
-			(!loss.isHidden || n.disk.floor.Epoch > loss.latestEpoch) {
+			(!loss.isHidden || n.disk.truncationPosition.Epoch > loss.latestEpoch) {
 			n.diskLoss = nil
 		}
 		return n.diskLoss != nil

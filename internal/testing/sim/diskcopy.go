@@ -7,8 +7,8 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 )
 
-// FirstDiskCopySeed is the first seed whose scenario starts copies of running disks. Those seeds end at FirstHandoverSeed.
-const FirstDiskCopySeed = FirstHandoverSeed / 2
+// FirstDiskCopySeed is the first seed whose scenario starts copies of running disks. Those seeds end at FirstSlotMigrationSeed.
+const FirstDiskCopySeed = FirstSlotMigrationSeed / 2
 
 // supersededNode is a node that still runs after a copy of its disk has replaced it.
 type supersededNode struct {
@@ -50,7 +50,7 @@ func (c *Cluster) getLinkedNode(site, peer knowledge.Site) *Node {
 }
 
 func (s *scenario) hasDiskCopies() bool {
-	return s.options.Seed >= FirstDiskCopySeed && !s.hasHandovers()
+	return s.options.Seed >= FirstDiskCopySeed && !s.hasSlotMigrations()
 }
 
 // copyDisk pauses a node, starts a copy, and later leaves the resumed original a majority with its peers.

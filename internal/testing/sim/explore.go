@@ -161,7 +161,7 @@ func runSchedule(plan replica.Plan, roundCount int, deviations []deviation, trac
 	limits.StoreFlushInterval = 4 * roundDuration
 	roundTrips := buildRoundTrips(exploredSiteCount, func(int, int) time.Duration { return roundDuration / 2 })
 	c := NewCluster(Options{RoundTrips: roundTrips, Limits: limits, KeyCount: 1, Trace: trace})
-	if err := c.Found(plan); err != nil {
+	if err := c.Bootstrap(plan); err != nil {
 		return c, nil, err
 	}
 	if err := c.RunFor(2 * roundDuration); err != nil {

@@ -36,7 +36,7 @@ func startScript(t *testing.T, plan replica.Plan, adjustLimits func(*replica.Lim
 	}
 	roundTrips := buildRoundTrips(len(plan.Scheme.Roles), func(int, int) time.Duration { return 2 * linkDelay })
 	s := script{NewCluster(Options{RoundTrips: roundTrips, Limits: limits, KeyCount: 4}), t}
-	testutil.RequireNoError(t, s.Found(plan))
+	testutil.RequireNoError(t, s.Bootstrap(plan))
 	s.runFor(time.Second)
 	return s
 }
@@ -212,8 +212,8 @@ func TestFault06DamagedVoterWaitsUntilItHasCaughtUp(t *testing.T) {
 	}
 }
 
-func TestFault06LostStoreExecutesNothingBelowFloor(t *testing.T) {
-	// The log of site 1 starts at its floor, and its store is empty. Only a snapshot can join them.
+func TestFault06LostStoreExecutesNothingBelowTruncationPosition(t *testing.T) {
+	// The log of site 1 starts at its truncation position, and its store is empty. Only a snapshot can join them.
 	s := startScript(t, buildMajorityPlan(3), nil)
 	s.runLoad(s.GetSites(), time.Second)
 	s.nodes[1].DamageDisk(LostStore)
@@ -364,7 +364,7 @@ func TestFault15ReplayedWriteDoesNotUndoLaterWrite(t *testing.T) {
 	s.nodes[2].Crash(true)
 	deletion := s.submitWrite(0)
 	s.requireExecuted(deletion)
-	s.runUntil("the later write is compacted", func() bool { return deletion.position.IsBefore(s.nodes[0].GetStatus().Floor) })
+	s.runUntil("the later write is compacted", func() bool { return deletion.position.IsBefore(s.nodes[0].GetStatus().TruncationPosition) })
 	s.nodes[2].Start()
 	s.runFor(6 * time.Second)
 	s.requireWriteCount(2, 1)

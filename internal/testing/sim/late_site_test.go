@@ -45,7 +45,7 @@ func TestReplicaThatFetchesASnapshotIsNoRelay(t *testing.T) {
 	limits := replica.NewLimits(2 * time.Millisecond)
 	limits.RetainedBytes, limits.StoreFlushInterval = 1<<20, time.Second
 	c := NewCluster(Options{RoundTrips: GetRing7().RoundTrips, Limits: limits, KeyCount: ringKeyCount})
-	testutil.RequireNoError(t, c.Found(BuildPreset(synthesis.AdvanceClose, ringSiteCount, c.GetSites())))
+	testutil.RequireNoError(t, c.Bootstrap(BuildPreset(synthesis.AdvanceClose, ringSiteCount, c.GetSites())))
 	returning, others, ends := c.GetNode(nearestPeer), c.GetSites().Without(nearestPeer), knowledge.NewSiteSet(receiver, source)
 	returning.Crash(false)
 	submitLargeWrites(t, c, ends, time.Second)
@@ -86,7 +86,7 @@ func TestReplicaThatIsFarBehindIsNotMadeAVoter(t *testing.T) {
 	}
 	c.GetNode(faultySite).Crash(false)
 	addInboundDelay(inboundDelay) // No peer has a backlog, since its data waits in the network.
-	c.GetNode(1).Crash(false)     // With only four other voters the replica cannot stand by.
+	c.GetNode(1).Crash(false)     // With only four other voters the replica cannot become a learner.
 	c.GetNode(2).Crash(false)
 	submitWrites(t, c, knowledge.NewSiteSet(0), inboundDelay)
 	c.GetNode(faultySite).Start()

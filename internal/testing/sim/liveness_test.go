@@ -126,7 +126,7 @@ func TestVoteLogDrainsThroughFullWindow(t *testing.T) {
 	limits.WindowBytes = 2 << 10
 	roundTrips := buildRoundTrips(3, func(int, int) time.Duration { return 240 * time.Millisecond })
 	s := script{NewCluster(Options{RoundTrips: roundTrips, Limits: limits, KeyCount: 1}), t}
-	testutil.RequireNoError(t, s.Found(buildMajorityPlan(3)))
+	testutil.RequireNoError(t, s.Bootstrap(buildMajorityPlan(3)))
 	s.nodes[2].Crash(false)
 	s.Schedule(2*time.Second, s.nodes[2].Start)
 	for range 15 * time.Second / limits.StatusInterval {
@@ -150,18 +150,18 @@ func TestDroppedSiteRejoinsOnSaturatedLinks(t *testing.T) {
 	}
 }
 
-func TestReplicaWithStarvedRelayStandsBy(t *testing.T) {
+func TestReplicaWithStarvedRelayBecomesLearner(t *testing.T) {
 	// The peers' own proposals fill every link, so the relays around the cut get almost none of the send budget.
 	t.Parallel()
 	c, ends := startSaturatedRing(t, synthesis.Leaderless), knowledge.NewSiteSet(faultySite, 5)
 	c.SetCut(ends, ends, true)
 	saturateLinks(t, c, 5*time.Second)
-	if standingBy := c.selectSites(func(n *Node) bool { return n.replica.IsStandingBy() }); standingBy == 0 || !ends.HasAll(standingBy) {
-		t.Errorf("sites %b stand by; expected one or both of %b", standingBy, ends)
+	if learners := c.selectSites(func(n *Node) bool { return n.replica.IsLearner() }); learners == 0 || !ends.HasAll(learners) {
+		t.Errorf("sites %b stand by; expected one or both of %b", learners, ends)
 	}
 }
 
-func TestReplicaWithClockAheadStandsByAndReturns(t *testing.T) {
+func TestReplicaWithClockAheadBecomesLearnerAndReturns(t *testing.T) {
 	t.Parallel()
 	c := startRing(t, synthesis.AdvanceClose)
 	others := c.GetSites().Without(faultySite)

@@ -26,7 +26,7 @@ func synthesizePreset(c *Cluster, preset string) replica.Plan {
 func startPreset(t *testing.T, preset string, roundTrips [][]time.Duration, seed uint64) *Cluster {
 	t.Helper()
 	c := NewCluster(Options{Seed: seed, RoundTrips: roundTrips, Limits: replica.NewLimits(2 * time.Millisecond), KeyCount: ringKeyCount})
-	testutil.RequireNoError(t, c.Found(synthesizePreset(c, preset)))
+	testutil.RequireNoError(t, c.Bootstrap(synthesizePreset(c, preset)))
 	testutil.RequireNoError(t, c.RunFor(2*time.Second))
 	return c
 }

@@ -42,16 +42,16 @@ func (m *machine) Execute(position order.Position, keys []Key, payload []byte, n
 	if !m.checkpoint.Position.IsBefore(position) {
 		m.node.cluster.failf("site %d executes %v at %s, which is not after its checkpoint", m.node.site, operation, formatPosition(position))
 	}
-	if m.NeedsStampWitnesses(payload) && !operation.hasCheckedStamp {
+	if m.NeedsTimeBoundsWitnesses(payload) && !operation.hasCheckedTimeBounds {
 		m.node.cluster.failf("site %d executes %v, whose stamp no other site has checked", m.node.site, operation)
 	}
 	if !operation.IsRead {
 		written := operation.Keys
-		if len(operation.HiddenKeys) > 0 && m.lengths[written[0]]%2 == 0 {
-			if slices.ContainsFunc(operation.HiddenKeys, func(key Key) bool { return !slices.Contains(keys, key) }) {
-				return nil, slices.Clone(operation.HiddenKeys)
+		if len(operation.UndeclaredKeys) > 0 && m.lengths[written[0]]%2 == 0 {
+			if slices.ContainsFunc(operation.UndeclaredKeys, func(key Key) bool { return !slices.Contains(keys, key) }) {
+				return nil, slices.Clone(operation.UndeclaredKeys)
 			}
-			written = slices.Concat(written, operation.HiddenKeys)
+			written = slices.Concat(written, operation.UndeclaredKeys)
 		}
 		m.history.checkGlobalOrder(m, operation, position)
 		m.history.checkWrite(m, operation, position, written)
@@ -105,24 +105,24 @@ func (m *machine) Checkpoint(position order.Position, metadata []byte) {
 	m.checkpoint = checkpoint{replica.Checkpoint{Position: position, Metadata: metadata}, m.history.checkCheckpoint(m, position)}
 }
 
-// StampPayload implements replica.StateMachine. No simulated command depends on the time.
-func (m *machine) StampPayload(payload []byte, _ time.Duration, _ bool) ([]byte, bool) {
+// AddTimeBounds implements replica.StateMachine. No simulated command depends on the time.
+func (m *machine) AddTimeBounds(payload []byte, _ time.Duration, _ bool) ([]byte, bool) {
 	return payload, true
 }
 
-// IsStampOutdated implements replica.StateMachine.
-func (m *machine) IsStampOutdated(payload []byte) bool {
+// AreTimeBoundsOutdated implements replica.StateMachine.
+func (m *machine) AreTimeBoundsOutdated(payload []byte) bool {
 	c := m.node.cluster
-	isOutdated := c.drawBool(c.outdatedStampRate)
+	isOutdated := c.drawBool(c.outdatedTimeBoundsRate)
 	if isOutdated {
 		c.recordEvent("OutdatedStamps", m.node.site)
 	} else {
-		m.history.getOperation(payload).hasCheckedStamp = true
+		m.history.getOperation(payload).hasCheckedTimeBounds = true
 	}
 	return isOutdated
 }
 
-// NeedsStampWitnesses implements replica.StateMachine.
-func (m *machine) NeedsStampWitnesses(payload []byte) bool {
-	return m.node.cluster.hasOutdatedStamps() && m.history.getOperation(payload).number%4 != 0
+// NeedsTimeBoundsWitnesses implements replica.StateMachine.
+func (m *machine) NeedsTimeBoundsWitnesses(payload []byte) bool {
+	return m.node.cluster.injectsOutdatedTimeBounds() && m.history.getOperation(payload).number%4 != 0
 }

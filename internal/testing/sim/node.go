@@ -79,8 +79,8 @@ func (s *acknowledgementStore) StoreAcknowledgements(incarnation replica.Incarna
 
 // flush is an Output whose record is being synced.
 type flush struct {
-	output *replica.Output
-	floor  order.Position
+	output             *replica.Output
+	truncationPosition order.Position
 }
 
 // IsRunning reports whether the node has started and not crashed since. It may be paused.
@@ -295,7 +295,7 @@ func (n *Node) startFlush(output *replica.Output) {
 	c.counts["Flushes"]++
 	status := n.GetStatus()
 	n.checkMembership(&status)
-	n.syncing = &flush{output: output, floor: status.Floor}
+	n.syncing = &flush{output: output, truncationPosition: status.TruncationPosition}
 	var latency time.Duration
 	if len(output.Record) > 0 {
 		latency = n.SyncLatency + c.drawDuration(n.SyncJitter)
@@ -390,7 +390,7 @@ func (n *Node) fetchSnapshot() {
 func (n *Node) traceStatus() {
 	s := n.GetStatus()
 	text := fmt.Sprintf("site %d serving=%t connected=%09b stableEpoch=%d floorEpoch=%d ballots=%d censuses=%d rollbacks=%d",
-		n.site, s.IsServing, s.Connected, s.Stable.Epoch, s.Floor.Epoch, s.Counters.Ballots, s.Counters.Censuses, s.Counters.Rollbacks)
+		n.site, s.IsServing, s.Connected, s.Stable.Epoch, s.TruncationPosition.Epoch, s.Counters.Ballots, s.Counters.Censuses, s.Counters.Rollbacks)
 	if latest := s.Configuration; latest != nil {
 		text += fmt.Sprintf(" epoch=%d live=%09b scheme=%s", latest.Epoch, latest.Scheme.Live, latest.Scheme.Name)
 	}

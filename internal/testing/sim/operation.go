@@ -18,9 +18,9 @@ type Command struct {
 	IsRead  bool
 	// Keys are distinct. A read with none observes every key at a checkpoint.
 	Keys []Key
-	// HiddenKeys, disjoint from Keys, are also written if the first of Keys has had an even number of
+	// UndeclaredKeys, disjoint from Keys, are also written if the first of Keys has had an even number of
 	// writes. They are not declared (rule 9).
-	HiddenKeys []Key
+	UndeclaredKeys []Key
 	// Claims is passed to the replica. A key is the slot with its number.
 	Claims slotmap.Table
 	// NeedsProposal makes StateMachine.Read return false.
@@ -51,8 +51,8 @@ type Operation struct {
 	minLengths   []int          // of observedKeys, when the operation was submitted
 	position     order.Position // zero until a replica executes the write
 	indexes      map[Key]int    // of the write in each list that has it
-	// hasCheckedStamp is set once a replica has found the stamp of any attempt not to be outdated.
-	hasCheckedStamp bool
+	// hasCheckedTimeBounds is set once a replica has found the time bounds of any attempt not to be outdated.
+	hasCheckedTimeBounds bool
 }
 
 // IsAcknowledged reports whether the operation was answered with OutcomeExecuted.
@@ -140,8 +140,8 @@ func (n *Node) checkTimeouts() {
 		c.failf("%v is unanswered after its timeout", n.operations[0])
 	}
 	interval := c.options.Limits.IdleInterval
-	if n.replica.IsDormant() {
-		interval = c.options.Limits.DormantInterval
+	if n.replica.IsQuiescent() {
+		interval = c.options.Limits.QuiescentInterval
 	}
 	if n.deadline > c.now+max(c.options.Limits.IdleInterval, interval) {
 		c.failf("site %d has the deadline %v, more than IdleInterval ahead", n.site, n.deadline)

@@ -30,9 +30,9 @@ func TestLogDoesNotGrowWithoutService(t *testing.T) {
 	}
 }
 
-// In each state the floor of site 0 stands still.
+// In each state the truncation position of site 0 stands still.
 func TestRewriteReleasesEveryEarlierRecord(t *testing.T) {
-	for name, stopFloor := range map[string]func(script){
+	for name, stopTruncationPosition := range map[string]func(script){
 		"absent site": func(script) {},
 		"no majority": func(s script) { crashNode(s.nodes[1]) },
 		"halted": func(s script) {
@@ -45,7 +45,7 @@ func TestRewriteReleasesEveryEarlierRecord(t *testing.T) {
 			n := s.nodes[0]
 			crashNode(s.nodes[2])
 			s.runLoad(0b011, 3*time.Second)
-			stopFloor(s)
+			stopTruncationPosition(s)
 			s.runFor(5 * time.Second)
 			n.RewriteLog()
 			s.runFor(50 * time.Millisecond)
@@ -85,7 +85,7 @@ func (s script) requireRewrite(n *Node) {
 	crashNode(n)
 	n.Start()
 	s.runFor(0)
-	if after := n.GetStatus(); after.Member.Incarnation != before.Member.Incarnation || after.Floor != before.Floor || after.IsHalted != before.IsHalted ||
+	if after := n.GetStatus(); after.Member.Incarnation != before.Member.Incarnation || after.TruncationPosition != before.TruncationPosition || after.IsHalted != before.IsHalted ||
 		after.RetainedBytes < before.RetainedBytes/2 {
 		s.t.Errorf("the status after the restart is %+v; it was %+v", after, before)
 	}

@@ -66,7 +66,7 @@ func TestRule7WriteInsideSnapshotIsNotProposedAgain(t *testing.T) {
 func TestRule8SuccessorFollowsPredecessorThatIsProposedAgain(t *testing.T) {
 	// The first write finds an undeclared key (rule 9), so the second, which committed with it, has no effect.
 	s := startScript(t, buildMajorityPlan(3), nil)
-	first := s.nodes[0].Submit(Command{Session: 1, Keys: []Key{0}, HiddenKeys: []Key{1}})
+	first := s.nodes[0].Submit(Command{Session: 1, Keys: []Key{0}, UndeclaredKeys: []Key{1}})
 	second := s.nodes[0].Submit(Command{Session: 1, Keys: []Key{0}})
 	s.requireExecuted(first, second)
 	if first.Result.AttemptCount != 2 || second.Result.AttemptCount != 2 {

@@ -13,11 +13,11 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 )
 
-// firstOutdatedStampSeed starts the second half of each range of FirstDiskCopySeed seeds, in which replicas reject stamps.
-const firstOutdatedStampSeed = FirstDiskCopySeed / 2
+// firstOutdatedTimeBoundsSeed starts the second half of each range of FirstDiskCopySeed seeds, in which replicas reject time bounds.
+const firstOutdatedTimeBoundsSeed = FirstDiskCopySeed / 2
 
-// firstLargePayloadSeed starts the second half of each range of firstOutdatedStampSeed seeds, in which some payloads need chunks.
-const firstLargePayloadSeed = firstOutdatedStampSeed / 2
+// firstLargePayloadSeed starts the second half of each range of firstOutdatedTimeBoundsSeed seeds, in which some payloads need chunks.
+const firstLargePayloadSeed = firstOutdatedTimeBoundsSeed / 2
 
 // Report is the result of one or more seeds.
 type Report struct {
@@ -37,11 +37,11 @@ type Failure struct {
 // scenario is a cluster under a random workload and random faults.
 type scenario struct {
 	*Cluster
-	isFounded  bool // init has succeeded
-	isHealed   bool
-	rebootRate float64 // the share of crashes that are power-offs
-	globalRate float64 // the share of writes that are global
-	firstKey   int     // of the window that commands draw their keys from
+	isBootstrapped bool // init has succeeded
+	isHealed       bool
+	rebootRate     float64 // the share of crashes that are power-offs
+	globalRate     float64 // the share of writes that are global
+	firstKey       int     // of the window that commands draw their keys from
 }
 
 // manyKeyCount is the key count of a workload whose small window of keys moves. Conflicts then occur on
@@ -96,31 +96,31 @@ func RunSeeds(first, end uint64, workerCount int) Report {
 	return total
 }
 
-func (c *Cluster) hasOutdatedStamps() bool {
-	return c.options.Seed%FirstDiskCopySeed >= firstOutdatedStampSeed
+func (c *Cluster) injectsOutdatedTimeBounds() bool {
+	return c.options.Seed%FirstDiskCopySeed >= firstOutdatedTimeBoundsSeed
 }
 
 func (s *scenario) runPhases() error {
 	s.counts[fmt.Sprintf("ClustersOf%d", len(s.nodes))]++
 	plan := drawPlan(s.random, len(s.nodes), s.GetSites())
 	s.tracef("scheme %+v", plan.Scheme)
-	if s.hasHandovers() {
+	if s.hasSlotMigrations() {
 		plan.Ownership = buildOwnership(s.options.KeyCount)
 	}
-	if s.isFounded = !s.hasFaultyFounding(); !s.isFounded {
-		s.startFoundings(plan)
+	if s.isBootstrapped = !s.hasFaultyBootstrap(); !s.isBootstrapped {
+		s.startBootstraps(plan)
 		s.repeatAction(drawMilliseconds(s.random, 50, 500), func() { s.drawNode().RewriteLog() })
-	} else if err := s.Found(plan); err != nil {
+	} else if err := s.Bootstrap(plan); err != nil {
 		return err
 	}
 	s.degradeEnvironment()
 	s.repeatAction(drawMilliseconds(s.random, 15, 40, 100, 200), s.submitCommands)
 	s.startFaults()
-	if s.hasHandovers() {
-		s.startHandovers()
+	if s.hasSlotMigrations() {
+		s.startSlotMigrations()
 	}
-	if s.hasOutdatedStamps() {
-		s.outdatedStampRate = drawElement(s.random, 0.02, 0.1, 0.4)
+	if s.injectsOutdatedTimeBounds() {
+		s.outdatedTimeBoundsRate = drawElement(s.random, 0.02, 0.1, 0.4)
 	}
 	if s.hasDiskCopies() {
 		s.repeatAction(200*time.Millisecond, s.copyDisk)
@@ -136,10 +136,10 @@ func (s *scenario) runPhases() error {
 	if err := s.RunFor(drawMilliseconds(s.random, 1000, 2000, 2000, 3000, 3000, 4000, 8000)); err != nil {
 		return err
 	}
-	s.isHealed, s.outdatedStampRate = true, 0
+	s.isHealed, s.outdatedTimeBoundsRate = true, 0
 	s.stopSupersededNode()
-	if !s.isFounded {
-		if err := s.finishFounding(plan); err != nil {
+	if !s.isBootstrapped {
+		if err := s.finishBootstrap(plan); err != nil {
 			return err
 		}
 	}
@@ -175,7 +175,7 @@ func (s *scenario) drawHealedSites() knowledge.SiteSet {
 // trustDisksIfNeeded acts as the operator where docs/safety.md does not promise that healed resumes by itself.
 func (s *scenario) trustDisksIfNeeded(healed knowledge.SiteSet) {
 	intact := healed &^ s.GetDamagedSites()
-	verified := intact & s.selectSites(func(n *Node) bool { return n.rejoinEpoch <= n.disk.floor.Epoch })
+	verified := intact & s.selectSites(func(n *Node) bool { return n.rejoinEpoch <= n.disk.truncationPosition.Epoch })
 	// The counts restate the promise without knowledge.Quorum, which is under test.
 	majority, rollbackCount := len(s.nodes)/2+1, 1
 	if len(s.nodes) >= 7 {
@@ -222,7 +222,7 @@ func (s *scenario) repeatAction(meanInterval time.Duration, action func()) {
 	})
 }
 
-func (s *scenario) hasHandovers() bool { return s.options.Seed >= FirstHandoverSeed }
+func (s *scenario) hasSlotMigrations() bool { return s.options.Seed >= FirstSlotMigrationSeed }
 
 func (s *scenario) drawNode() *Node { return drawElement(s.random, s.nodes...) }
 
@@ -248,17 +248,17 @@ func (s *scenario) submitCommands() {
 		case command.IsRead:
 			command.NeedsProposal = s.drawBool(0.1)
 		case len(keys) > 1 && s.drawBool(0.3):
-			command.Keys, command.HiddenKeys = keys[:1], keys[1:]
+			command.Keys, command.UndeclaredKeys = keys[:1], keys[1:]
 		}
 		command.IsGlobal = !command.IsRead && s.drawBool(s.globalRate)
 		if s.options.HasLongRows && len(command.Keys) > 0 && s.drawBool(0.2) {
 			command.PaddingKeyCount = paddingKeyCount
 		}
-		if s.options.Seed%firstOutdatedStampSeed >= firstLargePayloadSeed && s.drawBool(0.02) {
+		if s.options.Seed%firstOutdatedTimeBoundsSeed >= firstLargePayloadSeed && s.drawBool(0.02) {
 			command.PaddingBytes = 17_000 + s.random.IntN(10_000)
 			s.recordEvent("LargePayloads", n.site)
 		}
-		if s.hasHandovers() {
+		if s.hasSlotMigrations() {
 			s.claimKeys(&command)
 		}
 		n.Submit(command)

@@ -7,8 +7,8 @@ import (
 
 func TestDiskCopySeeds(t *testing.T) { checkSeedRange(t, FirstDiskCopySeed, "DiskCopies") }
 
-func TestOutdatedStampSeeds(t *testing.T) {
-	checkSeedRange(t, firstOutdatedStampSeed, "OutdatedStamps")
+func TestOutdatedTimeBoundsSeeds(t *testing.T) {
+	checkSeedRange(t, firstOutdatedTimeBoundsSeed, "OutdatedStamps")
 }
 
 func TestLargePayloadSeeds(t *testing.T) { checkSeedRange(t, firstLargePayloadSeed, "LargePayloads") }
@@ -17,8 +17,8 @@ func TestDoubleRollbackSeeds(t *testing.T) {
 	checkSeedRange(t, firstDoubleRollbackSeed, "DoubleRollbacks")
 }
 
-func TestFaultyFoundingSeeds(t *testing.T) {
-	checkSeedRange(t, firstFaultyFoundingSeed, "InterruptedFoundings")
+func TestFaultyBootstrapSeeds(t *testing.T) {
+	checkSeedRange(t, firstFaultyBootstrapSeed, "InterruptedFoundings")
 }
 
 func checkSeedRange(t *testing.T, firstSeed uint64, expectedEvent string) {

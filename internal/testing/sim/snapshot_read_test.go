@@ -13,7 +13,7 @@ import (
 func TestReadsOfTwoKeysAgreeOnOrderOfIndependentWrites(t *testing.T) {
 	for _, preset := range synthesis.Names {
 		s := script{NewCluster(Options{RoundTrips: GetRing7().RoundTrips, Limits: replica.NewLimits(5 * time.Millisecond), KeyCount: 2}), t}
-		testutil.RequireNoError(t, s.Found(BuildPreset(preset, ringSiteCount, s.GetSites())))
+		testutil.RequireNoError(t, s.Bootstrap(BuildPreset(preset, ringSiteCount, s.GetSites())))
 		s.runFor(time.Second)
 		for site := range ringSiteCount {
 			operations := []*Operation{s.nodes[site].Submit(Command{Keys: []Key{0}}), s.nodes[(site+4)%ringSiteCount].Submit(Command{Keys: []Key{1}})}

@@ -18,8 +18,8 @@ func TestSlowInstallationNeedsNoSecondSnapshot(t *testing.T) {
 	receiver.TransferLatency = flushDuration
 	startPosition := s.nodes[0].GetStatus().Durable
 	s.runLoad(0b011, transferDuration/2)
-	if floor := s.nodes[0].GetStatus().Floor; !startPosition.IsBefore(floor) {
-		t.Errorf("the floor is %v during the transfer; expected the snapshot's position, which is after %v", floor, startPosition)
+	if truncationPosition := s.nodes[0].GetStatus().TruncationPosition; !startPosition.IsBefore(truncationPosition) {
+		t.Errorf("the floor is %v during the transfer; expected the snapshot's position, which is after %v", truncationPosition, startPosition)
 	}
 	s.runLoad(0b011, transferDuration)
 	s.requireConvergence()

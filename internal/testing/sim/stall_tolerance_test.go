@@ -27,7 +27,7 @@ func TestLongRoundTripDoesNotExtendSilenceTimeout(t *testing.T) {
 	const siteCount, site, roundTrip = 3, 2, 600 * time.Millisecond
 	limits := replica.NewLimits(2 * time.Millisecond)
 	c := NewCluster(Options{RoundTrips: buildRoundTrips(siteCount, func(int, int) time.Duration { return roundTrip }), Limits: limits, KeyCount: 1})
-	testutil.RequireNoError(t, c.Found(buildScheme(siteCount, roundTrip/2)))
+	testutil.RequireNoError(t, c.Bootstrap(buildScheme(siteCount, roundTrip/2)))
 	testutil.RequireNoError(t, c.RunFor(2*time.Second))
 	c.GetNode(site).Crash(false)
 	timeout := roundTrip/2 + limits.SilenceTimeout + limits.IdleInterval
@@ -37,7 +37,7 @@ func TestLongRoundTripDoesNotExtendSilenceTimeout(t *testing.T) {
 	}
 }
 
-func TestStallingReplicaStandsByUnderAuto(t *testing.T) {
+func TestStallingReplicaBecomesLearnerUnderAuto(t *testing.T) {
 	t.Parallel()
 	const duration = 4 * time.Second
 	for _, policy := range []string{synthesis.AdvanceClose, synthesis.Auto} {
@@ -50,7 +50,7 @@ func TestStallingReplicaStandsByUnderAuto(t *testing.T) {
 	}
 }
 
-// These pauses reach the silence timeout, or the threshold for standby. maxLatency is that of a crash.
+// These pauses reach the silence timeout, or the threshold for learner period. maxLatency is that of a crash.
 func TestSiteWithLongPausesLeavesAndCostsNoMoreThanCrash(t *testing.T) {
 	t.Parallel()
 	const millisecond, maxLatency = time.Millisecond, 400 * time.Millisecond
@@ -91,7 +91,7 @@ func TestSiteWithLongPausesLeavesAndCostsNoMoreThanCrash(t *testing.T) {
 func startEquidistantSites(t *testing.T, siteCount int, roundTrip time.Duration) *Cluster {
 	roundTrips := buildRoundTrips(siteCount, func(int, int) time.Duration { return roundTrip })
 	c := NewCluster(Options{RoundTrips: roundTrips, Limits: replica.NewLimits(2 * time.Millisecond), KeyCount: ringKeyCount})
-	testutil.RequireNoError(t, c.Found(buildScheme(siteCount, roundTrip/2)))
+	testutil.RequireNoError(t, c.Bootstrap(buildScheme(siteCount, roundTrip/2)))
 	testutil.RequireNoError(t, c.RunFor(2*time.Second))
 	return c
 }

@@ -63,7 +63,7 @@ func checkStaticCuts(t *testing.T, preset string, pattern cutPattern, majority k
 	const settlingTime, quietTime = 4 * time.Second, 6 * time.Second
 	c := NewCluster(Options{RoundTrips: GetRingRoundTrips(len(pattern)), Limits: replica.NewLimits(5 * time.Millisecond), KeyCount: 16})
 	plan := BuildPreset(preset, len(pattern), c.GetSites())
-	testutil.RequireNoError(t, c.Found(plan))
+	testutil.RequireNoError(t, c.Bootstrap(plan))
 	submitRoutedCommands(t, c, c.GetSites(), 500*time.Millisecond)
 	for from := range c.GetSites().All() {
 		c.SetCut(knowledge.NewSiteSet(from), pattern[from], true)

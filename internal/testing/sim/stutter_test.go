@@ -187,7 +187,7 @@ func BenchmarkStutter(b *testing.B) {
 	}
 }
 
-func TestMostlyStalledReplicaStandsByUnderAuto(t *testing.T) {
+func TestMostlyStalledReplicaBecomesLearnerUnderAuto(t *testing.T) {
 	t.Parallel()
 	c, s := startRing(t, synthesis.Auto), stutter{4, 80 * time.Millisecond, 100 * time.Millisecond}
 	s.schedulePauses(c)

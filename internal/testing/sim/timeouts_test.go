@@ -24,7 +24,7 @@ func TestDefaultLimitsFitAnyRoundTrip(t *testing.T) {
 			built, err := synthesis.Build(synthesis.Auto, synthesis.Input{RoundTrips: roundTrips, Live: c.GetSites()})
 			testutil.RequireNoError(t, err)
 			plan := replica.Plan{Policy: synthesis.Auto, Scheme: built}
-			testutil.RequireNoError(t, c.Found(plan))
+			testutil.RequireNoError(t, c.Bootstrap(plan))
 			survivors := c.GetSites().Without(siteCount - 1)
 			for _, phase := range []struct {
 				name        string
@@ -123,7 +123,7 @@ func TestRelayShortensLinkThatViolatesTriangleInequality(t *testing.T) {
 	built, err := synthesis.Build(synthesis.Auto, input)
 	testutil.RequireNoError(t, err)
 	c := NewCluster(Options{RoundTrips: input.RoundTrips, Limits: replica.NewLimits(2 * time.Millisecond), KeyCount: ringKeyCount})
-	testutil.RequireNoError(t, c.Found(replica.Plan{Scheme: built}))
+	testutil.RequireNoError(t, c.Bootstrap(replica.Plan{Scheme: built}))
 	submitWrites(t, c, c.GetSites(), time.Second)
 	mean, _ := getLatencies(t, c, slices.Concat(submitWrites(t, c, c.GetSites(), time.Second)...))
 	t.Logf("mean %v", mean)
@@ -177,7 +177,7 @@ func TestProposalFarAheadOfTheClockDoesNotBlockReadsOfItsKey(t *testing.T) {
 	s.requireConvergence()
 }
 
-// Site 1 is a novice in the last epoch that the survivors know, so they can form no successor but the accepted one.
+// Site 1 is a joining member in the last epoch that the survivors know, so they can form no successor but the accepted one.
 func TestSurvivorsLearnTheEpochThatOnlyAWipedSiteKnew(t *testing.T) {
 	s := startScript(t, buildMajorityPlan(3), nil)
 	s.nodes[1].Crash(false)

@@ -31,7 +31,7 @@ func startRingWithKeys(t testing.TB, preset string, keyCount int) *Cluster {
 	for _, n := range c.nodes {
 		n.SyncLatency = 200 * time.Microsecond
 	}
-	testutil.RequireNoError(t, c.Found(BuildPreset(preset, ringSiteCount, c.GetSites())))
+	testutil.RequireNoError(t, c.Bootstrap(BuildPreset(preset, ringSiteCount, c.GetSites())))
 	submitWrites(t, c, c.GetSites(), 500*time.Millisecond)
 	return c
 }

@@ -1,0 +1,32 @@
+package main
+
+// largeValueMutations breaks each rule that keeps a value intact while its versions share memory.
+var largeValueMutations = []mutation{
+	{"large value: a value aliases a reused buffer", "command/large_value.go",
+		"if !e.isLargeValueShared {", "if false {",
+		"storage/statemachine.TestLargeValueDoesNotAliasLookupBuffer"},
+	{"large value: a replaced value keeps the stored prefix", "command/entry.go",
+		"e.largeValue, e.value = nil, value", "e.value = value",
+		"storage/statemachine.TestLargeValuesBehaveAsWholeRows"},
+	{"large value: a change of the deadline copies the value", "command/large_value.go",
+		"e.isLargeValueShared = largeValue != nil", "e.isLargeValueShared = false",
+		"storage/statemachine.TestCommandsDoNotCopyLongValuesThatTheyDoNotReturn"},
+	{"large value: a full journal takes results out of order", "consensus/replica/candidates.go",
+		" || r.wouldOverfillJournal(p)", "",
+		"consensus/replica.TestFullJournalWaitsForAnUndecidedProposal"},
+	{"large value: a grown journal causes no checkpoint", "consensus/replica/backlog.go",
+		"r.writeCheckpoint()", "",
+		"consensus/replica.TestExecutionWaitsForStoreAndBoundsJournal"},
+	{"large value: the rewrite limit changes a result in a released log", "command/large_value.go",
+		" || !x.program.isTimeBounded", "",
+		"storage/statemachine.TestRewriteLimitAppliesExceptInLogOfRelease"},
+	{"large value: older runs hide a streamed batch", "storage/store/streamed.go",
+		"s.stopOnError(g.ingestRuns())", "g.ingestMutex.Lock(); defer g.ingestMutex.Unlock()",
+		"storage/store.TestStreamedBatchOverridesPendingRun"},
+	{"large value: a snapshot holds only the head of a record", "storage/statemachine/journal.go",
+		"new(*j.log.getChange(entry.number)))", "new(*j.log.getChange(entry.number)))\nb.changes[len(b.changes)-1].largeValue = nil",
+		"storage/statemachine.TestLargeValuesBehaveAsWholeRows"},
+	{"streamed batch: a fill overwrites one of its rows", "storage/store/streamed.go",
+		"s.updateTableLocked(", "s.applyFillsLocked()\ns.updateTableLocked(",
+		"storage/store.TestReadDuringStreamedBatchCachesNoStaleRow"},
+}

@@ -1,0 +1,190 @@
+package command
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/platform/codec"
+)
+
+// The replies to a step of a slot migration, other than errors.
+const (
+	// ReplyStepApplied means that the step has taken effect, now or earlier.
+	ReplyStepApplied = replyOK
+	// ReplySlotMigrationFinished answers step 0 if another attempt has finished, or a slot has a later version.
+	ReplySlotMigrationFinished = "+FINISHED\r\n"
+)
+
+var (
+	errAttemptSuperseded = errors.New("ERR another attempt has taken over the handover")
+	errStepOutOfOrder    = errors.New("ERR an earlier step of the handover has not taken effect")
+)
+
+// SlotState is how far a slot migration has changed a slot's rows in one partition.
+type SlotState uint8
+
+// The states of a slot.
+const (
+	// SlotOpen means that an attempt is writing the rows.
+	SlotOpen SlotState = iota
+	// SlotImported means that the destination has all rows.
+	SlotImported
+	// SlotPurged means that the source has deleted all rows.
+	SlotPurged
+)
+
+// StepSequence numbers the steps of one attempt, from 0.
+type StepSequence uint64
+
+// SlotMigrationStep identifies one write of an attempt to copy slots into a partition, or to delete them from
+// it. Step 0 starts the attempt, ends any other on these slots, and must not be sent twice. A further step
+// takes effect once, directly after its predecessor, and never after the attempt has ended (rule 12).
+type SlotMigrationStep struct {
+	// Slots are at the version that the slot migration gives them.
+	Slots slotmap.Table
+	// Attempt is random and not zero.
+	Attempt  uint64
+	Sequence StepSequence
+	// Result, unless it is SlotOpen, makes this step the last one.
+	Result SlotState
+}
+
+func serializeSlotMigrationStep(c *codec.Coder, step **SlotMigrationStep) {
+	if c.IsDecoding() {
+		*step = new(SlotMigrationStep)
+	}
+	slotmap.SerializeTable(c, &(*step).Slots)
+	codec.Fixed(c, &(*step).Attempt)
+	codec.Unsigned(c, &(*step).Sequence)
+	codec.Unsigned(c, &(*step).Result)
+	if len((*step).Slots) == 0 {
+		c.Fail("handover step has no slots")
+	}
+}
+
+// CompileSlotMigrationStep returns the write of step, which stores or deletes rows as RowModeCopy does.
+func CompileSlotMigrationStep(step SlotMigrationStep, rows []Row) Operation {
+	write := instruction{opcode: opcodeWriteRows, words: make([][]byte, 0, 2*len(rows))}
+	for _, row := range rows {
+		write.words = append(write.words, row.StorageKey, row.Value)
+	}
+	compiled := program{instructions: []instruction{write}, step: &step}
+	return compiled.buildOperation(KindWrite, step.Slots[0].First, compiled.hashClientKeys())
+}
+
+func (s *SlotMigrationStep) visitMarkerRows(visit func(storageKey []byte)) {
+	for slot := range s.Slots.IterateSlots() {
+		visit(appendSlotPrefix(nil, rowMarker, slot.First))
+	}
+}
+
+// slotMarker records the latest slot migration of a slot into or out of the partition.
+type slotMarker struct {
+	version slotmap.Version
+	state   SlotState
+	attempt uint64
+	// sequence is that of the last step. While the state is SlotOpen, only the attempt's first slot has it.
+	sequence StepSequence
+}
+
+func serializeSlotMarker(c *codec.Coder, m *slotMarker) {
+	serializeHeader(c, "slot marker")
+	codec.Unsigned(c, &m.version)
+	codec.Unsigned(c, &m.state)
+	codec.Fixed(c, &m.attempt)
+	codec.Unsigned(c, &m.sequence)
+}
+
+func decodeSlotMarker(encoded []byte) (marker slotMarker, err error) {
+	decoder := codec.NewDecoder(encoded)
+	serializeSlotMarker(decoder, &marker)
+	return marker, decoder.Finish()
+}
+
+// getSlotMarker returns the zero marker for a slot that has none.
+func getSlotMarker(state RowReader, slot uint16) (slotMarker, error) {
+	if encoded, isStored := state.Get(appendSlotPrefix(nil, rowMarker, slot)); isStored {
+		return decodeSlotMarker(encoded)
+	}
+	return slotMarker{}, nil
+}
+
+// HasImported reports whether state has executed the last step of the import of slots at their version.
+func HasImported(state State, slots slotmap.Run) bool {
+	for slot := slots.First; slot <= slots.Last; slot++ {
+		if marker, err := getSlotMarker(state, slot); err != nil || marker.version != slots.Version || marker.state != SlotImported {
+			return false
+		}
+	}
+	return true
+}
+
+// SelectCompleteSlots returns the slots of which rows is a whole copy, each at the version of that copy. A slot in
+// the middle of a slot migration is among the source's until its deletion starts, and the destination's once imported.
+func SelectCompleteSlots(rows RowScanner, ownership *slotmap.Ownership) (complete slotmap.Table) {
+	markers, _ := scanSlotMarkers(rows) // A slot with a malformed marker is omitted.
+	for slot := range allSlots.IterateSlots() {
+		slot.Owner = ownership.Self
+		marker, hasMarker := markers[slot.First]
+		isOriginal := ownership.Table.FindRun(slot.First).Owner == slot.Owner && ownership.Table.HasRun(slot) ||
+			ownership.Departing.FindRun(slot.First).Version == slot.Version+1
+		if marker.state == SlotImported {
+			slot.Version = marker.version
+		} else if hasMarker || !isOriginal {
+			continue
+		}
+		complete = complete.Append(slot)
+	}
+	return complete
+}
+
+func scanSlotMarkers(rows RowScanner) (markers map[uint16]slotMarker, firstErr error) {
+	markers = map[uint16]slotMarker{}
+	rows.Scan(appendSlotPrefix(nil, rowMarker, 0), appendSlotPrefix(nil, rowMarker, slotmap.SlotCount), func(storageKey, encoded []byte) bool {
+		marker, err := decodeSlotMarker(encoded)
+		markers[decodeSlot(storageKey)], firstErr = marker, cmp.Or(firstErr, err)
+		return true
+	})
+	return markers, firstErr
+}
+
+func (x *executor) executeSlotMigrationStep(step *SlotMigrationStep) {
+	for slot := range step.Slots.IterateSlots() {
+		marker, err := getSlotMarker(x.state, slot.First)
+		switch x.failure = err; {
+		case err != nil:
+			return
+		case step.Sequence == 0 && (marker.version > slot.Version || marker.version == slot.Version && marker.state != SlotOpen):
+			x.reply.writeConstant(ReplySlotMigrationFinished)
+			return
+		case step.Sequence > 0 && marker.attempt != step.Attempt:
+			x.reply.writeError(errAttemptSuperseded)
+			return
+		}
+	}
+	switch first, _ := getSlotMarker(x.state, step.Slots[0].First); {
+	case step.Sequence == 0 || step.Sequence == first.sequence+1 && first.state == SlotOpen:
+		x.applySlotMigrationStep(step)
+	case step.Sequence <= first.sequence:
+		x.reply.writeConstant(ReplyStepApplied)
+	default:
+		x.reply.writeError(errStepOutOfOrder)
+	}
+}
+
+func (x *executor) applySlotMigrationStep(step *SlotMigrationStep) {
+	if !x.executeProgram() {
+		return
+	}
+	for slot := range step.Slots.IterateSlots() {
+		encoder := codec.NewEncoder(nil)
+		serializeSlotMarker(encoder, &slotMarker{version: slot.Version, state: step.Result, attempt: step.Attempt, sequence: step.Sequence})
+		x.state.Set(appendSlotPrefix(nil, rowMarker, slot.First), encoder.GetBytes())
+		if step.Sequence > 0 && step.Result == SlotOpen {
+			break
+		}
+	}
+	x.reply.clearBuffer()
+	x.reply.writeConstant(ReplyStepApplied)
+}

@@ -1,0 +1,109 @@
+package command
+
+import (
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
+)
+
+// The versions of a proposal's payload: an interval, followed by a compiled payload. The version also selects the
+// rules of execution, so that a log replays to the rows that other replicas already have from it.
+const (
+	timeBoundedPayloadVersion = 7
+	// uncheckedPayloadVersion executes without evaluateSettlement and isBoundAhead.
+	uncheckedPayloadVersion = 6
+	// unwitnessedPayloadVersion executes like uncheckedPayloadVersion, but may have committed without the witnesses of rule T13.
+	unwitnessedPayloadVersion = 5
+	// legacyTimeBoundedPayloadVersion is that of release 387382e.
+	legacyTimeBoundedPayloadVersion = 3
+)
+
+// timeBoundsFlagUnconfirmed, in the first byte of time bounds, asks each acceptor to compare the upper end with its clock.
+const timeBoundsFlagUnconfirmed = 1
+
+// interval is an order.Interval in milliseconds.
+type interval struct {
+	earliest, latest, legacyDelay milliseconds
+	uptime                        order.Uptime
+	// boundTime is not part of time bounds.
+	boundTime func(order.Uptime) order.Timestamp
+}
+
+func convertInterval(now order.Interval) interval {
+	return interval{convertTimestamp(now.Earliest), convertTimestamp(now.Latest), convertDuration(now.LegacyDelay), now.Uptime, now.BoundTime}
+}
+
+func hasVersion(payload []byte, version uint8) bool {
+	return len(payload) > 0 && payload[0]>>4 == version
+}
+
+func hasTimeBounds(payload []byte) bool {
+	return hasCurrentRules(payload) || hasVersion(payload, legacyTimeBoundedPayloadVersion)
+}
+
+func hasCurrentRules(payload []byte) bool {
+	return hasWitnessRule(payload) || hasVersion(payload, unwitnessedPayloadVersion)
+}
+
+func hasWitnessRule(payload []byte) bool {
+	return hasVersion(payload, timeBoundedPayloadVersion) || hasVersion(payload, uncheckedPayloadVersion)
+}
+
+func serializeTimeBounds(c *codec.Coder, timeBounds *interval) {
+	version := uint8(timeBoundedPayloadVersion)
+	if c.IsDecoding() && hasTimeBounds(c.GetBytes()) {
+		version = c.GetBytes()[0] >> 4
+	}
+	serializeVersionAndFlags(c, "payload", version, 0)
+	codec.Signed(c, &timeBounds.earliest, 0)
+	codec.Signed(c, &timeBounds.latest, timeBounds.earliest)
+	codec.Signed(c, &timeBounds.legacyDelay, 0)
+	serializeUptime(c, &timeBounds.uptime)
+}
+
+// AddTimeBounds returns a copy of a compiled payload that every replica executes as of now, whatever its position.
+// ok is false if the payload needs now.Latest and that is unknown.
+func AddTimeBounds(now order.Interval, payload []byte) (timeBounded []byte, ok bool) {
+	const maxTimeBoundsBytes = 32
+	if now.Latest == 0 && NeedsLatest(payload) {
+		return nil, false
+	}
+	timeBounds, encoder := convertInterval(now), codec.NewEncoder(make([]byte, 0, maxTimeBoundsBytes+len(payload)))
+	serializeTimeBounds(encoder, &timeBounds)
+	return append(encoder.GetBytes(), payload...), true
+}
+
+// MarkTimeBoundsUnconfirmed subjects a result of AddTimeBounds to AreTimeBoundsOutdated.
+func MarkTimeBoundsUnconfirmed(timeBounded []byte) { timeBounded[0] |= timeBoundsFlagUnconfirmed }
+
+// AreTimeBoundsUnconfirmed reports whether MarkTimeBoundsUnconfirmed was applied to a payload that rule T13 covers.
+func AreTimeBoundsUnconfirmed(timeBounded []byte) bool {
+	return hasWitnessRule(timeBounded) && timeBounded[0]&timeBoundsFlagUnconfirmed != 0
+}
+
+// AreTimeBoundsOutdated reports whether a payload has an unconfirmed upper end that is before wallTime (rule T9).
+func AreTimeBoundsOutdated(wallTime order.Timestamp, timeBounded []byte) bool {
+	if !AreTimeBoundsUnconfirmed(timeBounded) {
+		return false
+	}
+	var timeBounds interval
+	serializeTimeBounds(codec.NewDecoder(timeBounded), &timeBounds)
+	return timeBounds.latest < convertTimestamp(wallTime)
+}
+
+// NeedsLatest reports whether the result of a payload depends on the interval's upper end.
+func NeedsLatest(payload []byte) bool {
+	x, err := acquireExecutor(nil, order.Interval{}, payload)
+	defer x.returnToPool()
+	return err == nil && x.program.needsLatest()
+}
+
+// needsLatest reports whether the program may set a deadline from the present, report the time until one, or
+// clear a tombstone that is in the future.
+func (p *program) needsLatest() bool {
+	return p.tokenKey != nil || slices.ContainsFunc(p.instructions, func(i instruction) bool {
+		return i.opcode == opcodeWatch || i.opcode == opcodeClearTombstones && i.hasOption(optionIfLater) ||
+			(i.opcode == opcodeGetDeadline || i.hasOption(optionExpiry)) && !i.hasOption(optionAbsolute)
+	})
+}

@@ -1,0 +1,306 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/cluster/migration"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/network/transport"
+	"github.com/vurelia/onetrip/internal/partition"
+	"github.com/vurelia/onetrip/internal/platform/timer"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
+)
+
+// This file moves the departing slots of each partition whose coordinator is on this node. Every step is
+// safe if another node runs it too, or repeats it after a crash. docs/safety.md has the rules.
+
+const (
+	methodClearSlots method = "clear-slots"
+	methodAdoptSlots method = "adopt-slots"
+
+	// slotMigrationRetryDelay follows a failed attempt.
+	slotMigrationRetryDelay = 500 * time.Millisecond
+	// slotMigrationTimeout is that of a slot migration's Watchdog. The longest step is a call to a silent node.
+	slotMigrationTimeout = maxDialTimeout + transport.StreamIdleTimeout
+	// A copy of unfenced slots is repeated for the rows that changed meanwhile, until a pass takes less than
+	// maxFinalPassTime or there have been maxCopyPasses.
+	maxFinalPassTime = 2 * time.Second
+	maxCopyPasses    = 4
+)
+
+var errOwnershipChanged = errors.New("the departing slots have changed")
+
+// slotMigrationSupervisor has, for each replica for which moveDepartingSlots runs, the function that ends it.
+type slotMigrationSupervisor map[*partition.Partition]context.CancelFunc
+
+// updateMovers runs moveDepartingSlots for exactly the replicas that coordinate a partition with departing slots.
+func (s slotMigrationSupervisor) updateMovers(ctx context.Context, n *node, running *sync.WaitGroup) {
+	var sources []*partition.Partition
+	for _, local := range n.getPartitions() {
+		if status := local.GetStatus(); status.IsCoordinator && len(status.Configuration.Ownership.Departing) > 0 {
+			sources = append(sources, local)
+		}
+	}
+	for local, cancel := range s {
+		if !slices.Contains(sources, local) {
+			cancel()
+			delete(s, local)
+		}
+	}
+	for _, local := range sources {
+		if s[local] == nil {
+			moveContext, cancel := context.WithCancel(ctx)
+			s[local] = cancel
+			running.Go(func() { n.moveDepartingSlots(moveContext, local) })
+		}
+	}
+}
+
+func (n *node) moveDepartingSlots(ctx context.Context, source *partition.Partition) {
+	watchdog := source.StartWatchdog("handover", slotMigrationTimeout)
+	// A blocked attempt outlives ctx, and must not end a later term of this coordinator.
+	context.AfterFunc(ctx, func() { source.StopWatchdog(watchdog) })
+	ctx = withProgressCallback(ctx, watchdog.RecordProgress)
+	for ctx.Err() == nil {
+		watchdog.RecordProgress()
+		ownership, err := source.GetOwnership(ctx)
+		if err == nil && len(ownership.Departing) > 0 && (!ownership.RestorePhase.IsRestoring() || len(ownership.GetFencedSlots()) > 0) {
+			if err = n.moveBatch(ctx, source, ownership); err == nil {
+				watchdog.RecordAttempt(true)
+				continue
+			}
+		}
+		if err != nil && ctx.Err() == nil {
+			n.logger.Warn("a handover of slots failed; it will be repeated", "partition", source.GetStatus().Configuration.Ownership.Self, "error", err)
+			watchdog.RecordAttempt(false)
+		}
+		_ = timer.SleepFor(ctx, slotMigrationRetryDelay) // The loop checks ctx.
+	}
+}
+
+// moveBatch hands over the fenced slots or, if there are none, the next departing ones.
+func (n *node) moveBatch(ctx context.Context, source *partition.Partition, ownership *slotmap.Ownership) error {
+	batch := ownership.GetFencedSlots()
+	isFenced := len(batch) > 0
+	// closePartition must be able to see a departure before it starts. The end of the last batch need not be settled.
+	err := source.WaitUntilSettled(ctx, func(settled *slotmap.Ownership) bool {
+		return settled.Revision >= ownership.Revision || !isFenced && settled.Revision+1 == ownership.Revision && settled.HasDepartures(ownership.Departing)
+	})
+	if err != nil {
+		return err
+	}
+	snapshot, err := source.TakeSnapshot(ctx, order.Position{})
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	var summary *migration.Summary
+	if isFenced {
+		summary = migration.SummarizeRows(watchScans(ctx, snapshot), batch, rand.Uint64())
+	} else {
+		batch = migration.SelectBatch(watchScans(ctx, snapshot), ownership.Departing, int(ownership.BatchSize))
+	}
+	destination := batch[0].Owner
+	cleared, err := callSlotMethod[*clearedSlots](ctx, n, methodClearSlots, slotArguments{Partition: destination, Slots: batch, IsImport: !isFenced, Summary: summary})
+	switch {
+	case !isFenced && (errors.Is(err, admin.ErrInvalid) || errors.Is(err, errNoPartition)):
+		n.logger.Warn("abandoning the handover of slots to a retired partition", "partition", ownership.Self, "destination", destination)
+		return abandonDepartures(ctx, source, destination)
+	case err != nil:
+		return err
+	case cleared != nil && isFenced:
+		err = n.resumeImport(ctx, snapshot, cleared)
+	case cleared != nil:
+		err = n.importSlots(ctx, source, cleared.Step)
+	case !isFenced:
+		err = errOwnershipChanged
+	}
+	if err != nil {
+		return err
+	}
+	return n.finishBatch(ctx, source, slotArguments{Partition: ownership.Self, Slots: batch})
+}
+
+// importSlots copies the rows of unfenced slots to the destination, fences them and copies what has changed.
+func (n *node) importSlots(ctx context.Context, source *partition.Partition, step command.SlotMigrationStep) error {
+	snapshot, err := source.TakeTrackedSnapshot(ctx, step.Slots, nil)
+	if err != nil {
+		return err
+	}
+	defer func() { snapshot.Close() }()
+	writer, start := n.newRowWriter(ctx, step.Slots[0].Owner, step), time.Now()
+	if err := writer.WriteDifference(ctx, nil, watchScans(ctx, snapshot)); err != nil {
+		return err
+	}
+	for passCount, isFenced := 1, false; !isFenced; passCount++ {
+		if err := writer.Flush(ctx); err != nil {
+			return err
+		}
+		if isFenced = time.Since(start) < maxFinalPassTime || passCount == maxCopyPasses; isFenced {
+			if err := fenceSlots(ctx, source, step.Slots); err != nil {
+				return err
+			}
+		}
+		start = time.Now()
+		newer, err := source.TakeTrackedSnapshot(ctx, step.Slots, snapshot)
+		if err != nil {
+			return err
+		}
+		err = writeChanges(ctx, writer, snapshot, newer)
+		snapshot.Close()
+		if snapshot = newer; err != nil {
+			return err
+		}
+	}
+	return n.finishImport(ctx, writer, start)
+}
+
+// writeChanges reads only the rows that older has seen change, so that the pause of a slot does not grow with its keys or tokens.
+func writeChanges(ctx context.Context, writer *migration.Writer, older, newer *statemachine.Snapshot) error {
+	olderRows, newerRows := watchScans(ctx, older), watchScans(ctx, newer)
+	if changedKeys, isComplete := older.ListChangedKeys(); isComplete {
+		olderRows, newerRows = command.SelectRecords(olderRows, changedKeys), command.SelectRecords(newerRows, changedKeys)
+		if err := writer.WriteRows(ctx, older.ListChangedTokens()); err != nil {
+			return err
+		}
+	}
+	return writer.WriteDifference(ctx, olderRows, newerRows)
+}
+
+// resumeImport completes an earlier attempt's copy of fenced slots, whose final rows are in snapshot.
+func (n *node) resumeImport(ctx context.Context, snapshot *statemachine.Snapshot, cleared *clearedSlots) error {
+	writer, start := n.newRowWriter(ctx, cleared.Step.Slots[0].Owner, cleared.Step), time.Now()
+	if err := writer.WriteBuckets(ctx, nil, watchScans(ctx, snapshot), cleared.Buckets); err != nil {
+		return err
+	}
+	return n.finishImport(ctx, writer, start)
+}
+
+// finishImport sends the step that lets the destination serve the slots. Their last pass began at passStart.
+func (n *node) finishImport(ctx context.Context, writer *migration.Writer, passStart time.Time) error {
+	err := writer.Finish(ctx, command.SlotImported)
+	if slots := writer.GetLastStep().Slots; err == nil {
+		n.logger.Info("handed slots over", "destination", slots[0].Owner, "first_slot", slots[0].First,
+			"slot_count", slots.CountSlots(), "final_pass_time", time.Since(passStart))
+	}
+	return err
+}
+
+// fenceSlots returns once the source's last checkpoint has the final rows of batch (rule 11).
+func fenceSlots(ctx context.Context, source *partition.Partition, batch slotmap.Table) error {
+	return settleOwnership(ctx, source, func(o *slotmap.Ownership) (bool, error) {
+		fenced := o.GetFencedSlots()
+		switch {
+		case slices.Equal(fenced, batch):
+			return false, nil
+		case len(fenced) > 0 || !o.HasDepartures(batch):
+			return false, errOwnershipChanged
+		case o.RestorePhase.IsRestoring():
+			return false, errRestoring
+		}
+		o.Table = o.Table.Merge(batch)
+		return true, nil
+	})
+}
+
+// finishBatch follows the import of batch.Slots. batch.Partition is their source.
+func (n *node) finishBatch(ctx context.Context, source *partition.Partition, batch slotArguments) error {
+	adopted := make(chan error, 1)
+	go func() {
+		_, err := callSlotMethod[struct{}](ctx, n, methodAdoptSlots, slotArguments{Partition: batch.Slots[0].Owner, Slots: batch.Slots})
+		adopted <- err
+	}()
+	cleared, err := n.clearSlots(ctx, source, batch)
+	if cleared != nil {
+		err = n.newRowWriter(ctx, batch.Partition, cleared.Step).Finish(ctx, command.SlotPurged)
+	}
+	if err = errors.Join(err, <-adopted); err != nil {
+		return err
+	}
+	_, err = source.UpdateOwnership(ctx, func(o *slotmap.Ownership) (bool, error) {
+		if !o.HasDepartures(batch.Slots) {
+			return false, nil
+		}
+		o.Departing = o.Departing.SelectSlots(func(slot slotmap.Run) bool { return !batch.Slots.HasRun(slot) })
+		return true, nil
+	})
+	return err
+}
+
+func abandonDepartures(ctx context.Context, source *partition.Partition, destination placement.PartitionID) error {
+	_, err := source.UpdateOwnership(ctx, func(o *slotmap.Ownership) (bool, error) {
+		remaining := o.Departing.SelectSlots(func(slot slotmap.Run) bool { return slot.Owner != destination || o.Table.HasRun(slot) })
+		isChanged := !slices.Equal(remaining, o.Departing)
+		o.Departing = remaining
+		return isChanged, nil
+	})
+	return err
+}
+
+// clearedSlots is the result of clearSlots.
+type clearedSlots struct {
+	// Step is the attempt's last one.
+	Step command.SlotMigrationStep `json:"step"`
+	// Buckets are those that differed from the call's summary, if it had one.
+	Buckets []migration.Bucket `json:"buckets,omitempty"`
+}
+
+// clearSlots starts an attempt on slots at the local replica, and deletes the rows that its partition has of them, other than
+// the buckets that match a summary. It returns nil if an earlier attempt has finished.
+func (n *node) clearSlots(ctx context.Context, local *partition.Partition, arguments slotArguments) (*clearedSlots, error) {
+	if len(arguments.Slots) == 0 {
+		return nil, fmt.Errorf("%w: no slots to clear", admin.ErrInvalid)
+	}
+	if _, err := local.GetOwnership(ctx); err != nil { // A replica that does not serve could not finish.
+		return nil, err
+	}
+	writer := n.newRowWriter(ctx, arguments.Partition, command.SlotMigrationStep{Slots: arguments.Slots, Attempt: rand.Uint64() | 1})
+	if isStarted, err := writer.Start(ctx); !isStarted {
+		return nil, err
+	}
+	ownership, err := serveReadOwnership(ctx, local, arguments)
+	if err != nil {
+		return nil, err
+	}
+	if ownership.IsClosed && arguments.IsImport {
+		return nil, fmt.Errorf("%w: partition %d is being retired", admin.ErrInvalid, arguments.Partition)
+	}
+	var buckets []migration.Bucket
+	err = local.UseSnapshot(ctx, order.Position{}, func(snapshot *statemachine.Snapshot) error {
+		rows := watchScans(ctx, snapshot)
+		if arguments.Summary == nil {
+			return writer.WriteDifference(ctx, rows, nil)
+		}
+		buckets = arguments.Summary.FindDifferences(rows, arguments.Slots)
+		return writer.WriteBuckets(ctx, rows, nil, buckets)
+	})
+	if err == nil {
+		err = writer.Flush(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &clearedSlots{writer.GetLastStep(), buckets}, nil
+}
+
+func serveAdoptSlots(ctx context.Context, local *partition.Partition, arguments slotArguments) (struct{}, error) {
+	return struct{}{}, local.AdoptSlots(ctx, arguments.Slots)
+}
+
+func (n *node) newRowWriter(ctx context.Context, target placement.PartitionID, last command.SlotMigrationStep) *migration.Writer {
+	session := rand.Uint64() | 1<<63 // Client connections count from 1.
+	return migration.NewWriter(last, func(operation command.Operation, done func(reply []byte)) {
+		getProgressCallback(ctx)()
+		n.router.SubmitTo(target, session, operation, done)
+	})
+}

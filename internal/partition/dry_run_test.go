@@ -1,0 +1,48 @@
+package partition
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/frontend/router"
+)
+
+func TestWritesAreChargedForTheStoredBytesThatTheyTouch(t *testing.T) {
+	const repeatCount, valueCost = 3, command.MaxValueBytes / command.LongValueBytes
+	for line, expectedCost := range map[string]int{
+		"DEL big":              0,
+		"ONCE t INCR absent":   0,
+		"EXPIRE big 1000":      valueCost,
+		"GETDEL big":           repeatCount * valueCost,
+		"GETEX big EX 1000":    (repeatCount + 1) * valueCost,
+		"ONCE t GETDEL absent": repeatCount * valueCost / 8,
+	} {
+		driver := newUnstartedPartition(t)
+		write := compileOperation(t, "SET", "big", strings.Repeat("v", command.MaxValueBytes))
+		driver.options.Machine.Execute(order.Position{Epoch: 1, Timestamp: 1}, write.Keys, write.Payload, false)
+		for range repeatCount {
+			driver.startOperation(&submission{operation: compileOperation(t, strings.Fields(line)...), done: func(router.Reply) {}})
+		}
+		if cost := driver.admission.inFlightCost; cost != expectedCost {
+			t.Errorf("%d times %s cost %d units, expected %d", repeatCount, line, cost, expectedCost)
+		}
+	}
+}
+
+func TestLowestLimitAdmitsTheLongValuesOfOneConnection(t *testing.T) {
+	var a admission
+	a.limitOffset = minLimit - baselineLimit
+	var charges []dryRunCharge
+	for a.getAvailableCost() > 0 {
+		charges = append(charges, a.chargeDryRun(&submission{}, command.DryRun{ReplyBytes: command.MaxValueBytes}))
+	}
+	for _, charge := range charges {
+		a.finishRequest(charge.cost)
+		a.releaseCharge(charge)
+	}
+	if len(charges) != 14 || a.getAvailableCost() != minLimit {
+		t.Errorf("admitted %d values and then had %d units, expected 14 and %d", len(charges), a.getAvailableCost(), minLimit)
+	}
+}

@@ -1,0 +1,44 @@
+package partition
+
+import "time"
+
+// A replica can vote on time and still be unable to start its own clients' writes. It then stops serving, so that
+// they go through another site. None of this affects safety.
+const (
+	// upperEndTimeout exceeds the probe interval and round trip that follow one step of the wall clock.
+	upperEndTimeout = time.Second
+	// storeBacklogTimeout exceeds the backlogs of a bulk load, which end because every replica sheds writes.
+	storeBacklogTimeout = 2 * time.Second
+)
+
+// healthConditions has the last steps in which the interval had an upper end, and the store had no backlog.
+type healthConditions struct {
+	upperEndTime, storeCapacityTime time.Duration
+	loggedCause                     string
+}
+
+// checkHealthConditions runs at each step, and reports whether the replica must not serve.
+func (p *Partition) checkHealthConditions() bool {
+	state, now, cause := &p.healthConditions, p.now.Monotonic, ""
+	if p.interval.Latest != 0 {
+		state.upperEndTime = now
+	}
+	if !p.getDryRunner().IsBacklogged() {
+		state.storeCapacityTime = now
+	}
+	switch {
+	case now-state.upperEndTime >= upperEndTimeout:
+		cause = "it has no upper bound of the time; its wall clock may keep stepping"
+	case now-state.storeCapacityTime >= storeBacklogTimeout:
+		cause = "its store does not keep up with the writes"
+	case p.admission.needsFallbackRoute:
+		cause = "it executes the other sites' writes too slowly to admit its own"
+	case p.replica.IsClockAhead():
+		cause = "its protocol clock is far ahead"
+	}
+	if cause != state.loggedCause && p.replica.IsServing() {
+		state.loggedCause = cause
+		p.options.Logger.Warn("a voter sends its clients to another site", "is_impaired", cause != "", "cause", cause)
+	}
+	return cause != ""
+}

@@ -1,0 +1,99 @@
+package partition
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
+)
+
+// waitForHealthCondition waits until p has stopped serving for a cause that contains expected, or serves if that is empty.
+func waitForHealthCondition(t *testing.T, p *Partition, expected string) {
+	t.Helper()
+	testutil.WaitUntil(t, fmt.Sprintf("the impairment is %q", expected), func() (isMet bool) {
+		testutil.RequireNoError(t, p.callOnLoop(t.Context(), func() error {
+			isMet = p.replica.IsServing() && p.IsServing() == (expected == "") && strings.Contains(p.healthConditions.loggedCause, expected)
+			return nil
+		}))
+		return isMet
+	})
+}
+
+func TestNeededVoterWithClockAheadDoesNotServe(t *testing.T) {
+	replicas := startReplicas(t, disktest.New(1), disktest.New(2), disktest.New(3))
+	ahead := replicas[2]
+	waitForHealthCondition(t, ahead, "")
+	ahead.options.Monitor.(*freezableMonitor).protocolSkew.Store(int64(time.Minute))
+	waitForHealthCondition(t, ahead, "protocol clock")
+	waitForHealthCondition(t, replicas[0], "")
+	waitForReply(t, replicas[0], "+OK", "SET", "key", "1")
+}
+
+func TestVoterWithBlockedStoreDoesNotServe(t *testing.T) {
+	disk := disktest.New(1)
+	replicas := startReplicas(t, disktest.New(2), disktest.New(3), disk)
+	blocked := replicas[2]
+	waitForHealthCondition(t, blocked, "")
+	isReleased := make(chan struct{})
+	releaseSyncs := sync.OnceFunc(func() { close(isReleased) })
+	defer releaseSyncs()
+	disk.SetHook(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSyncData || operation.Kind == errorfs.OpFileSync {
+			<-isReleased
+		}
+		return nil
+	})
+	var isBacklogged atomic.Bool
+	for batch := 0; !isBacklogged.Load(); batch++ {
+		if batch == 500 {
+			t.Fatalf("the store has no backlog after %d batches", batch)
+		}
+		words := []string{"MSET"}
+		for index := range 400 {
+			words = append(words, fmt.Sprint("{s}", batch, ":", index), strings.Repeat("x", 2000))
+		}
+		waitForReply(t, replicas[0], "+OK", words...)
+		blocked.inbox.addCall(func() { isBacklogged.Store(blocked.options.Machine.IsBacklogged()) })
+	}
+	waitForHealthCondition(t, blocked, "store")
+	releaseSyncs()
+	waitForHealthCondition(t, blocked, "")
+}
+
+func TestLaggingReplicaReturnsItsWaitingOperationsInOrder(t *testing.T) {
+	lagging := startReplicas(t, disktest.New(1), disktest.New(2), disktest.New(3))[2]
+	waitForHealthCondition(t, lagging, "")
+	var returnedIndexes []int
+	arrived := make([]submission, 3)
+	for index := range arrived {
+		arrived[index].done = func(reply router.Reply) {
+			if reply.Outcome == replica.OutcomeReturned {
+				returnedIndexes = append(returnedIndexes, index)
+			}
+		}
+	}
+	testutil.RequireNoError(t, lagging.callOnLoop(t.Context(), func() error {
+		previous := lagging.admission.limiter
+		defer func() { lagging.admission.limiter = previous }()
+		lagging.admission.isBehind, lagging.admission.excessLag, lagging.admission.needsFallbackRoute = true, time.Second, true
+		if lagging.publishServing(); lagging.IsServing() {
+			return errors.New("the replica serves although needsDetour is set")
+		}
+		lagging.admitOperations(arrived)
+		if !slices.Equal(returnedIndexes, []int{0, 1, 2}) {
+			return fmt.Errorf("the returned operations are %v; expected [0 1 2]", returnedIndexes)
+		}
+		return nil
+	}))
+}

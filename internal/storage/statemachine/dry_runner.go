@@ -1,0 +1,63 @@
+package statemachine
+
+import (
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowkey"
+	"github.com/vurelia/onetrip/internal/storage/store"
+)
+
+// DryRunner is the part of a Machine that the admission of a write needs.
+type DryRunner interface {
+	PrefetchMemory(payloads [][]byte)
+	DryRunWrite(now order.Timestamp, payload []byte) command.DryRun
+	IsBacklogged() bool
+}
+
+// GetStoreDryRunner returns a DryRunner for use while another goroutine has the machine. It lacks the
+// writes that the store lacks, so it may miss the refund of a key that expires at once.
+func (m *Machine) GetStoreDryRunner() DryRunner {
+	m.dryRunner.store, m.dryRunner.lengths, m.dryRunner.isBacklogged = m.store, m.GetLengthTable(), m.IsBacklogged()
+	return &m.dryRunner
+}
+
+// NewStoreDryRunner is like GetStoreDryRunner, but any one goroutine may use the result at any time. That is never backlogged.
+func (m *Machine) NewStoreDryRunner() DryRunner {
+	return &storeDryRunner{store: m.store, lengths: m.GetLengthTable()}
+}
+
+// storeDryRunner is also the command.State of its dry runs, which call only GetLookahead and GetRecord.
+type storeDryRunner struct {
+	command.State
+	command.LargeValueState
+	store        store.Store
+	lengths      *command.LengthTable
+	isBacklogged bool
+	lookahead    command.Lookahead
+	values       []byte // of the resolved rows
+}
+
+func (p *storeDryRunner) IsBacklogged() bool               { return p.isBacklogged }
+func (p *storeDryRunner) GetLookahead() *command.Lookahead { return &p.lookahead }
+
+func (p *storeDryRunner) PrefetchMemory(payloads [][]byte) {
+	records := slices.DeleteFunc(p.lookahead.DecodePayloads(payloads), func(row *rowkey.Lookup) bool { return command.GetRecordSlot(row.Key) < 0 })
+	p.values = p.store.ResolveResident(p.values[:0], records)
+}
+
+func (p *storeDryRunner) DryRunWrite(now order.Timestamp, payload []byte) command.DryRun {
+	return command.DryRunWrite(p, now, payload)
+}
+
+func (p *storeDryRunner) GetRecord(row *rowkey.Lookup) ([]byte, *command.LargeValue, bool) {
+	switch {
+	case row.IsResolved:
+		return row.Value, nil, row.Exists
+	case p.lengths.GetRowLength(row.Key) > 0:
+		return p.lengths.EstimateRecord(row.Key)
+	}
+	value, exists, _ := p.store.GetResident(nil, row.Key)
+	return value, nil, exists
+}

@@ -1,0 +1,71 @@
+package statemachine
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/store"
+)
+
+func TestStoreDryRunnerFindsRefundsAndLongValuesDuringExecution(t *testing.T) {
+	d, _ := newHookedDriver(t, largeLimits)
+	for name, length := range map[string]int{"short": 1, "medium": 1000} {
+		d.executeOperation(compileLines(t, "SET {e}"+name+" "+strings.Repeat("v", length)+" EX 60", "ONEXPIRE {e}"+name+" {e}stock 1"))
+	}
+	d.requireReply("SET long "+strings.Repeat("v", 2*command.LongValueBytes), "OK")
+	d.Checkpoint(d.position, nil)
+	d.waitUntilApplied()
+	dryRunner, now, increment := d.GetStoreDryRunner(), d.position.Timestamp.Add(time.Hour), compileLine(t, "INCR other")
+	var executor sync.WaitGroup
+	defer executor.Wait()
+	executor.Go(func() {
+		d.PrefetchMemory([][]byte{increment.Payload})
+		d.executeOperation(increment)
+	})
+	for _, key := range []string{"{e}short", "{e}medium"} {
+		payload := compileLine(t, "DEL "+key).Payload
+		dryRunner.PrefetchMemory([][]byte{payload})
+		if actual := dryRunner.DryRunWrite(now, payload).UndeclaredKeys; !slices.Equal(actual, []order.KeyHash{order.HashKey([]byte("{e}stock"))}) {
+			t.Errorf("the hidden keys of %s are %v, expected its counter", key, actual)
+		}
+	}
+	if dryRun := dryRunner.DryRunWrite(now, compileLine(t, "APPEND long x").Payload); len(dryRun.RewrittenBytes) != 1 {
+		t.Errorf("the rewritten values are %v, expected one", dryRun.RewrittenBytes)
+	}
+}
+
+// copyCountingStore counts the bytes that GetResident copies.
+type copyCountingStore struct {
+	store.Store
+	copiedBytes int
+}
+
+func (s *copyCountingStore) GetResident(buffer, key []byte) (extended []byte, exists, isKnown bool) {
+	extended, exists, isKnown = s.Store.GetResident(buffer, key)
+	s.copiedBytes += len(extended) - len(buffer)
+	return extended, exists, isKnown
+}
+
+func TestDryRunCopiesFewLongValues(t *testing.T) {
+	const keyCount, valueBytes = 64, command.MaxValueBytes / 8
+	d, _ := newHookedDriver(t, largeLimits)
+	line := "DEL"
+	for index := range keyCount {
+		d.requireReply(fmt.Sprintf("SET {e}%d %s", index, strings.Repeat("v", valueBytes)), "OK")
+		line += fmt.Sprintf(" {e}%d", index)
+	}
+	d.Checkpoint(d.position, nil)
+	d.waitUntilApplied()
+	d.overlay.dropRows()
+	counting := &copyCountingStore{Store: d.overlay.store}
+	d.overlay.store = counting
+	if d.DryRunWrite(d.position.Timestamp, compileLine(t, line).Payload); counting.copiedBytes == 0 || counting.copiedBytes > 2*command.MaxValueBytes {
+		t.Errorf("the preview copied %d of %d bytes; expected 1 to %d", counting.copiedBytes, keyCount*valueBytes, 2*command.MaxValueBytes)
+	}
+}
