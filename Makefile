@@ -13,7 +13,7 @@ build:
 	go build -o bin/onetrip ./cmd/onetrip
 
 # Records cmd/onetrip/default.pgo on about 12 cores, with which later builds are optimized. It saves about 1% of a node's
-# CPU, but compiles every dependency again, so it is not committed. Use it for a release. See journal/fiber-stacks.md.
+# CPU, but compiles every dependency again, so it is not committed. Use it for a release. See journal/design/fiber-stacks.md.
 profile: build
 	sh scripts/record-profile.sh cmd/onetrip/default.pgo $(DEMO_PORT) 0.2
 

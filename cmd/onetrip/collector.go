@@ -15,7 +15,7 @@ const (
 
 // computeGCPercent returns the GOGC that bounds garbage by twice the larger of cacheBytes and scannableBytes. Long values
 // raise liveBytes but not the cost of a collection, so the runtime's default would double them for no gain.
-// See journal/catch-up-memory.md.
+// See journal/design/catch-up-memory.md.
 func computeGCPercent(cacheBytes, liveBytes, scannableBytes uint64) int {
 	percent := 2 * defaultGCPercent * max(cacheBytes, scannableBytes) / max(liveBytes, 1)
 	return int(min(max(percent-percent%gcPercentStep, gcPercentStep), defaultGCPercent))

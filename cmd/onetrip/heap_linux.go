@@ -21,7 +21,7 @@ const (
 
 // adviseHugeHeap asks for huge pages for the Go heap, which many distributions give only on request. The advice
 // belongs to the addresses of one allocation, which is never touched, and which later allocations reuse.
-// See journal/huge-pages.md.
+// See journal/design/huge-pages.md.
 func adviseHugeHeap() {
 	// The runtime cannot return part of a huge page for good, so most of a limited heap keeps small ones.
 	size := min(limits.FullLoadHeapBytes, limits.GetHeapLimit()/4)

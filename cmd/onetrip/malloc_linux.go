@@ -1,7 +1,7 @@
 package main
 
 // With cgo, Pebble allocates its blocks with malloc. glibc keeps freed ones in per-thread arenas, and by itself returns
-// only the end of each to the kernel. See journal/catch-up-memory.md.
+// only the end of each to the kernel. See journal/design/catch-up-memory.md.
 
 /*
 #include <malloc.h>

@@ -25,7 +25,7 @@ func enterSyscall()
 
 // startRuntimeWatchdog ends the process once the Go runtime has been blocked for maxMissedHeartbeats times interval, or up to two more.
 // The runtime writes a panic or fatal error straight to standard error, and would wait forever if that is full.
-// See journal/process-limits.md.
+// See journal/design/process-limits.md.
 func startRuntimeWatchdog(interval time.Duration) {
 	go exitWithoutHeartbeats(syscall.NsecToTimespec(2*interval.Nanoseconds()), syscall.NsecToTimespec(interval.Nanoseconds()/pollsPerInterval))
 	go func() {

@@ -13,7 +13,7 @@ import (
 
 // The rates are in write cost per second, for one partition. At maxWriteRate the unacknowledged data for
 // a peer 250 ms away stays near half of the replica's send window; a full window delays the site's clients
-// by a round trip. See journal/data-transfers.md.
+// by a round trip. See journal/design/data-transfers.md.
 const (
 	minWriteRate     = 4 << 20
 	initialWriteRate = 12 << 20
@@ -114,7 +114,7 @@ func (f keepAliveFilter) Write(data []byte) (int, error) {
 	return f.output.Write(data)
 }
 
-// A scanned row costs its size plus scanRowCost. See journal/data-transfers.md for the rate.
+// A scanned row costs its size plus scanRowCost. See journal/design/data-transfers.md for the rate.
 const (
 	scanRowCost       = 128
 	scanCostPerSecond = 256 << 20

@@ -50,7 +50,7 @@ const (
 )
 
 // limiter bounds a partition's work in flight to what the processors and links of its replicas can serve. It reacts
-// to their queueing delays, not to latency, which also rises when a site fails. See journal/admission.md and slow-links.md.
+// to their queueing delays, not to latency, which also rises when a site fails. See journal/design/admission.md and slow-links.md.
 type limiter struct {
 	inFlightCost int
 	localCost    int // the part of inFlightCost that loads no link
@@ -109,7 +109,7 @@ func (l *limiter) isLagging() bool { return l.isBehind && l.excessLag > maxExces
 
 // updateFallbackRoute sends this site's commands elsewhere while the other sites, at minLimit, keep its replica too far behind to
 // admit any. No second site follows while this one's step delay exceeds targetStepDelay.
-// See journal/bulk-load-starves-slowest-site.md.
+// See journal/bugs/bulk-load-starves-slowest-site.md.
 func (l *limiter) updateFallbackRoute(secondHighestDelay time.Duration) {
 	shouldChange := l.isLagging() && secondHighestDelay <= targetStepDelay
 	if l.needsFallbackRoute {
@@ -135,7 +135,7 @@ func (l *limiter) recordInputBacklog(queueDelay, backlogDelay time.Duration) tim
 }
 
 // reserveCapacity lets a returning replica gain on saturated voters, whose processors are no slower than its own.
-// It affects only a partition that already refuses commands. See journal/replica-lags-under-overload.md.
+// It affects only a partition that already refuses commands. See journal/bugs/replica-lags-under-overload.md.
 func (l *limiter) reserveCapacity(isShedding bool, state replica.ReturnState) {
 	switch {
 	case !isShedding || state == replica.ReturnNone:

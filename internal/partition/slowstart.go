@@ -2,7 +2,7 @@ package partition
 
 // An unused limit says nothing about the processors, and a delay shows only a round trip after the work was admitted, when it
 // can no longer be refused. So the work in flight starts low, and grows with the work that has been executed.
-// See journal/unknown-writes-under-cpu-overload.md.
+// See journal/bugs/unknown-writes-under-cpu-overload.md.
 const (
 	// initialLimit is the cost that may start without any evidence of capacity.
 	initialLimit = 2048

@@ -19,7 +19,7 @@ import (
 
 func TestRestoredHoldIsRefundedAfterScanOmitsIt(t *testing.T) {
 	// Between the restore of an expired hold and its sweep, SCAN omits the hold and the stock lacks its refund.
-	// A check that adds them up then finds 9 of 10: finding 19 of journal/independent-check.md.
+	// A check that adds them up then finds 9 of 10: finding 19 of journal/reviews/independent-check.md.
 	const stock, seat = "{show}stock", "{show}seat"
 	source, directory := startCluster(t, 3, localcluster.Options{}), t.TempDir()
 	source.waitUntil("the hold", func(ctx context.Context) error {

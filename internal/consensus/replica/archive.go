@@ -14,7 +14,7 @@ import (
 
 // A stream's archive holds its stable proposals until the truncation position passes them, for a census or a lagging
 // peer. That is several seconds of traffic, so it has no pointer for each proposal that the garbage
-// collector would have to follow. See journal/proposal-archive.md.
+// collector would have to follow. See journal/design/proposal-archive.md.
 
 const (
 	// maxChunkBytes ends a chunk. The remaining proposals wait for the next one.

@@ -88,7 +88,7 @@ func (r *Replica) getQuorumDelay(site knowledge.Site) time.Duration {
 
 // selectCoordinator returns the coordinator of a successor with the sites live: the first of them, in the order of
 // succession, that is not far slower than the fastest. A live coordinator is judged only by its own report
-// on its epoch, so replicas with different links do not replace each other's choice. See journal/coordinator.md.
+// on its epoch, so replicas with different links do not replace each other's choice. See journal/design/coordinator.md.
 func (r *Replica) selectCoordinator(live knowledge.SiteSet) knowledge.Site {
 	configuration := r.epochs.getLatest().configuration
 	current := configuration.Coordinator

@@ -6,7 +6,7 @@ import (
 )
 
 // Forwarded proposals are not relayed, so a site cannot write while its link to its delegate is cut. The partition
-// then uses the fallback, in which each site is its own origin. See journal/static-cuts.md.
+// then uses the fallback, in which each site is its own origin. See journal/design/static-cuts.md.
 
 const reasonCutDelegate = "a site is cut off from its delegate"
 

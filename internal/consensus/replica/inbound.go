@@ -9,7 +9,7 @@ import (
 )
 
 // A voter with slow inbound links is not silent, but a scheme that needs its votes advances at the rate of those links. It must
-// be out of the way well within a request's timeout. None of this affects safety. See journal/slow-inbound-links-stall-other-sites.md.
+// be out of the way well within a request's timeout. None of this affects safety. See journal/bugs/slow-inbound-links-stall-other-sites.md.
 
 // hasInboundBacklog reports whether the data of most voters has waited for this replica's links for over a window, and
 // the other links are faster: most voters lack far fewer proposals.

@@ -11,14 +11,14 @@ import (
 // Every write waits for the closes of every origin, so a replica whose processor or disk stalls delays all
 // sites. One that keeps stalling far more than its peers becomes a learner: it leaves the live sites as a draining
 // one does, and its clients use another site. So does one whose links in one direction do not carry the load, or that
-// stays a window behind the other voters. See journal/slow-replica.md.
+// stays a window behind the other voters. See journal/design/slow-replica.md.
 const (
 	// A window is slow if the stall delay exceeds minSlowDelay, about what being a learner costs the mean write,
 	// and slowFactor times the median of the voters. slowWindowCount of them in a row start a learner period, and as many others end it.
 	minSlowDelay    = 12 * time.Millisecond
 	slowFactor      = 3
 	slowWindowCount = 4
-	// A window is also slow if the clock is more than maxClockLead ahead of most peers'. See journal/liveness-findings.md.
+	// A window is also slow if the clock is more than maxClockLead ahead of most peers'. See journal/reviews/liveness-findings.md.
 	maxClockLead = time.Second
 	// A learner period lasts at least minLearnerDuration, and learnerBackoff times the previous one, up to flapWindow, if that
 	// ended within flapWindow. Without its clients a replica can look healthy.

@@ -8,7 +8,7 @@ import (
 )
 
 // This file bounds the attempts that wait for slow links, so that they end before their deadlines. The other requests can
-// still be refused. None of it affects safety. See journal/unknown-writes-after-bandwidth-loss.md.
+// still be refused. None of it affects safety. See journal/bugs/unknown-writes-after-bandwidth-loss.md.
 const (
 	// A link is full once maxQueuedBudgets of its budgets wait for it, which take longer than MaxLinkDelay. After a sudden
 	// loss of bandwidth, the proposals of MaxLinkDelay alone could take seconds.

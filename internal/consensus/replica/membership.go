@@ -197,7 +197,7 @@ func (r *Replica) getQuorateSites() (quorate knowledge.SiteSet) {
 
 // isReachable reports whether site is connected to a majority. Two majorities intersect, so a replica that has one
 // learns this from site or from a common peer. All such replicas therefore agree once the links stop changing,
-// and none drops a site that another admits. See journal/static-cuts.md.
+// and none drops a site that another admits. See journal/design/static-cuts.md.
 func (r *Replica) isReachable(site knowledge.Site) bool {
 	if r.links.connected.Has(site) {
 		return site == r.site || r.peers[site].header.quorate.Has(site)

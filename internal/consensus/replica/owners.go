@@ -9,7 +9,7 @@ import (
 )
 
 // Most keys have one pending proposal, their owner, and need no queue. Such a key costs one cache line when the
-// proposal arrives, and nothing when it is resolved. See journal/key-owners.md.
+// proposal arrives, and nothing when it is resolved. See journal/design/key-owners.md.
 
 const (
 	// bucketLength makes an ownerBucket fill a cache line.

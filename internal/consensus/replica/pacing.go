@@ -8,7 +8,7 @@ import (
 )
 
 // A request can still be refused, but an issued proposal must reach every replica. So a replica proposes no faster
-// than its links send. None of this affects safety. See journal/slow-links.md.
+// than its links send. None of this affects safety. See journal/design/slow-links.md.
 const (
 	// On slow links, a request whose attempt ends with its epoch after maxSlowAttemptAge is refused instead of being proposed again.
 	maxSlowAttemptAge = 500 * time.Millisecond

@@ -7,7 +7,7 @@ import (
 // quiescence decides when a partition is unused. None of it affects safety.
 //
 // A quiescent replica flushes, and so closes its streams, only every Limits.QuiescentInterval. The first write
-// then waits until every origin has received it and closed past it. See journal/idle-cost.md.
+// then waits until every origin has received it and closed past it. See journal/design/idle-cost.md.
 type quiescence struct {
 	wokenAt     time.Duration
 	isQuiescent bool // as announced by the last flush

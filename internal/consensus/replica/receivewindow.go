@@ -8,7 +8,7 @@ import (
 
 // A replica that catches up receives faster than it executes, and a pending proposal takes several times the memory of
 // an archived one. So it delays its acknowledgements, and the backlog stays in its peers' archives. A voter never does,
-// since commits wait for its votes. None of this affects safety. See journal/catch-up-memory.md.
+// since commits wait for its votes. None of this affects safety. See journal/design/catch-up-memory.md.
 
 // receiveWindow follows the proposals that one peer has sent until they are stable.
 type receiveWindow struct {

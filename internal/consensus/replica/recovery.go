@@ -109,7 +109,7 @@ func (r *Replica) selectEpochsToSeal(planned membership) []*epoch {
 	timeout := r.getStallTimeout() << r.progress.getStallDoublings(r.now.Monotonic)
 	// While only the frontier stands still, the failed origin is about to be excluded.
 	// Without a viable successor, an early seal would freeze an epoch that resumes by itself when the
-	// silence ends. See journal/failure-policy.md.
+	// silence ends. See journal/design/failure-policy.md.
 	if hasFailure && planned.isViable && (r.positions.stable.IsBefore(r.positions.frontier) || !latest.canCommitWithout(planned.failed) ||
 		latest.hasSplitVote(planned.failed)) {
 		timeout = r.getStallTimeout() / 3

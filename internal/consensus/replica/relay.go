@@ -7,7 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/scheme"
 )
 
-// This file decides which proposals and vote logs travel through a third site. See journal/peer-delay.md.
+// This file decides which proposals and vote logs travel through a third site. See journal/design/peer-delay.md.
 
 // selectSources returns the sites whose data in e this replica asks relay to send on: those that are
 // late, have restarted since, or are nearer that way. One relay is enough for a source that is running.

@@ -7,7 +7,7 @@ import (
 )
 
 // A lost packet stalls a link for a round trip. This file keeps that from being treated as a failure on long links, where a retry
-// or a new epoch takes much of a request's timeout. None of it affects safety. See journal/retransmissions-exclude-distant-sites.md.
+// or a new epoch takes much of a request's timeout. None of it affects safety. See journal/bugs/retransmissions-exclude-distant-sites.md.
 const (
 	// retransmissionMemory is how long a link counts as lossy after a retransmission.
 	retransmissionMemory = 30 * time.Second

@@ -8,7 +8,7 @@ import (
 )
 
 // The slack of a fact is how much later it could reach a peer without delaying a client. This file derives it from the
-// scheme and the measured delays. None of it affects safety. See journal/message-cadence.md.
+// scheme and the measured delays. None of it affects safety. See journal/design/message-cadence.md.
 
 // unconnectedTransit exceeds any slack.
 const unconnectedTransit = time.Minute

@@ -8,7 +8,7 @@ import (
 )
 
 // A flush without a record adds no fact, and needs no sync. Its messages carry barriers, their replies, and the origin's
-// close of its own streams (rule 3). See journal/unsynced-flushes.md.
+// close of its own streams (rule 3). See journal/design/unsynced-flushes.md.
 
 // syncSchedule decides which flushes have a record. Any choice is safe.
 type syncSchedule struct {

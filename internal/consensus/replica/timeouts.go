@@ -10,7 +10,7 @@ import (
 )
 
 // This file derives every timeout that depends on the network from the peers' delay estimates. None of it affects
-// safety. See journal/peer-delay.md.
+// safety. See journal/design/peer-delay.md.
 
 // minRoundTimeout covers the scheduling and sync delays that a short round trip does not predict.
 const minRoundTimeout = 200 * time.Millisecond

@@ -8,7 +8,7 @@ import (
 )
 
 // A transfer sends one large payload over one link in chunks, so that votes and closes pass it. A proposal that
-// ends with that payload then carries a reference instead. See journal/large-payloads.md.
+// ends with that payload then carries a reference instead. See journal/design/large-payloads.md.
 
 // maxUnsplitBytes is the largest payload that may exceed a link's budget.
 const maxUnsplitBytes = 16 << 10

@@ -8,7 +8,7 @@ import (
 )
 
 // A burst on a congested link would outlast the lease, which makes its outcomes unknown, and would delay the replica that
-// needs the link to serve again. So requests to and from such a peer are refused, unless shouldWaitForLink holds them. See journal/slow-links.md.
+// needs the link to serve again. So requests to and from such a peer are refused, unless shouldWaitForLink holds them. See journal/design/slow-links.md.
 const (
 	// saturationPause is how long a saturated link has no budget.
 	saturationPause = 50 * time.Millisecond

@@ -6,7 +6,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 )
 
-// Every wait of an operation ends by its command.Operation.Deadline. See journal/request-deadline.md.
+// Every wait of an operation ends by its command.Operation.Deadline. See journal/design/request-deadline.md.
 const (
 	// RequestTimeout is the time from a request's arrival at the node to its deadline. The rest of the 4 s for a reply
 	// covers tickInterval and the scheduling delays of a starved node.

@@ -11,7 +11,7 @@ import (
 
 // A refusal by a replica costs several times as much as one before the command is compiled, and more if the
 // replica is at another node. So while a partition refuses a node's commands, each needs a credit, which its
-// reply returns. A replica that does not answer therefore gets no further commands. See journal/credit-throttle.md.
+// reply returns. A replica that does not answer therefore gets no further commands. See journal/design/credit-throttle.md.
 const (
 	// minCreditCount keeps a node with few commands from being throttled.
 	minCreditCount = 100

@@ -10,7 +10,7 @@ import (
 )
 
 // This file ends a connection without losing a reply. Input at a closed socket resets the connection, which destroys
-// the replies that the kernel has not delivered. See journal/drain-discards-replies.md.
+// the replies that the kernel has not delivered. See journal/bugs/drain-discards-replies.md.
 
 const (
 	// lingerTimeout is how long a client that has every reply must be silent before its socket is closed.

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// This file replaces idle connections with new ones at the connection limit. See journal/idle-connections.md.
+// This file replaces idle connections with new ones at the connection limit. See journal/design/idle-connections.md.
 
 // idleQueue has the connections that may be replaced, in that order. It is built on demand and cleared each
 // evictionInterval, so a burst of new connections costs one scan.

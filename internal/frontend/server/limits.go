@@ -7,7 +7,7 @@ import (
 )
 
 // A connection stops reading requests while it is at one of these limits, so TCP flow control
-// blocks its client. See journal/client-connections.md.
+// blocks its client. See journal/design/client-connections.md.
 const (
 	// maxInFlightCount operations allow 63,000 requests/s at a latency of 130 ms.
 	maxInFlightCount = 8192

@@ -13,7 +13,7 @@ const (
 )
 
 // writePacer spreads a connection's maxWriteCost over a round trip. A burst of writes is answered as a burst, which releases
-// the next one, and other clients' writes wait for its execution at every replica. See journal/neighbours.md.
+// the next one, and other clients' writes wait for its execution at every replica. See journal/design/neighbours.md.
 type writePacer struct {
 	// minLatency is the lowest latency of the sampled writes, or 0 without a sample. The reader owns the other fields.
 	minLatency   atomic.Int64

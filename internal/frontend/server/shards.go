@@ -14,7 +14,7 @@ import (
 )
 
 // A cluster client sends DBSIZE and SCAN to one master or to all, of a topology of any age, and a server cannot tell
-// which. So an address that answers them is only shown as the sole master. See journal/cluster-key-counts.md.
+// which. So an address that answers them is only shown as the sole master. See journal/design/cluster-key-counts.md.
 
 const probePollInterval = 10 * time.Millisecond
 
@@ -37,7 +37,7 @@ func (c *connection) getMasterSeed() uint64 {
 }
 
 // misroutesCommands reports whether the client's library misses the key of some commands. Given several masters, it
-// sends a command such as ONCE to another one than the other commands of its key. See journal/cluster-client-reorders-once.md.
+// sends a command such as ONCE to another one than the other commands of its key. See journal/bugs/cluster-client-reorders-once.md.
 func (c *connection) misroutesCommands() bool {
 	return c.hasLibraryName("go-redis") || c.hasLibraryName("ioredis") || c.hasLibraryName("redis-py")
 }

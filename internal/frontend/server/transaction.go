@@ -76,7 +76,7 @@ type watchRequest struct {
 }
 
 // removeFailedWatches removes the watches whose error has been sent, and marks their keys. A library then returns the
-// connection to its pool without UNWATCH, so the next transaction may be unrelated. See journal/failed-watch-aborts-next-transaction.md.
+// connection to its pool without UNWATCH, so the next transaction may be unrelated. See journal/bugs/failed-watch-aborts-next-transaction.md.
 func (t *transaction) removeFailedWatches() {
 	t.watches = slices.DeleteFunc(t.watches, func(watch watchRequest) bool {
 		if !watch.results.isErrorSent.Load() {

@@ -10,7 +10,7 @@ import (
 
 // unqueuedGuards lists which of CHECK and TOKEN a connection has sent outside MULTI. The writes pipelined behind
 // one would run unguarded, and RESP does not mark the end of a pipeline. So the connection's writes are refused until
-// it sends RESET, or DISCARD outside MULTI. See journal/unqueued-guards.md.
+// it sends RESET, or DISCARD outside MULTI. See journal/design/unqueued-guards.md.
 type unqueuedGuards []*command.Spec
 
 func (g *unqueuedGuards) addGuard(spec *command.Spec) {

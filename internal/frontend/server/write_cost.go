@@ -4,7 +4,7 @@ import "github.com/vurelia/onetrip/internal/command"
 
 const (
 	// A proposal is not divided among messages, so one of minLargePayloadBytes can exceed a link's send budget. Writes at
-	// every site wait for a backlog of them. See journal/front-end.md.
+	// every site wait for a backlog of them. See journal/design/front-end.md.
 	minLargePayloadBytes = 64 << 10
 	// largePayloadCostFactor reduces their share of maxWriteCost to 2 MiB.
 	largePayloadCostFactor = 8

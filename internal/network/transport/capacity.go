@@ -7,7 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 )
 
-// See journal/slow-links.md.
+// See journal/design/slow-links.md.
 const (
 	// The budget limits a connection's unsent bytes to what it delivers in targetQueueDelay, at its rate of about the
 	// last rateWindow, or at minBytesPerSecond.

@@ -9,7 +9,7 @@ import (
 )
 
 // Links use BBR, because a loss-based algorithm cannot carry the full load at a packet loss of 0.1%.
-// See journal/congestion-control.md.
+// See journal/design/congestion-control.md.
 
 func setCongestionControl(descriptor uintptr, algorithm string) {
 	_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm) // A kernel without it keeps its default.

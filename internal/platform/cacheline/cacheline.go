@@ -2,7 +2,7 @@
 //
 // A wide-area round trip passes between a command's arrival and its execution, so its memory has left the cache by
 // then. A miss that waits for the previous one costs about twenty times as much as one that overlaps with others.
-// A batch therefore prefetches one level of pointers for all its items at a time. See journal/cache-misses.md.
+// A batch therefore prefetches one level of pointers for all its items at a time. See journal/design/cache-misses.md.
 package cacheline
 
 import "unsafe"

@@ -7,7 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// See journal/processor-contention.md.
+// See journal/design/processor-contention.md.
 const (
 	// maxWakeDelay clips a sample, so that one pause of the process does not count as contention.
 	maxWakeDelay = 4 * PollInterval

@@ -3,7 +3,7 @@
 // Waking a thread costs 20 to 30 microseconds in a virtual machine, and the Go scheduler wakes one for
 // most hand-offs between goroutines and most system calls. A fiber is a coroutine of a process-wide
 // scheduler with its own epoll instance and timer, so a hand-off is a stack switch, and one wake-up
-// serves every socket and deadline that is ready. journal/wakeups.md has the measurements.
+// serves every socket and deadline that is ready. journal/design/wakeups.md has the measurements.
 //
 // Fibers need the same synchronization as goroutines: the scheduler runs them in parallel as soon as one
 // thread has more work than fits between two polls. It notices a blocked fiber only after up to 80 ms, so a

@@ -22,7 +22,7 @@ const (
 	// finalReadSiteCount is how many sites read an ordinary key after the load. Every site reads the stock keys.
 	finalReadSiteCount = 3
 	// maxSearchedConcurrency is the mean number of concurrent writes on one register up to which
-	// Porcupine's exponential search finishes. See journal/benchmark-checks.md.
+	// Porcupine's exponential search finishes. See journal/design/benchmark-checks.md.
 	maxSearchedConcurrency = 7
 )
 

@@ -39,7 +39,7 @@ func (c *client) visitReplies(visit func(reply []byte) error) error {
 	}
 }
 
-// polledClient reads its replies on a fiber, so that no reply wakes a thread. See journal/benchmark-generator.md.
+// polledClient reads its replies on a fiber, so that no reply wakes a thread. See journal/design/benchmark-generator.md.
 type polledClient struct {
 	*client
 	polled fiber.Socket

@@ -1,8 +1,8 @@
-// Package knownissue marks the tests of the bugs under "Known issues" in README.md as expected to fail.
+// Package knownissue marks the tests of the bugs in docs/known-issues.md as expected to fail.
 //
 // Such a test passes a check, which returns an error if and only if the promised behaviour is violated. A failure
 // of the set-up is reported through testing.TB as usual, also inside the check, and fails the test.
-// README.md must name the test.
+// docs/known-issues.md must name the test.
 package knownissue
 
 import (
@@ -18,7 +18,7 @@ const strictVariable = "ONETRIP_STRICT"
 func ExpectFailure(t testing.TB, check func() error) {
 	t.Helper()
 	if !runCheck(t, check) {
-		t.Fatalf("the known issue did not show; if it is fixed, remove the call of ExpectFailure and the entry in README.md")
+		t.Fatalf("the known issue did not show; if it is fixed, remove the call of ExpectFailure and the entry in docs/known-issues.md")
 	}
 }
 

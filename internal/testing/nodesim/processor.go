@@ -15,7 +15,7 @@ import (
 	"github.com/vurelia/onetrip/internal/platform/fiber"
 )
 
-// The CPU time of a node, in simulated time. journal/node-simulation.md derives the costs.
+// The CPU time of a node, in simulated time. journal/design/node-simulation.md derives the costs.
 const (
 	turnCost       = 2 * time.Microsecond
 	systemCallCost = 4 * time.Microsecond

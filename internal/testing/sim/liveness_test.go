@@ -11,7 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-// See journal/liveness-findings.md for the failures that these tests reproduce.
+// See journal/reviews/liveness-findings.md for the failures that these tests reproduce.
 
 const (
 	// Each site offers twice saturatedBandwidth, unless its link delay has reached maxAdmittedLinkDelay.
