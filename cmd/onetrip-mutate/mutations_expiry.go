@@ -144,7 +144,7 @@ var expiryMutations = []mutation{
 		" && x.evaluateSettlement()", "",
 		"command.TestOutdatedSettlementDropsNoRefund"},
 	{"rule T6: a logged settlement replays by later rules", "command/execute.go",
-		"x.hasClockChecks = hasVersion(payload, timeBoundedPayloadVersion)", "x.hasClockChecks = true",
+		"x.hasClockChecks = hasClockChecks(payload)", "x.hasClockChecks = true",
 		"command.TestLoggedSettlementReplaysByItsOwnRules"},
 	{"rule T6: the sweep removes a counter before an unsettled hold", "command/ended_counters.go",
 		"findFirstRow(index, from, to) == nil", "findFirstRow(index, from, to) != nil",

@@ -96,7 +96,7 @@ func Execute(state State, position order.Position, declared []order.KeyHash, pay
 	defer x.returnToPool()
 	x.position, x.declared, x.failure = position, declared, err
 	x.usesLegacyRules, x.reply.isDiscarding = !hasCurrentRules(payload), !needsReply
-	x.hasClockChecks = hasVersion(payload, timeBoundedPayloadVersion)
+	x.hasClockChecks = hasClockChecks(payload)
 	switch {
 	case err != nil:
 	case x.program.step != nil:

@@ -85,7 +85,7 @@ func serializeHeader(c *codec.Coder, formatName string) {
 // serializeVersionAndFlags serializes the byte that starts every payload and row: the format version above four flags.
 func serializeVersionAndFlags(c *codec.Coder, formatName string, formatVersion, flags uint8) uint8 {
 	header := formatVersion<<4 | flags
-	codec.Unsigned(c, &header)
+	codec.Byte(c, &header)
 	if header>>4 != formatVersion {
 		c.Fail("%s has format version %d; this binary reads version %d", formatName, header>>4, formatVersion)
 	}

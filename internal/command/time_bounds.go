@@ -10,7 +10,9 @@ import (
 // The versions of a proposal's payload: an interval, followed by a compiled payload. The version also selects the
 // rules of execution, so that a log replays to the rows that other replicas already have from it.
 const (
-	timeBoundedPayloadVersion = 7
+	timeBoundedPayloadVersion = 8
+	// thirdReleasePayloadVersion is that of release 482090b.
+	thirdReleasePayloadVersion = 7
 	// uncheckedPayloadVersion executes without evaluateSettlement and isBoundAhead.
 	uncheckedPayloadVersion = 6
 	// unwitnessedPayloadVersion executes like uncheckedPayloadVersion, but may have committed without the witnesses of rule T13.
@@ -47,7 +49,11 @@ func hasCurrentRules(payload []byte) bool {
 }
 
 func hasWitnessRule(payload []byte) bool {
-	return hasVersion(payload, timeBoundedPayloadVersion) || hasVersion(payload, uncheckedPayloadVersion)
+	return hasClockChecks(payload) || hasVersion(payload, uncheckedPayloadVersion)
+}
+
+func hasClockChecks(payload []byte) bool {
+	return hasVersion(payload, timeBoundedPayloadVersion) || hasVersion(payload, thirdReleasePayloadVersion)
 }
 
 func serializeTimeBounds(c *codec.Coder, timeBounds *interval) {

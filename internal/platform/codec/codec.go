@@ -95,6 +95,19 @@ func Fixed[T ~uint64](c *Coder, value *T) {
 	*value, c.offset = T(binary.LittleEndian.Uint64(c.GetBytes())), c.offset+8
 }
 
+// Byte codes value in exactly one byte. Below 128, that is the encoding of Unsigned.
+func Byte(c *Coder, value *uint8) {
+	switch {
+	case !c.isDecoding:
+		c.buffer = append(c.buffer, *value)
+	case c.countRemaining() == 0:
+		c.Fail("truncated byte")
+		*value = 0
+	default:
+		*value, c.offset = c.buffer[c.offset], c.offset+1
+	}
+}
+
 // Bool codes value in one byte.
 func Bool(c *Coder, value *bool) { Flags(c, value) }
 

@@ -10,7 +10,7 @@ import (
 )
 
 func TestPayloadOfUnknownVersionStopsTheMachine(t *testing.T) {
-	unknown := []byte{8 << 4, 0}
+	unknown := []byte{9 << 4, 0}
 	timeBounded, _ := command.AddTimeBounds(order.NewInstant(1), unknown)
 	for _, payload := range [][]byte{unknown, timeBounded} {
 		results := make(chan error)
