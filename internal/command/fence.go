@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
@@ -68,12 +69,23 @@ type CounterDeadline struct {
 	DeadlineMilliseconds int64  `json:"deadline_ms"`
 }
 
+// ReplaceableKey identifies one state of a key.
+type ReplaceableKey struct {
+	NameHash order.KeyHash `json:"name_hash"`
+	// ContentHash is the result of Key.HashContent.
+	ContentHash uint64 `json:"content_hash"`
+}
+
 // RowConditions restrict a write whose rows are all of one slot.
 type RowConditions struct {
 	Fence Fence `json:"fence"`
 	// CounterDeadlines is sorted, and lists counters that earlier writes have stored. A key that is written after such a
 	// counter has expired, and has no later deadline, loses its refund to it: the counter would have expired with that refund.
 	CounterDeadlines []CounterDeadline `json:"counter_deadlines,omitempty"`
+	// KeepsDifferingKeys keeps each existing key that differs from its row, unless ReplaceableKeys has its state.
+	KeepsDifferingKeys bool `json:"keeps_differing_keys,omitempty"`
+	// ReplaceableKeys is sorted by NameHash.
+	ReplaceableKeys []ReplaceableKey `json:"replaceable_keys,omitempty"`
 }
 
 func serializeRowConditions(c *codec.Coder, conditions *RowConditions) {
@@ -82,16 +94,40 @@ func serializeRowConditions(c *codec.Coder, conditions *RowConditions) {
 		codec.Bytes(c, &d.Counter)
 		codec.Signed(c, &d.DeadlineMilliseconds, 0)
 	})
+	if c.IsDecoding() { // The presence of the last field encodes the flag, so conditions in older logs decode without it.
+		conditions.KeepsDifferingKeys = len(c.GetBytes()) > 0
+	}
+	if conditions.KeepsDifferingKeys {
+		codec.Slice(c, &conditions.ReplaceableKeys, func(c *codec.Coder, k *ReplaceableKey) {
+			codec.Fixed(c, &k.NameHash)
+			codec.Fixed(c, &k.ContentHash)
+		})
+	}
 }
 
 func (c *RowConditions) findCounter(counter []byte) (index int, isFound bool) {
 	return slices.BinarySearchFunc(c.CounterDeadlines, counter, func(d CounterDeadline, name []byte) int { return bytes.Compare(d.Counter, name) })
 }
 
-// selectCounters returns the conditions with only the counters to which rows, which must be valid, refund.
-func (c *RowConditions) selectCounters(rows []Row) RowConditions {
-	selected := RowConditions{Fence: c.Fence}
+func (c *RowConditions) findReplaceableKey(nameHash order.KeyHash) (index int, isFound bool) {
+	return slices.BinarySearchFunc(c.ReplaceableKeys, nameHash, func(k ReplaceableKey, hash order.KeyHash) int { return cmp.Compare(k.NameHash, hash) })
+}
+
+// AddReplaceableKey inserts key into ReplaceableKeys.
+func (c *RowConditions) AddReplaceableKey(key ReplaceableKey) {
+	index, _ := c.findReplaceableKey(key.NameHash)
+	c.ReplaceableKeys = slices.Insert(c.ReplaceableKeys, index, key)
+}
+
+// selectConditions returns the conditions that concern rows, which must be valid.
+func (c *RowConditions) selectConditions(rows []Row) RowConditions {
+	selected := RowConditions{Fence: c.Fence, KeepsDifferingKeys: c.KeepsDifferingKeys}
 	for _, row := range rows {
+		if len(c.ReplaceableKeys) > 0 && row.StorageKey[0] == rowRecord {
+			if index, isListed := c.findReplaceableKey(order.HashKey(row.GetKeyName())); isListed {
+				selected.AddReplaceableKey(c.ReplaceableKeys[index])
+			}
+		}
 		if len(c.CounterDeadlines) == 0 || !row.HasRefunds() {
 			continue
 		}
@@ -108,7 +144,7 @@ func (c *RowConditions) selectCounters(rows []Row) RowConditions {
 
 // setRowConditions stores conditions, unless they are empty, in the operand of an opcodeWriteRows instruction.
 func (i *instruction) setRowConditions(conditions RowConditions) {
-	if conditions.Fence.Job != "" || len(conditions.CounterDeadlines) > 0 {
+	if conditions.Fence.Job != "" || len(conditions.CounterDeadlines) > 0 || conditions.KeepsDifferingKeys {
 		encoder := codec.NewEncoder(nil)
 		serializeRowConditions(encoder, &conditions)
 		i.options, i.operand = i.options|optionPattern, encoder.GetBytes()
@@ -153,6 +189,15 @@ func (x *executor) checkFence(fence Fence, fenceKey []byte) error {
 		return ErrRunSuperseded
 	}
 	return nil
+}
+
+// isDifferingKeyKept reports whether conditions.KeepsDifferingKeys protects e from row.
+func (x *executor) isDifferingKeyKept(e *entry, row Row, conditions *RowConditions) bool {
+	if !conditions.KeepsDifferingKeys || !e.hasValue || !row.HasRefunds() && x.hasContent(e, row) {
+		return false
+	}
+	index, isListed := conditions.findReplaceableKey(e.hash)
+	return !isListed || conditions.ReplaceableKeys[index].ContentHash != Key{Name: e.getKey(), Value: x.loadValue(e), DeadlineMilliseconds: int64(e.deadline)}.HashContent()
 }
 
 // dropVoidRefunds applies conditions.CounterDeadlines to a written record. A counter that a refund has recreated has no deadline.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -82,4 +83,31 @@ func TestConditionalDeletionKeepsModifiedKeys(t *testing.T) {
 	d.runScript("SET {e}value 2\nEXPIRE {e}deadline 60")
 	d.writeRows(rows, command.RowOptions{Mode: command.RowModeDeleteEqual}, ":2")
 	d.runScript("GET {e}same => nil\nGET {e}value => 2\nGET {e}deadline => 1")
+}
+
+func TestRowWriteKeepsDifferingKeys(t *testing.T) {
+	d, conditions := newDatabase(t), command.RowConditions{KeepsDifferingKeys: true}
+	d.runScript(`MSET {e}equal new {e}value client {e}replaceable old {e}changed client {e}hold new {e}deleted client
+SET {e}deadline new EX 3600
+SET {e}expired client EX 1
+advance 1m`)
+	var keys []command.Key
+	for _, name := range []string{"deleted", "hold", "absent", "equal", "value", "deadline", "expired", "replaceable", "changed"} {
+		keys = append(keys, command.Key{Name: []byte("{e}" + name), Value: []byte("new")})
+	}
+	keys[1].Refunds = []command.Refund{{Counter: []byte("{e}stock"), Amount: 1}}
+	for _, key := range keys[7:] {
+		key.Value = []byte("old")
+		conditions.AddReplaceableKey(command.ReplaceableKey{NameHash: order.HashKey(key.Name), ContentHash: key.HashContent()})
+	}
+	rows := encodeKeyRows(t, keys...)
+	rows[0].Value = nil
+	d.writeRows(rows, command.RowOptions{Mode: command.RowModeKeepRefunds, Conditions: conditions}, ":5")
+	d.runScript(`GET {e}absent => new
+GET {e}expired => new
+GET {e}replaceable => new
+GET {e}changed => client
+GET {e}value => client
+GET {e}deleted => client
+PERSIST {e}deadline => :1`)
 }

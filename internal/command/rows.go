@@ -144,7 +144,7 @@ type RowOptions struct {
 // CompileRows returns an internal write that stores rows atomically, with their expiry index and key
 // count. The rows may be of any slots of one partition, and need distinct storage keys. Repeating the
 // write changes nothing unless another write came between. The reply is an integer: the number of
-// existing keys that the mode kept.
+// existing keys that the mode or the conditions kept.
 func CompileRows(rows []Row, options RowOptions) (Operation, error) {
 	if len(rows) == 0 || len(rows) > MaxWriteKeys || options.Mode > RowModeDeleteEqual {
 		return Operation{}, fmt.Errorf("ERR a row write has %d rows and mode %d; it needs 1 to %d rows and a mode up to %d",
@@ -157,7 +157,7 @@ func CompileRows(rows []Row, options RowOptions) (Operation, error) {
 		}
 		write.words = append(write.words, row.StorageKey, row.Value)
 	}
-	conditions := options.Conditions.selectCounters(rows)
+	conditions := options.Conditions.selectConditions(rows)
 	write.setRowConditions(conditions)
 	compiled, slot := program{instructions: []instruction{write}}, rows[0].GetSlot()
 	if len(options.Token) > 0 {

@@ -2,8 +2,11 @@ package command
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
 )
@@ -24,6 +27,15 @@ type Refund struct {
 
 // GetInteger returns the value as a refund reads it.
 func (k Key) GetInteger() (value int64, isInteger bool) { return parseInteger(k.Value) }
+
+// HashContent identifies the name, the value and the deadline of the key. Logs and the records of imports store its results.
+func (k Key) HashContent() uint64 {
+	var buffer [24]byte
+	for index, field := range [...]uint64{xxhash.Sum64(k.Name), xxhash.Sum64(k.Value), uint64(k.DeadlineMilliseconds)} {
+		binary.LittleEndian.PutUint64(buffer[8*index:], field)
+	}
+	return xxhash.Sum64(buffer[:])
+}
 
 func (r Row) hasRecordFlag(flag uint8) bool {
 	return r.StorageKey[0] == rowRecord && len(r.Value) > 0 && r.Value[0]&flag != 0

@@ -38,7 +38,8 @@ func (x *executor) executeWriteRows(i *instruction) (isApplied bool) {
 	var keptCount int64
 	for row := range i.iterateRows(true) {
 		e := x.fetchEntry(row.StorageKey[recordPrefixBytes:])
-		if mode == RowModeInsert && e.hasValue || mode == RowModeKeepRefunds && len(e.refunds) > 0 || mode == RowModeDeleteEqual && !x.hasContent(e, row) {
+		if mode == RowModeInsert && e.hasValue || mode == RowModeKeepRefunds && len(e.refunds) > 0 || mode == RowModeDeleteEqual && !x.hasContent(e, row) ||
+			x.isDifferingKeyKept(e, row, &conditions) {
 			keptCount++
 			continue
 		}
@@ -71,7 +72,7 @@ func (x *executor) executeWriteRows(i *instruction) (isApplied bool) {
 // hasContent reports whether e has the value and the deadline of the record in row.
 func (x *executor) hasContent(e *entry, row Row) bool {
 	var expected record
-	return expected.decodeRecord(row.Value) == nil && e.hasValue && e.deadline == expected.deadline && bytes.Equal(x.loadValue(e), expected.value)
+	return expected.decodeRecord(row.Value) == nil && e.deadline == expected.deadline && x.hasEqualValue(e, expected.value)
 }
 
 // isBehindHorizon reports whether row is a horizon that a sweep has already advanced further.
