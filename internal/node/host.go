@@ -3,6 +3,8 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
+	"log/slog"
 	"net"
 	"net/netip"
 
@@ -26,6 +28,15 @@ type Host struct {
 }
 
 func (h Host) getFileSystem() vfs.FS { return cmp.Or(h.FileSystem, vfs.Default) }
+
+// selectMemory keeps the proofs in the process if the machine has no file system in memory.
+func (h Host) selectMemory(logger *slog.Logger) *diskproof.Memory {
+	if h.Memory != nil || !errors.Is(diskproof.CheckDirectory(), diskproof.ErrNoMemoryFileSystem) {
+		return h.Memory
+	}
+	logger.Warn("each restart of this process counts as a reboot; set " + diskproof.DirectoryVariable + " to a directory on a tmpfs")
+	return &diskproof.Memory{}
+}
 
 func (h Host) openListener(ctx context.Context, listenConfig net.ListenConfig, address string) (net.Listener, error) {
 	if h.Listen != nil {

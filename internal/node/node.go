@@ -67,6 +67,7 @@ func Run(ctx context.Context, host Host, cluster *config.Cluster, self config.No
 	}
 	adminServer := startAdminServer(listeners[2], access, logger)
 	defer func() { _ = adminServer.Close() }()
+	host.Memory = host.selectMemory(logger)
 	n, err := openNode(host, cluster, self, access, logger)
 	if err != nil {
 		return err

@@ -66,8 +66,7 @@ func TestRule3MessagesWaitForSync(t *testing.T) {
 
 func openProofFile(t testing.TB) *diskproof.File {
 	t.Helper()
-	t.Setenv(diskproof.DirectoryVariable, t.TempDir())
-	file, err := diskproof.Open("store")
+	file, err := new(diskproof.Memory).Open("store")
 	testutil.RequireNoError(t, err)
 	return file
 }

@@ -1,10 +1,9 @@
-// Package diskproof keeps a replica's proof that its disk is intact in a mapped file outside the data
-// directory. The proof survives a crash of the process, and is void after a reboot. So is a node's
+// Package diskproof keeps a replica's proof that its disk is intact in a mapped file on a file system in
+// memory. The proof survives a crash of the process, and is void after a reboot. So is a node's
 // holdover, which is kept in the same way.
 package diskproof
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -19,15 +18,12 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 )
 
-// DirectoryVariable is the environment variable that names the directory of the files. systemd sets it.
-const DirectoryVariable = "RUNTIME_DIRECTORY"
-
 // formatVersion is part of a file's stamp, so a file of another version proves nothing.
 const formatVersion = 1
 
 // content is the layout of a file.
 type content struct {
-	// stamp is a hash of the format version and of the kernel's boot identifier.
+	// stamp is the location.stamp under which the proof was stored.
 	stamp, incarnation, boot, version atomic.Uint64
 	// acknowledgementStamp combines stamp with the incarnation of acknowledgements. Release 387382e has neither field.
 	acknowledgementStamp atomic.Uint64
@@ -58,24 +54,22 @@ func openMappedFile[Content any](memory *Memory, ownerDirectory, extension strin
 		return &mappedFile[Content]{content: (*Content)(unsafe.Pointer(&memory.mapFile(ownerDirectory+"."+extension, size)[0])), stamp: formatVersion}, nil
 	}
 	absolute, pathErr := filepath.Abs(ownerDirectory)
-	bootID, err := readBootID()
+	found, err := findLocation()
+	const remedy = "set " + DirectoryVariable + " to a writable directory in memory"
 	if err := errors.Join(pathErr, err); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w; %s", err, remedy)
 	}
-	path := filepath.Join(cmp.Or(os.Getenv(DirectoryVariable), defaultDirectory), fmt.Sprintf("onetrip-%016x.%s", xxhash.Sum64String(absolute), extension))
+	path := fmt.Sprintf("%s%016x.%s", found.pathPrefix, xxhash.Sum64String(absolute), extension)
 	mapping, err := mapFile(path, size)
 	if err != nil {
-		return nil, fmt.Errorf("map %s: %w; set %s to a writable directory in memory", path, err, DirectoryVariable)
+		return nil, fmt.Errorf("map %s: %w; %s", path, err, remedy)
 	}
-	file := &mappedFile[Content]{content: (*Content)(unsafe.Pointer(&mapping[0])), stamp: xxhash.Sum64String(fmt.Sprintln(formatVersion, bootID))}
+	file := &mappedFile[Content]{content: (*Content)(unsafe.Pointer(&mapping[0])), stamp: found.stamp}
 	runtime.AddCleanup(file, func(mapping []byte) { _ = unix.Munmap(mapping) }, mapping)
 	return file, nil
 }
 
 func mapFile(path string, size int) ([]byte, error) {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return nil, err
-	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return nil, err

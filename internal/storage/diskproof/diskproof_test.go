@@ -11,7 +11,7 @@ import (
 )
 
 func TestProofHoldsForOneStoreUntilReboot(t *testing.T) {
-	t.Setenv(DirectoryVariable, filepath.Join(t.TempDir(), "run"))
+	testutil.RequireNoError(t, os.Remove(useTemporaryDirectory(t))) // Open creates it.
 	openFile := func(storeDirectory string) *File {
 		file, err := Open(storeDirectory)
 		testutil.RequireNoError(t, err)
@@ -39,7 +39,7 @@ func TestUnusableDirectoryErrorNamesVariable(t *testing.T) {
 }
 
 func TestAcknowledgementsHoldForOneIncarnationUntilReboot(t *testing.T) {
-	t.Setenv(DirectoryVariable, t.TempDir())
+	useTemporaryDirectory(t)
 	stored := replica.Acknowledgements{4, 5}
 	openTestFile(t).StoreAcknowledgements(1, replica.Acknowledgements{6, 7})
 	openTestFile(t).StoreAcknowledgements(2, stored)
@@ -54,16 +54,24 @@ func TestAcknowledgementsHoldForOneIncarnationUntilReboot(t *testing.T) {
 
 // The file of release 387382e ends after the proof.
 func TestProofSurvivesTheExtensionOfItsFile(t *testing.T) {
-	directory := t.TempDir()
-	t.Setenv(DirectoryVariable, directory)
+	useTemporaryDirectory(t)
 	stored := replica.DiskProof{Incarnation: 1, Boot: 2, Version: 3}
 	openTestFile(t).StoreProof(stored)
-	entries, err := os.ReadDir(directory)
+	found, err := findLocation()
 	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, os.Truncate(filepath.Join(directory, entries[0].Name()), 32))
+	paths, err := filepath.Glob(found.pathPrefix + "*")
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, os.Truncate(paths[0], 32))
 	if proof := openTestFile(t).LoadProof(); proof != stored {
 		t.Errorf("the proof is %+v; expected %+v", proof, stored)
 	}
+}
+
+func useTemporaryDirectory(t testing.TB) string {
+	directory := t.TempDir()
+	t.Setenv(DirectoryVariable, directory)
+	t.Cleanup(func() { testutil.RequireNoError(t, RemoveDirectory(directory)) })
+	return directory
 }
 
 func openTestFile(t *testing.T) *File {
@@ -73,7 +81,7 @@ func openTestFile(t *testing.T) *File {
 }
 
 func BenchmarkStoreAcknowledgements(b *testing.B) {
-	b.Setenv(DirectoryVariable, b.TempDir())
+	useTemporaryDirectory(b)
 	file, err := Open("store")
 	testutil.RequireNoError(b, err)
 	for acknowledgement := replica.Acknowledgement(1); b.Loop(); acknowledgement++ {

@@ -7,7 +7,7 @@ import (
 )
 
 func TestHoldoverSurvivesOnlyTheProcess(t *testing.T) {
-	t.Setenv(DirectoryVariable, t.TempDir())
+	useTemporaryDirectory(t)
 	first, err := (*Memory)(nil).OpenHoldover("data")
 	testutil.RequireNoError(t, err)
 	first.StoreOffsets(1, 2, 3)

@@ -129,3 +129,12 @@ func terminateNodes(ctx context.Context, nodes []*node, signal syscall.Signal) e
 func (c *Cluster) getRuntimeDirectory(n *node) string {
 	return filepath.Join(c.directory, "run", n.Name)
 }
+
+// RemoveRuntimeDirectories frees the memory that the proofs of a stopped cluster occupy. Its next start counts as a reboot.
+func (c *Cluster) RemoveRuntimeDirectories() error {
+	directories, err := filepath.Glob(filepath.Join(c.directory, "run", "*"))
+	for _, directory := range directories {
+		err = errors.Join(err, diskproof.RemoveDirectory(directory))
+	}
+	return err
+}

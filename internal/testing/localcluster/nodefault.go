@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/vurelia/onetrip/internal/platform/timer"
+	"github.com/vurelia/onetrip/internal/storage/diskproof"
 )
 
 // newNodeFault returns a fault whose arguments are targets.
@@ -29,7 +30,7 @@ func (*Cluster) killNodes(ctx context.Context, nodes []*node) error {
 func (c *Cluster) powerOffNodes(ctx context.Context, nodes []*node) error {
 	err := c.killNodes(ctx, nodes)
 	for _, n := range nodes {
-		err = errors.Join(err, os.RemoveAll(c.getRuntimeDirectory(n)))
+		err = errors.Join(err, diskproof.RemoveDirectory(c.getRuntimeDirectory(n)))
 	}
 	return err
 }

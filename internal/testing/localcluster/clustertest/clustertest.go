@@ -13,6 +13,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/topology"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 const (
@@ -65,6 +66,9 @@ func Start(t testing.TB, options localcluster.Options) *Cluster {
 		c.stopCluster()
 		if t.Failed() {
 			c.printLogs()
+		}
+		if c.Cluster != nil {
+			testutil.RequireNoError(t, c.RemoveRuntimeDirectories())
 		}
 	})
 	c.startCluster()

@@ -1,0 +1,16 @@
+package diskfile
+
+import (
+	"io/fs"
+
+	"golang.org/x/sys/unix"
+)
+
+// ReadIdentity returns the Identity of a file or directory of the operating system.
+func ReadIdentity(path string) (Identity, error) {
+	var file unix.Stat_t
+	if err := unix.Stat(path, &file); err != nil {
+		return Identity{}, &fs.PathError{Op: "stat", Path: path, Err: err}
+	}
+	return Identity{Inode: file.Ino, BirthTime: file.Btim.Nano()}, nil
+}
