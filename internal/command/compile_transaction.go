@@ -119,7 +119,7 @@ func (p *program) addCommand(spec *Spec, arguments [][]byte, options Options) er
 		return errors.New("ERR ONCE is not allowed inside MULTI; queue TOKEN instead")
 	case spec.Class == ClassUnsupported:
 		return errNoScripts
-	case spec.parse == nil || spec.Class == ClassPartitionRead:
+	case !spec.isQueueable():
 		return fmt.Errorf("ERR %s is not allowed inside MULTI", strings.ToUpper(spec.Name))
 	}
 	parsed, err := parseCommand(spec, arguments)

@@ -179,7 +179,7 @@ func TestTableMatchesRedis(t *testing.T) {
 	redis := startRedis(t)
 	for _, spec := range command.ListSpecs() {
 		reply := formatReply(redis.runLine("COMMAND INFO " + spec.Name))
-		if reply == "*1 nil" || spec.Class == command.ClassUnsupported {
+		if reply == "*1 nil" || spec.Class == command.ClassUnsupported || spec.Class == command.ClassCall {
 			continue
 		}
 		flags := strings.Join(append([]string{""}, spec.Flags...), " +")

@@ -27,6 +27,8 @@ const (
 	ClassQueuedOnly
 	// ClassUnsupported commands get an error from Compile that names the alternative.
 	ClassUnsupported
+	// ClassCall commands contain other commands, and are compiled by CompileCall.
+	ClassCall
 )
 
 // Spec describes a command, in the terms of the reply to COMMAND.
@@ -49,6 +51,34 @@ func newSpec(name string, class Class, arity int, flags string, firstKey, lastKe
 		Name: name, Class: class, Arity: arity, Flags: strings.Fields(flags),
 		FirstKey: firstKey, LastKey: lastKey, KeyStep: keyStep, parse: parse,
 	}
+}
+
+// IsWrite reports whether the command can modify stored data. That includes WATCH, which stores a marker at every site.
+func (s *Spec) IsWrite() bool {
+	return s.Class == ClassWrite || s.Name == "watch" || slices.Contains(s.Flags, "write")
+}
+
+// isQueueable reports whether a transaction may contain the command.
+func (s *Spec) isQueueable() bool {
+	return s.parse != nil && s.Class != ClassPartitionRead || s.Name == "token"
+}
+
+// locateKeyArguments returns the indexes of the keys in arguments, whose count satisfies Arity. last is below first if
+// the command has no keys, or an invalid key count.
+func (s *Spec) locateKeyArguments(arguments [][]byte) (first, last, step int) {
+	switch {
+	case s.KeyStep == 0:
+		return 1, 0, 1
+	case s.LastKey < 0:
+		return s.FirstKey, len(arguments) + s.LastKey, s.KeyStep
+	case s.Name == "msetex":
+		pairCount, _ := parsePairCount(arguments)
+		return s.FirstKey, 2 * pairCount, 2
+	case s.Class == ClassCall:
+		keys, _, _ := splitCallKeys(arguments)
+		return s.FirstKey, s.FirstKey + len(keys) - 1, 1
+	}
+	return s.FirstKey, s.LastKey, s.KeyStep
 }
 
 var specs = []*Spec{
@@ -97,6 +127,9 @@ var specs = []*Spec{
 	newSpec("onexpire", ClassWrite, 4, "write denyoom fast", 1, 2, 1, parseOnExpire),
 	newSpec("token", ClassQueuedOnly, -3, "write denyoom fast", 1, 1, 1, nil),
 	newSpec("check", ClassQueuedOnly, -3, "readonly fast", 1, 1, 1, parseCheck),
+	// Like msetex, these declare their first key instead of "movablekeys".
+	newSpec("fcall", ClassCall, -3, "noscript stale", callFirstKey, callFirstKey, 1, nil),
+	newSpec("fcall_ro", ClassCall, -3, "readonly noscript stale", callFirstKey, callFirstKey, 1, nil),
 
 	newSpec("multi", ClassTransaction, 1, "noscript loading stale fast allow_busy", 0, 0, 0, nil),
 	newSpec("exec", ClassTransaction, 1, "noscript loading stale skip_slowlog", 0, 0, 0, nil),
@@ -229,7 +262,7 @@ func quoteText(text []byte, maxBytes int) string {
 	return lineBreakReplacer.Replace(string(text[:min(len(text), maxBytes)]))
 }
 
-// GetKeys returns the keys among arguments, for COMMAND GETKEYS. It checks no arguments of a command without keys.
+// GetKeys returns the keys among arguments, for COMMAND GETKEYS. For a command that takes no keys it returns nil, and checks no arguments.
 func GetKeys(arguments [][]byte) ([][]byte, error) {
 	var spec *Spec
 	if len(arguments) > 0 {
@@ -243,22 +276,17 @@ func GetKeys(arguments [][]byte) ([][]byte, error) {
 	case !MatchArity(spec.Arity, len(arguments)):
 		return nil, errors.New("ERR Invalid number of arguments specified for command")
 	}
-	first, last, step := spec.FirstKey, spec.LastKey, spec.KeyStep
-	switch spec.Name {
-	case "once":
+	if spec.Name == "once" {
 		if _, err := findOnceTarget(arguments); err != nil {
 			return nil, err
 		}
 		return GetKeys(arguments[2:])
-	case "msetex":
-		pairCount, err := parsePairCount(arguments)
-		if err != nil {
-			return nil, errors.New("ERR Invalid arguments specified for command")
-		}
-		first, last, step = 2, 2*pairCount, 2
 	}
-	if last < 0 {
-		last += len(arguments)
+	first, last, step := spec.locateKeyArguments(arguments)
+	if last < first && spec.Class == ClassCall {
+		return [][]byte{}, nil // Redis replies with an empty array.
+	} else if last < first {
+		return nil, errors.New("ERR Invalid arguments specified for command")
 	}
 	var keys [][]byte
 	for index := first; index <= last; index += step {

@@ -2,6 +2,8 @@ package commandtest
 
 import (
 	"bytes"
+	"slices"
+	"strconv"
 
 	"github.com/vurelia/onetrip/internal/command"
 )
@@ -22,4 +24,26 @@ func CompileTransaction(watches []command.Watch, commands [][][]byte, options co
 		}
 	}
 	return t.Compile(watches)
+}
+
+// BuildCall returns the arguments of the FCALL onetrip_exec that runs commands. No argument may be empty.
+func BuildCall(commands [][][]byte) [][]byte {
+	formatInteger := func(value int) []byte { return []byte(strconv.Itoa(value)) }
+	var keys, body [][]byte
+	for _, arguments := range commands {
+		body = append(body, formatInteger(len(arguments)))
+		commandKeys, _ := command.GetKeys(arguments) // An invalid command keeps its arguments.
+		for _, argument := range arguments {
+			// Addresses distinguish a key from an equal value.
+			if len(commandKeys) > 0 && &commandKeys[0][0] == &argument[0] {
+				keyIndex := slices.IndexFunc(keys, func(key []byte) bool { return bytes.Equal(key, argument) })
+				if keyIndex < 0 {
+					keyIndex, keys = len(keys), append(keys, argument)
+				}
+				commandKeys, argument = commandKeys[1:], formatInteger(keyIndex+1)
+			}
+			body = append(body, argument)
+		}
+	}
+	return slices.Concat([][]byte{[]byte("FCALL"), []byte(command.ExecFunctionName), formatInteger(len(keys))}, keys, body)
 }

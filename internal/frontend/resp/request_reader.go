@@ -18,7 +18,7 @@ const (
 	MaxLineSize = 64 << 10
 )
 
-// maxRetainedArgumentCount bounds the argument slices that an idle connection keeps.
+// maxRetainedArgumentCount bounds the requests whose argument slices an idle connection keeps. Growth can double their capacity.
 const maxRetainedArgumentCount = 64
 
 // ProtocolError reports input after which the next request cannot be found, so the connection must
@@ -62,6 +62,8 @@ type RequestReader struct {
 	input  input
 	offset int // parsed bytes of the current request
 	argumentList
+	// savedList is the entry of longListPool whose slices are in use, or nil. It holds the reader's own slices meanwhile.
+	savedList *argumentList
 
 	// The remainder of a request that was refused with a LimitError.
 	skipByteCount, skipArgumentCount int
@@ -82,9 +84,12 @@ func NewRequestReader(source io.Reader) *RequestReader {
 func (r *RequestReader) ReadRequest() ([][]byte, error) {
 	clear(r.arguments)
 	r.arguments, r.spans = r.arguments[:0], r.spans[:0]
-	if cap(r.arguments) > maxRetainedArgumentCount || cap(r.spans) > maxRetainedArgumentCount {
-		longListPool.Put(new(r.argumentList))
-		r.argumentList = argumentList{}
+	if r.savedList != nil {
+		r.argumentList, *r.savedList = *r.savedList, r.argumentList
+		longListPool.Put(r.savedList)
+		r.savedList = nil
+	} else if cap(r.arguments) > 2*maxRetainedArgumentCount { // after a long inline request
+		r.arguments = nil
 	}
 	if err := r.skipRefusedRequest(); err != nil {
 		return nil, err
@@ -118,15 +123,23 @@ func (r *RequestReader) ReadRequest() ([][]byte, error) {
 	return r.arguments, nil
 }
 
+// selectList switches to a list from longListPool until the next request, if argumentCount is above maxRetainedArgumentCount.
+func (r *RequestReader) selectList(argumentCount int) {
+	if argumentCount > maxRetainedArgumentCount && r.savedList == nil {
+		r.savedList = longListPool.Get().(*argumentList)
+		r.argumentList, *r.savedList = *r.savedList, r.argumentList
+	}
+}
+
 // parseBufferedRequest is the fast path for a short, well-formed multibulk request that is wholly in the buffer.
 // It consumes nothing if it returns false.
 func (r *RequestReader) parseBufferedRequest() bool {
-	data, arguments := r.input.getUnconsumed(), r.arguments
+	data := r.input.getUnconsumed()
 	argumentCount, offset := parseShortHeader(data, 0, TypeArray)
-	if argumentCount <= 0 || argumentCount > cap(arguments) {
+	if r.selectList(argumentCount); argumentCount <= 0 || argumentCount > cap(r.arguments) {
 		return false
 	}
-	arguments = arguments[:argumentCount]
+	arguments := r.arguments[:argumentCount]
 	for index := range arguments {
 		start, end := findBulk(data, offset)
 		if end < 0 {
@@ -176,9 +189,7 @@ func (r *RequestReader) readMultibulk(countDigits []byte) error {
 	if !ok {
 		return ProtocolError("invalid multibulk length")
 	}
-	if argumentCount > maxRetainedArgumentCount {
-		r.argumentList = *longListPool.Get().(*argumentList)
-	}
+	r.selectList(argumentCount)
 	var err error
 	for index := 0; index < argumentCount && err == nil; index++ {
 		r.skipArgumentCount = argumentCount - index - 1

@@ -98,7 +98,10 @@ func BenchmarkBookingRequests(b *testing.B) {
 	for index := range 5000 {
 		seatMap += fmt.Sprint(" {show:1234}:seat:", index)
 	}
-	for name, lines := range map[string][]string{"hold": append(hold, "EXEC"), "read": {"GET {show:1234}:seat:1000"}, "seat-map": {seatMap}} {
+	for name, lines := range map[string][]string{
+		"hold": append(hold, "EXEC"), "hold-fcall": {formatExecCall(hold[1:]...)}, "read": {"GET {show:1234}:seat:1000"},
+		"seat-map": {seatMap}, "seat-map-fcall": {formatExecCall(seatMap)},
+	} {
 		b.Run(name, func(b *testing.B) {
 			const batchSize = 16
 			var pending sync.WaitGroup

@@ -176,6 +176,8 @@ func (c *connection) dispatchCommand(arguments [][]byte) {
 		c.rejectCommand(arguments, err)
 	case c.transaction.isOpen && !isImmediateInTransaction(spec):
 		c.queueInTransaction(spec, arguments)
+	case spec.Class == command.ClassCall:
+		c.queueError(c.submitCall(spec, arguments))
 	case spec.Class == command.ClassTransaction:
 		c.runTransactionCommand(spec, arguments)
 	case spec.Class == command.ClassConnection:
@@ -247,7 +249,11 @@ func (c *connection) writeBatch(batch *request) error {
 		default:
 			unknownCount += current.countUnknownWrites()
 		}
-		buffer = current.protocol.AppendReply(current.deferred.appendReplies(buffer), reply)
+		buffer = current.deferred.appendReplies(buffer)
+		if current.needsArrayHeader && resp.Type(reply[0]) != resp.TypeError {
+			buffer = resp.AppendArrayHeader(buffer, 1)
+		}
+		buffer = current.protocol.AppendReply(buffer, reply)
 		current.returnToPool()
 	}
 	c.routing.ReleaseKeys(unknownCount, func() bool {

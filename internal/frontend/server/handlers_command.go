@@ -29,7 +29,7 @@ func (c *connection) handleCommandCount([][]byte) ([]byte, error) {
 
 func (c *connection) handleCommandGetKeys(arguments [][]byte) ([]byte, error) {
 	keys, err := command.GetKeys(arguments[2:])
-	if err == nil && len(keys) == 0 {
+	if err == nil && keys == nil {
 		return nil, errors.New("ERR The command has no key arguments")
 	}
 	return resp.AppendRequest(nil, keys...), err

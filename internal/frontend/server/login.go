@@ -54,14 +54,20 @@ func (c *connection) authorizeCommand(spec *command.Spec) error {
 	case role == config.RoleNone && !slices.Contains(spec.Flags, "no_auth"):
 		c.quitIfLoginIsRevoked()
 		return errLoginRequired
-	case isWriteCommand(spec):
+	case spec.IsWrite():
 		return c.newPermissionError(spec.Name)
 	case spec.Name == "exec":
 		// A reload may have lowered the role since the commands were queued.
-		for _, queued := range c.transaction.commands.ListSpecs() {
-			if isWriteCommand(queued) {
-				return c.newPermissionError(queued.Name)
-			}
+		return c.authorizeTransaction(c.transaction.commands.ListSpecs())
+	}
+	return nil
+}
+
+// authorizeTransaction returns an error if specs has a write that the connection's user may not run.
+func (c *connection) authorizeTransaction(specs []*command.Spec) error {
+	if c.getRole() < config.RoleReadWrite {
+		if index := slices.IndexFunc(specs, (*command.Spec).IsWrite); index >= 0 {
+			return c.newPermissionError(specs[index].Name)
 		}
 	}
 	return nil
@@ -69,11 +75,6 @@ func (c *connection) authorizeCommand(spec *command.Spec) error {
 
 // quitIfLoginIsRevoked makes a client without a role reconnect if it had logged in, since libraries log in only then.
 func (c *connection) quitIfLoginIsRevoked() { c.isQuitting = c.identity.account != nil }
-
-// isWriteCommand includes WATCH, which stores a marker at every site.
-func isWriteCommand(spec *command.Spec) bool {
-	return spec.Class == command.ClassWrite || spec.Name == "watch" || slices.Contains(spec.Flags, "write")
-}
 
 func (c *connection) newPermissionError(commandName string) error {
 	return fmt.Errorf("NOPERM User %s has no permissions to run the '%s' command", c.identity.getUserName(), commandName)

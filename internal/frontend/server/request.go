@@ -30,6 +30,7 @@ type request struct {
 	fanOut        *fanOut // nil for at most one operation
 	// replacesRecordedSize is set for a read of values whose firstKey had a long recorded size at its submission.
 	replacesRecordedSize bool
+	needsArrayHeader     bool // see command.Call
 
 	// Guarded by pipeline.mutex.
 	next          *request

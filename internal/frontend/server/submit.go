@@ -19,7 +19,24 @@ func (c *connection) submitCommand(spec *command.Spec, arguments [][]byte) error
 	}
 	operation, err := command.CompileWithSpec(spec, arguments, c.server.compileOptions)
 	if err == nil {
-		c.submitOperation(operation)
+		c.submitOperation(operation, false)
+	}
+	return err
+}
+
+// submitCall is submitCommand for FCALL and FCALL_RO.
+func (c *connection) submitCall(spec *command.Spec, arguments [][]byte) error {
+	if slot, isReplicated := command.FindCallSlot(arguments); isReplicated && c.refuseIfOverloaded(slot) {
+		return nil
+	}
+	call, err := command.CompileCall(spec, arguments, c.server.compileOptions, func(specs []*command.Spec) error {
+		if err := c.authorizeTransaction(specs); err != nil {
+			return err
+		}
+		return c.unqueuedGuards.checkCommands(specs...)
+	})
+	if err == nil {
+		c.submitOperation(call.Operation, call.NeedsArrayHeader)
 	}
 	return err
 }
@@ -41,7 +58,7 @@ func (c *connection) waitForCapacity() bool {
 	})
 }
 
-func (c *connection) submitOperation(operation command.Operation) {
+func (c *connection) submitOperation(operation command.Operation, needsArrayHeader bool) {
 	c.chargeSplitReads(operation.Keys)
 	if !c.waitForCapacity() {
 		c.queueReply(router.ReplyOverloaded.Data)
@@ -53,7 +70,7 @@ func (c *connection) submitOperation(operation command.Operation) {
 	}
 	operation.Deadline = c.getDeadline()
 	r := c.queueOperations(nil, operation)
-	r.sampleStart = sampleStart
+	r.sampleStart, r.needsArrayHeader = sampleStart, needsArrayHeader
 	c.server.options.Backend.SubmitFrom(&c.routing, operation, r.done)
 }
 

@@ -272,7 +272,7 @@ func (c *connection) submitTransaction() error {
 		return errEarlierWatch
 	}
 	if err == nil && !c.refuseIfOverloaded(operation.Slot) {
-		c.submitOperation(operation)
+		c.submitOperation(operation, false)
 	}
 	return err
 }

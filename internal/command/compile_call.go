@@ -1,0 +1,146 @@
+package command
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// This file compiles FCALL onetrip_exec numkeys key [key ...] argument_count command [argument ...] ...
+
+// ExecFunctionName is the only function of FCALL and FCALL_RO.
+const ExecFunctionName = "onetrip_exec"
+
+// callFirstKey is the index of the first key among the arguments of FCALL.
+const callFirstKey = 3
+
+var errEmptyCall = errors.New("ERR onetrip_exec needs at least one command after its keys: argument_count command [argument ...]")
+
+// Call is a compiled FCALL or FCALL_RO.
+type Call struct {
+	Operation Operation
+	// NeedsArrayHeader means that Operation is one command, whose reply becomes an array of one element unless it is an error.
+	NeedsArrayHeader bool
+}
+
+// CompileCall compiles a command of ClassCall to the Operation of the same commands between MULTI and EXEC. It overwrites
+// each key index in arguments with its key. checkSpecs gets the distinct Specs of the commands, and can refuse the call.
+func CompileCall(callSpec *Spec, arguments [][]byte, options Options, checkSpecs func([]*Spec) error) (call Call, err error) {
+	if !isKeyword(arguments[1], ExecFunctionName) {
+		return call, errors.New("ERR Function not found") // the text of Redis
+	}
+	keys, body, err := splitCallKeys(arguments)
+	if err != nil {
+		return call, err
+	}
+	t := NewTransaction(options)
+	soleCommand, err := t.addCallCommands(keys, body)
+	if err == nil && callSpec.Name == "fcall_ro" {
+		if index := slices.IndexFunc(t.specs, (*Spec).IsWrite); index >= 0 {
+			err = fmt.Errorf("ERR FCALL_RO cannot run the write command '%s'; use FCALL", t.specs[index].Name)
+		}
+	}
+	if err == nil {
+		err = checkSpecs(t.specs)
+	}
+	if err == nil && soleCommand == nil {
+		call.Operation, err = t.Compile(nil)
+		return call, err
+	}
+	if err == nil {
+		call.NeedsArrayHeader = true
+		call.Operation, err = CompileWithSpec(t.specs[0], soleCommand, options)
+	}
+	t.returnToPool()
+	return call, err
+}
+
+// FindCallSlot returns the slot of a call's first key without compiling the call. isReplicated is false if the call has
+// no keys, or is one STALEGET.
+func FindCallSlot(arguments [][]byte) (slot uint16, isReplicated bool) {
+	keys, body, _ := splitCallKeys(arguments)
+	if len(keys) == 0 || len(body) < 2 {
+		return 0, false
+	}
+	argumentCount, _ := parseOrdinal(body[0], len(body))
+	return GetSlot(keys[0]), argumentCount != len(body)-1 || !isKeyword(body[1], "staleget")
+}
+
+// splitCallKeys returns the keys of an FCALL, and the arguments after them. Its errors have the texts of Redis.
+func splitCallKeys(arguments [][]byte) (keys, body [][]byte, err error) {
+	rest := arguments[callFirstKey:]
+	switch keyCount, isInteger := parseInteger(arguments[callFirstKey-1]); {
+	case !isInteger:
+		return nil, nil, errors.New("ERR Bad number of keys provided")
+	case keyCount > int64(len(rest)):
+		return nil, nil, errors.New("ERR Number of keys can't be greater than number of args")
+	case keyCount < 0:
+		return nil, nil, errors.New("ERR Number of keys can't be negative")
+	default:
+		return rest[:keyCount], rest[keyCount:], nil
+	}
+}
+
+// addCallCommands adds the commands in body. If that is one RESOLVE or STALEGET, it adds only the Spec, and returns the arguments.
+func (t *Transaction) addCallCommands(keys, body [][]byte) (soleCommand [][]byte, err error) {
+	if len(body) == 0 {
+		return nil, errEmptyCall
+	}
+	for commandIndex := 0; len(body) > 0; commandIndex++ {
+		spec, arguments, err := parseCallCommand(keys, body)
+		body = body[1+len(arguments):]
+		switch {
+		case err != nil:
+		case commandIndex == 0 && len(body) == 0 && (spec.Name == "resolve" || spec.Class == ClassStaleRead):
+			t.specs = append(t.specs, spec)
+			return arguments, nil
+		case spec.Name == "resolve":
+			err = errors.New("ERR RESOLVE must be the only command")
+		default:
+			err = t.AddCommand(spec, arguments)
+		}
+		if errors.Is(err, errCrossSlot) {
+			return nil, err
+		} else if err != nil {
+			return nil, fmt.Errorf("%w (command %d of onetrip_exec)", err, commandIndex)
+		}
+	}
+	return nil, nil
+}
+
+// parseCallCommand returns the command that starts body, with keys in place of their indexes.
+func parseCallCommand(keys, body [][]byte) (*Spec, [][]byte, error) {
+	argumentCount, isValid := parseOrdinal(body[0], len(body)-1)
+	if !isValid {
+		return nil, nil, fmt.Errorf("ERR argument_count '%s' is not an integer from 1 to %d, the number of arguments after it",
+			quoteText(body[0], maxQuotedBytes), len(body)-1)
+	}
+	arguments := body[1 : 1+argumentCount]
+	spec, err := FindSpec(arguments)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case spec.isQueueable() || spec.Name == "resolve":
+	case spec.Name == "once":
+		return nil, nil, errors.New("ERR ONCE is not allowed in a transaction; use TOKEN instead")
+	default:
+		return nil, nil, fmt.Errorf("ERR %s is not allowed in a transaction", strings.ToUpper(spec.Name))
+	}
+	first, last, step := spec.locateKeyArguments(arguments)
+	for index := first; index <= last; index += step {
+		keyIndex, isValid := parseOrdinal(arguments[index], len(keys))
+		if !isValid {
+			return nil, nil, fmt.Errorf("ERR key index '%s' is not an integer from 1 to %d, the value of numkeys",
+				quoteText(arguments[index], maxQuotedBytes), len(keys))
+		}
+		arguments[index] = keys[keyIndex-1]
+	}
+	return spec, arguments, nil
+}
+
+// parseOrdinal parses an integer from 1 to maximum.
+func parseOrdinal(text []byte, maximum int) (ordinal int, isValid bool) {
+	value, isInteger := parseInteger(text)
+	return int(value), isInteger && value >= 1 && value <= int64(maximum)
+}
