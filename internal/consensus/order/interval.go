@@ -2,7 +2,8 @@ package order
 
 import "time"
 
-// Interval bounds the true time. A deadline is set from Latest, and has passed once it is before Earliest.
+// Interval bounds the cluster time, which follows no step of the wall clocks. A deadline is set from Latest, and has
+// passed once it is before Earliest.
 type Interval struct {
 	// Each bound is zero while it is unknown.
 	Earliest, Latest Timestamp
@@ -17,6 +18,11 @@ type Interval struct {
 	BoundTime func(Uptime) Timestamp
 	// LegacyDelay converts a deadline that release 358d835 set, on a clock that could be late, to the true time.
 	LegacyDelay time.Duration
+	// UnixOffset is the Unix time minus the cluster time: the sum of the accepted steps, in whole milliseconds.
+	// Every time that leaves or enters the cluster is converted by it.
+	UnixOffset time.Duration
+	// HasPendingStep means that most wall clocks contradict UnixOffset, so that the Unix time is unknown.
+	HasPendingStep bool
 }
 
 // Uptime names an instant by the monotonic clock of a process.
