@@ -17,6 +17,7 @@ var mutations = slices.Concat(
 	importMutations,
 	journalMutations,
 	membershipMutations,
+	payloadMutations,
 	progressMutations,
 	readMutations,
 	refundMutations,

@@ -3,6 +3,7 @@ package command
 import (
 	"cmp"
 	"errors"
+	"fmt"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/platform/codec"
@@ -64,9 +65,14 @@ func serializeSlotMigrationStep(c *codec.Coder, step **SlotMigrationStep) {
 }
 
 // CompileSlotMigrationStep returns the write of step, which stores or deletes rows as RowModeCopy does.
+// A committed invalid row would stop every replica, so a step with one only replies with an error.
 func CompileSlotMigrationStep(step SlotMigrationStep, rows []Row) Operation {
 	write := instruction{opcode: opcodeWriteRows, words: make([][]byte, 0, 2*len(rows))}
 	for _, row := range rows {
+		if err := row.Validate(); err != nil {
+			refused := program{instructions: []instruction{newLiteral(encodeError(fmt.Errorf("ERR invalid row: %w", err)))}}
+			return refused.buildOperation(KindWrite, step.Slots[0].First, nil)
+		}
 		write.words = append(write.words, row.StorageKey, row.Value)
 	}
 	compiled := program{instructions: []instruction{write}, step: &step}

@@ -139,7 +139,7 @@ func newMachine(rows tokenStore, checkpoint header, options Options) *Machine {
 // Execute runs a committed proposal. Proposals that share a key must execute in position order, and
 // position must be above the last checkpoint. If undeclared is not nil, nothing was changed.
 func (m *Machine) Execute(position order.Position, keys []order.KeyHash, payload []byte, needsReply bool) (reply []byte, undeclared []order.KeyHash) {
-	m.stopOnUnknownPayload(payload)
+	m.stopOnUnknownPayload(position, payload)
 	return command.Execute(m.beginExecution(position), position, keys, payload, needsReply)
 }
 

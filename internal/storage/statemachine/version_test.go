@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
@@ -9,16 +10,20 @@ import (
 	"github.com/vurelia/onetrip/internal/storage/store"
 )
 
-func TestPayloadOfUnknownVersionStopsTheMachine(t *testing.T) {
-	unknown := []byte{9 << 4, 0}
+func TestUndecodablePayloadStopsTheMachine(t *testing.T) {
+	unknown := []byte{15 << 4, 0}
 	timeBounded, _ := command.AddTimeBounds(order.NewInstant(1), unknown)
-	for _, payload := range [][]byte{unknown, timeBounded} {
+	unknownOpcode, unknownOption, truncated := []byte("\x20\x7e"), []byte("\x20\x15\x80\x80\x80\x40\x01k\x01v"), []byte("\x20\x14\x01k")
+	for index, payload := range slices.Repeat([][]byte{unknown, timeBounded, unknownOpcode, unknownOption, truncated}, 2) {
 		results := make(chan error)
 		m, _, err := Open(t.TempDir(), Options{OnFailure: func(err error) { results <- err }})
 		if err != nil {
 			t.Fatal(err)
 		}
 		go func() {
+			if index%2 == 0 {
+				m.overlay.journal.lookahead.DecodePayloads([][]byte{payload})
+			}
 			m.Execute(order.Position{Epoch: 1, Timestamp: 1}, nil, payload, true)
 			results <- nil
 		}()
