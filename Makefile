@@ -1,16 +1,26 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
+NFPM_VERSION := v2.48.0
+NFPM := bin/tools/nfpm-$(NFPM_VERSION)/nfpm
+PACKAGE_DIRECTORY ?= dist
 DEMO_PORT ?= 7300
 DEMO_SCALE ?= 0.002
 DEMO_DURATION ?= 15s
 # The number of packages that are tested at the same time: one for every 8 cores, from 1 to 4.
 TEST_JOBS ?= $(shell cores=$$(nproc); echo $$((cores < 8 ? 1 : cores > 32 ? 4 : cores / 8)))
 
-.PHONY: build profile test simulation mutations lint etcd-bench demo clean
+.PHONY: build packages profile test simulation mutations lint etcd-bench demo clean
 
 # Builds bin/onetrip.
 build:
 	go build -o bin/onetrip ./cmd/onetrip
+
+# Builds the archives for Linux and macOS and the Debian packages, each for amd64 and arm64, in PACKAGE_DIRECTORY.
+packages: $(NFPM)
+	sh scripts/build-packages.sh $(NFPM) "$(PACKAGE_DIRECTORY)"
+
+$(NFPM):
+	GOBIN="$(abspath $(@D))" go install github.com/goreleaser/nfpm/v2/cmd/nfpm@$(NFPM_VERSION)
 
 # Records cmd/onetrip/default.pgo on about 12 cores, with which later builds are optimized. It saves about 1% of a node's
 # CPU, but compiles every dependency again, so it is not committed. Use it for a release. See journal/design/fiber-stacks.md.

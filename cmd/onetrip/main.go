@@ -61,6 +61,7 @@ func newRootCommand() *cobra.Command {
 		newCheckBackupCommand(),
 		newExportCommand(),
 		newImportCommand(),
+		newVersionCommand(),
 	)
 	return root
 }

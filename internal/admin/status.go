@@ -9,6 +9,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 // Status describes a cluster as one node sees it.
@@ -21,6 +22,8 @@ type Status struct {
 	// RoundTrips are measured, in milliseconds, with 0 for a link that is cut or unknown.
 	RoundTrips [][]float64       `json:"rtt_ms"`
 	Partitions []PartitionStatus `json:"partitions"`
+	// Version is that of Node's binary.
+	Version version.Build `json:"version"`
 }
 
 // PartitionStatus describes a partition as the replica on Node sees it.
@@ -76,7 +79,7 @@ func (s *Status) WriteTable(output io.Writer) error {
 	if !s.IsReady {
 		health = "not ready"
 	}
-	fmt.Fprintf(&text, "Cluster %s, node %s: %s\n\nRound trip (ms)\t%s\n", s.Cluster, s.Node, health, strings.Join(s.Sites, "\t"))
+	fmt.Fprintf(&text, "Cluster %s, node %s: %s\n%s\n\nRound trip (ms)\t%s\n", s.Cluster, s.Node, health, s.Version, strings.Join(s.Sites, "\t"))
 	for index, row := range s.RoundTrips {
 		text.WriteString(s.Sites[index])
 		for _, roundTrip := range row {

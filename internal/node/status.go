@@ -11,6 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/consensus/synthesis"
+	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 const methodStatus method = "status"
@@ -23,6 +24,7 @@ func (n *node) GetStatus(ctx context.Context) admin.Status {
 		Cluster:    cluster.Name,
 		Node:       own.Name,
 		Site:       own.Site,
+		Version:    version.Current,
 		IsReady:    n.IsReady(),
 		Sites:      cluster.GetSiteNames(knowledge.NewFullSiteSet(len(cluster.Sites))),
 		RoundTrips: n.getRoundTrips(),

@@ -10,17 +10,20 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/platform/version"
 )
 
 var configSubcommands = map[string]subcommand{"get": {-3, (*connection).handleConfigGet}}
 
 func (c *connection) handleInfo(arguments [][]byte) ([]byte, error) {
 	options := &c.server.options
-	node := options.Cluster.Nodes[options.Self]
+	node, build := options.Cluster.Nodes[options.Self], version.Current
 	sections := []struct{ name, body string }{
 		{"Server", fmt.Sprintf("redis_version:%s\nredis_mode:cluster\nserver_name:onetrip\nprocess_id:%d\n"+
-			"uptime_in_seconds:%d\nonetrip_cluster:%s\nonetrip_site:%s\nonetrip_node:%s\n",
-			redisVersion, os.Getpid(), time.Since(c.server.startTime)/time.Second, options.Cluster.Name, node.Site, node.Name)},
+			"uptime_in_seconds:%d\nonetrip_cluster:%s\nonetrip_site:%s\nonetrip_node:%s\n"+
+			"onetrip_version:%s\nonetrip_commit:%s\nonetrip_min_cluster_version:%d\nonetrip_max_cluster_version:%d\n",
+			redisVersion, os.Getpid(), time.Since(c.server.startTime)/time.Second, options.Cluster.Name, node.Site, node.Name,
+			build.Release, build.Commit, build.MinClusterVersion, build.MaxClusterVersion)},
 		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d\n", c.server.GetConnectionCount(), options.MaxConnectionCount)},
 		{"Memory", "maxmemory:0\nmaxmemory_policy:noeviction\n"},
 		{"Persistence", "loading:0\n"},
