@@ -34,23 +34,3 @@ func (p Protocol) AppendVerbatim(buffer []byte, text string) []byte {
 	buffer = appendHeader(buffer, TypeVerbatim, int64(len(format)+len(text)))
 	return append(append(append(buffer, format...), text...), lineEnd...)
 }
-
-// AppendReply appends encoded replies. For RESP3 it replaces every RESP2 null, at any depth.
-func (p Protocol) AppendReply(buffer, reply []byte) []byte {
-	if p != RESP3 {
-		return append(buffer, reply...)
-	}
-	copiedLength := 0
-	for offset := 0; offset < len(reply); {
-		current, err := parseToken(reply[offset:])
-		if err != nil {
-			break
-		}
-		if current.replyType == TypeNull {
-			buffer = append(append(buffer, reply[copiedLength:offset]...), "_\r\n"...)
-			copiedLength = offset + current.size
-		}
-		offset += current.size
-	}
-	return append(buffer, reply[copiedLength:]...)
-}

@@ -22,6 +22,7 @@ const (
 	TypeMap          Type = '%'
 	TypeSet          Type = '~'
 	TypeVerbatim     Type = '='
+	TypeDouble       Type = ','
 )
 
 // maxReplyDepth bounds the recursion of ParseReply.
@@ -30,10 +31,12 @@ const maxReplyDepth = 32
 // ErrIncomplete reports that the input ends before the reply does.
 var ErrIncomplete = errors.New("incomplete RESP reply")
 
+var errRepeatedAnnotation = errors.New("RESP value has two annotations")
+
 // Value is a decoded reply. Its byte slices alias the input.
 type Value struct {
 	Type     Type
-	Text     []byte  // of a simple string, error, bulk string or verbatim string
+	Text     []byte  // of a simple string, error, double, bulk string or verbatim string
 	Integer  int64   // of an integer
 	Elements []Value // of an array or set; a map's keys and values alternate
 }
@@ -41,6 +44,7 @@ type Value struct {
 // token is a scalar reply or the header of an aggregate.
 type token struct {
 	replyType    Type
+	annotation   Annotation
 	text         []byte
 	integer      int64
 	elementCount int
@@ -117,12 +121,14 @@ func parseToken(data []byte) (token, error) {
 	var err error
 	switch result.replyType {
 	case TypeNull:
-	case TypeSimpleString, TypeError:
+	case TypeSimpleString, TypeError, TypeDouble:
 		result.text = line
 	case TypeInteger:
 		result.integer, err = strconv.ParseInt(string(line), 10, 64)
 	case TypeBulk, TypeVerbatim, TypeArray, TypeSet, TypeMap:
 		err = result.parseSized(line, data)
+	case annotationPrefix:
+		return parseAnnotatedToken(data)
 	default:
 		err = fmt.Errorf("unknown RESP type %q", data[0])
 	}
