@@ -269,7 +269,7 @@ var protocolMutations = []mutation{
 	{"a retry does not match a token of release 358d835", "command/token.go",
 		" || !r.hasDigest && r.fingerprint == p.computeLegacyFingerprint()", "",
 		"command.TestRetryMatchesTheTokenOfALegacyPayload"},
-	{"rule 9: an undeclared counter is refunded", "command/expiry.go",
+	{"rule 9: an undeclared counter is refunded", "command/refund.go",
 		"!x.isDeclared(hash)", "false",
 		"command.TestUndeclaredCounterChangesNothing"},
 	{"rule 9: the new attempt lacks the undeclared key", "consensus/replica/batch.go",

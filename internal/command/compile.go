@@ -130,6 +130,9 @@ func (p *program) buildMultiKeyWrite(slot uint16) (Operation, error) {
 	if len(keys) > MaxWriteKeys {
 		return Operation{}, errWriteKeyCount
 	}
+	if p.added.counters = sortDistinct(p.added.counters); len(p.added.counters) > maxWriteCounters {
+		return Operation{}, errCounterCount
+	}
 	for key := range p.iterateKeys() {
 		if GetSlot(key) != slot {
 			return Operation{}, errCrossSlot

@@ -2,13 +2,11 @@ package command_test
 
 import (
 	"bytes"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 // collectElapsed returns the settlements of a search that watches the present rows for duration. The database's time stands still.
@@ -21,7 +19,7 @@ func (d *database) collectElapsed(duration time.Duration) []command.Operation {
 // collectOutdatedSettlement returns the settlement of a 10 s hold of two seats by a coordinator whose rows are from its
 // start. After 3 s the lines of laterScript run, the counter expires, and it is set to 96.
 func collectOutdatedSettlement(t *testing.T, transaction, laterScript string) (*database, command.Operation) {
-	database := newDatabase(t)
+	database := newUnboundDatabase(t)
 	database.runScript("SET {s}stock 6 PX 500 \n below 15s \n MULTI MSETEX 2 {s}hold ann {s}seat ann EX 10;" + transaction)
 	operations := database.collectElapsed(11 * time.Second)
 	if len(operations) != 1 {
@@ -83,46 +81,15 @@ func TestClosedIntervalOrdersALateHoldBeforeItsCounter(t *testing.T) {
 }
 
 func TestLateHoldDoesNotRecreateACounterThatAClientSawEnd(t *testing.T) {
-	database := readCounterBeforeSettlement(t)
-	database.runScript("advance 40s \n sweep \n GET {s}hold => nil")
-	reply := database.runLine("GET {s}stock")
-	knownissue.ExpectFailure(t, func() error {
-		if reply != "nil" {
-			return fmt.Errorf("the counter is %s; expected nil", reply)
-		}
-		return nil
-	})
+	readCounterBeforeSettlement(t).runScript("advance 40s \n sweep \n GET {s}hold => nil \n GET {s}stock => nil")
 }
 
-// runTwoHolds returns a database after a sweep, in which an unsettled hold, its counter and a later hold have ended in that order.
-func runTwoHolds(t *testing.T) *database {
-	database := newDatabase(t)
-	database.runScript(`MULTI SET {s}stock 6 PX 1100; SET {s}later bob PX 1200; ONEXPIRE {s}later {s}stock 1
-		above 30s
-		MULTI SET {s}hold ann EX 1; ONEXPIRE {s}hold {s}stock 4
-		advance 2s
-		sweep`)
-	return database
-}
-
-func TestSweepOfALaterHoldKeepsTheCounterOfAnUnsettledHold(t *testing.T) {
-	database := runTwoHolds(t)
-	for _, operation := range database.collectElapsed(2 * time.Second) {
-		database.proposeOperation(operation)
-	}
-	database.runScript("sweep \n GET {s}stock => 1 \n EXISTS {s}hold {s}later => :0 \n advance 40s \n sweep \n GET {s}stock => 1")
-}
-
-func TestSweepRemovesAnUnsettledHoldAtItsHighestDeadline(t *testing.T) {
-	runTwoHolds(t).runScript("advance 40s \n sweep \n sweep \n DBSIZE => :1")
-}
-
-// runUnsettledHold runs two transactions, the second under an open interval. It then sweeps until all deadlines have passed.
+// runUnsettledHold runs two transactions, the second under an open interval. It then sweeps for 4 s.
 func runUnsettledHold(t *testing.T, finalCommands, provisionalCommands string) *database {
 	database := newDatabase(t)
 	database.runScript("MULTI SET {s}stock 6 PX 1100; SET {s}later 0 PX 1200; ONEXPIRE {s}later {s}stock 1;" + finalCommands +
 		"\n above 30s \n MULTI SET {s}hold ann EX 1; ONEXPIRE {s}hold {s}stock 4;" + provisionalCommands)
-	for range 20 {
+	for range 2 {
 		database.runScript("advance 2s \n sweep")
 		for _, operation := range database.collectElapsed(2 * time.Second) {
 			database.proposeOperation(operation)
@@ -131,23 +98,18 @@ func runUnsettledHold(t *testing.T, finalCommands, provisionalCommands string) *
 	return database
 }
 
-func TestSweepOfARefundChainKeepsTheCounterOfAnUnsettledHold(t *testing.T) {
+func TestRefundChainWithAnUnsettledHoldRecreatesNoCounter(t *testing.T) {
 	const chain = "SET {s}second 0 PX 1300; ONEXPIRE {s}second {s}later 2; SET {s}third bob PX 1400; ONEXPIRE {s}third {s}second 3"
-	runUnsettledHold(t, chain, "").runScript("MGET {s}stock {s}later {s}second => *3 1 2 3")
+	runUnsettledHold(t, chain, "").runScript("DBSIZE => :0")
 }
 
 func TestUnsettledHoldEndsBeforeALaterHoldThatRefundsItsTransaction(t *testing.T) {
-	reply := runUnsettledHold(t, "ONEXPIRE {s}later {s}quota -1", "SET {s}quota 2 EX 1").runLine("GET {s}stock")
-	knownissue.ExpectFailure(t, func() error {
-		if reply != "1" {
-			return fmt.Errorf("the counter is %s; expected 1", reply)
-		}
-		return nil
-	})
+	runUnsettledHold(t, "ONEXPIRE {s}later {s}quota -1; ONEXPIRE {s}later {s}total 1", "SET {s}quota 2 EX 1; ONEXPIRE {s}hold {s}total 4").
+		runScript("DBSIZE => :1 \n GET {s}total => 5")
 }
 
-// The known issues with a late hold have a second run with the same rows and time bounds, in which the sweep's result is right.
-func TestIndistinguishableRunsNeedDifferentCounters(t *testing.T) {
+// Two runs have the same rows and time bounds, but unbound refunds need different results in them. No sweep can give both.
+func TestIndistinguishableRunsNeedDifferentCountersIfRefundsAreUnbound(t *testing.T) {
 	const finalWrites = "MULTI SET {s}stock 6 PX 1100; SET {s}later 0 PX 1200; ONEXPIRE {s}later {s}stock 1; ONEXPIRE {s}later {s}quota -1"
 	const holdWrites = "MULTI SET {s}hold ann EX 1; ONEXPIRE {s}hold {s}stock 4; SET {s}quota 2 EX 1"
 	var reference *database
@@ -155,7 +117,7 @@ func TestIndistinguishableRunsNeedDifferentCounters(t *testing.T) {
 		below, above  time.Duration
 		expectedStock string
 	}{{0, 30 * time.Second, "1"}, {30 * time.Second, 0, "5"}} {
-		exact, observed := newDatabase(t), newDatabase(t)
+		exact, observed := newUnboundDatabase(t), newUnboundDatabase(t)
 		for _, database := range []*database{exact, observed} {
 			database.runScript(finalWrites + "\n advance " + run.below.String())
 		}
@@ -183,11 +145,11 @@ func (d *database) runElapsedSweeps(script string, duration time.Duration) {
 
 const laterHold = "advance 1ms \n MULTI SET {s}hold ann EX 4; ONEXPIRE {s}hold {s}stock 4"
 
-func TestLaterHoldRefundsAfterItsElapsedCounter(t *testing.T) {
-	for _, width := range []string{"above 30s", "below 30s"} {
+func TestLaterHoldDoesNotRecreateItsElapsedCounter(t *testing.T) {
+	for _, width := range []string{"above 0s", "above 30s", "below 30s"} {
 		database := newDatabase(t)
 		database.runElapsedSweeps(width+"\n SET {s}stock 6 EX 1 \n"+laterHold, 8*time.Second)
-		database.runScript("MGET {s}hold {s}stock => *2 nil 4")
+		database.runScript("MGET {s}hold {s}stock => *2 nil nil")
 	}
 }
 
@@ -204,16 +166,12 @@ func TestElapsedCounterOutlivesAHoldThatItsNodeDatesEarlier(t *testing.T) {
 	database.runScript("MGET {s}hold {s}stock => *2 nil nil")
 }
 
-func TestLaterHoldOfAnotherNodeRefundsAfterItsElapsedCounter(t *testing.T) {
-	database := newDatabase(t)
-	database.runScript("above 30s \n SET {s}stock 6 EX 1")
-	database.nodeIndex++
-	database.runElapsedSweeps(laterHold, 8*time.Second)
-	reply := database.runLine("GET {s}stock")
-	knownissue.ExpectFailure(t, func() error {
-		if reply != "4" {
-			return fmt.Errorf("the counter is %s; expected 4", reply)
-		}
-		return nil
-	})
+func TestLaterHoldOfAnotherNodeHasTheResultOfRightClocks(t *testing.T) {
+	for _, width := range []string{"above 0s", "above 30s"} {
+		database := newDatabase(t)
+		database.runScript(width + "\n SET {s}stock 6 EX 1")
+		database.nodeIndex++
+		database.runElapsedSweeps(laterHold+"; ONEXPIRE {s}hold {s}total 4", 8*time.Second)
+		database.runScript("MGET {s}stock {s}total => *2 nil 4")
+	}
 }

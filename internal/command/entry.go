@@ -30,7 +30,7 @@ func (e *entry) markModified() { e.isDirty, e.watchMarker = true, nil }
 
 // overwriteValue replaces the value, and drops the deadline and the refunds.
 func (e *entry) overwriteValue(value []byte) {
-	e.record = record{hasValue: true, value: value, tombstone: e.tombstone}
+	e.record = record{hasValue: true, value: value, tombstone: e.tombstone, incarnation: e.incarnation}
 	e.markModified()
 }
 
@@ -71,7 +71,7 @@ func (e *entry) removeDeadline() bool {
 	if !e.hasValue || e.deadline == 0 && len(e.refunds) == 0 {
 		return false
 	}
-	e.record = record{hasValue: true, largeValue: e.largeValue, value: e.value, tombstone: e.tombstone}
+	e.record = record{hasValue: true, largeValue: e.largeValue, value: e.value, tombstone: e.tombstone, incarnation: e.incarnation}
 	e.markModified()
 	return true
 }
@@ -188,10 +188,15 @@ func (x *executor) fetchProgramEntries() []*entry {
 	return x.entries.byKeyIndex
 }
 
+// getTableEntry returns the entry of a key of the keyTable, after fetchProgramEntries.
+func (x *executor) getTableEntry(keyIndex uint32) *entry {
+	return x.entries.byKeyIndex[len(x.program.watches)/2+int(keyIndex)]
+}
+
 // loadOnlyEntry is loadEntry for an instruction with one key.
 func (x *executor) loadOnlyEntry(i *instruction) *entry {
 	if x.program.hasTable && len(x.entries.byKeyIndex) > 0 {
-		return x.applyExpiry(x.entries.byKeyIndex[len(x.program.watches)/2+int(i.keyIndex)])
+		return x.applyExpiry(x.getTableEntry(i.keyIndex))
 	}
 	return x.loadEntry(i.words[0])
 }

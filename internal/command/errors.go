@@ -22,6 +22,7 @@ var (
 	errRewrittenSize = newLimitError("transaction", MaxRewrittenBytes, "bytes (16 MiB) of stored values that it extends or whose expiry it sets")
 	errWriteKeyCount = newLimitError("write or transaction", MaxWriteKeys, "keys")
 	errReadKeyCount  = newLimitError("read", MaxReadKeys, "keys")
+	errCounterCount  = newLimitError("transaction", maxWriteCounters, "counters")
 	errRefundCount   = newLimitError("ONEXPIRE", maxRefunds, "counters per key")
 )
 

@@ -28,11 +28,15 @@ type executor struct {
 	usesLegacyRules bool
 	// hasClockChecks is set by Execute for a payload whose version has evaluateSettlement and isBoundAhead.
 	hasClockChecks bool
+	// version is that of the payload's time bounds. Execute sets it if there are any.
+	version uint8
+	// incarnationCount counts the incarnations that assignIncarnation has created.
+	incarnationCount uint64
 	// isReading is set by Read, which loads every key into one entry and modifies nothing.
 	isReading bool
 	// hasSeenExpired is set when isReading and a key is past its deadline.
 	hasSeenExpired bool
-	// hasUnknownTime is set when the reply has a time that canReportDeadline refuses.
+	// hasUnknownTime is set when the reply depends on a time, or on an order of deadlines, that is uncertain (rule T14).
 	hasUnknownTime bool
 	// latestTombstone is the latest of the records that were fetched.
 	latestTombstone milliseconds
@@ -82,6 +86,7 @@ func (x *executor) returnToPool() {
 	x.usesLegacyRules, x.isReading, x.hasSeenExpired, x.digits = false, false, false, x.digits[:0]
 	x.program, x.largeValues, x.sortedDeclared = nil, nil, x.sortedDeclared[:0]
 	x.latestTombstone, x.refundCount, x.hasUnknownTime = 0, 0, false
+	x.version, x.incarnationCount = 0, 0
 	executorPool.Put(x)
 }
 
@@ -97,6 +102,9 @@ func Execute(state State, position order.Position, declared []order.KeyHash, pay
 	x.position, x.declared, x.failure = position, declared, err
 	x.usesLegacyRules, x.reply.isDiscarding = !hasCurrentRules(payload), !needsReply
 	x.hasClockChecks = hasClockChecks(payload)
+	if x.program.isTimeBounded {
+		x.version = payload[0] >> 4
+	}
 	switch {
 	case err != nil:
 	case x.program.step != nil:
@@ -150,7 +158,7 @@ func (x *executor) copyReply() []byte {
 	if x.failure != nil {
 		return encodeError(fmt.Errorf("ERR %w", x.failure))
 	}
-	if x.hasUnknownTime && x.program.hasOnlyReads() {
+	if x.isRefusedForUnknownTime() {
 		return []byte(replyUnknownTime)
 	}
 	return bytes.Clone(x.reply.buffer)
@@ -188,7 +196,8 @@ func (x *executor) discardEntries() {
 
 // loadKeys removes the program's expired keys first, so that every check and instruction sees their refunds.
 func (x *executor) loadKeys() {
-	if !x.program.isTransaction && !shapes[x.program.instructions[0].opcode].isVariadic {
+	counters := x.fetchUnlistedCounters()
+	if !x.program.isTransaction && !shapes[x.program.instructions[0].opcode].isVariadic && counters == nil {
 		return // one key, which the instruction loads before anything else
 	}
 	entries := x.fetchProgramEntries()
@@ -200,6 +209,9 @@ func (x *executor) loadKeys() {
 	}
 	for _, e := range entries {
 		x.applyExpiry(e)
+	}
+	for _, counter := range counters {
+		x.applyExpiry(counter)
 	}
 }
 
@@ -243,6 +255,8 @@ func (x *executor) runInstructions() bool {
 	}
 	var err error
 	switch {
+	case x.isRefusedForUnknownTime():
+		return false
 	case x.reply.isOversized():
 		err = errReplySize
 	case x.program.tokenKey != nil && !x.usesLegacyRules && len(x.reply.buffer) > maxRecordedReplyBytes:

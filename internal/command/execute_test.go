@@ -71,8 +71,7 @@ func TestNoRowOutlivesItsKey(t *testing.T) {
 	for seed := range uint64(20) {
 		database := generateHistory(t, seed)
 		database.watches = nil
-		// A refund can recreate a deleted counter, so the transaction deletes the keys twice.
-		database.runScript(strings.Repeat("DEL"+repeatFormat(" {t}%d", 8)+"\n", 2) + "advance 2h\nsweep\nsweep\nDBSIZE => :0")
+		database.runScript("DEL" + repeatFormat(" {t}%d", 8) + "\nadvance 2h\nsweep\nsweep\nDBSIZE => :0")
 		command.OmitDroppedTokens(database.state).Scan(nil, []byte{0xff}, func(storageKey, _ []byte) bool {
 			if storageKey[0] != 'b' {
 				t.Fatalf("seed %d: row %q remains", seed, storageKey)
@@ -118,10 +117,10 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	database := newDatabase(t)
 	database.runScript("SET a 1")
 	for _, value := range database.state.Rows {
-		value[0] += 3 << 4
+		value[0] += 4 << 4
 	}
 	before := database.state.Clone()
-	database.runScript("SET a 2 => -ERR malformed encoding: record has format version 4; this binary reads version 3")
+	database.runScript("SET a 2 => -ERR malformed encoding: record has format version 5; this binary reads version 4")
 	operation := compileLine(t, "SET b 1")
 	operation.Payload[0] += 3 << 4
 	if reply := database.proposeOperation(operation); !strings.Contains(reply, "payload has format version 5") {

@@ -25,8 +25,7 @@ const ReplyRefundBacklog = "-OVERLOADED the expired keys of this command have to
 
 var errRefundBacklog = errors.New("the refunds exceed maxDueRefunds")
 
-// expireEntry removes a record that is past its deadline, and applies each refund as of that deadline. A counter that
-// has expired since then would have taken the refund with it (rule T10).
+// expireEntry removes a record that is past its deadline, and applies its refunds.
 func (x *executor) expireEntry(e *entry) {
 	refunds, deadline := e.refunds, e.deadline
 	if !x.usesLegacyRules && e.hasValue {
@@ -39,9 +38,7 @@ func (x *executor) expireEntry(e *entry) {
 		return
 	}
 	for _, refund := range refunds {
-		if counter := x.loadCounter(refund.counter, deadline); counter != nil && counter.tombstone < deadline {
-			x.addRefund(counter, refund.amount)
-		}
+		x.applyRefund(refund, deadline, false)
 	}
 }
 
@@ -50,34 +47,10 @@ func (x *executor) expireImmediately(e *entry) {
 	refunds := e.refunds
 	e.removeValue()
 	for _, refund := range refunds {
-		if counter := x.loadCounter(refund.counter, x.now.earliest); counter != nil {
-			x.addRefund(counter, refund.amount)
-		}
+		x.applyRefund(refund, x.now.earliest, true)
 	}
 	if !x.usesLegacyRules {
 		e.removeValue() // A counter that expired earlier may have refunded e.
-	}
-}
-
-// loadCounter returns nil if key is undeclared. A counter whose deadline is before refundTime expires first, with its own
-// refunds, and restarts from 0. Deadlines strictly decrease along such a chain, so it has no cycle.
-func (x *executor) loadCounter(key []byte, refundTime milliseconds) *entry {
-	hash := order.HashKey(key)
-	if !x.isDeclared(hash) {
-		x.undeclared = append(x.undeclared, hash)
-		return nil
-	}
-	counter := x.fetchHashedEntry(key, hash)
-	if counter.isExpired(refundTime) {
-		x.expireEntry(counter)
-	}
-	return counter
-}
-
-func (x *executor) addRefund(counter *entry, amount int64) {
-	if current, isInteger := counter.getInteger(); isInteger {
-		sum, _ := addSaturating(current, amount)
-		x.storeInteger(counter, sum)
 	}
 }
 
@@ -113,6 +86,10 @@ func (x *executor) findCounters() (counters []order.KeyHash) {
 	for index := range x.program.instructions {
 		if i := &x.program.instructions[index]; i.refundsImmediately(x.now) {
 			counters = x.appendCounters(counters, x.fetchEntry(i.words[0]), x.now.earliest)
+		} else if i.hasUnlistedCounter() {
+			if e := x.fetchEntry(i.words[1]); e.isExpired(x.now.earliest) {
+				counters = x.appendCounters(counters, e, e.deadline)
+			}
 		}
 	}
 	return counters
@@ -128,7 +105,7 @@ func (x *executor) appendCounters(counters []order.KeyHash, e *entry, deadline m
 	for _, refund := range refunds {
 		counter := x.fetchEntry(refund.counter)
 		counters = append(counters, counter.hash)
-		if counter.isExpired(deadline) {
+		if !refund.isBound() && counter.isExpired(deadline) {
 			counters = x.appendCounters(counters, counter, counter.deadline)
 		}
 	}
@@ -144,13 +121,13 @@ type RowReader interface {
 // CollectExpired returns proposals that remove up to limit keys, and as many tokens, that are past
 // their deadline at now, the earliest first. A proposal covers several rows, from any slots of the
 // partition, and declares their counters. It has no effect on a row that was removed or extended
-// meanwhile, so proposing it twice, or from two sites, is safe. index is as for CollectTombstones.
-func CollectExpired(rows RowReader, index RowScanner, now order.Timestamp, limit int) []Operation {
+// meanwhile, so proposing it twice, or from two sites, is safe.
+func CollectExpired(rows RowReader, now order.Timestamp, limit int) []Operation {
 	if limit <= 0 || now <= 0 {
 		return nil
 	}
 	var operations []Operation
-	recordKeys := omitRefundedCounters(rows, index, omitPausedSlots(rows, scanExpiryIndex(rows, rowRecord, now, limit)))
+	recordKeys := omitPausedSlots(rows, scanExpiryIndex(rows, rowRecord, now, limit))
 	// A write on one counter of a proposal waits for the earlier writes on all of them, so a proposal should span few slots.
 	// Within a slot, a refund depends on the order of the deadlines.
 	slices.SortStableFunc(recordKeys, func(a, b []byte) int { return int(decodeSlot(a)) - int(decodeSlot(b)) })

@@ -45,7 +45,7 @@ func generateOrderScenario(random *rand.Rand) orderScenario {
 	return s
 }
 
-// computeValues returns the final values if each key ends at its true deadline. Key i refunds 1<<i.
+// computeValues returns the final values if each key ends at its true deadline, and refunds are unbound. Key i refunds 1<<i.
 func (s orderScenario) computeValues() []string {
 	sums, values := make([]int, len(s.keys)), slices.Repeat([]string{"nil"}, len(s.keys))
 	for index, key := range s.keys {
@@ -65,6 +65,7 @@ func (s orderScenario) formatWrites(start int) (commands string) {
 			continue
 		}
 		commands += fmt.Sprintf("SET {s}%d 1000 PX %d;", index, (time.Duration(key.end-start) * orderStep).Milliseconds())
+		commands += fmt.Sprintf("ONEXPIRE {s}%d {s}total %d;", index, 1<<index)
 		for _, counter := range key.counters {
 			commands += fmt.Sprintf("ONEXPIRE {s}%d {s}%d %d;", index, counter, 1<<index)
 		}
@@ -77,8 +78,8 @@ func formatInterval(below, width int) string {
 }
 
 // runSweeps returns the final values under the sweep of a coordinator. It fails the test if a key ends early.
-func (s orderScenario) runSweeps(t *testing.T) (values []string) {
-	database, search := newDatabase(t), command.ElapsedSearch{}
+func (s orderScenario) runSweeps(database *database) (values []string) {
+	var search command.ElapsedSearch
 	for step := -1; step < orderStepCount; step++ {
 		database.now, database.nodeIndex = startTime.Add(time.Duration(step)*orderStep), uint64(max(step, 0)%s.nodeCount)
 		if step == 0 {
@@ -106,7 +107,7 @@ func (s orderScenario) runSweeps(t *testing.T) (values []string) {
 // runCoordinatorSweep collects all proposals before it executes one, as a partition does.
 func (d *database) runCoordinatorSweep(search *command.ElapsedSearch) {
 	now := d.getInterval()
-	operations := slices.Concat(command.CollectExpired(d.state, d.state, now.Earliest, 1000), command.CollectTombstones(d.state, d.state, now.Earliest, 1000))
+	operations := slices.Concat(command.CollectExpired(d.state, now.Earliest, 1000), command.CollectTombstones(d.state, d.state, now.Earliest, 1000))
 	if now.IsClosed() {
 		operations = append(operations, d.collectProvisional()...)
 	} else {
@@ -117,18 +118,18 @@ func (d *database) runCoordinatorSweep(search *command.ElapsedSearch) {
 	}
 }
 
-func TestRandomRefundsAreExactIfTheIntervalClosesBeforeTheirDeadlines(t *testing.T) {
+func TestRandomUnboundRefundsAreExactIfTheIntervalClosesBeforeTheirDeadlines(t *testing.T) {
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		scenario := generateOrderScenario(random)
 		scenario.events[4] = formatInterval(0, 0)
-		if actual, expected := scenario.runSweeps(t), scenario.computeValues(); !slices.Equal(actual, expected) {
+		if actual, expected := scenario.runSweeps(newUnboundDatabase(t)), scenario.computeValues(); !slices.Equal(actual, expected) {
 			t.Fatalf("%+v ends with %v; expected %v", scenario, actual, expected)
 		}
 	}
 }
 
-func TestRandomKeysDoNotEndEarlyWhileTheIntervalChanges(t *testing.T) {
+func TestRandomRefundsAreExactWhileTheIntervalChanges(t *testing.T) {
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		scenario := generateOrderScenario(random)
@@ -137,6 +138,9 @@ func TestRandomKeysDoNotEndEarlyWhileTheIntervalChanges(t *testing.T) {
 			scenario.events[4+random.IntN(60)] = fmt.Sprint("GET {s}", random.IntN(len(scenario.keys)))
 			scenario.events[1+random.IntN(50)] = formatInterval(random.IntN(scenario.width+1), scenario.width)
 		}
-		scenario.runSweeps(t)
+		scenario.runSweeps(newUnboundDatabase(t))
+		database := newDatabase(t)
+		scenario.runSweeps(database)
+		database.runScript(fmt.Sprintf("DBSIZE => :1 \n GET {s}total => %d", 1<<len(scenario.keys)-1))
 	}
 }

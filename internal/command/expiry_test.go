@@ -46,7 +46,7 @@ func TestRefundFollowsTheKey(t *testing.T) {
 }
 
 func TestRefunds(t *testing.T) {
-	runScripts(t, map[string]string{
+	scripts := map[string]string{
 		"a write that finds the key expired refunds first": holdScript + `
 			advance 6s
 			SET {e}hold 2 NX => +OK
@@ -60,6 +60,23 @@ func TestRefunds(t *testing.T) {
 			SET {e}stock text
 			advance 6s
 			MGET {e}hold {e}stock => *2 nil text`,
+		"a counter that expires later takes the refund with it": holdScript + `
+			PEXPIRE {e}stock 5500
+			advance 6s
+			sweep
+			DBSIZE => :0`,
+		"misuse": `
+			ONEXPIRE {e}hold {e}stock 1 => -ERR no such key
+			ONEXPIRE a b 1 => -CROSSSLOT Keys in request don't hash to the same slot
+			ONEXPIRE a a 1 => -ERR ONEXPIRE needs a counter other than its key
+			ONEXPIRE a {a}b x => -ERR value is not an integer or out of range`,
+	}
+	runScripts(t, scripts)
+	runScriptsOn(t, newUnboundDatabase, scripts)
+}
+
+func TestUnboundRefundsKeepTheirRules(t *testing.T) {
+	runScriptsOn(t, newUnboundDatabase, map[string]string{
 		"an overflow saturates": holdScript + `
 			SET {e}stock 9223372036854775806
 			advance 6s
@@ -70,20 +87,10 @@ func TestRefunds(t *testing.T) {
 			GET {e}hold => nil
 			MGET {e}stock {e}total => *2 4 1
 			TTL {e}stock => :-1`,
-		"a counter that expires later takes the refund with it": holdScript + `
-			PEXPIRE {e}stock 5500
-			advance 6s
-			sweep
-			DBSIZE => :0`,
 		"a cycle ends": holdScript + `
 			MULTI PEXPIRE {e}stock 1000; ONEXPIRE {e}stock {e}hold 1
 			advance 6s
 			MGET {e}hold {e}stock => *2 nil 4`,
-		"misuse": `
-			ONEXPIRE {e}hold {e}stock 1 => -ERR no such key
-			ONEXPIRE a b 1 => -CROSSSLOT Keys in request don't hash to the same slot
-			ONEXPIRE a a 1 => -ERR ONEXPIRE needs a counter other than its key
-			ONEXPIRE a {a}b x => -ERR value is not an integer or out of range`,
 	})
 }
 
@@ -109,7 +116,9 @@ func TestCounterIsDeclaredOnlyNearTheDeadline(t *testing.T) {
 		{"advance 3s", "PEXPIRE {e}hold 0", 1},
 		{"advance 4500ms", "GET {e}hold", 1},
 		{"advance 4500ms", "DEL {e}hold {e}stock", 0},
-		{"MULTI PEXPIRE {e}stock 1000; ONEXPIRE {e}stock {e}total 1\nadvance 6s", "DEL {e}hold", 2},
+		{"MULTI PEXPIRE {e}stock 1000; ONEXPIRE {e}stock {e}total 1\nadvance 6s", "DEL {e}hold", 1},
+		{"legacy ONEXPIRE {e}hold {e}stock 4\nMULTI PEXPIRE {e}stock 1000; ONEXPIRE {e}stock {e}total 1\nadvance 6s", "DEL {e}hold", 2},
+		{"SET {e}other 1\nadvance 6s", "ONEXPIRE {e}other {e}hold 1", 1},
 	} {
 		database := newDatabase(t)
 		database.runScript(holdScript + "\n" + test.preparation)
@@ -120,7 +129,7 @@ func TestCounterIsDeclaredOnlyNearTheDeadline(t *testing.T) {
 			t.Errorf("%s: %d hidden keys and %d retries, expected %d and 0", test.line, len(hidden), database.retryCount, test.expectedCount)
 		}
 	}
-	for _, line := range []string{"ONEXPIRE {e}hold {e}stock 1", "RESOLVE {e}stock t 1", "MULTI TOKEN {e}stock t"} {
+	for _, line := range []string{"RESOLVE {e}stock t 1", "MULTI TOKEN {e}stock t"} {
 		if slices.Contains(compileLine(t, line).Keys, order.HashKey([]byte("{e}stock"))) {
 			t.Errorf("%s declares the counter", line)
 		}
@@ -135,10 +144,10 @@ func TestSweepRefundsOnceAndFreesEveryRow(t *testing.T) {
 		database.watches = nil
 	}
 	database.runScript("advance 2h")
-	if operations := command.CollectExpired(database.state, database.state, database.now, 10); len(operations) != 2 || len(operations[0].Keys) != 11 || len(operations[1].Keys) != 11 {
+	if operations := command.CollectExpired(database.state, database.now, 10); len(operations) != 2 || len(operations[0].Keys) != 11 || len(operations[1].Keys) != 11 {
 		t.Fatalf("limit 10 gave %v, expected 10 keys with their counter, and 10 tokens with their horizon", operations)
 	}
-	operations := command.CollectExpired(database.state, database.state, database.now, 3*holdCount)
+	operations := command.CollectExpired(database.state, database.now, 3*holdCount)
 	database.runScript("SET {e}0 again")
 	database.retryCount = 0
 	for _, operation := range slices.Concat(operations, operations) {
@@ -158,7 +167,7 @@ func TestSweepGroupsKeysBySlot(t *testing.T) {
 		database.runScript(fmt.Sprintf("MULTI SET {%[1]d}%[2]d 1 EX %[2]d; ONEXPIRE {%[1]d}%[2]d {%[1]d}stock 1", index%2, 60+index))
 	}
 	database.runScript("advance 2h")
-	if operations := command.CollectExpired(database.state, database.state, database.now, 100); len(operations) != 2 || len(operations[0].Keys) != 33 || len(operations[1].Keys) != 33 {
+	if operations := command.CollectExpired(database.state, database.now, 100); len(operations) != 2 || len(operations[0].Keys) != 33 || len(operations[1].Keys) != 33 {
 		t.Errorf("CollectExpired returns %v; expected two proposals, each with 32 keys and one counter", operations)
 	}
 }

@@ -89,6 +89,10 @@ type database struct {
 	isLegacy bool
 	// hasLegacyTimeBounds gives the time bounds the version of release 387382e.
 	hasLegacyTimeBounds bool
+	// version, unless zero, replaces that of the time bounds.
+	version byte
+	// storesUnboundRefunds runs each line with ONEXPIRE as release 482090b did.
+	storesUnboundRefunds bool
 	// history lists the proposals that took effect; retryCount counts those with undeclared keys.
 	history    []proposal
 	retryCount int
@@ -96,6 +100,21 @@ type database struct {
 
 func newDatabase(t testing.TB) *database {
 	return &database{t: t, state: commandtest.NewState(), now: startTime}
+}
+
+// thirdReleaseVersion is the payload version of release 482090b.
+const thirdReleaseVersion = 7
+
+func newThirdReleaseDatabase(t testing.TB) *database {
+	d := newDatabase(t)
+	d.version = thirdReleaseVersion
+	return d
+}
+
+func newUnboundDatabase(t testing.TB) *database {
+	d := newDatabase(t)
+	d.storesUnboundRefunds = true
+	return d
 }
 
 func (d *database) getInterval() order.Interval {
@@ -115,6 +134,8 @@ func (d *database) proposeOperation(operation command.Operation) string {
 		timestamp = timestamp.Add(24 * time.Hour)
 		if d.hasLegacyTimeBounds {
 			operation.Payload[0] = 3 << 4
+		} else if d.version != 0 {
+			operation.Payload[0] = d.version << 4
 		}
 	}
 	for {
@@ -158,7 +179,7 @@ func (d *database) runTransaction(commands [][][]byte) string {
 }
 
 func (d *database) sweepExpired() {
-	for _, operation := range command.CollectExpired(d.state, d.state, d.now, 1000) {
+	for _, operation := range command.CollectExpired(d.state, d.now, 1000) {
 		d.proposeOperation(operation)
 	}
 	d.sweepTombstones()
@@ -198,6 +219,10 @@ func splitTransaction(text string) (commands [][][]byte) {
 // the lengths of bulk strings.
 func (d *database) runLine(line string) string {
 	d.t.Helper()
+	if d.storesUnboundRefunds && strings.Contains(line, "ONEXPIRE") {
+		defer func(previous byte) { d.version = previous }(d.version)
+		d.version = thirdReleaseVersion
+	}
 	name, rest, _ := strings.Cut(line, " ")
 	switch name {
 	case "advance":
@@ -263,9 +288,11 @@ func (d *database) runScript(script string) {
 	}
 }
 
-func runScripts(t *testing.T, scripts map[string]string) {
+func runScripts(t *testing.T, scripts map[string]string) { runScriptsOn(t, newDatabase, scripts) }
+
+func runScriptsOn(t *testing.T, createDatabase func(testing.TB) *database, scripts map[string]string) {
 	for name, script := range scripts {
-		t.Run(name, func(t *testing.T) { newDatabase(t).runScript(script) })
+		t.Run(name, func(t *testing.T) { createDatabase(t).runScript(script) })
 	}
 }
 

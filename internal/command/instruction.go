@@ -121,8 +121,10 @@ type instruction struct {
 	options option
 	// keyIndex is that of the last key in the program's keyTable, if it has one.
 	keyIndex uint32
-	words    [][]byte
-	operand  []byte
+	// counterNumber is 1 plus the index in that table by which an ONEXPIRE names its counter, or else 0.
+	counterNumber uint32
+	words         [][]byte
+	operand       []byte
 
 	amount, lowerBound, upperBound int64
 	expiry                         milliseconds
@@ -181,7 +183,7 @@ func (p *program) serializeInstruction(c *codec.Coder, i *instruction) {
 		if p.hasTable && shape.hasKeys && index == nextKeyIndex {
 			i.keyIndex, nextKeyIndex = p.table.serializeKey(c, &i.words[index]), index+shape.wordCount
 		} else {
-			p.serializeWord(c, &i.words[index], i.opcode == opcodeOnExpire)
+			i.counterNumber = p.serializeWord(c, &i.words[index], i.opcode == opcodeOnExpire)
 		}
 	}
 	for index := 0; i.opcode == opcodeWriteRows && index < len(i.words); index += 2 {
@@ -206,12 +208,12 @@ func (p *program) serializeInstruction(c *codec.Coder, i *instruction) {
 	}
 }
 
-func (p *program) serializeWord(c *codec.Coder, word *[]byte, mayBeKey bool) {
+func (p *program) serializeWord(c *codec.Coder, word *[]byte, mayBeKey bool) (keyNumber uint32) {
 	if p.hasTable {
-		p.table.serializeWord(c, word, mayBeKey)
-	} else {
-		codec.Bytes(c, word)
+		return p.table.serializeWord(c, word, mayBeKey)
 	}
+	codec.Bytes(c, word)
+	return 0
 }
 
 // allocateWords returns wordCount nil words, which are valid until clearProgram.

@@ -8,7 +8,6 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 const unknownTimeReply = "-NOQUORUM no majority of sites has agreed on the time of this deadline" + resp.RefusalSuffix
@@ -43,11 +42,11 @@ func TestOpenIntervalExpiresNothingEarly(t *testing.T) {
 			sweep
 			GET {s}hold => ann
 			STALEGET {s}hold => *1 ann
-			SCAN 0 => *2 0 *1 {s}hold
+			SCAN 0 => *2 0 *2 {s}stock {s}hold
 			SET {s}hold bob NX => nil
 			PTTL {s}hold => ` + unknownTimeReply + `
-			MULTI PTTL {s}hold; DEL {s}other => *2 :0 :0
-			GET {s}stock => nil`,
+			MULTI PTTL {s}hold; DEL {s}stock => ` + unknownTimeReply + `
+			GET {s}stock => 0`,
 		"an absolute deadline inside the interval has not passed": `
 			above 2h
 			SET hold ann PXAT ` + formatTime(time.Minute) + `
@@ -115,6 +114,18 @@ func TestProvisionalDeadlineIsSettled(t *testing.T) {
 			above 0s
 			PTTL hold => :20000
 			PEXPIRETIME hold => :` + formatTime(30*time.Second),
+		"a watch stays valid": `
+			above 2h
+			SET hold ann EX 30
+			above 0s
+			WATCH hold
+			settle
+			MULTI GET hold => *1 ann`,
+	})
+}
+
+func TestLoggedConditionalDeadlineIsSettled(t *testing.T) {
+	runScriptsOn(t, newThirdReleaseDatabase, map[string]string{
 		"a later final deadline is a minimum": `
 			above 2h
 			SET hold ann EX 30
@@ -145,17 +156,10 @@ func TestProvisionalDeadlineIsSettled(t *testing.T) {
 			settle
 			TTL long => :590
 			TTL short => :30`,
-		"a watch stays valid": `
-			above 2h
-			SET hold ann EX 30
-			above 0s
-			WATCH hold
-			settle
-			MULTI GET hold => *1 ann`,
 	})
 }
 
-func TestConditionalDeadlineInAnOpenInterval(t *testing.T) {
+func TestLoggedConditionalDeadlineInAnOpenInterval(t *testing.T) {
 	for _, width := range []string{"above 2h", "below 2h"} {
 		for _, test := range []struct{ lines, reply, remaining string }{
 			{"EXPIRE hold 2 LT", ":1", ":2"},
@@ -170,7 +174,7 @@ func TestConditionalDeadlineInAnOpenInterval(t *testing.T) {
 			if width == "above 2h" { // The lower end is right, so the reply is too.
 				test.lines += " => " + test.reply
 			}
-			newDatabase(t).runScript("SET hold ann EX 600\n" + width + "\n" + test.lines + "\nabove 0s\nbelow 0s\nsettle\nTTL hold => " + test.remaining)
+			newThirdReleaseDatabase(t).runScript("SET hold ann EX 600\n" + width + "\n" + test.lines + "\nabove 0s\nbelow 0s\nsettle\nTTL hold => " + test.remaining)
 		}
 	}
 }
@@ -193,7 +197,7 @@ func TestDurationEndsWhileTheIntervalStaysOpen(t *testing.T) {
 }
 
 func TestElapsedDurationIsNotDatedBeforeAnOlderTombstone(t *testing.T) {
-	database, search := newDatabase(t), command.ElapsedSearch{}
+	database, search := newUnboundDatabase(t), command.ElapsedSearch{}
 	database.runScript(`SET {s}quota 1 PX 500
 		advance 1s
 		SET {s}quota 5
@@ -211,7 +215,7 @@ func TestElapsedDurationIsNotDatedBeforeAnOlderTombstone(t *testing.T) {
 // expireHoldAfterCounter returns the final values of a 10 s hold and its counter. After counterSeconds the lower end of
 // the open interval jumps forward, the counter expires, and it is set to 96.
 func expireHoldAfterCounter(t *testing.T, counterSeconds int) string {
-	database, search := newDatabase(t), command.ElapsedSearch{}
+	database, search := newUnboundDatabase(t), command.ElapsedSearch{}
 	database.runScript("SET {s}stock 6 PX 500 \n below 15s \n MULTI SET {s}hold ann EX 10; ONEXPIRE {s}hold {s}stock 4")
 	for second := range 20 {
 		if second == counterSeconds {
@@ -285,7 +289,7 @@ func TestHoldFirstSeenAfterItsCounterEndedDoesNotRecreateIt(t *testing.T) {
 
 func TestHoldThatSharesItsCountersSettlementExpires(t *testing.T) {
 	const transaction = "MULTI SET {s}hold%[1]d ann EX %[2]d; ONEXPIRE {s}hold%[1]d {s}quota -1; ONEXPIRE {s}hold%[1]d {s}stock 1; EXPIRE {s}quota 2 %[3]s"
-	for holdSeconds, expectedQuota := range map[int]string{1: "nil", 2: "nil", 3: "-2"} {
+	for _, holdSeconds := range []int{1, 2, 3} {
 		database, search := newDatabase(t), command.ElapsedSearch{}
 		database.runScript("SET {s}quota 2 \n below 1h \n" + fmt.Sprintf(transaction, 1, holdSeconds, "NX") + "\n advance 1ms")
 		database.nodeIndex++
@@ -296,22 +300,18 @@ func TestHoldThatSharesItsCountersSettlementExpires(t *testing.T) {
 			}
 			database.runScript("advance 1s \n sweep")
 		}
-		database.runScript("MGET {s}hold1 {s}hold2 {s}stock {s}quota => *4 nil nil 2 " + expectedQuota)
+		database.runScript("MGET {s}hold1 {s}hold2 {s}stock {s}quota => *4 nil nil 2 nil")
 	}
 }
 
-func TestDeadlineIsExactWhileTheIntervalIsOpen(t *testing.T) {
-	database := newDatabase(t)
-	database.runScript("SET short ann EX 30 \n SET long bob EX 600 \n advance 1m \n below 1h")
-	short := database.runLine("GET short")
-	database.runScript("below 0s \n above 1h")
-	remaining := database.runLine("TTL long")
-	knownissue.ExpectFailure(t, func() error {
-		if short != "nil" || remaining != ":540" {
-			return fmt.Errorf("an overdue key is %s and a TTL is %s; expected nil and :540", short, remaining)
-		}
-		return nil
-	})
+func TestDeadlineIsLateByAtMostTheWidthOfAnOpenInterval(t *testing.T) {
+	newDatabase(t).runScript(`SET hold ann EX 30
+		below 1h
+		advance 1h30s
+		GET hold => ann
+		TTL hold => ` + unknownTimeReply + `
+		advance 1ms
+		GET hold => nil`)
 }
 
 func TestReadOfAnUnknownTimeIsRefused(t *testing.T) {
@@ -321,7 +321,7 @@ func TestReadOfAnUnknownTimeIsRefused(t *testing.T) {
 		database.runScript("TTL {s}provisional => :540 \n TTL {s}permanent => :-1 \n TTL {s}absent => :-2 \n PEXPIRETIME {s}final => :" + formatTime(10*time.Minute))
 		for _, lines := range []string{
 			"TTL {s}final", "MULTI GET {s}permanent; PTTL {s}final", "WATCH {s}final \n MULTI TTL {s}final", "EXPIRETIME {s}provisional",
-			"MULTI CHECK {s}final EQ ann; TTL {s}final", "EXPIRE {s}final 30 GT \n TTL {s}final",
+			"MULTI CHECK {s}final EQ ann; TTL {s}final", "EXPIRE {s}final 540 GT", "MULTI DEL {s}final; EXPIRETIME {s}provisional",
 		} {
 			database.runScript(lines + " => " + unknownTimeReply)
 		}
@@ -347,8 +347,8 @@ func TestSettlementIgnoresAReplacedDeadline(t *testing.T) {
 	}
 }
 
-func TestExtensionAtAnotherNodeIsSettled(t *testing.T) {
-	database := newDatabase(t)
+func TestLoggedExtensionAtAnotherNodeIsSettled(t *testing.T) {
+	database := newThirdReleaseDatabase(t)
 	database.runScript("above 2h \n below 2h \n SET long ann EX 600 \n SET short ann EX 20 \n advance 10s")
 	database.nodeIndex++
 	database.runScript(`

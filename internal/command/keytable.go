@@ -144,7 +144,8 @@ func (t *keyTable) resolveIndex(c *codec.Coder, index uint32) []byte {
 
 // serializeWord serializes a word that the instruction does not access as a key. Its code is an index into recentWords, or else
 // recentWordCount plus either twice the length of a literal that follows, or twice the index of a key plus 1.
-func (t *keyTable) serializeWord(c *codec.Coder, word *[]byte, mayBeKey bool) {
+// keyNumber is 1 plus that index, or else 0.
+func (t *keyTable) serializeWord(c *codec.Coder, word *[]byte, mayBeKey bool) (keyNumber uint32) {
 	var code uint32
 	if !c.IsDecoding() {
 		code = t.selectWordCode(*word, mayBeKey)
@@ -160,6 +161,7 @@ func (t *keyTable) serializeWord(c *codec.Coder, word *[]byte, mayBeKey bool) {
 	default:
 		*word = t.resolveIndex(c, number)
 	}
+	return selectFlag(code >= recentWordCount && (code-recentWordCount)%2 == 1, number+1)
 }
 
 func (t *keyTable) selectWordCode(word []byte, mayBeKey bool) uint32 {

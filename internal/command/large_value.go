@@ -158,6 +158,13 @@ func (x *executor) exceedsRewriteLimit() bool {
 			}
 		}
 	}
+	for index := 0; index < len(x.program.instructions) && byteCount <= MaxRewrittenBytes && x.bindsRefunds(); index++ {
+		if i, entryCount := &x.program.instructions[index], len(x.entries.list); i.opcode == opcodeOnExpire {
+			if counter := x.loadCounter(i.words[1], 0); len(x.entries.list) > entryCount {
+				byteCount += counter.getLength()
+			}
+		}
+	}
 	return byteCount > MaxRewrittenBytes
 }
 

@@ -65,6 +65,8 @@ type encodedInstructions struct {
 	encoded       []byte
 	count         int
 	returnsValues bool
+	// counters has the hash of each counter for which hasUnlistedCounter holds.
+	counters []order.KeyHash
 }
 
 // startTransaction prepares a program that is zero or was cleared for addInstruction.
@@ -74,7 +76,10 @@ func (p *program) startTransaction() { p.isTransaction, p.hasTable = true, true 
 func (p *program) addInstruction(i *instruction) {
 	encoder := codec.NewEncoder(p.added.encoded)
 	p.serializeInstruction(encoder, i)
-	p.added = encodedInstructions{encoder.GetBytes(), p.added.count + 1, p.added.returnsValues || i.returnsValues()}
+	p.added = encodedInstructions{encoder.GetBytes(), p.added.count + 1, p.added.returnsValues || i.returnsValues(), p.added.counters}
+	if i.hasUnlistedCounter() {
+		p.added.counters = append(p.added.counters, order.HashKey(i.words[1]))
+	}
 }
 
 // serializeHeader serializes the first byte of a row.
@@ -321,9 +326,13 @@ func (p *program) hashClientKeys() []order.KeyHash {
 	return sortDistinct(hashes)
 }
 
-// buildOperation returns the program as an Operation that declares keys and the program's tokens.
+// buildOperation returns the program as an Operation that declares keys, and the program's tokens and counters.
 func (p *program) buildOperation(kind Kind, slot uint16, keys []order.KeyHash) Operation {
 	p.visitTokenRows(func(storageKey []byte) { keys = append(keys, order.HashKey(storageKey)) })
+	keys = append(keys, p.added.counters...)
+	for counter := range p.iterateUnlistedCounters() {
+		keys = append(keys, order.HashKey(counter))
+	}
 	operation := Operation{Kind: kind, Slot: slot, Keys: sortDistinct(keys), Payload: p.encodePayload()}
 	if kind == KindWrite {
 		operation.ReturnsValues = p.added.returnsValues

@@ -19,15 +19,6 @@ func convertTimestamp(timestamp order.Timestamp) milliseconds {
 	return convertDuration(time.Duration(timestamp))
 }
 
-// maxRefunds bounds the counters that ONEXPIRE attaches to one key.
-const maxRefunds = 16
-
-// refund is an amount to add to a counter when a key expires.
-type refund struct {
-	counter []byte
-	amount  int64
-}
-
 // record is the stored state of a client key. A record without a value exists only to hold a
 // tombstone, or the watch marker of an absent key until its deadline.
 type record struct {
@@ -44,7 +35,8 @@ type record struct {
 	// watchMarker encodes the position of the first WATCH since the last modification, if any.
 	watchMarker []byte
 	// tombstone is the deadline at which the key last expired, or zero. See tombstone.go.
-	tombstone milliseconds
+	tombstone   milliseconds
+	incarnation incarnation
 }
 
 const (
@@ -52,6 +44,8 @@ const (
 	deadlineRecordVersion = 2
 	// tombstoneRecordVersion is deadlineRecordVersion with a tombstone after the first byte.
 	tombstoneRecordVersion = 3
+	// incarnationRecordVersion is tombstoneRecordVersion with an incarnation after the tombstone and after each refund.
+	incarnationRecordVersion = 4
 )
 
 // The flags in the first byte of a record.
@@ -85,7 +79,9 @@ func serializeRecord(c *codec.Coder, r *record) {
 	version := uint8(rowVersion)
 	switch input := c.GetBytes(); {
 	case c.IsDecoding() && len(input) > 0:
-		version = min(max(input[0]>>4, rowVersion), tombstoneRecordVersion)
+		version = min(max(input[0]>>4, rowVersion), incarnationRecordVersion)
+	case r.incarnation != 0 || slices.ContainsFunc(r.refunds, refund.isBound):
+		version = incarnationRecordVersion
 	case r.tombstone != 0:
 		version = tombstoneRecordVersion
 	case r.deadline != 0 && !r.hasLegacyDeadline:
@@ -94,8 +90,11 @@ func serializeRecord(c *codec.Coder, r *record) {
 	flags := serializeVersionAndFlags(c, "record", version, selectFlag(r.hasValue, recordHasValue)|
 		selectFlag(r.deadline != 0, recordHasDeadline)|selectFlag(len(r.refunds) > 0, recordHasRefunds)|
 		selectFlag(r.watchMarker != nil, recordHasWatchMarker))
-	if version == tombstoneRecordVersion {
+	if version >= tombstoneRecordVersion {
 		codec.Signed(c, &r.tombstone, 0)
+	}
+	if version == incarnationRecordVersion {
+		codec.Unsigned(c, &r.incarnation)
 	}
 	if flags&recordHasDeadline != 0 {
 		codec.Signed(c, &r.deadline, 0)
@@ -111,6 +110,9 @@ func serializeRecord(c *codec.Coder, r *record) {
 		for index := range r.refunds {
 			codec.Bytes(c, &r.refunds[index].counter)
 			codec.Signed(c, &r.refunds[index].amount, 0)
+			if version == incarnationRecordVersion {
+				codec.Unsigned(c, &r.refunds[index].incarnation)
+			}
 		}
 	}
 	if flags&recordHasWatchMarker != 0 {

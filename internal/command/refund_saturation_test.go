@@ -4,33 +4,28 @@ import (
 	"fmt"
 	"math"
 	"testing"
-
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
-// runSaturatingRefunds returns a counter after two overdue holds have refunded it. A write names firstKey before the sweep.
-func runSaturatingRefunds(t *testing.T, firstKey string) string {
-	database := newDatabase(t)
-	database.runScript(fmt.Sprintf(`
-		SET {s}stock %d
-		MULTI SET {s}earlier ann EX 1; ONEXPIRE {s}earlier {s}stock 1000
-		MULTI SET {s}later bob EX 2; ONEXPIRE {s}later {s}stock -3
-		advance 3s
-		DEL %s
-		sweep`, math.MaxInt64-7, firstKey))
-	return database.runLine("GET {s}stock")
+func TestRefundsAtThe64BitLimitHaveOneSumInEveryOrder(t *testing.T) {
+	for _, sign := range []int{1, -1} {
+		for _, firstKey := range []string{"{s}earlier", "{s}later"} {
+			newDatabase(t).runScript(fmt.Sprintf(`
+				MULTI SET {s}earlier ann EX 1; ONEXPIRE {s}earlier {s}stock %d
+				MULTI SET {s}later bob EX 2; ONEXPIRE {s}later {s}stock %d
+				SET {s}stock %d
+				advance 3s
+				DEL %s
+				sweep
+				INCRBY {s}stock 0 => :%d`, sign*1000, sign*-997, sign*(math.MaxInt64-7), firstKey, sign*(math.MaxInt64-4)))
+		}
+	}
 }
 
-func TestSaturatingRefundsFollowTheirDeadlines(t *testing.T) {
-	expected := fmt.Sprint(math.MaxInt64 - 3)
-	if reply := runSaturatingRefunds(t, "{s}earlier"); reply != expected {
-		t.Fatalf("the counter is %s after removals in the order of the deadlines; expected %s", reply, expected)
-	}
-	reply := runSaturatingRefunds(t, "{s}later")
-	knownissue.ExpectFailure(t, func() error {
-		if reply != expected {
-			return fmt.Errorf("the counter is %s; expected %s", reply, expected)
-		}
-		return nil
-	})
+func TestOnExpireRefusesAnAmountThatOverflowsItsCounter(t *testing.T) {
+	newDatabase(t).runScript(`
+		MULTI SET {s}stock 9223372036854775800; SET {s}hold ann EX 1
+		ONEXPIRE {s}hold {s}stock 7 => +OK
+		ONEXPIRE {s}hold {s}stock 8 => -ERR increment or decrement would overflow
+		advance 2s
+		MGET {s}hold {s}stock => *2 nil 9223372036854775807`)
 }

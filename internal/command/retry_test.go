@@ -75,7 +75,7 @@ func TestLargeRefundTreeIsRefusedUntilTheSweepHasReducedIt(t *testing.T) {
 		t.Fatalf("DEL declares %d keys and replies %q; expected a bounded number and a refusal", len(deletion.Keys), reply)
 	}
 	requireEqualStates(t, database.state, before)
-	for _, sweep := range command.CollectExpired(database.state, database.state, database.now, keyCount) {
+	for _, sweep := range command.CollectExpired(database.state, database.now, keyCount) {
 		if reply, undeclared := database.executeAttempt(sweep); reply != "+OK\r\n" {
 			t.Fatalf("the sweep replies %q, with %d undeclared keys", reply, len(undeclared))
 		}
@@ -101,7 +101,7 @@ func TestConcurrentTakeoversOfAHoldNeedOneRetry(t *testing.T) {
 			t.Fatalf("the retry of takeover %d lacks %d keys; expected none", index, len(undeclared))
 		}
 	}
-	database.runScript("MGET {e}first {e}quota0 {e}quota58 {e}quota59 => *4 1 1 1 nil")
+	database.runScript("MGET {e}first {e}quota0 {e}quota58 {e}quota59 => *4 1 1 1 0")
 }
 
 func TestRetriedRefundsAreBounded(t *testing.T) {

@@ -1,50 +1,34 @@
 package command_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-func TestExportedProvisionalDeadlineIsOnTime(t *testing.T) {
+func TestExportedProvisionalDeadlineIsLateByAtMostTheClockError(t *testing.T) {
 	database := newDatabase(t)
 	database.runScript("above 2h \n SET hold ann EX 30")
 	rows := database.collectRows()
 	exported, err := rows[slices.IndexFunc(rows, command.Row.IsKey)].DecodeKey()
 	testutil.RequireNoError(t, err)
 	excess := time.Duration(exported.DeadlineMilliseconds)*time.Millisecond - time.Duration(startTime.Add(30*time.Second))
-	if excess < 0 {
-		t.Fatalf("the exported deadline is %v early", -excess)
+	if excess < 0 || excess > 2*time.Hour {
+		t.Fatalf("the exported deadline is %v late; expected 0 to 2h", excess)
 	}
-	knownissue.ExpectFailure(t, func() error {
-		if excess > time.Second {
-			return fmt.Errorf("the exported deadline is %v late; expected at most 1s", excess)
-		}
-		return nil
-	})
 }
 
-func TestRestoredProvisionalDeadlineIsOnTime(t *testing.T) {
+func TestRestoredProvisionalDeadlineIsLateByTheTimeUntilTheRestore(t *testing.T) {
 	source, target := newDatabase(t), newDatabase(t)
 	source.runScript("above 2h \n MULTI SET {s}stock 6; SET {s}hold ann EX 30; ONEXPIRE {s}hold {s}stock 4")
 	target.runScript("advance 20s")
 	target.writeRows(source.collectRows(), command.RowOptions{Mode: command.RowModeInsert}, ":0")
 	target.settleUnknownStarts()
-	target.runScript("advance 9s \n sweep \n GET {s}stock => 6 \n advance 2s \n sweep")
-	reply := target.runLine("GET {s}stock")
-	target.runScript("advance 20s \n sweep \n GET {s}stock => 10")
-	knownissue.ExpectFailure(t, func() error {
-		if reply != "10" {
-			return fmt.Errorf("the counter is %s at 1s after the hold's deadline; expected 10", reply)
-		}
-		return nil
-	})
+	target.runScript("advance 30s \n sweep \n GET {s}stock => 6 \n advance 1ms \n sweep \n GET {s}stock => 10")
 }
 
 // restoreAtOnce returns a database that has restored a backup of source at the time of that backup.
@@ -93,13 +77,13 @@ func TestAdvancedStartsKeepTheirSettlements(t *testing.T) {
 	}
 }
 
-// The node that streams the backup has probed only the process that set the hold.
-func TestBackupWithAnUnknownAgeKeepsTheOrderOfDeadlines(t *testing.T) {
+// The node that streams the backup has probed only the process that set the hold, so the counter ends after it.
+func TestBackupWithAnUnknownAgeGivesTheCountsOfItsSource(t *testing.T) {
 	const age = 15 * time.Second
 	source, target := newDatabase(t), newDatabase(t)
 	source.runScript("above 2h \n SET {s}stock 6 EX 24")
 	source.nodeIndex++
-	source.runScript("MULTI SET {s}hold ann EX 30; ONEXPIRE {s}hold {s}stock 4")
+	source.runScript("MULTI SET {s}hold ann EX 30; ONEXPIRE {s}hold {s}stock 4; ONEXPIRE {s}hold {s}total 4")
 	rows, knownAges := source.collectRows(), map[order.Uptime]time.Duration{source.getInterval().Uptime: age}
 	for index, row := range rows {
 		rows[index] = row.AdvanceProvisionalStarts(func(start order.Uptime) time.Duration { return knownAges[start] })
@@ -107,12 +91,9 @@ func TestBackupWithAnUnknownAgeKeepsTheOrderOfDeadlines(t *testing.T) {
 	target.now = source.now.Add(age)
 	target.writeRows(rows, command.RowOptions{Mode: command.RowModeInsert}, ":0")
 	target.settleUnknownStarts()
-	target.runScript("advance 8s \n sweep \n MGET {s}hold {s}stock => *2 ann 6 \n advance 30s \n sweep \n GET {s}hold => nil")
-	reply := target.runLine("GET {s}stock")
-	knownissue.ExpectFailure(t, func() error {
-		if reply != "4" {
-			return fmt.Errorf("the counter is %s; expected 4", reply)
-		}
-		return nil
-	})
+	target.runScript("advance 8s \n sweep \n MGET {s}hold {s}stock => *2 ann 6")
+	source.runScript("above 0s \n settle")
+	for _, database := range []*database{source, target} {
+		database.runScript("advance 1m \n sweep \n MGET {s}hold {s}stock {s}total => *3 nil nil 4")
+	}
 }

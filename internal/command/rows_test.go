@@ -96,7 +96,7 @@ func TestPausedSlotIsSweptOnlyAfterThePause(t *testing.T) {
 	d.runScript("SET {e}hold 1 EX 1\nONEXPIRE {e}hold {e}stock 3\nSET other 1 EX 1\nadvance 2s")
 	pause := []command.Row{command.NewSweepPauseRow(command.GetSlot([]byte("e")), 3_000_000_000_000)}
 	d.writeRows(pause, command.RowOptions{Mode: command.RowModeOverwrite}, ":0")
-	d.runScript("sweep\nDBSIZE => :1\nGET {e}stock => nil")
+	d.runScript("sweep\nDBSIZE => :2\nGET {e}stock => 0")
 	pause[0].Value = nil
 	d.writeRows(pause, command.RowOptions{Mode: command.RowModeOverwrite}, ":0")
 	d.runScript("sweep\nGET {e}stock => 3")

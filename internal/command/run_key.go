@@ -1,8 +1,6 @@
 package command
 
 import (
-	"errors"
-	"slices"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/platform/codec"
@@ -76,7 +74,7 @@ func (x *executor) runExpire(i *instruction, e *entry) {
 	if i.expiresBy(x.now) {
 		deadline = i.getDeadline(x.now.earliest)
 	} else if e.hasValue && hasDeadline && i.hasOption(optionIfLater|optionIfEarlier) && !x.usesLegacyRules {
-		x.reply.writeBoolean(x.combineDeadlines(i, e))
+		x.reply.writeBoolean(x.applyConditionalDeadline(i, e))
 		return
 	}
 	isRefused := !e.hasValue ||
@@ -93,28 +91,6 @@ func (x *executor) runExpire(i *instruction, e *entry) {
 		e.extendProvisional(otherDeadline, other)
 	}
 	x.reply.writeBoolean(!isRefused)
-}
-
-// runOnExpire does not access the counter, so it does not conflict with the counter's writes.
-func (x *executor) runOnExpire(i *instruction, e *entry) {
-	counter := i.words[1]
-	index := slices.IndexFunc(e.refunds, func(r refund) bool { return string(r.counter) == string(counter) })
-	switch {
-	case !e.hasValue:
-		x.reply.writeError(errors.New("ERR no such key"))
-		return
-	case index >= 0:
-		e.refunds[index].amount = i.amount
-	case len(e.refunds) >= maxRefunds:
-		x.reply.writeError(errRefundCount)
-		return
-	case e.refunds == nil:
-		e.refunds = append(e.inlineRefunds[:0], refund{counter: counter, amount: i.amount})
-	default:
-		e.refunds = append(e.refunds, refund{counter: counter, amount: i.amount})
-	}
-	e.markModified()
-	x.reply.writeConstant(replyOK)
 }
 
 // runWatch replies with the key's marker. No two proposals share a position, so a marker that a

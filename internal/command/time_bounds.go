@@ -113,3 +113,12 @@ func (p *program) needsLatest() bool {
 			(i.opcode == opcodeGetDeadline || i.hasOption(optionExpiry)) && !i.hasOption(optionAbsolute)
 	})
 }
+
+// bindsRefunds reports whether ONEXPIRE accesses its counter (rule T15).
+func (x *executor) bindsRefunds() bool { return x.version > thirdReleasePayloadVersion }
+
+// recordsFailures reports whether a failed transaction settles its token.
+func (x *executor) recordsFailures() bool { return x.version > thirdReleasePayloadVersion }
+
+// refusesUncertainWrites reports whether rule T14 covers writes.
+func (x *executor) refusesUncertainWrites() bool { return x.version > thirdReleasePayloadVersion }

@@ -27,6 +27,7 @@ var (
 const (
 	tokenIsCommitted uint8 = 1 << iota
 	tokenIsExpired
+	tokenIsFailed
 )
 
 // tokenRecord is the outcome of a token. It is valid until the bound covers it or the sweep removes it.
@@ -34,14 +35,18 @@ type tokenRecord struct {
 	// createdAt is not before the true time at which the write was proposed.
 	createdAt, deadline milliseconds
 	isCommitted         bool
+	// isFailed marks a transaction that ran without effect. A record with neither flag is from RESOLVE.
+	isFailed bool
 	// isExpired marks a RowCompactToken that had expired when it was copied. It is covered whatever the bound is.
 	isExpired bool
-	// fingerprint and reply describe the write, if isCommitted. A RowCompactToken has the reply packed.
+	// fingerprint and reply describe the write, if hasReply. A RowCompactToken has the reply packed.
 	fingerprint uint64
 	reply       []byte
 	// hasDigest selects the function of fingerprint. Releases 358d835 and 387382e used one that has known collisions.
 	hasDigest bool
 }
+
+func (r *tokenRecord) hasReply() bool { return r.isCommitted || r.isFailed }
 
 // digestTokenVersion replaces rowVersion in a tokenRecord with hasDigest.
 const digestTokenVersion = 2
@@ -66,11 +71,12 @@ func serializeTokenRecord(c *codec.Coder, r *tokenRecord) {
 		r.hasDigest = !hasVersion(c.GetBytes(), rowVersion)
 	}
 	version := max(rowVersion, selectFlag[uint8](r.hasDigest, digestTokenVersion))
-	flags := serializeVersionAndFlags(c, "token", version, selectFlag(r.isCommitted, tokenIsCommitted)|selectFlag(r.isExpired, tokenIsExpired))
-	r.isCommitted, r.isExpired = flags&tokenIsCommitted != 0, flags&tokenIsExpired != 0
+	flags := serializeVersionAndFlags(c, "token", version, selectFlag(r.isCommitted, tokenIsCommitted)|selectFlag(r.isExpired, tokenIsExpired)|
+		selectFlag(r.isFailed, tokenIsFailed))
+	r.isCommitted, r.isExpired, r.isFailed = flags&tokenIsCommitted != 0, flags&tokenIsExpired != 0, flags&tokenIsFailed != 0
 	codec.Signed(c, &r.createdAt, 0)
 	codec.Signed(c, &r.deadline, r.createdAt)
-	if r.isCommitted {
+	if r.hasReply() {
 		codec.Fixed(c, &r.fingerprint)
 		codec.Bytes(c, &r.reply)
 	}
@@ -150,7 +156,7 @@ func (x *executor) getHorizon(horizonKey []byte) (horizon milliseconds, isStored
 func (x *executor) storeToken(token tokenRecord) {
 	token.createdAt = x.now.latest + x.program.legacyTokenDelay
 	token.deadline = token.createdAt + x.program.retention
-	if token.isCommitted {
+	if token.hasReply() {
 		token.fingerprint = token.computeFingerprint(x.program)
 	}
 	isCompact := x.program.isTimeBounded && !isInternalToken(x.program.tokenKey) && !x.isBoundAhead(token.deadline)
@@ -186,14 +192,22 @@ func (x *executor) executeWithToken() {
 		x.reply.isDiscarding = false
 		if x.executeProgram() && !x.isCommandRefused() {
 			x.storeToken(tokenRecord{isCommitted: true, hasDigest: !x.usesLegacyRules, reply: x.reply.buffer})
+		} else if x.hasTransactionFailed() {
+			x.storeToken(tokenRecord{isFailed: true, hasDigest: true, reply: x.reply.buffer})
 		}
-	case !token.isCommitted:
+	case !token.hasReply():
 		x.reply.writeError(errAborted)
 	case !token.matchesProgram(x.program):
 		x.reply.writeError(errTokenMismatch)
 	default:
 		x.reply.writeEncoded(token.reply)
 	}
+}
+
+// hasTransactionFailed reports whether a transaction without effect has an error reply that its duplicates must get too.
+// A failed WATCH has no error, and fails in each duplicate anyway. -NOQUORUM and -OVERLOADED ask for a retry with the same token.
+func (x *executor) hasTransactionFailed() bool {
+	return x.recordsFailures() && x.program.isTransaction && x.reply.firstError != nil && x.undeclared == nil && x.failure == nil && !x.hasUnknownTime
 }
 
 // isCommandRefused reports whether the program is one command, which a limit or a bad argument has kept from running.

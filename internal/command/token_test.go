@@ -105,8 +105,7 @@ var tokenScripts = map[string]string{
 			MULTI TOKEN {e} t; CHECK {e}seat ABSENT; SET {e}seat ann; INCR {e}sold => *4 +OK +OK +OK :1
 			MGET {e}seat {e}sold => *2 bob 1
 			RESOLVE {e} t 1 => *2 committed *4 +OK +OK +OK :1`,
-	"a transaction that does not run leaves no record": `
-			MULTI TOKEN a t; CHECK a EXISTS; INCR a => -CHECKFAILED 1 a
+	"a failed WATCH leaves no record": `
 			WATCH a
 			SET a 1
 			MULTI TOKEN a t; CHECK a EXISTS; INCR a => *-1

@@ -163,31 +163,31 @@ func ApplyTombstones(snapshot RowScanner, legacyDelay time.Duration, keepsVoidRe
 			bound = deadline
 			return false
 		}
-		return deadline <= scanTombstone(snapshot, counter)
+		return deadline <= scanRecord(snapshot, counter).tombstone
 	}
 	return func(from, to []byte, visit func(storageKey, value []byte) bool) {
 		snapshot.Scan(from, to, func(storageKey, value []byte) bool {
 			var stored record
-			mayChange := storageKey[0] == rowRecord && (hasVersion(value, tombstoneRecordVersion) || Row{storageKey, value}.HasRefunds())
+			mayChange := storageKey[0] == rowRecord && (hasVersion(value, tombstoneRecordVersion) || hasVersion(value, incarnationRecordVersion) || Row{storageKey, value}.HasRefunds())
 			if !mayChange || stored.decodeRecord(value) != nil {
 				return visit(storageKey, value)
 			}
 			stored.delayLegacyDeadline(convertDuration(legacyDelay))
-			stored.refunds = slices.DeleteFunc(stored.refunds, func(r refund) bool { return isDropped(stored.deadline, r.counter) })
+			stored.refunds = slices.DeleteFunc(stored.refunds, func(r refund) bool { return !r.isBound() && isDropped(stored.deadline, r.counter) })
 			stored.tombstone = 0
 			return stored.isEmpty() || visit(storageKey, stored.appendTo(nil))
 		})
 	}
 }
 
-// scanTombstone returns the tombstone of key, or zero.
-func scanTombstone(snapshot RowScanner, key []byte) (tombstone milliseconds) {
+// scanRecord returns the tombstone and the incarnation of key, in a record without other fields.
+func scanRecord(snapshot RowScanner, key []byte) (found record) {
 	storageKey := appendRecordKey(nil, key, order.HashKey(key))
 	snapshot.Scan(storageKey, append(slices.Clip(storageKey), 0), func(_, value []byte) bool {
 		if stored := (record{}); stored.decodeRecord(value) == nil {
-			tombstone = stored.tombstone
+			found = record{tombstone: stored.tombstone, incarnation: stored.incarnation}
 		}
 		return false
 	})
-	return tombstone
+	return found
 }

@@ -28,7 +28,7 @@ const partialExpiryScript = `
 	below 500ms`
 
 func TestRefundDoesNotOutliveItsCounter(t *testing.T) {
-	runScripts(t, map[string]string{
+	runScriptsOn(t, newUnboundDatabase, map[string]string{
 		"the counter stays absent": endedSaleScript + `
 			sweep
 			DBSIZE => :0`,
@@ -90,7 +90,7 @@ func TestKeysWithOneDeadlineExpireTogether(t *testing.T) {
 }
 
 func TestWriteWithAnOldTimeBoundsSetsDeadlinesAfterATombstone(t *testing.T) {
-	newDatabase(t).runScript(`
+	newUnboundDatabase(t).runScript(`
 		SET {e}stock 10 PX 1000
 		advance 1001ms
 		GET {e}stock => nil
@@ -102,7 +102,7 @@ func TestWriteWithAnOldTimeBoundsSetsDeadlinesAfterATombstone(t *testing.T) {
 }
 
 func TestTombstoneOfWrongClocksIsClearedAfterTheirRepair(t *testing.T) {
-	newDatabase(t).runScript(`
+	newUnboundDatabase(t).runScript(`
 		advance 2h
 		SET {e}stock 10 PX 1000
 		advance 2s
@@ -116,14 +116,14 @@ func TestTombstoneOfWrongClocksIsClearedAfterTheirRepair(t *testing.T) {
 }
 
 func TestOutdatedUpperEndOfAScanClearsNoTombstone(t *testing.T) {
-	database := newDatabase(t)
+	database := newUnboundDatabase(t)
 	database.runScript(endedSaleScript)
 	database.proposeOperation(command.CollectFutureTombstones(database.state, startTime, 10)[0])
 	database.runScript("sweep \n DBSIZE => :0")
 }
 
 func TestDelayedSweepKeepsANewerTombstone(t *testing.T) {
-	database := newDatabase(t)
+	database := newUnboundDatabase(t)
 	database.runScript("SET {e}stock 1 PX 1 \n advance 1m \n GET {e}stock => nil")
 	delayed := command.CollectTombstones(database.state, database.state, database.now, 10)
 	database.runScript(endedSaleScript)
@@ -183,12 +183,12 @@ func generateExpiryModel(random *rand.Rand, d *database) expiryModel {
 }
 
 // expireInOrder returns the values after each key has expired exactly at its deadline.
-func (m expiryModel) expireInOrder() (values []string) {
+func (m expiryModel) expireInOrder(areRefundsUnbound bool) (values []string) {
 	keys := slices.Clone(m)
 	for deadline := 1; deadline <= maxModelDeadline; deadline++ {
 		for _, key := range m {
 			for counter, amount := range key.refunds {
-				if key.deadline == deadline {
+				if key.deadline == deadline && (areRefundsUnbound || keys[counter].isPresent) {
 					keys[counter].isPresent, keys[counter].value = true, keys[counter].value+amount
 				}
 			}
@@ -238,8 +238,9 @@ func (d *database) replaceState(scanner command.RowScanner, mode command.RowMode
 }
 
 func TestResultOfExpiryIsIndependentOfTheOrderOfRemovals(t *testing.T) {
-	for seed := range uint64(300) {
-		random, database := rand.New(rand.NewPCG(seed, 0)), newDatabase(t)
+	for seed := range uint64(600) {
+		random, database := rand.New(rand.NewPCG(seed/2, 0)), newDatabase(t)
+		database.storesUnboundRefunds = seed%2 == 0
 		model := generateExpiryModel(random, database)
 		var pendingSweeps []command.Operation
 		for range 60 {
@@ -247,7 +248,7 @@ func TestResultOfExpiryIsIndependentOfTheOrderOfRemovals(t *testing.T) {
 			database.below = time.Duration(random.IntN(2)*random.IntN(5000)) * time.Millisecond
 			switch action := random.IntN(20); {
 			case action < 2:
-				pendingSweeps = append(pendingSweeps, command.CollectExpired(database.state, database.state, database.now, 1+random.IntN(len(model)))...)
+				pendingSweeps = append(pendingSweeps, command.CollectExpired(database.state, database.now, 1+random.IntN(len(model)))...)
 			case action < 5:
 				pendingSweeps = append(pendingSweeps, command.CollectTombstones(database.state, database.state, database.now, 1000)...)
 			case action < 10 && len(pendingSweeps) > 0:
@@ -263,7 +264,7 @@ func TestResultOfExpiryIsIndependentOfTheOrderOfRemovals(t *testing.T) {
 			}
 		}
 		database.runScript("below 0s \n advance 1m \n sweep")
-		for index, expected := range model.expireInOrder() {
+		for index, expected := range model.expireInOrder(database.storesUnboundRefunds) {
 			if actual := database.runLine(fmt.Sprintf("GET {e}%d", index)); actual != expected {
 				t.Fatalf("seed %d: key %d is %s; expected %s", seed, index, actual, expected)
 			}

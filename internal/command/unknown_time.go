@@ -6,8 +6,13 @@ import "github.com/vurelia/onetrip/internal/frontend/resp"
 // interval, with its margin, at the longest supported round trip.
 const maxReportedTimeError milliseconds = 2000
 
-// replyUnknownTime answers a read whose result would exceed maxReportedTimeError. No row depends on it.
+// replyUnknownTime answers a command for which isRefusedForUnknownTime holds. No row depends on it.
 const replyUnknownTime = "-NOQUORUM no majority of sites has agreed on the time of this deadline" + resp.RefusalSuffix + lineEnd
+
+// isRefusedForUnknownTime reports whether the program must have no effect, because its reply could be wrong (rule T14).
+func (x *executor) isRefusedForUnknownTime() bool {
+	return x.hasUnknownTime && (x.refusesUncertainWrites() || x.program.hasOnlyReads())
+}
 
 // canReportDeadline reports whether the result of i, an opcodeGetDeadline, is within maxReportedTimeError of the true one.
 func (r *record) canReportDeadline(i *instruction, now interval) bool {
