@@ -60,7 +60,7 @@ var refundMutations = []mutation{
 		"value: value, tombstone: e.tombstone,", "value: value,",
 		"command.TestRefundDoesNotOutliveItsCounter"},
 	{"rule T10: a backup keeps a refund that a tombstone drops", "command/tombstone.go",
-		"deadline <= scanTombstone(snapshot, counter)", "false",
+		"deadline <= scanRecord(snapshot, counter).tombstone", "false",
 		"command.TestResultOfExpiryIsIndependentOfTheOrderOfRemovals"},
 	{"rule T10: a released log leaves tombstones", "command/expiry.go",
 		"!x.usesLegacyRules && e.hasValue", "e.hasValue",

@@ -80,7 +80,7 @@ type ReplaceableKey struct {
 type RowConditions struct {
 	Fence Fence `json:"fence"`
 	// CounterDeadlines is sorted, and lists counters that earlier writes have stored. A key that is written after such a
-	// counter has expired, and has no later deadline, loses its refund to it: the counter would have expired with that refund.
+	// counter has expired loses its refund to it, unless that is unbound and the key's deadline is later.
 	CounterDeadlines []CounterDeadline `json:"counter_deadlines,omitempty"`
 	// KeepsDifferingKeys keeps each existing key that differs from its row, unless ReplaceableKeys has its state.
 	KeepsDifferingKeys bool `json:"keeps_differing_keys,omitempty"`
@@ -204,7 +204,7 @@ func (x *executor) isDifferingKeyKept(e *entry, row Row, conditions *RowConditio
 func (x *executor) dropVoidRefunds(written *record, conditions *RowConditions) {
 	written.refunds = slices.DeleteFunc(written.refunds, func(r refund) bool {
 		index, isListed := conditions.findCounter(r.counter)
-		if !isListed || written.deadline == 0 || written.deadline > milliseconds(conditions.CounterDeadlines[index].DeadlineMilliseconds) {
+		if !isListed || !r.isBound() && (written.deadline == 0 || written.deadline > milliseconds(conditions.CounterDeadlines[index].DeadlineMilliseconds)) {
 			return false
 		}
 		counter := x.fetchEntry(r.counter)

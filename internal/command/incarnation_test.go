@@ -20,6 +20,7 @@ func TestRefundReachesOnlyTheIncarnationOfItsCounter(t *testing.T) {
 	} {
 		for _, transferRows := range []func(*database){
 			func(*database) {},
+			(*database).replaceStateByImport,
 			func(d *database) { d.runScript("EXPIRE {e}hold 0") },
 			func(d *database) { d.replaceState(d.state, command.RowModeCopy) },
 			func(d *database) { d.replaceState(command.ApplyTombstones(d.state, 0, false), command.RowModeInsert) },

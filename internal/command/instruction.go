@@ -227,7 +227,7 @@ func (p *program) allocateWords(wordCount int) [][]byte {
 }
 
 // selectFlag returns flag if isSet, and zero otherwise.
-func selectFlag[T ~uint8 | ~uint32](isSet bool, flag T) T {
+func selectFlag[T ~uint8 | ~uint32 | ~uint64](isSet bool, flag T) T {
 	if isSet {
 		return flag
 	}

@@ -120,7 +120,7 @@ func (x *executor) assignIncarnation(counter *entry) incarnation {
 			binary.LittleEndian.PutUint64(input[8*index:], field)
 		}
 		x.incarnationCount++
-		counter.incarnation, counter.isDirty = incarnation(max(xxhash.Sum64(input[:])>>8, 1)), true
+		counter.incarnation, counter.isDirty = max(incarnation(xxhash.Sum64(input[:])>>8), pendingIncarnation+1), true
 	}
 	return counter.incarnation
 }

@@ -164,6 +164,9 @@ func CompileRows(rows []Row, options RowOptions) (Operation, error) {
 		compiled.tokenKey, compiled.retention = buildInternalTokenKey(slot, internalBatch+string(options.Token)), options.getRetention()
 	}
 	keys := compiled.hashClientKeys()
+	for _, row := range rows {
+		keys = row.appendPendingCounters(keys)
+	}
 	for _, listed := range conditions.CounterDeadlines {
 		keys = append(keys, order.HashKey(listed.Counter))
 	}

@@ -23,6 +23,8 @@ type Key struct {
 type Refund struct {
 	Counter []byte
 	Amount  int64
+	// IsBound means that the refund ends with its counter (rule T15).
+	IsBound bool
 }
 
 // GetInteger returns the value as a refund reads it.
@@ -56,7 +58,7 @@ func (r Row) DecodeKey() (Key, error) {
 	err := stored.decodeRecord(r.Value)
 	key := Key{Name: r.GetKeyName(), Value: stored.value, DeadlineMilliseconds: int64(stored.deadline)}
 	for _, refund := range stored.refunds {
-		key.Refunds = append(key.Refunds, Refund{Counter: refund.counter, Amount: refund.amount})
+		key.Refunds = append(key.Refunds, Refund{Counter: refund.counter, Amount: refund.amount, IsBound: refund.isBound()})
 	}
 	return key, err
 }
@@ -86,7 +88,7 @@ func EncodeKey(key Key) (Row, error) {
 		if isRepeated || len(added.Counter) > MaxKeyBytes || bytes.Equal(added.Counter, key.Name) || GetSlot(added.Counter) != GetSlot(key.Name) {
 			return Row{}, fmt.Errorf("counter %.64q must be another key of the same hash slot, of at most %d bytes, and be named once", added.Counter, MaxKeyBytes)
 		}
-		stored.refunds = append(stored.refunds, refund{counter: added.Counter, amount: added.Amount})
+		stored.refunds = append(stored.refunds, refund{counter: added.Counter, amount: added.Amount, incarnation: selectFlag(added.IsBound, pendingIncarnation)})
 	}
 	const overheadBytes = 12 // of a record without refunds
 	buffer := make([]byte, 0, recordPrefixBytes+len(key.Name)+len(key.Value)+overheadBytes)

@@ -43,18 +43,22 @@ func (x *executor) executeWriteRows(i *instruction) (isApplied bool) {
 			keptCount++
 			continue
 		}
+		previous := e.incarnation
 		if e.record, e.isDirty = (record{}), true; len(row.Value) > 0 && mode != RowModeDeleteEqual {
 			x.failure = cmp.Or(x.failure, e.decodeRecord(row.Value))
 			x.dropVoidRefunds(&e.record, &conditions)
 		}
 		if mode != RowModeCopy {
 			e.markModified()
+			if e.hasValue {
+				e.incarnation = cmp.Or(e.incarnation, previous)
+			}
 		}
 		if e.isEmpty() {
 			e.record = record{}
 		}
 	}
-	if x.undeclared != nil || x.failure != nil {
+	if x.bindPendingRefunds(); x.undeclared != nil || x.failure != nil {
 		return false
 	}
 	x.commitEntries()

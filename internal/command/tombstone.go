@@ -180,12 +180,12 @@ func ApplyTombstones(snapshot RowScanner, legacyDelay time.Duration, keepsVoidRe
 	}
 }
 
-// scanRecord returns the tombstone and the incarnation of key, in a record without other fields.
+// scanRecord returns the deadline, the tombstone and the incarnation of key, in a record without other fields.
 func scanRecord(snapshot RowScanner, key []byte) (found record) {
 	storageKey := appendRecordKey(nil, key, order.HashKey(key))
 	snapshot.Scan(storageKey, append(slices.Clip(storageKey), 0), func(_, value []byte) bool {
 		if stored := (record{}); stored.decodeRecord(value) == nil {
-			found = record{tombstone: stored.tombstone, incarnation: stored.incarnation}
+			found = record{deadline: stored.deadline, tombstone: stored.tombstone, incarnation: stored.incarnation}
 		}
 		return false
 	})
