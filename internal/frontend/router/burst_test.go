@@ -95,10 +95,11 @@ func TestPacedWritesTakeAnotherFallbackRouteUnlessTheyFollowAnUnknownWrite(t *te
 	s.runFor(4 * simulatedStep)
 	s.killNode(s.nodes[4])
 	s.runFor(2 * time.Second)
+	testutil.RequireNoError(t, checkOrderedSuccesses(unsent))
+	s.runFor(replyLimit - 2*time.Second) // Node 4 has passed the writes on, so their replies wait for the deadline.
 	if first, last := sent[0], sent[len(sent)-1]; !bytes.Equal(first.reply, ReplyUnknown.Data) || !bytes.Equal(last.reply, replyBehindUnknown.Data) || len(last.replicas) > 0 {
 		t.Errorf("the first write of a key got %.60q, and the last %.60q at the replicas %v", first.reply, last.reply, last.replicas)
 	}
-	testutil.RequireNoError(t, checkOrderedSuccesses(unsent))
 }
 
 func TestLastingSaturationRefusesWithoutAWait(t *testing.T) {

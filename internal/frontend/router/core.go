@@ -37,6 +37,7 @@ type core struct {
 
 	// unknownWrites has the value of taskCount when a session's write on a key last got ReplyUnknown.
 	unknownWrites map[sessionKey]uint64
+	lostWrites    []lostWrite
 
 	entryBuffer  []entry
 	flows        map[flowKey]*flow

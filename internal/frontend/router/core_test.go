@@ -70,12 +70,12 @@ func TestKilledNodeMakesWritesUnknownAndReadsMove(t *testing.T) {
 	s.runFor(2 * simulatedStep)
 	unsentWrite, unsentWriteAfterWrite := s.submitWrite(2), s.submitWrite(1)
 	s.killNode(s.nodes[1])
-	s.expectOutcome(write, ReplyUnknown.Data, 3*simulatedStep, 1)
 	s.expectOutcome(overtakenRead, ReplyNoQuorum.Data, 3*simulatedStep, 1)
 	s.expectOutcome(readAfterWrite, replyBehindUnknown.Data, time.Second, 1)
 	s.expectOutcome(unsentWriteAfterWrite, replyBehindUnknown.Data, time.Second)
 	s.expectOutcome(otherRead, nil, time.Second, 1, 5)
-	s.expectOutcome(unsentWrite, nil, time.Second, 5)
+	s.expectOutcome(unsentWrite, nil, 300*time.Millisecond, 5) // It does not wait for the lease.
+	s.expectOutcome(write, ReplyUnknown.Data, time.Second, 1)
 	s.expectOutcome(s.submitWrite(1), nil, time.Second, 5)
 }
 
@@ -85,7 +85,7 @@ func TestUnknownWriteBlocksItsKeyUntilTheConnectionReleasesIt(t *testing.T) {
 	write := s.submitWrite(1)
 	s.runFor(2 * simulatedStep)
 	s.killNode(s.nodes[1])
-	s.expectOutcome(write, ReplyUnknown.Data, 3*simulatedStep, 1)
+	s.expectOutcome(write, ReplyUnknown.Data, time.Second, 1)
 	s.expectOutcome(s.submitWrite(2), nil, time.Second, 5)
 	s.connection.ReleaseKeys(0, func() bool { return true })
 	s.expectOutcome(s.submitRead(1), replyBehindUnknown.Data, time.Second)
@@ -132,7 +132,7 @@ func TestRequestBehindLostMessageIsNotRun(t *testing.T) {
 	lost := s.submitWrite(1)
 	s.runFor(simulatedStep)
 	s.nodes[1].inbound[0].isCut = false
-	s.expectOutcome(s.submitWrite(1), ReplyUnknown.Data, 4*simulatedStep)
+	s.expectOutcome(s.submitWrite(1), ReplyUnknown.Data, time.Second)
 	s.expectOutcome(lost, ReplyUnknown.Data, 0)
 	s.runFor(4 * simulatedStep)
 	s.expectOutcome(s.submitWrite(1), nil, time.Second, 1)

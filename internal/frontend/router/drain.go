@@ -39,7 +39,7 @@ func (c *core) withdraw() (delay time.Duration) {
 func (r *Router) WaitUntilIdle(ctx context.Context) error {
 	for isConfirming := false; ; {
 		c := r.lockCore()
-		isIdle := len(c.flows) == 0 && c.outboxBytes == 0
+		isIdle := len(c.flows) == 0 && len(c.lostWrites) == 0 && c.outboxBytes == 0
 		r.unlockCore()
 		// A message leaves the outbox shortly before the transport has it.
 		if isIdle && isConfirming {

@@ -185,24 +185,26 @@ func (c *core) dispatchRequest(r *request) {
 
 // answerRequest sends the only reply to a request. The caller must advance the flow afterwards.
 func (c *core) answerRequest(r *request, reply Reply) {
-	f := r.flow
-	f.removeFromRoute(r)
 	if r.isWrite() && reply.Outcome == replica.OutcomeUnknown {
-		c.recordUnknownWrite(r)
+		c.recordUnknownWrite(r, c.taskCount)
 	}
+	if c.finishRequest(r); !r.isMoved {
+		c.sendReply(r.requester, reply)
+	}
+}
+
+// finishRequest takes r out of its route, throttle and hold.
+func (c *core) finishRequest(r *request) {
+	r.flow.removeFromRoute(r)
 	r.state = stateAnswered
-	f.advanceFirstWaiting()
+	r.flow.advanceFirstWaiting()
 	c.returnCredit(r)
 	if r.hold != nil {
 		c.finishAwaitedRequest(r)
 	}
-	if r.isMoved {
-		return
-	}
-	if r.hasSeveralSlots() {
+	if !r.isMoved && r.hasSeveralSlots() {
 		c.removeMultiSlotRead(r)
 	}
-	c.sendReply(r.requester, reply)
 }
 
 func (c *core) sendReply(to requester, reply Reply) {
@@ -299,8 +301,10 @@ func (c *core) requeueRequests(f *flow, firstUnsentNumber requestNumber) {
 		switch {
 		case r.state == stateReturned && isOvertaken:
 			c.answerRequest(r, r.getReturnRefusal())
-		case r.state == stateOutstanding && r.number < firstUnsentNumber && (r.isWrite() || isOvertaken):
-			c.answerRequest(r, c.getLostReply(r))
+		case r.state == stateOutstanding && r.number < firstUnsentNumber && r.isWrite():
+			c.deferUnknownReply(r)
+		case r.state == stateOutstanding && r.number < firstUnsentNumber && isOvertaken:
+			c.answerRequest(r, r.getRouteRefusal())
 		case r.state != stateAnswered:
 			f.removeFromRoute(r)
 			r.state = stateWaiting

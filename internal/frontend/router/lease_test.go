@@ -1,11 +1,11 @@
 package router
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/command"
 )
 
 // startUnproposedWrite returns a write of node 0 that waits at the replica of node 1.
@@ -61,10 +61,54 @@ func TestUnknownWriteIsNotProposedAfterOneSidedDisconnection(t *testing.T) {
 	s, write := startUnproposedWrite(t)
 	s.nodes[0].core.changeConnection(1, false)
 	s.runUntilUnknown(write)
-	knownissue.ExpectFailure(t, func() error {
-		if !write.isAbandoned() {
-			return errors.New("the replica may still propose the write, after any that follows its -UNKNOWN")
+	if !write.isAbandoned() {
+		t.Error("the replica may still propose the write, after any that follows its -UNKNOWN")
+	}
+}
+
+// The write passes from node 0 through node 4 to the replica of node 5.
+func TestUnknownWriteIsNotProposedAfterDisconnectionOfEitherHop(t *testing.T) {
+	for _, hop := range [][2]config.NodeID{{0, 4}, {4, 5}} {
+		s := newSimulation(t)
+		s.nodes[1].isServing, s.nodes[5].isSilent = false, true
+		s.runFor(time.Second)
+		write := s.submitWrite(1)
+		s.runFor(tickInterval)
+		s.nodes[hop[0]].core.changeConnection(hop[1], false)
+		if s.expectOutcome(write, ReplyUnknown.Data, replyLimit, 5); write.canStartAttempt() {
+			t.Errorf("hop %v: the replica may still propose the write", hop)
 		}
-		return nil
-	})
+	}
+}
+
+func TestUnknownReplyWaitsOnlyForTheLeaseOfARemoteReplica(t *testing.T) {
+	s := newSimulation(t)
+	s.nodes[1].isServing, s.nodes[5].isSilent = false, true
+	s.runFor(time.Second)
+	write := s.submitOperation(s.nodes[1], 1, command.KindWrite, 1)
+	s.runFor(tickInterval)
+	s.killNode(s.nodes[5])
+	s.expectOutcome(write, ReplyUnknown.Data, RequestTimeout/2, 5)
+}
+
+// Each message takes longer than the measured round trip, which is zero inside a site.
+func TestReplicaDeadlinePrecedesUnknownReplyOnDelayedLink(t *testing.T) {
+	s := newSimulation(t)
+	s.nodes[1].isSilent, s.nodes[1].inbound[0].extraDelay = true, 3*tickInterval
+	s.killNode(s.nodes[0])
+	s.startNode(s.nodes[0])
+	s.runFor(2 * time.Second)
+	write := s.submitWrite(1)
+	if s.expectOutcome(write, ReplyUnknown.Data, replyLimit, 1); write.canStartAttempt() {
+		t.Error("the replica may still propose the write")
+	}
+}
+
+func TestKeyOfLostWriteIsBlockedUntilItsReply(t *testing.T) {
+	s, write := startUnproposedWrite(t)
+	s.nodes[0].core.changeConnection(1, false)
+	for write.reply == nil {
+		s.expectOutcome(s.submitWrite(1), replyBehindUnknown.Data, simulatedStep)
+	}
+	s.expectOutcome(s.submitWrite(1), nil, time.Second, 5)
 }

@@ -28,7 +28,7 @@ const (
 //
 // Each end also grants a lease, by its own clock, after which it accepts no request and its replicas propose none. The
 // other end abandons its requests to a silent peer only once that lease is over. So a paused node
-// does not, on resuming, run requests that their sender has already abandoned.
+// does not, on resuming, run requests that their sender has already abandoned. For other failures see lostWrite.
 type link struct {
 	peer config.NodeID
 	// isPeer is not set for a node that only the transport, or an earlier placement, has as a peer. Such a
@@ -37,6 +37,8 @@ type link struct {
 	isRemote   bool // the peer is at another site
 	isOnDemand bool
 	roundTrip  time.Duration
+	// hosted has the partitions that the placement puts on a peer at another site.
+	hosted partitionSet
 
 	demand       demand
 	isUsedByPeer bool
@@ -64,6 +66,7 @@ type link struct {
 	peerLeaseExpiry time.Duration
 	abandonTime     time.Duration
 	// clockOffset is this node's clock at the receipt of the peer's fastest message, minus the peer's at its sending.
+	// It includes that message's delay, so it converts a deadline to a time of the peer's clock that is not later.
 	clockOffset time.Duration
 	// peerSendTime is the peer's clock at the sending of its latest message.
 	peerSendTime time.Duration
@@ -169,7 +172,7 @@ func (c *core) receiveMessage(from config.NodeID, payload []byte) error {
 	c.renewLease(l, received.echoedLeaseExpiry)
 	l.isReachable = received.isReceiving
 	for index := range entries {
-		c.receiveEntry(l, &entries[index])
+		c.receiveEntry(l, &entries[index], received.clockOffset)
 	}
 	c.openRequestedLinks(received.requested)
 	if hasNewRoutes {
@@ -206,7 +209,7 @@ func (c *core) observeHeader(l *link, received *header) {
 	}
 }
 
-func (c *core) receiveEntry(l *link, received *entry) {
+func (c *core) receiveEntry(l *link, received *entry, peerClockOffset time.Duration) {
 	if received.isReply {
 		if outstanding := l.outstanding[received.number]; outstanding != nil {
 			c.receiveReply(outstanding, received.reply)
@@ -217,7 +220,7 @@ func (c *core) receiveEntry(l *link, received *entry) {
 		l.heartbeatDueTime = c.now // The next tick announces the shorter interval.
 	}
 	l.activeUntil = c.now + RequestTimeout
-	received.operation.Deadline = c.startTime.Add(received.deadline + l.clockOffset - l.roundTrip)
+	received.operation.Deadline = c.startTime.Add(received.deadline - peerClockOffset)
 	received.operation.IsAbandoned = l.lease.hasExpired
-	c.submitOperation(received.session, received.operation, requester{link: l, peerToken: l.peerToken, number: received.number})
+	c.submitOperation(received.session, received.operation, requester{link: l, peerToken: l.peerToken, number: received.number, mayPassOn: !received.isLastHop})
 }

@@ -47,7 +47,7 @@ func (c *core) reconfigure(cluster *config.Cluster, nodeMap *placement.Map, loca
 	onDemandPeers := transport.SelectOnDemandPeers(cluster, c.self, peers)
 	c.hasOnDemandLinks = len(onDemandPeers) > 0
 	for _, l := range c.links {
-		l.isPeer, l.isOnDemand = false, false
+		l.isPeer, l.isOnDemand, l.hosted = false, false, nil
 	}
 	c.remoteLinks = nil
 	for _, peer := range peers {
@@ -55,6 +55,9 @@ func (c *core) reconfigure(cluster *config.Cluster, nodeMap *placement.Map, loca
 		l.isPeer, l.isRemote, l.isOnDemand = true, cluster.GetSite(peer) != ownSite, slices.Contains(onDemandPeers, peer)
 		if l.isRemote {
 			c.remoteLinks = append(c.remoteLinks, l)
+			for _, partition := range nodeMap.GetPartitions(peer) {
+				l.hosted.addPartition(partition)
+			}
 		} else {
 			l.roundTrip = 0 // leaseMargin covers it.
 		}

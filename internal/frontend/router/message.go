@@ -9,7 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
-const messageVersion = 4
+const messageVersion = 5
 
 // token identifies one incarnation of one end of a link. It is drawn at random.
 type token uint64
@@ -58,6 +58,8 @@ type header struct {
 	echoedLeaseExpiry time.Duration
 	// echoedSendTime is the sender's link.peerSendTime.
 	echoedSendTime time.Duration
+	// clockOffset is the sender's link.clockOffset.
+	clockOffset time.Duration
 
 	// served holds the partitions that the receiver may send to the sender. It is empty if unchanged.
 	served partitionSet
@@ -78,6 +80,7 @@ func serializeHeader(c *codec.Coder, h *header) {
 	codec.Signed(c, &h.leaseDuration, 0)
 	codec.Signed(c, &h.echoedLeaseExpiry, 0)
 	codec.Signed(c, &h.echoedSendTime, h.echoedLeaseExpiry)
+	codec.Signed(c, &h.clockOffset, 0)
 	codec.Bytes(c, (*[]byte)(&h.served))
 	codec.Bytes(c, (*[]byte)(&h.requested))
 	codec.Unsigned(c, &h.entryCount)
@@ -92,6 +95,8 @@ type entry struct {
 	session   Session
 	operation command.Operation
 	deadline  time.Duration // by the sender's clock
+	// isLastHop restricts the request to a replica on the receiver, which checks the link's lease.
+	isLastHop bool
 }
 
 func serializeEntry(c *codec.Coder, e *entry) {
@@ -104,6 +109,7 @@ func serializeEntry(c *codec.Coder, e *entry) {
 	codec.Fixed(c, &e.session.Origin)
 	codec.Unsigned(c, &e.session.Number)
 	codec.Signed(c, &e.deadline, 0)
+	codec.Bool(c, &e.isLastHop)
 	command.SerializeOperation(c, &e.operation)
 }
 

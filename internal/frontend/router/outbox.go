@@ -32,7 +32,10 @@ func (c *core) forwardRequest(l *link, r *request) {
 	r.number = l.nextNumber
 	l.nextNumber++
 	l.outstanding[r.number] = r
-	c.appendEntry(l, &entry{number: r.number, session: r.flow.key.session, operation: r.operation, deadline: r.getNextHopDeadline()})
+	r.isLastHop = !l.isRemote || l.hosted.hasPartition(r.flow.key.partition)
+	c.appendEntry(l, &entry{
+		number: r.number, session: r.flow.key.session, operation: r.operation, deadline: r.getNextHopDeadline(), isLastHop: r.isLastHop,
+	})
 }
 
 // forwardReply drops a reply whose requester has restarted or given the request up.
@@ -117,7 +120,7 @@ func (c *core) buildHeader(l *link) header {
 		senderToken: l.ownToken, receiverToken: l.peerToken, sequence: l.sendSequence,
 		isReceiving: l.isReceiving, isInUse: c.isInUse(l), heartbeatInterval: heartbeatInterval,
 		leaseExpiry: l.grantedLeaseExpiry, leaseDuration: l.grantedLeaseExpiry - c.now, echoedLeaseExpiry: l.peerLeaseExpiry,
-		echoedSendTime: l.peerSendTime,
+		echoedSendTime: l.peerSendTime, clockOffset: l.clockOffset,
 	}
 	l.sendSequence++
 	if l.needsHeartbeat {

@@ -36,6 +36,8 @@ type requester struct {
 	number    requestNumber
 	// isAddressed is set if the requester has chosen the partition.
 	isAddressed bool
+	// mayPassOn is set if the peer of link lets this node pass the operation to another node of its site.
+	mayPassOn bool
 	// connection is nil unless a client of this node sent the operation.
 	connection *Connection
 }
@@ -57,6 +59,7 @@ type request struct {
 	number       requestNumber
 	dispatchTime time.Duration // to its latest route
 	wasThrottled bool          // it has taken a credit, or waited for the budget of a link
+	isLastHop    bool          // of its latest entry
 
 	flow *flow // nil once the request has left its flow
 	next *request
@@ -73,7 +76,7 @@ type request struct {
 
 func (r *request) isWrite() bool { return r.operation.Kind == command.KindWrite }
 
-// getLostReply returns the reply to a request that was handed over and will get no answer.
+// getLostReply returns the reply to a request that is outstanding at its deadline.
 func (c *core) getLostReply(r *request) Reply {
 	if r.isWrite() {
 		return ReplyUnknown

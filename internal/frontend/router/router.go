@@ -5,7 +5,8 @@
 // replica serves, and that peer passes it on inside its own site only. Three invariants hold:
 //
 //  1. A write that was handed over is sent again only if its replica replies that it had no effect. If its reply
-//     does not come, the reply is ReplyUnknown; a refusal by the router proves that the write has no effect.
+//     does not come, the reply is ReplyUnknown, once no replica can start an attempt of the write. A refusal by the
+//     router proves that the write has no effect.
 //  2. The operations of one session and partition, a flow, reach a replica in order and without
 //     gaps. A flow changes its route only when nothing is outstanding on the old one.
 //  3. A reply is delivered only to the request that caused it, across restarts too.

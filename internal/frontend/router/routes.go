@@ -40,8 +40,8 @@ func (c *core) selectRoute(f *flow) route {
 	partition := f.key.partition
 	c.lastRequestTime = c.now
 	ownSite := c.getOwnSiteRoute(partition)
-	if from := f.firstWaiting.requester.link; from != nil && !from.isRemote {
-		// The sender has another placement. Passing the request on could return it there.
+	if from := &f.firstWaiting.requester; from.link != nil && !from.mayPassOn {
+		// The sender relies on this node's lease. If it has another placement, passing the request on could also return it there.
 		return route{local: ownSite.local}
 	}
 	c.useLink(ownSite.link)
@@ -93,6 +93,7 @@ func (c *core) runTick() {
 		l.congestion.runTick()
 		l.clockOffset += maxDriftPerTick
 	}
+	c.answerLostWrites()
 	c.expirePartitionRequests()
 	c.updateAdvertisements()
 	for _, f := range c.flows {

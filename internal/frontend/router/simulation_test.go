@@ -39,6 +39,8 @@ type call struct {
 	arrivalTime  time.Duration
 	arrivalIndex int
 	isAbandoned  func() bool
+	// canStartAttempt reports whether the last of the replicas may propose the operation now. It is nil before any has received it.
+	canStartAttempt func() bool
 }
 
 func (c *call) isSuccessful() bool { return bytes.Equal(c.reply, c.operation.Payload) }
@@ -53,6 +55,7 @@ type channel struct {
 	messages []messageInFlight
 	// A cut channel loses messages, a stalled one holds them, and a full one refuses them.
 	isCut, isStalled, isFull bool
+	extraDelay               time.Duration
 }
 
 type pendingReply struct {
@@ -88,8 +91,18 @@ func (n *simulatedNode) Submit(_ Session, operation command.Operation, done func
 	received := s.calls[string(operation.Payload)]
 	s.arrivalCount++
 	received.isAbandoned = operation.IsAbandoned
+	process, isAnswered := n.core, false
+	received.canStartAttempt = func() bool {
+		return !isAnswered && n.core == process && process.readClock() < operation.Deadline.Sub(process.startTime) &&
+			(operation.IsAbandoned == nil || !operation.IsAbandoned())
+	}
+	s.checkNoAttemptAfterUnknown(received)
 	received.replicas, received.arrivalTime, received.arrivalIndex = append(received.replicas, n.id), s.now, s.arrivalCount
-	n.pendingReplies = append(n.pendingReplies, pendingReply{done, NewExecutedReply(operation.Payload), s.now + replicaLatency})
+	sendReply := func(reply Reply) {
+		isAnswered = true
+		done(reply)
+	}
+	n.pendingReplies = append(n.pendingReplies, pendingReply{sendReply, NewExecutedReply(operation.Payload), s.now + replicaLatency})
 }
 
 type simulation struct {
@@ -188,8 +201,15 @@ func (s *simulation) submitOperation(node *simulatedNode, session uint64, kind c
 			s.t.Fatalf("operation %q was answered twice", payload)
 		}
 		submitted.reply, submitted.replyTime = reply, s.now
+		s.checkNoAttemptAfterUnknown(submitted)
 	}})
 	return submitted
+}
+
+func (s *simulation) checkNoAttemptAfterUnknown(checked *call) {
+	if bytes.Equal(checked.reply, ReplyUnknown.Data) && checked.canStartAttempt != nil && checked.canStartAttempt() {
+		s.t.Fatalf("replicas %v may propose write %.20q, %v after its -UNKNOWN", checked.replicas, checked.operation.Payload, s.now-checked.replyTime)
+	}
 }
 
 func (s *simulation) runFor(duration time.Duration) {
@@ -246,7 +266,7 @@ func (s *simulation) stepNode(node *simulatedNode) {
 			wasSent := s.nodes[l.peer].core != nil && !outbound.isFull
 			if wasSent && !outbound.isCut {
 				s.messageCounts[node.id][l.peer]++
-				outbound.messages = append(outbound.messages, messageInFlight{message.payload, s.now + getDelay(node.id, l.peer)})
+				outbound.messages = append(outbound.messages, messageInFlight{message.payload, s.now + getDelay(node.id, l.peer) + outbound.extraDelay})
 			}
 			hasMore = c.finishMessage(l, &message, wasSent)
 		}

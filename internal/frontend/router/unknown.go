@@ -14,12 +14,17 @@ import (
 // replyBehindUnknown refuses an operation that an earlier write of its connection could still overtake.
 var replyBehindUnknown = newRefusal(replica.OutcomeNoQuorum, "NOQUORUM an earlier write of this connection on the same key has an unknown outcome")
 
-func (c *core) recordUnknownWrite(r *request) {
-	for _, key := range r.operation.Keys {
-		c.unknownWrites[sessionKey{r.flow.key.session, key}] = c.taskCount
-	}
+// recordUnknownWrite blocks the keys of r for its connection, and for the tasks of its session through lastIndex.
+func (c *core) recordUnknownWrite(r *request, lastIndex uint64) {
+	c.blockSessionKeys(r.flow.key.session, r.operation.Keys, lastIndex)
 	if r.requester.connection != nil {
 		r.requester.connection.BlockKeys(r.operation.Keys)
+	}
+}
+
+func (c *core) blockSessionKeys(session Session, keys []order.KeyHash, lastIndex uint64) {
+	for _, key := range keys {
+		c.unknownWrites[sessionKey{session, key}] = lastIndex
 	}
 }
 
