@@ -30,8 +30,8 @@ func ValidateSpeed(speed float64) error {
 // JobLifetime is how long an import can be resumed, and how long the tokens of row writes are kept outside a restore.
 const JobLifetime = 24 * time.Hour
 
-// DataAPIVersion is the version of the routes in this file. Releases 358d835 and 387382e report none.
-const DataAPIVersion = 1
+// DataAPIVersion is the version of the routes in this file.
+const DataAPIVersion = 2
 
 // RestoreJobName names the job row of a restore.
 const RestoreJobName = "restore"

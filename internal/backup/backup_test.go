@@ -258,7 +258,7 @@ func TestImportAndExportAreCompleteWhileSlotsMove(t *testing.T) {
 		for index := range 2000 {
 			lines = append(lines, string(appendLine(nil, command.Key{Name: fmt.Append(nil, "key", index), Value: fmt.Append(nil, round)})))
 		}
-		_, err := importFile(t.Context(), c.getOptions(round%6), writeInput(t, strings.Join(lines, "")), io.Discard)
+		_, err := importFileWithOptions(t.Context(), ImportOptions{Options: c.getOptions(round % 6), Overwrites: true, Rejections: io.Discard}, writeInput(t, strings.Join(lines, "")))
 		testutil.RequireNoError(t, err)
 		balances := load.getBalances(t)
 		exported := c.exportLines("")

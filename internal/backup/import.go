@@ -23,7 +23,9 @@ type ImportCounts struct {
 // ImportOptions configure Import.
 type ImportOptions struct {
 	Options
-	StaleKeys StaleKeyPolicy
+	// Overwrites lets the import replace keys that exist with another value or deadline.
+	Overwrites bool
+	StaleKeys  StaleKeyPolicy
 	// Continues, unless empty, is the ID of an unfinished import of the same source at another location.
 	Continues string
 	// Rejections receives a line for each entry that cannot be imported, and for each key that prevents the import.
@@ -91,7 +93,7 @@ func formatKeyLocation[Name string | []byte](name Name) string {
 	return fmt.Sprintf("key %.256q", name)
 }
 
-// Import reads all of source, stores its keys as SET would, and then checks that source has not changed. It
+// Import reads all of source, stores its keys, and then checks that source has not changed. It
 // resumes an interrupted import of the same keys.
 func Import(ctx context.Context, options ImportOptions, source Source) (ImportCounts, error) {
 	counts, err := runImport(ctx, options, source)
@@ -127,20 +129,27 @@ func runImport(ctx context.Context, options ImportOptions, source Source) (Impor
 	if err != nil {
 		return ImportCounts{}, fmt.Errorf("no key was imported: %w", err)
 	}
-	if err := plan.newLoad(c, j).writeAllRows(ctx); err != nil {
-		return ImportCounts{}, fmt.Errorf("the import is unfinished; run the same command again to resume it: %w", err)
-	}
-	if err := source.checkUnchanged(ctx, c, rows); err != nil {
-		return ImportCounts{}, fmt.Errorf("the imported keys may differ from the source's; stop its writers, and run the same command again: %w", err)
-	}
 	// After a conflict the job ends too, so that the next import writes every key again.
-	if err = checkResult(ctx, c, options, plan, j, isResumed); err == nil || errors.Is(err, errLaterHolds) || errors.Is(err, errKeysDiffer) {
+	if err = writeSource(ctx, c, options, source, plan, j, isResumed); err == nil || errors.Is(err, errLaterHolds) || errors.Is(err, errKeysDiffer) {
 		err = errors.Join(err, finishImportJob(ctx, c, j))
 	}
 	if err != nil {
 		return ImportCounts{}, err
 	}
 	return counts, nil
+}
+
+// writeSource stores the keys of plan, and then checks the source and the cluster.
+func writeSource(ctx context.Context, c *cluster, options ImportOptions, source Source, plan *importPlan, j *job, isResumed bool) error {
+	if err := plan.newLoad(c, j, options.Overwrites).writeAllRows(ctx); errors.Is(err, errKeysKept) {
+		return reportKeptKeys(ctx, c, options, plan, j)
+	} else if err != nil {
+		return fmt.Errorf("the import is unfinished; run the same command again to resume it: %w", err)
+	}
+	if err := source.checkUnchanged(ctx, c, plan.rows); err != nil {
+		return fmt.Errorf("the imported keys may differ from the source's; stop its writers, and run the same command again: %w", err)
+	}
+	return checkResult(ctx, c, options, plan, isResumed)
 }
 
 // readSource does not wait for source after ctx ends, because a read of a pipe cannot be canceled.

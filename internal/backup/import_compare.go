@@ -46,7 +46,7 @@ func (c *comparison) comparePart(received part, file io.ReaderAt, latestMillisec
 		key, err := row.DecodeKey()
 		if hash := xxhash.Sum64(key.Name); c.plan.names.hasHash(hash) {
 			integer, isInteger := key.GetInteger()
-			p.stored[hash] = keySummary{hashContent(key), key.DeadlineMilliseconds, integer, isInteger, uint8(len(key.Refunds))}
+			p.stored[hash] = keySummary{key.HashContent(), key.DeadlineMilliseconds, integer, isInteger, uint8(len(key.Refunds))}
 		}
 		return err
 	})
@@ -112,7 +112,7 @@ func (p *partComparison) isExpected(key command.Key) bool {
 	case !isStored || !p.isDue(key) && int(stored.refundCount) != len(key.Refunds):
 		return false
 	case refundCount == 0:
-		return stored.contentHash == hashContent(key)
+		return stored.contentHash == key.HashContent()
 	}
 	maySaturate := magnitude >= math.MaxInt64/2 // The result then depends on the order of the refunds.
 	return stored.isInteger && stored.deadlineMilliseconds == expectedDeadline && (stored.integer == sum || maySaturate)

@@ -23,7 +23,7 @@ const (
 // earlierImport is the stored job of an import.
 type earlierImport struct {
 	*job
-	// names is empty if the job is finished. contents, set by loadContents, holds the results of hashContent.
+	// names is empty if the job is finished. contents, set by loadContents, holds the results of Key.HashContent.
 	names, contents nameSet
 	// sharedCount is the number of names that the present source has too.
 	sharedCount int
@@ -43,7 +43,7 @@ func (e *earlierImport) loadContents(ctx context.Context, c *cluster) (err error
 
 // hasStored reports whether key is as the import stored it. A job of unfencedJobVersion has recorded only names.
 func (e *earlierImport) hasStored(key command.Key) bool {
-	return e.names.hasName(key.Name) && (e.Version == unfencedJobVersion || e.contents.hasHash(hashContent(key)))
+	return e.names.hasName(key.Name) && (e.Version == unfencedJobVersion || e.contents.hasHash(key.HashContent()))
 }
 
 // startImportJob returns the unfinished job that imports the same keys. If there is none, it checks the cluster's
@@ -56,7 +56,7 @@ func startImportJob(ctx context.Context, c *cluster, options ImportOptions, sour
 	if err != nil {
 		return nil, false, err
 	}
-	check := targetCheck{cluster: c, options: options, plan: plan, fence: previous.fence}
+	check := targetCheck{cluster: c, options: options, plan: plan, fence: previous.fence, listsDifferingKeys: !options.Overwrites}
 	for _, other := range others {
 		if other, err = supersedeImport(ctx, c, other, plan); err != nil {
 			return nil, false, err
@@ -70,9 +70,11 @@ func startImportJob(ctx context.Context, c *cluster, options ImportOptions, sour
 	}
 	// A resumed job skips the counters that it has written, to which another import may have refunded since.
 	needsRestart := previous.isExpired() || plan.hasRefunds && previous.Progress.IsCheckOutdated
+	// It also skips written keys that a newly passed --overwrite must replace. A new job would find its own holds in conflict.
+	needsRestart = needsRestart || options.Overwrites && previous.Progress.KeepsDifferingKeys && !plan.hasRefunds
 	if !previous.IsFinished && previous.Progress.Checksum == plan.checksum && previous.Version == jobVersion && !needsRestart {
 		fmt.Fprintf(c.Progress, "resuming the import that began at %s\n", previous.StartTime.Format(time.RFC3339))
-		if err := checkLaterHolds(ctx, c, options, plan); err != nil {
+		if err := checkResumption(ctx, c, options, plan, previous); err != nil {
 			return nil, false, err
 		}
 		return previous.job, true, excludeOtherImports(ctx, c, previous.job, plan)
@@ -83,7 +85,9 @@ func startImportJob(ctx context.Context, c *cluster, options ImportOptions, sour
 	if err := check.prepareCluster(ctx); err != nil {
 		return nil, false, err
 	}
-	j := c.newJob(previous.name, jobProgress{Checksum: plan.checksum, Slots: plan.slots, Location: source.location, IsCheckOutdated: plan.hasRefunds})
+	j := c.newJob(previous.name, jobProgress{
+		Checksum: plan.checksum, Slots: plan.slots, Location: source.location, IsCheckOutdated: plan.hasRefunds, KeepsDifferingKeys: !options.Overwrites,
+	})
 	j.fence = previous.fence
 	if err := replaceImportJob(ctx, c, previous.job, j, plan, check.inheritedContents); err != nil {
 		return nil, false, err

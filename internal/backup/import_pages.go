@@ -13,7 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 )
 
-// An unfinished import keeps two hashes of each key in pages, which are job rows: that of its name, and hashContent.
+// An unfinished import keeps two hashes of each key in pages, which are job rows: that of its name, and Key.HashContent.
 
 const (
 	// hashesPerPage is the number of hashes in one page, which fill one proposal.
@@ -54,7 +54,7 @@ func (j *job) writePages(ctx context.Context, c *cluster, plan *importPlan, inhe
 	var contents []uint64
 	for segment := 0; segment < segmentCount && err == nil; segment++ {
 		err = plan.rows.scanKeys(segment, func(key command.Key, _ command.Row) error {
-			if contents = append(contents, hashContent(key)); len(contents) == hashesPerPage {
+			if contents = append(contents, key.HashContent()); len(contents) == hashesPerPage {
 				addPage(contents, &j.Progress.ContentPageCount)
 				contents = contents[:0]
 			}

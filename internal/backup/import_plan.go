@@ -12,6 +12,7 @@ import (
 	"github.com/vurelia/onetrip/internal/backup/progress"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
 // nameSet holds the sorted 64-bit hashes of key names.
@@ -34,15 +35,6 @@ func (s nameSet) countShared(other nameSet) (count int) {
 	return count
 }
 
-// hashContent identifies the name, the value and the deadline of a key.
-func hashContent(key command.Key) uint64 {
-	var buffer [24]byte
-	for index, field := range [...]uint64{xxhash.Sum64(key.Name), xxhash.Sum64(key.Value), uint64(key.DeadlineMilliseconds)} {
-		binary.LittleEndian.PutUint64(buffer[8*index:], field)
-	}
-	return xxhash.Sum64(buffer[:])
-}
-
 // importPlan describes the keys of a source.
 type importPlan struct {
 	rows *spool
@@ -55,14 +47,20 @@ type importPlan struct {
 	// slots have a key, and counterSlots one with an integer value or with refunds.
 	slots, counterSlots slotmap.Set
 	counters            counterPlan
-	// externalCounters maps each counter that the source lacks to the earliest deadline of a key that refunds to it.
-	externalCounters map[string]int64
+	// firstRefundDeadlines maps each counter to the earliest deadline of a key that refunds to it.
+	// externalCounters has those of its entries whose counter the source lacks.
+	firstRefundDeadlines, externalCounters map[string]int64
+	// replaceableContents has the Key.HashContent of each differing key that an unfinished import of the source has stored.
+	replaceableContents map[order.KeyHash]uint64
 	// hasRefunds means that a key has a deadline and a refund.
 	hasRefunds bool
 }
 
 func planImport(rows *spool) (*importPlan, error) {
-	p := &importPlan{rows: rows, counters: newCounterPlan(), externalCounters: map[string]int64{}}
+	p := &importPlan{
+		rows: rows, counters: newCounterPlan(), replaceableContents: map[order.KeyHash]uint64{},
+		firstRefundDeadlines: map[string]int64{}, externalCounters: map[string]int64{},
+	}
 	digest := sha256.New()
 	var buffer []byte
 	for segment := range p.parts {
@@ -104,6 +102,7 @@ func planImport(rows *spool) (*importPlan, error) {
 }
 
 func (p *importPlan) classifyCounters(segment int, counters map[string]int64) error {
+	maps.Copy(p.firstRefundDeadlines, counters)
 	refunds := map[string][]command.Refund{}
 	err := p.rows.scanKeys(segment, func(key command.Key, row command.Row) error {
 		_, isCounter := counters[string(key.Name)]
@@ -122,7 +121,7 @@ func (p *importPlan) classifyCounters(segment int, counters map[string]int64) er
 }
 
 // newLoad writes a key that had expired at the job's start as a deletion, unless it is a counter.
-func (p *importPlan) newLoad(c *cluster, j *job) *load {
+func (p *importPlan) newLoad(c *cluster, j *job, overwrites bool) *load {
 	scanPart := func(segment int, visit func(command.Row) error) error {
 		return p.rows.scanKeys(segment, func(key command.Key, row command.Row) error {
 			if isObsolete(key, j.StartTime.UnixMilli()) && p.counters.deadlines[string(key.Name)] == 0 {
@@ -133,6 +132,7 @@ func (p *importPlan) newLoad(c *cluster, j *job) *load {
 	}
 	return &load{
 		cluster: c, job: j, mode: command.RowModeKeepRefunds, parts: p.parts[:], scanPart: scanPart, counters: p.counters,
+		stopsAfterKeptKey: true, keepsDifferingKeys: !overwrites, replaceableContents: p.replaceableContents,
 		bar: progress.StartBar(c.Progress, "import", int64(len(p.names)), "keys"),
 	}
 }

@@ -46,11 +46,11 @@ func TestImportAppliesEachRefundOnce(t *testing.T) {
 	shared.runSubtest("a file of expiring holds is imported twice", func(t *testing.T, c *testCluster) {
 		path := writeInput(t, buildStockLine("a")+buildHoldLines("a", 2000, time.Now()))
 		c.runExecutable(0, "import", "--input", path)
-		if _, err := importFile(t.Context(), c.getOptions(0), path, io.Discard); err != nil { // unless all have expired
+		if _, err := importFileWithOptions(t.Context(), ImportOptions{Options: c.getOptions(0), Overwrites: true, Rejections: io.Discard}, path); err != nil { // unless all have expired
 			testutil.RequireError(t, err, "could make a refund count twice")
 		}
 		c.expectFinalStock("a", "2000")
-		c.runExecutable(0, "import", "--input", path)
+		c.runExecutable(0, "import", "--input", path, "--overwrite")
 		c.expectFinalStock("a", "2000")
 	})
 
@@ -144,7 +144,7 @@ func TestOverlappingImportsRefundImportedCounterOnce(t *testing.T) {
 	c.expectFinalStock("a", "0")
 	testutil.RequireNoError(t, bindImport(writeInput(t, lines+buildLines("paid", "{a}order")))(t.Context(), c.getOptions(0)))
 	c.expectFinalStock("a", "1")
-	err := bindImport(path)(t.Context(), c.getOptions(0))
+	_, err := importFileWithOptions(t.Context(), ImportOptions{Options: c.getOptions(0), Overwrites: true, Rejections: io.Discard}, path)
 	c.expectFinalStock("a", "1")
 	testutil.RequireNoError(t, err)
 }
@@ -202,7 +202,7 @@ func TestImportOfCorrectedCounterLosesNoRefund(t *testing.T) {
 			output := c.runExecutable(1, "import", "--input", writeInput(t, counterLines+hold+buildLines("EUR", plainKey)))
 			c.expectReply("EUR", "GET", plainKey)
 			requireContains(t, output, `its counter "{`+tag+`}stock"`)
-			c.runExecutable(0, "import", "--input", writeInput(t, buildStockLine(tag)+hold))
+			c.runExecutable(0, "import", "--input", writeInput(t, buildStockLine(tag)+hold), "--overwrite")
 			c.expectFinalStock(tag, "1")
 		})
 	}
@@ -263,6 +263,6 @@ func TestImportOmitsHoldWhoseCounterUnidentifiedLineMayReplace(t *testing.T) {
 	output := c.runExecutable(1, "import", "--input", writeInput(t, buildStockLine("a")+`{"kye":"{a}stock","value":"7"}`+"\n"+hold))
 	c.expectFinalStock("a", "0")
 	requireContains(t, output, `its counter "{a}stock"`)
-	c.runExecutable(0, "import", "--input", writeInput(t, buildLines("7", "{a}stock")+hold))
+	c.runExecutable(0, "import", "--input", writeInput(t, buildLines("7", "{a}stock")+hold), "--overwrite")
 	c.expectFinalStock("a", "8")
 }

@@ -5,7 +5,6 @@ import (
 	"io"
 	"os"
 	"regexp"
-	"strings"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
@@ -39,7 +38,7 @@ func TestImportDeletesOnlyWhatItsSourceStored(t *testing.T) {
 
 	shared.runSubtest("another source shares one key", func(t *testing.T, c *testCluster) {
 		c.interruptImport("{a}schema", "{a}order1", "{a}order2")
-		c.runExecutable(0, "import", "--input", writeInput(t, buildLines("new", "{a}schema", "{a}price")), "--stale-keys", "delete")
+		c.runExecutable(0, "import", "--input", writeInput(t, buildLines("new", "{a}schema", "{a}price")), "--stale-keys", "delete", "--overwrite")
 		requireEqualLines(t, c.exportLines("{a}order"), []string{buildLines("stored", "{a}order1"), buildLines("stored", "{a}order2")})
 	})
 
@@ -101,13 +100,15 @@ func TestImportDeletesOnlyWhatItsSourceStored(t *testing.T) {
 func TestResumedImportReportsKeysThatChangedMeanwhile(t *testing.T) {
 	c := startCluster(t, 1)
 	path := c.interruptImport("{a}changed", "{a}deleted", "{a}intact")
+	c.runCommands([]any{"DEL", "{a}deleted"})
+	requireContains(t, c.runExecutable(1, "import", "--input", path), "1 keys, such as the listed ones", `key "{a}deleted"`)
+	c.expectReply("0", "EXISTS", "{a}deleted")
+
+	path = c.interruptImport("{a}changed", "{a}deleted", "{a}intact")
 	c.runCommands([]any{"SET", "{a}changed", "client"}, []any{"DEL", "{a}deleted"})
-	var listed strings.Builder
-	_, err := importFile(t.Context(), c.getOptions(1), path, &listed)
-	testutil.RequireError(t, err, "2 keys, such as the listed ones")
-	requireContains(t, listed.String(), `key "{a}changed"`, `key "{a}deleted"`)
+	requireContains(t, c.runExecutable(1, "import", "--input", path), "the 1 listed keys exist", `key "{a}changed"`)
 	c.expectReply("[client <nil>]", "MGET", "{a}changed", "{a}deleted")
-	c.runExecutable(0, "import", "--input", path)
+	c.runExecutable(0, "import", "--input", path, "--overwrite")
 	c.expectReply("[stored stored]", "MGET", "{a}changed", "{a}deleted")
 }
 
@@ -115,7 +116,7 @@ func TestAdvisedContinuationsEndAfterTwoUnfinishedImports(t *testing.T) {
 	c := startCluster(t, 1)
 	c.interruptImport("{a}1", "{a}2", "{a}lost:first")
 	c.interruptImport("{a}3", "{a}4", "{a}lost:second")
-	arguments := []string{"import", "--input", writeInput(t, buildLines("new", "{a}1", "{a}2", "{a}3", "{a}4")), "--stale-keys", "delete"}
+	arguments := []string{"import", "--input", writeInput(t, buildLines("new", "{a}1", "{a}2", "{a}3", "{a}4")), "--stale-keys", "delete", "--overwrite"}
 	firstID := findContinuedID(t, c.runExecutable(1, arguments...))
 	secondID := findContinuedID(t, c.runExecutable(1, append(arguments, "--continues", firstID)...))
 	c.runExecutable(0, append(arguments, "--continues", secondID)...)

@@ -1,10 +1,12 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"sync"
@@ -49,19 +51,21 @@ type targetCheck struct {
 	similarImports []*earlierImport
 	// isStarted means that the source's keys may be in the cluster.
 	isStarted bool
+	// listsDifferingKeys adds listDifferingKeys to checkPart.
+	listsDifferingKeys bool
 	// comparison is nil until all keys are written.
 	comparison *comparison
 
 	mutex     sync.Mutex
 	staleRows []command.Row
-	// inheritedContents has the hashContent of the source's keys that are as previous stored them. They stay so if
+	// inheritedContents has the Key.HashContent of the source's keys that are as previous stored them. They stay so if
 	// this import is interrupted too.
 	inheritedContents []uint64
 	// modifiedCount is the number of keys that only previous has, and that are not as it stored them.
 	modifiedCount int
 	// ambiguous, unless nil, is one of similarImports that has stored a key which the source lacks.
-	ambiguous     *earlierImport
-	conflictCount int
+	ambiguous                     *earlierImport
+	conflictCount, differingCount int
 	// storedCounters are those of plan.externalCounters that the cluster has.
 	storedCounters []string
 }
@@ -89,22 +93,32 @@ func (t *targetCheck) prepareCluster(ctx context.Context) error {
 			return err
 		}
 	}
-	switch err := t.checkConflicts(ctx); {
+	err = t.checkConflicts(ctx)
+	switch differingErr := t.describeDifferingKeys(); {
 	case err != nil:
-		return err
-	case t.ambiguous != nil:
+		return errors.Join(differingErr, err)
+	case differingErr != nil:
+		return errors.Join(differingErr, t.describeStaleKeys())
+	case t.ambiguous != nil && t.options.Continues != "" && t.options.StaleKeys == StaleKeysDelete:
 		// The command that continues t.ambiguous would otherwise find these rows ambiguous.
-		if t.options.Continues != "" && t.options.StaleKeys == StaleKeysDelete {
-			if err := t.deleteStaleRows(ctx); err != nil {
-				return err
-			}
-		}
+		return cmp.Or(t.deleteStaleRows(ctx), t.describeStaleKeys())
+	}
+	if err := t.describeStaleKeys(); err != nil {
+		return err
+	}
+	return t.deleteStaleRows(ctx)
+}
+
+// describeStaleKeys returns an error if the cluster has stale keys that the options neither keep nor delete.
+func (t *targetCheck) describeStaleKeys() error {
+	switch {
+	case t.ambiguous != nil:
 		return fmt.Errorf("%s shares %d keys with this source, and has stored the listed ones too; if it is the same source, pass --continues %s --stale-keys delete; to keep them, pass --stale-keys keep",
 			t.ambiguous.describeImport(), t.ambiguous.sharedCount, t.ambiguous.getImportID())
 	case len(t.staleRows)+t.modifiedCount > 0 && t.options.StaleKeys == StaleKeysRefuse:
 		return fmt.Errorf("the cluster has %d keys that the source has lost since an unfinished import; pass --stale-keys delete or --stale-keys keep", len(t.staleRows)+t.modifiedCount)
 	}
-	return t.deleteStaleRows(ctx)
+	return nil
 }
 
 func (t *targetCheck) deleteStaleRows(ctx context.Context) error {
@@ -113,7 +127,7 @@ func (t *targetCheck) deleteStaleRows(ctx context.Context) error {
 
 // checkConflicts scans the cluster before the import's first chunk, and fails if that could repeat or lose a refund.
 func (t *targetCheck) checkConflicts(ctx context.Context) error {
-	if err := t.scanCluster(ctx, admin.RowRead{KeepsVoidRefunds: true, IsRefundsOnly: len(t.listEarlierImports()) == 0 && len(t.plan.externalCounters) == 0}); err != nil {
+	if err := t.checkKeys(ctx, admin.RowRead{KeepsVoidRefunds: true, IsRefundsOnly: len(t.listEarlierImports()) == 0 && len(t.plan.externalCounters) == 0}); err != nil {
 		return err
 	}
 	switch err := t.checkStoredCounters(ctx); {
@@ -125,29 +139,36 @@ func (t *targetCheck) checkConflicts(ctx context.Context) error {
 	return nil
 }
 
-var errLaterHolds = errors.New("stop the sale, delete those holds or let them expire, and import again")
+var errLaterHolds = errors.New("stop the sale, delete those holds or let them expire, and import again with --overwrite")
 
-// checkLaterHolds fails if clients have placed holds on the source's counters since prepareCluster.
-func checkLaterHolds(ctx context.Context, c *cluster, options ImportOptions, plan *importPlan) error {
+// checkResumption fails if clients have placed holds on the source's counters since resumed began, or if they have
+// written keys that the import must not replace.
+func checkResumption(ctx context.Context, c *cluster, options ImportOptions, plan *importPlan, resumed *earlierImport) error {
 	t := targetCheck{cluster: c, options: options, plan: plan, isStarted: true}
-	if err := t.scanCluster(ctx, admin.RowRead{IsRefundsOnly: true}); err != nil {
+	if !options.Overwrites {
+		t.listsDifferingKeys, t.previous = true, resumed
+		if err := resumed.loadContents(ctx, c); err != nil {
+			return err
+		}
+	}
+	if err := t.checkKeys(ctx, admin.RowRead{IsRefundsOnly: true}); err != nil {
 		return err
 	}
-	return describeLaterHolds(int64(t.conflictCount))
+	return errors.Join(t.describeDifferingKeys(), describeLaterHolds(t.conflictCount))
 }
 
-func describeLaterHolds(holdCount int64) error {
+func describeLaterHolds(holdCount int) error {
 	if holdCount == 0 {
 		return nil
 	}
 	return fmt.Errorf("%d keys got a pending refund during the import, and they or their counters are in the source; %w", holdCount, errLaterHolds)
 }
 
-var errKeysDiffer = errors.New("stop their writers and import again, which writes every key anew")
+var errKeysDiffer = errors.New("stop their writers and import again, with --overwrite to replace their values")
 
-// checkResult follows the writes of j. It is checkLaterHolds, and also compares the cluster with the source: in every
+// checkResult follows the writes. It fails if clients have placed holds meanwhile, and compares the cluster with the source: in every
 // slot if isResumed, and otherwise in those with counters, where a hold that has ended may have left a wrong count.
-func checkResult(ctx context.Context, c *cluster, options ImportOptions, plan *importPlan, j *job, isResumed bool) error {
+func checkResult(ctx context.Context, c *cluster, options ImportOptions, plan *importPlan, isResumed bool) error {
 	t := targetCheck{cluster: c, options: options, plan: plan, isStarted: true, comparison: &comparison{plan: plan, slots: plan.counterSlots}}
 	if isResumed {
 		t.comparison.slots = plan.slots
@@ -155,10 +176,10 @@ func checkResult(ctx context.Context, c *cluster, options ImportOptions, plan *i
 	if err := c.readClock(ctx); err != nil {
 		return err
 	}
-	if err := t.scanCluster(ctx, admin.RowRead{IsRefundsOnly: true, WholeSlots: t.comparison.slots}); err != nil {
+	if err := t.checkKeys(ctx, admin.RowRead{IsRefundsOnly: true, WholeSlots: t.comparison.slots}); err != nil {
 		return err
 	}
-	if err := describeLaterHolds(int64(t.conflictCount) + j.Progress.KeptCount); err != nil || t.comparison.differenceCount == 0 {
+	if err := describeLaterHolds(t.conflictCount); err != nil || t.comparison.differenceCount == 0 {
 		return err
 	}
 	for _, name := range t.comparison.differingNames {
@@ -169,23 +190,38 @@ func checkResult(ctx context.Context, c *cluster, options ImportOptions, plan *i
 	return fmt.Errorf("%d keys, such as the listed ones, were changed or deleted during the import, and differ from the source; %w", t.comparison.differenceCount, errKeysDiffer)
 }
 
-// scanCluster checks the keys that read selects.
-func (t *targetCheck) scanCluster(ctx context.Context, read admin.RowRead) error {
+// checkKeys checks the keys that read selects, and those that listDifferingKeys needs.
+func (t *targetCheck) checkKeys(ctx context.Context, read admin.RowRead) error {
+	if t.listsDifferingKeys {
+		read.WholeSlots = t.plan.slots
+	}
+	return t.scanCluster(ctx, read, t.checkPart)
+}
+
+// scanCluster passes the keys that read selects to checkPart, one part at a time.
+func (t *targetCheck) scanCluster(ctx context.Context, read admin.RowRead, checkPart func(part, io.ReaderAt) error) error {
 	read.IsKeysOnly = true
+	usePart := func(received part, file *os.File) error {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		return checkPart(received, file)
+	}
+	mayHaveStaleKeys := !t.isStarted && len(t.listEarlierImports()) > 0
 	d := download{
-		cluster: t.cluster, read: read, createFile: createTemporaryFile, openStream: readFromCluster, usePart: t.checkPart,
+		cluster: t.cluster, read: read, createFile: createTemporaryFile, openStream: readFromCluster, usePart: usePart,
 		bar:              progress.StartBar(t.cluster.Progress, "check", 0, "keys"),
-		isSegmentSkipped: func(segment int) bool { return len(t.listEarlierImports()) == 0 && t.plan.parts[segment].KeyCount == 0 },
+		isSegmentSkipped: func(segment int) bool { return !mayHaveStaleKeys && t.plan.parts[segment].KeyCount == 0 },
 	}
 	err := d.readSegments(ctx)
 	d.bar.Finish(err)
 	return err
 }
 
-func (t *targetCheck) checkPart(received part, file *os.File) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+func (t *targetCheck) checkPart(received part, file io.ReaderAt) error {
 	_, err := scanPart(file, func(row command.Row) error { return t.checkRow(row, received.ClockMilliseconds) })
+	if err == nil && t.listsDifferingKeys {
+		err = t.listDifferingKeys(received, file)
+	}
 	if err != nil || t.comparison == nil {
 		return err
 	}
@@ -200,12 +236,13 @@ func (t *targetCheck) checkRow(row command.Row, nowMilliseconds int64) error {
 		return err
 	case isReplaced && row.HasRefunds():
 		return t.addConflict(key.Name, errors.New("it has a pending refund, and the import would replace it"))
+	case t.isStarted: // The stale keys were handled when the job began.
 	case !isReplaced:
 		if isStale, err := t.checkStaleKey(key, row); isStale || err != nil {
 			return err
 		}
 	case t.previous != nil && t.previous.hasStored(key):
-		t.inheritedContents = append(t.inheritedContents, hashContent(key))
+		t.inheritedContents = append(t.inheritedContents, key.HashContent())
 	}
 	if _, isCounter := t.plan.externalCounters[string(key.Name)]; isCounter {
 		t.storedCounters = append(t.storedCounters, string(key.Name))

@@ -24,12 +24,16 @@ func writeInput(t *testing.T, content string) string {
 }
 
 func importFile(ctx context.Context, options Options, path string, rejections io.Writer) (ImportCounts, error) {
+	return importFileWithOptions(ctx, ImportOptions{Options: options, Rejections: rejections}, path)
+}
+
+func importFileWithOptions(ctx context.Context, options ImportOptions, path string) (ImportCounts, error) {
 	source, err := OpenFileSource(path)
 	if err != nil {
 		return ImportCounts{}, err
 	}
 	defer func() { _ = source.Close() }()
-	return Import(ctx, ImportOptions{Options: options, Rejections: rejections}, source)
+	return Import(ctx, options, source)
 }
 
 func TestFileImport(t *testing.T) {
@@ -87,7 +91,7 @@ func TestFileImport(t *testing.T) {
 			`{"key":"{x}later","value":"","expires_at_ms":1000000000000}`,
 			`{"key":"{x}later","value":"new"}`,
 		}, "\n"))
-		requireContains(t, c.runExecutable(0, "import", "--input", path), "imported 2 keys; 3 had expired")
+		requireContains(t, c.runExecutable(0, "import", "--input", path, "--overwrite"), "imported 2 keys; 3 had expired")
 		c.expectReply("[<nil> <nil> new]", "MGET", "{x}earlier", "{x}stored", "{x}later")
 	})
 

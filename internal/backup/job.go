@@ -49,14 +49,16 @@ type jobProgress struct {
 	IsLoaded bool `json:"is_loaded,omitempty"`
 	// HasLegacyRows means that release 358d835 began the restore, whose chunks must be repeated in its encoding.
 	HasLegacyRows bool `json:"has_legacy_rows,omitempty"`
-	// KeptCount is the number of keys in those parts that a client had written before a restore.
+	// KeptCount is the number of keys in those parts that a client had written before the job did.
 	KeptCount int64 `json:"kept_count,omitempty"`
 	// NamePageCount is the number of job rows that hold an unfinished import's nameSet.
 	NamePageCount int `json:"name_page_count,omitempty"`
-	// ContentPageCount is the number of further job rows, with the results of hashContent.
+	// ContentPageCount is the number of further job rows, with the results of Key.HashContent.
 	ContentPageCount int `json:"content_page_count,omitempty"`
 	// IsCheckOutdated means that another import may have written this one's keys since its targetCheck.
 	IsCheckOutdated bool `json:"is_check_outdated,omitempty"`
+	// KeepsDifferingKeys means that an import began without ImportOptions.Overwrites.
+	KeepsDifferingKeys bool `json:"keeps_differing_keys,omitempty"`
 	// Location is that of an import's source.
 	Location string `json:"location,omitempty"`
 }

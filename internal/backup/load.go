@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/backup/progress"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
 const (
@@ -25,6 +27,8 @@ const (
 
 var errJobExpired = fmt.Errorf("it began more than %v ago, so the tokens that prevent repeated writes have expired", admin.JobLifetime)
 
+var errKeysKept = errors.New("the cluster has kept keys that clients wrote")
+
 // load writes the rows of a restore or an import, each at most once in all runs of its job. Pass 0 has the rows without
 // refunds, so that those counters exist before anything can be refunded to them.
 type load struct {
@@ -35,9 +39,14 @@ type load struct {
 	scanPart func(index int, visit func(command.Row) error) error
 	// counters is empty in a restore, which pauses the sweep instead.
 	counters counterPlan
-	bar      *progress.Bar
-	mutex    sync.Mutex // guards job.Progress
-	job      *job
+	// keepsDifferingKeys and replaceableContents form the chunks' command.RowConditions.
+	keepsDifferingKeys  bool
+	replaceableContents map[order.KeyHash]uint64
+	// stopsAfterKeptKey ends the load with errKeysKept after a pass that has kept a key, since later passes may refund to it.
+	stopsAfterKeptKey bool
+	bar               *progress.Bar
+	mutex             sync.Mutex // guards job.Progress
+	job               *job
 }
 
 // writeAllRows does not mark the job as finished.
@@ -54,6 +63,9 @@ func (l *load) writeAllRows(ctx context.Context) (err error) {
 		}
 		if err := l.runPass(ctx, pass); err != nil {
 			return cmp.Or(context.Cause(ctx), err)
+		}
+		if l.stopsAfterKeptKey && l.job.Progress.KeptCount > 0 {
+			return errKeysKept
 		}
 	}
 	return nil
@@ -118,13 +130,12 @@ func (l *load) writePart(u *uploader, index int, pass int) error {
 		}
 	}
 	var builder chunkBuilder
-	var counterDeadlines []command.CounterDeadline
 	chunkCount := 0
 	startChunk := func() error {
 		chunkCount++
 		pendingCount.Add(1)
 		written := builder.takeChunk()
-		written.counterDeadlines, counterDeadlines = sortCounterDeadlines(counterDeadlines), nil
+		written.CounterDeadlines, written.KeepsDifferingKeys = sortCounterDeadlines(written.CounterDeadlines), l.keepsDifferingKeys
 		return u.startChunk(fmt.Sprintf("%s/%d/%d/%d", l.job.getID(), pass, firstSlot, chunkCount), written, func(count int64) {
 			keptCount.Add(count)
 			l.bar.AddDone(int64(written.keyCount))
@@ -135,7 +146,13 @@ func (l *load) writePart(u *uploader, index int, pass int) error {
 		if l.counters.selectPass(row) != pass {
 			return nil
 		}
-		if counterDeadlines = l.counters.appendDeadlines(counterDeadlines, row); builder.addRow(row) {
+		if len(l.replaceableContents) > 0 {
+			nameHash := order.HashKey(row.GetKeyName())
+			if contentHash, isReplaceable := l.replaceableContents[nameHash]; isReplaceable {
+				builder.AddReplaceableKey(command.ReplaceableKey{NameHash: nameHash, ContentHash: contentHash})
+			}
+		}
+		if builder.CounterDeadlines = l.counters.appendDeadlines(builder.CounterDeadlines, row); builder.addRow(row) {
 			return startChunk()
 		}
 		return nil

@@ -30,10 +30,11 @@ const (
 
 // chunk is an encoded row stream.
 type chunk struct {
-	stream           []byte
-	cost, keyCount   int
-	firstSlot        uint16
-	counterDeadlines []command.CounterDeadline
+	stream         []byte
+	cost, keyCount int
+	firstSlot      uint16
+	// RowConditions get their Fence from the uploader.
+	command.RowConditions
 }
 
 // chunkBuilder encodes rows into chunks. The zero value is empty.
@@ -80,7 +81,7 @@ func splitIntoChunks(rows []command.Row) (chunks []chunk) {
 
 // writeChunk stores a chunk at most once for write.ID, and returns the number of existing keys that were kept.
 func (c *cluster) writeChunk(ctx context.Context, write admin.RowWrite, written chunk) (keptCount int64, err error) {
-	write.FirstSlot, write.CounterDeadlines, write.Speed = written.firstSlot, written.counterDeadlines, c.Speed
+	write.FirstSlot, write.Speed = written.firstSlot, c.Speed
 	err = c.retryRequest(ctx, func(ctx context.Context, client admin.Client, activity io.Writer) (err error) {
 		keptCount, err = client.WriteRows(ctx, write, written.stream, activity)
 		return err
@@ -114,7 +115,8 @@ func (u *uploader) startChunk(id string, written chunk, onWritten func(keptCount
 	}
 	u.Go(func() error {
 		defer u.inFlight.Release(weight)
-		write := admin.RowWrite{ID: id, Mode: u.mode, RowConditions: command.RowConditions{Fence: u.fence}}
+		write := admin.RowWrite{ID: id, Mode: u.mode, RowConditions: written.RowConditions}
+		write.Fence = u.fence
 		keptCount, err := u.cluster.writeChunk(u.ctx, write, written)
 		if err == nil {
 			onWritten(keptCount)
