@@ -45,7 +45,7 @@ var importMutations = []mutation{
 		"stored.Run != fence.Run", "false",
 		"command.TestFenceRefusesRowWritesOfEarlierRuns"},
 	{"fence: a write outlasts its token", "command/fence.go",
-		"x.now.latest > milliseconds(fence.DeadlineMilliseconds)", "false",
+		"x.now.latest > milliseconds(fence.DeadlineMilliseconds)-x.now.unixOffset", "false",
 		"command.TestFenceRefusesRowWritesOfEarlierRuns"},
 	{"fence: an import leaves the slots of its predecessor open", "backup/import_job.go",
 		"current.fenceSlots(ctx, c)", "nil",

@@ -9,7 +9,7 @@ func (r *record) getLowestDeadline() milliseconds { return r.getReportedDeadline
 // provisional, their order may be unknown, and the command is then refused (rule T14).
 func (x *executor) applyConditionalDeadline(i *instruction, e *entry) (isApplied bool) {
 	stored := record{deadline: e.deadline, provisional: e.provisional}
-	requested := record{deadline: i.getDeadline(x.now.latest), provisional: i.getProvisional(x.now)}
+	requested := record{deadline: i.getDeadline(x.now.latest, x.now.unixOffset), provisional: i.getProvisional(x.now)}
 	switch {
 	case !x.refusesUncertainWrites():
 		return x.combineDeadlines(i, e, stored, requested)

@@ -159,6 +159,9 @@ func (x *executor) copyReply() []byte {
 		return encodeError(fmt.Errorf("ERR %w", x.failure))
 	}
 	if x.isRefusedForUnknownTime() {
+		if x.now.hasPendingStep {
+			return []byte(replyPendingStep)
+		}
 		return []byte(replyUnknownTime)
 	}
 	return bytes.Clone(x.reply.buffer)
@@ -273,6 +276,9 @@ func (x *executor) runInstructions() bool {
 }
 
 func (x *executor) runInstruction(i *instruction) {
+	if x.now.hasPendingStep && i.hasOption(optionAbsolute) {
+		x.hasUnknownTime = true
+	}
 	switch i.opcode {
 	case opcodeLiteral:
 		x.reply.writeEncoded(i.words[0])

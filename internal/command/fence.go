@@ -177,7 +177,7 @@ func (i *instruction) encodeWithoutRowConditions() []byte {
 
 // checkFence returns the reason why the fence row at fenceKey refuses a write under fence, or nil.
 func (x *executor) checkFence(fence Fence, fenceKey []byte) error {
-	if x.now.latest > milliseconds(fence.DeadlineMilliseconds) {
+	if x.now.latest > milliseconds(fence.DeadlineMilliseconds)-x.now.unixOffset {
 		return errRunExpired
 	}
 	row, isStored := x.getToken(fenceKey)
@@ -197,7 +197,7 @@ func (x *executor) isDifferingKeyKept(e *entry, row Row, conditions *RowConditio
 		return false
 	}
 	index, isListed := conditions.findReplaceableKey(e.hash)
-	return !isListed || conditions.ReplaceableKeys[index].ContentHash != Key{Name: e.getKey(), Value: x.loadValue(e), DeadlineMilliseconds: int64(e.deadline)}.HashContent()
+	return !isListed || conditions.ReplaceableKeys[index].ContentHash != Key{Name: e.getKey(), Value: x.loadValue(e), DeadlineMilliseconds: int64(e.deadline.shiftBy(x.now.unixOffset))}.HashContent()
 }
 
 // dropVoidRefunds applies conditions.CounterDeadlines to a written record. A counter that a refund has recreated has no deadline.

@@ -81,6 +81,9 @@ type database struct {
 	watches []command.Watch
 	// The interval of each operation is from now-below to now+above.
 	below, above, legacyDelay time.Duration
+	// unixOffset and hasPendingStep are those of order.Interval.
+	unixOffset     time.Duration
+	hasPendingStep bool
 	// nodeIndex selects the process that reads the interval.
 	nodeIndex uint64
 	// bootDelay is the time from startTime to the start of that process.
@@ -118,7 +121,7 @@ func newUnboundDatabase(t testing.TB) *database {
 }
 
 func (d *database) getInterval() order.Interval {
-	now := order.Interval{Earliest: d.now.Add(-d.below), Latest: d.now.Add(d.above), LegacyDelay: d.legacyDelay}
+	now := order.Interval{Earliest: d.now.Add(-d.below), Latest: d.now.Add(d.above), LegacyDelay: d.legacyDelay, UnixOffset: d.unixOffset, HasPendingStep: d.hasPendingStep}
 	if now.Earliest != now.Latest {
 		now.Uptime = order.Uptime{Process: 1 + d.nodeIndex, Elapsed: d.now.Sub(startTime) - d.bootDelay}
 	} else {

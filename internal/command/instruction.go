@@ -133,10 +133,10 @@ type instruction struct {
 // hasOption reports whether any of options is set.
 func (i *instruction) hasOption(options option) bool { return i.options&options != 0 }
 
-// getDeadline returns the instant that the expiry option names.
-func (i *instruction) getDeadline(now milliseconds) milliseconds {
+// getDeadline returns the cluster time that the expiry option names.
+func (i *instruction) getDeadline(now, unixOffset milliseconds) milliseconds {
 	if i.hasOption(optionAbsolute) {
-		return i.expiry
+		return i.expiry.shiftBy(-unixOffset)
 	}
 	return now + i.expiry
 }

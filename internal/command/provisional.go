@@ -69,7 +69,7 @@ func (i *instruction) getProvisional(now interval) provisionalDeadline {
 	if now.uptime.Process == 0 || i.hasOption(optionAbsolute) {
 		return provisionalDeadline{}
 	}
-	return provisionalDeadline{terms: []deadlineTerm{{now.uptime, i.expiry}}, minimum: i.getDeadline(now.earliest)}
+	return provisionalDeadline{terms: []deadlineTerm{{now.uptime, i.expiry}}, minimum: i.getDeadline(now.earliest, now.unixOffset)}
 }
 
 // extendProvisional keeps the entry from being settled before another deadline, which other describes.

@@ -8,7 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
-// milliseconds is a duration, or an instant counted from the Unix epoch.
+// milliseconds is a duration, or an instant in the cluster time or the Unix time.
 type milliseconds int64
 
 func convertDuration(duration time.Duration) milliseconds {

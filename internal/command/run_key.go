@@ -38,7 +38,7 @@ func (x *executor) runGetDeadline(i *instruction, e *entry) {
 	}
 	x.hasUnknownTime = x.hasUnknownTime || !e.canReportDeadline(i, x.now)
 	minimum := e.getReportedDeadline(x.now)
-	result := uint64(minimum)
+	result := uint64(minimum.shiftBy(x.now.unixOffset))
 	if !i.hasOption(optionAbsolute) {
 		result = uint64(max(min(e.deadline-x.now.latest, minimum-x.now.earliest), 0))
 	}
@@ -50,7 +50,7 @@ func (x *executor) runGetDeadline(i *instruction, e *entry) {
 
 // expiresBy reports whether the instruction sets a deadline that is certainly not in the future.
 func (i *instruction) expiresBy(now interval) bool {
-	return i.hasOption(optionExpiry) && i.getDeadline(now.earliest) <= now.earliest
+	return i.hasOption(optionExpiry) && i.getDeadline(now.earliest, now.unixOffset) <= now.earliest
 }
 
 // applyDeadlineOptions applies an expiry or PERSIST option to an existing key. A deadline that is
@@ -63,16 +63,16 @@ func (x *executor) applyDeadlineOptions(i *instruction, e *entry) {
 	case i.expiresBy(x.now):
 		x.expireImmediately(e)
 	case i.hasOption(optionExpiry):
-		x.setDeadline(e, i.getDeadline(x.now.latest))
+		x.setDeadline(e, i.getDeadline(x.now.latest, x.now.unixOffset))
 		e.provisional = i.getProvisional(x.now)
 		e.markModified()
 	}
 }
 
 func (x *executor) runExpire(i *instruction, e *entry) {
-	deadline, hasDeadline := i.getDeadline(x.now.latest), e.deadline != 0
+	deadline, hasDeadline := i.getDeadline(x.now.latest, x.now.unixOffset), e.deadline != 0
 	if i.expiresBy(x.now) {
-		deadline = i.getDeadline(x.now.earliest)
+		deadline = i.getDeadline(x.now.earliest, x.now.unixOffset)
 	} else if e.hasValue && hasDeadline && i.hasOption(optionIfLater|optionIfEarlier) && !x.usesLegacyRules {
 		x.reply.writeBoolean(x.applyConditionalDeadline(i, e))
 		return

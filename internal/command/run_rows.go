@@ -21,6 +21,13 @@ func (i *instruction) iterateRows(isRecord bool) iter.Seq[Row] {
 
 // executeWriteRows runs and commits the Operation of CompileRows, and reports whether it took effect.
 func (x *executor) executeWriteRows(i *instruction) (isApplied bool) {
+	mode, rowOffset := RowMode(i.amount), -x.now.unixOffset
+	if mode == RowModeCopy { // A slot migration copies cluster times.
+		rowOffset = 0
+	} else if x.now.hasPendingStep {
+		x.reply.writeError(errPendingStep)
+		return false
+	}
 	conditions, fenceKey, err := i.decodeRowConditions()
 	if err == nil && fenceKey != nil {
 		if refusal := x.checkFence(conditions.Fence, fenceKey); refusal != nil {
@@ -29,7 +36,6 @@ func (x *executor) executeWriteRows(i *instruction) (isApplied bool) {
 		}
 	}
 	x.failure = cmp.Or(x.failure, err)
-	mode := RowMode(i.amount)
 	if mode != RowModeCopy { // Every refund is applied first, so that none changes a written counter.
 		for key := range x.program.iterateKeys() {
 			x.loadEntry(key)
@@ -37,6 +43,7 @@ func (x *executor) executeWriteRows(i *instruction) (isApplied bool) {
 	}
 	var keptCount int64
 	for row := range i.iterateRows(true) {
+		row = row.shiftTimes(rowOffset)
 		e := x.fetchEntry(row.StorageKey[recordPrefixBytes:])
 		if mode == RowModeInsert && e.hasValue || mode == RowModeKeepRefunds && len(e.refunds) > 0 || mode == RowModeDeleteEqual && !x.hasContent(e, row) ||
 			x.isDifferingKeyKept(e, row, &conditions) {
@@ -63,6 +70,7 @@ func (x *executor) executeWriteRows(i *instruction) (isApplied bool) {
 	}
 	x.commitEntries()
 	for row := range i.iterateRows(false) {
+		row = row.shiftTimes(rowOffset)
 		if mode == RowModeCopy || !x.isBehindHorizon(row) {
 			row = x.convertCoveredToken(row)
 			x.deleteOtherTokenRow(row)

@@ -21,19 +21,30 @@ const (
 	legacyTimeBoundedPayloadVersion = 3
 )
 
-// timeBoundsFlagUnconfirmed, in the first byte of time bounds, asks each acceptor to compare the upper end with its clock.
-const timeBoundsFlagUnconfirmed = 1
+// The flags in the first byte of time bounds.
+const (
+	// timeBoundsFlagUnconfirmed asks each acceptor to compare the upper end with its clock.
+	timeBoundsFlagUnconfirmed uint8 = 1 << iota
+	timeBoundsFlagUnixOffset
+	timeBoundsFlagPendingStep
+
+	knownTimeBoundsFlags = timeBoundsFlagUnconfirmed | timeBoundsFlagUnixOffset | timeBoundsFlagPendingStep
+)
 
 // interval is an order.Interval in milliseconds.
 type interval struct {
-	earliest, latest, legacyDelay milliseconds
-	uptime                        order.Uptime
+	earliest, latest, legacyDelay, unixOffset milliseconds
+	hasPendingStep                            bool
+	uptime                                    order.Uptime
 	// boundTime is not part of time bounds.
 	boundTime func(order.Uptime) order.Timestamp
 }
 
 func convertInterval(now order.Interval) interval {
-	return interval{convertTimestamp(now.Earliest), convertTimestamp(now.Latest), convertDuration(now.LegacyDelay), now.Uptime, now.BoundTime}
+	return interval{
+		convertTimestamp(now.Earliest), convertTimestamp(now.Latest), convertDuration(now.LegacyDelay), convertDuration(now.UnixOffset),
+		now.HasPendingStep, now.Uptime, now.BoundTime,
+	}
 }
 
 func hasVersion(payload []byte, version uint8) bool {
@@ -61,7 +72,12 @@ func serializeTimeBounds(c *codec.Coder, timeBounds *interval) {
 	if c.IsDecoding() && hasTimeBounds(c.GetBytes()) {
 		version = c.GetBytes()[0] >> 4
 	}
-	serializeVersionAndFlags(c, "payload", version, 0)
+	flags := serializeVersionAndFlags(c, "payload", version,
+		selectFlag(timeBounds.unixOffset != 0, timeBoundsFlagUnixOffset)|selectFlag(timeBounds.hasPendingStep, timeBoundsFlagPendingStep))
+	timeBounds.hasPendingStep = flags&timeBoundsFlagPendingStep != 0
+	if flags&timeBoundsFlagUnixOffset != 0 {
+		codec.Signed(c, &timeBounds.unixOffset, 0)
+	}
 	codec.Signed(c, &timeBounds.earliest, 0)
 	codec.Signed(c, &timeBounds.latest, timeBounds.earliest)
 	codec.Signed(c, &timeBounds.legacyDelay, 0)

@@ -28,6 +28,7 @@ const (
 	tokenIsCommitted uint8 = 1 << iota
 	tokenIsExpired
 	tokenIsFailed
+	tokenIsShifted
 )
 
 // tokenRecord is the outcome of a token. It is valid until the bound covers it or the sweep removes it.
@@ -44,6 +45,8 @@ type tokenRecord struct {
 	reply       []byte
 	// hasDigest selects the function of fingerprint. Releases 358d835 and 387382e used one that has known collisions.
 	hasDigest bool
+	// timeShift is what shiftTimes has added to createdAt since the digest was computed.
+	timeShift milliseconds
 }
 
 func (r *tokenRecord) hasReply() bool { return r.isCommitted || r.isFailed }
@@ -57,7 +60,7 @@ func (r *tokenRecord) computeFingerprint(p *program) uint64 {
 		return p.computeFingerprint()
 	}
 	digest := sha256.Sum256(p.getIdentifyingBytes())
-	input := binary.BigEndian.AppendUint64(append(make([]byte, 0, 2*sha256.Size), digest[:]...), uint64(r.createdAt))
+	input := binary.BigEndian.AppendUint64(append(make([]byte, 0, 2*sha256.Size), digest[:]...), uint64(r.createdAt-r.timeShift))
 	digest = sha256.Sum256(append(input, selectFlag[uint8](p.isTransaction, 1)))
 	return binary.BigEndian.Uint64(digest[:])
 }
@@ -72,10 +75,13 @@ func serializeTokenRecord(c *codec.Coder, r *tokenRecord) {
 	}
 	version := max(rowVersion, selectFlag[uint8](r.hasDigest, digestTokenVersion))
 	flags := serializeVersionAndFlags(c, "token", version, selectFlag(r.isCommitted, tokenIsCommitted)|selectFlag(r.isExpired, tokenIsExpired)|
-		selectFlag(r.isFailed, tokenIsFailed))
+		selectFlag(r.isFailed, tokenIsFailed)|selectFlag(r.timeShift != 0, tokenIsShifted))
 	r.isCommitted, r.isExpired, r.isFailed = flags&tokenIsCommitted != 0, flags&tokenIsExpired != 0, flags&tokenIsFailed != 0
 	codec.Signed(c, &r.createdAt, 0)
 	codec.Signed(c, &r.deadline, r.createdAt)
+	if flags&tokenIsShifted != 0 {
+		codec.Signed(c, &r.timeShift, 0)
+	}
 	if r.hasReply() {
 		codec.Fixed(c, &r.fingerprint)
 		codec.Bytes(c, &r.reply)
