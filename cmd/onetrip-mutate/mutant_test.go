@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 const repositoryRoot = "../.."
@@ -34,6 +36,7 @@ func TestEveryMutationAppliesAndNamesExistingTest(t *testing.T) {
 }
 
 func TestCheckAcceptsOnlyFailureOfNamedTest(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const original, test = "return siteCount/2 + 1", "consensus/scheme.TestValidate"
 	for _, row := range []struct{ original, replacement, test, expectedError string }{
 		{original, "return siteCount / 2", test, ""},

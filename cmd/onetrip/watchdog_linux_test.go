@@ -86,6 +86,7 @@ func TestCrashExitsWithAnyStandardError(t *testing.T) {
 }
 
 func TestRuntimeWatchdogToleratesPauseAndGarbageCollection(t *testing.T) {
+	testutil.SkipIfShort(t)
 	child := buildChild(t, func() {
 		fmt.Println("started")
 		for range 2 * maxMissedHeartbeats {
@@ -101,6 +102,7 @@ func TestRuntimeWatchdogToleratesPauseAndGarbageCollection(t *testing.T) {
 
 // The child's only processor runs another goroutine in the short periods between the pauses, so there is no heartbeat.
 func TestRuntimeWatchdogToleratesRepeatedPauses(t *testing.T) {
+	testutil.SkipIfShort(t)
 	child := buildChild(t, func() {
 		runtime.GOMAXPROCS(1)
 		fmt.Println("started")

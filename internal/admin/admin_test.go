@@ -140,6 +140,7 @@ func TestRequestToPausedNodeTimesOut(t *testing.T) {
 }
 
 func TestVerifyOutlastsItsIdleTimeout(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const idleTimeout = 3 * keepAliveInterval
 	node := &fakeNode{verification: newVerification("aa", "aa", "aa"), verifyDuration: idleTimeout + 2*keepAliveInterval}
 	client, _ := startServer(t, node)

@@ -52,6 +52,7 @@ func (c activityCounter) Write(data []byte) (int, error) {
 }
 
 func TestSlowUploadRestartsTheIdleTimeout(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const chunkBytes = 1 << 20
 	server := httptest.NewServer(NewHandler(nil, nil, NewDataRoutes(chunkCounter{})...))
 	defer server.Close()

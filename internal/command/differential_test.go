@@ -148,6 +148,7 @@ func (c *comparison) compareTransaction(commands [][][]byte) {
 }
 
 func TestRepliesMatchRedis(t *testing.T) {
+	testutil.SkipIfShort(t)
 	redis := startRedis(t)
 	queuedTemplates := append([]string{"PING", "ECHO value", "UNWATCH", "NOSUCHCOMMAND value"}, sharedTemplates...)
 	for seed := range *differentialSeeds {

@@ -53,6 +53,7 @@ func runStepOnFirstNode(t *testing.T, client admin.Client, current *membership.M
 // One acceptor has accepted the stop of a replica, and the coordinator has failed. Then the partition loses another
 // replica. An unrelated step must not complete that stop, which would leave no majority.
 func TestUnfinishedStopIsCompletedOnlyWithRedundancy(t *testing.T) {
+	testutil.SkipIfShort(t)
 	c := clustertest.Start(t, localcluster.Options{NodesPerSite: 2})
 	client := admin.Client{Address: c.GetFile().Nodes[0].AdminAddress}
 	current := storeVote(t, c, func(stop *membership.Membership) {
@@ -79,6 +80,7 @@ func TestUnfinishedStopIsCompletedOnlyWithRedundancy(t *testing.T) {
 
 // One acceptor has accepted the stop of a replica, and another replica's node is then lost. Its replacement must follow that stop.
 func TestUnfinishedStopDoesNotBlockRepair(t *testing.T) {
+	testutil.SkipIfShort(t)
 	c := clustertest.Start(t, localcluster.Options{NodesPerSite: 2})
 	storeVote(t, c, func(stop *membership.Membership) {
 		stop.Partitions[1].State, stop.Partitions[1].MovingSite, stop.Partitions[1].OldNode = membership.StateStopped, 1, "site1-1"

@@ -15,6 +15,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func newCluster(t *testing.T) *config.Cluster {
@@ -62,6 +63,7 @@ func appendRecord(t *testing.T, cluster *config.Cluster) int {
 }
 
 func TestOpenStorageQuarantinesOnlyDamagedPart(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, test := range []struct {
 		pattern, expectedQuarantined string
 		expectedRecordCount          int

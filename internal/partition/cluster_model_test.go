@@ -10,6 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // The model has seven loops, each of which receives and executes the operations of all.
@@ -154,6 +155,7 @@ func (m *clusterModel) summarizeSeconds(firstSecond int) (usedShare float64, lat
 }
 
 func TestOverloadedClusterUsesItsCapacityAtALowLatency(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, m := range map[string]*clusterModel{
 		"small excess":        {offeredRate: 16_000, capacity: 13_000, omitsInitialWait: true},
 		"twice the capacity":  {offeredRate: 16_000, capacity: 8000, meanStall: 12 * time.Millisecond, omitsInitialWait: true},
@@ -187,6 +189,7 @@ func TestRecoveryOfTheLimitDoesNotOvershootOneSlowSite(t *testing.T) {
 }
 
 func TestGoodputUnderOverloadStaysAtTheCapacity(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, m := range map[string]*clusterModel{
 		"preemptions near the capacity": {offeredRate: 24_000, capacity: 25_000, meanStall: 12 * time.Millisecond},
 		"one slow site":                 {offeredRate: 47_000, capacity: 8000, spareCapacity: 3, slowLinksDuration: 700 * time.Millisecond},

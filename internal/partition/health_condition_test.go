@@ -41,6 +41,7 @@ func TestNeededVoterWithClockAheadDoesNotServe(t *testing.T) {
 }
 
 func TestVoterWithBlockedStoreDoesNotServe(t *testing.T) {
+	testutil.SkipIfShort(t)
 	disk := disktest.New(1)
 	replicas := startReplicas(t, disktest.New(2), disktest.New(3), disk)
 	blocked := replicas[2]

@@ -97,6 +97,7 @@ func waitForReply(t *testing.T, p *Partition, expected string, words ...string) 
 }
 
 func TestCoordinatorWithBlockedSweepIsReplaced(t *testing.T) {
+	testutil.SkipIfShort(t)
 	disk := disktest.New(1)
 	replicas := startReplicas(t, disk, disktest.New(2), disktest.New(3))
 	// Once the expiry index is flushed, the sweep reads it from a table. That read never returns.

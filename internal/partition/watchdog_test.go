@@ -42,6 +42,7 @@ func TestWatchdogResignsOnlyWhileCoordinatorIsBlocked(t *testing.T) {
 }
 
 func TestCoordinatorWithFaultyPlannerIsReplaced(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, isBlocked := range map[string]bool{"blocked search": true, "invalid scheme": false} {
 		t.Run(name, func(t *testing.T) {
 			replicas := newReplicas(t, disktest.New(1), disktest.New(2), disktest.New(3))

@@ -10,6 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // buildCluster takes a description such as "a:012" for each site: its name, and one digit for each node.
@@ -118,6 +119,7 @@ func TestResolveKeepsIndexesAndTheFilesAddresses(t *testing.T) {
 
 // The target changes after a random number of steps, as when an operator interrupts a change and edits the file.
 func TestInterruptedPlansStaySafeAndConverge(t *testing.T) {
+	testutil.SkipIfShort(t)
 	random := rand.New(rand.NewPCG(1, 2))
 	current := New(buildCluster("a:012", "b:012", "c:012"), 1)
 	for range 3000 {

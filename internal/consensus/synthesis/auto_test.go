@@ -7,6 +7,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/scheme"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 	"github.com/vurelia/onetrip/topologies"
 )
 
@@ -138,6 +139,7 @@ func TestEqualStallsCauseNoSwitch(t *testing.T) {
 }
 
 func TestAutoUsesWitnessesOnlyWithRobustExclusion(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	witnessSchemeCount := 0
 	for index := range uint64(2 * 30) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/scheme"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 	"github.com/vurelia/onetrip/topologies"
 )
 
@@ -74,6 +75,7 @@ func addRelays(roundTrips [][]time.Duration) [][]time.Duration {
 }
 
 func TestWitnessOptimumMatchesEnumeration(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(18) {
 		for _, siteCount := range []int{3, 5} {

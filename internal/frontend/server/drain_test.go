@@ -100,6 +100,7 @@ func TestDrainLetsAWatchedTransactionFinish(t *testing.T) {
 }
 
 func TestDrainEndsAnAbandonedTransaction(t *testing.T) {
+	testutil.SkipIfShort(t)
 	server := startServer(t, newTestOptions())
 	client, startTime := server.connectClient(), time.Now()
 	client.runScript("WATCH seat => OK")

@@ -72,6 +72,7 @@ func TestConnectionWithRequestSinceScanIsNotReplaced(t *testing.T) {
 }
 
 func TestPooledClientsExecuteEachWriteOnceDespiteReplacement(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, hasTLS := range []bool{false, true} {
 		options := newLimitedOptions(2)
 		var clientConfig *tls.Config

@@ -13,6 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/network/security/securitytest"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 var largeSet = "SET large " + strings.Repeat("v", 1_000_000)
@@ -33,6 +34,7 @@ func buildStallingInputs() map[string][]byte {
 }
 
 func TestStalledClientsAreBoundedAndEvicted(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const clientCount, limitBytes = 40, 16 << 20
 	for name, input := range buildStallingInputs() {
 		t.Run(name, func(t *testing.T) {
@@ -104,6 +106,7 @@ func TestFullNodeRefusesOnlyLargeRequests(t *testing.T) {
 }
 
 func TestReadTimeoutDisconnectsOnlyStalledClients(t *testing.T) {
+	testutil.SkipIfShort(t)
 	options := newTestOptions()
 	options.ReadTimeout = 50 * time.Millisecond
 	server := startServer(t, options)
@@ -122,6 +125,7 @@ func TestReadTimeoutDisconnectsOnlyStalledClients(t *testing.T) {
 }
 
 func TestStalledClientsGiveUpTheirDescriptors(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, input := range []string{"", "*1\r\n"} {
 		options := newTestOptions()
 		options.MaxConnectionCount, options.ReadTimeout = 8, time.Hour

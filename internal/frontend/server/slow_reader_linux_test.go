@@ -51,6 +51,7 @@ func TestSteadySlowReaderGetsEveryReply(t *testing.T) {
 
 // The reply fits into the node's send buffer, and the client needs more than WriteTimeout to read it.
 func TestSlowReaderThatSendsAfterQuitGetsEveryReply(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const valueBytes, chunkBytes, readInterval, writeTimeout = 200 << 10, 2 << 10, 100 * time.Millisecond, 6 * time.Second
 	backend, reply, options := newManualBackend(), resp.AppendBulk(nil, make([]byte, valueBytes)), newTestOptions()

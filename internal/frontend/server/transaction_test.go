@@ -9,6 +9,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestTransactionState(t *testing.T) {
@@ -83,6 +84,7 @@ func TestWatchSeesAnotherConnection(t *testing.T) {
 }
 
 func TestPipelineSharesOneWatchTimeout(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const maxWait = 900 * time.Millisecond
 	memory := newMemoryBackend()
 	backend := backendFunc(func(operation command.Operation, done func([]byte)) {
@@ -133,6 +135,7 @@ func TestCommandsOnAThrottledSlotHaveNoEffect(t *testing.T) {
 }
 
 func TestReportedWatchFailureRefusesOnlyTransactionsThatItCouldGuard(t *testing.T) {
+	testutil.SkipIfShort(t)
 	memory, failures := newMemoryBackend(), make(chan []byte, 1)
 	server := startServerWithBackend(t, backendFunc(func(operation command.Operation, done func([]byte)) {
 		select {

@@ -7,9 +7,11 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestAddedPeerConnectsAndRemovedOneStaysForRepliesOnly(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	network := transporttest.NewNetwork(t, 2, 1, 0)
 	first, second := newTestNode(network, 0), newTestNode(network, 1)
@@ -47,6 +49,7 @@ func TestPeerIsFollowedToNewAddress(t *testing.T) {
 }
 
 func TestEitherEndOpensOnDemandConnectionWhichEndsWhenUnused(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	network := transporttest.NewNetwork(t, 1, maxPermanentSitePeers+2, 0)
 	var nodes [2]*testNode

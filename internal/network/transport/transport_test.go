@@ -198,6 +198,7 @@ func TestEitherEndMayRestart(t *testing.T) {
 }
 
 func TestSilentConnectionIsReplacedAndIdleOneIsKept(t *testing.T) {
+	testutil.SkipIfShort(t)
 	_, idle, _ := startPair(t, 0)
 	network := transporttest.NewNetwork(t, 2, 1, 0)
 	dialer, silentAcceptor := newTestNode(network, 0), newTestNode(network, 1)

@@ -17,6 +17,7 @@ import (
 )
 
 func TestCondLosesNoSignal(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const producerCount, signalCount = 4, 5000
 	var mutex sync.Mutex
 	var hasItem Cond

@@ -326,6 +326,7 @@ var proposalGenerator = rapid.Custom(func(t *rapid.T) proposal {
 })
 
 func TestMachineMatchesModel(t *testing.T) {
+	testutil.SkipIfShort(t)
 	rapid.Check(t, func(t *rapid.T) {
 		r := &replica{
 			history: rapid.SliceOfN(proposalGenerator, 150, 150).Draw(t, "history"),

@@ -198,6 +198,7 @@ func (d *tokenDriver) listTokenFiles() []string {
 }
 
 func TestTokensMatchModelAcrossCrashesAndTransfers(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for seed, limits := range []memoryLimits{largeLimits, smallLimits, largeLimits} {
 		d, random := newTokenDriver(t, limits), rand.New(rand.NewPCG(uint64(seed), 0))
 		var savedRows []command.Row

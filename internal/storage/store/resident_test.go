@@ -68,6 +68,7 @@ func TestOpenLoadsEveryRowThatFits(t *testing.T) {
 }
 
 func TestFault04WarmUpReportsCorruptedRow(t *testing.T) {
+	testutil.SkipIfShort(t)
 	disk := buildLargeStore(t)
 	table := disk.ListFiles(t, generationPath, ".sst")[0]
 	disk.FlipBit(t, table, largeValueSize/2)

@@ -206,6 +206,7 @@ func checkDamagedStore(t *testing.T, disk *disktest.Disk, description string, ca
 }
 
 func TestFault04BitFlipNeverYieldsWrongRows(t *testing.T) {
+	testutil.SkipIfShort(t)
 	disk := buildFlushedStore(t)
 	// Without room for a row table there is no warm-up, so the reader itself meets the damage.
 	for _, testCase := range []struct {

@@ -114,6 +114,7 @@ func (w *workload) runPastRetention() (maxBytesPerToken float64) {
 }
 
 func TestIndexIsSmallAndFindsEveryRetainedToken(t *testing.T) {
+	testutil.SkipIfShort(t)
 	w := newWorkload(t, 200) // enough for shards outside the heap
 	if size := w.runPastRetention(); size > 15 {
 		t.Errorf("the index reached %.1f bytes a token, expected at most 15", size)

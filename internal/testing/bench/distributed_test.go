@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vurelia/onetrip/internal/testing/history"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // recordSites runs one generator a site and returns the paths of their records.
@@ -78,6 +79,7 @@ func alterRecord(t *testing.T, path string, alter func(*siteRecord)) string {
 }
 
 func TestMergeOfCorrectCluster(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	options, cluster := newTestOptions(t, "")
 	options.ShouldPreload = true
@@ -153,6 +155,7 @@ func TestMergeFindsWrongAnswers(t *testing.T) {
 }
 
 func TestMergeReportsSampledHotKeysAndFaults(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	options, _ := newTestOptions(t, `, "faults": [{"at_s": 0.4, "kind": "kill_site", "targets": ["b"]}]`)
 	options.HistoryLimit = 200 // of 360 hot operations
@@ -195,6 +198,7 @@ func TestGeneratorRefusesMissedStart(t *testing.T) {
 }
 
 func TestTimelineShowsOverload(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	options, cluster := newTestOptions(t, `, "duration_s": 3, "faults": [{"at_s": 1, "kind": "change_load", "factor": 4, "for_s": 1}]`)
 	cluster.intercept = func(arguments []string) string {

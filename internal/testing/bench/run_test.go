@@ -15,6 +15,7 @@ import (
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/network/security"
 	"github.com/vurelia/onetrip/internal/testing/history"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 	"github.com/vurelia/onetrip/internal/testing/workload"
 )
 
@@ -61,6 +62,7 @@ func runWithVerdict(t *testing.T, options Options, expected history.Verdict) *Re
 }
 
 func TestCorrectClusterPasses(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	options, cluster := newTestOptions(t, "")
 	report := runWithVerdict(t, options, history.VerdictPassed)
@@ -95,6 +97,7 @@ func TestCorrectClusterPasses(t *testing.T) {
 }
 
 func TestRunsRepeatOnOneCluster(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	options, cluster := newTestOptions(t, `, "duration_s": 0.4`)
 	options.ShouldPreload = true
@@ -119,6 +122,7 @@ func TestSingleHotKeyWithoutReads(t *testing.T) {
 }
 
 func TestBusyRegisterIsReportedAsPartiallyChecked(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	options, _ := newTestOptions(t, `, "key_count": 1`)
 	if registers := runWithVerdict(t, options, history.VerdictPassed).Checks.Registers; registers.PartialKeyCount != 1 {
@@ -131,6 +135,7 @@ func isRegisterCommand(arguments []string, name string) bool {
 }
 
 func TestAvailabilityErrorsPass(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	options, cluster := newTestOptions(t, "")
 	cluster.intercept = func(arguments []string) string {
@@ -224,6 +229,7 @@ func TestWrongAnswersFail(t *testing.T) {
 }
 
 func TestRestartOfEverySitePasses(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	options, _ := newTestOptions(t, `, "duration_s": 1.5, "faults": [{"at_s": 0.4, "kind": "kill_site", "targets": ["a", "b", "c"], "for_s": 0.3}]`)
 	report := runWithVerdict(t, options, history.VerdictPassed)
@@ -233,6 +239,7 @@ func TestRestartOfEverySitePasses(t *testing.T) {
 }
 
 func TestStutterReportsOtherSitesSeparately(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	options, _ := newTestOptions(t, `, "duration_s": 1.5, "faults": [{"kind": "stutter", "targets": ["b"], "pause_s": 0.1, "period_s": 0.5}]`)
 	report := runWithVerdict(t, options, history.VerdictPassed)
@@ -243,6 +250,7 @@ func TestStutterReportsOtherSitesSeparately(t *testing.T) {
 }
 
 func TestFinalReadsFindWriteLostInRestart(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	// The nodes return when the load ends, so only the final reads can see the loss.
 	options, cluster := newTestOptions(t, killEverySite+`, "key_count": 1000000, "zipf_theta": 0`)
@@ -260,6 +268,7 @@ func TestFinalReadsFindWriteLostInRestart(t *testing.T) {
 }
 
 func TestClusterThatStaysDownIsInconclusive(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	options, _ := newTestOptions(t, strings.Replace(killEverySite, `, "for_s": 5`, "", 1))
 	options.RecoveryTimeout = 200 * time.Millisecond
@@ -267,6 +276,7 @@ func TestClusterThatStaysDownIsInconclusive(t *testing.T) {
 }
 
 func TestClientsUseAnotherNodeWhileOneIsDown(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	options, cluster := newTestOptions(t, `, "faults": [{"at_s": 0.2, "kind": "kill_node", "targets": ["a/0"]}]`)
 	report := runWithVerdict(t, options, history.VerdictPassed)
@@ -276,6 +286,7 @@ func TestClientsUseAnotherNodeWhileOneIsDown(t *testing.T) {
 }
 
 func TestRequestsToPausedNodeTimeOut(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	options, _ := newTestOptions(t, `, "duration_s": 2.5, "faults": [{"at_s": 0.2, "kind": "pause_node", "targets": ["b/1"], "for_s": 2}]`)
 	options.ReplyTimeout = time.Second

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 	"github.com/vurelia/onetrip/internal/testing/workload"
 )
 
@@ -47,6 +48,7 @@ func mutateRecord(records []Record, random *rand.Rand) {
 }
 
 func TestChecksAgreeWithExhaustiveSearch(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const initialStock = 12
 	for name, subject := range map[string]struct {
 		initialStock int64
@@ -106,6 +108,7 @@ func TestBusyRegisterPasses(t *testing.T) {
 }
 
 func TestRegisterBeyondSearchLimitNeverFails(t *testing.T) {
+	testutil.SkipIfShort(t)
 	s := scenario{operationCount: 3000, rate: 120, writeShare: 0.27, outage: 3 * time.Second, unknownShare: 0.5, committedShare: 0.3}
 	for seed := range uint64(2) {
 		if finding := checkEmptyRegister(simulateRegister(s, seed)); finding.Verdict == VerdictFailed {

@@ -6,9 +6,11 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/synthesis"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestSlowCoordinatorLeavesItsBallotToAnotherSite(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	c := startRing(t, synthesis.AdvanceClose)
 	c.GetNode(0).SyncLatency = 60 * time.Millisecond

@@ -14,6 +14,7 @@ import (
 )
 
 func TestSuddenBandwidthLossGivesNoUnknownOutcome(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	c := startRing(t, synthesis.Leader)
 	c.SetBandwidth(c.GetSites(), c.GetSites(), limitedBandwidth/10)
@@ -24,6 +25,7 @@ func TestSuddenBandwidthLossGivesNoUnknownOutcome(t *testing.T) {
 
 // The leader's links need longer than the timeout for one write of each site.
 func TestSevereBandwidthLossGivesNoUnknownOutcome(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	c := startRing(t, synthesis.Leader)
 	c.SetBandwidth(c.GetSites(), c.GetSites(), limitedBandwidth/20)
@@ -34,6 +36,7 @@ func TestSevereBandwidthLossGivesNoUnknownOutcome(t *testing.T) {
 
 // The slow site's late votes keep the stable position moving, so no stall timeout ends the epoch before the writes time out.
 func TestSuddenInboundBandwidthLossGivesNoUnknownOutcomeElsewhere(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const slowSite = knowledge.Site(4)
 	c := startRing(t, synthesis.Leaderless)
@@ -45,6 +48,7 @@ func TestSuddenInboundBandwidthLossGivesNoUnknownOutcomeElsewhere(t *testing.T) 
 }
 
 func TestLastingBandwidthLossGivesNoUnknownOutcome(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, preset := range []string{synthesis.Leader, synthesis.AdvanceClose} {
 		for _, bandwidth := range []int{limitedBandwidth / 10, limitedBandwidth} {
@@ -60,6 +64,7 @@ func TestLastingBandwidthLossGivesNoUnknownOutcome(t *testing.T) {
 }
 
 func TestLeaderWithSlowInboundLinksIsReplacedWithoutAnError(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	c := startRing(t, synthesis.Leader)
 	leader := BuildPreset(synthesis.Leader, ringSiteCount, c.GetSites()).Scheme.Roles[0].Origin

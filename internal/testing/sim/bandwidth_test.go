@@ -97,6 +97,7 @@ func TestRelayBypassesOneSlowLink(t *testing.T) {
 }
 
 func TestReplicaWithSlowInboundLinksBecomesLearnerAndReturns(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const slowSite = knowledge.Site(4)
 	c := startRing(t, synthesis.AdvanceClose)
 	others := c.GetSites().Without(slowSite)

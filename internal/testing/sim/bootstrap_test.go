@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // The wiped bootstrap member's messages reach the peers at each instant around their replies to its successor.
 func TestDelayedBootstrapOfWipedBootstrapMemberSplitsNoCluster(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	plan, repeatedCount := buildMajorityPlan(3), 0
 	roundTrips := buildRoundTrips(3, func(int, int) time.Duration { return 2 * linkDelay })

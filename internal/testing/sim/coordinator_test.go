@@ -6,6 +6,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/synthesis"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func requireCoordinator(t *testing.T, c *Cluster, expected knowledge.Site) {
@@ -16,6 +17,7 @@ func requireCoordinator(t *testing.T, c *Cluster, expected knowledge.Site) {
 }
 
 func TestCoordinatorSurvivesCutToItsSuccessor(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	c := startRing(t, synthesis.Auto)
 	c.SetCut(knowledge.NewSiteSet(0), knowledge.NewSiteSet(1), true)
@@ -62,6 +64,7 @@ func TestSlowCoordinatorIsReplacedPermanently(t *testing.T) {
 }
 
 func TestResignationsTryEveryLiveSite(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	c := startRing(t, synthesis.Auto)
 	c.GetNode(2).Crash(false)

@@ -18,6 +18,7 @@ func drainNode(n *Node) (isDrained bool, err error) {
 }
 
 func TestDrainedSiteStopsWithoutRecovery(t *testing.T) {
+	testutil.SkipIfShort(t)
 	// Without the site, a write may need the next nearest peer.
 	const maxLatency = 260 * time.Millisecond
 	for _, preset := range []string{synthesis.Leader, synthesis.Witness, synthesis.AdvanceClose} {

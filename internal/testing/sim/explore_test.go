@@ -9,6 +9,7 @@ import (
 
 // TestExploration runs one deviation anywhere in the writes and reads, and two in the first round.
 func TestExploration(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, name := range ExploredSchemes {
 		t.Run(name, func(t *testing.T) {
 			total := Counts{}

@@ -21,6 +21,7 @@ func startLimitedRing(t *testing.T, preset string, bandwidth int) *Cluster {
 }
 
 func TestLargeValuesOnSlowLinksDoNotDelayOtherOperations(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const maxMeanFloors = 1.10
 	for _, sender := range []knowledge.Site{0, 1, 4} {
@@ -77,6 +78,7 @@ func TestDelegateSpreadsAForwardedValue(t *testing.T) {
 
 // The history verifies the checksum of each executed payload.
 func TestLargePayloadsSurviveLossReorderingAndRestarts(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, preset := range []string{synthesis.AdvanceClose, synthesis.Leader} {
 		c := startLimitedRing(t, preset, tenMegabitBandwidth)

@@ -40,6 +40,7 @@ func TestSiteWithQueuedMessagesIsExcludedAndReturns(t *testing.T) {
 }
 
 func TestReplicaThatFetchesASnapshotIsNoRelay(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const receiver, nearestPeer, source = 0, 2, 5
 	limits := replica.NewLimits(2 * time.Millisecond)
@@ -75,6 +76,7 @@ func TestNeededVoterReportsThatItsClockIsAhead(t *testing.T) {
 }
 
 func TestReplicaThatIsFarBehindIsNotMadeAVoter(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const inboundDelay = 3 * time.Second
 	c := startRing(t, synthesis.AdvanceClose)

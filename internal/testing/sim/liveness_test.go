@@ -62,6 +62,7 @@ func checkMostWritesCommit(t *testing.T, c *Cluster, sites knowledge.SiteSet) {
 }
 
 func TestTimeoutSealsEpochOnSaturatedLinks(t *testing.T) {
+	testutil.SkipIfShort(t)
 	// Every write waits for the closes of the origin whose clock is behind, and only a seal decides it sooner.
 	t.Parallel()
 	c := startSaturatedRing(t, synthesis.AdvanceClose)
@@ -92,6 +93,7 @@ func TestBareMajorityCommitsWithOneClockAhead(t *testing.T) {
 }
 
 func TestSiteCutOffFromDelegateKeepsServing(t *testing.T) {
+	testutil.SkipIfShort(t)
 	plan := BuildPreset(synthesis.Leader, ringSiteCount, knowledge.NewFullSiteSet(ringSiteCount))
 	first, leader := knowledge.NewSiteSet(0), knowledge.NewSiteSet(plan.Scheme.Roles[0].Origin)
 	for name, test := range map[string]struct{ senders, receivers knowledge.SiteSet }{
@@ -139,6 +141,7 @@ func TestVoteLogDrainsThroughFullWindow(t *testing.T) {
 }
 
 func TestDroppedSiteRejoinsOnSaturatedLinks(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	c := startSaturatedRing(t, synthesis.AdvanceClose)
 	c.GetNode(faultySite).Pause()
@@ -151,6 +154,7 @@ func TestDroppedSiteRejoinsOnSaturatedLinks(t *testing.T) {
 }
 
 func TestReplicaWithStarvedRelayBecomesLearner(t *testing.T) {
+	testutil.SkipIfShort(t)
 	// The peers' own proposals fill every link, so the relays around the cut get almost none of the send budget.
 	t.Parallel()
 	c, ends := startSaturatedRing(t, synthesis.Leaderless), knowledge.NewSiteSet(faultySite, 5)
@@ -162,6 +166,7 @@ func TestReplicaWithStarvedRelayBecomesLearner(t *testing.T) {
 }
 
 func TestReplicaWithClockAheadBecomesLearnerAndReturns(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	c := startRing(t, synthesis.AdvanceClose)
 	others := c.GetSites().Without(faultySite)

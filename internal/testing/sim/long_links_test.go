@@ -63,12 +63,14 @@ func submitWritesWithLoss(t *testing.T, c *Cluster, duration time.Duration) []*O
 
 // Each retransmission exceeds the silence timeout.
 func TestRetransmissionsOnLongLinksFailNoWrite(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	c := startEquidistantSites(t, 5, longRoundTrip)
 	testutil.RequireNoError(t, checkAcknowledgements(t, c, submitWritesWithLoss(t, c, 10*time.Second)))
 }
 
 func TestRetransmissionsStartNoEpoch(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(4) {
 		c := startPresetOnEquidistantSites(t, synthesis.AdvanceClose, 5, 600*time.Millisecond, seed)
@@ -81,6 +83,7 @@ func TestRetransmissionsStartNoEpoch(t *testing.T) {
 }
 
 func TestOnsetOfLossOnLongLinksFailsNoWrite(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	c := startPresetOnEquidistantSites(t, synthesis.AdvanceClose, 5, 600*time.Millisecond, 1)
 	writes := submitWritesWithLoss(t, c, 3*time.Second)
@@ -97,6 +100,7 @@ func checkOtherSitesDuringCrash(t *testing.T, c *Cluster, site knowledge.Site) e
 }
 
 func TestCrashDuringLossOnLongLinksFailsNoCommandElsewhere(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	c := startPresetOnEquidistantSites(t, synthesis.Auto, 5, 600*time.Millisecond, 1)
 	submitWritesWithLoss(t, c, 5*time.Second)
@@ -104,6 +108,7 @@ func TestCrashDuringLossOnLongLinksFailsNoCommandElsewhere(t *testing.T) {
 }
 
 func TestCrashOfNeededSiteOnLongLinksFailsNoCommandElsewhere(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, preset := range []string{synthesis.Leader, synthesis.Leaderless} {
 		t.Run(preset, func(t *testing.T) {
@@ -148,6 +153,7 @@ func TestOnlyRecentLossOnItsOwnLinkExtendsSilenceTimeout(t *testing.T) {
 }
 
 func TestLossyLinksStillExcludeFailedSite(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const site, timeout = 4, 5 * time.Second
 	for name, applyFault := range map[string]func(*Cluster){
@@ -177,6 +183,7 @@ func checkOtherSitesUnderJitter(t *testing.T, c *Cluster, site knowledge.Site) e
 
 // A request of the slow site times out, so that site freezes the epoch.
 func TestSealOfFarSlowerSiteFailsNoCommandElsewhere(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, roundTrip := range []time.Duration{150 * time.Millisecond, 300 * time.Millisecond} {
 		for seed := range uint64(4) {
@@ -189,6 +196,7 @@ func TestSealOfFarSlowerSiteFailsNoCommandElsewhere(t *testing.T) {
 }
 
 func TestSuddenDelayOfLeaderFailsNoCommandElsewhere(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	c := startPresetOnEquidistantSites(t, synthesis.Leader, 3, 300*time.Millisecond, 16)
 	knownissue.ExpectIntermittentFailure(t, func() error { return checkOtherSitesUnderJitter(t, c, 0) })

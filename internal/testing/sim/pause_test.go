@@ -3,10 +3,15 @@ package sim
 import (
 	"math/rand/v2"
 	"testing"
+
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-func TestRandomFaultsWithPausedSteps(t *testing.T) { runWithPausedSteps(t, false) }
-func TestRandomFaultsWithLongRows(t *testing.T)    { runWithPausedSteps(t, true) }
+func TestRandomFaultsWithPausedSteps(t *testing.T) {
+	testutil.SkipIfShort(t)
+	runWithPausedSteps(t, false)
+}
+func TestRandomFaultsWithLongRows(t *testing.T) { runWithPausedSteps(t, true) }
 
 func runWithPausedSteps(t *testing.T, hasLongRows bool) {
 	for seed := range uint64(100) {

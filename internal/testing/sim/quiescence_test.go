@@ -68,6 +68,7 @@ func TestQuiescentPartitionStaysCurrentWithoutRecovery(t *testing.T) {
 }
 
 func TestFirstOperationWakesEverySite(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, isRead := range []bool{false, true} {
 		c := startQuiescentRing(t, synthesis.Auto, 0)
 		for site := range c.GetSites().All() {
@@ -90,6 +91,7 @@ func TestFirstOperationWakesEverySite(t *testing.T) {
 }
 
 func TestSurvivorsCommitAfterCrashOfQuiescentSite(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const limit = 600 * time.Millisecond
 	for crashed := range knowledge.NewFullSiteSet(ringSiteCount).All() {
 		for _, writeDelay := range []time.Duration{0, 300 * time.Millisecond} {
@@ -106,6 +108,7 @@ func TestSurvivorsCommitAfterCrashOfQuiescentSite(t *testing.T) {
 }
 
 func TestUnusedPartitionReplacesEpochsAndReturnsToQuiescence(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, preset := range []string{synthesis.Leader, synthesis.Witness, synthesis.AdvanceClose} {
 		c := startQuiescentRing(t, preset, 0)
 		const crashed = 2
@@ -123,6 +126,7 @@ func TestUnusedPartitionReplacesEpochsAndReturnsToQuiescence(t *testing.T) {
 
 // TestRandomFaultsStartingInQuiescence runs the phases of RunSeed, with faults that precede the load.
 func TestRandomFaultsStartingInQuiescence(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for seed := range uint64(40) {
 		options := Options{Seed: seed, RoundTrips: GetRingRoundTrips(3 + 2*int(seed%2)), Limits: replica.NewLimits(20 * time.Millisecond), KeyCount: 4}
 		options.Limits.QuiescenceDelay, options.Limits.StoreFlushInterval = 3*time.Second, 400*time.Millisecond

@@ -6,9 +6,11 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/synthesis"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestEpochOfRestartedVoterIsSealedEarly(t *testing.T) {
+	testutil.SkipIfShort(t)
 	// The second restart blocks the epoch that admitted the first, and the site is then connected and not failed.
 	t.Parallel()
 	const latencyLimit = 1050 * time.Millisecond
@@ -29,6 +31,7 @@ func TestEpochOfRestartedVoterIsSealedEarly(t *testing.T) {
 
 // The other voters could commit in that epoch, so only its stall shows that it needs a seal.
 func TestStalledEpochOfRestartedVotersIsSealedEarly(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const latencyLimit = 600 * time.Millisecond
 	s, restarted := script{startRing(t, synthesis.AdvanceClose), t}, knowledge.NewSiteSet(4, 5, 6)

@@ -7,6 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/consensus/synthesis"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestLogDoesNotGrowWithoutService(t *testing.T) {
@@ -133,6 +134,7 @@ func (s script) advanceEpoch(n *Node) {
 
 // Each header lists every retained epoch that has no seal.
 func TestAbsentSiteRetainsBoundedEpochs(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const switchCount, maxEpochCount = 150, 135
 	plan := buildMajorityPlan(3)

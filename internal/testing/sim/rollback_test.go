@@ -96,6 +96,7 @@ func TestFault06RollbackAfterPowerLossLosesNoWrite(t *testing.T) {
 }
 
 func TestFault03SitesResumeAfterEveryNodeStops(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, preset := range synthesis.Names {
 		for name, test := range map[string]struct {
 			stop    func(*Node)
@@ -196,6 +197,7 @@ func TestWronglyTrustedDiskLosesNoWrite(t *testing.T) {
 
 // An operator trusts a disk that was rolled back, so secondSide seals the epoch without an acknowledged write.
 func TestRule16ContradictingHistoriesHaltUntilOneIsRemoved(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, isDiscarded := range []bool{false, true} {
 		t.Run(fmt.Sprintf("epoch discarded=%t", isDiscarded), func(t *testing.T) {
 			s := startScript(t, buildMajorityPlan(7), func(limits *replica.Limits) {
@@ -271,6 +273,7 @@ func TestRule14ReturnToEarlierMachineLosesNoWrite(t *testing.T) {
 
 // The rebooted site rejoins by a planned switch, and another is cut off at each moment of it in turn.
 func TestFault03ReadyRebootedSiteCountsTowardMajority(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for delay := time.Duration(0); delay < 900*time.Millisecond; delay += linkDelay {
 		s := startScript(t, buildMajorityPlan(3), nil)
 		rebooted := s.nodes[1]
@@ -346,6 +349,7 @@ func (s script) serveWithoutWrite(sites, rolledBack knowledge.SiteSet) {
 
 // More than 256 epochs are discarded after the contradicted one.
 func TestRule16HistoryIsComparedAfterManyEpochs(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const switchCount = 300
 	s := startForkedScript(t, func(s script) { s.runFor(time.Second); crashNode(s.nodes[0]) })

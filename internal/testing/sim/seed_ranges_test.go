@@ -3,6 +3,8 @@ package sim
 import (
 	"runtime"
 	"testing"
+
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestDiskCopySeeds(t *testing.T) { checkSeedRange(t, FirstDiskCopySeed, "DiskCopies") }
@@ -14,6 +16,7 @@ func TestOutdatedTimeBoundsSeeds(t *testing.T) {
 func TestLargePayloadSeeds(t *testing.T) { checkSeedRange(t, firstLargePayloadSeed, "LargePayloads") }
 
 func TestDoubleRollbackSeeds(t *testing.T) {
+	testutil.SkipIfShort(t)
 	checkSeedRange(t, firstDoubleRollbackSeed, "DoubleRollbacks")
 }
 

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"runtime"
 	"testing"
+
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // requiredCounts are the simulator's events that the quick seeds must cover, besides replica.Counters.
@@ -19,6 +21,7 @@ var requiredCounts = []string{
 }
 
 func TestQuickSeeds(t *testing.T) {
+	testutil.SkipIfShort(t)
 	report := RunSeeds(0, 200, runtime.GOMAXPROCS(0))
 	for _, failure := range report.Failures {
 		t.Errorf("go run ./cmd/onetrip-sim --seed %d: %v", failure.Seed, failure.Err)

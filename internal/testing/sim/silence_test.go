@@ -22,6 +22,7 @@ func pauseSiteTwice(t *testing.T, c *Cluster, site knowledge.Site, duration time
 }
 
 func TestMinorityRefusesWritesDespiteRecurringStallsOfPeer(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	c := startRing(t, synthesis.AdvanceClose)
 	pauseSiteTwice(t, c, 2, 1100*time.Millisecond)
@@ -41,6 +42,7 @@ func TestMinorityRefusesWritesDespiteRecurringStallsOfPeer(t *testing.T) {
 }
 
 func TestPastOutagesDoNotExtendSilenceTimeout(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const site = 2
 	c := startRing(t, synthesis.AdvanceClose)
@@ -50,6 +52,7 @@ func TestPastOutagesDoNotExtendSilenceTimeout(t *testing.T) {
 }
 
 func TestPastOutagesDoNotDelayRecoveryFromThreeCrashes(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	c := startRing(t, synthesis.AdvanceClose)
 	pauseSiteTwice(t, c, 6, 2*time.Second)

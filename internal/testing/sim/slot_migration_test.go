@@ -11,6 +11,7 @@ import (
 )
 
 func TestSlotMigrationSeeds(t *testing.T) {
+	testutil.SkipIfShort(t)
 	report := RunSeeds(FirstSlotMigrationSeed, FirstSlotMigrationSeed+150, runtime.GOMAXPROCS(0))
 	for _, failure := range report.Failures {
 		t.Errorf("go run ./cmd/onetrip-sim --seed %d: %v", failure.Seed, failure.Err)

@@ -11,6 +11,7 @@ import (
 
 // Two sites write one key each, while every site reads both. history.checkSnapshot checks each reply.
 func TestReadsOfTwoKeysAgreeOnOrderOfIndependentWrites(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, preset := range synthesis.Names {
 		s := script{NewCluster(Options{RoundTrips: GetRing7().RoundTrips, Limits: replica.NewLimits(5 * time.Millisecond), KeyCount: 2}), t}
 		testutil.RequireNoError(t, s.Bootstrap(BuildPreset(preset, ringSiteCount, s.GetSites())))

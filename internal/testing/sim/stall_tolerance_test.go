@@ -11,6 +11,7 @@ import (
 )
 
 func TestRecurringStallsDoNotExtendSilenceTimeout(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const site, silence = 2, 600 * time.Millisecond
 	c := startRing(t, synthesis.AdvanceClose)
@@ -38,6 +39,7 @@ func TestLongRoundTripDoesNotExtendSilenceTimeout(t *testing.T) {
 }
 
 func TestStallingReplicaBecomesLearnerUnderAuto(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const duration = 4 * time.Second
 	for _, policy := range []string{synthesis.AdvanceClose, synthesis.Auto} {

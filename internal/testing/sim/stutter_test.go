@@ -115,6 +115,7 @@ func checkStutter(t testing.TB, s stutter) (highestMean, highestP99 float64) {
 }
 
 func TestStutterAtSingaporeKeepsOtherSitesNearFloor(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	if mean, p99 := checkStutter(t, stutter{2, 200 * time.Millisecond, time.Second}); mean > 1.08 || p99 > 1.40 {
 		t.Errorf("the other sites take %.3f / %.2f floors; expected at most 1.08 / 1.40", mean, p99)
@@ -136,11 +137,13 @@ func TestStutterCostsNoMoreThanAnyMajority(t *testing.T) {
 }
 
 func TestStutterAtTheSilenceTimeoutCostsNoMoreThanAnyMajority(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	checkStutter(t, stutter{5, 200 * time.Millisecond, time.Second})
 }
 
 func TestWitnessesIsolateStutterOfBusiestSite(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	c, s := startRing(t, synthesis.Auto), stutter{1, 200 * time.Millisecond, time.Second}
 	input := synthesis.Input{RoundTrips: c.options.RoundTrips, Weights: []float64{1, 6, 1, 1, 1, 1, 1}, Live: c.GetSites()}
@@ -160,6 +163,7 @@ func TestWitnessesIsolateStutterOfBusiestSite(t *testing.T) {
 }
 
 func TestDelegateEndsAfterStutter(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const site = 2
 	c := startRing(t, synthesis.Auto)
@@ -188,6 +192,7 @@ func BenchmarkStutter(b *testing.B) {
 }
 
 func TestMostlyStalledReplicaBecomesLearnerUnderAuto(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	c, s := startRing(t, synthesis.Auto), stutter{4, 80 * time.Millisecond, 100 * time.Millisecond}
 	s.schedulePauses(c)

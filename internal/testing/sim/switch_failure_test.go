@@ -7,10 +7,12 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/synthesis"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // The failover's epoch follows the planned one, which cannot commit without the failed sites.
 func TestPlannedEpochOfFailedVotersIsSealedEarly(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const latencyLimit = 900 * time.Millisecond
 	leaderless := startRing(t, synthesis.Leaderless).nodes[0].replica.GetStatus().Configuration.Plan
@@ -35,6 +37,7 @@ func TestPlannedEpochOfFailedVotersIsSealedEarly(t *testing.T) {
 
 // Without a switch, the failure of the leader delays operations by up to 1.68 s.
 func TestFailureDuringSwitchSealsBothEpochsTogether(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const latencyLimit = 1800 * time.Millisecond
 	for _, test := range []struct {
@@ -53,6 +56,7 @@ func TestFailureDuringSwitchSealsBothEpochsTogether(t *testing.T) {
 
 // The leader survives, but its epoch has undecided proposals.
 func TestEarlierEpochJoinsTheSealOfAPlannedOne(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const latencyLimit = 600 * time.Millisecond
 	c := startPreset(t, synthesis.Leader, GetRing7().RoundTrips, 0)

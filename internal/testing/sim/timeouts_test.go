@@ -50,6 +50,7 @@ func TestDefaultLimitsFitAnyRoundTrip(t *testing.T) {
 
 // The last messages of the crashed site reach only one peer, and its proposals conflict with the survivors'.
 func TestCrashWithWritesInFlightNeedsNoSeal(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const hotKeyCount, meanGap = 8, 4 * time.Millisecond
 	for site := range knowledge.Site(ringSiteCount) {
@@ -73,6 +74,7 @@ func TestCrashWithWritesInFlightNeedsNoSeal(t *testing.T) {
 }
 
 func TestOneSlowMessageDoesNotKeepItsSiteLive(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	c := startRing(t, synthesis.AdvanceClose)
 	c.SetBandwidth(knowledge.NewSiteSet(0), c.GetSites(), limitedBandwidth/10)
@@ -103,6 +105,7 @@ func TestOneLargeWriteOnSlowLinksStopsNoOtherSite(t *testing.T) {
 }
 
 func TestClosesAllowForMeasuredJitter(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	c := startRing(t, synthesis.AdvanceClose)
 	for to := range c.GetSites().All() {
@@ -133,6 +136,7 @@ func TestRelayShortensLinkThatViolatesTriangleInequality(t *testing.T) {
 }
 
 func TestReturningSiteDelaysNoReadUntilItsSwitchTime(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const site = 5
 	c := startRing(t, synthesis.Auto)

@@ -10,6 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
 	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestEveryCommandHasACase(t *testing.T) {
@@ -22,6 +23,7 @@ func TestEveryCommandHasACase(t *testing.T) {
 }
 
 func TestScenariosPassOnACluster(t *testing.T) {
+	testutil.SkipIfShort(t)
 	cluster := Cluster{File: clustertest.Start(t, localcluster.Options{PartitionCount: 2}).GetFile()}
 	for name, run := range map[string]func() (*Report, error){
 		"commands": func() (*Report, error) {

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 const (
@@ -36,8 +38,10 @@ var buildOnce = sync.OnceValues(func() (content []byte, err error) {
 // BuildExecutable returns the path of a temporary copy of the onetrip binary, which is built once for
 // each test process. The build honors GOFLAGS, so GOFLAGS=-race runs the nodes under the race detector.
 // If the environment variable ONETRIP is set, the binary at that path is used instead.
+// Under -short it skips the test.
 func BuildExecutable(t testing.TB) string {
 	t.Helper()
+	testutil.SkipIfShort(t)
 	content, err := buildOnce()
 	if err != nil {
 		t.Fatal(err)
