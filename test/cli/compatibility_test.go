@@ -29,6 +29,15 @@ var imageScript = []struct{ writes, read, expected string }{
 	{"SET {%s}hold dave EXAT 7000000000; ONEXPIRE {%s}hold {%s}stock 3", "PEXPIRE {%s}hold 1; GET {%s}stock", "3"},
 }
 
+// replayScript has commands whose rows depend on the payload version, and the start of each last reply or error. In an image,
+// one site has their rows in its store. The others replay them, so verify compares two releases' results.
+var replayScript = []struct{ commands, expected string }{
+	{"MULTI; TOKEN {%s} failed EX 2000000000; CHECK {%s}absent EXISTS; INCR {%s}absent; EXEC", "CHECKFAILED"},
+	{"SET {%s}hold ann EXAT 7000000000; ONEXPIRE {%s}hold {%s}missing 3", "OK"},
+	{"SET {%s}ended 6; SET {%s}late bob; ONEXPIRE {%s}late {%s}ended 4; EXPIRE {%s}ended 0; EXPIRE {%s}late 0", "1"},
+	{"MULTI; SET {%s}expired 6 PX 1; SET {%s}later eve PX 2; ONEXPIRE {%s}later {%s}expired 4; EXEC", "[OK OK OK]"},
+}
+
 // runCommands sends commands that are separated by semicolons, and returns the last reply.
 func runCommands(ctx context.Context, client *redis.Client, commands, prefix string) (string, error) {
 	var last *redis.Cmd
@@ -62,13 +71,21 @@ func TestWriteImage(t *testing.T) {
 	d.startNodes(0, 1, 2)
 	d.waitUntilReady(0, 1, 2)
 	writeRows("logged")
-	for index, command := range d.processes {
+	for _, row := range replayScript {
+		reply, err := runCommands(t.Context(), d.connectClient(2), row.commands, "replayed")
+		if reply != row.expected && !redis.HasErrorPrefix(err, row.expected) {
+			t.Fatalf("%q returned %s and the error %v, expected %s", row.commands, reply, err, row.expected)
+		}
+	}
+	d.expectReply(2, "EXISTS {%s}later", "replayed", "0")
+	d.stopNodes(2)
+	for index, command := range d.processes[:2] {
 		testutil.RequireNoError(d.t, command.Process.Kill())
-		defer func() { d.processes[index] = nil }()
+		_ = command.Wait() // It reports the signal.
+		d.processes[index] = nil
 	}
 	image := t.TempDir()
-	for index, site := range siteNames {
-		_ = d.processes[index].Wait() // It reports the signal.
+	for _, site := range siteNames {
 		testutil.RequireNoError(d.t, os.Rename(filepath.Join(d.directory, site), filepath.Join(image, site)))
 	}
 	var archive bytes.Buffer

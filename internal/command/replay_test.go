@@ -1,0 +1,105 @@
+package command_test
+
+import (
+	"compress/gzip"
+	"encoding/gob"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
+)
+
+var logPath = flag.String("write-log", "", "create this file of executed proposals; an existing file is never replaced")
+
+// loggedProposal is a proposal and its result in the release that wrote it. Rows is nil in most.
+type loggedProposal struct {
+	Position order.Position
+	Keys     []order.KeyHash
+	Payload  []byte
+	Reply    string
+	Rows     map[string][]byte
+	KeyCount int64
+}
+
+var versionedTemplates = slices.Concat(onetripTemplates, slices.Repeat([]string{
+	"SET key 5 PX 900", "ONEXPIRE key key 3", "PEXPIRE key 500 GT", "PEXPIRE key 400 LT", "PTTL key",
+}, 6))
+
+// generateLog runs random commands and sweeps, under an interval that opens and closes.
+func generateLog(t *testing.T) (log []loggedProposal) {
+	random, database, search := newGenerator(1, 8), newDatabase(t), command.ElapsedSearch{}
+	database.options.TokenRetention = 2 * time.Second
+	for step := range 4000 {
+		database.now, database.nodeIndex = database.now.Add(time.Duration(random.IntN(80))*time.Millisecond), random.Uint64N(2)
+		if step%100 == 0 {
+			database.runScript([]string{"above 0s \n below 0s", "above 3s", "below 3s"}[random.IntN(3)])
+		}
+		switch random.IntN(10) {
+		case 0:
+			database.runCoordinatorSweep(&search)
+		case 1:
+			token := commandtest.SplitArguments(fmt.Sprint("TOKEN {t} ", step/20))
+			database.runTransaction(append(random.generateTransaction(versionedTemplates), token, commandtest.SplitArguments("CHECK {t}0 EXISTS")))
+		case 2, 3:
+			database.runTransaction(random.generateTransaction(versionedTemplates))
+		default:
+			database.runCommand(random.generateCommand(versionedTemplates))
+		}
+		if step%50 == 49 {
+			database.sweepExpired()
+			database.watchKey([]byte(random.pickKey()))
+			for _, p := range database.history[len(log):] {
+				log = append(log, loggedProposal{Position: p.position, Keys: p.keys, Payload: p.payload, Reply: p.reply})
+			}
+			log[len(log)-1].Rows, log[len(log)-1].KeyCount = database.state.Clone().Rows, database.state.KeyCount
+		}
+	}
+	return log
+}
+
+func TestWriteLog(t *testing.T) {
+	if *logPath == "" {
+		t.Skip("needs -write-log")
+	}
+	file, err := os.OpenFile(*logPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	testutil.RequireNoError(t, err)
+	writer := gzip.NewWriter(file)
+	testutil.RequireNoError(t, errors.Join(gob.NewEncoder(writer).Encode(generateLog(t)), writer.Close(), file.Close()))
+}
+
+func TestReleasedLogReplaysToTheRowsOfItsRelease(t *testing.T) {
+	paths, err := filepath.Glob("testdata/log-version-*.gob.gz")
+	if len(paths) == 0 {
+		t.Fatalf("testdata has no log: %v", err)
+	}
+	for _, path := range paths {
+		file, err := os.Open(path)
+		testutil.RequireNoError(t, err)
+		reader, err := gzip.NewReader(file)
+		testutil.RequireNoError(t, err)
+		var log []loggedProposal
+		testutil.RequireNoError(t, errors.Join(gob.NewDecoder(reader).Decode(&log), file.Close()))
+		if !slices.ContainsFunc(log, func(p loggedProposal) bool { return strings.HasPrefix(p.Reply, "-CHECKFAILED") }) {
+			t.Fatalf("%s has no failed check", path)
+		}
+		state := commandtest.NewState()
+		for index, p := range log {
+			if reply, undeclared := command.Execute(state, p.Position, p.Keys, p.Payload, true); string(reply) != p.Reply {
+				t.Fatalf("proposal %d of %s has the reply %q and %d undeclared keys; expected %q", index, path, reply, len(undeclared), p.Reply)
+			}
+			if p.Rows != nil {
+				requireEqualStates(t, state, &commandtest.State{Rows: p.Rows, KeyCount: p.KeyCount})
+			}
+		}
+	}
+}
