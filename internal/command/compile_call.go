@@ -100,7 +100,7 @@ func (t *Transaction) addCallCommands(keys, body [][]byte) (soleCommand [][]byte
 		default:
 			err = t.AddCommand(spec, arguments)
 		}
-		if errors.Is(err, errCrossSlot) {
+		if err != nil && errors.Is(err, errCrossSlot) { // Converting errCrossSlot to an error allocates.
 			return nil, err
 		} else if err != nil {
 			return nil, fmt.Errorf("%w (command %d of onetrip_exec)", err, commandIndex)

@@ -42,6 +42,15 @@ func TestCallCompilesLikeItsCommands(t *testing.T) {
 	}
 }
 
+func TestAllocationsOfCallDoNotGrowWithItsCommands(t *testing.T) {
+	const commandCount = 100
+	arguments := commandtest.BuildCall(splitTransaction(strings.Repeat("INCR a;", commandCount)))
+	// The bound allows for the race detector, which drops a quarter of the pooled transactions.
+	if count := testing.AllocsPerRun(100, func() { _, _ = compileCall(arguments) }); count > commandCount/5 {
+		t.Errorf("a call of %d commands allocates %v times", commandCount, count)
+	}
+}
+
 // invalidCalls maps a call to the start of its error.
 var invalidCalls = map[string]string{
 	"FCALL onetrip_exec":                             "ERR wrong number of arguments for 'fcall' command",

@@ -66,6 +66,10 @@ type connection struct {
 	loginDeadline time.Time
 	// hasCapacity is set if the pipeline has been within every limit since the last request entered it.
 	hasCapacity bool
+	// lastExec is nil unless it is the latest request.
+	lastExec *stepwiseExec
+	// handlesExecErrors is set once the client is known not to be phpredis's plain client.
+	handlesExecErrors bool
 }
 
 // newConnection takes ownership of accepted, and closes it after an error.
@@ -117,11 +121,13 @@ func (c *connection) readRequests() (isFinished bool) {
 	for !c.isQuitting && (c.hasCapacity || c.waitForReplyMemory()) {
 		arguments, err := c.requests.ReadRequest()
 		switch {
+		case err == nil && c.endStepwiseExec(arguments):
 		case err == nil:
 			c.dispatchCommand(arguments)
 		case errors.Is(err, fiber.ErrNoInput):
 			return false
 		case errors.As(err, new(resp.LimitError)):
+			c.endStepwiseExec(nil)
 			c.rejectCommand(arguments, err)
 		case errors.As(err, new(resp.ProtocolError)), errors.Is(err, errLoginRequired):
 			c.queueError(err)
@@ -248,6 +254,9 @@ func (c *connection) writeBatch(batch *request) error {
 			c.server.replySizes.raiseSize(current.firstKey, len(reply))
 		default:
 			unknownCount += current.countUnknownWrites()
+		}
+		if current.stepwiseExec != nil && len(reply) > 0 && resp.Type(reply[0]) == resp.TypeError {
+			c.recordExecError(current.stepwiseExec, reply)
 		}
 		buffer = current.deferred.appendReplies(buffer)
 		if current.needsArrayHeader && resp.Type(reply[0]) != resp.TypeError {

@@ -17,6 +17,7 @@ var handleCommandSubcommand = newSubcommandHandler("command", map[string]subcomm
 })
 
 func (c *connection) handleCommand(arguments [][]byte) ([]byte, error) {
+	c.handlesExecErrors = true // An interactive redis-cli starts with COMMAND.
 	if len(arguments) == 1 {
 		return c.handleCommandInfo(arguments)
 	}

@@ -119,13 +119,17 @@ func (c *connection) stopInput() {
 	}
 }
 
-// stopInputOutsideTransaction is stopInput for a waiting reader without WATCH or MULTI. The pipeline's mutex keeps the
-// reader from dispatching a WATCH and waiting again between the checks.
+// stopInputOutsideTransaction is stopInput for a waiting reader without WATCH or MULTI.
 func (c *connection) stopInputOutsideTransaction() {
-	c.pipeline.mutex.Lock()
-	isStopped := c.inputState.Load() == inputReading && !c.hasTransaction.Load() && c.inputState.CompareAndSwap(inputReading, inputStopped)
-	c.pipeline.mutex.Unlock()
-	if isStopped {
+	if c.stopWaitingInputUnless(&c.hasTransaction) {
 		c.pipeline.closeInput()
 	}
+}
+
+// stopWaitingInputUnless stops a waiting reader that has not set isExempt. The caller must then call closeInput. The
+// pipeline's mutex keeps the reader from dispatching a request and waiting again between the checks.
+func (c *connection) stopWaitingInputUnless(isExempt *atomic.Bool) (isStopped bool) {
+	c.pipeline.mutex.Lock()
+	defer c.pipeline.mutex.Unlock()
+	return c.inputState.Load() == inputReading && !isExempt.Load() && c.inputState.CompareAndSwap(inputReading, inputStopped)
 }

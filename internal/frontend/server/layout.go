@@ -4,6 +4,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
@@ -33,15 +34,26 @@ type siteView struct {
 	masters []shard
 	// servingNodes are at their client addresses. It is not empty.
 	servingNodes []shard
+	// ownedSlots are those of this node's partitions. shownSlots adds those for which it is the substitute master.
+	ownedSlots, shownSlots slotmap.Table
+	formerSlots            []formerSlots
+	// gainTime is when shownSlots last gained a slot.
+	gainTime time.Time
 }
 
-// Reconfigure replaces the layout.
-func (s *Server) Reconfigure(layout Layout) { s.view.Store(layout.buildView(s.options.Self)) }
+// Reconfigure replaces the layout. Its calls must not overlap.
+func (s *Server) Reconfigure(layout Layout) {
+	view := layout.buildView(s.options.Self)
+	if previous := s.view.Load(); previous != nil {
+		view.inheritSlots(previous, time.Now())
+	}
+	s.view.Store(view)
+}
 
 func (l Layout) buildView(self config.NodeID) *siteView {
 	site := l.Cluster.GetSite(self)
 	ownedSlots := l.groupSlotsByNode(site)
-	view := &siteView{}
+	view := &siteView{ownedSlots: ownedSlots[self], shownSlots: ownedSlots[self]}
 	var unassignedSlots slotmap.Table
 	for _, id := range l.Placement.GetSiteNodes(site) {
 		node := &l.Cluster.Nodes[id]
@@ -64,6 +76,9 @@ func (l Layout) buildView(self config.NodeID) *siteView {
 	}
 	if address := l.Cluster.Nodes[self].ShardAddress; len(view.masters) == 0 && address != "" {
 		view.masters = []shard{l.buildShard(self, address, unassignedSlots)}
+	}
+	if len(view.masters) > 0 && view.masters[0].node == self {
+		view.shownSlots = view.masters[0].slotRanges
 	}
 	return view
 }

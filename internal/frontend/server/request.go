@@ -27,7 +27,8 @@ type request struct {
 	arrivalTime   time.Time
 	sampleStart   time.Time // zero unless the writePacer samples its latency
 	chargedKeys   []order.KeyHash
-	fanOut        *fanOut // nil for at most one operation
+	fanOut        *fanOut       // nil for at most one operation
+	stepwiseExec  *stepwiseExec // nil for any other request
 	// replacesRecordedSize is set for a read of values whose firstKey had a long recorded size at its submission.
 	replacesRecordedSize bool
 	needsArrayHeader     bool // see command.Call
@@ -74,6 +75,7 @@ var requestPool sync.Pool
 func (c *connection) startRequest() *request {
 	r := newRequest(c.pipeline, c.identity.protocol)
 	r.deferred, c.deferred, c.hasCapacity = c.deferred, deferredReplies{}, false
+	r.stepwiseExec = c.lastExec
 	return r
 }
 

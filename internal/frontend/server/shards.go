@@ -42,13 +42,18 @@ func (c *connection) misroutesCommands() bool {
 	return c.hasLibraryName("go-redis") || c.hasLibraryName("ioredis") || c.hasLibraryName("redis-py")
 }
 
-// listMasters returns the topology for this connection. At the shard address it has the owners of the slots. At the
-// client address, or if misroutesCommands holds, it has one master, with the other serving nodes as its replicas.
-func (c *connection) listMasters() []shard {
+// refreshView returns the view once Layout.Unserved is current.
+func (c *connection) refreshView() *siteView {
 	for probeSite := c.server.options.ProbeSite; probeSite != nil && probeSite(); {
 		c.pipeline.reader.SuspendUntil(time.Now().Add(probePollInterval))
 	}
-	view := c.server.view.Load()
+	return c.server.view.Load()
+}
+
+// listMasters returns the topology for this connection. At the shard address it has the owners of the slots. At the
+// client address, or if misroutesCommands holds, it has one master, with the other serving nodes as its replicas.
+func (c *connection) listMasters() []shard {
+	view := c.refreshView()
 	if c.isShard && len(view.masters) > 0 && !c.misroutesCommands() {
 		return view.masters
 	}

@@ -19,6 +19,9 @@ func (c *connection) submitCommand(spec *command.Spec, arguments [][]byte) error
 	}
 	operation, err := command.CompileWithSpec(spec, arguments, c.server.compileOptions)
 	if err == nil {
+		err = c.checkRouting(spec, operation.Slot)
+	}
+	if err == nil {
 		c.submitOperation(operation, false)
 	}
 	return err

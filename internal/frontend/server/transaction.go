@@ -43,6 +43,10 @@ type transaction struct {
 	// commands is nil outside MULTI and after a failure.
 	commands    *command.Transaction
 	queuedBytes int
+	// commandCount is the number of +QUEUED replies.
+	commandCount int
+	// keyUses is nil unless the client is ioredis.
+	keyUses keyUses
 	// heldBytes is the memory of commands and of the watched keys.
 	heldBytes int
 	// failure is the reply to the next EXEC, if a WATCH or a queued command was refused.
@@ -59,7 +63,9 @@ type transaction struct {
 func (t *transaction) isLarge() bool { return t.heldBytes >= minLargeTransactionBytes }
 
 // setFailure releases the commands and watches, since the next EXEC only replies with failure.
-func (t *transaction) setFailure(failure error) { *t = transaction{isOpen: t.isOpen, failure: failure} }
+func (t *transaction) setFailure(failure error) {
+	*t = transaction{isOpen: t.isOpen, commandCount: t.commandCount, failure: failure}
+}
 
 // chargeTransaction adds byteCount to heldBytes. After an error the caller must fail the transaction.
 func (c *connection) chargeTransaction(byteCount int) error {
@@ -163,6 +169,7 @@ func (c *connection) queueInTransaction(spec *command.Spec, arguments [][]byte) 
 		c.rejectCommand(arguments, err)
 		return
 	}
+	c.transaction.commandCount++
 	c.deferQueuedReply()
 }
 
@@ -178,6 +185,9 @@ func (c *connection) appendCommand(spec *command.Spec, arguments [][]byte) error
 	if err := t.commands.AddCommand(spec, arguments); err != nil {
 		return err
 	}
+	if t.keyUses != nil {
+		addedBytes += t.keyUses.addCommand(spec, arguments)
+	}
 	return c.chargeTransaction(addedBytes)
 }
 
@@ -192,6 +202,9 @@ func (c *connection) runTransactionCommand(spec *command.Spec, arguments [][]byt
 		if c.transaction.failure == nil {
 			c.transaction.commands = command.NewTransaction(c.server.compileOptions)
 		}
+		if c.hasLibraryName("ioredis") {
+			c.transaction.keyUses = keyUses{}
+		}
 	case spec.Name == "watch" && isOpen:
 		c.queueError(errors.New("ERR WATCH inside MULTI is not allowed"))
 	case spec.Name == "watch":
@@ -201,6 +214,7 @@ func (c *connection) runTransactionCommand(spec *command.Spec, arguments [][]byt
 	case spec.Name == "exec" && !isOpen:
 		c.queueError(errors.New("ERR EXEC without MULTI"))
 	case spec.Name == "exec":
+		c.trackStepwiseExec()
 		c.queueError(c.submitTransaction())
 		c.transaction = transaction{}
 	case spec.Name == "discard" && !isOpen && len(c.unqueuedGuards) > 0:
@@ -262,6 +276,9 @@ func (c *connection) submitTransaction() error {
 	// After a disconnect, ioredis resends a transaction unless one of its replies has arrived.
 	if c.hasLibraryName("ioredis") {
 		c.flushDeferredReplies()
+	}
+	if err := c.transaction.keyUses.checkPrefixes(); err != nil {
+		return err
 	}
 	watches, err := c.waitForWatches()
 	if err != nil {

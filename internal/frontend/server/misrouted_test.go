@@ -1,0 +1,77 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
+)
+
+// The server of startShardServer is the master of the key a, and the site's other node that of b.
+func TestShardAddressRefusesOwnCommandsOnSlotsOfAnotherNode(t *testing.T) {
+	const refusal = " => ERR ... was not run: slot 3300 belongs to another node...onetrip_exec..."
+	plain, sharded := startShardServer(t)
+	client := sharded.connectClient()
+	client.runScript("ONCE id INCR b"+refusal, "RESOLVE b id 1"+refusal, "STALEGET b a"+refusal, "ONEXPIRE b {b}n 1"+refusal,
+		"ONCE id INCR a => 1", "STALEGET a b => [1 nil]", "INCR b => 1", formatExecCall("TOKEN b id", "INCR b")+" => [OK 2]",
+		"MULTI => OK", "CHECK b EXISTS => QUEUED", "INCR b => QUEUED", "EXEC => [OK 3]")
+	plain.connectClient().runScript("ONCE plain INCR b => 4")
+	sharded.connectClient().runScript("CLIENT SETINFO LIB-NAME ioredis => OK", "ONCE named INCR b => 5")
+
+	layout, slot := newShardedLayout(newTestOptions().Cluster), command.GetSlot([]byte("a"))
+	layout.Slots = slotmap.Table{{First: slot, Last: slot, Owner: 0, Version: 2}}
+	sharded.Reconfigure(layout)
+	client.runScript("CLUSTER SLOTS => ...[15495 15495 [127.0.0.1 8002 ...", "ONCE moved INCR a => 2")
+}
+
+func TestFormerSlotsAreAcceptedOnlyForTheirRetention(t *testing.T) {
+	const ownedSlot, substitutedSlot = 0, slotmap.SlotCount - 1
+	const outageDuration = 5 * time.Second
+	layout, now := newShardedLayout(transporttest.NewConfig(1, 2)), time.Now()
+	view := layout.buildView(0)
+	layout.Slots = slotmap.Table{{Last: ownedSlot, Owner: 1, Version: 2}}
+	for index, step := range []struct {
+		delay    time.Duration
+		unserved []placement.PartitionID
+		expected [2]bool // for ownedSlot and substitutedSlot
+	}{
+		{0, []placement.PartitionID{1}, [2]bool{true, false}},
+		{outageDuration, nil, [2]bool{true, true}},
+		{outageDuration - 1, nil, [2]bool{true, true}},
+		{1, nil, [2]bool{true, false}},
+		{formerSlotRetention - 2*outageDuration - 1, nil, [2]bool{true, false}},
+		{1, nil, [2]bool{false, false}},
+	} {
+		now = now.Add(step.delay)
+		getTime := func() time.Time { return now }
+		if actual := [2]bool{view.acceptsSlot(ownedSlot, getTime), view.acceptsSlot(substitutedSlot, getTime)}; actual != step.expected {
+			t.Errorf("before the layout of step %d, acceptsSlot returns %v, expected %v", index, actual, step.expected)
+		}
+		previous := view
+		layout.Unserved = step.unserved
+		view = layout.buildView(0)
+		view.inheritSlots(previous, now)
+	}
+}
+
+func TestIoredisTransactionThatChecksAnUnprefixedKeyIsRefused(t *testing.T) {
+	server := startServer(t, newTestOptions())
+	runTransaction := func(library, expected string, commands ...string) {
+		t.Helper()
+		lines := []string{"CLIENT SETINFO LIB-NAME " + library + " => OK", "MULTI => OK"}
+		for _, line := range commands {
+			lines = append(lines, line+" => QUEUED")
+		}
+		server.connectClient().runScript(append(lines, "EXEC => "+expected)...)
+	}
+	const refusal = "ERR CHECK names the key '...a', but the transaction writes 'app:...a'...onetrip_exec..."
+	runTransaction("ioredis", refusal, "TOKEN {s}a id", "CHECK {s}a ABSENT", "SET app:{s}a 1", "ONEXPIRE {s}a {s}n 1")
+	runTransaction("ioredis", refusal, "MSET app:{s}b 1 app:{s}a 1", "CHECK {s}a ABSENT")
+	runTransaction("ioredis", refusal, "CHECK a ABSENT", "SET app:a 1")
+	runTransaction("ioredis", "[OK nil OK]", "CHECK {s}a ABSENT", "GET app:{s}a", "SET {s}b app:{s}a")
+	runTransaction("node-redis", "[OK OK]", "CHECK {s}a ABSENT", "SET app:{s}a 1")
+	runTransaction("ioredis", "[OK OK OK]", "SET {s}a 1", "CHECK {s}a ABSENT", "SET app:{s}a 1")
+}
