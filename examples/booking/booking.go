@@ -82,8 +82,8 @@ func (s Show) OpenSale(ctx context.Context, quota int) error {
 	if s.Name == "" || strings.ContainsAny(s.Name, "{}") {
 		return fmt.Errorf("booking: show name %q is empty or contains a brace", s.Name)
 	}
-	_, err := sendUntilAnswered(ctx, s.Client, func() error {
-		return s.Client.MSetNX(ctx, s.GetUnsoldKey(), quota, s.GetAvailableKey(), quota).Err()
+	_, err := sendUntilAnswered(ctx, s.Client, func() (bool, error) {
+		return s.Client.MSetNX(ctx, s.GetUnsoldKey(), quota, s.GetAvailableKey(), quota).Result()
 	})
 	return err
 }
@@ -94,12 +94,12 @@ func (s Show) PlaceHold(ctx context.Context, hold Hold, duration time.Duration) 
 	if err := errors.Join(s.validateHold(hold), validateDuration(duration)); err != nil {
 		return err
 	}
-	count, available, customer := len(hold.Seats), s.GetAvailableKey(), s.GetCustomerKey(hold.Customer)
+	count, available, customer := len(hold.Seats), key(s.GetAvailableKey()), key(s.GetCustomerKey(hold.Customer))
 	var t transaction
-	t.addCheck(ErrNotOpen, s.GetUnsoldKey(), "EXISTS")
-	t.addCheck(ErrTooFewUnsold, s.GetUnsoldKey(), "GE", count)
+	t.addCheck(ErrNotOpen, key(s.GetUnsoldKey()), "EXISTS")
+	t.addCheck(ErrTooFewUnsold, key(s.GetUnsoldKey()), "GE", count)
 	for _, seat := range hold.Seats {
-		t.addCheck(ErrSeatTaken, s.GetSeatKey(seat), "ABSENT")
+		t.addCheck(ErrSeatTaken, key(s.GetSeatKey(seat)), "ABSENT")
 	}
 	t.addCheck(ErrCustomerLimit, customer, "LE", s.CustomerLimit-count)
 	t.addCheck(ErrQuotaHeld, available, "GE", count)
@@ -108,22 +108,14 @@ func (s Show) PlaceHold(ctx context.Context, hold Hold, duration time.Duration) 
 	t.addCommand("INCRBY", customer, count)
 	for _, seat := range hold.Seats {
 		// Each seat carries its own refunds, so a seat that is seen free has been refunded.
-		key := s.GetSeatKey(seat)
-		t.addCommand("SET", key, heldPrefix+hold.formatOwner(), "PX", duration.Milliseconds())
-		t.addCommand("ONEXPIRE", key, available, 1)
-		t.addCommand("ONEXPIRE", key, customer, -1)
+		seatKey := key(s.GetSeatKey(seat))
+		t.addCommand("SET", seatKey, heldPrefix+hold.formatOwner(), "PX", duration.Milliseconds())
+		t.addCommand("ONEXPIRE", seatKey, available, 1)
+		t.addCommand("ONEXPIRE", seatKey, customer, -1)
 	}
-	hasUnknownAttempt, err := t.executeWithRetries(ctx, s.Client)
+	err := t.executeWithRetries(ctx, s.Client)
 	if errors.Is(err, ErrTooFewUnsold) && (count == 1 || s.isSoldOut(ctx)) {
 		err = ErrSoldOut
-	}
-	if err == nil || !hasUnknownAttempt || errors.Is(err, ErrUnknown) {
-		return err
-	}
-	// A failed check leaves no record of the token, so the earlier attempt could still commit. go-redis never
-	// resends a transaction that it has written. With a library that does, resolve after every failed check.
-	if resolveErr := s.ResolveHold(ctx, hold); !errors.Is(resolveErr, ErrAborted) {
-		return resolveErr
 	}
 	return err
 }
@@ -140,7 +132,7 @@ func (s Show) ExtendHold(ctx context.Context, hold Hold, duration time.Duration)
 	}
 	return s.updateHold(ctx, hold, func(t *transaction) {
 		for _, seat := range hold.Seats {
-			t.addCommand("PEXPIRE", s.GetSeatKey(seat), duration.Milliseconds(), "GT")
+			t.addCommand("PEXPIRE", key(s.GetSeatKey(seat)), duration.Milliseconds(), "GT")
 		}
 	})
 }
@@ -148,9 +140,9 @@ func (s Show) ExtendHold(ctx context.Context, hold Hold, duration time.Duration)
 // ConfirmHold sells the hold's seats, or returns ErrHoldEnded. A repeat gives the same result.
 func (s Show) ConfirmHold(ctx context.Context, hold Hold) error {
 	err := s.updateHold(ctx, hold, func(t *transaction) {
-		t.addCommand("DECRBY", s.GetUnsoldKey(), len(hold.Seats))
+		t.addCommand("DECRBY", key(s.GetUnsoldKey()), len(hold.Seats))
 		for _, seat := range hold.Seats {
-			t.addCommand("SET", s.GetSeatKey(seat), soldPrefix+hold.formatOwner()) // cancels the deadline and refunds
+			t.addCommand("SET", key(s.GetSeatKey(seat)), soldPrefix+hold.formatOwner()) // cancels the deadline and refunds
 		}
 	})
 	if errors.Is(err, ErrConfirmed) {
@@ -162,10 +154,10 @@ func (s Show) ConfirmHold(ctx context.Context, hold Hold) error {
 // ReleaseHold ends the hold, if it has not ended, or returns ErrConfirmed. A repeat gives the same result.
 func (s Show) ReleaseHold(ctx context.Context, hold Hold) error {
 	err := s.updateHold(ctx, hold, func(t *transaction) {
-		t.addCommand("INCRBY", s.GetAvailableKey(), len(hold.Seats))
-		t.addCommand("DECRBY", s.GetCustomerKey(hold.Customer), len(hold.Seats))
+		t.addCommand("INCRBY", key(s.GetAvailableKey()), len(hold.Seats))
+		t.addCommand("DECRBY", key(s.GetCustomerKey(hold.Customer)), len(hold.Seats))
 		for _, seat := range hold.Seats {
-			t.addCommand("DEL", s.GetSeatKey(seat)) // cancels the refunds
+			t.addCommand("DEL", key(s.GetSeatKey(seat))) // cancels the refunds
 		}
 	})
 	if errors.Is(err, ErrHoldEnded) {
@@ -181,13 +173,12 @@ func (s Show) updateHold(ctx context.Context, hold Hold, addCommands func(*trans
 		return err
 	}
 	var t transaction
-	t.addCheck(ErrConfirmed, s.GetSeatKey(hold.Seats[0]), "NE", soldPrefix+hold.formatOwner())
+	t.addCheck(ErrConfirmed, key(s.GetSeatKey(hold.Seats[0])), "NE", soldPrefix+hold.formatOwner())
 	for _, seat := range hold.Seats {
-		t.addCheck(ErrHoldEnded, s.GetSeatKey(seat), "EQ", heldPrefix+hold.formatOwner())
+		t.addCheck(ErrHoldEnded, key(s.GetSeatKey(seat)), "EQ", heldPrefix+hold.formatOwner())
 	}
 	addCommands(&t)
-	_, err := t.executeWithRetries(ctx, s.Client)
-	return err
+	return t.executeWithRetries(ctx, s.Client)
 }
 
 func (s Show) validateHold(hold Hold) error {

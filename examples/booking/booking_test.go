@@ -93,14 +93,14 @@ func (s testShow) requireSeatMap(ctx context.Context, states []map[int]booking.S
 	}
 }
 
-// interceptedConnection passes each transaction to intercept instead of sending it.
+// interceptedConnection passes each transaction with a token to intercept instead of sending it.
 type interceptedConnection struct {
 	net.Conn
 	intercept func(connection net.Conn, request []byte)
 }
 
 func (c interceptedConnection) Write(request []byte) (int, error) {
-	if !bytes.Contains(request, []byte("\r\nmulti\r\n")) {
+	if !bytes.Contains(request, []byte("\r\nTOKEN\r\n")) {
 		return c.Conn.Write(request)
 	}
 	c.intercept(c.Conn, bytes.Clone(request))
@@ -216,14 +216,14 @@ var recipeTests = map[string]func(ctx context.Context, s testShow){
 		s.requireResult(show.PlaceHold(ctx, booking.NewHold("ann", 0, 1), time.Hour), nil)
 		s.requireCounters("[8 6 2]")
 	},
-	"an attempt that arrives after a refusal is aborted": func(ctx context.Context, s testShow) {
+	"an attempt that arrives after a refusal is refused too": func(ctx context.Context, s testShow) {
 		blocking := s.placeHold(time.Hour, nil, "ann", 0)
 		var delayed []byte
 		show := s.interceptFirstTransaction(func(request []byte) { delayed = request })
 		s.requireResult(show.PlaceHold(ctx, booking.NewHold("ann", 0, 1), time.Hour), booking.ErrSeatTaken)
 		s.requireResult(s.ReleaseHold(ctx, blocking), nil)
-		if replies := s.deliverRequest(delayed); !strings.Contains(replies, "-ABORTED") {
-			s.t.Errorf("the delayed attempt got %q, expected -ABORTED", replies)
+		if replies := s.deliverRequest(delayed); !strings.Contains(replies, "-CHECKFAILED") {
+			s.t.Errorf("the delayed attempt got %q, expected -CHECKFAILED", replies)
 		}
 		s.requireCounters("[8 8 0]")
 	},

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/vurelia/onetrip/examples/onetripexec"
 )
 
 // ErrUnknown means that a write may or may not take effect. Call ResolveHold after PlaceHold, and repeat
@@ -23,20 +25,18 @@ var (
 const initialBackoff, maxBackoff = 20 * time.Millisecond, time.Second
 
 // sendUntilAnswered repeats an idempotent write until the cluster executes it or ctx ends. Any other result is
-// ErrUnknown: a refusal describes only the last attempt, and go-redis resends a single command without reporting it.
-// hasUnknownAttempt reports that an attempt without an answer may have taken effect, or still may.
-func sendUntilAnswered(ctx context.Context, client redis.UniversalClient, send func() error) (hasUnknownAttempt bool, err error) {
+// ErrUnknown: a refusal describes only the last attempt, and go-redis resends a command without reporting it.
+func sendUntilAnswered[Result any](ctx context.Context, client redis.UniversalClient, send func() (Result, error)) (result Result, err error) {
 	for backoff := initialBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		var reply redis.Error
-		switch err = send(); {
+		switch result, err = send(); {
 		case redis.HasErrorPrefix(err, "NOQUORUM"), redis.HasErrorPrefix(err, "OVERLOADED"):
 		case err == nil, redis.HasErrorPrefix(err, "CHECKFAILED"), redis.HasErrorPrefix(err, "ABORTED"):
-			return hasUnknownAttempt, err
+			return result, err
 		case errors.As(err, &reply) && !redis.HasErrorPrefix(err, "UNKNOWN"): // such as -NOAUTH, which a retry would get too
-			return true, fmt.Errorf("%w: %w", ErrUnknown, err)
+			return result, fmt.Errorf("%w: %w", ErrUnknown, err)
 		default: // -UNKNOWN, a timeout or a lost connection
-			hasUnknownAttempt = true
-			// go-redis would otherwise send a transaction to a dead node until its periodic reload, for up to a minute.
+			// go-redis would otherwise keep a dead node until its periodic reload, for up to a minute.
 			if cluster, isCluster := client.(*redis.ClusterClient); isCluster && reply == nil {
 				cluster.ReloadState(ctx)
 			}
@@ -44,7 +44,7 @@ func sendUntilAnswered(ctx context.Context, client redis.UniversalClient, send f
 		select {
 		case <-time.After(backoff/2 + rand.N(backoff/2)):
 		case <-ctx.Done():
-			return true, fmt.Errorf("%w: %w", ErrUnknown, err)
+			return result, fmt.Errorf("%w: %w", ErrUnknown, err)
 		}
 	}
 }
@@ -52,18 +52,17 @@ func sendUntilAnswered(ctx context.Context, client redis.UniversalClient, send f
 // ResolveHold settles a PlaceHold that returned ErrUnknown, or whose caller crashed. It returns nil if
 // the hold was placed, ErrAborted, ErrForgotten, or ErrUnknown if ctx ends first.
 func (s Show) ResolveHold(ctx context.Context, hold Hold) error {
-	var reply []any
-	_, err := sendUntilAnswered(ctx, s.Client, func() (err error) {
+	replies, err := sendUntilAnswered(ctx, s.Client, func() ([]any, error) {
 		ageSeconds := int(max(time.Since(hold.CreatedAt), 0)/time.Second) + 1
-		reply, err = s.Client.Do(ctx, "RESOLVE", s.GetAvailableKey(), hold.ID, ageSeconds).Slice()
-		return err
+		return onetripexec.RunCommands(ctx, s.Client, onetripexec.Command{"RESOLVE", key(s.GetAvailableKey()), hold.ID, ageSeconds})
 	})
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case reply[0] == "committed":
+	}
+	switch replies[0].([]any)[0] {
+	case "committed":
 		return nil
-	case reply[0] == "aborted":
+	case "aborted":
 		return ErrAborted
 	default:
 		return ErrForgotten

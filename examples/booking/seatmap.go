@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"github.com/vurelia/onetrip/examples/onetripexec"
 )
 
 // ErrUnavailable means that a read failed. Repeat it, at any site.
@@ -25,12 +27,13 @@ const (
 func (s Show) GetSeatMap(ctx context.Context) ([]SeatState, error) {
 	arguments := append(make([]any, 0, 1+s.SeatCount), "STALEGET")
 	for seat := range s.SeatCount {
-		arguments = append(arguments, s.GetSeatKey(seat))
+		arguments = append(arguments, key(s.GetSeatKey(seat)))
 	}
-	values, err := s.Client.Do(ctx, arguments...).Slice()
+	replies, err := onetripexec.RunCommands(ctx, s.Client, arguments)
 	if err != nil {
 		return nil, fmt.Errorf("%w: read the seat map: %w", ErrUnavailable, err)
 	}
+	values := replies[0].([]any)
 	states := make([]SeatState, len(values))
 	for seat, value := range values {
 		switch text, _ := value.(string); {

@@ -5,44 +5,41 @@ import (
 	"fmt"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/vurelia/onetrip/examples/onetripexec"
 )
 
-// transaction is the content of one MULTI/EXEC.
+type key = onetripexec.Key
+
+// transaction is the content of one onetrip_exec.
 type transaction struct {
-	commands [][]any
+	commands []onetripexec.Command
 	// refusals maps the index of each CHECK to the error for its failure.
 	refusals map[int]error
 }
 
 func (t *transaction) addCommand(arguments ...any) { t.commands = append(t.commands, arguments) }
 
-func (t *transaction) addCheck(refusal error, key string, condition ...any) {
+func (t *transaction) addCheck(refusal error, checkedKey key, condition ...any) {
 	if t.refusals == nil {
 		t.refusals = map[int]error{}
 	}
 	t.refusals[len(t.commands)] = refusal
-	t.addCommand(append([]any{"CHECK", key}, condition...)...)
+	t.addCommand(append([]any{"CHECK", checkedKey}, condition...)...)
 }
 
 // executeWithRetries sends the transaction with sendUntilAnswered, and converts -CHECKFAILED to its refusal.
-func (t *transaction) executeWithRetries(ctx context.Context, client redis.UniversalClient) (hasUnknownAttempt bool, err error) {
-	hasUnknownAttempt, err = sendUntilAnswered(ctx, client, func() error {
-		pipeline := client.TxPipeline()
-		for _, arguments := range t.commands {
-			pipeline.Do(ctx, arguments...)
-		}
-		_, err := pipeline.Exec(ctx)
-		return err
-	})
+func (t *transaction) executeWithRetries(ctx context.Context, client redis.UniversalClient) error {
+	_, err := sendUntilAnswered(ctx, client, func() ([]any, error) { return onetripexec.RunCommands(ctx, client, t.commands...) })
 	if err == nil {
-		return hasUnknownAttempt, nil
+		return nil
 	}
 	var index int
 	if _, scanErr := fmt.Sscanf(err.Error(), "CHECKFAILED %d", &index); scanErr == nil && t.refusals[index] != nil {
-		return hasUnknownAttempt, fmt.Errorf("%w (%s)", t.refusals[index], t.commands[index][1])
+		return fmt.Errorf("%w (%s)", t.refusals[index], t.commands[index][1])
 	}
 	if redis.HasErrorPrefix(err, "ABORTED") {
-		return hasUnknownAttempt, ErrAborted
+		return ErrAborted
 	}
-	return hasUnknownAttempt, err
+	return err
 }

@@ -10,3 +10,5 @@
 **Why 1845022 stays.** Without it, writes of one key could run out of order with no fault. No fix was tried. A topology without replicas might help, but would leave a client no other node to ask.
 
 **Test.** `clients.TestRedisPyAsyncioPipelineLeavesDeadMaster`, expected to fail.
+
+**Since then.** This is a [documented limit](../../docs/clients.md#limits-of-the-libraries), and the expected failure became `TestRedisPyAsyncioPipelineCommitsOrRaisesIndexErrorWithDeadMaster`.

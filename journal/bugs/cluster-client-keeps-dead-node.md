@@ -32,3 +32,5 @@ and `_reinitialize_on_error` is its only reload. The number of attempts and the 
 
 Redis 8.8 shows the same. With three masters and three replicas, a master was killed, and 7 s later a new client wrote to its successor. An older client's three transactions all went to the dead address,
 as did another's three `MSETEX` commands.
+
+**Since then.** This is a [documented limit](../../docs/clients.md#limits-of-the-libraries), and the expected failure became `TestRedisPyTransactionKeepsDeadMasterWithDefaultSettings`.

@@ -10,3 +10,5 @@ go-redis left after 31 to 36 s. All of them recover from a kill.
 **Tried.** `socketTimeout` works for ioredis, and `socket_timeout` for redis-py outside transactions. The manual now lists both. ioredis's `commandTimeout` does not help, and node-redis's `socketTimeout` closes the client for good.
 
 **Tests.** `clients.TestClusterClientLeavesSilentMasterWithSocketTimeout` passes, and `TestClusterClientLeavesSilentMasterWithDefaultSettings` is expected to fail.
+
+**Since then.** This is a [documented limit](../../docs/clients.md#limits-of-the-libraries), and the expected failure became `TestClusterClientKeepsSilentMasterWithDefaultSettings`.

@@ -26,3 +26,5 @@ Each node then gets one of the writes, on its own connection.
 
 **Tests.** `clients.TestClusterPipelineKeepsOrderOfOnceWithDefaultSettings`, `TestClusterPipelineKeepsOrderOfOnceWithKeyPosition` and `server.TestMisroutingLibraryIsShownOneMasterAtShardAddress`.
 `TestClusterPipelineKeepsOrderOfOnceWithoutLibraryName` is expected to fail. `TestEachKeyIsCountedOnce` now needs `DisableIdentity` for its errors at a shard address, and expects right counts without it.
+
+**Since then.** The rejected error was [built after all](libraries-miss-keys-of-own-commands.md), once `onetrip_exec` gave those programs an alternative.

@@ -29,3 +29,5 @@ the rule that covers one connection.
 ## Tests
 
 `clients.TestGuardCoversWriteOnAnotherConnection` and `TestWriteWithoutTokenRunsOnceDespiteLostReply` are expected to fail.
+
+**Since then.** This is a [documented limit](../../docs/clients.md#limits-of-the-libraries), and the expected failure became `TestGuardDoesNotCoverWriteOnAnotherConnection` and `TestResentWriteWithoutTokenRunsTwice`.

@@ -1,6 +1,6 @@
 # ioredis's `keyPrefix` makes `CHECK` guard another key
 
-Open. **Found** by a model that tested the clients, at c147650.
+**Found** by a model that tested the clients, at c147650.
 
 **Symptom.** With `keyPrefix: "app:"`, two transactions of `CHECK {s}:seat ABSENT` and `SET {s}:seat` both committed.
 
@@ -8,4 +8,4 @@ Open. **Found** by a model that tested the clients, at c147650.
 
 **Why the server cannot fix it.** That is a valid transaction, and the recipes check keys that they do not write. Refusing one because a key is a suffix of another would break programs that mean it.
 
-**Test.** `clients.TestCheckCoversKeyWithIoredisKeyPrefix` is expected to fail.
+**Since then.** Such a transaction from ioredis is [refused](libraries-miss-keys-of-own-commands.md), and `onetrip_exec` has its keys prefixed. `clients.TestIoredisKeyPrefixCoversCallsAndSkipsOnce` replaces the expected failure.

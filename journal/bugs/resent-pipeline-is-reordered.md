@@ -27,3 +27,5 @@ Ordering W1 before W2 afterwards is not linearizable if a reader saw `sold` befo
 **Remedy.** One transaction with a `TOKEN` runs all of its writes or none.
 
 **Test.** `clients.TestResentPipelineKeepsOrderAfterPartialRefusal` is expected to fail.
+
+**Since then.** This is a [documented limit](../../docs/clients.md#limits-of-the-libraries), and the expected failure became `TestRefusedWriteOfResentPipelineRunsLast`.

@@ -22,3 +22,5 @@ would remove their use. The error is explicit, and no answer is wrong.
 | One shard address answers for all, the others with nothing | redis-py asks one node, and go-redis sends a tagged `SCAN` to the slot's master |
 
 **Test.** `clients.TestClusterClientFromBeforeTheUpgradeCountsKeys` is expected to fail. It gives go-redis the topology of the shard addresses, as 387382e did.
+
+**Since then.** This is a [documented limit](../../docs/clients.md#limits-of-the-libraries), and the expected failure became `TestClusterClientFromBeforeTheUpgradeGetsErrorsForKeyspaceReads`.

@@ -42,6 +42,7 @@ func checkRedisPyFailover(t *testing.T, arguments ...string) error {
 
 func TestRedisPyClusterLeavesItsDeadMaster(t *testing.T) {
 	t.Run("ONCE", func(t *testing.T) { testutil.RequireNoError(t, checkRedisPyFailover(t, "ONCE")) })
+	t.Run("FCALL", func(t *testing.T) { testutil.RequireNoError(t, checkRedisPyFailover(t, "FCALL")) })
 	t.Run("TOKEN with reinitialize_steps=1", func(t *testing.T) { testutil.RequireNoError(t, checkRedisPyFailover(t, "TOKEN", "1")) })
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
 	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -189,17 +188,16 @@ func TestEachKeyIsCountedOnce(t *testing.T) {
 
 // Release 387382e showed the shard addresses at a client address, so a client that outlives the upgrade has that topology.
 // A reload replaces it only for a library that names itself go-redis or ioredis.
-func TestClusterClientFromBeforeTheUpgradeCountsKeys(t *testing.T) {
+func TestClusterClientFromBeforeTheUpgradeGetsErrorsForKeyspaceReads(t *testing.T) {
 	seed := clustertest.Start(t, localcluster.Options{NodesPerSite: 2}).GetFile().Nodes[0]
 	plain := newPlainClient(t, &redis.Options{Addr: seed.ClientAddress})
 	testutil.WaitUntil(t, "SET succeeds", func() bool { return plain.Set(t.Context(), "seat", 1, 0).Err() == nil })
 	client := newStaleClient(t, waitForTopology(t, newPlainClient(t, &redis.Options{Addr: seed.ShardAddress, DisableIdentity: true}), 2))
-	knownissue.ExpectFailure(t, func() error {
-		size, sizeErr := client.DBSize(t.Context()).Result()
-		keys, scanErr := scanEachMaster(t.Context(), client, "*")
-		if sizeErr == nil && size != 1 || scanErr == nil && len(keys) != 1 {
-			t.Fatalf("DBSIZE is %d and SCAN returned %q, expected one key or an error", size, keys)
+	_, scanErr := scanEachMaster(t.Context(), client, "*")
+	for _, err := range []error{client.DBSize(t.Context()).Err(), scanErr} {
+		if !strings.Contains(fmt.Sprint(err), "client_address") {
+			t.Errorf("DBSIZE or SCAN gave %v, expected an error that names client_address", err)
 		}
-		return errors.Join(sizeErr, scanErr)
-	})
+	}
+	expectResult(t, newClusterClient(t, seed.ClientAddress).DBSize(t.Context()), "1")
 }

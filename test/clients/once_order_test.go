@@ -14,7 +14,6 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/vurelia/onetrip/internal/frontend/resp"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
 	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -23,8 +22,7 @@ import (
 // checkOnceOrder sends up to pipelineCount pipelines of two ONCE writes on one key to the shard addresses, and returns
 // an error if the first write takes effect last. A firstKeyPosition of 0 is the default of go-redis.
 func checkOnceOrder(t *testing.T, newClient func(*testing.T, string) *redis.ClusterClient, pipelineCount int, firstKeyPosition int8) error {
-	seed := clustertest.Start(t, localcluster.Options{NodesPerSite: 2}).GetFile().Nodes[0]
-	waitForTopology(t, newPlainClient(t, &redis.Options{Addr: seed.ShardAddress}), 2)
+	seed := startShardedCluster(t)
 	client := newClient(t, seed.ShardAddress)
 	plain := newPlainClient(t, &redis.Options{Addr: seed.ClientAddress})
 	for index := range pipelineCount {
@@ -56,14 +54,38 @@ func TestClusterPipelineKeepsOrderOfOnceWithDefaultSettings(t *testing.T) {
 	testutil.RequireNoError(t, checkOnceOrder(t, newClusterClient, 100, 0))
 }
 
+// go-redis routes each ONCE by its token, which is in the slot of the key for exactly one write of each pipeline.
 func TestClusterPipelineKeepsOrderOfOnceWithoutLibraryName(t *testing.T) {
-	knownissue.ExpectIntermittentFailure(t, func() error { return checkOnceOrder(t, newUnnamedClusterClient, 100, 0) })
+	seed := startShardedCluster(t)
+	client, plain := newUnnamedClusterClient(t, seed.ShardAddress), newPlainClient(t, &redis.Options{Addr: seed.ClientAddress})
+	tags, values := []string{"{a}", "{b}"}, []string{"held", "sold"}
+	for routedIndex, tag := range tags {
+		key, pipeline := tag+"seat", client.Pipeline()
+		for writeIndex, value := range values {
+			pipeline.Do(t.Context(), "ONCE", tags[writeIndex]+key, "SET", key, value)
+		}
+		writes, _ := pipeline.Exec(t.Context()) // Each write carries its error.
+		if writes[routedIndex].Err() != nil || !redis.HasErrorPrefix(writes[1-routedIndex].Err(), "ONCE was not run") {
+			t.Fatalf("the pipeline gave %v, expected the refusal of write %d only", writes, 1-routedIndex)
+		}
+		testutil.RequireNoError(t, checkValue(t, plain, key, values[routedIndex]))
+	}
+}
+
+func TestGlidePipelineKeepsOrder(t *testing.T) {
+	seed := startShardedCluster(t)
+	for _, address := range []string{seed.ClientAddress, seed.ShardAddress} {
+		for _, method := range []string{"ONCE", "FCALL"} {
+			expectsRefusals := address == seed.ShardAddress && method == "ONCE"
+			if refusalCount := runNodeScript(t, "glide_order.js", "glide", address, method); (refusalCount != "0\n") != expectsRefusals {
+				t.Errorf("%s at %s had %q refusals, and expectsRefusals is %v", method, address, refusalCount, expectsRefusals)
+			}
+		}
+	}
 }
 
 func TestRedisPyPipelineKeepsOrderOfOnceMSetEx(t *testing.T) {
-	seed := clustertest.Start(t, localcluster.Options{NodesPerSite: 2}).GetFile().Nodes[0]
-	waitForTopology(t, newPlainClient(t, &redis.Options{Addr: seed.ShardAddress, DisableIdentity: true}), 2)
-	runPythonCheck(t, "cluster", "order", seed.ShardAddress)
+	runPythonCheck(t, "cluster", "order", startShardedCluster(t).ShardAddress)
 }
 
 // interceptedConnection passes each request to interceptWrite, and sends it only if that returns nil.
@@ -80,7 +102,7 @@ func (c interceptedConnection) Write(request []byte) (int, error) {
 }
 
 // The first write of a pipeline arrives during a partition and the second after it. Both replies are lost.
-func TestResentPipelineKeepsOrderAfterPartialRefusal(t *testing.T) {
+func TestRefusedWriteOfResentPipelineRunsLast(t *testing.T) {
 	cluster := clustertest.Start(t, localcluster.Options{})
 	node := cluster.GetFile().Nodes[0]
 	direct := newPlainClient(t, &redis.Options{Addr: node.ClientAddress})
@@ -125,5 +147,5 @@ func TestResentPipelineKeepsOrderAfterPartialRefusal(t *testing.T) {
 		}
 		return err == nil
 	})
-	knownissue.ExpectFailure(t, func() error { return checkValue(t, direct, "seat", "sold") })
+	testutil.RequireNoError(t, checkValue(t, direct, "seat", "held"))
 }

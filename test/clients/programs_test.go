@@ -18,7 +18,7 @@ import (
 func runNodeScript(t *testing.T, script, library, address string, arguments ...string) string {
 	t.Helper()
 	if _, err := os.Stat("node_modules"); err != nil {
-		t.Skip("ioredis and node-redis are not installed: run 'npm ci' in test/clients")
+		t.Skip("the Node.js libraries are not installed: run 'npm ci' in test/clients")
 	}
 	host, port, _ := net.SplitHostPort(address)
 	return runProgram(t, "", "node", append([]string{"node/" + script, library, host, port}, arguments...)...)
@@ -36,7 +36,7 @@ func runPythonCheck(t *testing.T, mode, checkName, address string, arguments ...
 		t.Skipf("python3 on PATH cannot import redis: %v", err)
 	}
 	host, port, _ := net.SplitHostPort(address)
-	return runProgram(t, "", "python3", append([]string{"python/redis_py.py", mode, host, port, checkName}, arguments...)...)
+	return runProgram(t, "", "env", append([]string{"PYTHONPATH=../../examples/onetripexec", "python3", "python/redis_py.py", mode, host, port, checkName}, arguments...)...)
 }
 
 // runPythonClients runs a check of python/redis_py.py with the plain and the cluster client.

@@ -40,10 +40,8 @@ func (c *bookingCall) completeAttempt(attempt request, reply []byte, cause failu
 		c.Call = attempt.Call - flow.loadStart
 	}
 	c.Return = attempt.Return - flow.loadStart
-	isSettled := false
 	if cause == failureNone {
-		var err error
-		if isSettled, err = c.decodeReply(reply); err != nil {
+		if err := c.decodeReply(reply); err != nil {
 			cause = failureWrongReply
 			flow.findings.addFinding(history.VerdictFailed, fmt.Sprintf("%s: %v at site %s replied %.120q: %v", c.appendSlotKey(nil), c.Kind, flow.sites[attempt.Site].name, reply, err))
 		}
@@ -54,7 +52,7 @@ func (c *bookingCall) completeAttempt(attempt request, reply []byte, cause failu
 		c.isUncertain = c.isUncertain || c.Kind.IsWrite() && cause.getOutcome() == history.OutcomeUnknown
 	}
 	switch {
-	case isSettled && cause == failureNone:
+	case cause == failureNone:
 	case !c.isUncertain:
 		c.Answer = history.AnswerAborted
 	case cause == failureWrongReply || c.Return-c.Call > flow.RecoveryTimeout || flow.ctx.Err() != nil,

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/testing/history"
 	"github.com/vurelia/onetrip/internal/testing/workload"
@@ -76,7 +78,7 @@ func (c *bookingCall) appendSlotKey(buffer []byte) []byte {
 	return append(append(buffer, c.sale.keyPrefix...), keyAvailable...)
 }
 
-// countCommands returns the number of commands between MULTI and EXEC, or 0 for a single command.
+// countCommands returns the number of commands of a transaction on a hold, or 0 for another call.
 func (c *bookingCall) countCommands() int {
 	switch seatCount := int(c.Amount); c.Kind {
 	case workload.KindHold:
@@ -96,6 +98,8 @@ type bookingEncoder struct {
 	commandEncoder
 	// arena holds the formatted arguments of the current request.
 	arena []byte
+	// argumentCount counts the arguments in command, which gets its array header last.
+	argumentCount int
 }
 
 func newBookingEncoder(keys *dataset) *bookingEncoder {
@@ -125,40 +129,66 @@ func (e *bookingEncoder) formatNumberedKey(keyPrefix, name string, number uint32
 	return e.storeArgument(strconv.AppendUint(append(append(e.arena, keyPrefix...), name...), uint64(number), 10))
 }
 
-func (e *bookingEncoder) addCommand(name string, arguments ...[]byte) {
-	e.command = resp.AppendArrayHeader(e.command, 1+len(arguments))
-	addArgument(&e.commandEncoder, name)
+func (e *bookingEncoder) addArguments(arguments ...[]byte) {
+	e.argumentCount += len(arguments)
 	for _, argument := range arguments {
 		addArgument(&e.commandEncoder, argument)
 	}
 }
 
+// startExec starts an FCALL onetrip_exec, and replaces each of keys with its index.
+func (e *bookingEncoder) startExec(keys [][]byte) {
+	e.addArguments(e.formatText("FCALL"), e.formatText(command.ExecFunctionName), e.formatInteger(len(keys)))
+	e.addArguments(keys...)
+	for index := range keys {
+		keys[index] = e.formatInteger(index + 1)
+	}
+}
+
+// startSingleKeyExec is startExec for one key, whose index it returns.
+func (e *bookingEncoder) startSingleKeyExec(key []byte) (keyIndex []byte) {
+	keys := [][]byte{key}
+	e.startExec(keys)
+	return keys[0]
+}
+
+// addCommand follows startExec.
+func (e *bookingEncoder) addCommand(name string, arguments ...[]byte) {
+	e.addArguments(e.formatInteger(1+len(arguments)), e.formatText(name))
+	e.addArguments(arguments...)
+}
+
 // encodeCall completes next as the next attempt of c. The results are valid until the next call.
-func (e *bookingEncoder) encodeCall(c *bookingCall, next *request) (key, command []byte) {
-	e.command, e.arena, e.argumentBytes = e.command[:0], e.arena[:0], 0
+func (e *bookingEncoder) encodeCall(c *bookingCall, next *request) (key, encoded []byte) {
+	e.command, e.arena, e.argumentCount, e.argumentBytes = e.command[:0], e.arena[:0], 0, 0
 	key = e.storeArgument(c.appendSlotKey(e.arena))
 	switch {
 	case c.isResolving:
-		e.addCommand("RESOLVE", key, e.formatToken(c), e.formatInteger(1+int((c.client.getOffset()-c.Call)/time.Second)))
+		e.addCommand("RESOLVE", e.startSingleKeyExec(key), e.formatToken(c), e.formatInteger(1+int((c.client.getOffset()-c.Call)/time.Second)))
 	case c.countCommands() > 0:
 		e.encodeTransaction(c)
-		next.queuedCount = c.countCommands()
 	case c.Kind == workload.KindSetIfAbsent:
-		e.addCommand("ONCE", e.formatToken(c), e.formatText("SET"), key, e.encodeValue(c.order.getIndex(), history.ValuePreloaded), e.formatText("NX"))
+		order := e.startSingleKeyExec(key)
+		e.addCommand("TOKEN", order, e.formatToken(c))
+		e.addCommand("SET", order, e.encodeValue(c.order.getIndex(), history.ValuePreloaded), e.formatText("NX"))
 	case c.Kind == workload.KindGet:
-		e.addCommand("GET", key)
+		e.addArguments(e.formatText("GET"), key)
 	case c.Kind == workload.KindTakeStock:
-		e.addCommand("ONCE", e.formatToken(c), e.formatText("INCREX"), e.formatKey(c.sale.keyPrefix, keyStock),
-			e.formatText("BYINT"), e.formatInteger(-int(c.Amount)), e.formatText("LBOUND"), e.formatInteger(0))
+		stock := e.startSingleKeyExec(e.formatKey(c.sale.keyPrefix, keyStock))
+		e.addCommand("TOKEN", stock, e.formatToken(c))
+		e.addCommand("INCREX", stock, e.formatText("BYINT"), e.formatInteger(-int(c.Amount)), e.formatText("LBOUND"), e.formatInteger(0))
 	case c.Kind == workload.KindGetSeat:
-		e.addCommand("GET", e.formatNumberedKey(c.sale.keyPrefix, keySeat, c.Seat))
+		e.addArguments(e.formatText("GET"), e.formatNumberedKey(c.sale.keyPrefix, keySeat, c.Seat))
 	case c.Kind == workload.KindGetCustomer:
-		e.addCommand("GET", e.formatNumberedKey(c.sale.keyPrefix, keyCustomer, c.Customer))
+		e.addArguments(e.formatText("GET"), e.formatNumberedKey(c.sale.keyPrefix, keyCustomer, c.Customer))
 	case c.Kind == workload.KindGetSeatMap:
-		e.addCommand("STALEGET", e.formatSeatKeys(c, make([][]byte, len(c.seatValues)))...)
+		seats := e.formatSeatKeys(c, make([][]byte, len(c.seatValues)))
+		e.startExec(seats)
+		e.addCommand("STALEGET", seats...)
 	default:
-		e.addCommand("GET", e.formatKey(c.sale.keyPrefix, counterKeys[c.Kind]))
+		e.addArguments(e.formatText("GET"), e.formatKey(c.sale.keyPrefix, counterKeys[c.Kind]))
 	}
+	e.command = slices.Insert(e.command, 0, e.storeArgument(resp.AppendArrayHeader(e.arena, e.argumentCount))...)
 	next.Kind, next.caller, next.argumentBytes = c.Kind, c, e.argumentBytes
 	return key, e.command
 }
@@ -177,30 +207,30 @@ func (e *bookingEncoder) formatSeatKeys(c *bookingCall, keys [][]byte) [][]byte 
 	return keys
 }
 
-// holdArguments holds what the transactions on one hold have in common.
+// holdArguments holds what the transactions on one hold have in common. It has the indexes of their keys.
 type holdArguments struct {
 	unsold, available, customer, heldValue, seatCount, milliseconds []byte
 	seats                                                           [][]byte
 }
 
 func (e *bookingEncoder) encodeTransaction(c *bookingCall) {
-	var seats [workload.MaxAmount][]byte
+	const counterCount = 3
+	keys := [counterCount + workload.MaxAmount][]byte{
+		e.formatKey(c.sale.keyPrefix, keyUnsold), e.formatKey(c.sale.keyPrefix, keyAvailable), e.formatNumberedKey(c.sale.keyPrefix, keyCustomer, c.Customer),
+	}
+	seats := e.formatSeatKeys(c, keys[counterCount:][:c.Amount])
+	e.startExec(keys[:counterCount+len(seats)])
 	arguments := holdArguments{
-		unsold:       e.formatKey(c.sale.keyPrefix, keyUnsold),
-		available:    e.formatKey(c.sale.keyPrefix, keyAvailable),
-		customer:     e.formatNumberedKey(c.sale.keyPrefix, keyCustomer, c.Customer),
+		unsold: keys[0], available: keys[1], customer: keys[2], seats: seats,
 		heldValue:    e.storeArgument(c.sale.appendSeatValue(e.arena, stateHeld, c.Hold, c.Customer)),
 		seatCount:    e.formatInteger(int(c.Amount)),
 		milliseconds: e.formatInteger(int(c.sale.HoldDuration.Milliseconds())),
-		seats:        e.formatSeatKeys(c, seats[:c.Amount]),
 	}
-	e.addCommand("MULTI")
 	if c.Kind == workload.KindHold {
 		e.encodeHold(c, &arguments)
 	} else {
 		e.encodeUpdate(c, &arguments)
 	}
-	e.addCommand("EXEC")
 }
 
 func (e *bookingEncoder) encodeHold(c *bookingCall, a *holdArguments) {

@@ -12,42 +12,41 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/workload"
 )
 
-// The replies to RESOLVE. The write's own reply follows replyCommitted.
+// The replies to RESOLVE inside onetrip_exec. The write's own reply follows replyCommitted.
 const (
-	replyCommitted = "*2\r\n$9\r\ncommitted\r\n"
-	replyAborted   = "*1\r\n$7\r\naborted\r\n"
-	replyForgotten = "*1\r\n$9\r\nforgotten\r\n"
+	replyCommitted = "*1\r\n*2\r\n$9\r\ncommitted\r\n"
+	replyAborted   = "*1\r\n*1\r\n$7\r\naborted\r\n"
+	replyForgotten = "*1\r\n*1\r\n$9\r\nforgotten\r\n"
 )
 
-// decodeReply sets the answer of c, or says why reply is wrong. A refused hold is not settled while an
-// earlier attempt may still commit.
-func (c *bookingCall) decodeReply(reply []byte) (isSettled bool, err error) {
+// decodeReply sets the answer of c, or says why reply is wrong.
+func (c *bookingCall) decodeReply(reply []byte) error {
 	if c.isResolving {
 		recorded, isCommitted := bytes.CutPrefix(reply, []byte(replyCommitted))
 		switch {
 		case string(reply) == replyForgotten:
 			c.Answer = history.AnswerUnknown
-			return true, nil
+			return nil
 		case string(reply) == replyAborted && c.firstReply != nil:
-			return false, errors.New("RESOLVE aborted an acknowledged write")
+			return errors.New("RESOLVE aborted an acknowledged write")
 		case string(reply) == replyAborted:
-			return true, nil // The answer remains AnswerAborted, or the refusal of a resend.
+			return nil // The answer remains AnswerAborted.
 		case !isCommitted:
-			return false, errUnexpectedReply
+			return errUnexpectedReply
 		}
 		reply = recorded
 	}
 	if c.firstReply != nil {
 		if !bytes.Equal(reply, c.firstReply) {
-			return false, fmt.Errorf("a retry expected the first reply, %.120q", c.firstReply)
+			return fmt.Errorf("a retry expected the first reply, %.120q", c.firstReply)
 		}
-		return true, nil
+		return nil
 	}
 	if failedCheck, isRefusal := bytes.CutPrefix(reply, []byte("-CHECKFAILED ")); isRefusal && !c.isResolving {
-		return c.Kind != workload.KindHold || !c.isUncertain, c.decodeRefusal(failedCheck)
+		return c.decodeRefusal(failedCheck)
 	}
 	c.Answer = history.AnswerGranted
-	return true, c.decodeResult(reply)
+	return c.decodeResult(reply)
 }
 
 // decodeRefusal maps the index of the failed check to an answer. See encodeHold and encodeUpdate.
@@ -90,7 +89,8 @@ func (c *bookingCall) decodeResult(reply []byte) error {
 		}
 		return c.order.checkRead(value)
 	case workload.KindSetIfAbsent:
-		parser.expectText(resp.OK, 1)
+		parser.expectArray(2)
+		parser.expectText(resp.OK, 2)
 	case workload.KindHold:
 		parser.expectArray(c.countCommands())
 		parser.expectText(resp.OK, 5+seatCount)
@@ -99,6 +99,8 @@ func (c *bookingCall) decodeResult(reply []byte) error {
 	case workload.KindExtend, workload.KindConfirm, workload.KindRelease:
 		c.decodeUpdateResult(&parser)
 	case workload.KindTakeStock:
+		parser.expectArray(2)
+		parser.expectText(resp.OK, 1)
 		parser.expectArray(2)
 		c.Value = parser.readInteger(math.MaxInt32)
 		if increment := parser.readInteger(workload.MaxAmount); increment == 0 {
@@ -109,6 +111,7 @@ func (c *bookingCall) decodeResult(reply []byte) error {
 	case workload.KindGetSeat:
 		c.Value = int32(parser.readSeat(c.sale))
 	case workload.KindGetSeatMap:
+		parser.expectArray(1)
 		parser.expectArray(len(c.seatValues))
 		for index := range c.seatValues {
 			c.seatValues[index] = parser.readSeat(c.sale)

@@ -64,19 +64,14 @@ func TestBookingPassesOnCorrectCluster(t *testing.T) {
 
 func TestHoldFollowsTheDocumentedRecipe(t *testing.T) {
 	sale := &liveSale{Sale: workload.Sale{CustomerLimit: 6, HoldDuration: 10 * time.Minute}, keyPrefix: "{s7}:"}
-	call := &bookingCall{sale: sale, SaleRecord: history.SaleRecord{Kind: workload.KindHold, Hold: 1, Seat: 12, Amount: 4, Customer: 9}}
+	call := &bookingCall{sale: sale, SaleRecord: history.SaleRecord{Kind: workload.KindHold, Hold: 1, Seat: 12, Amount: 2, Customer: 9}}
 	_, encoded := newBookingEncoder(nil).encodeCall(call, &request{})
-	names := strings.NewReplacer(string(appendToken(nil, 0, 1, 9)), "ID", ":9", ":ann")
-	var actual []string
-	reader := resp.NewRequestReader(bytes.NewReader(encoded))
-	for arguments, err := reader.ReadRequest(); err == nil; arguments, err = reader.ReadRequest() {
-		if line := string(bytes.Join(arguments, []byte(" "))); !strings.Contains(line, ":seat:") || strings.Contains(line, ":seat:12") {
-			actual = append(actual, names.Replace(line))
-		}
-	}
+	arguments, err := resp.NewRequestReader(bytes.NewReader(encoded)).ReadRequest()
+	testutil.RequireNoError(t, err)
+	recipe := strings.NewReplacer(string(appendToken(nil, 0, 1, 9)), "ID", ":9", ":ann").Replace(string(bytes.Join(arguments, []byte(" "))))
 	page, err := os.ReadFile("../../../docs/booking.md")
 	testutil.RequireNoError(t, err)
-	if recipe := strings.Join(actual, "\n"); len(actual) < 3 || !strings.Contains(regexp.MustCompile(` +#.*`).ReplaceAllString(string(page), ""), recipe) {
+	if !strings.Contains(strings.Join(strings.Fields(string(page)), " "), "``` "+recipe+" ```") {
 		t.Errorf("docs/booking.md lacks the recipe\n%s", recipe)
 	}
 }
@@ -203,12 +198,12 @@ var bookingDefects = map[string]bookingDefect{
 	"quota is not refunded":    {"INCRBY available refund", replaceReply(":0\r\n"), "counter available|do not balance|late refund"},
 	"quota is refunded twice":  {"INCRBY available refund", replaceArgument(2, "2"), "counter available|do not balance"},
 	"customer is not refunded": {"INCRBY customer refund", replaceReply(":0\r\n"), "counter customer|late refund"},
-	"hold runs twice":          {"EXEC TOKEN", forgetTokens, "a retry expected the first reply"},
-	"stock take runs twice":    {"ONCE INCREX", forgetTokens, "a retry expected the first reply"},
+	"hold runs twice":          {"EXEC TOKEN :seat:", forgetTokens, "a retry expected the first reply"},
+	"stock take runs twice":    {"EXEC TOKEN INCREX", forgetTokens, "a retry expected the first reply"},
 	"RESOLVE forgets":          {"RESOLVE", forgetTokens, "RESOLVE aborted an acknowledged write"},
 	"refused hold runs":        {"EXEC TOKEN :seat:1", runAndRefuse, "never granted this seat"},
-	"refused order runs":       {"ONCE :order:", runAndRefuse, "its write was refused|existing keys"},
-	"refused take runs":        {"ONCE INCREX -1", runAndRefuse, "units are not conserved|do not balance"},
+	"refused order runs":       {"EXEC TOKEN :order:", runAndRefuse, "its write was refused|existing keys"},
+	"refused take runs":        {"EXEC TOKEN INCREX -1", runAndRefuse, "units are not conserved|do not balance"},
 	"order is lost":            {"SET :order:", replaceReply(resp.OK), "lost order|existing keys"},
 	"order is corrupt":         {"SET :order:", replaceArgument(2, strings.Repeat("x", 40)), "the value is corrupt"},
 	"seat is corrupt":          {"SET sold:", replaceArgument(2, "sold:"+strings.Repeat("1", tokenSize)+":1"), "no hold of the sale wrote"},

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -10,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 	"github.com/vurelia/onetrip/internal/testing/history"
 )
@@ -181,43 +179,23 @@ func (c *connection) writeCommands(dialed loadSocket) {
 	}
 }
 
-// readReplies completes a transaction with the reply to EXEC, or with the first unexpected reply before it.
 func (c *connection) readReplies(dialed loadSocket) error {
-	var oldest struct {
-		request
-		replyCount int
-		unexpected []byte
-	}
+	var oldest request
 	return dialed.visitReplies(func(reply []byte) error {
-		expected := "+QUEUED\r\n"
-		if oldest.replyCount++; oldest.replyCount == 1 {
-			if expected = resp.OK; !c.copyOldestRequest(&oldest.request) {
-				return errors.New("received a reply without a request")
-			}
+		if !c.takeOldestRequest(&oldest) {
+			return errors.New("received a reply without a request")
 		}
-		if oldest.queuedCount > 0 && oldest.replyCount <= 1+oldest.queuedCount {
-			if oldest.unexpected == nil && string(reply) != expected {
-				oldest.unexpected = bytes.Clone(reply)
-			}
-			return nil
-		}
-		if oldest.unexpected != nil {
-			reply = oldest.unexpected
-		}
-		oldest.replyCount, oldest.unexpected = 0, nil
-		c.mutex.Lock()
-		c.head++
-		c.mutex.Unlock()
-		c.run.completeRequest(&oldest.request, reply)
+		c.run.completeRequest(&oldest, reply)
 		return nil
 	})
 }
 
-func (c *connection) copyOldestRequest(oldest *request) (isFound bool) {
+func (c *connection) takeOldestRequest(oldest *request) (isFound bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if isFound = c.head < c.unsent; isFound {
 		*oldest = c.requests[c.head]
+		c.head++
 	}
 	return isFound
 }

@@ -14,7 +14,7 @@ type fakeBookingStore struct {
 	*fakeCluster
 	tokens   map[string]string // recorded replies, or "" for an aborted token
 	expiries map[string]*fakeExpiry
-	// defect, if set, sees each command, also inside EXEC or ONCE. It may change arguments or return the reply.
+	// defect, if set, sees each command, also inside EXEC. It may change arguments or return the reply.
 	defect func(store *fakeBookingStore, arguments []string) (reply string)
 }
 
@@ -47,14 +47,12 @@ func (s *fakeBookingStore) runCorrectCommand(arguments []string) string {
 	switch name, key := arguments[0], arguments[1]; name {
 	case "EXEC":
 		return s.runTransaction(arguments[1:])
-	case "ONCE":
-		return s.runOnce(key, func() string { return s.runCommand(arguments[2:]) })
 	case "RESOLVE":
-		if reply := s.tokens[arguments[2]]; reply != "" {
-			return replyCommitted + reply
+		reply := s.tokens[arguments[2]]
+		if s.tokens[arguments[2]] = reply; reply == "" || reply[0] == '-' {
+			return "*1\r\n$7\r\naborted\r\n"
 		}
-		s.tokens[arguments[2]] = ""
-		return replyAborted
+		return "*2\r\n$9\r\ncommitted\r\n" + reply
 	case "CHECK":
 		if !s.evaluateCheck(key, arguments[2], arguments[len(arguments)-1]) {
 			return resp.Null
@@ -119,7 +117,7 @@ func (s *fakeBookingStore) runOnce(token string, write func() string) string {
 		return reply
 	}
 	reply := write()
-	if reply[0] != '-' && token != "" {
+	if token != "" {
 		s.tokens[token] = reply
 	}
 	return reply

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -41,8 +42,21 @@ type fakeNode struct {
 	sockets          map[net.Conn]bool
 }
 
-// A transaction reaches intercept as EXEC with its commands, each followed by commandSeparator.
 const commandSeparator = ";"
+
+// expandExecCall returns an FCALL onetrip_exec as intercept gets it: EXEC, and then each command with its keys and commandSeparator.
+func expandExecCall(arguments []string) []string {
+	keys, expanded := arguments[3:][:parseInteger(arguments[2])], []string{"EXEC"}
+	for body := arguments[3+len(keys):]; len(body) > 0; {
+		words := body[1:][:parseInteger(body[0])]
+		keyCount := cmp.Or(map[string]int{"ONEXPIRE": 2, "STALEGET": len(words) - 1}[words[0]], 1)
+		for index := 1; index <= keyCount; index++ {
+			words[index] = keys[parseInteger(words[index])-1]
+		}
+		expanded, body = append(append(expanded, words...), commandSeparator), body[1+len(words):]
+	}
+	return expanded
+}
 
 // fakeNodesPerSite nodes own equal ranges of slots.
 const fakeNodesPerSite = 2
@@ -115,22 +129,13 @@ func (c *fakeCluster) serveSocket(member *fakeNode, socket net.Conn) {
 		delete(member.sockets, socket)
 	}()
 	reader := resp.NewRequestReader(socket)
-	var transaction []string
-	var queuedReplies string
 	for request, err := reader.ReadRequest(); err == nil; request, err = reader.ReadRequest() {
 		var arguments []string
 		for _, argument := range request {
 			arguments = append(arguments, string(argument))
 		}
-		switch {
-		case arguments[0] == "MULTI":
-			transaction, queuedReplies = []string{"EXEC"}, resp.OK
-			continue
-		case arguments[0] == "EXEC":
-			arguments, transaction = transaction, nil
-		case transaction != nil:
-			transaction, queuedReplies = append(append(transaction, arguments...), commandSeparator), queuedReplies+"+QUEUED\r\n"
-			continue
+		if arguments[0] == "FCALL" {
+			arguments = expandExecCall(arguments)
 		}
 		reply, isDown := c.answerRequest(member, arguments)
 		if isDown {
@@ -140,8 +145,7 @@ func (c *fakeCluster) serveSocket(member *fakeNode, socket net.Conn) {
 		if arguments[0] != "PING" {
 			due = due.Add(c.delay)
 		}
-		replies <- delayedReply{queuedReplies + reply, due}
-		queuedReplies = ""
+		replies <- delayedReply{reply, due}
 	}
 }
 

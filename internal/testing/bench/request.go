@@ -17,9 +17,7 @@ type request struct {
 	history.Record
 	due           time.Duration // from the start of the load
 	argumentBytes int           // the command name included
-	// queuedCount is the number of commands between MULTI and EXEC, or 0 for a single command.
-	queuedCount int
-	caller      caller // nil for a plain command
+	caller        caller        // nil for a plain command
 }
 
 // caller decodes and records the result of a request itself. reply is valid only during the call. It is

@@ -1,12 +1,19 @@
-// Grants one seat to two buyers in turn, each under a CHECK, through a client with a keyPrefix.
+// Uses a client with a keyPrefix. Grants one seat to two buyers in turn, and then sets the key without the prefix by ONCE.
+import assert from "node:assert/strict";
 import Redis from "ioredis";
+import { encodeCommands } from "../../../examples/onetripexec/onetrip_exec.mjs";
 
 const [, host, port, keyPrefix, key] = process.argv.slice(2);
 const client = new Redis(`redis://${host}:${port}`, { keyPrefix });
 
 /** @type {(buyer: string) => Promise<unknown>} */
-const grantSeat = (buyer) => client.multi().call("CHECK", key, "ABSENT").set(key, buyer).exec();
+function grantSeat(buyer) {
+  const { keys, args } = encodeCommands(["CHECK", { key }, "ABSENT"], ["SET", { key }, buyer]);
+  return client.fcall("onetrip_exec", keys.length, ...keys, ...args);
+}
 
 await grantSeat("first");
-await grantSeat("second").catch(console.log);
+await assert.rejects(grantSeat("second"), /CHECKFAILED/);
+await assert.rejects(client.multi().call("CHECK", key, "ABSENT").set(key, "third").exec(), /keyPrefix.*onetrip_exec/);
+await client.call("ONCE", "token", "SET", key, "unprefixed");
 await client.quit();

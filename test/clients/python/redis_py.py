@@ -1,7 +1,8 @@
 """Checks redis-py with its default settings.
 
-Usage: python3 redis_py.py plain|cluster HOST PORT (commands | failover ONCE|TOKEN [REINITIALIZE_STEPS]
+Usage: python3 redis_py.py plain|cluster HOST PORT (commands | exec | failover ONCE|FCALL|TOKEN [REINITIALIZE_STEPS]
     | ONCE KEY | TOKEN KEY | keyspace KEY_COUNT TAGGED_COUNT | order)
+PYTHONPATH must have examples/onetripexec.
 """
 
 import asyncio
@@ -13,6 +14,7 @@ import time
 
 import redis
 import redis.asyncio
+from onetrip_exec import Argument, Key, encode_commands
 
 Client = redis.Redis | redis.RedisCluster
 
@@ -39,6 +41,26 @@ def check_commands(client: Client, tag: str) -> None:
     assert client.get(sold_seat) == b"sold"
     hold_seat(client, free_seat, True)
     assert client.get(free_seat) == b"held"
+
+
+def run_commands(client: Client, *commands: list[Argument]) -> object:
+    return client.fcall("onetrip_exec", *encode_commands(*commands))
+
+
+def check_exec(client: Client, tag: str) -> None:
+    seat, stock = Key(f"{{{tag}}}seat"), Key(f"{{{tag}}}stock")
+
+    def place_hold(token: str) -> object:
+        return run_commands(client, ["TOKEN", stock, token], ["CHECK", seat, "ABSENT"], ["DECRBY", stock, 1], ["SET", seat, str(seat)])
+
+    replies = [b"OK", b"OK", -1, b"OK"]
+    assert [place_hold("first"), place_hold("first")] == [replies, replies]
+    try:
+        raise AssertionError(f"expected CHECKFAILED, got {place_hold('second')}")
+    except redis.ResponseError as error:
+        assert str(error) == f"CHECKFAILED 1 {seat}", error
+    assert run_commands(client, ["RESOLVE", stock, "first", 5]) == [[b"committed", replies]]
+    assert run_commands(client, ["MGET", stock, seat]) == [[b"-1", seat.encode()]]
 
 
 def check_keyspace(client: Client, key_count: int, tagged_count: int) -> None:
@@ -81,7 +103,9 @@ def kill_master(client: redis.RedisCluster) -> None:
     while not client.get_replicas():
         client.nodes_manager.initialize()
     (survivor,) = client.get_replicas()
-    os.kill(client.info(target_nodes=client.get_node_from_key("stock"))["process_id"], signal.SIGKILL)
+    master_info = client.info(target_nodes=client.get_node_from_key("stock"))
+    assert isinstance(master_info, dict)
+    os.kill(master_info["process_id"], signal.SIGKILL)
     observer = redis.Redis(survivor.host, survivor.port)
     while observer.execute_command("CLUSTER", "SLOTS")[0][2][1] != survivor.port:
         time.sleep(0.1)
@@ -94,7 +118,9 @@ async def check_asyncio_failover(client: redis.RedisCluster) -> None:
     kill_master(client)
     for _ in range(10):
         try:
-            await asyncio_client.pipeline().set("stock", 98).execute()
+            pipeline = asyncio_client.pipeline()
+            pipeline.set("stock", 98)
+            await pipeline.execute()
             outcome = "committed"
             break
         except (IndexError, redis.RedisError, redis.exceptions.RedisClusterException) as error:
@@ -120,6 +146,8 @@ def check_failover(client: redis.RedisCluster, method: str, reinitialize_steps: 
         try:
             if method == "ONCE":
                 assert client.execute_command("ONCE", "token", "DECRBY", "stock", 2) == 98
+            elif method == "FCALL":
+                assert run_commands(client, ["TOKEN", Key("stock"), "token"], ["DECRBY", Key("stock"), 2]) == [b"OK", 98]
             elif method == "MSETEX":
                 assert client.execute_command("MSETEX", 1, "stock", 98, "EX", 60)
             else:
@@ -141,7 +169,10 @@ def main() -> None:
     if check_name == "keyspace":
         check_keyspace(client, *map(int, arguments))
     elif check_name == "failover":
+        assert isinstance(client, redis.RedisCluster)
         check_failover(client, *arguments)
+    elif check_name == "exec":
+        check_exec(client, f"redis-py-{mode}")
     elif check_name == "order":
         check_order(client)
     elif check_name in ("ONCE", "TOKEN"):

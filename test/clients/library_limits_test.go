@@ -3,15 +3,17 @@ package clients
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
 	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
+
+// These tests show the behavior that docs/clients.md lists under "Limits of the libraries".
 
 // checkValue returns an error unless key has the expected value.
 func checkValue(t *testing.T, client *redis.Client, key, expected string) error {
@@ -27,20 +29,20 @@ func checkValue(t *testing.T, client *redis.Client, key, expected string) error 
 	return nil
 }
 
-func TestWriteWithoutTokenRunsOnceDespiteLostReply(t *testing.T) {
+func TestResentWriteWithoutTokenRunsTwice(t *testing.T) {
 	address := clustertest.Start(t, localcluster.Options{}).GetFile().Nodes[0].ClientAddress
 	direct := newPlainClient(t, &redis.Options{Addr: address})
 	expectResult(t, direct.Set(t.Context(), "stock", 1000, 0), "OK")
 	testutil.RequireNoError(t, newPlainClient(t, &redis.Options{Addr: startDroppingProxy(t, address)}).DecrBy(t.Context(), "stock", 2).Err())
-	knownissue.ExpectFailure(t, func() error { return checkValue(t, direct, "stock", "998") })
+	testutil.RequireNoError(t, checkValue(t, direct, "stock", "996"))
 }
 
-func TestGuardCoversWriteOnAnotherConnection(t *testing.T) {
+func TestGuardDoesNotCoverWriteOnAnotherConnection(t *testing.T) {
 	nodes := clustertest.Start(t, localcluster.Options{NodesPerSite: 2}).GetFile().Nodes
 	direct := newPlainClient(t, &redis.Options{Addr: nodes[0].ClientAddress})
 	t.Run("WATCH before a reconnect of ioredis", func(t *testing.T) {
 		runNodeScript(t, "watch.js", "ioredis", nodes[0].ClientAddress, "stock")
-		knownissue.ExpectFailure(t, func() error { return checkValue(t, direct, "stock", "0") })
+		testutil.RequireNoError(t, checkValue(t, direct, "stock", "-1"))
 	})
 	t.Run("CHECK outside MULTI in a cluster pipeline", func(t *testing.T) {
 		const checkedKey, writtenKey = "a", "b" // slots 15495 and 3300
@@ -58,21 +60,19 @@ func TestGuardCoversWriteOnAnotherConnection(t *testing.T) {
 		if _, err := pipeline.Exec(t.Context()); !redis.HasErrorPrefix(check.Err(), "CHECK without MULTI") {
 			t.Fatalf("the pipeline gave error %v, expected the refusal of CHECK", err)
 		}
-		knownissue.ExpectFailure(t, func() error { return checkValue(t, direct, writtenKey, "sold") })
+		testutil.RequireNoError(t, checkValue(t, direct, writtenKey, "held"))
 	})
 }
 
-func TestRedisPyTransactionLeavesDeadMasterWithDefaultSettings(t *testing.T) {
-	knownissue.ExpectFailure(t, func() error { return checkRedisPyFailover(t, "TOKEN") })
+func TestRedisPyTransactionKeepsDeadMasterWithDefaultSettings(t *testing.T) {
+	if err := checkRedisPyFailover(t, "TOKEN"); !strings.Contains(fmt.Sprint(err), "Connection refused") {
+		t.Errorf("the failover gave %v, expected only connections to the dead node", err)
+	}
 }
 
-func TestRedisPyAsyncioPipelineLeavesDeadMaster(t *testing.T) {
-	knownissue.ExpectIntermittentFailure(t, func() error { return checkRedisPyFailover(t, "ASYNCIO") })
-}
-
-func TestCheckCoversKeyWithIoredisKeyPrefix(t *testing.T) {
-	address := clustertest.Start(t, localcluster.Options{}).GetFile().Nodes[0].ClientAddress
-	runNodeScript(t, "prefix.js", "ioredis", address, "app:", "{show}seat")
-	direct := newPlainClient(t, &redis.Options{Addr: address})
-	knownissue.ExpectFailure(t, func() error { return checkValue(t, direct, "app:{show}seat", "first") })
+// The error depends on which node the client asks for the topology.
+func TestRedisPyAsyncioPipelineCommitsOrRaisesIndexErrorWithDeadMaster(t *testing.T) {
+	if err := checkRedisPyFailover(t, "ASYNCIO"); err != nil && !strings.Contains(err.Error(), "IndexError") {
+		t.Errorf("the failover gave %v, expected a commit or an IndexError", err)
+	}
 }

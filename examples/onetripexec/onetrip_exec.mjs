@@ -1,0 +1,18 @@
+// Encodes a transaction as one FCALL onetrip_exec. Copy this file into your program, and send the result with
+//   ioredis:      client.fcall("onetrip_exec", keys.length, ...keys, ...args)
+//   node-redis:   client.fCall("onetrip_exec", { keys, arguments: args })
+//   valkey-glide: client.fcall("onetrip_exec", keys, args)
+
+/** @typedef {(string | number | { key: string })[]} Command A command's name and arguments, with each key as `{ key }`. */
+
+/** @type {(...commands: Command[]) => { keys: string[], args: string[] }} */
+export function encodeCommands(...commands) {
+  /** @type {Map<string, number>} */
+  const keyIndexes = new Map();
+  const args = commands.flatMap((command) => [command.length, ...command]).map((argument) => {
+    if (typeof argument !== "object") return String(argument);
+    if (!keyIndexes.has(argument.key)) keyIndexes.set(argument.key, keyIndexes.size + 1);
+    return String(keyIndexes.get(argument.key));
+  });
+  return { keys: [...keyIndexes.keys()], args };
+}
