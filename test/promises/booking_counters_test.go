@@ -35,7 +35,8 @@ func checkSales(h *history, v violations, hasTimeLimits bool) {
 func (c *saleChecker) checkSale(hasTimeLimits bool) {
 	c.checkOpenings()
 	checkStock(c.history, c.violations)
-	for _, operations := range groupByToken(c.history, kindSeatHold) {
+	holds := groupByToken(c.history, kindSeatHold)
+	for _, operations := range holds {
 		if s := c.checkBooking(operations); len(s.attempts) > 0 {
 			c.states = append(c.states, s)
 		}
@@ -44,10 +45,13 @@ func (c *saleChecker) checkSale(hasTimeLimits bool) {
 	for _, s := range c.states {
 		c.checkLimits(s)
 	}
+	for _, operations := range holds {
+		if failure := findFailure(operations); failure != nil {
+			c.checkFailedHold(failure)
+		}
+	}
 	for _, o := range c.operations {
 		switch {
-		case o.kind == kindSeatHold && o.getFailedCheck() != nil:
-			c.checkFailedHold(o)
 		case !o.isSuccess():
 		case o.booking != nil:
 			c.checkCounterReplies(o)

@@ -57,10 +57,31 @@ func checkToken(operations []*operation, v violations) tokenWrite {
 	if w.received < w.sent {
 		v.addViolation("refusals have no effect", "%v", operations)
 	}
-	if slices.ContainsFunc(operations, func(o *operation) bool { return o.getErrorCode() == "CHECKFAILED" && o.sent > w.received }) {
-		v.addViolation("the reply of the first execution", "%v", operations)
+	if failure := findFailure(operations); failure != nil {
+		w.isAborted = true
+		if w.isCommitted() || slices.ContainsFunc(operations, func(o *operation) bool { return o.getOutcome() == outcomeRejected && o.reply != failure.reply }) {
+			v.addViolation("the reply of the first execution", "%v", operations)
+		}
 	}
 	return w
+}
+
+// findFailure returns a copy of the first of a token's operations that got -CHECKFAILED, or nil. That reply can be
+// the recorded one, so the copy is sent with the first attempt that can have run.
+func findFailure(operations []*operation) (failure *operation) {
+	sent := infiniteTime
+	for _, o := range operations {
+		if o.kind != kindSaleResolve && o.getOutcome() != outcomeRefused {
+			sent = min(sent, o.sent)
+		}
+		if o.getErrorCode() == "CHECKFAILED" && (failure == nil || o.received < failure.received) {
+			failure = new(*o)
+		}
+	}
+	if failure != nil {
+		failure.sent = sent
+	}
+	return failure
 }
 
 // groupByToken returns, for each write of kind in operations, its attempts followed by its RESOLVEs.
