@@ -9,6 +9,7 @@ var mutations = slices.Concat(
 	largeValueMutations,
 	transferMutations,
 	clientMutations,
+	clockStepMutations,
 	coordinatorMutations,
 	idleMutations,
 	expiryMutations,

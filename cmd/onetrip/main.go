@@ -46,6 +46,7 @@ func newRootCommand() *cobra.Command {
 		newSchemeCommand(),
 		newVerifyCommand(),
 		newTrustDiskCommand(),
+		newAcceptTimeCommand(),
 		newSafeToStopCommand(),
 		newReconfigureCommand(),
 		newSlotsCommand(),

@@ -159,6 +159,12 @@ groups:
         annotations:
           summary: "The wall clock of {{ $labels.instance }} differs from the cluster's by {{ $value | humanizeDuration }}."
 
+      - alert: OnetripClockStep
+        expr: max by (job) (abs(onetrip_clock_pending_step_seconds)) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Most wall clocks have stepped by {{ $value | humanizeDuration }}, so absolute deadlines are refused."
+
       - alert: OnetripCertificateExpiring
         expr: min by (job, instance) (onetrip_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: warning}

@@ -254,6 +254,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'onetrip_clock_pending_step_seconds{job="onetrip", instance="a"}', values: 0x4 -7200x4}
+      - {series: 'onetrip_clock_pending_step_seconds{job="onetrip", instance="b"}', values: 0x4 -7200x4}
+    alert_rule_test:
+      - {alertname: OnetripClockStep, eval_time: 4m}
+      - alertname: OnetripClockStep
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: onetrip}
+            exp_annotations: {summary: "Most wall clocks have stepped by 2h 0m 0s, so absolute deadlines are refused."}
+
+  - interval: 1m
+    input_series:
       - {series: 'onetrip_certificate_expiry_timestamp_seconds{instance="a"}', values: 2500000x40}
       - {series: 'onetrip_certificate_expiry_timestamp_seconds{instance="b"}', values: 2700000x40}
     alert_rule_test:

@@ -127,6 +127,7 @@ func TestRequestToPausedNodeTimesOut(t *testing.T) {
 		"slots":        func() error { _, err := client.GetSlots(ctx); return err },
 		"verify":       func() error { _, err := client.Verify(ctx); return err },
 		"trust-disk":   func() error { return client.TrustDisk(ctx) },
+		"accept-time":  func() error { _, err := client.AcceptTime(ctx); return err },
 		"readiness":    func() error { return client.CheckReadiness(ctx) },
 		"metrics":      func() error { _, err := client.GetMetrics(ctx); return err },
 		"rebalance":    func() error { _, err := client.AdvanceRebalancing(ctx, RebalanceRequest{}); return err },

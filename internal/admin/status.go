@@ -48,6 +48,8 @@ type PartitionStatus struct {
 	Error            string           `json:"error,omitempty"`
 	// ProtocolTime is Node's protocol clock, which only the nodes with a partition in common share.
 	ProtocolTime order.Timestamp `json:"protocol_time,omitempty"`
+	// PendingClockStep is zero unless absolute deadlines are refused.
+	PendingClockStep ClockStep `json:"pending_clock_step_ms,omitempty"`
 }
 
 // describeFailure returns "" for a partition that serves clients, and whose replicas agree.
@@ -93,7 +95,7 @@ func (s *Status) WriteTable(output io.Writer) error {
 		fmt.Fprintf(&text, "%d\t%s\t%d\t%s\t%s\t%d of %d\t%s\t%s\t%s\n", p.ID, p.Node, p.Epoch, p.Policy, p.Scheme,
 			len(p.LiveSites), len(s.Sites), formatMilliseconds(p.PredictedLatency), formatMilliseconds(p.MeasuredLatency), reason)
 	}
-	return writeAligned(output, text.String())
+	return writeAligned(output, text.String()+s.describeClockStep())
 }
 
 func formatMilliseconds(milliseconds float64) string {

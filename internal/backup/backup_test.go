@@ -158,7 +158,7 @@ func TestHoldsThatExpiredAfterTheBackupAreRefundedOnce(t *testing.T) {
 	testutil.RequireNoError(t, source.Stop())
 
 	target := startCluster(t, 1)
-	target.ApplyFault("kill", "site0", "site1", "site2") // A running node does not follow a step of its clock.
+	target.ApplyFault("power-off", "site0", "site1", "site2") // Only a reboot makes a step count as elapsed time.
 	target.ApplyFault("skew-clock", "600000", "site0", "site1", "site2")
 	target.ApplyFault("start", "site0", "site1", "site2")
 	target.runCommands([]any{"SET", "clock", 1, "PXAT", time.Now().Add(5 * time.Minute).UnixMilli()})

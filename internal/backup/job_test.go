@@ -66,7 +66,7 @@ func TestRestoreResumesAfterSeveralDays(t *testing.T) {
 	c.runExecutable(0, "backup", "--output", directory)
 	c.runCommands([]any{"DEL", "{a}hold", "{a}stock"}, []any{"DEL", "swept"})
 	c.interruptRestore(directory, 2)
-	c.ApplyFault("kill", "site0", "site1", "site2")
+	c.ApplyFault("power-off", "site0", "site1", "site2") // Only a reboot makes a step count as elapsed time.
 	c.ApplyFault("skew-clock", fmt.Sprint(3*admin.JobLifetime.Milliseconds()), "site0", "site1", "site2")
 	c.ApplyFault("start", "site0", "site1", "site2")
 	testutil.WaitUntil(t, "the sweep runs at the later time", func() bool {

@@ -11,7 +11,6 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -237,16 +236,6 @@ func TestLoggedTokenKeepsItsRowUnderAFutureBound(t *testing.T) {
 	}
 }
 
-func TestResolveAbortsANewTokenAfterClocksThatWereAheadAreRepaired(t *testing.T) {
-	reply := newRepairedDatabase(t).runLine("RESOLVE a t 1")
-	knownissue.ExpectFailure(t, func() error {
-		if reply != "*1 aborted" {
-			return fmt.Errorf("RESOLVE replied %q; expected aborted", reply)
-		}
-		return nil
-	})
-}
-
 func TestCopiedTokenIsNotReplacedByItsCoveredRecord(t *testing.T) {
 	source := newDatabase(t)
 	source.runScript("advance 23h \n ONCE t SET a 5 \n advance 1h1s \n sweep \n advance 2s \n sweep \n advance -24h \n ONCE t INCR a => :6")
@@ -321,16 +310,4 @@ func TestResolveDoesNotAbortATokenThatClocksAheadHaveDropped(t *testing.T) {
 		states = append(states, database.state)
 	}
 	requireEqualStates(t, states[0], states[1])
-}
-
-func TestResolveDoesNotAbortAWriteThatRanBeforeClocksSteppedAhead(t *testing.T) {
-	database := newDatabase(t)
-	database.runScript("ONCE t INCR a => :1 \n advance 24h \n sweep \n advance 2s \n sweep")
-	reply := database.runLine("RESOLVE a t 3")
-	knownissue.ExpectFailure(t, func() error {
-		if reply == "*1 aborted" {
-			return fmt.Errorf("RESOLVE replied %q for a write that has run; expected committed or forgotten", reply)
-		}
-		return nil
-	})
 }

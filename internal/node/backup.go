@@ -51,7 +51,7 @@ func (s *dataServer) GetTarget(context.Context, struct{}) (admin.DataTarget, err
 		Version: admin.DataAPIVersion, Name: cluster.Name, Bootstrap: s.node.formatBootstrap(),
 		IsClockRunning: now.Latest != 0, PartitionCount: len(current.GetPartitionIDs()),
 	}
-	target.Time, target.Uncertainty = time.Unix(0, int64(cmp.Or(now.Earliest, s.node.monitor.Now()))), max(now.Latest.Sub(now.Earliest), 0)
+	target.Time, target.Uncertainty = time.Unix(0, int64(cmp.Or(now.Earliest, s.node.monitor.Now()).Add(now.UnixOffset))), max(now.Latest.Sub(now.Earliest), 0)
 	for index := 0; len(target.AdminAddresses) < len(current.GetNodes()); index++ {
 		for _, site := range s.node.listSites() {
 			if members := current.GetSiteNodes(site); index < len(members) {

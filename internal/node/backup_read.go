@@ -201,12 +201,16 @@ func (s *dataServer) sendRows(ctx context.Context, read replicaRowRead, output i
 }
 
 func (s *dataServer) streamRows(ctx context.Context, snapshot *statemachine.Snapshot, read admin.RowRead, output io.Writer) (err error) {
-	now, measureAge := s.node.monitor.ReadInterval(), s.node.monitor.SnapshotAges()
-	writer := rowstream.NewWriter(output, rowstream.Header{SlotRange: read.SlotRange, ClockMilliseconds: time.Duration(now.Earliest).Milliseconds()})
+	now, measureAge, unixOffset := s.node.monitor.ReadInterval(), s.node.monitor.SnapshotAges(), s.node.monitor.GetMaxUnixOffset()
+	header := rowstream.Header{SlotRange: read.SlotRange}
+	if now.Earliest != 0 {
+		header.ClockMilliseconds = time.Duration(now.Earliest.Add(unixOffset)).Milliseconds()
+	}
+	writer := rowstream.NewWriter(output, header)
 	pacer := scanPacer{limiter: s.scanLimiter, speed: read.Speed, sendKeepAlive: writer.SendKeepAlive}
 	command.ScanRows(command.ApplyTombstones(snapshot, now.LegacyDelay, read.KeepsVoidRefunds), read.FirstSlot, read.LastSlot, func(row command.Row) bool {
 		if !row.IsTransient() && (!read.IsRefundsOnly || row.HasRefunds() || read.WholeSlots.HasSlot(row.GetSlot())) && (!read.IsKeysOnly || row.IsKey() && bytes.HasPrefix(row.GetKeyName(), read.Prefix)) {
-			err = writer.WriteRow(row.DelayLegacyDeadline(now.LegacyDelay.Milliseconds()).AdvanceProvisionalStarts(measureAge).LimitRecordedReply(rowstream.MaxRowBytes))
+			err = writer.WriteRow(row.DelayLegacyDeadline(now.LegacyDelay.Milliseconds()).AdvanceProvisionalStarts(measureAge).ConvertToUnixTime(unixOffset).LimitRecordedReply(rowstream.MaxRowBytes))
 		}
 		if err == nil {
 			err = pacer.chargeRow(ctx, row.GetSize())

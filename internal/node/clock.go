@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// setUpClockFiles loads and maintains the holdover, the time bound, and the clock file that release 358d835 left in the data directory.
+// setUpClockFiles loads and maintains the holdover, the time bound, the steps, and the clock file that release 358d835 left in the data directory.
 func (n *node) setUpClockFiles() error {
 	if n.host.Clocks != nil {
 		n.monitor.SetHostClocks(n.host.Clocks)
@@ -17,7 +17,6 @@ func (n *node) setUpClockFiles() error {
 	if err != nil {
 		return err
 	}
-	n.monitor.SetHoldoverStore(holdoverFile)
 	fileSystem := n.host.getFileSystem()
 	legacyPath, boundPath := n.getLegacyClockPath(), filepath.Join(n.storage.directory, "time-bound")
 	for path, saveFile := range map[string]func(context.Context, vfs.FS, string) error{legacyPath: n.monitor.SaveLegacyDelay, boundPath: n.monitor.SaveStartBound} {
@@ -27,7 +26,10 @@ func (n *node) setUpClockFiles() error {
 			}
 		})
 	}
-	return errors.Join(n.monitor.LoadLegacyDelay(fileSystem, legacyPath, n.logger), n.monitor.LoadStartBound(fileSystem, boundPath, n.logger))
+	err = errors.Join(n.monitor.LoadLegacyDelay(fileSystem, legacyPath, n.logger), n.monitor.LoadStartBound(fileSystem, boundPath, n.logger),
+		n.monitor.LoadStepState(fileSystem, n.getClockStepPath(), n.logger))
+	n.monitor.SetHoldoverStore(holdoverFile)
+	return err
 }
 
 func (n *node) getLegacyClockPath() string { return filepath.Join(n.storage.directory, "clock") }

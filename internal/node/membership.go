@@ -14,6 +14,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/paxos"
+	"github.com/vurelia/onetrip/internal/network/clock"
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
@@ -59,6 +60,8 @@ type membershipExchange struct {
 	Membership *membership.Membership `json:"membership,omitempty"`
 	// Digest is that of the responder's membership.
 	Digest uint64 `json:"digest,omitempty"`
+	// Acceptance is the sender's, so that a new node has it before its first replica.
+	Acceptance clock.Acceptance `json:"acceptance,omitzero"`
 }
 
 // setUpMembership registers the routes, call methods and tasks that change the cluster's nodes.
@@ -183,13 +186,14 @@ func (n *node) stopMembership() error {
 }
 
 func (n *node) serveExchange(ctx context.Context, request membershipExchange) (membershipExchange, error) {
+	n.monitor.AdoptAcceptance(request.Acceptance)
 	if request.Membership != nil {
 		if err := n.receiveMembership(ctx, request.Membership); err != nil {
 			return membershipExchange{}, err
 		}
 	}
 	current := n.getMembership()
-	response := membershipExchange{Version: current.Version, Digest: current.ComputeDigest()}
+	response := membershipExchange{Version: current.Version, Digest: current.ComputeDigest(), Acceptance: n.monitor.GetAcceptance()}
 	if current.Version > request.Version {
 		response.Membership = current
 	}
@@ -203,9 +207,9 @@ func (n *node) exchangeMembership(ctx context.Context, peer config.NodeID) error
 	if err == nil && current.ContradictsDigest(response.Version, response.Digest) {
 		return errForked
 	} else if err == nil && response.Version < current.Version {
-		response, err = callNode[membershipExchange](ctx, n, peer, methodExchangeMembership, membershipExchange{Version: current.Version, Membership: current})
+		response, err = callNode[membershipExchange](ctx, n, peer, methodExchangeMembership, membershipExchange{Version: current.Version, Membership: current, Acceptance: n.monitor.GetAcceptance()})
 	}
-	if err != nil || response.Membership == nil {
+	if n.monitor.AdoptAcceptance(response.Acceptance); err != nil || response.Membership == nil {
 		return err
 	}
 	if current.Version == 0 {

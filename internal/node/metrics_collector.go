@@ -146,7 +146,8 @@ func (n *node) collectNetwork(s scrape) {
 		}
 	}
 	if n.monitor.IsSynchronized() {
-		s.addGauge("onetrip_clock_offset_seconds", "How far this node's wall clock is ahead of the sites' median, or behind it if negative.", n.monitor.GetWallClockError().Seconds())
+		s.addGauge("onetrip_clock_offset_seconds", "How far this node's wall clock is ahead of the cluster's time, or behind it if negative.", n.monitor.GetWallClockError().Seconds())
+		s.addGauge("onetrip_clock_pending_step_seconds", "How far most wall clocks have stepped ahead, or back if negative, without accept-time.", n.monitor.GetPendingStep().Seconds())
 	}
 }
 

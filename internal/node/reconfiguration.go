@@ -138,6 +138,10 @@ func (r *stepRun) listAbandonedNodes(target *membership.Target) []string {
 }
 
 func (r *stepRun) runStep(ctx context.Context, request admin.ReconfigurationRequest) error {
+	// The nodes of a new partition may exchange probes with none that has seen the step (rule S5).
+	if len(r.Next.Partitions) > len(r.view.membership.Partitions) && r.monitor.GetPendingStep() != 0 {
+		return errPendingClockStep
+	}
 	quorum := r.readAcceptors(ctx)
 	r.areDisksTrusted, r.abandonedNodes = request.AreDisksTrusted && r.isReplacingAcceptor(&request.Target), r.listAbandonedNodes(&request.Target)
 	if err := r.checkQuorum(quorum); err != nil {

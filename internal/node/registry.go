@@ -29,4 +29,5 @@ func (n *node) setUpFeatures() {
 	n.setUpMonitoring()
 	n.setUpStopCheck()
 	n.setUpDiskTrust()
+	n.setUpClockSteps()
 }

@@ -110,7 +110,7 @@ func (n *node) moveBatch(ctx context.Context, source *partition.Partition, owner
 	} else {
 		batch = migration.SelectBatch(watchScans(ctx, snapshot), ownership.Departing, int(ownership.BatchSize))
 	}
-	destination := batch[0].Owner
+	destination, callTime := batch[0].Owner, n.monitor.ReadInterval()
 	cleared, err := callSlotMethod[*clearedSlots](ctx, n, methodClearSlots, slotArguments{Partition: destination, Slots: batch, IsImport: !isFenced, Summary: summary})
 	switch {
 	case !isFenced && (errors.Is(err, admin.ErrInvalid) || errors.Is(err, errNoPartition)):
@@ -121,7 +121,9 @@ func (n *node) moveBatch(ctx context.Context, source *partition.Partition, owner
 	case cleared != nil && isFenced:
 		err = n.resumeImport(ctx, snapshot, cleared)
 	case cleared != nil:
-		err = n.importSlots(ctx, source, cleared.Step)
+		if err = checkSameClusterTime(callTime, order.Interval{Earliest: cleared.Earliest, Latest: cleared.Latest}, n.monitor.ReadInterval()); err == nil {
+			err = n.importSlots(ctx, source, cleared.Step)
+		}
 	case !isFenced:
 		err = errOwnershipChanged
 	}
@@ -253,6 +255,9 @@ type clearedSlots struct {
 	Step command.SlotMigrationStep `json:"step"`
 	// Buckets are those that differed from the call's summary, if it had one.
 	Buckets []migration.Bucket `json:"buckets,omitempty"`
+	// Earliest and Latest are from the interval of the replica's node.
+	Earliest order.Timestamp `json:"earliest"`
+	Latest   order.Timestamp `json:"latest"`
 }
 
 // clearSlots starts an attempt on slots at the local replica, and deletes the rows that its partition has of them, other than
@@ -290,7 +295,8 @@ func (n *node) clearSlots(ctx context.Context, local *partition.Partition, argum
 	if err != nil {
 		return nil, err
 	}
-	return &clearedSlots{writer.GetLastStep(), buckets}, nil
+	now := n.monitor.ReadInterval()
+	return &clearedSlots{writer.GetLastStep(), buckets, now.Earliest, now.Latest}, nil
 }
 
 func serveAdoptSlots(ctx context.Context, local *partition.Partition, arguments slotArguments) (struct{}, error) {

@@ -54,13 +54,14 @@ func (n *node) describePartition(_ context.Context, id placement.PartitionID) (a
 	}
 	isServing, status := local.IsServing(), local.GetStatus() // The status can be older than the last change of isServing.
 	described := admin.PartitionStatus{
-		ID:              int(id),
-		Node:            n.getCluster().Nodes[n.self].Name,
-		IsServing:       isServing && status.Configuration != nil,
-		LiveSites:       []string{},
-		MeasuredLatency: convertToMilliseconds(local.GetWriteLatency()),
-		Comparison:      n.getComparisonStatus(id),
-		ProtocolTime:    n.monitor.Now(),
+		ID:               int(id),
+		Node:             n.getCluster().Nodes[n.self].Name,
+		IsServing:        isServing && status.Configuration != nil,
+		LiveSites:        []string{},
+		MeasuredLatency:  convertToMilliseconds(local.GetWriteLatency()),
+		Comparison:       n.getComparisonStatus(id),
+		ProtocolTime:     n.monitor.Now(),
+		PendingClockStep: admin.ClockStep(n.monitor.GetPendingStep().Milliseconds()),
 	}
 	configuration := status.Configuration
 	if configuration == nil {

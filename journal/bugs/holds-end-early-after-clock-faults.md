@@ -1,6 +1,6 @@
 # Two clock faults that still end holds early
 
-Both were known from the design of [the interval](../design/expiry-interval.md), and both stay open.
+Both were known from the design of [the interval](../design/expiry-interval.md), and both stayed open. [A continuous cluster time](../design/clock-steps.md) later fixed the second, unless most machines reboot.
 
 ## Two frozen sites
 

@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin/statuspage"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // waitForRefund sets a short hold through target, and waits for the sweep to refund it. It never names the
@@ -72,15 +75,22 @@ func TestFault18CutFromDelegateStopsNeitherWritesNorRefunds(t *testing.T) {
 }
 
 func TestFault14ProtocolClockAheadBlocksNoOtherSite(t *testing.T) {
-	// The other sites restart with wall clocks that were set back, so the protocol clock of Singapore is 10 min ahead of
+	// The other sites reboot with wall clocks that were set back, so the protocol clock of Singapore is 10 min ahead of
 	// theirs, and slews back for hours. Singapore lies between Tokyo and Mumbai, so the fixed quorum includes it.
 	c := startCluster(t, 3, localcluster.Options{Scheme: "fixed-quorum"})
 	others := c.getOtherSites("singapore")
 	c.ApplyFault("partition", "singapore")
-	c.ApplyFault("kill", others...)
+	c.ApplyFault("power-off", others...)
+	for _, site := range others { // With a holdover or a stored bound, they would compensate the step.
+		testutil.RequireNoError(t, os.RemoveAll(filepath.Join(c.getNode(site).DataDirectory, "time-bound")))
+	}
 	c.ApplyFault("skew-clock", append([]string{"-600000"}, others...)...)
 	c.ApplyFault("start", others...)
+	c.trustDisks(others...)
 	c.waitForCommits(others...)
+	if lag := time.Since(time.Unix(0, int64(c.getStatus("tokyo").ProtocolTime))); lag < 9*time.Minute {
+		t.Fatalf("the protocol clock of Tokyo is %v behind; expected 10m", lag)
+	}
 	c.ApplyFault("heal")
 	c.waitUntil("a fixed quorum among all sites", func(context.Context) error {
 		if status := c.getStatus("tokyo"); len(status.LiveSites) != len(c.sites) || status.IsFallback {

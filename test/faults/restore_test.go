@@ -36,7 +36,7 @@ func TestRestoredHoldIsRefundedAfterScanOmitsIt(t *testing.T) {
 	testutil.RequireNoError(t, source.Stop())
 
 	target := startWorkloadCluster(t, source.workload, localcluster.Options{})
-	target.ApplyFault("kill", target.sites...) // A running node does not follow a step of its clock.
+	target.ApplyFault("power-off", target.sites...) // Only a reboot makes a step count as elapsed time.
 	target.ApplyFault("skew-clock", append([]string{"3600000"}, target.sites...)...)
 	target.ApplyFault("start", target.sites...)
 	target.waitUntilReady(target.sites...)

@@ -27,6 +27,9 @@ type estimator struct {
 	matrix    delayMatrix
 	clock     protocolClock
 	interval  intervalClock
+	stepState
+	// areSystemClocksAgreed is the last result of updatePendingStep.
+	areSystemClocksAgreed bool
 	// legacyDelay is the highest order.Interval.LegacyDelay that this node has stored or heard.
 	legacyDelay time.Duration
 	tickCount   int
@@ -88,6 +91,8 @@ func (e *estimator) buildProbe(to config.NodeID, now reading, needsReply bool) p
 		sendTime:        now,
 		protocolTime:    e.clock.readTime(now.monotonic),
 		legacyDelay:     e.legacyDelay,
+		acceptance:      e.acceptance,
+		compensation:    e.compensation,
 		needsReply:      !peer.hasEnoughSamples() || needsReply,
 		holdover:        e.interval.readHoldover(now),
 		isReceiverWrong: peer.isWrong,
@@ -110,8 +115,12 @@ func (e *estimator) observeProbe(from config.NodeID, received *probe, now readin
 		e.matrix.mergeRow(e.ownSite, &ownRow, now.monotonic)
 	}
 	e.legacyDelay = max(e.legacyDelay, received.legacyDelay)
-	e.detectSuspend(now, e.clock.stepToPeer(now.monotonic, peer))
-	if received.echoedBoot == e.boot && received.echoedTime >= e.interval.resetTime {
+	isBehindPeer := e.clock.stepToPeer(now.monotonic, peer)
+	if isBehindPeer && received.holdover.isKnown { // After a freeze, the repair of the wall clock must not be compensated.
+		e.interval.holdover.bounds.high = max(e.interval.holdover.bounds.high, time.Duration(received.sendTime.wall)+received.holdover.bounds.high-now.monotonic)
+	}
+	e.detectSuspend(now, isBehindPeer)
+	if received.acceptance == e.acceptance && received.echoedBoot == e.boot && received.echoedTime >= e.interval.resetTime {
 		peer.sampleWallClock()
 		// A right clock takes no holdover from a peer, since that peer's freeze would make it a further wrong one.
 		if received.isReceiverWrong {
@@ -126,9 +135,12 @@ func (e *estimator) observeProbe(from config.NodeID, received *probe, now readin
 
 // detectSuspend discards every sample of a wall clock if the monotonic clock may have stood still (rule T3).
 func (e *estimator) detectSuspend(now reading, isBehindPeer bool) {
-	if !isBehindPeer && !e.interval.hasStepped(now) {
-		return
+	if isBehindPeer || e.interval.hasStepped(now) {
+		e.discardSamples(now)
 	}
+}
+
+func (e *estimator) discardSamples(now reading) {
 	e.interval.ownSamples, e.interval.resetTime = nil, now.monotonic
 	for _, peer := range e.peers {
 		peer.wallSamples = nil
@@ -136,7 +148,10 @@ func (e *estimator) detectSuspend(now reading, isBehindPeer bool) {
 }
 
 func (e *estimator) updateInterval(now reading) {
-	e.interval.updateInterval(now, e.collectSamples(now))
+	otherSites := e.collectSamples(now)
+	e.interval.updateInterval(now, otherSites)
+	e.interval.ownSamples.getNewest().compensation = e.compensation
+	e.areSystemClocksAgreed = e.updatePendingStep(now, otherSites)
 }
 
 func (e *estimator) collectSamples(now reading) []wallHistory {
@@ -151,7 +166,7 @@ func (e *estimator) collectSamples(now reading) []wallHistory {
 
 func (e *estimator) readInterval(now reading) order.Interval {
 	interval := e.interval.readInterval(now)
-	interval.LegacyDelay = e.legacyDelay
+	interval.LegacyDelay, interval.UnixOffset, interval.HasPendingStep = e.legacyDelay, e.acceptance.UnixOffset, e.pendingStep != 0
 	if interval.Latest.Sub(interval.Earliest) > e.interval.getClosedWidth() {
 		interval.Uptime = order.Uptime{Process: uint64(e.boot), Elapsed: now.monotonic}
 	}

@@ -27,11 +27,13 @@ type simulatedNode struct {
 	// isPaused stops the process, isSuspended its monotonic clock too, and isFrozen all of its clocks.
 	isPaused, isSuspended, isFrozen bool
 	// resumeTime is the end of the last freeze, or zero. After one, the upper end bounds only the instants that it confirms.
-	resumeTime  time.Duration
-	isCutOff    bool
-	inbox       [siteCount][]probeInFlight
-	lastTime    order.Timestamp
-	storedBound order.Timestamp // survives a restart
+	resumeTime time.Duration
+	isCutOff   bool
+	inbox      [siteCount][]probeInFlight
+	lastTime   order.Timestamp
+	// storedBound and storedSteps survive a reboot.
+	storedBound order.Timestamp
+	storedSteps stepState
 }
 
 type probeInFlight struct {
@@ -75,6 +77,8 @@ func (s *simulation) startNodes(ids ...config.NodeID) {
 		node.estimator = newEstimator(transporttest.NewConfig(siteCount, 1), id, peers, bootID(s.random.Uint64()))
 		node.suspendedTime = 0
 		node.startTime, node.lastTime, node.interval.startBound = s.now, 0, time.Duration(node.storedBound)
+		node.stepState = node.storedSteps
+		node.selectStartCompensation(s.readSystemClocks(id))
 		if s.prepareNode != nil {
 			s.prepareNode(id)
 		}
@@ -89,6 +93,10 @@ func (s *simulation) startNodes(ids ...config.NodeID) {
 func (s *simulation) startAllNodes() { s.startNodes(0, 1, 2, 3, 4, 5, 6) }
 
 func (s *simulation) readClocks(id config.NodeID) reading {
+	return s.nodes[id].compensateReading(s.readSystemClocks(id))
+}
+
+func (s *simulation) readSystemClocks(id config.NodeID) reading {
 	return reading{monotonic: s.now - s.nodes[id].startTime, wall: initialWall.Add(s.now + s.nodes[id].wallSkew), suspendedTime: s.nodes[id].suspendedTime}
 }
 
@@ -140,13 +148,14 @@ func (s *simulation) stepNode(id config.NodeID, node *simulatedNode) {
 			decoder := codec.NewDecoder((*inbox)[0].encoded)
 			serializeProbe(decoder, &received)
 			testutil.RequireNoError(s.t, decoder.Finish())
-			node.observeProbe(from, &received, now)
+			node.receiveProbe(from, &received, s.readSystemClocks(id))
 			if received.needsReply {
 				s.sendProbe(id, from, false)
 			}
 		}
 	}
-	if now.monotonic%probeInterval == simulatedStep {
+	if now = s.readClocks(id); now.monotonic%probeInterval == simulatedStep {
+		node.storedSteps = node.getDurableState()
 		if interval := node.readInterval(now); interval.IsClosed() {
 			node.storedBound = interval.Earliest
 		}

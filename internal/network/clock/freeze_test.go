@@ -7,7 +7,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 )
 
 // freezeNodes stops all clocks of the first frozenCount nodes, and suspends the next suspendedCount.
@@ -66,17 +65,4 @@ func TestSuspendOfAPeerDoesNotAgeItsLaterInstants(t *testing.T) {
 	if excess := s.nodes[1].takeSnapshot(s.readClocks(1)).boundTime(start).Sub(initialWall.Add(s.now)); excess < 0 || excess > closedMargin {
 		t.Errorf("the bound is %v after the true time; expected 0 to %v", excess, closedMargin)
 	}
-}
-
-func TestStepOfMostWallClocksExpiresNothingEarly(t *testing.T) {
-	s := newRunningSimulation(t)
-	s.isMajorityWrong = true
-	s.setWallSkews(largeSkew, largeSkew, largeSkew, largeSkew)
-	s.runFor(2 * closingTime)
-	knownissue.ExpectFailure(t, func() error {
-		if lead := s.nodes[0].readInterval(s.readClocks(0)).Earliest.Sub(initialWall.Add(s.now)); lead > 0 {
-			return fmt.Errorf("the lower end is %v after the true time", lead)
-		}
-		return nil
-	})
 }

@@ -78,19 +78,3 @@ func TestHoldoverOutlastsARestartOfEveryProcess(t *testing.T) {
 		}
 	})
 }
-
-func TestHoldoverFromAWrongMajorityDoesNotOutlastItsRepair(t *testing.T) {
-	s := newSimulation(t)
-	s.isMajorityWrong = true
-	s.setWallSkews(-largeSkew, -largeSkew, -largeSkew, -largeSkew, -largeSkew, -largeSkew, -largeSkew)
-	s.startAllNodes()
-	s.runFor(2 * closingTime)
-	s.setWallSkews(-largeSkew)
-	for range closingTime / simulatedStep {
-		s.runFor(simulatedStep)
-		if latest := s.nodes[1].readInterval(s.readClocks(1)).Latest; latest != 0 && latest < initialWall.Add(s.now) {
-			t.Fatalf("at %v the upper end of a repaired node is %v before the true time", s.now, initialWall.Add(s.now).Sub(latest))
-		}
-	}
-	s.expectClosedIntervals()
-}

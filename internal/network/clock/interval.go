@@ -104,6 +104,12 @@ func (c *intervalClock) updateInterval(now reading, sites []wallHistory) {
 	switch {
 	case !hasMajority:
 		next, c.hasLatest = previous, false
+	case c.isAgreed && c.isStepBack(next) && now.monotonic-c.withheldSince < disagreementTimeout:
+		// Most clocks were set back during a reboot. Each of their nodes now continues from its startBound (rule S3).
+		if !c.holdover.isKnown {
+			c.holdover = holdover{bounds{c.startBound, c.startBound}, true}
+		}
+		next, c.hasLatest, c.isAgreed = previous, false, false
 	case c.isAgreed:
 		c.holdover.mergeAgreement(next)
 		next, c.hasLatest, c.startBound = next.narrowTo(corrected), true, 0
@@ -120,6 +126,14 @@ func (c *intervalClock) updateInterval(now reading, sites []wallHistory) {
 	}
 	c.current, c.updateTime, c.hasEarliest = next, now, c.hasEarliest || c.hasLatest
 	c.confirmedTime = c.findConfirmedTime(sites, now.monotonic)
+}
+
+// isStepBack reports whether agreed is over MaxFollowedStep before a time that has certainly passed.
+func (c *intervalClock) isStepBack(agreed bounds) bool {
+	if c.holdover.isKnown {
+		return agreed.high+MaxFollowedStep < c.holdover.bounds.low
+	}
+	return c.startBound != 0 && agreed.high+MaxFollowedStep < c.startBound
 }
 
 // findConfirmedTime returns zero unless the newest samples of a majority have not passed current.

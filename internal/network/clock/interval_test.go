@@ -146,17 +146,6 @@ func TestStoredBoundRefutesOnlyClocksBehindIt(t *testing.T) {
 	})
 }
 
-func TestBoundStoredByAWrongMajorityDoesNotOutlastItsRepair(t *testing.T) {
-	s := newSimulation(t)
-	for id := range s.nodes {
-		s.nodes[id].storedBound = initialWall.Add(largeSkew)
-	}
-	s.setWallSkews(2 * largeSkew)
-	s.startAllNodes()
-	s.runFor(closingTime)
-	s.expectClosedIntervals()
-}
-
 func TestBackwardStepInABareMajorityDelaysNoExpiry(t *testing.T) {
 	s := newRunningSimulation(t)
 	s.stopNodes(4, 5, 6)
@@ -175,21 +164,6 @@ func TestSamplesOfDifferentInstantsFormNoMajority(t *testing.T) {
 		s.nodes[0].isPaused, s.nodes[1].isPaused, s.nodes[2].isPaused = true, true, true
 		s.setWallSkews(0, 0, 0, skew, skew, skew)
 		s.runFor(2 * observationLifetime)
-	}
-}
-
-func TestIntervalFollowsARepairedMajority(t *testing.T) {
-	for _, skew := range []time.Duration{largeSkew, -largeSkew} {
-		s := newSimulation(t)
-		s.isQuiet, s.isMajorityWrong = true, true
-		s.setWallSkews(skew, skew, skew, skew, skew, skew, skew)
-		s.startAllNodes()
-		for id := range 4 {
-			s.runFor(4 * time.Second)
-			s.nodes[id].wallSkew = 0
-		}
-		s.runFor(closingTime)
-		s.expectClosedIntervals()
 	}
 }
 

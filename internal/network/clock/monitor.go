@@ -34,6 +34,10 @@ type Monitor struct {
 	// sampleRequests signals serveSampleRequests.
 	sampleRequests chan struct{}
 
+	// saveMutex serializes SaveStepState, and guards savedSteps.
+	saveMutex  timer.Mutex
+	savedSteps stepState
+
 	mutex     sync.Mutex
 	estimator *estimator
 	// holdoverStore may be nil.
@@ -146,10 +150,10 @@ func (m *Monitor) ReadInterval() order.Interval {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := m.readClocks()
-	if interval := m.estimator.readInterval(now); interval.WallTime >= now.wall {
+	if interval := m.estimator.readInterval(now); interval.WallTime >= now.wall && !m.estimator.interval.hasStepped(now) {
 		return interval
 	}
-	// A suspend could explain why the wall clock is ahead of the holdover, if the clock has also stepped back.
+	// Only the boot clock tells a step from a suspend. A suspend could also explain why the wall clock is ahead of the holdover.
 	return m.estimator.readInterval(m.readAllClocks())
 }
 
@@ -173,7 +177,14 @@ func (m *Monitor) GetPeerRoundTrip(peer config.NodeID) (time.Duration, bool) {
 	return state.delay.roundTrip, state.delay.roundTrip > 0
 }
 
-func (m *Monitor) readClocks() reading {
+// readClocks returns a reading in the cluster time, which includes any step since the last readAllClocks.
+func (m *Monitor) readClocks() reading { return m.estimator.convertReading(m.readSystemClocks()) }
+
+func (m *Monitor) readAllClocks() reading {
+	return m.estimator.compensateReading(m.readAllSystemClocks())
+}
+
+func (m *Monitor) readSystemClocks() reading {
 	now := time.Now()
 	return reading{
 		monotonic: now.Sub(m.startTime),
@@ -181,9 +192,9 @@ func (m *Monitor) readClocks() reading {
 	}
 }
 
-// readAllClocks also sets suspendedTime, which takes a system call.
-func (m *Monitor) readAllClocks() reading {
-	bootTime, now := m.host.ReadBootClock(), m.readClocks()
+// readAllSystemClocks also sets suspendedTime, which takes a system call.
+func (m *Monitor) readAllSystemClocks() reading {
+	bootTime, now := m.host.ReadBootClock(), m.readSystemClocks()
 	now.suspendedTime = bootTime - m.startBootTime - now.monotonic
 	return now
 }
@@ -215,7 +226,7 @@ func (m *Monitor) handleProbe(from config.NodeID, payload []byte) {
 		if received.legacyDelay > m.estimator.legacyDelay && len(m.legacyDelayRaised) == 0 {
 			m.legacyDelayRaised <- struct{}{}
 		}
-		m.estimator.observeProbe(from, &received, m.readAllClocks())
+		m.estimator.receiveProbe(from, &received, m.readAllSystemClocks())
 	}
 	m.mutex.Unlock()
 	if received.needsReply {

@@ -51,7 +51,7 @@ func (p *peerState) observeProbe(received *probe, ownBoot bootID, now time.Durat
 		*p = peerState{id: p.id, site: p.site, delay: p.delay, isWrong: p.isWrong}
 	}
 	if received.holdover.isKnown {
-		p.isWrong = received.holdover.getCorrection(0) != 0
+		p.isWrong = received.holdover.getCorrection(0) != 0 || received.compensation != 0
 	}
 	p.lastProbe, p.receiveTime = *received, now
 	roundTrip := now - received.echoedTime - received.holdDuration
@@ -87,7 +87,7 @@ func (p *peerState) sampleWallClock() {
 	high := wall - notBefore + (p.receiveTime-notBefore)/driftDivisor
 	p.wallSamples.addSample(wallSample{
 		echoedTime: received.echoedTime, notBefore: notBefore, receiveTime: p.receiveTime, sourceOffset: received.sendTime.getWallOffset(),
-		bounds: bounds{wall - p.receiveTime, high}, measuredHigh: high, correction: received.holdover.getCorrection(0),
+		bounds: bounds{wall - p.receiveTime, high}, measuredHigh: high, correction: received.holdover.getCorrection(0), compensation: received.compensation,
 	})
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
-const probeVersion = 4
+const probeVersion = 5
 
 // bootID identifies one run of a process, and with it the origin of its monotonic clock.
 type bootID uint64
@@ -29,6 +29,9 @@ type probe struct {
 	// protocolTime is as of sendTime, or zero until the sender's protocol clock runs.
 	protocolTime order.Timestamp
 	legacyDelay  time.Duration
+	// acceptance and compensation are those of the sender's stepState, and have been subtracted from sendTime.wall.
+	acceptance   Acceptance
+	compensation time.Duration
 	// needsReply asks for a probe in return at once, since the sender needs a new sample.
 	needsReply bool
 	// holdover has offsets from sendTime.wall.
@@ -54,6 +57,8 @@ func serializeProbe(c *codec.Coder, p *probe) {
 	codec.Signed(c, &p.sendTime.wall, 0)
 	codec.Signed(c, &p.protocolTime, p.sendTime.wall)
 	codec.Signed(c, &p.legacyDelay, 0)
+	serializeAcceptance(c, &p.acceptance)
+	codec.Signed(c, &p.compensation, 0)
 	codec.Bool(c, &p.needsReply)
 	serializeHoldover(c, &p.holdover)
 	codec.Bool(c, &p.isReceiverWrong)

@@ -31,7 +31,7 @@ func (e *estimator) getWallClockError(now reading) time.Duration {
 		}
 	}
 	interval := e.interval.getBounds(now.monotonic)
-	return now.getWallOffset() - min(max(computeMedian(offsets), interval.low), interval.high)
+	return now.getWallOffset() + e.compensation - min(max(computeMedian(offsets), interval.low), interval.high)
 }
 
 func (e *estimator) getHeardSites(now reading) (heard knowledge.SiteSet) {

@@ -48,6 +48,8 @@ type wallSample struct {
 	sourceOffset time.Duration
 	// correction is an amount by which the source knows its clock to be behind, or ahead if negative. It is 0 for a right clock.
 	correction time.Duration
+	// compensation is that of the source's stepState.
+	compensation time.Duration
 }
 
 func (s *wallSample) getBounds(now time.Duration) bounds {
