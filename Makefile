@@ -1,3 +1,7 @@
+# The toolchain of go.mod is pinned, and go downloads it if necessary. The overlay of "make simulation" patches that
+# version's runtime, and a dependency of Pebble does not compile with Go 1.28.
+export GOTOOLCHAIN := go$(shell sed -n 's/^go //p' go.mod)
+
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 NFPM_VERSION := v2.48.0
@@ -8,8 +12,9 @@ DEMO_SCALE ?= 0.002
 DEMO_DURATION ?= 15s
 # The number of packages that are tested at the same time: one for every 8 cores, from 1 to 4.
 TEST_JOBS ?= $(shell cores=$$(nproc); echo $$((cores < 8 ? 1 : cores > 32 ? 4 : cores / 8)))
+TEST_PACKAGES = $$(go list ./... | grep -v '/nodesim$$')
 
-.PHONY: build packages profile test simulation mutations lint etcd-bench demo clean
+.PHONY: build packages profile test test-all simulation mutations lint etcd-bench demo clean
 
 # Builds bin/onetrip.
 build:
@@ -27,11 +32,16 @@ $(NFPM):
 profile: build
 	sh scripts/record-profile.sh cmd/onetrip/default.pgo $(DEMO_PORT) 0.2
 
+# Runs the tests that do not call testutil.SkipIfShort, and then the booking flow on real processes through a site's crash.
+test:
+	go test -count=1 -short $(TEST_FLAGS) $(TEST_PACKAGES)
+	go test -count=1 $(TEST_FLAGS) ./test/smoke
+
 # Runs every test uncached, TEST_JOBS packages at a time, since several packages build the binary and start clusters.
 # On 2 cores test/faults runs one cluster at a time and takes about 10 minutes, the default -timeout of go test.
 # Pass options in TEST_FLAGS, for example TEST_FLAGS=-race.
-test: $(if $(filter Linux,$(shell uname)),simulation)
-	go test -count=1 -p $(TEST_JOBS) -timeout 30m $(TEST_FLAGS) $$(go list ./... | grep -v '/nodesim$$')
+test-all: $(if $(filter Linux,$(shell uname)),simulation)
+	go test -count=1 -p $(TEST_JOBS) -timeout 30m $(TEST_FLAGS) $(TEST_PACKAGES)
 	go -C tools/etcd-bench test -count=1 $(TEST_FLAGS) ./...
 
 # Runs whole nodes in simulated time, on a runtime that replays a seed exactly unless TEST_FLAGS has -race. It needs Linux.

@@ -42,6 +42,7 @@ func requireSubstrings(t *testing.T, text string, expected ...string) {
 }
 
 func TestPackages(t *testing.T) {
+	testutil.SkipIfShort(t)
 	outputDirectory := t.TempDir()
 	runProgram(t, repositoryRoot, "make", "packages", "PACKAGE_DIRECTORY="+outputDirectory)
 	checksumReport := runProgram(t, outputDirectory, "sha256sum", "--check", "SHA256SUMS")

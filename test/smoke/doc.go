@@ -1,0 +1,2 @@
+// Package smoke holds the test on real processes that "make test" includes.
+package smoke
