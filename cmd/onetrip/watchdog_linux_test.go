@@ -66,6 +66,7 @@ func openFullOutput(t *testing.T, isSocket bool) *os.File {
 }
 
 func TestCrashExitsWithAnyStandardError(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for message, crash := range crashActions {
 		for _, outputKind := range []string{"full pipe", "full socket", "empty pipe"} {
 			t.Run(message+" to "+outputKind, func(t *testing.T) {

@@ -10,9 +10,11 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/cluster/membership"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestOnlyStepsAndSlotsAreProgress(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const answerCount = 12
 	for name, isMovingSlots := range map[string]bool{"varying error text": false, "moving slots": true} {
 		t.Run(name, func(t *testing.T) {

@@ -74,6 +74,7 @@ func waitUntil(t *testing.T, description string, isSatisfied func() bool) {
 }
 
 func TestJobFinishesAtNextCoordinator(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Setenv(diskproof.DirectoryVariable, t.TempDir())
 	t.Run("blocked handover", func(t *testing.T) {
 		t.Parallel()

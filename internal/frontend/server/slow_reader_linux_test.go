@@ -19,6 +19,7 @@ import (
 
 // Within WriteTimeout, the client reads less than a third of a send buffer of 4 MiB.
 func TestSteadySlowReaderGetsEveryReply(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const replyCount, chunkBytes, readInterval, writeTimeout = 16, 16 << 10, 100 * time.Millisecond, 6 * time.Second
 	for _, name := range []string{"plain", "TLS"} {

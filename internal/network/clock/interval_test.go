@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 const (
@@ -244,6 +245,7 @@ func (s *simulation) applyRandomFault(extraDelays *[siteCount][siteCount]time.Du
 }
 
 func TestIntervalContainsTheTrueTimeUnderRandomFaults(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			var extraDelays [siteCount][siteCount]time.Duration

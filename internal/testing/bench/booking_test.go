@@ -36,6 +36,7 @@ func newBookingOptions(t *testing.T, overrides string) (Options, *fakeBookingSto
 }
 
 func TestBookingPassesOnCorrectCluster(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	options, store := newBookingOptions(t, "")
 	report := runWithVerdict(t, options, history.VerdictPassed)
@@ -77,6 +78,7 @@ func TestHoldFollowsTheDocumentedRecipe(t *testing.T) {
 }
 
 func TestBookingKeyCountStaysLevel(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, isDistributed := range []bool{false, true} {
 		options, store := newBookingOptions(t, `, "duration_s": 45, "writes_per_second": 200, "reads_per_second": 0`)
@@ -136,6 +138,7 @@ func newBookingFaultOptions(t *testing.T) Options {
 }
 
 func TestBookingPassesUnderFaults(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	if counts := runWithVerdict(t, newBookingFaultOptions(t), history.VerdictPassed).Overall.Errors; counts.Unknown == 0 || counts.Overloaded == 0 || counts.Disconnected == 0 || counts.TimedOut == 0 {
 		t.Errorf("got %+v, expected every kind of failure", counts)
@@ -227,6 +230,7 @@ var bookingDefects = map[string]bookingDefect{
 }
 
 func TestBookingFindsEachDefect(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, defect := range bookingDefects {
 		// A history limit selects one generator a site, which then partitions or samples every sale.
@@ -265,6 +269,7 @@ func TestBookingFindsEachDefect(t *testing.T) {
 
 // With no reads of orders, and more keys than the load replaces, only the final audit can notice the loss.
 func TestBookingFindsOrdersThatAreLostAfterTheLoad(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	options, store := newBookingOptions(t, `, "duration_s": 0.5, "key_count": 100000`)
 	options.ShouldPreload, options.Workload.Hot.ReadShare = false, 1

@@ -141,6 +141,7 @@ func TestMergeOfCorrectCluster(t *testing.T) {
 }
 
 func TestMergeFindsWrongAnswers(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, testCase := range wrongAnswerCases {
 		t.Run(testCase.name, func(t *testing.T) {

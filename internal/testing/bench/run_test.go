@@ -215,6 +215,7 @@ func (w wrongAnswerCase) installMisbehavior(cluster *fakeCluster) {
 }
 
 func TestWrongAnswersFail(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, testCase := range wrongAnswerCases {
 		t.Run(testCase.name, func(t *testing.T) {

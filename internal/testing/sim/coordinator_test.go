@@ -28,6 +28,7 @@ func TestCoordinatorSurvivesCutToItsSuccessor(t *testing.T) {
 }
 
 func TestSlowCoordinatorIsReplacedPermanently(t *testing.T) {
+	testutil.SkipIfShort(t)
 	others := knowledge.NewFullSiteSet(ringSiteCount).Without(0)
 	addDelays := func(c *Cluster, outbound, inbound time.Duration) {
 		for site := range others.All() {

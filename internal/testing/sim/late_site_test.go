@@ -12,6 +12,7 @@ import (
 )
 
 func TestSiteWithQueuedMessagesIsExcludedAndReturns(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, preset := range []string{synthesis.Leader, synthesis.Leaderless, synthesis.AdvanceClose} {
 		t.Run(preset, func(t *testing.T) {
 			t.Parallel()

@@ -71,6 +71,7 @@ func TestTimeoutSealsEpochOnSaturatedLinks(t *testing.T) {
 }
 
 func TestAcceptorWithClockAheadBlocksNoOtherSite(t *testing.T) {
+	testutil.SkipIfShort(t)
 	// Under these schemes some sites have no alternative without faultySite.
 	for _, preset := range []string{synthesis.FixedQuorum, synthesis.Leaderless, synthesis.Witness} {
 		t.Run(preset, func(t *testing.T) {

@@ -120,6 +120,7 @@ func TestCrashOfNeededSiteOnLongLinksFailsNoCommandElsewhere(t *testing.T) {
 }
 
 func TestOnlyRecentLossOnItsOwnLinkExtendsSilenceTimeout(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const site = 4
 	for name, applyFault := range map[string]func(*testing.T, *Cluster){

@@ -11,7 +11,10 @@ func TestRandomFaultsWithPausedSteps(t *testing.T) {
 	testutil.SkipIfShort(t)
 	runWithPausedSteps(t, false)
 }
-func TestRandomFaultsWithLongRows(t *testing.T) { runWithPausedSteps(t, true) }
+func TestRandomFaultsWithLongRows(t *testing.T) {
+	testutil.SkipIfShort(t)
+	runWithPausedSteps(t, true)
+}
 
 func runWithPausedSteps(t *testing.T, hasLongRows bool) {
 	for seed := range uint64(100) {

@@ -54,6 +54,7 @@ func TestStallingReplicaBecomesLearnerUnderAuto(t *testing.T) {
 
 // These pauses reach the silence timeout, or the threshold for learner period. maxLatency is that of a crash.
 func TestSiteWithLongPausesLeavesAndCostsNoMoreThanCrash(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const millisecond, maxLatency = time.Millisecond, 400 * time.Millisecond
 	for s, limits := range map[stutter]struct{ mean, p99 float64 }{

@@ -89,6 +89,7 @@ func getCoordinators(c *Cluster) knowledge.SiteSet {
 }
 
 func TestKnownStaticCutsSettle(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const tokyo, mumbai, singapore, canada, milan, ireland, oregon = 0, 1, 2, 3, 4, 5, 6
 	newSet := knowledge.NewSiteSet
 	for name, pattern := range map[string]cutPattern{
@@ -104,6 +105,7 @@ func TestKnownStaticCutsSettle(t *testing.T) {
 }
 
 func TestRandomStaticCutsSettle(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, siteCount := range []int{3, 5, 7} {
 		for seed := range *cutPatternCount {
 			t.Run(fmt.Sprintf("%d-sites-seed-%d", siteCount, seed), func(t *testing.T) {

@@ -126,6 +126,7 @@ func TestStutterAtSingaporeKeepsOtherSitesNearFloor(t *testing.T) {
 var stutterPatterns = [ringSiteCount][2]time.Duration{{160, 2000}, {20, 100}, {70, 300}, {50, 1000}, {200, 5000}, {160, 1000}, {160, 4000}}
 
 func TestStutterCostsNoMoreThanAnyMajority(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for site, pattern := range stutterPatterns {
 		s := stutter{knowledge.Site(site), pattern[0] * time.Millisecond, pattern[1] * time.Millisecond}

@@ -12,6 +12,7 @@ import (
 )
 
 func TestDefaultLimitsFitAnyRoundTrip(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const siteCount = 5
 	// Sites 0 to 2 are near each other, and every other round trip is far.
@@ -86,6 +87,7 @@ func TestOneSlowMessageDoesNotKeepItsSiteLive(t *testing.T) {
 }
 
 func TestOneLargeWriteOnSlowLinksStopsNoOtherSite(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const valueBytes, bandwidth = 900_000, 125_000
 	for name, senders := range map[string]knowledge.SiteSet{"its links": knowledge.NewSiteSet(0), "every link": knowledge.NewFullSiteSet(ringSiteCount)} {

@@ -61,6 +61,7 @@ func getLatencies(t testing.TB, c *Cluster, writes []*Operation) (mean, highest 
 }
 
 func TestPresetsMatchPredictions(t *testing.T) {
+	testutil.SkipIfShort(t)
 	// Each hop waits for a flush and its sync: a tolerance of about 2 ms for each of up to four hops.
 	const tolerance = 8 * time.Millisecond
 	for _, preset := range synthesis.Names {
@@ -137,6 +138,7 @@ func measureWorstCrash(t testing.TB, preset string, crashCount int) (highest tim
 }
 
 func TestSurvivorsCommitSoonAfterCrashes(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for crashCount, limit := range map[int]time.Duration{1: 600 * time.Millisecond, 2: 900 * time.Millisecond} {
 		t.Run(strconv.Itoa(crashCount), func(t *testing.T) {
 			t.Parallel()
@@ -151,6 +153,7 @@ func TestSurvivorsCommitSoonAfterCrashes(t *testing.T) {
 
 // A retransmission on the longest links exceeds the silence timeout, so voters often appear to have failed.
 func TestBareMajorityCommitsOnLossyLinks(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const tokyo, mumbai, singapore, canada, milan, ireland = 0, 1, 2, 3, 4, 5
 	newSet := knowledge.NewSiteSet
 	for name, test := range map[string]struct {
