@@ -20,7 +20,7 @@ const bookingWorkloadPath = "../../workloads/booking.json"
 func writeCrashWorkload(t *testing.T) (path string) {
 	content, err := os.ReadFile(bookingWorkloadPath)
 	testutil.RequireNoError(t, err)
-	withCrash := strings.Replace(string(content), `"faults": []`, `"faults": [{"at_s": 3, "kind": "crash_site", "targets": ["tokyo"], "for_s": 4}]`, 1)
+	withCrash := strings.Replace(string(content), `"faults": []`, `"faults": [{"at_s": 3, "kind": "kill_site", "targets": ["tokyo"], "for_s": 4}]`, 1)
 	path = filepath.Join(t.TempDir(), "crash.json")
 	testutil.RequireNoError(t, os.WriteFile(path, []byte(withCrash), 0o600))
 	return path
