@@ -41,7 +41,7 @@ var membershipMutations = []mutation{
 	{"rule 12: a deleted record does not count as changed", "storage/statemachine/changed_keys.go",
 		"&& !q.changedKeys[write.Key] {", "&& !write.IsDeleted {",
 		"storage/statemachine.TestTrackedSnapshotListsChangedRecords"},
-	{"rule 12: a token that is written during a copy is left behind", "command/selected_records.go",
+	{"rule 12: a token that is written during a copy is left behind", "storage/rowformat/storagekey.go",
 		"isRowOfSlots(storageKey, RowCompactToken, slots) || ", "",
 		"storage/statemachine.TestTrackedSnapshotListsChangedTokens"},
 	{"membership: a copy of a stopped log outlives its fence", "node/stopped_log_copy.go",

@@ -282,7 +282,7 @@ var protocolMutations = []mutation{
 		"p.hasTable && shape.hasKeys", "p.hasTable && shape.hasKeys && i.opcode != opcodeCheck",
 		"command.TestChecks"},
 	{"a retry does not match a token of release 358d835", "command/token.go",
-		" || !r.hasDigest && r.fingerprint == p.computeLegacyFingerprint()", "",
+		" || !r.HasDigest && r.Fingerprint == p.computeLegacyFingerprint()", "",
 		"command.TestRetryMatchesTheTokenOfALegacyPayload"},
 	{"rule 9: an undeclared counter is refunded", "command/refund.go",
 		"!x.isDeclared(hash)", "false",

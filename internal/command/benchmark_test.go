@@ -7,6 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -20,7 +21,7 @@ var benchmarkCases = []struct{ name, line string }{
 	{"GET", "GET {e}record"},
 	{"SET", "SET {e}record " + strings.Repeat("v", 128)},
 	{"SET_EX", "SET {e}record " + strings.Repeat("v", 128) + " EX 600"},
-	{"SET_1MiB", "SET {e}record " + strings.Repeat("v", command.MaxValueBytes)},
+	{"SET_1MiB", "SET {e}record " + strings.Repeat("v", rowformat.MaxValueBytes)},
 	{"INCREX", "INCREX {e}stock BYINT -2 LBOUND 0"},
 	{"ONCE_INCREX", "ONCE 0123456789abcdef INCREX {e}stock BYINT -2 LBOUND 0"},
 	{"MSET_1024", "MSET" + repeatFormat(" {e}%d value", command.MaxWriteKeys)},

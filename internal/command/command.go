@@ -17,10 +17,6 @@ import (
 
 // Limits on requests and replies. Exceeding one is an error that names it.
 const (
-	// MaxKeyBytes bounds a key or a token.
-	MaxKeyBytes = 4 << 10
-	// MaxValueBytes bounds a value.
-	MaxValueBytes = 1 << 20
 	// MaxWriteKeys bounds the keys of a write or a transaction.
 	MaxWriteKeys = 1024
 	// MaxReadKeys bounds the keys of a read.

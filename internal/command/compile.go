@@ -7,10 +7,15 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/integer"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
-func (o Options) getRetention() milliseconds {
-	return convertDuration(cmp.Or(o.TokenRetention, DefaultTokenRetention))
+func (o Options) getRetention() order.Milliseconds {
+	return order.ConvertDuration(cmp.Or(o.TokenRetention, DefaultTokenRetention))
 }
 
 // Compile validates a data command outside a transaction. It copies what it keeps of arguments.
@@ -58,7 +63,7 @@ func countBytes(arguments [][]byte) (byteCount int) {
 // parseCommand runs the spec's parser and checks the sizes of keys and values.
 func parseCommand(spec *Spec, arguments [][]byte) (instruction, error) {
 	for _, argument := range arguments {
-		if len(argument) > MaxValueBytes {
+		if len(argument) > rowformat.MaxValueBytes {
 			return instruction{}, errValueTooLarge
 		}
 	}
@@ -67,7 +72,7 @@ func parseCommand(spec *Spec, arguments [][]byte) (instruction, error) {
 		return parsed, err
 	}
 	for key := range parsed.iterateKeys() {
-		if len(key) > MaxKeyBytes {
+		if len(key) > rowformat.MaxKeyBytes {
 			return parsed, errKeyTooLarge
 		}
 	}
@@ -86,11 +91,11 @@ func compileRead(spec *Spec, arguments [][]byte, kind Kind) (Operation, error) {
 	if kind == KindPartitionRead {
 		return compiled.buildOperation(kind, cursor(parsed.amount).getSlot(), nil), nil
 	}
-	slot, keys := GetSlot(parsed.words[0]), hashDistinctKeys(parsed.words)
+	slot, keys := slotmap.GetSlot(parsed.words[0]), hashDistinctKeys(parsed.words)
 	return Operation{
 		Kind: kind, Slot: slot, Keys: keys, Payload: compiled.encodePayload(),
 		ReturnsValues: parsed.returnsValues(), repeatedKeyCount: uint16(len(parsed.words) - len(keys)),
-		isSingleSlot: !slices.ContainsFunc(parsed.words[1:], func(key []byte) bool { return GetSlot(key) != slot }),
+		isSingleSlot: !slices.ContainsFunc(parsed.words[1:], func(key []byte) bool { return slotmap.GetSlot(key) != slot }),
 	}, nil
 }
 
@@ -112,7 +117,7 @@ func compileWrite(spec *Spec, arguments [][]byte, options Options) (Operation, e
 		return Operation{}, err
 	}
 	compiled := program{instructions: []instruction{parsed}}
-	slot := GetSlot(parsed.words[0])
+	slot := slotmap.GetSlot(parsed.words[0])
 	if hasToken {
 		if err := compiled.setToken(slot, token, options.getRetention()); err != nil {
 			return Operation{}, err
@@ -134,24 +139,24 @@ func (p *program) buildMultiKeyWrite(slot uint16) (Operation, error) {
 		return Operation{}, errCounterCount
 	}
 	for key := range p.iterateKeys() {
-		if GetSlot(key) != slot {
+		if slotmap.GetSlot(key) != slot {
 			return Operation{}, errCrossSlot
 		}
 	}
 	return p.buildOperation(KindWrite, slot, keys), nil
 }
 
-func (p *program) setToken(slot uint16, token []byte, retention milliseconds) error {
-	if len(token) > MaxKeyBytes {
+func (p *program) setToken(slot uint16, token []byte, retention order.Milliseconds) error {
+	if len(token) > rowformat.MaxKeyBytes {
 		return errTokenTooLarge
 	}
 	if len(token) == 0 {
 		return errors.New("ERR token is empty")
 	}
-	if bytes.HasPrefix(token, []byte(internalTokenPrefix)) {
-		return fmt.Errorf("ERR tokens that start with %q are reserved", internalTokenPrefix)
+	if bytes.HasPrefix(token, []byte(rowformat.InternalTokenPrefix)) {
+		return fmt.Errorf("ERR tokens that start with %q are reserved", rowformat.InternalTokenPrefix)
 	}
-	p.tokenKey, p.retention = buildTokenKey(slot, token), retention
+	p.tokenKey, p.retention = rowformat.BuildTokenKey(slot, token), retention
 	return nil
 }
 
@@ -166,14 +171,14 @@ func findOnceTarget(arguments [][]byte) (*Spec, error) {
 
 // compileResolve does not declare the key, which only names the slot and may be hot.
 func compileResolve(arguments [][]byte, options Options) (Operation, error) {
-	if len(arguments[1]) > MaxKeyBytes {
+	if len(arguments[1]) > rowformat.MaxKeyBytes {
 		return Operation{}, errKeyTooLarge
 	}
-	ageSeconds, isInteger := parseInteger(arguments[3])
+	ageSeconds, isInteger := integer.ParseCanonical(arguments[3])
 	if !isInteger || ageSeconds < 0 {
 		return Operation{}, errors.New("ERR age_seconds is not a non-negative integer")
 	}
-	slot := GetSlot(arguments[1])
+	slot := slotmap.GetSlot(arguments[1])
 	compiled := program{instructions: []instruction{{opcode: opcodeResolve, options: optionAmount, amount: ageSeconds}}}
 	if err := compiled.setToken(slot, arguments[2], options.getRetention()); err != nil {
 		return Operation{}, err

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/platform/integer"
 )
 
 // This file compiles FCALL onetrip_exec numkeys key [key ...] argument_count command [argument ...] ...
@@ -64,13 +67,13 @@ func FindCallSlot(arguments [][]byte) (slot uint16, isReplicated bool) {
 		return 0, false
 	}
 	argumentCount, _ := parseOrdinal(body[0], len(body))
-	return GetSlot(keys[0]), argumentCount != len(body)-1 || !isKeyword(body[1], "staleget")
+	return slotmap.GetSlot(keys[0]), argumentCount != len(body)-1 || !isKeyword(body[1], "staleget")
 }
 
 // splitCallKeys returns the keys of an FCALL, and the arguments after them. Its errors have the texts of Redis.
 func splitCallKeys(arguments [][]byte) (keys, body [][]byte, err error) {
 	rest := arguments[callFirstKey:]
-	switch keyCount, isInteger := parseInteger(arguments[callFirstKey-1]); {
+	switch keyCount, isInteger := integer.ParseCanonical(arguments[callFirstKey-1]); {
 	case !isInteger:
 		return nil, nil, errors.New("ERR Bad number of keys provided")
 	case keyCount > int64(len(rest)):
@@ -141,6 +144,6 @@ func parseCallCommand(keys, body [][]byte) (*Spec, [][]byte, error) {
 
 // parseOrdinal parses an integer from 1 to maximum.
 func parseOrdinal(text []byte, maximum int) (ordinal int, isValid bool) {
-	value, isInteger := parseInteger(text)
+	value, isInteger := integer.ParseCanonical(text)
 	return int(value), isInteger && value >= 1 && value <= int64(maximum)
 }

@@ -6,8 +6,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 func compileCall(arguments [][]byte) (command.Call, error) {
@@ -93,13 +95,13 @@ func TestInvalidCallGetsItsError(t *testing.T) {
 }
 
 func TestCallHasTheLimitsOfATransaction(t *testing.T) {
-	longestKey := strings.Repeat("k", command.MaxKeyBytes)
-	repeatedKeys := strings.Repeat(" "+longestKey, command.MaxRequestBytes/command.MaxKeyBytes) // Each is a one-byte index in the call.
+	longestKey := strings.Repeat("k", rowformat.MaxKeyBytes)
+	repeatedKeys := strings.Repeat(" "+longestKey, command.MaxRequestBytes/rowformat.MaxKeyBytes) // Each is a one-byte index in the call.
 	for text, expectedSubject := range map[string]string{
 		"GET k" + longestKey: "key",
-		"SET a v" + strings.Repeat("v", command.MaxValueBytes):  "value",
-		"DEL" + repeatFormat(" {a}%d", command.MaxWriteKeys+1):  "write or transaction",
-		"STALEGET" + repeatFormat(" %d", command.MaxReadKeys+1): "read",
+		"SET a v" + strings.Repeat("v", rowformat.MaxValueBytes): "value",
+		"DEL" + repeatFormat(" {a}%d", command.MaxWriteKeys+1):   "write or transaction",
+		"STALEGET" + repeatFormat(" %d", command.MaxReadKeys+1):  "read",
 		"DEL" + repeatedKeys:      "request",
 		"STALEGET" + repeatedKeys: "request",
 	} {
@@ -133,7 +135,7 @@ func FuzzCompileCall(f *testing.F) {
 				continue
 			}
 			operation := call.Operation
-			hasListedSlot := slices.ContainsFunc(keys, func(key []byte) bool { return command.GetSlot(key) == operation.Slot })
+			hasListedSlot := slices.ContainsFunc(keys, func(key []byte) bool { return slotmap.GetSlot(key) == operation.Slot })
 			if len(operation.Keys) > 0 && (!hasListedSlot || isReplicated != (operation.Kind == command.KindWrite)) {
 				t.Fatalf("%q: operation %v for the keys %q, with isReplicated %v", text, operation, keys, isReplicated)
 			}

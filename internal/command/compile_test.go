@@ -7,14 +7,16 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 func TestGetSlot(t *testing.T) {
 	for key, expected := range map[string]uint16{"123456789": 0x31c3, "foo": 12182, "a{foo}{bar}": 12182, "": 0, "foo{}{bar}": 8363, "foo{{bar}}": 4015} {
-		if actual := command.GetSlot([]byte(key)); actual != expected {
+		if actual := slotmap.GetSlot([]byte(key)); actual != expected {
 			t.Errorf("GetSlot(%q) = %d, expected %d", key, actual, expected)
 		}
 	}
@@ -47,7 +49,7 @@ func TestLimits(t *testing.T) {
 		sizeError  = " => -ERR request exceeds the limit of 4194304 bytes (4 MiB)"
 		replyError = " => -ERR reply exceeds the limit of 4194304 bytes (4 MiB)"
 	)
-	key, value := strings.Repeat("k", command.MaxKeyBytes), strings.Repeat("v", command.MaxValueBytes)
+	key, value := strings.Repeat("k", rowformat.MaxKeyBytes), strings.Repeat("v", rowformat.MaxValueBytes)
 	newDatabase(t).runScript(strings.Join([]string{
 		"SET " + key + " 1 => +OK",
 		"GET x" + key + keyError,

@@ -7,17 +7,20 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // CompileWatch returns the Operation that marks key as watched. Its reply is either a bulk string,
 // to keep in Watch.Reply, or an error for the client.
 func CompileWatch(key []byte) Operation {
-	if len(key) > MaxKeyBytes {
+	if len(key) > rowformat.MaxKeyBytes {
 		compiled := program{instructions: []instruction{newLiteral(encodeError(errKeyTooLarge))}}
-		return compiled.buildOperation(KindStaleRead, GetSlot(key), nil)
+		return compiled.buildOperation(KindStaleRead, slotmap.GetSlot(key), nil)
 	}
 	compiled := program{instructions: []instruction{{opcode: opcodeWatch, words: [][]byte{key}}}}
-	return compiled.buildOperation(KindWrite, GetSlot(key), compiled.hashClientKeys())
+	return compiled.buildOperation(KindWrite, slotmap.GetSlot(key), compiled.hashClientKeys())
 }
 
 // maxPooledTransactionBytes bounds the arguments of a Transaction whose buffers are reused.
@@ -102,10 +105,10 @@ func (t *Transaction) Compile(watches []Watch) (Operation, error) {
 		return Operation{}, errors.New("ERR a transaction takes only one TOKEN")
 	}
 	if compiled.tokenKey != nil {
-		return compiled.buildMultiKeyWrite(decodeSlot(compiled.tokenKey))
+		return compiled.buildMultiKeyWrite(rowformat.DecodeSlot(compiled.tokenKey))
 	}
 	for firstKey := range compiled.iterateKeys() {
-		return compiled.buildMultiKeyWrite(GetSlot(firstKey))
+		return compiled.buildMultiKeyWrite(slotmap.GetSlot(firstKey))
 	}
 	return compiled.buildOperation(KindStaleRead, 0, nil), nil
 }
@@ -136,7 +139,7 @@ func (p *program) addCommand(spec *Spec, arguments [][]byte, options Options) er
 func (p *program) addToken(spec *Spec, arguments [][]byte, options Options) error {
 	var requested instruction
 	switch {
-	case len(arguments[1]) > MaxKeyBytes:
+	case len(arguments[1]) > rowformat.MaxKeyBytes:
 		return errKeyTooLarge
 	case len(arguments) == 5 && isKeyword(arguments[3], "ex"):
 		if err := requested.parseExpiry(spec, arguments[4], unitSeconds, 1); err != nil {
@@ -146,5 +149,5 @@ func (p *program) addToken(spec *Spec, arguments [][]byte, options Options) erro
 		return errSyntax
 	}
 	p.addInstruction(new(newLiteral([]byte(replyOK))))
-	return p.setToken(GetSlot(arguments[1]), arguments[2], max(options.getRetention(), requested.expiry))
+	return p.setToken(slotmap.GetSlot(arguments[1]), arguments[2], max(options.getRetention(), requested.expiry))
 }

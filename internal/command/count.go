@@ -7,6 +7,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // firstCountRowLimit bounds the first pair of scans of a DBSIZE. A row counts once more for each LongValueBytes.
@@ -17,7 +18,7 @@ const ReplyLongCount = "-OVERLOADED DBSIZE could not count the keys of moving sl
 
 // KeyCounter has the rows and the number of client keys at one checkpoint.
 type KeyCounter interface {
-	RowScanner
+	rowformat.RowScanner
 	GetKeyCount() int64
 }
 
@@ -56,7 +57,7 @@ func (x *executor) runCountKeys(i *instruction, rows KeyCounter, maxRowLimit int
 }
 
 // listUnpurgedGaps returns the slots outside counted that are not purged.
-func (x *executor) listUnpurgedGaps(rows RowScanner, counted slotmap.Table) slotmap.Table {
+func (x *executor) listUnpurgedGaps(rows rowformat.RowScanner, counted slotmap.Table) slotmap.Table {
 	gaps := slices.DeleteFunc(counted.FillGaps(), func(run slotmap.Run) bool { return run.Version != 0 })
 	if len(gaps) == 0 {
 		return nil
@@ -69,14 +70,14 @@ func (x *executor) listUnpurgedGaps(rows RowScanner, counted slotmap.Table) slot
 }
 
 // scanKeyCount counts the keys of slots, unless they have more than rowLimit rows.
-func (x *executor) scanKeyCount(rows RowScanner, slots slotmap.Table, rowLimit int) (keyCount int64, isComplete bool) {
+func (x *executor) scanKeyCount(rows rowformat.RowScanner, slots slotmap.Table, rowLimit int) (keyCount int64, isComplete bool) {
 	for _, run := range slots {
-		rows.Scan(appendSlotPrefix(nil, rowRecord, run.First), appendSlotPrefix(nil, rowRecord, run.Last+1), func(_, encoded []byte) bool {
-			var stored record
-			if x.failure = cmp.Or(x.failure, stored.decodeRecord(encoded)); stored.hasValue {
+		rows.Scan(rowformat.AppendSlotPrefix(nil, rowformat.RowRecord, run.First), rowformat.AppendSlotPrefix(nil, rowformat.RowRecord, run.Last+1), func(_, encoded []byte) bool {
+			var stored rowformat.Record
+			if x.failure = cmp.Or(x.failure, stored.DecodeRecord(encoded)); stored.HasValue {
 				keyCount++
 			}
-			rowLimit -= 1 + len(encoded)/LongValueBytes
+			rowLimit -= 1 + len(encoded)/rowformat.LongValueBytes
 			return rowLimit >= 0
 		})
 		if rowLimit < 0 {

@@ -28,7 +28,7 @@ func TestPartialKeyCountScansOnlyTheSmallerPart(t *testing.T) {
 	movedCount := 0
 	for index := range keyCount {
 		key := fmt.Sprint("key", index)
-		if database.runLine("SET " + key + " 1"); command.GetSlot([]byte(key)) <= lastMovedSlot {
+		if database.runLine("SET " + key + " 1"); slotmap.GetSlot([]byte(key)) <= lastMovedSlot {
 			movedCount++
 		}
 	}

@@ -1,10 +1,13 @@
 package command
 
-import "github.com/vurelia/onetrip/internal/consensus/order"
+import (
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
+)
 
 // assumedTokenValueBytes is the least that DryRun counts for a value in the reply that a token stores. Every replica
 // keeps that reply, and the value may be on disk or may grow before the write executes.
-const assumedTokenValueBytes = MaxValueBytes / 8
+const assumedTokenValueBytes = rowformat.MaxValueBytes / 8
 
 // DryRun describes what a write would touch beyond its payload if it executed soon. It is only a hint.
 type DryRun struct {
@@ -25,13 +28,13 @@ func DryRunWrite(state State, now order.Timestamp, payload []byte) (dryRun DryRu
 	}
 	dryRun.UndeclaredKeys = x.findUndeclaredKeys()
 	for _, e := range x.entries.list {
-		if e.getLength() >= LongValueBytes {
+		if e.GetLength() >= rowformat.LongValueBytes {
 			dryRun.RewrittenBytes = x.findRewrittenValues()
 			break
 		}
 	}
 	x.program.visitReturnedKeys(func(key []byte) {
-		length := x.fetchEntry(key).getLength()
+		length := x.fetchEntry(key).GetLength()
 		if x.program.tokenKey != nil {
 			length = max(length, assumedTokenValueBytes)
 		}
@@ -44,8 +47,8 @@ func (x *executor) findRewrittenValues() map[order.KeyHash]int {
 	lengths := map[order.KeyHash]int{}
 	for index := range x.program.instructions {
 		if i := &x.program.instructions[index]; i.rewritesValue() {
-			if e := x.fetchEntry(i.words[0]); e.getLength() >= LongValueBytes {
-				lengths[e.hash] = e.getLength()
+			if e := x.fetchEntry(i.words[0]); e.GetLength() >= rowformat.LongValueBytes {
+				lengths[e.hash] = e.GetLength()
 			}
 		}
 	}

@@ -6,10 +6,8 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
-
-// maxDriftDivisor bounds the rate error of a monotonic clock.
-const maxDriftDivisor = 1000
 
 // ElapsedSearch finds the provisional deadlines that have certainly passed while the interval is open. A duration
 // started before the search first saw it, so the monotonic clock alone shows when it has elapsed. The zero value is ready for use.
@@ -22,7 +20,7 @@ type ElapsedSearch struct {
 
 // CollectSettlements examines the provisional deadlines of the next slots until limit is reached, and returns
 // proposals that settle those whose duration has elapsed. Proposing one twice is safe.
-func (s *ElapsedSearch) CollectSettlements(rows RowReader, index RowScanner, readMonotonic func() time.Duration, limit int) (operations []Operation) {
+func (s *ElapsedSearch) CollectSettlements(rows RowReader, index rowformat.RowScanner, readMonotonic func() time.Duration, limit int) (operations []Operation) {
 	if s.cursor == nil {
 		s.seenAt, s.previousSeenAt = map[order.Uptime]time.Duration{}, s.seenAt
 	}
@@ -35,7 +33,7 @@ func (s *ElapsedSearch) CollectSettlements(rows RowReader, index RowScanner, rea
 			seenAt = now
 		}
 		s.seenAt[group.start] = seenAt
-		if age := convertDuration(now - seenAt - (now-seenAt)/maxDriftDivisor); age > group.minDuration {
+		if age := order.ConvertDuration(now - seenAt - (now-seenAt)/rowformat.MaxDriftDivisor); age > group.minDuration {
 			operations = group.appendElapsedSettlement(operations, rows, age)
 		}
 	}
@@ -43,12 +41,12 @@ func (s *ElapsedSearch) CollectSettlements(rows RowReader, index RowScanner, rea
 }
 
 // appendElapsedSettlement appends a proposal that declares the counters of the group, unless evaluateSettlement would refuse it.
-func (g provisionalGroup) appendElapsedSettlement(operations []Operation, rows RowReader, age milliseconds) []Operation {
+func (g provisionalGroup) appendElapsedSettlement(operations []Operation, rows RowReader, age order.Milliseconds) []Operation {
 	var counters []order.KeyHash
-	readKey := func(key []byte) record { return readKeyRecord(rows, key) }
-	readTombstone := func(counter []byte) milliseconds {
+	readKey := func(key []byte) rowformat.Record { return readKeyRecord(rows, key) }
+	readTombstone := func(counter []byte) order.Milliseconds {
 		counters = append(counters, order.HashKey(counter))
-		return readKey(counter).tombstone
+		return readKey(counter).Tombstone
 	}
 	if mayDropRefund(slices.Values(g.keys), readKey, readTombstone) {
 		return operations
@@ -65,13 +63,13 @@ func (x *executor) evaluateSettlement() bool {
 	if first := &x.program.instructions[0]; first.opcode != opcodeSettle || !first.hasOption(optionIfEarlier) {
 		return true
 	}
-	readTombstone := func(key []byte) milliseconds {
+	readTombstone := func(key []byte) order.Milliseconds {
 		if counter := x.loadCounter(key, 0); counter != nil {
-			return counter.tombstone
+			return counter.Tombstone
 		}
 		return 0
 	}
-	if mayDropRefund(x.program.iterateKeys(), func(key []byte) record { return x.fetchEntry(key).record }, readTombstone) {
+	if mayDropRefund(x.program.iterateKeys(), func(key []byte) rowformat.Record { return x.fetchEntry(key).Record }, readTombstone) {
 		x.reply.writeConstant(replyNullArray)
 		return false
 	}
@@ -80,18 +78,18 @@ func (x *executor) evaluateSettlement() bool {
 
 // mayDropRefund reports whether a counter's tombstone is at or after the lowest deadline of one of keys, which a settlement
 // by its duration gives it. It also returns true if they have over maxDueRefunds refunds. Only keys with unbound refunds count.
-func mayDropRefund(keys iter.Seq[[]byte], readKey func(key []byte) record, readTombstone func(counter []byte) milliseconds) bool {
+func mayDropRefund(keys iter.Seq[[]byte], readKey func(key []byte) rowformat.Record, readTombstone func(counter []byte) order.Milliseconds) bool {
 	refundCount := 0
 	for key := range keys {
 		stored := readKey(key)
-		if !slices.ContainsFunc(stored.refunds, func(r refund) bool { return !r.isBound() }) {
+		if !slices.ContainsFunc(stored.Refunds, func(r rowformat.StoredRefund) bool { return !r.IsBound() }) {
 			continue
 		}
-		if refundCount += len(stored.refunds); refundCount > maxDueRefunds {
+		if refundCount += len(stored.Refunds); refundCount > maxDueRefunds {
 			return true
 		}
-		if slices.ContainsFunc(stored.refunds, func(r refund) bool {
-			return !r.isBound() && readTombstone(r.counter) >= max(stored.getLowestDeadline(), 1)
+		if slices.ContainsFunc(stored.Refunds, func(r rowformat.StoredRefund) bool {
+			return !r.IsBound() && readTombstone(r.Counter) >= max(stored.GetLowestDeadline(), 1)
 		}) {
 			return true
 		}
@@ -99,6 +97,6 @@ func mayDropRefund(keys iter.Seq[[]byte], readKey func(key []byte) record, readT
 	return false
 }
 
-func readKeyRecord(rows RowReader, key []byte) record {
-	return readRecord(rows, appendRecordKey(nil, key, order.HashKey(key)))
+func readKeyRecord(rows RowReader, key []byte) rowformat.Record {
+	return readRecord(rows, rowformat.AppendRecordKey(nil, key, order.HashKey(key)))
 }

@@ -5,73 +5,74 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/hashindex"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/rowkey"
 )
 
 // entry is the working copy of a key's record.
 type entry struct {
-	record
+	rowformat.Record
 	*locatedKey
 
 	// hadValue, wasProvisional, storedDeadline and storedTombstone describe the record in the State.
 	hadValue        bool
 	wasProvisional  bool
-	storedDeadline  milliseconds
-	storedTombstone milliseconds
+	storedDeadline  order.Milliseconds
+	storedTombstone order.Milliseconds
 	isDirty         bool
 	// isLargeValueShared means that the State returned a LargeValue, whose Suffix outlives the command.
 	isLargeValueShared bool
 	// inlineRefunds saves the allocation of refunds for most keys.
-	inlineRefunds [2]refund
+	inlineRefunds [2]rowformat.StoredRefund
 }
 
 // markModified schedules the record for commitEntries and invalidates every WATCH of the key.
-func (e *entry) markModified() { e.isDirty, e.watchMarker = true, nil }
+func (e *entry) markModified() { e.isDirty, e.WatchMarker = true, nil }
 
 // overwriteValue replaces the value, and drops the deadline and the refunds.
 func (e *entry) overwriteValue(value []byte) {
-	e.record = record{hasValue: true, value: value, tombstone: e.tombstone, incarnation: e.incarnation}
+	e.Record = rowformat.Record{HasValue: true, Value: value, Tombstone: e.Tombstone, Incarnation: e.Incarnation}
 	e.markModified()
 }
 
 // updateValue replaces the value, and keeps the deadline and the refunds of an existing key.
 func (e *entry) updateValue(value []byte) {
-	if !e.hasValue {
+	if !e.HasValue {
 		e.overwriteValue(value)
 		return
 	}
-	e.largeValue, e.value = nil, value
+	e.LargeValue, e.Value = nil, value
 	e.markModified()
 }
 
 // appendValue extends the value, which it creates if the key is absent.
 func (e *entry) appendValue(suffix []byte) {
-	if !e.hasValue {
+	if !e.HasValue {
 		e.overwriteValue(nil)
 	}
-	e.value = append(e.value, suffix...)
+	e.Value = append(e.Value, suffix...)
 	e.markModified()
 }
 
 // setDeadline replaces the deadline by a final one, and invalidates no WATCH.
-func (x *executor) setDeadline(e *entry, deadline milliseconds) {
-	e.deadline, e.provisional, e.hasLegacyDeadline, e.isDirty = deadline, provisionalDeadline{}, !x.program.isTimeBounded, true
+func (x *executor) setDeadline(e *entry, deadline order.Milliseconds) {
+	e.Deadline, e.Provisional, e.HasLegacyDeadline, e.isDirty = deadline, rowformat.ProvisionalDeadline{}, !x.program.isTimeBounded, true
 }
 
 // removeValue deletes the key, if it exists, and drops its refunds.
 func (e *entry) removeValue() {
-	if e.hasValue {
-		e.clearRecord()
+	if e.HasValue {
+		e.ClearRecord()
 		e.markModified()
 	}
 }
 
 // removeDeadline drops the deadline and the refunds, and reports whether there were any.
 func (e *entry) removeDeadline() bool {
-	if !e.hasValue || e.deadline == 0 && len(e.refunds) == 0 {
+	if !e.HasValue || e.Deadline == 0 && len(e.Refunds) == 0 {
 		return false
 	}
-	e.record = record{hasValue: true, largeValue: e.largeValue, value: e.value, tombstone: e.tombstone, incarnation: e.incarnation}
+	e.Record = rowformat.Record{HasValue: true, LargeValue: e.LargeValue, Value: e.Value, Tombstone: e.Tombstone, Incarnation: e.Incarnation}
 	e.markModified()
 	return true
 }
@@ -139,7 +140,7 @@ func (s *entrySet) clearEntries() {
 }
 
 func (x *executor) buildRecordKey(key []byte, hash order.KeyHash) []byte {
-	x.storageKey = appendRecordKey(x.storageKey[:0], key, hash)
+	x.storageKey = rowformat.AppendRecordKey(x.storageKey[:0], key, hash)
 	return x.storageKey
 }
 
@@ -157,7 +158,7 @@ func (x *executor) fetchHashedEntry(key []byte, hash order.KeyHash) *entry {
 		return e
 	}
 	located := appendReused(&x.entries.otherKeys)
-	*located = locatedKey{hash, rowkey.NewLookup(appendRecordKey(located.row.Key[:0], key, hash))}
+	*located = locatedKey{hash, rowkey.NewLookup(rowformat.AppendRecordKey(located.row.Key[:0], key, hash))}
 	return x.createEntry(located)
 }
 
@@ -170,11 +171,11 @@ func (x *executor) fetchLocatedEntry(key *locatedKey) *entry {
 
 func (x *executor) createEntry(key *locatedKey) *entry {
 	e := x.entries.addEntry(key)
-	e.refunds = e.inlineRefunds[:0]
+	e.Refunds = e.inlineRefunds[:0]
 	if x.fetchRecord(e) {
-		e.hadValue, e.wasProvisional, e.storedDeadline = e.hasValue, e.isProvisional(), e.deadline
-		e.storedTombstone, x.latestTombstone = e.tombstone, max(x.latestTombstone, e.tombstone)
-		e.isDirty = e.delayLegacyDeadline(x.now.legacyDelay)
+		e.hadValue, e.wasProvisional, e.storedDeadline = e.HasValue, e.IsProvisional(), e.Deadline
+		e.storedTombstone, x.latestTombstone = e.Tombstone, max(x.latestTombstone, e.Tombstone)
+		e.isDirty = e.DelayLegacyDeadline(x.now.legacyDelay)
 	}
 	return e
 }
@@ -207,15 +208,15 @@ func (x *executor) loadEntry(key []byte) *entry {
 		x.entries.clearEntries()
 	}
 	e := x.fetchEntry(key)
-	x.raiseInterval(e.tombstone)
+	x.raiseInterval(e.Tombstone)
 	return x.applyExpiry(e)
 }
 
 func (x *executor) applyExpiry(e *entry) *entry {
-	if e.isExpired(x.now.earliest) {
+	if e.IsExpired(x.now.earliest) {
 		if x.isReading {
-			x.hasSeenExpired = x.hasSeenExpired || e.hasValue
-			e.clearRecord()
+			x.hasSeenExpired = x.hasSeenExpired || e.HasValue
+			e.ClearRecord()
 		} else {
 			x.expireEntry(e)
 		}
@@ -231,10 +232,10 @@ func (x *executor) commitEntries() {
 			continue
 		}
 		x.storeRecord(e)
-		x.moveExpiryRow(e.row.Key, e.storedDeadline, e.deadline)
-		x.moveExpiryRow(e.row.Key, convertToIndexTime(e.storedTombstone), convertToIndexTime(e.tombstone))
+		x.moveExpiryRow(e.row.Key, e.storedDeadline, e.Deadline)
+		x.moveExpiryRow(e.row.Key, convertToIndexTime(e.storedTombstone), convertToIndexTime(e.Tombstone))
 		x.updateProvisionalRow(e)
-		if e.hasValue != e.hadValue {
+		if e.HasValue != e.hadValue {
 			keyCountDelta += selectByPresence[int64](e, 1, -1)
 		}
 	}
@@ -244,16 +245,16 @@ func (x *executor) commitEntries() {
 }
 
 // moveExpiryRow updates the expiry index for a row whose deadline changes. Zero means no deadline.
-func (x *executor) moveExpiryRow(storageKey []byte, oldDeadline, newDeadline milliseconds) {
+func (x *executor) moveExpiryRow(storageKey []byte, oldDeadline, newDeadline order.Milliseconds) {
 	if oldDeadline == newDeadline {
 		return
 	}
 	if oldDeadline != 0 {
-		x.expiryKey = appendExpiryKey(x.expiryKey[:0], oldDeadline, storageKey)
+		x.expiryKey = rowformat.AppendExpiryKey(x.expiryKey[:0], oldDeadline, storageKey)
 		x.state.Delete(x.expiryKey)
 	}
 	if newDeadline != 0 {
-		x.expiryKey = appendExpiryKey(x.expiryKey[:0], newDeadline, storageKey)
-		x.state.Set(x.expiryKey, expiryRowValue)
+		x.expiryKey = rowformat.AppendExpiryKey(x.expiryKey[:0], newDeadline, storageKey)
+		x.state.Set(x.expiryKey, rowformat.ExpiryRowValue)
 	}
 }

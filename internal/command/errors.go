@@ -3,6 +3,8 @@ package command
 import (
 	"errors"
 	"fmt"
+
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // The text of every error in this package is a RESP error: an upper-case code, then the message.
@@ -14,16 +16,16 @@ var (
 		"use MULTI with CHECK, TOKEN and ONEXPIRE, as in the recipes of docs/booking.md")
 
 	errCrossSlot     = refusal{errors.New("CROSSSLOT Keys in request don't hash to the same slot")}
-	errKeyTooLarge   = newLimitError("key", MaxKeyBytes, "bytes (4 KiB)")
-	errTokenTooLarge = newLimitError("token", MaxKeyBytes, "bytes (4 KiB)")
-	errValueTooLarge = newLimitError("value", MaxValueBytes, "bytes (1 MiB)")
+	errKeyTooLarge   = newLimitError("key", rowformat.MaxKeyBytes, "bytes (4 KiB)")
+	errTokenTooLarge = newLimitError("token", rowformat.MaxKeyBytes, "bytes (4 KiB)")
+	errValueTooLarge = newLimitError("value", rowformat.MaxValueBytes, "bytes (1 MiB)")
 	errRequestSize   = newLimitError("request", MaxRequestBytes, "bytes (4 MiB)")
 	errReplySize     = newLimitError("reply", MaxReplyBytes, "bytes (4 MiB)")
 	errRewrittenSize = newLimitError("transaction", MaxRewrittenBytes, "bytes (16 MiB) of stored values that it extends or whose expiry it sets")
 	errWriteKeyCount = newLimitError("write or transaction", MaxWriteKeys, "keys")
 	errReadKeyCount  = newLimitError("read", MaxReadKeys, "keys")
 	errCounterCount  = newLimitError("transaction", maxWriteCounters, "counters")
-	errRefundCount   = newLimitError("ONEXPIRE", maxRefunds, "counters per key")
+	errRefundCount   = newLimitError("ONEXPIRE", rowformat.MaxRefunds, "counters per key")
 )
 
 // refusal marks an error that discards a whole transaction when the command is queued. Other

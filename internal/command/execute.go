@@ -10,6 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/hashindex"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // executor holds the state of one call of Execute or Read. Modifications stay in entries until
@@ -39,7 +40,7 @@ type executor struct {
 	// hasUnknownTime is set when the reply depends on a time, or on an order of deadlines, that is uncertain (rule T14).
 	hasUnknownTime bool
 	// latestTombstone is the latest of the records that were fetched.
-	latestTombstone milliseconds
+	latestTombstone order.Milliseconds
 	// refundCount counts toward maxDueRefunds.
 	refundCount int
 	undeclared  []order.KeyHash
@@ -221,7 +222,7 @@ func (x *executor) loadKeys() {
 // evaluateWatches reports whether no watched key was modified, and replies if one was.
 func (x *executor) evaluateWatches() bool {
 	for index := 0; index < len(x.program.watches); index += 2 {
-		marker := x.loadEntry(x.program.watches[index]).watchMarker
+		marker := x.loadEntry(x.program.watches[index]).WatchMarker
 		if marker == nil || !bytes.Equal(marker, x.program.watches[index+1]) {
 			x.reply.writeConstant(replyNullArray)
 			return false
@@ -235,7 +236,7 @@ func (x *executor) evaluateChecks() bool {
 	for index := range x.program.instructions {
 		check := &x.program.instructions[index]
 		if check.opcode == opcodeCheck && !x.isSatisfied(check, x.loadOnlyEntry(check)) {
-			x.reply.writeError(fmt.Errorf("CHECKFAILED %d %s", index, quoteText(check.words[0], MaxKeyBytes)))
+			x.reply.writeError(fmt.Errorf("CHECKFAILED %d %s", index, quoteText(check.words[0], rowformat.MaxKeyBytes)))
 			return false
 		}
 	}
@@ -309,12 +310,12 @@ func (x *executor) runKeyInstruction(i *instruction, e *entry) {
 	case opcodeGet:
 		x.writeValue(e)
 	case opcodeLength:
-		x.reply.writeInteger(int64(e.getLength()))
+		x.reply.writeInteger(int64(e.GetLength()))
 	case opcodeType:
 		x.reply.writeConstant(selectByPresence(e, "+string\r\n", "+none\r\n"))
 	case opcodeLiteralByPresence:
 		x.reply.writeEncoded(selectByPresence(e, i.words[1], i.words[2]))
-		x.reply.hasRefusal = x.reply.hasRefusal || e.hasValue
+		x.reply.hasRefusal = x.reply.hasRefusal || e.HasValue
 	case opcodeGetDeadline:
 		x.runGetDeadline(i, e)
 	case opcodeSet:
@@ -347,7 +348,7 @@ func (x *executor) runKeyInstruction(i *instruction, e *entry) {
 }
 
 func selectByPresence[T any](e *entry, ifPresent, ifAbsent T) T {
-	if e.hasValue {
+	if e.HasValue {
 		return ifPresent
 	}
 	return ifAbsent

@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -72,7 +73,7 @@ func TestNoRowOutlivesItsKey(t *testing.T) {
 		database := generateHistory(t, seed)
 		database.watches = nil
 		database.runScript("DEL" + repeatFormat(" {t}%d", 8) + "\nadvance 2h\nsweep\nsweep\nDBSIZE => :0")
-		command.OmitDroppedTokens(database.state).Scan(nil, []byte{0xff}, func(storageKey, _ []byte) bool {
+		rowformat.OmitDroppedTokens(database.state).Scan(nil, []byte{0xff}, func(storageKey, _ []byte) bool {
 			if storageKey[0] != 'b' {
 				t.Fatalf("seed %d: row %q remains", seed, storageKey)
 			}

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 const (
@@ -27,11 +29,11 @@ var errRefundBacklog = errors.New("the refunds exceed maxDueRefunds")
 
 // expireEntry removes a record that is past its deadline, and applies its refunds.
 func (x *executor) expireEntry(e *entry) {
-	refunds, deadline := e.refunds, e.deadline
-	if !x.usesLegacyRules && e.hasValue {
-		e.tombstone, x.refundCount = max(e.tombstone, deadline), x.refundCount+len(refunds)
+	refunds, deadline := e.Refunds, e.Deadline
+	if !x.usesLegacyRules && e.HasValue {
+		e.Tombstone, x.refundCount = max(e.Tombstone, deadline), x.refundCount+len(refunds)
 	}
-	e.clearRecord()
+	e.ClearRecord()
 	e.markModified()
 	if x.refundCount > maxDueRefunds {
 		x.failure = errRefundBacklog
@@ -44,7 +46,7 @@ func (x *executor) expireEntry(e *entry) {
 
 // expireImmediately removes a record as DEL does, and applies its refunds to the present counters.
 func (x *executor) expireImmediately(e *entry) {
-	refunds := e.refunds
+	refunds := e.Refunds
 	e.removeValue()
 	for _, refund := range refunds {
 		x.applyRefund(refund, x.now.earliest, true)
@@ -79,16 +81,16 @@ func (x *executor) findUndeclaredKeys() []order.KeyHash {
 // that an instruction would expire at once.
 func (x *executor) findCounters() (counters []order.KeyHash) {
 	for _, e := range x.fetchProgramEntries() {
-		if e.isExpired(x.now.earliest) {
-			counters = x.appendCounters(counters, e, e.deadline)
+		if e.IsExpired(x.now.earliest) {
+			counters = x.appendCounters(counters, e, e.Deadline)
 		}
 	}
 	for index := range x.program.instructions {
 		if i := &x.program.instructions[index]; i.refundsImmediately(x.now) {
 			counters = x.appendCounters(counters, x.fetchEntry(i.words[0]), x.now.earliest)
 		} else if i.hasUnlistedCounter() {
-			if e := x.fetchEntry(i.words[1]); e.isExpired(x.now.earliest) {
-				counters = x.appendCounters(counters, e, e.deadline)
+			if e := x.fetchEntry(i.words[1]); e.IsExpired(x.now.earliest) {
+				counters = x.appendCounters(counters, e, e.Deadline)
 			}
 		}
 	}
@@ -96,17 +98,17 @@ func (x *executor) findCounters() (counters []order.KeyHash) {
 }
 
 // appendCounters appends the counters that expireEntry would access if e expired at deadline.
-func (x *executor) appendCounters(counters []order.KeyHash, e *entry, deadline milliseconds) []order.KeyHash {
-	refunds := e.refunds
-	e.refunds = nil // each entry is visited once
+func (x *executor) appendCounters(counters []order.KeyHash, e *entry, deadline order.Milliseconds) []order.KeyHash {
+	refunds := e.Refunds
+	e.Refunds = nil // each entry is visited once
 	if x.refundCount += len(refunds); x.refundCount > maxDueRefunds {
 		return counters
 	}
 	for _, refund := range refunds {
-		counter := x.fetchEntry(refund.counter)
+		counter := x.fetchEntry(refund.Counter)
 		counters = append(counters, counter.hash)
-		if !refund.isBound() && counter.isExpired(deadline) {
-			counters = x.appendCounters(counters, counter, counter.deadline)
+		if !refund.IsBound() && counter.IsExpired(deadline) {
+			counters = x.appendCounters(counters, counter, counter.Deadline)
 		}
 	}
 	return counters
@@ -115,7 +117,7 @@ func (x *executor) appendCounters(counters []order.KeyHash, e *entry, deadline m
 // RowReader is the part of a State that CollectExpired uses. Its rows may be out of date.
 type RowReader interface {
 	Get(storageKey []byte) ([]byte, bool)
-	RowScanner
+	rowformat.RowScanner
 }
 
 // CollectExpired returns proposals that remove up to limit keys, and as many tokens, that are past
@@ -127,29 +129,29 @@ func CollectExpired(rows RowReader, now order.Timestamp, limit int) []Operation 
 		return nil
 	}
 	var operations []Operation
-	recordKeys := omitPausedSlots(rows, scanExpiryIndex(rows, rowRecord, now, limit))
+	recordKeys := omitPausedSlots(rows, scanExpiryIndex(rows, rowformat.RowRecord, now, limit))
 	// A write on one counter of a proposal waits for the earlier writes on all of them, so a proposal should span few slots.
 	// Within a slot, a refund depends on the order of the deadlines.
-	slices.SortStableFunc(recordKeys, func(a, b []byte) int { return int(decodeSlot(a)) - int(decodeSlot(b)) })
+	slices.SortStableFunc(recordKeys, func(a, b []byte) int { return int(rowformat.DecodeSlot(a)) - int(rowformat.DecodeSlot(b)) })
 	for batch := range slices.Chunk(recordKeys, maxSweepRows) {
 		operations = append(operations, buildKeySweep(rows, batch))
 	}
-	for batch := range slices.Chunk(scanExpiryIndex(rows, rowToken, now, limit), maxSweepRows) {
+	for batch := range slices.Chunk(scanExpiryIndex(rows, rowformat.RowToken, now, limit), maxSweepRows) {
 		sweep := program{instructions: []instruction{{opcode: opcodeSweepTokens, words: batch}}}
-		operations = append(operations, sweep.buildOperation(KindWrite, decodeSlot(batch[0]), nil))
+		operations = append(operations, sweep.buildOperation(KindWrite, rowformat.DecodeSlot(batch[0]), nil))
 	}
 	return operations
 }
 
 // scanExpiryIndex returns up to limit storage keys of a kind whose deadline is before now.
 func scanExpiryIndex(rows RowReader, kind byte, now order.Timestamp, limit int) (storageKeys [][]byte) {
-	from, to := appendExpiryKey(nil, provisionalIndexTime+1, []byte{kind}), appendExpiryKey(nil, convertTimestamp(now), []byte{kind})
+	from, to := rowformat.AppendExpiryKey(nil, provisionalIndexTime+1, []byte{kind}), rowformat.AppendExpiryKey(nil, order.ConvertTimestamp(now), []byte{kind})
 	rows.Scan(from, to, func(expiryKey, _ []byte) bool {
 		if len(storageKeys) == limit {
 			return false
 		}
-		if len(expiryKey) >= expiryPrefixBytes+slotPrefixBytes {
-			storageKeys = append(storageKeys, bytes.Clone(expiryKey[expiryPrefixBytes:]))
+		if len(expiryKey) >= rowformat.ExpiryPrefixBytes+rowformat.SlotPrefixBytes {
+			storageKeys = append(storageKeys, bytes.Clone(expiryKey[rowformat.ExpiryPrefixBytes:]))
 		}
 		return true
 	})
@@ -158,33 +160,31 @@ func scanExpiryIndex(rows RowReader, kind byte, now order.Timestamp, limit int) 
 
 // HasRefunds reports whether expiryKey, a row of the expiry index, names a key with refunds.
 func HasRefunds(rows RowReader, expiryKey []byte) bool {
-	return len(expiryKey) > expiryPrefixBytes && expiryKey[expiryPrefixBytes] == rowRecord && len(readRecord(rows, expiryKey[expiryPrefixBytes:]).refunds) > 0
+	return len(expiryKey) > rowformat.ExpiryPrefixBytes && expiryKey[rowformat.ExpiryPrefixBytes] == rowformat.RowRecord && len(readRecord(rows, expiryKey[rowformat.ExpiryPrefixBytes:]).Refunds) > 0
 }
 
 // readRecord returns the zero record for a row that is absent or malformed.
-func readRecord(rows RowReader, recordKey []byte) (stored record) {
-	if encoded, isStored := rows.Get(recordKey); !isStored || stored.decodeRecord(encoded) != nil {
-		return record{}
+func readRecord(rows RowReader, recordKey []byte) (stored rowformat.Record) {
+	if encoded, isStored := rows.Get(recordKey); !isStored || stored.DecodeRecord(encoded) != nil {
+		return rowformat.Record{}
 	}
 	return stored
 }
-
-func getClientKey(recordKey []byte) []byte { return recordKey[min(recordPrefixBytes, len(recordKey)):] }
 
 // buildKeySweep lists the counters among the proposal's keys, which declares them and makes every
 // replica prefetch them.
 func buildKeySweep(rows RowReader, recordKeys [][]byte) Operation {
 	var keys, counters [][]byte
 	for _, recordKey := range recordKeys {
-		keys = append(keys, getClientKey(recordKey))
-		for _, refund := range readRecord(rows, recordKey).refunds {
-			counters = append(counters, bytes.Clone(refund.counter))
+		keys = append(keys, rowformat.GetClientKey(recordKey))
+		for _, refund := range readRecord(rows, recordKey).Refunds {
+			counters = append(counters, bytes.Clone(refund.Counter))
 		}
 	}
 	slices.SortFunc(counters, bytes.Compare)
 	keys = append(keys, slices.CompactFunc(counters, bytes.Equal)...)
 	sweep := program{instructions: []instruction{{opcode: opcodeSweepKeys, options: optionAmount, amount: int64(len(keys) - len(recordKeys)), words: keys}}}
-	return sweep.buildOperation(KindWrite, GetSlot(keys[0]), sweep.hashClientKeys())
+	return sweep.buildOperation(KindWrite, slotmap.GetSlot(keys[0]), sweep.hashClientKeys())
 }
 
 // IsTokenSweep reports whether an Operation from CollectExpired removes tokens.
@@ -192,4 +192,13 @@ func IsTokenSweep(operation Operation) bool {
 	x, err := acquireExecutor(nil, order.Interval{}, operation.Payload)
 	defer x.returnToPool()
 	return err == nil && x.program.isSingle(opcodeSweepTokens)
+}
+
+func isSweepPaused(rows RowReader, slot uint16) bool {
+	_, isPaused := rows.Get(rowformat.BuildInternalTokenKey(slot, rowformat.InternalPause))
+	return isPaused
+}
+
+func omitPausedSlots(rows RowReader, recordKeys [][]byte) [][]byte {
+	return slices.DeleteFunc(recordKeys, func(recordKey []byte) bool { return isSweepPaused(rows, rowformat.DecodeSlot(recordKey)) })
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // This file has the conditions that execution checks in the row writes of a restore or an import.
@@ -59,8 +60,8 @@ func DecodeFence(content []byte) (fence Fence, err error) {
 func CompileFence(fence Fence, slot uint16) (Operation, error) {
 	encoder := codec.NewEncoder(nil)
 	serializeFence(encoder, &fence)
-	row := newInternalRow(slot, internalJob+GetFenceRowName(fence.Job), encoder.GetBytes(), fence.DeadlineMilliseconds+fenceRowMargin.Milliseconds())
-	return CompileRows([]Row{row}, RowOptions{Mode: RowModeOverwrite, Conditions: RowConditions{Fence: fence}})
+	row := rowformat.NewInternalRow(slot, rowformat.InternalJob+GetFenceRowName(fence.Job), encoder.GetBytes(), fence.DeadlineMilliseconds+fenceRowMargin.Milliseconds())
+	return CompileRows([]rowformat.Row{row}, RowOptions{Mode: RowModeOverwrite, Conditions: RowConditions{Fence: fence}})
 }
 
 // CounterDeadline is the deadline that a counter has in the source of an import.
@@ -120,10 +121,10 @@ func (c *RowConditions) AddReplaceableKey(key ReplaceableKey) {
 }
 
 // selectConditions returns the conditions that concern rows, which must be valid.
-func (c *RowConditions) selectConditions(rows []Row) RowConditions {
+func (c *RowConditions) selectConditions(rows []rowformat.Row) RowConditions {
 	selected := RowConditions{Fence: c.Fence, KeepsDifferingKeys: c.KeepsDifferingKeys}
 	for _, row := range rows {
-		if len(c.ReplaceableKeys) > 0 && row.StorageKey[0] == rowRecord {
+		if len(c.ReplaceableKeys) > 0 && row.StorageKey[0] == rowformat.RowRecord {
 			if index, isListed := c.findReplaceableKey(order.HashKey(row.GetKeyName())); isListed {
 				selected.AddReplaceableKey(c.ReplaceableKeys[index])
 			}
@@ -162,7 +163,7 @@ func (i *instruction) decodeRowConditions() (conditions RowConditions, fenceKey 
 	}
 	decoder := codec.NewDecoder(i.operand)
 	if serializeRowConditions(decoder, &conditions); conditions.Fence.Job != "" {
-		fenceKey = buildInternalTokenKey(decodeSlot(i.words[0]), internalJob+GetFenceRowName(conditions.Fence.Job))
+		fenceKey = rowformat.BuildInternalTokenKey(rowformat.DecodeSlot(i.words[0]), rowformat.InternalJob+GetFenceRowName(conditions.Fence.Job))
 	}
 	return conditions, fenceKey, decoder.Finish()
 }
@@ -177,14 +178,14 @@ func (i *instruction) encodeWithoutRowConditions() []byte {
 
 // checkFence returns the reason why the fence row at fenceKey refuses a write under fence, or nil.
 func (x *executor) checkFence(fence Fence, fenceKey []byte) error {
-	if x.now.latest > milliseconds(fence.DeadlineMilliseconds)-x.now.unixOffset {
+	if x.now.latest > order.Milliseconds(fence.DeadlineMilliseconds)-x.now.unixOffset {
 		return errRunExpired
 	}
 	row, isStored := x.getToken(fenceKey)
-	if !isStored || row.deadline < x.now.earliest {
+	if !isStored || row.Deadline < x.now.earliest {
 		return nil
 	}
-	stored, err := DecodeFence(row.reply)
+	stored, err := DecodeFence(row.Reply)
 	if x.failure = cmp.Or(x.failure, err); stored.Generation > fence.Generation || stored.Generation == fence.Generation && stored.Run != fence.Run {
 		return ErrRunSuperseded
 	}
@@ -192,22 +193,22 @@ func (x *executor) checkFence(fence Fence, fenceKey []byte) error {
 }
 
 // isDifferingKeyKept reports whether conditions.KeepsDifferingKeys protects e from row.
-func (x *executor) isDifferingKeyKept(e *entry, row Row, conditions *RowConditions) bool {
-	if !conditions.KeepsDifferingKeys || !e.hasValue || !row.HasRefunds() && x.hasContent(e, row) {
+func (x *executor) isDifferingKeyKept(e *entry, row rowformat.Row, conditions *RowConditions) bool {
+	if !conditions.KeepsDifferingKeys || !e.HasValue || !row.HasRefunds() && x.hasContent(e, row) {
 		return false
 	}
 	index, isListed := conditions.findReplaceableKey(e.hash)
-	return !isListed || conditions.ReplaceableKeys[index].ContentHash != Key{Name: e.getKey(), Value: x.loadValue(e), DeadlineMilliseconds: int64(e.deadline.shiftBy(x.now.unixOffset))}.HashContent()
+	return !isListed || conditions.ReplaceableKeys[index].ContentHash != rowformat.Key{Name: e.getKey(), Value: x.loadValue(e), DeadlineMilliseconds: int64(e.Deadline.ShiftBy(x.now.unixOffset))}.HashContent()
 }
 
 // dropVoidRefunds applies conditions.CounterDeadlines to a written record. A counter that a refund has recreated has no deadline.
-func (x *executor) dropVoidRefunds(written *record, conditions *RowConditions) {
-	written.refunds = slices.DeleteFunc(written.refunds, func(r refund) bool {
-		index, isListed := conditions.findCounter(r.counter)
-		if !isListed || !r.isBound() && (written.deadline == 0 || written.deadline > milliseconds(conditions.CounterDeadlines[index].DeadlineMilliseconds)) {
+func (x *executor) dropVoidRefunds(written *rowformat.Record, conditions *RowConditions) {
+	written.Refunds = slices.DeleteFunc(written.Refunds, func(r rowformat.StoredRefund) bool {
+		index, isListed := conditions.findCounter(r.Counter)
+		if !isListed || !r.IsBound() && (written.Deadline == 0 || written.Deadline > order.Milliseconds(conditions.CounterDeadlines[index].DeadlineMilliseconds)) {
 			return false
 		}
-		counter := x.fetchEntry(r.counter)
-		return !counter.hasValue || counter.deadline == 0
+		counter := x.fetchEntry(r.Counter)
+		return !counter.HasValue || counter.Deadline == 0
 	})
 }

@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -13,9 +15,9 @@ func (d *database) addMilliseconds(duration time.Duration) int64 {
 	return time.Duration(d.now.Add(duration)).Milliseconds()
 }
 
-func encodeKeyRows(t *testing.T, keys ...command.Key) (rows []command.Row) {
+func encodeKeyRows(t *testing.T, keys ...command.Key) (rows []rowformat.Row) {
 	for _, key := range keys {
-		row, err := command.EncodeKey(key)
+		row, err := rowformat.EncodeKey(key)
 		testutil.RequireNoError(t, err)
 		rows = append(rows, row)
 	}
@@ -30,14 +32,14 @@ func TestFenceRefusesRowWritesOfEarlierRuns(t *testing.T) {
 	}
 	storeFence := func(fence command.Fence, expected string) {
 		t.Helper()
-		if reply := formatReply(d.submitOperation(command.CompileFence(fence, command.GetSlot([]byte("key"))))); reply != expected {
+		if reply := formatReply(d.submitOperation(command.CompileFence(fence, slotmap.GetSlot([]byte("key"))))); reply != expected {
 			t.Fatalf("the fence %+v got %q; expected %q", fence, reply, expected)
 		}
 	}
 	writeKey := func(fence command.Fence, value, expected string) {
 		t.Helper()
 		options := command.RowOptions{Mode: command.RowModeOverwrite, Token: []byte(value), Conditions: command.RowConditions{Fence: fence}}
-		d.writeRows(encodeKeyRows(t, command.Key{Name: []byte("key"), Value: []byte(value)}), options, expected)
+		d.writeRows(encodeKeyRows(t, rowformat.Key{Name: []byte("key"), Value: []byte(value)}), options, expected)
 	}
 	writeKey(command.Fence{}, "unfenced", ":0")
 	writeKey(newFence("job", 1, 7), "first", ":0")
@@ -61,11 +63,11 @@ func TestRowWriteDropsRefundsThatExpiredWithTheirCounter(t *testing.T) {
 	d, stock := newDatabase(t), []byte("{e}stock")
 	deadline := d.addMilliseconds(time.Minute)
 	writeHold := func(name string, deadlineOffset, amount int64) {
-		hold := command.Key{Name: []byte(name), DeadlineMilliseconds: deadline + deadlineOffset, Refunds: []command.Refund{{Counter: stock, Amount: amount}}}
+		hold := rowformat.Key{Name: []byte(name), DeadlineMilliseconds: deadline + deadlineOffset, Refunds: []rowformat.Refund{{Counter: stock, Amount: amount}}}
 		conditions := command.RowConditions{CounterDeadlines: []command.CounterDeadline{{Counter: stock, DeadlineMilliseconds: deadline}}}
 		d.writeRows(encodeKeyRows(t, hold), command.RowOptions{Mode: command.RowModeKeepRefunds, Conditions: conditions}, ":0")
 	}
-	d.writeRows(encodeKeyRows(t, command.Key{Name: stock, Value: []byte("0"), DeadlineMilliseconds: deadline}), command.RowOptions{Mode: command.RowModeKeepRefunds}, ":0")
+	d.writeRows(encodeKeyRows(t, rowformat.Key{Name: stock, Value: []byte("0"), DeadlineMilliseconds: deadline}), command.RowOptions{Mode: command.RowModeKeepRefunds}, ":0")
 	writeHold("{e}early", -30_000, 1)
 	d.runScript("advance 40s\nsweep\nGET {e}stock => 1\nadvance 1h\nsweep\nadvance 1h\nsweep")
 	writeHold("{e}simultaneous", 0, 10)
@@ -91,11 +93,11 @@ func TestRowWriteKeepsDifferingKeys(t *testing.T) {
 SET {e}deadline new EX 3600
 SET {e}expired client EX 1
 advance 1m`)
-	var keys []command.Key
+	var keys []rowformat.Key
 	for _, name := range []string{"deleted", "hold", "absent", "equal", "value", "deadline", "expired", "replaceable", "changed"} {
-		keys = append(keys, command.Key{Name: []byte("{e}" + name), Value: []byte("new")})
+		keys = append(keys, rowformat.Key{Name: []byte("{e}" + name), Value: []byte("new")})
 	}
-	keys[1].Refunds = []command.Refund{{Counter: []byte("{e}stock"), Amount: 1}}
+	keys[1].Refunds = []rowformat.Refund{{Counter: []byte("{e}stock"), Amount: 1}}
 	for _, key := range keys[7:] {
 		key.Value = []byte("old")
 		conditions.AddReplaceableKey(command.ReplaceableKey{NameHash: order.HashKey(key.Name), ContentHash: key.HashContent()})

@@ -10,6 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // startTime is 2,000,000,000 seconds after the Unix epoch.
@@ -200,9 +201,9 @@ func (d *database) sweepTombstones() {
 
 // compileTokenBound summarizes each token by itself.
 func (d *database) compileTokenBound() (operation command.Operation, isDue bool) {
-	var summaries []command.TokenSummary
-	command.OmitDroppedTokens(d.state).Scan([]byte("u"), []byte("v"), func(_, value []byte) bool {
-		summaries = append(summaries, command.DecodeTokenLifetime(value).GetSummary())
+	var summaries []rowformat.TokenSummary
+	rowformat.OmitDroppedTokens(d.state).Scan([]byte("u"), []byte("v"), func(_, value []byte) bool {
+		summaries = append(summaries, rowformat.DecodeTokenLifetime(value).GetSummary())
 		return true
 	})
 	return command.CompileTokenBound(summaries, d.now)

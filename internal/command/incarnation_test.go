@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 func TestRefundReachesOnlyTheIncarnationOfItsCounter(t *testing.T) {
@@ -80,7 +81,7 @@ func TestOnExpireDeclaresItsCounter(t *testing.T) {
 func TestCountersOfATransactionAreLimited(t *testing.T) {
 	database := newDatabase(t)
 	database.runScript("MULTI " + repeatFormat("ONEXPIRE a {a}%d 1;", 16385) + " => -ERR transaction exceeds the limit of 16384 counters")
-	database.runScript(repeatFormat("SET {a}%d "+strings.Repeat("v", command.MaxValueBytes)+"\n", 17))
+	database.runScript(repeatFormat("SET {a}%d "+strings.Repeat("v", rowformat.MaxValueBytes)+"\n", 17))
 	if reply := database.runLine("MULTI " + repeatFormat("SET a 1; ONEXPIRE a {a}%d 1;", 17)); !strings.Contains(reply, "16 MiB") {
 		t.Errorf("a transaction that rewrites 17 MiB of counters replies %q; expected the limit", reply)
 	}

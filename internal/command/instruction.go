@@ -3,7 +3,9 @@ package command
 import (
 	"iter"
 
+	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // opcode selects what an instruction does. The numbers are part of the wire and log formats.
@@ -127,16 +129,16 @@ type instruction struct {
 	operand       []byte
 
 	amount, lowerBound, upperBound int64
-	expiry                         milliseconds
+	expiry                         order.Milliseconds
 }
 
 // hasOption reports whether any of options is set.
 func (i *instruction) hasOption(options option) bool { return i.options&options != 0 }
 
 // getDeadline returns the cluster time that the expiry option names.
-func (i *instruction) getDeadline(now, unixOffset milliseconds) milliseconds {
+func (i *instruction) getDeadline(now, unixOffset order.Milliseconds) order.Milliseconds {
 	if i.hasOption(optionAbsolute) {
-		return i.expiry.shiftBy(-unixOffset)
+		return i.expiry.ShiftBy(-unixOffset)
 	}
 	return now + i.expiry
 }
@@ -151,7 +153,7 @@ func (i *instruction) iterateKeys() iter.Seq[[]byte] {
 			}
 		}
 		for index := 0; i.opcode == opcodeWriteRows && index < len(i.words); index += 2 {
-			if storageKey := i.words[index]; storageKey[0] == rowRecord && !yield(storageKey[recordPrefixBytes:]) {
+			if storageKey := i.words[index]; storageKey[0] == rowformat.RowRecord && !yield(storageKey[rowformat.RecordPrefixBytes:]) {
 				return
 			}
 		}
@@ -161,7 +163,7 @@ func (i *instruction) iterateKeys() iter.Seq[[]byte] {
 // serializeInstruction serializes the opcode with a bit that says whether options follow, the options, the
 // words, and the fields that the options name. A decoder needs a zeroed instruction.
 func (p *program) serializeInstruction(c *codec.Coder, i *instruction) {
-	header := uint8(i.opcode)<<1 | selectFlag[uint8](i.options != 0, 1)
+	header := uint8(i.opcode)<<1 | codec.SelectFlag[uint8](i.options != 0, 1)
 	codec.Unsigned(c, &header)
 	if opcode(header>>1) >= opcodeCount {
 		c.Fail("unknown opcode %d", header>>1)
@@ -187,7 +189,7 @@ func (p *program) serializeInstruction(c *codec.Coder, i *instruction) {
 		}
 	}
 	for index := 0; i.opcode == opcodeWriteRows && index < len(i.words); index += 2 {
-		if err := validateStorageKey(i.words[index]); err != nil {
+		if err := rowformat.ValidateStorageKey(i.words[index]); err != nil {
 			c.Fail("%v", err)
 		}
 	}
@@ -224,12 +226,4 @@ func (p *program) allocateWords(wordCount int) [][]byte {
 	end := len(p.words) + wordCount
 	p.words = p.words[:end]
 	return p.words[end-wordCount : end : end]
-}
-
-// selectFlag returns flag if isSet, and zero otherwise.
-func selectFlag[T ~uint8 | ~uint32 | ~uint64](isSet bool, flag T) T {
-	if isSet {
-		return flag
-	}
-	return 0
 }

@@ -3,8 +3,10 @@ package command
 import (
 	"bytes"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // A client's transaction lists its distinct keys once, after their common prefix, and its instructions name them by
@@ -43,7 +45,7 @@ func (t *keyTable) getKey(index int) []byte {
 // getStorageKey needs a decoded table.
 func (t *keyTable) getStorageKey(index int) []byte {
 	k := &t.keys[index]
-	return t.buffer[k.start-recordPrefixBytes : k.end : k.end]
+	return t.buffer[k.start-rowformat.RecordPrefixBytes : k.end : k.end]
 }
 
 // findKey may miss a key whose hash collides. The table then has it twice, which an executor accepts.
@@ -102,8 +104,8 @@ func (t *keyTable) serializeKeys(c *codec.Coder) {
 			suffix = t.getKey(index)[len(prefix):]
 		}
 		if codec.Bytes(c, &suffix); c.IsDecoding() {
-			start := len(t.buffer) + recordPrefixBytes
-			t.buffer = append(t.buffer, make([]byte, recordPrefixBytes)...)
+			start := len(t.buffer) + rowformat.RecordPrefixBytes
+			t.buffer = append(t.buffer, make([]byte, rowformat.RecordPrefixBytes)...)
 			t.buffer = append(t.buffer, prefix...)
 			t.buffer = append(t.buffer, suffix...)
 			t.keys = append(t.keys, tableKey{start: start, end: len(t.buffer)})
@@ -116,10 +118,10 @@ func (t *keyTable) serializeKeys(c *codec.Coder) {
 
 // completeStorageKeys sets each key's hash, and the start of its storage key.
 func (t *keyTable) completeStorageKeys() {
-	slot := GetSlot(t.getKey(0))
+	slot := slotmap.GetSlot(t.getKey(0))
 	for index := range t.keys {
 		t.keys[index].hash = order.HashKey(t.getKey(index))
-		appendRecordPrefix(t.getStorageKey(index)[:0], slot, t.keys[index].hash)
+		rowformat.AppendRecordPrefix(t.getStorageKey(index)[:0], slot, t.keys[index].hash)
 	}
 }
 
@@ -161,7 +163,7 @@ func (t *keyTable) serializeWord(c *codec.Coder, word *[]byte, mayBeKey bool) (k
 	default:
 		*word = t.resolveIndex(c, number)
 	}
-	return selectFlag(code >= recentWordCount && (code-recentWordCount)%2 == 1, number+1)
+	return codec.SelectFlag(code >= recentWordCount && (code-recentWordCount)%2 == 1, number+1)
 }
 
 func (t *keyTable) selectWordCode(word []byte, mayBeKey bool) uint32 {

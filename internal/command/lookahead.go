@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/rowkey"
 )
 
@@ -34,7 +35,7 @@ type locatedKey struct {
 	row  rowkey.Lookup
 }
 
-func (k *locatedKey) getKey() []byte { return k.row.Key[recordPrefixBytes:] }
+func (k *locatedKey) getKey() []byte { return k.row.Key[rowformat.RecordPrefixBytes:] }
 
 // DecodePayloads replaces the content of l. The caller may resolve the returned rows.
 func (l *Lookahead) DecodePayloads(payloads [][]byte) []*rowkey.Lookup {
@@ -98,14 +99,14 @@ func (p *program) locateKeys() {
 		}
 	}
 	if start := len(p.storageKeys); p.tokenKey != nil {
-		p.storageKeys = appendCompactTokenKey(p.storageKeys, p.tokenKey)
+		p.storageKeys = rowformat.AppendCompactTokenKey(p.storageKeys, p.tokenKey)
 		p.compactTokenRow, p.tokenRow = rowkey.NewLookup(p.storageKeys[start:]), rowkey.NewLookup(p.tokenKey)
 	}
 }
 
 func (p *program) locateKey(key []byte) {
 	start, hash := len(p.storageKeys), order.HashKey(key)
-	p.storageKeys = appendRecordKey(p.storageKeys, key, hash)
+	p.storageKeys = rowformat.AppendRecordKey(p.storageKeys, key, hash)
 	p.located = append(p.located, locatedKey{hash, rowkey.NewLookup(p.storageKeys[start:])})
 }
 

@@ -5,7 +5,11 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/integer"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // parser translates arguments, whose count satisfies spec.Arity, into an instruction that aliases them.
@@ -42,19 +46,19 @@ func findTimeUnit(keyword []byte) timeUnit {
 // parseExpiry sets the instruction's expiry from text, which must be at least minimum. It refuses a
 // relative expiry that could overflow when any timestamp is added to it.
 func (i *instruction) parseExpiry(spec *Spec, text []byte, unit timeUnit, minimum int64) error {
-	value, isInteger := parseInteger(text)
+	value, isInteger := integer.ParseCanonical(text)
 	if !isInteger {
 		return errNotInteger
 	}
 	maximum := int64(math.MaxInt64)
 	if !unit.isAbsolute {
-		maximum -= int64(convertTimestamp(order.MaxTimestamp))
+		maximum -= int64(order.ConvertTimestamp(order.MaxTimestamp))
 	}
 	if value < minimum || value > maximum/unit.scale {
 		return newExpiryError(spec)
 	}
-	i.expiry = milliseconds(value * unit.scale)
-	i.options |= optionExpiry | selectFlag(unit.isAbsolute, optionAbsolute)
+	i.expiry = order.Milliseconds(value * unit.scale)
+	i.options |= optionExpiry | codec.SelectFlag(unit.isAbsolute, optionAbsolute)
 	return nil
 }
 
@@ -152,11 +156,11 @@ func parseExpire(unit timeUnit) parser {
 
 func parseOnExpire(_ *Spec, arguments [][]byte) (instruction, error) {
 	key, counter := arguments[1], arguments[2]
-	amount, isInteger := parseInteger(arguments[3])
+	amount, isInteger := integer.ParseCanonical(arguments[3])
 	switch {
-	case len(counter) > MaxKeyBytes:
+	case len(counter) > rowformat.MaxKeyBytes:
 		return instruction{}, errKeyTooLarge
-	case GetSlot(key) != GetSlot(counter):
+	case slotmap.GetSlot(key) != slotmap.GetSlot(counter):
 		return instruction{}, errCrossSlot
 	case string(key) == string(counter):
 		return instruction{}, refusal{errors.New("ERR ONEXPIRE needs a counter other than its key")}
@@ -182,10 +186,10 @@ func parseCheck(_ *Spec, arguments [][]byte) (instruction, error) {
 		parsed.options, parsed.operand = optionIfNotEqual, last
 	case "ge":
 		parsed.options = optionLowerBound
-		parsed.lowerBound, isInteger = parseInteger(last)
+		parsed.lowerBound, isInteger = integer.ParseCanonical(last)
 	case "le":
 		parsed.options = optionUpperBound
-		parsed.upperBound, isInteger = parseInteger(last)
+		parsed.upperBound, isInteger = integer.ParseCanonical(last)
 	}
 	if parsed.options == 0 || len(arguments) != expectedCount {
 		return parsed, refusal{errors.New("ERR syntax error, expected CHECK key EXISTS|ABSENT|EQ value|NE value|GE n|LE n")}
@@ -211,7 +215,7 @@ func parseEcho(spec *Spec, arguments [][]byte) (instruction, error) {
 
 // CheckDatabaseIndex returns the error of SELECT for any index but 0.
 func CheckDatabaseIndex(text []byte) error {
-	switch index, isInteger := parseInteger(text); {
+	switch index, isInteger := integer.ParseCanonical(text); {
 	case !isInteger:
 		return errNotInteger
 	case index < math.MinInt32 || index > math.MaxInt32:

@@ -3,6 +3,8 @@ package command
 import (
 	"errors"
 	"math"
+
+	"github.com/vurelia/onetrip/internal/platform/integer"
 )
 
 // parseIncrement returns the parser of INCR and INCRBY (sign 1), or DECR and DECRBY (sign -1).
@@ -10,7 +12,7 @@ func parseIncrement(sign int64) parser {
 	return func(_ *Spec, arguments [][]byte) (instruction, error) {
 		amount, isInteger := int64(1), true
 		if len(arguments) == 3 {
-			amount, isInteger = parseInteger(arguments[2])
+			amount, isInteger = integer.ParseCanonical(arguments[2])
 		}
 		if !isInteger {
 			return instruction{}, errNotInteger
@@ -64,7 +66,7 @@ func (i *instruction) parseIncrExSyntax(arguments [][]byte) (incrExArguments, er
 		i.options |= found
 		if found == optionAmount {
 			var isInteger bool
-			if i.amount, isInteger = parseInteger(next); !isInteger {
+			if i.amount, isInteger = integer.ParseCanonical(next); !isInteger {
 				return parsed, errors.New("ERR Increment is not an integer or out of range")
 			}
 		}
@@ -80,8 +82,8 @@ func parseIncrEx(spec *Spec, arguments [][]byte) (instruction, error) {
 	}
 	parsed.options |= optionAmount
 	var isLowerInteger, isUpperInteger bool
-	parsed.lowerBound, isLowerInteger = parseInteger(texts.lowerBound)
-	parsed.upperBound, isUpperInteger = parseInteger(texts.upperBound)
+	parsed.lowerBound, isLowerInteger = integer.ParseCanonical(texts.lowerBound)
+	parsed.upperBound, isUpperInteger = integer.ParseCanonical(texts.upperBound)
 	switch lowerBound, upperBound := parsed.getBounds(); {
 	case parsed.hasOption(optionLowerBound) && !isLowerInteger:
 		err = errors.New("ERR LBOUND is not an integer or out of range")

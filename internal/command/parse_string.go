@@ -3,6 +3,8 @@ package command
 import (
 	"errors"
 	"math"
+
+	"github.com/vurelia/onetrip/internal/platform/integer"
 )
 
 const (
@@ -126,7 +128,7 @@ func parsePairs(options option) parser {
 
 // parsePairCount returns the numkeys argument of MSETEX.
 func parsePairCount(arguments [][]byte) (int, error) {
-	pairCount, isInteger := parseInteger(arguments[1])
+	pairCount, isInteger := integer.ParseCanonical(arguments[1])
 	if !isInteger || pairCount < 1 || pairCount > math.MaxInt32 {
 		return 0, errors.New("ERR invalid numkeys value")
 	}

@@ -8,12 +8,12 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/rowkey"
 )
 
-// The format versions of stored rows and of compiled payloads.
+// The format versions of compiled payloads.
 const (
-	rowVersion     = 1
 	payloadVersion = 2
 	// tablePayloadVersion is that of a transaction with a keyTable.
 	tablePayloadVersion = 4
@@ -35,9 +35,9 @@ type program struct {
 	isTransaction bool
 	// tokenKey is the storage key of the token, or nil.
 	tokenKey  []byte
-	retention milliseconds
+	retention order.Milliseconds
 	// legacyTokenDelay is added to the token's creation time. Only payloads of release 358d835 set it.
-	legacyTokenDelay milliseconds
+	legacyTokenDelay order.Milliseconds
 	// watches alternates keys and the markers that their records must still have.
 	watches      [][]byte
 	instructions []instruction
@@ -82,34 +82,19 @@ func (p *program) addInstruction(i *instruction) {
 	}
 }
 
-// serializeHeader serializes the first byte of a row.
-func serializeHeader(c *codec.Coder, formatName string) {
-	serializeVersionAndFlags(c, formatName, rowVersion, 0)
-}
-
-// serializeVersionAndFlags serializes the byte that starts every payload and row: the format version above four flags.
-func serializeVersionAndFlags(c *codec.Coder, formatName string, formatVersion, flags uint8) uint8 {
-	header := formatVersion<<4 | flags
-	codec.Byte(c, &header)
-	if header>>4 != formatVersion {
-		c.Fail("%s has format version %d; this binary reads version %d", formatName, header>>4, formatVersion)
-	}
-	return header & 0xf
-}
-
 // serializeKeys serializes the part of a payload before its instructions. A decoder needs a program that is zero or was cleared.
 func (p *program) serializeKeys(c *codec.Coder) {
 	version := uint8(payloadVersion)
 	if p.hasTable {
 		version = tablePayloadVersion
 	}
-	flags := serializeVersionAndFlags(c, "payload", version, selectFlag(p.isTransaction, payloadIsTransaction)|
-		selectFlag(p.tokenKey != nil, payloadHasToken)|selectFlag(len(p.watches) > 0, payloadHasWatches)|
-		selectFlag(p.step != nil, payloadHasStep))
+	flags := codec.VersionAndFlags(c, "payload", version, codec.SelectFlag(p.isTransaction, payloadIsTransaction)|
+		codec.SelectFlag(p.tokenKey != nil, payloadHasToken)|codec.SelectFlag(len(p.watches) > 0, payloadHasWatches)|
+		codec.SelectFlag(p.step != nil, payloadHasStep))
 	p.isTransaction = p.hasTable || flags&payloadIsTransaction != 0
 	if flags&payloadHasToken != 0 {
 		codec.Bytes(c, &p.tokenKey)
-		codec.Signed(c, &p.retention, convertDuration(DefaultTokenRetention))
+		codec.Signed(c, &p.retention, order.ConvertDuration(DefaultTokenRetention))
 		codec.Signed(c, &p.legacyTokenDelay, 0)
 	}
 	if flags&payloadHasWatches != 0 {
@@ -144,7 +129,7 @@ func (p *program) serializeInstructions(c *codec.Coder) {
 	}
 }
 
-func hasKeyTable(payload []byte) bool { return hasVersion(payload, tablePayloadVersion) }
+func hasKeyTable(payload []byte) bool { return codec.HasVersion(payload, tablePayloadVersion) }
 
 // decodePayload fills p, whose byte slices then alias payload or p's buffers.
 func (p *program) decodePayload(payload []byte) error { return p.decodeParts(payload, true) }
@@ -162,7 +147,7 @@ func (p *program) decodeParts(payload []byte, needsInstructions bool) error {
 		codec.RawBytes(decoder, new([]byte), len(decoder.GetBytes()))
 	}
 	for tokenKey := range p.iterateTokenKeys() {
-		if len(tokenKey) < slotPrefixBytes || tokenKey[0] != rowToken {
+		if len(tokenKey) < rowformat.SlotPrefixBytes || tokenKey[0] != rowformat.RowToken {
 			decoder.Fail("payload names a token by the storage key %.8q", tokenKey)
 		}
 	}
@@ -221,7 +206,7 @@ func (p *program) getIdentifyingBytes() []byte {
 
 // computeFingerprint identifies the instructions of a decoded program.
 func (p *program) computeFingerprint() uint64 {
-	return xxhash.Sum64(p.getIdentifyingBytes()) ^ uint64(selectFlag[uint8](p.isTransaction, 1))
+	return xxhash.Sum64(p.getIdentifyingBytes()) ^ uint64(codec.SelectFlag[uint8](p.isTransaction, 1))
 }
 
 // computeLegacyFingerprint returns the fingerprint that release 358d835 stored for the same instructions.
@@ -298,7 +283,7 @@ func (p *program) visitTokenRows(visit func(storageKey []byte)) {
 	for tokenKey := range p.iterateTokenKeys() {
 		visit(tokenKey)
 		if needsHorizon {
-			visit(buildHorizonKey(tokenKey))
+			visit(rowformat.BuildHorizonKey(tokenKey))
 		}
 	}
 	if p.step != nil {
@@ -306,7 +291,7 @@ func (p *program) visitTokenRows(visit func(storageKey []byte)) {
 	}
 	if p.isSingle(opcodeWriteRows) {
 		for row := range p.instructions[0].iterateRows(false) {
-			visit(convertToTokenKey(row.StorageKey))
+			visit(rowformat.ConvertToTokenKey(row.StorageKey))
 		}
 		if _, fenceKey, _ := p.instructions[0].decodeRowConditions(); fenceKey != nil { // Execution reports the error.
 			visit(fenceKey)

@@ -10,31 +10,16 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/integer"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 const (
-	// maxRefunds bounds the counters that ONEXPIRE attaches to one key.
-	maxRefunds = 16
 	// maxWriteCounters bounds the counters that a transaction names only in ONEXPIRE.
-	maxWriteCounters = maxRefunds * MaxWriteKeys
+	maxWriteCounters = rowformat.MaxRefunds * MaxWriteKeys
 	// maxSumBytes is the length of the lowest 128-bit integer, which no sum of fewer than 2^64 refunds exceeds.
 	maxSumBytes = 40
 )
-
-// incarnation identifies the lifetime of a counter, from its creation to its deletion or expiry. An overwrite keeps it.
-// It is zero until a refund is bound to the counter.
-type incarnation uint64
-
-// refund is an amount to add to a counter when a key expires.
-type refund struct {
-	counter []byte
-	amount  int64
-	// incarnation is the only one of counter that receives amount (rule T15). It is zero in an unbound refund, which
-	// a release up to 482090b stored, and which follows rule T10.
-	incarnation incarnation
-}
-
-func (r refund) isBound() bool { return r.incarnation != 0 }
 
 // iterateUnlistedCounters yields each counter of an ONEXPIRE that does not name it by its index in the keyTable.
 // iterateKeys may lack those.
@@ -67,45 +52,45 @@ func (x *executor) fetchUnlistedCounters() (counters []*entry) {
 
 // runOnExpire attaches a refund to e, or replaces the one with that counter.
 func (x *executor) runOnExpire(i *instruction, e *entry) {
-	added := refund{counter: i.words[1], amount: i.amount}
-	index := slices.IndexFunc(e.refunds, func(r refund) bool { return string(r.counter) == string(added.counter) })
+	added := rowformat.StoredRefund{Counter: i.words[1], Amount: i.amount}
+	index := slices.IndexFunc(e.Refunds, func(r rowformat.StoredRefund) bool { return string(r.Counter) == string(added.Counter) })
 	var err error
 	switch {
-	case !e.hasValue:
+	case !e.HasValue:
 		err = errors.New("ERR no such key")
-	case index < 0 && len(e.refunds) >= maxRefunds:
+	case index < 0 && len(e.Refunds) >= rowformat.MaxRefunds:
 		err = errRefundCount
 	case x.bindsRefunds():
-		added.incarnation, err = x.bindCounter(i)
+		added.Incarnation, err = x.bindCounter(i)
 	}
 	switch {
 	case err != nil:
 		x.reply.writeError(err)
 		return
 	case index >= 0:
-		e.refunds[index] = added
-	case e.refunds == nil:
-		e.refunds = append(e.inlineRefunds[:0], added)
+		e.Refunds[index] = added
+	case e.Refunds == nil:
+		e.Refunds = append(e.inlineRefunds[:0], added)
 	default:
-		e.refunds = append(e.refunds, added)
+		e.Refunds = append(e.Refunds, added)
 	}
 	e.markModified()
 	x.reply.writeConstant(replyOK)
 }
 
 // bindCounter returns the incarnation of the counter of an ONEXPIRE, after loadKeys. It creates a missing counter as 0.
-func (x *executor) bindCounter(i *instruction) (incarnation, error) {
+func (x *executor) bindCounter(i *instruction) (rowformat.Incarnation, error) {
 	var counter *entry
 	if i.counterNumber != 0 {
 		counter = x.getTableEntry(i.counterNumber - 1)
 	} else if counter = x.loadCounter(i.words[1], 0); counter == nil {
 		return 0, nil // Execute reports the undeclared key.
 	}
-	value, _ := counter.getInteger()
-	if _, isExact := addSaturating(value, i.amount); !isExact {
+	value, _ := counter.GetInteger()
+	if _, isExact := integer.AddSaturating(value, i.amount); !isExact {
 		return 0, errOverflow
 	}
-	if !counter.hasValue {
+	if !counter.HasValue {
 		x.storeInteger(counter, 0)
 	}
 	return x.assignIncarnation(counter), nil
@@ -113,28 +98,28 @@ func (x *executor) bindCounter(i *instruction) (incarnation, error) {
 
 // assignIncarnation returns the incarnation of an existing counter. A new one is a 56-bit hash, since positions are
 // unique only within one partition, and rows move between partitions and clusters. It invalidates no WATCH.
-func (x *executor) assignIncarnation(counter *entry) incarnation {
-	if counter.incarnation == 0 {
+func (x *executor) assignIncarnation(counter *entry) rowformat.Incarnation {
+	if counter.Incarnation == 0 {
 		var input [24]byte
 		for index, field := range [...]uint64{uint64(x.position.Epoch), uint64(x.position.Timestamp), x.incarnationCount} {
 			binary.LittleEndian.PutUint64(input[8*index:], field)
 		}
 		x.incarnationCount++
-		counter.incarnation, counter.isDirty = max(incarnation(xxhash.Sum64(input[:])>>8), pendingIncarnation+1), true
+		counter.Incarnation, counter.isDirty = max(rowformat.Incarnation(xxhash.Sum64(input[:])>>8), rowformat.PendingIncarnation+1), true
 	}
-	return counter.incarnation
+	return counter.Incarnation
 }
 
 // applyRefund adds r to its counter. An unbound refund applies as of refundTime; unless isImmediate, a counter that
 // has expired since then would have taken it along (rule T10).
-func (x *executor) applyRefund(r refund, refundTime milliseconds, isImmediate bool) {
-	if r.isBound() {
-		if counter := x.loadCounter(r.counter, 0); counter != nil && counter.incarnation == r.incarnation {
-			x.addExactly(counter, r.amount)
+func (x *executor) applyRefund(r rowformat.StoredRefund, refundTime order.Milliseconds, isImmediate bool) {
+	if r.IsBound() {
+		if counter := x.loadCounter(r.Counter, 0); counter != nil && counter.Incarnation == r.Incarnation {
+			x.addExactly(counter, r.Amount)
 		}
-	} else if counter := x.loadCounter(r.counter, refundTime); counter != nil && (isImmediate || counter.tombstone < refundTime) {
-		if current, isInteger := counter.getInteger(); isInteger {
-			sum, _ := addSaturating(current, r.amount)
+	} else if counter := x.loadCounter(r.Counter, refundTime); counter != nil && (isImmediate || counter.Tombstone < refundTime) {
+		if current, isInteger := counter.GetInteger(); isInteger {
+			sum, _ := integer.AddSaturating(current, r.Amount)
 			x.storeInteger(counter, sum)
 		}
 	}
@@ -143,11 +128,11 @@ func (x *executor) applyRefund(r refund, refundTime milliseconds, isImmediate bo
 // addExactly lets the sum exceed 64 bits, so that it is the same in every order of the refunds. It leaves a value
 // unchanged that is not an integer in canonical form.
 func (x *executor) addExactly(counter *entry, amount int64) {
-	current, isInteger := counter.getInteger()
-	if sum, isExact := addSaturating(current, amount); isInteger && isExact {
+	current, isInteger := counter.GetInteger()
+	if sum, isExact := integer.AddSaturating(current, amount); isInteger && isExact {
 		x.storeInteger(counter, sum)
-	} else if counter.getLength() <= maxSumBytes {
-		if value, isValid := new(big.Int).SetString(string(counter.value), 10); isValid && value.String() == string(counter.value) {
+	} else if counter.GetLength() <= maxSumBytes {
+		if value, isValid := new(big.Int).SetString(string(counter.Value), 10); isValid && value.String() == string(counter.Value) {
 			counter.updateValue(slices.Clip(value.Add(value, big.NewInt(amount)).Append(nil, 10)))
 		}
 	}
@@ -155,14 +140,14 @@ func (x *executor) addExactly(counter *entry, amount int64) {
 
 // loadCounter returns nil if key is undeclared. A counter whose deadline is before refundTime expires first, with its own
 // refunds, and restarts from 0. Deadlines strictly decrease along such a chain, so it has no cycle.
-func (x *executor) loadCounter(key []byte, refundTime milliseconds) *entry {
+func (x *executor) loadCounter(key []byte, refundTime order.Milliseconds) *entry {
 	hash := order.HashKey(key)
 	if !x.isDeclared(hash) {
 		x.undeclared = append(x.undeclared, hash)
 		return nil
 	}
 	counter := x.fetchHashedEntry(key, hash)
-	if counter.isExpired(refundTime) {
+	if counter.IsExpired(refundTime) {
 		x.expireEntry(counter)
 	}
 	return counter

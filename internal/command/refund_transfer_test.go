@@ -5,11 +5,12 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // exportKeys returns the keys without refunds, and those with refunds.
-func (d *database) exportKeys() (counters, holds []command.Key) {
+func (d *database) exportKeys() (counters, holds []rowformat.Key) {
 	for _, row := range d.collectRows() {
 		if !row.IsKey() {
 			continue
@@ -25,11 +26,11 @@ func (d *database) exportKeys() (counters, holds []command.Key) {
 	return counters, holds
 }
 
-func (d *database) importKeys(keys []command.Key, deadlines ...command.CounterDeadline) {
+func (d *database) importKeys(keys []rowformat.Key, deadlines ...command.CounterDeadline) {
 	for _, key := range keys {
-		row, err := command.EncodeKey(key)
+		row, err := rowformat.EncodeKey(key)
 		testutil.RequireNoError(d.t, err)
-		d.writeRows([]command.Row{row}, command.RowOptions{Mode: command.RowModeKeepRefunds, Conditions: command.RowConditions{CounterDeadlines: deadlines}}, ":0")
+		d.writeRows([]rowformat.Row{row}, command.RowOptions{Mode: command.RowModeKeepRefunds, Conditions: command.RowConditions{CounterDeadlines: deadlines}}, ":0")
 	}
 }
 
@@ -51,7 +52,7 @@ func TestImportedRefundIsBound(t *testing.T) {
 func TestImportOfACounterKeepsItsIncarnation(t *testing.T) {
 	database := newDatabase(t)
 	database.runScript(holdScript)
-	database.importKeys([]command.Key{{Name: []byte("{e}stock"), Value: []byte("20")}})
+	database.importKeys([]rowformat.Key{{Name: []byte("{e}stock"), Value: []byte("20")}})
 	database.runScript("advance 6s \n sweep \n GET {e}stock => 24")
 }
 

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
 const (
@@ -64,7 +65,9 @@ func (w *replyWriter) writeNumberLine(prefix byte, number int64) {
 
 func (w *replyWriter) writeInteger(value int64) { w.writeNumberLine(':', value) }
 
-func (w *replyWriter) writeBoolean(value bool) { w.writeInteger(int64(selectFlag[uint8](value, 1))) }
+func (w *replyWriter) writeBoolean(value bool) {
+	w.writeInteger(int64(codec.SelectFlag[uint8](value, 1)))
+}
 
 func (w *replyWriter) writeArrayHeader(length int) { w.writeNumberLine('*', int64(length)) }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // PendingRefunds maps each key to the counters that a sequence of unexecuted payloads attaches to it.
@@ -17,7 +18,7 @@ func (p PendingRefunds) AddPayload(now order.Timestamp, payload []byte) (counter
 	for index := 0; err == nil && index < len(x.program.instructions); index++ {
 		switch i := &x.program.instructions[index]; {
 		case i.opcode == opcodeOnExpire:
-			p.addCounter(i, maxRefunds)
+			p.addCounter(i, rowformat.MaxRefunds)
 		case i.refundsImmediately(x.now):
 			counters = append(counters, p[order.HashKey(i.words[0])]...)
 		}
@@ -107,9 +108,9 @@ func (i *instruction) refundsImmediately(now interval) bool {
 func (x *executor) listUndeclaredKeys() []order.KeyHash {
 	x.discardEntries()
 	for _, e := range x.fetchProgramEntries() {
-		if e.isExpired(x.now.earliest+convertDuration(refundLookahead)) && len(x.undeclared) < 2*maxDueRefunds {
-			for _, refund := range e.refunds {
-				x.undeclared = append(x.undeclared, order.HashKey(refund.counter))
+		if e.IsExpired(x.now.earliest+order.ConvertDuration(refundLookahead)) && len(x.undeclared) < 2*maxDueRefunds {
+			for _, refund := range e.Refunds {
+				x.undeclared = append(x.undeclared, order.HashKey(refund.Counter))
 			}
 		}
 	}

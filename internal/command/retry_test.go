@@ -8,6 +8,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -57,16 +58,16 @@ func TestLargeRefundTreeIsRefusedUntilTheSweepHasReducedIt(t *testing.T) {
 	const keyCount, fanOut = 1 + 16 + 256 + 4096, 16
 	database := newDatabase(t)
 	for index := range keyCount {
-		key := command.Key{Name: fmt.Appendf(nil, "{e}%d", index), Value: []byte("0"), DeadlineMilliseconds: time.Duration(startTime).Milliseconds() - int64(index)}
+		key := rowformat.Key{Name: fmt.Appendf(nil, "{e}%d", index), Value: []byte("0"), DeadlineMilliseconds: time.Duration(startTime).Milliseconds() - int64(index)}
 		for child := range fanOut {
-			key.Refunds = append(key.Refunds, command.Refund{Counter: fmt.Appendf(nil, "{e}%d", fanOut*index+1+child), Amount: 1})
+			key.Refunds = append(key.Refunds, rowformat.Refund{Counter: fmt.Appendf(nil, "{e}%d", fanOut*index+1+child), Amount: 1})
 		}
 		if fanOut*index >= keyCount { // Every proposal of the sweep then lists the root.
 			key.Refunds[0].Counter = []byte("{e}0")
 		}
-		row, err := command.EncodeKey(key)
+		row, err := rowformat.EncodeKey(key)
 		testutil.RequireNoError(t, err)
-		database.writeRows([]command.Row{row}, command.RowOptions{}, ":0")
+		database.writeRows([]rowformat.Row{row}, command.RowOptions{}, ":0")
 	}
 	database.runScript("advance 1s")
 	deletion, before := compileLine(t, "DEL {e}0"), database.state.Clone()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -14,7 +15,7 @@ func TestExportedProvisionalDeadlineIsLateByAtMostTheClockError(t *testing.T) {
 	database := newDatabase(t)
 	database.runScript("above 2h \n SET hold ann EX 30")
 	rows := database.collectRows()
-	exported, err := rows[slices.IndexFunc(rows, command.Row.IsKey)].DecodeKey()
+	exported, err := rows[slices.IndexFunc(rows, rowformat.Row.IsKey)].DecodeKey()
 	testutil.RequireNoError(t, err)
 	excess := time.Duration(exported.DeadlineMilliseconds)*time.Millisecond - time.Duration(startTime.Add(30*time.Second))
 	if excess < 0 || excess > 2*time.Hour {

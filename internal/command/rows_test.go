@@ -7,6 +7,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // newPopulatedDatabase has every kind of row: records with deadlines, refunds and watch markers, tokens and a horizon.
@@ -23,15 +24,15 @@ func newPopulatedDatabase(t *testing.T) *database {
 	return d
 }
 
-func (d *database) collectRows() (rows []command.Row) {
-	command.ScanRows(d.state, 0, slotmap.SlotCount-1, func(row command.Row) bool {
+func (d *database) collectRows() (rows []rowformat.Row) {
+	rowformat.ScanRows(d.state, 0, slotmap.SlotCount-1, func(row rowformat.Row) bool {
 		rows = append(rows, row.Clone())
 		return true
 	})
 	return rows
 }
 
-func (d *database) writeRows(rows []command.Row, options command.RowOptions, expected string) {
+func (d *database) writeRows(rows []rowformat.Row, options command.RowOptions, expected string) {
 	d.t.Helper()
 	if reply := formatReply(d.submitOperation(command.CompileRows(rows, options))); reply != expected {
 		d.t.Fatalf("row write replied %q, expected %q", reply, expected)
@@ -80,12 +81,12 @@ func TestInvalidRowsAreRefused(t *testing.T) {
 	source := newDatabase(t)
 	source.runScript("SET a 1")
 	valid := source.collectRows()[0]
-	for expected, row := range map[string]command.Row{
+	for expected, row := range map[string]rowformat.Row{
 		"names no record": {StorageKey: []byte("x12345678"), Value: valid.Value},
 		"another key":     {StorageKey: append(valid.Clone().StorageKey, 'b'), Value: valid.Value},
 		"format version":  {StorageKey: valid.StorageKey, Value: []byte{0x70}},
 	} {
-		if _, err := command.CompileRows([]command.Row{row}, command.RowOptions{}); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := command.CompileRows([]rowformat.Row{row}, command.RowOptions{}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("row %q: error %v, expected %q", row, err, expected)
 		}
 	}
@@ -94,7 +95,7 @@ func TestInvalidRowsAreRefused(t *testing.T) {
 func TestPausedSlotIsSweptOnlyAfterThePause(t *testing.T) {
 	d := newDatabase(t)
 	d.runScript("SET {e}hold 1 EX 1\nONEXPIRE {e}hold {e}stock 3\nSET other 1 EX 1\nadvance 2s")
-	pause := []command.Row{command.NewSweepPauseRow(command.GetSlot([]byte("e")), 3_000_000_000_000)}
+	pause := []rowformat.Row{rowformat.NewSweepPauseRow(slotmap.GetSlot([]byte("e")), 3_000_000_000_000)}
 	d.writeRows(pause, command.RowOptions{Mode: command.RowModeOverwrite}, ":0")
 	d.runScript("sweep\nDBSIZE => :2\nGET {e}stock => 0")
 	pause[0].Value = nil
@@ -104,9 +105,9 @@ func TestPausedSlotIsSweptOnlyAfterThePause(t *testing.T) {
 
 func TestJobRowIsTransientAndReserved(t *testing.T) {
 	d := newDatabase(t)
-	d.writeRows([]command.Row{command.NewJobRow("copy", []byte("state"), 1)}, command.RowOptions{Token: []byte("batch")}, ":0")
+	d.writeRows([]rowformat.Row{rowformat.NewJobRow("copy", []byte("state"), 1)}, command.RowOptions{Token: []byte("batch")}, ":0")
 	for name, expected := range map[string]string{"copy": "state", "cop": "", "copy2": ""} {
-		if state, err := command.FindJobState(d.state, name); string(state) != expected || err != nil {
+		if state, err := rowformat.FindJobState(d.state, name); string(state) != expected || err != nil {
 			t.Errorf("job %q has state %q, %v; expected %q", name, state, err, expected)
 		}
 	}

@@ -3,6 +3,7 @@ package command
 import (
 	"time"
 
+	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
@@ -13,7 +14,7 @@ const watchLifetime = time.Hour
 func (x *executor) runExists(i *instruction) {
 	var count int64
 	for _, key := range i.words {
-		if x.loadEntry(key).hasValue {
+		if x.loadEntry(key).HasValue {
 			count++
 		}
 	}
@@ -23,7 +24,7 @@ func (x *executor) runExists(i *instruction) {
 func (x *executor) runDelete(i *instruction) {
 	var count int64
 	for _, key := range i.words {
-		if e := x.loadEntry(key); e.hasValue && x.isSatisfied(i, e) {
+		if e := x.loadEntry(key); e.HasValue && x.isSatisfied(i, e) {
 			e.removeValue()
 			count++
 		}
@@ -32,15 +33,15 @@ func (x *executor) runDelete(i *instruction) {
 }
 
 func (x *executor) runGetDeadline(i *instruction, e *entry) {
-	if !e.hasValue || e.deadline == 0 {
+	if !e.HasValue || e.Deadline == 0 {
 		x.reply.writeInteger(selectByPresence[int64](e, -1, -2))
 		return
 	}
 	x.hasUnknownTime = x.hasUnknownTime || !e.canReportDeadline(i, x.now)
-	minimum := e.getReportedDeadline(x.now)
-	result := uint64(minimum.shiftBy(x.now.unixOffset))
+	minimum := e.GetReportedDeadline(x.now.boundTime)
+	result := uint64(minimum.ShiftBy(x.now.unixOffset))
 	if !i.hasOption(optionAbsolute) {
-		result = uint64(max(min(e.deadline-x.now.latest, minimum-x.now.earliest), 0))
+		result = uint64(max(min(e.Deadline-x.now.latest, minimum-x.now.earliest), 0))
 	}
 	if i.hasOption(optionSeconds) {
 		result = (result + 500) / 1000
@@ -57,34 +58,34 @@ func (i *instruction) expiresBy(now interval) bool {
 // not in the future expires the key at once, with its refunds.
 func (x *executor) applyDeadlineOptions(i *instruction, e *entry) {
 	switch {
-	case !e.hasValue:
+	case !e.HasValue:
 	case i.hasOption(optionPersist):
 		e.removeDeadline()
 	case i.expiresBy(x.now):
 		x.expireImmediately(e)
 	case i.hasOption(optionExpiry):
 		x.setDeadline(e, i.getDeadline(x.now.latest, x.now.unixOffset))
-		e.provisional = i.getProvisional(x.now)
+		e.Provisional = i.getProvisional(x.now)
 		e.markModified()
 	}
 }
 
 func (x *executor) runExpire(i *instruction, e *entry) {
-	deadline, hasDeadline := i.getDeadline(x.now.latest, x.now.unixOffset), e.deadline != 0
+	deadline, hasDeadline := i.getDeadline(x.now.latest, x.now.unixOffset), e.Deadline != 0
 	if i.expiresBy(x.now) {
 		deadline = i.getDeadline(x.now.earliest, x.now.unixOffset)
-	} else if e.hasValue && hasDeadline && i.hasOption(optionIfLater|optionIfEarlier) && !x.usesLegacyRules {
+	} else if e.HasValue && hasDeadline && i.hasOption(optionIfLater|optionIfEarlier) && !x.usesLegacyRules {
 		x.reply.writeBoolean(x.applyConditionalDeadline(i, e))
 		return
 	}
-	isRefused := !e.hasValue ||
+	isRefused := !e.HasValue ||
 		i.hasOption(optionIfNoDeadline) && hasDeadline ||
 		i.hasOption(optionIfDeadline) && !hasDeadline ||
-		i.hasOption(optionIfLater) && (!hasDeadline || deadline <= e.deadline) ||
-		i.hasOption(optionIfEarlier) && hasDeadline && deadline >= e.deadline
+		i.hasOption(optionIfLater) && (!hasDeadline || deadline <= e.Deadline) ||
+		i.hasOption(optionIfEarlier) && hasDeadline && deadline >= e.Deadline
 	otherDeadline, other := deadline, i.getProvisional(x.now)
 	if !isRefused {
-		otherDeadline, other = e.deadline, e.provisional
+		otherDeadline, other = e.Deadline, e.Provisional
 		x.applyDeadlineOptions(i, e)
 	}
 	if i.hasOption(optionIfLater) && x.usesLegacyRules {
@@ -96,14 +97,14 @@ func (x *executor) runExpire(i *instruction, e *entry) {
 // runWatch replies with the key's marker. No two proposals share a position, so a marker that a
 // modification has dropped never returns.
 func (x *executor) runWatch(e *entry) {
-	if e.watchMarker == nil {
+	if e.WatchMarker == nil {
 		encoder := codec.NewEncoder(nil)
 		codec.Unsigned(encoder, &x.position.Epoch)
 		codec.Signed(encoder, &x.position.Timestamp, 0)
-		e.watchMarker, e.isDirty = encoder.GetBytes(), true
+		e.WatchMarker, e.isDirty = encoder.GetBytes(), true
 	}
-	if !e.hasValue {
-		x.setDeadline(e, max(e.deadline, x.now.latest+convertDuration(watchLifetime)))
+	if !e.HasValue {
+		x.setDeadline(e, max(e.Deadline, x.now.latest+order.ConvertDuration(watchLifetime)))
 	}
-	x.reply.writeBulk(e.watchMarker)
+	x.reply.writeBulk(e.WatchMarker)
 }

@@ -5,14 +5,16 @@ import (
 	"cmp"
 	"iter"
 
+	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // iterateRows yields the rows of an opcodeWriteRows instruction that are records, or else all others.
-func (i *instruction) iterateRows(isRecord bool) iter.Seq[Row] {
-	return func(yield func(Row) bool) {
+func (i *instruction) iterateRows(isRecord bool) iter.Seq[rowformat.Row] {
+	return func(yield func(rowformat.Row) bool) {
 		for index := 0; index < len(i.words); index += 2 {
-			if (i.words[index][0] == rowRecord) == isRecord && !yield(Row{StorageKey: i.words[index], Value: i.words[index+1]}) {
+			if (i.words[index][0] == rowformat.RowRecord) == isRecord && !yield(rowformat.Row{StorageKey: i.words[index], Value: i.words[index+1]}) {
 				return
 			}
 		}
@@ -43,26 +45,26 @@ func (x *executor) executeWriteRows(i *instruction) (isApplied bool) {
 	}
 	var keptCount int64
 	for row := range i.iterateRows(true) {
-		row = row.shiftTimes(rowOffset)
-		e := x.fetchEntry(row.StorageKey[recordPrefixBytes:])
-		if mode == RowModeInsert && e.hasValue || mode == RowModeKeepRefunds && len(e.refunds) > 0 || mode == RowModeDeleteEqual && !x.hasContent(e, row) ||
+		row = row.ShiftTimes(rowOffset)
+		e := x.fetchEntry(row.StorageKey[rowformat.RecordPrefixBytes:])
+		if mode == RowModeInsert && e.HasValue || mode == RowModeKeepRefunds && len(e.Refunds) > 0 || mode == RowModeDeleteEqual && !x.hasContent(e, row) ||
 			x.isDifferingKeyKept(e, row, &conditions) {
 			keptCount++
 			continue
 		}
-		previous := e.incarnation
-		if e.record, e.isDirty = (record{}), true; len(row.Value) > 0 && mode != RowModeDeleteEqual {
-			x.failure = cmp.Or(x.failure, e.decodeRecord(row.Value))
-			x.dropVoidRefunds(&e.record, &conditions)
+		previous := e.Incarnation
+		if e.Record, e.isDirty = (rowformat.Record{}), true; len(row.Value) > 0 && mode != RowModeDeleteEqual {
+			x.failure = cmp.Or(x.failure, e.DecodeRecord(row.Value))
+			x.dropVoidRefunds(&e.Record, &conditions)
 		}
 		if mode != RowModeCopy {
 			e.markModified()
-			if e.hasValue {
-				e.incarnation = cmp.Or(e.incarnation, previous)
+			if e.HasValue {
+				e.Incarnation = cmp.Or(e.Incarnation, previous)
 			}
 		}
-		if e.isEmpty() {
-			e.record = record{}
+		if e.IsEmpty() {
+			e.Record = rowformat.Record{}
 		}
 	}
 	if x.bindPendingRefunds(); x.undeclared != nil || x.failure != nil {
@@ -70,7 +72,7 @@ func (x *executor) executeWriteRows(i *instruction) (isApplied bool) {
 	}
 	x.commitEntries()
 	for row := range i.iterateRows(false) {
-		row = row.shiftTimes(rowOffset)
+		row = row.ShiftTimes(rowOffset)
 		if mode == RowModeCopy || !x.isBehindHorizon(row) {
 			row = x.convertCoveredToken(row)
 			x.deleteOtherTokenRow(row)
@@ -82,66 +84,66 @@ func (x *executor) executeWriteRows(i *instruction) (isApplied bool) {
 }
 
 // hasContent reports whether e has the value and the deadline of the record in row.
-func (x *executor) hasContent(e *entry, row Row) bool {
-	var expected record
-	return expected.decodeRecord(row.Value) == nil && e.deadline == expected.deadline && x.hasEqualValue(e, expected.value)
+func (x *executor) hasContent(e *entry, row rowformat.Row) bool {
+	var expected rowformat.Record
+	return expected.DecodeRecord(row.Value) == nil && e.Deadline == expected.Deadline && x.hasEqualValue(e, expected.Value)
 }
 
 // isBehindHorizon reports whether row is a horizon that a sweep has already advanced further.
-func (x *executor) isBehindHorizon(row Row) bool {
-	if row.StorageKey[0] != rowHorizon {
+func (x *executor) isBehindHorizon(row rowformat.Row) bool {
+	if row.StorageKey[0] != rowformat.RowHorizon {
 		return false
 	}
-	var written milliseconds
-	serializeHorizon(codec.NewDecoder(row.Value), &written)
+	var written order.Milliseconds
+	rowformat.SerializeHorizon(codec.NewDecoder(row.Value), &written)
 	stored, isStored := x.getHorizon(row.StorageKey)
 	return isStored && stored > written
 }
 
 // convertCoveredToken returns row unchanged, unless it is a token that is past its deadline, which is marked as expired,
-// or an unexpired one that needs a row of kind rowToken by isBoundAhead.
-func (x *executor) convertCoveredToken(row Row) Row {
-	if row.StorageKey[0] != RowCompactToken || len(row.Value) == 0 {
+// or an unexpired one that needs a row of kind RowToken by isBoundAhead.
+func (x *executor) convertCoveredToken(row rowformat.Row) rowformat.Row {
+	if row.StorageKey[0] != rowformat.RowCompactToken || len(row.Value) == 0 {
 		return row
 	}
-	var token tokenRecord
-	if serializeTokenRecord(codec.NewDecoder(row.Value), &token); x.hasClockChecks && token.deadline < x.now.earliest {
-		return Row{StorageKey: row.StorageKey, Value: markTokenExpired(row.Value)}
+	var token rowformat.TokenRecord
+	if rowformat.SerializeTokenRecord(codec.NewDecoder(row.Value), &token); x.hasClockChecks && token.Deadline < x.now.earliest {
+		return rowformat.Row{StorageKey: row.StorageKey, Value: rowformat.MarkTokenExpired(row.Value)}
 	}
-	if token.isExpired || !x.isBoundAhead(token.deadline) {
+	if token.IsExpired || !x.isBoundAhead(token.Deadline) {
 		return row
 	}
-	token.reply = unpackReply(token.reply)
+	token.Reply = rowformat.UnpackReply(token.Reply)
 	encoder := codec.NewEncoder(nil)
-	serializeTokenRecord(encoder, &token)
-	return Row{StorageKey: convertToTokenKey(row.StorageKey), Value: encoder.GetBytes()}
+	rowformat.SerializeTokenRecord(encoder, &token)
+	return rowformat.Row{StorageKey: rowformat.ConvertToTokenKey(row.StorageKey), Value: encoder.GetBytes()}
 }
 
 // deleteOtherTokenRow deletes the record that row replaces, if that is in a row of the other kind.
-func (x *executor) deleteOtherTokenRow(row Row) {
+func (x *executor) deleteOtherTokenRow(row rowformat.Row) {
 	var otherKey []byte
 	switch {
-	case len(row.Value) == 0 || row.StorageKey[0] == rowHorizon:
+	case len(row.Value) == 0 || row.StorageKey[0] == rowformat.RowHorizon:
 		return
-	case row.StorageKey[0] == rowToken:
-		otherKey = appendCompactTokenKey(nil, row.StorageKey)
+	case row.StorageKey[0] == rowformat.RowToken:
+		otherKey = rowformat.AppendCompactTokenKey(nil, row.StorageKey)
 	default:
-		otherKey = convertToTokenKey(row.StorageKey)
+		otherKey = rowformat.ConvertToTokenKey(row.StorageKey)
 	}
 	if _, isStored := x.state.Get(otherKey); isStored {
-		x.writeTokenRow(Row{StorageKey: otherKey})
+		x.writeTokenRow(rowformat.Row{StorageKey: otherKey})
 	}
 }
 
 // writeTokenRow stores or deletes a token, with any row of the expiry index, or a horizon.
-func (x *executor) writeTokenRow(row Row) {
-	if row.StorageKey[0] == rowToken {
-		var written tokenRecord
+func (x *executor) writeTokenRow(row rowformat.Row) {
+	if row.StorageKey[0] == rowformat.RowToken {
+		var written rowformat.TokenRecord
 		if len(row.Value) > 0 {
-			serializeTokenRecord(codec.NewDecoder(row.Value), &written) // CompileRows has validated it.
+			rowformat.SerializeTokenRecord(codec.NewDecoder(row.Value), &written) // CompileRows has validated it.
 		}
 		stored, _ := x.getToken(row.StorageKey)
-		x.moveExpiryRow(row.StorageKey, stored.deadline, written.deadline)
+		x.moveExpiryRow(row.StorageKey, stored.Deadline, written.Deadline)
 	}
 	if len(row.Value) == 0 {
 		x.state.Delete(row.StorageKey)

@@ -4,16 +4,19 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+
+	"github.com/vurelia/onetrip/internal/platform/integer"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // isSatisfied reports whether e meets the instruction's conditions and bounds.
 func (x *executor) isSatisfied(i *instruction, e *entry) bool {
 	if i.hasOption(optionLowerBound | optionUpperBound) {
-		value, isInteger := e.getInteger()
+		value, isInteger := e.GetInteger()
 		lowerBound, upperBound := i.getBounds()
 		return isInteger && lowerBound <= value && value <= upperBound
 	}
-	if i.hasOption(optionIfAbsent) && e.hasValue || i.hasOption(optionIfPresent) && !e.hasValue {
+	if i.hasOption(optionIfAbsent) && e.HasValue || i.hasOption(optionIfPresent) && !e.HasValue {
 		return false
 	}
 	if i.hasOption(optionIfEqual | optionIfNotEqual) {
@@ -36,7 +39,7 @@ func (x *executor) runGetMany(i *instruction) {
 func (x *executor) assignValue(i *instruction, e *entry, value []byte) {
 	if i.hasOption(optionKeepDeadline) {
 		e.updateValue(value)
-		e.refunds = nil
+		e.Refunds = nil
 		return
 	}
 	e.overwriteValue(value)
@@ -53,7 +56,7 @@ func (x *executor) runSet(i *instruction, e *entry) {
 	default:
 		x.reply.writeConstant(replyNull)
 	}
-	if isSatisfied && (e.hasValue || !i.expiresBy(x.now)) {
+	if isSatisfied && (e.HasValue || !i.expiresBy(x.now)) {
 		x.assignValue(i, e, i.words[1])
 	}
 }
@@ -78,12 +81,12 @@ func (x *executor) runSetMany(i *instruction) {
 // runAppend relies on values that alias a payload or a row having no spare capacity, so that the
 // first append copies, and later ones of the same transaction, or to the same LargeValue, take amortized constant time.
 func (x *executor) runAppend(i *instruction, e *entry) {
-	if e.getLength()+len(i.words[1]) > MaxValueBytes {
+	if e.GetLength()+len(i.words[1]) > rowformat.MaxValueBytes {
 		x.reply.writeError(errValueTooLarge)
 		return
 	}
 	e.appendValue(i.words[1])
-	x.reply.writeInteger(int64(e.getLength()))
+	x.reply.writeInteger(int64(e.GetLength()))
 }
 
 func (x *executor) storeInteger(e *entry, value int64) {
@@ -93,8 +96,8 @@ func (x *executor) storeInteger(e *entry, value int64) {
 }
 
 func (x *executor) runIncrement(i *instruction, e *entry) {
-	current, isInteger := e.getInteger()
-	sum, isExact := addSaturating(current, i.amount)
+	current, isInteger := e.GetInteger()
+	sum, isExact := integer.AddSaturating(current, i.amount)
 	switch {
 	case !isInteger:
 		x.reply.writeError(errNotInteger)
@@ -108,12 +111,12 @@ func (x *executor) runIncrement(i *instruction, e *entry) {
 
 // runBoundedIncrement replies with the resulting value and the amount that was applied.
 func (x *executor) runBoundedIncrement(i *instruction, e *entry) {
-	current, isInteger := e.getInteger()
+	current, isInteger := e.GetInteger()
 	if !isInteger {
 		x.reply.writeError(errNotInteger)
 		return
 	}
-	sum, isExact := addSaturating(current, i.amount)
+	sum, isExact := integer.AddSaturating(current, i.amount)
 	lowerBound, upperBound := i.getBounds()
 	result := min(max(sum, lowerBound), upperBound)
 	switch {
@@ -122,9 +125,9 @@ func (x *executor) runBoundedIncrement(i *instruction, e *entry) {
 	case (result > current) != (result-current > 0):
 		x.reply.writeError(errors.New("ERR applied increment would overflow"))
 		return
-	case e.hasValue || !i.expiresBy(x.now):
+	case e.HasValue || !i.expiresBy(x.now):
 		x.storeInteger(e, result)
-		if e.deadline == 0 || !i.hasOption(optionIfNoDeadline) {
+		if e.Deadline == 0 || !i.hasOption(optionIfNoDeadline) {
 			x.applyDeadlineOptions(i, e)
 		}
 	}

@@ -6,6 +6,9 @@ import (
 	"strconv"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/integer"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 const (
@@ -28,11 +31,11 @@ const cursorLimit cursor = slotmap.SlotCount << 32
 func (c cursor) getSlot() uint16 { return uint16(c >> 32) }
 
 func (c cursor) buildStorageKey() []byte {
-	return binary.BigEndian.AppendUint32(appendSlotPrefix(nil, rowRecord, c.getSlot()), uint32(c))
+	return binary.BigEndian.AppendUint32(rowformat.AppendSlotPrefix(nil, rowformat.RowRecord, c.getSlot()), uint32(c))
 }
 
 func decodeCursor(storageKey []byte) cursor {
-	return cursor(decodeSlot(storageKey))<<32 | cursor(binary.BigEndian.Uint32(storageKey[slotPrefixBytes:]))
+	return cursor(rowformat.DecodeSlot(storageKey))<<32 | cursor(binary.BigEndian.Uint32(storageKey[rowformat.SlotPrefixBytes:]))
 }
 
 func parseScan(_ *Spec, arguments [][]byte) (instruction, error) {
@@ -47,18 +50,18 @@ func parseScan(_ *Spec, arguments [][]byte) (instruction, error) {
 			return parsed, errSyntax
 		case isKeyword(rest[0], "count"):
 			var isInteger bool
-			if parsed.upperBound, isInteger = parseInteger(rest[1]); !isInteger {
+			if parsed.upperBound, isInteger = integer.ParseCanonical(rest[1]); !isInteger {
 				return parsed, errNotInteger
 			} else if parsed.upperBound < 1 {
 				return parsed, errSyntax
 			}
 		case isKeyword(rest[0], "match"):
-			if len(rest[1]) > MaxKeyBytes {
-				return parsed, newLimitError("pattern", MaxKeyBytes, "bytes (4 KiB)")
+			if len(rest[1]) > rowformat.MaxKeyBytes {
+				return parsed, newLimitError("pattern", rowformat.MaxKeyBytes, "bytes (4 KiB)")
 			}
 			parsed.options, parsed.operand = parsed.options|optionPattern, rest[1]
 		case isKeyword(rest[0], "type"):
-			parsed.options = parsed.options&^optionOtherType | selectFlag(!isKeyword(rest[1], "string"), optionOtherType)
+			parsed.options = parsed.options&^optionOtherType | codec.SelectFlag(!isKeyword(rest[1], "string"), optionOtherType)
 		default:
 			return parsed, errSyntax
 		}
@@ -88,21 +91,21 @@ func (x *executor) runScan(i *instruction) {
 	previous := cursor(i.amount)
 	var keyCount, rowCount, cost int
 	visitRow := func(storageKey, encoded []byte) bool {
-		if len(storageKey) < recordPrefixBytes {
+		if len(storageKey) < rowformat.RecordPrefixBytes {
 			return true
 		}
-		current, key := decodeCursor(storageKey), storageKey[recordPrefixBytes:]
+		current, key := decodeCursor(storageKey), storageKey[rowformat.RecordPrefixBytes:]
 		if current != previous && (int64(rowCount) >= min(i.upperBound, maxScanCount) || cost >= maxScanCost) {
 			next = current
 			return false
 		}
 		previous, rowCount, cost = current, rowCount+1, cost+len(key)*max(1, len(i.operand))+len(encoded)/valueBytesPerScanCost
-		var stored record
-		if x.failure = stored.decodeRecord(encoded); x.failure != nil {
+		var stored rowformat.Record
+		if x.failure = stored.DecodeRecord(encoded); x.failure != nil {
 			return false
 		}
-		stored.delayLegacyDeadline(x.now.legacyDelay)
-		if stored.hasValue && !stored.isExpired(x.now.earliest) && !i.hasOption(optionOtherType) &&
+		stored.DelayLegacyDeadline(x.now.legacyDelay)
+		if stored.HasValue && !stored.IsExpired(x.now.earliest) && !i.hasOption(optionOtherType) &&
 			(!i.hasOption(optionPattern) || matchPattern(i.operand, key)) {
 			page.writeBulk(key)
 			keyCount++
@@ -110,7 +113,7 @@ func (x *executor) runScan(i *instruction) {
 		return true
 	}
 	for from, to := previous.buildStorageKey(), next.buildStorageKey(); from != nil; {
-		if from = x.state.ScanBounded(from, to, maxScannedKeys, visitRow); len(from) >= recordPrefixBytes && decodeCursor(from) > previous {
+		if from = x.state.ScanBounded(from, to, maxScannedKeys, visitRow); len(from) >= rowformat.RecordPrefixBytes && decodeCursor(from) > previous {
 			next, from = decodeCursor(from), nil
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // The replies to a step of a slot migration, other than errors.
@@ -66,7 +67,7 @@ func serializeSlotMigrationStep(c *codec.Coder, step **SlotMigrationStep) {
 
 // CompileSlotMigrationStep returns the write of step, which stores or deletes rows as RowModeCopy does.
 // A committed invalid row would stop every replica, so a step with one only replies with an error.
-func CompileSlotMigrationStep(step SlotMigrationStep, rows []Row) Operation {
+func CompileSlotMigrationStep(step SlotMigrationStep, rows []rowformat.Row) Operation {
 	write := instruction{opcode: opcodeWriteRows, words: make([][]byte, 0, 2*len(rows))}
 	for _, row := range rows {
 		if err := row.Validate(); err != nil {
@@ -81,7 +82,7 @@ func CompileSlotMigrationStep(step SlotMigrationStep, rows []Row) Operation {
 
 func (s *SlotMigrationStep) visitMarkerRows(visit func(storageKey []byte)) {
 	for slot := range s.Slots.IterateSlots() {
-		visit(appendSlotPrefix(nil, rowMarker, slot.First))
+		visit(rowformat.AppendSlotPrefix(nil, rowformat.RowMarker, slot.First))
 	}
 }
 
@@ -95,7 +96,7 @@ type slotMarker struct {
 }
 
 func serializeSlotMarker(c *codec.Coder, m *slotMarker) {
-	serializeHeader(c, "slot marker")
+	rowformat.SerializeHeader(c, "slot marker")
 	codec.Unsigned(c, &m.version)
 	codec.Unsigned(c, &m.state)
 	codec.Fixed(c, &m.attempt)
@@ -110,7 +111,7 @@ func decodeSlotMarker(encoded []byte) (marker slotMarker, err error) {
 
 // getSlotMarker returns the zero marker for a slot that has none.
 func getSlotMarker(state RowReader, slot uint16) (slotMarker, error) {
-	if encoded, isStored := state.Get(appendSlotPrefix(nil, rowMarker, slot)); isStored {
+	if encoded, isStored := state.Get(rowformat.AppendSlotPrefix(nil, rowformat.RowMarker, slot)); isStored {
 		return decodeSlotMarker(encoded)
 	}
 	return slotMarker{}, nil
@@ -128,7 +129,7 @@ func HasImported(state State, slots slotmap.Run) bool {
 
 // SelectCompleteSlots returns the slots of which rows is a whole copy, each at the version of that copy. A slot in
 // the middle of a slot migration is among the source's until its deletion starts, and the destination's once imported.
-func SelectCompleteSlots(rows RowScanner, ownership *slotmap.Ownership) (complete slotmap.Table) {
+func SelectCompleteSlots(rows rowformat.RowScanner, ownership *slotmap.Ownership) (complete slotmap.Table) {
 	markers, _ := scanSlotMarkers(rows) // A slot with a malformed marker is omitted.
 	for slot := range allSlots.IterateSlots() {
 		slot.Owner = ownership.Self
@@ -145,11 +146,11 @@ func SelectCompleteSlots(rows RowScanner, ownership *slotmap.Ownership) (complet
 	return complete
 }
 
-func scanSlotMarkers(rows RowScanner) (markers map[uint16]slotMarker, firstErr error) {
+func scanSlotMarkers(rows rowformat.RowScanner) (markers map[uint16]slotMarker, firstErr error) {
 	markers = map[uint16]slotMarker{}
-	rows.Scan(appendSlotPrefix(nil, rowMarker, 0), appendSlotPrefix(nil, rowMarker, slotmap.SlotCount), func(storageKey, encoded []byte) bool {
+	rows.Scan(rowformat.AppendSlotPrefix(nil, rowformat.RowMarker, 0), rowformat.AppendSlotPrefix(nil, rowformat.RowMarker, slotmap.SlotCount), func(storageKey, encoded []byte) bool {
 		marker, err := decodeSlotMarker(encoded)
-		markers[decodeSlot(storageKey)], firstErr = marker, cmp.Or(firstErr, err)
+		markers[rowformat.DecodeSlot(storageKey)], firstErr = marker, cmp.Or(firstErr, err)
 		return true
 	})
 	return markers, firstErr
@@ -186,7 +187,7 @@ func (x *executor) applySlotMigrationStep(step *SlotMigrationStep) {
 	for slot := range step.Slots.IterateSlots() {
 		encoder := codec.NewEncoder(nil)
 		serializeSlotMarker(encoder, &slotMarker{version: slot.Version, state: step.Result, attempt: step.Attempt, sequence: step.Sequence})
-		x.state.Set(appendSlotPrefix(nil, rowMarker, slot.First), encoder.GetBytes())
+		x.state.Set(rowformat.AppendSlotPrefix(nil, rowformat.RowMarker, slot.First), encoder.GetBytes())
 		if step.Sequence > 0 && step.Result == SlotOpen {
 			break
 		}

@@ -118,7 +118,7 @@ func (s *splitter) splitKeyCount(read instruction) (parts []Operation, err error
 func (s *splitter) splitKeys(operation Operation, read instruction) (parts []Operation, partIndexes []uint16) {
 	slots := make([]uint16, len(read.words))
 	for index, key := range read.words {
-		slots[index] = GetSlot(key)
+		slots[index] = slotmap.GetSlot(key)
 	}
 	distinctSlots := slices.Clone(slots)
 	slices.Sort(distinctSlots)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // The versions of a proposal's payload: an interval, followed by a compiled payload. The version also selects the
@@ -33,7 +34,7 @@ const (
 
 // interval is an order.Interval in milliseconds.
 type interval struct {
-	earliest, latest, legacyDelay, unixOffset milliseconds
+	earliest, latest, legacyDelay, unixOffset order.Milliseconds
 	hasPendingStep                            bool
 	uptime                                    order.Uptime
 	// boundTime is not part of time bounds.
@@ -42,29 +43,25 @@ type interval struct {
 
 func convertInterval(now order.Interval) interval {
 	return interval{
-		convertTimestamp(now.Earliest), convertTimestamp(now.Latest), convertDuration(now.LegacyDelay), convertDuration(now.UnixOffset),
+		order.ConvertTimestamp(now.Earliest), order.ConvertTimestamp(now.Latest), order.ConvertDuration(now.LegacyDelay), order.ConvertDuration(now.UnixOffset),
 		now.HasPendingStep, now.Uptime, now.BoundTime,
 	}
 }
 
-func hasVersion(payload []byte, version uint8) bool {
-	return len(payload) > 0 && payload[0]>>4 == version
-}
-
 func hasTimeBounds(payload []byte) bool {
-	return hasCurrentRules(payload) || hasVersion(payload, legacyTimeBoundedPayloadVersion)
+	return hasCurrentRules(payload) || codec.HasVersion(payload, legacyTimeBoundedPayloadVersion)
 }
 
 func hasCurrentRules(payload []byte) bool {
-	return hasWitnessRule(payload) || hasVersion(payload, unwitnessedPayloadVersion)
+	return hasWitnessRule(payload) || codec.HasVersion(payload, unwitnessedPayloadVersion)
 }
 
 func hasWitnessRule(payload []byte) bool {
-	return hasClockChecks(payload) || hasVersion(payload, uncheckedPayloadVersion)
+	return hasClockChecks(payload) || codec.HasVersion(payload, uncheckedPayloadVersion)
 }
 
 func hasClockChecks(payload []byte) bool {
-	return hasVersion(payload, timeBoundedPayloadVersion) || hasVersion(payload, thirdReleasePayloadVersion)
+	return codec.HasVersion(payload, timeBoundedPayloadVersion) || codec.HasVersion(payload, thirdReleasePayloadVersion)
 }
 
 func serializeTimeBounds(c *codec.Coder, timeBounds *interval) {
@@ -72,8 +69,8 @@ func serializeTimeBounds(c *codec.Coder, timeBounds *interval) {
 	if c.IsDecoding() && hasTimeBounds(c.GetBytes()) {
 		version = c.GetBytes()[0] >> 4
 	}
-	flags := serializeVersionAndFlags(c, "payload", version,
-		selectFlag(timeBounds.unixOffset != 0, timeBoundsFlagUnixOffset)|selectFlag(timeBounds.hasPendingStep, timeBoundsFlagPendingStep))
+	flags := codec.VersionAndFlags(c, "payload", version,
+		codec.SelectFlag(timeBounds.unixOffset != 0, timeBoundsFlagUnixOffset)|codec.SelectFlag(timeBounds.hasPendingStep, timeBoundsFlagPendingStep))
 	timeBounds.hasPendingStep = flags&timeBoundsFlagPendingStep != 0
 	if flags&timeBoundsFlagUnixOffset != 0 {
 		codec.Signed(c, &timeBounds.unixOffset, 0)
@@ -81,7 +78,7 @@ func serializeTimeBounds(c *codec.Coder, timeBounds *interval) {
 	codec.Signed(c, &timeBounds.earliest, 0)
 	codec.Signed(c, &timeBounds.latest, timeBounds.earliest)
 	codec.Signed(c, &timeBounds.legacyDelay, 0)
-	serializeUptime(c, &timeBounds.uptime)
+	rowformat.SerializeUptime(c, &timeBounds.uptime)
 }
 
 // AddTimeBounds returns a copy of a compiled payload that every replica executes as of now, whatever its position.
@@ -111,7 +108,7 @@ func AreTimeBoundsOutdated(wallTime order.Timestamp, timeBounded []byte) bool {
 	}
 	var timeBounds interval
 	serializeTimeBounds(codec.NewDecoder(timeBounded), &timeBounds)
-	return timeBounds.latest < convertTimestamp(wallTime)
+	return timeBounds.latest < order.ConvertTimestamp(wallTime)
 }
 
 // NeedsLatest reports whether the result of a payload depends on the interval's upper end.

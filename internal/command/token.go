@@ -5,15 +5,12 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"time"
 
+	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/rowkey"
 )
-
-// ageMargin is added to the age that a client gives RESOLVE. It covers the age's rounding, the time
-// until RESOLVE executes, a client library's resends, and the clock differences between sites.
-const ageMargin = 30 * time.Second
 
 // maxRecordedReplyBytes bounds the encoded reply in a token's record, errors included, so that a backup can hold its row.
 const maxRecordedReplyBytes = 2*MaxReplyBytes - 64<<10
@@ -23,81 +20,19 @@ var (
 	errTokenMismatch = errors.New("ERR this token was already used for a different command")
 )
 
-// The flags in the first byte of a tokenRecord.
-const (
-	tokenIsCommitted uint8 = 1 << iota
-	tokenIsExpired
-	tokenIsFailed
-	tokenIsShifted
-)
-
-// tokenRecord is the outcome of a token. It is valid until the bound covers it or the sweep removes it.
-type tokenRecord struct {
-	// createdAt is not before the true time at which the write was proposed.
-	createdAt, deadline milliseconds
-	isCommitted         bool
-	// isFailed marks a transaction that ran without effect. A record with neither flag is from RESOLVE.
-	isFailed bool
-	// isExpired marks a RowCompactToken that had expired when it was copied. It is covered whatever the bound is.
-	isExpired bool
-	// fingerprint and reply describe the write, if hasReply. A RowCompactToken has the reply packed.
-	fingerprint uint64
-	reply       []byte
-	// hasDigest selects the function of fingerprint. Releases 358d835 and 387382e used one that has known collisions.
-	hasDigest bool
-	// timeShift is what shiftTimes has added to createdAt since the digest was computed.
-	timeShift milliseconds
-}
-
-func (r *tokenRecord) hasReply() bool { return r.isCommitted || r.isFailed }
-
-// digestTokenVersion replaces rowVersion in a tokenRecord with hasDigest.
-const digestTokenVersion = 2
-
-// computeFingerprint includes the creation time in a digest, so that no pair of commands collides for every token.
-func (r *tokenRecord) computeFingerprint(p *program) uint64 {
-	if !r.hasDigest {
+// computeTokenFingerprint includes the creation time in a digest, so that no pair of commands collides for every token.
+func (p *program) computeTokenFingerprint(r *rowformat.TokenRecord) uint64 {
+	if !r.HasDigest {
 		return p.computeFingerprint()
 	}
 	digest := sha256.Sum256(p.getIdentifyingBytes())
-	input := binary.BigEndian.AppendUint64(append(make([]byte, 0, 2*sha256.Size), digest[:]...), uint64(r.createdAt-r.timeShift))
-	digest = sha256.Sum256(append(input, selectFlag[uint8](p.isTransaction, 1)))
+	input := binary.BigEndian.AppendUint64(append(make([]byte, 0, 2*sha256.Size), digest[:]...), uint64(r.CreatedAt-r.TimeShift))
+	digest = sha256.Sum256(append(input, codec.SelectFlag[uint8](p.isTransaction, 1)))
 	return binary.BigEndian.Uint64(digest[:])
 }
 
-func (r *tokenRecord) matchesProgram(p *program) bool {
-	return r.fingerprint == r.computeFingerprint(p) || !r.hasDigest && r.fingerprint == p.computeLegacyFingerprint()
-}
-
-func serializeTokenRecord(c *codec.Coder, r *tokenRecord) {
-	if c.IsDecoding() {
-		r.hasDigest = !hasVersion(c.GetBytes(), rowVersion)
-	}
-	version := max(rowVersion, selectFlag[uint8](r.hasDigest, digestTokenVersion))
-	flags := serializeVersionAndFlags(c, "token", version, selectFlag(r.isCommitted, tokenIsCommitted)|selectFlag(r.isExpired, tokenIsExpired)|
-		selectFlag(r.isFailed, tokenIsFailed)|selectFlag(r.timeShift != 0, tokenIsShifted))
-	r.isCommitted, r.isExpired, r.isFailed = flags&tokenIsCommitted != 0, flags&tokenIsExpired != 0, flags&tokenIsFailed != 0
-	codec.Signed(c, &r.createdAt, 0)
-	codec.Signed(c, &r.deadline, r.createdAt)
-	if flags&tokenIsShifted != 0 {
-		codec.Signed(c, &r.timeShift, 0)
-	}
-	if r.hasReply() {
-		codec.Fixed(c, &r.fingerprint)
-		codec.Bytes(c, &r.reply)
-	}
-}
-
-// serializeHorizon serializes a slot's horizon: the latest creation time of a token that was removed from it.
-func serializeHorizon(c *codec.Coder, horizon *milliseconds) {
-	serializeHeader(c, "token horizon")
-	codec.Signed(c, horizon, 0)
-}
-
-func encodeHorizon(horizon milliseconds) []byte {
-	encoder := codec.NewEncoder(nil)
-	serializeHorizon(encoder, &horizon)
-	return encoder.GetBytes()
+func (p *program) matchesToken(r *rowformat.TokenRecord) bool {
+	return r.Fingerprint == p.computeTokenFingerprint(r) || !r.HasDigest && r.Fingerprint == p.computeLegacyFingerprint()
 }
 
 // decodeRow runs code on the row at storageKey, if there is one.
@@ -111,15 +46,15 @@ func (x *executor) decodeRow(storageKey []byte, code func(*codec.Coder)) (isStor
 	return isStored
 }
 
-func (x *executor) getToken(tokenKey []byte) (token tokenRecord, isStored bool) {
+func (x *executor) getToken(tokenKey []byte) (token rowformat.TokenRecord, isStored bool) {
 	return x.getTokenRow(new(rowkey.NewLookup(tokenKey)))
 }
 
-func (x *executor) getTokenRow(row *rowkey.Lookup) (token tokenRecord, isStored bool) {
+func (x *executor) getTokenRow(row *rowkey.Lookup) (token rowformat.TokenRecord, isStored bool) {
 	encoded, _, isStored := x.getRow(row)
 	if isStored {
 		decoder := codec.NewDecoder(encoded)
-		serializeTokenRecord(decoder, &token)
+		rowformat.SerializeTokenRecord(decoder, &token)
 		x.failure = cmp.Or(x.failure, decoder.Finish())
 	}
 	return token, isStored
@@ -127,16 +62,16 @@ func (x *executor) getTokenRow(row *rowkey.Lookup) (token tokenRecord, isStored 
 
 // findToken returns the valid record of the program's token, from either kind of row. If there is none,
 // token has only the creation time of an expired record that the store has not discarded.
-func (x *executor) findToken() (token tokenRecord, isStored bool) {
+func (x *executor) findToken() (token rowformat.TokenRecord, isStored bool) {
 	x.program.locateKeys()
 	token, isStored = x.getTokenRow(&x.program.compactTokenRow)
-	if !isStored || token.isExpired || x.getTokenBound().Covers(TokenLifetime{int64(token.createdAt), int64(token.deadline)}) {
+	if !isStored || token.IsExpired || x.getTokenBound().Covers(rowformat.TokenLifetime{CreatedAt: int64(token.CreatedAt), Deadline: int64(token.Deadline)}) {
 		if other, isStored := x.getTokenRow(&x.program.tokenRow); isStored {
 			return other, true
 		}
-		return tokenRecord{createdAt: token.createdAt}, false
+		return rowformat.TokenRecord{CreatedAt: token.CreatedAt}, false
 	}
-	token.reply = unpackReply(token.reply)
+	token.Reply = rowformat.UnpackReply(token.Reply)
 	return token, true
 }
 
@@ -144,45 +79,45 @@ func (x *executor) findToken() (token tokenRecord, isStored bool) {
 func (x *executor) visitTokenReads(visit func(storageKey []byte)) {
 	x.program.visitTokenRows(visit)
 	if x.program.tokenKey != nil {
-		x.storageKey = appendCompactTokenKey(x.storageKey[:0], x.program.tokenKey)
+		x.storageKey = rowformat.AppendCompactTokenKey(x.storageKey[:0], x.program.tokenKey)
 		visit(x.storageKey)
 	}
 	if x.program.isSingle(opcodeResolve) || x.program.isSingle(opcodeRaiseTokenBound) {
-		visit([]byte(TokenBoundKey))
+		visit([]byte(rowformat.TokenBoundKey))
 	}
 }
 
-func (x *executor) getHorizon(horizonKey []byte) (horizon milliseconds, isStored bool) {
-	isStored = x.decodeRow(horizonKey, func(c *codec.Coder) { serializeHorizon(c, &horizon) })
+func (x *executor) getHorizon(horizonKey []byte) (horizon order.Milliseconds, isStored bool) {
+	isStored = x.decodeRow(horizonKey, func(c *codec.Coder) { rowformat.SerializeHorizon(c, &horizon) })
 	return horizon, isStored
 }
 
 // storeToken records the outcome of the program's token, after findToken. A logged proposal of release 358d835
 // writes the rows that other replicas already have from it.
-func (x *executor) storeToken(token tokenRecord) {
-	token.createdAt = x.now.latest + x.program.legacyTokenDelay
-	token.deadline = token.createdAt + x.program.retention
-	if token.hasReply() {
-		token.fingerprint = token.computeFingerprint(x.program)
+func (x *executor) storeToken(token rowformat.TokenRecord) {
+	token.CreatedAt = x.now.latest + x.program.legacyTokenDelay
+	token.Deadline = token.CreatedAt + x.program.retention
+	if token.HasReply() {
+		token.Fingerprint = x.program.computeTokenFingerprint(&token)
 	}
-	isCompact := x.program.isTimeBounded && !isInternalToken(x.program.tokenKey) && !x.isBoundAhead(token.deadline)
+	isCompact := x.program.isTimeBounded && !rowformat.IsInternalToken(x.program.tokenKey) && !x.isBoundAhead(token.Deadline)
 	if x.encoded = x.encoded[:0]; isCompact {
-		x.encoded = appendPackedReply(x.encoded, token.reply)
-		token.reply = x.encoded
+		x.encoded = rowformat.AppendPackedReply(x.encoded, token.Reply)
+		token.Reply = x.encoded
 	}
 	start, encoder := len(x.encoded), codec.NewEncoder(x.encoded)
-	serializeTokenRecord(encoder, &token)
+	rowformat.SerializeTokenRecord(encoder, &token)
 	if x.encoded = encoder.GetBytes(); isCompact {
 		x.putRow(&x.program.compactTokenRow, x.encoded[start:])
 		return
 	}
 	x.state.Set(x.program.tokenKey, x.encoded[start:])
-	x.moveExpiryRow(x.program.tokenKey, 0, token.deadline)
+	x.moveExpiryRow(x.program.tokenKey, 0, token.Deadline)
 }
 
 // isBoundAhead reports whether the bound has passed the deadline of a new token, as after most wall clocks were ahead.
-// A bound never falls, so that token needs a row of kind rowToken, which no bound covers.
-func (x *executor) isBoundAhead(deadline milliseconds) bool {
+// A bound never falls, so that token needs a row of kind RowToken, which no bound covers.
+func (x *executor) isBoundAhead(deadline order.Milliseconds) bool {
 	return x.hasClockChecks && int64(deadline) < x.getTokenBound().Deadline
 }
 
@@ -197,16 +132,16 @@ func (x *executor) executeWithToken() {
 	case !isStored:
 		x.reply.isDiscarding = false
 		if x.executeProgram() && !x.isCommandRefused() {
-			x.storeToken(tokenRecord{isCommitted: true, hasDigest: !x.usesLegacyRules, reply: x.reply.buffer})
+			x.storeToken(rowformat.TokenRecord{IsCommitted: true, HasDigest: !x.usesLegacyRules, Reply: x.reply.buffer})
 		} else if x.hasTransactionFailed() {
-			x.storeToken(tokenRecord{isFailed: true, hasDigest: true, reply: x.reply.buffer})
+			x.storeToken(rowformat.TokenRecord{IsFailed: true, HasDigest: true, Reply: x.reply.buffer})
 		}
-	case !token.hasReply():
+	case !token.HasReply():
 		x.reply.writeError(errAborted)
-	case !token.matchesProgram(x.program):
+	case !x.program.matchesToken(&token):
 		x.reply.writeError(errTokenMismatch)
 	default:
-		x.reply.writeEncoded(token.reply)
+		x.reply.writeEncoded(token.Reply)
 	}
 }
 
@@ -221,16 +156,16 @@ func (x *executor) isCommandRefused() bool {
 	return x.reply.hasRefusal && !x.program.isTransaction && !x.usesLegacyRules
 }
 
-func (x *executor) resolveToken(token tokenRecord, isStored bool, ageSeconds int64) {
+func (x *executor) resolveToken(token rowformat.TokenRecord, isStored bool, ageSeconds int64) {
 	switch {
-	case token.isCommitted:
+	case token.IsCommitted:
 		x.reply.writeConstant("*2\r\n$9\r\ncommitted\r\n")
-		x.reply.writeEncoded(token.reply)
-	case !isStored && x.mayBeForgotten(ageSeconds, token.createdAt):
+		x.reply.writeEncoded(token.Reply)
+	case !isStored && x.mayBeForgotten(ageSeconds, token.CreatedAt):
 		x.reply.writeConstant("*1\r\n$9\r\nforgotten\r\n")
 	default:
 		if !isStored {
-			x.storeToken(tokenRecord{})
+			x.storeToken(rowformat.TokenRecord{})
 		}
 		x.reply.writeConstant("*1\r\n$7\r\naborted\r\n")
 	}
@@ -238,33 +173,33 @@ func (x *executor) resolveToken(token tokenRecord, isStored bool, ageSeconds int
 
 // mayBeForgotten reports whether a write sent ageSeconds ago may have had a record that is gone.
 // The horizon decides this even if the write ran under a shorter retention than the present one.
-func (x *executor) mayBeForgotten(ageSeconds int64, expiredCreatedAt milliseconds) bool {
+func (x *executor) mayBeForgotten(ageSeconds int64, expiredCreatedAt order.Milliseconds) bool {
 	if ageSeconds > int64(x.program.retention-1)/1000 {
 		return true
 	}
-	horizon, _ := x.getHorizon(buildHorizonKey(x.program.tokenKey))
+	horizon, _ := x.getHorizon(rowformat.BuildHorizonKey(x.program.tokenKey))
 	// If any replica has discarded the expired record, it is not above the discard bound, so the maximum is the same.
-	horizon = max(horizon, expiredCreatedAt, milliseconds(x.getTokenBound().getDiscardBound().CreatedAt))
-	return x.failure != nil || horizon != 0 && horizon >= x.now.earliest-milliseconds(ageSeconds*1000)-convertDuration(ageMargin)
+	horizon = max(horizon, expiredCreatedAt, order.Milliseconds(x.getTokenBound().GetDiscardBound().CreatedAt))
+	return x.failure != nil || horizon != 0 && horizon >= x.now.earliest-order.Milliseconds(ageSeconds*1000)-order.ConvertDuration(rowformat.AgeMargin)
 }
 
-// sweepTokens removes the rows of kind rowToken that are past their deadline, and advances their slots' horizons.
+// sweepTokens removes the rows of kind RowToken that are past their deadline, and advances their slots' horizons.
 func (x *executor) sweepTokens(tokenKeys [][]byte) {
 	for _, tokenKey := range tokenKeys {
 		token, isStored := x.getToken(tokenKey)
-		if !isStored || token.deadline >= x.now.earliest {
+		if !isStored || token.Deadline >= x.now.earliest {
 			continue
 		}
-		horizonKey := buildHorizonKey(tokenKey)
+		horizonKey := rowformat.BuildHorizonKey(tokenKey)
 		horizon, hasHorizon := x.getHorizon(horizonKey)
 		if x.failure != nil {
 			return
 		}
-		if !hasHorizon || horizon < token.createdAt {
-			x.state.Set(horizonKey, encodeHorizon(token.createdAt))
+		if !hasHorizon || horizon < token.CreatedAt {
+			x.state.Set(horizonKey, rowformat.EncodeHorizon(token.CreatedAt))
 		}
 		x.state.Delete(tokenKey)
-		x.moveExpiryRow(tokenKey, token.deadline, 0)
+		x.moveExpiryRow(tokenKey, token.Deadline, 0)
 	}
 	x.reply.writeConstant(replyOK)
 }

@@ -5,13 +5,14 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 func TestFailedTransactionSettlesItsToken(t *testing.T) {
 	for name, test := range map[string]struct{ value, commands, reply string }{
 		"check":       {"0", "CHECK a GE 1; DECR a", "-CHECKFAILED 1 a"},
 		"rollback":    {"text", "CHECK a EXISTS; DECR a", "-EXECABORT Transaction discarded because command 2 failed: ERR value is not an integer or out of range"},
-		"reply limit": {strings.Repeat("v", command.MaxValueBytes), "MGET a a a a a; DECR a", "-ERR reply exceeds the limit of 4194304 bytes (4 MiB)"},
+		"reply limit": {strings.Repeat("v", rowformat.MaxValueBytes), "MGET a a a a a; DECR a", "-ERR reply exceeds the limit of 4194304 bytes (4 MiB)"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			database, duplicate := newDatabase(t), "MULTI TOKEN a t;"+test.commands+" => "+test.reply

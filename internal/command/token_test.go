@@ -9,7 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 func TestTokens(t *testing.T) { runScripts(t, tokenScripts) }
@@ -147,7 +147,7 @@ var tokenScripts = map[string]string{
 
 func TestRefusedCommandLeavesNoRecord(t *testing.T) {
 	for name, test := range map[string]struct{ setup, refused, corrected string }{
-		"long value":   {"SET {e}a " + strings.Repeat("v", command.MaxValueBytes), "APPEND {e}a x", "APPEND {e}a x => :2"},
+		"long value":   {"SET {e}a " + strings.Repeat("v", rowformat.MaxValueBytes), "APPEND {e}a x", "APPEND {e}a x => :2"},
 		"many refunds": {"SET {e}a v" + repeatFormat("\nONEXPIRE {e}a {e}%d 1", 16), "ONEXPIRE {e}a {e}b 1", "ONEXPIRE {e}a {e}b 1 => +OK"},
 		"bad duration": {"SET {e}a v", "GETEX {e}a EX 0", "GETEX {e}a EX 1 => v"},
 	} {

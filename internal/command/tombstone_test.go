@@ -12,6 +12,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // endedSaleScript removes a counter before a hold that refunds it and has an earlier deadline.
@@ -132,10 +133,10 @@ func TestDelayedSweepKeepsANewerTombstone(t *testing.T) {
 }
 
 func TestTombstonesStayWhileTheirSlotIsLoaded(t *testing.T) {
-	slot := command.GetSlot([]byte("e"))
+	slot := slotmap.GetSlot([]byte("e"))
 	for name, startLoad := range map[string]func(*database){
 		"restore": func(d *database) {
-			d.writeRows([]command.Row{command.NewSweepPauseRow(slot, time.Duration(d.now.Add(time.Minute)).Milliseconds())}, command.RowOptions{}, ":0")
+			d.writeRows([]rowformat.Row{rowformat.NewSweepPauseRow(slot, time.Duration(d.now.Add(time.Minute)).Milliseconds())}, command.RowOptions{}, ":0")
 		},
 		"handover": func(d *database) {
 			d.proposeOperation(command.CompileSlotMigrationStep(command.SlotMigrationStep{Slots: slotmap.Table{{First: slot, Last: slot, Version: 2}}, Attempt: 1}, nil))
@@ -227,11 +228,11 @@ func (m expiryModel) checkRandomRead(random *rand.Rand, d *database) {
 }
 
 // replaceState continues with a new State that has the rows of scanner.
-func (d *database) replaceState(scanner command.RowScanner, mode command.RowMode) {
+func (d *database) replaceState(scanner rowformat.RowScanner, mode command.RowMode) {
 	d.state = commandtest.NewState()
-	command.ScanRows(scanner, 0, slotmap.SlotCount-1, func(row command.Row) bool {
+	rowformat.ScanRows(scanner, 0, slotmap.SlotCount-1, func(row rowformat.Row) bool {
 		if mode == command.RowModeCopy || !row.IsTransient() {
-			d.writeRows([]command.Row{row}, command.RowOptions{Mode: mode}, ":0")
+			d.writeRows([]rowformat.Row{row}, command.RowOptions{Mode: mode}, ":0")
 		}
 		return true
 	})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 func TestPendingStepRefusesOnlyAbsoluteTimes(t *testing.T) {
@@ -81,7 +82,7 @@ func TestRowConditionsHaveUnixTimes(t *testing.T) {
 	d := newDatabase(t)
 	d.unixOffset = -1000 * time.Second
 	d.runScript("SET a old EXAT 1999999005")
-	key := command.Key{Name: []byte("a"), Value: []byte("old"), DeadlineMilliseconds: 1999999005000}
+	key := rowformat.Key{Name: []byte("a"), Value: []byte("old"), DeadlineMilliseconds: 1999999005000}
 	conditions := command.RowConditions{Fence: command.Fence{Job: "import", DeadlineMilliseconds: 1999999001000}, KeepsDifferingKeys: true}
 	conditions.AddReplaceableKey(command.ReplaceableKey{NameHash: order.HashKey(key.Name), ContentHash: key.HashContent()})
 	key.Value = []byte("new")

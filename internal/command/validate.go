@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // expiryOptions are those that parseExpiry sets.
@@ -80,7 +81,7 @@ func (p *program) validateInstruction(i *instruction) error {
 	}
 	_, _, err := i.decodeRowConditions()
 	for index := 0; i.opcode == opcodeWriteRows && err == nil && index < len(i.words); index += 2 {
-		err = Row{StorageKey: i.words[index], Value: i.words[index+1]}.Validate()
+		err = rowformat.Row{StorageKey: i.words[index], Value: i.words[index+1]}.Validate()
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 func checkPayload(payload []byte) error { return command.CheckPayload(new(command.Lookahead), payload) }
@@ -15,8 +16,8 @@ func checkPayload(payload []byte) error { return command.CheckPayload(new(comman
 func TestUnknownPayloadContentIsAnError(t *testing.T) {
 	slots := slotmap.Table{{Version: 2}}
 	unknownResult := command.CompileSlotMigrationStep(command.SlotMigrationStep{Slots: slots, Attempt: 1, Result: 9}, nil)
-	row, _ := command.EncodeKey(command.Key{Name: []byte("k"), Value: []byte("value")})
-	rowWrite, _ := command.CompileRows([]command.Row{row}, command.RowOptions{})
+	row, _ := rowformat.EncodeKey(rowformat.Key{Name: []byte("k"), Value: []byte("value")})
+	rowWrite, _ := command.CompileRows([]rowformat.Row{row}, command.RowOptions{})
 	for payload, expected := range map[string]string{
 		"":                                   "truncated",
 		"\x20\x14\x01k":                      "truncated",
@@ -38,9 +39,9 @@ func TestUnknownPayloadContentIsAnError(t *testing.T) {
 }
 
 func TestSlotMigrationStepWithInvalidRowRepliesWithAnError(t *testing.T) {
-	row, _ := command.EncodeKey(command.Key{Name: []byte("k"), Value: []byte("value")})
+	row, _ := rowformat.EncodeKey(rowformat.Key{Name: []byte("k"), Value: []byte("value")})
 	row.Value = row.Value[:2]
-	operation := command.CompileSlotMigrationStep(command.SlotMigrationStep{Slots: slotmap.Table{{Version: 2}}, Attempt: 1}, []command.Row{row})
+	operation := command.CompileSlotMigrationStep(command.SlotMigrationStep{Slots: slotmap.Table{{Version: 2}}, Attempt: 1}, []rowformat.Row{row})
 	if err := checkPayload(operation.Payload); err != nil {
 		t.Fatal(err)
 	}

@@ -32,7 +32,7 @@ type backgroundReads struct {
 }
 
 func (p *Partition) isLargeRead(operation *command.Operation) bool {
-	return len(operation.Payload) >= minBackgroundReadBytes || p.options.Machine.GetLengthTable().EstimateReplyBytes(operation) >= minBackgroundReplyBytes
+	return len(operation.Payload) >= minBackgroundReadBytes || operation.EstimateReplyBytes(p.options.Machine.GetLengthTable()) >= minBackgroundReplyBytes
 }
 
 func (p *Partition) queueStaleRead(submitted *submission) {

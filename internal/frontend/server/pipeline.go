@@ -114,7 +114,7 @@ func (p *pipeline) appendPending(r *request, operationCount, recordedReplyBytes 
 // chargeStoredValues charges r for the long values that operation touches, as far as they exceed its payload.
 // It returns the length of those in the reply, for appendPending. A read pays only for that.
 func (p *pipeline) chargeStoredValues(r *request, operation *command.Operation, lengths *command.LengthTable) (replyBytes int) {
-	if replyBytes = lengths.EstimateReplyBytes(operation); r.isRead && operation.ReturnsValues {
+	if replyBytes = operation.EstimateReplyBytes(lengths); r.isRead && operation.ReturnsValues {
 		return replyBytes
 	}
 	storedBytes := 0

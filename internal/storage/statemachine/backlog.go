@@ -6,6 +6,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // This file implements replica.Backlog.
@@ -46,7 +47,7 @@ func (m *Machine) countSubmittedLargeValueBytes() (byteCount int) {
 }
 
 // GetLengthTable returns the node's estimates of the lengths of long values.
-func (m *Machine) GetLengthTable() *command.LengthTable { return m.options.Cache.GetLengthTable() }
+func (m *Machine) GetLengthTable() *rowformat.LengthTable { return m.options.Cache.GetLengthTable() }
 
 // LoadLongRows caches the heads of payload's long records from the index cursor on, until it has read maxLoadedBytes.
 // It returns the index at which to continue, or 0 after the last record. It affects only latency.

@@ -10,15 +10,16 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 const evictedValueCount = 40
 
-// newEvictedDriver stores values of command.MaxValueBytes at the keys {k}0 and up, and holds none in memory.
+// newEvictedDriver stores values of rowformat.MaxValueBytes at the keys {k}0 and up, and holds none in memory.
 func newEvictedDriver(t *testing.T) (*driver, *hookedStore) {
 	d, hooked := newHookedDriver(t, memoryLimits{1, 1 << 20})
-	value := strings.Repeat("v", command.MaxValueBytes)
+	value := strings.Repeat("v", rowformat.MaxValueBytes)
 	for _, line := range formatLines("SET {k}%d ", evictedValueCount) {
 		d.requireReply(line+value, "OK")
 	}
@@ -45,7 +46,7 @@ func TestBacklogCountsRewrittenValuesAndTokenReplies(t *testing.T) {
 		for _, line := range formatLines(test.format, evictedValueCount) {
 			d.executeOperation(compileLine(t, line))
 		}
-		if count := d.GetJournalBytes() / command.MaxValueBytes; count != test.expectedCount {
+		if count := d.GetJournalBytes() / rowformat.MaxValueBytes; count != test.expectedCount {
 			t.Errorf("%s: the journal counts %d values, expected %d", test.format, count, test.expectedCount)
 		}
 		d.Checkpoint(d.position, nil)
@@ -63,8 +64,8 @@ func TestDryRunSeesLengthOfEvictedValue(t *testing.T) {
 	d, hooked := newEvictedDriver(t)
 	hooked.beforeGet = func() { t.Error("PreviewWrite read the disk") }
 	operation := compileLine(t, "EXPIRE {k}7 1000")
-	if length := d.DryRunWrite(d.position.Timestamp, operation.Payload).RewrittenBytes[operation.Keys[0]]; length != command.MaxValueBytes {
-		t.Errorf("RewrittenBytes has %d, expected %d", length, command.MaxValueBytes)
+	if length := d.DryRunWrite(d.position.Timestamp, operation.Payload).RewrittenBytes[operation.Keys[0]]; length != rowformat.MaxValueBytes {
+		t.Errorf("RewrittenBytes has %d, expected %d", length, rowformat.MaxValueBytes)
 	}
 }
 
@@ -74,7 +75,7 @@ func TestLongRowsLoadInBoundedSteps(t *testing.T) {
 	hooked.beforeGet = func() { readCount++ }
 	operation := compileLine(t, line)
 	for cursor, isLoaded := 0, false; !isLoaded; isLoaded, readCount = cursor == 0, 0 {
-		if cursor = d.LoadLongRows(operation.Keys, operation.Payload, cursor); readCount*command.MaxValueBytes > maxLoadedBytes {
+		if cursor = d.LoadLongRows(operation.Keys, operation.Payload, cursor); readCount*rowformat.MaxValueBytes > maxLoadedBytes {
 			t.Fatalf("one call of LoadLongRows read %d values", readCount)
 		}
 	}
@@ -84,7 +85,7 @@ func TestLongRowsLoadInBoundedSteps(t *testing.T) {
 }
 
 func TestRewriteLimitAppliesExceptInLogOfRelease(t *testing.T) {
-	const maxCount = command.MaxRewrittenBytes / command.MaxValueBytes
+	const maxCount = command.MaxRewrittenBytes / rowformat.MaxValueBytes
 	d, _ := newEvictedDriver(t)
 	for _, test := range []struct {
 		keyCount, expectedCount int
@@ -97,14 +98,14 @@ func TestRewriteLimitAppliesExceptInLogOfRelease(t *testing.T) {
 		d.position.Timestamp++
 		reply, _ := d.Execute(d.position, operation.Keys, operation.Payload, true)
 		isRefused := strings.HasPrefix(string(reply), "-ERR transaction exceeds the limit")
-		if count := d.GetJournalBytes() / command.MaxValueBytes; count != test.expectedCount || isRefused != (count == 0) {
+		if count := d.GetJournalBytes() / rowformat.MaxValueBytes; count != test.expectedCount || isRefused != (count == 0) {
 			t.Errorf("%+v: rewrote %d values and replied %.60q", test, count, reply)
 		}
 	}
 }
 
-// streamedValueCount values of command.MaxValueBytes make a batch too large to build in memory.
-const streamedValueCount = maxQueuedChangeBytes/command.MaxValueBytes + 8
+// streamedValueCount values of rowformat.MaxValueBytes make a batch too large to build in memory.
+const streamedValueCount = maxQueuedChangeBytes/rowformat.MaxValueBytes + 8
 
 func (d *driver) executeInBatches(lines []string, batchLength int) {
 	for group := range slices.Chunk(lines, batchLength) {
@@ -116,7 +117,7 @@ func (d *driver) executeInBatches(lines []string, batchLength int) {
 	}
 }
 
-var longValue = strings.Repeat("v", command.MaxValueBytes-1)
+var longValue = strings.Repeat("v", rowformat.MaxValueBytes-1)
 
 func TestOversizedBatchHoldsFewValuesAtOnce(t *testing.T) {
 	d, hooked := newHookedDriver(t, memoryLimits{1, 1 << 20})

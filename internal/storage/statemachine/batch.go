@@ -3,7 +3,7 @@ package statemachine
 import (
 	"strings"
 
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/store"
 )
 
@@ -47,7 +47,7 @@ func (b *batch) countChange(c *change, sign int) {
 	b.byteCount += sign * (len(c.data) + largeValueLength)
 	b.keyBytes += sign * int(c.keyLength)
 	b.largeValueBytes += sign * largeValueLength
-	if c.isLarge() && (c.data[0] == command.RowCompactToken || command.IsLegacyToken(c.getKey())) {
+	if c.isLarge() && (c.data[0] == rowformat.RowCompactToken || rowformat.IsLegacyToken(c.getKey())) {
 		b.largeValueBytes += sign * len(c.data)
 	}
 }
@@ -59,7 +59,7 @@ func (b *batch) buildWrites(rows store.Store) []store.Write {
 
 // applyStreamed applies the batch with one joined row in memory at a time. It returns the writes without their large values.
 func (b *batch) applyStreamed(rows tokenStore, header []byte) []store.Write {
-	largeValues := map[string]*command.LargeValue{}
+	largeValues := map[string]*rowformat.LargeValue{}
 	writes := b.collectWrites(func(c *change, key string) []byte {
 		largeValues[key] = c.largeValue
 		return c.getVersion().value

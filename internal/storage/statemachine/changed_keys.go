@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // tokenEntryBytes is about the memory of an entry of changedTokens, without its key and value.
@@ -38,22 +38,22 @@ func (s *Snapshot) ListChangedKeys() (storageKeys []string, isComplete bool) {
 // ListChangedTokens returns, sorted, the tracked tokens that were written or deleted, as they are in the snapshot's successor.
 // It is complete if ListChangedKeys is. It has their values because a point scan of the token table reads every run.
 // No token has two records.
-func (s *Snapshot) ListChangedTokens() (rows []command.Row) {
+func (s *Snapshot) ListChangedTokens() (rows []rowformat.Row) {
 	q := s.changes
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, storageKey := range slices.Sorted(maps.Keys(q.changedTokens)) {
-		rows = append(rows, command.Row{StorageKey: []byte(storageKey), Value: q.changedTokens[storageKey]})
+		rows = append(rows, rowformat.Row{StorageKey: []byte(storageKey), Value: q.changedTokens[storageKey]})
 	}
-	return command.OmitSupersededTokens(rows)
+	return rowformat.OmitSupersededTokens(rows)
 }
 
 // addKeysLocked returns the bytes of the keys and tokens of b that it has added.
 func (q *changeQueue) addKeysLocked(b changeBatch) (byteCount int) {
 	for _, write := range b.writes {
-		if command.IsRecordOfSlots(write.Key, q.trackedSlots) && !q.changedKeys[write.Key] {
+		if rowformat.IsRecordOfSlots(write.Key, q.trackedSlots) && !q.changedKeys[write.Key] {
 			q.changedKeys[strings.Clone(write.Key)], byteCount = true, byteCount+len(write.Key)
-		} else if command.IsTokenOfSlots(write.Key, q.trackedSlots) {
+		} else if rowformat.IsTokenOfSlots(write.Key, q.trackedSlots) {
 			var value []byte
 			if !write.IsDeleted {
 				value = slices.Clone(write.Value)

@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -33,12 +34,12 @@ func newTrackedSource(t *testing.T, slot uint16) func(lines ...string) *Snapshot
 }
 
 func TestTrackedSnapshotListsChangedTokens(t *testing.T) {
-	slot := command.GetSlot([]byte("show"))
+	slot := slotmap.GetSlot([]byte("show"))
 	runAndTakeSnapshot := newTrackedSource(t, slot)
 	scanTokens := func(snapshot *Snapshot) map[string]string {
 		tokens := map[string]string{}
-		command.ScanRows(snapshot, slot, slot, func(row command.Row) bool {
-			if row.StorageKey[0] == command.RowCompactToken {
+		rowformat.ScanRows(snapshot, slot, slot, func(row rowformat.Row) bool {
+			if row.StorageKey[0] == rowformat.RowCompactToken {
 				tokens[string(row.StorageKey)] = string(row.Value)
 			}
 			return true
@@ -58,7 +59,7 @@ func TestTrackedSnapshotListsChangedTokens(t *testing.T) {
 }
 
 func TestTrackedSnapshotOmitsSupersededToken(t *testing.T) {
-	slot, source := command.GetSlot([]byte("show")), newChangingSource(t, memoryLimits{})
+	slot, source := slotmap.GetSlot([]byte("show")), newChangingSource(t, memoryLimits{})
 	position := getPosition(source.index + 1)
 	executeAt := func(wallTime time.Duration, operation command.Operation) {
 		position.Epoch++ // A raised bound holds from the next epoch.
@@ -75,18 +76,18 @@ func TestTrackedSnapshotOmitsSupersededToken(t *testing.T) {
 	}
 	older := takeSnapshot(nil)
 	executeAt(24*time.Hour, compileLine(t, "ONCE reused SET show 5"))
-	expired := command.TokenLifetime{CreatedAt: (24 * time.Hour).Milliseconds(), Deadline: (25 * time.Hour).Milliseconds()}
-	raise, _ := command.CompileTokenBound([]command.TokenSummary{expired.GetSummary()}, order.Timestamp(26*time.Hour))
+	expired := rowformat.TokenLifetime{CreatedAt: (24 * time.Hour).Milliseconds(), Deadline: (25 * time.Hour).Milliseconds()}
+	raise, _ := command.CompileTokenBound([]rowformat.TokenSummary{expired.GetSummary()}, order.Timestamp(26*time.Hour))
 	executeAt(26*time.Hour, raise)
 	executeAt(2*time.Hour, compileLine(t, "ONCE reused INCR show"))
 	takeSnapshot(older)
-	if changed := older.ListChangedTokens(); len(changed) != 1 || command.DecodeTokenLifetime(changed[0].Value).CreatedAt != (2*time.Hour).Milliseconds() {
+	if changed := older.ListChangedTokens(); len(changed) != 1 || rowformat.DecodeTokenLifetime(changed[0].Value).CreatedAt != (2*time.Hour).Milliseconds() {
 		t.Errorf("the changed tokens are %q; expected only the record of the second write", changed)
 	}
 }
 
 func TestTrackedSnapshotListsChangedRecords(t *testing.T) {
-	slot := command.GetSlot([]byte("show"))
+	slot := slotmap.GetSlot([]byte("show"))
 	runAndTakeSnapshot := newTrackedSource(t, slot)
 	older := runAndTakeSnapshot("MSET {show}a 1 {show}b 1 {show}c 1")
 	newer := runAndTakeSnapshot("INCR {show}a", "DEL {show}b", "SET {show}d 1", "SET {other}e 1")
@@ -96,7 +97,7 @@ func TestTrackedSnapshotListsChangedRecords(t *testing.T) {
 	}
 	for snapshot, expected := range map[*Snapshot]string{older: "ab", newer: "ad"} {
 		var suffixes []byte
-		command.ScanRows(command.SelectRecords(snapshot, changedKeys), slot, slot, func(row command.Row) bool {
+		rowformat.ScanRows(rowformat.SelectRecords(snapshot, changedKeys), slot, slot, func(row rowformat.Row) bool {
 			suffixes = append(suffixes, row.StorageKey[len(row.StorageKey)-1])
 			return true
 		})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/rowkey"
 	"github.com/vurelia/onetrip/internal/storage/store"
 )
@@ -33,7 +34,7 @@ type storeDryRunner struct {
 	command.State
 	command.LargeValueState
 	store        store.Store
-	lengths      *command.LengthTable
+	lengths      *rowformat.LengthTable
 	isBacklogged bool
 	lookahead    command.Lookahead
 	values       []byte // of the resolved rows
@@ -43,7 +44,7 @@ func (p *storeDryRunner) IsBacklogged() bool               { return p.isBacklogg
 func (p *storeDryRunner) GetLookahead() *command.Lookahead { return &p.lookahead }
 
 func (p *storeDryRunner) PrefetchMemory(payloads [][]byte) {
-	records := slices.DeleteFunc(p.lookahead.DecodePayloads(payloads), func(row *rowkey.Lookup) bool { return command.GetRecordSlot(row.Key) < 0 })
+	records := slices.DeleteFunc(p.lookahead.DecodePayloads(payloads), func(row *rowkey.Lookup) bool { return rowformat.GetRecordSlot(row.Key) < 0 })
 	p.values = p.store.ResolveResident(p.values[:0], records)
 }
 
@@ -51,7 +52,7 @@ func (p *storeDryRunner) DryRunWrite(now order.Timestamp, payload []byte) comman
 	return command.DryRunWrite(p, now, payload)
 }
 
-func (p *storeDryRunner) GetRecord(row *rowkey.Lookup) ([]byte, *command.LargeValue, bool) {
+func (p *storeDryRunner) GetRecord(row *rowkey.Lookup) ([]byte, *rowformat.LargeValue, bool) {
 	switch {
 	case row.IsResolved:
 		return row.Value, nil, row.Exists

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/store"
 )
 
@@ -18,7 +18,7 @@ func TestStoreDryRunnerFindsRefundsAndLongValuesDuringExecution(t *testing.T) {
 	for name, length := range map[string]int{"short": 1, "medium": 1000} {
 		d.executeOperation(compileLines(t, "SET {e}"+name+" "+strings.Repeat("v", length)+" EX 60", "ONEXPIRE {e}"+name+" {e}stock 1"))
 	}
-	d.requireReply("SET long "+strings.Repeat("v", 2*command.LongValueBytes), "OK")
+	d.requireReply("SET long "+strings.Repeat("v", 2*rowformat.LongValueBytes), "OK")
 	d.Checkpoint(d.position, nil)
 	d.waitUntilApplied()
 	dryRunner, now, increment := d.GetStoreDryRunner(), d.position.Timestamp.Add(time.Hour), compileLine(t, "INCR other")
@@ -53,7 +53,7 @@ func (s *copyCountingStore) GetResident(buffer, key []byte) (extended []byte, ex
 }
 
 func TestDryRunCopiesFewLongValues(t *testing.T) {
-	const keyCount, valueBytes = 64, command.MaxValueBytes / 8
+	const keyCount, valueBytes = 64, rowformat.MaxValueBytes / 8
 	d, _ := newHookedDriver(t, largeLimits)
 	line := "DEL"
 	for index := range keyCount {
@@ -65,7 +65,7 @@ func TestDryRunCopiesFewLongValues(t *testing.T) {
 	d.overlay.dropRows()
 	counting := &copyCountingStore{Store: d.overlay.store}
 	d.overlay.store = counting
-	if d.DryRunWrite(d.position.Timestamp, compileLine(t, line).Payload); counting.copiedBytes == 0 || counting.copiedBytes > 2*command.MaxValueBytes {
-		t.Errorf("the preview copied %d of %d bytes; expected 1 to %d", counting.copiedBytes, keyCount*valueBytes, 2*command.MaxValueBytes)
+	if d.DryRunWrite(d.position.Timestamp, compileLine(t, line).Payload); counting.copiedBytes == 0 || counting.copiedBytes > 2*rowformat.MaxValueBytes {
+		t.Errorf("the preview copied %d of %d bytes; expected 1 to %d", counting.copiedBytes, keyCount*valueBytes, 2*rowformat.MaxValueBytes)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/slab"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 type change struct {
 	hash       uint64
 	data       []byte // the storage key, then the value
-	largeValue *command.LargeValue
+	largeValue *rowformat.LargeValue
 	position   order.Position
 	// previousDistance is the number of changes since the previous one of the key, or 0 if the store had that.
 	previousDistance changeNumber
@@ -42,7 +43,7 @@ type journalEntry struct {
 	position      order.Position
 	number        changeNumber
 	keyCountDelta int32
-	slot          int32 // of change; see command.GetRecordSlot
+	slot          int32 // of change; see rowformat.GetRecordSlot
 }
 
 // journal holds the writes that the store lacks.
@@ -72,7 +73,7 @@ func (j *journal) findChange(key []byte, hash uint64) *change {
 
 // appendChange copies key and v.value.
 func (j *journal) appendChange(position order.Position, key []byte, v version) *change {
-	j.entries = append(j.entries, journalEntry{position: position, number: j.log.next, keyCountDelta: j.nextKeyCountDelta, slot: command.GetRecordSlot(key)})
+	j.entries = append(j.entries, journalEntry{position: position, number: j.log.next, keyCountDelta: j.nextKeyCountDelta, slot: rowformat.GetRecordSlot(key)})
 	j.nextKeyCountDelta = 0
 	c := j.log.allocateChange()
 	*c = change{data: j.dataSlabs.AllocateSlice(len(key)+len(v.value), bytesPerSlab), largeValue: v.largeValue, position: position, keyLength: int32(len(key)), exists: v.exists}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/rowkey"
 	"github.com/vurelia/onetrip/internal/storage/store"
 )
@@ -14,13 +15,13 @@ import (
 // in order, so the store has that prefix while the version is the row's latest, and when the writer applies it.
 type version struct {
 	value      []byte // the head, if large value is not nil
-	largeValue *command.LargeValue
+	largeValue *rowformat.LargeValue
 	exists     bool
 }
 
 // newStoredVersion returns the version of a row of the store. It retains no long value of a client key.
 func newStoredVersion(key string, value []byte, exists bool) version {
-	head, largeValue := command.SplitRow(key, value)
+	head, largeValue := rowformat.SplitRow(key, value)
 	return version{head, largeValue, exists}
 }
 
@@ -58,7 +59,7 @@ func (v version) joinRow(rows store.Store, key string) []byte {
 	return joined
 }
 
-func (s state) GetRecord(row *rowkey.Lookup) ([]byte, *command.LargeValue, bool) {
+func (s state) GetRecord(row *rowkey.Lookup) ([]byte, *rowformat.LargeValue, bool) {
 	if encoded, largeValue, exists, isFound := s.machine.overlay.findPrepared(row); isFound {
 		return encoded, largeValue, exists
 	}
@@ -66,7 +67,7 @@ func (s state) GetRecord(row *rowkey.Lookup) ([]byte, *command.LargeValue, bool)
 	return v.value, v.largeValue, v.exists
 }
 
-func (s state) SetRecord(row *rowkey.Lookup, encoded []byte, largeValue *command.LargeValue) {
+func (s state) SetRecord(row *rowkey.Lookup, encoded []byte, largeValue *rowformat.LargeValue) {
 	s.machine.overlay.putHashedRow(row.Key, row.Hash, version{encoded, largeValue, encoded != nil})
 }
 

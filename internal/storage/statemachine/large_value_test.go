@@ -13,6 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -43,7 +44,7 @@ func measureAllocatedBytes(run func()) int {
 
 // The payloads have no time bounds and no checkpoint separates them, as in the replay of a log of release 358d835.
 func TestCommandsDoNotCopyLongValuesThatTheyDoNotReturn(t *testing.T) {
-	const valueBytes, maxAllocatedBytes = command.MaxValueBytes - 1<<16, 48 << 20
+	const valueBytes, maxAllocatedBytes = rowformat.MaxValueBytes - 1<<16, 48 << 20
 	workloads := map[string]struct {
 		repeatCount int
 		operations  [][]string
@@ -164,7 +165,7 @@ func TestLargeValueDoesNotAliasLookupBuffer(t *testing.T) {
 
 func TestOnlyRowsThatExtendStoredOnesAreOverwrites(t *testing.T) {
 	d, _ := newHookedDriver(t, memoryLimits{1, 1 << 16})
-	value := strings.Repeat("v", 2*command.LongValueBytes)
+	value := strings.Repeat("v", 2*rowformat.LongValueBytes)
 	d.requireReply("SET stored "+value, "OK")
 	d.Checkpoint(d.position, nil)
 	d.waitUntilApplied()

@@ -21,6 +21,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/limits"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/store"
 )
 
@@ -53,7 +54,7 @@ type Options struct {
 type tokenStore interface {
 	store.Store
 	ApplyStreamed(writes []store.Write, header []byte, buildValue func(store.Write) []byte)
-	ListTokenSummaries() []command.TokenSummary
+	ListTokenSummaries() []rowformat.TokenSummary
 	GetSizeBytes() uint64
 }
 
@@ -97,7 +98,7 @@ func Open(directory string, options Options) (*Machine, Checkpoint, error) {
 		options.FileSystem = vfs.Default
 	}
 	rows, encodedHeader, err := store.OpenWithTokens(directory, store.Options{
-		Cache: options.Cache, IndexPrefix: command.IndexPrefix, OnFailure: options.OnFailure, FileSystem: options.FileSystem,
+		Cache: options.Cache, IndexPrefix: rowformat.IndexPrefix, OnFailure: options.OnFailure, FileSystem: options.FileSystem,
 	})
 	if err != nil {
 		return nil, Checkpoint{}, err

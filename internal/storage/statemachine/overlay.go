@@ -7,12 +7,13 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/hashindex"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/rowkey"
 	"github.com/vurelia/onetrip/internal/storage/store"
 )
 
 // maxRetainedBufferSize bounds the capacity of residentValues between commands.
-const maxRetainedBufferSize = 2 * command.MaxValueBytes
+const maxRetainedBufferSize = 2 * rowformat.MaxValueBytes
 
 // rowOverhead approximates the bytes of a row and of its entries in the index and the eviction queue.
 const rowOverhead = 144
@@ -148,7 +149,7 @@ func (o *overlay) getVersion(key []byte) version {
 }
 
 // findPrepared is getVersion for a row that is in the journal or resolved.
-func (o *overlay) findPrepared(row *rowkey.Lookup) (encoded []byte, largeValue *command.LargeValue, exists, isFound bool) {
+func (o *overlay) findPrepared(row *rowkey.Lookup) (encoded []byte, largeValue *rowformat.LargeValue, exists, isFound bool) {
 	if c := o.journal.findChange(row.Key, row.Hash); c != nil {
 		return c.data[c.keyLength:], c.largeValue, c.exists, true
 	}
@@ -177,7 +178,7 @@ func (o *overlay) loadReadRows() {
 
 // putRow copies key and v.value.
 func (o *overlay) putRow(key []byte, v version) {
-	if key[0] == command.IndexPrefix {
+	if key[0] == rowformat.IndexPrefix {
 		o.journal.appendChange(o.position, key, v)
 	} else {
 		o.putHashedRow(key, rowkey.HashKey(key), v)
@@ -215,7 +216,7 @@ func (o *overlay) findResident(key []byte) (v version, isKnown bool) {
 	if !isKnown {
 		return v, false
 	}
-	if len(values)-start < command.LongValueBytes {
+	if len(values)-start < rowformat.LongValueBytes {
 		o.residentValues = values
 		return version{value: slices.Clip(values[start:]), exists: exists}, true
 	}
@@ -318,13 +319,13 @@ func (o *overlay) dropRows() {
 // read from disk would delay every command of the partition. So would a copy of many long rows.
 type memoryState struct{ state }
 
-func (s memoryState) GetRecord(row *rowkey.Lookup) ([]byte, *command.LargeValue, bool) {
+func (s memoryState) GetRecord(row *rowkey.Lookup) ([]byte, *rowformat.LargeValue, bool) {
 	o, storageKey := s.machine.overlay, row.Key
 	if encoded, largeValue, exists, isFound := o.findPrepared(row); isFound {
 		return encoded, largeValue, exists
 	}
 	lengths := s.machine.GetLengthTable()
-	isTooLong := o.copiedLongBytes >= command.MaxValueBytes && lengths.GetRowLength(storageKey) > 0
+	isTooLong := o.copiedLongBytes >= rowformat.MaxValueBytes && lengths.GetRowLength(storageKey) > 0
 	if c, r := o.findKey(storageKey); r != nil && r.isPending || c == nil && r == nil && (isTooLong || !o.store.IsResident() && !o.isResident(storageKey)) {
 		return lengths.EstimateRecord(storageKey)
 	}

@@ -3,6 +3,7 @@ package statemachine
 import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/rowkey"
 )
 
@@ -26,7 +27,7 @@ func (s pastState) Get(storageKey []byte) ([]byte, bool) {
 	return v.joinRow(s.machine.store, string(storageKey)), v.exists
 }
 
-func (s pastState) GetRecord(row *rowkey.Lookup) ([]byte, *command.LargeValue, bool) {
+func (s pastState) GetRecord(row *rowkey.Lookup) ([]byte, *rowformat.LargeValue, bool) {
 	v := s.getVersion(row.Key)
 	return v.value, v.largeValue, v.exists
 }

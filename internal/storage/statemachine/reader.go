@@ -6,6 +6,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/store"
 )
 
@@ -60,7 +61,7 @@ func (m *Machine) waitForReaders() { _ = m.readers.Wait() } // No reader returns
 type readerState struct {
 	command.State
 	store   store.Store
-	lengths *command.LengthTable
+	lengths *rowformat.LengthTable
 	payload []byte
 	// changedRows are newer than the store's.
 	changedRows map[string]version

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -35,9 +35,9 @@ func TestBackgroundReadSeesExactlyTheWritesBeforeIt(t *testing.T) {
 		hooked.tokenStore = slowLookupStore{hooked.tokenStore, hasEvictedAll}
 		var reads sync.WaitGroup
 		d.requireReply("SET {s}expired x PX 1", "OK")
-		d.requireReply("SET {s}long "+strings.Repeat("v", 2*command.LongValueBytes), "OK")
+		d.requireReply("SET {s}long "+strings.Repeat("v", 2*rowformat.LongValueBytes), "OK")
 		payload := compileLine(t, "STALEGET {s}a {s}absent {s}expired {s}b {s}deleted {s}long {s}a").Payload
-		slot := command.GetSlot([]byte("s"))
+		slot := slotmap.GetSlot([]byte("s"))
 		slots := slotmap.Table{{First: slot, Last: slot, Version: 1}}
 		for round := range 10 {
 			d.requireReply(fmt.Sprintf("MSET {s}a %d {s}b %[1]d {s}deleted %[1]d", round), "OK")
@@ -72,11 +72,11 @@ func TestBackgroundReadSeesExactlyTheWritesBeforeIt(t *testing.T) {
 func TestStaleReadIgnoresChangesAbovePosition(t *testing.T) {
 	d, _ := newHookedDriver(t, smallLimits)
 	payload := compileLine(t, "STALEGET {s}a {s}b {s}long {s}"+strings.Repeat("k", 1000)).Payload
-	slot := command.GetSlot([]byte("s"))
+	slot := slotmap.GetSlot([]byte("s"))
 	now, expectedReplies := order.NewInstant(d.position.Timestamp), map[order.Position]string{}
 	for round := range 12 {
 		var positions []order.Position
-		replacement := "SET {s}long " + strings.Repeat(fmt.Sprint(round), 2*command.LongValueBytes)
+		replacement := "SET {s}long " + strings.Repeat(fmt.Sprint(round), 2*rowformat.LongValueBytes)
 		for _, line := range []string{"INCR {s}a", "APPEND {s}long w", "SET {s}b x", replacement, "INCR {s}a", "DEL {s}b", "APPEND {s}long v"} {
 			d.executeOperation(compileLine(t, line))
 			reply, _ := d.Read(now, payload)
@@ -117,7 +117,7 @@ func (s halfEvictedStore) GetResident(buffer, key []byte) (extended []byte, exis
 func TestLargeReadCountsOnlyCachedRows(t *testing.T) {
 	const keyCount = 200
 	d, hooked := newHookedDriver(t, memoryLimits{1, 32 << 10})
-	d.executeInBatches(formatLines("SET {k}%d "+strings.Repeat("v", command.LongValueBytes-1), keyCount), keyCount)
+	d.executeInBatches(formatLines("SET {k}%d "+strings.Repeat("v", rowformat.LongValueBytes-1), keyCount), keyCount)
 	hooked.tokenStore = halfEvictedStore{hooked.tokenStore}
 	d.requireReply("EXISTS"+strings.Join(formatLines(" {k}%d", keyCount), ""), fmt.Sprint(":", keyCount))
 	queuedBytes := 0

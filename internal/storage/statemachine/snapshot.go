@@ -10,8 +10,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/store"
 )
 
@@ -115,7 +115,7 @@ func (s *Snapshot) GetKeyCount() int64 { return s.header.keyCount }
 // Scan visits the rows in [from, to) in order until visit returns false. A nil to is unbounded.
 // The arguments of visit are valid only during that call.
 func (s *Snapshot) Scan(from, to []byte, visit func(storageKey, value []byte) bool) {
-	command.OmitDroppedTokens(command.ScanFunc(s.scanStoredRows)).Scan(from, to, visit)
+	rowformat.OmitDroppedTokens(rowformat.ScanFunc(s.scanStoredRows)).Scan(from, to, visit)
 }
 
 // scanStoredRows is Scan with the dropped tokens that this replica has not discarded yet.

@@ -12,6 +12,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/store"
 )
 
@@ -49,10 +50,10 @@ func (m *Machine) CollectExpired(now order.Timestamp, slots slotmap.Table, limit
 func (m *Machine) CollectTombstones(latest order.Timestamp, limit int) []command.Operation {
 	s := &m.sweep
 	// The start of this range moves, so emptyRanges does not list it.
-	scanFuture := command.ScanFunc(func(from, to []byte, visit func(storageKey, value []byte) bool) {
+	scanFuture := rowformat.ScanFunc(func(from, to []byte, visit func(storageKey, value []byte) bool) {
 		s.scanUncollected(from, to, func(key, value []byte) bool { return s.collectRow(key, value, visit) })
 	})
-	return append(command.CollectFutureTombstones(scanFuture, latest, limit), command.CollectTombstones(s, command.ScanFunc(s.scanOwned), s.now, limit)...)
+	return append(command.CollectFutureTombstones(scanFuture, latest, limit), command.CollectTombstones(s, rowformat.ScanFunc(s.scanOwned), s.now, limit)...)
 }
 
 // collectTokenBound returns the proposal that drops the expired tokens, at most once in tokenBoundInterval.
@@ -73,7 +74,7 @@ func (m *Machine) CollectProvisional(boundTime func(order.Uptime) order.Timestam
 
 // CollectElapsed replaces CollectProvisional while the interval is open, and settles only the deadlines that have passed.
 func (m *Machine) CollectElapsed(readMonotonic func() time.Duration, limit int) []command.Operation {
-	return m.sweep.elapsedSearch.CollectSettlements(&m.sweep, command.ScanFunc(m.sweep.scanOwned), readMonotonic, limit)
+	return m.sweep.elapsedSearch.CollectSettlements(&m.sweep, rowformat.ScanFunc(m.sweep.scanOwned), readMonotonic, limit)
 }
 
 // sweepState is the command.RowReader of the sweep, which scans indexes from their start and deletes
@@ -112,13 +113,13 @@ func (s *sweepState) Scan(from, to []byte, visit func(storageKey, value []byte) 
 
 // scanOwned visits the rows of slots, collected or not.
 func (s *sweepState) scanOwned(from, to []byte, visit func(storageKey, value []byte) bool) {
-	s.store.Scan(s.skipEmptyRange(from, to), to, func(key, value []byte) bool { return command.IsForeignExpiryRow(key, s.slots) || visit(key, value) })
+	s.store.Scan(s.skipEmptyRange(from, to), to, func(key, value []byte) bool { return rowformat.IsForeignExpiryRow(key, s.slots) || visit(key, value) })
 }
 
 // isCollectable is false for the rows of other slots and those in collectedAt.
 func (s *sweepState) isCollectable(key []byte) bool {
 	_, isCollected := s.collectedAt[string(key)]
-	return !isCollected && !command.IsForeignExpiryRow(key, s.slots)
+	return !isCollected && !rowformat.IsForeignExpiryRow(key, s.slots)
 }
 
 func (s *sweepState) scanUncollected(from, to []byte, visit func(storageKey, value []byte) bool) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 func (d *driver) runSweeps(count, limit int) {
@@ -122,7 +123,7 @@ func TestTombstoneOutlastsTheFailedSweepOfAnEarlierKey(t *testing.T) {
 		}
 		executeTimeBounded(d.CollectTombstones(d.position.Timestamp, 10)...)
 	}
-	d.store.Scan([]byte{'k'}, []byte{command.IndexPrefix + 1}, func(key, _ []byte) bool {
+	d.store.Scan([]byte{'k'}, []byte{rowformat.IndexPrefix + 1}, func(key, _ []byte) bool {
 		t.Errorf("row %q remains; expected no counter, tombstone or index row", key)
 		return true
 	})

@@ -18,6 +18,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/store"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -120,7 +121,7 @@ func (d *tokenDriver) replaceMachine(m *Machine, disk *disktest.Disk) {
 	}
 }
 
-func listRows(scanner command.RowScanner, from, to []byte) (rows []string) {
+func listRows(scanner rowformat.RowScanner, from, to []byte) (rows []string) {
 	scanner.Scan(from, to, func(key, value []byte) bool {
 		rows = append(rows, string(key)+"="+string(value))
 		return true
@@ -138,7 +139,7 @@ func (d *tokenDriver) requireModelRows() {
 	all := listRows(d.model, []byte("u"), []byte("v"))
 	for _, bounds := range [][2]string{{"", "\xff"}, {all[len(all)/3][:100], all[len(all)/2][:5]}} {
 		from, to := []byte(bounds[0]), []byte(bounds[1])
-		if actual, expected := listRows(snapshot, from, to), listRows(command.OmitDroppedTokens(d.model), from, to); !slices.Equal(actual, expected) {
+		if actual, expected := listRows(snapshot, from, to), listRows(rowformat.OmitDroppedTokens(d.model), from, to); !slices.Equal(actual, expected) {
 			d.t.Fatalf("the snapshot's %d rows from %.9q differ from the model's %d", len(actual), from, len(expected))
 		}
 	}
@@ -182,13 +183,13 @@ func (d *tokenDriver) transferState(applyChanges func()) {
 }
 
 // rewriteTokens deletes some of rows and restores some, as a slot move and a restore do.
-func (d *tokenDriver) rewriteTokens(random *rand.Rand, rows []command.Row) {
+func (d *tokenDriver) rewriteTokens(random *rand.Rand, rows []rowformat.Row) {
 	for range min(len(rows), 20) {
 		row := rows[random.IntN(len(rows))]
 		if random.IntN(2) == 0 {
 			row.Value = nil
 		}
-		d.proposeOperation(command.CompileRows([]command.Row{row}, command.RowOptions{}))
+		d.proposeOperation(command.CompileRows([]rowformat.Row{row}, command.RowOptions{}))
 	}
 }
 
@@ -201,7 +202,7 @@ func TestTokensMatchModelAcrossCrashesAndTransfers(t *testing.T) {
 	testutil.SkipIfShort(t)
 	for seed, limits := range []memoryLimits{largeLimits, smallLimits, largeLimits} {
 		d, random := newTokenDriver(t, limits), rand.New(rand.NewPCG(uint64(seed), 0))
-		var savedRows []command.Row
+		var savedRows []rowformat.Row
 		runTraffic := func() {
 			for range 120 {
 				for range 1 + random.IntN(6) {
@@ -212,7 +213,7 @@ func TestTokensMatchModelAcrossCrashesAndTransfers(t *testing.T) {
 				d.applyBatch()
 			}
 			d.model.Scan([]byte("u"), []byte("v"), func(key, value []byte) bool {
-				savedRows = append(savedRows, command.Row{StorageKey: key, Value: value})
+				savedRows = append(savedRows, rowformat.Row{StorageKey: key, Value: value})
 				return true
 			})
 			d.rewriteTokens(random, savedRows)
@@ -335,7 +336,7 @@ func TestDamagedTokenFileIsReported(t *testing.T) {
 		m, _, err := Open(testDirectory, options)
 		if name == "block" {
 			testutil.RequireNoError(t, err)
-			go command.ScanRows(takeSnapshot(m), 0, slotmap.SlotCount-1, func(command.Row) bool { return true })
+			go rowformat.ScanRows(takeSnapshot(m), 0, slotmap.SlotCount-1, func(rowformat.Row) bool { return true })
 			testutil.RequireError(t, testutil.ReceiveValue(t, failures), "checksum mismatch")
 			options.FileSystem = disk.Clone(0)
 			_, _, err = Open(testDirectory, options)

@@ -6,8 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/platform/limits"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 // takes a part, and the row tables of the open stores divide the rest equally. Memory is
 // allocated only as data arrives.
 type Cache struct {
-	lengths        command.LengthTable
+	lengths        rowformat.LengthTable
 	blocks         *pebble.Cache
 	files          *pebble.FileCache // bounds the open tables of all stores
 	sizeBytes      int64
@@ -62,7 +62,7 @@ func NewCache(sizeBytes int64) *Cache {
 }
 
 // GetLengthTable returns the lengths of the long values of all its stores, or nil if c is nil.
-func (c *Cache) GetLengthTable() *command.LengthTable {
+func (c *Cache) GetLengthTable() *rowformat.LengthTable {
 	if c == nil {
 		return nil
 	}
@@ -107,7 +107,7 @@ func (c *Cache) getTableLimit() int64 {
 func (c *Cache) getRunLimit(longestValueBytes int) int64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	blockBytes := int64(maxDeferredSublevels * min(longestValueBytes, command.MaxValueBytes))
+	blockBytes := int64(maxDeferredSublevels * min(longestValueBytes, rowformat.MaxValueBytes))
 	share := min(max(c.tableBytes, blockBytes), int64(limits.GetHeapLimit()/8)) / int64(max(len(c.stores), 1))
 	return min(max(share, minRunBytes), maxRunBytes)
 }

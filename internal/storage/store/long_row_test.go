@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -17,7 +17,7 @@ func TestReadOfLongRowSkipsOlderVersions(t *testing.T) {
 	s := openEvictedStore(t, disk)
 	var expected []byte
 	for version := range byte(versionCount) {
-		expected = bytes.Repeat([]byte{version}, command.MaxValueBytes)
+		expected = bytes.Repeat([]byte{version}, rowformat.MaxValueBytes)
 		s.Apply([]Write{{Key: key, Value: expected}}, nil)
 		s.Flush()
 	}
@@ -28,7 +28,7 @@ func TestReadOfLongRowSkipsOlderVersions(t *testing.T) {
 }
 
 func TestSmallCacheIngestsManyLongRowsAtOnce(t *testing.T) {
-	s, value := openEvictedStore(t, disktest.New(1)), make([]byte, command.MaxValueBytes)
+	s, value := openEvictedStore(t, disktest.New(1)), make([]byte, rowformat.MaxValueBytes)
 	for index := range eagerSublevels / 2 {
 		s.Apply([]Write{{Key: buildOrderKey(index), Value: value}}, nil)
 	}
@@ -40,7 +40,7 @@ func TestSmallCacheIngestsManyLongRowsAtOnce(t *testing.T) {
 func TestReadOfLongRowPrefersTheRuns(t *testing.T) {
 	s, key := openEvictedStore(t, disktest.New(1)), buildOrderKey(0)
 	for version := range byte(2) {
-		expected := bytes.Repeat([]byte{version}, command.MaxValueBytes)
+		expected := bytes.Repeat([]byte{version}, rowformat.MaxValueBytes)
 		s.Apply([]Write{{Key: key, Value: expected}}, nil)
 		if actual, _ := s.Get(key); !bytes.Equal(actual, expected) {
 			t.Errorf("Get returned %.4x, expected %.4x", actual, expected)
@@ -50,8 +50,8 @@ func TestReadOfLongRowPrefersTheRuns(t *testing.T) {
 }
 
 func TestScanOfLongRowsHoldsFewBlocks(t *testing.T) {
-	const maxBlockBytes = 8 * command.MaxValueBytes
-	s, value := openEvictedStore(t, disktest.New(1)), make([]byte, command.MaxValueBytes)
+	const maxBlockBytes = 8 * rowformat.MaxValueBytes
+	s, value := openEvictedStore(t, disktest.New(1)), make([]byte, rowformat.MaxValueBytes)
 	for range eagerSublevels / 2 {
 		s.Apply([]Write{{Key: buildOrderKey(0), Value: value}}, nil)
 		s.Flush()

@@ -9,12 +9,12 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/rowkey"
 	"github.com/vurelia/onetrip/internal/storage/tokentable"
 )
 
-// TokenStore is a Store that keeps the rows of kind command.RowCompactToken in a token table, whose files are in the
+// TokenStore is a Store that keeps the rows of kind rowformat.RowCompactToken in a token table, whose files are in the
 // current generation's directory and whose manifest is among the other rows, hidden. It discards tokens at any
 // time after the stored bound has dropped them. IsResident describes only the other rows.
 type TokenStore struct {
@@ -36,17 +36,17 @@ type TokenStore struct {
 
 // OpenWithTokens is Open for the rows of package command.
 func OpenWithTokens(directory string, options Options) (*TokenStore, []byte, error) {
-	options.manifestPrefix = command.RowTokenManifest
+	options.manifestPrefix = rowformat.RowTokenManifest
 	rows, header, err := Open(directory, options)
 	if err != nil {
 		return nil, nil, err
 	}
 	s := &TokenStore{pebbleStore: rows.(*pebbleStore), header: bytes.Clone(header)}
 	var scanErr error
-	scanner := command.ScanFunc(func(from, to []byte, visit func(key, value []byte) bool) {
+	scanner := rowformat.ScanFunc(func(from, to []byte, visit func(key, value []byte) bool) {
 		scanErr = errors.Join(scanErr, s.scanCurrent(from, to, visit))
 	})
-	s.mayHaveLegacyTokens.Store(command.HasLegacyTokens(scanner))
+	s.mayHaveLegacyTokens.Store(rowformat.HasLegacyTokens(scanner))
 	var tokens *tokentable.Table
 	if err = scanErr; err == nil {
 		tokens, err = tokentable.Open(s.options.FileSystem, s.getPath(s.state.generation.getName()), s.getIndexLimit(0), s.scanCurrent)
@@ -77,11 +77,11 @@ func (s *TokenStore) chargeIndexToCache() {
 }
 
 func isCompactToken[Key string | []byte](key Key) bool {
-	return len(key) > 0 && key[0] == command.RowCompactToken
+	return len(key) > 0 && key[0] == rowformat.RowCompactToken
 }
 
 // ListTokenSummaries describes the tokens that the store has not discarded.
-func (s *TokenStore) ListTokenSummaries() []command.TokenSummary {
+func (s *TokenStore) ListTokenSummaries() []rowformat.TokenSummary {
 	return s.tokens.Load().ListSummaries()
 }
 
@@ -98,7 +98,7 @@ func (s *TokenStore) GetResident(buffer, key []byte) (extended []byte, exists, i
 }
 
 func (s *TokenStore) isAbsentLegacyToken(key []byte) bool {
-	return command.IsLegacyToken(key) && !s.mayHaveLegacyTokens.Load()
+	return rowformat.IsLegacyToken(key) && !s.mayHaveLegacyTokens.Load()
 }
 
 // ResolveResident implements Store.
@@ -155,7 +155,7 @@ func (s *TokenStore) GetMany(keys []string, visit func(index int, value []byte, 
 // tokenBatch is the part of a batch that concerns the token table.
 type tokenBatch struct {
 	writes []Write // sorted
-	bound  command.TokenLifetime
+	bound  rowformat.TokenLifetime
 }
 
 // splitBatch appends the writes that are not of the token table to otherRows.
@@ -165,9 +165,9 @@ func (s *TokenStore) splitBatch(writes, otherRows []Write) (batch tokenBatch, ex
 		case isCompactToken(write.Key):
 			batch.writes = append(batch.writes, *write)
 			continue
-		case write.Key == command.TokenBoundKey:
-			batch.bound = command.DecodeDroppedBound(write.Value)
-		case command.IsLegacyToken(write.Key):
+		case write.Key == rowformat.TokenBoundKey:
+			batch.bound = rowformat.DecodeDroppedBound(write.Value)
+		case rowformat.IsLegacyToken(write.Key):
 			s.mayHaveLegacyTokens.Store(true)
 		}
 		otherRows = append(otherRows, writes[index])
@@ -191,7 +191,7 @@ func (s *TokenStore) applyBatch(writes []Write, header []byte, applyOtherRows fu
 	s.stopOnError(s.limitIndex())
 	manifest = SortWrites(append(manifest, dropped...))
 	// Sorted writes stay sorted.
-	index, _ := slices.BinarySearchFunc(otherRows, string(command.RowTokenManifest), func(write Write, key string) int { return strings.Compare(write.Key, key) })
+	index, _ := slices.BinarySearchFunc(otherRows, string(rowformat.RowTokenManifest), func(write Write, key string) int { return strings.Compare(write.Key, key) })
 	s.otherRows, s.header = slices.Insert(otherRows, index, manifest...), append(s.header[:0], header...)
 	applyOtherRows(s.otherRows, header)
 	clear(s.otherRows)

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/tokentable"
 )
 
@@ -21,7 +21,7 @@ type tokenLoader struct {
 	tokens    *tokentable.Table // nil after Install
 	manifest  map[string]Write
 	isDeleted map[string]bool // by a change
-	bound     command.TokenLifetime
+	bound     rowformat.TokenLifetime
 	header    []byte
 
 	rows     []Write
@@ -40,7 +40,7 @@ func (s *TokenStore) NewLoader() (Loader, error) {
 
 func (l *tokenLoader) Add(key, value []byte) error {
 	if !isCompactToken(key) {
-		if command.IsLegacyToken(key) {
+		if rowformat.IsLegacyToken(key) {
 			l.store.mayHaveLegacyTokens.Store(true)
 		}
 		return l.Loader.Add(key, value)

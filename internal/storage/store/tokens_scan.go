@@ -3,12 +3,12 @@ package store
 import (
 	"bytes"
 
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/tokentable"
 )
 
 // The keys in [tokenRangeStart, tokenRangeEnd) are those of the token table and of its manifest.
-var tokenRangeStart, tokenRangeEnd = []byte{command.RowCompactToken}, []byte{command.RowTokenManifest + 1}
+var tokenRangeStart, tokenRangeEnd = []byte{rowformat.RowCompactToken}, []byte{rowformat.RowTokenManifest + 1}
 
 func overlapsTokenRange(from, to []byte) bool {
 	return bytes.Compare(from, tokenRangeEnd) < 0 && (to == nil || bytes.Compare(to, tokenRangeStart) > 0)

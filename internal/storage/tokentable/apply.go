@@ -6,13 +6,13 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // segmentBatch is the part of a batch that goes to one segment.
 type segmentBatch struct {
 	writes  []*Write
-	summary command.TokenSummary
+	summary rowformat.TokenSummary
 }
 
 // Apply applies writes, which are sorted and have distinct keys, and returns the writes to the manifest.
@@ -21,7 +21,7 @@ func (t *Table) Apply(writes []Write) (manifest []Write, err error) {
 	batches := map[int64]*segmentBatch{}
 	// addWrite adds write to the segment of the token whose record is value.
 	addWrite := func(write *Write, value []byte) (end int64) {
-		token := command.DecodeTokenLifetime(value)
+		token := rowformat.DecodeTokenLifetime(value)
 		end = computeSegmentEnd(token)
 		batch := batches[end]
 		if batch == nil {
@@ -45,7 +45,7 @@ func (t *Table) Apply(writes []Write) (manifest []Write, err error) {
 			end = addWrite(write, write.Value)
 		}
 		// The tombstone is in the segment of the previous record, so it lasts exactly as long.
-		if previous != nil && (write.IsDeleted || computeSegmentEnd(command.DecodeTokenLifetime(previous)) != end) {
+		if previous != nil && (write.IsDeleted || computeSegmentEnd(rowformat.DecodeTokenLifetime(previous)) != end) {
 			addWrite(&Write{Key: write.Key}, previous)
 		}
 	}

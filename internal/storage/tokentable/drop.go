@@ -4,14 +4,14 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // The index is rebuilt once the entries of dropped segments exceed 1/staleEntryDivisor of the others.
 const staleEntryDivisor = 16
 
 // DropSegments removes each segment all of whose tokens bound covers, and returns the writes to the manifest.
-func (t *Table) DropSegments(bound command.TokenLifetime) (manifest []Write) {
+func (t *Table) DropSegments(bound rowformat.TokenLifetime) (manifest []Write) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for end, s := range t.segments {

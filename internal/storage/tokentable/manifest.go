@@ -10,12 +10,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
-// The manifest is the rows of kind command.RowTokenManifest. Integers in its keys are big-endian.
+// The manifest is the rows of kind rowformat.RowTokenManifest. Integers in its keys are big-endian.
 //
 //	key after the kind                          value
 //	segment number                              formatVersion, segmentState
@@ -29,20 +29,20 @@ const (
 // segmentState is the durable description of a segment.
 type segmentState struct {
 	end         int64 // the last deadline
-	summary     command.TokenSummary
+	summary     rowformat.TokenSummary
 	fileSize    uint64 // of the durable runs; the file may be longer
 	recordCount uint64
 }
 
 func (s *segmentState) serializeFields(c *codec.Coder) {
 	codec.Signed(c, &s.end, 0)
-	command.SerializeTokenSummary(c, &s.summary)
+	rowformat.SerializeTokenSummary(c, &s.summary)
 	codec.Unsigned(c, &s.fileSize)
 	codec.Unsigned(c, &s.recordCount)
 }
 
 func (s *segment) buildKey() []byte {
-	return binary.BigEndian.AppendUint64([]byte{command.RowTokenManifest}, s.number)
+	return binary.BigEndian.AppendUint64([]byte{rowformat.RowTokenManifest}, s.number)
 }
 
 func (s *segment) buildWrite() Write {
@@ -89,7 +89,7 @@ func Open(fileSystem vfs.FS, directory string, indexLimitBytes int64, scanRows S
 // loadManifest adds the segments, and returns their runs in memory without fences.
 func (t *Table) loadManifest(scanRows ScanFunc) (memoryRuns []*run, err error) {
 	var s *segment
-	scanErr := scanRows([]byte{command.RowTokenManifest}, []byte{command.RowTokenManifest + 1}, func(key, value []byte) bool {
+	scanErr := scanRows([]byte{rowformat.RowTokenManifest}, []byte{rowformat.RowTokenManifest + 1}, func(key, value []byte) bool {
 		if len(key) > segmentKeySize {
 			sequence := binary.BigEndian.Uint64(key[segmentKeySize:])
 			if len(memoryRuns) == 0 || memoryRuns[len(memoryRuns)-1].sequence != sequence {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 const (
@@ -43,7 +43,7 @@ type group struct {
 }
 
 // computeSegmentEnd returns the last deadline of the segment that holds a token.
-func computeSegmentEnd(token command.TokenLifetime) int64 {
+func computeSegmentEnd(token rowformat.TokenLifetime) int64 {
 	return token.Deadline | (1<<max(bits.Len64(uint64(token.Deadline-token.CreatedAt))-segmentFractionBits, 0) - 1)
 }
 

@@ -1,4 +1,4 @@
-// Package tokentable stores a partition's rows of kind command.RowCompactToken.
+// Package tokentable stores a partition's rows of kind rowformat.RowCompactToken.
 //
 // A token is written once, is rarely read, and expires at about the same time as its neighbours. The table
 // therefore appends sorted runs to one file for each range of deadlines, never compacts them, and deletes whole
@@ -17,7 +17,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/rowtable"
 )
 
@@ -85,7 +85,7 @@ func (t *Table) GetFileBytes() (byteCount uint64) {
 }
 
 // ListSummaries returns a summary of each segment.
-func (t *Table) ListSummaries() (summaries []command.TokenSummary) {
+func (t *Table) ListSummaries() (summaries []rowformat.TokenSummary) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for _, s := range t.segments {

@@ -13,8 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -44,7 +44,7 @@ func newWorkload(t testing.TB, rate int) *workload {
 // buildToken returns a token of 24 bytes with a record of 40.
 func (w *workload) buildToken(index int) Write {
 	hash := uint64(index) * 0x9e3779b97f4a7c15
-	key := binary.BigEndian.AppendUint64([]byte{command.RowCompactToken}, hash>>4)[:7]
+	key := binary.BigEndian.AppendUint64([]byte{rowformat.RowCompactToken}, hash>>4)[:7]
 	value := binary.AppendVarint(append(make([]byte, 0, 40), 1<<4), 2e12+int64(index)*1000/int64(w.rate))
 	return Write{Key: string(fmt.Appendf(key, "%024x", hash)), Value: binary.AppendVarint(value, retentionSeconds*1000)[:40]}
 }
@@ -80,7 +80,7 @@ func (w *workload) runSecond() {
 	}
 	if w.second++; w.second%4 == 0 {
 		now := 2e12 + int64(w.second)*1000
-		w.applyManifest(w.table.DropSegments(command.TokenLifetime{CreatedAt: now, Deadline: now}))
+		w.applyManifest(w.table.DropSegments(rowformat.TokenLifetime{CreatedAt: now, Deadline: now}))
 		w.spillRuns()
 		testutil.RequireNoError(w.t, w.table.StartCleanup().Finish())
 	}

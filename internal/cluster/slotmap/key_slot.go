@@ -1,10 +1,6 @@
-package command
+package slotmap
 
-import (
-	"bytes"
-
-	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-)
+import "bytes"
 
 // crcTables drive CRC-16/XMODEM, the checksum of the Redis Cluster specification. Table n has the checksum of each
 // byte that n zero bytes follow, so that the lookups for four bytes do not wait for each other.
@@ -36,5 +32,5 @@ func GetSlot(key []byte) uint16 {
 	for _, character := range key {
 		checksum = checksum<<8 ^ crcTables[0][byte(checksum>>8)^character]
 	}
-	return checksum % slotmap.SlotCount
+	return checksum % SlotCount
 }

@@ -1,4 +1,4 @@
-package command
+package rowformat
 
 import (
 	"encoding/binary"
@@ -29,13 +29,13 @@ func (t *LengthTable) RecordRow(storageKey string, rowBytes int) {
 }
 
 func (t *LengthTable) updateEntry(storageKey string, rowBytes int) {
-	if len(storageKey) < recordPrefixBytes || storageKey[0] != rowRecord {
+	if len(storageKey) < RecordPrefixBytes || storageKey[0] != RowRecord {
 		return
 	}
 	if t.entries.Load() == nil {
 		t.entries.CompareAndSwap(nil, new([1 << lengthIndexBits]atomic.Uint32))
 	}
-	prefix := decodeHashPrefix([]byte(storageKey[:recordPrefixBytes]))
+	prefix := decodeHashPrefix([]byte(storageKey[:RecordPrefixBytes]))
 	entry, unitCount := &t.entries.Load()[prefix&lengthIndexMask], uint32(rowBytes/lengthUnitBytes)
 	if rowBytes < LongValueBytes {
 		unitCount = 0
@@ -46,7 +46,7 @@ func (t *LengthTable) updateEntry(storageKey string, rowBytes int) {
 }
 
 func decodeHashPrefix(recordKey []byte) uint32 {
-	return binary.BigEndian.Uint32(recordKey[slotPrefixBytes:])
+	return binary.BigEndian.Uint32(recordKey[SlotPrefixBytes:])
 }
 
 // IsEmpty reports whether no long value was ever recorded.
@@ -68,7 +68,7 @@ func (t *LengthTable) GetLength(key order.KeyHash) int { return t.findLength(uin
 
 // GetRowLength is GetLength for a storage key of any kind.
 func (t *LengthTable) GetRowLength(storageKey []byte) int {
-	if len(storageKey) < recordPrefixBytes || storageKey[0] != rowRecord {
+	if len(storageKey) < RecordPrefixBytes || storageKey[0] != RowRecord {
 		return 0
 	}
 	return t.findLength(decodeHashPrefix(storageKey))
@@ -80,41 +80,5 @@ func (t *LengthTable) EstimateRecord(storageKey []byte) (head []byte, largeValue
 	if length == 0 {
 		return nil, nil, false
 	}
-	return (&record{hasValue: true}).appendTo(nil), &LargeValue{StoredLength: length}, true
-}
-
-// EstimateReplyBytes returns the length of the long values in the reply to operation.
-func (t *LengthTable) EstimateReplyBytes(operation *Operation) (byteCount int) {
-	if t.IsEmpty() || !operation.ReturnsValues && operation.Kind != KindStaleRead {
-		return 0
-	}
-	maxLength := 0
-	for _, key := range operation.Keys {
-		length := t.GetLength(key)
-		byteCount, maxLength = byteCount+length, max(maxLength, length)
-	}
-	return min(byteCount+int(operation.repeatedKeyCount)*maxLength, MaxReplyBytes)
-}
-
-// ChargedKeys holds the keys for whose stored value an operation in flight has paid. Checkpoints coalesce the writes
-// of a key, and its record stays cached, so further operations on it are free. The zero value is empty.
-type ChargedKeys map[order.KeyHash]bool
-
-// ChargeKey adds key, and reports whether it was absent.
-func (c *ChargedKeys) ChargeKey(key order.KeyHash) bool {
-	if (*c)[key] {
-		return false
-	}
-	if *c == nil {
-		*c = ChargedKeys{}
-	}
-	(*c)[key] = true
-	return true
-}
-
-// ReleaseKeys removes the keys of a finished operation.
-func (c *ChargedKeys) ReleaseKeys(keys []order.KeyHash) {
-	for _, key := range keys {
-		delete(*c, key)
-	}
+	return (&Record{HasValue: true}).AppendTo(nil), &LargeValue{StoredLength: length}, true
 }

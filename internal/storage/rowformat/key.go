@@ -1,4 +1,4 @@
-package command
+package rowformat
 
 import (
 	"bytes"
@@ -8,7 +8,10 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
+	"github.com/vurelia/onetrip/internal/platform/integer"
 )
 
 // Key is the content of a row that holds a client key.
@@ -28,7 +31,7 @@ type Refund struct {
 }
 
 // GetInteger returns the value as a refund reads it.
-func (k Key) GetInteger() (value int64, isInteger bool) { return parseInteger(k.Value) }
+func (k Key) GetInteger() (value int64, isInteger bool) { return integer.ParseCanonical(k.Value) }
 
 // HashContent identifies the name, the value and the deadline of the key. Logs and the records of imports store its results.
 func (k Key) HashContent() uint64 {
@@ -40,7 +43,7 @@ func (k Key) HashContent() uint64 {
 }
 
 func (r Row) hasRecordFlag(flag uint8) bool {
-	return r.StorageKey[0] == rowRecord && len(r.Value) > 0 && r.Value[0]&flag != 0
+	return r.StorageKey[0] == RowRecord && len(r.Value) > 0 && r.Value[0]&flag != 0
 }
 
 // IsKey reports whether the row holds a client key with a value.
@@ -50,15 +53,15 @@ func (r Row) IsKey() bool { return r.hasRecordFlag(recordHasValue) }
 func (r Row) HasRefunds() bool { return r.hasRecordFlag(recordHasRefunds) }
 
 // GetKeyName returns the client key of a row for which IsKey holds.
-func (r Row) GetKeyName() []byte { return r.StorageKey[recordPrefixBytes:] }
+func (r Row) GetKeyName() []byte { return r.StorageKey[RecordPrefixBytes:] }
 
 // DecodeKey decodes a row for which IsKey holds. The result aliases the row.
 func (r Row) DecodeKey() (Key, error) {
-	var stored record
-	err := stored.decodeRecord(r.Value)
-	key := Key{Name: r.GetKeyName(), Value: stored.value, DeadlineMilliseconds: int64(stored.deadline)}
-	for _, refund := range stored.refunds {
-		key.Refunds = append(key.Refunds, Refund{Counter: refund.counter, Amount: refund.amount, IsBound: refund.isBound()})
+	var stored Record
+	err := stored.DecodeRecord(r.Value)
+	key := Key{Name: r.GetKeyName(), Value: stored.Value, DeadlineMilliseconds: int64(stored.Deadline)}
+	for _, refund := range stored.Refunds {
+		key.Refunds = append(key.Refunds, Refund{Counter: refund.Counter, Amount: refund.Amount, IsBound: refund.IsBound()})
 	}
 	return key, err
 }
@@ -79,19 +82,19 @@ func EncodeKey(key Key) (Row, error) {
 	if err := CheckKeySize(len(key.Name), len(key.Value)); err != nil {
 		return Row{}, err
 	}
-	if len(key.Refunds) > maxRefunds {
-		return Row{}, fmt.Errorf("the key has %d refunds; the limit is %d", len(key.Refunds), maxRefunds)
+	if len(key.Refunds) > MaxRefunds {
+		return Row{}, fmt.Errorf("the key has %d refunds; the limit is %d", len(key.Refunds), MaxRefunds)
 	}
-	stored := record{hasValue: true, value: key.Value, deadline: milliseconds(key.DeadlineMilliseconds)}
+	stored := Record{HasValue: true, Value: key.Value, Deadline: order.Milliseconds(key.DeadlineMilliseconds)}
 	for _, added := range key.Refunds {
-		isRepeated := slices.ContainsFunc(stored.refunds, func(r refund) bool { return bytes.Equal(r.counter, added.Counter) })
-		if isRepeated || len(added.Counter) > MaxKeyBytes || bytes.Equal(added.Counter, key.Name) || GetSlot(added.Counter) != GetSlot(key.Name) {
+		isRepeated := slices.ContainsFunc(stored.Refunds, func(r StoredRefund) bool { return bytes.Equal(r.Counter, added.Counter) })
+		if isRepeated || len(added.Counter) > MaxKeyBytes || bytes.Equal(added.Counter, key.Name) || slotmap.GetSlot(added.Counter) != slotmap.GetSlot(key.Name) {
 			return Row{}, fmt.Errorf("counter %.64q must be another key of the same hash slot, of at most %d bytes, and be named once", added.Counter, MaxKeyBytes)
 		}
-		stored.refunds = append(stored.refunds, refund{counter: added.Counter, amount: added.Amount, incarnation: selectFlag(added.IsBound, pendingIncarnation)})
+		stored.Refunds = append(stored.Refunds, StoredRefund{Counter: added.Counter, Amount: added.Amount, Incarnation: codec.SelectFlag(added.IsBound, PendingIncarnation)})
 	}
 	const overheadBytes = 12 // of a record without refunds
-	buffer := make([]byte, 0, recordPrefixBytes+len(key.Name)+len(key.Value)+overheadBytes)
-	storageKey := appendRecordKey(buffer, key.Name, order.HashKey(key.Name))
-	return Row{StorageKey: slices.Clip(storageKey), Value: stored.appendTo(storageKey[len(storageKey):])}, nil
+	buffer := make([]byte, 0, RecordPrefixBytes+len(key.Name)+len(key.Value)+overheadBytes)
+	storageKey := AppendRecordKey(buffer, key.Name, order.HashKey(key.Name))
+	return Row{StorageKey: slices.Clip(storageKey), Value: stored.AppendTo(storageKey[len(storageKey):])}, nil
 }

@@ -1,15 +1,20 @@
-package command
+package rowformat
+
+import (
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/integer"
+)
 
 // A legacy deadline is one that release 358d835 set, or that a payload from its log sets. It refers to that
 // release's clock, which could be behind the true time.
 
-// delayLegacyDeadline converts a legacy deadline to the true time, and reports whether that changed the record.
-func (r *record) delayLegacyDeadline(delay milliseconds) bool {
-	if !r.hasLegacyDeadline || delay <= 0 {
+// DelayLegacyDeadline converts a legacy deadline to the true time, and reports whether that changed the record.
+func (r *Record) DelayLegacyDeadline(delay order.Milliseconds) bool {
+	if !r.HasLegacyDeadline || delay <= 0 {
 		return false
 	}
-	deadline, _ := addSaturating(int64(r.deadline), int64(delay))
-	r.deadline, r.hasLegacyDeadline = milliseconds(deadline), false
+	deadline, _ := integer.AddSaturating(int64(r.Deadline), int64(delay))
+	r.Deadline, r.HasLegacyDeadline = order.Milliseconds(deadline), false
 	return true
 }
 
@@ -28,10 +33,10 @@ func (r Row) delayDeadline(delayMilliseconds int64, isLegacyResult bool) Row {
 	if delayMilliseconds <= 0 || !r.hasRecordFlag(recordHasDeadline) {
 		return r
 	}
-	var stored record
-	if stored.decodeRecord(r.Value) != nil || !stored.delayLegacyDeadline(milliseconds(delayMilliseconds)) {
+	var stored Record
+	if stored.DecodeRecord(r.Value) != nil || !stored.DelayLegacyDeadline(order.Milliseconds(delayMilliseconds)) {
 		return r
 	}
-	stored.hasLegacyDeadline = isLegacyResult
-	return Row{StorageKey: r.StorageKey, Value: stored.appendTo(nil)}
+	stored.HasLegacyDeadline = isLegacyResult
+	return Row{StorageKey: r.StorageKey, Value: stored.AppendTo(nil)}
 }

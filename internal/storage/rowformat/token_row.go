@@ -1,4 +1,4 @@
-package command
+package rowformat
 
 import (
 	"bytes"
@@ -9,35 +9,36 @@ import (
 	"github.com/vurelia/onetrip/internal/platform/codec"
 )
 
-// A payload names a token by its storage key of kind rowToken. Internal tokens, those that release 358d835 logged or
+// A payload names a token by its storage key of kind RowToken. Internal tokens, those that release 358d835 logged or
 // stored, and those for which isBoundAhead held have their records there. Any other has its record at the key from
-// appendCompactTokenKey.
+// AppendCompactTokenKey.
 
 // IsLegacyToken reports whether storageKey is that of a client's token in release 358d835.
 func IsLegacyToken[Key string | []byte](storageKey Key) bool {
-	return len(storageKey) > 0 && storageKey[0] == rowToken && !isInternalToken(storageKey)
+	return len(storageKey) > 0 && storageKey[0] == RowToken && !IsInternalToken(storageKey)
 }
 
 // HasLegacyTokens reports whether IsLegacyToken holds for any of the rows.
 func HasLegacyTokens(scanner RowScanner) (isFound bool) {
-	scanner.Scan([]byte{rowToken}, []byte{rowToken + 1}, func(storageKey, _ []byte) bool {
+	scanner.Scan([]byte{RowToken}, []byte{RowToken + 1}, func(storageKey, _ []byte) bool {
 		isFound = IsLegacyToken(storageKey)
 		return !isFound
 	})
 	return isFound
 }
 
-func appendCompactTokenKey(buffer, tokenKey []byte) []byte {
-	buffer = appendSlotPrefix(buffer, RowCompactToken, decodeSlot(tokenKey))
-	return append(binary.BigEndian.AppendUint32(buffer, uint32(order.HashKey(tokenKey)>>32)), tokenKey[slotPrefixBytes:]...)
+// AppendCompactTokenKey appends the storage key of kind RowCompactToken for tokenKey.
+func AppendCompactTokenKey(buffer, tokenKey []byte) []byte {
+	buffer = AppendSlotPrefix(buffer, RowCompactToken, DecodeSlot(tokenKey))
+	return append(binary.BigEndian.AppendUint32(buffer, uint32(order.HashKey(tokenKey)>>32)), tokenKey[SlotPrefixBytes:]...)
 }
 
-// convertToTokenKey inverts appendCompactTokenKey, and returns any other storage key unchanged.
-func convertToTokenKey(storageKey []byte) []byte {
+// ConvertToTokenKey inverts AppendCompactTokenKey, and returns any other storage key unchanged.
+func ConvertToTokenKey(storageKey []byte) []byte {
 	if storageKey[0] != RowCompactToken {
 		return storageKey
 	}
-	return buildTokenKey(decodeSlot(storageKey), storageKey[recordPrefixBytes:])
+	return BuildTokenKey(DecodeSlot(storageKey), storageKey[RecordPrefixBytes:])
 }
 
 // replyNotKept replaces a reply in LimitRecordedReply.
@@ -46,31 +47,35 @@ const replyNotKept = "-ERR the transaction with this token has run, but its repl
 // LimitRecordedReply returns the row unchanged, unless it is a token whose value exceeds maxBytes, which only releases
 // 358d835 and 387382e stored. That token keeps its outcome, with an error in place of its reply.
 func (r Row) LimitRecordedReply(maxBytes int) Row {
-	if len(r.Value) <= maxBytes || r.StorageKey[0] == rowRecord {
+	if len(r.Value) <= maxBytes || r.StorageKey[0] == RowRecord {
 		return r
 	}
-	var token tokenRecord
+	var token TokenRecord
 	decoder, encoder := codec.NewDecoder(r.Value), codec.NewEncoder(nil)
-	if serializeTokenRecord(decoder, &token); decoder.Finish() != nil {
+	if SerializeTokenRecord(decoder, &token); decoder.Finish() != nil {
 		return r
 	}
-	if token.reply = []byte(replyNotKept); r.StorageKey[0] == RowCompactToken {
-		token.reply = appendPackedReply(nil, token.reply)
+	if token.Reply = []byte(replyNotKept); r.StorageKey[0] == RowCompactToken {
+		token.Reply = AppendPackedReply(nil, token.Reply)
 	}
-	serializeTokenRecord(encoder, &token)
+	SerializeTokenRecord(encoder, &token)
 	return Row{StorageKey: r.StorageKey, Value: encoder.GetBytes()}
 }
 
 // A packed reply is a sequence of codes. One below firstOKCode is followed by that many literal bytes. Any other
-// stands for replyOK, once more than its distance from firstOKCode.
-const firstOKCode = 0xf0
+// stands for packedOK, once more than its distance from firstOKCode.
+const (
+	firstOKCode = 0xf0
+	packedOK    = "+OK\r\n"
+)
 
-func appendPackedReply(packed, reply []byte) []byte {
+// AppendPackedReply appends reply in the packed form of a RowCompactToken.
+func AppendPackedReply(packed, reply []byte) []byte {
 	for isAfterOK := false; len(reply) > 0; isAfterOK = true {
 		var literal []byte
-		rest, hasOK := bytes.CutPrefix(reply, []byte(replyOK))
+		rest, hasOK := bytes.CutPrefix(reply, []byte(packedOK))
 		if !hasOK {
-			literal, rest, hasOK = bytes.Cut(reply, []byte(replyOK))
+			literal, rest, hasOK = bytes.Cut(reply, []byte(packedOK))
 		}
 		for chunk := range slices.Chunk(literal, firstOKCode-1) {
 			packed = append(append(packed, byte(len(chunk))), chunk...)
@@ -84,7 +89,8 @@ func appendPackedReply(packed, reply []byte) []byte {
 	return packed
 }
 
-func unpackReply(packed []byte) (reply []byte) {
+// UnpackReply inverts AppendPackedReply.
+func UnpackReply(packed []byte) (reply []byte) {
 	for len(packed) > 0 {
 		code, size := int(packed[0]), 1
 		if code < firstOKCode {
@@ -92,7 +98,7 @@ func unpackReply(packed []byte) (reply []byte) {
 			reply = append(reply, packed[1:size]...)
 		}
 		for ; code >= firstOKCode; code-- {
-			reply = append(reply, replyOK...)
+			reply = append(reply, packedOK...)
 		}
 		packed = packed[size:]
 	}

@@ -1,0 +1,108 @@
+package rowformat
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
+)
+
+// RowScanner is an ordered view of a partition's rows, such as a statemachine.Snapshot.
+type RowScanner interface {
+	Scan(from, to []byte, visit func(storageKey, value []byte) bool)
+}
+
+// ScanFunc is a function that implements RowScanner.
+type ScanFunc func(from, to []byte, visit func(storageKey, value []byte) bool)
+
+// Scan calls f.
+func (f ScanFunc) Scan(from, to []byte, visit func(storageKey, value []byte) bool) {
+	f(from, to, visit)
+}
+
+// ScanRows visits the rows of the slots from firstSlot through lastSlot until visit returns false:
+// the horizons, the records and then the tokens, each by slot. A row is valid only during its visit.
+// The horizons include the partition's bound, so they account for every token that is omitted. No token has two rows.
+// A token that the bound covers is marked as expired, because the bound of the partition that receives it may be lower.
+func ScanRows(scanner RowScanner, firstSlot, lastSlot uint16, visit func(Row) bool) {
+	nextBound := scanBoundRecord(scanner).Next
+	bound, hasLegacyTokens := nextBound.GetDiscardBound(), false
+	shouldContinue := scanHorizons(scanner, firstSlot, lastSlot, order.Milliseconds(bound.CreatedAt), visit)
+	scanner = omitCoveredTokens(scanner, bound)
+	for _, kind := range [...]byte{RowRecord, RowToken, RowCompactToken} {
+		if !shouldContinue {
+			return
+		}
+		scanner.Scan(AppendSlotPrefix(nil, kind, firstSlot), AppendSlotPrefix(nil, kind, lastSlot+1), func(storageKey, value []byte) bool {
+			hasLegacyTokens = hasLegacyTokens || IsLegacyToken(storageKey)
+			if kind == RowCompactToken && isTokenExpired(nextBound, value) {
+				if hasLegacyTokens && isTokenSuperseded(scanner, Row{storageKey, value}) {
+					return true
+				}
+				value = MarkTokenExpired(value)
+			}
+			shouldContinue = visit(Row{StorageKey: storageKey, Value: value})
+			return shouldContinue
+		})
+	}
+}
+
+// scanHorizons visits the horizon of each slot from firstSlot through lastSlot, raised to minimum unless that is
+// zero. It reports false if visit did.
+func scanHorizons(scanner RowScanner, firstSlot, lastSlot uint16, minimum order.Milliseconds, visit func(Row) bool) bool {
+	horizons := map[uint16]order.Milliseconds{}
+	scanner.Scan(AppendSlotPrefix(nil, RowHorizon, firstSlot), AppendSlotPrefix(nil, RowHorizon, lastSlot+1), func(storageKey, value []byte) bool {
+		var horizon order.Milliseconds
+		SerializeHorizon(codec.NewDecoder(value), &horizon)
+		horizons[DecodeSlot(storageKey)] = horizon
+		return true
+	})
+	for slot := firstSlot; slot <= lastSlot; slot++ {
+		horizon, isStored := horizons[slot]
+		if (isStored || minimum != 0) && !visit(Row{AppendSlotPrefix(nil, RowHorizon, slot), EncodeHorizon(max(horizon, minimum))}) {
+			return false
+		}
+	}
+	return true
+}
+
+// SelectRecords returns a scanner for ScanRows that has only those records of scanner which are in sortedKeys, no token, and all other rows.
+func SelectRecords(scanner RowScanner, sortedKeys []string) ScanFunc {
+	return func(from, to []byte, visit func(storageKey, value []byte) bool) {
+		if from[0] == RowCompactToken || from[0] == RowToken {
+			return
+		} else if from[0] != RowRecord {
+			scanner.Scan(from, to, visit)
+			return
+		}
+		index, _ := slices.BinarySearch(sortedKeys, string(from))
+		for shouldContinue := true; shouldContinue && index < len(sortedKeys) && sortedKeys[index] < string(to); index++ {
+			scanner.Scan([]byte(sortedKeys[index]), []byte(sortedKeys[index]+"\x00"), func(storageKey, value []byte) bool {
+				shouldContinue = visit(storageKey, value)
+				return shouldContinue
+			})
+		}
+	}
+}
+
+// FindFirstRow returns the first storage key in [from, to), or nil.
+func FindFirstRow(scanner RowScanner, from, to []byte) (first []byte) {
+	scanner.Scan(from, to, func(storageKey, _ []byte) bool {
+		first = bytes.Clone(storageKey)
+		return false
+	})
+	return first
+}
+
+// ScanRecord returns the deadline, the tombstone and the incarnation of key, in a record without other fields.
+func ScanRecord(snapshot RowScanner, key []byte) (found Record) {
+	storageKey := AppendRecordKey(nil, key, order.HashKey(key))
+	snapshot.Scan(storageKey, append(slices.Clip(storageKey), 0), func(_, value []byte) bool {
+		if stored := (Record{}); stored.DecodeRecord(value) == nil {
+			found = Record{Deadline: stored.Deadline, Tombstone: stored.Tombstone, Incarnation: stored.Incarnation}
+		}
+		return false
+	})
+	return found
+}
