@@ -57,7 +57,7 @@ var importMutations = []mutation{
 		" || bootstrap != h.GetBootstrap()", "",
 		"admin.TestRequestReachesOnlyItsBootstrap"},
 	{"backup: the restore phase is ignored", "backup/restore.go",
-		"(phase.IsRestoring() || ", "(",
+		"case phase.IsRestoring() || ", "case ",
 		"backup.TestTransfersRefuseClusterWithRestoreInAnyStep"},
 	{"import: a refund recreates a counter that outlived its hold", "command/fence.go",
 		"!counter.HasValue || counter.Deadline == 0", "!counter.HasValue",

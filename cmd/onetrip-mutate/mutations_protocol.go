@@ -191,7 +191,7 @@ var protocolMutations = []mutation{
 		" || r.isDecided(e, message.topic)", "",
 		"consensus/replica.TestRule5DecidedOrDiscardedEpochHasNoAcceptor"},
 	{"rule 5: a checkpoint's outcomes are not restored", "consensus/replica/snapshot.go",
-		"r.outcomes = outcomes", "",
+		"= metadata.outcomes,", "= outcomeTables{},",
 		"testing/sim.TestRule5CheckpointKeepsOutcomesOfPredecessors"},
 	{"rule 5: the previous epoch's outcomes are dropped", "consensus/replica/execute.go",
 		"outcomeTables{previous: r.outcomes.current}", "outcomeTables{}",

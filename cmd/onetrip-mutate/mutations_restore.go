@@ -1,6 +1,6 @@
 package main
 
-// restoreMutations breaks the clauses of rule 18 in docs/safety.md.
+// restoreMutations breaks the clauses of rule 18 in docs/safety.md, and the rules of a salvage.
 var restoreMutations = []mutation{
 	{"rule 18: clients are served during a restore", "consensus/replica/ownership.go",
 		"&& r.isClientCommand(q.Payload)", "&& false",
@@ -11,4 +11,22 @@ var restoreMutations = []mutation{
 	{"rule 18: stale reads see a partial restore", "partition/stale.go",
 		"p.replica.CheckRestore() != replica.ClaimValid", "false",
 		"partition.TestRestoringPartitionRefusesClients"},
+	{"rule 18: the phase of an earlier release counts as known", "cluster/slotmap/ownership.go",
+		"packed>>1 == 0", "false",
+		"cluster/slotmap.TestOnlyPhaseZeroOfEarlierReleasesIsUnknown"},
+	{"rule 18: clients are served while the phase is unknown", "consensus/replica/restore.go",
+		"latest.configuration.IsRestoreUnknown()", "false",
+		"backup.TestUpgradedPartitionServesNothingUntilTheRestoreJobIsKnown"},
+	{"salvage: a store with an unknown phase counts as complete", "node/backup_salvage.go",
+		"summary.Ownership == nil || ownership.IsRestoreUnknown", "false",
+		"backup.TestSalvageWithoutSlotZeroOmitsLegacyRestore"},
+	{"salvage: the phase of the checkpoint is ignored", "node/backup_salvage.go",
+		"ownership.RestorePhase.IsRestoring() || ", "",
+		"testing/nodesim.TestSalvageOmitsRestoringStoreWithDamagedLog"},
+	{"salvage: the time omits the writes of a catch-up", "consensus/replica/checkpoint_metadata.go",
+		"r.raiseCompleteTime()", "",
+		"testing/nodesim.TestSalvageTimeCoversWriteReceivedWithoutService"},
+	{"salvage: the time is on the protocol clock", "consensus/replica/staleness.go",
+		"r.timeSource.BoundPresentTime()", "r.now.Timestamp",
+		"testing/nodesim.TestSalvageDatesSurvivorByTheTrueTime"},
 }

@@ -33,17 +33,15 @@ func newBackupCommand() *cobra.Command {
 	addRequiredFlag(command, &directory, "output", "new or empty `directory` for the backup")
 	isSalvage := command.Flags().Bool("salvage", false, "read the most advanced surviving replicas without a quorum; the last acknowledged writes may be missing")
 	earlierDirectory := command.Flags().String("fill-from", "", "with --salvage: `directory` of an earlier backup, for the hash slots that no replica has")
-	isPartialRestore := command.Flags().Bool("partial-restore", false, "with --salvage: read a cluster whose unfinished restore cannot be resumed; the keys that it had not written are missing")
-	command.MarkFlagsMutuallyExclusive("fill-from", "partial-restore")
+	isPartialRestore := command.Flags().Bool("partial-restore", false, "with --salvage: accept data in which an earlier release may have left a restore unfinished; the keys that it had not written are missing")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		var manifest *backup.Manifest
 		switch {
-		case *isSalvage && *isPartialRestore:
-			manifest, err = backup.SalvagePartialRestore(command.Context(), getOptions(), directory)
+		case *isSalvage:
+			options := backup.SalvageOptions{Options: getOptions(), EarlierDirectory: *earlierDirectory, AcceptsPartialRestore: *isPartialRestore}
+			manifest, err = backup.SalvageBackup(command.Context(), options, directory)
 		case *isPartialRestore:
 			err = errors.New("--partial-restore needs --salvage")
-		case *isSalvage:
-			manifest, err = backup.SalvageBackup(command.Context(), getOptions(), directory, *earlierDirectory)
 		case *earlierDirectory != "":
 			err = errors.New("--fill-from needs --salvage")
 		default:

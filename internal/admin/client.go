@@ -190,7 +190,7 @@ func (c Client) SendRequest(ctx context.Context, method, path string, body io.Re
 	case err != nil:
 		return nil, fmt.Errorf("%w: %s %s%s: %w", ErrUnavailable, method, c.Address, path, err)
 	case response.Header.Get(bootstrapHeader) != c.Bootstrap && response.StatusCode < http.StatusInternalServerError:
-		_ = response.Body.Close() // A node of an earlier release ignores the header.
+		_ = response.Body.Close() // The server has not proved that it belongs to this cluster.
 		return nil, fmt.Errorf("%s: %w", c.Address, errOtherBootstrap)
 	case response.StatusCode == http.StatusOK:
 		return response, nil

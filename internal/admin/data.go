@@ -36,6 +36,9 @@ const DataAPIVersion = 2
 // RestoreJobName names the job row of a restore.
 const RestoreJobName = "restore"
 
+// AbandonedRestoreRemedy ends each message about an unfinished restore that cannot be resumed.
+const AbandonedRestoreRemedy = "restore into an empty cluster, and copy any data that clients wrote here with backup --salvage --partial-restore"
+
 // MaxFencedSlots bounds the slots of one FenceWrite.
 const MaxFencedSlots = 256
 
@@ -67,7 +70,9 @@ type Survivor struct {
 	KeyCount int64          `json:"key_count"`
 	// Slots are those of which the replica has every write up to Position.
 	Slots slotmap.Table `json:"slots"`
-	// CompleteTime is the true time of Position. It is zero at the end of an epoch, or if the clock's stored offset is unreadable.
+	// UnconfirmedSlots replaces Slots if the store is of an earlier release, and so may have only a part of a restore.
+	UnconfirmedSlots slotmap.Table `json:"unconfirmed_slots,omitempty"`
+	// CompleteTime is that of replica.CheckpointSummary.
 	CompleteTime time.Time `json:"complete_time,omitzero"`
 }
 
@@ -93,8 +98,7 @@ type RowRead struct {
 
 // RowWrite describes a chunk of rows. Repeating it with the same rows has no further effect.
 type RowWrite struct {
-	// ID is unique to the chunk. Its JSON name differs from that in the releases without fences, so that
-	// their commands and nodes exchange no write with this one's.
+	// ID is unique to the chunk.
 	ID   string          `json:"chunk_id"`
 	Mode command.RowMode `json:"mode"`
 	command.RowConditions

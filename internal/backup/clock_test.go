@@ -175,7 +175,7 @@ func checkSalvagedDeadlines(t *testing.T, isOpen bool) {
 		_, err := source.getOptions(4).Client.FindSurvivors(t.Context())
 		return err
 	})
-	if manifest, err := SalvageBackup(t.Context(), source.getOptions(4), directory, earlier); err != nil || manifest.KeyCount != int64(len(keys)) {
+	if manifest, err := SalvageBackup(t.Context(), SalvageOptions{Options: source.getOptions(4), EarlierDirectory: earlier}, directory); err != nil || manifest.KeyCount != int64(len(keys)) {
 		t.Fatalf("the salvage returned %+v, %v; expected %d keys", manifest, err, len(keys))
 	}
 	testutil.RequireNoError(t, source.Stop())

@@ -60,11 +60,13 @@ func connectCluster(ctx context.Context, options Options) (*cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The nodes of an earlier release do not prove their bootstrap, so a transfer stays at the first.
-	others := slices.DeleteFunc(target.AdminAddresses, func(address string) bool { return address == options.Client.Address || target.Version == 0 })
+	if target.Version != admin.DataAPIVersion {
+		return nil, fmt.Errorf("the node has version %d of the data API, and this binary has version %d; use the binary of the cluster's release", target.Version, admin.DataAPIVersion)
+	}
+	others := slices.DeleteFunc(target.AdminAddresses, func(address string) bool { return address == options.Client.Address })
 	target.AdminAddresses = append([]string{options.Client.Address}, others...)
 	c := &cluster{Options: options, target: target}
-	if c.Client.Bootstrap = target.Bootstrap; target.Bootstrap != "" || target.Version == 0 {
+	if c.Client.Bootstrap = target.Bootstrap; target.Bootstrap != "" {
 		return c, nil
 	}
 	return c, c.retryRequest(ctx, func(ctx context.Context, client admin.Client, _ io.Writer) error {
@@ -75,15 +77,6 @@ func connectCluster(ctx context.Context, options Options) (*cluster, error) {
 		c.Client.Bootstrap = other.Bootstrap
 		return nil
 	})
-}
-
-// connectForWrites is connectCluster for a restore or an import, which need nodes that check fences.
-func connectForWrites(ctx context.Context, options Options) (*cluster, error) {
-	c, err := connectCluster(ctx, options)
-	if err == nil && c.target.Version != admin.DataAPIVersion {
-		return nil, fmt.Errorf("the node has version %d of the data API, and this binary writes with version %d; use the binary of the cluster's release", c.target.Version, admin.DataAPIVersion)
-	}
-	return c, err
 }
 
 // readClock replaces target.Time. It waits for a node whose clock runs, because the wall clock of a

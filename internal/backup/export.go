@@ -102,7 +102,7 @@ func findDueCounters(received part, file *os.File) (map[string]bool, error) {
 		if !row.HasRefunds() {
 			return nil
 		}
-		key, err := row.DelayLegacyDeadline(received.LegacyDelayMilliseconds).DecodeKey()
+		key, err := row.DecodeKey()
 		if isExpired(key, received.ClockMilliseconds) {
 			for _, refund := range key.Refunds {
 				names[string(refund.Counter)] = true
@@ -125,7 +125,7 @@ func (e *export) writeKeys(received part, file *os.File, dueCounters map[string]
 		if row.HasRefunds() != hasRefunds {
 			return nil
 		}
-		key, err := row.DelayLegacyDeadline(received.LegacyDelayMilliseconds).DecodeKey()
+		key, err := row.DecodeKey()
 		if err != nil || isObsolete(key, received.ClockMilliseconds) && !dueCounters[string(key.Name)] {
 			return err
 		}

@@ -67,18 +67,3 @@ func TestConcurrentExportsToOneFileKeepEveryLine(t *testing.T) {
 	testutil.RequireNoError(t, errors.Join(err, secondErr, output.Close()))
 	requireEqualLines(t, slices.Sorted(strings.Lines(string(content))), c.exportLines(""))
 }
-
-// A node of release 358d835 sends the same row streams as its backup holds.
-func TestExportDelaysDeadlinesByTheLagOfTheFirstRelease(t *testing.T) {
-	directory := extractLateClockBackup(t)
-	manifest, err := readManifest(directory)
-	testutil.RequireNoError(t, err)
-	var output strings.Builder
-	e := &export{output: &output}
-	for _, listed := range manifest.Files {
-		file, err := os.Open(getPartPath(directory, listed.FirstSlot))
-		testutil.RequireNoError(t, err)
-		testutil.RequireNoError(t, errors.Join(e.writePart(listed.part, file), file.Close()))
-	}
-	requireContains(t, output.String(), fmt.Sprint(`"expires_at_ms":`, 7_000_000_000+5*365*24*3600))
-}

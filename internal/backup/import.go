@@ -104,7 +104,7 @@ func Import(ctx context.Context, options ImportOptions, source Source) (ImportCo
 }
 
 func runImport(ctx context.Context, options ImportOptions, source Source) (ImportCounts, error) {
-	c, err := connectForWrites(ctx, options.Options)
+	c, err := connectCluster(ctx, options.Options)
 	if err == nil {
 		_, err = c.checkNoRestore(ctx)
 	}

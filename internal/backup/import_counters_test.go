@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"testing"
 	"time"
 
@@ -112,7 +113,8 @@ func TestImportReportsHoldWhoseDecrementItOverwrote(t *testing.T) {
 				}
 				return true
 			})
-			testutil.RequireError(t, bindImport(writeInput(t, lines))(t.Context(), options), "1 keys, such as the listed ones, were changed")
+			_, err := importFileWithOptions(t.Context(), ImportOptions{Options: options, Overwrites: true, Rejections: io.Discard}, writeInput(t, lines))
+			testutil.RequireError(t, err, "1 keys, such as the listed ones, were changed")
 		})
 	}
 }

@@ -41,9 +41,9 @@ func (e *earlierImport) loadContents(ctx context.Context, c *cluster) (err error
 	return err
 }
 
-// hasStored reports whether key is as the import stored it. A job of unfencedJobVersion has recorded only names.
+// hasStored reports whether key is as the import stored it.
 func (e *earlierImport) hasStored(key command.Key) bool {
-	return e.names.hasName(key.Name) && (e.Version == unfencedJobVersion || e.contents.hasHash(key.HashContent()))
+	return e.names.hasName(key.Name) && e.contents.hasHash(key.HashContent())
 }
 
 // startImportJob returns the unfinished job that imports the same keys. If there is none, it checks the cluster's
@@ -198,9 +198,6 @@ func supersedeImport(ctx context.Context, c *cluster, earlier *earlierImport, pl
 // replaceImportJob stores j, and deletes the rows of previous.
 func replaceImportJob(ctx context.Context, c *cluster, previous, j *job, plan *importPlan, inheritedContents []uint64) error {
 	err := j.writePages(ctx, c, plan, inheritedContents)
-	if err == nil && previous.Version == unfencedJobVersion && !previous.IsFinished { // It may have paused the sweep of any slot.
-		err = resumeSweep(ctx, c, j, listAllSlots())
-	}
 	if err == nil {
 		err = j.saveState(ctx, c)
 	}

@@ -13,9 +13,8 @@ import (
 )
 
 const (
-	// unfencedJobVersion is that of releases 358d835 and 387382e.
-	unfencedJobVersion = 1
-	jobVersion         = 2
+	// A record with a version below jobVersion is read, but its job is never resumed.
+	jobVersion = 2
 	// jobRetention is how long the cluster keeps the record of a job. It far exceeds admin.JobLifetime, so that
 	// the partial data of a job that can no longer be resumed is still recognized.
 	jobRetention = 365 * 24 * time.Hour
@@ -47,7 +46,7 @@ type jobProgress struct {
 	Slots slotmap.Set `json:"slots,omitempty"`
 	// IsLoaded means that a restore has written and fenced all slots, and may have admitted clients.
 	IsLoaded bool `json:"is_loaded,omitempty"`
-	// HasLegacyRows means that release 358d835 began the restore, whose chunks must be repeated in its encoding.
+	// HasLegacyRows means that release 358d835 began the restore, and 482090b resumed it.
 	HasLegacyRows bool `json:"has_legacy_rows,omitempty"`
 	// KeptCount is the number of keys in those parts that a client had written before the job did.
 	KeptCount int64 `json:"kept_count,omitempty"`
@@ -84,7 +83,7 @@ func (c *cluster) loadJob(ctx context.Context, name string) (*job, error) {
 	if err != nil || state == nil {
 		return stored, err
 	}
-	if err := json.Unmarshal(state, stored); err != nil || stored.Version != jobVersion && stored.Version != unfencedJobVersion {
+	if err := json.Unmarshal(state, stored); err != nil || stored.Version > jobVersion {
 		return nil, fmt.Errorf("the cluster's record of job %q has version %d; this binary reads version %d", name, stored.Version, jobVersion)
 	}
 	stored.expiryTime = c.clockRequestTime.Add(admin.JobLifetime - c.target.Time.Sub(stored.StartTime))
@@ -94,8 +93,13 @@ func (c *cluster) loadJob(ctx context.Context, name string) (*job, error) {
 // getID is the same in every run of the job.
 func (j *job) getID() string { return fmt.Sprintf("%x", j.StartTime.UnixNano()) }
 
-// canExpire is false for a restore of this release, because a restoring partition keeps its tokens.
-func (j *job) canExpire() bool { return j.name != restoreJobName || j.Version == unfencedJobVersion }
+// canExpire is false for a restore, because a restoring partition keeps its tokens.
+func (j *job) canExpire() bool { return j.name != restoreJobName }
+
+// isAbandoned reports whether an earlier release has left the job unfinished.
+func (j *job) isAbandoned() bool {
+	return !j.IsFinished && !j.Progress.IsLoaded && (j.Version < jobVersion || j.Progress.HasLegacyRows)
+}
 
 func (j *job) isExpired() bool { return j.canExpire() && time.Now().After(j.expiryTime) }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
@@ -36,7 +35,7 @@ func RestoreBackup(ctx context.Context, options Options, directory string) (*Man
 	if err != nil {
 		return nil, err
 	}
-	c, err := connectForWrites(ctx, options)
+	c, err := connectCluster(ctx, options)
 	if err != nil {
 		return nil, err
 	}
@@ -88,10 +87,10 @@ func (r *restoreRun) findJob(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
-	case j.IsFinished || j.isExpired():
+	case j.IsFinished || j.isAbandoned():
 		keyCount, err := c.countKeys(ctx)
 		if keyCount > 0 && !j.IsFinished {
-			return errRestoreExpired
+			return errRestoreAbandoned
 		}
 		// A restoring cluster without a job was empty when an interrupted run began.
 		if err != nil || keyCount > 0 && !r.initialPhase.IsRestoring() {
@@ -129,15 +128,9 @@ func (r *restoreRun) runJob(ctx context.Context) (err error) {
 // writeRows pauses the sweep of each slot with refunds, whose expired keys are then removed with all counters present.
 func (r *restoreRun) writeRows(ctx context.Context) error {
 	c, j := r.cluster, r.job
-	if j.isExpired() { // From now on the cluster keeps the job's tokens.
-		return errJobExpired
-	}
-	if j.Version == unfencedJobVersion {
-		j.Version, j.Progress.HasLegacyRows = jobVersion, j.Uncertainty == 0 // Release 358d835 lacks the field.
-	}
 	j.Progress.Slots = nil
 	var pauses []command.Row
-	for _, slot := range listAllSlots() {
+	for slot := range uint16(slotmap.SlotCount) {
 		if r.hasRows[slot] {
 			j.Progress.Slots.AddSlot(slot)
 		}
@@ -154,7 +147,10 @@ func (r *restoreRun) writeRows(ctx context.Context) error {
 	if err := r.newLoad().writeAllRows(ctx); err != nil {
 		return err
 	}
-	return resumeSweep(ctx, c, j, slices.DeleteFunc(listAllSlots(), func(slot uint16) bool { return !r.hasRefunds[slot] }))
+	for index := range pauses {
+		pauses[index].Value = nil
+	}
+	return c.writeRows(ctx, j.fence, j.getID()+"/resume", pauses)
 }
 
 // finishJob fences every chunk before it admits clients. It marks the job as finished last, so that a repeated command
@@ -192,37 +188,24 @@ func (r *restoreRun) raisePhase(ctx context.Context) error {
 
 var errRestoreUnfinished = errors.New("a restore into this cluster has not finished; run it again to complete it")
 
-var errRestoreExpired = fmt.Errorf("the cluster has an unfinished restore that cannot be resumed: %w; restore into an empty cluster, and copy any data that clients wrote here with backup --salvage --partial-restore", errJobExpired)
+var errRestoreAbandoned = errors.New("an earlier release left an unfinished restore that cannot be resumed; " + admin.AbandonedRestoreRemedy)
 
 // checkNoRestore returns the restore phase, or an error if the cluster may hold a part of a backup.
 func (c *cluster) checkNoRestore(ctx context.Context) (phase slotmap.RestorePhase, _ error) {
 	j, err := c.loadJob(ctx, restoreJobName)
-	if err == nil && c.target.Version != 0 {
+	if err == nil {
 		phase, err = queryCluster(ctx, c, admin.Client.GetRestorePhase)
 	}
-	if err == nil && (phase.IsRestoring() || !j.IsFinished && !j.Progress.IsLoaded && !j.isExpired()) {
-		if err = errRestoreUnfinished; !j.IsFinished && j.isExpired() {
-			err = errRestoreExpired
+	switch {
+	case err != nil:
+	case j.isAbandoned():
+		if phase == 0 || phase.IsRestoring() { // In any other phase it has written every row.
+			err = errRestoreAbandoned
 		}
+	case phase.IsRestoring() || !j.IsFinished && !j.Progress.IsLoaded:
+		err = errRestoreUnfinished
 	}
 	return phase, err
-}
-
-func listAllSlots() []uint16 {
-	slots := make([]uint16, slotmap.SlotCount)
-	for slot := range slots {
-		slots[slot] = uint16(slot)
-	}
-	return slots
-}
-
-// resumeSweep deletes the rows that pause the sweep of slots.
-func resumeSweep(ctx context.Context, c *cluster, j *job, slots []uint16) error {
-	deletions := make([]command.Row, len(slots))
-	for index, slot := range slots {
-		deletions[index].StorageKey = command.NewSweepPauseRow(slot, 0).StorageKey
-	}
-	return c.writeRows(ctx, j.fence, j.getID()+"/resume", deletions)
 }
 
 func (r *restoreRun) newLoad() *load {
@@ -230,13 +213,9 @@ func (r *restoreRun) newLoad() *load {
 	for _, listed := range r.Files {
 		l.parts = append(l.parts, listed.part)
 	}
-	delayDeadline := command.Row.DelayLegacyDeadline
-	if r.job.Progress.HasLegacyRows {
-		delayDeadline = command.Row.DelayDeadlineInLegacyFormat
-	}
 	l.scanPart = func(index int, visit func(command.Row) error) error {
 		delayMilliseconds := computeDeadlineDelay(r.Files[index].Header, r.job.StartTime.Add(r.job.Uncertainty))
-		return r.scanFile(r.Files[index], func(row command.Row) error { return visit(delayDeadline(row, delayMilliseconds)) })
+		return r.scanFile(r.Files[index], func(row command.Row) error { return visit(row.DelayLegacyDeadline(delayMilliseconds)) })
 	}
 	return l
 }

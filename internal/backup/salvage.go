@@ -14,39 +14,54 @@ import (
 	"github.com/vurelia/onetrip/internal/backup/rowstream"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/consensus/order"
 )
+
+// SalvageOptions configure SalvageBackup.
+type SalvageOptions struct {
+	Options
+	// EarlierDirectory has the backup that supplies the slots which no reachable replica has. If it is empty, they cause an error.
+	EarlierDirectory string
+	// AcceptsPartialRestore includes slots that may have only a part of a backup, from a restore of an earlier release.
+	AcceptsPartialRestore bool
+}
 
 // salvage reads each slot from the most advanced replica that has it, or else from an earlier backup.
 type salvage struct {
+	SalvageOptions
 	earlier *storedBackup
 
-	mutex    sync.Mutex // guards the remaining fields during the download
-	slots    slotmap.Table
-	replicas map[slotmap.PartitionID]admin.ReplicaName
+	mutex sync.Mutex // guards the remaining fields during the download
+	slots slotmap.Table
+	// hasUnconfirmedSlots means that a survivor has reported admin.Survivor.UnconfirmedSlots.
+	hasUnconfirmedSlots bool
+	replicas            map[slotmap.PartitionID]admin.ReplicaName
 }
 
 // SalvageBackup is CreateBackup for a cluster in which a partition has lost its majority. The result may lack
-// the last acknowledged writes. Slots that no reachable replica has are copied from the backup in
-// earlierDirectory; if that is empty, they cause an error.
-func SalvageBackup(ctx context.Context, options Options, directory, earlierDirectory string) (*Manifest, error) {
+// the last acknowledged writes.
+func SalvageBackup(ctx context.Context, options SalvageOptions, directory string) (*Manifest, error) {
 	if err := checkOutputDirectory(directory); err != nil {
 		return nil, err
 	}
-	c, err := connectCluster(ctx, options)
+	c, err := connectCluster(ctx, options.Options)
 	if err != nil {
 		return nil, err
 	}
-	s, keyCount, err := planSalvage(ctx, c)
-	if err != nil {
+	s, keyCount, err := planSalvage(ctx, c, options)
+	switch {
+	case err != nil:
 		return nil, err
+	case s.hasUnconfirmedSlots && !s.AcceptsPartialRestore:
+		return nil, errors.New("the stores of earlier releases do not record whether a restore is unfinished; add --partial-restore, which takes their keys in either case")
+	case !s.hasUnconfirmedSlots && s.AcceptsPartialRestore:
+		return salvageAbandonedRestore(ctx, c, directory, keyCount)
 	}
 	if missingCount := slotmap.SlotCount - s.slots.CountSlots(); missingCount > 0 {
-		if earlierDirectory == "" {
+		if s.EarlierDirectory == "" {
 			return nil, fmt.Errorf("no reachable replica has %d of the %d hash slots; start their nodes, or take them from an earlier backup with --fill-from", missingCount, slotmap.SlotCount)
 		}
-		s.earlier = &storedBackup{directory: earlierDirectory}
-		if s.earlier.Manifest, err = CheckBackup(ctx, earlierDirectory, c.Progress); err != nil {
+		s.earlier = &storedBackup{directory: s.EarlierDirectory}
+		if s.earlier.Manifest, err = CheckBackup(ctx, s.EarlierDirectory, c.Progress); err != nil {
 			return nil, err
 		}
 		fmt.Fprintf(c.Progress, "%d hash slots come from the backup taken at %s\n", missingCount, s.earlier.StartTime.Format(time.RFC3339))
@@ -54,31 +69,19 @@ func SalvageBackup(ctx context.Context, options Options, directory, earlierDirec
 	return writeBackup(ctx, download{cluster: c, openStream: s.openStream}, directory, keyCount, true)
 }
 
-// SalvagePartialRestore is CreateBackup for a cluster with an unfinished restore that cannot be resumed. The result has
-// every acknowledged write, but only the restored part of that restore's backup. It needs a quorum, and writes nothing to the cluster.
-func SalvagePartialRestore(ctx context.Context, options Options, directory string) (*Manifest, error) {
-	if err := checkOutputDirectory(directory); err != nil {
-		return nil, err
-	}
-	c, err := connectCluster(ctx, options)
-	if err != nil {
-		return nil, err
-	}
-	if err := c.checkRestoreExpired(ctx); err != nil {
-		return nil, err
-	}
-	keyCount, err := c.countKeys(ctx)
-	if err != nil {
+// salvageAbandonedRestore needs a quorum. Its result has every acknowledged write, but only the restored part of the restore's backup.
+func salvageAbandonedRestore(ctx context.Context, c *cluster, directory string, keyCount int64) (*Manifest, error) {
+	if err := c.checkRestoreAbandoned(ctx); err != nil {
 		return nil, err
 	}
 	fmt.Fprintln(c.Progress, "the cluster's restore is unfinished, so this salvage lacks the keys that it had not written")
-	// A later restore replaces the job before it writes a row, and its job never expires.
-	return writeBackup(ctx, download{cluster: c, openStream: readFromCluster, checkResult: c.checkRestoreExpired}, directory, keyCount, true)
+	// A later restore replaces the job before it writes a row.
+	return writeBackup(ctx, download{cluster: c, openStream: readFromCluster, checkResult: c.checkRestoreAbandoned}, directory, keyCount, true)
 }
 
-func (c *cluster) checkRestoreExpired(ctx context.Context) error {
+func (c *cluster) checkRestoreAbandoned(ctx context.Context) error {
 	j, err := c.loadJob(ctx, restoreJobName)
-	if err == nil && (j.IsFinished || !j.isExpired()) {
+	if err == nil && !j.isAbandoned() {
 		return errors.New("--partial-restore needs a cluster with an unfinished restore that cannot be resumed")
 	}
 	return err
@@ -94,12 +97,15 @@ func (s *salvage) findSurvivors(ctx context.Context, client admin.Client) ([]adm
 			s.replicas[survivor.Partition] = survivor.ReplicaName
 		}
 		s.slots = s.slots.Merge(survivor.Slots)
+		if s.hasUnconfirmedSlots = s.hasUnconfirmedSlots || len(survivor.UnconfirmedSlots) > 0; s.AcceptsPartialRestore {
+			s.slots = s.slots.Merge(survivor.UnconfirmedSlots)
+		}
 	}
 	return survivors, err
 }
 
-func planSalvage(ctx context.Context, c *cluster) (s *salvage, keyCount int64, _ error) {
-	s = &salvage{replicas: map[slotmap.PartitionID]admin.ReplicaName{}}
+func planSalvage(ctx context.Context, c *cluster, options SalvageOptions) (s *salvage, keyCount int64, _ error) {
+	s = &salvage{SalvageOptions: options, replicas: map[slotmap.PartitionID]admin.ReplicaName{}}
 	findSurvivors := func(client admin.Client, ctx context.Context) ([]admin.Survivor, error) {
 		return s.findSurvivors(ctx, client)
 	}
@@ -110,17 +116,14 @@ func planSalvage(ctx context.Context, c *cluster) (s *salvage, keyCount int64, _
 	}
 	for _, survivor := range survivors {
 		s.replicas[survivor.Partition], keyCount = survivor.ReplicaName, keyCount+survivor.KeyCount
-		if c.target.Version == 0 { // An earlier release reports only the position.
-			survivor.CompleteTime = time.Unix(0, int64(survivor.Position.Timestamp)).UTC()
-		}
 		state := fmt.Sprintf("%s is complete up to %s", survivor.Node, survivor.CompleteTime.Format(time.RFC3339Nano))
 		switch {
 		case survivor.Node == "":
 			state = "no reachable replica has data"
-		case len(survivor.Slots) == 0:
+		case len(survivor.Slots)+len(survivor.UnconfirmedSlots) == 0:
 			state = survivor.Node + " has no complete slot, as during an unfinished restore"
-		case survivor.Position.Timestamp == order.MaxTimestamp:
-			state = fmt.Sprintf("%s is complete up to the end of epoch %d", survivor.Node, survivor.Position.Epoch)
+		case len(survivor.UnconfirmedSlots) > 0:
+			state = survivor.Node + " has the data of an earlier release, up to an unknown time"
 		case survivor.CompleteTime.IsZero():
 			state = fmt.Sprintf("%s is complete up to an unknown time in epoch %d", survivor.Node, survivor.Position.Epoch)
 		}

@@ -36,11 +36,11 @@ func (n *node) setUpBackup() {
 	server.stopped.snapshots = map[placement.PartitionID]*stoppedSnapshot{}
 	n.addRoutes(admin.NewDataRoutes(server)...)
 	addMethod(n, methodInspectSnapshot, server.inspectSnapshot)
+	addMethod(n, methodInspectSurvivor, server.inspectSurvivor)
 	addStreamMethod(n, methodReadRows, server.sendRows)
 	addStreamMethod(n, methodWriteRows, server.receiveChunk)
-	server.setUpLegacyRestore()
 	n.setUpComparison(server.scanLimiter)
-	n.addTask(n.recordClockOffsets)
+	n.addTask(server.checkUnknownRestores)
 }
 
 // GetTarget implements admin.DataServer.

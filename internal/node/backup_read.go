@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -16,8 +15,6 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
-	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
@@ -27,7 +24,6 @@ const (
 )
 
 type snapshotQuery struct {
-	IsSalvage bool                  `json:"is_salvage,omitempty"`
 	Partition placement.PartitionID `json:"partition"`
 	JobName   string                `json:"job_name,omitempty"`
 	// IsJobPrefix selects every job row whose name starts with JobName.
@@ -35,17 +31,9 @@ type snapshotQuery struct {
 }
 
 type snapshotSummary struct {
-	Position  order.Position `json:"position"`
-	KeyCount  int64          `json:"key_count"`
-	Slots     slotmap.Table  `json:"slots,omitempty"`
-	JobState  []byte         `json:"job_state,omitempty"`
-	JobStates [][]byte       `json:"job_states,omitempty"`
-	// IsOpening is the only field that a salvage gets from a node that is opening its data.
-	IsOpening bool `json:"is_opening,omitempty"`
-	// IsRestoreUnchecked means that the rows may be of a restore that set no phase.
-	IsRestoreUnchecked bool `json:"is_restore_unchecked,omitempty"`
-	// CompleteTime is set for a salvage, as in admin.Survivor.
-	CompleteTime time.Time `json:"complete_time,omitzero"`
+	KeyCount  int64    `json:"key_count"`
+	JobState  []byte   `json:"job_state,omitempty"`
+	JobStates [][]byte `json:"job_states,omitempty"`
 }
 
 type replicaRowRead struct {
@@ -53,39 +41,14 @@ type replicaRowRead struct {
 	Partition placement.PartitionID `json:"partition"`
 }
 
-// useCurrentSnapshot calls use with a snapshot of a local replica, and the slots that it holds whole. Unless
-// isSalvage is set, it has every write to those that was acknowledged before this call.
-func (s *dataServer) useCurrentSnapshot(ctx context.Context, id placement.PartitionID, isSalvage bool, use func(*statemachine.Snapshot, slotmap.Table) error) error {
+// useCurrentSnapshot calls use with a snapshot of a local replica, and the slots for which it has every write that
+// was acknowledged before this call.
+func (s *dataServer) useCurrentSnapshot(ctx context.Context, id placement.PartitionID, use func(*statemachine.Snapshot, slotmap.Table) error) error {
 	local := s.node.getPartitions()[id]
-	if local == nil && isSalvage {
-		return s.useStoppedStore(id, use)
-	} else if local == nil || !isSalvage && !local.IsServing() {
+	if local == nil || !local.IsServing() {
 		return errNotServing
 	}
-	if !isSalvage {
-		return local.UseOwnedSnapshot(ctx, use)
-	}
-	err := local.CheckRestore(ctx)
-	isRestoring := errors.Is(err, partition.ErrRestoring)
-	if err != nil && !isRestoring {
-		return err
-	}
-	return local.UseSnapshot(ctx, order.Position{}, func(snapshot *statemachine.Snapshot) error {
-		configuration, position := local.GetStatus().Configuration, snapshot.GetCheckpoint().Position
-		switch {
-		case position == order.Position{}:
-			return errNoData
-		case configuration == nil:
-			ownership, err := s.node.storage.readLoggedOwnership(id, position.Epoch)
-			if err != nil {
-				return err
-			}
-			return use(snapshot, selectSalvagedSlots(snapshot, ownership))
-		case isRestoring: // The latest configuration may be ahead of the rows.
-			return use(snapshot, nil)
-		}
-		return use(snapshot, selectSalvagedSlots(snapshot, configuration.Ownership))
-	})
+	return local.UseOwnedSnapshot(ctx, use)
 }
 
 func checkOwnership(owned slotmap.Table, slot uint16) error {
@@ -96,21 +59,8 @@ func checkOwnership(owned slotmap.Table, slot uint16) error {
 }
 
 func (s *dataServer) inspectSnapshot(ctx context.Context, query snapshotQuery) (summary snapshotSummary, err error) {
-	if query.IsSalvage && s.node.isOpeningReplicas() {
-		return snapshotSummary{IsOpening: true}, nil
-	}
-	isRestoreUnchecked := s.node.isRestoreUnchecked.Load() // The check raises the phase first.
-	if local := s.node.getPartitions()[query.Partition]; local != nil && local.GetStatus().Configuration == nil {
-		isRestoreUnchecked = true // The epoch that raised the phase may have been only in a quarantined log.
-	}
-	err = s.useCurrentSnapshot(ctx, query.Partition, query.IsSalvage, func(snapshot *statemachine.Snapshot, owned slotmap.Table) (err error) {
-		summary = snapshotSummary{Position: snapshot.GetCheckpoint().Position, KeyCount: snapshot.GetKeyCount(), Slots: owned, IsRestoreUnchecked: isRestoreUnchecked}
-		if query.IsSalvage && summary.Position.Timestamp != order.MaxTimestamp {
-			if offset, err := s.node.storage.readClockOffset(query.Partition); err == nil {
-				summary.CompleteTime = time.Unix(0, int64(summary.Position.Timestamp.Add(-offset))).UTC()
-			}
-		}
-		if query.JobName == "" || query.IsSalvage && owned.FindRun(command.JobSlot).Version == 0 {
+	err = s.useCurrentSnapshot(ctx, query.Partition, func(snapshot *statemachine.Snapshot, owned slotmap.Table) (err error) {
+		if summary.KeyCount = snapshot.GetKeyCount(); query.JobName == "" {
 			return nil
 		}
 		if query.IsJobPrefix {
@@ -180,7 +130,11 @@ func (s *dataServer) OpenRows(ctx context.Context, read admin.RowRead) (io.Reade
 // sendRows writes a callResponse and, unless that is a refusal, a row stream.
 func (s *dataServer) sendRows(ctx context.Context, read replicaRowRead, output io.ReadWriter) error {
 	var streamErr error
-	refusal := s.useCurrentSnapshot(ctx, read.Partition, read.Survivor != nil, func(snapshot *statemachine.Snapshot, slots slotmap.Table) error {
+	useSnapshot := s.useCurrentSnapshot
+	if read.Survivor != nil {
+		useSnapshot = s.useSalvagedSnapshot
+	}
+	refusal := useSnapshot(ctx, read.Partition, func(snapshot *statemachine.Snapshot, slots slotmap.Table) error {
 		if err := checkOwnership(slots, read.FirstSlot); err != nil {
 			return err
 		}

@@ -1,16 +1,24 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"slices"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
+
+const methodInspectSurvivor method = "inspect-survivor"
+
+var errNoData = errors.New("the replica has no data")
 
 // FindSurvivors implements admin.DataServer.
 func (s *dataServer) FindSurvivors(ctx context.Context, _ struct{}) ([]admin.Survivor, error) {
@@ -20,45 +28,92 @@ func (s *dataServer) FindSurvivors(ctx context.Context, _ struct{}) ([]admin.Sur
 	inspected := mapConcurrently(s.node.getPlacement().GetPartitionIDs(), maxConcurrentPartitions, func(id placement.PartitionID) inspectedSurvivor {
 		return s.findSurvivor(ctx, id)
 	})
-	// Release 358d835 recorded a restore only in its job.
-	hasUnfinishedJob := slices.ContainsFunc(inspected, func(found inspectedSurvivor) bool { return isUnfinishedLegacyJob(found.JobState) })
 	var survivors []admin.Survivor
 	for _, found := range inspected {
 		if found.IsOpening {
 			return nil, fmt.Errorf("%w: node %s is opening its data, and may have the most advanced replica of partition %d", admin.ErrUnavailable, found.Node, found.Partition)
-		} else if hasUnfinishedJob && found.IsRestoreUnchecked {
-			found.Slots = nil
 		}
-		survivors = append(survivors, admin.Survivor{ReplicaName: found.ReplicaName, Position: found.Position, KeyCount: found.KeyCount, Slots: found.Slots, CompleteTime: found.CompleteTime})
+		survivors = append(survivors, found.Survivor)
 	}
 	return survivors, ctx.Err()
 }
 
 type inspectedSurvivor struct {
-	admin.ReplicaName
-	snapshotSummary
+	admin.Survivor
+	// IsOpening means that the node is opening its data, so only ReplicaName is set.
+	IsOpening bool `json:"is_opening,omitempty"`
 }
 
 // findSurvivor prefers this site among equally advanced replicas. It returns any node that is still opening its data instead.
 func (s *dataServer) findSurvivor(ctx context.Context, id placement.PartitionID) inspectedSurvivor {
-	best, targets := inspectedSurvivor{ReplicaName: admin.ReplicaName{Partition: id}}, s.node.listReplicaNodes(id)
+	best, targets := inspectedSurvivor{Survivor: admin.Survivor{ReplicaName: admin.ReplicaName{Partition: id}}}, s.node.listReplicaNodes(id)
 	v := s.node.view.Load()
 	if assignment := v.membership.FindPartition(id); assignment != nil && assignment.IsMoving(assignment.MovingSite) {
 		targets = append(targets, v.placement.GetSiteNodes(assignment.MovingSite)...) // A redirected move leaves stores on several.
 	}
-	query := snapshotQuery{Partition: id, IsSalvage: true, JobName: admin.RestoreJobName}
-	for index, outcome := range callNodes[snapshotSummary](ctx, s.node, targets, methodInspectSnapshot, query) {
-		if summary := outcome.result; outcome.err == nil && !best.IsOpening && (summary.IsOpening || best.Position.IsBefore(summary.Position)) {
-			best.Node, best.snapshotSummary = s.node.getCluster().Nodes[targets[index]].Name, summary
+	for _, outcome := range callNodes[inspectedSurvivor](ctx, s.node, targets, methodInspectSurvivor, id) {
+		if found := outcome.result; outcome.err == nil && !best.IsOpening && (found.IsOpening || best.Position.IsBefore(found.Position)) {
+			best = found
 		}
 	}
 	return best
 }
 
-// selectSalvagedSlots returns none during a restore, since any slot may have only a part of its rows.
-func selectSalvagedSlots(snapshot *statemachine.Snapshot, ownership *slotmap.Ownership) slotmap.Table {
-	if ownership.RestorePhase.IsRestoring() {
-		return nil
+func (s *dataServer) inspectSurvivor(ctx context.Context, id placement.PartitionID) (found inspectedSurvivor, err error) {
+	if found.IsOpening = s.node.isOpeningReplicas(); !found.IsOpening {
+		err = s.useLastCheckpoint(ctx, id, func(snapshot *statemachine.Snapshot) (err error) {
+			found.Survivor, err = s.describeCheckpoint(id, snapshot)
+			return err
+		})
 	}
-	return command.SelectCompleteSlots(snapshot, ownership)
+	found.ReplicaName = admin.ReplicaName{Partition: id, Node: s.node.getCluster().Nodes[s.node.self].Name}
+	return found, err
+}
+
+// useSalvagedSnapshot is useCurrentSnapshot without a quorum, so the snapshot may lack acknowledged writes.
+func (s *dataServer) useSalvagedSnapshot(ctx context.Context, id placement.PartitionID, use func(*statemachine.Snapshot, slotmap.Table) error) error {
+	return s.useLastCheckpoint(ctx, id, func(snapshot *statemachine.Snapshot) error {
+		survivor, err := s.describeCheckpoint(id, snapshot)
+		if err != nil {
+			return err
+		}
+		return use(snapshot, survivor.Slots.Merge(survivor.UnconfirmedSlots))
+	})
+}
+
+func (s *dataServer) useLastCheckpoint(ctx context.Context, id placement.PartitionID, use func(*statemachine.Snapshot) error) error {
+	if local := s.node.getPartitions()[id]; local != nil {
+		return local.UseSnapshot(ctx, order.Position{}, use)
+	}
+	return s.useStoppedStore(id, use)
+}
+
+// describeCheckpoint sets all fields but ReplicaName. During a restore it lists no slot, since any may lack rows.
+func (s *dataServer) describeCheckpoint(id placement.PartitionID, snapshot *statemachine.Snapshot) (admin.Survivor, error) {
+	checkpoint := snapshot.GetCheckpoint()
+	survivor := admin.Survivor{Position: checkpoint.Position, KeyCount: snapshot.GetKeyCount()}
+	if checkpoint.Position == (order.Position{}) {
+		return survivor, errNoData
+	}
+	summary, err := replica.DecodeCheckpointSummary(checkpoint.Metadata, len(s.node.getCluster().Sites))
+	if err != nil {
+		return survivor, err
+	}
+	if summary.CompleteTime != 0 {
+		survivor.CompleteTime = time.Unix(0, int64(summary.CompleteTime)).UTC()
+	}
+	latest := &replica.Configuration{} // The log, if there is one, can be ahead of the checkpoint.
+	if local := s.node.getPartitions()[id]; local != nil {
+		latest = cmp.Or(local.GetStatus().Configuration, latest)
+	}
+	switch ownership := cmp.Or(summary.Ownership, latest.Ownership); {
+	case ownership == nil:
+		return survivor, errNoData
+	case ownership.RestorePhase.IsRestoring() || latest.IsRestoring():
+	case summary.Ownership == nil || ownership.IsRestoreUnknown:
+		survivor.UnconfirmedSlots = command.SelectCompleteSlots(snapshot, ownership)
+	default:
+		survivor.Slots = command.SelectCompleteSlots(snapshot, ownership)
+	}
+	return survivor, nil
 }

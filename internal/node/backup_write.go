@@ -147,7 +147,7 @@ func (s *dataServer) submitOperations(ctx context.Context, pacer *writePacer, op
 // routed like a client's write, and a token from the chunk's ID, so it can be repeated at any node.
 func compileChunk(write admin.RowWrite, stream io.Reader, retention time.Duration) ([]command.Operation, error) {
 	if write.ID == "" || write.Mode == command.RowModeCopy {
-		return nil, errors.New("a chunk needs a chunk_id, and a mode other than copy; use the binary of the cluster's release")
+		return nil, errors.New("a chunk needs a chunk_id, and a mode other than copy")
 	}
 	var rows []command.Row
 	if _, err := rowstream.Read(stream, func(row command.Row) error { rows = append(rows, row.Clone()); return nil }); err != nil {

@@ -126,11 +126,6 @@ func (n *node) stopOnError(err error) error {
 }
 
 func (n *node) replaceView(previous *view, next *membership.Membership) error {
-	if previous.membership.Version == 0 {
-		if err := n.requireRestoreCheck(next); err != nil {
-			return err
-		}
-	}
 	n.acceptor = paxos.Acceptor{}
 	if err := n.saveVote(next); err != nil {
 		return err
@@ -160,7 +155,7 @@ func (n *node) publishView(v *view) {
 	peers := v.placement.GetPeers(n.self)
 	n.injector.Reconfigure(v.cluster)
 	n.monitor.Reconfigure(v.cluster, peers)
-	n.router.Reconfigure(v.cluster, v.placement, n.gateLocals(v.getLocals()))
+	n.router.Reconfigure(v.cluster, v.placement, v.getLocals())
 	n.transport.Reconfigure(v.cluster, peers)
 	n.logger.Info("new membership", "version", next.Version, "node_count", len(next.Nodes), "partitions", v.placement.GetPartitions(n.self))
 }

@@ -42,8 +42,6 @@ type node struct {
 	metrics    *metrics
 	failures   chan error // holds the first failure; later ones are dropped
 	isDraining atomic.Bool
-	// isRestoreUnchecked is set by setUpLegacyRestore while clients could read a part of a backup.
-	isRestoreUnchecked atomic.Bool
 	// comparisons maps a partition to its last comparison of digests.
 	comparisons sync.Map
 	// haltedSites maps a partition to the names of the sites whose replicas had halted at that comparison, or at a later Verify.

@@ -80,7 +80,7 @@ func (n *node) startOpenedReplicas(opened *view) error {
 	}
 	n.view.Store(v)
 	startReplicas(v)
-	n.router.Reconfigure(v.cluster, v.placement, n.gateLocals(v.getLocals()))
+	n.router.Reconfigure(v.cluster, v.placement, v.getLocals())
 	return nil
 }
 
@@ -272,7 +272,7 @@ func (n *node) removeUnusedData(v *view) error {
 			if err := n.storage.resolveLogCopy(assignment, v.cluster.GetSite(n.self), v.cluster.Nodes[n.self].Name); err != nil {
 				return err
 			}
-			if err := n.storage.saveStoppedLog(id, len(v.cluster.Sites)); err != nil {
+			if err := n.storage.saveStoppedLog(id); err != nil {
 				return err
 			}
 		}

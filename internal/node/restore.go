@@ -74,7 +74,8 @@ func (s *dataServer) RaiseRestorePhase(ctx context.Context, phase slotmap.Restor
 
 func serveRaiseRestorePhase(ctx context.Context, local *partition.Partition, arguments slotArguments) (struct{}, error) {
 	return struct{}{}, settleOwnership(ctx, local, func(o *slotmap.Ownership) (isChanged bool, _ error) {
-		isChanged, o.RestorePhase = o.RestorePhase < arguments.RestorePhase, arguments.RestorePhase
+		isChanged = o.RestorePhase < arguments.RestorePhase || o.IsRestoreUnknown
+		o.RestorePhase, o.IsRestoreUnknown = max(o.RestorePhase, arguments.RestorePhase), false
 		return isChanged, nil
 	})
 }

@@ -207,7 +207,7 @@ func fenceSlots(ctx context.Context, source *partition.Partition, batch slotmap.
 			return false, nil
 		case len(fenced) > 0 || !o.HasDepartures(batch):
 			return false, errOwnershipChanged
-		case o.RestorePhase.IsRestoring():
+		case o.RestorePhase.IsRestoring() || o.IsRestoreUnknown:
 			return false, errRestoring
 		}
 		o.Table = o.Table.Merge(batch)

@@ -72,7 +72,10 @@ func (n *node) describePartition(_ context.Context, id placement.PartitionID) (a
 		described.Error = local.DescribeRefusal(status)
 	}
 	if configuration.IsRestoring() && described.Error == "" {
-		described.Error = "clients are refused until the restore has finished; if it is not running, run 'onetrip restore' again"
+		described.Error = "clients are refused until the restore has finished; if it is not running, run 'onetrip restore' again, which resumes it or names the remedy"
+	}
+	if configuration.IsRestoreUnknown() && described.Error == "" {
+		described.Error = "after the upgrade, clients wait until the partition with slot 0 has confirmed that no restore is unfinished"
 	}
 	described.Epoch, described.Scheme = configuration.Epoch, configuration.Scheme.Name
 	described.Policy, described.Reason = configuration.Policy, configuration.Reason
@@ -129,9 +132,9 @@ func (n *node) IsReady() bool {
 	}
 	for _, hosted := range v.replicas {
 		isNew := hosted.assignment.State == membership.StateBootstrap || hosted.assignment.IsMoving(v.cluster.GetSite(n.self))
-		if !isNew && !hosted.partition.IsServing() {
+		if !isNew && (!hosted.partition.IsServing() || isRestoreUnknown(hosted.partition)) {
 			return false
 		}
 	}
-	return !n.isDraining.Load() && !n.isRestoreUnchecked.Load() && n.router.HasServingRoute()
+	return !n.isDraining.Load() && n.router.HasServingRoute()
 }

@@ -64,7 +64,7 @@ func (s *storage) deleteFile(path string) error {
 func (s *storage) syncLog() error { return s.appendDropRecord(unusedPartitionID) }
 
 // saveStoppedLog copies the records that the shared log has of a partition whose replica does not run.
-func (s *storage) saveStoppedLog(id placement.PartitionID, siteCount int) error {
+func (s *storage) saveStoppedLog(id placement.PartitionID) error {
 	if _, hasRecords := s.records[id]; !hasRecords {
 		return nil
 	}
@@ -76,10 +76,6 @@ func (s *storage) saveStoppedLog(id placement.PartitionID, siteCount int) error 
 	}
 	records, err := s.log.ReadRecords(uint16(id))
 	if err != nil || len(records) == 0 {
-		return err
-	}
-	ownership, restoringEpoch := replica.FindLoggedOwnership(records, siteCount)
-	if err := s.saveOwnership(id, ownership, restoringEpoch); err != nil {
 		return err
 	}
 	return s.writeStoppedLog(id, records)

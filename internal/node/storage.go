@@ -34,7 +34,6 @@ var dropRecord = []byte{0}
 type storage struct {
 	host      Host
 	directory string
-	siteCount int
 	logger    *slog.Logger
 	onFailure func(error)
 	lock      io.Closer
@@ -50,7 +49,7 @@ type storage struct {
 
 // openStorage locks the data directory. The caller then calls openLog.
 func openStorage(host Host, cluster *config.Cluster, self config.NodeID, logger *slog.Logger, onFailure func(error), checkRedundancy func([]placement.PartitionID) error) (*storage, error) {
-	s := &storage{host: host, directory: cluster.Nodes[self].DataDirectory, siteCount: len(cluster.Sites), logger: logger, onFailure: onFailure, checkRedundancy: checkRedundancy, cache: store.NewCache(cluster.CacheBytes)}
+	s := &storage{host: host, directory: cluster.Nodes[self].DataDirectory, logger: logger, onFailure: onFailure, checkRedundancy: checkRedundancy, cache: store.NewCache(cluster.CacheBytes)}
 	var err error
 	if s.lock, err = diskfile.LockDirectory(s.host.getFileSystem(), s.directory); err != nil {
 		return nil, err
@@ -80,9 +79,6 @@ func (s *storage) openLog() error {
 			}
 			return nil
 		})
-		if errors.Is(err, diskfile.ErrDamaged) && !errors.Is(err, diskfile.ErrUnreadable) { // An unreadable log is kept until the peers serve.
-			s.saveLoggedEpochs()
-		}
 		return err
 	})
 	if err != nil {

@@ -133,6 +133,7 @@ func New(options Options, checkpoint statemachine.Checkpoint, records []replica.
 		Limits:             limits,
 		DiskProof:          options.ProofFile.LoadProof(),
 		Random:             func() uint64 { return rand.Uint64() | 1 },
+		TimeSource:         timeSource{p},
 		GetSendBudget:      options.GetSendBudget,
 		HasSlowMessage:     options.HasSlowMessage,
 		IsClientCommand:    command.IsClientCommand,

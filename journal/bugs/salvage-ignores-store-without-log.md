@@ -26,3 +26,5 @@ A salvage still ignores the store if no intact group has a whole record of its e
 `--fill-from` then takes the slots from an earlier backup. Keeping the ownership with each checkpoint would remove the cause, but changes the store's format and the snapshot stream.
 
 `nodesim.TestSalvageReadsStoreWithoutIntactRecordOfItsEpoch` is the expected failure.
+
+**Later.** [Checkpoints that describe themselves](../design/checkpoint-summary.md) closed the open cases, and replaced the file `logged-epochs`.

@@ -35,3 +35,5 @@ A later tester found two cases on real processes in which the time is wrong by t
 
 - The nodes run 387382e, whose position is printed without a correction. Test: `transfer.TestSalvageDoesNotPrintProtocolTimeAsTrueTime`.
 - The survivor caught up from a peer without serving, as in a bare majority with a rebooted site. It then has the peer's position but not its offset. Test: `nodesim.TestSalvageTimeFollowsCatchUpWithoutService`.
+
+**Later.** [Checkpoints that describe themselves](../design/checkpoint-summary.md) closed the open cases, and replaced the file `clock-offset`.

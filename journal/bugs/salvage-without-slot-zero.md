@@ -10,3 +10,5 @@
 **No fix was tried.** 40468b8 stays, because [the bug that it fixes](salvage-ignores-store-without-log.md) needs fewer faults, and loses every write since the last backup. Here the backup still has the missing keys.
 
 **Test.** `transfer.TestSalvageWithoutSlotZeroOmitsLegacyRestore`, expected to fail.
+
+**Later.** [Checkpoints that describe themselves](../design/checkpoint-summary.md) closed the open cases, and replaced the search for the job among the survivors.

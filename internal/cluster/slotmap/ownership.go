@@ -22,6 +22,9 @@ type Ownership struct {
 	// IsClosed marks a partition that is being retired. No further slot migration to it starts.
 	IsClosed     bool         `json:"is_closed,omitempty"`
 	RestorePhase RestorePhase `json:"restore_phase,omitempty"`
+	// IsRestoreUnknown marks phase 0 as the releases up to 482090b stored it. Release 358d835 restored without raising
+	// the phase, so the partition may have only a part of a backup.
+	IsRestoreUnknown bool `json:"is_restore_unknown,omitempty"`
 }
 
 // RestorePhase counts the starts and ends of restores. It only rises, so a delayed request has no effect.
@@ -54,7 +57,11 @@ func SerializeOwnership(c *codec.Coder, o *Ownership) {
 	if o.IsClosed {
 		packed |= 1
 	}
+	const knownZeroPhaseFlag = 1 << 33 // above the phase's bits
+	if o.RestorePhase == 0 && !o.IsRestoreUnknown {
+		packed |= knownZeroPhaseFlag
+	}
 	if codec.Unsigned(c, &packed); c.IsDecoding() {
-		o.RestorePhase, o.IsClosed = RestorePhase(packed>>1), packed&1 != 0
+		o.RestorePhase, o.IsClosed, o.IsRestoreUnknown = RestorePhase(packed>>1), packed&1 != 0, packed>>1 == 0
 	}
 }

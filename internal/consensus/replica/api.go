@@ -112,6 +112,8 @@ type Options struct {
 	DiskProof DiskProof
 	// Acknowledgements is called on the loop, before the reply to a write. It may be nil.
 	Acknowledgements AcknowledgementStore
+	// TimeSource dates the checkpoints. It may be nil.
+	TimeSource TimeSource
 	// Random returns identifiers that no replica has used before. It must not return zero.
 	Random func() uint64
 	// GetSendBudget returns the bytes of data that the link to a site can take now. The rest waits in the

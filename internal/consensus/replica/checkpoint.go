@@ -17,9 +17,10 @@ const (
 //
 // Invariant: at most one store flush is in flight.
 type checkpointSchedule struct {
-	writtenAt    time.Duration
-	journalBytes int  // after the last checkpoint
-	isDeferred   bool // a checkpoint waits for the running batch
+	writtenAt     time.Duration
+	journalBytes  int   // after the last checkpoint
+	isDeferred    bool  // a checkpoint waits for the running batch
+	formatVersion uint8 // of the store's metadata
 
 	storeFlushAt    time.Duration
 	isFlushingStore bool
@@ -47,7 +48,7 @@ func (s *checkpointSchedule) finishStoreFlush() { s.isFlushingStore = false }
 
 func (r *Replica) writeCheckpoint() {
 	if r.checkpoints.isDeferred = r.executor.isBatchRunning; !r.executor.isBatchRunning && r.positions.raiseCheckpointed() {
-		r.executor.machine.Checkpoint(r.positions.stable, appendEncoded(nil, &r.outcomes, r.format.serializeOutcomeTables))
+		r.executor.machine.Checkpoint(r.positions.stable, r.encodeCheckpointMetadata())
 		r.checkpoints.journalBytes = r.executor.machine.GetJournalBytes()
 	}
 	r.checkpoints.writtenAt = r.now.Monotonic

@@ -132,9 +132,9 @@ func checkImageEncoding(t *testing.T, image diskImage) {
 			t.Errorf("record %d does not encode to the same bytes; its decoding error is %v", index, err)
 		}
 	}
-	var tables outcomeTables
+	var decoded checkpointMetadata
 	metadata := image.Checkpoint.Metadata
-	if err := decodeInto(metadata, &tables, f.serializeOutcomeTables); err != nil || !bytes.Equal(appendEncoded(nil, &tables, f.serializeOutcomeTables), metadata) {
+	if err := decodeInto(metadata, &decoded, f.serializeCheckpointMetadata); err != nil || !bytes.Equal(appendEncoded(nil, &decoded, f.serializeCheckpointMetadata), metadata) {
 		t.Errorf("the checkpoint metadata does not encode to the same bytes; its decoding error is %v", err)
 	}
 }

@@ -77,11 +77,7 @@ func (r *Replica) hasTakenEffect(id proposalID) bool {
 	return s.base < id.sequence && id.sequence <= s.getCount() && s.getProposal(id.sequence).state == stateExecuted
 }
 
-// checkpointFormatVersion versions the metadata of a checkpoint.
-const checkpointFormatVersion = 1
-
 func (f format) serializeOutcomeTables(c *codec.Coder, tables *outcomeTables) {
-	codec.Version(c, "checkpoint metadata", checkpointFormatVersion)
 	for _, outcomes := range [...]*epochOutcomes{&tables.current, &tables.previous} {
 		for index := range f.getStreamCount() {
 			codec.Unsigned(c, &outcomes[index].count)

@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"github.com/vurelia/onetrip/internal/consensus/order"
+)
 
 const (
 	// stallBackoffWindow is how long a seal for a stall with no failure doubles the stall timeout, so
@@ -9,11 +13,13 @@ const (
 	maxDoublings       = 3
 )
 
-// progressMonitor measures for how long the stable position has stood still, and its age. Only stale reads rely on it.
+// progressMonitor measures for how long the stable position has stood still, and its age. Only stale reads and salvages rely on it.
 type progressMonitor struct {
 	advancedAt  time.Duration // when the stable position last moved
 	restartedAt time.Duration // the same, or a later event that restarts the stall timeout
 	currentAt   time.Duration // when the state last followed the cluster's
+	// completeTime is the CheckpointSummary.CompleteTime of the stable position.
+	completeTime order.Timestamp
 	// ageProbes are the incomplete ones, oldest first.
 	ageProbes     []*ageProbe
 	nextProbeTime time.Duration

@@ -18,6 +18,7 @@ type Replica struct {
 	siteCount          int
 	limits             Limits
 	random             func() uint64
+	timeSource         TimeSource
 	getSendBudget      func(knowledge.Site) int
 	hasSlowMessage     func(knowledge.Site, time.Duration) bool
 	isClientCommand    func([]byte) bool
@@ -83,6 +84,7 @@ func New(options Options, now Clock, checkpoint Checkpoint, records []Record) (*
 		siteCount:          options.SiteCount,
 		limits:             options.Limits,
 		random:             options.Random,
+		timeSource:         options.TimeSource,
 		getSendBudget:      options.GetSendBudget,
 		hasSlowMessage:     options.HasSlowMessage,
 		isClientCommand:    options.IsClientCommand,

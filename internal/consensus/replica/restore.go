@@ -9,9 +9,17 @@ func (c *Configuration) IsRestoring() bool {
 	return c.Ownership != nil && c.Ownership.RestorePhase.IsRestoring()
 }
 
-// CheckRestore returns ClaimRestoring if the latest epoch is restoring, ClaimPending if an earlier one
-// that is unfinished here is, and otherwise ClaimValid.
+// IsRestoreUnknown returns the field of that name in the epoch's Ownership.
+func (c *Configuration) IsRestoreUnknown() bool {
+	return c.Ownership != nil && c.Ownership.IsRestoreUnknown
+}
+
+// CheckRestore returns ClaimRestoring if the latest epoch is restoring. It returns ClaimPending if that is
+// unknown, or if an earlier epoch that is unfinished here is restoring, and otherwise ClaimValid.
 func (r *Replica) CheckRestore() ClaimStatus {
+	if latest := r.epochs.getLatest(); latest != nil && latest.configuration.IsRestoreUnknown() {
+		return ClaimPending
+	}
 	status := ClaimRestoring
 	for _, e := range slices.Backward(r.epochs.retained) {
 		if e.configuration.IsRestoring() {

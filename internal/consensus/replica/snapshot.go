@@ -101,13 +101,13 @@ func (r *Replica) restoreProposal(p *proposal) {
 
 func (r *Replica) restoreCheckpoint(checkpoint Checkpoint) error {
 	position := checkpoint.Position
-	var outcomes outcomeTables
+	metadata := checkpointMetadata{formatVersion: checkpointFormatVersion}
 	if position.IsBefore(genesis) {
 		position = genesis
-	} else if err := decodeInto(checkpoint.Metadata, &outcomes, r.format.serializeOutcomeTables); err != nil {
+	} else if err := decodeInto(checkpoint.Metadata, &metadata, r.format.serializeCheckpointMetadata); err != nil {
 		return err
 	}
-	r.outcomes = outcomes
+	r.outcomes, r.checkpoints.formatVersion, r.progress.completeTime = metadata.outcomes, metadata.formatVersion, metadata.summary.CompleteTime
 	r.positions.resetToCheckpoint(position)
 	r.progress.recordAdvance(r.now.Monotonic)
 	return nil

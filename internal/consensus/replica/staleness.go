@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 type ageProbe struct {
 	barrier
 	sentAt time.Duration
+	// sentTime is a lower bound of the true time at sentAt, or zero.
+	sentTime order.Timestamp
 	// lastNumbers has the last message to each site before sentAt.
 	lastNumbers [knowledge.MaxSites]messageNumber
 	// limit is the last proposal that the barrier names, once hasLimit is set.
@@ -38,6 +41,9 @@ func (r *Replica) updateAgeProbes() {
 		return
 	}
 	probe := &ageProbe{barrier: barrier{deadline: now + ageProbeTimeout}, sentAt: now}
+	if r.timeSource != nil {
+		probe.sentTime = r.timeSource.BoundPresentTime()
+	}
 	for site := range r.peers {
 		probe.lastNumbers[site] = r.peers[site].sentNumber
 	}
@@ -66,6 +72,7 @@ func (r *Replica) completeAgeProbes() {
 		}
 		if probe.hasLimit && !r.positions.stable.IsBefore(probe.limit) && r.positions.canExecute() && !r.hasBacklog() {
 			m.currentAt = min(probe.sentAt+maxCurrentAge, r.now.Monotonic)
+			m.completeTime = cmp.Or(probe.sentTime, m.completeTime)
 		} else if r.now.Monotonic <= probe.deadline {
 			return
 		}

@@ -21,15 +21,6 @@ func (r *Record) DelayLegacyDeadline(delay order.Milliseconds) bool {
 // DelayLegacyDeadline returns the row with its key's deadline later by delayMilliseconds, if release 358d835 set
 // that deadline. It returns any other row, and a malformed one, unchanged.
 func (r Row) DelayLegacyDeadline(delayMilliseconds int64) Row {
-	return r.delayDeadline(delayMilliseconds, false)
-}
-
-// DelayDeadlineInLegacyFormat is DelayLegacyDeadline with the result that release 358d835 encoded.
-func (r Row) DelayDeadlineInLegacyFormat(delayMilliseconds int64) Row {
-	return r.delayDeadline(delayMilliseconds, true)
-}
-
-func (r Row) delayDeadline(delayMilliseconds int64, isLegacyResult bool) Row {
 	if delayMilliseconds <= 0 || !r.hasRecordFlag(recordHasDeadline) {
 		return r
 	}
@@ -37,6 +28,5 @@ func (r Row) delayDeadline(delayMilliseconds int64, isLegacyResult bool) Row {
 	if stored.DecodeRecord(r.Value) != nil || !stored.DelayLegacyDeadline(order.Milliseconds(delayMilliseconds)) {
 		return r
 	}
-	stored.HasLegacyDeadline = isLegacyResult
 	return Row{StorageKey: r.StorageKey, Value: stored.AppendTo(nil)}
 }

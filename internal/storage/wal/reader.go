@@ -1,13 +1,7 @@
 package wal
 
 import (
-	"encoding/binary"
 	"errors"
-	"io"
-	"slices"
-	"strings"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 )
@@ -46,45 +40,4 @@ func (l *Log) copyRetainedSegments(partition uint16) (copies []*segment, release
 		}
 	}
 	return copies, released
-}
-
-// ScanIntactRecords visits each record of a damaged log that lies within one intact group, in no particular order.
-// That includes released records. A record is valid only during the call of visit.
-func ScanIntactRecords(fileSystem vfs.FS, directory string, visit func(partition uint16, record []byte)) error {
-	names, err := fileSystem.List(directory)
-	slices.Sort(names)
-	for _, name := range names {
-		if strings.HasSuffix(name, segmentSuffix) {
-			err = errors.Join(err, scanIntactGroups(fileSystem, fileSystem.PathJoin(directory, name), visit))
-		}
-	}
-	return err
-}
-
-func scanIntactGroups(fileSystem vfs.FS, path string, visit func(partition uint16, record []byte)) error {
-	file, err := fileSystem.Open(path)
-	if err != nil {
-		return err
-	}
-	content, readErr := io.ReadAll(io.LimitReader(file, maxSegmentSize))
-	for start := 0; start+blockSize <= len(content); start += blockSize {
-		number := segmentNumber(binary.LittleEndian.Uint64(content[start+4:])) // The manifest may be damaged too.
-		if state, group := decodeSector(content, start, number); state != sectorWritten || group.getStart() != start {
-			continue
-		}
-		payload, end, err := decodeGroup(content, start, number, nil)
-		if err != nil || end == start {
-			continue
-		}
-		fragments, err := decodeFragments(payload)
-		if err != nil {
-			continue
-		}
-		for _, f := range fragments {
-			if len(f.data) == int(f.recordSize) {
-				visit(f.partition, f.data)
-			}
-		}
-	}
-	return errors.Join(readErr, file.Close())
 }

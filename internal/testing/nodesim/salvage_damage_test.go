@@ -17,7 +17,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -124,8 +123,8 @@ func TestSalvageOmitsRestoringStoreWithDamagedLog(t *testing.T) {
 					m.Start()
 					time.Sleep(time.Second)
 				}
-				if survivor := p.findSurvivorAfterLogDamage(m, intactSegments); len(survivor.Slots) > 0 || (survivor.Node != "") != isRestoreLogged {
-					t.Errorf("the survivor is %+v, expected no slots, and a node only if isRestoreLogged", survivor)
+				if survivor := p.findSurvivorAfterLogDamage(m, intactSegments); len(survivor.Slots) > 0 || survivor.Node != m.Name {
+					t.Errorf("the survivor is %+v, expected %s without slots", survivor, m.Name)
 				}
 			})
 		})
@@ -138,12 +137,9 @@ func TestSalvageReadsStoreWithoutIntactRecordOfItsEpoch(t *testing.T) {
 		intactSegments := p.readLogSegments(m)
 		p.flushRestorePhase(m, 2) // This starts an epoch that serves clients.
 		survivor := p.findSurvivorAfterLogDamage(m, intactSegments)
-		knownissue.ExpectFailure(t, func() error {
-			if survivor.Slots.CountSlots() != slotmap.SlotCount {
-				return fmt.Errorf("the survivor is %+v, expected %s with all slots", survivor, m.Name)
-			}
-			p.requireSalvage(m)
-			return nil
-		})
+		if survivor.Slots.CountSlots() != slotmap.SlotCount {
+			t.Fatalf("the survivor is %+v, expected %s with all slots", survivor, m.Name)
+		}
+		p.requireSalvage(m)
 	})
 }

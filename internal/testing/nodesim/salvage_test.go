@@ -14,7 +14,6 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -111,8 +110,8 @@ func TestSalvageDatesSurvivorByTheTrueTime(t *testing.T) {
 
 					survivors, err := survivor.GetAdminClient().FindSurvivors(t.Context())
 					testutil.RequireNoError(t, err)
-					if actual := survivors[0].CompleteTime; actual.Before(writeTime) || actual.After(stopTime.Add(time.Second)) {
-						t.Errorf("the survivor is complete up to %v, expected a time from %v to a second after %v", actual, writeTime, stopTime)
+					if actual := survivors[0].CompleteTime; actual.Before(writeTime) || actual.After(stopTime) {
+						t.Errorf("the survivor is complete up to %v, expected a time from %v to %v", actual, writeTime, stopTime)
 					}
 				})
 			})
@@ -120,7 +119,7 @@ func TestSalvageDatesSurvivorByTheTrueTime(t *testing.T) {
 	}
 }
 
-// killWithSkewedProtocolClock bootstraps three sites whose protocol clock is an hour behind, and kills all nodes once they have stored that offset.
+// killWithSkewedProtocolClock bootstraps three sites whose protocol clock is an hour behind, and then kills all nodes.
 func (p procedure) killWithSkewedProtocolClock() {
 	p.Sites[0][0].SetClockSkew(-time.Hour)
 	for _, m := range p.ListMachines(0, 1) {
@@ -181,7 +180,7 @@ func TestSalvageTimeFollowsRestartAtOnce(t *testing.T) {
 		for range 3 { // A later write makes the execution of the first one durable.
 			p.waitForReply(p.Sites[2][0], "OK", "SET", "seat", "sold")
 		}
-		knownissue.ExpectIntermittentFailure(t, p.checkSalvageTime)
+		testutil.RequireNoError(t, p.checkSalvageTime())
 	})
 }
 

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-// The third site gets a position of the corrected protocol clock, and keeps its offset of the earlier one.
+// The third site gets a position of the corrected protocol clock without a majority.
 func TestSalvageTimeFollowsCatchUpWithoutService(t *testing.T) {
 	runProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		p.killWithSkewedProtocolClock()
@@ -27,6 +27,31 @@ func TestSalvageTimeFollowsCatchUpWithoutService(t *testing.T) {
 			m.Start()
 		}
 		time.Sleep(settlingDuration)
-		knownissue.ExpectFailure(t, p.checkSalvageTime)
+		testutil.RequireNoError(t, p.checkSalvageTime())
+	})
+}
+
+// An earlier time would make the operator prefer a backup that lacks the write.
+func TestSalvageTimeCoversWriteReceivedWithoutService(t *testing.T) {
+	testutil.SkipIfShort(t)
+	runBootstrappedProcedure(t, 5, 1, func(t *testing.T, p procedure) {
+		survivor := p.Sites[4][0]
+		survivor.Kill()
+		time.Sleep(storeFlushDuration)
+		writeTime := time.Now()
+		p.waitForReply(p.Sites[3][0], "OK", "SET", "later", "sold")
+		time.Sleep(time.Second)
+		for _, m := range p.ListMachines(0, 1, 2) {
+			m.Kill()
+		}
+		stopTime := time.Now()
+		survivor.Start()
+		time.Sleep(settlingDuration)
+		p.Sites[3][0].Kill()
+		survivors, err := survivor.GetAdminClient().FindSurvivors(t.Context())
+		testutil.RequireNoError(t, err)
+		if actual := survivors[0]; actual.KeyCount != int64(len(storedKeys)+1) || actual.CompleteTime.Before(writeTime.Add(-time.Second)) || actual.CompleteTime.After(stopTime) {
+			t.Errorf("the survivor is %+v, expected %d keys and a time from a second before %v to %v", actual, len(storedKeys)+1, writeTime, stopTime)
+		}
 	})
 }
