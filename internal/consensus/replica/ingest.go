@@ -96,7 +96,7 @@ func (r *Replica) ingestEntries(run entryRun) bool {
 
 // ingestForwards queues the proposals that another site asks this one, its delegate, to issue. They are
 // taken only in sequence order, so a duplicate is never issued twice.
-func (r *Replica) ingestForwards(run proposalRun) bool {
+func (r *Replica) ingestForwards(run forwardRun) bool {
 	e := r.epochs.getEpoch(run.first.epoch)
 	if e == nil || !r.isVoter(e) || e.isFrozen() {
 		return true
@@ -107,6 +107,7 @@ func (r *Replica) ingestForwards(run proposalRun) bool {
 	}
 	proposals, isContiguous := getUnheldSuffix(run.proposals, run.first.sequence, s.getCount()+sequence(len(s.backlog)))
 	s.backlog = append(s.backlog, proposals...)
+	s.forwardDeadlines = append(s.forwardDeadlines, run.deadlines[len(run.deadlines)-len(proposals):]...)
 	r.cadence.isUrgent = true
 	return isContiguous
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // messageFormatVersion versions the messages between replicas.
-const messageFormatVersion = 8
+const messageFormatVersion = 9
 
 // Message is what one replica sends to another in one flush. It can be received only once.
 type Message struct {
@@ -17,7 +17,7 @@ type Message struct {
 	configurations []Configuration
 	seals          []seal
 	data
-	forwards  []proposalRun
+	forwards  []forwardRun
 	transfers *transferSection
 	paxos     []paxosMessage
 }
@@ -39,7 +39,7 @@ func (f format) serializeMessage(c *codec.Coder, message *Message) {
 	codec.Slice(c, &message.configurations, f.serializeConfiguration)
 	codec.Slice(c, &message.seals, f.serializeSeal)
 	f.serializeData(c, &message.data)
-	codec.Slice(c, &message.forwards, f.serializeProposalRun)
+	codec.Slice(c, &message.forwards, f.serializeForwardRun)
 	codec.Optional(c, &message.transfers, f.serializeTransferSection)
 	codec.Slice(c, &message.paxos, f.serializePaxosMessage)
 }

@@ -160,6 +160,9 @@ func (r *Replica) assignRequest(q *request, e *epoch) bool {
 	if s.horizon == order.MaxTimestamp {
 		return false
 	}
+	if r.now.Monotonic+s.role.Offset+lead >= q.deadline { // It could be ordered after writes that follow its timeout (rule 7).
+		return false
+	}
 	var names []proposalID
 	for _, predecessor := range q.predecessors {
 		if predecessor.isFinished {

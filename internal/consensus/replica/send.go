@@ -253,12 +253,12 @@ func (s *stream) getUnforwarded(forwarded sequence) []*proposal {
 }
 
 // appendForwards appends the unissued proposals of site's streams that its delegate has not been sent.
-func (k *collector) appendForwards(runs []proposalRun, e *epoch, c *cursor, site knowledge.Site) []proposalRun {
+func (k *collector) appendForwards(runs []forwardRun, e *epoch, c *cursor, site knowledge.Site) []forwardRun {
 	for lane := range lane(laneCount) {
 		unsent := e.getStream(site, lane).getUnforwarded(c.forwarded[lane])
 		getUnsent := func(number sequence) *proposal { return unsent[number-1] }
 		if proposals := k.takeProposals(1, sequence(len(unsent)), getUnsent); len(proposals) > 0 {
-			runs = append(runs, proposalRun{proposals[0].getID(), proposals})
+			runs = append(runs, newForwardRun(proposals, unsent, k.receiver))
 			c.forwarded[lane] = proposals[len(proposals)-1].sequence
 		}
 	}

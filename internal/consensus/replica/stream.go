@@ -135,6 +135,8 @@ type stream struct {
 	backlog  []*proposal
 	deferral deferral // of backlog, at the origin
 	assigned sequence
+	// forwardDeadlines ends with the deadlines of backlog, at a delegate.
+	forwardDeadlines []order.Timestamp
 }
 
 // getLastArchived returns the sequence that precedes the first of s.proposals.

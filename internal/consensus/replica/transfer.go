@@ -213,7 +213,11 @@ func (l *transferLink) storeChunk(chunk payloadChunk) {
 
 // findProposal returns the issued or forwarded proposal of m with the given ID, or nil.
 func (m *Message) findProposal(id proposalID) *proposal {
-	for _, run := range slices.Concat(m.proposalRuns, m.forwards) {
+	runs := slices.Clip(m.proposalRuns)
+	for _, forwarded := range m.forwards {
+		runs = append(runs, forwarded.proposalRun)
+	}
+	for _, run := range runs {
 		if index := id.sequence - run.first.sequence; run.first.epoch == id.epoch && run.first.stream == id.stream && index < sequence(len(run.proposals)) {
 			return run.proposals[index]
 		}

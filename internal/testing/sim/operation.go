@@ -31,6 +31,8 @@ type Command struct {
 	PaddingKeyCount int
 	// PaddingBytes is added to the size of the payload.
 	PaddingBytes int
+	// Timeout, unless zero, is the time that the request has left when it reaches the replica.
+	Timeout time.Duration
 }
 
 // Operation is a submitted Command and what has become of it.
@@ -93,9 +95,13 @@ func (n *Node) Submit(command Command) *Operation {
 		c.tracef("submit %v", operation)
 		operation.submittedAt = c.now
 		n.operations = append(n.operations, operation)
-		n.replica.Submit(n.getClock(), replica.Request{
+		now, deadline := n.getClock(), time.Duration(0)
+		if command.Timeout != 0 {
+			deadline = now.Monotonic + command.Timeout
+		}
+		n.replica.Submit(now, replica.Request{
 			Session: operation.session, IsRead: command.IsRead, Keys: operation.listDeclaredKeys(), Payload: payload,
-			Claims: command.Claims, Done: operation.recordAnswer,
+			Claims: command.Claims, Deadline: deadline, Done: operation.recordAnswer,
 		})
 	})
 	return operation
