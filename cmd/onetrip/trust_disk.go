@@ -11,7 +11,8 @@ func newTrustDiskCommand() *cobra.Command {
 		Use:   "trust-disk --address ADMIN",
 		Short: "State that a rebooted node's disk was not rolled back",
 		Long: "State that the disk of the node at ADMIN was not rolled back, so that any majority of sites resumes after a reboot.\n" +
-			"If the disk was restored from a snapshot or a copy, this can lose acknowledged writes. Starting more sites is always safe.",
+			"The node refuses a copy of its files, but cannot notice a restored volume, with which this can lose acknowledged writes.\n" +
+			"Starting more sites is always safe.",
 		Args: cobra.NoArgs,
 	}
 	client := addAddressFlag(command)

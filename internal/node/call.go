@@ -21,7 +21,7 @@ import (
 // callResponse or, for a method of addStreamMethod, any exchange of bytes. This file has the caller's side.
 
 const (
-	callFormatVersion = 3
+	callFormatVersion = 4
 	maxCallBytes      = 16 << 20
 	// Opening a stream takes a round trip each for TCP, TLS and the handshake. One more is slack.
 	dialRoundTripCount = 4

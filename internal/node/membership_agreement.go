@@ -36,6 +36,8 @@ type acceptorState struct {
 	paxos.Acceptor
 	// IsVerified is set if the node can prove that it has lost no vote on the successor of its membership.
 	IsVerified bool `json:"verified"`
+	// MayBeCopy excludes the node from an operator's statement that no disk was rolled back.
+	MayBeCopy bool `json:"may_be_copy"`
 }
 
 // ballotRun is one attempt to choose the successor of the membership of view.
@@ -45,8 +47,10 @@ type ballotRun struct {
 	// failures has the members that are not known to have the membership of view, or have failed to vote. They are not called again.
 	failures map[string]error
 	ballot   paxos.Ballot
-	// areDisksTrusted makes every acceptor count as verified.
+	// areDisksTrusted makes every acceptor count as verified, unless its data directory may be a copy.
 	areDisksTrusted bool
+	// copiedSites has the unverified acceptors that readAcceptors found with MayBeCopy.
+	copiedSites knowledge.SiteSet
 	// abandonedNodes are unreachable, and removed by the change.
 	abandonedNodes []string
 }
@@ -68,7 +72,7 @@ func (n *node) serveMembershipVote(_ context.Context, request membershipVote) (a
 	case current.Version != request.Version:
 		return acceptorState{}, fmt.Errorf("the vote is for membership %d, and the node has %d", request.Version, current.Version)
 	case request.Vote.Ballot == paxos.Ballot{}:
-		return acceptorState{n.acceptor, isVerified}, nil
+		return acceptorState{n.acceptor, isVerified, n.mayBeCopy()}, nil
 	case request.Vote.Value == nil:
 		n.acceptor.Promise(request.Vote.Ballot)
 	default:
@@ -77,7 +81,7 @@ func (n *node) serveMembershipVote(_ context.Context, request membershipVote) (a
 	if err := n.saveVote(current); err != nil {
 		return acceptorState{}, n.stopOnError(fmt.Errorf("store the vote on membership %d: %w", current.Version+1, err))
 	}
-	return acceptorState{n.acceptor, isVerified}, nil
+	return acceptorState{n.acceptor, isVerified, n.mayBeCopy()}, nil
 }
 
 // collectVotes sends vote to the acceptors, and returns the states of those that answer, by site.
@@ -111,6 +115,9 @@ func (r *ballotRun) readAcceptors(ctx context.Context) (quorum knowledge.Quorum)
 	r.ballot = paxos.Ballot{Round: 1, Proposer: rand.Uint64()}
 	for site, state := range r.collectVotes(ctx, paxos.Vote{}) {
 		r.ballot.Round, quorum = max(r.ballot.Round, state.Promised.Round+1), quorum.With(site, state.IsVerified)
+		if state.MayBeCopy && !state.IsVerified {
+			r.copiedSites = r.copiedSites.With(site)
+		}
 	}
 	return quorum
 }
@@ -118,15 +125,23 @@ func (r *ballotRun) readAcceptors(ctx context.Context) (quorum knowledge.Quorum)
 // checkQuorum returns an error that names the remedy if the result of readAcceptors cannot choose a membership.
 func (r *ballotRun) checkQuorum(quorum knowledge.Quorum) error {
 	if r.areDisksTrusted {
-		quorum.Verified = quorum.Sites
+		quorum.Verified = quorum.Sites &^ r.copiedSites
 	}
 	if siteCount := len(r.view.cluster.Sites); quorum.IsSufficient(siteCount) {
 		return nil
 	} else if quorum.Sites.Count() < knowledge.GetMajority(siteCount) {
 		return r.newQuorumError()
 	}
+	if r.areDisksTrusted {
+		return fmt.Errorf("--trust-disks does not cover %q, whose data comes from a copy or is still being opened; start another node: %w",
+			r.view.cluster.GetSiteNames(r.copiedSites), r.newQuorumError())
+	}
 	return fmt.Errorf("a lost vote at %q cannot be ruled out; start another node, or replace it with --trust-disks: %w",
 		r.view.cluster.GetSiteNames(quorum.Sites&^quorum.Verified), r.newQuorumError())
+}
+
+func (r *ballotRun) isTrusted(state acceptorState) bool {
+	return state.IsVerified || r.areDisksTrusted && !state.MayBeCopy
 }
 
 func (r *ballotRun) newQuorumError() error {
@@ -155,7 +170,7 @@ func (r *ballotRun) proposeMembership(ctx context.Context, next *membership.Memb
 	proposer := paxos.Proposer{Ballot: r.ballot}
 	for site, state := range r.collectVotes(ctx, paxos.Vote{Ballot: proposer.Ballot}) {
 		if state.Promised == proposer.Ballot {
-			proposer.AddPromise(site, state.IsVerified || r.areDisksTrusted, state.Accepted)
+			proposer.AddPromise(site, r.isTrusted(state), state.Accepted)
 		}
 	}
 	siteCount := len(r.view.cluster.Sites)
@@ -184,7 +199,7 @@ func (r *ballotRun) proposeMembership(ctx context.Context, next *membership.Memb
 	learner.AddProposal(vote)
 	for site, state := range r.collectVotes(ctx, vote) {
 		if state.Accepted.Ballot == vote.Ballot {
-			learner.AddAcceptance(site, state.IsVerified || r.areDisksTrusted, vote.Ballot)
+			learner.AddAcceptance(site, r.isTrusted(state), vote.Ballot)
 		}
 	}
 	if learner.GetChosen(siteCount) == nil {

@@ -24,7 +24,7 @@ import (
 const (
 	methodFetchStoppedLog method = "fetch-stopped-log"
 	// On the stream of methodSendStoppedLog the source sends the record count and the records, the destination their checksum,
-	// and the source sends the proof.
+	// and the source sends the logProvenance.
 	methodSendStoppedLog method = "send-stopped-log"
 )
 
@@ -34,6 +34,13 @@ type logTransfer struct {
 	Version membership.Version `json:"version"`
 	// Sources are asked in turn, until one has the log.
 	Sources []string `json:"sources"`
+}
+
+// logProvenance is what the source knows of the disk that held a log.
+type logProvenance struct {
+	Proof replica.DiskProof
+	// IsCopy is the source's wal.Log.IsCopy.
+	IsCopy bool
 }
 
 func (n *node) setUpLogTransfer() {
@@ -94,7 +101,7 @@ func (n *node) sendStoppedLog(_ context.Context, transfer logTransfer, stream io
 	}); err != nil {
 		return err
 	}
-	return encoder.Encode(proof)
+	return encoder.Encode(logProvenance{proof, n.storage.log.IsCopy()})
 }
 
 // prepareLogCopy fetches the log unless this node has an intact copy under the same fence. It returns the copy's ID, or zero if no source has the log.
@@ -170,12 +177,17 @@ func (n *node) receiveStoppedLog(ctx context.Context, source config.NodeID, tran
 	if err := gob.NewEncoder(stream).Encode(computeLogChecksum(records)); err != nil {
 		return false, err
 	}
-	var proof replica.DiskProof
-	if err := decoder.Decode(&proof); err != nil {
+	var provenance logProvenance
+	if err := decoder.Decode(&provenance); err != nil {
 		return false, err
 	}
 	return true, n.useStoppedLog(transfer, func() error {
-		return n.stopOnError(n.storage.writeLogCopy(n.getMembership().FindPartition(transfer.Partition), records, proof))
+		if provenance.IsCopy {
+			if err := n.storage.log.SetCopy(true); err != nil {
+				return n.stopOnError(err)
+			}
+		}
+		return n.stopOnError(n.storage.writeLogCopy(n.getMembership().FindPartition(transfer.Partition), records, provenance.Proof))
 	})
 }
 

@@ -2,38 +2,145 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
-	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/consensus/paxos"
+	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/platform/timer"
 )
+
+// This file takes an operator's statement that a disk was not rolled back, unless the data directory is known to be a copy.
+
+// copyCheckInterval is the period at which a node on a copy checks whether it has caught up.
+const copyCheckInterval = time.Second
 
 func (n *node) setUpDiskTrust() {
 	n.addRoutes(admin.NewJSONRoute("POST /trust-disk", admin.AccessAdmin, func(ctx context.Context, _ struct{}) (struct{}, error) {
-		n.logger.Warn("an operator states that this disk was not rolled back")
-		v := n.view.Load()
-		for _, local := range v.partitions {
-			if err := local.TrustDisk(ctx); err != nil {
-				return struct{}{}, err
-			}
-		}
-		return struct{}{}, checkNoStoppedReplica(v, n.self)
+		return struct{}{}, n.trustDisk(ctx)
 	}))
+	n.addTask(n.unmarkCaughtUpCopy)
 }
 
-// checkNoStoppedReplica returns an error if a move has stopped a replica of self, which then cannot record the statement.
-func checkNoStoppedReplica(v *view, self config.NodeID) error {
-	var ids []placement.PartitionID
-	site := v.cluster.GetSite(self)
+func (n *node) trustDisk(ctx context.Context) error {
+	v, err := n.trustStoppedReplicas()
+	if err != nil {
+		return err
+	}
+	for _, local := range v.partitions {
+		if err := local.TrustDisk(ctx); err != nil {
+			return err
+		}
+	}
+	return n.checkNoSentLog(v)
+}
+
+// trustStoppedReplicas returns the view whose running replicas remain to be trusted.
+func (n *node) trustStoppedReplicas() (*view, error) {
+	n.viewMutex.Lock()
+	defer n.viewMutex.Unlock()
+	if n.isStopped {
+		return nil, errStopping
+	}
+	if n.storage.log.IsCopy() {
+		return nil, fmt.Errorf("the data in %s comes from a copy, which may lack acknowledged writes; "+
+			`start more sites, or follow "After a reboot" in docs/operations.md`, n.storage.directory)
+	}
+	n.logger.Warn("an operator states that this disk was not rolled back")
+	v := n.view.Load()
+	var err error
 	for _, assignment := range v.membership.Partitions {
-		if assignment.IsStopped(site) && assignment.Nodes[site] == v.cluster.Nodes[self].Name {
+		if v.partitions[assignment.ID] == nil && assignment.IsMoving(v.cluster.GetSite(n.self)) {
+			err = errors.Join(err, n.storage.trustStoppedLog(assignment.ID, len(v.cluster.Sites)))
+		}
+	}
+	return v, err
+}
+
+// trustStoppedLog records the statement in the log's proof, which moves with the log and ends at a reboot of its machine.
+func (s *storage) trustStoppedLog(id placement.PartitionID, siteCount int) error {
+	records, err := s.readStoppedLog(id)
+	if err != nil || len(records) == 0 {
+		return err
+	}
+	proofFile, copyProofFile, err := s.openProofs(id)
+	if err != nil {
+		return err
+	}
+	if s.hasFile(s.getCopyMarkerPath(id)) {
+		proofFile = copyProofFile
+	}
+	proof, err := replica.TrustLog(records, siteCount, proofFile.LoadProof())
+	if err != nil {
+		return fmt.Errorf("trust the stopped replica of partition %d: %w", id, err)
+	}
+	proofFile.StoreProof(proof)
+	return nil
+}
+
+// checkNoSentLog returns an error if the log of a stopped replica may have reached its next node before the statement.
+func (n *node) checkNoSentLog(v *view) error {
+	var ids []placement.PartitionID
+	site := v.cluster.GetSite(n.self)
+	for _, assignment := range v.membership.Partitions {
+		if assignment.Nodes[site] == v.cluster.Nodes[n.self].Name && n.storage.hasFile(n.storage.getCopyMarkerPath(assignment.ID)) {
 			ids = append(ids, assignment.ID)
 		}
 	}
 	if len(ids) > 0 {
-		return fmt.Errorf("only the running replicas are trusted; a move has stopped those of the partitions %v, so resume 'onetrip reconfigure', "+
-			"and repeat this command at the nodes on which it starts them", ids)
+		return fmt.Errorf("this disk is trusted, but 'onetrip reconfigure' has already sent the logs of the partitions %v to their next node; repeat this command there", ids)
 	}
 	return nil
+}
+
+// mayBeCopy is also true until the log is open.
+func (n *node) mayBeCopy() bool { return n.isOpeningReplicas() || n.storage.log.IsCopy() }
+
+// unmarkCaughtUpCopy makes a copy an original once nothing that it may have lacked matters any more, until ctx ends.
+func (n *node) unmarkCaughtUpCopy(ctx context.Context) {
+	for timer.SleepFor(ctx, copyCheckInterval) == nil {
+		v := n.view.Load()
+		if !n.storage.log.IsCopy() || !n.areReplicasVerified(v) || n.mayHaveLostVote(ctx, v) {
+			continue
+		}
+		n.viewMutex.Lock()
+		if !n.isStopped && n.view.Load() == v && n.areReplicasVerified(v) { // A stopped log may have arrived meanwhile.
+			n.logger.Info("the data directory was a copy, and has caught up")
+			_ = n.stopOnError(n.storage.log.SetCopy(false))
+		}
+		n.viewMutex.Unlock()
+	}
+}
+
+// areReplicasVerified is false while this node has a stopped log.
+func (n *node) areReplicasVerified(v *view) bool {
+	for _, assignment := range v.membership.Partitions {
+		if local := v.partitions[assignment.ID]; local != nil {
+			if status := local.GetStatus(); !status.IsServing || !status.IsVerified {
+				return false
+			}
+		} else if n.storage.hasFile(n.storage.getStoppedLogPath(assignment.ID)) {
+			return false
+		}
+	}
+	return true
+}
+
+// mayHaveLostVote reports whether this node may have helped to choose the successor of its membership. A sufficient quorum without a vote excludes that.
+func (n *node) mayHaveLostVote(ctx context.Context, v *view) bool {
+	if !slices.Contains(v.getAcceptors(), n.self) {
+		return false
+	}
+	var quorum knowledge.Quorum
+	for site, state := range (&ballotRun{node: n, view: v, failures: map[string]error{}}).collectVotes(ctx, paxos.Vote{}) {
+		if len(state.Accepted.Value) == 0 {
+			quorum = quorum.With(site, state.IsVerified)
+		}
+	}
+	return !quorum.IsSufficient(len(v.cluster.Sites))
 }

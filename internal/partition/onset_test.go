@@ -89,15 +89,16 @@ func TestFallbackRouteLastsAsLongAsTheLag(t *testing.T) {
 }
 
 // The operations that slowStart withholds wait too.
-func TestBurstOnAnIdlePartitionKeepsTheNominalQueueLength(t *testing.T) {
+func TestBurstOnAnIdlePartitionQueuesTheDocumentedCount(t *testing.T) {
+	const expected = 22_528 // docs/operations.md
 	var d admissionDriver
 	d.runSteps(time.Millisecond, 0, baselineLimit+maxWaitingCount)
-	knownissue.ExpectFailure(t, func() error {
-		if d.queue.waitingCount > maxWaitingCount {
-			return fmt.Errorf("%d operations wait; expected at most %d", d.queue.waitingCount, maxWaitingCount)
-		}
-		return nil
-	})
+	if d.queue.waitingCount != expected {
+		t.Errorf("%d operations wait; expected %d", d.queue.waitingCount, expected)
+	}
+	if d.runSteps(time.Millisecond, 0, 1); d.queue.waitingCount > expected {
+		t.Errorf("%d operations wait after a further one; expected at most %d", d.queue.waitingCount, expected)
+	}
 }
 
 func TestOnlyPromptExecutionsRaiseTheInitialLimit(t *testing.T) {

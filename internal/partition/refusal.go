@@ -16,8 +16,10 @@ func (p *Partition) DescribeRefusal(status *replica.Status) string {
 	switch cluster := p.getNamedCluster(); {
 	case status.HasWrongRows:
 		return "this replica's rows differ from the others'" + runbook
+	case status.DisputedSites == knowledge.NewSiteSet(p.options.Site):
+		return "this replica's history contradicts the one that a quorum has recovered, as after a rollback of most disks" + runbook
 	case status.DisputedSites != 0:
-		return fmt.Sprintf("this replica's history contradicts that of %v%s", cluster.GetSiteNames(status.DisputedSites), runbook)
+		return fmt.Sprintf("this replica's history contradicts that of %v%s", cluster.GetSiteNames(status.DisputedSites.Without(p.options.Site)), runbook)
 	case status.IsHalted:
 		return "the histories of other replicas contradict each other" + runbook
 	case status.UnverifiedSites != 0 && !status.IsServing:

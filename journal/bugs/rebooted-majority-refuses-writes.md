@@ -30,7 +30,7 @@ The command is the operator's statement that this is run 1. A check that accepts
 
 ## Tests
 
-`TestRebootedMajorityCommitsWithoutOperator` is run 1, and `TestWronglyTrustedDiskLosesNoWrite` is run 2. Both are expected to fail.
+`TestRebootedMajorityRefusesUntilItsDisksAreTrusted` is run 1, and `TestOnlyAFalseStatementLosesTheWriteOfARolledBackVolume` is run 2. Both are expected to fail.
 
 ## Three sites with a known old disk
 

@@ -7,4 +7,4 @@ but a salvage of that node lacked the write, in 4 of 4 runs. With the kill 1.5 s
 
 **Cause,** by reading. A salvage reads executed state, and the vote that decided the write was not logged.
 
-**Fix.** None was attempted. It has no test of its own; `TestWronglyTrustedDiskLosesNoWrite` shows the loss.
+**Fix.** None was attempted. It has no test of its own; `TestOnlyAFalseStatementLosesTheWriteOfARolledBackVolume` shows the loss.

@@ -7,8 +7,9 @@ The same copies were then installed again. The partition still answered `-NOQUOR
 With a reboot before the second attempt it served the copies' data. So did a binary without that record, although acknowledged writes were missing.
 
 **Cause.** The first attempt starts new incarnations, which replace the proofs but not the acknowledgements. In the second, the seal aborts an answered write of every site.
-`learnValue` drops a seal that contradicts its replica, and leaves the dispute to a peer that has learned it. Here no peer has.
+`learnValue` dropped a seal that contradicted its replica, and left the dispute to a peer that had learned it. Here no peer had.
 
-**Open.** No fix was tried. The refusal is right, and only its cause is missing. A reboot, followed by the same copies, restored service in both runs.
+**Fix.** The replica records a dispute with its own site. That field is already durable and in every header, so no format changes, and the replicas that hear it halt too.
+A flag in memory was the alternative, but a reboot discards the acknowledgements, and the partition would then serve without the writes. Every later majority includes an acceptor of that seal, so the halt loses nothing by lasting as long as the log.
 
-**Test.** `sim.TestSealThatContradictsEverySiteHaltsThePartition` is expected to fail.
+**Test.** `sim.TestSealThatContradictsEverySiteHaltsThePartition`.

@@ -1,6 +1,6 @@
 # An `-UNKNOWN` write can take effect after a later command
 
-Fixed for a paused node, and otherwise open. The [independent check](../reviews/independent-check.md), by a model, recorded it as a limit.
+Fixed unless clocks are wrong. The [independent check](../reviews/independent-check.md), by a model, recorded it as a limit.
 
 `SET k first` gets `-UNKNOWN` because the node with the replica is paused. The client then sends `SET k second`, which commits through another
 site. The node resumes and proposes the first write, and `k` ends as `first`. Every observer sees that same order, and the history is linearizable,
@@ -15,7 +15,27 @@ That costs a reading of the clock for each forwarded proposal.
 With only that change, the third pause of the test still failed in five of ten runs. Two stalls had extended the silence timeout beyond the pause, so the epoch stayed open, and a delegate issued a write that had been assigned
 before it. That went with the extended timeout.
 
-What remains: a broken connection gives `-UNKNOWN` at once, while the receiver may still hold a lease. A lease covers only one of a detour's two hops. A frozen machine's clock does not see its lease end.
+## The fix for every other route
+
+Five gaps remained. The first two were known, and the others were found by following the write to its timestamp.
+
+| Gap | Fix |
+| --- | --- |
+| A broken connection gave `-UNKNOWN` at once, while the receiver still held a lease | The reply waits for the end of that lease: under 1 s inside a site, and up to 1.4 s plus a round trip between sites |
+| A lease covers only one of a fallback route's two hops | The reply waits for the deadline, unless the request was restricted to the receiver's own replica |
+| The receiver converted a deadline by its own offset, less the measured round trip. With messages 300 ms slower than that, its deadline followed the sender's | The sender's offset converts it. That includes the delay of the opposite direction, so the result is never later |
+| An attempt that starts just before the deadline has a timestamp beyond it, by its site's offset and its retry lead | It is not started, so the write is refused. It could hardly have executed in time |
+| A delegate gave a forwarded proposal a new timestamp, however late | The forward has the deadline. Beyond it, the proposal names itself as its predecessor, so rule 8 voids it |
+
+Only the reply of a lost write waits. Its flow takes another route at once, and its keys are refused meanwhile. A connection's later replies wait behind it, which is the cost.
+Waiting for the deadline on every route would have been simpler, but stalls a connection for 3.1 s after each crash of a node at its site.
+A delegate could instead have ended the stream at an expired proposal, which costs an epoch.
+
+**What failed.** Converting the deadline when the request was queued failed three of the router's random tests: after a stall, the first heartbeat was 1.5 s old, and a request was refused as late. The offset now goes in the header, at the flush.
+I expected a delegate's backlog on slow links to show its gap. About 50 scripted combinations of bandwidth, stalls and pauses did not, because pacing held the later write back, or the timeout's seal came first.
+A request that starts 20 ms before its deadline, 100 ms from its delegate, does.
+
+What remains depends on clocks. A frozen machine does not see a lease or a deadline end, and a protocol clock that is ahead of another site's orders its writes later by that much.
 
 ## Why the rest has no fix
 
@@ -30,7 +50,7 @@ In the second they must commit W after T, so they do that in the first too.
 
 ## Options that give up an assumption
 
-None was built.
+Only the third was built.
 
 | Option | Cost or gap |
 | --- | --- |
@@ -45,4 +65,6 @@ Commands that were already [pipelined](unknown-write-overwrites-pipelined-write.
 ## Tests
 
 `clients.TestUnknownWriteDoesNotOverwriteLaterWrite` failed in the first round of each of four runs without the fix, and passed ten runs with it. `router.TestWriteAtPausedNodeIsAbandonedFromItsUnknownReplyOn` and
-`replica.TestRule7AbandonedRequestIsNotProposed` are deterministic. `router.TestUnknownWriteIsNotProposedAfterOneSidedDisconnection` is expected to fail.
+`replica.TestRule7AbandonedRequestIsNotProposed` are deterministic. So are `router.TestUnknownWriteIsNotProposedAfterOneSidedDisconnection`, its neighbours,
+`sim.TestRule7DelegateVoidsWriteAfterItsDeadline` and `TestRule7NoAttemptHasTimestampBeyondItsDeadline`. The router's simulation checks every `-UNKNOWN`, also under random faults.
+`router.TestLeaseOutlastsUnknownReplyIfItsClockStandsStill` shows the limit.

@@ -3,6 +3,8 @@ package faults
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -103,9 +105,26 @@ func TestFault03BareMajorityNeedsTrustOnlyAfterReboot(t *testing.T) {
 	c.checkWrites(majority...)
 }
 
+func TestTrustDiskRefusesRestoredDirectory(t *testing.T) {
+	testutil.SkipWithoutBirthTimes(t)
+	c := startCluster(t, 7, localcluster.Options{})
+	c.loseWritesAt(c.sites[3], "power-off")
+	c.movePartition()
+	c.waitForRefusalCause(c.sites[3], "trust-disk")
+	if err := c.getAdmin(c.sites[3]).TrustDisk(t.Context()); err == nil || !strings.Contains(err.Error(), "comes from a copy") {
+		t.Fatalf("TrustDisk returned %v; expected the refusal of a copy", err)
+	}
+	c.checkRefusals(c.sites...)
+	c.ApplyFault("heal")
+	c.waitForCommits(c.sites...)
+	c.checkWrites(c.sites...)
+}
+
 func TestWronglyTrustedDiskHaltsPartitionAcrossRestarts(t *testing.T) {
 	c := startCluster(t, 7, localcluster.Options{})
 	c.loseWritesAt(c.sites[3], "power-off")
+	// The copy is then as undetectable as a rollback of the volume.
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(c.getNode(c.sites[3]).DataDirectory, "wal", "IDENTITY")))
 	c.movePartition()
 	testutil.RequireNoError(t, c.getAdmin(c.sites[3]).TrustDisk(t.Context()))
 	c.waitForCommits(c.sites[3:]...)

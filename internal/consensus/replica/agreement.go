@@ -170,12 +170,14 @@ func (r *Replica) tryAccept(e *epoch, topic topic) bool {
 	return true
 }
 
-// learnValue drops a seal that contradicts this replica. The peers that have learned it send it, which starts a dispute.
+// learnValue halts this replica at a seal that contradicts it, since no peer may be able to learn that seal and dispute it.
 func (r *Replica) learnValue(e *epoch, topic topic, value []byte) {
 	if topic == topicNext {
 		r.addConfiguration(decodeValue(value, r.format.serializeConfiguration))
 	} else if chosen := decodeValue(value, r.format.serializeSeal); !r.isContradictedBySeal(chosen) {
 		r.addSeal(e, chosen)
+	} else {
+		r.haltForSeal()
 	}
 }
 

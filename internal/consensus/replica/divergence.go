@@ -14,6 +14,7 @@ import (
 // divergence is durable.
 type divergence struct {
 	// disputed[site] is an incarnation whose history contradicts this replica's, or zero.
+	// At the replica's own site it is the incarnation that a chosen seal has contradicted.
 	disputed [knowledge.MaxSites]IncarnationID
 	// hasWrongRows is set once the store has differed from those of the other replicas at one position.
 	hasWrongRows bool
@@ -36,6 +37,12 @@ func (d *divergence) getDisputedSites() (sites knowledge.SiteSet) {
 // HaltForWrongRows halts this replica for as long as its log exists. The other replicas continue without it.
 func (r *Replica) HaltForWrongRows() {
 	r.divergence.hasWrongRows = true
+	r.markMetadataChanged()
+}
+
+// haltForSeal halts this replica, and those that hear it, for as long as its log exists.
+func (r *Replica) haltForSeal() {
+	r.divergence.disputed[r.site] = r.identity.member.Incarnation
 	r.markMetadataChanged()
 }
 

@@ -65,8 +65,10 @@ type Status struct {
 	// UnverifiedSites keep a connected majority from resuming, until MissingSiteCount further sites answer or their disks are trusted.
 	UnverifiedSites  knowledge.SiteSet
 	MissingSiteCount int
+	// IsVerified is set if this replica is verified for every epoch that its durable store has not finished.
+	IsVerified bool
 	// IsHalted is set while the replica refuses service because replicas disagree. DisputedSites have another
-	// history than this one, and HasWrongRows is the effect of HaltForWrongRows.
+	// history than this one, and include its own site if a seal has. HasWrongRows is the effect of HaltForWrongRows.
 	IsHalted, HasWrongRows bool
 	DisputedSites          knowledge.SiteSet
 	// Everything at or below Stable is executed or aborted, at or below Durable is in the durable store,
@@ -90,6 +92,7 @@ func (r *Replica) GetStatus() Status {
 		IsServing:          r.IsServing(),
 		HasSlowLinks:       r.hasSlowLinks(),
 		Connected:          r.links.connected,
+		IsVerified:         r.identity.verification.firstEpoch <= r.positions.durable.Epoch,
 		IsHalted:           r.isHalted(),
 		HasWrongRows:       r.divergence.hasWrongRows,
 		DisputedSites:      r.divergence.getDisputedSites(),

@@ -18,6 +18,8 @@ type DiskProof struct {
 	Incarnation IncarnationID
 	Boot        BootID
 	Version     DiskVersion
+	// IsTrusted is set if the proof is an operator's statement; see TrustLog.
+	IsTrusted bool
 }
 
 // noEpoch is above every epoch.
@@ -70,7 +72,7 @@ func (id *identity) getDiskProof() DiskProof {
 	if (boot^id.verification.lineage)&lineageMask != 0 || boot != id.verification.writer || id.version < id.bootVersion {
 		failInvariant("identity %+v has a boot of another lineage or writer, or a version below bootVersion", *id)
 	}
-	return DiskProof{id.member.Incarnation, boot, id.version}
+	return DiskProof{Incarnation: id.member.Incarnation, Boot: boot, Version: id.version}
 }
 
 // verifyNewIncarnation verifies an incarnation that has not acted yet for every epoch.
@@ -86,6 +88,8 @@ func (id *identity) applyDiskProof(proof DiskProof) (isRolledBack bool) {
 	isIntact := isSameIncarnation && isSameWriter && (id.version == proof.Version || id.version == proof.Version+1)
 	if !isIntact {
 		id.verification = verification{lineage: id.member.Boot, firstEpoch: noEpoch}
+	} else if proof.IsTrusted {
+		id.verification = verification{lineage: id.member.Boot, firstEpoch: trustedEpoch}
 	}
 	id.member.Boot = id.member.Boot<<lineageBitCount | id.verification.lineage&lineageMask
 	id.verification.writer, id.verification.predecessor = id.member.Boot, proof.Boot

@@ -31,6 +31,21 @@ func TestRule14ProofVerifiesOnlyItsOwnLog(t *testing.T) {
 				n.proof = proof
 			}
 		}},
+		"trusted after a reboot": {isVerified: true, applyFault: func(n *testNode) {
+			rebootNode(n)
+			n.proof, _ = trustNodeLog(n)
+		}},
+		"trusted, and then rolled back": {isRolledBack: true, applyFault: func(n *testNode) {
+			n.proof, _ = trustNodeLog(n)
+			n.records = n.records[:len(n.records)-1]
+		}},
+		"rolled back, and then trusted": {isRolledBack: true, applyFault: func(n *testNode) {
+			n.records = n.records[:len(n.records)-1]
+			var err error
+			if n.proof, err = trustNodeLog(n); err == nil {
+				t.Error("TrustLog accepted a log that is behind its proof")
+			}
+		}},
 		"copy from before a reboot": {applyFault: func(n *testNode) {
 			image := slices.Clone(n.records)
 			rebootNode(n)
@@ -48,6 +63,14 @@ func TestRule14ProofVerifiesOnlyItsOwnLog(t *testing.T) {
 			}
 		})
 	}
+}
+
+func trustNodeLog(n *testNode) (DiskProof, error) {
+	var records [][]byte
+	for _, record := range n.records {
+		records = append(records, record.Data)
+	}
+	return TrustLog(records, n.siteCount, n.proof)
 }
 
 func rebootNode(n *testNode) {

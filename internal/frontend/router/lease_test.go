@@ -112,3 +112,18 @@ func TestKeyOfLostWriteIsBlockedUntilItsReply(t *testing.T) {
 	}
 	s.expectOutcome(s.submitWrite(1), nil, time.Second, 5)
 }
+
+// docs/safety.md states this limit: a suspended machine cannot tell that its lease has ended.
+func TestLeaseOutlastsUnknownReplyIfItsClockStandsStill(t *testing.T) {
+	s, write := startUnproposedWrite(t)
+	suspended, suspendTime := s.nodes[1], s.now
+	suspended.isPaused = true
+	s.runUntilUnknown(write)
+	suspended.isPaused, suspended.startTime = false, suspended.startTime+s.now-suspendTime
+	if !write.canStartAttempt() {
+		t.Error("the lease has ended on a clock that stood still")
+	}
+	if s.runFor(2 * simulatedStep); write.canStartAttempt() {
+		t.Error("the replica may still propose the write after the sender's next message")
+	}
+}

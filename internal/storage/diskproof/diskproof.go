@@ -28,6 +28,8 @@ type content struct {
 	// acknowledgementStamp combines stamp with the incarnation of acknowledgements. Release 387382e has neither field.
 	acknowledgementStamp atomic.Uint64
 	acknowledgements     [len(replica.Acknowledgements{})]atomic.Uint64
+	// isTrusted is 1 or 0. Release 482090b lacks it.
+	isTrusted atomic.Uint64
 }
 
 // mappedFile is unmapped once it is unreachable.
@@ -99,6 +101,7 @@ func (f *File) LoadProof() replica.DiskProof {
 	}
 	return replica.DiskProof{
 		Incarnation: replica.IncarnationID(c.incarnation.Load()), Boot: replica.BootID(c.boot.Load()), Version: replica.DiskVersion(c.version.Load()),
+		IsTrusted: c.isTrusted.Load() != 0,
 	}
 }
 
@@ -106,9 +109,12 @@ func (f *File) LoadProof() replica.DiskProof {
 func (f *File) StoreProof(proof replica.DiskProof) {
 	defer runtime.KeepAlive(f)
 	c := f.content
-	if f.LoadProof().Incarnation != proof.Incarnation {
+	if previous := f.LoadProof(); previous.Incarnation != proof.Incarnation || previous.IsTrusted != proof.IsTrusted || proof.Incarnation == 0 {
 		c.stamp.Store(0)
 		c.incarnation.Store(uint64(proof.Incarnation))
+		if c.isTrusted.Store(0); proof.IsTrusted {
+			c.isTrusted.Store(1)
+		}
 	}
 	c.boot.Store(uint64(proof.Boot))
 	c.version.Store(uint64(proof.Version))

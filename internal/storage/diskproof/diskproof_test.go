@@ -88,3 +88,14 @@ func BenchmarkStoreAcknowledgements(b *testing.B) {
 		file.StoreAcknowledgements(1, replica.Acknowledgements{acknowledgement})
 	}
 }
+
+func TestTrustEndsWithTheNextProof(t *testing.T) {
+	useTemporaryDirectory(t)
+	for _, isTrusted := range []bool{false, true, false} {
+		stored := replica.DiskProof{Incarnation: 1, Boot: 2, Version: 3, IsTrusted: isTrusted}
+		openTestFile(t).StoreProof(stored)
+		if proof := openTestFile(t).LoadProof(); proof != stored {
+			t.Errorf("the proof is %+v; expected %+v", proof, stored)
+		}
+	}
+}

@@ -145,6 +145,9 @@ func (l *Log) replaceSegmentsLocked(removedCount int, added []*segment) error {
 	}
 	l.mutex.Unlock()
 	err := l.writeManifest(updated)
+	if err == nil {
+		err = l.updateIdentities(updated.files)
+	}
 	l.mutex.Lock()
 	if err != nil {
 		return err

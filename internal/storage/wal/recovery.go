@@ -59,6 +59,12 @@ func (l *Log) recoverState(replay func(partition uint16, offset Offset, record [
 		}
 	}
 	l.nextOffset = max(listed.nextOffset, state.assembler.last.offset+1)
+	if err := l.loadIdentities(); err != nil {
+		return err
+	}
+	if err := l.updateIdentities(listed.files); err != nil {
+		return err
+	}
 
 	// Only the last group can be unsynced. It is written again, because after a failed fsync its pages
 	// may be clean in the page cache and absent from the disk. A torn group is erased, so that its

@@ -62,6 +62,7 @@ type Log struct {
 	// asyncWriter is nil unless the kernel can write the files asynchronously.
 	asyncWriter *asyncWriter
 	maintenance sync.WaitGroup
+	identities  identityRecord
 
 	mutex           sync.Mutex
 	writerWake      fiber.Cond

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vurelia/onetrip/internal/platform/diskfile"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 )
 
@@ -29,6 +30,8 @@ type disk struct {
 	membershipWrites timer.Mutex
 	// stoppedLogWrites does the same for the log of a moving replica.
 	stoppedLogWrites timer.Mutex
+	// copyCount is the number of times that the files were replaced by copies.
+	copyCount uint64
 
 	mutex        sync.Mutex
 	openSegments map[*logSegment]bool
@@ -38,6 +41,11 @@ func newDisk(files *vfs.MemFS) *disk {
 	d := &disk{MemFS: files, openSegments: map[*logSegment]bool{}}
 	d.syncDuration.Store(int64(defaultSyncDuration))
 	return d
+}
+
+// ReadIdentity implements wal.IdentityReader.
+func (d *disk) ReadIdentity(string) (diskfile.Identity, error) {
+	return diskfile.Identity{Inode: 1 + d.copyCount}, nil
 }
 
 func (d *disk) Lock(path string) (io.Closer, error) {
@@ -78,7 +86,9 @@ func (d *disk) cloneAfterCrash(unsyncedPercent int, random *rand.Rand) (_ *disk,
 	for segment := range d.openSegments {
 		err = errors.Join(err, segment.Sync())
 	}
-	return newDisk(d.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: random})), err
+	clone := newDisk(d.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: random}))
+	clone.copyCount = d.copyCount
+	return clone, err
 }
 
 // logSegment behaves as a file with O_DSYNC. A sync of vfs.MemFS copies the whole file, so that is deferred

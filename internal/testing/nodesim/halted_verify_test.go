@@ -10,7 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-// A wrongly trusted copy of a disk lacks a write of the first site, whose return halts the partition.
+// A wrongly trusted snapshot of a volume lacks a write of the first site, whose return halts the partition.
 func TestVerifyDoesNotWaitForHaltedReplicas(t *testing.T) {
 	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
 		first, second, third := p.Sites[0][0], p.Sites[1][0], p.Sites[2][0]

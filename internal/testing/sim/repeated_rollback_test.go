@@ -1,11 +1,6 @@
 package sim
 
-import (
-	"errors"
-	"testing"
-
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
-)
+import "testing"
 
 // Every site answers a write, and is then rolled back twice without a reboot. The first rollback replaces its proof, but not its acknowledgements.
 func TestSealThatContradictsEverySiteHaltsThePartition(t *testing.T) {
@@ -28,10 +23,14 @@ func TestSealThatContradictsEverySiteHaltsThePartition(t *testing.T) {
 		s.Heal(s.GetSites())
 		s.requireRefusals(s.GetSites())
 	}
-	knownissue.ExpectFailure(t, func() error {
-		if !s.nodes[0].GetStatus().IsHalted {
-			return errors.New("site 0 refuses service without IsHalted; expected a halt that names the contradiction")
+	for range 2 {
+		for site, node := range s.nodes {
+			if !node.GetStatus().IsHalted {
+				t.Errorf("site %d refuses service without IsHalted; expected a halt that names the contradiction", site)
+			}
 		}
-		return nil
-	})
+		s.applyToNodes(s.GetSites(), (*Node).PowerOff) // That discards the acknowledgements, but not the halt.
+		s.Heal(s.GetSites())
+		s.requireRefusals(s.GetSites())
+	}
 }

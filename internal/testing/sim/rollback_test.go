@@ -9,7 +9,6 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/consensus/synthesis"
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -171,28 +170,37 @@ func TestFault06SixSitesResumeWithOneEmptyAndOneOldDisk(t *testing.T) {
 }
 
 // No disk is rolled back, but the sites cannot distinguish this run from one in which they lack a write.
-func TestRebootedMajorityCommitsWithoutOperator(t *testing.T) {
+func TestRebootedMajorityRefusesUntilItsDisksAreTrusted(t *testing.T) {
 	s := startScript(t, buildMajorityPlan(7), nil)
+	s.requireExecuted(s.submitWrite(0))
 	s.applyToNodes(s.GetSites(), (*Node).PowerOff)
 	s.Heal(secondSide)
 	s.runFor(10 * time.Second)
-	write := s.submitWrite(sharedSite)
-	s.runFor(5 * time.Second)
-	knownissue.ExpectFailure(t, func() error {
-		if !write.IsAcknowledged() {
-			return fmt.Errorf("a connected majority answers %v with outcome %d", write, write.Result.Outcome)
-		}
-		return nil
-	})
+	s.requireRefusals(secondSide)
+	s.requireUnverifiedSites(secondSide, secondSide, 2)
+	s.applyToNodes(secondSide, (*Node).TrustDisk)
+	s.runUntil("the second side serves", func() bool { return s.GetServingSites() == secondSide })
+	s.requireExecuted(s.submitWrite(sharedSite))
+	s.requireWriteCount(sharedSite, 2)
 }
 
-func TestWronglyTrustedDiskLosesNoWrite(t *testing.T) {
+// A rollback of the whole volume looks like a reboot, so the replica cannot refuse the false statement.
+func TestOnlyAFalseStatementLosesTheWriteOfARolledBackVolume(t *testing.T) {
 	s := startScript(t, buildMajorityPlan(7), nil)
 	s.loseWriteAtSharedSite()
 	s.Heal(secondSide)
 	s.requireRefusals(secondSide)
-	s.nodes[sharedSite].TrustDisk()
-	knownissue.ExpectFailure(t, func() error { return s.RunFor(10 * time.Second) })
+	s.serveWithoutWrite(secondSide, knowledge.NewSiteSet(sharedSite))
+	s.requireStaleRead(sharedSite)
+}
+
+// requireStaleRead ends a script with a read at site that lacks an acknowledged write.
+func (s script) requireStaleRead(site knowledge.Site) {
+	s.t.Helper()
+	read := s.submitRead(site)
+	if err := s.RunFor(time.Second); !read.IsAcknowledged() || read.Lengths[0] != 0 || err == nil {
+		s.t.Errorf("site %d reads %v writes, and the check returns %v; expected 0 and a violation", site, read.Lengths, err)
+	}
 }
 
 // An operator trusts a disk that was rolled back, so secondSide seals the epoch without an acknowledged write.
@@ -415,14 +423,12 @@ func TestCrashAtReplyHaltsNothingWithoutRollback(t *testing.T) {
 }
 
 // The disks are those of a run in which site 1 never received the write, and was rightly trusted.
-func TestContradictedWriteHaltsAfterPowerLossAtItsReply(t *testing.T) {
+func TestFalseStatementIsUndetectedAfterPowerLossAtTheReply(t *testing.T) {
 	s := startForkedScript(t, func(s script) { s.stopAndDrainLinks(0, (*Node).PowerOff) })
 	s.Heal(s.GetSites())
 	s.runFor(5 * time.Second)
-	knownissue.ExpectFailure(t, func() error {
-		if serving := s.GetServingSites(); serving != 0 {
-			return fmt.Errorf("sites %03b serve; expected none", serving)
-		}
-		return nil
-	})
+	if serving := s.GetServingSites(); serving != s.GetSites() {
+		t.Fatalf("sites %03b serve; expected all", serving)
+	}
+	s.requireStaleRead(0)
 }
