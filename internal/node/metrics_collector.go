@@ -155,6 +155,7 @@ func (n *node) collectStorage(s scrape) {
 	syncTimes := n.storage.log.GetSyncTimes()
 	s.addHistogram("onetrip_fsync_seconds", "Time to write and sync one group of log records.", &syncTimes, syncBoundsInMilliseconds, millisecondsPerSecond)
 	s.addGauge("onetrip_wal_bytes", "Size of the write-ahead log.", float64(n.storage.log.GetSize()))
+	s.addGauge("onetrip_data_is_copy", "1 while the data comes from a copy that has not caught up, which trust-disk refuses.", convertBool(n.storage.log.IsCopy()))
 	s.addGauge("onetrip_data_bytes", "Size of the files in the data directory.", float64(sumFileSizes(n.storage.directory)))
 	var tableBytes, tableLimitBytes int64
 	for id := range n.getPartitions() {

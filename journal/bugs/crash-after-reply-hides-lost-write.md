@@ -27,4 +27,4 @@ since it would only report a loss that needs a wrong `trust-disk`.
 
 Only the last answered write of a lane is compared. A lost write is also missed if a seal commits a later one of that lane, which takes a site that rejected the first and accepted the second.
 
-`sim.TestFalseStatementIsUndetectedAfterPowerLossAtTheReply` is expected to fail.
+`sim.TestFalseStatementIsUndetectedAfterPowerLossAtTheReply` shows this limit.

@@ -10,5 +10,5 @@ The cost is that up to 22,528 operations wait, where the manual said 16,384. Sta
 
 `partition.TestAdmissionRefusesOperationsBeyondItsQueue` has its released bound again, and shows it.
 
-The promised 16,384 is thus exceeded, and `partition.TestBurstOnAnIdlePartitionQueuesTheDocumentedCount` is expected to fail.
+The docs therefore state 22,528, and `partition.TestBurstOnAnIdlePartitionQueuesTheDocumentedCount` checks it.
 Each of those 6,144 operations must start, wait or be refused, and waiting is the only choice that gives no client an error.

@@ -30,7 +30,7 @@ The command is the operator's statement that this is run 1. A check that accepts
 
 ## Tests
 
-`TestRebootedMajorityRefusesUntilItsDisksAreTrusted` is run 1, and `TestOnlyAFalseStatementLosesTheWriteOfARolledBackVolume` is run 2. Both are expected to fail.
+`TestRebootedMajorityRefusesUntilItsDisksAreTrusted` is run 1, and `TestOnlyAFalseStatementLosesTheWriteOfARolledBackVolume` is run 2.
 
 ## Three sites with a known old disk
 

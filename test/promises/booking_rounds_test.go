@@ -4,6 +4,10 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/testing/localcluster"
+	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 const (
@@ -108,6 +112,21 @@ func (r *bookingRun) runBookingRound(kind string) {
 	r.waitUntilReady(r.sites)
 	for _, n := range r.getNodes(r.sites[:2]...) {
 		r.waitUntilSafeToStop(n)
+	}
+	r.waitUntilNoCopyRemains()
+}
+
+// waitUntilNoCopyRemains waits until trust-disk, which a later round may run, accepts each restored directory.
+func (r *bookingRun) waitUntilNoCopyRemains() {
+	credentials, err := localcluster.LoadCredentials(r.cluster.GetDataDirectory())
+	testutil.RequireNoError(r.t, err)
+	for _, n := range r.getNodes(r.sites...) {
+		client := admin.Client{Address: n.AdminAddress, Credentials: credentials}
+		r.waitUntil("the end of the copy at "+n.Name, recoveryTimeout, func() bool {
+			metrics, err := client.GetMetrics(r.t.Context())
+			isCopy, exists := metrics["onetrip_data_is_copy"]
+			return err == nil && exists && isCopy == 0
+		})
 	}
 }
 
