@@ -50,6 +50,9 @@ now widens its holdover to the peer's.
 
 **That clocks which are behind after a reboot need no rule.** The cluster would start in 1970, and compensate the repair, so that earlier holds never end. It now continues from the stored bound.
 
+**That the old tests kept their strength.** Four mutations of rule T2 survived, because compensation now hid the large skews that exposed them. Those tests also use 900 ms now.
+A check that a sampled peer has the same acceptance survived its mutation because it was redundant, and is removed.
+
 ## What no node can detect
 
 Let a majority of the machines be off at once, and start with clocks that show two hours more. Either two hours have passed, or the clocks have stepped. The disks and

@@ -80,7 +80,7 @@ func (e *estimator) adoptAcceptance(acceptance Acceptance, system reading) {
 	if e.interval.readHoldover(before).getCorrection(now.wall.Sub(before.wall)).Abs() > MaxFollowedStep {
 		e.interval.holdover = holdover{}
 	}
-	e.discardSamples(now)
+	e.discardSamples(now) // Each later sample echoes a probe with this acceptance, so its sender has it too.
 	e.updateInterval(now)
 }
 

@@ -120,7 +120,7 @@ func (e *estimator) observeProbe(from config.NodeID, received *probe, now readin
 		e.interval.holdover.bounds.high = max(e.interval.holdover.bounds.high, time.Duration(received.sendTime.wall)+received.holdover.bounds.high-now.monotonic)
 	}
 	e.detectSuspend(now, isBehindPeer)
-	if received.acceptance == e.acceptance && received.echoedBoot == e.boot && received.echoedTime >= e.interval.resetTime {
+	if received.echoedBoot == e.boot && received.echoedTime >= e.interval.resetTime {
 		peer.sampleWallClock()
 		// A right clock takes no holdover from a peer, since that peer's freeze would make it a further wrong one.
 		if received.isReceiverWrong {

@@ -13,6 +13,8 @@ import (
 
 const (
 	largeSkew = 2 * time.Hour
+	// followedSkew opens an interval, but is not compensated.
+	followedSkew = 900 * time.Millisecond
 	// closingTime is the promised time from a majority of right clocks to closed intervals.
 	closingTime = 2 * time.Second
 	// closedMargin bounds the distance from the true time to each end of a closed interval. The longest one-way delay is 120 ms.
@@ -158,7 +160,7 @@ func TestBackwardStepInABareMajorityDelaysNoExpiry(t *testing.T) {
 
 // Three clocks are wrong at each instant, but the newest samples of six can be.
 func TestSamplesOfDifferentInstantsFormNoMajority(t *testing.T) {
-	for _, skew := range []time.Duration{largeSkew, -largeSkew} {
+	for _, skew := range []time.Duration{largeSkew, -largeSkew, followedSkew, -followedSkew} {
 		s := newRunningSimulation(t)
 		s.setWallSkews(skew, skew, skew)
 		s.runFor(closingTime)
@@ -298,7 +300,11 @@ func TestInstantOfAnOpenIntervalIsBoundedOnceItCloses(t *testing.T) {
 }
 
 func TestCorrectionEndsWithTheRepairOfItsClock(t *testing.T) {
-	const initialSkew = -2 * time.Second
+	checkCorrectionEnds(t, -2*time.Second, largeSkew)
+	checkCorrectionEnds(t, -followedSkew, followedSkew)
+}
+
+func checkCorrectionEnds(t *testing.T, initialSkew, laterSkew time.Duration) {
 	for _, adjustment := range []time.Duration{-initialSkew, 10 * time.Millisecond} { // a step and a slew
 		s := newRunningSimulation(t)
 		s.setWallSkews(initialSkew, initialSkew, initialSkew)
@@ -309,15 +315,20 @@ func TestCorrectionEndsWithTheRepairOfItsClock(t *testing.T) {
 			s.nodes[0].wallSkew = skew
 			s.runFor(probeInterval)
 		}
-		s.setWallSkews(0, largeSkew, largeSkew, largeSkew)
+		s.setWallSkews(0, laterSkew, laterSkew, laterSkew)
 		s.runFor(2 * closingTime)
 		s.expectIntervals(largeSkew + closedMargin)
 	}
 }
 
 func TestClockThatIsRepairedAfterASuspendIsNotCorrected(t *testing.T) {
+	checkRepairAfterSuspend(t, 3*time.Second)
+	checkRepairAfterSuspend(t, followedSkew)
+}
+
+func checkRepairAfterSuspend(t *testing.T, skew time.Duration) {
 	s := newRunningSimulation(t)
-	s.setWallSkews(3 * time.Second)
+	s.setWallSkews(skew)
 	s.runFor(closingTime)
 	s.suspendNodes(2*time.Second, 0)
 	s.setWallSkews()

@@ -39,7 +39,11 @@ func (m *Monitor) GetPendingStep() time.Duration {
 func (m *Monitor) GetMaxUnixOffset() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.estimator.acceptance.UnixOffset + max(m.estimator.pendingStep, 0)
+	return m.estimator.getMaxUnixOffset()
+}
+
+func (s *stepState) getMaxUnixOffset() time.Duration {
+	return s.acceptance.UnixOffset + max(s.pendingStep, 0)
 }
 
 // AdoptAcceptance replaces an older acceptance. Probes then carry it to the peers, and SaveStepState makes it durable.

@@ -183,11 +183,13 @@ func TestSuspendLongerThanAPendingStepDoesNotEndIt(t *testing.T) {
 	const step = 5 * time.Second
 	s := newRunningSimulation(t)
 	s.suspendNodes(2*step, allNodes...)
-	s.stepWallClocks(step, siteCount)
-	s.suspendNodes(2*step, allNodes...)
-	s.runFor(closingTime)
-	s.expectClosedIntervals()
-	s.expectSteps(0, step)
+	for _, pendingStep := range []time.Duration{step, -step} {
+		s.stepWallClocks(pendingStep, siteCount)
+		s.suspendNodes(2*step, allNodes...)
+		s.runFor(closingTime)
+		s.expectClosedIntervals()
+		s.expectSteps(0, pendingStep)
+	}
 }
 
 func TestRepairOfAFrozenClockIsNotCompensated(t *testing.T) {
@@ -282,6 +284,15 @@ func TestAcceptanceReplacesAnotherClusterTime(t *testing.T) {
 		s.runFor(2 * closingTime)
 		s.expectSteps(step, 0)
 		s.expectUnixTime()
+	})
+}
+
+func TestExportedDeadlineIsNotEarlyDuringAPendingStep(t *testing.T) {
+	forEachStep(t, func(s *simulation, step time.Duration) {
+		s.stepWallClocks(step, siteCount)
+		if actual, expected := s.nodes[0].getMaxUnixOffset(), max(step, 0); actual != expected {
+			s.t.Errorf("the offset of an export is %v; expected %v", actual, expected)
+		}
 	})
 }
 

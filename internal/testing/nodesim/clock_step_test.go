@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vurelia/onetrip/internal/testing/nodesim/simnet"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -187,6 +188,34 @@ func TestAcceptTimeNeedsAMajorityAndReachesEveryNode(t *testing.T) {
 				p.requireUnixTime(m, step)
 			}
 			p.acceptTime(0)
+		}
+	})
+}
+
+func TestAcceptanceSurvivesAnImmediatePowerLoss(t *testing.T) {
+	runBootstrappedProcedure(t, 3, 1, func(_ *testing.T, p procedure) {
+		p.ChangeLinks(func(_, _ int) bool { return true }, func(link *simnet.Condition) { link.Delay = time.Millisecond })
+		stepClocks(clockStep, p.ListMachines()...)
+		p.acceptTime(clockStep)
+		rebootWithSkew(clockStep, p.ListMachines()...)
+		p.requireUnixTime(p.Sites[1][0], clockStep)
+	})
+}
+
+func TestSalvageTimeIncludesAnAcceptedStep(t *testing.T) {
+	runBootstrappedProcedure(t, 3, 1, func(t *testing.T, p procedure) {
+		stepClocks(clockStep, p.ListMachines()...)
+		p.acceptTime(clockStep)
+		p.placeOrders("after")
+		survivor, expected := p.Sites[2][0], time.Now().Add(clockStep)
+		time.Sleep(stepSettlingDuration)
+		survivor.Stop()
+		restartEmpty(p.ListMachines(0, 1)...)
+		startMachines(survivor)
+		survivors, err := survivor.GetAdminClient().FindSurvivors(t.Context())
+		testutil.RequireNoError(t, err)
+		if actual := survivors[0].CompleteTime; actual.Sub(expected).Abs() > time.Minute {
+			t.Errorf("the survivor is complete up to %v; expected about %v", actual, expected)
 		}
 	})
 }
