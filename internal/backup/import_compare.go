@@ -29,7 +29,10 @@ type keySummary struct {
 }
 
 // appliedRefund is a refund of a source's key that has expired in the cluster.
-type appliedRefund struct{ deadlineMilliseconds, amount int64 }
+type appliedRefund struct {
+	deadlineMilliseconds, amount int64
+	isBound                      bool
+}
 
 // partComparison compares one snapshot. Its maps are indexed by the hash of a key's name.
 type partComparison struct {
@@ -37,11 +40,12 @@ type partComparison struct {
 	applied map[uint64][]appliedRefund
 	// latestMilliseconds is not before the snapshot.
 	latestMilliseconds int64
+	plan               *importPlan
 }
 
 // comparePart compares a part, which was read before latestMilliseconds.
 func (c *comparison) comparePart(received part, file io.ReaderAt, latestMilliseconds int64) error {
-	p := partComparison{map[uint64]keySummary{}, map[uint64][]appliedRefund{}, max(latestMilliseconds, received.ClockMilliseconds)}
+	p := partComparison{map[uint64]keySummary{}, map[uint64][]appliedRefund{}, max(latestMilliseconds, received.ClockMilliseconds), c.plan}
 	_, err := scanPart(file, func(row command.Row) error {
 		key, err := row.DecodeKey()
 		if hash := xxhash.Sum64(key.Name); c.plan.names.hasHash(hash) {
@@ -87,7 +91,7 @@ func (p *partComparison) addRefunds(key command.Key) {
 	}
 	for _, refund := range key.Refunds {
 		hash := xxhash.Sum64(refund.Counter)
-		p.applied[hash] = append(p.applied[hash], appliedRefund{key.DeadlineMilliseconds, refund.Amount})
+		p.applied[hash] = append(p.applied[hash], appliedRefund{key.DeadlineMilliseconds, refund.Amount, refund.IsBound})
 	}
 }
 
@@ -102,18 +106,30 @@ func (p *partComparison) isExpected(key command.Key) bool {
 	}
 	refundCount, magnitude := 0, math.Abs(float64(sum))
 	for _, refund := range p.applied[hash] {
-		if isInteger && (!hasExpired || refund.deadlineMilliseconds > key.DeadlineMilliseconds) {
+		if isInteger && (!hasExpired || !refund.isBound && refund.deadlineMilliseconds > key.DeadlineMilliseconds) {
 			refundCount, sum, magnitude = refundCount+1, sum+refund.amount, magnitude+math.Abs(float64(refund.amount))
 		}
 	}
 	switch {
 	case hasExpired && refundCount == 0:
 		return !isStored
-	case !isStored || !p.isDue(key) && int(stored.refundCount) != len(key.Refunds):
+	case !isStored || !p.isDue(key) && !p.hasExpectedRefundCount(key, int(stored.refundCount)):
 		return false
 	case refundCount == 0:
 		return stored.contentHash == key.HashContent()
 	}
-	maySaturate := magnitude >= math.MaxInt64/2 // The result then depends on the order of the refunds.
-	return stored.isInteger && stored.deadlineMilliseconds == expectedDeadline && (stored.integer == sum || maySaturate)
+	mayOverflow := magnitude >= math.MaxInt64/2 // Unbound refunds then saturate, and bound ones exceed 64 bits.
+	return stored.deadlineMilliseconds == expectedDeadline && (stored.isInteger && stored.integer == sum || mayOverflow)
+}
+
+// hasExpectedRefundCount allows for the bound refunds of key whose counter may have ended.
+func (p *partComparison) hasExpectedRefundCount(key command.Key, storedCount int) bool {
+	minimumCount := len(key.Refunds)
+	for _, refund := range key.Refunds {
+		_, isExternal := p.plan.externalCounters[string(refund.Counter)]
+		if refund.IsBound && (isExternal || p.isDue(command.Key{DeadlineMilliseconds: p.plan.counters.deadlines[string(refund.Counter)]})) {
+			minimumCount--
+		}
+	}
+	return minimumCount <= storedCount && storedCount <= len(key.Refunds)
 }

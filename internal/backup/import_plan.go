@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -82,8 +83,12 @@ func planImport(rows *spool) (*importPlan, error) {
 			}
 			digest.Write(buffer)
 			for _, refund := range key.Refunds {
-				if earliest, isKnown := counters[string(refund.Counter)]; key.DeadlineMilliseconds != 0 && (!isKnown || key.DeadlineMilliseconds < earliest) {
-					counters[string(refund.Counter)] = key.DeadlineMilliseconds
+				deadline := key.DeadlineMilliseconds
+				if deadline == 0 && refund.IsBound { // The expiry of its counter cancels it.
+					deadline = math.MaxInt64
+				}
+				if earliest, isKnown := counters[string(refund.Counter)]; deadline != 0 && (!isKnown || deadline < earliest) {
+					counters[string(refund.Counter)] = deadline
 				}
 			}
 			return nil

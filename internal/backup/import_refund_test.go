@@ -214,7 +214,9 @@ func TestImportDoesNotReviveRefundOfEndedSale(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	pause := command.NewSweepPauseRow(command.GetSlot([]byte("{a}")), time.Now().Add(time.Hour).UnixMilli())
 	testutil.RequireNoError(t, target.writeRows(t.Context(), command.Fence{}, "pause", []command.Row{pause}))
-	c.runCommands([]any{"SET", "{a}stock", 6}, []any{"SET", "{a}hold", "ann"}, []any{"ONEXPIRE", "{a}hold", "{a}stock", 4})
+	const unboundHold = `{"key":"{a}hold","value":"ann","on_expire":[{"counter":"{a}stock","amount":4}]}` + "\n"
+	c.runCommands([]any{"SET", "{a}stock", 6})
+	c.runExecutable(0, "import", "--input", writeInput(t, unboundHold))
 	c.runCommands([]any{"PEXPIRE", "{a}hold", 1000})
 	c.runCommands([]any{"PEXPIRE", "{a}stock", 2000})
 	client := c.connectClient()

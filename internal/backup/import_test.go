@@ -45,12 +45,12 @@ func TestFileImport(t *testing.T) {
 			[]any{"SET", "{e}hold", "<\u2028\"é\n", "EX", 3600}, []any{"ONEXPIRE", "{e}hold", "{e}\xff", -3})
 		c.runCommands(commands...)
 		expected := c.exportLines("")
-		requireContains(t, c.runExecutable(0, "export", "--prefix", "{e}"), `"on_expire":[{"counter_base64":"e2V9/w==","amount":-3}]`, "exported 1 keys")
+		requireContains(t, c.runExecutable(0, "export", "--prefix", "{e}"), `"on_expire":[{"counter_base64":"e2V9/w==","amount":-3,"bound":true}]`, "exported 2 keys")
 		for index := range commands {
 			commands[index] = []any{"DEL", commands[index][1]}
 		}
-		c.runCommands(commands...)
-		requireContains(t, c.runExecutable(0, "import", "--input", writeInput(t, strings.Join(expected, ""))), "imported 2003 keys")
+		c.runCommands(append(commands, []any{"DEL", "{e}\xff"})...)
+		requireContains(t, c.runExecutable(0, "import", "--input", writeInput(t, strings.Join(expected, ""))), "imported 2004 keys")
 		requireEqualLines(t, c.exportLines(""), expected)
 	})
 

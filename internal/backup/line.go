@@ -39,6 +39,7 @@ type jsonRefund struct {
 	Counter       *string      `json:"counter"`
 	CounterBase64 []byte       `json:"counter_base64"`
 	Amount        *jsonInteger `json:"amount"`
+	IsBound       bool         `json:"bound"`
 }
 
 // jsonInteger also accepts the forms in which data frames and JavaScript tools write one: 12.0, 1.2e1 and "12".
@@ -67,6 +68,11 @@ func appendKeyChecksum(buffer []byte, key command.Key) []byte {
 	for _, refund := range key.Refunds {
 		appendField(refund.Counter, refund.Amount)
 	}
+	for index, refund := range key.Refunds {
+		if refund.IsBound {
+			appendField(nil, int64(index))
+		}
+	}
 	var checksum [crc32.Size]byte
 	binary.BigEndian.PutUint32(checksum[:], crc32.Checksum(buffer[start:], diskfile.ChecksumTable))
 	return hex.AppendEncode(buffer[:start], checksum[:])
@@ -83,6 +89,9 @@ func appendLine(buffer []byte, key command.Key) []byte {
 	for _, refund := range key.Refunds {
 		buffer = appendBytesField(append(buffer, separator...), "counter", refund.Counter)
 		buffer, separator = strconv.AppendInt(append(buffer, `,"amount":`...), refund.Amount, 10), "},{"
+		if refund.IsBound {
+			buffer = append(buffer, `,"bound":true`...)
+		}
 	}
 	if len(key.Refunds) > 0 {
 		buffer = append(buffer, "}]"...)
@@ -121,7 +130,7 @@ func parseLine(text []byte) (key command.Key, err error) {
 		if err != nil || refund.Amount == nil {
 			return key, errors.New(`each element of on_expire needs "amount", and one of "counter" and "counter_base64"`)
 		}
-		key.Refunds = append(key.Refunds, command.Refund{Counter: counter, Amount: int64(*refund.Amount)})
+		key.Refunds = append(key.Refunds, command.Refund{Counter: counter, Amount: int64(*refund.Amount), IsBound: refund.IsBound})
 	}
 	if line.Checksum != nil && !strings.EqualFold(*line.Checksum, string(appendKeyChecksum(make([]byte, 0, len(text)), key))) {
 		return key, errChecksumMismatch
@@ -167,6 +176,8 @@ func describeJSONError(err error) error {
 		return errors.New("the line is not a JSON object")
 	case field == "expires_at_ms" || field == "amount":
 		return fmt.Errorf("%s must be an integer", field)
+	case field == "bound":
+		return errors.New("bound must be true or false")
 	case strings.HasSuffix(field, "_base64"):
 		return fmt.Errorf("%s must be a string in base64", field)
 	case strings.HasPrefix(string(semantic.JSONPointer), "/on_expire") && field != "counter":

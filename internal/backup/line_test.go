@@ -20,7 +20,7 @@ func TestLineKeepsEveryKey(t *testing.T) {
 			key.DeadlineMilliseconds = rapid.Int64Min(minDeadline).Draw(t, "deadline")
 		}
 		for range rapid.IntRange(0, 3).Draw(t, "refundCount") {
-			key.Refunds = append(key.Refunds, command.Refund{Counter: content.Draw(t, "counter"), Amount: rapid.Int64().Draw(t, "amount")})
+			key.Refunds = append(key.Refunds, command.Refund{Counter: content.Draw(t, "counter"), Amount: rapid.Int64().Draw(t, "amount"), IsBound: rapid.Bool().Draw(t, "isBound")})
 		}
 		line := appendLine(nil, key)
 		parsed, err := parseLine(line)

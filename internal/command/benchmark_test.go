@@ -38,6 +38,9 @@ func BenchmarkExecute(b *testing.B) {
 	var state command.State = frozenState{database.state}
 	for _, test := range benchmarkCases {
 		operation := compileLine(b, test.line)
+		if operation.Kind == command.KindWrite {
+			operation.Payload, _ = command.AddTimeBounds(database.getInterval(), operation.Payload)
+		}
 		for _, mode := range []string{"reply", "noreply"} {
 			if operation.Kind != command.KindWrite && mode == "noreply" {
 				continue

@@ -1,5 +1,7 @@
 # A backup at a restarted node reorders a hold and its counter
 
+Closed since by [binding refunds to their counters](../design/refunds-are-bound-to-an-incarnation.md). This entry describes release 482090b.
+
 Open. Found by a model that tested [the fix that keeps a deadline's age in a backup](restart-delays-provisional-deadline.md), which caused this case. No release had it.
 
 ## Symptom

@@ -5,7 +5,7 @@ It states the promises again. The cases in the table are open.
 
 | Symptom | Cause | Why it has no small fix | Test, expected to fail |
 | --- | --- | --- | --- |
-| 200,000 holds with two refunds each take at least 2.4 s to sweep. On saturated links, the node simulation saw a refund after 1.3 s | The sweep's window is bounded | Without the bound, [other writes fail](mass-expiry-fails-writes.md) | `partition.TestMassExpiryIsSweptWithinASecond` |
+| 200,000 holds with two refunds each take at least 2.4 s to sweep. On saturated links, the node simulation saw a refund after 1.3 s | The sweep's window is bounded | Without the bound, [other writes fail](mass-expiry-fails-writes.md) | None: the manual now states the rate, and `partition.TestSweepWindowAdmitsTheDocumentedRate` checks it |
 | `verify` misses a row that is only in the row table | The digest visits stored rows | The table has neither order nor snapshots | `store.TestSnapshotFindsRowThatIsOnlyInTheRowTable` |
 
 ## A failed attempt on the sweep

@@ -1,5 +1,7 @@
 # An ended counter returned while the sites disagreed on the time
 
+Closed since by [binding refunds to their counters](../design/refunds-are-bound-to-an-incarnation.md). This entry describes release 482090b.
+
 Found by a model that tested the operator's tools. No release had it.
 
 ## Symptom

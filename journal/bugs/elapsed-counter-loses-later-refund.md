@@ -1,5 +1,7 @@
 # An overdue counter took a later hold's refund with it
 
+Closed since by [binding refunds to their counters](../design/refunds-are-bound-to-an-incarnation.md). This entry describes release 482090b.
+
 Found by a model that compared random runs of the sweep with their true deadlines. [An earlier fix](elapsed-counter-is-recreated.md) caused it. No release had it.
 
 ## Symptom

@@ -1,5 +1,7 @@
 # Refunds that saturate a counter depend on the order of removal
 
+Closed since by [binding refunds to their counters](../design/refunds-are-bound-to-an-incarnation.md). This entry describes release 482090b.
+
 **Found by** a model that tested the operator's tools. 387382e has it too. It is open.
 
 **Symptom.** 1,500 counters stood at 2^63 − 8. Each had a hold that refunds 1,000, and one that refunds −3 a second later. All holds expired between a backup and its restore.
