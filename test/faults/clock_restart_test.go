@@ -135,8 +135,7 @@ func TestFault14RebootedMajorityRefusesAnUnknownRemainingTime(t *testing.T) {
 		c.expectRemainingTime(site, longHoldDuration, "before", "during")
 		c.expectRemainingTime(site, 3*longHoldDuration, "longer")
 	}
-	client := c.connectClient(c.sites[5])
-	c.waitUntil("the refund", func(ctx context.Context) error { return client.Get(ctx, "{s}stock").Err() })
+	c.waitForPositiveCounter(c.sites[5], "{s}stock")
 }
 
 func TestFault14HoldOfARestartedMajorityOutlastsTheReturnOfARunningSite(t *testing.T) {
@@ -179,6 +178,5 @@ func TestFault14ExpiryIsOnTimeOnceAMajorityOfClocksIsRight(t *testing.T) {
 	c.ApplyFault("skew-clock", "7200000", "ireland")
 	c.runTransaction("ireland", []any{"SET", "{s}seat", "held", "EX", 1}, []any{"ONEXPIRE", "{s}seat", "{s}stock", 1})
 	c.ApplyFault("start", "tokyo", "mumbai", "singapore")
-	client := c.connectClient("tokyo")
-	c.waitUntil("the refund", func(ctx context.Context) error { return client.Get(ctx, "{s}stock").Err() })
+	c.waitForPositiveCounter("tokyo", "{s}stock")
 }

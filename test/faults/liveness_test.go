@@ -27,7 +27,20 @@ func (c *testCluster) waitForRefund(target, tag string) {
 		_, err := transaction.Exec(ctx)
 		return err
 	})
-	c.waitUntil("the refund of "+hold, func(ctx context.Context) error { return client.Get(ctx, counter).Err() })
+	c.waitForPositiveCounter(target, counter)
+}
+
+// waitForPositiveCounter waits for a refund to a counter that ONEXPIRE has created as 0.
+func (c *testCluster) waitForPositiveCounter(target, counter string) {
+	c.t.Helper()
+	client := c.connectClient(target)
+	c.waitUntil("the refund to "+counter, func(ctx context.Context) error {
+		value, err := client.Get(ctx, counter).Int()
+		if err == nil && value <= 0 {
+			return fmt.Errorf("%s is %d; expected a positive value", counter, value)
+		}
+		return err
+	})
 }
 
 // waitForDelegate waits until the first site's writes are issued by delegate. Delays that were measured during a stall can select another at first.
