@@ -108,6 +108,7 @@ func TestTombstoneOutlastsTheFailedSweepOfAnEarlierKey(t *testing.T) {
 	executeTimeBounded := func(operations ...command.Operation) {
 		for _, operation := range operations {
 			operation.Payload, _ = command.AddTimeBounds(order.NewInstant(d.position.Timestamp), operation.Payload)
+			operation.Payload[0] = 7 << 4 // This payload version stores an unbound refund, which needs the tombstone.
 			d.executeOperation(operation)
 		}
 		d.Checkpoint(d.position, nil)
