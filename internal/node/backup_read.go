@@ -163,6 +163,9 @@ func (s *dataServer) streamRows(ctx context.Context, snapshot *statemachine.Snap
 	writer := rowstream.NewWriter(output, header)
 	pacer := scanPacer{limiter: s.scanLimiter, speed: read.Speed, sendKeepAlive: writer.SendKeepAlive}
 	command.ScanRows(command.ApplyTombstones(snapshot, now.LegacyDelay, read.KeepsVoidRefunds), read.FirstSlot, read.LastSlot, func(row command.Row) bool {
+		if read.IsKeysOnly {
+			row = row.OmitEndedRefunds(snapshot, now.Earliest)
+		}
 		if !row.IsTransient() && (!read.IsRefundsOnly || row.HasRefunds() || read.WholeSlots.HasSlot(row.GetSlot())) && (!read.IsKeysOnly || row.IsKey() && bytes.HasPrefix(row.GetKeyName(), read.Prefix)) {
 			err = writer.WriteRow(row.DelayLegacyDeadline(now.LegacyDelay.Milliseconds()).AdvanceProvisionalStarts(measureAge).ConvertToUnixTime(unixOffset).LimitRecordedReply(rowstream.MaxRowBytes))
 		}
