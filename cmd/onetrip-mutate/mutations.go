@@ -26,6 +26,7 @@ var mutations = slices.Concat(
 	restoreMutations,
 	rollbackMutations,
 	retentionMutations,
+	scriptMutations,
 	storageMutations,
 	syncMutations,
 	tokenMutations,

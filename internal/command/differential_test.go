@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
@@ -28,34 +27,8 @@ type redisClient struct {
 	reader     *bufio.Reader
 }
 
-// startRedis starts the redis-server on PATH on a free loopback port, or skips the test.
 func startRedis(t *testing.T) *redisClient {
-	output, err := exec.CommandContext(t.Context(), "redis-server", "--version").Output()
-	if err != nil {
-		t.Skipf("the differential test needs redis-server 8.8 or later on PATH: %v", err)
-	}
-	var major, minor int
-	if _, err := fmt.Sscanf(string(output), "Redis server v=%d.%d", &major, &minor); err != nil || major*100+minor < 808 {
-		t.Skipf("the differential test needs redis-server 8.8 or later, not %s", output)
-	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	testutil.RequireNoError(t, err)
-	address := listener.Addr().(*net.TCPAddr)
-	testutil.RequireNoError(t, listener.Close())
-	server := exec.CommandContext(t.Context(), "redis-server", "--bind", "127.0.0.1", "--port", strconv.Itoa(address.Port), "--save", "")
-	server.Dir = t.TempDir()
-	log, err := server.StdoutPipe()
-	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, server.Start())
-	t.Cleanup(func() { _ = server.Wait() }) // the end of t.Context kills it
-	for lines := bufio.NewScanner(log); !strings.Contains(lines.Text(), "Ready to accept connections"); {
-		if previous := lines.Text(); !lines.Scan() {
-			t.Fatalf("redis-server exited after: %s", previous)
-		}
-	}
-	connection, err := net.DialTCP("tcp", nil, address)
-	testutil.RequireNoError(t, err)
-	t.Cleanup(func() { _ = connection.Close() })
+	connection := testutil.StartRedis(t)
 	return &redisClient{t: t, connection: connection, reader: bufio.NewReader(connection)}
 }
 

@@ -27,6 +27,12 @@ const (
 	AnnotationPairs Annotation = 'p'
 	// AnnotationDouble precedes a bulk string from AppendDoubleText.
 	AnnotationDouble Annotation = 'd'
+	// AnnotationBoolean precedes the integer 0 or 1.
+	AnnotationBoolean Annotation = 'b'
+	// AnnotationBigNumber precedes a bulk string without CR or LF.
+	AnnotationBigNumber Annotation = 'n'
+	// AnnotationVerbatim precedes a bulk string of plain text.
+	AnnotationVerbatim Annotation = 'v'
 )
 
 // AppendAnnotation appends the annotation of the value that the caller appends next.
@@ -76,11 +82,35 @@ func (p Protocol) appendToken(buffer []byte, current *token, encoded []byte) []b
 		return AppendArrayHeader(buffer, current.elementCount/2)
 	case current.annotation == AnnotationDouble:
 		return append(append(append(buffer, byte(TypeDouble)), current.text...), lineEnd...)
+	case current.annotation == AnnotationBoolean:
+		return appendLine(buffer, '#', strconv.FormatBool(current.integer != 0)[:1])
+	case current.annotation == AnnotationBigNumber:
+		return appendLine(buffer, '(', string(current.text))
+	case current.annotation == AnnotationVerbatim:
+		return p.AppendVerbatim(buffer, string(current.text))
 	}
 	if current.annotation != 0 {
 		encoded = encoded[annotationBytes:]
 	}
 	return append(buffer, encoded...)
+}
+
+// Token is a scalar or the header of an aggregate.
+type Token struct {
+	Type         Type
+	Annotation   Annotation // 0 if there is none
+	Text         []byte     // aliases the input
+	Integer      int64
+	ElementCount int
+}
+
+// CutToken decodes the first token of a typed reply, and returns the bytes after it. It does not allocate.
+func CutToken(data []byte) (Token, []byte, error) {
+	first, err := parseToken(data)
+	if err != nil {
+		return Token{}, data, err
+	}
+	return Token{first.replyType, first.annotation, first.text, first.integer, first.elementCount}, data[first.size:], nil
 }
 
 // parseAnnotatedToken is parseToken for data that starts with annotationPrefix and has a complete line.

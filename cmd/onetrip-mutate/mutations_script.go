@@ -1,0 +1,32 @@
+package main
+
+// scriptMutations breaks the rules that keep Lua scripts deterministic, bounded and isolated.
+var scriptMutations = []mutation{
+	{"script: pcall catches an abort", "command/script/lua/errors.go",
+		"if m.pendingError != nil {", "if true {",
+		"command/script.TestScriptCannotCatchHostAbort"},
+	{"script: the step limit is off by one", "command/script/lua/limits.go",
+		"m.remainingSteps < 0", "m.remainingSteps <= 0",
+		"command/script.TestLimitsAreExact"},
+	{"script: a charge changes", "command/script/lua/table.go",
+		"m.ChargeMemory(tableMemory)", "m.ChargeMemory(tableMemory + 1)",
+		"command/script.TestGoldenCases"},
+	{"script: the sign of a NaN is visible", "command/script/number/number.go",
+		"return 0xfff8 << 48", "return math.Float64bits(value)",
+		"command/script.TestGoldenCases"},
+	{"script: object numbers survive a run", "command/script/lua/machine.go",
+		"\tm.objectIDs = nil\n", "",
+		"command/script.TestResultsDoNotDependOnHistory"},
+	{"script: cjson's settings survive a run", "command/script/library/json.go",
+		"m.AddResetHook(func() { *codec = defaultJSONCodec })", "*codec = defaultJSONCodec",
+		"command/script.TestResultsDoNotDependOnHistory"},
+	{"script: a library is writable", "command/script/lua/native.go",
+		"table.isFrozen = true", "table.isFrozen = len(functions) == 0",
+		"command/script.TestEveryPersistentTableIsReadOnly"},
+	{"script: extracted entries lengthen a probe sequence", "command/script/lua/table.go",
+		" && !table.entries[table.buckets[hash&mask]-1].key.IsNil()", "",
+		"command/script.TestLimitsBoundTimeHeapAndStack"},
+	{"script: the compiler recurses without a bound", "command/script/lua/compile.go",
+		"c.depth > maxTreeHeight", "c.depth < 0",
+		"command/script.TestCompilerBoundsItsWork"},
+}

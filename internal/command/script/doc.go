@@ -1,0 +1,24 @@
+// Package script runs Redis-compatible Lua scripts deterministically.
+//
+//	compiled, err := script.CompileSource(source)
+//	reply, err := runner.RunScript(buffer, compiled, &script.Invocation{Keys: keys, Limits: limits, Host: host})
+//
+// The reply, the host calls and the Usage of a run are a function of the source, the Invocation and the host's
+// replies, on every processor and in every release. Replicas and log replay rely on that, and testdata/golden pins it.
+// A change of any result or charge, even a bug fix, must be selected by a new payload version.
+//
+// # Differences from Redis 8.8
+//
+//   - pairs, cjson and cmsgpack visit the keys outside a table's array part in insertion order.
+//     The length of a table with holes is a border, but may be another one than in Redis.
+//   - Strings compare by bytes, whatever the locale. Every NaN is formatted as "-nan".
+//     The elementary functions may differ from those of a C library in the last bits.
+//   - tostring numbers tables and functions. os.clock, gcinfo and collectgarbage report the run's Usage.
+//     Weak tables never lose entries.
+//   - cjson's settings and the state of math.random end with the run.
+//   - There is no coroutine library, string.dump fails, and redis.set_repl has no effect.
+//   - pcall cannot catch a stack overflow. A chain of operators or suffixes has fewer than 2,000 elements,
+//     a source about 200,000 tokens, and a reply 1,000 levels.
+//   - A verbatim string always has the format "txt". CR and LF in an error reply become spaces.
+//   - Quotes have no special meaning in a shebang line.
+package script
