@@ -142,6 +142,28 @@ func TestResolveAbortsANewTokenAfterClocksThatWereAheadAreRepaired(t *testing.T)
 	})
 }
 
+func TestStepsOfMostClocksUnderLoadFailNoCommand(t *testing.T) {
+	forEachSiteOrder(t, func(t *testing.T, seed uint64, sites []int) {
+		result := runScenario(t, Scenario{
+			Seed: seed, Workload: newBookingLoad(t, 12*time.Second), ProbeSite: sites[0],
+			InjectFaults: func(ctx context.Context, c *Cluster) error {
+				c.applyAt(time.Second, func(m *Machine) { m.SetClockSkew(-clockStep) }, sites[:4]...)
+				for index, site := range sites {
+					c.applyAt(4*time.Second+time.Duration(index)*300*time.Millisecond, func(m *Machine) { m.SetClockSkew(clockStep) }, site)
+				}
+				c.SleepUntil(8 * time.Second)
+				accepted, err := c.Sites[sites[0]][0].GetAdminClient().AcceptTime(ctx)
+				if err == nil && accepted.Step == 0 {
+					t.Error("accept-time found no pending step")
+				}
+				return err
+			},
+		})
+		result.requireNoErrors()
+		result.requireTimelyRefunds(0)
+	})
+}
+
 func TestPendingStepOutlastsRestartsRebootsAndEmptyDisks(t *testing.T) {
 	forEachClockStep(t, 3, 1, func(t *testing.T, p procedure, step time.Duration) {
 		requireOrders := p.placeOrders("before")
