@@ -28,5 +28,5 @@ var scriptMutations = []mutation{
 		"command/script.TestLimitsBoundTimeHeapAndStack"},
 	{"script: the compiler recurses without a bound", "command/script/lua/compile.go",
 		"c.depth > maxTreeHeight", "c.depth < 0",
-		"command/script.TestCompilerBoundsItsWork"},
+		"command/script.TestGoldenCases"},
 }
