@@ -42,5 +42,7 @@ That case can be wrong more often than before, so the changelog has a step for i
 A bound refund takes 8 more bytes, its key 2, and its counter 9. A bare `ONEXPIRE` now conflicts with its counter's writes, and does not prefetch it. The booking recipe names the counters anyway.
 A hold of four seats took 2.17 µs instead of 1.95, with no further allocation. Those are the best of six alternating runs on a shared core; the worst were 4.06 and 3.49 µs.
 
+An export reads the counter of each bound refund. With 100,000 holds of two refunds it took 2.1 to 2.5 s instead of 1.5 to 1.6 s, and also wrote their 25,100 counters.
+
 `BenchmarkExecute` first showed no cost at all. Its payloads had no time bounds, so it had been measuring the rules of the first release.
 Three fault tests waited only for the counter to exist, which the new rule would have satisfied without any refund. They now wait for its value.
