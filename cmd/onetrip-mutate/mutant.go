@@ -86,13 +86,14 @@ func (m mutation) runTest(ctx context.Context, root, overlayPath string) (failur
 	command := exec.CommandContext(ctx, "go", "test", "./internal/"+packageName, "-v", "-count=1", "-vet=off", "-timeout=5m", "-run=^"+testName+"$", "-overlay="+overlayPath)
 	// Property tests would otherwise save the mutant's counterexamples in the source tree, and draw other cases in each run.
 	command.Dir, command.Env = root, append(os.Environ(), "GOMAXPROCS=1", "RAPID_NOFAILFILE=true", "RAPID_SEED=1")
+	command.Env = append(command.Env, "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlayPath) // for the binary that the test builds
 	if m.isSimulated() {
 		// With one processor that runtime has no preemption, so a test could not read its child's output while it waits for the child.
 		command.Args, command.Env = append(command.Args, "-cpu=2"), append(command.Env, "CGO_ENABLED=0")
 	}
 	output, err := command.CombinedOutput()
 	switch text := string(output); {
-	case strings.Contains(text, "--- PASS: "+testName+" "):
+	case err == nil && strings.Contains(text, "--- PASS: "+testName+" "): // The child process of a passing subtest prints that line too.
 		return "", nil
 	case strings.Contains(text, "--- FAIL: "+testName+" "):
 		return cmp.Or(failurePattern.FindString(text), "no message"), nil
@@ -114,9 +115,13 @@ func (m mutation) runNamedTest(ctx context.Context, root string) (failure string
 		return "", err
 	}
 	mutantPath := filepath.Join(directory, "mutant.go")
+	sourcePath, err := filepath.Abs(m.getPath(root)) // A test builds the binary in another working directory.
+	if err != nil {
+		return "", err
+	}
 	originalOverlay, mutantOverlay := filepath.Join(directory, "original.json"), filepath.Join(directory, "mutant.json")
 	if err := errors.Join(os.WriteFile(mutantPath, mutant, 0o600), m.writeOverlay(originalOverlay, nil),
-		m.writeOverlay(mutantOverlay, map[string]string{m.getPath("."): mutantPath})); err != nil {
+		m.writeOverlay(mutantOverlay, map[string]string{sourcePath: mutantPath})); err != nil {
 		return "", err
 	}
 	runOriginal, _ := originalRuns.LoadOrStore(m.test, sync.OnceValues(func() (string, error) { return m.runTest(ctx, root, originalOverlay) }))

@@ -58,7 +58,7 @@ func TestImportAppliesEachRefundOnce(t *testing.T) {
 		holds := buildHoldLines("b", 100, time.Now().Add(time.Hour))
 		c.runCommands([]any{"SET", "{b}stock", 0})
 		c.runExecutable(0, "import", "--input", writeInput(t, holds))
-		output := c.runExecutable(1, "import", "--input", writeInput(t, holds))
+		output := c.runExecutable(1, "import", "--input", writeInput(t, holds), "--overwrite")
 		if requireContains(t, output, "100 keys of the cluster"); strings.Count(output, "it has a pending refund, and") != maxListedConflicts {
 			t.Fatalf("expected %d listed conflicts in:\n%s", maxListedConflicts, output)
 		}
@@ -156,7 +156,8 @@ func TestImportReportsHoldsThatClientsPlaceAfterItsCheck(t *testing.T) {
 	}
 	importDuringHold := func(c *testCluster, tag, lines string) error {
 		placeOnce := sync.OnceFunc(func() { placeHold(c, tag) })
-		_, err := importFile(c.t.Context(), c.interceptResponses("/data/write", func(*http.Response) { placeOnce() }), writeInput(c.t, lines), io.Discard)
+		options := c.interceptResponses("/data/write", func(*http.Response) { placeOnce() })
+		_, err := importFileWithOptions(c.t.Context(), ImportOptions{Options: options, Overwrites: true, Rejections: io.Discard}, writeInput(c.t, lines))
 		return err
 	}
 
