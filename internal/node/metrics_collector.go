@@ -77,6 +77,15 @@ func (n *node) collectOperations(s scrape) {
 	s.addGauge("onetrip_client_connection_limit", "Client connections from which further ones are refused.", float64(n.server.GetConnectionLimit()))
 }
 
+func (n *node) getStatistics() server.Statistics {
+	counts := n.metrics.answers.Totals.GetCounts()
+	statistics := server.Statistics{KeyCount: n.router.CountKeys(), OperationCount: counts.StaleReads}
+	for class := range telemetry.ClassCount {
+		statistics.OperationCount += counts.Milliseconds[class].GetCount()
+	}
+	return statistics
+}
+
 // collectReplicas reports sums over the node's replicas, or the worst value of any.
 func (n *node) collectReplicas(s scrape) {
 	var epoch order.Epoch

@@ -127,6 +127,7 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 	n.server = server.New(server.Options{
 		Backend: n.router, ProbeSite: n.probeSite, Cluster: cluster, Placement: layout, Self: n.self, Logger: n.logger,
 		TLS: n.access.serverTLS, Users: n.access.users, StoredLengths: n.storage.cache.GetLengthTable(), CountUnavailableSlots: n.router.CountUnavailableSlots,
+		GetStatistics: n.getStatistics,
 	})
 	return nil
 }

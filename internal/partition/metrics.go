@@ -92,6 +92,9 @@ func (p *Partition) GetGauges() Gauges {
 	return Gauges{}
 }
 
+// GetKeyCount implements router.Local.
+func (p *Partition) GetKeyCount() int64 { return p.GetGauges().KeyCount }
+
 // recordStart runs on the loop for each admitted operation.
 func (p *Partition) recordStart(operation *command.Operation) {
 	p.sampleKeys(operation, p.countStart(operation))

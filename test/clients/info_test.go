@@ -7,7 +7,6 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
 	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -15,14 +14,17 @@ import (
 
 // redis-cli --stat takes a missing field for an empty database.
 func TestInfoCountsKeys(t *testing.T) {
-	client := newPlainClient(t, &redis.Options{Addr: clustertest.Start(t, localcluster.Options{}).GetFile().Nodes[0].ClientAddress})
-	testutil.WaitUntil(t, "SET succeeds", func() bool { return client.Set(t.Context(), "seat", 1, 0).Err() == nil })
-	info, err := client.Info(t.Context()).Result()
-	testutil.RequireNoError(t, err)
-	knownissue.ExpectFailure(t, func() error {
-		if expected := "db0:keys=1,"; !strings.Contains(info, expected) {
-			return fmt.Errorf("the reply to INFO lacks %q", expected)
-		}
-		return nil
-	})
+	nodes := clustertest.Start(t, localcluster.Options{NodesPerSite: 2}).GetFile().Nodes
+	writer := newPlainClient(t, &redis.Options{Addr: nodes[0].ClientAddress})
+	keys := []string{"a", "b", "c"} // Their slots, 15495, 3300 and 7365, are in both partitions.
+	for _, key := range keys {
+		testutil.WaitUntil(t, "SET succeeds", func() bool { return writer.Set(t.Context(), key, 1, 0).Err() == nil })
+	}
+	expected := fmt.Sprintf("db0:keys=%d,", len(keys))
+	for _, node := range nodes {
+		client := newPlainClient(t, &redis.Options{Addr: node.ClientAddress})
+		testutil.WaitUntil(t, fmt.Sprintf("INFO at %s has %q", node.ClientAddress, expected), func() bool {
+			return strings.Contains(client.Info(t.Context()).Val(), expected)
+		})
+	}
 }

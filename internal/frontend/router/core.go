@@ -35,6 +35,10 @@ type core struct {
 
 	throttles map[placement.PartitionID]*throttle
 
+	// keyCounts has the last known count of each partition, and localKeyCounts those of the last tick on this node.
+	keyCounts      map[placement.PartitionID]int64
+	localKeyCounts []partitionKeyCount
+
 	// unknownWrites has the value of taskCount when a session's write on a key last got ReplyUnknown.
 	unknownWrites map[sessionKey]uint64
 	lostWrites    []lostWrite
@@ -74,6 +78,7 @@ func newCore(options Options, getRoundTrip func(config.NodeID) (time.Duration, b
 		newLocalCallback: newLocalCallback,
 		maxHeldBytes:     computeMaxHeldBytes(),
 		throttles:        map[placement.PartitionID]*throttle{},
+		keyCounts:        map[placement.PartitionID]int64{},
 		unknownWrites:    map[sessionKey]uint64{},
 		flows:            map[flowKey]*flow{},
 		slotRouting: slotRouting{

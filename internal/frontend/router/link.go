@@ -78,6 +78,7 @@ type link struct {
 	spareBuffer    []byte
 	isDirty        bool
 	needsHeartbeat bool
+	needsKeyCounts bool
 }
 
 func newLink(peer config.NodeID) *link {
@@ -207,6 +208,7 @@ func (c *core) observeHeader(l *link, received *header) {
 	if len(received.served) > 0 {
 		l.served = append(l.served[:0], received.served...)
 	}
+	c.recordKeyCounts(received.keyCounts)
 }
 
 func (c *core) receiveEntry(l *link, received *entry, peerClockOffset time.Duration) {

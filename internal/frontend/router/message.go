@@ -64,7 +64,9 @@ type header struct {
 	// served holds the partitions that the receiver may send to the sender. It is empty if unchanged.
 	served partitionSet
 	// requested holds the partitions for which the sender needs a route through the receiver's site.
-	requested  partitionSet
+	requested partitionSet
+	// keyCounts describes the sender's serving replicas. At most one message in each tickInterval has it.
+	keyCounts  []partitionKeyCount
 	entryCount uint32
 }
 
@@ -83,6 +85,7 @@ func serializeHeader(c *codec.Coder, h *header) {
 	codec.Signed(c, &h.clockOffset, 0)
 	codec.Bytes(c, (*[]byte)(&h.served))
 	codec.Bytes(c, (*[]byte)(&h.requested))
+	codec.Slice(c, &h.keyCounts, serializeKeyCount)
 	codec.Unsigned(c, &h.entryCount)
 }
 

@@ -127,6 +127,9 @@ func (c *core) buildHeader(l *link) header {
 		l.needsHeartbeat = false
 		built.served = c.getAdvertisement(l)
 	}
+	if l.needsKeyCounts {
+		l.needsKeyCounts, built.keyCounts = false, c.localKeyCounts
+	}
 	if l.isRemote {
 		built.requested = c.requestedPartitions
 	}

@@ -38,7 +38,7 @@ type Session struct {
 	Number uint64
 }
 
-// Local is the replica of a partition on this node. Neither method may block, and either may be
+// Local is the replica of a partition on this node. No method may block, and each may be
 // called from inside a done callback. Its dynamic type must be comparable.
 type Local interface {
 	// Submit runs an operation and calls done exactly once, from any goroutine, by its Deadline. Calls
@@ -47,6 +47,8 @@ type Local interface {
 	// IsServing reports whether the replica expects to complete operations. It is called for every
 	// operation, with the router's lock held, so it should be an atomic load.
 	IsServing() bool
+	// GetKeyCount returns a recent number of the replica's keys. It is called with the router's lock held.
+	GetKeyCount() int64
 }
 
 // Options configures a Router.

@@ -95,6 +95,7 @@ func (c *core) runTick() {
 	}
 	c.answerLostWrites()
 	c.expirePartitionRequests()
+	c.updateKeyCounts()
 	c.updateAdvertisements()
 	for _, f := range c.flows {
 		c.expireRequests(f)

@@ -66,6 +66,7 @@ type pendingReply struct {
 
 // simulatedNode is a core and a Local that echoes each payload after replicaLatency.
 type simulatedNode struct {
+	keyCount                      int64
 	simulation                    *simulation
 	id                            config.NodeID
 	core                          *core // nil while the node is down
@@ -81,6 +82,8 @@ type simulatedNode struct {
 }
 
 func (n *simulatedNode) IsServing() bool { return n.isServing }
+
+func (n *simulatedNode) GetKeyCount() int64 { return n.keyCount }
 
 func (n *simulatedNode) Submit(_ Session, operation command.Operation, done func(Reply)) {
 	if n.shouldRefuse != nil && n.shouldRefuse() {

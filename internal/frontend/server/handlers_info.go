@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"runtime/metrics"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,20 +16,50 @@ import (
 
 var configSubcommands = map[string]subcommand{"get": {-3, (*connection).handleConfigGet}}
 
+// Statistics are the figures of INFO that the rest of the node supplies.
+type Statistics struct {
+	// KeyCount is a recent number of keys in the cluster.
+	KeyCount int64
+	// OperationCount is the number of reads and writes that this node's replicas have answered.
+	OperationCount uint64
+}
+
+func readHeapBytes() uint64 {
+	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
+}
+
+func (s *Server) countAcceptedConnections() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.lastSession
+}
+
 func (c *connection) handleInfo(arguments [][]byte) ([]byte, error) {
 	options := &c.server.options
 	node, build := options.Cluster.Nodes[options.Self], version.Current
+	var statistics Statistics
+	if options.GetStatistics != nil {
+		statistics = options.GetStatistics()
+	}
+	keyspace := "" // Redis omits an empty database. Parsers of the line require all three fields.
+	if statistics.KeyCount > 0 {
+		keyspace = fmt.Sprintf("db0:keys=%d,expires=0,avg_ttl=0\n", statistics.KeyCount)
+	}
 	sections := []struct{ name, body string }{
 		{"Server", fmt.Sprintf("redis_version:%s\nredis_mode:cluster\nserver_name:onetrip\nprocess_id:%d\n"+
 			"uptime_in_seconds:%d\nonetrip_cluster:%s\nonetrip_site:%s\nonetrip_node:%s\n"+
 			"onetrip_version:%s\nonetrip_commit:%s\nonetrip_min_cluster_version:%d\nonetrip_max_cluster_version:%d\n",
 			redisVersion, os.Getpid(), time.Since(c.server.startTime)/time.Second, options.Cluster.Name, node.Site, node.Name,
 			build.Release, build.Commit, build.MinClusterVersion, build.MaxClusterVersion)},
-		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d\n", c.server.GetConnectionCount(), options.MaxConnectionCount)},
-		{"Memory", "maxmemory:0\nmaxmemory_policy:noeviction\n"},
+		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d\nblocked_clients:0\n", c.server.GetConnectionCount(), options.MaxConnectionCount)},
+		{"Memory", fmt.Sprintf("used_memory:%d\nmaxmemory:0\nmaxmemory_policy:noeviction\n", readHeapBytes())},
 		{"Persistence", "loading:0\n"},
+		{"Stats", fmt.Sprintf("total_connections_received:%d\ntotal_commands_processed:%d\n", c.server.countAcceptedConnections(), statistics.OperationCount)},
 		{"Replication", "role:master\nconnected_slaves:0\n"},
 		{"Cluster", "cluster_enabled:1\n"},
+		{"Keyspace", keyspace},
 	}
 	isListed := func(name string) bool {
 		return slices.ContainsFunc(arguments[1:], func(argument []byte) bool { return isKeyword(argument, name) })

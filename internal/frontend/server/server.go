@@ -58,6 +58,8 @@ type Options struct {
 	ProbeSite func() (isPending bool)
 	// CountUnavailableSlots, unless nil, returns the number of slots whose commands would be refused. It never blocks.
 	CountUnavailableSlots func() int
+	// GetStatistics, unless nil, returns figures for INFO. It never blocks.
+	GetStatistics func() Statistics
 	// StoredLengths describes the values of this node's replicas. It may be nil.
 	StoredLengths *command.LengthTable
 	// Logger defaults to slog.Default().
