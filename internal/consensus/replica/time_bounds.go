@@ -35,19 +35,33 @@ func (r *Replica) GetTimeBoundsMargin(lead time.Duration) time.Duration {
 	if e == nil || peers == 0 {
 		return 0
 	}
-	s, voters := e.getStream(r.site, mainLane), cmp.Or(peers&e.configuration.Scheme.Live, peers)
-	transits, tailDelay, longestRoundTrip := make([]time.Duration, 0, knowledge.MaxSites), r.stallMeter.GetStalls().Tail, time.Duration(0)
+	s, voters := e.getStream(r.site, mainLane), e.selectVotingPeers(peers)
+	var transits [knowledge.MaxSites]time.Duration
+	var longestRoundTrip time.Duration
 	for site := range voters.All() {
-		delay := &r.peers[site].delay
-		transits = append(transits, r.estimateProposalTransit(s.origin, site))
-		tailDelay, longestRoundTrip = max(tailDelay, delay.GetTailDelay()), max(longestRoundTrip, delay.GetRoundTrip())
+		transits[site] = r.estimateProposalTransit(s.origin, site)
+		longestRoundTrip = max(longestRoundTrip, r.peers[site].delay.GetRoundTrip())
 	}
-	farthestTransit := slices.Max(transits)
-	allowance := max(tailDelay, r.getBusyRequestAge()-2*farthestTransit) + timeBoundsJitterAllowance
-	quorumMargin := max(selectRoundTrip(transits, s.role.Requirement, r.getMajority())-lead, 0) + allowance
-	// The farthest voter is needed only if nearer ones fail, so it must not make a deadline over a round trip late.
-	failoverMargin := min(farthestTransit-lead+allowance, longestRoundTrip-2*lead-timeBoundsJitterAllowance)
+	commonDelay := max(r.stallMeter.GetStalls().Tail, r.getBusyRequestAge()-2*slices.Max(transits[:]))
+	if s.origin != r.site {
+		commonDelay = max(commonDelay, r.peers[s.origin].delay.GetTailDelay())
+	}
+	// A voter's tail delay counts only for that voter, so one that the quorum does not need cannot delay expiry.
+	margins := make([]time.Duration, 0, knowledge.MaxSites)
+	for site := range voters.All() {
+		margins = append(margins, max(transits[site]-lead, 0)+max(commonDelay, r.peers[site].delay.GetTailDelay())+timeBoundsJitterAllowance)
+	}
+	slices.Sort(margins)
+	majorityMargin := margins[min(r.getMajority()-1, len(margins))-1]
+	quorumMargin := max(majorityMargin, selectRoundTrip(margins, s.role.Requirement, r.getMajority()))
+	// The slowest voter is needed only if others fail, so it must not make a deadline over a round trip late.
+	failoverMargin := min(slices.Max(margins), longestRoundTrip-2*lead-timeBoundsJitterAllowance)
 	return min(max(quorumMargin, failoverMargin), r.computeTimeBoundsMarginLimit(e, peers))
+}
+
+// selectVotingPeers returns the voters among peers, or all of peers if none votes.
+func (e *epoch) selectVotingPeers(peers knowledge.SiteSet) knowledge.SiteSet {
+	return cmp.Or(peers&e.configuration.Scheme.Live, peers)
 }
 
 // estimateProposalTransit returns the usual delay to voter of a proposal that origin issues for this site.
@@ -72,10 +86,11 @@ func (r *Replica) getBusyRequestAge() time.Duration {
 	return r.now.Monotonic - r.requests.timeouts[0].arrivalTime
 }
 
-// computeTimeBoundsMarginLimit keeps a minority of slow or distant peers from delaying expiry.
+// computeTimeBoundsMarginLimit keeps a minority of slow or distant voters from delaying expiry. It ignores other
+// peers, since a returning one has no measured round trip.
 func (r *Replica) computeTimeBoundsMarginLimit(e *epoch, peers knowledge.SiteSet) time.Duration {
 	roundTrips := make([]time.Duration, 0, knowledge.MaxSites)
-	for site := range peers.All() {
+	for site := range e.selectVotingPeers(peers).All() {
 		roundTrips = append(roundTrips, r.peers[site].delay.GetRoundTrip())
 	}
 	roundTrip := selectRoundTrip(roundTrips, e.getStream(r.site, mainLane).role.Requirement, r.getMajority())

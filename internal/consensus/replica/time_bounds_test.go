@@ -157,8 +157,12 @@ func TestTimeBoundsMarginCountsTheTransitOnce(t *testing.T) {
 	}
 }
 
-func TestJitterOfTheFarthestVoterKeepsADeadlineWithinOneRoundTrip(t *testing.T) {
-	const siteCount, lead, jitter, longestRoundTrip = 7, 76 * time.Millisecond, 30 * time.Millisecond, 224 * time.Millisecond
+// singaporeLead and singaporeLongestRoundTrip are those of that site in ring7.
+const singaporeLead, singaporeLongestRoundTrip = 76 * time.Millisecond, 224 * time.Millisecond
+
+// newSingaporeReplica returns a replica whose transits from jitterSites vary by jitter. Sites 1 to 6 are in order of distance.
+func newSingaporeReplica(t *testing.T, voterCount int, jitter time.Duration, jitterSites ...knowledge.Site) *Replica {
+	const siteCount = 7
 	options := buildTestOptions(0, &logMachine{}, new(uint64))
 	options.SiteCount = siteCount
 	r, err := New(options, Clock{}, Checkpoint{}, nil)
@@ -167,14 +171,55 @@ func TestJitterOfTheFarthestVoterKeepsADeadlineWithinOneRoundTrip(t *testing.T) 
 	}
 	template := scheme.Scheme{Roles: make([]scheme.Role, siteCount)}
 	r.links.connected = knowledge.NewFullSiteSet(siteCount)
-	r.epochs.retained = []*epoch{newEpoch(&Configuration{Epoch: 1, Plan: Plan{Scheme: template.DeriveFallback(r.links.connected)}})}
+	r.epochs.retained = []*epoch{newEpoch(&Configuration{Epoch: 1, Plan: Plan{Scheme: template.DeriveFallback(knowledge.NewFullSiteSet(voterCount))}})}
 	for index, milliseconds := range []time.Duration{61, 68, 152, 160, 173, 224} {
 		r.peers[index+1].delay.AddTransit(0, milliseconds*time.Millisecond)
-		r.peers[index+1].delay.AddTransit(0, milliseconds*time.Millisecond+jitter)
+		if slices.Contains(jitterSites, knowledge.Site(index+1)) {
+			r.peers[index+1].delay.AddTransit(0, milliseconds*time.Millisecond+jitter)
+		}
 		r.peers[index+1].header.connected = r.links.connected
 	}
-	if margin := r.GetTimeBoundsMargin(lead); margin <= jitter || 2*lead+margin >= longestRoundTrip {
-		t.Errorf("the margin is %v; expected between %v and %v", margin, jitter, longestRoundTrip-2*lead)
+	return r
+}
+
+func TestJitterOfTheFarthestVoterKeepsADeadlineWithinOneRoundTrip(t *testing.T) {
+	const jitter, limit = 30 * time.Millisecond, singaporeLongestRoundTrip - 2*singaporeLead
+	if margin := newSingaporeReplica(t, 7, jitter, 1, 2, 3, 4, 5, 6).GetTimeBoundsMargin(singaporeLead); margin <= jitter || margin >= limit {
+		t.Errorf("the margin is %v; expected between %v and %v", margin, jitter, limit)
+	}
+}
+
+func TestTailDelayOfTwoVotersKeepsADeadlineWithinOneRoundTrip(t *testing.T) {
+	const limit = singaporeLongestRoundTrip - 2*singaporeLead
+	for site := knowledge.Site(1); site < 6; site++ {
+		if margin := newSingaporeReplica(t, 7, 300*time.Millisecond, site, site+1).GetTimeBoundsMargin(singaporeLead); margin >= limit {
+			t.Errorf("the margin is %v with a tail delay at sites %d and %d; expected under %v", margin, site, site+1, limit)
+		}
+	}
+}
+
+func TestTimeBoundsMarginCoversTheTailDelayOfMostVoters(t *testing.T) {
+	const jitter = 120 * time.Millisecond
+	if margin := newSingaporeReplica(t, 7, jitter, 3, 4, 5, 6).GetTimeBoundsMargin(singaporeLead); margin <= jitter {
+		t.Errorf("the margin is %v; expected over %v", margin, jitter)
+	}
+}
+
+func TestTimeBoundsMarginCoversEachVoterOfABareMajority(t *testing.T) {
+	const jitter = 50 * time.Millisecond
+	if margin := newSingaporeReplica(t, 4, jitter, 1).GetTimeBoundsMargin(singaporeLead); margin <= jitter {
+		t.Errorf("the margin is %v; expected over %v", margin, jitter)
+	}
+}
+
+func TestReturningSitesDoNotRaiseTheTimeBoundsMargin(t *testing.T) {
+	r := newSingaporeReplica(t, 4, 400*time.Millisecond, 3)
+	r.roundTimeout = time.Second
+	for site := 4; site < 7; site++ {
+		r.peers[site].delay = peerdelay.Estimator{}
+	}
+	if margin := r.GetTimeBoundsMargin(singaporeLead); margin > maxTimeBoundsMargin {
+		t.Errorf("the margin is %v; expected at most %v", margin, maxTimeBoundsMargin)
 	}
 }
 

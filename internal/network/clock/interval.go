@@ -124,8 +124,21 @@ func (c *intervalClock) updateInterval(now reading, sites []wallHistory) {
 	if c.hasLatest || !hasMajority {
 		c.withheldSince = now.monotonic
 	}
+	if c.hasLatest && next.getWidth() <= closedWidth {
+		next = c.narrowToHoldover(next.narrowTo(bounds{previous.low, next.high}), sites, now.monotonic)
+	}
 	c.current, c.updateTime, c.hasEarliest = next, now, c.hasEarliest || c.hasLatest
-	c.confirmedTime = c.findConfirmedTime(sites, now.monotonic)
+	c.confirmedTime = c.findConfirmedTime(sites, next.high, now.monotonic)
+}
+
+// narrowToHoldover keeps slow samples from raising the high end of closed (rule T2). A freeze leaves the holdover too
+// low, so it applies only while the newest samples confirm the result.
+func (c *intervalClock) narrowToHoldover(closed bounds, sites []wallHistory, now time.Duration) bounds {
+	narrowed := closed.narrowTo(bounds{closed.low, c.holdover.bounds.high})
+	if !c.holdover.isKnown || c.findConfirmedTime(sites, narrowed.high, now) == 0 {
+		return closed
+	}
+	return narrowed
 }
 
 // isStepBack reports whether agreed is over MaxFollowedStep before a time that has certainly passed.
@@ -136,11 +149,11 @@ func (c *intervalClock) isStepBack(agreed bounds) bool {
 	return c.startBound != 0 && agreed.high+MaxFollowedStep < c.startBound
 }
 
-// findConfirmedTime returns zero unless the newest samples of a majority have not passed current.
-func (c *intervalClock) findConfirmedTime(sites []wallHistory, now time.Duration) time.Duration {
+// findConfirmedTime returns zero unless the newest samples of a majority have not passed high.
+func (c *intervalClock) findConfirmedTime(sites []wallHistory, high, now time.Duration) time.Duration {
 	var instants [knowledge.MaxSites]time.Duration
 	for index, history := range sites {
-		if newest := history.getNewest(); newest.getBounds(now).low+newest.correction <= c.current.high {
+		if newest := history.getNewest(); newest.getBounds(now).low+newest.correction <= high {
 			instants[index] = newest.echoedTime
 		}
 	}
