@@ -28,11 +28,13 @@ func TestKeyCountCoversEachPartitionOfTheSite(t *testing.T) {
 // A link that carries requests has no separate heartbeats.
 func TestKeyCountArrivesOnABusyLink(t *testing.T) {
 	s := startSimulation(t, false)
-	s.nodes[1].keyCount = 20
-	for end := s.now + 3*tickInterval; s.now < end; s.runFor(tickInterval / 10) {
-		s.submitWrite(1)
-	}
-	if count := s.nodes[0].core.countKeys(); count != 20 {
-		t.Fatalf("the key count is %d, expected 20", count)
+	for expected := range int64(10) {
+		s.nodes[0].keyCount = expected
+		for end := s.now + 3*tickInterval; s.now < end; s.runFor(tickInterval / 10) {
+			s.submitWrite(1)
+		}
+		if count := s.nodes[1].core.countKeys(); count != expected {
+			t.Fatalf("the key count is %d, expected %d", count, expected)
+		}
 	}
 }
