@@ -135,7 +135,7 @@ var expiryMutations = []mutation{
 		"requestAge > m.now.SampleAge", "true",
 		"partition.TestFrozenOriginSetsNoEarlyDeadline"},
 	{"rule T9: a clock that has passed the upper end confirms it", "network/clock/interval.go",
-		"newest.getBounds(now).low+newest.correction <= c.current.high", "true",
+		"newest.getBounds(now).low+newest.correction <= high", "true",
 		"network/clock.TestFrozenNodeConfirmsNoEarlyUpperEnd"},
 	{"rule T9: a reply to an earlier probe confirms the upper end", "network/clock/peer.go",
 		"echoedTime: received.echoedTime", "echoedTime: notBefore",
