@@ -54,21 +54,27 @@ func TestClusterPipelineKeepsOrderOfOnceWithDefaultSettings(t *testing.T) {
 	testutil.RequireNoError(t, checkOnceOrder(t, newClusterClient, 100, 0))
 }
 
-// go-redis routes each ONCE by its token, which is in the slot of the key for exactly one write of each pipeline.
+// requireMisroutedWriteIsRefused pipelines two ONCE writes on one key. client routes each by its token, which is in the slot
+// of the key for exactly one of them.
+func requireMisroutedWriteIsRefused(t *testing.T, client *redis.ClusterClient, plain *redis.Client, pipelineIndex int) {
+	t.Helper()
+	tags, values, routedIndex := []string{"{a}", "{b}"}, []string{"held", "sold"}, pipelineIndex%2
+	key, pipeline := fmt.Sprint(tags[routedIndex], "seat", pipelineIndex), client.Pipeline()
+	for writeIndex, value := range values {
+		pipeline.Do(t.Context(), "ONCE", tags[writeIndex]+key, "SET", key, value)
+	}
+	writes, _ := pipeline.Exec(t.Context()) // Each write carries its error.
+	if writes[routedIndex].Err() != nil || !redis.HasErrorPrefix(writes[1-routedIndex].Err(), "ONCE was not run") {
+		t.Fatalf("pipeline %d gave %v, expected the refusal of write %d only", pipelineIndex, writes, 1-routedIndex)
+	}
+	testutil.RequireNoError(t, checkValue(t, plain, key, values[routedIndex]))
+}
+
 func TestClusterPipelineKeepsOrderOfOnceWithoutLibraryName(t *testing.T) {
 	seed := startShardedCluster(t)
 	client, plain := newUnnamedClusterClient(t, seed.ShardAddress), newPlainClient(t, &redis.Options{Addr: seed.ClientAddress})
-	tags, values := []string{"{a}", "{b}"}, []string{"held", "sold"}
-	for routedIndex, tag := range tags {
-		key, pipeline := tag+"seat", client.Pipeline()
-		for writeIndex, value := range values {
-			pipeline.Do(t.Context(), "ONCE", tags[writeIndex]+key, "SET", key, value)
-		}
-		writes, _ := pipeline.Exec(t.Context()) // Each write carries its error.
-		if writes[routedIndex].Err() != nil || !redis.HasErrorPrefix(writes[1-routedIndex].Err(), "ONCE was not run") {
-			t.Fatalf("the pipeline gave %v, expected the refusal of write %d only", writes, 1-routedIndex)
-		}
-		testutil.RequireNoError(t, checkValue(t, plain, key, values[routedIndex]))
+	for pipelineIndex := range 100 {
+		requireMisroutedWriteIsRefused(t, client, plain, pipelineIndex)
 	}
 }
 
