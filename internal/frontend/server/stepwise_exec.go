@@ -1,8 +1,7 @@
 package server
 
 import (
-	"bytes"
-	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -55,17 +54,24 @@ func (c *connection) endStepwiseExec(arguments [][]byte) (isAnswered bool) {
 	return isAnswered
 }
 
-// recordExecError runs on the writer. If the client then stays silent, it gets an error for each queued command and is
-// disconnected. Any other client than phpredis can only take those for the replies to commands that did not run.
+// recordExecError runs on the writer. If the client then stays silent, it gets the result of formatClosingError and is disconnected.
 func (c *connection) recordExecError(exec *stepwiseExec, reply []byte) {
 	if exec.hasFailed.Store(true); !exec.mayAwaitElements {
 		return
 	}
-	element := slices.Concat([]byte(closingErrorPrefix), reply[1:min(len(reply)-len("\r\n"), maxRepeatedErrorBytes)], []byte("\r\n"))
+	cause := string(reply[1:min(len(reply)-len("\r\n"), maxRepeatedErrorBytes)])
 	time.AfterFunc(execErrorTimeout, func() {
 		if c.stopWaitingInputUnless(&exec.hasSuccessor) {
-			c.pipeline.appendComplete(newRequest(c.pipeline, resp.RESP2), bytes.Repeat(element, min(max(exec.commandCount, 1), maxClosingErrorCount)))
+			c.pipeline.appendComplete(newRequest(c.pipeline, resp.RESP2), formatClosingError(cause, exec.commandCount))
 			c.pipeline.closeInput()
 		}
 	})
+}
+
+// formatClosingError returns a line for each of commandCount commands. phpredis splits its input at LF, so it reads an
+// error for each. Only the last line ends in CRLF, and it has a second CR, so redis-cli exits with a protocol error. After
+// valid replies to its next MULTI and CHECK it would reconnect, and run the writes of that transaction without them.
+func formatClosingError(cause string, commandCount int) []byte {
+	line, lineCount := closingErrorPrefix+cause, min(max(commandCount, 1), maxClosingErrorCount)
+	return []byte(strings.Repeat(line+" \n", lineCount-1) + line + "\r\r\n")
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"io"
 	"testing"
 	"time"
 )
@@ -38,7 +39,11 @@ func TestOnlyAnUnidentifiedSilentClientIsClosedAfterAFailedStepwiseExec(t *testi
 	continuing.failStepwiseTransaction()
 	silent.failStepwiseTransaction()
 
-	silent.expectReplies("CLOSED ...: CHECKFAILED 0 seat", "CLOSED ...: CHECKFAILED 0 seat")
+	const line = closingErrorPrefix + "CHECKFAILED 0 seat"
+	const expected = line + " \n" + line + "\r\r\n"
+	if actual, err := io.ReadAll(silent.socket); err != nil || string(actual) != expected {
+		t.Fatalf("the silent client read %q with error %v, expected %q", actual, err, expected)
+	}
 	silent.sendCommands("SET seat late")
 	silent.expectClosed()
 	time.Sleep(execErrorTimeout / 10)
