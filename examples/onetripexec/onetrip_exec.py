@@ -11,6 +11,10 @@ Argument = str | bytes | int
 class Key(str):
     """Marks an argument of a command as a key."""
 
+    def __new__(cls, name: str | bytes) -> "Key":
+        """Decodes a name that is bytes, as redis-py returns it, since str() would give its repr."""
+        return super().__new__(cls, name.decode() if isinstance(name, bytes) else name)
+
 
 def encode_commands(*commands: Sequence[Argument]) -> tuple[int, *tuple[Argument, ...]]:
     """Returns numkeys, the keys, and the commands with key indexes."""

@@ -61,6 +61,7 @@ def check_exec(client: Client, tag: str) -> None:
         assert str(error) == f"CHECKFAILED 1 {seat}", error
     assert run_commands(client, ["RESOLVE", stock, "first", 5]) == [[b"committed", replies]]
     assert run_commands(client, ["MGET", stock, seat]) == [[b"-1", seat.encode()]]
+    assert run_commands(client, ["GET", Key(stock.encode())]) == [b"-1"]
 
 
 def check_keyspace(client: Client, key_count: int, tagged_count: int) -> None:
