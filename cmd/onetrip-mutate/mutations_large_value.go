@@ -5,7 +5,7 @@ var largeValueMutations = []mutation{
 	{"large value: a value aliases a reused buffer", "command/large_value.go",
 		"if !e.isLargeValueShared {", "if false {",
 		"storage/statemachine.TestLargeValueDoesNotAliasLookupBuffer"},
-	{"large value: a replaced value keeps the stored prefix", "command/entry.go",
+	{"large value: a replaced value keeps the stored prefix", "command/entry_value.go",
 		"e.LargeValue, e.Value = nil, value", "e.Value = value",
 		"storage/statemachine.TestLargeValuesBehaveAsWholeRows"},
 	{"large value: a change of the deadline copies the value", "command/large_value.go",

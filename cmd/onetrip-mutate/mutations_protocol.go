@@ -285,7 +285,7 @@ var protocolMutations = []mutation{
 		"index := 0; index < len(p.watches); index += 2 {\n\t\t\tif !yield", "index := 0; index < 0; index += 2 {\n\t\t\tif !yield",
 		"command.TestWatch"},
 	{"rule 9: checked keys are not declared", "command/instruction.go",
-		"p.hasTable && shape.hasKeys", "p.hasTable && shape.hasKeys && i.opcode != opcodeCheck",
+		"p.hasTable && hasKeys", "p.hasTable && hasKeys && i.Opcode != registry.OpcodeCheck",
 		"command.TestChecks"},
 	{"a retry does not match a token of release 358d835", "command/token.go",
 		" || !r.HasDigest && r.Fingerprint == p.computeLegacyFingerprint()", "",

@@ -49,7 +49,7 @@ func BenchmarkExecute(b *testing.B) {
 				b.ReportAllocs()
 				for b.Loop() {
 					if operation.Kind == command.KindWrite {
-						command.Execute(state, order.Position{Epoch: 1, Timestamp: startTime}, operation.Keys, operation.Payload, mode == "reply")
+						_, _, _ = command.Execute(state, order.Position{Epoch: 1, Timestamp: startTime}, operation.Keys, operation.Payload, mode == "reply")
 					} else {
 						command.Read(state, order.NewInstant(startTime), operation.Payload)
 					}

@@ -23,8 +23,6 @@ const (
 	MaxReadKeys = 16384
 	// MaxRequestBytes bounds the arguments of a command, or of all commands of a transaction.
 	MaxRequestBytes = 4 << 20
-	// MaxReplyBytes bounds the values in the reply to a command or a transaction.
-	MaxReplyBytes = 4 << 20
 	// MaxRewrittenBytes bounds the stored values that a transaction extends, or whose deadline or refunds it sets.
 	MaxRewrittenBytes = 16 << 20
 )

@@ -9,8 +9,8 @@ import (
 	"strings"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
-	"github.com/vurelia/onetrip/internal/platform/integer"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -31,22 +31,22 @@ func Compile(arguments [][]byte, options Options) (Operation, error) {
 }
 
 // CompileWithSpec is Compile for a caller that has the result of FindSpec.
-func CompileWithSpec(spec *Spec, arguments [][]byte, options Options) (Operation, error) {
+func CompileWithSpec(spec *registry.Spec, arguments [][]byte, options Options) (Operation, error) {
 	if countBytes(arguments) > MaxRequestBytes {
 		return Operation{}, errRequestSize
 	}
 	switch spec.Class {
-	case ClassWrite:
+	case registry.ClassWrite:
 		return compileWrite(spec, arguments, options)
-	case ClassRead:
+	case registry.ClassRead:
 		return compileRead(spec, arguments, KindRead)
-	case ClassStaleRead:
+	case registry.ClassStaleRead:
 		return compileRead(spec, arguments, KindStaleRead)
-	case ClassPartitionRead:
+	case registry.ClassPartitionRead:
 		return compileRead(spec, arguments, KindPartitionRead)
-	case ClassQueuedOnly:
+	case registry.ClassQueuedOnly:
 		return Operation{}, fmt.Errorf("ERR %s without MULTI", strings.ToUpper(spec.Name))
-	case ClassUnsupported:
+	case registry.ClassUnsupported:
 		return Operation{}, errNoScripts
 	default:
 		return Operation{}, fmt.Errorf("ERR '%s' is not a data command", spec.Name)
@@ -61,69 +61,84 @@ func countBytes(arguments [][]byte) (byteCount int) {
 }
 
 // parseCommand runs the spec's parser and checks the sizes of keys and values.
-func parseCommand(spec *Spec, arguments [][]byte) (instruction, error) {
+func parseCommand(spec *registry.Spec, arguments [][]byte) (registry.Instruction, error) {
 	for _, argument := range arguments {
 		if len(argument) > rowformat.MaxValueBytes {
-			return instruction{}, errValueTooLarge
+			return registry.Instruction{}, registry.ErrValueTooLarge
 		}
 	}
-	parsed, err := spec.parse(spec, arguments)
+	parse := spec.Parse
+	if parse == nil {
+		parse = parseInvocation
+	}
+	parsed, err := parse(spec, arguments)
 	if err != nil {
 		return parsed, err
 	}
-	for key := range parsed.iterateKeys() {
+	for key := range iterateInstructionKeys(&parsed) {
 		if len(key) > rowformat.MaxKeyBytes {
-			return parsed, errKeyTooLarge
+			return parsed, registry.ErrKeyTooLarge
 		}
 	}
 	return parsed, nil
 }
 
-func compileRead(spec *Spec, arguments [][]byte, kind Kind) (Operation, error) {
+func compileRead(spec *registry.Spec, arguments [][]byte, kind Kind) (Operation, error) {
 	parsed, err := parseCommand(spec, arguments)
 	if err != nil {
 		return Operation{}, err
 	}
-	if len(parsed.words) > MaxReadKeys {
+	if len(parsed.Words) > MaxReadKeys {
 		return Operation{}, errReadKeyCount
 	}
-	compiled := program{instructions: []instruction{parsed}}
+	compiled := program{instructions: []registry.Instruction{parsed}}
 	if kind == KindPartitionRead {
-		return compiled.buildOperation(kind, cursor(parsed.amount).getSlot(), nil), nil
+		return compiled.buildOperation(kind, cursor(parsed.Amount).getSlot(), nil), nil
 	}
-	slot, keys := slotmap.GetSlot(parsed.words[0]), hashDistinctKeys(parsed.words)
+	slot, keys := slotmap.GetSlot(parsed.Words[0]), hashDistinctKeys(parsed.Words)
+	isSingleSlot := areInSlot(parsed.Words[1:], slot)
+	if !isSingleSlot && !hasTrait(&parsed, registry.TraitSpansSlots) {
+		return Operation{}, registry.ErrCrossSlot
+	}
 	return Operation{
 		Kind: kind, Slot: slot, Keys: keys, Payload: compiled.encodePayload(),
-		ReturnsValues: parsed.returnsValues(), repeatedKeyCount: uint16(len(parsed.words) - len(keys)),
-		isSingleSlot: !slices.ContainsFunc(parsed.words[1:], func(key []byte) bool { return slotmap.GetSlot(key) != slot }),
+		ReturnsValues: returnsValues(&parsed), repeatedKeyCount: uint16(len(parsed.Words) - len(keys)),
+		isSingleSlot: isSingleSlot,
 	}, nil
 }
 
-func compileWrite(spec *Spec, arguments [][]byte, options Options) (Operation, error) {
-	if spec.Name == "resolve" {
-		return compileResolve(arguments, options)
-	}
-	var token []byte
-	hasToken := spec.Name == "once"
+func areInSlot(keys [][]byte, slot uint16) bool {
+	return !slices.ContainsFunc(keys, func(key []byte) bool { return slotmap.GetSlot(key) != slot })
+}
+
+func compileWrite(spec *registry.Spec, arguments [][]byte, options Options) (Operation, error) {
+	var token registry.Token
+	hasToken := spec.ParseToken != nil
 	if hasToken {
 		var err error
-		if spec, err = findOnceTarget(arguments); err != nil {
+		if token, err = spec.ParseToken(spec, arguments); token.Command != nil {
+			arguments = token.Command
+			spec, err = findOnceTarget(arguments)
+		}
+		if err != nil {
 			return Operation{}, err
 		}
-		token, arguments = arguments[1], arguments[2:]
 	}
 	parsed, err := parseCommand(spec, arguments)
 	if err != nil {
 		return Operation{}, err
 	}
-	compiled := program{instructions: []instruction{parsed}}
-	slot := slotmap.GetSlot(parsed.words[0])
+	compiled, firstKey := program{instructions: []registry.Instruction{parsed}}, token.Key
+	if len(parsed.Words) > 0 {
+		firstKey = parsed.Words[0]
+	}
+	slot := slotmap.GetSlot(firstKey)
 	if hasToken {
-		if err := compiled.setToken(slot, token, options.getRetention()); err != nil {
+		if err := compiled.setToken(slot, token.Name, options.getRetention()); err != nil {
 			return Operation{}, err
 		}
 	}
-	if len(parsed.words) == shapes[parsed.opcode].wordCount {
+	if len(parsed.Words) == definitions[parsed.Opcode].WordCount {
 		return compiled.buildOperation(KindWrite, slot, compiled.hashClientKeys()), nil
 	}
 	return compiled.buildMultiKeyWrite(slot)
@@ -140,7 +155,7 @@ func (p *program) buildMultiKeyWrite(slot uint16) (Operation, error) {
 	}
 	for key := range p.iterateKeys() {
 		if slotmap.GetSlot(key) != slot {
-			return Operation{}, errCrossSlot
+			return Operation{}, registry.ErrCrossSlot
 		}
 	}
 	return p.buildOperation(KindWrite, slot, keys), nil
@@ -161,29 +176,10 @@ func (p *program) setToken(slot uint16, token []byte, retention order.Millisecon
 }
 
 // findOnceTarget returns the Spec of the write that follows ONCE and its token.
-func findOnceTarget(arguments [][]byte) (*Spec, error) {
-	spec, err := FindSpec(arguments[2:])
-	if err == nil && (spec.Class != ClassWrite || spec.parse == nil) {
+func findOnceTarget(arguments [][]byte) (*registry.Spec, error) {
+	spec, err := FindSpec(arguments)
+	if err == nil && (spec.Class != registry.ClassWrite || spec.ParseToken != nil) {
 		err = fmt.Errorf("ERR ONCE needs a write command, not '%s'", spec.Name)
 	}
 	return spec, err
-}
-
-// compileResolve does not declare the key, which only names the slot and may be hot.
-func compileResolve(arguments [][]byte, options Options) (Operation, error) {
-	if len(arguments[1]) > rowformat.MaxKeyBytes {
-		return Operation{}, errKeyTooLarge
-	}
-	ageSeconds, isInteger := integer.ParseCanonical(arguments[3])
-	if !isInteger || ageSeconds < 0 {
-		return Operation{}, errors.New("ERR age_seconds is not a non-negative integer")
-	}
-	slot := slotmap.GetSlot(arguments[1])
-	compiled := program{instructions: []instruction{{opcode: opcodeResolve, options: optionAmount, amount: ageSeconds}}}
-	if err := compiled.setToken(slot, arguments[2], options.getRetention()); err != nil {
-		return Operation{}, err
-	}
-	operation := compiled.buildOperation(KindWrite, slot, nil)
-	operation.ReturnsValues = true // The recorded reply may contain values.
-	return operation, nil
 }

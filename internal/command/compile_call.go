@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/platform/integer"
 )
 
@@ -17,6 +18,21 @@ const ExecFunctionName = "onetrip_exec"
 
 // callFirstKey is the index of the first key among the arguments of FCALL.
 const callFirstKey = 3
+
+var callKeys = registry.KeyRange{FirstKey: callFirstKey, LastKey: callFirstKey, KeyStep: 1}
+
+var callFamily = registry.Family{
+	Commands: []*registry.Spec{
+		// Like msetex, these declare their first key instead of "movablekeys".
+		{Name: "fcall", Class: registry.ClassCall, Arity: -3, Flags: strings.Fields("noscript stale"), KeyRange: callKeys, FindKeys: findCallKeys},
+		{Name: "fcall_ro", Class: registry.ClassCall, Arity: -3, Flags: strings.Fields("readonly noscript stale"), KeyRange: callKeys, FindKeys: findCallKeys},
+		{Name: "eval", Class: registry.ClassUnsupported, Arity: -3, Flags: strings.Fields("noscript")},
+		{Name: "eval_ro", Class: registry.ClassUnsupported, Arity: -3, Flags: strings.Fields("noscript")},
+		{Name: "evalsha", Class: registry.ClassUnsupported, Arity: -3, Flags: strings.Fields("noscript")},
+		{Name: "evalsha_ro", Class: registry.ClassUnsupported, Arity: -3, Flags: strings.Fields("noscript")},
+		{Name: "script", Class: registry.ClassUnsupported, Arity: -2, Flags: strings.Fields("noscript")},
+	},
+}
 
 var errEmptyCall = errors.New("ERR onetrip_exec needs at least one command after its keys: argument_count command [argument ...]")
 
@@ -29,8 +45,8 @@ type Call struct {
 
 // CompileCall compiles a command of ClassCall to the Operation of the same commands between MULTI and EXEC. It overwrites
 // each key index in arguments with its key. checkSpecs gets the distinct Specs of the commands, and can refuse the call.
-func CompileCall(callSpec *Spec, arguments [][]byte, options Options, checkSpecs func([]*Spec) error) (call Call, err error) {
-	if !isKeyword(arguments[1], ExecFunctionName) {
+func CompileCall(callSpec *registry.Spec, arguments [][]byte, options Options, checkSpecs func([]*registry.Spec) error) (call Call, err error) {
+	if !registry.IsKeyword(arguments[1], ExecFunctionName) {
 		return call, errors.New("ERR Function not found") // the text of Redis
 	}
 	keys, body, err := splitCallKeys(arguments)
@@ -40,7 +56,7 @@ func CompileCall(callSpec *Spec, arguments [][]byte, options Options, checkSpecs
 	t := NewTransaction(options)
 	soleCommand, err := t.addCallCommands(keys, body)
 	if err == nil && callSpec.Name == "fcall_ro" {
-		if index := slices.IndexFunc(t.specs, (*Spec).IsWrite); index >= 0 {
+		if index := slices.IndexFunc(t.specs, (*registry.Spec).IsWrite); index >= 0 {
 			err = fmt.Errorf("ERR FCALL_RO cannot run the write command '%s'; use FCALL", t.specs[index].Name)
 		}
 	}
@@ -67,7 +83,7 @@ func FindCallSlot(arguments [][]byte) (slot uint16, isReplicated bool) {
 		return 0, false
 	}
 	argumentCount, _ := parseOrdinal(body[0], len(body))
-	return slotmap.GetSlot(keys[0]), argumentCount != len(body)-1 || !isKeyword(body[1], "staleget")
+	return slotmap.GetSlot(keys[0]), argumentCount != len(body)-1 || !registry.IsKeyword(body[1], "staleget")
 }
 
 // splitCallKeys returns the keys of an FCALL, and the arguments after them. Its errors have the texts of Redis.
@@ -85,6 +101,12 @@ func splitCallKeys(arguments [][]byte) (keys, body [][]byte, err error) {
 	}
 }
 
+// findCallKeys finds no key if numkeys is invalid, as in Redis.
+func findCallKeys(arguments [][]byte) ([]int, error) {
+	keys, _, _ := splitCallKeys(arguments)
+	return registry.KeyRange{FirstKey: callFirstKey, LastKey: callFirstKey + len(keys) - 1, KeyStep: 1}.AppendIndexes(nil, len(arguments)), nil
+}
+
 // addCallCommands adds the commands in body. If that is one RESOLVE or STALEGET, it adds only the Spec, and returns the arguments.
 func (t *Transaction) addCallCommands(keys, body [][]byte) (soleCommand [][]byte, err error) {
 	if len(body) == 0 {
@@ -95,7 +117,7 @@ func (t *Transaction) addCallCommands(keys, body [][]byte) (soleCommand [][]byte
 		body = body[1+len(arguments):]
 		switch {
 		case err != nil:
-		case commandIndex == 0 && len(body) == 0 && (spec.Name == "resolve" || spec.Class == ClassStaleRead):
+		case commandIndex == 0 && len(body) == 0 && (spec.Name == "resolve" || spec.Class == registry.ClassStaleRead):
 			t.specs = append(t.specs, spec)
 			return arguments, nil
 		case spec.Name == "resolve":
@@ -103,7 +125,7 @@ func (t *Transaction) addCallCommands(keys, body [][]byte) (soleCommand [][]byte
 		default:
 			err = t.AddCommand(spec, arguments)
 		}
-		if err != nil && errors.Is(err, errCrossSlot) { // Converting errCrossSlot to an error allocates.
+		if err != nil && errors.Is(err, registry.ErrCrossSlot) { // Converting ErrCrossSlot to an error allocates.
 			return nil, err
 		} else if err != nil {
 			return nil, fmt.Errorf("%w (command %d of onetrip_exec)", err, commandIndex)
@@ -113,29 +135,29 @@ func (t *Transaction) addCallCommands(keys, body [][]byte) (soleCommand [][]byte
 }
 
 // parseCallCommand returns the command that starts body, with keys in place of their indexes.
-func parseCallCommand(keys, body [][]byte) (*Spec, [][]byte, error) {
+func parseCallCommand(keys, body [][]byte) (*registry.Spec, [][]byte, error) {
 	argumentCount, isValid := parseOrdinal(body[0], len(body)-1)
 	if !isValid {
 		return nil, nil, fmt.Errorf("ERR argument_count '%s' is not an integer from 1 to %d, the number of arguments after it",
-			quoteText(body[0], maxQuotedBytes), len(body)-1)
+			registry.QuoteText(body[0], registry.MaxQuotedBytes), len(body)-1)
 	}
 	arguments := body[1 : 1+argumentCount]
 	spec, err := FindSpec(arguments)
 	switch {
 	case err != nil:
 		return nil, nil, err
-	case spec.isQueueable() || spec.Name == "resolve":
+	case spec.IsQueueable() || spec.Name == "resolve":
 	case spec.Name == "once":
 		return nil, nil, errors.New("ERR ONCE is not allowed in a transaction; use TOKEN instead")
 	default:
 		return nil, nil, fmt.Errorf("ERR %s is not allowed in a transaction", strings.ToUpper(spec.Name))
 	}
-	first, last, step := spec.locateKeyArguments(arguments)
-	for index := first; index <= last; index += step {
+	indexes, _ := spec.AppendKeyIndexes(make([]int, 0, typicalKeyCount), arguments) // The parser reports the error.
+	for _, index := range indexes {
 		keyIndex, isValid := parseOrdinal(arguments[index], len(keys))
 		if !isValid {
 			return nil, nil, fmt.Errorf("ERR key index '%s' is not an integer from 1 to %d, the value of numkeys",
-				quoteText(arguments[index], maxQuotedBytes), len(keys))
+				registry.QuoteText(arguments[index], registry.MaxQuotedBytes), len(keys))
 		}
 		arguments[index] = keys[keyIndex-1]
 	}

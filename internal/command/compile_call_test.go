@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -17,7 +18,7 @@ func compileCall(arguments [][]byte) (command.Call, error) {
 	if err != nil {
 		return command.Call{}, err
 	}
-	return command.CompileCall(spec, slices.Clone(arguments), command.Options{}, func([]*command.Spec) error { return nil })
+	return command.CompileCall(spec, slices.Clone(arguments), command.Options{}, func([]*registry.Spec) error { return nil })
 }
 
 // equivalentCalls maps a call to the line that compiles to the same Operation.

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -16,10 +17,10 @@ import (
 // to keep in Watch.Reply, or an error for the client.
 func CompileWatch(key []byte) Operation {
 	if len(key) > rowformat.MaxKeyBytes {
-		compiled := program{instructions: []instruction{newLiteral(encodeError(errKeyTooLarge))}}
+		compiled := program{instructions: []registry.Instruction{registry.NewLiteral(registry.EncodeError(registry.ErrKeyTooLarge))}}
 		return compiled.buildOperation(KindStaleRead, slotmap.GetSlot(key), nil)
 	}
-	compiled := program{instructions: []instruction{{opcode: opcodeWatch, words: [][]byte{key}}}}
+	compiled := program{instructions: []registry.Instruction{{Opcode: registry.OpcodeWatch, Words: [][]byte{key}}}}
 	return compiled.buildOperation(KindWrite, slotmap.GetSlot(key), compiled.hashClientKeys())
 }
 
@@ -34,7 +35,7 @@ type Transaction struct {
 	options Options
 	// byteCount counts the bytes of the arguments.
 	byteCount int
-	specs     []*Spec
+	specs     []*registry.Spec
 	// hasSecondToken fails Compile.
 	hasSecondToken bool
 }
@@ -56,7 +57,7 @@ func (t *Transaction) returnToPool() {
 }
 
 // ListSpecs returns the distinct Specs of the commands, in the order of their first use. t may be nil.
-func (t *Transaction) ListSpecs() []*Spec {
+func (t *Transaction) ListSpecs() []*registry.Spec {
 	if t == nil {
 		return nil
 	}
@@ -66,13 +67,13 @@ func (t *Transaction) ListSpecs() []*Spec {
 // AddCommand appends a command, given the result of FindSpec. After an error the transaction must be discarded.
 // It accepts data commands, TOKEN, CHECK, PING, ECHO, SELECT and UNWATCH. As in Redis, a shared
 // command with bad options is accepted, and its error is an element of the reply to EXEC.
-func (t *Transaction) AddCommand(spec *Spec, arguments [][]byte) error {
+func (t *Transaction) AddCommand(spec *registry.Spec, arguments [][]byte) error {
 	if t.byteCount += countBytes(arguments); t.byteCount > MaxRequestBytes {
 		return errRequestSize
 	}
 	if !slices.Contains(t.specs, spec) {
 		t.specs = append(t.specs, spec)
-	} else if spec.Name == "token" {
+	} else if spec.ParseToken != nil {
 		t.hasSecondToken = true
 	}
 	return t.program.addCommand(spec, arguments, t.options)
@@ -95,11 +96,11 @@ func (t *Transaction) Compile(watches []Watch) (Operation, error) {
 	defer t.returnToPool()
 	compiled := &t.program
 	for _, watch := range watches {
-		header, marker, _ := bytes.Cut(watch.Reply, []byte(lineEnd))
+		header, marker, _ := bytes.Cut(watch.Reply, []byte(registry.LineEnd))
 		if !bytes.HasPrefix(header, []byte("$")) {
 			return Operation{}, errors.New("EXECABORT Transaction discarded because a WATCH failed")
 		}
-		compiled.watches = append(compiled.watches, watch.Key, bytes.TrimSuffix(marker, []byte(lineEnd)))
+		compiled.watches = append(compiled.watches, watch.Key, bytes.TrimSuffix(marker, []byte(registry.LineEnd)))
 	}
 	if t.hasSecondToken {
 		return Operation{}, errors.New("ERR a transaction takes only one TOKEN")
@@ -114,40 +115,29 @@ func (t *Transaction) Compile(watches []Watch) (Operation, error) {
 }
 
 // addCommand appends one instruction for a queued command.
-func (p *program) addCommand(spec *Spec, arguments [][]byte, options Options) error {
+func (p *program) addCommand(spec *registry.Spec, arguments [][]byte, options Options) error {
 	switch {
-	case spec.Name == "token":
-		return p.addToken(spec, arguments, options)
 	case spec.Name == "once":
 		return errors.New("ERR ONCE is not allowed inside MULTI; queue TOKEN instead")
-	case spec.Class == ClassUnsupported:
+	case spec.Class == registry.ClassUnsupported:
 		return errNoScripts
-	case !spec.isQueueable():
+	case !spec.IsQueueable():
 		return fmt.Errorf("ERR %s is not allowed inside MULTI", strings.ToUpper(spec.Name))
+	case spec.ParseToken != nil:
+		token, err := spec.ParseToken(spec, arguments)
+		if err == nil {
+			err = p.setToken(slotmap.GetSlot(token.Key), token.Name, max(options.getRetention(), token.MinRetention))
+		}
+		if err != nil {
+			return err
+		}
 	}
 	parsed, err := parseCommand(spec, arguments)
-	if _, isRefusal := errors.AsType[refusal](err); isRefusal {
+	if err != nil && registry.IsRefusal(err) {
 		return err
 	} else if err != nil {
-		parsed = newLiteral(encodeError(err))
+		parsed = registry.NewLiteral(registry.EncodeError(err))
 	}
 	p.addInstruction(&parsed)
 	return nil
-}
-
-// addToken parses TOKEN key token [EX seconds].
-func (p *program) addToken(spec *Spec, arguments [][]byte, options Options) error {
-	var requested instruction
-	switch {
-	case len(arguments[1]) > rowformat.MaxKeyBytes:
-		return errKeyTooLarge
-	case len(arguments) == 5 && isKeyword(arguments[3], "ex"):
-		if err := requested.parseExpiry(spec, arguments[4], unitSeconds, 1); err != nil {
-			return err
-		}
-	case len(arguments) != 3:
-		return errSyntax
-	}
-	p.addInstruction(new(newLiteral([]byte(replyOK))))
-	return p.setToken(slotmap.GetSlot(arguments[1]), arguments[2], max(options.getRetention(), requested.expiry))
 }

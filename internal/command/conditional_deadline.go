@@ -3,35 +3,36 @@ package command
 import (
 	"slices"
 
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // applyConditionalDeadline runs GT or LT on a key that has a deadline, with a new one in the future. If either is
 // provisional, their order may be unknown, and the command is then refused (rule T14).
-func (x *executor) applyConditionalDeadline(i *instruction, e *entry) (isApplied bool) {
+func (x *executor) applyConditionalDeadline(i *registry.Instruction, e *entry) (isApplied bool) {
 	stored := rowformat.Record{Deadline: e.Deadline, Provisional: e.Provisional}
-	requested := rowformat.Record{Deadline: i.getDeadline(x.now.latest, x.now.unixOffset), Provisional: i.getProvisional(x.now)}
+	requested := rowformat.Record{Deadline: i.GetDeadline(x.now.latest, x.now.unixOffset), Provisional: getProvisional(i, x.now)}
 	switch {
 	case !x.refusesUncertainWrites():
 		return x.combineDeadlines(i, e, stored, requested)
 	case requested.IsCertainlyAfter(&stored, true):
-		isApplied = i.hasOption(optionIfLater)
+		isApplied = i.HasOption(registry.OptionIfLater)
 	case stored.IsCertainlyAfter(&requested, false):
-		isApplied = i.hasOption(optionIfEarlier)
+		isApplied = i.HasOption(registry.OptionIfEarlier)
 	case stored.Provisional.Minimum != requested.Provisional.Minimum || !slices.Equal(stored.Provisional.Terms, requested.Provisional.Terms):
 		x.hasUnknownTime = true
 	}
 	if isApplied {
-		x.applyDeadlineOptions(i, e)
+		e.ApplyDeadlineOptions(i)
 	}
 	return isApplied
 }
 
 // combineDeadlines is applyConditionalDeadline in a log of release 482090b. The key keeps what the settlement needs of
 // both deadlines, and the reply compares them as of the lower end.
-func (x *executor) combineDeadlines(i *instruction, e *entry, kept, other rowformat.Record) (isApplied bool) {
+func (x *executor) combineDeadlines(i *registry.Instruction, e *entry, kept, other rowformat.Record) (isApplied bool) {
 	difference, deadline := other.GetLowestDeadline()-kept.GetLowestDeadline(), max(kept.Deadline, other.Deadline)
-	if i.hasOption(optionIfEarlier) {
+	if i.HasOption(registry.OptionIfEarlier) {
 		difference, deadline = -difference, min(kept.Deadline, other.Deadline)
 	}
 	if isApplied = difference > 0; isApplied {
@@ -39,11 +40,11 @@ func (x *executor) combineDeadlines(i *instruction, e *entry, kept, other rowfor
 	} else if !kept.IsProvisional() && !other.IsProvisional() {
 		return false
 	}
-	if !kept.IsProvisional() || i.hasOption(optionIfEarlier) && other.IsProvisional() && isApplied {
+	if !kept.IsProvisional() || i.HasOption(registry.OptionIfEarlier) && other.IsProvisional() && isApplied {
 		kept, other = other, kept
 	}
 	x.setDeadline(e, deadline)
-	if e.Provisional = kept.Provisional; i.hasOption(optionIfLater) {
+	if e.Provisional = kept.Provisional; i.HasOption(registry.OptionIfLater) {
 		e.extendProvisional(other.Deadline, other.Provisional)
 	}
 	if e.Provisional.Minimum >= deadline {

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -29,7 +30,7 @@ func (o *Operation) EstimateReplyBytes(lengths *rowformat.LengthTable) (byteCoun
 		length := lengths.GetLength(key)
 		byteCount, maxLength = byteCount+length, max(maxLength, length)
 	}
-	return min(byteCount+int(o.repeatedKeyCount)*maxLength, MaxReplyBytes)
+	return min(byteCount+int(o.repeatedKeyCount)*maxLength, registry.MaxReplyBytes)
 }
 
 // ChargedKeys holds the keys for whose stored value an operation in flight has paid. Checkpoints coalesce the writes
@@ -62,12 +63,15 @@ func (o *Operation) VisitWrittenValues(minLength int, visit func(key order.KeyHa
 		return
 	}
 	for _, i := range decoded.instructions {
-		if i.opcode != opcodeSet && i.opcode != opcodeSetMany && i.opcode != opcodeAppend {
+		if length := estimateStoredLength(&i); length >= max(minLength, 1) {
+			visit(order.HashKey(i.Words[0]), length)
+		}
+		if !hasTrait(&i, registry.TraitStoresPairs) {
 			continue
 		}
-		for index := 0; index < len(i.words); index += 2 {
-			if length := len(i.words[index+1]); length >= minLength {
-				visit(order.HashKey(i.words[index]), length)
+		for index := 0; index < len(i.Words); index += 2 {
+			if length := len(i.Words[index+1]); length >= minLength {
+				visit(order.HashKey(i.Words[index]), length)
 			}
 		}
 	}

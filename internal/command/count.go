@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -35,25 +36,25 @@ func CountKeys(rows KeyCounter, payload []byte) (reply []byte) {
 // runCountKeys replies with the number of keys in the slots that a DBSIZE names. The partition has others only during
 // a slot migration, or if the router's hints are old. It scans the named slots or the others, whichever have fewer
 // rows, and skips purged slots, where a scan would step over tombstones.
-func (x *executor) runCountKeys(i *instruction, rows KeyCounter, maxRowLimit int) {
-	if !i.hasOption(optionPattern) {
-		x.reply.writeInteger(rows.GetKeyCount())
+func (x *executor) runCountKeys(i *registry.Instruction, rows KeyCounter, maxRowLimit int) {
+	if !i.HasOption(registry.OptionPattern) {
+		x.reply.WriteInteger(rows.GetKeyCount())
 		return
 	}
-	counted, err := slotmap.DecodeTable(i.operand)
+	counted, err := slotmap.DecodeTable(i.Operand)
 	x.failure = err
 	foreign := x.listUnpurgedGaps(rows, counted)
 	for rowLimit := firstCountRowLimit; rowLimit <= maxRowLimit; rowLimit *= 2 {
 		if keyCount, isComplete := x.scanKeyCount(rows, foreign, rowLimit); isComplete {
-			x.reply.writeInteger(rows.GetKeyCount() - keyCount)
+			x.reply.WriteInteger(rows.GetKeyCount() - keyCount)
 			return
 		}
 		if keyCount, isComplete := x.scanKeyCount(rows, counted, rowLimit); isComplete {
-			x.reply.writeInteger(keyCount)
+			x.reply.WriteInteger(keyCount)
 			return
 		}
 	}
-	x.reply.writeConstant(ReplyLongCount)
+	x.reply.WriteConstant(ReplyLongCount)
 }
 
 // listUnpurgedGaps returns the slots outside counted that are not purged.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -153,7 +154,7 @@ func TestTableMatchesRedis(t *testing.T) {
 	redis := startRedis(t)
 	for _, spec := range command.ListSpecs() {
 		reply := formatReply(redis.runLine("COMMAND INFO " + spec.Name))
-		if reply == "*1 nil" || spec.Class == command.ClassUnsupported || spec.Class == command.ClassCall {
+		if reply == "*1 nil" || spec.Class == registry.ClassUnsupported || spec.Class == registry.ClassCall {
 			continue
 		}
 		flags := strings.Join(append([]string{""}, spec.Flags...), " +")

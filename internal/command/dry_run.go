@@ -1,6 +1,7 @@
 package command
 
 import (
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -23,12 +24,12 @@ type DryRun struct {
 func DryRunWrite(state State, now order.Timestamp, payload []byte) (dryRun DryRun) {
 	x, err := acquireExecutor(state, order.NewInstant(now.Add(refundLookahead)), payload)
 	defer x.returnToPool()
-	if err != nil || x.program.isSingle(opcodeSweepKeys) || x.program.isSingle(opcodeWriteRows) {
+	if err != nil || x.program.isSingle(registry.OpcodeSweepKeys) || x.program.isSingle(registry.OpcodeWriteRows) {
 		return dryRun
 	}
 	dryRun.UndeclaredKeys = x.findUndeclaredKeys()
 	for _, e := range x.entries.list {
-		if e.GetLength() >= rowformat.LongValueBytes {
+		if e.GetLength() >= rowformat.LongValueBytes || x.program.hasInvocation {
 			dryRun.RewrittenBytes = x.findRewrittenValues()
 			break
 		}
@@ -38,7 +39,7 @@ func DryRunWrite(state State, now order.Timestamp, payload []byte) (dryRun DryRu
 		if x.program.tokenKey != nil {
 			length = max(length, assumedTokenValueBytes)
 		}
-		dryRun.ReplyBytes = min(dryRun.ReplyBytes+length, MaxReplyBytes)
+		dryRun.ReplyBytes = min(dryRun.ReplyBytes+length, registry.MaxReplyBytes)
 	})
 	return dryRun
 }
@@ -46,32 +47,29 @@ func DryRunWrite(state State, now order.Timestamp, payload []byte) (dryRun DryRu
 func (x *executor) findRewrittenValues() map[order.KeyHash]int {
 	lengths := map[order.KeyHash]int{}
 	for index := range x.program.instructions {
-		if i := &x.program.instructions[index]; i.rewritesValue() {
-			if e := x.fetchEntry(i.words[0]); e.GetLength() >= rowformat.LongValueBytes {
-				lengths[e.hash] = e.GetLength()
-			}
+		i := &x.program.instructions[index]
+		length := estimateStoredLength(i)
+		if hasTrait(i, registry.TraitRewritesValue) {
+			length = max(length, x.fetchEntry(i.Words[0]).GetLength())
+		}
+		if length >= rowformat.LongValueBytes {
+			hash := order.HashKey(i.Words[0])
+			lengths[hash] = max(lengths[hash], length)
 		}
 	}
 	return lengths
 }
 
-// rewritesValue reports whether a client's instruction keeps the value of its key, which the store then writes again.
-func (i *instruction) rewritesValue() bool {
-	const rewritingOpcodes = 1<<opcodeGetExpire | 1<<opcodeAppend | 1<<opcodeExpire | 1<<opcodePersist | 1<<opcodeOnExpire | 1<<opcodeWatch
-	return uint64(rewritingOpcodes)>>i.opcode&1 != 0
-}
-
 // returnsValues reports whether the reply contains the values of the instruction's keys.
-func (i *instruction) returnsValues() bool {
-	const returningOpcodes = 1<<opcodeGet | 1<<opcodeGetMany | 1<<opcodeStaleGet | 1<<opcodeGetDelete | 1<<opcodeGetExpire
-	return uint64(returningOpcodes)>>i.opcode&1 != 0 || i.hasOption(optionReturnOld)
+func returnsValues(i *registry.Instruction) bool {
+	return hasTrait(i, registry.TraitReturnsValues) || i.HasOption(registry.OptionReturnOld)
 }
 
 // visitReturnedKeys visits the keys whose values the reply contains, duplicates included.
 func (p *program) visitReturnedKeys(visit func(key []byte)) {
 	for index := range p.instructions {
-		if i := &p.instructions[index]; i.returnsValues() {
-			for key := range i.iterateKeys() {
+		if i := &p.instructions[index]; returnsValues(i) {
+			for key := range iterateInstructionKeys(i) {
 				visit(key)
 			}
 		}

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -51,7 +53,7 @@ func (g provisionalGroup) appendElapsedSettlement(operations []Operation, rows R
 	if mayDropRefund(slices.Values(g.keys), readKey, readTombstone) {
 		return operations
 	}
-	return append(operations, g.buildSettlement(optionIfEarlier, age, counters))
+	return append(operations, g.buildSettlement(registry.OptionIfEarlier, age, counters))
 }
 
 // evaluateSettlement reports whether the program may run, and replies if not. A settlement by elapsed duration must drop
@@ -60,7 +62,7 @@ func (x *executor) evaluateSettlement() bool {
 	if !x.hasClockChecks || len(x.program.instructions) == 0 {
 		return true
 	}
-	if first := &x.program.instructions[0]; first.opcode != opcodeSettle || !first.hasOption(optionIfEarlier) {
+	if first := &x.program.instructions[0]; first.Opcode != registry.OpcodeSettle || !first.HasOption(registry.OptionIfEarlier) {
 		return true
 	}
 	readTombstone := func(key []byte) order.Milliseconds {
@@ -70,7 +72,7 @@ func (x *executor) evaluateSettlement() bool {
 		return 0
 	}
 	if mayDropRefund(x.program.iterateKeys(), func(key []byte) rowformat.Record { return x.fetchEntry(key).Record }, readTombstone) {
-		x.reply.writeConstant(replyNullArray)
+		x.reply.WriteConstant(resp.NullArray)
 		return false
 	}
 	return true

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
@@ -48,7 +49,7 @@ func TestLoggedSettlementReplaysByItsOwnRules(t *testing.T) {
 		database, settlement := collectOutdatedSettlement(t, "ONEXPIRE {s}hold {s}stock 4", "GET {s}hold")
 		payload, _ := command.AddTimeBounds(database.getInterval(), settlement.Payload)
 		payload[0] = version << 4
-		command.Execute(database.state, order.Position{}, settlement.Keys, payload, false)
+		commandtest.ApplyPayload(database.state, order.Position{}, settlement.Keys, payload)
 		database.runScript("MGET {s}hold {s}stock => *2 nil 96")
 	}
 }

@@ -3,16 +3,18 @@ package command
 import (
 	"bytes"
 
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/hashindex"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/rowkey"
 )
 
-// entry is the working copy of a key's record.
+// entry is the working copy of a key's record. It implements registry.Key.
 type entry struct {
 	rowformat.Record
 	*locatedKey
+	executor *executor
 
 	// hadValue, wasProvisional, storedDeadline and storedTombstone describe the record in the State.
 	hadValue        bool
@@ -28,54 +30,6 @@ type entry struct {
 
 // markModified schedules the record for commitEntries and invalidates every WATCH of the key.
 func (e *entry) markModified() { e.isDirty, e.WatchMarker = true, nil }
-
-// overwriteValue replaces the value, and drops the deadline and the refunds.
-func (e *entry) overwriteValue(value []byte) {
-	e.Record = rowformat.Record{HasValue: true, Value: value, Tombstone: e.Tombstone, Incarnation: e.Incarnation}
-	e.markModified()
-}
-
-// updateValue replaces the value, and keeps the deadline and the refunds of an existing key.
-func (e *entry) updateValue(value []byte) {
-	if !e.HasValue {
-		e.overwriteValue(value)
-		return
-	}
-	e.LargeValue, e.Value = nil, value
-	e.markModified()
-}
-
-// appendValue extends the value, which it creates if the key is absent.
-func (e *entry) appendValue(suffix []byte) {
-	if !e.HasValue {
-		e.overwriteValue(nil)
-	}
-	e.Value = append(e.Value, suffix...)
-	e.markModified()
-}
-
-// setDeadline replaces the deadline by a final one, and invalidates no WATCH.
-func (x *executor) setDeadline(e *entry, deadline order.Milliseconds) {
-	e.Deadline, e.Provisional, e.HasLegacyDeadline, e.isDirty = deadline, rowformat.ProvisionalDeadline{}, !x.program.isTimeBounded, true
-}
-
-// removeValue deletes the key, if it exists, and drops its refunds.
-func (e *entry) removeValue() {
-	if e.HasValue {
-		e.ClearRecord()
-		e.markModified()
-	}
-}
-
-// removeDeadline drops the deadline and the refunds, and reports whether there were any.
-func (e *entry) removeDeadline() bool {
-	if !e.HasValue || e.Deadline == 0 && len(e.Refunds) == 0 {
-		return false
-	}
-	e.Record = rowformat.Record{HasValue: true, LargeValue: e.LargeValue, Value: e.Value, Tombstone: e.Tombstone, Incarnation: e.Incarnation}
-	e.markModified()
-	return true
-}
 
 // maxLinearEntries is the size up to which an entrySet is searched without an index.
 const maxLinearEntries = 16
@@ -171,7 +125,7 @@ func (x *executor) fetchLocatedEntry(key *locatedKey) *entry {
 
 func (x *executor) createEntry(key *locatedKey) *entry {
 	e := x.entries.addEntry(key)
-	e.Refunds = e.inlineRefunds[:0]
+	e.executor, e.Refunds = x, e.inlineRefunds[:0]
 	if x.fetchRecord(e) {
 		e.hadValue, e.wasProvisional, e.storedDeadline = e.HasValue, e.IsProvisional(), e.Deadline
 		e.storedTombstone, x.latestTombstone = e.Tombstone, max(x.latestTombstone, e.Tombstone)
@@ -195,16 +149,16 @@ func (x *executor) getTableEntry(keyIndex uint32) *entry {
 }
 
 // loadOnlyEntry is loadEntry for an instruction with one key.
-func (x *executor) loadOnlyEntry(i *instruction) *entry {
-	if x.program.hasTable && len(x.entries.byKeyIndex) > 0 {
-		return x.applyExpiry(x.getTableEntry(i.keyIndex))
+func (x *executor) loadOnlyEntry(i *registry.Instruction) *entry {
+	if x.program.hasTable && len(x.entries.byKeyIndex) > 0 && x.caller == nil {
+		return x.applyExpiry(x.getTableEntry(i.KeyIndex))
 	}
-	return x.loadEntry(i.words[0])
+	return x.loadEntry(i.Words[0])
 }
 
 // loadEntry returns the entry of key, as absent if it is past its deadline.
 func (x *executor) loadEntry(key []byte) *entry {
-	if x.isReading {
+	if x.isReading && !x.program.hasInvocation {
 		x.entries.clearEntries()
 	}
 	e := x.fetchEntry(key)
@@ -235,8 +189,10 @@ func (x *executor) commitEntries() {
 		x.moveExpiryRow(e.row.Key, e.storedDeadline, e.Deadline)
 		x.moveExpiryRow(e.row.Key, convertToIndexTime(e.storedTombstone), convertToIndexTime(e.Tombstone))
 		x.updateProvisionalRow(e)
-		if e.HasValue != e.hadValue {
-			keyCountDelta += selectByPresence[int64](e, 1, -1)
+		if e.HasValue && !e.hadValue {
+			keyCountDelta++
+		} else if e.hadValue && !e.HasValue {
+			keyCountDelta--
 		}
 	}
 	if keyCountDelta != 0 {

@@ -7,7 +7,9 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/hashindex"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
@@ -23,7 +25,7 @@ type executor struct {
 	declared    []order.KeyHash
 	program     *program // decoded, or one of a Lookahead
 	decoded     program
-	reply       replyWriter
+	reply       registry.Reply
 
 	// usesLegacyRules is set by Execute for a payload from the log of release 358d835 or 387382e.
 	usesLegacyRules bool
@@ -33,7 +35,7 @@ type executor struct {
 	version uint8
 	// incarnationCount counts the incarnations that assignIncarnation has created.
 	incarnationCount uint64
-	// isReading is set by Read, which loads every key into one entry and modifies nothing.
+	// isReading is set by Read, which modifies nothing, and without an invocation loads every key into one entry.
 	isReading bool
 	// hasSeenExpired is set when isReading and a key is past its deadline.
 	hasSeenExpired bool
@@ -44,6 +46,10 @@ type executor struct {
 	// refundCount counts toward maxDueRefunds.
 	refundCount int
 	undeclared  []order.KeyHash
+	// caller is the running OpcodeInvoke, or nil.
+	caller *registry.Instruction
+	// copiedBytes counts toward maxCopiedBytes.
+	copiedBytes int
 	// failure is the error of the first row that could not be decoded.
 	failure error
 
@@ -82,7 +88,7 @@ func (x *executor) returnToPool() {
 	}
 	x.entries.clearEntries()
 	x.entries.nextKeyIndex = 0
-	x.reply = replyWriter{buffer: x.reply.buffer[:0]}
+	x.reply = registry.Reply{Buffer: x.reply.Buffer[:0]}
 	x.state, x.declared, x.undeclared, x.failure = nil, nil, nil, nil
 	x.usesLegacyRules, x.isReading, x.hasSeenExpired, x.digits = false, false, false, x.digits[:0]
 	x.program, x.largeValues, x.sortedDeclared = nil, nil, x.sortedDeclared[:0]
@@ -96,25 +102,32 @@ func (x *executor) returnToPool() {
 // declared holds the Operation's Keys, and any counters added to them since.
 //
 // If undeclared is not nil, a refund needs those keys: nothing was changed, and the payload must be
-// proposed again with them. Otherwise reply is the RESP2 reply, or nil if needsReply is false.
-func Execute(state State, position order.Position, declared []order.KeyHash, payload []byte, needsReply bool) (reply []byte, undeclared []order.KeyHash) {
+// proposed again with them. Otherwise reply is the typed reply, or nil if needsReply is false.
+//
+// An error means that this binary does not implement all of payload. Nothing was changed, and the replica must stop.
+func Execute(state State, position order.Position, declared []order.KeyHash, payload []byte, needsReply bool) (reply []byte, undeclared []order.KeyHash, err error) {
 	x, err := acquireExecutor(state, order.NewInstant(position.Timestamp), payload)
 	defer x.returnToPool()
-	x.position, x.declared, x.failure = position, declared, err
-	x.usesLegacyRules, x.reply.isDiscarding = !hasCurrentRules(payload), !needsReply
+	if err == nil {
+		err = x.program.validateProgram(payload)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	x.position, x.declared = position, declared
+	x.usesLegacyRules, x.reply.IsDiscarding = !hasCurrentRules(payload), !needsReply
 	x.hasClockChecks = hasClockChecks(payload)
 	if x.program.isTimeBounded {
 		x.version = payload[0] >> 4
 	}
 	switch {
-	case err != nil:
 	case x.program.step != nil:
 		x.executeSlotMigrationStep(x.program.step)
-	case x.program.isSingle(opcodeSweepTokens):
-		x.sweepTokens(x.program.instructions[0].words)
-	case x.program.isSingle(opcodeRaiseTokenBound):
-		x.raiseTokenBound(x.program.instructions[0].amount)
-	case x.program.isSingle(opcodeClearTombstones):
+	case x.program.isSingle(registry.OpcodeSweepTokens):
+		x.sweepTokens(x.program.instructions[0].Words)
+	case x.program.isSingle(registry.OpcodeRaiseTokenBound):
+		x.raiseTokenBound(x.program.instructions[0].Amount)
+	case x.program.isSingle(registry.OpcodeClearTombstones):
 		x.clearTombstones(&x.program.instructions[0])
 	case x.program.tokenKey != nil:
 		x.executeWithToken()
@@ -122,12 +135,12 @@ func Execute(state State, position order.Position, declared []order.KeyHash, pay
 		x.executeProgram()
 	}
 	if x.undeclared != nil && x.refundCount <= maxDueRefunds {
-		return nil, x.listUndeclaredKeys()
+		return nil, x.listUndeclaredKeys(), nil
 	}
 	if !needsReply {
-		return nil, nil
+		return nil, nil, nil
 	}
-	return x.copyReply(), nil
+	return x.copyReply(), nil, nil
 }
 
 // Read evaluates payload at now without changing state. If ok is false, a key is past its deadline, or payload
@@ -135,6 +148,9 @@ func Execute(state State, position order.Position, declared []order.KeyHash, pay
 func Read(state State, now order.Interval, payload []byte) (reply []byte, ok bool) {
 	x, err := acquireExecutor(state, now, payload)
 	defer x.returnToPool()
+	if err == nil {
+		err = x.program.validateProgram(payload)
+	}
 	x.isReading, x.failure = true, err
 	if err == nil {
 		if !x.program.isReadOnly() || x.now.latest == 0 && x.program.needsLatest() {
@@ -142,10 +158,10 @@ func Read(state State, now order.Interval, payload []byte) (reply []byte, ok boo
 		}
 		earliest := x.now.earliest
 		if x.runInstructions(); x.now.earliest != earliest { // A tombstone also applies to the keys before it.
-			x.reply.clearBuffer()
+			x.reply.ClearBuffer()
 			x.runInstructions()
 		}
-		if x.hasSeenExpired && !x.program.isSingle(opcodeStaleGet) {
+		if x.undeclared != nil || x.hasSeenExpired && !x.program.isSingle(registry.OpcodeStaleGet) {
 			return nil, false
 		}
 	}
@@ -157,7 +173,7 @@ func (x *executor) copyReply() []byte {
 		return []byte(ReplyRefundBacklog)
 	}
 	if x.failure != nil {
-		return encodeError(fmt.Errorf("ERR %w", x.failure))
+		return registry.EncodeError(fmt.Errorf("ERR %w", x.failure))
 	}
 	if x.isRefusedForUnknownTime() {
 		if x.now.hasPendingStep {
@@ -165,17 +181,17 @@ func (x *executor) copyReply() []byte {
 		}
 		return []byte(replyUnknownTime)
 	}
-	return bytes.Clone(x.reply.buffer)
+	return bytes.Clone(x.reply.Buffer)
 }
 
 // executeProgram runs the program and commits it. It reports whether the instructions took effect.
 // Even if they did not, it commits the removal of expired keys, which the reply may reveal.
 func (x *executor) executeProgram() (isApplied bool) {
-	if x.program.isSingle(opcodeWriteRows) {
+	if x.program.isSingle(registry.OpcodeWriteRows) {
 		return x.executeWriteRows(&x.program.instructions[0])
 	}
 	if x.exceedsRewriteLimit() {
-		x.reply.writeError(errRewrittenSize)
+		x.reply.WriteError(errRewrittenSize)
 		return false
 	}
 	x.loadKeys()
@@ -201,13 +217,13 @@ func (x *executor) discardEntries() {
 // loadKeys removes the program's expired keys first, so that every check and instruction sees their refunds.
 func (x *executor) loadKeys() {
 	counters := x.fetchUnlistedCounters()
-	if !x.program.isTransaction && !shapes[x.program.instructions[0].opcode].isVariadic && counters == nil {
+	if !x.program.isTransaction && !hasTrait(&x.program.instructions[0], registry.TraitVariadic) && counters == nil {
 		return // one key, which the instruction loads before anything else
 	}
 	entries := x.fetchProgramEntries()
-	if x.program.isSingle(opcodeSweepKeys) {
+	if x.program.isSingle(registry.OpcodeSweepKeys) {
 		// Expiring a counter here could make the earliest key wait for a tree of later refunds.
-		entries = entries[:len(entries)-int(min(uint64(x.program.instructions[0].amount), uint64(len(entries))))]
+		entries = entries[:len(entries)-int(min(uint64(x.program.instructions[0].Amount), uint64(len(entries))))]
 	} else {
 		x.raiseInterval(x.latestTombstone)
 	}
@@ -224,7 +240,7 @@ func (x *executor) evaluateWatches() bool {
 	for index := 0; index < len(x.program.watches); index += 2 {
 		marker := x.loadEntry(x.program.watches[index]).WatchMarker
 		if marker == nil || !bytes.Equal(marker, x.program.watches[index+1]) {
-			x.reply.writeConstant(replyNullArray)
+			x.reply.WriteConstant(resp.NullArray)
 			return false
 		}
 	}
@@ -235,8 +251,8 @@ func (x *executor) evaluateWatches() bool {
 func (x *executor) evaluateChecks() bool {
 	for index := range x.program.instructions {
 		check := &x.program.instructions[index]
-		if check.opcode == opcodeCheck && !x.isSatisfied(check, x.loadOnlyEntry(check)) {
-			x.reply.writeError(fmt.Errorf("CHECKFAILED %d %s", index, quoteText(check.words[0], rowformat.MaxKeyBytes)))
+		if check.Opcode == registry.OpcodeCheck && !x.loadOnlyEntry(check).MeetsConditions(check) {
+			x.reply.WriteError(fmt.Errorf("CHECKFAILED %d %s", index, registry.QuoteText(check.Words[0], rowformat.MaxKeyBytes)))
 			return false
 		}
 	}
@@ -246,14 +262,15 @@ func (x *executor) evaluateChecks() bool {
 // runInstructions writes the reply. If it returns false, the caller must discard the modifications.
 func (x *executor) runInstructions() bool {
 	if x.program.isTransaction {
-		x.reply.writeArrayHeader(len(x.program.instructions))
+		x.reply.WriteArrayHeader(len(x.program.instructions))
 	}
+	x.copiedBytes = 0
 	hasCheck, failedIndex := false, -1
 	for index := range x.program.instructions {
 		instruction := &x.program.instructions[index]
 		x.runInstruction(instruction)
-		hasCheck = hasCheck || instruction.opcode == opcodeCheck
-		if failedIndex < 0 && x.reply.firstError != nil {
+		hasCheck = hasCheck || instruction.Opcode == registry.OpcodeCheck
+		if failedIndex < 0 && x.reply.FirstError != nil {
 			failedIndex = index
 		}
 	}
@@ -261,95 +278,30 @@ func (x *executor) runInstructions() bool {
 	switch {
 	case x.isRefusedForUnknownTime():
 		return false
-	case x.reply.isOversized():
+	case x.copiedBytes > maxCopiedBytes:
+		err = errCopiedSize
+	case x.reply.IsOversized():
 		err = errReplySize
-	case x.program.tokenKey != nil && !x.usesLegacyRules && len(x.reply.buffer) > maxRecordedReplyBytes:
+	case x.program.tokenKey != nil && !x.usesLegacyRules && len(x.reply.Buffer) > maxRecordedReplyBytes:
 		err = errReplySize
 	case hasCheck && failedIndex >= 0:
-		cause := bytes.TrimSuffix(x.reply.firstError[1:], []byte(lineEnd))
+		cause := bytes.TrimSuffix(x.reply.FirstError[1:], []byte(registry.LineEnd))
 		err = fmt.Errorf("EXECABORT Transaction discarded because command %d failed: %s", failedIndex, cause)
 	default:
 		return true
 	}
-	x.reply.clearBuffer()
-	x.reply.writeError(err)
+	x.reply.ClearBuffer()
+	x.reply.WriteError(err)
 	return false
 }
 
-func (x *executor) runInstruction(i *instruction) {
-	if x.now.hasPendingStep && i.hasOption(optionAbsolute) {
+func (x *executor) runInstruction(i *registry.Instruction) {
+	if x.now.hasPendingStep && i.HasOption(registry.OptionAbsolute) {
 		x.hasUnknownTime = true
 	}
-	switch i.opcode {
-	case opcodeLiteral:
-		x.reply.writeEncoded(i.words[0])
-	case opcodeCheck, opcodeSweepKeys: // evaluateChecks and loadKeys have done the work
-		x.reply.writeConstant(replyOK)
-	case opcodeGetMany, opcodeStaleGet:
-		x.runGetMany(i)
-	case opcodeExists:
-		x.runExists(i)
-	case opcodeSetMany:
-		x.runSetMany(i)
-	case opcodeDelete:
-		x.runDelete(i)
-	case opcodeScan, opcodeCountKeys:
-		x.runPartitionRead(i)
-	case opcodeResolve, opcodeSweepTokens, opcodeRaiseTokenBound:
-		x.reply.writeError(errors.New("ERR malformed payload: token instruction without its token"))
-	case opcodeWriteRows, opcodeClearTombstones:
-		x.reply.writeError(errors.New("ERR malformed payload: row write inside a transaction"))
-	default:
-		x.runKeyInstruction(i, x.loadOnlyEntry(i))
+	if definition := &definitions[i.Opcode]; definition.RunKey != nil {
+		definition.RunKey(x.loadOnlyEntry(i), i, &x.reply)
+	} else {
+		definition.Run(x, i)
 	}
-}
-
-// runKeyInstruction runs an instruction that has exactly one key.
-func (x *executor) runKeyInstruction(i *instruction, e *entry) {
-	switch i.opcode {
-	case opcodeGet:
-		x.writeValue(e)
-	case opcodeLength:
-		x.reply.writeInteger(int64(e.GetLength()))
-	case opcodeType:
-		x.reply.writeConstant(selectByPresence(e, "+string\r\n", "+none\r\n"))
-	case opcodeLiteralByPresence:
-		x.reply.writeEncoded(selectByPresence(e, i.words[1], i.words[2]))
-		x.reply.hasRefusal = x.reply.hasRefusal || e.HasValue
-	case opcodeGetDeadline:
-		x.runGetDeadline(i, e)
-	case opcodeSet:
-		x.runSet(i, e)
-	case opcodeGetDelete:
-		x.writeValue(e)
-		e.removeValue()
-	case opcodeGetExpire:
-		x.writeValue(e)
-		x.applyDeadlineOptions(i, e)
-	case opcodeAppend:
-		x.runAppend(i, e)
-	case opcodeIncrement:
-		x.runIncrement(i, e)
-	case opcodeBoundedIncrement:
-		x.runBoundedIncrement(i, e)
-	case opcodeExpire:
-		x.runExpire(i, e)
-	case opcodePersist:
-		x.reply.writeBoolean(e.removeDeadline())
-	case opcodeOnExpire:
-		x.runOnExpire(i, e)
-	case opcodeSettle:
-		x.runSettle(i, e)
-	case opcodeWatch:
-		x.runWatch(e)
-	default:
-		panic(fmt.Sprintf("command: opcode %d has no implementation", i.opcode))
-	}
-}
-
-func selectByPresence[T any](e *entry, ifPresent, ifAbsent T) T {
-	if e.HasValue {
-		return ifPresent
-	}
-	return ifAbsent
 }

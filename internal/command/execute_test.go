@@ -55,7 +55,7 @@ func TestDisjointProposalsCommute(t *testing.T) {
 		replica := commandtest.NewState()
 		for _, proposal := range history {
 			needsReply := random.IntN(2) == 0
-			reply, undeclared := command.Execute(replica, proposal.position, proposal.keys, proposal.payload, needsReply)
+			reply, undeclared, _ := command.Execute(replica, proposal.position, proposal.keys, proposal.payload, needsReply)
 			if undeclared != nil || needsReply && string(reply) != proposal.reply {
 				t.Fatalf("seed %d: reply %q and undeclared keys %v, expected %q", seed, reply, undeclared, proposal.reply)
 			}
@@ -106,7 +106,7 @@ func TestVisitStorageKeysNamesEachGet(t *testing.T) {
 		var visited []string
 		command.VisitStorageKeys(operation.Payload, func(storageKey []byte) { visited = append(visited, string(storageKey)) })
 		state := &guardedState{State: commandtest.NewState(), t: t, declared: operation.Keys}
-		command.Execute(state, order.Position{Epoch: 1, Timestamp: startTime}, operation.Keys, operation.Payload, false)
+		commandtest.ApplyPayload(state, order.Position{Epoch: 1, Timestamp: startTime}, operation.Keys, operation.Payload)
 		slices.Sort(visited)
 		if slices.Sort(state.fetched); !slices.Equal(visited, state.fetched) {
 			t.Errorf("%s: visited %q, but Execute got %q", line, visited, state.fetched)
@@ -123,9 +123,10 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	before := database.state.Clone()
 	database.runScript("SET a 2 => -ERR malformed encoding: record has format version 5; this binary reads version 4")
 	operation := compileLine(t, "SET b 1")
-	operation.Payload[0] += 3 << 4
-	if reply := database.proposeOperation(operation); !strings.Contains(reply, "payload has format version 5") {
-		t.Errorf("reply %q, expected an error that names the version", reply)
+	operation.Payload[0] = 15 << 4
+	if _, _, err := command.Execute(database.state, order.Position{}, operation.Keys, operation.Payload, true); err == nil ||
+		!strings.Contains(err.Error(), "payload has format version 15") {
+		t.Errorf("error %v, expected one that names the version", err)
 	}
 	requireEqualStates(t, database.state, before)
 }

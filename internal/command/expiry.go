@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -47,12 +48,12 @@ func (x *executor) expireEntry(e *entry) {
 // expireImmediately removes a record as DEL does, and applies its refunds to the present counters.
 func (x *executor) expireImmediately(e *entry) {
 	refunds := e.Refunds
-	e.removeValue()
+	e.RemoveValue()
 	for _, refund := range refunds {
 		x.applyRefund(refund, x.now.earliest, true)
 	}
 	if !x.usesLegacyRules {
-		e.removeValue() // A counter that expired earlier may have refunded e.
+		e.RemoveValue() // A counter that expired earlier may have refunded e.
 	}
 }
 
@@ -86,10 +87,10 @@ func (x *executor) findCounters() (counters []order.KeyHash) {
 		}
 	}
 	for index := range x.program.instructions {
-		if i := &x.program.instructions[index]; i.refundsImmediately(x.now) {
-			counters = x.appendCounters(counters, x.fetchEntry(i.words[0]), x.now.earliest)
-		} else if i.hasUnlistedCounter() {
-			if e := x.fetchEntry(i.words[1]); e.IsExpired(x.now.earliest) {
+		if i := &x.program.instructions[index]; refundsImmediately(i, x.now) {
+			counters = x.appendCounters(counters, x.fetchEntry(i.Words[0]), x.now.earliest)
+		} else if hasUnlistedCounter(i) {
+			if e := x.fetchEntry(i.Words[1]); e.IsExpired(x.now.earliest) {
 				counters = x.appendCounters(counters, e, e.Deadline)
 			}
 		}
@@ -137,7 +138,7 @@ func CollectExpired(rows RowReader, now order.Timestamp, limit int) []Operation 
 		operations = append(operations, buildKeySweep(rows, batch))
 	}
 	for batch := range slices.Chunk(scanExpiryIndex(rows, rowformat.RowToken, now, limit), maxSweepRows) {
-		sweep := program{instructions: []instruction{{opcode: opcodeSweepTokens, words: batch}}}
+		sweep := program{instructions: []registry.Instruction{{Opcode: registry.OpcodeSweepTokens, Words: batch}}}
 		operations = append(operations, sweep.buildOperation(KindWrite, rowformat.DecodeSlot(batch[0]), nil))
 	}
 	return operations
@@ -183,7 +184,7 @@ func buildKeySweep(rows RowReader, recordKeys [][]byte) Operation {
 	}
 	slices.SortFunc(counters, bytes.Compare)
 	keys = append(keys, slices.CompactFunc(counters, bytes.Equal)...)
-	sweep := program{instructions: []instruction{{opcode: opcodeSweepKeys, options: optionAmount, amount: int64(len(keys) - len(recordKeys)), words: keys}}}
+	sweep := program{instructions: []registry.Instruction{{Opcode: registry.OpcodeSweepKeys, Options: registry.OptionAmount, Amount: int64(len(keys) - len(recordKeys)), Words: keys}}}
 	return sweep.buildOperation(KindWrite, slotmap.GetSlot(keys[0]), sweep.hashClientKeys())
 }
 
@@ -191,7 +192,7 @@ func buildKeySweep(rows RowReader, recordKeys [][]byte) Operation {
 func IsTokenSweep(operation Operation) bool {
 	x, err := acquireExecutor(nil, order.Interval{}, operation.Payload)
 	defer x.returnToPool()
-	return err == nil && x.program.isSingle(opcodeSweepTokens)
+	return err == nil && x.program.isSingle(registry.OpcodeSweepTokens)
 }
 
 func isSweepPaused(rows RowReader, slot uint16) bool {

@@ -99,7 +99,7 @@ func TestUndeclaredCounterChangesNothing(t *testing.T) {
 	database.runScript(holdScript + "\nadvance 6s")
 	before := database.state.Clone()
 	operation := compileLine(t, "MULTI TOKEN {e} t; SET {e}other 1; SET {e}hold 2")
-	reply, undeclared := command.Execute(database.state, order.Position{Epoch: 1, Timestamp: database.now}, operation.Keys, operation.Payload, true)
+	reply, undeclared, _ := command.Execute(database.state, order.Position{Epoch: 1, Timestamp: database.now}, operation.Keys, operation.Payload, true)
 	if reply != nil || !slices.Equal(undeclared, []order.KeyHash{order.HashKey([]byte("{e}stock"))}) {
 		t.Fatalf("reply %q and undeclared keys %v, expected only the counter", reply, undeclared)
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
@@ -143,35 +144,35 @@ func (c *RowConditions) selectConditions(rows []rowformat.Row) RowConditions {
 	return selected
 }
 
-// setRowConditions stores conditions, unless they are empty, in the operand of an opcodeWriteRows instruction.
-func (i *instruction) setRowConditions(conditions RowConditions) {
+// setRowConditions stores conditions, unless they are empty, in the operand of an OpcodeWriteRows instruction.
+func setRowConditions(i *registry.Instruction, conditions RowConditions) {
 	if conditions.Fence.Job != "" || len(conditions.CounterDeadlines) > 0 || conditions.KeepsDifferingKeys {
 		encoder := codec.NewEncoder(nil)
 		serializeRowConditions(encoder, &conditions)
-		i.options, i.operand = i.options|optionPattern, encoder.GetBytes()
+		i.Options, i.Operand = i.Options|registry.OptionPattern, encoder.GetBytes()
 	}
 }
 
-func (i *instruction) hasRowConditions() bool {
-	return i.opcode == opcodeWriteRows && i.hasOption(optionPattern) && len(i.words) > 0
+func hasRowConditions(i *registry.Instruction) bool {
+	return i.Opcode == registry.OpcodeWriteRows && i.HasOption(registry.OptionPattern) && len(i.Words) > 0
 }
 
 // decodeRowConditions also returns the storage key of the fence row that the instruction reads, or nil.
-func (i *instruction) decodeRowConditions() (conditions RowConditions, fenceKey []byte, err error) {
-	if !i.hasRowConditions() {
+func decodeRowConditions(i *registry.Instruction) (conditions RowConditions, fenceKey []byte, err error) {
+	if !hasRowConditions(i) {
 		return conditions, nil, nil
 	}
-	decoder := codec.NewDecoder(i.operand)
+	decoder := codec.NewDecoder(i.Operand)
 	if serializeRowConditions(decoder, &conditions); conditions.Fence.Job != "" {
-		fenceKey = rowformat.BuildInternalTokenKey(rowformat.DecodeSlot(i.words[0]), rowformat.InternalJob+GetFenceRowName(conditions.Fence.Job))
+		fenceKey = rowformat.BuildInternalTokenKey(rowformat.DecodeSlot(i.Words[0]), rowformat.InternalJob+GetFenceRowName(conditions.Fence.Job))
 	}
 	return conditions, fenceKey, decoder.Finish()
 }
 
 // encodeWithoutRowConditions returns an encoding that is the same in every run of a job, and in every release.
-func (i *instruction) encodeWithoutRowConditions() []byte {
+func encodeWithoutRowConditions(i *registry.Instruction) []byte {
 	plain, encoder := *i, codec.NewEncoder(nil)
-	plain.options &^= optionPattern
+	plain.Options &^= registry.OptionPattern
 	new(program).serializeInstruction(encoder, &plain)
 	return encoder.GetBytes()
 }

@@ -49,10 +49,10 @@ func FuzzExecute(f *testing.F) {
 		command.Read(state, order.NewInstant(position.Timestamp), payload)
 		requireEqualStates(t, state, before)
 
-		if _, undeclared := command.Execute(state, position, declared, payload, true); undeclared != nil {
+		if _, undeclared, _ := command.Execute(state, position, declared, payload, true); undeclared != nil {
 			requireEqualStates(t, state, before)
 		}
-		command.Execute(silentState, position, declared, payload, false)
+		_, _, _ = command.Execute(silentState, position, declared, payload, false)
 		requireEqualStates(t, silentState, state)
 		if !bytes.Equal(payload, original) {
 			t.Fatalf("payload %q was modified to %q", original, payload)

@@ -146,7 +146,10 @@ func (d *database) proposeOperation(operation command.Operation) string {
 		// The epoch keeps positions unique when a test steps the time back.
 		position := order.Position{Epoch: order.Epoch(len(d.history) + 1), Timestamp: timestamp}
 		state := &guardedState{State: d.state, t: d.t, declared: keys}
-		reply, undeclared := command.Execute(state, position, keys, operation.Payload, true)
+		reply, undeclared, err := command.Execute(state, position, keys, operation.Payload, true)
+		if err != nil {
+			d.t.Fatalf("payload %.200q would stop the replica: %v", operation.Payload, err)
+		}
 		if undeclared == nil {
 			d.history = append(d.history, proposal{position, keys, operation.Payload, string(reply)})
 			return string(reply)

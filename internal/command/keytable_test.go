@@ -1,6 +1,7 @@
 package command_test
 
 import (
+	"errors"
 	"maps"
 	"strings"
 	"testing"
@@ -8,6 +9,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -44,9 +47,8 @@ func TestMalformedTablePayloadChangesNothing(t *testing.T) {
 		payloads = append(payloads, tableTokenPayload[:length])
 	}
 	for _, payload := range payloads {
-		operation.Payload = []byte(payload)
-		if reply := database.proposeOperation(operation); !strings.HasPrefix(reply, "-ERR malformed") || len(database.state.Rows) > 0 {
-			t.Fatalf("payload %q gave %q and %d rows, expected an error and none", payload, reply, len(database.state.Rows))
+		if _, _, err := command.Execute(database.state, order.Position{}, operation.Keys, []byte(payload), true); !errors.Is(err, codec.ErrMalformed) || len(database.state.Rows) > 0 {
+			t.Fatalf("payload %q gave %v and %d rows, expected an error and none", payload, err, len(database.state.Rows))
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 
+	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/rowkey"
 )
@@ -86,15 +88,15 @@ func (x *executor) exceedsRewriteLimit() bool {
 	}
 	byteCount := 0
 	for index := 0; index < len(x.program.instructions) && byteCount <= MaxRewrittenBytes; index++ {
-		if i, entryCount := &x.program.instructions[index], len(x.entries.list); i.rewritesValue() {
-			if e := x.fetchEntry(i.words[0]); len(x.entries.list) > entryCount {
+		if i, entryCount := &x.program.instructions[index], len(x.entries.list); hasTrait(i, registry.TraitRewritesValue) {
+			if e := x.fetchEntry(i.Words[0]); len(x.entries.list) > entryCount {
 				byteCount += e.GetLength()
 			}
 		}
 	}
 	for index := 0; index < len(x.program.instructions) && byteCount <= MaxRewrittenBytes && x.bindsRefunds(); index++ {
-		if i, entryCount := &x.program.instructions[index], len(x.entries.list); i.opcode == opcodeOnExpire {
-			if counter := x.loadCounter(i.words[1], 0); len(x.entries.list) > entryCount {
+		if i, entryCount := &x.program.instructions[index], len(x.entries.list); i.Opcode == registry.OpcodeOnExpire {
+			if counter := x.loadCounter(i.Words[1], 0); len(x.entries.list) > entryCount {
 				byteCount += counter.GetLength()
 			}
 		}
@@ -121,14 +123,15 @@ func (x *executor) hasEqualValue(e *entry, operand []byte) bool {
 	return e.HasValue && e.GetLength() == len(operand) && bytes.Equal(x.loadValue(e), operand)
 }
 
-// writeValue replies with the value of e, or null. It loads no value that the reply would omit.
-func (x *executor) writeValue(e *entry) {
+// WriteValue replies with the value of e, or null. It loads no value that the reply would omit.
+func (e *entry) WriteValue() {
+	x := e.executor
 	switch {
 	case !e.HasValue:
-		x.reply.writeConstant(replyNull)
-	case x.reply.isDiscarding || x.reply.isOversized():
-		x.reply.bulkBytes += e.GetLength()
+		x.reply.WriteConstant(resp.Null)
+	case x.reply.IsDiscarding || x.reply.IsOversized():
+		x.reply.BulkBytes += e.GetLength()
 	default:
-		x.reply.writeBulk(x.loadValue(e))
+		x.reply.WriteBulk(x.loadValue(e))
 	}
 }

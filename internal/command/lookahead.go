@@ -94,7 +94,7 @@ func (p *program) locateKeys() {
 		p.located = append(p.located, locatedKey{p.table.keys[index].hash, rowkey.NewLookup(p.table.getStorageKey(index))})
 	}
 	for index := 0; !p.hasTable && index < len(p.instructions); index++ {
-		for key := range p.instructions[index].iterateKeys() {
+		for key := range iterateInstructionKeys(&p.instructions[index]) {
 			p.locateKey(key)
 		}
 	}

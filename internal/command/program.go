@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
@@ -40,13 +41,16 @@ type program struct {
 	legacyTokenDelay order.Milliseconds
 	// watches alternates keys and the markers that their records must still have.
 	watches      [][]byte
-	instructions []instruction
+	instructions []registry.Instruction
 	// step is nil unless the program is part of a slot migration.
 	step *SlotMigrationStep
 	// instructionBytes is the encoding of instructions, set by a decoder. It identifies a repeated write.
 	instructionBytes []byte
 	// words backs the decoded watches and words of instructions.
 	words [][]byte
+
+	// hasInvocation is set by a decoder for an OpcodeInvoke.
+	hasInvocation bool
 
 	hasTable bool
 	table    keyTable
@@ -73,12 +77,12 @@ type encodedInstructions struct {
 func (p *program) startTransaction() { p.isTransaction, p.hasTable = true, true }
 
 // addInstruction encodes the next instruction of a transaction, and keeps no reference to it.
-func (p *program) addInstruction(i *instruction) {
+func (p *program) addInstruction(i *registry.Instruction) {
 	encoder := codec.NewEncoder(p.added.encoded)
 	p.serializeInstruction(encoder, i)
-	p.added = encodedInstructions{encoder.GetBytes(), p.added.count + 1, p.added.returnsValues || i.returnsValues(), p.added.counters}
-	if i.hasUnlistedCounter() {
-		p.added.counters = append(p.added.counters, order.HashKey(i.words[1]))
+	p.added = encodedInstructions{encoder.GetBytes(), p.added.count + 1, p.added.returnsValues || returnsValues(i), p.added.counters}
+	if hasUnlistedCounter(i) {
+		p.added.counters = append(p.added.counters, order.HashKey(i.Words[1]))
 	}
 }
 
@@ -169,10 +173,10 @@ func (p *program) encodePayload() []byte {
 	}
 	for index := range p.instructions {
 		instruction := &p.instructions[index]
-		if instruction.options != 0 {
-			size += len(instruction.operand) + 2*maxNumberBytes // rarely exceeded; append then grows the buffer
+		if instruction.Options != 0 {
+			size += len(instruction.Operand) + 2*maxNumberBytes // rarely exceeded; append then grows the buffer
 		}
-		for _, word := range instruction.words {
+		for _, word := range instruction.Words {
 			size += len(word) + maxLengthBytes
 		}
 	}
@@ -198,8 +202,8 @@ func (p *program) clearProgram() {
 
 // getIdentifyingBytes returns the encoding of a decoded program that its repetitions share.
 func (p *program) getIdentifyingBytes() []byte {
-	if p.isSingle(opcodeWriteRows) && p.instructions[0].hasRowConditions() {
-		return p.instructions[0].encodeWithoutRowConditions()
+	if p.isSingle(registry.OpcodeWriteRows) && hasRowConditions(&p.instructions[0]) {
+		return encodeWithoutRowConditions(&p.instructions[0])
 	}
 	return p.instructionBytes
 }
@@ -218,8 +222,8 @@ func (p *program) computeLegacyFingerprint() uint64 {
 }
 
 // isSingle reports whether the program is one instruction with this opcode, outside a transaction.
-func (p *program) isSingle(opcode opcode) bool {
-	return !p.isTransaction && p.instructions[0].opcode == opcode
+func (p *program) isSingle(opcode registry.Opcode) bool {
+	return !p.isTransaction && p.instructions[0].Opcode == opcode
 }
 
 func (p *program) isReadOnly() bool { return p.hasNoWrites(false) && len(p.watches) == 0 }
@@ -230,7 +234,7 @@ func (p *program) hasOnlyReads() bool { return p.hasNoWrites(true) }
 // hasNoWrites counts a CHECK as a write, unless allowsChecks is set.
 func (p *program) hasNoWrites(allowsChecks bool) bool {
 	for index := range p.instructions {
-		if opcode := p.instructions[index].opcode; !shapes[opcode].isReadOnly && (opcode != opcodeCheck || !allowsChecks) {
+		if i := &p.instructions[index]; !hasTrait(i, registry.TraitReadOnly) && (i.Opcode != registry.OpcodeCheck || !allowsChecks) {
 			return false
 		}
 	}
@@ -254,7 +258,7 @@ func (p *program) iterateKeys() iter.Seq[[]byte] {
 			}
 		}
 		for index := 0; !p.hasTable && index < len(p.instructions); index++ {
-			for key := range p.instructions[index].iterateKeys() {
+			for key := range iterateInstructionKeys(&p.instructions[index]) {
 				if !yield(key) {
 					return
 				}
@@ -266,10 +270,10 @@ func (p *program) iterateKeys() iter.Seq[[]byte] {
 // iterateTokenKeys yields the storage keys of the tokens that the program accesses.
 func (p *program) iterateTokenKeys() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		if p.tokenKey != nil && !yield(p.tokenKey) || !p.isSingle(opcodeSweepTokens) {
+		if p.tokenKey != nil && !yield(p.tokenKey) || !p.isSingle(registry.OpcodeSweepTokens) {
 			return
 		}
-		for _, tokenKey := range p.instructions[0].words {
+		for _, tokenKey := range p.instructions[0].Words {
 			if !yield(tokenKey) {
 				return
 			}
@@ -279,7 +283,7 @@ func (p *program) iterateTokenKeys() iter.Seq[[]byte] {
 
 // visitTokenRows visits the storage keys of the tokens, horizons and slot markers that the program accesses.
 func (p *program) visitTokenRows(visit func(storageKey []byte)) {
-	needsHorizon := p.isSingle(opcodeResolve) || p.isSingle(opcodeSweepTokens)
+	needsHorizon := p.isSingle(registry.OpcodeResolve) || p.isSingle(registry.OpcodeSweepTokens)
 	for tokenKey := range p.iterateTokenKeys() {
 		visit(tokenKey)
 		if needsHorizon {
@@ -289,11 +293,11 @@ func (p *program) visitTokenRows(visit func(storageKey []byte)) {
 	if p.step != nil {
 		p.step.visitMarkerRows(visit)
 	}
-	if p.isSingle(opcodeWriteRows) {
-		for row := range p.instructions[0].iterateRows(false) {
+	if p.isSingle(registry.OpcodeWriteRows) {
+		for row := range iterateRows(&p.instructions[0], false) {
 			visit(rowformat.ConvertToTokenKey(row.StorageKey))
 		}
-		if _, fenceKey, _ := p.instructions[0].decodeRowConditions(); fenceKey != nil { // Execution reports the error.
+		if _, fenceKey, _ := decodeRowConditions(&p.instructions[0]); fenceKey != nil { // Execution reports the error.
 			visit(fenceKey)
 		}
 	}
@@ -320,7 +324,7 @@ func (p *program) buildOperation(kind Kind, slot uint16, keys []order.KeyHash) O
 	}
 	operation := Operation{Kind: kind, Slot: slot, Keys: sortDistinct(keys), Payload: p.encodePayload()}
 	if kind == KindWrite {
-		operation.ReturnsValues = p.added.returnsValues
+		operation.ReturnsValues = p.added.returnsValues || p.isSingle(registry.OpcodeResolve) // A recorded reply may contain values.
 		p.visitReturnedKeys(func([]byte) { operation.ReturnsValues = true })
 	}
 	return operation

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -12,11 +14,11 @@ import (
 const provisionalIndexTime order.Milliseconds = 0
 
 // getProvisional describes the deadline that the instruction's expiry option sets at now.
-func (i *instruction) getProvisional(now interval) rowformat.ProvisionalDeadline {
-	if now.uptime.Process == 0 || i.hasOption(optionAbsolute) {
+func getProvisional(i *registry.Instruction, now interval) rowformat.ProvisionalDeadline {
+	if now.uptime.Process == 0 || i.HasOption(registry.OptionAbsolute) {
 		return rowformat.ProvisionalDeadline{}
 	}
-	return rowformat.ProvisionalDeadline{Terms: []rowformat.DeadlineTerm{{Start: now.uptime, Duration: i.expiry}}, Minimum: i.getDeadline(now.earliest, now.unixOffset)}
+	return rowformat.ProvisionalDeadline{Terms: []rowformat.DeadlineTerm{{Start: now.uptime, Duration: i.Expiry}}, Minimum: i.GetDeadline(now.earliest, now.unixOffset)}
 }
 
 // extendProvisional keeps the entry from being settled before another deadline, which other describes.
@@ -49,16 +51,17 @@ func (x *executor) updateProvisionalRow(e *entry) {
 }
 
 // runSettle has no effect on a deadline that was replaced since the sweep read it. It invalidates no WATCH.
-func (x *executor) runSettle(i *instruction, e *entry) {
-	x.reply.writeConstant(replyOK)
-	p, start := &e.Provisional, order.Uptime{Process: uint64(i.amount), Elapsed: time.Duration(i.lowerBound)}
+func (x *executor) runSettle(i *registry.Instruction) {
+	e := x.loadOnlyEntry(i)
+	x.reply.WriteConstant(resp.OK)
+	p, start := &e.Provisional, order.Uptime{Process: uint64(i.Amount), Elapsed: time.Duration(i.LowerBound)}
 	index := slices.IndexFunc(p.Terms, func(t rowformat.DeadlineTerm) bool { return t.Start == start })
 	switch {
 	case index < 0:
 		return
-	case !i.hasOption(optionIfEarlier):
-		p.Minimum = max(order.Milliseconds(i.upperBound)+p.Terms[index].Duration, p.Minimum)
-	case p.Terms[index].Duration >= order.Milliseconds(i.upperBound):
+	case !i.HasOption(registry.OptionIfEarlier):
+		p.Minimum = max(order.Milliseconds(i.UpperBound)+p.Terms[index].Duration, p.Minimum)
+	case p.Terms[index].Duration >= order.Milliseconds(i.UpperBound):
 		return
 	}
 	if p.Terms, e.isDirty = slices.Delete(p.Terms, index, index+1), true; len(p.Terms) == 0 {
@@ -90,12 +93,12 @@ type provisionalGroup struct {
 	minDuration order.Milliseconds
 }
 
-func (g provisionalGroup) buildSettlement(condition option, upperBound order.Milliseconds, counters []order.KeyHash) Operation {
+func (g provisionalGroup) buildSettlement(condition registry.Option, upperBound order.Milliseconds, counters []order.KeyHash) Operation {
 	settle := program{isTransaction: true}
 	for _, key := range g.keys {
-		settle.instructions = append(settle.instructions, instruction{
-			opcode: opcodeSettle, options: optionAmount | optionLowerBound | optionUpperBound | condition, words: [][]byte{key},
-			amount: int64(g.start.Process), lowerBound: int64(g.start.Elapsed), upperBound: int64(upperBound),
+		settle.instructions = append(settle.instructions, registry.Instruction{
+			Opcode: registry.OpcodeSettle, Options: registry.OptionAmount | registry.OptionLowerBound | registry.OptionUpperBound | condition, Words: [][]byte{key},
+			Amount: int64(g.start.Process), LowerBound: int64(g.start.Elapsed), UpperBound: int64(upperBound),
 		})
 	}
 	return settle.buildOperation(KindWrite, g.slot, append(settle.hashClientKeys(), counters...))

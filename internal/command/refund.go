@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/integer"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
@@ -26,15 +27,15 @@ const (
 func (p *program) iterateUnlistedCounters() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for index := range p.instructions {
-			if i := &p.instructions[index]; i.hasUnlistedCounter() && !yield(i.words[1]) {
+			if i := &p.instructions[index]; hasUnlistedCounter(i) && !yield(i.Words[1]) {
 				return
 			}
 		}
 	}
 }
 
-func (i *instruction) hasUnlistedCounter() bool {
-	return i.opcode == opcodeOnExpire && i.counterNumber == 0
+func hasUnlistedCounter(i *registry.Instruction) bool {
+	return i.Opcode == registry.OpcodeOnExpire && i.CounterNumber == 0
 }
 
 // fetchUnlistedCounters returns the entries of the declared keys from iterateUnlistedCounters.
@@ -50,9 +51,10 @@ func (x *executor) fetchUnlistedCounters() (counters []*entry) {
 	return counters
 }
 
-// runOnExpire attaches a refund to e, or replaces the one with that counter.
-func (x *executor) runOnExpire(i *instruction, e *entry) {
-	added := rowformat.StoredRefund{Counter: i.words[1], Amount: i.amount}
+// AttachRefund attaches a refund to e, or replaces the one with that counter.
+func (e *entry) AttachRefund(i *registry.Instruction) error {
+	x := e.executor
+	added := rowformat.StoredRefund{Counter: i.Words[1], Amount: i.Amount}
 	index := slices.IndexFunc(e.Refunds, func(r rowformat.StoredRefund) bool { return string(r.Counter) == string(added.Counter) })
 	var err error
 	switch {
@@ -65,8 +67,7 @@ func (x *executor) runOnExpire(i *instruction, e *entry) {
 	}
 	switch {
 	case err != nil:
-		x.reply.writeError(err)
-		return
+		return err
 	case index >= 0:
 		e.Refunds[index] = added
 	case e.Refunds == nil:
@@ -75,23 +76,23 @@ func (x *executor) runOnExpire(i *instruction, e *entry) {
 		e.Refunds = append(e.Refunds, added)
 	}
 	e.markModified()
-	x.reply.writeConstant(replyOK)
+	return nil
 }
 
 // bindCounter returns the incarnation of the counter of an ONEXPIRE, after loadKeys. It creates a missing counter as 0.
-func (x *executor) bindCounter(i *instruction) (rowformat.Incarnation, error) {
+func (x *executor) bindCounter(i *registry.Instruction) (rowformat.Incarnation, error) {
 	var counter *entry
-	if i.counterNumber != 0 {
-		counter = x.getTableEntry(i.counterNumber - 1)
-	} else if counter = x.loadCounter(i.words[1], 0); counter == nil {
+	if i.CounterNumber != 0 {
+		counter = x.getTableEntry(i.CounterNumber - 1)
+	} else if counter = x.loadCounter(i.Words[1], 0); counter == nil {
 		return 0, nil // Execute reports the undeclared key.
 	}
 	value, _ := counter.GetInteger()
-	if _, isExact := integer.AddSaturating(value, i.amount); !isExact {
-		return 0, errOverflow
+	if _, isExact := integer.AddSaturating(value, i.Amount); !isExact {
+		return 0, registry.ErrOverflow
 	}
 	if !counter.HasValue {
-		x.storeInteger(counter, 0)
+		counter.UpdateInteger(0)
 	}
 	return x.assignIncarnation(counter), nil
 }
@@ -120,7 +121,7 @@ func (x *executor) applyRefund(r rowformat.StoredRefund, refundTime order.Millis
 	} else if counter := x.loadCounter(r.Counter, refundTime); counter != nil && (isImmediate || counter.Tombstone < refundTime) {
 		if current, isInteger := counter.GetInteger(); isInteger {
 			sum, _ := integer.AddSaturating(current, r.Amount)
-			x.storeInteger(counter, sum)
+			counter.UpdateInteger(sum)
 		}
 	}
 }
@@ -130,7 +131,7 @@ func (x *executor) applyRefund(r rowformat.StoredRefund, refundTime order.Millis
 func (x *executor) addExactly(counter *entry, amount int64) {
 	current, isInteger := counter.GetInteger()
 	if sum, isExact := integer.AddSaturating(current, amount); isInteger && isExact {
-		x.storeInteger(counter, sum)
+		counter.UpdateInteger(sum)
 	} else if counter.GetLength() <= maxSumBytes {
 		if value, isValid := new(big.Int).SetString(string(counter.Value), 10); isValid && value.String() == string(counter.Value) {
 			counter.updateValue(slices.Clip(value.Add(value, big.NewInt(amount)).Append(nil, 10)))

@@ -18,7 +18,7 @@ func TestLargestReadOfExpiredHoldsAppliesEveryRefund(t *testing.T) {
 	executeLine := func(line string) string {
 		operation := compileLine(t, line)
 		declared := slices.Concat(operation.Keys, command.DryRunWrite(state, position.Timestamp, operation.Payload).UndeclaredKeys)
-		reply, undeclared := command.Execute(state, position, declared, operation.Payload, true)
+		reply, undeclared, _ := command.Execute(state, position, declared, operation.Payload, true)
 		if undeclared != nil {
 			t.Fatalf("%.20s has %d undeclared keys", line, len(undeclared))
 		}

@@ -1,6 +1,8 @@
 package command
 
-import "github.com/vurelia/onetrip/internal/storage/rowformat"
+import (
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
+)
 
 // bindPendingRefunds follows the write of all rows of a proposal. A refund whose counter is missing becomes unbound,
 // so an import creates no key that its source lacks, and that counter may follow in another file.

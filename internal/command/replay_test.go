@@ -94,7 +94,7 @@ func TestReleasedLogReplaysToTheRowsOfItsRelease(t *testing.T) {
 		}
 		state := commandtest.NewState()
 		for index, p := range log {
-			if reply, undeclared := command.Execute(state, p.Position, p.Keys, p.Payload, true); string(reply) != p.Reply {
+			if reply, undeclared, _ := command.Execute(state, p.Position, p.Keys, p.Payload, true); string(reply) != p.Reply {
 				t.Fatalf("proposal %d of %s has the reply %q and %d undeclared keys; expected %q", index, path, reply, len(undeclared), p.Reply)
 			}
 			if p.Rows != nil {

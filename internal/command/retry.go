@@ -3,6 +3,7 @@ package command
 import (
 	"slices"
 
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -17,18 +18,18 @@ func (p PendingRefunds) AddPayload(now order.Timestamp, payload []byte) (counter
 	defer x.returnToPool()
 	for index := 0; err == nil && index < len(x.program.instructions); index++ {
 		switch i := &x.program.instructions[index]; {
-		case i.opcode == opcodeOnExpire:
+		case i.Opcode == registry.OpcodeOnExpire:
 			p.addCounter(i, rowformat.MaxRefunds)
-		case i.refundsImmediately(x.now):
-			counters = append(counters, p[order.HashKey(i.words[0])]...)
+		case refundsImmediately(i, x.now):
+			counters = append(counters, p[order.HashKey(i.Words[0])]...)
 		}
 	}
 	return sortDistinct(counters)
 }
 
 // addCounter adds the counter of an ONEXPIRE, and keeps the latest counterLimit of its key.
-func (p PendingRefunds) addCounter(i *instruction, counterLimit int) {
-	key, counter := order.HashKey(i.words[0]), order.HashKey(i.words[1])
+func (p PendingRefunds) addCounter(i *registry.Instruction, counterLimit int) {
+	key, counter := order.HashKey(i.Words[0]), order.HashKey(i.Words[1])
 	others := slices.DeleteFunc(p[key], func(other order.KeyHash) bool { return other == counter })
 	p[key] = append(others[max(len(others)+1-counterLimit, 0):], counter)
 }
@@ -48,7 +49,7 @@ func (r *RetriedRefunds) AddPayload(payload []byte) {
 	x, err := acquireExecutor(nil, order.Interval{}, payload)
 	defer x.returnToPool()
 	for index := 0; err == nil && index < len(x.program.instructions); index++ {
-		if i := &x.program.instructions[index]; i.opcode == opcodeOnExpire {
+		if i := &x.program.instructions[index]; i.Opcode == registry.OpcodeOnExpire {
 			r.counters.addCounter(i, maxRetriedCounters)
 		}
 	}
@@ -88,8 +89,8 @@ func (r *RetriedRefunds) FindImmediateCounters(now order.Timestamp, payload []by
 	x, err := acquireExecutor(nil, order.NewInstant(now.Add(refundLookahead)), payload)
 	defer x.returnToPool()
 	for index := 0; err == nil && index < len(x.program.instructions) && earlier.counterCount < maxImmediateCounters; index++ {
-		if i := &x.program.instructions[index]; i.refundsImmediately(x.now) {
-			if key := order.HashKey(i.words[0]); !earlier.keys[key] {
+		if i := &x.program.instructions[index]; refundsImmediately(i, x.now) {
+			if key := order.HashKey(i.Words[0]); !earlier.keys[key] {
 				earlier.keys[key] = true
 				earlier.counterCount += len(r.counters[key])
 				counters = append(counters, r.counters[key]...)
@@ -100,8 +101,8 @@ func (r *RetriedRefunds) FindImmediateCounters(now order.Timestamp, payload []by
 }
 
 // refundsImmediately reports whether the instruction gives its only key a past deadline, and keeps its refunds.
-func (i *instruction) refundsImmediately(now interval) bool {
-	return (i.opcode == opcodeExpire || i.opcode == opcodeGetExpire || i.opcode == opcodeBoundedIncrement) && i.expiresBy(now)
+func refundsImmediately(i *registry.Instruction, now interval) bool {
+	return hasTrait(i, registry.TraitRefundsAtOnce) && expiresBy(i, now)
 }
 
 // listUndeclaredKeys adds the counters that the next attempt may need as well, since that has a later time bounds.

@@ -15,7 +15,7 @@ import (
 // executeAttempt runs one attempt of operation, without the checks of guardedState.
 func (d *database) executeAttempt(operation command.Operation) (reply string, undeclared []order.KeyHash) {
 	payload, _ := command.AddTimeBounds(d.getInterval(), operation.Payload)
-	encoded, undeclared := command.Execute(d.state, order.Position{Epoch: 1, Timestamp: d.now}, operation.Keys, payload, true)
+	encoded, undeclared, _ := command.Execute(d.state, order.Position{Epoch: 1, Timestamp: d.now}, operation.Keys, payload, true)
 	return string(encoded), undeclared
 }
 

@@ -2,8 +2,8 @@ package command
 
 import (
 	"fmt"
-	"slices"
 
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -61,16 +61,16 @@ func CompileRows(rows []rowformat.Row, options RowOptions) (Operation, error) {
 		return Operation{}, fmt.Errorf("ERR a row write has %d rows and mode %d; it needs 1 to %d rows and a mode up to %d",
 			len(rows), options.Mode, MaxWriteKeys, RowModeDeleteEqual)
 	}
-	write := instruction{opcode: opcodeWriteRows, options: optionAmount, amount: int64(options.Mode), words: make([][]byte, 0, 2*len(rows))}
+	write := registry.Instruction{Opcode: registry.OpcodeWriteRows, Options: registry.OptionAmount, Amount: int64(options.Mode), Words: make([][]byte, 0, 2*len(rows))}
 	for _, row := range rows {
 		if err := row.Validate(); err != nil {
 			return Operation{}, fmt.Errorf("ERR invalid row: %w", err)
 		}
-		write.words = append(write.words, row.StorageKey, row.Value)
+		write.Words = append(write.Words, row.StorageKey, row.Value)
 	}
 	conditions := options.Conditions.selectConditions(rows)
-	write.setRowConditions(conditions)
-	compiled, slot := program{instructions: []instruction{write}}, rows[0].GetSlot()
+	setRowConditions(&write, conditions)
+	compiled, slot := program{instructions: []registry.Instruction{write}}, rows[0].GetSlot()
 	if len(options.Token) > 0 {
 		compiled.tokenKey, compiled.retention = rowformat.BuildInternalTokenKey(slot, rowformat.InternalBatch+string(options.Token)), options.getRetention()
 	}
@@ -87,6 +87,5 @@ func CompileRows(rows []rowformat.Row, options RowOptions) (Operation, error) {
 // IsClientCommand is false for a row write and for the proposals of the sweep, which run during a restore.
 func IsClientCommand(payload []byte) bool {
 	var decoded program
-	return decoded.decodePayload(payload) != nil || len(decoded.instructions) == 0 ||
-		!slices.Contains([]opcode{opcodeWriteRows, opcodeSweepKeys, opcodeSweepTokens, opcodeRaiseTokenBound, opcodeSettle, opcodeClearTombstones}, decoded.instructions[0].opcode)
+	return decoded.decodePayload(payload) != nil || len(decoded.instructions) == 0 || !hasTrait(&decoded.instructions[0], registry.TraitInternal)
 }

@@ -5,16 +5,17 @@ import (
 	"cmp"
 	"iter"
 
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
-// iterateRows yields the rows of an opcodeWriteRows instruction that are records, or else all others.
-func (i *instruction) iterateRows(isRecord bool) iter.Seq[rowformat.Row] {
+// iterateRows yields the rows of an OpcodeWriteRows instruction that are records, or else all others.
+func iterateRows(i *registry.Instruction, isRecord bool) iter.Seq[rowformat.Row] {
 	return func(yield func(rowformat.Row) bool) {
-		for index := 0; index < len(i.words); index += 2 {
-			if (i.words[index][0] == rowformat.RowRecord) == isRecord && !yield(rowformat.Row{StorageKey: i.words[index], Value: i.words[index+1]}) {
+		for index := 0; index < len(i.Words); index += 2 {
+			if (i.Words[index][0] == rowformat.RowRecord) == isRecord && !yield(rowformat.Row{StorageKey: i.Words[index], Value: i.Words[index+1]}) {
 				return
 			}
 		}
@@ -22,18 +23,18 @@ func (i *instruction) iterateRows(isRecord bool) iter.Seq[rowformat.Row] {
 }
 
 // executeWriteRows runs and commits the Operation of CompileRows, and reports whether it took effect.
-func (x *executor) executeWriteRows(i *instruction) (isApplied bool) {
-	mode, rowOffset := RowMode(i.amount), -x.now.unixOffset
+func (x *executor) executeWriteRows(i *registry.Instruction) (isApplied bool) {
+	mode, rowOffset := RowMode(i.Amount), -x.now.unixOffset
 	if mode == RowModeCopy { // A slot migration copies cluster times.
 		rowOffset = 0
 	} else if x.now.hasPendingStep {
-		x.reply.writeError(errPendingStep)
+		x.reply.WriteError(errPendingStep)
 		return false
 	}
-	conditions, fenceKey, err := i.decodeRowConditions()
+	conditions, fenceKey, err := decodeRowConditions(i)
 	if err == nil && fenceKey != nil {
 		if refusal := x.checkFence(conditions.Fence, fenceKey); refusal != nil {
-			x.reply.writeError(refusal)
+			x.reply.WriteError(refusal)
 			return false
 		}
 	}
@@ -44,7 +45,7 @@ func (x *executor) executeWriteRows(i *instruction) (isApplied bool) {
 		}
 	}
 	var keptCount int64
-	for row := range i.iterateRows(true) {
+	for row := range iterateRows(i, true) {
 		row = row.ShiftTimes(rowOffset)
 		e := x.fetchEntry(row.StorageKey[rowformat.RecordPrefixBytes:])
 		if mode == RowModeInsert && e.HasValue || mode == RowModeKeepRefunds && len(e.Refunds) > 0 || mode == RowModeDeleteEqual && !x.hasContent(e, row) ||
@@ -71,7 +72,7 @@ func (x *executor) executeWriteRows(i *instruction) (isApplied bool) {
 		return false
 	}
 	x.commitEntries()
-	for row := range i.iterateRows(false) {
+	for row := range iterateRows(i, false) {
 		row = row.ShiftTimes(rowOffset)
 		if mode == RowModeCopy || !x.isBehindHorizon(row) {
 			row = x.convertCoveredToken(row)
@@ -79,7 +80,7 @@ func (x *executor) executeWriteRows(i *instruction) (isApplied bool) {
 			x.writeTokenRow(row)
 		}
 	}
-	x.reply.writeInteger(keptCount)
+	x.reply.WriteInteger(keptCount)
 	return true
 }
 

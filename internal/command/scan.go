@@ -4,8 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"strconv"
+	"strings"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/platform/integer"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
@@ -19,8 +21,23 @@ const (
 	maxScannedKeys = 8192
 	// maxScanCost ends a page early. A key costs its length, times that of the pattern if there is one,
 	// plus 1 for each valueBytesPerScanCost of its row, which the store reads too.
-	maxScanCost, valueBytesPerScanCost = MaxReplyBytes / 2, 4
+	maxScanCost, valueBytesPerScanCost = registry.MaxReplyBytes / 2, 4
 )
+
+// scanFamily has the commands that scan the store, which a registry.Transaction cannot.
+var scanFamily = registry.Family{
+	Commands: []*registry.Spec{
+		{Name: "scan", Class: registry.ClassPartitionRead, Arity: -2, Flags: strings.Fields("readonly"), Parse: parseScan},
+		{Name: "dbsize", Class: registry.ClassPartitionRead, Arity: 1, Flags: strings.Fields("readonly fast"), Parse: registry.ParseKeys(registry.OpcodeCountKeys)},
+	},
+	Opcodes: map[registry.Opcode]registry.Definition{
+		registry.OpcodeCountKeys: {Traits: registry.TraitReadOnly | registry.TraitSpansSlots, Run: bindExecutor((*executor).runPartitionRead), Options: registry.OptionPattern},
+		registry.OpcodeScan: {
+			Traits: registry.TraitReadOnly | registry.TraitSpansSlots, Run: bindExecutor((*executor).runPartitionRead),
+			Options: registry.OptionAmount | registry.OptionLowerBound | registry.OptionUpperBound | registry.OptionPattern | registry.OptionOtherType,
+		},
+	},
+}
 
 // cursor is a SCAN position: a slot above the 32-bit hash prefix of a record's storage key. It stays
 // below 2^53, which JavaScript clients represent exactly.
@@ -38,42 +55,42 @@ func decodeCursor(storageKey []byte) cursor {
 	return cursor(rowformat.DecodeSlot(storageKey))<<32 | cursor(binary.BigEndian.Uint32(storageKey[rowformat.SlotPrefixBytes:]))
 }
 
-func parseScan(_ *Spec, arguments [][]byte) (instruction, error) {
+func parseScan(_ *registry.Spec, arguments [][]byte) (registry.Instruction, error) {
 	start, err := strconv.ParseUint(string(arguments[1]), 10, 64)
 	if err != nil || cursor(start) >= cursorLimit {
-		return instruction{}, errors.New("ERR invalid cursor")
+		return registry.Instruction{}, errors.New("ERR invalid cursor")
 	}
-	parsed := instruction{opcode: opcodeScan, options: optionAmount | optionUpperBound, amount: int64(start), upperBound: defaultScanCount}
+	parsed := registry.Instruction{Opcode: registry.OpcodeScan, Options: registry.OptionAmount | registry.OptionUpperBound, Amount: int64(start), UpperBound: defaultScanCount}
 	for rest := arguments[2:]; len(rest) > 0; rest = rest[2:] {
 		switch {
 		case len(rest) == 1:
-			return parsed, errSyntax
-		case isKeyword(rest[0], "count"):
+			return parsed, registry.ErrSyntax
+		case registry.IsKeyword(rest[0], "count"):
 			var isInteger bool
-			if parsed.upperBound, isInteger = integer.ParseCanonical(rest[1]); !isInteger {
-				return parsed, errNotInteger
-			} else if parsed.upperBound < 1 {
-				return parsed, errSyntax
+			if parsed.UpperBound, isInteger = integer.ParseCanonical(rest[1]); !isInteger {
+				return parsed, registry.ErrNotInteger
+			} else if parsed.UpperBound < 1 {
+				return parsed, registry.ErrSyntax
 			}
-		case isKeyword(rest[0], "match"):
+		case registry.IsKeyword(rest[0], "match"):
 			if len(rest[1]) > rowformat.MaxKeyBytes {
-				return parsed, newLimitError("pattern", rowformat.MaxKeyBytes, "bytes (4 KiB)")
+				return parsed, registry.NewLimitError("pattern", rowformat.MaxKeyBytes, "bytes (4 KiB)")
 			}
-			parsed.options, parsed.operand = parsed.options|optionPattern, rest[1]
-		case isKeyword(rest[0], "type"):
-			parsed.options = parsed.options&^optionOtherType | codec.SelectFlag(!isKeyword(rest[1], "string"), optionOtherType)
+			parsed.Options, parsed.Operand = parsed.Options|registry.OptionPattern, rest[1]
+		case registry.IsKeyword(rest[0], "type"):
+			parsed.Options = parsed.Options&^registry.OptionOtherType | codec.SelectFlag(!registry.IsKeyword(rest[1], "string"), registry.OptionOtherType)
 		default:
-			return parsed, errSyntax
+			return parsed, registry.ErrSyntax
 		}
 	}
 	return parsed, nil
 }
 
-func (x *executor) runPartitionRead(i *instruction) {
+func (x *executor) runPartitionRead(i *registry.Instruction) {
 	switch {
 	case !x.isReading:
-		x.reply.writeError(errors.New("ERR SCAN and DBSIZE cannot run as a proposal"))
-	case i.opcode == opcodeCountKeys:
+		x.reply.WriteError(errors.New("ERR SCAN and DBSIZE cannot run as a proposal"))
+	case i.Opcode == registry.OpcodeCountKeys:
 		x.runCountKeys(i, x.state, firstCountRowLimit)
 	default:
 		x.runScan(i)
@@ -82,32 +99,32 @@ func (x *executor) runPartitionRead(i *instruction) {
 
 // runScan replies with one page. A page ends only between hash prefixes, so that a full iteration
 // returns exactly once each key that exists throughout it.
-func (x *executor) runScan(i *instruction) {
+func (x *executor) runScan(i *registry.Instruction) {
 	next := cursorLimit
-	if i.hasOption(optionLowerBound) {
-		next = cursor(i.lowerBound)
+	if i.HasOption(registry.OptionLowerBound) {
+		next = cursor(i.LowerBound)
 	}
-	var page replyWriter
-	previous := cursor(i.amount)
+	var page registry.Reply
+	previous := cursor(i.Amount)
 	var keyCount, rowCount, cost int
 	visitRow := func(storageKey, encoded []byte) bool {
 		if len(storageKey) < rowformat.RecordPrefixBytes {
 			return true
 		}
 		current, key := decodeCursor(storageKey), storageKey[rowformat.RecordPrefixBytes:]
-		if current != previous && (int64(rowCount) >= min(i.upperBound, maxScanCount) || cost >= maxScanCost) {
+		if current != previous && (int64(rowCount) >= min(i.UpperBound, maxScanCount) || cost >= maxScanCost) {
 			next = current
 			return false
 		}
-		previous, rowCount, cost = current, rowCount+1, cost+len(key)*max(1, len(i.operand))+len(encoded)/valueBytesPerScanCost
+		previous, rowCount, cost = current, rowCount+1, cost+len(key)*max(1, len(i.Operand))+len(encoded)/valueBytesPerScanCost
 		var stored rowformat.Record
 		if x.failure = stored.DecodeRecord(encoded); x.failure != nil {
 			return false
 		}
 		stored.DelayLegacyDeadline(x.now.legacyDelay)
-		if stored.HasValue && !stored.IsExpired(x.now.earliest) && !i.hasOption(optionOtherType) &&
-			(!i.hasOption(optionPattern) || matchPattern(i.operand, key)) {
-			page.writeBulk(key)
+		if stored.HasValue && !stored.IsExpired(x.now.earliest) && !i.HasOption(registry.OptionOtherType) &&
+			(!i.HasOption(registry.OptionPattern) || matchPattern(i.Operand, key)) {
+			page.WriteBulk(key)
 			keyCount++
 		}
 		return true
@@ -117,9 +134,9 @@ func (x *executor) runScan(i *instruction) {
 			next, from = decodeCursor(from), nil
 		}
 	}
-	x.reply.writeArrayHeader(2)
-	x.reply.writeBulk(strconv.AppendUint(nil, uint64(next%cursorLimit), 10))
-	x.reply.writeArrayHeader(keyCount)
-	x.reply.writeEncoded(page.buffer)
-	x.reply.bulkBytes += page.bulkBytes
+	x.reply.WriteArrayHeader(2)
+	x.reply.WriteBulk(strconv.AppendUint(nil, uint64(next%cursorLimit), 10))
+	x.reply.WriteArrayHeader(keyCount)
+	x.reply.WriteEncoded(page.Buffer)
+	x.reply.BulkBytes += page.BulkBytes
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -13,7 +15,7 @@ import (
 // The replies to a step of a slot migration, other than errors.
 const (
 	// ReplyStepApplied means that the step has taken effect, now or earlier.
-	ReplyStepApplied = replyOK
+	ReplyStepApplied = resp.OK
 	// ReplySlotMigrationFinished answers step 0 if another attempt has finished, or a slot has a later version.
 	ReplySlotMigrationFinished = "+FINISHED\r\n"
 )
@@ -68,15 +70,15 @@ func serializeSlotMigrationStep(c *codec.Coder, step **SlotMigrationStep) {
 // CompileSlotMigrationStep returns the write of step, which stores or deletes rows as RowModeCopy does.
 // A committed invalid row would stop every replica, so a step with one only replies with an error.
 func CompileSlotMigrationStep(step SlotMigrationStep, rows []rowformat.Row) Operation {
-	write := instruction{opcode: opcodeWriteRows, words: make([][]byte, 0, 2*len(rows))}
+	write := registry.Instruction{Opcode: registry.OpcodeWriteRows, Words: make([][]byte, 0, 2*len(rows))}
 	for _, row := range rows {
 		if err := row.Validate(); err != nil {
-			refused := program{instructions: []instruction{newLiteral(encodeError(fmt.Errorf("ERR invalid row: %w", err)))}}
+			refused := program{instructions: []registry.Instruction{registry.NewLiteral(registry.EncodeError(fmt.Errorf("ERR invalid row: %w", err)))}}
 			return refused.buildOperation(KindWrite, step.Slots[0].First, nil)
 		}
-		write.words = append(write.words, row.StorageKey, row.Value)
+		write.Words = append(write.Words, row.StorageKey, row.Value)
 	}
-	compiled := program{instructions: []instruction{write}, step: &step}
+	compiled := program{instructions: []registry.Instruction{write}, step: &step}
 	return compiled.buildOperation(KindWrite, step.Slots[0].First, compiled.hashClientKeys())
 }
 
@@ -163,10 +165,10 @@ func (x *executor) executeSlotMigrationStep(step *SlotMigrationStep) {
 		case err != nil:
 			return
 		case step.Sequence == 0 && (marker.version > slot.Version || marker.version == slot.Version && marker.state != SlotOpen):
-			x.reply.writeConstant(ReplySlotMigrationFinished)
+			x.reply.WriteConstant(ReplySlotMigrationFinished)
 			return
 		case step.Sequence > 0 && marker.attempt != step.Attempt:
-			x.reply.writeError(errAttemptSuperseded)
+			x.reply.WriteError(errAttemptSuperseded)
 			return
 		}
 	}
@@ -174,9 +176,9 @@ func (x *executor) executeSlotMigrationStep(step *SlotMigrationStep) {
 	case step.Sequence == 0 || step.Sequence == first.sequence+1 && first.state == SlotOpen:
 		x.applySlotMigrationStep(step)
 	case step.Sequence <= first.sequence:
-		x.reply.writeConstant(ReplyStepApplied)
+		x.reply.WriteConstant(ReplyStepApplied)
 	default:
-		x.reply.writeError(errStepOutOfOrder)
+		x.reply.WriteError(errStepOutOfOrder)
 	}
 }
 
@@ -192,6 +194,6 @@ func (x *executor) applySlotMigrationStep(step *SlotMigrationStep) {
 			break
 		}
 	}
-	x.reply.clearBuffer()
-	x.reply.writeConstant(ReplyStepApplied)
+	x.reply.ClearBuffer()
+	x.reply.WriteConstant(ReplyStepApplied)
 }

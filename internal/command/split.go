@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command/registry"
 )
 
 var allSlots = slotmap.Table{{Last: slotmap.SlotCount - 1, Version: 1}}
@@ -14,12 +15,8 @@ func (o *Operation) MaySpanSlots() bool {
 	if o.Kind == KindWrite || o.isSingleSlot || len(o.Payload) < 2 || o.Payload[0] != payloadVersion<<4 {
 		return false
 	}
-	switch opcode(o.Payload[1] >> 1) {
-	case opcodeGetMany, opcodeStaleGet, opcodeExists, opcodeCountKeys, opcodeScan:
-		return true
-	default:
-		return false
-	}
+	opcode := registry.Opcode(o.Payload[1] >> 1)
+	return opcode < registry.OpcodeCount && definitions[opcode].Traits&registry.TraitSpansSlots != 0
 }
 
 // SplitRead divides an operation for which MaySpanSlots holds into one part for each owner in table, with
@@ -41,17 +38,17 @@ func splitRead(operation Operation, s splitter) (parts []Operation, partIndexes 
 		return nil, nil, err
 	}
 	read := decoded.instructions[0]
-	switch read.opcode {
-	case opcodeScan:
+	switch read.Opcode {
+	case registry.OpcodeScan:
 		run := s.table.FindRun(operation.Slot)
 		run.First = operation.Slot
-		read.options, read.lowerBound = read.options|optionLowerBound, (int64(run.Last)+1)<<32
+		read.Options, read.LowerBound = read.Options|registry.OptionLowerBound, (int64(run.Last)+1)<<32
 		return []Operation{buildPart(operation.Kind, read, slotmap.Table{run})}, nil, nil
-	case opcodeCountKeys:
+	case registry.OpcodeCountKeys:
 		parts, err = s.splitKeyCount(read)
 		return parts, nil, err
 	default:
-		if parts, partIndexes = s.splitKeys(operation, read); read.opcode == opcodeExists {
+		if parts, partIndexes = s.splitKeys(operation, read); hasTrait(&read, registry.TraitSumsParts) {
 			partIndexes = nil
 		}
 		return parts, partIndexes, nil
@@ -88,10 +85,10 @@ func (s *splitter) addRun(run slotmap.Run) {
 	s.claims[index] = s.claims[index].Append(run)
 }
 
-func (s *splitter) splitKeyCount(read instruction) (parts []Operation, err error) {
+func (s *splitter) splitKeyCount(read registry.Instruction) (parts []Operation, err error) {
 	counted := allSlots
-	if read.hasOption(optionPattern) {
-		if counted, err = slotmap.DecodeTable(read.operand); err != nil {
+	if read.HasOption(registry.OptionPattern) {
+		if counted, err = slotmap.DecodeTable(read.Operand); err != nil {
 			return nil, err
 		}
 	}
@@ -109,15 +106,15 @@ func (s *splitter) splitKeyCount(read instruction) (parts []Operation, err error
 		for _, run := range claims {
 			slots = slots.Append(slotmap.Run{First: run.First, Last: run.Last, Version: 1})
 		}
-		read.options, read.operand = optionPattern, slots.AppendEncoding(nil)
+		read.Options, read.Operand = registry.OptionPattern, slots.AppendEncoding(nil)
 		parts = append(parts, buildPart(KindPartitionRead, read, claims))
 	}
 	return parts, nil
 }
 
-func (s *splitter) splitKeys(operation Operation, read instruction) (parts []Operation, partIndexes []uint16) {
-	slots := make([]uint16, len(read.words))
-	for index, key := range read.words {
+func (s *splitter) splitKeys(operation Operation, read registry.Instruction) (parts []Operation, partIndexes []uint16) {
+	slots := make([]uint16, len(read.Words))
+	for index, key := range read.Words {
 		slots[index] = slotmap.GetSlot(key)
 	}
 	distinctSlots := slices.Clone(slots)
@@ -134,17 +131,17 @@ func (s *splitter) splitKeys(operation Operation, read instruction) (parts []Ope
 	keys, partIndexes := make([][][]byte, len(s.claims)), make([]uint16, len(slots))
 	for keyIndex, slot := range slots {
 		index := s.indexes[s.getGroup(slot)]
-		keys[index], partIndexes[keyIndex] = append(keys[index], read.words[keyIndex]), index
+		keys[index], partIndexes[keyIndex] = append(keys[index], read.Words[keyIndex]), index
 	}
 	for index, claims := range s.claims {
-		read.words = keys[index]
+		read.Words = keys[index]
 		parts = append(parts, buildPart(operation.Kind, read, claims))
 	}
 	return parts, partIndexes
 }
 
-func buildPart(kind Kind, read instruction, claims slotmap.Table) Operation {
-	compiled := program{instructions: []instruction{read}}
+func buildPart(kind Kind, read registry.Instruction, claims slotmap.Table) Operation {
+	compiled := program{instructions: []registry.Instruction{read}}
 	part := compiled.buildOperation(kind, claims[0].First, compiled.hashClientKeys())
 	part.Partition, part.Claims = claims[0].Owner, claims
 	return part

@@ -1,8 +1,7 @@
 package command
 
 import (
-	"slices"
-
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
@@ -121,10 +120,14 @@ func NeedsLatest(payload []byte) bool {
 // needsLatest reports whether the program may set a deadline from the present, report the time until one, or
 // clear a tombstone that is in the future.
 func (p *program) needsLatest() bool {
-	return p.tokenKey != nil || slices.ContainsFunc(p.instructions, func(i instruction) bool {
-		return i.opcode == opcodeWatch || i.opcode == opcodeClearTombstones && i.hasOption(optionIfLater) ||
-			(i.opcode == opcodeGetDeadline || i.hasOption(optionExpiry)) && !i.hasOption(optionAbsolute)
-	})
+	for index := 0; p.tokenKey == nil && index < len(p.instructions); index++ {
+		i := &p.instructions[index]
+		if (hasTrait(i, registry.TraitNeedsTime) || i.HasOption(registry.OptionExpiry)) && !i.HasOption(registry.OptionAbsolute) ||
+			i.Opcode == registry.OpcodeClearTombstones && i.HasOption(registry.OptionIfLater) {
+			return true
+		}
+	}
+	return p.tokenKey != nil
 }
 
 // bindsRefunds reports whether ONEXPIRE accesses its counter (rule T15).

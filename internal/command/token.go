@@ -6,14 +6,16 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/rowkey"
 )
 
 // maxRecordedReplyBytes bounds the encoded reply in a token's record, errors included, so that a backup can hold its row.
-const maxRecordedReplyBytes = 2*MaxReplyBytes - 64<<10
+const maxRecordedReplyBytes = 2*registry.MaxReplyBytes - 64<<10
 
 var (
 	errAborted       = errors.New("ABORTED RESOLVE has settled this token as aborted; the write did not run")
@@ -82,7 +84,7 @@ func (x *executor) visitTokenReads(visit func(storageKey []byte)) {
 		x.storageKey = rowformat.AppendCompactTokenKey(x.storageKey[:0], x.program.tokenKey)
 		visit(x.storageKey)
 	}
-	if x.program.isSingle(opcodeResolve) || x.program.isSingle(opcodeRaiseTokenBound) {
+	if x.program.isSingle(registry.OpcodeResolve) || x.program.isSingle(registry.OpcodeRaiseTokenBound) {
 		visit([]byte(rowformat.TokenBoundKey))
 	}
 }
@@ -127,47 +129,47 @@ func (x *executor) executeWithToken() {
 	token, isStored := x.findToken()
 	switch {
 	case x.failure != nil:
-	case x.program.isSingle(opcodeResolve):
-		x.resolveToken(token, isStored, x.program.instructions[0].amount)
+	case x.program.isSingle(registry.OpcodeResolve):
+		x.resolveToken(token, isStored, x.program.instructions[0].Amount)
 	case !isStored:
-		x.reply.isDiscarding = false
+		x.reply.IsDiscarding = false
 		if x.executeProgram() && !x.isCommandRefused() {
-			x.storeToken(rowformat.TokenRecord{IsCommitted: true, HasDigest: !x.usesLegacyRules, Reply: x.reply.buffer})
+			x.storeToken(rowformat.TokenRecord{IsCommitted: true, HasDigest: !x.usesLegacyRules, Reply: x.reply.Buffer})
 		} else if x.hasTransactionFailed() {
-			x.storeToken(rowformat.TokenRecord{IsFailed: true, HasDigest: true, Reply: x.reply.buffer})
+			x.storeToken(rowformat.TokenRecord{IsFailed: true, HasDigest: true, Reply: x.reply.Buffer})
 		}
 	case !token.HasReply():
-		x.reply.writeError(errAborted)
+		x.reply.WriteError(errAborted)
 	case !x.program.matchesToken(&token):
-		x.reply.writeError(errTokenMismatch)
+		x.reply.WriteError(errTokenMismatch)
 	default:
-		x.reply.writeEncoded(token.Reply)
+		x.reply.WriteEncoded(token.Reply)
 	}
 }
 
 // hasTransactionFailed reports whether a transaction without effect has an error reply that its duplicates must get too.
 // A failed WATCH has no error, and fails in each duplicate anyway. -NOQUORUM and -OVERLOADED ask for a retry with the same token.
 func (x *executor) hasTransactionFailed() bool {
-	return x.recordsFailures() && x.program.isTransaction && x.reply.firstError != nil && x.undeclared == nil && x.failure == nil && !x.hasUnknownTime
+	return x.recordsFailures() && x.program.isTransaction && x.reply.FirstError != nil && x.undeclared == nil && x.failure == nil && !x.hasUnknownTime
 }
 
 // isCommandRefused reports whether the program is one command, which a limit or a bad argument has kept from running.
 func (x *executor) isCommandRefused() bool {
-	return x.reply.hasRefusal && !x.program.isTransaction && !x.usesLegacyRules
+	return x.reply.HasRefusal && !x.program.isTransaction && !x.usesLegacyRules
 }
 
 func (x *executor) resolveToken(token rowformat.TokenRecord, isStored bool, ageSeconds int64) {
 	switch {
 	case token.IsCommitted:
-		x.reply.writeConstant("*2\r\n$9\r\ncommitted\r\n")
-		x.reply.writeEncoded(token.Reply)
+		x.reply.WriteConstant("*2\r\n$9\r\ncommitted\r\n")
+		x.reply.WriteEncoded(token.Reply)
 	case !isStored && x.mayBeForgotten(ageSeconds, token.CreatedAt):
-		x.reply.writeConstant("*1\r\n$9\r\nforgotten\r\n")
+		x.reply.WriteConstant("*1\r\n$9\r\nforgotten\r\n")
 	default:
 		if !isStored {
 			x.storeToken(rowformat.TokenRecord{})
 		}
-		x.reply.writeConstant("*1\r\n$7\r\naborted\r\n")
+		x.reply.WriteConstant("*1\r\n$7\r\naborted\r\n")
 	}
 }
 
@@ -201,5 +203,5 @@ func (x *executor) sweepTokens(tokenKeys [][]byte) {
 		x.state.Delete(tokenKey)
 		x.moveExpiryRow(tokenKey, token.Deadline, 0)
 	}
-	x.reply.writeConstant(replyOK)
+	x.reply.WriteConstant(resp.OK)
 }

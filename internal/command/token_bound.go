@@ -1,7 +1,9 @@
 package command
 
 import (
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -10,16 +12,16 @@ import (
 // or false if there is none.
 func CompileTokenBound(summaries []rowformat.TokenSummary, now order.Timestamp) (operation Operation, isDue bool) {
 	nowMilliseconds := int64(order.ConvertTimestamp(now))
-	raise := instruction{opcode: opcodeRaiseTokenBound, options: optionAmount}
+	raise := registry.Instruction{Opcode: registry.OpcodeRaiseTokenBound, Options: registry.OptionAmount}
 	for _, s := range summaries {
 		if s.MinDeadline < nowMilliseconds {
-			raise.amount, isDue = max(raise.amount, min(s.Latest.CreatedAt+rowformat.AgeMargin.Milliseconds(), nowMilliseconds-s.MinRetention)), true
+			raise.Amount, isDue = max(raise.Amount, min(s.Latest.CreatedAt+rowformat.AgeMargin.Milliseconds(), nowMilliseconds-s.MinRetention)), true
 		}
 	}
 	if !isDue {
 		return Operation{}, false
 	}
-	compiled := program{instructions: []instruction{raise}}
+	compiled := program{instructions: []registry.Instruction{raise}}
 	return compiled.buildOperation(KindWrite, 0, []order.KeyHash{order.GlobalKey}), true
 }
 
@@ -41,7 +43,7 @@ func (x *executor) getTokenBound() rowformat.TokenLifetime {
 // are over order.GlobalDelay later. It does nothing until the previous bound holds, which proposals may still read.
 func (x *executor) raiseTokenBound(horizon int64) {
 	record := x.getBoundRecord()
-	if x.reply.writeConstant(replyOK); x.failure != nil || !record.SwitchPosition.IsBefore(x.position) {
+	if x.reply.WriteConstant(resp.OK); x.failure != nil || !record.SwitchPosition.IsBefore(x.position) {
 		return
 	}
 	raised := record.Next.Merge(rowformat.TokenLifetime{CreatedAt: horizon, Deadline: int64(x.now.earliest)})

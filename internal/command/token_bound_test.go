@@ -33,7 +33,7 @@ func generateBoundHistory(t *testing.T, random *rand.Rand) *database {
 			testutil.RequireNoError(t, err)
 		}
 		payload, _ := command.AddTimeBounds(d.getInterval(), operation.Payload)
-		reply, _ := command.Execute(d.state, position, operation.Keys, payload, true)
+		reply, _, _ := command.Execute(d.state, position, operation.Keys, payload, true)
 		d.history = append(d.history, proposal{position, operation.Keys, payload, string(reply)})
 	}
 	return d
@@ -59,7 +59,7 @@ func TestTokenBoundGivesOneResultInEveryAllowedOrder(t *testing.T) {
 		}
 		replica := commandtest.NewState()
 		for index, p := range history {
-			if reply, _ := command.Execute(replica, p.position, p.keys, p.payload, true); string(reply) != p.reply {
+			if reply, _, _ := command.Execute(replica, p.position, p.keys, p.payload, true); string(reply) != p.reply {
 				t.Fatalf("seed %d: reply %q at %v, expected %q", seed, reply, p.position, p.reply)
 			}
 			if slices.Contains(p.keys, order.GlobalKey) {
@@ -82,7 +82,7 @@ func TestStoreKeepsATokenUntilItsBoundHolds(t *testing.T) {
 	d := newDatabase(t)
 	d.runScript("ONCE t INCR a\nadvance 2h")
 	raise, _ := d.compileTokenBound()
-	command.Execute(d.state, order.Position{Epoch: 1, Timestamp: d.now}, raise.Keys, raise.Payload, false)
+	commandtest.ApplyPayload(d.state, order.Position{Epoch: 1, Timestamp: d.now}, raise.Keys, raise.Payload)
 	if discardDroppedTokens(d.state) != 0 {
 		t.Fatal("the token was discarded, although proposals within order.GlobalDelay must find it")
 	}
@@ -230,7 +230,7 @@ func TestLoggedTokenKeepsItsRowUnderAFutureBound(t *testing.T) {
 		database, operation := newRepairedDatabase(t), compileLine(t, "ONCE t INCR a")
 		payload, _ := command.AddTimeBounds(database.getInterval(), operation.Payload)
 		payload[0] = version << 4
-		if command.Execute(database.state, order.Position{Epoch: 100}, operation.Keys, payload, false); command.HasLegacyTokens(database.state) {
+		if commandtest.ApplyPayload(database.state, order.Position{Epoch: 100}, operation.Keys, payload); command.HasLegacyTokens(database.state) {
 			t.Errorf("a payload of version %d stored another row than at a replica that executed it before the upgrade", version)
 		}
 	}

@@ -7,10 +7,11 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/registry"
 )
 
 func TestOversizedTokenOfEarlierReleaseKeepsItsOutcomeInBackup(t *testing.T) {
-	const maxRowBytes = 2 * command.MaxReplyBytes
+	const maxRowBytes = 2 * registry.MaxReplyBytes
 	commands := append([][][]byte{bytes.Fields([]byte("TOKEN {s} batch"))}, slices.Repeat([][][]byte{bytes.Fields([]byte("INCR {s}"))}, 200_000)...)
 	source, target := newDatabase(t), newDatabase(t)
 	source.isLegacy = true

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/platform/codec"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
@@ -33,14 +35,14 @@ func (x *executor) raiseInterval(tombstone order.Milliseconds) {
 	}
 }
 
-// clearTombstones removes the tombstones up to i.amount; with optionIfLater, only those beyond the upper end.
-func (x *executor) clearTombstones(i *instruction) {
+// clearTombstones removes the tombstones up to i.amount; with OptionIfLater, only those beyond the upper end.
+func (x *executor) clearTombstones(i *registry.Instruction) {
 	for _, e := range x.fetchProgramEntries() {
-		if e.Tombstone != 0 && e.Tombstone <= order.Milliseconds(i.amount) && (!i.hasOption(optionIfLater) || e.Tombstone > x.now.latest) {
+		if e.Tombstone != 0 && e.Tombstone <= order.Milliseconds(i.Amount) && (!i.HasOption(registry.OptionIfLater) || e.Tombstone > x.now.latest) {
 			e.Tombstone, e.isDirty = 0, true
 		}
 	}
-	if x.reply.writeConstant(replyOK); x.failure == nil {
+	if x.reply.WriteConstant(resp.OK); x.failure == nil {
 		x.commitEntries()
 	}
 }
@@ -67,7 +69,7 @@ func CollectFutureTombstones(index rowformat.RowScanner, latest order.Timestamp,
 	if latest <= 0 {
 		return nil
 	}
-	return buildTombstoneSweeps(scanTombstones(index, order.ConvertTimestamp(latest)+1, maxTombstone, limit), optionIfLater)
+	return buildTombstoneSweeps(scanTombstones(index, order.ConvertTimestamp(latest)+1, maxTombstone, limit), registry.OptionIfLater)
 }
 
 // maxTombstone exceeds every lower end.
@@ -132,18 +134,18 @@ func isSlotLoading(rows RowReader, slot uint16) bool {
 	return err != nil || marker.attempt != 0 && marker.state != SlotImported || isSweepPaused(rows, slot)
 }
 
-func buildTombstoneSweeps(indexKeys [][]byte, condition option) (operations []Operation) {
+func buildTombstoneSweeps(indexKeys [][]byte, condition registry.Option) (operations []Operation) {
 	slices.SortFunc(indexKeys, func(a, b []byte) int {
 		return bytes.Compare(a[rowformat.ExpiryPrefixBytes:], b[rowformat.ExpiryPrefixBytes:])
 	})
 	for batch := range slices.Chunk(indexKeys, maxClearedRows) {
-		cleared := instruction{opcode: opcodeClearTombstones, options: optionAmount | condition}
+		cleared := registry.Instruction{Opcode: registry.OpcodeClearTombstones, Options: registry.OptionAmount | condition}
 		for _, indexKey := range batch {
-			cleared.words = append(cleared.words, indexKey[rowformat.ExpiryPrefixBytes+rowformat.RecordPrefixBytes:])
-			cleared.amount = max(cleared.amount, int64(decodeTombstone(indexKey)))
+			cleared.Words = append(cleared.Words, indexKey[rowformat.ExpiryPrefixBytes+rowformat.RecordPrefixBytes:])
+			cleared.Amount = max(cleared.Amount, int64(decodeTombstone(indexKey)))
 		}
-		sweep := program{instructions: []instruction{cleared}}
-		operations = append(operations, sweep.buildOperation(KindWrite, slotmap.GetSlot(cleared.words[0]), sweep.hashClientKeys()))
+		sweep := program{instructions: []registry.Instruction{cleared}}
+		operations = append(operations, sweep.buildOperation(KindWrite, slotmap.GetSlot(cleared.Words[0]), sweep.hashClientKeys()))
 	}
 	return operations
 }

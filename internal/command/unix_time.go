@@ -3,6 +3,7 @@ package command
 import (
 	"errors"
 
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 )
 
@@ -12,7 +13,7 @@ import (
 const pendingStepCause = "most wall clocks have stepped, so the Unix time is unknown until they return or 'onetrip accept-time' runs"
 
 // replyPendingStep replaces replyUnknownTime during a pending step.
-const replyPendingStep = "-NOQUORUM " + pendingStepCause + resp.RefusalSuffix + lineEnd
+const replyPendingStep = "-NOQUORUM " + pendingStepCause + resp.RefusalSuffix + registry.LineEnd
 
 // errPendingStep ends the run of a restore or an import.
 var errPendingStep = errors.New("ERR " + pendingStepCause)

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 )
@@ -10,18 +11,18 @@ import (
 const maxReportedTimeError order.Milliseconds = 2000
 
 // replyUnknownTime answers a command for which isRefusedForUnknownTime holds. No row depends on it.
-const replyUnknownTime = "-NOQUORUM no majority of sites has agreed on the time of this deadline" + resp.RefusalSuffix + lineEnd
+const replyUnknownTime = "-NOQUORUM no majority of sites has agreed on the time of this deadline" + resp.RefusalSuffix + registry.LineEnd
 
 // isRefusedForUnknownTime reports whether the program must have no effect, because its reply could be wrong (rule T14).
 func (x *executor) isRefusedForUnknownTime() bool {
 	return x.hasUnknownTime && (x.refusesUncertainWrites() || x.program.hasOnlyReads())
 }
 
-// canReportDeadline reports whether the result of i, an opcodeGetDeadline, is within maxReportedTimeError of the true one.
-func (e *entry) canReportDeadline(i *instruction, now interval) bool {
+// canReportDeadline reports whether the result of i, an OpcodeGetDeadline, is within maxReportedTimeError of the true one.
+func (e *entry) canReportDeadline(i *registry.Instruction, now interval) bool {
 	canSettle := now.boundTime != nil && now.latest != 0 && now.uptime.Process == 0
 	isDeadlineKnown := canSettle || e.Deadline-e.GetLowestDeadline() <= maxReportedTimeError
-	if i.hasOption(optionAbsolute) {
+	if i.HasOption(registry.OptionAbsolute) {
 		return isDeadlineKnown
 	}
 	return isDeadlineKnown && now.latest-now.earliest <= maxReportedTimeError || e.matchesOwnDuration(now)

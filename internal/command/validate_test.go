@@ -8,10 +8,14 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
+	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
-func checkPayload(payload []byte) error { return command.CheckPayload(new(command.Lookahead), payload) }
+func checkPayload(payload []byte) error {
+	_, _, err := command.Execute(commandtest.NewState(), order.Position{}, nil, payload, false)
+	return err
+}
 
 func TestUnknownPayloadContentIsAnError(t *testing.T) {
 	slots := slotmap.Table{{Version: 2}}
@@ -42,21 +46,8 @@ func TestSlotMigrationStepWithInvalidRowRepliesWithAnError(t *testing.T) {
 	row, _ := rowformat.EncodeKey(rowformat.Key{Name: []byte("k"), Value: []byte("value")})
 	row.Value = row.Value[:2]
 	operation := command.CompileSlotMigrationStep(command.SlotMigrationStep{Slots: slotmap.Table{{Version: 2}}, Attempt: 1}, []rowformat.Row{row})
-	if err := checkPayload(operation.Payload); err != nil {
-		t.Fatal(err)
-	}
 	if reply := newDatabase(t).proposeOperation(operation); !strings.HasPrefix(reply, "-ERR invalid row") {
 		t.Fatalf("reply %q, expected an error", reply)
-	}
-}
-
-func TestEveryProposedPayloadDecodes(t *testing.T) {
-	for seed := range uint64(20) {
-		for _, proposal := range generateHistory(t, seed).history {
-			if err := checkPayload(proposal.payload); err != nil {
-				t.Fatalf("payload %q: %v", proposal.payload, err)
-			}
-		}
 	}
 }
 

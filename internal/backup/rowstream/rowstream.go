@@ -14,6 +14,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 )
 
@@ -24,7 +25,7 @@ const (
 	markerEnd       = 0
 	markerKeepAlive = 1
 	// MaxRowBytes exceeds the size of the largest row, a token with the largest reply.
-	MaxRowBytes = 2 * command.MaxReplyBytes
+	MaxRowBytes = 2 * registry.MaxReplyBytes
 	bufferSize  = 64 << 10
 )
 

@@ -34,7 +34,7 @@ func newTestPartition(t *testing.T) *testPartition {
 
 func (p *testPartition) executeOperation(operation command.Operation) string {
 	p.now++
-	reply, _ := command.Execute(p.State, order.Position{Epoch: 1, Timestamp: p.now}, operation.Keys, operation.Payload, true)
+	reply, _, _ := command.Execute(p.State, order.Position{Epoch: 1, Timestamp: p.now}, operation.Keys, operation.Payload, true)
 	return string(reply)
 }
 

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 )
 
-var replyTooLarge = resp.AppendError(nil, fmt.Sprintf("ERR reply exceeds the limit of %d bytes (%d MiB)", command.MaxReplyBytes, command.MaxReplyBytes>>20))
+var replyTooLarge = resp.AppendError(nil, fmt.Sprintf("ERR reply exceeds the limit of %d bytes (%d MiB)", registry.MaxReplyBytes, registry.MaxReplyBytes>>20))
 
 // newPartCallbacks returns a callback for each part of command.SplitRead. The last one to be called passes
 // the first error, or else the merged reply, to done.
@@ -22,7 +22,7 @@ func newPartCallbacks(partCount int, partIndexes []uint16, done func(reply []byt
 	for index := range callbacks {
 		callbacks[index] = func(reply []byte) {
 			// The framing of command.MaxReadKeys values is far below the limit, so these values exceed it.
-			if byteCount.Add(int64(len(reply))) > 2*command.MaxReplyBytes {
+			if byteCount.Add(int64(len(reply))) > 2*registry.MaxReplyBytes {
 				reply = replyTooLarge
 			}
 			replies[index] = reply
@@ -74,9 +74,9 @@ func interleaveArrays(replies [][]byte, partIndexes []uint16) []byte {
 		if element, remainders[partIndex], err = resp.SplitReply(remainders[partIndex]); err != nil {
 			return formatMergeError(err)
 		}
-		if totalBytes > command.MaxReplyBytes {
+		if totalBytes > registry.MaxReplyBytes {
 			value, _ := resp.ParseReply(element) // SplitReply has validated element
-			if valueBytes += len(value.Text); valueBytes > command.MaxReplyBytes {
+			if valueBytes += len(value.Text); valueBytes > registry.MaxReplyBytes {
 				return replyTooLarge
 			}
 		}

@@ -51,7 +51,7 @@ func (b *memoryBackend) executeOperation(operation command.Operation) []byte {
 		}
 	}
 	keys := slices.Concat(operation.Keys, command.DryRunWrite(state, b.now, operation.Payload).UndeclaredKeys)
-	reply, undeclared := command.Execute(state, order.Position{Epoch: 1, Timestamp: b.now}, keys, operation.Payload, true)
+	reply, undeclared, _ := command.Execute(state, order.Position{Epoch: 1, Timestamp: b.now}, keys, operation.Payload, true)
 	if undeclared != nil {
 		panic(fmt.Sprintf("FindHiddenKeys missed the keys %v", undeclared))
 	}

@@ -6,11 +6,12 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/registry"
 )
 
 func TestEveryConnectionCommandHasAHandler(t *testing.T) {
 	for _, spec := range command.ListSpecs() {
-		if _, hasHandler := connectionHandlers[spec.Name]; hasHandler != (spec.Class == command.ClassConnection) {
+		if _, hasHandler := connectionHandlers[spec.Name]; hasHandler != (spec.Class == registry.ClassConnection) {
 			t.Errorf("command %s has class %d and hasHandler=%v", spec.Name, spec.Class, hasHandler)
 		}
 	}

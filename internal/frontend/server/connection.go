@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/platform/fiber"
@@ -182,15 +183,15 @@ func (c *connection) dispatchCommand(arguments [][]byte) {
 		c.rejectCommand(arguments, err)
 	case c.transaction.isOpen && !isImmediateInTransaction(spec):
 		c.queueInTransaction(spec, arguments)
-	case spec.Class == command.ClassCall:
+	case spec.Class == registry.ClassCall:
 		c.queueError(c.submitCall(spec, arguments))
-	case spec.Class == command.ClassTransaction:
+	case spec.Class == registry.ClassTransaction:
 		c.runTransactionCommand(spec, arguments)
-	case spec.Class == command.ClassConnection:
+	case spec.Class == registry.ClassConnection:
 		c.queueResult(connectionHandlers[spec.Name](c, arguments))
-	case spec.Class == command.ClassPartitionRead && c.isShard:
+	case spec.Class == registry.ClassPartitionRead && c.isShard:
 		c.queueError(errKeyspaceReadAtShard)
-	case spec.Class == command.ClassQueuedOnly:
+	case spec.Class == registry.ClassQueuedOnly:
 		c.rejectCommand(arguments, c.submitCommand(spec, arguments)) // Compile always rejects it.
 	default:
 		c.queueError(c.submitCommand(spec, arguments))

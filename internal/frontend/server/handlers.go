@@ -9,6 +9,8 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/command"
+	connectioncommands "github.com/vurelia/onetrip/internal/command/connection"
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/network/security"
 )
@@ -16,7 +18,7 @@ import (
 // redisVersion is the release whose behavior the commands follow. Clients select features by it.
 const redisVersion = "8.8.0"
 
-// handler answers a command of command.ClassConnection, whose arity has been checked.
+// handler answers a command of registry.ClassConnection, whose arity has been checked.
 type handler func(c *connection, arguments [][]byte) (reply []byte, err error)
 
 var connectionHandlers = map[string]handler{
@@ -40,7 +42,7 @@ var errSyntax = errors.New("ERR syntax error")
 
 var replyPong = []byte("+PONG\r\n")
 
-// subcommand is the second word of a command. arity is as in command.Spec.
+// subcommand is the second word of a command. arity is as in registry.Spec.
 type subcommand struct {
 	arity  int
 	handle handler
@@ -59,8 +61,8 @@ func newSubcommandHandler(name string, subcommands map[string]subcommand) handle
 			return nil, fmt.Errorf("ERR unknown subcommand '%.128s'. Try %s HELP.", //nolint:revive,staticcheck // the text of Redis
 				arguments[1], strings.ToUpper(name))
 		}
-		if !command.MatchArity(found.arity, len(arguments)) {
-			return nil, command.NewArityError(name + "|" + subcommandName)
+		if !registry.MatchArity(found.arity, len(arguments)) {
+			return nil, registry.NewArityError(name + "|" + subcommandName)
 		}
 		return found.handle(c, arguments)
 	}
@@ -85,12 +87,12 @@ func (c *connection) handlePing(arguments [][]byte) ([]byte, error) {
 	case 2:
 		return resp.AppendBulk(nil, arguments[1]), nil
 	default:
-		return nil, command.NewArityError("ping")
+		return nil, registry.NewArityError("ping")
 	}
 }
 
 func (c *connection) handleSelect(arguments [][]byte) ([]byte, error) {
-	return replyOK, command.CheckDatabaseIndex(arguments[1])
+	return replyOK, connectioncommands.CheckDatabaseIndex(arguments[1])
 }
 
 func (c *connection) handleQuit([][]byte) ([]byte, error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 )
 
@@ -58,7 +59,7 @@ func (c *connection) handleCommandInfo(arguments [][]byte) ([]byte, error) {
 	}
 	// Repeated names make the reply far larger than the request. Growing it would allocate five times its size, outside the memoryBudget.
 	parts := append(make([][]byte, 0, 1+len(specs)), resp.AppendArrayHeader(nil, len(specs)))
-	encodedSpecs := map[*command.Spec][]byte{}
+	encodedSpecs := map[*registry.Spec][]byte{}
 	for _, spec := range specs {
 		if encodedSpecs[spec] == nil {
 			encodedSpecs[spec] = appendSpec(nil, c.identity.protocol, spec)
@@ -68,7 +69,7 @@ func (c *connection) handleCommandInfo(arguments [][]byte) ([]byte, error) {
 	return bytes.Join(parts, nil), nil
 }
 
-func appendSpec(reply []byte, protocol resp.Protocol, spec *command.Spec) []byte {
+func appendSpec(reply []byte, protocol resp.Protocol, spec *registry.Spec) []byte {
 	if spec == nil {
 		return resp.AppendNull(reply)
 	}

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/registry"
 )
 
 // keyUses has the keys that a transaction of ioredis checks or writes, and is true for those that it writes.
@@ -12,7 +13,7 @@ import (
 type keyUses map[string]bool
 
 // addCommand returns the bytes of the keys that it has copied.
-func (u keyUses) addCommand(spec *command.Spec, arguments [][]byte) (addedBytes int) {
+func (u keyUses) addCommand(spec *registry.Spec, arguments [][]byte) (addedBytes int) {
 	isWrite := spec.IsWrite() && !isOwnCommand(spec)
 	if !isWrite && spec.Name != "check" {
 		return 0

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/network/security"
 )
@@ -46,7 +46,7 @@ func (i *identity) getUserName() string {
 
 // authorizeCommand returns an error unless the connection's user may run or queue the command. ONCE and
 // TOKEN are writes themselves, so no wrapper hides one.
-func (c *connection) authorizeCommand(spec *command.Spec) error {
+func (c *connection) authorizeCommand(spec *registry.Spec) error {
 	role := c.getRole()
 	switch {
 	case role >= config.RoleReadWrite:
@@ -64,9 +64,9 @@ func (c *connection) authorizeCommand(spec *command.Spec) error {
 }
 
 // authorizeTransaction returns an error if specs has a write that the connection's user may not run.
-func (c *connection) authorizeTransaction(specs []*command.Spec) error {
+func (c *connection) authorizeTransaction(specs []*registry.Spec) error {
 	if c.getRole() < config.RoleReadWrite {
-		if index := slices.IndexFunc(specs, (*command.Spec).IsWrite); index >= 0 {
+		if index := slices.IndexFunc(specs, (*registry.Spec).IsWrite); index >= 0 {
 			return c.newPermissionError(specs[index].Name)
 		}
 	}

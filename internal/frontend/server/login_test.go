@@ -11,6 +11,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/network/security"
 	"github.com/vurelia/onetrip/internal/network/security/securitytest"
@@ -33,7 +34,7 @@ func newLoginOptions(t *testing.T) (Options, []config.User) {
 }
 
 // formatCall returns the command of spec with enough arguments for its arity.
-func formatCall(spec *command.Spec) string {
+func formatCall(spec *registry.Spec) string {
 	return spec.Name + strings.Repeat(" 1", max(spec.Arity, -spec.Arity)-1)
 }
 
@@ -66,7 +67,7 @@ func TestEveryCommandRequiresItsRole(t *testing.T) {
 		if !slices.Contains([]string{"auth", "hello", "quit", "reset"}, spec.Name) {
 			server.connectClient().runScript(formatCall(spec) + " => ..." + replyNoAuth) // That of EXEC starts with EXECABORT.
 		}
-		if spec.Class == command.ClassWrite || spec.Name == "token" {
+		if spec.Class == registry.ClassWrite || spec.Name == "token" {
 			refusal := fmt.Sprintf("%s => NOPERM User reader has no permissions to run the '%s' command", formatCall(spec), spec.Name)
 			reader.runScript(refusal, "MULTI => OK", refusal, "EXEC => EXECABORT...")
 		}

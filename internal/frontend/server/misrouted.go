@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/registry"
 )
 
 // A library that does not know the key of a command sends it to another node than the other commands of that key, and a
@@ -24,7 +24,7 @@ type formerSlots struct {
 }
 
 // isOwnCommand reports whether Redis lacks the command, so that no library knows its keys.
-func isOwnCommand(spec *command.Spec) bool {
+func isOwnCommand(spec *registry.Spec) bool {
 	switch spec.Name {
 	case "once", "resolve", "onexpire", "staleget", "check", "token":
 		return true
@@ -33,7 +33,7 @@ func isOwnCommand(spec *command.Spec) bool {
 }
 
 // checkRouting returns an error for one of Onetrip's own commands whose first key belongs to another master.
-func (c *connection) checkRouting(spec *command.Spec, slot uint16) error {
+func (c *connection) checkRouting(spec *registry.Spec, slot uint16) error {
 	if !c.isShard || !isOwnCommand(spec) || c.misroutesCommands() || c.server.view.Load().acceptsSlot(slot, time.Now) {
 		return nil
 	}

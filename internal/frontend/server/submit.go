@@ -4,16 +4,17 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/router"
 )
 
 // submitCommand compiles and submits a data command. After an error nothing has been queued.
-func (c *connection) submitCommand(spec *command.Spec, arguments [][]byte) error {
+func (c *connection) submitCommand(spec *registry.Spec, arguments [][]byte) error {
 	if err := c.unqueuedGuards.checkCommands(spec); err != nil {
 		return err
 	}
-	isReplicated := spec.Class == command.ClassRead || spec.Class == command.ClassWrite
+	isReplicated := spec.Class == registry.ClassRead || spec.Class == registry.ClassWrite
 	if isReplicated && spec.FirstKey > 0 && c.refuseIfOverloaded(command.GetSlot(arguments[spec.FirstKey])) {
 		return nil
 	}
@@ -28,11 +29,11 @@ func (c *connection) submitCommand(spec *command.Spec, arguments [][]byte) error
 }
 
 // submitCall is submitCommand for FCALL and FCALL_RO.
-func (c *connection) submitCall(spec *command.Spec, arguments [][]byte) error {
+func (c *connection) submitCall(spec *registry.Spec, arguments [][]byte) error {
 	if slot, isReplicated := command.FindCallSlot(arguments); isReplicated && c.refuseIfOverloaded(slot) {
 		return nil
 	}
-	call, err := command.CompileCall(spec, arguments, c.server.compileOptions, func(specs []*command.Spec) error {
+	call, err := command.CompileCall(spec, arguments, c.server.compileOptions, func(specs []*registry.Spec) error {
 		if err := c.authorizeTransaction(specs); err != nil {
 			return err
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 )
 
@@ -124,8 +125,8 @@ func (t *transaction) hasFailedWatch(slot uint16) bool {
 }
 
 // isImmediateInTransaction reports whether a command runs at once, not at EXEC.
-func isImmediateInTransaction(spec *command.Spec) bool {
-	return spec.Class == command.ClassTransaction && spec.Name != "unwatch" || spec.Name == "quit" || spec.Name == "reset"
+func isImmediateInTransaction(spec *registry.Spec) bool {
+	return spec.Class == registry.ClassTransaction && spec.Name != "unwatch" || spec.Name == "quit" || spec.Name == "reset"
 }
 
 func newExecAbortError(cause string) error {
@@ -135,7 +136,7 @@ func newExecAbortError(cause string) error {
 // rejectCommand answers an invalid command, and fails the transaction that it belongs to.
 // arguments may be incomplete.
 func (c *connection) rejectCommand(arguments [][]byte, err error) {
-	spec := &command.Spec{}
+	spec := &registry.Spec{}
 	if len(arguments) > 0 {
 		spec = cmp.Or(command.Lookup(arguments[0]), spec)
 	}
@@ -147,7 +148,7 @@ func (c *connection) rejectCommand(arguments [][]byte, err error) {
 		c.transaction.setFailure(cmp.Or(c.transaction.failure, err))
 	case c.transaction.isOpen:
 		c.transaction.setFailure(errQueueingFailed)
-	case spec.Class == command.ClassQueuedOnly:
+	case spec.Class == registry.ClassQueuedOnly:
 		c.unqueuedGuards.addGuard(spec)
 	case spec.Name == "watch" && (len(arguments) > 1 || errors.As(err, new(resp.LimitError))):
 		c.transaction.setFailure(newExecAbortError("WATCH failed: " + err.Error()))
@@ -155,7 +156,7 @@ func (c *connection) rejectCommand(arguments [][]byte, err error) {
 	c.queueError(err)
 }
 
-func (c *connection) queueInTransaction(spec *command.Spec, arguments [][]byte) {
+func (c *connection) queueInTransaction(spec *registry.Spec, arguments [][]byte) {
 	var err error
 	switch {
 	case c.arrivals.isExpired:
@@ -173,7 +174,7 @@ func (c *connection) queueInTransaction(spec *command.Spec, arguments [][]byte) 
 	c.deferQueuedReply()
 }
 
-func (c *connection) appendCommand(spec *command.Spec, arguments [][]byte) error {
+func (c *connection) appendCommand(spec *registry.Spec, arguments [][]byte) error {
 	t, addedBytes := &c.transaction, itemOverheadBytes
 	for _, argument := range arguments {
 		t.queuedBytes += len(argument) + argumentOverheadBytes
@@ -191,7 +192,7 @@ func (c *connection) appendCommand(spec *command.Spec, arguments [][]byte) error
 	return c.chargeTransaction(addedBytes)
 }
 
-func (c *connection) runTransactionCommand(spec *command.Spec, arguments [][]byte) {
+func (c *connection) runTransactionCommand(spec *registry.Spec, arguments [][]byte) {
 	isOpen := c.transaction.isOpen
 	switch {
 	case spec.Name == "multi" && isOpen:

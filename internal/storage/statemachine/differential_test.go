@@ -74,7 +74,7 @@ func generateProposals(t *testing.T, random *rand.Rand, count int) (proposals []
 		for _, operation := range operations {
 			position.Timestamp = position.Timestamp.Add(time.Millisecond)
 			operation.Payload, _ = command.AddTimeBounds(order.NewInstant(position.Timestamp), operation.Payload)
-			reply, undeclared := command.Execute(reference, position, operation.Keys, operation.Payload, true)
+			reply, undeclared, _ := command.Execute(reference, position, operation.Keys, operation.Payload, true)
 			proposals = append(proposals, generatedProposal{operation, position, string(reply), undeclared})
 		}
 	}
@@ -99,7 +99,7 @@ func requireSnapshotRows(t *testing.T, m *Machine, proposals []generatedProposal
 	defer snapshot.Close()
 	for _, p := range proposals {
 		if !snapshot.GetCheckpoint().Position.IsBefore(p.position) {
-			command.Execute(expected, p.position, p.Keys, p.Payload, false)
+			commandtest.ApplyPayload(expected, p.position, p.Keys, p.Payload)
 		}
 	}
 	snapshot.Scan(nil, nil, func(key, value []byte) bool { actual[string(key)] = slices.Clone(value); return true })
@@ -148,7 +148,7 @@ func TestReorderedCommandsMatchSequentialExecution(t *testing.T) {
 		for pending := reorderProposals(random, proposals); len(pending) > 0; pending = pending[1:] {
 			runSideEffect(t, random, m, reference, pending)
 			p, needsReply := pending[0], random.IntN(2) == 0
-			command.Execute(reference, p.position, p.Keys, p.Payload, false)
+			commandtest.ApplyPayload(reference, p.position, p.Keys, p.Payload)
 			reply, undeclared := m.Execute(p.position, p.Keys, p.Payload, needsReply)
 			if needsReply && string(reply) != p.reply || !slices.Equal(undeclared, p.undeclared) {
 				t.Fatalf("seed %d: reply %.80q with undeclared keys %v, expected %.80q and %v", seed, reply, undeclared, p.reply, p.undeclared)

@@ -117,7 +117,7 @@ func TestLargeValuesBehaveAsWholeRows(t *testing.T) {
 		executeOnBoth := func(lines ...string) {
 			operation := compileLines(t, lines...)
 			actual := d.executeOperation(operation)
-			if expected, _ := command.Execute(reference, d.position, operation.Keys, operation.Payload, true); actual != string(expected) {
+			if expected, _, _ := command.Execute(reference, d.position, operation.Keys, operation.Payload, true); actual != string(expected) {
 				r.Fatalf("%.20q replied %.40q, expected %.40q", lines, actual, expected)
 			}
 			row, _ := reference.Get([]byte(rowKey))

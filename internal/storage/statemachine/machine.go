@@ -140,8 +140,11 @@ func newMachine(rows tokenStore, checkpoint header, options Options) *Machine {
 // Execute runs a committed proposal. Proposals that share a key must execute in position order, and
 // position must be above the last checkpoint. If undeclared is not nil, nothing was changed.
 func (m *Machine) Execute(position order.Position, keys []order.KeyHash, payload []byte, needsReply bool) (reply []byte, undeclared []order.KeyHash) {
-	m.stopOnUnknownPayload(position, payload)
-	return command.Execute(m.beginExecution(position), position, keys, payload, needsReply)
+	reply, undeclared, err := command.Execute(m.beginExecution(position), position, keys, payload, needsReply)
+	if err != nil {
+		m.stopOnUnknownPayload(position, err)
+	}
+	return reply, undeclared
 }
 
 // beginExecution returns the State whose changes are journaled at position.

@@ -58,7 +58,7 @@ func (d *tokenDriver) proposeOperation(operation command.Operation, err error) s
 	testutil.RequireNoError(d.t, err)
 	d.advanceTime(time.Millisecond)
 	operation.Payload, _ = command.AddTimeBounds(order.NewInstant(d.position.Timestamp), operation.Payload)
-	reply, _ := command.Execute(d.model, d.position, operation.Keys, operation.Payload, true)
+	reply, _, _ := command.Execute(d.model, d.position, operation.Keys, operation.Payload, true)
 	d.log = append(d.log, loggedProposal{d.position, operation, string(reply)})
 	d.executeProposal(d.log[len(d.log)-1])
 	return string(reply)
@@ -304,7 +304,7 @@ func TestCrashWhileTokenFileIsDeleted(t *testing.T) {
 
 func TestTokenOfTheFirstReleaseSurvivesRestartAndTransfer(t *testing.T) {
 	d, operation := newTokenDriver(t, largeLimits), compileLine(t, "ONCE token INCR counter")
-	command.Execute(d.model, d.position, operation.Keys, operation.Payload, false)
+	commandtest.ApplyPayload(d.model, d.position, operation.Keys, operation.Payload)
 	d.executeProposal(loggedProposal{d.position, operation, ":1\r\n"})
 	for _, runStep := range []func(){d.applyBatch, func() { d.crashDuringFlush(-1, 0) }, func() { d.transferState(func() {}) }} {
 		runStep()

@@ -1,0 +1,170 @@
+package command
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/platform/codec"
+)
+
+// This file compiles and runs the commands that have a Spec.Run. Their payload is the name and the arguments.
+
+// maxCopiedBytes bounds the values that the invocations of one program load and store, since the length of their
+// arguments does not. Results depend on it, so it is part of the log's format.
+const maxCopiedBytes = 16 << 20
+
+// The errors of Call. The first three have the texts of Redis.
+var (
+	errNotCallable    = errors.New("ERR This Redis command is not allowed from script")
+	errWriteFromRead  = errors.New("ERR Write commands are not allowed from read-only scripts.") //nolint:revive,staticcheck // the text of Redis
+	errCallOtherSlot  = errors.New("ERR Script attempted to access keys that do not hash to the same slot")
+	errUndeclaredCall = errors.New("ERR the proposal has not declared a key of this command")
+)
+
+// parseInvocation is the registry.Parser of every command with a Spec.Run.
+func parseInvocation(spec *registry.Spec, arguments [][]byte) (registry.Instruction, error) {
+	keys, err := appendKeys(nil, spec, arguments)
+	if err == nil && len(keys) == 0 {
+		err = fmt.Errorf("ERR '%s' needs at least one key", spec.Name)
+	}
+	return registry.Instruction{Opcode: registry.OpcodeInvoke, Words: keys, Invocation: &registry.Invocation{Spec: spec, Arguments: arguments}}, err
+}
+
+// serializeInvocation serializes the arguments, with the name in lower case. A decoder derives the keys from them.
+func (p *program) serializeInvocation(c *codec.Coder, i *registry.Instruction) {
+	if c.IsDecoding() {
+		p.decodeInvocation(c, i)
+		return
+	}
+	for index := 0; p.hasTable && index < len(i.Words); index++ {
+		p.table.internKey(i.Words[index])
+	}
+	codec.Length(c, len(i.Invocation.Arguments))
+	p.serializeWord(c, new([]byte(i.Invocation.Spec.Name)), false)
+	for _, argument := range i.Invocation.Arguments[1:] {
+		p.serializeWord(c, &argument, true)
+	}
+}
+
+func (p *program) decodeInvocation(c *codec.Coder, i *registry.Instruction) {
+	arguments := p.allocateWords(codec.Length(c, 0))
+	for index := range arguments {
+		p.serializeWord(c, &arguments[index], true)
+	}
+	spec, err := FindSpec(arguments)
+	if err != nil || spec.Run == nil { // The text of err has the client's arguments, which do not belong in a log.
+		c.Fail("unknown command %.32q with %d arguments", arguments[:min(1, len(arguments))], len(arguments))
+		return
+	}
+	parsed, err := parseInvocation(spec, arguments)
+	if err != nil {
+		c.Fail("command %q has invalid keys", spec.Name)
+	}
+	i.Words, i.Invocation, p.hasInvocation = parsed.Words, parsed.Invocation, true
+}
+
+func (x *executor) runInvocation(i *registry.Instruction) {
+	err := errCopiedSize
+	if x.copiedBytes <= maxCopiedBytes {
+		outerCaller := x.caller
+		x.caller = i
+		err = i.Invocation.Spec.Run(x, i.Invocation.Arguments)
+		x.caller = outerCaller
+	}
+	if err != nil {
+		x.reply.WriteError(err)
+	}
+}
+
+// GetReply implements registry.Transaction.
+func (x *executor) GetReply() *registry.Reply { return &x.reply }
+
+// LoadKey implements registry.Transaction.
+func (x *executor) LoadKey(name []byte) registry.Key { return x.loadEntry(name) }
+
+// Call implements registry.Transaction.
+func (x *executor) Call(arguments [][]byte) (reply []byte) {
+	called, err := x.prepareCall(arguments)
+	if err != nil {
+		return registry.EncodeError(err)
+	}
+	outerReply := x.reply
+	x.reply = registry.Reply{}
+	x.runInstruction(&called)
+	if reply = x.reply.Buffer; x.reply.IsOversized() {
+		reply = registry.EncodeError(errReplySize)
+	}
+	x.reply = outerReply
+	return reply
+}
+
+// prepareCall parses a copy of arguments, and loads the command's keys.
+func (x *executor) prepareCall(arguments [][]byte) (called registry.Instruction, err error) {
+	spec, err := FindSpec(arguments)
+	if err == nil {
+		err = x.checkCallable(spec)
+	}
+	if err != nil {
+		return called, err
+	}
+	copied := make([][]byte, len(arguments))
+	for index, argument := range arguments {
+		copied[index] = slices.Clip(bytes.Clone(argument))
+	}
+	if called, err = parseCommand(spec, copied); err != nil {
+		return called, err
+	}
+	keys, _ := appendKeys(nil, spec, copied) // parseCommand has checked them.
+	if err = x.loadCalledKeys(keys); err == nil && hasTrait(&called, registry.TraitRewritesValue) {
+		x.copiedBytes += x.loadEntry(keys[0]).GetLength()
+	}
+	return called, err
+}
+
+func (x *executor) checkCallable(spec *registry.Spec) error {
+	switch {
+	case !hasTrait(x.caller, registry.TraitNeedsTime):
+		return fmt.Errorf("ERR '%s' is registered without TraitNeedsTime, so it cannot call a command", x.caller.Invocation.Spec.Name)
+	case !spec.IsQueueable() || spec.Class == registry.ClassQueuedOnly || slices.Contains(spec.Flags, "noscript"):
+		return errNotCallable
+	case spec.IsWrite() && hasTrait(x.caller, registry.TraitReadOnly):
+		return errWriteFromRead
+	case x.copiedBytes > maxCopiedBytes:
+		return errCopiedSize
+	}
+	return nil
+}
+
+// loadCalledKeys removes those of keys that have expired, as loadKeys does for the program's own.
+func (x *executor) loadCalledKeys(keys [][]byte) (err error) {
+	if !areInSlot(keys, slotmap.GetSlot(x.caller.Words[0])) {
+		return errCallOtherSlot
+	}
+	if x.isReading && x.declared == nil { // The barrier of a read covers only these.
+		x.declared = x.program.hashClientKeys()
+	}
+	for _, key := range keys {
+		if hash := order.HashKey(key); x.isDeclared(hash) {
+			x.raiseInterval(x.fetchHashedEntry(key, hash).Tombstone)
+		} else {
+			x.undeclared, err = append(x.undeclared, hash), errUndeclaredCall
+		}
+	}
+	for index := 0; err == nil && index < len(keys); index++ {
+		x.loadEntry(keys[index])
+	}
+	return err
+}
+
+// estimateStoredLength returns the result of Spec.EstimateLength, or 0.
+func estimateStoredLength(i *registry.Instruction) int {
+	if i.Invocation == nil || i.Invocation.Spec.EstimateLength == nil {
+		return 0
+	}
+	return i.Invocation.Spec.EstimateLength(i.Invocation.Arguments)
+}

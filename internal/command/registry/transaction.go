@@ -1,0 +1,62 @@
+package registry
+
+// Transaction is the execution of one proposal or read. Its modifications take effect together or not at all.
+// Every replica runs the same functions on it, so they must read no clock, random number or map order.
+type Transaction interface {
+	GetReply() *Reply
+	// LoadKey returns one of the running command's keys, which is absent if it has expired. In Spec.Run the result is
+	// valid until that returns, and in Definition.Run until the next call.
+	LoadKey(name []byte) Key
+	// Call runs another command from a Spec.Run with TraitNeedsTime, and returns its typed reply, which may be an error.
+	// It copies arguments. The keys must be in the slot of the running command. If the proposal has not declared one,
+	// the reply is an error, nothing takes effect, and the proposal is repeated with that key.
+	Call(arguments [][]byte) (reply []byte)
+}
+
+// Key is a client's key within a Transaction. A modification invalidates each WATCH of it.
+// A value that is passed to a method must be an argument of the command, or a new slice that is not modified afterwards.
+type Key interface {
+	Exists() bool
+	GetLength() int
+	// GetInteger returns 0 for an absent key.
+	GetInteger() (value int64, isInteger bool)
+	// LoadValue returns the value, which must not be modified and is valid until another value is loaded.
+	LoadValue() []byte
+	// WriteValue replies with the value, or null.
+	WriteValue()
+
+	// UpdateValue replaces or creates the value, and keeps the deadline and the refunds.
+	UpdateValue(value []byte)
+	// UpdateInteger is UpdateValue with the decimal form of value.
+	UpdateInteger(value int64)
+	AppendValue(suffix []byte)
+	// RemoveValue deletes the key, if it exists, and drops its refunds.
+	RemoveValue()
+
+	HasDeadline() bool
+	// RemoveDeadline drops the deadline and the refunds, and reports whether there were any.
+	RemoveDeadline() bool
+
+	KeyRules
+}
+
+// KeyRules applies the options of an Instruction to a key. The executor implements it, because the rules of time in
+// docs/safety.md and the version of the payload decide the results.
+type KeyRules interface {
+	// MeetsConditions evaluates ConditionOptions and the bounds.
+	MeetsConditions(i *Instruction) bool
+	// AssignValue overwrites the key as SET does, with the deadline that the options give it.
+	AssignValue(i *Instruction, value []byte)
+	// IsPastDeadline reports whether the options name a deadline that is certainly not in the future.
+	IsPastDeadline(i *Instruction) bool
+	// ApplyDeadlineOptions applies OptionExpiry or OptionPersist to an existing key.
+	ApplyDeadlineOptions(i *Instruction)
+	// ApplyExpiry is ApplyDeadlineOptions under the conditions of EXPIRE, and reports whether they held.
+	ApplyExpiry(i *Instruction) bool
+	// ReportDeadline returns the deadline of a key that has one in milliseconds: from the present, or with OptionAbsolute as a Unix time.
+	ReportDeadline(i *Instruction) uint64
+	// AttachRefund runs an OpcodeOnExpire.
+	AttachRefund(i *Instruction) error
+	// MarkWatched returns the marker that the key has until its next modification.
+	MarkWatched() []byte
+}
