@@ -57,7 +57,10 @@ func (c *redisClient) readReply() string {
 		testutil.RequireNoError(c.t, err)
 		return reply + string(content)
 	}
-	for index := 0; reply[0] == '*' && index < length; index++ {
+	if reply[0] == '%' {
+		length *= 2
+	}
+	for index := 0; strings.Contains("*~%", reply[:1]) && index < length; index++ {
 		reply += c.readReply()
 	}
 	return reply

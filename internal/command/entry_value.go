@@ -78,10 +78,13 @@ func (e *entry) RemoveValue() {
 
 func (e *entry) Exists() bool { return e.HasValue }
 
-// LoadValue counts toward maxCopiedBytes.
+// LoadValue counts toward maxCopiedBytes. Its result has GetLength bytes even if the row is malformed, which fails the program.
 func (e *entry) LoadValue() []byte {
 	e.executor.copiedBytes += e.GetLength()
-	return slices.Clip(e.executor.loadValue(e))
+	if value := e.executor.loadValue(e); len(value) == e.GetLength() {
+		return slices.Clip(value)
+	}
+	return make([]byte, e.GetLength())
 }
 
 // UpdateValue counts toward maxCopiedBytes.

@@ -24,12 +24,14 @@ var sharedTemplates = []string{
 	"INCREX key ENX expiry", "DEL key key", "UNLINK key", "DELEX key", "DELEX key IFEQ value", "DELEX key IFNE value",
 	"DELEX key value value", "EXPIRE key seconds", "EXPIRE key seconds condition", "PEXPIRE key milliseconds condition condition",
 	"EXPIREAT key unixseconds condition", "PEXPIREAT key unixmilliseconds", "PERSIST key",
+	"GETRANGE key number number", "GETRANGE key offset offset", "SETRANGE key offset value",
 }
 
 var placeholders = map[string][]string{
 	"value":     {"a", "b", "empty", "0", "7", "-3", "007", "1.5", "9223372036854775807"},
 	"number":    {"0", "1", "2", "5", "-1", "-4", "10", "9223372036854775807", "-9223372036854775808", "badnumber"},
 	"badnumber": {"x", "empty", "+1", "-0", "01", "9223372036854775808", "-9223372036854775809", "99999999999999999999"},
+	"offset":    {"0", "1", "2", "7", "30", "-1", "-2", "-25", "badnumber"},
 	"badtime":   {"0", "-1", "badnumber", "-9223372036854775808"},
 	"expiry":    {"EX seconds", "PX milliseconds", "EXAT unixseconds", "PXAT unixmilliseconds"},
 	"setoption": {"NX", "XX", "GET", "KEEPTTL", "PERSIST", "IFEQ value", "IFNE value", "expiry", "expiry"},

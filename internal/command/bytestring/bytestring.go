@@ -28,6 +28,14 @@ var Family = registry.Family{
 		// Unlike Redis, it declares its first key, which determines the slot. For "movablekeys", redis-py asks one node for the keys, also after that node's failure.
 		{Name: "msetex", Class: registry.ClassWrite, Arity: -4, Flags: strings.Fields("write denyoom"), KeyRange: registry.KeyRange{FirstKey: 2, LastKey: 2, KeyStep: 1}, Parse: parseMSetEx, FindKeys: findMSetExKeys},
 		{Name: "append", Class: registry.ClassWrite, Arity: 3, Flags: strings.Fields("write denyoom fast"), KeyRange: registry.OneKey, Parse: parseAppend},
+		{
+			Name: "getrange", Class: registry.ClassRead, Arity: 4, Flags: strings.Fields("readonly"), KeyRange: registry.OneKey,
+			Run: runGetRange, Traits: registry.TraitReturnsValues,
+		},
+		{
+			Name: "setrange", Class: registry.ClassWrite, Arity: 4, Flags: strings.Fields("write denyoom"), KeyRange: registry.OneKey,
+			Run: runSetRange, Traits: registry.TraitRewritesValue, EstimateLength: estimateRangeEnd,
+		},
 	},
 	Opcodes: map[registry.Opcode]registry.Definition{
 		registry.OpcodeGet:       {WordCount: 1, Traits: registry.TraitReadOnly | registry.TraitReturnsValues, RunKey: runGet},
