@@ -306,8 +306,8 @@ func (p *program) visitTokenRows(visit func(storageKey []byte)) {
 // hashClientKeys returns the distinct hashes of the keys from iterateKeys, in ascending order.
 func (p *program) hashClientKeys() []order.KeyHash {
 	var hashes []order.KeyHash
-	if len(p.table.keys) > 0 {
-		hashes = make([]order.KeyHash, 0, len(p.watches)/2+len(p.table.keys)+1) // buildOperation may add a token
+	if len(p.table.keys) > 0 || p.tokenKey != nil {
+		hashes = make([]order.KeyHash, 0, len(p.watches)/2+max(len(p.table.keys), 1)+1) // buildOperation may add a token
 	}
 	for key := range p.iterateKeys() {
 		hashes = append(hashes, order.HashKey(key))

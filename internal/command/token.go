@@ -85,7 +85,7 @@ func (x *executor) visitTokenReads(visit func(storageKey []byte)) {
 		visit(x.storageKey)
 	}
 	if x.program.isSingle(registry.OpcodeResolve) || x.program.isSingle(registry.OpcodeRaiseTokenBound) {
-		visit([]byte(rowformat.TokenBoundKey))
+		visit(tokenBoundKey)
 	}
 }
 

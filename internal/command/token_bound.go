@@ -8,6 +8,9 @@ import (
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
+// tokenBoundKey saves an allocation for each write with a token.
+var tokenBoundKey = []byte(rowformat.TokenBoundKey)
+
 // CompileTokenBound returns the proposal that drops every summarized token that is past its deadline at now,
 // or false if there is none.
 func CompileTokenBound(summaries []rowformat.TokenSummary, now order.Timestamp) (operation Operation, isDue bool) {
@@ -26,7 +29,7 @@ func CompileTokenBound(summaries []rowformat.TokenSummary, now order.Timestamp) 
 }
 
 func (x *executor) getBoundRecord() (record rowformat.BoundRecord) {
-	x.decodeRow([]byte(rowformat.TokenBoundKey), func(c *codec.Coder) { rowformat.SerializeBoundRecord(c, &record) })
+	x.decodeRow(tokenBoundKey, func(c *codec.Coder) { rowformat.SerializeBoundRecord(c, &record) })
 	return record
 }
 
@@ -49,5 +52,5 @@ func (x *executor) raiseTokenBound(horizon int64) {
 	raised := record.Next.Merge(rowformat.TokenLifetime{CreatedAt: horizon, Deadline: int64(x.now.earliest)})
 	encoder := codec.NewEncoder(nil)
 	rowformat.SerializeBoundRecord(encoder, &rowformat.BoundRecord{Dropped: record.Next, Next: raised, SwitchPosition: x.position.AddGlobalDelay()})
-	x.state.Set([]byte(rowformat.TokenBoundKey), encoder.GetBytes())
+	x.state.Set(tokenBoundKey, encoder.GetBytes())
 }
