@@ -42,7 +42,7 @@ var clientMutations = []mutation{
 		"fiber.EnableResetAtClose(c.socket)", "",
 		"frontend/server.TestConnectionThatLosesAReplyIsReset"},
 	{"clients: a transaction runs without its failed WATCH", "frontend/server/transaction.go",
-		"if hasFailed && command", "if !hasFailed && command",
+		"if hasFailed && slotmap", "if !hasFailed && slotmap",
 		"frontend/server.TestReportedWatchFailureRefusesOnlyTransactionsThatItCouldGuard"},
 	{"clients: a read-only user writes through onetrip_exec", "frontend/server/submit.go",
 		"c.authorizeTransaction(specs)", "c.authorizeTransaction(nil)",

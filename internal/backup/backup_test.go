@@ -20,7 +20,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -256,7 +256,7 @@ func TestImportAndExportAreCompleteWhileSlotsMove(t *testing.T) {
 	for round := 0; c.requestRebalance() > slotmap.SlotCount/2*3/4; round++ {
 		var lines []string
 		for index := range 2000 {
-			lines = append(lines, string(appendLine(nil, command.Key{Name: fmt.Append(nil, "key", index), Value: fmt.Append(nil, round)})))
+			lines = append(lines, string(appendLine(nil, rowformat.Key{Name: fmt.Append(nil, "key", index), Value: fmt.Append(nil, round)})))
 		}
 		_, err := importFileWithOptions(t.Context(), ImportOptions{Options: c.getOptions(round % 6), Overwrites: true, Rejections: io.Discard}, writeInput(t, strings.Join(lines, "")))
 		testutil.RequireNoError(t, err)

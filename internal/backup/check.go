@@ -13,7 +13,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/backup/progress"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // maxConcurrentChecks bounds the files that are checked at once.
@@ -28,7 +28,7 @@ type storedBackup struct {
 }
 
 // scanFile visits the rows of one of the backup's files.
-func (b *storedBackup) scanFile(listed backupFile, visit func(command.Row) error) error {
+func (b *storedBackup) scanFile(listed backupFile, visit func(rowformat.Row) error) error {
 	file, err := os.Open(getPartPath(b.directory, listed.FirstSlot))
 	if err != nil {
 		return err
@@ -88,7 +88,7 @@ func (b *storedBackup) checkFile(listed backupFile) error {
 		return fmt.Errorf("the checksum of %s differs from the one in the manifest", file.Name())
 	}
 	var found part
-	found.Header, err = scanPart(file, func(row command.Row) error {
+	found.Header, err = scanPart(file, func(row rowformat.Row) error {
 		b.hasRows[row.GetSlot()] = true // No two files share a slot.
 		if found.countRow(row); row.HasRefunds() {
 			b.hasRefunds[row.GetSlot()] = true

@@ -12,12 +12,12 @@ import (
 
 	"github.com/vurelia/onetrip/internal/backup/rowstream"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestRowOfUnknownVersionIsNotReportedAsDamage(t *testing.T) {
-	row, err := command.EncodeKey(command.Key{Name: []byte("seat"), Value: []byte("sold")})
+	row, err := rowformat.EncodeKey(rowformat.Key{Name: []byte("seat"), Value: []byte("sold")})
 	testutil.RequireNoError(t, err)
 	row.Value[0] |= 7 << 4
 	var content bytes.Buffer

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/backup/rowstream"
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
 	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -116,7 +116,7 @@ func (c *testCluster) readBackupStart() (start order.Uptime) {
 	manifest, err := CreateBackup(c.t.Context(), c.getOptions(len(c.GetFile().Nodes)-1), backup.directory)
 	testutil.RequireNoError(c.t, err)
 	for _, listed := range manifest.Files {
-		testutil.RequireNoError(c.t, backup.scanFile(listed, func(row command.Row) error {
+		testutil.RequireNoError(c.t, backup.scanFile(listed, func(row rowformat.Row) error {
 			row.AdvanceProvisionalStarts(func(stored order.Uptime) time.Duration { start = stored; return 0 })
 			return nil
 		}))

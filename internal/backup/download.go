@@ -13,7 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/backup/progress"
 	"github.com/vurelia/onetrip/internal/backup/rowstream"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 const (
@@ -102,7 +102,7 @@ func (d *download) receivePart(stream io.Reader, output *partWriter, received *p
 	if err := output.resetFile(); err != nil {
 		return localError{err}
 	}
-	received.Header, err = rowstream.Read(io.TeeReader(stream, output), func(row command.Row) error {
+	received.Header, err = rowstream.Read(io.TeeReader(stream, output), func(row rowformat.Row) error {
 		if received.countRow(row); row.IsKey() {
 			d.bar.AddDone(1)
 		}

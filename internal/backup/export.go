@@ -10,7 +10,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/backup/progress"
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 const (
@@ -98,7 +98,7 @@ func findDueCounters(received part, file *os.File) (map[string]bool, error) {
 	if received.RefundCount == 0 {
 		return names, nil
 	}
-	_, err := scanPart(file, func(row command.Row) error {
+	_, err := scanPart(file, func(row rowformat.Row) error {
 		if !row.HasRefunds() {
 			return nil
 		}
@@ -121,7 +121,7 @@ func (e *export) writeKeys(received part, file *os.File, dueCounters map[string]
 		buffer = buffer[:0]
 		return err
 	}
-	_, err := scanPart(file, func(row command.Row) error {
+	_, err := scanPart(file, func(row rowformat.Row) error {
 		if row.HasRefunds() != hasRefunds {
 			return nil
 		}
@@ -164,10 +164,10 @@ func (e *export) writeLines(lines []byte) error {
 }
 
 // isObsolete reports whether key is past its deadline and has no refund.
-func isObsolete(key command.Key, nowMilliseconds int64) bool {
+func isObsolete(key rowformat.Key, nowMilliseconds int64) bool {
 	return isExpired(key, nowMilliseconds) && len(key.Refunds) == 0
 }
 
-func isExpired(key command.Key, nowMilliseconds int64) bool {
+func isExpired(key rowformat.Key, nowMilliseconds int64) bool {
 	return key.DeadlineMilliseconds != 0 && key.DeadlineMilliseconds < nowMilliseconds
 }

@@ -7,20 +7,20 @@ import (
 
 	"github.com/vurelia/onetrip/internal/backup/rowstream"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestExportKeepsExpiredCounterOfAnOverdueHold(t *testing.T) {
-	newKey := func(name string, deadlineMilliseconds int64, counters ...string) command.Key {
-		key := command.Key{Name: []byte("{e}" + name), Value: []byte("1"), DeadlineMilliseconds: deadlineMilliseconds}
+	newKey := func(name string, deadlineMilliseconds int64, counters ...string) rowformat.Key {
+		key := rowformat.Key{Name: []byte("{e}" + name), Value: []byte("1"), DeadlineMilliseconds: deadlineMilliseconds}
 		for _, counter := range counters {
-			key.Refunds = append(key.Refunds, command.Refund{Counter: []byte("{e}" + counter), Amount: 1})
+			key.Refunds = append(key.Refunds, rowformat.Refund{Counter: []byte("{e}" + counter), Amount: 1})
 		}
 		return key
 	}
-	omitted := []command.Key{newKey("unrelated", 20), newKey("quota", 20)}
-	exported := []command.Key{newKey("stock", 20), newKey("overdue", 10, "stock"), newKey("live", 40, "quota")}
+	omitted := []rowformat.Key{newKey("unrelated", 20), newKey("quota", 20)}
+	exported := []rowformat.Key{newKey("stock", 20), newKey("overdue", 10, "stock"), newKey("live", 40, "quota")}
 	received := part{Header: rowstream.Header{SlotRange: rowstream.SlotRange{LastSlot: slotmap.SlotCount - 1}, ClockMilliseconds: 30}}
 	file, err := createTemporaryFile(0)
 	testutil.RequireNoError(t, err)
@@ -29,7 +29,7 @@ func TestExportKeepsExpiredCounterOfAnOverdueHold(t *testing.T) {
 	testutil.RequireNoError(t, compressed.resetFile())
 	stream := rowstream.NewWriter(compressed, received.Header)
 	for _, key := range append(omitted, exported...) {
-		row, err := command.EncodeKey(key)
+		row, err := rowformat.EncodeKey(key)
 		testutil.RequireNoError(t, errors.Join(err, stream.WriteRow(row)))
 		received.countRow(row)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // Each run of a job writes under a command.Fence. It starts with an odd generation, and makes its last writes with
@@ -34,7 +35,7 @@ func (c *cluster) acquireFence(ctx context.Context, name string, minGeneration u
 		Job: name, Generation: (max(stored.Generation, minGeneration) + 1) | 1, Run: rand.Uint64(),
 		DeadlineMilliseconds: max(stored.DeadlineMilliseconds, c.getLatestTime().Add(lifetime).UnixMilli()),
 	}
-	return fence, c.writeFence(ctx, fence, []uint16{command.JobSlot})
+	return fence, c.writeFence(ctx, fence, []uint16{rowformat.JobSlot})
 }
 
 // writeFence returns once slots refuse the writes of every earlier generation of the fence's job.
@@ -54,7 +55,7 @@ func (c *cluster) writeFence(ctx context.Context, fence command.Fence, slots []u
 // advanceFence moves the run to its second generation.
 func (j *job) advanceFence(ctx context.Context, c *cluster) error {
 	j.fence.Generation++
-	return c.writeFence(ctx, j.fence, []uint16{command.JobSlot})
+	return c.writeFence(ctx, j.fence, []uint16{rowformat.JobSlot})
 }
 
 // fenceSlots returns once no chunk of an earlier generation can take effect.

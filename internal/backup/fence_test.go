@@ -18,7 +18,9 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -127,7 +129,7 @@ func bindRestore(directory string) func(context.Context, Options) error {
 // buildLines returns the lines of keys with one value.
 func buildLines(value string, names ...string) (lines string) {
 	for _, name := range names {
-		lines += string(appendLine(nil, command.Key{Name: []byte(name), Value: []byte(value)}))
+		lines += string(appendLine(nil, rowformat.Key{Name: []byte(name), Value: []byte(value)}))
 	}
 	return lines
 }
@@ -136,7 +138,7 @@ func buildLines(value string, names ...string) (lines string) {
 func findNeighborKey(name string) string {
 	for index := 0; ; index++ {
 		other := fmt.Sprint(name, "-", index)
-		if slot, otherSlot := command.GetSlot([]byte(name)), command.GetSlot([]byte(other)); slot != otherSlot && slot/segmentSlots == otherSlot/segmentSlots {
+		if slot, otherSlot := slotmap.GetSlot([]byte(name)), slotmap.GetSlot([]byte(other)); slot != otherSlot && slot/segmentSlots == otherSlot/segmentSlots {
 			return other
 		}
 	}

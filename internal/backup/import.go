@@ -9,6 +9,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/backup/progress"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // ImportCounts counts the entries of a source.
@@ -69,7 +70,7 @@ type importSink struct {
 }
 
 // addKey stores row, which is the encoding of key.
-func (s *importSink) addKey(key command.Key, row command.Row) error {
+func (s *importSink) addKey(key rowformat.Key, row rowformat.Row) error {
 	if isObsolete(key, s.nowMilliseconds) {
 		s.ExpiredCount++
 	} else {

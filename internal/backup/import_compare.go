@@ -7,7 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // comparison finds the source's keys that differ in the cluster, other than by the expiry of the source's keys.
@@ -46,7 +46,7 @@ type partComparison struct {
 // comparePart compares a part, which was read before latestMilliseconds.
 func (c *comparison) comparePart(received part, file io.ReaderAt, latestMilliseconds int64) error {
 	p := partComparison{map[uint64]keySummary{}, map[uint64][]appliedRefund{}, max(latestMilliseconds, received.ClockMilliseconds), c.plan}
-	_, err := scanPart(file, func(row command.Row) error {
+	_, err := scanPart(file, func(row rowformat.Row) error {
 		key, err := row.DecodeKey()
 		if hash := xxhash.Sum64(key.Name); c.plan.names.hasHash(hash) {
 			integer, isInteger := key.GetInteger()
@@ -54,19 +54,19 @@ func (c *comparison) comparePart(received part, file io.ReaderAt, latestMillisec
 		}
 		return err
 	})
-	compareKey := func(key command.Key) {
+	compareKey := func(key rowformat.Key) {
 		_, isStored := p.stored[xxhash.Sum64(key.Name)]
-		if (isStored || c.slots.HasSlot(command.GetSlot(key.Name))) && !p.isExpected(key) {
+		if (isStored || c.slots.HasSlot(slotmap.GetSlot(key.Name))) && !p.isExpected(key) {
 			if c.differenceCount++; c.differenceCount <= maxListedConflicts {
 				c.differingNames = append(c.differingNames, string(key.Name))
 			}
 		}
 	}
-	for _, visit := range []func(command.Key){p.addRefunds, compareKey} {
+	for _, visit := range []func(rowformat.Key){p.addRefunds, compareKey} {
 		if err != nil {
 			break
 		}
-		err = c.plan.rows.scanKeys(int(received.FirstSlot/segmentSlots), func(key command.Key, row command.Row) error {
+		err = c.plan.rows.scanKeys(int(received.FirstSlot/segmentSlots), func(key rowformat.Key, row rowformat.Row) error {
 			if slot := row.GetSlot(); slot >= received.FirstSlot && slot <= received.LastSlot {
 				visit(key)
 			}
@@ -76,16 +76,16 @@ func (c *comparison) comparePart(received part, file io.ReaderAt, latestMillisec
 	return err
 }
 
-func (p *partComparison) isDue(key command.Key) bool {
+func (p *partComparison) isDue(key rowformat.Key) bool {
 	return key.DeadlineMilliseconds != 0 && key.DeadlineMilliseconds <= p.latestMilliseconds
 }
 
 // hasExpired reports whether a key of the source is due and removed. A refund may have recreated it, without a deadline.
-func (p *partComparison) hasExpired(key command.Key) bool {
+func (p *partComparison) hasExpired(key rowformat.Key) bool {
 	return p.isDue(key) && p.stored[xxhash.Sum64(key.Name)].deadlineMilliseconds != key.DeadlineMilliseconds
 }
 
-func (p *partComparison) addRefunds(key command.Key) {
+func (p *partComparison) addRefunds(key rowformat.Key) {
 	if len(key.Refunds) == 0 || !p.hasExpired(key) {
 		return
 	}
@@ -96,7 +96,7 @@ func (p *partComparison) addRefunds(key command.Key) {
 }
 
 // isExpected reports whether the cluster has a key of the source in the state that the applied refunds give it.
-func (p *partComparison) isExpected(key command.Key) bool {
+func (p *partComparison) isExpected(key rowformat.Key) bool {
 	hash, hasExpired := xxhash.Sum64(key.Name), p.hasExpired(key)
 	stored, isStored := p.stored[hash]
 	sum, isInteger := key.GetInteger()
@@ -123,11 +123,11 @@ func (p *partComparison) isExpected(key command.Key) bool {
 }
 
 // hasExpectedRefundCount allows for the bound refunds of key whose counter may have ended.
-func (p *partComparison) hasExpectedRefundCount(key command.Key, storedCount int) bool {
+func (p *partComparison) hasExpectedRefundCount(key rowformat.Key, storedCount int) bool {
 	minimumCount := len(key.Refunds)
 	for _, refund := range key.Refunds {
 		_, isExternal := p.plan.externalCounters[string(refund.Counter)]
-		if refund.IsBound && (isExternal || p.isDue(command.Key{DeadlineMilliseconds: p.plan.counters.deadlines[string(refund.Counter)]})) {
+		if refund.IsBound && (isExternal || p.isDue(rowformat.Key{DeadlineMilliseconds: p.plan.counters.deadlines[string(refund.Counter)]})) {
 			minimumCount--
 		}
 	}

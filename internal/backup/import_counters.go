@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // counterPlan makes the refunds of an import independent of the time between its writes, so that the sweep can run
@@ -27,7 +28,7 @@ func newCounterPlan() counterPlan {
 }
 
 // assignHeights consumes refunds, which has the refunds of each counter of a part that has any.
-func (p *counterPlan) assignHeights(firstSlot uint16, refunds map[string][]command.Refund) {
+func (p *counterPlan) assignHeights(firstSlot uint16, refunds map[string][]rowformat.Refund) {
 	sourceCounts := map[string]int{}
 	for _, listed := range refunds {
 		for _, refund := range listed {
@@ -57,7 +58,7 @@ func (p *counterPlan) assignHeights(firstSlot uint16, refunds map[string][]comma
 
 func (p *counterPlan) getLastPass() int { return 1 + p.maxHeight }
 
-func (p *counterPlan) selectPass(row command.Row) int {
+func (p *counterPlan) selectPass(row rowformat.Row) int {
 	if !row.HasRefunds() {
 		return 0
 	}
@@ -80,7 +81,7 @@ func (p *counterPlan) countPassKeys(listed part, pass int) int64 {
 }
 
 // appendDeadlines appends the deadlines of those counters of row, which must be valid, that belong to an earlier pass.
-func (p *counterPlan) appendDeadlines(deadlines []command.CounterDeadline, row command.Row) []command.CounterDeadline {
+func (p *counterPlan) appendDeadlines(deadlines []command.CounterDeadline, row rowformat.Row) []command.CounterDeadline {
 	if len(p.deadlines) == 0 || !row.HasRefunds() {
 		return deadlines
 	}

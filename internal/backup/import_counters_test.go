@@ -8,14 +8,15 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // buildExpiringLine returns a key with the value 10 that refunds 1 to each of counters.
 func buildExpiringLine(name string, deadline time.Time, counters ...string) string {
-	key := command.Key{Name: []byte(name), Value: []byte("10"), DeadlineMilliseconds: deadline.UnixMilli()}
+	key := rowformat.Key{Name: []byte(name), Value: []byte("10"), DeadlineMilliseconds: deadline.UnixMilli()}
 	for _, counter := range counters {
-		key.Refunds = append(key.Refunds, command.Refund{Counter: []byte(counter), Amount: 1})
+		key.Refunds = append(key.Refunds, rowformat.Refund{Counter: []byte(counter), Amount: 1})
 	}
 	return string(appendLine(nil, key))
 }
@@ -65,9 +66,9 @@ func TestImportNeverPausesTheSweep(t *testing.T) {
 }
 
 func TestCounterIsHigherThanKeysThatRefundToIt(t *testing.T) {
-	refunds := map[string][]command.Refund{}
+	refunds := map[string][]rowformat.Refund{}
 	for _, edge := range [][2]string{{"a", "b"}, {"a", "c"}, {"b", "c"}, {"c", "plain"}, {"c", "x"}, {"x", "y"}, {"y", "x"}} {
-		refunds[edge[0]] = append(refunds[edge[0]], command.Refund{Counter: []byte(edge[1])})
+		refunds[edge[0]] = append(refunds[edge[0]], rowformat.Refund{Counter: []byte(edge[1])})
 	}
 	plan := newCounterPlan()
 	plan.assignHeights(0, refunds)

@@ -14,7 +14,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/vurelia/onetrip/internal/backup/progress"
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 const (
@@ -129,8 +129,8 @@ func importLine(reader *bufio.Reader, lineNumber int, sink *importSink) error {
 	text, isTooLong, err := readLine(reader)
 	// Concatenated files have a byte-order mark at the start of each.
 	text = bytes.TrimPrefix(text, []byte("\ufeff"))
-	var key command.Key
-	var row command.Row
+	var key rowformat.Key
+	var row rowformat.Row
 	switch {
 	case err != nil:
 		return fmt.Errorf("line %d: %w", lineNumber, err)
@@ -140,7 +140,7 @@ func importLine(reader *bufio.Reader, lineNumber int, sink *importSink) error {
 		return nil
 	default:
 		if key, err = parseLine(text); err == nil {
-			row, err = command.EncodeKey(key)
+			row, err = rowformat.EncodeKey(key)
 		}
 	}
 	if err != nil {

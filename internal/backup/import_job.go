@@ -12,6 +12,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 const (
@@ -42,7 +43,7 @@ func (e *earlierImport) loadContents(ctx context.Context, c *cluster) (err error
 }
 
 // hasStored reports whether key is as the import stored it.
-func (e *earlierImport) hasStored(key command.Key) bool {
+func (e *earlierImport) hasStored(key rowformat.Key) bool {
 	return e.names.hasName(key.Name) && e.contents.hasHash(key.HashContent())
 }
 

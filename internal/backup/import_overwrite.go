@@ -7,8 +7,8 @@ import (
 	"io"
 
 	"github.com/vurelia/onetrip/internal/admin"
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // This file lists the keys that only an import with ImportOptions.Overwrites replaces. For a key that changes after
@@ -22,7 +22,7 @@ func (t *targetCheck) listDifferingKeys(received part, file io.ReaderAt) error {
 		hasRefunds, isImported bool
 	}
 	existingKeys := map[order.KeyHash]existingKey{}
-	_, err := scanPart(file, func(row command.Row) error {
+	_, err := scanPart(file, func(row rowformat.Row) error {
 		key, err := row.DecodeKey()
 		if t.plan.names.hasName(key.Name) && !isObsolete(key, received.ClockMilliseconds) && !t.mayHaveImportedRefund(key) {
 			existingKeys[order.HashKey(key.Name)] = existingKey{key.HashContent(), row.HasRefunds(), t.previous != nil && t.previous.hasStored(key)}
@@ -32,7 +32,7 @@ func (t *targetCheck) listDifferingKeys(received part, file io.ReaderAt) error {
 	if err != nil || len(existingKeys) == 0 {
 		return err
 	}
-	return t.plan.rows.scanKeys(int(received.FirstSlot/segmentSlots), func(key command.Key, row command.Row) error {
+	return t.plan.rows.scanKeys(int(received.FirstSlot/segmentSlots), func(key rowformat.Key, row rowformat.Row) error {
 		nameHash := order.HashKey(key.Name)
 		switch existing, exists := existingKeys[nameHash]; {
 		case !exists || existing.contentHash == key.HashContent() && existing.hasRefunds == row.HasRefunds():
@@ -48,7 +48,7 @@ func (t *targetCheck) listDifferingKeys(received part, file io.ReaderAt) error {
 
 // mayHaveImportedRefund reports whether key is a counter to which a key that this job wrote may have refunded.
 // Only checkResult can compute its expected value.
-func (t *targetCheck) mayHaveImportedRefund(key command.Key) bool {
+func (t *targetCheck) mayHaveImportedRefund(key rowformat.Key) bool {
 	deadline, isCounter := t.plan.firstRefundDeadlines[string(key.Name)]
 	return t.isStarted && isCounter && deadline <= t.cluster.getLatestTime().UnixMilli()
 }

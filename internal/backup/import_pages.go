@@ -11,6 +11,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // An unfinished import keeps two hashes of each key in pages, which are job rows: that of its name, and Key.HashContent.
@@ -31,7 +32,7 @@ func (j *job) countPages() int { return j.Progress.NamePageCount + j.Progress.Co
 
 // writePages stores the pages of plan and of inheritedContents, and counts them in j. It also lists j under openImportPrefix.
 func (j *job) writePages(ctx context.Context, c *cluster, plan *importPlan, inheritedContents []uint64) (err error) {
-	rows := []command.Row{command.NewJobRow(openImportPrefix+j.name, []byte(j.name), j.StartTime.Add(admin.JobLifetime).UnixMilli())}
+	rows := []rowformat.Row{rowformat.NewJobRow(openImportPrefix+j.name, []byte(j.name), j.StartTime.Add(admin.JobLifetime).UnixMilli())}
 	flushRows := func() {
 		if err == nil {
 			err = c.writeRows(ctx, j.fence, rand.Text(), rows)
@@ -53,7 +54,7 @@ func (j *job) writePages(ctx context.Context, c *cluster, plan *importPlan, inhe
 	}
 	var contents []uint64
 	for segment := 0; segment < segmentCount && err == nil; segment++ {
-		err = plan.rows.scanKeys(segment, func(key command.Key, _ command.Row) error {
+		err = plan.rows.scanKeys(segment, func(key rowformat.Key, _ rowformat.Row) error {
 			if contents = append(contents, key.HashContent()); len(contents) == hashesPerPage {
 				addPage(contents, &j.Progress.ContentPageCount)
 				contents = contents[:0]
@@ -88,7 +89,7 @@ func (j *job) readPages(ctx context.Context, c *cluster, firstIndex, pageCount i
 
 // deletePages needs no fence, because no other job has pages with these names.
 func (j *job) deletePages(ctx context.Context, c *cluster) error {
-	deletions := make([]command.Row, j.countPages())
+	deletions := make([]rowformat.Row, j.countPages())
 	for index := range deletions {
 		deletions[index] = newJobRowDeletion(j.getPageName(index))
 	}

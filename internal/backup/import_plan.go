@@ -14,6 +14,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // nameSet holds the sorted 64-bit hashes of key names.
@@ -67,7 +68,7 @@ func planImport(rows *spool) (*importPlan, error) {
 	for segment := range p.parts {
 		p.parts[segment].FirstSlot = uint16(segment * segmentSlots)
 		counters := map[string]int64{}
-		err := rows.scanKeys(segment, func(key command.Key, row command.Row) error {
+		err := rows.scanKeys(segment, func(key rowformat.Key, row rowformat.Row) error {
 			p.parts[segment].countRow(row)
 			p.slots.AddSlot(row.GetSlot())
 			if _, isInteger := key.GetInteger(); isInteger || row.HasRefunds() {
@@ -108,8 +109,8 @@ func planImport(rows *spool) (*importPlan, error) {
 
 func (p *importPlan) classifyCounters(segment int, counters map[string]int64) error {
 	maps.Copy(p.firstRefundDeadlines, counters)
-	refunds := map[string][]command.Refund{}
-	err := p.rows.scanKeys(segment, func(key command.Key, row command.Row) error {
+	refunds := map[string][]rowformat.Refund{}
+	err := p.rows.scanKeys(segment, func(key rowformat.Key, row rowformat.Row) error {
 		_, isCounter := counters[string(key.Name)]
 		if isCounter && key.DeadlineMilliseconds != 0 {
 			p.counters.deadlines[string(key.Name)] = key.DeadlineMilliseconds
@@ -127,8 +128,8 @@ func (p *importPlan) classifyCounters(segment int, counters map[string]int64) er
 
 // newLoad writes a key that had expired at the job's start as a deletion, unless it is a counter.
 func (p *importPlan) newLoad(c *cluster, j *job, overwrites bool) *load {
-	scanPart := func(segment int, visit func(command.Row) error) error {
-		return p.rows.scanKeys(segment, func(key command.Key, row command.Row) error {
+	scanPart := func(segment int, visit func(rowformat.Row) error) error {
+		return p.rows.scanKeys(segment, func(key rowformat.Key, row rowformat.Row) error {
 			if isObsolete(key, j.StartTime.UnixMilli()) && p.counters.deadlines[string(key.Name)] == 0 {
 				row.Value = nil
 			}

@@ -14,7 +14,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/vurelia/onetrip/internal/backup/progress"
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // maxDeadlineError bounds the time by which an import from Redis may shift a key's expiry.
@@ -159,12 +159,12 @@ type secondScan struct {
 	toleranceMilliseconds int64
 }
 
-func (s *secondScan) computeFingerprint(key command.Key) keyFingerprint {
+func (s *secondScan) computeFingerprint(key rowformat.Key) keyFingerprint {
 	hashes := [...]uint64{maphash.Bytes(s.seed, key.Name), maphash.Bytes(s.seed, key.Value)}
 	return keyFingerprint{maphash.Comparable(s.seed, hashes), key.DeadlineMilliseconds}
 }
 
-func (s *secondScan) addKey(key command.Key, _ command.Row) error {
+func (s *secondScan) addKey(key rowformat.Key, _ rowformat.Row) error {
 	s.fingerprints = append(s.fingerprints, s.computeFingerprint(key))
 	return nil
 }
@@ -179,7 +179,7 @@ func (s *secondScan) compareRows(rows *spool) (err error) {
 	slices.SortFunc(s.fingerprints, compareFingerprints)
 	s.fingerprints = slices.CompactFunc(s.fingerprints, func(a, b keyFingerprint) bool { return a.hash == b.hash })
 	addedCount := len(s.fingerprints)
-	compareKey := func(key command.Key, _ command.Row) error {
+	compareKey := func(key rowformat.Key, _ rowformat.Row) error {
 		deadline := key.DeadlineMilliseconds
 		switch index, isFound := slices.BinarySearchFunc(s.fingerprints, s.computeFingerprint(key), compareFingerprints); {
 		case isFound:

@@ -12,7 +12,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -204,7 +204,7 @@ func TestRedisClusterImportDetectsChanges(t *testing.T) {
 	t.Setenv("REDISCLI_AUTH", redisPassword)
 	servers, client := startRedisCluster(t, directory, 1)
 	owner, seed, spare := servers[0], servers[1], servers[2]
-	address, slot := seed.Options().Addr, command.GetSlot([]byte("{b}")) // in the first half
+	address, slot := seed.Options().Addr, slotmap.GetSlot([]byte("{b}")) // in the first half
 
 	storeStrings(t, client, "{b}", 2)
 	spare.runCommand("CLUSTER", "SETSLOT", slot, "IMPORTING", owner.getNodeID())

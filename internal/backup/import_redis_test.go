@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/network/security"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -21,7 +21,7 @@ func TestRedisImport(t *testing.T) {
 		server := startRedis(t, directory)
 		expected := storeStrings(t, server.Client, "single", 5000)
 		testutil.RequireNoError(t, server.HSet(t.Context(), "profile\n", "name", "alice").Err())
-		testutil.RequireNoError(t, server.Set(t.Context(), "large", make([]byte, command.MaxValueBytes+1), 0).Err())
+		testutil.RequireNoError(t, server.Set(t.Context(), "large", make([]byte, rowformat.MaxValueBytes+1), 0).Err())
 		testutil.RequireNoError(t, server.Copy(t.Context(), "single1", "elsewhere", 3, false).Err())
 		arguments := []string{"import", "--from-redis", fmt.Sprint("127.0.0.1:", server.port+2),
 			"--redis-ca", security.GetAuthorityPath(directory), "--redis-certificate", security.GetNodePath(directory, "redis")}

@@ -13,7 +13,9 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -213,8 +215,8 @@ func TestImportDoesNotReviveRefundOfEndedSale(t *testing.T) {
 	c := startCluster(t, 1)
 	target, err := connectCluster(t.Context(), c.getOptions(0))
 	testutil.RequireNoError(t, err)
-	pause := command.NewSweepPauseRow(command.GetSlot([]byte("{a}")), time.Now().Add(time.Hour).UnixMilli())
-	testutil.RequireNoError(t, target.writeRows(t.Context(), command.Fence{}, "pause", []command.Row{pause}))
+	pause := rowformat.NewSweepPauseRow(slotmap.GetSlot([]byte("{a}")), time.Now().Add(time.Hour).UnixMilli())
+	testutil.RequireNoError(t, target.writeRows(t.Context(), command.Fence{}, "pause", []rowformat.Row{pause}))
 	const unboundHold = `{"key":"{a}hold","value":"ann","on_expire":[{"counter":"{a}stock","amount":4}]}` + "\n"
 	c.runCommands([]any{"SET", "{a}stock", 6})
 	c.runExecutable(0, "import", "--input", writeInput(t, unboundHold))
@@ -224,7 +226,7 @@ func TestImportDoesNotReviveRefundOfEndedSale(t *testing.T) {
 	testutil.WaitUntil(t, "the counter has expired", func() bool { return errors.Is(client.Get(t.Context(), "{a}stock").Err(), redis.Nil) })
 	path := writeInput(t, buildStockLine("a"))
 	requireContains(t, c.runExecutable(1, "import", "--input", path), "no key was imported", `key "{a}hold"`)
-	testutil.RequireNoError(t, target.writeRows(t.Context(), command.Fence{}, "resume", []command.Row{{StorageKey: pause.StorageKey}}))
+	testutil.RequireNoError(t, target.writeRows(t.Context(), command.Fence{}, "resume", []rowformat.Row{{StorageKey: pause.StorageKey}}))
 	c.expectReply("0", "EXISTS", "{a}hold")
 	c.runExecutable(0, "import", "--input", path)
 	c.expectFinalStock("a", "0")

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // rejectDependentKeys rejects each key whose refund may go to a rejected entry. If it were stored and expired,
@@ -34,7 +34,7 @@ func (s *importSink) mayBeReplaced(name []byte) bool {
 func (s *importSink) rejectDependentKeysOf(segment int) error {
 	var missingCounters, duplicateNames []string
 	dependents, isStored := map[string][]string{}, map[string]bool{}
-	err := s.rows.scanKeys(segment, func(key command.Key, _ command.Row) error {
+	err := s.rows.scanKeys(segment, func(key rowformat.Key, _ rowformat.Row) error {
 		if len(key.Refunds) > 0 && s.mayBeReplaced(key.Name) {
 			duplicateNames = append(duplicateNames, string(key.Name))
 		}
@@ -46,7 +46,7 @@ func (s *importSink) rejectDependentKeysOf(segment int) error {
 	if err != nil || len(dependents) == 0 {
 		return err
 	}
-	err = s.rows.scanKeys(segment, func(key command.Key, _ command.Row) error {
+	err = s.rows.scanKeys(segment, func(key rowformat.Key, _ rowformat.Row) error {
 		if dependents[string(key.Name)] != nil && !s.mayBeReplaced(key.Name) {
 			isStored[string(key.Name)] = true
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/backup/progress"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // StaleKeyPolicy selects what an import does with the stale keys of the cluster: those that were in the source
@@ -57,7 +58,7 @@ type targetCheck struct {
 	comparison *comparison
 
 	mutex     sync.Mutex
-	staleRows []command.Row
+	staleRows []rowformat.Row
 	// inheritedContents has the Key.HashContent of the source's keys that are as previous stored them. They stay so if
 	// this import is interrupted too.
 	inheritedContents []uint64
@@ -218,7 +219,7 @@ func (t *targetCheck) scanCluster(ctx context.Context, read admin.RowRead, check
 }
 
 func (t *targetCheck) checkPart(received part, file io.ReaderAt) error {
-	_, err := scanPart(file, func(row command.Row) error { return t.checkRow(row, received.ClockMilliseconds) })
+	_, err := scanPart(file, func(row rowformat.Row) error { return t.checkRow(row, received.ClockMilliseconds) })
 	if err == nil && t.listsDifferingKeys {
 		err = t.listDifferingKeys(received, file)
 	}
@@ -228,7 +229,7 @@ func (t *targetCheck) checkPart(received part, file io.ReaderAt) error {
 	return t.comparison.comparePart(received, file, t.cluster.getLatestTime().UnixMilli())
 }
 
-func (t *targetCheck) checkRow(row command.Row, nowMilliseconds int64) error {
+func (t *targetCheck) checkRow(row rowformat.Row, nowMilliseconds int64) error {
 	key, err := row.DecodeKey()
 	isReplaced := t.plan.names.hasName(key.Name)
 	switch {
@@ -257,7 +258,7 @@ func (t *targetCheck) checkRow(row command.Row, nowMilliseconds int64) error {
 
 // checkStaleKey lists a key that the source lacks if an earlier import had it. isStale means that the import
 // deletes the key or does not start.
-func (t *targetCheck) checkStaleKey(key command.Key, row command.Row) (isStale bool, _ error) {
+func (t *targetCheck) checkStaleKey(key rowformat.Key, row rowformat.Row) (isStale bool, _ error) {
 	var reason error
 	switch index := slices.IndexFunc(t.similarImports, func(e *earlierImport) bool { return e.hasStored(key) }); {
 	case t.options.StaleKeys == StaleKeysKeep:

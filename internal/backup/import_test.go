@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -41,7 +41,7 @@ func TestFileImport(t *testing.T) {
 
 	t.Run("takes back an export", func(t *testing.T) {
 		commands := append(buildSetCommands("a\xfe", 2000),
-			[]any{"SET", "", ""}, []any{"SET", strings.Repeat("k", command.MaxKeyBytes), strings.Repeat("\x00", command.MaxValueBytes)},
+			[]any{"SET", "", ""}, []any{"SET", strings.Repeat("k", rowformat.MaxKeyBytes), strings.Repeat("\x00", rowformat.MaxValueBytes)},
 			[]any{"SET", "{e}hold", "<\u2028\"é\n", "EX", 3600}, []any{"ONEXPIRE", "{e}hold", "{e}\xff", -3})
 		c.runCommands(commands...)
 		expected := c.exportLines("")
@@ -68,8 +68,8 @@ func TestFileImport(t *testing.T) {
 		path := writeInput(t, strings.Join([]string{
 			`{"key":"twice","value":"first"}`,
 			`not JSON`,
-			`{"key":"` + strings.Repeat("k", command.MaxKeyBytes+1) + `","value":""}`,
-			`{"key":"large","value":"` + strings.Repeat("v", command.MaxValueBytes+1) + `"}`,
+			`{"key":"` + strings.Repeat("k", rowformat.MaxKeyBytes+1) + `","value":""}`,
+			`{"key":"large","value":"` + strings.Repeat("v", rowformat.MaxValueBytes+1) + `"}`,
 			strings.Repeat("x", 2*maxLineBytes+1),
 			`{"key":"a","value":"","on_expire":[{"counter":"b","amount":1}]}`,
 			`{"key":"gone","value":"","expires_at_ms":1000000000000}`,
@@ -100,9 +100,9 @@ func TestFileImport(t *testing.T) {
 		lines, names := []string{"invalid\n"}, []string{}
 		for index := range keyCount {
 			names = append(names, fmt.Sprint("resumed", index))
-			key := command.Key{Name: []byte(names[index]), DeadlineMilliseconds: time.Now().Add(time.Hour).UnixMilli()}
+			key := rowformat.Key{Name: []byte(names[index]), DeadlineMilliseconds: time.Now().Add(time.Hour).UnixMilli()}
 			if index == keyCount-1 { // A key with a refund is written after all others.
-				key.Refunds = []command.Refund{{Counter: fmt.Appendf(nil, "{%s}stock", key.Name), Amount: 1}}
+				key.Refunds = []rowformat.Refund{{Counter: fmt.Appendf(nil, "{%s}stock", key.Name), Amount: 1}}
 			}
 			lines = append(lines, string(appendLine(nil, key)))
 		}

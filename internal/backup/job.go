@@ -10,6 +10,7 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 const (
@@ -104,16 +105,16 @@ func (j *job) isAbandoned() bool {
 func (j *job) isExpired() bool { return j.canExpire() && time.Now().After(j.expiryTime) }
 
 // newRow returns a job row that is kept for as long as the job's record.
-func (j *job) newRow(name string, content []byte) command.Row {
-	return command.NewJobRow(name, content, j.StartTime.Add(jobRetention).UnixMilli())
+func (j *job) newRow(name string, content []byte) rowformat.Row {
+	return rowformat.NewJobRow(name, content, j.StartTime.Add(jobRetention).UnixMilli())
 }
 
-func newJobRowDeletion(name string) command.Row {
-	return command.Row{StorageKey: command.NewJobRow(name, nil, 0).StorageKey}
+func newJobRowDeletion(name string) rowformat.Row {
+	return rowformat.Row{StorageKey: rowformat.NewJobRow(name, nil, 0).StorageKey}
 }
 
 // saveState stores the job, and otherRows with it. Calls must not overlap.
-func (j *job) saveState(ctx context.Context, c *cluster, otherRows ...command.Row) error {
+func (j *job) saveState(ctx context.Context, c *cluster, otherRows ...rowformat.Row) error {
 	state, err := json.Marshal(j)
 	if err != nil {
 		return err

@@ -15,8 +15,8 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // minDeadline is in 1973. A smaller expires_at_ms is a duration or is in seconds, and would drop the key.
@@ -58,7 +58,7 @@ func (i *jsonInteger) UnmarshalJSON(encoded []byte) error {
 }
 
 // appendKeyChecksum appends a checksum of the key's content, which does not depend on how the JSON is written.
-func appendKeyChecksum(buffer []byte, key command.Key) []byte {
+func appendKeyChecksum(buffer []byte, key rowformat.Key) []byte {
 	start := len(buffer) // The rest of buffer is scratch space.
 	appendField := func(content []byte, number int64) {
 		buffer = binary.AppendVarint(append(binary.AppendUvarint(buffer, uint64(len(content))), content...), number)
@@ -79,7 +79,7 @@ func appendKeyChecksum(buffer []byte, key command.Key) []byte {
 }
 
 // appendLine appends the jsonLine of key, and a line feed.
-func appendLine(buffer []byte, key command.Key) []byte {
+func appendLine(buffer []byte, key rowformat.Key) []byte {
 	buffer = appendBytesField(append(buffer, '{'), "key", key.Name)
 	buffer = appendBytesField(append(buffer, ','), "value", key.Value)
 	if key.DeadlineMilliseconds != 0 {
@@ -109,7 +109,7 @@ func appendBytesField(buffer []byte, name string, content []byte) []byte {
 }
 
 // parseLine returns the key of a jsonLine, or the reason why the line is invalid.
-func parseLine(text []byte) (key command.Key, err error) {
+func parseLine(text []byte) (key rowformat.Key, err error) {
 	var line jsonLine
 	if err := json.Unmarshal(text, &line, json.RejectUnknownMembers(true)); err != nil {
 		return key, describeJSONError(err)
@@ -130,7 +130,7 @@ func parseLine(text []byte) (key command.Key, err error) {
 		if err != nil || refund.Amount == nil {
 			return key, errors.New(`each element of on_expire needs "amount", and one of "counter" and "counter_base64"`)
 		}
-		key.Refunds = append(key.Refunds, command.Refund{Counter: counter, Amount: int64(*refund.Amount), IsBound: refund.IsBound})
+		key.Refunds = append(key.Refunds, rowformat.Refund{Counter: counter, Amount: int64(*refund.Amount), IsBound: refund.IsBound})
 	}
 	if line.Checksum != nil && !strings.EqualFold(*line.Checksum, string(appendKeyChecksum(make([]byte, 0, len(text)), key))) {
 		return key, errChecksumMismatch

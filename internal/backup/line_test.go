@@ -9,18 +9,18 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 func TestLineKeepsEveryKey(t *testing.T) {
 	content := rapid.OneOf(rapid.SliceOf(rapid.Byte()), rapid.Map(rapid.String(), func(text string) []byte { return []byte(text) }))
 	rapid.Check(t, func(t *rapid.T) {
-		key := command.Key{Name: content.Draw(t, "name"), Value: content.Draw(t, "value")}
+		key := rowformat.Key{Name: content.Draw(t, "name"), Value: content.Draw(t, "value")}
 		if rapid.Bool().Draw(t, "hasDeadline") {
 			key.DeadlineMilliseconds = rapid.Int64Min(minDeadline).Draw(t, "deadline")
 		}
 		for range rapid.IntRange(0, 3).Draw(t, "refundCount") {
-			key.Refunds = append(key.Refunds, command.Refund{Counter: content.Draw(t, "counter"), Amount: rapid.Int64().Draw(t, "amount"), IsBound: rapid.Bool().Draw(t, "isBound")})
+			key.Refunds = append(key.Refunds, rowformat.Refund{Counter: content.Draw(t, "counter"), Amount: rapid.Int64().Draw(t, "amount"), IsBound: rapid.Bool().Draw(t, "isBound")})
 		}
 		line := appendLine(nil, key)
 		parsed, err := parseLine(line)

@@ -16,6 +16,7 @@ import (
 	"github.com/vurelia/onetrip/internal/backup/progress"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 const (
@@ -36,7 +37,7 @@ type load struct {
 	mode    command.RowMode
 	parts   []part
 	// scanPart visits the rows of parts[index], which must be the same in every run of the job.
-	scanPart func(index int, visit func(command.Row) error) error
+	scanPart func(index int, visit func(rowformat.Row) error) error
 	// counters is empty in a restore, which pauses the sweep instead.
 	counters counterPlan
 	// keepsDifferingKeys and replaceableContents form the chunks' command.RowConditions.
@@ -142,7 +143,7 @@ func (l *load) writePart(u *uploader, index int, pass int) error {
 			finishStep()
 		})
 	}
-	err := l.scanPart(index, func(row command.Row) error {
+	err := l.scanPart(index, func(row rowformat.Row) error {
 		if l.counters.selectPass(row) != pass {
 			return nil
 		}

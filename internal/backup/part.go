@@ -8,7 +8,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/vurelia/onetrip/internal/backup/rowstream"
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // compressionWindow is the zstd window of a part, and the largest that a reader accepts.
@@ -22,7 +22,7 @@ type part struct {
 	RefundCount int64 `json:"refund_count"`
 }
 
-func (p *part) countRow(row command.Row) {
+func (p *part) countRow(row rowformat.Row) {
 	if row.IsKey() {
 		p.KeyCount++
 	}
@@ -54,7 +54,7 @@ func (w *partWriter) Write(data []byte) (int, error) {
 }
 
 // scanPart visits the rows of a part's file, as rowstream.Read does.
-func scanPart(file io.ReaderAt, visit func(command.Row) error) (rowstream.Header, error) {
+func scanPart(file io.ReaderAt, visit func(rowformat.Row) error) (rowstream.Header, error) {
 	decompressor, err := zstd.NewReader(readFromStart(file), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(compressionWindow))
 	if err != nil {
 		return rowstream.Header{}, err

@@ -15,9 +15,9 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/network/security"
 	"github.com/vurelia/onetrip/internal/network/security/securitytest"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -125,7 +125,7 @@ func (s *testRedis) getNodeID() string { return s.ClusterMyID(s.t.Context()).Val
 func storeStrings(t *testing.T, client redis.UniversalClient, prefix string, keyCount int) (lines []string) {
 	pipeline := client.Pipeline()
 	for index := range keyCount {
-		key := command.Key{Name: fmt.Append(nil, prefix, index), Value: []byte{byte(index), byte(index >> 8)}}
+		key := rowformat.Key{Name: fmt.Append(nil, prefix, index), Value: []byte{byte(index), byte(index >> 8)}}
 		if pipeline.Set(t.Context(), string(key.Name), key.Value, 0); index%2 == 0 {
 			key.DeadlineMilliseconds = 4e12 + int64(index)
 			pipeline.Do(t.Context(), "PEXPIREAT", string(key.Name), key.DeadlineMilliseconds)

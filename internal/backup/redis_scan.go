@@ -10,7 +10,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/vurelia/onetrip/internal/backup/progress"
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 const (
@@ -21,7 +21,7 @@ const (
 
 // entrySink receives the entries of a scan. It may get a key more than once.
 type entrySink interface {
-	addKey(key command.Key, row command.Row) error
+	addKey(key rowformat.Key, row rowformat.Row) error
 	rejectEntry(location string, reason error) error
 }
 
@@ -59,7 +59,7 @@ func (s *redisServer) readKeys(ctx context.Context, names []string, sink entrySi
 		size, err := sizes[index].Result()
 		if redis.HasErrorPrefix(err, "WRONGTYPE") {
 			otherTypes, err = append(otherTypes, name), nil
-		} else if reason := command.CheckKeySize(len(name), int(size)); err == nil && reason != nil {
+		} else if reason := rowformat.CheckKeySize(len(name), int(size)); err == nil && reason != nil {
 			err = sink.rejectEntry(formatKeyLocation(name), reason)
 		} else {
 			accepted, byteCount = append(accepted, name), byteCount+int(size)
@@ -114,11 +114,11 @@ func (s *redisServer) fetchStrings(ctx context.Context, names []string, sink ent
 		if err = cmp.Or(err, deadlineErr, baseTime.Err()); err != nil {
 			return fmt.Errorf("%s: %w", formatKeyLocation(name), err)
 		}
-		key := command.Key{Name: []byte(name), Value: value}
+		key := rowformat.Key{Name: []byte(name), Value: value}
 		if deadline != deadlinePersistent {
 			key.DeadlineMilliseconds = baseTime.Val().UnixMilli() + deadline
 		}
-		if row, reason := command.EncodeKey(key); reason != nil {
+		if row, reason := rowformat.EncodeKey(key); reason != nil {
 			err = sink.rejectEntry(formatKeyLocation(name), reason)
 		} else {
 			err = sink.addKey(key, row)

@@ -12,6 +12,7 @@ import (
 	"github.com/vurelia/onetrip/internal/backup/rowstream"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 const restoreJobName = admin.RestoreJobName
@@ -129,13 +130,13 @@ func (r *restoreRun) runJob(ctx context.Context) (err error) {
 func (r *restoreRun) writeRows(ctx context.Context) error {
 	c, j := r.cluster, r.job
 	j.Progress.Slots = nil
-	var pauses []command.Row
+	var pauses []rowformat.Row
 	for slot := range uint16(slotmap.SlotCount) {
 		if r.hasRows[slot] {
 			j.Progress.Slots.AddSlot(slot)
 		}
 		if r.hasRefunds[slot] {
-			pauses = append(pauses, command.NewSweepPauseRow(slot, j.StartTime.Add(admin.JobLifetime).UnixMilli()))
+			pauses = append(pauses, rowformat.NewSweepPauseRow(slot, j.StartTime.Add(admin.JobLifetime).UnixMilli()))
 		}
 	}
 	if err := j.saveState(ctx, c); err != nil {
@@ -213,9 +214,9 @@ func (r *restoreRun) newLoad() *load {
 	for _, listed := range r.Files {
 		l.parts = append(l.parts, listed.part)
 	}
-	l.scanPart = func(index int, visit func(command.Row) error) error {
+	l.scanPart = func(index int, visit func(rowformat.Row) error) error {
 		delayMilliseconds := computeDeadlineDelay(r.Files[index].Header, r.job.StartTime.Add(r.job.Uncertainty))
-		return r.scanFile(r.Files[index], func(row command.Row) error { return visit(row.DelayLegacyDeadline(delayMilliseconds)) })
+		return r.scanFile(r.Files[index], func(row rowformat.Row) error { return visit(row.DelayLegacyDeadline(delayMilliseconds)) })
 	}
 	return l
 }

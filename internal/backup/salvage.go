@@ -13,7 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/backup/rowstream"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // SalvageOptions configure SalvageBackup.
@@ -175,7 +175,7 @@ func (b *storedBackup) copyRows(slots rowstream.SlotRange, output io.Writer) err
 	header := listed.Header
 	header.FirstSlot, header.LastSlot = slots.FirstSlot, min(slots.LastSlot, listed.LastSlot)
 	writer := rowstream.NewWriter(output, header)
-	err := b.scanFile(listed, func(row command.Row) error {
+	err := b.scanFile(listed, func(row rowformat.Row) error {
 		if slot := row.GetSlot(); slot < header.FirstSlot || slot > header.LastSlot {
 			return nil
 		}

@@ -11,7 +11,7 @@ import (
 	"os"
 	"slices"
 
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 const (
@@ -36,13 +36,13 @@ type spool struct {
 
 // pendingRow is a row that is being sorted or merged. Of two with one storage key, the later has the higher index.
 type pendingRow struct {
-	command.Row
+	rowformat.Row
 	// sortKey is the start of the storage key, which decides almost every comparison.
 	sortKey uint64
 	index   int
 }
 
-func newPendingRow(row command.Row, index int) pendingRow {
+func newPendingRow(row rowformat.Row, index int) pendingRow {
 	var prefix [8]byte
 	copy(prefix[:], row.StorageKey)
 	return pendingRow{Row: row, sortKey: binary.BigEndian.Uint64(prefix[:]), index: index}
@@ -57,7 +57,7 @@ func comparePendingRows(a, b pendingRow) int {
 }
 
 // addRow takes ownership of row.
-func (s *spool) addRow(row command.Row) error {
+func (s *spool) addRow(row rowformat.Row) error {
 	s.pending = append(s.pending, newPendingRow(row, len(s.pending)))
 	if s.cost += row.GetSize() + chunkRowCost; s.cost < s.maxRunCost {
 		return nil
@@ -94,7 +94,7 @@ func (s *spool) flushRun() error {
 }
 
 // scanSegment visits the flushed rows of a segment in order. Calls may be concurrent.
-func (s *spool) scanSegment(segment int, visit func(command.Row) error) error {
+func (s *spool) scanSegment(segment int, visit func(rowformat.Row) error) error {
 	readers := make([]*bufio.Reader, len(s.runs[segment]))
 	var heads []pendingRow // the next row of each run, sorted
 	advanceRun := func(index int) error {
@@ -122,20 +122,20 @@ func (s *spool) scanSegment(segment int, visit func(command.Row) error) error {
 	return err
 }
 
-func readSpooledRow(reader *bufio.Reader) (command.Row, error) {
+func readSpooledRow(reader *bufio.Reader) (rowformat.Row, error) {
 	header, err := reader.Peek(spoolHeaderBytes)
 	if err != nil {
-		return command.Row{}, err
+		return rowformat.Row{}, err
 	}
 	valueOffset := spoolHeaderBytes + binary.LittleEndian.Uint32(header)
 	buffer := make([]byte, valueOffset+binary.LittleEndian.Uint32(header[4:]))
 	_, err = io.ReadFull(reader, buffer)
-	return command.Row{StorageKey: buffer[spoolHeaderBytes:valueOffset], Value: buffer[valueOffset:]}, err
+	return rowformat.Row{StorageKey: buffer[spoolHeaderBytes:valueOffset], Value: buffer[valueOffset:]}, err
 }
 
 // scanKeys is scanSegment for a spool of client keys.
-func (s *spool) scanKeys(segment int, visit func(command.Key, command.Row) error) error {
-	return s.scanSegment(segment, func(row command.Row) error {
+func (s *spool) scanKeys(segment int, visit func(rowformat.Key, rowformat.Row) error) error {
+	return s.scanSegment(segment, func(row rowformat.Row) error {
 		key, err := row.DecodeKey()
 		if err != nil || s.omittedNames[string(key.Name)] {
 			return err

@@ -8,7 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -21,14 +21,14 @@ func TestSpoolYieldsTheLastRowOfEachKeyInOrder(t *testing.T) {
 		actual, expected := map[string]string{}, map[string]string{}
 		for index, name := range rapid.SliceOfN(rapid.StringMatching(`(\{a\})?[a-d]{0,2}`), 0, 200).Draw(t, "names") {
 			expected[name] = fmt.Sprint(index)
-			row, err := command.EncodeKey(command.Key{Name: []byte(name), Value: []byte(expected[name])})
+			row, err := rowformat.EncodeKey(rowformat.Key{Name: []byte(name), Value: []byte(expected[name])})
 			testutil.RequireNoError(t, err)
 			testutil.RequireNoError(t, rows.addRow(row))
 		}
 		testutil.RequireNoError(t, rows.flushRun())
 		var previousKey []byte
 		for segment := range segmentCount {
-			testutil.RequireNoError(t, rows.scanKeys(segment, func(key command.Key, row command.Row) error {
+			testutil.RequireNoError(t, rows.scanKeys(segment, func(key rowformat.Key, row rowformat.Row) error {
 				if bytes.Compare(row.StorageKey, previousKey) <= 0 || int(row.GetSlot())/segmentSlots != segment {
 					return fmt.Errorf("storage key %q follows %q in segment %d", row.StorageKey, previousKey, segment)
 				}

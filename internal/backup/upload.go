@@ -15,6 +15,7 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/backup/rowstream"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 const (
@@ -45,7 +46,7 @@ type chunkBuilder struct {
 }
 
 // addRow copies row into the chunk, and reports whether that is full.
-func (b *chunkBuilder) addRow(row command.Row) (isFull bool) {
+func (b *chunkBuilder) addRow(row rowformat.Row) (isFull bool) {
 	if b.writer == nil {
 		b.buffer, b.firstSlot = new(bytes.Buffer), row.GetSlot()
 		b.writer = rowstream.NewWriter(b.buffer, rowstream.Header{SlotRange: rowstream.AllSlots})
@@ -69,7 +70,7 @@ func (b *chunkBuilder) takeChunk() chunk {
 }
 
 // splitIntoChunks returns rows in chunks.
-func splitIntoChunks(rows []command.Row) (chunks []chunk) {
+func splitIntoChunks(rows []rowformat.Row) (chunks []chunk) {
 	var builder chunkBuilder
 	for index, row := range rows {
 		if builder.addRow(row) || index == len(rows)-1 {
@@ -127,11 +128,11 @@ func (u *uploader) startChunk(id string, written chunk, onWritten func(keptCount
 }
 
 // writeRows stores rows, which have distinct storage keys, in chunks whose IDs start with id.
-func (c *cluster) writeRows(ctx context.Context, fence command.Fence, id string, rows []command.Row) error {
+func (c *cluster) writeRows(ctx context.Context, fence command.Fence, id string, rows []rowformat.Row) error {
 	return c.writeRowsInMode(ctx, fence, command.RowModeOverwrite, id, rows)
 }
 
-func (c *cluster) writeRowsInMode(ctx context.Context, fence command.Fence, mode command.RowMode, id string, rows []command.Row) error {
+func (c *cluster) writeRowsInMode(ctx context.Context, fence command.Fence, mode command.RowMode, id string, rows []rowformat.Row) error {
 	u, chunks := c.newUploader(ctx, fence, mode), splitIntoChunks(rows)
 	var err error
 	for _, index := range getInterleavedOrder(len(chunks)) {

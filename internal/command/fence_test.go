@@ -15,7 +15,7 @@ func (d *database) addMilliseconds(duration time.Duration) int64 {
 	return time.Duration(d.now.Add(duration)).Milliseconds()
 }
 
-func encodeKeyRows(t *testing.T, keys ...command.Key) (rows []rowformat.Row) {
+func encodeKeyRows(t *testing.T, keys ...rowformat.Key) (rows []rowformat.Row) {
 	for _, key := range keys {
 		row, err := rowformat.EncodeKey(key)
 		testutil.RequireNoError(t, err)

@@ -11,6 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -92,9 +93,9 @@ func TestStoreKeepsATokenUntilItsBoundHolds(t *testing.T) {
 }
 
 func discardDroppedTokens(state *commandtest.State) (discardedCount int) {
-	bound := command.DecodeDroppedBound(state.Rows[command.TokenBoundKey])
+	bound := rowformat.DecodeDroppedBound(state.Rows[rowformat.TokenBoundKey])
 	for storageKey, value := range state.Rows {
-		if storageKey[0] == command.RowCompactToken && bound.Covers(command.DecodeTokenLifetime(value)) {
+		if storageKey[0] == rowformat.RowCompactToken && bound.Covers(rowformat.DecodeTokenLifetime(value)) {
 			delete(state.Rows, storageKey)
 			discardedCount++
 		}
@@ -230,7 +231,7 @@ func TestLoggedTokenKeepsItsRowUnderAFutureBound(t *testing.T) {
 		database, operation := newRepairedDatabase(t), compileLine(t, "ONCE t INCR a")
 		payload, _ := command.AddTimeBounds(database.getInterval(), operation.Payload)
 		payload[0] = version << 4
-		if commandtest.ApplyPayload(database.state, order.Position{Epoch: 100}, operation.Keys, payload); command.HasLegacyTokens(database.state) {
+		if commandtest.ApplyPayload(database.state, order.Position{Epoch: 100}, operation.Keys, payload); rowformat.HasLegacyTokens(database.state) {
 			t.Errorf("a payload of version %d stored another row than at a replica that executed it before the upgrade", version)
 		}
 	}

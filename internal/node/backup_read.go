@@ -15,6 +15,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
@@ -64,11 +65,11 @@ func (s *dataServer) inspectSnapshot(ctx context.Context, query snapshotQuery) (
 			return nil
 		}
 		if query.IsJobPrefix {
-			summary.JobStates, err = command.ListJobStates(snapshot, query.JobName)
+			summary.JobStates, err = rowformat.ListJobStates(snapshot, query.JobName)
 		} else {
-			summary.JobState, err = command.FindJobState(snapshot, query.JobName)
+			summary.JobState, err = rowformat.FindJobState(snapshot, query.JobName)
 		}
-		return cmp.Or(checkOwnership(owned, command.JobSlot), err)
+		return cmp.Or(checkOwnership(owned, rowformat.JobSlot), err)
 	})
 	return summary, err
 }
@@ -85,7 +86,7 @@ func (s *dataServer) CountKeys(ctx context.Context, _ struct{}) (int64, error) {
 }
 
 func (s *dataServer) inspectJobSlot(ctx context.Context, query snapshotQuery) (snapshotSummary, error) {
-	return trySlotOwner(ctx, s.node, command.JobSlot, func(id placement.PartitionID) (snapshotSummary, error) {
+	return trySlotOwner(ctx, s.node, rowformat.JobSlot, func(id placement.PartitionID) (snapshotSummary, error) {
 		query.Partition = id
 		return callPartition[snapshotSummary](ctx, s.node, id, methodInspectSnapshot, query)
 	})
@@ -162,7 +163,7 @@ func (s *dataServer) streamRows(ctx context.Context, snapshot *statemachine.Snap
 	}
 	writer := rowstream.NewWriter(output, header)
 	pacer := scanPacer{limiter: s.scanLimiter, speed: read.Speed, sendKeepAlive: writer.SendKeepAlive}
-	command.ScanRows(command.ApplyTombstones(snapshot, now.LegacyDelay, read.KeepsVoidRefunds), read.FirstSlot, read.LastSlot, func(row command.Row) bool {
+	rowformat.ScanRows(command.ApplyTombstones(snapshot, now.LegacyDelay, read.KeepsVoidRefunds), read.FirstSlot, read.LastSlot, func(row rowformat.Row) bool {
 		if read.IsKeysOnly {
 			row = row.OmitEndedRefunds(snapshot, now.Earliest)
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -41,7 +42,7 @@ func TestChunkBehindFailingWritesSendsNoKeepAlive(t *testing.T) {
 
 	var chunk, output bytes.Buffer
 	writer := rowstream.NewWriter(&chunk, rowstream.Header{SlotRange: everySlot})
-	row, err := command.EncodeKey(command.Key{Name: []byte("seat"), Value: []byte("sold")})
+	row, err := rowformat.EncodeKey(rowformat.Key{Name: []byte("seat"), Value: []byte("sold")})
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, writer.WriteRow(row))
 	testutil.RequireNoError(t, writer.Close())
@@ -77,7 +78,7 @@ func TestRowStreamIncludesOversizedTokenOfEarlierRelease(t *testing.T) {
 	var stream bytes.Buffer
 	testutil.RequireNoError(t, openDataServer(t).streamRows(t.Context(), snapshot, admin.RowRead{SlotRange: everySlot, Speed: 1}, &stream))
 	hasToken := false
-	_, err = rowstream.Read(&stream, func(row command.Row) error {
+	_, err = rowstream.Read(&stream, func(row rowformat.Row) error {
 		hasToken = hasToken || bytes.HasSuffix(row.StorageKey, []byte("oversized"))
 		return nil
 	})

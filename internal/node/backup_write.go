@@ -18,6 +18,7 @@ import (
 	"github.com/vurelia/onetrip/internal/backup/rowstream"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 const (
@@ -149,11 +150,11 @@ func compileChunk(write admin.RowWrite, stream io.Reader, retention time.Duratio
 	if write.ID == "" || write.Mode == command.RowModeCopy {
 		return nil, errors.New("a chunk needs a chunk_id, and a mode other than copy")
 	}
-	var rows []command.Row
-	if _, err := rowstream.Read(stream, func(row command.Row) error { rows = append(rows, row.Clone()); return nil }); err != nil {
+	var rows []rowformat.Row
+	if _, err := rowstream.Read(stream, func(row rowformat.Row) error { rows = append(rows, row.Clone()); return nil }); err != nil {
 		return nil, err
 	}
-	slices.SortStableFunc(rows, func(a, b command.Row) int { return cmp.Compare(a.GetSlot(), b.GetSlot()) })
+	slices.SortStableFunc(rows, func(a, b rowformat.Row) int { return cmp.Compare(a.GetSlot(), b.GetSlot()) })
 	var operations []command.Operation
 	var batch command.RowBatch
 	for index, row := range rows {

@@ -3,7 +3,7 @@ package node
 import (
 	"context"
 
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // This file lets the steps of a coordinator's job report progress to its partition.Watchdog. The same steps also serve
@@ -24,9 +24,9 @@ func getProgressCallback(ctx context.Context) func() {
 }
 
 // watchScans returns a scanner of rows that reports each row as progress.
-func watchScans(ctx context.Context, rows command.RowScanner) command.RowScanner {
+func watchScans(ctx context.Context, rows rowformat.RowScanner) rowformat.RowScanner {
 	recordProgress := getProgressCallback(ctx)
-	return command.ScanFunc(func(from, to []byte, visit func(storageKey, value []byte) bool) {
+	return rowformat.ScanFunc(func(from, to []byte, visit func(storageKey, value []byte) bool) {
 		rows.Scan(from, to, func(storageKey, value []byte) bool {
 			recordProgress()
 			return visit(storageKey, value)

@@ -3,12 +3,12 @@ package node
 import (
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 func TestEachScannedRowIsProgress(t *testing.T) {
 	var progressCount, rowCount int
-	rows := command.ScanFunc(func(_, _ []byte, visit func(storageKey, value []byte) bool) {
+	rows := rowformat.ScanFunc(func(_, _ []byte, visit func(storageKey, value []byte) bool) {
 		for rowCount = 1; visit(nil, nil); {
 			rowCount++
 		}

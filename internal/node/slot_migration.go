@@ -18,6 +18,7 @@ import (
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/platform/timer"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
@@ -171,7 +172,7 @@ func (n *node) importSlots(ctx context.Context, source *partition.Partition, ste
 func writeChanges(ctx context.Context, writer *migration.Writer, older, newer *statemachine.Snapshot) error {
 	olderRows, newerRows := watchScans(ctx, older), watchScans(ctx, newer)
 	if changedKeys, isComplete := older.ListChangedKeys(); isComplete {
-		olderRows, newerRows = command.SelectRecords(olderRows, changedKeys), command.SelectRecords(newerRows, changedKeys)
+		olderRows, newerRows = rowformat.SelectRecords(olderRows, changedKeys), rowformat.SelectRecords(newerRows, changedKeys)
 		if err := writer.WriteRows(ctx, older.ListChangedTokens()); err != nil {
 			return err
 		}

@@ -5,11 +5,12 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // maxExemptCost is the cost of stored bytes that may be in flight beyond the limit. It exceeds the 8 MiB that
 // the server allows a connection, so one pipeline is slowed down there, and never waits here to be shed.
-const maxExemptCost = 12 << 20 / command.LongValueBytes
+const maxExemptCost = 12 << 20 / rowformat.LongValueBytes
 
 // dryRunCharge is what a write in flight has paid for stored bytes.
 type dryRunCharge struct {
@@ -27,7 +28,7 @@ func (a *admission) chargeDryRun(started *submission, dryRun command.DryRun) (ch
 			charge.keys, touchedBytes = append(charge.keys, key), touchedBytes+length
 		}
 	}
-	charge.cost = touchedBytes / command.LongValueBytes
+	charge.cost = touchedBytes / rowformat.LongValueBytes
 	started.cost += charge.cost
 	a.inFlightCost += charge.cost
 	a.dryRunCost += charge.cost

@@ -7,10 +7,11 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 func TestWritesAreChargedForTheStoredBytesThatTheyTouch(t *testing.T) {
-	const repeatCount, valueCost = 3, command.MaxValueBytes / command.LongValueBytes
+	const repeatCount, valueCost = 3, rowformat.MaxValueBytes / rowformat.LongValueBytes
 	for line, expectedCost := range map[string]int{
 		"DEL big":              0,
 		"ONCE t INCR absent":   0,
@@ -20,7 +21,7 @@ func TestWritesAreChargedForTheStoredBytesThatTheyTouch(t *testing.T) {
 		"ONCE t GETDEL absent": repeatCount * valueCost / 8,
 	} {
 		driver := newUnstartedPartition(t)
-		write := compileOperation(t, "SET", "big", strings.Repeat("v", command.MaxValueBytes))
+		write := compileOperation(t, "SET", "big", strings.Repeat("v", rowformat.MaxValueBytes))
 		driver.options.Machine.Execute(order.Position{Epoch: 1, Timestamp: 1}, write.Keys, write.Payload, false)
 		for range repeatCount {
 			driver.startOperation(&submission{operation: compileOperation(t, strings.Fields(line)...), done: func(router.Reply) {}})
@@ -36,7 +37,7 @@ func TestLowestLimitAdmitsTheLongValuesOfOneConnection(t *testing.T) {
 	a.limitOffset = minLimit - baselineLimit
 	var charges []dryRunCharge
 	for a.getAvailableCost() > 0 {
-		charges = append(charges, a.chargeDryRun(&submission{}, command.DryRun{ReplyBytes: command.MaxValueBytes}))
+		charges = append(charges, a.chargeDryRun(&submission{}, command.DryRun{ReplyBytes: rowformat.MaxValueBytes}))
 	}
 	for _, charge := range charges {
 		a.finishRequest(charge.cost)

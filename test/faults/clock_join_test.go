@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/network/linkfault"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -48,7 +47,7 @@ func TestFault14JoinAndSlotMoveWithWrongClocksEndNoHoldEarly(t *testing.T) {
 		addAndCheckHolds("tokyo", "mumbai")
 		c.waitForSlotMigrations("singapore", slotmap.SlotCount/2-movedCount)
 	}
-	if slots := c.waitForSlotMigrations("singapore", slotmap.SlotCount); slots.Partitions[1].Owned.FindRun(command.GetSlot([]byte(tag))).Version == 0 {
+	if slots := c.waitForSlotMigrations("singapore", slotmap.SlotCount); slots.Partitions[1].Owned.FindRun(slotmap.GetSlot([]byte(tag))).Version == 0 {
 		t.Fatalf("the slot of %s has not moved", tag)
 	}
 	for _, site := range []string{"mumbai", "tokyo"} {

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -25,7 +25,7 @@ func TestFencedSlotMigrationFinishesWithCutLink(t *testing.T) {
 	ctx, client := t.Context(), c.connectClient("singapore")
 	keysBySlot := map[uint16]string{}
 	for _, key := range listKeys("counter:", 400_000) {
-		if slot := command.GetSlot([]byte(key)); slot < filledSlotCount {
+		if slot := slotmap.GetSlot([]byte(key)); slot < filledSlotCount {
 			keysBySlot[slot] = key
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -31,7 +32,7 @@ func (c *testCluster) checkResidentBytes() (largestBytes int) {
 
 func TestSmallCommandsOnLargeValueTakeBoundedMemoryLiveAndInReplay(t *testing.T) {
 	c, ctx := startCluster(t, 3, localcluster.Options{}), t.Context()
-	value := strings.Repeat("v", command.MaxValueBytes)
+	value := strings.Repeat("v", rowformat.MaxValueBytes)
 	checkReplicas := func() {
 		for _, site := range c.sites {
 			if actual, err := c.connectClient(site).Get(ctx, "big").Result(); actual != value {
@@ -88,7 +89,7 @@ func TestBurstsOnManyEvictedValues(t *testing.T) {
 	}
 	c, count := startCluster(t, *largeValueSiteCount, localcluster.Options{CacheBytes: 32 << 20}), *largeValueCount
 	c.waitForCommits(c.sites...)
-	client, value, keys := c.connectClient(c.sites[0]), strings.Repeat("v", command.MaxValueBytes-1), make([]any, count)
+	client, value, keys := c.connectClient(c.sites[0]), strings.Repeat("v", rowformat.MaxValueBytes-1), make([]any, count)
 	var loaders errgroup.Group
 	loaders.SetLimit(8)
 	for index := range keys {

@@ -15,7 +15,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
 )
 
@@ -154,7 +153,7 @@ func checkStaleRead(ctx context.Context, client *redis.Client, keys []string) er
 // findTag returns a hash tag whose slot is at least firstSlot.
 func findTag(firstSlot uint16) string {
 	for number := 0; ; number++ {
-		if tag := fmt.Sprintf("{%d}", number); command.GetSlot([]byte(tag)) >= firstSlot {
+		if tag := fmt.Sprintf("{%d}", number); slotmap.GetSlot([]byte(tag)) >= firstSlot {
 			return tag
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 )
 
 // slotMigrationBatchSize is the documented maximum of slots that are paused at one time.
@@ -18,7 +18,7 @@ var getSlotTags = sync.OnceValue(func() map[int]string {
 	tags := map[int]string{}
 	for number := 0; len(tags) < 16384; number++ {
 		tag := "{" + strconv.Itoa(number) + "}"
-		tags[int(command.GetSlot([]byte(tag)))] = tag
+		tags[int(slotmap.GetSlot([]byte(tag)))] = tag
 	}
 	return tags
 })

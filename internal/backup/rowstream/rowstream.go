@@ -13,9 +13,9 @@ import (
 	"io"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 const (
@@ -63,7 +63,7 @@ func NewWriter(output io.Writer, header Header) *Writer {
 }
 
 // WriteRow appends a row, and does not retain it.
-func (w *Writer) WriteRow(row command.Row) error {
+func (w *Writer) WriteRow(row rowformat.Row) error {
 	w.buffer = binary.AppendUvarint(binary.AppendUvarint(w.buffer, uint64(len(row.StorageKey))), uint64(len(row.Value)))
 	if w.buffer = append(append(w.buffer, row.StorageKey...), row.Value...); len(w.buffer) >= bufferSize {
 		w.flushBuffer()
@@ -97,7 +97,7 @@ func (w *Writer) flushBuffer() {
 // Read passes each row of a stream to visit, and returns the stream's header. A row has passed
 // Row.Validate, and is valid only during its visit. The rows are complete and intact only if Read
 // returns no error.
-func Read(input io.Reader, visit func(command.Row) error) (Header, error) {
+func Read(input io.Reader, visit func(rowformat.Row) error) (Header, error) {
 	r := reader{input: bufio.NewReaderSize(input, bufferSize)}
 	header, err := r.readHeader()
 	if err == nil {
@@ -151,7 +151,7 @@ func (r *reader) readHeader() (header Header, err error) {
 	return header, err
 }
 
-func (r *reader) readRows(slots SlotRange, visit func(command.Row) error) error {
+func (r *reader) readRows(slots SlotRange, visit func(rowformat.Row) error) error {
 	for {
 		if len(r.consumed) >= bufferSize {
 			r.updateChecksum()
@@ -178,19 +178,19 @@ func (r *reader) readRows(slots SlotRange, visit func(command.Row) error) error 
 	}
 }
 
-func (r *reader) readRow(keySize uint64) (command.Row, error) {
+func (r *reader) readRow(keySize uint64) (rowformat.Row, error) {
 	valueSize, err := binary.ReadUvarint(r)
 	if err != nil {
-		return command.Row{}, err
+		return rowformat.Row{}, err
 	}
 	if max(keySize, valueSize) > MaxRowBytes {
-		return command.Row{}, fmt.Errorf("a row has a key of %d bytes and a value of %d; the limit is %d", keySize, valueSize, MaxRowBytes)
+		return rowformat.Row{}, fmt.Errorf("a row has a key of %d bytes and a value of %d; the limit is %d", keySize, valueSize, MaxRowBytes)
 	}
 	content, err := r.readBytes(int(keySize + valueSize))
 	if err != nil {
-		return command.Row{}, err
+		return rowformat.Row{}, err
 	}
-	row := command.Row{StorageKey: content[:keySize:keySize], Value: content[keySize:]}
+	row := rowformat.Row{StorageKey: content[:keySize:keySize], Value: content[keySize:]}
 	return row, row.Validate()
 }
 

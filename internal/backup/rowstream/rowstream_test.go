@@ -8,15 +8,15 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
-func encodeStream(t *testing.T, valueSizes ...int) (stream []byte, rows []command.Row) {
+func encodeStream(t *testing.T, valueSizes ...int) (stream []byte, rows []rowformat.Row) {
 	var output bytes.Buffer
 	writer := NewWriter(&output, Header{SlotRange: AllSlots})
 	for index, size := range valueSizes {
-		row, err := command.EncodeKey(command.Key{Name: fmt.Append(nil, index), Value: make([]byte, size)})
+		row, err := rowformat.EncodeKey(rowformat.Key{Name: fmt.Append(nil, index), Value: make([]byte, size)})
 		if err = errors.Join(err, writer.WriteRow(row), writer.SendKeepAlive()); err != nil {
 			t.Fatal(err)
 		}
@@ -28,8 +28,8 @@ func encodeStream(t *testing.T, valueSizes ...int) (stream []byte, rows []comman
 	return output.Bytes(), rows
 }
 
-func decodeStream(stream []byte) (rows []command.Row, err error) {
-	_, err = Read(bytes.NewReader(stream), func(row command.Row) error {
+func decodeStream(stream []byte) (rows []rowformat.Row, err error) {
+	_, err = Read(bytes.NewReader(stream), func(row rowformat.Row) error {
 		rows = append(rows, row.Clone())
 		return nil
 	})
@@ -37,7 +37,7 @@ func decodeStream(stream []byte) (rows []command.Row, err error) {
 }
 
 func TestReadReturnsTheWrittenRows(t *testing.T) {
-	stream, expected := encodeStream(t, 0, bufferSize, 1, command.MaxValueBytes, 100)
+	stream, expected := encodeStream(t, 0, bufferSize, 1, rowformat.MaxValueBytes, 100)
 	if rows, err := decodeStream(stream); err != nil || !reflect.DeepEqual(rows, expected) {
 		t.Errorf("Read returned %d rows and %v, expected the %d written rows", len(rows), err, len(expected))
 	}

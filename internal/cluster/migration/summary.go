@@ -9,7 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // An attempt on fenced slots keeps what an earlier one has copied, since their commands wait meanwhile. The rows are divided
@@ -28,10 +28,10 @@ type Summary struct {
 	Digests [bucketCount]uint64 `json:"digests"`
 }
 
-func getBucket(row command.Row) Bucket { return Bucket(xxhash.Sum64(row.StorageKey) % bucketCount) }
+func getBucket(row rowformat.Row) Bucket { return Bucket(xxhash.Sum64(row.StorageKey) % bucketCount) }
 
 // SummarizeRows returns the summary of slots as they are in rows.
-func SummarizeRows(rows command.RowScanner, slots slotmap.Table, seed uint64) *Summary {
+func SummarizeRows(rows rowformat.RowScanner, slots slotmap.Table, seed uint64) *Summary {
 	summary := &Summary{Seed: seed}
 	var input []byte
 	for _, run := range slots {
@@ -47,7 +47,7 @@ func SummarizeRows(rows command.RowScanner, slots slotmap.Table, seed uint64) *S
 }
 
 // FindDifferences returns, in ascending order, the buckets in which rows differs from the summarized ones.
-func (s *Summary) FindDifferences(rows command.RowScanner, slots slotmap.Table) (buckets []Bucket) {
+func (s *Summary) FindDifferences(rows rowformat.RowScanner, slots slotmap.Table) (buckets []Bucket) {
 	for index, digest := range SummarizeRows(rows, slots, s.Seed).Digests[:] {
 		if digest != s.Digests[index] {
 			buckets = append(buckets, Bucket(index))
@@ -57,8 +57,8 @@ func (s *Summary) FindDifferences(rows command.RowScanner, slots slotmap.Table) 
 }
 
 // WriteBuckets is WriteDifference for the rows of buckets, which are in ascending order.
-func (w *Writer) WriteBuckets(ctx context.Context, older, newer command.RowScanner, buckets []Bucket) error {
-	return w.writeSelectedRows(ctx, older, newer, func(row command.Row) bool {
+func (w *Writer) WriteBuckets(ctx context.Context, older, newer rowformat.RowScanner, buckets []Bucket) error {
+	return w.writeSelectedRows(ctx, older, newer, func(row rowformat.Row) bool {
 		_, isSelected := slices.BinarySearch(buckets, getBucket(row))
 		return isSelected
 	})

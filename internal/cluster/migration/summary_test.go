@@ -8,6 +8,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -37,15 +38,15 @@ func TestRule12SecondAttemptReplacesOnlyDifferingBuckets(t *testing.T) {
 
 // checkPassReadsNoUnchangedRows fills a slot with the writes of format. A slot's commands wait during the last pass of its
 // copy, so the work of that pass must not grow with the slot.
-func checkPassReadsNoUnchangedRows(t *testing.T, format string, runPass func(rows command.RowScanner, slot uint16)) error {
+func checkPassReadsNoUnchangedRows(t *testing.T, format string, runPass func(rows rowformat.RowScanner, slot uint16)) error {
 	const storedCount = 1000
 	source, readCount := newTestPartition(t), 0
 	for index := range storedCount {
 		source.executeOperation(source.compileLine(fmt.Sprintf(format, index)))
 	}
-	runPass(command.ScanFunc(func(from, to []byte, visit func(storageKey, value []byte) bool) {
+	runPass(rowformat.ScanFunc(func(from, to []byte, visit func(storageKey, value []byte) bool) {
 		source.Scan(from, to, func(storageKey, value []byte) bool { readCount++; return visit(storageKey, value) })
-	}), command.GetSlot([]byte("show")))
+	}), slotmap.GetSlot([]byte("show")))
 	if readCount >= storedCount {
 		return fmt.Errorf("the pass read %d rows of a slot in which none had changed", readCount)
 	}
@@ -53,15 +54,15 @@ func checkPassReadsNoUnchangedRows(t *testing.T, format string, runPass func(row
 }
 
 func TestFencedPassReadsNoUnchangedTokens(t *testing.T) {
-	testutil.RequireNoError(t, checkPassReadsNoUnchangedRows(t, "ONCE t%d INCR show", func(rows command.RowScanner, slot uint16) {
-		command.ScanRows(command.SelectRecords(rows, nil), slot, slot, func(command.Row) bool { return true })
+	testutil.RequireNoError(t, checkPassReadsNoUnchangedRows(t, "ONCE t%d INCR show", func(rows rowformat.RowScanner, slot uint16) {
+		rowformat.ScanRows(rowformat.SelectRecords(rows, nil), slot, slot, func(rowformat.Row) bool { return true })
 	}))
 }
 
 // It runs the pass of a coordinator that takes over after the fence.
 func TestFencedPassReadsNoUnchangedRows(t *testing.T) {
 	knownissue.ExpectFailure(t, func() error {
-		return checkPassReadsNoUnchangedRows(t, "SET {show}%d 1", func(rows command.RowScanner, slot uint16) {
+		return checkPassReadsNoUnchangedRows(t, "SET {show}%d 1", func(rows rowformat.RowScanner, slot uint16) {
 			SummarizeRows(rows, slotmap.Table{{First: slot, Last: slot}}, 1)
 		})
 	})

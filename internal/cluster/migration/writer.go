@@ -9,6 +9,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 const (
@@ -26,10 +27,10 @@ const (
 )
 
 // SelectBatch returns the first slots of departing, which is not empty: from 1 to slotLimit, with one destination.
-func SelectBatch(rows command.RowScanner, departing slotmap.Table, slotLimit int) (batch slotmap.Table) {
+func SelectBatch(rows rowformat.RowScanner, departing slotmap.Table, slotLimit int) (batch slotmap.Table) {
 	var slotCount, rowCount, byteCount int
 	for slot := range departing.SelectOwner(departing[0].Owner).IterateSlots() {
-		command.ScanRows(rows, slot.First, slot.Last, func(row command.Row) bool {
+		rowformat.ScanRows(rows, slot.First, slot.Last, func(row rowformat.Row) bool {
 			rowCount, byteCount = rowCount+1, byteCount+row.GetSize()
 			return rowCount < maxBatchRows
 		})
@@ -77,11 +78,11 @@ func (w *Writer) Start(ctx context.Context) (isStarted bool, err error) {
 
 // WriteDifference turns a copy of the attempt's slots as they are in older into one as they are in newer. A nil
 // scanner has no rows. The last rows are sent by Flush or Finish, one of which must precede another call.
-func (w *Writer) WriteDifference(ctx context.Context, older, newer command.RowScanner) error {
-	return w.writeSelectedRows(ctx, older, newer, func(command.Row) bool { return true })
+func (w *Writer) WriteDifference(ctx context.Context, older, newer rowformat.RowScanner) error {
+	return w.writeSelectedRows(ctx, older, newer, func(rowformat.Row) bool { return true })
 }
 
-func (w *Writer) writeSelectedRows(ctx context.Context, older, newer command.RowScanner, isSelected func(command.Row) bool) error {
+func (w *Writer) writeSelectedRows(ctx context.Context, older, newer rowformat.RowScanner, isSelected func(rowformat.Row) bool) error {
 	for _, run := range w.last.Slots {
 		for row := range iterateDifference(iterateRows(older, run), iterateRows(newer, run)) {
 			if isSelected(row) && w.unsent.AddRow(row.Clone()) {
@@ -95,7 +96,7 @@ func (w *Writer) writeSelectedRows(ctx context.Context, older, newer command.Row
 }
 
 // WriteRows stores rows, or deletes those without a value. No other call may write the same rows before the next Flush.
-func (w *Writer) WriteRows(ctx context.Context, rows []command.Row) error {
+func (w *Writer) WriteRows(ctx context.Context, rows []rowformat.Row) error {
 	for _, row := range rows {
 		if w.unsent.AddRow(row) {
 			if err := w.sendRows(ctx, command.SlotOpen); err != nil {
@@ -168,24 +169,24 @@ func (w *Writer) waitForSteps(ctx context.Context, stepLimit int) error {
 }
 
 // iterateRows yields the rows of run in ascending order of storage key. A row is valid until the next one.
-func iterateRows(scanner command.RowScanner, run slotmap.Run) iter.Seq[command.Row] {
-	return func(yield func(command.Row) bool) {
+func iterateRows(scanner rowformat.RowScanner, run slotmap.Run) iter.Seq[rowformat.Row] {
+	return func(yield func(rowformat.Row) bool) {
 		if scanner != nil {
-			command.ScanRows(scanner, run.First, run.Last, yield)
+			rowformat.ScanRows(scanner, run.First, run.Last, yield)
 		}
 	}
 }
 
 // iterateDifference yields each row of newer that older lacks or has with another value, and each row that
 // only older has, without its value.
-func iterateDifference(older, newer iter.Seq[command.Row]) iter.Seq[command.Row] {
-	return func(yield func(command.Row) bool) {
+func iterateDifference(older, newer iter.Seq[rowformat.Row]) iter.Seq[rowformat.Row] {
+	return func(yield func(rowformat.Row) bool) {
 		getOld, stop := iter.Pull(older)
 		defer stop()
 		old, hasOld := getOld()
 		yieldDeletions := func(limit []byte) bool {
 			for ; hasOld && (limit == nil || bytes.Compare(old.StorageKey, limit) < 0); old, hasOld = getOld() {
-				if !yield(command.Row{StorageKey: old.StorageKey}) {
+				if !yield(rowformat.Row{StorageKey: old.StorageKey}) {
 					return false
 				}
 			}

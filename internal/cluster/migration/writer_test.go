@@ -13,6 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -49,7 +50,7 @@ func (p *testPartition) compileLine(line string) command.Operation {
 // testTags are hash tags of the slots below 400.
 var testTags = func() (tags []string) {
 	for number := 0; len(tags) < 300; number++ {
-		if tag := fmt.Sprintf("{%d}", number); command.GetSlot([]byte(tag)) < 400 {
+		if tag := fmt.Sprintf("{%d}", number); slotmap.GetSlot([]byte(tag)) < 400 {
 			tags = append(tags, tag)
 		}
 	}
@@ -91,7 +92,7 @@ func selectRows(state *commandtest.State, slots slotmap.Table) map[string]string
 		}
 	}
 	for key := range state.Rows {
-		if key[0] == 'x' && !command.IsForeignExpiryRow([]byte(key), slots) {
+		if key[0] == 'x' && !rowformat.IsForeignExpiryRow([]byte(key), slots) {
 			rows[key] = ""
 		}
 	}
@@ -190,10 +191,10 @@ func TestBatchHasOneDestinationAndIsBounded(t *testing.T) {
 			t.Errorf("a batch of at most %d slots has %d; expected %d", slotLimit, actual, expected)
 		}
 	}
-	for index := range maxBatchBytes / command.MaxValueBytes {
-		source.executeOperation(source.compileLine(fmt.Sprint("SET ", testTags[0], index, " ", strings.Repeat("v", command.MaxValueBytes))))
+	for index := range maxBatchBytes / rowformat.MaxValueBytes {
+		source.executeOperation(source.compileLine(fmt.Sprint("SET ", testTags[0], index, " ", strings.Repeat("v", rowformat.MaxValueBytes))))
 	}
-	if batch := SelectBatch(source, departing, 500); batch[0].Last != command.GetSlot([]byte(testTags[0])) {
+	if batch := SelectBatch(source, departing, 500); batch[0].Last != slotmap.GetSlot([]byte(testTags[0])) {
 		t.Errorf("the batch %v does not end at its large slot", batch)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -37,7 +38,7 @@ func newSlotScript(t *testing.T) *slotScript {
 }
 
 func moveKey(key string, owner placement.PartitionID) slotmap.Table {
-	slot := command.GetSlot([]byte(key))
+	slot := slotmap.GetSlot([]byte(key))
 	return slotmap.Table{{First: slot, Last: slot, Owner: owner, Version: 2}}
 }
 
@@ -182,7 +183,7 @@ func TestReadOfSeveralSlotsIsSentOnceWithoutLaterCommandOnItsKeys(t *testing.T) 
 }
 
 func TestRepliesOfPartsAreMerged(t *testing.T) {
-	largeArray := "*3\r\n" + strings.Repeat(fmt.Sprintf("$%d\r\n%s\r\n", command.MaxValueBytes, strings.Repeat("v", command.MaxValueBytes)), 3)
+	largeArray := "*3\r\n" + strings.Repeat(fmt.Sprintf("$%d\r\n%s\r\n", rowformat.MaxValueBytes, strings.Repeat("v", rowformat.MaxValueBytes)), 3)
 	for _, test := range []struct{ line, first, second, expected string }{
 		{"EXISTS b a", ":1\r\n", ":1\r\n", ":2\r\n"},
 		{"DBSIZE", ":3\r\n", ":4\r\n", ":7\r\n"},

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
 	"github.com/vurelia/onetrip/internal/frontend/router"
@@ -63,7 +64,7 @@ func TestRefusalOfSoleCommandIsTheErrorOfTheCall(t *testing.T) {
 
 func TestCallIsThrottledUnlessItIsAStaleRead(t *testing.T) {
 	backend := newMemoryBackend()
-	backend.isRefused = func(slot uint16) bool { return slot == command.GetSlot([]byte("hot")) }
+	backend.isRefused = func(slot uint16) bool { return slot == slotmap.GetSlot([]byte("hot")) }
 	startServerWithBackend(t, backend).connectClient().runScript(
 		formatExecCall("INCR hot")+" => OVERLOADED...", formatExecCall("STALEGET hot", "INCR hot")+" => OVERLOADED...",
 		formatExecCall("STALEGET hot")+" => [[nil]]", formatExecCall("INCR cold")+" => [1]",

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/registry"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 func TestEveryConnectionCommandHasAHandler(t *testing.T) {
@@ -110,8 +111,8 @@ func TestReadsSpanSlots(t *testing.T) {
 		"MGET key1 key1 => [value1 value1]", "DBSIZE => 50", "DEL "+keyList+" => CROSSSLOT ...",
 		"MGET"+strings.Repeat(" a b", command.MaxReadKeys/2)+" => [nil ...]",
 		"MGET c"+strings.Repeat(" a b", command.MaxReadKeys/2)+" => ERR ...16384...",
-		"MGET a b "+strings.Repeat("k", command.MaxKeyBytes+1)+" => ERR ...",
-		"SET a "+strings.Repeat("v", command.MaxValueBytes)+" => OK", "SET b "+strings.Repeat("v", command.MaxValueBytes)+" => OK",
+		"MGET a b "+strings.Repeat("k", rowformat.MaxKeyBytes+1)+" => ERR ...",
+		"SET a "+strings.Repeat("v", rowformat.MaxValueBytes)+" => OK", "SET b "+strings.Repeat("v", rowformat.MaxValueBytes)+" => OK",
 		"MGET"+strings.Repeat(" a b", 9)+" => ERR reply exceeds the limit ...",
 	)
 }
@@ -149,7 +150,7 @@ func TestHTTPRequestBodyDoesNotRun(t *testing.T) {
 }
 
 func TestConfigGetLimitsItsPatterns(t *testing.T) {
-	pattern := strings.Repeat("*", command.MaxKeyBytes-len("bases")) + "bases"
+	pattern := strings.Repeat("*", rowformat.MaxKeyBytes-len("bases")) + "bases"
 	startServer(t, newTestOptions()).connectClient().runScript("CONFIG GET "+pattern+" => [databases 1]",
 		"CONFIG GET *"+pattern+" => ERR ...limit of 4096 bytes...", "CONFIG GET save "+pattern+" => ERR ...limit of 4096 bytes...")
 }

@@ -8,11 +8,11 @@ import (
 	"strings"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
-	"github.com/vurelia/onetrip/internal/command"
 	connectioncommands "github.com/vurelia/onetrip/internal/command/connection"
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 	"github.com/vurelia/onetrip/internal/network/security"
+	"github.com/vurelia/onetrip/internal/platform/integer"
 )
 
 // redisVersion is the release whose behavior the commands follow. Clients select features by it.
@@ -131,7 +131,7 @@ func (c *connection) handleHello(arguments [][]byte) ([]byte, error) {
 }
 
 func (c *connection) applyHelloArguments(updated *identity, versionText []byte, options [][]byte) (err error) {
-	version, isInteger := command.ParseInteger(versionText)
+	version, isInteger := integer.ParseCanonical(versionText)
 	if !isInteger {
 		return errors.New("ERR Protocol version is not an integer or out of range")
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 )
 
@@ -41,7 +40,7 @@ func computeShardID(cluster *config.Cluster, node config.NodeID) string {
 }
 
 func (c *connection) handleClusterKeySlot(arguments [][]byte) ([]byte, error) {
-	return resp.AppendInteger(nil, int64(command.GetSlot(arguments[2]))), nil
+	return resp.AppendInteger(nil, int64(slotmap.GetSlot(arguments[2]))), nil
 }
 
 func (c *connection) handleClusterMyID([][]byte) ([]byte, error) {

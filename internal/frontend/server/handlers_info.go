@@ -12,6 +12,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/platform/version"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 var configSubcommands = map[string]subcommand{"get": {-3, (*connection).handleConfigGet}}
@@ -80,8 +81,8 @@ func (c *connection) handleConfigGet(arguments [][]byte) ([]byte, error) {
 	for _, pattern := range arguments[2:] {
 		patternBytes += max(len(pattern), 1)
 	}
-	if patternBytes > command.MaxKeyBytes {
-		return nil, fmt.Errorf("ERR the patterns exceed the limit of %d bytes in total", command.MaxKeyBytes)
+	if patternBytes > rowformat.MaxKeyBytes {
+		return nil, fmt.Errorf("ERR the patterns exceed the limit of %d bytes in total", rowformat.MaxKeyBytes)
 	}
 	parameters := []struct{ name, value string }{
 		{"appendfsync", "always"},
@@ -91,7 +92,7 @@ func (c *connection) handleConfigGet(arguments [][]byte) ([]byte, error) {
 		{"maxclients", strconv.Itoa(c.server.options.MaxConnectionCount)},
 		{"maxmemory", "0"},
 		{"maxmemory-policy", "noeviction"},
-		{"proto-max-bulk-len", strconv.Itoa(command.MaxValueBytes)},
+		{"proto-max-bulk-len", strconv.Itoa(rowformat.MaxValueBytes)},
 		{"save", ""},
 		{"timeout", "0"},
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
 )
 
@@ -21,7 +20,7 @@ func TestShardAddressRefusesOwnCommandsOnSlotsOfAnotherNode(t *testing.T) {
 	plain.connectClient().runScript("ONCE plain INCR b => 4")
 	sharded.connectClient().runScript("CLIENT SETINFO LIB-NAME ioredis => OK", "ONCE named INCR b => 5")
 
-	layout, slot := newShardedLayout(newTestOptions().Cluster), command.GetSlot([]byte("a"))
+	layout, slot := newShardedLayout(newTestOptions().Cluster), slotmap.GetSlot([]byte("a"))
 	layout.Slots = slotmap.Table{{First: slot, Last: slot, Owner: 0, Version: 2}}
 	sharded.Reconfigure(layout)
 	client.runScript("CLUSTER SLOTS => ...[15495 15495 [127.0.0.1 8002 ...", "ONCE moved INCR a => 2")

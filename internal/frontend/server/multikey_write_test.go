@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -16,7 +16,7 @@ func TestLongValueOfAnotherKeyDoesNotLimitWritesOfACounter(t *testing.T) {
 		backend := newManualBackend()
 		server := startServerWithBackend(t, backend)
 		client := server.connectClient()
-		client.sendCommands("MSET " + counter + " 1 " + other + " " + strings.Repeat("v", command.MaxValueBytes))
+		client.sendCommands("MSET " + counter + " 1 " + other + " " + strings.Repeat("v", rowformat.MaxValueBytes))
 		(<-backend)(replyOK)
 		client.expectReplies("OK")
 		client.sendCommands(slices.Repeat([]string{"DECR " + counter}, maxInFlightCount)...)
@@ -28,7 +28,7 @@ func TestLongValueOfAnotherKeyDoesNotLimitWritesOfACounter(t *testing.T) {
 }
 
 func TestEarlierLongValueDoesNotLimitWritesOfACounter(t *testing.T) {
-	for _, line := range []string{"MGET a b", "SET a " + strings.Repeat("v", command.MaxValueBytes)} {
+	for _, line := range []string{"MGET a b", "SET a " + strings.Repeat("v", rowformat.MaxValueBytes)} {
 		backend := newManualBackend()
 		server := startServerWithBackend(t, backend)
 		client := server.connectClient()
@@ -49,7 +49,7 @@ const longValueCount = 40
 // checkLongValueWriteLimit pipelines an APPEND for each of longValueCount keys, whose values of 1 MiB another node stores.
 // It returns an error if the values in flight exceed maxInFlightBytes.
 func checkLongValueWriteLimit(server *testServer, client *testClient, backend manualBackend) error {
-	const expectedCount = maxInFlightBytes / command.MaxValueBytes
+	const expectedCount = maxInFlightBytes / rowformat.MaxValueBytes
 	var lines []string
 	for index := range longValueCount {
 		lines = append(lines, fmt.Sprintf("APPEND key%d x", index))
@@ -68,7 +68,7 @@ func TestRecordedSizesLimitWritesOfAnotherNodesLongValues(t *testing.T) {
 	server := startServerWithBackend(t, backend)
 	client := server.connectClient()
 	for index := range longValueCount {
-		client.sendCommands(fmt.Sprintf("SET key%d %s", index, strings.Repeat("v", command.MaxValueBytes)))
+		client.sendCommands(fmt.Sprintf("SET key%d %s", index, strings.Repeat("v", rowformat.MaxValueBytes)))
 		(<-backend)(replyOK)
 		client.expectReplies("OK")
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/cacheline"
 	"github.com/vurelia/onetrip/internal/platform/fiber"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // pipeline is the queue of one connection's unanswered requests, in arrival order. The reader
@@ -113,7 +114,7 @@ func (p *pipeline) appendPending(r *request, operationCount, recordedReplyBytes 
 
 // chargeStoredValues charges r for the long values that operation touches, as far as they exceed its payload.
 // It returns the length of those in the reply, for appendPending. A read pays only for that.
-func (p *pipeline) chargeStoredValues(r *request, operation *command.Operation, lengths *command.LengthTable) (replyBytes int) {
+func (p *pipeline) chargeStoredValues(r *request, operation *command.Operation, lengths *rowformat.LengthTable) (replyBytes int) {
 	if replyBytes = operation.EstimateReplyBytes(lengths); r.isRead && operation.ReturnsValues {
 		return replyBytes
 	}

@@ -14,9 +14,10 @@ import (
 
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
-var largeReply = resp.AppendBulk(nil, make([]byte, command.MaxValueBytes))
+var largeReply = resp.AppendBulk(nil, make([]byte, rowformat.MaxValueBytes))
 
 // waitUntilBlocked waits until the pipeline of the first connection is at a limit.
 func (s *testServer) waitUntilBlocked(hasSettledLocked func(*pipeline) bool) {
@@ -95,7 +96,7 @@ func TestClientThatDoesNotReadIsBounded(t *testing.T) {
 	client.sendCommands(slices.Repeat([]string{"GET a"}, commandCount)...)
 	server.waitUntilBlocked(func(*pipeline) bool { return true })
 	server.connectClient().runScript("PING => PONG")
-	if count := submittedCount.Load(); count > 2*maxBufferedBytes/command.MaxValueBytes {
+	if count := submittedCount.Load(); count > 2*maxBufferedBytes/rowformat.MaxValueBytes {
 		t.Errorf("%d reads of 1 MiB were submitted for a client that reads nothing", count)
 	}
 	for range commandCount {
@@ -112,7 +113,7 @@ func TestPredictedReplySizeLimitsReadsInFlight(t *testing.T) {
 		reader := server.connectClient()
 		reader.runScript("PING => PONG")
 		writer := server.connectClient()
-		writer.sendCommands("SET large " + strings.Repeat("v", command.MaxValueBytes))
+		writer.sendCommands("SET large " + strings.Repeat("v", rowformat.MaxValueBytes))
 		(<-backend)(replyOK)
 		reader.sendCommands(slices.Repeat([]string{"GET " + key}, 1000)...)
 		server.waitUntilBlocked(func(p *pipeline) bool { return p.inFlightCount == len(backend) })
@@ -234,10 +235,10 @@ func TestIdleConnectionUsesLessThan64KiB(t *testing.T) {
 }
 
 func TestStoredLengthsLimitOperationsInFlight(t *testing.T) {
-	lengths := &command.LengthTable{}
+	lengths := &rowformat.LengthTable{}
 	for index := range 100 {
 		command.VisitStorageKeys(command.CompileWatch(fmt.Append(nil, "{k}", index)).Payload, func(storageKey []byte) {
-			lengths.RecordRow(string(storageKey), command.MaxValueBytes)
+			lengths.RecordRow(string(storageKey), rowformat.MaxValueBytes)
 		})
 	}
 	for template, expectedCount := range map[string]int{

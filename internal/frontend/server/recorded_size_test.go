@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
@@ -29,12 +29,12 @@ func checkWriteLimitAfterCommands(t *testing.T, formats ...string) error {
 }
 
 func TestLongValuesFromMultiKeyWritesLimitWrites(t *testing.T) {
-	err := checkWriteLimitAfterCommands(t, "MSET {key%[1]d}:version 1 key%[1]d "+strings.Repeat("v", command.MaxValueBytes))
+	err := checkWriteLimitAfterCommands(t, "MSET {key%[1]d}:version 1 key%[1]d "+strings.Repeat("v", rowformat.MaxValueBytes))
 	testutil.RequireNoError(t, err)
 }
 
 func TestLongValuesLimitWritesAfterShortReplies(t *testing.T) {
-	err := checkWriteLimitAfterCommands(t, "SET key%d "+strings.Repeat("v", command.MaxValueBytes), "TTL key%d")
+	err := checkWriteLimitAfterCommands(t, "SET key%d "+strings.Repeat("v", rowformat.MaxValueBytes), "TTL key%d")
 	testutil.RequireNoError(t, err)
 }
 
@@ -48,7 +48,7 @@ func TestLongValueOfTheFirstKeyOfAMultiKeyWriteLimitsWrites(t *testing.T) {
 		for suffix := 0; order.HashKey([]byte(otherKey)) <= order.HashKey([]byte(key)); suffix++ {
 			otherKey = fmt.Sprintf("{%s}%d", key, suffix)
 		}
-		client.sendCommands(fmt.Sprintf("MSET %s 1 %s %s", otherKey, key, strings.Repeat("v", command.MaxValueBytes)))
+		client.sendCommands(fmt.Sprintf("MSET %s 1 %s %s", otherKey, key, strings.Repeat("v", rowformat.MaxValueBytes)))
 		(<-backend)(replyOK)
 		client.expectReplies("OK")
 	}
@@ -56,7 +56,7 @@ func TestLongValueOfTheFirstKeyOfAMultiKeyWriteLimitsWrites(t *testing.T) {
 }
 
 func TestOnlyAReturnedValueLowersTheRecordedSize(t *testing.T) {
-	longWrite := "SET a " + strings.Repeat("v", command.MaxValueBytes)
+	longWrite := "SET a " + strings.Repeat("v", rowformat.MaxValueBytes)
 	for _, test := range []struct {
 		name      string
 		lines     []string
@@ -77,7 +77,7 @@ func TestOnlyAReturnedValueLowersTheRecordedSize(t *testing.T) {
 			first(test.readReply) // The server ignores the content of a write's reply.
 			second(test.readReply)
 			client.expectReplies(slices.Repeat([]string{"..."}, len(test.lines))...)
-			if size := server.replySizes.getSize(order.HashKey([]byte("a"))); (size < command.MaxValueBytes) != test.isLowered {
+			if size := server.replySizes.getSize(order.HashKey([]byte("a"))); (size < rowformat.MaxValueBytes) != test.isLowered {
 				t.Errorf("the recorded size is %d, expected isLowered to be %v", size, test.isLowered)
 			}
 		})
@@ -88,7 +88,7 @@ func TestRecordedSizeDoesNotLimitMetadataReadsOfOneKey(t *testing.T) {
 	const readCount = maxInFlightBytes / initialReplyEstimate / 2
 	backend := newManualBackend()
 	client := startServerWithBackend(t, backend).connectClient()
-	client.sendCommands("SET a " + strings.Repeat("v", command.MaxValueBytes))
+	client.sendCommands("SET a " + strings.Repeat("v", rowformat.MaxValueBytes))
 	client.sendCommands(slices.Repeat([]string{"TTL a"}, readCount)...)
 	waitUntil(t, "every TTL is in flight", func() bool { return len(backend) == 1+readCount })
 }
@@ -117,12 +117,12 @@ func TestMultiKeyWriteRecordsOnlyItsLongValuesUnderTheirKeys(t *testing.T) {
 }
 
 func TestRecordedSizesLimitWritesWithTokens(t *testing.T) {
-	const expectedCount = maxInFlightBytes / command.MaxValueBytes
+	const expectedCount = maxInFlightBytes / rowformat.MaxValueBytes
 	backend := newManualBackend()
 	server := startServerWithBackend(t, backend)
 	var lines []string
 	for index := range longValueCount {
-		server.replySizes.recordSize(order.HashKey(fmt.Appendf(nil, "key%d", index)), command.MaxValueBytes)
+		server.replySizes.recordSize(order.HashKey(fmt.Appendf(nil, "key%d", index)), rowformat.MaxValueBytes)
 		lines = append(lines, fmt.Sprintf("ONCE token%[1]d APPEND key%[1]d x", index))
 	}
 	client, requests := server.connectClient(), encodeCommands(append(lines, slices.Repeat([]string{"DECR counter"}, maxInFlightCount)...)...)
@@ -136,7 +136,7 @@ func TestRecordedSizesLimitWritesWithTokens(t *testing.T) {
 func TestDeletedLongValueLosesItsRecordedSize(t *testing.T) {
 	server := startServer(t, newTestOptions())
 	client := server.connectClient()
-	client.sendCommands("SET a " + strings.Repeat("v", command.MaxValueBytes))
+	client.sendCommands("SET a " + strings.Repeat("v", rowformat.MaxValueBytes))
 	client.expectReplies("OK")
 	client.runScript("DEL a => 1", "EXISTS a => 0")
 	knownissue.ExpectFailure(t, func() error {

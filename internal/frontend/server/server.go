@@ -27,6 +27,7 @@ import (
 	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/network/security"
 	"github.com/vurelia/onetrip/internal/platform/limits"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 const (
@@ -61,7 +62,7 @@ type Options struct {
 	// GetStatistics, unless nil, returns figures for INFO. It never blocks.
 	GetStatistics func() Statistics
 	// StoredLengths describes the values of this node's replicas. It may be nil.
-	StoredLengths *command.LengthTable
+	StoredLengths *rowformat.LengthTable
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// MaxConnectionCount bounds the open connections; a further one replaces an idle one, or gets an error and is closed.

@@ -13,6 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/registry"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // argumentOverheadBytes is the size of an empty argument on the wire. Counting it bounds the number
@@ -31,7 +32,7 @@ var (
 	errQueueingFailed  = errors.New("EXECABORT Transaction discarded because of previous errors.") //nolint:revive,staticcheck // the text of Redis
 	errTransactionSize = fmt.Errorf("ERR transaction exceeds the limit of 4 MiB (%d bytes)", command.MaxRequestBytes)
 	errWatchCount      = fmt.Errorf("ERR WATCH exceeds the limit of %d keys", command.MaxWriteKeys)
-	errWatchKeySize    = fmt.Errorf("ERR key exceeds the limit of %d bytes", command.MaxKeyBytes)
+	errWatchKeySize    = fmt.Errorf("ERR key exceeds the limit of %d bytes", rowformat.MaxKeyBytes)
 	errReadTooLate     = errors.New("OVERLOADED the deadline of the transaction passed before it was read" + resp.RefusalSuffix)
 	errEarlierWatch    = errors.New("OVERLOADED an earlier WATCH of this connection in the transaction's hash slot failed" + resp.RefusalSuffix)
 	errWatchTimeout    = errors.New("OVERLOADED the deadline of EXEC passed while it waited for WATCH" + resp.RefusalSuffix)
@@ -104,7 +105,7 @@ func (t *transaction) compactFailedWatches() {
 	}
 	for key, hasFailed := range t.watchedKeys {
 		if hasFailed {
-			t.failedSlots.AddSlot(command.GetSlot([]byte(key)))
+			t.failedSlots.AddSlot(slotmap.GetSlot([]byte(key)))
 			t.heldBytes -= getWatchedBytes(len(key))
 			delete(t.watchedKeys, key)
 		}
@@ -117,7 +118,7 @@ func getWatchedBytes(keyLength int) int { return 2 * (keyLength + itemOverheadBy
 // hasFailedWatch reports whether a removed watch could have guarded a transaction on slot.
 func (t *transaction) hasFailedWatch(slot uint16) bool {
 	for key, hasFailed := range t.watchedKeys {
-		if hasFailed && command.GetSlot([]byte(key)) == slot {
+		if hasFailed && slotmap.GetSlot([]byte(key)) == slot {
 			return true
 		}
 	}
@@ -244,7 +245,7 @@ func (c *connection) submitWatch(keys [][]byte) error {
 			state.failedKeyCount--
 		case isPresent && !hasFailed:
 			continue
-		case len(key) > command.MaxKeyBytes:
+		case len(key) > rowformat.MaxKeyBytes:
 			return errWatchKeySize
 		case len(state.watchedKeys)-state.failedKeyCount == command.MaxWriteKeys:
 			return errWatchCount

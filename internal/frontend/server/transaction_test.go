@@ -7,13 +7,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/frontend/router"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestTransactionState(t *testing.T) {
-	largeSet := "SET a " + strings.Repeat("v", command.MaxValueBytes)
+	largeSet := "SET a " + strings.Repeat("v", rowformat.MaxValueBytes)
 	for name, script := range map[string][]string{
 		"commit":  {"MULTI => OK", "SET a 1 => QUEUED", "INCR a => QUEUED", "PING => QUEUED", "EXEC => [OK 2 PONG]", "GET a => 2"},
 		"empty":   {"MULTI => OK", "EXEC => []"},
@@ -48,7 +50,7 @@ func TestRefusedWatchFailsExec(t *testing.T) {
 		fmt.Fprintf(&manyKeys, " {a}%d", index)
 	}
 	client := startServer(t, newTestOptions()).connectClient()
-	for _, keys := range []string{manyKeys.String(), " " + strings.Repeat("k", command.MaxKeyBytes+1), " " + strings.Repeat("k", 5<<20)} {
+	for _, keys := range []string{manyKeys.String(), " " + strings.Repeat("k", rowformat.MaxKeyBytes+1), " " + strings.Repeat("k", 5<<20)} {
 		client.runScript("WATCH"+keys+" => ERR ...limit...", "MULTI => OK", "INCR a => QUEUED", "EXEC => EXECABORT ...", "GET a => nil")
 	}
 }
@@ -127,7 +129,7 @@ func TestSlowWatchLeavesLaterCommandsTimeToStart(t *testing.T) {
 
 func TestCommandsOnAThrottledSlotHaveNoEffect(t *testing.T) {
 	backend := newMemoryBackend()
-	backend.isRefused = func(slot uint16) bool { return slot == command.GetSlot([]byte("a")) }
+	backend.isRefused = func(slot uint16) bool { return slot == slotmap.GetSlot([]byte("a")) }
 	startServerWithBackend(t, backend).connectClient().runScript(
 		"SET a 1 => OVERLOADED ...", "GET a => OVERLOADED ...", "ONCE token INCR a => OVERLOADED ...", "SET b 1 => OK",
 		"MULTI => OK", "INCR a => QUEUED", "EXEC => OVERLOADED ...", "STALEGET a b => [nil 1]", "EXEC => ERR EXEC without MULTI",

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -14,7 +14,7 @@ func TestTwoMaximalWritesAreInFlight(t *testing.T) {
 	backend := newManualBackend()
 	server := startServerWithBackend(t, backend)
 	client := server.connectClient()
-	requests := bytes.Repeat(encodeCommands("SET key "+strings.Repeat("v", command.MaxValueBytes)), requestCount)
+	requests := bytes.Repeat(encodeCommands("SET key "+strings.Repeat("v", rowformat.MaxValueBytes)), requestCount)
 	go func() { _, _ = client.socket.Write(requests) }()
 	server.waitUntilBlocked(func(p *pipeline) bool { return p.inFlightCount == len(backend) })
 	if len(backend) != 2 {

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vurelia/onetrip/internal/backup/progress"
-	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 	"github.com/vurelia/onetrip/internal/testing/history"
 )
@@ -37,7 +37,7 @@ func (r *run) batchKeys(keys []history.Key) iter.Seq[[]slottedKey] {
 	slotted := make([]slottedKey, len(keys))
 	name := make([]byte, 0, maxKeySize)
 	for index, key := range keys {
-		slotted[index] = slottedKey{key, command.GetSlot(r.dataset.appendKey(name, key))}
+		slotted[index] = slottedKey{key, slotmap.GetSlot(r.dataset.appendKey(name, key))}
 	}
 	slices.SortFunc(slotted, func(a, b slottedKey) int { return cmp.Compare(a.slot, b.slot) })
 	batches := slices.Collect(slices.Chunk(slotted, min(max(maxBulkSize/r.dataset.maximumSize, 1), maxBulkKeyCount)))

@@ -16,7 +16,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/clusterfile"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 )
 
@@ -165,7 +164,7 @@ func (c *fakeCluster) answerRequest(member *fakeNode, arguments []string) (reply
 		return "+PONG\r\n", false
 	case arguments[0] == "CLUSTER":
 		return c.formatSlots(member.Site), false
-	case arguments[0] == "GET" && int(command.GetSlot([]byte(arguments[1])))*fakeNodesPerSite/slotmap.SlotCount != member.index:
+	case arguments[0] == "GET" && int(slotmap.GetSlot([]byte(arguments[1])))*fakeNodesPerSite/slotmap.SlotCount != member.index:
 		c.misroutedCount++
 	}
 	if c.intercept != nil {

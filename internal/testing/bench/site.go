@@ -15,7 +15,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/clusterfile"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/frontend/resp"
 )
@@ -137,7 +136,7 @@ func (r *run) chooseNode(origin *site, key []byte, random *rand.Rand) int {
 	if r.ShouldSpreadRandomly {
 		return random.IntN(len(origin.nodes))
 	}
-	return int(origin.slotOwners[command.GetSlot(key)])
+	return int(origin.slotOwners[slotmap.GetSlot(key)])
 }
 
 // queueRequest queues a request at nodeIndex, or else at the next connected node of the site. The
@@ -164,7 +163,7 @@ func (s *site) queueRequest(nodeIndex int, next *request, command []byte) bool {
 // sendFollowUp sends a request at once, from any goroutine, to the owner of key or else the next connected node.
 func (r *run) sendFollowUp(origin *site, key []byte, next *request, encoded []byte) {
 	next.Site = origin.index
-	owner := int(origin.slotOwners[command.GetSlot(key)])
+	owner := int(origin.slotOwners[slotmap.GetSlot(key)])
 	for offset := range origin.nodes {
 		origin.followUpMutex.Lock()
 		target := origin.nodes[(owner+offset)%len(origin.nodes)].pools[classFollowUp].chooseConnection()

@@ -13,7 +13,6 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/platform/fiber"
 	"github.com/vurelia/onetrip/internal/testing/knownissue"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -74,7 +73,7 @@ func TestMovingSlotWithChangingLongValuesFailsNoCommand(t *testing.T) {
 	runOnEquidistantSites(t, 400*time.Millisecond, func(t *testing.T, p procedure) {
 		const keyCount, valueBytes = 120, 100_000
 		tag := 0
-		for command.GetSlot(fmt.Append(nil, tag)) != 0 {
+		for slotmap.GetSlot(fmt.Append(nil, tag)) != 0 {
 			tag++
 		}
 		formatKey := func(index int) string { return fmt.Sprintf("{%d}log:%d", tag, index%keyCount) }

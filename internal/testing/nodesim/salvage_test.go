@@ -12,8 +12,8 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/backup/rowstream"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
-	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -29,7 +29,7 @@ func (p procedure) requireSalvage(source *Machine) {
 	testutil.RequireNoError(p.t, err)
 	defer func() { _ = stream.Close() }()
 	var keys []string
-	_, err = rowstream.Read(stream, func(row command.Row) error {
+	_, err = rowstream.Read(stream, func(row rowformat.Row) error {
 		keys = append(keys, string(row.GetKeyName()))
 		return nil
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 // commandCases lists pipelines of commands, separated by ";". What precedes "=>" is not timed. The
@@ -122,9 +123,9 @@ func (i commandInput) runPipeline(ctx context.Context, client *redis.Client, tex
 func (i commandInput) expandWord(word string) []any {
 	switch word {
 	case "$KEY", "$OTHER", "$TOKEN":
-		return []any{i.tag + word + strings.Repeat("k", i.selectSize(0, command.MaxKeyBytes-len(i.tag+word)))}
+		return []any{i.tag + word + strings.Repeat("k", i.selectSize(0, rowformat.MaxKeyBytes-len(i.tag+word)))}
 	case "$VALUE":
-		return []any{strings.Repeat("v", i.selectSize(32, command.MaxValueBytes))}
+		return []any{strings.Repeat("v", i.selectSize(32, rowformat.MaxValueBytes))}
 	case "$COUNT":
 		return []any{i.selectSize(2, command.MaxWriteKeys)}
 	case "$KEYS":
