@@ -17,7 +17,7 @@ The exit status is 0 only if every partition serves clients, and no replicas dif
 	}
 	client, printReport := addAddressFlag(command), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		status, err := client.GetStatus(command.Context())
+		status, err := client.GetStatusWithHealth(command.Context())
 		if err != nil {
 			return err
 		}

@@ -27,7 +27,13 @@ type fakeNode struct {
 	verifyDuration time.Duration
 }
 
-func (n *fakeNode) IsReady() bool                    { return n.status.IsReady }
+func (n *fakeNode) CheckReadiness() error {
+	if !n.status.IsReady {
+		return errors.New("not serving")
+	}
+	return nil
+}
+
 func (n *fakeNode) GetStatus(context.Context) Status { return n.status }
 func (n *fakeNode) Initialize(context.Context) error { return n.err }
 func (n *fakeNode) ReloadFaults() error              { return n.err }

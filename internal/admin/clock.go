@@ -2,9 +2,10 @@ package admin
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"time"
+
+	"github.com/vurelia/onetrip/internal/admin/health"
 )
 
 // AcceptTimePath is the path of the route that returns an AcceptedTime.
@@ -14,11 +15,7 @@ const AcceptTimePath = "/accept-time"
 type ClockStep int64
 
 func (s ClockStep) String() string {
-	step := time.Duration(s) * time.Millisecond
-	if step < 0 {
-		return fmt.Sprint(-step, " back")
-	}
-	return fmt.Sprint(step, " ahead")
+	return health.FormatClockStep(time.Duration(s) * time.Millisecond)
 }
 
 // AcceptedTime is the result of AcceptTime.
@@ -33,15 +30,4 @@ type AcceptedTime struct {
 func (c Client) AcceptTime(ctx context.Context) (accepted AcceptedTime, err error) {
 	err = c.callWithTimeout(ctx, http.MethodPost, AcceptTimePath, struct{}{}, &accepted)
 	return accepted, err
-}
-
-// describeClockStep returns a paragraph for the table if a partition has a pending step.
-func (s *Status) describeClockStep() string {
-	for _, p := range s.Partitions {
-		if p.PendingClockStep != 0 {
-			return fmt.Sprintf("\nMost wall clocks have stepped %v, so absolute deadlines are refused.\n"+
-				"Repair the clocks, or run 'onetrip accept-time' if they are right.\n", p.PendingClockStep)
-		}
-	}
-	return ""
 }

@@ -42,7 +42,8 @@ var errOtherBootstrap = fmt.Errorf("%w: the node is not a member of the cluster 
 
 // Node is the server behind the API.
 type Node interface {
-	IsReady() bool
+	// CheckReadiness returns why the node should get no clients, or nil.
+	CheckReadiness() error
 	GetStatus(ctx context.Context) Status
 	Initialize(ctx context.Context) error
 	SetScheme(ctx context.Context, name string) error
@@ -110,8 +111,8 @@ func listBuiltInRoutes(node Node, metrics prometheus.Gatherer) []Route {
 	return []Route{
 		newRoute("GET /healthz", AccessPublic, func(context.Context) (any, error) { return nil, nil }),
 		newRoute("GET /readyz", AccessPublic, func(context.Context) (any, error) {
-			if !node.IsReady() {
-				return nil, fmt.Errorf("%w: a partition of this node is not serving", ErrUnavailable)
+			if err := node.CheckReadiness(); err != nil {
+				return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 			}
 			return nil, nil
 		}),

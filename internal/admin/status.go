@@ -2,15 +2,21 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"strings"
 	"text/tabwriter"
 
+	"github.com/vurelia/onetrip/internal/admin/health"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/platform/version"
 )
+
+// HealthPath is the path of the route that calls every node, and returns a health.Cluster.
+const HealthPath = "/health"
 
 // Status describes a cluster as one node sees it.
 type Status struct {
@@ -24,6 +30,17 @@ type Status struct {
 	Partitions []PartitionStatus `json:"partitions"`
 	// Version is that of Node's binary.
 	Version version.Build `json:"version"`
+	// Health is set only by Client.GetStatusWithHealth, since it waits for nodes that do not answer.
+	Health *health.Cluster `json:"health,omitempty"`
+}
+
+// GetStatusWithHealth is GetStatus with the document of HealthPath added.
+func (c Client) GetStatusWithHealth(ctx context.Context) (Status, error) {
+	status, err := c.GetStatus(ctx)
+	if err == nil {
+		err = c.callWithTimeout(ctx, http.MethodGet, HealthPath, nil, &status.Health)
+	}
+	return status, err
 }
 
 // PartitionStatus describes a partition as the replica on Node sees it.
@@ -77,11 +94,15 @@ func (s *Status) Check() error {
 // WriteTable writes the status as aligned text.
 func (s *Status) WriteTable(output io.Writer) error {
 	var text strings.Builder
-	health := "ready"
+	readiness := "ready"
 	if !s.IsReady {
-		health = "not ready"
+		readiness = "not ready"
 	}
-	fmt.Fprintf(&text, "Cluster %s, node %s: %s\n%s\n\nRound trip (ms)\t%s\n", s.Cluster, s.Node, health, s.Version, strings.Join(s.Sites, "\t"))
+	fmt.Fprintf(&text, "Cluster %s, node %s: %s\n%s\n\n", s.Cluster, s.Node, readiness, s.Version)
+	if s.Health != nil {
+		text.WriteString(s.Health.FormatText() + "\n")
+	}
+	fmt.Fprintf(&text, "Round trip (ms)\t%s\n", strings.Join(s.Sites, "\t"))
 	for index, row := range s.RoundTrips {
 		text.WriteString(s.Sites[index])
 		for _, roundTrip := range row {
@@ -95,7 +116,7 @@ func (s *Status) WriteTable(output io.Writer) error {
 		fmt.Fprintf(&text, "%d\t%s\t%d\t%s\t%s\t%d of %d\t%s\t%s\t%s\n", p.ID, p.Node, p.Epoch, p.Policy, p.Scheme,
 			len(p.LiveSites), len(s.Sites), formatMilliseconds(p.PredictedLatency), formatMilliseconds(p.MeasuredLatency), reason)
 	}
-	return writeAligned(output, text.String()+s.describeClockStep())
+	return writeAligned(output, text.String())
 }
 
 func formatMilliseconds(milliseconds float64) string {

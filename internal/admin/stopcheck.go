@@ -8,6 +8,8 @@ import (
 	"math"
 	"net/http"
 	"strings"
+
+	"github.com/vurelia/onetrip/internal/admin/health"
 )
 
 // StopCheckPath is the path of the route that takes a StopCheckRequest and returns a StopCheck.
@@ -20,38 +22,10 @@ type StopCheckRequest struct {
 
 // StopCheck describes what would remain of each partition that has a replica on Nodes, or of all if none has.
 type StopCheck struct {
-	Nodes      []string          `json:"nodes"`
-	Partitions []PartitionMargin `json:"partitions"`
+	Nodes      []string                 `json:"nodes"`
+	Partitions []health.PartitionMargin `json:"partitions"`
 	// CanMoveReplicas is set if a site of Nodes has a further node, to which a reconfiguration may be moving their replicas.
 	CanMoveReplicas bool `json:"can_move_replicas,omitempty"`
-}
-
-// PartitionMargin lists a partition's replicas on other nodes than those that would stop.
-type PartitionMargin struct {
-	ID int `json:"id"`
-	// Voters are the nodes whose replicas vote, have caught up and reach a majority of such sites.
-	Voters []string `json:"voters"`
-	// Unusable holds the reason for each other node.
-	Unusable []UnusableReplica `json:"unusable"`
-	// Margin is the number of Voters that may fail, whichever they are, and leave a fully connected majority. It is negative if there is none.
-	Margin int `json:"margin"`
-	// HasCutLinks is set if Margin is below the number of Voters beyond a majority.
-	HasCutLinks bool `json:"cut_links,omitempty"`
-}
-
-// DescribeUnusable lists each node of Unusable with its reason.
-func (p *PartitionMargin) DescribeUnusable() string {
-	var reasons []string
-	for _, replica := range p.Unusable {
-		reasons = append(reasons, replica.Node+" "+replica.Reason)
-	}
-	return strings.Join(reasons, "; ")
-}
-
-// UnusableReplica is a replica that does not count towards a majority.
-type UnusableReplica struct {
-	Node   string `json:"node"`
-	Reason string `json:"reason"`
 }
 
 // CheckStop asks what would remain if nodes stopped.

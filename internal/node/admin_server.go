@@ -11,7 +11,6 @@ import (
 
 // setUpAdminCalls registers the call methods behind the routes that admin.NewHandler has built in.
 func (n *node) setUpAdminCalls() {
-	addMethod(n, methodStatus, n.describePartition)
 	addMethod(n, methodSetPolicy, n.serveSetPolicy)
 }
 
@@ -36,7 +35,7 @@ func startAdminServer(listener net.Listener, access accessControl, logger *slog.
 }
 
 func (n *node) newAdminHandler() *admin.Handler {
-	handler := admin.NewHandler(n, n.metrics.registry, n.routes...)
+	handler := admin.NewHandler(n, n.metrics, n.routes...)
 	handler.Users, handler.RefusesHostNames = n.access.users, n.access.identity == nil && !n.access.isInsecure
 	handler.GetBootstrap = n.formatBootstrap
 	return handler

@@ -91,7 +91,7 @@ func hasPassedPosition(answers []digestAnswer) bool {
 }
 
 func (n *node) setUpComparison(scanLimiter *rate.Limiter) {
-	factory := promauto.With(n.metrics.registry)
+	factory := promauto.With(n.metrics)
 	c := &comparator{
 		node:        n,
 		scanLimiter: scanLimiter,
@@ -251,7 +251,7 @@ func (n *node) Verify(ctx context.Context) admin.Verification {
 
 func (n *node) verifyPartition(ctx context.Context, id placement.PartitionID) admin.PartitionDigests {
 	for attempt := 1; ; attempt++ {
-		status := n.getPartitionStatus(ctx, id)
+		status := n.reporter.GetPartitionStatus(ctx, id)
 		digests, answers := n.queryDigests(ctx, digestQuery{Partition: id, Speed: 1}, order.Position{Epoch: status.Epoch, Timestamp: status.ProtocolTime})
 		if attempt == maxVerifyAttempts || !hasPassedPosition(answers) {
 			return digests

@@ -26,7 +26,7 @@ func (n *node) newFrameSender(id placement.PartitionID) func(to knowledge.Site, 
 		}
 		frame = binary.AppendUvarint(binary.AppendUvarint(frame[:0], uint64(id)), uint64(v.membership.Version))
 		frame = append(frame, message...)
-		n.metrics.sentBytes.Add(float64(len(frame)))
+		n.metrics.SentBytes.Add(float64(len(frame)))
 		n.transport.Send(v.placement.GetNode(id, to), transport.ChannelReplica, frame)
 	}
 }

@@ -89,7 +89,7 @@ func (n *node) bootstrapCluster(ctx context.Context, phase slotmap.RestorePhase)
 func (n *node) waitForService(ctx context.Context, id placement.PartitionID) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	if timer.PollUntil(ctx, servicePollInterval, func() (bool, error) { return n.getPartitionStatus(ctx, id).IsServing, nil }) != nil {
+	if timer.PollUntil(ctx, servicePollInterval, func() (bool, error) { return n.reporter.GetPartitionStatus(ctx, id).IsServing, nil }) != nil {
 		return fmt.Errorf("%w: partition %d is founded, but does not serve after %v", admin.ErrUnavailable, id, callTimeout)
 	}
 	return nil

@@ -2,124 +2,88 @@ package node
 
 import (
 	"context"
-	"fmt"
-	"net/url"
-	"strconv"
-	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/admin/metrics"
+	"github.com/vurelia/onetrip/internal/admin/report"
 	"github.com/vurelia/onetrip/internal/admin/statuspage"
-	"github.com/vurelia/onetrip/internal/admin/telemetry"
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
-	"github.com/vurelia/onetrip/internal/consensus/knowledge"
-	"github.com/vurelia/onetrip/internal/consensus/synthesis"
+	"github.com/vurelia/onetrip/internal/frontend/server"
+	"github.com/vurelia/onetrip/internal/storage/wal"
 )
 
 const (
+	methodStatus method = "status"
 	methodReport method = "report"
 	methodTrace  method = "trace"
 )
 
-// pageSource provides the documents of the status page.
-type pageSource struct {
-	*node
-	window telemetry.Window
-	poller statuspage.Poller
-}
-
-// setUpMonitoring registers the status page, and the call methods and the task behind it.
+// setUpMonitoring assembles the status, the status page and the metrics.
 func (n *node) setUpMonitoring() {
-	source := &pageSource{node: n}
-	source.poller.FetchReport = func(ctx context.Context, name string) (statuspage.Report, error) {
-		return callNamedNode[statuspage.Report](ctx, n, name, methodReport, struct{}{})
-	}
-	n.addTask(source.runSampler)
-	addMethod(n, methodReport, source.buildReport)
-	addMethod(n, methodTrace, source.traceScheme)
-	n.addRoutes(statuspage.NewRoutes(
-		admin.NewJSONRoute("GET /overview", admin.AccessReadOnly, source.getOverview),
-		admin.NewQueryRoute("GET /spread", admin.AccessReadOnly, source.getTrace),
-	)...)
+	source := reportSource{n}
+	n.reporter = report.New(source, source, n.monitor, n.metrics.Partitions.Totals)
+	n.addTask(n.reporter.RunSampler)
+	addMethod(n, methodStatus, n.reporter.DescribePartition)
+	addMethod(n, methodReport, n.reporter.BuildReport)
+	addMethod(n, methodTrace, n.reporter.TraceScheme)
+	n.addRoutes(n.reporter.ListRoutes()...)
+	n.metrics.MustRegister(&metrics.Collector{
+		GetView: source.GetView, GetMachine: n.getMachine, Reporter: n.reporter, Totals: n.metrics.Partitions.Totals, Server: n.server, Monitor: n.monitor,
+		GetLog: func() *wal.Log { return n.storage.log }, DataDirectory: n.storage.directory, FileSystem: n.host.getFileSystem(), Logger: n.logger,
+	})
 }
 
-// runSampler keeps the window of recent activity, and ages the hot keys.
-func (s *pageSource) runSampler(ctx context.Context) {
-	ticker := time.NewTicker(telemetry.DecayInterval)
-	defer ticker.Stop()
-	totals := s.metrics.answers.Totals
-	for {
-		var refusalCount uint64
-		for index := range s.server.Refusals {
-			refusalCount += s.server.Refusals[index].Load()
-		}
-		s.window.AddPoint(time.Now(), totals.GetCounts(), refusalCount)
-		totals.HotKeys.DecayCounts()
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+// GetStatus implements admin.Node.
+func (n *node) GetStatus(ctx context.Context) admin.Status { return n.reporter.GetStatus(ctx) }
+
+// CheckReadiness implements admin.Node.
+func (n *node) CheckReadiness() error { return n.reporter.CheckReadiness() }
+
+// reportSource implements report.Node and report.Peers.
+type reportSource struct{ *node }
+
+func (s reportSource) GetView() report.View {
+	v := s.view.Load()
+	return report.View{
+		Self: s.self, Membership: v.membership, Cluster: v.cluster, Placement: v.placement, Partitions: v.partitions, IsDraining: s.isDraining.Load(),
+		IsJoining: func(id placement.PartitionID) bool {
+			assignment := v.replicas[id].assignment
+			return assignment.State == membership.StateBootstrap || assignment.IsMoving(v.cluster.GetSite(s.self))
+		},
 	}
 }
 
-func (s *pageSource) buildReport(context.Context, struct{}) (statuspage.Report, error) {
-	cluster := s.getCluster()
-	report := statuspage.Report{Activity: s.window.GetActivity(), HotKeys: s.metrics.answers.Totals.HotKeys.GetHottest(statuspage.HotKeyLimit)}
-	for id, local := range s.getPartitions() {
-		status := local.GetStatus()
-		replica := statuspage.Partition{ID: id, Node: cluster.Nodes[s.self].Name, IsServing: local.IsServing()}
-		replica.DifferingSites = s.getComparisonStatus(id).DifferingSites
-		if configuration := status.Configuration; configuration != nil {
-			replica.Epoch, replica.Scheme = configuration.Epoch, configuration.Scheme.Name
-			replica.LiveSites = cluster.GetSiteNames(getLiveSites(status, replica.IsServing))
-			replica.IsRestoring = configuration.IsRestoring()
-		}
-		report.Replicas = append(report.Replicas, replica)
-		report.Floor = max(report.Floor, convertToMilliseconds(local.GetGauges().Floor))
-	}
-	return report, nil
+func (s reportSource) GetComparisonStatus(id placement.PartitionID) admin.ComparisonStatus {
+	return s.getComparisonStatus(id)
 }
 
-func (s *pageSource) getOverview(ctx context.Context, _ struct{}) (statuspage.Overview, error) {
-	members := s.getPlacement()
-	cluster := s.getCluster()
-	layout := statuspage.Layout{Partitions: members.GetPartitionIDs(), Nodes: make([][]string, len(cluster.Sites))}
-	for index, site := range cluster.Sites {
-		layout.Sites = append(layout.Sites, site.Name)
-		for _, id := range members.GetSiteNodes(knowledge.Site(index)) {
-			layout.Nodes[index] = append(layout.Nodes[index], cluster.Nodes[id].Name)
-		}
+func (s reportSource) HasServingRoute() bool { return s.router.HasServingRoute() }
+
+func (s reportSource) CountRefusals() (count uint64) {
+	for index := range s.server.Refusals {
+		count += s.server.Refusals[index].Load()
 	}
-	own := cluster.Nodes[s.self]
-	return statuspage.Overview{
-		Cluster: cluster.Name, Node: own.Name, Site: own.Site, RoundTrips: s.getRoundTrips(), Summary: s.poller.GetSummary(ctx, layout),
-	}, nil
+	return count
 }
 
-// getTrace asks the replica that the query parameters node and partition name.
-func (s *pageSource) getTrace(ctx context.Context, query url.Values) (statuspage.SchemeTrace, error) {
-	id, err := strconv.ParseUint(query.Get("partition"), 10, 16)
-	if err != nil {
-		return statuspage.SchemeTrace{}, fmt.Errorf("%w: the parameter partition is %q; expected a partition number", admin.ErrInvalid, query.Get("partition"))
-	}
-	return callNamedNode[statuspage.SchemeTrace](ctx, s.node, query.Get("node"), methodTrace, id)
+func (s reportSource) FetchStatus(ctx context.Context, target config.NodeID, id placement.PartitionID) (admin.PartitionStatus, error) {
+	return callNode[admin.PartitionStatus](ctx, s.node, target, methodStatus, id)
 }
 
-func (s *pageSource) traceScheme(_ context.Context, id placement.PartitionID) (statuspage.SchemeTrace, error) {
-	local := s.getPartitions()[id]
-	if local == nil {
-		return statuspage.SchemeTrace{}, fmt.Errorf("%w: partition %d has no replica on that node", admin.ErrInvalid, id)
-	}
-	configuration := local.GetStatus().Configuration
-	if configuration == nil {
-		return statuspage.SchemeTrace{}, fmt.Errorf("%w: the replica of partition %d knows no epoch", admin.ErrUnavailable, id)
-	}
-	input, err := local.GetSynthesisInput(configuration.Scheme.Live)
-	if err != nil {
-		return statuspage.SchemeTrace{}, fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
-	}
-	return statuspage.SchemeTrace{
-		Epoch: configuration.Epoch, Scheme: configuration.Scheme.Name, Policy: configuration.Policy, Reason: configuration.Reason,
-		HasEarlyVotes: configuration.Scheme.EarlyVotes, Spreads: synthesis.TraceWrites(&configuration.Scheme, input),
-	}, nil
+func (s reportSource) FetchReport(ctx context.Context, name string) (statuspage.Report, error) {
+	return callNamedNode[statuspage.Report](ctx, s.node, name, methodReport, struct{}{})
+}
+
+func (s reportSource) FetchTrace(ctx context.Context, name string, id placement.PartitionID) (statuspage.SchemeTrace, error) {
+	return callNamedNode[statuspage.SchemeTrace](ctx, s.node, name, methodTrace, id)
+}
+
+func (s reportSource) TryReplicas(id placement.PartitionID, attempt func(config.NodeID) (admin.PartitionStatus, error)) (admin.PartitionStatus, error) {
+	return tryReplicas(s.node, id, attempt)
+}
+
+func (n *node) getStatistics() server.Statistics {
+	return server.Statistics{KeyCount: n.router.CountKeys(), OperationCount: n.metrics.CountOperations()}
 }

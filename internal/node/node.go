@@ -13,6 +13,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/vurelia/onetrip/internal/admin/metrics"
+	"github.com/vurelia/onetrip/internal/admin/report"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/frontend/router"
@@ -39,7 +41,8 @@ type node struct {
 	router     *router.Router
 	server     *server.Server
 	storage    *storage
-	metrics    *metrics
+	metrics    *metrics.Registry
+	reporter   *report.Reporter
 	failures   chan error // holds the first failure; later ones are dropped
 	isDraining atomic.Bool
 	// comparisons maps a partition to its last comparison of digests.
@@ -70,13 +73,13 @@ func Run(ctx context.Context, host Host, cluster *config.Cluster, self config.No
 	if err != nil {
 		return err
 	}
-	n.metrics.registry.MustRegister(collectors...)
+	n.metrics.MustRegister(collectors...)
 	return n.serveListeners(ctx, listeners[0], listeners[1], adminServer)
 }
 
 // openNode returns a node that is ready for serveListeners.
 func openNode(host Host, cluster *config.Cluster, self config.NodeID, access accessControl, logger *slog.Logger) (_ *node, err error) {
-	n := &node{self: self, host: host, access: access, logger: logger, metrics: newMetrics(), failures: make(chan error, 1)}
+	n := &node{self: self, host: host, access: access, logger: logger, metrics: metrics.NewRegistry(), failures: make(chan error, 1)}
 	n.newerPeers, n.replicasOpened = make(chan config.NodeID, 1), make(chan struct{})
 	if n.storage, err = openStorage(host, cluster, self, logger, n.reportFailure, n.checkRedundancy); err != nil {
 		return nil, err
@@ -84,7 +87,6 @@ func openNode(host Host, cluster *config.Cluster, self config.NodeID, access acc
 	if err := n.runUntilFailure(func() error { return n.assembleParts(cluster) }); err != nil {
 		return nil, err
 	}
-	n.metrics.registerCollector(n)
 	n.setUpFeatures()
 	return n, nil
 }

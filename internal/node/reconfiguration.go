@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/admin/health"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
@@ -45,7 +46,7 @@ func (n *node) setUpReconfiguration() {
 	addMethod(n, methodDrainReplica, func(ctx context.Context, id placement.PartitionID) (struct{}, error) {
 		if local := n.getPartitions()[id]; local != nil {
 			// A blocked replica never finishes a drain, and its stop costs no more than its blockage.
-			if err := local.DrainFor(ctx, moveDrainDuration); err != nil && !n.isBehind(local.GetStatus()) {
+			if err := local.DrainFor(ctx, moveDrainDuration); err != nil && !n.reporter.IsBehind(local.GetStatus()) {
 				return struct{}{}, err
 			}
 		}
@@ -219,7 +220,7 @@ func (r *stepRun) forEachStepPartition(ctx context.Context, operation func(conte
 }
 
 // describeReplicas returns the state of the partition's replica at each site.
-func (r *stepRun) describeReplicas(ctx context.Context, p *membership.Partition) []remainingReplica {
+func (r *stepRun) describeReplicas(ctx context.Context, p *membership.Partition) []health.Voter {
 	return r.collectVoters(ctx, r.view, []placement.PartitionID{p.ID}, r.failures)[0]
 }
 
@@ -230,7 +231,7 @@ func (r *stepRun) checkRedundancy(ctx context.Context, p *membership.Partition) 
 	if replicas[r.Site].IsServing {
 		requiredCount = max(requiredCount, len(p.Nodes)-maxAbsentSites)
 	}
-	margin := computeMargin(p.ID, slices.Delete(replicas, int(r.Site), int(r.Site)+1), majority)
+	margin := health.ComputeMargin(int(p.ID), slices.Delete(replicas, int(r.Site), int(r.Site)+1), majority)
 	if len(margin.Voters) < requiredCount {
 		return fmt.Errorf("%d other sites must serve it, but only the nodes %q do: %s", requiredCount, margin.Voters, margin.DescribeUnusable())
 	} else if margin.Margin < 0 {
@@ -285,14 +286,14 @@ func (r *stepRun) checkReplicaServes(ctx context.Context, p *membership.Partitio
 
 // bootstrapEmptyPartition succeeds once a majority serves the partition, so that its bootstrap cannot be lost.
 func (r *stepRun) bootstrapEmptyPartition(ctx context.Context, p *membership.Partition) error {
-	if computeMargin(p.ID, r.describeReplicas(ctx, p), knowledge.GetMajority(len(p.Nodes))).Margin >= 0 {
+	if health.ComputeMargin(int(p.ID), r.describeReplicas(ctx, p), knowledge.GetMajority(len(p.Nodes))).Margin >= 0 {
 		return nil
 	}
 	if err := r.requireNodes(p.Nodes...); err != nil {
 		return err
 	}
 	firstID := r.view.membership.Partitions[0].ID
-	first := r.getPartitionStatus(ctx, firstID)
+	first := r.reporter.GetPartitionStatus(ctx, firstID)
 	if !first.IsServing {
 		return fmt.Errorf("it takes the scheme of partition %d, which does not serve", firstID)
 	}

@@ -178,7 +178,7 @@ func (n *node) buildPartitionOptions(cluster *config.Cluster, id placement.Parti
 		ProofFile:      proofFile,
 		Monitor:        n.monitor,
 		Logger:         n.logger.With("partition", id),
-		Metrics:        n.metrics.answers,
+		Metrics:        n.metrics.Partitions,
 		OnFailure:      n.reportFailure,
 		OnSilence:      func(site knowledge.Site) { n.suspectReplicaNode(id, site) },
 		WrapMachine:    n.host.WrapMachine,

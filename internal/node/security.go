@@ -43,13 +43,13 @@ func (n *node) setUpSecurity() {
 	}
 	if identity != nil {
 		n.addReloadTask("certificate", identity.Reload, identity.ListFiles()...)
-		n.metrics.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		n.metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "onetrip_certificate_expiry_timestamp_seconds", Help: "When the node's certificate or its CA expires, in Unix time.",
 		}, func() float64 { return float64(identity.GetExpiryTime().Unix()) }))
 	}
 	if users != nil {
 		n.addReloadTask("users", n.access.reloadUsers, n.access.configPath)
-		n.metrics.registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+		n.metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "onetrip_login_failures_total", Help: "Failed logins at the client and admin addresses.",
 		}, func() float64 { return float64(users.GetFailureCount()) }))
 	}
@@ -74,7 +74,7 @@ func (n *node) addReloadTask(subject string, reload func() error, paths ...strin
 		Name: "onetrip_reload_failed", Help: "1 if the last reload failed, so that the previous state is in use.",
 		ConstLabels: prometheus.Labels{"subject": subject},
 	})
-	n.metrics.registry.MustRegister(hasFailed)
+	n.metrics.MustRegister(hasFailed)
 	n.addTask(func(ctx context.Context) {
 		watcher := security.NewFileWatcher(paths...)
 		for ticks := time.Tick(reloadPollInterval); ; {

@@ -73,7 +73,7 @@ const checks = {
   },
   async large() {
     await waitForCount("#partitions button.good", 140);
-    await waitForText('#partitions button.bad[title$="no polled replica serves"]', "100");
+    await waitForText('#partitions button.bad[title$="the restore has finished"]', "100");
     await waitForText('#partitions button.bad[title$="differs at tokyo"]', "120");
     await waitForText("#health.bad", "Replicas differ in 1 partition");
     await waitForText("#source", "994 nodes, 35 polled at a time");

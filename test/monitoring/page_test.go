@@ -15,8 +15,8 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/admin/health"
 	"github.com/vurelia/onetrip/internal/admin/statuspage"
-	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/topology"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/synthesis"
@@ -92,25 +92,29 @@ func TestPageOfARunningCluster(t *testing.T) {
 
 // The nodes are stand-ins, since 994 processes are too many for a test. The poller and the schemes are real.
 func TestPageOfALargeCluster(t *testing.T) {
-	const nodesPerSite, stoppedPartition, differingPartition = 142, 100, 120
+	const nodesPerSite, restoringPartition, differingPartition = 142, 100, 120
 	ring, err := topology.Load("../../topologies/ring7.json")
 	testutil.RequireNoError(t, err)
-	layout := statuspage.Layout{Sites: slices.Concat(ring.Sites[:6], markupKeys[2:]), Nodes: make([][]string, len(ring.Sites))}
-	replicas := map[string]statuspage.Partition{}
-	for id := range placement.PartitionID(nodesPerSite) {
-		layout.Partitions = append(layout.Partitions, id)
+	layout := health.Layout{Sites: slices.Concat(ring.Sites[:6], markupKeys[2:]), Nodes: make([][]string, len(ring.Sites))}
+	allSites, replicas := knowledge.NewFullSiteSet(len(ring.Sites)), map[string]map[int]health.Replica{}
+	for id := range nodesPerSite {
+		replica := health.Replica{VoterState: health.VoterState{IsServing: true, Connected: allSites}, Epoch: 1, Voters: allSites}
+		switch id {
+		case restoringPartition:
+			replica.IsRestoring, replica.Refusal = true, "clients are refused until the restore has finished"
+		case differingPartition:
+			replica.DifferingSites = layout.Sites[:1]
+		}
+		placement := health.Placement{ID: id}
 		for site, name := range layout.Sites {
 			node := fmt.Sprint(name, "-", id)
-			layout.Nodes[site] = append(layout.Nodes[site], node)
-			replica := statuspage.Partition{ID: id, Node: node, IsServing: id != stoppedPartition, Epoch: 1, LiveSites: layout.Sites}
-			if id == differingPartition {
-				replica.DifferingSites = layout.Sites[:1]
-			}
-			replicas[node] = replica
+			layout.Nodes[site], placement.Nodes = append(layout.Nodes[site], node), append(placement.Nodes, node)
+			replicas[node] = map[int]health.Replica{id: replica}
 		}
+		layout.Partitions = append(layout.Partitions, placement)
 	}
 	poller := statuspage.Poller{FetchReport: func(_ context.Context, node string) (statuspage.Report, error) {
-		return statuspage.Report{Replicas: []statuspage.Partition{replicas[node]}}, nil
+		return statuspage.Report{NodeReport: health.NodeReport{Replicas: replicas[node]}}, nil
 	}}
 	overview := statuspage.Overview{Cluster: markupKeys[0], Node: layout.Nodes[0][0], Site: layout.Sites[0]}
 	for _, row := range ring.RoundTrips {
@@ -120,14 +124,14 @@ func TestPageOfALargeCluster(t *testing.T) {
 		}
 		overview.RoundTrips = append(overview.RoundTrips, milliseconds)
 	}
-	input := synthesis.Input{RoundTrips: ring.RoundTrips, Live: knowledge.NewFullSiteSet(len(ring.Sites))}
+	input := synthesis.Input{RoundTrips: ring.RoundTrips, Live: allSites}
 	built, err := synthesis.Build("witness", input)
 	testutil.RequireNoError(t, err)
 	mux := http.NewServeMux()
 	for _, route := range statuspage.NewRoutes(
 		admin.NewJSONRoute("GET /overview", admin.AccessReadOnly, func(ctx context.Context, _ struct{}) (statuspage.Overview, error) {
 			current := overview
-			current.Summary = poller.GetSummary(ctx, layout)
+			current.Summary = poller.GetSummary(ctx, health.Input{Layout: layout})
 			return current, nil
 		}),
 		admin.NewJSONRoute("GET /spread", admin.AccessReadOnly, func(context.Context, struct{}) (statuspage.SchemeTrace, error) {

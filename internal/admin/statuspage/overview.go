@@ -1,13 +1,16 @@
 package statuspage
 
 import (
+	"github.com/vurelia/onetrip/internal/admin/health"
 	"github.com/vurelia/onetrip/internal/admin/telemetry"
-	"github.com/vurelia/onetrip/internal/cluster/placement"
-	"github.com/vurelia/onetrip/internal/consensus/order"
 )
 
-// shownKeyCount is the number of keys in a Summary.
-const shownKeyCount = 10
+const (
+	// shownKeyCount is the number of keys in a Summary.
+	shownKeyCount = 10
+	// anyWriteClass is the key of Site.Latencies for all writes, contended or not.
+	anyWriteClass = "any_write"
+)
 
 // Overview is the document that the page polls. assets/types.d.ts declares it for the scripts.
 type Overview struct {
@@ -21,8 +24,9 @@ type Overview struct {
 
 // Summary merges the reports of the nodes.
 type Summary struct {
+	Health     health.Cluster     `json:"health"`
 	Sites      []Site             `json:"sites"`
-	Partitions []Partition        `json:"partitions"`
+	Partitions []health.Partition `json:"partitions"`
 	HotKeys    []telemetry.HotKey `json:"hot_keys"`
 	// PolledNodeCount is the number of nodes in the last round, which the rates are extrapolated from.
 	PolledNodeCount int `json:"polled_node_count"`
@@ -32,11 +36,8 @@ type Summary struct {
 
 // Site describes the recent operations at one site's replicas. Rates are per second.
 type Site struct {
-	Name             string   `json:"name"`
-	NodeCount        int      `json:"node_count"`
-	UnreachableNodes []string `json:"unreachable_nodes"`
-	Floor            float64  `json:"floor_ms"`
-	// Latencies is indexed by the name of a telemetry.Class.
+	health.Site
+	// Latencies is indexed by anyWriteClass or the name of a telemetry.Class.
 	Latencies   map[string]Latency `json:"latencies"`
 	OneTripRate float64            `json:"one_trip_rate"`
 	RefusalRate float64            `json:"refusal_rate"`
@@ -49,36 +50,15 @@ type Latency struct {
 	P99    float64 `json:"p99_ms"`
 }
 
-// Partition describes a partition as the replica on Node sees it. Node is empty if no replica has reported.
-type Partition struct {
-	ID        placement.PartitionID `json:"id"`
-	Node      string                `json:"node"`
-	IsServing bool                  `json:"serving"`
-	Epoch     order.Epoch           `json:"epoch"`
-	Scheme    string                `json:"scheme"`
-	LiveSites []string              `json:"live_sites"`
-	// IsRestoring is set while an unfinished restore refuses clients.
-	IsRestoring bool `json:"restoring,omitempty"`
-	// DifferingSites have a replica whose digest differs from the majority's.
-	DifferingSites []string `json:"differing_sites,omitempty"`
-}
-
-// isMoreCurrentThan prefers a replica that serves, because one that does not may be cut off.
-func (p *Partition) isMoreCurrentThan(other *Partition) bool {
-	if p.IsServing != other.IsServing {
-		return p.IsServing
-	}
-	return other.Node == "" || p.Epoch > other.Epoch
-}
-
-func summarizeResults(layout Layout, results map[string]pollResult, round int) Summary {
+func summarizeResults(input health.Input, results map[string]pollResult, round int) Summary {
 	var summary Summary
 	var hotKeys []telemetry.HotKey
-	partitions := map[placement.PartitionID]Partition{}
-	for index, name := range layout.Sites {
-		site := Site{Name: name, NodeCount: len(layout.Nodes[index]), UnreachableNodes: []string{}}
+	var answerRate, refusalRate float64
+	activities := make([]siteActivity, len(input.Sites))
+	input.Observations = map[string]health.Observation{}
+	for site, nodes := range input.Nodes {
 		var latest []pollResult
-		for _, node := range layout.Nodes[index] {
+		for _, node := range nodes {
 			result, isPolled := results[node]
 			if !isPolled {
 				summary.UnpolledNodeCount++
@@ -86,52 +66,68 @@ func summarizeResults(layout Layout, results map[string]pollResult, round int) S
 			if result.round == round {
 				latest = append(latest, result)
 			}
-			if result.err != nil {
-				site.UnreachableNodes = append(site.UnreachableNodes, node)
-			}
 			hotKeys = append(hotKeys, result.HotKeys...)
-			for _, replica := range result.Replicas {
-				if known := partitions[replica.ID]; replica.isMoreCurrentThan(&known) {
-					partitions[replica.ID] = replica
-				}
-			}
+			input.Observations[node] = health.Observation{NodeReport: result.NodeReport, Round: result.round, HasFailed: result.err != nil}
 		}
-		site.addActivity(latest)
-		summary.Sites = append(summary.Sites, site)
+		activity := &activities[site]
+		for _, result := range latest {
+			activity.addNode(&result.Activity, float64(len(nodes))/float64(len(latest)))
+		}
+		for _, rate := range activity.rates {
+			answerRate += rate
+		}
+		refusalRate += activity.refusalRate
 		summary.PolledNodeCount += len(latest)
 	}
-	summary.HotKeys = telemetry.SelectHottest(hotKeys, shownKeyCount)
-	summary.Partitions = make([]Partition, len(layout.Partitions))
-	for index, id := range layout.Partitions {
-		partition := partitions[id]
-		partition.ID, partition.LiveSites = id, append([]string{}, partition.LiveSites...)
-		summary.Partitions[index] = partition
+	if refusalRate > 0 {
+		input.RefusalShare = refusalRate / (refusalRate + answerRate)
+	}
+	summary.Health = health.AssessCluster(input)
+	summary.Partitions, summary.HotKeys = summary.Health.Partitions, telemetry.SelectHottest(hotKeys, shownKeyCount)
+	for index, site := range summary.Health.Sites {
+		summary.Sites = append(summary.Sites, activities[index].summarizeSite(site))
 	}
 	return summary
 }
 
-// addActivity merges the activity of some of the site's nodes, and scales its rates to all of them.
-func (s *Site) addActivity(results []pollResult) {
-	var histograms [telemetry.ClassCount]telemetry.Histogram
-	var rates [telemetry.ClassCount]float64
-	for _, result := range results {
-		s.Floor = max(s.Floor, result.Floor)
-		activity := &result.Activity
-		if activity.Seconds == 0 {
-			continue
-		}
-		scale := float64(s.NodeCount) / float64(len(results)) / activity.Seconds
-		s.OneTripRate += scale * float64(activity.OneTripWrites)
-		s.RefusalRate += scale * float64(activity.Refusals)
-		for class, buckets := range activity.Milliseconds {
-			histograms[class].AddBuckets(buckets)
-			for _, bucket := range buckets {
-				rates[class] += scale * float64(bucket.Count)
-			}
+// siteActivity merges the activity of a site's nodes.
+type siteActivity struct {
+	histograms               [telemetry.ClassCount]telemetry.Histogram
+	rates                    [telemetry.ClassCount]float64
+	oneTripRate, refusalRate float64
+}
+
+// addNode adds the activity of a node that stands for nodeCount nodes.
+func (s *siteActivity) addNode(activity *telemetry.Activity, nodeCount float64) {
+	if activity.Seconds == 0 {
+		return
+	}
+	scale := nodeCount / activity.Seconds
+	s.oneTripRate += scale * float64(activity.OneTripWrites)
+	s.refusalRate += scale * float64(activity.Refusals)
+	for class, buckets := range activity.Milliseconds {
+		s.histograms[class].AddBuckets(buckets)
+		for _, bucket := range buckets {
+			s.rates[class] += scale * float64(bucket.Count)
 		}
 	}
-	s.Latencies = map[string]Latency{}
+}
+
+func (s *siteActivity) summarizeSite(state health.Site) Site {
+	summarizeClass := func(rate float64, histogram *telemetry.Histogram) Latency {
+		return Latency{rate, histogram.GetQuantile(0.5), histogram.GetQuantile(0.99)}
+	}
+	site := Site{Site: state, Latencies: map[string]Latency{}, OneTripRate: s.oneTripRate, RefusalRate: s.refusalRate}
 	for class := range telemetry.ClassCount {
-		s.Latencies[class.String()] = Latency{rates[class], histograms[class].GetQuantile(0.5), histograms[class].GetQuantile(0.99)}
+		site.Latencies[class.String()] = summarizeClass(s.rates[class], &s.histograms[class])
 	}
+	writes, writeRate := s.histograms[telemetry.ClassWrite], s.rates[telemetry.ClassWrite]+s.rates[telemetry.ClassContendedWrite]
+	writes.AddHistogram(&s.histograms[telemetry.ClassContendedWrite])
+	site.Latencies[anyWriteClass] = summarizeClass(writeRate, &writes)
+	if state.Floor > 0 && writeRate > 0 {
+		// A replica judges by its current floor, which packet loss raises.
+		fastShare := float64(writes.CountBelow(telemetry.OneTripFloors*state.Floor)) / float64(writes.GetCount())
+		site.OneTripRate = min(site.OneTripRate, fastShare*writeRate)
+	}
+	return site
 }

@@ -2,19 +2,23 @@ package statuspage
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vurelia/onetrip/internal/admin/health"
 	"github.com/vurelia/onetrip/internal/admin/telemetry"
-	"github.com/vurelia/onetrip/internal/cluster/placement"
 )
 
 const (
 	// roundInterval is the least time between two rounds of calls, however many pages are open.
 	roundInterval = 1900 * time.Millisecond
 	// maxCallsPerSite bounds a round. A larger site is polled round-robin.
-	maxCallsPerSite = 5
-	reportTimeout   = 2 * time.Second
+	maxCallsPerSite    = 5
+	maxConcurrentCalls = 512
+	reportTimeout      = 2 * time.Second
 	// maxRoundGap is the pause between two rounds after which the earlier reports are discarded.
 	maxRoundGap = 15 * time.Second
 	// HotKeyLimit is the number of keys in a Report.
@@ -23,19 +27,9 @@ const (
 
 // Report is what one node contributes to an Overview.
 type Report struct {
+	health.NodeReport
 	Activity telemetry.Activity `json:"activity"`
-	// Floor is in milliseconds, and 0 if it is unknown.
-	Floor    float64            `json:"floor_ms"`
-	Replicas []Partition        `json:"replicas"`
 	HotKeys  []telemetry.HotKey `json:"hot_keys"`
-}
-
-// Layout lists the members of a cluster.
-type Layout struct {
-	Sites []string
-	// Nodes holds the names of each site's nodes.
-	Nodes      [][]string
-	Partitions []placement.PartitionID
 }
 
 // Poller collects the nodes' reports on demand, and makes no call while no page is open. It is safe for
@@ -59,8 +53,8 @@ type pollResult struct {
 }
 
 // GetSummary returns the summary of the last round, after running a round if that one is outdated.
-// The result must not be modified.
-func (p *Poller) GetSummary(ctx context.Context, layout Layout) Summary {
+// It adds the observations and the share of refusals to input. The result must not be modified.
+func (p *Poller) GetSummary(ctx context.Context, input health.Input) Summary {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	age := time.Since(p.roundTime)
@@ -73,23 +67,27 @@ func (p *Poller) GetSummary(ctx context.Context, layout Layout) Summary {
 	p.round++
 	p.roundTime = time.Now()
 	// Other requests share the results, so one client's disconnect must not fail the calls.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportTimeout)
-	defer cancel()
-	p.results = p.runRound(ctx, layout)
-	p.summary = summarizeResults(layout, p.results, p.round)
+	p.results = p.runRound(context.WithoutCancel(ctx), input.Layout, maxCallsPerSite)
+	p.summary = summarizeResults(input, p.results, p.round)
 	return p.summary
 }
 
-// runRound returns the results of the nodes that are due, and the earlier ones of the other members.
-func (p *Poller) runRound(ctx context.Context, layout Layout) map[string]pollResult {
+// PollAllNodes is like GetSummary, but calls every node now, and shares no result with other requests.
+func (p *Poller) PollAllNodes(ctx context.Context, input health.Input) Summary {
+	single := Poller{FetchReport: p.FetchReport, round: 1}
+	return summarizeResults(input, single.runRound(ctx, input.Layout, len(slices.Concat(input.Nodes...))), single.round)
+}
+
+// runRound returns the results of up to callsPerSite nodes of each site, and the earlier ones of the other members.
+func (p *Poller) runRound(ctx context.Context, layout health.Layout, callsPerSite int) map[string]pollResult {
 	results := map[string]pollResult{}
 	var due []string
 	for site, nodes := range layout.Nodes {
 		// The sites start at different nodes, so that few rounds cover every partition.
-		first := p.round*maxCallsPerSite + site*len(nodes)/len(layout.Nodes)
+		first := p.round*callsPerSite + site*len(nodes)/len(layout.Nodes)
 		for offset := range nodes {
 			node := nodes[(first+offset)%len(nodes)]
-			if offset < maxCallsPerSite {
+			if offset < callsPerSite {
 				due = append(due, node)
 			} else if earlier, isKnown := p.results[node]; isKnown {
 				results[node] = earlier
@@ -97,14 +95,18 @@ func (p *Poller) runRound(ctx context.Context, layout Layout) map[string]pollRes
 		}
 	}
 	fetched := make([]pollResult, len(due))
-	var calls sync.WaitGroup
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentCalls)
 	for index, node := range due {
-		calls.Go(func() {
-			report, err := p.FetchReport(ctx, node)
+		calls.Go(func() error {
+			callContext, cancel := context.WithTimeout(ctx, reportTimeout)
+			defer cancel()
+			report, err := p.FetchReport(callContext, node)
 			fetched[index] = pollResult{report, p.round, err}
+			return nil
 		})
 	}
-	calls.Wait()
+	_ = calls.Wait() // The errors are in fetched.
 	for index, node := range due {
 		results[node] = fetched[index]
 	}

@@ -21,8 +21,8 @@ const (
 func (c Class) String() string { return [ClassCount]string{"read", "write", "contended_write"}[c] }
 
 const (
-	// oneTripFloors is the latency, in floors, from which a write does not count as one round trip.
-	oneTripFloors = 1.5
+	// OneTripFloors is the latency, in floors, from which a write does not count as one round trip.
+	OneTripFloors = 1.5
 	// targetSampleCount is the number of operations whose keys a Recorder samples between two calls of Publish.
 	targetSampleCount = 32
 )
@@ -93,7 +93,7 @@ func (r *Recorder) RecordAnswer(class Class, attemptCount int, latency time.Dura
 		r.counts.RetriedWrites++
 	default:
 		r.counts.FirstWrites++
-		if hasFloor && floors < oneTripFloors {
+		if hasFloor && floors < OneTripFloors {
 			r.counts.OneTripWrites++
 		}
 	}

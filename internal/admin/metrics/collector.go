@@ -1,19 +1,26 @@
-package node
+package metrics
 
 import (
 	"io/fs"
+	"log/slog"
 	"path/filepath"
 	"runtime/debug"
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/vurelia/onetrip/internal/admin/report"
 	"github.com/vurelia/onetrip/internal/admin/telemetry"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/frontend/server"
+	"github.com/vurelia/onetrip/internal/network/clock"
+	"github.com/vurelia/onetrip/internal/storage/statemachine"
+	"github.com/vurelia/onetrip/internal/storage/wal"
 )
 
 // The upper bounds of the histograms' buckets. Each has at most six significant bits, so it is a
@@ -24,31 +31,46 @@ var (
 	floorBounds                 = []float64{0.5, 1, 1.03125, 1.0625, 1.125, 1.25, 1.5, 2, 3, 4, 8}
 )
 
-// collector reads a node's state at each scrape. It describes no metrics in advance, because some
-// exist only once they are measured.
-type collector struct{ node *node }
+// Collector reads a node's state at each scrape.
+type Collector struct {
+	GetView func() report.View
+	// GetMachine returns nil for a replica that no longer runs.
+	GetMachine func(placement.PartitionID) *statemachine.Machine
+	Reporter   *report.Reporter
+	Totals     *telemetry.Totals
+	Server     *server.Server
+	Monitor    *clock.Monitor
+	// GetLog returns the log, which opens after the Collector is registered.
+	GetLog        func() *wal.Log
+	DataDirectory string
+	FileSystem    vfs.FS
+	Logger        *slog.Logger
+}
 
-func (collector) Describe(chan<- *prometheus.Desc) {}
+// Describe describes no metrics in advance, because some exist only once they are measured.
+func (*Collector) Describe(chan<- *prometheus.Desc) {}
 
-func (c collector) Collect(output chan<- prometheus.Metric) {
-	n := c.node
-	s := scrape{output, n.getCluster().Nodes[n.self].Site}
+// Collect implements prometheus.Collector.
+func (c *Collector) Collect(output chan<- prometheus.Metric) {
+	v := c.GetView()
+	s := scrape{output, v.Cluster.Nodes[v.Self].Site}
 	version := "unknown"
 	if build, isKnown := debug.ReadBuildInfo(); isKnown {
 		version = build.Main.Version
 	}
-	s.addGauge("onetrip_info", "The identity of this node.", 1, "cluster", n.getCluster().Name, "node", n.getCluster().Nodes[n.self].Name, "version", version)
-	s.addGauge("onetrip_ready", "1 while /readyz succeeds.", convertBool(n.IsReady()))
-	s.addGauge("onetrip_sites", "Sites of the cluster.", float64(len(n.getCluster().Sites)))
-	s.addGauge("onetrip_cluster_partitions", "Founded partitions of the cluster.", float64(n.countBootstrappedPartitions()))
-	n.collectOperations(s)
-	n.collectReplicas(s)
-	n.collectNetwork(s)
-	n.collectStorage(s)
+	s.addGauge("onetrip_info", "The identity of this node.", 1, "cluster", v.Cluster.Name, "node", v.Cluster.Nodes[v.Self].Name, "version", version)
+	s.addGauge("onetrip_ready", "1 while /readyz succeeds.", convertBool(c.Reporter.CheckReadiness() == nil))
+	s.addGauge("onetrip_sites", "Sites of the cluster.", float64(len(v.Cluster.Sites)))
+	s.addGauge("onetrip_cluster_partitions", "Bootstrapped partitions of the cluster.", float64(countBootstrappedPartitions(v.Membership)))
+	collectHealth(s, c.Reporter.AssessLocalPartitions())
+	c.collectOperations(s)
+	c.collectReplicas(s, v)
+	c.collectNetwork(s, v)
+	c.collectStorage(s, v)
 }
 
-func (n *node) countBootstrappedPartitions() (count int) {
-	for _, assignment := range n.view.Load().membership.Partitions {
+func countBootstrappedPartitions(current *membership.Membership) (count int) {
+	for _, assignment := range current.Partitions {
 		if assignment.State != membership.StateBootstrap {
 			count++
 		}
@@ -56,8 +78,8 @@ func (n *node) countBootstrappedPartitions() (count int) {
 	return count
 }
 
-func (n *node) collectOperations(s scrape) {
-	counts := n.metrics.answers.Totals.GetCounts()
+func (c *Collector) collectOperations(s scrape) {
+	counts := c.Totals.GetCounts()
 	for class := range telemetry.ClassCount {
 		s.addHistogram("onetrip_latency_seconds", "Time from the arrival of an operation at a replica of this node to its answer.",
 			&counts.Milliseconds[class], latencyBoundsInMilliseconds, millisecondsPerSecond, "class", class.String())
@@ -71,31 +93,22 @@ func (n *node) collectOperations(s scrape) {
 	s.addCounter("onetrip_stale_reads_total", "STALEGET operations at this node's replicas.", counts.StaleReads)
 	for index, code := range server.RefusalCodes {
 		s.addCounter("onetrip_errors_total", "Availability errors that this node sent to its clients.",
-			n.server.Refusals[index].Load(), "error", strings.ToLower(code))
+			c.Server.Refusals[index].Load(), "error", strings.ToLower(code))
 	}
-	s.addGauge("onetrip_client_connections", "Open client connections.", float64(n.server.GetConnectionCount()))
-	s.addGauge("onetrip_client_connection_limit", "Client connections from which further ones are refused.", float64(n.server.GetConnectionLimit()))
-}
-
-func (n *node) getStatistics() server.Statistics {
-	counts := n.metrics.answers.Totals.GetCounts()
-	statistics := server.Statistics{KeyCount: n.router.CountKeys(), OperationCount: counts.StaleReads}
-	for class := range telemetry.ClassCount {
-		statistics.OperationCount += counts.Milliseconds[class].GetCount()
-	}
-	return statistics
+	s.addGauge("onetrip_client_connections", "Open client connections.", float64(c.Server.GetConnectionCount()))
+	s.addGauge("onetrip_client_connection_limit", "Client connections from which further ones are refused.", float64(c.Server.GetConnectionLimit()))
 }
 
 // collectReplicas reports sums over the node's replicas, or the worst value of any.
-func (n *node) collectReplicas(s scrape) {
+func (c *Collector) collectReplicas(s scrape, v report.View) {
 	var epoch order.Epoch
 	var servingCount, coordinatedCount, haltedCount, requestCount, retainedBytes int
 	var keyCount int64
 	var floor, lag, durableLag, linkDelay time.Duration
-	siteCount := len(n.getCluster().Sites)
-	liveCount, connected := siteCount, knowledge.NewFullSiteSet(siteCount)
+	siteCount := len(v.Cluster.Sites)
+	connected := knowledge.NewFullSiteSet(siteCount)
 	schemeCounts := map[string]int{}
-	partitions := n.getPartitions()
+	partitions := v.Partitions
 	for _, local := range partitions {
 		status, gauges := local.GetStatus(), local.GetGauges()
 		if local.IsServing() {
@@ -108,7 +121,6 @@ func (n *node) collectReplicas(s scrape) {
 			haltedCount++
 		}
 		if configuration := status.Configuration; configuration != nil {
-			liveCount = min(liveCount, getLiveSites(status, local.IsServing()).Count())
 			schemeCounts[configuration.Scheme.Name]++
 		}
 		connected &= status.Connected
@@ -133,42 +145,39 @@ func (n *node) collectReplicas(s scrape) {
 	if floor > 0 {
 		s.addGauge("onetrip_floor_seconds", "Round trip to the farthest member of the nearest live majority.", floor.Seconds())
 	}
-	if len(schemeCounts) > 0 {
-		s.addGauge("onetrip_live_sites", "Fewest voting sites in the latest epoch of a replica.", float64(liveCount))
-	}
 	for name, count := range schemeCounts {
 		s.addGauge("onetrip_scheme_partitions", "Replicas on this node, by the scheme of their latest epoch.", float64(count), "scheme", name)
 	}
-	for site := range knowledge.NewFullSiteSet(siteCount).Without(n.getCluster().GetSite(n.self)).All() {
+	for site := range knowledge.NewFullSiteSet(siteCount).Without(v.Cluster.GetSite(v.Self)).All() {
 		s.addGauge("onetrip_link_up", "1 while every replica of this node hears from its peer at a site.",
-			convertBool(connected.Has(site)), "peer_site", n.getCluster().Sites[site].Name)
+			convertBool(connected.Has(site)), "peer_site", v.Cluster.Sites[site].Name)
 	}
 }
 
-func (n *node) collectNetwork(s scrape) {
-	roundTrips, jitter := n.monitor.GetCurrentRoundTrips()
-	own := n.getCluster().GetSite(n.self)
+func (c *Collector) collectNetwork(s scrape, v report.View) {
+	roundTrips, jitter := c.Monitor.GetCurrentRoundTrips()
+	own := v.Cluster.GetSite(v.Self)
 	for site, roundTrip := range roundTrips[own] {
-		if name := n.getCluster().Sites[site].Name; roundTrip > 0 {
+		if name := v.Cluster.Sites[site].Name; roundTrip > 0 {
 			s.addGauge("onetrip_link_round_trip_seconds", "Median round trip to a site.", roundTrip.Seconds(), "peer_site", name)
 			s.addGauge("onetrip_link_jitter_seconds", "How much longer a slow round trip to a site takes.", jitter[own][site].Seconds(), "peer_site", name)
 		}
 	}
-	if n.monitor.IsSynchronized() {
-		s.addGauge("onetrip_clock_offset_seconds", "How far this node's wall clock is ahead of the cluster's time, or behind it if negative.", n.monitor.GetWallClockError().Seconds())
-		s.addGauge("onetrip_clock_pending_step_seconds", "How far most wall clocks have stepped ahead, or back if negative, without accept-time.", n.monitor.GetPendingStep().Seconds())
+	if c.Monitor.IsSynchronized() {
+		s.addGauge("onetrip_clock_offset_seconds", "How far this node's wall clock is ahead of the cluster's time, or behind it if negative.", c.Monitor.GetWallClockError().Seconds())
+		s.addGauge("onetrip_clock_pending_step_seconds", "How far most wall clocks have stepped ahead, or back if negative, without accept-time.", c.Monitor.GetPendingStep().Seconds())
 	}
 }
 
-func (n *node) collectStorage(s scrape) {
-	syncTimes := n.storage.log.GetSyncTimes()
+func (c *Collector) collectStorage(s scrape, v report.View) {
+	syncTimes := c.GetLog().GetSyncTimes()
 	s.addHistogram("onetrip_fsync_seconds", "Time to write and sync one group of log records.", &syncTimes, syncBoundsInMilliseconds, millisecondsPerSecond)
-	s.addGauge("onetrip_wal_bytes", "Size of the write-ahead log.", float64(n.storage.log.GetSize()))
-	s.addGauge("onetrip_data_is_copy", "1 while the data comes from a copy that has not caught up, which trust-disk refuses.", convertBool(n.storage.log.IsCopy()))
-	s.addGauge("onetrip_data_bytes", "Size of the files in the data directory.", float64(sumFileSizes(n.storage.directory)))
+	s.addGauge("onetrip_wal_bytes", "Size of the write-ahead log.", float64(c.GetLog().GetSize()))
+	s.addGauge("onetrip_data_is_copy", "1 while the data comes from a copy that has not caught up, which trust-disk refuses.", convertBool(c.GetLog().IsCopy()))
+	s.addGauge("onetrip_data_bytes", "Size of the files in the data directory.", float64(sumFileSizes(c.DataDirectory)))
 	var tableBytes, tableLimitBytes int64
-	for id := range n.getPartitions() {
-		if hosted := n.getMachine(id); hosted != nil {
+	for id := range v.Partitions {
+		if hosted := c.GetMachine(id); hosted != nil {
 			statistics := hosted.GetStoreStatistics()
 			tableBytes += statistics.MemoryBytes
 			tableLimitBytes += statistics.MemoryLimitBytes
@@ -176,9 +185,9 @@ func (n *node) collectStorage(s scrape) {
 	}
 	s.addGauge("onetrip_cached_rows_bytes", "Memory of the rows that are read without the disk.", float64(tableBytes))
 	s.addGauge("onetrip_cached_rows_limit_bytes", "The share of cache_bytes for those rows. Eviction starts at about 95% of it.", float64(tableLimitBytes))
-	usage, err := n.host.getFileSystem().GetDiskUsage(n.storage.directory)
+	usage, err := c.FileSystem.GetDiskUsage(c.DataDirectory)
 	if err != nil {
-		n.logger.Warn("reading the disk usage failed", "error", err)
+		c.Logger.Warn("reading the disk usage failed", "error", err)
 		return
 	}
 	s.addGauge("onetrip_disk_size_bytes", "Size of the data directory's file system.", float64(usage.TotalBytes))
