@@ -55,11 +55,11 @@ func checkMetricNames(t *testing.T, scraped families) {
 	paths, err := filepath.Glob("../../docs/*.md")
 	testutil.RequireNoError(t, err)
 	histogramSuffix := regexp.MustCompile(`_(bucket|sum|count)$`)
-	infoFields := []string{"onetrip_cluster", "onetrip_site", "onetrip_node"} // of the command INFO
+	otherNames := []string{"onetrip_cluster", "onetrip_site", "onetrip_node", "onetrip_exec"} // of INFO and FCALL
 	for _, path := range append(paths, rulesPath, "../../README.md") {
 		for _, name := range findMatches(t, path, namePattern) {
 			isHistogramPart := scraped[histogramSuffix.ReplaceAllString(name, "")].GetType().String() == "HISTOGRAM"
-			if scraped[name] == nil && !isHistogramPart && !slices.Contains(infoFields, name) {
+			if scraped[name] == nil && !isHistogramPart && !slices.Contains(otherNames, name) {
 				t.Errorf("%s names the metric %s, which the node does not export", path, name)
 			}
 		}
