@@ -33,3 +33,5 @@ From a connection that names itself ioredis, `EXEC` refuses a transaction that c
 **What remains.** A bare `ONCE` or `STALEGET` without the prefix is a valid command on another key, and so is a `CHECK` of a key that the transaction does not write.
 
 **Tests.** `clients.TestGlidePipelineKeepsOrder`, `TestClusterPipelineKeepsOrderOfOnceWithoutLibraryName`, `TestIoredisKeyPrefixCoversCallsAndSkipsOnce`, and `server/misrouted_test.go`.
+
+**Since then.** A [review](../reviews/clients-and-onetrip-exec.md) traced the accepted `ONCE`, and made the rule for former slots depend on the connection.

@@ -32,3 +32,5 @@ other clients. PHP programs avoid the wait with `onetrip_exec`.
 **Not changed.** Inside `pipeline()`, the plain client returns an empty array for the failed transaction, and shifts nothing.
 
 **Tests.** `clients.TestPhpredisReportsFailedCheckAndKeepsLaterReplies`, and `server/stepwise_exec_test.go`.
+
+**Since then.** A [review](../reviews/clients-and-onetrip-exec.md) found that the added errors were not safe for redis-cli, and changed their framing.

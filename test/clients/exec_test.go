@@ -15,7 +15,12 @@ import (
 
 // startShardedCluster returns a node whose shard address shows two masters.
 func startShardedCluster(t *testing.T) clusterfile.Node {
-	seed := clustertest.Start(t, localcluster.Options{NodesPerSite: 2}).GetFile().Nodes[0]
+	return waitForShards(t, clustertest.Start(t, localcluster.Options{NodesPerSite: 2}))
+}
+
+// waitForShards returns the first node of cluster once its shard address shows two masters.
+func waitForShards(t *testing.T, cluster *clustertest.Cluster) clusterfile.Node {
+	seed := cluster.GetFile().Nodes[0]
 	waitForTopology(t, newPlainClient(t, &redis.Options{Addr: seed.ShardAddress, DisableIdentity: true}), 2)
 	return seed
 }

@@ -5,31 +5,46 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-func TestPhpredisReportsFailedCheckAndKeepsLaterReplies(t *testing.T) {
-	address, _ := startCluster(t)
+func checkPhpredisFailure(t *testing.T, class, method, address string) {
 	host, port, err := net.SplitHostPort(address)
 	testutil.RequireNoError(t, err)
+	var result struct {
+		HasFailed    bool    `json:"hasFailed"`
+		LastError    string  `json:"lastError"`
+		Seconds      float64 `json:"seconds"`
+		LaterReplies []any   `json:"laterReplies"`
+	}
+	output := runProgram(t, "", "php", "php/failed_check.php", class, method, host, port)
+	testutil.RequireNoError(t, json.Unmarshal([]byte(output), &result))
+	if !result.HasFailed || !strings.Contains(result.LastError, "CHECKFAILED 0") || result.Seconds > 2 ||
+		fmt.Sprint(result.LaterReplies) != "[true false first]" {
+		t.Errorf("the result is %s, expected a failure with CHECKFAILED within 2 s, and then the replies true, false and first", output)
+	}
+}
+
+func TestPhpredisReportsFailedCheckAndKeepsLaterReplies(t *testing.T) {
+	address, _ := startCluster(t)
 	for _, class := range []string{"Redis", "RedisCluster"} {
 		for _, method := range []string{"MULTI", "FCALL"} {
-			t.Run(class+"/"+method, func(t *testing.T) {
-				var result struct {
-					HasFailed    bool    `json:"hasFailed"`
-					LastError    string  `json:"lastError"`
-					Seconds      float64 `json:"seconds"`
-					LaterReplies []any   `json:"laterReplies"`
-				}
-				output := runProgram(t, "", "php", "php/failed_check.php", class, method, host, port)
-				testutil.RequireNoError(t, json.Unmarshal([]byte(output), &result))
-				if !result.HasFailed || !strings.Contains(result.LastError, "CHECKFAILED 0") || result.Seconds > 2 ||
-					fmt.Sprint(result.LaterReplies) != "[true false first]" {
-					t.Errorf("the result is %s, expected a failure with CHECKFAILED within 2 s, and then the replies true, false and first", output)
-				}
-			})
+			t.Run(class+"/"+method, func(t *testing.T) { checkPhpredisFailure(t, class, method, address) })
 		}
 	}
+}
+
+// A client fails if it sends its next command between the closing errors and the FIN.
+func TestEveryPhpredisClientReconnectsAfterFailedCheck(t *testing.T) {
+	address, _ := startCluster(t)
+	var running sync.WaitGroup
+	for clientIndex := range 30 {
+		running.Go(func() {
+			t.Run(fmt.Sprint(clientIndex), func(t *testing.T) { checkPhpredisFailure(t, "Redis", "MULTI", address) })
+		})
+	}
+	running.Wait()
 }

@@ -23,6 +23,7 @@ func TestPipedRedisCLIRunsNoWriteWithoutItsCheck(t *testing.T) {
 	for key, test := range map[string]struct{ option, firstInput, secondInput, expectedSuffix string }{
 		"longer-hold":        {"", hold, "MULTI\nCHECK KEY ABSENT\nTOKEN KEY id\nSET KEY held\nEXEC\n", stopped},
 		"write-before-check": {"", "MULTI\nCHECK KEY ABSENT\nEXEC\n", "MULTI\nSET KEY held\nSET KEY held\nCHECK KEY ABSENT\nEXEC\n", stopped},
+		"lower-case-exec":    {"", strings.Replace(hold, "EXEC", "exec", 1), hold, completed},
 		"resp3":              {"-3", hold, hold, completed},
 	} {
 		t.Run(key, func(t *testing.T) {

@@ -71,6 +71,8 @@ type connection struct {
 	lastExec *stepwiseExec
 	// handlesExecErrors is set once the client is known not to be phpredis's plain client.
 	handlesExecErrors bool
+	// hasMisrouted is set once checkRouting has refused a command.
+	hasMisrouted bool
 }
 
 // newConnection takes ownership of accepted, and closes it after an error.

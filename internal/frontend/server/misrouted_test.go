@@ -45,8 +45,8 @@ func TestFormerSlotsAreAcceptedOnlyForTheirRetention(t *testing.T) {
 		{1, nil, [2]bool{false, false}},
 	} {
 		now = now.Add(step.delay)
-		getTime := func() time.Time { return now }
-		if actual := [2]bool{view.acceptsSlot(ownedSlot, getTime), view.acceptsSlot(substitutedSlot, getTime)}; actual != step.expected {
+		c, getTime := &connection{startTime: now}, func() time.Time { return now }
+		if actual := [2]bool{c.acceptsSlot(view, ownedSlot, getTime), c.acceptsSlot(view, substitutedSlot, getTime)}; actual != step.expected {
 			t.Errorf("before the layout of step %d, acceptsSlot returns %v, expected %v", index, actual, step.expected)
 		}
 		previous := view

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/frontend/resp"
+	"github.com/vurelia/onetrip/internal/platform/fiber"
 )
 
 // phpredis mishandles an error reply to EXEC, and sends no library name. Its cluster client then sends DISCARD, and
@@ -33,9 +34,10 @@ type stepwiseExec struct {
 }
 
 // trackStepwiseExec precedes the request of an EXEC, which startRequest then links to c.lastExec.
-func (c *connection) trackStepwiseExec() {
-	if c.deferred.isEmpty() {
-		isUnidentified := c.identity.libraryName == "" && c.identity.protocol == resp.RESP2
+// phpredis sends commandName in upper case.
+func (c *connection) trackStepwiseExec(commandName []byte) {
+	if c.deferred.isEmpty() && c.transaction.isOpen {
+		isUnidentified := c.identity.libraryName == "" && c.identity.protocol == resp.RESP2 && string(commandName) == "EXEC"
 		c.lastExec = &stepwiseExec{commandCount: c.transaction.commandCount, mayAwaitElements: isUnidentified && !c.handlesExecErrors}
 	}
 }
@@ -62,6 +64,7 @@ func (c *connection) recordExecError(exec *stepwiseExec, reply []byte) {
 	cause := string(reply[1:min(len(reply)-len("\r\n"), maxRepeatedErrorBytes)])
 	time.AfterFunc(execErrorTimeout, func() {
 		if c.stopWaitingInputUnless(&exec.hasSuccessor) {
+			fiber.CorkOutput(c.socket) // phpredis reconnects only if the FIN precedes its next command.
 			c.pipeline.appendComplete(newRequest(c.pipeline, resp.RESP2), formatClosingError(cause, exec.commandCount))
 			c.pipeline.closeInput()
 		}

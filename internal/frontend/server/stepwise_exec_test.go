@@ -23,6 +23,14 @@ func TestOnlyTheDiscardAfterAFailedStepwiseExecSucceeds(t *testing.T) {
 	client.runScript(refusedDiscard)
 }
 
+// An EXEC is rejected in the same way if its user's role was lowered after MULTI.
+func TestDiscardAfterARejectedStepwiseExecSucceeds(t *testing.T) {
+	client := startServer(t, newTestOptions()).connectClient()
+	for _, line := range []string{"MULTI => OK", "DEL seat => QUEUED", "EXEC extra => EXECABORT ...", "DISCARD => OK"} {
+		client.runScript(line)
+	}
+}
+
 func TestOnlyAnUnidentifiedSilentClientIsClosedAfterAFailedStepwiseExec(t *testing.T) {
 	t.Parallel()
 	server := startServer(t, newTestOptions())

@@ -143,6 +143,7 @@ func (c *connection) rejectCommand(arguments [][]byte, err error) {
 	}
 	switch {
 	case spec.Name == "exec":
+		c.trackStepwiseExec(arguments[0])
 		c.transaction = transaction{}
 		err = newExecAbortError(err.Error())
 	case c.transaction.isOpen && errors.Is(err, errClientMemory):
@@ -216,7 +217,7 @@ func (c *connection) runTransactionCommand(spec *registry.Spec, arguments [][]by
 	case spec.Name == "exec" && !isOpen:
 		c.queueError(errors.New("ERR EXEC without MULTI"))
 	case spec.Name == "exec":
-		c.trackStepwiseExec()
+		c.trackStepwiseExec(arguments[0])
 		c.queueError(c.submitTransaction())
 		c.transaction = transaction{}
 	case spec.Name == "discard" && !isOpen && len(c.unqueuedGuards) > 0:

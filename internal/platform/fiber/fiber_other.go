@@ -66,3 +66,6 @@ func SetBatchingInterval(time.Duration) {}
 
 // CountUndeliveredBytes returns 0, because only Linux reports the bytes that the peer has not acknowledged.
 func CountUndeliveredBytes(Socket) int { return 0 }
+
+// CorkOutput has no effect, because only Linux has TCP_CORK.
+func CorkOutput(Socket) {}

@@ -360,3 +360,10 @@ func CountUndeliveredBytes(socket Socket) int {
 	socket.Control(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetUint32(int(descriptor), unix.SIOCOUTQ) })
 	return int(byteCount)
 }
+
+// CorkOutput delays partial segments until CloseWrite, for at most 200 ms, so that the last one carries the FIN.
+func CorkOutput(socket Socket) {
+	socket.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CORK, 1) // An open socket accepts it.
+	})
+}

@@ -12,7 +12,8 @@ if ($class === 'Redis') {
 } else {
     $client = new RedisCluster(null, ["$host:$port"], TIMEOUT_SECONDS, TIMEOUT_SECONDS);
 }
-[$soldSeat, $freeSeat] = ["{{$class}$method}sold", "{{$class}$method}free"];
+$hashTag = '{' . getmypid() . '}';
+[$soldSeat, $freeSeat] = ["{$hashTag}sold", "{$hashTag}free"];
 $routing = $class === 'Redis' ? [] : [$soldSeat];
 $client->set($soldSeat, 'first');
 
