@@ -9,7 +9,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/network/security"
-	"github.com/vurelia/onetrip/internal/node"
+	"github.com/vurelia/onetrip/internal/storage/datadir"
 )
 
 func newCheckCommand() *cobra.Command {
@@ -41,7 +41,7 @@ func newCheckCommand() *cobra.Command {
 
 // describeCertificate returns a line about a node's valid certificate, or nothing if TLS is off.
 func describeCertificate(cluster *config.Cluster, nodeName string) (string, error) {
-	cluster, id, err := node.FindEntry(vfs.Default, cluster, nodeName)
+	cluster, id, err := datadir.FindEntry(vfs.Default, cluster, nodeName)
 	if err != nil || cluster.CertificateDirectory == "" {
 		return "", err
 	}

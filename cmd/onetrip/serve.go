@@ -19,6 +19,7 @@ import (
 	"github.com/vurelia/onetrip/internal/node"
 	"github.com/vurelia/onetrip/internal/platform/limits"
 	"github.com/vurelia/onetrip/internal/platform/timer"
+	"github.com/vurelia/onetrip/internal/storage/datadir"
 )
 
 const (
@@ -67,7 +68,7 @@ func serveNode(ctx context.Context, configPath, nodeName string, logger *slog.Lo
 	if err != nil {
 		return err
 	}
-	cluster, self, err := node.FindEntry(vfs.Default, cluster, nodeName)
+	cluster, self, err := datadir.FindEntry(vfs.Default, cluster, nodeName)
 	if err != nil {
 		return err
 	}
@@ -76,7 +77,7 @@ func serveNode(ctx context.Context, configPath, nodeName string, logger *slog.Lo
 	adviseHugeHeap()
 	startTime := time.Now()
 	err = runNode(ctx, cluster, self, logger, logOutput.droppedLines)
-	if errors.Is(err, node.ErrRepairable) && ctx.Err() == nil {
+	if errors.Is(err, datadir.ErrRepairable) && ctx.Err() == nil {
 		logger.Error("restarting", "error", err)
 		if timer.SleepFor(ctx, minRestartInterval-time.Since(startTime)) == nil {
 			logOutput.flushLines()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/backup/rowstream"
+	"github.com/vurelia/onetrip/internal/cluster/config/configtest"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/command/commandtest"
@@ -27,10 +28,10 @@ var everySlot = rowstream.SlotRange{LastSlot: slotmap.SlotCount - 1}
 
 // openDataServer returns the dataServer of a node that does not run.
 func openDataServer(t *testing.T) *dataServer {
-	n, err := openNode(Host{Memory: &diskproof.Memory{}}, newCluster(t), 0, accessControl{}, slog.New(slog.DiscardHandler))
+	n, err := openNode(Host{Memory: &diskproof.Memory{}}, configtest.NewCluster(t), 0, accessControl{}, slog.New(slog.DiscardHandler))
 	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, n.storage.openLog())
-	t.Cleanup(func() { testutil.RequireNoError(t, n.storage.close()) })
+	testutil.RequireNoError(t, n.storage.OpenLog())
+	t.Cleanup(func() { testutil.RequireNoError(t, n.storage.Close()) })
 	return &dataServer{node: n, scanLimiter: rate.NewLimiter(scanCostPerSecond, scanSliceCost)}
 }
 

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -13,12 +12,11 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/storage/datadir"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
 const methodInspectSurvivor method = "inspect-survivor"
-
-var errNoData = errors.New("the replica has no data")
 
 // FindSurvivors implements admin.DataServer.
 func (s *dataServer) FindSurvivors(ctx context.Context, _ struct{}) ([]admin.Survivor, error) {
@@ -93,7 +91,7 @@ func (s *dataServer) describeCheckpoint(id placement.PartitionID, snapshot *stat
 	checkpoint := snapshot.GetCheckpoint()
 	survivor := admin.Survivor{Position: checkpoint.Position, KeyCount: snapshot.GetKeyCount()}
 	if checkpoint.Position == (order.Position{}) {
-		return survivor, errNoData
+		return survivor, datadir.ErrNoData
 	}
 	summary, err := replica.DecodeCheckpointSummary(checkpoint.Metadata, len(s.node.getCluster().Sites))
 	if err != nil {
@@ -108,7 +106,7 @@ func (s *dataServer) describeCheckpoint(id placement.PartitionID, snapshot *stat
 	}
 	switch ownership := cmp.Or(summary.Ownership, latest.Ownership); {
 	case ownership == nil:
-		return survivor, errNoData
+		return survivor, datadir.ErrNoData
 	case ownership.RestorePhase.IsRestoring() || latest.IsRestoring():
 	case summary.Ownership == nil || ownership.IsRestoreUnknown:
 		survivor.UnconfirmedSlots = command.SelectCompleteSlots(snapshot, ownership)

@@ -5,11 +5,12 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/cluster/config/configtest"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 )
 
 func TestNodeWithoutMembershipListsNoSurvivors(t *testing.T) {
-	cluster, n := newCluster(t), &node{}
+	cluster, n := configtest.NewCluster(t), &node{}
 	n.view.Store(&view{membership: membership.New(cluster, 0), cluster: cluster})
 	if survivors, err := (&dataServer{node: n}).FindSurvivors(t.Context(), struct{}{}); !errors.Is(err, admin.ErrUnavailable) {
 		t.Errorf("FindSurvivors returned %v, %v; expected %v", survivors, err, admin.ErrUnavailable)

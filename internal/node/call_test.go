@@ -14,6 +14,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/config/configtest"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -35,7 +36,7 @@ func TestOnlyCallWithRequestIsLoggedAsFailed(t *testing.T) {
 }
 
 func TestStreamRefusalKeepsItsSentinel(t *testing.T) {
-	cluster := newCluster(t)
+	cluster := configtest.NewCluster(t)
 	n := &node{logger: slog.New(slog.DiscardHandler), registry: registry{methods: map[method]callHandler{}}}
 	n.view.Store(&view{membership: membership.New(cluster, 1), cluster: cluster})
 	addStreamMethod(n, methodReadRows, func(_ context.Context, isOwned bool, stream io.ReadWriter) error {
@@ -58,7 +59,7 @@ func TestStreamRefusalKeepsItsSentinel(t *testing.T) {
 }
 
 func TestTryReplicasClassifiesFailures(t *testing.T) {
-	cluster, errOther := newCluster(t), errors.New("other")
+	cluster, errOther := configtest.NewCluster(t), errors.New("other")
 	n := &node{self: 1}
 	n.view.Store(&view{cluster: cluster, placement: placement.New(cluster)})
 	for name, test := range map[string]struct {

@@ -13,12 +13,12 @@ func (n *node) setUpClockFiles() error {
 	if n.host.Clocks != nil {
 		n.monitor.SetHostClocks(n.host.Clocks)
 	}
-	holdoverFile, err := n.host.Memory.OpenHoldover(n.storage.directory)
+	holdoverFile, err := n.host.Memory.OpenHoldover(n.storage.Path)
 	if err != nil {
 		return err
 	}
 	fileSystem := n.host.getFileSystem()
-	legacyPath, boundPath := n.getLegacyClockPath(), filepath.Join(n.storage.directory, "time-bound")
+	legacyPath, boundPath := n.getLegacyClockPath(), filepath.Join(n.storage.Path, "time-bound")
 	for path, saveFile := range map[string]func(context.Context, vfs.FS, string) error{legacyPath: n.monitor.SaveLegacyDelay, boundPath: n.monitor.SaveStartBound} {
 		n.addTask(func(ctx context.Context) {
 			if err := saveFile(ctx, fileSystem, path); err != nil {
@@ -32,4 +32,4 @@ func (n *node) setUpClockFiles() error {
 	return err
 }
 
-func (n *node) getLegacyClockPath() string { return filepath.Join(n.storage.directory, "clock") }
+func (n *node) getLegacyClockPath() string { return filepath.Join(n.storage.Path, "clock") }

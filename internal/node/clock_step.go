@@ -46,7 +46,7 @@ func (n *node) setUpClockSteps() {
 	n.addTask(n.recordClockSteps)
 }
 
-func (n *node) getClockStepPath() string { return filepath.Join(n.storage.directory, "clock-steps") }
+func (n *node) getClockStepPath() string { return filepath.Join(n.storage.Path, "clock-steps") }
 
 func (n *node) saveClockSteps() error {
 	return n.monitor.SaveStepState(n.host.getFileSystem(), n.getClockStepPath())

@@ -111,7 +111,7 @@ func (n *node) setUpComparison(scanLimiter *rate.Limiter) {
 	addMethod(n, methodHaltReplica, func(ctx context.Context, id placement.PartitionID) (struct{}, error) {
 		local, err := n.findLocalPartition(id)
 		if err == nil {
-			err = errors.Join(local.HaltForWrongRows(ctx), n.storage.markWrongRows(id))
+			err = errors.Join(local.HaltForWrongRows(ctx), n.storage.MarkWrongRows(id))
 		}
 		return struct{}{}, err
 	})

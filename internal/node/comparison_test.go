@@ -9,11 +9,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/vurelia/onetrip/internal/cluster/config/configtest"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 )
 
 func TestLocalDigestTimesOutOnlyWithoutProgress(t *testing.T) {
-	cluster := newCluster(t)
+	cluster := configtest.NewCluster(t)
 	for isBlocked, expectedError := range map[bool]string{false: "", true: fmt.Sprintf("node %s sent nothing for 15s", cluster.Nodes[0].Name)} {
 		synctest.Test(t, func(t *testing.T) {
 			n := &node{logger: slog.New(slog.DiscardHandler), registry: registry{methods: map[method]callHandler{}}}

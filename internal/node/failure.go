@@ -5,11 +5,8 @@ import (
 	"fmt"
 
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/storage/datadir"
 )
-
-// ErrRepairable is wrapped by the error of Run when the node found damage on its disk. A new process
-// reads the files again, and if they are still damaged, quarantines them and copies the data from its peers.
-var ErrRepairable = errors.New("the node must restart to repair its data")
 
 // runUntilFailure returns the error of step, or a failure that is reported meanwhile. A store operation
 // that fails, as on a full disk, reports its failure and never returns.
@@ -37,7 +34,7 @@ func (n *node) reportFailure(err error) {
 // classifyFailure marks the failures that a restart repairs.
 func classifyFailure(err error) error {
 	if errors.Is(err, diskfile.ErrDamaged) {
-		return fmt.Errorf("%w: %w", ErrRepairable, err)
+		return fmt.Errorf("%w: %w", datadir.ErrRepairable, err)
 	}
 	return fmt.Errorf("the node has stopped: %w", err)
 }

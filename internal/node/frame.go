@@ -16,7 +16,7 @@ import (
 // This file carries the messages between replicas. A frame has the partition's ID, the version of the
 // sender's membership, and the message.
 
-// newFrameSender returns the partition.Options.Send of a partition.
+// newFrameSender returns the partition.datadir.Options.Send of a partition.
 func (n *node) newFrameSender(id placement.PartitionID) func(to knowledge.Site, message []byte) {
 	var frame []byte // Only the log's writer sends.
 	return func(to knowledge.Site, message []byte) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/config/configtest"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
@@ -13,7 +14,7 @@ import (
 // The receiver is tokyo-0, while milan-1 replaces milan-0.
 func TestFenceIgnoresOldReplicaAndThoseThatMayHearIt(t *testing.T) {
 	const oldNode, otherNode, newNode config.NodeID = 1, 2, 3
-	cluster := newCluster(t)
+	cluster := configtest.NewCluster(t)
 	versions := []*membership.Membership{membership.New(cluster, 0), membership.New(cluster, 1)}
 	cluster.Nodes = append(cluster.Nodes, config.Node{Name: "milan-1", Site: "milan"})
 	target := membership.NewTarget(cluster)

@@ -23,7 +23,7 @@ type Host struct {
 	Clocks clock.HostClocks
 	Listen func(address string) (net.Listener, error)
 	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
-	// WrapMachine is that of partition.Options.
+	// WrapMachine is that of partition.datadir.Options.
 	WrapMachine func(replica.StateMachine) replica.StateMachine
 }
 

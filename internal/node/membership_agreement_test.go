@@ -11,6 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/consensus/paxos"
+	"github.com/vurelia/onetrip/internal/storage/datadir"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
 	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -19,16 +20,16 @@ import (
 // storeVote kills the first node, and stores in its directory a vote for a successor that changeSuccessor has
 // modified. It returns the current membership.
 func storeVote(t *testing.T, c *clustertest.Cluster, changeSuccessor func(*membership.Membership)) *membership.Membership {
-	files := &storage{directory: c.GetFile().Nodes[0].DataDirectory}
+	files := &datadir.Directory{Path: c.GetFile().Nodes[0].DataDirectory}
 	c.ApplyFault("kill", "site0/0")
-	current, _, err := files.loadMembership()
+	current, _, err := files.LoadMembership()
 	testutil.RequireNoError(t, err)
 	next := current.WithoutNodes(nil)
 	changeSuccessor(next)
 	vote := paxos.Vote{Ballot: paxos.Ballot{Round: 1, Proposer: 1}}
 	vote.Value, err = json.Marshal(next)
 	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, files.saveMembership(current, paxos.Acceptor{Promised: vote.Ballot, Accepted: vote}))
+	testutil.RequireNoError(t, files.SaveMembership(current, paxos.Acceptor{Promised: vote.Ballot, Accepted: vote}))
 	return current
 }
 
@@ -105,7 +106,7 @@ func TestBareMajorityChoosesNoSecondSuccessor(t *testing.T) {
 	c := clustertest.Start(t, localcluster.Options{})
 	current := storeVote(t, c, func(next *membership.Membership) { next.Nodes[2].Addresses.Client = "localhost:2" })
 	c.ApplyFault("kill", "site1/0")
-	testutil.RequireNoError(t, (&storage{directory: c.GetFile().Nodes[1].DataDirectory}).saveMembership(current, paxos.Acceptor{Promised: paxos.Ballot{Round: 1}}))
+	testutil.RequireNoError(t, (&datadir.Directory{Path: c.GetFile().Nodes[1].DataDirectory}).SaveMembership(current, paxos.Acceptor{Promised: paxos.Ballot{Round: 1}}))
 	c.ApplyFault("start", "site1/0")
 	client := admin.Client{Address: c.GetFile().Nodes[1].AdminAddress}
 	requireRefusal := func(waitReason string, adopted membership.Membership) {

@@ -7,16 +7,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/vurelia/onetrip/internal/cluster/config/configtest"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/consensus/paxos"
+	"github.com/vurelia/onetrip/internal/storage/datadir"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 func TestFailedWriteOfVoteStopsNode(t *testing.T) {
 	host := Host{FileSystem: errorfs.Wrap(vfs.NewMem(), errorfs.ErrInjected), Memory: &diskproof.Memory{}}
-	n := &node{host: host, storage: &storage{host: host}, failures: make(chan error, 1)}
-	n.view.Store(&view{membership: membership.New(newCluster(t), 1)})
+	n := &node{host: host, storage: &datadir.Directory{Options: datadir.Options{FileSystem: host.FileSystem, Memory: host.Memory}}, failures: make(chan error, 1)}
+	n.view.Store(&view{membership: membership.New(configtest.NewCluster(t), 1)})
 	testutil.RequireNoError(t, n.openVoteProof())
 	if _, err := n.serveMembershipVote(t.Context(), membershipVote{Version: 1, Vote: paxos.Vote{Ballot: paxos.Ballot{Round: 1}}}); err == nil {
 		t.Fatal("the node promised a ballot without storing it")

@@ -23,6 +23,7 @@ import (
 	"github.com/vurelia/onetrip/internal/network/linkfault"
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
+	"github.com/vurelia/onetrip/internal/storage/datadir"
 )
 
 // node is a running server.
@@ -40,7 +41,7 @@ type node struct {
 	monitor    *clock.Monitor
 	router     *router.Router
 	server     *server.Server
-	storage    *storage
+	storage    *datadir.Directory
 	metrics    *metrics.Registry
 	reporter   *report.Reporter
 	failures   chan error // holds the first failure; later ones are dropped
@@ -81,7 +82,8 @@ func Run(ctx context.Context, host Host, cluster *config.Cluster, self config.No
 func openNode(host Host, cluster *config.Cluster, self config.NodeID, access accessControl, logger *slog.Logger) (_ *node, err error) {
 	n := &node{self: self, host: host, access: access, logger: logger, metrics: metrics.NewRegistry(), failures: make(chan error, 1)}
 	n.newerPeers, n.replicasOpened = make(chan config.NodeID, 1), make(chan struct{})
-	if n.storage, err = openStorage(host, cluster, self, logger, n.reportFailure, n.checkRedundancy); err != nil {
+	options := datadir.Options{FileSystem: host.FileSystem, Memory: host.Memory, Logger: logger, OnFailure: n.reportFailure, CheckRedundancy: n.checkRedundancy}
+	if n.storage, err = datadir.Open(cluster, self, options); err != nil {
 		return nil, err
 	}
 	if err := n.runUntilFailure(func() error { return n.assembleParts(cluster) }); err != nil {
@@ -93,7 +95,7 @@ func openNode(host Host, cluster *config.Cluster, self config.NodeID, access acc
 
 // assembleParts creates all parts but the replicas, for the stored membership, or else for the one that file describes.
 func (n *node) assembleParts(file *config.Cluster) (err error) {
-	current, acceptor, loadError := n.storage.loadMembership()
+	current, acceptor, loadError := n.storage.LoadMembership()
 	if loadError != nil && !errors.Is(loadError, diskfile.ErrUnreadable) {
 		return loadError
 	}
@@ -128,7 +130,7 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 	n.router = router.New(router.Options{Cluster: cluster, Placement: layout, Self: n.self, Transport: n.transport, Monitor: n.monitor})
 	n.server = server.New(server.Options{
 		Backend: n.router, ProbeSite: n.probeSite, Cluster: cluster, Placement: layout, Self: n.self, Logger: n.logger,
-		TLS: n.access.serverTLS, Users: n.access.users, StoredLengths: n.storage.cache.GetLengthTable(), CountUnavailableSlots: n.router.CountUnavailableSlots,
+		TLS: n.access.serverTLS, Users: n.access.users, StoredLengths: n.storage.Cache.GetLengthTable(), CountUnavailableSlots: n.router.CountUnavailableSlots,
 		GetStatistics: n.getStatistics,
 	})
 	return nil
@@ -156,7 +158,7 @@ func (n *node) serveListeners(stopRequest context.Context, peerListener, clientL
 	go func() { openErrors <- n.runUntilFailure(n.openReplicas) }()
 	closeParts := func() error {
 		running.Wait()
-		return errors.Join(n.stopMembership(), n.transport.Close(), n.storage.close())
+		return errors.Join(n.stopMembership(), n.transport.Close(), n.storage.Close())
 	}
 	select {
 	case err := <-openErrors:

@@ -2,21 +2,27 @@ package node
 
 import (
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/vurelia/onetrip/internal/cluster/config/configtest"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
+	"github.com/vurelia/onetrip/internal/storage/datadir"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
 // A move is undone while a backup still reads the old replica, whose store the new one must open.
 func TestMembershipIsDeferredWhileSnapshotLocksItsStore(t *testing.T) {
-	cluster := newCluster(t)
-	opened, err := openNodeStorage(t, cluster)
+	cluster := configtest.NewCluster(t)
+	opened, err := datadir.Open(cluster, 0, datadir.Options{})
 	testutil.RequireNoError(t, err)
-	defer func() { testutil.RequireNoError(t, opened.close()) }()
-	snapshot := takeSnapshotOfClosedStore(t, opened)
+	testutil.RequireNoError(t, opened.OpenLog())
+	defer func() { testutil.RequireNoError(t, opened.Close()) }()
+	testutil.RequireNoError(t, opened.CheckUnlocked(0)) // It creates the directory of the store.
+	snapshot, err := opened.OpenSnapshot(0)
+	testutil.RequireNoError(t, err)
 
 	fenced, joining := membership.New(cluster, 3), membership.New(cluster, 4)
 	fenced.Partitions[0].State, joining.Partitions[0].State = membership.StateFenced, membership.StateJoining
@@ -28,7 +34,7 @@ func TestMembershipIsDeferredWhileSnapshotLocksItsStore(t *testing.T) {
 	if err := n.adoptMembership(joining); err == nil || !strings.Contains(err.Error(), "still being read") || n.isStopped {
 		t.Errorf("adoptMembership returned %v, and isStopped is %t; expected a deferral and false", err, n.isStopped)
 	}
-	if stored, _, err := opened.loadMembership(); stored != nil || err != nil {
+	if stored, _, err := opened.LoadMembership(); stored != nil || err != nil {
 		t.Errorf("the stored membership is %+v, with error %v; expected none", stored, err)
 	}
 	snapshot.Close()
@@ -37,17 +43,19 @@ func TestMembershipIsDeferredWhileSnapshotLocksItsStore(t *testing.T) {
 
 // An adoption would otherwise open the same stores, and drop the log records of the replicas that the view still lacks.
 func TestAdoptionUsesNoStoreWhileReplicasOpen(t *testing.T) {
-	cluster := newCluster(t)
+	cluster := configtest.NewCluster(t)
 	n, err := openNode(Host{Memory: &diskproof.Memory{}}, cluster, 0, accessControl{}, slog.New(slog.DiscardHandler))
 	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, n.storage.openLog())
-	defer func() { testutil.RequireNoError(t, n.storage.close()) }()
-	n.storage.takeRecords(0)
+	testutil.RequireNoError(t, n.storage.OpenLog())
+	defer func() { testutil.RequireNoError(t, n.storage.Close()) }()
+	n.storage.TakeRecords(0)
 
 	stopped := membership.New(cluster, 2)
 	stopped.Partitions[0].State = membership.StateStopped
 	testutil.RequireNoError(t, n.adoptMembership(stopped))
-	if _, hasRecords := n.storage.records[0]; !hasRecords || n.getMembership() != stopped || len(n.getPartitions()) > 0 {
+	ids, err := n.storage.ListPartitions()
+	testutil.RequireNoError(t, err)
+	if hasRecords := slices.Contains(ids, 0); !hasRecords || n.getMembership() != stopped || len(n.getPartitions()) > 0 {
 		t.Errorf("hasRecords is %t with membership %d and %d replicas; expected true, 2 and none", hasRecords, n.getMembership().Version, len(n.getPartitions()))
 	}
 }

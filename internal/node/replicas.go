@@ -14,6 +14,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/platform/timer"
+	"github.com/vurelia/onetrip/internal/storage/datadir"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
@@ -48,7 +49,7 @@ type hostedReplica struct {
 // the node adopts memberships only to route by them.
 func (n *node) openReplicas() error {
 	var opened *view
-	err := n.storage.openLog()
+	err := n.storage.OpenLog()
 	if initial := n.view.Load(); err == nil {
 		opened, err = n.buildView(initial, initial.membership)
 	}
@@ -124,7 +125,7 @@ func (n *node) checkStoresUnlocked(previous *view, next *membership.Membership) 
 		if assignment.Nodes[site] != name || assignment.IsStopped(site) || previous.partitions[assignment.ID] != nil {
 			continue
 		}
-		if err := n.storage.checkUnlocked(assignment.ID); err != nil {
+		if err := n.storage.CheckUnlocked(assignment.ID); err != nil {
 			return fmt.Errorf("membership %d is deferred, because the store of partition %d is still being read: %w", next.Version, assignment.ID, err)
 		}
 	}
@@ -132,38 +133,38 @@ func (n *node) checkStoresUnlocked(previous *view, next *membership.Membership) 
 }
 
 func (n *node) openReplica(v *view, id placement.PartitionID) (*replicaProcess, error) {
-	proofFile, err := n.host.Memory.Open(n.storage.getStoreDirectory(id))
+	proofFile, err := n.host.Memory.Open(n.storage.GetStoreDirectory(id))
 	if err != nil {
 		return nil, err
 	}
-	if err := n.storage.quarantineWrongRows(id); err != nil {
+	if err := n.storage.QuarantineWrongRows(id); err != nil {
 		return nil, err
 	}
-	opened, checkpoint, err := n.storage.openMachine(id)
+	opened, checkpoint, err := n.storage.OpenMachine(id)
 	if err != nil {
 		return nil, err
 	}
-	if err := n.storage.resolveLogCopy(v.membership.FindPartition(id), v.cluster.GetSite(n.self), v.cluster.Nodes[n.self].Name); err != nil {
+	if err := n.storage.ResolveLogCopy(v.membership.FindPartition(id), v.cluster.GetSite(n.self), v.cluster.Nodes[n.self].Name); err != nil {
 		return nil, err
 	}
-	hasMoved, err := n.storage.restoreStoppedLog(id)
+	hasMoved, err := n.storage.RestoreStoppedLog(id)
 	if err != nil {
 		return nil, err
 	}
 	options := n.buildPartitionOptions(v.cluster, id, opened, proofFile)
-	driver, err := partition.New(options, checkpoint, n.storage.takeRecords(id))
+	driver, err := partition.New(options, checkpoint, n.storage.TakeRecords(id))
 	if hasMoved && err == nil && driver.GetStatus().IsHalted {
 		// A halt ends only with a new incarnation, which the replacement of its node must therefore give.
-		if err := n.storage.dropRecords(id); err != nil {
+		if err := n.storage.DropRecords(id); err != nil {
 			return nil, err
 		}
-		driver, err = partition.New(options, checkpoint, n.storage.takeRecords(id))
+		driver, err = partition.New(options, checkpoint, n.storage.TakeRecords(id))
 	}
 	if err == nil && driver.GetStatus().HasWrongRows { // Earlier releases wrote no marker.
-		err = n.storage.markWrongRows(id)
+		err = n.storage.MarkWrongRows(id)
 	}
 	if errors.Is(err, replica.ErrIncompleteLog) {
-		return nil, errors.Join(ErrRepairable, n.storage.discardLog(err))
+		return nil, errors.Join(datadir.ErrRepairable, n.storage.DiscardLog(err))
 	}
 	return &replicaProcess{partition: driver, machine: opened}, err
 }
@@ -174,7 +175,7 @@ func (n *node) buildPartitionOptions(cluster *config.Cluster, id placement.Parti
 		Site:           cluster.GetSite(n.self),
 		Cluster:        cluster,
 		Machine:        opened,
-		Log:            n.storage.log,
+		Log:            n.storage.Log,
 		ProofFile:      proofFile,
 		Monitor:        n.monitor,
 		Logger:         n.logger.With("partition", id),
@@ -261,7 +262,7 @@ func (n *node) removeUnusedData(v *view) error {
 	if v.membership.Version == 0 {
 		return nil
 	}
-	ids, err := n.storage.listPartitions()
+	ids, err := n.storage.ListPartitions()
 	for _, id := range ids {
 		if v.partitions[id] != nil {
 			continue
@@ -269,18 +270,18 @@ func (n *node) removeUnusedData(v *view) error {
 		assignment := v.membership.FindPartition(id)
 		isMoving := assignment != nil && assignment.IsMoving(v.cluster.GetSite(n.self))
 		if isMoving {
-			if err := n.storage.resolveLogCopy(assignment, v.cluster.GetSite(n.self), v.cluster.Nodes[n.self].Name); err != nil {
+			if err := n.storage.ResolveLogCopy(assignment, v.cluster.GetSite(n.self), v.cluster.Nodes[n.self].Name); err != nil {
 				return err
 			}
-			if err := n.storage.saveStoppedLog(id); err != nil {
+			if err := n.storage.SaveStoppedLog(id); err != nil {
 				return err
 			}
 		}
-		if err := n.storage.dropRecords(id); err != nil {
+		if err := n.storage.DropRecords(id); err != nil {
 			return err
 		}
 		if !isMoving {
-			err = errors.Join(err, n.storage.deleteStore(id))
+			err = errors.Join(err, n.storage.DeleteStore(id))
 		}
 	}
 	return err

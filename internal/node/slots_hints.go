@@ -77,7 +77,7 @@ func (n *node) publishLayout() server.Layout {
 	return current
 }
 
-// probeSite implements server.Options.ProbeSite.
+// probeSite implements server.datadir.Options.ProbeSite.
 func (n *node) probeSite() (isPending bool) {
 	if isPending = n.router.ProbeSite(); !isPending {
 		n.publishLayout()

@@ -75,7 +75,7 @@ func (n *node) useStoppedLog(transfer logTransfer, operation func() error) error
 func (n *node) sendStoppedLog(_ context.Context, transfer logTransfer, stream io.ReadWriter) error {
 	var records [][]byte
 	err := n.useStoppedLog(transfer, func() (err error) {
-		records, err = n.storage.readStoppedLog(transfer.Partition)
+		records, err = n.storage.ReadStoppedLog(transfer.Partition)
 		return err
 	})
 	encoder := gob.NewEncoder(stream)
@@ -96,20 +96,20 @@ func (n *node) sendStoppedLog(_ context.Context, transfer logTransfer, stream io
 	}
 	var proof replica.DiskProof
 	if err := n.useStoppedLog(transfer, func() (err error) {
-		proof, err = n.storage.markLogCopy(n.getMembership().FindPartition(transfer.Partition))
+		proof, err = n.storage.MarkLogCopy(n.getMembership().FindPartition(transfer.Partition))
 		return n.stopOnError(err)
 	}); err != nil {
 		return err
 	}
-	return encoder.Encode(logProvenance{proof, n.storage.log.IsCopy()})
+	return encoder.Encode(logProvenance{proof, n.storage.Log.IsCopy()})
 }
 
 // prepareLogCopy fetches the log unless this node has an intact copy under the same fence. It returns the copy's ID, or zero if no source has the log.
 func (n *node) prepareLogCopy(ctx context.Context, transfer logTransfer) (membership.LogCopyID, error) {
-	s, id := n.storage, transfer.Partition
+	id := transfer.Partition
 	var hasCopy bool
 	err := n.useStoppedLog(transfer, func() (err error) {
-		hasCopy, err = s.checkLogCopy(id) // An unfinished vote may name its ID.
+		hasCopy, err = n.storage.CheckLogCopy(id) // An unfinished vote may name its ID.
 		return err
 	})
 	if err == nil && !hasCopy {
@@ -118,17 +118,17 @@ func (n *node) prepareLogCopy(ctx context.Context, transfer logTransfer) (member
 	if err != nil {
 		return 0, err
 	}
-	var marker copyMarker
+	var copyID membership.LogCopyID
 	err = n.useStoppedLog(transfer, func() (err error) {
-		if !s.hasFile(s.getStoppedLogPath(id)) {
+		if !n.storage.HasStoppedLog(id) {
 			return nil
 		}
-		if _, err = s.markLogCopy(n.getMembership().FindPartition(id)); err == nil {
-			marker, _, err = s.readCopyMarker(id)
+		if _, err = n.storage.MarkLogCopy(n.getMembership().FindPartition(id)); err == nil {
+			copyID, err = n.storage.ReadLogCopyID(id)
 		}
 		return n.stopOnError(err)
 	})
-	return marker.id, err
+	return copyID, err
 }
 
 func (n *node) fetchStoppedLog(ctx context.Context, transfer logTransfer) error {
@@ -139,7 +139,7 @@ func (n *node) fetchStoppedLog(ctx context.Context, transfer logTransfer) error 
 		}
 		var isFound bool
 		if source == n.self {
-			isFound = n.storage.hasFile(n.storage.getStoppedLogPath(transfer.Partition))
+			isFound = n.storage.HasStoppedLog(transfer.Partition)
 		} else if isFound, err = n.receiveStoppedLog(ctx, source, transfer); errors.Is(err, os.ErrDeadlineExceeded) &&
 			n.checkRedundancy([]placement.PartitionID{transfer.Partition}) == nil {
 			// A node whose disk hangs still answers other calls, but is as useless as an unreachable one.
@@ -183,11 +183,11 @@ func (n *node) receiveStoppedLog(ctx context.Context, source config.NodeID, tran
 	}
 	return true, n.useStoppedLog(transfer, func() error {
 		if provenance.IsCopy {
-			if err := n.storage.log.SetCopy(true); err != nil {
+			if err := n.storage.Log.SetCopy(true); err != nil {
 				return n.stopOnError(err)
 			}
 		}
-		return n.stopOnError(n.storage.writeLogCopy(n.getMembership().FindPartition(transfer.Partition), records, provenance.Proof))
+		return n.stopOnError(n.storage.WriteLogCopy(n.getMembership().FindPartition(transfer.Partition), records, provenance.Proof))
 	})
 }
 

@@ -1,9 +1,6 @@
 package node
 
 import (
-	"errors"
-	"fmt"
-	"io/fs"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/placement"
@@ -67,21 +64,6 @@ func (n *node) openStoppedStore(id placement.PartitionID) (*stoppedSnapshot, err
 	if n.isStopped || n.isOpeningReplicas() || n.getPartitions()[id] != nil {
 		return nil, errNotServing
 	}
-	s, fileSystem := n.storage, n.host.getFileSystem()
-	if _, err := fileSystem.Stat(s.getStoreDirectory(id)); err != nil { // statemachine.Open would create it.
-		return nil, errors.Join(errNoData, err)
-	}
-	if _, err := fileSystem.Stat(s.getWrongRowsMarkerPath(id)); !errors.Is(err, fs.ErrNotExist) {
-		return nil, errors.Join(fmt.Errorf("the store of partition %d may have wrong rows", id), err)
-	}
-	opened, _, err := statemachine.Open(s.getStoreDirectory(id), s.buildMachineOptions(id))
-	if err != nil {
-		return nil, err
-	}
-	snapshots := make(chan *statemachine.Snapshot, 1)
-	opened.TakeSnapshot(func(snapshot *statemachine.Snapshot) { snapshots <- snapshot })
-	if err := opened.Close(); err != nil {
-		return nil, err
-	}
-	return &stoppedSnapshot{Snapshot: <-snapshots}, nil
+	snapshot, err := n.storage.OpenSnapshot(id)
+	return &stoppedSnapshot{Snapshot: snapshot}, err
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/paxos"
-	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 )
 
@@ -47,40 +46,19 @@ func (n *node) trustStoppedReplicas() (*view, error) {
 	if n.isStopped {
 		return nil, errStopping
 	}
-	if n.storage.log.IsCopy() {
+	if n.storage.Log.IsCopy() {
 		return nil, fmt.Errorf("the data in %s comes from a copy, which may lack acknowledged writes; "+
-			`start more sites, or follow "After a reboot" in docs/operations.md`, n.storage.directory)
+			`start more sites, or follow "After a reboot" in docs/operations.md`, n.storage.Path)
 	}
 	n.logger.Warn("an operator states that this disk was not rolled back")
 	v := n.view.Load()
 	var err error
 	for _, assignment := range v.membership.Partitions {
 		if v.partitions[assignment.ID] == nil && assignment.IsMoving(v.cluster.GetSite(n.self)) {
-			err = errors.Join(err, n.storage.trustStoppedLog(assignment.ID, len(v.cluster.Sites)))
+			err = errors.Join(err, n.storage.TrustStoppedLog(assignment.ID, len(v.cluster.Sites)))
 		}
 	}
 	return v, err
-}
-
-// trustStoppedLog records the statement in the log's proof, which moves with the log and ends at a reboot of its machine.
-func (s *storage) trustStoppedLog(id placement.PartitionID, siteCount int) error {
-	records, err := s.readStoppedLog(id)
-	if err != nil || len(records) == 0 {
-		return err
-	}
-	proofFile, copyProofFile, err := s.openProofs(id)
-	if err != nil {
-		return err
-	}
-	if s.hasFile(s.getCopyMarkerPath(id)) {
-		proofFile = copyProofFile
-	}
-	proof, err := replica.TrustLog(records, siteCount, proofFile.LoadProof())
-	if err != nil {
-		return fmt.Errorf("trust the stopped replica of partition %d: %w", id, err)
-	}
-	proofFile.StoreProof(proof)
-	return nil
 }
 
 // checkNoSentLog returns an error if the log of a stopped replica may have reached its next node before the statement.
@@ -88,7 +66,7 @@ func (n *node) checkNoSentLog(v *view) error {
 	var ids []placement.PartitionID
 	site := v.cluster.GetSite(n.self)
 	for _, assignment := range v.membership.Partitions {
-		if assignment.Nodes[site] == v.cluster.Nodes[n.self].Name && n.storage.hasFile(n.storage.getCopyMarkerPath(assignment.ID)) {
+		if assignment.Nodes[site] == v.cluster.Nodes[n.self].Name && n.storage.HasCopyMarker(assignment.ID) {
 			ids = append(ids, assignment.ID)
 		}
 	}
@@ -99,19 +77,19 @@ func (n *node) checkNoSentLog(v *view) error {
 }
 
 // mayBeCopy is also true until the log is open.
-func (n *node) mayBeCopy() bool { return n.isOpeningReplicas() || n.storage.log.IsCopy() }
+func (n *node) mayBeCopy() bool { return n.isOpeningReplicas() || n.storage.Log.IsCopy() }
 
 // unmarkCaughtUpCopy makes a copy an original once nothing that it may have lacked matters any more, until ctx ends.
 func (n *node) unmarkCaughtUpCopy(ctx context.Context) {
 	for timer.SleepFor(ctx, copyCheckInterval) == nil {
 		v := n.view.Load()
-		if !n.storage.log.IsCopy() || !n.areReplicasVerified(v) || n.mayHaveLostVote(ctx, v) {
+		if !n.storage.Log.IsCopy() || !n.areReplicasVerified(v) || n.mayHaveLostVote(ctx, v) {
 			continue
 		}
 		n.viewMutex.Lock()
 		if !n.isStopped && n.view.Load() == v && n.areReplicasVerified(v) { // A stopped log may have arrived meanwhile.
 			n.logger.Info("the data directory was a copy, and has caught up")
-			_ = n.stopOnError(n.storage.log.SetCopy(false))
+			_ = n.stopOnError(n.storage.Log.SetCopy(false))
 		}
 		n.viewMutex.Unlock()
 	}
@@ -124,7 +102,7 @@ func (n *node) areReplicasVerified(v *view) bool {
 			if status := local.GetStatus(); !status.IsServing || !status.IsVerified {
 				return false
 			}
-		} else if n.storage.hasFile(n.storage.getStoppedLogPath(assignment.ID)) {
+		} else if n.storage.HasStoppedLog(assignment.ID) {
 			return false
 		}
 	}

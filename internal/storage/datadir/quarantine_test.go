@@ -1,4 +1,4 @@
-package node
+package datadir
 
 import (
 	"errors"
@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/vurelia/onetrip/internal/cluster/config/configtest"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 	"github.com/vurelia/onetrip/internal/platform/diskfile/disktest"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -23,22 +24,22 @@ func requireQuarantined(t *testing.T, directory string, expected ...string) {
 }
 
 func TestUnreadableStoreIsKeptWithoutRedundancy(t *testing.T) {
-	cluster := newCluster(t)
+	cluster := configtest.NewCluster(t)
 	appendRecord(t, cluster)
 	opened, err := openStorageWithRedundancy(t, cluster, errNoRedundancy)
 	testutil.RequireNoError(t, err)
-	disktest.MakeUnreadable(t, filepath.Join(opened.getStoreDirectory(0), "STATE"))
-	if _, _, err := opened.openMachine(0); !errors.Is(err, diskfile.ErrUnreadable) || !errors.Is(err, errNoRedundancy) {
+	disktest.MakeUnreadable(t, filepath.Join(opened.GetStoreDirectory(0), "STATE"))
+	if _, _, err := opened.OpenMachine(0); !errors.Is(err, diskfile.ErrUnreadable) || !errors.Is(err, errNoRedundancy) {
 		t.Fatalf("openMachine returned %v, expected ErrUnreadable and errNoRedundancy", err)
 	}
-	testutil.RequireNoError(t, opened.close())
-	requireQuarantined(t, opened.directory)
+	testutil.RequireNoError(t, opened.Close())
+	requireQuarantined(t, opened.Path)
 	appendRecord(t, cluster)
-	requireQuarantined(t, opened.directory, "partition-0.damaged")
+	requireQuarantined(t, opened.Path, "partition-0.damaged")
 }
 
 func TestEarlierQuarantinedCopyIsKeptWithoutRedundancy(t *testing.T) {
-	cluster := newCluster(t)
+	cluster := configtest.NewCluster(t)
 	directory := cluster.Nodes[0].DataDirectory
 	for _, step := range []struct {
 		redundancyError error
@@ -52,7 +53,7 @@ func TestEarlierQuarantinedCopyIsKeptWithoutRedundancy(t *testing.T) {
 		testutil.RequireNoError(t, os.Truncate(filepath.Join(directory, "wal", "MANIFEST"), 3))
 		opened, err := openStorageWithRedundancy(t, cluster, step.redundancyError)
 		testutil.RequireNoError(t, err)
-		testutil.RequireNoError(t, opened.close())
+		testutil.RequireNoError(t, opened.Close())
 		requireQuarantined(t, directory, step.expected...)
 	}
 }

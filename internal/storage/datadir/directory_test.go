@@ -1,44 +1,33 @@
-package node
+package datadir
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/config/configtest"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
-	"github.com/vurelia/onetrip/internal/platform/diskfile"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
-func newCluster(t *testing.T) *config.Cluster {
-	cluster := &config.Cluster{Name: "shop", PartitionCount: 1, CacheBytes: 8 << 20}
-	for _, site := range []string{"tokyo", "milan", "oregon"} {
-		cluster.Sites = append(cluster.Sites, config.Site{Name: site, Weight: 1})
-		cluster.Nodes = append(cluster.Nodes, config.Node{Name: site + "-0", Site: site, DataDirectory: t.TempDir()})
-	}
-	return cluster
-}
-
-func openNodeStorage(t *testing.T, cluster *config.Cluster) (*storage, error) {
+func openNodeStorage(t *testing.T, cluster *config.Cluster) (*Directory, error) {
 	return openStorageWithRedundancy(t, cluster, nil)
 }
 
 // openStorageWithRedundancy opens the first node's storage, whose checkRedundancy returns redundancyError.
-func openStorageWithRedundancy(t *testing.T, cluster *config.Cluster, redundancyError error) (*storage, error) {
+func openStorageWithRedundancy(t *testing.T, cluster *config.Cluster, redundancyError error) (*Directory, error) {
 	checkRedundancy := func([]placement.PartitionID) error { return redundancyError }
-	opened, err := openStorage(Host{}, cluster, 0, slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }, checkRedundancy)
+	opened, err := Open(cluster, 0, Options{Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { t.Error(err) }, CheckRedundancy: checkRedundancy})
 	if err != nil {
 		return nil, err
 	}
-	return opened, opened.openLog()
+	return opened, opened.OpenLog()
 }
 
 // appendRecord opens the first node's storage, appends a record and returns the number of earlier ones.
@@ -48,15 +37,15 @@ func appendRecord(t *testing.T, cluster *config.Cluster) int {
 	if err != nil {
 		t.Fatal(err)
 	}
-	records := opened.takeRecords(0)
-	store, _, err := opened.openMachine(0)
+	records := opened.TakeRecords(0)
+	store, _, err := opened.OpenMachine(0)
 	if err != nil {
 		t.Fatal(err)
 	}
 	synced := make(chan struct{})
-	opened.log.Append(0, []byte("record"), func() { close(synced) })
+	opened.Log.Append(0, []byte("record"), func() { close(synced) })
 	<-synced
-	if err := errors.Join(store.Close(), opened.close()); err != nil {
+	if err := errors.Join(store.Close(), opened.Close()); err != nil {
 		t.Fatal(err)
 	}
 	return len(records)
@@ -72,7 +61,7 @@ func TestOpenStorageQuarantinesOnlyDamagedPart(t *testing.T) {
 		{"partition-0/STATE", "partition-0.damaged", 1},
 		{"wal/*.segment", "wal.damaged", 0},
 	} {
-		cluster := newCluster(t)
+		cluster := configtest.NewCluster(t)
 		directory := cluster.Nodes[0].DataDirectory
 		// The second round replaces what the first quarantined.
 		for range 2 {
@@ -98,7 +87,7 @@ func TestOpenStorageRefusesDirectoryOfAnotherNode(t *testing.T) {
 		`site "tokyo" with index 2 of 3`:  func(c *config.Cluster) { slices.Reverse(c.Sites) },
 		`with index 0 of 3, node "other"`: func(c *config.Cluster) { c.Nodes[0].Name = "other" },
 	} {
-		cluster := newCluster(t)
+		cluster := configtest.NewCluster(t)
 		appendRecord(t, cluster)
 		modify(cluster)
 		if _, err := openNodeStorage(t, cluster); err == nil || !strings.Contains(err.Error(), expected) {
@@ -107,23 +96,15 @@ func TestOpenStorageRefusesDirectoryOfAnotherNode(t *testing.T) {
 	}
 }
 
-func TestOnlyDamageIsRepairable(t *testing.T) {
-	for cause, expected := range map[error]bool{diskfile.ErrDamaged: true, diskfile.ErrVersion: false, syscall.ENOSPC: false} {
-		if err := classifyFailure(fmt.Errorf("log: %w", cause)); errors.Is(err, ErrRepairable) != expected || !errors.Is(err, cause) {
-			t.Errorf("%v is classified as %v", cause, err)
-		}
-	}
-}
-
 func TestDroppedRecordsAreNotReplayed(t *testing.T) {
-	cluster := newCluster(t)
+	cluster := configtest.NewCluster(t)
 	appendRecord(t, cluster)
 	appendRecord(t, cluster)
 	opened, err := openNodeStorage(t, cluster)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := errors.Join(opened.dropRecords(0), opened.close()); err != nil {
+	if err := errors.Join(opened.DropRecords(0), opened.Close()); err != nil {
 		t.Fatal(err)
 	}
 	if first, second := appendRecord(t, cluster), appendRecord(t, cluster); first != 0 || second != 1 {

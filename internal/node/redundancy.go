@@ -1,0 +1,60 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+)
+
+// checkRedundancy returns an error unless each partition of ids is retired, or has caught-up voters on other nodes
+// at a majority of the sites. The node's own replicas of ids must not run. Among any majority of replicas that call
+// it, the last one to stop therefore gets an error, until one of the others is repaired.
+func (n *node) checkRedundancy(ids []placement.PartitionID) error {
+	ctx, v := context.Background(), n.view.Load()
+	var peers []config.NodeID
+	for index := range v.cluster.Nodes {
+		if id := config.NodeID(index); id != n.self {
+			peers = append(peers, id)
+		}
+	}
+	var reachablePeers []config.NodeID
+	voterSites := map[placement.PartitionID]knowledge.SiteSet{}
+	for index, outcome := range callNodes[nodeVoters](ctx, n, peers, methodDescribeVoters, struct{}{}) {
+		if outcome.err == nil {
+			reachablePeers = append(reachablePeers, peers[index])
+		}
+		for id, state := range outcome.result {
+			if state.UnusableReason == "" {
+				voterSites[id] = voterSites[id].With(v.cluster.GetSite(peers[index]))
+			}
+		}
+	}
+	latest := v.membership
+	for _, outcome := range callNodes[membershipExchange](ctx, n, reachablePeers, methodExchangeMembership, membershipExchange{Version: latest.Version}) {
+		if newer := outcome.result.Membership; newer != nil && newer.Version > latest.Version {
+			latest = newer
+		}
+	}
+	for _, id := range ids {
+		isRetired := latest.Version > 0 && latest.FindPartition(id) == nil
+		if voterCount, majority := voterSites[id].Count(), knowledge.GetMajority(len(v.cluster.Sites)); voterCount < majority && !isRetired {
+			return fmt.Errorf("the data is kept and will be read again, because partition %d has %d caught-up voters on other nodes, and a repair needs %d", id, voterCount, majority)
+		}
+	}
+	return nil
+}
+
+// checkMembershipRedundancy returns cause, the error of an unreadable membership file, unless the peers serve every
+// partition of this node without it.
+func (n *node) checkMembershipRedundancy(cause error) error {
+	ids, err := n.storage.ListPartitions()
+	if err = errors.Join(err, n.checkRedundancy(ids)); err != nil {
+		return errors.Join(cause, err)
+	}
+	n.logger.Warn("ignoring an unreadable membership file", "error", cause)
+	return nil
+}
