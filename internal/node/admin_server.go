@@ -37,6 +37,6 @@ func startAdminServer(listener net.Listener, access accessControl, logger *slog.
 func (n *node) newAdminHandler() *admin.Handler {
 	handler := admin.NewHandler(n, n.metrics, n.routes...)
 	handler.Users, handler.RefusesHostNames = n.access.users, n.access.identity == nil && !n.access.isInsecure
-	handler.GetBootstrap = n.formatBootstrap
+	handler.GetBootstrap = n.views.FormatBootstrap
 	return handler
 }

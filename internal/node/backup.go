@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -45,29 +44,21 @@ func (n *node) setUpBackup() {
 
 // GetTarget implements admin.DataServer.
 func (s *dataServer) GetTarget(context.Context, struct{}) (admin.DataTarget, error) {
-	current, cluster := s.node.getPlacement(), s.node.getCluster()
+	current, cluster := s.node.views.GetPlacement(), s.node.views.GetCluster()
 	now := s.node.monitor.ReadInterval()
 	target := admin.DataTarget{
-		Version: admin.DataAPIVersion, Name: cluster.Name, Bootstrap: s.node.formatBootstrap(),
+		Version: admin.DataAPIVersion, Name: cluster.Name, Bootstrap: s.node.views.FormatBootstrap(),
 		IsClockRunning: now.Latest != 0, PartitionCount: len(current.GetPartitionIDs()),
 	}
 	target.Time, target.Uncertainty = time.Unix(0, int64(cmp.Or(now.Earliest, s.node.monitor.Now()).Add(now.UnixOffset))), max(now.Latest.Sub(now.Earliest), 0)
 	for index := 0; len(target.AdminAddresses) < len(current.GetNodes()); index++ {
-		for _, site := range s.node.listSites() {
+		for _, site := range s.node.views.ListSites() {
 			if members := current.GetSiteNodes(site); index < len(members) {
 				target.AdminAddresses = append(target.AdminAddresses, cluster.Nodes[members[index]].AdminAddress)
 			}
 		}
 	}
 	return target, nil
-}
-
-// formatBootstrap returns the node's admin.DataTarget.Bootstrap.
-func (n *node) formatBootstrap() string {
-	if bootstrap := n.getMembership().Bootstrap; bootstrap != 0 {
-		return fmt.Sprintf("%016x", uint64(bootstrap))
-	}
-	return ""
 }
 
 // findSlotOwner returns the partition that owns slot as far as this node knows.
@@ -81,7 +72,7 @@ func trySlotOwner[Result any](ctx context.Context, n *node, slot uint16, attempt
 	for deadline := time.Now().Add(slotMoveTimeout); ; {
 		id := n.findSlotOwner(slot)
 		result, err := attempt(id)
-		isMoving := errors.Is(err, errSlotMoving) || err != nil && !n.getPlacement().HasPartition(id)
+		isMoving := errors.Is(err, errSlotMoving) || err != nil && !n.views.GetPlacement().HasPartition(id)
 		if !isMoving || time.Now().After(deadline) || timer.SleepFor(ctx, slotMigrationRetryDelay) != nil {
 			return result, err
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
@@ -45,9 +46,9 @@ type replicaRowRead struct {
 // useCurrentSnapshot calls use with a snapshot of a local replica, and the slots for which it has every write that
 // was acknowledged before this call.
 func (s *dataServer) useCurrentSnapshot(ctx context.Context, id placement.PartitionID, use func(*statemachine.Snapshot, slotmap.Table) error) error {
-	local := s.node.getPartitions()[id]
+	local := s.node.views.GetPartitions()[id]
 	if local == nil || !local.IsServing() {
-		return errNotServing
+		return view.ErrNotServing
 	}
 	return local.UseOwnedSnapshot(ctx, use)
 }
@@ -117,7 +118,7 @@ func (s *dataServer) OpenRows(ctx context.Context, read admin.RowRead) (io.Reade
 		return stream, err
 	}
 	if read.Survivor != nil {
-		target, err := s.node.getCluster().FindNode(read.Survivor.Node)
+		target, err := s.node.views.GetCluster().FindNode(read.Survivor.Node)
 		if err != nil {
 			return nil, err
 		}

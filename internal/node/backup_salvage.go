@@ -20,10 +20,10 @@ const methodInspectSurvivor method = "inspect-survivor"
 
 // FindSurvivors implements admin.DataServer.
 func (s *dataServer) FindSurvivors(ctx context.Context, _ struct{}) ([]admin.Survivor, error) {
-	if s.node.getMembership().Version == 0 { // The file's placement may omit replicas that have moved.
+	if s.node.views.GetMembership().Version == 0 { // The file's placement may omit replicas that have moved.
 		return nil, fmt.Errorf("%w: the node has not learned the cluster's membership", admin.ErrUnavailable)
 	}
-	inspected := mapConcurrently(s.node.getPlacement().GetPartitionIDs(), maxConcurrentPartitions, func(id placement.PartitionID) inspectedSurvivor {
+	inspected := mapConcurrently(s.node.views.GetPlacement().GetPartitionIDs(), maxConcurrentPartitions, func(id placement.PartitionID) inspectedSurvivor {
 		return s.findSurvivor(ctx, id)
 	})
 	var survivors []admin.Survivor
@@ -44,10 +44,10 @@ type inspectedSurvivor struct {
 
 // findSurvivor prefers this site among equally advanced replicas. It returns any node that is still opening its data instead.
 func (s *dataServer) findSurvivor(ctx context.Context, id placement.PartitionID) inspectedSurvivor {
-	best, targets := inspectedSurvivor{Survivor: admin.Survivor{ReplicaName: admin.ReplicaName{Partition: id}}}, s.node.listReplicaNodes(id)
-	v := s.node.view.Load()
-	if assignment := v.membership.FindPartition(id); assignment != nil && assignment.IsMoving(assignment.MovingSite) {
-		targets = append(targets, v.placement.GetSiteNodes(assignment.MovingSite)...) // A redirected move leaves stores on several.
+	best, targets := inspectedSurvivor{Survivor: admin.Survivor{ReplicaName: admin.ReplicaName{Partition: id}}}, s.node.views.ListReplicaNodes(id)
+	v := s.node.views.Load()
+	if assignment := v.Membership.FindPartition(id); assignment != nil && assignment.IsMoving(assignment.MovingSite) {
+		targets = append(targets, v.Placement.GetSiteNodes(assignment.MovingSite)...) // A redirected move leaves stores on several.
 	}
 	for _, outcome := range callNodes[inspectedSurvivor](ctx, s.node, targets, methodInspectSurvivor, id) {
 		if found := outcome.result; outcome.err == nil && !best.IsOpening && (found.IsOpening || best.Position.IsBefore(found.Position)) {
@@ -64,7 +64,7 @@ func (s *dataServer) inspectSurvivor(ctx context.Context, id placement.Partition
 			return err
 		})
 	}
-	found.ReplicaName = admin.ReplicaName{Partition: id, Node: s.node.getCluster().Nodes[s.node.self].Name}
+	found.ReplicaName = admin.ReplicaName{Partition: id, Node: s.node.views.GetCluster().Nodes[s.node.self].Name}
 	return found, err
 }
 
@@ -80,7 +80,7 @@ func (s *dataServer) useSalvagedSnapshot(ctx context.Context, id placement.Parti
 }
 
 func (s *dataServer) useLastCheckpoint(ctx context.Context, id placement.PartitionID, use func(*statemachine.Snapshot) error) error {
-	if local := s.node.getPartitions()[id]; local != nil {
+	if local := s.node.views.GetPartitions()[id]; local != nil {
 		return local.UseSnapshot(ctx, order.Position{}, use)
 	}
 	return s.useStoppedStore(id, use)
@@ -93,7 +93,7 @@ func (s *dataServer) describeCheckpoint(id placement.PartitionID, snapshot *stat
 	if checkpoint.Position == (order.Position{}) {
 		return survivor, datadir.ErrNoData
 	}
-	summary, err := replica.DecodeCheckpointSummary(checkpoint.Metadata, len(s.node.getCluster().Sites))
+	summary, err := replica.DecodeCheckpointSummary(checkpoint.Metadata, len(s.node.views.GetCluster().Sites))
 	if err != nil {
 		return survivor, err
 	}
@@ -101,7 +101,7 @@ func (s *dataServer) describeCheckpoint(id placement.PartitionID, snapshot *stat
 		survivor.CompleteTime = time.Unix(0, int64(summary.CompleteTime)).UTC()
 	}
 	latest := &replica.Configuration{} // The log, if there is one, can be ahead of the checkpoint.
-	if local := s.node.getPartitions()[id]; local != nil {
+	if local := s.node.views.GetPartitions()[id]; local != nil {
 		latest = cmp.Or(local.GetStatus().Configuration, latest)
 	}
 	switch ownership := cmp.Or(summary.Ownership, latest.Ownership); {

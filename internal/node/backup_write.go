@@ -41,7 +41,7 @@ type relayedChunk struct {
 // WriteRows implements admin.DataServer. It relays the chunk to this site's replica of its first slot, if
 // that is reachable, so that the work is spread over the site and one pacer sees all writes to a partition.
 func (s *dataServer) WriteRows(ctx context.Context, write admin.RowWrite, chunk []byte, output io.Writer) error {
-	if nodes := s.node.listReplicaNodes(s.node.findSlotOwner(write.FirstSlot % slotmap.SlotCount)); len(nodes) > 0 && nodes[0] != s.node.self {
+	if nodes := s.node.views.ListReplicaNodes(s.node.findSlotOwner(write.FirstSlot % slotmap.SlotCount)); len(nodes) > 0 && nodes[0] != s.node.self {
 		if connection, err := s.node.openStream(ctx, nodes[0], methodWriteRows, relayedChunk{write, int64(len(chunk))}); err == nil {
 			if _, err = connection.Write(chunk); err == nil {
 				_, err = io.Copy(output, connection)
@@ -58,7 +58,7 @@ func (s *dataServer) receiveChunk(ctx context.Context, relayed relayedChunk, str
 
 // answerChunk stores a chunk, and writes keep-alive white space and then an admin.RowWriteResult to output.
 func (s *dataServer) answerChunk(ctx context.Context, write admin.RowWrite, chunk io.Reader, output io.Writer) error {
-	operations, err := compileChunk(write, chunk, max(admin.JobLifetime, s.node.getCluster().TokenRetention))
+	operations, err := compileChunk(write, chunk, max(admin.JobLifetime, s.node.views.GetCluster().TokenRetention))
 	if err = cmp.Or(admin.ValidateSpeed(write.Speed), err); err != nil {
 		// A relay that fails leaves a truncated chunk, which the client may send again.
 		return json.NewEncoder(output).Encode(admin.RowWriteResult{Error: err.Error(), IsInvalid: !errors.Is(err, io.ErrUnexpectedEOF)})

@@ -86,7 +86,7 @@ func (n *node) openStream(ctx context.Context, target config.NodeID, name method
 		}
 	}
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	request := callRequest{Version: callFormatVersion, Bootstrap: n.getMembership().Bootstrap, Method: name, Arguments: encoded}
+	request := callRequest{Version: callFormatVersion, Bootstrap: n.views.GetMembership().Bootstrap, Method: name, Arguments: encoded}
 	return connection, json.NewEncoder(connection).Encode(request)
 }
 
@@ -129,7 +129,7 @@ func callNode[Result any](ctx context.Context, n *node, target config.NodeID, na
 }
 
 func callNamedNode[Result any](ctx context.Context, n *node, name string, calledMethod method, arguments any) (result Result, err error) {
-	target, err := n.getCluster().FindNode(name)
+	target, err := n.views.GetCluster().FindNode(name)
 	if err != nil {
 		return result, fmt.Errorf("%w: %w", admin.ErrInvalid, err)
 	}

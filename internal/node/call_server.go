@@ -77,7 +77,7 @@ func (n *node) serveCall(ctx context.Context, connection net.Conn) {
 	case err != nil:
 	case request.Version != callFormatVersion:
 		err = fmt.Errorf("call has format version %d; this binary reads version %d", request.Version, callFormatVersion)
-	case request.Bootstrap.ConflictsWith(n.getMembership().Bootstrap):
+	case request.Bootstrap.ConflictsWith(n.views.GetMembership().Bootstrap):
 		err = writeResponse(connection, nil, errOtherBootstrap)
 	case n.methods[request.Method] == nil:
 		err = writeResponse(connection, nil, fmt.Errorf("unknown method %q", request.Method))

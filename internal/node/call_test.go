@@ -17,6 +17,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config/configtest"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
 )
 
@@ -37,8 +38,8 @@ func TestOnlyCallWithRequestIsLoggedAsFailed(t *testing.T) {
 
 func TestStreamRefusalKeepsItsSentinel(t *testing.T) {
 	cluster := configtest.NewCluster(t)
-	n := &node{logger: slog.New(slog.DiscardHandler), registry: registry{methods: map[method]callHandler{}}}
-	n.view.Store(&view{membership: membership.New(cluster, 1), cluster: cluster})
+	n := &node{views: &view.Holder{}, logger: slog.New(slog.DiscardHandler), registry: registry{methods: map[method]callHandler{}}}
+	n.views.Store(&view.View{Membership: membership.New(cluster, 1), Cluster: cluster})
 	addStreamMethod(n, methodReadRows, func(_ context.Context, isOwned bool, stream io.ReadWriter) error {
 		if !isOwned {
 			return writeResponse(stream, nil, checkOwnership(nil, 7))
@@ -60,8 +61,8 @@ func TestStreamRefusalKeepsItsSentinel(t *testing.T) {
 
 func TestTryReplicasClassifiesFailures(t *testing.T) {
 	cluster, errOther := configtest.NewCluster(t), errors.New("other")
-	n := &node{self: 1}
-	n.view.Store(&view{cluster: cluster, placement: placement.New(cluster)})
+	n := &node{views: &view.Holder{Self: 1}}
+	n.views.Store(&view.View{Cluster: cluster, Placement: placement.New(cluster)})
 	for name, test := range map[string]struct {
 		partition       placement.PartitionID
 		errs            [3]error // by node
@@ -71,7 +72,7 @@ func TestTryReplicasClassifiesFailures(t *testing.T) {
 		"failover":        {0, [3]error{errOther, errOther, nil}, []config.NodeID{1, 2}, nil},
 		"invalid request": {0, [3]error{nil, admin.ErrInvalid, nil}, []config.NodeID{1}, []error{admin.ErrInvalid}},
 		"all fail":        {0, [3]error{errOther, errOther, errSlotMoving}, []config.NodeID{1, 2, 0}, []error{admin.ErrUnavailable, errOther, errSlotMoving}},
-		"no partition":    {9, [3]error{}, nil, []error{admin.ErrUnavailable, errNoPartition}},
+		"no partition":    {9, [3]error{}, nil, []error{admin.ErrUnavailable, view.ErrNoPartition}},
 	} {
 		var targets []config.NodeID
 		_, err := tryReplicas(n, test.partition, func(target config.NodeID) (struct{}, error) {
@@ -81,7 +82,7 @@ func TestTryReplicasClassifiesFailures(t *testing.T) {
 		if !slices.Equal(targets, test.expectedTargets) {
 			t.Errorf("%s: the targets are %v, expected %v", name, targets, test.expectedTargets)
 		}
-		for _, sentinel := range []error{admin.ErrInvalid, admin.ErrUnavailable, errOther, errSlotMoving, errNoPartition} {
+		for _, sentinel := range []error{admin.ErrInvalid, admin.ErrUnavailable, errOther, errSlotMoving, view.ErrNoPartition} {
 			if isExpected := slices.Contains(test.expectedErrs, sentinel); errors.Is(err, sentinel) != isExpected {
 				t.Errorf("%s: the error is %v; expected it to wrap %q: %t", name, err, sentinel, isExpected)
 			}

@@ -74,7 +74,7 @@ func (n *node) recordClockSteps(ctx context.Context) {
 
 // acceptTime returns once a majority of each partition's nodes have stored the latest acceptance (rule S4).
 func (n *node) acceptTime(ctx context.Context, _ struct{}) (admin.AcceptedTime, error) {
-	layout, startTime := n.getPlacement(), time.Now()
+	layout, startTime := n.views.GetPlacement(), time.Now()
 	reportsByNode, err := callMajorities[clock.StepReport](ctx, n, layout, methodReportClockStep, struct{}{})
 	if err != nil {
 		return admin.AcceptedTime{}, err
@@ -110,7 +110,7 @@ func callMajorities[Result any](ctx context.Context, n *node, layout *placement.
 		failedNodes := slices.DeleteFunc(slices.Clone(replicaNodes), func(node config.NodeID) bool { return failures[node] == nil })
 		if len(replicaNodes)-len(failedNodes) < knowledge.GetMajority(len(replicaNodes)) {
 			return nil, fmt.Errorf("%w: %d of the %d nodes of partition %d failed, such as %s: %s", admin.ErrUnavailable,
-				len(failedNodes), len(replicaNodes), id, n.getCluster().Nodes[failedNodes[0]].Name, failures[failedNodes[0]].Error())
+				len(failedNodes), len(replicaNodes), id, n.views.GetCluster().Nodes[failedNodes[0]].Name, failures[failedNodes[0]].Error())
 		}
 	}
 	return results, nil

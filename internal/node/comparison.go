@@ -20,6 +20,7 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/partition"
@@ -109,7 +110,7 @@ func (n *node) setUpComparison(scanLimiter *rate.Limiter) {
 		return struct{}{}, nil
 	})
 	addMethod(n, methodHaltReplica, func(ctx context.Context, id placement.PartitionID) (struct{}, error) {
-		local, err := n.findLocalPartition(id)
+		local, err := n.views.FindLocalPartition(id)
 		if err == nil {
 			err = errors.Join(local.HaltForWrongRows(ctx), n.storage.MarkWrongRows(id))
 		}
@@ -125,7 +126,7 @@ func (n *node) setUpComparison(scanLimiter *rate.Limiter) {
 // getComparisonStatus returns the state of the background comparison of a partition on this node.
 // A replica that serves also lists the halted ones as differing. Any other reports its own cause.
 func (n *node) getComparisonStatus(id placement.PartitionID) admin.ComparisonStatus {
-	status, local := n.getComparisonRecord(id).Status, n.getPartitions()[id]
+	status, local := n.getComparisonRecord(id).Status, n.views.GetPartitions()[id]
 	if halted, exists := n.haltedSites.Load(id); exists && local != nil && local.IsServing() {
 		status.DifferingSites = slices.Compact(slices.Sorted(slices.Values(slices.Concat(status.DifferingSites, halted.([]string)))))
 	}
@@ -140,11 +141,11 @@ func (n *node) getComparisonRecord(id placement.PartitionID) comparisonRecord {
 // sendDigest answers with JSON. During a long scan it sends white space, which keeps the stream open.
 func (c *comparator) sendDigest(ctx context.Context, query digestQuery, stream io.ReadWriter) error {
 	var answer digestAnswer
-	local, err := c.node.findLocalPartition(query.Partition)
+	local, err := c.node.views.FindLocalPartition(query.Partition)
 	waitContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	if err == nil && local.GetStatus().IsHalted { // It takes no data, so it would never reach the position.
-		err = errNotServing
+		err = view.ErrNotServing
 	}
 	if err == nil && query.MaxCost == 0 {
 		err = local.EvictCachedRows(waitContext)
@@ -190,7 +191,7 @@ func (n *node) requestDigest(ctx context.Context, target config.NodeID, query di
 	connection, err := n.openStream(ctx, target, methodComputeDigest, query)
 	if err == nil {
 		if err = json.NewDecoder(idleTimeoutReader{connection, getProgressCallback(ctx)}).Decode(&answer); errors.Is(err, os.ErrDeadlineExceeded) {
-			err = fmt.Errorf("node %s sent nothing for %v", n.getCluster().Nodes[target].Name, transport.StreamIdleTimeout)
+			err = fmt.Errorf("node %s sent nothing for %v", n.views.GetCluster().Nodes[target].Name, transport.StreamIdleTimeout)
 		}
 	}
 	if err != nil {
@@ -204,10 +205,10 @@ func (n *node) requestDigest(ctx context.Context, target config.NodeID, query di
 func (n *node) queryDigests(ctx context.Context, query digestQuery, now order.Position) (admin.PartitionDigests, []digestAnswer) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	sites := n.getCluster().Sites
+	sites := n.views.GetCluster().Sites
 	query.Position = order.Position{Epoch: now.Epoch, Timestamp: now.Timestamp.Add(n.getDialTimeout() + positionMargin)}
 	answers := make([]digestAnswer, len(sites))
-	targets := n.getPlacement().GetReplicaNodes(query.Partition)
+	targets := n.views.GetPlacement().GetReplicaNodes(query.Partition)
 	copy(answers, mapConcurrently(targets, maxConcurrentNodes, func(target config.NodeID) digestAnswer {
 		return n.requestDigest(ctx, target, query)
 	}))
@@ -239,7 +240,7 @@ func (n *node) queryDigests(ctx context.Context, query digestQuery, now order.Po
 
 // Verify compares all rows of each partition's replicas at one position. It omits a partition whose deletion prevented that.
 func (n *node) Verify(ctx context.Context) admin.Verification {
-	ids := n.getPlacement().GetPartitionIDs()
+	ids := n.views.GetPlacement().GetPartitionIDs()
 	results := mapConcurrently(ids, maxConcurrentPartitions, func(id placement.PartitionID) admin.PartitionDigests {
 		return n.verifyPartition(ctx, id)
 	})
@@ -267,7 +268,7 @@ func (c *comparator) runComparisons(ctx context.Context) {
 		var comparisons sync.WaitGroup
 		previous := watchdogs
 		watchdogs = map[*partition.Partition]*partition.Watchdog{}
-		for id, local := range c.node.getPartitions() {
+		for id, local := range c.node.views.GetPartitions() {
 			watchdog := previous[local]
 			if watchdog == nil {
 				watchdog = local.StartWatchdog("comparison", comparisonTimeout) // It ends with the replica.
@@ -304,5 +305,5 @@ func (c *comparator) compareNextRows(ctx context.Context, record comparisonRecor
 		record.HasPassMismatch, record.Status.LastPassTime = false, record.Status.LastComparisonTime
 	}
 	// The next record replaces a lost one.
-	callNodes[struct{}](ctx, c.node, c.node.listReplicaNodes(record.Partition), methodRecordComparison, record)
+	callNodes[struct{}](ctx, c.node, c.node.views.ListReplicaNodes(record.Partition), methodRecordComparison, record)
 }

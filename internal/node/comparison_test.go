@@ -11,14 +11,15 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/config/configtest"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
+	"github.com/vurelia/onetrip/internal/cluster/view"
 )
 
 func TestLocalDigestTimesOutOnlyWithoutProgress(t *testing.T) {
 	cluster := configtest.NewCluster(t)
 	for isBlocked, expectedError := range map[bool]string{false: "", true: fmt.Sprintf("node %s sent nothing for 15s", cluster.Nodes[0].Name)} {
 		synctest.Test(t, func(t *testing.T) {
-			n := &node{logger: slog.New(slog.DiscardHandler), registry: registry{methods: map[method]callHandler{}}}
-			n.view.Store(&view{membership: membership.New(cluster, 1), cluster: cluster})
+			n := &node{views: &view.Holder{}, logger: slog.New(slog.DiscardHandler), registry: registry{methods: map[method]callHandler{}}}
+			n.views.Store(&view.View{Membership: membership.New(cluster, 1), Cluster: cluster})
 			addStreamMethod(n, methodComputeDigest, func(ctx context.Context, _ digestQuery, stream io.ReadWriter) error {
 				for range 600 {
 					time.Sleep(time.Second)

@@ -38,7 +38,7 @@ func runForPartitions(ids []placement.PartitionID, operation func(placement.Part
 
 // forEachPartition is runForPartitions for every partition of the cluster.
 func (n *node) forEachPartition(operation func(placement.PartitionID) error) error {
-	return runForPartitions(n.getPlacement().GetPartitionIDs(), operation)
+	return runForPartitions(n.views.GetPlacement().GetPartitionIDs(), operation)
 }
 
 // callOutcome holds the return values of callNode.

@@ -44,7 +44,7 @@ func startNodes(t *testing.T, faultyMethod method, faultyHandler callHandler) *n
 		testutil.RequireNoError(t, err)
 		handler := n.methods[faultyMethod]
 		n.methods[faultyMethod] = func(ctx context.Context, arguments json.RawMessage, stream io.ReadWriter) error {
-			if n.getPartitions()[0].GetStatus().Configuration.Coordinator == 0 {
+			if n.views.GetPartitions()[0].GetStatus().Configuration.Coordinator == 0 {
 				return faultyHandler(ctx, arguments, stream)
 			}
 			return handler(ctx, arguments, stream)

@@ -27,7 +27,7 @@ func (n *node) drainNode(ctx context.Context) {
 	n.logger.Info("draining; a second signal stops the node at once")
 	n.runDrainStep(ctx, "withdraw the routes", drainStepTimeout, n.router.Withdraw)
 	// Load balancers and cluster clients have been told to leave, and need time to notice.
-	time.Sleep(time.Until(start.Add(n.getCluster().DrainDelay)))
+	time.Sleep(time.Until(start.Add(n.views.GetCluster().DrainDelay)))
 	n.runDrainStep(ctx, "answer the clients", server.TransactionDrainTimeout+drainStepTimeout, n.server.Drain)
 	n.runDrainStep(ctx, "leave the partitions", drainStepTimeout, func(ctx context.Context) error {
 		// Requests that are still forwarded here need the replicas, and so does a request that waits for its route.
@@ -47,7 +47,7 @@ func (n *node) runDrainStep(ctx context.Context, name string, timeout time.Durat
 
 func (n *node) drainPartitions(ctx context.Context) error {
 	var group errgroup.Group
-	for id, local := range n.getPartitions() {
+	for id, local := range n.views.GetPartitions() {
 		group.Go(func() error {
 			err := local.Drain(ctx)
 			if errors.Is(err, replica.ErrNeeded) {

@@ -10,7 +10,6 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/network/transport"
-	"github.com/vurelia/onetrip/internal/partition"
 )
 
 // This file carries the messages between replicas. A frame has the partition's ID, the version of the
@@ -20,64 +19,48 @@ import (
 func (n *node) newFrameSender(id placement.PartitionID) func(to knowledge.Site, message []byte) {
 	var frame []byte // Only the log's writer sends.
 	return func(to knowledge.Site, message []byte) {
-		v := n.view.Load()
-		if _, isHosted := v.replicas[id]; !isHosted {
+		v := n.views.Load()
+		if _, isHosted := v.Replicas[id]; !isHosted {
 			return
 		}
-		frame = binary.AppendUvarint(binary.AppendUvarint(frame[:0], uint64(id)), uint64(v.membership.Version))
+		frame = binary.AppendUvarint(binary.AppendUvarint(frame[:0], uint64(id)), uint64(v.Membership.Version))
 		frame = append(frame, message...)
 		n.metrics.SentBytes.Add(float64(len(frame)))
-		n.transport.Send(v.placement.GetNode(id, to), transport.ChannelReplica, frame)
+		n.transport.Send(v.Placement.GetNode(id, to), transport.ChannelReplica, frame)
 	}
 }
 
 // getSendBudget returns the bytes that the link to a partition's replica at a site can take now.
 func (n *node) getSendBudget(id placement.PartitionID, to knowledge.Site) int {
-	v := n.view.Load()
-	if _, isHosted := v.replicas[id]; !isHosted {
+	v := n.views.Load()
+	if _, isHosted := v.Replicas[id]; !isHosted {
 		return 0
 	}
-	return n.transport.MeasureCapacity(v.placement.GetNode(id, to)).Budget
+	return n.transport.MeasureCapacity(v.Placement.GetNode(id, to)).Budget
 }
 
 // hasSlowFrame is transport.HasSlowFrame for the link from a partition's replica at a site.
 func (n *node) hasSlowFrame(id placement.PartitionID, from knowledge.Site, period time.Duration) bool {
-	v := n.view.Load()
-	_, isHosted := v.replicas[id]
-	return isHosted && n.transport.HasSlowFrame(v.placement.GetNode(id, from), period)
+	v := n.views.Load()
+	_, isHosted := v.Replicas[id]
+	return isHosted && n.transport.HasSlowFrame(v.Placement.GetNode(id, from), period)
 }
 
 // receiveReplicaFrame passes the message of a frame to its replica.
 func (n *node) receiveReplicaFrame(from config.NodeID, frame []byte) {
-	v := n.view.Load()
+	v := n.views.Load()
 	id, idSize := binary.Uvarint(frame)
 	version, versionSize := binary.Uvarint(frame[max(idSize, 0):])
 	var err error
 	if idSize <= 0 || versionSize <= 0 {
 		err = errors.New("the frame has an invalid header")
-	} else if target, site := v.findReceiver(placement.PartitionID(id), from, membership.Version(version)); target != nil {
+	} else if target, site := v.FindReceiver(placement.PartitionID(id), from, membership.Version(version)); target != nil {
 		err = target.Receive(site, frame[idSize+versionSize:])
 	}
 	if err != nil {
-		n.logger.Error("dropped a replica message", "from", v.cluster.Nodes[from].Name, "error", err)
+		n.logger.Error("dropped a replica message", "from", v.Cluster.Nodes[from].Name, "error", err)
 	}
-	if membership.Version(version) > v.membership.Version {
+	if membership.Version(version) > v.Membership.Version {
 		n.requestMembership(from)
 	}
-}
-
-// findReceiver returns the replica that takes a partition's messages from a node with the given
-// membership, and the site of the sender's replica. It returns nil for a sender that is fenced off.
-func (v *view) findReceiver(id placement.PartitionID, from config.NodeID, version membership.Version) (*partition.Partition, knowledge.Site) {
-	hosted, isHosted := v.replicas[id]
-	// A provisional placement may be wrong, so it is never mixed with an agreed one.
-	if !isHosted || version < hosted.assignment.MinimumVersion || (version == 0) != (v.membership.Version == 0) {
-		return nil, 0
-	}
-	for site := range knowledge.Site(len(v.cluster.Sites)) {
-		if v.placement.GetNode(id, site) == from && !hosted.assignment.IsStopped(site) {
-			return hosted.partition, site
-		}
-	}
-	return nil, 0
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/platform/timer"
@@ -50,7 +51,7 @@ func (n *node) setUpInitialization() {
 	addMethod(n, methodBootstrap, n.serveBootstrap)
 	addMethod(n, methodListReplicas, func(context.Context, struct{}) (replicaList, error) {
 		listed := replicaList{}
-		for id, local := range n.getPartitions() {
+		for id, local := range n.views.GetPartitions() {
 			status := local.GetStatus()
 			listed[id] = listedReplica{status.Member.Incarnation, status.Configuration != nil}
 		}
@@ -97,12 +98,12 @@ func (n *node) waitForService(ctx context.Context, id placement.PartitionID) err
 
 // listNodesWithData returns the reachable members that know an epoch of some partition.
 func (n *node) listNodesWithData(ctx context.Context) (names []string) {
-	v := n.view.Load()
-	members := v.placement.GetNodes()
+	v := n.views.Load()
+	members := v.Placement.GetNodes()
 	for index, outcome := range callNodes[replicaList](ctx, n, members, methodListReplicas, struct{}{}) {
 		for _, listed := range outcome.result {
 			if listed.HasEpoch {
-				names = append(names, v.cluster.Nodes[members[index]].Name)
+				names = append(names, v.Cluster.Nodes[members[index]].Name)
 			}
 		}
 	}
@@ -110,12 +111,12 @@ func (n *node) listNodesWithData(ctx context.Context) (names []string) {
 }
 
 // recordBootstrapMembers sets the BootstrapMembers of each partition of first, the membership that the provisional v is about to get.
-func (n *node) recordBootstrapMembers(ctx context.Context, v *view, first *membership.Membership) error {
-	members := v.placement.GetNodes()
+func (n *node) recordBootstrapMembers(ctx context.Context, v *view.View, first *membership.Membership) error {
+	members := v.Placement.GetNodes()
 	outcomes := callNodes[replicaList](ctx, n, members, methodListReplicas, struct{}{})
 	for index := range first.Partitions {
 		assignment := &first.Partitions[index]
-		for site, member := range v.placement.GetReplicaNodes(assignment.ID) {
+		for site, member := range v.Placement.GetReplicaNodes(assignment.ID) {
 			outcome := outcomes[slices.Index(members, member)]
 			listed, exists := outcome.result[assignment.ID]
 			if outcome.err != nil {
@@ -132,31 +133,31 @@ func (n *node) recordBootstrapMembers(ctx context.Context, v *view, first *membe
 
 // callBootstrapMember creates a partition at the first site, and reports false if it exists already.
 func (n *node) callBootstrapMember(ctx context.Context, arguments bootstrapCall) (isNew bool, err error) {
-	target, err := n.findReplicaNode(arguments.Partition, 0)
+	target, err := n.views.FindReplicaNode(arguments.Partition, 0)
 	if err != nil {
 		return false, err
 	}
 	if isNew, err = callNode[bool](ctx, n, target, methodBootstrap, arguments); err != nil {
-		err = fmt.Errorf("partition %d at %s: %w", arguments.Partition, n.getCluster().Nodes[target].Name, err)
+		err = fmt.Errorf("partition %d at %s: %w", arguments.Partition, n.views.GetCluster().Nodes[target].Name, err)
 	}
 	return isNew, err
 }
 
 // serveBootstrap gives slots only to a partition of the first membership, and only while it has its bootstrap members.
 func (n *node) serveBootstrap(ctx context.Context, arguments bootstrapCall) (isNew bool, err error) {
-	v := n.view.Load()
-	hosted, isHosted := v.replicas[arguments.Partition]
-	if !isHosted || v.membership.Version == 0 {
-		return false, fmt.Errorf("membership %d has no agreed replica of it on this node", v.membership.Version)
+	v := n.views.Load()
+	hosted, isHosted := v.Replicas[arguments.Partition]
+	if !isHosted || v.Membership.Version == 0 {
+		return false, fmt.Errorf("membership %d has no agreed replica of it on this node", v.Membership.Version)
 	}
 	bootstrap := partition.Bootstrap{Policy: arguments.Policy, RestorePhase: arguments.RestorePhase}
-	if hosted.assignment.State != membership.StateBootstrap {
-		bootstrap.Table = slotmap.DivideEvenly(v.placement.GetPartitionIDs())
-		for _, incarnation := range hosted.assignment.BootstrapMembers {
+	if hosted.Assignment.State != membership.StateBootstrap {
+		bootstrap.Table = slotmap.DivideEvenly(v.Placement.GetPartitionIDs())
+		for _, incarnation := range hosted.Assignment.BootstrapMembers {
 			bootstrap.BootstrapMembers = append(bootstrap.BootstrapMembers, replica.IncarnationID(incarnation))
 		}
 	}
-	switch err = hosted.partition.Bootstrap(ctx, bootstrap); {
+	switch err = hosted.Partition.Bootstrap(ctx, bootstrap); {
 	case errors.Is(err, replica.ErrBootstrapped):
 		return false, nil
 	case errors.Is(err, replica.ErrBootstrapMembersLost):

@@ -12,6 +12,7 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
+	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/paxos"
 	"github.com/vurelia/onetrip/internal/network/clock"
@@ -68,10 +69,10 @@ type membershipExchange struct {
 func (n *node) setUpMembership() {
 	addMethod(n, methodExchangeMembership, n.serveExchange)
 	addMethod(n, methodListSilentNodes, n.listSilentNodes)
-	n.publishIdentity(n.view.Load())
+	n.publishIdentity(n.views.Load())
 	n.setUpAgreement()
 	n.addRoutes(admin.NewJSONRoute("GET /membership", admin.AccessReadOnly, func(context.Context, struct{}) (*membership.Membership, error) {
-		return n.getMembership(), nil
+		return n.views.GetMembership(), nil
 	}))
 	n.setUpBootstrap()
 	n.setUpReconfiguration()
@@ -96,16 +97,16 @@ func checkMembership(checked *membership.Membership, cluster *config.Cluster, se
 func (n *node) adoptMembership(next *membership.Membership) error {
 	n.viewMutex.Lock()
 	defer n.viewMutex.Unlock()
-	previous := n.view.Load()
+	previous := n.views.Load()
 	if n.isStopped {
 		return errStopping
-	} else if next.Version <= previous.membership.Version {
+	} else if next.Version <= previous.Membership.Version {
 		return nil
-	} else if next.Bootstrap.ConflictsWith(previous.membership.Bootstrap) {
+	} else if next.Bootstrap.ConflictsWith(previous.Membership.Bootstrap) {
 		return errOtherBootstrap
-	} else if next.ContradictsDigest(previous.membership.Version, previous.membership.ComputeDigest()) {
+	} else if next.ContradictsDigest(previous.Membership.Version, previous.Membership.ComputeDigest()) {
 		return errForked
-	} else if err := checkMembership(next, previous.cluster, n.self); err != nil {
+	} else if err := checkMembership(next, previous.Cluster, n.self); err != nil {
 		return err
 	} else if err := n.checkStoresUnlocked(previous, next); err != nil {
 		return err
@@ -125,17 +126,17 @@ func (n *node) stopOnError(err error) error {
 	return err
 }
 
-func (n *node) replaceView(previous *view, next *membership.Membership) error {
+func (n *node) replaceView(previous *view.View, next *membership.Membership) error {
 	n.acceptor = paxos.Acceptor{}
 	if err := n.saveVote(next); err != nil {
 		return err
 	}
-	if previous.memberList != nil {
-		previous = previous.updateStaleAddresses(next)
+	if previous.MemberList != nil {
+		previous = previous.UpdateStaleAddresses(next)
 	}
 	if n.isOpeningReplicas() {
-		cluster, layout := next.Resolve(previous.cluster, previous.membership)
-		n.publishView(&view{membership: next, cluster: cluster, placement: layout})
+		cluster, layout := next.Resolve(previous.Cluster, previous.Membership)
+		n.publishView(&view.View{Membership: next, Cluster: cluster, Placement: layout})
 		return nil
 	}
 	v, err := n.buildView(previous, next)
@@ -146,28 +147,28 @@ func (n *node) replaceView(previous *view, next *membership.Membership) error {
 	return n.removeReplicas(previous, v)
 }
 
-func (n *node) publishView(v *view) {
-	next := v.membership
-	n.view.Store(v)
+func (n *node) publishView(v *view.View) {
+	next := v.Membership
+	n.views.Store(v)
 	n.transport.SetBootstrap(transport.BootstrapID(next.Bootstrap))
 	n.publishIdentity(v)
-	startReplicas(v)
-	peers := v.placement.GetPeers(n.self)
-	n.injector.Reconfigure(v.cluster)
-	n.monitor.Reconfigure(v.cluster, peers)
-	n.router.Reconfigure(v.cluster, v.placement, v.getLocals())
-	n.transport.Reconfigure(v.cluster, peers)
-	n.logger.Info("new membership", "version", next.Version, "node_count", len(next.Nodes), "partitions", v.placement.GetPartitions(n.self))
+	view.StartReplicas(v)
+	peers := v.Placement.GetPeers(n.self)
+	n.injector.Reconfigure(v.Cluster)
+	n.monitor.Reconfigure(v.Cluster, peers)
+	n.router.Reconfigure(v.Cluster, v.Placement, v.GetLocals())
+	n.transport.Reconfigure(v.Cluster, peers)
+	n.logger.Info("new membership", "version", next.Version, "node_count", len(next.Nodes), "partitions", v.Placement.GetPartitions(n.self))
 }
 
 // publishIdentity records what the membership of v says about this node, and which peers it admits.
-func (n *node) publishIdentity(v *view) {
-	versions := transport.Versions{Own: uint64(v.membership.Version), Joined: map[string]uint64{}}
-	for _, member := range v.membership.Nodes {
+func (n *node) publishIdentity(v *view.View) {
+	versions := transport.Versions{Own: uint64(v.Membership.Version), Joined: map[string]uint64{}}
+	for _, member := range v.Membership.Nodes {
 		versions.Joined[member.Name] = uint64(member.JoinVersion)
 	}
 	n.transport.SetVersions(versions)
-	if entry := v.membership.FindNode(v.cluster.Nodes[n.self].Name); entry != nil {
+	if entry := v.Membership.FindNode(v.Cluster.Nodes[n.self].Name); entry != nil {
 		n.lastEntry.Store(entry)
 	}
 }
@@ -177,7 +178,7 @@ func (n *node) stopMembership() error {
 	n.viewMutex.Lock()
 	defer n.viewMutex.Unlock()
 	n.isStopped = true
-	return closeReplicas(n.view.Load().replicas)
+	return view.CloseReplicas(n.views.Load().Replicas)
 }
 
 func (n *node) serveExchange(ctx context.Context, request membershipExchange) (membershipExchange, error) {
@@ -187,7 +188,7 @@ func (n *node) serveExchange(ctx context.Context, request membershipExchange) (m
 			return membershipExchange{}, err
 		}
 	}
-	current := n.getMembership()
+	current := n.views.GetMembership()
 	response := membershipExchange{Version: current.Version, Digest: current.ComputeDigest(), Acceptance: n.monitor.GetAcceptance()}
 	if current.Version > request.Version {
 		response.Membership = current
@@ -197,7 +198,7 @@ func (n *node) serveExchange(ctx context.Context, request membershipExchange) (m
 
 // exchangeMembership gives this node and peer the newer of their memberships.
 func (n *node) exchangeMembership(ctx context.Context, peer config.NodeID) error {
-	current := n.getMembership()
+	current := n.views.GetMembership()
 	response, err := callNode[membershipExchange](ctx, n, peer, methodExchangeMembership, membershipExchange{Version: current.Version})
 	if err == nil && current.ContradictsDigest(response.Version, response.Digest) {
 		return errForked
@@ -218,7 +219,7 @@ func (n *node) exchangeMembership(ctx context.Context, peer config.NodeID) error
 // checkOwnAddress returns an error if fetched has given this node's name to a node at another peer address. A node
 // without a membership then takes one only from a peer that dials it.
 func (n *node) checkOwnAddress(fetched *membership.Membership) error {
-	own := n.getCluster().Nodes[n.self]
+	own := n.views.GetCluster().Nodes[n.self]
 	if entry := fetched.FindNode(own.Name); entry != nil && entry.JoinVersion > 0 && entry.Addresses.Peer != own.PeerAddress {
 		return fmt.Errorf("node %q has the peer address %s in the cluster, and %s in this file; stop this node if it was replaced, or else run 'onetrip reconfigure'",
 			own.Name, entry.Addresses.Peer, own.PeerAddress)
@@ -227,14 +228,14 @@ func (n *node) checkOwnAddress(fetched *membership.Membership) error {
 }
 
 // exchangeWithMembers returns, by name, the errors of the members that may lack the node's membership.
-func (n *node) exchangeWithMembers(ctx context.Context, v *view) map[string]error {
-	return n.exchangeWithNodes(ctx, v, v.placement.GetNodes())
+func (n *node) exchangeWithMembers(ctx context.Context, v *view.View) map[string]error {
+	return n.exchangeWithNodes(ctx, v, v.Placement.GetNodes())
 }
 
-func (n *node) exchangeWithNodes(ctx context.Context, v *view, ids []config.NodeID) map[string]error {
+func (n *node) exchangeWithNodes(ctx context.Context, v *view.View, ids []config.NodeID) map[string]error {
 	failures := map[string]error{}
 	for index, err := range mapConcurrently(ids, maxConcurrentNodes, func(id config.NodeID) error { return n.exchangeMembership(ctx, id) }) {
-		if name := v.cluster.Nodes[ids[index]].Name; err != nil {
+		if name := v.Cluster.Nodes[ids[index]].Name; err != nil {
 			failures[name] = fmt.Errorf("node %s: %w", name, err)
 		}
 	}
@@ -243,17 +244,12 @@ func (n *node) exchangeWithNodes(ctx context.Context, v *view, ids []config.Node
 
 // synchronizeView exchanges memberships with the nodes of selectNodes until none is newer. It returns the view and the
 // result of exchangeWithNodes for it.
-func (n *node) synchronizeView(ctx context.Context, selectNodes func(*view) []config.NodeID) (v *view, failures map[string]error) {
-	for v != n.view.Load() {
-		v = n.view.Load()
+func (n *node) synchronizeView(ctx context.Context, selectNodes func(*view.View) []config.NodeID) (v *view.View, failures map[string]error) {
+	for v != n.views.Load() {
+		v = n.views.Load()
 		failures = n.exchangeWithNodes(ctx, v, selectNodes(v))
 	}
 	return v, failures
-}
-
-// getAcceptors returns, by site, the nodes that vote on the next membership.
-func (v *view) getAcceptors() []config.NodeID {
-	return v.placement.GetReplicaNodes(v.membership.Partitions[0].ID)
 }
 
 // hasConfirmedMajority reports whether most of names have no entry in failures.
@@ -264,14 +260,14 @@ func hasConfirmedMajority(names []string, failures map[string]error) bool {
 
 // checkViewIsCurrent takes the results of synchronizeView, for nodes that include the acceptors. A node that is cut off
 // may have an old membership, on which no answer must be based.
-func (n *node) checkViewIsCurrent(v *view, failures map[string]error) error {
+func (n *node) checkViewIsCurrent(v *view.View, failures map[string]error) error {
 	for _, err := range failures {
 		if errors.Is(err, errForked) {
 			return err
 		}
 	}
-	if acceptors := v.membership.Partitions[0].Nodes; !hasConfirmedMajority(acceptors, failures) {
-		return fmt.Errorf("%w: node %q reaches no majority of the nodes %q", admin.ErrUnavailable, v.cluster.Nodes[n.self].Name, acceptors)
+	if acceptors := v.Membership.Partitions[0].Nodes; !hasConfirmedMajority(acceptors, failures) {
+		return fmt.Errorf("%w: node %q reaches no majority of the nodes %q", admin.ErrUnavailable, v.Cluster.Nodes[n.self].Name, acceptors)
 	}
 	return nil
 }
@@ -287,7 +283,7 @@ func (n *node) requestMembership(peer config.NodeID) {
 // followMembership catches up on the changes that the node has missed.
 func (n *node) followMembership(ctx context.Context) {
 	for delay := time.Duration(0); ; {
-		known := n.getCluster().Nodes
+		known := n.views.GetCluster().Nodes
 		peer := config.NodeID(rand.IntN(len(known)))
 		select {
 		case <-ctx.Done():
@@ -300,10 +296,10 @@ func (n *node) followMembership(ctx context.Context) {
 			}
 		}
 		if err := n.exchangeMembership(ctx, peer); err != nil && !errors.Is(err, admin.ErrUnavailable) {
-			n.logger.Error("the exchange of memberships failed", "peer", n.getCluster().Nodes[peer].Name, "error", err)
+			n.logger.Error("the exchange of memberships failed", "peer", n.views.GetCluster().Nodes[peer].Name, "error", err)
 			time.Sleep(provisionalExchangeInterval)
 		}
-		if delay = exchangeInterval; n.getMembership().Version == 0 {
+		if delay = exchangeInterval; n.views.GetMembership().Version == 0 {
 			delay = provisionalExchangeInterval
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
+	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/paxos"
 )
@@ -43,7 +44,7 @@ type acceptorState struct {
 // ballotRun is one attempt to choose the successor of the membership of view.
 type ballotRun struct {
 	*node
-	view *view
+	view *view.View
 	// failures has the members that are not known to have the membership of view, or have failed to vote. They are not called again.
 	failures map[string]error
 	ballot   paxos.Ballot
@@ -64,7 +65,7 @@ func (n *node) setUpAgreement() {
 func (n *node) serveMembershipVote(_ context.Context, request membershipVote) (acceptorState, error) {
 	n.viewMutex.Lock()
 	defer n.viewMutex.Unlock()
-	current := n.getMembership()
+	current := n.views.GetMembership()
 	isVerified := slices.Contains(current.Lineages, n.voteProof.GetLineage())
 	switch {
 	case n.isStopped:
@@ -87,12 +88,12 @@ func (n *node) serveMembershipVote(_ context.Context, request membershipVote) (a
 // collectVotes sends vote to the acceptors, and returns the states of those that answer, by site.
 func (r *ballotRun) collectVotes(ctx context.Context, vote paxos.Vote) map[knowledge.Site]acceptorState {
 	states := map[knowledge.Site]acceptorState{}
-	acceptors := slices.DeleteFunc(slices.Clone(r.view.getAcceptors()), func(id config.NodeID) bool { return r.failures[r.view.cluster.Nodes[id].Name] != nil })
-	for index, outcome := range callNodes[acceptorState](ctx, r.node, acceptors, methodVoteOnMembership, membershipVote{r.view.membership.Version, vote}) {
-		if name := r.view.cluster.Nodes[acceptors[index]].Name; outcome.err != nil {
+	acceptors := slices.DeleteFunc(slices.Clone(r.view.GetAcceptors()), func(id config.NodeID) bool { return r.failures[r.view.Cluster.Nodes[id].Name] != nil })
+	for index, outcome := range callNodes[acceptorState](ctx, r.node, acceptors, methodVoteOnMembership, membershipVote{r.view.Membership.Version, vote}) {
+		if name := r.view.Cluster.Nodes[acceptors[index]].Name; outcome.err != nil {
 			r.failures[name] = fmt.Errorf("node %s: %w", name, outcome.err)
 		} else {
-			states[r.view.cluster.GetSite(acceptors[index])] = outcome.result
+			states[r.view.Cluster.GetSite(acceptors[index])] = outcome.result
 		}
 	}
 	return states
@@ -127,17 +128,17 @@ func (r *ballotRun) checkQuorum(quorum knowledge.Quorum) error {
 	if r.areDisksTrusted {
 		quorum.Verified = quorum.Sites &^ r.copiedSites
 	}
-	if siteCount := len(r.view.cluster.Sites); quorum.IsSufficient(siteCount) {
+	if siteCount := len(r.view.Cluster.Sites); quorum.IsSufficient(siteCount) {
 		return nil
 	} else if quorum.Sites.Count() < knowledge.GetMajority(siteCount) {
 		return r.newQuorumError()
 	}
 	if r.areDisksTrusted {
 		return fmt.Errorf("--trust-disks does not cover %q, whose data comes from a copy or is still being opened; start another node: %w",
-			r.view.cluster.GetSiteNames(r.copiedSites), r.newQuorumError())
+			r.view.Cluster.GetSiteNames(r.copiedSites), r.newQuorumError())
 	}
 	return fmt.Errorf("a lost vote at %q cannot be ruled out; start another node, or replace it with --trust-disks: %w",
-		r.view.cluster.GetSiteNames(quorum.Sites&^quorum.Verified), r.newQuorumError())
+		r.view.Cluster.GetSiteNames(quorum.Sites&^quorum.Verified), r.newQuorumError())
 }
 
 func (r *ballotRun) isTrusted(state acceptorState) bool {
@@ -145,7 +146,7 @@ func (r *ballotRun) isTrusted(state acceptorState) bool {
 }
 
 func (r *ballotRun) newQuorumError() error {
-	current := r.view.membership
+	current := r.view.Membership
 	return fmt.Errorf("no quorum of the nodes %q voted on membership %d: %w", current.Partitions[0].Nodes, current.Version+1,
 		cmp.Or(r.requireNodes(current.Partitions[0].Nodes...), errors.New("they have promised a higher ballot")))
 }
@@ -173,7 +174,7 @@ func (r *ballotRun) proposeMembership(ctx context.Context, next *membership.Memb
 			proposer.AddPromise(site, r.isTrusted(state), state.Accepted)
 		}
 	}
-	siteCount := len(r.view.cluster.Sites)
+	siteCount := len(r.view.Cluster.Sites)
 	if !proposer.Promisers.IsSufficient(siteCount) {
 		return r.newQuorumError()
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
+	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/paxos"
 	"github.com/vurelia/onetrip/internal/storage/datadir"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
@@ -130,7 +131,7 @@ func TestBareMajorityChoosesNoSecondSuccessor(t *testing.T) {
 func TestOnlyTheRepairOfAnUnreachableAcceptorTrustsABareMajority(t *testing.T) {
 	current := &membership.Membership{Partitions: []membership.Partition{{Nodes: []string{"a", "b", "c"}}}}
 	current.Nodes = []membership.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}
-	run := stepRun{ballotRun: ballotRun{view: &view{membership: current}, failures: map[string]error{"c": errStopping}}}
+	run := stepRun{ballotRun: ballotRun{view: &view.View{Membership: current}, failures: map[string]error{"c": errStopping}}}
 	for name, test := range map[string]struct {
 		nodes    []membership.Node
 		expected bool

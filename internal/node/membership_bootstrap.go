@@ -30,15 +30,15 @@ func (n *node) setUpBootstrap() {
 	n.setUpInitialization()
 	addMethod(n, methodBootstrapMembership, n.serveBootstrapID)
 	addMethod(n, methodGetBootstrap, func(context.Context, struct{}) (membership.BootstrapID, error) {
-		return n.getMembership().Bootstrap, nil
+		return n.views.GetMembership().Bootstrap, nil
 	})
 	conflictLogLimit := rate.Sometimes{Interval: exchangeInterval}
 	n.transport.HandleOtherBootstrap(func(from config.NodeID, bootstrap transport.BootstrapID) {
-		if current := n.getMembership(); current.Version == 0 {
+		if current := n.views.GetMembership(); current.Version == 0 {
 			n.requestMembership(from)
 		} else if current.Bootstrap.ConflictsWith(membership.BootstrapID(bootstrap)) {
 			conflictLogLimit.Do(func() {
-				n.logger.Error("dropping a peer's messages", "peer", n.getCluster().Nodes[from].Name, "error", errOtherBootstrap)
+				n.logger.Error("dropping a peer's messages", "peer", n.views.GetCluster().Nodes[from].Name, "error", errOtherBootstrap)
 			})
 		}
 	})
@@ -46,9 +46,9 @@ func (n *node) setUpBootstrap() {
 
 // receiveMembership is adoptMembership for a membership from a peer.
 func (n *node) receiveMembership(ctx context.Context, received *membership.Membership) error {
-	if v := n.view.Load(); v.membership.Version == 0 {
-		err := n.pollBootstrap(ctx, v.cluster, v.placement.GetNodes(), received.Bootstrap)
-		if err != nil && v.memberList != nil {
+	if v := n.views.Load(); v.Membership.Version == 0 {
+		err := n.pollBootstrap(ctx, v.Cluster, v.Placement.GetNodes(), received.Bootstrap)
+		if err != nil && v.MemberList != nil {
 			err = n.pollMemberList(ctx, v, received.Bootstrap)
 		}
 		if err != nil {
@@ -118,17 +118,17 @@ func (n *node) pollBootstrap(ctx context.Context, cluster *config.Cluster, candi
 // bootstrapMembership gives all nodes the first membership, unless they have one. One fixed node does that, so
 // that concurrent requests draw one BootstrapID.
 func (n *node) bootstrapMembership(ctx context.Context) error {
-	if v := n.view.Load(); v.membership.Version == 0 {
-		bootstrapMember := v.placement.GetNode(v.membership.Partitions[0].ID, 0)
+	if v := n.views.Load(); v.Membership.Version == 0 {
+		bootstrapMember := v.Placement.GetNode(v.Membership.Partitions[0].ID, 0)
 		_, err := callNode[struct{}](ctx, n, bootstrapMember, methodBootstrapMembership, struct{}{})
 		if err == nil {
 			err = n.exchangeMembership(ctx, bootstrapMember)
 		}
 		if err != nil {
-			return fmt.Errorf("node %s: %w", v.cluster.Nodes[bootstrapMember].Name, err)
+			return fmt.Errorf("node %s: %w", v.Cluster.Nodes[bootstrapMember].Name, err)
 		}
 	}
-	if n.getMembership().Version > 1 {
+	if n.views.GetMembership().Version > 1 {
 		return admin.ErrInitialized
 	}
 	return nil
@@ -136,14 +136,14 @@ func (n *node) bootstrapMembership(ctx context.Context) error {
 
 // serveBootstrapID requires all nodes to answer, since one that does not may belong to an existing cluster.
 func (n *node) serveBootstrapID(ctx context.Context, _ struct{}) (none struct{}, _ error) {
-	if v := n.view.Load(); v.membership.Version == 0 {
+	if v := n.views.Load(); v.Membership.Version == 0 {
 		for _, err := range n.exchangeWithMembers(ctx, v) {
-			if n.getMembership().Version == 0 {
+			if n.views.GetMembership().Version == 0 {
 				return none, fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
 			}
 		}
-		file := *v.cluster
-		file.Nodes = file.Nodes[:len(v.membership.Nodes)] // receiveMemberList appends the others.
+		file := *v.Cluster
+		file.Nodes = file.Nodes[:len(v.Membership.Nodes)] // receiveMemberList appends the others.
 		first := membership.New(&file, 1)
 		first.Bootstrap = membership.BootstrapID(rand.Uint64() | 1)
 		if err := n.recordBootstrapMembers(ctx, v, first); err != nil {
@@ -153,6 +153,6 @@ func (n *node) serveBootstrapID(ctx context.Context, _ struct{}) (none struct{},
 			return none, err
 		}
 	}
-	n.exchangeWithMembers(ctx, n.view.Load())
+	n.exchangeWithMembers(ctx, n.views.Load())
 	return none, nil
 }

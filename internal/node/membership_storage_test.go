@@ -9,6 +9,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/config/configtest"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
+	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/paxos"
 	"github.com/vurelia/onetrip/internal/storage/datadir"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
@@ -17,8 +18,8 @@ import (
 
 func TestFailedWriteOfVoteStopsNode(t *testing.T) {
 	host := Host{FileSystem: errorfs.Wrap(vfs.NewMem(), errorfs.ErrInjected), Memory: &diskproof.Memory{}}
-	n := &node{host: host, storage: &datadir.Directory{Options: datadir.Options{FileSystem: host.FileSystem, Memory: host.Memory}}, failures: make(chan error, 1)}
-	n.view.Store(&view{membership: membership.New(configtest.NewCluster(t), 1)})
+	n := &node{views: &view.Holder{}, host: host, storage: &datadir.Directory{Options: datadir.Options{FileSystem: host.FileSystem, Memory: host.Memory}}, failures: make(chan error, 1)}
+	n.views.Store(&view.View{Membership: membership.New(configtest.NewCluster(t), 1)})
 	testutil.RequireNoError(t, n.openVoteProof())
 	if _, err := n.serveMembershipVote(t.Context(), membershipVote{Version: 1, Vote: paxos.Vote{Ballot: paxos.Ballot{Round: 1}}}); err == nil {
 		t.Fatal("the node promised a ballot without storing it")

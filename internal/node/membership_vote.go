@@ -18,7 +18,7 @@ func computeVoteDigest(current *membership.Membership, acceptor paxos.Acceptor) 
 
 // openVoteProof compares the proof with the loaded membership and vote.
 func (n *node) openVoteProof() (err error) {
-	n.voteProof, err = n.host.Memory.OpenVote(n.storage.Path, computeVoteDigest(n.getMembership(), n.acceptor))
+	n.voteProof, err = n.host.Memory.OpenVote(n.storage.Path, computeVoteDigest(n.views.GetMembership(), n.acceptor))
 	return err
 }
 

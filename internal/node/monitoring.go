@@ -30,7 +30,7 @@ func (n *node) setUpMonitoring() {
 	addMethod(n, methodTrace, n.reporter.TraceScheme)
 	n.addRoutes(n.reporter.ListRoutes()...)
 	n.metrics.MustRegister(&metrics.Collector{
-		GetView: source.GetView, GetMachine: n.getMachine, Reporter: n.reporter, Totals: n.metrics.Partitions.Totals, Server: n.server, Monitor: n.monitor,
+		GetView: source.GetView, GetMachine: n.views.GetMachine, Reporter: n.reporter, Totals: n.metrics.Partitions.Totals, Server: n.server, Monitor: n.monitor,
 		GetLog: func() *wal.Log { return n.storage.Log }, DataDirectory: n.storage.Path, FileSystem: n.host.getFileSystem(), Logger: n.logger,
 	})
 }
@@ -45,12 +45,12 @@ func (n *node) CheckReadiness() error { return n.reporter.CheckReadiness() }
 type reportSource struct{ *node }
 
 func (s reportSource) GetView() report.View {
-	v := s.view.Load()
+	v := s.views.Load()
 	return report.View{
-		Self: s.self, Membership: v.membership, Cluster: v.cluster, Placement: v.placement, Partitions: v.partitions, IsDraining: s.isDraining.Load(),
+		Self: s.self, Membership: v.Membership, Cluster: v.Cluster, Placement: v.Placement, Partitions: v.Partitions, IsDraining: s.isDraining.Load(),
 		IsJoining: func(id placement.PartitionID) bool {
-			assignment := v.replicas[id].assignment
-			return assignment.State == membership.StateBootstrap || assignment.IsMoving(v.cluster.GetSite(s.self))
+			assignment := v.Replicas[id].Assignment
+			return assignment.State == membership.StateBootstrap || assignment.IsMoving(v.Cluster.GetSite(s.self))
 		},
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/vurelia/onetrip/internal/admin/report"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
+	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/frontend/server"
 	"github.com/vurelia/onetrip/internal/network/clock"
@@ -31,7 +32,6 @@ type node struct {
 	registry
 	membershipState
 	layoutState
-	view       atomic.Pointer[view]
 	self       config.NodeID
 	host       Host
 	access     accessControl
@@ -50,6 +50,7 @@ type node struct {
 	comparisons sync.Map
 	// haltedSites maps a partition to the names of the sites whose replicas had halted at that comparison, or at a later Verify.
 	haltedSites sync.Map
+	views       *view.Holder
 }
 
 // Run serves as the given node of cluster until ctx ends or the node fails. After a failure the
@@ -80,7 +81,7 @@ func Run(ctx context.Context, host Host, cluster *config.Cluster, self config.No
 
 // openNode returns a node that is ready for serveListeners.
 func openNode(host Host, cluster *config.Cluster, self config.NodeID, access accessControl, logger *slog.Logger) (_ *node, err error) {
-	n := &node{self: self, host: host, access: access, logger: logger, metrics: metrics.NewRegistry(), failures: make(chan error, 1)}
+	n := &node{self: self, views: &view.Holder{Self: self}, host: host, access: access, logger: logger, metrics: metrics.NewRegistry(), failures: make(chan error, 1)}
 	n.newerPeers, n.replicasOpened = make(chan config.NodeID, 1), make(chan struct{})
 	options := datadir.Options{FileSystem: host.FileSystem, Memory: host.Memory, Logger: logger, OnFailure: n.reportFailure, CheckRedundancy: n.checkRedundancy}
 	if n.storage, err = datadir.Open(cluster, self, options); err != nil {
@@ -114,7 +115,7 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 		Cluster: cluster, Self: n.self, Peers: peers, Injector: n.injector, Logger: n.logger, Identity: n.access.identity, DialAddress: n.host.Dial,
 	})
 	n.transport.SetBootstrap(transport.BootstrapID(current.Bootstrap))
-	n.view.Store(&view{membership: current, cluster: cluster, placement: layout})
+	n.views.Store(&view.View{Membership: current, Cluster: cluster, Placement: layout})
 	if err := n.openVoteProof(); err != nil {
 		return err
 	}
@@ -178,7 +179,7 @@ func (n *node) serveListeners(stopRequest context.Context, peerListener, clientL
 	}
 	adminServer.gate.SetHandler(n.newAdminHandler())
 	go func() { n.reportFailure(fmt.Errorf("admin listener: %w", <-adminServer.result)) }()
-	n.logger.Info("listening", "client_address", clientListener.Addr().String(), "admin_address", adminServer.address.String(), "partition_count", len(n.getPartitions()))
+	n.logger.Info("listening", "client_address", clientListener.Addr().String(), "admin_address", adminServer.address.String(), "partition_count", len(n.views.GetPartitions()))
 
 	select {
 	case err := <-n.failures:

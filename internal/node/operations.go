@@ -34,12 +34,12 @@ func (n *node) SetScheme(ctx context.Context, name string) error {
 		}
 		return err
 	}
-	ids := n.getPlacement().GetPartitionIDs()
+	ids := n.views.GetPlacement().GetPartitionIDs()
 	if err := runForPartitions(ids, setPolicy); err != nil {
 		return err
 	}
 	// A partition that is being added may have copied the earlier policy. One that is added later copies this one.
-	addedIDs := slices.DeleteFunc(n.getMembership().GetPartitionIDs(membership.StateBootstrap, membership.StateActive), func(id placement.PartitionID) bool {
+	addedIDs := slices.DeleteFunc(n.views.GetMembership().GetPartitionIDs(membership.StateBootstrap, membership.StateActive), func(id placement.PartitionID) bool {
 		return slices.Contains(ids, id)
 	})
 	if err := runForPartitions(addedIDs, setPolicy); err != nil {
@@ -49,7 +49,7 @@ func (n *node) SetScheme(ctx context.Context, name string) error {
 }
 
 func (n *node) serveSetPolicy(ctx context.Context, arguments policyArguments) (struct{}, error) {
-	local, err := n.findLocalPartition(arguments.Partition)
+	local, err := n.views.FindLocalPartition(arguments.Partition)
 	if err != nil {
 		return struct{}{}, err
 	}

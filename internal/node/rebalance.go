@@ -51,7 +51,7 @@ func (n *node) advanceRebalancing(ctx context.Context, partitions []placement.Pa
 	}
 	n.router.LearnSlots(table)
 	if remaining == 0 {
-		mapConcurrently(n.getPlacement().GetNodes(), maxConcurrentNodes, func(member config.NodeID) error { return n.exchangeHintsWith(ctx, member) })
+		mapConcurrently(n.views.GetPlacement().GetNodes(), maxConcurrentNodes, func(member config.NodeID) error { return n.exchangeHintsWith(ctx, member) })
 	}
 	return remaining, runForPartitions(slices.Sorted(maps.Keys(departures)), func(source placement.PartitionID) error {
 		_, err := callSlotMethod[struct{}](ctx, n, methodPlanDepartures, slotArguments{
@@ -80,7 +80,7 @@ func servePlanDepartures(ctx context.Context, local *partition.Partition, argume
 
 func (n *node) startRebalancing(ctx context.Context, request admin.RebalanceRequest) (admin.RebalanceProgress, error) {
 	if request.Partitions == nil {
-		request.Partitions = n.getPlacement().GetPartitionIDs()
+		request.Partitions = n.views.GetPlacement().GetPartitionIDs()
 	}
 	remaining, err := n.advanceRebalancing(ctx, request.Partitions)
 	return admin.RebalanceProgress{RemainingSlots: remaining}, err

@@ -13,6 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 )
@@ -44,7 +45,7 @@ type stepRun struct {
 
 func (n *node) setUpReconfiguration() {
 	addMethod(n, methodDrainReplica, func(ctx context.Context, id placement.PartitionID) (struct{}, error) {
-		if local := n.getPartitions()[id]; local != nil {
+		if local := n.views.GetPartitions()[id]; local != nil {
 			// A blocked replica never finishes a drain, and its stop costs no more than its blockage.
 			if err := local.DrainFor(ctx, moveDrainDuration); err != nil && !n.reporter.IsBehind(local.GetStatus()) {
 				return struct{}{}, err
@@ -64,13 +65,13 @@ func (c *coordinator) serveStep(ctx context.Context, request admin.Reconfigurati
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	run := stepRun{ballotRun: ballotRun{node: c.node}}
-	run.view, run.failures = c.synchronizeView(ctx, func(v *view) []config.NodeID { return v.placement.GetNodes() })
-	current, target := run.view.membership, &request.Target
+	run.view, run.failures = c.synchronizeView(ctx, func(v *view.View) []config.NodeID { return v.Placement.GetNodes() })
+	current, target := run.view.Membership, &request.Target
 	ctx, verifiedTarget, addressError := run.verifyAddresses(ctx, target)
 	if err := run.checkCoordinator(target); err != nil {
 		return progress, err
 	}
-	progress.Bootstrap = c.formatBootstrap()
+	progress.Bootstrap = c.views.FormatBootstrap()
 	isReachable := func(name string) bool { return run.failures[name] == nil }
 	steps, last := current.PlanSteps(verifiedTarget, isReachable), current
 	if len(steps) > 0 {
@@ -107,7 +108,7 @@ func (c *coordinator) serveStep(ctx context.Context, request admin.Reconfigurati
 
 // checkCoordinator returns admin.ErrUnavailable if another node may be able to run the step.
 func (r *stepRun) checkCoordinator(target *membership.Target) error {
-	current, name := r.view.membership, r.view.cluster.Nodes[r.self].Name
+	current, name := r.view.Membership, r.view.Cluster.Nodes[r.self].Name
 	if current.Version == 0 || current.FindNode(name) == nil {
 		return fmt.Errorf("%w: node %q is not a member of an initialized cluster", admin.ErrUnavailable, name)
 	}
@@ -127,7 +128,7 @@ func (r *stepRun) checkCoordinator(target *membership.Target) error {
 // isReplacingAcceptor reports whether target removes an unreachable acceptor or changes its peer address. Such a
 // change must be possible with a bare majority, because it is how the quorum grows again.
 func (r *stepRun) isReplacingAcceptor(target *membership.Target) bool {
-	current := r.view.membership
+	current := r.view.Membership
 	return slices.ContainsFunc(current.Partitions[0].Nodes, func(name string) bool {
 		kept := target.FindNode(name)
 		return r.failures[name] != nil && (kept == nil || kept.Addresses.Peer != current.FindNode(name).Addresses.Peer)
@@ -140,7 +141,7 @@ func (r *stepRun) listAbandonedNodes(target *membership.Target) []string {
 
 func (r *stepRun) runStep(ctx context.Context, request admin.ReconfigurationRequest) error {
 	// The nodes of a new partition may exchange probes with none that has seen the step (rule S5).
-	if len(r.Next.Partitions) > len(r.view.membership.Partitions) && r.monitor.GetPendingStep() != 0 {
+	if len(r.Next.Partitions) > len(r.view.Membership.Partitions) && r.monitor.GetPendingStep() != 0 {
 		return errPendingClockStep
 	}
 	quorum := r.readAcceptors(ctx)
@@ -199,7 +200,7 @@ func (r *ballotRun) repeatDrain(ctx context.Context, next *membership.Membership
 	step := &membership.Step{Action: membership.ActionDrain}
 	run := stepRun{ballotRun: ballotRun{node: r.node, view: r.view, failures: r.exchangeWithMembers(ctx, r.view)}, Step: step}
 	for _, assignment := range next.Partitions {
-		if assignment.State != membership.StateStopped || r.view.membership.FindPartition(assignment.ID).IsStopped(assignment.MovingSite) {
+		if assignment.State != membership.StateStopped || r.view.Membership.FindPartition(assignment.ID).IsStopped(assignment.MovingSite) {
 			continue
 		}
 		isAbandoned := slices.ContainsFunc(assignment.Nodes, func(name string) bool { return slices.Contains(r.abandonedNodes, name) })
@@ -212,7 +213,7 @@ func (r *ballotRun) repeatDrain(ctx context.Context, next *membership.Membership
 
 func (r *stepRun) forEachStepPartition(ctx context.Context, operation func(context.Context, *membership.Partition) error) error {
 	return runForPartitions(r.Partitions, func(id placement.PartitionID) error {
-		if err := operation(ctx, r.view.membership.FindPartition(id)); err != nil {
+		if err := operation(ctx, r.view.Membership.FindPartition(id)); err != nil {
 			return fmt.Errorf("partition %d: %w", id, err)
 		}
 		return nil
@@ -244,7 +245,7 @@ func (r *stepRun) drainReplica(ctx context.Context, p *membership.Partition) err
 	if r.failures[p.Nodes[r.Site]] != nil {
 		return nil
 	}
-	_, err := callNode[struct{}](ctx, r.node, r.view.placement.GetNode(p.ID, r.Site), methodDrainReplica, p.ID)
+	_, err := callNode[struct{}](ctx, r.node, r.view.Placement.GetNode(p.ID, r.Site), methodDrainReplica, p.ID)
 	return err
 }
 
@@ -263,13 +264,13 @@ func (r *stepRun) transferStoppedLog(ctx context.Context, p *membership.Partitio
 	next := r.Next.FindPartition(p.ID)
 	destination := next.Nodes[r.Site]
 	sources := []string{p.Nodes[r.Site], destination}
-	for _, member := range r.view.membership.Nodes {
+	for _, member := range r.view.Membership.Nodes {
 		if member.Site == r.Site && !slices.Contains(sources, member.Name) {
 			sources = append(sources, member.Name)
 		}
 	}
 	sources = slices.DeleteFunc(sources, func(name string) bool { return r.failures[name] != nil })
-	next.LogCopy, err = callNamedNode[membership.LogCopyID](ctx, r.node, destination, methodFetchStoppedLog, logTransfer{p.ID, r.view.membership.Version, sources})
+	next.LogCopy, err = callNamedNode[membership.LogCopyID](ctx, r.node, destination, methodFetchStoppedLog, logTransfer{p.ID, r.view.Membership.Version, sources})
 	return err
 }
 
@@ -292,7 +293,7 @@ func (r *stepRun) bootstrapEmptyPartition(ctx context.Context, p *membership.Par
 	if err := r.requireNodes(p.Nodes...); err != nil {
 		return err
 	}
-	firstID := r.view.membership.Partitions[0].ID
+	firstID := r.view.Membership.Partitions[0].ID
 	first := r.reporter.GetPartitionStatus(ctx, firstID)
 	if !first.IsServing {
 		return fmt.Errorf("it takes the scheme of partition %d, which does not serve", firstID)
@@ -314,7 +315,7 @@ func (r *stepRun) bootstrapEmptyPartition(ctx context.Context, p *membership.Par
 
 // moveSlots succeeds once the active partitions own all slots, in equal shares.
 func (r *stepRun) moveSlots(ctx context.Context) error {
-	remainingCount, err := r.advanceRebalancing(ctx, r.view.membership.GetPartitionIDs(membership.StateActive))
+	remainingCount, err := r.advanceRebalancing(ctx, r.view.Membership.GetPartitionIDs(membership.StateActive))
 	if err == nil && remainingCount > 0 {
 		r.remainingSlotCount = remainingCount
 		err = fmt.Errorf("%d slots have yet to move", remainingCount)

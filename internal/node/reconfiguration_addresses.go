@@ -23,11 +23,11 @@ type addressChange struct {
 // verifyAddresses returns a context in which calls reach the members that answer at their new peer addresses, a copy of
 // target in which the others keep their addresses, and the error of the first of those.
 func (r *stepRun) verifyAddresses(ctx context.Context, target *membership.Target) (_ context.Context, _ *membership.Target, firstError error) {
-	verified, current := *target, r.view.membership
+	verified, current := *target, r.view.Membership
 	verified.Nodes = slices.Clone(target.Nodes)
 	var changes []addressChange
-	for _, id := range r.view.placement.GetNodes() {
-		member := current.FindNode(r.view.cluster.Nodes[id].Name)
+	for _, id := range r.view.Placement.GetNodes() {
+		member := current.FindNode(r.view.Cluster.Nodes[id].Name)
 		if listed := verified.FindNode(member.Name); listed != nil && !member.IsLeaving && listed.Addresses.Peer != member.Addresses.Peer {
 			changes = append(changes, addressChange{id, listed})
 		}

@@ -14,9 +14,9 @@ import (
 // at a majority of the sites. The node's own replicas of ids must not run. Among any majority of replicas that call
 // it, the last one to stop therefore gets an error, until one of the others is repaired.
 func (n *node) checkRedundancy(ids []placement.PartitionID) error {
-	ctx, v := context.Background(), n.view.Load()
+	ctx, v := context.Background(), n.views.Load()
 	var peers []config.NodeID
-	for index := range v.cluster.Nodes {
+	for index := range v.Cluster.Nodes {
 		if id := config.NodeID(index); id != n.self {
 			peers = append(peers, id)
 		}
@@ -29,11 +29,11 @@ func (n *node) checkRedundancy(ids []placement.PartitionID) error {
 		}
 		for id, state := range outcome.result {
 			if state.UnusableReason == "" {
-				voterSites[id] = voterSites[id].With(v.cluster.GetSite(peers[index]))
+				voterSites[id] = voterSites[id].With(v.Cluster.GetSite(peers[index]))
 			}
 		}
 	}
-	latest := v.membership
+	latest := v.Membership
 	for _, outcome := range callNodes[membershipExchange](ctx, n, reachablePeers, methodExchangeMembership, membershipExchange{Version: latest.Version}) {
 		if newer := outcome.result.Membership; newer != nil && newer.Version > latest.Version {
 			latest = newer
@@ -41,7 +41,7 @@ func (n *node) checkRedundancy(ids []placement.PartitionID) error {
 	}
 	for _, id := range ids {
 		isRetired := latest.Version > 0 && latest.FindPartition(id) == nil
-		if voterCount, majority := voterSites[id].Count(), knowledge.GetMajority(len(v.cluster.Sites)); voterCount < majority && !isRetired {
+		if voterCount, majority := voterSites[id].Count(), knowledge.GetMajority(len(v.Cluster.Sites)); voterCount < majority && !isRetired {
 			return fmt.Errorf("the data is kept and will be read again, because partition %d has %d caught-up voters on other nodes, and a repair needs %d", id, voterCount, majority)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/config/configtest"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
+	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/storage/datadir"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -26,11 +27,11 @@ func TestMembershipIsDeferredWhileSnapshotLocksItsStore(t *testing.T) {
 
 	fenced, joining := membership.New(cluster, 3), membership.New(cluster, 4)
 	fenced.Partitions[0].State, joining.Partitions[0].State = membership.StateFenced, membership.StateJoining
-	n := &node{storage: opened, logger: slog.New(slog.DiscardHandler), failures: make(chan error, 1)}
+	n := &node{views: &view.Holder{}, storage: opened, logger: slog.New(slog.DiscardHandler), failures: make(chan error, 1)}
 	n.replicasOpened = make(chan struct{})
 	close(n.replicasOpened)
-	previous := &view{membership: fenced, cluster: cluster}
-	n.view.Store(previous)
+	previous := &view.View{Membership: fenced, Cluster: cluster}
+	n.views.Store(previous)
 	if err := n.adoptMembership(joining); err == nil || !strings.Contains(err.Error(), "still being read") || n.isStopped {
 		t.Errorf("adoptMembership returned %v, and isStopped is %t; expected a deferral and false", err, n.isStopped)
 	}
@@ -55,7 +56,7 @@ func TestAdoptionUsesNoStoreWhileReplicasOpen(t *testing.T) {
 	testutil.RequireNoError(t, n.adoptMembership(stopped))
 	ids, err := n.storage.ListPartitions()
 	testutil.RequireNoError(t, err)
-	if hasRecords := slices.Contains(ids, 0); !hasRecords || n.getMembership() != stopped || len(n.getPartitions()) > 0 {
-		t.Errorf("hasRecords is %t with membership %d and %d replicas; expected true, 2 and none", hasRecords, n.getMembership().Version, len(n.getPartitions()))
+	if hasRecords := slices.Contains(ids, 0); !hasRecords || n.views.GetMembership() != stopped || len(n.views.GetPartitions()) > 0 {
+		t.Errorf("hasRecords is %t with membership %d and %d replicas; expected true, 2 and none", hasRecords, n.views.GetMembership().Version, len(n.views.GetPartitions()))
 	}
 }

@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/partition"
@@ -31,27 +31,13 @@ const (
 	deletionRetryInterval = 5 * time.Second
 )
 
-// replicaProcess is an open replica.
-type replicaProcess struct {
-	partition *partition.Partition
-	machine   *statemachine.Machine
-	cancel    context.CancelFunc // nil until it is started
-	running   sync.WaitGroup
-}
-
-// hostedReplica is a replica and its partition's entry in one membership.
-type hostedReplica struct {
-	*replicaProcess
-	assignment *membership.Partition
-}
-
 // openReplicas replays the log, opens the stores and starts the replicas. A large store takes many seconds, in which
 // the node adopts memberships only to route by them.
 func (n *node) openReplicas() error {
-	var opened *view
+	var opened *view.View
 	err := n.storage.OpenLog()
-	if initial := n.view.Load(); err == nil {
-		opened, err = n.buildView(initial, initial.membership)
+	if initial := n.views.Load(); err == nil {
+		opened, err = n.buildView(initial, initial.Membership)
 	}
 	n.viewMutex.Lock()
 	defer n.viewMutex.Unlock()
@@ -64,24 +50,24 @@ func (n *node) openReplicas() error {
 }
 
 // startOpenedReplicas runs the replicas of the current membership, and closes those of opened that it no longer has.
-func (n *node) startOpenedReplicas(opened *view) error {
-	current := *n.view.Load()
-	current.replicas = opened.replicas
-	v, err := n.buildView(&current, current.membership)
+func (n *node) startOpenedReplicas(opened *view.View) error {
+	current := *n.views.Load()
+	current.Replicas = opened.Replicas
+	v, err := n.buildView(&current, current.Membership)
 	if err != nil {
 		return err
 	}
-	for id, hosted := range opened.replicas {
-		if v.partitions[id] == nil {
-			err = errors.Join(err, hosted.machine.Close())
+	for id, hosted := range opened.Replicas {
+		if v.Partitions[id] == nil {
+			err = errors.Join(err, hosted.Machine.Close())
 		}
 	}
 	if err := errors.Join(err, n.removeUnusedData(v)); err != nil {
 		return err
 	}
-	n.view.Store(v)
-	startReplicas(v)
-	n.router.Reconfigure(v.cluster, v.placement, v.getLocals())
+	n.views.Store(v)
+	view.StartReplicas(v)
+	n.router.Reconfigure(v.Cluster, v.Placement, v.GetLocals())
 	return nil
 }
 
@@ -95,34 +81,34 @@ func (n *node) isOpeningReplicas() bool {
 }
 
 // buildView opens those replicas of next that previous lacks.
-func (n *node) buildView(previous *view, next *membership.Membership) (*view, error) {
-	v := &view{membership: next, replicas: map[placement.PartitionID]hostedReplica{}, partitions: map[placement.PartitionID]*partition.Partition{}}
-	v.cluster, v.placement = next.Resolve(previous.cluster, previous.membership)
-	for _, id := range v.placement.GetPartitions(n.self) {
-		hosted := hostedReplica{previous.replicas[id].replicaProcess, next.FindPartition(id)}
-		if hosted.assignment.IsStopped(v.cluster.GetSite(n.self)) {
+func (n *node) buildView(previous *view.View, next *membership.Membership) (*view.View, error) {
+	v := &view.View{Membership: next, Replicas: map[placement.PartitionID]view.HostedReplica{}, Partitions: map[placement.PartitionID]*partition.Partition{}}
+	v.Cluster, v.Placement = next.Resolve(previous.Cluster, previous.Membership)
+	for _, id := range v.Placement.GetPartitions(n.self) {
+		hosted := view.HostedReplica{ReplicaProcess: previous.Replicas[id].ReplicaProcess, Assignment: next.FindPartition(id)}
+		if hosted.Assignment.IsStopped(v.Cluster.GetSite(n.self)) {
 			continue
 		}
-		if hosted.replicaProcess == nil {
+		if hosted.ReplicaProcess == nil {
 			var err error
-			if hosted.replicaProcess, err = n.openReplica(v, id); err != nil {
+			if hosted.ReplicaProcess, err = n.openReplica(v, id); err != nil {
 				return nil, err
 			}
 		}
-		v.replicas[id], v.partitions[id] = hosted, hosted.partition
+		v.Replicas[id], v.Partitions[id] = hosted, hosted.Partition
 	}
 	return v, nil
 }
 
 // checkStoresUnlocked returns an error if buildView would open a store of which an earlier replica still has a
 // snapshot. The node then keeps its membership, as if it had not yet received next.
-func (n *node) checkStoresUnlocked(previous *view, next *membership.Membership) error {
+func (n *node) checkStoresUnlocked(previous *view.View, next *membership.Membership) error {
 	if n.isOpeningReplicas() {
 		return nil
 	}
-	name, site := previous.cluster.Nodes[n.self].Name, previous.cluster.GetSite(n.self)
+	name, site := previous.Cluster.Nodes[n.self].Name, previous.Cluster.GetSite(n.self)
 	for _, assignment := range next.Partitions {
-		if assignment.Nodes[site] != name || assignment.IsStopped(site) || previous.partitions[assignment.ID] != nil {
+		if assignment.Nodes[site] != name || assignment.IsStopped(site) || previous.Partitions[assignment.ID] != nil {
 			continue
 		}
 		if err := n.storage.CheckUnlocked(assignment.ID); err != nil {
@@ -132,7 +118,7 @@ func (n *node) checkStoresUnlocked(previous *view, next *membership.Membership) 
 	return nil
 }
 
-func (n *node) openReplica(v *view, id placement.PartitionID) (*replicaProcess, error) {
+func (n *node) openReplica(v *view.View, id placement.PartitionID) (*view.ReplicaProcess, error) {
 	proofFile, err := n.host.Memory.Open(n.storage.GetStoreDirectory(id))
 	if err != nil {
 		return nil, err
@@ -144,14 +130,14 @@ func (n *node) openReplica(v *view, id placement.PartitionID) (*replicaProcess, 
 	if err != nil {
 		return nil, err
 	}
-	if err := n.storage.ResolveLogCopy(v.membership.FindPartition(id), v.cluster.GetSite(n.self), v.cluster.Nodes[n.self].Name); err != nil {
+	if err := n.storage.ResolveLogCopy(v.Membership.FindPartition(id), v.Cluster.GetSite(n.self), v.Cluster.Nodes[n.self].Name); err != nil {
 		return nil, err
 	}
 	hasMoved, err := n.storage.RestoreStoppedLog(id)
 	if err != nil {
 		return nil, err
 	}
-	options := n.buildPartitionOptions(v.cluster, id, opened, proofFile)
+	options := n.buildPartitionOptions(v.Cluster, id, opened, proofFile)
 	driver, err := partition.New(options, checkpoint, n.storage.TakeRecords(id))
 	if hasMoved && err == nil && driver.GetStatus().IsHalted {
 		// A halt ends only with a new incarnation, which the replacement of its node must therefore give.
@@ -166,7 +152,7 @@ func (n *node) openReplica(v *view, id placement.PartitionID) (*replicaProcess, 
 	if errors.Is(err, replica.ErrIncompleteLog) {
 		return nil, errors.Join(datadir.ErrRepairable, n.storage.DiscardLog(err))
 	}
-	return &replicaProcess{partition: driver, machine: opened}, err
+	return &view.ReplicaProcess{Partition: driver, Machine: opened}, err
 }
 
 func (n *node) buildPartitionOptions(cluster *config.Cluster, id placement.PartitionID, opened *statemachine.Machine, proofFile *diskproof.File) partition.Options {
@@ -194,41 +180,17 @@ func (n *node) buildPartitionOptions(cluster *config.Cluster, id placement.Parti
 
 // suspectReplicaNode keeps a fallback route from the silent replica, whose failure may be the reason for that fallback route.
 func (n *node) suspectReplicaNode(id placement.PartitionID, site knowledge.Site) {
-	v := n.view.Load()
-	if _, isHosted := v.replicas[id]; isHosted {
-		n.router.SuspectPeer(v.placement.GetNode(id, site))
+	v := n.views.Load()
+	if _, isHosted := v.Replicas[id]; isHosted {
+		n.router.SuspectPeer(v.Placement.GetNode(id, site))
 	}
-}
-
-// startReplicas gives those of v its site names, and starts those that are not running.
-func startReplicas(v *view) {
-	for _, hosted := range v.replicas {
-		hosted.partition.RenameSites(v.cluster)
-		if hosted.cancel == nil {
-			var ctx context.Context
-			ctx, hosted.cancel = context.WithCancel(context.Background())
-			hosted.running.Go(func() { hosted.partition.Run(ctx) })
-		}
-	}
-}
-
-// closeReplicas stops replicas concurrently.
-func closeReplicas(replicas map[placement.PartitionID]hostedReplica) (err error) {
-	for _, hosted := range replicas {
-		hosted.cancel()
-	}
-	for _, hosted := range replicas {
-		hosted.running.Wait()
-		err = errors.Join(err, hosted.machine.Close())
-	}
-	return err
 }
 
 // removeReplicas closes the replicas of previous that current lacks, once they have answered their requests.
-func (n *node) removeReplicas(previous, current *view) error {
-	removed := map[placement.PartitionID]hostedReplica{}
-	for id, hosted := range previous.replicas {
-		if current.partitions[id] == nil {
+func (n *node) removeReplicas(previous, current *view.View) error {
+	removed := map[placement.PartitionID]view.HostedReplica{}
+	for id, hosted := range previous.Replicas {
+		if current.Partitions[id] == nil {
 			removed[id] = hosted
 		}
 	}
@@ -237,10 +199,10 @@ func (n *node) removeReplicas(previous, current *view) error {
 		time.Sleep(requestPollInterval)
 		isPending = false
 		for _, hosted := range removed {
-			isPending = isPending || hosted.partition.GetStatus().RequestCount > 0
+			isPending = isPending || hosted.Partition.GetStatus().RequestCount > 0
 		}
 	}
-	return errors.Join(closeReplicas(removed), n.removeUnusedData(current))
+	return errors.Join(view.CloseReplicas(removed), n.removeUnusedData(current))
 }
 
 // retryDeletions deletes the stores that had open snapshots at earlier attempts, until ctx ends.
@@ -248,7 +210,7 @@ func (n *node) retryDeletions(ctx context.Context) {
 	for timer.SleepFor(ctx, deletionRetryInterval) == nil {
 		n.viewMutex.Lock()
 		if !n.isStopped {
-			if err := n.removeUnusedData(n.view.Load()); err != nil {
+			if err := n.removeUnusedData(n.views.Load()); err != nil {
 				n.logger.Error("the deletion of a store failed", "error", err)
 			}
 		}
@@ -258,19 +220,19 @@ func (n *node) retryDeletions(ctx context.Context) {
 
 // removeUnusedData drops the log records of each replica that does not run here. While it moves, it keeps its store and
 // a stopped log. Those are deleted once its successor votes, or its partition is retired.
-func (n *node) removeUnusedData(v *view) error {
-	if v.membership.Version == 0 {
+func (n *node) removeUnusedData(v *view.View) error {
+	if v.Membership.Version == 0 {
 		return nil
 	}
 	ids, err := n.storage.ListPartitions()
 	for _, id := range ids {
-		if v.partitions[id] != nil {
+		if v.Partitions[id] != nil {
 			continue
 		}
-		assignment := v.membership.FindPartition(id)
-		isMoving := assignment != nil && assignment.IsMoving(v.cluster.GetSite(n.self))
+		assignment := v.Membership.FindPartition(id)
+		isMoving := assignment != nil && assignment.IsMoving(v.Cluster.GetSite(n.self))
 		if isMoving {
-			if err := n.storage.ResolveLogCopy(assignment, v.cluster.GetSite(n.self), v.cluster.Nodes[n.self].Name); err != nil {
+			if err := n.storage.ResolveLogCopy(assignment, v.Cluster.GetSite(n.self), v.Cluster.Nodes[n.self].Name); err != nil {
 				return err
 			}
 			if err := n.storage.SaveStoppedLog(id); err != nil {

@@ -8,7 +8,7 @@ import (
 
 // serveShardAddress starts to accept cluster clients, if the node has a shard address. Closing n.server ends that.
 func (n *node) serveShardAddress(ctx context.Context) {
-	address := n.getCluster().Nodes[n.self].GetShardListenAddress()
+	address := n.views.GetCluster().Nodes[n.self].GetShardListenAddress()
 	if address == "" {
 		return
 	}

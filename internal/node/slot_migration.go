@@ -13,6 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/migration"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/network/transport"
@@ -47,7 +48,7 @@ type slotMigrationSupervisor map[*partition.Partition]context.CancelFunc
 // updateMovers runs moveDepartingSlots for exactly the replicas that coordinate a partition with departing slots.
 func (s slotMigrationSupervisor) updateMovers(ctx context.Context, n *node, running *sync.WaitGroup) {
 	var sources []*partition.Partition
-	for _, local := range n.getPartitions() {
+	for _, local := range n.views.GetPartitions() {
 		if status := local.GetStatus(); status.IsCoordinator && len(status.Configuration.Ownership.Departing) > 0 {
 			sources = append(sources, local)
 		}
@@ -114,7 +115,7 @@ func (n *node) moveBatch(ctx context.Context, source *partition.Partition, owner
 	destination, callTime := batch[0].Owner, n.monitor.ReadInterval()
 	cleared, err := callSlotMethod[*clearedSlots](ctx, n, methodClearSlots, slotArguments{Partition: destination, Slots: batch, IsImport: !isFenced, Summary: summary})
 	switch {
-	case !isFenced && (errors.Is(err, admin.ErrInvalid) || errors.Is(err, errNoPartition)):
+	case !isFenced && (errors.Is(err, admin.ErrInvalid) || errors.Is(err, view.ErrNoPartition)):
 		n.logger.Warn("abandoning the handover of slots to a retired partition", "partition", ownership.Self, "destination", destination)
 		return abandonDepartures(ctx, source, destination)
 	case err != nil:

@@ -49,7 +49,7 @@ func addSlotMethod[Result any](n *node, name method, serve func(context.Context,
 		if !arguments.Slots.IsValid() {
 			return result, fmt.Errorf("%w: malformed slot table", admin.ErrInvalid)
 		}
-		local, err := n.findLocalPartition(arguments.Partition)
+		local, err := n.views.FindLocalPartition(arguments.Partition)
 		if err != nil {
 			return result, err
 		}

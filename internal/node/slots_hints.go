@@ -39,7 +39,7 @@ func (n *node) maintainSlots(ctx context.Context) {
 	movers, exchange := slotMigrationSupervisor{}, hintExchange{startedAt: time.Now()}
 	for {
 		// A replica shows a fence only once it has switched. An earlier hint would pause the slots for longer.
-		for _, local := range n.getPartitions() {
+		for _, local := range n.views.GetPartitions() {
 			n.router.LearnSlots(local.GetStatus().SlotTable)
 		}
 		current := n.publishLayout()
@@ -68,8 +68,8 @@ type layoutState struct {
 func (n *node) publishLayout() server.Layout {
 	n.layoutMutex.Lock()
 	defer n.layoutMutex.Unlock()
-	v := n.view.Load()
-	current := server.Layout{Cluster: v.cluster, Placement: v.placement, Slots: n.router.GetSlotTable(), Unserved: n.router.ListInterruptedPartitions()}
+	v := n.views.Load()
+	current := server.Layout{Cluster: v.Cluster, Placement: v.Placement, Slots: n.router.GetSlotTable(), Unserved: n.router.ListInterruptedPartitions()}
 	if !current.IsEqual(n.publishedLayout) {
 		n.server.Reconfigure(current)
 		n.publishedLayout = current
@@ -113,7 +113,7 @@ func (e *hintExchange) selectMember(current server.Layout, self config.NodeID) (
 
 // exchangeHintsWith may fail without harm, since a later exchange repeats the hints.
 func (n *node) exchangeHintsWith(ctx context.Context, member config.NodeID) error {
-	if n.getMembership().Version == 0 { // The answer could be from another bootstrap.
+	if n.views.GetMembership().Version == 0 { // The answer could be from another bootstrap.
 		return errNoBootstrap
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*n.getDialTimeout())
@@ -127,7 +127,7 @@ func (n *node) exchangeHintsWith(ctx context.Context, member config.NodeID) erro
 
 // mergeHints takes and returns an encoded table, since a fragmented one would exceed maxCallBytes as JSON.
 func (n *node) mergeHints(_ context.Context, encoded []byte) ([]byte, error) {
-	if n.getMembership().Version == 0 {
+	if n.views.GetMembership().Version == 0 {
 		return nil, errNoBootstrap
 	}
 	hints, err := slotmap.DecodeTable(encoded)

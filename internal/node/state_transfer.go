@@ -25,15 +25,15 @@ func (n *node) setUpStateTransfer() { addStreamMethod(n, methodSnapshot, n.sendS
 func (n *node) fetchSnapshot(ctx context.Context, id placement.PartitionID, source knowledge.Site) (*statemachine.Staged, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	target, err := n.findReplicaNode(id, source)
+	target, err := n.views.FindReplicaNode(id, source)
 	if err != nil {
 		return nil, err
 	}
 	connection, err := n.openStream(ctx, target, methodSnapshot, id)
 	if err != nil {
-		return nil, fmt.Errorf("request a snapshot from %s: %w", n.getCluster().Sites[source].Name, err)
+		return nil, fmt.Errorf("request a snapshot from %s: %w", n.views.GetCluster().Sites[source].Name, err)
 	}
-	receiver := n.getMachine(id)
+	receiver := n.views.GetMachine(id)
 	if receiver == nil {
 		return nil, fmt.Errorf("partition %d has left this node", id)
 	}
@@ -41,7 +41,7 @@ func (n *node) fetchSnapshot(ctx context.Context, id placement.PartitionID, sour
 }
 
 func (n *node) sendSnapshot(ctx context.Context, id placement.PartitionID, output io.ReadWriter) error {
-	source, err := n.findLocalPartition(id)
+	source, err := n.views.FindLocalPartition(id)
 	if err != nil {
 		return err
 	}

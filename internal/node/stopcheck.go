@@ -11,6 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 )
 
@@ -35,32 +36,32 @@ func (n *node) describeVoters(context.Context, struct{}) (nodeVoters, error) {
 
 // checkStop covers the partitions of the requested nodes, or all if those hold no replica.
 func (n *node) checkStop(ctx context.Context, request admin.StopCheckRequest) (admin.StopCheck, error) {
-	v, failures := n.synchronizeView(ctx, func(v *view) []config.NodeID {
-		return slices.DeleteFunc(v.placement.GetNodes(), func(id config.NodeID) bool {
-			return !slices.Contains(v.getAcceptors(), id) && !slices.Contains(request.Nodes, v.cluster.Nodes[id].Name)
+	v, failures := n.synchronizeView(ctx, func(v *view.View) []config.NodeID {
+		return slices.DeleteFunc(v.Placement.GetNodes(), func(id config.NodeID) bool {
+			return !slices.Contains(v.GetAcceptors(), id) && !slices.Contains(request.Nodes, v.Cluster.Nodes[id].Name)
 		})
 	})
 	check := admin.StopCheck{Nodes: request.Nodes}
 	if len(check.Nodes) == 0 {
-		check.Nodes = []string{v.cluster.Nodes[n.self].Name}
+		check.Nodes = []string{v.Cluster.Nodes[n.self].Name}
 	}
 	var partitions []placement.PartitionID
 	for _, name := range check.Nodes {
-		id, err := v.cluster.FindNode(name)
+		id, err := v.Cluster.FindNode(name)
 		if err != nil {
 			return check, fmt.Errorf("%w: %w", admin.ErrInvalid, err)
 		}
-		partitions = append(partitions, v.placement.GetPartitions(id)...)
-		check.CanMoveReplicas = check.CanMoveReplicas || slices.ContainsFunc(v.membership.Nodes, func(other membership.Node) bool {
-			return other.Site == v.cluster.GetSite(id) && !other.IsLeaving && !slices.Contains(check.Nodes, other.Name)
+		partitions = append(partitions, v.Placement.GetPartitions(id)...)
+		check.CanMoveReplicas = check.CanMoveReplicas || slices.ContainsFunc(v.Membership.Nodes, func(other membership.Node) bool {
+			return other.Site == v.Cluster.GetSite(id) && !other.IsLeaving && !slices.Contains(check.Nodes, other.Name)
 		})
 	}
 	if partitions = slices.Compact(slices.Sorted(slices.Values(partitions))); len(partitions) == 0 {
-		partitions = v.placement.GetPartitionIDs()
+		partitions = v.Placement.GetPartitionIDs()
 	}
 	for index, replicas := range n.collectVoters(ctx, v, partitions, failures) {
 		replicas = slices.DeleteFunc(replicas, func(stopping health.Voter) bool { return slices.Contains(check.Nodes, stopping.Node) })
-		check.Partitions = append(check.Partitions, health.ComputeMargin(int(partitions[index]), replicas, knowledge.GetMajority(len(v.cluster.Sites))))
+		check.Partitions = append(check.Partitions, health.ComputeMargin(int(partitions[index]), replicas, knowledge.GetMajority(len(v.Cluster.Sites))))
 	}
 	if check.Check(0) != nil {
 		return check, nil // A refusal is safe under any membership, and its table names the causes.
@@ -69,22 +70,22 @@ func (n *node) checkStop(ctx context.Context, request admin.StopCheckRequest) (a
 }
 
 // collectVoters returns, for each of partitions, the state of its replica at each site. It does not call the nodes in failures.
-func (n *node) collectVoters(ctx context.Context, v *view, partitions []placement.PartitionID, failures map[string]error) [][]health.Voter {
+func (n *node) collectVoters(ctx context.Context, v *view.View, partitions []placement.PartitionID, failures map[string]error) [][]health.Voter {
 	var targets []config.NodeID
 	for _, id := range partitions {
-		targets = append(targets, v.placement.GetReplicaNodes(id)...)
+		targets = append(targets, v.Placement.GetReplicaNodes(id)...)
 	}
 	slices.Sort(targets)
 	targets = slices.Compact(targets)
 	outcomes := mapConcurrently(targets, maxConcurrentNodes, func(target config.NodeID) (outcome callOutcome[nodeVoters]) {
-		if outcome.err = failures[v.cluster.Nodes[target].Name]; outcome.err == nil {
+		if outcome.err = failures[v.Cluster.Nodes[target].Name]; outcome.err == nil {
 			outcome.result, outcome.err = callNode[nodeVoters](ctx, n, target, methodDescribeVoters, struct{}{})
 		}
 		return outcome
 	})
 	replicas := make([][]health.Voter, len(partitions))
 	for index, id := range partitions {
-		for site, target := range v.placement.GetReplicaNodes(id) {
+		for site, target := range v.Placement.GetReplicaNodes(id) {
 			outcome := outcomes[slices.Index(targets, target)]
 			state, exists := outcome.result[id]
 			if outcome.err != nil {
@@ -92,7 +93,7 @@ func (n *node) collectVoters(ctx context.Context, v *view, partitions []placemen
 			} else if !exists {
 				state.UnusableReason = health.ReasonNoReplica
 			}
-			replicas[index] = append(replicas[index], health.Voter{VoterState: state, Node: v.cluster.Nodes[target].Name, Site: knowledge.Site(site)})
+			replicas[index] = append(replicas[index], health.Voter{VoterState: state, Node: v.Cluster.Nodes[target].Name, Site: knowledge.Site(site)})
 		}
 	}
 	return replicas

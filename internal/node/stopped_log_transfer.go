@@ -66,7 +66,7 @@ func (n *node) useStoppedLog(transfer logTransfer, operation func() error) error
 	defer n.viewMutex.Unlock()
 	if n.isStopped {
 		return errStopping
-	} else if n.getMembership().Version != transfer.Version {
+	} else if n.views.GetMembership().Version != transfer.Version {
 		return errMembershipChanged
 	}
 	return operation()
@@ -96,7 +96,7 @@ func (n *node) sendStoppedLog(_ context.Context, transfer logTransfer, stream io
 	}
 	var proof replica.DiskProof
 	if err := n.useStoppedLog(transfer, func() (err error) {
-		proof, err = n.storage.MarkLogCopy(n.getMembership().FindPartition(transfer.Partition))
+		proof, err = n.storage.MarkLogCopy(n.views.GetMembership().FindPartition(transfer.Partition))
 		return n.stopOnError(err)
 	}); err != nil {
 		return err
@@ -123,7 +123,7 @@ func (n *node) prepareLogCopy(ctx context.Context, transfer logTransfer) (member
 		if !n.storage.HasStoppedLog(id) {
 			return nil
 		}
-		if _, err = n.storage.MarkLogCopy(n.getMembership().FindPartition(id)); err == nil {
+		if _, err = n.storage.MarkLogCopy(n.views.GetMembership().FindPartition(id)); err == nil {
 			copyID, err = n.storage.ReadLogCopyID(id)
 		}
 		return n.stopOnError(err)
@@ -133,7 +133,7 @@ func (n *node) prepareLogCopy(ctx context.Context, transfer logTransfer) (member
 
 func (n *node) fetchStoppedLog(ctx context.Context, transfer logTransfer) error {
 	for _, name := range transfer.Sources {
-		source, err := n.getCluster().FindNode(name)
+		source, err := n.views.GetCluster().FindNode(name)
 		if err != nil {
 			return err
 		}
@@ -187,7 +187,7 @@ func (n *node) receiveStoppedLog(ctx context.Context, source config.NodeID, tran
 				return n.stopOnError(err)
 			}
 		}
-		return n.stopOnError(n.storage.WriteLogCopy(n.getMembership().FindPartition(transfer.Partition), records, provenance.Proof))
+		return n.stopOnError(n.storage.WriteLogCopy(n.views.GetMembership().FindPartition(transfer.Partition), records, provenance.Proof))
 	})
 }
 

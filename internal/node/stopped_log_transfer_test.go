@@ -8,6 +8,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
+	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/storage/datadir"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
@@ -20,9 +21,9 @@ func TestRepeatedFetchKeepsLogCopyID(t *testing.T) {
 	s := newDirectoryWithLogCopy(t, fenced)
 	expected, err := s.ReadLogCopyID(0)
 	testutil.RequireNoError(t, err)
-	n := &node{storage: s, membershipState: membershipState{replicasOpened: make(chan struct{})}}
+	n := &node{views: &view.Holder{}, storage: s, membershipState: membershipState{replicasOpened: make(chan struct{})}}
 	close(n.replicasOpened)
-	n.view.Store(&view{membership: fenced, cluster: &config.Cluster{}})
+	n.views.Store(&view.View{Membership: fenced, Cluster: &config.Cluster{}})
 	if actual, err := n.prepareLogCopy(t.Context(), logTransfer{Version: 4, Sources: []string{"old"}}); err != nil || actual != expected {
 		t.Errorf("prepareLogCopy returned %d with error %v, expected %d", actual, err, expected)
 	}
@@ -35,9 +36,9 @@ func TestDamagedLogCopyIsFetchedAgain(t *testing.T) {
 		truncated, err := s.FileSystem.Create(path, vfs.WriteCategoryUnspecified)
 		testutil.RequireNoError(t, err)
 		testutil.RequireNoError(t, truncated.Close())
-		n := &node{storage: s, membershipState: membershipState{replicasOpened: make(chan struct{})}}
+		n := &node{views: &view.Holder{}, storage: s, membershipState: membershipState{replicasOpened: make(chan struct{})}}
 		close(n.replicasOpened)
-		n.view.Store(&view{membership: fenced, cluster: &config.Cluster{}})
+		n.views.Store(&view.View{Membership: fenced, Cluster: &config.Cluster{}})
 		_, err = n.prepareLogCopy(t.Context(), logTransfer{Version: 4, Sources: []string{"unknown-source"}})
 		testutil.RequireError(t, err, "unknown-source") // Only a fetch looks up the source.
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
@@ -61,8 +62,8 @@ func (s *stoppedSnapshots) releaseSnapshot(id placement.PartitionID) {
 func (n *node) openStoppedStore(id placement.PartitionID) (*stoppedSnapshot, error) {
 	n.viewMutex.Lock()
 	defer n.viewMutex.Unlock()
-	if n.isStopped || n.isOpeningReplicas() || n.getPartitions()[id] != nil {
-		return nil, errNotServing
+	if n.isStopped || n.isOpeningReplicas() || n.views.GetPartitions()[id] != nil {
+		return nil, view.ErrNotServing
 	}
 	snapshot, err := n.storage.OpenSnapshot(id)
 	return &stoppedSnapshot{Snapshot: snapshot}, err

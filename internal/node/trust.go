@@ -9,6 +9,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/paxos"
 	"github.com/vurelia/onetrip/internal/platform/timer"
@@ -31,7 +32,7 @@ func (n *node) trustDisk(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, local := range v.partitions {
+	for _, local := range v.Partitions {
 		if err := local.TrustDisk(ctx); err != nil {
 			return err
 		}
@@ -40,7 +41,7 @@ func (n *node) trustDisk(ctx context.Context) error {
 }
 
 // trustStoppedReplicas returns the view whose running replicas remain to be trusted.
-func (n *node) trustStoppedReplicas() (*view, error) {
+func (n *node) trustStoppedReplicas() (*view.View, error) {
 	n.viewMutex.Lock()
 	defer n.viewMutex.Unlock()
 	if n.isStopped {
@@ -51,22 +52,22 @@ func (n *node) trustStoppedReplicas() (*view, error) {
 			`start more sites, or follow "After a reboot" in docs/operations.md`, n.storage.Path)
 	}
 	n.logger.Warn("an operator states that this disk was not rolled back")
-	v := n.view.Load()
+	v := n.views.Load()
 	var err error
-	for _, assignment := range v.membership.Partitions {
-		if v.partitions[assignment.ID] == nil && assignment.IsMoving(v.cluster.GetSite(n.self)) {
-			err = errors.Join(err, n.storage.TrustStoppedLog(assignment.ID, len(v.cluster.Sites)))
+	for _, assignment := range v.Membership.Partitions {
+		if v.Partitions[assignment.ID] == nil && assignment.IsMoving(v.Cluster.GetSite(n.self)) {
+			err = errors.Join(err, n.storage.TrustStoppedLog(assignment.ID, len(v.Cluster.Sites)))
 		}
 	}
 	return v, err
 }
 
 // checkNoSentLog returns an error if the log of a stopped replica may have reached its next node before the statement.
-func (n *node) checkNoSentLog(v *view) error {
+func (n *node) checkNoSentLog(v *view.View) error {
 	var ids []placement.PartitionID
-	site := v.cluster.GetSite(n.self)
-	for _, assignment := range v.membership.Partitions {
-		if assignment.Nodes[site] == v.cluster.Nodes[n.self].Name && n.storage.HasCopyMarker(assignment.ID) {
+	site := v.Cluster.GetSite(n.self)
+	for _, assignment := range v.Membership.Partitions {
+		if assignment.Nodes[site] == v.Cluster.Nodes[n.self].Name && n.storage.HasCopyMarker(assignment.ID) {
 			ids = append(ids, assignment.ID)
 		}
 	}
@@ -82,12 +83,12 @@ func (n *node) mayBeCopy() bool { return n.isOpeningReplicas() || n.storage.Log.
 // unmarkCaughtUpCopy makes a copy an original once nothing that it may have lacked matters any more, until ctx ends.
 func (n *node) unmarkCaughtUpCopy(ctx context.Context) {
 	for timer.SleepFor(ctx, copyCheckInterval) == nil {
-		v := n.view.Load()
+		v := n.views.Load()
 		if !n.storage.Log.IsCopy() || !n.areReplicasVerified(v) || n.mayHaveLostVote(ctx, v) {
 			continue
 		}
 		n.viewMutex.Lock()
-		if !n.isStopped && n.view.Load() == v && n.areReplicasVerified(v) { // A stopped log may have arrived meanwhile.
+		if !n.isStopped && n.views.Load() == v && n.areReplicasVerified(v) { // A stopped log may have arrived meanwhile.
 			n.logger.Info("the data directory was a copy, and has caught up")
 			_ = n.stopOnError(n.storage.Log.SetCopy(false))
 		}
@@ -96,9 +97,9 @@ func (n *node) unmarkCaughtUpCopy(ctx context.Context) {
 }
 
 // areReplicasVerified is false while this node has a stopped log.
-func (n *node) areReplicasVerified(v *view) bool {
-	for _, assignment := range v.membership.Partitions {
-		if local := v.partitions[assignment.ID]; local != nil {
+func (n *node) areReplicasVerified(v *view.View) bool {
+	for _, assignment := range v.Membership.Partitions {
+		if local := v.Partitions[assignment.ID]; local != nil {
 			if status := local.GetStatus(); !status.IsServing || !status.IsVerified {
 				return false
 			}
@@ -110,8 +111,8 @@ func (n *node) areReplicasVerified(v *view) bool {
 }
 
 // mayHaveLostVote reports whether this node may have helped to choose the successor of its membership. A sufficient quorum without a vote excludes that.
-func (n *node) mayHaveLostVote(ctx context.Context, v *view) bool {
-	if !slices.Contains(v.getAcceptors(), n.self) {
+func (n *node) mayHaveLostVote(ctx context.Context, v *view.View) bool {
+	if !slices.Contains(v.GetAcceptors(), n.self) {
 		return false
 	}
 	var quorum knowledge.Quorum
@@ -120,5 +121,5 @@ func (n *node) mayHaveLostVote(ctx context.Context, v *view) bool {
 			quorum = quorum.With(site, state.IsVerified)
 		}
 	}
-	return !quorum.IsSufficient(len(v.cluster.Sites))
+	return !quorum.IsSufficient(len(v.Cluster.Sites))
 }

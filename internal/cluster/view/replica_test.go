@@ -1,4 +1,4 @@
-package node
+package view
 
 import (
 	"testing"
@@ -34,10 +34,10 @@ func TestFenceIgnoresOldReplicaAndThoseThatMayHearIt(t *testing.T) {
 		{fenced, added, otherNode, 0}, {fenced, stopped, otherNode, 2}, {fenced, joining, newNode, 0},
 		{joining, joining, newNode, 1}, {joining, joining, oldNode, 0}, {joining + 2, added, otherNode, 0},
 	} {
-		v := &view{membership: versions[test.ownVersion]}
-		v.cluster, v.placement = v.membership.Resolve(cluster, v.membership)
-		v.replicas = map[placement.PartitionID]hostedReplica{0: {&replicaProcess{partition: &partition.Partition{}}, v.membership.FindPartition(0)}}
-		if receiver, site := v.findReceiver(0, test.sender, test.senderVersion); site != test.expectedSite || (receiver != nil) != (site != 0) {
+		v := &View{Membership: versions[test.ownVersion]}
+		v.Cluster, v.Placement = v.Membership.Resolve(cluster, v.Membership)
+		v.Replicas = map[placement.PartitionID]HostedReplica{0: {&ReplicaProcess{Partition: &partition.Partition{}}, v.Membership.FindPartition(0)}}
+		if receiver, site := v.FindReceiver(0, test.sender, test.senderVersion); site != test.expectedSite || (receiver != nil) != (site != 0) {
 			t.Errorf("%+v: the message counts for site %d", test, site)
 		}
 	}
