@@ -2,7 +2,7 @@ package main
 
 // progressMutations show that the simulations' time limits depend on the mechanisms that they are about.
 var progressMutations = []mutation{
-	{"progress: the dial timeout ignores the round trips", "node/call.go",
+	{"progress: the dial timeout ignores the round trips", "network/rpc/call.go",
 		"max(dialRoundTripCount*longest, minDialTimeout)", "minDialTimeout",
 		"testing/nodesim.TestCrashOnLongDelaysFailsNoCommandElsewhere"},
 	{"progress: a restarted voter shortens no stall timeout", "consensus/replica/recovery.go",

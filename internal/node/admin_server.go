@@ -6,12 +6,13 @@ import (
 	"net"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/platform/limits"
 )
 
 // setUpAdminCalls registers the call methods behind the routes that admin.NewHandler has built in.
 func (n *node) setUpAdminCalls() {
-	addMethod(n, methodSetPolicy, n.serveSetPolicy)
+	rpc.AddMethod(n.calls, methodSetPolicy, n.serveSetPolicy)
 }
 
 // adminServer runs before the node exists, so that a liveness probe does not end a node that is opening its data.

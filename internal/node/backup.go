@@ -11,13 +11,12 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 )
 
 // slotMoveTimeout bounds the wait for a slot that no partition reports as its own.
 const slotMoveTimeout = 10 * time.Second
-
-var errSlotMoving = errors.New("is moving to another partition")
 
 // dataServer implements admin.DataServer: the node's side of backup, restore, export and import.
 type dataServer struct {
@@ -34,10 +33,10 @@ func (n *node) setUpBackup() {
 	server := &dataServer{node: n, scanLimiter: rate.NewLimiter(scanCostPerSecond, scanSliceCost)}
 	server.stopped.snapshots = map[placement.PartitionID]*stoppedSnapshot{}
 	n.addRoutes(admin.NewDataRoutes(server)...)
-	addMethod(n, methodInspectSnapshot, server.inspectSnapshot)
-	addMethod(n, methodInspectSurvivor, server.inspectSurvivor)
-	addStreamMethod(n, methodReadRows, server.sendRows)
-	addStreamMethod(n, methodWriteRows, server.receiveChunk)
+	rpc.AddMethod(n.calls, methodInspectSnapshot, server.inspectSnapshot)
+	rpc.AddMethod(n.calls, methodInspectSurvivor, server.inspectSurvivor)
+	rpc.AddStreamMethod(n.calls, methodReadRows, server.sendRows)
+	rpc.AddStreamMethod(n.calls, methodWriteRows, server.receiveChunk)
 	n.setUpComparison(server.scanLimiter)
 	n.addTask(server.checkUnknownRestores)
 }
@@ -72,7 +71,7 @@ func trySlotOwner[Result any](ctx context.Context, n *node, slot uint16, attempt
 	for deadline := time.Now().Add(slotMoveTimeout); ; {
 		id := n.findSlotOwner(slot)
 		result, err := attempt(id)
-		isMoving := errors.Is(err, errSlotMoving) || err != nil && !n.views.GetPlacement().HasPartition(id)
+		isMoving := errors.Is(err, rpc.ErrSlotMoving) || err != nil && !n.views.GetPlacement().HasPartition(id)
 		if !isMoving || time.Now().After(deadline) || timer.SleepFor(ctx, slotMigrationRetryDelay) != nil {
 			return result, err
 		}

@@ -16,13 +16,14 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
 const (
-	methodInspectSnapshot method = "inspect-snapshot"
-	methodReadRows        method = "read-rows"
+	methodInspectSnapshot rpc.Method = "inspect-snapshot"
+	methodReadRows        rpc.Method = "read-rows"
 )
 
 type snapshotQuery struct {
@@ -55,7 +56,7 @@ func (s *dataServer) useCurrentSnapshot(ctx context.Context, id placement.Partit
 
 func checkOwnership(owned slotmap.Table, slot uint16) error {
 	if owned.FindRun(slot).Version == 0 {
-		return fmt.Errorf("slot %d %w", slot, errSlotMoving)
+		return fmt.Errorf("slot %d %w", slot, rpc.ErrSlotMoving)
 	}
 	return nil
 }
@@ -78,8 +79,8 @@ func (s *dataServer) inspectSnapshot(ctx context.Context, query snapshotQuery) (
 // CountKeys implements admin.DataServer.
 func (s *dataServer) CountKeys(ctx context.Context, _ struct{}) (int64, error) {
 	var keyCount atomic.Int64
-	err := s.node.forEachPartition(func(id placement.PartitionID) error {
-		summary, err := callPartition[snapshotSummary](ctx, s.node, id, methodInspectSnapshot, snapshotQuery{Partition: id})
+	err := s.node.calls.ForEachPartition(func(id placement.PartitionID) error {
+		summary, err := rpc.CallPartition[snapshotSummary](ctx, s.node.calls, id, methodInspectSnapshot, snapshotQuery{Partition: id})
 		keyCount.Add(summary.KeyCount)
 		return err
 	})
@@ -89,7 +90,7 @@ func (s *dataServer) CountKeys(ctx context.Context, _ struct{}) (int64, error) {
 func (s *dataServer) inspectJobSlot(ctx context.Context, query snapshotQuery) (snapshotSummary, error) {
 	return trySlotOwner(ctx, s.node, rowformat.JobSlot, func(id placement.PartitionID) (snapshotSummary, error) {
 		query.Partition = id
-		return callPartition[snapshotSummary](ctx, s.node, id, methodInspectSnapshot, query)
+		return rpc.CallPartition[snapshotSummary](ctx, s.node.calls, id, methodInspectSnapshot, query)
 	})
 }
 
@@ -114,7 +115,7 @@ func (s *dataServer) OpenRows(ctx context.Context, read admin.RowRead) (io.Reade
 		return nil, err
 	}
 	openAtReplica := func(id placement.PartitionID, target config.NodeID) (io.Reader, error) {
-		_, stream, err := startCall[struct{}](ctx, s.node, target, methodReadRows, replicaRowRead{read, id})
+		_, stream, err := rpc.StartCall[struct{}](ctx, s.node.calls, target, methodReadRows, replicaRowRead{read, id})
 		return stream, err
 	}
 	if read.Survivor != nil {
@@ -125,7 +126,7 @@ func (s *dataServer) OpenRows(ctx context.Context, read admin.RowRead) (io.Reade
 		return openAtReplica(read.Survivor.Partition, target)
 	}
 	return trySlotOwner(ctx, s.node, read.FirstSlot, func(id placement.PartitionID) (io.Reader, error) {
-		return tryReplicas(s.node, id, func(target config.NodeID) (io.Reader, error) { return openAtReplica(id, target) })
+		return rpc.TryReplicas(s.node.calls, id, func(target config.NodeID) (io.Reader, error) { return openAtReplica(id, target) })
 	})
 }
 
@@ -145,13 +146,13 @@ func (s *dataServer) sendRows(ctx context.Context, read replicaRowRead, output i
 			owned.LastSlot++
 		}
 		read.SlotRange = owned
-		if streamErr = writeResponse(output, struct{}{}, nil); streamErr == nil {
+		if streamErr = rpc.WriteResponse(output, struct{}{}, nil); streamErr == nil {
 			streamErr = s.streamRows(ctx, snapshot, read.RowRead, output)
 		}
 		return nil
 	})
 	if refusal != nil {
-		return writeResponse(output, nil, refusal)
+		return rpc.WriteResponse(output, nil, refusal)
 	}
 	return streamErr
 }

@@ -12,18 +12,19 @@ import (
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/storage/datadir"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
-const methodInspectSurvivor method = "inspect-survivor"
+const methodInspectSurvivor rpc.Method = "inspect-survivor"
 
 // FindSurvivors implements admin.DataServer.
 func (s *dataServer) FindSurvivors(ctx context.Context, _ struct{}) ([]admin.Survivor, error) {
 	if s.node.views.GetMembership().Version == 0 { // The file's placement may omit replicas that have moved.
 		return nil, fmt.Errorf("%w: the node has not learned the cluster's membership", admin.ErrUnavailable)
 	}
-	inspected := mapConcurrently(s.node.views.GetPlacement().GetPartitionIDs(), maxConcurrentPartitions, func(id placement.PartitionID) inspectedSurvivor {
+	inspected := rpc.MapConcurrently(s.node.views.GetPlacement().GetPartitionIDs(), rpc.MaxConcurrentPartitions, func(id placement.PartitionID) inspectedSurvivor {
 		return s.findSurvivor(ctx, id)
 	})
 	var survivors []admin.Survivor
@@ -49,8 +50,8 @@ func (s *dataServer) findSurvivor(ctx context.Context, id placement.PartitionID)
 	if assignment := v.Membership.FindPartition(id); assignment != nil && assignment.IsMoving(assignment.MovingSite) {
 		targets = append(targets, v.Placement.GetSiteNodes(assignment.MovingSite)...) // A redirected move leaves stores on several.
 	}
-	for _, outcome := range callNodes[inspectedSurvivor](ctx, s.node, targets, methodInspectSurvivor, id) {
-		if found := outcome.result; outcome.err == nil && !best.IsOpening && (found.IsOpening || best.Position.IsBefore(found.Position)) {
+	for _, outcome := range rpc.CallNodes[inspectedSurvivor](ctx, s.node.calls, targets, methodInspectSurvivor, id) {
+		if found := outcome.Result; outcome.Err == nil && !best.IsOpening && (found.IsOpening || best.Position.IsBefore(found.Position)) {
 			best = found
 		}
 	}

@@ -18,11 +18,12 @@ import (
 	"github.com/vurelia/onetrip/internal/backup/rowstream"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/command"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
 const (
-	methodWriteRows method = "write-rows"
+	methodWriteRows rpc.Method = "write-rows"
 
 	// A row write costs writeByteCost for each byte of its payload, writeKeyCost for each key and writeOperationCost.
 	writeByteCost      = 3
@@ -42,7 +43,7 @@ type relayedChunk struct {
 // that is reachable, so that the work is spread over the site and one pacer sees all writes to a partition.
 func (s *dataServer) WriteRows(ctx context.Context, write admin.RowWrite, chunk []byte, output io.Writer) error {
 	if nodes := s.node.views.ListReplicaNodes(s.node.findSlotOwner(write.FirstSlot % slotmap.SlotCount)); len(nodes) > 0 && nodes[0] != s.node.self {
-		if connection, err := s.node.openStream(ctx, nodes[0], methodWriteRows, relayedChunk{write, int64(len(chunk))}); err == nil {
+		if connection, err := s.node.calls.OpenStream(ctx, nodes[0], methodWriteRows, relayedChunk{write, int64(len(chunk))}); err == nil {
 			if _, err = connection.Write(chunk); err == nil {
 				_, err = io.Copy(output, connection)
 			}

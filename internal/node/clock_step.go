@@ -15,14 +15,15 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/order"
 	"github.com/vurelia/onetrip/internal/network/clock"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 )
 
 // This file stores, reports and accepts a step of most wall clocks. Package clock detects it.
 
 const (
-	methodReportClockStep method = "report-clock-step"
-	methodStoreAcceptance method = "store-acceptance"
+	methodReportClockStep rpc.Method = "report-clock-step"
+	methodStoreAcceptance rpc.Method = "store-acceptance"
 
 	// clockStepPollInterval adds to the time after a step in which a power loss erases the evidence of it.
 	clockStepPollInterval = 250 * time.Millisecond
@@ -31,14 +32,14 @@ const (
 var errPendingClockStep = errors.New("most wall clocks have stepped; repair them, or run 'onetrip accept-time'")
 
 func (n *node) setUpClockSteps() {
-	addMethod(n, methodReportClockStep, func(context.Context, struct{}) (clock.StepReport, error) {
+	rpc.AddMethod(n.calls, methodReportClockStep, func(context.Context, struct{}) (clock.StepReport, error) {
 		report := n.monitor.ReportStep()
 		if report.WallTime == 0 {
 			return report, errors.New("the node hears no majority of sites whose clocks agree")
 		}
 		return report, nil
 	})
-	addMethod(n, methodStoreAcceptance, func(_ context.Context, acceptance clock.Acceptance) (struct{}, error) {
+	rpc.AddMethod(n.calls, methodStoreAcceptance, func(_ context.Context, acceptance clock.Acceptance) (struct{}, error) {
 		n.monitor.AdoptAcceptance(acceptance)
 		return struct{}{}, n.saveClockSteps()
 	})
@@ -98,11 +99,11 @@ func (n *node) acceptTime(ctx context.Context, _ struct{}) (admin.AcceptedTime, 
 }
 
 // callMajorities calls every node of layout, and returns the results unless most nodes of a partition fail.
-func callMajorities[Result any](ctx context.Context, n *node, layout *placement.Map, name method, arguments any) (map[config.NodeID]Result, error) {
+func callMajorities[Result any](ctx context.Context, n *node, layout *placement.Map, name rpc.Method, arguments any) (map[config.NodeID]Result, error) {
 	nodes, results, failures := layout.GetNodes(), map[config.NodeID]Result{}, map[config.NodeID]error{}
-	for index, outcome := range callNodes[Result](ctx, n, nodes, name, arguments) {
-		if failures[nodes[index]] = outcome.err; outcome.err == nil {
-			results[nodes[index]] = outcome.result
+	for index, outcome := range rpc.CallNodes[Result](ctx, n.calls, nodes, name, arguments) {
+		if failures[nodes[index]] = outcome.Err; outcome.Err == nil {
+			results[nodes[index]] = outcome.Result
 		}
 	}
 	for _, id := range layout.GetPartitionIDs() {

@@ -22,6 +22,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/platform/timer"
@@ -29,10 +30,10 @@ import (
 )
 
 const (
-	methodComputeDigest    method = "compute-digest"
-	methodRecordComparison method = "record-comparison"
-	methodHaltReplica      method = "halt-replica"
-	methodRecordHalts      method = "record-halts"
+	methodComputeDigest    rpc.Method = "compute-digest"
+	methodRecordComparison rpc.Method = "record-comparison"
+	methodHaltReplica      rpc.Method = "halt-replica"
+	methodRecordHalts      rpc.Method = "record-halts"
 
 	// A partition's coordinator compares rows of comparisonCost, as a scanPacer counts it, and then
 	// pauses for comparisonInterval. That is about 80,000 small rows.
@@ -103,20 +104,20 @@ func (n *node) setUpComparison(scanLimiter *rate.Limiter) {
 		lastComparisonTime: factory.NewGauge(prometheus.GaugeOpts{Name: "onetrip_digest_last_comparison_timestamp_seconds",
 			Help: "Time of the last background comparison of a partition on this node, or 0."}),
 	}
-	addStreamMethod(n, methodComputeDigest, c.sendDigest)
-	addMethod(n, methodRecordComparison, func(_ context.Context, record comparisonRecord) (struct{}, error) {
+	rpc.AddStreamMethod(n.calls, methodComputeDigest, c.sendDigest)
+	rpc.AddMethod(n.calls, methodRecordComparison, func(_ context.Context, record comparisonRecord) (struct{}, error) {
 		n.comparisons.Store(record.Partition, record)
 		c.lastComparisonTime.Set(float64(record.Status.LastComparisonTime.Unix()))
 		return struct{}{}, nil
 	})
-	addMethod(n, methodHaltReplica, func(ctx context.Context, id placement.PartitionID) (struct{}, error) {
+	rpc.AddMethod(n.calls, methodHaltReplica, func(ctx context.Context, id placement.PartitionID) (struct{}, error) {
 		local, err := n.views.FindLocalPartition(id)
 		if err == nil {
 			err = errors.Join(local.HaltForWrongRows(ctx), n.storage.MarkWrongRows(id))
 		}
 		return struct{}{}, err
 	})
-	addMethod(n, methodRecordHalts, func(_ context.Context, record haltRecord) (struct{}, error) {
+	rpc.AddMethod(n.calls, methodRecordHalts, func(_ context.Context, record haltRecord) (struct{}, error) {
 		n.haltedSites.Store(record.Partition, record.Sites)
 		return struct{}{}, nil
 	})
@@ -142,7 +143,7 @@ func (n *node) getComparisonRecord(id placement.PartitionID) comparisonRecord {
 func (c *comparator) sendDigest(ctx context.Context, query digestQuery, stream io.ReadWriter) error {
 	var answer digestAnswer
 	local, err := c.node.views.FindLocalPartition(query.Partition)
-	waitContext, cancel := context.WithTimeout(ctx, callTimeout)
+	waitContext, cancel := context.WithTimeout(ctx, rpc.CallTimeout)
 	defer cancel()
 	if err == nil && local.GetStatus().IsHalted { // It takes no data, so it would never reach the position.
 		err = view.ErrNotServing
@@ -188,9 +189,9 @@ func (r idleTimeoutReader) Read(buffer []byte) (int, error) {
 
 // requestDigest returns the answer of one replica, or one whose Error is the cause of the failure.
 func (n *node) requestDigest(ctx context.Context, target config.NodeID, query digestQuery) (answer digestAnswer) {
-	connection, err := n.openStream(ctx, target, methodComputeDigest, query)
+	connection, err := n.calls.OpenStream(ctx, target, methodComputeDigest, query)
 	if err == nil {
-		if err = json.NewDecoder(idleTimeoutReader{connection, getProgressCallback(ctx)}).Decode(&answer); errors.Is(err, os.ErrDeadlineExceeded) {
+		if err = json.NewDecoder(idleTimeoutReader{connection, partition.GetProgressCallback(ctx)}).Decode(&answer); errors.Is(err, os.ErrDeadlineExceeded) {
 			err = fmt.Errorf("node %s sent nothing for %v", n.views.GetCluster().Nodes[target].Name, transport.StreamIdleTimeout)
 		}
 	}
@@ -206,10 +207,10 @@ func (n *node) queryDigests(ctx context.Context, query digestQuery, now order.Po
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sites := n.views.GetCluster().Sites
-	query.Position = order.Position{Epoch: now.Epoch, Timestamp: now.Timestamp.Add(n.getDialTimeout() + positionMargin)}
+	query.Position = order.Position{Epoch: now.Epoch, Timestamp: now.Timestamp.Add(n.calls.GetDialTimeout() + positionMargin)}
 	answers := make([]digestAnswer, len(sites))
 	targets := n.views.GetPlacement().GetReplicaNodes(query.Partition)
-	copy(answers, mapConcurrently(targets, maxConcurrentNodes, func(target config.NodeID) digestAnswer {
+	copy(answers, rpc.MapConcurrently(targets, rpc.MaxConcurrentNodes, func(target config.NodeID) digestAnswer {
 		return n.requestDigest(ctx, target, query)
 	}))
 	digests := admin.PartitionDigests{ID: int(query.Partition), Position: query.Position}
@@ -233,15 +234,15 @@ func (n *node) queryDigests(ctx context.Context, query digestQuery, now order.Po
 			responders = append(responders, targets[site])
 		}
 	}
-	callNodes[struct{}](context.WithoutCancel(ctx), n, suspects, methodHaltReplica, query.Partition)
-	callNodes[struct{}](ctx, n, responders, methodRecordHalts, halts)
+	rpc.CallNodes[struct{}](context.WithoutCancel(ctx), n.calls, suspects, methodHaltReplica, query.Partition)
+	rpc.CallNodes[struct{}](ctx, n.calls, responders, methodRecordHalts, halts)
 	return digests, answers
 }
 
 // Verify compares all rows of each partition's replicas at one position. It omits a partition whose deletion prevented that.
 func (n *node) Verify(ctx context.Context) admin.Verification {
 	ids := n.views.GetPlacement().GetPartitionIDs()
-	results := mapConcurrently(ids, maxConcurrentPartitions, func(id placement.PartitionID) admin.PartitionDigests {
+	results := rpc.MapConcurrently(ids, rpc.MaxConcurrentPartitions, func(id placement.PartitionID) admin.PartitionDigests {
 		return n.verifyPartition(ctx, id)
 	})
 	return admin.Verification{Partitions: slices.DeleteFunc(results, func(digests admin.PartitionDigests) bool {
@@ -284,7 +285,7 @@ func (c *comparator) runComparisons(ctx context.Context) {
 
 func (c *comparator) compareNextRows(ctx context.Context, record comparisonRecord, epoch order.Epoch, watchdog *partition.Watchdog) {
 	query := digestQuery{Partition: record.Partition, From: record.NextKey, MaxCost: comparisonCost, Speed: comparisonSpeed}
-	digests, answers := c.node.queryDigests(withProgressCallback(ctx, watchdog.RecordProgress), query, order.Position{Epoch: epoch, Timestamp: c.node.monitor.Now()})
+	digests, answers := c.node.queryDigests(partition.WithProgressCallback(ctx, watchdog.RecordProgress), query, order.Position{Epoch: epoch, Timestamp: c.node.monitor.Now()})
 	commonIndex, differingSites, hasMajority := digests.CompareReplicas()
 	// The end of the epoch is no failure of the coordinator: each slot migration causes several.
 	watchdog.RecordAttempt(hasMajority || hasPassedPosition(answers))
@@ -305,5 +306,5 @@ func (c *comparator) compareNextRows(ctx context.Context, record comparisonRecor
 		record.HasPassMismatch, record.Status.LastPassTime = false, record.Status.LastComparisonTime
 	}
 	// The next record replaces a lost one.
-	callNodes[struct{}](ctx, c.node, c.node.views.ListReplicaNodes(record.Partition), methodRecordComparison, record)
+	rpc.CallNodes[struct{}](ctx, c.node.calls, c.node.views.ListReplicaNodes(record.Partition), methodRecordComparison, record)
 }

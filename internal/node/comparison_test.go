@@ -12,15 +12,18 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config/configtest"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/view"
+	"github.com/vurelia/onetrip/internal/network/rpc"
+	"github.com/vurelia/onetrip/internal/partition"
 )
 
 func TestLocalDigestTimesOutOnlyWithoutProgress(t *testing.T) {
 	cluster := configtest.NewCluster(t)
 	for isBlocked, expectedError := range map[bool]string{false: "", true: fmt.Sprintf("node %s sent nothing for 15s", cluster.Nodes[0].Name)} {
 		synctest.Test(t, func(t *testing.T) {
-			n := &node{views: &view.Holder{}, logger: slog.New(slog.DiscardHandler), registry: registry{methods: map[method]callHandler{}}}
+			n := &node{views: &view.Holder{}, logger: slog.New(slog.DiscardHandler)}
+			n.calls = rpc.New(rpc.Dependencies{Views: n.views, Logger: n.logger})
 			n.views.Store(&view.View{Membership: membership.New(cluster, 1), Cluster: cluster})
-			addStreamMethod(n, methodComputeDigest, func(ctx context.Context, _ digestQuery, stream io.ReadWriter) error {
+			rpc.AddStreamMethod(n.calls, methodComputeDigest, func(ctx context.Context, _ digestQuery, stream io.ReadWriter) error {
 				for range 600 {
 					time.Sleep(time.Second)
 					fmt.Fprintln(stream)
@@ -32,7 +35,7 @@ func TestLocalDigestTimesOutOnlyWithoutProgress(t *testing.T) {
 				return err
 			})
 			progressCount := 0
-			ctx := withProgressCallback(t.Context(), func() { progressCount++ })
+			ctx := partition.WithProgressCallback(t.Context(), func() { progressCount++ })
 			if answer := n.requestDigest(ctx, n.self, digestQuery{}); answer.Error != expectedError || (answer.Digest == "") != isBlocked {
 				t.Errorf("the answer is %+v, expected the error %q", answer, expectedError)
 			}

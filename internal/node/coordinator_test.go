@@ -14,6 +14,7 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/network/transport/transporttest"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
@@ -22,7 +23,7 @@ import (
 
 // startNodes runs and bootstraps three sites with two partitions, and returns the second site's node. Site 0 is the
 // first coordinator. While it coordinates partition 0, faultyHandler serves faultyMethod at every node.
-func startNodes(t *testing.T, faultyMethod method, faultyHandler callHandler) *node {
+func startNodes(t *testing.T, faultyMethod rpc.Method, faultyHandler rpc.Handler) *node {
 	network := transporttest.NewNetwork(t, 3, 1, 2*time.Millisecond)
 	cluster := network.Cluster
 	cluster.Scheme, cluster.PartitionCount, cluster.CacheBytes, cluster.StaleReadLimit = "advance-close", 2, 8<<20, time.Second
@@ -42,8 +43,8 @@ func startNodes(t *testing.T, faultyMethod method, faultyHandler callHandler) *n
 	for index := range nodes {
 		n, err := openNode(Host{}, cluster, config.NodeID(index), accessControl{}, slog.New(slog.DiscardHandler))
 		testutil.RequireNoError(t, err)
-		handler := n.methods[faultyMethod]
-		n.methods[faultyMethod] = func(ctx context.Context, arguments json.RawMessage, stream io.ReadWriter) error {
+		handler := n.calls.Handlers[faultyMethod]
+		n.calls.Handlers[faultyMethod] = func(ctx context.Context, arguments json.RawMessage, stream io.ReadWriter) error {
 			if n.views.GetPartitions()[0].GetStatus().Configuration.Coordinator == 0 {
 				return faultyHandler(ctx, arguments, stream)
 			}
@@ -66,7 +67,7 @@ func startNodes(t *testing.T, faultyMethod method, faultyHandler callHandler) *n
 // waitUntil is testutil.WaitUntil with a timeout above those of the watchdogs.
 func waitUntil(t *testing.T, description string, isSatisfied func() bool) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*comparisonTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	if timer.PollUntil(ctx, 100*time.Millisecond, func() (bool, error) { return isSatisfied(), nil }) != nil {
 		t.Fatalf("timeout waiting until %s", description)
@@ -79,7 +80,7 @@ func TestJobFinishesAtNextCoordinator(t *testing.T) {
 	t.Run("blocked handover", func(t *testing.T) {
 		t.Parallel()
 		// As in a disk read that never returns, the handler ignores its context. A node's call to itself has no timeout.
-		n := startNodes(t, methodClearSlots, func(context.Context, json.RawMessage, io.ReadWriter) error {
+		n := startNodes(t, "clear-slots", func(context.Context, json.RawMessage, io.ReadWriter) error {
 			<-t.Context().Done()
 			return nil
 		})
@@ -97,7 +98,7 @@ func TestJobFinishesAtNextCoordinator(t *testing.T) {
 	})
 	t.Run("failing comparison", func(t *testing.T) {
 		t.Parallel()
-		n := startNodes(t, methodComputeDigest, func(context.Context, json.RawMessage, io.ReadWriter) error { return io.ErrClosedPipe })
+		n := startNodes(t, "compute-digest", func(context.Context, json.RawMessage, io.ReadWriter) error { return io.ErrClosedPipe })
 		waitUntil(t, "partition 0 is compared", func() bool { return !n.getComparisonStatus(0).LastComparisonTime.IsZero() })
 	})
 }

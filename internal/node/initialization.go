@@ -14,6 +14,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 )
@@ -21,8 +22,8 @@ import (
 // This file bootstraps partitions.
 
 const (
-	methodBootstrap    method = "found"
-	methodListReplicas method = "list-replicas"
+	methodBootstrap    rpc.Method = "found"
+	methodListReplicas rpc.Method = "list-replicas"
 
 	servicePollInterval = 50 * time.Millisecond
 )
@@ -48,8 +49,8 @@ type listedReplica struct {
 type replicaList map[placement.PartitionID]listedReplica
 
 func (n *node) setUpInitialization() {
-	addMethod(n, methodBootstrap, n.serveBootstrap)
-	addMethod(n, methodListReplicas, func(context.Context, struct{}) (replicaList, error) {
+	rpc.AddMethod(n.calls, methodBootstrap, n.serveBootstrap)
+	rpc.AddMethod(n.calls, methodListReplicas, func(context.Context, struct{}) (replicaList, error) {
 		listed := replicaList{}
 		for id, local := range n.views.GetPartitions() {
 			status := local.GetStatus()
@@ -67,7 +68,7 @@ func (n *node) bootstrapCluster(ctx context.Context, phase slotmap.RestorePhase)
 		return err
 	}
 	var hasBootstrappedAny atomic.Bool
-	err := n.forEachPartition(func(id placement.PartitionID) error {
+	err := n.calls.ForEachPartition(func(id placement.PartitionID) error {
 		isNew, err := n.callBootstrapMember(ctx, bootstrapCall{bootstrapArguments{Partition: id}, phase})
 		if isNew {
 			hasBootstrappedAny.Store(true)
@@ -83,15 +84,15 @@ func (n *node) bootstrapCluster(ctx context.Context, phase slotmap.RestorePhase)
 	case !hasBootstrappedAny.Load():
 		return admin.ErrInitialized
 	}
-	return n.forEachPartition(func(id placement.PartitionID) error { return n.waitForService(ctx, id) })
+	return n.calls.ForEachPartition(func(id placement.PartitionID) error { return n.waitForService(ctx, id) })
 }
 
 // waitForService returns once a replica of the partition serves.
 func (n *node) waitForService(ctx context.Context, id placement.PartitionID) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, rpc.CallTimeout)
 	defer cancel()
 	if timer.PollUntil(ctx, servicePollInterval, func() (bool, error) { return n.reporter.GetPartitionStatus(ctx, id).IsServing, nil }) != nil {
-		return fmt.Errorf("%w: partition %d is founded, but does not serve after %v", admin.ErrUnavailable, id, callTimeout)
+		return fmt.Errorf("%w: partition %d is founded, but does not serve after %v", admin.ErrUnavailable, id, rpc.CallTimeout)
 	}
 	return nil
 }
@@ -100,8 +101,8 @@ func (n *node) waitForService(ctx context.Context, id placement.PartitionID) err
 func (n *node) listNodesWithData(ctx context.Context) (names []string) {
 	v := n.views.Load()
 	members := v.Placement.GetNodes()
-	for index, outcome := range callNodes[replicaList](ctx, n, members, methodListReplicas, struct{}{}) {
-		for _, listed := range outcome.result {
+	for index, outcome := range rpc.CallNodes[replicaList](ctx, n.calls, members, methodListReplicas, struct{}{}) {
+		for _, listed := range outcome.Result {
 			if listed.HasEpoch {
 				names = append(names, v.Cluster.Nodes[members[index]].Name)
 			}
@@ -113,14 +114,14 @@ func (n *node) listNodesWithData(ctx context.Context) (names []string) {
 // recordBootstrapMembers sets the BootstrapMembers of each partition of first, the membership that the provisional v is about to get.
 func (n *node) recordBootstrapMembers(ctx context.Context, v *view.View, first *membership.Membership) error {
 	members := v.Placement.GetNodes()
-	outcomes := callNodes[replicaList](ctx, n, members, methodListReplicas, struct{}{})
+	outcomes := rpc.CallNodes[replicaList](ctx, n.calls, members, methodListReplicas, struct{}{})
 	for index := range first.Partitions {
 		assignment := &first.Partitions[index]
 		for site, member := range v.Placement.GetReplicaNodes(assignment.ID) {
 			outcome := outcomes[slices.Index(members, member)]
-			listed, exists := outcome.result[assignment.ID]
-			if outcome.err != nil {
-				return fmt.Errorf("%w: node %s: %w", admin.ErrUnavailable, assignment.Nodes[site], outcome.err)
+			listed, exists := outcome.Result[assignment.ID]
+			if outcome.Err != nil {
+				return fmt.Errorf("%w: node %s: %w", admin.ErrUnavailable, assignment.Nodes[site], outcome.Err)
 			} else if !exists {
 				return fmt.Errorf("%w: node %s has no replica of partition %d; it is still starting, or its file has other nodes or another partition_count",
 					admin.ErrUnavailable, assignment.Nodes[site], assignment.ID)
@@ -137,7 +138,7 @@ func (n *node) callBootstrapMember(ctx context.Context, arguments bootstrapCall)
 	if err != nil {
 		return false, err
 	}
-	if isNew, err = callNode[bool](ctx, n, target, methodBootstrap, arguments); err != nil {
+	if isNew, err = rpc.CallNode[bool](ctx, n.calls, target, methodBootstrap, arguments); err != nil {
 		err = fmt.Errorf("partition %d at %s: %w", arguments.Partition, n.views.GetCluster().Nodes[target].Name, err)
 	}
 	return isNew, err

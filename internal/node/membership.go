@@ -12,10 +12,12 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/paxos"
 	"github.com/vurelia/onetrip/internal/network/clock"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
@@ -25,7 +27,7 @@ import (
 // nodes, so within one bootstrap the one with the highest version is always right.
 
 const (
-	methodExchangeMembership method = "exchange-membership"
+	methodExchangeMembership rpc.Method = "exchange-membership"
 
 	// exchangeInterval is the period at which a node compares its membership with a random member's.
 	exchangeInterval = 5 * time.Second
@@ -34,9 +36,8 @@ const (
 )
 
 var (
-	errStopping       = fmt.Errorf("%w: the node is stopping", admin.ErrUnavailable)
-	errOtherBootstrap = errors.New("the peer belongs to another founding of the cluster; stop the node of the abandoned one, and empty its data directory")
-	errForked         = errors.New(`the nodes have different memberships of one version; follow "A forked membership" in docs/scaling.md`)
+	errStopping = fmt.Errorf("%w: the node is stopping", admin.ErrUnavailable)
+	errForked   = errors.New(`the nodes have different memberships of one version; follow "A forked membership" in docs/scaling.md`)
 )
 
 // membershipState is the part of a node that changes its view.
@@ -67,8 +68,8 @@ type membershipExchange struct {
 
 // setUpMembership registers the routes, call methods and tasks that change the cluster's nodes.
 func (n *node) setUpMembership() {
-	addMethod(n, methodExchangeMembership, n.serveExchange)
-	addMethod(n, methodListSilentNodes, n.listSilentNodes)
+	rpc.AddMethod(n.calls, methodExchangeMembership, n.serveExchange)
+	rpc.AddMethod(n.calls, methodListSilentNodes, n.listSilentNodes)
 	n.publishIdentity(n.views.Load())
 	n.setUpAgreement()
 	n.addRoutes(admin.NewJSONRoute("GET /membership", admin.AccessReadOnly, func(context.Context, struct{}) (*membership.Membership, error) {
@@ -103,7 +104,7 @@ func (n *node) adoptMembership(next *membership.Membership) error {
 	} else if next.Version <= previous.Membership.Version {
 		return nil
 	} else if next.Bootstrap.ConflictsWith(previous.Membership.Bootstrap) {
-		return errOtherBootstrap
+		return rpc.ErrOtherBootstrap
 	} else if next.ContradictsDigest(previous.Membership.Version, previous.Membership.ComputeDigest()) {
 		return errForked
 	} else if err := checkMembership(next, previous.Cluster, n.self); err != nil {
@@ -199,11 +200,11 @@ func (n *node) serveExchange(ctx context.Context, request membershipExchange) (m
 // exchangeMembership gives this node and peer the newer of their memberships.
 func (n *node) exchangeMembership(ctx context.Context, peer config.NodeID) error {
 	current := n.views.GetMembership()
-	response, err := callNode[membershipExchange](ctx, n, peer, methodExchangeMembership, membershipExchange{Version: current.Version})
+	response, err := rpc.CallNode[membershipExchange](ctx, n.calls, peer, methodExchangeMembership, membershipExchange{Version: current.Version})
 	if err == nil && current.ContradictsDigest(response.Version, response.Digest) {
 		return errForked
 	} else if err == nil && response.Version < current.Version {
-		response, err = callNode[membershipExchange](ctx, n, peer, methodExchangeMembership, membershipExchange{Version: current.Version, Membership: current, Acceptance: n.monitor.GetAcceptance()})
+		response, err = rpc.CallNode[membershipExchange](ctx, n.calls, peer, methodExchangeMembership, membershipExchange{Version: current.Version, Membership: current, Acceptance: n.monitor.GetAcceptance()})
 	}
 	if n.monitor.AdoptAcceptance(response.Acceptance); err != nil || response.Membership == nil {
 		return err
@@ -234,7 +235,7 @@ func (n *node) exchangeWithMembers(ctx context.Context, v *view.View) map[string
 
 func (n *node) exchangeWithNodes(ctx context.Context, v *view.View, ids []config.NodeID) map[string]error {
 	failures := map[string]error{}
-	for index, err := range mapConcurrently(ids, maxConcurrentNodes, func(id config.NodeID) error { return n.exchangeMembership(ctx, id) }) {
+	for index, err := range rpc.MapConcurrently(ids, rpc.MaxConcurrentNodes, func(id config.NodeID) error { return n.exchangeMembership(ctx, id) }) {
 		if name := v.Cluster.Nodes[ids[index]].Name; err != nil {
 			failures[name] = fmt.Errorf("node %s: %w", name, err)
 		}
@@ -303,4 +304,12 @@ func (n *node) followMembership(ctx context.Context) {
 			delay = provisionalExchangeInterval
 		}
 	}
+}
+
+// isPartitionDeleted reports whether a reconfiguration has deleted the partition id. Its replicas may know that before this node.
+func (n *node) isPartitionDeleted(ctx context.Context, id placement.PartitionID) bool {
+	if v := n.views.Load(); slices.Contains(v.Membership.GetPartitionIDs(membership.StateRetiring), id) {
+		n.exchangeWithNodes(ctx, v, v.Placement.GetReplicaNodes(id))
+	}
+	return n.views.GetMembership().FindPartition(id) == nil
 }

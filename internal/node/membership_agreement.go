@@ -14,14 +14,15 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/paxos"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 )
 
 // The successor of a membership is chosen by single-decree Paxos among the nodes that hold its first
 // partition, one at each site.
 
 const (
-	methodVoteOnMembership method = "vote-on-membership"
-	methodGetLineage       method = "get-lineage"
+	methodVoteOnMembership rpc.Method = "vote-on-membership"
+	methodGetLineage       rpc.Method = "get-lineage"
 )
 
 var errMembershipChanged = errors.New("the membership has changed meanwhile")
@@ -57,8 +58,8 @@ type ballotRun struct {
 }
 
 func (n *node) setUpAgreement() {
-	addMethod(n, methodVoteOnMembership, n.serveMembershipVote)
-	addMethod(n, methodGetLineage, func(context.Context, struct{}) (uint64, error) { return n.voteProof.GetLineage(), nil })
+	rpc.AddMethod(n.calls, methodVoteOnMembership, n.serveMembershipVote)
+	rpc.AddMethod(n.calls, methodGetLineage, func(context.Context, struct{}) (uint64, error) { return n.voteProof.GetLineage(), nil })
 }
 
 // serveMembershipVote returns the acceptor's state afterwards. The zero ballot only reads it.
@@ -89,11 +90,11 @@ func (n *node) serveMembershipVote(_ context.Context, request membershipVote) (a
 func (r *ballotRun) collectVotes(ctx context.Context, vote paxos.Vote) map[knowledge.Site]acceptorState {
 	states := map[knowledge.Site]acceptorState{}
 	acceptors := slices.DeleteFunc(slices.Clone(r.view.GetAcceptors()), func(id config.NodeID) bool { return r.failures[r.view.Cluster.Nodes[id].Name] != nil })
-	for index, outcome := range callNodes[acceptorState](ctx, r.node, acceptors, methodVoteOnMembership, membershipVote{r.view.Membership.Version, vote}) {
-		if name := r.view.Cluster.Nodes[acceptors[index]].Name; outcome.err != nil {
-			r.failures[name] = fmt.Errorf("node %s: %w", name, outcome.err)
+	for index, outcome := range rpc.CallNodes[acceptorState](ctx, r.calls, acceptors, methodVoteOnMembership, membershipVote{r.view.Membership.Version, vote}) {
+		if name := r.view.Cluster.Nodes[acceptors[index]].Name; outcome.Err != nil {
+			r.failures[name] = fmt.Errorf("node %s: %w", name, outcome.Err)
 		} else {
-			states[r.view.Cluster.GetSite(acceptors[index])] = outcome.result
+			states[r.view.Cluster.GetSite(acceptors[index])] = outcome.Result
 		}
 	}
 	return states
@@ -102,9 +103,9 @@ func (r *ballotRun) collectVotes(ctx context.Context, vote paxos.Vote) map[knowl
 // addLineages returns a copy of next that names the lineages of its acceptors, other than those in failures.
 func (n *node) addLineages(ctx context.Context, next *membership.Membership, failures map[string]error) *membership.Membership {
 	completed := *next
-	completed.Lineages = mapConcurrently(next.Partitions[0].Nodes, maxConcurrentNodes, func(name string) (lineage uint64) {
+	completed.Lineages = rpc.MapConcurrently(next.Partitions[0].Nodes, rpc.MaxConcurrentNodes, func(name string) (lineage uint64) {
 		if failures[name] == nil {
-			lineage, _ = callNamedNode[uint64](ctx, n, name, methodGetLineage, struct{}{}) // Zero leaves the node unverified.
+			lineage, _ = rpc.CallNamedNode[uint64](ctx, n.calls, name, methodGetLineage, struct{}{}) // Zero leaves the node unverified.
 		}
 		return lineage
 	})

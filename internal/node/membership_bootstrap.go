@@ -13,6 +13,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/network/transport"
 )
 
@@ -20,16 +21,16 @@ import (
 // cluster may offer its own first.
 
 const (
-	methodBootstrapMembership method = "found-membership"
-	methodGetBootstrap        method = "get-founding"
+	methodBootstrapMembership rpc.Method = "found-membership"
+	methodGetBootstrap        rpc.Method = "get-founding"
 	// maxPolledNodesPerSite keeps the calls of a bootstrap linear in the cluster's size.
 	maxPolledNodesPerSite = 3
 )
 
 func (n *node) setUpBootstrap() {
 	n.setUpInitialization()
-	addMethod(n, methodBootstrapMembership, n.serveBootstrapID)
-	addMethod(n, methodGetBootstrap, func(context.Context, struct{}) (membership.BootstrapID, error) {
+	rpc.AddMethod(n.calls, methodBootstrapMembership, n.serveBootstrapID)
+	rpc.AddMethod(n.calls, methodGetBootstrap, func(context.Context, struct{}) (membership.BootstrapID, error) {
 		return n.views.GetMembership().Bootstrap, nil
 	})
 	conflictLogLimit := rate.Sometimes{Interval: exchangeInterval}
@@ -38,7 +39,7 @@ func (n *node) setUpBootstrap() {
 			n.requestMembership(from)
 		} else if current.Bootstrap.ConflictsWith(membership.BootstrapID(bootstrap)) {
 			conflictLogLimit.Do(func() {
-				n.logger.Error("dropping a peer's messages", "peer", n.views.GetCluster().Nodes[from].Name, "error", errOtherBootstrap)
+				n.logger.Error("dropping a peer's messages", "peer", n.views.GetCluster().Nodes[from].Name, "error", rpc.ErrOtherBootstrap)
 			})
 		}
 	})
@@ -100,8 +101,8 @@ func (n *node) pollBootstrap(ctx context.Context, cluster *config.Cluster, candi
 	}
 	tally := bootstrapTally{answered: knowledge.SiteSet(0).With(cluster.GetSite(n.self))}
 	var mutex sync.Mutex
-	mapConcurrently(targets, maxConcurrentNodes, func(target config.NodeID) error {
-		bootstrap, err := callNode[membership.BootstrapID](ctx, n, target, methodGetBootstrap, struct{}{})
+	rpc.MapConcurrently(targets, rpc.MaxConcurrentNodes, func(target config.NodeID) error {
+		bootstrap, err := rpc.CallNode[membership.BootstrapID](ctx, n.calls, target, methodGetBootstrap, struct{}{})
 		if err != nil {
 			return err
 		}
@@ -120,7 +121,7 @@ func (n *node) pollBootstrap(ctx context.Context, cluster *config.Cluster, candi
 func (n *node) bootstrapMembership(ctx context.Context) error {
 	if v := n.views.Load(); v.Membership.Version == 0 {
 		bootstrapMember := v.Placement.GetNode(v.Membership.Partitions[0].ID, 0)
-		_, err := callNode[struct{}](ctx, n, bootstrapMember, methodBootstrapMembership, struct{}{})
+		_, err := rpc.CallNode[struct{}](ctx, n.calls, bootstrapMember, methodBootstrapMembership, struct{}{})
 		if err == nil {
 			err = n.exchangeMembership(ctx, bootstrapMember)
 		}

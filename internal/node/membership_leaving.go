@@ -8,11 +8,12 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/view"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 )
 
 // This file keeps a removed node in the membership, and so its links open, for as long as it runs.
 
-const methodListSilentNodes method = "list-silent-nodes"
+const methodListSilentNodes rpc.Method = "list-silent-nodes"
 
 // listSilentNodes returns the leaving nodes that do not answer this one.
 func (n *node) listSilentNodes(ctx context.Context, _ struct{}) ([]string, error) {
@@ -33,8 +34,8 @@ func (n *node) removeStoppedNodes(ctx context.Context) {
 	if len(stopped) == 0 {
 		return
 	}
-	for _, outcome := range callNodes[[]string](ctx, n, v.GetAcceptors(), methodListSilentNodes, struct{}{}) {
-		stopped = slices.DeleteFunc(stopped, func(name string) bool { return outcome.err == nil && !slices.Contains(outcome.result, name) })
+	for _, outcome := range rpc.CallNodes[[]string](ctx, n.calls, v.GetAcceptors(), methodListSilentNodes, struct{}{}) {
+		stopped = slices.DeleteFunc(stopped, func(name string) bool { return outcome.Err == nil && !slices.Contains(outcome.Result, name) })
 	}
 	if len(stopped) > 0 {
 		n.tryMembership(ctx, v, v.Membership.WithoutNodes(stopped))

@@ -11,13 +11,14 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/frontend/server"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/storage/wal"
 )
 
 const (
-	methodStatus method = "status"
-	methodReport method = "report"
-	methodTrace  method = "trace"
+	methodStatus rpc.Method = "status"
+	methodReport rpc.Method = "report"
+	methodTrace  rpc.Method = "trace"
 )
 
 // setUpMonitoring assembles the status, the status page and the metrics.
@@ -25,9 +26,9 @@ func (n *node) setUpMonitoring() {
 	source := reportSource{n}
 	n.reporter = report.New(source, source, n.monitor, n.metrics.Partitions.Totals)
 	n.addTask(n.reporter.RunSampler)
-	addMethod(n, methodStatus, n.reporter.DescribePartition)
-	addMethod(n, methodReport, n.reporter.BuildReport)
-	addMethod(n, methodTrace, n.reporter.TraceScheme)
+	rpc.AddMethod(n.calls, methodStatus, n.reporter.DescribePartition)
+	rpc.AddMethod(n.calls, methodReport, n.reporter.BuildReport)
+	rpc.AddMethod(n.calls, methodTrace, n.reporter.TraceScheme)
 	n.addRoutes(n.reporter.ListRoutes()...)
 	n.metrics.MustRegister(&metrics.Collector{
 		GetView: source.GetView, GetMachine: n.views.GetMachine, Reporter: n.reporter, Totals: n.metrics.Partitions.Totals, Server: n.server, Monitor: n.monitor,
@@ -69,19 +70,19 @@ func (s reportSource) CountRefusals() (count uint64) {
 }
 
 func (s reportSource) FetchStatus(ctx context.Context, target config.NodeID, id placement.PartitionID) (admin.PartitionStatus, error) {
-	return callNode[admin.PartitionStatus](ctx, s.node, target, methodStatus, id)
+	return rpc.CallNode[admin.PartitionStatus](ctx, s.calls, target, methodStatus, id)
 }
 
 func (s reportSource) FetchReport(ctx context.Context, name string) (statuspage.Report, error) {
-	return callNamedNode[statuspage.Report](ctx, s.node, name, methodReport, struct{}{})
+	return rpc.CallNamedNode[statuspage.Report](ctx, s.calls, name, methodReport, struct{}{})
 }
 
 func (s reportSource) FetchTrace(ctx context.Context, name string, id placement.PartitionID) (statuspage.SchemeTrace, error) {
-	return callNamedNode[statuspage.SchemeTrace](ctx, s.node, name, methodTrace, id)
+	return rpc.CallNamedNode[statuspage.SchemeTrace](ctx, s.calls, name, methodTrace, id)
 }
 
 func (s reportSource) TryReplicas(id placement.PartitionID, attempt func(config.NodeID) (admin.PartitionStatus, error)) (admin.PartitionStatus, error) {
-	return tryReplicas(s.node, id, attempt)
+	return rpc.TryReplicas(s.calls, id, attempt)
 }
 
 func (n *node) getStatistics() server.Statistics {

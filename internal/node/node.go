@@ -22,6 +22,7 @@ import (
 	"github.com/vurelia/onetrip/internal/frontend/server"
 	"github.com/vurelia/onetrip/internal/network/clock"
 	"github.com/vurelia/onetrip/internal/network/linkfault"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 	"github.com/vurelia/onetrip/internal/storage/datadir"
@@ -51,6 +52,7 @@ type node struct {
 	// haltedSites maps a partition to the names of the sites whose replicas had halted at that comparison, or at a later Verify.
 	haltedSites sync.Map
 	views       *view.Holder
+	calls       *rpc.Endpoint
 }
 
 // Run serves as the given node of cluster until ctx ends or the node fails. After a failure the
@@ -115,6 +117,7 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 		Cluster: cluster, Self: n.self, Peers: peers, Injector: n.injector, Logger: n.logger, Identity: n.access.identity, DialAddress: n.host.Dial,
 	})
 	n.transport.SetBootstrap(transport.BootstrapID(current.Bootstrap))
+	n.calls = rpc.New(rpc.Dependencies{Self: n.self, Logger: n.logger, Transport: n.transport, Views: n.views})
 	n.views.Store(&view.View{Membership: current, Cluster: cluster, Placement: layout})
 	if err := n.openVoteProof(); err != nil {
 		return err
@@ -125,6 +128,7 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 		}
 	}
 	n.monitor = clock.NewMonitor(n.transport, cluster, n.self, peers, n.injector)
+	n.calls.Monitor = n.monitor
 	if err := n.setUpClockFiles(); err != nil {
 		return err
 	}
@@ -141,7 +145,7 @@ func (n *node) serveListeners(stopRequest context.Context, peerListener, clientL
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stopRequest))
 	defer cancel()
 	n.transport.Handle(transport.ChannelReplica, n.receiveReplicaFrame)
-	n.transport.HandleStream(func(_ config.NodeID, connection net.Conn) { n.serveCall(ctx, connection) })
+	n.transport.HandleStream(func(_ config.NodeID, connection net.Conn) { n.calls.ServeCall(ctx, connection) })
 
 	var running sync.WaitGroup
 	running.Go(func() { n.monitor.Run(ctx) })

@@ -10,12 +10,13 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/consensus/synthesis"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/partition"
 )
 
 // This file implements the operations of admin.Node that change a setting.
 
-const methodSetPolicy method = "set-policy"
+const methodSetPolicy rpc.Method = "set-policy"
 
 type policyArguments struct {
 	Partition placement.PartitionID `json:"partition"`
@@ -28,21 +29,21 @@ func (n *node) SetScheme(ctx context.Context, name string) error {
 		return fmt.Errorf("%w: %w", admin.ErrInvalid, err)
 	}
 	setPolicy := func(id placement.PartitionID) error {
-		_, err := callPartition[struct{}](ctx, n, id, methodSetPolicy, policyArguments{id, name})
+		_, err := rpc.CallPartition[struct{}](ctx, n.calls, id, methodSetPolicy, policyArguments{id, name})
 		if err != nil && n.isPartitionDeleted(ctx, id) {
 			return nil
 		}
 		return err
 	}
 	ids := n.views.GetPlacement().GetPartitionIDs()
-	if err := runForPartitions(ids, setPolicy); err != nil {
+	if err := rpc.RunForPartitions(ids, setPolicy); err != nil {
 		return err
 	}
 	// A partition that is being added may have copied the earlier policy. One that is added later copies this one.
 	addedIDs := slices.DeleteFunc(n.views.GetMembership().GetPartitionIDs(membership.StateBootstrap, membership.StateActive), func(id placement.PartitionID) bool {
 		return slices.Contains(ids, id)
 	})
-	if err := runForPartitions(addedIDs, setPolicy); err != nil {
+	if err := rpc.RunForPartitions(addedIDs, setPolicy); err != nil {
 		return fmt.Errorf("only the partitions %v run %s; repeat this command once 'onetrip reconfigure' has added the partitions %v: %w", ids, name, addedIDs, err)
 	}
 	return nil

@@ -3,6 +3,7 @@ package node
 import (
 	"testing"
 
+	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/storage/rowformat"
 )
 
@@ -13,7 +14,7 @@ func TestEachScannedRowIsProgress(t *testing.T) {
 			rowCount++
 		}
 	})
-	ctx := withProgressCallback(t.Context(), func() { progressCount++ })
+	ctx := partition.WithProgressCallback(t.Context(), func() { progressCount++ })
 	if watchScans(ctx, rows).Scan(nil, nil, func(_, _ []byte) bool { return rowCount < 3 }); progressCount != 3 {
 		t.Errorf("progress was reported %d times for %d rows; expected 3", progressCount, rowCount)
 	}

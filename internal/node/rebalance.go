@@ -10,13 +10,14 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/partition"
 )
 
 // This file decides which slots move. It records that in each source partition, which then moves them by itself.
 
 const (
-	methodPlanDepartures method = "plan-departures"
+	methodPlanDepartures rpc.Method = "plan-departures"
 
 	// maxFencedSlots is divided among the sources. It bounds the slots that are paused at one time.
 	maxFencedSlots = 256
@@ -51,9 +52,9 @@ func (n *node) advanceRebalancing(ctx context.Context, partitions []placement.Pa
 	}
 	n.router.LearnSlots(table)
 	if remaining == 0 {
-		mapConcurrently(n.views.GetPlacement().GetNodes(), maxConcurrentNodes, func(member config.NodeID) error { return n.exchangeHintsWith(ctx, member) })
+		rpc.MapConcurrently(n.views.GetPlacement().GetNodes(), rpc.MaxConcurrentNodes, func(member config.NodeID) error { return n.exchangeHintsWith(ctx, member) })
 	}
-	return remaining, runForPartitions(slices.Sorted(maps.Keys(departures)), func(source placement.PartitionID) error {
+	return remaining, rpc.RunForPartitions(slices.Sorted(maps.Keys(departures)), func(source placement.PartitionID) error {
 		_, err := callSlotMethod[struct{}](ctx, n, methodPlanDepartures, slotArguments{
 			Partition: source, Slots: departures[source], Revision: owners[source].Revision, BatchSize: uint16(max(1, maxFencedSlots/len(departures))),
 		})

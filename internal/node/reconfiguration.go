@@ -15,13 +15,14 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 )
 
 // This file runs the steps of 'onetrip reconfigure', one for each request.
 
 const (
-	methodDrainReplica method = "drain-replica"
+	methodDrainReplica rpc.Method = "drain-replica"
 
 	maxTargetBytes = 16 << 20
 	// maxAbsentSites bounds the sites that do not serve a partition after a planned drain.
@@ -44,7 +45,7 @@ type stepRun struct {
 }
 
 func (n *node) setUpReconfiguration() {
-	addMethod(n, methodDrainReplica, func(ctx context.Context, id placement.PartitionID) (struct{}, error) {
+	rpc.AddMethod(n.calls, methodDrainReplica, func(ctx context.Context, id placement.PartitionID) (struct{}, error) {
 		if local := n.views.GetPartitions()[id]; local != nil {
 			// A blocked replica never finishes a drain, and its stop costs no more than its blockage.
 			if err := local.DrainFor(ctx, moveDrainDuration); err != nil && !n.reporter.IsBehind(local.GetStatus()) {
@@ -212,7 +213,7 @@ func (r *ballotRun) repeatDrain(ctx context.Context, next *membership.Membership
 }
 
 func (r *stepRun) forEachStepPartition(ctx context.Context, operation func(context.Context, *membership.Partition) error) error {
-	return runForPartitions(r.Partitions, func(id placement.PartitionID) error {
+	return rpc.RunForPartitions(r.Partitions, func(id placement.PartitionID) error {
 		if err := operation(ctx, r.view.Membership.FindPartition(id)); err != nil {
 			return fmt.Errorf("partition %d: %w", id, err)
 		}
@@ -245,7 +246,7 @@ func (r *stepRun) drainReplica(ctx context.Context, p *membership.Partition) err
 	if r.failures[p.Nodes[r.Site]] != nil {
 		return nil
 	}
-	_, err := callNode[struct{}](ctx, r.node, r.view.Placement.GetNode(p.ID, r.Site), methodDrainReplica, p.ID)
+	_, err := rpc.CallNode[struct{}](ctx, r.calls, r.view.Placement.GetNode(p.ID, r.Site), methodDrainReplica, p.ID)
 	return err
 }
 
@@ -270,7 +271,7 @@ func (r *stepRun) transferStoppedLog(ctx context.Context, p *membership.Partitio
 		}
 	}
 	sources = slices.DeleteFunc(sources, func(name string) bool { return r.failures[name] != nil })
-	next.LogCopy, err = callNamedNode[membership.LogCopyID](ctx, r.node, destination, methodFetchStoppedLog, logTransfer{p.ID, r.view.Membership.Version, sources})
+	next.LogCopy, err = rpc.CallNamedNode[membership.LogCopyID](ctx, r.calls, destination, methodFetchStoppedLog, logTransfer{p.ID, r.view.Membership.Version, sources})
 	return err
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/network/transport"
 )
 
@@ -32,7 +33,7 @@ func (r *stepRun) verifyAddresses(ctx context.Context, target *membership.Target
 			changes = append(changes, addressChange{id, listed})
 		}
 	}
-	for index, err := range mapConcurrently(changes, maxConcurrentNodes, func(change addressChange) error { return r.probeAddress(ctx, change) }) {
+	for index, err := range rpc.MapConcurrently(changes, rpc.MaxConcurrentNodes, func(change addressChange) error { return r.probeAddress(ctx, change) }) {
 		if listed := changes[index].listed; err != nil {
 			firstError = cmp.Or(firstError, fmt.Errorf("waiting for node %s to restart with the peer address %s: %w", listed.Name, listed.Addresses.Peer, err))
 			listed.Addresses = current.FindNode(listed.Name).Addresses

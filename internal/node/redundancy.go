@@ -8,6 +8,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 )
 
 // checkRedundancy returns an error unless each partition of ids is retired, or has caught-up voters on other nodes
@@ -23,19 +24,19 @@ func (n *node) checkRedundancy(ids []placement.PartitionID) error {
 	}
 	var reachablePeers []config.NodeID
 	voterSites := map[placement.PartitionID]knowledge.SiteSet{}
-	for index, outcome := range callNodes[nodeVoters](ctx, n, peers, methodDescribeVoters, struct{}{}) {
-		if outcome.err == nil {
+	for index, outcome := range rpc.CallNodes[nodeVoters](ctx, n.calls, peers, methodDescribeVoters, struct{}{}) {
+		if outcome.Err == nil {
 			reachablePeers = append(reachablePeers, peers[index])
 		}
-		for id, state := range outcome.result {
+		for id, state := range outcome.Result {
 			if state.UnusableReason == "" {
 				voterSites[id] = voterSites[id].With(v.Cluster.GetSite(peers[index]))
 			}
 		}
 	}
 	latest := v.Membership
-	for _, outcome := range callNodes[membershipExchange](ctx, n, reachablePeers, methodExchangeMembership, membershipExchange{Version: latest.Version}) {
-		if newer := outcome.result.Membership; newer != nil && newer.Version > latest.Version {
+	for _, outcome := range rpc.CallNodes[membershipExchange](ctx, n.calls, reachablePeers, methodExchangeMembership, membershipExchange{Version: latest.Version}) {
+		if newer := outcome.Result.Membership; newer != nil && newer.Version > latest.Version {
 			latest = newer
 		}
 	}

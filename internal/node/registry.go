@@ -8,8 +8,7 @@ import (
 
 // registry is what the node's features add to it before it serves.
 type registry struct {
-	routes  []admin.Route
-	methods map[method]callHandler
+	routes []admin.Route
 	// tasks run in goroutines of their own once the replicas are open, and return when their context ends.
 	tasks []func(context.Context)
 }
@@ -19,7 +18,6 @@ func (r *registry) addTask(task func(context.Context)) { r.tasks = append(r.task
 
 // setUpFeatures runs before any listener accepts a connection.
 func (n *node) setUpFeatures() {
-	n.methods = map[method]callHandler{}
 	n.setUpAdminCalls()
 	n.setUpStateTransfer()
 	n.setUpSecurity()

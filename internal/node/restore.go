@@ -10,12 +10,13 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/partition"
 )
 
 // This file starts and ends the refusal of clients during a restore (rule 18).
 
-const methodRaiseRestorePhase method = "raise-restore-phase"
+const methodRaiseRestorePhase rpc.Method = "raise-restore-phase"
 
 const firstRestoringPhase slotmap.RestorePhase = 1
 
@@ -56,7 +57,7 @@ func (s *dataServer) RaiseRestorePhase(ctx context.Context, phase slotmap.Restor
 		return 0, err
 	}
 	phase = max(phase, findHighestPhase(before))
-	err = runForPartitions(slices.Sorted(maps.Keys(before)), func(id placement.PartitionID) error {
+	err = rpc.RunForPartitions(slices.Sorted(maps.Keys(before)), func(id placement.PartitionID) error {
 		_, err := callSlotMethod[struct{}](ctx, s.node, methodRaiseRestorePhase, slotArguments{Partition: id, RestorePhase: phase})
 		return err
 	})
@@ -66,7 +67,7 @@ func (s *dataServer) RaiseRestorePhase(ctx context.Context, phase slotmap.Restor
 	after, err := s.node.getSlotOwners(ctx)
 	for _, run := range after.mergeTables() {
 		if before[run.Owner] == nil {
-			return 0, fmt.Errorf("%w: slot %d %w", admin.ErrUnavailable, run.First, errSlotMoving)
+			return 0, fmt.Errorf("%w: slot %d %w", admin.ErrUnavailable, run.First, rpc.ErrSlotMoving)
 		}
 	}
 	return phase, err

@@ -16,6 +16,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/command"
 	"github.com/vurelia/onetrip/internal/consensus/order"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/network/transport"
 	"github.com/vurelia/onetrip/internal/partition"
 	"github.com/vurelia/onetrip/internal/platform/timer"
@@ -27,13 +28,13 @@ import (
 // safe if another node runs it too, or repeats it after a crash. docs/safety.md has the rules.
 
 const (
-	methodClearSlots method = "clear-slots"
-	methodAdoptSlots method = "adopt-slots"
+	methodClearSlots rpc.Method = "clear-slots"
+	methodAdoptSlots rpc.Method = "adopt-slots"
 
 	// slotMigrationRetryDelay follows a failed attempt.
 	slotMigrationRetryDelay = 500 * time.Millisecond
 	// slotMigrationTimeout is that of a slot migration's Watchdog. The longest step is a call to a silent node.
-	slotMigrationTimeout = maxDialTimeout + transport.StreamIdleTimeout
+	slotMigrationTimeout = rpc.MaxDialTimeout + transport.StreamIdleTimeout
 	// A copy of unfenced slots is repeated for the rows that changed meanwhile, until a pass takes less than
 	// maxFinalPassTime or there have been maxCopyPasses.
 	maxFinalPassTime = 2 * time.Second
@@ -72,7 +73,7 @@ func (n *node) moveDepartingSlots(ctx context.Context, source *partition.Partiti
 	watchdog := source.StartWatchdog("handover", slotMigrationTimeout)
 	// A blocked attempt outlives ctx, and must not end a later term of this coordinator.
 	context.AfterFunc(ctx, func() { source.StopWatchdog(watchdog) })
-	ctx = withProgressCallback(ctx, watchdog.RecordProgress)
+	ctx = partition.WithProgressCallback(ctx, watchdog.RecordProgress)
 	for ctx.Err() == nil {
 		watchdog.RecordProgress()
 		ownership, err := source.GetOwnership(ctx)
@@ -308,7 +309,18 @@ func serveAdoptSlots(ctx context.Context, local *partition.Partition, arguments 
 func (n *node) newRowWriter(ctx context.Context, target placement.PartitionID, last command.SlotMigrationStep) *migration.Writer {
 	session := rand.Uint64() | 1<<63 // Client connections count from 1.
 	return migration.NewWriter(last, func(operation command.Operation, done func(reply []byte)) {
-		getProgressCallback(ctx)()
+		partition.GetProgressCallback(ctx)()
 		n.router.SubmitTo(target, session, operation, done)
+	})
+}
+
+// watchScans returns a scanner of rows that reports each row as progress.
+func watchScans(ctx context.Context, rows rowformat.RowScanner) rowformat.RowScanner {
+	recordProgress := partition.GetProgressCallback(ctx)
+	return rowformat.ScanFunc(func(from, to []byte, visit func(storageKey, value []byte) bool) {
+		rows.Scan(from, to, func(storageKey, value []byte) bool {
+			recordProgress()
+			return visit(storageKey, value)
+		})
 	})
 }

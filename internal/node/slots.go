@@ -9,6 +9,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/migration"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/partition"
 )
 
@@ -36,7 +37,7 @@ func (n *node) setUpSlots() {
 	addSlotMethod(n, methodClearSlots, n.clearSlots)
 	addSlotMethod(n, methodAdoptSlots, serveAdoptSlots)
 	addSlotMethod(n, methodRaiseRestorePhase, serveRaiseRestorePhase)
-	addMethod(n, methodExchangeHints, n.mergeHints)
+	rpc.AddMethod(n.calls, methodExchangeHints, n.mergeHints)
 	n.addRoutes(
 		admin.NewJSONRoute(http.MethodGet+" "+admin.SlotsPath, admin.AccessReadOnly, n.describeSlots),
 		admin.NewJSONRoute(http.MethodPost+" "+admin.RebalancePath, admin.AccessAdmin, n.startRebalancing))
@@ -44,8 +45,8 @@ func (n *node) setUpSlots() {
 }
 
 // addSlotMethod registers a method that runs at this node's replica of a partition.
-func addSlotMethod[Result any](n *node, name method, serve func(context.Context, *partition.Partition, slotArguments) (Result, error)) {
-	addMethod(n, name, func(ctx context.Context, arguments slotArguments) (result Result, err error) {
+func addSlotMethod[Result any](n *node, name rpc.Method, serve func(context.Context, *partition.Partition, slotArguments) (Result, error)) {
+	rpc.AddMethod(n.calls, name, func(ctx context.Context, arguments slotArguments) (result Result, err error) {
 		if !arguments.Slots.IsValid() {
 			return result, fmt.Errorf("%w: malformed slot table", admin.ErrInvalid)
 		}
@@ -57,7 +58,7 @@ func addSlotMethod[Result any](n *node, name method, serve func(context.Context,
 	})
 }
 
-// callSlotMethod is callPartition for a method of addSlotMethod.
-func callSlotMethod[Result any](ctx context.Context, n *node, name method, arguments slotArguments) (Result, error) {
-	return callPartition[Result](ctx, n, arguments.Partition, name, arguments)
+// callSlotMethod is rpc.CallPartition for a method of addSlotMethod.
+func callSlotMethod[Result any](ctx context.Context, n *node, name rpc.Method, arguments slotArguments) (Result, error) {
+	return rpc.CallPartition[Result](ctx, n.calls, arguments.Partition, name, arguments)
 }

@@ -12,12 +12,13 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
 	"github.com/vurelia/onetrip/internal/frontend/server"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 )
 
 // This file keeps the router's hints of the slots' owners up to date.
 
 const (
-	methodExchangeHints method = "exchange-hints"
+	methodExchangeHints rpc.Method = "exchange-hints"
 
 	// slotPollInterval is how often the node polls the Ownership of its own replicas.
 	slotPollInterval = 100 * time.Millisecond
@@ -116,9 +117,9 @@ func (n *node) exchangeHintsWith(ctx context.Context, member config.NodeID) erro
 	if n.views.GetMembership().Version == 0 { // The answer could be from another bootstrap.
 		return errNoBootstrap
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*n.getDialTimeout())
+	ctx, cancel := context.WithTimeout(ctx, 2*n.calls.GetDialTimeout())
 	defer cancel()
-	encoded, err := callNode[[]byte](ctx, n, member, methodExchangeHints, n.router.GetSlotTable().AppendEncoding(nil))
+	encoded, err := rpc.CallNode[[]byte](ctx, n.calls, member, methodExchangeHints, n.router.GetSlotTable().AppendEncoding(nil))
 	if err == nil {
 		_, err = n.mergeHints(ctx, encoded)
 	}

@@ -9,12 +9,13 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/partition"
 )
 
 // This file reads and settles the Ownership of partitions.
 
-const methodReadOwnership method = "read-ownership"
+const methodReadOwnership rpc.Method = "read-ownership"
 
 // slotOwners holds a recent Ownership of each partition. They are not of one instant.
 type slotOwners map[placement.PartitionID]*slotmap.Ownership
@@ -38,7 +39,7 @@ func (o slotOwners) countDepartingSlots() (count int) {
 func (n *node) getSlotOwners(ctx context.Context) (slotOwners, error) {
 	owners := slotOwners{}
 	var mutex sync.Mutex
-	err := n.forEachPartition(func(id placement.PartitionID) error {
+	err := n.calls.ForEachPartition(func(id placement.PartitionID) error {
 		ownership, err := n.readOwnership(ctx, id)
 		mutex.Lock()
 		defer mutex.Unlock()

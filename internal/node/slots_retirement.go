@@ -7,12 +7,13 @@ import (
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/slotmap"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/partition"
 )
 
 // This file closes a partition whose slots have all moved.
 
-const methodClose method = "close"
+const methodClose rpc.Method = "close"
 
 // closePartition returns nil once the partition owns no slot and never will, so that it can be deleted.
 // It is idempotent. A failure can leave the partition closed, if a slot migration to it was planned meanwhile.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/storage/statemachine"
 )
 
@@ -16,10 +17,10 @@ import (
 // and link to commits.
 const snapshotBytesPerSecond = 48 << 20
 
-const methodSnapshot method = "snapshot"
+const methodSnapshot rpc.Method = "snapshot"
 
 // setUpStateTransfer registers the call method that sends a snapshot to another replica.
-func (n *node) setUpStateTransfer() { addStreamMethod(n, methodSnapshot, n.sendSnapshot) }
+func (n *node) setUpStateTransfer() { rpc.AddStreamMethod(n.calls, methodSnapshot, n.sendSnapshot) }
 
 // fetchSnapshot stages a snapshot from the replica at source.
 func (n *node) fetchSnapshot(ctx context.Context, id placement.PartitionID, source knowledge.Site) (*statemachine.Staged, error) {
@@ -29,7 +30,7 @@ func (n *node) fetchSnapshot(ctx context.Context, id placement.PartitionID, sour
 	if err != nil {
 		return nil, err
 	}
-	connection, err := n.openStream(ctx, target, methodSnapshot, id)
+	connection, err := n.calls.OpenStream(ctx, target, methodSnapshot, id)
 	if err != nil {
 		return nil, fmt.Errorf("request a snapshot from %s: %w", n.views.GetCluster().Sites[source].Name, err)
 	}

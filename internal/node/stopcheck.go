@@ -13,16 +13,17 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 )
 
-const methodDescribeVoters method = "describe-voters"
+const methodDescribeVoters rpc.Method = "describe-voters"
 
 // nodeVoters describes the replicas of one node.
 type nodeVoters map[placement.PartitionID]health.VoterState
 
 // setUpStopCheck registers the route and the call method behind 'onetrip safe-to-stop'.
 func (n *node) setUpStopCheck() {
-	addMethod(n, methodDescribeVoters, n.describeVoters)
+	rpc.AddMethod(n.calls, methodDescribeVoters, n.describeVoters)
 	n.addRoutes(admin.NewJSONRoute(http.MethodPost+" "+admin.StopCheckPath, admin.AccessReadOnly, n.checkStop))
 }
 
@@ -77,9 +78,9 @@ func (n *node) collectVoters(ctx context.Context, v *view.View, partitions []pla
 	}
 	slices.Sort(targets)
 	targets = slices.Compact(targets)
-	outcomes := mapConcurrently(targets, maxConcurrentNodes, func(target config.NodeID) (outcome callOutcome[nodeVoters]) {
-		if outcome.err = failures[v.Cluster.Nodes[target].Name]; outcome.err == nil {
-			outcome.result, outcome.err = callNode[nodeVoters](ctx, n, target, methodDescribeVoters, struct{}{})
+	outcomes := rpc.MapConcurrently(targets, rpc.MaxConcurrentNodes, func(target config.NodeID) (outcome rpc.Outcome[nodeVoters]) {
+		if outcome.Err = failures[v.Cluster.Nodes[target].Name]; outcome.Err == nil {
+			outcome.Result, outcome.Err = rpc.CallNode[nodeVoters](ctx, n.calls, target, methodDescribeVoters, struct{}{})
 		}
 		return outcome
 	})
@@ -87,9 +88,9 @@ func (n *node) collectVoters(ctx context.Context, v *view.View, partitions []pla
 	for index, id := range partitions {
 		for site, target := range v.Placement.GetReplicaNodes(id) {
 			outcome := outcomes[slices.Index(targets, target)]
-			state, exists := outcome.result[id]
-			if outcome.err != nil {
-				state.UnusableReason = fmt.Sprintf("did not answer (%v)", outcome.err)
+			state, exists := outcome.Result[id]
+			if outcome.Err != nil {
+				state.UnusableReason = fmt.Sprintf("did not answer (%v)", outcome.Err)
 			} else if !exists {
 				state.UnusableReason = health.ReasonNoReplica
 			}

@@ -15,6 +15,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
+	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 )
 
@@ -22,10 +23,10 @@ import (
 // as a copy before the destination stores it.
 
 const (
-	methodFetchStoppedLog method = "fetch-stopped-log"
+	methodFetchStoppedLog rpc.Method = "fetch-stopped-log"
 	// On the stream of methodSendStoppedLog the source sends the record count and the records, the destination their checksum,
 	// and the source sends the logProvenance.
-	methodSendStoppedLog method = "send-stopped-log"
+	methodSendStoppedLog rpc.Method = "send-stopped-log"
 )
 
 type logTransfer struct {
@@ -44,10 +45,10 @@ type logProvenance struct {
 }
 
 func (n *node) setUpLogTransfer() {
-	addStreamMethod(n, methodSendStoppedLog, n.sendStoppedLog)
+	rpc.AddStreamMethod(n.calls, methodSendStoppedLog, n.sendStoppedLog)
 	// A transfer outlives the call that started it, and a repeated call waits for the same one.
 	var transfers singleflight.Group
-	addMethod(n, methodFetchStoppedLog, func(ctx context.Context, transfer logTransfer) (membership.LogCopyID, error) {
+	rpc.AddMethod(n.calls, methodFetchStoppedLog, func(ctx context.Context, transfer logTransfer) (membership.LogCopyID, error) {
 		select {
 		case result := <-transfers.DoChan(fmt.Sprint(transfer.Partition, transfer.Version), func() (any, error) {
 			return n.prepareLogCopy(context.WithoutCancel(ctx), transfer)
@@ -157,7 +158,7 @@ func (n *node) fetchStoppedLog(ctx context.Context, transfer logTransfer) error 
 func (n *node) receiveStoppedLog(ctx context.Context, source config.NodeID, transfer logTransfer) (isFound bool, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := n.openStream(ctx, source, methodSendStoppedLog, transfer)
+	stream, err := n.calls.OpenStream(ctx, source, methodSendStoppedLog, transfer)
 	if err != nil {
 		return false, err
 	}

@@ -1,4 +1,4 @@
-package node
+package rpc
 
 import (
 	"bufio"
@@ -24,13 +24,13 @@ import (
 func TestOnlyCallWithRequestIsLoggedAsFailed(t *testing.T) {
 	for input, isLogged := range map[string]bool{"": false, `{"version":`: true} {
 		var output strings.Builder
-		n := &node{logger: slog.New(slog.NewTextHandler(&output, nil))}
+		e := New(Dependencies{Logger: slog.New(slog.NewTextHandler(&output, nil))})
 		caller, served := net.Pipe()
 		go func() {
 			_, _ = io.WriteString(caller, input)
 			_ = caller.Close()
 		}()
-		if n.serveCall(t.Context(), served); (output.Len() > 0) != isLogged {
+		if e.ServeCall(t.Context(), served); (output.Len() > 0) != isLogged {
 			t.Errorf("a stream that ends after %q logs %q; expected a log line: %t", input, output.String(), isLogged)
 		}
 	}
@@ -38,21 +38,21 @@ func TestOnlyCallWithRequestIsLoggedAsFailed(t *testing.T) {
 
 func TestStreamRefusalKeepsItsSentinel(t *testing.T) {
 	cluster := configtest.NewCluster(t)
-	n := &node{views: &view.Holder{}, logger: slog.New(slog.DiscardHandler), registry: registry{methods: map[method]callHandler{}}}
-	n.views.Store(&view.View{Membership: membership.New(cluster, 1), Cluster: cluster})
-	addStreamMethod(n, methodReadRows, func(_ context.Context, isOwned bool, stream io.ReadWriter) error {
+	e := New(Dependencies{Views: &view.Holder{}, Logger: slog.New(slog.DiscardHandler)})
+	e.Views.Store(&view.View{Membership: membership.New(cluster, 1), Cluster: cluster})
+	AddStreamMethod(e, "read-rows", func(_ context.Context, isOwned bool, stream io.ReadWriter) error {
 		if !isOwned {
-			return writeResponse(stream, nil, checkOwnership(nil, 7))
+			return WriteResponse(stream, nil, fmt.Errorf("slot 7 %w", ErrSlotMoving))
 		}
 		output := bufio.NewWriter(stream) // The rows arrive in the same read as the response.
-		err := writeResponse(output, struct{}{}, nil)
+		err := WriteResponse(output, struct{}{}, nil)
 		fmt.Fprint(output, "rows")
 		return errors.Join(err, output.Flush())
 	})
-	if _, _, err := startCall[struct{}](t.Context(), n, n.self, methodReadRows, false); !errors.Is(err, errSlotMoving) {
+	if _, _, err := StartCall[struct{}](t.Context(), e, e.Self, "read-rows", false); !errors.Is(err, ErrSlotMoving) {
 		t.Errorf("the refusal is %v, expected errSlotMoving", err)
 	}
-	_, remainder, err := startCall[struct{}](t.Context(), n, n.self, methodReadRows, true)
+	_, remainder, err := StartCall[struct{}](t.Context(), e, e.Self, "read-rows", true)
 	testutil.RequireNoError(t, err)
 	if content, err := io.ReadAll(remainder); string(content) != "rows" || err != nil {
 		t.Errorf("the remainder of the stream is %q, %v; expected the rows", content, err)
@@ -61,8 +61,8 @@ func TestStreamRefusalKeepsItsSentinel(t *testing.T) {
 
 func TestTryReplicasClassifiesFailures(t *testing.T) {
 	cluster, errOther := configtest.NewCluster(t), errors.New("other")
-	n := &node{views: &view.Holder{Self: 1}}
-	n.views.Store(&view.View{Cluster: cluster, Placement: placement.New(cluster)})
+	e := New(Dependencies{Views: &view.Holder{Self: 1}})
+	e.Views.Store(&view.View{Cluster: cluster, Placement: placement.New(cluster)})
 	for name, test := range map[string]struct {
 		partition       placement.PartitionID
 		errs            [3]error // by node
@@ -71,18 +71,18 @@ func TestTryReplicasClassifiesFailures(t *testing.T) {
 	}{
 		"failover":        {0, [3]error{errOther, errOther, nil}, []config.NodeID{1, 2}, nil},
 		"invalid request": {0, [3]error{nil, admin.ErrInvalid, nil}, []config.NodeID{1}, []error{admin.ErrInvalid}},
-		"all fail":        {0, [3]error{errOther, errOther, errSlotMoving}, []config.NodeID{1, 2, 0}, []error{admin.ErrUnavailable, errOther, errSlotMoving}},
+		"all fail":        {0, [3]error{errOther, errOther, ErrSlotMoving}, []config.NodeID{1, 2, 0}, []error{admin.ErrUnavailable, errOther, ErrSlotMoving}},
 		"no partition":    {9, [3]error{}, nil, []error{admin.ErrUnavailable, view.ErrNoPartition}},
 	} {
 		var targets []config.NodeID
-		_, err := tryReplicas(n, test.partition, func(target config.NodeID) (struct{}, error) {
+		_, err := TryReplicas(e, test.partition, func(target config.NodeID) (struct{}, error) {
 			targets = append(targets, target)
 			return struct{}{}, test.errs[target]
 		})
 		if !slices.Equal(targets, test.expectedTargets) {
 			t.Errorf("%s: the targets are %v, expected %v", name, targets, test.expectedTargets)
 		}
-		for _, sentinel := range []error{admin.ErrInvalid, admin.ErrUnavailable, errOther, errSlotMoving, view.ErrNoPartition} {
+		for _, sentinel := range []error{admin.ErrInvalid, admin.ErrUnavailable, errOther, ErrSlotMoving, view.ErrNoPartition} {
 			if isExpected := slices.Contains(test.expectedErrs, sentinel); errors.Is(err, sentinel) != isExpected {
 				t.Errorf("%s: the error is %v; expected it to wrap %q: %t", name, err, sentinel, isExpected)
 			}
