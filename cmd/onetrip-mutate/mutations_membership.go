@@ -11,7 +11,7 @@ var membershipMutations = []mutation{
 	{"membership: an empty replica adopts the bootstrap of a wiped bootstrap member", "consensus/replica/bootstrap_members.go",
 		"r.identity.cluster == 0 && h.cluster != 0", "false && h.cluster != 0",
 		"testing/sim.TestDelayedBootstrapOfWipedBootstrapMemberSplitsNoCluster"},
-	{"membership: a move drops the replica's log", "node/replicas.go",
+	{"membership: a move drops the replica's log", "partition/replicaset/replicas.go",
 		"if isMoving {", "if false {",
 		"testing/nodesim.TestStoppedLogSurvivesCrashes"},
 	{"membership: a rolled-back acceptor keeps its lineage", "storage/diskproof/vote.go",

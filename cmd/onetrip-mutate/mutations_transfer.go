@@ -12,6 +12,6 @@ var transferMutations = []mutation{
 		"section == nil || isNewBoot", "section == nil",
 		"consensus/replica.TestChunksOfAnEarlierBootAreDiscarded"},
 	{"start: an adoption uses the stores while they open", "node/membership.go",
-		"if n.isOpeningReplicas() {", "if false {",
+		"if n.replicas.IsOpeningReplicas() {", "if false {",
 		"node.TestAdoptionUsesNoStoreWhileReplicasOpen"},
 }

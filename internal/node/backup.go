@@ -25,13 +25,11 @@ type dataServer struct {
 	scanLimiter *rate.Limiter
 	// writePacers maps each placement.PartitionID to the *writePacer of this node's row writes to it.
 	writePacers sync.Map
-	stopped     stoppedSnapshots
 }
 
 // setUpBackup registers the routes, call methods and tasks of data transfers and digest comparisons.
 func (n *node) setUpBackup() {
 	server := &dataServer{node: n, scanLimiter: rate.NewLimiter(scanCostPerSecond, scanSliceCost)}
-	server.stopped.snapshots = map[placement.PartitionID]*stoppedSnapshot{}
 	n.addRoutes(admin.NewDataRoutes(server)...)
 	rpc.AddMethod(n.calls, methodInspectSnapshot, server.inspectSnapshot)
 	rpc.AddMethod(n.calls, methodInspectSurvivor, server.inspectSurvivor)

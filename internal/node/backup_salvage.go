@@ -59,7 +59,7 @@ func (s *dataServer) findSurvivor(ctx context.Context, id placement.PartitionID)
 }
 
 func (s *dataServer) inspectSurvivor(ctx context.Context, id placement.PartitionID) (found inspectedSurvivor, err error) {
-	if found.IsOpening = s.node.isOpeningReplicas(); !found.IsOpening {
+	if found.IsOpening = s.node.replicas.IsOpeningReplicas(); !found.IsOpening {
 		err = s.useLastCheckpoint(ctx, id, func(snapshot *statemachine.Snapshot) (err error) {
 			found.Survivor, err = s.describeCheckpoint(id, snapshot)
 			return err
@@ -84,7 +84,7 @@ func (s *dataServer) useLastCheckpoint(ctx context.Context, id placement.Partiti
 	if local := s.node.views.GetPartitions()[id]; local != nil {
 		return local.UseSnapshot(ctx, order.Position{}, use)
 	}
-	return s.useStoppedStore(id, use)
+	return s.node.replicas.UseStoppedStore(id, use)
 }
 
 // describeCheckpoint sets all fields but ReplicaName. During a restore it lists no slot, since any may lack rows.

@@ -19,7 +19,7 @@ import (
 	"github.com/vurelia/onetrip/internal/network/clock"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/network/transport"
-	"github.com/vurelia/onetrip/internal/platform/timer"
+	"github.com/vurelia/onetrip/internal/partition/replicaset"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
 )
 
@@ -36,20 +36,14 @@ const (
 )
 
 var (
-	errStopping = fmt.Errorf("%w: the node is stopping", admin.ErrUnavailable)
-	errForked   = errors.New(`the nodes have different memberships of one version; follow "A forked membership" in docs/scaling.md`)
+	errForked = errors.New(`the nodes have different memberships of one version; follow "A forked membership" in docs/scaling.md`)
 )
 
 // membershipState is the part of a node that changes its view.
 type membershipState struct {
-	// replicasOpened is closed when openReplicas returns. Until then only that uses the storage's partitions, and the view has no replica.
-	replicasOpened chan struct{}
-	// viewMutex serializes changes of the view, and guards the fields below and the storage's partitions.
-	viewMutex timer.Mutex
 	// acceptor votes on the successor of the current membership.
 	acceptor  paxos.Acceptor
 	voteProof *diskproof.VoteFile
-	isStopped bool
 	// newerPeers holds one node that has shown a newer membership. Further ones are dropped.
 	newerPeers chan config.NodeID
 	// lastEntry is this node's in the latest membership of this process that had one, or nil.
@@ -78,7 +72,7 @@ func (n *node) setUpMembership() {
 	n.setUpBootstrap()
 	n.setUpReconfiguration()
 	n.setUpLogTransfer()
-	n.addTask(n.retryDeletions)
+	n.addTask(n.replicas.RetryDeletions)
 }
 
 // checkMembership refuses a membership that contradicts what the configuration file says about this node.
@@ -96,11 +90,11 @@ func checkMembership(checked *membership.Membership, cluster *config.Cluster, se
 
 // adoptMembership stores an agreed membership and acts on it, unless the node has it or a newer one.
 func (n *node) adoptMembership(next *membership.Membership) error {
-	n.viewMutex.Lock()
-	defer n.viewMutex.Unlock()
+	n.replicas.LockView()
+	defer n.replicas.UnlockView()
 	previous := n.views.Load()
-	if n.isStopped {
-		return errStopping
+	if n.replicas.HasStopped() {
+		return replicaset.ErrStopping
 	} else if next.Version <= previous.Membership.Version {
 		return nil
 	} else if next.Bootstrap.ConflictsWith(previous.Membership.Bootstrap) {
@@ -109,22 +103,13 @@ func (n *node) adoptMembership(next *membership.Membership) error {
 		return errForked
 	} else if err := checkMembership(next, previous.Cluster, n.self); err != nil {
 		return err
-	} else if err := n.checkStoresUnlocked(previous, next); err != nil {
+	} else if err := n.replicas.CheckStoresUnlocked(previous, next); err != nil {
 		return err
 	}
 	if err := n.replaceView(previous, next); err != nil {
-		return n.stopOnError(fmt.Errorf("adopt membership %d: %w", next.Version, err))
+		return n.replicas.StopOnError(fmt.Errorf("adopt membership %d: %w", next.Version, err))
 	}
 	return nil
-}
-
-// stopOnError ends the node unless err is nil, and returns err. The caller holds viewMutex.
-func (n *node) stopOnError(err error) error {
-	if err != nil {
-		n.isStopped = true
-		n.reportFailure(err)
-	}
-	return err
 }
 
 func (n *node) replaceView(previous *view.View, next *membership.Membership) error {
@@ -135,17 +120,17 @@ func (n *node) replaceView(previous *view.View, next *membership.Membership) err
 	if previous.MemberList != nil {
 		previous = previous.UpdateStaleAddresses(next)
 	}
-	if n.isOpeningReplicas() {
+	if n.replicas.IsOpeningReplicas() {
 		cluster, layout := next.Resolve(previous.Cluster, previous.Membership)
 		n.publishView(&view.View{Membership: next, Cluster: cluster, Placement: layout})
 		return nil
 	}
-	v, err := n.buildView(previous, next)
+	v, err := n.replicas.BuildView(previous, next)
 	if err != nil {
 		return err
 	}
 	n.publishView(v)
-	return n.removeReplicas(previous, v)
+	return n.replicas.RemoveReplicas(previous, v)
 }
 
 func (n *node) publishView(v *view.View) {
@@ -172,14 +157,6 @@ func (n *node) publishIdentity(v *view.View) {
 	if entry := v.Membership.FindNode(v.Cluster.Nodes[n.self].Name); entry != nil {
 		n.lastEntry.Store(entry)
 	}
-}
-
-// stopMembership ends all changes of the view, and closes the replicas.
-func (n *node) stopMembership() error {
-	n.viewMutex.Lock()
-	defer n.viewMutex.Unlock()
-	n.isStopped = true
-	return view.CloseReplicas(n.views.Load().Replicas)
 }
 
 func (n *node) serveExchange(ctx context.Context, request membershipExchange) (membershipExchange, error) {

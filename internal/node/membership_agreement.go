@@ -15,6 +15,7 @@ import (
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/paxos"
 	"github.com/vurelia/onetrip/internal/network/rpc"
+	"github.com/vurelia/onetrip/internal/partition/replicaset"
 )
 
 // The successor of a membership is chosen by single-decree Paxos among the nodes that hold its first
@@ -64,26 +65,26 @@ func (n *node) setUpAgreement() {
 
 // serveMembershipVote returns the acceptor's state afterwards. The zero ballot only reads it.
 func (n *node) serveMembershipVote(_ context.Context, request membershipVote) (acceptorState, error) {
-	n.viewMutex.Lock()
-	defer n.viewMutex.Unlock()
+	n.replicas.LockView()
+	defer n.replicas.UnlockView()
 	current := n.views.GetMembership()
 	isVerified := slices.Contains(current.Lineages, n.voteProof.GetLineage())
 	switch {
-	case n.isStopped:
-		return acceptorState{}, errStopping
+	case n.replicas.HasStopped():
+		return acceptorState{}, replicaset.ErrStopping
 	case current.Version != request.Version:
 		return acceptorState{}, fmt.Errorf("the vote is for membership %d, and the node has %d", request.Version, current.Version)
 	case request.Vote.Ballot == paxos.Ballot{}:
-		return acceptorState{n.acceptor, isVerified, n.mayBeCopy()}, nil
+		return acceptorState{n.acceptor, isVerified, n.replicas.MayBeCopy()}, nil
 	case request.Vote.Value == nil:
 		n.acceptor.Promise(request.Vote.Ballot)
 	default:
 		n.acceptor.Accept(request.Vote)
 	}
 	if err := n.saveVote(current); err != nil {
-		return acceptorState{}, n.stopOnError(fmt.Errorf("store the vote on membership %d: %w", current.Version+1, err))
+		return acceptorState{}, n.replicas.StopOnError(fmt.Errorf("store the vote on membership %d: %w", current.Version+1, err))
 	}
-	return acceptorState{n.acceptor, isVerified, n.mayBeCopy()}, nil
+	return acceptorState{n.acceptor, isVerified, n.replicas.MayBeCopy()}, nil
 }
 
 // collectVotes sends vote to the acceptors, and returns the states of those that answer, by site.

@@ -12,6 +12,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/paxos"
+	"github.com/vurelia/onetrip/internal/partition/replicaset"
 	"github.com/vurelia/onetrip/internal/storage/datadir"
 	"github.com/vurelia/onetrip/internal/testing/localcluster"
 	"github.com/vurelia/onetrip/internal/testing/localcluster/clustertest"
@@ -131,7 +132,7 @@ func TestBareMajorityChoosesNoSecondSuccessor(t *testing.T) {
 func TestOnlyTheRepairOfAnUnreachableAcceptorTrustsABareMajority(t *testing.T) {
 	current := &membership.Membership{Partitions: []membership.Partition{{Nodes: []string{"a", "b", "c"}}}}
 	current.Nodes = []membership.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}
-	run := stepRun{ballotRun: ballotRun{view: &view.View{Membership: current}, failures: map[string]error{"c": errStopping}}}
+	run := stepRun{ballotRun: ballotRun{view: &view.View{Membership: current}, failures: map[string]error{"c": replicaset.ErrStopping}}}
 	for name, test := range map[string]struct {
 		nodes    []membership.Node
 		expected bool

@@ -20,10 +20,10 @@ func (n *node) receiveMemberList(_ context.Context, target membership.Target) (n
 	if n.views.GetMembership().Version > 0 {
 		return none, nil
 	}
-	n.viewMutex.Lock()
-	defer n.viewMutex.Unlock()
+	n.replicas.LockView()
+	defer n.replicas.UnlockView()
 	v := *n.views.Load()
-	if v.Membership.Version > 0 || n.isStopped {
+	if v.Membership.Version > 0 || n.replicas.HasStopped() {
 		return none, nil
 	}
 	if err := v.Membership.CheckMemberList(&target); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/paxos"
+	"github.com/vurelia/onetrip/internal/partition/replicaset"
 	"github.com/vurelia/onetrip/internal/storage/datadir"
 	"github.com/vurelia/onetrip/internal/storage/diskproof"
 	"github.com/vurelia/onetrip/internal/testing/testutil"
@@ -27,7 +28,7 @@ func TestFailedWriteOfVoteStopsNode(t *testing.T) {
 	if len(n.failures) == 0 || !errors.Is(<-n.failures, errorfs.ErrInjected) {
 		t.Error("the node did not stop with the error of the write")
 	}
-	if _, err := n.serveMembershipVote(t.Context(), membershipVote{Version: 1}); !errors.Is(err, errStopping) {
-		t.Errorf("a later read of the vote returned %v, expected %v", err, errStopping)
+	if _, err := n.serveMembershipVote(t.Context(), membershipVote{Version: 1}); !errors.Is(err, replicaset.ErrStopping) {
+		t.Errorf("a later read of the vote returned %v, expected %v", err, replicaset.ErrStopping)
 	}
 }

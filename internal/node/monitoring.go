@@ -24,7 +24,6 @@ const (
 // setUpMonitoring assembles the status, the status page and the metrics.
 func (n *node) setUpMonitoring() {
 	source := reportSource{n}
-	n.reporter = report.New(source, source, n.monitor, n.metrics.Partitions.Totals)
 	n.addTask(n.reporter.RunSampler)
 	rpc.AddMethod(n.calls, methodStatus, n.reporter.DescribePartition)
 	rpc.AddMethod(n.calls, methodReport, n.reporter.BuildReport)

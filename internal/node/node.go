@@ -24,6 +24,7 @@ import (
 	"github.com/vurelia/onetrip/internal/network/linkfault"
 	"github.com/vurelia/onetrip/internal/network/rpc"
 	"github.com/vurelia/onetrip/internal/network/transport"
+	"github.com/vurelia/onetrip/internal/partition/replicaset"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 	"github.com/vurelia/onetrip/internal/storage/datadir"
 )
@@ -53,6 +54,7 @@ type node struct {
 	haltedSites sync.Map
 	views       *view.Holder
 	calls       *rpc.Endpoint
+	replicas    *replicaset.Set
 }
 
 // Run serves as the given node of cluster until ctx ends or the node fails. After a failure the
@@ -84,7 +86,7 @@ func Run(ctx context.Context, host Host, cluster *config.Cluster, self config.No
 // openNode returns a node that is ready for serveListeners.
 func openNode(host Host, cluster *config.Cluster, self config.NodeID, access accessControl, logger *slog.Logger) (_ *node, err error) {
 	n := &node{self: self, views: &view.Holder{Self: self}, host: host, access: access, logger: logger, metrics: metrics.NewRegistry(), failures: make(chan error, 1)}
-	n.newerPeers, n.replicasOpened = make(chan config.NodeID, 1), make(chan struct{})
+	n.newerPeers = make(chan config.NodeID, 1)
 	options := datadir.Options{FileSystem: host.FileSystem, Memory: host.Memory, Logger: logger, OnFailure: n.reportFailure, CheckRedundancy: n.checkRedundancy}
 	if n.storage, err = datadir.Open(cluster, self, options); err != nil {
 		return nil, err
@@ -92,6 +94,7 @@ func openNode(host Host, cluster *config.Cluster, self config.NodeID, access acc
 	if err := n.runUntilFailure(func() error { return n.assembleParts(cluster) }); err != nil {
 		return nil, err
 	}
+	n.createFeatures()
 	n.setUpFeatures()
 	return n, nil
 }
@@ -144,7 +147,7 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 func (n *node) serveListeners(stopRequest context.Context, peerListener, clientListener net.Listener, adminServer adminServer) error {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stopRequest))
 	defer cancel()
-	n.transport.Handle(transport.ChannelReplica, n.receiveReplicaFrame)
+	n.transport.Handle(transport.ChannelReplica, n.replicas.ReceiveReplicaFrame)
 	n.transport.HandleStream(func(_ config.NodeID, connection net.Conn) { n.calls.ServeCall(ctx, connection) })
 
 	var running sync.WaitGroup
@@ -160,10 +163,10 @@ func (n *node) serveListeners(stopRequest context.Context, peerListener, clientL
 	}()
 	// Clients are routed to other sites meanwhile.
 	openErrors := make(chan error, 1)
-	go func() { openErrors <- n.runUntilFailure(n.openReplicas) }()
+	go func() { openErrors <- n.runUntilFailure(n.replicas.OpenReplicas) }()
 	closeParts := func() error {
 		running.Wait()
-		return errors.Join(n.stopMembership(), n.transport.Close(), n.storage.Close())
+		return errors.Join(n.replicas.Close(), n.transport.Close(), n.storage.Close())
 	}
 	select {
 	case err := <-openErrors:

@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/admin/report"
+	"github.com/vurelia/onetrip/internal/partition/replicaset"
 )
 
 // registry is what the node's features add to it before it serves.
@@ -16,10 +18,18 @@ type registry struct {
 func (r *registry) addRoutes(routes ...admin.Route)    { r.routes = append(r.routes, routes...) }
 func (r *registry) addTask(task func(context.Context)) { r.tasks = append(r.tasks, task) }
 
+// createFeatures creates each feature after those that it uses.
+func (n *node) createFeatures() {
+	n.reporter = report.New(reportSource{n}, reportSource{n}, n.monitor, n.metrics.Partitions.Totals)
+	n.replicas = replicaset.New(replicaset.Dependencies{
+		WrapMachine: n.host.WrapMachine, Self: n.self, Logger: n.logger, Transport: n.transport, Monitor: n.monitor, Router: n.router,
+		Storage: n.storage, Metrics: n.metrics, Views: n.views, Calls: n.calls, RequestMembership: n.requestMembership, ReportFailure: n.reportFailure,
+	})
+}
+
 // setUpFeatures runs before any listener accepts a connection.
 func (n *node) setUpFeatures() {
 	n.setUpAdminCalls()
-	n.setUpStateTransfer()
 	n.setUpSecurity()
 	n.setUpSlots()
 	n.setUpMembership()

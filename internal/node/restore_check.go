@@ -23,7 +23,7 @@ func isRestoreUnknown(local *partition.Partition) bool {
 // checkUnknownRestores returns once the restore phase of every local replica is known, or ctx has ended.
 func (s *dataServer) checkUnknownRestores(ctx context.Context) {
 	_ = timer.PollUntil(ctx, restoreCheckInterval, func() (isDone bool, _ error) {
-		isDone = s.node.views.GetMembership().Version > 0 && !s.node.isOpeningReplicas()
+		isDone = s.node.views.GetMembership().Version > 0 && !s.node.replicas.IsOpeningReplicas()
 		for id, local := range s.node.views.GetPartitions() {
 			if isRestoreUnknown(local) && (!local.IsServing() || s.resolveUnknownRestore(ctx, id) != nil) {
 				isDone = false

@@ -16,6 +16,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/consensus/replica"
 	"github.com/vurelia/onetrip/internal/network/rpc"
+	"github.com/vurelia/onetrip/internal/partition/replicaset"
 	"github.com/vurelia/onetrip/internal/platform/diskfile"
 )
 
@@ -62,11 +63,11 @@ func (n *node) setUpLogTransfer() {
 
 // useStoppedLog runs operation while the node has the membership of transfer, so that no replica uses the log.
 func (n *node) useStoppedLog(transfer logTransfer, operation func() error) error {
-	<-n.replicasOpened
-	n.viewMutex.Lock()
-	defer n.viewMutex.Unlock()
-	if n.isStopped {
-		return errStopping
+	n.replicas.WaitUntilOpened()
+	n.replicas.LockView()
+	defer n.replicas.UnlockView()
+	if n.replicas.HasStopped() {
+		return replicaset.ErrStopping
 	} else if n.views.GetMembership().Version != transfer.Version {
 		return errMembershipChanged
 	}
@@ -98,7 +99,7 @@ func (n *node) sendStoppedLog(_ context.Context, transfer logTransfer, stream io
 	var proof replica.DiskProof
 	if err := n.useStoppedLog(transfer, func() (err error) {
 		proof, err = n.storage.MarkLogCopy(n.views.GetMembership().FindPartition(transfer.Partition))
-		return n.stopOnError(err)
+		return n.replicas.StopOnError(err)
 	}); err != nil {
 		return err
 	}
@@ -127,7 +128,7 @@ func (n *node) prepareLogCopy(ctx context.Context, transfer logTransfer) (member
 		if _, err = n.storage.MarkLogCopy(n.views.GetMembership().FindPartition(id)); err == nil {
 			copyID, err = n.storage.ReadLogCopyID(id)
 		}
-		return n.stopOnError(err)
+		return n.replicas.StopOnError(err)
 	})
 	return copyID, err
 }
@@ -185,10 +186,10 @@ func (n *node) receiveStoppedLog(ctx context.Context, source config.NodeID, tran
 	return true, n.useStoppedLog(transfer, func() error {
 		if provenance.IsCopy {
 			if err := n.storage.Log.SetCopy(true); err != nil {
-				return n.stopOnError(err)
+				return n.replicas.StopOnError(err)
 			}
 		}
-		return n.stopOnError(n.storage.WriteLogCopy(n.views.GetMembership().FindPartition(transfer.Partition), records, provenance.Proof))
+		return n.replicas.StopOnError(n.storage.WriteLogCopy(n.views.GetMembership().FindPartition(transfer.Partition), records, provenance.Proof))
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/consensus/paxos"
+	"github.com/vurelia/onetrip/internal/partition/replicaset"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 )
 
@@ -42,10 +43,10 @@ func (n *node) trustDisk(ctx context.Context) error {
 
 // trustStoppedReplicas returns the view whose running replicas remain to be trusted.
 func (n *node) trustStoppedReplicas() (*view.View, error) {
-	n.viewMutex.Lock()
-	defer n.viewMutex.Unlock()
-	if n.isStopped {
-		return nil, errStopping
+	n.replicas.LockView()
+	defer n.replicas.UnlockView()
+	if n.replicas.HasStopped() {
+		return nil, replicaset.ErrStopping
 	}
 	if n.storage.Log.IsCopy() {
 		return nil, fmt.Errorf("the data in %s comes from a copy, which may lack acknowledged writes; "+
@@ -77,9 +78,6 @@ func (n *node) checkNoSentLog(v *view.View) error {
 	return nil
 }
 
-// mayBeCopy is also true until the log is open.
-func (n *node) mayBeCopy() bool { return n.isOpeningReplicas() || n.storage.Log.IsCopy() }
-
 // unmarkCaughtUpCopy makes a copy an original once nothing that it may have lacked matters any more, until ctx ends.
 func (n *node) unmarkCaughtUpCopy(ctx context.Context) {
 	for timer.SleepFor(ctx, copyCheckInterval) == nil {
@@ -87,12 +85,12 @@ func (n *node) unmarkCaughtUpCopy(ctx context.Context) {
 		if !n.storage.Log.IsCopy() || !n.areReplicasVerified(v) || n.mayHaveLostVote(ctx, v) {
 			continue
 		}
-		n.viewMutex.Lock()
-		if !n.isStopped && n.views.Load() == v && n.areReplicasVerified(v) { // A stopped log may have arrived meanwhile.
+		n.replicas.LockView()
+		if !n.replicas.HasStopped() && n.views.Load() == v && n.areReplicasVerified(v) { // A stopped log may have arrived meanwhile.
 			n.logger.Info("the data directory was a copy, and has caught up")
-			_ = n.stopOnError(n.storage.Log.SetCopy(false))
+			_ = n.replicas.StopOnError(n.storage.Log.SetCopy(false))
 		}
-		n.viewMutex.Unlock()
+		n.replicas.UnlockView()
 	}
 }
 

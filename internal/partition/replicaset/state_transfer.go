@@ -1,4 +1,4 @@
-package node
+package replicaset
 
 import (
 	"bufio"
@@ -19,30 +19,30 @@ const snapshotBytesPerSecond = 48 << 20
 
 const methodSnapshot rpc.Method = "snapshot"
 
-// setUpStateTransfer registers the call method that sends a snapshot to another replica.
-func (n *node) setUpStateTransfer() { rpc.AddStreamMethod(n.calls, methodSnapshot, n.sendSnapshot) }
+// registerMethods registers the call method that sends a snapshot to another replica.
+func (s *Set) registerMethods() { rpc.AddStreamMethod(s.Calls, methodSnapshot, s.sendSnapshot) }
 
 // fetchSnapshot stages a snapshot from the replica at source.
-func (n *node) fetchSnapshot(ctx context.Context, id placement.PartitionID, source knowledge.Site) (*statemachine.Staged, error) {
+func (s *Set) fetchSnapshot(ctx context.Context, id placement.PartitionID, source knowledge.Site) (*statemachine.Staged, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	target, err := n.views.FindReplicaNode(id, source)
+	target, err := s.Views.FindReplicaNode(id, source)
 	if err != nil {
 		return nil, err
 	}
-	connection, err := n.calls.OpenStream(ctx, target, methodSnapshot, id)
+	connection, err := s.Calls.OpenStream(ctx, target, methodSnapshot, id)
 	if err != nil {
-		return nil, fmt.Errorf("request a snapshot from %s: %w", n.views.GetCluster().Sites[source].Name, err)
+		return nil, fmt.Errorf("request a snapshot from %s: %w", s.Views.GetCluster().Sites[source].Name, err)
 	}
-	receiver := n.views.GetMachine(id)
+	receiver := s.Views.GetMachine(id)
 	if receiver == nil {
 		return nil, fmt.Errorf("partition %d has left this node", id)
 	}
 	return receiver.ReceiveSnapshot(bufio.NewReader(connection))
 }
 
-func (n *node) sendSnapshot(ctx context.Context, id placement.PartitionID, output io.ReadWriter) error {
-	source, err := n.views.FindLocalPartition(id)
+func (s *Set) sendSnapshot(ctx context.Context, id placement.PartitionID, output io.ReadWriter) error {
+	source, err := s.Views.FindLocalPartition(id)
 	if err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-package node
+package replicaset
 
 import (
 	"context"
@@ -31,29 +31,29 @@ const (
 	deletionRetryInterval = 5 * time.Second
 )
 
-// openReplicas replays the log, opens the stores and starts the replicas. A large store takes many seconds, in which
+// OpenReplicas replays the log, opens the stores and starts the replicas. A large store takes many seconds, in which
 // the node adopts memberships only to route by them.
-func (n *node) openReplicas() error {
+func (s *Set) OpenReplicas() error {
 	var opened *view.View
-	err := n.storage.OpenLog()
-	if initial := n.views.Load(); err == nil {
-		opened, err = n.buildView(initial, initial.Membership)
+	err := s.Storage.OpenLog()
+	if initial := s.Views.Load(); err == nil {
+		opened, err = s.BuildView(initial, initial.Membership)
 	}
-	n.viewMutex.Lock()
-	defer n.viewMutex.Unlock()
-	defer close(n.replicasOpened)
+	s.viewMutex.Lock()
+	defer s.viewMutex.Unlock()
+	defer close(s.replicasOpened)
 	if err == nil {
-		err = n.startOpenedReplicas(opened)
+		err = s.startOpenedReplicas(opened)
 	}
-	n.isStopped = n.isStopped || err != nil
+	s.isStopped = s.isStopped || err != nil
 	return err
 }
 
 // startOpenedReplicas runs the replicas of the current membership, and closes those of opened that it no longer has.
-func (n *node) startOpenedReplicas(opened *view.View) error {
-	current := *n.views.Load()
+func (s *Set) startOpenedReplicas(opened *view.View) error {
+	current := *s.Views.Load()
 	current.Replicas = opened.Replicas
-	v, err := n.buildView(&current, current.Membership)
+	v, err := s.BuildView(&current, current.Membership)
 	if err != nil {
 		return err
 	}
@@ -62,36 +62,27 @@ func (n *node) startOpenedReplicas(opened *view.View) error {
 			err = errors.Join(err, hosted.Machine.Close())
 		}
 	}
-	if err := errors.Join(err, n.removeUnusedData(v)); err != nil {
+	if err := errors.Join(err, s.removeUnusedData(v)); err != nil {
 		return err
 	}
-	n.views.Store(v)
+	s.Views.Store(v)
 	view.StartReplicas(v)
-	n.router.Reconfigure(v.Cluster, v.Placement, v.GetLocals())
+	s.Router.Reconfigure(v.Cluster, v.Placement, v.GetLocals())
 	return nil
 }
 
-func (n *node) isOpeningReplicas() bool {
-	select {
-	case <-n.replicasOpened:
-		return false
-	default:
-		return true
-	}
-}
-
-// buildView opens those replicas of next that previous lacks.
-func (n *node) buildView(previous *view.View, next *membership.Membership) (*view.View, error) {
+// BuildView opens those replicas of next that previous lacks.
+func (s *Set) BuildView(previous *view.View, next *membership.Membership) (*view.View, error) {
 	v := &view.View{Membership: next, Replicas: map[placement.PartitionID]view.HostedReplica{}, Partitions: map[placement.PartitionID]*partition.Partition{}}
 	v.Cluster, v.Placement = next.Resolve(previous.Cluster, previous.Membership)
-	for _, id := range v.Placement.GetPartitions(n.self) {
+	for _, id := range v.Placement.GetPartitions(s.Self) {
 		hosted := view.HostedReplica{ReplicaProcess: previous.Replicas[id].ReplicaProcess, Assignment: next.FindPartition(id)}
-		if hosted.Assignment.IsStopped(v.Cluster.GetSite(n.self)) {
+		if hosted.Assignment.IsStopped(v.Cluster.GetSite(s.Self)) {
 			continue
 		}
 		if hosted.ReplicaProcess == nil {
 			var err error
-			if hosted.ReplicaProcess, err = n.openReplica(v, id); err != nil {
+			if hosted.ReplicaProcess, err = s.openReplica(v, id); err != nil {
 				return nil, err
 			}
 		}
@@ -100,94 +91,94 @@ func (n *node) buildView(previous *view.View, next *membership.Membership) (*vie
 	return v, nil
 }
 
-// checkStoresUnlocked returns an error if buildView would open a store of which an earlier replica still has a
+// CheckStoresUnlocked returns an error if BuildView would open a store of which an earlier replica still has a
 // snapshot. The node then keeps its membership, as if it had not yet received next.
-func (n *node) checkStoresUnlocked(previous *view.View, next *membership.Membership) error {
-	if n.isOpeningReplicas() {
+func (s *Set) CheckStoresUnlocked(previous *view.View, next *membership.Membership) error {
+	if s.IsOpeningReplicas() {
 		return nil
 	}
-	name, site := previous.Cluster.Nodes[n.self].Name, previous.Cluster.GetSite(n.self)
+	name, site := previous.Cluster.Nodes[s.Self].Name, previous.Cluster.GetSite(s.Self)
 	for _, assignment := range next.Partitions {
 		if assignment.Nodes[site] != name || assignment.IsStopped(site) || previous.Partitions[assignment.ID] != nil {
 			continue
 		}
-		if err := n.storage.CheckUnlocked(assignment.ID); err != nil {
+		if err := s.Storage.CheckUnlocked(assignment.ID); err != nil {
 			return fmt.Errorf("membership %d is deferred, because the store of partition %d is still being read: %w", next.Version, assignment.ID, err)
 		}
 	}
 	return nil
 }
 
-func (n *node) openReplica(v *view.View, id placement.PartitionID) (*view.ReplicaProcess, error) {
-	proofFile, err := n.host.Memory.Open(n.storage.GetStoreDirectory(id))
+func (s *Set) openReplica(v *view.View, id placement.PartitionID) (*view.ReplicaProcess, error) {
+	proofFile, err := s.Storage.Memory.Open(s.Storage.GetStoreDirectory(id))
 	if err != nil {
 		return nil, err
 	}
-	if err := n.storage.QuarantineWrongRows(id); err != nil {
+	if err := s.Storage.QuarantineWrongRows(id); err != nil {
 		return nil, err
 	}
-	opened, checkpoint, err := n.storage.OpenMachine(id)
+	opened, checkpoint, err := s.Storage.OpenMachine(id)
 	if err != nil {
 		return nil, err
 	}
-	if err := n.storage.ResolveLogCopy(v.Membership.FindPartition(id), v.Cluster.GetSite(n.self), v.Cluster.Nodes[n.self].Name); err != nil {
+	if err := s.Storage.ResolveLogCopy(v.Membership.FindPartition(id), v.Cluster.GetSite(s.Self), v.Cluster.Nodes[s.Self].Name); err != nil {
 		return nil, err
 	}
-	hasMoved, err := n.storage.RestoreStoppedLog(id)
+	hasMoved, err := s.Storage.RestoreStoppedLog(id)
 	if err != nil {
 		return nil, err
 	}
-	options := n.buildPartitionOptions(v.Cluster, id, opened, proofFile)
-	driver, err := partition.New(options, checkpoint, n.storage.TakeRecords(id))
+	options := s.buildPartitionOptions(v.Cluster, id, opened, proofFile)
+	driver, err := partition.New(options, checkpoint, s.Storage.TakeRecords(id))
 	if hasMoved && err == nil && driver.GetStatus().IsHalted {
 		// A halt ends only with a new incarnation, which the replacement of its node must therefore give.
-		if err := n.storage.DropRecords(id); err != nil {
+		if err := s.Storage.DropRecords(id); err != nil {
 			return nil, err
 		}
-		driver, err = partition.New(options, checkpoint, n.storage.TakeRecords(id))
+		driver, err = partition.New(options, checkpoint, s.Storage.TakeRecords(id))
 	}
 	if err == nil && driver.GetStatus().HasWrongRows { // Earlier releases wrote no marker.
-		err = n.storage.MarkWrongRows(id)
+		err = s.Storage.MarkWrongRows(id)
 	}
 	if errors.Is(err, replica.ErrIncompleteLog) {
-		return nil, errors.Join(datadir.ErrRepairable, n.storage.DiscardLog(err))
+		return nil, errors.Join(datadir.ErrRepairable, s.Storage.DiscardLog(err))
 	}
 	return &view.ReplicaProcess{Partition: driver, Machine: opened}, err
 }
 
-func (n *node) buildPartitionOptions(cluster *config.Cluster, id placement.PartitionID, opened *statemachine.Machine, proofFile *diskproof.File) partition.Options {
+func (s *Set) buildPartitionOptions(cluster *config.Cluster, id placement.PartitionID, opened *statemachine.Machine, proofFile *diskproof.File) partition.Options {
 	return partition.Options{
 		ID:             id,
-		Site:           cluster.GetSite(n.self),
+		Site:           cluster.GetSite(s.Self),
 		Cluster:        cluster,
 		Machine:        opened,
-		Log:            n.storage.Log,
+		Log:            s.Storage.Log,
 		ProofFile:      proofFile,
-		Monitor:        n.monitor,
-		Logger:         n.logger.With("partition", id),
-		Metrics:        n.metrics.Partitions,
-		OnFailure:      n.reportFailure,
-		OnSilence:      func(site knowledge.Site) { n.suspectReplicaNode(id, site) },
-		WrapMachine:    n.host.WrapMachine,
-		Send:           n.newFrameSender(id),
-		GetSendBudget:  func(to knowledge.Site) int { return n.getSendBudget(id, to) },
-		HasSlowMessage: func(from knowledge.Site, period time.Duration) bool { return n.hasSlowFrame(id, from, period) },
+		Monitor:        s.Monitor,
+		Logger:         s.Logger.With("partition", id),
+		Metrics:        s.Metrics.Partitions,
+		OnFailure:      s.ReportFailure,
+		OnSilence:      func(site knowledge.Site) { s.suspectReplicaNode(id, site) },
+		WrapMachine:    s.WrapMachine,
+		Send:           s.newFrameSender(id),
+		GetSendBudget:  func(to knowledge.Site) int { return s.getSendBudget(id, to) },
+		HasSlowMessage: func(from knowledge.Site, period time.Duration) bool { return s.hasSlowFrame(id, from, period) },
 		FetchSnapshot: func(ctx context.Context, source knowledge.Site) (*statemachine.Staged, error) {
-			return n.fetchSnapshot(ctx, id, source)
+			return s.fetchSnapshot(ctx, id, source)
 		},
 	}
 }
 
 // suspectReplicaNode keeps a fallback route from the silent replica, whose failure may be the reason for that fallback route.
-func (n *node) suspectReplicaNode(id placement.PartitionID, site knowledge.Site) {
-	v := n.views.Load()
+func (s *Set) suspectReplicaNode(id placement.PartitionID, site knowledge.Site) {
+	v := s.Views.Load()
 	if _, isHosted := v.Replicas[id]; isHosted {
-		n.router.SuspectPeer(v.Placement.GetNode(id, site))
+		s.Router.SuspectPeer(v.Placement.GetNode(id, site))
 	}
 }
 
-// removeReplicas closes the replicas of previous that current lacks, once they have answered their requests.
-func (n *node) removeReplicas(previous, current *view.View) error {
+// RemoveReplicas closes the replicas of previous that current lacks, once they have answered their requests.
+func (s *Set) RemoveReplicas(previous, current *view.View) error {
 	removed := map[placement.PartitionID]view.HostedReplica{}
 	for id, hosted := range previous.Replicas {
 		if current.Partitions[id] == nil {
@@ -202,48 +193,48 @@ func (n *node) removeReplicas(previous, current *view.View) error {
 			isPending = isPending || hosted.Partition.GetStatus().RequestCount > 0
 		}
 	}
-	return errors.Join(view.CloseReplicas(removed), n.removeUnusedData(current))
+	return errors.Join(view.CloseReplicas(removed), s.removeUnusedData(current))
 }
 
-// retryDeletions deletes the stores that had open snapshots at earlier attempts, until ctx ends.
-func (n *node) retryDeletions(ctx context.Context) {
+// RetryDeletions deletes the stores that had open snapshots at earlier attempts, until ctx ends.
+func (s *Set) RetryDeletions(ctx context.Context) {
 	for timer.SleepFor(ctx, deletionRetryInterval) == nil {
-		n.viewMutex.Lock()
-		if !n.isStopped {
-			if err := n.removeUnusedData(n.views.Load()); err != nil {
-				n.logger.Error("the deletion of a store failed", "error", err)
+		s.viewMutex.Lock()
+		if !s.isStopped {
+			if err := s.removeUnusedData(s.Views.Load()); err != nil {
+				s.Logger.Error("the deletion of a store failed", "error", err)
 			}
 		}
-		n.viewMutex.Unlock()
+		s.viewMutex.Unlock()
 	}
 }
 
 // removeUnusedData drops the log records of each replica that does not run here. While it moves, it keeps its store and
 // a stopped log. Those are deleted once its successor votes, or its partition is retired.
-func (n *node) removeUnusedData(v *view.View) error {
+func (s *Set) removeUnusedData(v *view.View) error {
 	if v.Membership.Version == 0 {
 		return nil
 	}
-	ids, err := n.storage.ListPartitions()
+	ids, err := s.Storage.ListPartitions()
 	for _, id := range ids {
 		if v.Partitions[id] != nil {
 			continue
 		}
 		assignment := v.Membership.FindPartition(id)
-		isMoving := assignment != nil && assignment.IsMoving(v.Cluster.GetSite(n.self))
+		isMoving := assignment != nil && assignment.IsMoving(v.Cluster.GetSite(s.Self))
 		if isMoving {
-			if err := n.storage.ResolveLogCopy(assignment, v.Cluster.GetSite(n.self), v.Cluster.Nodes[n.self].Name); err != nil {
+			if err := s.Storage.ResolveLogCopy(assignment, v.Cluster.GetSite(s.Self), v.Cluster.Nodes[s.Self].Name); err != nil {
 				return err
 			}
-			if err := n.storage.SaveStoppedLog(id); err != nil {
+			if err := s.Storage.SaveStoppedLog(id); err != nil {
 				return err
 			}
 		}
-		if err := n.storage.DropRecords(id); err != nil {
+		if err := s.Storage.DropRecords(id); err != nil {
 			return err
 		}
 		if !isMoving {
-			err = errors.Join(err, n.storage.DeleteStore(id))
+			err = errors.Join(err, s.Storage.DeleteStore(id))
 		}
 	}
 	return err

@@ -1,4 +1,4 @@
-package node
+package replicaset
 
 import (
 	"encoding/binary"
@@ -16,39 +16,39 @@ import (
 // sender's membership, and the message.
 
 // newFrameSender returns the partition.datadir.Options.Send of a partition.
-func (n *node) newFrameSender(id placement.PartitionID) func(to knowledge.Site, message []byte) {
+func (s *Set) newFrameSender(id placement.PartitionID) func(to knowledge.Site, message []byte) {
 	var frame []byte // Only the log's writer sends.
 	return func(to knowledge.Site, message []byte) {
-		v := n.views.Load()
+		v := s.Views.Load()
 		if _, isHosted := v.Replicas[id]; !isHosted {
 			return
 		}
 		frame = binary.AppendUvarint(binary.AppendUvarint(frame[:0], uint64(id)), uint64(v.Membership.Version))
 		frame = append(frame, message...)
-		n.metrics.SentBytes.Add(float64(len(frame)))
-		n.transport.Send(v.Placement.GetNode(id, to), transport.ChannelReplica, frame)
+		s.Metrics.SentBytes.Add(float64(len(frame)))
+		s.Transport.Send(v.Placement.GetNode(id, to), transport.ChannelReplica, frame)
 	}
 }
 
 // getSendBudget returns the bytes that the link to a partition's replica at a site can take now.
-func (n *node) getSendBudget(id placement.PartitionID, to knowledge.Site) int {
-	v := n.views.Load()
+func (s *Set) getSendBudget(id placement.PartitionID, to knowledge.Site) int {
+	v := s.Views.Load()
 	if _, isHosted := v.Replicas[id]; !isHosted {
 		return 0
 	}
-	return n.transport.MeasureCapacity(v.Placement.GetNode(id, to)).Budget
+	return s.Transport.MeasureCapacity(v.Placement.GetNode(id, to)).Budget
 }
 
 // hasSlowFrame is transport.HasSlowFrame for the link from a partition's replica at a site.
-func (n *node) hasSlowFrame(id placement.PartitionID, from knowledge.Site, period time.Duration) bool {
-	v := n.views.Load()
+func (s *Set) hasSlowFrame(id placement.PartitionID, from knowledge.Site, period time.Duration) bool {
+	v := s.Views.Load()
 	_, isHosted := v.Replicas[id]
-	return isHosted && n.transport.HasSlowFrame(v.Placement.GetNode(id, from), period)
+	return isHosted && s.Transport.HasSlowFrame(v.Placement.GetNode(id, from), period)
 }
 
-// receiveReplicaFrame passes the message of a frame to its replica.
-func (n *node) receiveReplicaFrame(from config.NodeID, frame []byte) {
-	v := n.views.Load()
+// ReceiveReplicaFrame passes the message of a frame to its replica.
+func (s *Set) ReceiveReplicaFrame(from config.NodeID, frame []byte) {
+	v := s.Views.Load()
 	id, idSize := binary.Uvarint(frame)
 	version, versionSize := binary.Uvarint(frame[max(idSize, 0):])
 	var err error
@@ -58,9 +58,9 @@ func (n *node) receiveReplicaFrame(from config.NodeID, frame []byte) {
 		err = target.Receive(site, frame[idSize+versionSize:])
 	}
 	if err != nil {
-		n.logger.Error("dropped a replica message", "from", v.Cluster.Nodes[from].Name, "error", err)
+		s.Logger.Error("dropped a replica message", "from", v.Cluster.Nodes[from].Name, "error", err)
 	}
 	if membership.Version(version) > v.Membership.Version {
-		n.requestMembership(from)
+		s.RequestMembership(from)
 	}
 }

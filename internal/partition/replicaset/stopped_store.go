@@ -1,4 +1,4 @@
-package node
+package replicaset
 
 import (
 	"time"
@@ -26,9 +26,9 @@ type stoppedSnapshots struct {
 	snapshots map[placement.PartitionID]*stoppedSnapshot
 }
 
-// useStoppedStore calls use with a snapshot of a partition without a running replica on this node.
-func (s *dataServer) useStoppedStore(id placement.PartitionID, use func(*statemachine.Snapshot) error) error {
-	snapshot, err := s.stopped.acquireSnapshot(s.node, id)
+// UseStoppedStore calls use with a snapshot of a partition without a running replica on this node.
+func (s *Set) UseStoppedStore(id placement.PartitionID, use func(*statemachine.Snapshot) error) error {
+	snapshot, err := s.stopped.acquireSnapshot(s, id)
 	if err != nil {
 		return err
 	}
@@ -36,11 +36,11 @@ func (s *dataServer) useStoppedStore(id placement.PartitionID, use func(*statema
 	return use(snapshot.Snapshot)
 }
 
-func (s *stoppedSnapshots) acquireSnapshot(n *node, id placement.PartitionID) (snapshot *stoppedSnapshot, err error) {
+func (s *stoppedSnapshots) acquireSnapshot(set *Set, id placement.PartitionID) (snapshot *stoppedSnapshot, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if snapshot = s.snapshots[id]; snapshot == nil {
-		if snapshot, err = n.openStoppedStore(id); err != nil {
+		if snapshot, err = set.openStoppedStore(id); err != nil {
 			return nil, err
 		}
 		s.snapshots[id] = snapshot
@@ -59,12 +59,12 @@ func (s *stoppedSnapshots) releaseSnapshot(id placement.PartitionID) {
 	}
 }
 
-func (n *node) openStoppedStore(id placement.PartitionID) (*stoppedSnapshot, error) {
-	n.viewMutex.Lock()
-	defer n.viewMutex.Unlock()
-	if n.isStopped || n.isOpeningReplicas() || n.views.GetPartitions()[id] != nil {
+func (s *Set) openStoppedStore(id placement.PartitionID) (*stoppedSnapshot, error) {
+	s.viewMutex.Lock()
+	defer s.viewMutex.Unlock()
+	if s.isStopped || s.IsOpeningReplicas() || s.Views.GetPartitions()[id] != nil {
 		return nil, view.ErrNotServing
 	}
-	snapshot, err := n.storage.OpenSnapshot(id)
+	snapshot, err := s.Storage.OpenSnapshot(id)
 	return &stoppedSnapshot{Snapshot: snapshot}, err
 }
