@@ -51,7 +51,7 @@ var rollbackMutations = []mutation{
 		"!status.IsServing || !status.IsVerified", "status == nil",
 		"testing/nodesim.TestCopyStaysRefusedWhileItsReplicaIsUnverified"},
 	{"trust: a copy with a lost vote has caught up", "node/trust.go",
-		" || n.mayHaveLostVote(ctx, v)", "",
+		" || n.agreement.MayHaveLostVote(ctx, v)", "",
 		"testing/nodesim.TestCopyStaysRefusedWhileItMayHaveLostAVote"},
 	{"trust: a move makes a copy an original", "node/stopped_log_transfer.go",
 		"if provenance.IsCopy {", "if false {",

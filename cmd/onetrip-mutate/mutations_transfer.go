@@ -11,7 +11,7 @@ var transferMutations = []mutation{
 	{"transfer: the chunks of an earlier boot are used", "consensus/replica/transfer.go",
 		"section == nil || isNewBoot", "section == nil",
 		"consensus/replica.TestChunksOfAnEarlierBootAreDiscarded"},
-	{"start: an adoption uses the stores while they open", "node/membership.go",
-		"if n.replicas.IsOpeningReplicas() {", "if false {",
+	{"start: an adoption uses the stores while they open", "cluster/agreement/service.go",
+		"if s.Replicas.IsOpeningReplicas() {", "if false {",
 		"node.TestAdoptionUsesNoStoreWhileReplicasOpen"},
 }

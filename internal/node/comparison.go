@@ -247,7 +247,7 @@ func (n *node) Verify(ctx context.Context) admin.Verification {
 	})
 	return admin.Verification{Partitions: slices.DeleteFunc(results, func(digests admin.PartitionDigests) bool {
 		_, differingSites, hasMajority := digests.CompareReplicas()
-		return len(differingSites) == 0 && !hasMajority && n.isPartitionDeleted(ctx, placement.PartitionID(digests.ID))
+		return len(differingSites) == 0 && !hasMajority && n.agreement.IsPartitionDeleted(ctx, placement.PartitionID(digests.ID))
 	})}
 }
 

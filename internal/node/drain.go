@@ -23,7 +23,7 @@ const (
 // which costs at most what a crash costs.
 func (n *node) drainNode(ctx context.Context) {
 	start := time.Now()
-	n.isDraining.Store(true)
+	n.hasDrainStarted.Store(true)
 	n.logger.Info("draining; a second signal stops the node at once")
 	n.runDrainStep(ctx, "withdraw the routes", drainStepTimeout, n.router.Withdraw)
 	// Load balancers and cluster clients have been told to leave, and need time to notice.
@@ -59,3 +59,5 @@ func (n *node) drainPartitions(ctx context.Context) error {
 	}
 	return group.Wait()
 }
+
+func (n *node) isDraining() bool { return n.hasDrainStarted.Load() }

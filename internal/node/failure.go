@@ -19,14 +19,14 @@ func (n *node) runUntilFailure(step func() error) error {
 			return classifyFailure(err)
 		}
 		return err
-	case err := <-n.failures:
+	case err := <-n.firstFailure:
 		return classifyFailure(err)
 	}
 }
 
 func (n *node) reportFailure(err error) {
 	select {
-	case n.failures <- err:
+	case n.firstFailure <- err:
 	default:
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func TestFailureEndsAStepThatNeverReturns(t *testing.T) {
-	n := &node{failures: make(chan error, 1)}
+	n := &node{firstFailure: make(chan error, 1)}
 	err := n.runUntilFailure(func() error {
 		n.reportFailure(syscall.ENOSPC)
 		<-t.Context().Done()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -22,8 +23,9 @@ import (
 // This file bootstraps partitions.
 
 const (
-	methodBootstrap    rpc.Method = "found"
-	methodListReplicas rpc.Method = "list-replicas"
+	methodBootstrap           rpc.Method = "found"
+	methodBootstrapMembership rpc.Method = "found-membership"
+	methodListReplicas        rpc.Method = "list-replicas"
 
 	servicePollInterval = 50 * time.Millisecond
 )
@@ -50,6 +52,7 @@ type replicaList map[placement.PartitionID]listedReplica
 
 func (n *node) setUpInitialization() {
 	rpc.AddMethod(n.calls, methodBootstrap, n.serveBootstrap)
+	rpc.AddMethod(n.calls, methodBootstrapMembership, n.serveBootstrapID)
 	rpc.AddMethod(n.calls, methodListReplicas, func(context.Context, struct{}) (replicaList, error) {
 		listed := replicaList{}
 		for id, local := range n.views.GetPartitions() {
@@ -165,4 +168,46 @@ func (n *node) serveBootstrap(ctx context.Context, arguments bootstrapCall) (isN
 		return false, fmt.Errorf("%w, and the partition may have had data: %w", admin.ErrInitialized, err)
 	}
 	return err == nil, err
+}
+
+// bootstrapMembership gives all nodes the first membership, unless they have one. One fixed node does that, so
+// that concurrent requests draw one BootstrapID.
+func (n *node) bootstrapMembership(ctx context.Context) error {
+	if v := n.views.Load(); v.Membership.Version == 0 {
+		bootstrapMember := v.Placement.GetNode(v.Membership.Partitions[0].ID, 0)
+		_, err := rpc.CallNode[struct{}](ctx, n.calls, bootstrapMember, methodBootstrapMembership, struct{}{})
+		if err == nil {
+			err = n.agreement.ExchangeMembership(ctx, bootstrapMember)
+		}
+		if err != nil {
+			return fmt.Errorf("node %s: %w", v.Cluster.Nodes[bootstrapMember].Name, err)
+		}
+	}
+	if n.views.GetMembership().Version > 1 {
+		return admin.ErrInitialized
+	}
+	return nil
+}
+
+// serveBootstrapID requires all nodes to answer, since one that does not may belong to an existing cluster.
+func (n *node) serveBootstrapID(ctx context.Context, _ struct{}) (none struct{}, _ error) {
+	if v := n.views.Load(); v.Membership.Version == 0 {
+		for _, err := range n.agreement.ExchangeWithMembers(ctx, v) {
+			if n.views.GetMembership().Version == 0 {
+				return none, fmt.Errorf("%w: %w", admin.ErrUnavailable, err)
+			}
+		}
+		file := *v.Cluster
+		file.Nodes = file.Nodes[:len(v.Membership.Nodes)] // ReceiveMemberList appends the others.
+		first := membership.New(&file, 1)
+		first.Bootstrap = membership.BootstrapID(rand.Uint64() | 1)
+		if err := n.recordBootstrapMembers(ctx, v, first); err != nil {
+			return none, err
+		}
+		if err := n.agreement.AdoptMembership(n.agreement.AddLineages(ctx, first, nil)); err != nil {
+			return none, err
+		}
+	}
+	n.agreement.ExchangeWithMembers(ctx, n.views.Load())
+	return none, nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
+	"github.com/vurelia/onetrip/internal/cluster/agreement"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/paxos"
@@ -132,7 +133,7 @@ func TestBareMajorityChoosesNoSecondSuccessor(t *testing.T) {
 func TestOnlyTheRepairOfAnUnreachableAcceptorTrustsABareMajority(t *testing.T) {
 	current := &membership.Membership{Partitions: []membership.Partition{{Nodes: []string{"a", "b", "c"}}}}
 	current.Nodes = []membership.Node{{Name: "a"}, {Name: "b"}, {Name: "c"}}
-	run := stepRun{ballotRun: ballotRun{view: &view.View{Membership: current}, failures: map[string]error{"c": replicaset.ErrStopping}}}
+	run := stepRun{BallotRun: &agreement.BallotRun{View: &view.View{Membership: current}, Failures: map[string]error{"c": replicaset.ErrStopping}}}
 	for name, test := range map[string]struct {
 		nodes    []membership.Node
 		expected bool

@@ -47,7 +47,7 @@ type reportSource struct{ *node }
 func (s reportSource) GetView() report.View {
 	v := s.views.Load()
 	return report.View{
-		Self: s.self, Membership: v.Membership, Cluster: v.Cluster, Placement: v.Placement, Partitions: v.Partitions, IsDraining: s.isDraining.Load(),
+		Self: s.self, Membership: v.Membership, Cluster: v.Cluster, Placement: v.Placement, Partitions: v.Partitions, IsDraining: s.isDraining(),
 		IsJoining: func(id placement.PartitionID) bool {
 			assignment := v.Replicas[id].Assignment
 			return assignment.State == membership.StateBootstrap || assignment.IsMoving(v.Cluster.GetSite(s.self))

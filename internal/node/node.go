@@ -15,6 +15,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin/metrics"
 	"github.com/vurelia/onetrip/internal/admin/report"
+	"github.com/vurelia/onetrip/internal/cluster/agreement"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/view"
@@ -32,22 +33,22 @@ import (
 // node is a running server.
 type node struct {
 	registry
-	membershipState
 	layoutState
-	self       config.NodeID
-	host       Host
-	access     accessControl
-	logger     *slog.Logger
-	injector   *linkfault.Injector
-	transport  *transport.Transport
-	monitor    *clock.Monitor
-	router     *router.Router
-	server     *server.Server
-	storage    *datadir.Directory
-	metrics    *metrics.Registry
-	reporter   *report.Reporter
-	failures   chan error // holds the first failure; later ones are dropped
-	isDraining atomic.Bool
+	vote            *agreement.StoredVote
+	self            config.NodeID
+	host            Host
+	access          accessControl
+	logger          *slog.Logger
+	injector        *linkfault.Injector
+	transport       *transport.Transport
+	monitor         *clock.Monitor
+	router          *router.Router
+	server          *server.Server
+	storage         *datadir.Directory
+	metrics         *metrics.Registry
+	reporter        *report.Reporter
+	firstFailure    chan error // later ones are dropped
+	hasDrainStarted atomic.Bool
 	// comparisons maps a partition to its last comparison of digests.
 	comparisons sync.Map
 	// haltedSites maps a partition to the names of the sites whose replicas had halted at that comparison, or at a later Verify.
@@ -55,6 +56,7 @@ type node struct {
 	views       *view.Holder
 	calls       *rpc.Endpoint
 	replicas    *replicaset.Set
+	agreement   *agreement.Service
 }
 
 // Run serves as the given node of cluster until ctx ends or the node fails. After a failure the
@@ -85,8 +87,7 @@ func Run(ctx context.Context, host Host, cluster *config.Cluster, self config.No
 
 // openNode returns a node that is ready for serveListeners.
 func openNode(host Host, cluster *config.Cluster, self config.NodeID, access accessControl, logger *slog.Logger) (_ *node, err error) {
-	n := &node{self: self, views: &view.Holder{Self: self}, host: host, access: access, logger: logger, metrics: metrics.NewRegistry(), failures: make(chan error, 1)}
-	n.newerPeers = make(chan config.NodeID, 1)
+	n := &node{self: self, views: &view.Holder{Self: self}, host: host, access: access, logger: logger, metrics: metrics.NewRegistry(), firstFailure: make(chan error, 1)}
 	options := datadir.Options{FileSystem: host.FileSystem, Memory: host.Memory, Logger: logger, OnFailure: n.reportFailure, CheckRedundancy: n.checkRedundancy}
 	if n.storage, err = datadir.Open(cluster, self, options); err != nil {
 		return nil, err
@@ -105,10 +106,10 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 	if loadError != nil && !errors.Is(loadError, diskfile.ErrUnreadable) {
 		return loadError
 	}
-	if n.acceptor = acceptor; current == nil {
+	if current == nil {
 		current = membership.New(file, 0)
 	}
-	if err := checkMembership(current, file, n.self); err != nil {
+	if err := agreement.CheckMembership(current, file, n.self); err != nil {
 		return err
 	}
 	cluster, layout := current.Resolve(file, current)
@@ -122,7 +123,7 @@ func (n *node) assembleParts(file *config.Cluster) (err error) {
 	n.transport.SetBootstrap(transport.BootstrapID(current.Bootstrap))
 	n.calls = rpc.New(rpc.Dependencies{Self: n.self, Logger: n.logger, Transport: n.transport, Views: n.views})
 	n.views.Store(&view.View{Membership: current, Cluster: cluster, Placement: layout})
-	if err := n.openVoteProof(); err != nil {
+	if n.vote, err = agreement.OpenStoredVote(n.storage, current, acceptor); err != nil {
 		return err
 	}
 	if loadError != nil {
@@ -154,7 +155,7 @@ func (n *node) serveListeners(stopRequest context.Context, peerListener, clientL
 	running.Go(func() { n.monitor.Run(ctx) })
 	running.Go(func() { n.router.Run(ctx) })
 	running.Go(func() { n.maintainSlots(ctx) })
-	running.Go(func() { n.followMembership(ctx) })
+	running.Go(func() { n.agreement.FollowMembership(ctx) })
 	go func() { n.reportFailure(fmt.Errorf("peer listener: %w", n.transport.Serve(peerListener))) }()
 	go func() {
 		if err := n.server.Serve(clientListener); err != nil { // It returns nil at a drain.
@@ -189,7 +190,7 @@ func (n *node) serveListeners(stopRequest context.Context, peerListener, clientL
 	n.logger.Info("listening", "client_address", clientListener.Addr().String(), "admin_address", adminServer.address.String(), "partition_count", len(n.views.GetPartitions()))
 
 	select {
-	case err := <-n.failures:
+	case err := <-n.firstFailure:
 		return classifyFailure(err)
 	case <-stopRequest.Done():
 	}

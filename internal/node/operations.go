@@ -30,7 +30,7 @@ func (n *node) SetScheme(ctx context.Context, name string) error {
 	}
 	setPolicy := func(id placement.PartitionID) error {
 		_, err := rpc.CallPartition[struct{}](ctx, n.calls, id, methodSetPolicy, policyArguments{id, name})
-		if err != nil && n.isPartitionDeleted(ctx, id) {
+		if err != nil && n.agreement.IsPartitionDeleted(ctx, id) {
 			return nil
 		}
 		return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/admin/health"
+	"github.com/vurelia/onetrip/internal/cluster/agreement"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
@@ -39,7 +40,8 @@ type coordinator struct {
 
 // stepRun is one attempt at a step.
 type stepRun struct {
-	ballotRun
+	*node
+	*agreement.BallotRun
 	*membership.Step
 	remainingSlotCount int // set by moveSlots
 }
@@ -55,7 +57,7 @@ func (n *node) setUpReconfiguration() {
 		return struct{}{}, nil
 	})
 	route := admin.NewJSONRoute("POST /reconfigure", admin.AccessAdmin, (&coordinator{node: n}).serveStep)
-	memberListRoute := admin.NewJSONRoute("POST /roster", admin.AccessAdmin, n.receiveMemberList)
+	memberListRoute := admin.NewJSONRoute("POST /roster", admin.AccessAdmin, n.agreement.ReceiveMemberList)
 	route.MaxBodyBytes, memberListRoute.MaxBodyBytes = maxTargetBytes, maxTargetBytes
 	n.addRoutes(route, memberListRoute)
 }
@@ -65,15 +67,15 @@ func (c *coordinator) serveStep(ctx context.Context, request admin.Reconfigurati
 	ctx = context.WithoutCancel(ctx)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	run := stepRun{ballotRun: ballotRun{node: c.node}}
-	run.view, run.failures = c.synchronizeView(ctx, func(v *view.View) []config.NodeID { return v.Placement.GetNodes() })
-	current, target := run.view.Membership, &request.Target
+	v, failures := c.agreement.SynchronizeView(ctx, func(v *view.View) []config.NodeID { return v.Placement.GetNodes() })
+	run := stepRun{node: c.node, BallotRun: c.agreement.NewBallotRun(v, failures)}
+	current, target := run.View.Membership, &request.Target
 	ctx, verifiedTarget, addressError := run.verifyAddresses(ctx, target)
 	if err := run.checkCoordinator(target); err != nil {
 		return progress, err
 	}
 	progress.Bootstrap = c.views.FormatBootstrap()
-	isReachable := func(name string) bool { return run.failures[name] == nil }
+	isReachable := func(name string) bool { return run.Failures[name] == nil }
 	steps, last := current.PlanSteps(verifiedTarget, isReachable), current
 	if len(steps) > 0 {
 		last = steps[len(steps)-1].Next
@@ -95,8 +97,8 @@ func (c *coordinator) serveStep(ctx context.Context, request admin.Reconfigurati
 	run.Step = steps[0]
 	if err := run.runStep(ctx, request); err != nil {
 		progress.WaitReason, progress.RemainingSlotCount = err.Error(), run.remainingSlotCount
-		if _, isUnreachable := errors.AsType[unreachableNodeError](err); isUnreachable {
-			progress.UnreachableNodes = slices.Sorted(maps.Keys(run.failures))
+		if _, isUnreachable := errors.AsType[agreement.UnreachableNodeError](err); isUnreachable {
+			progress.UnreachableNodes = slices.Sorted(maps.Keys(run.Failures))
 		}
 		// A joining replica that is needed cannot stop, and no other site's replica can move before its move has ended.
 		if continuation := current.PlanContinuation(verifiedTarget); continuation != nil && run.Action == membership.ActionDrain {
@@ -109,11 +111,11 @@ func (c *coordinator) serveStep(ctx context.Context, request admin.Reconfigurati
 
 // checkCoordinator returns admin.ErrUnavailable if another node may be able to run the step.
 func (r *stepRun) checkCoordinator(target *membership.Target) error {
-	current, name := r.view.Membership, r.view.Cluster.Nodes[r.self].Name
+	current, name := r.View.Membership, r.View.Cluster.Nodes[r.self].Name
 	if current.Version == 0 || current.FindNode(name) == nil {
 		return fmt.Errorf("%w: node %q is not a member of an initialized cluster", admin.ErrUnavailable, name)
 	}
-	if err := r.checkViewIsCurrent(r.view, r.failures); err != nil {
+	if err := r.agreement.CheckViewIsCurrent(r.View, r.Failures); err != nil {
 		return err
 	}
 	err := current.CheckTarget(target)
@@ -129,34 +131,34 @@ func (r *stepRun) checkCoordinator(target *membership.Target) error {
 // isReplacingAcceptor reports whether target removes an unreachable acceptor or changes its peer address. Such a
 // change must be possible with a bare majority, because it is how the quorum grows again.
 func (r *stepRun) isReplacingAcceptor(target *membership.Target) bool {
-	current := r.view.Membership
+	current := r.View.Membership
 	return slices.ContainsFunc(current.Partitions[0].Nodes, func(name string) bool {
 		kept := target.FindNode(name)
-		return r.failures[name] != nil && (kept == nil || kept.Addresses.Peer != current.FindNode(name).Addresses.Peer)
+		return r.Failures[name] != nil && (kept == nil || kept.Addresses.Peer != current.FindNode(name).Addresses.Peer)
 	})
 }
 
 func (r *stepRun) listAbandonedNodes(target *membership.Target) []string {
-	return slices.DeleteFunc(slices.Collect(maps.Keys(r.failures)), func(name string) bool { return target.FindNode(name) != nil })
+	return slices.DeleteFunc(slices.Collect(maps.Keys(r.Failures)), func(name string) bool { return target.FindNode(name) != nil })
 }
 
 func (r *stepRun) runStep(ctx context.Context, request admin.ReconfigurationRequest) error {
 	// The nodes of a new partition may exchange probes with none that has seen the step (rule S5).
-	if len(r.Next.Partitions) > len(r.view.Membership.Partitions) && r.monitor.GetPendingStep() != 0 {
+	if len(r.Next.Partitions) > len(r.View.Membership.Partitions) && r.monitor.GetPendingStep() != 0 {
 		return errPendingClockStep
 	}
-	quorum := r.readAcceptors(ctx)
-	r.areDisksTrusted, r.abandonedNodes = request.AreDisksTrusted && r.isReplacingAcceptor(&request.Target), r.listAbandonedNodes(&request.Target)
-	if err := r.checkQuorum(quorum); err != nil {
+	quorum := r.ReadAcceptors(ctx)
+	r.AreDisksTrusted, r.AbandonedNodes = request.AreDisksTrusted && r.isReplacingAcceptor(&request.Target), r.listAbandonedNodes(&request.Target)
+	if err := r.CheckQuorum(quorum); err != nil {
 		return err
 	}
-	if err := r.requireNodes(r.RequiredNodes...); err != nil {
+	if err := r.RequireNodes(r.RequiredNodes...); err != nil {
 		return err
 	}
 	if err := r.runAction(ctx); err != nil {
 		return err
 	}
-	if err := r.proposeMembership(ctx, r.Next); err != nil {
+	if err := r.ProposeMembership(ctx, r.Next); err != nil {
 		return err
 	}
 	r.logger.Info("completed a step of a reconfiguration", "step", r.Description, "version", r.Next.Version)
@@ -195,17 +197,17 @@ func (r *stepRun) runAction(ctx context.Context) error {
 
 // repeatDrain runs ActionDrain for the replicas that next, the step of an earlier ballot, stops. The other actions
 // establish facts that stay true, but the redundancy that this one checked may be gone. It cannot return to a partition with
-// another replica on one of abandonedNodes, whose replacement has to follow next. That partition pauses until the
+// another replica on one of AbandonedNodes, whose replacement has to follow next. That partition pauses until the
 // stopped replica continues from its log.
-func (r *ballotRun) repeatDrain(ctx context.Context, next *membership.Membership) error {
+func (n *node) repeatDrain(ctx context.Context, ballot *agreement.BallotRun, next *membership.Membership) error {
 	step := &membership.Step{Action: membership.ActionDrain}
-	run := stepRun{ballotRun: ballotRun{node: r.node, view: r.view, failures: r.exchangeWithMembers(ctx, r.view)}, Step: step}
+	run := stepRun{node: n, BallotRun: n.agreement.NewBallotRun(ballot.View, n.agreement.ExchangeWithMembers(ctx, ballot.View)), Step: step}
 	for _, assignment := range next.Partitions {
-		if assignment.State != membership.StateStopped || r.view.Membership.FindPartition(assignment.ID).IsStopped(assignment.MovingSite) {
+		if assignment.State != membership.StateStopped || ballot.View.Membership.FindPartition(assignment.ID).IsStopped(assignment.MovingSite) {
 			continue
 		}
-		isAbandoned := slices.ContainsFunc(assignment.Nodes, func(name string) bool { return slices.Contains(r.abandonedNodes, name) })
-		if !isAbandoned || run.failures[assignment.Nodes[assignment.MovingSite]] != nil {
+		isAbandoned := slices.ContainsFunc(assignment.Nodes, func(name string) bool { return slices.Contains(ballot.AbandonedNodes, name) })
+		if !isAbandoned || run.Failures[assignment.Nodes[assignment.MovingSite]] != nil {
 			step.Site, step.Partitions = assignment.MovingSite, append(step.Partitions, assignment.ID)
 		}
 	}
@@ -214,7 +216,7 @@ func (r *ballotRun) repeatDrain(ctx context.Context, next *membership.Membership
 
 func (r *stepRun) forEachStepPartition(ctx context.Context, operation func(context.Context, *membership.Partition) error) error {
 	return rpc.RunForPartitions(r.Partitions, func(id placement.PartitionID) error {
-		if err := operation(ctx, r.view.Membership.FindPartition(id)); err != nil {
+		if err := operation(ctx, r.View.Membership.FindPartition(id)); err != nil {
 			return fmt.Errorf("partition %d: %w", id, err)
 		}
 		return nil
@@ -223,7 +225,7 @@ func (r *stepRun) forEachStepPartition(ctx context.Context, operation func(conte
 
 // describeReplicas returns the state of the partition's replica at each site.
 func (r *stepRun) describeReplicas(ctx context.Context, p *membership.Partition) []health.Voter {
-	return r.collectVoters(ctx, r.view, []placement.PartitionID{p.ID}, r.failures)[0]
+	return r.collectVoters(ctx, r.View, []placement.PartitionID{p.ID}, r.Failures)[0]
 }
 
 // checkRedundancy lets a replica that does not serve move whenever the others are a connected majority.
@@ -243,18 +245,18 @@ func (r *stepRun) checkRedundancy(ctx context.Context, p *membership.Partition) 
 }
 
 func (r *stepRun) drainReplica(ctx context.Context, p *membership.Partition) error {
-	if r.failures[p.Nodes[r.Site]] != nil {
+	if r.Failures[p.Nodes[r.Site]] != nil {
 		return nil
 	}
-	_, err := rpc.CallNode[struct{}](ctx, r.calls, r.view.Placement.GetNode(p.ID, r.Site), methodDrainReplica, p.ID)
+	_, err := rpc.CallNode[struct{}](ctx, r.calls, r.View.Placement.GetNode(p.ID, r.Site), methodDrainReplica, p.ID)
 	return err
 }
 
 // confirmFence ensures that the old replica, and those that may still accept its messages, are no majority. The old
 // replica's own node counts, since it has then stopped that replica.
 func (r *stepRun) confirmFence(_ context.Context, p *membership.Partition) error {
-	if !hasConfirmedMajority(p.Nodes, r.failures) {
-		return fmt.Errorf("no majority of its replicas has confirmed the fence: %w", r.requireNodes(p.Nodes...))
+	if !agreement.HasConfirmedMajority(p.Nodes, r.Failures) {
+		return fmt.Errorf("no majority of its replicas has confirmed the fence: %w", r.RequireNodes(p.Nodes...))
 	}
 	return nil
 }
@@ -265,19 +267,19 @@ func (r *stepRun) transferStoppedLog(ctx context.Context, p *membership.Partitio
 	next := r.Next.FindPartition(p.ID)
 	destination := next.Nodes[r.Site]
 	sources := []string{p.Nodes[r.Site], destination}
-	for _, member := range r.view.Membership.Nodes {
+	for _, member := range r.View.Membership.Nodes {
 		if member.Site == r.Site && !slices.Contains(sources, member.Name) {
 			sources = append(sources, member.Name)
 		}
 	}
-	sources = slices.DeleteFunc(sources, func(name string) bool { return r.failures[name] != nil })
-	next.LogCopy, err = rpc.CallNamedNode[membership.LogCopyID](ctx, r.calls, destination, methodFetchStoppedLog, logTransfer{p.ID, r.view.Membership.Version, sources})
+	sources = slices.DeleteFunc(sources, func(name string) bool { return r.Failures[name] != nil })
+	next.LogCopy, err = rpc.CallNamedNode[membership.LogCopyID](ctx, r.calls, destination, methodFetchStoppedLog, logTransfer{p.ID, r.View.Membership.Version, sources})
 	return err
 }
 
 // checkReplicaServes succeeds once the new replica votes, which it does only with a durable store.
 func (r *stepRun) checkReplicaServes(ctx context.Context, p *membership.Partition) error {
-	if err := r.requireNodes(p.Nodes[r.Site]); err != nil {
+	if err := r.RequireNodes(p.Nodes[r.Site]); err != nil {
 		return err
 	}
 	if r.describeReplicas(ctx, p)[r.Site].UnusableReason != "" {
@@ -291,10 +293,10 @@ func (r *stepRun) bootstrapEmptyPartition(ctx context.Context, p *membership.Par
 	if health.ComputeMargin(int(p.ID), r.describeReplicas(ctx, p), knowledge.GetMajority(len(p.Nodes))).Margin >= 0 {
 		return nil
 	}
-	if err := r.requireNodes(p.Nodes...); err != nil {
+	if err := r.RequireNodes(p.Nodes...); err != nil {
 		return err
 	}
-	firstID := r.view.Membership.Partitions[0].ID
+	firstID := r.View.Membership.Partitions[0].ID
 	first := r.reporter.GetPartitionStatus(ctx, firstID)
 	if !first.IsServing {
 		return fmt.Errorf("it takes the scheme of partition %d, which does not serve", firstID)
@@ -316,7 +318,7 @@ func (r *stepRun) bootstrapEmptyPartition(ctx context.Context, p *membership.Par
 
 // moveSlots succeeds once the active partitions own all slots, in equal shares.
 func (r *stepRun) moveSlots(ctx context.Context) error {
-	remainingCount, err := r.advanceRebalancing(ctx, r.view.Membership.GetPartitionIDs(membership.StateActive))
+	remainingCount, err := r.advanceRebalancing(ctx, r.View.Membership.GetPartitionIDs(membership.StateActive))
 	if err == nil && remainingCount > 0 {
 		r.remainingSlotCount = remainingCount
 		err = fmt.Errorf("%d slots have yet to move", remainingCount)

@@ -24,11 +24,11 @@ type addressChange struct {
 // verifyAddresses returns a context in which calls reach the members that answer at their new peer addresses, a copy of
 // target in which the others keep their addresses, and the error of the first of those.
 func (r *stepRun) verifyAddresses(ctx context.Context, target *membership.Target) (_ context.Context, _ *membership.Target, firstError error) {
-	verified, current := *target, r.view.Membership
+	verified, current := *target, r.View.Membership
 	verified.Nodes = slices.Clone(target.Nodes)
 	var changes []addressChange
-	for _, id := range r.view.Placement.GetNodes() {
-		member := current.FindNode(r.view.Cluster.Nodes[id].Name)
+	for _, id := range r.View.Placement.GetNodes() {
+		member := current.FindNode(r.View.Cluster.Nodes[id].Name)
 		if listed := verified.FindNode(member.Name); listed != nil && !member.IsLeaving && listed.Addresses.Peer != member.Addresses.Peer {
 			changes = append(changes, addressChange{id, listed})
 		}
@@ -39,7 +39,7 @@ func (r *stepRun) verifyAddresses(ctx context.Context, target *membership.Target
 			listed.Addresses = current.FindNode(listed.Name).Addresses
 		} else {
 			ctx = transport.WithPeerAddress(ctx, changes[index].id, listed.Addresses.Peer)
-			delete(r.failures, listed.Name)
+			delete(r.Failures, listed.Name)
 		}
 	}
 	return ctx, &verified, firstError
@@ -49,7 +49,7 @@ func (r *stepRun) verifyAddresses(ctx context.Context, target *membership.Target
 func (n *node) probeAddress(ctx context.Context, change addressChange) error {
 	ctx = transport.WithPeerAddress(ctx, change.id, change.listed.Addresses.Peer)
 	if change.id != n.self {
-		return n.exchangeMembership(ctx, change.id)
+		return n.agreement.ExchangeMembership(ctx, change.id)
 	}
 	stream, err := n.transport.OpenStream(ctx, n.self) // A call would not use the network.
 	if err == nil {

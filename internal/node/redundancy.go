@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/vurelia/onetrip/internal/cluster/agreement"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
@@ -34,12 +35,7 @@ func (n *node) checkRedundancy(ids []placement.PartitionID) error {
 			}
 		}
 	}
-	latest := v.Membership
-	for _, outcome := range rpc.CallNodes[membershipExchange](ctx, n.calls, reachablePeers, methodExchangeMembership, membershipExchange{Version: latest.Version}) {
-		if newer := outcome.Result.Membership; newer != nil && newer.Version > latest.Version {
-			latest = newer
-		}
-	}
+	latest := agreement.FetchLatestMembership(ctx, n.calls, reachablePeers, v.Membership)
 	for _, id := range ids {
 		isRetired := latest.Version > 0 && latest.FindPartition(id) == nil
 		if voterCount, majority := voterSites[id].Count(), knowledge.GetMajority(len(v.Cluster.Sites)); voterCount < majority && !isRetired {

@@ -5,6 +5,8 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/admin/report"
+	"github.com/vurelia/onetrip/internal/cluster/agreement"
+	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/partition/replicaset"
 )
 
@@ -23,7 +25,13 @@ func (n *node) createFeatures() {
 	n.reporter = report.New(reportSource{n}, reportSource{n}, n.monitor, n.metrics.Partitions.Totals)
 	n.replicas = replicaset.New(replicaset.Dependencies{
 		WrapMachine: n.host.WrapMachine, Self: n.self, Logger: n.logger, Transport: n.transport, Monitor: n.monitor, Router: n.router,
-		Storage: n.storage, Metrics: n.metrics, Views: n.views, Calls: n.calls, RequestMembership: n.requestMembership, ReportFailure: n.reportFailure,
+		Storage: n.storage, Metrics: n.metrics, Views: n.views, Calls: n.calls,
+		RequestMembership: func(peer config.NodeID) { n.agreement.RequestMembership(peer) },
+		ReportFailure:     n.reportFailure,
+	})
+	n.agreement = agreement.New(agreement.Dependencies{
+		Vote: n.vote, Self: n.self, Logger: n.logger, Injector: n.injector, Transport: n.transport, Monitor: n.monitor, Router: n.router,
+		Storage: n.storage, Views: n.views, Calls: n.calls, Replicas: n.replicas, IsDraining: n.isDraining, RepeatDrain: n.repeatDrain,
 	})
 }
 
@@ -32,7 +40,11 @@ func (n *node) setUpFeatures() {
 	n.setUpAdminCalls()
 	n.setUpSecurity()
 	n.setUpSlots()
-	n.setUpMembership()
+	n.addRoutes(n.agreement.ListRoutes()...)
+	n.setUpInitialization()
+	n.setUpReconfiguration()
+	n.setUpLogTransfer()
+	n.addTask(n.replicas.RetryDeletions)
 	n.setUpBackup()
 	n.setUpMonitoring()
 	n.setUpStopCheck()

@@ -19,13 +19,13 @@ func TestMembershipIsDeferredWhileSnapshotLocksItsStore(t *testing.T) {
 	n := openIdleNode(t, cluster)
 	fenced, joining := membership.New(cluster, 3), membership.New(cluster, 4)
 	fenced.Partitions[0].State, joining.Partitions[0].State = membership.StateFenced, membership.StateJoining
-	testutil.RequireNoError(t, n.adoptMembership(fenced))
+	testutil.RequireNoError(t, n.agreement.AdoptMembership(fenced))
 	testutil.RequireNoError(t, n.replicas.OpenReplicas())
 	testutil.RequireNoError(t, n.storage.CheckUnlocked(0)) // It creates the directory of the store.
 	snapshot, err := n.storage.OpenSnapshot(0)
 	testutil.RequireNoError(t, err)
 
-	if err := n.adoptMembership(joining); err == nil || !strings.Contains(err.Error(), "still being read") || n.replicas.HasStopped() {
+	if err := n.agreement.AdoptMembership(joining); err == nil || !strings.Contains(err.Error(), "still being read") || n.replicas.HasStopped() {
 		t.Errorf("AdoptMembership returned %v, and HasStopped is %t; expected a deferral and false", err, n.replicas.HasStopped())
 	}
 	if stored, _, err := n.storage.LoadMembership(); err != nil || stored.Version != fenced.Version {
@@ -44,7 +44,7 @@ func TestAdoptionUsesNoStoreWhileReplicasOpen(t *testing.T) {
 
 	stopped := membership.New(cluster, 2)
 	stopped.Partitions[0].State = membership.StateStopped
-	testutil.RequireNoError(t, n.adoptMembership(stopped))
+	testutil.RequireNoError(t, n.agreement.AdoptMembership(stopped))
 	ids, err := n.storage.ListPartitions()
 	testutil.RequireNoError(t, err)
 	if hasRecords := slices.Contains(ids, 0); !hasRecords || n.views.GetMembership() != stopped || len(n.views.GetPartitions()) > 0 {

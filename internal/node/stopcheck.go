@@ -37,7 +37,7 @@ func (n *node) describeVoters(context.Context, struct{}) (nodeVoters, error) {
 
 // checkStop covers the partitions of the requested nodes, or all if those hold no replica.
 func (n *node) checkStop(ctx context.Context, request admin.StopCheckRequest) (admin.StopCheck, error) {
-	v, failures := n.synchronizeView(ctx, func(v *view.View) []config.NodeID {
+	v, failures := n.agreement.SynchronizeView(ctx, func(v *view.View) []config.NodeID {
 		return slices.DeleteFunc(v.Placement.GetNodes(), func(id config.NodeID) bool {
 			return !slices.Contains(v.GetAcceptors(), id) && !slices.Contains(request.Nodes, v.Cluster.Nodes[id].Name)
 		})
@@ -67,7 +67,7 @@ func (n *node) checkStop(ctx context.Context, request admin.StopCheckRequest) (a
 	if check.Check(0) != nil {
 		return check, nil // A refusal is safe under any membership, and its table names the causes.
 	}
-	return check, n.checkViewIsCurrent(v, failures)
+	return check, n.agreement.CheckViewIsCurrent(v, failures)
 }
 
 // collectVoters returns, for each of partitions, the state of its replica at each site. It does not call the nodes in failures.

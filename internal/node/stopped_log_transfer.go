@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/vurelia/onetrip/internal/cluster/agreement"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
@@ -69,7 +70,7 @@ func (n *node) useStoppedLog(transfer logTransfer, operation func() error) error
 	if n.replicas.HasStopped() {
 		return replicaset.ErrStopping
 	} else if n.views.GetMembership().Version != transfer.Version {
-		return errMembershipChanged
+		return agreement.ErrMembershipChanged
 	}
 	return operation()
 }

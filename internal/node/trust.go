@@ -4,14 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
 	"github.com/vurelia/onetrip/internal/cluster/view"
-	"github.com/vurelia/onetrip/internal/consensus/knowledge"
-	"github.com/vurelia/onetrip/internal/consensus/paxos"
 	"github.com/vurelia/onetrip/internal/partition/replicaset"
 	"github.com/vurelia/onetrip/internal/platform/timer"
 )
@@ -82,7 +79,7 @@ func (n *node) checkNoSentLog(v *view.View) error {
 func (n *node) unmarkCaughtUpCopy(ctx context.Context) {
 	for timer.SleepFor(ctx, copyCheckInterval) == nil {
 		v := n.views.Load()
-		if !n.storage.Log.IsCopy() || !n.areReplicasVerified(v) || n.mayHaveLostVote(ctx, v) {
+		if !n.storage.Log.IsCopy() || !n.areReplicasVerified(v) || n.agreement.MayHaveLostVote(ctx, v) {
 			continue
 		}
 		n.replicas.LockView()
@@ -106,18 +103,4 @@ func (n *node) areReplicasVerified(v *view.View) bool {
 		}
 	}
 	return true
-}
-
-// mayHaveLostVote reports whether this node may have helped to choose the successor of its membership. A sufficient quorum without a vote excludes that.
-func (n *node) mayHaveLostVote(ctx context.Context, v *view.View) bool {
-	if !slices.Contains(v.GetAcceptors(), n.self) {
-		return false
-	}
-	var quorum knowledge.Quorum
-	for site, state := range (&ballotRun{node: n, view: v, failures: map[string]error{}}).collectVotes(ctx, paxos.Vote{}) {
-		if len(state.Accepted.Value) == 0 {
-			quorum = quorum.With(site, state.IsVerified)
-		}
-	}
-	return !quorum.IsSufficient(len(v.Cluster.Sites))
 }

@@ -1,4 +1,4 @@
-package node
+package agreement
 
 import (
 	"context"
@@ -15,15 +15,15 @@ import (
 // A node without a membership knows only the nodes of the file with which it started. This file lets 'onetrip reconfigure'
 // give it those of a later file. No peer can do that, since a lost cluster's node would list those that share its bootstrap.
 
-// receiveMemberList has no effect on a node with a membership.
-func (n *node) receiveMemberList(_ context.Context, target membership.Target) (none struct{}, _ error) {
-	if n.views.GetMembership().Version > 0 {
+// ReceiveMemberList has no effect on a node with a membership.
+func (s *Service) ReceiveMemberList(_ context.Context, target membership.Target) (none struct{}, _ error) {
+	if s.Views.GetMembership().Version > 0 {
 		return none, nil
 	}
-	n.replicas.LockView()
-	defer n.replicas.UnlockView()
-	v := *n.views.Load()
-	if v.Membership.Version > 0 || n.replicas.HasStopped() {
+	s.Replicas.LockView()
+	defer s.Replicas.UnlockView()
+	v := *s.Views.Load()
+	if v.Membership.Version > 0 || s.Replicas.HasStopped() {
 		return none, nil
 	}
 	if err := v.Membership.CheckMemberList(&target); err != nil {
@@ -35,19 +35,19 @@ func (n *node) receiveMemberList(_ context.Context, target membership.Target) (n
 	}))
 	v.Cluster, v.Placement = v.Membership.Resolve(v.Cluster, v.Membership)
 	v.MemberList = &target.MemberList
-	n.injector.Reconfigure(v.Cluster)
-	n.transport.Reconfigure(v.Cluster, v.Placement.GetPeers(n.self))
-	n.views.Store(&v)
+	s.Injector.Reconfigure(v.Cluster)
+	s.Transport.Reconfigure(v.Cluster, v.Placement.GetPeers(s.Self))
+	s.Views.Store(&v)
 	return none, nil
 }
 
-// pollMemberList is pollBootstrap for the nodes and addresses of v.member list.
-func (n *node) pollMemberList(ctx context.Context, v *view.View, offered membership.BootstrapID) error {
+// pollMemberList is pollBootstrap for the nodes and addresses of v.MemberList.
+func (s *Service) pollMemberList(ctx context.Context, v *view.View, offered membership.BootstrapID) error {
 	var ids []config.NodeID
 	for id := range config.NodeID(len(v.Cluster.Nodes)) {
 		if listed := v.MemberList.FindNode(v.Cluster.Nodes[id].Name); listed != nil {
 			ctx, ids = transport.WithPeerAddress(ctx, id, listed.Addresses.Peer), append(ids, id)
 		}
 	}
-	return n.pollBootstrap(ctx, v.Cluster, ids, offered)
+	return s.pollBootstrap(ctx, v.Cluster, ids, offered)
 }
