@@ -15,9 +15,12 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin/metrics"
 	"github.com/vurelia/onetrip/internal/admin/report"
+	"github.com/vurelia/onetrip/internal/admin/stopcheck"
 	"github.com/vurelia/onetrip/internal/cluster/agreement"
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
+	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/redundancy"
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/frontend/router"
 	"github.com/vurelia/onetrip/internal/frontend/server"
@@ -57,6 +60,7 @@ type node struct {
 	calls       *rpc.Endpoint
 	replicas    *replicaset.Set
 	agreement   *agreement.Service
+	stopChecker *stopcheck.Checker
 }
 
 // Run serves as the given node of cluster until ctx ends or the node fails. After a failure the
@@ -88,7 +92,8 @@ func Run(ctx context.Context, host Host, cluster *config.Cluster, self config.No
 // openNode returns a node that is ready for serveListeners.
 func openNode(host Host, cluster *config.Cluster, self config.NodeID, access accessControl, logger *slog.Logger) (_ *node, err error) {
 	n := &node{self: self, views: &view.Holder{Self: self}, host: host, access: access, logger: logger, metrics: metrics.NewRegistry(), firstFailure: make(chan error, 1)}
-	options := datadir.Options{FileSystem: host.FileSystem, Memory: host.Memory, Logger: logger, OnFailure: n.reportFailure, CheckRedundancy: n.checkRedundancy}
+	options := datadir.Options{FileSystem: host.FileSystem, Memory: host.Memory, Logger: logger, OnFailure: n.reportFailure}
+	options.CheckRedundancy = func(ids []placement.PartitionID) error { return redundancy.CheckPartitions(n.calls, ids) }
 	if n.storage, err = datadir.Open(cluster, self, options); err != nil {
 		return nil, err
 	}
@@ -197,4 +202,15 @@ func (n *node) serveListeners(stopRequest context.Context, peerListener, clientL
 	n.drainNode(ctx)
 	cancel()
 	return errors.Join(n.server.Close(), adminServer.Close(), closeParts())
+}
+
+// checkMembershipRedundancy returns cause, the error of an unreadable membership file, unless the peers serve every
+// partition of this node without it.
+func (n *node) checkMembershipRedundancy(cause error) error {
+	ids, err := n.storage.ListPartitions()
+	if err = errors.Join(err, n.storage.CheckRedundancy(ids)); err != nil {
+		return errors.Join(cause, err)
+	}
+	n.logger.Warn("ignoring an unreadable membership file", "error", cause)
+	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/vurelia/onetrip/internal/cluster/config"
 	"github.com/vurelia/onetrip/internal/cluster/membership"
 	"github.com/vurelia/onetrip/internal/cluster/placement"
+	"github.com/vurelia/onetrip/internal/cluster/redundancy"
 	"github.com/vurelia/onetrip/internal/cluster/view"
 	"github.com/vurelia/onetrip/internal/consensus/knowledge"
 	"github.com/vurelia/onetrip/internal/network/rpc"
@@ -225,7 +226,7 @@ func (r *stepRun) forEachStepPartition(ctx context.Context, operation func(conte
 
 // describeReplicas returns the state of the partition's replica at each site.
 func (r *stepRun) describeReplicas(ctx context.Context, p *membership.Partition) []health.Voter {
-	return r.collectVoters(ctx, r.View, []placement.PartitionID{p.ID}, r.Failures)[0]
+	return redundancy.CollectVoters(ctx, r.calls, r.View, []placement.PartitionID{p.ID}, r.Failures)[0]
 }
 
 // checkRedundancy lets a replica that does not serve move whenever the others are a connected majority.

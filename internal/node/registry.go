@@ -5,8 +5,10 @@ import (
 
 	"github.com/vurelia/onetrip/internal/admin"
 	"github.com/vurelia/onetrip/internal/admin/report"
+	"github.com/vurelia/onetrip/internal/admin/stopcheck"
 	"github.com/vurelia/onetrip/internal/cluster/agreement"
 	"github.com/vurelia/onetrip/internal/cluster/config"
+	"github.com/vurelia/onetrip/internal/cluster/redundancy"
 	"github.com/vurelia/onetrip/internal/partition/replicaset"
 )
 
@@ -33,6 +35,7 @@ func (n *node) createFeatures() {
 		Vote: n.vote, Self: n.self, Logger: n.logger, Injector: n.injector, Transport: n.transport, Monitor: n.monitor, Router: n.router,
 		Storage: n.storage, Views: n.views, Calls: n.calls, Replicas: n.replicas, IsDraining: n.isDraining, RepeatDrain: n.repeatDrain,
 	})
+	n.stopChecker = stopcheck.New(stopcheck.Dependencies{Self: n.self, Calls: n.calls, Agreement: n.agreement})
 }
 
 // setUpFeatures runs before any listener accepts a connection.
@@ -47,7 +50,8 @@ func (n *node) setUpFeatures() {
 	n.addTask(n.replicas.RetryDeletions)
 	n.setUpBackup()
 	n.setUpMonitoring()
-	n.setUpStopCheck()
+	redundancy.RegisterMethods(n.calls, n.reporter)
+	n.addRoutes(n.stopChecker.ListRoutes()...)
 	n.setUpDiskTrust()
 	n.setUpClockSteps()
 }

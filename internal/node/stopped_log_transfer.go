@@ -144,7 +144,7 @@ func (n *node) fetchStoppedLog(ctx context.Context, transfer logTransfer) error 
 		if source == n.self {
 			isFound = n.storage.HasStoppedLog(transfer.Partition)
 		} else if isFound, err = n.receiveStoppedLog(ctx, source, transfer); errors.Is(err, os.ErrDeadlineExceeded) &&
-			n.checkRedundancy([]placement.PartitionID{transfer.Partition}) == nil {
+			n.storage.CheckRedundancy([]placement.PartitionID{transfer.Partition}) == nil {
 			// A node whose disk hangs still answers other calls, but is as useless as an unreachable one.
 			n.logger.Warn("continuing without the stopped log of a node that sends nothing", "partition", transfer.Partition, "peer", name, "error", err)
 		} else if err != nil {
